@@ -1,0 +1,22 @@
+package crypto
+
+// Domain is the first byte of every hash input, so that a hash of one type is never valid as another.
+type Domain uint8
+
+// The values are part of the protocol: append new domains, and never reorder or remove one.
+const (
+	DomainAddress Domain = iota + 1
+	DomainTransferKey
+	DomainTransferBody
+	DomainOutcome
+	DomainShardHeader
+	DomainShardBody
+	DomainRootHeader
+	DomainRootBody
+	DomainCommittee
+	DomainGenesis
+	DomainMerkleNode
+	DomainMerkleRoot
+	DomainDevelopmentKey
+	DomainBLSSecretKey
+)

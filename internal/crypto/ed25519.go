@@ -1,0 +1,78 @@
+package crypto
+
+import (
+	standard "crypto/ed25519"
+	"slices"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+)
+
+// maxBatchSize bounds the signatures in one batch equation. A failed batch is verified one signature
+// at a time, so this also bounds the work that one invalid signature causes.
+const maxBatchSize = 512
+
+// SigningKey is an Ed25519 private key.
+type SigningKey struct {
+	private ed25519.PrivateKey
+}
+
+// NewSigningKey derives a key from its RFC 8032 seed.
+func NewSigningKey(seed [32]byte) *SigningKey {
+	return &SigningKey{private: ed25519.NewKeyFromSeed(seed[:])}
+}
+
+// Seed returns the secret seed of the key.
+func (k *SigningKey) Seed() [32]byte { return [32]byte(k.private[:ed25519.SeedSize]) }
+
+// Public returns the public key.
+func (k *SigningKey) Public() [32]byte { return [32]byte(k.private[ed25519.SeedSize:]) }
+
+// Sign returns the deterministic signature of message.
+func (k *SigningKey) Sign(message []byte) [64]byte {
+	return [64]byte(ed25519.Sign(k.private, message))
+}
+
+// Standard returns a copy of the key for crypto/tls and crypto/x509.
+func (k *SigningKey) Standard() standard.PrivateKey {
+	return standard.PrivateKey(slices.Clone(k.private))
+}
+
+// newVerifyOptions selects the ZIP-215 rules, under which single and batch verification accept the
+// same signatures. Under other rules, validators could disagree on the validity of a block.
+func newVerifyOptions() *ed25519.Options {
+	return &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
+}
+
+// VerifySignature reports whether signature is a valid Ed25519 signature of message by publicKey.
+func VerifySignature(publicKey [32]byte, message []byte, signature [64]byte) bool {
+	return ed25519.VerifyWithOptions(publicKey[:], message, signature[:], newVerifyOptions())
+}
+
+// SignedHash is an Ed25519 signature whose message is a hash.
+type SignedHash struct {
+	PublicKey [32]byte
+	Hash      Hash
+	Signature [64]byte
+}
+
+// VerifyBatch returns, in ascending order, the indices of the entries that VerifySignature rejects.
+// The batch coefficients come from the operating system, and the result does not depend on them.
+func VerifyBatch(entries []SignedHash) (invalidIndices []int) {
+	options := newVerifyOptions()
+	verifier := ed25519.NewBatchVerifierWithCapacity(min(len(entries), maxBatchSize))
+	for start := 0; start < len(entries); start += maxBatchSize {
+		// Precomputed tables help only when a key is reused, and most payers sign once per batch.
+		verifier.Reset().ForceNoPublicKeyExpansion()
+		for index := start; index < min(start+maxBatchSize, len(entries)); index++ {
+			entry := &entries[index]
+			verifier.AddWithOptions(entry.PublicKey[:], entry.Hash[:], entry.Signature[:], options)
+		}
+		_, results := verifier.Verify(nil)
+		for offset, isValid := range results {
+			if !isValid {
+				invalidIndices = append(invalidIndices, start+offset)
+			}
+		}
+	}
+	return invalidIndices
+}

@@ -1,0 +1,122 @@
+// Package merkle owns the Merkle tree over a list of hashes, and its inclusion proofs.
+//
+// Each level hashes adjacent pairs and promotes an unpaired last node unchanged. The root binds the
+// leaf count, which fixes the depth of every index, so an inner node cannot be presented as a leaf.
+package merkle
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/crypto"
+)
+
+// maxDepth bounds the siblings of a decoded path.
+const maxDepth = 32
+
+// ErrInvalidPath is wrapped by every verification error.
+var ErrInvalidPath = errors.New("invalid Merkle path")
+
+// Tree is an immutable Merkle tree.
+type Tree struct {
+	nodes     []crypto.Hash // All levels, leaves first.
+	leafCount int
+	root      crypto.Hash
+}
+
+// NewTree builds the tree of leaves, which may be empty. It does not retain the slice.
+func NewTree(leaves []crypto.Hash) *Tree {
+	if len(leaves) == 0 {
+		return &Tree{root: hashRoot(0, crypto.Hash{})}
+	}
+	nodeCount := 1
+	for width := len(leaves); width > 1; width = getParentWidth(width) {
+		nodeCount += width
+	}
+	nodes := append(make([]crypto.Hash, 0, nodeCount), leaves...)
+	for level := nodes; len(level) > 1; {
+		start := len(nodes)
+		for ; len(level) >= 2; level = level[2:] {
+			nodes = append(nodes, hashNode(level[0], level[1]))
+		}
+		nodes = append(nodes, level...)
+		level = nodes[start:]
+	}
+	return &Tree{nodes: nodes, leafCount: len(leaves), root: hashRoot(len(leaves), nodes[nodeCount-1])}
+}
+
+// Root returns the commitment to the leaves and their count.
+func (t *Tree) Root() crypto.Hash { return t.root }
+
+// Prove returns the path of the leaf at index, which must be in range.
+func (t *Tree) Prove(index int) Path {
+	if index < 0 || index >= t.leafCount {
+		panic(fmt.Sprintf("merkle: index %d is out of range for %d leaves", index, t.leafCount))
+	}
+	path := Path{Index: index, Count: t.leafCount}
+	siblings := make([]crypto.Hash, 0, maxDepth)
+	for level, width := t.nodes, t.leafCount; width > 1; level, width = level[width:], getParentWidth(width) {
+		if index^1 < width {
+			siblings = append(siblings, level[index^1])
+		}
+		index /= 2
+	}
+	path.Siblings = append(path.Siblings, siblings...) // One allocation; siblings is on the stack.
+	return path
+}
+
+// Path proves that a leaf is at Index in a list of Count leaves.
+type Path struct {
+	Index    int
+	Count    int
+	Siblings []crypto.Hash // From the leaf upwards; a promoted node has none at that level.
+}
+
+// Code implements codec.Value.
+func (p *Path) Code(c *codec.Codec) {
+	codec.Uint(c, &p.Index)
+	codec.Uint(c, &p.Count)
+	codec.List(c, &p.Siblings, maxDepth)
+}
+
+// Verify checks that the path leads from leaf to root.
+func (p Path) Verify(leaf, root crypto.Hash) error {
+	if p.Index < 0 || p.Index >= p.Count {
+		return fmt.Errorf("%w: index %d is out of range for %d leaves", ErrInvalidPath, p.Index, p.Count)
+	}
+	node, siblings := leaf, p.Siblings
+	for index, width := p.Index, p.Count; width > 1; index, width = index/2, getParentWidth(width) {
+		switch {
+		case index^1 >= width:
+			continue
+		case len(siblings) == 0:
+			return fmt.Errorf("%w: %d siblings are too few for %d leaves", ErrInvalidPath, len(p.Siblings), p.Count)
+		case index%2 == 0:
+			node = hashNode(node, siblings[0])
+		default:
+			node = hashNode(siblings[0], node)
+		}
+		siblings = siblings[1:]
+	}
+	if len(siblings) > 0 {
+		return fmt.Errorf("%w: %d unused siblings", ErrInvalidPath, len(siblings))
+	}
+	if computed := hashRoot(p.Count, node); computed != root {
+		return fmt.Errorf("%w: computed root %s, expected %s", ErrInvalidPath, computed, root)
+	}
+	return nil
+}
+
+func getParentWidth(width int) int { return width - width/2 }
+
+func hashNode(left, right crypto.Hash) crypto.Hash {
+	return crypto.Sum(crypto.DomainMerkleNode, left[:], right[:])
+}
+
+func hashRoot(leafCount int, top crypto.Hash) crypto.Hash {
+	var count [8]byte
+	binary.BigEndian.PutUint64(count[:], uint64(leafCount))
+	return crypto.Sum(crypto.DomainMerkleRoot, count[:], top[:])
+}
