@@ -1,0 +1,70 @@
+// Package cli owns the command line: flags, help text and output. Each command has one file.
+// Results go to standard output; progress and errors go to standard error.
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// NewRootCommand returns the salvora command with all its subcommands.
+func NewRootCommand() *cobra.Command {
+	return newCommandGroup(
+		"salvora", "A sharded payments ledger with reputation-balanced committees",
+	)
+}
+
+// Execute runs command and returns the process exit code. SIGINT, SIGTERM and SIGHUP cancel the
+// command's context, so that it can stop what it started.
+func Execute(command *cobra.Command) int {
+	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // Subscribing would undo nohup.
+		signals = append(signals, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), signals...)
+	defer stop()
+	if command.ExecuteContext(ctx) != nil {
+		return 1
+	}
+	return 0
+}
+
+// newCommandGroup returns a command that only holds subcommands. It is runnable because cobra
+// otherwise exits with code 0 for an unknown subcommand.
+func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{
+		Use:          name,
+		Short:        summary,
+		Args:         cobra.NoArgs,
+		SilenceUsage: true,
+		RunE:         func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	group.AddCommand(subcommands...)
+	return group
+}
+
+// requireFlags marks flags of command as mandatory.
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		if err := command.MarkFlagRequired(name); err != nil {
+			panic(err)
+		}
+	}
+}
+
+// addJSONFlag adds --json to command.
+func addJSONFlag(command *cobra.Command, enabled *bool) {
+	command.Flags().BoolVar(enabled, "json", false, "print one JSON object")
+}
+
+// printJSON writes value to the command's standard output as one JSON object.
+func printJSON(command *cobra.Command, value any) error {
+	encoder := json.NewEncoder(command.OutOrStdout())
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}
