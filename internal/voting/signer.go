@@ -1,0 +1,30 @@
+// Package voting owns what shard and root consensus share: signing votes, collecting them into
+// certificates, and the shape of the relay tree.
+package voting
+
+import (
+	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Signer holds a validator's voting key. It is safe for concurrent use. The caller enforces the rules
+// on what may be signed (S1, S5).
+type Signer struct {
+	bls crypto.BLS
+	id  protocol.ValidatorID
+	key *crypto.BLSSecretKey
+}
+
+// NewSigner returns the signer of validator id.
+func NewSigner(bls crypto.BLS, id protocol.ValidatorID, key *crypto.BLSSecretKey) *Signer {
+	return &Signer{bls: bls, id: id, key: key}
+}
+
+// ID returns the validator that owns the key.
+func (s *Signer) ID() protocol.ValidatorID { return s.id }
+
+// BLS returns the scheme that verifies the signer's signatures.
+func (s *Signer) BLS() crypto.BLS { return s.bls }
+
+// Sign returns the signature of message.
+func (s *Signer) Sign(message []byte) crypto.BLSSignature { return s.bls.Sign(s.key, message) }

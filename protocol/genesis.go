@@ -1,0 +1,150 @@
+package protocol
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/crypto"
+)
+
+const (
+	// GenesisVersion is the version of the genesis file and of the rules of the network that it starts.
+	GenesisVersion = 1
+	// MaxEndpointSize bounds ValidatorInfo.PeerAddress and APIURL, in bytes.
+	MaxEndpointSize = 512
+)
+
+// ValidatorInfo is a validator's public registration.
+type ValidatorInfo struct {
+	Identity   Address             `json:"identity"` // Its TLS key and its reward account.
+	VotingKey  crypto.BLSPublicKey `json:"voting_key"`
+	Possession crypto.BLSSignature `json:"possession"` // The proof of possession of VotingKey (S2).
+	// PeerAddress is empty for an outbound-only validator, which never leads, relays or collects votes.
+	PeerAddress string `json:"peer_address"`
+	APIURL      string `json:"api_url"`
+}
+
+// Code implements codec.Value.
+func (v *ValidatorInfo) Code(c *codec.Codec) {
+	v.Identity.Code(c)
+	v.VotingKey.Code(c)
+	v.Possession.Code(c)
+	c.Text(&v.PeerAddress, MaxEndpointSize)
+	c.Text(&v.APIURL, MaxEndpointSize)
+}
+
+// BeaconKey is the threshold key whose signatures seed the assignments.
+type BeaconKey struct {
+	GroupKey  crypto.BLSPublicKey `json:"group_key"`
+	Threshold int                 `json:"threshold"`
+	Holders   Committee           `json:"holders"` // Seat i holds share i; Keys are the public shares.
+}
+
+// Code implements codec.Value.
+func (k *BeaconKey) Code(c *codec.Codec) {
+	k.GroupKey.Code(c)
+	codec.Uint(c, &k.Threshold)
+	k.Holders.Code(c)
+}
+
+// GenesisShard commits to a shard's initial state.
+type GenesisShard struct {
+	StateRoot  Hash `json:"state_root"`
+	OutboxRoot Hash `json:"outbox_root"`
+}
+
+// Code implements codec.Value.
+func (s *GenesisShard) Code(c *codec.Codec) {
+	s.StateRoot.Code(c)
+	s.OutboxRoot.Code(c)
+}
+
+// Genesis defines a network. It is the root of trust of validators and clients.
+type Genesis struct {
+	Version                 int             `json:"version"`
+	Timestamp               Timestamp       `json:"timestamp_ms"`
+	Parameters              Parameters      `json:"parameters"`
+	Validators              []ValidatorInfo `json:"validators"` // Indexed by ValidatorID.
+	Beacon                  BeaconKey       `json:"beacon"`
+	Supply                  Amount          `json:"supply"`
+	DevelopmentAccountCount uint64          `json:"development_account_count"`
+	Shards                  []GenesisShard  `json:"shards"`
+}
+
+// ReadGenesis returns ParseGenesis of the file at path.
+func ReadGenesis(path string) (*Genesis, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read genesis file: %w", err)
+	}
+	genesis, err := ParseGenesis(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return genesis, nil
+}
+
+// ParseGenesis decodes a genesis file and calls Validate, but not VerifyKeys.
+func ParseGenesis(data []byte) (*Genesis, error) {
+	genesis := new(Genesis)
+	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(genesis); err != nil {
+		return nil, fmt.Errorf("decode genesis JSON: %w", err)
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return nil, errors.New("decode genesis JSON: trailing data after the object")
+	}
+	if err := genesis.Validate(); err != nil {
+		return nil, fmt.Errorf("invalid genesis: %w", err)
+	}
+	return genesis, nil
+}
+
+// Marshal returns the contents of the genesis file.
+func (g *Genesis) Marshal() ([]byte, error) {
+	data, err := json.MarshalIndent(g, "", "  ")
+	if err != nil {
+		return nil, fmt.Errorf("encode genesis JSON: %w", err)
+	}
+	return append(data, '\n'), nil
+}
+
+// Code implements codec.Value.
+func (g *Genesis) Code(c *codec.Codec) {
+	codec.Uint(c, &g.Version)
+	codec.Uint(c, &g.Timestamp)
+	g.Parameters.Code(c)
+	codec.List(c, &g.Validators, MaxValidators)
+	g.Beacon.Code(c)
+	codec.Uint(c, &g.Supply)
+	codec.Uint(c, &g.DevelopmentAccountCount)
+	codec.List(c, &g.Shards, MaxShards)
+}
+
+// Hash returns the hash of the binary encoding, so it does not depend on JSON formatting.
+func (g *Genesis) Hash() Hash { return crypto.SumEncoding(crypto.DomainGenesis, g.Code) }
+
+// NetworkID returns the first 16 bytes of Hash. Each call hashes the whole genesis.
+func (g *Genesis) NetworkID() NetworkID {
+	hash := g.Hash()
+	return NetworkID(hash[:])
+}
+
+// GetShardHeader returns the header of shard at height 0, which has no body and is final by definition.
+func (g *Genesis) GetShardHeader(shard ShardID) *ShardHeader {
+	return &ShardHeader{
+		Network:    g.NetworkID(),
+		Shard:      shard,
+		Timestamp:  g.Timestamp,
+		StateRoot:  g.Shards[shard].StateRoot,
+		OutboxRoot: g.Shards[shard].OutboxRoot,
+		Sent:       make([]Position, len(g.Shards)),
+		Cursors:    make([]Position, len(g.Shards)),
+	}
+}

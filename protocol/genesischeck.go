@@ -1,0 +1,95 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/salvora/salvora/internal/crypto"
+)
+
+// ErrUnsafeCommittees reports a production network whose epoch risk exceeds MaxEpochRisk.
+var ErrUnsafeCommittees = errors.New("committees are too small for a production network")
+
+// Validate checks everything but the proofs of possession.
+func (g *Genesis) Validate() error {
+	if g.Version != GenesisVersion {
+		return fmt.Errorf("genesis version is %d, expected %d", g.Version, GenesisVersion)
+	}
+	parameters, validatorCount := g.Parameters, len(g.Validators)
+	if err := parameters.Validate(); err != nil {
+		return err
+	}
+	if len(g.Shards) != parameters.ShardCount {
+		return fmt.Errorf("%d shard states for a shard count of %d", len(g.Shards), parameters.ShardCount)
+	}
+	// A committee can exceed the mean size by one seat for each cohort.
+	maxValidatorCount := min(MaxValidators, parameters.ShardCount*(MaxCommitteeSize-parameters.CohortCount))
+	err := errors.Join(
+		checkRange("validator count", validatorCount, parameters.ShardCount, maxValidatorCount),
+		checkRange("root size", parameters.RootSize, 1, validatorCount),
+		checkRange("development account count", g.DevelopmentAccountCount, 0, uint64(g.Supply/DevelopmentBalance)),
+		checkValidators(g.Validators),
+		g.Beacon.validate(validatorCount),
+	)
+	if err != nil || parameters.Development {
+		return err
+	}
+	if g.DevelopmentAccountCount > 0 {
+		return fmt.Errorf("production network has %d development accounts, whose keys are public", g.DevelopmentAccountCount)
+	}
+	if risk := parameters.ComputeEpochRisk(validatorCount); risk > MaxEpochRisk {
+		return fmt.Errorf("%w: %d validators in %d committees with a root of %d have a forgery or fork risk of %.1e "+
+			"per epoch, above the limit of %.0e; enlarge the committees or mark the network as a development network",
+			ErrUnsafeCommittees, validatorCount, parameters.ShardCount, parameters.RootSize, risk, MaxEpochRisk)
+	}
+	return nil
+}
+
+// checkValidators requires unique keys: a repeated voting key would give one signer two votes (S2).
+func checkValidators(validators []ValidatorInfo) error {
+	identities := make(map[Address]int, len(validators))
+	votingKeys := make(map[crypto.BLSPublicKey]int, len(validators))
+	hasPeerAddress := false
+	for id, validator := range validators {
+		if other, isRepeated := identities[validator.Identity]; isRepeated {
+			return fmt.Errorf("validators %d and %d have the same identity", other, id)
+		}
+		if other, isRepeated := votingKeys[validator.VotingKey]; isRepeated {
+			return fmt.Errorf("validators %d and %d have the same voting key", other, id)
+		}
+		if max(len(validator.PeerAddress), len(validator.APIURL)) > MaxEndpointSize {
+			return fmt.Errorf("peer address or API URL of validator %d exceeds %d bytes", id, MaxEndpointSize)
+		}
+		identities[validator.Identity], votingKeys[validator.VotingKey] = id, id
+		hasPeerAddress = hasPeerAddress || validator.PeerAddress != ""
+	}
+	if !hasPeerAddress {
+		return errors.New("no validator has a peer address")
+	}
+	return nil
+}
+
+func (k *BeaconKey) validate(validatorCount int) error {
+	holders := k.Holders.Members
+	if len(holders) != len(k.Holders.Keys) || len(holders) > MaxCommitteeSize {
+		return fmt.Errorf("beacon has %d holders and %d public shares, expected equal counts of at most %d",
+			len(holders), len(k.Holders.Keys), MaxCommitteeSize)
+	}
+	for seat, id := range holders {
+		if int(id) >= validatorCount || slices.Contains(holders[:seat], id) {
+			return fmt.Errorf("beacon holder %d is repeated or is not one of the %d validators", id, validatorCount)
+		}
+	}
+	return checkRange("beacon threshold", k.Threshold, 1, len(holders))
+}
+
+// VerifyKeys checks each validator's proof of possession (S2), at the cost of one pairing check each.
+func (g *Genesis) VerifyKeys() error {
+	for id, validator := range g.Validators {
+		if err := crypto.VerifyPossession(validator.VotingKey, validator.Possession); err != nil {
+			return fmt.Errorf("voting key of validator %d: %w", id, err)
+		}
+	}
+	return nil
+}

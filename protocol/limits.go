@@ -1,0 +1,37 @@
+package protocol
+
+import "time"
+
+// Limits on the size of a network.
+const (
+	SlotCount        = 1 << slotBits
+	MaxShards        = 1024
+	MaxCommitteeSize = 4096
+	MaxValidators    = 65536
+)
+
+// Limits on a transfer.
+const (
+	MaxPayees        = 256
+	MaxReferenceSize = 32
+	// MaxValidity is how far ValidUntil may lie ahead of block time. It bounds the replay table (S7).
+	MaxValidity = 120 * time.Second
+)
+
+// Limits on blocks, proofs and messages.
+const (
+	// MaxBlockPayments bounds the payees of all transfers in a shard block.
+	MaxBlockPayments = 8192
+	// MaxBlockCredits bounds the credits of all deliveries in a shard block.
+	MaxBlockCredits = 32768
+	// MaxPipelineDepth bounds the non-final blocks of a shard.
+	MaxPipelineDepth = 8
+	// MaxMessageSize bounds an encoded message, in bytes.
+	MaxMessageSize = 8 << 20
+	// MaxPayloadSize bounds an encoded ShardBody, so that a block and its envelope fit in a message.
+	MaxPayloadSize = 7 << 20
+	// MaxRootBodyItems bounds each list of a RootBody.
+	MaxRootBodyItems = 2 * MaxShards * MaxPipelineDepth
+	// MaxProofDescendants bounds RootProof.Descendants.
+	MaxProofDescendants = 16384
+)

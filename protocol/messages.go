@@ -1,0 +1,89 @@
+package protocol
+
+import "github.com/salvora/salvora/internal/codec"
+
+// messageType follows the network id in every BLS-signed message, so that a signature is valid for
+// one network and one purpose only (S5). The values are part of the protocol.
+type messageType uint8
+
+const (
+	messageShardProposal messageType = iota + 1
+	messageShardVote
+	messageTimeout
+	messageDelayReport
+	messageBeacon
+	messageReady
+	messageRoot
+)
+
+// RootVoteKind is the statement that a root member signs.
+type RootVoteKind uint8
+
+// The statements of Simplex consensus.
+const (
+	RootPropose RootVoteKind = iota
+	RootNotarize
+	RootNullify
+	RootFinalize
+)
+
+// Code implements codec.Value.
+func (k *RootVoteKind) Code(c *codec.Codec) { codec.Enum(c, k, RootFinalize) }
+
+func (n NetworkID) encodeMessage(kind messageType, codeFields func(*codec.Codec)) (message []byte) {
+	codec.WithEncoding(func(c *codec.Codec) {
+		n.Code(c)
+		codec.Uint(c, &kind)
+		codeFields(c)
+	}, func(encoding []byte) { message = append(message, encoding...) })
+	return message
+}
+
+// ShardProposalMessage returns what a leader signs to propose block.
+func (n NetworkID) ShardProposalMessage(block BlockReference) []byte {
+	return n.encodeMessage(messageShardProposal, block.Code)
+}
+
+// ShardVoteMessage returns what a member signs once it has validated, executed and fsynced block (S1).
+func (n NetworkID) ShardVoteMessage(block BlockReference) []byte {
+	return n.encodeMessage(messageShardVote, block.Code)
+}
+
+// TimeoutMessage returns what a member signs to end a term, or its leader to resign.
+func (n NetworkID) TimeoutMessage(shard ShardID, term TermNumber) []byte {
+	return n.encodeMessage(messageTimeout, func(c *codec.Codec) {
+		codec.Uint(c, &shard)
+		codec.Uint(c, &term)
+	})
+}
+
+// DelayReportMessage returns what a leader signs to report each seat's vote delay for block.
+func (n NetworkID) DelayReportMessage(block BlockReference, delays []uint16) []byte {
+	return n.encodeMessage(messageDelayReport, func(c *codec.Codec) {
+		block.Code(c)
+		codec.UintList(c, &delays, MaxCommitteeSize)
+	})
+}
+
+// BeaconMessage returns the message whose threshold signature is the seed of epoch's assignment.
+func (n NetworkID) BeaconMessage(epoch Epoch) []byte {
+	return n.encodeMessage(messageBeacon, func(c *codec.Codec) { codec.Uint(c, &epoch) })
+}
+
+// ReadyMessage returns what a validator signs once it holds the state of the shard it serves in epoch.
+func (n NetworkID) ReadyMessage(epoch Epoch, shard ShardID) []byte {
+	return n.encodeMessage(messageReady, func(c *codec.Codec) {
+		codec.Uint(c, &epoch)
+		codec.Uint(c, &shard)
+	})
+}
+
+// RootMessage returns what a root member signs for a view. blockHash is zero for RootNullify.
+func (n NetworkID) RootMessage(kind RootVoteKind, epoch Epoch, view View, blockHash Hash) []byte {
+	return n.encodeMessage(messageRoot, func(c *codec.Codec) {
+		kind.Code(c)
+		codec.Uint(c, &epoch)
+		codec.Uint(c, &view)
+		blockHash.Code(c)
+	})
+}

@@ -1,0 +1,132 @@
+package protocol
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/salvora/salvora/internal/codec"
+)
+
+// Upper bounds of Parameters, which keep arithmetic on them far from overflow.
+const (
+	maxCohorts           = 64
+	maxWindowEpochs      = 256
+	maxCreditBacklog     = 1 << 32
+	maxParameterDuration = 365 * 24 * time.Hour
+)
+
+// Parameters are the constants of one network, fixed at genesis.
+type Parameters struct {
+	ShardCount       int      `json:"shard_count"`
+	RootSize         int      `json:"root_size"`          // Seats of the root committee.
+	CohortCount      int      `json:"cohort_count"`       // One cohort is reassigned each epoch.
+	WindowEpochs     int      `json:"window_epochs"`      // Epochs of evidence in a score.
+	Development      bool     `json:"development"`        // Permits unsafe committee sizes and development accounts.
+	Fee              Amount   `json:"fee"`                // For each payee.
+	MaxCreditBacklog Position `json:"max_credit_backlog"` // Unapplied credits above which a destination is busy.
+
+	EpochDuration     time.Duration `json:"epoch_duration_ns"`
+	TermDuration      time.Duration `json:"term_duration_ns"`
+	SampleInterval    time.Duration `json:"sample_interval_ns"`     // Between blocks whose votes are evidence.
+	RootInterval      time.Duration `json:"root_interval_ns"`       // Between root blocks.
+	RootTimeout       time.Duration `json:"root_timeout_ns"`        // Until root members nullify a view.
+	BlockInterval     time.Duration `json:"block_interval_ns"`      // Between blocks of a shard under load.
+	IdleBlockInterval time.Duration `json:"idle_block_interval_ns"` // Between empty blocks of a shard.
+	LeaderTimeout     time.Duration `json:"leader_timeout_ns"`      // Until members time out a shard leader.
+}
+
+// DefaultParameters returns the parameters of a production network without fees. The root committee
+// has every validator up to 400, then 400 of 1,000, rising to 600 of 4,000.
+func DefaultParameters(validatorCount, shardCount int, epochDuration time.Duration) Parameters {
+	round := 250 * time.Millisecond
+	if validatorCount > 400 {
+		round *= 2
+	}
+	return Parameters{
+		ShardCount:        shardCount,
+		RootSize:          min(validatorCount, 400+max(validatorCount-1000, 0)/15, 600),
+		CohortCount:       4,
+		WindowEpochs:      8,
+		MaxCreditBacklog:  4 * MaxBlockCredits,
+		EpochDuration:     epochDuration,
+		TermDuration:      min(max(epochDuration/3, 3*time.Second), 20*time.Second).Truncate(time.Millisecond),
+		SampleInterval:    (epochDuration / 8).Truncate(time.Millisecond),
+		RootInterval:      round,
+		RootTimeout:       4 * round,
+		BlockInterval:     round,
+		IdleBlockInterval: 3 * round,
+		LeaderTimeout:     8 * round,
+	}
+}
+
+// Code implements codec.Value.
+func (p *Parameters) Code(c *codec.Codec) {
+	codec.Uint(c, &p.ShardCount)
+	codec.Uint(c, &p.RootSize)
+	codec.Uint(c, &p.CohortCount)
+	codec.Uint(c, &p.WindowEpochs)
+	c.Bool(&p.Development)
+	codec.Uint(c, &p.Fee)
+	codec.Uint(c, &p.MaxCreditBacklog)
+	for _, duration := range p.listDurations() {
+		codec.Uint(c, duration.value)
+	}
+}
+
+type namedDuration struct {
+	name  string
+	value *time.Duration
+}
+
+// listDurations returns the duration fields in encoding order.
+func (p *Parameters) listDurations() []namedDuration {
+	return []namedDuration{
+		{"epoch duration", &p.EpochDuration},
+		{"term duration", &p.TermDuration},
+		{"sample interval", &p.SampleInterval},
+		{"root interval", &p.RootInterval},
+		{"root timeout", &p.RootTimeout},
+		{"block interval", &p.BlockInterval},
+		{"idle block interval", &p.IdleBlockInterval},
+		{"leader timeout", &p.LeaderTimeout},
+	}
+}
+
+// Validate reports every parameter that is out of range.
+func (p Parameters) Validate() error {
+	errs := []error{
+		checkRange("shard count", p.ShardCount, 1, MaxShards),
+		checkRange("root size", p.RootSize, 1, MaxCommitteeSize),
+		checkRange("cohort count", p.CohortCount, 1, maxCohorts),
+		checkRange("window epochs", p.WindowEpochs, 1, maxWindowEpochs),
+		checkRange("fee", p.Fee, 0, MaxAmount/MaxBlockPayments),
+		checkRange("max credit backlog", p.MaxCreditBacklog, 1, maxCreditBacklog),
+	}
+	for _, duration := range p.listDurations() {
+		errs = append(errs, checkRange(duration.name, *duration.value, time.Millisecond, maxParameterDuration))
+	}
+	// A timeout that expires before a correct leader's next block would halt the network.
+	if p.RootTimeout <= p.RootInterval {
+		errs = append(errs, fmt.Errorf("root timeout %v does not exceed root interval %v", p.RootTimeout, p.RootInterval))
+	}
+	if interval := max(p.BlockInterval, p.IdleBlockInterval); p.LeaderTimeout <= interval {
+		errs = append(errs, fmt.Errorf("leader timeout %v does not exceed block interval %v", p.LeaderTimeout, interval))
+	}
+	return errors.Join(errs...)
+}
+
+func checkRange[T cmp.Ordered](name string, value, minimum, maximum T) error {
+	if value < minimum || value > maximum {
+		return fmt.Errorf("%s %v is outside the range [%v, %v]", name, value, minimum, maximum)
+	}
+	return nil
+}
+
+// IsSample reports whether header is the first block of its SampleInterval. Votes for sample blocks
+// are the evidence of trust and capacity.
+func (p Parameters) IsSample(parent, header *ShardHeader) bool {
+	interval := Timestamp(p.SampleInterval.Milliseconds())
+	return header.Timestamp/interval != parent.Timestamp/interval
+}

@@ -1,0 +1,58 @@
+package protocol
+
+import "math"
+
+const (
+	// MaxEpochRisk is the highest ComputeEpochRisk that the genesis of a production network may have.
+	MaxEpochRisk = 1e-9
+
+	attackerPercent     = 20 // The assumed share of validators that attackers control.
+	rootEligiblePercent = 90 // The most trusted share of validators, from which the root is drawn.
+)
+
+// ComputeEpochRisk bounds the probability that, in one epoch, attackers with 20% of validatorCount
+// validators hold a quorum of some shard committee or enough root seats to fork. p must be valid.
+// The result uses floating point, so it is never an input to replicated state.
+func (p Parameters) ComputeEpochRisk(validatorCount int) float64 {
+	// Each cohort gives a committee one seat for each full stratum, and at most one for the partial one.
+	seatsPerRound := p.CohortCount * p.ShardCount
+	minSize := p.CohortCount * (validatorCount / seatsPerRound)
+	maxSize := p.CohortCount * ((validatorCount + seatsPerRound - 1) / seatsPerRound)
+	var forgeryRisk float64
+	for size := minSize; size <= maxSize; size++ {
+		forgeryRisk = max(forgeryRisk, computeForgeryRisk(size))
+	}
+	return min(float64(p.ShardCount)*forgeryRisk+computeForkRisk(validatorCount, p.RootSize), 1)
+}
+
+// computeForgeryRisk returns the binomial tail from the ShardQuorum of seatCount seats.
+func computeForgeryRisk(seatCount int) (risk float64) {
+	const share = attackerPercent / 100.0
+	for count := ShardQuorum(seatCount); count <= seatCount; count++ {
+		risk += math.Exp(computeLogBinomial(seatCount, count) +
+			float64(count)*math.Log(share) + float64(seatCount-count)*math.Log(1-share))
+	}
+	return risk
+}
+
+// computeForkRisk returns the hypergeometric tail from the overlap of two root quorums, when every
+// attacker is eligible for the root.
+func computeForkRisk(validatorCount, rootSize int) (risk float64) {
+	eligibleCount := max(validatorCount*rootEligiblePercent/100, rootSize)
+	attackerCount := validatorCount * attackerPercent / 100
+	for count := 2*RootQuorum(rootSize) - rootSize; count <= min(rootSize, attackerCount); count++ {
+		risk += math.Exp(computeLogBinomial(attackerCount, count) +
+			computeLogBinomial(eligibleCount-attackerCount, rootSize-count) - computeLogBinomial(eligibleCount, rootSize))
+	}
+	return risk
+}
+
+// computeLogBinomial returns the natural logarithm of n choose k.
+func computeLogBinomial(n, k int) float64 {
+	return computeLogFactorial(n) - computeLogFactorial(k) - computeLogFactorial(n-k)
+}
+
+func computeLogFactorial(n int) float64 {
+	result, _ := math.Lgamma(float64(n + 1))
+	return result
+}

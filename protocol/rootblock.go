@@ -1,0 +1,148 @@
+package protocol
+
+import (
+	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/crypto"
+)
+
+// RootBlockKind is a root block's role in its epoch.
+type RootBlockKind uint8
+
+const (
+	// RootOrdinary is any block before the closing block.
+	RootOrdinary RootBlockKind = iota
+	// RootClosing is the last applied block of its epoch.
+	RootClosing
+	// RootFiller is an empty descendant of a closing block. It only helps to finalize that block, and is
+	// never applied (S5).
+	RootFiller
+)
+
+// RootHeader commits to a root block's body and to the shard headers that are final with it.
+type RootHeader struct {
+	Network    NetworkID
+	Epoch      Epoch
+	View       View
+	Height     RootHeight
+	Parent     Hash
+	ParentView View // 0 for the first block of an epoch.
+	Timestamp  Timestamp
+	Kind       RootBlockKind
+	BodyHash   Hash
+	// HeadersRoot is the list tree of each shard's head hash after this block, by shard, followed by
+	// the hashes of the body's other headers in body order.
+	HeadersRoot   Hash
+	NextCommittee Hash // Closing blocks only: Committee.Hash of the next epoch's root committee.
+	StateHash     Hash // Closing blocks only: the hash of the root state that opens the next epoch.
+}
+
+// Code implements codec.Value.
+func (h *RootHeader) Code(c *codec.Codec) {
+	h.Network.Code(c)
+	codec.Uint(c, &h.Epoch)
+	codec.Uint(c, &h.View)
+	codec.Uint(c, &h.Height)
+	h.Parent.Code(c)
+	codec.Uint(c, &h.ParentView)
+	codec.Uint(c, &h.Timestamp)
+	codec.Enum(c, &h.Kind, RootFiller)
+	h.BodyHash.Code(c)
+	h.HeadersRoot.Code(c)
+	h.NextCommittee.Code(c)
+	h.StateHash.Code(c)
+}
+
+// Hash returns the block hash.
+func (h *RootHeader) Hash() Hash { return crypto.SumEncoding(crypto.DomainRootHeader, h.Code) }
+
+// RootBody is the input of a root block. It never holds transfers.
+type RootBody struct {
+	Headers  []*CertifiedHeader
+	Timeouts []*TimeoutCertificate
+	Reports  []*VoteReport
+	Ready    []*ReadyCertificate
+	Seed     *crypto.BLSSignature // The beacon's signature of the next epoch's BeaconMessage.
+}
+
+// Code implements codec.Value.
+func (b *RootBody) Code(c *codec.Codec) {
+	codec.PointerList(c, &b.Headers, MaxRootBodyItems)
+	codec.PointerList(c, &b.Timeouts, MaxRootBodyItems)
+	codec.PointerList(c, &b.Reports, MaxRootBodyItems)
+	codec.PointerList(c, &b.Ready, MaxRootBodyItems)
+	codec.Optional(c, &b.Seed)
+}
+
+// Hash returns the value of RootHeader.BodyHash.
+func (b *RootBody) Hash() Hash { return crypto.SumEncoding(crypto.DomainRootBody, b.Code) }
+
+// RootBlock is a block of the root chain.
+type RootBlock struct {
+	Header RootHeader
+	Body   RootBody
+}
+
+// Code implements codec.Value.
+func (b *RootBlock) Code(c *codec.Codec) {
+	b.Header.Code(c)
+	b.Body.Code(c)
+}
+
+// CertifiedHeader is a shard header with a ShardQuorum's signature of its ShardVoteMessage (S3).
+type CertifiedHeader struct {
+	Header      ShardHeader
+	Certificate Certificate
+}
+
+// Code implements codec.Value.
+func (h *CertifiedHeader) Code(c *codec.Codec) {
+	h.Header.Code(c)
+	h.Certificate.Code(c)
+}
+
+// TimeoutCertificate holds signatures of a TimeoutMessage. It ends the term if a TimeoutQuorum or the
+// term's own leader signed.
+type TimeoutCertificate struct {
+	Shard       ShardID
+	Term        TermNumber
+	Certificate Certificate
+}
+
+// Code implements codec.Value.
+func (t *TimeoutCertificate) Code(c *codec.Codec) {
+	codec.Uint(c, &t.Shard)
+	codec.Uint(c, &t.Term)
+	t.Certificate.Code(c)
+}
+
+// VoteReport is evidence of who voted for a sample block. A member whose vote the leader omitted
+// sends a report of its own, without Delays.
+type VoteReport struct {
+	Block           BlockReference
+	Votes           Certificate         // One or more signatures of ShardVoteMessage.
+	Delays          []uint16            // Milliseconds by seat, 0 for no vote. Only from the term's leader.
+	LeaderSignature crypto.BLSSignature // Of DelayReportMessage, if there are Delays.
+}
+
+// Code implements codec.Value.
+func (r *VoteReport) Code(c *codec.Codec) {
+	r.Block.Code(c)
+	r.Votes.Code(c)
+	codec.UintList(c, &r.Delays, MaxCommitteeSize)
+	r.LeaderSignature.Code(c)
+}
+
+// ReadyCertificate holds one or more signatures of a ReadyMessage, by seats of the committee that
+// serves Shard in the next Epoch.
+type ReadyCertificate struct {
+	Epoch       Epoch
+	Shard       ShardID
+	Certificate Certificate
+}
+
+// Code implements codec.Value.
+func (r *ReadyCertificate) Code(c *codec.Codec) {
+	codec.Uint(c, &r.Epoch)
+	codec.Uint(c, &r.Shard)
+	r.Certificate.Code(c)
+}

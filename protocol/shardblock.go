@@ -1,0 +1,185 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/merkle"
+)
+
+// CheckpointInterval is the largest distance between two checkpoints of a shard, in blocks.
+const CheckpointInterval = 1024
+
+// ErrInvalidPayload reports a body that is oversized or is not the one that its header commits to.
+var ErrInvalidPayload = errors.New("invalid block payload")
+
+// ShardHeader commits to a shard block's body and to the state after it.
+type ShardHeader struct {
+	Network       NetworkID
+	Shard         ShardID
+	Epoch         Epoch
+	Term          TermNumber
+	Height        Height
+	Parent        Hash
+	RootHeight    RootHeight // The final root block that the block executed against.
+	Timestamp     Timestamp  // Block time: the timestamp of the root block at RootHeight.
+	Closing       bool       // Marks the last block of its term.
+	PayloadRoot   Hash       // ShardBody.Hash.
+	PayloadSize   uint32     // The length of the encoded body.
+	TransferCount uint32
+	OutcomeRoot   Hash       // The list tree of Outcome.Hash, in transfer order.
+	StateRoot     Hash       // Commits to the slots that the shard owns.
+	OutboxRoot    Hash       // The list tree of the stream digests, by destination.
+	Fees          Amount     // Collected since genesis; part of the supply.
+	Sent          []Position // Credits appended since genesis, by destination; 0 at index Shard.
+	Cursors       []Position // Credits applied since genesis, by source; 0 at index Shard.
+}
+
+// Code implements codec.Value.
+func (h *ShardHeader) Code(c *codec.Codec) {
+	h.Network.Code(c)
+	codec.Uint(c, &h.Shard)
+	codec.Uint(c, &h.Epoch)
+	codec.Uint(c, &h.Term)
+	codec.Uint(c, &h.Height)
+	h.Parent.Code(c)
+	codec.Uint(c, &h.RootHeight)
+	codec.Uint(c, &h.Timestamp)
+	c.Bool(&h.Closing)
+	h.PayloadRoot.Code(c)
+	codec.Uint(c, &h.PayloadSize)
+	codec.Uint(c, &h.TransferCount)
+	h.OutcomeRoot.Code(c)
+	h.StateRoot.Code(c)
+	h.OutboxRoot.Code(c)
+	codec.Uint(c, &h.Fees)
+	codec.UintList(c, &h.Sent, MaxShards)
+	codec.UintList(c, &h.Cursors, MaxShards)
+}
+
+// Hash returns the block hash.
+func (h *ShardHeader) Hash() Hash { return crypto.SumEncoding(crypto.DomainShardHeader, h.Code) }
+
+// Reference returns what proposals and votes for the block sign.
+func (h *ShardHeader) Reference() BlockReference {
+	return BlockReference{Shard: h.Shard, Epoch: h.Epoch, Term: h.Term, Height: h.Height, Hash: h.Hash()}
+}
+
+// IsCheckpoint reports whether members keep a snapshot of the state after header: at the first block
+// of each epoch and at each multiple of CheckpointInterval. parent may be nil at height 0.
+func IsCheckpoint(parent, header *ShardHeader) bool {
+	return header.Height%CheckpointInterval == 0 || header.Epoch != parent.Epoch
+}
+
+// BlockReference identifies a shard block. Two signed references show a conflict without the headers.
+type BlockReference struct {
+	Shard  ShardID
+	Epoch  Epoch
+	Term   TermNumber
+	Height Height
+	Hash   Hash
+}
+
+// Code implements codec.Value.
+func (r *BlockReference) Code(c *codec.Codec) {
+	codec.Uint(c, &r.Shard)
+	codec.Uint(c, &r.Epoch)
+	codec.Uint(c, &r.Term)
+	codec.Uint(c, &r.Height)
+	r.Hash.Code(c)
+}
+
+// Delivery is a run of credit batches from one stream, with its proof (S9). A stream is a hash chain
+// of its batches, so any later header of the source proves a batch.
+type Delivery struct {
+	Source       ShardID
+	Height       Height      // The source header that the delivery is proved against.
+	Start        Position    // The position of the first credit.
+	Batches      [][]Payment // One for each source block that credited the destination.
+	LaterBatches []Hash      // The hashes of the batches that follow, up to Height.
+	Path         merkle.Path // From the stream digest at Height to OutboxRoot.
+}
+
+// Code implements codec.Value.
+func (d *Delivery) Code(c *codec.Codec) {
+	codec.Uint(c, &d.Source)
+	codec.Uint(c, &d.Height)
+	codec.Uint(c, &d.Start)
+	codec.ListFunc(c, &d.Batches, MaxBlockCredits, func(c *codec.Codec, batch *[]Payment) {
+		codec.List(c, batch, MaxBlockPayments)
+	})
+	codec.List(c, &d.LaterBatches, MaxPayloadSize/crypto.HashSize)
+	d.Path.Code(c)
+}
+
+// End returns the position after the last credit.
+func (d *Delivery) End() Position {
+	end := d.Start
+	for _, batch := range d.Batches {
+		end += Position(len(batch))
+	}
+	return end
+}
+
+// ShardBody is the input of a shard block. With the parent state, it determines the next state.
+type ShardBody struct {
+	Deliveries   []*Delivery
+	Transfers    []*Transfer
+	Results      []Result   // One for each transfer.
+	Acknowledged []Position // Each destination's final cursor at RootHeight, which prunes the outbox (S9).
+	Padding      []byte     // Enlarges a block that measures its voters' capacity.
+}
+
+// Code implements codec.Value.
+func (b *ShardBody) Code(c *codec.Codec) {
+	codec.PointerList(c, &b.Deliveries, MaxBlockCredits)
+	codec.PointerList(c, &b.Transfers, MaxBlockPayments)
+	codec.List(c, &b.Results, MaxBlockPayments)
+	codec.UintList(c, &b.Acknowledged, MaxShards)
+	c.Bytes(&b.Padding, MaxPayloadSize)
+}
+
+// Hash returns the value of ShardHeader.PayloadRoot.
+func (b *ShardBody) Hash() Hash {
+	hash, _ := b.ComputeHashAndSize()
+	return hash
+}
+
+// ComputeHashAndSize returns ShardHeader.PayloadRoot and PayloadSize from one encoding pass.
+func (b *ShardBody) ComputeHashAndSize() (hash Hash, size uint32) {
+	codec.WithEncoding(b.Code, func(encoding []byte) {
+		hash, size = crypto.Sum(crypto.DomainShardBody, encoding), uint32(len(encoding))
+	})
+	return hash, size
+}
+
+// ShardBlock is a block of one shard's chain.
+type ShardBlock struct {
+	Header ShardHeader
+	Body   ShardBody
+}
+
+// Code implements codec.Value.
+func (b *ShardBlock) Code(c *codec.Codec) {
+	b.Header.Code(c)
+	b.Body.Code(c)
+}
+
+// CheckPayload checks the body against the header's PayloadRoot, PayloadSize and TransferCount.
+func (b *ShardBlock) CheckPayload() error {
+	hash, size := b.Body.ComputeHashAndSize()
+	switch count := int(b.Header.TransferCount); {
+	case size > MaxPayloadSize:
+		return fmt.Errorf("%w: %d bytes exceed the limit of %d", ErrInvalidPayload, size, MaxPayloadSize)
+	case len(b.Body.Transfers) != count || len(b.Body.Results) != count:
+		return fmt.Errorf("%w: %d transfers and %d results, expected %d of each",
+			ErrInvalidPayload, len(b.Body.Transfers), len(b.Body.Results), count)
+	case size != b.Header.PayloadSize:
+		return fmt.Errorf("%w: size is %d bytes, expected %d", ErrInvalidPayload, size, b.Header.PayloadSize)
+	case hash != b.Header.PayloadRoot:
+		return fmt.Errorf("%w: hash is %s, expected %s", ErrInvalidPayload, hash, b.Header.PayloadRoot)
+	}
+	return nil
+}

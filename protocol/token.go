@@ -1,0 +1,81 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/salvora/salvora/internal/codec"
+)
+
+// tokenFormat lists a version, then the fields of a Token in declaration order.
+const tokenFormat = "t1.%d.%d.%d.%d"
+
+// ErrInvalidToken is wrapped by every error of ParseToken.
+var ErrInvalidToken = errors.New("invalid read token")
+
+// Token identifies a committed write that a later read of Destination must reflect (S11).
+type Token struct {
+	RootHeight  RootHeight // A root height at which the write is final.
+	Source      ShardID
+	Destination ShardID
+	Position    Position // The stream position after the write, or its Height if Source is Destination.
+}
+
+// GetTokens returns the tokens of outcome, whose transfer executed in or before proof.Header: the
+// payer's shard first, then each destination. The transfer is settled once each token is reflected by
+// a final header of its Destination.
+func GetTokens(proof *HeaderProof, outcome *Outcome) []Token {
+	header := &proof.Header
+	token := Token{RootHeight: proof.Root.Header.Height, Source: header.Shard, Destination: header.Shard, Position: Position(header.Height)}
+	tokens := append(make([]Token, 0, 2), token)
+	for index, position := range header.Sent {
+		token.Destination, token.Position = ShardID(index), position
+		if token.Destination != header.Shard && outcome.DestinationMask&GetDestinationBit(token.Destination) != 0 {
+			tokens = append(tokens, token)
+		}
+	}
+	return tokens
+}
+
+// Reflects reports whether the state after h includes the write of token. A token for another
+// destination requires nothing of this shard.
+func (h *ShardHeader) Reflects(token Token) bool {
+	switch {
+	case token.Destination != h.Shard:
+		return true
+	case token.Source == h.Shard:
+		return Position(h.Height) >= token.Position
+	}
+	return int(token.Source) < len(h.Cursors) && h.Cursors[token.Source] >= token.Position
+}
+
+// ParseToken is the inverse of Token.String. It ignores surrounding whitespace.
+func ParseToken(text string) (Token, error) {
+	var token Token
+	text = strings.TrimSpace(text)
+	_, err := fmt.Sscanf(text, tokenFormat, &token.RootHeight, &token.Source, &token.Destination, &token.Position)
+	if err != nil || token.String() != text {
+		return Token{}, fmt.Errorf("%w %.80q: expected t1.ROOT_HEIGHT.SOURCE.DESTINATION.POSITION", ErrInvalidToken, text)
+	}
+	return token, nil
+}
+
+// String returns the text form.
+func (t Token) String() string {
+	return fmt.Sprintf(tokenFormat, t.RootHeight, t.Source, t.Destination, t.Position)
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (t Token) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (t *Token) UnmarshalText(text []byte) error { return unmarshalText(t, text, ParseToken) }
+
+// Code implements codec.Value.
+func (t *Token) Code(c *codec.Codec) {
+	codec.Uint(c, &t.RootHeight)
+	codec.Uint(c, &t.Source)
+	codec.Uint(c, &t.Destination)
+	codec.Uint(c, &t.Position)
+}

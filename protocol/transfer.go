@@ -1,0 +1,149 @@
+package protocol
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+
+	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/crypto"
+)
+
+const transferVersion = 1
+
+// Errors of a transfer that is invalid in every state. See also ErrWrongNetwork and ErrAmountOverflow.
+var (
+	ErrNoPayments       = errors.New("transfer has no payments")
+	ErrTooManyPayees    = errors.New("too many payees")
+	ErrReferenceTooLong = errors.New("reference is too long")
+	ErrZeroAmount       = errors.New("amount is zero")
+	ErrInvalidSignature = errors.New("invalid payer signature")
+)
+
+// TransferID is chosen by the payer, normally at random. Its text form is hexadecimal.
+type TransferID [16]byte
+
+// Code implements codec.Value.
+func (id *TransferID) Code(c *codec.Codec) { c.Fixed(id[:]) }
+
+// String returns the id in hexadecimal.
+func (id TransferID) String() string { return hex.EncodeToString(id[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (id TransferID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (id *TransferID) UnmarshalText(text []byte) error {
+	return crypto.DecodeHex(id[:], text, "transfer id")
+}
+
+// TransferKey identifies a (payer, id) pair, which gets at most one outcome (S7).
+type TransferKey = Hash
+
+// ComputeTransferKey returns the key of the transfer that payer numbered id.
+func ComputeTransferKey(payer Address, id TransferID) TransferKey {
+	return crypto.Sum(crypto.DomainTransferKey, payer[:], id[:])
+}
+
+// Payment is an amount for a payee: an entry of a transfer, or a credit in a stream.
+type Payment struct {
+	Payee  Address
+	Amount Amount
+}
+
+// Code implements codec.Value.
+func (p *Payment) Code(c *codec.Codec) {
+	p.Payee.Code(c)
+	codec.Uint(c, &p.Amount)
+}
+
+// Transfer is a payer's signed order for one or more payments, which apply atomically.
+type Transfer struct {
+	Network    NetworkID
+	Payer      Address
+	ID         TransferID
+	ValidUntil Timestamp // The last block time at which the transfer may execute.
+	Reference  []byte    // Opaque to the ledger.
+	Payments   []Payment
+	Signature  [64]byte
+}
+
+// Code implements codec.Value.
+func (t *Transfer) Code(c *codec.Codec) {
+	t.codeBody(c)
+	c.Fixed(t.Signature[:])
+}
+
+func (t *Transfer) codeBody(c *codec.Codec) {
+	codeVersion(c, "transfer", transferVersion)
+	t.Network.Code(c)
+	t.Payer.Code(c)
+	t.ID.Code(c)
+	codec.Uint(c, &t.ValidUntil)
+	c.Bytes(&t.Reference, MaxReferenceSize)
+	codec.List(c, &t.Payments, MaxPayees)
+}
+
+// Key returns the transfer's key in the replay table.
+func (t *Transfer) Key() TransferKey { return ComputeTransferKey(t.Payer, t.ID) }
+
+// BodyHash returns the hash of every field but Signature. It is the message that the payer signs.
+func (t *Transfer) BodyHash() Hash { return crypto.SumEncoding(crypto.DomainTransferBody, t.codeBody) }
+
+// Sign sets Signature. It is valid only if Payer is the public key of key.
+func (t *Transfer) Sign(key *SigningKey) {
+	hash := t.BodyHash()
+	t.Signature = key.Sign(hash[:])
+}
+
+// Total returns the sum of the payments, without fees. It saturates for a transfer that fails Validate.
+func (t *Transfer) Total() (total Amount) {
+	for index := range t.Payments {
+		total += min(t.Payments[index].Amount, MaxAmount-total)
+	}
+	return total
+}
+
+// Validate checks everything that needs neither the state, the time nor the signature.
+func (t *Transfer) Validate(network NetworkID) error {
+	if err := network.checkMatch(t.Network); err != nil {
+		return err
+	}
+	switch {
+	case len(t.Payments) == 0:
+		return ErrNoPayments
+	case len(t.Payments) > MaxPayees:
+		return fmt.Errorf("%w: %d exceed the limit of %d", ErrTooManyPayees, len(t.Payments), MaxPayees)
+	case len(t.Reference) > MaxReferenceSize:
+		return fmt.Errorf("%w: %d bytes exceed the limit of %d", ErrReferenceTooLong, len(t.Reference), MaxReferenceSize)
+	}
+	remaining := MaxAmount
+	for index := range t.Payments {
+		amount := t.Payments[index].Amount
+		if amount == 0 {
+			return fmt.Errorf("payment %d: %w", index, ErrZeroAmount)
+		}
+		if amount > remaining {
+			return fmt.Errorf("sum of payments 0 to %d: %w", index, ErrAmountOverflow)
+		}
+		remaining -= amount
+	}
+	return nil
+}
+
+// VerifySignature checks the payer's signature. VerifySignatures is faster for many transfers.
+func (t *Transfer) VerifySignature() error {
+	if hash := t.BodyHash(); !crypto.VerifySignature(t.Payer, hash[:], t.Signature) {
+		return fmt.Errorf("%w: transfer %s is not signed by %s", ErrInvalidSignature, t.ID, t.Payer)
+	}
+	return nil
+}
+
+// VerifySignatures returns, in ascending order, the indices of the transfers that fail VerifySignature.
+func VerifySignatures(transfers []*Transfer) (invalidIndices []int) {
+	entries := make([]crypto.SignedHash, len(transfers))
+	for index, transfer := range transfers {
+		entries[index] = crypto.SignedHash{PublicKey: transfer.Payer, Hash: transfer.BodyHash(), Signature: transfer.Signature}
+	}
+	return crypto.VerifyBatch(entries)
+}
