@@ -1,0 +1,102 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+)
+
+// MaxRecordSize bounds the data of one log record or chunk.
+const MaxRecordSize = 1 << 30
+
+const (
+	formatVersion = 1
+	// A record is: CRC-32C of the rest (4 bytes), data length (4), key (8), data. Integers are little-endian.
+	checksumSize     = 4
+	keyOffset        = 8
+	recordHeaderSize = 16
+)
+
+// record is the unit of framing in every file.
+type record struct {
+	key  uint64
+	data []byte
+}
+
+func (r record) getSize() int64 { return recordHeaderSize + int64(len(r.data)) }
+
+func (r record) checkSize() error {
+	if len(r.data) > MaxRecordSize {
+		return fmt.Errorf("record of %d bytes exceeds the limit of %d", len(r.data), MaxRecordSize)
+	}
+	return nil
+}
+
+func (r record) appendTo(buffer []byte) []byte {
+	var header [recordHeaderSize]byte
+	binary.LittleEndian.PutUint32(header[checksumSize:], uint32(len(r.data)))
+	binary.LittleEndian.PutUint64(header[keyOffset:], r.key)
+	binary.LittleEndian.PutUint32(header[:], computeChecksum(header[:], r.data))
+	return append(append(buffer, header[:]...), r.data...)
+}
+
+func computeChecksum(header, data []byte) uint32 {
+	table := crc32.MakeTable(crc32.Castagnoli)
+	return crc32.Update(crc32.Checksum(header[checksumSize:], table), table, data)
+}
+
+// readRecord reads the record at offset, which must lie before end. A damaged length therefore
+// cannot cause an allocation larger than the file.
+func readRecord(file File, offset, end int64) (record, error) {
+	if offset < 0 || offset > end-recordHeaderSize {
+		return record{}, fmt.Errorf("%w: no record fits at offset %d of %d bytes", ErrCorrupt, offset, end)
+	}
+	header, err := readRange(file, offset, recordHeaderSize)
+	if err != nil {
+		return record{}, err
+	}
+	length := int64(binary.LittleEndian.Uint32(header[checksumSize:]))
+	if length > end-offset-recordHeaderSize {
+		return record{}, fmt.Errorf("%w: record of %d bytes at offset %d is truncated", ErrCorrupt, length, offset)
+	}
+	data, err := readRange(file, offset+recordHeaderSize, length)
+	if err != nil {
+		return record{}, err
+	}
+	if binary.LittleEndian.Uint32(header) != computeChecksum(header, data) {
+		return record{}, fmt.Errorf("%w: checksum mismatch at offset %d", ErrCorrupt, offset)
+	}
+	return record{key: binary.LittleEndian.Uint64(header[keyOffset:]), data: data}, nil
+}
+
+func readRange(file File, offset, length int64) ([]byte, error) {
+	data := make([]byte, length)
+	count, err := file.ReadAt(data, offset)
+	switch {
+	case count == len(data):
+		return data, nil
+	case errors.Is(err, io.EOF):
+		return nil, fmt.Errorf("%w: file ends within %d bytes of offset %d", ErrCorrupt, length, offset)
+	default:
+		return nil, err
+	}
+}
+
+// newFileHeader returns the first record of a file: its key is the version and its data the format name.
+func newFileHeader(format string) record { return record{key: formatVersion, data: []byte(format)} }
+
+// readFileHeader checks the first record of a file of size bytes and returns the offset of the second.
+func readFileHeader(file File, size int64, format string) (int64, error) {
+	header, err := readRecord(file, 0, size)
+	switch {
+	case err != nil:
+		return 0, err
+	case string(header.data) != format:
+		return 0, fmt.Errorf("%w: file header does not name the format %q", ErrCorrupt, format)
+	case header.key != formatVersion:
+		return 0, fmt.Errorf("%w %d, expected %d", ErrUnsupportedVersion, header.key, formatVersion)
+	}
+	return header.getSize(), nil
+}
