@@ -1,0 +1,171 @@
+// Package keys owns the secret key files of accounts, validators and beacon share holders.
+//
+// A key file is JSON, is readable only by its owner, and is never overwritten.
+package keys
+
+import (
+	"crypto/rand"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	fileVersion = 1
+	maxFileSize = 4096
+)
+
+// Validator holds the secret keys of one validator.
+type Validator struct {
+	Identity    *crypto.SigningKey // authenticates connections and owns the reward account
+	Voting      *crypto.BLSSecretKey
+	BeaconShare *crypto.BLSSecretKey // nil for a non-holder; stored in a file of its own
+}
+
+// GenerateAccount returns a new random account key.
+func GenerateAccount() *crypto.SigningKey { return crypto.NewSigningKey(generateSeed()) }
+
+// GenerateValidator returns new random validator keys.
+func GenerateValidator() *Validator {
+	return &Validator{Identity: GenerateAccount(), Voting: crypto.NewBLSSecretKey(generateSeed())}
+}
+
+func generateSeed() (seed [32]byte) {
+	_, _ = rand.Read(seed[:]) // crypto/rand.Read never returns an error.
+	return seed
+}
+
+// BuildInfo returns the validator's public registry entry.
+func (v *Validator) BuildInfo(peerAddress, apiURL string) protocol.ValidatorInfo {
+	return protocol.ValidatorInfo{
+		Identity:    v.Identity.Public(),
+		VotingKey:   v.Voting.Public(),
+		Possession:  v.Voting.ProvePossession(),
+		PeerAddress: peerAddress,
+		APIURL:      apiURL,
+	}
+}
+
+// WriteAccount creates an account key file.
+func WriteAccount(path string, key *crypto.SigningKey) error {
+	return writeFile(path, keyFile{SigningSeed: new(secret(key.Seed()))})
+}
+
+// ReadAccount reads an account key file, or the identity key of a validator key file.
+func ReadAccount(path string) (*crypto.SigningKey, error) {
+	return readFile(path, (*keyFile).parseSigningKey)
+}
+
+// WriteValidator creates a validator key file, which does not hold the beacon share.
+func WriteValidator(path string, validator *Validator) error {
+	return writeFile(path, keyFile{
+		SigningSeed: new(secret(validator.Identity.Seed())),
+		VotingKey:   new(secret(validator.Voting.Bytes())),
+	})
+}
+
+// ReadValidator reads a validator key file.
+func ReadValidator(path string) (*Validator, error) {
+	return readFile(path, func(file *keyFile) (*Validator, error) {
+		identity, identityErr := file.parseSigningKey()
+		voting, votingErr := parseBLSKey("voting_key", file.VotingKey)
+		return &Validator{Identity: identity, Voting: voting}, errors.Join(identityErr, votingErr)
+	})
+}
+
+// WriteBeaconShare creates a beacon share file.
+func WriteBeaconShare(path string, share *crypto.BLSSecretKey) error {
+	return writeFile(path, keyFile{BeaconShare: new(secret(share.Bytes()))})
+}
+
+// ReadBeaconShare reads a beacon share file.
+func ReadBeaconShare(path string) (*crypto.BLSSecretKey, error) {
+	return readFile(path, func(file *keyFile) (*crypto.BLSSecretKey, error) {
+		return parseBLSKey("beacon_share", file.BeaconShare)
+	})
+}
+
+type keyFile struct {
+	Version     int     `json:"version"`
+	SigningSeed *secret `json:"signing_seed,omitempty"`
+	VotingKey   *secret `json:"voting_key,omitempty"`
+	BeaconShare *secret `json:"beacon_share,omitempty"`
+}
+
+type secret [32]byte
+
+func (s *secret) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
+
+// UnmarshalText keeps the text out of its error, which may be logged.
+func (s *secret) UnmarshalText(text []byte) error {
+	if crypto.DecodeHex(s[:], text, "secret") != nil {
+		return fmt.Errorf("secret is not %d hexadecimal digits", 2*len(s))
+	}
+	return nil
+}
+
+func (f *keyFile) parseSigningKey() (*crypto.SigningKey, error) {
+	if f.SigningSeed == nil {
+		return nil, errors.New("signing_seed is missing")
+	}
+	return crypto.NewSigningKey(*f.SigningSeed), nil
+}
+
+func parseBLSKey(name string, value *secret) (*crypto.BLSSecretKey, error) {
+	if value == nil {
+		return nil, fmt.Errorf("%s is missing", name)
+	}
+	return crypto.ParseBLSSecretKey(value[:])
+}
+
+func readFile[Key any](path string, parseKey func(*keyFile) (*Key, error)) (key *Key, err error) {
+	defer func() {
+		if err != nil {
+			key, err = nil, fmt.Errorf("read key file %s: %w", path, err)
+		}
+	}()
+	switch info, err := os.Stat(path); {
+	case err != nil:
+		return nil, err
+	case !info.Mode().IsRegular() || info.Size() > maxFileSize:
+		return nil, fmt.Errorf("expected a regular file of at most %d bytes", maxFileSize)
+	case info.Mode().Perm()&0o077 != 0:
+		return nil, fmt.Errorf("mode %04o gives other users access, expected 0600", info.Mode().Perm())
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var file keyFile
+	if err := json.Unmarshal(data, &file); err != nil {
+		return nil, err
+	}
+	if file.Version != fileVersion {
+		return nil, fmt.Errorf("version is %d, expected %d", file.Version, fileVersion)
+	}
+	return parseKey(&file)
+}
+
+// writeFile syncs the file and its directory, because a lost key cannot be replaced.
+func writeFile(path string, content keyFile) error {
+	content.Version = fileVersion
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return fmt.Errorf("create key file: %w", err)
+	}
+	defer directory.Close()
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return fmt.Errorf("create key file: %w", err)
+	}
+	if err := errors.Join(json.NewEncoder(file).Encode(content), file.Sync(), file.Close(), directory.Sync()); err != nil {
+		return errors.Join(fmt.Errorf("write key file: %w", err), os.Remove(path))
+	}
+	return nil
+}

@@ -1,0 +1,7 @@
+package transport
+
+import "golang.org/x/sys/unix"
+
+func setRetransmissionTimeout(descriptor int) error {
+	return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(retransmissionTimeout.Seconds()))
+}

@@ -1,0 +1,61 @@
+package transport
+
+import (
+	"context"
+	"time"
+)
+
+// retransmissionTimeout is how long the kernel retransmits unacknowledged bytes before it aborts a
+// connection. It detects a dead link without extra packets, and keeps TCP's exponential backoff
+// from outlasting a partition.
+const retransmissionTimeout = 4 * time.Second
+
+// timing holds the transport's intervals. Tests override them.
+type timing struct {
+	tick             time.Duration // between maintenance passes
+	connectTimeout   time.Duration // for the TCP handshake
+	handshakeTimeout time.Duration // for the TLS handshake
+	minBackoff       time.Duration // between the starts of two dials
+	maxBackoff       time.Duration
+	maxMessageAge    time.Duration // in a send queue
+	writeTimeout     time.Duration // for one write of at most maxWriteSize bytes
+	probeDelay       time.Duration // sends unanswered for this long add a probe to the next write
+	probeTimeout     time.Duration // a probe unanswered for this long closes the connection
+	drainTimeout     time.Duration // for the remote side to close after a local half-close
+	idleTimeout      time.Duration // closes the connection of a peer that is not pinned
+	keepAlive        time.Duration // idle time before a pinned connection is probed
+	natKeepAlive     time.Duration // the same for an outbound-only validator, which no peer can redial
+	penalty          time.Duration // throttling for each invalid message
+	penaltyAllowance time.Duration // accumulated penalty at which throttling starts
+}
+
+func newTiming() timing {
+	return timing{
+		tick:             time.Second,
+		connectTimeout:   2 * time.Second,
+		handshakeTimeout: 5 * time.Second,
+		minBackoff:       50 * time.Millisecond,
+		maxBackoff:       time.Second,
+		maxMessageAge:    5 * time.Second,
+		writeTimeout:     20 * time.Second,
+		probeDelay:       3 * time.Second,
+		probeTimeout:     5 * time.Second,
+		drainTimeout:     20 * time.Second,
+		idleTimeout:      120 * time.Second,
+		keepAlive:        100 * time.Second,
+		natKeepAlive:     5 * time.Second,
+		penalty:          100 * time.Millisecond,
+		penaltyAllowance: time.Second,
+	}
+}
+
+// sleep waits for duration, and reports false if ctx is canceled.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	if duration > 0 {
+		select {
+		case <-time.After(duration):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
