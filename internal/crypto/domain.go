@@ -19,4 +19,10 @@ const (
 	DomainMerkleRoot
 	DomainDevelopmentKey
 	DomainBLSSecretKey
+	DomainTrieLeaf
+	DomainTrieBranch
+	DomainShardState
+	DomainStreamState
+	DomainStreamDigest
+	DomainCreditBatch
 )
