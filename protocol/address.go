@@ -14,7 +14,8 @@ import (
 
 const (
 	addressPrefix = "sal"
-	slotBits      = 12
+	// SlotBits is the number of leading bits of an address hash that select its slot.
+	SlotBits = 12
 )
 
 // ErrInvalidAddress is wrapped by every error of ParseAddress.
@@ -74,9 +75,11 @@ func (a *Address) Code(c *codec.Codec) { c.Fixed(a[:]) }
 func (a Address) Hash() Hash { return crypto.Sum(crypto.DomainAddress, a[:]) }
 
 // Slot returns the first 12 bits of Hash.
-func (a Address) Slot() Slot {
-	hash := a.Hash()
-	return Slot(binary.BigEndian.Uint16(hash[:]) >> (16 - slotBits))
+func (a Address) Slot() Slot { return GetHashSlot(a.Hash()) }
+
+// GetHashSlot returns the slot of the address with the given Address.Hash.
+func GetHashSlot(hash Hash) Slot {
+	return Slot(binary.BigEndian.Uint16(hash[:]) >> (16 - SlotBits))
 }
 
 // SlotTable maps each slot to the shard that owns it.

@@ -4,7 +4,7 @@ import "time"
 
 // Limits on the size of a network.
 const (
-	SlotCount        = 1 << slotBits
+	SlotCount        = 1 << SlotBits
 	MaxShards        = 1024
 	MaxCommitteeSize = 4096
 	MaxValidators    = 65536

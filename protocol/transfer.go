@@ -75,7 +75,7 @@ func (t *Transfer) Code(c *codec.Codec) {
 }
 
 func (t *Transfer) codeBody(c *codec.Codec) {
-	codeVersion(c, "transfer", transferVersion)
+	c.Version("transfer", transferVersion)
 	t.Network.Code(c)
 	t.Payer.Code(c)
 	t.ID.Code(c)

@@ -129,12 +129,3 @@ func (n NetworkID) MarshalText() ([]byte, error) { return []byte(n.String()), ni
 func (n *NetworkID) UnmarshalText(text []byte) error {
 	return crypto.DecodeHex(n[:], text, "network id")
 }
-
-// codeVersion codes a format version, and fails on any other than supported.
-func codeVersion(c *codec.Codec, format string, supported uint8) {
-	version := supported
-	codec.Uint(c, &version)
-	if version != supported {
-		c.Failf("%s version is %d, expected %d", format, version, supported)
-	}
-}

@@ -113,6 +113,15 @@ func (c *Codec) Bool(value *bool) {
 	}
 }
 
+// Version codes the version of the named format. Decoding fails on any other than supported.
+func (c *Codec) Version(format string, supported uint8) {
+	version := supported
+	Uint(c, &version)
+	if version != supported {
+		c.Failf("%s version is %d, expected %d", format, version, supported)
+	}
+}
+
 // codeCount codes the length of a list whose elements take at least one byte each.
 func (c *Codec) codeCount(count, limit int) int {
 	number := uint64(count)

@@ -1,0 +1,182 @@
+package ledger
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Draft is a leader's input to Build. The transfers' signatures must be valid.
+type Draft struct {
+	Epoch      protocol.Epoch
+	Term       protocol.TermNumber
+	Closing    bool
+	Deliveries []*protocol.Delivery
+	Transfers  []*protocol.Transfer
+	// MinPayloadSize is the size in bytes to which a smaller body is padded.
+	MinPayloadSize int
+}
+
+// Exclusion is a transfer that Build left out, with the reason.
+type Exclusion struct {
+	Transfer *protocol.Transfer
+	Err      error
+}
+
+// Build returns the block after s with the admissible transfers of draft, and with those deliveries
+// that verify, continue their stream and fit. It trims batches that are already applied. view must not
+// be older than the view of s.Header().
+func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
+	block := &protocol.ShardBlock{Header: protocol.ShardHeader{
+		Epoch:      draft.Epoch,
+		Term:       draft.Term,
+		Closing:    draft.Closing,
+		RootHeight: view.GetHeight(),
+		Timestamp:  view.GetTimestamp(),
+	}}
+	if err := s.checkMonotonicity(&block.Header); err != nil {
+		panic(fmt.Sprintf("ledger: Build with a stale view: %v", err))
+	}
+	body, e := &block.Body, newExecutor(s, block.Header.Timestamp, len(draft.Transfers))
+	for _, delivery := range draft.Deliveries {
+		if trimmed := e.inbox.trimDelivery(delivery); e.applyDelivery(view, trimmed) == nil {
+			body.Deliveries = append(body.Deliveries, trimmed)
+		}
+	}
+	var exclusions []Exclusion
+	for _, transfer := range draft.Transfers {
+		if err := e.transfers.applyTransfer(view, transfer); err != nil {
+			exclusions = append(exclusions, Exclusion{Transfer: transfer, Err: err})
+		} else {
+			body.Transfers = append(body.Transfers, transfer)
+		}
+	}
+	body.Results, body.Acknowledged = e.getResults(), s.getFinalCursors(view)
+	// The padding's own length prefix must fit too.
+	if minSize := min(draft.MinPayloadSize, protocol.MaxPayloadSize-binary.MaxVarintLen32); minSize > 0 {
+		if missing := minSize - len(codec.Encode(body)); missing > 0 {
+			body.Padding = make([]byte, missing)
+		}
+	}
+	block.Header.PayloadRoot, block.Header.PayloadSize = body.ComputeHashAndSize()
+	block.Header.TransferCount = uint32(len(body.Transfers))
+
+	execution := e.finishBlock(block.Header, body.Acknowledged)
+	block.Header, execution.Block = *execution.State.header, block
+	return execution, exclusions
+}
+
+// Validate checks the parts of block that depend on the root chain, with view at the block's
+// RootHeight. A voter also needs Execute to succeed, and must verify the payer signatures (S1).
+func (s *State) Validate(view RootView, block *protocol.ShardBlock) error {
+	err := cmp.Or(
+		compareField("root height", block.Header.RootHeight, view.GetHeight()),
+		compareField("timestamp", block.Header.Timestamp, view.GetTimestamp()),
+		compareList("acknowledged", block.Body.Acknowledged, s.getFinalCursors(view)),
+	)
+	if err == nil {
+		in := newInbox(s)
+		err = visitBody(view, &block.Body, in.acceptDelivery, s.checkDestinations)
+	}
+	return wrapBlockError(block, err)
+}
+
+// Execute applies block to s, and checks its payload, the admissibility and results of its transfers
+// and every derived header field. It needs no root state, so a final block replays without Validate.
+func (s *State) Execute(block *protocol.ShardBlock) (*Execution, error) {
+	header, body := &block.Header, &block.Body
+	if err := cmp.Or(
+		compareField("parent", header.Parent, s.headerHash),
+		compareField("length of acknowledged", len(body.Acknowledged), len(s.streams)),
+		s.checkMonotonicity(header),
+		block.CheckPayload(),
+	); err != nil {
+		return nil, wrapBlockError(block, err)
+	}
+	e := newExecutor(s, header.Timestamp, len(body.Transfers))
+	if err := visitBody(nil, body, e.applyDelivery, e.transfers.applyTransfer); err != nil {
+		return nil, wrapBlockError(block, err)
+	}
+	execution := e.finishBlock(*header, body.Acknowledged)
+	derived := execution.State.header
+	if err := cmp.Or(
+		compareList("results", body.Results, e.getResults()),
+		compareField("network", header.Network, derived.Network),
+		compareField("shard", header.Shard, derived.Shard),
+		compareField("height", header.Height, derived.Height),
+		compareField("fees", header.Fees, derived.Fees),
+		compareList("sent", header.Sent, derived.Sent),
+		compareList("cursors", header.Cursors, derived.Cursors),
+		compareField("outcome root", header.OutcomeRoot, derived.OutcomeRoot),
+		compareField("outbox root", header.OutboxRoot, derived.OutboxRoot),
+		compareField("state root", header.StateRoot, derived.StateRoot),
+	); err != nil {
+		return nil, wrapBlockError(block, err)
+	}
+	execution.Block = block
+	return execution, nil
+}
+
+// checkMonotonicity keeps block time from decreasing, which would let an expired transfer execute (S7).
+func (s *State) checkMonotonicity(header *protocol.ShardHeader) error {
+	if header.RootHeight < s.header.RootHeight || header.Timestamp < s.header.Timestamp {
+		return fmt.Errorf("root height %d at time %d precedes the parent's root height %d at time %d",
+			header.RootHeight, header.Timestamp, s.header.RootHeight, s.header.Timestamp)
+	}
+	return nil
+}
+
+// getFinalCursors returns how far each destination has applied this shard's stream in final blocks.
+func (s *State) getFinalCursors(view RootView) []protocol.Position {
+	cursors := make([]protocol.Position, len(s.streams))
+	for destination := range cursors {
+		cursors[destination] = view.GetHead(protocol.ShardID(destination)).Cursors[s.header.Shard]
+	}
+	return cursors
+}
+
+// visitBody passes the entries of body to the callbacks in execution order, up to the first error.
+func visitBody(
+	view RootView,
+	body *protocol.ShardBody,
+	visitDelivery func(RootView, *protocol.Delivery) error,
+	visitTransfer func(RootView, *protocol.Transfer) error,
+) error {
+	for index, delivery := range body.Deliveries {
+		if err := visitDelivery(view, delivery); err != nil {
+			return fmt.Errorf("delivery %d: %w", index, err)
+		}
+	}
+	for index, transfer := range body.Transfers {
+		if err := visitTransfer(view, transfer); err != nil {
+			return fmt.Errorf("transfer %d: %w", index, err)
+		}
+	}
+	return nil
+}
+
+func wrapBlockError(block *protocol.ShardBlock, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: shard %d, height %d: %w", ErrInvalidBlock, block.Header.Shard, block.Header.Height, err)
+}
+
+func compareField[T comparable](name string, actual, expected T) error {
+	if actual != expected {
+		return fmt.Errorf("%s is %v, expected %v", name, actual, expected)
+	}
+	return nil
+}
+
+func compareList[T comparable](name string, actual, expected []T) error {
+	for index := range min(len(actual), len(expected)) {
+		if actual[index] != expected[index] {
+			return compareField(fmt.Sprintf("%s[%d]", name, index), actual[index], expected[index])
+		}
+	}
+	return compareField("length of "+name, len(actual), len(expected))
+}

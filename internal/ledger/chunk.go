@@ -1,0 +1,195 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/merkle"
+	"github.com/salvora/salvora/internal/trie"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	chunkVersion = 1
+	// chunkRecords is the number of records in a table chunk. Chunks are ranges of record indices, not
+	// slots, so their size is bounded however the records are distributed over slots.
+	chunkRecords = trie.MaxRangeRecords
+)
+
+// Chunk is a verified part of a snapshot. The chunks of a state are each table's records in key order,
+// then one chunk per stream.
+type Chunk struct {
+	// Index and Count are both authenticated by the state root.
+	Index, Count int
+
+	stateRoot protocol.Hash
+	location  chunkLocation
+	records   []byte
+	stream    stream
+}
+
+// Credit is an entry of an outbox. Its destination has applied it if its cursor exceeds Position.
+type Credit struct {
+	Destination protocol.ShardID
+	Position    protocol.Position
+	protocol.Payment
+}
+
+// chunkLocation is a table and the index of a record, or protocol.TableCount and a peer shard.
+type chunkLocation struct {
+	table  protocol.Table
+	offset int
+}
+
+// encodedChunk is the wire and disk form of a Chunk. Exactly one of Records and Stream is set.
+type encodedChunk struct {
+	Index   int
+	Summary protocol.StateSummary
+	Records *trie.Proof
+	Stream  *encodedStream
+}
+
+func (e *encodedChunk) Code(c *codec.Codec) {
+	c.Version("chunk", chunkVersion)
+	codec.Uint(c, &e.Index)
+	e.Summary.Code(c)
+	if codec.Optional(c, &e.Records); e.Records == nil {
+		codec.Required(c, &e.Stream)
+	}
+}
+
+type encodedStream struct {
+	InboundDigest protocol.Hash
+	PrunedDigest  protocol.Hash
+	Batches       [][]protocol.Payment
+	Path          merkle.Path
+}
+
+func (e *encodedStream) Code(c *codec.Codec) {
+	e.InboundDigest.Code(c)
+	e.PrunedDigest.Code(c)
+	codec.ListFunc(c, &e.Batches, MaxOutboxBatches, codeBatch)
+	e.Path.Code(c)
+}
+
+// ChunkCount returns the number of chunks in the state's snapshot.
+func (s *State) ChunkCount() int { return countChunks(&s.summary, len(s.streams)) }
+
+// EncodeChunk returns the chunk at index, which must be below ChunkCount, with its proof against the
+// state root. The result leaves over 2 MiB of protocol.MaxMessageSize free.
+func (s *State) EncodeChunk(index int) []byte {
+	encoded := encodedChunk{Index: index, Summary: s.summary}
+	location := locateChunk(&s.summary, index)
+	if location.table < protocol.TableCount {
+		encoded.Records = new(s.tables[location.table].ProveRange(location.offset, location.offset+chunkRecords))
+		return codec.Encode(&encoded)
+	}
+	source := &s.streams[location.offset]
+	encoded.Stream = &encodedStream{
+		InboundDigest: source.inboundDigest,
+		PrunedDigest:  source.prunedDigest,
+		Path:          s.streamsTree.Prove(location.offset),
+	}
+	for _, b := range source.batches {
+		encoded.Stream.Batches = append(encoded.Stream.Batches, b.credits)
+	}
+	return codec.Encode(&encoded)
+}
+
+// DecodeChunk verifies data as a chunk of the state after the header's block.
+func DecodeChunk(header *protocol.ShardHeader, data []byte) (*Chunk, error) {
+	chunk := &Chunk{stateRoot: header.StateRoot}
+	if err := chunk.decodeContents(header, data); err != nil {
+		return nil, fmt.Errorf("%w: shard %d, height %d: %w", ErrInvalidChunk, header.Shard, header.Height, err)
+	}
+	return chunk, nil
+}
+
+// Accounts iterates over the Address.Hash and the balance of each account in the chunk.
+func (c *Chunk) Accounts() iter.Seq2[protocol.Hash, protocol.Amount] {
+	return func(yield func(protocol.Hash, protocol.Amount) bool) {
+		if c.location.table != protocol.TableAccounts {
+			return
+		}
+		for record := range slices.Chunk(c.records, protocol.TableAccounts.GetLayout().RecordSize) {
+			if !yield(protocol.ParseAccountRecord(record)) {
+				return
+			}
+		}
+	}
+}
+
+// Credits iterates over the outbox entries in the chunk.
+func (c *Chunk) Credits() iter.Seq[Credit] {
+	return func(yield func(Credit) bool) {
+		destination := protocol.ShardID(c.location.offset)
+		for _, b := range c.stream.batches {
+			for index, payment := range b.credits {
+				if !yield(Credit{Destination: destination, Position: b.start + protocol.Position(index), Payment: payment}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (c *Chunk) decodeContents(header *protocol.ShardHeader, data []byte) (err error) {
+	var encoded encodedChunk
+	if err := codec.Decode(data, &encoded); err != nil {
+		return err
+	}
+	summary := &encoded.Summary
+	if err := summary.Verify(header); err != nil {
+		return err
+	}
+	c.Index, c.Count, c.location = encoded.Index, countChunks(summary, len(header.Sent)), locateChunk(summary, encoded.Index)
+	switch table, offset := c.location.table, c.location.offset; {
+	case c.Index >= c.Count:
+		return fmt.Errorf("index %d is out of range for %d chunks", c.Index, c.Count)
+	case table < protocol.TableCount && encoded.Records != nil:
+		c.records, err = encoded.Records.VerifyRange(table.GetLayout(), summary.Tables[table], offset, offset+chunkRecords)
+		return err
+	case table == protocol.TableCount && encoded.Stream != nil && encoded.Stream.Path.Index == offset:
+		c.stream = encoded.Stream.rebuildStream(header.Sent[offset])
+		return encoded.Stream.Path.Verify(c.stream.computeHash(), summary.StreamsRoot)
+	default:
+		return errors.New("contents do not belong to the chunk's index")
+	}
+}
+
+// rebuildStream returns the stream whose last batch ends at position end.
+func (e *encodedStream) rebuildStream(end protocol.Position) stream {
+	rebuilt := stream{inboundDigest: e.InboundDigest, prunedDigest: e.PrunedDigest, outboundDigest: e.PrunedDigest}
+	position := end
+	for _, credits := range e.Batches {
+		position -= protocol.Position(len(credits))
+	}
+	for _, credits := range e.Batches {
+		position = rebuilt.appendBatch(position, credits)
+	}
+	return rebuilt
+}
+
+func countTableChunks(root trie.Root) int { return (int(root.Count) + chunkRecords - 1) / chunkRecords }
+
+func countChunks(summary *protocol.StateSummary, shardCount int) int {
+	count := shardCount
+	for _, root := range summary.Tables {
+		count += countTableChunks(root)
+	}
+	return count
+}
+
+func locateChunk(summary *protocol.StateSummary, index int) chunkLocation {
+	for table := range protocol.TableCount {
+		count := countTableChunks(summary.Tables[table])
+		if index < count {
+			return chunkLocation{table: table, offset: index * chunkRecords}
+		}
+		index -= count
+	}
+	return chunkLocation{table: protocol.TableCount, offset: index}
+}

@@ -1,0 +1,26 @@
+package ledger
+
+import "errors"
+
+// Reasons why a transfer cannot enter a block. None is recorded, and none costs a fee.
+var (
+	ErrDuplicate       = errors.New("payer and transfer id already have an outcome")
+	ErrExpired         = errors.New("valid_until has passed")
+	ErrValidityTooLong = errors.New("valid_until is too far ahead")
+	ErrUnknownPayer    = errors.New("payer account does not exist")
+	ErrFeeNotCovered   = errors.New("payer balance does not cover the fee")
+	ErrReplayTableFull = errors.New("replay table is full")
+	ErrDestinationBusy = errors.New("payee's shard is not accepting credits")
+	ErrBlockFull       = errors.New("block is full")
+)
+
+// Errors that wrap every refusal of a peer's data.
+var (
+	ErrInvalidBlock = errors.New("invalid shard block")
+	ErrInvalidChunk = errors.New("invalid snapshot chunk")
+)
+
+// IsBusy reports whether err is backpressure: the same transfer can be admitted once load drops.
+func IsBusy(err error) bool {
+	return errors.Is(err, ErrReplayTableFull) || errors.Is(err, ErrDestinationBusy) || errors.Is(err, ErrBlockFull)
+}

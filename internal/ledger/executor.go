@@ -1,0 +1,93 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/salvora/salvora/internal/merkle"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Execution is a block with its effects. It is immutable.
+type Execution struct {
+	Block       *protocol.ShardBlock
+	State       *State
+	Outcomes    []protocol.Outcome // by index in Block.Body.Transfers
+	OutcomeTree *merkle.Tree
+}
+
+// executor derives one block's state and header. Build and Execute both use it, so a leader and its
+// voters cannot disagree. Deliveries go first, so a transfer can spend a credit of the same block.
+type executor struct {
+	parent    *State
+	inbox     *inbox
+	balances  *balanceChanges
+	transfers *transferSet
+}
+
+func newExecutor(parent *State, now protocol.Timestamp, transferCount int) *executor {
+	const accountsPerTransfer = 3 // payer, payee and one inbound credit, on average
+	transferCount = min(transferCount, protocol.MaxBlockPayments)
+	balances := newBalanceChanges(parent, accountsPerTransfer*transferCount)
+	return &executor{
+		parent:    parent,
+		inbox:     newInbox(parent),
+		balances:  balances,
+		transfers: newTransferSet(balances, now, transferCount),
+	}
+}
+
+// applyDelivery credits the payees of delivery. A credit cannot fail, and creates its account (S8).
+func (e *executor) applyDelivery(view RootView, delivery *protocol.Delivery) error {
+	if err := e.inbox.acceptDelivery(view, delivery); err != nil {
+		return err
+	}
+	for _, credits := range delivery.Batches {
+		for _, credit := range credits {
+			e.balances.addDelta(e.balances.getAccount(credit.Payee), credit.Amount)
+		}
+	}
+	return nil
+}
+
+// finishBlock updates each trie in one pass and returns the Execution, without its Block. It takes the
+// leader's choices and the payload fields from header, and derives the other fields of the new header.
+func (e *executor) finishBlock(header protocol.ShardHeader, acknowledged []protocol.Position) *Execution {
+	parent := e.parent
+	header.Network, header.Shard = parent.header.Network, parent.header.Shard
+	header.Height, header.Parent = parent.header.Height+1, parent.headerHash
+	header.Fees = parent.header.Fees + e.transfers.fees
+	header.Sent, header.Cursors = slices.Clone(parent.header.Sent), e.inbox.cursors
+
+	state := &State{config: parent.config, limits: parent.limits, tables: parent.tables, streams: make([]stream, len(parent.streams))}
+	accountRecords, credits := e.balances.splitChanges()
+	state.tables[protocol.TableAccounts] = state.tables[protocol.TableAccounts].Update(accountRecords, addBalance)
+	state.putRecords(protocol.TableReplay, e.transfers.replayRecords)
+	state.sweepReplayTable(header.Height, header.Timestamp)
+	for peer := range state.streams {
+		next := parent.streams[peer].pruneBatches(acknowledged[peer])
+		next.inboundDigest = e.inbox.digests[peer]
+		if len(credits[peer]) > 0 {
+			header.Sent[peer] = next.appendBatch(header.Sent[peer], credits[peer])
+		}
+		state.streams[peer] = next
+	}
+	state.computeRoots()
+
+	outcomes := e.transfers.outcomes
+	outcomeHashes := make([]protocol.Hash, len(outcomes))
+	for index := range outcomes {
+		outcomeHashes[index] = outcomes[index].Hash()
+	}
+	outcomeTree, roots := merkle.NewTree(outcomeHashes), state.Roots()
+	header.OutcomeRoot, header.StateRoot, header.OutboxRoot = outcomeTree.Root(), roots.StateRoot, roots.OutboxRoot
+	state.setHeader(header)
+	return &Execution{State: state, Outcomes: outcomes, OutcomeTree: outcomeTree}
+}
+
+func (e *executor) getResults() []protocol.Result {
+	results := slices.Grow([]protocol.Result(nil), len(e.transfers.outcomes))
+	for index := range e.transfers.outcomes {
+		results = append(results, e.transfers.outcomes[index].Result)
+	}
+	return results
+}

@@ -1,0 +1,71 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/salvora/salvora/internal/trie"
+	"github.com/salvora/salvora/protocol"
+)
+
+// NewGenesisState returns the initial state of shard with the given accounts, which must be distinct
+// and belong to it. The network id depends on the roots, so the state has no header until BindGenesis.
+func NewGenesisState(parameters protocol.Parameters, shard protocol.ShardID, accounts []protocol.Payment) (*State, error) {
+	if int(shard) >= parameters.ShardCount || parameters.ShardCount > protocol.MaxShards {
+		return nil, fmt.Errorf("shard %d and shard count %d must satisfy shard < count <= %d", shard, parameters.ShardCount, protocol.MaxShards)
+	}
+	owners := protocol.NewSlotTable(parameters.ShardCount)
+	var slotRecords []byte
+	for slot, owner := range owners {
+		if owner == shard {
+			slotRecords = protocol.AppendSlotRecord(slotRecords, protocol.SlotRecord{Slot: protocol.Slot(slot)})
+		}
+	}
+	accountRecords := make([]byte, 0, len(accounts)*protocol.TableAccounts.GetLayout().RecordSize)
+	var balanceSum protocol.Amount
+	for _, account := range accounts {
+		hash := account.Payee.Hash()
+		if owner := owners[protocol.GetHashSlot(hash)]; owner != shard {
+			return nil, fmt.Errorf("account %s belongs to shard %d, not to shard %d", account.Payee, owner, shard)
+		}
+		if balanceSum += account.Amount; balanceSum < account.Amount {
+			return nil, fmt.Errorf("balance %d of account %s overflows the supply", account.Amount, account.Payee)
+		}
+		accountRecords = protocol.AppendAccountRecord(accountRecords, hash, account.Amount)
+	}
+
+	state := newEmptyState(parameters.ShardCount)
+	state.putRecords(protocol.TableSlots, slotRecords)
+	state.putRecords(protocol.TableAccounts, accountRecords)
+	if count := state.CountRecords(protocol.TableAccounts); count != len(accounts) {
+		return nil, fmt.Errorf("shard %d has %d duplicate addresses among %d accounts", shard, len(accounts)-count, len(accounts))
+	}
+	state.computeRoots()
+	return state, nil
+}
+
+// BindGenesis returns a state from NewGenesisState with its Config and the header of height 0.
+// genesis must list the state's Roots.
+func (s *State) BindGenesis(genesis *protocol.Genesis) *State {
+	bound := *s
+	bound.config = NewConfig(genesis)
+	for record := range s.tables[protocol.TableSlots].Records(trie.Prefix{}) {
+		if shard := bound.config.Slots[protocol.ParseSlotRecord(record).Slot]; genesis.Shards[shard] == s.Roots() {
+			bound.setHeader(*genesis.GetShardHeader(shard))
+			return &bound
+		}
+	}
+	panic(fmt.Sprintf("ledger: genesis does not list state root %s", s.Roots().StateRoot))
+}
+
+func newEmptyState(shardCount int) *State {
+	state := &State{limits: getProtocolLimits(), streams: make([]stream, shardCount)}
+	for table := range protocol.TableCount {
+		state.tables[table] = trie.New(table.GetLayout())
+	}
+	return state
+}
+
+// putRecords inserts or replaces records in a State under construction.
+func (s *State) putRecords(table protocol.Table, records []byte) {
+	s.tables[table] = s.tables[table].Update(records, trie.ReplaceRecord)
+}

@@ -1,0 +1,59 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/salvora/salvora/protocol"
+)
+
+// Importer rebuilds a State from its chunks, which may arrive in any order. It inserts each chunk at
+// once and keeps no copy, so it needs little more memory than the finished State.
+type Importer struct {
+	state      *State
+	added      map[int]bool
+	chunkCount int // 0 until the first chunk
+}
+
+// NewImporter returns an Importer for the state after the block with the given final header.
+func NewImporter(config *Config, header *protocol.ShardHeader) *Importer {
+	state := newEmptyState(len(header.Sent))
+	state.config = config
+	state.setHeader(*header)
+	return &Importer{state: state, added: make(map[int]bool)}
+}
+
+// Add inserts a chunk that DecodeChunk verified against the importer's header. It ignores a repeat.
+func (i *Importer) Add(chunk *Chunk) {
+	if chunk.stateRoot != i.state.header.StateRoot {
+		panic(fmt.Sprintf("ledger: chunk of state %s added to an import of %s", chunk.stateRoot, i.state.header.StateRoot))
+	}
+	if i.Has(chunk.Index) {
+		return
+	}
+	i.added[chunk.Index], i.chunkCount = true, chunk.Count
+	if table := chunk.location.table; table < protocol.TableCount {
+		i.state.putRecords(table, chunk.records)
+	} else {
+		i.state.streams[chunk.location.offset] = chunk.stream
+	}
+}
+
+// Has reports whether the chunk at index was added.
+func (i *Importer) Has(index int) bool { return i.added[index] }
+
+// IsComplete reports whether every chunk was added.
+func (i *Importer) IsComplete() bool { return i.chunkCount > 0 && len(i.added) == i.chunkCount }
+
+// Finish returns the state, after checking its rebuilt roots against the header.
+func (i *Importer) Finish() (*State, error) {
+	state, header := *i.state, i.state.header
+	if !i.IsComplete() {
+		return nil, fmt.Errorf("snapshot of shard %d at height %d is incomplete after %d chunks", header.Shard, header.Height, len(i.added))
+	}
+	state.computeRoots()
+	expected := protocol.GenesisShard{StateRoot: header.StateRoot, OutboxRoot: header.OutboxRoot}
+	if err := compareField("pair of state and outbox roots", state.Roots(), expected); err != nil {
+		return nil, fmt.Errorf("snapshot of shard %d at height %d: %w", header.Shard, header.Height, err)
+	}
+	return &state, nil
+}

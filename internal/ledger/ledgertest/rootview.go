@@ -1,0 +1,54 @@
+package ledgertest
+
+import (
+	"time"
+
+	"github.com/salvora/salvora/protocol"
+)
+
+// RootView is a mutable fake of ledger.RootView. It keeps every final header.
+type RootView struct {
+	Height    protocol.RootHeight
+	Timestamp protocol.Timestamp
+	Headers   [][]*protocol.ShardHeader // by shard, then by height
+	Busy      map[protocol.ShardID]bool // shards that accept no credits
+}
+
+// NewRootView returns the view at genesis.
+func NewRootView(genesis *protocol.Genesis) *RootView {
+	view := &RootView{Timestamp: genesis.Timestamp, Busy: make(map[protocol.ShardID]bool)}
+	for shard := range genesis.Shards {
+		view.Headers = append(view.Headers, []*protocol.ShardHeader{genesis.GetShardHeader(protocol.ShardID(shard))})
+	}
+	return view
+}
+
+// AddBlock advances the view by one root block, interval later, that makes headers final.
+func (v *RootView) AddBlock(interval time.Duration, headers ...*protocol.ShardHeader) {
+	v.Height, v.Timestamp = v.Height+1, v.Timestamp.Add(interval)
+	for _, header := range headers {
+		v.Headers[header.Shard] = append(v.Headers[header.Shard], header)
+	}
+}
+
+// GetHeight implements ledger.RootView.
+func (v *RootView) GetHeight() protocol.RootHeight { return v.Height }
+
+// GetTimestamp implements ledger.RootView.
+func (v *RootView) GetTimestamp() protocol.Timestamp { return v.Timestamp }
+
+// GetHead implements ledger.RootView.
+func (v *RootView) GetHead(shard protocol.ShardID) *protocol.ShardHeader {
+	return v.Headers[shard][len(v.Headers[shard])-1]
+}
+
+// FindOutboxRoot implements ledger.RootView.
+func (v *RootView) FindOutboxRoot(shard protocol.ShardID, height protocol.Height) (protocol.Hash, bool) {
+	if height >= protocol.Height(len(v.Headers[shard])) {
+		return protocol.Hash{}, false
+	}
+	return v.Headers[shard][height].OutboxRoot, true
+}
+
+// IsAcceptingCredits implements ledger.RootView.
+func (v *RootView) IsAcceptingCredits(shard protocol.ShardID) bool { return !v.Busy[shard] }

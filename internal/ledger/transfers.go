@@ -1,0 +1,133 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/salvora/salvora/protocol"
+)
+
+// transferSet admits and applies the transfers of one block, in order.
+type transferSet struct {
+	parent   *State
+	now      protocol.Timestamp
+	balances *balanceChanges
+
+	keys          map[protocol.TransferKey]struct{}
+	outcomes      []protocol.Outcome
+	replayRecords []byte
+	paymentCount  int
+	fees          protocol.Amount
+	payees        []*account // reused for each transfer
+}
+
+func newTransferSet(balances *balanceChanges, now protocol.Timestamp, sizeHint int) *transferSet {
+	return &transferSet{
+		parent:        balances.parent,
+		now:           now,
+		balances:      balances,
+		keys:          make(map[protocol.TransferKey]struct{}, sizeHint),
+		outcomes:      make([]protocol.Outcome, 0, sizeHint),
+		replayRecords: make([]byte, 0, sizeHint*protocol.TableReplay.GetLayout().RecordSize),
+	}
+}
+
+// CheckAdmission returns nil if transfer could be the first of the block after s. It does not verify
+// the signature. Insufficient funds are no error: they lead to a recorded rejection.
+func (s *State) CheckAdmission(view RootView, transfer *protocol.Transfer) error {
+	return newTransferSet(newBalanceChanges(s, 2), view.GetTimestamp(), 1).applyTransfer(view, transfer)
+}
+
+// checkDestinations applies the root chain's backpressure, before any debit.
+func (s *State) checkDestinations(view RootView, transfer *protocol.Transfer) error {
+	for _, payment := range transfer.Payments {
+		if owner := s.config.Slots.GetOwner(payment.Payee); owner != s.header.Shard && !view.IsAcceptingCredits(owner) {
+			return fmt.Errorf("%w: shard %d is stalled or over its credit backlog", ErrDestinationBusy, owner)
+		}
+	}
+	return nil
+}
+
+// applyTransfer records an outcome for transfer, or returns why it is inadmissible and changes
+// nothing. A nil view skips checkDestinations, for a block that Validate has accepted or that is final.
+func (t *transferSet) applyTransfer(view RootView, transfer *protocol.Transfer) error {
+	payer, key := t.balances.getAccount(transfer.Payer), transfer.Key()
+	payerSlot := protocol.GetHashSlot(payer.hash)
+	if err := t.checkTransfer(transfer, payerSlot, key); err != nil {
+		return err
+	}
+	balance, exists := t.balances.getBalance(payer)
+	payeeCount, feePerPayee := protocol.Amount(len(transfer.Payments)), t.parent.config.Parameters.Fee
+	if !exists {
+		return fmt.Errorf("%w: %s in shard %d", ErrUnknownPayer, transfer.Payer, t.parent.header.Shard)
+	}
+	if balance/payeeCount < feePerPayee { // The product could overflow.
+		return fmt.Errorf("%w: balance is %d, fee is %d for each of %d payees", ErrFeeNotCovered, balance, feePerPayee, payeeCount)
+	}
+	if err := t.loadPayees(view, transfer); err != nil {
+		return err
+	}
+
+	fee := feePerPayee * payeeCount
+	outcome := protocol.Outcome{
+		Key:        key,
+		BodyHash:   transfer.BodyHash(),
+		Result:     protocol.ResultInsufficientFunds,
+		ValidUntil: transfer.ValidUntil,
+	}
+	t.balances.addDelta(payer, -fee)
+	if transfer.Total() <= balance-fee {
+		outcome.Result = protocol.ResultCommitted
+		for index, payee := range t.payees {
+			t.balances.addDelta(payer, -transfer.Payments[index].Amount)
+			t.balances.addDelta(payee, transfer.Payments[index].Amount)
+			if payee.owner != payer.owner {
+				outcome.DestinationMask |= protocol.GetDestinationBit(payee.owner)
+			}
+		}
+	}
+	t.fees += fee
+	t.paymentCount += len(transfer.Payments)
+	t.keys[key] = struct{}{}
+	t.outcomes = append(t.outcomes, outcome)
+	t.replayRecords = protocol.AppendReplayRecord(t.replayRecords, payerSlot, &outcome)
+	return nil
+}
+
+// checkTransfer applies the rules that depend on no balance and no payee.
+func (t *transferSet) checkTransfer(transfer *protocol.Transfer, payerSlot protocol.Slot, key protocol.TransferKey) error {
+	if err := transfer.Validate(t.parent.config.Network); err != nil {
+		return err
+	}
+	if err := t.parent.checkReplayTable(payerSlot, key); err != nil {
+		return err
+	}
+	_, isInBlock := t.keys[key]
+	switch {
+	case isInBlock:
+		return ErrDuplicate
+	case transfer.ValidUntil < t.now:
+		return fmt.Errorf("%w: valid_until is %d, block time is %d", ErrExpired, transfer.ValidUntil, t.now)
+	case transfer.ValidUntil > t.now.Add(protocol.MaxValidity):
+		return fmt.Errorf("%w: valid_until %d is over %s after block time %d",
+			ErrValidityTooLong, transfer.ValidUntil, protocol.MaxValidity, t.now)
+	case t.paymentCount+len(transfer.Payments) > protocol.MaxBlockPayments:
+		return fmt.Errorf("%w: the limit is %d payments", ErrBlockFull, protocol.MaxBlockPayments)
+	}
+	return nil
+}
+
+// loadPayees fills t.payees, and checks that every destination can take a credit (S8).
+func (t *transferSet) loadPayees(view RootView, transfer *protocol.Transfer) error {
+	t.payees = t.payees[:0]
+	for _, payment := range transfer.Payments {
+		payee := t.balances.getAccount(payment.Payee)
+		if err := t.parent.checkOutbox(payee.owner); err != nil {
+			return err
+		}
+		t.payees = append(t.payees, payee)
+	}
+	if view == nil {
+		return nil
+	}
+	return t.parent.checkDestinations(view, transfer)
+}

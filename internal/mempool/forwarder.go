@@ -1,0 +1,188 @@
+package mempool
+
+import (
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/host"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// MaxForwarderPayments bounds the sum of payees of the transfers in a Forwarder.
+	MaxForwarderPayments = 1 << 17
+	// coalesceDelay is how long a new transfer waits for others to share its message.
+	coalesceDelay = 20 * time.Millisecond
+	// resendInterval exceeds the usual time to finality, so a healthy network sees few repeats.
+	resendInterval = 2 * time.Second
+	// scanInterval is the period at which a shard's entries are checked for resending and expiry.
+	scanInterval = resendInterval / 4
+	// maxRetention ends an entry's life by the monotonic clock, in case the wall clock steps back.
+	maxRetention = 2 * protocol.MaxValidity
+)
+
+// Forwarder sends the transfers that this validator accepted to their shards' leaders. It resends
+// each until the caller removes it, the leader refuses it or it expires, because messages are lost
+// and a forced term change drops non-final blocks.
+type Forwarder struct {
+	loop       host.Host
+	onRefusal  func(Refusal)
+	entries    map[protocol.TransferKey]*forwardEntry
+	routes     map[protocol.ShardID]*route
+	shardQuota *quota[protocol.ShardID] // keeps a stalled shard from taking all capacity
+}
+
+type forwardEntry struct {
+	transfer *protocol.Transfer // nil once removed
+	route    *route
+	addTime  time.Duration
+	dueTime  time.Duration // of the next transmission
+}
+
+// route is the forwarding state of one shard.
+type route struct {
+	shard      protocol.ShardID
+	term       protocol.TermNumber
+	leader     protocol.ValidatorID
+	hasLeader  bool
+	payerQuota *quota[protocol.Address] // divides the most that shardQuota gives one shard
+	entries    []*forwardEntry          // in arrival order; a scan is scheduled while it is not empty
+	unsent     []*forwardEntry          // a transmission is scheduled while it is not empty
+}
+
+// NewForwarder returns a Forwarder that runs on loop and handles Refuse messages there. It calls
+// onRefusal after it has removed a transfer that the leader refused.
+func NewForwarder(loop host.Host, onRefusal func(Refusal)) *Forwarder {
+	f := &Forwarder{
+		loop:       loop,
+		onRefusal:  onRefusal,
+		entries:    make(map[protocol.TransferKey]*forwardEntry),
+		routes:     make(map[protocol.ShardID]*route),
+		shardQuota: newQuota[protocol.ShardID]("shard", MaxForwarderPayments),
+	}
+	host.Handle(loop, f.handleRefuse)
+	return f
+}
+
+// Len returns the number of unresolved transfers.
+func (f *Forwarder) Len() int { return len(f.entries) }
+
+// Add starts forwarding a validated transfer to the leader of shard, unless a transfer with its key
+// is already being forwarded. Its only error is ErrBusy.
+func (f *Forwarder) Add(shard protocol.ShardID, transfer *protocol.Transfer) error {
+	key, paymentCount := transfer.Key(), len(transfer.Payments)
+	if f.entries[key] != nil {
+		return nil
+	}
+	if err := f.shardQuota.reservePayments(shard, paymentCount); err != nil {
+		return err
+	}
+	r := f.getRoute(shard)
+	if err := r.payerQuota.reservePayments(transfer.Payer, paymentCount); err != nil {
+		f.shardQuota.releasePayments(shard, paymentCount)
+		return err
+	}
+	if len(r.entries) == 0 {
+		f.scheduleScan(r)
+	}
+	if len(r.unsent) == 0 {
+		f.loop.After(coalesceDelay, func() {
+			f.sendDueEntries(r, r.unsent)
+			r.unsent = nil
+		})
+	}
+	entry := &forwardEntry{transfer: transfer, route: r, addTime: f.loop.Elapsed()}
+	f.entries[key] = entry
+	r.entries, r.unsent = append(r.entries, entry), append(r.unsent, entry)
+	return nil
+}
+
+// Remove stops forwarding the transfer with the key, if there is one.
+func (f *Forwarder) Remove(key protocol.TransferKey) {
+	entry := f.entries[key]
+	if entry == nil {
+		return
+	}
+	delete(f.entries, key)
+	paymentCount := len(entry.transfer.Payments)
+	entry.route.payerQuota.releasePayments(entry.transfer.Payer, paymentCount)
+	f.shardQuota.releasePayments(entry.route.shard, paymentCount)
+	entry.transfer = nil
+}
+
+// SetLeader names the validator that takes shard's transfers. A new term gets all unresolved ones.
+func (f *Forwarder) SetLeader(shard protocol.ShardID, term protocol.TermNumber, leader protocol.ValidatorID) {
+	r := f.getRoute(shard)
+	if r.hasLeader && term <= r.term {
+		return
+	}
+	r.term, r.leader, r.hasLeader = term, leader, true
+	for _, entry := range r.entries {
+		entry.dueTime = 0
+	}
+	f.sendDueEntries(r, r.entries)
+}
+
+func (f *Forwarder) getRoute(shard protocol.ShardID) *route {
+	r := f.routes[shard]
+	if r == nil {
+		r = &route{shard: shard, payerQuota: newQuota[protocol.Address]("payer", MaxForwarderPayments/2)}
+		f.routes[shard] = r
+	}
+	return r
+}
+
+func (f *Forwarder) scheduleScan(r *route) {
+	f.loop.After(scanInterval, func() {
+		now, elapsed := f.loop.Now(), f.loop.Elapsed()
+		r.entries = slices.DeleteFunc(r.entries, func(entry *forwardEntry) bool {
+			if entry.transfer != nil && (entry.transfer.ValidUntil < now || elapsed-entry.addTime > maxRetention) {
+				f.Remove(entry.transfer.Key())
+			}
+			return entry.transfer == nil
+		})
+		if len(r.entries) > 0 {
+			f.sendDueEntries(r, r.entries)
+			f.scheduleScan(r)
+		}
+	})
+}
+
+// sendDueEntries limits a message to one block's payments, which keeps it under MaxMessageSize.
+func (f *Forwarder) sendDueEntries(r *route, entries []*forwardEntry) {
+	if !r.hasLeader {
+		return
+	}
+	elapsed := f.loop.Elapsed()
+	message, paymentCount := &Forward{Shard: r.shard}, 0
+	for _, entry := range entries {
+		if entry.transfer == nil || entry.dueTime > elapsed {
+			continue
+		}
+		entry.dueTime = elapsed + resendInterval
+		message.Transfers = append(message.Transfers, entry.transfer)
+		paymentCount += len(entry.transfer.Payments)
+		if len(message.Transfers) == MaxForwardTransfers || paymentCount > protocol.MaxBlockPayments-protocol.MaxPayees {
+			f.loop.Send(message, r.leader)
+			message, paymentCount = &Forward{Shard: r.shard}, 0
+		}
+	}
+	if len(message.Transfers) > 0 {
+		f.loop.Send(message, r.leader)
+	}
+}
+
+func (f *Forwarder) handleRefuse(from protocol.ValidatorID, message *Refuse) error {
+	for _, refusal := range message.Refusals {
+		// A duplicate may be in a block that never becomes final, and a validator may not have seen the
+		// root block that makes it the leader yet: both need a later retransmission.
+		if refusal.Reason == ReasonDuplicate || refusal.Reason == ReasonNotLeader {
+			continue
+		}
+		if entry := f.entries[refusal.Key]; entry != nil && entry.route.hasLeader && entry.route.leader == from {
+			f.Remove(refusal.Key)
+			f.onRefusal(refusal)
+		}
+	}
+	return nil
+}
