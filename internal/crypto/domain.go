@@ -25,4 +25,5 @@ const (
 	DomainStreamState
 	DomainStreamDigest
 	DomainCreditBatch
+	DomainDevelopmentValidator
 )

@@ -22,10 +22,15 @@ const (
 // The records are: file header, chunks (keyed by index), offset table, and an empty trailer whose key
 // is the table's offset.
 func WriteChunkFile(filesystem FS, name string, chunkCount int, getChunk func(index int) []byte) error {
+	return replaceFile(filesystem, name, func(file File) error { return writeChunks(file, chunkCount, getChunk) })
+}
+
+// replaceFile atomically and durably replaces name with the output of write.
+func replaceFile(filesystem FS, name string, write func(File) error) error {
 	temporaryName := name + temporarySuffix
 	file, err := filesystem.Create(temporaryName)
 	if err == nil {
-		err = errors.Join(writeChunks(file, chunkCount, getChunk), file.Close())
+		err = errors.Join(write(file), file.Close())
 	}
 	if err == nil {
 		err = filesystem.Rename(temporaryName, name)

@@ -1,0 +1,98 @@
+package genesis
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/keys"
+	"github.com/salvora/salvora/protocol"
+)
+
+// maxDevelopmentAccounts bounds Options.AccountCount; all accounts are built in memory.
+const maxDevelopmentAccounts = 300_000_000
+
+// Options describes a development network. Equal options give an identical network on any machine.
+type Options struct {
+	Seed           uint64 // determines every validator key, so the keys are not secret
+	ValidatorCount int
+	AccountCount   uint64
+	Parameters     protocol.Parameters // Development is set regardless
+	Timestamp      protocol.Timestamp
+	// GetAddresses returns a validator's registered addresses. If nil, each validator gets a peer
+	// address under the reserved .invalid domain, which suits simulated networks.
+	GetAddresses func(id protocol.ValidatorID) (peerAddress, apiURL string)
+}
+
+// seedPurpose separates the seeds that are derived from Options.Seed.
+type seedPurpose byte
+
+const (
+	purposeIdentity seedPurpose = iota
+	purposeVoting
+	purposeDealer
+)
+
+// NewDevelopment is NewDevelopmentContext without cancellation.
+func NewDevelopment(options Options) (*Network, error) {
+	return NewDevelopmentContext(context.Background(), options)
+}
+
+// NewDevelopmentContext derives a development network, in which each development account holds
+// protocol.DevelopmentBalance.
+func NewDevelopmentContext(ctx context.Context, options Options) (*Network, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	specification := Specification{
+		Timestamp:               options.Timestamp,
+		Parameters:              options.Parameters,
+		Validators:              make([]protocol.ValidatorInfo, options.ValidatorCount),
+		Accounts:                make([]protocol.Payment, options.AccountCount),
+		DevelopmentAccountCount: options.AccountCount,
+	}
+	specification.Parameters.Development = true
+	secrets := make([]*keys.Validator, options.ValidatorCount)
+	for index := range secrets {
+		secrets[index] = &keys.Validator{
+			Identity: crypto.NewSigningKey(options.deriveSeed(purposeIdentity, index)),
+			Voting:   crypto.NewBLSSecretKey(options.deriveSeed(purposeVoting, index)),
+		}
+		peerAddress, apiURL := fmt.Sprintf("validator-%d.invalid:1", index), ""
+		if options.GetAddresses != nil {
+			peerAddress, apiURL = options.GetAddresses(protocol.ValidatorID(index))
+		}
+		specification.Validators[index] = secrets[index].BuildInfo(peerAddress, apiURL)
+	}
+	err := runParallel(ctx, len(specification.Accounts), func(index int) error {
+		address := protocol.DeriveDevelopmentKey(uint64(index)).Public()
+		specification.Accounts[index] = protocol.Payment{Payee: address, Amount: protocol.DevelopmentBalance}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	network, err := Build(ctx, specification, options.deriveSeed(purposeDealer, 0))
+	if err != nil {
+		return nil, err
+	}
+	for index, share := range network.BeaconShares {
+		secrets[index].BeaconShare = share
+	}
+	network.Keys = secrets
+	return network, nil
+}
+
+// Validate checks the counts and parameters without deriving anything.
+func (o Options) Validate() error {
+	if o.AccountCount > maxDevelopmentAccounts {
+		return fmt.Errorf("account count %d exceeds the limit of %d", o.AccountCount, maxDevelopmentAccounts)
+	}
+	return checkShape(o.ValidatorCount, o.Parameters)
+}
+
+func (o Options) deriveSeed(purpose seedPurpose, index int) [32]byte {
+	input := binary.BigEndian.AppendUint64([]byte{byte(purpose)}, o.Seed)
+	return crypto.Sum(crypto.DomainDevelopmentValidator, binary.BigEndian.AppendUint32(input, uint32(index)))
+}

@@ -1,0 +1,152 @@
+// Package genesis builds a network's genesis file and the initial state of each shard, and owns
+// the files in which those states reach the validators.
+package genesis
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/keys"
+	"github.com/salvora/salvora/internal/ledger"
+	"github.com/salvora/salvora/protocol"
+)
+
+// maxBeaconHolders is the size of the beacon group in a network with at least that many validators.
+const maxBeaconHolders = 100
+
+// Specification lists what a new network starts with.
+type Specification struct {
+	Timestamp               protocol.Timestamp
+	Parameters              protocol.Parameters
+	Validators              []protocol.ValidatorInfo
+	Accounts                []protocol.Payment // initial balances
+	DevelopmentAccountCount uint64             // how many of Accounts are development accounts
+}
+
+// Network is a genesis and the data that its validators need.
+type Network struct {
+	Genesis      *protocol.Genesis
+	States       []*ledger.State        // by shard
+	BeaconShares []*crypto.BLSSecretKey // by validator ID; nil for a non-holder
+	Keys         []*keys.Validator      // by validator ID; only from NewDevelopment
+}
+
+// Build builds a network. dealerSeed determines the beacon key and its holders, so whoever knows it
+// can predict every assignment.
+func Build(ctx context.Context, specification Specification, dealerSeed [32]byte) (*Network, error) {
+	if err := checkShape(len(specification.Validators), specification.Parameters); err != nil {
+		return nil, err
+	}
+	genesis := &protocol.Genesis{
+		Version:                 protocol.GenesisVersion,
+		Timestamp:               specification.Timestamp,
+		Parameters:              specification.Parameters,
+		Validators:              specification.Validators,
+		DevelopmentAccountCount: specification.DevelopmentAccountCount,
+		Shards:                  make([]protocol.GenesisShard, specification.Parameters.ShardCount),
+	}
+	for _, account := range specification.Accounts {
+		if account.Amount > protocol.MaxAmount-genesis.Supply {
+			return nil, fmt.Errorf("%w: balance %d of %s takes the supply above %d",
+				protocol.ErrAmountOverflow, account.Amount, account.Payee, protocol.MaxAmount)
+		}
+		genesis.Supply += account.Amount
+	}
+	network := &Network{Genesis: genesis}
+	if err := network.dealBeaconKey(rand.NewChaCha8(dealerSeed)); err != nil {
+		return nil, err
+	}
+	if err := genesis.Validate(); err != nil {
+		return nil, err
+	}
+	if err := network.buildStates(ctx, specification.Accounts); err != nil {
+		return nil, err
+	}
+	return network, nil
+}
+
+// checkShape checks the counts that allocations depend on, ahead of Genesis.Validate.
+func checkShape(validatorCount int, parameters protocol.Parameters) error {
+	if minimum := max(parameters.ShardCount, 1); validatorCount < minimum || validatorCount > protocol.MaxValidators {
+		return fmt.Errorf("validator count %d is outside the range [%d, %d] for %d committees",
+			validatorCount, minimum, protocol.MaxValidators, parameters.ShardCount)
+	}
+	return parameters.Validate()
+}
+
+func (n *Network) dealBeaconKey(random *rand.ChaCha8) error {
+	validatorCount := len(n.Genesis.Validators)
+	holders := rand.New(random).Perm(validatorCount)[:min(validatorCount, maxBeaconHolders)]
+	slices.Sort(holders)
+	beacon := &n.Genesis.Beacon
+	beacon.Threshold = protocol.ShardQuorum(len(holders))
+	groupKey, shares, err := crypto.DealThresholdKey(random, beacon.Threshold, len(holders))
+	if err != nil {
+		return fmt.Errorf("deal beacon key: %w", err)
+	}
+	beacon.GroupKey = groupKey
+	n.BeaconShares = make([]*crypto.BLSSecretKey, validatorCount)
+	for seat, id := range holders {
+		beacon.Holders.Members = append(beacon.Holders.Members, protocol.ValidatorID(id))
+		beacon.Holders.Keys = append(beacon.Holders.Keys, shares[seat].Public())
+		n.BeaconShares[id] = shares[seat]
+	}
+	return nil
+}
+
+func (n *Network) buildStates(ctx context.Context, accounts []protocol.Payment) error {
+	parameters := n.Genesis.Parameters
+	slots := protocol.NewSlotTable(parameters.ShardCount)
+	owners := make([]protocol.ShardID, len(accounts))
+	err := runParallel(ctx, len(accounts), func(index int) error {
+		owners[index] = slots.GetOwner(accounts[index].Payee)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	n.States = make([]*ledger.State, parameters.ShardCount)
+	err = runParallel(ctx, parameters.ShardCount, func(shard int) (err error) {
+		var owned []protocol.Payment
+		for index, owner := range owners {
+			if int(owner) == shard {
+				owned = append(owned, accounts[index])
+			}
+		}
+		if n.States[shard], err = ledger.NewGenesisState(parameters, protocol.ShardID(shard), owned); err == nil {
+			n.Genesis.Shards[shard] = n.States[shard].Roots()
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for shard, state := range n.States {
+		n.States[shard] = state.BindGenesis(n.Genesis)
+	}
+	return nil
+}
+
+// runParallel calls work for each index below count, on all cores, until an error or cancellation.
+func runParallel(ctx context.Context, count int, work func(index int) error) error {
+	const maxBatchCount = 4096
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	batchSize := count/maxBatchCount + 1
+	for start := 0; start < count; start += batchSize {
+		group.Go(func() error {
+			err := ctx.Err()
+			for index := start; err == nil && index < min(start+batchSize, count); index++ {
+				err = work(index)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
