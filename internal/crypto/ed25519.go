@@ -2,6 +2,7 @@ package crypto
 
 import (
 	standard "crypto/ed25519"
+	"crypto/rand"
 	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
@@ -14,6 +15,12 @@ const maxBatchSize = 512
 // SigningKey is an Ed25519 private key.
 type SigningKey struct {
 	private ed25519.PrivateKey
+}
+
+// GenerateSeed returns a secret seed from the operating system's generator.
+func GenerateSeed() (seed [32]byte) {
+	_, _ = rand.Read(seed[:]) // crypto/rand.Read never returns an error.
+	return seed
 }
 
 // NewSigningKey derives a key from its RFC 8032 seed.

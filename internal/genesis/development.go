@@ -55,10 +55,7 @@ func NewDevelopmentContext(ctx context.Context, options Options) (*Network, erro
 	specification.Parameters.Development = true
 	secrets := make([]*keys.Validator, options.ValidatorCount)
 	for index := range secrets {
-		secrets[index] = &keys.Validator{
-			Identity: crypto.NewSigningKey(options.deriveSeed(purposeIdentity, index)),
-			Voting:   crypto.NewBLSSecretKey(options.deriveSeed(purposeVoting, index)),
-		}
+		secrets[index] = DeriveValidatorKeys(options.Seed, index)
 		peerAddress, apiURL := fmt.Sprintf("validator-%d.invalid:1", index), ""
 		if options.GetAddresses != nil {
 			peerAddress, apiURL = options.GetAddresses(protocol.ValidatorID(index))
@@ -73,7 +70,7 @@ func NewDevelopmentContext(ctx context.Context, options Options) (*Network, erro
 	if err != nil {
 		return nil, err
 	}
-	network, err := Build(ctx, specification, options.deriveSeed(purposeDealer, 0))
+	network, err := Build(ctx, specification, deriveSeed(options.Seed, purposeDealer, 0))
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +89,15 @@ func (o Options) Validate() error {
 	return checkShape(o.ValidatorCount, o.Parameters)
 }
 
-func (o Options) deriveSeed(purpose seedPurpose, index int) [32]byte {
-	input := binary.BigEndian.AppendUint64([]byte{byte(purpose)}, o.Seed)
+// DeriveValidatorKeys returns the identity and voting keys of a development network's validator.
+func DeriveValidatorKeys(seed uint64, index int) *keys.Validator {
+	return &keys.Validator{
+		Identity: crypto.NewSigningKey(deriveSeed(seed, purposeIdentity, index)),
+		Voting:   crypto.NewBLSSecretKey(deriveSeed(seed, purposeVoting, index)),
+	}
+}
+
+func deriveSeed(seed uint64, purpose seedPurpose, index int) [32]byte {
+	input := binary.BigEndian.AppendUint64([]byte{byte(purpose)}, seed)
 	return crypto.Sum(crypto.DomainDevelopmentValidator, binary.BigEndian.AppendUint32(input, uint32(index)))
 }

@@ -4,7 +4,6 @@
 package keys
 
 import (
-	"crypto/rand"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -29,16 +28,11 @@ type Validator struct {
 }
 
 // GenerateAccount returns a new random account key.
-func GenerateAccount() *crypto.SigningKey { return crypto.NewSigningKey(generateSeed()) }
+func GenerateAccount() *crypto.SigningKey { return crypto.NewSigningKey(crypto.GenerateSeed()) }
 
 // GenerateValidator returns new random validator keys.
 func GenerateValidator() *Validator {
-	return &Validator{Identity: GenerateAccount(), Voting: crypto.NewBLSSecretKey(generateSeed())}
-}
-
-func generateSeed() (seed [32]byte) {
-	_, _ = rand.Read(seed[:]) // crypto/rand.Read never returns an error.
-	return seed
+	return &Validator{Identity: GenerateAccount(), Voting: crypto.NewBLSSecretKey(crypto.GenerateSeed())}
 }
 
 // BuildInfo returns the validator's public registry entry.
