@@ -88,9 +88,8 @@ func (m *Committee) FindSeat(id ValidatorID) (int, bool) {
 // Hash returns the commitment to the members, their keys and their order.
 func (m *Committee) Hash() Hash { return crypto.SumEncoding(crypto.DomainCommittee, m.Code) }
 
-// VerifyCertificate checks that at least quorum distinct seats, and never zero, signed message (S2).
-func (m *Committee) VerifyCertificate(bls crypto.BLS, message []byte, certificate *Certificate, quorum int) error {
-	signers := certificate.Signers
+// CheckSigners checks that signers holds at least quorum seats, never zero, and only seats that exist.
+func (m *Committee) CheckSigners(signers Bitmap, quorum int) error {
 	if expected := getBitmapSize(m.Size()); len(signers) != expected {
 		return fmt.Errorf("%w: bitmap has %d bytes, expected %d for %d seats",
 			ErrInvalidCertificate, len(signers), expected, m.Size())
@@ -99,14 +98,23 @@ func (m *Committee) VerifyCertificate(bls crypto.BLS, message []byte, certificat
 	if quorum = max(quorum, 1); signerCount < quorum {
 		return fmt.Errorf("%w: %d signers are below the quorum of %d", ErrInvalidCertificate, signerCount, quorum)
 	}
-	keys := make([]crypto.BLSPublicKey, 0, signerCount)
+	if usedBits := m.Size() % 8; usedBits > 0 && signers[len(signers)-1]>>usedBits != 0 {
+		return fmt.Errorf("%w: bitmap sets a bit beyond the %d seats", ErrInvalidCertificate, m.Size())
+	}
+	return nil
+}
+
+// VerifyCertificate checks that at least quorum distinct seats, and never zero, signed message (S2).
+func (m *Committee) VerifyCertificate(bls crypto.BLS, message []byte, certificate *Certificate, quorum int) error {
+	signers := certificate.Signers
+	if err := m.CheckSigners(signers, quorum); err != nil {
+		return err
+	}
+	keys := make([]crypto.BLSPublicKey, 0, signers.Count())
 	for seat := range m.Keys {
 		if signers.Has(seat) {
 			keys = append(keys, m.Keys[seat])
 		}
-	}
-	if len(keys) != signerCount {
-		return fmt.Errorf("%w: bitmap sets a bit beyond the %d seats", ErrInvalidCertificate, m.Size())
 	}
 	if err := bls.Verify(keys, message, certificate.Signature); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidCertificate, err)

@@ -8,6 +8,7 @@ const (
 	MaxShards        = 1024
 	MaxCommitteeSize = 4096
 	MaxValidators    = 65536
+	MaxWindowEpochs  = 256
 )
 
 // Limits on a transfer.

@@ -12,7 +12,6 @@ import (
 // Upper bounds of Parameters, which keep arithmetic on them far from overflow.
 const (
 	maxCohorts           = 64
-	maxWindowEpochs      = 256
 	maxCreditBacklog     = 1 << 32
 	maxParameterDuration = 365 * 24 * time.Hour
 )
@@ -100,7 +99,7 @@ func (p Parameters) Validate() error {
 		checkRange("shard count", p.ShardCount, 1, MaxShards),
 		checkRange("root size", p.RootSize, 1, MaxCommitteeSize),
 		checkRange("cohort count", p.CohortCount, 1, maxCohorts),
-		checkRange("window epochs", p.WindowEpochs, 1, maxWindowEpochs),
+		checkRange("window epochs", p.WindowEpochs, 1, MaxWindowEpochs),
 		checkRange("fee", p.Fee, 0, MaxAmount/MaxBlockPayments),
 		checkRange("max credit backlog", p.MaxCreditBacklog, 1, maxCreditBacklog),
 	}

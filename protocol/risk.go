@@ -5,9 +5,10 @@ import "math"
 const (
 	// MaxEpochRisk is the highest ComputeEpochRisk that the genesis of a production network may have.
 	MaxEpochRisk = 1e-9
+	// RootEligiblePercent is the smallest share of validators from which the root is drawn (S15).
+	RootEligiblePercent = 90
 
-	attackerPercent     = 20 // The assumed share of validators that attackers control.
-	rootEligiblePercent = 90 // The most trusted share of validators, from which the root is drawn.
+	attackerPercent = 20 // The assumed share of validators that attackers control.
 )
 
 // ComputeEpochRisk bounds the probability that, in one epoch, attackers with 20% of validatorCount
@@ -38,7 +39,7 @@ func computeForgeryRisk(seatCount int) (risk float64) {
 // computeForkRisk returns the hypergeometric tail from the overlap of two root quorums, when every
 // attacker is eligible for the root.
 func computeForkRisk(validatorCount, rootSize int) (risk float64) {
-	eligibleCount := max(validatorCount*rootEligiblePercent/100, rootSize)
+	eligibleCount := max(validatorCount*RootEligiblePercent/100, rootSize)
 	attackerCount := validatorCount * attackerPercent / 100
 	for count := 2*RootQuorum(rootSize) - rootSize; count <= min(rootSize, attackerCount); count++ {
 		risk += math.Exp(computeLogBinomial(attackerCount, count) +

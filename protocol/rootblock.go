@@ -5,6 +5,12 @@ import (
 	"github.com/salvora/salvora/internal/crypto"
 )
 
+// RootRunLength is the number of consecutive views that one root leader serves.
+const RootRunLength = 4
+
+// GetRun returns the number of the leader's run that holds v. Runs count from 1, and view 0 is in run 0.
+func (v View) GetRun() uint64 { return uint64((v + RootRunLength - 1) / RootRunLength) }
+
 // RootBlockKind is a root block's role in its epoch.
 type RootBlockKind uint8
 

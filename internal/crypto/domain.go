@@ -26,4 +26,8 @@ const (
 	DomainStreamDigest
 	DomainCreditBatch
 	DomainDevelopmentValidator
+	DomainRootState
+	DomainAssignment
+	DomainEpochSeed
+	DomainDerivedSeed
 )

@@ -1,0 +1,39 @@
+package assignment
+
+import (
+	"slices"
+
+	"github.com/salvora/salvora/protocol"
+)
+
+// A rank key packs trust tier, capacity and candidate index, so that integer order is stratum order.
+const (
+	rankIndexBits = 24
+	rankTierShift = rankIndexBits + 32
+)
+
+// DealCohort returns the shard of each validator of cohort, which must be sorted by ID. It takes no
+// input about the members that stay or about load (S12).
+//
+// The validators that do not fill a stratum go to consecutive shards from seatOffset, the total size
+// of the lower-numbered cohorts, so that committee sizes differ by at most one. The seed selects
+// them: if their scores did, a validator could choose those shards by lowering its score.
+func DealCohort(seed Seed, cohort []Candidate, shardCount, seatOffset int) []protocol.ShardID {
+	keys := make([]uint64, len(cohort))
+	for index, candidate := range cohort {
+		keys[index] = uint64(candidate.Trust.GetTier())<<rankTierShift |
+			uint64(candidate.Capacity)<<rankIndexBits | uint64(index)
+	}
+	random := newGenerator(seed, labelCohortDeal)
+	remainderCount := len(cohort) % shardCount
+	shufflePrefix(random, keys, remainderCount)
+	slices.Sort(keys[remainderCount:])
+	for stratum := range slices.Chunk(keys[remainderCount:], shardCount) {
+		shufflePrefix(random, stratum, shardCount-1)
+	}
+	shards := make([]protocol.ShardID, len(cohort))
+	for seat, key := range keys {
+		shards[key&(1<<rankIndexBits-1)] = protocol.ShardID((seatOffset + seat) % shardCount)
+	}
+	return shards
+}

@@ -1,0 +1,36 @@
+package assignment
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/salvora/salvora/internal/reputation"
+	"github.com/salvora/salvora/protocol"
+)
+
+// SampleRoot returns a uniform sample of size validators, sorted by ID, from the most trusted 90% or
+// more of registry. It ignores capacity, which rests on leaders' reports (S15), and never bars the
+// top trust tier, so a few missed votes cost no seat.
+func SampleRoot(seed Seed, registry []Candidate, size int) []protocol.ValidatorID {
+	maxBarredCount := min(len(registry)*(100-protocol.RootEligiblePercent)/100, len(registry)-size)
+	eligible := make([]protocol.ValidatorID, 0, len(registry))
+	var barred []Candidate
+	for _, candidate := range registry {
+		if candidate.Trust.GetTier() == reputation.TierCount-1 {
+			eligible = append(eligible, candidate.ID)
+		} else {
+			barred = append(barred, candidate)
+		}
+	}
+	random := newGenerator(seed, labelRootSample)
+	if len(barred) > maxBarredCount {
+		// The seed breaks ties, so that no ID has an advantage.
+		shufflePrefix(random, barred, len(barred))
+		slices.SortStableFunc(barred, func(a, b Candidate) int { return cmp.Compare(a.Trust, b.Trust) })
+		for _, candidate := range barred[maxBarredCount:] {
+			eligible = append(eligible, candidate.ID)
+		}
+	}
+	shufflePrefix(random, eligible, size)
+	return slices.Sorted(slices.Values(eligible[:size]))
+}

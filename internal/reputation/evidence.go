@@ -1,0 +1,117 @@
+// Package reputation owns validators' trust and capacity. Both are integer functions of the evidence
+// that the root chain committed during a sliding window of epochs.
+package reputation
+
+import (
+	"math"
+	"slices"
+
+	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// maxEpochMeasurements bounds the leaders whose measurements of one validator count in one epoch.
+	maxEpochMeasurements = 4
+	// blockOverheadSize stands for the fixed cost of a vote, so that an empty block has a nonzero rate.
+	blockOverheadSize = 4096
+)
+
+// Counts is the evidence of a validator's trust.
+type Counts struct {
+	Samples     uint32 // Sample blocks on which it could vote.
+	Votes       uint32 // Those for which the root chain holds its vote, however late.
+	LedTerms    uint32 // Terms that it led to a closing block.
+	FailedTerms uint32 // Terms that it lost by timeout while its committee was available.
+}
+
+// Measurement is the highest rate at which one leader saw a validator process a sample block.
+type Measurement struct {
+	Leader protocol.ValidatorID
+	Rate   Capacity
+}
+
+// record is one validator's evidence in one epoch. It holds no pointers, so the collector skips it.
+type record struct {
+	Counts
+	measurementCount uint8
+	measurements     [maxEpochMeasurements]Measurement
+}
+
+// Code implements codec.Value.
+func (r *record) Code(c *codec.Codec) {
+	codec.Uint(c, &r.Samples)
+	codec.Enum(c, &r.Votes, r.Samples)
+	codec.Uint(c, &r.LedTerms)
+	codec.Uint(c, &r.FailedTerms)
+	codec.Enum(c, &r.measurementCount, maxEpochMeasurements)
+	for index := range min(r.measurementCount, maxEpochMeasurements) {
+		codec.Uint(c, &r.measurements[index].Leader)
+		codec.Uint(c, &r.measurements[index].Rate)
+	}
+}
+
+// mergeMeasurement keeps one entry for each of at most limit leaders. It keeps the highest rate,
+// because queueing and retransmission only ever add delay.
+func mergeMeasurement(measurements []Measurement, added Measurement, limit int) []Measurement {
+	index := slices.IndexFunc(measurements, func(m Measurement) bool { return m.Leader == added.Leader })
+	switch {
+	case index >= 0:
+		measurements[index].Rate = max(measurements[index].Rate, added.Rate)
+	case len(measurements) < limit:
+		measurements = append(measurements, added)
+	}
+	return measurements
+}
+
+// Sample is the outcome of the vote on one sample block.
+type Sample struct {
+	Members     []protocol.ValidatorID // By seat.
+	Leader      protocol.ValidatorID
+	PayloadSize uint32
+	Voted       protocol.Bitmap
+	Delays      []uint16 // Milliseconds by seat, 0 for no vote. Empty if the leader sent no report.
+}
+
+// Tally collects the evidence of one epoch. It must not change after Window.Advance takes it.
+type Tally struct{ records []record }
+
+// NewTally returns an empty tally for the validator IDs below validatorCount.
+func NewTally(validatorCount int) *Tally { return &Tally{make([]record, validatorCount)} }
+
+// Code implements codec.Value.
+func (t *Tally) Code(c *codec.Codec) { codec.List(c, &t.records, protocol.MaxValidators) }
+
+// AddSample counts the votes and delays of sample. Delays never affect trust (S15), and a leader
+// does not measure itself.
+func (t *Tally) AddSample(sample Sample) {
+	for seat, id := range sample.Members {
+		r := &t.records[id]
+		r.Samples++
+		if sample.Voted.Has(seat) {
+			r.Votes++
+		}
+		if len(sample.Delays) > 0 && id != sample.Leader {
+			added := Measurement{sample.Leader, computeRate(sample.PayloadSize, sample.Delays[seat])}
+			merged := mergeMeasurement(r.measurements[:r.measurementCount], added, maxEpochMeasurements)
+			r.measurementCount = uint8(len(merged))
+		}
+	}
+}
+
+// AddTerm counts a term of leader.
+func (t *Tally) AddTerm(leader protocol.ValidatorID, hasFailed bool) {
+	if hasFailed {
+		t.records[leader].FailedTerms++
+	} else {
+		t.records[leader].LedTerms++
+	}
+}
+
+// computeRate returns 0 for a vote that missed the leader's report, since that is the slowest outcome.
+func computeRate(payloadSize uint32, delayMilliseconds uint16) Capacity {
+	if delayMilliseconds == 0 {
+		return 0
+	}
+	return Capacity(min((uint64(payloadSize)+blockOverheadSize)/uint64(delayMilliseconds), math.MaxUint32))
+}

@@ -1,0 +1,127 @@
+package rootchain
+
+import (
+	"github.com/salvora/salvora/internal/assignment"
+	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/protocol"
+)
+
+// minRootLeaderRuns is the shortest root leader schedule, so that small roots also follow the weights.
+const minRootLeaderRuns = 128
+
+// Labels of the seeds that are derived from Assignment.Seed. The values are part of the protocol.
+const (
+	labelCohorts = iota
+	labelRoot
+	labelTerms
+	labelRelays
+)
+
+// Assignment names the committees of one epoch. Their members are sorted by ID.
+type Assignment struct {
+	Epoch  protocol.Epoch
+	Seed   assignment.Seed
+	Shards []*protocol.Committee
+	Root   *protocol.Committee
+	// RootLeaders is the leader of each run of views, and repeats. It depends on who is active when the
+	// epoch opens, so it is nil in State.NextAssignment.
+	RootLeaders []protocol.ValidatorID
+}
+
+// AssignmentHash is the Assignment.Hash of an epoch.
+type AssignmentHash struct {
+	Epoch protocol.Epoch
+	Hash  protocol.Hash
+}
+
+// Hash commits to all but RootLeaders, so it does not change when the epoch opens (P5).
+func (a *Assignment) Hash() protocol.Hash {
+	return crypto.SumEncoding(crypto.DomainAssignment, func(c *codec.Codec) { new(stateCoder).codeCommittees(c, a) })
+}
+
+// FindShard returns the shard whose committee includes id.
+func (a *Assignment) FindShard(id protocol.ValidatorID) (protocol.ShardID, bool) {
+	for shard, committee := range a.Shards {
+		if _, isMember := committee.FindSeat(id); isMember {
+			return protocol.ShardID(shard), true
+		}
+	}
+	return 0, false
+}
+
+func deriveSeed(entropy []byte) assignment.Seed {
+	return assignment.Seed(crypto.Sum(crypto.DomainEpochSeed, entropy))
+}
+
+// dealGenesisAssignment deals every cohort. The network ID is its seed: the genesis is trusted anyway.
+func dealGenesisAssignment(s *State) *Assignment {
+	seed, shardByValidator := deriveSeed(s.Network[:]), make([]protocol.ShardID, len(s.Validators))
+	for cohort := range s.Parameters.CohortCount {
+		dealCohort(s, seed, cohort, shardByValidator)
+	}
+	return newAssignment(s, 0, seed, shardByValidator)
+}
+
+// dealNextAssignment deals one cohort, by the scores that the previous closing block froze (S12).
+func dealNextAssignment(s *State, seed assignment.Seed) *Assignment {
+	shardByValidator := make([]protocol.ShardID, len(s.Validators))
+	for shard, committee := range s.Assignment.Shards {
+		for _, id := range committee.Members {
+			shardByValidator[id] = protocol.ShardID(shard)
+		}
+	}
+	epoch := s.Epoch + 1
+	dealCohort(s, seed, int(epoch%protocol.Epoch(s.Parameters.CohortCount)), shardByValidator)
+	return newAssignment(s, epoch, seed, shardByValidator)
+}
+
+// dealCohort overwrites the entries of shardByValidator that belong to cohort.
+func dealCohort(s *State, seed assignment.Seed, cohort int, shardByValidator []protocol.ShardID) {
+	var members []protocol.ValidatorID
+	seatOffset := 0
+	for id := range s.Validators {
+		switch other := s.Validators[id].Cohort; {
+		case other == cohort:
+			members = append(members, protocol.ValidatorID(id))
+		case other < cohort:
+			seatOffset++
+		}
+	}
+	seed = seed.Derive(labelCohorts).Derive(uint64(cohort))
+	for index, shard := range assignment.DealCohort(seed, listCandidates(s, members), s.Parameters.ShardCount, seatOffset) {
+		shardByValidator[members[index]] = shard
+	}
+}
+
+func newAssignment(s *State, epoch protocol.Epoch, seed assignment.Seed, shardByValidator []protocol.ShardID) *Assignment {
+	registry := make([]protocol.ValidatorID, len(shardByValidator))
+	membersByShard := make([][]protocol.ValidatorID, s.Parameters.ShardCount)
+	for id, shard := range shardByValidator {
+		registry[id] = protocol.ValidatorID(id)
+		membersByShard[shard] = append(membersByShard[shard], registry[id])
+	}
+	rootMembers := assignment.SampleRoot(seed.Derive(labelRoot), listCandidates(s, registry), s.Parameters.RootSize)
+	result := &Assignment{Epoch: epoch, Seed: seed, Root: newCommittee(s.Validators, rootMembers)}
+	for _, members := range membersByShard {
+		result.Shards = append(result.Shards, newCommittee(s.Validators, members))
+	}
+	return result
+}
+
+func newCommittee(registry []Validator, members []protocol.ValidatorID) *protocol.Committee {
+	committee := &protocol.Committee{Members: members, Keys: make([]crypto.BLSPublicKey, len(members))}
+	for seat, id := range members {
+		committee.Keys[seat] = registry[id].VotingKey
+	}
+	return committee
+}
+
+// drawRootLeaders prefers active members only if every root quorum includes one of them: the schedule
+// cannot change until one of its leaders closes the epoch.
+func drawRootLeaders(s *State, next *Assignment) []protocol.ValidatorID {
+	seatCount := next.Root.Size()
+	minCount := seatCount - protocol.RootQuorum(seatCount) + 1
+	candidates := selectLeaderCandidates(s, next.Root, minCount, []preference{matchActive(s)})
+	return assignment.DrawLeaders(next.Seed.Derive(labelRoot), candidates, max(2*seatCount, minRootLeaderRuns))
+}

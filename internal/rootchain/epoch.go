@@ -1,0 +1,106 @@
+package rootchain
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/reputation"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// maxUnreadyPercent is the share of a committee's seats for which the epoch does not wait.
+	maxUnreadyPercent = 10
+	// retainedAssignmentHashes bounds State.GetAssignmentHashes.
+	retainedAssignmentHashes = 64
+)
+
+// isSeedNeeded is also false for the seed of the current epoch, which a pool may still hold.
+func isSeedNeeded(s *State, signature *crypto.BLSSignature) bool {
+	return s.NextAssignment == nil && deriveSeed(signature[:]) != s.Assignment.Seed
+}
+
+// applySeed derives NextAssignment from the beacon's signature.
+func applySeed(t *transition, signature *crypto.BLSSignature) error {
+	s := t.state
+	if !isSeedNeeded(s, signature) {
+		return fmt.Errorf("repeated seed in epoch %d", s.Epoch)
+	}
+	s.NextAssignment = dealNextAssignment(s, deriveSeed(signature[:]))
+	for shard, next := range s.NextAssignment.Shards {
+		t.editRecord(protocol.ShardID(shard)).Ready = selectSeats(next, matchMembers(s.Assignment.Shards[shard]))
+	}
+	return nil
+}
+
+func findNextCommittee(s *State, ready *protocol.ReadyCertificate) (*protocol.Committee, error) {
+	if _, err := findRecord(s, ready.Shard); err != nil {
+		return nil, err
+	}
+	if s.NextAssignment == nil || ready.Epoch != s.NextAssignment.Epoch {
+		return nil, fmt.Errorf("%w: epoch %d has no pending assignment", ErrUnknownCommittee, ready.Epoch)
+	}
+	return s.NextAssignment.Shards[ready.Shard], nil
+}
+
+// applyReady records that some movers hold the state of their next shard.
+func applyReady(t *transition, ready *protocol.ReadyCertificate) error {
+	committee, err := findNextCommittee(t.parent, ready)
+	if err != nil {
+		return err
+	}
+	signers := ready.Certificate.Signers
+	if err := committee.CheckSigners(signers, 1); err != nil {
+		return err
+	}
+	if containsSeats(t.state.Shards[ready.Shard].Ready, signers) {
+		return fmt.Errorf("every signer is already ready for shard %d", ready.Shard)
+	}
+	record := t.editRecord(ready.Shard)
+	record.Ready = mergeSeats(record.Ready, signers)
+	return nil
+}
+
+// isEpochComplete is never true without a seed (S14). It also waits for every term of the previous
+// epoch to end, so that a validator has duties in at most two committees.
+func isEpochComplete(s *State) bool {
+	elapsed, duration := s.getElapsed(s.epochOpened), s.Parameters.EpochDuration
+	if s.NextAssignment == nil || elapsed < duration {
+		return false
+	}
+	isPastDeadline := elapsed >= duration+duration/2
+	for shard, record := range s.Shards {
+		seatCount := s.NextAssignment.Shards[shard].Size()
+		isReady := seatCount-record.Ready.Count() <= seatCount*maxUnreadyPercent/100
+		if record.Term.Epoch != s.Epoch || !isReady && !isPastDeadline {
+			return false
+		}
+	}
+	return true
+}
+
+// closeEpoch freezes the scores for the next seed, and switches to NextAssignment.
+func closeEpoch(t *transition) {
+	s := t.state
+	tally := reputation.NewTally(len(s.Validators))
+	for shard := range s.Shards {
+		record := t.editRecord(protocol.ShardID(shard))
+		record.evidence.moveTo(tally)
+		record.Ready = nil
+	}
+	s.Evidence = s.Evidence.Advance(tally, s.Parameters.WindowEpochs)
+	s.Validators = slices.Clone(s.Validators)
+	for id, score := range s.Evidence.ComputeScores(len(s.Validators)) {
+		s.Validators[id].Score = score
+	}
+	openEpoch(s, s.NextAssignment)
+}
+
+func openEpoch(s *State, next *Assignment) {
+	current := *next
+	current.RootLeaders = drawRootLeaders(s, next)
+	s.Assignment, s.NextAssignment = &current, nil
+	s.Epoch, s.EpochStart, s.epochOpened, s.lastView = current.Epoch, s.Timestamp, s.now, 0
+	s.assignmentHashes = appendBounded(s.assignmentHashes, AssignmentHash{s.Epoch, current.Hash()}, retainedAssignmentHashes)
+}

@@ -1,0 +1,166 @@
+package rootchain
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/salvora/salvora/protocol"
+)
+
+// retainedCheckpoints gives a download of the older snapshot time to finish.
+const retainedCheckpoints = 2
+
+// ShardRecord is what the root knows about one shard.
+type ShardRecord struct {
+	Head         *protocol.ShardHeader
+	HeadHash     protocol.Hash
+	ProgressTime protocol.Timestamp // Of the root block that recorded Head.
+	Term         Term
+	Successor    *Term                   // Announced, and becomes Term when a closing block is recorded.
+	FailedTerms  int                     // Consecutive terms that ended without a block.
+	Checkpoints  []*protocol.ShardHeader // Newest last.
+	Samples      []Sample                // Those that still accept reports, oldest first.
+	// Ready holds the seats of the next epoch's committee that stay or have reported that they are ready.
+	Ready protocol.Bitmap
+
+	progressed, termStarted, successorAnnounced instant
+
+	outboxRoots hashHistory
+	activity    activity
+	evidence    epochEvidence
+}
+
+func newShardRecord(genesis *protocol.ShardHeader, committee *protocol.Committee) *ShardRecord {
+	record := &ShardRecord{
+		Head:         genesis,
+		HeadHash:     genesis.Hash(),
+		ProgressTime: genesis.Timestamp,
+		Term:         Term{Committee: committee},
+		Checkpoints:  []*protocol.ShardHeader{genesis},
+	}
+	record.outboxRoots.add(genesis.OutboxRoot)
+	return record
+}
+
+func findRecord(s *State, shard protocol.ShardID) (*ShardRecord, error) {
+	if int(shard) >= len(s.Shards) {
+		return nil, fmt.Errorf("shard %d is not one of the %d shards", shard, len(s.Shards))
+	}
+	return s.Shards[shard], nil
+}
+
+// FindTerm returns Term or Successor, whichever has number.
+func (r *ShardRecord) FindTerm(number protocol.TermNumber) (*Term, bool) {
+	switch {
+	case number == r.Term.Number:
+		return &r.Term, true
+	case r.Successor != nil && number == r.Successor.Number:
+		return r.Successor, true
+	}
+	return nil, false
+}
+
+// applyHeader makes certified the head of its shard (S3).
+func applyHeader(t *transition, certified *protocol.CertifiedHeader) error {
+	s, signers := t.state, certified.Certificate.Signers
+	if err := checkHeader(t, &certified.Header, signers); err != nil {
+		return fmt.Errorf("shard %d height %d: %w", certified.Header.Shard, certified.Header.Height, err)
+	}
+	header, record := &certified.Header, t.editRecord(certified.Header.Shard)
+	parent := record.Head
+	record.Head, record.HeadHash = header, header.Hash()
+	record.ProgressTime, record.progressed, record.FailedTerms = s.Timestamp, s.now, 0
+	record.outboxRoots.add(header.OutboxRoot)
+	record.evidence.confirmFailure()
+	if protocol.IsCheckpoint(parent, header) {
+		record.Checkpoints = appendBounded(record.Checkpoints, header, retainedCheckpoints)
+	}
+	if s.Parameters.IsSample(parent, header) {
+		openSample(s, record, signers)
+	}
+	record.activity.addQuorum(signers)
+	if header.Closing {
+		record.evidence.addTerm(record.Term.Leader, false)
+		record.startTerm(*record.Successor, s.now)
+	}
+	return nil
+}
+
+func checkHeader(t *transition, header *protocol.ShardHeader, signers protocol.Bitmap) error {
+	record, err := findRecord(t.state, header.Shard)
+	if err != nil {
+		return err
+	}
+	head, term := record.Head, &record.Term
+	switch {
+	case header.Network != t.state.Network:
+		return fmt.Errorf("%w: %s, expected %s", protocol.ErrWrongNetwork, header.Network, t.state.Network)
+	case header.Term != term.Number || header.Epoch != term.Epoch:
+		return fmt.Errorf("term %d of epoch %d, expected term %d of epoch %d", header.Term, header.Epoch, term.Number, term.Epoch)
+	case header.Height != head.Height+1 || header.Parent != record.HeadHash:
+		return fmt.Errorf("parent %s does not extend head %s at height %d", header.Parent, record.HeadHash, head.Height)
+	case header.Height > t.parent.GetHead(header.Shard).Height+MaxHeadersPerShard:
+		return fmt.Errorf("more than %d headers of one shard in a root block", MaxHeadersPerShard)
+	case header.Closing && record.Successor == nil:
+		return errors.New("closing block before a successor term is announced")
+	case header.PayloadSize > protocol.MaxPayloadSize:
+		return fmt.Errorf("payload size %d exceeds %d", header.PayloadSize, protocol.MaxPayloadSize)
+	case header.TransferCount > protocol.MaxBlockPayments:
+		return fmt.Errorf("transfer count %d exceeds %d", header.TransferCount, protocol.MaxBlockPayments)
+	case header.Fees < head.Fees:
+		return fmt.Errorf("cumulative fees decrease from %d to %d", head.Fees, header.Fees)
+	}
+	return errors.Join(
+		term.Committee.CheckSigners(signers, protocol.ShardQuorum(term.Committee.Size())),
+		checkRootPosition(t.parent, record, header),
+		checkStreams(t.parent, head, header),
+	)
+}
+
+// rootPosition is the height and timestamp of a root block.
+type rootPosition struct {
+	height    protocol.RootHeight
+	timestamp protocol.Timestamp
+}
+
+// isAtOrBefore requires that both fields agree, because root timestamps strictly increase (S5).
+func (p rootPosition) isAtOrBefore(other rootPosition) bool {
+	order := cmp.Compare(p.height, other.height)
+	return order <= 0 && order == cmp.Compare(p.timestamp, other.timestamp)
+}
+
+// checkRootPosition checks the root block against which header was executed (S1).
+func checkRootPosition(parent *State, record *ShardRecord, header *protocol.ShardHeader) error {
+	position := rootPosition{header.RootHeight, header.Timestamp}
+	lower := rootPosition{max(record.Head.RootHeight, record.Term.OpenHeight), max(record.Head.Timestamp, record.Term.OpenTime)}
+	upper := rootPosition{parent.Height, parent.Timestamp}
+	if !lower.isAtOrBefore(position) || !position.isAtOrBefore(upper) {
+		return fmt.Errorf("root height and timestamp %v are outside the range from %v to %v", position, lower, upper)
+	}
+	return nil
+}
+
+// checkStreams keeps each cursor at or below its source's final Sent (S9), so no backlog is negative.
+func checkStreams(parent *State, head, header *protocol.ShardHeader) error {
+	if shardCount := len(parent.Shards); len(header.Sent) != shardCount || len(header.Cursors) != shardCount {
+		return fmt.Errorf("%d sent counts and %d cursors, expected %d of each", len(header.Sent), len(header.Cursors), shardCount)
+	}
+	if header.Sent[header.Shard] != 0 || header.Cursors[header.Shard] != 0 {
+		return errors.New("sent count or cursor for the shard itself is not 0")
+	}
+	var sentBudget, creditBudget protocol.Position = protocol.MaxBlockPayments, protocol.MaxBlockCredits
+	for other, record := range parent.Shards {
+		sent, oldSent := header.Sent[other], head.Sent[other]
+		if limit := oldSent + sentBudget; sent < oldSent || sent > limit {
+			return fmt.Errorf("sent count %d for shard %d is outside the range [%d, %d]", sent, other, oldSent, limit)
+		}
+		cursor, oldCursor := header.Cursors[other], head.Cursors[other]
+		if limit := min(oldCursor+creditBudget, record.Head.Sent[header.Shard]); cursor < oldCursor || cursor > limit {
+			return fmt.Errorf("cursor %d for shard %d is outside the range [%d, %d]", cursor, other, oldCursor, limit)
+		}
+		sentBudget -= sent - oldSent
+		creditBudget -= cursor - oldCursor
+	}
+	return nil
+}

@@ -1,0 +1,129 @@
+// Package rootchain owns the state machine of the root chain: each shard's final head and terms, the
+// evidence behind scores, and the epochs with their assignments.
+//
+// A State is immutable. Applying a block returns a new State that shares every unchanged part, so
+// any goroutine may read one, and tables indexed by validator are copied only when an epoch closes.
+package rootchain
+
+import (
+	"time"
+
+	"github.com/salvora/salvora/internal/reputation"
+	"github.com/salvora/salvora/protocol"
+)
+
+// stalledShardTimeouts is the time without progress, in LeaderTimeouts, after which a shard is stalled.
+const stalledShardTimeouts = 3
+
+// Validator is an entry of the registry. Its score is frozen for the epoch.
+type Validator struct {
+	protocol.ValidatorInfo
+	reputation.Score
+	Cohort int
+}
+
+// State is the root chain's state after the block at Height.
+type State struct {
+	Network    protocol.NetworkID
+	Parameters protocol.Parameters
+	Slots      *protocol.SlotTable
+	Epoch      protocol.Epoch     // Of the next block.
+	EpochStart protocol.Timestamp // Of the closing block or genesis that opened Epoch.
+	Height     protocol.RootHeight
+	Timestamp  protocol.Timestamp
+	BlockHash  protocol.Hash // At genesis, the hash of the state.
+
+	Validators     []Validator       // Indexed by ValidatorID.
+	Evidence       reputation.Window // The source of the scores in Validators.
+	Assignment     *Assignment
+	NextAssignment *Assignment // Nil until the seed is recorded.
+	Shards         []*ShardRecord
+	Beacon         protocol.BeaconKey
+
+	now              instant
+	epochOpened      instant
+	lastView         protocol.View // 0 at the start of an epoch.
+	assignmentHashes []AssignmentHash
+}
+
+// instant is a reading of the clock by which every deadline is measured. The clock stands still
+// while the root is stalled, because nobody can record a header or a vote during that time.
+type instant struct {
+	uptime   time.Duration // The sum of the intervals between blocks, each limited to RootTimeout.
+	runCount uint64        // The runs of root leaders that have produced a block.
+}
+
+// NewGenesisState returns the state at height 0 of the network that genesis, which must be valid, defines.
+func NewGenesisState(genesis *protocol.Genesis) *State {
+	parameters := genesis.Parameters
+	s := &State{
+		Network:    genesis.NetworkID(),
+		Parameters: parameters,
+		Slots:      protocol.NewSlotTable(parameters.ShardCount),
+		EpochStart: genesis.Timestamp,
+		Timestamp:  genesis.Timestamp,
+		Validators: make([]Validator, len(genesis.Validators)),
+		Shards:     make([]*ShardRecord, parameters.ShardCount),
+		Beacon:     genesis.Beacon,
+	}
+	for id, score := range s.Evidence.ComputeScores(len(s.Validators)) {
+		s.Validators[id] = Validator{genesis.Validators[id], score, id % parameters.CohortCount}
+	}
+	first := dealGenesisAssignment(s)
+	for shard := range s.Shards {
+		s.Shards[shard] = newShardRecord(genesis.GetShardHeader(protocol.ShardID(shard)), first.Shards[shard])
+	}
+	openEpoch(s, first)
+	for _, record := range s.Shards {
+		record.startTerm(planTerm(s, record), s.now)
+	}
+	s.BlockHash = s.Hash()
+	return s
+}
+
+// GetHeight returns Height.
+func (s *State) GetHeight() protocol.RootHeight { return s.Height }
+
+// GetTimestamp returns Timestamp.
+func (s *State) GetTimestamp() protocol.Timestamp { return s.Timestamp }
+
+// GetHead returns the newest final header of shard, which must exist.
+func (s *State) GetHead(shard protocol.ShardID) *protocol.ShardHeader { return s.Shards[shard].Head }
+
+// FindOutboxRoot returns the outbox root of shard at height, if it is one of the last
+// RetainedOutboxRoots final heights.
+func (s *State) FindOutboxRoot(shard protocol.ShardID, height protocol.Height) (protocol.Hash, bool) {
+	record, err := findRecord(s, shard)
+	if err != nil || height > record.Head.Height {
+		return protocol.Hash{}, false
+	}
+	return record.outboxRoots.find(uint64(record.Head.Height - height))
+}
+
+// GetCreditBacklog returns the number of final credits that destination has not applied in a final block.
+func (s *State) GetCreditBacklog(destination protocol.ShardID) (backlog protocol.Position) {
+	for source, cursor := range s.GetHead(destination).Cursors {
+		backlog += s.Shards[source].Head.Sent[destination] - cursor
+	}
+	return backlog
+}
+
+// IsStalled reports whether the root has run for 3 LeaderTimeouts without a header of shard.
+func (s *State) IsStalled(shard protocol.ShardID) bool {
+	return s.hasTimedOut(s.Shards[shard].progressed, stalledShardTimeouts)
+}
+
+// IsAcceptingCredits reports whether other shards may debit payments to destination.
+func (s *State) IsAcceptingCredits(destination protocol.ShardID) bool {
+	return !s.IsStalled(destination) && s.GetCreditBacklog(destination) <= s.Parameters.MaxCreditBacklog
+}
+
+// GetAssignmentHashes returns the hashes of the latest epochs, ending with Epoch. The caller must not
+// modify the result.
+func (s *State) GetAssignmentHashes() []AssignmentHash { return s.assignmentHashes }
+
+func (s *State) getElapsed(since instant) time.Duration { return s.now.uptime - since.uptime }
+
+func (s *State) hasTimedOut(since instant, leaderTimeoutCount int) bool {
+	return s.getElapsed(since) >= time.Duration(leaderTimeoutCount)*s.Parameters.LeaderTimeout
+}
