@@ -73,9 +73,9 @@ func Build(ctx context.Context, specification Specification, dealerSeed [32]byte
 
 // checkShape checks the counts that allocations depend on, ahead of Genesis.Validate.
 func checkShape(validatorCount int, parameters protocol.Parameters) error {
-	if minimum := max(parameters.ShardCount, 1); validatorCount < minimum || validatorCount > protocol.MaxValidators {
-		return fmt.Errorf("validator count %d is outside the range [%d, %d] for %d committees",
-			validatorCount, minimum, protocol.MaxValidators, parameters.ShardCount)
+	if minimum := max(parameters.ShardCount, parameters.RootSize, 1); validatorCount < minimum || validatorCount > protocol.MaxValidators {
+		return fmt.Errorf("validator count %d is outside the range [%d, %d] for %d committees and root size %d",
+			validatorCount, minimum, protocol.MaxValidators, parameters.ShardCount, parameters.RootSize)
 	}
 	return parameters.Validate()
 }
