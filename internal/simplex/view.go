@@ -1,0 +1,249 @@
+package simplex
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/voting"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	leaderConnectionGroup = "simplex-leaders"
+	// backupCollectorCount is the number of upcoming leaders that first receive a Status.
+	backupCollectorCount = 2
+)
+
+// viewState is a member's state in its current view.
+type viewState struct {
+	view      protocol.View
+	entryTime time.Duration
+	// timerDeadline is the time for which the view's timer is set.
+	timerDeadline time.Duration
+	cancelTimer   func()
+	isTimedOut    bool
+
+	isProposalScheduled bool
+	// proposal is the leader's first block. isRejected means that it is invalid.
+	proposal     *treeNode
+	isRejected   bool
+	notarizeVote *Vote
+	nullifyVote  *Vote
+}
+
+func (s *viewState) stopTimer() {
+	if s.cancelTimer != nil {
+		s.cancelTimer()
+	}
+}
+
+func (i *instance) getLeader(view protocol.View) protocol.ValidatorID {
+	return i.schedule.getLeader(getRun(view))
+}
+
+func (i *instance) getUpcomingLeaders(count int) []protocol.ValidatorID {
+	run := getRun(i.certificates.certifiedView + 1)
+	if i.isMember {
+		return i.schedule.selectLeaders(run, count)
+	}
+	if i.loop.Elapsed()-i.current.entryTime > i.parameters.RootTimeout {
+		run++
+	}
+	return i.schedule.listLeaders(run, count)
+}
+
+func (i *instance) enterView(view protocol.View) {
+	previous, now := i.current, i.loop.Elapsed()
+	previous.stopTimer()
+	if previous.proposal != nil && i.certificates.isNotarized(previous.view, previous.proposal.hash) {
+		i.blocks.add(previous.proposal)
+		i.lastViewDuration = now - previous.entryTime
+	}
+	i.current = viewState{view: view, entryTime: now}
+	maps.DeleteFunc(i.collectors, func(statement Statement, _ *voting.Collector) bool { return !i.isCollectable(statement) })
+	if run := getRun(view); run != getRun(previous.view) {
+		if slices.Contains(i.schedule.enterRun(run, now), i.self) {
+			i.loop.Send(&Certificates{Epoch: i.Epoch}, i.peers...)
+		}
+		i.loop.KeepConnected(leaderConnectionGroup, i.schedule.listLeaders(run, lookaheadRuns+1))
+		if i.getLeader(view) == i.self && i.voter.isAbstaining(view) {
+			i.loop.Send(&Resignation{Epoch: i.Epoch, View: view}, i.Committee.Members...)
+		}
+	}
+}
+
+func (i *instance) handleResignation(from protocol.ValidatorID, resignation *Resignation) error {
+	if leader := i.getLeader(resignation.View); from != leader {
+		return fmt.Errorf("validator %d resigned view %d, whose leader is %d", from, resignation.View, leader)
+	}
+	if run := i.schedule.window[getRun(resignation.View)]; run != nil {
+		run.hasResigned = true
+		i.advance()
+	}
+	return nil
+}
+
+// checkTimeout nullifies the current view if its deadline has passed, and sets its timer otherwise.
+func (i *instance) checkTimeout() {
+	current := &i.current
+	if !current.isTimedOut {
+		current.isTimedOut = i.updateDeadline()
+	}
+	if !current.isTimedOut || current.nullifyVote != nil {
+		return
+	}
+	if current.nullifyVote = i.voter.signVote(Statement{Kind: protocol.RootNullify, View: current.view}); current.nullifyVote != nil {
+		i.sendStatus(i.voter.isAbstaining(current.view))
+	}
+}
+
+// updateDeadline sets the timer of the current view, or reports that the view has expired.
+func (i *instance) updateDeadline() (isExpired bool) {
+	current, run := &i.current, i.schedule.window[i.schedule.run]
+	// Waiting gains nothing in a run in which this member will send no finalize vote.
+	if run.hasResigned || i.voter.hasNullified(current.view) || (i.voter.isResumed && i.voter.isAbstaining(current.view)) {
+		return true
+	}
+	isPresent := current.proposal != nil || i.getLeader(current.view) == i.self || i.schedule.isLeaderPresent(i.schedule.run)
+	deadline := run.heartbeatTime + i.backoff.timeout/2
+	if isPresent {
+		deadline = current.entryTime + i.backoff.timeout
+	}
+	if remaining := deadline - i.loop.Elapsed(); remaining > 0 {
+		if deadline != current.timerDeadline {
+			current.stopTimer()
+			current.timerDeadline, current.cancelTimer = deadline, i.startTimer(remaining, i.advance)
+		}
+		return false
+	}
+	if isPresent {
+		i.backoff.recordTimeout(current.notarizeVote != nil)
+	} else {
+		i.backoff.recordSkip()
+	}
+	return true
+}
+
+// voteToFinalize votes for the highest notarized block, if the rules allow it.
+func (i *instance) voteToFinalize() {
+	view := i.certificates.notarizedView
+	if view == i.certificates.finalizedView {
+		return
+	}
+	vote := i.voter.signVote(Statement{protocol.RootFinalize, view, i.certificates.notarizations[view].Hash})
+	if vote == nil {
+		return
+	}
+	i.loop.Send(vote, i.getLeader(view))
+	i.finalizeVotes = append(i.finalizeVotes, pendingVote{vote, i.loop.Elapsed()})
+	i.finalizeVotes = i.finalizeVotes[max(0, len(i.finalizeVotes)-maxPendingFinalizeVotes):]
+}
+
+// getStatusInterval returns the retransmission interval. It does not back off, which bounds the
+// time to resume after a partition.
+func (i *instance) getStatusInterval() time.Duration { return i.parameters.RootTimeout / 2 }
+
+// retransmitStatus sends a Status while the view has timed out or a finalization is overdue.
+func (i *instance) retransmitStatus() {
+	now := i.loop.Elapsed()
+	isOverdue := len(i.finalizeVotes) > 0 && now-i.finalizeVotes[0].sendTime >= i.getStatusInterval()
+	if now >= i.nextStatusTime && (i.current.isTimedOut || isOverdue) {
+		i.sendStatus(i.current.isTimedOut)
+	}
+}
+
+// sendStatus sends the uncertified votes to the backup collectors, or to more if isStalled.
+func (i *instance) sendStatus(isStalled bool) {
+	status := &Status{Epoch: i.Epoch, Certificates: i.certificates.getHighest()}
+	for _, pending := range i.finalizeVotes {
+		status.Votes = append(status.Votes, pending.vote)
+	}
+	if i.current.nullifyVote != nil {
+		status.Votes = append(status.Votes, i.current.nullifyVote)
+	}
+	recipients := i.schedule.selectLeaders(i.schedule.run+1, backupCollectorCount)
+	if isStalled {
+		recipients = i.getStallRecipients()
+	}
+	i.loop.Send(status, recipients...)
+	i.nextStatusTime = i.loop.Elapsed() + i.getStatusInterval()
+}
+
+// getStallRecipients returns the upcoming leaders, two collectors that rotate with the wall clock
+// in case all of those are down, and a random member that may hold a rare certificate. An upcoming
+// leader addresses everyone, which repeats its heartbeat. Total traffic stays linear.
+func (i *instance) getStallRecipients() []protocol.ValidatorID {
+	members := i.Committee.Members
+	recipients := i.schedule.listLeaders(i.schedule.run+1, lookaheadRuns)
+	if slices.Contains(recipients, i.self) {
+		return members
+	}
+	// Collectors keep votes for the whole view, so members with wrong clocks agree within one cycle.
+	rotation := uint64(i.loop.Now()) / uint64(i.getStatusInterval().Milliseconds()+1)
+	for _, index := range []uint64{rotation, rotation + 1, i.loop.Random().Uint64()} {
+		recipients = appendDistinct(recipients, members[index%uint64(len(members))])
+	}
+	return recipients
+}
+
+func (i *instance) handleStatus(from protocol.ValidatorID, status *Status) error {
+	if err := i.importCertificates(status.Certificates); err != nil {
+		return err
+	}
+	var peerProgress progress
+	for _, certificate := range status.Certificates {
+		peerProgress.includeCertificate(certificate)
+	}
+	if peerProgress != i.certificates.progress {
+		i.loop.Send(&Certificates{Epoch: i.Epoch, Certificates: i.certificates.getHighest()}, from)
+	}
+	for _, vote := range status.Votes {
+		if err := i.handleVote(from, vote); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isCollectable limits the collectors to statements that this member knows to be current, so a
+// peer cannot create one.
+func (i *instance) isCollectable(statement Statement) bool {
+	switch {
+	case !i.certificates.isNew(statement):
+		return false
+	case statement.Kind == protocol.RootFinalize:
+		return i.certificates.isNotarized(statement.View, statement.Hash)
+	case statement.Kind == protocol.RootNotarize:
+		return statement.View == i.current.view && i.current.proposal != nil && statement.Hash == i.current.proposal.hash
+	default:
+		return statement.View == i.current.view
+	}
+}
+
+// handleVote collects a vote, and broadcasts the certificate that it completes.
+func (i *instance) handleVote(from protocol.ValidatorID, vote *Vote) error {
+	statement := vote.Statement
+	if vote.Epoch != i.Epoch || statement.Kind == protocol.RootPropose {
+		return fmt.Errorf("root vote of kind %d and epoch %d is invalid in epoch %d", statement.Kind, vote.Epoch, i.Epoch)
+	}
+	if !i.isCollectable(statement) {
+		return nil
+	}
+	collector := i.collectors[statement]
+	if collector == nil {
+		collector = voting.NewCollector(i.signer.BLS(), i.Committee, statement.GetMessage(i.network, i.Epoch))
+		i.collectors[statement] = collector
+	}
+	if !collector.Add(from, vote.Signature) {
+		return nil
+	}
+	if votes, isCertified := collector.Certify(protocol.RootQuorum(i.Committee.Size())); isCertified {
+		certificate := &Certificate{statement, *votes}
+		i.loop.Send(&Certificates{Epoch: i.Epoch, Certificates: []*Certificate{certificate}}, i.peers...)
+		i.addCertificate(certificate)
+		i.advance()
+	}
+	return nil
+}
