@@ -1,0 +1,348 @@
+package statesync
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/host"
+	"github.com/salvora/salvora/internal/ledger"
+	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// maxStagedExecutions bounds the executions kept in memory. An evicted one is repeated from the log.
+	maxStagedExecutions = 4 * protocol.MaxPipelineDepth
+	// pollInterval is how often a chain that is behind checks its deadlines when no event occurs.
+	pollInterval = 250 * time.Millisecond
+)
+
+// Chain owns the durable final state of one shard, and drives it to the head that the root chain records.
+type Chain struct {
+	service *Service
+	loop    host.Host
+	replica *replica
+	store   *store
+	onFinal func(*ledger.Execution)
+
+	state *ledger.State
+	// imported is a downloaded or genesis state that replaces state once its snapshot is durable.
+	imported *ledger.State
+	staged   []*ledger.Execution
+
+	requester *requester
+	fetcher   fetcher
+	download  *download
+	policy    syncPolicy
+	// fetchHeight is the newest head whose grace period has passed.
+	fetchHeight protocol.Height
+	// checkpointDeadline ends the wait of a new chain for the first checkpoint of the current epoch.
+	checkpointDeadline time.Duration
+
+	isStaging         bool // the latest blocks came from Stage
+	hasBackgroundTask bool // a state is being loaded or a block executed
+	hasTriedGenesis   bool
+	hasPollTimer      bool
+	isAdvancing       bool
+	isClosed          bool
+}
+
+func newChain(service *Service, opened *replica, onFinal func(*ledger.Execution)) *Chain {
+	loop := service.loop
+	c := &Chain{
+		service:            service,
+		loop:               loop,
+		replica:            opened,
+		store:              opened.store,
+		onFinal:            onFinal,
+		checkpointDeadline: loop.Elapsed() + service.config.Parameters.LeaderTimeout,
+	}
+	c.requester = &requester{loop: loop, onExpiry: c.advanceState, sources: &sourceSelector{
+		random:       loop.Random(),
+		listHolders:  func() [][]protocol.ValidatorID { return listHolders(service.root, service.self, opened) },
+		listRegistry: func() [][]protocol.ValidatorID { return listRegistry(service.root, service.self) },
+	}}
+	c.fetcher = fetcher{store: c.store, requester: c.requester}
+	return c
+}
+
+// GetFinalState returns the state that onFinal last reported, or nil before the first report.
+func (c *Chain) GetFinalState() *ledger.State { return c.state }
+
+// Stage makes an executed block durable (S1) and keeps its execution, so that finality costs no second
+// execution or write. It returns false if the chain is closed or the write failed; the caller must not vote.
+func (c *Chain) Stage(execution *ledger.Execution) bool {
+	block, isStored := execution.Block, false
+	if !c.isClosed {
+		codec.WithEncoding(block.Body.Code, func(body []byte) {
+			isStored = c.store.addBlock(&block.Header, execution.State.HeaderHash(), body)
+		})
+	}
+	if !isStored || !c.store.syncBlocks() {
+		return false
+	}
+	c.staged = append(c.staged, execution)
+	c.staged = slices.Delete(c.staged, 0, max(0, len(c.staged)-maxStagedExecutions))
+	c.isStaging = true
+	c.advanceState()
+	return true
+}
+
+// Close stops the chain; onFinal is not called again. The data is served until S16 allows its deletion.
+func (c *Chain) Close() {
+	if !c.isClosed {
+		c.isClosed, c.imported, c.staged, c.download = true, nil, nil, nil
+		c.requester.cancelRequests()
+		c.replica.chain, c.replica.isRebuilding = nil, false
+	}
+}
+
+func (c *Chain) isRunning() bool { return !c.isClosed && !c.store.hasFailed && c.service.root != nil }
+
+func (c *Chain) getRecord() *rootchain.ShardRecord { return c.service.root.Shards[c.store.shard] }
+
+// getNextHeight returns the lowest height of a state that would advance the chain.
+func (c *Chain) getNextHeight() protocol.Height {
+	if c.state == nil {
+		return 0
+	}
+	return c.state.Header().Height + 1
+}
+
+// observeHead reacts to a new root state. A voter that lacks only the newest blocks fetches them after
+// a grace period, because their proposals are normally in transit.
+func (c *Chain) observeHead() {
+	if !c.isRunning() {
+		return
+	}
+	headHeight := c.getRecord().Head.Height
+	if !c.isStaging || headHeight >= c.getNextHeight()+protocol.MaxPipelineDepth {
+		c.fetchHeight = headHeight
+	}
+	c.advanceState()
+	if c.fetchHeight < headHeight && c.getNextHeight() <= headHeight {
+		c.loop.After(c.service.config.Parameters.BlockInterval, func() {
+			c.fetchHeight = max(c.fetchHeight, headHeight)
+			c.advanceState()
+		})
+	}
+}
+
+func (c *Chain) handleBlocks(from protocol.ValidatorID, response *BlockResponse) error {
+	if c.state == nil {
+		return nil
+	}
+	defer c.advanceState()
+	return c.fetcher.handleResponse(from, response, c.state.Header().Height)
+}
+
+func (c *Chain) handleChunk(from protocol.ValidatorID, response *ChunkResponse) error {
+	if c.download == nil {
+		return nil
+	}
+	defer c.advanceState()
+	return c.download.handleResponse(from, response)
+}
+
+// advanceState runs after every event. It applies what is available locally, then requests what is missing.
+func (c *Chain) advanceState() {
+	if c.isAdvancing {
+		return
+	}
+	c.isAdvancing = true
+	defer func() { c.isAdvancing = false }()
+	for c.isRunning() {
+		execution := c.takeNextExecution()
+		if execution == nil {
+			c.startCatchUp()
+			return
+		}
+		c.reportFinal(execution)
+	}
+}
+
+// takeNextExecution returns the next final state if it is in memory and durable.
+func (c *Chain) takeNextExecution() *ledger.Execution {
+	if imported := c.imported; imported != nil {
+		if !c.store.getNewestSnapshot().isDurable() {
+			return nil
+		}
+		c.imported, c.isStaging = nil, false
+		return &ledger.Execution{State: imported}
+	}
+	entry := c.store.blocks.findFinalBlock(c.getNextHeight())
+	for _, execution := range c.staged {
+		// The sync costs nothing after Stage, and once for all blocks that were fetched together.
+		if entry != nil && execution.State.HeaderHash() == entry.hash && c.store.syncBlocks() {
+			return execution
+		}
+	}
+	return nil
+}
+
+func (c *Chain) reportFinal(execution *ledger.Execution) {
+	header := execution.State.Header()
+	if c.store.isDamaged || (execution.Block != nil && protocol.IsCheckpoint(c.state.Header(), header)) {
+		c.store.saveSnapshot(execution.State)
+	}
+	c.state = execution.State
+	c.store.blocks.markFinal(header.Height, c.state.HeaderHash())
+	c.staged = slices.DeleteFunc(c.staged, func(staged *ledger.Execution) bool {
+		return staged.Block.Header.Height <= header.Height
+	})
+	if c.download != nil && c.download.header.Height <= header.Height {
+		c.download = nil
+	}
+	c.onFinal(execution)
+}
+
+// startCatchUp starts the work that brings a chain that is behind closer to the head.
+func (c *Chain) startCatchUp() {
+	record := c.getRecord()
+	if c.imported != nil || c.getNextHeight() > record.Head.Height {
+		return
+	}
+	if !c.hasPollTimer {
+		c.hasPollTimer = true
+		c.loop.After(pollInterval, func() {
+			c.hasPollTimer = false
+			c.advanceState()
+		})
+	}
+	if c.state == nil {
+		c.acquireFirstState(record)
+		return
+	}
+	finalHeight := c.state.Header().Height
+	isWithinReach := record.Head.Height-finalHeight <= maxBlockLag
+	if isWithinReach {
+		c.store.blocks.addFinalHeader(record.Head, record.HeadHash)
+	}
+	next := c.store.blocks.findFinalBlock(finalHeight + 1)
+	if next != nil && !c.hasBackgroundTask {
+		c.executeStoredBlock(next)
+	}
+	if c.download != nil || c.policy.needsSnapshot(c.loop.Elapsed(), record, finalHeight, next != nil) {
+		c.continueDownload(record)
+	}
+	if isWithinReach && c.imported == nil && (c.download == nil || c.download.isStalled) {
+		c.fetcher.requestBlocks(finalHeight, c.fetchHeight)
+	}
+}
+
+// acquireFirstState loads the newest local snapshot, or else downloads one.
+func (c *Chain) acquireFirstState(record *rootchain.ShardRecord) {
+	local := c.store.getNewestSnapshot()
+	// Just after an epoch change a checkpoint is imminent, which saves replaying a whole epoch.
+	awaitsCheckpoint := record.Head.Epoch < c.service.root.Epoch && c.loop.Elapsed() < c.checkpointDeadline
+	switch {
+	case c.hasBackgroundTask:
+	case local == nil && !awaitsCheckpoint:
+		c.continueDownload(record)
+	case local != nil && local.isDurable() && local.header.Height <= record.Head.Height:
+		// A snapshot above the head waits for the root chain, so no state is reported before its proof exists.
+		c.loadSnapshot(local)
+	}
+}
+
+// runTask runs work off the loop, so that the validator keeps voting in its other shard, then finish on it.
+func (c *Chain) runTask(work func() error, finish func(error)) {
+	c.hasBackgroundTask = true
+	var err error
+	c.loop.RunBackground(func() { err = work() }, func() {
+		if c.hasBackgroundTask = false; c.isRunning() {
+			finish(err)
+			c.advanceState()
+		}
+	})
+}
+
+func (c *Chain) loadSnapshot(local *snapshot) {
+	var state *ledger.State
+	c.runTask(func() (err error) {
+		state, err = ReadSnapshot(c.store.fs, c.store.getSnapshotName(local.header.Height), c.service.config)
+		return err
+	}, func(err error) {
+		if c.store.checkRead(err) {
+			c.importState(state)
+		} else {
+			c.store.removeSnapshot(local)
+		}
+	})
+}
+
+func (c *Chain) loadGenesis(header *protocol.ShardHeader) {
+	c.hasTriedGenesis, c.download = true, nil
+	var state *ledger.State
+	c.runTask(func() (err error) {
+		if state, err = c.service.loadGenesis(header.Shard); err == nil && state.HeaderHash() != header.Hash() {
+			return fmt.Errorf("genesis state has header hash %s, expected %s", state.HeaderHash(), header.Hash())
+		}
+		return err
+	}, func(err error) {
+		if err == nil {
+			c.importState(state)
+			return
+		}
+		c.loop.Logger().Info("no local genesis state", "shard", header.Shard, "error", err)
+		c.startDownload(header)
+	})
+}
+
+func (c *Chain) importState(state *ledger.State) {
+	c.imported, c.download = state, nil
+	c.requester.cancelRequests()
+	c.store.saveSnapshot(state)
+}
+
+// executeStoredBlock executes a final block without checking payer signatures, which a quorum has done.
+func (c *Chain) executeStoredBlock(entry *blockEntry) {
+	block, err := c.store.blocks.readBlock(entry)
+	if !c.store.checkRead(err) {
+		return
+	}
+	parent := c.state
+	var execution *ledger.Execution
+	c.runTask(func() (err error) {
+		execution, err = parent.Execute(block)
+		return err
+	}, func(err error) {
+		if err != nil {
+			c.store.stopValidator(fmt.Errorf("execute final block: %w", err))
+		} else if c.state == parent {
+			c.staged, c.isStaging = append(c.staged, execution), false
+		}
+	})
+}
+
+func (c *Chain) continueDownload(record *rootchain.ShardRecord) {
+	if c.download != nil && c.download.importer.IsComplete() {
+		state, err := c.download.importer.Finish()
+		if err != nil {
+			c.store.stopValidator(fmt.Errorf("import final checkpoint: %w", err))
+			return
+		}
+		c.policy.recordDownload()
+		c.importState(state)
+		return
+	}
+	switch checkpoint := c.policy.selectCheckpoint(c.loop.Elapsed(), record, c.download, c.getNextHeight()); {
+	case c.download != nil && c.download.header.Height == checkpoint.Height:
+		c.download.requestChunks()
+	case checkpoint.Height == 0 && !c.hasTriedGenesis:
+		c.loadGenesis(checkpoint)
+	default:
+		c.startDownload(checkpoint)
+	}
+}
+
+func (c *Chain) startDownload(checkpoint *protocol.ShardHeader) {
+	c.loop.Logger().Info("downloading snapshot", "shard", checkpoint.Shard, "height", checkpoint.Height)
+	c.requester.cancelRequests()
+	wasStalled := c.download != nil && c.download.isStalled
+	c.download = newDownload(c.service.config, checkpoint, c.requester)
+	c.download.isStalled = wasStalled
+	c.download.requestChunks()
+}

@@ -1,0 +1,70 @@
+package statesync
+
+import (
+	"time"
+
+	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// A chain below the newest checkpoint must cut its lag by 1/minLagReductionDivisor in each lagWindow.
+	lagWindow              = 8 * time.Second
+	minLagReductionDivisor = 32
+)
+
+// syncPolicy decides when a chain downloads a snapshot instead of fetching blocks, and of which checkpoint.
+type syncPolicy struct {
+	// hasDownloaded is set from the end of a download until the chain reaches the newest checkpoint.
+	// Its sources hold a lease on the following blocks, however old the downloaded checkpoint is.
+	hasDownloaded bool
+	// windowLag is the lag at the start of the current window; 0 if there is no window.
+	windowLag protocol.Height
+	windowEnd time.Duration
+	// newestHeight is the newest checkpoint that selectCheckpoint has seen.
+	newestHeight protocol.Height
+}
+
+func getNewestCheckpoint(record *rootchain.ShardRecord) *protocol.ShardHeader {
+	return record.Checkpoints[len(record.Checkpoints)-1]
+}
+
+// needsSnapshot reports whether a chain at finalHeight should give up on blocks. Measuring the lag covers
+// every cause alike: pruned blocks, peers that serve them too slowly, and slow execution.
+func (p *syncPolicy) needsSnapshot(now time.Duration, record *rootchain.ShardRecord, finalHeight protocol.Height, hasNextBlock bool) bool {
+	if finalHeight >= getNewestCheckpoint(record).Height {
+		p.hasDownloaded, p.windowLag = false, 0
+		return false
+	}
+	if finalHeight+1 < record.Checkpoints[0].Height && !p.hasDownloaded && !hasNextBlock {
+		return true // Peers prune the blocks below the older checkpoint.
+	}
+	if p.windowLag > 0 && now < p.windowEnd {
+		return false
+	}
+	lag := record.Head.Height - finalHeight
+	isTooSlow := p.windowLag > 0 && lag >= p.windowLag-p.windowLag/minLagReductionDivisor
+	p.windowLag, p.windowEnd = lag, now+lagWindow
+	return isTooSlow
+}
+
+func (p *syncPolicy) recordDownload() { p.hasDownloaded, p.windowLag = true, 0 }
+
+// selectCheckpoint returns the checkpoint to download, given the current download or nil. A download
+// that has chunks continues while it is served. If the newest checkpoint is not served at all, the older
+// one is tried, unless it is below minHeight: the holders may have stopped before they wrote the newest.
+func (p *syncPolicy) selectCheckpoint(now time.Duration, record *rootchain.ShardRecord, current *download, minHeight protocol.Height) *protocol.ShardHeader {
+	older, newest := record.Checkpoints[0], getNewestCheckpoint(record)
+	isNew := newest.Height > p.newestHeight
+	p.newestHeight = newest.Height
+	switch {
+	case current == nil, isNew && current.chunkCount == 0:
+		return newest
+	case !current.detectUnavailability(now):
+		return current.header
+	case current.header.Height == newest.Height && current.chunkCount == 0 && older.Height >= minHeight:
+		return older
+	default:
+		return newest
+	}
+}
