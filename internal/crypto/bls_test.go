@@ -1,0 +1,158 @@
+package crypto_test
+
+import (
+	"bytes"
+	"sync"
+	"testing"
+
+	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/crypto/cryptotest"
+)
+
+// identityFlags is the first byte of the compressed point at infinity.
+const identityFlags = 0xc0
+
+func signWithKeys(bls crypto.BLS, keyCount int, message []byte) (keys []crypto.BLSPublicKey, signatures []crypto.BLSSignature) {
+	for index := range keyCount {
+		key := crypto.NewBLSSecretKey([32]byte{byte(index)})
+		keys, signatures = append(keys, key.Public()), append(signatures, bls.Sign(key, message))
+	}
+	return keys, signatures
+}
+
+func decompress[T any, P interface {
+	*T
+	SetBytes([]byte) (int, error)
+}](t *testing.T, data []byte) P {
+	t.Helper()
+	point := P(new(T))
+	_, err := point.SetBytes(data)
+	require.NoError(t, err)
+	return point
+}
+
+func TestAggregateVerifiesOnlyForItsSignersAndMessage(t *testing.T) {
+	for name, bls := range map[string]crypto.BLS{"pairing": crypto.NewBLS(), "fast": cryptotest.NewFastBLS()} {
+		t.Run(name, func(t *testing.T) {
+			message := []byte("message")
+			keys, signatures := signWithKeys(bls, 4, message)
+			partial, err := bls.Aggregate(signatures[:2])
+			require.NoError(t, err)
+			aggregate, err := bls.Aggregate([]crypto.BLSSignature{signatures[2], partial})
+			require.NoError(t, err)
+
+			var verifiers sync.WaitGroup
+			for range 4 {
+				verifiers.Go(func() { assert.NoError(t, bls.Verify(keys[:3], message, aggregate)) })
+			}
+			verifiers.Wait()
+			require.ErrorIs(t, bls.Verify(keys[:3], []byte("other"), aggregate), crypto.ErrInvalidBLSSignature)
+			for _, otherKeys := range [][]crypto.BLSPublicKey{nil, keys[:2], keys[1:], keys} {
+				require.ErrorIs(t, bls.Verify(otherKeys, message, aggregate), crypto.ErrInvalidBLSSignature)
+			}
+			require.ErrorIs(t, bls.Verify(nil, message, crypto.BLSSignature{}), crypto.ErrInvalidBLSSignature)
+			_, err = bls.Aggregate(nil)
+			require.ErrorIs(t, err, crypto.ErrInvalidBLSSignature)
+		})
+	}
+}
+
+func TestHollowCertificateIdentitySignatureIsRefused(t *testing.T) {
+	key := crypto.NewBLSSecretKey([32]byte{1}).Public()
+	negatedKey := new(bls12381.G2Affine).Neg(decompress[bls12381.G2Affine](t, key[:])).Bytes()
+	for _, keys := range [][]crypto.BLSPublicKey{nil, {key, negatedKey}, {{identityFlags}}} {
+		require.ErrorContains(t, crypto.NewBLS().Verify(keys, nil, crypto.BLSSignature{identityFlags}), "identity element")
+	}
+}
+
+func TestHollowCertificateRogueKeyHasNoProofOfPossession(t *testing.T) {
+	honest, cheater := crypto.NewBLSSecretKey([32]byte{1}), crypto.NewBLSSecretKey([32]byte{2})
+	honestKey, cheaterKey := honest.Public(), cheater.Public()
+	rogueKey := new(bls12381.G2Affine).Sub(
+		decompress[bls12381.G2Affine](t, cheaterKey[:]), decompress[bls12381.G2Affine](t, honestKey[:])).Bytes()
+
+	// If the rogue key were registered, the cheater alone could sign for both keys.
+	require.NoError(t, crypto.NewBLS().Verify([]crypto.BLSPublicKey{honestKey, rogueKey}, nil, cheater.Sign(nil)))
+	require.ErrorIs(t, crypto.VerifyPossession(rogueKey, cheater.ProvePossession()), crypto.ErrInvalidBLSSignature)
+	require.ErrorIs(t, crypto.VerifyPossession(rogueKey, honest.ProvePossession()), crypto.ErrInvalidBLSSignature)
+}
+
+func TestS2PossessionNeedsValidKeyAndOwnTag(t *testing.T) {
+	secret := crypto.NewBLSSecretKey([32]byte{1})
+	key := secret.Public()
+	require.NoError(t, crypto.VerifyPossession(key, secret.ProvePossession()))
+	require.ErrorIs(t, crypto.VerifyPossession(key, secret.Sign(key[:])), crypto.ErrInvalidBLSSignature)
+
+	outsideSubgroup := bls12381.GeneratePointNotInG2(decompress[bls12381.G2Affine](t, key[:]).X)
+	for expected, invalidKey := range map[string]crypto.BLSPublicKey{
+		"identity element":          {identityFlags},
+		"not a compressed G2 point": {},
+		"subgroup":                  new(bls12381.G2Affine).FromJacobian(&outsideSubgroup).Bytes(),
+	} {
+		err := crypto.VerifyPossession(invalidKey, crypto.BLSSignature{identityFlags})
+		require.ErrorIs(t, err, crypto.ErrInvalidBLSKey)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+// A second valid encoding of a beacon signature would let its publisher choose between seeds.
+func TestS14SignatureOutsideSubgroupIsRefused(t *testing.T) {
+	bls := crypto.NewBLS()
+	keys, signatures := signWithKeys(bls, 1, nil)
+	point := decompress[bls12381.G1Affine](t, signatures[0][:])
+	torsion := bls12381.GeneratePointNotInG1(point.X)
+	shifted := point.FromJacobian(torsion.AddMixed(point)).Bytes()
+	require.ErrorContains(t, bls.Verify(keys, nil, shifted), "outside the subgroup")
+}
+
+func TestParseBLSSecretKey(t *testing.T) {
+	key := crypto.NewBLSSecretKey([32]byte{1})
+	parsed, err := crypto.ParseBLSSecretKey(key.Bytes())
+	require.NoError(t, err)
+	require.Equal(t, key, parsed)
+	for _, data := range [][]byte{nil, key.Bytes()[1:], make([]byte, 32), bytes.Repeat([]byte{0xff}, 32)} {
+		_, err := crypto.ParseBLSSecretKey(data)
+		require.ErrorContains(t, err, "BLS secret key is")
+	}
+}
+
+func FuzzBLSSignatureIsUnique(f *testing.F) {
+	bls := crypto.NewBLS()
+	keys, signatures := signWithKeys(bls, 2, nil)
+	for _, seed := range [][]byte{signatures[0][:], signatures[1][:], {}, {identityFlags}, {0x40}, {0xff}} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var signature crypto.BLSSignature
+		copy(signature[:], data)
+		require.Equal(t, signature == signatures[0], bls.Verify(keys[:1], nil, signature) == nil)
+	})
+}
+
+func BenchmarkBLS(b *testing.B) {
+	bls := crypto.NewBLS()
+	keys, signatures := signWithKeys(bls, 55, nil)
+	aggregate, err := bls.Aggregate(signatures)
+	require.NoError(b, err)
+	b.Run("sign", func(b *testing.B) {
+		key := crypto.NewBLSSecretKey([32]byte{})
+		for b.Loop() {
+			key.Sign(nil)
+		}
+	})
+	b.Run("aggregate55", func(b *testing.B) {
+		for b.Loop() {
+			_, err := bls.Aggregate(signatures)
+			require.NoError(b, err)
+		}
+	})
+	b.Run("verify55", func(b *testing.B) {
+		for b.Loop() {
+			require.NoError(b, bls.Verify(keys, nil, aggregate))
+		}
+	})
+}
