@@ -1,14 +1,19 @@
 package rootchain
 
 import (
+	"slices"
+
 	"github.com/salvora/salvora/internal/assignment"
 	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/protocol"
 )
 
-// minRootLeaderRuns is the shortest root leader schedule, so that small roots also follow the weights.
-const minRootLeaderRuns = 128
+// Bounds of the length of Assignment.RootLeaders. The minimum lets a small root follow the weights too.
+const (
+	minRootLeaderRuns = 128
+	maxRootLeaderRuns = 3 * protocol.MaxCommitteeSize
+)
 
 // Labels of the seeds that are derived from Assignment.Seed. The values are part of the protocol.
 const (
@@ -117,11 +122,19 @@ func newCommittee(registry []Validator, members []protocol.ValidatorID) *protoco
 	return committee
 }
 
-// drawRootLeaders prefers active members only if every root quorum includes one of them: the schedule
-// cannot change until one of its leaders closes the epoch.
+// drawRootLeaders prefers active members. The schedule cannot change until one of its leaders closes
+// the epoch, so it is extended until every root quorum includes one of them.
 func drawRootLeaders(s *State, next *Assignment) []protocol.ValidatorID {
 	seatCount := next.Root.Size()
 	minCount := seatCount - protocol.RootQuorum(seatCount) + 1
 	candidates := selectLeaderCandidates(s, next.Root, minCount, []preference{matchActive(s)})
-	return assignment.DrawLeaders(next.Seed.Derive(labelRoot), candidates, max(2*seatCount, minRootLeaderRuns))
+	leaders := assignment.DrawLeaders(next.Seed.Derive(labelRoot), candidates, max(2*seatCount, minRootLeaderRuns))
+	distinctCount := len(slices.Compact(slices.Sorted(slices.Values(leaders))))
+	for _, candidate := range candidates {
+		if distinctCount < minCount && !slices.Contains(leaders, candidate.ID) {
+			leaders = append(leaders, candidate.ID)
+			distinctCount++
+		}
+	}
+	return leaders
 }

@@ -65,7 +65,7 @@ func (d *stateCoder) Code(c *codec.Codec) {
 	codeOptional(c, &s.NextAssignment, d.codeAssignment)
 	codec.ListFunc(c, &s.Shards, protocol.MaxShards, d.codeRecord)
 	s.Beacon.Code(c)
-	codeInstants(c, &s.now, &s.epochOpened)
+	codeInstants(c, &s.now, &s.epochOpened, &s.seedRecorded)
 	codec.Uint(c, &s.lastView)
 	codec.ListFunc(c, &s.assignmentHashes, retainedAssignmentHashes, codeAssignmentHash)
 }
@@ -98,7 +98,7 @@ func (d *stateCoder) codeCommittees(c *codec.Codec, a *Assignment) {
 
 func (d *stateCoder) codeAssignment(c *codec.Codec, a *Assignment) {
 	d.codeCommittees(c, a)
-	codec.UintList(c, &a.RootLeaders, 2*protocol.MaxCommitteeSize)
+	codec.UintList(c, &a.RootLeaders, maxRootLeaderRuns)
 }
 
 func (d *stateCoder) codeRecord(c *codec.Codec, pointer **ShardRecord) {

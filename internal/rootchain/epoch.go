@@ -27,7 +27,7 @@ func applySeed(t *transition, signature *crypto.BLSSignature) error {
 	if !isSeedNeeded(s, signature) {
 		return fmt.Errorf("repeated seed in epoch %d", s.Epoch)
 	}
-	s.NextAssignment = dealNextAssignment(s, deriveSeed(signature[:]))
+	s.NextAssignment, s.seedRecorded = dealNextAssignment(s, deriveSeed(signature[:])), s.now
 	for shard, next := range s.NextAssignment.Shards {
 		t.editRecord(protocol.ShardID(shard)).Ready = selectSeats(next, matchMembers(s.Assignment.Shards[shard]))
 	}
@@ -69,7 +69,8 @@ func isEpochComplete(s *State) bool {
 	if s.NextAssignment == nil || elapsed < duration {
 		return false
 	}
-	isPastDeadline := elapsed >= duration+duration/2
+	// Movers cannot start to download before the seed, so a late seed extends the deadline.
+	isPastDeadline := elapsed >= duration+duration/2 && s.getElapsed(s.seedRecorded) >= duration/2
 	for shard, record := range s.Shards {
 		seatCount := s.NextAssignment.Shards[shard].Size()
 		isReady := seatCount-record.Ready.Count() <= seatCount*maxUnreadyPercent/100

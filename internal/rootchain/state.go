@@ -42,6 +42,7 @@ type State struct {
 
 	now              instant
 	epochOpened      instant
+	seedRecorded     instant
 	lastView         protocol.View // 0 at the start of an epoch.
 	assignmentHashes []AssignmentHash
 }
