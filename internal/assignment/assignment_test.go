@@ -27,10 +27,10 @@ func newCandidates(count int) []Candidate {
 
 func TestAssignmentDivergesFixedVectors(t *testing.T) {
 	seed, candidates := newSeed(1), newCandidates(11)
-	require.Equal(t, "VEC1", fmt.Sprint(DealCohort(seed, candidates, 4, 2)))
-	require.Equal(t, "VEC2", fmt.Sprint(SampleRoot(seed, candidates, 4)))
-	require.Equal(t, "VEC3", fmt.Sprint(DrawLeaders(seed, candidates, 8)))
-	require.Equal(t, "VEC4", fmt.Sprint(OrderRelays(seed, candidates)))
+	require.Equal(t, "[0 2 0 3 1 2 3 3 0 1 2]", fmt.Sprint(DealCohort(seed, candidates, 4, 2)))
+	require.Equal(t, "[5 8 9 10]", fmt.Sprint(SampleRoot(seed, candidates, 4)))
+	require.Equal(t, "[6 5 10 5 6 10 7 6]", fmt.Sprint(DrawLeaders(seed, candidates, 8)))
+	require.Equal(t, "[10 9 6 8 7 5 4 2 3 1 0]", fmt.Sprint(OrderRelays(seed, candidates)))
 }
 
 func TestS12EachStratumCoversEveryShard(t *testing.T) {

@@ -81,7 +81,8 @@ func TestS14NoSeedNoRotation(t *testing.T) {
 	d := newDriver(t, newNetwork(8, 2))
 	genesis := d.State
 	d.isSeedWithheld = true
-	d.runFor(15 * epochDuration)
+	// The checkpoint list is the last bounded list to fill.
+	d.runUntil(func() bool { return len(d.State.Shards[0].Checkpoints) == 2 })
 	size := len(d.State.Encode())
 	d.runFor(10 * epochDuration)
 	require.InEpsilon(t, size, len(d.State.Encode()), 0.02, "the state must stop growing")
@@ -161,8 +162,8 @@ func TestAssignmentDivergesNotAfterReplayOrCheckpoint(t *testing.T) {
 	require.Len(t, d.State.GetAssignmentHashes(), 6)
 	require.Equal(t, d.State.GetAssignmentHashes(), replayed.GetAssignmentHashes())
 	require.Equal(t, d.State.GetAssignmentHashes(), restored.GetAssignmentHashes())
-	require.Equal(t, "HASH1", d.State.GetAssignmentHashes()[0].Hash.String())
-	require.Equal(t, "HASH2", d.State.Assignment.Hash().String())
+	require.Equal(t, "834fd7989b36d60dc0b714fe76bd66881a8e92d489485296e25b28c3b9452f5d", d.State.GetAssignmentHashes()[0].Hash.String())
+	require.Equal(t, "b78d187e7ac0a21aaef381ca6dacb351239e04fbb4f0bb2ce738efa19e797e7d", d.State.Assignment.Hash().String())
 }
 
 func TestDecodeStateRefusesOtherData(t *testing.T) {

@@ -102,7 +102,7 @@ func closeOldestSample(s *State, record *ShardRecord) {
 		record.evidence.samples = appendBounded(record.evidence.samples, record.Samples[0], maxEpochEvidence)
 	}
 	if record.Samples = record.Samples[1:]; len(record.Samples) == 0 {
-		record.activity.previous = nil
+		record.Samples, record.activity.previous = nil, nil
 	}
 }
 

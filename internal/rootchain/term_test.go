@@ -113,7 +113,7 @@ func TestRootStallExpiresNothing(t *testing.T) {
 	before := d.State.Shards[0]
 	require.NotEmpty(t, before.Samples)
 	d.CommitAt(d.State.Timestamp.Add(time.Hour), &protocol.RootBody{})
-	d.Advance(d.State.Parameters.LeaderTimeout)
+	d.Advance((protocol.RootRunLength + 1) * d.State.Parameters.RootInterval)
 	require.Same(t, before, d.State.Shards[0])
 	require.True(t, d.State.IsAcceptingCredits(0))
 	require.Zero(t, d.State.Epoch)
