@@ -1,0 +1,9 @@
+//go:build !amd64 || purego
+
+package crypto
+
+func hasVectorLanes() bool { return false }
+
+func hashLanes(*[HashSize / 4][laneCount]uint32, *[laneCount][laneSize]byte, *[laneCount]uint32) {
+	panic("crypto: hashLanes called without vector support")
+}
