@@ -10,6 +10,7 @@ type balanceChanges struct {
 	parent   *State
 	accounts map[protocol.Address]*account
 	modified []*account // in order of first change, which is the order of credits in a batch
+	unused   []account  // the rest of one allocation for the whole block
 }
 
 type account struct {
@@ -30,13 +31,18 @@ func newBalanceChanges(parent *State, sizeHint int) *balanceChanges {
 		parent:   parent,
 		accounts: make(map[protocol.Address]*account, sizeHint),
 		modified: make([]*account, 0, sizeHint),
+		unused:   make([]account, sizeHint),
 	}
 }
 
 func (b *balanceChanges) getAccount(address protocol.Address) *account {
 	a := b.accounts[address]
 	if a == nil {
-		a = &account{address: address, hash: address.Hash()}
+		if len(b.unused) == 0 {
+			b.unused = make([]account, len(b.accounts)+1)
+		}
+		a, b.unused = &b.unused[0], b.unused[1:]
+		a.address, a.hash = address, address.Hash()
 		a.owner = b.parent.config.Slots[protocol.GetHashSlot(a.hash)]
 		b.accounts[address] = a
 	}

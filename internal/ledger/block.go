@@ -47,13 +47,7 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 		}
 	}
 	var exclusions []Exclusion
-	for _, transfer := range draft.Transfers {
-		if err := e.transfers.applyTransfer(view, transfer); err != nil {
-			exclusions = append(exclusions, Exclusion{Transfer: transfer, Err: err})
-		} else {
-			body.Transfers = append(body.Transfers, transfer)
-		}
-	}
+	body.Transfers, exclusions = e.transfers.applyTransfers(view, draft.Transfers)
 	body.Results, body.Acknowledged = e.getResults(), s.getFinalCursors(view)
 	// The padding's own length prefix must fit too.
 	if minSize := min(draft.MinPayloadSize, protocol.MaxPayloadSize-binary.MaxVarintLen32); minSize > 0 {
@@ -72,16 +66,27 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 // Validate checks the parts of block that depend on the root chain, with view at the block's
 // RootHeight. A voter also needs Execute to succeed, and must verify the payer signatures (S1).
 func (s *State) Validate(view RootView, block *protocol.ShardBlock) error {
-	err := cmp.Or(
+	if err := cmp.Or(
 		compareField("root height", block.Header.RootHeight, view.GetHeight()),
 		compareField("timestamp", block.Header.Timestamp, view.GetTimestamp()),
 		compareList("acknowledged", block.Body.Acknowledged, s.getFinalCursors(view)),
-	)
-	if err == nil {
-		in := newInbox(s)
-		err = visitBody(view, &block.Body, in.acceptDelivery, s.checkDestinations)
+	); err != nil {
+		return wrapBlockError(block, err)
 	}
-	return wrapBlockError(block, err)
+	in := newInbox(s)
+	for index, delivery := range block.Body.Deliveries {
+		if err := in.acceptDelivery(view, delivery); err != nil {
+			return wrapDeliveryError(block, index, err)
+		}
+	}
+	for _, transfer := range block.Body.Transfers {
+		for _, payment := range transfer.Payments {
+			if err := s.checkBackpressure(view, s.config.Slots.GetOwner(payment.Payee)); err != nil {
+				return wrapTransferError(block, transfer, err)
+			}
+		}
+	}
+	return nil
 }
 
 // Execute applies block to s, and checks its payload, the admissibility and results of its transfers
@@ -97,8 +102,13 @@ func (s *State) Execute(block *protocol.ShardBlock) (*Execution, error) {
 		return nil, wrapBlockError(block, err)
 	}
 	e := newExecutor(s, header.Timestamp, len(body.Transfers))
-	if err := visitBody(nil, body, e.applyDelivery, e.transfers.applyTransfer); err != nil {
-		return nil, wrapBlockError(block, err)
+	for index, delivery := range body.Deliveries {
+		if err := e.applyDelivery(nil, delivery); err != nil {
+			return nil, wrapDeliveryError(block, index, err)
+		}
+	}
+	if _, exclusions := e.transfers.applyTransfers(nil, body.Transfers); len(exclusions) > 0 {
+		return nil, wrapTransferError(block, exclusions[0].Transfer, exclusions[0].Err)
 	}
 	execution := e.finishBlock(*header, body.Acknowledged)
 	derived := execution.State.header
@@ -138,31 +148,16 @@ func (s *State) getFinalCursors(view RootView) []protocol.Position {
 	return cursors
 }
 
-// visitBody passes the entries of body to the callbacks in execution order, up to the first error.
-func visitBody(
-	view RootView,
-	body *protocol.ShardBody,
-	visitDelivery func(RootView, *protocol.Delivery) error,
-	visitTransfer func(RootView, *protocol.Transfer) error,
-) error {
-	for index, delivery := range body.Deliveries {
-		if err := visitDelivery(view, delivery); err != nil {
-			return fmt.Errorf("delivery %d: %w", index, err)
-		}
-	}
-	for index, transfer := range body.Transfers {
-		if err := visitTransfer(view, transfer); err != nil {
-			return fmt.Errorf("transfer %d: %w", index, err)
-		}
-	}
-	return nil
+func wrapBlockError(block *protocol.ShardBlock, err error) error {
+	return fmt.Errorf("%w: shard %d, height %d: %w", ErrInvalidBlock, block.Header.Shard, block.Header.Height, err)
 }
 
-func wrapBlockError(block *protocol.ShardBlock, err error) error {
-	if err == nil {
-		return nil
-	}
-	return fmt.Errorf("%w: shard %d, height %d: %w", ErrInvalidBlock, block.Header.Shard, block.Header.Height, err)
+func wrapDeliveryError(block *protocol.ShardBlock, index int, err error) error {
+	return wrapBlockError(block, fmt.Errorf("delivery %d: %w", index, err))
+}
+
+func wrapTransferError(block *protocol.ShardBlock, transfer *protocol.Transfer, err error) error {
+	return wrapBlockError(block, fmt.Errorf("transfer %s: %w", transfer.ID, err))
 }
 
 func compareField[T comparable](name string, actual, expected T) error {

@@ -58,7 +58,8 @@ func (e *executor) finishBlock(header protocol.ShardHeader, acknowledged []proto
 	header.Fees = parent.header.Fees + e.transfers.fees
 	header.Sent, header.Cursors = slices.Clone(parent.header.Sent), e.inbox.cursors
 
-	state := &State{config: parent.config, limits: parent.limits, tables: parent.tables, streams: make([]stream, len(parent.streams))}
+	state := new(*parent)
+	state.streams = make([]stream, len(parent.streams))
 	accountRecords, credits := e.balances.splitChanges()
 	state.tables[protocol.TableAccounts] = state.tables[protocol.TableAccounts].Update(accountRecords, addBalance)
 	state.putRecords(protocol.TableReplay, e.transfers.replayRecords)

@@ -58,7 +58,10 @@ func (s *State) BindGenesis(genesis *protocol.Genesis) *State {
 }
 
 func newEmptyState(shardCount int) *State {
-	state := &State{limits: getProtocolLimits(), streams: make([]stream, shardCount)}
+	state := &State{
+		replayLimits: replayLimits{tableEntries: MaxReplayEntries, slotEntries: MaxSlotReplayEntries},
+		streams:      make([]stream, shardCount),
+	}
 	for table := range protocol.TableCount {
 		state.tables[table] = trie.New(table.GetLayout())
 	}

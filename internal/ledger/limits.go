@@ -22,19 +22,8 @@ const (
 	MaxBlockDeliveries = 2 * protocol.MaxShards
 )
 
-// limits holds the admission limits in a State, where tests can lower them.
-type limits struct {
-	replayEntries     int
-	slotReplayEntries int
-	outboxCredits     protocol.Position
-	outboxBatches     int
-}
-
-func getProtocolLimits() limits {
-	return limits{
-		replayEntries:     MaxReplayEntries,
-		slotReplayEntries: MaxSlotReplayEntries,
-		outboxCredits:     MaxOutboxCredits,
-		outboxBatches:     MaxOutboxBatches,
-	}
+// replayLimits holds MaxReplayEntries and MaxSlotReplayEntries in a State, where tests can lower them.
+type replayLimits struct {
+	tableEntries int
+	slotEntries  int
 }

@@ -48,11 +48,11 @@ func (s *State) checkReplayTable(payerSlot protocol.Slot, key protocol.TransferK
 		return ErrDuplicate
 	}
 	table := &s.tables[protocol.TableReplay]
-	if table.Len() < s.limits.slotReplayEntries {
+	if table.Len() < s.replayLimits.slotEntries {
 		return nil
 	}
 	slotCount := table.CountRecords(trie.Prefix{Key: protocol.AppendSlotKey(nil, payerSlot), BitCount: protocol.SlotBits})
-	if table.Len() >= s.limits.replayEntries || slotCount >= s.limits.slotReplayEntries {
+	if table.Len() >= s.replayLimits.tableEntries || slotCount >= s.replayLimits.slotEntries {
 		return fmt.Errorf("%w: %d entries, %d of them in slot %d", ErrReplayTableFull, table.Len(), slotCount, payerSlot)
 	}
 	return nil

@@ -71,7 +71,7 @@ func (s *State) checkOutbox(destination protocol.ShardID) error {
 		return nil
 	}
 	creditCount := s.header.Sent[destination] - batches[0].start
-	if len(batches) >= s.limits.outboxBatches || creditCount+protocol.MaxBlockPayments > s.limits.outboxCredits {
+	if len(batches) >= MaxOutboxBatches || creditCount+protocol.MaxBlockPayments > MaxOutboxCredits {
 		return fmt.Errorf("%w: shard %d has not acknowledged %d credits in %d batches",
 			ErrDestinationBusy, destination, creditCount, len(batches))
 	}

@@ -1,8 +1,11 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
+	"github.com/salvora/salvora/internal/trie"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -34,23 +37,44 @@ func newTransferSet(balances *balanceChanges, now protocol.Timestamp, sizeHint i
 // CheckAdmission returns nil if transfer could be the first of the block after s. It does not verify
 // the signature. Insufficient funds are no error: they lead to a recorded rejection.
 func (s *State) CheckAdmission(view RootView, transfer *protocol.Transfer) error {
-	return newTransferSet(newBalanceChanges(s, 2), view.GetTimestamp(), 1).applyTransfer(view, transfer)
+	return newTransferSet(newBalanceChanges(s, 2), view.GetTimestamp(), 1).applyTransfer(view, transfer, transfer.Key())
 }
 
-// checkDestinations applies the root chain's backpressure, before any debit.
-func (s *State) checkDestinations(view RootView, transfer *protocol.Transfer) error {
-	for _, payment := range transfer.Payments {
-		if owner := s.config.Slots.GetOwner(payment.Payee); owner != s.header.Shard && !view.IsAcceptingCredits(owner) {
-			return fmt.Errorf("%w: shard %d is stalled or over its credit backlog", ErrDestinationBusy, owner)
-		}
+// checkBackpressure returns an error if the root chain bars new credits for destination.
+func (s *State) checkBackpressure(view RootView, destination protocol.ShardID) error {
+	if view != nil && destination != s.header.Shard && !view.IsAcceptingCredits(destination) {
+		return fmt.Errorf("%w: shard %d is stalled or over its credit backlog", ErrDestinationBusy, destination)
 	}
 	return nil
 }
 
+// applyTransfers calls applyTransfer for each transfer, and splits them by its result.
+func (t *transferSet) applyTransfers(view RootView, transfers []*protocol.Transfer) (applied []*protocol.Transfer, exclusions []Exclusion) {
+	var keys [trie.MaxPrefetchKeys]protocol.TransferKey
+	var accountKeys, replayKeys [trie.MaxPrefetchKeys][]byte
+	for group := range slices.Chunk(transfers, trie.MaxPrefetchKeys) {
+		for index, transfer := range group {
+			payer := t.balances.getAccount(transfer.Payer)
+			keys[index], accountKeys[index] = transfer.Key(), payer.hash[:]
+			replayKeys[index] = protocol.AppendReplayKey(replayKeys[index][:0], protocol.GetHashSlot(payer.hash), keys[index])
+		}
+		t.parent.tables[protocol.TableAccounts].Prefetch(accountKeys[:len(group)])
+		t.parent.tables[protocol.TableReplay].Prefetch(replayKeys[:len(group)])
+		for index, transfer := range group {
+			if err := t.applyTransfer(view, transfer, keys[index]); err != nil {
+				exclusions = append(exclusions, Exclusion{Transfer: transfer, Err: err})
+			} else {
+				applied = append(applied, transfer)
+			}
+		}
+	}
+	return applied, exclusions
+}
+
 // applyTransfer records an outcome for transfer, or returns why it is inadmissible and changes
-// nothing. A nil view skips checkDestinations, for a block that Validate has accepted or that is final.
-func (t *transferSet) applyTransfer(view RootView, transfer *protocol.Transfer) error {
-	payer, key := t.balances.getAccount(transfer.Payer), transfer.Key()
+// nothing. A nil view skips checkBackpressure, for a block that Validate has accepted or that is final.
+func (t *transferSet) applyTransfer(view RootView, transfer *protocol.Transfer, key protocol.TransferKey) error {
+	payer := t.balances.getAccount(transfer.Payer)
 	payerSlot := protocol.GetHashSlot(payer.hash)
 	if err := t.checkTransfer(transfer, payerSlot, key); err != nil {
 		return err
@@ -121,13 +145,10 @@ func (t *transferSet) loadPayees(view RootView, transfer *protocol.Transfer) err
 	t.payees = t.payees[:0]
 	for _, payment := range transfer.Payments {
 		payee := t.balances.getAccount(payment.Payee)
-		if err := t.parent.checkOutbox(payee.owner); err != nil {
+		if err := cmp.Or(t.parent.checkOutbox(payee.owner), t.parent.checkBackpressure(view, payee.owner)); err != nil {
 			return err
 		}
 		t.payees = append(t.payees, payee)
 	}
-	if view == nil {
-		return nil
-	}
-	return t.parent.checkDestinations(view, transfer)
+	return nil
 }

@@ -141,9 +141,11 @@ func (n *node) appendRange(records []byte, recordSize, start, end int) []byte {
 
 // rebuildTrie returns the partial trie that p describes, if it has the given root.
 func (p *Proof) rebuildTrie(layout Layout, root Root) (*node, error) {
-	parser := proofParser{Layout: layout, remaining: p.Nodes}
+	parser := proofParser{Layout: layout, nodeWriter: newNodeWriter(), remaining: p.Nodes}
 	top := new(node)
-	if err := parser.parseNode(top, 0); err != nil {
+	err := parser.parseNode(top, 0)
+	parser.finishNodes()
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidProof, err)
 	}
 	if len(parser.remaining) > 0 {
@@ -158,6 +160,7 @@ func (p *Proof) rebuildTrie(layout Layout, root Root) (*node, error) {
 
 type proofParser struct {
 	Layout
+	*nodeWriter
 	remaining []ProofNode
 }
 
@@ -173,7 +176,7 @@ func (p *proofParser) parseNode(n *node, minBit int) error {
 		if len(next.Records) == 0 || len(next.Records)%p.RecordSize != 0 {
 			return fmt.Errorf("leaf size %d is not a positive multiple of the record size %d", len(next.Records), p.RecordSize)
 		}
-		*n = newLeaf(next.Records, p.RecordSize)
+		p.writeLeaf(n, next.Records, p.RecordSize)
 	case KindBranch:
 		bit, children := int(next.Bit), new([2]node)
 		if bit < minBit || bit >= 8*p.KeySize {
@@ -184,7 +187,7 @@ func (p *proofParser) parseNode(n *node, minBit int) error {
 				return err
 			}
 		}
-		*n = newBranch(bit, children)
+		p.writeBranch(n, bit, children)
 	default:
 		*n = node{hash: next.Root.Hash, count: next.Root.Count}
 	}

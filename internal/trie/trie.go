@@ -10,12 +10,19 @@
 package trie
 
 import (
-	"encoding/binary"
 	"iter"
 	"math/bits"
+	"runtime"
 
 	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/crypto"
+)
+
+const (
+	// MaxPrefetchKeys is the number of paths that are loaded together. They fit in a core's own cache.
+	MaxPrefetchKeys = 64
+
+	cacheLineSize = 64
 )
 
 // Layout describes the records of a trie. The first KeySize bytes of a record are its key.
@@ -58,6 +65,7 @@ type node struct {
 	records  string // concatenated in key order
 	count    uint32
 	bit      uint16 // index of the key bit that selects a child
+	height   uint16 // branches on the longest path to a leaf
 }
 
 // New returns an empty trie.
@@ -73,6 +81,10 @@ func (t *Trie) Len() int { return int(t.root.count) }
 func (t *Trie) Get(key []byte) (record string, found bool) {
 	return t.layout.findRecord(t.root.findLeaf(key).records, key)
 }
+
+// Prefetch loads the paths and leaves of at most MaxPrefetchKeys keys into the processor's cache. It
+// descends one level at a time for all keys, so that their cache misses overlap.
+func (t *Trie) Prefetch(keys [][]byte) { t.root.prefetchLeaves(keys) }
 
 // CountRecords returns the number of records whose keys have the prefix.
 func (t *Trie) CountRecords(prefix Prefix) int {
@@ -109,36 +121,35 @@ func (l Layout) findRecord(records string, key []byte) (record string, found boo
 	return "", false
 }
 
-func newLeaf(records []byte, recordSize int) node {
-	if len(records) == 0 {
-		return node{}
-	}
-	return node{
-		hash:    crypto.Sum(crypto.DomainTrieLeaf, records),
-		records: string(records),
-		count:   uint32(len(records) / recordSize),
-	}
-}
-
-func newBranch(bit int, children *[2]node) node {
-	var fields [10]byte
-	binary.BigEndian.PutUint16(fields[0:], uint16(bit))
-	binary.BigEndian.PutUint32(fields[2:], children[0].count)
-	binary.BigEndian.PutUint32(fields[6:], children[1].count)
-	return node{
-		hash:     crypto.Sum(crypto.DomainTrieBranch, fields[:], children[0].hash[:], children[1].hash[:]),
-		children: children,
-		count:    children[0].count + children[1].count,
-		bit:      uint16(bit),
-	}
-}
-
 // findLeaf returns the only leaf that can hold key.
 func (n *node) findLeaf(key []byte) *node {
 	for n.children != nil {
 		n = &n.children[getBit(key, int(n.bit))]
 	}
 	return n
+}
+
+func (n *node) prefetchLeaves(keys [][]byte) {
+	var cursors [MaxPrefetchKeys]*node
+	for index := range keys {
+		cursors[index] = n
+	}
+	checksum := uint32(0) // keeps the compiler from removing the loads
+	for hasBranches := true; hasBranches; {
+		hasBranches = false
+		for index, key := range keys {
+			if cursor := cursors[index]; cursor.children != nil {
+				checksum += cursor.children[0].count + cursor.children[1].count
+				cursors[index], hasBranches = &cursor.children[getBit(key, int(cursor.bit))], true
+			}
+		}
+	}
+	for _, leaf := range cursors[:len(keys)] {
+		for offset := len(leaf.records) - 1; offset >= 0; offset -= cacheLineSize {
+			checksum += uint32(leaf.records[offset] + leaf.records[0])
+		}
+	}
+	runtime.KeepAlive(checksum)
 }
 
 // findSubtree returns the node that holds every record with the prefix. A leaf may hold others too.

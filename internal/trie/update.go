@@ -2,8 +2,12 @@ package trie
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math/bits"
 	"slices"
 	"sort"
+
+	"github.com/salvora/salvora/internal/crypto"
 )
 
 // MergeFunc combines a change into stored, a copy of the existing record with the same key.
@@ -15,24 +19,26 @@ func ReplaceRecord(stored, change []byte) { copy(stored, change) }
 // Update returns the trie with changes applied: concatenated records in any order, each inserted or,
 // if its key exists, passed to merge. It copies and hashes each affected node once.
 func (t *Trie) Update(changes []byte, merge MergeFunc) Trie {
-	sorted := make([][]byte, 0, len(changes)/t.layout.RecordSize)
-	sorted = slices.AppendSeq(sorted, slices.Chunk(changes, t.layout.RecordSize))
-	slices.SortFunc(sorted, bytes.Compare)
 	result := *t
-	u := updater{Layout: t.layout, merge: merge}
-	u.updateNode(&result.root, 0, sorted)
+	u := updater{Layout: t.layout, nodeWriter: newNodeWriter(), merge: merge}
+	u.updateNode(&result.root, 0, sortRecords(changes, t.layout.RecordSize))
+	u.finishNodes()
 	return result
 }
 
 // DeleteFunc returns the trie without the records that have the prefix and satisfy shouldDelete.
 func (t *Trie) DeleteFunc(prefix Prefix, shouldDelete func(record string) bool) Trie {
-	u := updater{Layout: t.layout}
-	return Trie{layout: t.layout, root: u.deleteRecords(&t.root, prefix, shouldDelete)}
+	u := updater{Layout: t.layout, nodeWriter: newNodeWriter()}
+	result := Trie{layout: t.layout, root: u.deleteRecords(&t.root, prefix, shouldDelete)}
+	u.writeUnhashedNodes(&result.root)
+	u.finishNodes()
+	return result
 }
 
 // updater is the state of one pass over a trie.
 type updater struct {
 	Layout
+	*nodeWriter
 	merge  MergeFunc
 	buffer []byte // reused for each leaf
 }
@@ -44,7 +50,7 @@ func (u *updater) updateNode(n *node, depth int, changes [][]byte) {
 		return
 	}
 	if n.children == nil {
-		*n = u.buildNode(u.mergeRecords(n.records, changes))
+		u.buildNode(n, u.mergeRecords(n.records, changes))
 		return
 	}
 	bit, children := int(n.bit), *n.children
@@ -59,9 +65,41 @@ func (u *updater) updateNode(n *node, depth int, changes [][]byte) {
 		}
 	}
 	split := sort.Search(len(changes), func(index int) bool { return getBit(changes[index], bit) == 1 })
-	u.updateNode(&children[0], bit+1, changes[:split])
-	u.updateNode(&children[1], bit+1, changes[split:])
-	*n = newBranch(bit, &children)
+	for side, subset := range [2][][]byte{changes[:split], changes[split:]} {
+		if len(subset) <= MaxPrefetchKeys && len(changes) > MaxPrefetchKeys {
+			u.updateGroup(&children[side], bit+1, subset)
+		} else {
+			u.updateNode(&children[side], bit+1, subset)
+		}
+	}
+	u.writeBranch(n, bit, &children)
+}
+
+// updateGroup is updateNode for changes whose paths fit in the processor's cache. It loads the paths
+// together, and hashes the new nodes before they are evicted.
+func (u *updater) updateGroup(n *node, depth int, changes [][]byte) {
+	n.prefetchLeaves(changes)
+	u.updateNode(n, depth, changes)
+	u.hashNodes(MaxPrefetchKeys / 2)
+}
+
+// sortRecords splits concatenated records and sorts them. Sorting integers made of each record's first
+// bits and its index is several times faster than comparing slices, and leaves only ties unsorted.
+func sortRecords(records []byte, recordSize int) [][]byte {
+	order := make([]uint64, len(records)/recordSize)
+	indexMask := uint64(1)<<bits.Len(uint(len(order))) - 1
+	for index := range order {
+		var prefix [8]byte
+		copy(prefix[:], records[index*recordSize:])
+		order[index] = binary.BigEndian.Uint64(prefix[:])&^indexMask | uint64(index)
+	}
+	slices.Sort(order)
+	sorted := make([][]byte, len(order))
+	for rank, entry := range order {
+		sorted[rank] = records[int(entry&indexMask)*recordSize:][:recordSize]
+	}
+	slices.SortFunc(sorted, bytes.Compare)
+	return sorted
 }
 
 // mergeRecords returns the stored records with the changes applied. The result aliases u.buffer.
@@ -84,18 +122,23 @@ func (u *updater) mergeRecords(stored string, changes [][]byte) []byte {
 	return merged
 }
 
-// buildNode returns the subtree for sorted records with distinct keys.
-func (u *updater) buildNode(records []byte) node {
+// buildNode sets n to the subtree of sorted records with distinct keys.
+func (u *updater) buildNode(n *node, records []byte) {
 	if len(records) <= u.LeafCapacity*u.RecordSize {
-		return newLeaf(records, u.RecordSize)
+		u.writeLeaf(n, records, u.RecordSize)
+		return
 	}
 	bit := countCommonBits(records, records[len(records)-u.RecordSize:], u.KeySize)
 	split := u.RecordSize * sort.Search(len(records)/u.RecordSize, func(index int) bool {
 		return getBit(records[index*u.RecordSize:], bit) == 1
 	})
-	return newBranch(bit, &[2]node{u.buildNode(records[:split]), u.buildNode(records[split:])})
+	children := new([2]node)
+	u.buildNode(&children[0], records[:split])
+	u.buildNode(&children[1], records[split:])
+	u.writeBranch(n, bit, children)
 }
 
+// deleteRecords leaves the hashes of new nodes zero, because a collapsing parent may still move them.
 func (u *updater) deleteRecords(n *node, prefix Prefix, shouldDelete func(string) bool) node {
 	if n.children == nil {
 		u.buffer = u.buffer[:0]
@@ -108,7 +151,7 @@ func (u *updater) deleteRecords(n *node, prefix Prefix, shouldDelete func(string
 		if len(u.buffer) == len(n.records) {
 			return *n
 		}
-		return newLeaf(u.buffer, u.RecordSize)
+		return node{records: string(u.buffer), count: uint32(len(u.buffer) / u.RecordSize)}
 	}
 	bit, children := int(n.bit), *n.children
 	for side := range children {
@@ -125,9 +168,21 @@ func (u *updater) deleteRecords(n *node, prefix Prefix, shouldDelete func(string
 	case right.count == 0:
 		return left
 	case int(count) <= u.LeafCapacity:
-		u.buffer = append(append(u.buffer[:0], left.records...), right.records...)
-		return newLeaf(u.buffer, u.RecordSize)
+		return node{records: left.records + right.records, count: count}
 	default:
-		return newBranch(bit, &[2]node{left, right})
+		return node{children: &[2]node{left, right}, count: count, bit: n.bit}
+	}
+}
+
+// writeUnhashedNodes passes the new nodes of deleteRecords to the nodeWriter.
+func (u *updater) writeUnhashedNodes(n *node) {
+	switch {
+	case n.hash != crypto.Hash{}:
+	case n.children == nil:
+		u.writeLeaf(n, append(u.buffer[:0], n.records...), u.RecordSize)
+	default:
+		u.writeUnhashedNodes(&n.children[0])
+		u.writeUnhashedNodes(&n.children[1])
+		u.writeBranch(n, int(n.bit), n.children)
 	}
 }

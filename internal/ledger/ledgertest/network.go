@@ -64,11 +64,17 @@ func NewNetwork(shardCount, accountsPerShard int, fee protocol.Amount) *Network 
 		}
 		n.States, n.Genesis.Shards = append(n.States, state), append(n.Genesis.Shards, state.Roots())
 	}
+	n.BindGenesis()
+	return n
+}
+
+// BindGenesis derives Config, Root and the headers of States from Genesis. A test that changes Genesis
+// calls it again before the first block.
+func (n *Network) BindGenesis() {
 	for shard, state := range n.States {
 		n.States[shard] = state.BindGenesis(n.Genesis)
 	}
 	n.Config, n.Root = ledger.NewConfig(n.Genesis), NewRootView(n.Genesis)
-	return n
 }
 
 // NewTransfer returns a signed transfer to one payee, with an unused id.

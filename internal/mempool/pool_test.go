@@ -1,0 +1,98 @@
+package mempool_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/codec/codectest"
+	"github.com/salvora/salvora/internal/host/hosttest"
+	"github.com/salvora/salvora/internal/ledger"
+	"github.com/salvora/salvora/internal/mempool"
+	"github.com/salvora/salvora/protocol"
+)
+
+const validity = 9 * time.Second
+
+func newTransfer(payer byte, id, payeeCount int) *protocol.Transfer {
+	transfer := &protocol.Transfer{
+		Payer:      protocol.Address{payer},
+		ValidUntil: hosttest.StartTime.Add(validity),
+		Payments:   make([]protocol.Payment, payeeCount),
+	}
+	binary.BigEndian.PutUint64(transfer.ID[:], uint64(id))
+	return transfer
+}
+
+// addUntilBusy adds payer's largest batches until add refuses one, and returns the accepted payments.
+func addUntilBusy(t *testing.T, payer byte, add func(*protocol.Transfer) error) int {
+	for id := 0; ; id++ {
+		if err := add(newTransfer(payer, id, protocol.MaxPayees)); err != nil {
+			require.ErrorIs(t, err, mempool.ErrBusy)
+			return id * protocol.MaxPayees
+		}
+	}
+}
+
+func TestPoolServesPayersRoundRobinByPayments(t *testing.T) {
+	transfers := []*protocol.Transfer{
+		newTransfer(1, 0, 3), newTransfer(1, 1, 3),
+		newTransfer(2, 0, 1), newTransfer(2, 1, 1), newTransfer(2, 2, 1), newTransfer(2, 3, 1),
+	}
+	pool := mempool.NewPool()
+	for _, transfer := range append(transfers, newTransfer(1, 0, 5)) {
+		require.NoError(t, pool.Add(transfer))
+		require.True(t, pool.Has(transfer.Key()))
+	}
+	require.Equal(t, len(transfers), pool.Len(), "a repeated key is queued again")
+	require.Equal(t, []*protocol.Transfer{transfers[0], transfers[2], transfers[3], transfers[4]}, pool.Take(8))
+	require.False(t, pool.Has(transfers[0].Key()))
+	require.Equal(t, []*protocol.Transfer{transfers[1], transfers[5]}, pool.Take(8))
+	require.Zero(t, pool.Len())
+}
+
+func TestFloodingPayersLeaveCapacityForOthers(t *testing.T) {
+	pool := mempool.NewPool()
+	for range 2 {
+		require.Equal(t, mempool.MaxPoolPayments/2, addUntilBusy(t, 1, pool.Add))
+		require.Equal(t, mempool.MaxPoolPayments/4, addUntilBusy(t, 2, pool.Add))
+		single := newTransfer(3, 0, 1)
+		require.NoError(t, pool.Add(single))
+		require.Contains(t, pool.Take(3*protocol.MaxPayees), single)
+		pool.Take(mempool.MaxPoolPayments)
+		require.Zero(t, pool.Len())
+	}
+}
+
+func TestRefusalReasons(t *testing.T) {
+	for reason := range mempool.ReasonInvalid + 1 {
+		require.Equal(t, reason, mempool.GetRefusalReason(fmt.Errorf("wrapped: %w", reason.Err())))
+	}
+	for _, err := range []error{ledger.ErrReplayTableFull, ledger.ErrDestinationBusy, ledger.ErrBlockFull} {
+		require.Equal(t, mempool.ReasonBusy, mempool.GetRefusalReason(err))
+	}
+	require.Equal(t, mempool.ReasonInvalid, mempool.GetRefusalReason(protocol.ErrZeroAmount))
+}
+
+func FuzzDecodeForward(f *testing.F) {
+	codectest.Fuzz(f, &mempool.Forward{Shard: 3, Transfers: []*protocol.Transfer{newTransfer(1, 2, 2)}})
+}
+
+func FuzzDecodeRefuse(f *testing.F) {
+	codectest.Fuzz(f, &mempool.Refuse{Refusals: []mempool.Refusal{{Reason: mempool.ReasonExpired}}})
+}
+
+func BenchmarkPoolAddAndTake(b *testing.B) {
+	pool := mempool.NewPool()
+	for id := 0; b.Loop(); id++ {
+		if err := pool.Add(newTransfer(byte(id), id, 1)); err != nil {
+			b.Fatal(err)
+		}
+		if pool.Len() == protocol.MaxBlockPayments {
+			pool.Take(1500)
+		}
+	}
+}
