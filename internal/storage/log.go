@@ -56,40 +56,55 @@ type Log struct {
 // OpenLog opens or creates the log in directory, and truncates it at the first damaged record.
 // Every record that remains is durable, including those that a killed process had not synced.
 func OpenLog(filesystem FS, directory string) (*Log, error) {
+	return openLog(filesystem, directory, false)
+}
+
+// OpenLogWithGaps is OpenLog for records that are useful without their predecessors. It truncates each
+// segment at its own first damaged record, and keeps the later segments.
+func OpenLogWithGaps(filesystem FS, directory string) (*Log, error) {
+	return openLog(filesystem, directory, true)
+}
+
+func openLog(filesystem FS, directory string, allowsGaps bool) (*Log, error) {
 	log := &Log{fs: filesystem, directory: directory}
-	if err := log.recoverSegments(); err != nil {
+	if err := log.recoverSegments(allowsGaps); err != nil {
 		return nil, errors.Join(fmt.Errorf("open log %s: %w", directory, err), log.Close())
 	}
 	return log, nil
 }
 
-func (l *Log) recoverSegments() error {
+func (l *Log) recoverSegments(allowsGaps bool) error {
 	numbers, err := ListNumberedFiles(l.fs, l.directory, segmentSuffix)
 	if err != nil || len(numbers) == 0 {
 		return err
 	}
 	l.nextSegment = numbers[len(numbers)-1] + 1
-	damaged := false
-	for _, number := range numbers {
-		if damaged {
-			err = l.fs.Remove(l.getSegmentName(number))
-		} else if err = l.loadSegment(number); errors.Is(err, ErrCorrupt) {
-			damaged, err = true, nil
+	for index, number := range numbers {
+		switch err = l.loadSegment(number); {
+		case errors.Is(err, ErrCorrupt) && allowsGaps:
+			err = l.truncateActive(nil)
+		case errors.Is(err, ErrCorrupt):
+			return l.truncateActive(numbers[index+1:])
 		}
 		if err != nil {
 			return err
 		}
 	}
-	// The removals become durable before the truncation hides the damage, so a crash leaves no gap.
-	if err := l.fs.SyncDirectory(l.directory); err != nil {
-		return err
-	}
-	if damaged {
-		if err := l.active.Truncate(l.getLastSegment().size); err != nil {
+	return errors.Join(l.fs.SyncDirectory(l.directory), l.active.Sync())
+}
+
+// truncateActive removes laterSegments and the damaged tail of the active segment. The removals become
+// durable before the truncation hides the damage, so a crash leaves no gap.
+func (l *Log) truncateActive(laterSegments []uint64) error {
+	for _, number := range laterSegments {
+		if err := l.fs.Remove(l.getSegmentName(number)); err != nil {
 			return err
 		}
 	}
-	return l.active.Sync()
+	if err := l.fs.SyncDirectory(l.directory); err != nil {
+		return err
+	}
+	return errors.Join(l.active.Truncate(l.getLastSegment().size), l.active.Sync())
 }
 
 // loadSegment makes segment number the active one, and measures its intact prefix.
@@ -106,10 +121,14 @@ func (l *Log) loadSegment(number uint64) (err error) {
 	}
 	loaded := newSegment(number)
 	l.segments = append(l.segments, loaded)
-	return scanSegment(l.active, size, func(offset int64, scanned record) error {
+	err = scanSegment(l.active, size, func(offset int64, scanned record) error {
 		loaded.addRecord(offset, scanned)
 		return nil
 	})
+	if err == nil && loaded.size == 0 { // Append writes the file header and the first record together.
+		return fmt.Errorf("%w: segment ends after its file header", ErrCorrupt)
+	}
+	return err
 }
 
 func scanSegment(file File, size int64, visit func(offset int64, scanned record) error) error {
@@ -187,6 +206,8 @@ func (l *Log) Read(location Location) ([]byte, error) {
 				found, err = readRecord(file, location.Offset, candidate.size)
 				return err
 			})
+			// Recovery would discard any record that is appended after the damaged one.
+			candidate.sealed = candidate.sealed || errors.Is(err, ErrCorrupt)
 			return found.data, err
 		}
 	}
