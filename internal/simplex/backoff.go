@@ -1,6 +1,10 @@
 package simplex
 
-import "time"
+import (
+	"time"
+
+	"github.com/salvora/salvora/protocol"
+)
 
 const (
 	maxTimeoutFactor = 32
@@ -15,16 +19,26 @@ type backoff struct {
 	baseTimeout, timeout time.Duration
 	// The counts of failed runs since the last finalization.
 	timeoutCount, skipCount int
+	// expiredView is the last view that timed out without raising the timeout, or 0.
+	expiredView protocol.View
 }
 
 func newBackoff(baseTimeout time.Duration) backoff {
 	return backoff{baseTimeout: baseTimeout, timeout: baseTimeout}
 }
 
-// recordTimeout accounts for an expired view. hasProposal means that it had a valid proposal.
-func (b *backoff) recordTimeout(hasProposal bool) {
+func (b *backoff) recordTimeout(view protocol.View) {
 	b.timeoutCount++
-	if hasProposal || b.timeoutCount > toleratedTimeouts {
+	b.expiredView = view
+	if b.timeoutCount > toleratedTimeouts {
+		b.doubleTimeout()
+	}
+}
+
+// recordArrival accounts for the proposal or notarization of view. If that view had expired, its
+// leader was alive and the timeout too short.
+func (b *backoff) recordArrival(view protocol.View) {
+	if view == b.expiredView {
 		b.doubleTimeout()
 	}
 }
@@ -39,8 +53,10 @@ func (b *backoff) recordSkip() {
 
 // recordFinalization lowers the timeout by a quarter, but not below three times viewDuration.
 func (b *backoff) recordFinalization(viewDuration time.Duration) {
-	b.timeoutCount, b.skipCount = 0, 0
+	b.timeoutCount, b.skipCount, b.expiredView = 0, 0, 0
 	b.timeout = min(b.timeout, max(b.baseTimeout, b.timeout*3/4, 3*viewDuration))
 }
 
-func (b *backoff) doubleTimeout() { b.timeout = min(2*b.timeout, maxTimeoutFactor*b.baseTimeout) }
+func (b *backoff) doubleTimeout() {
+	b.timeout, b.expiredView = min(2*b.timeout, maxTimeoutFactor*b.baseTimeout), 0
+}

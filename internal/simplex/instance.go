@@ -190,6 +190,9 @@ func (i *instance) addCertificate(certificate *Certificate) {
 
 func (i *instance) storeCertificate(certificate *Certificate) {
 	i.certificates.add(certificate)
+	if certificate.Kind == protocol.RootNotarize {
+		i.backoff.recordArrival(certificate.View)
+	}
 	if certificate.Kind != protocol.RootFinalize {
 		return
 	}

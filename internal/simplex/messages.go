@@ -158,7 +158,7 @@ func (m *Status) Code(c *codec.Codec) {
 
 func (m *Status) getEpoch() protocol.Epoch { return m.Epoch }
 
-// Resignation tells the members that the leader of View will not propose in the rest of its run.
+// Resignation is sent by the leader of View to end its run without a timeout.
 type Resignation struct {
 	Epoch protocol.Epoch
 	View  protocol.View

@@ -58,19 +58,21 @@ func (i *instance) proposeBlock() {
 	proposal := Proposal{Block: node.RootBlock, Signature: vote.Signature}
 	proposal.Certificates, _ = i.certificates.getJustification(current.view, parent.Header.View)
 	disseminateProposal(i.loop, &i.EpochConfig, i.schedule, proposal, i.peers)
-	i.startTimer(i.backoff.timeout/3, func() { i.retryProposal(&proposal, node.hash) })
+	i.scheduleRetry(&proposal, Statement{protocol.RootNotarize, current.view, node.hash})
 }
 
-// retryProposal sends a proposal that is not notarized yet directly to members that have not voted.
-func (i *instance) retryProposal(proposal *Proposal, hash protocol.Hash) {
-	view := proposal.Block.Header.View
-	if view != i.current.view {
-		return
-	}
-	collector := i.collectors[Statement{protocol.RootNotarize, view, hash}]
-	i.loop.Send(proposal, i.schedule.selectMembers(func(id protocol.ValidatorID) bool {
-		return collector == nil || !collector.Has(id)
-	})...)
+// scheduleRetry resends proposal directly to members that have not voted, until its view ends.
+func (i *instance) scheduleRetry(proposal *Proposal, statement Statement) {
+	i.startTimer(min(i.backoff.timeout/3, i.getStatusInterval()), func() {
+		if statement.View != i.current.view {
+			return
+		}
+		collector := i.collectors[statement]
+		resendProposal(i.loop, i.schedule, proposal, i.schedule.selectMembers(func(id protocol.ValidatorID) bool {
+			return collector == nil || !collector.Has(id)
+		}))
+		i.scheduleRetry(proposal, statement)
+	})
 }
 
 func (i *instance) handleProposal(from protocol.ValidatorID, proposal *Proposal) error {
@@ -106,6 +108,7 @@ func (i *instance) handleProposal(from protocol.ValidatorID, proposal *Proposal)
 		return i.importNotarizedBlock(from, node)
 	case isFirst:
 		i.current.proposal = node
+		i.backoff.recordArrival(view)
 		i.nextProposalTime = i.loop.Elapsed() + i.parameters.RootInterval
 		i.advance()
 	case isFromLeader && i.current.notarizeVote != nil:

@@ -16,6 +16,8 @@ const (
 	// maxDirectBytes is the total that a leader sends without relays. It takes 42 ms at 50 Mbit/s,
 	// about as long as the hop that it saves.
 	maxDirectBytes = 256 << 10
+	// maxRetryBytes bounds the total that one direct retry sends, beyond a single copy.
+	maxRetryBytes = 2 << 20
 )
 
 // getRelayFanout returns the smallest fanout that reaches memberCount members in two hops.
@@ -68,4 +70,20 @@ func disseminateProposal(loop host.Host, config *EpochConfig, schedule *schedule
 		addressed.ForwardTo = voting.GetRelayChildren(order, fanout, relay)
 		loop.Send(&addressed, relay)
 	}
+}
+
+// resendProposal sends proposal to as many candidates as maxRetryBytes allows: responsive ones
+// first, and otherwise at random. It reorders candidates.
+func resendProposal(loop host.Host, schedule *schedule, proposal *Proposal, candidates []protocol.ValidatorID) {
+	loop.Random().Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
+	var responsive, others []protocol.ValidatorID
+	for _, candidate := range candidates {
+		if schedule.isResponsive(candidate) {
+			responsive = append(responsive, candidate)
+		} else {
+			others = append(others, candidate)
+		}
+	}
+	count := min(len(candidates), 1+maxRetryBytes/len(codec.Encode(proposal)))
+	loop.Send(proposal, append(responsive, others...)[:count]...)
 }

@@ -68,9 +68,17 @@ func (i *instance) enterView(view protocol.View) {
 			i.loop.Send(&Certificates{Epoch: i.Epoch}, i.peers...)
 		}
 		i.loop.KeepConnected(leaderConnectionGroup, i.schedule.listLeaders(run, lookaheadRuns+1))
-		if i.getLeader(view) == i.self && i.voter.isAbstaining(view) {
-			i.loop.Send(&Resignation{Epoch: i.Epoch, View: view}, i.Committee.Members...)
+		if i.voter.isAbstaining(view) {
+			i.resignRun()
 		}
+	}
+}
+
+// resignRun makes the members nullify the current run at once, if this member leads it.
+func (i *instance) resignRun() {
+	if run := i.schedule.window[i.schedule.run]; i.getLeader(i.current.view) == i.self && !run.hasResigned {
+		run.hasResigned = true
+		i.loop.Send(&Resignation{Epoch: i.Epoch, View: i.current.view}, i.Committee.Members...)
 	}
 }
 
@@ -119,7 +127,7 @@ func (i *instance) updateDeadline() (isExpired bool) {
 		return false
 	}
 	if isPresent {
-		i.backoff.recordTimeout(current.notarizeVote != nil)
+		i.backoff.recordTimeout(current.view)
 	} else {
 		i.backoff.recordSkip()
 	}
@@ -154,7 +162,8 @@ func (i *instance) retransmitStatus() {
 	}
 }
 
-// sendStatus sends the uncertified votes to the backup collectors, or to more if isStalled.
+// sendStatus sends the uncertified votes to the leader and the backup collectors, or to more
+// members if isStalled.
 func (i *instance) sendStatus(isStalled bool) {
 	status := &Status{Epoch: i.Epoch, Certificates: i.certificates.getHighest()}
 	for _, pending := range i.finalizeVotes {
@@ -167,7 +176,7 @@ func (i *instance) sendStatus(isStalled bool) {
 	if isStalled {
 		recipients = i.getStallRecipients()
 	}
-	i.loop.Send(status, recipients...)
+	i.loop.Send(status, appendDistinct(recipients, i.getLeader(i.current.view))...)
 	i.nextStatusTime = i.loop.Elapsed() + i.getStatusInterval()
 }
 
@@ -239,11 +248,15 @@ func (i *instance) handleVote(from protocol.ValidatorID, vote *Vote) error {
 	if !collector.Add(from, vote.Signature) {
 		return nil
 	}
-	if votes, isCertified := collector.Certify(protocol.RootQuorum(i.Committee.Size())); isCertified {
+	quorum := protocol.RootQuorum(i.Committee.Size())
+	if votes, isCertified := collector.Certify(quorum); isCertified {
 		certificate := &Certificate{statement, *votes}
 		i.loop.Send(&Certificates{Epoch: i.Epoch, Certificates: []*Certificate{certificate}}, i.peers...)
 		i.addCertificate(certificate)
 		i.advance()
+	} else if statement.Kind == protocol.RootNullify && collector.Count() > i.Committee.Size()-quorum {
+		// The remaining members are too few to finalize any later view of this run.
+		i.resignRun()
 	}
 	return nil
 }
