@@ -9,7 +9,7 @@ import (
 )
 
 // retainedFinalViews is how long a block is still served after a later one was applied.
-const retainedFinalViews = 4 * RunLength
+const retainedFinalViews = 4 * protocol.RootRunLength
 
 // treeNode is a block with its hash.
 type treeNode struct {

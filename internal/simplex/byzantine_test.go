@@ -31,7 +31,7 @@ func TestS5InvalidProposalGetsNoVote(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, clusterOptions{memberCount: 4})
 			c.withholdFinalizeVotes()
-			leader, firstView := c.getLeader(0, 1), getRunEnd(c.validators[0].engine.instance.current.view)+1
+			leader, firstView := c.getLeader(1), getRunEnd(c.validators[0].engine.instance.current.view)+1
 			leader.isFaulty = true
 			leader.interceptSend = func(message host.Message, peers []protocol.ValidatorID) {
 				if proposal, isProposal := message.(*Proposal); isProposal {
@@ -129,7 +129,7 @@ func TestUnboundedGrowthUnderFlood(t *testing.T) {
 		c.requireProgress(1, 3*time.Second)
 		require.LessOrEqual(t, len(target.engine.early.deliveries), maxEarlyMessagesPerPeer)
 		require.LessOrEqual(t, len(i.collectors)+len(i.certificates.notarizations)+len(i.certificates.nullifications), 10)
-		require.LessOrEqual(t, len(i.blocks.nodes), retainedFinalViews+RunLength)
+		require.LessOrEqual(t, len(i.blocks.nodes), retainedFinalViews+protocol.RootRunLength)
 		require.Less(t, target.fs.GetUsage().ByteCount, 200<<10)
 	}
 }

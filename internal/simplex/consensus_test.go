@@ -22,9 +22,9 @@ func (c *cluster) withholdFinalizeVotes() {
 	}
 }
 
-func (c *cluster) countMessages(kinds ...host.Kind) (count int) {
+func (c *cluster) countMessages() (count int) {
 	for _, v := range c.validators {
-		count += c.GetTraffic(v.id, kinds...).SentMessages
+		count += c.GetTraffic(v.id).SentMessages
 	}
 	return count
 }
@@ -37,15 +37,15 @@ func TestTrafficIsLinearAndPaced(t *testing.T) {
 		messageCount, syncCount, start := c.countMessages(), c.validators[0].fs.GetUsage().SyncCount, c.Elapsed()
 		c.requireProgress(blockCount, (blockCount+1)*testInterval)
 		require.Greater(t, c.Elapsed()-start, (blockCount-1)*testInterval)
-		require.LessOrEqual(t, c.countMessages()-messageCount, memberCount*(5*blockCount+blockCount/RunLength))
-		require.LessOrEqual(t, c.validators[0].fs.GetUsage().SyncCount-syncCount, 2*blockCount+RunLength+2)
+		require.LessOrEqual(t, c.countMessages()-messageCount, memberCount*(5*blockCount+blockCount/protocol.RootRunLength))
+		require.LessOrEqual(t, c.validators[0].fs.GetUsage().SyncCount-syncCount, 2*blockCount+protocol.RootRunLength+2)
 	}
 }
 
 func TestAbsentLeadersAreSkippedWithoutTimeout(t *testing.T) {
 	c := startCluster(t, clusterOptions{memberCount: 16})
 	for offset := range runNumber(3) {
-		c.getLeader(0, lookaheadRuns+2+offset).node.Crash()
+		c.getLeader(lookaheadRuns + 2 + offset).node.Crash()
 	}
 	height := c.getHeight()
 	c.requireProgress(100, 27*time.Second)
@@ -56,7 +56,7 @@ func TestKilledLeaderCostsOneTimeout(t *testing.T) {
 	runSeeds(t, 20, func(t *testing.T, seed uint64) {
 		c := startCluster(t, clusterOptions{seed: seed, memberCount: 7})
 		c.runRandomTime(2 * time.Second)
-		c.getLeader(0, runNumber(seed%2)).node.Crash()
+		c.getLeader(runNumber(seed % 2)).node.Crash()
 		height := c.getHeight()
 		c.requireProgress(12, 5*time.Second)
 		require.Less(t, c.getLongestGap(height), testTimeout+testInterval)
@@ -65,12 +65,12 @@ func TestKilledLeaderCostsOneTimeout(t *testing.T) {
 
 func TestSilentRelaysCostOneRetry(t *testing.T) {
 	c := startCluster(t, clusterOptions{memberCount: 40, headerCount: 40})
-	c.requireProgress(6*RunLength, 7*time.Second)
+	c.requireProgress(6*protocol.RootRunLength, 7*time.Second)
 	for _, relay := range c.validators[:getRelayFanout(40)] {
 		relay.node.Crash()
 	}
 	height := c.getHeight()
-	c.requireProgress(3*RunLength, 5*time.Second)
+	c.requireProgress(3*protocol.RootRunLength, 5*time.Second)
 	require.Less(t, c.getLongestGap(height), testInterval+testTimeout/2)
 
 	c.requireProgress(1, time.Second)
@@ -136,7 +136,7 @@ func TestClosingFinalizationAtFewMembersStrandsNobody(t *testing.T) {
 	runSeeds(t, 18, func(t *testing.T, seed uint64) {
 		c := startCluster(t, clusterOptions{seed: seed, memberCount: 19, epochBlocks: 4})
 		c.requireProgress(3-c.getHeight(), time.Second)
-		leader := c.getLeader(0, 0)
+		leader := c.getLeader(0)
 		leader.interceptSend = func(message host.Message, peers []protocol.ValidatorID) {
 			if hasCertificate(message, protocol.RootFinalize) {
 				defer leader.node.Crash()

@@ -190,9 +190,9 @@ func (c *cluster) getCommittee(epoch protocol.Epoch) *protocol.Committee {
 	return c.committees[epoch]
 }
 
-// getLeader returns the leader of the run that is runOffset after the observer's.
-func (c *cluster) getLeader(observer int, runOffset runNumber) *testValidator {
-	schedule := c.validators[observer].engine.instance.schedule
+// getLeader returns the leader of the run that is runOffset after that of validator 0.
+func (c *cluster) getLeader(runOffset runNumber) *testValidator {
+	schedule := c.validators[0].engine.instance.schedule
 	return c.validators[schedule.getLeader(schedule.run+runOffset)]
 }
 

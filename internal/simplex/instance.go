@@ -15,7 +15,7 @@ const (
 	// further behind depends on the application's synchronization.
 	maxPendingFinalizations = 32
 	// maxPendingFinalizeVotes bounds the own finalize votes that are retransmitted.
-	maxPendingFinalizeVotes = RunLength
+	maxPendingFinalizeVotes = protocol.RootRunLength
 )
 
 // instance is the consensus of one epoch. Handlers record what they learn and call advance, which

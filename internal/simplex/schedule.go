@@ -8,19 +8,17 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-const (
-	// RunLength is the number of consecutive views that one leader serves.
-	RunLength = 4
-	// lookaheadRuns is how many runs before its own a leader sends its heartbeat.
-	lookaheadRuns = 4
-)
+// lookaheadRuns is how many runs before its own a leader sends its heartbeat.
+const lookaheadRuns = 4
 
 // runNumber counts the runs of an epoch from 1. View 0, the anchor, is in run 0.
 type runNumber uint64
 
-func getRun(view protocol.View) runNumber { return runNumber((view + RunLength - 1) / RunLength) }
+func getRun(view protocol.View) runNumber { return runNumber(view.GetRun()) }
 
-func getRunEnd(view protocol.View) protocol.View { return protocol.View(getRun(view)) * RunLength }
+func getRunEnd(view protocol.View) protocol.View {
+	return protocol.View(getRun(view)) * protocol.RootRunLength
+}
 
 // schedule maps runs to leaders and tracks which members are reachable. Safety depends on none of
 // its estimates: they only choose timeouts, collectors and relays.

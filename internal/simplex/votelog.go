@@ -24,11 +24,7 @@ type logRecord struct {
 
 // Code implements codec.Value.
 func (r *logRecord) Code(c *codec.Codec) {
-	version := uint8(logRecordVersion)
-	codec.Uint(c, &version)
-	if version != logRecordVersion {
-		c.Failf("vote log record version is %d, expected %d", version, logRecordVersion)
-	}
+	c.Version("vote log record", logRecordVersion)
 	codec.Optional(c, &r.Vote)
 	codec.Optional(c, &r.Certificate)
 	codec.Optional(c, &r.Block)

@@ -87,5 +87,5 @@ func (v *voter) isAbstaining(view protocol.View) bool { return view <= v.horizon
 // Such a certificate leads at most to the first view of the next run, and a nullify vote there
 // covers that whole run.
 func (v *voter) setHorizon(reportedView protocol.View) {
-	v.horizon = getRunEnd(reportedView+1) + RunLength
+	v.horizon = getRunEnd(reportedView+1) + protocol.RootRunLength
 }
