@@ -36,8 +36,8 @@ type verifier struct {
 	bls   crypto.BLS
 }
 
-func (v verifier) findTerm(shard protocol.ShardID, number protocol.TermNumber) (*Term, error) {
-	record, err := findRecord(v.state, shard)
+func findTerm(s *State, shard protocol.ShardID, number protocol.TermNumber) (*Term, error) {
+	record, err := findRecord(s, shard)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +49,7 @@ func (v verifier) findTerm(shard protocol.ShardID, number protocol.TermNumber) (
 }
 
 func (v verifier) verifyHeader(certified *protocol.CertifiedHeader) error {
-	term, err := v.findTerm(certified.Header.Shard, certified.Header.Term)
+	term, err := findTerm(v.state, certified.Header.Shard, certified.Header.Term)
 	if err != nil {
 		return err
 	}
@@ -58,24 +58,24 @@ func (v verifier) verifyHeader(certified *protocol.CertifiedHeader) error {
 }
 
 func (v verifier) verifyTimeout(timeout *protocol.TimeoutCertificate) error {
-	term, err := v.findTerm(timeout.Shard, timeout.Term)
+	term, err := findTerm(v.state, timeout.Shard, timeout.Term)
 	if err != nil {
 		return err
 	}
 	return term.Committee.VerifyCertificate(v.bls, v.state.Network.TimeoutMessage(timeout.Shard, timeout.Term), &timeout.Certificate, 1)
 }
 
-// findVoters uses the sample of block, which can outlive its term, or else the term, since a report
-// can arrive before its block is final.
-func (v verifier) findVoters(block protocol.BlockReference) (committee *protocol.Committee, leader protocol.ValidatorID, err error) {
-	record, err := findRecord(v.state, block.Shard)
+// FindVoters returns the committee and the leader of block. It uses the block's sample, which can
+// outlive its term, or else the term, since a report can arrive before its block is final.
+func (s *State) FindVoters(block protocol.BlockReference) (committee *protocol.Committee, leader protocol.ValidatorID, err error) {
+	record, err := findRecord(s, block.Shard)
 	if err != nil {
 		return nil, 0, err
 	}
 	if index, isOpen := record.FindSample(block); isOpen {
 		return record.Samples[index].Committee, record.Samples[index].Leader, nil
 	}
-	term, err := v.findTerm(block.Shard, block.Term)
+	term, err := findTerm(s, block.Shard, block.Term)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -83,7 +83,7 @@ func (v verifier) findVoters(block protocol.BlockReference) (committee *protocol
 }
 
 func (v verifier) verifyReport(report *protocol.VoteReport) error {
-	committee, leader, err := v.findVoters(report.Block)
+	committee, leader, err := v.state.FindVoters(report.Block)
 	if err != nil {
 		return err
 	}

@@ -30,7 +30,8 @@ type Assignment struct {
 	Shards []*protocol.Committee
 	Root   *protocol.Committee
 	// RootLeaders is the leader of each run of views, and repeats. It depends on who is active when the
-	// epoch opens, so it is nil in State.NextAssignment.
+	// epoch opens. State.NextAssignment lists only the first leaders, so that headers reach them before
+	// the switch; they keep their runs if they are still active then.
 	RootLeaders []protocol.ValidatorID
 }
 

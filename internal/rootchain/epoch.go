@@ -12,6 +12,8 @@ import (
 const (
 	// maxUnreadyPercent is the share of a committee's seats for which the epoch does not wait.
 	maxUnreadyPercent = 10
+	// announcedRootLeaders is the length of NextAssignment.RootLeaders.
+	announcedRootLeaders = 2
 	// retainedAssignmentHashes bounds State.GetAssignmentHashes.
 	retainedAssignmentHashes = 64
 )
@@ -28,6 +30,7 @@ func applySeed(t *transition, signature *crypto.BLSSignature) error {
 		return fmt.Errorf("repeated seed in epoch %d", s.Epoch)
 	}
 	s.NextAssignment, s.seedRecorded = dealNextAssignment(s, deriveSeed(signature[:])), s.now
+	s.NextAssignment.RootLeaders = slices.Clone(drawRootLeaders(s, s.NextAssignment)[:announcedRootLeaders])
 	for shard, next := range s.NextAssignment.Shards {
 		t.editRecord(protocol.ShardID(shard)).Ready = selectSeats(next, matchMembers(s.Assignment.Shards[shard]))
 	}
@@ -100,7 +103,10 @@ func closeEpoch(t *transition) {
 
 func openEpoch(s *State, next *Assignment) {
 	current := *next
-	current.RootLeaders = drawRootLeaders(s, next)
+	announced := slices.DeleteFunc(slices.Clone(next.RootLeaders), negate(matchActive(s)))
+	// The draw starts with the announced leaders if nothing has changed, so its start moves to the end.
+	drawn := drawRootLeaders(s, next)
+	current.RootLeaders = slices.Compact(slices.Concat(announced, drawn[len(announced):], drawn[:len(announced)]))
 	s.Assignment, s.NextAssignment = &current, nil
 	s.Epoch, s.EpochStart, s.epochOpened, s.lastView = current.Epoch, s.Timestamp, s.now, 0
 	s.assignmentHashes = appendBounded(s.assignmentHashes, AssignmentHash{s.Epoch, current.Hash()}, retainedAssignmentHashes)
