@@ -1,0 +1,75 @@
+package rootnode
+
+import (
+	"fmt"
+	"maps"
+
+	"github.com/salvora/salvora/internal/beacon"
+	"github.com/salvora/salvora/internal/host"
+	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/protocol"
+)
+
+// application implements simplex.Application on the root state machine.
+type application struct {
+	loop     host.Host
+	pool     *pool
+	headers  *headerCache
+	beacon   *beacon.Beacon
+	follower *follower
+	// commitBlock returns false after Host.Fail.
+	commitBlock func(finalState) bool
+	// states holds, by block hash, the final state and those of the non-final blocks that the engine
+	// has built or verified: at most two per view since the last final block.
+	states map[protocol.Hash]*rootchain.State
+}
+
+// BuildBlock implements simplex.Application.
+func (a *application) BuildBlock(parentHash protocol.Hash, view, parentView protocol.View) *protocol.RootBlock {
+	parent := a.getState(parentHash)
+	candidates := a.pool.collectCandidates(parent)
+	if parent.NextAssignment == nil {
+		candidates.Seed = a.beacon.PollSeed()
+	}
+	block, state := parent.Build(view, parentView, a.loop.Now(), candidates)
+	a.states[state.BlockHash] = state
+	return block
+}
+
+// VerifyBlock implements simplex.Application.
+func (a *application) VerifyBlock(block *protocol.RootBlock, notarized bool) error {
+	parent := a.getState(block.Header.Parent)
+	state, err := parent.Apply(block)
+	if err == nil && !notarized {
+		err = a.headers.verifyBody(parent, block.Body)
+	}
+	if err == nil {
+		a.states[state.BlockHash] = state
+	}
+	return err
+}
+
+// Finalize implements simplex.Application.
+func (a *application) Finalize(block *protocol.RootBlock, proof *protocol.RootProof) {
+	if a.commitBlock(finalState{a.getState(block.Header.Hash()), &FinalBlock{Proof: proof, Body: block.Body}}) {
+		a.follower.observeConsensusBlock()
+	}
+}
+
+// ReportLag implements simplex.Application.
+func (a *application) ReportLag(peer protocol.ValidatorID) { a.follower.observeLagHint(peer) }
+
+func (a *application) getState(blockHash protocol.Hash) *rootchain.State {
+	state := a.states[blockHash]
+	if state == nil {
+		panic(fmt.Sprintf("root block %s is neither final nor verified", blockHash))
+	}
+	return state
+}
+
+func (a *application) observeFinal(final *rootchain.State) {
+	maps.DeleteFunc(a.states, func(_ protocol.Hash, state *rootchain.State) bool { return state.Height <= final.Height })
+	a.states[final.BlockHash] = final
+	a.pool.observeFinal(final)
+	a.headers.observeFinal(final)
+}

@@ -1,0 +1,100 @@
+package rootnode
+
+import (
+	"fmt"
+
+	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/host"
+	"github.com/salvora/salvora/protocol"
+)
+
+// importer verifies sync responses and commits what continues the local chain. Data that does not
+// continue it is skipped without an error, because honest responses race with each other.
+type importer struct {
+	loop     host.Host
+	bls      crypto.BLS
+	store    *store
+	follower *follower
+	// commitBlock returns false after Host.Fail.
+	commitBlock      func(finalState) bool
+	commitCheckpoint func(finalState)
+	isStarted        bool
+}
+
+func (i *importer) handleResponse(from protocol.ValidatorID, response *SyncResponse) error {
+	if !i.isStarted {
+		return nil // A push for the previous process can arrive before Node.Start.
+	}
+	before := i.store.getProgress()
+	err := i.importResponse(response)
+	switch {
+	case i.store.getProgress() != before:
+		i.follower.observeDelivery(from, response.HasMore)
+	case len(response.Blocks) > 0 && response.Blocks[0].Proof.Header.Height > before.Height+1:
+		i.follower.observeLagHint(from) // An earlier push was lost.
+	}
+	return err
+}
+
+func (i *importer) importResponse(response *SyncResponse) error {
+	for _, transition := range response.Transitions {
+		if canContinue, err := i.importTransition(transition); !canContinue {
+			return err
+		}
+	}
+	if response.Checkpoint != nil {
+		return i.importCheckpoint(response.Checkpoint)
+	}
+	for _, block := range response.Blocks {
+		if canContinue, err := i.importBlock(block); !canContinue {
+			return err
+		}
+	}
+	return nil
+}
+
+func (i *importer) importTransition(transition *protocol.EpochTransition) (canContinue bool, err error) {
+	log := i.store.transitions
+	if transition.Proof.Header.Epoch != log.getCount() {
+		return true, nil
+	}
+	if err := transition.Verify(i.bls, i.store.head.state.Network, log.getNextCommittee()); err != nil {
+		return false, fmt.Errorf("transition of epoch %d: %w", log.getCount(), err)
+	}
+	return checkDisk(i.loop, log.appendTransition(transition)), nil
+}
+
+// importCheckpoint accepts only the closing header of a transition that was verified before.
+func (i *importer) importCheckpoint(checkpoint *Checkpoint) error {
+	header := &checkpoint.Closing.Proof.Header
+	if header.Height <= i.store.head.state.Height {
+		return nil
+	}
+	transition, err := i.store.transitions.readTransition(header.Epoch)
+	if !checkDisk(i.loop, err) || transition == nil {
+		return nil
+	}
+	if *header != transition.Proof.Header {
+		return fmt.Errorf("%w: checkpoint of epoch %d has closing block %s, expected %s",
+			protocol.ErrInvalidProof, header.Epoch, header.Hash(), transition.Proof.Header.Hash())
+	}
+	checkpoint.Closing.Proof = &transition.Proof
+	opening, err := decodeCheckpoint(checkpoint)
+	if err == nil {
+		i.commitCheckpoint(opening)
+	}
+	return err
+}
+
+// importBlock verifies every block's own proof, because clients and other peers receive it unchanged.
+func (i *importer) importBlock(block *FinalBlock) (canContinue bool, err error) {
+	head := i.store.head
+	if block.Proof.Header.Height != head.state.Height+1 {
+		return true, nil
+	}
+	if err := block.Proof.Verify(i.bls, head.state.Network, head.state.Assignment.Root); err != nil {
+		return false, err
+	}
+	next, err := head.applyBlock(block)
+	return err == nil && i.commitBlock(next), err
+}
