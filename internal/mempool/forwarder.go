@@ -29,7 +29,7 @@ type Forwarder struct {
 	onRefusal  func(Refusal)
 	entries    map[protocol.TransferKey]*forwardEntry
 	routes     map[protocol.ShardID]*route
-	shardQuota *quota[protocol.ShardID] // keeps a stalled shard from taking all capacity
+	shardQuota *Quota[protocol.ShardID] // keeps a stalled shard from taking all capacity
 }
 
 type forwardEntry struct {
@@ -45,7 +45,7 @@ type route struct {
 	term       protocol.TermNumber
 	leader     protocol.ValidatorID
 	hasLeader  bool
-	payerQuota *quota[protocol.Address] // divides the most that shardQuota gives one shard
+	payerQuota *Quota[protocol.Address] // divides the most that shardQuota gives one shard
 	entries    []*forwardEntry          // in arrival order; a scan is scheduled while it is not empty
 	unsent     []*forwardEntry          // a transmission is scheduled while it is not empty
 }
@@ -58,7 +58,7 @@ func NewForwarder(loop host.Host, onRefusal func(Refusal)) *Forwarder {
 		onRefusal:  onRefusal,
 		entries:    make(map[protocol.TransferKey]*forwardEntry),
 		routes:     make(map[protocol.ShardID]*route),
-		shardQuota: newQuota[protocol.ShardID]("shard", MaxForwarderPayments),
+		shardQuota: NewQuota[protocol.ShardID]("shard", MaxForwarderPayments),
 	}
 	host.Handle(loop, f.handleRefuse)
 	return f
@@ -74,12 +74,12 @@ func (f *Forwarder) Add(shard protocol.ShardID, transfer *protocol.Transfer) err
 	if f.entries[key] != nil {
 		return nil
 	}
-	if err := f.shardQuota.reservePayments(shard, paymentCount); err != nil {
+	if err := f.shardQuota.Reserve(shard, paymentCount); err != nil {
 		return err
 	}
 	r := f.getRoute(shard)
-	if err := r.payerQuota.reservePayments(transfer.Payer, paymentCount); err != nil {
-		f.shardQuota.releasePayments(shard, paymentCount)
+	if err := r.payerQuota.Reserve(transfer.Payer, paymentCount); err != nil {
+		f.shardQuota.Release(shard, paymentCount)
 		return err
 	}
 	if len(r.entries) == 0 {
@@ -105,8 +105,8 @@ func (f *Forwarder) Remove(key protocol.TransferKey) {
 	}
 	delete(f.entries, key)
 	paymentCount := len(entry.transfer.Payments)
-	entry.route.payerQuota.releasePayments(entry.transfer.Payer, paymentCount)
-	f.shardQuota.releasePayments(entry.route.shard, paymentCount)
+	entry.route.payerQuota.Release(entry.transfer.Payer, paymentCount)
+	f.shardQuota.Release(entry.route.shard, paymentCount)
 	entry.transfer = nil
 }
 
@@ -126,7 +126,7 @@ func (f *Forwarder) SetLeader(shard protocol.ShardID, term protocol.TermNumber, 
 func (f *Forwarder) getRoute(shard protocol.ShardID) *route {
 	r := f.routes[shard]
 	if r == nil {
-		r = &route{shard: shard, payerQuota: newQuota[protocol.Address]("payer", MaxForwarderPayments/2)}
+		r = &route{shard: shard, payerQuota: NewQuota[protocol.Address]("payer", MaxForwarderPayments/2)}
 		f.routes[shard] = r
 	}
 	return r

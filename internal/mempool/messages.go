@@ -14,7 +14,7 @@ const MaxForwardTransfers = 1024
 
 // Refusals that do not come from the ledger's admission rules.
 var (
-	ErrBusy      = errors.New("transfer queue is full")
+	ErrBusy      = errors.New("queue is full")
 	ErrNotLeader = errors.New("validator does not lead the payer's shard")
 	ErrInvalid   = errors.New("transfer is invalid")
 )

@@ -12,7 +12,7 @@ const MaxPoolPayments = 8 * protocol.MaxBlockPayments
 
 // Pool is a shard leader's queue. It serves payers round-robin, and each payer in arrival order.
 type Pool struct {
-	quota  *quota[protocol.Address]
+	quota  *Quota[protocol.Address]
 	keys   map[protocol.TransferKey]struct{}
 	queues map[protocol.Address]*payerQueue
 	order  []*payerQueue // every payer with a queued transfer; the first is served next
@@ -33,7 +33,7 @@ type poolEntry struct {
 // NewPool returns an empty pool.
 func NewPool() *Pool {
 	return &Pool{
-		quota:  newQuota[protocol.Address]("payer", MaxPoolPayments),
+		quota:  NewQuota[protocol.Address]("payer", MaxPoolPayments),
 		keys:   make(map[protocol.TransferKey]struct{}),
 		queues: make(map[protocol.Address]*payerQueue),
 	}
@@ -54,7 +54,7 @@ func (p *Pool) Add(transfer *protocol.Transfer) error {
 	if p.Has(key) {
 		return nil
 	}
-	if err := p.quota.reservePayments(transfer.Payer, len(transfer.Payments)); err != nil {
+	if err := p.quota.Reserve(transfer.Payer, len(transfer.Payments)); err != nil {
 		return err
 	}
 	queue := p.queues[transfer.Payer]
@@ -87,7 +87,7 @@ func (p *Pool) Take(maxPayments int) []*protocol.Transfer {
 		maxPayments -= paymentCount
 		transfers = append(transfers, entry.transfer)
 		delete(p.keys, entry.key)
-		p.quota.releasePayments(payer, paymentCount)
+		p.quota.Release(payer, paymentCount)
 
 		queue.entries[0] = poolEntry{}
 		queue.entries, queue.skipCount = queue.entries[1:], paymentCount-1

@@ -2,22 +2,24 @@ package mempool
 
 import "fmt"
 
-// quota divides a bounded number of payments among owners. An owner may not hold more than remains
+// Quota divides the capacity of a queue among owners. An owner may not hold more than remains
 // free, so n owners that flood get 1/(n+1) of the capacity each, and as much stays free for others.
-type quota[Owner comparable] struct {
+type Quota[Owner comparable] struct {
 	ownerKind string
 	free      int
 	reserved  map[Owner]int
 }
 
-func newQuota[Owner comparable](ownerKind string, capacity int) *quota[Owner] {
-	return &quota[Owner]{ownerKind: ownerKind, free: capacity, reserved: make(map[Owner]int)}
+// NewQuota returns an unused Quota. ownerKind names the owners in errors.
+func NewQuota[Owner comparable](ownerKind string, capacity int) *Quota[Owner] {
+	return &Quota[Owner]{ownerKind: ownerKind, free: capacity, reserved: make(map[Owner]int)}
 }
 
-func (q *quota[Owner]) reservePayments(owner Owner, count int) error {
+// Reserve takes count units for owner. Its only error is ErrBusy.
+func (q *Quota[Owner]) Reserve(owner Owner, count int) error {
 	reserved := q.reserved[owner]
 	if reserved+count > q.free-count {
-		return fmt.Errorf("%w: %s %v has %d payments queued, and capacity for %d remains",
+		return fmt.Errorf("%w: %s %v has %d entries queued, and capacity for %d remains",
 			ErrBusy, q.ownerKind, owner, reserved, q.free)
 	}
 	q.reserved[owner] = reserved + count
@@ -25,7 +27,8 @@ func (q *quota[Owner]) reservePayments(owner Owner, count int) error {
 	return nil
 }
 
-func (q *quota[Owner]) releasePayments(owner Owner, count int) {
+// Release returns count units that owner has reserved.
+func (q *Quota[Owner]) Release(owner Owner, count int) {
 	q.free += count
 	if remaining := q.reserved[owner] - count; remaining > 0 {
 		q.reserved[owner] = remaining
