@@ -1,0 +1,77 @@
+package query
+
+import (
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/ledger"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// retainedStates is the number of final states of a shard at which a download can start.
+	retainedStates = 12
+	// maxLeases bounds the older states that downloads keep in memory.
+	maxLeases = 2
+	// A lease ends after leaseIdleTimeout without use, and at the latest after maxLeaseDuration. After
+	// leaseEvictionDelay without use, another download may replace it.
+	leaseEvictionDelay = 3 * time.Second
+	leaseIdleTimeout   = time.Minute
+	maxLeaseDuration   = 30 * time.Minute
+)
+
+// replica is this node's view of one shard that it serves or learns.
+type replica struct {
+	// early holds the executions that overtook their root block on the way to this loop. That block is
+	// already in the loop's queue, so the list stays short.
+	early  []*ledger.Execution
+	states []*ledger.State       // Final, oldest first.
+	final  *protocol.HeaderProof // Of the newest state; nil if its root block is not retained.
+}
+
+func (r *replica) getState() *ledger.State { return r.states[len(r.states)-1] }
+
+func (r *replica) findState(height protocol.Height) *ledger.State {
+	for _, state := range r.states {
+		if state.Header().Height == height {
+			return state
+		}
+	}
+	return nil
+}
+
+// lease keeps a state for a download. It outlives the node's move to another committee.
+type lease struct {
+	state              *ledger.State
+	startTime, useTime time.Duration
+}
+
+// leaseTable holds the leases, least recently used first.
+type leaseTable struct {
+	leases []lease
+}
+
+// renewLease returns the leased state of shard at height, or nil.
+func (t *leaseTable) renewLease(shard protocol.ShardID, height protocol.Height, now time.Duration) *ledger.State {
+	for index, held := range t.leases {
+		if header := held.state.Header(); header.Shard == shard && header.Height == height {
+			held.useTime = now
+			t.leases = append(slices.Delete(t.leases, index, index+1), held)
+			return held.state
+		}
+	}
+	return nil
+}
+
+// addLease leases state, unless all leases are in use.
+func (t *leaseTable) addLease(state *ledger.State, now time.Duration) {
+	if len(t.leases) < maxLeases || now-t.leases[0].useTime >= leaseEvictionDelay {
+		t.leases = appendRecent(t.leases, lease{state: state, startTime: now, useTime: now}, maxLeases)
+	}
+}
+
+func (t *leaseTable) expireLeases(now time.Duration) {
+	t.leases = slices.DeleteFunc(t.leases, func(held lease) bool {
+		return now-held.useTime >= leaseIdleTimeout || now-held.startTime >= maxLeaseDuration
+	})
+}

@@ -1,0 +1,71 @@
+package receipt
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/salvora/salvora/protocol"
+)
+
+// Session remembers one client's writes and reads, so that its later reads reflect them (S11). It keeps
+// one token for each pair of shards, and is safe for concurrent use.
+type Session struct {
+	mutex       sync.Mutex
+	tokens      [][]protocol.Token // By destination, then source; nil until a destination has a token.
+	readHeights []protocol.Height  // Of the newest accepted read, by shard.
+}
+
+// NewSession returns a Session without tokens.
+func NewSession(shardCount int) *Session {
+	return &Session{tokens: make([][]protocol.Token, shardCount), readHeights: make([]protocol.Height, shardCount)}
+}
+
+// AddTokens records the tokens of a verified write.
+func (s *Session) AddTokens(tokens []protocol.Token) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, token := range tokens {
+		s.addToken(token)
+	}
+}
+
+// GetTokens returns what a read of shard must reflect: the highest token of each source, among the
+// session's and extra, which must pass ValidateTokens.
+func (s *Session) GetTokens(shard protocol.ShardID, extra ...protocol.Token) []protocol.Token {
+	bySource := make([]protocol.Token, len(s.readHeights))
+	s.mutex.Lock()
+	copy(bySource, s.tokens[shard])
+	s.mutex.Unlock()
+	for _, token := range extra {
+		if token.Destination == shard {
+			mergeToken(bySource, token)
+		}
+	}
+	return slices.DeleteFunc(bySource, func(token protocol.Token) bool { return token.Position == 0 })
+}
+
+// AcceptRead records a verified read, or returns ErrBehind if a newer read of its shard was accepted.
+func (s *Session) AcceptRead(balance Balance) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if newest := s.readHeights[balance.Shard]; balance.Height < newest {
+		return fmt.Errorf("%w: read of shard %d at height %d follows one at height %d", ErrBehind, balance.Shard, balance.Height, newest)
+	}
+	s.readHeights[balance.Shard] = balance.Height
+	s.addToken(balance.GetToken())
+	return nil
+}
+
+func (s *Session) addToken(token protocol.Token) {
+	if s.tokens[token.Destination] == nil {
+		s.tokens[token.Destination] = make([]protocol.Token, len(s.tokens))
+	}
+	mergeToken(s.tokens[token.Destination], token)
+}
+
+func mergeToken(bySource []protocol.Token, token protocol.Token) {
+	if token.Position > bySource[token.Source].Position {
+		bySource[token.Source] = token
+	}
+}
