@@ -1,0 +1,40 @@
+package transport
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// setPacketLoss makes the kernel drop, or stop dropping, every packet that arrives at socket.
+func setPacketLoss(t *testing.T, socket any, isDropping bool) {
+	rawConn, err := socket.(syscall.Conn).SyscallConn()
+	require.NoError(t, err)
+	require.NoError(t, rawConn.Control(func(descriptor uintptr) {
+		if isDropping {
+			program := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+			err = unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, program)
+		} else {
+			err = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
+		}
+	}))
+	if err != nil {
+		t.Skipf("socket filters are unavailable: %v", err)
+	}
+}
+
+func TestPartitionIsDetectedWithoutProbes(t *testing.T) {
+	t.Parallel()
+	nodes := startNodes(t, 2, func(_ int, transport *Transport) { transport.timing.probeDelay = time.Hour })
+	sendUntilReceived(t, nodes[0], nodes[1], 1)
+	setPacketLoss(t, nodes[1].config.Listener, true)
+	setPacketLoss(t, nodes[1].listConnections(0)[0].socket.Conn, true)
+	nodes[0].Send(&testMessage{}, 1)
+	waitUntil(t, func() bool { return len(nodes[0].listConnections(1)) == 0 })
+	setPacketLoss(t, nodes[1].config.Listener, false)
+	sendUntilReceived(t, nodes[0], nodes[1], 2)
+	sendUntilReceived(t, nodes[1], nodes[0], 3)
+}

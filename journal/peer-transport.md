@@ -1,0 +1,59 @@
+# Peer transport
+
+## Problem
+
+A test network runs 1,000 validator processes on one machine, each with hundreds of peers. Most
+messages are small and one-way, such as a vote to a leader that rotates, so the fixed cost of each
+message and each connection dominates. Links must also recover within seconds after a partition, and
+one fifth of the authenticated peers may be hostile.
+
+All measurements are from a shared 32-core AMD EPYC virtual machine with other builds running.
+
+## Detecting a dead link
+
+| Option | Extra messages | Verdict |
+|---|---|---|
+| TCP defaults | None | Retransmission backs off exponentially, so recovery can take as long as the partition did |
+| A ping each second on each link | 200,000 pings/s at 1,000 processes with 200 peers (extrapolated) | More work than the consensus traffic |
+| Acknowledge each unanswered send | Up to one for each sparse one-way message | Doubles the cost of votes |
+| `TCP_USER_TIMEOUT` of 4 s | None | Chosen, but it cannot see past a proxy that acknowledges bytes |
+| A probe added to a write after 3 s without inbound bytes | At most one reply in 3 s on a one-way link | Chosen to cover that case |
+
+The probe has the longer timeout (5 s) because an overloaded peer answers late, and a false positive
+costs it a handshake. The kernel acknowledges however busy the process is.
+
+Measured once each, with a socket filter that dropped all packets and a sender at 10 messages/s:
+
+| Partition, s | 2 | 3.2 | 5 | 10.3 | 15.6 | 31 |
+|---|---|---|---|---|---|---|
+| Connection aborted after, s | - | - | 4.3 | 4.3 | 4.3 | 4.3 |
+| First new message after healing, s | 1.2 | 1.3 | 1.3 | 1.4 | 1.6 | 1.6 |
+
+## Simultaneous dials
+
+The usual rule keeps the connection that the lower ID dialed. It fails after a power loss: the
+survivor prefers its dead connection and refuses the new one. Here both sides send on their newest
+connection and read from all. One second later the lower ID half-closes the older one, so nothing in
+flight is lost.
+
+## Memory for incomplete messages
+
+The first design reserved each announced size from one semaphore. A few peers that announce 8 MiB
+and then send slowly would hold it and block every honest block. A limit for each peer alone allows
+200 x 8 MiB. The budget therefore never waits: when it is exhausted, the connection with the largest
+incomplete message is closed. Complete messages wait in an inbox that is served round-robin.
+
+## Cost
+
+Measured with `go test -bench . -cpu 1,2 ./internal/transport`; both ends run in one process.
+
+| Figure | 1 thread | 2 threads |
+|---|---|---|
+| Heap and stack for one end of an idle connection | 11.6 kB | 10.9 kB |
+| Round trip of a 100-byte message | 170 us | 153 us |
+| 256 KiB messages, one at a time | 219 MB/s | 272 MB/s |
+
+## Not built
+
+Messages are not fragmented, so a large low-priority message that has started delays a vote behind
+it: 1.6 s for a 200 kB snapshot chunk at 1 Mbit/s (extrapolated).
