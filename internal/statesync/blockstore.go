@@ -54,7 +54,7 @@ type blockStore struct {
 
 // openBlockStore indexes the log in directory, passing each header to acceptHeader.
 func openBlockStore(fs storage.FS, directory string, acceptHeader func(*protocol.ShardHeader) error) (*blockStore, error) {
-	log, err := storage.OpenLog(fs, directory)
+	log, err := storage.OpenLogWithGaps(fs, directory)
 	if err != nil {
 		return nil, err
 	}

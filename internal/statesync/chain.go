@@ -83,8 +83,7 @@ func (c *Chain) Stage(execution *ledger.Execution) bool {
 	if !isStored || !c.store.syncBlocks() {
 		return false
 	}
-	c.staged = append(c.staged, execution)
-	c.staged = slices.Delete(c.staged, 0, max(0, len(c.staged)-maxStagedExecutions))
+	c.staged = appendBounded(c.staged, execution, maxStagedExecutions)
 	c.isStaging = true
 	c.advanceState()
 	return true
@@ -117,6 +116,9 @@ func (c *Chain) observeHead() {
 	if !c.isRunning() {
 		return
 	}
+	c.staged = slices.DeleteFunc(c.staged, func(staged *ledger.Execution) bool {
+		return c.store.blocks.findEntry(staged.Block.Header.Height, staged.State.HeaderHash()) == nil
+	})
 	headHeight := c.getRecord().Head.Height
 	if !c.isStaging || headHeight >= c.getNextHeight()+protocol.MaxPipelineDepth {
 		c.fetchHeight = headHeight

@@ -2,7 +2,6 @@ package statesync
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/ledger"
@@ -51,7 +50,7 @@ func (d *download) requestChunks() {
 	}
 	for index := d.firstMissing; index < max(d.chunkCount, 1); index++ {
 		key := requestKey{d.header.Height, index}
-		if d.importer.Has(index) || slices.ContainsFunc(d.requester.pending, func(pending *request) bool { return pending.key == key }) {
+		if d.importer.Has(index) || d.requester.isRequested(func(pending *request) bool { return pending.key == key }) {
 			continue
 		}
 		sent := &request{key: key, expectedSize: max(typicalChunkSize, d.streamSizes[index])}
@@ -70,7 +69,10 @@ func (d *download) handleResponse(from protocol.ValidatorID, response *ChunkResp
 		return nil
 	}
 	if len(response.Data) > 0 {
-		if err = d.addChunk(key.chunkIndex, response.Data); err == nil {
+		if !d.importer.Has(key.chunkIndex) {
+			err = d.addChunk(key.chunkIndex, response.Data)
+		}
+		if err == nil {
 			d.requester.recordSuccess(from, key)
 			return nil
 		}
@@ -82,9 +84,6 @@ func (d *download) handleResponse(from protocol.ValidatorID, response *ChunkResp
 }
 
 func (d *download) addChunk(index int, data []byte) error {
-	if d.importer.Has(index) {
-		return nil
-	}
 	chunk, err := ledger.DecodeChunk(d.header, data)
 	if err != nil {
 		return err

@@ -2,14 +2,13 @@ package statesync
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/protocol"
 )
 
 // fetchWindow bounds how far above the final state a block request may start.
-const fetchWindow = maxPendingRequests * maxResponseBodies
+const fetchWindow = maxActiveRequests * maxResponseBodies
 
 // fetcher copies missing final blocks from peers into the store. A request ends at a height whose hash
 // is known, so each response is verified alone. A short gap takes one request; a long one is first
@@ -27,8 +26,9 @@ func (f *fetcher) requestBlocks(finalHeight, targetHeight protocol.Height) {
 		}
 		last, size := f.extendRange(first, targetHeight)
 		hash, isKnown := f.store.blocks.findFinalHash(last)
-		message := &BlockRequest{Shard: f.store.shard, Height: last, Hash: hash, Count: int(min(last-first+1, maxResponseHeaders))}
-		sent := &request{key: requestKey{last, blockRequestIndex}, firstHeight: first, expectedSize: size + headerCost*message.Count}
+		sent := &request{key: requestKey{last, blockRequestIndex}, firstHeight: first}
+		sent.expectedSize = size + headerCost*sent.countBlocks()
+		message := &BlockRequest{Shard: f.store.shard, Height: last, Hash: hash, Count: sent.countBlocks()}
 		if !isKnown || !f.requester.sendRequest(message, sent) {
 			return
 		}
@@ -37,7 +37,7 @@ func (f *fetcher) requestBlocks(finalHeight, targetHeight protocol.Height) {
 }
 
 func (f *fetcher) needsRequest(height protocol.Height) bool {
-	return f.store.blocks.findFinalBlock(height) == nil && !slices.ContainsFunc(f.requester.pending, func(pending *request) bool {
+	return f.store.blocks.findFinalBlock(height) == nil && !f.requester.isRequested(func(pending *request) bool {
 		return pending.key.chunkIndex == blockRequestIndex && pending.firstHeight <= height && height <= pending.key.height
 	})
 }
@@ -67,12 +67,19 @@ func (f *fetcher) getPayloadSize(height protocol.Height) int {
 func (f *fetcher) handleResponse(from protocol.ValidatorID, response *BlockResponse, finalHeight protocol.Height) error {
 	key := requestKey{response.Height, blockRequestIndex}
 	err := f.storeResponse(response, finalHeight)
-	if err == nil && (len(response.Bodies) > 0 || len(response.Headers) > maxResponseBodies) {
+	isStored := f.store.blocks.findFinalBlock(response.Height) != nil
+	if err == nil && (isStored || hasAllHeaders(f.requester.matchResponse(from, key), response)) {
 		f.requester.recordSuccess(from, key)
 	} else {
 		f.requester.recordRefusal(from, key, response.Busy)
 	}
 	return err
+}
+
+// hasAllHeaders reports whether answered asked for headers only, and response holds them all. A shorter
+// response must not count as a success, or a fast peer could keep its rank without being useful.
+func hasAllHeaders(answered *request, response *BlockResponse) bool {
+	return answered != nil && answered.countBlocks() > maxResponseBodies && len(response.Headers) >= answered.countBlocks()
 }
 
 // storeResponse verifies and stores the headers and bodies above finalHeight.

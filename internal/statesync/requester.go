@@ -9,10 +9,12 @@ import (
 )
 
 const (
-	// maxPendingRequests bounds a chain's requests in flight, each to a different peer.
-	maxPendingRequests = 6
+	// maxActiveRequests bounds the requests that a chain waits for, each to a different peer. At most as
+	// many more are probes that it no longer waits for.
+	maxActiveRequests  = 6
+	maxExpiredRequests = maxActiveRequests * int(maxRequestTimeout/minRequestTimeout)
 	// A request times out after minRequestTimeout plus the transfer time of all pending responses at
-	// minBytesPerSecond. A response that arrives later is still used.
+	// minBytesPerSecond, or twice its peer's latency if that is longer. A later response is still used.
 	minRequestTimeout = 500 * time.Millisecond
 	maxRequestTimeout = 10 * time.Second
 	minBytesPerSecond = 512 << 10
@@ -33,10 +35,16 @@ type request struct {
 	firstHeight  protocol.Height // of a request for blocks, which covers [firstHeight, key.height]
 	expectedSize int
 
-	peer        protocol.ValidatorID
-	sendTime    time.Duration
-	isRefused   bool
-	cancelTimer func()
+	peer          protocol.ValidatorID
+	sendTime      time.Duration
+	isProbe       bool // peer was not ranked
+	isSpeculative bool // a probe after a failed probe, or to a peer that timed out
+	isRefused     bool
+	cancelTimer   func()
+}
+
+func (r *request) countBlocks() int {
+	return int(min(r.key.height-r.firstHeight+1, maxResponseHeaders))
 }
 
 // requester tracks a chain's requests in flight, and reports how each ended to the sourceSelector.
@@ -46,24 +54,49 @@ type requester struct {
 	// onExpiry runs when a request has timed out or its retryDelay has passed.
 	onExpiry func()
 	pending  []*request
+	// expired holds the latest requests that timed out, to measure the latency of late responses.
+	expired         []*request
+	lastProbeFailed bool
 }
 
-// sendRequest sends message to an idle peer. It returns false if there is none, or too many are pending.
+// listActive returns the pending requests that are worth waiting for. While a ranked peer is idle, that
+// excludes speculative and overdue probes; otherwise silent peers could hold the lowest missing item in
+// turn, forever.
+func (r *requester) listActive() []*request {
+	idle, found := r.sources.findFastest(r.isIdle)
+	if !found {
+		return r.pending
+	}
+	overdueTime := r.loop.Elapsed() - max(slowLatency, 2*idle.latency)
+	return slices.DeleteFunc(slices.Clone(r.pending), func(pending *request) bool {
+		return pending.isSpeculative || (pending.isProbe && pending.sendTime < overdueTime)
+	})
+}
+
+func (r *requester) isRequested(matches func(*request) bool) bool {
+	return slices.ContainsFunc(r.listActive(), matches)
+}
+
+// sendRequest sends message to an idle peer. It returns false if there is none, or too many are active.
 func (r *requester) sendRequest(message host.Message, sent *request) bool {
-	if len(r.pending) >= maxPendingRequests {
+	activeCount := len(r.listActive())
+	if activeCount >= maxActiveRequests {
 		return false
 	}
-	peer, found := r.sources.selectPeer(func(peer protocol.ValidatorID) bool { return r.findRequest(peer) == nil })
+	peer, found := r.sources.selectPeer(r.isIdle, activeCount == len(r.pending))
 	if !found {
 		return false
 	}
+	latency, isRanked := r.sources.findLatency(peer)
 	sent.peer, sent.sendTime = peer, r.loop.Elapsed()
+	hasTimedOut := slices.ContainsFunc(r.expired, func(expired *request) bool { return expired.peer == peer })
+	sent.isProbe, sent.isSpeculative = !isRanked, !isRanked && (r.lastProbeFailed || hasTimedOut)
 	r.pending = append(r.pending, sent)
 	timeout := minRequestTimeout
 	for _, pending := range r.pending {
 		timeout += time.Duration(pending.expectedSize) * time.Second / minBytesPerSecond
 	}
-	r.scheduleExpiry(sent, min(timeout, maxRequestTimeout))
+	r.scheduleExpiry(sent, min(max(timeout, 2*latency), maxRequestTimeout))
 	r.loop.Send(message, peer)
 	return true
 }
@@ -72,11 +105,15 @@ func (r *requester) scheduleExpiry(expiring *request, delay time.Duration) {
 	expiring.cancelTimer = r.loop.After(delay, func() {
 		if !expiring.isRefused {
 			r.sources.removePeer(expiring.peer)
+			r.expired = appendBounded(r.expired, expiring, maxExpiredRequests)
 		}
+		r.lastProbeFailed = r.lastProbeFailed || expiring.isProbe
 		r.removeRequest(expiring)
 		r.onExpiry()
 	})
 }
+
+func (r *requester) isIdle(peer protocol.ValidatorID) bool { return r.findRequest(peer) == nil }
 
 func (r *requester) findRequest(peer protocol.ValidatorID) *request {
 	for _, pending := range r.pending {
@@ -95,12 +132,20 @@ func (r *requester) matchResponse(peer protocol.ValidatorID, key requestKey) *re
 	return nil
 }
 
-// recordSuccess ends the request, if any, to which peer has sent the data.
+// recordSuccess ranks a peer that has sent the data of a pending or expired request, and ends the request.
 func (r *requester) recordSuccess(peer protocol.ValidatorID, key requestKey) {
-	if answered := r.matchResponse(peer, key); answered != nil {
-		r.sources.recordSuccess(peer, r.loop.Elapsed()-answered.sendTime)
-		r.removeRequest(answered)
+	answered := r.matchResponse(peer, key)
+	if answered == nil {
+		index := slices.IndexFunc(r.expired, func(expired *request) bool { return expired.peer == peer && expired.key == key })
+		if index < 0 {
+			return
+		}
+		answered = r.expired[index]
+		r.expired = slices.Delete(r.expired, index, index+1)
 	}
+	r.sources.recordSuccess(peer, r.loop.Elapsed()-answered.sendTime)
+	r.removeRequest(answered)
+	r.lastProbeFailed = r.lastProbeFailed && !answered.isProbe
 }
 
 // recordRefusal schedules the retry of the request to which peer has sent no valid data, and reports

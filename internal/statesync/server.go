@@ -72,7 +72,9 @@ func fillBlockResponse(source *store, request *BlockRequest, response *BlockResp
 	for entry != nil && len(response.Headers) < request.Count {
 		header := &entry.header
 		response.Headers = append(response.Headers, header)
-		source.renewLease(header.Height)
+		if base := source.findBaseSnapshot(header.Height); base != nil && base != source.getNewestSnapshot() {
+			source.renewLease(base) // A peer that follows the head needs no lease.
+		}
 		fits := len(response.Bodies) == 0 || bodySize+int(header.PayloadSize) <= targetResponseSize
 		if addsBodies = addsBodies && entry.isStored && fits; addsBodies {
 			body, err := source.blocks.readBody(entry)
@@ -91,7 +93,7 @@ func readRequestedChunk(source *store, request *ChunkRequest) []byte {
 	if requested == nil {
 		return nil
 	}
-	source.renewLease(request.Height)
+	source.renewLease(requested)
 	data, err := requested.readChunk(request.Index)
 	if !source.checkRead(err) {
 		source.removeSnapshot(requested)

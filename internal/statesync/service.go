@@ -114,11 +114,11 @@ func (s *Service) ObserveRoot(root *rootchain.State) {
 		}
 		current.recordCertifier(&record.Term, record.Head)
 		current.store.blocks.markFinal(record.Head.Height, record.HeadHash)
-		if current.chain != nil {
-			current.chain.observeHead()
-		}
 		if !current.store.isEmpty() {
 			current.store.pruneData(record)
+		}
+		if current.chain != nil {
+			current.chain.observeHead()
 		}
 		if current.isRebuilding || (current.chain == nil && !current.store.isEmpty()) {
 			s.maintainClosedShard(current, record)
@@ -128,10 +128,13 @@ func (s *Service) ObserveRoot(root *rootchain.State) {
 
 func (r *replica) recordCertifier(term *rootchain.Term, head *protocol.ShardHeader) {
 	if term.Number == head.Term && !slices.Contains(r.certifyingCommittees, term.Committee) {
-		r.certifyingCommittees = append(r.certifyingCommittees, term.Committee)
-		excess := max(0, len(r.certifyingCommittees)-maxCertifyingCommittees)
-		r.certifyingCommittees = slices.Delete(r.certifyingCommittees, 0, excess)
+		r.certifyingCommittees = appendBounded(r.certifyingCommittees, term.Committee, maxCertifyingCommittees)
 	}
+}
+
+// appendBounded appends element in place, and drops the oldest elements beyond limit.
+func appendBounded[T any](list []T, element T, limit int) []T {
+	return slices.Delete(append(list, element), 0, max(0, len(list)+1-limit))
 }
 
 // maintainClosedShard applies S16: the data stays until a committee of an epoch after all of it has

@@ -12,7 +12,7 @@ import (
 
 const (
 	// maxRankedSources bounds the peers that are remembered for having answered.
-	maxRankedSources = 2 * maxPendingRequests
+	maxRankedSources = 2 * maxActiveRequests
 	// slowLatency is the response time above which every second request probes for a faster peer, so
 	// peers that answer just before the timeout cannot hold all requests.
 	slowLatency = 400 * time.Millisecond
@@ -38,17 +38,26 @@ type sourceSelector struct {
 	selectionCount  int
 }
 
-// selectPeer returns a peer for which isIdle holds, if there is one.
-func (s *sourceSelector) selectPeer(isIdle func(protocol.ValidatorID) bool) (protocol.ValidatorID, bool) {
+// selectPeer returns a peer for which isIdle holds, if there is one. allowsProbe permits an unranked peer
+// although a ranked one is idle.
+func (s *sourceSelector) selectPeer(isIdle func(protocol.ValidatorID) bool, allowsProbe bool) (protocol.ValidatorID, bool) {
 	s.selectionCount++
-	isProbe := s.selectionCount%2 == 0
-	best := slices.IndexFunc(s.ranked, func(source rankedSource) bool { return isIdle(source.peer) })
-	if best < 0 || (isProbe && s.ranked[best].latency > slowLatency) {
-		if peer, found := s.selectCandidate(isIdle); found || best < 0 {
-			return peer, found
+	fastest, hasRanked := s.findFastest(isIdle)
+	if !hasRanked || (allowsProbe && fastest.latency > slowLatency && s.selectionCount%2 == 0) {
+		if peer, found := s.selectCandidate(isIdle); found {
+			return peer, true
 		}
 	}
-	return s.ranked[best].peer, true
+	return fastest.peer, hasRanked
+}
+
+func (s *sourceSelector) findFastest(matches func(protocol.ValidatorID) bool) (rankedSource, bool) {
+	for _, source := range s.ranked {
+		if matches(source.peer) {
+			return source, true
+		}
+	}
+	return rankedSource{}, false
 }
 
 // selectCandidate continues the pass over the holders. After one whole pass has failed, half of the
@@ -88,24 +97,30 @@ func popIdlePeer(queue *[]protocol.ValidatorID, isIdle func(protocol.ValidatorID
 
 func (s *sourceSelector) recordSuccess(peer protocol.ValidatorID, latency time.Duration) {
 	s.failedPassCount = 0
+	s.rankPeer(peer, latency)
+}
+
+func (s *sourceSelector) rankPeer(peer protocol.ValidatorID, latency time.Duration) {
 	s.removePeer(peer)
 	s.ranked = append(s.ranked, rankedSource{peer: peer, latency: latency})
 	slices.SortStableFunc(s.ranked, func(left, right rankedSource) int { return cmp.Compare(left.latency, right.latency) })
 	s.ranked = s.ranked[:min(len(s.ranked), maxRankedSources)]
 }
 
-// demotePeer moves a ranked peer to the last rank.
+func (s *sourceSelector) findLatency(peer protocol.ValidatorID) (time.Duration, bool) {
+	source, isRanked := s.findFastest(func(candidate protocol.ValidatorID) bool { return candidate == peer })
+	return source.latency, isRanked
+}
+
+// demotePeer makes a ranked peer count as slow.
 func (s *sourceSelector) demotePeer(peer protocol.ValidatorID) {
-	if s.removePeer(peer) {
-		s.ranked = append(s.ranked, rankedSource{peer: peer, latency: maxRequestTimeout})
+	if latency, isRanked := s.findLatency(peer); isRanked {
+		s.rankPeer(peer, min(latency+slowLatency, maxRequestTimeout))
 	}
 }
 
-// removePeer removes peer from the ranking, and reports whether it was ranked.
-func (s *sourceSelector) removePeer(peer protocol.ValidatorID) bool {
-	count := len(s.ranked)
+func (s *sourceSelector) removePeer(peer protocol.ValidatorID) {
 	s.ranked = slices.DeleteFunc(s.ranked, func(source rankedSource) bool { return source.peer == peer })
-	return len(s.ranked) < count
 }
 
 // listHolders returns first the members of the current term, then those of the assigned and the

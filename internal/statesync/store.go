@@ -156,12 +156,8 @@ func (s *store) findSnapshot(height protocol.Height) *snapshot {
 	return nil
 }
 
-// renewLease delays the pruning of what a peer that is syncing at height still needs.
-func (s *store) renewLease(height protocol.Height) {
-	if base := s.findBaseSnapshot(height); base != nil {
-		base.leaseExpiry = s.loop.Elapsed() + leaseDuration
-	}
-}
+// renewLease delays the pruning of a snapshot and of the blocks after it.
+func (s *store) renewLease(leased *snapshot) { leased.leaseExpiry = s.loop.Elapsed() + leaseDuration }
 
 // saveSnapshot writes state in the background, unless the store has one as new. One write runs at a
 // time, and only the newest state waits for it.
