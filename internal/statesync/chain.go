@@ -119,6 +119,9 @@ func (c *Chain) observeHead() {
 	c.staged = slices.DeleteFunc(c.staged, func(staged *ledger.Execution) bool {
 		return c.store.blocks.findEntry(staged.Block.Header.Height, staged.State.HeaderHash()) == nil
 	})
+	if c.store.isDamaged && c.state != nil {
+		c.store.saveSnapshot(c.state)
+	}
 	headHeight := c.getRecord().Head.Height
 	if !c.isStaging || headHeight >= c.getNextHeight()+protocol.MaxPipelineDepth {
 		c.fetchHeight = headHeight
@@ -186,7 +189,7 @@ func (c *Chain) takeNextExecution() *ledger.Execution {
 
 func (c *Chain) reportFinal(execution *ledger.Execution) {
 	header := execution.State.Header()
-	if c.store.isDamaged || (execution.Block != nil && protocol.IsCheckpoint(c.state.Header(), header)) {
+	if execution.Block != nil && protocol.IsCheckpoint(c.state.Header(), header) {
 		c.store.saveSnapshot(execution.State)
 	}
 	c.state = execution.State
