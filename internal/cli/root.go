@@ -16,6 +16,7 @@ import (
 func NewRootCommand() *cobra.Command {
 	return newCommandGroup(
 		"salvora", "A sharded payments ledger with reputation-balanced committees",
+		newClusterCommand(), newGenesisCommand(), newKeyCommand(),
 	)
 }
 

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/salvora/salvora/internal/ledger"
+	"github.com/salvora/salvora/internal/statesync"
 	"github.com/salvora/salvora/internal/storage"
 	"github.com/salvora/salvora/protocol"
 )
@@ -18,12 +19,11 @@ const (
 )
 
 // WriteFiles durably writes the network's public data to directory: the initial state of each shard
-// as snapshot chunks, and the genesis file.
+// as a snapshot, and the genesis file.
 func (n *Network) WriteFiles(ctx context.Context, directory string) error {
 	stateFS := storage.NewUnlockedDirectory(filepath.Join(directory, StateDirectoryName))
 	err := runParallel(ctx, len(n.States), func(shard int) error {
-		state := n.States[shard]
-		return storage.WriteChunkFile(stateFS, getStateFileName(protocol.ShardID(shard)), state.ChunkCount(), state.EncodeChunk)
+		return statesync.WriteSnapshot(stateFS, getStateFileName(protocol.ShardID(shard)), n.States[shard])
 	})
 	if err != nil {
 		return fmt.Errorf("write genesis state: %w", err)
@@ -40,25 +40,14 @@ func ReadState(stateDirectory string, genesis *protocol.Genesis, shard protocol.
 	if stateDirectory == "" {
 		return nil, errors.New("no genesis state directory is configured")
 	}
-	file, err := storage.OpenChunkFile(storage.NewUnlockedDirectory(stateDirectory), getStateFileName(shard))
+	state, err := statesync.ReadSnapshot(storage.NewUnlockedDirectory(stateDirectory), getStateFileName(shard), ledger.NewConfig(genesis))
+	if expected := genesis.GetShardHeader(shard).Hash(); err == nil && state.HeaderHash() != expected {
+		err = fmt.Errorf("header hash is %s, expected %s", state.HeaderHash(), expected)
+	}
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("genesis state of shard %d in %s: %w", shard, stateDirectory, err)
 	}
-	defer file.Close()
-	header := genesis.GetShardHeader(shard)
-	importer := ledger.NewImporter(ledger.NewConfig(genesis), header)
-	for index := range file.Count() {
-		data, err := file.Read(index)
-		if err != nil {
-			return nil, err
-		}
-		chunk, err := ledger.DecodeChunk(header, data)
-		if err != nil {
-			return nil, fmt.Errorf("genesis state of shard %d in %s: %w", shard, stateDirectory, err)
-		}
-		importer.Add(chunk)
-	}
-	return importer.Finish()
+	return state, nil
 }
 
 func getStateFileName(shard protocol.ShardID) string { return fmt.Sprintf("shard-%d", shard) }

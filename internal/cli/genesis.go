@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/genesis"
+	"github.com/salvora/salvora/internal/keys"
+	"github.com/salvora/salvora/protocol"
+)
+
+func newGenesisCommand() *cobra.Command {
+	var (
+		network               networkFlags
+		accounts              []protocol.Payment
+		fee                   protocol.Amount
+		outputDirectory       string
+		isDevelopment, asJSON bool
+	)
+	command := &cobra.Command{
+		Use:   "genesis --out DIR --committees M --account ADDRESS=AMOUNT REGISTRATION...",
+		Short: "Assemble a network from its validators' public registrations",
+		Long: "Assemble a network from the registration files that \"salvora key validator\" prints, in validator order.\n" +
+			"The command deals the beacon key: give each share file to its validator, then delete it.",
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, paths []string) (err error) {
+			if err := checkPositiveFlags(command, "committees", "epoch", "root-size", "round"); err != nil {
+				return err
+			}
+			specification := genesis.Specification{
+				Timestamp:  protocol.NewTimestamp(cmp.Or(network.genesisTime, time.Now())),
+				Parameters: network.GetParameters(len(paths)),
+				Accounts:   accounts,
+			}
+			specification.Parameters.Development, specification.Parameters.Fee = isDevelopment, fee
+			if specification.Validators, err = genesis.ReadRegistrations(paths); err != nil {
+				return err
+			}
+			created, err := createNetwork(command.Context(), specification, outputDirectory)
+			if err != nil {
+				return err
+			}
+			if asJSON {
+				return printJSON(command, map[string]any{"network": created.NetworkID(), "supply": created.Supply})
+			}
+			_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote network %s with a supply of %s to %s\n", created.NetworkID(), created.Supply, outputDirectory)
+			return err
+		},
+	}
+	network.addTo(command)
+	flags := command.Flags()
+	flags.StringVar(&outputDirectory, "out", "", "`directory` to create")
+	flags.BoolVar(&isDevelopment, "development", false, "permit committees that are too small to be safe")
+	flags.Func("fee", "`amount` charged for each payee (default 0)", func(text string) (err error) {
+		fee, err = protocol.ParseAmount(text)
+		return err
+	})
+	flags.Func("account", "initial balance, as `ADDRESS=AMOUNT`; repeatable", func(text string) error {
+		addressText, amountText, _ := strings.Cut(text, "=")
+		address, addressErr := protocol.ParseAddress(addressText)
+		amount, amountErr := protocol.ParseAmount(amountText)
+		accounts = append(accounts, protocol.Payment{Payee: address, Amount: amount})
+		return cmp.Or(addressErr, amountErr)
+	})
+	addJSONFlag(command, &asJSON)
+	requireFlags(command, "out", "committees", "account")
+	return command
+}
+
+func createNetwork(ctx context.Context, specification genesis.Specification, directory string) (*protocol.Genesis, error) {
+	network, err := genesis.Build(ctx, specification, crypto.GenerateSeed())
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Mkdir(directory, 0o755); err != nil {
+		return nil, fmt.Errorf("--out: %w", err)
+	}
+	err = network.WriteFiles(ctx, directory)
+	for id, share := range network.BeaconShares {
+		if err == nil && share != nil {
+			err = keys.WriteBeaconShare(filepath.Join(directory, fmt.Sprintf("beacon-share-%d.json", id)), share)
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, os.RemoveAll(directory))
+	}
+	return network.Genesis, nil
+}

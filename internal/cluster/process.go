@@ -1,0 +1,180 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/shirou/gopsutil/v4/process"
+
+	"github.com/salvora/salvora/internal/node"
+)
+
+const (
+	pollInterval = 20 * time.Millisecond
+	// exitTimeout is how long processes may take to exit after a signal.
+	exitTimeout = 15 * time.Second
+)
+
+// FindPID returns the ID of the validator's process, or 0 if it is stopped. IDs are reused, so the
+// recorded one counts only while its command line names this validator's configuration.
+func (v *Validator) FindPID() int {
+	data, _ := os.ReadFile(v.getPath(pidFileName))
+	pid, err := strconv.ParseInt(strings.TrimSpace(string(data)), 10, 32)
+	if err != nil || pid <= 0 {
+		return 0
+	}
+	arguments, _ := (&process.Process{Pid: int32(pid)}).CmdlineSlice()
+	if expected := v.getArguments(); len(arguments) <= len(expected) || !slices.Equal(arguments[1:1+len(expected)], expected) {
+		return 0
+	}
+	return int(pid)
+}
+
+func (v *Validator) getArguments() []string {
+	return []string{"validator", "--config", v.getPath(configFileName)}
+}
+
+// Start starts those of indices that are stopped. The processes outlive the caller.
+func (c *Cluster) Start(ctx context.Context, indices ...int) error {
+	_, err := c.startStopped(ctx, indices)
+	return err
+}
+
+// startStopped returns the indices that it started, with an error too.
+func (c *Cluster) startStopped(ctx context.Context, indices []int) (started []int, err error) {
+	if err := c.checkLocal(indices); err != nil {
+		return nil, err
+	}
+	lock, err := lockDirectory(ctx, c.Directory)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	for _, index := range indices {
+		if ctx.Err() != nil {
+			return started, context.Cause(ctx)
+		}
+		if validator := &c.Validators[index]; validator.FindPID() == 0 {
+			if err := c.startProcess(validator); err != nil {
+				return started, fmt.Errorf("start validator %d: %w", index, err)
+			}
+			started = append(started, index)
+		}
+	}
+	return started, nil
+}
+
+func (c *Cluster) startProcess(validator *Validator) (err error) {
+	executable, arguments := c.Executable, validator.getArguments()
+	if executable == "" {
+		if executable, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	if c.GetArguments != nil {
+		arguments = append(arguments, c.GetArguments(validator.Index)...)
+	}
+	logFile, err := os.OpenFile(validator.getPath(logFileName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer logFile.Close()
+
+	command := exec.Command(executable, arguments...)
+	command.Stdout, command.Stderr = logFile, logFile
+	// Validators share the cores: a scheduler thread for each core in each process would exhaust
+	// process IDs and waste time spinning. A later entry wins, so the caller can override this.
+	threadCount := max(2*runtime.NumCPU()/len(c.ListLocal()), 1)
+	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(min(threadCount, runtime.NumCPU()))}, os.Environ()...)
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // Detaches from the terminal's signals.
+	if err := command.Start(); err != nil {
+		return err
+	}
+	exited := make(chan error, 1)
+	go func() { exited <- command.Wait() }()
+	if err := os.WriteFile(validator.getPath(pidFileName), fmt.Appendln(nil, command.Process.Pid), 0o644); err != nil {
+		return errors.Join(err, command.Process.Kill())
+	}
+	// The kernel publishes the command line shortly after Start returns.
+	for timeout := time.After(exitTimeout); validator.FindPID() == 0; {
+		select {
+		case <-exited:
+			return validator.newExitError()
+		case <-timeout:
+			return errors.Join(fmt.Errorf("process %d does not show the arguments %q", command.Process.Pid, arguments), command.Process.Kill())
+		case <-time.After(time.Millisecond):
+		}
+	}
+	return nil
+}
+
+// Signal sends signal to those of indices that are running.
+func (c *Cluster) Signal(signal syscall.Signal, indices ...int) error {
+	err := c.checkLocal(indices)
+	if err != nil {
+		return err
+	}
+	for _, index := range indices {
+		if pid := c.Validators[index].FindPID(); pid != 0 {
+			if signalErr := syscall.Kill(pid, signal); signalErr != nil && !errors.Is(signalErr, syscall.ESRCH) {
+				err = errors.Join(err, fmt.Errorf("signal validator %d (process %d): %w", index, pid, signalErr))
+			}
+		}
+	}
+	return err
+}
+
+// Kill ends the processes of indices with SIGKILL, and waits until they have exited.
+func (c *Cluster) Kill(indices ...int) error {
+	if err := c.Signal(syscall.SIGKILL, indices...); err != nil {
+		return err
+	}
+	return c.waitForExit(indices)
+}
+
+// Stop shuts down the processes of indices, paused ones too. It kills those that outlast exitTimeout.
+func (c *Cluster) Stop(indices ...int) error {
+	if c.Signal(syscall.SIGTERM, indices...) == nil && c.Signal(syscall.SIGCONT, indices...) == nil && c.waitForExit(indices) == nil {
+		return nil
+	}
+	return c.Kill(indices...)
+}
+
+// Down stops all of this machine's validators, and keeps their data.
+func (c *Cluster) Down() error { return c.Stop(c.ListLocal()...) }
+
+func (c *Cluster) waitForExit(indices []int) error {
+	deadline := time.Now().Add(exitTimeout)
+	for _, index := range indices {
+		for c.Validators[index].FindPID() != 0 {
+			if time.Now().After(deadline) {
+				return fmt.Errorf("validator %d has not exited after %v", index, exitTimeout)
+			}
+			time.Sleep(pollInterval)
+		}
+	}
+	return nil
+}
+
+// GetCPUSeconds returns the CPU time that this machine's validators have used in all their runs.
+// Each validator updates its total once a second.
+func (c *Cluster) GetCPUSeconds() (float64, error) {
+	var total float64
+	for _, index := range c.ListLocal() {
+		seconds, err := node.ReadCPUSeconds(c.Validators[index].getPath(cpuTimeFileName))
+		if err != nil {
+			return 0, err
+		}
+		total += seconds
+	}
+	return total, nil
+}

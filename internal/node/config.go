@@ -1,0 +1,133 @@
+package node
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/salvora/salvora/internal/storage"
+)
+
+// Config is a validator's configuration file. docs/cli.md describes each key.
+type Config struct {
+	GenesisFile           string `toml:"genesis_file"`
+	GenesisStateDirectory string `toml:"genesis_state_directory,omitempty"`
+	KeyFile               string `toml:"key_file"`
+	BeaconShareFile       string `toml:"beacon_share_file,omitempty"`
+	DataDirectory         string `toml:"data_directory"`
+	CPUTimeFile           string `toml:"cpu_time_file,omitempty"`
+	PeerListenAddress     string `toml:"peer_listen_address,omitempty"`
+	APIListenAddress      string `toml:"api_listen_address,omitempty"`
+	AdminListenAddress    string `toml:"admin_listen_address,omitempty"`
+	LogLevel              string `toml:"log_level,omitempty"`
+}
+
+// ReadConfig reads and validates a configuration file. Relative paths in it are resolved against
+// the file's directory.
+func ReadConfig(path string) (*Config, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read configuration: %w", err)
+	}
+	config, err := parseConfig(data, filepath.Dir(path))
+	if err != nil {
+		return nil, fmt.Errorf("configuration %s: %w", path, err)
+	}
+	return config, nil
+}
+
+// WriteFile writes the configuration in the format that ReadConfig reads.
+func (c *Config) WriteFile(path string) error {
+	data, err := toml.Marshal(c)
+	if err != nil {
+		return err
+	}
+	return storage.WritePlainFile(path, data)
+}
+
+func parseConfig(data []byte, directory string) (*Config, error) {
+	const byteOrderMark = "\uFEFF"
+	var config Config
+	decoder := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte(byteOrderMark))))
+	if err := decoder.DisallowUnknownFields().Decode(&config); err != nil {
+		if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+			line, _ := unknown.Errors[0].Position()
+			return nil, fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
+		}
+		if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
+			return nil, fmt.Errorf("invalid TOML:\n%s", invalid.String())
+		}
+		return nil, err
+	}
+	_, levelErr := config.parseLogLevel()
+	if err := errors.Join(config.resolvePaths(directory), config.validateAddresses(), levelErr); err != nil {
+		return nil, err
+	}
+	return &config, nil
+}
+
+func (c *Config) resolvePaths(directory string) error {
+	for _, field := range []struct {
+		key        string
+		path       *string
+		isRequired bool
+	}{
+		{"genesis_file", &c.GenesisFile, true},
+		{"genesis_state_directory", &c.GenesisStateDirectory, false},
+		{"key_file", &c.KeyFile, true},
+		{"beacon_share_file", &c.BeaconShareFile, false},
+		{"data_directory", &c.DataDirectory, true},
+		{"cpu_time_file", &c.CPUTimeFile, false},
+	} {
+		if *field.path == "" && field.isRequired {
+			return fmt.Errorf("%s is required", field.key)
+		}
+		if *field.path != "" && !filepath.IsAbs(*field.path) {
+			*field.path = filepath.Join(directory, *field.path)
+		}
+	}
+	return nil
+}
+
+func (c *Config) validateAddresses() error {
+	for _, field := range []struct {
+		key, address   string
+		isLoopbackOnly bool
+	}{
+		{"peer_listen_address", c.PeerListenAddress, false},
+		{"api_listen_address", c.APIListenAddress, false},
+		{"admin_listen_address", c.AdminListenAddress, true},
+	} {
+		if field.address == "" {
+			continue
+		}
+		hostName, port, _ := net.SplitHostPort(field.address)
+		if _, err := strconv.ParseUint(port, 10, 16); err != nil {
+			return fmt.Errorf("%s is %q, expected host:port with a port up to 65535", field.key, field.address)
+		}
+		if field.isLoopbackOnly && !IsLoopback(hostName) {
+			return fmt.Errorf("%s is %q, expected a loopback address", field.key, field.address)
+		}
+	}
+	return nil
+}
+
+func (c *Config) parseLogLevel() (level slog.Level, err error) {
+	if c.LogLevel != "" && level.UnmarshalText([]byte(c.LogLevel)) != nil {
+		err = fmt.Errorf("log_level is %q, expected debug, info, warn or error", c.LogLevel)
+	}
+	return level, err
+}
+
+// IsLoopback reports whether hostName is localhost or a loopback IP address.
+func IsLoopback(hostName string) bool {
+	return strings.EqualFold(hostName, "localhost") || net.ParseIP(hostName).IsLoopback()
+}
