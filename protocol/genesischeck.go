@@ -23,8 +23,7 @@ func (g *Genesis) Validate() error {
 	if len(g.Shards) != parameters.ShardCount {
 		return fmt.Errorf("%d shard states for a shard count of %d", len(g.Shards), parameters.ShardCount)
 	}
-	// A committee can exceed the mean size by one seat for each cohort.
-	maxValidatorCount := min(MaxValidators, parameters.ShardCount*(MaxCommitteeSize-parameters.CohortCount))
+	maxValidatorCount := min(MaxValidators, parameters.ShardCount*MaxCommitteeSize)
 	err := errors.Join(
 		checkRange("validator count", validatorCount, parameters.ShardCount, maxValidatorCount),
 		checkRange("root size", parameters.RootSize, 1, validatorCount),

@@ -15,14 +15,9 @@ const (
 // validators hold a quorum of some shard committee or enough root seats to fork. p must be valid.
 // The result uses floating point, so it is never an input to replicated state.
 func (p Parameters) ComputeEpochRisk(validatorCount int) float64 {
-	// Each cohort gives a committee one seat for each full stratum, and at most one for the partial one.
-	seatsPerRound := p.CohortCount * p.ShardCount
-	minSize := p.CohortCount * (validatorCount / seatsPerRound)
-	maxSize := p.CohortCount * ((validatorCount + seatsPerRound - 1) / seatsPerRound)
-	var forgeryRisk float64
-	for size := minSize; size <= maxSize; size++ {
-		forgeryRisk = max(forgeryRisk, computeForgeryRisk(size))
-	}
+	// Committee sizes differ by at most one.
+	minSize, maxSize := validatorCount/p.ShardCount, (validatorCount+p.ShardCount-1)/p.ShardCount
+	forgeryRisk := max(computeForgeryRisk(minSize), computeForgeryRisk(maxSize))
 	return min(float64(p.ShardCount)*forgeryRisk+computeForkRisk(validatorCount, p.RootSize), 1)
 }
 

@@ -1,0 +1,49 @@
+package protocol_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestCheckPayloadBindsBodyToHeader(t *testing.T) {
+	require.NoError(t, newExampleShardBlock().CheckPayload())
+	for expected, alter := range map[string]func(*protocol.ShardBlock){
+		"hash is":                   func(b *protocol.ShardBlock) { b.Body.Transfers[0].Signature[0]++ },
+		"size is":                   func(b *protocol.ShardBlock) { b.Header.PayloadSize++ },
+		"expected 2 of each":        func(b *protocol.ShardBlock) { b.Header.TransferCount++ },
+		"1 transfers and 0 results": func(b *protocol.ShardBlock) { b.Body.Results = nil },
+		"exceed the limit": func(b *protocol.ShardBlock) {
+			b.Body.Padding = make([]byte, protocol.MaxPayloadSize)
+			b.Header.PayloadRoot, b.Header.PayloadSize = b.Body.ComputeHashAndSize()
+		},
+	} {
+		block := newExampleShardBlock()
+		alter(block)
+		err := block.CheckPayload()
+		require.ErrorIs(t, err, protocol.ErrInvalidPayload)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestDeliveryEndCountsCredits(t *testing.T) {
+	delivery := protocol.Delivery{Start: 10, Batches: [][]protocol.Payment{newPayments(2, 1), newPayments(3, 1)}}
+	require.Equal(t, protocol.Position(15), delivery.End())
+}
+
+func TestIsCheckpoint(t *testing.T) {
+	parent := &protocol.ShardHeader{Epoch: 3}
+	require.True(t, protocol.IsCheckpoint(nil, &protocol.ShardHeader{}))
+	require.True(t, protocol.IsCheckpoint(parent, &protocol.ShardHeader{Epoch: 3, Height: 2048}))
+	require.True(t, protocol.IsCheckpoint(parent, &protocol.ShardHeader{Epoch: 4, Height: 5}))
+	require.False(t, protocol.IsCheckpoint(parent, &protocol.ShardHeader{Epoch: 3, Height: 5}))
+}
+
+func TestIsSampleSelectsFirstBlockOfInterval(t *testing.T) {
+	parameters, parent := protocol.Parameters{SampleInterval: time.Second}, &protocol.ShardHeader{Timestamp: 1500}
+	require.False(t, parameters.IsSample(parent, &protocol.ShardHeader{Timestamp: 1999}))
+	require.True(t, parameters.IsSample(parent, &protocol.ShardHeader{Timestamp: 2000}))
+}

@@ -1,0 +1,49 @@
+package protocol_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestS11TokensCoverPayerShardAndEachDestination(t *testing.T) {
+	proof := &protocol.HeaderProof{Root: protocol.RootProof{Header: protocol.RootHeader{Height: 7}}}
+	proof.Header = protocol.ShardHeader{Shard: 1, Height: 4, Sent: []protocol.Position{0: 10, 2: 20, 65: 30, 66: 40}}
+	own := protocol.Token{RootHeight: 7, Source: 1, Destination: 1, Position: 4}
+	require.Equal(t, []protocol.Token{own}, protocol.GetTokens(proof, &protocol.Outcome{}))
+
+	// Shard 65 shares its bit with the payer's shard, and shard 2 with shard 66.
+	outcome := &protocol.Outcome{DestinationMask: protocol.GetDestinationBit(2) | protocol.GetDestinationBit(65)}
+	require.Equal(t, []protocol.Token{
+		own,
+		{RootHeight: 7, Source: 1, Destination: 2, Position: 20},
+		{RootHeight: 7, Source: 1, Destination: 65, Position: 30},
+		{RootHeight: 7, Source: 1, Destination: 66, Position: 40},
+	}, protocol.GetTokens(proof, outcome))
+}
+
+func TestS11HeaderReflectsOnlyAppliedWrites(t *testing.T) {
+	header := &protocol.ShardHeader{Shard: 1, Height: 4, Cursors: []protocol.Position{40, 0}}
+	for token, expected := range map[protocol.Token]bool{
+		{Source: 1, Destination: 1, Position: 4}:  true,
+		{Source: 1, Destination: 1, Position: 5}:  false,
+		{Source: 0, Destination: 1, Position: 40}: true,
+		{Source: 0, Destination: 1, Position: 41}: false,
+		{Source: 2, Destination: 1, Position: 1}:  false,
+		{Source: 1, Destination: 0, Position: 99}: true,
+	} {
+		require.Equal(t, expected, header.Reflects(token), token)
+	}
+}
+
+func TestParseToken(t *testing.T) {
+	token, err := protocol.ParseToken(" t1.7.1.2.300\n")
+	require.NoError(t, err)
+	require.Equal(t, protocol.Token{RootHeight: 7, Source: 1, Destination: 2, Position: 300}, token)
+	for _, text := range []string{"", "t2.7.1.2.300", "t1.7.1.2", "t1.7.1.2.300.4", "t1.7.65536.2.300", "t1.7.1.2.-3", "t1.7.1.2.3x"} {
+		_, err := protocol.ParseToken(text)
+		require.ErrorIs(t, err, protocol.ErrInvalidToken, text)
+	}
+}
