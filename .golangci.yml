@@ -4,6 +4,7 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - errorlint
     - gocritic
     - intrange
@@ -13,6 +14,130 @@ linters:
     - unconvert
     - unparam
     - usetesting
+  settings:
+    depguard:
+      # Imports point down the layers. Layer 1 is codec, crypto, merkle and trie. Each layer rule lists
+      # that layer's packages under deny, and all lower layers under files.
+      rules:
+        layer-2-protocol:
+          files:
+            - "!$test"
+            - &layer-1 "${base-path}/internal/{codec,crypto,merkle,trie}/**"
+          deny:
+            - pkg: github.com/salvora/salvora/protocol
+        layer-3-platform:
+          files:
+            - "!$test"
+            - *layer-1
+            - &layer-2 "${base-path}/protocol/**"
+          deny:
+            - pkg: github.com/salvora/salvora/internal/host
+            - pkg: github.com/salvora/salvora/internal/keys
+            - pkg: github.com/salvora/salvora/internal/receipt
+            - pkg: github.com/salvora/salvora/internal/storage
+            - pkg: github.com/salvora/salvora/internal/transport
+            - pkg: github.com/salvora/salvora/internal/voting
+        layer-4-components:
+          files:
+            - "!$test"
+            - *layer-1
+            - *layer-2
+            - &layer-3 "${base-path}/internal/{host,keys,receipt,storage,transport,voting}/**"
+          deny:
+            - pkg: github.com/salvora/salvora/internal/assignment
+            - pkg: github.com/salvora/salvora/internal/beacon
+            - pkg: github.com/salvora/salvora/internal/ledger
+            - pkg: github.com/salvora/salvora/internal/reputation
+            - pkg: github.com/salvora/salvora/internal/simplex
+        layer-5-replicas:
+          files:
+            - "!$test"
+            - *layer-1
+            - *layer-2
+            - *layer-3
+            - &layer-4 "${base-path}/internal/{assignment,beacon,ledger,reputation,simplex}/**"
+          deny:
+            - pkg: github.com/salvora/salvora/internal/genesis
+            - pkg: github.com/salvora/salvora/internal/mempool
+            - pkg: github.com/salvora/salvora/internal/query
+            - pkg: github.com/salvora/salvora/internal/rootchain
+            - pkg: github.com/salvora/salvora/internal/rootnode
+            - pkg: github.com/salvora/salvora/internal/shard
+            - pkg: github.com/salvora/salvora/internal/statesync
+        layer-6-client:
+          files:
+            - "!$test"
+            - *layer-1
+            - *layer-2
+            - *layer-3
+            - *layer-4
+            - &layer-5 "${base-path}/internal/{genesis,mempool,query,rootchain,rootnode,shard,statesync}/**"
+          deny:
+            - pkg: github.com/salvora/salvora/client
+        layer-7-process:
+          files:
+            - "!$test"
+            - *layer-1
+            - *layer-2
+            - *layer-3
+            - *layer-4
+            - *layer-5
+            - &layer-6 "${base-path}/client/**"
+          deny:
+            - pkg: github.com/salvora/salvora/internal/api
+            - pkg: github.com/salvora/salvora/internal/node
+            - pkg: github.com/salvora/salvora/internal/validator
+        layer-8-tools:
+          files:
+            - "!$test"
+            - *layer-1
+            - *layer-2
+            - *layer-3
+            - *layer-4
+            - *layer-5
+            - *layer-6
+            - &layer-7 "${base-path}/internal/{api,node,validator}/**"
+          deny:
+            - pkg: github.com/salvora/salvora/internal/audit
+            - pkg: github.com/salvora/salvora/internal/bench
+            - pkg: github.com/salvora/salvora/internal/cluster
+        layer-9-commands:
+          files:
+            - "!$test"
+            - *layer-1
+            - *layer-2
+            - *layer-3
+            - *layer-4
+            - *layer-5
+            - *layer-6
+            - *layer-7
+            - "${base-path}/internal/{audit,bench,cluster}/**"
+          deny:
+            - pkg: github.com/salvora/salvora/internal/cli
+        deterministic-cores:
+          files:
+            - "!$test"
+            - *layer-4
+            - "${base-path}/internal/{mempool,query,rootchain,rootnode,shard,statesync,validator,voting}/**"
+          deny:
+            - pkg: crypto/rand
+            - pkg: net
+            - pkg: os
+            - pkg: github.com/salvora/salvora/internal/transport
+        test-support:
+          files:
+            - $all
+            - "!$test"
+            - "!${base-path}/internal/*/*test/**"
+            - "!${base-path}/{cmd/salvora-lab,internal/lab}/**"
+          deny:
+            - pkg: github.com/salvora/salvora/internal/codec/codectest
+            - pkg: github.com/salvora/salvora/internal/crypto/cryptotest
+            - pkg: github.com/salvora/salvora/internal/host/hosttest
+            - pkg: github.com/salvora/salvora/internal/lab
+            - pkg: github.com/salvora/salvora/internal/ledger/ledgertest
+            - pkg: github.com/salvora/salvora/internal/rootchain/rootchaintest
+            - pkg: github.com/salvora/salvora/internal/storage/storagetest
   exclusions:
     generated: strict
     presets:
