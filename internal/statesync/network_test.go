@@ -239,6 +239,7 @@ func (v *testValidator) openChain() {
 		require.Equal(t, header.StateRoot, execution.State.Roots().StateRoot)
 		if execution.Block == nil {
 			require.True(t, v.final == nil || v.final.Header().Height < header.Height)
+			require.Contains(t, v.fs.ListFiles(), v.chain.store.getSnapshotName(header.Height), "report before the write")
 			v.snapshotLoads = append(v.snapshotLoads, header.Height)
 		} else {
 			require.Equal(t, v.final.HeaderHash(), header.Parent)
