@@ -88,12 +88,16 @@ func (l *LightClient) GetCheckpoint() Checkpoint {
 	}
 }
 
-// ApplyTransition verifies the transition that closes the newest known epoch, and enters the next.
+// ApplyTransition verifies the transition that closes the newest known epoch, and enters the next. It
+// ignores an older transition, which a concurrent caller may have applied.
 func (l *LightClient) ApplyTransition(transition *protocol.EpochTransition) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	header := &transition.Proof.Header
-	if header.Epoch != l.epoch {
+	if header.Epoch < l.epoch {
+		return nil
+	}
+	if header.Epoch > l.epoch {
 		return fmt.Errorf("%w: transition closes epoch %d, expected %d", protocol.ErrInvalidProof, header.Epoch, l.epoch)
 	}
 	if err := transition.Verify(l.bls, l.network, l.committees[l.epoch]); err != nil {

@@ -45,6 +45,18 @@ func (s *Session) GetTokens(shard protocol.ShardID, extra ...protocol.Token) []p
 	return slices.DeleteFunc(bySource, func(token protocol.Token) bool { return token.Position == 0 })
 }
 
+// GetHeightTokens returns the token of the highest block of each shard that the session has seen.
+func (s *Session) GetHeightTokens() (tokens []protocol.Token) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for shard, bySource := range s.tokens {
+		if bySource != nil && bySource[shard].Position > 0 {
+			tokens = append(tokens, bySource[shard])
+		}
+	}
+	return tokens
+}
+
 // AcceptRead records a verified read, or returns ErrBehind if a newer read of its shard was accepted.
 func (s *Session) AcceptRead(balance Balance) error {
 	s.mutex.Lock()

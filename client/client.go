@@ -1,0 +1,128 @@
+// Package client is the Go SDK of Salvora. It trusts no node: it verifies each final status and each
+// balance against the root chain, from the genesis file or a checkpoint (S10). Its reads reflect its own
+// writes and never run backwards (S11). It resends a transfer's bytes until a status is proven, which
+// cannot pay twice (S7).
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/receipt"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// DefaultValidity is the time for which a transfer from NewTransfer can execute.
+	DefaultValidity = 30 * time.Second
+	// DefaultMaxPending is the default of Options.MaxPending.
+	DefaultMaxPending = 1 << 20
+)
+
+// ErrClosed reports a call on a closed Client, or a transfer that was unresolved at Close.
+var ErrClosed = errors.New("client is closed")
+
+// Checkpoint is a root of trust: the root committee of one epoch. It can be stored as JSON.
+type Checkpoint = receipt.Checkpoint
+
+// Options configures a Client.
+type Options struct {
+	Genesis *protocol.Genesis
+	// Checkpoint replaces Genesis as the root of trust. It should be younger than 5 epochs.
+	Checkpoint *Checkpoint
+	// URLs lists the entry nodes. The default is every API URL in Genesis.
+	URLs []string
+	// DisableDirect sends every request to an entry node, and none to a member of the owning committee.
+	DisableDirect bool
+	// MaxPending bounds the unresolved transfers.
+	MaxPending int
+}
+
+// Client talks to one network. It is safe for concurrent use.
+type Client struct {
+	network    protocol.NetworkID
+	slots      *protocol.SlotTable
+	shardCount int
+
+	session   *receipt.Session
+	verifier  *verifier
+	directory *directory
+	tracker   *tracker
+	cancel    context.CancelFunc
+}
+
+// New returns a Client without waiting for the network. The caller must Close it.
+func New(options Options) (*Client, error) {
+	genesis := options.Genesis
+	if genesis == nil {
+		return nil, errors.New("the Genesis option is required")
+	}
+	if options.MaxPending < 0 {
+		return nil, fmt.Errorf("the MaxPending option is %d, expected 0 or more", options.MaxPending)
+	}
+	if err := genesis.Validate(); err != nil {
+		return nil, fmt.Errorf("invalid genesis: %w", err)
+	}
+	checkpoint := options.Checkpoint
+	if checkpoint == nil {
+		checkpoint = new(receipt.NewGenesisCheckpoint(genesis))
+	} else if err := checkpoint.Validate(genesis.NetworkID()); err != nil {
+		return nil, err
+	}
+
+	ctx, cancel := context.WithCancel(context.Background())
+	nodes, err := newDirectory(ctx, options)
+	if err != nil {
+		cancel()
+		return nil, err
+	}
+	shardCount := genesis.Parameters.ShardCount
+	c := &Client{
+		network: checkpoint.Network, slots: protocol.NewSlotTable(shardCount), shardCount: shardCount,
+		session: receipt.NewSession(shardCount), directory: nodes, cancel: cancel,
+		verifier: newVerifier(receipt.NewLightClient(crypto.NewBLS(), *checkpoint), nodes.observeEpoch),
+	}
+	c.tracker = startTracker(ctx, c, options.MaxPending)
+	return c, nil
+}
+
+// Close ends every unresolved transfer with ErrClosed, and closes all connections. Those transfers may
+// still commit.
+func (c *Client) Close() {
+	c.cancel()
+	<-c.tracker.stopped
+	c.directory.httpClient.CloseIdleConnections()
+}
+
+// GetCheckpoint returns the newest verified root committee, from which a later Client can start.
+func (c *Client) GetCheckpoint() Checkpoint { return c.verifier.light.GetCheckpoint() }
+
+// GetNetworkID returns the value for protocol.Transfer.Network.
+func (c *Client) GetNetworkID() protocol.NetworkID { return c.network }
+
+// GetShard returns the shard that holds the account of address.
+func (c *Client) GetShard(address protocol.Address) protocol.ShardID {
+	return c.slots.GetOwner(address)
+}
+
+// NewTransfer returns a signed transfer with a random id, valid for DefaultValidity by the local clock.
+// To survive a crash without paying twice, store it before submitting it.
+func (c *Client) NewTransfer(key *protocol.SigningKey, reference []byte, payments ...protocol.Payment) (*protocol.Transfer, error) {
+	transfer := &protocol.Transfer{
+		Network:    c.network,
+		Payer:      key.Public(),
+		ValidUntil: protocol.NewTimestamp(time.Now()).Add(DefaultValidity),
+		Reference:  reference,
+		Payments:   payments,
+	}
+	if err := transfer.Validate(c.network); err != nil {
+		return nil, err
+	}
+	rand.Read(transfer.ID[:])
+	transfer.Sign(key)
+	return transfer, nil
+}

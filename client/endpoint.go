@@ -1,0 +1,102 @@
+package client
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/salvora/salvora/internal/receipt"
+	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// connectionTimeout bounds a dial, a TLS handshake, and the silence before and after a ping.
+	connectionTimeout = 5 * time.Second
+	// idleTimeout closes a stream or a connection that is not used.
+	idleTimeout = 30 * time.Second
+	// penaltyDuration is the time for which a node is avoided after a timeout or a failure.
+	penaltyDuration = 5 * time.Second
+
+	// answerTimeoutRounds is the first wait for a node's answer, in root intervals.
+	answerTimeoutRounds = 6
+	// The delay before a retry doubles from minRetryDelay to maxRetryDelay.
+	minRetryDelay = 25 * time.Millisecond
+	maxRetryDelay = 64 * minRetryDelay
+)
+
+// endpoint is one node's API.
+type endpoint struct {
+	url        string
+	getService func() salvorav1connect.LedgerServiceClient
+
+	// Guarded by directory.mutex.
+	penalty    condition
+	penaltyEnd time.Time
+}
+
+// condition ranks an endpoint by its recent behavior, best first.
+type condition int
+
+const (
+	conditionHealthy condition = iota
+	// conditionSlow follows a timeout, for which the network may be to blame instead.
+	conditionSlow
+	// conditionFailed follows a broken connection or an invalid answer.
+	conditionFailed
+)
+
+func newEndpoint(httpClient *http.Client, address string) *endpoint {
+	return &endpoint{url: address, getService: sync.OnceValue(func() salvorav1connect.LedgerServiceClient {
+		return salvorav1connect.NewLedgerServiceClient(httpClient, address, connect.WithReadMaxBytes(2*protocol.MaxMessageSize))
+	})}
+}
+
+func (e *endpoint) getCondition(now time.Time) condition {
+	if now.Before(e.penaltyEnd) {
+		return e.penalty
+	}
+	return conditionHealthy
+}
+
+// describeError returns text that is safe to print, although the node may have chosen part of it.
+func (e *endpoint) describeError(err error) string {
+	return e.url + ": " + receipt.SanitizeReason(err.Error())
+}
+
+func validateURL(address string) error {
+	if parsed, err := url.Parse(address); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		return fmt.Errorf("node URL %q is not of the form http://HOST:PORT or https://HOST:PORT", address)
+	}
+	return nil
+}
+
+// newHTTPClient returns a client that uses HTTP/2, which streams need, with or without TLS.
+func newHTTPClient() *http.Client {
+	var protocols http.Protocols
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	return &http.Client{
+		// A node must not be able to send the client to another host.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		Transport: &http.Transport{
+			Protocols:           &protocols,
+			DialContext:         (&net.Dialer{Timeout: connectionTimeout}).DialContext,
+			TLSHandshakeTimeout: connectionTimeout,
+			IdleConnTimeout:     idleTimeout,
+			HTTP2:               &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout},
+		},
+	}
+}
+
+// computeRetryDelay returns a randomized, exponentially growing delay after attemptCount attempts.
+func computeRetryDelay(attemptCount int) time.Duration {
+	limit := min(minRetryDelay<<min(attemptCount, 16), maxRetryDelay)
+	return limit/4 + rand.N(limit/2)
+}

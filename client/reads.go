@@ -1,0 +1,68 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/receipt"
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/protocol"
+)
+
+// maxNodeWait bounds the time for which a node is asked to wait for tokens.
+const maxNodeWait = 10 * time.Second
+
+// Balance is a verified read of one account.
+type Balance = receipt.Balance
+
+// GetBalance returns a verified balance that reflects after, every transfer that this client has seen
+// committed, and every read that it has returned. Like all reads, it tries other nodes until ctx ends.
+func (c *Client) GetBalance(ctx context.Context, address protocol.Address, after ...protocol.Token) (Balance, error) {
+	if err := receipt.ValidateTokens(after, c.shardCount); err != nil {
+		return Balance{}, err
+	}
+	shard := c.GetShard(address)
+	tokens := c.session.GetTokens(shard, after...)
+	request := &salvorav1.GetBalanceRequest{
+		Address: address.String(),
+		After:   formatTokens(tokens),
+		// The node gives up before the client does, so that its error names the cause.
+		TimeoutMs: uint32(min(c.directory.answerTimeout*3/4, maxNodeWait).Milliseconds()),
+	}
+	var balance Balance
+	err := c.directory.runRead(ctx, c.directory.newShardRead(shard, func(ctx context.Context, node *endpoint) error {
+		response, err := node.getService().GetBalance(ctx, request)
+		if err != nil {
+			return err
+		}
+		var proof receipt.BalanceProof
+		if err := codec.Decode(response.GetProof(), &proof); err != nil {
+			return err
+		}
+		if err := c.verifier.verifyHeader(ctx, node, &proof.Final); err != nil {
+			return err
+		}
+		if balance, err = proof.Verify(address, tokens); err != nil {
+			return err
+		}
+		return c.session.AcceptRead(balance)
+	}))
+	if err != nil {
+		return Balance{}, fmt.Errorf("read the balance of %s: %w", address, err)
+	}
+	return balance, nil
+}
+
+// GetNetworkStatus returns one entry node's view of the network, which is not verified.
+func (c *Client) GetNetworkStatus(ctx context.Context, includeValidators bool) (*salvorav1.GetNetworkStatusResponse, error) {
+	status, err := c.directory.fetchStatus(ctx, includeValidators)
+	if err != nil {
+		return nil, fmt.Errorf("read the network status: %w", err)
+	}
+	for index, problem := range status.GetProblems() {
+		status.Problems[index] = receipt.SanitizeReason(problem)
+	}
+	return status, nil
+}

@@ -1,0 +1,111 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/salvora/salvora/internal/ledger"
+	"github.com/salvora/salvora/internal/receipt"
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// maxMissingAnswers is the number of attempts that must lack the data before a read fails with ErrPruned.
+	maxMissingAnswers = 4
+	// maxReadDoublings bounds how often the timeout of a read doubles.
+	maxReadDoublings = 3
+)
+
+// ErrPruned reports that the nodes that were asked no longer hold a state or a block.
+var ErrPruned = errors.New("data is pruned")
+
+// nodeSelector returns the node for an attempt, counted from 0.
+type nodeSelector func(attempt int, previous *endpoint, previousErr error) *endpoint
+
+// read is a unary request that any of several nodes can answer.
+type read struct {
+	selectNode nodeSelector
+	// timeout is the wait for the first attempt. It doubles with each attempt that times out.
+	timeout time.Duration
+	// run makes one attempt, and verifies its answer.
+	run func(ctx context.Context, node *endpoint) error
+}
+
+func (d *directory) newEntryRead(run func(context.Context, *endpoint) error) read {
+	return read{timeout: d.answerTimeout, run: run, selectNode: func(_ int, previous *endpoint, _ error) *endpoint {
+		return d.selectEntry(previous, time.Now())
+	}}
+}
+
+func (d *directory) newShardRead(shard protocol.ShardID, run func(context.Context, *endpoint) error) read {
+	return read{timeout: d.answerTimeout, run: run, selectNode: func(attempt int, previous *endpoint, _ error) *endpoint {
+		return d.selectNode(shard, attempt, previous, time.Now())
+	}}
+}
+
+// runRead repeats r until an attempt succeeds or ctx ends. One node's error is never final: it may lie.
+func (d *directory) runRead(ctx context.Context, r read) error {
+	if d.ctx.Err() != nil {
+		return ErrClosed
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(d.ctx, func() { cancel(ErrClosed) })()
+
+	var node *endpoint
+	var err error
+	var cause string
+	var timeoutCount, missingCount int
+	for attempt := 0; ; attempt++ {
+		node = r.selectNode(attempt, node, err)
+		attemptCtx, cancelAttempt := context.WithTimeout(ctx, r.timeout<<min(timeoutCount, maxReadDoublings))
+		err = r.run(attemptCtx, node)
+		cancelAttempt()
+		if err == nil {
+			return nil
+		}
+		isTimeout := connect.CodeOf(err) == connect.CodeDeadlineExceeded || errors.Is(err, context.DeadlineExceeded)
+		if cause == "" || !isTimeout && ctx.Err() == nil {
+			cause = node.describeError(err)
+		}
+		switch {
+		case ctx.Err() != nil:
+		case isTimeout:
+			timeoutCount++
+			d.penalize(node, conditionSlow, time.Now())
+		case !connect.IsWireError(err) && !errors.Is(err, receipt.ErrBehind):
+			d.penalize(node, conditionFailed, time.Now())
+		}
+		if connect.CodeOf(err) == connect.CodeNotFound || errors.Is(err, ledger.ErrInvalidChunk) {
+			if missingCount++; missingCount == maxMissingAnswers {
+				return fmt.Errorf("%w: %s", ErrPruned, cause)
+			}
+		}
+		if !waitForDelay(ctx, computeRetryDelay(attempt)) {
+			return fmt.Errorf("%w (last failure: %s)", context.Cause(ctx), cause)
+		}
+	}
+}
+
+// waitForDelay reports false if ctx ends first.
+func waitForDelay(ctx context.Context, delay time.Duration) bool {
+	select {
+	case <-time.After(delay):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+func (d *directory) fetchStatus(ctx context.Context, includeValidators bool) (status *salvorav1.GetNetworkStatusResponse, err error) {
+	request := &salvorav1.GetNetworkStatusRequest{IncludeValidators: includeValidators}
+	err = d.runRead(ctx, d.newEntryRead(func(ctx context.Context, node *endpoint) (err error) {
+		status, err = node.getService().GetNetworkStatus(ctx, request)
+		return err
+	}))
+	return status, err
+}

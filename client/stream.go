@@ -1,0 +1,209 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/receipt"
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// flushInterval is the shortest time between two writes to a stream, so that transfers share messages
+	// under load. An idle stream sends at once.
+	flushInterval = 20 * time.Millisecond
+	// maxMessageTransfers and maxMessageBytes keep a message within the API's limits.
+	maxMessageTransfers = 1024
+	maxMessageBytes     = 512 << 10
+	// maxQueuedTransfers bounds the transfers that wait for a node to read. Further ones time out.
+	maxQueuedTransfers = 1 << 16
+)
+
+type submitCall = connect.BidiStreamForClientSimple[salvorav1.SubmitStreamRequest, salvorav1.SubmitStreamResponse]
+
+// stream is the SubmitStream call to one node.
+type stream struct {
+	node    *endpoint
+	cancel  context.CancelFunc
+	useTime time.Time // Owned by the tracker.
+
+	queue *mailbox
+}
+
+// streamMessage is a decoded response whose headers are verified, or the error that ended the stream.
+type streamMessage struct {
+	stream *stream
+	err    error
+	final  *protocol.HeaderProof
+	heads  []*protocol.ShardHeader
+	events []streamEvent
+}
+
+// streamEvent has a proof that is not yet verified, or else an unproven claim.
+type streamEvent struct {
+	bodyHash protocol.Hash
+	proof    *receipt.TransferProof
+	claim    *salvorav1.TransferEvent
+}
+
+// mailbox passes submissions to one goroutine without blocking the sender.
+type mailbox struct {
+	ready chan struct{}
+
+	mutex       sync.Mutex
+	submissions []*submission
+	limit       int
+}
+
+func newMailbox(limit int) *mailbox { return &mailbox{ready: make(chan struct{}, 1), limit: limit} }
+
+// put reports false if the mailbox is full or closed.
+func (m *mailbox) put(s *submission) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(m.submissions) >= m.limit {
+		return false
+	}
+	m.submissions = append(m.submissions, s)
+	select {
+	case m.ready <- struct{}{}:
+	default:
+	}
+	return true
+}
+
+func (m *mailbox) takeAll() (submissions []*submission) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	submissions, m.submissions = m.submissions, nil
+	return submissions
+}
+
+func (m *mailbox) close() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.limit = 0
+}
+
+// openStream starts a stream that sends each response, and last its error, to messages until ctx ends.
+func openStream(ctx context.Context, node *endpoint, proofs *verifier, messages chan<- *streamMessage) *stream {
+	ctx, cancel := context.WithCancel(ctx)
+	s := &stream{node: node, cancel: cancel, queue: newMailbox(maxQueuedTransfers)}
+	deliver := func(message *streamMessage) {
+		message.stream = s
+		select {
+		case messages <- message:
+		case <-ctx.Done():
+		}
+	}
+	go func() { deliver(&streamMessage{err: s.run(ctx, proofs, deliver)}) }()
+	return s
+}
+
+func (s *stream) run(ctx context.Context, proofs *verifier, deliver func(*streamMessage)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	call, err := s.node.getService().SubmitStream(ctx)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		cancel() // CloseResponse would otherwise wait for the node.
+		_ = call.CloseResponse()
+	}()
+	go s.sendTransfers(ctx, call)
+	for {
+		response, err := call.Receive()
+		if err != nil {
+			return err
+		}
+		message, err := s.decodeResponse(ctx, proofs, response)
+		if err != nil {
+			return err
+		}
+		deliver(message)
+	}
+}
+
+// sendTransfers leaves the report of a failure to Receive, which has the node's error.
+func (s *stream) sendTransfers(ctx context.Context, call *submitCall) {
+	defer func() { _ = call.CloseRequest() }()
+	for {
+		select {
+		case <-s.queue.ready:
+		case <-ctx.Done():
+			return
+		}
+		for queued := s.queue.takeAll(); len(queued) > 0; {
+			request := buildRequest(queued)
+			if call.Send(request) != nil {
+				return
+			}
+			queued = queued[len(request.GetTransfers()):]
+		}
+		waitForDelay(ctx, flushInterval)
+	}
+}
+
+// buildRequest takes the longest prefix of queued that fits in a message and has the same tokens.
+func buildRequest(queued []*submission) *salvorav1.SubmitStreamRequest {
+	request, size := &salvorav1.SubmitStreamRequest{After: queued[0].after}, 0
+	for _, s := range queued[:min(len(queued), maxMessageTransfers)] {
+		if size += len(s.encoding); size > maxMessageBytes || !slices.Equal(s.after, request.GetAfter()) {
+			break
+		}
+		request.Transfers = append(request.Transfers, s.encoding)
+	}
+	return request
+}
+
+func (s *stream) decodeResponse(ctx context.Context, proofs *verifier, response *salvorav1.SubmitStreamResponse) (message *streamMessage, err error) {
+	message = new(streamMessage)
+	if data := response.GetHeaderProof(); len(data) > 0 {
+		if message.final, err = proofs.decodeHeader(ctx, s.node, data); err != nil {
+			return nil, err
+		}
+	}
+	for _, head := range response.GetHeads() {
+		proof, err := proofs.decodeHeader(ctx, s.node, head.GetProof())
+		if err != nil {
+			return nil, err
+		}
+		message.heads = append(message.heads, &proof.Header)
+	}
+	for _, claim := range response.GetEvents() {
+		if claim.GetStatus() == salvorav1.Status_STATUS_SETTLED {
+			continue // The tracker derives settlement from the heads.
+		}
+		event, err := decodeEvent(claim, message.final != nil)
+		if err != nil {
+			return nil, err
+		}
+		message.events = append(message.events, event)
+	}
+	return message, nil
+}
+
+func decodeEvent(claim *salvorav1.TransferEvent, hasHeader bool) (event streamEvent, err error) {
+	if size := len(claim.GetBodyHash()); size != len(event.bodyHash) {
+		return event, fmt.Errorf("event's body hash has %d bytes, expected %d", size, len(event.bodyHash))
+	}
+	event.bodyHash = protocol.Hash(claim.GetBodyHash())
+	switch {
+	case claim.GetStatus() < salvorav1.Status_STATUS_COMMITTED:
+		event.claim = claim
+	case !hasHeader:
+		err = fmt.Errorf("%w: %s without a header proof", protocol.ErrInvalidProof, claim.GetStatus())
+	default:
+		event.proof = new(receipt.TransferProof)
+		err = codec.Decode(claim.GetTransferProof(), event.proof)
+	}
+	return event, err
+}
