@@ -33,7 +33,6 @@ linters:
           deny:
             - pkg: github.com/salvora/salvora/internal/host
             - pkg: github.com/salvora/salvora/internal/keys
-            - pkg: github.com/salvora/salvora/internal/receipt
             - pkg: github.com/salvora/salvora/internal/storage
             - pkg: github.com/salvora/salvora/internal/transport
             - pkg: github.com/salvora/salvora/internal/voting
@@ -42,7 +41,7 @@ linters:
             - "!$test"
             - *layer-1
             - *layer-2
-            - &layer-3 "${base-path}/internal/{host,keys,receipt,storage,transport,voting}/**"
+            - &layer-3 "${base-path}/internal/{host,keys,storage,transport,voting}/**"
           deny:
             - pkg: github.com/salvora/salvora/internal/assignment
             - pkg: github.com/salvora/salvora/internal/beacon
@@ -60,6 +59,7 @@ linters:
             - pkg: github.com/salvora/salvora/internal/genesis
             - pkg: github.com/salvora/salvora/internal/mempool
             - pkg: github.com/salvora/salvora/internal/query
+            - pkg: github.com/salvora/salvora/internal/receipt
             - pkg: github.com/salvora/salvora/internal/rootchain
             - pkg: github.com/salvora/salvora/internal/rootnode
             - pkg: github.com/salvora/salvora/internal/shard
@@ -71,7 +71,7 @@ linters:
             - *layer-2
             - *layer-3
             - *layer-4
-            - &layer-5 "${base-path}/internal/{genesis,mempool,query,rootchain,rootnode,shard,statesync}/**"
+            - &layer-5 "${base-path}/internal/{genesis,mempool,query,receipt,rootchain,rootnode,shard,statesync}/**"
           deny:
             - pkg: github.com/salvora/salvora/client
         layer-7-process:
