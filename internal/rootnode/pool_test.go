@@ -6,33 +6,23 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/crypto/cryptotest"
 	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/internal/rootchain/rootchaintest"
 	"github.com/salvora/salvora/protocol"
 )
 
-type countingBLS struct {
-	crypto.BLS
-	verifyCount int
-}
-
-func (b *countingBLS) Verify(keys []crypto.BLSPublicKey, message []byte, signature crypto.BLSSignature) error {
-	b.verifyCount++
-	return b.BLS.Verify(keys, message, signature)
-}
-
 type poolFixture struct {
 	*rootchaintest.Chain
 	pool    *pool
-	counter *countingBLS
+	counter *cryptotest.CountingBLS
 	leader  protocol.ValidatorID   // Of shard 0.
 	others  []protocol.ValidatorID // The other members of shard 0.
 }
 
 func newPoolFixture() *poolFixture {
 	f := &poolFixture{Chain: rootchaintest.NewChain(newTestNetwork(1))}
-	f.counter = &countingBLS{BLS: f.BLS}
+	f.counter = &cryptotest.CountingBLS{BLS: f.BLS}
 	f.pool = newPool(f.counter, f.State, newHeaderCache(f.counter))
 	term := f.State.Shards[0].Term
 	f.leader = term.Leader
@@ -62,10 +52,10 @@ func TestPoolVerifiesAHeaderOnceAndOnlyForAProposal(t *testing.T) {
 	for _, id := range f.others {
 		f.pool.addItems(id, newHeaderBody(f.Certify(header, f.others...)))
 	}
-	require.Zero(t, f.counter.verifyCount)
+	require.Zero(t, f.counter.VerifyCount)
 	f.pool.collectCandidates(f.State)
 	require.Len(t, f.commitCandidates(t).Headers, 1)
-	require.Equal(t, 1, f.counter.verifyCount)
+	require.Equal(t, 1, f.counter.VerifyCount)
 	require.Empty(t, f.pool.inboxes)
 	require.Empty(t, f.pool.headers.verified)
 }
@@ -93,7 +83,7 @@ func TestPoolCannotBePoisonedOrFilledByOneSender(t *testing.T) {
 			}
 			f.pool.addItems(1, newHeaderBody(valid))
 			require.Equal(t, *newHeaderBody(valid), f.commitCandidates(t))
-			require.LessOrEqual(t, f.counter.verifyCount, 2)
+			require.LessOrEqual(t, f.counter.VerifyCount, 2)
 		})
 	}
 }
@@ -153,7 +143,7 @@ func TestUnfairScoreOmittedVotesAreAggregated(t *testing.T) {
 	sample = &f.State.Shards[0].Samples[0]
 	require.True(t, sample.HasDelays)
 	require.Equal(t, sample.Committee.Size(), sample.Voted.Count())
-	require.Equal(t, 3, f.counter.verifyCount, "expected checks of the delays, the leader's votes and the omitted votes")
+	require.Equal(t, 3, f.counter.VerifyCount, "expected checks of the delays, the leader's votes and the omitted votes")
 }
 
 func TestHollowCertificateOfACachedHeaderIsRefused(t *testing.T) {
@@ -166,7 +156,7 @@ func TestHollowCertificateOfACachedHeaderIsRefused(t *testing.T) {
 	valid := f.Certify(f.NewHeader(f.State.GetHead(0)))
 	require.NoError(t, verifyProposal(1, valid))
 	require.NoError(t, verifyProposal(2, cloneValue(valid)))
-	require.Equal(t, 1, f.counter.verifyCount)
+	require.Equal(t, 1, f.counter.VerifyCount)
 
 	wrongSignature, wrongSigners := cloneValue(valid), cloneValue(valid)
 	wrongSignature.Certificate.Signature[0]++

@@ -13,25 +13,15 @@ import (
 
 const message = "block"
 
-type countingBLS struct {
-	crypto.BLS
-	verifyCount int
-}
-
-func (b *countingBLS) Verify(keys []crypto.BLSPublicKey, message []byte, signature crypto.BLSSignature) error {
-	b.verifyCount++
-	return b.BLS.Verify(keys, message, signature)
-}
-
 type fixture struct {
 	*voting.Collector
-	bls       *countingBLS
+	bls       *cryptotest.CountingBLS
 	committee protocol.Committee
 	votes     []crypto.BLSSignature // By seat.
 }
 
 func newFixture(bls crypto.BLS, seatCount int) *fixture {
-	f := &fixture{bls: &countingBLS{BLS: bls}}
+	f := &fixture{bls: &cryptotest.CountingBLS{BLS: bls}}
 	for seat := range seatCount {
 		key := crypto.NewBLSSecretKey([32]byte{byte(seat)})
 		signer := voting.NewSigner(bls, protocol.ValidatorID(1000-seat), key)
@@ -70,17 +60,17 @@ func TestCollectorVerifiesOnceAndAcceptsLateVotes(t *testing.T) {
 	f.requireNoCertificate(t, 0)
 	f.addVotes(t, 0, 2)
 	f.requireNoCertificate(t, 3)
-	require.Zero(t, f.bls.verifyCount)
+	require.Zero(t, f.bls.VerifyCount)
 
 	f.addVotes(t, 2, 3)
 	first := f.requireCertificate(t, 3)
 	require.Equal(t, first, f.requireCertificate(t, 3))
-	require.Equal(t, 1, f.bls.verifyCount)
+	require.Equal(t, 1, f.bls.VerifyCount)
 
 	f.addVotes(t, 3, 5)
 	require.Equal(t, protocol.Bitmap{0b11111}, f.requireCertificate(t, 3).Signers)
 	require.Equal(t, protocol.Bitmap{0b00111}, first.Signers)
-	require.Equal(t, 2, f.bls.verifyCount)
+	require.Equal(t, 2, f.bls.VerifyCount)
 }
 
 func TestS2CollectorCountsOneVotePerMember(t *testing.T) {
@@ -115,7 +105,7 @@ func TestCollectorIsolatesOneInvalidVoteInLogarithmicChecks(t *testing.T) {
 	f.votes[37][0]++
 	f.addVotes(t, 0, 1<<depth)
 	require.False(t, f.requireCertificate(t, 1<<depth-1).Signers.Has(37))
-	require.LessOrEqual(t, f.bls.verifyCount, 1+2*depth)
+	require.LessOrEqual(t, f.bls.VerifyCount, 1+2*depth)
 }
 
 func TestHollowCertificateIsNotBuiltFromCancellingKeys(t *testing.T) {
