@@ -11,8 +11,8 @@ import (
 )
 
 // GetFinalBlocks returns the verified blocks of shard from the height from to its head, which includes
-// every transfer that this client has seen committed. Validators keep blocks for about two epochs; for
-// older ones the error is ErrPruned.
+// every transfer that this client has seen committed. Validators keep blocks back to the shard's second
+// newest checkpoint; for older ones the error is ErrPruned.
 func (c *Client) GetFinalBlocks(ctx context.Context, shard protocol.ShardID, from protocol.Height) (blocks []*protocol.ShardBlock, err error) {
 	if int(shard) >= c.shardCount || from == 0 {
 		return nil, fmt.Errorf("shard is %d and from is %d, expected a shard below %d and a height above 0", shard, from, c.shardCount)

@@ -249,7 +249,7 @@ func (d *directory) activateMember(r *route, node *endpoint) {
 	case unhealthyIndex >= 0:
 		active[unhealthyIndex] = node
 	case len(active) < routeWidth:
-		r.active.endpoints = append(active, node)
+		r.active.endpoints = append(r.active.endpoints, node)
 	}
 }
 

@@ -20,6 +20,8 @@ const (
 	// member that accepts, up to maxTimeoutDoublings times.
 	resultTimeoutRounds = 6
 	maxTimeoutDoublings = 2
+	// balanceTimeoutRounds replaces both for a balance, which is cheap to request again.
+	balanceTimeoutRounds = 4
 	// maxRefusals is the number of members that must refuse a call before it fails. It is also the
 	// number of attempts that are made without delay.
 	maxRefusals = 4
@@ -200,6 +202,13 @@ func (r *router) scanCalls() (hasCalls bool) {
 	return len(r.calls) > 0
 }
 
+func (c *call) getResultTimeout(round time.Duration) time.Duration {
+	if c.Operation == OperationBalance {
+		return balanceTimeoutRounds * round
+	}
+	return resultTimeoutRounds * round << min(c.acceptCount, maxTimeoutDoublings)
+}
+
 func (c *call) newTimeoutError() error {
 	if c.acceptCount > 0 && c.Operation == OperationBalance {
 		return fmt.Errorf("%w: shard %d did not reflect height %d and the %d `after` tokens within %v",
@@ -220,7 +229,7 @@ func (r *router) handleResponse(from protocol.ValidatorID, response *Response) e
 	case !c.isAccepted:
 		c.isAccepted, c.dueTime = true, c.deadline // The local server is neither silent nor faulty.
 		if from != r.Self {
-			c.dueTime = r.Loop.Elapsed() + resultTimeoutRounds*r.Parameters.RootInterval<<min(c.acceptCount, maxTimeoutDoublings)
+			c.dueTime = r.Loop.Elapsed() + c.getResultTimeout(r.Parameters.RootInterval)
 		}
 		c.acceptCount++
 	}

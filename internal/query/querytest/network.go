@@ -1,0 +1,181 @@
+// Package querytest owns a simulated network of query services for tests. A script takes the role of
+// consensus: each round, it executes one block of each shard and finalizes them in one root block.
+package querytest
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/crypto/cryptotest"
+	"github.com/salvora/salvora/internal/genesis"
+	"github.com/salvora/salvora/internal/host/hosttest"
+	"github.com/salvora/salvora/internal/ledger"
+	"github.com/salvora/salvora/internal/mempool"
+	"github.com/salvora/salvora/internal/rootchain/rootchaintest"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Options configures a Network. Each zero field has a default.
+type Options struct {
+	Seed           uint64
+	ValidatorCount int                // Default 8.
+	ShardCount     int                // Default 2.
+	AccountCount   uint64             // Default 64.
+	Round          time.Duration      // Default 250 ms. An epoch has at least 16 rounds.
+	StartTime      protocol.Timestamp // Default hosttest.StartTime.
+	BLS            crypto.BLS         // Default cryptotest.NewFastBLS.
+	GetAPIURL      func(protocol.ValidatorID) string
+}
+
+// Network is the simulation. It is not thread-safe.
+type Network struct {
+	World       *hosttest.World
+	Chain       *rootchaintest.Chain
+	Nodes       []*Node
+	Shards      []*Shard
+	Transitions []*protocol.EpochTransition // By epoch.
+	// IsReshuffling lets epochs end. While it is false, the script withholds the seed.
+	IsReshuffling bool
+
+	transferCount uint64
+}
+
+// Shard is the script's chain of one shard.
+type Shard struct {
+	Executions []*ledger.Execution // Final, by height.
+	Pool       *mempool.Pool       // Shared by the shard's leaders.
+	IsFrozen   bool                // The shard produces no block.
+	Refusal    error               // If set, leaders refuse every transfer with it.
+}
+
+// GetState returns the newest final state.
+func (s *Shard) GetState() *ledger.State { return s.Executions[len(s.Executions)-1].State }
+
+// NewNetwork returns a Network at genesis. Rounds happen while the caller runs World.
+func NewNetwork(t testing.TB, options Options) *Network {
+	t.Helper()
+	validatorCount, round := cmp.Or(options.ValidatorCount, 8), cmp.Or(options.Round, 250*time.Millisecond)
+	parameters := protocol.DefaultParameters(validatorCount, cmp.Or(options.ShardCount, 2), 16*round)
+	parameters.RootInterval, parameters.BlockInterval, parameters.IdleBlockInterval = round, round, round
+	parameters.RootTimeout, parameters.LeaderTimeout = 4*round, 8*round
+	development, err := genesis.NewDevelopment(genesis.Options{
+		Seed: options.Seed, ValidatorCount: validatorCount, AccountCount: cmp.Or(options.AccountCount, 64),
+		Parameters: parameters, Timestamp: cmp.Or(options.StartTime, hosttest.StartTime),
+		GetAddresses: func(id protocol.ValidatorID) (peerAddress, apiURL string) {
+			if options.GetAPIURL != nil {
+				apiURL = options.GetAPIURL(id)
+			}
+			return fmt.Sprintf("validator-%d.invalid:1", id), apiURL
+		},
+	})
+	require.NoError(t, err)
+
+	signers := &rootchaintest.Network{Genesis: development.Genesis, BLS: options.BLS, BeaconShares: development.BeaconShares}
+	if signers.BLS == nil {
+		signers.BLS = cryptotest.NewFastBLS()
+	}
+	for _, secrets := range development.Keys {
+		signers.VotingKeys = append(signers.VotingKeys, secrets.Voting)
+	}
+	n := &Network{World: hosttest.NewWorld(options.Seed), Chain: rootchaintest.NewChain(signers)}
+	for _, state := range development.States {
+		n.Shards = append(n.Shards, &Shard{Executions: []*ledger.Execution{{State: state}}, Pool: mempool.NewPool()})
+	}
+	for id := range protocol.ValidatorID(validatorCount) {
+		n.Nodes = append(n.Nodes, newNode(n, id))
+	}
+	n.World.After(round, n.runRound)
+	return n
+}
+
+func (n *Network) runRound() {
+	root := n.Chain.State
+	var body protocol.RootBody
+	for id, shard := range n.Shards {
+		if !shard.IsFrozen {
+			execution := n.buildBlock(protocol.ShardID(id))
+			shard.Executions = append(shard.Executions, execution)
+			body.Headers = append(body.Headers, n.Chain.Certify(&execution.Block.Header))
+		}
+		if root.NextAssignment != nil {
+			body.Ready = append(body.Ready, n.Chain.SignReady(protocol.ShardID(id)))
+		}
+	}
+	if n.IsReshuffling && root.NextAssignment == nil {
+		body.Seed = n.Chain.SignSeed(root.Epoch + 1)
+	}
+	update := n.Chain.CommitAt(n.Chain.Genesis.Timestamp.Add(n.World.Elapsed()), &body)
+	if len(update.Block.Body.Headers) != len(body.Headers) {
+		panic("querytest: the root refused a scripted header")
+	}
+	if update.Block.Header.Kind == protocol.RootClosing {
+		n.Transitions = append(n.Transitions, &protocol.EpochTransition{Proof: *update.Proof, Next: *update.State.Assignment.Root})
+	}
+	for _, node := range n.Nodes {
+		n.World.After(node.RootDelay, func() { node.Loop.Post(func() { node.observeRoot(update) }) })
+	}
+	n.World.After(root.Parameters.RootInterval, n.runRound)
+}
+
+func (n *Network) buildBlock(id protocol.ShardID) *ledger.Execution {
+	root, shard := n.Chain.State, n.Shards[id]
+	record := root.Shards[id]
+	draft := ledger.Draft{
+		Epoch: record.Term.Epoch, Term: record.Term.Number, Closing: record.Successor != nil,
+		Transfers: shard.Pool.Take(protocol.MaxBlockPayments),
+	}
+	for source, cursor := range record.Head.Cursors {
+		head := root.Shards[source].Head
+		if cursor < head.Sent[id] {
+			delivery, _ := n.Shards[source].Executions[head.Height].State.GetDelivery(id, cursor, protocol.MaxBlockCredits/len(n.Shards))
+			draft.Deliveries = append(draft.Deliveries, delivery)
+		}
+	}
+	execution, _ := shard.GetState().Build(root, draft)
+	return execution
+}
+
+// RunRounds runs the world for count rounds.
+func (n *Network) RunRounds(count int) {
+	n.World.RunFor(time.Duration(count) * n.Chain.State.Parameters.RootInterval)
+}
+
+// GetMembers returns the nodes of shard's committee in the current epoch.
+func (n *Network) GetMembers(shard protocol.ShardID) (nodes []*Node) {
+	for _, id := range n.Chain.State.Assignment.Shards[shard].Members {
+		nodes = append(nodes, n.Nodes[id])
+	}
+	return nodes
+}
+
+// GetAccount returns the key of the development account at index among those of shard.
+func (n *Network) GetAccount(shard protocol.ShardID, index int) *protocol.SigningKey {
+	for number := uint64(0); ; number++ {
+		if key := protocol.DeriveDevelopmentKey(number); n.Chain.State.Slots.GetOwner(key.Public()) == shard {
+			if index--; index < 0 {
+				return key
+			}
+		}
+	}
+}
+
+// NewTransfer returns a signed transfer with a new id, valid for a minute. edits run before it is signed.
+func (n *Network) NewTransfer(payer, payee *protocol.SigningKey, amount protocol.Amount, edits ...func(*protocol.Transfer)) *protocol.Transfer {
+	transfer := &protocol.Transfer{
+		Network: n.Chain.State.Network, Payer: payer.Public(), ValidUntil: n.Chain.State.Timestamp.Add(time.Minute),
+		Payments: []protocol.Payment{{Payee: payee.Public(), Amount: amount}},
+	}
+	n.transferCount++
+	binary.BigEndian.PutUint64(transfer.ID[:], n.transferCount)
+	for _, edit := range edits {
+		edit(transfer)
+	}
+	transfer.Sign(payer)
+	return transfer
+}
