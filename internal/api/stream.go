@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -20,6 +21,9 @@ const (
 	maxQueuedReports = 4096
 	maxQueuedEvents  = 1 << 16
 )
+
+// streamIdleTimeout frees the slot of a stream that gets no message. All of its transfers have ended by then.
+const streamIdleTimeout = 2 * query.MaxTimeout
 
 type submitStream = connect.BidiStream[salvorav1.SubmitStreamRequest, salvorav1.SubmitStreamResponse]
 
@@ -78,7 +82,11 @@ func (s *service) receiveBatches(ctx context.Context, stream *submitStream, queu
 			}
 		}}), nil)
 	})
-	for err == nil {
+	idleTimer := time.AfterFunc(streamIdleTimeout, func() {
+		queue.cancel(fmt.Errorf("%w: the stream got no message for %v", context.DeadlineExceeded, streamIdleTimeout))
+	})
+	defer idleTimer.Stop()
+	for ; err == nil; idleTimer.Reset(streamIdleTimeout) {
 		var request *salvorav1.SubmitStreamRequest
 		if request, err = stream.Receive(); errors.Is(err, io.EOF) {
 			s.QueryLoop.Post(func() { follower.NotifyWhenIdle(func() { close(queue.reports) }) })

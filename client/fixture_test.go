@@ -1,0 +1,114 @@
+package client_test
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/api/apitest"
+	"github.com/salvora/salvora/internal/query/querytest"
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
+	"github.com/salvora/salvora/protocol"
+)
+
+const initialBalance = protocol.DevelopmentBalance
+
+// fixture is a running network with a payer in shard 0 and a payee in shard 1.
+type fixture struct {
+	*apitest.Network
+	t            *testing.T
+	ctx          context.Context
+	payer, payee *protocol.SigningKey
+
+	overrides     sync.Map // From procedure to the http.Handler that replaces it at validator 0.
+	streamedNodes sync.Map // The validators that have received a SubmitStream call.
+}
+
+func newFixture(t *testing.T, options querytest.Options) *fixture {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	t.Cleanup(cancel)
+	f := &fixture{t: t, ctx: ctx}
+	f.Network = apitest.NewNetwork(t, apitest.Options{Options: options, WrapHandler: func(id protocol.ValidatorID, next http.Handler) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == salvorav1connect.LedgerServiceSubmitStreamProcedure {
+				f.streamedNodes.Store(id, true)
+			}
+			if override, found := f.overrides.Load(request.URL.Path); found && id == 0 {
+				override.(http.Handler).ServeHTTP(writer, request)
+			} else {
+				next.ServeHTTP(writer, request)
+			}
+		})
+	}})
+	f.payer, f.payee = f.GetAccount(0, 0), f.GetAccount(1, 0)
+	return f
+}
+
+func (f *fixture) newClient(options client.Options) *client.Client {
+	options.Genesis = f.Genesis
+	c, err := client.New(options)
+	require.NoError(f.t, err)
+	f.t.Cleanup(c.Close)
+	return c
+}
+
+// newEntryClient returns a client that uses only the given validators, in that order.
+func (f *fixture) newEntryClient(ids ...protocol.ValidatorID) *client.Client {
+	options := client.Options{DisableDirect: true}
+	for _, id := range ids {
+		options.URLs = append(options.URLs, f.GetURL(id))
+	}
+	return f.newClient(options)
+}
+
+func (f *fixture) newHonestService() salvorav1connect.LedgerServiceClient {
+	return salvorav1connect.NewLedgerServiceClient(http.DefaultClient, f.GetURL(1))
+}
+
+func (f *fixture) newTimeout(timeout time.Duration) context.Context {
+	ctx, cancel := context.WithTimeout(f.ctx, timeout)
+	f.t.Cleanup(cancel)
+	return ctx
+}
+
+func (f *fixture) requireBalance(c *client.Client, key *protocol.SigningKey, expected protocol.Amount, after ...protocol.Token) client.Balance {
+	f.t.Helper()
+	balance, err := c.GetBalance(f.ctx, key.Public(), after...)
+	require.NoError(f.t, err)
+	require.Equal(f.t, expected, balance.Amount)
+	return balance
+}
+
+func (f *fixture) waitUntil(condition func(*querytest.Network) bool) {
+	f.t.Helper()
+	require.Eventually(f.t, func() (holds bool) {
+		f.Do(func(simulation *querytest.Network) { holds = condition(simulation) })
+		return holds
+	}, time.Minute, 10*time.Millisecond)
+}
+
+func overrideUnary[Request, Response any](f *fixture, procedure string, answer func(context.Context, *Request) (*Response, error)) {
+	f.overrides.Store(procedure, connect.NewUnaryHandlerSimple(procedure, answer))
+}
+
+// overrideStream makes validator 0 answer each stream message with response, or not at all if it is nil.
+func (f *fixture) overrideStream(response *salvorav1.SubmitStreamResponse) {
+	const procedure = salvorav1connect.LedgerServiceSubmitStreamProcedure
+	f.overrides.Store(procedure, connect.NewBidiStreamHandler(procedure,
+		func(_ context.Context, stream *connect.BidiStream[salvorav1.SubmitStreamRequest, salvorav1.SubmitStreamResponse]) (err error) {
+			for err == nil {
+				if _, err = stream.Receive(); err == nil && response != nil {
+					err = stream.Send(response)
+				}
+			}
+			return err
+		}))
+}
