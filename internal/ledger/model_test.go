@@ -52,7 +52,7 @@ func drawSubset[T any](t *rapid.T, items []T) []T {
 	return rapid.Permutation(items).Draw(t, "order")[rapid.IntRange(0, len(items)).Draw(t, "dropCount"):]
 }
 
-func (m *ledgerModel) SubmitTransfers(t *rapid.T) {
+func (m *ledgerModel) submitTransfers(t *rapid.T) {
 	addresses := rapid.SampledFrom(m.addresses)
 	for range rapid.IntRange(1, 6).Draw(t, "transferCount") {
 		payer := ledgertest.Account{Key: m.network.Accounts[0][0].Key, Address: addresses.Draw(t, "payer")}
@@ -65,18 +65,18 @@ func (m *ledgerModel) SubmitTransfers(t *rapid.T) {
 	}
 }
 
-func (m *ledgerModel) AdvanceRoot(t *rapid.T) {
+func (m *ledgerModel) advanceRoot(t *rapid.T) {
 	m.network.Root.AddBlock(time.Duration(rapid.IntRange(0, 20).Draw(t, "seconds")) * time.Second)
 	m.network.Root.Busy = map[protocol.ShardID]bool{m.drawShard(t): rapid.Bool().Draw(t, "busy")}
 }
 
-func (m *ledgerModel) RestoreSnapshot(t *rapid.T) {
+func (m *ledgerModel) restoreSnapshot(t *rapid.T) {
 	state := &m.network.States[m.drawShard(t)]
 	*state = importChunks(t, m.network.Config, (*state).Header(), encodeChunks(*state))
 }
 
-// CommitBlock builds two competing blocks, and finalizes the first.
-func (m *ledgerModel) CommitBlock(t *rapid.T) {
+// commitBlock builds two competing blocks, and finalizes the first.
+func (m *ledgerModel) commitBlock(t *rapid.T) {
 	n, shard := m.network, m.drawShard(t)
 	m.deliveries = append(m.deliveries, n.GetDeliveries(shard)...)
 	parent, draft := n.States[shard], ledger.Draft{Deliveries: drawSubset(t, m.deliveries), Transfers: drawSubset(t, m.transfers)}
@@ -99,6 +99,7 @@ func (m *ledgerModel) CommitBlock(t *rapid.T) {
 	require.Equal(t, expected.Transfers, execution.Block.Body.Transfers)
 	require.Equal(t, expected.Results, execution.Block.Body.Results)
 	n.FinalizeBlock(execution)
+	m.auditShards(t)
 }
 
 func (m *ledgerModel) getFee(transfer *protocol.Transfer) protocol.Amount {
@@ -137,8 +138,8 @@ func (m *ledgerModel) applyTransfer(parent *protocol.ShardHeader, transfer *prot
 	return protocol.ResultCommitted
 }
 
-// Check audits the snapshots of all shards (P2), and compares each proved balance with the model.
-func (m *ledgerModel) Check(t *rapid.T) {
+// auditShards sums the snapshots of all shards (P2), and compares each proved balance with the model.
+func (m *ledgerModel) auditShards(t *rapid.T) {
 	n, sum := m.network, protocol.Amount(0)
 	audited := map[protocol.Hash]protocol.Amount{}
 	for source, state := range n.States {
@@ -168,5 +169,13 @@ func (m *ledgerModel) Check(t *rapid.T) {
 }
 
 func TestP2SupplyIsConservedAcrossShards(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) { t.Repeat(rapid.StateMachineActions(newLedgerModel(t))) })
+	rapid.Check(t, func(t *rapid.T) {
+		m := newLedgerModel(t)
+		t.Repeat(map[string]func(*rapid.T){
+			"submit transfers": m.submitTransfers,
+			"advance root":     m.advanceRoot,
+			"restore snapshot": m.restoreSnapshot,
+			"commit block":     m.commitBlock,
+		})
+	})
 }
