@@ -125,9 +125,9 @@ func (r *recorder) requireStatuses(transfer *protocol.Transfer, expected ...rece
 	return r.events[hash][len(expected)-1]
 }
 
-func (r *recorder) requireSettled(transfer *protocol.Transfer) query.Event {
+func (r *recorder) requireSettled(transfer *protocol.Transfer) {
 	r.f.t.Helper()
-	return r.requireStatuses(transfer, receipt.StatusCommitted, receipt.StatusSettled)
+	r.requireStatuses(transfer, receipt.StatusCommitted, receipt.StatusSettled)
 }
 
 // awaitResult runs the world until the callback-style call start has finished.
