@@ -66,6 +66,15 @@ func (c *Cluster) GetStatus(ctx context.Context) (*Status, error) {
 	return status, nil
 }
 
+// QueryValidators returns the statuses of the validators at indices, without their Committee.
+func (c *Cluster) QueryValidators(ctx context.Context, indices []int) []ValidatorStatus {
+	validators := make([]Validator, len(indices))
+	for position, index := range indices {
+		validators[position] = c.Validators[index]
+	}
+	return c.queryValidators(ctx, validators)
+}
+
 func (c *Cluster) queryValidators(ctx context.Context, validators []Validator) []ValidatorStatus {
 	statuses := make([]ValidatorStatus, len(validators))
 	var requests errgroup.Group

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -14,6 +13,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/salvora/salvora/internal/storage"
+	"github.com/salvora/salvora/internal/tomlconfig"
 )
 
 // Config is a validator's configuration file. docs/cli.md describes each key.
@@ -54,17 +54,8 @@ func (c *Config) WriteFile(path string) error {
 }
 
 func parseConfig(data []byte, directory string) (*Config, error) {
-	const byteOrderMark = "\uFEFF"
 	var config Config
-	decoder := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte(byteOrderMark))))
-	if err := decoder.DisallowUnknownFields().Decode(&config); err != nil {
-		if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-			line, _ := unknown.Errors[0].Position()
-			return nil, fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
-		}
-		if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
-			return nil, fmt.Errorf("invalid TOML:\n%s", invalid.String())
-		}
+	if err := tomlconfig.Decode(data, &config); err != nil {
 		return nil, err
 	}
 	_, levelErr := config.parseLogLevel()
