@@ -1,0 +1,97 @@
+package shard
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/voting"
+	"github.com/salvora/salvora/protocol"
+)
+
+// certifier collects the votes on this validator's proposals. It outlives terms and replicas,
+// because late votes on a sample block are evidence too.
+type certifier struct {
+	*environment
+	tallies map[protocol.BlockReference]*tally
+}
+
+// tally holds the votes on one block.
+type tally struct {
+	block       protocol.BlockReference
+	committee   *protocol.Committee
+	votes       *voting.Collector
+	proposed    time.Duration
+	delays      []uint16                    // In milliseconds, by seat; 0 without a vote.
+	onCertified func(*protocol.Certificate) // Nil once called.
+}
+
+func (t *tally) isCertified() bool { return t.onCertified == nil }
+
+func (t *tally) listMissingVoters() []protocol.ValidatorID {
+	return slices.DeleteFunc(slices.Clone(t.committee.Members), t.votes.Has)
+}
+
+// getReportDelay returns how long a leader collects the votes on a sample block.
+func getReportDelay(parameters *protocol.Parameters) time.Duration { return parameters.LeaderTimeout }
+
+func newCertifier(env *environment) *certifier {
+	return &certifier{environment: env, tallies: make(map[protocol.BlockReference]*tally)}
+}
+
+func (c *certifier) openTally(
+	block protocol.BlockReference, committee *protocol.Committee, isSample bool, onCertified func(*protocol.Certificate),
+) *tally {
+	t := &tally{
+		block:       block,
+		committee:   committee,
+		votes:       voting.NewCollector(c.Signer.BLS(), committee, c.network.ShardVoteMessage(block)),
+		proposed:    c.Loop.Elapsed(),
+		delays:      make([]uint16, committee.Size()),
+		onCertified: onCertified,
+	}
+	c.tallies[block] = t
+	c.Loop.After(getReportDelay(c.parameters), func() { c.closeTally(t, isSample) })
+	return t
+}
+
+// closeTally waits until the block is certified or its term has ended.
+func (c *certifier) closeTally(t *tally, isSample bool) {
+	if _, isOpen := c.root.Shards[t.block.Shard].FindTerm(t.block.Term); isOpen && !t.isCertified() {
+		c.Loop.After(getReportDelay(c.parameters), func() { c.closeTally(t, isSample) })
+		return
+	}
+	delete(c.tallies, t.block)
+	if !isSample || !t.isCertified() {
+		return
+	}
+	if votes, ok := t.votes.Certify(1); ok {
+		for seat := range t.delays {
+			if !votes.Signers.Has(seat) {
+				t.delays[seat] = 0
+			}
+		}
+		signature := c.Signer.Sign(c.network.DelayReportMessage(t.block, t.delays))
+		c.SubmitToRoot(&protocol.RootBody{Reports: []*protocol.VoteReport{
+			{Block: t.block, Votes: *votes, Delays: t.delays, LeaderSignature: signature},
+		}})
+	}
+}
+
+func (c *certifier) handleVote(from protocol.ValidatorID, vote *Vote) error {
+	t := c.tallies[vote.Block]
+	if t == nil || !t.votes.Add(from, vote.Signature) {
+		return nil
+	}
+	seat, _ := t.committee.FindSeat(from)
+	t.delays[seat] = uint16(min((c.Loop.Elapsed()-t.proposed).Milliseconds()+1, math.MaxUint16))
+	if t.isCertified() {
+		return nil
+	}
+	if certificate, ok := t.votes.Certify(protocol.ShardQuorum(t.committee.Size())); ok {
+		onCertified := t.onCertified
+		t.onCertified = nil
+		onCertified(certificate)
+	}
+	return nil
+}

@@ -1,0 +1,102 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/protocol"
+)
+
+// maxRootStates bounds the recent root states against which a proposal can be validated.
+const maxRootStates = 64
+
+// environment is what all roles of one validator share: its dependencies and its view of the root.
+type environment struct {
+	Config
+	self       protocol.ValidatorID
+	network    protocol.NetworkID
+	parameters *protocol.Parameters
+
+	root        *rootchain.State
+	recentRoots []*rootchain.State // Ascending by height, ending with root.
+	// syncedRoot is newer than every root state that an earlier process can have seen, and nil until
+	// the validator has caught up. It bounds what that process can have signed (S6).
+	syncedRoot *rootchain.State
+}
+
+func (e *environment) observeRoot(update *rootchain.Update) {
+	e.root = update.State
+	if len(e.recentRoots) == maxRootStates {
+		e.recentRoots = slices.Delete(e.recentRoots, 0, 1)
+	}
+	e.recentRoots = append(e.recentRoots, e.root)
+	if e.syncedRoot == nil && update.SyncedHeight != 0 && e.root.Height >= update.SyncedHeight {
+		e.syncedRoot = e.root
+	}
+}
+
+func (e *environment) findRoot(height protocol.RootHeight) (*rootchain.State, bool) {
+	for _, root := range slices.Backward(e.recentRoots) {
+		if root.Height == height {
+			return root, true
+		}
+	}
+	return nil, false
+}
+
+func (e *environment) checkShard(shard protocol.ShardID) error {
+	if int(shard) >= e.parameters.ShardCount {
+		return fmt.Errorf("shard %d is not one of the %d shards", shard, e.parameters.ShardCount)
+	}
+	return nil
+}
+
+// isFreshTerm reports whether the term was announced after this validator caught up (S6).
+func (e *environment) isFreshTerm(shard protocol.ShardID, term protocol.TermNumber) bool {
+	return e.syncedRoot != nil && term > getNewestTerm(e.syncedRoot.Shards[shard]).Number
+}
+
+// isFreshBlock reports whether no earlier process of this validator can have voted at the term and
+// height of block. Every vote is within MaxPipelineDepth of a head that the voter knew (S6).
+func (e *environment) isFreshBlock(block protocol.BlockReference) bool {
+	return e.isFreshTerm(block.Shard, block.Term) ||
+		e.syncedRoot != nil && !isWithinPipeline(e.syncedRoot, block.Shard, block.Height)
+}
+
+// signAlone returns the certificate of this validator's own signature, if it has a seat in committee.
+func (e *environment) signAlone(committee *protocol.Committee, message []byte) (protocol.Certificate, bool) {
+	seat, isMember := committee.FindSeat(e.self)
+	if !isMember {
+		return protocol.Certificate{}, false
+	}
+	signers := protocol.NewBitmap(committee.Size())
+	signers.Set(seat)
+	return protocol.Certificate{Signers: signers, Signature: e.Signer.Sign(message)}, true
+}
+
+func isWithinPipeline(root *rootchain.State, shard protocol.ShardID, height protocol.Height) bool {
+	return height <= root.GetHead(shard).Height+protocol.MaxPipelineDepth
+}
+
+func hasSeat(committee *protocol.Committee, id protocol.ValidatorID) bool {
+	_, found := committee.FindSeat(id)
+	return found
+}
+
+// listTerms returns the current term, followed by its successor if one is announced.
+func listTerms(record *rootchain.ShardRecord) []*rootchain.Term {
+	if record.Successor == nil {
+		return []*rootchain.Term{&record.Term}
+	}
+	return []*rootchain.Term{&record.Term, record.Successor}
+}
+
+func getNewestTerm(record *rootchain.ShardRecord) *rootchain.Term {
+	terms := listTerms(record)
+	return terms[len(terms)-1]
+}
+
+func listLeaders(record *rootchain.ShardRecord) []protocol.ValidatorID {
+	return slices.Compact([]protocol.ValidatorID{record.Term.Leader, getNewestTerm(record).Leader})
+}

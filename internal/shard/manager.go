@@ -1,0 +1,126 @@
+// Package shard owns the certification of shard blocks: proposing, relaying, voting, timing out
+// leaders and moving credits between committees. The root chain alone makes a block final (S3).
+//
+// A validator runs one replica for each shard that it serves or is about to serve, all on the shard
+// loop. docs/consensus.md describes the protocol.
+package shard
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/host"
+	"github.com/salvora/salvora/internal/ledger"
+	"github.com/salvora/salvora/internal/mempool"
+	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/internal/statesync"
+	"github.com/salvora/salvora/internal/storage"
+	"github.com/salvora/salvora/internal/voting"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Config holds the dependencies of a Manager. Every callback but LoadGenesis runs on Loop.
+type Config struct {
+	Loop         host.Host
+	FS           storage.FS
+	Ledger       *ledger.Config
+	Signer       *voting.Signer
+	Identity     *crypto.SigningKey
+	LoadGenesis  func(protocol.ShardID) (*ledger.State, error)
+	SubmitToRoot func(*protocol.RootBody)
+	// OnFinal receives each durable final state of an open shard. Block is nil after a snapshot.
+	OnFinal func(*ledger.Execution)
+	// OnClose reports that the validator has left a shard.
+	OnClose func(protocol.ShardID)
+}
+
+// Manager opens and closes replicas as the assignment changes, and routes messages to them.
+type Manager struct {
+	env       *environment
+	store     *statesync.Service
+	inbox     *deferringHost
+	certifier *certifier
+	replicas  []*replica // By shard; nil where closed.
+	peers     []protocol.ValidatorID
+}
+
+// New recovers the validator's shard data. The Manager is idle until ObserveRoot is called.
+func New(config Config) (*Manager, error) {
+	env := &environment{Config: config, self: config.Signer.ID(), network: config.Ledger.Network, parameters: &config.Ledger.Parameters}
+	store, err := statesync.NewService(config.Loop, config.FS, env.self, config.Ledger, config.LoadGenesis)
+	if err != nil {
+		return nil, fmt.Errorf("recover shard data: %w", err)
+	}
+	m := &Manager{
+		env:       env,
+		store:     store,
+		inbox:     newDeferringHost(config.Loop, env.parameters.RootTimeout),
+		certifier: newCertifier(env),
+		replicas:  make([]*replica, env.parameters.ShardCount),
+	}
+	routeMessages(m, func(p *Proposal) protocol.ShardID { return p.Block.Header.Shard }, (*replica).handleProposal)
+	routeMessages(m, func(h *Handover) protocol.ShardID { return h.Closing.Header.Shard }, (*replica).handleHandover)
+	routeMessages(m, func(p *CreditPush) protocol.ShardID { return p.Destination }, (*replica).handleCreditPush)
+	routeMessages(m, func(p *CreditPull) protocol.ShardID { return p.Source }, (*replica).handleCreditPull)
+	routeMessages(m, func(f *mempool.Forward) protocol.ShardID { return f.Shard }, (*replica).handleForward)
+	host.Handle(config.Loop, m.certifier.handleVote)
+	return m, nil
+}
+
+// routeMessages passes each message of type T to the replica of the shard that it names.
+func routeMessages[T any, P interface {
+	*T
+	host.Message
+}](m *Manager, getShard func(P) protocol.ShardID, handle func(*replica, protocol.ValidatorID, P) error) {
+	host.Handle(m.inbox, func(from protocol.ValidatorID, message P) error {
+		shard := getShard(message)
+		if err := m.env.checkShard(shard); err != nil {
+			return err
+		}
+		if m.replicas[shard] == nil {
+			return errEarly
+		}
+		return handle(m.replicas[shard], from, message)
+	})
+}
+
+// ObserveRoot takes each final root state, in order.
+func (m *Manager) ObserveRoot(update *rootchain.Update) {
+	m.env.observeRoot(update)
+	m.store.ObserveRoot(update.State)
+	var peers []protocol.ValidatorID
+	for index, r := range m.replicas {
+		shard := protocol.ShardID(index)
+		switch {
+		case m.isAssigned(shard):
+			if r == nil {
+				r = openReplica(m.env, m.store, m.certifier, shard)
+				m.replicas[shard] = r
+			}
+			r.observeRoot()
+			peers = append(peers, r.listPeers()...)
+		case r != nil:
+			r.close()
+			m.replicas[shard] = nil
+		}
+	}
+	if !slices.Equal(peers, m.peers) {
+		m.peers = peers
+		m.env.Loop.KeepConnected("shard", peers)
+	}
+	m.inbox.retryMessages()
+}
+
+// isAssigned includes the current term's committee, because a term can outlive its epoch.
+func (m *Manager) isAssigned(shard protocol.ShardID) bool {
+	root, self := m.env.root, m.env.self
+	return hasSeat(root.Shards[shard].Term.Committee, self) ||
+		hasSeat(root.Assignment.Shards[shard], self) ||
+		root.NextAssignment != nil && hasSeat(root.NextAssignment.Shards[shard], self)
+}
+
+// ReadFinalBlocks returns stored final blocks, as statesync.Service.ReadFinalBlocks does.
+func (m *Manager) ReadFinalBlocks(shard protocol.ShardID, from protocol.Height, maxBytes int) []*protocol.ShardBlock {
+	return m.store.ReadFinalBlocks(shard, from, maxBytes)
+}

@@ -1,0 +1,91 @@
+package shard
+
+import (
+	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/host"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Message kinds.
+const (
+	KindProposal = host.KindBaseShard + iota
+	KindVote
+	KindHandover
+	KindCreditPush
+	KindCreditPull
+)
+
+// Proposal carries a block down the relay tree.
+type Proposal struct {
+	Block *protocol.ShardBlock
+	// Signature is the leader's, on ShardProposalMessage. It uses the identity key, because every
+	// member checks it and an Ed25519 check costs a small fraction of a pairing.
+	Signature [64]byte
+}
+
+// Kind implements host.Message.
+func (*Proposal) Kind() host.Kind { return KindProposal }
+
+// Code implements codec.Value.
+func (p *Proposal) Code(c *codec.Codec) {
+	codec.Required(c, &p.Block)
+	c.Fixed(p.Signature[:])
+}
+
+// Vote is a member's signature on ShardVoteMessage, sent to the block's leader.
+type Vote struct {
+	Block     protocol.BlockReference
+	Signature crypto.BLSSignature
+}
+
+// Kind implements host.Message.
+func (*Vote) Kind() host.Kind { return KindVote }
+
+// Code implements codec.Value.
+func (v *Vote) Code(c *codec.Codec) {
+	v.Block.Code(c)
+	v.Signature.Code(c)
+}
+
+// Handover gives the successor a certified closing block, on which it may build before finality.
+type Handover struct {
+	Closing protocol.CertifiedHeader
+}
+
+// Kind implements host.Message.
+func (*Handover) Kind() host.Kind { return KindHandover }
+
+// Code implements codec.Value.
+func (h *Handover) Code(c *codec.Codec) { h.Closing.Code(c) }
+
+// CreditPush carries credits to the leader of Destination, unasked or in answer to a CreditPull.
+type CreditPush struct {
+	Destination protocol.ShardID
+	Delivery    *protocol.Delivery
+}
+
+// Kind implements host.Message.
+func (*CreditPush) Kind() host.Kind { return KindCreditPush }
+
+// Code implements codec.Value.
+func (p *CreditPush) Code(c *codec.Codec) {
+	codec.Uint(c, &p.Destination)
+	codec.Required(c, &p.Delivery)
+}
+
+// CreditPull asks a member of Source for the final credits from position Start of a stream.
+type CreditPull struct {
+	Source, Destination protocol.ShardID
+	Start               protocol.Position
+}
+
+// Kind implements host.Message.
+func (*CreditPull) Kind() host.Kind { return KindCreditPull }
+
+// Code implements codec.Value.
+func (p *CreditPull) Code(c *codec.Codec) {
+	codec.Uint(c, &p.Source)
+	codec.Uint(c, &p.Destination)
+	codec.Uint(c, &p.Start)
+}

@@ -1,0 +1,185 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/ledger"
+	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/internal/statesync"
+	"github.com/salvora/salvora/protocol"
+)
+
+// pipeline holds a shard's proposed blocks until they are final or obsolete, and executes them (S1).
+// It accepts one block for each term and height, within MaxPipelineDepth of the final head.
+type pipeline struct {
+	*environment
+	shard   protocol.ShardID
+	chain   *statesync.Chain
+	voter   *voter
+	entries []*entry
+}
+
+// entry is an authenticated proposal.
+type entry struct {
+	block     *protocol.ShardBlock
+	reference protocol.BlockReference
+	view      *rootchain.State // At the block's RootHeight.
+	term      *rootchain.Term
+
+	isProcessed bool
+	state       *ledger.State // Set once the block is validated, executed and durable.
+}
+
+func (p *pipeline) addProposal(from protocol.ValidatorID, proposal *Proposal) error {
+	header := &proposal.Block.Header
+	if header.RootHeight > p.root.Height {
+		return errEarly
+	}
+	reference := header.Reference()
+	view, isRecent := p.findRoot(header.RootHeight)
+	if !isRecent || p.isObsolete(reference) {
+		return nil
+	}
+	term, isOpen := view.Shards[p.shard].FindTerm(header.Term)
+	if !isOpen {
+		return fmt.Errorf("term %d of shard %d is not open at root height %d", header.Term, p.shard, view.Height)
+	}
+	if slices.ContainsFunc(p.entries, func(e *entry) bool { return hasSameTermAndHeight(e.reference, reference) }) {
+		if from == term.Leader {
+			p.voter.resendVote(reference, from)
+		}
+		return nil
+	}
+	e := &entry{block: proposal.Block, reference: reference, view: view, term: term}
+	if err := p.checkProposal(e, proposal.Signature); err != nil {
+		return fmt.Errorf("proposal for shard %d, height %d: %w", p.shard, header.Height, err)
+	}
+	p.entries = append(p.entries, e)
+	if children := newRelayTree(view, term).getChildren(p.self); len(children) > 0 {
+		p.Loop.Send(proposal, children...)
+	}
+	return nil
+}
+
+// checkProposal checks all that needs no ledger state, so that a relay cannot substitute a body.
+func (p *pipeline) checkProposal(e *entry, signature [64]byte) error {
+	header, leader := &e.block.Header, e.view.Validators[e.term.Leader].Identity
+	switch {
+	case !crypto.VerifySignature(leader, p.network.ShardProposalMessage(e.reference), signature):
+		return fmt.Errorf("signature is not from leader %d", e.term.Leader)
+	case header.Epoch != e.term.Epoch:
+		return fmt.Errorf("epoch is %d, expected %d", header.Epoch, e.term.Epoch)
+	case !isWithinPipeline(e.view, p.shard, header.Height):
+		return fmt.Errorf("height is more than %d above the final head", protocol.MaxPipelineDepth)
+	}
+	return e.block.CheckPayload()
+}
+
+// isObsolete reports whether a block can never become final, or is far enough behind to be fetched.
+func (p *pipeline) isObsolete(block protocol.BlockReference) bool {
+	record := p.root.Shards[p.shard]
+	if block.Height > record.Head.Height {
+		return block.Term < record.Term.Number
+	}
+	final := p.chain.GetFinalState()
+	return block.Height+protocol.MaxPipelineDepth <= record.Head.Height ||
+		final != nil && block.Height <= final.Header().Height
+}
+
+func (p *pipeline) pruneEntries() {
+	p.entries = slices.DeleteFunc(p.entries, func(e *entry) bool { return p.isObsolete(e.reference) })
+}
+
+// findState returns the final state or the validated non-final state whose header has hash, or nil.
+func (p *pipeline) findState(hash protocol.Hash) *ledger.State {
+	if final := p.chain.GetFinalState(); final != nil && final.HeaderHash() == hash {
+		return final
+	}
+	for _, e := range p.entries {
+		if e.reference.Hash == hash {
+			return e.state
+		}
+	}
+	return nil
+}
+
+// extendsHead reports whether state is the root's head of the shard or a descendant of it.
+func (p *pipeline) extendsHead(state *ledger.State) bool {
+	headHash := p.root.Shards[p.shard].HeadHash
+	for state != nil && state.HeaderHash() != headHash {
+		state = p.findState(state.Header().Parent)
+	}
+	return state != nil
+}
+
+// executeNext processes one proposal whose parent state is known, and reports whether there was one.
+func (p *pipeline) executeNext() bool {
+	for _, e := range p.entries {
+		if e.isProcessed || p.isObsolete(e.reference) {
+			continue
+		}
+		if parent := p.findState(e.block.Header.Parent); parent != nil {
+			e.isProcessed = true
+			if err := p.executeEntry(parent, e); err != nil {
+				p.Loop.Logger().Warn("refused an invalid block", "leader", e.term.Leader, "error", err)
+			}
+			return true
+		}
+	}
+	return false
+}
+
+func (p *pipeline) executeEntry(parent *ledger.State, e *entry) error {
+	// A decided height needs no vote, so a lagging member skips validation. The chain adopts a
+	// staged block only if it is the final one.
+	isDecided := e.reference.Height <= p.root.GetHead(p.shard).Height
+	if !isDecided {
+		if err := validateBlock(parent, e); err != nil {
+			return err
+		}
+	}
+	execution, err := parent.Execute(e.block)
+	if err != nil {
+		return err
+	}
+	if isDecided {
+		p.chain.Stage(execution)
+	} else {
+		p.persistAndVote(e, execution)
+	}
+	return nil
+}
+
+// addOwnBlock takes a block that this validator built from verified transfers.
+func (p *pipeline) addOwnBlock(term *rootchain.Term, execution *ledger.Execution) {
+	e := &entry{block: execution.Block, reference: execution.Block.Header.Reference(), view: p.root, term: term, isProcessed: true}
+	p.entries = append(p.entries, e)
+	p.persistAndVote(e, execution)
+}
+
+// persistAndVote votes only after the fsync (S1).
+func (p *pipeline) persistAndVote(e *entry, execution *ledger.Execution) {
+	if p.chain.Stage(execution) {
+		e.state = execution.State
+		p.voter.castVote(e.reference, e.term.Committee, e.term.Leader)
+	}
+}
+
+func validateBlock(parent *ledger.State, e *entry) error {
+	if previous := parent.Header(); previous.Term > e.reference.Term || previous.Closing && previous.Term == e.reference.Term {
+		return fmt.Errorf("term %d ended before height %d", e.reference.Term, e.reference.Height)
+	}
+	if err := parent.Validate(e.view, e.block); err != nil {
+		return err
+	}
+	return verifyPayerSignatures(e.block)
+}
+
+func verifyPayerSignatures(block *protocol.ShardBlock) error {
+	if invalid := protocol.VerifySignatures(block.Body.Transfers); len(invalid) > 0 {
+		return fmt.Errorf("transfer %d at height %d: %w", invalid[0], block.Header.Height, protocol.ErrInvalidSignature)
+	}
+	return nil
+}

@@ -1,0 +1,191 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/salvora/salvora/internal/ledger"
+	"github.com/salvora/salvora/internal/mempool"
+	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/internal/statesync"
+	"github.com/salvora/salvora/protocol"
+)
+
+// replica joins the roles that a validator has in one shard. A learner's roles are all idle.
+type replica struct {
+	*environment
+	shard     protocol.ShardID
+	certifier *certifier
+	pipeline  *pipeline
+	voter     *voter
+	watchdog  watchdog
+	leaders   []*leader // For the current term and its successor, where this validator leads them.
+
+	readyEpoch  protocol.Epoch // The latest epoch for which readiness was reported.
+	isScheduled bool
+	isClosed    bool
+}
+
+func openReplica(env *environment, store *statesync.Service, certifier *certifier, shard protocol.ShardID) *replica {
+	r := &replica{environment: env, shard: shard, certifier: certifier, voter: &voter{environment: env}}
+	r.pipeline = &pipeline{environment: env, shard: shard, chain: store.Open(shard, r.observeFinal), voter: r.voter}
+	return r
+}
+
+func (r *replica) close() {
+	r.isClosed = true
+	r.pipeline.chain.Close()
+	for _, l := range r.leaders {
+		l.stopTimer()
+	}
+	r.OnClose(r.shard)
+}
+
+func (r *replica) getRecord() *rootchain.ShardRecord { return r.root.Shards[r.shard] }
+
+func (r *replica) observeRoot() {
+	r.pipeline.pruneEntries()
+	if r.syncedRoot == nil {
+		return
+	}
+	r.updateLeaders()
+	r.watchdog.checkProgress(r.environment, r.getRecord())
+	r.voter.reportOmittedVotes(r.getRecord())
+	r.reportReadiness()
+	r.scheduleWork()
+}
+
+func (r *replica) observeFinal(execution *ledger.Execution) {
+	r.OnFinal(execution)
+	if execution.Block != nil {
+		r.voter.voteOnFinalSample(r.getRecord(), execution.Block)
+	}
+	r.scheduleWork()
+}
+
+// scheduleWork executes one block for each event, so that relaying and votes do not wait for a backlog.
+func (r *replica) scheduleWork() {
+	if r.isScheduled {
+		return
+	}
+	r.isScheduled = true
+	r.Loop.Post(func() {
+		r.isScheduled = false
+		if r.isClosed {
+			return
+		}
+		if r.pipeline.executeNext() {
+			r.scheduleWork()
+		}
+		for _, l := range r.leaders {
+			l.proposeIfDue()
+		}
+	})
+}
+
+func (r *replica) updateLeaders() {
+	record := r.getRecord()
+	r.leaders = slices.DeleteFunc(r.leaders, func(l *leader) bool {
+		_, isOpen := record.FindTerm(l.term.Number)
+		if !isOpen {
+			l.stopTimer()
+		}
+		return !isOpen
+	})
+	for _, term := range listTerms(record) {
+		if term.Leader == r.self && r.isFreshTerm(r.shard, term.Number) && r.findLeader(term) == nil {
+			r.leaders = append(r.leaders, startLeader(r.pipeline, r.certifier, term))
+		}
+	}
+}
+
+func (r *replica) findLeader(term *rootchain.Term) *leader {
+	for _, l := range r.leaders {
+		if l.term.Number == term.Number {
+			return l
+		}
+	}
+	return nil
+}
+
+// reportReadiness tells the root once that this mover holds the state of its next shard.
+func (r *replica) reportReadiness() {
+	next, final, record := r.root.NextAssignment, r.pipeline.chain.GetFinalState(), r.getRecord()
+	if next == nil || next.Epoch == r.readyEpoch || final == nil ||
+		final.Header().Height+protocol.MaxPipelineDepth < record.Head.Height ||
+		hasSeat(r.root.Assignment.Shards[r.shard], r.self) {
+		return
+	}
+	r.readyEpoch = next.Epoch
+	if certificate, ok := r.signAlone(next.Shards[r.shard], r.network.ReadyMessage(next.Epoch, r.shard)); ok {
+		r.SubmitToRoot(&protocol.RootBody{Ready: []*protocol.ReadyCertificate{{Epoch: next.Epoch, Shard: r.shard, Certificate: certificate}}})
+	}
+}
+
+// listPeers returns the connections to open ahead of use. No relay can dial an outbound-only member.
+func (r *replica) listPeers() []protocol.ValidatorID {
+	var peers []protocol.ValidatorID
+	for _, term := range listTerms(r.getRecord()) {
+		if term.Leader == r.self || r.root.Validators[r.self].PeerAddress == "" {
+			peers = append(peers, term.Committee.Members...)
+		} else if hasSeat(term.Committee, r.self) {
+			peers = append(peers, term.Leader)
+		}
+	}
+	return peers
+}
+
+func (r *replica) handleProposal(from protocol.ValidatorID, proposal *Proposal) error {
+	if err := r.pipeline.addProposal(from, proposal); err != nil {
+		return err
+	}
+	r.scheduleWork()
+	return nil
+}
+
+func (r *replica) handleHandover(from protocol.ValidatorID, handover *Handover) error {
+	header, record := &handover.Closing.Header, r.getRecord()
+	if header.RootHeight > r.root.Height {
+		return errEarly
+	}
+	if record.Successor == nil || from != record.Term.Leader || header.Term != record.Term.Number {
+		return nil
+	}
+	if l := r.findLeader(record.Successor); l != nil {
+		return l.acceptClosingBlock(record.Term.Committee, &handover.Closing)
+	}
+	return nil
+}
+
+func (r *replica) handleForward(from protocol.ValidatorID, forward *mempool.Forward) error {
+	l := r.findLeader(getNewestTerm(r.getRecord()))
+	if l == nil {
+		return errEarly
+	}
+	return admitTransfers(r.environment, l.pool, l.getNewestState(), from, forward)
+}
+
+func (r *replica) handleCreditPush(from protocol.ValidatorID, push *CreditPush) error {
+	if err := r.checkShard(push.Delivery.Source); err != nil {
+		return err
+	}
+	err := errEarly
+	for _, l := range r.leaders {
+		if l.credits.addDelivery(from, push.Delivery) {
+			err = nil
+			r.scheduleWork()
+		}
+	}
+	return err
+}
+
+func (r *replica) handleCreditPull(from protocol.ValidatorID, pull *CreditPull) error {
+	if err := r.checkShard(pull.Destination); err != nil {
+		return err
+	}
+	final := r.pipeline.chain.GetFinalState()
+	if final == nil || !slices.Contains(listLeaders(r.root.Shards[pull.Destination]), from) ||
+		!pushCredits(r.environment, final, pull.Destination, pull.Start, from) {
+		return errEarly
+	}
+	return nil
+}

@@ -1,0 +1,77 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// maxBackoffSteps bounds the quarters of LeaderTimeout that failed terms add to it.
+	maxBackoffSteps = 2
+	// staleTimeouts is the age, in LeaderTimeouts, at which a block's root height or an unapplied
+	// credit counts against the leader.
+	staleTimeouts = 2
+)
+
+// watchdog votes to end the term of a leader that is silent, slow, stale or leaves credits unapplied.
+//
+// Each root block adds its duration to a lag, and each useful shard block subtracts a little more than
+// the idle interval. So a root stall blames no leader, and proposing just under the timeout does not
+// keep a term.
+type watchdog struct {
+	term     protocol.TermNumber
+	head     *protocol.ShardHeader
+	observed protocol.Timestamp
+	lag      time.Duration
+	hasVoted bool
+}
+
+func (w *watchdog) checkProgress(env *environment, record *rootchain.ShardRecord) {
+	parameters, term, shard := env.parameters, &record.Term, record.Head.Shard
+	if w.term != term.Number {
+		*w = watchdog{term: term.Number, head: record.Head, observed: env.root.Timestamp}
+	}
+	w.lag += min(env.root.Timestamp.Sub(w.observed), parameters.RootInterval*3/2)
+	if record.Head.Height > w.head.Height && isUsefulProgress(env, w.head, record.Head) {
+		w.lag = max(w.lag-parameters.IdleBlockInterval-2*parameters.RootInterval, 0)
+	}
+	w.head, w.observed = record.Head, env.root.Timestamp
+
+	timeout := parameters.LeaderTimeout + parameters.LeaderTimeout/4*time.Duration(min(record.FailedTerms, maxBackoffSteps))
+	// The leader's own vote is a resignation, which ends the term at once.
+	mustResign := term.Leader == env.self && !env.isFreshTerm(shard, term.Number)
+	if w.hasVoted || w.lag < timeout && !mustResign {
+		return
+	}
+	w.hasVoted = true
+	if certificate, ok := env.signAlone(term.Committee, env.network.TimeoutMessage(shard, term.Number)); ok {
+		env.Loop.Logger().Info("voted to end a term", "shard", shard, "term", term.Number, "leader", term.Leader, "lag", w.lag)
+		env.SubmitToRoot(&protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{{Shard: shard, Term: term.Number, Certificate: certificate}}})
+	}
+}
+
+// isUsefulProgress reports whether head is recent and advances every stream that has old credits. A
+// source without recent progress may be unreachable, so its stream is exempt (S9).
+func isUsefulProgress(env *environment, previous, head *protocol.ShardHeader) bool {
+	now, timeout := env.root.Timestamp, env.parameters.LeaderTimeout
+	isStale := func(timestamp protocol.Timestamp) bool { return now.Sub(timestamp) > staleTimeouts*timeout }
+	if isStale(head.Timestamp) {
+		return false
+	}
+	for _, old := range slices.Backward(env.recentRoots) {
+		if !isStale(old.Timestamp) {
+			continue
+		}
+		for source, cursor := range head.Cursors {
+			if cursor == previous.Cursors[source] && cursor < old.Shards[source].Head.Sent[head.Shard] &&
+				now.Sub(env.root.Shards[source].ProgressTime) < timeout {
+				return false
+			}
+		}
+		break
+	}
+	return true
+}

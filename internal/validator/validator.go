@@ -1,0 +1,89 @@
+// Package validator wires the protocol cores into one validator, for a process or for the simulator.
+package validator
+
+import (
+	"fmt"
+
+	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/host"
+	"github.com/salvora/salvora/internal/keys"
+	"github.com/salvora/salvora/internal/ledger"
+	"github.com/salvora/salvora/internal/query"
+	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/internal/rootnode"
+	"github.com/salvora/salvora/internal/shard"
+	"github.com/salvora/salvora/internal/storage"
+	"github.com/salvora/salvora/internal/voting"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Config holds the dependencies of a Validator.
+type Config struct {
+	// Separate loops keep block execution from delaying root votes, and reads from delaying either.
+	RootLoop, ShardLoop, QueryLoop host.Host
+
+	FS          storage.FS
+	Genesis     *protocol.Genesis
+	ID          protocol.ValidatorID
+	Keys        *keys.Validator
+	BLS         crypto.BLS
+	LoadGenesis func(protocol.ShardID) (*ledger.State, error)
+	// OnUpdate, if set, receives each final root state on RootLoop.
+	OnUpdate func(*rootchain.Update)
+}
+
+// Validator holds the cores. Each may be used only on its own loop.
+type Validator struct {
+	Root   *rootnode.Node
+	Shards *shard.Manager
+	Query  *query.Service
+}
+
+// New recovers a validator from config.FS. Call it before the loops run; it starts when they do.
+func New(config Config) (*Validator, error) {
+	v := &Validator{}
+	signer, ledgerConfig := voting.NewSigner(config.BLS, config.ID, config.Keys.Voting), ledger.NewConfig(config.Genesis)
+	v.Query = query.New(query.Config{
+		Loop:       config.QueryLoop,
+		Self:       config.ID,
+		Network:    ledgerConfig.Network,
+		Parameters: ledgerConfig.Parameters,
+		ReadFinalBlocks: func(id protocol.ShardID, from protocol.Height, maxBytes int, done func([]*protocol.ShardBlock)) {
+			config.ShardLoop.Post(func() { done(v.Shards.ReadFinalBlocks(id, from, maxBytes)) })
+		},
+	})
+	var err error
+	v.Shards, err = shard.New(shard.Config{
+		Loop:         config.ShardLoop,
+		FS:           config.FS,
+		Ledger:       ledgerConfig,
+		Signer:       signer,
+		Identity:     config.Keys.Identity,
+		LoadGenesis:  config.LoadGenesis,
+		SubmitToRoot: func(items *protocol.RootBody) { config.RootLoop.Post(func() { v.Root.Submit(items) }) },
+		OnFinal:      func(execution *ledger.Execution) { config.QueryLoop.Post(func() { v.Query.ObserveFinal(execution) }) },
+		OnClose:      func(id protocol.ShardID) { config.QueryLoop.Post(func() { v.Query.ObserveClose(id) }) },
+	})
+	if err != nil {
+		return nil, err
+	}
+	v.Root, err = rootnode.New(rootnode.Config{
+		Loop:        config.RootLoop,
+		FS:          config.FS,
+		Genesis:     config.Genesis,
+		Signer:      signer,
+		BeaconShare: config.Keys.BeaconShare,
+		OnUpdate: func(update *rootchain.Update) {
+			config.QueryLoop.Post(func() { v.Query.ObserveRoot(update) })
+			config.ShardLoop.Post(func() { v.Shards.ObserveRoot(update) })
+			if config.OnUpdate != nil {
+				config.OnUpdate(update)
+			}
+		},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("recover the root chain: %w", err)
+	}
+	config.RootLoop.Post(v.Root.Start)
+	return v, nil
+}
