@@ -10,13 +10,15 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/salvora/salvora/internal/node"
 )
 
 // NewRootCommand returns the salvora command with all its subcommands.
 func NewRootCommand() *cobra.Command {
 	return newCommandGroup(
 		"salvora", "A sharded payments ledger with reputation-balanced committees",
-		newClusterCommand(), newGenesisCommand(), newKeyCommand(),
+		newClusterCommand(), newGenesisCommand(), newKeyCommand(), NewValidatorCommand(&node.Options{}),
 	)
 }
 

@@ -68,7 +68,7 @@ func (c *Cluster) waitReady(ctx context.Context, indices []int, onStopped func(*
 			}
 			if !status.Ready {
 				pending = append(pending, *validator)
-				problem = fmt.Sprintf("validator %d: %.200s", validator.Index, status.Problem)
+				problem = fmt.Sprintf("validator %d: %.100s", validator.Index, status.Problem)
 			}
 		}
 		if len(pending) == 0 {

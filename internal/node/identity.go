@@ -1,0 +1,62 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/salvora/salvora/internal/keys"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Identity is the network, registry index and secret keys of a running validator.
+type Identity struct {
+	Genesis *protocol.Genesis
+	Network protocol.NetworkID
+	ID      protocol.ValidatorID
+	Keys    *keys.Validator
+}
+
+// loadIdentity reads the genesis and key files, and checks that they and config agree.
+func loadIdentity(config *Config) (*Identity, error) {
+	genesis, err := protocol.ReadGenesis(config.GenesisFile)
+	// A development network has one owner, so there is no rogue key to find (S2), and checking costs
+	// a pairing for each pair of validators.
+	if err == nil && !genesis.Parameters.Development {
+		err = genesis.VerifyKeys()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("genesis_file: %w", err)
+	}
+	secrets, err := keys.ReadValidator(config.KeyFile)
+	if err != nil {
+		return nil, fmt.Errorf("key_file: %w", err)
+	}
+	index := slices.IndexFunc(genesis.Validators, func(info protocol.ValidatorInfo) bool {
+		return info.Identity == secrets.Identity.Public() && info.VotingKey == secrets.Voting.Public()
+	})
+	if index < 0 {
+		return nil, fmt.Errorf("key_file: no validator in %s has the keys in %s", config.GenesisFile, config.KeyFile)
+	}
+	if address := genesis.Validators[index].PeerAddress; (address == "") != (config.PeerListenAddress == "") {
+		return nil, fmt.Errorf("peer_listen_address is %q and the registered peer address is %q: expected both or neither to be empty",
+			config.PeerListenAddress, address)
+	}
+	identity := &Identity{Genesis: genesis, Network: genesis.NetworkID(), ID: protocol.ValidatorID(index), Keys: secrets}
+	if config.BeaconShareFile != "" {
+		if err := identity.loadBeaconShare(config.BeaconShareFile); err != nil {
+			return nil, fmt.Errorf("beacon_share_file: %w", err)
+		}
+	}
+	return identity, nil
+}
+
+func (i *Identity) loadBeaconShare(path string) (err error) {
+	if i.Keys.BeaconShare, err = keys.ReadBeaconShare(path); err != nil {
+		return err
+	}
+	holders := &i.Genesis.Beacon.Holders
+	if seat, ok := holders.FindSeat(i.ID); !ok || holders.Keys[seat] != i.Keys.BeaconShare.Public() {
+		return fmt.Errorf("%s is not the beacon share of validator %d", path, i.ID)
+	}
+	return nil
+}

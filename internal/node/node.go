@@ -1,0 +1,262 @@
+// Package node runs one validator as a process: it owns the configuration file, the data directory,
+// the event loops behind host.Host, and the peer, API and admin listeners.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/salvora/salvora/internal/api"
+	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/genesis"
+	"github.com/salvora/salvora/internal/host"
+	"github.com/salvora/salvora/internal/ledger"
+	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/internal/storage"
+	"github.com/salvora/salvora/internal/transport"
+	"github.com/salvora/salvora/internal/validator"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// releaseTimeout is how long a killed predecessor may take to release the data directory and ports.
+	releaseTimeout      = 2 * time.Second
+	releasePollInterval = 50 * time.Millisecond
+	// networkFileName is the file in the data directory that holds the network ID.
+	networkFileName = "network"
+)
+
+// LoopName identifies one of a validator's event loops.
+type LoopName string
+
+// The event loops of a validator.
+const (
+	RootLoop  LoopName = "root"
+	ShardLoop LoopName = "shard"
+	QueryLoop LoopName = "query"
+)
+
+// Options holds optional hooks through which fault injection wraps an honest validator.
+type Options struct {
+	WrapHost    func(identity *Identity, name LoopName, loop host.Host) host.Host
+	WrapHandler func(handler http.Handler) http.Handler
+	WrapConn    transport.ConnWrapper
+	OnUpdate    func(*rootchain.Update) // called on the root loop
+}
+
+type node struct {
+	config    *Config
+	options   Options
+	identity  *Identity
+	logger    *slog.Logger
+	transport *transport.Transport
+	endpoints []transport.Endpoint // the transport's peer directory
+	loops     *loopGroup
+	cleanups  []func() // run in reverse order at shutdown
+}
+
+// Run runs a validator, and logs to logOutput. It returns nil after ctx is canceled, or the cause of
+// a local failure.
+func Run(ctx context.Context, config *Config, logOutput io.Writer, options Options) error {
+	level, err := config.parseLogLevel()
+	if err != nil {
+		return err
+	}
+	identity, err := loadIdentity(config)
+	if err != nil {
+		return err
+	}
+	logger := slog.New(slog.NewTextHandler(logOutput, &slog.HandlerOptions{Level: level})).With("validator", identity.ID)
+	n := &node{config: config, options: options, identity: identity, logger: logger}
+	defer func() {
+		for _, cleanup := range slices.Backward(n.cleanups) {
+			cleanup()
+		}
+	}()
+	if err := n.start(ctx); err != nil {
+		return err
+	}
+	logger.Info("validator started", "peer_address", config.PeerListenAddress, "api_address", config.APIListenAddress)
+	select {
+	case <-ctx.Done():
+		logger.Info("validator is stopping")
+		return nil
+	case <-n.loops.ctx.Done():
+		return fmt.Errorf("validator %d failed: %w", identity.ID, context.Cause(n.loops.ctx))
+	}
+}
+
+func (n *node) start(ctx context.Context) error {
+	directory, err := n.openDataDirectory()
+	if err != nil {
+		return fmt.Errorf("data_directory: %w", err)
+	}
+	if n.config.CPUTimeFile != "" {
+		stop, err := recordCPUTime(n.config.CPUTimeFile)
+		if err != nil {
+			return fmt.Errorf("cpu_time_file: %w", err)
+		}
+		n.cleanups = append(n.cleanups, stop)
+	}
+	if err := n.openTransport(ctx); err != nil {
+		return err
+	}
+	n.loops = newLoopGroup(n.transport, n.logger)
+	n.cleanups = append(n.cleanups, n.loops.stop)
+	handler, err := n.buildValidator(directory)
+	if err != nil {
+		return err
+	}
+	if err := n.startServer(ctx, n.config.APIListenAddress, handler); err != nil {
+		return fmt.Errorf("api_listen_address: %w", err)
+	}
+	if err := n.startServer(ctx, n.config.AdminListenAddress, newAdminHandler()); err != nil {
+		return fmt.Errorf("admin_listen_address: %w", err)
+	}
+	n.loops.start()
+	n.transport.Start()
+	return nil
+}
+
+// openDataDirectory locks the data directory, and refuses one that holds another network's data.
+func (n *node) openDataDirectory() (storage.FS, error) {
+	directory, err := retryWhile(storage.ErrLocked, func() (*storage.Directory, error) {
+		return storage.OpenDirectory(n.config.DataDirectory)
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.cleanups = append(n.cleanups, func() { _ = directory.Close() })
+	network := n.identity.Network[:]
+	stored, err := storage.ReadFile(directory, networkFileName)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, storage.ErrCorrupt) {
+		return directory, storage.WriteFile(directory, networkFileName, network)
+	}
+	if err == nil && !slices.Equal(stored, network) {
+		err = fmt.Errorf("%s holds data of network %x, but genesis_file describes network %x", n.config.DataDirectory, stored, network)
+	}
+	return directory, err
+}
+
+func (n *node) openTransport(ctx context.Context) (err error) {
+	config := transport.Config{
+		Network:  n.identity.Network,
+		Self:     n.identity.ID,
+		Identity: n.identity.Keys.Identity,
+		Logger:   n.logger,
+		WrapConn: n.options.WrapConn,
+	}
+	if n.config.PeerListenAddress != "" {
+		if config.Listener, err = listen(ctx, n.config.PeerListenAddress); err != nil {
+			return fmt.Errorf("peer_listen_address: %w", err)
+		}
+		n.cleanups = append(n.cleanups, func() { _ = config.Listener.Close() })
+	}
+	if n.transport, err = transport.New(config); err != nil {
+		return err
+	}
+	n.cleanups = append(n.cleanups, n.transport.Close)
+	for _, info := range n.identity.Genesis.Validators {
+		n.endpoints = append(n.endpoints, getEndpoint(&info))
+	}
+	n.transport.SetEndpoints(n.endpoints)
+	return nil
+}
+
+// buildValidator creates the protocol cores on new loops, and returns their API handler.
+func (n *node) buildValidator(directory storage.FS) (http.Handler, error) {
+	config := validator.Config{
+		RootLoop:  n.addLoop(RootLoop, transport.BlockOnOverflow),
+		ShardLoop: n.addLoop(ShardLoop, transport.BlockOnOverflow),
+		// Backpressure on routed reads would also stall the consensus messages on their connection.
+		QueryLoop: n.addLoop(QueryLoop, transport.DropOnOverflow),
+		FS:        directory,
+		Genesis:   n.identity.Genesis,
+		ID:        n.identity.ID,
+		Keys:      n.identity.Keys,
+		BLS:       crypto.NewBLS(),
+		LoadGenesis: func(shard protocol.ShardID) (*ledger.State, error) {
+			return genesis.ReadState(n.config.GenesisStateDirectory, n.identity.Genesis, shard)
+		},
+		OnUpdate: n.observeRoot,
+	}
+	cores, err := validator.New(config)
+	if err != nil {
+		return nil, err
+	}
+	handler := api.NewHandler(api.Config{
+		QueryLoop:      config.QueryLoop,
+		Query:          cores.Query,
+		Genesis:        n.identity.Genesis,
+		GetTransitions: cores.Root.GetTransitions,
+	})
+	if n.options.WrapHandler != nil {
+		handler = n.options.WrapHandler(handler)
+	}
+	return handler, nil
+}
+
+func (n *node) addLoop(name LoopName, policy transport.OverflowPolicy) host.Host {
+	l := n.loops.addLoop(policy)
+	if n.options.WrapHost != nil {
+		return n.options.WrapHost(n.identity, name, l)
+	}
+	return l
+}
+
+// observeRoot keeps the peer directory equal to the registry.
+func (n *node) observeRoot(update *rootchain.Update) {
+	registry := update.State.Validators
+	isCurrent := len(registry) == len(n.endpoints)
+	for id := 0; isCurrent && id < len(registry); id++ {
+		isCurrent = n.endpoints[id] == getEndpoint(&registry[id].ValidatorInfo)
+	}
+	if !isCurrent {
+		n.endpoints = make([]transport.Endpoint, len(registry))
+		for id := range registry {
+			n.endpoints[id] = getEndpoint(&registry[id].ValidatorInfo)
+		}
+		n.transport.SetEndpoints(n.endpoints)
+	}
+	if n.options.OnUpdate != nil {
+		n.options.OnUpdate(update)
+	}
+}
+
+func getEndpoint(info *protocol.ValidatorInfo) transport.Endpoint {
+	return transport.Endpoint{Identity: info.Identity, Address: info.PeerAddress}
+}
+
+// startServer serves handler on address, unless address is empty.
+func (n *node) startServer(ctx context.Context, address string, handler http.Handler) error {
+	if address == "" {
+		return nil
+	}
+	listener, err := listen(ctx, address)
+	if err == nil {
+		n.cleanups = append(n.cleanups, serveHTTP(listener, handler, n.logger, n.loops.cancel))
+	}
+	return err
+}
+
+func listen(ctx context.Context, address string) (net.Listener, error) {
+	return retryWhile(syscall.EADDRINUSE, func() (net.Listener, error) { return transport.Listen(ctx, address) })
+}
+
+// retryWhile repeats acquire while it fails with busyErr, for up to releaseTimeout.
+func retryWhile[T any](busyErr error, acquire func() (T, error)) (T, error) {
+	for deadline := time.Now().Add(releaseTimeout); ; time.Sleep(releasePollInterval) {
+		if resource, err := acquire(); !errors.Is(err, busyErr) || time.Now().After(deadline) {
+			return resource, err
+		}
+	}
+}
