@@ -30,6 +30,8 @@ type Config struct {
 	LoadGenesis func(protocol.ShardID) (*ledger.State, error)
 	// OnUpdate, if set, receives each final root state on RootLoop.
 	OnUpdate func(*rootchain.Update)
+	// OnFinal, if set, receives each final shard state on ShardLoop.
+	OnFinal func(*ledger.Execution)
 }
 
 // Validator holds the cores. Each may be used only on its own loop.
@@ -61,8 +63,13 @@ func New(config Config) (*Validator, error) {
 		Identity:     config.Keys.Identity,
 		LoadGenesis:  config.LoadGenesis,
 		SubmitToRoot: func(items *protocol.RootBody) { config.RootLoop.Post(func() { v.Root.Submit(items) }) },
-		OnFinal:      func(execution *ledger.Execution) { config.QueryLoop.Post(func() { v.Query.ObserveFinal(execution) }) },
-		OnClose:      func(id protocol.ShardID) { config.QueryLoop.Post(func() { v.Query.ObserveClose(id) }) },
+		OnFinal: func(execution *ledger.Execution) {
+			config.QueryLoop.Post(func() { v.Query.ObserveFinal(execution) })
+			if config.OnFinal != nil {
+				config.OnFinal(execution)
+			}
+		},
+		OnClose: func(id protocol.ShardID) { config.QueryLoop.Post(func() { v.Query.ObserveClose(id) }) },
 	})
 	if err != nil {
 		return nil, err
