@@ -31,6 +31,7 @@ linters:
             - *layer-1
             - &layer-2 "${base-path}/protocol/**"
           deny:
+            - pkg: github.com/salvora/salvora/internal/hardware
             - pkg: github.com/salvora/salvora/internal/host
             - pkg: github.com/salvora/salvora/internal/keys
             - pkg: github.com/salvora/salvora/internal/storage
@@ -41,7 +42,7 @@ linters:
             - "!$test"
             - *layer-1
             - *layer-2
-            - &layer-3 "${base-path}/internal/{host,keys,storage,transport,voting}/**"
+            - &layer-3 "${base-path}/internal/{hardware,host,keys,storage,transport,voting}/**"
           deny:
             - pkg: github.com/salvora/salvora/internal/assignment
             - pkg: github.com/salvora/salvora/internal/beacon
@@ -123,6 +124,7 @@ linters:
             - pkg: crypto/rand
             - pkg: net
             - pkg: os
+            - pkg: github.com/salvora/salvora/internal/hardware
             - pkg: github.com/salvora/salvora/internal/transport
         test-support:
           files:

@@ -24,6 +24,7 @@ const (
 	configFileName    = "config.toml"
 	keysDirectoryName = "keys"
 	dataDirectoryName = "data"
+	limitsFileName    = "limits.json"
 	logFileName       = "log"
 	pidFileName       = "pid"
 	cpuTimeFileName   = "cpu-seconds"

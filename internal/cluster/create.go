@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/salvora/salvora/internal/genesis"
+	"github.com/salvora/salvora/internal/hardware"
 	"github.com/salvora/salvora/internal/keys"
 	"github.com/salvora/salvora/internal/node"
 	"github.com/salvora/salvora/internal/storage"
@@ -81,12 +82,13 @@ func writeCluster(ctx context.Context, directory string, options Options, addres
 	if err := os.Mkdir(filepath.Join(directory, validatorsDirectoryName), 0o755); err != nil {
 		return err
 	}
+	limits := options.Profile.AssignLimits(options.ValidatorCount, options.Seed)
 	var writes errgroup.Group
 	writes.SetLimit(maxParallelWrites)
 	for index, secrets := range network.Keys {
 		if options.isLocal(index) {
 			writes.Go(func() error {
-				return writeValidator(getValidatorDirectory(directory, index), secrets, addresses[index])
+				return writeValidator(getValidatorDirectory(directory, index), secrets, addresses[index], limits[index])
 			})
 		}
 	}
@@ -96,13 +98,14 @@ func writeCluster(ctx context.Context, directory string, options Options, addres
 	return network.WriteFiles(ctx, directory)
 }
 
-func writeValidator(directory string, secrets *keys.Validator, address validatorAddress) error {
+func writeValidator(directory string, secrets *keys.Validator, address validatorAddress, limits hardware.Limits) error {
 	config := node.Config{
 		GenesisFile:           filepath.Join("..", "..", genesis.FileName),
 		GenesisStateDirectory: filepath.Join("..", "..", genesis.StateDirectoryName),
 		KeyFile:               filepath.Join(keysDirectoryName, "validator.json"),
 		DataDirectory:         dataDirectoryName,
 		CPUTimeFile:           cpuTimeFileName,
+		LimitsFile:            limitsFileName,
 		PeerListenAddress:     address.getListenAddress(peerPort),
 		APIListenAddress:      address.getListenAddress(apiPort),
 		AdminListenAddress:    address.getListenAddress(adminPort),
@@ -118,6 +121,11 @@ func writeValidator(directory string, secrets *keys.Validator, address validator
 	}
 	if err := keys.WriteValidator(filepath.Join(directory, config.KeyFile), secrets); err != nil {
 		return err
+	}
+	if limits != (hardware.Limits{}) {
+		if err := limits.WriteFile(filepath.Join(directory, limitsFileName)); err != nil {
+			return err
+		}
 	}
 	return config.WriteFile(filepath.Join(directory, configFileName))
 }

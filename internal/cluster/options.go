@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/genesis"
+	"github.com/salvora/salvora/internal/hardware"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -22,8 +23,9 @@ type Options struct {
 	EpochDuration  time.Duration
 	RootSize       int
 	RootInterval   time.Duration
-	Seed           uint64    // determines the validator keys
-	GenesisTime    time.Time // default: now
+	Seed           uint64           // determines the validator keys, and their classes and positions in Profile
+	GenesisTime    time.Time        // default: now
+	Profile        hardware.Profile // default: no limits
 
 	// Hosts names the machines of the cluster; validator i runs on Hosts[i % len(Hosts)]. If it is
 	// empty, every validator runs on this machine and listens on free loopback ports.
@@ -72,6 +74,7 @@ func (o Options) isLocal(index int) bool {
 func (c *Cluster) CheckOptions(options Options) error {
 	parameters := c.Genesis.Parameters
 	errs := []error{
+		c.checkProfile(options.Profile),
 		compareOption("validator count", options.ValidatorCount, len(c.Validators)),
 		compareOption("committee count", options.CommitteeCount, parameters.ShardCount),
 		compareOption("account count", options.AccountCount, c.Genesis.DevelopmentAccountCount),

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"runtime"
@@ -83,6 +84,10 @@ func (c *Cluster) startProcess(validator *Validator) (err error) {
 	if c.GetArguments != nil {
 		arguments = append(arguments, c.GetArguments(validator.Index)...)
 	}
+	limits, err := c.GetLimits(validator.Index)
+	if err != nil {
+		return err
+	}
 	logFile, err := os.OpenFile(validator.getPath(logFileName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
@@ -93,7 +98,7 @@ func (c *Cluster) startProcess(validator *Validator) (err error) {
 	command.Stdout, command.Stderr = logFile, logFile
 	// Validators share the cores: a scheduler thread for each core in each process would exhaust
 	// process IDs and waste time spinning. A later entry wins, so the caller can override this.
-	threadCount := max(2*runtime.NumCPU()/len(c.ListLocal()), 1)
+	threadCount := max(2*runtime.NumCPU()/len(c.ListLocal()), int(math.Ceil(limits.CPUCores)), 1)
 	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(min(threadCount, runtime.NumCPU()))}, os.Environ()...)
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // Detaches from the terminal's signals.
 	if err := command.Start(); err != nil {

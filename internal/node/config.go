@@ -24,6 +24,7 @@ type Config struct {
 	BeaconShareFile       string `toml:"beacon_share_file,omitempty"`
 	DataDirectory         string `toml:"data_directory"`
 	CPUTimeFile           string `toml:"cpu_time_file,omitempty"`
+	LimitsFile            string `toml:"limits_file,omitempty"`
 	PeerListenAddress     string `toml:"peer_listen_address,omitempty"`
 	APIListenAddress      string `toml:"api_listen_address,omitempty"`
 	AdminListenAddress    string `toml:"admin_listen_address,omitempty"`
@@ -77,6 +78,7 @@ func (c *Config) resolvePaths(directory string) error {
 		{"beacon_share_file", &c.BeaconShareFile, false},
 		{"data_directory", &c.DataDirectory, true},
 		{"cpu_time_file", &c.CPUTimeFile, false},
+		{"limits_file", &c.LimitsFile, false},
 	} {
 		if *field.path == "" && field.isRequired {
 			return fmt.Errorf("%s is required", field.key)

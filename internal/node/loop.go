@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/hardware"
 	"github.com/salvora/salvora/internal/host"
 	"github.com/salvora/salvora/internal/transport"
 	"github.com/salvora/salvora/protocol"
@@ -21,15 +22,16 @@ type loopGroup struct {
 	ctx        context.Context // canceled by Fail or by shutdown
 	cancel     context.CancelCauseFunc
 	transport  *transport.Transport
+	limiter    *hardware.Limiter
 	logger     *slog.Logger
 	startTime  time.Time
 	loops      []*loop
 	goroutines sync.WaitGroup // the loops and their background work
 }
 
-func newLoopGroup(peers *transport.Transport, logger *slog.Logger) *loopGroup {
+func newLoopGroup(peers *transport.Transport, limiter *hardware.Limiter, logger *slog.Logger) *loopGroup {
 	ctx, cancel := context.WithCancelCause(context.Background())
-	return &loopGroup{ctx: ctx, cancel: cancel, transport: peers, logger: logger, startTime: time.Now()}
+	return &loopGroup{ctx: ctx, cancel: cancel, transport: peers, limiter: limiter, logger: logger, startTime: time.Now()}
 }
 
 // addLoop returns a loop that runs from start onwards.
@@ -77,6 +79,7 @@ func (l *loop) run() {
 		}
 		sliceEnd := l.Elapsed() + messageTimeSlice
 		for l.isRunning() && l.group.transport.Dispatch(l.inbox) {
+			l.group.limiter.WaitForCPU()
 			if l.Elapsed() > sliceEnd {
 				l.wake()
 				break
@@ -89,6 +92,7 @@ func (l *loop) run() {
 		for _, callback := range callbacks {
 			if l.isRunning() {
 				callback()
+				l.group.limiter.WaitForCPU()
 			}
 		}
 		clear(callbacks)

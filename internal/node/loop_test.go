@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/hardware"
 	"github.com/salvora/salvora/internal/host"
 	"github.com/salvora/salvora/internal/keys"
 	"github.com/salvora/salvora/internal/transport"
@@ -32,7 +33,7 @@ func runLoops(t *testing.T, setUp func(first, second host.Host, record func(even
 		require.NoError(t, err)
 		defer peers.Close()
 		peers.SetEndpoints(make([]transport.Endpoint, 1))
-		group := newLoopGroup(peers, logger)
+		group := newLoopGroup(peers, hardware.NewLimiter(0), logger)
 		defer group.stop()
 		first, second := group.addLoop(transport.BlockOnOverflow), group.addLoop(transport.BlockOnOverflow)
 		first.Post(func() {

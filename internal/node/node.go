@@ -18,6 +18,7 @@ import (
 	"github.com/salvora/salvora/internal/api"
 	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/internal/genesis"
+	"github.com/salvora/salvora/internal/hardware"
 	"github.com/salvora/salvora/internal/host"
 	"github.com/salvora/salvora/internal/ledger"
 	"github.com/salvora/salvora/internal/rootchain"
@@ -58,6 +59,7 @@ type node struct {
 	options   Options
 	identity  *Identity
 	logger    *slog.Logger
+	limiter   *hardware.Limiter
 	transport *transport.Transport
 	endpoints []transport.Endpoint // the transport's peer directory
 	loops     *loopGroup
@@ -76,7 +78,7 @@ func Run(ctx context.Context, config *Config, logOutput io.Writer, options Optio
 		return err
 	}
 	logger := slog.New(slog.NewTextHandler(logOutput, &slog.HandlerOptions{Level: level})).With("validator", identity.ID)
-	n := &node{config: config, options: options, identity: identity, logger: logger}
+	n := &node{config: config, options: options, identity: identity, logger: logger, limiter: hardware.NewLimiter(identity.ID)}
 	defer func() {
 		for _, cleanup := range slices.Backward(n.cleanups) {
 			cleanup()
@@ -110,7 +112,7 @@ func (n *node) start(ctx context.Context) error {
 	if err := n.openTransport(ctx); err != nil {
 		return err
 	}
-	n.loops = newLoopGroup(n.transport, n.logger)
+	n.loops = newLoopGroup(n.transport, n.limiter, n.logger)
 	n.cleanups = append(n.cleanups, n.loops.stop)
 	handler, err := n.buildValidator(directory)
 	if err != nil {
@@ -121,6 +123,14 @@ func (n *node) start(ctx context.Context) error {
 	}
 	if err := n.startServer(ctx, n.config.AdminListenAddress, newAdminHandler()); err != nil {
 		return fmt.Errorf("admin_listen_address: %w", err)
+	}
+	if n.config.LimitsFile != "" {
+		// Last, so that the limits slow down neither the start nor the shutdown.
+		stop, err := n.limiter.WatchFile(n.config.LimitsFile, n.logger)
+		if err != nil {
+			return fmt.Errorf("limits_file: %w", err)
+		}
+		n.cleanups = append(n.cleanups, stop)
 	}
 	n.loops.start()
 	n.transport.Start()
@@ -153,7 +163,7 @@ func (n *node) openTransport(ctx context.Context) (err error) {
 		Self:     n.identity.ID,
 		Identity: n.identity.Keys.Identity,
 		Logger:   n.logger,
-		WrapConn: n.options.WrapConn,
+		WrapConn: n.wrapConn,
 	}
 	if n.config.PeerListenAddress != "" {
 		if config.Listener, err = listen(ctx, n.config.PeerListenAddress); err != nil {
@@ -170,6 +180,16 @@ func (n *node) openTransport(ctx context.Context) (err error) {
 	}
 	n.transport.SetEndpoints(n.endpoints)
 	return nil
+}
+
+func (n *node) wrapConn(conn net.Conn, getPeer func() (protocol.ValidatorID, bool)) net.Conn {
+	if n.options.WrapConn != nil {
+		conn = n.options.WrapConn(conn, getPeer)
+	}
+	if n.config.LimitsFile != "" {
+		conn = n.limiter.WrapConn(conn, getPeer)
+	}
+	return conn
 }
 
 // buildValidator creates the protocol cores on new loops, and returns their API handler.
@@ -242,10 +262,14 @@ func (n *node) startServer(ctx context.Context, address string, handler http.Han
 		return nil
 	}
 	listener, err := listen(ctx, address)
-	if err == nil {
-		n.cleanups = append(n.cleanups, serveHTTP(listener, handler, n.logger, n.loops.cancel))
+	if err != nil {
+		return err
 	}
-	return err
+	if n.config.LimitsFile != "" {
+		listener = n.limiter.WrapListener(listener)
+	}
+	n.cleanups = append(n.cleanups, serveHTTP(listener, handler, n.logger, n.loops.cancel))
+	return nil
 }
 
 func listen(ctx context.Context, address string) (net.Listener, error) {

@@ -1,0 +1,45 @@
+package cluster
+
+import (
+	"fmt"
+
+	"github.com/salvora/salvora/internal/hardware"
+)
+
+// GetLimits returns the emulated hardware of the local validator at index.
+func (c *Cluster) GetLimits(index int) (hardware.Limits, error) {
+	if err := c.checkLocal([]int{index}); err != nil {
+		return hardware.Limits{}, err
+	}
+	return hardware.ReadLimits(c.Validators[index].getPath(limitsFileName))
+}
+
+// SetLimits replaces the emulated hardware of the local validator at index. A running process applies
+// it as soon as it handles the signal, and it lasts across restarts.
+func (c *Cluster) SetLimits(index int, limits hardware.Limits) error {
+	if err := c.checkLocal([]int{index}); err != nil {
+		return err
+	}
+	if err := limits.WriteFile(c.Validators[index].getPath(limitsFileName)); err != nil {
+		return fmt.Errorf("set the limits of validator %d: %w", index, err)
+	}
+	return c.Signal(hardware.ReloadSignal, index)
+}
+
+// checkProfile reports a nonempty field of profile that does not apply to every local validator.
+func (c *Cluster) checkProfile(profile hardware.Profile) error {
+	if err := profile.Validate(); err != nil {
+		return err
+	}
+	for _, index := range c.ListLocal() {
+		switch limits, err := c.GetLimits(index); {
+		case err != nil:
+			return err
+		case profile.Hardware != "" && limits.Class == "":
+			return fmt.Errorf("its validator %d does not have the hardware profile %q", index, profile.Hardware)
+		case profile.Network != "" && limits.Network != profile.Network:
+			return fmt.Errorf("its validator %d does not have the network profile %q", index, profile.Network)
+		}
+	}
+	return nil
+}

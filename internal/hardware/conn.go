@@ -1,0 +1,64 @@
+package hardware
+
+import (
+	"sync"
+	"time"
+
+	"github.com/salvora/salvora/protocol"
+)
+
+// connectDelayCount is the number of one-way delays that the first write of a dialed connection takes:
+// two for the TCP handshake, its own, and that of the reply, whose sender does not know its peer yet.
+const connectDelayCount = 4
+
+// limitedConn passes its bytes through the emulated CPU and link. Output waits for the CPU, so a peer
+// sees a result only when the emulated machine would have computed it.
+type limitedConn struct {
+	*delayedConn
+	limiter *Limiter
+	getPeer func() (protocol.ValidatorID, bool)
+
+	writeMutex   sync.Mutex // keeps the segments of one write together
+	isConnecting bool
+}
+
+func (c *limitedConn) Read(buffer []byte) (int, error) {
+	if m := c.limiter.machine.Load(); m != nil {
+		buffer = m.download.getSegment(buffer)
+	}
+	count, err := c.delayedConn.Read(buffer)
+	if m := c.limiter.machine.Load(); m != nil && count > 0 { // The limits can change during the read.
+		m.waitForLink(&m.download, count, c.closed)
+		m.waitForCPU(c.closed)
+	}
+	return count, err
+}
+
+func (c *limitedConn) Write(data []byte) (written int, err error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	for written < len(data) && err == nil {
+		segment, delay := data[written:], time.Duration(0)
+		if m := c.limiter.machine.Load(); m != nil {
+			segment, delay = m.upload.getSegment(segment), c.getDelay(m)
+			m.waitForCPU(c.closed)
+			m.waitForLink(&m.upload, len(segment), c.closed)
+		}
+		var count int
+		count, err = c.writeAfter(delay, segment)
+		written, c.isConnecting = written+count, false
+	}
+	return written, err
+}
+
+func (c *limitedConn) getDelay(m *machine) time.Duration {
+	peer, isKnown := c.getPeer()
+	if !isKnown {
+		return 0
+	}
+	delay := m.getSendDelay(c.limiter.self, peer)
+	if c.isConnecting {
+		delay *= connectDelayCount
+	}
+	return delay
+}

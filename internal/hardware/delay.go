@@ -1,0 +1,135 @@
+package hardware
+
+import (
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+// maxDelayedBytes bounds the bytes in flight on one connection, as a TCP window does.
+const maxDelayedBytes = 4 << 20
+
+type delayedWrite struct {
+	data     []byte
+	dueAt    time.Time
+	deadline time.Time
+}
+
+// delayedConn emulates propagation delay: a write returns at once, and its bytes reach the socket
+// later, in order. As on a real network, a later deadline or Close does not cancel bytes in flight.
+type delayedConn struct {
+	net.Conn
+	closed chan struct{}
+
+	mutex         sync.Mutex
+	hasSpace      sync.Cond
+	queue         []delayedWrite // deliverQueue runs exactly while it is not empty
+	queuedBytes   int
+	writeDeadline time.Time
+	err           error // fails all further writes
+}
+
+func newDelayedConn(conn net.Conn) *delayedConn {
+	c := &delayedConn{Conn: conn, closed: make(chan struct{})}
+	c.hasSpace.L = &c.mutex
+	return c
+}
+
+// writeAfter must not be called concurrently.
+func (c *delayedConn) writeAfter(delay time.Duration, data []byte) (int, error) {
+	c.mutex.Lock()
+	if delay == 0 && len(c.queue) == 0 && c.err == nil {
+		c.mutex.Unlock()
+		return c.Write(data)
+	}
+	defer c.mutex.Unlock()
+	for c.queuedBytes >= maxDelayedBytes && c.err == nil {
+		c.hasSpace.Wait()
+	}
+	if c.err != nil {
+		return 0, c.err
+	}
+	write := delayedWrite{data: slices.Clone(data), dueAt: time.Now().Add(delay)}
+	if !c.writeDeadline.IsZero() {
+		write.deadline = c.writeDeadline.Add(delay)
+	}
+	c.queue, c.queuedBytes = append(c.queue, write), c.queuedBytes+len(data)
+	if len(c.queue) == 1 {
+		go c.deliverQueue()
+	}
+	return len(data), nil
+}
+
+func (c *delayedConn) deliverQueue() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for len(c.queue) > 0 {
+		write := c.queue[0]
+		c.mutex.Unlock()
+		time.Sleep(time.Until(write.dueAt))
+		err := c.Conn.SetWriteDeadline(write.deadline)
+		if err == nil {
+			_, err = c.Write(write.data)
+		}
+		c.mutex.Lock()
+		c.queue[0] = delayedWrite{}
+		c.queue, c.queuedBytes = c.queue[1:], c.queuedBytes-len(write.data)
+		if err != nil {
+			c.queue, c.queuedBytes, c.err = nil, 0, err
+		}
+		c.hasSpace.Signal()
+	}
+	if c.isClosed() {
+		_ = c.Conn.Close()
+	} else {
+		_ = c.Conn.SetWriteDeadline(c.writeDeadline) // A failure also fails the next write.
+	}
+}
+
+func (c *delayedConn) isClosed() bool {
+	select {
+	case <-c.closed:
+		return true
+	default:
+		return false
+	}
+}
+
+func (c *delayedConn) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if err != nil && c.isClosed() {
+		err = net.ErrClosed
+	}
+	return count, err
+}
+
+func (c *delayedConn) SetDeadline(deadline time.Time) error {
+	return errors.Join(c.SetReadDeadline(deadline), c.SetWriteDeadline(deadline))
+}
+
+func (c *delayedConn) SetWriteDeadline(deadline time.Time) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.writeDeadline = deadline; len(c.queue) > 0 {
+		return nil
+	}
+	return c.Conn.SetWriteDeadline(deadline)
+}
+
+// Close unblocks reads and writes at once. The socket closes after the bytes in flight.
+func (c *delayedConn) Close() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed() {
+		return net.ErrClosed
+	}
+	close(c.closed)
+	c.err = net.ErrClosed
+	c.hasSpace.Signal()
+	if len(c.queue) > 0 {
+		return c.SetReadDeadline(time.Now())
+	}
+	return c.Conn.Close()
+}
