@@ -33,11 +33,14 @@ type Heads struct {
 // StateChunk is a verified part of a shard's state.
 type StateChunk = ledger.Chunk
 
-// GetHeads returns verified heads that include every transfer that this client has seen committed.
-func (c *Client) GetHeads(ctx context.Context) (heads *Heads, err error) {
+// GetHeads returns verified heads that reflect after and every transfer that this client has seen committed.
+func (c *Client) GetHeads(ctx context.Context, after ...protocol.Token) (heads *Heads, err error) {
+	if err := receipt.ValidateTokens(after, c.shardCount); err != nil {
+		return nil, err
+	}
 	// A download must start while members still hold these states, so members are found first.
 	c.directory.waitForMembers(ctx)
-	required := c.session.GetHeightTokens()
+	required := append(c.session.GetHeightTokens(), after...)
 	err = c.directory.runRead(ctx, c.directory.newEntryRead(func(ctx context.Context, node *endpoint) error {
 		response, err := node.getService().GetHeads(ctx, &salvorav1.GetHeadsRequest{})
 		if err == nil {

@@ -19,6 +19,7 @@ func NewRootCommand() *cobra.Command {
 	return newCommandGroup(
 		"salvora", "A sharded payments ledger with reputation-balanced committees",
 		newClusterCommand(), newGenesisCommand(), newKeyCommand(), NewValidatorCommand(&node.Options{}),
+		newAuditCommand(), newBenchCommand(),
 	)
 }
 

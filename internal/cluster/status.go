@@ -109,3 +109,13 @@ func (c *Cluster) queryValidator(ctx context.Context, validator *Validator) Vali
 	}
 	return status
 }
+
+// CheckRunning returns an error if every validator is on this machine and stopped.
+func (c *Cluster) CheckRunning() error {
+	for index := range c.Validators {
+		if validator := &c.Validators[index]; !validator.Local || validator.FindPID() != 0 {
+			return nil
+		}
+	}
+	return fmt.Errorf("no validator of cluster %s is running; start them with salvora cluster up", c.Directory)
+}

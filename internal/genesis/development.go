@@ -7,6 +7,7 @@ import (
 
 	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/internal/keys"
+	"github.com/salvora/salvora/internal/parallel"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -62,7 +63,7 @@ func NewDevelopmentContext(ctx context.Context, options Options) (*Network, erro
 		}
 		specification.Validators[index] = secrets[index].BuildInfo(peerAddress, apiURL)
 	}
-	err := runParallel(ctx, len(specification.Accounts), func(index int) error {
+	err := parallel.Run(ctx, len(specification.Accounts), func(index int) error {
 		address := protocol.DeriveDevelopmentKey(uint64(index)).Public()
 		specification.Accounts[index] = protocol.Payment{Payee: address, Amount: protocol.DevelopmentBalance}
 		return nil

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/salvora/salvora/internal/ledger"
+	"github.com/salvora/salvora/internal/parallel"
 	"github.com/salvora/salvora/internal/statesync"
 	"github.com/salvora/salvora/internal/storage"
 	"github.com/salvora/salvora/protocol"
@@ -22,7 +23,7 @@ const (
 // as a snapshot, and the genesis file.
 func (n *Network) WriteFiles(ctx context.Context, directory string) error {
 	stateFS := storage.NewUnlockedDirectory(filepath.Join(directory, StateDirectoryName))
-	err := runParallel(ctx, len(n.States), func(shard int) error {
+	err := parallel.Run(ctx, len(n.States), func(shard int) error {
 		return statesync.WriteSnapshot(stateFS, getStateFileName(protocol.ShardID(shard)), n.States[shard])
 	})
 	if err != nil {

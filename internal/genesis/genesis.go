@@ -6,14 +6,12 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/internal/keys"
 	"github.com/salvora/salvora/internal/ledger"
+	"github.com/salvora/salvora/internal/parallel"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -104,7 +102,7 @@ func (n *Network) buildStates(ctx context.Context, accounts []protocol.Payment) 
 	parameters := n.Genesis.Parameters
 	slots := protocol.NewSlotTable(parameters.ShardCount)
 	owners := make([]protocol.ShardID, len(accounts))
-	err := runParallel(ctx, len(accounts), func(index int) error {
+	err := parallel.Run(ctx, len(accounts), func(index int) error {
 		owners[index] = slots.GetOwner(accounts[index].Payee)
 		return nil
 	})
@@ -112,7 +110,7 @@ func (n *Network) buildStates(ctx context.Context, accounts []protocol.Payment) 
 		return err
 	}
 	n.States = make([]*ledger.State, parameters.ShardCount)
-	err = runParallel(ctx, parameters.ShardCount, func(shard int) (err error) {
+	err = parallel.Run(ctx, parameters.ShardCount, func(shard int) (err error) {
 		var owned []protocol.Payment
 		for index, owner := range owners {
 			if int(owner) == shard {
@@ -131,22 +129,4 @@ func (n *Network) buildStates(ctx context.Context, accounts []protocol.Payment) 
 		n.States[shard] = state.BindGenesis(n.Genesis)
 	}
 	return nil
-}
-
-// runParallel calls work for each index below count, on all cores, until an error or cancellation.
-func runParallel(ctx context.Context, count int, work func(index int) error) error {
-	const maxBatchCount = 4096
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	batchSize := count/maxBatchCount + 1
-	for start := 0; start < count; start += batchSize {
-		group.Go(func() error {
-			err := ctx.Err()
-			for index := start; err == nil && index < min(start+batchSize, count); index++ {
-				err = work(index)
-			}
-			return err
-		})
-	}
-	return group.Wait()
 }

@@ -1,0 +1,74 @@
+// Package audit owns the check that funds are never created or destroyed: it downloads every shard's
+// state at one root height, verified against the state roots, and sums the balances.
+package audit
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Report describes the ledger at one root height.
+type Report struct {
+	RootHeight protocol.RootHeight `json:"root_height"`
+	Epoch      protocol.Epoch      `json:"epoch"`
+	Heights    []protocol.Height   `json:"heights"` // Of each shard's head.
+	// AccountCount omits an account whose first credit is still pending.
+	AccountCount uint64 `json:"account_count"`
+	// BalanceSum includes PendingCreditSum and FeeSum.
+	BalanceSum protocol.Amount `json:"balance_sum"`
+	// PendingCreditSum is the value of the final credits that their destination has yet to apply (S9).
+	PendingCreditSum protocol.Amount `json:"pending_credit_sum"`
+	FeeSum           protocol.Amount `json:"fee_sum"`
+	Supply           protocol.Amount `json:"supply"`
+	// Balances holds each development account's balance with its pending credits, if Run got an AccountIndex.
+	Balances []protocol.Amount `json:"-"`
+}
+
+// Run audits a recent root height that reflects after and all that ledgerClient has seen committed. It
+// retries until ctx ends. accounts may be nil. The caller must call CheckSupply on the result.
+func Run(ctx context.Context, ledgerClient *client.Client, genesis *protocol.Genesis, accounts *AccountIndex, after ...protocol.Token) (*Report, error) {
+	var downloadErr error
+	for {
+		heads, err := ledgerClient.GetHeads(ctx, after...)
+		if err != nil {
+			return nil, errors.Join(err, downloadErr)
+		}
+		sums := newAccumulator(heads, genesis.Supply, accounts)
+		if downloadErr = ledgerClient.DownloadState(ctx, heads, sums.addChunk); downloadErr == nil {
+			return sums.finishReport()
+		}
+		if !errors.Is(downloadErr, client.ErrPruned) {
+			return nil, downloadErr
+		}
+	}
+}
+
+// CheckSupply returns an error unless the balances sum to the supply.
+func (r *Report) CheckSupply() error {
+	if r.BalanceSum != r.Supply {
+		return fmt.Errorf("balances at root height %d sum to %d, expected the supply of %d", r.RootHeight, r.BalanceSum, r.Supply)
+	}
+	return nil
+}
+
+// WriteText writes a summary for a terminal.
+func (r *Report) WriteText(writer io.Writer) error {
+	_, err := fmt.Fprintf(writer, "Audit at root height %d: %d accounts hold %d; the supply is %d\n", r.RootHeight, r.AccountCount, r.BalanceSum, r.Supply)
+	return err
+}
+
+// WriteBalances writes Balances as CSV with the header index,balance.
+func (r *Report) WriteBalances(writer io.Writer) error {
+	buffer := bufio.NewWriter(writer)
+	fmt.Fprintln(buffer, "index,balance")
+	for index, balance := range r.Balances {
+		fmt.Fprintf(buffer, "%d,%d\n", index, balance)
+	}
+	return buffer.Flush()
+}

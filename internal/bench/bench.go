@@ -1,0 +1,154 @@
+// Package bench owns the load generator. It sends a schedule of payments through the public client in an
+// open loop, measures their latencies, and checks the ledger against the outcomes that it was told.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/audit"
+)
+
+// runner holds what the phases of one run share.
+type runner struct {
+	options  *Options
+	client   *client.Client
+	accounts *audit.AccountIndex
+	history  *historyWriter
+}
+
+// Run audits the cluster, sends the schedule, and checks the result. An error means that the run could not
+// be made or recorded; failed checks are in Report.Violations.
+func Run(ctx context.Context, options Options) (report *Report, err error) {
+	options.setDefaults()
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	r, genesis := &runner{options: &options}, options.Cluster.Genesis
+	if r.client, err = client.New(client.Options{Genesis: genesis}); err != nil {
+		return nil, err
+	}
+	defer r.client.Close()
+	fmt.Fprintf(options.Progress, "Deriving %d development accounts\n", genesis.DevelopmentAccountCount)
+	if r.accounts, err = audit.NewAccountIndex(ctx, genesis.DevelopmentAccountCount); err != nil {
+		return nil, err
+	}
+	r.history = startHistory(options.History)
+	defer func() { err = errors.Join(err, r.history.close()) }()
+	r.history.writeRecord(&Record{
+		Type: RecordStart, Version: HistoryVersion, Network: r.client.GetNetworkID(), StartUnixMicros: r.history.origin.UnixMicro(),
+		ShardCount: genesis.Parameters.ShardCount, AccountCount: genesis.DevelopmentAccountCount, Fee: genesis.Parameters.Fee, Supply: genesis.Supply,
+	})
+
+	before, err := r.runAudit(ctx, PhaseBefore)
+	if err != nil {
+		return nil, err
+	}
+	report, outcomes, err := r.measureLoad(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if options.Outcomes != nil {
+		if err := writeOutcomes(options.Outcomes, outcomes); err != nil {
+			return nil, fmt.Errorf("write the outcomes: %w", err)
+		}
+	}
+	report.addViolations(before.CheckSupply(), checkResolved(outcomes))
+	r.checkLedger(ctx, report, before, outcomes)
+	status, err := options.Cluster.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	assignments := collectAssignments(status, options.IgnoredValidators)
+	report.addViolations(checkAssignments(assignments)...)
+	for _, record := range assignments {
+		r.history.writeRecord(record)
+	}
+	r.history.writeRecord(&Record{Type: RecordEnd})
+	return report, nil
+}
+
+func (r *runner) runAudit(ctx context.Context, phase string) (*audit.Report, error) {
+	fmt.Fprintf(r.options.Progress, "Auditing the ledger %s the load\n", phase)
+	ctx, cancel := context.WithTimeoutCause(ctx, r.options.AuditTimeout, fmt.Errorf("audit timeout of %v expired", r.options.AuditTimeout))
+	defer cancel()
+	result, err := audit.Run(ctx, r.client, r.options.Cluster.Genesis, r.accounts, r.options.Cluster.GetRecentTokens(ctx)...)
+	if err != nil {
+		return nil, fmt.Errorf("audit %s the load: %w", phase, err)
+	}
+	r.history.writeRecord(&Record{
+		Type: RecordAudit, Phase: phase, RootHeight: result.RootHeight, Heights: result.Heights,
+		AccountCount: result.AccountCount, BalanceSum: result.BalanceSum, Supply: result.Supply,
+	})
+	return result, nil
+}
+
+// measureLoad sends the schedule, and returns a report without the results of the checks.
+func (r *runner) measureLoad(ctx context.Context) (*Report, []Outcome, error) {
+	// A long audit can span a reshuffle, so the first epoch is read again.
+	headsCtx, cancel := context.WithTimeout(ctx, r.options.AuditTimeout)
+	defer cancel()
+	heads, err := r.client.GetHeads(headsCtx)
+	if err != nil {
+		return nil, nil, err
+	}
+	reads, err := newReadSampler(ctx, r.options, r.accounts, r.history)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer reads.close()
+	c := r.options.Cluster
+	startCPUSeconds, err := c.GetCPUSeconds()
+	if err != nil {
+		return nil, nil, err
+	}
+	fmt.Fprintf(r.options.Progress, "Sending %d transfers over %v\n", len(r.options.Schedule), r.options.Schedule.getDuration().Round(time.Millisecond))
+	sender := &load{runner: r, reads: reads}
+	if err := sender.run(ctx); err != nil {
+		return nil, nil, err
+	}
+	endCPUSeconds, err := c.GetCPUSeconds()
+	if err != nil {
+		return nil, nil, err
+	}
+	report := buildReport(r.options.Schedule, sender.outcomes, c.Genesis.Parameters.ShardCount)
+	report.ReshuffleCount = int(max(r.client.GetCheckpoint().Epoch, heads.Epoch) - heads.Epoch)
+	report.setCPUTime(max(endCPUSeconds-startCPUSeconds, 0), len(c.ListLocal()))
+	return report, sender.outcomes, nil
+}
+
+// checkLedger audits the ledger after the load, and compares it with the supply and the outcomes.
+func (r *runner) checkLedger(ctx context.Context, report *Report, before *audit.Report, outcomes []Outcome) {
+	after, err := r.runAudit(ctx, PhaseAfter)
+	if err != nil {
+		report.addViolations(err)
+		return
+	}
+	report.Audit = after
+	report.addViolations(after.CheckSupply())
+	if !r.options.SkipReplay {
+		fee := r.options.Cluster.Genesis.Parameters.Fee
+		report.addViolations(checkBalances(replayOutcomes(before.Balances, r.options.Schedule, outcomes, fee), after.Balances))
+	}
+	if r.history.isEnabled() {
+		r.recordAccounts(before, after)
+	}
+}
+
+func (r *runner) recordAccounts(before, after *audit.Report) {
+	isUsed := make([]bool, len(before.Balances))
+	for _, entry := range r.options.Schedule {
+		isUsed[entry.Payer], isUsed[entry.Payee] = true, true
+	}
+	for index := range isUsed {
+		if isUsed[index] {
+			r.history.writeRecord(&Record{
+				Type: RecordAccount, Account: uint64(index), Shard: r.client.GetShard(r.accounts.GetAddress(uint32(index))),
+				InitialBalance: before.Balances[index], Balance: after.Balances[index],
+			})
+		}
+	}
+}

@@ -1,0 +1,167 @@
+package bench
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/audit"
+)
+
+const (
+	// WindowDuration is the span of scheduled send times that one element of Report.Windows covers.
+	WindowDuration = 10 * time.Second
+	// minFailureLatency is the least latency counted for an expired or unresolved transfer, so that a
+	// short validity or drain timeout cannot improve a percentile.
+	minFailureLatency = client.DefaultValidity
+)
+
+// Summary describes a group of transfers. Latencies start at the scheduled send time. A rejection counts
+// toward the commit latency only.
+type Summary struct {
+	Submitted  int `json:"submitted"`
+	Settled    int `json:"settled"`
+	Rejected   int `json:"rejected"`
+	Expired    int `json:"expired"`
+	Unresolved int `json:"unresolved"`
+
+	CommitP50Millis float64 `json:"commit_p50_ms"`
+	CommitP99Millis float64 `json:"commit_p99_ms"`
+	SettleP50Millis float64 `json:"settle_p50_ms"`
+	SettleP99Millis float64 `json:"settle_p99_ms"`
+	SettleMaxMillis float64 `json:"settle_max_ms"`
+}
+
+// Report is the result of a run.
+type Report struct {
+	Summary
+	// ElapsedSeconds runs from offset 0 to the last settlement, or to the last scheduled send if that is later.
+	ElapsedSeconds   float64 `json:"elapsed_seconds"`
+	SettledPerSecond float64 `json:"settled_per_second"`
+	// WorstCommitteeSettleP99Millis is the maximum over ByPayerCommittee and ByPayeeCommittee.
+	WorstCommitteeSettleP99Millis float64 `json:"worst_committee_settle_p99_ms"`
+	ReshuffleCount                int     `json:"reshuffle_count"`
+
+	// ValidatorCPUSeconds covers this machine's validators during the load.
+	ValidatorCPUSeconds float64 `json:"validator_cpu_seconds"`
+	// MemberCPUMicros is the mean validator's CPU time for each transfer that the mean committee executed.
+	MemberCPUMicros float64 `json:"cpu_us_per_transfer_per_member"`
+
+	ByPayerCommittee []Summary `json:"by_payer_committee"`
+	ByPayeeCommittee []Summary `json:"by_payee_committee"`
+	Windows          []Summary `json:"windows"`
+	Outcomes         []Outcome `json:"-"` // By row.
+
+	Audit      *audit.Report `json:"audit"` // After the load; nil if that audit could not finish.
+	Violations []string      `json:"violations"`
+	Passed     bool          `json:"passed"`
+}
+
+func buildReport(schedule Schedule, outcomes []Outcome, shardCount int) *Report {
+	// A window includes its end, so a schedule of 60 s has six.
+	getWindow := func(offset time.Duration) int { return int((offset - 1) / WindowDuration) }
+	elapsed := schedule.getDuration()
+	report := &Report{
+		Summary:          summarizeGroups(outcomes, 1, func(int) int { return 0 })[0],
+		ByPayerCommittee: summarizeGroups(outcomes, shardCount, func(row int) int { return int(outcomes[row].PayerShard) }),
+		ByPayeeCommittee: summarizeGroups(outcomes, shardCount, func(row int) int { return int(outcomes[row].PayeeShard) }),
+		Windows:          summarizeGroups(outcomes, getWindow(elapsed)+1, func(row int) int { return getWindow(schedule[row].Offset) }),
+		Outcomes:         outcomes,
+		Violations:       []string{},
+		Passed:           true,
+	}
+	for _, committee := range slices.Concat(report.ByPayerCommittee, report.ByPayeeCommittee) {
+		report.WorstCommitteeSettleP99Millis = max(report.WorstCommitteeSettleP99Millis, committee.SettleP99Millis)
+	}
+	for row, result := range outcomes {
+		if result.Status == client.StatusSettled {
+			elapsed = max(elapsed, schedule[row].Offset+result.EndLatency)
+		}
+	}
+	if report.ElapsedSeconds = roundFigure(elapsed.Seconds()); elapsed > 0 {
+		report.SettledPerSecond = roundFigure(float64(report.Settled) / elapsed.Seconds())
+	}
+	return report
+}
+
+// setCPUTime records that validatorCount validators used cpuSeconds together.
+func (r *Report) setCPUTime(cpuSeconds float64, validatorCount int) {
+	r.ValidatorCPUSeconds = roundFigure(cpuSeconds)
+	if executedCount := r.Settled + r.Rejected; executedCount > 0 && validatorCount > 0 {
+		transfersPerCommittee := float64(executedCount) / float64(len(r.ByPayerCommittee))
+		r.MemberCPUMicros = roundFigure(cpuSeconds * 1e6 / float64(validatorCount) / transfersPerCommittee)
+	}
+}
+
+// addViolations records the results of checks; nil is a check that passed.
+func (r *Report) addViolations(results ...error) {
+	for _, err := range results {
+		if err != nil {
+			r.Violations, r.Passed = append(r.Violations, err.Error()), false
+		}
+	}
+}
+
+func summarizeGroups(outcomes []Outcome, groupCount int, getGroup func(row int) int) []Summary {
+	groups := make([]sampleGroup, groupCount)
+	for row := range outcomes {
+		groups[getGroup(row)].addOutcome(&outcomes[row])
+	}
+	summaries := make([]Summary, groupCount)
+	for index := range groups {
+		summaries[index] = groups[index].computeSummary()
+	}
+	return summaries
+}
+
+// sampleGroup keeps every latency of a group, so its percentiles are exact.
+type sampleGroup struct {
+	counts                           Summary
+	commitLatencies, settleLatencies []time.Duration
+}
+
+func (g *sampleGroup) addOutcome(result *Outcome) {
+	failureLatency := max(result.EndLatency, minFailureLatency)
+	g.counts.Submitted++
+	if result.isExecuted() {
+		g.commitLatencies = append(g.commitLatencies, result.CommitLatency)
+	} else {
+		g.commitLatencies = append(g.commitLatencies, failureLatency)
+	}
+	switch result.Status {
+	case client.StatusSettled:
+		g.counts.Settled++
+		g.settleLatencies = append(g.settleLatencies, result.EndLatency)
+	case client.StatusRejected:
+		g.counts.Rejected++
+	case client.StatusExpired:
+		g.counts.Expired++
+		g.settleLatencies = append(g.settleLatencies, failureLatency)
+	default:
+		g.counts.Unresolved++
+		g.settleLatencies = append(g.settleLatencies, failureLatency)
+	}
+}
+
+func (g *sampleGroup) computeSummary() Summary {
+	slices.Sort(g.commitLatencies)
+	slices.Sort(g.settleLatencies)
+	summary := g.counts
+	summary.CommitP50Millis = getPercentileMillis(g.commitLatencies, 50)
+	summary.CommitP99Millis = getPercentileMillis(g.commitLatencies, 99)
+	summary.SettleP50Millis = getPercentileMillis(g.settleLatencies, 50)
+	summary.SettleP99Millis = getPercentileMillis(g.settleLatencies, 99)
+	summary.SettleMaxMillis = getPercentileMillis(g.settleLatencies, 100)
+	return summary
+}
+
+// getPercentileMillis returns the nearest-rank percentile of sorted, or 0 if it is empty.
+func getPercentileMillis(sorted []time.Duration, percent int) float64 {
+	if len(sorted) == 0 {
+		return 0
+	}
+	return float64(sorted[(len(sorted)*percent+99)/100-1].Microseconds()) / 1000
+}
+
+func roundFigure(value float64) float64 { return math.Round(value*1000) / 1000 }
