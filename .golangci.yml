@@ -102,6 +102,8 @@ linters:
             - pkg: github.com/salvora/salvora/internal/audit
             - pkg: github.com/salvora/salvora/internal/bench
             - pkg: github.com/salvora/salvora/internal/cluster
+            - pkg: github.com/salvora/salvora/internal/demo
+            - pkg: github.com/salvora/salvora/internal/wallet
         layer-9-commands:
           files:
             - "!$test"
@@ -112,7 +114,7 @@ linters:
             - *layer-5
             - *layer-6
             - *layer-7
-            - "${base-path}/internal/{audit,bench,cluster}/**"
+            - "${base-path}/internal/{audit,bench,cluster,demo,wallet}/**"
           deny:
             - pkg: github.com/salvora/salvora/internal/cli
         deterministic-cores:

@@ -5,21 +5,26 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"os"
 	"os/signal"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/node"
 )
+
+// exitCodeOutcomeUnknown lets a script tell a payment that may still commit from one that failed.
+const exitCodeOutcomeUnknown = 3
 
 // NewRootCommand returns the salvora command with all its subcommands.
 func NewRootCommand() *cobra.Command {
 	return newCommandGroup(
 		"salvora", "A sharded payments ledger with reputation-balanced committees",
 		newClusterCommand(), newGenesisCommand(), newKeyCommand(), NewValidatorCommand(&node.Options{}),
-		newAuditCommand(), newBenchCommand(),
+		newAuditCommand(), newBalanceCommand(), newBenchCommand(), newDemoCommand(), newPayCommand(), newStatusCommand(),
 	)
 }
 
@@ -32,7 +37,10 @@ func Execute(command *cobra.Command) int {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), signals...)
 	defer stop()
-	if command.ExecuteContext(ctx) != nil {
+	switch err := command.ExecuteContext(ctx); {
+	case errors.Is(err, client.ErrOutcomeUnknown):
+		return exitCodeOutcomeUnknown
+	case err != nil:
 		return 1
 	}
 	return 0

@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+)
+
+func newStatusCommand() *cobra.Command {
+	var c connection
+	var includeValidators bool
+	command := c.newCommand("status --dir D [--validators]", "Show one node's view of the epoch, the shards and the validators' scores", defaultReadTimeout,
+		func(ctx context.Context, command *cobra.Command) error {
+			status, err := c.client.GetNetworkStatus(ctx, includeValidators)
+			if err != nil {
+				return err
+			}
+			if expected := c.client.GetNetworkID().String(); status.GetNetworkId() != expected {
+				return fmt.Errorf("the node serves network %.64q, expected %q", status.GetNetworkId(), expected)
+			}
+			return printResult(command, statusResult{status}, c.asJSON)
+		})
+	command.Flags().BoolVar(&includeValidators, "validators", false, "list each validator's committee, trust and capacity")
+	return command
+}
+
+type statusResult struct {
+	*salvorav1.GetNetworkStatusResponse
+}
+
+// MarshalJSON returns the API's JSON form, with snake_case keys and zero values.
+func (r statusResult) MarshalJSON() ([]byte, error) {
+	return protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(r.GetNetworkStatusResponse)
+}
+
+func (r statusResult) WriteText(writer io.Writer) error {
+	state := "ready"
+	if !r.GetReady() {
+		state = "not ready: " + strings.Join(r.GetProblems(), "; ")
+	}
+	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "Network %s, according to validator %d (%s)\n", r.GetNetworkId(), r.GetValidator(), state)
+	fmt.Fprintf(table, "Epoch %d, root height %d, root leader %d\n", r.GetEpoch(), r.GetRootHeight(), r.GetRootLeader())
+	fmt.Fprintln(table, "\nSHARD\tHEIGHT\tTERM\tLEADER\tMEMBERS\tCREDIT BACKLOG\tSTALLED")
+	for _, shard := range r.GetShards() {
+		fmt.Fprintf(table, "%d\t%d\t%d\t%d\t%d\t%d\t%t\n",
+			shard.GetShard(), shard.GetHeight(), shard.GetTerm(), shard.GetLeader(), len(shard.GetMembers()), shard.GetCreditBacklog(), shard.GetStalled())
+	}
+	if len(r.GetValidators()) > 0 {
+		fmt.Fprintln(table, "\nVALIDATOR\tCOMMITTEE\tTRUST\tCAPACITY")
+	}
+	for _, validator := range r.GetValidators() {
+		fmt.Fprintf(table, "%d\t%d\t%d\t%d\n", validator.GetId(), validator.GetCommittee(), validator.GetTrust(), validator.GetCapacity())
+	}
+	return table.Flush()
+}
