@@ -112,8 +112,8 @@ func (c *Cluster) startProcess(validator *Validator) (err error) {
 	// The kernel publishes the command line shortly after Start returns.
 	for timeout := time.After(exitTimeout); validator.FindPID() == 0; {
 		select {
-		case <-exited:
-			return validator.newExitError()
+		case exitErr := <-exited:
+			return errors.Join(exitErr, validator.newExitError())
 		case <-timeout:
 			return errors.Join(fmt.Errorf("process %d does not show the arguments %q", command.Process.Pid, arguments), command.Process.Kill())
 		case <-time.After(time.Millisecond):
