@@ -64,17 +64,6 @@ func (e *environment) isFreshBlock(block protocol.BlockReference) bool {
 		e.syncedRoot != nil && !isWithinPipeline(e.syncedRoot, block.Shard, block.Height)
 }
 
-// signAlone returns the certificate of this validator's own signature, if it has a seat in committee.
-func (e *environment) signAlone(committee *protocol.Committee, message []byte) (protocol.Certificate, bool) {
-	seat, isMember := committee.FindSeat(e.self)
-	if !isMember {
-		return protocol.Certificate{}, false
-	}
-	signers := protocol.NewBitmap(committee.Size())
-	signers.Set(seat)
-	return protocol.Certificate{Signers: signers, Signature: e.Signer.Sign(message)}, true
-}
-
 func isWithinPipeline(root *rootchain.State, shard protocol.ShardID, height protocol.Height) bool {
 	return height <= root.GetHead(shard).Height+protocol.MaxPipelineDepth
 }

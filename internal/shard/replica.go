@@ -116,7 +116,7 @@ func (r *replica) reportReadiness() {
 		return
 	}
 	r.readyEpoch = next.Epoch
-	if certificate, ok := r.signAlone(next.Shards[r.shard], r.network.ReadyMessage(next.Epoch, r.shard)); ok {
+	if certificate, ok := r.Signer.SignAlone(next.Shards[r.shard], r.network.ReadyMessage(next.Epoch, r.shard)); ok {
 		r.SubmitToRoot(&protocol.RootBody{Ready: []*protocol.ReadyCertificate{{Epoch: next.Epoch, Shard: r.shard, Certificate: certificate}}})
 	}
 }

@@ -76,7 +76,7 @@ func (v *voter) reportOmittedVotes(record *rootchain.ShardRecord) {
 		}
 		vote.isReported = true
 		if seat, _ := sample.Committee.FindSeat(v.self); !sample.Voted.Has(seat) {
-			votes, _ := v.signAlone(sample.Committee, v.network.ShardVoteMessage(sample.Block))
+			votes, _ := v.Signer.SignAlone(sample.Committee, v.network.ShardVoteMessage(sample.Block))
 			v.SubmitToRoot(&protocol.RootBody{Reports: []*protocol.VoteReport{{Block: sample.Block, Votes: votes}}})
 		}
 	}

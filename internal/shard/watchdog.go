@@ -47,7 +47,7 @@ func (w *watchdog) checkProgress(env *environment, record *rootchain.ShardRecord
 		return
 	}
 	w.hasVoted = true
-	if certificate, ok := env.signAlone(term.Committee, env.network.TimeoutMessage(shard, term.Number)); ok {
+	if certificate, ok := env.Signer.SignAlone(term.Committee, env.network.TimeoutMessage(shard, term.Number)); ok {
 		env.Loop.Logger().Info("voted to end a term", "shard", shard, "term", term.Number, "leader", term.Leader, "lag", w.lag)
 		env.SubmitToRoot(&protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{{Shard: shard, Term: term.Number, Certificate: certificate}}})
 	}

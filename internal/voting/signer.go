@@ -28,3 +28,14 @@ func (s *Signer) BLS() crypto.BLS { return s.bls }
 
 // Sign returns the signature of message.
 func (s *Signer) Sign(message []byte) crypto.BLSSignature { return s.bls.Sign(s.key, message) }
+
+// SignAlone returns the certificate of this validator's own signature, if it has a seat in committee.
+func (s *Signer) SignAlone(committee *protocol.Committee, message []byte) (protocol.Certificate, bool) {
+	seat, isMember := committee.FindSeat(s.id)
+	if !isMember {
+		return protocol.Certificate{}, false
+	}
+	signers := protocol.NewBitmap(committee.Size())
+	signers.Set(seat)
+	return protocol.Certificate{Signers: signers, Signature: s.Sign(message)}, true
+}

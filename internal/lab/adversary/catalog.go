@@ -1,0 +1,51 @@
+package adversary
+
+import "net/http"
+
+// behavior is one named deviation from the protocol.
+type behavior struct {
+	name string
+	// install runs once for each event loop. A hook takes effect on the loop that carries its message
+	// type, so the state that hooks capture needs no lock.
+	install     func(*interceptor)
+	wrapHandler func(*Adversary, http.Handler) http.Handler // Optional.
+}
+
+// getCatalog lists the behaviors from the network inwards: each one also applies to the messages
+// that the later ones send.
+func getCatalog() []behavior {
+	return []behavior{
+		{name: "silent", install: dropAllMessages, wrapHandler: newSilentHandler},
+		{name: "flood", install: floodLeaders},
+		{name: "flood-requests", install: floodWithRequests},
+		{name: "oversized", install: sendOversizedMessages},
+		{name: "slow-leader", install: delayProposals},
+		{name: "never-propose", install: withholdRootProposals},
+		{name: "withhold-certificates", install: withholdCertificates},
+		{name: "withhold-credits", install: withholdCredits},
+		{name: "withhold-votes", install: withholdVotes},
+		{name: "withhold-blocks", install: withholdBlocks},
+		{name: "forge-balances", install: forgeBalances},
+		{name: "forge-signatures", install: forgeSignatures},
+		{name: "forge-certificates", install: forgeCertificates},
+		{name: "forge-credits", install: forgeCredits},
+		{name: "equivocate-shard", install: equivocateInShard},
+		{name: "equivocate-root", install: equivocateInRoot},
+		{name: "censor", install: censorTransfers},
+		{name: "censor-headers", install: censorSubmissions},
+		{name: "false-timeouts", install: sendFalseTimeouts},
+		{name: "omit-votes", install: omitReportedVotes},
+		{name: "false-delays", install: falsifyDelays},
+		{name: "lie-to-peers", install: corruptSyncResponses},
+		{name: "lie-to-clients", install: corruptQueryAnswers, wrapHandler: newLyingHandler},
+	}
+}
+
+// ListBehaviors returns the name of every behavior.
+func ListBehaviors() []string {
+	var names []string
+	for _, b := range getCatalog() {
+		names = append(names, b.name)
+	}
+	return names
+}

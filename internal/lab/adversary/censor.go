@@ -1,0 +1,56 @@
+package adversary
+
+import (
+	"slices"
+
+	"github.com/salvora/salvora/internal/mempool"
+	"github.com/salvora/salvora/internal/rootnode"
+	"github.com/salvora/salvora/protocol"
+)
+
+// The treatment of a payer depends on its address modulo payerClassCount. The other classes are served.
+const (
+	payerIgnored = iota
+	payerRefused
+	payerClassCount = 4
+)
+
+// censorTransfers leads normally, but ignores a quarter of the payers and tells another quarter that
+// its queue is full.
+func censorTransfers(i *interceptor) {
+	filterReceives(i, func(from protocol.ValidatorID, forward *mempool.Forward) bool {
+		var response mempool.Refuse
+		forward.Transfers = slices.DeleteFunc(forward.Transfers, func(transfer *protocol.Transfer) bool {
+			class := transfer.Payer[0] % payerClassCount
+			if class == payerRefused {
+				response.Refusals = append(response.Refusals, mempool.Refusal{Key: transfer.Key(), Reason: mempool.ReasonBusy})
+			}
+			return class == payerIgnored || class == payerRefused
+		})
+		if len(response.Refusals) > 0 {
+			i.transmitMessage(&response, from)
+		}
+		return true
+	})
+}
+
+// censorSubmissions leads the root without any header, timeout or report from an honest validator.
+func censorSubmissions(i *interceptor) {
+	filterReceives(i, func(from protocol.ValidatorID, _ *rootnode.Submission) bool { return i.isColluder(from) })
+}
+
+// sendFalseTimeouts votes to end every honest leader's term at once, and never a colluder's.
+func sendFalseTimeouts(i *interceptor) {
+	alterSends(i, func(submission *rootnode.Submission) { submission.Items.Timeouts = nil })
+	i.repeatWhileActive(i.parameters.RootInterval, func() {
+		for _, record := range i.getRoot().Shards {
+			term, shard := &record.Term, record.Head.Shard
+			if i.isColluder(term.Leader) {
+				continue
+			}
+			if vote, isMember := i.signer.SignAlone(term.Committee, i.network.TimeoutMessage(shard, term.Number)); isMember {
+				i.submitToRoot(protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{{Shard: shard, Term: term.Number, Certificate: vote}}})
+			}
+		}
+	})
+}

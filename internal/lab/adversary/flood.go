@@ -1,0 +1,169 @@
+package adversary
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/host"
+	"github.com/salvora/salvora/internal/mempool"
+	"github.com/salvora/salvora/internal/query"
+	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/internal/rootnode"
+	"github.com/salvora/salvora/internal/shard"
+	"github.com/salvora/salvora/internal/simplex"
+	"github.com/salvora/salvora/internal/statesync"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	defaultFloodRate = 100
+	maxFloodRate     = 1_000_000
+	floodInterval    = 50 * time.Millisecond
+	// floodBatchSize is the number of transfers or blocks that one flooding request names.
+	floodBatchSize = 8
+	// oversizedRateDivisor converts Config.FloodRate to the rate of oversized messages.
+	oversizedRateDivisor = 500
+)
+
+// rawMessage is a message of any kind with any payload.
+type rawMessage struct {
+	kind    host.Kind
+	payload []byte
+}
+
+// Kind implements host.Message.
+func (m rawMessage) Kind() host.Kind { return m.kind }
+
+// Code implements codec.Value, for encoding only.
+func (m rawMessage) Code(c *codec.Codec) { c.Fixed(m.payload) }
+
+// messageRecorder holds the latest inbound message of each kind, from all loops of a validator.
+type messageRecorder struct {
+	mutex    sync.Mutex
+	messages []rawMessage
+}
+
+func (r *messageRecorder) recordMessage(message rawMessage) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.messages = append(slices.DeleteFunc(r.messages, func(old rawMessage) bool { return old.kind == message.kind }), message)
+}
+
+// listReplays returns each recorded message, and a copy of it with one random byte.
+func (r *messageRecorder) listReplays(random *rand.Rand) (replays []host.Message) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, message := range r.messages {
+		mutated := slices.Clone(message.payload)
+		if len(mutated) > 0 {
+			mutated[random.IntN(len(mutated))] = byte(random.Uint32())
+		}
+		replays = append(replays, message, rawMessage{message.kind, mutated})
+	}
+	return replays
+}
+
+// floodLeaders sends the leaders replayed messages, mutated messages and expensive requests.
+func floodLeaders(i *interceptor) {
+	for kind := range kindCount {
+		i.receiveHooks[host.Kind(kind)] = func(from protocol.ValidatorID, payload []byte, handler host.Handler) error {
+			if !i.isColluder(from) {
+				i.recorder.recordMessage(rawMessage{host.Kind(kind), slices.Clone(payload)})
+			}
+			return handler(from, payload)
+		}
+	}
+	i.repeatFlood(func(record *rootchain.ShardRecord) []host.Message {
+		return slices.Concat(i.recorder.listReplays(i.Random()), i.listValidRequests(record), i.listInvalidRequests(record))
+	})
+}
+
+// floodWithRequests sends only what an honest peer could send, so the validator is never throttled
+// for misbehavior.
+func floodWithRequests(i *interceptor) { i.repeatFlood(i.listValidRequests) }
+
+// repeatFlood sends Config.FloodRate messages per second, drawn from listMessages.
+func (i *interceptor) repeatFlood(listMessages func(*rootchain.ShardRecord) []host.Message) {
+	count := max(i.config.FloodRate/int(time.Second/floodInterval), 1)
+	i.repeatWhileActive(floodInterval, func() {
+		record, targets := i.selectTargets()
+		messages := listMessages(record)
+		for range count {
+			i.transmitMessage(messages[i.Random().IntN(len(messages))], targets...)
+		}
+	})
+}
+
+// selectTargets returns a random shard, and the honest ones among its leader and the root leader.
+func (i *interceptor) selectTargets() (*rootchain.ShardRecord, []protocol.ValidatorID) {
+	records := i.getRoot().Shards
+	record := records[i.Random().IntN(len(records))]
+	_, targets := i.splitPeers([]protocol.ValidatorID{record.Term.Leader, i.listRootLeaders()[0]})
+	return record, targets
+}
+
+// listValidRequests returns requests that cost their recipient disk reads, memory or signature checks.
+func (i *interceptor) listValidRequests(record *rootchain.ShardRecord) []host.Message {
+	root, head := i.getRoot(), record.Head
+	newQuery := func(request query.Request) *query.Request {
+		request.ID, request.Shard, request.Timeout = i.Random().Uint64(), head.Shard, query.MaxTimeout
+		return &request
+	}
+	return []host.Message{
+		&rootnode.SyncRequest{Subscribe: true},
+		&simplex.Query{Epoch: root.Epoch},
+		&simplex.Request{Epoch: root.Epoch, Hash: root.BlockHash},
+		&statesync.BlockRequest{Shard: head.Shard, Height: head.Height, Hash: record.HeadHash, Count: floodBatchSize},
+		&statesync.ChunkRequest{Shard: head.Shard, Height: record.Checkpoints[len(record.Checkpoints)-1].Height},
+		newQuery(query.Request{Operation: query.OperationChunk, Height: head.Height}),
+		newQuery(query.Request{Operation: query.OperationBlocks, Height: record.Checkpoints[0].Height + 1}),
+		newQuery(query.Request{Operation: query.OperationBalance, MinHeight: head.Height + inventedHeightOffset}),
+		newQuery(query.Request{Operation: query.OperationSubmit, Transfers: i.listUnsignedTransfers()}),
+	}
+}
+
+// listInvalidRequests returns messages that only a signature check exposes.
+func (i *interceptor) listInvalidRequests(record *rootchain.ShardRecord) []host.Message {
+	root := i.getRoot()
+	statement := simplex.Statement{Kind: protocol.RootFinalize, View: inventedHeightOffset}
+	votes := protocol.Certificate{
+		Signers: newFullBitmap(root.Assignment.Root), Signature: i.signer.Sign(statement.GetMessage(i.network, root.Epoch)),
+	}
+	return []host.Message{
+		&simplex.Certificates{Epoch: root.Epoch, Certificates: []*simplex.Certificate{{Statement: statement, Votes: votes}}},
+		&mempool.Forward{Shard: record.Head.Shard, Transfers: i.listUnsignedTransfers()},
+	}
+}
+
+// listUnsignedTransfers returns payments from funded accounts, signed with the validator's own key.
+func (i *interceptor) listUnsignedTransfers() []*protocol.Transfer {
+	transfer := &protocol.Transfer{
+		Network:    i.network,
+		Payer:      protocol.DeriveDevelopmentKey(i.Random().Uint64N(max(i.config.Genesis.DevelopmentAccountCount, 1))).Public(),
+		ValidUntil: i.Now().Add(query.MaxTimeout),
+		Payments:   []protocol.Payment{{Payee: i.config.Keys.Identity.Public(), Amount: forgedAmount}},
+	}
+	transfer.Sign(i.config.Keys.Identity)
+	return slices.Repeat([]*protocol.Transfer{transfer}, floodBatchSize)
+}
+
+// sendOversizedMessages sends the leaders messages at the size limit: malformed ones of a random kind,
+// and blocks that wait for a root height that never comes. It also sends lists above their length limit.
+func sendOversizedMessages(i *interceptor) {
+	getPadding := sync.OnceValue(func() []byte { return make([]byte, protocol.MaxMessageSize) })
+	i.repeatWhileActive(time.Second*oversizedRateDivisor/time.Duration(i.config.FloodRate), func() {
+		record, targets := i.selectTargets()
+		early := &protocol.ShardBlock{Header: *record.Head, Body: protocol.ShardBody{Padding: getPadding()[:protocol.MaxPayloadSize]}}
+		early.Header.RootHeight += inventedHeightOffset
+		requests := i.listValidRequests(record)
+		messages := []host.Message{
+			rawMessage{requests[i.Random().IntN(len(requests))].Kind(), getPadding()},
+			&shard.Proposal{Block: early},
+			&mempool.Forward{Shard: record.Head.Shard, Transfers: slices.Repeat(i.listUnsignedTransfers(), mempool.MaxForwardTransfers)},
+		}
+		i.transmitMessage(messages[i.Random().IntN(len(messages))], targets...)
+	})
+}
