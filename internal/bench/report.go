@@ -85,6 +85,18 @@ func buildReport(schedule Schedule, outcomes []Outcome, shardCount int) *Report 
 	return report
 }
 
+// FilterRows returns the counts and latencies of the rows of schedule that match isIncluded.
+func (r *Report) FilterRows(schedule Schedule, isIncluded func(*Entry, *Outcome) bool) *Report {
+	var entries Schedule
+	var outcomes []Outcome
+	for row := range schedule {
+		if isIncluded(&schedule[row], &r.Outcomes[row]) {
+			entries, outcomes = append(entries, schedule[row]), append(outcomes, r.Outcomes[row])
+		}
+	}
+	return buildReport(entries, outcomes, len(r.ByPayerCommittee))
+}
+
 // setCPUTime records that validatorCount validators used cpuSeconds together.
 func (r *Report) setCPUTime(cpuSeconds float64, validatorCount int) {
 	r.ValidatorCPUSeconds = roundFigure(cpuSeconds)

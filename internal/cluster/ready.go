@@ -86,6 +86,16 @@ func (c *Cluster) waitReady(ctx context.Context, indices []int, onStopped func(*
 	return fmt.Errorf("%d of %d validators are not ready (%s): %w", len(pending), validatorCount, problem, context.Cause(ctx))
 }
 
+// CheckProcesses returns an error, with the end of its log, for the first of indices that is not running.
+func (c *Cluster) CheckProcesses(indices ...int) error {
+	for _, index := range indices {
+		if validator := &c.Validators[index]; validator.FindPID() == 0 {
+			return validator.newExitError()
+		}
+	}
+	return nil
+}
+
 // newExitError quotes the end of the validator's log, which normally names the cause.
 func (v *Validator) newExitError() error {
 	var excerpt []byte

@@ -48,6 +48,8 @@ const (
 
 // Options holds optional hooks through which fault injection wraps an honest validator.
 type Options struct {
+	// Configure is called once the identity is known, and may set the other hooks.
+	Configure   func(identity *Identity, hooks *Options) error
 	WrapHost    func(identity *Identity, name LoopName, loop host.Host) host.Host
 	WrapHandler func(handler http.Handler) http.Handler
 	WrapConn    transport.ConnWrapper
@@ -74,6 +76,9 @@ func Run(ctx context.Context, config *Config, logOutput io.Writer, options Optio
 		return err
 	}
 	identity, err := loadIdentity(config)
+	if err == nil && options.Configure != nil {
+		err = options.Configure(identity, &options)
+	}
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,75 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// Action is the kind of a Fault.
+type Action string
+
+// The actions of a Fault.
+const (
+	ActionKill      Action = "kill"      // SIGKILL
+	ActionRestart   Action = "restart"   // kills and starts the targets; without targets, starts all killed validators
+	ActionPause     Action = "pause"     // SIGSTOP
+	ActionPartition Action = "partition" // cuts the links between the targets and the peers
+	ActionHeal      Action = "heal"      // ends every partition and pause
+	ActionWipe      Action = "wipe"      // restarts the targets with empty disks
+	ActionBackup    Action = "backup"    // copies the targets' disks
+	ActionRollback  Action = "rollback"  // restarts every validator that has a backup with that backup
+	ActionAudit     Action = "audit"     // sums all balances
+)
+
+// Fault is one timed action.
+type Fault struct {
+	At      Duration  `toml:"at"` // since the start of the load
+	Action  Action    `toml:"action"`
+	Targets *Selector `toml:"targets"`
+	Peers   *Selector `toml:"peers"` // the other side of a partition; default: all other validators
+}
+
+// isRecovery reports whether Limits.ResumeTime is measured from the action.
+func (a Action) isRecovery() bool {
+	return a == ActionRestart || a == ActionHeal || a == ActionWipe || a == ActionRollback
+}
+
+func validateFaults(s *Scenario) error {
+	var errs []error
+	var previousTime time.Duration
+	hasBackup := false
+	for index, fault := range s.Faults {
+		key := fmt.Sprintf("faults[%d]", index)
+		errs = append(errs, checkRange(key+".at", fault.At.Duration, previousTime, s.Workload.Duration.Duration), fault.validate(key, &s.Cluster))
+		previousTime = fault.At.Duration
+		if fault.Action == ActionRollback && !hasBackup {
+			errs = append(errs, fmt.Errorf("%s.action is %q, but no unused backup precedes it", key, fault.Action))
+		}
+		hasBackup = fault.Action == ActionBackup || hasBackup && fault.Action != ActionRollback
+	}
+	return errors.Join(errs...)
+}
+
+func (f *Fault) validate(key string, shape *Cluster) error {
+	err := checkChoice(key+".action", f.Action,
+		ActionKill, ActionRestart, ActionPause, ActionPartition, ActionHeal, ActionWipe, ActionBackup, ActionRollback, ActionAudit)
+	hasNoTargets := f.Action == ActionHeal || f.Action == ActionRollback || f.Action == ActionAudit
+	switch {
+	case err != nil:
+	case f.Targets != nil && hasNoTargets:
+		err = fmt.Errorf("%s.targets does not apply to action %q", key, f.Action)
+	case f.Targets != nil:
+		err = f.Targets.validate(key+".targets", shape)
+	case !hasNoTargets && f.Action != ActionRestart:
+		err = fmt.Errorf("%s.targets is required for action %q", key, f.Action)
+	}
+	switch {
+	case f.Peers == nil:
+		return err
+	case f.Action != ActionPartition:
+		return errors.Join(err, fmt.Errorf("%s.peers does not apply to action %q", key, f.Action))
+	default:
+		return errors.Join(err, f.Peers.validate(key+".peers", shape))
+	}
+}

@@ -1,0 +1,110 @@
+package scenario
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/bench"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Limits are the requirements of a scenario beyond the ledger's guarantees. A zero field sets none.
+type Limits struct {
+	ResumeTime    Duration       `toml:"resume_time"`
+	MinReshuffles int            `toml:"min_reshuffles"`
+	MaxExpired    *int           `toml:"max_expired"`
+	Latency       []LatencyLimit `toml:"latency"`
+}
+
+// LatencyLimit bounds the worst committee's p99 over the payments that are due in [From, Until).
+type LatencyLimit struct {
+	SettleP99      Duration `toml:"settle_p99"`
+	From           Duration `toml:"from"`
+	Until          Duration `toml:"until"`           // default: the end of the load
+	AvoidCommittee *int     `toml:"avoid_committee"` // excludes the payments from and to it
+}
+
+func (l *Limits) validate(s *Scenario) error {
+	errs := []error{
+		checkRange("limits.min_reshuffles", l.MinReshuffles, 0, math.MaxInt32),
+		checkOptionalRange("limits.max_expired", l.MaxExpired, 0, math.MaxInt32),
+	}
+	for index := range l.Latency {
+		limit, key := &l.Latency[index], fmt.Sprintf("limits.latency[%d]", index)
+		limit.Until = cmp.Or(limit.Until, s.Workload.Duration)
+		errs = append(errs,
+			checkRange(key+".settle_p99", limit.SettleP99.Duration, time.Millisecond, maxDuration),
+			checkRange(key+".until", limit.Until.Duration, time.Millisecond, s.Workload.Duration.Duration),
+			checkRange(key+".from", limit.From.Duration, 0, limit.Until.Duration-time.Millisecond),
+			checkOptionalRange(key+".avoid_committee", limit.AvoidCommittee, 0, s.Cluster.CommitteeCount-1),
+		)
+	}
+	return errors.Join(errs...)
+}
+
+// checkReport adds the measurement of each limit to report, and a violation if it is exceeded.
+func (l *Limits) checkReport(report *Report, schedule bench.Schedule) {
+	if report.ReshuffleCount < l.MinReshuffles {
+		report.addViolation("limits.min_reshuffles is %d, but the load spanned %d", l.MinReshuffles, report.ReshuffleCount)
+	}
+	if l.MaxExpired != nil && report.Expired > *l.MaxExpired {
+		report.addViolation("limits.max_expired is %d, but %d transfers expired", *l.MaxExpired, report.Expired)
+	}
+	for index := range report.Faults {
+		fault := &report.Faults[index]
+		if !fault.Action.isRecovery() {
+			continue
+		}
+		resumeTime, hasResumed := measureResumeTime(schedule, report.Report, convertMillis(fault.StartMillis))
+		switch fault.ResumeMillis = resumeTime.Milliseconds(); {
+		case l.ResumeTime.Duration == 0:
+		case !hasResumed:
+			report.addViolation("limits.resume_time is %v, but a committee settled no payment sent after faults[%d]", l.ResumeTime, index)
+		case resumeTime > l.ResumeTime.Duration:
+			report.addViolation("limits.resume_time is %v, but after faults[%d] it was %v", l.ResumeTime, index, resumeTime)
+		}
+	}
+	for index, limit := range l.Latency {
+		covered := report.FilterRows(schedule, limit.isCovered)
+		report.Latency = append(report.Latency, LatencyResult{covered.Summary, covered.WorstCommitteeSettleP99Millis})
+		if p99 := convertMillis(covered.WorstCommitteeSettleP99Millis); covered.Settled == 0 {
+			report.addViolation("limits.latency[%d] covers no settled payment", index)
+		} else if p99 > limit.SettleP99.Duration {
+			report.addViolation("limits.latency[%d].settle_p99 is %v, but it was %v", index, limit.SettleP99, p99)
+		}
+	}
+}
+
+func (l *LatencyLimit) isCovered(entry *bench.Entry, outcome *bench.Outcome) bool {
+	if l.AvoidCommittee != nil {
+		if avoided := protocol.ShardID(*l.AvoidCommittee); outcome.PayerShard == avoided || outcome.PayeeShard == avoided {
+			return false
+		}
+	}
+	return entry.Offset >= l.From.Duration && entry.Offset < l.Until.Duration
+}
+
+// measureResumeTime returns the time from recoveryTime until each committee has both paid another one and
+// been paid by another one, in settled payments that were due after recoveryTime. Such payments wait
+// behind the backlog of the fault. A sole committee pays itself.
+func measureResumeTime(schedule bench.Schedule, report *bench.Report, recoveryTime time.Duration) (resumeTime time.Duration, hasResumed bool) {
+	const never = time.Duration(math.MaxInt64)
+	shardCount := len(report.ByPayerCommittee)
+	firstDebits, firstCredits := slices.Repeat([]time.Duration{never}, shardCount), slices.Repeat([]time.Duration{never}, shardCount)
+	for row, outcome := range report.Outcomes {
+		payer, payee, offset := outcome.PayerShard, outcome.PayeeShard, schedule[row].Offset-recoveryTime
+		if offset >= 0 && outcome.Status == client.StatusSettled && (payer != payee || shardCount == 1) {
+			firstDebits[payer] = min(firstDebits[payer], offset+outcome.EndLatency)
+			firstCredits[payee] = min(firstCredits[payee], offset+outcome.EndLatency)
+		}
+	}
+	if resumeTime = slices.Max(slices.Concat(firstDebits, firstCredits)); resumeTime == never {
+		return 0, false
+	}
+	return resumeTime, true
+}

@@ -1,0 +1,97 @@
+package scenario
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/salvora/salvora/client"
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+)
+
+// The interval between polls grows with the cluster, which keeps their cost small.
+const (
+	minPollInterval  = time.Second
+	pollPerValidator = 10 * time.Millisecond
+)
+
+// assignmentReport is one validator's assignment hash for one epoch.
+type assignmentReport struct {
+	validator int
+	epoch     uint64
+	hash      string
+}
+
+// monitor polls the status of the honest validators that are running. It is safe for concurrent use.
+type monitor struct {
+	injector  *injector
+	attackers []int
+	observer  *client.Client // follows the root committee
+
+	mutex         sync.Mutex
+	newest        *salvorav1.GetNetworkStatusResponse // by root height
+	assignments   map[assignmentReport]struct{}
+	attackerSeats map[uint64][]int
+}
+
+func newMonitor(faults *injector, attackers []int, observer *client.Client) *monitor {
+	return &monitor{
+		injector: faults, attackers: attackers, observer: observer,
+		assignments: make(map[assignmentReport]struct{}), attackerSeats: make(map[uint64][]int),
+	}
+}
+
+func (m *monitor) listHonest() []int { return subtractIndices(m.injector.listRunning(), m.attackers) }
+
+// watchValidators polls until ctx ends, so that P5 also covers the hashes from before a wipe or restart.
+func (m *monitor) watchValidators(ctx context.Context) {
+	for waitFor(ctx, max(minPollInterval, time.Duration(len(m.injector.cluster.Validators))*pollPerValidator)) {
+		m.pollValidators(ctx)
+	}
+}
+
+// pollValidators returns the newest status so far, or nil if no validator has ever answered.
+func (m *monitor) pollValidators(ctx context.Context) *salvorav1.GetNetworkStatusResponse {
+	statuses := m.injector.cluster.QueryValidators(ctx, m.listHonest())
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, status := range statuses {
+		for _, entry := range status.Report.GetAssignmentHashes() {
+			m.assignments[assignmentReport{status.Index, entry.GetEpoch(), entry.GetHash()}] = struct{}{}
+		}
+		if status.Report.GetRootHeight() > m.newest.GetRootHeight() {
+			m.newest = status.Report
+		}
+	}
+	if len(m.attackers) > 0 {
+		var seats []int
+		for _, shard := range m.newest.GetShards() {
+			seats = append(seats, len(m.attackers)-len(subtractIndices(m.attackers, convertToIndices(shard.GetMembers()))))
+		}
+		m.attackerSeats[m.newest.GetEpoch()] = seats
+	}
+	return m.newest
+}
+
+// fetchTopology returns the current duties, or the last known ones if no validator answers.
+func (m *monitor) fetchTopology(ctx context.Context) *topology {
+	status := m.pollValidators(ctx)
+	duties := &topology{
+		validatorCount: len(m.injector.cluster.Validators),
+		rootMembers:    convertToIndices(m.observer.GetCheckpoint().Committee.Members),
+		rootLeader:     int(status.GetRootLeader()),
+	}
+	for _, shard := range status.GetShards() {
+		duties.committees = append(duties.committees, convertToIndices(shard.GetMembers()))
+		duties.shardLeaders = append(duties.shardLeaders, int(shard.GetLeader()))
+	}
+	return duties
+}
+
+func convertToIndices[T ~uint32](ids []T) []int {
+	indices := make([]int, len(ids))
+	for position, id := range ids {
+		indices[position] = int(id)
+	}
+	return indices
+}

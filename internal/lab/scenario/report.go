@@ -1,0 +1,79 @@
+package scenario
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/salvora/salvora/internal/audit"
+	"github.com/salvora/salvora/internal/bench"
+)
+
+// Report is the result of a scenario. Its times are milliseconds since the start of the load.
+type Report struct {
+	*bench.Report
+	Faults  []FaultResult   `json:"faults"`
+	Latency []LatencyResult `json:"latency_limits,omitempty"`
+	// FinalBlockCount is the number of shard blocks that the checker replayed.
+	FinalBlockCount int   `json:"final_block_count"`
+	Attackers       []int `json:"attackers,omitempty"`
+	// AttackerSeats holds, for each observed epoch, the number of attackers in each committee.
+	AttackerSeats map[uint64][]int `json:"attacker_seats,omitempty"`
+}
+
+// FaultResult describes one applied Fault.
+type FaultResult struct {
+	Action       Action        `json:"action"`
+	StartMillis  int64         `json:"start_ms"`
+	EndMillis    int64         `json:"end_ms"`
+	Targets      []int         `json:"targets,omitempty"`
+	ResumeMillis int64         `json:"resume_ms,omitzero"` // since StartMillis
+	Audit        *audit.Report `json:"audit,omitempty"`
+	Error        string        `json:"error,omitempty"`
+}
+
+// LatencyResult is the measurement for one LatencyLimit.
+type LatencyResult struct {
+	bench.Summary
+	WorstCommitteeSettleP99Millis float64 `json:"worst_committee_settle_p99_ms"`
+}
+
+func (r *Report) addViolation(format string, arguments ...any) {
+	r.Violations, r.Passed = append(r.Violations, fmt.Sprintf(format, arguments...)), false
+}
+
+// WriteText writes the report for a terminal.
+func (r *Report) WriteText(output io.Writer) error {
+	var text strings.Builder
+	for index := range r.Faults {
+		fmt.Fprintln(&text, &r.Faults[index])
+	}
+	for index, result := range r.Latency {
+		fmt.Fprintf(&text, "limits.latency[%d]: worst committee's p99 is %s over %d payments\n",
+			index, convertMillis(result.WorstCommitteeSettleP99Millis), result.Submitted)
+	}
+	if _, err := fmt.Fprintf(output, "%sThe checker replayed %d final blocks.\n\n", &text, r.FinalBlockCount); err != nil {
+		return err
+	}
+	return r.Report.WriteText(output)
+}
+
+// String returns one line of text.
+func (f *FaultResult) String() string {
+	text := fmt.Sprintf("At %s: %s", convertMillis(f.StartMillis), f.Action)
+	if len(f.Targets) > 0 {
+		text += fmt.Sprintf(" %d validators", len(f.Targets))
+	}
+	if f.ResumeMillis != 0 {
+		text += "; resume time " + convertMillis(f.ResumeMillis).String()
+	}
+	if f.Audit != nil {
+		text += fmt.Sprintf(" at root height %d: sum %v, supply %v", f.Audit.RootHeight, f.Audit.BalanceSum, f.Audit.Supply)
+	}
+	return text
+}
+
+func convertMillis[T int64 | float64](millis T) time.Duration {
+	return time.Duration(millis * T(time.Millisecond))
+}

@@ -1,0 +1,169 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/bench"
+	"github.com/salvora/salvora/internal/cluster"
+	"github.com/salvora/salvora/internal/hardware"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	historyFileName = "history.jsonl"
+	// startTimeout bounds the wait for a new cluster's first payments.
+	startTimeout = 10 * time.Minute
+	// finishTimeout bounds each wait after the load: for the last blocks, and for readiness.
+	finishTimeout = 30 * time.Second
+)
+
+// runner holds what the phases of one run share.
+type runner struct {
+	scenario  *Scenario
+	schedule  bench.Schedule
+	random    *rand.Rand
+	cluster   *cluster.Cluster
+	attackers []int
+	injector  *injector
+	monitor   *monitor
+	followers []*follower // by shard
+}
+
+// Run creates a cluster in directory, runs s on it and stops it. Validators are started as
+// "validator" commands of the running program. An error means that the run could not be made; failed
+// checks are in Report.Violations. progress must be safe for concurrent use.
+func Run(ctx context.Context, s *Scenario, directory string, progress io.Writer) (report *Report, err error) {
+	r := &runner{scenario: s, random: rand.New(rand.NewPCG(s.Seed, 0))}
+	workload := bench.Workload{Name: s.Workload.Name, Rate: float64(s.Workload.Rate), Duration: s.Workload.Duration.Duration, Seed: s.Seed}
+	if r.schedule, err = bench.GenerateSchedule(workload, s.Cluster.AccountCount); err != nil {
+		return nil, fmt.Errorf("workload: %w", err)
+	}
+	if err := r.startCluster(ctx, directory, progress); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, r.cluster.Kill(r.cluster.ListLocal()...)) }()
+
+	observer, err := client.New(client.Options{Genesis: r.cluster.Genesis})
+	if err != nil {
+		return nil, err
+	}
+	defer observer.Close()
+	r.monitor = newMonitor(r.injector, r.attackers, observer)
+	if r.monitor.pollValidators(ctx) == nil {
+		return nil, errors.New("no honest validator answers a status request")
+	}
+	for shard := range protocol.ShardID(s.Cluster.CommitteeCount) {
+		r.followers = append(r.followers, &follower{observer: observer, shard: shard})
+	}
+	history, err := os.Create(filepath.Join(r.cluster.Directory, historyFileName))
+	if err != nil {
+		return nil, err
+	}
+	defer history.Close()
+	if report, err = r.runLoad(ctx, history); err != nil {
+		return nil, err
+	}
+	r.checkValidators(ctx, report)
+	r.checkGuarantees(ctx, report, history)
+	s.Limits.checkReport(report, r.schedule)
+	return report, context.Cause(ctx)
+}
+
+func (r *runner) startCluster(ctx context.Context, directory string, progress io.Writer) (err error) {
+	shape := &r.scenario.Cluster
+	r.cluster, err = cluster.Create(ctx, directory, cluster.Options{
+		ValidatorCount: shape.ValidatorCount,
+		CommitteeCount: shape.CommitteeCount,
+		AccountCount:   shape.AccountCount,
+		EpochDuration:  shape.EpochDuration.Duration,
+		RootSize:       shape.RootSize,
+		RootInterval:   shape.RootInterval.Duration,
+		Profile:        hardware.Profile{Hardware: shape.Hardware, Network: shape.Network},
+		Seed:           r.scenario.Seed,
+		GetArguments:   r.getArguments,
+		Progress:       progress,
+	})
+	if err != nil {
+		return fmt.Errorf("cluster: %w", err)
+	}
+	r.injector = &injector{cluster: r.cluster}
+	if r.attackers, err = r.scenario.Attackers.selectValidators(r.cluster.Genesis, r.random); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	return r.cluster.Up(ctx)
+}
+
+func (r *runner) getArguments(index int) (arguments []string) {
+	if slices.ContainsFunc(r.scenario.Faults, func(fault Fault) bool { return fault.Action == ActionPartition }) {
+		arguments = []string{"--partition-file", r.injector.getPartitionPath()}
+	}
+	if slices.Contains(r.attackers, index) {
+		arguments = append(arguments, r.scenario.Attackers.formatArguments(r.attackers)...)
+	}
+	return arguments
+}
+
+// runLoad runs the benchmark while it applies the faults and collects blocks and assignment hashes.
+func (r *runner) runLoad(ctx context.Context, history io.Writer) (report *Report, err error) {
+	var collectors, faults sync.WaitGroup
+	defer collectors.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	collectors.Go(func() { r.monitor.watchValidators(ctx) })
+	for _, f := range r.followers {
+		collectors.Go(func() { _ = f.fetchBlocks(ctx, math.MaxUint64) }) // checkGuarantees reports missing blocks.
+	}
+
+	report = &Report{Attackers: r.attackers, AttackerSeats: r.monitor.attackerSeats}
+	report.Report, err = bench.Run(ctx, bench.Options{
+		Cluster:           r.cluster,
+		Schedule:          r.schedule,
+		History:           history,
+		Progress:          r.cluster.Progress,
+		Validity:          r.scenario.Workload.Validity.Duration,
+		ReadRate:          float64(r.scenario.Workload.ReadRate),
+		IgnoredValidators: r.attackers,
+		OnStart: func() {
+			t := &timeline{faults: r.scenario.Faults, loadStart: time.Now(), random: r.random, injector: r.injector, monitor: r.monitor}
+			faults.Go(func() { report.Faults = t.runFaults(ctx) })
+		},
+	})
+	if err != nil {
+		cancel()
+	}
+	faults.Wait()
+	return report, err
+}
+
+// checkValidators reports each fault that failed, and any honest validator that has crashed or does not
+// become ready. Readiness is not required behind a partition, or while attackers may stall a committee.
+func (r *runner) checkValidators(ctx context.Context, report *Report) {
+	for index, fault := range report.Faults {
+		if fault.Error != "" {
+			report.addViolation("faults[%d] (%s) failed: %s", index, fault.Action, fault.Error)
+		}
+	}
+	running := r.injector.listRunning()
+	err := r.cluster.CheckProcesses(running...)
+	if err == nil && len(r.injector.cuts) == 0 && len(r.attackers) == 0 {
+		ctx, cancel := context.WithTimeout(ctx, finishTimeout)
+		defer cancel()
+		err = r.cluster.WaitReady(ctx, running...)
+	}
+	if err != nil {
+		report.addViolation("after the load: %v", err)
+	}
+}

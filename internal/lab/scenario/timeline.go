@@ -1,0 +1,101 @@
+package scenario
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/audit"
+)
+
+// auditTimeout bounds an audit that no recovery follows.
+const auditTimeout = 2 * time.Minute
+
+// timeline applies the faults of a scenario, each at its time.
+type timeline struct {
+	faults    []Fault
+	loadStart time.Time
+	random    *rand.Rand
+	injector  *injector
+	monitor   *monitor
+}
+
+// runFaults returns a result for each fault that was due before ctx ended. Audits run concurrently with
+// later faults.
+func (t *timeline) runFaults(ctx context.Context) []FaultResult {
+	results := make([]FaultResult, len(t.faults))
+	var audits sync.WaitGroup
+	defer audits.Wait()
+	for index, fault := range t.faults {
+		if !waitFor(ctx, time.Until(t.loadStart.Add(fault.At.Duration))) {
+			return results[:index]
+		}
+		result := &results[index]
+		result.Action, result.StartMillis = fault.Action, t.getElapsedMillis()
+		if fault.Action == ActionAudit {
+			audits.Go(func() { t.finishResult(result, t.runAudit(ctx, index, result)) })
+		} else {
+			t.finishResult(result, t.applyFault(ctx, &fault, result))
+		}
+	}
+	return results
+}
+
+func (t *timeline) getElapsedMillis() int64 { return time.Since(t.loadStart).Milliseconds() }
+
+func (t *timeline) finishResult(result *FaultResult, err error) {
+	if result.EndMillis = t.getElapsedMillis(); err != nil {
+		result.Error = err.Error()
+	}
+	fmt.Fprintln(t.injector.cluster.Progress, result)
+}
+
+func (t *timeline) applyFault(ctx context.Context, fault *Fault, result *FaultResult) error {
+	var peers []int
+	if result.Targets = t.injector.getDefaultTargets(fault.Action); fault.Targets != nil {
+		duties := t.monitor.fetchTopology(ctx)
+		result.Targets = fault.Targets.selectValidators(duties, t.random)
+		peers = subtractIndices(cmp.Or(fault.Peers, &Selector{Role: RoleAll}).selectValidators(duties, t.random), result.Targets)
+	}
+	// A fault without an effect would pass without testing anything.
+	if len(result.Targets) == 0 && fault.Action != ActionHeal || len(peers) == 0 && fault.Action == ActionPartition {
+		return errors.New("the selected set of validators is empty")
+	}
+	result.StartMillis = t.getElapsedMillis()
+	return t.injector.applyAction(ctx, fault.Action, result.Targets, peers)
+}
+
+// runAudit must finish before the next recovery, or it would not show the state during the fault.
+func (t *timeline) runAudit(ctx context.Context, index int, result *FaultResult) error {
+	timeout, later := auditTimeout, t.faults[index+1:]
+	if next := slices.IndexFunc(later, func(fault Fault) bool { return fault.Action.isRecovery() }); next >= 0 {
+		timeout = time.Until(t.loadStart.Add(later[next].At.Duration))
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	network := t.injector.cluster
+	auditor, err := client.New(client.Options{Genesis: network.Genesis}) // A new one, as in `salvora audit`.
+	if err != nil {
+		return err
+	}
+	defer auditor.Close()
+	if result.Audit, err = audit.Run(ctx, auditor, network.Genesis, nil, network.GetRecentTokens(ctx)...); err != nil {
+		return err
+	}
+	return result.Audit.CheckSupply()
+}
+
+// waitFor reports false if ctx ends before delay has passed.
+func waitFor(ctx context.Context, delay time.Duration) bool {
+	select {
+	case <-time.After(delay):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
