@@ -6,6 +6,16 @@ import (
 	"github.com/salvora/salvora/internal/hardware"
 )
 
+// minSufficientCPUCores is the CPU limit below which a root member may not keep up with an idle network.
+const minSufficientCPUCores = 0.1
+
+// IsUnderprovisioned reports whether the CPU limit of the validator at index may keep it from ever
+// being ready. Payments work without such validators.
+func (c *Cluster) IsUnderprovisioned(index int) bool {
+	limits, err := c.GetLimits(index)
+	return err == nil && limits.CPUCores != 0 && limits.CPUCores < minSufficientCPUCores
+}
+
 // GetLimits returns the emulated hardware of the local validator at index.
 func (c *Cluster) GetLimits(index int) (hardware.Limits, error) {
 	if err := c.checkLocal([]int{index}); err != nil {

@@ -43,7 +43,8 @@ func (c *Cluster) Up(ctx context.Context) error {
 }
 
 // WaitReady waits until the validators at indices, or all validators if there are no indices, have
-// reported that payments work. It fails at once if a local one of them is not running.
+// reported that payments work. It fails at once if a local one of them is not running. It does not
+// wait for an underprovisioned validator.
 func (c *Cluster) WaitReady(ctx context.Context, indices ...int) error {
 	return c.waitReady(ctx, indices, (*Validator).newExitError)
 }
@@ -66,7 +67,7 @@ func (c *Cluster) waitReady(ctx context.Context, indices []int, onStopped func(*
 					return err
 				}
 			}
-			if !status.Ready {
+			if !status.Ready && !c.IsUnderprovisioned(status.Index) {
 				pending = append(pending, *validator)
 				problem = fmt.Sprintf("validator %d: %.100s", validator.Index, status.Problem)
 			}
