@@ -1,0 +1,51 @@
+// Package blockrecord collects final blocks, and converts them to the plain records that the checker
+// reads. It only copies fields: every rule stays in the checker.
+package blockrecord
+
+import (
+	"encoding/hex"
+
+	"github.com/salvora/salvora/internal/lab/checker"
+	"github.com/salvora/salvora/protocol"
+)
+
+// ConvertBlock returns the record of block, which must have passed CheckPayload.
+func ConvertBlock(block *protocol.ShardBlock) checker.Block {
+	header := &block.Header
+	record := checker.Block{
+		Shard: int(header.Shard), Height: uint64(header.Height), Hash: header.Hash().String(), Parent: header.Parent.String(),
+		TimeMillis: uint64(header.Timestamp), Fees: uint64(header.Fees),
+		Sent: ConvertIntegers(header.Sent), Cursors: ConvertIntegers(header.Cursors),
+	}
+	for _, delivery := range block.Body.Deliveries {
+		converted := checker.Delivery{Source: int(delivery.Source), SourceHeight: uint64(delivery.Height), Start: uint64(delivery.Start)}
+		for _, batch := range delivery.Batches {
+			converted.Batches = append(converted.Batches, convertPayments(batch))
+		}
+		record.Deliveries = append(record.Deliveries, converted)
+	}
+	for index, transfer := range block.Body.Transfers {
+		record.Transfers = append(record.Transfers, checker.Transfer{
+			Payer: checker.Address(transfer.Payer), ID: hex.EncodeToString(transfer.ID[:]), ValidUntilMillis: uint64(transfer.ValidUntil),
+			Payments: convertPayments(transfer.Payments), IsCommitted: block.Body.Results[index] == protocol.ResultCommitted,
+		})
+	}
+	return record
+}
+
+// ConvertIntegers returns heights or positions as plain integers.
+func ConvertIntegers[T ~uint64](values []T) []uint64 {
+	converted := make([]uint64, len(values))
+	for index, value := range values {
+		converted[index] = uint64(value)
+	}
+	return converted
+}
+
+func convertPayments(payments []protocol.Payment) []checker.Payment {
+	converted := make([]checker.Payment, len(payments))
+	for index, payment := range payments {
+		converted[index] = checker.Payment{Payee: checker.Address(payment.Payee), Amount: uint64(payment.Amount)}
+	}
+	return converted
+}

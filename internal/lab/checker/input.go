@@ -1,0 +1,73 @@
+// Package checker owns the independent check of the promises P1-P5 in docs/guarantees.md. It replays
+// the final blocks on its own model of the ledger, and compares the model with what clients sent and
+// received. It is written from the documents and imports only the standard library, so it cannot
+// inherit a bug from the product.
+package checker
+
+import (
+	"encoding/hex"
+	"fmt"
+)
+
+// Input is the evidence of one run.
+type Input struct {
+	// Records is the history, which must hold every transfer sent during the run. Audit and assignment
+	// records from other observers may follow it.
+	Records []Record
+	// Blocks holds each shard's final blocks, from its head in the first audit (or from height 1) on.
+	// They may come in any order, and repeat.
+	Blocks []Block
+}
+
+// Address is an account's public key. Its text form is hexadecimal.
+type Address [32]byte
+
+// MarshalText implements encoding.TextMarshaler.
+func (a Address) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, a[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (a *Address) UnmarshalText(text []byte) error {
+	if expected := hex.EncodedLen(len(a)); len(text) != expected {
+		return fmt.Errorf("address has %d characters, expected %d", len(text), expected)
+	}
+	_, err := hex.Decode(a[:], text)
+	return err
+}
+
+// Block is a final block of one shard.
+type Block struct {
+	Shard      int    `json:"shard"`
+	Height     uint64 `json:"height"`
+	Hash       string `json:"hash"`
+	Parent     string `json:"parent"`
+	TimeMillis uint64 `json:"time_ms"`
+	// Fees, Sent (by destination) and Cursors (by source) count from genesis.
+	Fees       uint64     `json:"fees,string"`
+	Sent       []uint64   `json:"sent"`
+	Cursors    []uint64   `json:"cursors"`
+	Deliveries []Delivery `json:"deliveries,omitempty"`
+	Transfers  []Transfer `json:"transfers,omitempty"`
+}
+
+// Delivery is a run of credit batches that a block applied, before its transfers.
+type Delivery struct {
+	Source       int         `json:"source"`
+	SourceHeight uint64      `json:"source_height"` // The source block that proved the batches.
+	Start        uint64      `json:"start"`         // The stream position of the first credit.
+	Batches      [][]Payment `json:"batches"`
+}
+
+// Transfer is a transfer in a block, with its result.
+type Transfer struct {
+	Payer            Address   `json:"payer"`
+	ID               string    `json:"id"`
+	ValidUntilMillis uint64    `json:"valid_until_ms"`
+	Payments         []Payment `json:"payments"`
+	IsCommitted      bool      `json:"committed"` // False if it was rejected for insufficient funds.
+}
+
+// Payment is one payee's part of a transfer, or a credit.
+type Payment struct {
+	Payee  Address `json:"payee"`
+	Amount uint64  `json:"amount,string"`
+}

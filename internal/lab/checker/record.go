@@ -1,0 +1,80 @@
+package checker
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+)
+
+// HistoryVersion is the version of docs/history.md that this package reads.
+const HistoryVersion = 1
+
+// Values of Record.Type.
+const (
+	TypeStart      = "start"
+	TypeAudit      = "audit"
+	TypeSend       = "send"
+	TypeStatus     = "status"
+	TypeRead       = "read"
+	TypeAccount    = "account"
+	TypeAssignment = "assignment"
+	TypeEnd        = "end"
+)
+
+// Values of Record.Phase. An audit from another observer has no phase.
+const (
+	PhaseBefore = "before"
+	PhaseAfter  = "after"
+)
+
+// Record is one line of a history file. docs/history.md lists the fields of each Type.
+type Record struct {
+	Type       string `json:"type"`
+	TimeMicros int64  `json:"time_us,omitzero"`
+
+	Version    int    `json:"version,omitzero"`
+	ShardCount int    `json:"shard_count,omitzero"`
+	Fee        uint64 `json:"fee,string,omitzero"`
+	Supply     uint64 `json:"supply,string,omitzero"`
+
+	Phase      string   `json:"phase,omitzero"`
+	RootHeight uint64   `json:"root_height,omitzero"`
+	Heights    []uint64 `json:"heights,omitzero"`
+	BalanceSum uint64   `json:"balance_sum,string,omitzero"`
+
+	Row              int    `json:"row,omitzero"`
+	ID               string `json:"id,omitzero"`
+	ValidUntilMillis uint64 `json:"valid_until_ms,omitzero"`
+	Amount           uint64 `json:"amount,string,omitzero"`
+	From             uint64 `json:"from,omitzero"`
+	To               uint64 `json:"to,omitzero"`
+
+	Status string `json:"status,omitzero"`
+	Height uint64 `json:"height,omitzero"`
+	Error  string `json:"error,omitzero"`
+
+	Client         int    `json:"client,omitzero"` // Distinguishes the readers, if there are several.
+	StartMicros    int64  `json:"start_us,omitzero"`
+	Account        uint64 `json:"account,omitzero"`
+	InitialBalance uint64 `json:"initial_balance,string,omitzero"`
+	Balance        uint64 `json:"balance,string,omitzero"`
+
+	Epoch      uint64 `json:"epoch,omitzero"`
+	Hash       string `json:"hash,omitzero"`
+	Validators []int  `json:"validators,omitzero"`
+}
+
+// ReadLines decodes a history or a block file: one JSON object on each line.
+func ReadLines[T Record | Block](reader io.Reader) ([]T, error) {
+	var values []T
+	for decoder := json.NewDecoder(reader); ; {
+		var value T
+		if err := decoder.Decode(&value); errors.Is(err, io.EOF) {
+			return values, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("record %d: %w", len(values)+1, err)
+		}
+		values = append(values, value)
+	}
+}
