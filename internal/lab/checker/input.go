@@ -4,10 +4,7 @@
 // inherit a bug from the product.
 package checker
 
-import (
-	"encoding/hex"
-	"fmt"
-)
+import "fmt"
 
 // Input is the evidence of one run.
 type Input struct {
@@ -17,21 +14,6 @@ type Input struct {
 	// Blocks holds each shard's final blocks, from its head in the first audit (or from height 1) on.
 	// They may come in any order, and repeat.
 	Blocks []Block
-}
-
-// Address is an account's public key. Its text form is hexadecimal.
-type Address [32]byte
-
-// MarshalText implements encoding.TextMarshaler.
-func (a Address) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, a[:]), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (a *Address) UnmarshalText(text []byte) error {
-	if expected := hex.EncodedLen(len(a)); len(text) != expected {
-		return fmt.Errorf("address has %d characters, expected %d", len(text), expected)
-	}
-	_, err := hex.Decode(a[:], text)
-	return err
 }
 
 // Block is a final block of one shard.
@@ -48,6 +30,9 @@ type Block struct {
 	Deliveries []Delivery `json:"deliveries,omitempty"`
 	Transfers  []Transfer `json:"transfers,omitempty"`
 }
+
+// String identifies the block in messages.
+func (b *Block) String() string { return fmt.Sprintf("block %d of shard %d", b.Height, b.Shard) }
 
 // Delivery is a run of credit batches that a block applied, before its transfers.
 type Delivery struct {

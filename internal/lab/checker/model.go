@@ -1,0 +1,109 @@
+package checker
+
+import (
+	"fmt"
+	"math"
+	"sort"
+)
+
+// balanceVersion is an account's balance after the block at height.
+type balanceVersion struct{ height, balance uint64 }
+
+// account is a payer or payee of the history.
+type account struct {
+	index          uint64
+	address        Address
+	shard          int
+	initialBalance uint64 // In the state of its chain's base.
+	versions       []balanceVersion
+}
+
+func (a *account) String() string { return fmt.Sprintf("account %d", a.index) }
+
+func (a *account) getBalance(height uint64) uint64 {
+	count := sort.Search(len(a.versions), func(index int) bool { return a.versions[index].height > height })
+	if count == 0 {
+		return a.initialBalance
+	}
+	return a.versions[count-1].balance
+}
+
+// setBalance must be called in height order.
+func (a *account) setBalance(height, balance uint64) {
+	if last := len(a.versions) - 1; last >= 0 && a.versions[last].height == height {
+		a.versions = a.versions[:last]
+	}
+	a.versions = append(a.versions, balanceVersion{height, balance})
+}
+
+// transferKey has at most one outcome (S7).
+type transferKey struct {
+	payer Address
+	id    string
+}
+
+// transferBody holds the signed fields that a history records.
+type transferBody struct {
+	transferKey
+	validUntilMillis uint64
+	payment          Payment
+}
+
+// execution is a transfer's position in the committed order.
+type execution struct {
+	*Transfer
+	block *Block
+	batch *creditBatch // Nil unless the transfer committed and its payee is in another shard.
+}
+
+// model is the ledger that results from applying the final blocks one transfer at a time.
+type model struct {
+	chains           []chain
+	accountByIndex   map[uint64]*account
+	accountByAddress map[Address]*account
+	streams          [][]stream // By source, then destination.
+
+	// executionByBody has an entry for each sent transfer, which is nil until the transfer executes.
+	executionByBody map[transferBody]*execution
+	executionByKey  map[transferKey]*execution
+}
+
+func newModel(h *history, chains []chain) *model {
+	m := &model{
+		chains: chains, accountByIndex: map[uint64]*account{}, accountByAddress: map[Address]*account{},
+		executionByBody: map[transferBody]*execution{}, executionByKey: map[transferKey]*execution{},
+	}
+	for range chains {
+		m.streams = append(m.streams, make([]stream, len(chains)))
+	}
+	for _, sent := range h.submissions {
+		m.executionByBody[m.getBody(sent)] = nil
+	}
+	if h.before != nil {
+		for _, record := range h.accounts {
+			m.loadAccount(record.Account).initialBalance = record.InitialBalance
+		}
+	}
+	return m
+}
+
+// loadAccount returns the development account at index, and creates it on first use.
+func (m *model) loadAccount(index uint64) *account {
+	if m.accountByIndex[index] == nil {
+		address := deriveAddress(index)
+		created := &account{index: index, address: address, shard: address.getShard(len(m.chains)), initialBalance: developmentBalance}
+		m.accountByIndex[index], m.accountByAddress[address] = created, created
+	}
+	return m.accountByIndex[index]
+}
+
+func (m *model) getBody(sent *submission) transferBody {
+	key := transferKey{m.loadAccount(sent.From).address, sent.ID}
+	return transferBody{key, sent.ValidUntilMillis, Payment{m.loadAccount(sent.To).address, sent.Amount}}
+}
+
+// findExecution returns nil if no final block holds sent.
+func (m *model) findExecution(sent *submission) *execution { return m.executionByBody[m.getBody(sent)] }
+
+// addSaturating keeps an overflow from passing as a small amount.
+func addSaturating(a, b uint64) uint64 { return a + min(b, math.MaxUint64-a) }

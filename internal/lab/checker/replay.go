@@ -1,0 +1,120 @@
+package checker
+
+// replayer applies one block to the model, by the rules in docs/ledger.md.
+type replayer struct {
+	*model
+	report  *Report
+	fee     uint64
+	block   *Block
+	feeSum  uint64
+	batches map[int]*creditBatch // The block's outbound credits, by destination.
+}
+
+// replayChains builds the model. Blocks list the credits that they apply, so each shard replays alone,
+// and checkStreams compares the two ends of each stream afterwards.
+func replayChains(h *history, chains []chain, report *Report) *model {
+	m := newModel(h, chains)
+	for _, blocks := range chains {
+		recordDeliveries(m, blocks, report)
+	}
+	for _, blocks := range chains {
+		for index, block := range blocks[1:] {
+			r := replayer{model: m, report: report, fee: h.start.Fee, block: block, batches: map[int]*creditBatch{}}
+			r.applyBlock(blocks[index])
+		}
+	}
+	return m
+}
+
+func (r *replayer) applyBlock(parent *Block) {
+	for _, delivery := range r.block.Deliveries {
+		for _, credits := range delivery.Batches {
+			for _, credit := range credits {
+				r.applyCredit(credit)
+			}
+		}
+	}
+	for index := range r.block.Transfers {
+		if executed := r.admitTransfer(&r.block.Transfers[index]); executed != nil {
+			r.applyTransfer(executed)
+		}
+	}
+	if expected := addSaturating(parent.Fees, r.feeSum); r.block.Fees != expected {
+		r.report.addViolation(Conservation, "%v has collected %d in fees, expected %d", r.block, r.block.Fees, expected)
+	}
+	for destination, expected := range parent.Sent {
+		if batch := r.batches[destination]; batch != nil {
+			batch.start, expected = expected, expected+uint64(len(batch.amounts))
+			outbound := &r.streams[r.block.Shard][destination]
+			outbound.sent = append(outbound.sent, batch)
+		}
+		if actual := r.block.Sent[destination]; actual != expected {
+			r.report.addViolation(Atomicity, "%v has sent %d credits to shard %d, but its debits require %d", r.block, actual, destination, expected)
+		}
+	}
+}
+
+func (r *replayer) applyCredit(credit Payment) {
+	// checkStreams reports a credit that no debit of the run explains.
+	if payee := r.accountByAddress[credit.Payee]; payee != nil && payee.shard == r.block.Shard {
+		payee.setBalance(r.block.Height, addSaturating(payee.getBalance(r.block.Height), credit.Amount))
+	}
+}
+
+// admitTransfer checks that the block may hold transfer. It returns nil if the model cannot apply it.
+func (r *replayer) admitTransfer(transfer *Transfer) *execution {
+	body := transferBody{transferKey: transferKey{transfer.Payer, transfer.ID}, validUntilMillis: transfer.ValidUntilMillis}
+	if len(transfer.Payments) == 1 { // A history holds no batches.
+		body.payment = transfer.Payments[0]
+	}
+	if _, isSent := r.executionByBody[body]; !isSent {
+		r.report.addViolation(Conservation, "%v holds transfer %q of payer %x, which no client sent", r.block, transfer.ID, transfer.Payer[:])
+		return nil
+	}
+	payer := r.accountByAddress[transfer.Payer]
+	if payer.shard != r.block.Shard {
+		r.report.addViolation(Conservation, "%v debits %v, which belongs to shard %d", r.block, payer, payer.shard)
+		return nil
+	}
+	if transfer.ValidUntilMillis < r.block.TimeMillis {
+		r.report.addViolation(Atomicity, "%v at time %d holds transfer %q of %v, which was valid only until %d",
+			r.block, r.block.TimeMillis, transfer.ID, payer, transfer.ValidUntilMillis)
+	}
+	executed := &execution{Transfer: transfer, block: r.block}
+	if first := r.executionByKey[body.transferKey]; first != nil {
+		r.report.addViolation(Conservation, "transfer %q of %v executed twice: in %v and in %v", transfer.ID, payer, first.block, r.block)
+	} else {
+		r.executionByKey[body.transferKey], r.executionByBody[body] = executed, executed
+	}
+	return executed
+}
+
+// applyTransfer follows the block's result even where it is wrong, so that one fault is reported once.
+func (r *replayer) applyTransfer(executed *execution) {
+	payer, payment := r.accountByAddress[executed.Payer], executed.Payments[0]
+	balance, debit := payer.getBalance(r.block.Height), r.fee
+	if total := addSaturating(payment.Amount, r.fee); executed.IsCommitted {
+		debit = total
+	} else if balance >= total {
+		r.report.addViolation(Ordering, "%v rejects transfer %q of %v for %d, but the committed order leaves a balance of %d",
+			r.block, executed.ID, payer, total, balance)
+	}
+	if debit > balance {
+		r.report.addViolation(Conservation, "%v overdraws %v: transfer %q takes %d from a balance of %d", r.block, payer, executed.ID, debit, balance)
+	}
+	payer.setBalance(r.block.Height, balance-min(debit, balance))
+	r.feeSum = addSaturating(r.feeSum, r.fee)
+	if !executed.IsCommitted {
+		return
+	}
+	destination := r.accountByAddress[payment.Payee].shard
+	if destination == r.block.Shard {
+		r.applyCredit(payment)
+		return
+	}
+	if r.batches[destination] == nil {
+		r.batches[destination] = &creditBatch{debitBlock: r.block, amounts: map[Address]uint64{}}
+	}
+	executed.batch = r.batches[destination]
+	executed.batch.amounts[payment.Payee] = addSaturating(executed.batch.amounts[payment.Payee], payment.Amount)
+}

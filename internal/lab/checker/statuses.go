@@ -1,0 +1,78 @@
+package checker
+
+import "fmt"
+
+// The statuses that state a transfer's outcome, with a proof.
+const (
+	statusCommitted = "committed"
+	statusSettled   = "settled"
+	statusRejected  = "rejected"
+	statusExpired   = "expired"
+	statusConflict  = "conflict"
+)
+
+// checkSubmissions compares every proven status with the final blocks, and the committed order with real time.
+func checkSubmissions(h *history, m *model, report *Report) {
+	provenHeights := make([]heightTimeline, len(m.chains))
+	for _, sent := range h.submissions {
+		shard := m.loadAccount(sent.From).shard
+		for _, status := range sent.statuses {
+			provenHeights[shard].addHeight(status.TimeMicros, status.Height)
+			if promise, contradiction := findContradiction(m, sent, status); contradiction != "" {
+				report.addViolation(promise, "row %d was %s at height %d of shard %d, but %s", sent.Row, status.Status, status.Height, shard, contradiction)
+			}
+		}
+	}
+	for _, sent := range h.submissions {
+		executed := m.findExecution(sent)
+		if executed == nil {
+			continue
+		}
+		if height := provenHeights[executed.block.Shard].getHeightBefore(sent.TimeMicros); executed.block.Height <= height {
+			report.addViolation(Ordering, "row %d is in %v, but was sent after height %d was acknowledged", sent.Row, executed.block, height)
+		}
+	}
+}
+
+// findContradiction returns an empty string if the final blocks agree with status. A transfer has one
+// execution, so two statuses that contradict each other cannot both pass.
+func findContradiction(m *model, sent *submission, status *Record) (Promise, string) {
+	blocks, body := m.chains[m.loadAccount(sent.From).shard], m.getBody(sent)
+	provingBlock, executed := blocks.findBlock(status.Height), m.executionByBody[body]
+	if provingBlock == nil {
+		return Durability, fmt.Sprintf("the run's final blocks span heights %d to %d", blocks.getBase().Height, blocks.getHead().Height)
+	}
+	switch status.Status {
+	case statusCommitted, statusSettled:
+		if contradiction := compareOutcome(executed, true, status.Height); contradiction != "" {
+			return Durability, contradiction
+		}
+		if status.Status == statusSettled && executed.batch != nil && executed.batch.creditBlock == nil {
+			return Atomicity, "no final block applies its credit"
+		}
+		return "", ""
+	case statusRejected:
+		return Atomicity, compareOutcome(executed, false, status.Height)
+	}
+	switch other := m.executionByKey[body.transferKey]; {
+	case executed != nil:
+		return Atomicity, fmt.Sprintf("it executed in %v", executed.block)
+	case status.Status == statusExpired && provingBlock.TimeMillis <= sent.ValidUntilMillis:
+		return Atomicity, fmt.Sprintf("it is valid until %d and the block time is %d", sent.ValidUntilMillis, provingBlock.TimeMillis)
+	case status.Status == statusConflict && (other == nil || other.block.Height > status.Height):
+		return Atomicity, "no other transfer had used its id"
+	}
+	return "", ""
+}
+
+func compareOutcome(executed *execution, isCommitted bool, maxHeight uint64) (contradiction string) {
+	switch {
+	case executed == nil:
+		return "no final block holds it"
+	case executed.IsCommitted != isCommitted:
+		return fmt.Sprintf("%v records the opposite result", executed.block)
+	case executed.block.Height > maxHeight:
+		return fmt.Sprintf("it executed only in %v", executed.block)
+	}
+	return ""
+}

@@ -1,0 +1,111 @@
+package checker
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// creditBatch is what one block's debits owe to one destination, netted by payee (S8).
+type creditBatch struct {
+	start       uint64
+	amounts     map[Address]uint64
+	debitBlock  *Block
+	creditBlock *Block // Nil while the batch is pending.
+}
+
+// isAppliedBy reports whether the destination's state at height includes the batch.
+func (b *creditBatch) isAppliedBy(height uint64) bool {
+	return b.creditBlock != nil && b.creditBlock.Height <= height
+}
+
+func (b *creditBatch) hasCredits(credits []Payment) bool {
+	amounts := make(map[Address]uint64, len(credits))
+	for _, credit := range credits {
+		amounts[credit.Payee] = credit.Amount
+	}
+	return len(amounts) == len(credits) && maps.Equal(amounts, b.amounts)
+}
+
+// appliedBatch is a batch as the destination's block lists it.
+type appliedBatch struct {
+	start, sourceHeight uint64
+	credits             []Payment
+	block               *Block
+}
+
+// stream holds both ends of the credits from one shard to another.
+type stream struct {
+	sent    []*creditBatch
+	applied []appliedBatch
+}
+
+// recordDeliveries collects the batches that one shard applied, and requires that each continues its
+// stream's cursor: none repeated, skipped or reordered (S9).
+func recordDeliveries(m *model, blocks chain, report *Report) {
+	for index, block := range blocks[1:] {
+		cursors := slices.Clone(blocks[index].Cursors)
+		for _, delivery := range block.Deliveries {
+			if delivery.Start != cursors[delivery.Source] {
+				report.addViolation(Atomicity, "%v applies credits of shard %d from position %d, expected the cursor %d",
+					block, delivery.Source, delivery.Start, cursors[delivery.Source])
+			}
+			cursors[delivery.Source] = delivery.Start
+			for _, credits := range delivery.Batches {
+				recordBatch(m, delivery.Source, appliedBatch{cursors[delivery.Source], delivery.SourceHeight, credits, block})
+				cursors[delivery.Source] += uint64(len(credits))
+			}
+		}
+		if !slices.Equal(block.Cursors, cursors) {
+			report.addViolation(Atomicity, "%v has cursors %v, but its deliveries lead to %v", block, block.Cursors, cursors)
+		}
+	}
+}
+
+func recordBatch(m *model, source int, applied appliedBatch) {
+	destination := applied.block.Shard
+	if applied.start >= m.chains[source].getBase().Sent[destination] {
+		inbound := &m.streams[source][destination]
+		inbound.applied = append(inbound.applied, applied)
+		return
+	}
+	// The batch was pending at the first audit, whose balances include it; the base state does not.
+	for _, credit := range applied.credits {
+		if payee := m.accountByAddress[credit.Payee]; payee != nil {
+			payee.initialBalance -= credit.Amount
+		}
+	}
+}
+
+// checkStreams requires that each applied batch equals the debits of one final block, and is applied once.
+func checkStreams(m *model, report *Report) {
+	for source, streams := range m.streams {
+		for _, s := range streams {
+			for _, applied := range s.applied {
+				s.matchBatch(applied, m.chains[source].getHead(), report)
+			}
+		}
+	}
+}
+
+func (s stream) matchBatch(applied appliedBatch, sourceHead *Block, report *Report) {
+	index, isFound := slices.BinarySearchFunc(s.sent, applied.start, func(batch *creditBatch, start uint64) int { return cmp.Compare(batch.start, start) })
+	if !isFound {
+		// The shards' records end at different times. checkAudits bounds what can hide past a source's end.
+		if applied.sourceHeight <= sourceHead.Height {
+			report.addViolation(Conservation, "%v applies credits of shard %d at position %d without a debit", applied.block, sourceHead.Shard, applied.start)
+		}
+		return
+	}
+	batch := s.sent[index]
+	switch {
+	case batch.creditBlock != nil:
+		report.addViolation(Conservation, "the credits of %v are applied twice: in %v and in %v", batch.debitBlock, batch.creditBlock, applied.block)
+		return
+	case !batch.hasCredits(applied.credits):
+		report.addViolation(Conservation, "%v applies credits that differ from the debits of %v", applied.block, batch.debitBlock)
+	case applied.sourceHeight < batch.debitBlock.Height:
+		report.addViolation(Atomicity, "%v applies the credits of %v with a proof from the earlier height %d", applied.block, batch.debitBlock, applied.sourceHeight)
+	}
+	batch.creditBlock = applied.block
+}
