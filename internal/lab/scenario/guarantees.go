@@ -11,10 +11,10 @@ func (r *runner) checkGuarantees(ctx context.Context, report *Report, _ io.ReadS
 	defer cancel()
 	for shard, f := range r.followers {
 		if report.Audit != nil {
-			if err := f.fetchBlocks(ctx, report.Audit.Heights[shard]); err != nil {
+			if err := f.FetchBlocks(ctx, report.Audit.Heights[shard]); err != nil {
 				report.addViolation("%v", err)
 			}
 		}
-		report.FinalBlockCount += len(f.blocks)
+		report.FinalBlockCount += len(f.Blocks)
 	}
 }

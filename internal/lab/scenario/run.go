@@ -17,6 +17,7 @@ import (
 	"github.com/salvora/salvora/internal/bench"
 	"github.com/salvora/salvora/internal/cluster"
 	"github.com/salvora/salvora/internal/hardware"
+	"github.com/salvora/salvora/internal/lab/blockrecord"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -37,7 +38,7 @@ type runner struct {
 	attackers []int
 	injector  *injector
 	monitor   *monitor
-	followers []*follower // by shard
+	followers []*blockrecord.Follower // by shard
 }
 
 // Run creates a cluster in directory, runs s on it and stops it. Validators are started as
@@ -64,7 +65,7 @@ func Run(ctx context.Context, s *Scenario, directory string, progress io.Writer)
 		return nil, errors.New("no honest validator answers a status request")
 	}
 	for shard := range protocol.ShardID(s.Cluster.CommitteeCount) {
-		r.followers = append(r.followers, &follower{observer: observer, shard: shard})
+		r.followers = append(r.followers, &blockrecord.Follower{Client: observer, Shard: shard})
 	}
 	history, err := os.Create(filepath.Join(r.cluster.Directory, historyFileName))
 	if err != nil {
@@ -124,7 +125,7 @@ func (r *runner) runLoad(ctx context.Context, history io.Writer) (report *Report
 	defer cancel()
 	collectors.Go(func() { r.monitor.watchValidators(ctx) })
 	for _, f := range r.followers {
-		collectors.Go(func() { _ = f.fetchBlocks(ctx, math.MaxUint64) }) // checkGuarantees reports missing blocks.
+		collectors.Go(func() { _ = f.FetchBlocks(ctx, math.MaxUint64) }) // checkGuarantees reports missing blocks.
 	}
 
 	report = &Report{Attackers: r.attackers, AttackerSeats: r.monitor.attackerSeats}
