@@ -53,6 +53,20 @@ Measured with `go test -bench . -cpu 1,2 ./internal/transport`; both ends run in
 | Round trip of a 100-byte message | 170 us | 153 us |
 | 256 KiB messages, one at a time | 219 MB/s | 272 MB/s |
 
+## Threads for each validator
+
+Measured with 24 validators in 3 committees, workload `retail` at 1,000 transfers/s for 12 s, in three
+alternating pairs of runs:
+
+| `GOMAXPROCS` | CPU seconds of all validators | Settlement p50, ms | Settlement p99, ms |
+|---|---|---|---|
+| 1 | 48.7, 51.5, 47.9 | 598, 761, 997 | 817, 1,446, 2,645 |
+| 2 | 56.4, 53.5, 53.5 | 601, 811, 1,325 | 1,305, 2,377, 2,408 |
+
+One thread used about 9% less CPU, so `cluster up` selects it when validators outnumber cores. Latency
+rose from pair to pair under both settings. The machine was shared and the cause was not isolated, so
+these runs do not rank the settings by latency.
+
 ## Not built
 
 Messages are not fragmented, so a large low-priority message that has started delays a vote behind
