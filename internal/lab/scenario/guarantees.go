@@ -2,19 +2,60 @@ package scenario
 
 import (
 	"context"
+	"errors"
 	"io"
+	"slices"
+
+	"github.com/salvora/salvora/internal/audit"
+	"github.com/salvora/salvora/internal/lab/checker"
 )
 
-// checkGuarantees downloads the blocks up to the last audit.
-func (r *runner) checkGuarantees(ctx context.Context, report *Report, _ io.ReadSeeker) {
-	ctx, cancel := context.WithTimeout(ctx, finishTimeout)
-	defer cancel()
-	for shard, f := range r.followers {
-		if report.Audit != nil {
-			if err := f.FetchBlocks(ctx, report.Audit.Heights[shard]); err != nil {
-				report.addViolation("%v", err)
+// checkGuarantees runs the checker for P1-P5 on the history, the final blocks, the audits during faults
+// and the assignment hashes.
+func (r *runner) checkGuarantees(ctx context.Context, report *Report, history io.ReadSeeker) error {
+	if report.Audit == nil {
+		return errors.New("the audit after the load is missing")
+	}
+	r.monitor.pollValidators(ctx)
+	input := checker.Input{Records: r.monitor.listAssignmentRecords()}
+	newestAudit := report.Audit
+	for _, fault := range report.Faults {
+		if fault.Audit != nil {
+			input.Records = append(input.Records, convertAudit(fault.Audit))
+			if fault.Audit.RootHeight > newestAudit.RootHeight {
+				newestAudit = fault.Audit
 			}
 		}
-		report.FinalBlockCount += len(f.Blocks)
+	}
+	ctx, cancel := context.WithTimeout(ctx, finishTimeout)
+	defer cancel()
+	for shard, follower := range r.followers {
+		if err := follower.FetchBlocks(ctx, newestAudit.Heights[shard]); err != nil {
+			return err
+		}
+		input.Blocks = append(input.Blocks, follower.Blocks...)
+	}
+
+	if _, err := history.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	records, err := checker.ReadLines[checker.Record](history)
+	if err != nil {
+		return err
+	}
+	input.Records = slices.Concat(records, input.Records)
+	if report.Checker, err = checker.Check(input); err != nil {
+		return err
+	}
+	for _, violation := range report.Checker.Violations {
+		report.addViolation("%v", violation)
+	}
+	return nil
+}
+
+func convertAudit(result *audit.Report) checker.Record {
+	return checker.Record{
+		Type: checker.TypeAudit, RootHeight: uint64(result.RootHeight), Heights: convertIntegers[uint64](result.Heights),
+		BalanceSum: uint64(result.BalanceSum), Supply: uint64(result.Supply),
 	}
 }

@@ -2,10 +2,12 @@ package scenario
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/lab/checker"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 )
 
@@ -15,11 +17,9 @@ const (
 	pollPerValidator = 10 * time.Millisecond
 )
 
-// assignmentReport is one validator's assignment hash for one epoch.
-type assignmentReport struct {
-	validator int
-	epoch     uint64
-	hash      string
+type assignmentKey struct {
+	epoch uint64
+	hash  string
 }
 
 // monitor polls the status of the honest validators that are running. It is safe for concurrent use.
@@ -30,14 +30,14 @@ type monitor struct {
 
 	mutex         sync.Mutex
 	newest        *salvorav1.GetNetworkStatusResponse // by root height
-	assignments   map[assignmentReport]struct{}
+	assignments   map[assignmentKey][]int             // the validators that reported each hash
 	attackerSeats map[uint64][]int
 }
 
 func newMonitor(faults *injector, attackers []int, observer *client.Client) *monitor {
 	return &monitor{
 		injector: faults, attackers: attackers, observer: observer,
-		assignments: make(map[assignmentReport]struct{}), attackerSeats: make(map[uint64][]int),
+		assignments: make(map[assignmentKey][]int), attackerSeats: make(map[uint64][]int),
 	}
 }
 
@@ -57,7 +57,9 @@ func (m *monitor) pollValidators(ctx context.Context) *salvorav1.GetNetworkStatu
 	defer m.mutex.Unlock()
 	for _, status := range statuses {
 		for _, entry := range status.Report.GetAssignmentHashes() {
-			m.assignments[assignmentReport{status.Index, entry.GetEpoch(), entry.GetHash()}] = struct{}{}
+			if key := (assignmentKey{entry.GetEpoch(), entry.GetHash()}); !slices.Contains(m.assignments[key], status.Index) {
+				m.assignments[key] = append(m.assignments[key], status.Index)
+			}
 		}
 		if status.Report.GetRootHeight() > m.newest.GetRootHeight() {
 			m.newest = status.Report
@@ -66,7 +68,7 @@ func (m *monitor) pollValidators(ctx context.Context) *salvorav1.GetNetworkStatu
 	if len(m.attackers) > 0 {
 		var seats []int
 		for _, shard := range m.newest.GetShards() {
-			seats = append(seats, len(m.attackers)-len(subtractIndices(m.attackers, convertToIndices(shard.GetMembers()))))
+			seats = append(seats, len(m.attackers)-len(subtractIndices(m.attackers, convertIntegers[int](shard.GetMembers()))))
 		}
 		m.attackerSeats[m.newest.GetEpoch()] = seats
 	}
@@ -78,20 +80,32 @@ func (m *monitor) fetchTopology(ctx context.Context) *topology {
 	status := m.pollValidators(ctx)
 	duties := &topology{
 		validatorCount: len(m.injector.cluster.Validators),
-		rootMembers:    convertToIndices(m.observer.GetCheckpoint().Committee.Members),
+		rootMembers:    convertIntegers[int](m.observer.GetCheckpoint().Committee.Members),
 		rootLeader:     int(status.GetRootLeader()),
 	}
 	for _, shard := range status.GetShards() {
-		duties.committees = append(duties.committees, convertToIndices(shard.GetMembers()))
+		duties.committees = append(duties.committees, convertIntegers[int](shard.GetMembers()))
 		duties.shardLeaders = append(duties.shardLeaders, int(shard.GetLeader()))
 	}
 	return duties
 }
 
-func convertToIndices[T ~uint32](ids []T) []int {
-	indices := make([]int, len(ids))
-	for position, id := range ids {
-		indices[position] = int(id)
+// listAssignmentRecords returns one record for each reported pair of epoch and hash.
+func (m *monitor) listAssignmentRecords() (records []checker.Record) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for key, validators := range m.assignments {
+		records = append(records, checker.Record{
+			Type: checker.TypeAssignment, Epoch: key.epoch, Hash: key.hash, Validators: slices.Clone(validators),
+		})
 	}
-	return indices
+	return records
+}
+
+func convertIntegers[To int | uint64, From ~uint32 | ~uint64](values []From) []To {
+	converted := make([]To, len(values))
+	for index, value := range values {
+		converted[index] = To(value)
+	}
+	return converted
 }

@@ -8,16 +8,16 @@ import (
 
 	"github.com/salvora/salvora/internal/audit"
 	"github.com/salvora/salvora/internal/bench"
+	"github.com/salvora/salvora/internal/lab/checker"
 )
 
 // Report is the result of a scenario. Its times are milliseconds since the start of the load.
 type Report struct {
 	*bench.Report
-	Faults  []FaultResult   `json:"faults"`
-	Latency []LatencyResult `json:"latency_limits,omitempty"`
-	// FinalBlockCount is the number of shard blocks that the checker replayed.
-	FinalBlockCount int   `json:"final_block_count"`
-	Attackers       []int `json:"attackers,omitempty"`
+	Faults    []FaultResult   `json:"faults"`
+	Latency   []LatencyResult `json:"latency_limits,omitempty"`
+	Checker   *checker.Report `json:"checker"` // nil if its input was incomplete
+	Attackers []int           `json:"attackers,omitempty"`
 	// AttackerSeats holds, for each observed epoch, the number of attackers in each committee.
 	AttackerSeats map[uint64][]int `json:"attacker_seats,omitempty"`
 }
@@ -53,7 +53,11 @@ func (r *Report) WriteText(output io.Writer) error {
 		fmt.Fprintf(&text, "limits.latency[%d]: worst committee's p99 is %s over %d payments\n",
 			index, convertMillis(result.WorstCommitteeSettleP99Millis), result.Submitted)
 	}
-	if _, err := fmt.Fprintf(output, "%sThe checker replayed %d final blocks.\n\n", &text, r.FinalBlockCount); err != nil {
+	if c := r.Checker; c != nil {
+		fmt.Fprintf(&text, "Checked %d blocks, %d transfers, %d reads, %d audits and %d epochs\n",
+			c.BlockCount, c.TransferCount, c.ReadCount, c.AuditCount, c.EpochCount)
+	}
+	if _, err := fmt.Fprintln(output, &text); err != nil {
 		return err
 	}
 	return r.Report.WriteText(output)

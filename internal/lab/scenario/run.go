@@ -76,7 +76,9 @@ func Run(ctx context.Context, s *Scenario, directory string, progress io.Writer)
 		return nil, err
 	}
 	r.checkValidators(ctx, report)
-	r.checkGuarantees(ctx, report, history)
+	if err := r.checkGuarantees(ctx, report, history); err != nil {
+		report.addViolation("the guarantees could not be checked: %v", err)
+	}
 	s.Limits.checkReport(report, r.schedule)
 	return report, context.Cause(ctx)
 }
