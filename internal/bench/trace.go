@@ -24,7 +24,8 @@ const (
 	maxPreambleLines = 100
 	traceHeader      = "time_us,from,to,amount"
 	traceDelimiters  = ",;\t|"
-	commentPrefix    = '#'
+	// commentPrefix includes the space, so that a spreadsheet error such as #REF! is not a comment.
+	commentPrefix = "# "
 )
 
 // Indices of the columns of traceHeader.
@@ -76,13 +77,13 @@ func ReadTrace(reader io.Reader, accountCount uint64) (Schedule, error) {
 func detectLayout(line []byte) (layout *traceLayout, isHeader bool) {
 	names := strings.Split(traceHeader, ",")
 	for _, delimiter := range traceDelimiters {
-		fields, err := newCSVReader(bytes.TrimPrefix(line, []byte{commentPrefix}), delimiter).Read()
+		fields, err := newCSVReader(bytes.TrimPrefix(line, []byte(commentPrefix)), delimiter).Read()
 		if err != nil {
 			continue
 		}
 		fields = trimFields(fields)
 		layout = &traceLayout{delimiter: delimiter, header: normalizeNames(fields)}
-		isPayment := line[0] != commentPrefix && len(fields) == columnCount && !slices.ContainsFunc(fields, func(field string) bool {
+		isPayment := !bytes.HasPrefix(line, []byte(commentPrefix)) && len(fields) == columnCount && !slices.ContainsFunc(fields, func(field string) bool {
 			_, err := parseInteger(field)
 			return err != nil
 		})
@@ -101,7 +102,7 @@ func detectLayout(line []byte) (layout *traceLayout, isHeader bool) {
 
 func newCSVReader(text []byte, delimiter rune) *csv.Reader {
 	reader := csv.NewReader(bytes.NewReader(text))
-	reader.Comma, reader.Comment, reader.FieldsPerRecord, reader.ReuseRecord = delimiter, commentPrefix, -1, true
+	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = delimiter, -1, true
 	reader.TrimLeadingSpace = delimiter != '\t' // With tabs, trimming would drop empty fields.
 	return reader
 }
@@ -141,7 +142,7 @@ func (l *traceLayout) parseRows(text []byte, skippedLineCount int, accountCount 
 		} else if err != nil { // A bytes.Reader has no error but io.EOF.
 			return schedule, setOffsets(schedule, times)
 		}
-		if fields = trimFields(fields); len(fields) == 0 {
+		if fields = trimFields(fields); len(fields) == 0 || strings.HasPrefix(fields[0], commentPrefix) {
 			continue
 		}
 		if values, err := l.parseRow(fields, accountCount); err == nil {
@@ -186,7 +187,7 @@ func parseInteger(field string) (uint64, error) {
 	if errors.Is(err, strconv.ErrRange) {
 		return 0, fmt.Errorf("%.40q overflows 64 bits", field)
 	} else if err != nil {
-		return 0, fmt.Errorf("%.40q is not an unsigned decimal integer without separators", field)
+		return 0, fmt.Errorf("%.40q is not an unsigned integer; write every digit, without separators, units or an exponent", field)
 	}
 	return value, nil
 }

@@ -1,0 +1,157 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/cluster"
+	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/protocol"
+)
+
+type paymentResult struct {
+	Status  string   `json:"status"`
+	IsFinal bool     `json:"final"`
+	ID      string   `json:"id"`
+	Tokens  []string `json:"tokens"`
+}
+
+// postJSON calls an API method as curl would, over HTTP/1.1.
+func postJSON(t *testing.T, apiURL, method string, request any) (answer map[string]any) {
+	t.Helper()
+	body, err := json.Marshal(request)
+	require.NoError(t, err)
+	response, err := http.Post(apiURL+"/salvora.v1.LedgerService/"+method, "application/json", bytes.NewReader(body))
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.NoError(t, json.NewDecoder(response.Body).Decode(&answer))
+	return answer
+}
+
+// preparePayment creates payer.json and payee.json in a new working directory. It returns the payee's
+// address, and the arguments of a payment of 250 units to it.
+func preparePayment(t *testing.T, c *cluster.Cluster) (payee string, arguments []string) {
+	t.Chdir(t.TempDir())
+	runCommand(t, "key", "development", "--index", "0", "--out", "payer.json")
+	payee = strings.TrimSpace(string(runCommand(t, "key", "generate", "--out", "payee.json")))
+	return payee, []string{"pay", "--dir", c.Directory, "--key", "payer.json", "--to", payee, "--amount", "250"}
+}
+
+func requireBalance(t *testing.T, c *cluster.Cluster, address, expected string) {
+	t.Helper()
+	require.Equal(t, expected+"\n", string(runCommand(t, "balance", "--dir", c.Directory, address)))
+}
+
+func TestPayments(t *testing.T) {
+	c := startCluster(t)
+	for name, runTest := range map[string]func(*testing.T, *cluster.Cluster){
+		"every validator serves the balance": testPayAndRead,
+		"a retry pays once":                  testRetryPaysOnce,
+		"bad arguments change nothing":       testBadPayArguments,
+		"bad transfers change nothing":       testBadTransfers,
+	} {
+		t.Run(name, func(t *testing.T) { runTest(t, c) })
+	}
+}
+
+func testPayAndRead(t *testing.T, c *cluster.Cluster) {
+	payee, arguments := preparePayment(t, c)
+	result := runJSONCommand[paymentResult](t, arguments...)
+	require.Equal(t, "settled", result.Status)
+	requireBalance(t, c, payee, "250")
+	for _, validator := range c.Validators {
+		answer := postJSON(t, validator.APIURL, "GetBalance", map[string]any{"address": payee, "after": result.Tokens})
+		require.Equal(t, "250", answer["balance"], "answer: %v", answer)
+	}
+	remote := []string{"--genesis", filepath.Join(c.Directory, "genesis.json"), "--url", c.Validators[3].APIURL}
+	balance := runJSONCommand[map[string]any](t, append([]string{"balance", payee, "--after", strings.Join(result.Tokens, ",")}, remote...)...)
+	require.Subset(t, balance, map[string]any{"balance": "250", "exists": true})
+	status := runJSONCommand[map[string]any](t, append([]string{"status", "--validators"}, remote...)...)
+	require.Equal(t, 3.0, status["validator"])
+	require.Len(t, status["validators"], len(c.Validators))
+}
+
+func testRetryPaysOnce(t *testing.T, c *cluster.Cluster) {
+	payee, arguments := preparePayment(t, c)
+	arguments = slices.Clip(append(arguments, "--record", "payment.json"))
+	target, err := url.Parse(c.Validators[0].APIURL)
+	require.NoError(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	readOnlyNode := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !strings.Contains(request.URL.Path, "/Get") {
+			panic(http.ErrAbortHandler)
+		}
+		proxy.ServeHTTP(writer, request)
+	}))
+	readOnlyNode.Config.Protocols = new(http.Protocols)
+	readOnlyNode.Config.Protocols.SetUnencryptedHTTP2(true)
+	readOnlyNode.Start()
+	defer readOnlyNode.Close()
+
+	output, err := newCommand(t, append(arguments, "--url", readOnlyNode.URL, "--timeout", "3s", "--json")...).Output()
+	require.EqualError(t, err, "exit status 3")
+	var first paymentResult
+	require.NoError(t, json.Unmarshal(output, &first))
+	require.Equal(t, paymentResult{Status: "unknown", ID: first.ID}, first)
+
+	unresolvedRecord := readText(t, "payment.json")
+	for attempt := range 3 {
+		retry := runJSONCommand[paymentResult](t, arguments...)
+		require.Equal(t, paymentResult{Status: "settled", IsFinal: true, ID: first.ID, Tokens: retry.Tokens}, retry)
+		if attempt == 0 { // As if the command had crashed before it recorded the outcome.
+			require.NoError(t, os.WriteFile("payment.json", []byte(unresolvedRecord), 0o600))
+		}
+	}
+	require.EqualError(t, newCommand(t, append(arguments, "--dir", "missing")...).Run(), "exit status 3")
+	requireFailure(t, "another network, payer, payee, amount or reference", append(arguments, "--amount", "251")...)
+	requireBalance(t, c, payee, "250")
+}
+
+func testBadPayArguments(t *testing.T, c *cluster.Cluster) {
+	payee, arguments := preparePayment(t, c)
+	for expectedError, override := range map[string][]string{
+		"amount is zero":        {"--amount", "0"},
+		`amount "1,000"`:        {"--amount", "1,000"},
+		"overflows 64 bits":     {"--amount", "18446744073709551616"},
+		"insufficient funds":    {"--amount", "9007199254740993"},
+		"checksum mismatch":     {"--to", strings.Replace(protocol.Address{}.String(), "q", "p", 1)},
+		"reference is too long": {"--reference", strings.Repeat("x", 33)},
+		"does not exist":        {"--key", "payee.json"},
+		"invalid read token":    {"--after", "t1.5"},
+		"--record is empty":     {"--record", ""},
+	} {
+		requireFailure(t, expectedError, append(arguments, override...)...)
+	}
+	requireBalance(t, c, payee, "0")
+}
+
+func testBadTransfers(t *testing.T, c *cluster.Cluster) {
+	key := protocol.DeriveDevelopmentKey(50)
+	for expectedError, editTransfer := range map[string]func(*protocol.Transfer){
+		"invalid payer signature": func(transfer *protocol.Transfer) { transfer.Payments[0].Amount++ },
+		"wrong network":           func(transfer *protocol.Transfer) { transfer.Network[0]++; transfer.Sign(key) },
+		"amount is zero":          func(transfer *protocol.Transfer) { transfer.Payments[0].Amount = 0; transfer.Sign(key) },
+	} {
+		transfer := &protocol.Transfer{
+			Network: c.Genesis.NetworkID(), Payer: key.Public(), Payments: []protocol.Payment{{Amount: 5}},
+			ValidUntil: protocol.NewTimestamp(time.Now().Add(time.Minute)),
+		}
+		transfer.Sign(key)
+		editTransfer(transfer)
+		answer := postJSON(t, c.Validators[0].APIURL, "Submit", map[string]any{"encodedTransfer": codec.Encode(transfer)})
+		require.Contains(t, answer["message"], expectedError, "answer: %v", answer)
+	}
+	requireBalance(t, c, protocol.Address(key.Public()).String(), "1000000")
+}
