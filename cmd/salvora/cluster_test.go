@@ -145,8 +145,12 @@ func TestClusterPartsDeriveOneNetwork(t *testing.T) {
 func TestFailedClusterUpLeavesNothingRunning(t *testing.T) {
 	t.Parallel()
 	c := createCluster(t, 2)
-	listener, err := net.Listen("tcp", c.Genesis.Validators[1].PeerAddress)
-	require.NoError(t, err)
+	// A child that a parallel test forked during Create holds the reserved ports until its exec.
+	var listener net.Listener
+	require.Eventually(t, func() bool {
+		listener, _ = net.Listen("tcp", c.Genesis.Validators[1].PeerAddress)
+		return listener != nil
+	}, 10*time.Second, 10*time.Millisecond)
 	defer listener.Close()
 	requireFailure(t, "peer_listen_address: listen tcp", "cluster", "up", "--dir", c.Directory)
 	requireStopped(t, c.Directory)

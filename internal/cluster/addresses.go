@@ -23,6 +23,7 @@ const (
 	// cannot take the port of a stopped validator.
 	firstLoopbackPort = 11000
 	loopbackPortCount = 32768 - firstLoopbackPort
+	maxPortAttempts   = 4 * loopbackPortCount
 )
 
 // Indices of validatorAddress.ports.
@@ -87,10 +88,12 @@ func (r *portReservation) assignLoopbackAddresses(options Options) ([]validatorA
 	addresses := make([]validatorAddress, options.ValidatorCount)
 	portCount := portsPerValidator * len(addresses)
 	start := rand.N(loopbackPortCount)
-	for offset := range loopbackPortCount {
+	for offset := range maxPortAttempts {
 		port := firstLoopbackPort + (start+offset)%loopbackPortCount
 		listener, err := net.Listen("tcp", joinHostPort(loopbackHost, port))
 		if errors.Is(err, syscall.EADDRINUSE) {
+			// Scanning on would lead every concurrent creation to the end of the same used range.
+			start = rand.N(loopbackPortCount)
 			continue
 		}
 		if err != nil {
@@ -102,7 +105,7 @@ func (r *portReservation) assignLoopbackAddresses(options Options) ([]validatorA
 			return addresses, nil
 		}
 	}
-	return nil, fmt.Errorf("%d loopback ports are free, but %d validators need %d", len(r.listeners), len(addresses), portCount)
+	return nil, fmt.Errorf("found %d free loopback ports, but %d validators need %d", len(r.listeners), len(addresses), portCount)
 }
 
 func (r *portReservation) release() {
