@@ -40,5 +40,5 @@ func (f *auditFlags) runAudit(ctx context.Context, command *cobra.Command) (err 
 	if balances != nil {
 		err = errors.Join(report.WriteBalances(balances), outputs.closeFiles())
 	}
-	return errors.Join(err, printResult(command, report, f.asJSON), report.CheckSupply())
+	return errors.Join(err, PrintResult(command, report, f.asJSON), report.CheckSupply())
 }

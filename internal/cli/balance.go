@@ -40,7 +40,7 @@ func newBalanceCommand() *cobra.Command {
 			if !balance.Exists {
 				command.PrintErrf("Account %s does not exist; its first credit creates it\n", address)
 			}
-			return printResult(command, &balanceResult{
+			return PrintResult(command, &balanceResult{
 				Address: address, Balance: balance.Amount, Exists: balance.Exists,
 				Shard: balance.Shard, Height: balance.Height, RootHeight: balance.RootHeight, Token: balance.GetToken(),
 			}, c.asJSON)

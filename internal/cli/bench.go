@@ -101,7 +101,7 @@ func readTraceFile(path string, accountCount uint64) (bench.Schedule, error) {
 
 // printBenchReport prints report, and returns an error if a check failed.
 func printBenchReport(command *cobra.Command, report *bench.Report, asJSON bool) error {
-	if err := printResult(command, report, asJSON); err != nil || report.Passed {
+	if err := PrintResult(command, report, asJSON); err != nil || report.Passed {
 		return err
 	}
 	return fmt.Errorf("checks failed: %s", strings.Join(report.Violations, "; "))

@@ -93,8 +93,8 @@ func (c *connection) getTokens(ctx context.Context) []protocol.Token {
 	return append(c.cluster.GetRecentTokens(ctx), c.after...)
 }
 
-// printResult writes result to the command's standard output, as JSON or as text.
-func printResult(command *cobra.Command, result interface{ WriteText(io.Writer) error }, asJSON bool) error {
+// PrintResult writes result to the command's standard output, as JSON or as text.
+func PrintResult(command *cobra.Command, result interface{ WriteText(io.Writer) error }, asJSON bool) error {
 	if asJSON {
 		return printJSON(command, result)
 	}

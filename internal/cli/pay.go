@@ -89,7 +89,7 @@ func (f *payFlags) runPay(ctx context.Context, command *cobra.Command) error {
 
 	// From here on only the outcome sets the exit code: a failure would invite a second payment.
 	result, recordErr := payment.Complete(ctx, f.client, tokens...)
-	outputErr := printResult(command, result, f.asJSON)
+	outputErr := PrintResult(command, result, f.asJSON)
 	if result.IsFinal && f.recordPath == "" && outputErr == nil {
 		recordErr = os.Remove(recordPath)
 	}

@@ -25,7 +25,7 @@ func newStatusCommand() *cobra.Command {
 			if expected := c.client.GetNetworkID().String(); status.GetNetworkId() != expected {
 				return fmt.Errorf("the node serves network %.64q, expected %q", status.GetNetworkId(), expected)
 			}
-			return printResult(command, statusResult{status}, c.asJSON)
+			return PrintResult(command, statusResult{status}, c.asJSON)
 		})
 	command.Flags().BoolVar(&includeValidators, "validators", false, "list each validator's committee, trust and capacity")
 	return command

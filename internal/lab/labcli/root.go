@@ -11,6 +11,7 @@ import (
 func NewRootCommand() *cobra.Command {
 	return cli.NewCommandGroup(
 		"salvora-lab", "Fault injection and checks for the Salvora ledger",
+		newCheckCommand(),
 		newScenarioCommand(),
 		newValidatorCommand(),
 	)
