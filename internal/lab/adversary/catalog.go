@@ -33,6 +33,7 @@ func getCatalog() []behavior {
 		{name: "equivocate-root", install: equivocateInRoot},
 		{name: "censor", install: censorTransfers},
 		{name: "censor-headers", install: censorSubmissions},
+		{name: "resign-in-turn", install: resignInTurn},
 		{name: "false-timeouts", install: sendFalseTimeouts},
 		{name: "omit-votes", install: omitReportedVotes},
 		{name: "false-delays", install: falsifyDelays},

@@ -38,19 +38,3 @@ func censorTransfers(i *interceptor) {
 func censorSubmissions(i *interceptor) {
 	filterReceives(i, func(from protocol.ValidatorID, _ *rootnode.Submission) bool { return i.isColluder(from) })
 }
-
-// sendFalseTimeouts votes to end every honest leader's term at once, and never a colluder's.
-func sendFalseTimeouts(i *interceptor) {
-	alterSends(i, func(submission *rootnode.Submission) { submission.Items.Timeouts = nil })
-	i.repeatWhileActive(i.parameters.RootInterval, func() {
-		for _, record := range i.getRoot().Shards {
-			term, shard := &record.Term, record.Head.Shard
-			if i.isColluder(term.Leader) {
-				continue
-			}
-			if vote, isMember := i.signer.SignAlone(term.Committee, i.network.TimeoutMessage(shard, term.Number)); isMember {
-				i.submitToRoot(protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{{Shard: shard, Term: term.Number, Certificate: vote}}})
-			}
-		}
-	})
-}

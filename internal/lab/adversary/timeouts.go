@@ -1,0 +1,41 @@
+package adversary
+
+import (
+	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/internal/rootnode"
+	"github.com/salvora/salvora/internal/shard"
+	"github.com/salvora/salvora/protocol"
+)
+
+// sendFalseTimeouts votes to end every honest leader's term at once, and never a colluder's.
+func sendFalseTimeouts(i *interceptor) {
+	alterSends(i, func(submission *rootnode.Submission) { submission.Items.Timeouts = nil })
+	i.repeatTimeoutVotes(func(term *rootchain.Term) bool { return !i.isColluder(term.Leader) })
+}
+
+// repeatTimeoutVotes votes in every round to end the terms for which isTarget is true.
+func (i *interceptor) repeatTimeoutVotes(isTarget func(*rootchain.Term) bool) {
+	i.repeatWhileActive(i.parameters.RootInterval, func() {
+		for _, record := range i.getRoot().Shards {
+			term, id := &record.Term, record.Head.Shard
+			if !isTarget(term) {
+				continue
+			}
+			if vote, isMember := i.signer.SignAlone(term.Committee, i.network.TimeoutMessage(id, term.Number)); isMember {
+				i.submitToRoot(protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{{Shard: id, Term: term.Number, Certificate: vote}}})
+			}
+		}
+	})
+}
+
+// resignInTurn tries to pass a shard's leadership from one colluder to the next. The leader proposes
+// nothing and resigns before honest members time it out, so the root learns of no new honest signer.
+func resignInTurn(i *interceptor) {
+	filterSends(i, func(proposal *shard.Proposal) bool {
+		_, isOwn := i.findOwnTerm(&proposal.Block.Header)
+		return !isOwn
+	})
+	i.repeatTimeoutVotes(func(term *rootchain.Term) bool {
+		return term.Leader == i.config.ID && i.Now().Sub(term.OpenTime) >= i.parameters.LeaderTimeout/2
+	})
+}
