@@ -59,6 +59,7 @@ linters:
           deny:
             - pkg: github.com/salvora/salvora/internal/genesis
             - pkg: github.com/salvora/salvora/internal/mempool
+            - pkg: github.com/salvora/salvora/internal/probe
             - pkg: github.com/salvora/salvora/internal/query
             - pkg: github.com/salvora/salvora/internal/receipt
             - pkg: github.com/salvora/salvora/internal/rootchain
@@ -72,7 +73,7 @@ linters:
             - *layer-2
             - *layer-3
             - *layer-4
-            - &layer-5 "${base-path}/internal/{genesis,mempool,query,receipt,rootchain,rootnode,shard,statesync}/**"
+            - &layer-5 "${base-path}/internal/{genesis,mempool,probe,query,receipt,rootchain,rootnode,shard,statesync}/**"
           deny:
             - pkg: github.com/salvora/salvora/client
         layer-7-process:
@@ -121,7 +122,7 @@ linters:
           files:
             - "!$test"
             - *layer-4
-            - "${base-path}/internal/{mempool,query,rootchain,rootnode,shard,statesync,validator,voting}/**"
+            - "${base-path}/internal/{mempool,probe,query,rootchain,rootnode,shard,statesync,validator,voting}/**"
           deny:
             - pkg: crypto/rand
             - pkg: net

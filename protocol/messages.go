@@ -57,7 +57,7 @@ func (n NetworkID) TimeoutMessage(shard ShardID, term TermNumber) []byte {
 	})
 }
 
-// DelayReportMessage returns what a leader signs to report each seat's vote delay for block.
+// DelayReportMessage returns what a leader signs to report each seat's probe delay with the votes for block.
 func (n NetworkID) DelayReportMessage(block BlockReference, delays []uint16) []byte {
 	return n.encodeMessage(messageDelayReport, func(c *codec.Codec) {
 		block.Code(c)

@@ -126,7 +126,7 @@ func (t *TimeoutCertificate) Code(c *codec.Codec) {
 type VoteReport struct {
 	Block           BlockReference
 	Votes           Certificate         // One or more signatures of ShardVoteMessage.
-	Delays          []uint16            // Milliseconds by seat, 0 for no vote. Only from the term's leader.
+	Delays          []uint16            // Probe delays by seat, in 0.1 ms; 0 for none. Only from the term's leader.
 	LeaderSignature crypto.BLSSignature // Of DelayReportMessage, if there are Delays.
 }
 

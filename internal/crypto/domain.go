@@ -30,4 +30,5 @@ const (
 	DomainAssignment
 	DomainEpochSeed
 	DomainDerivedSeed
+	DomainProbe
 )

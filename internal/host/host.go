@@ -26,6 +26,7 @@ const (
 	KindBaseMempool   Kind = 0x80
 	KindBaseQuery     Kind = 0xa0
 	KindBaseStateSync Kind = 0xc0
+	KindBaseProbe     Kind = 0xe0
 )
 
 // Message is a peer-to-peer message. Kind must not read its receiver.

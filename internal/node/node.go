@@ -21,6 +21,7 @@ import (
 	"github.com/salvora/salvora/internal/hardware"
 	"github.com/salvora/salvora/internal/host"
 	"github.com/salvora/salvora/internal/ledger"
+	"github.com/salvora/salvora/internal/probe"
 	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/internal/storage"
 	"github.com/salvora/salvora/internal/transport"
@@ -212,7 +213,8 @@ func (n *node) buildValidator(directory storage.FS) (http.Handler, error) {
 		LoadGenesis: func(shard protocol.ShardID) (*ledger.State, error) {
 			return genesis.ReadState(n.config.GenesisStateDirectory, n.identity.Genesis, shard)
 		},
-		OnUpdate: n.observeRoot,
+		ProbeDifficulty: probe.Difficulty,
+		OnUpdate:        n.observeRoot,
 	}
 	cores, err := validator.New(config)
 	if err != nil {

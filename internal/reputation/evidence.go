@@ -3,19 +3,14 @@
 package reputation
 
 import (
-	"math"
 	"slices"
 
 	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/protocol"
 )
 
-const (
-	// maxEpochMeasurements bounds the leaders whose measurements of one validator count in one epoch.
-	maxEpochMeasurements = 4
-	// blockOverheadSize stands for the fixed cost of a vote, so that an empty block has a nonzero rate.
-	blockOverheadSize = 4096
-)
+// maxEpochMeasurements bounds the leaders whose measurements of one validator count in one epoch.
+const maxEpochMeasurements = 4
 
 // Counts is the evidence of a validator's trust.
 type Counts struct {
@@ -25,7 +20,7 @@ type Counts struct {
 	FailedTerms uint32 // Terms that it lost by timeout while its committee was available.
 }
 
-// Measurement is the highest rate at which one leader saw a validator process a sample block.
+// Measurement is the latest rate at which a validator answered the probes of one leader.
 type Measurement struct {
 	Leader protocol.ValidatorID
 	Rate   Capacity
@@ -51,13 +46,13 @@ func (r *record) Code(c *codec.Codec) {
 	}
 }
 
-// mergeMeasurement keeps one entry for each of at most limit leaders. It keeps the highest rate,
-// because queueing and retransmission only ever add delay.
+// mergeMeasurement keeps one entry for each of at most limit leaders. A leader that reports
+// again only replaces its own entry.
 func mergeMeasurement(measurements []Measurement, added Measurement, limit int) []Measurement {
 	index := slices.IndexFunc(measurements, func(m Measurement) bool { return m.Leader == added.Leader })
 	switch {
 	case index >= 0:
-		measurements[index].Rate = max(measurements[index].Rate, added.Rate)
+		measurements[index] = added
 	case len(measurements) < limit:
 		measurements = append(measurements, added)
 	}
@@ -66,11 +61,10 @@ func mergeMeasurement(measurements []Measurement, added Measurement, limit int) 
 
 // Sample is the outcome of the vote on one sample block.
 type Sample struct {
-	Members     []protocol.ValidatorID // By seat.
-	Leader      protocol.ValidatorID
-	PayloadSize uint32
-	Voted       protocol.Bitmap
-	Delays      []uint16 // Milliseconds by seat, 0 for no vote. Empty if the leader sent no report.
+	Members []protocol.ValidatorID // By seat.
+	Leader  protocol.ValidatorID
+	Voted   protocol.Bitmap
+	Delays  []uint16 // By seat; see EncodeDelay. Empty if the leader sent no report.
 }
 
 // Tally collects the evidence of one epoch. It must not change after Window.Advance takes it.
@@ -91,8 +85,8 @@ func (t *Tally) AddSample(sample Sample) {
 		if sample.Voted.Has(seat) {
 			r.Votes++
 		}
-		if len(sample.Delays) > 0 && id != sample.Leader {
-			added := Measurement{sample.Leader, computeRate(sample.PayloadSize, sample.Delays[seat])}
+		if len(sample.Delays) > 0 && sample.Delays[seat] != NoDelay && id != sample.Leader {
+			added := Measurement{sample.Leader, computeRate(sample.Delays[seat])}
 			merged := mergeMeasurement(r.measurements[:r.measurementCount], added, maxEpochMeasurements)
 			r.measurementCount = uint8(len(merged))
 		}
@@ -106,12 +100,4 @@ func (t *Tally) AddTerm(leader protocol.ValidatorID, hasFailed bool) {
 	} else {
 		t.records[leader].LedTerms++
 	}
-}
-
-// computeRate returns 0 for a vote that missed the leader's report, since that is the slowest outcome.
-func computeRate(payloadSize uint32, delayMilliseconds uint16) Capacity {
-	if delayMilliseconds == 0 {
-		return 0
-	}
-	return Capacity(min((uint64(payloadSize)+blockOverheadSize)/uint64(delayMilliseconds), math.MaxUint32))
 }

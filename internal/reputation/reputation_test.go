@@ -9,11 +9,9 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-const payloadSize = 100_000 - blockOverheadSize
-
 // newSample returns a sample on which the validators with IDs below len(delays) all voted.
 func newSample(leader int, delays ...uint16) Sample {
-	sample := Sample{Leader: protocol.ValidatorID(leader), PayloadSize: payloadSize, Voted: protocol.NewBitmap(len(delays)), Delays: delays}
+	sample := Sample{Leader: protocol.ValidatorID(leader), Voted: protocol.NewBitmap(len(delays)), Delays: delays}
 	for seat := range delays {
 		sample.Members = append(sample.Members, protocol.ValidatorID(seat))
 		sample.Voted.Set(seat)
@@ -65,32 +63,32 @@ func TestEvidenceLeavesTheWindow(t *testing.T) {
 }
 
 func TestS15DelayAffectsOnlyCapacity(t *testing.T) {
-	window := newWindow(newSample(10, 10, 310, 0), newSample(11, 10, 310, 0), newSample(12, 10, 310, 0))
-	require.Equal(t, []Score{{MaxTrust, 10000}, {MaxTrust, 322}, {MaxTrust, 0}}, window.ComputeScores(3))
+	window := newWindow(newSample(10, 1, 310, MaxDelay), newSample(11, 1, 310, MaxDelay), newSample(12, 1, 310, MaxDelay))
+	require.Equal(t, []Score{{MaxTrust, 16384}, {MaxTrust, 528}, {MaxTrust, 2}}, window.ComputeScores(3))
 }
 
 func TestUnfairScoreLyingLeaderDoesNotMoveTheMedian(t *testing.T) {
 	samples := []Sample{newSample(10, 20, 200), newSample(11, 20, 200)}
 	for range 6 {
-		samples = append(samples, newSample(12, 0, 1))
+		samples = append(samples, newSample(12, MaxDelay, 1))
 	}
-	require.Equal(t, []Score{{MaxTrust, 5000}, {MaxTrust, 500}}, newWindow(samples...).ComputeScores(2))
+	require.Equal(t, []Score{{MaxTrust, 8192}, {MaxTrust, 819}}, newWindow(samples...).ComputeScores(2))
 }
 
 func TestUnmeasuredValidatorGetsTheNetworkMedian(t *testing.T) {
 	// Validator 0 cannot measure itself, which leaves it with two leaders.
 	window := newWindow(newSample(0, 1, 10, 20, 40), newSample(10, 1, 10, 20, 40), newSample(11, 1, 10, 20, 40))
-	require.Equal(t, Capacity(5000), window.ComputeScores(4)[0].Capacity)
+	require.Equal(t, Capacity(8192), window.ComputeScores(4)[0].Capacity)
 }
 
-func TestTallyKeepsTheHighestRateOfBoundedLeaders(t *testing.T) {
+func TestTallyKeepsTheLatestRateOfBoundedLeaders(t *testing.T) {
 	tally := NewTally(1)
-	for _, delay := range []uint16{100, 50, 0} {
+	for _, delay := range []uint16{50, 100, NoDelay} {
 		for leader := 1; leader <= 6; leader++ {
 			tally.AddSample(newSample(leader, delay))
 		}
 	}
-	expected := []Measurement{{1, 2000}, {2, 2000}, {3, 2000}, {4, 2000}}
+	expected := []Measurement{{1, 1638}, {2, 1638}, {3, 1638}, {4, 1638}}
 	require.Equal(t, expected, Window{}.Advance(tally, 1).GetEvidence(0).Measurements)
 }
 

@@ -26,7 +26,7 @@ type Trust uint16
 // GetTier returns a value in [0, TierCount), so that small differences of trust have no effect.
 func (t Trust) GetTier() int { return min(int(t/(MaxTrust/TierCount)), TierCount-1) }
 
-// Capacity is the rate at which a validator receives, executes and votes on payload, in kB/s.
+// Capacity is the rate at which a validator computes and uploads payload, in kB/s.
 type Capacity uint32
 
 // Score is a validator's reputation during one epoch.

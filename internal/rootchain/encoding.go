@@ -137,7 +137,6 @@ func (d *stateCoder) codeSample(c *codec.Codec, sample *Sample) {
 	sample.Block.Code(c)
 	d.codeCommittee(c, &sample.Committee)
 	codec.Uint(c, &sample.Leader)
-	codec.Uint(c, &sample.PayloadSize)
 	sample.Voted.Code(c)
 	c.Bool(&sample.HasDelays)
 	codec.UintList(c, &sample.Delays, protocol.MaxCommitteeSize)

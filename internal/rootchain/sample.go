@@ -20,14 +20,13 @@ const (
 
 // Sample is a final block whose votes are evidence of trust and capacity.
 type Sample struct {
-	Block       protocol.BlockReference
-	Committee   *protocol.Committee
-	Leader      protocol.ValidatorID
-	PayloadSize uint32
-	Voted       protocol.Bitmap
-	HasDelays   bool
-	Delays      []uint16 // From the leader's first report.
-	FinalTime   protocol.Timestamp
+	Block     protocol.BlockReference
+	Committee *protocol.Committee
+	Leader    protocol.ValidatorID
+	Voted     protocol.Bitmap
+	HasDelays bool
+	Delays    []uint16 // From the leader's first report.
+	FinalTime protocol.Timestamp
 
 	opened instant
 }
@@ -49,13 +48,12 @@ func openSample(s *State, record *ShardRecord, signers protocol.Bitmap) {
 	}
 	record.activity.previous, record.activity.current = record.activity.current, nil
 	record.Samples = append(slices.Clip(record.Samples), Sample{
-		Block:       record.Head.Reference(),
-		Committee:   record.Term.Committee,
-		Leader:      record.Term.Leader,
-		PayloadSize: record.Head.PayloadSize,
-		Voted:       signers,
-		FinalTime:   s.Timestamp,
-		opened:      s.now,
+		Block:     record.Head.Reference(),
+		Committee: record.Term.Committee,
+		Leader:    record.Term.Leader,
+		Voted:     signers,
+		FinalTime: s.Timestamp,
+		opened:    s.now,
 	})
 }
 
@@ -139,8 +137,7 @@ func (e *epochEvidence) confirmFailure() {
 func (e *epochEvidence) moveTo(tally *reputation.Tally) {
 	for _, sample := range e.samples {
 		tally.AddSample(reputation.Sample{
-			Members: sample.Committee.Members, Leader: sample.Leader,
-			PayloadSize: sample.PayloadSize, Voted: sample.Voted, Delays: sample.Delays,
+			Members: sample.Committee.Members, Leader: sample.Leader, Voted: sample.Voted, Delays: sample.Delays,
 		})
 	}
 	for _, term := range e.terms {

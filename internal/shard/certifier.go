@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -22,7 +21,6 @@ type tally struct {
 	committee   *protocol.Committee
 	votes       *voting.Collector
 	proposed    time.Duration
-	delays      []uint16                    // In milliseconds, by seat; 0 without a vote.
 	onCertified func(*protocol.Certificate) // Nil once called.
 }
 
@@ -47,7 +45,6 @@ func (c *certifier) openTally(
 		committee:   committee,
 		votes:       voting.NewCollector(c.Signer.BLS(), committee, c.network.ShardVoteMessage(block)),
 		proposed:    c.Loop.Elapsed(),
-		delays:      make([]uint16, committee.Size()),
 		onCertified: onCertified,
 	}
 	c.tallies[block] = t
@@ -66,14 +63,10 @@ func (c *certifier) closeTally(t *tally, isSample bool) {
 		return
 	}
 	if votes, ok := t.votes.Certify(1); ok {
-		for seat := range t.delays {
-			if !votes.Signers.Has(seat) {
-				t.delays[seat] = 0
-			}
-		}
-		signature := c.Signer.Sign(c.network.DelayReportMessage(t.block, t.delays))
+		delays := c.GetProbeDelays(t.committee)
+		signature := c.Signer.Sign(c.network.DelayReportMessage(t.block, delays))
 		c.SubmitToRoot(&protocol.RootBody{Reports: []*protocol.VoteReport{
-			{Block: t.block, Votes: *votes, Delays: t.delays, LeaderSignature: signature},
+			{Block: t.block, Votes: *votes, Delays: delays, LeaderSignature: signature},
 		}})
 	}
 }
@@ -83,8 +76,6 @@ func (c *certifier) handleVote(from protocol.ValidatorID, vote *Vote) error {
 	if t == nil || !t.votes.Add(from, vote.Signature) {
 		return nil
 	}
-	seat, _ := t.committee.FindSeat(from)
-	t.delays[seat] = uint16(min((c.Loop.Elapsed()-t.proposed).Milliseconds()+1, math.MaxUint16))
 	if t.isCertified() {
 		return nil
 	}

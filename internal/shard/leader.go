@@ -20,9 +20,6 @@ const (
 	// certification, down to minBlockPayments, which fits the largest batch.
 	initialBlockPayments = protocol.MaxBlockPayments / 2
 	minBlockPayments     = protocol.MaxPayees
-	// minSampleBytes is the size to which a sample block is padded, so that vote delays measure
-	// capacity under light traffic too.
-	minSampleBytes = 16 << 10
 	// ticksPerBlock is the number of times in a BlockInterval that a leader checks its deadlines.
 	ticksPerBlock = 4
 )
@@ -146,9 +143,6 @@ func (l *leader) buildBlock(parent *ledger.State, isClosing bool) *ledger.Execut
 		Closing:    isClosing,
 		Deliveries: l.credits.listFinalDeliveries(parent.Header().Height),
 		Transfers:  l.pool.Take(l.blockPayments),
-	}
-	if l.parameters.IsSample(parent.Header(), &protocol.ShardHeader{Timestamp: l.root.Timestamp}) {
-		draft.MinPayloadSize = minSampleBytes
 	}
 	execution, exclusions := parent.Build(l.root, draft)
 	for _, exclusion := range exclusions {

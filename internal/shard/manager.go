@@ -29,6 +29,8 @@ type Config struct {
 	Identity     *crypto.SigningKey
 	LoadGenesis  func(protocol.ShardID) (*ledger.State, error)
 	SubmitToRoot func(*protocol.RootBody)
+	// GetProbeDelays returns the Delays of a leader's VoteReport.
+	GetProbeDelays func(*protocol.Committee) []uint16
 	// OnFinal receives each durable final state of an open shard. Block is nil after a snapshot.
 	OnFinal func(*ledger.Execution)
 	// OnClose reports that the validator has left a shard.

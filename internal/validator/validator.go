@@ -8,6 +8,7 @@ import (
 	"github.com/salvora/salvora/internal/host"
 	"github.com/salvora/salvora/internal/keys"
 	"github.com/salvora/salvora/internal/ledger"
+	"github.com/salvora/salvora/internal/probe"
 	"github.com/salvora/salvora/internal/query"
 	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/internal/rootnode"
@@ -28,6 +29,8 @@ type Config struct {
 	Keys        *keys.Validator
 	BLS         crypto.BLS
 	LoadGenesis func(protocol.ShardID) (*ledger.State, error)
+	// ProbeDifficulty is probe.Config.Difficulty.
+	ProbeDifficulty int
 	// OnUpdate, if set, receives each final root state on RootLoop.
 	OnUpdate func(*rootchain.Update)
 	// OnFinal, if set, receives each final shard state on ShardLoop.
@@ -54,15 +57,19 @@ func New(config Config) (*Validator, error) {
 			config.ShardLoop.Post(func() { done(v.Shards.ReadFinalBlocks(id, from, maxBytes)) })
 		},
 	})
+	probes := probe.NewService(probe.Config{
+		Loop: config.ShardLoop, Self: config.ID, Parameters: ledgerConfig.Parameters, Difficulty: config.ProbeDifficulty,
+	})
 	var err error
 	v.Shards, err = shard.New(shard.Config{
-		Loop:         config.ShardLoop,
-		FS:           config.FS,
-		Ledger:       ledgerConfig,
-		Signer:       signer,
-		Identity:     config.Keys.Identity,
-		LoadGenesis:  config.LoadGenesis,
-		SubmitToRoot: func(items *protocol.RootBody) { config.RootLoop.Post(func() { v.Root.Submit(items) }) },
+		Loop:           config.ShardLoop,
+		FS:             config.FS,
+		Ledger:         ledgerConfig,
+		Signer:         signer,
+		Identity:       config.Keys.Identity,
+		LoadGenesis:    config.LoadGenesis,
+		SubmitToRoot:   func(items *protocol.RootBody) { config.RootLoop.Post(func() { v.Root.Submit(items) }) },
+		GetProbeDelays: probes.GetDelays,
 		OnFinal: func(execution *ledger.Execution) {
 			config.QueryLoop.Post(func() { v.Query.ObserveFinal(execution) })
 			if config.OnFinal != nil {
@@ -82,7 +89,10 @@ func New(config Config) (*Validator, error) {
 		BeaconShare: config.Keys.BeaconShare,
 		OnUpdate: func(update *rootchain.Update) {
 			config.QueryLoop.Post(func() { v.Query.ObserveRoot(update) })
-			config.ShardLoop.Post(func() { v.Shards.ObserveRoot(update) })
+			config.ShardLoop.Post(func() {
+				v.Shards.ObserveRoot(update)
+				probes.ObserveRoot(update.State)
+			})
 			if config.OnUpdate != nil {
 				config.OnUpdate(update)
 			}
