@@ -38,7 +38,9 @@ func (t *Transport) dial(p *peer) error {
 	if err != nil {
 		return err
 	}
-	return t.runHandshake(t.ctx, conn, p)
+	err = t.runHandshake(t.ctx, conn, p)
+	p.hasSlowHandshake = errors.Is(err, context.DeadlineExceeded)
+	return err
 }
 
 // runHandshake authenticates conn and adds it to its peer, or closes it. dialed is the expected
@@ -76,7 +78,11 @@ func (t *Transport) runHandshake(ctx context.Context, conn net.Conn, dialed *pee
 		newStream = tls.Server
 	}
 	stream := newStream(s, config)
-	ctx, cancel := context.WithTimeout(ctx, t.timing.handshakeTimeout)
+	timeout := t.timing.handshakeTimeout
+	if dialed == nil || dialed.hasSlowHandshake {
+		timeout *= slowHandshakeFactor
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if err := stream.HandshakeContext(ctx); err != nil {
 		_ = s.Close()

@@ -29,6 +29,8 @@ type peer struct {
 	id        protocol.ValidatorID
 	// penaltyEnd is the time at which the penalties for invalid messages have all expired.
 	penaltyEnd atomic.Int64
+	// hasSlowHandshake is set if the latest dialed handshake timed out. Only the current dial uses it.
+	hasSlowHandshake bool
 
 	mutex       sync.Mutex
 	queue       sendQueue

@@ -10,11 +10,16 @@ import (
 // from outlasting a partition.
 const retransmissionTimeout = 4 * time.Second
 
+// slowHandshakeFactor multiplies handshakeTimeout for accepted connections, and for a dial after one
+// that timed out. A slow machine shares its CPU among all its handshakes: with one short timeout they
+// can all expire together, and so can their retries.
+const slowHandshakeFactor = 6
+
 // timing holds the transport's intervals. Tests override them.
 type timing struct {
 	tick             time.Duration // between maintenance passes
 	connectTimeout   time.Duration // for the TCP handshake
-	handshakeTimeout time.Duration // for the TLS handshake
+	handshakeTimeout time.Duration // for the TLS handshake; see slowHandshakeFactor
 	minBackoff       time.Duration // between the starts of two dials
 	maxBackoff       time.Duration
 	maxMessageAge    time.Duration // in a send queue
