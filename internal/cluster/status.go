@@ -89,17 +89,27 @@ func (c *Cluster) queryValidators(ctx context.Context, validators []Validator) [
 	return statuses
 }
 
+// GetScores returns the registry, with trust and capacity, as the validator at index reports it.
+func (c *Cluster) GetScores(ctx context.Context, index int) ([]*salvorav1.ValidatorStatus, error) {
+	report, err := c.Validators[index].requestStatus(ctx, &salvorav1.GetNetworkStatusRequest{IncludeValidators: true})
+	return report.GetValidators(), err
+}
+
+func (v *Validator) requestStatus(ctx context.Context, request *salvorav1.GetNetworkStatusRequest) (*salvorav1.GetNetworkStatusResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	httpClient := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+	service := salvorav1connect.NewLedgerServiceClient(httpClient, v.APIURL, connect.WithReadMaxBytes(protocol.MaxMessageSize))
+	return service.GetNetworkStatus(ctx, request)
+}
+
 func (c *Cluster) queryValidator(ctx context.Context, validator *Validator) ValidatorStatus {
 	status := ValidatorStatus{Index: validator.Index, PID: validator.FindPID(), Committee: UnknownCommittee, APIURL: validator.APIURL}
 	if validator.Local && status.PID == 0 {
 		status.Problem = "stopped"
 		return status
 	}
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	httpClient := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
-	service := salvorav1connect.NewLedgerServiceClient(httpClient, validator.APIURL, connect.WithReadMaxBytes(protocol.MaxMessageSize))
-	switch report, err := service.GetNetworkStatus(ctx, &salvorav1.GetNetworkStatusRequest{}); {
+	switch report, err := validator.requestStatus(ctx, &salvorav1.GetNetworkStatusRequest{}); {
 	case err != nil:
 		status.Problem = err.Error()
 	case report.GetNetworkId() != c.network.String():

@@ -36,6 +36,19 @@ func ListClasses() []Class {
 	}
 }
 
+// SetClass replaces the CPU and bandwidth limits by those of the class with that name.
+func (l *Limits) SetClass(name string) error {
+	var names []string
+	for _, class := range ListClasses() {
+		if found := class.Limits; found.Class == name {
+			l.Class, l.CPUCores, l.DownloadMbps, l.UploadMbps = name, found.CPUCores, found.DownloadMbps, found.UploadMbps
+			return nil
+		}
+		names = append(names, class.Limits.Class)
+	}
+	return fmt.Errorf("class is %q, expected one of %q", name, names)
+}
+
 // Profile names the limits of a whole network. An empty field selects no limits.
 type Profile struct {
 	Hardware string // Mixed

@@ -163,7 +163,7 @@ func TestAssignmentDivergesNotAfterReplayOrCheckpoint(t *testing.T) {
 	require.Equal(t, d.State.GetAssignmentHashes(), replayed.GetAssignmentHashes())
 	require.Equal(t, d.State.GetAssignmentHashes(), restored.GetAssignmentHashes())
 	require.Equal(t, "834fd7989b36d60dc0b714fe76bd66881a8e92d489485296e25b28c3b9452f5d", d.State.GetAssignmentHashes()[0].Hash.String())
-	require.Equal(t, "b78d187e7ac0a21aaef381ca6dacb351239e04fbb4f0bb2ce738efa19e797e7d", d.State.Assignment.Hash().String())
+	require.Equal(t, "ffee28cf7503de8e7cdf2703641aaf9a264ccad70dae7a70e8b818ff8ff22b4d", d.State.Assignment.Hash().String())
 }
 
 func TestDecodeStateRefusesOtherData(t *testing.T) {

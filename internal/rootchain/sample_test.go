@@ -88,7 +88,7 @@ func TestUnfairScoreDistanceAndOmissionCostNoTrust(t *testing.T) {
 	d.runEpochs(8)
 	require.Empty(t, d.listPenalizedValidators())
 	for id, validator := range d.State.Validators {
-		expected := reputation.Capacity(4096 / d.getDelay(1, protocol.ValidatorID(id)))
+		expected := reputation.Capacity(10 * reputation.ProbeSize / int(d.getDelay(1, protocol.ValidatorID(id))))
 		require.Equal(t, expected, validator.Capacity, "validator %d", id)
 	}
 }

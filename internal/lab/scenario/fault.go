@@ -19,15 +19,17 @@ const (
 	ActionWipe      Action = "wipe"      // restarts the targets with empty disks
 	ActionBackup    Action = "backup"    // copies the targets' disks
 	ActionRollback  Action = "rollback"  // restarts every validator that has a backup with that backup
+	ActionThrottle  Action = "throttle"  // changes the targets' emulated hardware
 	ActionAudit     Action = "audit"     // sums all balances
 )
 
 // Fault is one timed action.
 type Fault struct {
-	At      Duration  `toml:"at"` // since the start of the load
-	Action  Action    `toml:"action"`
-	Targets *Selector `toml:"targets"`
-	Peers   *Selector `toml:"peers"` // the other side of a partition; default: all other validators
+	At       Duration  `toml:"at"` // since the start of the load
+	Action   Action    `toml:"action"`
+	Targets  *Selector `toml:"targets"`
+	Peers    *Selector `toml:"peers"` // the other side of a partition; default: all other validators
+	Hardware *Throttle `toml:"hardware"`
 }
 
 // isRecovery reports whether Limits.ResumeTime is measured from the action.
@@ -42,6 +44,7 @@ func validateFaults(s *Scenario) error {
 	for index, fault := range s.Faults {
 		key := fmt.Sprintf("faults[%d]", index)
 		errs = append(errs, checkRange(key+".at", fault.At.Duration, previousTime, s.Workload.Duration.Duration), fault.validate(key, &s.Cluster))
+		errs = append(errs, fault.Hardware.validate(key+".hardware", fault.Action))
 		previousTime = fault.At.Duration
 		if fault.Action == ActionRollback && !hasBackup {
 			errs = append(errs, fmt.Errorf("%s.action is %q, but no unused backup precedes it", key, fault.Action))
@@ -53,7 +56,7 @@ func validateFaults(s *Scenario) error {
 
 func (f *Fault) validate(key string, shape *Cluster) error {
 	err := checkChoice(key+".action", f.Action,
-		ActionKill, ActionRestart, ActionPause, ActionPartition, ActionHeal, ActionWipe, ActionBackup, ActionRollback, ActionAudit)
+		ActionKill, ActionRestart, ActionPause, ActionPartition, ActionHeal, ActionWipe, ActionBackup, ActionRollback, ActionThrottle, ActionAudit)
 	hasNoTargets := f.Action == ActionHeal || f.Action == ActionRollback || f.Action == ActionAudit
 	switch {
 	case err != nil:

@@ -10,15 +10,18 @@ import (
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/bench"
+	"github.com/salvora/salvora/internal/reputation"
 	"github.com/salvora/salvora/protocol"
 )
 
 // Limits are the requirements of a scenario beyond the ledger's guarantees. A zero field sets none.
 type Limits struct {
-	ResumeTime    Duration       `toml:"resume_time"`
-	MinReshuffles int            `toml:"min_reshuffles"`
-	MaxExpired    *int           `toml:"max_expired"`
-	Latency       []LatencyLimit `toml:"latency"`
+	ResumeTime             Duration       `toml:"resume_time"`
+	MinReshuffles          int            `toml:"min_reshuffles"`
+	MaxExpired             *int           `toml:"max_expired"`
+	MinTrust               int            `toml:"min_trust"`
+	MinCapacityCorrelation float64        `toml:"min_capacity_correlation"`
+	Latency                []LatencyLimit `toml:"latency"`
 }
 
 // LatencyLimit bounds the worst committee's p99 over the payments that are due in [From, Until).
@@ -32,6 +35,8 @@ type LatencyLimit struct {
 func (l *Limits) validate(s *Scenario) error {
 	errs := []error{
 		checkRange("limits.min_reshuffles", l.MinReshuffles, 0, math.MaxInt32),
+		checkRange("limits.min_trust", l.MinTrust, 0, int(reputation.MaxTrust)),
+		checkRange("limits.min_capacity_correlation", l.MinCapacityCorrelation, 0, 1),
 		checkOptionalRange("limits.max_expired", l.MaxExpired, 0, math.MaxInt32),
 	}
 	for index := range l.Latency {

@@ -16,6 +16,7 @@ type Report struct {
 	*bench.Report
 	Faults    []FaultResult   `json:"faults"`
 	Latency   []LatencyResult `json:"latency_limits,omitempty"`
+	Scores    *Scores         `json:"scores,omitempty"`
 	Checker   *checker.Report `json:"checker"` // nil if its input was incomplete
 	Attackers []int           `json:"attackers,omitempty"`
 	// AttackerSeats holds, for each observed epoch, the number of attackers in each committee.
@@ -48,6 +49,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	var text strings.Builder
 	for index := range r.Faults {
 		fmt.Fprintln(&text, &r.Faults[index])
+	}
+	if r.Scores != nil && r.Scores.CapacityCorrelation != 0 {
+		fmt.Fprintln(&text, r.Scores)
 	}
 	for index, result := range r.Latency {
 		fmt.Fprintf(&text, "limits.latency[%d]: worst committee's p99 is %s over %d payments\n",

@@ -75,6 +75,7 @@ func Run(ctx context.Context, s *Scenario, directory string, progress io.Writer)
 	if report, err = r.runLoad(ctx, history); err != nil {
 		return nil, err
 	}
+	r.checkScores(ctx, report)
 	r.checkValidators(ctx, report)
 	if err := r.checkGuarantees(ctx, report, history); err != nil {
 		report.addViolation("the guarantees could not be checked: %v", err)

@@ -128,7 +128,7 @@ func (w *Workload) validate() error {
 }
 
 func checkRange[T cmp.Ordered](key string, value, minimum, maximum T) error {
-	if value < minimum || value > maximum {
+	if cmp.Less(value, minimum) || value > maximum { // cmp.Less also refuses NaN.
 		return fmt.Errorf("%s is %v, expected %v to %v", key, value, minimum, maximum)
 	}
 	return nil

@@ -68,6 +68,9 @@ func (t *timeline) applyFault(ctx context.Context, fault *Fault, result *FaultRe
 		return errors.New("the selected set of validators is empty")
 	}
 	result.StartMillis = t.getElapsedMillis()
+	if fault.Action == ActionThrottle {
+		return fault.Hardware.applyLimits(t.injector.cluster, result.Targets)
+	}
 	return t.injector.applyAction(ctx, fault.Action, result.Targets, peers)
 }
 
