@@ -3,6 +3,7 @@ package protocol_test
 import (
 	"encoding/hex"
 	"encoding/json"
+	"flag"
 	"os"
 	"testing"
 
@@ -13,6 +14,8 @@ import (
 	"github.com/salvora/salvora/internal/merkle"
 	"github.com/salvora/salvora/protocol"
 )
+
+var updateVectors = flag.Bool("update", false, "rewrite testdata/vectors.json after an intended format change")
 
 // readVectors returns a file of test vectors. A change to one breaks stored data and clients.
 func readVectors(t *testing.T, path string) (vectors map[string]string) {
@@ -60,7 +63,7 @@ func TestEncodingVectors(t *testing.T) {
 	network, transfer, outcome := getExampleNetwork(), newExampleTransfer(), newExampleOutcome()
 	shardBlock, rootBlock, genesis := newExampleShardBlock(), newExampleRootBlock(), newExampleGenesis()
 	reference := shardBlock.Header.Reference()
-	require.Equal(t, readVectors(t, "testdata/vectors.json"), map[string]string{
+	actual := map[string]string{
 		"address":                transfer.Payer.String(),
 		"address_hash":           transfer.Payer.Hash().String(),
 		"transfer":               encode(transfer),
@@ -87,7 +90,13 @@ func TestEncodingVectors(t *testing.T) {
 		"beacon_message":         hex.EncodeToString(network.BeaconMessage(2)),
 		"ready_message":          hex.EncodeToString(network.ReadyMessage(2, 1)),
 		"root_nullify_message":   hex.EncodeToString(network.RootMessage(protocol.RootNullify, 2, 9, protocol.Hash{})),
-	})
+	}
+	if *updateVectors {
+		data, err := json.MarshalIndent(actual, "", "  ")
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile("testdata/vectors.json", append(data, '\n'), 0o644))
+	}
+	require.Equal(t, readVectors(t, "testdata/vectors.json"), actual)
 }
 
 func FuzzTransfer(f *testing.F)        { codectest.Fuzz(f, newExampleTransfer()) }

@@ -2,7 +2,7 @@ package protocol
 
 import "github.com/salvora/salvora/internal/codec"
 
-// messageType follows the network id in every BLS-signed message, so that a signature is valid for
+// messageType follows the network id in every message that a validator signs, so that a signature is valid for
 // one network and one purpose only (S5). The values are part of the protocol.
 type messageType uint8
 
@@ -14,6 +14,7 @@ const (
 	messageBeacon
 	messageReady
 	messageRoot
+	messageOperation
 )
 
 // RootVoteKind is the statement that a root member signs.

@@ -63,11 +63,12 @@ func (h *RootHeader) Hash() Hash { return crypto.SumEncoding(crypto.DomainRootHe
 
 // RootBody is the input of a root block. It never holds transfers.
 type RootBody struct {
-	Headers  []*CertifiedHeader
-	Timeouts []*TimeoutCertificate
-	Reports  []*VoteReport
-	Ready    []*ReadyCertificate
-	Seed     *crypto.BLSSignature // The beacon's signature of the next epoch's BeaconMessage.
+	Headers    []*CertifiedHeader
+	Timeouts   []*TimeoutCertificate
+	Reports    []*VoteReport
+	Ready      []*ReadyCertificate
+	Operations []*Operation
+	Seed       *crypto.BLSSignature // The beacon's signature of the next epoch's BeaconMessage.
 }
 
 // Code implements codec.Value.
@@ -77,6 +78,7 @@ func (b *RootBody) Code(c *codec.Codec) {
 	codec.PointerList(c, &b.Reports, MaxRootBodyItems)
 	codec.PointerList(c, &b.Ready, MaxRootBodyItems)
 	codec.Optional(c, &b.Seed)
+	codec.PointerList(c, &b.Operations, MaxBlockOperations)
 }
 
 // Hash returns the value of RootHeader.BodyHash.

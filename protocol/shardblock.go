@@ -149,10 +149,8 @@ func (b *ShardBody) Hash() Hash {
 
 // ComputeHashAndSize returns ShardHeader.PayloadRoot and PayloadSize from one encoding pass.
 func (b *ShardBody) ComputeHashAndSize() (hash Hash, size uint32) {
-	codec.WithEncoding(b.Code, func(encoding []byte) {
-		hash, size = crypto.Sum(crypto.DomainShardBody, encoding), uint32(len(encoding))
-	})
-	return hash, size
+	codec.WithEncoding(b.Code, func(encoding []byte) { size = uint32(len(encoding)) })
+	return b.buildPayloadTree().Root(), size
 }
 
 // ShardBlock is a block of one shard's chain.

@@ -31,4 +31,5 @@ const (
 	DomainEpochSeed
 	DomainDerivedSeed
 	DomainProbe
+	DomainTransferGroup
 )

@@ -87,10 +87,11 @@ func matchActive(s *State) preference {
 	return func(id protocol.ValidatorID) bool { return active.Has(int(id)) }
 }
 
-// selectLeaderCandidates narrows committee to its reachable members, then by each of preferences in
-// order. It skips a step that would leave fewer than minCount.
+// selectLeaderCandidates narrows committee to its reachable and unpenalized members, then by each of
+// preferences in order. It skips a step that would leave fewer than minCount.
 func selectLeaderCandidates(s *State, committee *protocol.Committee, minCount int, preferences []preference) []assignment.Candidate {
 	members := filterMembers(committee.Members, matchReachable(s), 1)
+	members = filterMembers(members, matchUnpenalized(s), minCount)
 	for _, isPreferred := range preferences {
 		members = filterMembers(members, isPreferred, minCount)
 	}

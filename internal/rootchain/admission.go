@@ -28,6 +28,9 @@ func (s *State) VerifySignatures(bls crypto.BLS, body *protocol.RootBody) error 
 	if err := checkItems(s, "ready certificate", body.Ready, v.verifyReady); err != nil {
 		return err
 	}
+	if err := checkItems(s, "operation", body.Operations, v.verifyOperation); err != nil {
+		return err
+	}
 	return v.verifySeed(body.Seed)
 }
 
@@ -120,10 +123,11 @@ func (v verifier) verifySeed(seed *crypto.BLSSignature) error {
 // Filter returns the items of body that are not yet recorded and can still apply, now or later.
 func (s *State) Filter(body *protocol.RootBody) *protocol.RootBody {
 	pending := &protocol.RootBody{
-		Headers:  filterItems(s, body.Headers, isHeaderPending),
-		Timeouts: filterItems(s, body.Timeouts, isTimeoutPending),
-		Reports:  filterItems(s, body.Reports, isReportPending),
-		Ready:    filterItems(s, body.Ready, isReadyPending),
+		Headers:    filterItems(s, body.Headers, isHeaderPending),
+		Timeouts:   filterItems(s, body.Timeouts, isTimeoutPending),
+		Reports:    filterItems(s, body.Reports, isReportPending),
+		Ready:      filterItems(s, body.Ready, isReadyPending),
+		Operations: filterItems(s, body.Operations, isOperationPending),
 	}
 	if body.Seed != nil && isSeedNeeded(s, body.Seed) {
 		pending.Seed = body.Seed

@@ -44,6 +44,7 @@ func applyBlock(s *State, block *protocol.RootBlock) (*State, error) {
 		applyItems(t, "report", body.Reports, applyReport),
 		applyItems(t, "timeout", body.Timeouts, applyTimeout),
 		applyItems(t, "ready certificate", body.Ready, applyReady),
+		applyItems(t, "operation", body.Operations, applyOperation),
 	)
 	if err == nil && body.Seed != nil {
 		err = applySeed(t, body.Seed)
@@ -69,6 +70,7 @@ func (s *State) Build(view, parentView protocol.View, now protocol.Timestamp, ca
 	body.Reports = selectItems(t, candidates.Reports, applyReport, &remainingSize)
 	body.Timeouts = selectItems(t, candidates.Timeouts, applyTimeout, &remainingSize)
 	body.Ready = selectItems(t, candidates.Ready, applyReady, &remainingSize)
+	body.Operations = selectItems(t, candidates.Operations, applyOperation, &remainingSize)
 	if candidates.Seed != nil && applySeed(t, candidates.Seed) == nil {
 		body.Seed = candidates.Seed
 	}
@@ -112,6 +114,9 @@ func selectItems[T codec.Value](t *transition, candidates []T, apply func(*trans
 type transition struct {
 	parent *State
 	state  *State // A shallow copy of parent. Its shard records may be written only through editRecord.
+
+	operationCount   int
+	isRegistryCopied bool
 }
 
 func newTransition(parent *State, view protocol.View, timestamp protocol.Timestamp) *transition {
@@ -122,7 +127,7 @@ func newTransition(parent *State, view protocol.View, timestamp protocol.Timesta
 	if view.GetRun() != parent.lastView.GetRun() {
 		s.now.runCount++
 	}
-	return &transition{parent, &s}
+	return &transition{parent: parent, state: &s}
 }
 
 // editRecord returns the record of shard, copying it on first use. Its slices remain shared.
@@ -131,6 +136,14 @@ func (t *transition) editRecord(shard protocol.ShardID) *ShardRecord {
 		t.state.Shards[shard] = new(*shared)
 	}
 	return t.state.Shards[shard]
+}
+
+// editValidator returns the registry entry of id, copying the registry on first use.
+func (t *transition) editValidator(id protocol.ValidatorID) *Validator {
+	if !t.isRegistryCopied {
+		t.state.Validators, t.isRegistryCopied = slices.Clone(t.state.Validators), true
+	}
+	return &t.state.Validators[id]
 }
 
 // finish applies the rules that depend on time, and returns the header of the block with body.

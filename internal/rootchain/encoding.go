@@ -148,6 +148,7 @@ func codeValidator(c *codec.Codec, validator *Validator) {
 	validator.ValidatorInfo.Code(c)
 	validator.Score.Code(c)
 	codec.Uint(c, &validator.Cohort)
+	validator.Penalty.Code(c)
 }
 
 func codeAssignmentHash(c *codec.Codec, entry *AssignmentHash) {

@@ -96,6 +96,9 @@ func closeEpoch(t *transition) {
 	s.Evidence = s.Evidence.Advance(tally, s.Parameters.WindowEpochs)
 	s.Validators = slices.Clone(s.Validators)
 	for id, score := range s.Evidence.ComputeScores(len(s.Validators)) {
+		if s.Validators[id].Penalty.IsActive(s.Epoch + 1) {
+			score.Trust = 0
+		}
 		s.Validators[id].Score = score
 	}
 	openEpoch(s, s.NextAssignment)

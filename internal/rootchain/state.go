@@ -2,7 +2,7 @@
 // evidence behind scores, and the epochs with their assignments.
 //
 // A State is immutable. Applying a block returns a new State that shares every unchanged part, so
-// any goroutine may read one, and tables indexed by validator are copied only when an epoch closes.
+// any goroutine may read one, and tables indexed by validator are copied only when they change.
 package rootchain
 
 import (
@@ -19,7 +19,8 @@ const stalledShardTimeouts = 3
 type Validator struct {
 	protocol.ValidatorInfo
 	reputation.Score
-	Cohort int
+	Cohort  int
+	Penalty Penalty
 }
 
 // State is the root chain's state after the block at Height.
@@ -68,7 +69,7 @@ func NewGenesisState(genesis *protocol.Genesis) *State {
 		Beacon:     genesis.Beacon,
 	}
 	for id, score := range s.Evidence.ComputeScores(len(s.Validators)) {
-		s.Validators[id] = Validator{genesis.Validators[id], score, id % parameters.CohortCount}
+		s.Validators[id] = Validator{ValidatorInfo: genesis.Validators[id], Score: score, Cohort: id % parameters.CohortCount}
 	}
 	first := dealGenesisAssignment(s)
 	for shard := range s.Shards {

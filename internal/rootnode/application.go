@@ -5,8 +5,10 @@ import (
 	"maps"
 
 	"github.com/salvora/salvora/internal/beacon"
+	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/internal/host"
 	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/internal/simplex"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -18,7 +20,8 @@ type application struct {
 	beacon   *beacon.Beacon
 	follower *follower
 	// commitBlock returns false after Host.Fail.
-	commitBlock func(finalState) bool
+	commitBlock  func(finalState) bool
+	submitAction func(rootchain.Action) error
 	// states holds, by block hash, the final state and those of the non-final blocks that the engine
 	// has built or verified: at most two per view since the last final block.
 	states map[protocol.Hash]*rootchain.State
@@ -58,6 +61,16 @@ func (a *application) Finalize(block *protocol.RootBlock, proof *protocol.RootPr
 
 // ReportLag implements simplex.Application.
 func (a *application) ReportLag(peer protocol.ValidatorID) { a.follower.observeLagHint(peer) }
+
+// ReportConflict implements simplex.Application.
+func (a *application) ReportConflict(signer protocol.ValidatorID, first, second *simplex.Vote) {
+	err := a.submitAction(&rootchain.RootConflict{
+		Offender: signer, Kind: first.Statement.Kind, Epoch: first.Epoch, View: first.Statement.View,
+		Hashes:     [2]protocol.Hash{first.Statement.Hash, second.Statement.Hash},
+		Signatures: [2]crypto.BLSSignature{first.Signature, second.Signature},
+	})
+	a.loop.Logger().Warn("received conflicting root statements", "signer", signer, "error", err)
+}
 
 func (a *application) getState(blockHash protocol.Hash) *rootchain.State {
 	state := a.states[blockHash]

@@ -36,6 +36,7 @@ func (s *Submission) Code(c *codec.Codec) {
 	codec.PointerList(c, &s.Items.Timeouts, maxSenderItems)
 	codec.PointerList(c, &s.Items.Reports, maxSenderItems)
 	codec.PointerList(c, &s.Items.Ready, maxSenderItems)
+	codec.PointerList(c, &s.Items.Operations, protocol.MaxBlockOperations)
 }
 
 // SyncRequest states what the sender has. The receiver answers only if it has more.

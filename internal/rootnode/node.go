@@ -28,6 +28,7 @@ type Config struct {
 	FS          storage.FS
 	Genesis     *protocol.Genesis
 	Signer      *voting.Signer
+	Identity    *crypto.SigningKey
 	BeaconShare *crypto.BLSSecretKey // nil for a non-holder.
 	// OnUpdate receives the recovered state and then each final block, on Loop. Heights jump after a
 	// checkpoint sync. A restart may repeat the newest blocks, because they are announced before fsync.
@@ -38,6 +39,7 @@ type Config struct {
 type Node struct {
 	loop     host.Host
 	self     protocol.ValidatorID
+	identity *crypto.SigningKey
 	onUpdate func(*rootchain.Update)
 
 	store       *store
@@ -61,14 +63,14 @@ func New(config Config) (*Node, error) {
 	}
 	state, headers := store.head.state, newHeaderCache(bls)
 	n := &Node{
-		loop: loop, self: self, onUpdate: config.OnUpdate, store: store,
+		loop: loop, self: self, identity: config.Identity, onUpdate: config.OnUpdate, store: store,
 		server:   newServer(loop, self, store),
 		follower: newFollower(loop, self, store),
 		beacon:   beacon.New(loop, state.Network, config.BeaconShare),
 	}
 	n.application = &application{
 		loop: loop, pool: newPool(bls, state, headers), headers: headers, beacon: n.beacon, follower: n.follower,
-		commitBlock: n.commitBlock, states: make(map[protocol.Hash]*rootchain.State),
+		commitBlock: n.commitBlock, submitAction: n.SubmitAction, states: make(map[protocol.Hash]*rootchain.State),
 	}
 	if n.engine, err = simplex.New(loop, config.FS, config.Signer, state.Network, state.Parameters, n.application); err != nil {
 		return nil, fmt.Errorf("recover root consensus: %w", err)
@@ -96,6 +98,18 @@ func (n *Node) Start() {
 // Timeouts and readiness must carry only this validator's signature, and so must the reports on terms
 // that it did not lead. The items must not change afterwards.
 func (n *Node) Submit(items *protocol.RootBody) { n.submitter.addItems(items) }
+
+// SubmitAction signs and submits action, unless it is invalid or does not apply to the final state.
+// At most protocol.MaxBlockOperations actions can be pending.
+func (n *Node) SubmitAction(action rootchain.Action) error {
+	state := n.store.head.state
+	items := wrapOperation(state.SignOperation(action, n.self, n.identity))
+	if err := state.VerifySignatures(n.importer.bls, items); err != nil {
+		return err
+	}
+	n.Submit(items)
+	return nil
+}
 
 // GetTransitions returns up to limit consecutive transitions, starting with the one that closes epoch
 // from. It is safe for concurrent use.

@@ -14,11 +14,12 @@ import (
 // none can displace another's items. Signatures are checked only when the validator is about to
 // propose: the other upcoming leaders just store an item until it is final.
 type pool struct {
-	bls     crypto.BLS
-	final   *rootchain.State
-	headers *headerCache
-	votes   *votePool
-	inboxes map[protocol.ValidatorID]*inbox
+	bls        crypto.BLS
+	final      *rootchain.State
+	headers    *headerCache
+	votes      *votePool
+	operations *operationPool
+	inboxes    map[protocol.ValidatorID]*inbox
 	// blocked holds the senders of an invalid signature in this epoch. Each costs one pairing check.
 	blocked map[protocol.ValidatorID]bool
 }
@@ -31,7 +32,7 @@ type inbox struct {
 
 func newPool(bls crypto.BLS, final *rootchain.State, headers *headerCache) *pool {
 	return &pool{
-		bls: bls, final: final, headers: headers, votes: newVotePool(bls),
+		bls: bls, final: final, headers: headers, votes: newVotePool(bls), operations: newOperationPool(bls),
 		inboxes: make(map[protocol.ValidatorID]*inbox), blocked: make(map[protocol.ValidatorID]bool),
 	}
 }
@@ -46,6 +47,9 @@ func (p *pool) addItems(from protocol.ValidatorID, items *protocol.RootBody) {
 	}
 	for _, ready := range items.Ready {
 		p.votes.addVote(p.final, from, newReadySubject(ready.Shard, ready.Epoch), ready.Certificate.Signature)
+	}
+	for _, operation := range items.Operations {
+		p.operations.addOperation(from, operation)
 	}
 	var aggregates []*protocol.VoteReport
 	for _, report := range items.Reports {
@@ -87,6 +91,7 @@ func (p *pool) observeFinal(final *rootchain.State) {
 	}
 	p.final = final
 	p.votes.pruneSubjects(final)
+	p.operations.pruneOperations(final)
 	maps.DeleteFunc(p.inboxes, func(_ protocol.ValidatorID, held *inbox) bool {
 		held.items = *final.Filter(&held.items)
 		return len(held.items.Headers) == 0 && len(held.items.Reports) == 0
@@ -101,6 +106,7 @@ func (p *pool) collectCandidates(parent *rootchain.State) *protocol.RootBody {
 		candidates.Headers, candidates.Reports = append(candidates.Headers, headers...), append(candidates.Reports, reports...)
 	}
 	p.votes.appendCertificates(parent, candidates)
+	candidates.Operations = p.operations.collectOperations(parent, p.blocked)
 	return candidates
 }
 

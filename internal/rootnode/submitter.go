@@ -39,11 +39,13 @@ type submitter struct {
 
 func (s *submitter) addItems(items *protocol.RootBody) {
 	s.pending = *s.state.Filter(&protocol.RootBody{
-		Headers:  mergeItems(s.pending.Headers, items.Headers, encodeItem),
-		Timeouts: mergeItems(s.pending.Timeouts, items.Timeouts, encodeItem),
-		Reports:  mergeItems(s.pending.Reports, items.Reports, encodeItem),
-		Ready:    mergeItems(s.pending.Ready, items.Ready, encodeItem),
+		Headers:    mergeItems(s.pending.Headers, items.Headers, encodeItem),
+		Timeouts:   mergeItems(s.pending.Timeouts, items.Timeouts, encodeItem),
+		Reports:    mergeItems(s.pending.Reports, items.Reports, encodeItem),
+		Ready:      mergeItems(s.pending.Ready, items.Ready, encodeItem),
+		Operations: mergeItems(s.pending.Operations, items.Operations, encodeItem),
 	})
+	s.pending.Operations = s.pending.Operations[:min(len(s.pending.Operations), protocol.MaxBlockOperations)]
 	s.resendTime = 0
 	s.sendPending()
 }
@@ -67,7 +69,7 @@ func (s *submitter) isShardLeader(record *rootchain.ShardRecord) bool {
 // sendPending also runs on a timer, because the upcoming leaders change while no block becomes final.
 func (s *submitter) sendPending() {
 	s.cancelTimer()
-	if len(s.pending.Headers)+len(s.pending.Timeouts)+len(s.pending.Reports)+len(s.pending.Ready) == 0 {
+	if len(s.pending.Headers)+len(s.pending.Timeouts)+len(s.pending.Reports)+len(s.pending.Ready)+len(s.pending.Operations) == 0 {
 		return
 	}
 	round := s.state.Parameters.RootInterval

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/internal/voting"
 	"github.com/salvora/salvora/protocol"
 )
@@ -12,7 +13,9 @@ import (
 // because late votes on a sample block are evidence too.
 type certifier struct {
 	*environment
-	tallies map[protocol.BlockReference]*tally
+	tallies map[protocol.BlockReference]*tally // By reference with a zero Hash.
+	// reportedTerms holds the term of each voter's latest reported conflict. A report costs pairing checks.
+	reportedTerms map[protocol.ValidatorID]protocol.TermNumber
 }
 
 // tally holds the votes on one block.
@@ -20,6 +23,7 @@ type tally struct {
 	block       protocol.BlockReference
 	committee   *protocol.Committee
 	votes       *voting.Collector
+	firstVotes  map[protocol.ValidatorID]*Vote
 	proposed    time.Duration
 	onCertified func(*protocol.Certificate) // Nil once called.
 }
@@ -34,7 +38,11 @@ func (t *tally) listMissingVoters() []protocol.ValidatorID {
 func getReportDelay(parameters *protocol.Parameters) time.Duration { return parameters.LeaderTimeout }
 
 func newCertifier(env *environment) *certifier {
-	return &certifier{environment: env, tallies: make(map[protocol.BlockReference]*tally)}
+	return &certifier{
+		environment:   env,
+		tallies:       make(map[protocol.BlockReference]*tally),
+		reportedTerms: make(map[protocol.ValidatorID]protocol.TermNumber),
+	}
 }
 
 func (c *certifier) openTally(
@@ -44,10 +52,11 @@ func (c *certifier) openTally(
 		block:       block,
 		committee:   committee,
 		votes:       voting.NewCollector(c.Signer.BLS(), committee, c.network.ShardVoteMessage(block)),
+		firstVotes:  make(map[protocol.ValidatorID]*Vote),
 		proposed:    c.Loop.Elapsed(),
 		onCertified: onCertified,
 	}
-	c.tallies[block] = t
+	c.tallies[getTallyKey(block)] = t
 	c.Loop.After(getReportDelay(c.parameters), func() { c.closeTally(t, isSample) })
 	return t
 }
@@ -58,7 +67,7 @@ func (c *certifier) closeTally(t *tally, isSample bool) {
 		c.Loop.After(getReportDelay(c.parameters), func() { c.closeTally(t, isSample) })
 		return
 	}
-	delete(c.tallies, t.block)
+	delete(c.tallies, getTallyKey(t.block))
 	if !isSample || !t.isCertified() {
 		return
 	}
@@ -72,8 +81,12 @@ func (c *certifier) closeTally(t *tally, isSample bool) {
 }
 
 func (c *certifier) handleVote(from protocol.ValidatorID, vote *Vote) error {
-	t := c.tallies[vote.Block]
-	if t == nil || !t.votes.Add(from, vote.Signature) {
+	t := c.tallies[getTallyKey(vote.Block)]
+	if t == nil || !hasSeat(t.committee, from) {
+		return nil
+	}
+	c.checkConflict(t, from, vote)
+	if vote.Block != t.block || !t.votes.Add(from, vote.Signature) {
 		return nil
 	}
 	if t.isCertified() {
@@ -85,4 +98,23 @@ func (c *certifier) handleVote(from protocol.ValidatorID, vote *Vote) error {
 		onCertified(certificate)
 	}
 	return nil
+}
+
+func (c *certifier) checkConflict(t *tally, from protocol.ValidatorID, vote *Vote) {
+	switch first := t.firstVotes[from]; {
+	case first == nil:
+		t.firstVotes[from] = vote
+	case first.Block != vote.Block && c.reportedTerms[from] != t.block.Term:
+		c.reportedTerms[from] = t.block.Term
+		c.SubmitAction(&rootchain.ShardConflict{
+			Offender: from,
+			First:    rootchain.SignedBlock{Block: first.Block, Signature: first.Signature[:]},
+			Second:   rootchain.SignedBlock{Block: vote.Block, Signature: vote.Signature[:]},
+		})
+	}
+}
+
+func getTallyKey(block protocol.BlockReference) protocol.BlockReference {
+	block.Hash = protocol.Hash{}
+	return block
 }

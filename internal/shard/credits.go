@@ -95,11 +95,7 @@ func (b *creditBuffer) pullMissing(cursors []protocol.Position) (hasCredits bool
 		case slices.ContainsFunc(stream.deliveries, continuesStream):
 			hasCredits = true
 		case b.Loop.Elapsed() >= stream.nextPull:
-			members := record.Term.Committee.Members
-			peers := make([]protocol.ValidatorID, pullPeerCount)
-			for index := range peers {
-				peers[index] = members[b.Loop.Random().IntN(len(members))]
-			}
+			peers := b.drawMembers(protocol.ShardID(source), pullPeerCount)
 			b.Loop.Send(&CreditPull{Source: protocol.ShardID(source), Destination: b.shard, Start: cursor}, peers...)
 			asked := slices.Concat(peers, stream.askedPeers)
 			stream.askedPeers = asked[:min(len(asked), maxAskedPeers)]

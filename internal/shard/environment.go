@@ -64,6 +64,15 @@ func (e *environment) isFreshBlock(block protocol.BlockReference) bool {
 		e.syncedRoot != nil && !isWithinPipeline(e.syncedRoot, block.Shard, block.Height)
 }
 
+// drawMembers returns count random members of the shard's current term, with replacement.
+func (e *environment) drawMembers(shard protocol.ShardID, count int) []protocol.ValidatorID {
+	members, drawn := e.root.Shards[shard].Term.Committee.Members, make([]protocol.ValidatorID, count)
+	for index := range drawn {
+		drawn[index] = members[e.Loop.Random().IntN(len(members))]
+	}
+	return drawn
+}
+
 func isWithinPipeline(root *rootchain.State, shard protocol.ShardID, height protocol.Height) bool {
 	return height <= root.GetHead(shard).Height+protocol.MaxPipelineDepth
 }

@@ -31,6 +31,8 @@ type Config struct {
 	SubmitToRoot func(*protocol.RootBody)
 	// GetProbeDelays returns the Delays of a leader's VoteReport.
 	GetProbeDelays func(*protocol.Committee) []uint16
+	// SubmitAction takes an unverified proof of misbehavior.
+	SubmitAction func(rootchain.Action)
 	// OnFinal receives each durable final state of an open shard. Block is nil after a snapshot.
 	OnFinal func(*ledger.Execution)
 	// OnClose reports that the validator has left a shard.
@@ -66,6 +68,7 @@ func New(config Config) (*Manager, error) {
 	routeMessages(m, func(p *CreditPush) protocol.ShardID { return p.Destination }, (*replica).handleCreditPush)
 	routeMessages(m, func(p *CreditPull) protocol.ShardID { return p.Source }, (*replica).handleCreditPull)
 	routeMessages(m, func(f *mempool.Forward) protocol.ShardID { return f.Shard }, (*replica).handleForward)
+	routeMessages(m, func(c *Comparison) protocol.ShardID { return c.Shard }, (*replica).handleComparison)
 	host.Handle(config.Loop, m.certifier.handleVote)
 	return m, nil
 }

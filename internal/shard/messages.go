@@ -4,6 +4,7 @@ import (
 	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/internal/host"
+	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -14,6 +15,7 @@ const (
 	KindHandover
 	KindCreditPush
 	KindCreditPull
+	KindComparison
 )
 
 // Proposal carries a block down the relay tree.
@@ -88,4 +90,35 @@ func (p *CreditPull) Code(c *codec.Codec) {
 	codec.Uint(c, &p.Source)
 	codec.Uint(c, &p.Destination)
 	codec.Uint(c, &p.Start)
+}
+
+// SignedProposal is a Proposal without its block.
+type SignedProposal struct {
+	Block     protocol.BlockReference
+	Signature [64]byte
+}
+
+// Code implements codec.Value.
+func (p *SignedProposal) Code(c *codec.Codec) {
+	p.Block.Code(c)
+	c.Fixed(p.Signature[:])
+}
+
+func (p *SignedProposal) getSignedBlock() rootchain.SignedBlock {
+	return rootchain.SignedBlock{Block: p.Block, Signature: p.Signature[:]}
+}
+
+// Comparison lists the recent proposals that a member received, so that another can find a conflict.
+type Comparison struct {
+	Shard     protocol.ShardID
+	Proposals []SignedProposal
+}
+
+// Kind implements host.Message.
+func (*Comparison) Kind() host.Kind { return KindComparison }
+
+// Code implements codec.Value.
+func (m *Comparison) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Shard)
+	codec.List(c, &m.Proposals, maxRecentProposals)
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/internal/ledger"
 	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/internal/statesync"
@@ -15,16 +14,18 @@ import (
 // It accepts one block for each term and height, within MaxPipelineDepth of the final head.
 type pipeline struct {
 	*environment
-	shard   protocol.ShardID
-	chain   *statesync.Chain
-	voter   *voter
-	entries []*entry
+	shard    protocol.ShardID
+	chain    *statesync.Chain
+	voter    *voter
+	detector *detector
+	entries  []*entry
 }
 
 // entry is an authenticated proposal.
 type entry struct {
 	block     *protocol.ShardBlock
 	reference protocol.BlockReference
+	signature [64]byte
 	view      *rootchain.State // At the block's RootHeight.
 	term      *rootchain.Term
 
@@ -38,6 +39,7 @@ func (p *pipeline) addProposal(from protocol.ValidatorID, proposal *Proposal) er
 		return errEarly
 	}
 	reference := header.Reference()
+	signed := SignedProposal{reference, proposal.Signature}
 	view, isRecent := p.findRoot(header.RootHeight)
 	if !isRecent || p.isObsolete(reference) {
 		return nil
@@ -50,13 +52,14 @@ func (p *pipeline) addProposal(from protocol.ValidatorID, proposal *Proposal) er
 		if from == term.Leader {
 			p.voter.resendVote(reference, from)
 		}
-		return nil
+		return p.detector.compareProposals(signed)
 	}
-	e := &entry{block: proposal.Block, reference: reference, view: view, term: term}
-	if err := p.checkProposal(e, proposal.Signature); err != nil {
+	e := &entry{block: proposal.Block, reference: reference, signature: proposal.Signature, view: view, term: term}
+	if err := p.checkProposal(e); err != nil {
 		return fmt.Errorf("proposal for shard %d, height %d: %w", p.shard, header.Height, err)
 	}
 	p.entries = append(p.entries, e)
+	p.detector.addProposal(term.Leader, signed)
 	if children := newRelayTree(view, term).getChildren(p.self); len(children) > 0 {
 		p.Loop.Send(proposal, children...)
 	}
@@ -64,11 +67,11 @@ func (p *pipeline) addProposal(from protocol.ValidatorID, proposal *Proposal) er
 }
 
 // checkProposal checks all that needs no ledger state, so that a relay cannot substitute a body.
-func (p *pipeline) checkProposal(e *entry, signature [64]byte) error {
-	header, leader := &e.block.Header, e.view.Validators[e.term.Leader].Identity
-	switch {
-	case !crypto.VerifySignature(leader, p.network.ShardProposalMessage(e.reference), signature):
-		return fmt.Errorf("signature is not from leader %d", e.term.Leader)
+func (p *pipeline) checkProposal(e *entry) error {
+	if err := p.verifyProposalSignature(e.term.Leader, SignedProposal{e.reference, e.signature}); err != nil {
+		return err
+	}
+	switch header := &e.block.Header; {
 	case header.Epoch != e.term.Epoch:
 		return fmt.Errorf("epoch is %d, expected %d", header.Epoch, e.term.Epoch)
 	case !isWithinPipeline(e.view, p.shard, header.Height):
@@ -88,8 +91,14 @@ func (p *pipeline) isObsolete(block protocol.BlockReference) bool {
 		final != nil && block.Height <= final.Header().Height
 }
 
-func (p *pipeline) pruneEntries() {
-	p.entries = slices.DeleteFunc(p.entries, func(e *entry) bool { return p.isObsolete(e.reference) })
+// pruneEntries reports whether the forced end of a term has dropped a block.
+func (p *pipeline) pruneEntries() (hasDropped bool) {
+	p.entries = slices.DeleteFunc(p.entries, func(e *entry) bool {
+		isObsolete := p.isObsolete(e.reference)
+		hasDropped = hasDropped || isObsolete && e.reference.Height > p.root.GetHead(p.shard).Height
+		return isObsolete
+	})
+	return hasDropped
 }
 
 // findState returns the final state or the validated non-final state whose header has hash, or nil.
@@ -136,7 +145,7 @@ func (p *pipeline) executeEntry(parent *ledger.State, e *entry) error {
 	// staged block only if it is the final one.
 	isDecided := e.reference.Height <= p.root.GetHead(p.shard).Height
 	if !isDecided {
-		if err := validateBlock(parent, e); err != nil {
+		if err := p.validateBlock(parent, e); err != nil {
 			return err
 		}
 	}
@@ -167,18 +176,18 @@ func (p *pipeline) persistAndVote(e *entry, execution *ledger.Execution) {
 	}
 }
 
-func validateBlock(parent *ledger.State, e *entry) error {
+func (p *pipeline) validateBlock(parent *ledger.State, e *entry) error {
 	if previous := parent.Header(); previous.Term > e.reference.Term || previous.Closing && previous.Term == e.reference.Term {
 		return fmt.Errorf("term %d ended before height %d", e.reference.Term, e.reference.Height)
 	}
 	if err := parent.Validate(e.view, e.block); err != nil {
 		return err
 	}
-	return verifyPayerSignatures(e.block)
-}
-
-func verifyPayerSignatures(block *protocol.ShardBlock) error {
+	block := e.block
 	if invalid := protocol.VerifySignatures(block.Body.Transfers); len(invalid) > 0 {
+		p.SubmitAction(&rootchain.Forgery{
+			Offender: e.term.Leader, Header: block.Header, Signature: e.signature[:], Transfers: block.Body.ProveTransfer(invalid[0]),
+		})
 		return fmt.Errorf("transfer %d at height %d: %w", invalid[0], block.Header.Height, protocol.ErrInvalidSignature)
 	}
 	return nil

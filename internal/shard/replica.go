@@ -17,6 +17,7 @@ type replica struct {
 	certifier *certifier
 	pipeline  *pipeline
 	voter     *voter
+	detector  *detector
 	watchdog  watchdog
 	leaders   []*leader // For the current term and its successor, where this validator leads them.
 
@@ -27,7 +28,8 @@ type replica struct {
 
 func openReplica(env *environment, store *statesync.Service, certifier *certifier, shard protocol.ShardID) *replica {
 	r := &replica{environment: env, shard: shard, certifier: certifier, voter: &voter{environment: env}}
-	r.pipeline = &pipeline{environment: env, shard: shard, chain: store.Open(shard, r.observeFinal), voter: r.voter}
+	r.detector = &detector{environment: env, shard: shard}
+	r.pipeline = &pipeline{environment: env, shard: shard, chain: store.Open(shard, r.observeFinal), voter: r.voter, detector: r.detector}
 	return r
 }
 
@@ -43,7 +45,9 @@ func (r *replica) close() {
 func (r *replica) getRecord() *rootchain.ShardRecord { return r.root.Shards[r.shard] }
 
 func (r *replica) observeRoot() {
-	r.pipeline.pruneEntries()
+	if r.pipeline.pruneEntries() {
+		r.detector.sendComparison()
+	}
 	if r.syncedRoot == nil {
 		return
 	}
@@ -57,6 +61,7 @@ func (r *replica) observeRoot() {
 func (r *replica) observeFinal(execution *ledger.Execution) {
 	r.OnFinal(execution)
 	if execution.Block != nil {
+		r.detector.observeFinal(execution.Block.Header.Reference())
 		r.voter.voteOnFinalSample(r.getRecord(), execution.Block)
 	}
 	r.scheduleWork()
@@ -140,6 +145,10 @@ func (r *replica) handleProposal(from protocol.ValidatorID, proposal *Proposal) 
 	}
 	r.scheduleWork()
 	return nil
+}
+
+func (r *replica) handleComparison(_ protocol.ValidatorID, comparison *Comparison) error {
+	return r.detector.compareProposals(comparison.Proposals...)
 }
 
 func (r *replica) handleHandover(from protocol.ValidatorID, handover *Handover) error {

@@ -58,7 +58,7 @@ func (v *voter) voteOnFinalSample(record *rootchain.ShardRecord, block *protocol
 	if !isOpen {
 		return
 	}
-	if sample := &record.Samples[index]; v.canVote(sample.Block, sample.Committee) && verifyPayerSignatures(block) == nil {
+	if sample := &record.Samples[index]; v.canVote(sample.Block, sample.Committee) && len(protocol.VerifySignatures(block.Body.Transfers)) == 0 {
 		v.castVote(sample.Block, sample.Committee, sample.Leader)
 	}
 }

@@ -27,6 +27,8 @@ type Application interface {
 	Finalize(block *protocol.RootBlock, proof *protocol.RootProof)
 	// ReportLag is an unverified hint that peer has final blocks that this validator lacks.
 	ReportLag(peer protocol.ValidatorID)
+	// ReportConflict passes two unverified statements that signer must not both have signed.
+	ReportConflict(signer protocol.ValidatorID, first, second *Vote)
 }
 
 // Anchor identifies the block that an epoch builds on: the previous closing block, or genesis.

@@ -309,6 +309,8 @@ func (v *testValidator) Finalize(block *protocol.RootBlock, proof *protocol.Root
 }
 
 // ReportLag copies the peer's height after one round trip, if both directions are open.
+func (*testValidator) ReportConflict(protocol.ValidatorID, *Vote, *Vote) {}
+
 func (v *testValidator) ReportLag(peer protocol.ValidatorID) {
 	c, request := v.cluster, hosttest.Packet{From: v.id, To: peer, Kind: host.KindBaseRoot}
 	response := hosttest.Packet{From: peer, To: v.id, Kind: host.KindBaseRoot}

@@ -44,6 +44,7 @@ type instance struct {
 	forwardedView    protocol.View
 	// collectors holds one collector for each statement that isCollectable accepts.
 	collectors map[Statement]*voting.Collector
+	conflicts  *conflictDetector
 	// finalizeVotes are own votes above the highest finalization, oldest first.
 	finalizeVotes []pendingVote
 	// finalizations are above the applied block, oldest first.
@@ -66,6 +67,7 @@ func startInstance(shared *environment, config EpochConfig) *instance {
 		schedule:        newSchedule(&config),
 		current:         viewState{entryTime: shared.loop.Elapsed()},
 		collectors:      map[Statement]*voting.Collector{},
+		conflicts:       newConflictDetector(),
 		laterEpochPeers: map[protocol.ValidatorID]bool{},
 	}
 	i.isMember = i.schedule.isMember(i.self)

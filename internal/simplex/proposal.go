@@ -96,6 +96,7 @@ func (i *instance) handleProposal(from protocol.ValidatorID, proposal *Proposal)
 			return err
 		}
 	}
+	i.checkConflict(from, i.getLeader(view), &Vote{i.Epoch, Statement{protocol.RootPropose, view, node.hash}, proposal.Signature})
 	if mustForward {
 		i.forwardedView = view
 		// The leader's copies of known certificates are unverified, so the relay attaches its own.

@@ -63,6 +63,7 @@ func (i *instance) enterView(view protocol.View) {
 	}
 	i.current = viewState{view: view, entryTime: now}
 	maps.DeleteFunc(i.collectors, func(statement Statement, _ *voting.Collector) bool { return !i.isCollectable(statement) })
+	i.conflicts.enterView(view)
 	if run := getRun(view); run != getRun(previous.view) {
 		if slices.Contains(i.schedule.enterRun(run, now), i.self) {
 			i.loop.Send(&Certificates{Epoch: i.Epoch}, i.peers...)
@@ -231,12 +232,19 @@ func (i *instance) isCollectable(statement Statement) bool {
 	}
 }
 
+func (i *instance) checkConflict(from, signer protocol.ValidatorID, vote *Vote) {
+	if first, found := i.conflicts.findConflict(i.current.view, from, signer, vote); found {
+		i.application.ReportConflict(signer, first, vote)
+	}
+}
+
 // handleVote collects a vote, and broadcasts the certificate that it completes.
 func (i *instance) handleVote(from protocol.ValidatorID, vote *Vote) error {
 	statement := vote.Statement
 	if vote.Epoch != i.Epoch || statement.Kind == protocol.RootPropose {
 		return fmt.Errorf("root vote of kind %d and epoch %d is invalid in epoch %d", statement.Kind, vote.Epoch, i.Epoch)
 	}
+	i.checkConflict(from, from, vote)
 	if !i.isCollectable(statement) {
 		return nil
 	}

@@ -3,7 +3,7 @@ package statesync
 import (
 	"fmt"
 
-	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -95,7 +95,11 @@ func (f *fetcher) storeResponse(response *BlockResponse, finalHeight protocol.He
 		}
 		f.store.blocks.addFinalHeader(header, expectedHash)
 		if index < len(response.Bodies) && f.store.blocks.findFinalBlock(height) == nil {
-			if hash := crypto.Sum(crypto.DomainShardBody, response.Bodies[index]); hash != header.PayloadRoot {
+			var body protocol.ShardBody
+			if err := codec.Decode(response.Bodies[index], &body); err != nil {
+				return fmt.Errorf("body of shard %d at height %d: %w", response.Shard, height, err)
+			}
+			if hash := body.Hash(); hash != header.PayloadRoot {
 				return fmt.Errorf("body of shard %d at height %d has hash %s, expected %s", response.Shard, height, hash, header.PayloadRoot)
 			}
 			if !f.store.addBlock(header, expectedHash, response.Bodies[index]) {

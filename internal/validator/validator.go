@@ -70,6 +70,13 @@ func New(config Config) (*Validator, error) {
 		LoadGenesis:    config.LoadGenesis,
 		SubmitToRoot:   func(items *protocol.RootBody) { config.RootLoop.Post(func() { v.Root.Submit(items) }) },
 		GetProbeDelays: probes.GetDelays,
+		SubmitAction: func(action rootchain.Action) {
+			config.RootLoop.Post(func() {
+				if err := v.Root.SubmitAction(action); err != nil {
+					config.RootLoop.Logger().Debug("dropped a proof of misbehavior", "error", err)
+				}
+			})
+		},
 		OnFinal: func(execution *ledger.Execution) {
 			config.QueryLoop.Post(func() { v.Query.ObserveFinal(execution) })
 			if config.OnFinal != nil {
@@ -86,6 +93,7 @@ func New(config Config) (*Validator, error) {
 		FS:          config.FS,
 		Genesis:     config.Genesis,
 		Signer:      signer,
+		Identity:    config.Keys.Identity,
 		BeaconShare: config.Keys.BeaconShare,
 		OnUpdate: func(update *rootchain.Update) {
 			config.QueryLoop.Post(func() { v.Query.ObserveRoot(update) })

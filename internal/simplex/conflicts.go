@@ -1,0 +1,45 @@
+package simplex
+
+import (
+	"maps"
+
+	"github.com/salvora/salvora/protocol"
+)
+
+// conflictViews is the number of recent views whose statements a conflictDetector compares.
+const conflictViews = 4
+
+// conflictDetector finds members that sign one kind of statement for two blocks of a view. It checks no
+// signature, so each peer can cause one report in an epoch.
+type conflictDetector struct {
+	firstVotes map[conflictKey]*Vote
+	reporters  map[protocol.ValidatorID]bool
+}
+
+type conflictKey struct {
+	signer protocol.ValidatorID
+	kind   protocol.RootVoteKind
+	view   protocol.View
+}
+
+func newConflictDetector() *conflictDetector {
+	return &conflictDetector{make(map[conflictKey]*Vote), make(map[protocol.ValidatorID]bool)}
+}
+
+func (d *conflictDetector) enterView(view protocol.View) {
+	maps.DeleteFunc(d.firstVotes, func(key conflictKey, _ *Vote) bool { return key.view+conflictViews <= view })
+}
+
+// findConflict records a vote of signer that arrived from a peer, and returns an earlier conflicting one.
+func (d *conflictDetector) findConflict(currentView protocol.View, from, signer protocol.ValidatorID, vote *Vote) (*Vote, bool) {
+	key := conflictKey{signer, vote.Statement.Kind, vote.Statement.View}
+	first := d.firstVotes[key]
+	if first == nil && key.view <= currentView && key.view+conflictViews > currentView {
+		d.firstVotes[key] = vote
+	}
+	if first == nil || first.Statement == vote.Statement || d.reporters[from] {
+		return nil, false
+	}
+	d.reporters[from] = true
+	return first, true
+}
