@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"syscall"
 )
 
@@ -142,4 +143,17 @@ func (m *MemoryFS) Clone() *MemoryFS {
 	}
 	clone.syncedEntries = maps.Clone(clone.entries)
 	return clone
+}
+
+// ReadSyncedFiles returns, in name order, the contents that the files under directory keep after any
+// power loss. Later writes do not change the result, which must not be modified.
+func (m *MemoryFS) ReadSyncedFiles(directory string) (contents [][]byte) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, name := range slices.Sorted(maps.Keys(m.syncedEntries)) {
+		if strings.HasPrefix(name, directory+"/") {
+			contents = append(contents, m.syncedEntries[name].syncedData)
+		}
+	}
+	return contents
 }
