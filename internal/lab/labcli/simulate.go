@@ -1,0 +1,59 @@
+package labcli
+
+import (
+	"fmt"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"github.com/salvora/salvora/internal/cli"
+	"github.com/salvora/salvora/internal/lab/simulator"
+)
+
+// progressSeedCount is the number of seeds between two progress lines.
+const progressSeedCount = 100
+
+func newSimulateCommand() *cobra.Command {
+	var options simulator.Options
+	var isTracing, isJSON bool
+	command := &cobra.Command{
+		Use:     "simulate",
+		Short:   "Run validators on a simulated clock, network and disk under seeded faults, and check the guarantees",
+		Example: "  salvora-lab simulate --seeds 1000\n  salvora-lab simulate --seed 42 --trace",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if isTracing {
+				options.Trace = command.ErrOrStderr()
+			}
+			return runSimulation(command, options, isJSON)
+		},
+	}
+	flags := command.Flags()
+	flags.Uint64Var(&options.FirstSeed, "seed", 1, "first `seed`")
+	flags.IntVar(&options.SeedCount, "seeds", 1, "`count` of consecutive seeds")
+	flags.IntVar(&options.WorkerCount, "workers", runtime.GOMAXPROCS(0), "`count` of seeds that run in parallel")
+	flags.BoolVar(&isTracing, "trace", false, "print one seed's faults, root blocks and validator logs to standard error")
+	cli.AddJSONFlag(command, &isJSON)
+	return command
+}
+
+func runSimulation(command *cobra.Command, options simulator.Options, isJSON bool) error {
+	options.OnProgress = func(finishedCount, failedCount int) {
+		if finishedCount%progressSeedCount == 0 {
+			command.PrintErrf("%d of %d seeds finished, %d failed\n", finishedCount, options.SeedCount, failedCount)
+		}
+	}
+	summary, err := simulator.RunSeeds(command.Context(), options)
+	switch {
+	case err != nil:
+	case isJSON:
+		err = cli.PrintJSON(command, summary)
+	default:
+		err = summary.WriteText(command.OutOrStdout())
+	}
+	if err == nil && !summary.Passed {
+		err = fmt.Errorf("%d of %d seeds failed; to repeat the first, run: %s --seed %d --trace",
+			len(summary.Failures), summary.SeedCount, command.CommandPath(), summary.Failures[0].Seed)
+	}
+	return err
+}

@@ -1,0 +1,197 @@
+package simulator
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/salvora/salvora/internal/crypto/cryptotest"
+	"github.com/salvora/salvora/internal/query"
+	"github.com/salvora/salvora/internal/receipt"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// retryInterval is the time after which a client repeats an unanswered request at a random node.
+	retryInterval = 1500 * time.Millisecond
+	// requestTimeout exceeds retryInterval, so that several nodes handle one request at a time.
+	requestTimeout = 10 * time.Second
+)
+
+// submission is a signed transfer and its latest proven status.
+type submission struct {
+	receipt.Subject
+	receipt.Result
+	row           int
+	transfer      *protocol.Transfer
+	payer, payee  *account
+	provingHeight protocol.Height     // Of the header that proved the outcome.
+	settledHeight protocol.RootHeight // The highest final one when the client accepted the settlement.
+	lastClaim     receipt.Result      // The latest status without a proof.
+}
+
+func (s *submission) isDone() bool { return s.Status > receipt.StatusCommitted }
+
+func (s *submission) describeStatus() error {
+	return fmt.Errorf("transfer %d from shard %d to shard %d is %s; the last reason without a proof was %q",
+		s.row, s.payer.shard, s.payee.shard, s.Status, s.lastClaim.Reason)
+}
+
+// client sends each attempt to a random machine, attackers and lagging ones included, and accepts only
+// what it verifies from genesis (S10, S11).
+type client struct {
+	simulation *simulation
+	index      int
+	history    *history
+	light      *receipt.LightClient
+	session    *receipt.Session
+
+	heads         map[protocol.ShardID]*protocol.ShardHeader // The highest verified ones.
+	writes        []*submission                              // Seen committed; append-only.
+	openReadCount int
+	// oldProofs holds the last accepted proof of each account, which attackers replay.
+	oldProofs map[*account]*receipt.BalanceProof
+}
+
+func newClient(s *simulation, history *history, index int) *client {
+	return &client{
+		simulation: s, history: history, index: index, session: receipt.NewSession(s.shardCount),
+		light: receipt.NewLightClient(cryptotest.NewFastBLS(), receipt.NewGenesisCheckpoint(s.genesis.Genesis)),
+		heads: map[protocol.ShardID]*protocol.ShardHeader{}, oldProofs: map[*account]*receipt.BalanceProof{},
+	}
+}
+
+// attempt is one request to one validator process.
+type attempt struct {
+	*process
+	machine *machine
+}
+
+// deliverAnswer calls verify after the network delay. An honest node's answer must verify, unless
+// epochs have passed since the node was last in contact with the root.
+func (a attempt) deliverAnswer(verify func() error) {
+	s := a.machine.simulation
+	s.world.After(s.linkDelay, func() {
+		if !a.IsRunning() {
+			return
+		}
+		err := verify()
+		if err != nil && a.machine.isHonest() && !errors.Is(err, receipt.ErrRetiredEpoch) && !errors.Is(err, receipt.ErrFutureEpoch) {
+			a.machine.recordViolation(fmt.Errorf("S10: invalid answer to a client: %w", err))
+		}
+	})
+}
+
+// retryRequest runs request on the query loops of random machines until isDone holds.
+func (c *client) retryRequest(isDone func() bool, request func(attempt)) {
+	if isDone() {
+		return
+	}
+	s := c.simulation
+	entry := drawElement(s.random, s.machines)
+	node := attempt{entry.process, entry}
+	node.queryLoop.After(s.linkDelay, func() { request(node) })
+	s.world.After(retryInterval, func() { c.retryRequest(isDone, request) })
+}
+
+func (c *client) submitTransfer(pending *submission) {
+	after := c.session.GetTokens(pending.payer.shard)
+	c.retryRequest(pending.isDone, func(node attempt) {
+		stream := node.Query.OpenStream(query.StreamOptions{Timeout: requestTimeout, OnReport: func(report *query.Report) {
+			node.deliverAnswer(func() error { return c.verifyReport(node, pending, report) })
+		}})
+		stream.Add([]*protocol.Transfer{pending.transfer}, after)
+	})
+}
+
+func (c *client) verifyReport(node attempt, pending *submission, report *query.Report) error {
+	for _, head := range report.Heads {
+		if err := c.verifyHeader(node, head); err != nil {
+			return err
+		}
+	}
+	for _, event := range report.Events {
+		if event.Proof == nil {
+			pending.lastClaim = event.Result
+			continue
+		}
+		if err := c.verifyHeader(node, report.Final); err != nil {
+			return err
+		}
+		result, err := event.Proof.Verify(report.Final, &pending.Subject)
+		if err != nil {
+			return err
+		}
+		c.acceptResult(pending, result, report.Final.Header.Height)
+	}
+	_, isUnsettled := receipt.FindUnsettled(pending.Tokens, func(shard protocol.ShardID) *protocol.ShardHeader { return c.heads[shard] })
+	if pending.Status == receipt.StatusCommitted && !isUnsettled {
+		pending.Status, pending.settledHeight = receipt.StatusSettled, c.simulation.chain.GetLatest().Height
+		c.history.recordStatus(pending, pending.Status, pending.provingHeight)
+	}
+	return nil
+}
+
+// acceptResult keeps a transfer's first proven result, and reads back a committed one at once.
+func (c *client) acceptResult(pending *submission, result receipt.Result, provingHeight protocol.Height) {
+	c.history.recordStatus(pending, result.Status, provingHeight)
+	if pending.Status.IsProven() {
+		return
+	}
+	pending.Result, pending.provingHeight = result, provingHeight
+	c.session.AddTokens(result.Tokens)
+	if result.Status == receipt.StatusCommitted {
+		c.writes = append(c.writes, pending)
+		c.readBalance(drawElement(c.simulation.random, []*account{pending.payer, pending.payee}))
+	}
+}
+
+func (c *client) readBalance(holder *account) {
+	read := balanceRead{c.index, holder, c.simulation.world.Elapsed(), c.writes}
+	tokens, isDone := c.session.GetTokens(holder.shard), false
+	deliverProof := func(node attempt, proof *receipt.BalanceProof) {
+		node.deliverAnswer(func() error {
+			if err := c.verifyHeader(node, &proof.Final); err != nil {
+				return err
+			}
+			balance, err := proof.Verify(holder.address, tokens)
+			if err == nil && !isDone && c.session.AcceptRead(balance) == nil {
+				isDone, c.oldProofs[holder] = true, proof
+				c.openReadCount--
+				c.history.recordRead(read, balance)
+			}
+			return err
+		})
+	}
+	c.openReadCount++
+	c.retryRequest(func() bool { return isDone }, func(node attempt) {
+		if old := c.oldProofs[holder]; old != nil && !node.machine.isHonest() {
+			deliverProof(node, old)
+		}
+		node.Query.GetBalance(holder.address, tokens, requestTimeout, func(balance *query.ProvenBalance, err error) {
+			if err == nil {
+				deliverProof(node, balance.Proof)
+			}
+		})
+	})
+}
+
+// verifyHeader follows the node's epoch transitions up to the proof, and verifies the proof.
+func (c *client) verifyHeader(node attempt, proof *protocol.HeaderProof) error {
+	if known, needed := c.light.GetEpoch(), proof.Root.Header.Epoch; known < needed {
+		for _, transition := range node.Root.GetTransitions(known, int(needed-known)) {
+			if err := c.light.ApplyTransition(transition); err != nil {
+				return err
+			}
+		}
+	}
+	if err := c.light.VerifyHeader(proof); err != nil {
+		return err
+	}
+	header := &proof.Header
+	c.simulation.recordViolation(c.simulation.chain.CheckFinal(header))
+	if head := c.heads[header.Shard]; head == nil || head.Height < header.Height {
+		c.heads[header.Shard] = header
+	}
+	return nil
+}

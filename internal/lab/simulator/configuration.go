@@ -1,0 +1,111 @@
+package simulator
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/genesis"
+	"github.com/salvora/salvora/internal/host/hosttest"
+	"github.com/salvora/salvora/internal/lab/adversary"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// accountCount is small, so that transfers and reads contend for the same accounts.
+	accountCount = 12
+	// maxAttackerPercent is the share of validators that the design assumes attackers to hold at most.
+	maxAttackerPercent = 20
+	// maxBehaviorCount is small, because a behavior that drops messages hides those that alter them.
+	maxBehaviorCount = 5
+)
+
+// shape is the size of a simulated network.
+type shape struct {
+	validatorCount, shardCount, rootSize int
+}
+
+// getFaultyLimit returns how many validators may cheat or lose synced data at one time. Even if they
+// share a committee, they are under a third of the root and leave the committee an honest quorum.
+func (s shape) getFaultyLimit() int {
+	return min((s.rootSize-1)/3, (s.validatorCount/s.shardCount-1)/2)
+}
+
+// configuration holds the choices of a seed that stay fixed for its whole run.
+type configuration struct {
+	shape
+	epochDuration time.Duration
+	faultDuration time.Duration // Of the phase before healing.
+	fee           protocol.Amount
+	creditBacklog protocol.Position
+
+	linkDelay       time.Duration // The least one-way delay; the jitter is as large.
+	backgroundDelay time.Duration
+
+	adversaries, twins, outboundOnly []protocol.ValidatorID
+	behaviors                        []string
+	attackEpoch                      protocol.Epoch
+}
+
+func drawConfiguration(random *rand.Rand) configuration {
+	c := configuration{
+		shape:           drawElement(random, []shape{{5, 1, 5}, {6, 2, 4}, {8, 2, 8}, {9, 3, 7}, {10, 2, 7}, {10, 2, 10}}),
+		epochDuration:   drawDuration(random, 4*time.Second, 10*time.Second),
+		faultDuration:   drawDuration(random, 10*time.Second, 30*time.Second),
+		fee:             drawElement(random, []protocol.Amount{0, 3}),
+		creditBacklog:   drawElement(random, []protocol.Position{2, protocol.MaxBlockCredits, protocol.MaxBlockCredits}),
+		linkDelay:       drawElement(random, []time.Duration{time.Millisecond, 10 * time.Millisecond, 50 * time.Millisecond}),
+		backgroundDelay: drawElement(random, []time.Duration{time.Millisecond, 30 * time.Millisecond}),
+	}
+	var ids []protocol.ValidatorID
+	for _, index := range random.Perm(c.validatorCount) {
+		ids = append(ids, protocol.ValidatorID(index))
+	}
+	attackerCount := min(random.IntN(3), c.getFaultyLimit(), c.validatorCount*maxAttackerPercent/100)
+	for _, id := range ids[:attackerCount] {
+		if random.IntN(3) == 0 {
+			c.twins = append(c.twins, id)
+		} else {
+			c.adversaries = append(c.adversaries, id)
+		}
+	}
+	if len(c.adversaries) > 0 {
+		c.behaviors, c.attackEpoch = drawSubset(random, adversary.ListBehaviors(), maxBehaviorCount), protocol.Epoch(random.IntN(2))
+	}
+	if random.IntN(4) == 0 {
+		c.outboundOnly = ids[attackerCount : attackerCount+1]
+	}
+	return c
+}
+
+func (c *configuration) buildGenesis(seed uint64) (*genesis.Network, error) {
+	parameters := genesis.Shape{CommitteeCount: c.shardCount, EpochDuration: c.epochDuration, RootSize: c.rootSize}.GetParameters(c.validatorCount)
+	parameters.Fee, parameters.MaxCreditBacklog = c.fee, c.creditBacklog
+	return genesis.NewDevelopment(genesis.Options{
+		Seed: seed, ValidatorCount: c.validatorCount, AccountCount: accountCount, Parameters: parameters, Timestamp: hosttest.StartTime,
+		GetAddresses: func(id protocol.ValidatorID) (peerAddress, apiURL string) {
+			if slices.Contains(c.outboundOnly, id) {
+				return "", ""
+			}
+			return fmt.Sprintf("validator-%d.invalid:1", id), ""
+		},
+	})
+}
+
+func drawElement[T any](random *rand.Rand, elements []T) T {
+	return elements[random.IntN(len(elements))]
+}
+
+// drawSubset returns between 1 and maxCount of the elements.
+func drawSubset[T any](random *rand.Rand, elements []T, maxCount int) (subset []T) {
+	for _, index := range random.Perm(len(elements))[:1+random.IntN(min(maxCount, len(elements)))] {
+		subset = append(subset, elements[index])
+	}
+	return subset
+}
+
+// drawDuration returns a whole number of milliseconds in [minimum, maximum].
+func drawDuration(random *rand.Rand, minimum, maximum time.Duration) time.Duration {
+	return minimum + time.Duration(random.Int64N(int64(maximum-minimum)+1)).Truncate(time.Millisecond)
+}

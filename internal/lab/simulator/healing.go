@@ -1,0 +1,64 @@
+package simulator
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/salvora/salvora/protocol"
+)
+
+// recoveryTimeout bounds each step of the healing phase.
+const recoveryTimeout = 60 * time.Second
+
+// runHealingPhase removes every fault but the attackers, and requires the network to recover unaided.
+// It returns the time until new transfers between all shards had settled.
+func runHealingPhase(s *simulation) (recoveryTime time.Duration) {
+	if s.violation != nil {
+		return 0
+	}
+	requireProgress := func(check func() error) {
+		s.runUntil(func() bool { return check() == nil }, recoveryTimeout)
+		if err := check(); err != nil {
+			s.recordViolation(fmt.Errorf("no recovery within %v: %w", recoveryTimeout, err))
+		}
+	}
+	s.logger.Info("healing")
+	s.isHealing = true
+	s.injector.undoFaults()
+	startTime, startEpoch := s.world.Elapsed(), s.chain.GetLatest().Epoch
+
+	probes := s.workload.submitProbes()
+	requireProgress(func() error { return checkSettled(probes) })
+	recoveryTime = s.world.Elapsed() - startTime
+
+	requireProgress(s.workload.checkFinished)
+	for _, m := range s.filterMachines((*machine).isHonest) {
+		requireProgress(func() error { return checkReady(m, startEpoch+1) })
+	}
+	rootHeight := s.chain.GetLatest().Height
+	requireProgress(func() error {
+		if !s.model.HasExecuted(rootHeight) {
+			return fmt.Errorf("no validator has executed some block that is final at root height %d", rootHeight)
+		}
+		return nil
+	})
+	return recoveryTime
+}
+
+// checkReady returns an error unless the machine has reached epoch and reports that payments work.
+func checkReady(m *machine, epoch protocol.Epoch) error {
+	if !m.process.IsRunning() {
+		return errors.Join(fmt.Errorf("validator %d is not running", m.id), m.process.Err())
+	}
+	switch health, err := m.process.Query.GetHealth(); {
+	case err != nil:
+		return err
+	case len(health.Problems) > 0:
+		return fmt.Errorf("validator %d is not ready: %s", m.id, strings.Join(health.Problems, "; "))
+	case health.Root.Epoch < epoch:
+		return fmt.Errorf("validator %d is in epoch %d, expected at least %d", m.id, health.Root.Epoch, epoch)
+	}
+	return nil
+}

@@ -1,0 +1,120 @@
+package simulator
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/salvora/salvora/internal/host/hosttest"
+	"github.com/salvora/salvora/internal/rootchain"
+)
+
+const (
+	backupInterval    = 500 * time.Millisecond
+	twinSplitInterval = 2 * time.Second
+)
+
+// injector decides when faults start, whom they affect and how long they last. Each seed enables only
+// some kinds, because with all of them at once the network would rarely get far.
+type injector struct {
+	simulation *simulation
+	kinds      []faultKind
+	undos      []func()
+	counts     map[string]int // Of injected faults, by name.
+}
+
+func startInjector(s *simulation) *injector {
+	kinds := listFaultKinds()
+	i := &injector{simulation: s, kinds: drawSubset(s.random, kinds, len(kinds)), counts: map[string]int{}}
+	s.repeatUntilHealing(drawDuration(s.random, time.Second, 5*time.Second), i.injectFault)
+	s.repeatUntilHealing(backupInterval, func() {
+		m := drawElement(s.random, s.machines)
+		m.backup = m.disk.Clone()
+	})
+	for _, twin := range s.machines[s.validatorCount:] {
+		i.splitPeers(s.machines[twin.id], twin)
+	}
+	if len(s.adversaries) > 0 {
+		i.counts["adversary"] = len(s.adversaries)
+	}
+	return i
+}
+
+// observeBlock aims extra faults at the moments just after an epoch closes or a term is announced.
+func (i *injector) observeBlock(state *rootchain.State) {
+	s := i.simulation
+	isBoundary := state.EpochStart == state.Timestamp || slices.ContainsFunc(state.Shards, func(record *rootchain.ShardRecord) bool {
+		return record.Term.OpenHeight == state.Height || record.Successor != nil && record.Successor.OpenHeight == state.Height
+	})
+	if isBoundary && s.random.IntN(4) == 0 {
+		s.world.After(drawDuration(s.random, 0, state.Parameters.RootInterval)>>s.random.IntN(10), i.injectFault)
+	}
+}
+
+func (i *injector) injectFault() {
+	s := i.simulation
+	if s.isHealing {
+		return
+	}
+	kind, targets := drawElement(s.random, i.kinds), i.drawTargets()
+	duration := drawDuration(s.random, 0, drawElement(s.random, []time.Duration{100 * time.Millisecond, time.Second, 4 * time.Second}))
+	if len(targets) <= s.validatorCount/2 && s.random.IntN(4) == 0 {
+		duration = drawDuration(s.random, s.epochDuration, 3*s.epochDuration)
+	}
+	undo := kind.inject(s, targets)
+	if undo == nil {
+		return
+	}
+	var endpoints []endpoint
+	for _, target := range targets {
+		endpoints = append(endpoints, target.endpoint)
+	}
+	s.logger.Info("injected a fault", "kind", kind.name, "targets", endpoints, "duration", duration)
+	i.counts[kind.name]++
+	undo = sync.OnceFunc(undo)
+	i.undos = append(i.undos, undo)
+	s.world.After(duration, undo)
+}
+
+// drawTargets returns everyone, any subset, a committee, a shard's leader, its successor or one machine.
+func (i *injector) drawTargets() []*machine {
+	s := i.simulation
+	record := drawElement(s.random, s.chain.GetLatest().Shards)
+	switch s.random.IntN(8) {
+	case 0:
+		return s.machines
+	case 1:
+		return drawSubset(s.random, s.machines, len(s.machines))
+	case 2:
+		return s.filterMachines(func(m *machine) bool { return slices.Contains(record.Term.Committee.Members, m.id) })
+	case 3, 4:
+		if record.Successor != nil && s.random.IntN(2) == 0 {
+			return []*machine{s.machines[record.Successor.Leader]}
+		}
+		return []*machine{s.machines[record.Term.Leader]}
+	default:
+		return drawSubset(s.random, s.machines, 1)
+	}
+}
+
+// splitPeers connects each peer to the first machine of a twin, the second or both, and redraws that
+// at intervals. The two machines then sign conflicting messages without any adversarial code.
+func (i *injector) splitPeers(first, second *machine) {
+	s := i.simulation
+	hidden := make([]*machine, len(s.machines)) // By the peer's endpoint.
+	s.repeatUntilHealing(twinSplitInterval, func() {
+		for peer := range hidden {
+			hidden[peer] = drawElement(s.random, []*machine{first, second, nil})
+		}
+	})
+	i.counts["twin"]++
+	i.undos = append(i.undos, s.network.addRule(hosttest.BlockedLink(), func(packet hosttest.Packet) bool {
+		return hidden[packet.From] == s.machines[packet.To] || hidden[packet.To] == s.machines[packet.From]
+	}))
+}
+
+func (i *injector) undoFaults() {
+	for _, undo := range i.undos {
+		undo()
+	}
+}

@@ -1,0 +1,50 @@
+package invariant
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/salvora/salvora/protocol"
+)
+
+// auditNewHeights checks the supply at every root height, so no transfer is ever half-applied (P4).
+func (l *Ledger) auditNewHeights() error {
+	for ; l.nextAuditHeight <= l.chain.GetLatest().Height && l.HasExecuted(l.nextAuditHeight); l.nextAuditHeight++ {
+		if sum := l.sumFunds(l.nextAuditHeight); sum != l.genesis.Supply {
+			return fmt.Errorf("P2: balances at root height %d sum to %d, expected %d", l.nextAuditHeight, sum, l.genesis.Supply)
+		}
+	}
+	return nil
+}
+
+// sumFunds adds up the balances, fees and unapplied credits in the validators' states, not the model's.
+func (l *Ledger) sumFunds(rootHeight protocol.RootHeight) (sum protocol.Amount) {
+	records := l.chain.states[rootHeight].Shards
+	for source, record := range records {
+		state := l.shards[source].states[record.Head.Height]
+		sum += record.Head.Fees
+		for _, address := range l.accounts {
+			balance, _ := state.GetBalance(address)
+			sum += balance
+		}
+		for _, destination := range records {
+			// One delivery covers the whole outbox at the simulated load.
+			if delivery, found := state.GetDelivery(destination.Head.Shard, destination.Head.Cursors[source], protocol.MaxBlockCredits); found {
+				for _, credit := range slices.Concat(delivery.Batches...) {
+					sum += credit.Amount
+				}
+			}
+		}
+	}
+	return sum
+}
+
+// CheckSettled returns an error unless the payee's shard had applied the credit of transfer in a
+// block that was final at rootHeight. HasExecuted(rootHeight) must hold.
+func (l *Ledger) CheckSettled(transfer *protocol.Transfer, rootHeight protocol.RootHeight) error {
+	head := l.chain.states[rootHeight].GetHead(l.getOwner(transfer.Payments[0].Payee))
+	if executed := l.outcomes[transfer.Key()]; executed == nil || executed.creditHeight == 0 || executed.creditHeight > head.Height {
+		return fmt.Errorf("S4: transfer %s was reported as settled at root height %d, before its credit was applied", transfer.ID, rootHeight)
+	}
+	return nil
+}

@@ -1,0 +1,214 @@
+package invariant
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/salvora/salvora/internal/ledger"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Ledger is a reference model of all shards. It executes the transfers of each final block on plain
+// maps, and compares the result with the validators' state.
+type Ledger struct {
+	chain    *RootChain
+	genesis  *protocol.Genesis
+	accounts []protocol.Address
+	shards   []*shardModel
+
+	signatures map[protocol.Hash][64]byte // Of the transfers that payers signed, by body hash.
+	outcomes   map[protocol.TransferKey]*outcome
+	blocks     []*protocol.ShardBlock
+
+	nextAuditHeight protocol.RootHeight
+}
+
+type shardModel struct {
+	states   []*ledger.State                        // By height, as the first validator reported them.
+	balances []map[protocol.Address]protocol.Amount // By height.
+	outboxes [][]*creditBatch                       // The unapplied batches, by destination.
+	waiting  map[protocol.Height]*ledger.Execution  // Final blocks that the model has not executed.
+}
+
+// creditBatch holds the committed transfers of one block to one other shard.
+type creditBatch struct {
+	end      protocol.Position
+	outcomes []*outcome
+}
+
+// outcome is the execution of a transfer, which has one payment.
+type outcome struct {
+	transfer     *protocol.Transfer
+	result       protocol.Result
+	debitHeight  protocol.Height
+	creditHeight protocol.Height // In the payee's shard; 0 until the credit is applied.
+}
+
+// NewLedger returns the model of a development network with the given accounts and genesis states.
+func NewLedger(chain *RootChain, genesis *protocol.Genesis, accounts []protocol.Address, states []*ledger.State) *Ledger {
+	l := &Ledger{
+		chain: chain, genesis: genesis, accounts: accounts,
+		signatures: map[protocol.Hash][64]byte{}, outcomes: map[protocol.TransferKey]*outcome{},
+	}
+	for _, state := range states {
+		l.shards = append(l.shards, &shardModel{
+			states: []*ledger.State{state}, balances: []map[protocol.Address]protocol.Amount{{}},
+			outboxes: make([][]*creditBatch, len(states)), waiting: map[protocol.Height]*ledger.Execution{},
+		})
+	}
+	for _, address := range accounts {
+		l.shards[l.getOwner(address)].balances[0][address] = protocol.DevelopmentBalance
+	}
+	return l
+}
+
+// ObserveTransfer records a transfer that its payer signed. No other transfer may execute.
+func (l *Ledger) ObserveTransfer(transfer *protocol.Transfer) {
+	l.signatures[transfer.BodyHash()] = transfer.Signature
+}
+
+// ListBlocks returns the blocks that the model has executed.
+func (l *Ledger) ListBlocks() []*protocol.ShardBlock { return l.blocks }
+
+func (l *Ledger) getHeight(shard protocol.ShardID) protocol.Height {
+	return protocol.Height(len(l.shards[shard].states) - 1)
+}
+
+// ObserveFinal checks a state that a validator reports as final.
+func (l *Ledger) ObserveFinal(execution *ledger.Execution) error {
+	header := execution.State.Header()
+	if err := l.chain.CheckFinal(header); err != nil {
+		return err
+	}
+	if root := execution.State.Roots().StateRoot; root != header.StateRoot {
+		return fmt.Errorf("P1: height %d of shard %d has state root %s, expected %s", header.Height, header.Shard, root, header.StateRoot)
+	}
+	if execution.Block == nil || header.Height <= l.getHeight(header.Shard) {
+		return nil
+	}
+	l.shards[header.Shard].waiting[header.Height] = execution
+	for next := l.takeExecutableBlock(); next != nil; next = l.takeExecutableBlock() {
+		if err := l.executeBlock(next); err != nil {
+			return fmt.Errorf("%w (height %d of shard %d)", err, next.Block.Header.Height, next.Block.Header.Shard)
+		}
+	}
+	return l.auditNewHeights()
+}
+
+func (l *Ledger) getOwner(address protocol.Address) protocol.ShardID {
+	return l.chain.GetLatest().Slots.GetOwner(address)
+}
+
+// HasExecuted reports whether the model has executed every block that is final at rootHeight.
+func (l *Ledger) HasExecuted(rootHeight protocol.RootHeight) bool {
+	for _, record := range l.chain.states[rootHeight].Shards {
+		if record.Head.Height > l.getHeight(record.Head.Shard) {
+			return false
+		}
+	}
+	return true
+}
+
+// takeExecutableBlock returns a block whose parent and credit sources the model has executed, or nil.
+func (l *Ledger) takeExecutableBlock() *ledger.Execution {
+	for _, model := range l.shards {
+		height := protocol.Height(len(model.states))
+		if next := model.waiting[height]; next != nil && l.HasExecuted(next.Block.Header.RootHeight) {
+			delete(model.waiting, height)
+			return next
+		}
+	}
+	return nil
+}
+
+func (l *Ledger) executeBlock(execution *ledger.Execution) error {
+	header, body := &execution.Block.Header, &execution.Block.Body
+	model := l.shards[header.Shard]
+	l.blocks, model.states = append(l.blocks, execution.Block), append(model.states, execution.State)
+	model.balances = append(model.balances, maps.Clone(model.balances[header.Height-1]))
+	if err := l.applyCredits(header); err != nil {
+		return err
+	}
+	outbound := make([][]*outcome, len(l.shards))
+	for index, transfer := range body.Transfers {
+		executed, err := l.debitPayer(header, transfer)
+		if err != nil {
+			return err
+		}
+		switch destination := l.getOwner(transfer.Payments[0].Payee); {
+		case executed.result != body.Results[index]:
+			return fmt.Errorf("P3: transfer %s has result %q, expected %q", transfer.ID, body.Results[index], executed.result)
+		case executed.result != protocol.ResultCommitted:
+		case destination == header.Shard:
+			l.creditPayee(header, executed)
+		default:
+			outbound[destination] = append(outbound[destination], executed)
+		}
+	}
+	for destination, outcomes := range outbound {
+		if len(outcomes) > 0 {
+			model.outboxes[destination] = append(model.outboxes[destination], &creditBatch{header.Sent[destination], outcomes})
+		}
+	}
+	return l.compareBalances(execution.State, model.balances[header.Height])
+}
+
+// applyCredits applies the model's own batches up to the header's cursors, whatever the block delivers.
+func (l *Ledger) applyCredits(header *protocol.ShardHeader) error {
+	for source, cursor := range header.Cursors {
+		if sent := l.chain.states[header.RootHeight].Shards[source].Head.Sent[header.Shard]; cursor > sent {
+			return fmt.Errorf("S9: cursor %d exceeds the %d final credits of shard %d", cursor, sent, source)
+		}
+		outbox := &l.shards[source].outboxes[header.Shard]
+		for len(*outbox) > 0 && (*outbox)[0].end <= cursor {
+			for _, executed := range (*outbox)[0].outcomes {
+				l.creditPayee(header, executed)
+			}
+			*outbox = slices.Delete(*outbox, 0, 1)
+		}
+	}
+	return nil
+}
+
+func (l *Ledger) creditPayee(header *protocol.ShardHeader, executed *outcome) {
+	payment := executed.transfer.Payments[0]
+	l.shards[header.Shard].balances[header.Height][payment.Payee] += payment.Amount
+	executed.creditHeight = header.Height
+}
+
+func (l *Ledger) debitPayer(header *protocol.ShardHeader, transfer *protocol.Transfer) (*outcome, error) {
+	balances, fee := l.shards[header.Shard].balances[header.Height], l.genesis.Parameters.Fee
+	balance, isOwned := balances[transfer.Payer]
+	switch signature, isSigned := l.signatures[transfer.BodyHash()]; {
+	case !isSigned || signature != transfer.Signature:
+		return nil, fmt.Errorf("S1: transfer %s is not signed by its payer", transfer.ID)
+	case l.outcomes[transfer.Key()] != nil:
+		return nil, fmt.Errorf("S7: transfer %s has a second outcome", transfer.ID)
+	case transfer.ValidUntil < header.Timestamp:
+		return nil, fmt.Errorf("S7: transfer %s with valid_until %d executes at time %d", transfer.ID, transfer.ValidUntil, header.Timestamp)
+	case !isOwned:
+		return nil, fmt.Errorf("S17: transfer %s debits an account of another shard", transfer.ID)
+	case balance < fee:
+		return nil, fmt.Errorf("P2: transfer %s takes fee %d from balance %d", transfer.ID, fee, balance)
+	}
+	executed := &outcome{transfer: transfer, result: protocol.ResultInsufficientFunds, debitHeight: header.Height}
+	balance -= fee
+	if amount := transfer.Payments[0].Amount; balance >= amount {
+		balance, executed.result = balance-amount, protocol.ResultCommitted
+	}
+	balances[transfer.Payer], l.outcomes[transfer.Key()] = balance, executed
+	return executed, nil
+}
+
+func (l *Ledger) compareBalances(state *ledger.State, expected map[protocol.Address]protocol.Amount) error {
+	for index, address := range l.accounts {
+		if balance, _ := state.GetBalance(address); balance != expected[address] {
+			return fmt.Errorf("P2: account %d has balance %d, expected %d", index, balance, expected[address])
+		}
+	}
+	if count := state.CountRecords(protocol.TableAccounts); count != len(expected) {
+		return fmt.Errorf("P2: the state has %d accounts, expected %d", count, len(expected))
+	}
+	return nil
+}

@@ -1,0 +1,178 @@
+package simulator
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/crypto/cryptotest"
+	"github.com/salvora/salvora/internal/host"
+	"github.com/salvora/salvora/internal/host/hosttest"
+	"github.com/salvora/salvora/internal/lab/adversary"
+	"github.com/salvora/salvora/internal/lab/simulator/invariant"
+	"github.com/salvora/salvora/internal/ledger"
+	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/internal/storage/storagetest"
+	"github.com/salvora/salvora/internal/validator"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// maxClockSkew bounds the error of a correct machine's clock.
+	maxClockSkew = 200 * time.Millisecond
+	// floodRate is in messages per second. More would only cost time, because simulated CPUs and links have no limit.
+	floodRate = 20
+)
+
+// machine is a disk, a clock and the successive validator processes that use them.
+type machine struct {
+	simulation *simulation
+	id         protocol.ValidatorID
+	endpoint   endpoint
+	disk       *storagetest.MemoryFS
+	backup     *storagetest.MemoryFS // An earlier copy of disk.
+	signer     *invariant.Signer     // nil for an attacker.
+	process    *process
+
+	clockSkew, clockJump time.Duration
+	// Faults overlap, so the machine counts those that keep it stopped or paused.
+	stopCount, pauseCount int
+	// The machine counts as faulty until every shard has a final block of recoveryEpoch.
+	recoveryEpoch protocol.Epoch
+}
+
+// process is one run of a production validator.
+type process struct {
+	*hosttest.Node
+	*validator.Validator // nil if the start failed.
+	queryLoop            host.Host
+}
+
+func newMachine(s *simulation, id protocol.ValidatorID) *machine {
+	m := &machine{
+		simulation: s, id: id, endpoint: endpoint(len(s.machines)),
+		disk: storagetest.NewMemoryFS(), backup: storagetest.NewMemoryFS(),
+		clockSkew: drawDuration(s.random, -maxClockSkew, maxClockSkew),
+	}
+	if !slices.Contains(s.twins, id) && !slices.Contains(s.adversaries, id) {
+		m.signer = invariant.NewSigner(s.chain, id)
+	}
+	return m
+}
+
+func (m *machine) isHonest() bool { return m.signer != nil }
+
+// isFaulty reports whether the machine cheats, or lost data that a later committee has not yet replaced.
+func (m *machine) isFaulty() bool {
+	return !m.isHonest() || slices.ContainsFunc(m.simulation.chain.GetLatest().Shards, func(record *rootchain.ShardRecord) bool {
+		return record.Head.Epoch < m.recoveryEpoch
+	})
+}
+
+// startProcess starts a validator unless one runs or a fault keeps the machine stopped.
+func (m *machine) startProcess() {
+	if previous := m.process; previous != nil {
+		if previous.IsRunning() || m.stopCount > 0 {
+			return
+		}
+		if err := previous.Err(); err != nil && !errors.Is(err, storagetest.ErrInjected) && !errors.Is(err, storagetest.ErrDiskFull) {
+			m.recordViolation(fmt.Errorf("stopped without an injected I/O error: %w", err))
+		}
+	}
+	s := m.simulation
+	m.process = &process{Node: s.world.StartNode(m.endpoint)}
+	m.setClockJump(m.clockJump)
+	if m.pauseCount > 0 {
+		m.process.Pause()
+	}
+	config := m.newValidatorConfig()
+	if slices.Contains(s.adversaries, m.id) {
+		m.recordViolation(m.installAdversary(&config))
+	}
+	var err error
+	m.process.queryLoop = config.QueryLoop
+	if m.process.Validator, err = validator.New(config); err != nil {
+		config.RootLoop.Fail(err)
+	}
+}
+
+func (m *machine) newValidatorConfig() validator.Config {
+	s := m.simulation
+	newLoop := func() host.Host { return routedHost{m.process.NewLoop(), m} }
+	return validator.Config{
+		RootLoop: newLoop(), ShardLoop: newLoop(), QueryLoop: newLoop(),
+		FS: m.disk, Genesis: s.genesis.Genesis, ID: m.id, Keys: s.genesis.Keys[m.id],
+		BLS:         observedBLS{cryptotest.NewFastBLS(), m},
+		LoadGenesis: func(shard protocol.ShardID) (*ledger.State, error) { return s.genesis.States[shard], nil },
+		OnUpdate:    func(update *rootchain.Update) { m.recordViolation(s.observeUpdate(update)) },
+		OnFinal:     func(execution *ledger.Execution) { m.recordViolation(s.model.ObserveFinal(execution)) },
+	}
+}
+
+// installAdversary wraps the loops of config. The cores inside stay honest, so their final states are still checked.
+func (m *machine) installAdversary(config *validator.Config) error {
+	s := m.simulation
+	attacker, err := adversary.New(adversary.Config{
+		Behaviors: s.behaviors, StartEpoch: s.attackEpoch, Colluders: s.adversaries, FloodRate: floodRate,
+		Genesis: config.Genesis, ID: config.ID, Keys: config.Keys, BLS: config.BLS,
+	})
+	if err != nil {
+		return err
+	}
+	for _, loop := range []*host.Host{&config.RootLoop, &config.ShardLoop, &config.QueryLoop} {
+		*loop = attacker.WrapHost(*loop)
+	}
+	checkUpdate := config.OnUpdate
+	config.OnUpdate = func(update *rootchain.Update) {
+		checkUpdate(update)
+		attacker.ObserveRoot(update)
+	}
+	return nil
+}
+
+// stopProcess kills the validator, and keeps the machine stopped until restart is called.
+func (m *machine) stopProcess() (restart func()) {
+	m.stopCount++
+	m.process.Crash()
+	return func() {
+		m.stopCount--
+		m.startProcess()
+	}
+}
+
+func (m *machine) pauseProcess() (resume func()) {
+	m.pauseCount++
+	m.process.Pause()
+	return func() {
+		if m.pauseCount--; m.pauseCount == 0 {
+			m.process.Resume()
+		}
+	}
+}
+
+func (m *machine) setClockJump(jump time.Duration) {
+	m.clockJump = jump
+	m.process.SetClockOffset(m.clockSkew + jump)
+}
+
+func (m *machine) recordViolation(err error) {
+	if err != nil {
+		m.simulation.recordViolation(fmt.Errorf("validator %d: %w", m.id, err))
+	}
+}
+
+// observedBLS passes each message that an honest validator signs to its invariant.Signer.
+type observedBLS struct {
+	crypto.BLS
+	machine *machine
+}
+
+// Sign implements crypto.BLS. A process that has failed sends nothing, so its signatures do not count.
+func (b observedBLS) Sign(key *crypto.BLSSecretKey, message []byte) crypto.BLSSignature {
+	if m := b.machine; m.isHonest() && m.process.IsRunning() {
+		m.recordViolation(m.signer.ObserveSignature(message, m.disk))
+	}
+	return b.BLS.Sign(key, message)
+}

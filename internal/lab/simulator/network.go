@@ -1,0 +1,83 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/host"
+	"github.com/salvora/salvora/internal/host/hosttest"
+	"github.com/salvora/salvora/internal/shard"
+	"github.com/salvora/salvora/protocol"
+)
+
+// endpoint is a machine's address in the hosttest.World. It equals the validator's ID, except for the
+// second machine of a twin.
+type endpoint = protocol.ValidatorID
+
+// linkRule degrades the packets that it matches.
+type linkRule struct {
+	matches func(hosttest.Packet) bool
+	link    hosttest.Link
+}
+
+// network combines the active link rules.
+type network struct {
+	baseDelay time.Duration
+	rules     []*linkRule
+}
+
+// addRule applies link to the matching packets, on top of the other rules, until remove is called.
+func (n *network) addRule(link hosttest.Link, matches func(hosttest.Packet) bool) (remove func()) {
+	rule := &linkRule{matches, link}
+	n.rules = append(n.rules, rule)
+	return func() { n.rules = slices.DeleteFunc(n.rules, func(other *linkRule) bool { return other == rule }) }
+}
+
+func (n *network) getLink(packet hosttest.Packet) hosttest.Link {
+	link := hosttest.Link{Delay: n.baseDelay, Jitter: n.baseDelay}
+	for _, rule := range n.rules {
+		if rule.matches(packet) {
+			link.Delay += rule.link.Delay
+			link.Jitter += rule.link.Jitter
+			link.LossPercent = max(link.LossPercent, rule.link.LossPercent)
+			link.DuplicatePercent = max(link.DuplicatePercent, rule.link.DuplicatePercent)
+		}
+	}
+	return link
+}
+
+// routedHost lets two machines run as one validator: both receive its messages, and peers cannot
+// tell their messages apart.
+type routedHost struct {
+	host.Host
+	machine *machine
+}
+
+// Send implements host.Host. A message to the sender's own validator does not reach its twin.
+func (h routedHost) Send(message host.Message, peers ...protocol.ValidatorID) {
+	if proposal, isProposal := message.(*shard.Proposal); isProposal && h.machine.isHonest() {
+		h.machine.recordViolation(h.machine.signer.ObserveProposal(&proposal.Block.Header))
+	}
+	var recipients []endpoint
+	for _, other := range h.machine.simulation.machines {
+		isOwnTwin := other.id == h.machine.id && other != h.machine
+		if !isOwnTwin && slices.Contains(peers, other.id) {
+			recipients = append(recipients, other.endpoint)
+		}
+	}
+	h.Host.Send(message, recipients...)
+}
+
+// Register implements host.Host. A handler error makes a real host throttle the sender, so it must
+// never blame an honest one.
+func (h routedHost) Register(kind host.Kind, handler host.Handler) {
+	h.Host.Register(kind, func(from endpoint, payload []byte) error {
+		sender := h.machine.simulation.machines[from]
+		err := handler(sender.id, payload)
+		if err != nil && sender.isHonest() && h.machine.isHonest() {
+			h.machine.recordViolation(fmt.Errorf("refused message kind %#x from honest validator %d: %w", kind, sender.id, err))
+		}
+		return err
+	})
+}

@@ -1,0 +1,149 @@
+package simulator
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/receipt"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	clientCount          = 2
+	meanTransferInterval = 300 * time.Millisecond
+)
+
+// account is a development account.
+type account struct {
+	index   uint64
+	key     *crypto.SigningKey
+	address protocol.Address
+	shard   protocol.ShardID
+}
+
+// workload generates the clients' transfers.
+type workload struct {
+	simulation *simulation
+	history    *history
+	clients    []*client
+	accounts   []*account
+	// probePayers, one in each shard, pay only after healing, so they cannot run out of funds.
+	probePayers, payers []*account
+	submissions         []*submission
+}
+
+func startWorkload(s *simulation) *workload {
+	w := &workload{simulation: s, history: newHistory(s)}
+	for index := range uint64(accountCount) {
+		key := protocol.DeriveDevelopmentKey(index)
+		next := &account{index, key, key.Public(), s.chain.GetLatest().Slots.GetOwner(key.Public())}
+		w.accounts = append(w.accounts, next)
+		if slices.ContainsFunc(w.probePayers, func(other *account) bool { return other.shard == next.shard }) {
+			w.payers = append(w.payers, next)
+		} else {
+			w.probePayers = append(w.probePayers, next)
+		}
+	}
+	for index := range clientCount {
+		w.clients = append(w.clients, newClient(s, w.history, index))
+	}
+	s.repeatUntilHealing(meanTransferInterval, w.submitRandomTransfer)
+	return w
+}
+
+func (w *workload) listAddresses() (addresses []protocol.Address) {
+	for _, holder := range w.accounts {
+		addresses = append(addresses, holder.address)
+	}
+	return addresses
+}
+
+// submitRandomTransfer includes overdrafts, validities that race with the commit, and reused ids.
+func (w *workload) submitRandomTransfer() {
+	random := w.simulation.random
+	payer, payee := drawElement(random, w.payers), drawElement(random, w.accounts)
+	amount := protocol.Amount(1 + random.IntN(drawElement(random, []int{1000, 1000, 1000, protocol.DevelopmentBalance})))
+	validity := drawDuration(random, 0, drawElement(random, []time.Duration{2 * time.Second, 30 * time.Second, 30 * time.Second}))
+	id := len(w.submissions)
+	w.submitTransfer(id, payer, payee, amount, validity)
+	if random.IntN(20) == 0 {
+		w.submitTransfer(id, payer, payee, amount+1, validity)
+	}
+}
+
+// submitProbes submits a transfer for each ordered pair of shards.
+func (w *workload) submitProbes() (probes []*submission) {
+	for _, payer := range w.probePayers {
+		for _, payee := range w.probePayers {
+			probes = append(probes, w.submitTransfer(len(w.submissions), payer, payee, 1, recoveryTimeout))
+		}
+	}
+	return probes
+}
+
+func (w *workload) submitTransfer(id int, payer, payee *account, amount protocol.Amount, validity time.Duration) *submission {
+	s := w.simulation
+	transfer := &protocol.Transfer{
+		Network: s.chain.GetLatest().Network, Payer: payer.address, ValidUntil: s.world.Now().Add(validity),
+		Payments: []protocol.Payment{{Payee: payee.address, Amount: amount}},
+	}
+	binary.BigEndian.PutUint64(transfer.ID[8:], uint64(id)+1)
+	transfer.Sign(payer.key)
+	s.model.ObserveTransfer(transfer)
+	next := &submission{
+		Subject: receipt.NewSubject(transfer), Result: receipt.Result{Status: receipt.StatusUnknown},
+		row: len(w.submissions), transfer: transfer, payer: payer, payee: payee,
+	}
+	w.submissions = append(w.submissions, next)
+	w.history.recordSend(next)
+	drawElement(s.random, w.clients).submitTransfer(next)
+	return next
+}
+
+// checkFinished returns an error while a transfer or a read has no proven result.
+func (w *workload) checkFinished() error {
+	for _, pending := range w.submissions {
+		if !pending.isDone() {
+			return pending.describeStatus()
+		}
+	}
+	for index, reader := range w.clients {
+		if reader.openReadCount > 0 {
+			return fmt.Errorf("client %d has %d unanswered reads", index, reader.openReadCount)
+		}
+	}
+	return nil
+}
+
+func checkSettled(submissions []*submission) error {
+	for _, pending := range submissions {
+		if pending.Status != receipt.StatusSettled {
+			return pending.describeStatus()
+		}
+	}
+	return nil
+}
+
+// checkAnswers compares all that the clients accepted with the final blocks.
+func (w *workload) checkAnswers() error {
+	model := w.simulation.model
+	for _, submitted := range w.submissions {
+		if submitted.Status == receipt.StatusSettled {
+			if err := model.CheckSettled(submitted.transfer, submitted.settledHeight); err != nil {
+				return err
+			}
+		}
+	}
+	return w.history.checkPromises(model.ListBlocks())
+}
+
+func (w *workload) countStatuses() map[string]int {
+	counts := map[string]int{}
+	for _, submitted := range w.submissions {
+		counts[submitted.Status.String()]++
+	}
+	return counts
+}
