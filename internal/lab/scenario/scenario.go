@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pelletier/go-toml/v2/unstable"
+
 	"github.com/salvora/salvora/internal/tomlconfig"
 	"github.com/salvora/salvora/protocol"
 )
@@ -63,10 +65,11 @@ type Duration struct{ time.Duration }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Duration) UnmarshalText(text []byte) (err error) {
-	if d.Duration, err = time.ParseDuration(string(text)); err != nil {
-		return err
+	if d.Duration, err = time.ParseDuration(string(text)); err != nil || d.Duration < 0 || d.Duration > maxDuration {
+		// With any other error type, the decoder omits the position of a value that is not a string.
+		return unstable.NewParserError(text, `expected a duration such as "2.5s", from 0s to %v`, maxDuration)
 	}
-	return checkRange("duration", d.Duration, 0, maxDuration)
+	return nil
 }
 
 // ReadFile reads and validates the scenario file at path.
