@@ -3,44 +3,134 @@ package shard
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/salvora/salvora/internal/ledger"
 	"github.com/salvora/salvora/internal/mempool"
 	"github.com/salvora/salvora/protocol"
 )
 
-// admitTransfers verifies forwarded transfers and queues them in a leader's pool. state may be nil
-// while the leader catches up; Build checks admission again. An honest forwarder has verified every
-// transfer, so one invalid transfer discards the message.
-func admitTransfers(env *environment, pool *mempool.Pool, state *ledger.State, from protocol.ValidatorID, forward *mempool.Forward) error {
-	var response mempool.Refuse
-	refuseTransfer := func(transfer *protocol.Transfer, err error) {
-		if err != nil && !errors.Is(err, ledger.ErrDuplicate) {
-			response.Refusals = append(response.Refusals, mempool.Refusal{Key: transfer.Key(), Reason: mempool.GetRefusalReason(err)})
-		}
+// maxUnverifiedPayments bounds the sum of payees of the transfers in an admissionQueue.
+const maxUnverifiedPayments = mempool.MaxPoolPayments
+
+// admissionQueue verifies forwarded transfers off the loop, one batch at a time, and adds them to a
+// leader's pool. A new leader gets a stalled shard's whole backlog from each forwarder. If votes waited
+// behind its verification, the term would time out, and the next leader would get a larger backlog.
+type admissionQueue struct {
+	*environment
+	pool     *mempool.Pool
+	getState func() *ledger.State // May return nil while the leader catches up; Build checks admission again.
+
+	quota      *mempool.Quota[protocol.ValidatorID]
+	forwarders map[protocol.ValidatorID]*forwarder
+	order      []*forwarder // Those with transfers; the first is served next.
+	isBusy     bool
+}
+
+// forwarder holds the unverified transfers from one validator.
+type forwarder struct {
+	id        protocol.ValidatorID
+	transfers []*protocol.Transfer
+	// fault is set by an invalid signature, which an honest validator never forwards. It refuses the
+	// validator's transfers for the rest of the term.
+	fault error
+}
+
+func newAdmissionQueue(env *environment, pool *mempool.Pool, getState func() *ledger.State) *admissionQueue {
+	return &admissionQueue{
+		environment: env,
+		pool:        pool,
+		getState:    getState,
+		quota:       mempool.NewQuota[protocol.ValidatorID]("peer", maxUnverifiedPayments),
+		forwarders:  make(map[protocol.ValidatorID]*forwarder),
 	}
-	candidates := make([]*protocol.Transfer, 0, len(forward.Transfers))
-	for _, transfer := range forward.Transfers {
-		err := transfer.Validate(env.network)
-		if err != nil {
+}
+
+// addTransfers drops the transfers that exceed the sender's quota, which the sender will resend.
+func (q *admissionQueue) addTransfers(from protocol.ValidatorID, transfers []*protocol.Transfer) error {
+	if q.forwarders[from] == nil {
+		q.forwarders[from] = &forwarder{id: from}
+	}
+	sender := q.forwarders[from]
+	defer q.verifyNextBatch()
+	for _, transfer := range transfers {
+		if err := transfer.Validate(q.network); err != nil {
 			return fmt.Errorf("forwarded transfer %s: %w", transfer.ID, err)
 		}
-		if state != nil {
-			err = state.CheckAdmission(env.root, transfer)
+		if sender.fault != nil || q.quota.Reserve(from, len(transfer.Payments)) != nil {
+			break
 		}
-		refuseTransfer(transfer, err)
-		if err == nil && !pool.Has(transfer.Key()) {
-			candidates = append(candidates, transfer)
+		if len(sender.transfers) == 0 {
+			q.order = append(q.order, sender)
+		}
+		sender.transfers = append(sender.transfers, transfer)
+	}
+	return sender.fault
+}
+
+// discardTransfers ends the queue's work when its term has ended.
+func (q *admissionQueue) discardTransfers() { q.order = nil }
+
+func (q *admissionQueue) verifyNextBatch() {
+	if q.isBusy || len(q.order) == 0 {
+		return
+	}
+	q.isBusy = true
+	sender, batch := q.takeBatch()
+	state, root := q.getState(), q.root
+	var refusals []mempool.Refusal
+	var fault error
+	q.Loop.RunBackground(func() { batch, refusals, fault = verifyBatch(state, root, batch) }, func() {
+		if fault != nil {
+			sender.fault = fault
+		}
+		for _, transfer := range batch {
+			refusals = appendRefusal(refusals, transfer, q.pool.Add(transfer))
+		}
+		if len(refusals) > 0 {
+			q.Loop.Send(&mempool.Refuse{Refusals: refusals}, sender.id)
+		}
+		q.isBusy = false
+		q.verifyNextBatch()
+	})
+}
+
+// takeBatch dequeues the next forwarder's oldest transfers, and returns those that need verification.
+func (q *admissionQueue) takeBatch() (sender *forwarder, batch []*protocol.Transfer) {
+	sender, q.order = q.order[0], q.order[1:]
+	count := min(len(sender.transfers), mempool.MaxForwardTransfers)
+	for _, transfer := range sender.transfers[:count] {
+		q.quota.Release(sender.id, len(transfer.Payments))
+		if sender.fault == nil && !q.pool.Has(transfer.Key()) {
+			batch = append(batch, transfer)
 		}
 	}
-	if invalid := protocol.VerifySignatures(candidates); len(invalid) > 0 {
-		return fmt.Errorf("forwarded transfer %s: %w", candidates[invalid[0]].ID, protocol.ErrInvalidSignature)
+	if sender.transfers = slices.Delete(sender.transfers, 0, count); len(sender.transfers) > 0 {
+		q.order = append(q.order, sender)
 	}
-	for _, transfer := range candidates {
-		refuseTransfer(transfer, pool.Add(transfer))
+	return sender, batch
+}
+
+// verifyBatch returns the admissible transfers of batch. One invalid signature discards all of them.
+func verifyBatch(state *ledger.State, root ledger.RootView, batch []*protocol.Transfer) ([]*protocol.Transfer, []mempool.Refusal, error) {
+	var refusals []mempool.Refusal
+	if state != nil {
+		batch = slices.DeleteFunc(batch, func(transfer *protocol.Transfer) bool {
+			err := state.CheckAdmission(root, transfer)
+			refusals = appendRefusal(refusals, transfer, err)
+			return err != nil
+		})
 	}
-	if len(response.Refusals) > 0 {
-		env.Loop.Send(&response, from)
+	if invalid := protocol.VerifySignatures(batch); len(invalid) > 0 {
+		return nil, nil, fmt.Errorf("forwarded transfer %s: %w", batch[invalid[0]].ID, protocol.ErrInvalidSignature)
 	}
-	return nil
+	return batch, refusals, nil
+}
+
+// appendRefusal adds nothing for a duplicate, whose block may never become final.
+func appendRefusal(refusals []mempool.Refusal, transfer *protocol.Transfer, err error) []mempool.Refusal {
+	if err == nil || errors.Is(err, ledger.ErrDuplicate) {
+		return refusals
+	}
+	return append(refusals, mempool.Refusal{Key: transfer.Key(), Reason: mempool.GetRefusalReason(err)})
 }

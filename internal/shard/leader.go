@@ -31,6 +31,7 @@ type leader struct {
 	certifier *certifier
 	term      *rootchain.Term
 	pool      *mempool.Pool
+	admission *admissionQueue
 	credits   *creditBuffer
 	stopTimer func()
 
@@ -61,6 +62,7 @@ func startLeader(pipeline *pipeline, certifier *certifier, term *rootchain.Term)
 		pool:        mempool.NewPool(),
 		credits:     newCreditBuffer(env, pipeline.shard),
 	}
+	l.admission = newAdmissionQueue(env, l.pool, l.getNewestState)
 	// Terms may have failed because their first block was too large for the quorum.
 	l.blockPayments = max(initialBlockPayments>>l.getRecord().FailedTerms, minBlockPayments)
 	l.stopTimer = host.Repeat(env.Loop, env.parameters.BlockInterval/ticksPerBlock, func() {
@@ -68,6 +70,11 @@ func startLeader(pipeline *pipeline, certifier *certifier, term *rootchain.Term)
 		l.proposeIfDue()
 	})
 	return l
+}
+
+func (l *leader) stop() {
+	l.stopTimer()
+	l.admission.discardTransfers()
 }
 
 func (l *leader) getRecord() *rootchain.ShardRecord { return l.root.Shards[l.pipeline.shard] }

@@ -37,7 +37,7 @@ func (r *replica) close() {
 	r.isClosed = true
 	r.pipeline.chain.Close()
 	for _, l := range r.leaders {
-		l.stopTimer()
+		l.stop()
 	}
 	r.OnClose(r.shard)
 }
@@ -92,7 +92,7 @@ func (r *replica) updateLeaders() {
 	r.leaders = slices.DeleteFunc(r.leaders, func(l *leader) bool {
 		_, isOpen := record.FindTerm(l.term.Number)
 		if !isOpen {
-			l.stopTimer()
+			l.stop()
 		}
 		return !isOpen
 	})
@@ -170,7 +170,7 @@ func (r *replica) handleForward(from protocol.ValidatorID, forward *mempool.Forw
 	if l == nil {
 		return errEarly
 	}
-	return admitTransfers(r.environment, l.pool, l.getNewestState(), from, forward)
+	return l.admission.addTransfers(from, forward.Transfers)
 }
 
 func (r *replica) handleCreditPush(from protocol.ValidatorID, push *CreditPush) error {

@@ -13,6 +13,7 @@ import (
 	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/codec/codectest"
 	"github.com/salvora/salvora/internal/host/hosttest"
+	"github.com/salvora/salvora/internal/mempool"
 	"github.com/salvora/salvora/internal/shard"
 	"github.com/salvora/salvora/internal/storage/storagetest"
 	"github.com/salvora/salvora/protocol"
@@ -185,8 +186,26 @@ func TestForgedForwardIsRefused(t *testing.T) {
 	transfer.Signature[0] ^= 1
 	n.forwardTransfer(transfer)
 	require.False(t, n.world.RunUntil(n.isSettled, 2*time.Second))
+	n.forwardTransfer(transfer) // Verification is asynchronous, so the error applies to the next message.
+	require.False(t, n.world.RunUntil(n.isSettled, 2*time.Second))
 	require.Len(t, n.world.GetHandlerErrors(), 1)
 	require.ErrorIs(t, n.world.GetHandlerErrors()[0].Err, protocol.ErrInvalidSignature)
+}
+
+func TestBacklogFromEveryMemberAppliesOnce(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	var backlog mempool.Forward
+	for range mempool.MaxForwardTransfers {
+		backlog.Transfers = append(backlog.Transfers, n.newTransfer())
+	}
+	term := n.getTerm()
+	for _, member := range term.Committee.Members {
+		n.sendMessage(member, term.Leader, &backlog)
+	}
+	n.world.RunFor(2 * time.Second)
+	balance, _ := n.final[1].GetBalance(backlog.Transfers[0].Payments[0].Payee)
+	require.EqualValues(t, protocol.DevelopmentBalance+mempool.MaxForwardTransfers, balance)
+	require.Equal(t, term.Number, n.getTerm().Number)
 }
 
 func FuzzProposal(f *testing.F) { codectest.Fuzz(f, &shard.Proposal{Block: &protocol.ShardBlock{}}) }
