@@ -123,12 +123,12 @@ func newCommittee(registry []Validator, members []protocol.ValidatorID) *protoco
 	return committee
 }
 
-// drawRootLeaders prefers active members. The schedule cannot change until one of its leaders closes
-// the epoch, so it is extended until every root quorum includes one of them.
+// drawRootLeaders prefers active members that are not suspended. The schedule cannot change until one
+// of its leaders closes the epoch, so it is extended until every root quorum includes one of them.
 func drawRootLeaders(s *State, next *Assignment) []protocol.ValidatorID {
 	seatCount := next.Root.Size()
 	minCount := seatCount - protocol.RootQuorum(seatCount) + 1
-	candidates := selectLeaderCandidates(s, next.Root, minCount, []preference{matchActive(s)})
+	candidates := selectLeaderCandidates(s, next.Root, minCount, []preference{matchActive(s), negate(matchSuspended(s))})
 	leaders := assignment.DrawLeaders(next.Seed.Derive(labelRoot), candidates, max(2*seatCount, minRootLeaderRuns))
 	distinctCount := len(slices.Compact(slices.Sorted(slices.Values(leaders))))
 	for _, candidate := range candidates {

@@ -127,6 +127,9 @@ func newTransition(parent *State, view protocol.View, timestamp protocol.Timesta
 	if view.GetRun() != parent.lastView.GetRun() {
 		s.now.runCount++
 	}
+	if parent.Height > 0 { // Every member abstains in the first views after genesis (S6).
+		suspendFailedLeaders(&s, parent.lastView, view)
+	}
 	return &transition{parent: parent, state: &s}
 }
 

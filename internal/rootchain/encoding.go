@@ -68,6 +68,7 @@ func (d *stateCoder) Code(c *codec.Codec) {
 	codeInstants(c, &s.now, &s.epochOpened, &s.seedRecorded)
 	codec.Uint(c, &s.lastView)
 	codec.ListFunc(c, &s.assignmentHashes, retainedAssignmentHashes, codeAssignmentHash)
+	codec.List(c, &s.suspensions, protocol.MaxValidators)
 }
 
 func (d *stateCoder) codeCommittee(c *codec.Codec, committee **protocol.Committee) {

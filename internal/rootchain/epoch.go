@@ -107,6 +107,7 @@ func closeEpoch(t *transition) {
 func openEpoch(s *State, next *Assignment) {
 	current := *next
 	announced := slices.DeleteFunc(slices.Clone(next.RootLeaders), negate(matchActive(s)))
+	announced = slices.DeleteFunc(announced, matchSuspended(s))
 	// The draw starts with the announced leaders if nothing has changed, so its start moves to the end.
 	drawn := drawRootLeaders(s, next)
 	current.RootLeaders = slices.Compact(slices.Concat(announced, drawn[len(announced):], drawn[:len(announced)]))

@@ -46,6 +46,7 @@ type State struct {
 	seedRecorded     instant
 	lastView         protocol.View // 0 at the start of an epoch.
 	assignmentHashes []AssignmentHash
+	suspensions      []suspension // Oldest first.
 }
 
 // instant is a reading of the clock by which every deadline is measured. The clock stands still

@@ -165,7 +165,7 @@ func (a *Adversary) findOwnTerm(header *protocol.ShardHeader) (*rootchain.Term, 
 // isRootLeader reports whether this validator leads the view of header.
 func (a *Adversary) isRootLeader(header *protocol.RootHeader) bool {
 	root := a.getRoot()
-	return header.Epoch == root.Epoch && getRunLeader(root, header.View.GetRun()) == a.config.ID
+	return header.Epoch == root.Epoch && root.Assignment.GetRootLeader(header.View.GetRun()) == a.config.ID
 }
 
 // listRootLeaders returns the leader of the newest final root block and its successors.
@@ -176,12 +176,7 @@ func (a *Adversary) listRootLeaders() []protocol.ValidatorID {
 	}
 	leaders := make([]protocol.ValidatorID, upcomingRootRuns)
 	for offset := range leaders {
-		leaders[offset] = getRunLeader(update.State, run+uint64(offset))
+		leaders[offset] = update.State.Assignment.GetRootLeader(run + uint64(offset))
 	}
 	return leaders
-}
-
-func getRunLeader(root *rootchain.State, run uint64) protocol.ValidatorID {
-	schedule := root.Assignment.RootLeaders
-	return schedule[(run-1)%uint64(len(schedule))]
 }
