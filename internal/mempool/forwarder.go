@@ -27,6 +27,7 @@ const (
 type Forwarder struct {
 	loop       host.Host
 	onRefusal  func(Refusal)
+	onOverdue  func(protocol.ShardID, *protocol.Transfer)
 	entries    map[protocol.TransferKey]*forwardEntry
 	routes     map[protocol.ShardID]*route
 	shardQuota *Quota[protocol.ShardID] // keeps a stalled shard from taking all capacity
@@ -36,7 +37,7 @@ type forwardEntry struct {
 	transfer *protocol.Transfer // nil once removed
 	route    *route
 	addTime  time.Duration
-	dueTime  time.Duration // of the next transmission
+	dueTime  time.Duration // of the next transmission; 0 before the first one to the current leader
 }
 
 // route is the forwarding state of one shard.
@@ -45,17 +46,20 @@ type route struct {
 	term       protocol.TermNumber
 	leader     protocol.ValidatorID
 	hasLeader  bool
+	nextReport time.Duration            // of an overdue transfer
 	payerQuota *Quota[protocol.Address] // divides the most that shardQuota gives one shard
 	entries    []*forwardEntry          // in arrival order; a scan is scheduled while it is not empty
 	unsent     []*forwardEntry          // a transmission is scheduled while it is not empty
 }
 
 // NewForwarder returns a Forwarder that runs on loop and handles Refuse messages there. It calls
-// onRefusal after it has removed a transfer that the leader refused.
-func NewForwarder(loop host.Host, onRefusal func(Refusal)) *Forwarder {
+// onRefusal after it has removed a transfer that the leader refused. It calls onOverdue with a sample
+// of the transfers that a leader has refused, or left unresolved for resendInterval.
+func NewForwarder(loop host.Host, onRefusal func(Refusal), onOverdue func(protocol.ShardID, *protocol.Transfer)) *Forwarder {
 	f := &Forwarder{
 		loop:       loop,
 		onRefusal:  onRefusal,
+		onOverdue:  onOverdue,
 		entries:    make(map[protocol.TransferKey]*forwardEntry),
 		routes:     make(map[protocol.ShardID]*route),
 		shardQuota: NewQuota[protocol.ShardID]("shard", MaxForwarderPayments),
@@ -159,6 +163,9 @@ func (f *Forwarder) sendDueEntries(r *route, entries []*forwardEntry) {
 		if entry.transfer == nil || entry.dueTime > elapsed {
 			continue
 		}
+		if entry.dueTime > 0 {
+			f.reportOverdue(entry)
+		}
 		entry.dueTime = elapsed + resendInterval
 		message.Transfers = append(message.Transfers, entry.transfer)
 		paymentCount += len(entry.transfer.Payments)
@@ -172,6 +179,13 @@ func (f *Forwarder) sendDueEntries(r *route, entries []*forwardEntry) {
 	}
 }
 
+func (f *Forwarder) reportOverdue(entry *forwardEntry) {
+	if r := entry.route; f.loop.Elapsed() >= r.nextReport {
+		r.nextReport = f.loop.Elapsed() + coalesceDelay
+		f.onOverdue(r.shard, entry.transfer)
+	}
+}
+
 func (f *Forwarder) handleRefuse(from protocol.ValidatorID, message *Refuse) error {
 	for _, refusal := range message.Refusals {
 		// A duplicate may be in a block that never becomes final, and a validator may not have seen the
@@ -180,6 +194,7 @@ func (f *Forwarder) handleRefuse(from protocol.ValidatorID, message *Refuse) err
 			continue
 		}
 		if entry := f.entries[refusal.Key]; entry != nil && entry.route.hasLeader && entry.route.leader == from {
+			f.reportOverdue(entry)
 			f.Remove(refusal.Key)
 			f.onRefusal(refusal)
 		}

@@ -37,7 +37,8 @@ func newForwarderFixture(t *testing.T) *forwarderFixture {
 		})
 	}
 	f.node = f.world.StartNode(forwarderID)
-	f.Forwarder = mempool.NewForwarder(f.node.NewLoop(), func(refusal mempool.Refusal) { f.refusals = append(f.refusals, refusal) })
+	f.Forwarder = mempool.NewForwarder(f.node.NewLoop(), func(refusal mempool.Refusal) { f.refusals = append(f.refusals, refusal) },
+		func(protocol.ShardID, *protocol.Transfer) {})
 	f.SetLeader(0, 1, 0)
 	t.Cleanup(func() { require.Empty(t, f.world.GetHandlerErrors()) })
 	return f

@@ -58,7 +58,7 @@ func newServer(config Config, roots *rootHistory, reply func(protocol.ValidatorI
 	s := &server{
 		Config: config, roots: roots, reply: reply,
 		replicas: make([]*replica, config.Parameters.ShardCount),
-		watcher:  newWatcher(config.Loop, reply),
+		watcher:  newWatcher(config, reply),
 		budget:   newBudget[protocol.ValidatorID]("validator"),
 	}
 	s.timer = scanTimer{loop: config.Loop, scan: s.scanTasks}

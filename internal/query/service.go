@@ -26,6 +26,8 @@ type Config struct {
 	Parameters protocol.Parameters
 	// ReadFinalBlocks reads consecutive final blocks from disk, and calls done once, on any loop.
 	ReadFinalBlocks func(shard protocol.ShardID, from protocol.Height, maxBytes int, done func([]*protocol.ShardBlock))
+	// OnOverdue receives a sample of the transfers that their leader ignores or refuses.
+	OnOverdue func(protocol.ShardID, *protocol.Transfer)
 }
 
 // Service is the deterministic core behind the API. All methods and callbacks run on Config.Loop, and a

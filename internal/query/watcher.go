@@ -32,9 +32,9 @@ type watch struct {
 	isForwarded bool
 }
 
-func newWatcher(loop host.Host, reply func(protocol.ValidatorID, host.Message)) *watcher {
-	w := &watcher{outbox: newOutbox(loop, reply), watches: make(map[protocol.TransferKey][]*watch)}
-	w.forwarder = mempool.NewForwarder(loop, w.handleRefusal)
+func newWatcher(config Config, reply func(protocol.ValidatorID, host.Message)) *watcher {
+	w := &watcher{outbox: newOutbox(config.Loop, reply), watches: make(map[protocol.TransferKey][]*watch)}
+	w.forwarder = mempool.NewForwarder(config.Loop, w.handleRefusal, config.OnOverdue)
 	return w
 }
 

@@ -32,6 +32,7 @@ type leader struct {
 	term      *rootchain.Term
 	pool      *mempool.Pool
 	admission *admissionQueue
+	lane      inclusionLane
 	credits   *creditBuffer
 	stopTimer func()
 
@@ -149,7 +150,7 @@ func (l *leader) buildBlock(parent *ledger.State, isClosing bool) *ledger.Execut
 		Term:       l.term.Number,
 		Closing:    isClosing,
 		Deliveries: l.credits.listFinalDeliveries(parent.Header().Height),
-		Transfers:  l.pool.Take(l.blockPayments),
+		Transfers:  append(l.lane.takeTransfers(), l.pool.Take(l.blockPayments)...),
 	}
 	execution, exclusions := parent.Build(l.root, draft)
 	for _, exclusion := range exclusions {

@@ -69,6 +69,8 @@ func New(config Config) (*Manager, error) {
 	routeMessages(m, func(p *CreditPull) protocol.ShardID { return p.Source }, (*replica).handleCreditPull)
 	routeMessages(m, func(f *mempool.Forward) protocol.ShardID { return f.Shard }, (*replica).handleForward)
 	routeMessages(m, func(c *Comparison) protocol.ShardID { return c.Shard }, (*replica).handleComparison)
+	routeMessages(m, func(e *Escalation) protocol.ShardID { return e.Shard }, (*replica).handleEscalation)
+	routeMessages(m, func(r *InclusionRequest) protocol.ShardID { return r.Shard }, (*replica).handleInclusionRequest)
 	host.Handle(config.Loop, m.certifier.handleVote)
 	return m, nil
 }
@@ -123,6 +125,13 @@ func (m *Manager) isAssigned(shard protocol.ShardID) bool {
 	return hasSeat(root.Shards[shard].Term.Committee, self) ||
 		hasSeat(root.Assignment.Shards[shard], self) ||
 		root.NextAssignment != nil && hasSeat(root.NextAssignment.Shards[shard], self)
+}
+
+// ReportOverdue takes a verified transfer that the leader of its shard has ignored or refused.
+func (m *Manager) ReportOverdue(shard protocol.ShardID, transfer *protocol.Transfer) {
+	if r := m.replicas[shard]; r != nil && r.censorship != nil {
+		r.censorship.reportOverdue(transfer)
+	}
 }
 
 // ReadFinalBlocks returns stored final blocks, as statesync.Service.ReadFinalBlocks does.

@@ -16,6 +16,8 @@ const (
 	KindCreditPush
 	KindCreditPull
 	KindComparison
+	KindEscalation
+	KindInclusionRequest
 )
 
 // Proposal carries a block down the relay tree.
@@ -122,3 +124,27 @@ func (m *Comparison) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Shard)
 	codec.List(c, &m.Proposals, maxRecentProposals)
 }
+
+// Escalation tells a committee about a transfer that the leader of Term has ignored or refused.
+type Escalation struct {
+	Shard    protocol.ShardID
+	Term     protocol.TermNumber
+	Transfer *protocol.Transfer
+}
+
+// Kind implements host.Message.
+func (*Escalation) Kind() host.Kind { return KindEscalation }
+
+// Code implements codec.Value.
+func (e *Escalation) Code(c *codec.Codec) {
+	codec.Uint(c, &e.Shard)
+	codec.Uint(c, &e.Term)
+	codec.Required(c, &e.Transfer)
+}
+
+// InclusionRequest is a member's copy of an Escalation for the leader. The member votes to end the
+// term unless a final block includes the transfer.
+type InclusionRequest struct{ Escalation }
+
+// Kind implements host.Message.
+func (*InclusionRequest) Kind() host.Kind { return KindInclusionRequest }

@@ -13,13 +13,14 @@ import (
 // replica joins the roles that a validator has in one shard. A learner's roles are all idle.
 type replica struct {
 	*environment
-	shard     protocol.ShardID
-	certifier *certifier
-	pipeline  *pipeline
-	voter     *voter
-	detector  *detector
-	watchdog  watchdog
-	leaders   []*leader // For the current term and its successor, where this validator leads them.
+	shard      protocol.ShardID
+	certifier  *certifier
+	pipeline   *pipeline
+	voter      *voter
+	detector   *detector
+	watchdog   watchdog
+	censorship *censorshipDetector // nil without a seat in the current term, and once a successor takes the transfers.
+	leaders    []*leader           // For the current term and its successor, where this validator leads them.
 
 	readyEpoch  protocol.Epoch // The latest epoch for which readiness was reported.
 	isScheduled bool
@@ -52,7 +53,8 @@ func (r *replica) observeRoot() {
 		return
 	}
 	r.updateLeaders()
-	r.watchdog.checkProgress(r.environment, r.getRecord())
+	r.checkCensorship()
+	r.watchdog.checkProgress(r.environment, r.getRecord(), r.censorship != nil && r.censorship.isCensoring)
 	r.voter.reportOmittedVotes(r.getRecord())
 	r.reportReadiness()
 	r.scheduleWork()
@@ -63,6 +65,9 @@ func (r *replica) observeFinal(execution *ledger.Execution) {
 	if execution.Block != nil {
 		r.detector.observeFinal(execution.Block.Header.Reference())
 		r.voter.voteOnFinalSample(r.getRecord(), execution.Block)
+		if r.censorship != nil {
+			r.censorship.observeBlock(execution)
+		}
 	}
 	r.scheduleWork()
 }
@@ -100,6 +105,18 @@ func (r *replica) updateLeaders() {
 		if term.Leader == r.self && r.isFreshTerm(r.shard, term.Number) && r.findLeader(term) == nil {
 			r.leaders = append(r.leaders, startLeader(r.pipeline, r.certifier, term))
 		}
+	}
+}
+
+func (r *replica) checkCensorship() {
+	record, final := r.getRecord(), r.pipeline.chain.GetFinalState()
+	switch {
+	case record.Successor != nil || final == nil || !hasSeat(record.Term.Committee, r.self):
+		r.censorship = nil
+	case r.censorship == nil || r.censorship.term.Number != record.Term.Number:
+		r.censorship = &censorshipDetector{environment: r.environment, shard: r.shard, term: &record.Term}
+	default:
+		r.censorship.sendRequest(final)
 	}
 }
 
@@ -197,4 +214,30 @@ func (r *replica) handleCreditPull(from protocol.ValidatorID, pull *CreditPull) 
 		return errEarly
 	}
 	return nil
+}
+
+// isCurrentEscalation reports whether escalation names the current term and comes from a member.
+func (r *replica) isCurrentEscalation(from protocol.ValidatorID, escalation *Escalation) (bool, error) {
+	term := &r.getRecord().Term
+	if escalation.Term != term.Number || !hasSeat(term.Committee, from) {
+		return false, nil
+	}
+	err := checkEscalatedTransfer(r.network, term.Committee, escalation.Transfer)
+	return err == nil, err
+}
+
+func (r *replica) handleEscalation(from protocol.ValidatorID, escalation *Escalation) error {
+	isCurrent, err := r.isCurrentEscalation(from, escalation)
+	if isCurrent && r.censorship != nil {
+		r.censorship.addCandidate(from, escalation.Transfer)
+	}
+	return err
+}
+
+func (r *replica) handleInclusionRequest(from protocol.ValidatorID, request *InclusionRequest) error {
+	isCurrent, err := r.isCurrentEscalation(from, &request.Escalation)
+	if l := r.findLeader(&r.getRecord().Term); isCurrent && l != nil {
+		return l.lane.addRequest(from, request.Transfer)
+	}
+	return err
 }

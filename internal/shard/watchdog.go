@@ -16,7 +16,8 @@ const (
 	staleTimeouts = 2
 )
 
-// watchdog votes to end the term of a leader that is silent, slow, stale or leaves credits unapplied.
+// watchdog votes to end the term of a leader that is silent, slow, stale or censoring, or that leaves
+// credits unapplied.
 //
 // Each root block adds its duration to a lag, and each useful shard block subtracts a little more than
 // the idle interval. So a root stall blames no leader, and proposing just under the timeout does not
@@ -29,7 +30,7 @@ type watchdog struct {
 	hasVoted bool
 }
 
-func (w *watchdog) checkProgress(env *environment, record *rootchain.ShardRecord) {
+func (w *watchdog) checkProgress(env *environment, record *rootchain.ShardRecord, isCensoring bool) {
 	parameters, term, shard := env.parameters, &record.Term, record.Head.Shard
 	if w.term != term.Number {
 		*w = watchdog{term: term.Number, head: record.Head, observed: env.root.Timestamp}
@@ -43,7 +44,7 @@ func (w *watchdog) checkProgress(env *environment, record *rootchain.ShardRecord
 	timeout := parameters.LeaderTimeout + parameters.LeaderTimeout/4*time.Duration(min(record.FailedTerms, maxBackoffSteps))
 	// The leader's own vote is a resignation, which ends the term at once.
 	mustResign := term.Leader == env.self && !env.isFreshTerm(shard, term.Number)
-	if w.hasVoted || w.lag < timeout && !mustResign {
+	if w.hasVoted || w.lag < timeout && !mustResign && !isCensoring {
 		return
 	}
 	w.hasVoted = true

@@ -56,6 +56,9 @@ func New(config Config) (*Validator, error) {
 		ReadFinalBlocks: func(id protocol.ShardID, from protocol.Height, maxBytes int, done func([]*protocol.ShardBlock)) {
 			config.ShardLoop.Post(func() { done(v.Shards.ReadFinalBlocks(id, from, maxBytes)) })
 		},
+		OnOverdue: func(id protocol.ShardID, transfer *protocol.Transfer) {
+			config.ShardLoop.Post(func() { v.Shards.ReportOverdue(id, transfer) })
+		},
 	})
 	probes := probe.NewService(probe.Config{
 		Loop: config.ShardLoop, Self: config.ID, Parameters: ledgerConfig.Parameters, Difficulty: config.ProbeDifficulty,

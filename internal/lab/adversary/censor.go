@@ -5,6 +5,7 @@ import (
 
 	"github.com/salvora/salvora/internal/mempool"
 	"github.com/salvora/salvora/internal/rootnode"
+	"github.com/salvora/salvora/internal/shard"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -18,14 +19,17 @@ const (
 // censorTransfers leads normally, but ignores a quarter of the payers and tells another quarter that
 // its queue is full.
 func censorTransfers(i *interceptor) {
+	isCensored := func(transfer *protocol.Transfer) bool { return transfer.Payer[0]%payerClassCount <= payerRefused }
+	filterReceives(i, func(_ protocol.ValidatorID, request *shard.InclusionRequest) bool {
+		return !isCensored(request.Transfer)
+	})
 	filterReceives(i, func(from protocol.ValidatorID, forward *mempool.Forward) bool {
 		var response mempool.Refuse
 		forward.Transfers = slices.DeleteFunc(forward.Transfers, func(transfer *protocol.Transfer) bool {
-			class := transfer.Payer[0] % payerClassCount
-			if class == payerRefused {
+			if transfer.Payer[0]%payerClassCount == payerRefused {
 				response.Refusals = append(response.Refusals, mempool.Refusal{Key: transfer.Key(), Reason: mempool.ReasonBusy})
 			}
-			return class == payerIgnored || class == payerRefused
+			return isCensored(transfer)
 		})
 		if len(response.Refusals) > 0 {
 			i.transmitMessage(&response, from)

@@ -55,7 +55,8 @@ func newNode(network *Network, id protocol.ValidatorID) *Node {
 	n.SetClockOffset(root.Timestamp.Sub(hosttest.StartTime))
 	n.Loop = n.NewLoop()
 	n.Service = query.New(query.Config{
-		Loop: editingHost{n.Loop, n}, Self: id, Network: root.Network, Parameters: root.Parameters, ReadFinalBlocks: n.readFinalBlocks,
+		OnOverdue: func(protocol.ShardID, *protocol.Transfer) {},
+		Loop:      editingHost{n.Loop, n}, Self: id, Network: root.Network, Parameters: root.Parameters, ReadFinalBlocks: n.readFinalBlocks,
 	})
 	host.Handle(n.Loop, n.handleForward)
 	n.observeRoot(network.Chain.Updates[0])
