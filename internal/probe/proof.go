@@ -18,7 +18,7 @@ const (
 	verifiedSegmentCount = 16
 )
 
-// computeProof returns the segment ends of one hash chain that starts at nonce. The chain can be
+// computeProof returns the segment ends of one hash chain keyed by nonce. The chain can be
 // neither precomputed nor compressed, so delivering it takes both CPU time and upload bandwidth.
 func computeProof(nonce uint64, difficulty int) []crypto.Hash {
 	proof := make([]crypto.Hash, segmentCount)
@@ -28,15 +28,16 @@ func computeProof(nonce uint64, difficulty int) []crypto.Hash {
 	return proof
 }
 
-// computeSegment returns the end of the segment that follows prefix.
+// computeSegment returns the end of the segment that follows prefix. Every segment depends on nonce,
+// or the segments of an old proof would pass a check of random segments.
 func computeSegment(nonce uint64, prefix []crypto.Hash, difficulty int) (hash crypto.Hash) {
-	if len(prefix) == 0 {
-		binary.BigEndian.PutUint64(hash[:], nonce)
-	} else {
+	var salt [8]byte
+	binary.BigEndian.PutUint64(salt[:], nonce)
+	if len(prefix) > 0 {
 		hash = prefix[len(prefix)-1]
 	}
 	for range 1 + difficulty {
-		hash = crypto.Sum(crypto.DomainProbe, hash[:])
+		hash = crypto.Sum(crypto.DomainProbe, salt[:], hash[:])
 	}
 	return hash
 }
