@@ -11,13 +11,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/cli/clitest"
 	"github.com/salvora/salvora/internal/cluster"
 )
 
 // startCluster returns a running cluster of 8 validators, 2 committees and 100 accounts.
 func startCluster(t *testing.T) *cluster.Cluster {
 	directory := newClusterDirectory(t)
-	runCommand(t, "cluster", "up", "--dir", directory, "--validators", "8", "--committees", "2", "--accounts", "100", "--epoch", "5s")
+	clitest.RunCommand(t, "cluster", "up", "--dir", directory, "--validators", "8", "--committees", "2", "--accounts", "100", "--epoch", "5s")
 	c, err := cluster.Open(directory)
 	require.NoError(t, err)
 	return c
@@ -44,10 +45,10 @@ func TestBenchReplaysATrace(t *testing.T) {
 		"--rate is 0":                    {"--rate", "0"},
 		`workload is "bursty"`:           {"--rate", "5", "--workload", "bursty"},
 	} {
-		requireFailure(t, expectedError, append([]string{"bench", "--dir", directory}, arguments...)...)
+		clitest.RequireFailure(t, expectedError, append([]string{"bench", "--dir", directory}, arguments...)...)
 	}
 
-	report := runJSONCommand[map[string]any](t, "bench", "--dir", directory, "--trace", "trace.csv", "--outcomes", "outcomes.csv", "--history", "history.jsonl")
+	report := clitest.RunJSONCommand[map[string]any](t, "bench", "--dir", directory, "--trace", "trace.csv", "--outcomes", "outcomes.csv", "--history", "history.jsonl")
 	require.Subset(t, report, map[string]any{"submitted": 5.0, "settled": 4.0, "rejected": 1.0, "expired": 0.0, "unresolved": 0.0, "passed": true})
 	for _, key := range []string{"settled_per_second", "commit_p99_ms", "settle_p50_ms", "settle_p99_ms", "worst_committee_settle_p99_ms"} {
 		require.Positive(t, report[key], key)
@@ -57,20 +58,20 @@ func TestBenchReplaysATrace(t *testing.T) {
 	require.Equal(t, "row,status\n0,settled\n1,settled\n2,rejected\n3,settled\n4,settled\n", readText(t, "outcomes.csv"))
 	require.Contains(t, readText(t, "history.jsonl"), `"type":"read"`)
 
-	audit := runJSONCommand[map[string]any](t, "audit", "--dir", directory, "--balances", "balances.csv")
+	audit := clitest.RunJSONCommand[map[string]any](t, "audit", "--dir", directory, "--balances", "balances.csv")
 	require.Subset(t, audit, map[string]any{"account_count": 100.0, "balance_sum": "100000000", "supply": "100000000"})
 	require.Positive(t, audit["root_height"])
 	require.Contains(t, readText(t, "balances.csv"), "index,balance\n0,999500\n1,1000500\n2,2000000\n3,0\n4,1000000\n")
 
-	runCommand(t, "cluster", "down", "--dir", directory)
-	requireFailure(t, "salvora cluster up", "bench", "--dir", directory, "--rate", "5")
-	requireFailure(t, "salvora cluster up", "audit", "--dir", directory)
+	clitest.RunCommand(t, "cluster", "down", "--dir", directory)
+	clitest.RequireFailure(t, "salvora cluster up", "bench", "--dir", directory, "--rate", "5")
+	clitest.RequireFailure(t, "salvora cluster up", "audit", "--dir", directory)
 }
 
 func TestCommittedTransfersSurviveTheCrashOfAllValidators(t *testing.T) {
 	c := startCluster(t)
 	var output bytes.Buffer
-	command := newCommand(t, "bench", "--dir", c.Directory, "--rate", "200", "--duration", "8s", "--validity", "100s", "--json")
+	command := clitest.NewCommand(t, "bench", "--dir", c.Directory, "--rate", "200", "--duration", "8s", "--validity", "100s", "--json")
 	command.Stdout = &output
 	progress, err := command.StderrPipe()
 	require.NoError(t, err)
@@ -80,7 +81,7 @@ func TestCommittedTransfersSurviveTheCrashOfAllValidators(t *testing.T) {
 		require.True(t, lines.Scan(), "bench ended before its first progress line")
 	}
 	require.NoError(t, c.Kill(c.ListLocal()...))
-	runCommand(t, "cluster", "up", "--dir", c.Directory)
+	clitest.RunCommand(t, "cluster", "up", "--dir", c.Directory)
 
 	errorOutput, err := io.ReadAll(progress)
 	require.NoError(t, err)
@@ -93,7 +94,7 @@ func TestCommittedTransfersSurviveTheCrashOfAllValidators(t *testing.T) {
 func TestDemoPassesAndCleansUp(t *testing.T) {
 	temporaryDirectory := t.TempDir()
 	t.Setenv("TMPDIR", temporaryDirectory)
-	report := runJSONCommand[map[string]any](t, "demo")
+	report := clitest.RunJSONCommand[map[string]any](t, "demo")
 	require.Equal(t, report["submitted"], report["settled"])
 	require.Positive(t, report["reshuffle_count"])
 	require.Positive(t, report["validator_cpu_seconds"])

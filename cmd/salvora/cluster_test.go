@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/cli/clitest"
 	"github.com/salvora/salvora/internal/cluster"
 )
 
@@ -51,7 +52,7 @@ func createCluster(t *testing.T, validatorCount int) *cluster.Cluster {
 }
 
 func getClusterStatus(t *testing.T, directory string) clusterStatus {
-	return runJSONCommand[clusterStatus](t, "cluster", "status", "--dir", directory)
+	return clitest.RunJSONCommand[clusterStatus](t, "cluster", "status", "--dir", directory)
 }
 
 func requireStopped(t *testing.T, directory string) {
@@ -65,7 +66,7 @@ func requireStopped(t *testing.T, directory string) {
 func TestClusterUpStatusDown(t *testing.T) {
 	t.Parallel()
 	directory := newClusterDirectory(t)
-	runCommand(t, "cluster", "up", "--dir", directory, "--validators", "8", "--committees", "2", "--accounts", "1000")
+	clitest.RunCommand(t, "cluster", "up", "--dir", directory, "--validators", "8", "--committees", "2", "--accounts", "1000")
 	first := getClusterStatus(t, directory)
 	require.NotNil(t, first.Epoch)
 	require.Positive(t, first.RootHeight)
@@ -85,8 +86,8 @@ func TestClusterUpStatusDown(t *testing.T) {
 
 	c, err := cluster.Open(directory)
 	require.NoError(t, err)
-	requireFailure(t, "locked by another process", "validator", "--config", filepath.Join(c.Validators[0].Directory, "config.toml"))
-	requireFailure(t, "its validator count is 8, not 9", "cluster", "up", "--dir", directory, "--validators", "9")
+	clitest.RequireFailure(t, "locked by another process", "validator", "--config", filepath.Join(c.Validators[0].Directory, "config.toml"))
+	clitest.RequireFailure(t, "its validator count is 8, not 9", "cluster", "up", "--dir", directory, "--validators", "9")
 
 	// A killed validator returns with an empty disk, and the others keep their processes.
 	cpuSeconds, err := c.GetCPUSeconds()
@@ -94,17 +95,17 @@ func TestClusterUpStatusDown(t *testing.T) {
 	require.Positive(t, cpuSeconds)
 	require.NoError(t, c.Kill(3))
 	require.NoError(t, os.RemoveAll(c.Validators[3].GetDataDirectory()))
-	second := runJSONCommand[clusterStatus](t, "cluster", "up", "--dir", directory)
+	second := clitest.RunJSONCommand[clusterStatus](t, "cluster", "up", "--dir", directory)
 	for index, validator := range second.Validators {
 		require.True(t, validator.Ready)
 		require.Equal(t, index != 3, validator.PID == first.Validators[index].PID)
 	}
 
 	require.NoError(t, c.Signal(syscall.SIGSTOP, 5))
-	runCommand(t, "cluster", "down", "--dir", directory)
+	clitest.RunCommand(t, "cluster", "down", "--dir", directory)
 	requireStopped(t, directory)
 
-	third := runJSONCommand[clusterStatus](t, "cluster", "up", "--dir", directory)
+	third := clitest.RunJSONCommand[clusterStatus](t, "cluster", "up", "--dir", directory)
 	require.Greater(t, third.RootHeight, second.RootHeight)
 	laterCPUSeconds, err := c.GetCPUSeconds()
 	require.NoError(t, err)
@@ -124,7 +125,7 @@ func TestClusterPartsDeriveOneNetwork(t *testing.T) {
 	var commands []*exec.Cmd
 	for _, hostIndex := range []string{"0", "1", "-1"} {
 		directory := newClusterDirectory(t)
-		command := newCommand(t, append(arguments, "--dir", directory, "--host-index", hostIndex)...)
+		command := clitest.NewCommand(t, append(arguments, "--dir", directory, "--host-index", hostIndex)...)
 		command.Stderr = t.Output()
 		require.NoError(t, command.Start())
 		directories, commands = append(directories, directory), append(commands, command)
@@ -152,14 +153,14 @@ func TestFailedClusterUpLeavesNothingRunning(t *testing.T) {
 		return listener != nil
 	}, 10*time.Second, 10*time.Millisecond)
 	defer listener.Close()
-	requireFailure(t, "peer_listen_address: listen tcp", "cluster", "up", "--dir", c.Directory)
+	clitest.RequireFailure(t, "peer_listen_address: listen tcp", "cluster", "up", "--dir", c.Directory)
 	requireStopped(t, c.Directory)
 }
 
 func TestInterruptedClusterUpLeavesNothingRunning(t *testing.T) {
 	t.Parallel()
 	directory := newClusterDirectory(t)
-	command := newCommand(t, "cluster", "up", "--dir", directory, "--validators", "2", "--committees", "1", "--accounts", "1", "--round", "1m")
+	command := clitest.NewCommand(t, "cluster", "up", "--dir", directory, "--validators", "2", "--committees", "1", "--accounts", "1", "--round", "1m")
 	progress, err := command.StderrPipe()
 	require.NoError(t, err)
 	require.NoError(t, command.Start())
@@ -180,7 +181,7 @@ func TestClusterDownIgnoresAReusedPID(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, unrelated.Start())
 	require.NoError(t, os.WriteFile(filepath.Join(c.Validators[0].Directory, "pid"), []byte(strconv.Itoa(unrelated.Process.Pid)), 0o600))
-	runCommand(t, "cluster", "down", "--dir", c.Directory)
+	clitest.RunCommand(t, "cluster", "down", "--dir", c.Directory)
 	require.NoError(t, input.Close())
 	require.NoError(t, unrelated.Wait())
 }
@@ -202,8 +203,8 @@ func TestClusterCommandsRefuseBadInput(t *testing.T) {
 		{up + "--hosts localhost --host-index 1 --genesis-time 1", "host index 1 is outside"},
 		{up + "--hosts localhost:1 --host-index 0 --genesis-time 1", "without a port"},
 	} {
-		requireFailure(t, test.expectedError, append(strings.Fields("cluster "+test.arguments), "--dir", directory)...)
+		clitest.RequireFailure(t, test.expectedError, append(strings.Fields("cluster "+test.arguments), "--dir", directory)...)
 		require.NoDirExists(t, directory)
 	}
-	requireFailure(t, "unknown command", "cluster", "start")
+	clitest.RequireFailure(t, "unknown command", "cluster", "start")
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/cli/clitest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -20,15 +21,15 @@ func TestOperatorAssemblesAndRunsANetwork(t *testing.T) {
 	// An unstarted cluster supplies free ports.
 	addresses := createCluster(t, 1).Genesis.Validators[0]
 
-	account := strings.TrimSpace(string(runCommand(t, "key", "generate", "--out", getPath("account.json"))))
-	registration := runCommand(t, "key", "validator", "--out", getPath("validator.json"),
+	account := strings.TrimSpace(string(clitest.RunCommand(t, "key", "generate", "--out", getPath("account.json"))))
+	registration := clitest.RunCommand(t, "key", "validator", "--out", getPath("validator.json"),
 		"--peer-address", addresses.PeerAddress, "--api-url", addresses.APIURL)
 	require.NoError(t, os.WriteFile(getPath("registration.json"), registration, 0o600))
 	arguments := []string{"genesis", "--out", getPath("network"), "--committees", "1", "--account", account + "=500", getPath("registration.json")}
-	requireFailure(t, "committees are too small", arguments...)
+	clitest.RequireFailure(t, "committees are too small", arguments...)
 	arguments = append(arguments, "--development")
-	require.Equal(t, "500", runJSONCommand[map[string]string](t, arguments...)["supply"])
-	requireFailure(t, "file exists", arguments...)
+	require.Equal(t, "500", clitest.RunJSONCommand[map[string]string](t, arguments...)["supply"])
+	clitest.RequireFailure(t, "file exists", arguments...)
 
 	require.NoError(t, os.WriteFile(getPath("config.toml"), fmt.Appendf(nil, `
 		genesis_file = "network/genesis.json"
@@ -38,25 +39,25 @@ func TestOperatorAssemblesAndRunsANetwork(t *testing.T) {
 		data_directory = "data"
 		peer_listen_address = %q
 		api_listen_address = %q`, addresses.PeerAddress, strings.TrimPrefix(addresses.APIURL, "http://")), 0o600))
-	validator := newCommand(t, "validator", "--config", getPath("config.toml"))
+	validator := clitest.NewCommand(t, "validator", "--config", getPath("config.toml"))
 	require.NoError(t, validator.Start())
 	t.Cleanup(func() { _ = validator.Process.Kill() })
-	runCommand(t, "cluster", "up", "--dir", getPath("network"), "--timeout", "1m") // Starts nothing, and waits.
+	clitest.RunCommand(t, "cluster", "up", "--dir", getPath("network"), "--timeout", "1m") // Starts nothing, and waits.
 	require.NoError(t, validator.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, validator.Wait())
 
 	require.NoError(t, os.RemoveAll(getPath("network")))
-	runCommand(t, arguments...)
-	requireFailure(t, "holds data of network", "validator", "--config", getPath("config.toml"))
+	clitest.RunCommand(t, arguments...)
+	clitest.RequireFailure(t, "holds data of network", "validator", "--config", getPath("config.toml"))
 }
 
 func TestKeyCommands(t *testing.T) {
 	t.Parallel()
 	path := filepath.Join(t.TempDir(), "key.json")
-	requireFailure(t, `peer address is "localhost"`, "key", "validator", "--out", path, "--peer-address", "localhost")
-	requireFailure(t, `API URL is "localhost:80"`, "key", "validator", "--out", path, "--api-url", "localhost:80")
+	clitest.RequireFailure(t, `peer address is "localhost"`, "key", "validator", "--out", path, "--peer-address", "localhost")
+	clitest.RequireFailure(t, `API URL is "localhost:80"`, "key", "validator", "--out", path, "--api-url", "localhost:80")
 	expected := map[string]protocol.Address{"address": protocol.DeriveDevelopmentKey(7).Public()}
-	require.Equal(t, expected, runJSONCommand[map[string]protocol.Address](t, "key", "development", "--index", "7", "--out", path))
-	requireFailure(t, "file exists", "key", "generate", "--out", path)
-	require.Equal(t, expected, runJSONCommand[map[string]protocol.Address](t, "key", "show", path))
+	require.Equal(t, expected, clitest.RunJSONCommand[map[string]protocol.Address](t, "key", "development", "--index", "7", "--out", path))
+	clitest.RequireFailure(t, "file exists", "key", "generate", "--out", path)
+	require.Equal(t, expected, clitest.RunJSONCommand[map[string]protocol.Address](t, "key", "show", path))
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/cli/clitest"
 	"github.com/salvora/salvora/internal/cluster"
 	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/protocol"
@@ -44,14 +45,14 @@ func postJSON(t *testing.T, apiURL, method string, request any) (answer map[stri
 // address, and the arguments of a payment of 250 units to it.
 func preparePayment(t *testing.T, c *cluster.Cluster) (payee string, arguments []string) {
 	t.Chdir(t.TempDir())
-	runCommand(t, "key", "development", "--index", "0", "--out", "payer.json")
-	payee = strings.TrimSpace(string(runCommand(t, "key", "generate", "--out", "payee.json")))
+	clitest.RunCommand(t, "key", "development", "--index", "0", "--out", "payer.json")
+	payee = strings.TrimSpace(string(clitest.RunCommand(t, "key", "generate", "--out", "payee.json")))
 	return payee, []string{"pay", "--dir", c.Directory, "--key", "payer.json", "--to", payee, "--amount", "250"}
 }
 
 func requireBalance(t *testing.T, c *cluster.Cluster, address, expected string) {
 	t.Helper()
-	require.Equal(t, expected+"\n", string(runCommand(t, "balance", "--dir", c.Directory, address)))
+	require.Equal(t, expected+"\n", string(clitest.RunCommand(t, "balance", "--dir", c.Directory, address)))
 }
 
 func TestPayments(t *testing.T) {
@@ -68,7 +69,7 @@ func TestPayments(t *testing.T) {
 
 func testPayAndRead(t *testing.T, c *cluster.Cluster) {
 	payee, arguments := preparePayment(t, c)
-	result := runJSONCommand[paymentResult](t, arguments...)
+	result := clitest.RunJSONCommand[paymentResult](t, arguments...)
 	require.Equal(t, "settled", result.Status)
 	requireBalance(t, c, payee, "250")
 	for _, validator := range c.Validators {
@@ -76,9 +77,9 @@ func testPayAndRead(t *testing.T, c *cluster.Cluster) {
 		require.Equal(t, "250", answer["balance"], "answer: %v", answer)
 	}
 	remote := []string{"--genesis", filepath.Join(c.Directory, "genesis.json"), "--url", c.Validators[3].APIURL}
-	balance := runJSONCommand[map[string]any](t, append([]string{"balance", payee, "--after", strings.Join(result.Tokens, ",")}, remote...)...)
+	balance := clitest.RunJSONCommand[map[string]any](t, append([]string{"balance", payee, "--after", strings.Join(result.Tokens, ",")}, remote...)...)
 	require.Subset(t, balance, map[string]any{"balance": "250", "exists": true})
-	status := runJSONCommand[map[string]any](t, append([]string{"status", "--validators"}, remote...)...)
+	status := clitest.RunJSONCommand[map[string]any](t, append([]string{"status", "--validators"}, remote...)...)
 	require.Equal(t, 3.0, status["validator"])
 	require.Len(t, status["validators"], len(c.Validators))
 }
@@ -100,7 +101,7 @@ func testRetryPaysOnce(t *testing.T, c *cluster.Cluster) {
 	readOnlyNode.Start()
 	defer readOnlyNode.Close()
 
-	output, err := newCommand(t, append(arguments, "--url", readOnlyNode.URL, "--timeout", "3s", "--json")...).Output()
+	output, err := clitest.NewCommand(t, append(arguments, "--url", readOnlyNode.URL, "--timeout", "3s", "--json")...).Output()
 	require.EqualError(t, err, "exit status 3")
 	var first paymentResult
 	require.NoError(t, json.Unmarshal(output, &first))
@@ -108,14 +109,14 @@ func testRetryPaysOnce(t *testing.T, c *cluster.Cluster) {
 
 	unresolvedRecord := readText(t, "payment.json")
 	for attempt := range 3 {
-		retry := runJSONCommand[paymentResult](t, arguments...)
+		retry := clitest.RunJSONCommand[paymentResult](t, arguments...)
 		require.Equal(t, paymentResult{Status: "settled", IsFinal: true, ID: first.ID, Tokens: retry.Tokens}, retry)
 		if attempt == 0 { // As if the command had crashed before it recorded the outcome.
 			require.NoError(t, os.WriteFile("payment.json", []byte(unresolvedRecord), 0o600))
 		}
 	}
-	require.EqualError(t, newCommand(t, append(arguments, "--dir", "missing")...).Run(), "exit status 3")
-	requireFailure(t, "another network, payer, payee, amount or reference", append(arguments, "--amount", "251")...)
+	require.EqualError(t, clitest.NewCommand(t, append(arguments, "--dir", "missing")...).Run(), "exit status 3")
+	clitest.RequireFailure(t, "another network, payer, payee, amount or reference", append(arguments, "--amount", "251")...)
 	requireBalance(t, c, payee, "250")
 }
 
@@ -132,7 +133,7 @@ func testBadPayArguments(t *testing.T, c *cluster.Cluster) {
 		"invalid read token":    {"--after", "t1.5"},
 		"--record is empty":     {"--record", ""},
 	} {
-		requireFailure(t, expectedError, append(arguments, override...)...)
+		clitest.RequireFailure(t, expectedError, append(arguments, override...)...)
 	}
 	requireBalance(t, c, payee, "0")
 }

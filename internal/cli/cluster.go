@@ -15,7 +15,7 @@ import (
 )
 
 func newClusterCommand() *cobra.Command {
-	return newCommandGroup("cluster", "Run a development cluster in the background",
+	return NewCommandGroup("cluster", "Run a development cluster in the background",
 		newClusterUpCommand(), newClusterStatusCommand(), newClusterDownCommand())
 }
 
@@ -30,8 +30,8 @@ func newClusterSubcommand(use, summary string, run func(command *cobra.Command, 
 		RunE:  func(command *cobra.Command, _ []string) error { return run(command, directory, asJSON) },
 	}
 	command.Flags().StringVar(&directory, "dir", "", "cluster `directory`")
-	requireFlags(command, "dir")
-	addJSONFlag(command, &asJSON)
+	RequireFlags(command, "dir")
+	AddJSONFlag(command, &asJSON)
 	return command
 }
 
@@ -130,7 +130,7 @@ func printClusterStatus(command *cobra.Command, c *cluster.Cluster, asJSON bool)
 		return err
 	}
 	if asJSON {
-		return printJSON(command, status)
+		return PrintJSON(command, status)
 	}
 	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "Epoch %d, root height %d\nINDEX\tPID\tCOMMITTEE\tAPI\tSTATE\n", status.Epoch, status.RootHeight)

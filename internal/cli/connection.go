@@ -54,7 +54,7 @@ func (c *connection) newCommand(use, summary string, timeout time.Duration, run 
 	flags.StringVar(&c.genesisPath, "genesis", "", "genesis `file` of the network, instead of --dir")
 	flags.StringSliceVar(&c.urls, "url", nil, "API `URLs` of the only nodes to contact (default: those in the genesis)")
 	flags.DurationVar(&c.timeout, "timeout", timeout, "time after which the command stops waiting")
-	addJSONFlag(command, &c.asJSON)
+	AddJSONFlag(command, &c.asJSON)
 	command.MarkFlagsOneRequired("dir", "genesis")
 	command.MarkFlagsMutuallyExclusive("dir", "genesis")
 	return command
@@ -96,7 +96,7 @@ func (c *connection) getTokens(ctx context.Context) []protocol.Token {
 // PrintResult writes result to the command's standard output, as JSON or as text.
 func PrintResult(command *cobra.Command, result interface{ WriteText(io.Writer) error }, asJSON bool) error {
 	if asJSON {
-		return printJSON(command, result)
+		return PrintJSON(command, result)
 	}
 	return result.WriteText(command.OutOrStdout())
 }

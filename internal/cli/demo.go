@@ -25,6 +25,6 @@ func newDemoCommand() *cobra.Command {
 			return printBenchReport(command, report, asJSON)
 		},
 	}
-	addJSONFlag(command, &asJSON)
+	AddJSONFlag(command, &asJSON)
 	return command
 }

@@ -50,7 +50,7 @@ func newGenesisCommand() *cobra.Command {
 				return err
 			}
 			if asJSON {
-				return printJSON(command, map[string]any{"network": created.NetworkID(), "supply": created.Supply})
+				return PrintJSON(command, map[string]any{"network": created.NetworkID(), "supply": created.Supply})
 			}
 			_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote network %s with a supply of %s to %s\n", created.NetworkID(), created.Supply, outputDirectory)
 			return err
@@ -71,8 +71,8 @@ func newGenesisCommand() *cobra.Command {
 		accounts = append(accounts, protocol.Payment{Payee: address, Amount: amount})
 		return cmp.Or(addressErr, amountErr)
 	})
-	addJSONFlag(command, &asJSON)
-	requireFlags(command, "out", "committees", "account")
+	AddJSONFlag(command, &asJSON)
+	RequireFlags(command, "out", "committees", "account")
 	return command
 }
 

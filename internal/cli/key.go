@@ -16,9 +16,9 @@ func newKeyCommand() *cobra.Command {
 	development := newAccountKeyCommand("development --index I --out FILE", "Write the publicly known key of a development account",
 		func() *crypto.SigningKey { return protocol.DeriveDevelopmentKey(index) })
 	development.Flags().Uint64Var(&index, "index", 0, "development account index")
-	requireFlags(development, "index")
+	RequireFlags(development, "index")
 
-	return newCommandGroup("key", "Create and inspect key files",
+	return NewCommandGroup("key", "Create and inspect key files",
 		newAccountKeyCommand("generate --out FILE", "Write a new random account key", keys.GenerateAccount),
 		development, newValidatorKeyCommand(), newShowKeyCommand())
 }
@@ -39,7 +39,7 @@ func newAccountKeyCommand(use, summary string, createKey func() *crypto.SigningK
 		},
 	}
 	addKeyOutputFlag(command, &path)
-	addJSONFlag(command, &asJSON)
+	AddJSONFlag(command, &asJSON)
 	return command
 }
 
@@ -58,7 +58,7 @@ func newValidatorKeyCommand() *cobra.Command {
 			if err := keys.WriteValidator(path, secrets); err != nil {
 				return err
 			}
-			return printJSON(command, info)
+			return PrintJSON(command, info)
 		},
 	}
 	addKeyOutputFlag(command, &path)
@@ -81,18 +81,18 @@ func newShowKeyCommand() *cobra.Command {
 			return printAddress(command, key.Public(), asJSON)
 		},
 	}
-	addJSONFlag(command, &asJSON)
+	AddJSONFlag(command, &asJSON)
 	return command
 }
 
 func addKeyOutputFlag(command *cobra.Command, path *string) {
 	command.Flags().StringVar(path, "out", "", "key `file` to create; it must not exist")
-	requireFlags(command, "out")
+	RequireFlags(command, "out")
 }
 
 func printAddress(command *cobra.Command, address protocol.Address, asJSON bool) error {
 	if asJSON {
-		return printJSON(command, map[string]any{"address": address})
+		return PrintJSON(command, map[string]any{"address": address})
 	}
 	_, err := fmt.Fprintln(command.OutOrStdout(), address)
 	return err

@@ -52,7 +52,7 @@ is unknown: repeat the command with the --record that it names, which cannot pay
 	flags.StringVar(&f.amount, "amount", "", "`units` to pay, as a decimal integer")
 	flags.StringVar(&f.reference, "reference", "", fmt.Sprintf("`text` of up to %d bytes that travels with the payment", protocol.MaxReferenceSize))
 	flags.StringVar(&f.recordPath, "record", "", "`file` that keeps the transfer and its outcome; commands with the same file pay at most once")
-	requireFlags(command, "key", "to", "amount")
+	RequireFlags(command, "key", "to", "amount")
 	return command
 }
 

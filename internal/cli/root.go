@@ -21,7 +21,7 @@ const exitCodeOutcomeUnknown = 3
 
 // NewRootCommand returns the salvora command with all its subcommands.
 func NewRootCommand() *cobra.Command {
-	return newCommandGroup(
+	return NewCommandGroup(
 		"salvora", "A sharded payments ledger with reputation-balanced committees",
 		newClusterCommand(), newGenesisCommand(), newKeyCommand(), NewValidatorCommand(&node.Options{}),
 		newAuditCommand(), newBalanceCommand(), newBenchCommand(), newDemoCommand(), newPayCommand(), newStatusCommand(),
@@ -46,9 +46,9 @@ func Execute(command *cobra.Command) int {
 	return 0
 }
 
-// newCommandGroup returns a command that only holds subcommands. It is runnable because cobra
+// NewCommandGroup returns a command that only holds subcommands. It is runnable because cobra
 // otherwise exits with code 0 for an unknown subcommand.
-func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+func NewCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
 	group := &cobra.Command{
 		Use:          name,
 		Short:        summary,
@@ -60,8 +60,8 @@ func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra
 	return group
 }
 
-// requireFlags marks flags of command as mandatory.
-func requireFlags(command *cobra.Command, names ...string) {
+// RequireFlags marks flags of command as mandatory.
+func RequireFlags(command *cobra.Command, names ...string) {
 	for _, name := range names {
 		if err := command.MarkFlagRequired(name); err != nil {
 			panic(err)
@@ -69,13 +69,13 @@ func requireFlags(command *cobra.Command, names ...string) {
 	}
 }
 
-// addJSONFlag adds --json to command.
-func addJSONFlag(command *cobra.Command, enabled *bool) {
+// AddJSONFlag adds --json to command.
+func AddJSONFlag(command *cobra.Command, enabled *bool) {
 	command.Flags().BoolVar(enabled, "json", false, "print one JSON object")
 }
 
-// printJSON writes value to the command's standard output as one JSON object.
-func printJSON(command *cobra.Command, value any) error {
+// PrintJSON writes value to the command's standard output as one JSON object.
+func PrintJSON(command *cobra.Command, value any) error {
 	encoder := json.NewEncoder(command.OutOrStdout())
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(value)

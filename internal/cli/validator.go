@@ -23,6 +23,6 @@ func NewValidatorCommand(options *node.Options) *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&configPath, "config", "", "TOML configuration `file`")
-	requireFlags(command, "config")
+	RequireFlags(command, "config")
 	return command
 }

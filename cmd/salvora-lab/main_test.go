@@ -1,0 +1,9 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/salvora/salvora/internal/cli/clitest"
+)
+
+func TestMain(m *testing.M) { clitest.RunTestsOrMain(m, main) }

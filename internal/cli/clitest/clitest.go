@@ -1,0 +1,58 @@
+// Package clitest runs a test binary as the program that it tests.
+package clitest
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// runMainVariable makes the test binary act as the program. The validators that it starts inherit it.
+const runMainVariable = "SALVORA_TEST_RUN_MAIN"
+
+// RunTestsOrMain is the body of TestMain. In a process from NewCommand it calls main, which must exit.
+func RunTestsOrMain(m *testing.M, main func()) {
+	if os.Getenv(runMainVariable) != "" {
+		main()
+	}
+	m.Run()
+}
+
+// NewCommand returns an unstarted command that runs the program.
+func NewCommand(t *testing.T, arguments ...string) *exec.Cmd {
+	executable, err := os.Executable()
+	require.NoError(t, err)
+	command := exec.Command(executable, arguments...)
+	command.Env = append(os.Environ(), runMainVariable+"=1")
+	return command
+}
+
+// RunCommand runs the program, requires success, and returns its standard output.
+func RunCommand(t *testing.T, arguments ...string) []byte {
+	t.Helper()
+	var errorOutput bytes.Buffer
+	command := NewCommand(t, arguments...)
+	command.Stderr = &errorOutput
+	output, err := command.Output()
+	require.NoError(t, err, "command %q: %s", arguments, &errorOutput)
+	return output
+}
+
+// RunJSONCommand runs the program with --json and decodes its output.
+func RunJSONCommand[T any](t *testing.T, arguments ...string) (result T) {
+	t.Helper()
+	require.NoError(t, json.Unmarshal(RunCommand(t, append(arguments, "--json")...), &result))
+	return result
+}
+
+// RequireFailure runs the program, and requires exit code 1 and expectedError in its output.
+func RequireFailure(t *testing.T, expectedError string, arguments ...string) {
+	t.Helper()
+	output, err := NewCommand(t, arguments...).CombinedOutput()
+	require.EqualError(t, err, "exit status 1", "command %q: %s", arguments, output)
+	require.Contains(t, string(output), expectedError)
+}
