@@ -166,6 +166,9 @@ func (l *leader) buildBlock(parent *ledger.State, isClosing bool) *ledger.Execut
 func (l *leader) proposeBlock(parent *protocol.ShardHeader, execution *ledger.Execution) {
 	header := &execution.Block.Header
 	reference := header.Reference()
+	if l.tip == nil {
+		l.Loop.Logger().Info("leading a term", "shard", header.Shard, "term", header.Term, "height", header.Height)
+	}
 	l.tip, l.lastProposed = execution.State, l.Loop.Elapsed()
 	own := &ownBlock{
 		proposal:  &Proposal{Block: execution.Block, Signature: l.Identity.Sign(l.network.ShardProposalMessage(reference))},

@@ -43,12 +43,8 @@ func newScenarioCommand() *cobra.Command {
 
 func runScenario(command *cobra.Command, definition *scenario.Scenario, directory string, isJSON bool) error {
 	report, err := scenario.Run(command.Context(), definition, directory, command.ErrOrStderr())
-	switch {
-	case err != nil:
-	case isJSON:
-		err = cli.PrintJSON(command, report)
-	default:
-		err = report.WriteText(command.OutOrStdout())
+	if err == nil {
+		err = cli.PrintResult(command, report, isJSON)
 	}
 	if err == nil && !report.Passed {
 		err = fmt.Errorf("the scenario failed with %d violations", len(report.Violations))

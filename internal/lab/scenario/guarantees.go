@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/salvora/salvora/internal/audit"
+	"github.com/salvora/salvora/internal/lab/blockrecord"
 	"github.com/salvora/salvora/internal/lab/checker"
 )
 
@@ -27,13 +28,9 @@ func (r *runner) checkGuarantees(ctx context.Context, report *Report, history io
 			}
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, finishTimeout)
-	defer cancel()
-	for shard, follower := range r.followers {
-		if err := follower.FetchBlocks(ctx, newestAudit.Heights[shard]); err != nil {
-			return err
-		}
-		input.Blocks = append(input.Blocks, follower.Blocks...)
+	var err error
+	if input.Blocks, err = blockrecord.FinishDownloads(ctx, r.followers, convertIntegers[uint64](newestAudit.Heights), finishTimeout); err != nil {
+		return err
 	}
 
 	if _, err := history.Seek(0, io.SeekStart); err != nil {

@@ -78,6 +78,8 @@ func (f *FaultResult) String() string {
 	}
 	if f.Audit != nil {
 		text += fmt.Sprintf(" at root height %d: sum %v, supply %v", f.Audit.RootHeight, f.Audit.BalanceSum, f.Audit.Supply)
+	} else if f.Action == ActionAudit {
+		text += " did not finish"
 	}
 	return text
 }

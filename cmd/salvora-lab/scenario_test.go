@@ -1,0 +1,73 @@
+package main
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/cli/clitest"
+	"github.com/salvora/salvora/internal/cluster"
+	"github.com/salvora/salvora/internal/lab/scenario"
+)
+
+// writeScenario returns the arguments that run text on 8 validators, and the cluster's directory.
+func writeScenario(t *testing.T, text string) (arguments []string, directory string) {
+	directory = t.TempDir()
+	path := filepath.Join(directory, "scenario.toml")
+	text += "\n" + `cluster = { validators = 8, committees = 2, accounts = 100, epoch = "4s" }`
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o644))
+	return []string{"scenario", path, "--dir", directory}, directory
+}
+
+func TestScenarioKeepsGuaranteesUnderEveryFault(t *testing.T) {
+	t.Parallel()
+	arguments, directory := writeScenario(t, `
+workload = { rate = 50, duration = "8s" }
+faults = [
+  { at = "0s", action = "backup", targets = { indices = [1] } },
+  { at = "0s", action = "partition", targets = { share = 0.5 } },
+  { at = "2s", action = "heal" },
+  { at = "4s", action = "pause", targets = { role = "root-leader" } },
+  { at = "4.5s", action = "heal" },
+  { at = "5s", action = "rollback" },
+  { at = "5s", action = "wipe", targets = { indices = [1] } },
+  { at = "6s", action = "kill", targets = { role = "all" } },
+  { at = "6s", action = "restart" },
+  { at = "6s", action = "audit" },
+]`)
+	report := clitest.RunJSONCommand[scenario.Report](t, arguments...)
+	require.True(t, report.Passed)
+	require.Empty(t, report.Violations)
+	require.Equal(t, 400, report.Settled)
+	require.Equal(t, 400, report.Checker.TransferCount)
+	require.Equal(t, 3, report.Checker.AuditCount)
+	require.Len(t, report.Faults[8].Targets, 8)
+
+	stopped, err := cluster.Open(directory)
+	require.NoError(t, err)
+	require.ErrorContains(t, stopped.CheckRunning(), "no validator")
+}
+
+func TestScenarioFailsWhenPartitionExceedsLimit(t *testing.T) {
+	t.Parallel()
+	arguments, _ := writeScenario(t, `
+workload = { rate = 50, duration = "5s" }
+faults = [{ action = "partition", targets = { share = 0.5 } }, { at = "5s", action = "heal" }]
+limits.latency = [{ settle_p99 = "3s" }]`)
+	output, err := clitest.NewCommand(t, append(arguments, "--json")...).Output()
+	require.EqualError(t, err, "exit status 1")
+	var report scenario.Report
+	require.NoError(t, json.Unmarshal(output, &report))
+	require.False(t, report.Passed)
+	require.Len(t, report.Violations, 1)
+	require.Contains(t, report.Violations[0], "limits.latency[0].settle_p99 is 3s")
+}
+
+func TestInvalidScenarioCreatesNoCluster(t *testing.T) {
+	arguments, directory := writeScenario(t, `workload = { rate = 50, length = "5s" }`)
+	clitest.RequireFailure(t, `line 1: unknown key "length"`, arguments...)
+	require.NoDirExists(t, filepath.Join(directory, "validators"))
+}
