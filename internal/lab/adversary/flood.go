@@ -121,7 +121,7 @@ func (i *interceptor) listValidRequests(record *rootchain.ShardRecord) []host.Me
 		newQuery(query.Request{Operation: query.OperationChunk, Height: head.Height}),
 		newQuery(query.Request{Operation: query.OperationBlocks, Height: record.Checkpoints[0].Height + 1}),
 		newQuery(query.Request{Operation: query.OperationBalance, MinHeight: head.Height + inventedHeightOffset}),
-		newQuery(query.Request{Operation: query.OperationSubmit, Transfers: i.listUnsignedTransfers()}),
+		newQuery(query.Request{Operation: query.OperationSubmit, Transfers: i.listForgedTransfers()}),
 	}
 }
 
@@ -134,20 +134,25 @@ func (i *interceptor) listInvalidRequests(record *rootchain.ShardRecord) []host.
 	}
 	return []host.Message{
 		&simplex.Certificates{Epoch: root.Epoch, Certificates: []*simplex.Certificate{{Statement: statement, Votes: votes}}},
-		&mempool.Forward{Shard: record.Head.Shard, Transfers: i.listUnsignedTransfers()},
+		&mempool.Forward{Shard: record.Head.Shard, Transfers: i.listForgedTransfers()},
 	}
 }
 
-// listUnsignedTransfers returns payments from funded accounts, signed with the validator's own key.
-func (i *interceptor) listUnsignedTransfers() []*protocol.Transfer {
+func (i *interceptor) listForgedTransfers() []*protocol.Transfer {
+	return slices.Repeat([]*protocol.Transfer{newForgedTransfer(i.config.Genesis, i.network, i.Now(), i.Random())}, floodBatchSize)
+}
+
+// newForgedTransfer returns a payment from a funded account that its payee has signed.
+func newForgedTransfer(genesis *protocol.Genesis, network protocol.NetworkID, now protocol.Timestamp, random *rand.Rand) *protocol.Transfer {
+	payee := protocol.DeriveDevelopmentKey(random.Uint64())
 	transfer := &protocol.Transfer{
-		Network:    i.network,
-		Payer:      protocol.DeriveDevelopmentKey(i.Random().Uint64N(max(i.config.Genesis.DevelopmentAccountCount, 1))).Public(),
-		ValidUntil: i.Now().Add(query.MaxTimeout),
-		Payments:   []protocol.Payment{{Payee: i.config.Keys.Identity.Public(), Amount: forgedAmount}},
+		Network:    network,
+		Payer:      protocol.DeriveDevelopmentKey(random.Uint64N(max(genesis.DevelopmentAccountCount, 1))).Public(),
+		ValidUntil: now.Add(protocol.MaxValidity / 2),
+		Payments:   []protocol.Payment{{Payee: payee.Public(), Amount: forgedAmount}},
 	}
-	transfer.Sign(i.config.Keys.Identity)
-	return slices.Repeat([]*protocol.Transfer{transfer}, floodBatchSize)
+	transfer.Sign(payee)
+	return transfer
 }
 
 // sendOversizedMessages sends the leaders messages at the size limit: malformed ones of a random kind,
@@ -162,7 +167,7 @@ func sendOversizedMessages(i *interceptor) {
 		messages := []host.Message{
 			rawMessage{requests[i.Random().IntN(len(requests))].Kind(), getPadding()},
 			&shard.Proposal{Block: early},
-			&mempool.Forward{Shard: record.Head.Shard, Transfers: slices.Repeat(i.listUnsignedTransfers(), mempool.MaxForwardTransfers)},
+			&mempool.Forward{Shard: record.Head.Shard, Transfers: slices.Repeat(i.listForgedTransfers(), mempool.MaxForwardTransfers)},
 		}
 		i.transmitMessage(messages[i.Random().IntN(len(messages))], targets...)
 	})

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/salvora/salvora/internal/lab/adversary"
 	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
@@ -18,6 +19,7 @@ type Attackers struct {
 	Committee  *int           `toml:"committee"` // that holds all of them in StartEpoch; default: any
 	Behaviors  []string       `toml:"behaviors"`
 	StartEpoch protocol.Epoch `toml:"start_epoch"`
+	FloodRate  int            `toml:"flood_rate"` // messages per second of each flooding behavior
 }
 
 func (a *Attackers) validate(shape *Cluster) error {
@@ -27,6 +29,8 @@ func (a *Attackers) validate(shape *Cluster) error {
 	errs := []error{
 		checkRange("attackers.count", a.Count, 1, shape.ValidatorCount-1),
 		checkOptionalRange("attackers.committee", a.Committee, 0, shape.CommitteeCount-1),
+		checkRange("attackers.flood_rate", a.FloodRate, 0, maxRate),
+		adversary.ValidateBehaviors(a.Behaviors),
 	}
 	if len(a.Behaviors) == 0 {
 		errs = append(errs, errors.New("attackers.behaviors is empty"))
@@ -86,5 +90,6 @@ func (a *Attackers) formatArguments(colluders []int) []string {
 		"--behaviors", strings.Join(a.Behaviors, ","),
 		"--start-epoch", strconv.FormatUint(uint64(a.StartEpoch), 10),
 		"--colluders", strings.Join(ids, ","),
+		"--flood-rate", strconv.Itoa(a.FloodRate),
 	}
 }

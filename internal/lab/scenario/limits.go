@@ -20,6 +20,7 @@ type Limits struct {
 	MinReshuffles          int            `toml:"min_reshuffles"`
 	MaxExpired             *int           `toml:"max_expired"`
 	MinTrust               int            `toml:"min_trust"`
+	MaxMemoryMiB           int            `toml:"max_memory_mib"`
 	MinCapacityCorrelation float64        `toml:"min_capacity_correlation"`
 	Latency                []LatencyLimit `toml:"latency"`
 }
@@ -35,6 +36,7 @@ type LatencyLimit struct {
 func (l *Limits) validate(s *Scenario) error {
 	errs := []error{
 		checkRange("limits.min_reshuffles", l.MinReshuffles, 0, math.MaxInt32),
+		checkRange("limits.max_memory_mib", l.MaxMemoryMiB, 0, math.MaxInt32),
 		checkRange("limits.min_trust", l.MinTrust, 0, int(reputation.MaxTrust)),
 		checkRange("limits.min_capacity_correlation", l.MinCapacityCorrelation, 0, 1),
 		checkOptionalRange("limits.max_expired", l.MaxExpired, 0, math.MaxInt32),
@@ -59,6 +61,9 @@ func (l *Limits) checkReport(report *Report, schedule bench.Schedule) {
 	}
 	if l.MaxExpired != nil && report.Expired > *l.MaxExpired {
 		report.addViolation("limits.max_expired is %d, but %d transfers expired", *l.MaxExpired, report.Expired)
+	}
+	if report.PeakMemoryMiB > l.MaxMemoryMiB {
+		report.addViolation("limits.max_memory_mib is %d, but an honest validator used %d", l.MaxMemoryMiB, report.PeakMemoryMiB)
 	}
 	for index := range report.Faults {
 		fault := &report.Faults[index]

@@ -8,6 +8,7 @@ import (
 
 	"github.com/salvora/salvora/internal/audit"
 	"github.com/salvora/salvora/internal/bench"
+	"github.com/salvora/salvora/internal/lab/adversary"
 	"github.com/salvora/salvora/internal/lab/checker"
 )
 
@@ -20,7 +21,9 @@ type Report struct {
 	Checker   *checker.Report `json:"checker"` // nil if its input was incomplete
 	Attackers []int           `json:"attackers,omitempty"`
 	// AttackerSeats holds, for each observed epoch, the number of attackers in each committee.
-	AttackerSeats map[uint64][]int `json:"attacker_seats,omitempty"`
+	AttackerSeats map[uint64][]int              `json:"attacker_seats,omitempty"`
+	ClientFlood   []adversary.ClientFloodResult `json:"client_flood,omitempty"` // by validator
+	PeakMemoryMiB int                           `json:"peak_memory_mib,omitzero"`
 }
 
 // FaultResult describes one applied Fault.
@@ -56,6 +59,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	for index, result := range r.Latency {
 		fmt.Fprintf(&text, "limits.latency[%d]: worst committee's p99 is %s over %d payments\n",
 			index, convertMillis(result.WorstCommitteeSettleP99Millis), result.Submitted)
+	}
+	if r.PeakMemoryMiB > 0 {
+		fmt.Fprintf(&text, "Peak memory of an honest validator: %d MiB\n", r.PeakMemoryMiB)
 	}
 	if c := r.Checker; c != nil {
 		fmt.Fprintf(&text, "Checked %d blocks, %d transfers, %d reads, %d audits and %d epochs\n",

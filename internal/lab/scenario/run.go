@@ -143,6 +143,10 @@ func (r *runner) runLoad(ctx context.Context, history io.Writer) (report *Report
 		OnStart: func() {
 			t := &timeline{faults: r.scenario.Faults, loadStart: time.Now(), random: r.random, injector: r.injector, monitor: r.monitor}
 			faults.Go(func() { report.Faults = t.runFaults(ctx) })
+			faults.Go(func() { report.PeakMemoryMiB = r.measurePeakMemory(ctx) })
+			faults.Go(func() {
+				report.ClientFlood = r.scenario.ClientFlood.floodValidators(ctx, r.cluster.Genesis, r.scenario.Workload.Duration.Duration)
+			})
 		},
 	})
 	if err != nil {

@@ -30,12 +30,13 @@ const defaultReadRate = 20
 
 // Scenario is the content of a scenario file.
 type Scenario struct {
-	Seed      uint64     `toml:"seed"` // of the keys, the workload and the selectors
-	Cluster   Cluster    `toml:"cluster"`
-	Workload  Workload   `toml:"workload"`
-	Attackers *Attackers `toml:"attackers"`
-	Faults    []Fault    `toml:"faults"`
-	Limits    Limits     `toml:"limits"`
+	Seed        uint64       `toml:"seed"` // of the keys, the workload and the selectors
+	Cluster     Cluster      `toml:"cluster"`
+	Workload    Workload     `toml:"workload"`
+	Attackers   *Attackers   `toml:"attackers"`
+	ClientFlood *ClientFlood `toml:"client_flood"`
+	Faults      []Fault      `toml:"faults"`
+	Limits      Limits       `toml:"limits"`
 }
 
 // Cluster describes the network. Shape supplies the defaults of the three fields after it.
@@ -94,7 +95,7 @@ func parseScenario(data []byte) (*Scenario, error) {
 	if err := errors.Join(s.Cluster.resolveShape(), s.Workload.validate()); err != nil {
 		return nil, err
 	}
-	return s, errors.Join(s.Attackers.validate(&s.Cluster), validateFaults(s), s.Limits.validate(s))
+	return s, errors.Join(s.Attackers.validate(&s.Cluster), s.ClientFlood.validate(&s.Cluster), validateFaults(s), s.Limits.validate(s))
 }
 
 // resolveShape fills in the defaults of Shape, and validates the result.
