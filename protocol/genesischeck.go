@@ -17,16 +17,13 @@ func (g *Genesis) Validate() error {
 		return fmt.Errorf("genesis version is %d, expected %d", g.Version, GenesisVersion)
 	}
 	parameters, validatorCount := g.Parameters, len(g.Validators)
-	if err := parameters.Validate(); err != nil {
+	if err := parameters.ValidateFor(validatorCount); err != nil {
 		return err
 	}
 	if len(g.Shards) != parameters.ShardCount {
 		return fmt.Errorf("%d shard states for a shard count of %d", len(g.Shards), parameters.ShardCount)
 	}
-	maxValidatorCount := min(MaxValidators, parameters.ShardCount*MaxCommitteeSize)
 	err := errors.Join(
-		checkRange("validator count", validatorCount, parameters.ShardCount, maxValidatorCount),
-		checkRange("root size", parameters.RootSize, 1, validatorCount),
 		checkRange("development account count", g.DevelopmentAccountCount, 0, uint64(g.Supply/DevelopmentBalance)),
 		checkValidators(g.Validators),
 		g.Beacon.validate(validatorCount),

@@ -116,6 +116,16 @@ func (p Parameters) Validate() error {
 	return errors.Join(errs...)
 }
 
+// ValidateFor is Validate, and also checks that validatorCount validators can fill the committees.
+func (p Parameters) ValidateFor(validatorCount int) error {
+	return cmp.Or(
+		checkRange("validator count", validatorCount, 1, MaxValidators),
+		p.Validate(),
+		checkRange("validator count", validatorCount, p.ShardCount, p.ShardCount*MaxCommitteeSize),
+		checkRange("root size", p.RootSize, 1, validatorCount),
+	)
+}
+
 func checkRange[T cmp.Ordered](name string, value, minimum, maximum T) error {
 	if value < minimum || value > maximum {
 		return fmt.Errorf("%s %v is outside the range [%v, %v]", name, value, minimum, maximum)

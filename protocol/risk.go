@@ -7,40 +7,77 @@ const (
 	MaxEpochRisk = 1e-9
 	// RootEligiblePercent is the smallest share of validators from which the root is drawn (S15).
 	RootEligiblePercent = 90
-
-	attackerPercent = 20 // The assumed share of validators that attackers control.
+	// AssumedAttackerShare is the largest share of validators that attackers are assumed to control.
+	AssumedAttackerShare = 0.2
 )
 
-// ComputeEpochRisk bounds the probability that, in one epoch, attackers with 20% of validatorCount
-// validators hold a quorum of some shard committee or enough root seats to fork. p must be valid.
-// The result uses floating point, so it is never an input to replicated state.
+// Risk holds upper bounds of the probability of each event in one epoch. It uses floating point, so
+// it is never an input to replicated state.
+type Risk struct {
+	OverThird      float64 `json:"over_third"`      // Attackers hold over a third of some shard committee.
+	CommitteeStall float64 `json:"committee_stall"` // They can deny some shard committee its quorum.
+	Forgery        float64 `json:"forgery"`         // They hold a quorum of some shard committee.
+	RootStall      float64 `json:"root_stall"`      // They can deny the root its quorum.
+	RootFork       float64 `json:"root_fork"`       // They fill the overlap of two root quorums.
+}
+
+// ComputeRisk returns the Risk when attackers control attackerShare, in [0, 1), of validatorCount
+// validators. p must be valid for validatorCount.
+func (p Parameters) ComputeRisk(validatorCount int, attackerShare float64) Risk {
+	attackerCount, rootQuorum := CountAttackers(validatorCount, attackerShare), RootQuorum(p.RootSize)
+	return Risk{
+		OverThird:      p.ComputeCommitteeRisk(validatorCount, attackerShare, CountOverThird),
+		CommitteeStall: p.ComputeCommitteeRisk(validatorCount, attackerShare, TimeoutQuorum),
+		Forgery:        p.ComputeCommitteeRisk(validatorCount, attackerShare, ShardQuorum),
+		RootStall:      computeRootTail(validatorCount, attackerCount, p.RootSize, p.RootSize-rootQuorum+1),
+		RootFork:       computeRootTail(validatorCount, attackerCount, p.RootSize, 2*rootQuorum-p.RootSize),
+	}
+}
+
+// ComputeEpochRisk bounds the probability of a forgery or a root fork in one epoch, at AssumedAttackerShare.
 func (p Parameters) ComputeEpochRisk(validatorCount int) float64 {
+	risk := p.ComputeRisk(validatorCount, AssumedAttackerShare)
+	return min(risk.Forgery+risk.RootFork, 1)
+}
+
+// ComputeCommitteeRisk returns the binomial union bound of the probability that, in one epoch, some
+// shard committee has at least getThreshold(its size) attackers.
+func (p Parameters) ComputeCommitteeRisk(validatorCount int, attackerShare float64, getThreshold func(seatCount int) int) float64 {
 	// Committee sizes differ by at most one.
 	minSize, maxSize := validatorCount/p.ShardCount, (validatorCount+p.ShardCount-1)/p.ShardCount
-	forgeryRisk := max(computeForgeryRisk(minSize), computeForgeryRisk(maxSize))
-	return min(float64(p.ShardCount)*forgeryRisk+computeForkRisk(validatorCount, p.RootSize), 1)
+	tail := max(computeBinomialTail(minSize, attackerShare, getThreshold(minSize)),
+		computeBinomialTail(maxSize, attackerShare, getThreshold(maxSize)))
+	return min(float64(p.ShardCount)*tail, 1)
 }
 
-// computeForgeryRisk returns the binomial tail from the ShardQuorum of seatCount seats.
-func computeForgeryRisk(seatCount int) (risk float64) {
-	const share = attackerPercent / 100.0
-	for count := ShardQuorum(seatCount); count <= seatCount; count++ {
-		risk += math.Exp(computeLogBinomial(seatCount, count) +
+// CountOverThird returns the smallest count above one third of seatCount.
+func CountOverThird(seatCount int) int { return seatCount/3 + 1 }
+
+// CountAttackers returns attackerShare of validatorCount, rounded down.
+func CountAttackers(validatorCount int, attackerShare float64) int {
+	const tolerance = 1e-6 // In floating point, 0.29 * 100 is below 29.
+	return int(attackerShare*float64(validatorCount) + tolerance)
+}
+
+// computeBinomialTail returns the probability of at least threshold attackers, which must be positive.
+func computeBinomialTail(seatCount int, share float64, threshold int) (tail float64) {
+	for count := threshold; count <= seatCount; count++ {
+		tail += math.Exp(computeLogBinomial(seatCount, count) +
 			float64(count)*math.Log(share) + float64(seatCount-count)*math.Log(1-share))
 	}
-	return risk
+	return tail
 }
 
-// computeForkRisk returns the hypergeometric tail from the overlap of two root quorums, when every
-// attacker is eligible for the root.
-func computeForkRisk(validatorCount, rootSize int) (risk float64) {
-	eligibleCount := max(validatorCount*RootEligiblePercent/100, rootSize)
-	attackerCount := validatorCount * attackerPercent / 100
-	for count := 2*RootQuorum(rootSize) - rootSize; count <= min(rootSize, attackerCount); count++ {
-		risk += math.Exp(computeLogBinomial(attackerCount, count) +
-			computeLogBinomial(eligibleCount-attackerCount, rootSize-count) - computeLogBinomial(eligibleCount, rootSize))
+// computeRootTail returns the hypergeometric probability of at least threshold attackers in the root,
+// when every attacker is eligible for it.
+func computeRootTail(validatorCount, attackerCount, rootSize, threshold int) (tail float64) {
+	eligibleCount := max(validatorCount*RootEligiblePercent/100, rootSize, attackerCount)
+	honestCount := eligibleCount - attackerCount
+	for count := max(threshold, rootSize-honestCount); count <= min(rootSize, attackerCount); count++ {
+		tail += math.Exp(computeLogBinomial(attackerCount, count) +
+			computeLogBinomial(honestCount, rootSize-count) - computeLogBinomial(eligibleCount, rootSize))
 	}
-	return risk
+	return min(tail, 1)
 }
 
 // computeLogBinomial returns the natural logarithm of n choose k.

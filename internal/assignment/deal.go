@@ -3,14 +3,17 @@ package assignment
 import (
 	"slices"
 
+	"github.com/salvora/salvora/internal/reputation"
 	"github.com/salvora/salvora/protocol"
 )
 
-// A rank key packs trust tier, capacity and candidate index, so that integer order is stratum order.
-const (
-	rankIndexBits = 24
-	rankTierShift = rankIndexBits + 32
-)
+// rankIndexBits is the number of low bits of a sort key that hold the candidate's index.
+const rankIndexBits = 24
+
+// GetRankKey packs trust tier and capacity into 36 bits, so that integer order is stratum order.
+func GetRankKey(score reputation.Score) uint64 {
+	return uint64(score.Trust.GetTier())<<32 | uint64(score.Capacity)
+}
 
 // DealCohort returns the shard of each validator of cohort, which must be sorted by ID. It takes no
 // input about the members that stay or about load (S12).
@@ -21,8 +24,7 @@ const (
 func DealCohort(seed Seed, cohort []Candidate, shardCount, seatOffset int) []protocol.ShardID {
 	keys := make([]uint64, len(cohort))
 	for index, candidate := range cohort {
-		keys[index] = uint64(candidate.Trust.GetTier())<<rankTierShift |
-			uint64(candidate.Capacity)<<rankIndexBits | uint64(index)
+		keys[index] = GetRankKey(candidate.Score)<<rankIndexBits | uint64(index)
 	}
 	random := newGenerator(seed, labelCohortDeal)
 	remainderCount := len(cohort) % shardCount

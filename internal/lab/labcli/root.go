@@ -15,5 +15,6 @@ func NewRootCommand() *cobra.Command {
 		newScenarioCommand(),
 		newSimulateCommand(),
 		newValidatorCommand(),
+		newAssignmentCommand(),
 	)
 }

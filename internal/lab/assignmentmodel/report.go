@@ -1,0 +1,126 @@
+package assignmentmodel
+
+import (
+	"math"
+
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// BalanceTolerance is the largest deviation of a committee in a balanced epoch.
+	BalanceTolerance = 0.05
+	// batchEpochs is the length of the batches from which the standard error is estimated. Consecutive
+	// epochs share three cohorts, so single epochs are not independent samples.
+	batchEpochs = 100
+)
+
+// Report is the result of a run. A deviation is the relative difference between a committee's mean
+// score and the network's.
+type Report struct {
+	Options
+	MaxAttackers        int     `json:"max_attackers"`          // In any committee and epoch.
+	ShareOverThird      float64 `json:"share_over_third"`       // Of epochs in which attackers hold over a third of some committee.
+	ShareOverThirdError float64 `json:"share_over_third_error"` // Its standard error; 0 below two batches.
+	BinomialBound       float64 `json:"binomial_bound"`         // Of ShareOverThird.
+	StallableEpochs     int     `json:"stallable_epochs"`       // Attackers can deny some committee its quorum.
+	ForgeableEpochs     int     `json:"forgeable_epochs"`       // Attackers hold a quorum of some committee.
+	TargetMeanAttackers float64 `json:"target_mean_attackers"`  // In the committee that they aim at.
+	MaxMovedShare       float64 `json:"max_moved_share"`        // Of validators that change committee in one epoch.
+
+	MaxTrustDeviation    float64 `json:"max_trust_deviation"`
+	MaxCapacityDeviation float64 `json:"max_capacity_deviation"`
+	BalancedShare        float64 `json:"balanced_share"` // Of epochs with every deviation within BalanceTolerance.
+
+	// EpochsByMaxAttackers is a histogram, indexed by the most attackers in one committee.
+	EpochsByMaxAttackers []int `json:"epochs_by_max_attackers"`
+}
+
+// statistics accumulates a Report.
+type statistics struct {
+	report                                                     Report
+	epochCount, overThirdCount, balancedCount, targetAttackers int
+	// The values of overThirdCount at the end of the last batch, and the sum of each batch's squared increase.
+	batchedCount, batchSquareSum int
+}
+
+func newStatistics(options Options) *statistics {
+	bound := options.getParameters().ComputeRisk(options.ValidatorCount, options.AttackerShare).OverThird
+	return &statistics{report: Report{Options: options, BinomialBound: bound}}
+}
+
+func (s *statistics) addEpoch(n *network) {
+	committees := n.sumCommittees()
+	s.addAttackerCounts(committees)
+	s.addDeviations(committees)
+	s.report.MaxMovedShare = max(s.report.MaxMovedShare, computeRatio(n.countMoved(), s.report.ValidatorCount))
+	if s.epochCount++; s.epochCount%batchEpochs == 0 {
+		increase := s.overThirdCount - s.batchedCount
+		s.batchedCount, s.batchSquareSum = s.overThirdCount, s.batchSquareSum+increase*increase
+	}
+}
+
+func (s *statistics) addAttackerCounts(committees []committeeTotals) {
+	countIfReached := func(counter *int, getThreshold func(seatCount int) int) {
+		for _, committee := range committees {
+			if committee.attackerCount >= getThreshold(committee.seatCount) {
+				*counter++
+				return
+			}
+		}
+	}
+	r := &s.report
+	countIfReached(&s.overThirdCount, protocol.CountOverThird)
+	countIfReached(&r.StallableEpochs, protocol.TimeoutQuorum)
+	countIfReached(&r.ForgeableEpochs, protocol.ShardQuorum)
+	s.targetAttackers += committees[targetCommittee].attackerCount
+
+	maxCount := 0
+	for _, committee := range committees {
+		maxCount = max(maxCount, committee.attackerCount)
+	}
+	for len(r.EpochsByMaxAttackers) <= maxCount {
+		r.EpochsByMaxAttackers = append(r.EpochsByMaxAttackers, 0)
+	}
+	r.EpochsByMaxAttackers[maxCount]++
+}
+
+func (s *statistics) addDeviations(committees []committeeTotals) {
+	trust := computeMaxDeviation(committees, func(t committeeTotals) int { return t.trust })
+	capacity := computeMaxDeviation(committees, func(t committeeTotals) int { return t.capacity })
+	s.report.MaxTrustDeviation = max(s.report.MaxTrustDeviation, trust)
+	s.report.MaxCapacityDeviation = max(s.report.MaxCapacityDeviation, capacity)
+	if max(trust, capacity) <= BalanceTolerance {
+		s.balancedCount++
+	}
+}
+
+func computeMaxDeviation(committees []committeeTotals, getSum func(committeeTotals) int) (deviation float64) {
+	var sum, seatCount int
+	for _, committee := range committees {
+		sum, seatCount = sum+getSum(committee), seatCount+committee.seatCount
+	}
+	for _, committee := range committees {
+		// Immediate admission can leave a small committee empty.
+		mean := computeRatio(getSum(committee), max(committee.seatCount, 1))
+		deviation = max(deviation, math.Abs(mean/computeRatio(sum, seatCount)-1))
+	}
+	return deviation
+}
+
+func (s *statistics) buildReport() *Report {
+	r := s.report
+	r.MaxAttackers = len(r.EpochsByMaxAttackers) - 1
+	r.ShareOverThird = computeRatio(s.overThirdCount, s.epochCount)
+	r.TargetMeanAttackers = computeRatio(s.targetAttackers, s.epochCount)
+	r.BalancedShare = computeRatio(s.balancedCount, s.epochCount)
+	if batchCount := s.epochCount / batchEpochs; batchCount > 1 {
+		mean := computeRatio(s.batchedCount, batchCount)
+		variance := max(computeRatio(s.batchSquareSum, batchCount)-mean*mean, 0)
+		r.ShareOverThirdError = math.Sqrt(variance/float64(batchCount-1)) / batchEpochs
+	}
+	return &r
+}
+
+func computeRatio(numerator, denominator int) float64 {
+	return float64(numerator) / float64(denominator)
+}

@@ -1,0 +1,72 @@
+package assignmentmodel
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/salvora/salvora/internal/assignment"
+	"github.com/salvora/salvora/protocol"
+)
+
+// ProductRule names the rule that the root chain applies. The others are comparisons.
+const ProductRule = "strata"
+
+// rule is a way to assign committees. Every rule moves one cohort in each epoch.
+type rule struct {
+	dealCohort func(n *network, movers []validator)
+	// readsLatestScores lets the movers choose their scores after they have seen who stays.
+	readsLatestScores bool
+	// admitsImmediately drops S13: any number of joiners get a random committee in any epoch.
+	admitsImmediately bool
+}
+
+func getRules() map[string]rule {
+	return map[string]rule{
+		ProductRule:             {dealCohort: dealStrata},
+		"strata-latest-scores":  {dealCohort: dealStrata, readsLatestScores: true},
+		"strata-open-admission": {dealCohort: dealStrata, admitsImmediately: true},
+		"uniform":               {dealCohort: dealUniformly},
+		"greedy":                {dealCohort: dealGreedily, readsLatestScores: true},
+	}
+}
+
+func dealStrata(n *network, movers []validator) {
+	candidates := make([]assignment.Candidate, len(movers))
+	for index := range movers {
+		candidates[index] = assignment.Candidate{ID: protocol.ValidatorID(index), Score: movers[index].score}
+	}
+	seed := assignment.Seed{}.Derive(n.random.Uint64())
+	for index, shard := range assignment.DealCohort(seed, candidates, n.committeeCount, n.getSeatOffset()) {
+		movers[index].committee = int(shard)
+	}
+}
+
+// dealUniformly fills the vacant seats in random order, without reading scores.
+func dealUniformly(n *network, movers []validator) {
+	offset := n.getSeatOffset()
+	for seat, index := range n.random.Perm(len(movers)) {
+		movers[index].committee = (offset + seat) % n.committeeCount
+	}
+}
+
+// dealGreedily gives the strongest remaining mover to the committee with the lowest total capacity
+// that has a vacant seat.
+func dealGreedily(n *network, movers []validator) {
+	totals, vacancies, offset := n.sumCommittees(), make([]int, n.committeeCount), n.getSeatOffset()
+	for seat := range movers {
+		vacancies[(offset+seat)%n.committeeCount]++
+	}
+	order := n.random.Perm(len(movers))
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(movers[b].score.Capacity, movers[a].score.Capacity) })
+	for _, index := range order {
+		weakest := noCommittee
+		for committee, vacancyCount := range vacancies {
+			if vacancyCount > 0 && (weakest == noCommittee || totals[committee].capacity < totals[weakest].capacity) {
+				weakest = committee
+			}
+		}
+		movers[index].committee = weakest
+		totals[weakest].addMember(&movers[index])
+		vacancies[weakest]--
+	}
+}
