@@ -1,6 +1,9 @@
 package protocol
 
-import "math"
+import (
+	"fmt"
+	"math"
+)
 
 const (
 	// MaxEpochRisk is the highest ComputeEpochRisk that the genesis of a production network may have.
@@ -24,13 +27,13 @@ type Risk struct {
 // ComputeRisk returns the Risk when attackers control attackerShare, in [0, 1), of validatorCount
 // validators. p must be valid for validatorCount.
 func (p Parameters) ComputeRisk(validatorCount int, attackerShare float64) Risk {
-	attackerCount, rootQuorum := CountAttackers(validatorCount, attackerShare), RootQuorum(p.RootSize)
+	attackerCount := CountAttackers(validatorCount, attackerShare)
 	return Risk{
 		OverThird:      p.ComputeCommitteeRisk(validatorCount, attackerShare, CountOverThird),
 		CommitteeStall: p.ComputeCommitteeRisk(validatorCount, attackerShare, TimeoutQuorum),
 		Forgery:        p.ComputeCommitteeRisk(validatorCount, attackerShare, ShardQuorum),
-		RootStall:      computeRootTail(validatorCount, attackerCount, p.RootSize, p.RootSize-rootQuorum+1),
-		RootFork:       computeRootTail(validatorCount, attackerCount, p.RootSize, 2*rootQuorum-p.RootSize),
+		RootStall:      computeRootTail(validatorCount, attackerCount, p.RootSize, CountRootStallSeats(p.RootSize)),
+		RootFork:       computeRootTail(validatorCount, attackerCount, p.RootSize, CountRootForkSeats(p.RootSize)),
 	}
 }
 
@@ -52,6 +55,20 @@ func (p Parameters) ComputeCommitteeRisk(validatorCount int, attackerShare float
 
 // CountOverThird returns the smallest count above one third of seatCount.
 func CountOverThird(seatCount int) int { return seatCount/3 + 1 }
+
+// CountRootStallSeats returns the number of absent members that leaves a root of seatCount without a quorum.
+func CountRootStallSeats(seatCount int) int { return seatCount - RootQuorum(seatCount) + 1 }
+
+// CountRootForkSeats returns the smallest overlap of two quorums in a root of seatCount.
+func CountRootForkSeats(seatCount int) int { return 2*RootQuorum(seatCount) - seatCount }
+
+// ValidateAttackerShare refuses a share outside [0, 1), and NaN.
+func ValidateAttackerShare(share float64) error {
+	if share >= 0 && share < 1 {
+		return nil
+	}
+	return fmt.Errorf("attacker share is %v, expected a fraction in [0, 1) such as 0.2", share)
+}
 
 // CountAttackers returns attackerShare of validatorCount, rounded down.
 func CountAttackers(validatorCount int, attackerShare float64) int {

@@ -35,11 +35,12 @@ func TestAssignmentDivergesFixedVectors(t *testing.T) {
 
 func TestS12EachStratumCoversEveryShard(t *testing.T) {
 	const shardCount = 8
-	cohort := newCandidates(4 * shardCount)
-	var ranked []int // Even IDs have the lower trust tier, which takes precedence over capacity.
-	for parity := range 2 {
-		for id := parity; id < len(cohort); id += 2 {
-			cohort[id].Trust = reputation.Trust(5900 + 4000*parity - id)
+	cohort := newCandidates(8 * shardCount)
+	var ranked []int // The capacity band takes precedence over the trust tier, and the tier over capacity.
+	for group := range 4 {
+		for id := group; id < len(cohort); id += 4 {
+			cohort[id].Capacity = reputation.Capacity(1024<<(group/2) + id)
+			cohort[id].Trust = reputation.Trust(5900 + 4000*(group%2) - id)
 			ranked = append(ranked, id)
 		}
 	}

@@ -1,6 +1,7 @@
 package assignment
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/salvora/salvora/internal/reputation"
@@ -8,15 +9,19 @@ import (
 )
 
 // rankIndexBits is the number of low bits of a sort key that hold the candidate's index.
-const rankIndexBits = 24
+const rankIndexBits = 20
 
-// GetRankKey packs trust tier and capacity into 36 bits, so that integer order is stratum order.
+// GetRankKey packs a score into 41 bits whose integer order is stratum order: by capacity band (a
+// factor of two), then trust tier, then capacity. The band comes first because capacities differ by
+// orders of magnitude, so a stratum that mixes bands unbalances committees the most.
 func GetRankKey(score reputation.Score) uint64 {
-	return uint64(score.Trust.GetTier())<<32 | uint64(score.Capacity)
+	band := bits.Len32(uint32(score.Capacity))
+	return uint64(band*reputation.TierCount+score.Trust.GetTier())<<32 | uint64(score.Capacity)
 }
 
 // DealCohort returns the shard of each validator of cohort, which must be sorted by ID. It takes no
-// input about the members that stay or about load (S12).
+// input about the members that stay or about load (S12). The scores must be older than the seeds that
+// placed those members, or attackers can adapt their strata to who stays.
 //
 // The validators that do not fill a stratum go to consecutive shards from seatOffset, the total size
 // of the lower-numbered cohorts, so that committee sizes differ by at most one. The seed selects

@@ -113,11 +113,7 @@ func (v verifier) verifySeed(seed *crypto.BLSSignature) error {
 	if seed == nil {
 		return nil
 	}
-	s := v.state
-	if err := crypto.NewBLS().Verify([]crypto.BLSPublicKey{s.Beacon.GroupKey}, s.Network.BeaconMessage(s.Epoch+1), *seed); err != nil {
-		return fmt.Errorf("seed of epoch %d: %w", s.Epoch+1, err)
-	}
-	return nil
+	return verifyBeaconSignature(v.state, v.state.Epoch+1, *seed)
 }
 
 // Filter returns the items of body that are not yet recorded and can still apply, now or later.

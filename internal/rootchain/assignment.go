@@ -69,7 +69,7 @@ func dealGenesisAssignment(s *State) *Assignment {
 	return newAssignment(s, 0, seed, shardByValidator)
 }
 
-// dealNextAssignment deals one cohort, by the scores that the previous closing block froze (S12).
+// dealNextAssignment deals one cohort, by scores that were frozen before seed was known (S12).
 func dealNextAssignment(s *State, seed assignment.Seed) *Assignment {
 	shardByValidator := make([]protocol.ShardID, len(s.Validators))
 	for shard, committee := range s.Assignment.Shards {
@@ -78,25 +78,25 @@ func dealNextAssignment(s *State, seed assignment.Seed) *Assignment {
 		}
 	}
 	epoch := s.Epoch + 1
-	dealCohort(s, seed, int(epoch%protocol.Epoch(s.Parameters.CohortCount)), shardByValidator)
+	dealCohort(s, seed, assignment.GetMovingCohort(epoch, s.Parameters.CohortCount), shardByValidator)
 	return newAssignment(s, epoch, seed, shardByValidator)
 }
 
 // dealCohort overwrites the entries of shardByValidator that belong to cohort.
 func dealCohort(s *State, seed assignment.Seed, cohort int, shardByValidator []protocol.ShardID) {
-	var members []protocol.ValidatorID
+	var members []assignment.Candidate
 	seatOffset := 0
 	for id := range s.Validators {
 		switch other := s.Validators[id].Cohort; {
 		case other == cohort:
-			members = append(members, protocol.ValidatorID(id))
+			members = append(members, assignment.Candidate{ID: protocol.ValidatorID(id), Score: s.Validators[id].StratumScore})
 		case other < cohort:
 			seatOffset++
 		}
 	}
 	seed = seed.Derive(labelCohorts).Derive(uint64(cohort))
-	for index, shard := range assignment.DealCohort(seed, listCandidates(s, members), s.Parameters.ShardCount, seatOffset) {
-		shardByValidator[members[index]] = shard
+	for index, shard := range assignment.DealCohort(seed, members, s.Parameters.ShardCount, seatOffset) {
+		shardByValidator[members[index].ID] = shard
 	}
 }
 

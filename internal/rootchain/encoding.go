@@ -150,6 +150,7 @@ func codeValidator(c *codec.Codec, validator *Validator) {
 	validator.Score.Code(c)
 	codec.Uint(c, &validator.Cohort)
 	validator.Penalty.Code(c)
+	validator.StratumScore.Code(c)
 }
 
 func codeAssignmentHash(c *codec.Codec, entry *AssignmentHash) {

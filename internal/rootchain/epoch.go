@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/salvora/salvora/internal/assignment"
 	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/internal/reputation"
 	"github.com/salvora/salvora/protocol"
@@ -95,13 +96,32 @@ func closeEpoch(t *transition) {
 	}
 	s.Evidence = s.Evidence.Advance(tally, s.Parameters.WindowEpochs)
 	s.Validators = slices.Clone(s.Validators)
-	for id, score := range s.Evidence.ComputeScores(len(s.Validators)) {
-		if s.Validators[id].Penalty.IsActive(s.Epoch + 1) {
-			score.Trust = 0
+	for id, score := range computeScores(s, s.Epoch+1) {
+		validator := &s.Validators[id]
+		validator.Score = score
+		if isStratumScoreDue(s.Epoch+1, validator.Cohort, s.Parameters.CohortCount) {
+			validator.StratumScore = score
 		}
-		s.Validators[id].Score = score
 	}
 	openEpoch(s, s.NextAssignment)
+}
+
+// computeScores returns the scores for epoch that follow from the evidence and the penalties of s.
+func computeScores(s *State, epoch protocol.Epoch) []reputation.Score {
+	scores := s.Evidence.ComputeScores(len(s.Validators))
+	for id := range scores {
+		if s.Validators[id].Penalty.IsActive(epoch) {
+			scores[id].Trust = 0
+		}
+	}
+	return scores
+}
+
+// isStratumScoreDue reports whether cohort's stratum scores are replaced when epoch opens. That happens
+// a full rotation before they are used, so the strata of all the deals that make up a committee are
+// fixed before any of their seeds is known (S12). The first rotation is exempt: genesis has no evidence.
+func isStratumScoreDue(epoch protocol.Epoch, cohort, cohortCount int) bool {
+	return cohort == assignment.GetMovingCohort(epoch, cohortCount) || epoch < protocol.Epoch(cohortCount)
 }
 
 func openEpoch(s *State, next *Assignment) {

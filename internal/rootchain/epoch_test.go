@@ -77,6 +77,19 @@ func TestS12EventsAfterTheFreezeDoNotChangeTheAssignment(t *testing.T) {
 	require.Equal(t, control.State.GetAssignmentHashes(), perturbed.State.GetAssignmentHashes())
 }
 
+// Attackers who see the deals of epochs 5 to 7 must not be able to change their strata for epoch 8.
+func TestS12StrataAreFixedBeforeTheStayersAreKnown(t *testing.T) {
+	network := newNetwork(32, 2)
+	control, perturbed := newDriver(t, network), newDriver(t, network)
+	control.runEpochs(9)
+	perturbed.runEpochs(4) // The seed of epoch 5 is released during epoch 4.
+	perturbed.getDelay = func(_, voter protocol.ValidatorID) uint16 { return 500 - uint16(voter) }
+	perturbed.isDown[28], perturbed.isDown[29] = true, true
+	perturbed.runEpochs(5)
+	require.Equal(t, control.State.GetAssignmentHashes()[:9], perturbed.State.GetAssignmentHashes()[:9])
+	require.NotEqual(t, control.State.Assignment.Shards, perturbed.State.Assignment.Shards)
+}
+
 func TestS14NoSeedNoRotation(t *testing.T) {
 	d := newDriver(t, newNetwork(8, 2))
 	genesis := d.State
@@ -163,7 +176,7 @@ func TestAssignmentDivergesNotAfterReplayOrCheckpoint(t *testing.T) {
 	require.Equal(t, d.State.GetAssignmentHashes(), replayed.GetAssignmentHashes())
 	require.Equal(t, d.State.GetAssignmentHashes(), restored.GetAssignmentHashes())
 	require.Equal(t, "834fd7989b36d60dc0b714fe76bd66881a8e92d489485296e25b28c3b9452f5d", d.State.GetAssignmentHashes()[0].Hash.String())
-	require.Equal(t, "ffee28cf7503de8e7cdf2703641aaf9a264ccad70dae7a70e8b818ff8ff22b4d", d.State.Assignment.Hash().String())
+	require.Equal(t, "cfee93d7646cfd4382f1d224c6c46c772168e1d8c200ad9e4fa9cac534116391", d.State.Assignment.Hash().String())
 }
 
 func TestDecodeStateRefusesOtherData(t *testing.T) {

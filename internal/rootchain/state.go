@@ -21,6 +21,8 @@ type Validator struct {
 	reputation.Score
 	Cohort  int
 	Penalty Penalty
+	// StratumScore selects the validator's stratum in the next deal of its cohort.
+	StratumScore reputation.Score
 }
 
 // State is the root chain's state after the block at Height.
@@ -70,7 +72,7 @@ func NewGenesisState(genesis *protocol.Genesis) *State {
 		Beacon:     genesis.Beacon,
 	}
 	for id, score := range s.Evidence.ComputeScores(len(s.Validators)) {
-		s.Validators[id] = Validator{ValidatorInfo: genesis.Validators[id], Score: score, Cohort: id % parameters.CohortCount}
+		s.Validators[id] = Validator{ValidatorInfo: genesis.Validators[id], Score: score, StratumScore: score, Cohort: id % parameters.CohortCount}
 	}
 	first := dealGenesisAssignment(s)
 	for shard := range s.Shards {

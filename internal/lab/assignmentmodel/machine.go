@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// A sample block holds a quarter of a second of traffic at 1,500 transfers/s.
-	blockBytes           = 64_000
-	blockCPUMilliseconds = 10
-	samplesPerEpoch      = 8
+	// probeCPUMilliseconds is the time in which one core computes the answer to a capacity probe.
+	probeCPUMilliseconds = 2.6
+
+	samplesPerEpoch = 8
 
 	// measuringLeaderCount is below the count of a real window, which makes capacities noisier.
 	measuringLeaderCount = 5
@@ -25,14 +25,14 @@ const (
 
 // machine is the hardware of a validator, which the assignment rules never see.
 type machine struct {
-	processingMilliseconds float64 // To download and execute a sample block.
+	processingMilliseconds float64 // To answer a probe.
 	missRate               float64 // The mean share of samples without its vote.
 }
 
 // drawMachines returns the machines of the hardware profile "mixed".
 func drawMachines(options Options, random *rand.Rand) (machines []machine) {
 	for _, limits := range (hardware.Profile{Hardware: hardware.Mixed}).AssignLimits(options.ValidatorCount, options.Seed) {
-		m := machine{blockCPUMilliseconds/limits.CPUCores + blockBytes*8/(limits.DownloadMbps*1000), reliableMissRate}
+		m := machine{probeCPUMilliseconds/limits.CPUCores + reputation.ProbeSize*8/(limits.UploadMbps*1000), reliableMissRate}
 		if random.Float64() < options.UnreliableShare {
 			m.missRate = maxUnreliableMissRate * random.Float64()
 		}
@@ -51,7 +51,7 @@ func (s scorer) drawScore(m machine, registeredEpochs int) reputation.Score {
 	var measurements [measuringLeaderCount]reputation.Measurement
 	for index := range measurements {
 		delay := m.processingMilliseconds * s.drawBetween(1, 1+delayJitter)
-		measurements[index].Rate = reputation.Capacity(blockBytes / delay)
+		measurements[index].Rate = reputation.Capacity(reputation.ProbeSize / delay)
 	}
 	evidence := reputation.Evidence{
 		WindowEpochs: s.windowEpochs, RegisteredEpochs: min(registeredEpochs, s.windowEpochs), Measurements: measurements[:],

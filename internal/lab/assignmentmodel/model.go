@@ -33,14 +33,12 @@ func (o Options) getParameters() protocol.Parameters {
 
 func (o Options) validateRanges() error {
 	switch {
-	case !(o.AttackerShare >= 0 && o.AttackerShare < 1): // Also refuses NaN.
-		return fmt.Errorf("attacker share is %v, expected a fraction in [0, 1) such as 0.2", o.AttackerShare)
 	case o.EpochCount < 1:
 		return fmt.Errorf("epoch count is %d, expected at least 1", o.EpochCount)
 	case !(o.UnreliableShare >= 0 && o.UnreliableShare <= 1):
 		return fmt.Errorf("unreliable share is %v, expected a fraction in [0, 1]", o.UnreliableShare)
 	}
-	return o.getParameters().ValidateFor(o.ValidatorCount)
+	return cmp.Or(protocol.ValidateAttackerShare(o.AttackerShare), o.getParameters().ValidateFor(o.ValidatorCount))
 }
 
 // Run simulates options.EpochCount epochs on one core.

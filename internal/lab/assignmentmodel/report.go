@@ -1,14 +1,17 @@
 package assignmentmodel
 
 import (
+	"fmt"
+	"io"
 	"math"
+	"text/tabwriter"
 
 	"github.com/salvora/salvora/protocol"
 )
 
 const (
-	// BalanceTolerance is the largest deviation of a committee in a balanced epoch.
-	BalanceTolerance = 0.05
+	// balanceTolerance is the largest deviation of a committee in a balanced epoch.
+	balanceTolerance = 0.05
 	// batchEpochs is the length of the batches from which the standard error is estimated. Consecutive
 	// epochs share three cohorts, so single epochs are not independent samples.
 	batchEpochs = 100
@@ -29,10 +32,36 @@ type Report struct {
 
 	MaxTrustDeviation    float64 `json:"max_trust_deviation"`
 	MaxCapacityDeviation float64 `json:"max_capacity_deviation"`
-	BalancedShare        float64 `json:"balanced_share"` // Of epochs with every deviation within BalanceTolerance.
+	BalancedShare        float64 `json:"balanced_share"` // Of epochs with every deviation within balanceTolerance.
 
 	// EpochsByMaxAttackers is a histogram, indexed by the most attackers in one committee.
 	EpochsByMaxAttackers []int `json:"epochs_by_max_attackers"`
+}
+
+// WriteText writes everything but the histogram.
+func (r *Report) WriteText(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "Simulated %d epochs: %d validators, %d committees, %.4g%% attackers, rule %s, strategy %s\n",
+		r.EpochCount, r.ValidatorCount, r.CommitteeCount, 100*r.AttackerShare, r.Rule, r.Strategy)
+	fmt.Fprintf(table, "Most attackers in a committee\t%d\n", r.MaxAttackers)
+	fmt.Fprintf(table, "Mean attackers in the target\t%.2f\n", r.TargetMeanAttackers)
+	fmt.Fprintf(table, "Epochs with a committee over one third\t%.2f%% (standard error %.2f%%, binomial bound %.2f%%)\n",
+		100*r.ShareOverThird, 100*r.ShareOverThirdError, 100*r.BinomialBound)
+	fmt.Fprintf(table, "Epochs with a stallable committee\t%d\n", r.StallableEpochs)
+	fmt.Fprintf(table, "Epochs with a forgeable committee\t%d\n", r.ForgeableEpochs)
+	fmt.Fprintf(table, "Most validators moved in an epoch\t%.2f%%\n", 100*r.MaxMovedShare)
+	fmt.Fprintf(table, "Largest deviation of a committee's mean\ttrust %.1f%%, capacity %.1f%%\n", 100*r.MaxTrustDeviation, 100*r.MaxCapacityDeviation)
+	fmt.Fprintf(table, "Epochs with every committee within %g%%\t%.2f%%\n", 100*balanceTolerance, 100*r.BalancedShare)
+	return table.Flush()
+}
+
+// computeTailShare returns the share of epochs in which some committee had attackerCount attackers or more.
+func (r *Report) computeTailShare(attackerCount int) float64 {
+	tailCount := 0
+	for _, epochCount := range r.EpochsByMaxAttackers[min(attackerCount, r.MaxAttackers+1):] {
+		tailCount += epochCount
+	}
+	return computeRatio(tailCount, r.EpochCount)
 }
 
 // statistics accumulates a Report.
@@ -89,7 +118,7 @@ func (s *statistics) addDeviations(committees []committeeTotals) {
 	capacity := computeMaxDeviation(committees, func(t committeeTotals) int { return t.capacity })
 	s.report.MaxTrustDeviation = max(s.report.MaxTrustDeviation, trust)
 	s.report.MaxCapacityDeviation = max(s.report.MaxCapacityDeviation, capacity)
-	if max(trust, capacity) <= BalanceTolerance {
+	if max(trust, capacity) <= balanceTolerance {
 		s.balancedCount++
 	}
 }

@@ -13,8 +13,8 @@ const (
 	// targetCommittee is the committee that attackers try to capture. It gets a seat from the partial
 	// stratum of cohort 0, if there is one.
 	targetCommittee = 0
-	// topCapacity is that of a vote after 1 ms, which no honest machine reaches.
-	topCapacity = blockBytes
+	// topCapacity is that of an answer after 1 ms, which no honest machine reaches.
+	topCapacity = reputation.ProbeSize
 	// shiftedAttackerPercent is the share of each other cohort's attackers that shiftAttackers moves. It
 	// maximizes the target's Chernoff bound for a quorum at 40 committees of 25.
 	shiftedAttackerPercent = 10

@@ -1,10 +1,7 @@
 package labcli
 
 import (
-	"fmt"
-	"io"
 	"strings"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -28,10 +25,7 @@ func newAssignmentCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if isJSON {
-				return cli.PrintJSON(command, report)
-			}
-			return writeAssignmentReport(command.OutOrStdout(), report)
+			return cli.PrintResult(command, report, isJSON)
 		},
 	}
 	addAssignmentModelFlags(command, &options)
@@ -51,20 +45,4 @@ func addAssignmentModelFlags(command *cobra.Command, options *assignmentmodel.Op
 	flags.IntVar(&options.EpochCount, "epochs", 10000, "number of epochs")
 	flags.Float64Var(&options.UnreliableShare, "unreliable", 0.1, "share of machines that miss up to 40% of their votes")
 	flags.Uint64Var(&options.Seed, "seed", 1, "random seed")
-}
-
-func writeAssignmentReport(output io.Writer, r *assignmentmodel.Report) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "Simulated %d epochs: %d validators, %d committees, %.4g%% attackers, rule %s, strategy %s\n",
-		r.EpochCount, r.ValidatorCount, r.CommitteeCount, 100*r.AttackerShare, r.Rule, r.Strategy)
-	fmt.Fprintf(table, "Most attackers in a committee\t%d\n", r.MaxAttackers)
-	fmt.Fprintf(table, "Mean attackers in the target\t%.2f\n", r.TargetMeanAttackers)
-	fmt.Fprintf(table, "Epochs with a committee over one third\t%.2f%% (standard error %.2f%%, binomial bound %.2f%%)\n",
-		100*r.ShareOverThird, 100*r.ShareOverThirdError, 100*r.BinomialBound)
-	fmt.Fprintf(table, "Epochs with a stallable committee\t%d\n", r.StallableEpochs)
-	fmt.Fprintf(table, "Epochs with a forgeable committee\t%d\n", r.ForgeableEpochs)
-	fmt.Fprintf(table, "Most validators moved in an epoch\t%.2f%%\n", 100*r.MaxMovedShare)
-	fmt.Fprintf(table, "Largest deviation of a committee's mean\ttrust %.1f%%, capacity %.1f%%\n", 100*r.MaxTrustDeviation, 100*r.MaxCapacityDeviation)
-	fmt.Fprintf(table, "Epochs with every committee within %g%%\t%.2f%%\n", 100*assignmentmodel.BalanceTolerance, 100*r.BalancedShare)
-	return table.Flush()
 }

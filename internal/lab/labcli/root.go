@@ -16,5 +16,6 @@ func NewRootCommand() *cobra.Command {
 		newSimulateCommand(),
 		newValidatorCommand(),
 		newAssignmentCommand(),
+		newAssignmentPlotCommand(),
 	)
 }
