@@ -44,9 +44,11 @@ type Options struct {
 
 // Client talks to one network. It is safe for concurrent use.
 type Client struct {
-	network    protocol.NetworkID
-	slots      *protocol.SlotTable
-	shardCount int
+	network           protocol.NetworkID
+	slots             *protocol.SlotTable
+	shardCount        int
+	genesis           *protocol.Genesis
+	initialCheckpoint Checkpoint
 
 	session   *receipt.Session
 	verifier  *verifier
@@ -83,6 +85,7 @@ func New(options Options) (*Client, error) {
 	shardCount := genesis.Parameters.ShardCount
 	c := &Client{
 		network: checkpoint.Network, slots: protocol.NewSlotTable(shardCount), shardCount: shardCount,
+		genesis: genesis, initialCheckpoint: *checkpoint,
 		session: receipt.NewSession(shardCount), directory: nodes, cancel: cancel,
 		verifier: newVerifier(receipt.NewLightClient(crypto.NewBLS(), *checkpoint), nodes.observeEpoch),
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/salvora/salvora/internal/codec"
@@ -51,33 +52,40 @@ func (v *verifier) verifyHeader(ctx context.Context, node *endpoint, proof *prot
 	case <-time.After(sharedDownloadDelay): // The holder's node may be stalling on purpose.
 	}
 	for epoch := v.light.GetEpoch(); epoch < proof.Root.Header.Epoch; epoch = v.light.GetEpoch() {
-		if err := v.fetchTransitions(ctx, node, epoch); err != nil {
+		if _, err := fetchTransitions(ctx, node, v.light, epoch, math.MaxUint64); err != nil {
 			return fmt.Errorf("follow epochs to %d: %w", proof.Root.Header.Epoch, err)
 		}
+		v.onEpoch(v.light.GetEpoch())
 	}
 	return v.light.VerifyHeader(proof)
 }
 
-func (v *verifier) fetchTransitions(ctx context.Context, node *endpoint, from protocol.Epoch) error {
+// fetchTransitions applies to light one page of the transitions that lead from its epoch, from, to
+// lastEpoch. It returns the closing header of the last one, which is verified unless light had
+// already passed its epoch.
+func fetchTransitions(ctx context.Context, node *endpoint, light *receipt.LightClient, from, lastEpoch protocol.Epoch) (*protocol.RootHeader, error) {
 	ctx, cancel := context.WithTimeout(ctx, transitionTimeout)
 	defer cancel()
 	response, err := node.getService().GetEpochTransitions(ctx, &salvorav1.GetEpochTransitionsRequest{FromEpoch: uint64(from)})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for _, data := range response.GetTransitions() {
+	page := response.GetTransitions()
+	if len(page) == 0 {
+		return nil, fmt.Errorf("the node has no transition from epoch %d", from)
+	}
+	var closing *protocol.RootHeader
+	for index := range min(protocol.Epoch(len(page)), lastEpoch-from) {
 		transition := new(protocol.EpochTransition)
-		if err := codec.Decode(data, transition); err != nil {
-			return err
+		if err := codec.Decode(page[index], transition); err != nil {
+			return nil, err
 		}
-		if err := v.light.ApplyTransition(transition); err != nil {
-			return err
+		if closing = &transition.Proof.Header; closing.Epoch != from+index {
+			return nil, fmt.Errorf("%w: transition closes epoch %d, expected %d", protocol.ErrInvalidProof, closing.Epoch, from+index)
+		}
+		if err := light.ApplyTransition(transition); err != nil {
+			return nil, err
 		}
 	}
-	epoch := v.light.GetEpoch()
-	if epoch == from {
-		return fmt.Errorf("the node has no transition from epoch %d", from)
-	}
-	v.onEpoch(epoch)
-	return nil
+	return closing, nil
 }

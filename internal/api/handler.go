@@ -70,6 +70,7 @@ func NewHandler(config Config) http.Handler {
 	mux.Handle(salvorav1connect.LedgerServiceSubmitProcedure, limitConcurrency(unary, "submissions", maxSubmits))
 	mux.Handle(salvorav1connect.LedgerServiceSubmitStreamProcedure, limitConcurrency(limitWriteTime(handler), "streams", maxStreams))
 	mux.Handle(salvorav1connect.LedgerServiceGetGenesisProcedure, bulk)
+	mux.Handle(salvorav1connect.LedgerServiceGetEpochStateProcedure, bulk)
 	mux.Handle(salvorav1connect.LedgerServiceGetStateChunkProcedure, bulk)
 	mux.Handle(salvorav1connect.LedgerServiceGetFinalBlocksProcedure, bulk)
 	mux.Handle(salvorav1connect.LedgerServiceGetEpochTransitionsProcedure, limitConcurrency(unary, "transition reads", maxStreams))

@@ -50,6 +50,19 @@ func (s *service) GetEpochTransitions(_ context.Context, request *salvorav1.GetE
 	return response, nil
 }
 
+func (s *service) GetEpochState(ctx context.Context, request *salvorav1.GetEpochStateRequest) (*salvorav1.GetEpochStateResponse, error) {
+	if request.GetEpoch() == 0 {
+		return nil, newInvalidArgument(errors.New("epoch is 0, expected at least 1: the state of epoch 0 follows from the genesis"))
+	}
+	opening, err := callLoop(ctx, s.QueryLoop, func(done func(query.EpochOpening, error)) {
+		done(s.Query.GetEpochOpening(protocol.Epoch(request.GetEpoch())))
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &salvorav1.GetEpochStateResponse{State: opening.State.Encode(), Seed: opening.Seed[:]}, nil
+}
+
 func (s *service) GetHeads(ctx context.Context, _ *salvorav1.GetHeadsRequest) (*salvorav1.GetHeadsResponse, error) {
 	heads, err := callLoop(ctx, s.QueryLoop, func(done func([]*protocol.HeaderProof, error)) { done(s.Query.GetHeads()) })
 	if err != nil {

@@ -24,6 +24,7 @@ func NewRootCommand() *cobra.Command {
 	return NewCommandGroup(
 		"salvora", "A sharded payments ledger with reputation-balanced committees",
 		newClusterCommand(), newGenesisCommand(), newKeyCommand(), NewValidatorCommand(&node.Options{}),
+		newAssignmentCommand(), newReputationCommand(), newRiskCommand(),
 		newAuditCommand(), newBalanceCommand(), newBenchCommand(), newDemoCommand(), newPayCommand(), newStatusCommand(),
 	)
 }

@@ -35,6 +35,7 @@ type Config struct {
 type Service struct {
 	config Config
 	roots  *rootHistory
+	epochs epochHistory
 	server *server
 	router *router
 
@@ -64,6 +65,7 @@ func (s *Service) ObserveRoot(update *rootchain.Update) {
 		}
 	}
 	s.roots.add(update)
+	s.epochs.observeRoot(update)
 	s.rootTime = s.config.Loop.Elapsed()
 	s.settling = slices.DeleteFunc(s.settling, func(stream *Stream) bool {
 		stream.reportSettled(0)

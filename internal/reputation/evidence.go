@@ -14,16 +14,16 @@ const maxEpochMeasurements = 4
 
 // Counts is the evidence of a validator's trust.
 type Counts struct {
-	Samples     uint32 // Sample blocks on which it could vote.
-	Votes       uint32 // Those for which the root chain holds its vote, however late.
-	LedTerms    uint32 // Terms that it led to a closing block.
-	FailedTerms uint32 // Terms that it lost by timeout while its committee was available.
+	Samples     uint32 `json:"samples"`      // Sample blocks on which it could vote.
+	Votes       uint32 `json:"votes"`        // Those for which the root chain holds its vote, however late.
+	LedTerms    uint32 `json:"led_terms"`    // Terms that it led to a closing block.
+	FailedTerms uint32 `json:"failed_terms"` // Terms that it lost by timeout while its committee was available.
 }
 
 // Measurement is the latest rate at which a validator answered the probes of one leader.
 type Measurement struct {
-	Leader protocol.ValidatorID
-	Rate   Capacity
+	Leader protocol.ValidatorID `json:"leader"`
+	Rate   Capacity             `json:"rate"`
 }
 
 // record is one validator's evidence in one epoch. It holds no pointers, so the collector skips it.

@@ -14,8 +14,8 @@ const (
 	// TierCount is the number of equal ranges into which GetTier divides trust.
 	TierCount = 10
 
-	// failedTermWeight is the number of missed votes that one failed term equals.
-	failedTermWeight = 4
+	// FailedTermWeight is the number of missed votes that one failed term equals.
+	FailedTermWeight = 4
 	// minMeasuringLeaders is the smallest count whose median one leader cannot set.
 	minMeasuringLeaders = 3
 )
@@ -31,8 +31,8 @@ type Capacity uint32
 
 // Score is a validator's reputation during one epoch.
 type Score struct {
-	Trust    Trust
-	Capacity Capacity
+	Trust    Trust    `json:"trust"`
+	Capacity Capacity `json:"capacity"`
 }
 
 // Code implements codec.Value.
@@ -44,9 +44,9 @@ func (s *Score) Code(c *codec.Codec) {
 // Evidence is everything in a Window about one validator.
 type Evidence struct {
 	Counts
-	WindowEpochs     int           // Epochs in the window.
-	RegisteredEpochs int           // Those during which the validator was in the registry.
-	Measurements     []Measurement // One for each distinct leader.
+	WindowEpochs     int           `json:"window_epochs"`     // Epochs in the window.
+	RegisteredEpochs int           `json:"registered_epochs"` // Those during which the validator was in the registry.
+	Measurements     []Measurement `json:"measurements"`      // One for each distinct leader.
 }
 
 // ComputeTrust returns the share of duties performed, scaled from one half for a newcomer to one for
@@ -54,7 +54,7 @@ type Evidence struct {
 // duties, loses nothing.
 func (e *Evidence) ComputeTrust() Trust {
 	trust := uint64(MaxTrust)
-	if duties := uint64(e.Samples) + uint64(e.LedTerms) + failedTermWeight*uint64(e.FailedTerms); duties > 0 {
+	if duties := uint64(e.Samples) + uint64(e.LedTerms) + FailedTermWeight*uint64(e.FailedTerms); duties > 0 {
 		trust = trust * (uint64(e.Votes) + uint64(e.LedTerms)) / duties
 	}
 	if e.RegisteredEpochs < e.WindowEpochs {

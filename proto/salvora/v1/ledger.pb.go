@@ -1670,6 +1670,105 @@ func (x *GetEpochTransitionsResponse) GetTransitions() [][]byte {
 	return nil
 }
 
+type GetEpochStateRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At least 1: the state of epoch 0 follows from the genesis.
+	Epoch         uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetEpochStateRequest) Reset() {
+	*x = GetEpochStateRequest{}
+	mi := &file_salvora_v1_ledger_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetEpochStateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetEpochStateRequest) ProtoMessage() {}
+
+func (x *GetEpochStateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_salvora_v1_ledger_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetEpochStateRequest.ProtoReflect.Descriptor instead.
+func (*GetEpochStateRequest) Descriptor() ([]byte, []int) {
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *GetEpochStateRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+type GetEpochStateResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The header that closes the previous epoch holds its hash.
+	State []byte `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	// The beacon signature that seeded the epoch's assignment.
+	Seed          []byte `protobuf:"bytes,2,opt,name=seed,proto3" json:"seed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetEpochStateResponse) Reset() {
+	*x = GetEpochStateResponse{}
+	mi := &file_salvora_v1_ledger_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetEpochStateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetEpochStateResponse) ProtoMessage() {}
+
+func (x *GetEpochStateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_salvora_v1_ledger_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetEpochStateResponse.ProtoReflect.Descriptor instead.
+func (*GetEpochStateResponse) Descriptor() ([]byte, []int) {
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *GetEpochStateResponse) GetState() []byte {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *GetEpochStateResponse) GetSeed() []byte {
+	if x != nil {
+		return x.Seed
+	}
+	return nil
+}
+
 type GetHeadsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1678,7 +1777,7 @@ type GetHeadsRequest struct {
 
 func (x *GetHeadsRequest) Reset() {
 	*x = GetHeadsRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[22]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1789,7 @@ func (x *GetHeadsRequest) String() string {
 func (*GetHeadsRequest) ProtoMessage() {}
 
 func (x *GetHeadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[22]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1802,7 @@ func (x *GetHeadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeadsRequest.ProtoReflect.Descriptor instead.
 func (*GetHeadsRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 type GetHeadsResponse struct {
@@ -1717,7 +1816,7 @@ type GetHeadsResponse struct {
 
 func (x *GetHeadsResponse) Reset() {
 	*x = GetHeadsResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[23]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1828,7 @@ func (x *GetHeadsResponse) String() string {
 func (*GetHeadsResponse) ProtoMessage() {}
 
 func (x *GetHeadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[23]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1841,7 @@ func (x *GetHeadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeadsResponse.ProtoReflect.Descriptor instead.
 func (*GetHeadsResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetHeadsResponse) GetRootHeight() uint64 {
@@ -1771,7 +1870,7 @@ type GetStateChunkRequest struct {
 
 func (x *GetStateChunkRequest) Reset() {
 	*x = GetStateChunkRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[24]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1882,7 @@ func (x *GetStateChunkRequest) String() string {
 func (*GetStateChunkRequest) ProtoMessage() {}
 
 func (x *GetStateChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[24]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1895,7 @@ func (x *GetStateChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateChunkRequest.ProtoReflect.Descriptor instead.
 func (*GetStateChunkRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetStateChunkRequest) GetShard() uint32 {
@@ -1830,7 +1929,7 @@ type GetStateChunkResponse struct {
 
 func (x *GetStateChunkResponse) Reset() {
 	*x = GetStateChunkResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[25]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +1941,7 @@ func (x *GetStateChunkResponse) String() string {
 func (*GetStateChunkResponse) ProtoMessage() {}
 
 func (x *GetStateChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[25]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +1954,7 @@ func (x *GetStateChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateChunkResponse.ProtoReflect.Descriptor instead.
 func (*GetStateChunkResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetStateChunkResponse) GetChunk() []byte {
@@ -1876,7 +1975,7 @@ type GetFinalBlocksRequest struct {
 
 func (x *GetFinalBlocksRequest) Reset() {
 	*x = GetFinalBlocksRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[26]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1987,7 @@ func (x *GetFinalBlocksRequest) String() string {
 func (*GetFinalBlocksRequest) ProtoMessage() {}
 
 func (x *GetFinalBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[26]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +2000,7 @@ func (x *GetFinalBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFinalBlocksRequest.ProtoReflect.Descriptor instead.
 func (*GetFinalBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetFinalBlocksRequest) GetShard() uint32 {
@@ -1930,7 +2029,7 @@ type GetFinalBlocksResponse struct {
 
 func (x *GetFinalBlocksResponse) Reset() {
 	*x = GetFinalBlocksResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[27]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2041,7 @@ func (x *GetFinalBlocksResponse) String() string {
 func (*GetFinalBlocksResponse) ProtoMessage() {}
 
 func (x *GetFinalBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[27]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2054,7 @@ func (x *GetFinalBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFinalBlocksResponse.ProtoReflect.Descriptor instead.
 func (*GetFinalBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetFinalBlocksResponse) GetBlocks() [][]byte {
@@ -2096,7 +2195,12 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"from_epoch\x18\x01 \x01(\x04R\tfromEpoch\"?\n" +
 	"\x1bGetEpochTransitionsResponse\x12 \n" +
-	"\vtransitions\x18\x01 \x03(\fR\vtransitions\"\x11\n" +
+	"\vtransitions\x18\x01 \x03(\fR\vtransitions\",\n" +
+	"\x14GetEpochStateRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"A\n" +
+	"\x15GetEpochStateResponse\x12\x14\n" +
+	"\x05state\x18\x01 \x01(\fR\x05state\x12\x12\n" +
+	"\x04seed\x18\x02 \x01(\fR\x04seed\"\x11\n" +
 	"\x0fGetHeadsRequest\"`\n" +
 	"\x10GetHeadsResponse\x12\x1f\n" +
 	"\vroot_height\x18\x01 \x01(\x04R\n" +
@@ -2128,7 +2232,7 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\x0eSTATUS_EXPIRED\x10\t\x12\x13\n" +
 	"\x0fSTATUS_CONFLICT\x10\n" +
 	"\x12\x11\n" +
-	"\rSTATUS_PRUNED\x10\v2\xfb\x06\n" +
+	"\rSTATUS_PRUNED\x10\v2\xd6\a\n" +
 	"\rLedgerService\x12D\n" +
 	"\x06Submit\x12\x19.salvora.v1.SubmitRequest\x1a\x1a.salvora.v1.SubmitResponse\"\x03\x90\x02\x02\x12U\n" +
 	"\fSubmitStream\x12\x1f.salvora.v1.SubmitStreamRequest\x1a .salvora.v1.SubmitStreamResponse(\x010\x01\x12S\n" +
@@ -2138,7 +2242,8 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\x10GetNetworkStatus\x12#.salvora.v1.GetNetworkStatusRequest\x1a$.salvora.v1.GetNetworkStatusResponse\"\x03\x90\x02\x01\x12P\n" +
 	"\n" +
 	"GetGenesis\x12\x1d.salvora.v1.GetGenesisRequest\x1a\x1e.salvora.v1.GetGenesisResponse\"\x03\x90\x02\x01\x12k\n" +
-	"\x13GetEpochTransitions\x12&.salvora.v1.GetEpochTransitionsRequest\x1a'.salvora.v1.GetEpochTransitionsResponse\"\x03\x90\x02\x01\x12J\n" +
+	"\x13GetEpochTransitions\x12&.salvora.v1.GetEpochTransitionsRequest\x1a'.salvora.v1.GetEpochTransitionsResponse\"\x03\x90\x02\x01\x12Y\n" +
+	"\rGetEpochState\x12 .salvora.v1.GetEpochStateRequest\x1a!.salvora.v1.GetEpochStateResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\bGetHeads\x12\x1b.salvora.v1.GetHeadsRequest\x1a\x1c.salvora.v1.GetHeadsResponse\"\x03\x90\x02\x01\x12Y\n" +
 	"\rGetStateChunk\x12 .salvora.v1.GetStateChunkRequest\x1a!.salvora.v1.GetStateChunkResponse\"\x03\x90\x02\x01\x12\\\n" +
 	"\x0eGetFinalBlocks\x12!.salvora.v1.GetFinalBlocksRequest\x1a\".salvora.v1.GetFinalBlocksResponse\"\x03\x90\x02\x01B7Z5github.com/salvora/salvora/proto/salvora/v1;salvorav1b\x06proto3"
@@ -2156,7 +2261,7 @@ func file_salvora_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_salvora_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_salvora_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_salvora_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_salvora_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                         // 0: salvora.v1.Status
 	(*Payment)(nil),                     // 1: salvora.v1.Payment
@@ -2181,12 +2286,14 @@ var file_salvora_v1_ledger_proto_goTypes = []any{
 	(*GetGenesisResponse)(nil),          // 20: salvora.v1.GetGenesisResponse
 	(*GetEpochTransitionsRequest)(nil),  // 21: salvora.v1.GetEpochTransitionsRequest
 	(*GetEpochTransitionsResponse)(nil), // 22: salvora.v1.GetEpochTransitionsResponse
-	(*GetHeadsRequest)(nil),             // 23: salvora.v1.GetHeadsRequest
-	(*GetHeadsResponse)(nil),            // 24: salvora.v1.GetHeadsResponse
-	(*GetStateChunkRequest)(nil),        // 25: salvora.v1.GetStateChunkRequest
-	(*GetStateChunkResponse)(nil),       // 26: salvora.v1.GetStateChunkResponse
-	(*GetFinalBlocksRequest)(nil),       // 27: salvora.v1.GetFinalBlocksRequest
-	(*GetFinalBlocksResponse)(nil),      // 28: salvora.v1.GetFinalBlocksResponse
+	(*GetEpochStateRequest)(nil),        // 23: salvora.v1.GetEpochStateRequest
+	(*GetEpochStateResponse)(nil),       // 24: salvora.v1.GetEpochStateResponse
+	(*GetHeadsRequest)(nil),             // 25: salvora.v1.GetHeadsRequest
+	(*GetHeadsResponse)(nil),            // 26: salvora.v1.GetHeadsResponse
+	(*GetStateChunkRequest)(nil),        // 27: salvora.v1.GetStateChunkRequest
+	(*GetStateChunkResponse)(nil),       // 28: salvora.v1.GetStateChunkResponse
+	(*GetFinalBlocksRequest)(nil),       // 29: salvora.v1.GetFinalBlocksRequest
+	(*GetFinalBlocksResponse)(nil),      // 30: salvora.v1.GetFinalBlocksResponse
 }
 var file_salvora_v1_ledger_proto_depIdxs = []int32{
 	1,  // 0: salvora.v1.Transfer.payments:type_name -> salvora.v1.Payment
@@ -2213,21 +2320,23 @@ var file_salvora_v1_ledger_proto_depIdxs = []int32{
 	14, // 21: salvora.v1.LedgerService.GetNetworkStatus:input_type -> salvora.v1.GetNetworkStatusRequest
 	19, // 22: salvora.v1.LedgerService.GetGenesis:input_type -> salvora.v1.GetGenesisRequest
 	21, // 23: salvora.v1.LedgerService.GetEpochTransitions:input_type -> salvora.v1.GetEpochTransitionsRequest
-	23, // 24: salvora.v1.LedgerService.GetHeads:input_type -> salvora.v1.GetHeadsRequest
-	25, // 25: salvora.v1.LedgerService.GetStateChunk:input_type -> salvora.v1.GetStateChunkRequest
-	27, // 26: salvora.v1.LedgerService.GetFinalBlocks:input_type -> salvora.v1.GetFinalBlocksRequest
-	6,  // 27: salvora.v1.LedgerService.Submit:output_type -> salvora.v1.SubmitResponse
-	11, // 28: salvora.v1.LedgerService.SubmitStream:output_type -> salvora.v1.SubmitStreamResponse
-	8,  // 29: salvora.v1.LedgerService.AwaitStatus:output_type -> salvora.v1.AwaitStatusResponse
-	13, // 30: salvora.v1.LedgerService.GetBalance:output_type -> salvora.v1.GetBalanceResponse
-	18, // 31: salvora.v1.LedgerService.GetNetworkStatus:output_type -> salvora.v1.GetNetworkStatusResponse
-	20, // 32: salvora.v1.LedgerService.GetGenesis:output_type -> salvora.v1.GetGenesisResponse
-	22, // 33: salvora.v1.LedgerService.GetEpochTransitions:output_type -> salvora.v1.GetEpochTransitionsResponse
-	24, // 34: salvora.v1.LedgerService.GetHeads:output_type -> salvora.v1.GetHeadsResponse
-	26, // 35: salvora.v1.LedgerService.GetStateChunk:output_type -> salvora.v1.GetStateChunkResponse
-	28, // 36: salvora.v1.LedgerService.GetFinalBlocks:output_type -> salvora.v1.GetFinalBlocksResponse
-	27, // [27:37] is the sub-list for method output_type
-	17, // [17:27] is the sub-list for method input_type
+	23, // 24: salvora.v1.LedgerService.GetEpochState:input_type -> salvora.v1.GetEpochStateRequest
+	25, // 25: salvora.v1.LedgerService.GetHeads:input_type -> salvora.v1.GetHeadsRequest
+	27, // 26: salvora.v1.LedgerService.GetStateChunk:input_type -> salvora.v1.GetStateChunkRequest
+	29, // 27: salvora.v1.LedgerService.GetFinalBlocks:input_type -> salvora.v1.GetFinalBlocksRequest
+	6,  // 28: salvora.v1.LedgerService.Submit:output_type -> salvora.v1.SubmitResponse
+	11, // 29: salvora.v1.LedgerService.SubmitStream:output_type -> salvora.v1.SubmitStreamResponse
+	8,  // 30: salvora.v1.LedgerService.AwaitStatus:output_type -> salvora.v1.AwaitStatusResponse
+	13, // 31: salvora.v1.LedgerService.GetBalance:output_type -> salvora.v1.GetBalanceResponse
+	18, // 32: salvora.v1.LedgerService.GetNetworkStatus:output_type -> salvora.v1.GetNetworkStatusResponse
+	20, // 33: salvora.v1.LedgerService.GetGenesis:output_type -> salvora.v1.GetGenesisResponse
+	22, // 34: salvora.v1.LedgerService.GetEpochTransitions:output_type -> salvora.v1.GetEpochTransitionsResponse
+	24, // 35: salvora.v1.LedgerService.GetEpochState:output_type -> salvora.v1.GetEpochStateResponse
+	26, // 36: salvora.v1.LedgerService.GetHeads:output_type -> salvora.v1.GetHeadsResponse
+	28, // 37: salvora.v1.LedgerService.GetStateChunk:output_type -> salvora.v1.GetStateChunkResponse
+	30, // 38: salvora.v1.LedgerService.GetFinalBlocks:output_type -> salvora.v1.GetFinalBlocksResponse
+	28, // [28:39] is the sub-list for method output_type
+	17, // [17:28] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
 	17, // [17:17] is the sub-list for extension extendee
 	0,  // [0:17] is the sub-list for field type_name
@@ -2252,7 +2361,7 @@ func file_salvora_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_salvora_v1_ledger_proto_rawDesc), len(file_salvora_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -53,6 +53,9 @@ const (
 	// LedgerServiceGetEpochTransitionsProcedure is the fully-qualified name of the LedgerService's
 	// GetEpochTransitions RPC.
 	LedgerServiceGetEpochTransitionsProcedure = "/salvora.v1.LedgerService/GetEpochTransitions"
+	// LedgerServiceGetEpochStateProcedure is the fully-qualified name of the LedgerService's
+	// GetEpochState RPC.
+	LedgerServiceGetEpochStateProcedure = "/salvora.v1.LedgerService/GetEpochState"
 	// LedgerServiceGetHeadsProcedure is the fully-qualified name of the LedgerService's GetHeads RPC.
 	LedgerServiceGetHeadsProcedure = "/salvora.v1.LedgerService/GetHeads"
 	// LedgerServiceGetStateChunkProcedure is the fully-qualified name of the LedgerService's
@@ -79,6 +82,8 @@ type LedgerServiceClient interface {
 	GetGenesis(context.Context, *v1.GetGenesisRequest) (*v1.GetGenesisResponse, error)
 	// GetEpochTransitions returns the proofs that lead from one root committee to the next.
 	GetEpochTransitions(context.Context, *v1.GetEpochTransitionsRequest) (*v1.GetEpochTransitionsResponse, error)
+	// GetEpochState returns the root state that opened a recent epoch, with its scores and assignment.
+	GetEpochState(context.Context, *v1.GetEpochStateRequest) (*v1.GetEpochStateResponse, error)
 	// GetHeads proves the newest final header of every shard at one root height.
 	GetHeads(context.Context, *v1.GetHeadsRequest) (*v1.GetHeadsResponse, error)
 	// GetStateChunk returns one chunk of a recent final state, and pins that state for later calls.
@@ -146,6 +151,13 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getEpochState: connect.NewClient[v1.GetEpochStateRequest, v1.GetEpochStateResponse](
+			httpClient,
+			baseURL+LedgerServiceGetEpochStateProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetEpochState")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		getHeads: connect.NewClient[v1.GetHeadsRequest, v1.GetHeadsResponse](
 			httpClient,
 			baseURL+LedgerServiceGetHeadsProcedure,
@@ -179,6 +191,7 @@ type ledgerServiceClient struct {
 	getNetworkStatus    *connect.Client[v1.GetNetworkStatusRequest, v1.GetNetworkStatusResponse]
 	getGenesis          *connect.Client[v1.GetGenesisRequest, v1.GetGenesisResponse]
 	getEpochTransitions *connect.Client[v1.GetEpochTransitionsRequest, v1.GetEpochTransitionsResponse]
+	getEpochState       *connect.Client[v1.GetEpochStateRequest, v1.GetEpochStateResponse]
 	getHeads            *connect.Client[v1.GetHeadsRequest, v1.GetHeadsResponse]
 	getStateChunk       *connect.Client[v1.GetStateChunkRequest, v1.GetStateChunkResponse]
 	getFinalBlocks      *connect.Client[v1.GetFinalBlocksRequest, v1.GetFinalBlocksResponse]
@@ -243,6 +256,15 @@ func (c *ledgerServiceClient) GetEpochTransitions(ctx context.Context, req *v1.G
 	return nil, err
 }
 
+// GetEpochState calls salvora.v1.LedgerService.GetEpochState.
+func (c *ledgerServiceClient) GetEpochState(ctx context.Context, req *v1.GetEpochStateRequest) (*v1.GetEpochStateResponse, error) {
+	response, err := c.getEpochState.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetHeads calls salvora.v1.LedgerService.GetHeads.
 func (c *ledgerServiceClient) GetHeads(ctx context.Context, req *v1.GetHeadsRequest) (*v1.GetHeadsResponse, error) {
 	response, err := c.getHeads.CallUnary(ctx, connect.NewRequest(req))
@@ -286,6 +308,8 @@ type LedgerServiceHandler interface {
 	GetGenesis(context.Context, *v1.GetGenesisRequest) (*v1.GetGenesisResponse, error)
 	// GetEpochTransitions returns the proofs that lead from one root committee to the next.
 	GetEpochTransitions(context.Context, *v1.GetEpochTransitionsRequest) (*v1.GetEpochTransitionsResponse, error)
+	// GetEpochState returns the root state that opened a recent epoch, with its scores and assignment.
+	GetEpochState(context.Context, *v1.GetEpochStateRequest) (*v1.GetEpochStateResponse, error)
 	// GetHeads proves the newest final header of every shard at one root height.
 	GetHeads(context.Context, *v1.GetHeadsRequest) (*v1.GetHeadsResponse, error)
 	// GetStateChunk returns one chunk of a recent final state, and pins that state for later calls.
@@ -349,6 +373,13 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceGetEpochStateHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetEpochStateProcedure,
+		svc.GetEpochState,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetEpochState")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceGetHeadsHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceGetHeadsProcedure,
 		svc.GetHeads,
@@ -386,6 +417,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetGenesisHandler.ServeHTTP(w, r)
 		case LedgerServiceGetEpochTransitionsProcedure:
 			ledgerServiceGetEpochTransitionsHandler.ServeHTTP(w, r)
+		case LedgerServiceGetEpochStateProcedure:
+			ledgerServiceGetEpochStateHandler.ServeHTTP(w, r)
 		case LedgerServiceGetHeadsProcedure:
 			ledgerServiceGetHeadsHandler.ServeHTTP(w, r)
 		case LedgerServiceGetStateChunkProcedure:
@@ -427,6 +460,10 @@ func (UnimplementedLedgerServiceHandler) GetGenesis(context.Context, *v1.GetGene
 
 func (UnimplementedLedgerServiceHandler) GetEpochTransitions(context.Context, *v1.GetEpochTransitionsRequest) (*v1.GetEpochTransitionsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("salvora.v1.LedgerService.GetEpochTransitions is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetEpochState(context.Context, *v1.GetEpochStateRequest) (*v1.GetEpochStateResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("salvora.v1.LedgerService.GetEpochState is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetHeads(context.Context, *v1.GetHeadsRequest) (*v1.GetHeadsResponse, error) {

@@ -1,0 +1,36 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/cli/clitest"
+)
+
+func TestRiskMatchesExactTails(t *testing.T) {
+	result := clitest.RunJSONCommand[map[string]any](t, "risk")
+	for key, expected := range map[string]float64{"over_third": 2.95e-2, "committee_stall": 1.7e-7, "forgery": 4.8e-13} {
+		require.InEpsilon(t, expected, result[key], 0.03, key)
+	}
+	require.Equal(t, true, result["production_safe"])
+	require.InDelta(t, 1, clitest.RunJSONCommand[map[string]any](t, "risk", "--attackers", "0.99")["root_fork"], 1e-9)
+	require.Zero(t, clitest.RunJSONCommand[map[string]any](t, "risk", "--attackers", "0")["forgery"])
+	require.Contains(t, string(clitest.RunCommand(t, "risk", "--validators", "1000")), "only a development network")
+	clitest.RequireFailure(t, "attacker share is 20", "risk", "--attackers", "20")
+	clitest.RequireFailure(t, "root size 101", "risk", "--validators", "100", "--root-size", "101")
+}
+
+func TestAssignmentAndReputationAreDerivedFromTheRootChain(t *testing.T) {
+	c := startCluster(t)
+	for _, epoch := range []string{"0", "1", "2"} { // Each call waits for the next epoch.
+		assignment := clitest.RunJSONCommand[map[string]any](t, "assignment", "--dir", c.Directory, "--url", c.Validators[0].APIURL, "--epoch", epoch, "--verify")
+		require.Equal(t, true, assignment["verified"])
+		require.Len(t, assignment["committees"], 2)
+	}
+	byIndex := clitest.RunCommand(t, "reputation", "3", "--dir", c.Directory, "--epoch", "2")
+	require.Regexp(t, `votes +\d+ on [1-9]\d* sample blocks`, string(byIndex))
+	require.Equal(t, byIndex, clitest.RunCommand(t, "reputation", c.Genesis.Validators[3].Identity.String(), "--dir", c.Directory, "--epoch", "2"))
+	clitest.RequireFailure(t, "expected an index below 8", "reputation", "8", "--dir", c.Directory)
+	clitest.RequireFailure(t, "epoch 1000 has not begun", "assignment", "--dir", c.Directory, "--epoch", "1000")
+}
