@@ -38,9 +38,12 @@ func newSimulateCommand() *cobra.Command {
 }
 
 func runSimulation(command *cobra.Command, options simulator.Options, isJSON bool) error {
-	options.OnProgress = func(finishedCount, failedCount int) {
+	options.OnProgress = func(result simulator.Result, finishedCount int) {
+		if result.Violation != nil {
+			command.PrintErrf("seed %d failed\n", result.Seed)
+		}
 		if finishedCount%progressSeedCount == 0 {
-			command.PrintErrf("%d of %d seeds finished, %d failed\n", finishedCount, options.SeedCount, failedCount)
+			command.PrintErrf("%d of %d seeds finished\n", finishedCount, options.SeedCount)
 		}
 	}
 	summary, err := simulator.RunSeeds(command.Context(), options)

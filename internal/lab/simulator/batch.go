@@ -26,7 +26,7 @@ type Options struct {
 	// Trace, if not nil, receives the log of the run. It needs a SeedCount of 1.
 	Trace io.Writer
 	// OnProgress, if not nil, is called after each seed, one call at a time.
-	OnProgress func(finishedCount, failedCount int)
+	OnProgress func(result Result, finishedCount int)
 }
 
 // Failure is a seed that broke an invariant or did not recover.
@@ -76,7 +76,7 @@ func RunSeeds(ctx context.Context, options Options) (*Summary, error) {
 			defer mutex.Unlock()
 			summary.addResult(result)
 			if options.OnProgress != nil {
-				options.OnProgress(summary.SeedCount, len(summary.Failures))
+				options.OnProgress(result, summary.SeedCount)
 			}
 			return nil
 		})

@@ -24,6 +24,7 @@ type submission struct {
 	receipt.Result
 	row           int
 	transfer      *protocol.Transfer
+	after         []protocol.Token
 	payer, payee  *account
 	provingHeight protocol.Height     // Of the header that proved the outcome.
 	settledHeight protocol.RootHeight // The highest final one when the client accepted the settlement.
@@ -82,25 +83,32 @@ func (a attempt) deliverAnswer(verify func() error) {
 	})
 }
 
-// retryRequest runs request on the query loops of random machines until isDone holds.
-func (c *client) retryRequest(isDone func() bool, request func(attempt)) {
-	if isDone() {
-		return
+// retryUntil calls send every retryInterval until isDone holds.
+func (c *client) retryUntil(isDone func() bool, send func()) {
+	if !isDone() {
+		send()
+		c.simulation.world.After(retryInterval, func() { c.retryUntil(isDone, send) })
 	}
-	s := c.simulation
-	entry := drawElement(s.random, s.machines)
+}
+
+// sendRequest runs request on the query loop of a random machine, unless that machine is stopped.
+func (c *client) sendRequest(request func(attempt)) {
+	entry := drawElement(c.simulation.random, c.simulation.machines)
 	node := attempt{entry.process, entry}
-	node.queryLoop.After(s.linkDelay, func() { request(node) })
-	s.world.After(retryInterval, func() { c.retryRequest(isDone, request) })
+	node.queryLoop.After(c.simulation.linkDelay, func() { request(node) })
 }
 
 func (c *client) submitTransfer(pending *submission) {
-	after := c.session.GetTokens(pending.payer.shard)
-	c.retryRequest(pending.isDone, func(node attempt) {
+	pending.after = c.session.GetTokens(pending.payer.shard)
+	c.retryUntil(pending.isDone, func() { c.sendTransfer(pending) })
+}
+
+func (c *client) sendTransfer(pending *submission) {
+	c.sendRequest(func(node attempt) {
 		stream := node.Query.OpenStream(query.StreamOptions{Timeout: requestTimeout, OnReport: func(report *query.Report) {
 			node.deliverAnswer(func() error { return c.verifyReport(node, pending, report) })
 		}})
-		stream.Add([]*protocol.Transfer{pending.transfer}, after)
+		stream.Add([]*protocol.Transfer{pending.transfer}, pending.after)
 	})
 }
 
@@ -163,8 +171,7 @@ func (c *client) readBalance(holder *account) {
 			return err
 		})
 	}
-	c.openReadCount++
-	c.retryRequest(func() bool { return isDone }, func(node attempt) {
+	request := func(node attempt) {
 		if old := c.oldProofs[holder]; old != nil && !node.machine.isHonest() {
 			deliverProof(node, old)
 		}
@@ -173,7 +180,9 @@ func (c *client) readBalance(holder *account) {
 				deliverProof(node, balance.Proof)
 			}
 		})
-	})
+	}
+	c.openReadCount++
+	c.retryUntil(func() bool { return isDone }, func() { c.sendRequest(request) })
 }
 
 // verifyHeader follows the node's epoch transitions up to the proof, and verifies the proof.

@@ -19,6 +19,10 @@ const (
 	maxAttackerPercent = 20
 	// maxBehaviorCount is small, because a behavior that drops messages hides those that alter them.
 	maxBehaviorCount = 5
+	// One seed in costlySeedRatio has a large network, and one a long fault phase.
+	costlySeedRatio = 40
+	// longFaultDuration outlasts the evidence window and the retention of replay entries.
+	longFaultDuration = 150 * time.Second
 )
 
 // shape is the size of a simulated network.
@@ -50,7 +54,7 @@ type configuration struct {
 
 func drawConfiguration(random *rand.Rand) configuration {
 	c := configuration{
-		shape:           drawElement(random, []shape{{5, 1, 5}, {6, 2, 4}, {8, 2, 8}, {9, 3, 7}, {10, 2, 7}, {10, 2, 10}}),
+		shape:           drawElement(random, []shape{{5, 1, 5}, {7, 1, 7}, {6, 2, 4}, {9, 3, 7}, {10, 2, 7}, {10, 2, 10}}),
 		epochDuration:   drawDuration(random, 4*time.Second, 10*time.Second),
 		faultDuration:   drawDuration(random, 10*time.Second, 30*time.Second),
 		fee:             drawElement(random, []protocol.Amount{0, 3}),
@@ -58,11 +62,17 @@ func drawConfiguration(random *rand.Rand) configuration {
 		linkDelay:       drawElement(random, []time.Duration{time.Millisecond, 10 * time.Millisecond, 50 * time.Millisecond}),
 		backgroundDelay: drawElement(random, []time.Duration{time.Millisecond, 30 * time.Millisecond}),
 	}
+	if random.IntN(costlySeedRatio) == 0 {
+		c.shape = shape{21, 3, 13}
+	}
+	if random.IntN(costlySeedRatio) == 0 {
+		c.faultDuration = longFaultDuration
+	}
 	var ids []protocol.ValidatorID
 	for _, index := range random.Perm(c.validatorCount) {
 		ids = append(ids, protocol.ValidatorID(index))
 	}
-	attackerCount := min(random.IntN(3), c.getFaultyLimit(), c.validatorCount*maxAttackerPercent/100)
+	attackerCount := min(random.IntN(c.getFaultyLimit()+1), c.validatorCount*maxAttackerPercent/100)
 	for _, id := range ids[:attackerCount] {
 		if random.IntN(3) == 0 {
 			c.twins = append(c.twins, id)

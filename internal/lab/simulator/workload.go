@@ -14,6 +14,7 @@ import (
 const (
 	clientCount          = 2
 	meanTransferInterval = 300 * time.Millisecond
+	meanReplayInterval   = 2 * time.Second
 )
 
 // account is a development account.
@@ -51,6 +52,7 @@ func startWorkload(s *simulation) *workload {
 		w.clients = append(w.clients, newClient(s, w.history, index))
 	}
 	s.repeatUntilHealing(meanTransferInterval, w.submitRandomTransfer)
+	s.repeatUntilHealing(meanReplayInterval, w.replayRandomTransfer)
 	return w
 }
 
@@ -71,6 +73,13 @@ func (w *workload) submitRandomTransfer() {
 	w.submitTransfer(id, payer, payee, amount, validity)
 	if random.IntN(20) == 0 {
 		w.submitTransfer(id, payer, payee, amount+1, validity)
+	}
+}
+
+// replayRandomTransfer resends an old transfer, whose replay entry may be pruned by now (S7).
+func (w *workload) replayRandomTransfer() {
+	if random := w.simulation.random; len(w.submissions) > 0 {
+		drawElement(random, w.clients).sendTransfer(drawElement(random, w.submissions))
 	}
 }
 
