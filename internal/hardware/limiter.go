@@ -16,8 +16,8 @@ import (
 // cannot end a process that has not installed its handler yet.
 const ReloadSignal = syscall.SIGWINCH
 
-// Limiter enforces Limits on one process, by making goroutines sleep. Without limits, each operation
-// costs a few nanoseconds. It is safe for concurrent use.
+// Limiter enforces Limits on one process, by making goroutines sleep. Without limits, it has no
+// timer and makes no system call. It is safe for concurrent use.
 type Limiter struct {
 	self    protocol.ValidatorID
 	machine atomic.Pointer[machine] // nil without limits

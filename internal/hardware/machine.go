@@ -1,19 +1,12 @@
 package hardware
 
 import (
-	"fmt"
-	"sync"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/salvora/salvora/protocol"
 )
 
 const (
-	// cpuQuantum is the CPU time by which the process may run ahead of its limit. A sleep costs CPU
-	// time itself, so sleeping more often would consume a noticeable part of a low limit.
-	cpuQuantum = 500 * time.Microsecond
 	// A connection occupies a link for one segment at a time, so that connections share it fairly.
 	segmentDuration = 10 * time.Millisecond
 	minSegmentSize  = 1500
@@ -26,62 +19,35 @@ type machine struct {
 	limits           Limits
 	replaced         chan struct{} // closed when other limits apply, which ends every wait
 	download, upload link
-
-	cpu       pacer
-	cpuMutex  sync.Mutex
-	cpuTime   time.Duration // of the process, at chargedAt
-	chargedAt time.Time
+	cpu              processor
 }
 
 func newMachine(limits Limits) *machine {
 	return &machine{
-		limits:    limits,
-		replaced:  make(chan struct{}),
-		download:  link{bytesPerSecond: limits.DownloadMbps * bytesPerMegabit},
-		upload:    link{bytesPerSecond: limits.UploadMbps * bytesPerMegabit},
-		cpuTime:   getProcessCPUTime(),
-		chargedAt: time.Now(),
+		limits:   limits,
+		replaced: make(chan struct{}),
+		download: link{bytesPerSecond: limits.DownloadMbps * bytesPerMegabit},
+		upload:   link{bytesPerSecond: limits.UploadMbps * bytesPerMegabit},
+		cpu:      processor{cores: limits.CPUCores, cpuTime: getProcessCPUTime(), chargedAt: time.Now()},
 	}
 }
 
-// getProcessCPUTime covers all threads, so it includes system calls and garbage collection.
-func getProcessCPUTime() time.Duration {
-	var value unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &value); err != nil {
-		panic(fmt.Sprintf("hardware: read the process CPU clock: %v", err))
-	}
-	return time.Duration(value.Nano())
-}
-
-// waitForCPU returns when the emulated CPU would have finished the work that the process has done.
 func (m *machine) waitForCPU(canceled <-chan struct{}) {
-	if m.limits.CPUCores == 0 {
-		return
+	if resumed := m.cpu.getSuspension(); resumed != nil {
+		select {
+		case <-resumed:
+		case <-m.replaced:
+		case <-canceled:
+		}
 	}
-	m.cpuMutex.Lock()
-	now, used := time.Now(), getProcessCPUTime()-m.cpuTime
-	// The work has just ended. With several threads it took less wall time than CPU time.
-	start := now.Add(-min(used, now.Sub(m.chargedAt)))
-	m.cpuTime, m.chargedAt = m.cpuTime+used, now
-	end := m.cpu.reserve(start, m.scaleCPUTime(used))
-	m.cpuMutex.Unlock()
-	if end.Sub(now) > m.scaleCPUTime(cpuQuantum) {
-		m.sleepUntil(end, canceled)
-	}
-}
-
-func (m *machine) scaleCPUTime(cpuTime time.Duration) time.Duration {
-	return time.Duration(float64(cpuTime) / m.limits.CPUCores)
 }
 
 // waitForLink returns when l would have carried size more bytes.
 func (m *machine) waitForLink(l *link, size int, canceled <-chan struct{}) {
-	if l.bytesPerSecond != 0 {
-		m.sleepUntil(l.reserve(time.Now(), time.Duration(float64(size)/l.bytesPerSecond*float64(time.Second))), canceled)
+	if l.bytesPerSecond == 0 {
+		return
 	}
-}
-
-func (m *machine) sleepUntil(end time.Time, canceled <-chan struct{}) {
+	end := l.reserve(time.Now(), time.Duration(float64(size)/l.bytesPerSecond*float64(time.Second)))
 	if duration := time.Until(end); duration >= minSleep {
 		select {
 		case <-time.After(duration):

@@ -77,9 +77,9 @@ func (l *loop) run() {
 		case <-l.group.ctx.Done():
 			return
 		}
+		l.group.limiter.WaitForCPU() // Once a slice: after each message, the many readers would starve the loop.
 		sliceEnd := l.Elapsed() + messageTimeSlice
 		for l.isRunning() && l.group.transport.Dispatch(l.inbox) {
-			l.group.limiter.WaitForCPU()
 			if l.Elapsed() > sliceEnd {
 				l.wake()
 				break
@@ -92,7 +92,6 @@ func (l *loop) run() {
 		for _, callback := range callbacks {
 			if l.isRunning() {
 				callback()
-				l.group.limiter.WaitForCPU()
 			}
 		}
 		clear(callbacks)

@@ -310,6 +310,30 @@ func TestIdleUnauthenticatedConnectionsDoNotLockOutPeers(t *testing.T) {
 	require.ErrorIs(t, err, io.EOF)
 }
 
+// slowConn delays each write.
+type slowConn struct {
+	net.Conn
+	delay time.Duration
+}
+
+func (c slowConn) Write(data []byte) (int, error) {
+	time.Sleep(c.delay)
+	return c.Conn.Write(data)
+}
+
+func TestPeerThatAlwaysExceedsTheHandshakeTimeoutConnects(t *testing.T) {
+	const handshakeTimeout = 200 * time.Millisecond
+	nodes := startNodes(t, 2, func(index int, transport *Transport) {
+		transport.timing.handshakeTimeout = handshakeTimeout
+		if index == 1 {
+			transport.config.WrapConn = func(conn net.Conn, _ func() (protocol.ValidatorID, bool)) net.Conn {
+				return slowConn{conn, 2 * handshakeTimeout}
+			}
+		}
+	})
+	sendUntilReceived(t, nodes[0], nodes[1], 1)
+}
+
 func TestHandshakeTableEvictsFromTheBusiestSource(t *testing.T) {
 	table := handshakeTable{limit: 3}
 	var contexts []context.Context

@@ -1,0 +1,77 @@
+package hardware
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// cpuQuantum is the CPU time by which the process may run ahead of its limit. A sleep costs CPU time
+// itself, so sleeping more often would consume a noticeable part of a low limit.
+const cpuQuantum = 500 * time.Microsecond
+
+// processor suspends goroutines while the process is ahead of the emulated CPU. They all resume
+// together: with a timer for each, the wakeups alone would exhaust a low limit.
+type processor struct {
+	cores    float64 // 0 if unlimited
+	schedule pacer
+
+	mutex     sync.Mutex
+	cpuTime   time.Duration // of the process, at chargedAt
+	chargedAt time.Time
+	resumed   chan struct{} // closed at the end of the current suspension; nil if there is none
+}
+
+// getProcessCPUTime covers all threads, so it includes system calls and garbage collection.
+func getProcessCPUTime() time.Duration {
+	var value unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &value); err != nil {
+		panic(fmt.Sprintf("hardware: read the process CPU clock: %v", err))
+	}
+	return time.Duration(value.Nano())
+}
+
+// getSuspension returns nil, or a channel that closes when the emulated CPU has finished the work that
+// the process has done.
+func (p *processor) getSuspension() <-chan struct{} {
+	if p.cores == 0 {
+		return nil
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.resumed == nil && p.chargeLocked() {
+		p.resumed = make(chan struct{})
+	}
+	return p.resumed
+}
+
+// endSuspension extends the suspension instead if running goroutines have done more work during it.
+func (p *processor) endSuspension() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.chargeLocked() {
+		close(p.resumed)
+		p.resumed = nil
+	}
+}
+
+// chargeLocked schedules the CPU time used since its last call. If the process is then too far ahead,
+// it starts the timer for endSuspension and returns true.
+func (p *processor) chargeLocked() bool {
+	now, used := time.Now(), getProcessCPUTime()-p.cpuTime
+	// The work has just ended. With several threads it took less wall time than CPU time.
+	start := now.Add(-min(used, now.Sub(p.chargedAt)))
+	p.cpuTime, p.chargedAt = p.cpuTime+used, now
+	backlog := p.schedule.reserve(start, p.scaleTime(used)).Sub(now)
+	if backlog < max(p.scaleTime(cpuQuantum), minSleep) {
+		return false
+	}
+	time.AfterFunc(backlog, p.endSuspension)
+	return true
+}
+
+func (p *processor) scaleTime(cpuTime time.Duration) time.Duration {
+	return time.Duration(float64(cpuTime) / p.cores)
+}
