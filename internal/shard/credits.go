@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -11,14 +12,16 @@ import (
 )
 
 const (
-	// maxBufferedCredits bounds a leader's unverified deliveries, in units of one credit or hash.
+	// maxBufferedCredits bounds the deliveries pushed to a leader, in units of one credit or hash.
 	maxBufferedCredits = 8 * protocol.MaxBlockCredits
 	// deliveryOverhead is charged for each delivery, which bounds their number too.
 	deliveryOverhead = 64
 	// pullPeerCount is the number of source members that one pull asks.
 	pullPeerCount = 2
-	// maxAskedPeers is the number of recently asked members whose answers are accepted.
-	maxAskedPeers = 8 * pullPeerCount
+	// maxOpenPulls is the number of recent pulls of one stream whose answers are accepted.
+	maxOpenPulls = 8 * pullPeerCount
+	// maxAnswerWeight fits what pushCredits sends: its credits, and the batches of a full outbox.
+	maxAnswerWeight = 2 * protocol.MaxBlockPayments
 )
 
 // pushCredits sends the credits from position start of a stream, and reports whether state has any.
@@ -28,6 +31,19 @@ func pushCredits(env *environment, state *ledger.State, destination protocol.Sha
 		env.Loop.Send(&CreditPush{Destination: destination, Delivery: delivery}, peers...)
 	}
 	return found
+}
+
+// pullLimiter holds the time of the latest answer to each peer that had one recently. A pull has a few
+// bytes and its answer up to 500 kB, so unlimited pulls would fill a member's uplink and delay its votes.
+type pullLimiter map[protocol.ValidatorID]time.Duration
+
+// isLimited allows twice the rate at which an honest leader pulls.
+func (l pullLimiter) isLimited(env *environment, peer protocol.ValidatorID) bool {
+	maps.DeleteFunc(l, func(_ protocol.ValidatorID, answered time.Duration) bool {
+		return env.Loop.Elapsed()-answered >= env.parameters.BlockInterval/2
+	})
+	_, isRecent := l[peer]
+	return isRecent
 }
 
 // creditBuffer holds a leader's inbound deliveries. They arrive before they are final, so they are
@@ -41,14 +57,21 @@ type creditBuffer struct {
 
 type inboundStream struct {
 	deliveries []bufferedDelivery // Ascending by Start.
-	askedPeers []protocol.ValidatorID
+	pulls      []openPull         // Oldest first.
 	nextPull   time.Duration
+}
+
+// openPull is a CreditPull that peer has not answered.
+type openPull struct {
+	peer  protocol.ValidatorID
+	start protocol.Position
 }
 
 type bufferedDelivery struct {
 	*protocol.Delivery
 	from     protocol.ValidatorID
 	deadline time.Duration
+	isAnswer bool
 }
 
 func (d bufferedDelivery) getWeight() int {
@@ -64,19 +87,25 @@ func newCreditBuffer(env *environment, shard protocol.ShardID) *creditBuffer {
 	}
 }
 
-// addDelivery reports whether the sender is a leader of the source or was asked.
+// addDelivery reports whether delivery answers a pull or comes from a leader of the source. An answer
+// bypasses the quota, which colluding peers can exhaust. Answers are bounded regardless: a stream sends
+// no further pull while it holds one, and the next block consumes it.
 func (b *creditBuffer) addDelivery(from protocol.ValidatorID, delivery *protocol.Delivery) bool {
 	stream := &b.streams[delivery.Source]
-	if !slices.Contains(listLeaders(b.root.Shards[delivery.Source]), from) && !slices.Contains(stream.askedPeers, from) {
+	buffered := bufferedDelivery{Delivery: delivery, from: from, deadline: b.Loop.Elapsed() + 2*b.parameters.LeaderTimeout}
+	pullIndex := slices.Index(stream.pulls, openPull{from, delivery.Start})
+	switch {
+	case pullIndex >= 0 && b.isFinal(buffered) && delivery.End() > delivery.Start && buffered.getWeight() <= maxAnswerWeight:
+		stream.pulls, buffered.isAnswer = slices.Delete(stream.pulls, pullIndex, pullIndex+1), true
+	case !slices.Contains(listLeaders(b.root.Shards[delivery.Source]), from):
 		return false
+	case b.quota.Reserve(from, buffered.getWeight()) != nil:
+		return true
 	}
-	buffered := bufferedDelivery{delivery, from, b.Loop.Elapsed() + 2*b.parameters.LeaderTimeout}
-	if b.quota.Reserve(from, buffered.getWeight()) == nil {
-		index, _ := slices.BinarySearchFunc(stream.deliveries, delivery.Start, func(d bufferedDelivery, start protocol.Position) int {
-			return cmp.Compare(d.Start, start)
-		})
-		stream.deliveries = slices.Insert(stream.deliveries, index, buffered)
-	}
+	index, _ := slices.BinarySearchFunc(stream.deliveries, delivery.Start, func(d bufferedDelivery, start protocol.Position) int {
+		return cmp.Compare(d.Start, start)
+	})
+	stream.deliveries = slices.Insert(stream.deliveries, index, buffered)
 	return true
 }
 
@@ -97,8 +126,10 @@ func (b *creditBuffer) pullMissing(cursors []protocol.Position) (hasCredits bool
 		case b.Loop.Elapsed() >= stream.nextPull:
 			peers := b.drawMembers(protocol.ShardID(source), pullPeerCount)
 			b.Loop.Send(&CreditPull{Source: protocol.ShardID(source), Destination: b.shard, Start: cursor}, peers...)
-			asked := slices.Concat(peers, stream.askedPeers)
-			stream.askedPeers = asked[:min(len(asked), maxAskedPeers)]
+			for _, peer := range peers {
+				stream.pulls = append(stream.pulls, openPull{peer, cursor})
+			}
+			stream.pulls = stream.pulls[max(len(stream.pulls)-maxOpenPulls, 0):]
 			stream.nextPull = b.Loop.Elapsed() + b.parameters.BlockInterval
 		}
 	}
@@ -124,10 +155,12 @@ func (b *creditBuffer) pruneDeliveries(cursors []protocol.Position) {
 		stream := &b.streams[source]
 		stream.deliveries = slices.DeleteFunc(stream.deliveries, func(d bufferedDelivery) bool {
 			isObsolete := b.isFinal(d) && d.Start <= cursor || b.Loop.Elapsed() >= d.deadline
-			if isObsolete {
+			if isObsolete && !d.isAnswer {
 				b.quota.Release(d.from, d.getWeight())
 			}
 			return isObsolete
 		})
 	}
+	// No forged delivery can be buffered at this instant, so a flood of them cannot suppress the pull.
+	b.pullMissing(cursors)
 }

@@ -77,6 +77,11 @@ func isWithinPipeline(root *rootchain.State, shard protocol.ShardID, height prot
 	return height <= root.GetHead(shard).Height+protocol.MaxPipelineDepth
 }
 
+// isAbandoned reports whether block is above the head and of an ended term, so it cannot become final (S3).
+func isAbandoned(record *rootchain.ShardRecord, block protocol.BlockReference) bool {
+	return block.Height > record.Head.Height && block.Term < record.Term.Number
+}
+
 func hasSeat(committee *protocol.Committee, id protocol.ValidatorID) bool {
 	_, found := committee.FindSeat(id)
 	return found

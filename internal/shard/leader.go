@@ -37,6 +37,7 @@ type leader struct {
 	stopTimer func()
 
 	closingHash   protocol.Hash // The predecessor's certified closing block, once known.
+	firstParent   protocol.Hash // The parent of this term's first block.
 	tip           *ledger.State // After this term's newest block; nil before its first.
 	lastProposed  time.Duration
 	blockPayments int
@@ -109,6 +110,13 @@ func (l *leader) findParent() *ledger.State {
 	}
 }
 
+// isOrphaned reports, for the current term, whether its blocks extend a closing block other than the one
+// that the root recorded. Proposing again at their heights would be equivocation.
+func (l *leader) isOrphaned() bool {
+	record := l.getRecord()
+	return l.tip != nil && record.Head.Term != l.term.Number && record.HeadHash != l.firstParent
+}
+
 // getNewestState returns the newest known ancestor of the next block, or nil.
 func (l *leader) getNewestState() *ledger.State {
 	if parent := l.findParent(); parent != nil {
@@ -168,6 +176,7 @@ func (l *leader) proposeBlock(parent *protocol.ShardHeader, execution *ledger.Ex
 	reference := header.Reference()
 	if l.tip == nil {
 		l.Loop.Logger().Info("leading a term", "shard", header.Shard, "term", header.Term, "height", header.Height)
+		l.firstParent = header.Parent
 	}
 	l.tip, l.lastProposed = execution.State, l.Loop.Elapsed()
 	own := &ownBlock{

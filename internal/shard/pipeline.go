@@ -84,7 +84,7 @@ func (p *pipeline) checkProposal(e *entry) error {
 func (p *pipeline) isObsolete(block protocol.BlockReference) bool {
 	record := p.root.Shards[p.shard]
 	if block.Height > record.Head.Height {
-		return block.Term < record.Term.Number
+		return isAbandoned(record, block)
 	}
 	final := p.chain.GetFinalState()
 	return block.Height+protocol.MaxPipelineDepth <= record.Head.Height ||

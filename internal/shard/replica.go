@@ -19,6 +19,7 @@ type replica struct {
 	voter      *voter
 	detector   *detector
 	watchdog   watchdog
+	answers    pullLimiter
 	censorship *censorshipDetector // nil without a seat in the current term, and once a successor takes the transfers.
 	leaders    []*leader           // For the current term and its successor, where this validator leads them.
 
@@ -28,7 +29,7 @@ type replica struct {
 }
 
 func openReplica(env *environment, store *statesync.Service, certifier *certifier, shard protocol.ShardID) *replica {
-	r := &replica{environment: env, shard: shard, certifier: certifier, voter: &voter{environment: env}}
+	r := &replica{environment: env, shard: shard, certifier: certifier, voter: &voter{environment: env}, answers: pullLimiter{}}
 	r.detector = &detector{environment: env, shard: shard}
 	r.pipeline = &pipeline{environment: env, shard: shard, chain: store.Open(shard, r.observeFinal), voter: r.voter, detector: r.detector}
 	return r
@@ -54,7 +55,7 @@ func (r *replica) observeRoot() {
 	}
 	r.updateLeaders()
 	r.checkCensorship()
-	r.watchdog.checkProgress(r.environment, r.getRecord(), r.censorship != nil && r.censorship.isCensoring)
+	r.watchdog.checkProgress(r.environment, r.getRecord(), r.mustResign() || r.censorship != nil && r.censorship.isCensoring)
 	r.voter.reportOmittedVotes(r.getRecord())
 	r.reportReadiness()
 	r.scheduleWork()
@@ -127,6 +128,13 @@ func (r *replica) findLeader(term *rootchain.Term) *leader {
 		}
 	}
 	return nil
+}
+
+// mustResign reports whether this validator is the current term's leader and can add no block to it.
+func (r *replica) mustResign() bool {
+	term := &r.getRecord().Term
+	l := r.findLeader(term) // Nil for a term that is not fresh (S6).
+	return term.Leader == r.self && (l == nil || l.isOrphaned())
 }
 
 // reportReadiness tells the root once that this mover holds the state of its next shard.
@@ -205,7 +213,7 @@ func (r *replica) handleCreditPush(from protocol.ValidatorID, push *CreditPush) 
 }
 
 func (r *replica) handleCreditPull(from protocol.ValidatorID, pull *CreditPull) error {
-	if err := r.checkShard(pull.Destination); err != nil {
+	if err := r.checkShard(pull.Destination); err != nil || r.answers.isLimited(r.environment, from) {
 		return err
 	}
 	final := r.pipeline.chain.GetFinalState()
@@ -213,6 +221,7 @@ func (r *replica) handleCreditPull(from protocol.ValidatorID, pull *CreditPull) 
 		!pushCredits(r.environment, final, pull.Destination, pull.Start, from) {
 		return errEarly
 	}
+	r.answers[from] = r.Loop.Elapsed()
 	return nil
 }
 

@@ -80,5 +80,7 @@ func (v *voter) reportOmittedVotes(record *rootchain.ShardRecord) {
 			v.SubmitToRoot(&protocol.RootBody{Reports: []*protocol.VoteReport{{Block: sample.Block, Votes: votes}}})
 		}
 	}
-	v.votes = slices.DeleteFunc(v.votes, func(vote *castVote) bool { return vote.Block.Height < oldestHeight })
+	v.votes = slices.DeleteFunc(v.votes, func(vote *castVote) bool {
+		return vote.Block.Height < oldestHeight || isAbandoned(record, vote.Block)
+	})
 }

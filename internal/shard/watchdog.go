@@ -30,7 +30,7 @@ type watchdog struct {
 	hasVoted bool
 }
 
-func (w *watchdog) checkProgress(env *environment, record *rootchain.ShardRecord, isCensoring bool) {
+func (w *watchdog) checkProgress(env *environment, record *rootchain.ShardRecord, mustEndTerm bool) {
 	parameters, term, shard := env.parameters, &record.Term, record.Head.Shard
 	if w.term != term.Number {
 		*w = watchdog{term: term.Number, head: record.Head, observed: env.root.Timestamp}
@@ -43,8 +43,7 @@ func (w *watchdog) checkProgress(env *environment, record *rootchain.ShardRecord
 
 	timeout := parameters.LeaderTimeout + parameters.LeaderTimeout/4*time.Duration(min(record.FailedTerms, maxBackoffSteps))
 	// The leader's own vote is a resignation, which ends the term at once.
-	mustResign := term.Leader == env.self && !env.isFreshTerm(shard, term.Number)
-	if w.hasVoted || w.lag < timeout && !mustResign && !isCensoring {
+	if w.hasVoted || w.lag < timeout && !mustEndTerm {
 		return
 	}
 	w.hasVoted = true
