@@ -65,7 +65,7 @@ type Record struct {
 	Validators []int  `json:"validators,omitzero"`
 }
 
-// ReadLines decodes a history or a block file: one JSON object on each line.
+// ReadLines decodes records or blocks from one JSON object on each line.
 func ReadLines[T Record | Block](reader io.Reader) ([]T, error) {
 	var values []T
 	for decoder := json.NewDecoder(reader); ; {

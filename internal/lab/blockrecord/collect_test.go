@@ -1,0 +1,88 @@
+package blockrecord_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/api/apitest"
+	"github.com/salvora/salvora/internal/audit"
+	"github.com/salvora/salvora/internal/bench"
+	"github.com/salvora/salvora/internal/lab/blockrecord"
+	"github.com/salvora/salvora/internal/lab/checker"
+	"github.com/salvora/salvora/protocol"
+)
+
+const testTimeout = 30 * time.Second
+
+// growingFile is at its end on every second read.
+type growingFile struct {
+	bytes.Buffer
+	isAtEnd bool
+}
+
+func (f *growingFile) Read(buffer []byte) (int, error) {
+	if f.isAtEnd = !f.isAtEnd; f.isAtEnd {
+		return 0, io.EOF
+	}
+	return f.Buffer.Read(buffer)
+}
+
+// The history is written with the benchmark's record type, so the test also compares the two formats.
+func TestCollectedPaymentPassesTheChecker(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	genesis := apitest.NewNetwork(t, apitest.Options{}).Genesis
+	observer, err := client.New(client.Options{Genesis: genesis})
+	require.NoError(t, err)
+	defer observer.Close()
+	accounts, err := audit.NewAccountIndex(ctx, genesis.DevelopmentAccountCount)
+	require.NoError(t, err)
+
+	var history growingFile
+	writeRecord := func(record bench.Record) { require.NoError(t, json.NewEncoder(&history).Encode(record)) }
+	runAudit := func(phase string) []protocol.Amount {
+		result, err := audit.Run(ctx, observer, genesis, accounts)
+		require.NoError(t, err)
+		writeRecord(bench.Record{Type: bench.RecordAudit, Phase: phase, RootHeight: result.RootHeight, Heights: result.Heights, BalanceSum: result.BalanceSum})
+		return result.Balances
+	}
+	writeRecord(bench.Record{Type: bench.RecordStart, Version: bench.HistoryVersion, ShardCount: genesis.Parameters.ShardCount, Supply: genesis.Supply})
+	before, payee := runAudit(bench.PhaseBefore), uint32(1)
+	for observer.GetShard(accounts.GetAddress(payee)) == observer.GetShard(accounts.GetAddress(0)) {
+		payee++
+	}
+	receipt, err := observer.Pay(ctx, protocol.DeriveDevelopmentKey(0), accounts.GetAddress(payee), 25)
+	require.NoError(t, err)
+	writeRecord(bench.Record{Type: bench.RecordSend, ID: receipt.Transfer.ID, ValidUntil: receipt.Transfer.ValidUntil, To: uint64(payee), Amount: 25})
+	writeRecord(bench.Record{Type: bench.RecordStatus, Status: receipt.Status.String(), Height: receipt.Height})
+	for index, balance := range runAudit(bench.PhaseAfter) {
+		writeRecord(bench.Record{Type: bench.RecordAccount, Account: uint64(index), InitialBalance: before[index], Balance: balance})
+	}
+	writeRecord(bench.Record{Type: bench.RecordEnd})
+
+	input, err := blockrecord.CollectInput(ctx, observer, &history, testTimeout)
+	require.NoError(t, err)
+	report, err := checker.Check(input)
+	require.NoError(t, err)
+	require.NoError(t, report.Err())
+	require.Equal(t, 1, report.TransferCount)
+}
+
+func TestIncompleteHistoryNamesTheCause(t *testing.T) {
+	for history, expectedError := range map[string]string{
+		`{"type":"start"}`:                `record 2: the file has no end record`,
+		`time_us,from,to,amount`:          `record 1: invalid character`,
+		`{"phase":"after","heights":[1]}`: `has 1 heights, expected 0`,
+	} {
+		_, err := blockrecord.CollectInput(t.Context(), nil, strings.NewReader(history), time.Millisecond)
+		require.ErrorContains(t, err, expectedError)
+	}
+}
