@@ -47,3 +47,12 @@ func TestParseToken(t *testing.T) {
 		require.ErrorIs(t, err, protocol.ErrInvalidToken, text)
 	}
 }
+
+func FuzzParseToken(f *testing.F) {
+	f.Add("t1.95.1.0.18")
+	f.Fuzz(func(t *testing.T, text string) {
+		if token, err := protocol.ParseToken(text); err == nil {
+			require.Contains(t, text, token.String())
+		}
+	})
+}

@@ -3,6 +3,8 @@ package protocol_test
 import (
 	"encoding/json"
 	"math"
+	"math/big"
+	"strings"
 	"testing"
 	"time"
 
@@ -51,4 +53,15 @@ func TestTimestampArithmeticSaturates(t *testing.T) {
 	require.Equal(t, latest, (latest - 1).Add(time.Hour))
 	require.Equal(t, time.Duration(math.MaxInt64).Truncate(time.Millisecond), latest.Sub(timestamp))
 	require.Equal(t, -latest.Sub(timestamp), timestamp.Sub(latest))
+}
+
+func FuzzParseAmount(f *testing.F) {
+	f.Add("18446744073709551615")
+	f.Fuzz(func(t *testing.T, text string) {
+		if amount, err := protocol.ParseAmount(text); err == nil {
+			expected, isDecimal := new(big.Int).SetString(strings.TrimSpace(text), 10)
+			require.True(t, isDecimal && expected.IsUint64())
+			require.EqualValues(t, expected.Uint64(), amount)
+		}
+	})
 }

@@ -102,6 +102,7 @@ func TestS14NoSeedNoRotation(t *testing.T) {
 	require.Same(t, genesis.Assignment, d.State.Assignment)
 	require.Same(t, &genesis.Validators[0], &d.State.Validators[0], "the scores must stay frozen")
 	require.EqualValues(t, d.State.Height, d.State.GetHead(0).Height)
+	require.Less(t, d.State.Timestamp.Sub(d.State.Shards[0].Samples[0].FinalTime), epochDuration, "samples must keep closing")
 
 	d.isSeedWithheld = false
 	d.runFor(time.Second)

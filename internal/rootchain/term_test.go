@@ -150,3 +150,15 @@ func TestDownAndOutboundOnlyValidatorsNeitherLeadNorRelay(t *testing.T) {
 	require.ElementsMatch(t, root.Members[:outboundOnlyCount], order[validatorCount-outboundOnlyCount:])
 	require.NotEqual(t, order, d.State.GetRelayOrder(root, 20, 2))
 }
+
+// The term duration and the progress deadline apply only while no successor is announced, and the
+// progress deadline only after two runs of root leaders.
+func TestRootStallEndsNoTermWithoutSuccessor(t *testing.T) {
+	d := newDriver(t, newNetwork(8, 2))
+	d.runUntil(func() bool { return d.State.GetHead(0).Height == 1 })
+	term := d.State.Shards[0].Term
+	d.CommitAt(d.State.Timestamp.Add(time.Hour), &protocol.RootBody{})
+	d.Advance((2*protocol.RootRunLength + 1) * d.State.Parameters.RootInterval)
+	require.Equal(t, term, d.State.Shards[0].Term)
+	require.Nil(t, d.State.Shards[0].Successor)
+}
