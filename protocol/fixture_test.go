@@ -99,7 +99,6 @@ func newExampleTransition(t testing.TB) *protocol.EpochTransition {
 func newExampleGenesis() *protocol.Genesis {
 	genesis := &protocol.Genesis{
 		Version: protocol.GenesisVersion, Timestamp: 1_700_000_000_000, Parameters: protocol.DefaultParameters(3, 2, 30*time.Second),
-		Beacon: protocol.BeaconKey{GroupKey: deriveVotingKey(9).Public(), Threshold: 2, Holders: *newCommittee(0, 2)},
 		Supply: 5 * protocol.DevelopmentBalance, DevelopmentAccountCount: 5,
 		Shards: []protocol.GenesisShard{
 			{StateRoot: protocol.Hash{1}, OutboxRoot: protocol.Hash{2}}, {StateRoot: protocol.Hash{3}, OutboxRoot: protocol.Hash{4}},

@@ -38,20 +38,6 @@ func (v *ValidatorInfo) Code(c *codec.Codec) {
 	c.Text(&v.APIURL, MaxEndpointSize)
 }
 
-// BeaconKey is the threshold key whose signatures seed the assignments.
-type BeaconKey struct {
-	GroupKey  crypto.BLSPublicKey `json:"group_key"`
-	Threshold int                 `json:"threshold"`
-	Holders   Committee           `json:"holders"` // Seat i holds share i; Keys are the public shares.
-}
-
-// Code implements codec.Value.
-func (k *BeaconKey) Code(c *codec.Codec) {
-	k.GroupKey.Code(c)
-	codec.Uint(c, &k.Threshold)
-	k.Holders.Code(c)
-}
-
 // GenesisShard commits to a shard's initial state.
 type GenesisShard struct {
 	StateRoot  Hash `json:"state_root"`
@@ -70,7 +56,6 @@ type Genesis struct {
 	Timestamp               Timestamp       `json:"timestamp_ms"`
 	Parameters              Parameters      `json:"parameters"`
 	Validators              []ValidatorInfo `json:"validators"` // Indexed by ValidatorID.
-	Beacon                  BeaconKey       `json:"beacon"`
 	Supply                  Amount          `json:"supply"`
 	DevelopmentAccountCount uint64          `json:"development_account_count"`
 	Shards                  []GenesisShard  `json:"shards"`
@@ -121,7 +106,6 @@ func (g *Genesis) Code(c *codec.Codec) {
 	codec.Uint(c, &g.Timestamp)
 	g.Parameters.Code(c)
 	codec.List(c, &g.Validators, MaxValidators)
-	g.Beacon.Code(c)
 	codec.Uint(c, &g.Supply)
 	codec.Uint(c, &g.DevelopmentAccountCount)
 	codec.List(c, &g.Shards, MaxShards)

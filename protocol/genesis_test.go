@@ -64,10 +64,6 @@ func TestGenesisValidationNamesCause(t *testing.T) {
 		"development account count 5 is outside": func(g *protocol.Genesis) { g.Supply-- },
 		"0 and 2 have the same identity":         func(g *protocol.Genesis) { g.Validators[2].Identity = g.Validators[0].Identity },
 		"validator 1 exceeds 512 bytes":          func(g *protocol.Genesis) { g.Validators[1].APIURL = strings.Repeat("a", 513) },
-		"beacon threshold 3 is outside":          func(g *protocol.Genesis) { g.Beacon.Threshold = 3 },
-		"beacon holder 0 is repeated":            func(g *protocol.Genesis) { g.Beacon.Holders.Members[1] = 0 },
-		"not one of the 3 validators":            func(g *protocol.Genesis) { g.Beacon.Holders.Members[1] = 3 },
-		"2 holders and 0 public shares":          func(g *protocol.Genesis) { g.Beacon.Holders.Keys = nil },
 		"has 5 development accounts":             func(g *protocol.Genesis) { g.Parameters.Development = false },
 		"committees are too small":               func(g *protocol.Genesis) { g.Parameters.Development, g.DevelopmentAccountCount = false, 0 },
 	} {

@@ -3,7 +3,6 @@ package protocol
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/salvora/salvora/internal/crypto"
 )
@@ -26,7 +25,6 @@ func (g *Genesis) Validate() error {
 	err := errors.Join(
 		checkRange("development account count", g.DevelopmentAccountCount, 0, uint64(g.Supply/DevelopmentBalance)),
 		checkValidators(g.Validators),
-		g.Beacon.validate(validatorCount),
 	)
 	if err != nil || parameters.Development {
 		return err
@@ -38,6 +36,10 @@ func (g *Genesis) Validate() error {
 		return fmt.Errorf("%w: %d validators in %d committees with a root of %d have a forgery or fork risk of %.1e "+
 			"per epoch, above the limit of %.0e; enlarge the committees or mark the network as a development network",
 			ErrUnsafeCommittees, validatorCount, parameters.ShardCount, parameters.RootSize, risk, MaxEpochRisk)
+	}
+	if risk := parameters.computeBeaconRisk(); risk > MaxEpochRisk && !parameters.Development {
+		return fmt.Errorf("%w: attackers capture a beacon of %d holders with probability %.1e, above the limit of %.0e",
+			ErrUnsafeCommittees, parameters.BeaconSize, risk, MaxEpochRisk)
 	}
 	return nil
 }
@@ -64,20 +66,6 @@ func checkValidators(validators []ValidatorInfo) error {
 		return errors.New("no validator has a peer address")
 	}
 	return nil
-}
-
-func (k *BeaconKey) validate(validatorCount int) error {
-	holders := k.Holders.Members
-	if len(holders) != len(k.Holders.Keys) || len(holders) > MaxCommitteeSize {
-		return fmt.Errorf("beacon has %d holders and %d public shares, expected equal counts of at most %d",
-			len(holders), len(k.Holders.Keys), MaxCommitteeSize)
-	}
-	for seat, id := range holders {
-		if int(id) >= validatorCount || slices.Contains(holders[:seat], id) {
-			return fmt.Errorf("beacon holder %d is repeated or is not one of the %d validators", id, validatorCount)
-		}
-	}
-	return checkRange("beacon threshold", k.Threshold, 1, len(holders))
 }
 
 // VerifyKeys checks each validator's proof of possession (S2), at the cost of one pairing check each.

@@ -15,6 +15,8 @@ const (
 	messageReady
 	messageRoot
 	messageOperation
+	messageDealing
+	messageKeyConfirmation
 )
 
 // RootVoteKind is the statement that a root member signs.
@@ -69,6 +71,22 @@ func (n NetworkID) DelayReportMessage(block BlockReference, delays []uint16) []b
 // BeaconMessage returns the message whose threshold signature is the seed of epoch's assignment.
 func (n NetworkID) BeaconMessage(epoch Epoch) []byte {
 	return n.encodeMessage(messageBeacon, func(c *codec.Codec) { codec.Uint(c, &epoch) })
+}
+
+// KeyNumber counts the generations of beacon keys, failed ones included.
+type KeyNumber uint64
+
+// DealingMessage returns the context to which dealer binds its part of a beacon key.
+func (n NetworkID) DealingMessage(key KeyNumber, dealer ValidatorID) []byte {
+	return n.encodeMessage(messageDealing, func(c *codec.Codec) {
+		codec.Uint(c, &key)
+		codec.Uint(c, &dealer)
+	})
+}
+
+// KeyConfirmationMessage returns what a new beacon key signs before it replaces the old one (S14).
+func (n NetworkID) KeyConfirmationMessage(key KeyNumber) []byte {
+	return n.encodeMessage(messageKeyConfirmation, func(c *codec.Codec) { codec.Uint(c, &key) })
 }
 
 // ReadyMessage returns what a validator signs once it holds the state of the shard it serves in epoch.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/crypto"
 )
 
 // Upper bounds of Parameters, which keep arithmetic on them far from overflow.
@@ -20,6 +21,7 @@ const (
 type Parameters struct {
 	ShardCount       int      `json:"shard_count"`
 	RootSize         int      `json:"root_size"`          // Seats of the root committee.
+	BeaconSize       int      `json:"beacon_size"`        // Holders of the beacon key, drawn from the root committee.
 	CohortCount      int      `json:"cohort_count"`       // One cohort is reassigned each epoch.
 	WindowEpochs     int      `json:"window_epochs"`      // Epochs of evidence in a score.
 	Development      bool     `json:"development"`        // Permits unsafe committee sizes and development accounts.
@@ -46,6 +48,7 @@ func DefaultParameters(validatorCount, shardCount int, epochDuration time.Durati
 	return Parameters{
 		ShardCount:        shardCount,
 		RootSize:          min(validatorCount, 400+max(validatorCount-1000, 0)/15, 600),
+		BeaconSize:        min(max(validatorCount/max(shardCount, 1), 1), 100),
 		CohortCount:       4,
 		WindowEpochs:      8,
 		MaxCreditBacklog:  4 * MaxBlockCredits,
@@ -64,6 +67,7 @@ func DefaultParameters(validatorCount, shardCount int, epochDuration time.Durati
 func (p *Parameters) Code(c *codec.Codec) {
 	codec.Uint(c, &p.ShardCount)
 	codec.Uint(c, &p.RootSize)
+	codec.Uint(c, &p.BeaconSize)
 	codec.Uint(c, &p.CohortCount)
 	codec.Uint(c, &p.WindowEpochs)
 	c.Bool(&p.Development)
@@ -98,6 +102,7 @@ func (p Parameters) Validate() error {
 	errs := []error{
 		checkRange("shard count", p.ShardCount, 1, MaxShards),
 		checkRange("root size", p.RootSize, 1, MaxCommitteeSize),
+		checkRange("beacon size", p.BeaconSize, 1, crypto.MaxShareCount),
 		checkRange("cohort count", p.CohortCount, 1, maxCohorts),
 		checkRange("window epochs", p.WindowEpochs, 1, MaxWindowEpochs),
 		checkRange("fee", p.Fee, 0, MaxAmount/MaxBlockPayments),

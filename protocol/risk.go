@@ -43,6 +43,12 @@ func (p Parameters) ComputeEpochRisk(validatorCount int) float64 {
 	return min(risk.Forgery+risk.RootFork, 1)
 }
 
+// computeBeaconRisk bounds the probability that attackers hold a threshold of one beacon key.
+func (p Parameters) computeBeaconRisk() float64 {
+	holderCount := min(p.BeaconSize, p.RootSize)
+	return computeBinomialTail(holderCount, AssumedAttackerShare, ShardQuorum(holderCount))
+}
+
 // ComputeCommitteeRisk returns the binomial union bound of the probability that, in one epoch, some
 // shard committee has at least getThreshold(its size) attackers.
 func (p Parameters) ComputeCommitteeRisk(validatorCount int, attackerShare float64, getThreshold func(seatCount int) int) float64 {

@@ -35,7 +35,6 @@ func TestOperatorAssemblesAndRunsANetwork(t *testing.T) {
 		genesis_file = "network/genesis.json"
 		genesis_state_directory = "network/genesis-state"
 		key_file = "validator.json"
-		beacon_share_file = "network/beacon-share-0.json"
 		data_directory = "data"
 		peer_listen_address = %q
 		api_listen_address = %q`, addresses.PeerAddress, strings.TrimPrefix(addresses.APIURL, "http://")), 0o600))

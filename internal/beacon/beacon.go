@@ -1,20 +1,29 @@
-// Package beacon owns the epoch seed: a threshold BLS signature of the epoch number, which is unique
-// and which nobody can compute before a threshold of key holders have released their shares.
+// Package beacon owns a validator's part in the epoch seed: a threshold BLS signature of the epoch
+// number, which is unique and which nobody can compute before a threshold of key holders have released
+// their shares. The key comes from a distributed key generation over the root chain.
 package beacon
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/internal/host"
+	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/internal/voting"
 	"github.com/salvora/salvora/protocol"
 )
 
-// Share is a holder's signature of BeaconMessage(Epoch), sent to a root leader.
+// Subject identifies one threshold signature.
+type Subject struct {
+	Key          protocol.KeyNumber
+	DealingCount int            // A complaint changes a key, but not its number.
+	Epoch        protocol.Epoch // Whose seed is signed, or 0 for the key's confirmation.
+}
+
+// Share is a holder's part of a threshold signature, sent to a root leader.
 type Share struct {
-	Epoch     protocol.Epoch
+	Subject
 	Signature crypto.BLSSignature
 }
 
@@ -23,91 +32,116 @@ func (*Share) Kind() host.Kind { return host.KindBaseBeacon }
 
 // Code implements codec.Value.
 func (s *Share) Code(c *codec.Codec) {
+	codec.Uint(c, &s.Key)
+	codec.Uint(c, &s.DealingCount)
 	codec.Uint(c, &s.Epoch)
 	s.Signature.Code(c)
 }
 
+// Config holds the dependencies of a Beacon.
+type Config struct {
+	Loop         host.Host
+	Network      protocol.NetworkID
+	Signer       *voting.Signer
+	SubmitAction func(rootchain.Action) error
+}
+
+func (c *Config) submit(action rootchain.Action) {
+	if err := c.SubmitAction(action); err != nil {
+		c.Loop.Logger().Debug("dropped a step of a key generation", "error", err)
+	}
+}
+
 // Beacon releases one validator's shares and collects those of the other holders.
 type Beacon struct {
-	loop     host.Host
-	network  protocol.NetworkID
-	bls      crypto.BLS
-	keyShare *crypto.BLSSecretKey
-	round    *round // nil while no seed is outstanding.
+	config             Config
+	current, next      *holder // Of the root state's Beacon and NextBeacon.
+	seed, confirmation *round  // Nil while no such signature is outstanding.
 }
 
-// round is the progress toward one epoch's seed.
-type round struct {
-	epoch        protocol.Epoch
-	key          protocol.BeaconKey
-	ownShare     *Share
-	received     protocol.Bitmap // A holder's first share stands, even if it proves invalid.
-	shares       []heldShare
-	isRecovering bool
-	seed         *crypto.BLSSignature
-}
-
-// New returns a beacon without an open round. keyShare is nil unless the validator is a holder.
-func New(loop host.Host, network protocol.NetworkID, keyShare *crypto.BLSSecretKey) *Beacon {
-	b := &Beacon{loop: loop, network: network, bls: crypto.NewBLS(), keyShare: keyShare}
-	host.Handle(loop, b.handleShare)
+// New returns a beacon that is idle until ObserveFinal.
+func New(config Config) *Beacon {
+	b := &Beacon{config: config}
+	host.Handle(config.Loop, b.handleShare)
 	return b
 }
 
-// OpenRound starts or continues the round for the seed of epoch. The block that froze the scores for
-// that epoch's assignment must be final, or the seed could be used to steer them (S12, S14).
-func (b *Beacon) OpenRound(epoch protocol.Epoch, key protocol.BeaconKey) {
-	if b.round == nil || b.round.epoch != epoch {
-		b.round = &round{epoch: epoch, key: key, received: protocol.NewBitmap(key.Holders.Size())}
+// ObserveFinal sends the outstanding shares to leaders. state must be final: a seed released before
+// the block that freezes its scores is final could be used to steer them (S12, S14).
+func (b *Beacon) ObserveFinal(state *rootchain.State, leaders []protocol.ValidatorID) {
+	b.current, b.next = b.updateHolder(state.Beacon), b.updateHolder(state.NextBeacon)
+	previousSeed, previousConfirmation := b.seed, b.confirmation
+	b.seed, b.confirmation = nil, nil
+	if state.Beacon != nil && state.NextAssignment == nil {
+		b.seed = b.continueRound(previousSeed, b.current, state.Epoch+1, leaders)
+	}
+	if state.IsKeyConfirmationDue() {
+		b.confirmation = b.continueRound(previousConfirmation, b.next, 0, leaders)
 	}
 }
 
-// CloseRound discards the round, once its seed is in a final block.
-func (b *Beacon) CloseRound() { b.round = nil }
-
-// ReleaseShare sends this validator's share to leaders, if it is a holder and a round is open.
-func (b *Beacon) ReleaseShare(leaders []protocol.ValidatorID) {
-	r := b.round
-	if r == nil || b.keyShare == nil {
-		return
-	}
-	if r.ownShare == nil {
-		r.ownShare = &Share{Epoch: r.epoch, Signature: b.keyShare.Sign(b.network.BeaconMessage(r.epoch))}
-	}
-	b.loop.Send(r.ownShare, leaders...)
-}
-
-// PollSeed returns the verified seed of the open round, or nil. Given enough shares it starts the
-// recovery in the background, so only a leader that proposes pays for it, and no proposal waits.
-func (b *Beacon) PollSeed() *crypto.BLSSignature {
-	r := b.round
-	if r == nil {
+func (b *Beacon) updateHolder(key *rootchain.BeaconKey) *holder {
+	if key == nil {
 		return nil
 	}
-	if r.seed == nil && !r.isRecovering && len(r.shares) >= r.key.Threshold {
-		var seed *crypto.BLSSignature
-		key, message, shares := r.key, b.network.BeaconMessage(r.epoch), r.shares
-		r.isRecovering, r.shares = true, nil
-		b.loop.RunBackground(
-			func() { seed, shares = recoverSeed(b.bls, &key, message, shares) },
-			func() { r.isRecovering, r.seed, r.shares = false, seed, slices.Concat(shares, r.shares) },
-		)
+	updated := &holder{config: &b.config}
+	for _, known := range []*holder{b.current, b.next} {
+		if known != nil && known.key.Number == key.Number {
+			updated = known
+		}
 	}
-	return r.seed
+	updated.observeKey(key)
+	return updated
 }
 
+func (b *Beacon) continueRound(r *round, h *holder, epoch protocol.Epoch, leaders []protocol.ValidatorID) *round {
+	if subject := (Subject{h.key.Number, len(h.key.Dealings), epoch}); r == nil || r.subject != subject {
+		r = &round{subject: subject, key: h.key, message: b.config.Network.BeaconMessage(epoch), received: protocol.NewBitmap(h.key.Holders.Size())}
+		if epoch == 0 {
+			r.message = b.config.Network.KeyConfirmationMessage(h.key.Number)
+		}
+	}
+	if r.ownShare == nil {
+		if keyShare, isHeld := h.computeKeyShare(); isHeld {
+			r.ownShare = &Share{r.subject, keyShare.Sign(r.message)}
+		}
+	}
+	if r.ownShare != nil {
+		b.config.Loop.Send(r.ownShare, leaders...)
+	}
+	return r
+}
+
+// PollSeed returns the verified seed for a block that extends parent, or nil, and submits a key's
+// confirmation once it is known. Only a leader that proposes calls it, and so pays for the recovery.
+func (b *Beacon) PollSeed(parent *rootchain.State) *crypto.BLSSignature {
+	if r := b.confirmation; r != nil {
+		r.startRecovery(b.config.Loop, func() {
+			b.config.submit(&rootchain.KeyConfirmation{Number: r.key.Number, Signature: *r.signature})
+		})
+	}
+	r := b.seed
+	if r == nil || parent.NextAssignment != nil || parent.Epoch+1 != r.subject.Epoch || parent.Beacon.Number != r.subject.Key {
+		return nil
+	}
+	r.startRecovery(b.config.Loop, func() {})
+	return r.signature
+}
+
+// handleShare ignores another subject: one side lags, and holders resend after every block.
 func (b *Beacon) handleShare(from protocol.ValidatorID, share *Share) error {
-	r := b.round
-	if r == nil || r.epoch != share.Epoch {
-		return nil // One side lags. Holders resend after every block.
-	}
-	seat, isHolder := r.key.Holders.FindSeat(from)
-	if !isHolder {
-		return fmt.Errorf("validator %d holds no beacon key share for epoch %d", from, share.Epoch)
-	}
-	if !r.received.Has(seat) {
-		r.received.Set(seat)
-		r.shares = append(r.shares, heldShare{seat: seat, signature: share.Signature})
+	for _, r := range []*round{b.seed, b.confirmation} {
+		if r == nil || r.subject != share.Subject {
+			continue
+		}
+		seat, isHolder := r.key.Holders.FindSeat(from)
+		if !isHolder {
+			return fmt.Errorf("validator %d holds no share of beacon key %d", from, share.Key)
+		}
+		if !r.received.Has(seat) {
+			r.received.Set(seat)
+			r.shares = append(r.shares, heldShare{seat: seat, signature: share.Signature})
+		}
 	}
 	return nil
 }

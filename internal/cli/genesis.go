@@ -6,15 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/internal/genesis"
-	"github.com/salvora/salvora/internal/keys"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -30,7 +27,7 @@ func newGenesisCommand() *cobra.Command {
 		Use:   "genesis --out DIR --committees M --account ADDRESS=AMOUNT REGISTRATION...",
 		Short: "Assemble a network from its validators' public registrations",
 		Long: "Assemble a network from the registration files that \"salvora key validator\" prints, in validator order.\n" +
-			"The command deals the beacon key: give each share file to its validator, then delete it.",
+			"The command needs no secret, and equal arguments with --genesis-time give equal files.",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) (err error) {
 			if err := checkPositiveFlags(command, "committees", "epoch", "root-size", "round"); err != nil {
@@ -77,20 +74,14 @@ func newGenesisCommand() *cobra.Command {
 }
 
 func createNetwork(ctx context.Context, specification genesis.Specification, directory string) (*protocol.Genesis, error) {
-	network, err := genesis.Build(ctx, specification, crypto.GenerateSeed())
+	network, err := genesis.Build(ctx, specification)
 	if err != nil {
 		return nil, err
 	}
 	if err := os.Mkdir(directory, 0o755); err != nil {
 		return nil, fmt.Errorf("--out: %w", err)
 	}
-	err = network.WriteFiles(ctx, directory)
-	for id, share := range network.BeaconShares {
-		if err == nil && share != nil {
-			err = keys.WriteBeaconShare(filepath.Join(directory, fmt.Sprintf("beacon-share-%d.json", id)), share)
-		}
-	}
-	if err != nil {
+	if err := network.WriteFiles(ctx, directory); err != nil {
 		return nil, errors.Join(err, os.RemoveAll(directory))
 	}
 	return network.Genesis, nil

@@ -113,12 +113,6 @@ func writeValidator(directory string, secrets *keys.Validator, address validator
 	if err := os.MkdirAll(filepath.Join(directory, keysDirectoryName), 0o700); err != nil {
 		return err
 	}
-	if secrets.BeaconShare != nil {
-		config.BeaconShareFile = filepath.Join(keysDirectoryName, "beacon-share.json")
-		if err := keys.WriteBeaconShare(filepath.Join(directory, config.BeaconShareFile), secrets.BeaconShare); err != nil {
-			return err
-		}
-	}
 	if err := keys.WriteValidator(filepath.Join(directory, config.KeyFile), secrets); err != nil {
 		return err
 	}

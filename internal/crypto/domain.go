@@ -32,4 +32,5 @@ const (
 	DomainDerivedSeed
 	DomainProbe
 	DomainTransferGroup
+	DomainShareMask
 )

@@ -2,7 +2,6 @@ package crypto
 
 import (
 	"fmt"
-	"io"
 	"math/big"
 	"slices"
 
@@ -10,29 +9,9 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 )
 
-// DealThresholdKey splits a new key into count Shamir shares, any threshold of which can sign for
-// group. The share at index i is the polynomial's value at x = i+1.
-func DealThresholdKey(random io.Reader, threshold, count int) (group BLSPublicKey, shares []*BLSSecretKey, err error) {
-	if threshold < 1 || threshold > count {
-		return group, nil, fmt.Errorf("threshold %d is outside the range [1, %d]", threshold, count)
-	}
-	coefficients := make([]fr.Element, threshold)
-	for degree := range coefficients {
-		var seed [32]byte
-		if _, err := io.ReadFull(random, seed[:]); err != nil {
-			return group, nil, fmt.Errorf("read random coefficient %d: %w", degree, err)
-		}
-		coefficients[degree] = deriveScalar(seed)
-	}
-	for index := range count {
-		var value fr.Element
-		x := getShareCoordinate(index)
-		for _, coefficient := range slices.Backward(coefficients) {
-			value.Mul(&value, &x).Add(&value, &coefficient)
-		}
-		shares = append(shares, newKeyFromScalar(value))
-	}
-	return newKeyFromScalar(coefficients[0]).Public(), shares, nil
+// VerifyThresholdSignature checks the signature of a group key or of one of its shares.
+func VerifyThresholdSignature(key BLSPublicKey, message []byte, signature BLSSignature) error {
+	return NewBLS().Verify([]BLSPublicKey{key}, message, signature)
 }
 
 // RecoverThresholdSignature interpolates the group's signature, where shares[i] was signed by the key

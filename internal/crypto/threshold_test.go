@@ -1,9 +1,6 @@
 package crypto_test
 
 import (
-	"io"
-	"math/rand/v2"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,8 +11,16 @@ import (
 func TestS14EveryThresholdSubsetRecoversOneSignature(t *testing.T) {
 	const threshold, count = 3, 5
 	bls, message := crypto.NewBLS(), []byte("epoch")
-	group, keys, err := crypto.DealThresholdKey(rand.NewChaCha8([32]byte{}), threshold, count)
+	dealings := []*crypto.Dealing{newDealing(t, 1, threshold, count), newDealing(t, 2, threshold, count)}
+	polynomial, err := crypto.SumCommitments(dealings, threshold)
 	require.NoError(t, err)
+	group, keys := polynomial.GetGroupKey(), make([]*crypto.BLSSecretKey, count)
+	for index := range keys {
+		first, _ := dealings[0].OpenShare([]byte{1}, index, newHolderKey(index))
+		second, _ := dealings[1].OpenShare([]byte{2}, index, newHolderKey(index))
+		keys[index] = crypto.SumShares([]*crypto.BLSSecretKey{first, second})
+		require.Equal(t, polynomial.GetShareKey(index), keys[index].Public())
+	}
 
 	validSignatures := make(map[crypto.BLSSignature]bool)
 	for subset := 1; subset < 1<<count; subset++ {
@@ -37,15 +42,6 @@ func TestS14EveryThresholdSubsetRecoversOneSignature(t *testing.T) {
 	require.Len(t, validSignatures, 1)
 }
 
-func TestDealThresholdKeyRejectsBadInput(t *testing.T) {
-	for _, threshold := range []int{0, 4} {
-		_, _, err := crypto.DealThresholdKey(rand.NewChaCha8([32]byte{}), threshold, 3)
-		require.ErrorContains(t, err, "outside the range [1, 3]")
-	}
-	_, _, err := crypto.DealThresholdKey(strings.NewReader("short"), 2, 3)
-	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
-}
-
 func TestRecoverThresholdSignatureRejectsBadInput(t *testing.T) {
 	share := crypto.NewBLSSecretKey([32]byte{}).Sign(nil)
 	for expected, indices := range map[string][]int{
@@ -56,5 +52,42 @@ func TestRecoverThresholdSignatureRejectsBadInput(t *testing.T) {
 	} {
 		_, err := crypto.RecoverThresholdSignature(indices, []crypto.BLSSignature{share, share, {}})
 		require.ErrorContains(t, err, expected)
+	}
+}
+
+func newHolderKey(index int) *crypto.BLSSecretKey {
+	return crypto.NewBLSSecretKey([32]byte{0, byte(index)})
+}
+
+func newDealing(tb testing.TB, dealer byte, threshold, count int) *crypto.Dealing {
+	holders := make([]crypto.BLSPublicKey, count)
+	for index := range holders {
+		holders[index] = newHolderKey(index).Public()
+	}
+	dealing, err := crypto.NewDealing([32]byte{dealer}, []byte{dealer}, threshold, holders)
+	require.NoError(tb, err)
+	return dealing
+}
+
+func TestComplaintHoldsOnlyAgainstAnInvalidShare(t *testing.T) {
+	context, holder := []byte{1}, newHolderKey(4)
+	valid, invalid := newDealing(t, 1, 3, 5), newDealing(t, 1, 3, 5)
+	invalid.MaskedShares[4][31] ^= 1
+	share, evidence := invalid.OpenShare(context, 4, holder)
+	require.Nil(t, share)
+	require.NoError(t, invalid.VerifyComplaint(context, 4, holder.Public(), evidence))
+	require.ErrorContains(t, valid.VerifyComplaint(context, 4, holder.Public(), evidence), "share 4 is valid")
+	require.ErrorContains(t, valid.VerifyComplaint(context, 3, newHolderKey(3).Public(), evidence), "is not the point")
+
+	share, evidence = valid.OpenShare([]byte{2}, 4, holder)
+	require.Nil(t, share)
+	require.Zero(t, evidence, "a complaint about a copied dealing unmasks the original")
+}
+
+func BenchmarkOpenShare(b *testing.B) {
+	dealing, holder := newDealing(b, 1, 55, 100), newHolderKey(99)
+	for b.Loop() {
+		share, _ := dealing.OpenShare([]byte{1}, 99, holder)
+		require.NotNil(b, share)
 	}
 }

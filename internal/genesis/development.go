@@ -32,7 +32,6 @@ type seedPurpose byte
 const (
 	purposeIdentity seedPurpose = iota
 	purposeVoting
-	purposeDealer
 )
 
 // NewDevelopment is NewDevelopmentContext without cancellation.
@@ -71,12 +70,9 @@ func NewDevelopmentContext(ctx context.Context, options Options) (*Network, erro
 	if err != nil {
 		return nil, err
 	}
-	network, err := Build(ctx, specification, deriveSeed(options.Seed, purposeDealer, 0))
+	network, err := Build(ctx, specification)
 	if err != nil {
 		return nil, err
-	}
-	for index, share := range network.BeaconShares {
-		secrets[index].BeaconShare = share
 	}
 	network.Keys = secrets
 	return network, nil

@@ -5,18 +5,12 @@ package genesis
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
-	"slices"
 
-	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/internal/keys"
 	"github.com/salvora/salvora/internal/ledger"
 	"github.com/salvora/salvora/internal/parallel"
 	"github.com/salvora/salvora/protocol"
 )
-
-// maxBeaconHolders is the size of the beacon group in a network with at least that many validators.
-const maxBeaconHolders = 100
 
 // Specification lists what a new network starts with.
 type Specification struct {
@@ -29,15 +23,13 @@ type Specification struct {
 
 // Network is a genesis and the data that its validators need.
 type Network struct {
-	Genesis      *protocol.Genesis
-	States       []*ledger.State        // by shard
-	BeaconShares []*crypto.BLSSecretKey // by validator ID; nil for a non-holder
-	Keys         []*keys.Validator      // by validator ID; only from NewDevelopment
+	Genesis *protocol.Genesis
+	States  []*ledger.State   // by shard
+	Keys    []*keys.Validator // by validator ID; only from NewDevelopment
 }
 
-// Build builds a network. dealerSeed determines the beacon key and its holders, so whoever knows it
-// can predict every assignment.
-func Build(ctx context.Context, specification Specification, dealerSeed [32]byte) (*Network, error) {
+// Build builds a network from public data alone.
+func Build(ctx context.Context, specification Specification) (*Network, error) {
 	if err := checkShape(len(specification.Validators), specification.Parameters); err != nil {
 		return nil, err
 	}
@@ -57,9 +49,6 @@ func Build(ctx context.Context, specification Specification, dealerSeed [32]byte
 		genesis.Supply += account.Amount
 	}
 	network := &Network{Genesis: genesis}
-	if err := network.dealBeaconKey(rand.NewChaCha8(dealerSeed)); err != nil {
-		return nil, err
-	}
 	if err := genesis.Validate(); err != nil {
 		return nil, err
 	}
@@ -76,26 +65,6 @@ func checkShape(validatorCount int, parameters protocol.Parameters) error {
 			validatorCount, minimum, protocol.MaxValidators, parameters.ShardCount, parameters.RootSize)
 	}
 	return parameters.Validate()
-}
-
-func (n *Network) dealBeaconKey(random *rand.ChaCha8) error {
-	validatorCount := len(n.Genesis.Validators)
-	holders := rand.New(random).Perm(validatorCount)[:min(validatorCount, maxBeaconHolders)]
-	slices.Sort(holders)
-	beacon := &n.Genesis.Beacon
-	beacon.Threshold = protocol.ShardQuorum(len(holders))
-	groupKey, shares, err := crypto.DealThresholdKey(random, beacon.Threshold, len(holders))
-	if err != nil {
-		return fmt.Errorf("deal beacon key: %w", err)
-	}
-	beacon.GroupKey = groupKey
-	n.BeaconShares = make([]*crypto.BLSSecretKey, validatorCount)
-	for seat, id := range holders {
-		beacon.Holders.Members = append(beacon.Holders.Members, protocol.ValidatorID(id))
-		beacon.Holders.Keys = append(beacon.Holders.Keys, shares[seat].Public())
-		n.BeaconShares[id] = shares[seat]
-	}
-	return nil
 }
 
 func (n *Network) buildStates(ctx context.Context, accounts []protocol.Payment) error {

@@ -36,10 +36,6 @@ func TestDevelopmentNetworkDependsOnlyOnItsOptions(t *testing.T) {
 		balance, _ := network.States[slots.GetOwner(address)].GetBalance(address)
 		require.EqualValues(t, protocol.DevelopmentBalance, balance)
 	}
-	holders := network.Genesis.Beacon.Holders
-	for seat, id := range holders.Members {
-		require.Equal(t, holders.Keys[seat], network.Keys[id].BeaconShare.Public())
-	}
 }
 
 func TestStateFilesAreVerifiedAgainstGenesis(t *testing.T) {
@@ -73,7 +69,7 @@ func TestBuildRefusesInvalidSpecifications(t *testing.T) {
 	} {
 		specification := Specification{Parameters: valid.Parameters, Validators: valid.Validators}
 		modify(&specification)
-		_, err := Build(t.Context(), specification, [32]byte{})
+		_, err := Build(t.Context(), specification)
 		require.ErrorContains(t, err, expectedError)
 	}
 }

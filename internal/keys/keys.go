@@ -1,4 +1,4 @@
-// Package keys owns the secret key files of accounts, validators and beacon share holders.
+// Package keys owns the secret key files of accounts and validators.
 //
 // A key file is JSON, is readable only by its owner, and is never overwritten.
 package keys
@@ -22,9 +22,8 @@ const (
 
 // Validator holds the secret keys of one validator.
 type Validator struct {
-	Identity    *crypto.SigningKey // authenticates connections and owns the reward account
-	Voting      *crypto.BLSSecretKey
-	BeaconShare *crypto.BLSSecretKey // nil for a non-holder; stored in a file of its own
+	Identity *crypto.SigningKey // authenticates connections and owns the reward account
+	Voting   *crypto.BLSSecretKey
 }
 
 // GenerateAccount returns a new random account key.
@@ -56,7 +55,7 @@ func ReadAccount(path string) (*crypto.SigningKey, error) {
 	return readFile(path, (*keyFile).parseSigningKey)
 }
 
-// WriteValidator creates a validator key file, which does not hold the beacon share.
+// WriteValidator creates a validator key file.
 func WriteValidator(path string, validator *Validator) error {
 	return writeFile(path, keyFile{
 		SigningSeed: new(secret(validator.Identity.Seed())),
@@ -73,23 +72,10 @@ func ReadValidator(path string) (*Validator, error) {
 	})
 }
 
-// WriteBeaconShare creates a beacon share file.
-func WriteBeaconShare(path string, share *crypto.BLSSecretKey) error {
-	return writeFile(path, keyFile{BeaconShare: new(secret(share.Bytes()))})
-}
-
-// ReadBeaconShare reads a beacon share file.
-func ReadBeaconShare(path string) (*crypto.BLSSecretKey, error) {
-	return readFile(path, func(file *keyFile) (*crypto.BLSSecretKey, error) {
-		return parseBLSKey("beacon_share", file.BeaconShare)
-	})
-}
-
 type keyFile struct {
 	Version     int     `json:"version"`
 	SigningSeed *secret `json:"signing_seed,omitempty"`
 	VotingKey   *secret `json:"voting_key,omitempty"`
-	BeaconShare *secret `json:"beacon_share,omitempty"`
 }
 
 type secret [32]byte

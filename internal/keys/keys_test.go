@@ -15,7 +15,6 @@ func TestKeyFilesRoundTripAndAreNeverOverwritten(t *testing.T) {
 	validator := GenerateValidator()
 	require.NoError(t, WriteValidator("validator", validator))
 	require.NoError(t, WriteAccount("account", validator.Identity))
-	require.NoError(t, WriteBeaconShare("share", validator.Voting))
 	require.ErrorIs(t, WriteAccount("validator", GenerateAccount()), fs.ErrExist)
 
 	restored, err := ReadValidator("validator")
@@ -26,9 +25,6 @@ func TestKeyFilesRoundTripAndAreNeverOverwritten(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, validator.Identity.Public(), account.Public())
 	}
-	share, err := ReadBeaconShare("share")
-	require.NoError(t, err)
-	require.Equal(t, validator.Voting.Public(), share.Public())
 }
 
 func TestReadValidatorNamesTheCause(t *testing.T) {

@@ -21,7 +21,6 @@ type Config struct {
 	GenesisFile           string `toml:"genesis_file"`
 	GenesisStateDirectory string `toml:"genesis_state_directory,omitempty"`
 	KeyFile               string `toml:"key_file"`
-	BeaconShareFile       string `toml:"beacon_share_file,omitempty"`
 	DataDirectory         string `toml:"data_directory"`
 	CPUTimeFile           string `toml:"cpu_time_file,omitempty"`
 	LimitsFile            string `toml:"limits_file,omitempty"`
@@ -75,7 +74,6 @@ func (c *Config) resolvePaths(directory string) error {
 		{"genesis_file", &c.GenesisFile, true},
 		{"genesis_state_directory", &c.GenesisStateDirectory, false},
 		{"key_file", &c.KeyFile, true},
-		{"beacon_share_file", &c.BeaconShareFile, false},
 		{"data_directory", &c.DataDirectory, true},
 		{"cpu_time_file", &c.CPUTimeFile, false},
 		{"limits_file", &c.LimitsFile, false},

@@ -41,22 +41,5 @@ func loadIdentity(config *Config) (*Identity, error) {
 		return nil, fmt.Errorf("peer_listen_address is %q and the registered peer address is %q: expected both or neither to be empty",
 			config.PeerListenAddress, address)
 	}
-	identity := &Identity{Genesis: genesis, Network: genesis.NetworkID(), ID: protocol.ValidatorID(index), Keys: secrets}
-	if config.BeaconShareFile != "" {
-		if err := identity.loadBeaconShare(config.BeaconShareFile); err != nil {
-			return nil, fmt.Errorf("beacon_share_file: %w", err)
-		}
-	}
-	return identity, nil
-}
-
-func (i *Identity) loadBeaconShare(path string) (err error) {
-	if i.Keys.BeaconShare, err = keys.ReadBeaconShare(path); err != nil {
-		return err
-	}
-	holders := &i.Genesis.Beacon.Holders
-	if seat, ok := holders.FindSeat(i.ID); !ok || holders.Keys[seat] != i.Keys.BeaconShare.Public() {
-		return fmt.Errorf("%s is not the beacon share of validator %d", path, i.ID)
-	}
-	return nil
+	return &Identity{Genesis: genesis, Network: genesis.NetworkID(), ID: protocol.ValidatorID(index), Keys: secrets}, nil
 }

@@ -113,7 +113,10 @@ func (v verifier) verifySeed(seed *crypto.BLSSignature) error {
 	if seed == nil {
 		return nil
 	}
-	return verifyBeaconSignature(v.state, v.state.Epoch+1, *seed)
+	if v.state.Beacon == nil {
+		return errors.New("seed precedes the first beacon key")
+	}
+	return verifyBeaconSignature(v.state, v.state.Beacon.GroupKey, v.state.Epoch+1, *seed)
 }
 
 // Filter returns the items of body that are not yet recorded and can still apply, now or later.

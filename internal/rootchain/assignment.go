@@ -21,6 +21,7 @@ const (
 	labelRoot
 	labelTerms
 	labelRelays
+	labelBeacon
 )
 
 // Assignment names the committees of one epoch. Their members are sorted by ID.

@@ -167,6 +167,7 @@ func (t *transition) finish(body *protocol.RootBody, parentView protocol.View) p
 		header.Kind = protocol.RootClosing
 		closeEpoch(t)
 	}
+	advanceBeacon(s)
 	for shard := range shardCount {
 		if isTermOverdue(s, s.Shards[shard]) {
 			forceTermEnd(s, t.editRecord(shard), false)

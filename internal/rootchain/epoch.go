@@ -21,7 +21,7 @@ const (
 
 // isSeedNeeded is also false for the seed of the current epoch, which a pool may still hold.
 func isSeedNeeded(s *State, signature *crypto.BLSSignature) bool {
-	return s.NextAssignment == nil && deriveSeed(signature[:]) != s.Assignment.Seed
+	return s.Beacon != nil && s.NextAssignment == nil && deriveSeed(signature[:]) != s.Assignment.Seed
 }
 
 // applySeed derives NextAssignment from the beacon's signature.
@@ -30,6 +30,7 @@ func applySeed(t *transition, signature *crypto.BLSSignature) error {
 	if !isSeedNeeded(s, signature) {
 		return fmt.Errorf("repeated seed in epoch %d", s.Epoch)
 	}
+	s.seedKey = s.Beacon.GroupKey
 	s.NextAssignment, s.seedRecorded = dealNextAssignment(s, deriveSeed(signature[:])), s.now
 	s.NextAssignment.RootLeaders = slices.Clone(drawRootLeaders(s, s.NextAssignment)[:announcedRootLeaders])
 	for shard, next := range s.NextAssignment.Shards {

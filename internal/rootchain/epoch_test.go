@@ -111,7 +111,7 @@ func TestS14NoSeedNoRotation(t *testing.T) {
 
 func TestS14OnlyTheBeaconSignatureIsASeed(t *testing.T) {
 	d := newDriver(t, newNetwork(4, 1))
-	share := d.BeaconShares[0].Sign(d.State.Network.BeaconMessage(1))
+	share := d.VotingKeys[1].Sign(d.State.Network.BeaconMessage(1))
 	for _, seed := range []*crypto.BLSSignature{d.SignSeed(0), d.SignSeed(2), &share, {}} {
 		require.ErrorIs(t, d.State.VerifySignatures(d.BLS, &protocol.RootBody{Seed: seed}), crypto.ErrInvalidBLSSignature)
 	}
@@ -159,7 +159,7 @@ func TestAssignmentDivergesNotAfterReplayOrCheckpoint(t *testing.T) {
 	d.isDisconnected[2] = true
 	d.runEpochs(3)
 
-	replayed := rootchain.NewGenesisState(d.Genesis)
+	replayed := d.NewGenesisState()
 	restored := replayed
 	for _, update := range d.Updates[1:] {
 		var err error
@@ -176,8 +176,8 @@ func TestAssignmentDivergesNotAfterReplayOrCheckpoint(t *testing.T) {
 	require.Len(t, d.State.GetAssignmentHashes(), 6)
 	require.Equal(t, d.State.GetAssignmentHashes(), replayed.GetAssignmentHashes())
 	require.Equal(t, d.State.GetAssignmentHashes(), restored.GetAssignmentHashes())
-	require.Equal(t, "834fd7989b36d60dc0b714fe76bd66881a8e92d489485296e25b28c3b9452f5d", d.State.GetAssignmentHashes()[0].Hash.String())
-	require.Equal(t, "cfee93d7646cfd4382f1d224c6c46c772168e1d8c200ad9e4fa9cac534116391", d.State.Assignment.Hash().String())
+	require.Equal(t, "20e40a8e4489a0cf6fa8e55b82a952cf0212eddc42456b50ca3e48ee6cabf06a", d.State.GetAssignmentHashes()[0].Hash.String())
+	require.Equal(t, "c417b0dc15e9a5c64dfa6f512e2a131567b9471ee23686196ab0d243585cacb2", d.State.Assignment.Hash().String())
 }
 
 func TestDecodeStateRefusesOtherData(t *testing.T) {

@@ -13,6 +13,9 @@ const (
 	kindShardConflict protocol.OperationKind = iota
 	kindRootConflict
 	kindForgery
+	kindKeyDealing
+	kindKeyComplaint
+	kindKeyConfirmation
 )
 
 // Action is the decoded payload of a protocol.Operation.
@@ -35,6 +38,12 @@ func newAction(kind protocol.OperationKind) (Action, error) {
 		return new(RootConflict), nil
 	case kindForgery:
 		return new(Forgery), nil
+	case kindKeyDealing:
+		return new(KeyDealing), nil
+	case kindKeyComplaint:
+		return new(KeyComplaint), nil
+	case kindKeyConfirmation:
+		return new(KeyConfirmation), nil
 	}
 	return nil, fmt.Errorf("operation kind %d is unknown", kind)
 }

@@ -8,6 +8,7 @@ package rootchain
 import (
 	"time"
 
+	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/internal/reputation"
 	"github.com/salvora/salvora/protocol"
 )
@@ -41,12 +42,14 @@ type State struct {
 	Assignment     *Assignment
 	NextAssignment *Assignment // Nil until the seed is recorded.
 	Shards         []*ShardRecord
-	Beacon         protocol.BeaconKey
+	Beacon         *BeaconKey // Signs the next seed. Nil until the first key generation completes.
+	NextBeacon     *BeaconKey // Nil unless a key is being generated or awaits the end of the epoch.
 
 	now              instant
 	epochOpened      instant
 	seedRecorded     instant
-	lastView         protocol.View // 0 at the start of an epoch.
+	seedKey          crypto.BLSPublicKey // Signed the latest seed. Beacon may have changed since.
+	lastView         protocol.View       // 0 at the start of an epoch.
 	assignmentHashes []AssignmentHash
 	suspensions      []suspension // Oldest first.
 }
@@ -69,7 +72,6 @@ func NewGenesisState(genesis *protocol.Genesis) *State {
 		Timestamp:  genesis.Timestamp,
 		Validators: make([]Validator, len(genesis.Validators)),
 		Shards:     make([]*ShardRecord, parameters.ShardCount),
-		Beacon:     genesis.Beacon,
 	}
 	for id, score := range s.Evidence.ComputeScores(len(s.Validators)) {
 		s.Validators[id] = Validator{ValidatorInfo: genesis.Validators[id], Score: score, StratumScore: score, Cohort: id % parameters.CohortCount}

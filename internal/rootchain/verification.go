@@ -15,11 +15,11 @@ func (s *State) VerifyAssignmentSeed(signature crypto.BLSSignature) error {
 	if deriveSeed(signature[:]) != s.Assignment.Seed {
 		return fmt.Errorf("the signature is not the seed of epoch %d", s.Epoch)
 	}
-	return verifyBeaconSignature(s, s.Epoch, signature)
+	return verifyBeaconSignature(s, s.seedKey, s.Epoch, signature)
 }
 
-func verifyBeaconSignature(s *State, epoch protocol.Epoch, signature crypto.BLSSignature) error {
-	if err := crypto.NewBLS().Verify([]crypto.BLSPublicKey{s.Beacon.GroupKey}, s.Network.BeaconMessage(epoch), signature); err != nil {
+func verifyBeaconSignature(s *State, key crypto.BLSPublicKey, epoch protocol.Epoch, signature crypto.BLSSignature) error {
+	if err := crypto.VerifyThresholdSignature(key, s.Network.BeaconMessage(epoch), signature); err != nil {
 		return fmt.Errorf("seed of epoch %d: %w", epoch, err)
 	}
 	return nil

@@ -31,9 +31,7 @@ type application struct {
 func (a *application) BuildBlock(parentHash protocol.Hash, view, parentView protocol.View) *protocol.RootBlock {
 	parent := a.getState(parentHash)
 	candidates := a.pool.collectCandidates(parent)
-	if parent.NextAssignment == nil {
-		candidates.Seed = a.beacon.PollSeed()
-	}
+	candidates.Seed = a.beacon.PollSeed(parent)
 	block, state := parent.Build(view, parentView, a.loop.Now(), candidates)
 	a.states[state.BlockHash] = state
 	return block

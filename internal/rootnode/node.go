@@ -24,12 +24,11 @@ import (
 
 // Config holds the dependencies of a Node.
 type Config struct {
-	Loop        host.Host
-	FS          storage.FS
-	Genesis     *protocol.Genesis
-	Signer      *voting.Signer
-	Identity    *crypto.SigningKey
-	BeaconShare *crypto.BLSSecretKey // nil for a non-holder.
+	Loop     host.Host
+	FS       storage.FS
+	Genesis  *protocol.Genesis
+	Signer   *voting.Signer
+	Identity *crypto.SigningKey
 	// OnUpdate receives the recovered state and then each final block, on Loop. Heights jump after a
 	// checkpoint sync. A restart may repeat the newest blocks, because they are announced before fsync.
 	OnUpdate func(*rootchain.Update)
@@ -66,8 +65,8 @@ func New(config Config) (*Node, error) {
 		loop: loop, self: self, identity: config.Identity, onUpdate: config.OnUpdate, store: store,
 		server:   newServer(loop, self, store),
 		follower: newFollower(loop, self, store),
-		beacon:   beacon.New(loop, state.Network, config.BeaconShare),
 	}
+	n.beacon = beacon.New(beacon.Config{Loop: loop, Network: state.Network, Signer: config.Signer, SubmitAction: n.SubmitAction})
 	n.application = &application{
 		loop: loop, pool: newPool(bls, state, headers), headers: headers, beacon: n.beacon, follower: n.follower,
 		commitBlock: n.commitBlock, submitAction: n.SubmitAction, states: make(map[protocol.Hash]*rootchain.State),
@@ -191,11 +190,5 @@ func (n *Node) observeHead() {
 	}
 	n.application.observeFinal(state)
 	n.submitter.observeFinal(state)
-	if state.NextAssignment != nil {
-		n.beacon.CloseRound()
-		return
-	}
-	// state is final, and so is the block that closed the previous epoch (S14).
-	n.beacon.OpenRound(state.Epoch+1, state.Beacon)
-	n.beacon.ReleaseShare(n.engine.GetUpcomingLeaders(recipientCount))
+	n.beacon.ObserveFinal(state, n.engine.GetUpcomingLeaders(recipientCount))
 }

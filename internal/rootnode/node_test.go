@@ -54,6 +54,9 @@ func TestS14SharesFollowTheFinalClosingBlock(t *testing.T) {
 		if packet.Kind == host.KindBaseBeacon {
 			var share beacon.Share
 			require.NoError(t, codec.Decode(packet.Payload, &share))
+			if share.Epoch == 0 {
+				return false // A key confirmation is no seed.
+			}
 			require.Equal(t, c.validators[packet.From].last.State.Epoch+1, share.Epoch)
 			shareCount++
 		}
@@ -65,6 +68,7 @@ func TestS14SharesFollowTheFinalClosingBlock(t *testing.T) {
 
 func TestS14HeadersContinueWithoutASeed(t *testing.T) {
 	c := startCluster(t, 3)
+	c.waitUntil("the first beacon key", 5*time.Second, func() bool { return c.head.Beacon != nil })
 	c.waitUntil("the first seed", time.Second, func() bool { return c.head.NextAssignment != nil })
 	c.blockPackets(func(packet hosttest.Packet) bool { return packet.Kind == host.KindBaseBeacon })
 	c.world.RunFor(4 * testEpochDuration)

@@ -41,9 +41,11 @@ type network struct {
 
 func startNetwork(t *testing.T, epochDuration time.Duration) *network {
 	t.Helper()
+	parameters := protocol.DefaultParameters(validatorCount, 2, epochDuration)
+	parameters.BeaconSize = 5
 	development, err := genesis.NewDevelopment(genesis.Options{
 		Seed: 1, ValidatorCount: validatorCount, AccountCount: accountCount, Timestamp: hosttest.StartTime,
-		Parameters: protocol.DefaultParameters(validatorCount, 2, epochDuration),
+		Parameters: parameters,
 	})
 	require.NoError(t, err)
 	n := &network{

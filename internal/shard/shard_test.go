@@ -10,8 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/beacon"
 	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/codec/codectest"
+	"github.com/salvora/salvora/internal/crypto/cryptotest"
 	"github.com/salvora/salvora/internal/host/hosttest"
 	"github.com/salvora/salvora/internal/mempool"
 	"github.com/salvora/salvora/internal/shard"
@@ -63,6 +65,9 @@ func TestS1InvalidBlockGetsNoVote(t *testing.T) {
 				n.sendMessage(term.Leader, member, proposal)
 			}
 			n.runUntil(func() bool { return n.root.GetHead(0).Height > block.Header.Height }, 5*time.Second)
+			if name == "payer signature" {
+				require.True(t, n.root.Validators[term.Leader].Penalty.IsBanned)
+			}
 		})
 	}
 }
@@ -215,3 +220,55 @@ func FuzzCreditPush(f *testing.F) {
 	codectest.Fuzz(f, &shard.CreditPush{Delivery: &protocol.Delivery{}})
 }
 func FuzzCreditPull(f *testing.F) { codectest.Fuzz(f, &shard.CreditPull{Start: 1}) }
+func FuzzComparison(f *testing.F) {
+	codectest.Fuzz(f, &shard.Comparison{Proposals: make([]shard.SignedProposal, 1)})
+}
+
+func TestEquivocatingLeaderIsBanned(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	leader, follower := n.getTerm().Leader, n.getFollower()
+	var second *shard.Proposal
+	filterMessages(n, func(packet hosttest.Packet, proposal *shard.Proposal) bool {
+		if second == nil && packet.To == follower {
+			second = proposal
+			second.Block.Header.StateRoot[0] ^= 1
+			second.Signature = n.Keys[leader].Identity.Sign(n.root.Network.ShardProposalMessage(second.Block.Header.Reference()))
+			n.world.After(0, func() { n.sendMessage(leader, follower, second) })
+			return true
+		}
+		return false
+	})
+	n.runUntil(func() bool { return n.root.Validators[leader].Penalty.IsBanned }, 3*time.Second)
+}
+
+func TestConflictingVoterIsPenalized(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	follower, hasSent := n.getFollower(), false
+	filterMessages(n, func(packet hosttest.Packet, vote *shard.Vote) bool {
+		if packet.From == follower && !hasSent {
+			hasSent = true
+			vote.Block.Hash[0] ^= 1
+			vote.Signature = cryptotest.NewFastBLS().Sign(n.Keys[follower].Voting, n.root.Network.ShardVoteMessage(vote.Block))
+			n.world.After(0, func() { n.sendMessage(follower, packet.To, vote) })
+		}
+		return false
+	})
+	n.runUntil(func() bool { return n.root.Validators[follower].Penalty.IsActive(0) }, 3*time.Second)
+	require.False(t, n.root.Validators[follower].Penalty.IsBanned)
+}
+
+func TestKeyGenerationHaltsTheChainPaymentsContinue(t *testing.T) {
+	n := startNetwork(t, 4*time.Second)
+	filterMessages(n, func(hosttest.Packet, *beacon.Share) bool { return true })
+	n.runUntil(func() bool { return n.root.NextBeacon != nil && n.root.NextBeacon.Number >= 2 }, time.Minute)
+	epoch, term := n.root.Epoch, n.getTerm()
+	for id := range protocol.ValidatorID(validatorCount) {
+		n.startValidator(id)
+	}
+	n.runUntil(func() bool { return n.root.GetHead(0).Term > term.Number+1 }, 8*time.Second)
+	n.forwardTransfer(n.newTransfer())
+	n.runUntil(n.isSettled, 2*time.Second)
+	require.Equal(t, epoch, n.root.Epoch)
+	n.world.SetLinkHook(nil)
+	n.runUntil(func() bool { return n.root.Epoch > epoch }, 15*time.Second)
+}

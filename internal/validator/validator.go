@@ -92,12 +92,11 @@ func New(config Config) (*Validator, error) {
 		return nil, err
 	}
 	v.Root, err = rootnode.New(rootnode.Config{
-		Loop:        config.RootLoop,
-		FS:          config.FS,
-		Genesis:     config.Genesis,
-		Signer:      signer,
-		Identity:    config.Keys.Identity,
-		BeaconShare: config.Keys.BeaconShare,
+		Loop:     config.RootLoop,
+		FS:       config.FS,
+		Genesis:  config.Genesis,
+		Signer:   signer,
+		Identity: config.Keys.Identity,
 		OnUpdate: func(update *rootchain.Update) {
 			config.QueryLoop.Post(func() { v.Query.ObserveRoot(update) })
 			config.ShardLoop.Post(func() {

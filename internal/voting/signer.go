@@ -39,3 +39,8 @@ func (s *Signer) SignAlone(committee *protocol.Committee, message []byte) (proto
 	signers.Set(seat)
 	return protocol.Certificate{Signers: signers, Signature: s.Sign(message)}, true
 }
+
+// OpenShare returns this validator's share of a beacon key dealing, as crypto.Dealing.OpenShare does.
+func (s *Signer) OpenShare(dealing *crypto.Dealing, context []byte, seat int) (*crypto.BLSSecretKey, crypto.BLSPublicKey) {
+	return dealing.OpenShare(context, seat, s.key)
+}

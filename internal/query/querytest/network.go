@@ -76,7 +76,7 @@ func NewNetwork(t testing.TB, options Options) *Network {
 	})
 	require.NoError(t, err)
 
-	signers := &rootchaintest.Network{Genesis: development.Genesis, BLS: options.BLS, BeaconShares: development.BeaconShares}
+	signers := &rootchaintest.Network{Genesis: development.Genesis, BLS: options.BLS}
 	if signers.BLS == nil {
 		signers.BLS = cryptotest.NewFastBLS()
 	}

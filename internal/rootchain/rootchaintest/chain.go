@@ -22,7 +22,7 @@ type Chain struct {
 
 // NewChain returns the chain of network at genesis.
 func NewChain(network *Network) *Chain {
-	state := rootchain.NewGenesisState(network.Genesis)
+	state := network.NewGenesisState()
 	return &Chain{Network: network, State: state, Updates: []*rootchain.Update{{State: state}}, SyncedHeight: 1}
 }
 

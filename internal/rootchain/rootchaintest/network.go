@@ -5,16 +5,13 @@ package rootchaintest
 import (
 	"encoding/binary"
 	"fmt"
-	"math/rand/v2"
 
 	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/internal/crypto/cryptotest"
 	"github.com/salvora/salvora/internal/host/hosttest"
+	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
-
-// maxBeaconHolders keeps the threshold signatures, which are always real, cheap.
-const maxBeaconHolders = 16
 
 // Network is a genesis with every validator's secret keys. A test that has its own genesis can fill
 // the fields itself.
@@ -22,7 +19,7 @@ type Network struct {
 	Genesis      *protocol.Genesis
 	BLS          crypto.BLS
 	VotingKeys   []*crypto.BLSSecretKey // Indexed by ValidatorID.
-	BeaconShares []*crypto.BLSSecretKey // Indexed by ValidatorID, and nil for a validator without a share.
+	IdentityKeys []*crypto.SigningKey   // Likewise.
 }
 
 // NewNetwork returns the development network that seed determines. It uses cryptotest.NewFastBLS and
@@ -30,30 +27,21 @@ type Network struct {
 func NewNetwork(seed uint64, validatorCount int, parameters protocol.Parameters) *Network {
 	var keySeed [32]byte
 	binary.BigEndian.PutUint64(keySeed[:], seed)
-	holderCount := min(validatorCount, maxBeaconHolders)
-	beacon := protocol.BeaconKey{Threshold: protocol.ShardQuorum(holderCount)}
-	groupKey, shares, err := crypto.DealThresholdKey(rand.NewChaCha8(keySeed), beacon.Threshold, holderCount)
-	panicOnError(err)
-	beacon.GroupKey = groupKey
-	for id, share := range shares {
-		beacon.Holders.Members = append(beacon.Holders.Members, protocol.ValidatorID(id))
-		beacon.Holders.Keys = append(beacon.Holders.Keys, share.Public())
-	}
 	parameters.Development = true
 	n := &Network{
 		Genesis: &protocol.Genesis{
-			Version: protocol.GenesisVersion, Timestamp: hosttest.StartTime, Parameters: parameters, Beacon: beacon,
+			Version: protocol.GenesisVersion, Timestamp: hosttest.StartTime, Parameters: parameters,
 			Shards: make([]protocol.GenesisShard, parameters.ShardCount),
 		},
-		BLS:          cryptotest.NewFastBLS(),
-		BeaconShares: append(shares, make([]*crypto.BLSSecretKey, validatorCount-holderCount)...),
+		BLS: cryptotest.NewFastBLS(),
 	}
 	for id := range validatorCount {
 		binary.BigEndian.PutUint64(keySeed[8:], uint64(id)+1)
 		key := crypto.NewBLSSecretKey(keySeed)
 		n.VotingKeys = append(n.VotingKeys, key)
+		n.IdentityKeys = append(n.IdentityKeys, crypto.NewSigningKey(keySeed))
 		n.Genesis.Validators = append(n.Genesis.Validators, protocol.ValidatorInfo{
-			Identity: crypto.NewSigningKey(keySeed).Public(), VotingKey: key.Public(), Possession: key.ProvePossession(),
+			Identity: n.IdentityKeys[id].Public(), VotingKey: key.Public(), Possession: key.ProvePossession(),
 			PeerAddress: fmt.Sprintf("validator-%d.invalid:7000", id),
 		})
 	}
@@ -81,16 +69,17 @@ func (n *Network) Sign(committee *protocol.Committee, message []byte, signers ..
 	return protocol.Certificate{Signers: seats, Signature: signature}
 }
 
-// SignSeed returns the beacon's signature that seeds the assignment of epoch.
+// NewGenesisState returns the genesis state with a beacon key installed, so that a test needs no key
+// generation before its first seed.
+func (n *Network) NewGenesisState() *rootchain.State {
+	state := rootchain.NewGenesisState(n.Genesis)
+	state.Beacon = &rootchain.BeaconKey{Holders: state.Assignment.Root, IsConfirmed: true, GroupKey: n.VotingKeys[0].Public()}
+	return state
+}
+
+// SignSeed returns the signature, by the key of NewGenesisState, that seeds the assignment of epoch.
 func (n *Network) SignSeed(epoch protocol.Epoch) *crypto.BLSSignature {
-	beacon, message := &n.Genesis.Beacon, n.Genesis.NetworkID().BeaconMessage(epoch)
-	indices, shares := make([]int, beacon.Threshold), make([]crypto.BLSSignature, beacon.Threshold)
-	for index := range indices {
-		indices[index], shares[index] = index, n.BeaconShares[beacon.Holders.Members[index]].Sign(message)
-	}
-	signature, err := crypto.RecoverThresholdSignature(indices, shares)
-	panicOnError(err)
-	return &signature
+	return new(n.VotingKeys[0].Sign(n.Genesis.NetworkID().BeaconMessage(epoch)))
 }
 
 func panicOnError(err error) {

@@ -36,7 +36,7 @@ func newFixture(t *testing.T) *fixture {
 		Parameters: protocol.DefaultParameters(validatorCount, 2, time.Minute),
 	})
 	require.NoError(t, err)
-	signers := &rootchaintest.Network{Genesis: network.Genesis, BLS: cryptotest.NewFastBLS(), BeaconShares: network.BeaconShares}
+	signers := &rootchaintest.Network{Genesis: network.Genesis, BLS: cryptotest.NewFastBLS()}
 	for _, keys := range network.Keys {
 		signers.VotingKeys = append(signers.VotingKeys, keys.Voting)
 	}

@@ -1,0 +1,30 @@
+# Beacon key generation
+
+A dealer of the beacon key can predict every assignment, so the validators must generate the key.
+
+## Options
+
+| Option | Finding |
+|---|---|
+| Pedersen DKG with responses and justifications, as in drand/kyber | Not built. A dealer must keep its polynomial until the last round, and a holder must store its share. Every wiped disk then loses a share until the next renewal. |
+| Publicly verifiable sharing with proofs of correct encryption | Not built. Each of 600 root members would verify every dealing on the consensus path. |
+| Joint Feldman with encrypted shares on the chain and self-contained complaints | Chosen: two rounds, no stored secret, and no work for voters unless someone cheats. |
+
+A complaint reveals one Diffie-Hellman point. The dealer's signature with its ephemeral key both binds
+that key to the dealing and gives the G1 element with which a pairing checks the point, so no separate
+proof of equal logarithms is needed.
+
+The first plan summed all commitments in the root state machine. That is 55 x 55 point decompressions on
+the root loop of every validator, seconds on a weak machine (extrapolated). The state keeps the dealings
+instead, about 475 kB for 100 holders (computed), and sums only their constants. A leader derives public
+shares in the background, and only after an interpolation has failed.
+
+Checking only the sum of a holder's shares would be cheaper, but two dealers can give errors that cancel
+and then have one of them removed. Each dealing is checked by itself.
+
+## Limits
+
+The last dealer can bias the public key, but cannot compute a signature of it, so it learns nothing about
+any seed. If complaints are delayed beyond an eighth of an epoch, a key can be confirmed for which some
+honest holders have no share. Attackers could then see a seed and withhold it, which gains them one new
+draw after 2 epoch durations.
