@@ -19,6 +19,7 @@ type Limits struct {
 	ResumeTime             Duration       `toml:"resume_time"`
 	MinReshuffles          int            `toml:"min_reshuffles"`
 	MaxExpired             *int           `toml:"max_expired"`
+	MinPenalized           int            `toml:"min_penalized"`
 	MinTrust               int            `toml:"min_trust"`
 	MaxMemoryMiB           int            `toml:"max_memory_mib"`
 	MinCapacityCorrelation float64        `toml:"min_capacity_correlation"`
@@ -37,6 +38,7 @@ func (l *Limits) validate(s *Scenario) error {
 	errs := []error{
 		checkRange("limits.min_reshuffles", l.MinReshuffles, 0, math.MaxInt32),
 		checkRange("limits.max_memory_mib", l.MaxMemoryMiB, 0, math.MaxInt32),
+		checkRange("limits.min_penalized", l.MinPenalized, 0, math.MaxInt32),
 		checkRange("limits.min_trust", l.MinTrust, 0, int(reputation.MaxTrust)),
 		checkRange("limits.min_capacity_correlation", l.MinCapacityCorrelation, 0, 1),
 		checkOptionalRange("limits.max_expired", l.MaxExpired, 0, math.MaxInt32),

@@ -20,6 +20,7 @@ type Report struct {
 	Scores    *Scores         `json:"scores,omitempty"`
 	Checker   *checker.Report `json:"checker"` // nil if its input was incomplete
 	Attackers []int           `json:"attackers,omitempty"`
+	Penalized []int           `json:"penalized,omitempty"`
 	// AttackerSeats holds, for each observed epoch, the number of attackers in each committee.
 	AttackerSeats map[uint64][]int              `json:"attacker_seats,omitempty"`
 	ClientFlood   []adversary.ClientFloodResult `json:"client_flood,omitempty"` // by validator
@@ -59,6 +60,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	for index, result := range r.Latency {
 		fmt.Fprintf(&text, "limits.latency[%d]: worst committee's p99 is %s over %d payments\n",
 			index, convertMillis(result.WorstCommitteeSettleP99Millis), result.Submitted)
+	}
+	if len(r.Penalized) > 0 {
+		fmt.Fprintf(&text, "Penalized validators: %v\n", r.Penalized)
 	}
 	if r.PeakMemoryMiB > 0 {
 		fmt.Fprintf(&text, "Peak memory of an honest validator: %d MiB\n", r.PeakMemoryMiB)

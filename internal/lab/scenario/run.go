@@ -76,6 +76,7 @@ func Run(ctx context.Context, s *Scenario, directory string, progress io.Writer)
 		return nil, err
 	}
 	r.checkScores(ctx, report)
+	r.checkPenalties(ctx, observer, report)
 	r.checkValidators(ctx, report)
 	if err := r.checkGuarantees(ctx, report, history); err != nil {
 		report.addViolation("the guarantees could not be checked: %v", err)
