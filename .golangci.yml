@@ -45,7 +45,6 @@ linters:
             - &layer-3 "${base-path}/internal/{hardware,host,keys,storage,transport,voting}/**"
           deny:
             - pkg: github.com/salvora/salvora/internal/assignment
-            - pkg: github.com/salvora/salvora/internal/beacon
             - pkg: github.com/salvora/salvora/internal/ledger
             - pkg: github.com/salvora/salvora/internal/reputation
             - pkg: github.com/salvora/salvora/internal/simplex
@@ -55,8 +54,9 @@ linters:
             - *layer-1
             - *layer-2
             - *layer-3
-            - &layer-4 "${base-path}/internal/{assignment,beacon,ledger,reputation,simplex}/**"
+            - &layer-4 "${base-path}/internal/{assignment,ledger,reputation,simplex}/**"
           deny:
+            - pkg: github.com/salvora/salvora/internal/beacon
             - pkg: github.com/salvora/salvora/internal/genesis
             - pkg: github.com/salvora/salvora/internal/mempool
             - pkg: github.com/salvora/salvora/internal/probe
@@ -73,7 +73,7 @@ linters:
             - *layer-2
             - *layer-3
             - *layer-4
-            - &layer-5 "${base-path}/internal/{genesis,mempool,probe,query,receipt,rootchain,rootnode,shard,statesync}/**"
+            - &layer-5 "${base-path}/internal/{beacon,genesis,mempool,probe,query,receipt,rootchain,rootnode,shard,statesync}/**"
           deny:
             - pkg: github.com/salvora/salvora/client
         layer-7-process:
