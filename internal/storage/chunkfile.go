@@ -30,7 +30,7 @@ func replaceFile(filesystem FS, name string, write func(File) error) error {
 	temporaryName := name + temporarySuffix
 	file, err := filesystem.Create(temporaryName)
 	if err == nil {
-		err = errors.Join(write(file), file.Close())
+		err = errors.Join(write(file), file.Sync(), file.Close())
 	}
 	if err == nil {
 		err = filesystem.Rename(temporaryName, name)
@@ -63,10 +63,8 @@ func writeChunks(file File, chunkCount int, getChunk func(index int) []byte) err
 		}
 	}
 	trailer := record{key: flushedSize + uint64(len(buffer))}
-	if _, err := file.Write(trailer.appendTo(table.appendTo(buffer))); err != nil {
-		return err
-	}
-	return file.Sync()
+	_, err := file.Write(trailer.appendTo(table.appendTo(buffer)))
+	return err
 }
 
 // RemoveTemporaryFiles removes what interrupted writes left in directory. No write may be in progress there.
