@@ -129,7 +129,7 @@ type ShardBody struct {
 	Transfers    []*Transfer
 	Results      []Result   // One for each transfer.
 	Acknowledged []Position // Each destination's final cursor at RootHeight, which prunes the outbox (S9).
-	Padding      []byte     // Enlarges a block that measures its voters' capacity.
+	Padding      []byte     // Ignored, and empty from honest leaders. Fault tests vary a block's size or hash with it.
 }
 
 // Code implements codec.Value.

@@ -51,7 +51,7 @@ func (o Options) getGenesisOptions() genesis.Options {
 }
 
 func (o Options) validate() error {
-	switch err := o.getGenesisOptions().Validate(); {
+	switch err := errors.Join(o.getGenesisOptions().Validate(), o.Profile.Validate()); {
 	case err != nil:
 		return err
 	case o.AccountCount == 0:

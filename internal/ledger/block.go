@@ -2,10 +2,8 @@ package ledger
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
 
-	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -16,8 +14,6 @@ type Draft struct {
 	Closing    bool
 	Deliveries []*protocol.Delivery
 	Transfers  []*protocol.Transfer
-	// MinPayloadSize is the size in bytes to which a smaller body is padded.
-	MinPayloadSize int
 }
 
 // Exclusion is a transfer that Build left out, with the reason.
@@ -49,12 +45,6 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 	var exclusions []Exclusion
 	body.Transfers, exclusions = e.transfers.applyTransfers(view, draft.Transfers)
 	body.Results, body.Acknowledged = e.getResults(), s.getFinalCursors(view)
-	// The padding's own length prefix must fit too.
-	if minSize := min(draft.MinPayloadSize, protocol.MaxPayloadSize-binary.MaxVarintLen32); minSize > 0 {
-		if missing := minSize - len(codec.Encode(body)); missing > 0 {
-			body.Padding = make([]byte, missing)
-		}
-	}
 	block.Header.PayloadRoot, block.Header.PayloadSize = body.ComputeHashAndSize()
 	block.Header.TransferCount = uint32(len(body.Transfers))
 

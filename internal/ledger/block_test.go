@@ -9,7 +9,6 @@ import (
 
 	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/ledger"
-	"github.com/salvora/salvora/internal/ledger/ledgertest"
 	"github.com/salvora/salvora/internal/merkle"
 	"github.com/salvora/salvora/protocol"
 )
@@ -46,15 +45,6 @@ func TestS1AlteredBlockIsRefusedWithFieldName(t *testing.T) {
 	valid.Header.Timestamp = parent.Header().Timestamp - 1
 	_, err := parent.Execute(valid)
 	require.ErrorContains(t, err, "precedes the parent's")
-}
-
-func TestBuildPadsUpToPayloadLimit(t *testing.T) {
-	n := ledgertest.NewNetwork(1, 1, 0)
-	for _, size := range []int{100_000, math.MaxInt32} {
-		execution, _ := n.States[0].Build(n.Root, ledger.Draft{MinPayloadSize: size})
-		require.InDelta(t, min(size, protocol.MaxPayloadSize), execution.Block.Header.PayloadSize, 4)
-		require.NoError(t, verifyBlock(n.States[0], n.Root, cloneValue(t, execution.Block)))
-	}
 }
 
 func TestBodyAtEveryLimitFitsInPayload(t *testing.T) {

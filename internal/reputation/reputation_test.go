@@ -2,6 +2,7 @@ package reputation
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -112,5 +113,11 @@ func BenchmarkComputeScores(b *testing.B) {
 	}
 	for b.Loop() {
 		window.ComputeScores(len(delays))
+	}
+}
+
+func TestEncodeDelayNeverReturnsNoDelay(t *testing.T) {
+	for delay, expected := range map[time.Duration]uint16{time.Nanosecond: 1, 25 * time.Millisecond: 250, time.Hour: MaxDelay} {
+		require.Equal(t, expected, EncodeDelay(delay))
 	}
 }

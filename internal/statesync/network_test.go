@@ -150,9 +150,14 @@ func (n *testNetwork) buildBlock() *ledger.Execution {
 	term := n.getRecord().Term
 	transfer := n.ledger.NewTransfer(n.ledger.Accounts[0][0], n.ledger.Accounts[1][0].Address, 1)
 	execution, exclusions := n.tip.Build(n.ledger.Root, ledger.Draft{
-		Epoch: term.Epoch, Term: term.Number, Transfers: []*protocol.Transfer{transfer}, MinPayloadSize: n.payloadSize,
+		Epoch: term.Epoch, Term: term.Number, Transfers: []*protocol.Transfer{transfer},
 	})
 	require.Empty(n.t, exclusions)
+	padded := *execution.Block
+	padded.Body.Padding = make([]byte, n.payloadSize)
+	padded.Header.PayloadRoot, padded.Header.PayloadSize = padded.Body.ComputeHashAndSize()
+	execution, err := n.tip.Execute(&padded)
+	require.NoError(n.t, err)
 	n.tip, n.unfinalized = execution.State, append(n.unfinalized, execution)
 	return execution
 }

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/cli/clitest"
+	"github.com/salvora/salvora/internal/cluster"
+	"github.com/salvora/salvora/internal/hardware"
+	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
+)
+
+func TestClusterUpWithProfiles(t *testing.T) {
+	t.Parallel()
+	directory := newClusterDirectory(t)
+	up := []string{"cluster", "up", "--dir", directory, "--validators", "4", "--committees", "1", "--accounts", "10", "--seed", "3"}
+	clitest.RequireFailure(t, `hardware profile is "fast"`, append(up, "--hardware", "fast")...)
+	clitest.RunCommand(t, append(up, "--hardware", "mixed", "--network", "wan")...)
+	c, err := cluster.Open(directory)
+	require.NoError(t, err)
+	for index, expected := range (hardware.Profile{Hardware: hardware.Mixed, Network: hardware.WAN}).AssignLimits(4, 3) {
+		limits, err := c.GetLimits(index)
+		require.NoError(t, err)
+		require.Equal(t, expected, limits)
+	}
+	clitest.RequireFailure(t, `does not have the network profile "wan"`, "cluster", "up", "--dir", createCluster(t, 1).Directory, "--network", "wan")
+}
+
+func TestUploadLimitAppliesToARunningValidator(t *testing.T) {
+	t.Parallel()
+	const megabitsPerSecond = 0.01
+	c := createCluster(t, 1)
+	clitest.RunCommand(t, "cluster", "up", "--dir", c.Directory)
+	require.ErrorContains(t, c.SetLimits(0, hardware.Limits{UploadMbps: -1}), "upload_mbps is -1")
+	require.ErrorContains(t, c.SetLimits(1, hardware.Limits{}), "no validator 1")
+	require.NoError(t, c.SetLimits(0, hardware.Limits{UploadMbps: megabitsPerSecond}))
+	require.Eventually(t, func() bool {
+		return strings.Contains(readText(t, c.Validators[0].Directory+"/log"), "hardware limits changed")
+	}, time.Minute, 10*time.Millisecond)
+
+	start := time.Now()
+	response, err := http.Post(c.Validators[0].APIURL+salvorav1connect.LedgerServiceGetNetworkStatusProcedure, "application/json", strings.NewReader("{}"))
+	require.NoError(t, err)
+	defer response.Body.Close()
+	byteCount, err := io.Copy(io.Discard, response.Body)
+	require.NoError(t, err)
+	require.False(t, response.Uncompressed)
+	require.Positive(t, byteCount)
+	require.LessOrEqual(t, float64(8*byteCount)/1e6/time.Since(start).Seconds(), megabitsPerSecond)
+}
