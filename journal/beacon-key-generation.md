@@ -8,7 +8,7 @@ A dealer of the beacon key can predict every assignment, so the validators must 
 |---|---|
 | Pedersen DKG with responses and justifications, as in drand/kyber | Not built. A dealer must keep its polynomial until the last round, and a holder must store its share. Every wiped disk then loses a share until the next renewal. |
 | Publicly verifiable sharing with proofs of correct encryption | Not built. Each of 600 root members would verify every dealing on the consensus path. |
-| Joint Feldman with encrypted shares on the chain and self-contained complaints | Chosen: two rounds, no stored secret, and no work for voters unless someone cheats. |
+| Joint Feldman with encrypted shares on the chain and self-contained complaints | Chosen: two rounds, no stored secret, and one signature check per dealing for voters unless someone cheats. |
 
 A complaint reveals one Diffie-Hellman point. The dealer's signature with its ephemeral key both binds
 that key to the dealing and gives the G1 element with which a pairing checks the point, so no separate
@@ -21,6 +21,12 @@ shares in the background, and only after an interpolation has failed.
 
 Checking only the sum of a holder's shares would be cheaper, but two dealers can give errors that cancel
 and then have one of them removed. Each dealing is checked by itself.
+
+The first version had voters check nothing, and relied on complaints to remove any bad dealing. That was
+unsafe. The last dealer could set its constant to its own key minus the other constants, and then sign the
+confirmation and every seed alone. Only a complaint within an eighth of an epoch stopped it, and with short
+epochs one faulty root leader's run lasts that long. A dealer now signs with its constant, and voters check
+that signature before the dealing is recorded (`TestS14LastDealerCannotChooseTheGroupKey`).
 
 ## Limits
 

@@ -117,7 +117,7 @@ func (b *Beacon) continueRound(r *round, h *holder, epoch protocol.Epoch, leader
 func (b *Beacon) PollSeed(parent *rootchain.State) *crypto.BLSSignature {
 	if r := b.confirmation; r != nil {
 		r.startRecovery(b.config.Loop, func() {
-			b.config.submit(&rootchain.KeyConfirmation{Number: r.key.Number, Signature: *r.signature})
+			b.config.submit(&rootchain.KeyConfirmation{Number: r.key.Number, DealingCount: r.subject.DealingCount, Signature: *r.signature})
 		})
 	}
 	r := b.seed

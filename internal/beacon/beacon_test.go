@@ -145,7 +145,6 @@ func TestHoldersRecoverSharesFromTheRootState(t *testing.T) {
 func TestCheatingDealerIsRemovedAndBanned(t *testing.T) {
 	for name, alterDealing := range map[string]func(*crypto.Dealing){
 		"one share":  func(d *crypto.Dealing) { d.MaskedShares[2][31] ^= 1 },
-		"constant":   func(d *crypto.Dealing) { d.Commitments[0] = crypto.BLSPublicKey{} },
 		"commitment": func(d *crypto.Dealing) { d.Commitments[1] = crypto.BLSPublicKey{} },
 		"ephemeral":  func(d *crypto.Dealing) { d.Ephemeral = d.Commitments[0] },
 	} {
@@ -175,7 +174,7 @@ func TestFalseComplaintAndConfirmationAreRefused(t *testing.T) {
 		"is not the point":       &rootchain.KeyComplaint{Dealer: key.Dealers[0], Evidence: key.Holders.Keys[0]},
 		"is not being generated": &rootchain.KeyComplaint{Number: 1},
 		"takes no dealing":       &rootchain.KeyDealing{Dealing: key.Dealings[0]},
-		"invalid BLS signature":  &rootchain.KeyConfirmation{Signature: f.VotingKeys[0].Sign(f.State.Network.KeyConfirmationMessage(0))},
+		"invalid BLS signature":  &rootchain.KeyConfirmation{DealingCount: len(key.Dealings), Signature: f.VotingKeys[0].Sign(f.State.Network.KeyConfirmationMessage(0))},
 	} {
 		body := &protocol.RootBody{Operations: []*protocol.Operation{f.State.SignOperation(action, sender, f.IdentityKeys[sender])}}
 		require.ErrorContains(t, f.State.VerifySignatures(f.BLS, body), expected)

@@ -24,7 +24,10 @@ const MaxShareCount = 256
 // that point, which anyone can check with a pairing.
 type Dealing struct {
 	Commitments []BLSPublicKey // To the coefficients, constant first. Their count is the threshold.
-	Ephemeral   BLSPublicKey
+	// Possession is the constant's signature of the context. Without it, the last dealer could cancel
+	// the other constants, and sign for the group alone.
+	Possession BLSSignature
+	Ephemeral  BLSPublicKey
 	// Binding is Ephemeral's signature of the context. Without it, a dealer could copy another's
 	// Ephemeral, and a complaint would unmask the other's share.
 	Binding      BLSSignature
@@ -34,6 +37,7 @@ type Dealing struct {
 // Code implements codec.Value.
 func (d *Dealing) Code(c *codec.Codec) {
 	codec.List(c, &d.Commitments, MaxShareCount)
+	d.Possession.Code(c)
 	d.Ephemeral.Code(c)
 	d.Binding.Code(c)
 	codec.ListFunc(c, &d.MaskedShares, MaxShareCount, func(c *codec.Codec, share *[fr.Bytes]byte) { c.Fixed(share[:]) })
@@ -49,6 +53,7 @@ func NewDealing(seed [32]byte, context []byte, threshold int, holders []BLSPubli
 		coefficients[degree] = deriveScalar(Sum(DomainBLSSecretKey, seed[:], binary.BigEndian.AppendUint16(nil, uint16(degree))))
 		dealing.Commitments = append(dealing.Commitments, newKeyFromScalar(coefficients[degree]).Public())
 	}
+	dealing.Possession = newKeyFromScalar(coefficients[0]).Sign(context)
 	for index, holder := range holders {
 		sharedPoint, err := ephemeral.multiplyKey(holder)
 		if err != nil {
@@ -62,6 +67,14 @@ func NewDealing(seed [32]byte, context []byte, threshold int, holders []BLSPubli
 		dealing.MaskedShares = append(dealing.MaskedShares, value.Add(&value, &mask).Bytes())
 	}
 	return dealing, nil
+}
+
+// VerifyPossession checks that the dealer whom context names knows the secret that it deals.
+func (d *Dealing) VerifyPossession(context []byte) error {
+	if err := VerifyThresholdSignature(d.Commitments[0], context, d.Possession); err != nil {
+		return fmt.Errorf("proof of the dealt secret: %w", err)
+	}
+	return nil
 }
 
 // OpenShare returns the share of the holder at index. If the dealing is invalid for that holder, it
@@ -100,10 +113,8 @@ func (d *Dealing) VerifyComplaint(context []byte, index int, holder, evidence BL
 }
 
 func (d *Dealing) isWellFormed(context []byte) bool {
-	constant, constantErr := decompressKey(d.Commitments[0])
-	ephemeral, ephemeralErr := decompressKey(d.Ephemeral)
-	return constantErr == nil && ephemeralErr == nil && constant.IsInSubGroup() && ephemeral.IsInSubGroup() &&
-		verifyPairing(ephemeral, context, signatureTag, d.Binding) == nil
+	ephemeral, err := decompressKey(d.Ephemeral)
+	return err == nil && ephemeral.IsInSubGroup() && verifyPairing(ephemeral, context, signatureTag, d.Binding) == nil
 }
 
 // unmaskShare returns nil if the share does not match the commitments.

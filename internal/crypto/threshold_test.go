@@ -1,8 +1,10 @@
 package crypto_test
 
 import (
+	"math/big"
 	"testing"
 
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/crypto"
@@ -90,4 +92,23 @@ func BenchmarkOpenShare(b *testing.B) {
 		share, _ := dealing.OpenShare([]byte{1}, 99, holder)
 		require.NotNil(b, share)
 	}
+}
+
+// FuzzComplaintAgainstAValidShare requires that no evidence bans an honest dealer. The mask is a hash of
+// the evidence, so a second encoding of the shared point would do that.
+func FuzzComplaintAgainstAValidShare(f *testing.F) {
+	context, holder := []byte{1}, newHolderKey(0)
+	valid, invalid := newDealing(f, 1, 1, 1), newDealing(f, 1, 1, 1)
+	invalid.MaskedShares[0][31] ^= 1
+	_, sharedPoint := invalid.OpenShare(context, 0, holder)
+	for flags := range byte(8) {
+		f.Add(append([]byte{sharedPoint[0]&0x1f | flags<<5}, sharedPoint[1:]...))
+	}
+	unreduced := new(big.Int).SetBytes(sharedPoint[:])
+	f.Add(unreduced.Add(unreduced, fp.Modulus()).Bytes())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var evidence crypto.BLSPublicKey
+		copy(evidence[:], data)
+		require.Error(t, valid.VerifyComplaint(context, 0, holder.Public(), evidence))
+	})
 }

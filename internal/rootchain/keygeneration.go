@@ -45,8 +45,11 @@ func (a *KeyDealing) checkState(s *State, sender protocol.ValidatorID) error {
 	return nil
 }
 
-// verifyProof leaves the checks to the holders, whose KeyComplaint removes an invalid dealing.
-func (*KeyDealing) verifyProof(*State, crypto.BLS, protocol.ValidatorID) error { return nil }
+// verifyProof checks what keeps the key secret, which must not depend on a timely KeyComplaint. The
+// holders check the shares.
+func (a *KeyDealing) verifyProof(s *State, _ crypto.BLS, sender protocol.ValidatorID) error {
+	return a.Dealing.VerifyPossession(s.Network.DealingMessage(a.Number, sender))
+}
 
 func (a *KeyDealing) applyTo(t *transition, sender protocol.ValidatorID) {
 	key := t.editNextBeacon()
@@ -96,24 +99,31 @@ func (a *KeyComplaint) applyTo(t *transition, _ protocol.ValidatorID) {
 
 // KeyConfirmation is a new key's signature of its KeyConfirmationMessage, which shows that it works (S14).
 type KeyConfirmation struct {
-	Number    protocol.KeyNumber
-	Signature crypto.BLSSignature
+	Number       protocol.KeyNumber
+	DealingCount int // Of the key that signed. A complaint changes the key, but not its number.
+	Signature    crypto.BLSSignature
 }
 
 // Code implements codec.Value.
 func (a *KeyConfirmation) Code(c *codec.Codec) {
 	codec.Uint(c, &a.Number)
+	codec.Uint(c, &a.DealingCount)
 	a.Signature.Code(c)
 }
 
 func (*KeyConfirmation) getKind() protocol.OperationKind { return kindKeyConfirmation }
 
 func (a *KeyConfirmation) checkState(s *State, _ protocol.ValidatorID) error {
-	_, err := findOpenKey(s, a.Number)
-	if err == nil && !s.IsKeyConfirmationDue() {
+	key, err := findOpenKey(s, a.Number)
+	switch {
+	case err != nil:
+		return err
+	case !s.IsKeyConfirmationDue():
 		return fmt.Errorf("beacon key %d still takes dealings or complaints", a.Number)
+	case a.DealingCount != len(key.Dealings):
+		return fmt.Errorf("confirmation covers %d dealings of beacon key %d, expected %d", a.DealingCount, a.Number, len(key.Dealings))
 	}
-	return err
+	return nil
 }
 
 func (a *KeyConfirmation) verifyProof(s *State, _ crypto.BLS, _ protocol.ValidatorID) error {
