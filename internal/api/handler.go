@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/salvora/salvora/internal/query"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
@@ -23,10 +22,11 @@ const (
 	maxStreamMessageBytes = 1 << 20
 
 	// Concurrent calls are bounded by class, so that no class can starve another.
+	// One client gets at most half of a class.
 	maxStreams   = 256
 	maxSubmits   = 4096
 	maxReads     = 4096
-	maxBulkReads = 32
+	maxBulkReads = 64
 
 	// ioTimeout is the time in which a client must send a request, or read a message.
 	ioTimeout = 10 * time.Second
@@ -50,12 +50,13 @@ type Config struct {
 type service struct {
 	Config
 	network        protocol.NetworkID
+	refusals       *refusalLimiter
 	getGenesisJSON func() ([]byte, error)
 }
 
 // NewHandler returns the handler of all public endpoints.
 func NewHandler(config Config) http.Handler {
-	s := &service{Config: config, network: config.Genesis.NetworkID(), getGenesisJSON: sync.OnceValues(config.Genesis.Marshal)}
+	s := &service{Config: config, refusals: newRefusalLimiter(), network: config.Genesis.NetworkID(), getGenesisJSON: sync.OnceValues(config.Genesis.Marshal)}
 	path, handler := salvorav1connect.NewLedgerServiceHandler(s,
 		connect.WithReadMaxBytes(maxStreamMessageBytes),
 		connect.WithCodec(jsonCodec("json")),
@@ -78,16 +79,17 @@ func NewHandler(config Config) http.Handler {
 	return mux
 }
 
-// limitConcurrency refuses a call at once while limit others are in progress.
-func limitConcurrency(next http.Handler, class string, limit int64) http.Handler {
-	slots, errorWriter := semaphore.NewWeighted(limit), connect.NewErrorWriter()
+// limitConcurrency refuses a call at once if its client has used up its share of limit.
+func limitConcurrency(next http.Handler, class string, limit int) http.Handler {
+	slots, errorWriter := newClientSlots(limit), connect.NewErrorWriter()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if !slots.TryAcquire(1) {
-			err := fmt.Errorf("%w: the node has reached its limit of %d concurrent %s", query.ErrBusy, limit, class)
+		release := slots.acquireSlot(request.RemoteAddr)
+		if release == nil {
+			err := fmt.Errorf("%w: the client has used up its share of the limit of %d concurrent %s", query.ErrBusy, limit, class)
 			_ = errorWriter.Write(writer, request, convertError(err)) // Fails only if the client has gone.
 			return
 		}
-		defer slots.Release(1)
+		defer release()
 		next.ServeHTTP(writer, request)
 	})
 }

@@ -75,8 +75,10 @@ func (s *service) SubmitStream(ctx context.Context, stream *submitStream) error 
 
 // receiveBatches reads a message only after the loop has taken the previous one.
 func (s *service) receiveBatches(ctx context.Context, stream *submitStream, queue *reportQueue) error {
+	client := getClient(ctx)
 	follower, err := callLoop(ctx, s.QueryLoop, func(done func(*query.Stream, error)) {
-		done(s.Query.OpenStream(query.StreamOptions{Timeout: query.MaxTimeout, OnReport: func(report *query.Report) {
+		done(s.Query.OpenStream(query.StreamOptions{Client: client, Timeout: query.MaxTimeout, OnReport: func(report *query.Report) {
+			s.refusals.chargeReport(client, report)
 			if ctx.Err() == nil {
 				queue.push(report)
 			}
@@ -100,6 +102,9 @@ func (s *service) receiveBatches(ctx context.Context, stream *submitStream, queu
 }
 
 func (s *service) submitBatch(ctx context.Context, follower *query.Stream, request *salvorav1.SubmitStreamRequest) error {
+	if err := s.refusals.checkClient(getClient(ctx)); err != nil {
+		return err
+	}
 	if count := len(request.GetTransfers()); count > query.MaxBatchTransfers {
 		return newInvalidArgument(fmt.Errorf("%d transfers in one message exceed the limit of %d", count, query.MaxBatchTransfers))
 	}

@@ -105,7 +105,7 @@ func TestStreamCountIsBounded(t *testing.T) {
 		_, err := stream.Receive()
 		return err
 	}
-	for range 256 {
+	for range 128 {
 		require.NoError(t, useStream())
 	}
 	require.ErrorContains(t, useStream(), "limit of 256 concurrent streams")

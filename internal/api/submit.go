@@ -13,6 +13,9 @@ import (
 )
 
 func (s *service) Submit(ctx context.Context, request *salvorav1.SubmitRequest) (*salvorav1.SubmitResponse, error) {
+	if err := s.refusals.checkClient(getClient(ctx)); err != nil {
+		return nil, convertError(err)
+	}
 	result, err := s.followTransfer(ctx, request, request.GetAfter(), false)
 	return &salvorav1.SubmitResponse{Result: result}, err
 }
@@ -36,7 +39,7 @@ func (s *service) followTransfer(ctx context.Context, request transferRequest, a
 		return nil, newInvalidArgument(err)
 	}
 	// A submission outlives its call, so that a pending transfer is still forwarded.
-	options := query.StreamOptions{Timeout: query.MaxTimeout, WatchOnly: watchOnly, ReportPending: true}
+	options := query.StreamOptions{Client: getClient(ctx), Timeout: query.MaxTimeout, WatchOnly: watchOnly, ReportPending: true}
 	if watchOnly {
 		options.Timeout = timeout
 	}
@@ -46,6 +49,7 @@ func (s *service) followTransfer(ctx context.Context, request transferRequest, a
 		}}}
 		timer := time.AfterFunc(timeout, func() { s.QueryLoop.Post(func() { done(latest, nil) }) })
 		options.OnReport = func(report *query.Report) {
+			s.refusals.chargeReport(options.Client, report)
 			if latest.applyReport(report, waitFor) {
 				timer.Stop()
 				done(latest, nil)

@@ -10,7 +10,7 @@ import (
 	"net/http/pprof"
 	"time"
 
-	"golang.org/x/net/netutil"
+	"github.com/salvora/salvora/internal/api"
 )
 
 // Limits of the HTTP servers. There is no timeout for a whole request, because streams are long-lived.
@@ -45,7 +45,7 @@ func serveHTTP(listener net.Listener, handler http.Handler, logger *slog.Logger,
 		},
 	}
 	go func() {
-		if err := server.Serve(netutil.LimitListener(listener, maxHTTPConnections)); !errors.Is(err, http.ErrServerClosed) {
+		if err := server.Serve(api.LimitListener(listener, maxHTTPConnections)); !errors.Is(err, http.ErrServerClosed) {
 			onFailure(fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err))
 		}
 	}()

@@ -42,6 +42,8 @@ type Request struct {
 	Address protocol.Address // Of OperationBalance.
 	Height  protocol.Height  // The state of OperationChunk, or the first block of OperationBlocks.
 	Index   uint32           // Of OperationChunk.
+
+	client string // StreamOptions.Client. It is not transmitted: a peer's clients share that peer's quota.
 }
 
 // Kind implements host.Message.

@@ -36,7 +36,7 @@ type router struct {
 	roots  *rootHistory
 	server *server
 
-	budget budget[protocol.ShardID]
+	budget budget[flow]
 	routes []route // By shard.
 	calls  []*call // In arrival order.
 	byID   map[uint64]*call
@@ -45,6 +45,15 @@ type router struct {
 	deferred      []deferredAnswer
 	deferredBytes int
 }
+
+// flow is the router's unit of fair sharing, so that neither a stalled shard nor one client takes all.
+type flow struct {
+	shard  protocol.ShardID
+	client string
+}
+
+// String implements fmt.Stringer.
+func (f flow) String() string { return fmt.Sprintf("%q of shard %d", f.client, f.shard) }
 
 // route is what the router remembers about one shard's members.
 type route struct {
@@ -85,7 +94,7 @@ type deferredAnswer struct {
 func newRouter(config Config, roots *rootHistory, server *server) *router {
 	r := &router{
 		Config: config, roots: roots, server: server,
-		budget: newBudget[protocol.ShardID]("shard"),
+		budget: newBudget[flow]("client"),
 		routes: make([]route, config.Parameters.ShardCount),
 		byID:   make(map[uint64]*call),
 	}
@@ -100,7 +109,7 @@ func newRouter(config Config, roots *rootHistory, server *server) *router {
 func (r *router) startCall(c *call) {
 	c.After = slices.DeleteFunc(slices.Clone(c.After), func(token protocol.Token) bool { return token.Destination != c.Shard })
 	var err error
-	if c.release, err = r.budget.reserve(c.Shard, &c.Request); err != nil {
+	if c.release, err = r.budget.reserve(flow{c.Shard, c.client}, &c.Request); err != nil {
 		c.isDone = true
 		c.onFailure(err)
 		return

@@ -26,7 +26,7 @@ type server struct {
 	leases   leaseTable
 	watcher  *watcher
 
-	budget         budget[protocol.ValidatorID]
+	budget         budget[requester]
 	tasks          []*task // In arrival order.
 	timer          scanTimer
 	signatureQueue taskQueue
@@ -47,6 +47,14 @@ type task struct {
 	watchCount int // Of the watches that are still open.
 }
 
+// requester is the unit of fair sharing: a peer, or one of this node's own clients.
+type requester struct {
+	peer   protocol.ValidatorID
+	client string
+}
+
+func (t *task) getRequester() requester { return requester{t.peer, t.client} }
+
 func (t *task) finish() {
 	if !t.isDone {
 		t.isDone = true
@@ -59,7 +67,7 @@ func newServer(config Config, roots *rootHistory, reply func(protocol.ValidatorI
 		Config: config, roots: roots, reply: reply,
 		replicas: make([]*replica, config.Parameters.ShardCount),
 		watcher:  newWatcher(config, reply),
-		budget:   newBudget[protocol.ValidatorID]("validator"),
+		budget:   newBudget[requester]("requester"),
 	}
 	s.timer = scanTimer{loop: config.Loop, scan: s.scanTasks}
 	s.signatureQueue.run, s.bulkQueue.run = s.verifySignatures, s.serveBulkRead
@@ -160,7 +168,7 @@ func (s *server) handleRequest(from protocol.ValidatorID, request *Request) erro
 		s.reply(from, &Response{ID: request.ID, Result: ResultNotServing})
 		return nil
 	}
-	release, err := s.budget.reserve(from, request)
+	release, err := s.budget.reserve(requester{from, request.client}, request)
 	if err != nil {
 		s.reply(from, &Response{ID: request.ID, Result: ResultBusy})
 		return nil

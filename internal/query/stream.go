@@ -29,6 +29,8 @@ type StreamOptions struct {
 	WatchOnly bool
 	// ReportPending adds an event when a member starts to watch a transfer.
 	ReportPending bool
+	// Client names the caller. The streams of one client share its quota.
+	Client string
 }
 
 // Stream follows one client's transfers until they settle. It needs no closing: a transfer is followed
@@ -120,6 +122,7 @@ func (s *Stream) checkTransfer(transfer *protocol.Transfer) (receipt.Status, err
 func (s *Stream) newBatch(shard protocol.ShardID, after []protocol.Token) *streamBatch {
 	batch := new(streamBatch)
 	batch.Request = Request{Shard: shard, Timeout: s.options.Timeout, After: after, Stream: s.id, ReportPending: s.options.ReportPending}
+	batch.client = s.options.Client
 	if s.options.WatchOnly {
 		batch.Operation = OperationWatch
 	}

@@ -219,6 +219,9 @@ func FuzzHandover(f *testing.F) { codectest.Fuzz(f, &shard.Handover{}) }
 func FuzzCreditPush(f *testing.F) {
 	codectest.Fuzz(f, &shard.CreditPush{Delivery: &protocol.Delivery{}})
 }
+func FuzzEscalation(f *testing.F) {
+	codectest.Fuzz(f, &shard.Escalation{Transfer: &protocol.Transfer{}})
+}
 func FuzzCreditPull(f *testing.F) { codectest.Fuzz(f, &shard.CreditPull{Start: 1}) }
 func FuzzComparison(f *testing.F) {
 	codectest.Fuzz(f, &shard.Comparison{Proposals: make([]shard.SignedProposal, 1)})

@@ -3,6 +3,7 @@ package adversary
 import (
 	"context"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -40,12 +41,15 @@ type floodCall struct {
 	run         func(context.Context) error
 }
 
-// FloodAPI acts as abusive clients of validator id until ctx ends. It starts up to callRate calls of
+// FloodAPI acts as an abusive client of the local validator id until ctx ends. It starts up to callRate calls of
 // each kind per second, without waiting for answers.
 func FloodAPI(ctx context.Context, genesis *protocol.Genesis, id protocol.ValidatorID, callRate int) ClientFloodResult {
 	var protocols http.Protocols
 	protocols.SetUnencryptedHTTP2(true)
-	httpClient := &http.Client{Transport: &http.Transport{Protocols: &protocols}}
+	// Validators tell clients apart by address, and honest ones use 127.0.0.1. A loopback source also
+	// keeps the flood from leaving the machine.
+	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+	httpClient := &http.Client{Transport: &http.Transport{Protocols: &protocols, DialContext: dialer.DialContext}}
 	defer httpClient.CloseIdleConnections()
 	var goroutines sync.WaitGroup
 	var callCount, failedCount atomic.Int64

@@ -159,6 +159,7 @@ func newForgedTransfer(genesis *protocol.Genesis, network protocol.NetworkID, no
 // and blocks that wait for a root height that never comes. It also sends lists above their length limit.
 func sendOversizedMessages(i *interceptor) {
 	getPadding := sync.OnceValue(func() []byte { return make([]byte, protocol.MaxMessageSize) })
+	sentCount := 0
 	i.repeatWhileActive(time.Second*oversizedRateDivisor/time.Duration(i.config.FloodRate), func() {
 		record, targets := i.selectTargets()
 		early := &protocol.ShardBlock{Header: *record.Head, Body: protocol.ShardBody{Padding: getPadding()[:protocol.MaxPayloadSize]}}
@@ -169,6 +170,7 @@ func sendOversizedMessages(i *interceptor) {
 			&shard.Proposal{Block: early},
 			&mempool.Forward{Shard: record.Head.Shard, Transfers: slices.Repeat(i.listForgedTransfers(), mempool.MaxForwardTransfers)},
 		}
-		i.transmitMessage(messages[i.Random().IntN(len(messages))], targets...)
+		i.transmitMessage(messages[sentCount%len(messages)], targets...)
+		sentCount++
 	})
 }
