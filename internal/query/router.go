@@ -59,6 +59,8 @@ func (f flow) String() string { return fmt.Sprintf("%q of shard %d", f.client, f
 type route struct {
 	// seat selects the member that gets new calls. Using one member keeps events in large batches.
 	seat int
+	// seatOrder is a random permutation, so that faulty members with consecutive IDs are not tried in a row.
+	seatOrder []int
 	// leaseHolder last served a chunk of the state at leaseHeight, and may be the only one to have it.
 	leaseHolder    protocol.ValidatorID
 	leaseHeight    protocol.Height
@@ -172,8 +174,11 @@ func (r *router) selectMember(c *call) protocol.ValidatorID {
 		(c.Operation == OperationChunk || slices.Contains(members, r.Self)) {
 		return r.Self
 	}
+	if len(known.seatOrder) != len(members) {
+		known.seatOrder = r.Loop.Random().Perm(len(members))
+	}
 	for range members {
-		if member := members[c.seat%len(members)]; member != r.Self && state.Validators[member].PeerAddress != "" {
+		if member := members[known.seatOrder[c.seat%len(members)]]; member != r.Self && state.Validators[member].PeerAddress != "" {
 			return member
 		}
 		c.seat++
