@@ -28,10 +28,27 @@ func (a *activity) addQuorum(signers protocol.Bitmap) {
 }
 
 func (a *activity) getActiveSeats(committee *protocol.Committee) protocol.Bitmap {
-	if a.current.Count()*100 >= committee.Size()*representativePercent {
+	if isRepresentative(a.current, committee) {
 		return a.current
 	}
 	return mergeSeats(a.previous, a.current)
+}
+
+// getPreferredSeats returns the latest quorum and the active seats, for a draw after a forced end.
+// Colluders that sign first can make up nearly all of a small set, and would then lead one after the
+// other. So every second failed term passes isSmallSetTrusted as false, and gets nil for such a set.
+func (a *activity) getPreferredSeats(committee *protocol.Committee, isSmallSetTrusted bool) (quorum, active protocol.Bitmap) {
+	switch active = a.getActiveSeats(committee); {
+	case isSmallSetTrusted:
+		return a.lastQuorum, active
+	case isRepresentative(active, committee):
+		return nil, active
+	}
+	return nil, nil
+}
+
+func isRepresentative(seats protocol.Bitmap, committee *protocol.Committee) bool {
+	return seats.Count()*100 >= committee.Size()*representativePercent
 }
 
 // markFailed also makes leader inactive until it signs again. Each forced end thus shrinks the set of

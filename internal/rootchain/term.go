@@ -88,14 +88,16 @@ func forceTermEnd(s *State, record *ShardRecord, isLeaderSuspected bool) {
 	// A term that inherits a stall says nothing about its leader.
 	isFirstFailure := record.hasBlockInTerm() || record.Head.Closing && record.FailedTerms == 0
 	record.evidence.setSuspect(term.Leader, isLeaderSuspected && isFirstFailure)
+	isSmallSetTrusted := record.FailedTerms%2 == 0
 	if !record.hasBlockInTerm() {
 		record.FailedTerms++
 	}
 	record.activity.markFailed(term.Committee, term.Leader)
+	quorum, active := record.activity.getPreferredSeats(term.Committee, isSmallSetTrusted)
 	preferences := []preference{
 		negate(matchValidator(term.Leader)),
-		matchSeats(term.Committee, record.activity.lastQuorum),
-		matchSeats(term.Committee, record.activity.getActiveSeats(term.Committee)),
+		matchSeats(term.Committee, quorum),
+		matchSeats(term.Committee, active),
 		negate(matchSeats(term.Committee, record.activity.failed)),
 	}
 	if record.Successor != nil {

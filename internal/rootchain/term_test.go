@@ -86,6 +86,19 @@ func TestResignationsReachEveryMemberBeforeAnyRepeats(t *testing.T) {
 	require.ElementsMatch(t, d.State.Assignment.Shards[0].Members, leaders)
 }
 
+func TestColludersThatSignFirstDoNotKeepTheLeadership(t *testing.T) {
+	d := newDriver(t, newNetwork(100, 1))
+	signers := d.State.Assignment.Shards[0].Members[:protocol.TimeoutQuorum(100)]
+	otherLeaderCount := 0
+	for range 40 {
+		d.commit(newTimeoutBody(d.SignTimeout(0, signers...)))
+		if int(d.State.Shards[0].Term.Leader) >= len(signers) {
+			otherLeaderCount++
+		}
+	}
+	require.Greater(t, otherLeaderCount, 3, "the expectation is 54% of every second term")
+}
+
 func TestProgressDeadlineBacksOff(t *testing.T) {
 	d := newDriver(t, newNetwork(8, 1))
 	d.isDisconnected[0], d.isSeedWithheld = true, true
