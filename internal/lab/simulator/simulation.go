@@ -155,6 +155,9 @@ func (s *simulation) observeUpdate(update *rootchain.Update) error {
 	}
 	for _, m := range s.filterMachines((*machine).isHonest) {
 		m.recordViolation(m.signer.CheckFinalVotes())
+		if penalty := state.Validators[m.id].Penalty; penalty != (rootchain.Penalty{}) {
+			m.recordViolation(fmt.Errorf("S6: penalty %+v for an honest validator", penalty))
+		}
 	}
 	s.injector.observeBlock(state)
 	return nil

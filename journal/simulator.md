@@ -1,0 +1,52 @@
+# Simulator: what to run, and what to check
+
+## Problem
+
+Each core has its own fault tests against scripted neighbors. None of them shows what happens when a power loss, a term
+change and a snapshot download overlap in one validator. Real processes can produce that, but rarely and not twice.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| What runs | A model of the protocol, or the production `validator.Validator` | Production code. A model has neither the recovery code nor the disk formats. |
+| Signatures | Real BLS (1.3 ms per certificate), or a linear stand-in | The stand-in. Ten validators check about 80 root certificates a second, so real BLS would add 2.5 s to a 24 s seed (extrapolated). |
+| Fault mix | All kinds in every seed, or a random subset | A subset. Most of the 16 kinds can stop the root, which would hide the others. The alternative was not measured. |
+| Twins | Two nodes with one id in `hosttest`, or a wrapper that maps ids to endpoints | The wrapper: 30 lines, and the core tests are unaffected. |
+| Detection | Wait for a wrong answer, or check each rule where it applies | Both; see the last table. |
+
+A seed costs about 0.6 CPU-s (measured, 300 seeds, on a shared AMD EPYC virtual machine with a load average over 100).
+The guess was 0.3 s. The profile is flat: memory allocation 18%, Ed25519 verification 13%, the beacon's pairings 12%, the
+signature checks of the simulator 4%. No single cache would halve it, so none was added.
+
+The first version had only seeds of 10 to 30 s and committees of up to 5. Those never prune a replay entry and have no
+second level in the relay tree. There is now a committee of 7, one seed in 40 is long, and one in 40 is large.
+
+## Planted bugs
+
+Each bug was planted alone in a temporary copy, and seeds 1 to 32 were run: the subset that `go test` uses. All figures are
+simulated. A bug that needs two shards cannot show in a seed with one.
+
+| Bug | Change | Failing seeds | First violation |
+|---|---|---|---|
+| Vote before fsync, shard | `statesync.Chain.Stage` skips the sync | 32 | S1: vote for height 1 of shard 0 before the block was fsynced |
+| Vote before fsync, root | `simplex.voter.signVote` skips the sync | 32 | S5: root vote was signed before it was fsynced |
+| Credit applied twice | `applyDelivery` repeats every batch but the first | 13 | P2: account 10 has balance 679048, expected 613761 |
+| Quorum one short, shard | `ShardQuorum` minus 1 | 32 | S2: height 1 of shard 0 is final with 2 of 5 votes |
+| Quorum one short, root | `RootQuorum` minus 1 | 32 | S5: root height 1 is final with 3 of 5 votes |
+| Acknowledgement before finality, validator | A voter reports a block as final when it votes | 32 | S4: block at height 1 of shard 0 is not final |
+| Acknowledgement before finality, client | `FindUnsettled` ignores the cursor | 17 | S4: transfer was reported as settled before its credit was applied |
+| Stale read, client | `Session.AddTokens` drops the payee's token | 17 | P3: the read of account 1 does not reflect row 1 (history checker) |
+| Stale read, validator | The router drops the tokens of other shards | 17 | S10: invalid answer to a client: behind |
+| Map order in the assignment | `dealCohort` ranges over a map | 17 | P5: epoch 0 has two assignment hashes |
+
+Most of these are caught without any fault, so they say little about the faults. Two were therefore planted again with
+their direct check disabled:
+
+| Bug | With the check | Without it | Consequence found |
+|---|---|---|---|
+| Vote before fsync, shard | 32 of 32 seeds | 7 of 200 | No recovery within 60 s |
+| Quorum one short, root | 32 of 32 | 7 of 200 | Two final root blocks at one height (6), a stopped validator (1) |
+
+The faults do reach the real damage, but in 3.5% of seeds. A subset of 32 seeds would then miss each bug about one time
+in three, which is the reason for checking the rules directly.
