@@ -304,3 +304,16 @@ func TestS10RouterDropsForgedOutcomes(t *testing.T) {
 		})
 	}
 }
+
+func TestS7BodyThatOutlivesTheOtherOutcomeIsOnlyRefused(t *testing.T) {
+	runOnBothNodes(t, func(t *testing.T, f *fixture, node *querytest.Node) {
+		first := f.NewTransfer(f.payer, f.payee, 1)
+		second := f.NewTransfer(f.payer, f.payee, 2, func(transfer *protocol.Transfer) {
+			transfer.ID, transfer.ValidUntil = first.ID, first.ValidUntil.Add(time.Minute)
+		})
+		watching := f.openStream(node, query.StreamOptions{WatchOnly: true}).addTransfers(nil, second)
+		f.submitTransfers(node, first).requireSettled(first)
+		watching.requireStatuses(second, receipt.StatusRefused)
+		require.Contains(t, f.submitTransfers(node, second).requireStatuses(second, receipt.StatusRefused).Reason, "already have an outcome")
+	})
+}

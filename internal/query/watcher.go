@@ -134,7 +134,11 @@ func (w *watcher) reportOutcomes(execution *ledger.Execution, final *protocol.He
 		w.forwarder.Remove(outcome.Key)
 		proof := &receipt.TransferProof{Outcome: *outcome, Path: execution.OutcomeTree.Prove(index)}
 		for _, entry := range entries {
-			w.outbox.add(entry.task, final, Event{BodyHash: entry.BodyHash, Proof: proof})
+			if entry.IsDecidedBy(outcome, final.Header.Timestamp) {
+				w.outbox.add(entry.task, final, Event{BodyHash: entry.BodyHash, Proof: proof})
+			} else {
+				w.reportRefusal(entry, ledger.ErrDuplicate)
+			}
 			entry.close()
 		}
 	}
@@ -154,7 +158,8 @@ func (w *watcher) reportFromState(t *task, r *replica, hasGap bool) {
 // reportIfProvable sends a state proof if the transfer has an outcome or can no longer get one.
 func (w *watcher) reportIfProvable(entry *watch, r *replica) bool {
 	state := r.getState()
-	if _, found := state.GetOutcome(entry.Payer, entry.Key); !found && entry.ValidUntil >= state.Header().Timestamp {
+	outcome, found := state.GetOutcome(entry.Payer, entry.Key)
+	if now := state.Header().Timestamp; !found && entry.ValidUntil >= now || found && entry.CanExecuteAfter(&outcome, now) {
 		return false
 	}
 	if proof, err := state.ProveOutcome(entry.Payer, entry.Key); err != nil {

@@ -4,11 +4,14 @@ import (
 	"fmt"
 
 	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/ledger"
 	"github.com/salvora/salvora/internal/merkle"
 	"github.com/salvora/salvora/protocol"
 )
 
 const transferProofVersion = 1
+
+var errUndecidedConflict = fmt.Errorf("%w: the outcome of another body does not exclude this transfer", protocol.ErrInvalidProof)
 
 // Subject holds the parts of a transfer on which its status depends.
 type Subject struct {
@@ -21,6 +24,19 @@ type Subject struct {
 // NewSubject returns the Subject of transfer.
 func NewSubject(transfer *protocol.Transfer) Subject {
 	return Subject{Payer: transfer.Payer, Key: transfer.Key(), BodyHash: transfer.BodyHash(), ValidUntil: transfer.ValidUntil}
+}
+
+// CanExecuteAfter reports whether the subject can still execute once other, the outcome of a different
+// body with its key, has been pruned (S7).
+func (s *Subject) CanExecuteAfter(other *protocol.Outcome, blockTime protocol.Timestamp) bool {
+	return other.BodyHash != s.BodyHash && s.ValidUntil >= max(blockTime, other.ValidUntil.Add(ledger.ReplayGraceTime))
+}
+
+// IsDecidedBy reports whether an outcome with the subject's key, in a block at blockTime, determines the
+// subject's status. That of a different body does not if the subject can have an outcome before or after it.
+func (s *Subject) IsDecidedBy(outcome *protocol.Outcome, blockTime protocol.Timestamp) bool {
+	return outcome.BodyHash == s.BodyHash ||
+		blockTime < s.ValidUntil.Add(ledger.ReplayGraceTime) && !s.CanExecuteAfter(outcome, blockTime)
 }
 
 // TransferProof proves a transfer's status against a final header of its payer's shard.
@@ -58,12 +74,17 @@ func (p *TransferProof) Verify(final *protocol.HeaderProof, subject *Subject) (R
 		if err := p.Path.Verify(p.Outcome.Hash(), header.OutcomeRoot); err != nil {
 			return Result{}, fmt.Errorf("%w of outcome %s: %w", protocol.ErrInvalidProof, subject.Key, err)
 		}
+		if !subject.IsDecidedBy(&p.Outcome, header.Timestamp) {
+			return Result{}, errUndecidedConflict
+		}
 		return classifyOutcome(final, subject, &p.Outcome), nil
 	}
 	outcome, watermark, err := p.State.VerifyOutcome(header, subject.Payer, subject.Key)
 	switch {
 	case err != nil:
 		return Result{}, err
+	case outcome != nil && subject.CanExecuteAfter(outcome, header.Timestamp):
+		return Result{}, errUndecidedConflict
 	case outcome != nil && (outcome.BodyHash == subject.BodyHash || subject.ValidUntil > watermark):
 		return classifyOutcome(final, subject, outcome), nil
 	case subject.ValidUntil <= watermark:
