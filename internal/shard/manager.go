@@ -46,6 +46,7 @@ type Manager struct {
 	inbox     *deferringHost
 	certifier *certifier
 	replicas  []*replica // By shard; nil where closed.
+	voters    []voter    // By shard. A leaver must still report the votes that its last leaders omit.
 	peers     []protocol.ValidatorID
 }
 
@@ -62,6 +63,9 @@ func New(config Config) (*Manager, error) {
 		inbox:     newDeferringHost(config.Loop, env.parameters.RootTimeout),
 		certifier: newCertifier(env),
 		replicas:  make([]*replica, env.parameters.ShardCount),
+	}
+	for range env.parameters.ShardCount {
+		m.voters = append(m.voters, voter{environment: env})
 	}
 	routeMessages(m, func(p *Proposal) protocol.ShardID { return p.Block.Header.Shard }, (*replica).handleProposal)
 	routeMessages(m, func(h *Handover) protocol.ShardID { return h.Closing.Header.Shard }, (*replica).handleHandover)
@@ -102,7 +106,7 @@ func (m *Manager) ObserveRoot(update *rootchain.Update) {
 		switch {
 		case m.isAssigned(shard):
 			if r == nil {
-				r = openReplica(m.env, m.store, m.certifier, shard)
+				r = openReplica(m.env, m.store, m.certifier, &m.voters[shard], shard)
 				m.replicas[shard] = r
 			}
 			r.observeRoot()
@@ -111,6 +115,7 @@ func (m *Manager) ObserveRoot(update *rootchain.Update) {
 			r.close()
 			m.replicas[shard] = nil
 		}
+		m.voters[shard].reportOmittedVotes(update.State.Shards[shard])
 	}
 	if !slices.Equal(peers, m.peers) {
 		m.peers = peers

@@ -28,8 +28,8 @@ type replica struct {
 	isClosed    bool
 }
 
-func openReplica(env *environment, store *statesync.Service, certifier *certifier, shard protocol.ShardID) *replica {
-	r := &replica{environment: env, shard: shard, certifier: certifier, voter: &voter{environment: env}, answers: pullLimiter{}}
+func openReplica(env *environment, store *statesync.Service, certifier *certifier, voter *voter, shard protocol.ShardID) *replica {
+	r := &replica{environment: env, shard: shard, certifier: certifier, voter: voter, answers: pullLimiter{}}
 	r.detector = &detector{environment: env, shard: shard}
 	r.pipeline = &pipeline{environment: env, shard: shard, chain: store.Open(shard, r.observeFinal), voter: r.voter, detector: r.detector}
 	return r
@@ -56,7 +56,6 @@ func (r *replica) observeRoot() {
 	r.updateLeaders()
 	r.checkCensorship()
 	r.watchdog.checkProgress(r.environment, r.getRecord(), r.mustResign() || r.censorship != nil && r.censorship.isCensoring)
-	r.voter.reportOmittedVotes(r.getRecord())
 	r.reportReadiness()
 	r.scheduleWork()
 }
