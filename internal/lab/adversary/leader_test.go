@@ -1,0 +1,114 @@
+package adversary_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/host/hosttest"
+	"github.com/salvora/salvora/internal/reputation"
+	"github.com/salvora/salvora/internal/rootnode"
+	"github.com/salvora/salvora/internal/shard"
+	"github.com/salvora/salvora/protocol"
+)
+
+// startupDuration covers the first term, which its leader resigns (S6).
+const startupDuration = 2 * time.Second
+
+// findPayer returns an account of shard 0 whose address satisfies matches.
+func (n *network) findPayer(matches func(protocol.Address) bool) *crypto.SigningKey {
+	return n.accounts[slices.IndexFunc(n.accounts, func(key *crypto.SigningKey) bool {
+		return n.getRoot().Slots.GetOwner(key.Public()) == 0 && matches(key.Public())
+	})]
+}
+
+func TestCensoringLeaderIsReplacedBeforeItsTermEnds(t *testing.T) {
+	for class, name := range []string{"ignored payer", "refused payer"} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, options{behaviors: []string{"censor"}, epochDuration: time.Minute})
+			n.world.RunFor(startupDuration)
+			require.True(t, n.isColluder(n.getTerm().Leader))
+			term := n.getTerm()
+			n.submitPayment(n.findPayer(func(address protocol.Address) bool { return int(address[0]%4) == class }))
+			n.runUntil(func() bool { return n.getTerm().Number > term.Number }, n.Genesis.Parameters.TermDuration*2/5)
+			require.False(t, n.isSettled())
+			n.runUntil(n.isSettled, 10*time.Second)
+		})
+	}
+}
+
+func TestEscalationsDoNotDeposeAnHonestLeader(t *testing.T) {
+	for name, alterTransfer := range map[string]func(*network, *protocol.Transfer, *crypto.SigningKey){
+		"never sent to the leader": func(*network, *protocol.Transfer, *crypto.SigningKey) {},
+		"invalid signature":        func(_ *network, transfer *protocol.Transfer, _ *crypto.SigningKey) { transfer.Signature[0]++ },
+		"same id for each member": func(_ *network, transfer *protocol.Transfer, payer *crypto.SigningKey) {
+			transfer.ID = protocol.TransferID{1}
+			transfer.Sign(payer)
+		},
+		"about to expire": func(n *network, transfer *protocol.Transfer, payer *crypto.SigningKey) {
+			transfer.ValidUntil = n.world.Now().Add(300 * time.Millisecond)
+			transfer.Sign(payer)
+		},
+		"largest batch": func(_ *network, transfer *protocol.Transfer, payer *crypto.SigningKey) {
+			transfer.Payments = slices.Repeat(transfer.Payments, protocol.MaxPayees)
+			transfer.Sign(payer)
+		},
+		"unknown payer": func(_ *network, transfer *protocol.Transfer, _ *crypto.SigningKey) {
+			payer := protocol.DeriveDevelopmentKey(accountCount)
+			transfer.Payer = payer.Public()
+			transfer.Sign(payer)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, options{epochDuration: time.Minute})
+			n.world.RunFor(startupDuration)
+			term := n.getTerm()
+			faulty := term.Committee.Members[slices.IndexFunc(term.Committee.Members, func(id protocol.ValidatorID) bool { return id != term.Leader })]
+			observeMessages(n, func(_ hosttest.Packet, submission *rootnode.Submission) { require.Empty(t, submission.Items.Timeouts) })
+			// Each member gets another transfer, from payers of both shards.
+			for round := range 12 {
+				for seat, member := range term.Committee.Members {
+					payer := n.accounts[(round+seat)%accountCount]
+					transfer := n.newTransfer(payer)
+					alterTransfer(n, transfer, payer)
+					n.model.ObserveTransfer(transfer)
+					n.sendMessage(faulty, member, &shard.Escalation{Term: term.Number, Transfer: transfer})
+				}
+				n.world.RunFor(500 * time.Millisecond)
+			}
+			require.Equal(t, term.Number, n.getTerm().Number)
+		})
+	}
+}
+
+func TestRootLeadersThatNeverProposeLeaveTheSchedule(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, options{behaviors: []string{"never-propose"}})
+	isScheduled := func() bool { return slices.ContainsFunc(n.getRoot().Assignment.RootLeaders, n.isColluder) }
+	require.True(t, isScheduled())
+	n.runUntil(func() bool { return !isScheduled() }, time.Minute)
+	require.Less(t, n.runPayments(10*time.Second), n.Genesis.Parameters.RootTimeout)
+}
+
+func TestUnfairScoreOmittedVotesCostNoTrust(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, options{behaviors: []string{"omit-votes", "false-delays", "false-timeouts"}, validatorCount: 32, colluderCount: 7})
+	n.runUntil(func() bool { return n.getRoot().Epoch == 3 }, time.Minute)
+	for _, id := range n.honest {
+		require.Equal(t, reputation.MaxTrust, n.getRoot().Validators[id].Trust, "validator %d", id)
+	}
+}
+
+func TestProvableBehaviorsLeadToABan(t *testing.T) {
+	for _, behavior := range []string{"equivocate-shard", "equivocate-root", "forge-signatures"} {
+		t.Run(behavior, func(t *testing.T) {
+			t.Parallel()
+			n := startNetwork(t, options{behaviors: []string{behavior}})
+			n.runPayments(12 * time.Second)
+			require.True(t, slices.ContainsFunc(n.colluders, func(id protocol.ValidatorID) bool { return n.getRoot().Validators[id].Penalty.IsBanned }))
+		})
+	}
+}

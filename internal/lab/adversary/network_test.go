@@ -1,0 +1,220 @@
+package adversary_test
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/crypto/cryptotest"
+	"github.com/salvora/salvora/internal/genesis"
+	"github.com/salvora/salvora/internal/host"
+	"github.com/salvora/salvora/internal/host/hosttest"
+	"github.com/salvora/salvora/internal/lab/adversary"
+	"github.com/salvora/salvora/internal/lab/simulator/invariant"
+	"github.com/salvora/salvora/internal/ledger"
+	"github.com/salvora/salvora/internal/query"
+	"github.com/salvora/salvora/internal/receipt"
+	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/internal/storage/storagetest"
+	"github.com/salvora/salvora/internal/validator"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	accountCount    = 32
+	paymentInterval = 200 * time.Millisecond
+)
+
+// options describes a network. Zero values select 2 colluders among 12 validators in 2 committees.
+type options struct {
+	behaviors      []string
+	seed           uint64
+	validatorCount int
+	colluderCount  int
+	epochDuration  time.Duration
+	startEpoch     protocol.Epoch
+}
+
+// network runs whole validators, and checks each final block of the honest ones against a model of the
+// ledger. The colluders start in the committee of shard 0, and include the leader of its second term
+// and an early root leader.
+type network struct {
+	*genesis.Network
+	t          *testing.T
+	world      *hosttest.World
+	validators []*validator.Validator
+	colluders  []protocol.ValidatorID
+	honest     []protocol.ValidatorID
+	accounts   []*crypto.SigningKey
+	chain      *invariant.RootChain
+	model      *invariant.Ledger
+	observers  []func(hosttest.Packet)
+
+	isBeaconBlocked bool
+	transferCount   int
+	latencies       []time.Duration // Of the settled transfers.
+}
+
+func startNetwork(t *testing.T, o options) *network {
+	t.Helper()
+	validatorCount := cmp.Or(o.validatorCount, 12)
+	parameters := protocol.DefaultParameters(validatorCount, 2, cmp.Or(o.epochDuration, 9*time.Second))
+	development, err := genesis.NewDevelopment(genesis.Options{
+		Seed: o.seed, ValidatorCount: validatorCount, AccountCount: accountCount, Timestamp: hosttest.StartTime, Parameters: parameters,
+	})
+	require.NoError(t, err)
+	n := &network{Network: development, t: t, world: hosttest.NewWorld(o.seed), chain: invariant.NewRootChain(development.Genesis)}
+	var addresses []protocol.Address
+	for index := range uint64(accountCount) {
+		key := protocol.DeriveDevelopmentKey(index)
+		n.accounts, addresses = append(n.accounts, key), append(addresses, key.Public())
+	}
+	n.model = invariant.NewLedger(n.chain, n.Genesis, addresses, n.States)
+	n.colluders = selectColluders(n.getRoot(), cmp.Or(o.colluderCount, 2))
+	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+		for _, observe := range n.observers {
+			observe(packet)
+		}
+		if n.isBeaconBlocked && packet.Kind == host.KindBaseBeacon {
+			return hosttest.BlockedLink()
+		}
+		if n.isColluder(packet.From) || n.isColluder(packet.To) {
+			return hosttest.Link{Delay: time.Millisecond} // Their votes are the first in every certificate.
+		}
+		return hosttest.DefaultLink()
+	})
+	for id := range protocol.ValidatorID(validatorCount) {
+		n.startValidator(id, o)
+	}
+	return n
+}
+
+// selectColluders predicts the second term of shard 0: its first leader has just started, and resigns (S6).
+func selectColluders(state *rootchain.State, count int) []protocol.ValidatorID {
+	first := state.Shards[0].Term
+	resignation := &protocol.TimeoutCertificate{Term: first.Number, Certificate: protocol.Certificate{Signers: protocol.NewBitmap(first.Committee.Size())}}
+	resignation.Certificate.Signers.Set(slices.Index(first.Committee.Members, first.Leader))
+	_, state = state.Build(1, 0, state.Timestamp, &protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{resignation}})
+	leader := state.Shards[0].Term.Leader
+	others := slices.DeleteFunc(slices.Clone(first.Committee.Members), func(id protocol.ValidatorID) bool { return id == first.Leader || id == leader })
+	// The first two runs of the root have no blocks, and the third has few headers.
+	schedule := slices.Concat(state.Assignment.RootLeaders[3:], others)
+	earliest := slices.Index(others, schedule[slices.IndexFunc(schedule, func(id protocol.ValidatorID) bool { return slices.Contains(others, id) })])
+	others[0], others[earliest] = others[earliest], others[0]
+	return append(others[:count-1], leader)
+}
+
+func (n *network) startValidator(id protocol.ValidatorID, o options) {
+	node := n.world.StartNode(id)
+	config := validator.Config{
+		FS: storagetest.NewMemoryFS(), Genesis: n.Genesis, ID: id, Keys: n.Keys[id], BLS: cryptotest.NewFastBLS(),
+		LoadGenesis: func(shard protocol.ShardID) (*ledger.State, error) { return n.States[shard], nil },
+		OnUpdate:    func(update *rootchain.Update) { require.NoError(n.t, n.chain.ObserveUpdate(update)) },
+	}
+	newLoop := node.NewLoop
+	if n.isColluder(id) {
+		faulty, err := adversary.New(adversary.Config{
+			Behaviors: o.behaviors, StartEpoch: o.startEpoch, Colluders: n.colluders, Genesis: n.Genesis, ID: id, Keys: config.Keys, BLS: config.BLS,
+		})
+		require.NoError(n.t, err)
+		newLoop, config.OnUpdate = func() host.Host { return faulty.WrapHost(node.NewLoop()) }, faulty.ObserveRoot
+	} else {
+		n.honest = append(n.honest, id)
+		config.OnFinal = func(execution *ledger.Execution) { require.NoError(n.t, n.model.ObserveFinal(execution)) }
+	}
+	config.RootLoop, config.ShardLoop, config.QueryLoop = newLoop(), newLoop(), newLoop()
+	cores, err := validator.New(config)
+	require.NoError(n.t, err)
+	n.validators = append(n.validators, cores)
+}
+
+func (n *network) isColluder(id protocol.ValidatorID) bool { return slices.Contains(n.colluders, id) }
+
+func (n *network) getRoot() *rootchain.State { return n.chain.GetLatest() }
+
+// getTerm returns the current term of shard 0.
+func (n *network) getTerm() rootchain.Term { return n.getRoot().Shards[0].Term }
+
+func (n *network) runUntil(condition func() bool, timeout time.Duration) {
+	n.t.Helper()
+	require.True(n.t, n.world.RunUntil(condition, timeout), "condition is false after %v", timeout)
+}
+
+func (n *network) sendMessage(from, to protocol.ValidatorID, message host.Message) {
+	n.world.SendPacket(hosttest.Packet{From: from, To: to, Kind: message.Kind(), Payload: codec.Encode(message)})
+}
+
+func (n *network) newTransfer(payer *crypto.SigningKey) *protocol.Transfer {
+	transfer := &protocol.Transfer{
+		Network: n.getRoot().Network, Payer: payer.Public(), ValidUntil: n.world.Now().Add(protocol.MaxValidity - 20*time.Second),
+		Payments: []protocol.Payment{{Payee: n.accounts[n.world.Random().IntN(accountCount)].Public(), Amount: 1}},
+	}
+	binary.BigEndian.PutUint64(transfer.ID[:], n.world.Random().Uint64())
+	transfer.Sign(payer)
+	n.model.ObserveTransfer(transfer)
+	return transfer
+}
+
+// submitPayment sends one transfer to a random honest validator, and again after each refusal.
+func (n *network) submitPayment(payer *crypto.SigningKey) {
+	transfer, startTime := n.newTransfer(payer), n.world.Elapsed()
+	n.transferCount++
+	var sendTransfer func()
+	sendTransfer = func() {
+		service := n.validators[n.honest[n.world.Random().IntN(len(n.honest))]].Query
+		service.OpenStream(query.StreamOptions{Timeout: query.MaxTimeout, OnReport: func(report *query.Report) {
+			switch status := report.Events[0].Status; {
+			case status == receipt.StatusSettled:
+				n.latencies = append(n.latencies, n.world.Elapsed()-startTime)
+			case status.IsProven():
+				require.Equal(n.t, receipt.StatusCommitted, status)
+			default:
+				n.world.After(time.Second, sendTransfer)
+			}
+		}}).Add([]*protocol.Transfer{transfer}, nil)
+	}
+	sendTransfer()
+}
+
+// runPayments pays from every account in turn for duration, and waits until all payments have settled.
+// It returns the largest latency.
+func (n *network) runPayments(duration time.Duration) time.Duration {
+	n.t.Helper()
+	for index := range int(duration / paymentInterval) {
+		n.world.RunFor(paymentInterval)
+		n.submitPayment(n.accounts[index%accountCount])
+	}
+	n.runUntil(n.isSettled, time.Minute)
+	rootHeight := n.getRoot().Height
+	n.runUntil(func() bool { return n.model.HasExecuted(rootHeight) }, 20*time.Second)
+	for _, refused := range n.world.GetHandlerErrors() {
+		require.True(n.t, n.isColluder(refused.From) || n.isColluder(refused.To), refused.Error())
+	}
+	for _, id := range n.honest {
+		require.Zero(n.t, n.getRoot().Validators[id].Penalty, "validator %d", id)
+	}
+	return slices.Max(n.latencies)
+}
+
+func (n *network) isSettled() bool { return len(n.latencies) == n.transferCount }
+
+// observeMessages calls observe for each well-formed message of type T between two validators.
+func observeMessages[T any, P interface {
+	*T
+	host.Message
+}](n *network, observe func(hosttest.Packet, P)) {
+	n.observers = append(n.observers, func(packet hosttest.Packet) {
+		if packet.Kind != P(nil).Kind() {
+			return
+		}
+		if message := P(new(T)); codec.Decode(packet.Payload, message) == nil {
+			observe(packet, message)
+		}
+	})
+}
