@@ -104,6 +104,7 @@ linters:
             - pkg: github.com/salvora/salvora/internal/bench
             - pkg: github.com/salvora/salvora/internal/cluster
             - pkg: github.com/salvora/salvora/internal/demo
+            - pkg: github.com/salvora/salvora/internal/operator
             - pkg: github.com/salvora/salvora/internal/wallet
         layer-9-commands:
           files:
@@ -115,7 +116,7 @@ linters:
             - *layer-5
             - *layer-6
             - *layer-7
-            - "${base-path}/internal/{audit,bench,cluster,demo,wallet}/**"
+            - "${base-path}/internal/{audit,bench,cluster,demo,operator,wallet}/**"
           deny:
             - pkg: github.com/salvora/salvora/internal/cli
         deterministic-cores:

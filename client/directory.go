@@ -184,7 +184,7 @@ func (d *directory) rankMembers(validators []*salvorav1.ValidatorStatus) [][]*en
 	committees := make([][]*endpoint, len(d.routes))
 	for _, validator := range validators {
 		id, shard := validator.GetId(), validator.GetCommittee()
-		if id < uint32(len(d.validators)) && shard < uint32(len(committees)) && d.validators[id] != nil {
+		if id < uint32(len(d.validators)) && shard < uint32(len(committees)) && d.validators[id] != nil && !validator.GetUnseated() {
 			committees[shard] = append(committees[shard], d.validators[id])
 		}
 	}

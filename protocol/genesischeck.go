@@ -24,6 +24,7 @@ func (g *Genesis) Validate() error {
 	}
 	err := errors.Join(
 		checkRange("development account count", g.DevelopmentAccountCount, 0, uint64(g.Supply/DevelopmentBalance)),
+		checkRange("sum of the bonds", g.ComputeTreasury(nil), 0, g.Supply),
 		checkValidators(g.Validators),
 	)
 	if err != nil || parameters.Development {

@@ -17,6 +17,7 @@ const (
 	messageOperation
 	messageDealing
 	messageKeyConfirmation
+	messageMembership
 )
 
 // RootVoteKind is the statement that a root member signs.

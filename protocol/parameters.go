@@ -26,6 +26,7 @@ type Parameters struct {
 	WindowEpochs     int      `json:"window_epochs"`      // Epochs of evidence in a score.
 	Development      bool     `json:"development"`        // Permits unsafe committee sizes and development accounts.
 	Fee              Amount   `json:"fee"`                // For each payee.
+	Bond             Amount   `json:"bond"`               // The price of a seat (S13).
 	MaxCreditBacklog Position `json:"max_credit_backlog"` // Unapplied credits above which a destination is busy.
 
 	EpochDuration     time.Duration `json:"epoch_duration_ns"`
@@ -38,8 +39,8 @@ type Parameters struct {
 	LeaderTimeout     time.Duration `json:"leader_timeout_ns"`      // Until members time out a shard leader.
 }
 
-// DefaultParameters returns the parameters of a production network without fees. The root committee
-// has every validator up to 400, then 400 of 1,000, rising to 600 of 4,000.
+// DefaultParameters returns the parameters of a production network without fees or bonds. The root
+// committee has every validator up to 400, then 400 of 1,000, rising to 600 of 4,000.
 func DefaultParameters(validatorCount, shardCount int, epochDuration time.Duration) Parameters {
 	round := 250 * time.Millisecond
 	if validatorCount > 400 {
@@ -72,6 +73,7 @@ func (p *Parameters) Code(c *codec.Codec) {
 	codec.Uint(c, &p.WindowEpochs)
 	c.Bool(&p.Development)
 	codec.Uint(c, &p.Fee)
+	codec.Uint(c, &p.Bond)
 	codec.Uint(c, &p.MaxCreditBacklog)
 	for _, duration := range p.listDurations() {
 		codec.Uint(c, duration.value)
@@ -106,6 +108,7 @@ func (p Parameters) Validate() error {
 		checkRange("cohort count", p.CohortCount, 1, maxCohorts),
 		checkRange("window epochs", p.WindowEpochs, 1, MaxWindowEpochs),
 		checkRange("fee", p.Fee, 0, MaxAmount/MaxBlockPayments),
+		checkRange("bond", p.Bond, 0, MaxAmount/MaxValidators),
 		checkRange("max credit backlog", p.MaxCreditBacklog, 1, maxCreditBacklog),
 	}
 	for _, duration := range p.listDurations() {

@@ -32,9 +32,10 @@ type ShardHeader struct {
 	OutcomeRoot   Hash       // The list tree of Outcome.Hash, in transfer order.
 	StateRoot     Hash       // Commits to the slots that the shard owns.
 	OutboxRoot    Hash       // The list tree of the stream digests, by destination.
-	Fees          Amount     // Collected since genesis; part of the supply.
+	Fees          Amount     // Paid to the treasury since genesis.
 	Sent          []Position // Credits appended since genesis, by destination; 0 at index Shard.
 	Cursors       []Position // Credits applied since genesis, by source; 0 at index Shard.
+	Treasury      TreasuryFlow
 }
 
 // Code implements codec.Value.
@@ -57,6 +58,7 @@ func (h *ShardHeader) Code(c *codec.Codec) {
 	codec.Uint(c, &h.Fees)
 	codec.UintList(c, &h.Sent, MaxShards)
 	codec.UintList(c, &h.Cursors, MaxShards)
+	h.Treasury.Code(c)
 }
 
 // Hash returns the block hash.
@@ -129,6 +131,7 @@ type ShardBody struct {
 	Transfers    []*Transfer
 	Results      []Result   // One for each transfer.
 	Acknowledged []Position // Each destination's final cursor at RootHeight, which prunes the outbox (S9).
+	Payouts      []Payment  // From the treasury: those that the root chain has queued at RootHeight.
 	Padding      []byte     // Ignored, and empty from honest leaders. Fault tests vary a block's size or hash with it.
 }
 
@@ -138,6 +141,7 @@ func (b *ShardBody) Code(c *codec.Codec) {
 	codec.PointerList(c, &b.Transfers, MaxBlockPayments)
 	codec.List(c, &b.Results, MaxBlockPayments)
 	codec.UintList(c, &b.Acknowledged, MaxShards)
+	codec.List(c, &b.Payouts, MaxBlockPayouts)
 	c.Bytes(&b.Padding, MaxPayloadSize)
 }
 

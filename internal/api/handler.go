@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 
 	"github.com/salvora/salvora/internal/query"
+	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 	"github.com/salvora/salvora/protocol"
 )
@@ -44,6 +46,9 @@ type Config struct {
 	Genesis   *protocol.Genesis
 	// GetTransitions returns the transitions that close consecutive epochs. It must be thread-safe.
 	GetTransitions func(from protocol.Epoch, limit int) []*protocol.EpochTransition
+	// SubmitAction sends an action to the root chain as this validator's operation. It runs on RootLoop.
+	SubmitAction func(rootchain.Action) error
+	RootLoop     Loop
 }
 
 // service implements salvorav1connect.LedgerServiceHandler.
@@ -52,11 +57,14 @@ type service struct {
 	network        protocol.NetworkID
 	refusals       *refusalLimiter
 	getGenesisJSON func() ([]byte, error)
+
+	membershipLimiter *rate.Limiter
 }
 
 // NewHandler returns the handler of all public endpoints.
 func NewHandler(config Config) http.Handler {
 	s := &service{Config: config, refusals: newRefusalLimiter(), network: config.Genesis.NetworkID(), getGenesisJSON: sync.OnceValues(config.Genesis.Marshal)}
+	s.membershipLimiter = rate.NewLimiter(maxMembershipRate, maxMembershipRate)
 	path, handler := salvorav1connect.NewLedgerServiceHandler(s,
 		connect.WithReadMaxBytes(maxStreamMessageBytes),
 		connect.WithCodec(jsonCodec("json")),

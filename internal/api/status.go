@@ -81,12 +81,12 @@ func describeValidators(root *rootchain.State) []*salvorav1.ValidatorStatus {
 	for id := range root.Validators {
 		validator := &root.Validators[id]
 		statuses[id] = &salvorav1.ValidatorStatus{
-			Id: uint32(id), Trust: uint32(validator.Trust), Capacity: uint64(validator.Capacity), ApiUrl: validator.APIURL,
+			Id: uint32(id), Unseated: true, Trust: uint32(validator.Trust), Capacity: uint64(validator.Capacity), ApiUrl: validator.APIURL,
 		}
 	}
 	for shard, committee := range root.Assignment.Shards {
 		for _, member := range committee.Members {
-			statuses[member].Committee = uint32(shard)
+			statuses[member].Committee, statuses[member].Unseated = uint32(shard), false
 		}
 	}
 	return statuses

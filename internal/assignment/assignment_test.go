@@ -28,7 +28,7 @@ func newCandidates(count int) []Candidate {
 func TestAssignmentDivergesFixedVectors(t *testing.T) {
 	seed, candidates := newSeed(1), newCandidates(11)
 	require.Equal(t, "[0 2 0 3 1 2 3 3 0 1 2]", fmt.Sprint(DealCohort(seed, candidates, 4, 2)))
-	require.Equal(t, "[5 8 9 10]", fmt.Sprint(SampleRoot(seed, candidates, 4)))
+	require.Equal(t, "[5 8 9 10]", fmt.Sprint(SampleRoot(seed, candidates, 4, 0)))
 	require.Equal(t, "[6 5 10 5 6 10 7 6]", fmt.Sprint(DrawLeaders(seed, candidates, 8)))
 	require.Equal(t, "[10 9 6 8 7 5 4 2 3 1 0]", fmt.Sprint(OrderRelays(seed, candidates)))
 }
@@ -123,7 +123,7 @@ func TestS15RootBarsAtMostTenPercent(t *testing.T) {
 			}
 			sampled := protocol.NewBitmap(len(registry))
 			for round := range 100 {
-				members := SampleRoot(newSeed(round), registry, test.size)
+				members := SampleRoot(newSeed(round), registry, test.size, 0)
 				require.Len(t, members, test.size)
 				require.IsIncreasing(t, members)
 				for _, id := range members {
@@ -142,11 +142,11 @@ func TestS15CapacityDoesNotAffectTheRoot(t *testing.T) {
 	for id := range 30 {
 		registry[id].Trust = 0
 	}
-	expected := SampleRoot(newSeed(1), registry, 40)
+	expected := SampleRoot(newSeed(1), registry, 40, 0)
 	for id := range registry {
 		registry[id].Capacity = reputation.Capacity(1000 - id)
 	}
-	require.Equal(t, expected, SampleRoot(newSeed(1), registry, 40))
+	require.Equal(t, expected, SampleRoot(newSeed(1), registry, 40, 0))
 }
 
 func TestFastestFifthLeadsAtMostFortyPercent(t *testing.T) {
@@ -205,6 +205,6 @@ func BenchmarkEpoch(b *testing.B) {
 	for b.Loop() {
 		seed = seed.Derive(0)
 		DealCohort(seed, registry[:1000], 40, 0)
-		SampleRoot(seed, registry, 600)
+		SampleRoot(seed, registry, 600, 0)
 	}
 }

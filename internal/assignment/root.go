@@ -8,11 +8,17 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+// CountExcludable returns how many of seatCount validators may still be released or barred from the
+// root. Together with absentCount released ones, they stay within 10% of the registry (S15).
+func CountExcludable(seatCount, absentCount int) int {
+	return max((seatCount+absentCount)*(100-protocol.RootEligiblePercent)/100-absentCount, 0)
+}
+
 // SampleRoot returns a uniform sample of size validators, sorted by ID, from the most trusted 90% or
 // more of registry. It ignores capacity, which rests on leaders' reports (S15), and never bars the
 // top trust tier, so a few missed votes cost no seat.
-func SampleRoot(seed Seed, registry []Candidate, size int) []protocol.ValidatorID {
-	maxBarredCount := min(len(registry)*(100-protocol.RootEligiblePercent)/100, len(registry)-size)
+func SampleRoot(seed Seed, registry []Candidate, size, absentCount int) []protocol.ValidatorID {
+	maxBarredCount := min(CountExcludable(len(registry), absentCount), len(registry)-size)
 	eligible := make([]protocol.ValidatorID, 0, len(registry))
 	var barred []Candidate
 	for _, candidate := range registry {

@@ -15,16 +15,17 @@ type accumulator struct {
 	hasOverflowed bool
 }
 
-func newAccumulator(heads *client.Heads, supply protocol.Amount, accounts *AccountIndex) *accumulator {
-	a := &accumulator{heads: heads, accounts: accounts, report: Report{RootHeight: heads.RootHeight, Epoch: heads.Epoch, Supply: supply}}
+func newAccumulator(heads *client.Heads, genesis *protocol.Genesis, accounts *AccountIndex) *accumulator {
+	a := &accumulator{heads: heads, accounts: accounts, report: Report{RootHeight: heads.RootHeight, Epoch: heads.Epoch, Supply: genesis.Supply}}
 	if accounts != nil {
 		a.report.Balances = make([]protocol.Amount, len(accounts.addresses))
 	}
 	for _, header := range heads.Headers {
 		a.report.Heights = append(a.report.Heights, header.Height)
 		a.report.FeeSum += header.Fees
-		a.addToSum(header.Fees)
 	}
+	a.report.Treasury = genesis.ComputeTreasury(heads.Headers)
+	a.addToSum(a.report.Treasury)
 	return a
 }
 

@@ -20,12 +20,14 @@ type Report struct {
 	Heights    []protocol.Height   `json:"heights"` // Of each shard's head.
 	// AccountCount omits an account whose first credit is still pending.
 	AccountCount uint64 `json:"account_count"`
-	// BalanceSum includes PendingCreditSum and FeeSum.
+	// BalanceSum includes PendingCreditSum and Treasury.
 	BalanceSum protocol.Amount `json:"balance_sum"`
 	// PendingCreditSum is the value of the final credits that their destination has yet to apply (S9).
 	PendingCreditSum protocol.Amount `json:"pending_credit_sum"`
-	FeeSum           protocol.Amount `json:"fee_sum"`
-	Supply           protocol.Amount `json:"supply"`
+	FeeSum           protocol.Amount `json:"fee_sum"` // Collected since genesis.
+	// Treasury holds the bonds, and the fees that are not yet paid out.
+	Treasury protocol.Amount `json:"treasury"`
+	Supply   protocol.Amount `json:"supply"`
 	// Balances holds each development account's balance with its pending credits, if Run got an AccountIndex.
 	Balances []protocol.Amount `json:"-"`
 }
@@ -39,7 +41,7 @@ func Run(ctx context.Context, ledgerClient *client.Client, genesis *protocol.Gen
 		if err != nil {
 			return nil, errors.Join(err, downloadErr)
 		}
-		sums := newAccumulator(heads, genesis.Supply, accounts)
+		sums := newAccumulator(heads, genesis, accounts)
 		if downloadErr = ledgerClient.DownloadState(ctx, heads, sums.addChunk); downloadErr == nil {
 			return sums.finishReport()
 		}

@@ -78,7 +78,7 @@ func TestAuditRestartsAfterItsStateIsPruned(t *testing.T) {
 }
 
 func TestWrongSumsAreReported(t *testing.T) {
-	sums := newAccumulator(&client.Heads{Headers: []*protocol.ShardHeader{{Fees: 3}}}, 100, nil)
+	sums := newAccumulator(&client.Heads{Headers: []*protocol.ShardHeader{{Fees: 3}}}, &protocol.Genesis{Supply: 100}, nil)
 	sums.addBalance(protocol.Hash{1}, 98)
 	report, err := sums.finishReport()
 	require.NoError(t, err)

@@ -19,7 +19,6 @@ func newGenesisCommand() *cobra.Command {
 	var (
 		network               networkFlags
 		accounts              []protocol.Payment
-		fee                   protocol.Amount
 		outputDirectory       string
 		isDevelopment, asJSON bool
 	)
@@ -38,7 +37,7 @@ func newGenesisCommand() *cobra.Command {
 				Parameters: network.GetParameters(len(paths)),
 				Accounts:   accounts,
 			}
-			specification.Parameters.Development, specification.Parameters.Fee = isDevelopment, fee
+			specification.Parameters.Development = isDevelopment
 			if specification.Validators, err = genesis.ReadRegistrations(paths); err != nil {
 				return err
 			}
@@ -57,10 +56,6 @@ func newGenesisCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&outputDirectory, "out", "", "`directory` to create")
 	flags.BoolVar(&isDevelopment, "development", false, "permit committees that are too small to be safe")
-	flags.Func("fee", "`amount` charged for each payee (default 0)", func(text string) (err error) {
-		fee, err = protocol.ParseAmount(text)
-		return err
-	})
 	flags.Func("account", "initial balance, as `ADDRESS=AMOUNT`; repeatable", func(text string) error {
 		addressText, amountText, _ := strings.Cut(text, "=")
 		address, addressErr := protocol.ParseAddress(addressText)

@@ -6,7 +6,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/salvora/internal/crypto"
-	"github.com/salvora/salvora/internal/genesis"
 	"github.com/salvora/salvora/internal/keys"
 	"github.com/salvora/salvora/protocol"
 )
@@ -52,7 +51,7 @@ func newValidatorKeyCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			secrets := keys.GenerateValidator()
 			info := secrets.BuildInfo(peerAddress, apiURL)
-			if err := genesis.CheckRegistration(&info); err != nil {
+			if err := info.Verify(); err != nil {
 				return err
 			}
 			if err := keys.WriteValidator(path, secrets); err != nil {

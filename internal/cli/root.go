@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/salvora/client"
-	"github.com/salvora/salvora/internal/node"
 )
 
 // exitCodeOutcomeUnknown lets a script tell a payment that may still commit from one that failed.
@@ -23,7 +22,7 @@ const exitCodeOutcomeUnknown = 3
 func NewRootCommand() *cobra.Command {
 	return NewCommandGroup(
 		"salvora", "A sharded payments ledger with reputation-balanced committees",
-		newClusterCommand(), newGenesisCommand(), newKeyCommand(), NewValidatorCommand(&node.Options{}),
+		newClusterCommand(), newGenesisCommand(), newKeyCommand(), newValidatorGroup(),
 		newAssignmentCommand(), newReputationCommand(), newRiskCommand(),
 		newAuditCommand(), newBalanceCommand(), newBenchCommand(), newDemoCommand(), newPayCommand(), newStatusCommand(),
 	)

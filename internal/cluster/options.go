@@ -23,6 +23,7 @@ type Options struct {
 	EpochDuration  time.Duration
 	RootSize       int
 	RootInterval   time.Duration
+	Fee, Bond      protocol.Amount
 	Seed           uint64           // determines the validator keys, and their classes and positions in Profile
 	GenesisTime    time.Time        // default: now
 	Profile        hardware.Profile // default: no limits
@@ -40,7 +41,9 @@ type Options struct {
 }
 
 func (o Options) getGenesisOptions() genesis.Options {
-	shape := genesis.Shape{CommitteeCount: o.CommitteeCount, EpochDuration: o.EpochDuration, RootSize: o.RootSize, RootInterval: o.RootInterval}
+	shape := genesis.Shape{
+		CommitteeCount: o.CommitteeCount, EpochDuration: o.EpochDuration, RootSize: o.RootSize, RootInterval: o.RootInterval, Fee: o.Fee, Bond: o.Bond,
+	}
 	return genesis.Options{
 		Seed:           o.Seed,
 		ValidatorCount: o.ValidatorCount,
@@ -81,6 +84,8 @@ func (c *Cluster) CheckOptions(options Options) error {
 		compareOption("epoch duration", options.EpochDuration, parameters.EpochDuration),
 		compareOption("root size", options.RootSize, parameters.RootSize),
 		compareOption("round interval", options.RootInterval, parameters.RootInterval),
+		compareOption("fee", options.Fee, parameters.Fee),
+		compareOption("bond", options.Bond, parameters.Bond),
 		compareOption("genesis time", options.GenesisTime.Truncate(time.Millisecond).UTC(), c.Genesis.Timestamp.Time().UTC()),
 	}
 	if options.Seed != 0 && genesis.DeriveValidatorKeys(options.Seed, 0).Identity.Public() != c.Genesis.Validators[0].Identity {

@@ -41,6 +41,7 @@ func Build(ctx context.Context, specification Specification) (*Network, error) {
 		DevelopmentAccountCount: specification.DevelopmentAccountCount,
 		Shards:                  make([]protocol.GenesisShard, specification.Parameters.ShardCount),
 	}
+	genesis.Supply = genesis.ComputeTreasury(nil)
 	for _, account := range specification.Accounts {
 		if account.Amount > protocol.MaxAmount-genesis.Supply {
 			return nil, fmt.Errorf("%w: balance %d of %s takes the supply above %d",

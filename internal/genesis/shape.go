@@ -17,6 +17,7 @@ type Shape struct {
 	EpochDuration  time.Duration
 	RootSize       int
 	RootInterval   time.Duration
+	Fee, Bond      protocol.Amount
 }
 
 // GetParameters returns the default parameters adjusted to the shape. Block intervals and timeouts
@@ -24,6 +25,7 @@ type Shape struct {
 func (s Shape) GetParameters(validatorCount int) protocol.Parameters {
 	p := protocol.DefaultParameters(validatorCount, s.CommitteeCount, cmp.Or(s.EpochDuration, DefaultEpochDuration))
 	p.RootSize = cmp.Or(s.RootSize, p.RootSize)
+	p.Fee, p.Bond = s.Fee, s.Bond
 	defaultInterval := p.RootInterval
 	for _, duration := range []*time.Duration{&p.RootInterval, &p.RootTimeout, &p.BlockInterval, &p.IdleBlockInterval, &p.LeaderTimeout} {
 		*duration = time.Duration(float64(*duration) / float64(defaultInterval) * float64(cmp.Or(s.RootInterval, defaultInterval)))

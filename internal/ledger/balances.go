@@ -5,7 +5,7 @@ import "github.com/salvora/salvora/protocol"
 // balanceChanges accumulates one block's net change per address, on top of the parent state. The
 // changes for the shard's own accounts go to its trie, and the others become outbound credits.
 //
-// No sum can overflow: all balances, credits and fees of a network add up to its supply, an Amount.
+// No sum can overflow: the balances, the credits and the treasury add up to the supply, an Amount.
 type balanceChanges struct {
 	parent   *State
 	accounts map[protocol.Address]*account

@@ -37,6 +37,8 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 		panic(fmt.Sprintf("ledger: Build with a stale view: %v", err))
 	}
 	body, e := &block.Body, newExecutor(s, block.Header.Timestamp, len(draft.Transfers))
+	body.Payouts = s.getDuePayouts(view)
+	e.applyPayouts(body.Payouts)
 	for _, delivery := range draft.Deliveries {
 		if trimmed := e.inbox.trimDelivery(delivery); e.applyDelivery(view, trimmed) == nil {
 			body.Deliveries = append(body.Deliveries, trimmed)
@@ -60,6 +62,7 @@ func (s *State) Validate(view RootView, block *protocol.ShardBlock) error {
 		compareField("root height", block.Header.RootHeight, view.GetHeight()),
 		compareField("timestamp", block.Header.Timestamp, view.GetTimestamp()),
 		compareList("acknowledged", block.Body.Acknowledged, s.getFinalCursors(view)),
+		compareList("payouts", block.Body.Payouts, s.getDuePayouts(view)),
 	); err != nil {
 		return wrapBlockError(block, err)
 	}
@@ -92,6 +95,7 @@ func (s *State) Execute(block *protocol.ShardBlock) (*Execution, error) {
 		return nil, wrapBlockError(block, err)
 	}
 	e := newExecutor(s, header.Timestamp, len(body.Transfers))
+	e.applyPayouts(body.Payouts)
 	for index, delivery := range body.Deliveries {
 		if err := e.applyDelivery(nil, delivery); err != nil {
 			return nil, wrapDeliveryError(block, index, err)
@@ -108,6 +112,7 @@ func (s *State) Execute(block *protocol.ShardBlock) (*Execution, error) {
 		compareField("shard", header.Shard, derived.Shard),
 		compareField("height", header.Height, derived.Height),
 		compareField("fees", header.Fees, derived.Fees),
+		header.Treasury.CheckMatch(derived.Treasury),
 		compareList("sent", header.Sent, derived.Sent),
 		compareList("cursors", header.Cursors, derived.Cursors),
 		compareField("outcome root", header.OutcomeRoot, derived.OutcomeRoot),

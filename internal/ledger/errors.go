@@ -9,6 +9,7 @@ var (
 	ErrValidityTooLong = errors.New("valid_until is too far ahead")
 	ErrUnknownPayer    = errors.New("payer account does not exist")
 	ErrFeeNotCovered   = errors.New("payer balance does not cover the fee")
+	ErrInvalidDeposit  = errors.New("a deposit must be one payment of exactly the bond")
 	ErrReplayTableFull = errors.New("replay table is full")
 	ErrDestinationBusy = errors.New("payee's shard is not accepting credits")
 	ErrBlockFull       = errors.New("block is full")

@@ -22,6 +22,7 @@ type executor struct {
 	inbox     *inbox
 	balances  *balanceChanges
 	transfers *transferSet
+	payouts   []protocol.Payment
 }
 
 func newExecutor(parent *State, now protocol.Timestamp, transferCount int) *executor {
@@ -42,11 +43,15 @@ func (e *executor) applyDelivery(view RootView, delivery *protocol.Delivery) err
 		return err
 	}
 	for _, credits := range delivery.Batches {
-		for _, credit := range credits {
-			e.balances.addDelta(e.balances.getAccount(credit.Payee), credit.Amount)
-		}
+		e.applyCredits(credits)
 	}
 	return nil
+}
+
+func (e *executor) applyCredits(credits []protocol.Payment) {
+	for _, credit := range credits {
+		e.balances.addDelta(e.balances.getAccount(credit.Payee), credit.Amount)
+	}
 }
 
 // finishBlock updates each trie in one pass and returns the Execution, without its Block. It takes the
@@ -56,6 +61,7 @@ func (e *executor) finishBlock(header protocol.ShardHeader, acknowledged []proto
 	header.Network, header.Shard = parent.header.Network, parent.header.Shard
 	header.Height, header.Parent = parent.header.Height+1, parent.headerHash
 	header.Fees = parent.header.Fees + e.transfers.fees
+	header.Treasury = parent.header.Treasury.AddBlock(e.transfers.depositors, parent.config.Parameters.Bond, e.payouts)
 	header.Sent, header.Cursors = slices.Clone(parent.header.Sent), e.inbox.cursors
 
 	state := new(*parent)

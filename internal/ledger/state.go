@@ -42,6 +42,8 @@ type RootView interface {
 	FindOutboxRoot(shard protocol.ShardID, height protocol.Height) (protocol.Hash, bool)
 	// IsAcceptingCredits reports whether shard is neither stalled nor over its credit backlog.
 	IsAcceptingCredits(shard protocol.ShardID) bool
+	// GetPayouts returns the treasury's queued payouts to the accounts of shard, from position start.
+	GetPayouts(shard protocol.ShardID, start protocol.Position) []protocol.Payment
 }
 
 // State is one shard's state after one block.

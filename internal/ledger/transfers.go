@@ -20,6 +20,7 @@ type transferSet struct {
 	replayRecords []byte
 	paymentCount  int
 	fees          protocol.Amount
+	depositors    []protocol.Address
 	payees        []*account // reused for each transfer
 }
 
@@ -103,6 +104,10 @@ func (t *transferSet) applyTransfer(view RootView, transfer *protocol.Transfer, 
 		outcome.Result = protocol.ResultCommitted
 		for index, payee := range t.payees {
 			t.balances.addDelta(payer, -transfer.Payments[index].Amount)
+			if transfer.Payments[index].IsDeposit() {
+				t.depositors = append(t.depositors, transfer.Payer)
+				continue
+			}
 			t.balances.addDelta(payee, transfer.Payments[index].Amount)
 			if payee.owner != payer.owner {
 				outcome.DestinationMask |= protocol.GetDestinationBit(payee.owner)
@@ -144,6 +149,11 @@ func (t *transferSet) checkTransfer(transfer *protocol.Transfer, payerSlot proto
 func (t *transferSet) loadPayees(view RootView, transfer *protocol.Transfer) error {
 	t.payees = t.payees[:0]
 	for _, payment := range transfer.Payments {
+		if payment.IsDeposit() {
+			if err := t.checkDeposit(transfer); err != nil {
+				return err
+			}
+		}
 		payee := t.balances.getAccount(payment.Payee)
 		if err := cmp.Or(t.parent.checkOutbox(payee.owner), t.parent.checkBackpressure(view, payee.owner)); err != nil {
 			return err

@@ -12,22 +12,28 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/storage"
 	"github.com/salvora/salvora/internal/tomlconfig"
+	"github.com/salvora/salvora/internal/validator"
+	"github.com/salvora/salvora/protocol"
 )
 
 // Config is a validator's configuration file. docs/cli.md describes each key.
 type Config struct {
-	GenesisFile           string `toml:"genesis_file"`
-	GenesisStateDirectory string `toml:"genesis_state_directory,omitempty"`
-	KeyFile               string `toml:"key_file"`
-	DataDirectory         string `toml:"data_directory"`
-	CPUTimeFile           string `toml:"cpu_time_file,omitempty"`
-	LimitsFile            string `toml:"limits_file,omitempty"`
-	PeerListenAddress     string `toml:"peer_listen_address,omitempty"`
-	APIListenAddress      string `toml:"api_listen_address,omitempty"`
-	AdminListenAddress    string `toml:"admin_listen_address,omitempty"`
-	LogLevel              string `toml:"log_level,omitempty"`
+	GenesisFile           string   `toml:"genesis_file"`
+	GenesisStateDirectory string   `toml:"genesis_state_directory,omitempty"`
+	KeyFile               string   `toml:"key_file"`
+	DataDirectory         string   `toml:"data_directory"`
+	CPUTimeFile           string   `toml:"cpu_time_file,omitempty"`
+	LimitsFile            string   `toml:"limits_file,omitempty"`
+	PeerListenAddress     string   `toml:"peer_listen_address,omitempty"`
+	APIListenAddress      string   `toml:"api_listen_address,omitempty"`
+	AdminListenAddress    string   `toml:"admin_listen_address,omitempty"`
+	PeerAddress           *string  `toml:"peer_address,omitempty"`
+	APIURL                *string  `toml:"api_url,omitempty"`
+	BootstrapURLs         []string `toml:"bootstrap_urls,omitempty"`
+	LogLevel              string   `toml:"log_level,omitempty"`
 }
 
 // ReadConfig reads and validates a configuration file. Relative paths in it are resolved against
@@ -59,7 +65,7 @@ func parseConfig(data []byte, directory string) (*Config, error) {
 		return nil, err
 	}
 	_, levelErr := config.parseLogLevel()
-	if err := errors.Join(config.resolvePaths(directory), config.validateAddresses(), levelErr); err != nil {
+	if err := errors.Join(config.resolvePaths(directory), config.ValidateAddresses(), levelErr); err != nil {
 		return nil, err
 	}
 	return &config, nil
@@ -88,7 +94,38 @@ func (c *Config) resolvePaths(directory string) error {
 	return nil
 }
 
-func (c *Config) validateAddresses() error {
+// GetAddresses returns the addresses to publish.
+func (c *Config) GetAddresses() validator.Addresses {
+	return validator.Addresses{PeerAddress: c.PeerAddress, APIURL: c.APIURL}
+}
+
+// NewClient returns a client that contacts only the bootstrap nodes of the network.
+func (c *Config) NewClient(genesis *protocol.Genesis) (*client.Client, error) {
+	ledgerClient, err := client.New(client.Options{Genesis: genesis, URLs: c.BootstrapURLs, DisableDirect: true})
+	if err != nil {
+		return nil, fmt.Errorf("bootstrap_urls: %w", err)
+	}
+	return ledgerClient, nil
+}
+
+// CheckPeerAddress requires a peer listener exactly if the validator publishes an address.
+func (c *Config) CheckPeerAddress(address string) error {
+	if (address == "") != (c.PeerListenAddress == "") {
+		return fmt.Errorf("peer_listen_address is %q and the published peer address is %q: expected both or neither to be empty",
+			c.PeerListenAddress, address)
+	}
+	return nil
+}
+
+// ValidateAddresses checks the addresses on which the validator listens, and those that it publishes.
+func (c *Config) ValidateAddresses() error {
+	published := c.GetAddresses().ApplyTo(protocol.ValidatorInfo{})
+	if err := published.CheckAddresses(); err != nil {
+		return err
+	}
+	if err := c.CheckPeerAddress(published.PeerAddress); c.PeerAddress != nil && err != nil {
+		return err
+	}
 	for _, field := range []struct {
 		key, address   string
 		isLoopbackOnly bool

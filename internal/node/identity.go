@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/salvora/salvora/internal/keys"
 	"github.com/salvora/salvora/protocol"
@@ -16,7 +15,7 @@ type Identity struct {
 	Keys    *keys.Validator
 }
 
-// loadIdentity reads the genesis and key files, and checks that they and config agree.
+// loadIdentity reads the genesis and key files. It leaves ID to loadPeerDirectory.
 func loadIdentity(config *Config) (*Identity, error) {
 	genesis, err := protocol.ReadGenesis(config.GenesisFile)
 	// A development network has one owner, so there is no rogue key to find (S2), and checking costs
@@ -31,15 +30,13 @@ func loadIdentity(config *Config) (*Identity, error) {
 	if err != nil {
 		return nil, fmt.Errorf("key_file: %w", err)
 	}
-	index := slices.IndexFunc(genesis.Validators, func(info protocol.ValidatorInfo) bool {
-		return info.Identity == secrets.Identity.Public() && info.VotingKey == secrets.Voting.Public()
-	})
-	if index < 0 {
-		return nil, fmt.Errorf("key_file: no validator in %s has the keys in %s", config.GenesisFile, config.KeyFile)
+	return &Identity{Genesis: genesis, Network: genesis.NetworkID(), Keys: secrets}, nil
+}
+
+// checkRegistration checks that the keys and config agree with the registry entry.
+func (i *Identity) checkRegistration(config *Config, entry protocol.ValidatorInfo) error {
+	if entry.VotingKey != i.Keys.Voting.Public() {
+		return fmt.Errorf("key_file: validator %d is registered with another voting key than the one in %s", i.ID, config.KeyFile)
 	}
-	if address := genesis.Validators[index].PeerAddress; (address == "") != (config.PeerListenAddress == "") {
-		return nil, fmt.Errorf("peer_listen_address is %q and the registered peer address is %q: expected both or neither to be empty",
-			config.PeerListenAddress, address)
-	}
-	return &Identity{Genesis: genesis, Network: genesis.NetworkID(), ID: protocol.ValidatorID(index), Keys: secrets}, nil
+	return config.CheckPeerAddress(config.GetAddresses().ApplyTo(entry).PeerAddress)
 }

@@ -64,7 +64,7 @@ type node struct {
 	logger    *slog.Logger
 	limiter   *hardware.Limiter
 	transport *transport.Transport
-	endpoints []transport.Endpoint // the transport's peer directory
+	peers     *peerDirectory
 	loops     *loopGroup
 	cleanups  []func() // run in reverse order at shutdown
 }
@@ -77,14 +77,11 @@ func Run(ctx context.Context, config *Config, logOutput io.Writer, options Optio
 		return err
 	}
 	identity, err := loadIdentity(config)
-	if err == nil && options.Configure != nil {
-		err = options.Configure(identity, &options)
-	}
 	if err != nil {
 		return err
 	}
-	logger := slog.New(slog.NewTextHandler(logOutput, &slog.HandlerOptions{Level: level})).With("validator", identity.ID)
-	n := &node{config: config, options: options, identity: identity, logger: logger, limiter: hardware.NewLimiter(identity.ID)}
+	logger := slog.New(slog.NewTextHandler(logOutput, &slog.HandlerOptions{Level: level}))
+	n := &node{config: config, options: options, identity: identity, logger: logger}
 	defer func() {
 		for _, cleanup := range slices.Backward(n.cleanups) {
 			cleanup()
@@ -93,10 +90,10 @@ func Run(ctx context.Context, config *Config, logOutput io.Writer, options Optio
 	if err := n.start(ctx); err != nil {
 		return err
 	}
-	logger.Info("validator started", "peer_address", config.PeerListenAddress, "api_address", config.APIListenAddress)
+	n.logger.Info("validator started", "peer_address", config.PeerListenAddress, "api_address", config.APIListenAddress)
 	select {
 	case <-ctx.Done():
-		logger.Info("validator is stopping")
+		n.logger.Info("validator is stopping")
 		return nil
 	case <-n.loops.ctx.Done():
 		return fmt.Errorf("validator %d failed: %w", identity.ID, context.Cause(n.loops.ctx))
@@ -107,6 +104,15 @@ func (n *node) start(ctx context.Context) error {
 	directory, err := n.openDataDirectory()
 	if err != nil {
 		return fmt.Errorf("data_directory: %w", err)
+	}
+	if n.peers, err = loadPeerDirectory(ctx, n.config, n.identity, directory, n.logger); err != nil {
+		return err
+	}
+	n.logger, n.limiter = n.logger.With("validator", n.identity.ID), hardware.NewLimiter(n.identity.ID)
+	if n.options.Configure != nil {
+		if err := n.options.Configure(n.identity, &n.options); err != nil {
+			return err
+		}
 	}
 	if n.config.CPUTimeFile != "" {
 		stop, err := recordCPUTime(n.config.CPUTimeFile)
@@ -181,10 +187,7 @@ func (n *node) openTransport(ctx context.Context) (err error) {
 		return err
 	}
 	n.cleanups = append(n.cleanups, n.transport.Close)
-	for _, info := range n.identity.Genesis.Validators {
-		n.endpoints = append(n.endpoints, getEndpoint(&info))
-	}
-	n.transport.SetEndpoints(n.endpoints)
+	n.transport.SetEndpoints(n.peers.endpoints)
 	return nil
 }
 
@@ -209,6 +212,7 @@ func (n *node) buildValidator(directory storage.FS) (http.Handler, error) {
 		Genesis:   n.identity.Genesis,
 		ID:        n.identity.ID,
 		Keys:      n.identity.Keys,
+		Addresses: n.config.GetAddresses(),
 		BLS:       crypto.NewBLS(),
 		LoadGenesis: func(shard protocol.ShardID) (*ledger.State, error) {
 			return genesis.ReadState(n.config.GenesisStateDirectory, n.identity.Genesis, shard)
@@ -224,6 +228,8 @@ func (n *node) buildValidator(directory storage.FS) (http.Handler, error) {
 		QueryLoop:      config.QueryLoop,
 		Query:          cores.Query,
 		Genesis:        n.identity.Genesis,
+		RootLoop:       config.RootLoop,
+		SubmitAction:   cores.Root.SubmitAction,
 		GetTransitions: cores.Root.GetTransitions,
 	})
 	if n.options.WrapHandler != nil {
@@ -242,25 +248,12 @@ func (n *node) addLoop(name LoopName, policy transport.OverflowPolicy) host.Host
 
 // observeRoot keeps the peer directory equal to the registry.
 func (n *node) observeRoot(update *rootchain.Update) {
-	registry := update.State.Validators
-	isCurrent := len(registry) == len(n.endpoints)
-	for id := 0; isCurrent && id < len(registry); id++ {
-		isCurrent = n.endpoints[id] == getEndpoint(&registry[id].ValidatorInfo)
-	}
-	if !isCurrent {
-		n.endpoints = make([]transport.Endpoint, len(registry))
-		for id := range registry {
-			n.endpoints[id] = getEndpoint(&registry[id].ValidatorInfo)
-		}
-		n.transport.SetEndpoints(n.endpoints)
+	if n.peers.updateFrom(update.State) {
+		n.transport.SetEndpoints(n.peers.endpoints)
 	}
 	if n.options.OnUpdate != nil {
 		n.options.OnUpdate(update)
 	}
-}
-
-func getEndpoint(info *protocol.ValidatorInfo) transport.Endpoint {
-	return transport.Endpoint{Identity: info.Identity, Address: info.PeerAddress}
 }
 
 // startServer serves handler on address, unless address is empty.

@@ -29,6 +29,7 @@ type Measurement struct {
 // record is one validator's evidence in one epoch. It holds no pointers, so the collector skips it.
 type record struct {
 	Counts
+	isUnseated       bool
 	measurementCount uint8
 	measurements     [maxEpochMeasurements]Measurement
 }
@@ -39,6 +40,7 @@ func (r *record) Code(c *codec.Codec) {
 	codec.Enum(c, &r.Votes, r.Samples)
 	codec.Uint(c, &r.LedTerms)
 	codec.Uint(c, &r.FailedTerms)
+	c.Bool(&r.isUnseated)
 	codec.Enum(c, &r.measurementCount, maxEpochMeasurements)
 	for index := range min(r.measurementCount, maxEpochMeasurements) {
 		codec.Uint(c, &r.measurements[index].Leader)
@@ -101,3 +103,6 @@ func (t *Tally) AddTerm(leader protocol.ValidatorID, hasFailed bool) {
 		t.records[leader].LedTerms++
 	}
 }
+
+// MarkUnseated keeps the epoch from counting as one of the RegisteredEpochs of validator id.
+func (t *Tally) MarkUnseated(id protocol.ValidatorID) { t.records[id].isUnseated = true }

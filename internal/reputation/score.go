@@ -45,12 +45,12 @@ func (s *Score) Code(c *codec.Codec) {
 type Evidence struct {
 	Counts
 	WindowEpochs     int           `json:"window_epochs"`     // Epochs in the window.
-	RegisteredEpochs int           `json:"registered_epochs"` // Those during which the validator was in the registry.
+	RegisteredEpochs int           `json:"registered_epochs"` // Those during which the validator held a seat.
 	Measurements     []Measurement `json:"measurements"`      // One for each distinct leader.
 }
 
 // ComputeTrust returns the share of duties performed, scaled from one half for a newcomer to one for
-// a validator registered throughout the window. It is a ratio, so a stalled committee, which has no
+// a validator seated throughout the window. It is a ratio, so a stalled committee, which has no
 // duties, loses nothing.
 func (e *Evidence) ComputeTrust() Trust {
 	trust := uint64(MaxTrust)
@@ -107,7 +107,9 @@ func (w Window) GetEvidence(id protocol.ValidatorID) Evidence {
 			continue
 		}
 		r := &tally.records[id]
-		evidence.RegisteredEpochs++
+		if !r.isUnseated {
+			evidence.RegisteredEpochs++
+		}
 		evidence.Samples += r.Samples
 		evidence.Votes += r.Votes
 		evidence.LedTerms += r.LedTerms
@@ -117,6 +119,18 @@ func (w Window) GetEvidence(id protocol.ValidatorID) Evidence {
 		}
 	}
 	return evidence
+}
+
+// CountEpochsWithoutVote returns in how many consecutive epochs, up to the newest, validator id held a
+// seat and has no vote.
+func (w Window) CountEpochsWithoutVote(id protocol.ValidatorID) (count int) {
+	for _, tally := range slices.Backward(w.epochs) {
+		if int(id) >= len(tally.records) || tally.records[id].isUnseated || tally.records[id].Votes > 0 {
+			break
+		}
+		count++
+	}
+	return count
 }
 
 // ComputeScores returns the scores of the validator IDs below validatorCount. A validator that too

@@ -65,7 +65,7 @@ func deriveSeed(entropy []byte) assignment.Seed {
 func dealGenesisAssignment(s *State) *Assignment {
 	seed, shardByValidator := deriveSeed(s.Network[:]), make([]protocol.ShardID, len(s.Validators))
 	for cohort := range s.Parameters.CohortCount {
-		dealCohort(s, seed, cohort, shardByValidator)
+		dealCohort(s, seed, cohort, make([]int, len(s.Shards)), shardByValidator)
 	}
 	return newAssignment(s, 0, seed, shardByValidator)
 }
@@ -79,36 +79,40 @@ func dealNextAssignment(s *State, seed assignment.Seed) *Assignment {
 		}
 	}
 	epoch := s.Epoch + 1
-	dealCohort(s, seed, assignment.GetMovingCohort(epoch, s.Parameters.CohortCount), shardByValidator)
+	cohort := assignment.GetMovingCohort(epoch, s.Parameters.CohortCount)
+	dealCohort(s, seed, cohort, countStayers(s, cohort), shardByValidator)
 	return newAssignment(s, epoch, seed, shardByValidator)
 }
 
 // dealCohort overwrites the entries of shardByValidator that belong to cohort.
-func dealCohort(s *State, seed assignment.Seed, cohort int, shardByValidator []protocol.ShardID) {
+func dealCohort(s *State, seed assignment.Seed, cohort int, stayerCounts []int, shardByValidator []protocol.ShardID) {
 	var members []assignment.Candidate
 	seatOffset := 0
-	for id := range s.Validators {
+	for _, id := range listSeated(s) {
 		switch other := s.Validators[id].Cohort; {
 		case other == cohort:
-			members = append(members, assignment.Candidate{ID: protocol.ValidatorID(id), Score: s.Validators[id].StratumScore})
+			members = append(members, assignment.Candidate{ID: id, Score: s.Validators[id].StratumScore})
 		case other < cohort:
 			seatOffset++
 		}
 	}
 	seed = seed.Derive(labelCohorts).Derive(uint64(cohort))
-	for index, shard := range assignment.DealCohort(seed, members, s.Parameters.ShardCount, seatOffset) {
+	shards := assignment.DealCohort(seed, members, s.Parameters.ShardCount, seatOffset)
+	assignment.BalanceSizes(shards, stayerCounts, seatOffset)
+	for index, shard := range shards {
 		shardByValidator[members[index].ID] = shard
 	}
 }
 
 func newAssignment(s *State, epoch protocol.Epoch, seed assignment.Seed, shardByValidator []protocol.ShardID) *Assignment {
-	registry := make([]protocol.ValidatorID, len(shardByValidator))
+	registry := listSeated(s)
 	membersByShard := make([][]protocol.ValidatorID, s.Parameters.ShardCount)
-	for id, shard := range shardByValidator {
-		registry[id] = protocol.ValidatorID(id)
-		membersByShard[shard] = append(membersByShard[shard], registry[id])
+	for _, id := range registry {
+		shard := shardByValidator[id]
+		membersByShard[shard] = append(membersByShard[shard], id)
 	}
-	rootMembers := assignment.SampleRoot(seed.Derive(labelRoot), listCandidates(s, registry), s.Parameters.RootSize)
+	rootSize := min(s.Parameters.RootSize, len(registry))
+	rootMembers := assignment.SampleRoot(seed.Derive(labelRoot), listCandidates(s, registry), rootSize, countAbsentees(s))
 	result := &Assignment{Epoch: epoch, Seed: seed, Root: newCommittee(s.Validators, rootMembers)}
 	for _, members := range membersByShard {
 		result.Shards = append(result.Shards, newCommittee(s.Validators, members))

@@ -61,6 +61,8 @@ func (d *stateCoder) Code(c *codec.Codec) {
 	codec.Uint(c, &s.Timestamp)
 	codec.ListFunc(c, &s.Validators, protocol.MaxValidators, codeValidator)
 	s.Evidence.Code(c)
+	codec.Uint(c, &s.RewardPool)
+	codec.Uint(c, &s.minSeatCount)
 	d.codeAssignment(c, s.Assignment)
 	codeOptional(c, &s.NextAssignment, d.codeAssignment)
 	codec.ListFunc(c, &s.Shards, protocol.MaxShards, d.codeRecord)
@@ -119,6 +121,7 @@ func (d *stateCoder) codeRecord(c *codec.Codec, pointer **ShardRecord) {
 	codec.ListFunc(c, &r.Samples, maxOpenSamples, d.codeSample)
 	codeInstants(c, &r.progressed, &r.termStarted, &r.successorAnnounced)
 	codeHashHistory(c, &r.outboxRoots)
+	r.funds.Code(c)
 	for _, seats := range append(r.activity.listSignerSets(), &r.activity.failed, &r.Ready) {
 		seats.Code(c)
 	}
@@ -149,6 +152,7 @@ func (d *stateCoder) codeSample(c *codec.Codec, sample *Sample) {
 
 func codeValidator(c *codec.Codec, validator *Validator) {
 	validator.ValidatorInfo.Code(c)
+	validator.Membership.Code(c)
 	validator.Score.Code(c)
 	codec.Uint(c, &validator.Cohort)
 	validator.Penalty.Code(c)

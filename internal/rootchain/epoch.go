@@ -89,7 +89,7 @@ func isEpochComplete(s *State) bool {
 // closeEpoch freezes the scores for the next seed, and switches to NextAssignment.
 func closeEpoch(t *transition) {
 	s := t.state
-	tally := reputation.NewTally(len(s.Validators))
+	tally := newEpochTally(s)
 	for shard := range s.Shards {
 		record := t.editRecord(protocol.ShardID(shard))
 		record.evidence.moveTo(tally)
@@ -104,7 +104,9 @@ func closeEpoch(t *transition) {
 			validator.StratumScore = score
 		}
 	}
+	settleTreasury(s)
 	openEpoch(s, s.NextAssignment)
+	changeSeats(s)
 }
 
 // computeScores returns the scores for epoch that follow from the evidence and the penalties of s.

@@ -176,8 +176,8 @@ func TestAssignmentDivergesNotAfterReplayOrCheckpoint(t *testing.T) {
 	require.Len(t, d.State.GetAssignmentHashes(), 6)
 	require.Equal(t, d.State.GetAssignmentHashes(), replayed.GetAssignmentHashes())
 	require.Equal(t, d.State.GetAssignmentHashes(), restored.GetAssignmentHashes())
-	require.Equal(t, "20e40a8e4489a0cf6fa8e55b82a952cf0212eddc42456b50ca3e48ee6cabf06a", d.State.GetAssignmentHashes()[0].Hash.String())
-	require.Equal(t, "c417b0dc15e9a5c64dfa6f512e2a131567b9471ee23686196ab0d243585cacb2", d.State.Assignment.Hash().String())
+	require.Equal(t, "ac473450e1e7679ffc5d999dcc21fbb096acd1bcc3931ad307e97c6925ed189e", d.State.GetAssignmentHashes()[0].Hash.String())
+	require.Equal(t, "8e288b4c33bd97b2cacb06857ad0599343b4b980775a57dd28db4e5a61d5556f", d.State.Assignment.Hash().String())
 }
 
 func TestDecodeStateRefusesOtherData(t *testing.T) {

@@ -16,6 +16,7 @@ const (
 	kindKeyDealing
 	kindKeyComplaint
 	kindKeyConfirmation
+	kindMembership
 )
 
 // Action is the decoded payload of a protocol.Operation.
@@ -32,6 +33,8 @@ type Action interface {
 
 func newAction(kind protocol.OperationKind) (Action, error) {
 	switch kind {
+	case kindMembership:
+		return new(MembershipAction), nil
 	case kindShardConflict:
 		return new(ShardConflict), nil
 	case kindRootConflict:

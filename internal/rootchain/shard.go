@@ -29,6 +29,7 @@ type ShardRecord struct {
 	outboxRoots hashHistory
 	activity    activity
 	evidence    epochEvidence
+	funds       shardFunds
 }
 
 func newShardRecord(genesis *protocol.ShardHeader, committee *protocol.Committee) *ShardRecord {
@@ -73,6 +74,7 @@ func applyHeader(t *transition, certified *protocol.CertifiedHeader) error {
 	record.ProgressTime, record.progressed, record.FailedTerms = s.Timestamp, s.now, 0
 	record.outboxRoots.add(header.OutboxRoot)
 	record.evidence.confirmFailure()
+	recordTreasuryFlow(s, record, parent)
 	if protocol.IsCheckpoint(parent, header) {
 		record.Checkpoints = appendBounded(record.Checkpoints, header, retainedCheckpoints)
 	}
@@ -115,6 +117,7 @@ func checkHeader(t *transition, header *protocol.ShardHeader, signers protocol.B
 		term.Committee.CheckSigners(signers, protocol.ShardQuorum(term.Committee.Size())),
 		checkRootPosition(t.parent, record, header),
 		checkStreams(t.parent, head, header),
+		checkTreasuryFlow(t.state, record, header),
 	)
 }
 

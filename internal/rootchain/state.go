@@ -24,6 +24,7 @@ type Validator struct {
 	Penalty Penalty
 	// StratumScore selects the validator's stratum in the next deal of its cohort.
 	StratumScore reputation.Score
+	Membership   Membership
 }
 
 // State is the root chain's state after the block at Height.
@@ -45,6 +46,9 @@ type State struct {
 	Beacon         *BeaconKey // Signs the next seed. Nil until the first key generation completes.
 	NextBeacon     *BeaconKey // Nil unless a key is being generated or awaits the end of the epoch.
 
+	RewardPool protocol.Amount // Fees and forfeited bonds that the next closing block distributes.
+
+	minSeatCount     int
 	now              instant
 	epochOpened      instant
 	seedRecorded     instant
@@ -75,7 +79,9 @@ func NewGenesisState(genesis *protocol.Genesis) *State {
 	}
 	for id, score := range s.Evidence.ComputeScores(len(s.Validators)) {
 		s.Validators[id] = Validator{ValidatorInfo: genesis.Validators[id], Score: score, StratumScore: score, Cohort: id % parameters.CohortCount}
+		s.Validators[id].Membership.Bond = parameters.Bond
 	}
+	s.minSeatCount = len(s.Validators) - len(s.Validators)*(100-minSeatPercent)/100
 	first := dealGenesisAssignment(s)
 	for shard := range s.Shards {
 		s.Shards[shard] = newShardRecord(genesis.GetShardHeader(protocol.ShardID(shard)), first.Shards[shard])

@@ -19,6 +19,9 @@ func checkEscalatedTransfer(network protocol.NetworkID, committee *protocol.Comm
 	if limit := max(inclusionLanePayments/committee.Size(), 1); len(transfer.Payments) > limit {
 		return fmt.Errorf("escalated transfer %s has %d payees, expected at most %d", transfer.ID, len(transfer.Payments), limit)
 	}
+	if len(transfer.Payments) > 0 && transfer.Payments[0].IsDeposit() {
+		return fmt.Errorf("escalated transfer %s is a deposit, of which a block holds only %d", transfer.ID, protocol.MaxBlockDeposits)
+	}
 	return transfer.Validate(network)
 }
 

@@ -27,6 +27,7 @@ type Config struct {
 	Genesis     *protocol.Genesis
 	ID          protocol.ValidatorID
 	Keys        *keys.Validator
+	Addresses   Addresses
 	BLS         crypto.BLS
 	LoadGenesis func(protocol.ShardID) (*ledger.State, error)
 	// ProbeDifficulty is probe.Config.Difficulty.
@@ -103,6 +104,7 @@ func New(config Config) (*Validator, error) {
 				v.Shards.ObserveRoot(update)
 				probes.ObserveRoot(update.State)
 			})
+			v.maintainRegistration(&config, update)
 			if config.OnUpdate != nil {
 				config.OnUpdate(update)
 			}

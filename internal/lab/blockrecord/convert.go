@@ -15,6 +15,7 @@ func ConvertBlock(block *protocol.ShardBlock) checker.Block {
 	record := checker.Block{
 		Shard: int(header.Shard), Height: uint64(header.Height), Hash: header.Hash().String(), Parent: header.Parent.String(),
 		TimeMillis: uint64(header.Timestamp), Fees: uint64(header.Fees),
+		Deposited: uint64(header.Treasury.Deposited), PaidOut: uint64(header.Treasury.PaidOut), Payouts: convertPayments(block.Body.Payouts),
 		Sent: ConvertIntegers(header.Sent), Cursors: ConvertIntegers(header.Cursors),
 	}
 	for _, delivery := range block.Body.Deliveries {

@@ -84,6 +84,8 @@ func TestP2ViolationsAreDetected(t *testing.T) {
 		}, "overdraws"},
 		{"wrong sum", func(f *fixture) { f.getRecord(TypeAudit, 0).BalanceSum++ }, "sum to 158"},
 		{"wrong fees", func(f *fixture) { f.getBlock(1, 5).Fees++ }, "1 in fees, expected 0"},
+		{"deposit without a debit", func(f *fixture) { f.getBlock(1, 5).Deposited++ }, "1 in deposits, expected 0"},
+		{"uncounted payout", func(f *fixture) { f.getBlock(1, 5).Payouts = []Payment{{Amount: 2}} }, "paid out 0, expected 2"},
 		{"forged transfer", func(f *fixture) { f.getBlock(0, 4).Transfers[0].Payments[0].Amount++ }, "no client sent"},
 		{"replayed transfer", func(f *fixture) { f.appendTransfer(5, rowPending, true) }, "executed twice"},
 		{"reused id", func(f *fixture) { f.appendTransfer(5, rowConflict, false) }, "executed twice"},

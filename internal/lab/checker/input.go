@@ -23,10 +23,13 @@ type Block struct {
 	Hash       string `json:"hash"`
 	Parent     string `json:"parent"`
 	TimeMillis uint64 `json:"time_ms"`
-	// Fees, Sent (by destination) and Cursors (by source) count from genesis.
+	// Fees, Deposited, PaidOut, Sent (by destination) and Cursors (by source) count from genesis.
 	Fees       uint64     `json:"fees,string"`
+	Deposited  uint64     `json:"deposited,string,omitzero"`
+	PaidOut    uint64     `json:"paid_out,string,omitzero"`
 	Sent       []uint64   `json:"sent"`
 	Cursors    []uint64   `json:"cursors"`
+	Payouts    []Payment  `json:"payouts,omitempty"` // From the treasury.
 	Deliveries []Delivery `json:"deliveries,omitempty"`
 	Transfers  []Transfer `json:"transfers,omitempty"`
 }

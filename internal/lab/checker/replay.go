@@ -3,11 +3,12 @@ package checker
 // replayer applies one block to the model, by the rules in docs/ledger.md.
 type replayer struct {
 	*model
-	report  *Report
-	fee     uint64
-	block   *Block
-	feeSum  uint64
-	batches map[int]*creditBatch // The block's outbound credits, by destination.
+	report     *Report
+	fee        uint64
+	block      *Block
+	feeSum     uint64
+	depositSum uint64
+	batches    map[int]*creditBatch // The block's outbound credits, by destination.
 }
 
 // replayChains builds the model. Blocks list the credits that they apply, so each shard replays alone,
@@ -27,6 +28,9 @@ func replayChains(h *history, chains []chain, report *Report) *model {
 }
 
 func (r *replayer) applyBlock(parent *Block) {
+	for _, payout := range r.block.Payouts {
+		r.applyCredit(payout)
+	}
 	for _, delivery := range r.block.Deliveries {
 		for _, credits := range delivery.Batches {
 			for _, credit := range credits {
@@ -35,10 +39,14 @@ func (r *replayer) applyBlock(parent *Block) {
 		}
 	}
 	for index := range r.block.Transfers {
+		if r.applyDeposit(&r.block.Transfers[index]) {
+			continue
+		}
 		if executed := r.admitTransfer(&r.block.Transfers[index]); executed != nil {
 			r.applyTransfer(executed)
 		}
 	}
+	r.checkTreasuryFlow(parent)
 	if expected := addSaturating(parent.Fees, r.feeSum); r.block.Fees != expected {
 		r.report.addViolation(Conservation, "%v has collected %d in fees, expected %d", r.block, r.block.Fees, expected)
 	}

@@ -92,6 +92,7 @@ func drawConfiguration(random *rand.Rand) configuration {
 func (c *configuration) buildGenesis(seed uint64) (*genesis.Network, error) {
 	parameters := genesis.Shape{CommitteeCount: c.shardCount, EpochDuration: c.epochDuration, RootSize: c.rootSize}.GetParameters(c.validatorCount)
 	parameters.Fee, parameters.MaxCreditBacklog = c.fee, c.creditBacklog
+	parameters.Bond = 1000 * c.fee
 	return genesis.NewDevelopment(genesis.Options{
 		Seed: seed, ValidatorCount: c.validatorCount, AccountCount: accountCount, Parameters: parameters, Timestamp: hosttest.StartTime,
 		GetAddresses: func(id protocol.ValidatorID) (peerAddress, apiURL string) {

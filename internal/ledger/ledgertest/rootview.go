@@ -1,6 +1,7 @@
 package ledgertest
 
 import (
+	"slices"
 	"time"
 
 	"github.com/salvora/salvora/protocol"
@@ -10,8 +11,9 @@ import (
 type RootView struct {
 	Height    protocol.RootHeight
 	Timestamp protocol.Timestamp
-	Headers   [][]*protocol.ShardHeader // by shard, then by height
-	Busy      map[protocol.ShardID]bool // shards that accept no credits
+	Headers   [][]*protocol.ShardHeader               // by shard, then by height
+	Busy      map[protocol.ShardID]bool               // shards that accept no credits
+	Payouts   map[protocol.ShardID][]protocol.Payment // since genesis
 }
 
 // NewRootView returns the view at genesis.
@@ -52,3 +54,8 @@ func (v *RootView) FindOutboxRoot(shard protocol.ShardID, height protocol.Height
 
 // IsAcceptingCredits implements ledger.RootView.
 func (v *RootView) IsAcceptingCredits(shard protocol.ShardID) bool { return !v.Busy[shard] }
+
+// GetPayouts implements ledger.RootView.
+func (v *RootView) GetPayouts(shard protocol.ShardID, start protocol.Position) []protocol.Payment {
+	return slices.Concat(v.Payouts[shard][start:])
+}

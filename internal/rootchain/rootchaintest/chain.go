@@ -90,7 +90,8 @@ func (c *Chain) NewHeader(parent *protocol.ShardHeader) *protocol.ShardHeader {
 		Network: parent.Network, Shard: parent.Shard, Epoch: term.Epoch, Term: term.Number,
 		Height: parent.Height + 1, Parent: parent.Hash(), RootHeight: c.State.Height, Timestamp: c.State.Timestamp,
 		StateRoot: parent.StateRoot, OutboxRoot: parent.OutboxRoot, Fees: parent.Fees,
-		Sent: slices.Clone(parent.Sent), Cursors: slices.Clone(parent.Cursors),
+		Treasury: parent.Treasury.AddBlock(nil, 0, c.State.GetPayouts(parent.Shard, parent.Treasury.PayoutCursor)),
+		Sent:     slices.Clone(parent.Sent), Cursors: slices.Clone(parent.Cursors),
 	}
 }
 

@@ -1274,8 +1274,10 @@ type ValidatorStatus struct {
 	// 0 to 10,000.
 	Trust uint32 `protobuf:"varint,3,opt,name=trust,proto3" json:"trust,omitempty"`
 	// Kilobytes per second.
-	Capacity      uint64 `protobuf:"varint,4,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	ApiUrl        string `protobuf:"bytes,5,opt,name=api_url,json=apiUrl,proto3" json:"api_url,omitempty"`
+	Capacity uint64 `protobuf:"varint,4,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	ApiUrl   string `protobuf:"bytes,5,opt,name=api_url,json=apiUrl,proto3" json:"api_url,omitempty"`
+	// Whether it has no seat in the current epoch, so that committee means nothing.
+	Unseated      bool `protobuf:"varint,15,opt,name=unseated,proto3" json:"unseated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1343,6 +1345,13 @@ func (x *ValidatorStatus) GetApiUrl() string {
 		return x.ApiUrl
 	}
 	return ""
+}
+
+func (x *ValidatorStatus) GetUnseated() bool {
+	if x != nil {
+		return x.Unseated
+	}
+	return false
 }
 
 type GetNetworkStatusResponse struct {
@@ -1492,6 +1501,87 @@ func (x *GetNetworkStatusResponse) GetValidators() []*ValidatorStatus {
 	return nil
 }
 
+type SubmitMembershipRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded MembershipRequest.
+	Request       []byte `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubmitMembershipRequest) Reset() {
+	*x = SubmitMembershipRequest{}
+	mi := &file_salvora_v1_ledger_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmitMembershipRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmitMembershipRequest) ProtoMessage() {}
+
+func (x *SubmitMembershipRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_salvora_v1_ledger_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmitMembershipRequest.ProtoReflect.Descriptor instead.
+func (*SubmitMembershipRequest) Descriptor() ([]byte, []int) {
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SubmitMembershipRequest) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+type SubmitMembershipResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubmitMembershipResponse) Reset() {
+	*x = SubmitMembershipResponse{}
+	mi := &file_salvora_v1_ledger_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmitMembershipResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmitMembershipResponse) ProtoMessage() {}
+
+func (x *SubmitMembershipResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_salvora_v1_ledger_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmitMembershipResponse.ProtoReflect.Descriptor instead.
+func (*SubmitMembershipResponse) Descriptor() ([]byte, []int) {
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{19}
+}
+
 type GetGenesisRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1500,7 +1590,7 @@ type GetGenesisRequest struct {
 
 func (x *GetGenesisRequest) Reset() {
 	*x = GetGenesisRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[18]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1602,7 @@ func (x *GetGenesisRequest) String() string {
 func (*GetGenesisRequest) ProtoMessage() {}
 
 func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[18]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1615,7 @@ func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisRequest.ProtoReflect.Descriptor instead.
 func (*GetGenesisRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 type GetGenesisResponse struct {
@@ -1539,7 +1629,7 @@ type GetGenesisResponse struct {
 
 func (x *GetGenesisResponse) Reset() {
 	*x = GetGenesisResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[19]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1641,7 @@ func (x *GetGenesisResponse) String() string {
 func (*GetGenesisResponse) ProtoMessage() {}
 
 func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[19]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1654,7 @@ func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisResponse.ProtoReflect.Descriptor instead.
 func (*GetGenesisResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetGenesisResponse) GetNetworkId() string {
@@ -1590,7 +1680,7 @@ type GetEpochTransitionsRequest struct {
 
 func (x *GetEpochTransitionsRequest) Reset() {
 	*x = GetEpochTransitionsRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[20]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1692,7 @@ func (x *GetEpochTransitionsRequest) String() string {
 func (*GetEpochTransitionsRequest) ProtoMessage() {}
 
 func (x *GetEpochTransitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[20]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1705,7 @@ func (x *GetEpochTransitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochTransitionsRequest.ProtoReflect.Descriptor instead.
 func (*GetEpochTransitionsRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetEpochTransitionsRequest) GetFromEpoch() uint64 {
@@ -1635,7 +1725,7 @@ type GetEpochTransitionsResponse struct {
 
 func (x *GetEpochTransitionsResponse) Reset() {
 	*x = GetEpochTransitionsResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[21]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1737,7 @@ func (x *GetEpochTransitionsResponse) String() string {
 func (*GetEpochTransitionsResponse) ProtoMessage() {}
 
 func (x *GetEpochTransitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[21]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1750,7 @@ func (x *GetEpochTransitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochTransitionsResponse.ProtoReflect.Descriptor instead.
 func (*GetEpochTransitionsResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetEpochTransitionsResponse) GetTransitions() [][]byte {
@@ -1680,7 +1770,7 @@ type GetEpochStateRequest struct {
 
 func (x *GetEpochStateRequest) Reset() {
 	*x = GetEpochStateRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[22]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1782,7 @@ func (x *GetEpochStateRequest) String() string {
 func (*GetEpochStateRequest) ProtoMessage() {}
 
 func (x *GetEpochStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[22]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1795,7 @@ func (x *GetEpochStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochStateRequest.ProtoReflect.Descriptor instead.
 func (*GetEpochStateRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetEpochStateRequest) GetEpoch() uint64 {
@@ -1727,7 +1817,7 @@ type GetEpochStateResponse struct {
 
 func (x *GetEpochStateResponse) Reset() {
 	*x = GetEpochStateResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[23]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1829,7 @@ func (x *GetEpochStateResponse) String() string {
 func (*GetEpochStateResponse) ProtoMessage() {}
 
 func (x *GetEpochStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[23]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1842,7 @@ func (x *GetEpochStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochStateResponse.ProtoReflect.Descriptor instead.
 func (*GetEpochStateResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetEpochStateResponse) GetState() []byte {
@@ -1777,7 +1867,7 @@ type GetHeadsRequest struct {
 
 func (x *GetHeadsRequest) Reset() {
 	*x = GetHeadsRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[24]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1879,7 @@ func (x *GetHeadsRequest) String() string {
 func (*GetHeadsRequest) ProtoMessage() {}
 
 func (x *GetHeadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[24]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1892,7 @@ func (x *GetHeadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeadsRequest.ProtoReflect.Descriptor instead.
 func (*GetHeadsRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 type GetHeadsResponse struct {
@@ -1816,7 +1906,7 @@ type GetHeadsResponse struct {
 
 func (x *GetHeadsResponse) Reset() {
 	*x = GetHeadsResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[25]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1918,7 @@ func (x *GetHeadsResponse) String() string {
 func (*GetHeadsResponse) ProtoMessage() {}
 
 func (x *GetHeadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[25]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1931,7 @@ func (x *GetHeadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeadsResponse.ProtoReflect.Descriptor instead.
 func (*GetHeadsResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetHeadsResponse) GetRootHeight() uint64 {
@@ -1870,7 +1960,7 @@ type GetStateChunkRequest struct {
 
 func (x *GetStateChunkRequest) Reset() {
 	*x = GetStateChunkRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[26]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +1972,7 @@ func (x *GetStateChunkRequest) String() string {
 func (*GetStateChunkRequest) ProtoMessage() {}
 
 func (x *GetStateChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[26]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +1985,7 @@ func (x *GetStateChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateChunkRequest.ProtoReflect.Descriptor instead.
 func (*GetStateChunkRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetStateChunkRequest) GetShard() uint32 {
@@ -1929,7 +2019,7 @@ type GetStateChunkResponse struct {
 
 func (x *GetStateChunkResponse) Reset() {
 	*x = GetStateChunkResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[27]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2031,7 @@ func (x *GetStateChunkResponse) String() string {
 func (*GetStateChunkResponse) ProtoMessage() {}
 
 func (x *GetStateChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[27]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2044,7 @@ func (x *GetStateChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateChunkResponse.ProtoReflect.Descriptor instead.
 func (*GetStateChunkResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetStateChunkResponse) GetChunk() []byte {
@@ -1975,7 +2065,7 @@ type GetFinalBlocksRequest struct {
 
 func (x *GetFinalBlocksRequest) Reset() {
 	*x = GetFinalBlocksRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[28]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2077,7 @@ func (x *GetFinalBlocksRequest) String() string {
 func (*GetFinalBlocksRequest) ProtoMessage() {}
 
 func (x *GetFinalBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[28]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2090,7 @@ func (x *GetFinalBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFinalBlocksRequest.ProtoReflect.Descriptor instead.
 func (*GetFinalBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetFinalBlocksRequest) GetShard() uint32 {
@@ -2029,7 +2119,7 @@ type GetFinalBlocksResponse struct {
 
 func (x *GetFinalBlocksResponse) Reset() {
 	*x = GetFinalBlocksResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[29]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2131,7 @@ func (x *GetFinalBlocksResponse) String() string {
 func (*GetFinalBlocksResponse) ProtoMessage() {}
 
 func (x *GetFinalBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[29]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2144,7 @@ func (x *GetFinalBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFinalBlocksResponse.ProtoReflect.Descriptor instead.
 func (*GetFinalBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetFinalBlocksResponse) GetBlocks() [][]byte {
@@ -2159,13 +2249,14 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x18\n" +
 	"\amembers\x18\x05 \x03(\rR\amembers\x12%\n" +
 	"\x0ecredit_backlog\x18\x06 \x01(\x04R\rcreditBacklog\x12\x18\n" +
-	"\astalled\x18\a \x01(\bR\astalled\"\x8a\x01\n" +
+	"\astalled\x18\a \x01(\bR\astalled\"\xa6\x01\n" +
 	"\x0fValidatorStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1c\n" +
 	"\tcommittee\x18\x02 \x01(\rR\tcommittee\x12\x14\n" +
 	"\x05trust\x18\x03 \x01(\rR\x05trust\x12\x1a\n" +
 	"\bcapacity\x18\x04 \x01(\x04R\bcapacity\x12\x17\n" +
-	"\aapi_url\x18\x05 \x01(\tR\x06apiUrl\"\xff\x03\n" +
+	"\aapi_url\x18\x05 \x01(\tR\x06apiUrl\x12\x1a\n" +
+	"\bunseated\x18\x0f \x01(\bR\bunseated\"\xff\x03\n" +
 	"\x18GetNetworkStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12\x1c\n" +
@@ -2185,7 +2276,10 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\x06shards\x18\f \x03(\v2\x17.salvora.v1.ShardStatusR\x06shards\x12;\n" +
 	"\n" +
 	"validators\x18\r \x03(\v2\x1b.salvora.v1.ValidatorStatusR\n" +
-	"validators\"\x13\n" +
+	"validators\"3\n" +
+	"\x17SubmitMembershipRequest\x12\x18\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\"\x1a\n" +
+	"\x18SubmitMembershipResponse\"\x13\n" +
 	"\x11GetGenesisRequest\"V\n" +
 	"\x12GetGenesisResponse\x12\x1d\n" +
 	"\n" +
@@ -2232,10 +2326,11 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\x0eSTATUS_EXPIRED\x10\t\x12\x13\n" +
 	"\x0fSTATUS_CONFLICT\x10\n" +
 	"\x12\x11\n" +
-	"\rSTATUS_PRUNED\x10\v2\xd6\a\n" +
+	"\rSTATUS_PRUNED\x10\v2\xba\b\n" +
 	"\rLedgerService\x12D\n" +
 	"\x06Submit\x12\x19.salvora.v1.SubmitRequest\x1a\x1a.salvora.v1.SubmitResponse\"\x03\x90\x02\x02\x12U\n" +
-	"\fSubmitStream\x12\x1f.salvora.v1.SubmitStreamRequest\x1a .salvora.v1.SubmitStreamResponse(\x010\x01\x12S\n" +
+	"\fSubmitStream\x12\x1f.salvora.v1.SubmitStreamRequest\x1a .salvora.v1.SubmitStreamResponse(\x010\x01\x12b\n" +
+	"\x10SubmitMembership\x12#.salvora.v1.SubmitMembershipRequest\x1a$.salvora.v1.SubmitMembershipResponse\"\x03\x90\x02\x02\x12S\n" +
 	"\vAwaitStatus\x12\x1e.salvora.v1.AwaitStatusRequest\x1a\x1f.salvora.v1.AwaitStatusResponse\"\x03\x90\x02\x01\x12P\n" +
 	"\n" +
 	"GetBalance\x12\x1d.salvora.v1.GetBalanceRequest\x1a\x1e.salvora.v1.GetBalanceResponse\"\x03\x90\x02\x01\x12b\n" +
@@ -2261,7 +2356,7 @@ func file_salvora_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_salvora_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_salvora_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_salvora_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_salvora_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                         // 0: salvora.v1.Status
 	(*Payment)(nil),                     // 1: salvora.v1.Payment
@@ -2282,18 +2377,20 @@ var file_salvora_v1_ledger_proto_goTypes = []any{
 	(*ShardStatus)(nil),                 // 16: salvora.v1.ShardStatus
 	(*ValidatorStatus)(nil),             // 17: salvora.v1.ValidatorStatus
 	(*GetNetworkStatusResponse)(nil),    // 18: salvora.v1.GetNetworkStatusResponse
-	(*GetGenesisRequest)(nil),           // 19: salvora.v1.GetGenesisRequest
-	(*GetGenesisResponse)(nil),          // 20: salvora.v1.GetGenesisResponse
-	(*GetEpochTransitionsRequest)(nil),  // 21: salvora.v1.GetEpochTransitionsRequest
-	(*GetEpochTransitionsResponse)(nil), // 22: salvora.v1.GetEpochTransitionsResponse
-	(*GetEpochStateRequest)(nil),        // 23: salvora.v1.GetEpochStateRequest
-	(*GetEpochStateResponse)(nil),       // 24: salvora.v1.GetEpochStateResponse
-	(*GetHeadsRequest)(nil),             // 25: salvora.v1.GetHeadsRequest
-	(*GetHeadsResponse)(nil),            // 26: salvora.v1.GetHeadsResponse
-	(*GetStateChunkRequest)(nil),        // 27: salvora.v1.GetStateChunkRequest
-	(*GetStateChunkResponse)(nil),       // 28: salvora.v1.GetStateChunkResponse
-	(*GetFinalBlocksRequest)(nil),       // 29: salvora.v1.GetFinalBlocksRequest
-	(*GetFinalBlocksResponse)(nil),      // 30: salvora.v1.GetFinalBlocksResponse
+	(*SubmitMembershipRequest)(nil),     // 19: salvora.v1.SubmitMembershipRequest
+	(*SubmitMembershipResponse)(nil),    // 20: salvora.v1.SubmitMembershipResponse
+	(*GetGenesisRequest)(nil),           // 21: salvora.v1.GetGenesisRequest
+	(*GetGenesisResponse)(nil),          // 22: salvora.v1.GetGenesisResponse
+	(*GetEpochTransitionsRequest)(nil),  // 23: salvora.v1.GetEpochTransitionsRequest
+	(*GetEpochTransitionsResponse)(nil), // 24: salvora.v1.GetEpochTransitionsResponse
+	(*GetEpochStateRequest)(nil),        // 25: salvora.v1.GetEpochStateRequest
+	(*GetEpochStateResponse)(nil),       // 26: salvora.v1.GetEpochStateResponse
+	(*GetHeadsRequest)(nil),             // 27: salvora.v1.GetHeadsRequest
+	(*GetHeadsResponse)(nil),            // 28: salvora.v1.GetHeadsResponse
+	(*GetStateChunkRequest)(nil),        // 29: salvora.v1.GetStateChunkRequest
+	(*GetStateChunkResponse)(nil),       // 30: salvora.v1.GetStateChunkResponse
+	(*GetFinalBlocksRequest)(nil),       // 31: salvora.v1.GetFinalBlocksRequest
+	(*GetFinalBlocksResponse)(nil),      // 32: salvora.v1.GetFinalBlocksResponse
 }
 var file_salvora_v1_ledger_proto_depIdxs = []int32{
 	1,  // 0: salvora.v1.Transfer.payments:type_name -> salvora.v1.Payment
@@ -2315,28 +2412,30 @@ var file_salvora_v1_ledger_proto_depIdxs = []int32{
 	3,  // 16: salvora.v1.GetFinalBlocksResponse.head:type_name -> salvora.v1.ShardHead
 	5,  // 17: salvora.v1.LedgerService.Submit:input_type -> salvora.v1.SubmitRequest
 	9,  // 18: salvora.v1.LedgerService.SubmitStream:input_type -> salvora.v1.SubmitStreamRequest
-	7,  // 19: salvora.v1.LedgerService.AwaitStatus:input_type -> salvora.v1.AwaitStatusRequest
-	12, // 20: salvora.v1.LedgerService.GetBalance:input_type -> salvora.v1.GetBalanceRequest
-	14, // 21: salvora.v1.LedgerService.GetNetworkStatus:input_type -> salvora.v1.GetNetworkStatusRequest
-	19, // 22: salvora.v1.LedgerService.GetGenesis:input_type -> salvora.v1.GetGenesisRequest
-	21, // 23: salvora.v1.LedgerService.GetEpochTransitions:input_type -> salvora.v1.GetEpochTransitionsRequest
-	23, // 24: salvora.v1.LedgerService.GetEpochState:input_type -> salvora.v1.GetEpochStateRequest
-	25, // 25: salvora.v1.LedgerService.GetHeads:input_type -> salvora.v1.GetHeadsRequest
-	27, // 26: salvora.v1.LedgerService.GetStateChunk:input_type -> salvora.v1.GetStateChunkRequest
-	29, // 27: salvora.v1.LedgerService.GetFinalBlocks:input_type -> salvora.v1.GetFinalBlocksRequest
-	6,  // 28: salvora.v1.LedgerService.Submit:output_type -> salvora.v1.SubmitResponse
-	11, // 29: salvora.v1.LedgerService.SubmitStream:output_type -> salvora.v1.SubmitStreamResponse
-	8,  // 30: salvora.v1.LedgerService.AwaitStatus:output_type -> salvora.v1.AwaitStatusResponse
-	13, // 31: salvora.v1.LedgerService.GetBalance:output_type -> salvora.v1.GetBalanceResponse
-	18, // 32: salvora.v1.LedgerService.GetNetworkStatus:output_type -> salvora.v1.GetNetworkStatusResponse
-	20, // 33: salvora.v1.LedgerService.GetGenesis:output_type -> salvora.v1.GetGenesisResponse
-	22, // 34: salvora.v1.LedgerService.GetEpochTransitions:output_type -> salvora.v1.GetEpochTransitionsResponse
-	24, // 35: salvora.v1.LedgerService.GetEpochState:output_type -> salvora.v1.GetEpochStateResponse
-	26, // 36: salvora.v1.LedgerService.GetHeads:output_type -> salvora.v1.GetHeadsResponse
-	28, // 37: salvora.v1.LedgerService.GetStateChunk:output_type -> salvora.v1.GetStateChunkResponse
-	30, // 38: salvora.v1.LedgerService.GetFinalBlocks:output_type -> salvora.v1.GetFinalBlocksResponse
-	28, // [28:39] is the sub-list for method output_type
-	17, // [17:28] is the sub-list for method input_type
+	19, // 19: salvora.v1.LedgerService.SubmitMembership:input_type -> salvora.v1.SubmitMembershipRequest
+	7,  // 20: salvora.v1.LedgerService.AwaitStatus:input_type -> salvora.v1.AwaitStatusRequest
+	12, // 21: salvora.v1.LedgerService.GetBalance:input_type -> salvora.v1.GetBalanceRequest
+	14, // 22: salvora.v1.LedgerService.GetNetworkStatus:input_type -> salvora.v1.GetNetworkStatusRequest
+	21, // 23: salvora.v1.LedgerService.GetGenesis:input_type -> salvora.v1.GetGenesisRequest
+	23, // 24: salvora.v1.LedgerService.GetEpochTransitions:input_type -> salvora.v1.GetEpochTransitionsRequest
+	25, // 25: salvora.v1.LedgerService.GetEpochState:input_type -> salvora.v1.GetEpochStateRequest
+	27, // 26: salvora.v1.LedgerService.GetHeads:input_type -> salvora.v1.GetHeadsRequest
+	29, // 27: salvora.v1.LedgerService.GetStateChunk:input_type -> salvora.v1.GetStateChunkRequest
+	31, // 28: salvora.v1.LedgerService.GetFinalBlocks:input_type -> salvora.v1.GetFinalBlocksRequest
+	6,  // 29: salvora.v1.LedgerService.Submit:output_type -> salvora.v1.SubmitResponse
+	11, // 30: salvora.v1.LedgerService.SubmitStream:output_type -> salvora.v1.SubmitStreamResponse
+	20, // 31: salvora.v1.LedgerService.SubmitMembership:output_type -> salvora.v1.SubmitMembershipResponse
+	8,  // 32: salvora.v1.LedgerService.AwaitStatus:output_type -> salvora.v1.AwaitStatusResponse
+	13, // 33: salvora.v1.LedgerService.GetBalance:output_type -> salvora.v1.GetBalanceResponse
+	18, // 34: salvora.v1.LedgerService.GetNetworkStatus:output_type -> salvora.v1.GetNetworkStatusResponse
+	22, // 35: salvora.v1.LedgerService.GetGenesis:output_type -> salvora.v1.GetGenesisResponse
+	24, // 36: salvora.v1.LedgerService.GetEpochTransitions:output_type -> salvora.v1.GetEpochTransitionsResponse
+	26, // 37: salvora.v1.LedgerService.GetEpochState:output_type -> salvora.v1.GetEpochStateResponse
+	28, // 38: salvora.v1.LedgerService.GetHeads:output_type -> salvora.v1.GetHeadsResponse
+	30, // 39: salvora.v1.LedgerService.GetStateChunk:output_type -> salvora.v1.GetStateChunkResponse
+	32, // 40: salvora.v1.LedgerService.GetFinalBlocks:output_type -> salvora.v1.GetFinalBlocksResponse
+	29, // [29:41] is the sub-list for method output_type
+	17, // [17:29] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
 	17, // [17:17] is the sub-list for extension extendee
 	0,  // [0:17] is the sub-list for field type_name
@@ -2361,7 +2460,7 @@ func file_salvora_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_salvora_v1_ledger_proto_rawDesc), len(file_salvora_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

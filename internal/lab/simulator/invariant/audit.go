@@ -17,12 +17,12 @@ func (l *Ledger) auditNewHeights() error {
 	return nil
 }
 
-// sumFunds adds up the balances, fees and unapplied credits in the validators' states, not the model's.
+// sumFunds adds up the balances, the treasury and unapplied credits in the validators' states, not the model's.
 func (l *Ledger) sumFunds(rootHeight protocol.RootHeight) (sum protocol.Amount) {
 	records := l.chain.states[rootHeight].Shards
+	sum = l.chain.states[rootHeight].SumTreasury()
 	for source, record := range records {
 		state := l.shards[source].states[record.Head.Height]
-		sum += record.Head.Fees
 		for _, address := range l.accounts {
 			balance, _ := state.GetBalance(address)
 			sum += balance

@@ -48,7 +48,7 @@ type outcome struct {
 // NewLedger returns the model of a development network with the given accounts and genesis states.
 func NewLedger(chain *RootChain, genesis *protocol.Genesis, accounts []protocol.Address, states []*ledger.State) *Ledger {
 	l := &Ledger{
-		chain: chain, genesis: genesis, accounts: accounts,
+		chain: chain, genesis: genesis,
 		signatures: map[protocol.Hash][64]byte{}, outcomes: map[protocol.TransferKey]*outcome{},
 	}
 	for _, state := range states {
@@ -59,6 +59,10 @@ func NewLedger(chain *RootChain, genesis *protocol.Genesis, accounts []protocol.
 	}
 	for _, address := range accounts {
 		l.shards[l.getOwner(address)].balances[0][address] = protocol.DevelopmentBalance
+	}
+	l.accounts = slices.Clone(accounts)
+	for _, validator := range genesis.Validators {
+		l.accounts = append(l.accounts, validator.Identity)
 	}
 	return l
 }
@@ -129,6 +133,9 @@ func (l *Ledger) executeBlock(execution *ledger.Execution) error {
 	model.balances = append(model.balances, maps.Clone(model.balances[header.Height-1]))
 	if err := l.applyCredits(header); err != nil {
 		return err
+	}
+	for _, payout := range body.Payouts { // The audit of each root height detects an unfunded one.
+		model.balances[header.Height][payout.Payee] += payout.Amount
 	}
 	outbound := make([][]*outcome, len(l.shards))
 	for index, transfer := range body.Transfers {

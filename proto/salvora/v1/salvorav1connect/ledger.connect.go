@@ -38,6 +38,9 @@ const (
 	// LedgerServiceSubmitStreamProcedure is the fully-qualified name of the LedgerService's
 	// SubmitStream RPC.
 	LedgerServiceSubmitStreamProcedure = "/salvora.v1.LedgerService/SubmitStream"
+	// LedgerServiceSubmitMembershipProcedure is the fully-qualified name of the LedgerService's
+	// SubmitMembership RPC.
+	LedgerServiceSubmitMembershipProcedure = "/salvora.v1.LedgerService/SubmitMembership"
 	// LedgerServiceAwaitStatusProcedure is the fully-qualified name of the LedgerService's AwaitStatus
 	// RPC.
 	LedgerServiceAwaitStatusProcedure = "/salvora.v1.LedgerService/AwaitStatus"
@@ -72,6 +75,9 @@ type LedgerServiceClient interface {
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// SubmitStream takes batches of transfers and returns batches of status events. It needs HTTP/2.
 	SubmitStream(context.Context) (*connect.BidiStreamForClientSimple[v1.SubmitStreamRequest, v1.SubmitStreamResponse], error)
+	// SubmitMembership asks the node to carry a validator's join, address change or exit to the root
+	// chain. It fails with failed_precondition if a join lacks only its deposit.
+	SubmitMembership(context.Context, *v1.SubmitMembershipRequest) (*v1.SubmitMembershipResponse, error)
 	// AwaitStatus reports the status of a transfer without submitting it.
 	AwaitStatus(context.Context, *v1.AwaitStatusRequest) (*v1.AwaitStatusResponse, error)
 	// GetBalance reads a balance from final state.
@@ -114,6 +120,13 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceSubmitStreamProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("SubmitStream")),
+			connect.WithClientOptions(opts...),
+		),
+		submitMembership: connect.NewClient[v1.SubmitMembershipRequest, v1.SubmitMembershipResponse](
+			httpClient,
+			baseURL+LedgerServiceSubmitMembershipProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("SubmitMembership")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
 		awaitStatus: connect.NewClient[v1.AwaitStatusRequest, v1.AwaitStatusResponse](
@@ -186,6 +199,7 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 type ledgerServiceClient struct {
 	submit              *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
 	submitStream        *connect.Client[v1.SubmitStreamRequest, v1.SubmitStreamResponse]
+	submitMembership    *connect.Client[v1.SubmitMembershipRequest, v1.SubmitMembershipResponse]
 	awaitStatus         *connect.Client[v1.AwaitStatusRequest, v1.AwaitStatusResponse]
 	getBalance          *connect.Client[v1.GetBalanceRequest, v1.GetBalanceResponse]
 	getNetworkStatus    *connect.Client[v1.GetNetworkStatusRequest, v1.GetNetworkStatusResponse]
@@ -209,6 +223,15 @@ func (c *ledgerServiceClient) Submit(ctx context.Context, req *v1.SubmitRequest)
 // SubmitStream calls salvora.v1.LedgerService.SubmitStream.
 func (c *ledgerServiceClient) SubmitStream(ctx context.Context) (*connect.BidiStreamForClientSimple[v1.SubmitStreamRequest, v1.SubmitStreamResponse], error) {
 	return c.submitStream.CallBidiStreamSimple(ctx)
+}
+
+// SubmitMembership calls salvora.v1.LedgerService.SubmitMembership.
+func (c *ledgerServiceClient) SubmitMembership(ctx context.Context, req *v1.SubmitMembershipRequest) (*v1.SubmitMembershipResponse, error) {
+	response, err := c.submitMembership.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // AwaitStatus calls salvora.v1.LedgerService.AwaitStatus.
@@ -298,6 +321,9 @@ type LedgerServiceHandler interface {
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// SubmitStream takes batches of transfers and returns batches of status events. It needs HTTP/2.
 	SubmitStream(context.Context, *connect.BidiStream[v1.SubmitStreamRequest, v1.SubmitStreamResponse]) error
+	// SubmitMembership asks the node to carry a validator's join, address change or exit to the root
+	// chain. It fails with failed_precondition if a join lacks only its deposit.
+	SubmitMembership(context.Context, *v1.SubmitMembershipRequest) (*v1.SubmitMembershipResponse, error)
 	// AwaitStatus reports the status of a transfer without submitting it.
 	AwaitStatus(context.Context, *v1.AwaitStatusRequest) (*v1.AwaitStatusResponse, error)
 	// GetBalance reads a balance from final state.
@@ -336,6 +362,13 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceSubmitStreamProcedure,
 		svc.SubmitStream,
 		connect.WithSchema(ledgerServiceMethods.ByName("SubmitStream")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceSubmitMembershipHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceSubmitMembershipProcedure,
+		svc.SubmitMembership,
+		connect.WithSchema(ledgerServiceMethods.ByName("SubmitMembership")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceAwaitStatusHandler := connect.NewUnaryHandlerSimple(
@@ -407,6 +440,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceSubmitHandler.ServeHTTP(w, r)
 		case LedgerServiceSubmitStreamProcedure:
 			ledgerServiceSubmitStreamHandler.ServeHTTP(w, r)
+		case LedgerServiceSubmitMembershipProcedure:
+			ledgerServiceSubmitMembershipHandler.ServeHTTP(w, r)
 		case LedgerServiceAwaitStatusProcedure:
 			ledgerServiceAwaitStatusHandler.ServeHTTP(w, r)
 		case LedgerServiceGetBalanceProcedure:
@@ -440,6 +475,10 @@ func (UnimplementedLedgerServiceHandler) Submit(context.Context, *v1.SubmitReque
 
 func (UnimplementedLedgerServiceHandler) SubmitStream(context.Context, *connect.BidiStream[v1.SubmitStreamRequest, v1.SubmitStreamResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("salvora.v1.LedgerService.SubmitStream is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) SubmitMembership(context.Context, *v1.SubmitMembershipRequest) (*v1.SubmitMembershipResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("salvora.v1.LedgerService.SubmitMembership is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) AwaitStatus(context.Context, *v1.AwaitStatusRequest) (*v1.AwaitStatusResponse, error) {

@@ -1,0 +1,86 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/rootchain"
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/protocol"
+)
+
+// AwaitEpochState polls pollsPerEpoch times in an epoch, and at least once in maxEpochPollInterval.
+const (
+	pollsPerEpoch        = 8
+	maxEpochPollInterval = 2 * time.Second
+)
+
+// ErrNoDeposit is one node's unproved claim that a join lacks only its bond.
+var ErrNoDeposit = rootchain.ErrNoDeposit
+
+// SubmitMembershipRequest asks the next entry node to carry request to the root chain. A nil error
+// proves nothing: repeat the call until the state of an epoch shows the request.
+func (c *Client) SubmitMembershipRequest(ctx context.Context, request *protocol.MembershipRequest) error {
+	var refusal error
+	message := &salvorav1.SubmitMembershipRequest{Request: codec.Encode(request)}
+	c.directory.advanceEntry()
+	err := c.directory.runRead(ctx, c.directory.newEntryRead(func(ctx context.Context, node *endpoint) error {
+		_, err := node.getService().SubmitMembership(ctx, message)
+		if connect.CodeOf(err) == connect.CodeFailedPrecondition {
+			refusal, err = ErrNoDeposit, nil
+		}
+		return err
+	}))
+	if err != nil {
+		return fmt.Errorf("submit the membership request of %s: %w", request.Info.Identity, err)
+	}
+	return refusal
+}
+
+// AwaitEpochState calls isExpected with the verified state of the current epoch, and then with that
+// of each later one, until it returns true or an error.
+func (c *Client) AwaitEpochState(ctx context.Context, isExpected func(*EpochState) (bool, error)) (*EpochState, error) {
+	interval := min(c.genesis.Parameters.EpochDuration/pollsPerEpoch, maxEpochPollInterval)
+	var minEpoch protocol.Epoch
+	for {
+		state, err := c.fetchNewEpochState(ctx, minEpoch)
+		switch {
+		case errors.Is(err, ErrClosed):
+			return nil, err
+		case state != nil:
+			if isDone, err := isExpected(state); isDone || err != nil {
+				return state, err
+			}
+			minEpoch = state.Epoch + 1
+		}
+		if !waitForDelay(ctx, interval) {
+			return nil, fmt.Errorf("wait for epoch %d or a later one: %w", minEpoch, cmp.Or(err, context.Cause(ctx)))
+		}
+	}
+}
+
+// fetchNewEpochState returns nil if the next entry node names an epoch below minEpoch. That claim is
+// unproved, so the time spent on it is limited.
+func (c *Client) fetchNewEpochState(ctx context.Context, minEpoch protocol.Epoch) (*EpochState, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*transitionTimeout)
+	defer cancel()
+	c.directory.advanceEntry()
+	status, err := c.GetNetworkStatus(ctx, false)
+	if err != nil || protocol.Epoch(status.GetEpoch()) < minEpoch {
+		return nil, err
+	}
+	return c.GetEpochState(ctx, protocol.Epoch(status.GetEpoch()))
+}
+
+// advanceEntry moves to the next entry node, so that one which lies cannot answer every poll.
+func (d *directory) advanceEntry() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.entries.cursor++
+}
