@@ -40,6 +40,10 @@ func (h *historyWriter) encodeRecords(output io.Writer) (err error) {
 		if err == nil {
 			err = encoder.Encode(record)
 		}
+		// A checker that follows the file must learn the audited heights before their blocks are pruned.
+		if err == nil && record.Type == RecordAudit {
+			err = buffer.Flush()
+		}
 	}
 	if err = cmp.Or(err, buffer.Flush()); err != nil {
 		return fmt.Errorf("write the history: %w", err)
