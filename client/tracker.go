@@ -51,6 +51,7 @@ type tracker struct {
 	stopped    chan struct{}
 
 	streams     map[*endpoint]*stream
+	resends     resendBudget
 	submissions []*submission
 	uncommitted map[protocol.Hash][]*submission // By body hash.
 	unsettled   [][]*submission                 // By the destination that they wait for.
@@ -62,7 +63,7 @@ func startTracker(ctx context.Context, c *Client, maxPending int) *tracker {
 	t := &tracker{
 		ctx: ctx, client: c, maxPending: maxPending, slots: semaphore.NewWeighted(int64(maxPending)),
 		inbox: newMailbox(maxPending), messages: make(chan *streamMessage, maxQueuedMessages), stopped: make(chan struct{}),
-		streams: make(map[*endpoint]*stream), uncommitted: make(map[protocol.Hash][]*submission),
+		streams: make(map[*endpoint]*stream), resends: make(resendBudget), uncommitted: make(map[protocol.Hash][]*submission),
 		unsettled: make([][]*submission, c.shardCount), heads: make([]*protocol.ShardHeader, c.shardCount),
 	}
 	go t.run()
@@ -108,6 +109,9 @@ func (t *tracker) run() {
 }
 
 func (t *tracker) scanSubmissions(now time.Time) {
+	for group := range t.resends {
+		t.resends.refundResends(group, resendsPerScan)
+	}
 	t.submissions = slices.DeleteFunc(t.submissions, func(s *submission) bool {
 		t.checkSubmission(s, now)
 		return s.receipt.Done
@@ -135,6 +139,9 @@ func (t *tracker) checkSubmission(s *submission, now time.Time) {
 	// Repeated timeouts and late settlement point to a slow committee, not to one slow node.
 	if s.isInFlight && s.attemptCount == 1 && s.receipt.Status != StatusCommitted {
 		nodes.penalize(s.node, conditionSlow, now)
+	}
+	if s.isInFlight = false; s.attemptCount > 0 && !t.resends.reserveResend(s.getResendGroup()) {
+		return
 	}
 	s.node = nodes.selectNode(s.receipt.Shard, s.attemptCount, s.node, now)
 	s.isInFlight, s.dueTime = true, now.Add(nodes.answerTimeout<<min(s.attemptCount, 1))
@@ -176,6 +183,7 @@ func (t *tracker) applyProof(s *submission, proof *receipt.TransferProof, final 
 	if err != nil {
 		return err
 	}
+	t.resends.refundResends(s.getResendGroup(), 1)
 	t.removeUncommitted(s)
 	t.client.session.AddTokens(result.Tokens)
 	if result.Status == StatusExpired && s.receipt.Reason != "" {

@@ -1,0 +1,43 @@
+package client
+
+import "github.com/salvora/salvora/protocol"
+
+const (
+	// maxResendBurst is the number of resends that one group may make at once.
+	maxResendBurst = 4096
+	// resendsPerScan is the number of resends that a group gains in each scanInterval without any progress.
+	resendsPerScan = 32
+)
+
+// resendGroup separates the budgets, so that neither a stalled shard nor the transfers that are busy or
+// unsettled because of it delay the resending of others.
+type resendGroup struct {
+	shard  protocol.ShardID
+	status Status
+}
+
+// resendBudget limits resends to a low fixed rate plus the rate of proven progress. Otherwise the resends
+// of a backlog grow with it, and overload the nodes that should drain it. It holds each group's resends
+// that are not yet refunded.
+type resendBudget map[resendGroup]int
+
+func (s *submission) getResendGroup() resendGroup {
+	return resendGroup{s.receipt.Shard, s.receipt.Status}
+}
+
+// reserveResend reports whether group may resend one transfer now.
+func (b resendBudget) reserveResend(group resendGroup) bool {
+	if b[group] == maxResendBurst {
+		return false
+	}
+	b[group]++
+	return true
+}
+
+func (b resendBudget) refundResends(group resendGroup, count int) {
+	if b[group] > count {
+		b[group] -= count
+	} else {
+		delete(b, group)
+	}
+}
