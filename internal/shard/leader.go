@@ -16,9 +16,9 @@ import (
 const (
 	// maxUncertifiedBlocks keeps a leader from running far ahead of its quorum.
 	maxUncertifiedBlocks = 3
-	// A term's first block has at most initialBlockPayments. The limit then follows the time to
-	// certification, down to minBlockPayments, which fits the largest batch.
-	initialBlockPayments = protocol.MaxBlockPayments / 2
+	// A term's first block has at most initialBlockPayments, or twice the transfers of the final head. The
+	// limit then follows the time to certification, down to minBlockPayments, which fits the largest batch.
+	initialBlockPayments = protocol.MaxBlockPayments / 8
 	minBlockPayments     = protocol.MaxPayees
 	// ticksPerBlock is the number of times in a BlockInterval that a leader checks its deadlines.
 	ticksPerBlock = 4
@@ -66,7 +66,8 @@ func startLeader(pipeline *pipeline, certifier *certifier, term *rootchain.Term)
 	}
 	l.admission = newAdmissionQueue(env, l.pool, l.getNewestState)
 	// Terms may have failed because their first block was too large for the quorum.
-	l.blockPayments = max(initialBlockPayments>>l.getRecord().FailedTerms, minBlockPayments)
+	record := l.getRecord()
+	l.setBlockPayments(max(initialBlockPayments, 2*int(record.Head.TransferCount)) >> record.FailedTerms)
 	l.stopTimer = host.Repeat(env.Loop, env.parameters.BlockInterval/ticksPerBlock, func() {
 		l.retryProposals()
 		l.proposeIfDue()
@@ -215,15 +216,27 @@ func (l *leader) publishCertificate(own *ownBlock, certificate *protocol.Certifi
 	for destination, start := range own.parent.Sent {
 		pushCredits(l.environment, own.state, protocol.ShardID(destination), start, listLeaders(l.root.Shards[destination])...)
 	}
-	l.adjustBlockSize(l.Loop.Elapsed() - own.tally.proposed)
+	l.adjustBlockSize(own, l.Loop.Elapsed()-own.tally.proposed)
 }
 
-// adjustBlockSize keeps the time to certification well below LeaderTimeout.
-func (l *leader) adjustBlockSize(latency time.Duration) {
+// adjustBlockSize keeps the time to certification well below LeaderTimeout. The limit grows only to twice a
+// certified block, because a small block says nothing about the size that the quorum can handle.
+func (l *leader) adjustBlockSize(own *ownBlock, latency time.Duration) {
 	switch {
 	case latency > l.parameters.LeaderTimeout/2:
-		l.blockPayments = max(l.blockPayments/2, minBlockPayments)
+		l.setBlockPayments(l.blockPayments / 2)
 	case latency < l.parameters.LeaderTimeout*3/8:
-		l.blockPayments = min(l.blockPayments*2, protocol.MaxBlockPayments)
+		l.setBlockPayments(max(l.blockPayments, 2*own.countPayments()))
 	}
+}
+
+func (l *leader) setBlockPayments(count int) {
+	l.blockPayments = min(max(count, minBlockPayments), protocol.MaxBlockPayments)
+}
+
+func (b *ownBlock) countPayments() (count int) {
+	for _, transfer := range b.proposal.Block.Body.Transfers {
+		count += len(transfer.Payments)
+	}
+	return count
 }

@@ -55,7 +55,7 @@ func (r *replica) observeRoot() {
 	}
 	r.updateLeaders()
 	r.checkCensorship()
-	r.watchdog.checkProgress(r.environment, r.getRecord(), r.mustResign() || r.censorship != nil && r.censorship.isCensoring)
+	r.watchdog.checkProgress(r.environment, r.getRecord(), r.hasRecentState(), r.mustResign() || r.censorship != nil && r.censorship.isCensoring)
 	r.reportReadiness()
 	r.scheduleWork()
 }
@@ -136,12 +136,16 @@ func (r *replica) mustResign() bool {
 	return term.Leader == r.self && (l == nil || l.isOrphaned())
 }
 
+// hasRecentState reports whether the final state is within MaxPipelineDepth of the root's head.
+func (r *replica) hasRecentState() bool {
+	final := r.pipeline.chain.GetFinalState()
+	return final != nil && final.Header().Height+protocol.MaxPipelineDepth >= r.getRecord().Head.Height
+}
+
 // reportReadiness tells the root once that this mover holds the state of its next shard.
 func (r *replica) reportReadiness() {
-	next, final, record := r.root.NextAssignment, r.pipeline.chain.GetFinalState(), r.getRecord()
-	if next == nil || next.Epoch == r.readyEpoch || final == nil ||
-		final.Header().Height+protocol.MaxPipelineDepth < record.Head.Height ||
-		hasSeat(r.root.Assignment.Shards[r.shard], r.self) {
+	next := r.root.NextAssignment
+	if next == nil || next.Epoch == r.readyEpoch || !r.hasRecentState() || hasSeat(r.root.Assignment.Shards[r.shard], r.self) {
 		return
 	}
 	r.readyEpoch = next.Epoch

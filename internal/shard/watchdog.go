@@ -21,21 +21,27 @@ const (
 //
 // Each root block adds its duration to a lag, and each useful shard block subtracts a little more than
 // the idle interval. So a root stall blames no leader, and proposing just under the timeout does not
-// keep a term.
+// keep a term. A member that is catching up adds no lag: after a restart or a partition of many members,
+// the leader is catching up too, and another one would be no faster.
 type watchdog struct {
 	term     protocol.TermNumber
 	head     *protocol.ShardHeader
 	observed protocol.Timestamp
+	started  time.Duration
 	lag      time.Duration
 	hasVoted bool
 }
 
-func (w *watchdog) checkProgress(env *environment, record *rootchain.ShardRecord, mustEndTerm bool) {
+func (w *watchdog) checkProgress(env *environment, record *rootchain.ShardRecord, isCurrent, mustEndTerm bool) {
 	parameters, term, shard := env.parameters, &record.Term, record.Head.Shard
 	if w.term != term.Number {
-		*w = watchdog{term: term.Number, head: record.Head, observed: env.root.Timestamp}
+		*w = watchdog{term: term.Number, head: record.Head, observed: env.root.Timestamp, started: env.Loop.Elapsed()}
 	}
-	w.lag += min(env.root.Timestamp.Sub(w.observed), parameters.RootInterval*3/2)
+	if isCurrent {
+		// The second bound applies while old root blocks are replayed.
+		w.lag += min(env.root.Timestamp.Sub(w.observed), parameters.RootInterval*3/2)
+		w.lag = min(w.lag, env.Loop.Elapsed()-w.started+parameters.RootInterval)
+	}
 	if record.Head.Height > w.head.Height && isUsefulProgress(env, w.head, record.Head) {
 		w.lag = max(w.lag-parameters.IdleBlockInterval-2*parameters.RootInterval, 0)
 	}

@@ -1,0 +1,33 @@
+package shard_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/host/hosttest"
+	"github.com/salvora/salvora/internal/mempool"
+	"github.com/salvora/salvora/internal/shard"
+)
+
+func TestBlockSizeGrowsOnlyAfterLargeBlocks(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	var firstSize, maxSize uint32
+	filterMessages(n, func(_ hosttest.Packet, proposal *shard.Proposal) bool {
+		if maxSize = max(maxSize, proposal.Block.Header.TransferCount); firstSize == 0 {
+			firstSize = maxSize
+		}
+		return false
+	})
+	for range 4 {
+		var backlog mempool.Forward
+		for range mempool.MaxForwardTransfers {
+			backlog.Transfers = append(backlog.Transfers, n.newTransfer())
+		}
+		n.sendMessage(n.getFollower(), n.getTerm().Leader, &backlog)
+	}
+	n.world.RunFor(2 * time.Second)
+	require.LessOrEqual(t, firstSize, uint32(1024))
+	require.Greater(t, maxSize, uint32(1024))
+}
