@@ -76,7 +76,8 @@ func (v *voter) reportOmittedVotes(record *rootchain.ShardRecord) {
 		}
 		vote.isReported = true
 		if seat, _ := sample.Committee.FindSeat(v.self); !sample.Voted.Has(seat) {
-			votes, _ := v.Signer.SignAlone(sample.Committee, v.network.ShardVoteMessage(sample.Block))
+			votes := protocol.Certificate{Signers: protocol.NewBitmap(sample.Committee.Size()), Signature: vote.Signature}
+			votes.Signers.Set(seat)
 			v.SubmitToRoot(&protocol.RootBody{Reports: []*protocol.VoteReport{{Block: sample.Block, Votes: votes}}})
 		}
 	}
