@@ -43,3 +43,19 @@ the root state.
   use. Exits instead wait at 75% of the genesis seats. That is a round figure, and it does not preserve the 1e-9 bound.
 - **Two signatures.** A proof of possession does not name an identity. A sponsor could have copied a joiner's voting
   key into its own join and blocked it, so the voting key signs the request too.
+
+## Results
+
+Measured in one run of `go test ./cmd/salvora -run TestS13 -v` on a shared 32-core machine: 8 validators in 2
+committees, 1.5 s epochs, 100 transfers/s, a bond of 500,000 and a fee of 3. The joiner had an empty disk and no listener.
+
+| Event | Epoch |
+|---|---|
+| Registered; seated | 1; 2 |
+| Trust 10,000, from 53 votes on 53 samples | 10 |
+| Seat ended | 14 |
+| Bond returned, with 556 units of rewards paid before | 27 |
+
+An earlier run failed because the checker could not download the first blocks. The first guess, a slow node, did not
+reproduce in 12 cluster starts. The benchmark kept its first audit record in a 256 KiB buffer, which at this rate
+takes about as long to fill as validators keep blocks. It now flushes audit records.

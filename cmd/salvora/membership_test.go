@@ -19,6 +19,7 @@ import (
 	"github.com/salvora/salvora/internal/audit"
 	"github.com/salvora/salvora/internal/cli/clitest"
 	"github.com/salvora/salvora/internal/cluster"
+	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/lab/blockrecord"
 	"github.com/salvora/salvora/internal/lab/checker"
 	"github.com/salvora/salvora/internal/node"
@@ -89,6 +90,9 @@ func TestS13OutboundOnlyValidatorJoinsEarnsAndExitsUnderLoad(t *testing.T) {
 		"validator", "init", "--out", filepath.Join(directory, "joiner"), "--genesis", filepath.Join(n.Directory, "genesis.json"))
 	clitest.RequireFailure(t, "holds 0, expected at least the bond of 500000", "validator", "join", "--config", created.Config)
 	clitest.RequireFailure(t, "no validator has identity", "validator", "exit", "--config", created.Config)
+	for _, request := range [][]byte{{1, 2, 3}, codec.Encode(&protocol.MembershipRequest{Info: n.Genesis.Validators[0], IsExit: true})} {
+		require.Equal(t, "invalid_argument", postJSON(t, n.Validators[0].APIURL, "SubmitMembership", map[string]any{"request": request})["code"])
+	}
 	payerPath, historyPath := filepath.Join(directory, "payer.json"), filepath.Join(directory, "history.jsonl")
 	clitest.RunCommand(t, "key", "development", "--index", "0", "--out", payerPath)
 	clitest.RunCommand(t, "pay", "--dir", n.Directory, "--key", payerPath, "--to", created.Identity, "--amount", (testBond + testFee).String())

@@ -21,6 +21,7 @@ type reputationResult struct {
 	Address      protocol.Address     `json:"address"`
 	Epoch        protocol.Epoch       `json:"epoch"`
 	Committee    protocol.ShardID     `json:"committee"`
+	HasSeat      bool                 `json:"has_seat"` // Without one, Committee means nothing.
 	Cohort       int                  `json:"cohort"`
 	IsRootMember bool                 `json:"root_member"`
 	IsBanned     bool                 `json:"banned"`
@@ -67,7 +68,7 @@ func describeReputation(state *client.EpochState, id protocol.ValidatorID) *repu
 		IsBanned: validator.Penalty.IsBanned, PenaltyEndEpoch: validator.Penalty.EndEpoch,
 		Score: validator.Score, StratumScore: validator.StratumScore, Evidence: state.Evidence.GetEvidence(id),
 	}
-	result.Committee, _ = state.Assignment.FindShard(id)
+	result.Committee, result.HasSeat = state.Assignment.FindShard(id)
 	_, result.IsRootMember = state.Assignment.Root.FindSeat(id)
 	slices.SortStableFunc(result.Evidence.Measurements, func(a, b reputation.Measurement) int { return cmp.Compare(a.Rate, b.Rate) })
 	return result
@@ -77,11 +78,11 @@ func describeReputation(state *client.EpochState, id protocol.ValidatorID) *repu
 func (r *reputationResult) WriteText(output io.Writer) error {
 	table, evidence := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0), &r.Evidence
 	fmt.Fprintf(table, "Validator\t%d (%s)\n", r.Validator, r.Address)
-	fmt.Fprintf(table, "Epoch\t%d: committee %d, cohort %d, root member: %t\n", r.Epoch, r.Committee, r.Cohort, r.IsRootMember)
+	fmt.Fprintf(table, "Epoch\t%d: committee %s, cohort %d, root member: %t\n", r.Epoch, formatCommittee(uint32(r.Committee), r.HasSeat), r.Cohort, r.IsRootMember)
 	fmt.Fprintf(table, "Trust\t%d of %d (tier %d): %s\n", r.Trust, reputation.MaxTrust, r.Trust.GetTier(), r.explainTrust())
 	fmt.Fprintf(table, "  votes\t%d on %d sample blocks\n", evidence.Votes, evidence.Samples)
 	fmt.Fprintf(table, "  terms\t%d led, %d failed; a failure counts as %d missed votes\n", evidence.LedTerms, evidence.FailedTerms, reputation.FailedTermWeight)
-	fmt.Fprintf(table, "  registered\tfor %d of the window's %d epochs\n", evidence.RegisteredEpochs, evidence.WindowEpochs)
+	fmt.Fprintf(table, "  seated\tfor %d of the window's %d epochs\n", evidence.RegisteredEpochs, evidence.WindowEpochs)
 	source := "the network's median, because too few leaders have measured it"
 	if _, isMeasured := evidence.ComputeCapacity(); isMeasured {
 		source = fmt.Sprintf("the median of %d leaders' measurements", len(evidence.Measurements))

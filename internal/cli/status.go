@@ -57,7 +57,15 @@ func (r statusResult) WriteText(writer io.Writer) error {
 		fmt.Fprintln(table, "\nVALIDATOR\tCOMMITTEE\tTRUST\tCAPACITY")
 	}
 	for _, validator := range r.GetValidators() {
-		fmt.Fprintf(table, "%d\t%d\t%d\t%d\n", validator.GetId(), validator.GetCommittee(), validator.GetTrust(), validator.GetCapacity())
+		committee := formatCommittee(validator.GetCommittee(), !validator.GetUnseated())
+		fmt.Fprintf(table, "%d\t%s\t%d\t%d\n", validator.GetId(), committee, validator.GetTrust(), validator.GetCapacity())
 	}
 	return table.Flush()
+}
+
+func formatCommittee(committee uint32, hasSeat bool) string {
+	if !hasSeat {
+		return "none"
+	}
+	return fmt.Sprint(committee)
 }

@@ -15,6 +15,9 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+// maxClaimAttempts bounds the nodes that are tried after a deposit, since some may not have seen it yet.
+const maxClaimAttempts = 4
+
 // Operator acts for the validator of one configuration file. The caller must Close it.
 type Operator struct {
 	config   *node.Config
@@ -102,7 +105,9 @@ func (o *Operator) submitRequest(ctx context.Context, state *rootchain.State, re
 		if err := o.payBond(ctx, &state.Parameters); err != nil {
 			return err
 		}
-		err = o.client.SubmitMembershipRequest(ctx, request)
+		for attempt := 0; attempt < maxClaimAttempts && errors.Is(err, client.ErrNoDeposit); attempt++ {
+			err = o.client.SubmitMembershipRequest(ctx, request)
+		}
 	}
 	if err != nil && !errors.Is(err, client.ErrNoDeposit) {
 		return err

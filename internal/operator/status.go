@@ -63,6 +63,8 @@ func (s *Status) WriteText(writer io.Writer) error {
 	switch {
 	case s.IsBanned:
 		fmt.Fprintln(buffer, "It is banned, and its bond is forfeited")
+	case s.UnlockEpoch > s.Epoch && s.Epoch > s.SeatEpoch:
+		fmt.Fprintf(buffer, "The bond returns to its account in epoch %d\n", s.UnlockEpoch)
 	case s.UnlockEpoch > s.Epoch:
 		fmt.Fprintf(buffer, "Keep it running through epoch %d; the bond returns to its account in epoch %d\n", s.SeatEpoch, s.UnlockEpoch)
 	case s.IsExitRequested && s.UnlockEpoch == 0:
