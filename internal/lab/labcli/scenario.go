@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,6 +15,7 @@ import (
 func newScenarioCommand() *cobra.Command {
 	var directory string
 	var isJSON bool
+	var placement scenario.Placement
 	command := &cobra.Command{
 		Use:     "scenario FILE",
 		Short:   "Run a TOML fault scenario on real processes under load, and check the guarantees",
@@ -24,25 +26,35 @@ func newScenarioCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if placement.IsValidatorHost() {
+				if directory == "" {
+					return errors.New("--dir is required on a machine that runs validators")
+				}
+				return scenario.StartPart(command.Context(), definition, placement, directory, command.ErrOrStderr())
+			}
 			if directory != "" {
-				return runScenario(command, definition, directory, isJSON)
+				return runScenario(command, definition, placement, directory, isJSON)
 			}
 			if directory, err = os.MkdirTemp("", "salvora-scenario-"); err != nil {
 				return err
 			}
-			if err = runScenario(command, definition, directory, isJSON); err != nil && command.Context().Err() == nil {
+			if err = runScenario(command, definition, placement, directory, isJSON); err != nil && command.Context().Err() == nil {
 				return fmt.Errorf("%w; logs and data are kept in %s", err, directory)
 			}
 			return errors.Join(err, os.RemoveAll(directory))
 		},
 	}
 	command.Flags().StringVar(&directory, "dir", "", "`directory` in which to keep the cluster and the history (default: a temporary one, kept only after a failure)")
+	command.Flags().StringSliceVar(&placement.Hosts, "hosts", nil, "`names` of the machines that share the validators (default: loopback only)")
+	command.Flags().IntVar(&placement.HostIndex, "host-index", 0, "start the validators of this index in --hosts and exit; -1 runs the load")
+	command.Flags().TimeVar(&placement.GenesisTime, "genesis-time", time.Time{}, []string{time.RFC3339}, "RFC 3339 `time`, equal on all of --hosts")
+	command.MarkFlagsRequiredTogether("hosts", "host-index", "genesis-time")
 	cli.AddJSONFlag(command, &isJSON)
 	return command
 }
 
-func runScenario(command *cobra.Command, definition *scenario.Scenario, directory string, isJSON bool) error {
-	report, err := scenario.Run(command.Context(), definition, directory, command.ErrOrStderr())
+func runScenario(command *cobra.Command, definition *scenario.Scenario, placement scenario.Placement, directory string, isJSON bool) error {
+	report, err := scenario.Run(command.Context(), definition, placement, directory, command.ErrOrStderr())
 	if err == nil {
 		err = cli.PrintResult(command, report, isJSON)
 	}

@@ -39,7 +39,11 @@ func (i *injector) getPartitionPath() string {
 func (i *injector) listRunning() []int {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	return subtractIndices(i.cluster.ListLocal(), slices.Concat(i.killed, i.paused))
+	indices := make([]int, len(i.cluster.Validators))
+	for index := range indices {
+		indices[index] = index
+	}
+	return subtractIndices(indices, slices.Concat(i.killed, i.paused))
 }
 
 // getDefaultTargets returns the targets of an action that has no selector.

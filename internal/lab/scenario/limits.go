@@ -17,6 +17,8 @@ import (
 // Limits are the requirements of a scenario beyond the ledger's guarantees. A zero field sets none.
 type Limits struct {
 	ResumeTime             Duration       `toml:"resume_time"`
+	MaxWindowP99           Duration       `toml:"max_window_p99"`
+	MaxSlowTime            Duration       `toml:"max_slow_time"`
 	MinReshuffles          int            `toml:"min_reshuffles"`
 	MaxExpired             *int           `toml:"max_expired"`
 	MinPenalized           int            `toml:"min_penalized"`
@@ -81,6 +83,7 @@ func (l *Limits) checkReport(report *Report, schedule bench.Schedule) {
 			report.addViolation("limits.resume_time is %v, but after faults[%d] it was %v", l.ResumeTime, index, resumeTime)
 		}
 	}
+	l.checkWindows(report)
 	for index, limit := range l.Latency {
 		covered := report.FilterRows(schedule, limit.isCovered)
 		report.Latency = append(report.Latency, LatencyResult{covered.Summary, covered.WorstCommitteeSettleP99Millis})
@@ -89,6 +92,28 @@ func (l *Limits) checkReport(report *Report, schedule bench.Schedule) {
 		} else if p99 > limit.SettleP99.Duration {
 			report.addViolation("limits.latency[%d].settle_p99 is %v, but it was %v", index, limit.SettleP99, p99)
 		}
+	}
+}
+
+// checkWindows bounds the p99 of each of the benchmark's windows, and the time from the start of the
+// first window above slowSettleTime to the end of the last.
+func (l *Limits) checkWindows(report *Report) {
+	const slowSettleTime = 3 * time.Second
+	var slowIndices []int
+	for index, window := range report.Windows {
+		p99 := convertMillis(window.SettleP99Millis)
+		if l.MaxWindowP99.Duration > 0 && p99 > l.MaxWindowP99.Duration {
+			report.addViolation("limits.max_window_p99 is %v, but window %d has %v", l.MaxWindowP99, index, p99)
+		}
+		if p99 > slowSettleTime {
+			slowIndices = append(slowIndices, index)
+		}
+	}
+	if l.MaxSlowTime.Duration == 0 || len(slowIndices) == 0 {
+		return
+	}
+	if slowTime := time.Duration(slices.Max(slowIndices)-slowIndices[0]+1) * bench.WindowDuration; slowTime > l.MaxSlowTime.Duration {
+		report.addViolation("limits.max_slow_time is %v, but windows with a p99 above %v span %v", l.MaxSlowTime, slowSettleTime, slowTime)
 	}
 }
 

@@ -70,3 +70,15 @@ func TestCommitteeThatNeverResumesViolatesLimits(t *testing.T) {
 	require.Len(t, report.Violations, 2)
 	require.Contains(t, report.Violations[0], "settled no payment sent after faults[1]")
 }
+
+func TestCheckWindows(t *testing.T) {
+	report := &Report{Report: &bench.Report{}}
+	for _, p99 := range []float64{1000, 6500, 2000, 3500, 1000} {
+		report.Windows = append(report.Windows, bench.Summary{SettleP99Millis: p99})
+	}
+	limits := Limits{MaxWindowP99: Duration{6 * time.Second}, MaxSlowTime: Duration{20 * time.Second}}
+	limits.checkWindows(report)
+	require.Equal(t, []string{
+		"limits.max_window_p99 is 6s, but window 1 has 6.5s", "limits.max_slow_time is 20s, but windows with a p99 above 3s span 30s",
+	}, report.Violations)
+}

@@ -32,6 +32,7 @@ const (
 // runner holds what the phases of one run share.
 type runner struct {
 	scenario  *Scenario
+	placement Placement
 	schedule  bench.Schedule
 	random    *rand.Rand
 	cluster   *cluster.Cluster
@@ -41,11 +42,15 @@ type runner struct {
 	followers []*blockrecord.Follower // by shard
 }
 
+func newRunner(s *Scenario, placement Placement) *runner {
+	return &runner{scenario: s, placement: placement, random: rand.New(rand.NewPCG(s.Seed, 0))}
+}
+
 // Run creates a cluster in directory, runs s on it and stops it. Validators are started as
 // "validator" commands of the running program. An error means that the run could not be made; failed
 // checks are in Report.Violations. progress must be safe for concurrent use.
-func Run(ctx context.Context, s *Scenario, directory string, progress io.Writer) (report *Report, err error) {
-	r := &runner{scenario: s, random: rand.New(rand.NewPCG(s.Seed, 0))}
+func Run(ctx context.Context, s *Scenario, placement Placement, directory string, progress io.Writer) (report *Report, err error) {
+	r := newRunner(s, placement)
 	workload := bench.Workload{Name: s.Workload.Name, Rate: float64(s.Workload.Rate), Duration: s.Workload.Duration.Duration, Seed: s.Seed}
 	if r.schedule, err = bench.GenerateSchedule(workload, s.Cluster.AccountCount); err != nil {
 		return nil, fmt.Errorf("workload: %w", err)
@@ -86,6 +91,9 @@ func Run(ctx context.Context, s *Scenario, directory string, progress io.Writer)
 }
 
 func (r *runner) startCluster(ctx context.Context, directory string, progress io.Writer) (err error) {
+	if err := r.placement.validate(r.scenario); err != nil {
+		return err
+	}
 	shape := &r.scenario.Cluster
 	r.cluster, err = cluster.Create(ctx, directory, cluster.Options{
 		ValidatorCount: shape.ValidatorCount,
@@ -96,6 +104,9 @@ func (r *runner) startCluster(ctx context.Context, directory string, progress io
 		RootInterval:   shape.RootInterval.Duration,
 		Profile:        hardware.Profile{Hardware: shape.Hardware, Network: shape.Network},
 		Seed:           r.scenario.Seed,
+		Hosts:          r.placement.Hosts,
+		HostIndex:      r.placement.HostIndex,
+		GenesisTime:    r.placement.GenesisTime,
 		GetArguments:   r.getArguments,
 		Progress:       progress,
 	})
@@ -108,6 +119,9 @@ func (r *runner) startCluster(ctx context.Context, directory string, progress io
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
+	if len(r.cluster.ListLocal()) == 0 {
+		return r.cluster.WaitReady(ctx, subtractIndices(r.injector.listRunning(), r.attackers)...)
+	}
 	return r.cluster.Up(ctx)
 }
 
@@ -166,7 +180,7 @@ func (r *runner) checkValidators(ctx context.Context, report *Report) {
 		}
 	}
 	running := r.injector.listRunning()
-	err := r.cluster.CheckProcesses(running...)
+	err := r.cluster.CheckProcesses(slices.DeleteFunc(slices.Clone(running), func(index int) bool { return !r.cluster.Validators[index].Local })...)
 	if err == nil && len(r.injector.cuts) == 0 && len(r.attackers) == 0 {
 		ctx, cancel := context.WithTimeout(ctx, finishTimeout)
 		defer cancel()
