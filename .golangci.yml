@@ -24,17 +24,19 @@ linters:
             - "!$test"
             - &layer-1 "${base-path}/internal/{codec,crypto,merkle,parallel,trie}/**"
           deny:
+            - pkg: github.com/salvora/salvora/proto/
             - pkg: github.com/salvora/salvora/protocol
         layer-3-platform:
           files:
             - "!$test"
             - *layer-1
-            - &layer-2 "${base-path}/protocol/**"
+            - &layer-2 "${base-path}/{proto,protocol}/**"
           deny:
             - pkg: github.com/salvora/salvora/internal/hardware
             - pkg: github.com/salvora/salvora/internal/host
             - pkg: github.com/salvora/salvora/internal/keys
             - pkg: github.com/salvora/salvora/internal/storage
+            - pkg: github.com/salvora/salvora/internal/tomlconfig
             - pkg: github.com/salvora/salvora/internal/transport
             - pkg: github.com/salvora/salvora/internal/voting
         layer-4-components:
@@ -42,7 +44,7 @@ linters:
             - "!$test"
             - *layer-1
             - *layer-2
-            - &layer-3 "${base-path}/internal/{hardware,host,keys,storage,transport,voting}/**"
+            - &layer-3 "${base-path}/internal/{hardware,host,keys,storage,tomlconfig,transport,voting}/**"
           deny:
             - pkg: github.com/salvora/salvora/internal/assignment
             - pkg: github.com/salvora/salvora/internal/ledger
@@ -123,13 +125,21 @@ linters:
           files:
             - "!$test"
             - *layer-4
-            - "${base-path}/internal/{mempool,probe,query,rootchain,rootnode,shard,statesync,validator,voting}/**"
+            - "${base-path}/internal/{beacon,mempool,probe,query,receipt,rootchain,rootnode,shard,statesync,validator,voting}/**"
           deny:
             - pkg: crypto/rand
             - pkg: net
             - pkg: os
             - pkg: github.com/salvora/salvora/internal/hardware
             - pkg: github.com/salvora/salvora/internal/transport
+        independent-checker:
+          list-mode: strict
+          files:
+            - "!$test"
+            - "${base-path}/internal/lab/checker/**"
+          allow:
+            - $gostd
+        # The lab is the top layer: like the test fixtures, it is never linked into salvora.
         test-support:
           files:
             - $all
@@ -137,11 +147,14 @@ linters:
             - "!${base-path}/internal/*/*test/**"
             - "!${base-path}/{cmd/salvora-lab,internal/lab}/**"
           deny:
+            - pkg: github.com/salvora/salvora/internal/api/apitest
+            - pkg: github.com/salvora/salvora/internal/cli/clitest
             - pkg: github.com/salvora/salvora/internal/codec/codectest
             - pkg: github.com/salvora/salvora/internal/crypto/cryptotest
             - pkg: github.com/salvora/salvora/internal/host/hosttest
             - pkg: github.com/salvora/salvora/internal/lab
             - pkg: github.com/salvora/salvora/internal/ledger/ledgertest
+            - pkg: github.com/salvora/salvora/internal/query/querytest
             - pkg: github.com/salvora/salvora/internal/rootchain/rootchaintest
             - pkg: github.com/salvora/salvora/internal/storage/storagetest
   exclusions:
