@@ -58,6 +58,15 @@ func Decode(data []byte, value Value) error {
 	return nil
 }
 
+// Clone returns a deep copy of value through its encoding. It panics if that encoding does not decode.
+func Clone[T any, P Pointer[T]](value P) P {
+	clone := P(new(T))
+	if err := Decode(Encode(value), clone); err != nil {
+		panic(fmt.Sprintf("codec: clone: %v", err))
+	}
+	return clone
+}
+
 // IsDecoding reports the direction of the pass.
 func (c *Codec) IsDecoding() bool { return c.decoding }
 

@@ -34,7 +34,7 @@ func TestS1AlteredBlockIsRefusedWithFieldName(t *testing.T) {
 		"acknowledged[2]":        func(b *protocol.ShardBlock) { b.Body.Acknowledged[2]++; sealPayload(b) },
 		"length of acknowledged": func(b *protocol.ShardBlock) { b.Body.Acknowledged = nil; sealPayload(b) },
 	} {
-		block := cloneValue(t, valid)
+		block := codec.Clone(valid)
 		alter(block)
 		err := verifyBlock(parent, n.Root, block)
 		require.ErrorIs(t, err, ledger.ErrInvalidBlock, expected)

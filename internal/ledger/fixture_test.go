@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/ledger"
 	"github.com/salvora/salvora/internal/ledger/ledgertest"
 	"github.com/salvora/salvora/protocol"
@@ -26,13 +25,6 @@ func newBatches(n *ledgertest.Network, payer ledgertest.Account, payments []prot
 		transfers = append(transfers, n.NewBatch(payer, batch...))
 	}
 	return transfers
-}
-
-// cloneValue returns a deep copy of value through its wire encoding.
-func cloneValue[T any, P codec.Pointer[T]](t require.TestingT, value P) P {
-	clone := P(new(T))
-	require.NoError(t, codec.Decode(codec.Encode(value), clone))
-	return clone
 }
 
 // sealPayload makes the header commit to an altered body.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/ledger"
 	"github.com/salvora/salvora/internal/ledger/ledgertest"
 	"github.com/salvora/salvora/protocol"
@@ -82,7 +83,7 @@ func (m *ledgerModel) commitBlock(t *rapid.T) {
 	parent, draft := n.States[shard], ledger.Draft{Deliveries: drawSubset(t, m.deliveries), Transfers: drawSubset(t, m.transfers)}
 	execution, _ := parent.Build(n.Root, draft)
 	parent.Build(n.Root, ledger.Draft{Deliveries: m.deliveries, Transfers: m.transfers})
-	require.NoError(t, verifyBlock(parent, n.Root, cloneValue(t, execution.Block)))
+	require.NoError(t, verifyBlock(parent, n.Root, codec.Clone(execution.Block)))
 
 	for source, cursor := range execution.Block.Header.Cursors {
 		for _, credit := range m.streams[shardPair{protocol.ShardID(source), shard}][parent.Header().Cursors[source]:cursor] {

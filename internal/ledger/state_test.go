@@ -17,7 +17,7 @@ import (
 func proveBalance(t require.TestingT, state *ledger.State, address protocol.Address) *protocol.StateProof {
 	proof, err := state.ProveBalance(address)
 	require.NoError(t, err)
-	return cloneValue(t, proof)
+	return codec.Clone(proof)
 }
 
 func TestGenesisStateRefusesBadInput(t *testing.T) {

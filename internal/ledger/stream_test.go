@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/ledger"
 	"github.com/salvora/salvora/internal/ledger/ledgertest"
 	"github.com/salvora/salvora/protocol"
@@ -15,7 +16,7 @@ import (
 func getDelivery(t require.TestingT, source *ledger.State, destination protocol.ShardID, start protocol.Position, maxCredits int) *protocol.Delivery {
 	delivery, found := source.GetDelivery(destination, start, maxCredits)
 	require.True(t, found, "no batch for shard %d starts at %d", destination, start)
-	return cloneValue(t, delivery)
+	return codec.Clone(delivery)
 }
 
 // commitDeliveries offers deliveries to the leader of shard 1, and finalizes its block after a vote.
@@ -80,7 +81,7 @@ func TestS9CreditReplayedOrAlteredIsRefused(t *testing.T) {
 			"path count":        func(d *protocol.Delivery) { d.Path.Count++ },
 			"path sibling":      func(d *protocol.Delivery) { d.Path.Siblings[0][0]++ },
 		} {
-			delivery := cloneValue(t, valid)
+			delivery := codec.Clone(valid)
 			delivery.Start = start
 			alter(delivery)
 			requireRefusal(name, delivery)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/ledger"
 	"github.com/salvora/salvora/internal/ledger/ledgertest"
 	"github.com/salvora/salvora/protocol"
@@ -26,12 +27,12 @@ func TestS13DepositMovesTheBondToTheTreasury(t *testing.T) {
 		parent := n.States[shard]
 		execution := n.BuildBlock(shard, n.NewTransfer(payer, bondAddress, testBond), n.NewTransfer(payer, bondAddress, testBond))
 		block := execution.Block
-		require.NoError(t, verifyBlock(parent, n.Root, cloneValue(t, block)))
+		require.NoError(t, verifyBlock(parent, n.Root, codec.Clone(block)))
 		require.Equal(t, []protocol.Result{protocol.ResultCommitted, protocol.ResultInsufficientFunds}, block.Body.Results)
 		require.Equal(t, protocol.TreasuryFlow{Depositors: []protocol.Address{payer.Address}, Deposited: testBond}, block.Header.Treasury)
 		require.Equal(t, []protocol.Position{0, 0}, block.Header.Sent)
 
-		altered := cloneValue(t, block)
+		altered := codec.Clone(block)
 		altered.Header.Treasury.Depositors[0] = n.Accounts[shard][1].Address
 		require.ErrorContains(t, verifyBlock(parent, n.Root, altered), "treasury flow")
 		n.FinalizeBlock(execution)
@@ -69,7 +70,7 @@ func TestS9BlockAppliesExactlyTheQueuedPayouts(t *testing.T) {
 	for _, expectedCount := range []int{protocol.MaxBlockPayouts, 1, 0} {
 		execution := n.BuildBlock(0)
 		require.Len(t, execution.Block.Body.Payouts, expectedCount)
-		require.NoError(t, verifyBlock(n.States[0], n.Root, cloneValue(t, execution.Block)))
+		require.NoError(t, verifyBlock(n.States[0], n.Root, codec.Clone(execution.Block)))
 		n.FinalizeBlock(execution)
 	}
 	for _, payout := range payouts {

@@ -66,16 +66,8 @@ func (h interceptingHost) Send(message host.Message, peers ...protocol.Validator
 		h.Host.Send(message, peers...)
 		return
 	}
-	response = cloneValue(response)
+	response = codec.Clone(response)
 	h.validator.interceptResponse(response, func() { h.Host.Send(response, peers...) })
-}
-
-func cloneValue[T any, P codec.Pointer[T]](value P) P {
-	clone := P(new(T))
-	if err := codec.Decode(codec.Encode(value), clone); err != nil {
-		panic(err)
-	}
-	return clone
 }
 
 // startCluster returns once every validator has caught up.

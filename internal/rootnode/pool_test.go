@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/crypto/cryptotest"
 	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/internal/rootchain/rootchaintest"
@@ -73,7 +74,7 @@ func TestPoolCannotBePoisonedOrFilledByOneSender(t *testing.T) {
 			f := newPoolFixture()
 			valid := f.Certify(f.NewHeader(f.State.GetHead(0)))
 			for index := range 1000 {
-				forged := cloneValue(valid)
+				forged := codec.Clone(valid)
 				edit(forged, index)
 				f.pool.addItems(0, newHeaderBody(forged))
 				if held := f.pool.inboxes[0]; held != nil && index%100 == 99 {
@@ -155,10 +156,10 @@ func TestHollowCertificateOfACachedHeaderIsRefused(t *testing.T) {
 	}
 	valid := f.Certify(f.NewHeader(f.State.GetHead(0)))
 	require.NoError(t, verifyProposal(1, valid))
-	require.NoError(t, verifyProposal(2, cloneValue(valid)))
+	require.NoError(t, verifyProposal(2, codec.Clone(valid)))
 	require.Equal(t, 1, f.counter.VerifyCount)
 
-	wrongSignature, wrongSigners := cloneValue(valid), cloneValue(valid)
+	wrongSignature, wrongSigners := codec.Clone(valid), codec.Clone(valid)
 	wrongSignature.Certificate.Signature[0]++
 	wrongSigners.Certificate.Signers[0] ^= 1
 	require.ErrorIs(t, verifyProposal(3, wrongSignature), protocol.ErrInvalidCertificate)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/internal/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/storage/storagetest"
@@ -102,7 +103,7 @@ func TestStoreRefusesTheDataOfAnotherNetwork(t *testing.T) {
 func TestTransitionKeepsTheKeyOfAValidatorOutsideGenesis(t *testing.T) {
 	chain := buildChain(1)
 	log := openTestStore(t, storagetest.NewMemoryFS(), chain).transitions
-	expected := cloneValue(&protocol.EpochTransition{Proof: *chain.Updates[chain.State.Height].Proof, Next: *chain.State.Assignment.Root})
+	expected := codec.Clone(&protocol.EpochTransition{Proof: *chain.Updates[chain.State.Height].Proof, Next: *chain.State.Assignment.Root})
 	expected.Next.Members[3] = testValidatorCount
 	require.NoError(t, log.appendTransition(expected))
 	actual, err := log.readTransition(0)

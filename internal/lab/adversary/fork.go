@@ -3,6 +3,7 @@ package adversary
 import (
 	"slices"
 
+	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/internal/rootnode"
 	"github.com/salvora/salvora/internal/shard"
@@ -76,7 +77,7 @@ func (f *shardFork) getVariant(original *protocol.ShardBlock, term *rootchain.Te
 	if known := f.findVariant(originalHash); known != nil {
 		return known
 	}
-	block := cloneValue(original)
+	block := codec.Clone(original)
 	f.alterBlock(block)
 	if parent := f.findVariant(block.Header.Parent); parent != nil {
 		block.Header.Parent = parent.reference.Hash

@@ -1,7 +1,6 @@
 package adversary
 
 import (
-	"fmt"
 	"math"
 	"time"
 
@@ -99,7 +98,7 @@ func dropSends[T any, P messagePointer[T]](i *interceptor) {
 // alterSends sends a copy of each message of type T, after alter has modified it.
 func alterSends[T any, P messagePointer[T]](i *interceptor, alter func(P)) {
 	interceptSends(i, func(message P, peers []protocol.ValidatorID) {
-		message = cloneValue[T, P](message)
+		message = codec.Clone[T, P](message)
 		alter(message)
 		i.transmitMessage(message, peers...)
 	})
@@ -115,13 +114,4 @@ func filterReceives[T any, P messagePointer[T]](i *interceptor, hook func(from p
 		}
 		return handler(from, codec.Encode(message))
 	}
-}
-
-// cloneValue returns a deep copy.
-func cloneValue[T any, P codec.Pointer[T]](value P) P {
-	clone := P(new(T))
-	if err := codec.Decode(codec.Encode(value), clone); err != nil {
-		panic(fmt.Sprintf("adversary: an outbound value does not decode: %v", err))
-	}
-	return clone
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/host"
 	"github.com/salvora/salvora/internal/query"
 	"github.com/salvora/salvora/internal/rootnode"
@@ -104,7 +105,7 @@ func delayProposals(i *interceptor) {
 	interceptSends(i, func(proposal *simplex.Proposal, peers []protocol.ValidatorID) {
 		// The honest core has already waited for one RootInterval.
 		delay := max(i.parameters.RootTimeout*slowLeaderPercent/100-i.parameters.RootInterval, 0)
-		proposal, peers = cloneValue(proposal), slices.Clone(peers)
+		proposal, peers = codec.Clone(proposal), slices.Clone(peers)
 		i.After(delay, func() { i.transmitMessage(proposal, peers...) })
 	})
 }

@@ -16,7 +16,7 @@ func ConvertBlock(block *protocol.ShardBlock) checker.Block {
 		Shard: int(header.Shard), Height: uint64(header.Height), Hash: header.Hash().String(), Parent: header.Parent.String(),
 		TimeMillis: uint64(header.Timestamp), Fees: uint64(header.Fees),
 		Deposited: uint64(header.Treasury.Deposited), PaidOut: uint64(header.Treasury.PaidOut), Payouts: convertPayments(block.Body.Payouts),
-		Sent: ConvertIntegers(header.Sent), Cursors: ConvertIntegers(header.Cursors),
+		Sent: ConvertIntegers[uint64](header.Sent), Cursors: ConvertIntegers[uint64](header.Cursors),
 	}
 	for _, delivery := range block.Body.Deliveries {
 		converted := checker.Delivery{Source: int(delivery.Source), SourceHeight: uint64(delivery.Height), Start: uint64(delivery.Start)}
@@ -34,19 +34,19 @@ func ConvertBlock(block *protocol.ShardBlock) checker.Block {
 	return record
 }
 
-// ConvertIntegers returns heights or positions as plain integers.
-func ConvertIntegers[T ~uint64](values []T) []uint64 {
-	converted := make([]uint64, len(values))
-	for index, value := range values {
-		converted[index] = uint64(value)
-	}
-	return converted
-}
-
 func convertPayments(payments []protocol.Payment) []checker.Payment {
 	converted := make([]checker.Payment, len(payments))
 	for index, payment := range payments {
 		converted[index] = checker.Payment{Payee: checker.Address(payment.Payee), Amount: uint64(payment.Amount)}
+	}
+	return converted
+}
+
+// ConvertIntegers returns heights, positions or validator IDs as plain integers.
+func ConvertIntegers[To int | uint64, From ~uint32 | ~uint64](values []From) []To {
+	converted := make([]To, len(values))
+	for index, value := range values {
+		converted[index] = To(value)
 	}
 	return converted
 }

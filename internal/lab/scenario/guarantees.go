@@ -29,7 +29,7 @@ func (r *runner) checkGuarantees(ctx context.Context, report *Report, history io
 		}
 	}
 	var err error
-	if input.Blocks, err = blockrecord.FinishDownloads(ctx, r.followers, convertIntegers[uint64](newestAudit.Heights), finishTimeout); err != nil {
+	if input.Blocks, err = blockrecord.FinishDownloads(ctx, r.followers, blockrecord.ConvertIntegers[uint64](newestAudit.Heights), finishTimeout); err != nil {
 		return err
 	}
 
@@ -52,7 +52,7 @@ func (r *runner) checkGuarantees(ctx context.Context, report *Report, history io
 
 func convertAudit(result *audit.Report) checker.Record {
 	return checker.Record{
-		Type: checker.TypeAudit, RootHeight: uint64(result.RootHeight), Heights: convertIntegers[uint64](result.Heights),
+		Type: checker.TypeAudit, RootHeight: uint64(result.RootHeight), Heights: blockrecord.ConvertIntegers[uint64](result.Heights),
 		BalanceSum: uint64(result.BalanceSum), Supply: uint64(result.Supply),
 	}
 }

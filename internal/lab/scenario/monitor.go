@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/lab/blockrecord"
 	"github.com/salvora/salvora/internal/lab/checker"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 )
@@ -68,7 +69,7 @@ func (m *monitor) pollValidators(ctx context.Context) *salvorav1.GetNetworkStatu
 	if len(m.attackers) > 0 {
 		var seats []int
 		for _, shard := range m.newest.GetShards() {
-			seats = append(seats, len(m.attackers)-len(subtractIndices(m.attackers, convertIntegers[int](shard.GetMembers()))))
+			seats = append(seats, len(m.attackers)-len(subtractIndices(m.attackers, blockrecord.ConvertIntegers[int](shard.GetMembers()))))
 		}
 		m.attackerSeats[m.newest.GetEpoch()] = seats
 	}
@@ -80,11 +81,11 @@ func (m *monitor) fetchTopology(ctx context.Context) *topology {
 	status := m.pollValidators(ctx)
 	duties := &topology{
 		validatorCount: len(m.injector.cluster.Validators),
-		rootMembers:    convertIntegers[int](m.observer.GetCheckpoint().Committee.Members),
+		rootMembers:    blockrecord.ConvertIntegers[int](m.observer.GetCheckpoint().Committee.Members),
 		rootLeader:     int(status.GetRootLeader()),
 	}
 	for _, shard := range status.GetShards() {
-		duties.committees = append(duties.committees, convertIntegers[int](shard.GetMembers()))
+		duties.committees = append(duties.committees, blockrecord.ConvertIntegers[int](shard.GetMembers()))
 		duties.shardLeaders = append(duties.shardLeaders, int(shard.GetLeader()))
 	}
 	return duties
@@ -100,12 +101,4 @@ func (m *monitor) listAssignmentRecords() (records []checker.Record) {
 		})
 	}
 	return records
-}
-
-func convertIntegers[To int | uint64, From ~uint32 | ~uint64](values []From) []To {
-	converted := make([]To, len(values))
-	for index, value := range values {
-		converted[index] = To(value)
-	}
-	return converted
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/blockrecord"
 	"github.com/salvora/salvora/internal/rootchain/rootchaintest"
 	"github.com/salvora/salvora/protocol"
 )
@@ -52,7 +53,7 @@ func TestAttackersShareOneCommitteeInStartEpoch(t *testing.T) {
 		selected, err := attackers.selectValidators(network.Genesis, random)
 		require.NoError(t, err)
 		require.Len(t, selected, maxCount)
-		require.Subset(t, convertIntegers[int](chain.State.Assignment.Shards[1].Members), selected)
+		require.Subset(t, blockrecord.ConvertIntegers[int](chain.State.Assignment.Shards[1].Members), selected)
 
 		attackers.Count++
 		_, err = attackers.selectValidators(network.Genesis, random)

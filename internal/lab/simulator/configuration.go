@@ -15,7 +15,7 @@ import (
 const (
 	// accountCount is small, so that transfers and reads contend for the same accounts.
 	accountCount = 12
-	// maxAttackerPercent is the share of validators that the design assumes attackers to hold at most.
+	// maxAttackerPercent is the share of validators that the protocol assumes attackers to hold at most.
 	maxAttackerPercent = 20
 	// maxBehaviorCount is small, because a behavior that drops messages hides those that alter them.
 	maxBehaviorCount = 5

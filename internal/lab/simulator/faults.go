@@ -12,7 +12,7 @@ import (
 // faultKind is one way to break a set of machines.
 type faultKind struct {
 	name string
-	// inject returns nil if it changed nothing, because the fault would exceed the design's assumptions.
+	// inject returns nil if it changed nothing, because the fault would exceed the protocol's assumptions.
 	inject func(s *simulation, targets []*machine) (undo func())
 }
 
