@@ -6,11 +6,21 @@ import (
 	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/salvora/salvora/internal/crypto/edbatch"
 )
 
-// maxBatchSize bounds the signatures in one batch equation. A failed batch is verified one signature
-// at a time, so this also bounds the work that one invalid signature causes.
-const maxBatchSize = 512
+const (
+	// maxLibraryBatchSize bounds the signatures in one batch equation of curve25519-voi, which verifies
+	// a failed batch one signature at a time. It also bounds the work that one invalid signature causes.
+	maxLibraryBatchSize = 512
+	// minVectorBatchSize is the smallest batch that edbatch verifies faster than the library.
+	minVectorBatchSize = 8
+	// maxVectorBatchSize bounds the memory of one edbatch call to about 1 MiB.
+	maxVectorBatchSize = 2048
+	// retryBatchSize is the size of the batches into which a batch that edbatch rejects is split.
+	retryBatchSize = 64
+)
 
 // SigningKey is an Ed25519 private key.
 type SigningKey struct {
@@ -65,19 +75,51 @@ type SignedHash struct {
 // VerifyBatch returns, in ascending order, the indices of the entries that VerifySignature rejects.
 // The batch coefficients come from the operating system, and the result does not depend on them.
 func VerifyBatch(entries []SignedHash) (invalidIndices []int) {
+	if !edbatch.IsSupported() {
+		return verifyWithLibrary(entries, 0)
+	}
+	return verifyWithVectors(entries, 0, maxVectorBatchSize)
+}
+
+// verifyWithVectors returns the indices of the invalid entries, counted from firstIndex. edbatch can
+// only accept: an entry is reported as invalid only if the library rejects it.
+func verifyWithVectors(entries []SignedHash, firstIndex, batchSize int) (invalidIndices []int) {
+	for batch := range slices.Chunk(entries, batchSize) {
+		switch {
+		case len(batch) >= minVectorBatchSize && edbatch.Verify(convertEntries(batch)):
+		case len(batch) > retryBatchSize:
+			invalidIndices = append(invalidIndices, verifyWithVectors(batch, firstIndex, retryBatchSize)...)
+		default:
+			invalidIndices = append(invalidIndices, verifyWithLibrary(batch, firstIndex)...)
+		}
+		firstIndex += len(batch)
+	}
+	return invalidIndices
+}
+
+func convertEntries(entries []SignedHash) []edbatch.Entry {
+	converted := make([]edbatch.Entry, len(entries))
+	for index, entry := range entries {
+		converted[index] = edbatch.Entry{PublicKey: entry.PublicKey, Message: entry.Hash, Signature: entry.Signature}
+	}
+	return converted
+}
+
+// verifyWithLibrary returns the indices of the invalid entries, counted from firstIndex.
+func verifyWithLibrary(entries []SignedHash, firstIndex int) (invalidIndices []int) {
 	options := newVerifyOptions()
-	verifier := ed25519.NewBatchVerifierWithCapacity(min(len(entries), maxBatchSize))
-	for start := 0; start < len(entries); start += maxBatchSize {
+	verifier := ed25519.NewBatchVerifierWithCapacity(min(len(entries), maxLibraryBatchSize))
+	for start := 0; start < len(entries); start += maxLibraryBatchSize {
 		// Precomputed tables help only when a key is reused, and most payers sign once per batch.
 		verifier.Reset().ForceNoPublicKeyExpansion()
-		for index := start; index < min(start+maxBatchSize, len(entries)); index++ {
+		for index := start; index < min(start+maxLibraryBatchSize, len(entries)); index++ {
 			entry := &entries[index]
 			verifier.AddWithOptions(entry.PublicKey[:], entry.Hash[:], entry.Signature[:], options)
 		}
 		_, results := verifier.Verify(nil)
 		for offset, isValid := range results {
 			if !isValid {
-				invalidIndices = append(invalidIndices, start+offset)
+				invalidIndices = append(invalidIndices, firstIndex+start+offset)
 			}
 		}
 	}

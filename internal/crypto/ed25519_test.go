@@ -48,15 +48,17 @@ func TestSigningKeyMatchesStandardLibrary(t *testing.T) {
 }
 
 func TestVerifyBatchIsolatesInvalidSignatures(t *testing.T) {
-	entries := newSignedHashes(1100)
+	entries := newSignedHashes(2115) // The last 3 entries are too few for the vector path.
 	requireInvalidIndices(t, nil, nil)
 	requireInvalidIndices(t, nil, entries)
 
 	entries[0].Hash[9]++
 	entries[511].Signature[0]++
 	entries[512].PublicKey = [32]byte{2} // No curve point has y = 2.
-	entries[1099].Signature = entries[1098].Signature
-	requireInvalidIndices(t, []int{0, 511, 512, 1099}, entries)
+	entries[2047].Hash[9]++
+	entries[2048].Signature[40]++
+	entries[2114].Signature = entries[2113].Signature
+	requireInvalidIndices(t, []int{0, 511, 512, 2047, 2048, 2114}, entries)
 }
 
 func TestZIP215AcceptsSmallOrderAndNonCanonicalPoints(t *testing.T) {
@@ -91,7 +93,9 @@ func TestZIP215RejectsNonCanonicalScalar(t *testing.T) {
 }
 
 func BenchmarkVerifyBatch(b *testing.B) {
-	for _, shape := range []struct{ size, invalidCount int }{{1, 0}, {32, 0}, {512, 0}, {512, 1}} {
+	for _, shape := range []struct{ size, invalidCount int }{
+		{1, 0}, {8, 0}, {32, 0}, {64, 0}, {512, 0}, {2000, 0}, {512, 1}, {512, 512},
+	} {
 		b.Run(fmt.Sprintf("size=%d/invalid=%d", shape.size, shape.invalidCount), func(b *testing.B) {
 			entries := newSignedHashes(shape.size)
 			for index := range shape.invalidCount {

@@ -1,0 +1,86 @@
+//go:build !purego
+
+package edbatch
+
+import "encoding/binary"
+
+const (
+	laneCount = 8
+	limbCount = 5
+	limbBits  = 51
+	limbMask  = 1<<limbBits - 1
+	// foldFactor is 2^255 modulo the field prime p = 2^255 - 19.
+	foldFactor = 19
+)
+
+// limbs is one integer modulo p in radix 2^51, least significant limb first.
+type limbs [limbCount]uint64
+
+// element is 8 integers modulo p, indexed by limb and then by lane. Every limb is below 2^52, because
+// IFMA ignores the higher bits of its operands.
+type element [limbCount][laneCount]uint64
+
+// decodeLimbs reads the low 255 bits of encoding. As ZIP-215 requires, the value may be p or above.
+func decodeLimbs(encoding *[32]byte) limbs {
+	return limbs{
+		binary.LittleEndian.Uint64(encoding[0:]) & limbMask,
+		binary.LittleEndian.Uint64(encoding[6:]) >> 3 & limbMask,
+		binary.LittleEndian.Uint64(encoding[12:]) >> 6 & limbMask,
+		binary.LittleEndian.Uint64(encoding[19:]) >> 1 & limbMask,
+		binary.LittleEndian.Uint64(encoding[24:]) >> 12 & limbMask,
+	}
+}
+
+func broadcastLimbs(value limbs) (result element) {
+	for lane := range laneCount {
+		result.setLane(lane, value)
+	}
+	return result
+}
+
+func (e *element) getLane(lane int) limbs {
+	return limbs{e[0][lane], e[1][lane], e[2][lane], e[3][lane], e[4][lane]}
+}
+
+func (e *element) setLane(lane int, value limbs) {
+	e[0][lane], e[1][lane], e[2][lane], e[3][lane], e[4][lane] = value[0], value[1], value[2], value[3], value[4]
+}
+
+// reduceLane returns the canonical value of a lane: below p, with limbs below 2^51.
+func (e *element) reduceLane(lane int) limbs {
+	value := e.getLane(lane)
+	// After the top limb's overflow is folded, value < 2p, so floor(value / p) = (value + 19) >> 255.
+	value[0] += foldFactor * (value[limbCount-1] >> limbBits)
+	value[limbCount-1] &= limbMask
+	quotient := uint64(foldFactor)
+	for index := range value {
+		quotient = (value[index] + quotient) >> limbBits
+	}
+	carry := foldFactor * quotient
+	for index := range value {
+		carry += value[index]
+		value[index] = carry & limbMask
+		carry >>= limbBits
+	}
+	return value
+}
+
+func (e *element) isLaneZero(lane int) bool { return e.reduceLane(lane) == limbs{} }
+
+// raiseToRootExponent sets result to base^((p - 5) / 8) = base^(2^252 - 3).
+func raiseToRootExponent(result, base *element) {
+	// power is base^(2^n - 1). Each step doubles n and adds the next bit of 250, ending at n = 250.
+	const finalLength, finalLengthBits = 250, 8
+	power := *base
+	var shifted element
+	for bit := finalLengthBits - 2; bit >= 0; bit-- {
+		squareElement(&shifted, &power, finalLength>>(bit+1))
+		multiplyElements(&power, &power, &shifted)
+		if finalLength>>bit&1 == 1 {
+			squareElement(&power, &power, 1)
+			multiplyElements(&power, &power, base)
+		}
+	}
+	squareElement(&power, &power, 2)
+	multiplyElements(result, &power, base)
+}

@@ -1,0 +1,90 @@
+package main
+
+import (
+	"github.com/mmcloughlin/avo/build"
+	"github.com/mmcloughlin/avo/operand"
+	"github.com/mmcloughlin/avo/reg"
+)
+
+const (
+	// pointLimbCount is the number of vectors in a point, and of limbs in a bucket.
+	pointLimbCount = pointBytes / vectorBytes
+	// VSHUFI64X2 selectors for the even and the odd 128-bit blocks of both sources.
+	evenBlocks = operand.U8(0x88)
+	oddBlocks  = operand.U8(0xdd)
+)
+
+type matrix [laneCount]reg.VecVirtual
+
+// transposeMatrix transposes 8 x 8 limbs in three rounds of 8 shuffles.
+func transposeMatrix(rows matrix) matrix {
+	for stride := 1; stride < laneCount; stride *= 2 {
+		for index := range rows {
+			if index&stride != 0 {
+				continue
+			}
+			first, second := rows[index], rows[index+stride]
+			if stride == 1 {
+				rows[index] = emitVector(build.VPUNPCKLQDQ, second, first)
+				rows[index+stride] = emitVector(build.VPUNPCKHQDQ, second, first)
+			} else {
+				rows[index] = emitVector(build.VSHUFI64X2, evenBlocks, second, first)
+				rows[index+stride] = emitVector(build.VSHUFI64X2, oddBlocks, second, first)
+			}
+		}
+	}
+	return rows
+}
+
+// getLimbAddress returns the address of a limb in the bucket that buckets[lane] points to.
+func getLimbAddress(buckets operand.Mem, lane, limb int) operand.Mem {
+	bucket := build.GP64()
+	build.MOVQ(buckets.Offset(8*lane), bucket)
+	return operand.Mem{Base: bucket, Disp: 8 * limb}
+}
+
+// gatherBuckets copies 8 buckets into the lanes of point.
+func gatherBuckets(point, buckets operand.Mem) {
+	for firstLimb := 0; firstLimb < pointLimbCount; firstLimb += laneCount {
+		var rows matrix
+		for lane := range rows {
+			rows[lane] = emitVector(build.VMOVDQU64, getLimbAddress(buckets, lane, firstLimb))
+		}
+		rows = transposeMatrix(rows)
+		for index, row := range rows[:min(laneCount, pointLimbCount-firstLimb)] {
+			build.VMOVDQU64(row, point.Offset((firstLimb+index)*vectorBytes))
+		}
+	}
+}
+
+// scatterBuckets copies the lanes of point into 8 buckets. The last limb also fills their padding.
+func scatterBuckets(buckets, point operand.Mem) {
+	for firstLimb := 0; firstLimb < pointLimbCount; firstLimb += laneCount {
+		var rows matrix
+		for index := range rows {
+			limb := min(firstLimb+index, pointLimbCount-1)
+			rows[index] = emitVector(build.VMOVDQU64, point.Offset(limb*vectorBytes))
+		}
+		for lane, row := range transposeMatrix(rows) {
+			build.VMOVDQU64(row, getLimbAddress(buckets, lane, firstLimb))
+		}
+	}
+}
+
+func generateLoadBuckets() {
+	beginFunction("loadBuckets", "result, buckets")
+	gatherBuckets(loadPointer("result"), loadPointer("buckets"))
+	endFunction()
+}
+
+func generateAddToBuckets() {
+	beginFunction("addToBuckets", "buckets, source, sourceLane, negationMask")
+	buckets, sum := loadPointer("buckets"), allocateAligned(pointBytes)
+	source := loadPointer("source").Idx(build.Load(build.Param("sourceLane"), build.GP64()), 8)
+	negationMask := build.K()
+	build.KMOVB(build.Load(build.Param("negationMask"), build.GP64()).(reg.GPVirtual).As32(), negationMask)
+	gatherBuckets(sum, buckets)
+	newKernel().emitAddition(sum, sum, newAffineAddend(source, negationMask))
+	scatterBuckets(buckets, sum)
+	endFunction()
+}

@@ -1,0 +1,150 @@
+//go:build !purego
+
+package edbatch
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
+
+// This file is Pippenger's bucket method with one window per lane. Each lane has its own buckets, so
+// the 8 additions of one step never write to the same bucket, whatever the scalars are.
+
+const (
+	scalarBytes = 32
+	// coefficientBytes is the length of a random batch coefficient.
+	coefficientBytes = 16
+	// Batch sizes from which wider windows save more additions than their buckets cost.
+	minMediumWindowBatchSize = 64
+	minWideWindowBatchSize   = 288
+)
+
+// bucket is one point in extended coordinates, padded to three vectors.
+type bucket struct {
+	coordinates [4]limbs
+	_           [4]uint64
+}
+
+// biasedScalar is a little-endian integer in which a window of w bits with value v represents the
+// signed digit v - 2^(w-1). The padding allows an 8-byte load at every offset.
+type biasedScalar [scalarBytes + 8]byte
+
+// windowLayout lists the window width in bits of each group of 8 windows, least significant first. A
+// group of width w covers w bytes. The widths sum to scalarBytes, and a prefix to coefficientBytes.
+type windowLayout []int
+
+func selectWindowLayout(batchSize int) windowLayout {
+	switch {
+	case batchSize >= minWideWindowBatchSize:
+		return windowLayout{8, 8, 8, 8}
+	case batchSize >= minMediumWindowBatchSize:
+		return windowLayout{6, 5, 5, 6, 5, 5}
+	default:
+		return windowLayout{4, 4, 4, 4, 4, 4, 4, 4}
+	}
+}
+
+// computeBias returns the representation of zero, in which the top bit of every window is set.
+func (l windowLayout) computeBias() (bias biasedScalar) {
+	topBit := -1
+	for _, width := range l {
+		for range laneCount {
+			topBit += width
+			bias[topBit/8] |= 1 << (topBit % 8)
+		}
+	}
+	return bias
+}
+
+// addBias converts an integer below 2^253 to its biased representation, which is below 2^256.
+func (s *biasedScalar) addBias(bias *biasedScalar) {
+	var sum, carry uint64
+	for offset := 0; offset < scalarBytes; offset += 8 {
+		sum, carry = bits.Add64(s.loadWord(offset), bias.loadWord(offset), carry)
+		binary.LittleEndian.PutUint64(s[offset:], sum)
+	}
+}
+
+func (s *biasedScalar) loadWord(offset int) uint64 { return binary.LittleEndian.Uint64(s[offset:]) }
+
+// termList represents the sum of scalars[i] times the point in lane i % 8 of points[i / 8]. Only the
+// digits in the first scalarLength bytes of each scalar count.
+type termList struct {
+	points       []affinePoint
+	scalars      []biasedScalar
+	scalarLength int
+}
+
+// sumTerms returns the sum of all terms in lane 0.
+func sumTerms(layout windowLayout, termLists ...termList) point {
+	buckets := make(bucketTable, countMagnitudes(slices.Max(layout)))
+	total, windowSum := newIdentity(), newIdentity()
+	offset := scalarBytes
+	for _, width := range slices.Backward(layout) {
+		offset -= width
+		table := buckets[:countMagnitudes(width)]
+		table.resetBuckets()
+		for _, terms := range termLists {
+			if offset < terms.scalarLength {
+				table.accumulateTerms(terms, offset, width)
+			}
+		}
+		windowSums := table.sumBuckets()
+		for lane := laneCount - 1; lane >= 0; lane-- {
+			total.multiplyByPowerOfTwo(width)
+			windowSum.setFirstLane(&windowSums, lane)
+			addPoints(&total, &total, &windowSum)
+		}
+	}
+	return total
+}
+
+// bucketTable is indexed by digit magnitude and then by lane. The buckets of magnitude 0 are never
+// summed; they exist so that a zero digit needs no branch.
+type bucketTable [][laneCount]bucket
+
+// countMagnitudes returns the number of absolute values of a signed digit of width bits.
+func countMagnitudes(width int) int { return 1<<(width-1) + 1 }
+
+func (t bucketTable) resetBuckets() {
+	for lane := range laneCount {
+		t[0][lane].coordinates = [4]limbs{{0}, {1}, {1}, {0}}
+	}
+	for length := 1; length < len(t); length *= 2 {
+		copy(t[length:], t[:length])
+	}
+}
+
+// accumulateTerms adds each point to the buckets of the 8 digits that start at byte offset.
+func (t bucketTable) accumulateTerms(terms termList, offset, width int) {
+	digitMask, digitBias := uint64(1)<<width-1, 1<<(width-1)
+	var selected [laneCount]*bucket
+	for index := range terms.scalars {
+		windows, negationMask := terms.scalars[index].loadWord(offset), 0
+		for lane := range laneCount {
+			digit := int(windows&digitMask) - digitBias
+			sign := digit >> 63 // The sign is random, so a branch on it would be mispredicted.
+			selected[lane] = &t[(digit^sign)-sign][lane]
+			negationMask |= sign & (1 << lane)
+			windows >>= width
+		}
+		addToBuckets(&selected, &terms.points[index/laneCount], index%laneCount, negationMask)
+	}
+}
+
+// sumBuckets returns, in each lane, the sum of that lane's buckets weighted by their magnitudes.
+func (t bucketTable) sumBuckets() point {
+	suffixSum, weightedSum := newIdentity(), newIdentity()
+	var selected [laneCount]*bucket
+	var row point
+	for magnitude := len(t) - 1; magnitude > 0; magnitude-- {
+		for lane := range selected {
+			selected[lane] = &t[magnitude][lane]
+		}
+		loadBuckets(&row, &selected)
+		addPoints(&suffixSum, &suffixSum, &row)
+		addPoints(&weightedSum, &weightedSum, &suffixSum)
+	}
+	return weightedSum
+}

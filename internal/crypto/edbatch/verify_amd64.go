@@ -1,0 +1,134 @@
+//go:build !purego
+
+package edbatch
+
+import (
+	"crypto/rand"
+	"crypto/sha512"
+	"fmt"
+
+	"filippo.io/edwards25519"
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"golang.org/x/sys/cpu"
+)
+
+// IsSupported reports whether the processor and the operating system can run the kernels.
+func IsSupported() bool { return cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA }
+
+// Verify reports whether IsSupported is true and every entry is valid under ZIP-215. For public keys
+// A, signatures (R, s), challenges k and secret random coefficients z, it checks
+//
+//	[8] (sum [z]R + sum [z k]A - [sum z s]B) = identity.
+//
+// A valid batch always passes, and any other batch with probability at most 2^-128. It allocates about
+// 450 bytes per entry, so the caller bounds len(entries).
+func Verify(entries []Entry) bool {
+	if !IsSupported() {
+		return false
+	}
+	layout := selectWindowLayout(len(entries))
+	batch := equation{
+		commitments: termList{scalarLength: coefficientBytes},
+		keys:        termList{scalarLength: scalarBytes},
+	}
+	if !batch.computeScalars(entries, layout.computeBias()) || !batch.decompressPoints(entries) {
+		return false
+	}
+	sum := sumTerms(layout, batch.commitments, batch.keys)
+	sum.multiplyByPowerOfTwo(cofactorBits)
+	return sum.isFirstLaneIdentity()
+}
+
+// equation holds the terms [z]R in commitments, and the terms [z k]A followed by -[sum z s]B in keys.
+type equation struct {
+	commitments, keys termList
+}
+
+// computeScalars draws the coefficients and reports whether every s is below the group order.
+func (e *equation) computeScalars(entries []Entry, bias biasedScalar) bool {
+	e.commitments.scalars = make([]biasedScalar, len(entries))
+	e.keys.scalars = make([]biasedScalar, len(entries)+1)
+	randomBytes := make([]byte, coefficientBytes*len(entries))
+	_, _ = rand.Read(randomBytes) // crypto/rand.Read never returns an error.
+
+	coefficientBias := decodeCoefficient(&bias)
+	var response, product, baseScalar edwards25519.Scalar
+	for index := range entries {
+		entry := &entries[index]
+		if _, err := response.SetCanonicalBytes(entry.Signature[32:]); err != nil {
+			return false
+		}
+
+		// The random bytes are the biased representation of z, so z is uniform over 2^128 consecutive
+		// integers, some negative, and its signed digits never carry into a further window.
+		copy(e.commitments.scalars[index][:coefficientBytes], randomBytes[index*coefficientBytes:])
+		coefficient := decodeCoefficient(&e.commitments.scalars[index])
+		coefficient.Subtract(&coefficient, &coefficientBias)
+
+		challenge := computeChallenge(entry)
+		e.keys.scalars[index] = encodeScalar(product.Multiply(&coefficient, &challenge), &bias)
+		baseScalar.Subtract(&baseScalar, product.Multiply(&coefficient, &response))
+	}
+	e.keys.scalars[len(entries)] = encodeScalar(&baseScalar, &bias)
+	return true
+}
+
+// decompressPoints reports whether every R and A is on the curve.
+func (e *equation) decompressPoints(entries []Entry) bool {
+	return e.commitments.decompressPoints(func(index int) [32]byte {
+		return [32]byte(entries[index].Signature[:32])
+	}) && e.keys.decompressPoints(func(index int) [32]byte {
+		if index == len(entries) {
+			return *curve.ED25519_BASEPOINT_COMPRESSED
+		}
+		return entries[index].PublicKey
+	})
+}
+
+// decompressPoints decodes one point per scalar and reports whether all are on the curve.
+func (l *termList) decompressPoints(getEncoding func(index int) [32]byte) bool {
+	l.points = make([]affinePoint, (len(l.scalars)+laneCount-1)/laneCount)
+	for vectorIndex := range l.points {
+		var encodings [laneCount][32]byte // Unused lanes have y = 0, which is on the curve.
+		start := vectorIndex * laneCount
+		for lane := range min(laneCount, len(l.scalars)-start) {
+			encodings[lane] = getEncoding(start + lane)
+		}
+		if !l.points[vectorIndex].decompress(&encodings) {
+			return false
+		}
+	}
+	return true
+}
+
+// computeChallenge hashes R and A as they were encoded, canonical or not, as ZIP-215 requires.
+func computeChallenge(entry *Entry) (challenge edwards25519.Scalar) {
+	var input [96]byte
+	copy(input[:32], entry.Signature[:32])
+	copy(input[32:], entry.PublicKey[:])
+	copy(input[64:], entry.Message[:])
+	digest := sha512.Sum512(input[:])
+	requireScalar(challenge.SetUniformBytes(digest[:]))
+	return challenge
+}
+
+// decodeCoefficient returns the first coefficientBytes of value as an unsigned integer.
+func decodeCoefficient(value *biasedScalar) (result edwards25519.Scalar) {
+	var encoding [scalarBytes]byte
+	copy(encoding[:], value[:coefficientBytes])
+	requireScalar(result.SetCanonicalBytes(encoding[:]))
+	return result
+}
+
+func encodeScalar(value *edwards25519.Scalar, bias *biasedScalar) (result biasedScalar) {
+	copy(result[:], value.Bytes())
+	result.addBias(bias)
+	return result
+}
+
+// requireScalar panics if a scalar conversion failed, which no entry can cause.
+func requireScalar(_ *edwards25519.Scalar, err error) {
+	if err != nil {
+		panic(fmt.Errorf("edbatch: convert scalar: %w", err))
+	}
+}

@@ -1,0 +1,9 @@
+//go:build !amd64 || purego
+
+package edbatch
+
+// IsSupported reports false: this build has no assembly kernels.
+func IsSupported() bool { return false }
+
+// Verify accepts no batch in this build.
+func Verify([]Entry) bool { return false }
