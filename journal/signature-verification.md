@@ -44,7 +44,8 @@ Microseconds per signature, as the median of 15 alternating pairs of runs. The s
 
 The last row is the cost of this design. When every group of 64 has an invalid signature, both vector passes are wasted.
 
-These commands time the same two paths by wall clock:
+These commands time the same two paths by wall clock. The Go runtime warns that it does not know `avx512ifma`, but
+`golang.org/x/sys/cpu` applies the setting.
 
 ```sh
 go test ./internal/crypto -run '^$' -bench VerifyBatch -cpu 1
