@@ -18,6 +18,10 @@ import (
 const (
 	// scanInterval is the resolution of timeouts, retries and cancellation.
 	scanInterval = 100 * time.Millisecond
+	// The pause after a slow scan is scanPauseFactor times its duration, up to maxScanPause. Back-to-back
+	// scans of a large backlog would leave no time for the responses that shrink it.
+	scanPauseFactor = 4
+	maxScanPause    = 2 * time.Second
 	// maxRetryHint bounds the delay that a node can impose.
 	maxRetryHint = 5 * time.Second
 	// maxQueuedMessages bounds the responses that wait for the tracker.
@@ -84,8 +88,8 @@ func (t *tracker) enqueue(s *submission) error {
 
 func (t *tracker) run() {
 	defer close(t.stopped)
-	ticker := time.NewTicker(scanInterval)
-	defer ticker.Stop()
+	scanTimer := time.NewTimer(scanInterval)
+	defer scanTimer.Stop()
 	for {
 		select {
 		case <-t.inbox.ready:
@@ -96,8 +100,10 @@ func (t *tracker) run() {
 			}
 		case message := <-t.messages:
 			t.handleMessage(message, time.Now())
-		case <-ticker.C:
-			t.scanSubmissions(time.Now())
+		case <-scanTimer.C:
+			start := time.Now()
+			t.scanSubmissions(start)
+			scanTimer.Reset(min(max(scanInterval, scanPauseFactor*time.Since(start)), maxScanPause))
 		case <-t.ctx.Done():
 			t.inbox.close()
 			for _, s := range append(t.submissions, t.inbox.takeAll()...) {
