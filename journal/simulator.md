@@ -50,3 +50,26 @@ their direct check disabled:
 
 The faults do reach the real damage, but in 3.5% of seeds. A subset of 32 seeds would then miss each bug about one time
 in three, which is the reason for checking the rules directly.
+
+## First sweep
+
+Seeds 1 to 10,000 ran on a build from before the distributed key generation and open membership. They took 5,400 CPU-s
+(measured, with `GOGC=400`). The other figures are simulated.
+
+| Figure | Value |
+|---|---|
+| Violations and failures to recover | 0 |
+| Simulated time, epochs | 75.6 hours, 33,629 |
+| Faults, twins, adversaries | 106,435, 2,280, 4,670 |
+| Transfers: settled, expired, rejected, conflict | 657,402, 117,520, 36,425, 33,549 |
+| Recovery time: p50, p99, longest | 1.25 s, 6.5 s, 13.25 s |
+
+The sweep found no product bug. The recovery time includes the clients' retry interval of 1.5 s, with attackers still
+active. The slowest seed had an adversary that led a committee of three, and a credit backlog limit of 2.
+
+Two later events show what the simulator does and does not cover:
+
+- A change made a leaver sign an old vote again after it had deleted the shard. The S1 check failed in 5 of 100 seeds. The
+  leaver now reuses the stored signature.
+- A node could prove `conflict` for a transfer that had paid, if the payer reused the id after the entry was pruned. The
+  simulator missed this, because its clients reuse an id only at once and with the same `valid_until`.
