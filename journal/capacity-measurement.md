@@ -1,6 +1,6 @@
 # Measuring capacity, and the limiter that tests it
 
-All figures are measured on a 32-core AMD EPYC virtual machine that other work kept at a load average of 80 to 250.
+All figures are measured on a 32-core AMD EPYC virtual machine that other work kept at a load average of 80 to 290.
 Clusters have 60 validators in 2 committees, 10 s epochs and hardware `mixed`. Four classes mean many ties, so a
 ranking that separates them perfectly has a Spearman correlation of 0.949. The target is 0.8.
 
@@ -15,8 +15,8 @@ when members are far apart, and when a fifth of the leaders lie.
 |---|---|---|---|
 | Vote delay on a block padded to 16 KiB | `wan`, idle, epoch 3 | 0.498 | 95 / 96 / 82 |
 | The same run | epoch 9 | 0.680 | 112 / 105 / 83 |
-| **Challenge time minus ping time** | `wan`, idle, epochs 5 and 6 of two runs | 0.949, 0.941 | 3,561 / 1,195 / 321 |
-| The same | `wan`, 50 transfers/s, 20% liars, three seeds | 0.934, 0.943, 0.949 | 1,973 / 920 / 233 (worst run) |
+| **Challenge time minus ping time** | `wan`, idle, epochs 5 and 6 of two runs | 0.949, 0.941 | 3,561 / 1,213 / 333 (first run) |
+| The same | `wan`, 50 transfers/s, 20% liars, four seeds | 0.934, 0.943, 0.949, 0.849 | 611 / 446 / 153 (worst run) |
 
 **Vote delay** was the first design. A vote took about 200 ms, nearly all of it the path from the leader through a
 relay and back, so a rack scored only 1.3 times a home machine. Even 0.68 flatters it: the six weak validators
@@ -32,7 +32,8 @@ Not built:
 
 **A direct probe** won. The member does the uploading, because the uplink is the narrow direction of a home
 connection and is what a leader or relay needs. The proof is a hash chain, so the leader checks 16 of its 512 segments.
-One proof costs the member 3.2 ms, twice a term.
+One proof costs the member 3.2 ms, twice a term. Just before the 0.849 run, contention for the host had
+stretched that to 9.8 ms, which blurs the two fastest classes.
 
 The first version mixed the nonce only into the chain's first segment. An old proof with a fresh first segment would
 then have passed 97% of the checks. Writing the wrong-nonce test exposed it; now each hash includes the nonce.
