@@ -46,6 +46,8 @@ A cohort is rarely a multiple of the committee count. At 40 x 25, each cohort of
 The cost is that a committee gets up to one unstratified member from each cohort. In a network with fewer validators
 in a cohort than committees, a cohort moves only within its own range of committees.
 
+Attacks on this rule, and the two changes that they led to, are in [assignment-attacks.md](assignment-attacks.md).
+
 ## Leader weights
 
 The fastest 20% may lead at most 40% of the terms. Limiting the ratio of the largest weight to the smallest to 8:3
