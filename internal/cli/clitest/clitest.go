@@ -38,7 +38,7 @@ func RunCommand(t *testing.T, arguments ...string) []byte {
 	command := NewCommand(t, arguments...)
 	command.Stderr = &errorOutput
 	output, err := command.Output()
-	require.NoError(t, err, "command %q: %s", arguments, &errorOutput)
+	require.NoError(t, err, "command %q: %s\nstandard output: %s", arguments, &errorOutput, output)
 	return output
 }
 

@@ -11,9 +11,11 @@ import (
 
 // checkPenalties reads the penalties from the verified state with which the newest epoch opened.
 func (r *runner) checkPenalties(ctx context.Context, observer *client.Client, report *Report) {
-	ctx, cancel := context.WithTimeout(ctx, finishTimeout)
+	// A restarted validator serves only epochs that were seeded since its start, which takes up to two epochs.
+	ctx, cancel := context.WithTimeout(ctx, finishTimeout+2*r.cluster.Genesis.Parameters.EpochDuration)
 	defer cancel()
-	state, err := observer.GetEpochState(ctx, protocol.Epoch(r.monitor.pollValidators(ctx).GetEpoch()))
+	minEpoch := protocol.Epoch(r.monitor.pollValidators(ctx).GetEpoch())
+	state, err := observer.AwaitEpochState(ctx, func(state *client.EpochState) (bool, error) { return state.Epoch >= minEpoch, nil })
 	if err != nil {
 		report.addViolation("read penalties: %v", err)
 		return
