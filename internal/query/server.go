@@ -31,6 +31,8 @@ type server struct {
 	timer          scanTimer
 	signatureQueue taskQueue
 	bulkQueue      taskQueue
+
+	signatureAllowance, bulkAllowance allowance
 }
 
 // task is a Request in progress.
@@ -70,7 +72,9 @@ func newServer(config Config, roots *rootHistory, reply func(protocol.ValidatorI
 		budget:   newBudget[requester]("requester"),
 	}
 	s.timer = scanTimer{loop: config.Loop, scan: s.scanTasks}
-	s.signatureQueue.run, s.bulkQueue.run = s.verifySignatures, s.serveBulkRead
+	s.signatureAllowance, s.bulkAllowance = allowance{}, allowance{}
+	s.signatureQueue.run = s.limitRate(s.signatureAllowance, s.verifySignatures)
+	s.bulkQueue.run = s.limitRate(s.bulkAllowance, s.serveBulkRead)
 	return s
 }
 
@@ -193,6 +197,7 @@ func (s *server) verifySignatures(t *task, done func()) {
 	transfers := t.Transfers
 	var invalidIndices []int
 	s.Loop.RunBackground(func() { invalidIndices = protocol.VerifySignatures(transfers) }, func() {
+		s.chargePeer(s.signatureAllowance, t, time.Duration(len(invalidIndices))*invalidSignatureCost)
 		if !t.isDone {
 			s.watcher.refuseSignatures(t, invalidIndices)
 			t.isWaiting = true
@@ -264,6 +269,9 @@ func (s *server) startIfReady(t *task) {
 
 func (s *server) serveBulkRead(t *task, done func()) {
 	complete := func(result Result, data [][]byte) {
+		for _, item := range data {
+			s.chargePeer(s.bulkAllowance, t, time.Duration(len(item))*bulkByteCost)
+		}
 		s.completeTask(t, Response{Result: result, Data: data})
 		s.Loop.Post(done)
 	}

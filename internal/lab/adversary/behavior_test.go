@@ -240,3 +240,23 @@ func TestNewRefusesInvalidConfig(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestPeerThatFloodsInvalidSignaturesIsAnsweredBusy(t *testing.T) {
+	n := startNetwork(t, options{})
+	n.world.RunFor(startupDuration)
+	forged := n.newTransfer(n.accounts[0])
+	forged.Signature[0]++
+	sender, busyCount := n.honest[0], 0
+	observeMessages(n, func(_ hosttest.Packet, response *query.Response) {
+		if response.Result == query.ResultBusy {
+			busyCount++
+		}
+	})
+	for range 10 {
+		transfers := slices.Repeat([]*protocol.Transfer{forged}, query.MaxBatchTransfers)
+		n.sendMessage(sender, n.getTerm().Leader, &query.Request{Timeout: query.MaxTimeout, Transfers: transfers})
+	}
+	n.world.RunFor(time.Second)
+	require.Equal(t, 6, busyCount, "the burst covers 4 requests")
+	n.runPayments(time.Second)
+}
