@@ -15,6 +15,7 @@ func NewRootCommand() *cobra.Command {
 		newScenarioCommand(),
 		newSimulateCommand(),
 		newValidatorCommand(),
+		newFloodCommand(),
 		newAssignmentCommand(),
 		newAssignmentPlotCommand(),
 	)

@@ -2,12 +2,19 @@ package scenario
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/shirou/gopsutil/v4/process"
 
+	"github.com/salvora/salvora/internal/cluster"
 	"github.com/salvora/salvora/internal/lab/adversary"
 	"github.com/salvora/salvora/protocol"
 )
@@ -30,10 +37,37 @@ func (f *ClientFlood) validate(shape *Cluster) error {
 	)
 }
 
-// floodValidators returns one result for each target, after duration.
-func (f *ClientFlood) floodValidators(ctx context.Context, genesis *protocol.Genesis, duration time.Duration) []adversary.ClientFloodResult {
-	if f == nil {
-		return nil
+// runClientFlood floods from another process, so that the flood does not slow down the measured client.
+func (r *runner) runClientFlood(ctx context.Context) (results []adversary.ClientFloodResult, err error) {
+	flood := r.scenario.ClientFlood
+	if flood == nil {
+		return nil, nil
+	}
+	executable, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	command := exec.CommandContext(ctx, executable, "flood", "--dir", r.cluster.Directory, "--validators", strconv.Itoa(flood.TargetCount),
+		"--rate", strconv.Itoa(flood.Rate), "--duration", r.scenario.Workload.Duration.String())
+	// Linux shares CPU time by session, and each validator has its own too.
+	command.Stderr, command.SysProcAttr = r.cluster.Progress, &syscall.SysProcAttr{Setsid: true}
+	output, err := command.Output()
+	if err != nil {
+		return nil, fmt.Errorf("client_flood: %w", err)
+	}
+	err = json.Unmarshal(output, &results)
+	return results, err
+}
+
+// FloodCluster floods the cluster in directory for duration, and returns one result for each target.
+func (f *ClientFlood) FloodCluster(ctx context.Context, directory string, duration time.Duration) ([]adversary.ClientFloodResult, error) {
+	target, err := cluster.Open(directory)
+	if err != nil {
+		return nil, err
+	}
+	genesis := target.Genesis
+	if err := f.validate(&Cluster{ValidatorCount: len(genesis.Validators)}); err != nil {
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
@@ -43,7 +77,7 @@ func (f *ClientFlood) floodValidators(ctx context.Context, genesis *protocol.Gen
 		floods.Go(func() { results[index] = adversary.FloodAPI(ctx, genesis, protocol.ValidatorID(index), f.Rate) })
 	}
 	floods.Wait()
-	return results
+	return results, nil
 }
 
 // measurePeakMemory returns the largest resident set of an honest validator during the load, in MiB.

@@ -147,6 +147,7 @@ func (r *runner) runLoad(ctx context.Context, history io.Writer) (report *Report
 	}
 
 	report = &Report{Attackers: r.attackers, AttackerSeats: r.monitor.attackerSeats}
+	var floodErr error
 	report.Report, err = bench.Run(ctx, bench.Options{
 		Cluster:           r.cluster,
 		Schedule:          r.schedule,
@@ -159,16 +160,14 @@ func (r *runner) runLoad(ctx context.Context, history io.Writer) (report *Report
 			t := &timeline{faults: r.scenario.Faults, loadStart: time.Now(), random: r.random, injector: r.injector, monitor: r.monitor}
 			faults.Go(func() { report.Faults = t.runFaults(ctx) })
 			faults.Go(func() { report.PeakMemoryMiB = r.measurePeakMemory(ctx) })
-			faults.Go(func() {
-				report.ClientFlood = r.scenario.ClientFlood.floodValidators(ctx, r.cluster.Genesis, r.scenario.Workload.Duration.Duration)
-			})
+			faults.Go(func() { report.ClientFlood, floodErr = r.runClientFlood(ctx) })
 		},
 	})
 	if err != nil {
 		cancel()
 	}
 	faults.Wait()
-	return report, err
+	return report, errors.Join(err, floodErr)
 }
 
 // checkValidators reports each fault that failed, and any honest validator that has crashed or does not
