@@ -116,6 +116,7 @@ func (r *runner) measureLoad(ctx context.Context) (*Report, []Outcome, error) {
 	}
 	report := buildReport(r.options.Schedule, sender.outcomes, c.Genesis.Parameters.ShardCount)
 	report.ReshuffleCount = int(max(r.client.GetCheckpoint().Epoch, heads.Epoch) - heads.Epoch)
+	report.measureReshuffles(r.options.Schedule, sender.switchOffsets)
 	report.setCPUTime(max(endCPUSeconds-startCPUSeconds, 0), len(c.ListLocal()))
 	return report, sender.outcomes, nil
 }

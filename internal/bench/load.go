@@ -54,6 +54,8 @@ type load struct {
 	outcomes  []Outcome           // By row. After its Submit, only the client's callback writes an element.
 	pending   sync.WaitGroup
 
+	switchOffsets []time.Duration // Written only by watchEpochs.
+
 	sentCount, endedCount atomic.Int64
 }
 
@@ -88,6 +90,7 @@ func (l *load) run(ctx context.Context) error {
 		})
 	}
 	workers.Go(func() { l.reportProgress(ctx) })
+	workers.Go(func() { l.watchEpochs(ctx) })
 	if waitUntil(ctx, l.startTime); l.options.OnStart != nil {
 		l.options.OnStart()
 	}

@@ -43,6 +43,8 @@ type Report struct {
 	WorstCommitteeSettleP99Millis float64 `json:"worst_committee_settle_p99_ms"`
 	ReshuffleCount                int     `json:"reshuffle_count"`
 
+	ReshuffleImpact ReshuffleImpact `json:"reshuffle_impact"`
+
 	// ValidatorCPUSeconds covers this machine's validators during the load.
 	ValidatorCPUSeconds float64 `json:"validator_cpu_seconds"`
 	// MemberCPUMicros is the mean validator's CPU time for each transfer that the mean committee executed.
@@ -59,14 +61,12 @@ type Report struct {
 }
 
 func buildReport(schedule Schedule, outcomes []Outcome, shardCount int) *Report {
-	// A window includes its end, so a schedule of 60 s has six.
-	getWindow := func(offset time.Duration) int { return int((offset - 1) / WindowDuration) }
 	elapsed := schedule.getDuration()
 	report := &Report{
 		Summary:          summarizeGroups(outcomes, 1, func(int) int { return 0 })[0],
 		ByPayerCommittee: summarizeGroups(outcomes, shardCount, func(row int) int { return int(outcomes[row].PayerShard) }),
 		ByPayeeCommittee: summarizeGroups(outcomes, shardCount, func(row int) int { return int(outcomes[row].PayeeShard) }),
-		Windows:          summarizeGroups(outcomes, getWindow(elapsed)+1, func(row int) int { return getWindow(schedule[row].Offset) }),
+		Windows:          summarizeWindows(schedule, outcomes, WindowDuration),
 		Outcomes:         outcomes,
 		Violations:       []string{},
 		Passed:           true,
@@ -113,6 +113,12 @@ func (r *Report) addViolations(results ...error) {
 			r.Violations, r.Passed = append(r.Violations, err.Error()), false
 		}
 	}
+}
+
+// summarizeWindows groups by scheduled time. A window includes its end, so 60 s make six of 10 s.
+func summarizeWindows(schedule Schedule, outcomes []Outcome, duration time.Duration) []Summary {
+	getWindow := func(offset time.Duration) int { return int((offset - 1) / duration) }
+	return summarizeGroups(outcomes, getWindow(schedule.getDuration())+1, func(row int) int { return getWindow(schedule[row].Offset) })
 }
 
 func summarizeGroups(outcomes []Outcome, groupCount int, getGroup func(row int) int) []Summary {
