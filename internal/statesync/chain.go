@@ -95,6 +95,7 @@ func (c *Chain) Close() {
 		c.isClosed, c.imported, c.staged, c.download = true, nil, nil, nil
 		c.requester.cancelRequests()
 		c.replica.chain, c.replica.isRebuilding = nil, false
+		c.store.writeNewestSnapshot() // A closed shard keeps no state in memory.
 	}
 }
 
@@ -190,7 +191,7 @@ func (c *Chain) takeNextExecution() *ledger.Execution {
 func (c *Chain) reportFinal(execution *ledger.Execution) {
 	header := execution.State.Header()
 	if execution.Block != nil && protocol.IsCheckpoint(c.state.Header(), header) {
-		c.store.saveSnapshot(execution.State)
+		c.store.scheduleSnapshot(execution.State, drawSnapshotDelay(c.loop.Random(), c.service.root))
 	}
 	c.state = execution.State
 	c.store.blocks.markFinal(header.Height, c.state.HeaderHash())
@@ -349,5 +350,6 @@ func (c *Chain) startDownload(checkpoint *protocol.ShardHeader) {
 	wasStalled := c.download != nil && c.download.isStalled
 	c.download = newDownload(c.service.config, checkpoint, c.requester)
 	c.download.isStalled = wasStalled
+	c.download.pace = drawDownloadPace(c.loop, c.service.root, c.service.self, checkpoint.Shard)
 	c.download.requestChunks()
 }

@@ -21,6 +21,7 @@ type download struct {
 	header    *protocol.ShardHeader
 	importer  *ledger.Importer
 	requester *requester
+	pace      downloadPace
 	// chunkCount is 0 until the first chunk, which proves it.
 	chunkCount   int
 	firstMissing int
@@ -48,7 +49,8 @@ func (d *download) requestChunks() {
 	for d.importer.Has(d.firstMissing) {
 		d.firstMissing++
 	}
-	for index := d.firstMissing; index < max(d.chunkCount, 1); index++ {
+	dueCount := d.pace.countDueChunks(d.requester.loop.Elapsed(), max(d.chunkCount, 1))
+	for index := d.firstMissing; index < dueCount; index++ {
 		key := requestKey{d.header.Height, index}
 		if d.importer.Has(index) || d.requester.isRequested(func(pending *request) bool { return pending.key == key }) {
 			continue

@@ -159,9 +159,23 @@ func (s *store) findSnapshot(height protocol.Height) *snapshot {
 // renewLease delays the pruning of a snapshot and of the blocks after it.
 func (s *store) renewLease(leased *snapshot) { leased.leaseExpiry = s.loop.Elapsed() + leaseDuration }
 
-// saveSnapshot writes state in the background, unless the store has one as new. One write runs at a
-// time, and only the newest state waits for it.
+// saveSnapshot writes state in the background.
 func (s *store) saveSnapshot(state *ledger.State) {
+	s.addSnapshot(state)
+	s.writeNewestSnapshot()
+}
+
+// scheduleSnapshot is saveSnapshot for a state that the stored blocks can rebuild. It is served from
+// memory until its write, which starts after delay at the latest.
+func (s *store) scheduleSnapshot(state *ledger.State, delay time.Duration) {
+	s.addSnapshot(state)
+	s.loop.After(delay, s.writeNewestSnapshot)
+}
+
+// addSnapshot queues state, unless the store has one as new. One write runs at a time, and only the
+// newest state waits for it.
+func (s *store) addSnapshot(state *ledger.State) {
+	s.writeNewestSnapshot()
 	newest := s.getNewestSnapshot()
 	if newest != nil && newest.header.Height >= state.Header().Height {
 		return
@@ -171,12 +185,11 @@ func (s *store) saveSnapshot(state *ledger.State) {
 	}
 	s.snapshots = append(s.snapshots, &snapshot{header: state.Header(), state: state})
 	s.lastEpoch, s.isDamaged = max(s.lastEpoch, state.Header().Epoch), false
-	s.writeNewestSnapshot()
 }
 
 func (s *store) writeNewestSnapshot() {
 	pending := s.getNewestSnapshot()
-	if s.writing != nil || pending.isDurable() {
+	if s.writing != nil || pending == nil || pending.isDurable() {
 		return
 	}
 	s.writing = pending
