@@ -138,7 +138,7 @@ func TestClusterPartsDeriveOneNetwork(t *testing.T) {
 	for hostIndex, directory := range directories {
 		for _, validator := range getClusterStatus(t, directory).Validators {
 			require.True(t, validator.Ready)
-			require.Equal(t, validator.Index%2 == hostIndex, validator.PID != 0)
+			require.Equal(t, validator.Index/2 == hostIndex, validator.PID != 0)
 		}
 	}
 }

@@ -67,7 +67,7 @@ func assignHostAddresses(options Options) ([]validatorAddress, error) {
 	}
 	addresses := make([]validatorAddress, options.ValidatorCount)
 	for index := range addresses {
-		host := strings.ToLower(strings.TrimSpace(options.Hosts[index%len(options.Hosts)]))
+		host := strings.ToLower(strings.TrimSpace(options.Hosts[options.getHostIndex(index)]))
 		if host == "" || strings.ContainsAny(host, ":/@?# ") && net.ParseIP(host) == nil {
 			return nil, fmt.Errorf("host %q is not a host name or an IP address without a port", host)
 		}

@@ -27,6 +27,9 @@ func Create(ctx context.Context, directory string, options Options) (*Cluster, e
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
+	if err := checkResources(directory, options); err != nil {
+		return nil, err
+	}
 	var reservation portReservation
 	defer reservation.release()
 	assignAddresses := reservation.assignLoopbackAddresses
@@ -75,6 +78,9 @@ func writeCluster(ctx context.Context, directory string, options Options, addres
 	genesisOptions.GetAddresses = func(id protocol.ValidatorID) (peerAddress, apiURL string) {
 		return addresses[id].getPeerAddress(), addresses[id].getAPIURL()
 	}
+	genesisOptions.OnProgress = func(derivedCount int) {
+		reportProgress(options.Progress, "Derived %d of %d accounts", derivedCount, options.AccountCount)
+	}
 	network, err := genesis.NewDevelopmentContext(ctx, genesisOptions)
 	if err != nil {
 		return err
@@ -105,6 +111,7 @@ func writeValidator(directory string, secrets *keys.Validator, address validator
 		KeyFile:               filepath.Join(keysDirectoryName, "validator.json"),
 		DataDirectory:         dataDirectoryName,
 		CPUTimeFile:           cpuTimeFileName,
+		LogFile:               logFileName,
 		LimitsFile:            limitsFileName,
 		PeerListenAddress:     address.getListenAddress(peerPort),
 		APIListenAddress:      address.getListenAddress(apiPort),

@@ -28,7 +28,7 @@ type Options struct {
 	GenesisTime    time.Time        // default: now
 	Profile        hardware.Profile // default: no limits
 
-	// Hosts names the machines of the cluster; validator i runs on Hosts[i % len(Hosts)]. If it is
+	// Hosts names the machines of the cluster; each runs an equal range of validators. If it is
 	// empty, every validator runs on this machine and listens on free loopback ports.
 	Hosts     []string
 	HostIndex int // this machine's index in Hosts, or -1 if it runs no validator
@@ -69,8 +69,12 @@ func (o Options) validate() error {
 	return nil
 }
 
+// getHostIndex gives each host a range of indices. Cohorts alternate by index, so placing validators in
+// turn could give a host a single cohort, all of which would download a shard at once.
+func (o Options) getHostIndex(index int) int { return index * len(o.Hosts) / o.ValidatorCount }
+
 func (o Options) isLocal(index int) bool {
-	return len(o.Hosts) == 0 || index%len(o.Hosts) == o.HostIndex
+	return len(o.Hosts) == 0 || o.getHostIndex(index) == o.HostIndex
 }
 
 // CheckOptions reports each nonzero option that differs from what the cluster was created with.

@@ -60,7 +60,12 @@ func (c *Cluster) startStopped(ctx context.Context, indices []int) (started []in
 		return nil, err
 	}
 	defer lock.Close()
-	for _, index := range indices {
+	reportedAt := time.Now()
+	for checkedCount, index := range indices {
+		if time.Since(reportedAt) >= progressInterval {
+			reportedAt = time.Now()
+			reportProgress(c.Progress, "%d of %d validators are running", checkedCount, len(indices))
+		}
 		if ctx.Err() != nil {
 			return started, context.Cause(ctx)
 		}

@@ -14,6 +14,9 @@ import (
 // maxDevelopmentAccounts bounds Options.AccountCount; all accounts are built in memory.
 const maxDevelopmentAccounts = 300_000_000
 
+// progressAccountCount is the number of accounts between two calls of Options.OnProgress.
+const progressAccountCount = 2_000_000
+
 // Options describes a development network. Equal options give an identical network on any machine.
 type Options struct {
 	Seed           uint64 // determines every validator key, so the keys are not secret
@@ -24,6 +27,8 @@ type Options struct {
 	// GetAddresses returns a validator's registered addresses. If nil, each validator gets a peer
 	// address under the reserved .invalid domain, which suits simulated networks.
 	GetAddresses func(id protocol.ValidatorID) (peerAddress, apiURL string)
+	// OnProgress, if set, is called from any goroutine with the approximate number of derived accounts.
+	OnProgress func(derivedCount int)
 }
 
 // seedPurpose separates the seeds that are derived from Options.Seed.
@@ -65,6 +70,9 @@ func NewDevelopmentContext(ctx context.Context, options Options) (*Network, erro
 	err := parallel.Run(ctx, len(specification.Accounts), func(index int) error {
 		address := protocol.DeriveDevelopmentKey(uint64(index)).Public()
 		specification.Accounts[index] = protocol.Payment{Payee: address, Amount: protocol.DevelopmentBalance}
+		if (index+1)%progressAccountCount == 0 && options.OnProgress != nil {
+			options.OnProgress(index + 1)
+		}
 		return nil
 	})
 	if err != nil {

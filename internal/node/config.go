@@ -33,6 +33,7 @@ type Config struct {
 	PeerAddress           *string  `toml:"peer_address,omitempty"`
 	APIURL                *string  `toml:"api_url,omitempty"`
 	BootstrapURLs         []string `toml:"bootstrap_urls,omitempty"`
+	LogFile               string   `toml:"log_file,omitempty"`
 	LogLevel              string   `toml:"log_level,omitempty"`
 }
 
@@ -82,6 +83,7 @@ func (c *Config) resolvePaths(directory string) error {
 		{"key_file", &c.KeyFile, true},
 		{"data_directory", &c.DataDirectory, true},
 		{"cpu_time_file", &c.CPUTimeFile, false},
+		{"log_file", &c.LogFile, false},
 		{"limits_file", &c.LimitsFile, false},
 	} {
 		if *field.path == "" && field.isRequired {

@@ -7,7 +7,6 @@ import (
 	"os"
 	"strconv"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 )
@@ -45,21 +44,10 @@ func recordCPUTime(path string) (stop func(), err error) {
 			_, _ = file.WriteAt(fmt.Appendf(nil, "%015.3f\n", seconds), 0)
 		}
 	}
-	stopped := make(chan struct{})
-	var writer sync.WaitGroup
-	writer.Go(func() {
-		defer file.Close()
-		defer writeTotal()
-		for ticks := time.Tick(cpuTimeInterval); ; writeTotal() {
-			select {
-			case <-ticks:
-			case <-stopped:
-				return
-			}
-		}
-	})
+	stopWriting := runPeriodically(cpuTimeInterval, writeTotal)
 	return func() {
-		close(stopped)
-		writer.Wait()
+		stopWriting()
+		writeTotal()
+		_ = file.Close()
 	}, nil
 }

@@ -69,8 +69,8 @@ type node struct {
 	cleanups  []func() // run in reverse order at shutdown
 }
 
-// Run runs a validator, and logs to logOutput. It returns nil after ctx is canceled, or the cause of
-// a local failure.
+// Run runs a validator, and logs to config.LogFile or else to logOutput. It returns nil after ctx is
+// canceled, or the cause of a local failure.
 func Run(ctx context.Context, config *Config, logOutput io.Writer, options Options) error {
 	level, err := config.parseLogLevel()
 	if err != nil {
@@ -80,6 +80,15 @@ func Run(ctx context.Context, config *Config, logOutput io.Writer, options Optio
 	if err != nil {
 		return err
 	}
+	if config.LogFile != "" {
+		file, err := openLogFile(config.LogFile)
+		if err != nil {
+			return fmt.Errorf("log_file: %w", err)
+		}
+		defer file.Close()
+		logOutput = file
+	}
+	defer tuneGC()()
 	logger := slog.New(slog.NewTextHandler(logOutput, &slog.HandlerOptions{Level: level}))
 	n := &node{config: config, options: options, identity: identity, logger: logger}
 	defer func() {

@@ -1,0 +1,38 @@
+package node
+
+import (
+	"io"
+	"os"
+)
+
+const (
+	maxLogFileBytes = 2 << 20
+	backupLogSuffix = ".1"
+)
+
+// logFile keeps the newest output in a file and one backup, each of at most maxLogFileBytes. It copies
+// and truncates instead of renaming, so that standard error, which carries a crash report, can append to
+// the same file. Writes must not be concurrent.
+type logFile struct{ file *os.File }
+
+func openLogFile(path string) (*logFile, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	return &logFile{file}, nil
+}
+
+func (l *logFile) Write(line []byte) (int, error) {
+	if size, err := l.file.Seek(0, io.SeekEnd); err == nil && size+int64(len(line)) > maxLogFileBytes {
+		// The backup is optional: on a full disk, the truncation must still happen.
+		newest, _ := io.ReadAll(io.NewSectionReader(l.file, max(size-maxLogFileBytes, 0), maxLogFileBytes))
+		_ = os.WriteFile(l.file.Name()+backupLogSuffix, newest, 0o644)
+		if err := l.file.Truncate(0); err != nil {
+			return 0, err
+		}
+	}
+	return l.file.Write(line)
+}
+
+func (l *logFile) Close() error { return l.file.Close() }

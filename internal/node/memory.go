@@ -1,0 +1,40 @@
+package node
+
+import (
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	// targetGCInterval is the time between garbage collections that the heap's headroom is sized for.
+	targetGCInterval = 10 * time.Second
+	gcTuningInterval = 2 * time.Second
+	minGCPercent     = 25
+	maxGCPercent     = 100
+)
+
+// tuneGC adapts the process's GC percent to its allocation rate until stop is called, unless GOGC is set.
+// Most of the heap is ledger state, which the runtime's default would double even in an idle validator.
+func tuneGC() (stop func()) {
+	if os.Getenv("GOGC") != "" {
+		return func() {}
+	}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	var previousTotal uint64
+	var previousPercent int
+	return runPeriodically(gcTuningInterval, func() {
+		metrics.Read(samples)
+		total := samples[0].Value.Uint64()
+		percent := computeGCPercent((total-previousTotal)*uint64(targetGCInterval/gcTuningInterval), samples[1].Value.Uint64())
+		if percent != previousPercent { // Each call stops the world.
+			debug.SetGCPercent(percent)
+		}
+		previousTotal, previousPercent = total, percent
+	})
+}
+
+func computeGCPercent(allocatedBytes, liveBytes uint64) int {
+	return int(min(max(100*allocatedBytes/max(liveBytes, 1), minGCPercent), maxGCPercent))
+}
