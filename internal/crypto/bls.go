@@ -53,15 +53,23 @@ func (*pairingBLS) Aggregate(signatures []BLSSignature) (BLSSignature, error) {
 }
 
 func (b *pairingBLS) Verify(keys []BLSPublicKey, message []byte, signature BLSSignature) error {
+	key, err := b.sumKeys(keys)
+	if err != nil {
+		return err
+	}
+	return verifyPairing(key, message, signatureTag, signature)
+}
+
+func (b *pairingBLS) sumKeys(keys []BLSPublicKey) (*bls12381.G2Affine, error) {
 	var sum bls12381.G2Jac
 	for _, key := range keys {
 		point, err := b.loadKey(key)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		sum.AddMixed(point)
 	}
-	return verifyPairing(new(bls12381.G2Affine).FromJacobian(&sum), message, signatureTag, signature)
+	return new(bls12381.G2Affine).FromJacobian(&sum), nil
 }
 
 func (b *pairingBLS) loadKey(key BLSPublicKey) (*bls12381.G2Affine, error) {
@@ -123,26 +131,29 @@ func hashToCurve(message []byte, tag string) bls12381.G1Affine {
 	return point
 }
 
-// verifyPairing checks e(signature, generator) = e(H(message), key). It rejects the identity
-// signature, which is the only one that satisfies the equation for an empty or cancelling key set.
-func verifyPairing(key *bls12381.G2Affine, message []byte, tag string, signature BLSSignature) error {
+// pairingEquation is the claim e(signature, generator) = e(hash, key).
+type pairingEquation struct {
+	signature, hash bls12381.G1Affine
+	key             bls12381.G2Affine
+}
+
+// newPairingEquation rejects the identity signature, which is the only one that satisfies the equation
+// for an empty or cancelling key set.
+func newPairingEquation(key *bls12381.G2Affine, message []byte, tag string, signature BLSSignature) (*pairingEquation, error) {
 	point, err := decompressSignature(signature)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if point.IsInfinity() || !point.IsInSubGroup() {
-		return fmt.Errorf("%w: identity element or point outside the subgroup", ErrInvalidBLSSignature)
+		return nil, fmt.Errorf("%w: identity element or point outside the subgroup", ErrInvalidBLSSignature)
 	}
-	_, _, _, generator := bls12381.Generators()
-	isValid, err := bls12381.PairingCheck(
-		[]bls12381.G1Affine{*point.Neg(point), hashToCurve(message, tag)},
-		[]bls12381.G2Affine{generator, *key},
-	)
-	if err != nil {
-		panic(fmt.Sprintf("pairing check: %v", err)) // Only slices of unequal length fail.
-	}
-	if !isValid {
+	return &pairingEquation{signature: *point, hash: hashToCurve(message, tag), key: *key}, nil
+}
+
+func verifyPairing(key *bls12381.G2Affine, message []byte, tag string, signature BLSSignature) error {
+	equation, err := newPairingEquation(key, message, tag, signature)
+	if err == nil && !checkEquations([]*pairingEquation{equation}) {
 		return fmt.Errorf("%w: does not match the message and public keys", ErrInvalidBLSSignature)
 	}
-	return nil
+	return err
 }

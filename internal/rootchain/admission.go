@@ -15,19 +15,10 @@ var ErrUnknownCommittee = errors.New("unknown committee")
 // VerifySignatures checks every signature in body, for a block that extends s. Only headers need a
 // quorum here, so that a pool can verify single votes; Apply counts the signers of the other items.
 func (s *State) VerifySignatures(bls crypto.BLS, body *protocol.RootBody) error {
+	if err := crypto.BatchVerifications(bls, func(bls crypto.BLS) error { return verifier{s, bls}.verifyCertificates(body) }); err != nil {
+		return err
+	}
 	v := verifier{s, bls}
-	if err := checkItems(s, "header", body.Headers, v.verifyHeader); err != nil {
-		return err
-	}
-	if err := checkItems(s, "report", body.Reports, v.verifyReport); err != nil {
-		return err
-	}
-	if err := checkItems(s, "timeout", body.Timeouts, v.verifyTimeout); err != nil {
-		return err
-	}
-	if err := checkItems(s, "ready certificate", body.Ready, v.verifyReady); err != nil {
-		return err
-	}
 	if err := checkItems(s, "operation", body.Operations, v.verifyOperation); err != nil {
 		return err
 	}
@@ -37,6 +28,20 @@ func (s *State) VerifySignatures(bls crypto.BLS, body *protocol.RootBody) error 
 type verifier struct {
 	state *State
 	bls   crypto.BLS
+}
+
+func (v verifier) verifyCertificates(body *protocol.RootBody) error {
+	s := v.state
+	if err := checkItems(s, "header", body.Headers, v.verifyHeader); err != nil {
+		return err
+	}
+	if err := checkItems(s, "report", body.Reports, v.verifyReport); err != nil {
+		return err
+	}
+	if err := checkItems(s, "timeout", body.Timeouts, v.verifyTimeout); err != nil {
+		return err
+	}
+	return checkItems(s, "ready certificate", body.Ready, v.verifyReady)
 }
 
 func findTerm(s *State, shard protocol.ShardID, number protocol.TermNumber) (*Term, error) {
