@@ -40,9 +40,9 @@ func Encode(value Value) []byte { return Append(nil, value) }
 
 // Append appends the encoding of value to buffer.
 func Append(buffer []byte, value Value) []byte {
-	c := Codec{buffer: buffer}
-	value.Code(&c)
-	return c.buffer
+	// Growing buffer field by field would allocate about five times the size of a large encoding.
+	WithEncoding(value.Code, func(encoding []byte) { buffer = append(buffer, encoding...) })
+	return buffer
 }
 
 // Decode fills value from data, which must hold exactly one encoding. value does not alias data.
@@ -103,11 +103,12 @@ func (c *Codec) Bytes(value *[]byte, limit int) {
 
 // Text codes a string of at most limit bytes.
 func (c *Codec) Text(value *string, limit int) {
-	data := []byte(*value)
-	c.Bytes(&data, limit)
+	length := c.codeCount(len(*value), limit)
 	if c.decoding {
-		*value = string(data)
+		*value, c.buffer = string(c.buffer[:length]), c.buffer[length:]
+		return
 	}
+	c.buffer = append(c.buffer, *value...)
 }
 
 // Bool codes a boolean as 0 or 1.

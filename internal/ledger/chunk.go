@@ -80,12 +80,26 @@ func (s *State) ChunkCount() int { return countChunks(&s.summary, len(s.streams)
 
 // EncodeChunk returns the chunk at index, which must be below ChunkCount, with its proof against the
 // state root. The result leaves over 2 MiB of protocol.MaxMessageSize free.
-func (s *State) EncodeChunk(index int) []byte {
+func (s *State) EncodeChunk(index int) []byte { return s.NewChunkEncoder()(index) }
+
+// NewChunkEncoder returns an EncodeChunk that reuses its buffers, so that writing a snapshot causes no
+// garbage collection. Each result is valid until the next call.
+func (s *State) NewChunkEncoder() func(index int) []byte {
+	var proof trie.Proof
+	var buffer []byte
+	return func(index int) []byte {
+		buffer = codec.Append(buffer[:0], s.buildChunk(index, &proof))
+		return buffer
+	}
+}
+
+func (s *State) buildChunk(index int, proof *trie.Proof) *encodedChunk {
 	encoded := encodedChunk{Index: index, Summary: s.summary}
 	location := locateChunk(&s.summary, index)
 	if location.table < protocol.TableCount {
-		encoded.Records = new(s.tables[location.table].ProveRange(location.offset, location.offset+chunkRecords))
-		return codec.Encode(&encoded)
+		s.tables[location.table].FillRangeProof(proof, location.offset, location.offset+chunkRecords)
+		encoded.Records = proof
+		return &encoded
 	}
 	source := &s.streams[location.offset]
 	encoded.Stream = &encodedStream{
@@ -96,7 +110,7 @@ func (s *State) EncodeChunk(index int) []byte {
 	for _, b := range source.batches {
 		encoded.Stream.Batches = append(encoded.Stream.Batches, b.credits)
 	}
-	return codec.Encode(&encoded)
+	return &encoded
 }
 
 // DecodeChunk verifies data as a chunk of the state after the header's block.

@@ -34,11 +34,12 @@ type snapshot struct {
 
 // WriteSnapshot atomically and durably stores state as the file name.
 func WriteSnapshot(fs storage.FS, name string, state *ledger.State) error {
+	encodeChunk := state.NewChunkEncoder()
 	return storage.WriteChunkFile(fs, name, 1+state.ChunkCount(), func(index int) []byte {
 		if index == 0 {
 			return codec.Encode(&snapshotManifest{header: *state.Header()})
 		}
-		return state.EncodeChunk(index - 1)
+		return encodeChunk(index - 1)
 	})
 }
 

@@ -20,7 +20,12 @@ type nodeWriter struct {
 func newNodeWriter() *nodeWriter { return nodeWriters.Get().(*nodeWriter) }
 
 func (w *nodeWriter) writeLeaf(n *node, records []byte, recordSize int) {
-	*n = node{records: string(records), count: uint32(len(records) / recordSize)}
+	w.writeSharedLeaf(n, string(records), records, recordSize)
+}
+
+// writeSharedLeaf stores shared, which must equal records, without copying it.
+func (w *nodeWriter) writeSharedLeaf(n *node, shared string, records []byte, recordSize int) {
+	*n = node{records: shared, count: uint32(len(records) / recordSize)}
 	if len(records) > 0 {
 		w.hasher.QueueSum(&n.hash, crypto.DomainTrieLeaf, records)
 	}

@@ -3,6 +3,7 @@ package trie
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/salvora/salvora/internal/codec"
 )
@@ -36,7 +37,7 @@ type ProofNode struct {
 	Kind    NodeKind
 	Bit     uint16
 	Root    Root
-	Records []byte
+	Records string
 }
 
 // Code implements codec.Value.
@@ -46,7 +47,7 @@ func (n *ProofNode) Code(c *codec.Codec) {
 	case KindOmitted:
 		n.Root.Code(c)
 	case KindLeaf:
-		c.Bytes(&n.Records, maxLeafSize)
+		c.Text(&n.Records, maxLeafSize)
 	case KindBranch:
 		codec.Uint(c, &n.Bit)
 	}
@@ -73,8 +74,16 @@ func (t *Trie) ProveKey(key []byte) Proof {
 }
 
 // ProveRange returns a proof of the records whose indices in key order are in [start, end).
-func (t *Trie) ProveRange(start, end int) Proof {
-	return Proof{Nodes: t.root.appendProofNodes(nil, start, end)}
+func (t *Trie) ProveRange(start, end int) (proof Proof) {
+	t.FillRangeProof(&proof, start, end)
+	return proof
+}
+
+// FillRangeProof is ProveRange that reuses the memory of proof.
+func (t *Trie) FillRangeProof(proof *Proof, start, end int) {
+	// Leaves are over half full on average. Each needs a branch, and so does each omitted subtree.
+	nodeCount := 4*t.root.countOverlap(start, end)/t.layout.LeafCapacity + 2*int(t.root.height) + 1
+	proof.Nodes = t.root.appendProofNodes(slices.Grow(proof.Nodes[:0], nodeCount), start, end)
 }
 
 // VerifyKey returns the record with the given key in the trie that root commits to. With a nil error,
@@ -99,8 +108,9 @@ func (p *Proof) VerifyRange(layout Layout, root Root, start, end int) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
-	records := top.appendRange(nil, layout.RecordSize, start, end)
-	if count, expected := len(records)/layout.RecordSize, top.countOverlap(start, end); count != expected {
+	expected := top.countOverlap(start, end)
+	records := top.appendRange(slices.Grow([]byte(nil), min(expected, MaxRangeRecords)*layout.RecordSize), layout.RecordSize, start, end)
+	if count := len(records) / layout.RecordSize; count != expected {
 		return nil, fmt.Errorf("%w: range [%d, %d) has %d records, expected %d", ErrInvalidProof, start, end, count, expected)
 	}
 	return records, nil
@@ -118,7 +128,7 @@ func (n *node) appendProofNodes(nodes []ProofNode, start, end int) []ProofNode {
 	case n.countOverlap(start, end) == 0:
 		return append(nodes, ProofNode{Kind: KindOmitted, Root: Root{Hash: n.hash, Count: n.count}})
 	case n.children == nil:
-		return append(nodes, ProofNode{Kind: KindLeaf, Records: []byte(n.records)})
+		return append(nodes, ProofNode{Kind: KindLeaf, Records: n.records})
 	}
 	leftCount := int(n.children[0].count)
 	nodes = append(nodes, ProofNode{Kind: KindBranch, Bit: n.bit})
@@ -162,6 +172,7 @@ type proofParser struct {
 	Layout
 	*nodeWriter
 	remaining []ProofNode
+	buffer    []byte // reused for each leaf
 }
 
 // parseNode consumes one subtree into n. Branch bits must increase, which bounds the recursion.
@@ -176,7 +187,8 @@ func (p *proofParser) parseNode(n *node, minBit int) error {
 		if len(next.Records) == 0 || len(next.Records)%p.RecordSize != 0 {
 			return fmt.Errorf("leaf size %d is not a positive multiple of the record size %d", len(next.Records), p.RecordSize)
 		}
-		p.writeLeaf(n, next.Records, p.RecordSize)
+		p.buffer = append(p.buffer[:0], next.Records...)
+		p.writeSharedLeaf(n, next.Records, p.buffer, p.RecordSize)
 	case KindBranch:
 		bit, children := int(next.Bit), new([2]node)
 		if bit < minBit || bit >= 8*p.KeySize {

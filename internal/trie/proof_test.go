@@ -73,7 +73,7 @@ func TestForgedAbsenceIsRefused(t *testing.T) {
 		"proof of another key": {f.ProveKey([]byte{0xf0, 0}).Nodes, "is omitted"},
 		"missing node":         {valid[:len(valid)-1], "truncated"},
 		"trailing node":        {append(slices.Clone(valid), trie.ProofNode{}), "trailing"},
-		"partial record":       {[]trie.ProofNode{{Kind: trie.KindLeaf, Records: []byte{1}}}, "leaf size"},
+		"partial record":       {[]trie.ProofNode{{Kind: trie.KindLeaf, Records: "1"}}, "leaf size"},
 		"bit beyond the key":   {[]trie.ProofNode{{Kind: trie.KindBranch, Bit: 16}}, "branch bit"},
 		"unbounded nesting":    {slices.Repeat([]trie.ProofNode{{Kind: trie.KindBranch}}, 5000), "branch bit"},
 	}

@@ -104,7 +104,7 @@ func sortRecords(records []byte, recordSize int) [][]byte {
 
 // mergeRecords returns the stored records with the changes applied. The result aliases u.buffer.
 func (u *updater) mergeRecords(stored string, changes [][]byte) []byte {
-	merged := u.buffer[:0]
+	merged := slices.Grow(u.buffer[:0], len(stored)+len(changes)*u.RecordSize)
 	for _, change := range changes {
 		key, end := change[:u.KeySize], 0
 		for end < len(stored) && stored[end:end+u.KeySize] <= string(key) {
