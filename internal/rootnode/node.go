@@ -190,5 +190,11 @@ func (n *Node) observeHead() {
 	}
 	n.application.observeFinal(state)
 	n.submitter.observeFinal(state)
+	// An epoch's first leaders would otherwise start their runs with a handshake for each member.
+	var nextMembers []protocol.ValidatorID
+	if next := state.NextAssignment; next != nil && slices.Contains(next.RootLeaders, n.self) {
+		nextMembers = next.Root.Members
+	}
+	n.loop.KeepConnected("next root members", nextMembers)
 	n.beacon.ObserveFinal(state, n.engine.GetUpcomingLeaders(recipientCount))
 }
