@@ -25,6 +25,8 @@ type Limits struct {
 	MinTrust               int            `toml:"min_trust"`
 	MaxMemoryMiB           int            `toml:"max_memory_mib"`
 	MinCapacityCorrelation float64        `toml:"min_capacity_correlation"`
+	MinSettledShare        float64        `toml:"min_settled_share"`
+	MaxSwitchP99Ratio      float64        `toml:"max_switch_p99_ratio"`
 	Latency                []LatencyLimit `toml:"latency"`
 }
 
@@ -43,6 +45,8 @@ func (l *Limits) validate(s *Scenario) error {
 		checkRange("limits.min_penalized", l.MinPenalized, 0, math.MaxInt32),
 		checkRange("limits.min_trust", l.MinTrust, 0, int(reputation.MaxTrust)),
 		checkRange("limits.min_capacity_correlation", l.MinCapacityCorrelation, 0, 1),
+		checkRange("limits.min_settled_share", l.MinSettledShare, 0, 1),
+		checkRange("limits.max_switch_p99_ratio", l.MaxSwitchP99Ratio, 0, math.MaxInt32),
 		checkOptionalRange("limits.max_expired", l.MaxExpired, 0, math.MaxInt32),
 	}
 	for index := range l.Latency {
@@ -69,6 +73,7 @@ func (l *Limits) checkReport(report *Report, schedule bench.Schedule) {
 	if report.PeakMemoryMiB > l.MaxMemoryMiB {
 		report.addViolation("limits.max_memory_mib is %d, but an honest validator used %d", l.MaxMemoryMiB, report.PeakMemoryMiB)
 	}
+	l.checkReshuffleImpact(report)
 	for index := range report.Faults {
 		fault := &report.Faults[index]
 		if !fault.Action.isRecovery() {
@@ -114,6 +119,17 @@ func (l *Limits) checkWindows(report *Report) {
 	}
 	if slowTime := time.Duration(slices.Max(slowIndices)-slowIndices[0]+1) * bench.WindowDuration; slowTime > l.MaxSlowTime.Duration {
 		report.addViolation("limits.max_slow_time is %v, but windows with a p99 above %v span %v", l.MaxSlowTime, slowSettleTime, slowTime)
+	}
+}
+
+func (l *Limits) checkReshuffleImpact(report *Report) {
+	impact := &report.ReshuffleImpact
+	if impact.MinSettledShare < l.MinSettledShare {
+		report.addViolation("limits.min_settled_share is %v, but a window settled %v of its load", l.MinSettledShare, impact.MinSettledShare)
+	}
+	if l.MaxSwitchP99Ratio > 0 && impact.SwitchSettleP99Millis > l.MaxSwitchP99Ratio*impact.SteadySettleP99Millis {
+		report.addViolation("limits.max_switch_p99_ratio is %v, but p99 was %v ms around switches and %v ms otherwise",
+			l.MaxSwitchP99Ratio, impact.SwitchSettleP99Millis, impact.SteadySettleP99Millis)
 	}
 }
 
