@@ -145,5 +145,7 @@ func checkRange[T cmp.Ordered](name string, value, minimum, maximum T) error {
 // are the evidence of trust and capacity.
 func (p Parameters) IsSample(parent, header *ShardHeader) bool {
 	interval := Timestamp(p.SampleInterval.Milliseconds())
-	return header.Timestamp/interval != parent.Timestamp/interval
+	// Each shard has its own phase, or one root block would have to verify the reports of all shards.
+	phase := interval * Timestamp(header.Shard) / Timestamp(max(p.ShardCount, 1))
+	return (header.Timestamp+phase)/interval != (parent.Timestamp+phase)/interval
 }

@@ -46,4 +46,6 @@ func TestIsSampleSelectsFirstBlockOfInterval(t *testing.T) {
 	parameters, parent := protocol.Parameters{SampleInterval: time.Second}, &protocol.ShardHeader{Timestamp: 1500}
 	require.False(t, parameters.IsSample(parent, &protocol.ShardHeader{Timestamp: 1999}))
 	require.True(t, parameters.IsSample(parent, &protocol.ShardHeader{Timestamp: 2000}))
+	parameters.ShardCount = 2
+	require.False(t, parameters.IsSample(&protocol.ShardHeader{Shard: 1, Timestamp: 1999}, &protocol.ShardHeader{Shard: 1, Timestamp: 2000}))
 }
