@@ -8,7 +8,9 @@ import (
 	"sync"
 )
 
-// maxPendingHandshakes bounds the accepted connections that are not authenticated yet.
+// maxPendingHandshakes bounds the accepted connections that are not authenticated yet, beyond one for
+// each validator. After a restart of the network, all of them dial each root member; a slow member that
+// evicted their handshakes would spend all its CPU time on their retries.
 const maxPendingHandshakes = 512
 
 // Listen opens a listener for Config.Listener.
@@ -33,7 +35,7 @@ func (t *Transport) acceptConnections() {
 		source, _, _ := net.SplitHostPort(address)
 		ctx, cancel := context.WithCancel(t.ctx)
 		pending := &pendingHandshake{source: source, cancel: cancel}
-		t.handshakes.add(pending)
+		t.handshakes.add(pending, len(t.registry.Load().endpoints))
 		t.goroutines.Go(func() {
 			defer t.handshakes.remove(pending)
 			if err := t.runHandshake(ctx, conn, nil); err != nil {
@@ -57,11 +59,11 @@ type handshakeTable struct {
 	pending []*pendingHandshake // oldest first
 }
 
-func (h *handshakeTable) add(handshake *pendingHandshake) {
+func (h *handshakeTable) add(handshake *pendingHandshake, validatorCount int) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.pending = append(h.pending, handshake)
-	if len(h.pending) <= h.limit {
+	if len(h.pending) <= h.limit+validatorCount {
 		return
 	}
 	counts := make(map[string]int)

@@ -298,7 +298,7 @@ func TestIdleUnauthenticatedConnectionsDoNotLockOutPeers(t *testing.T) {
 		transport.handshakes.limit, transport.timing.handshakeTimeout = limit, time.Hour
 	})
 	var conns []net.Conn
-	for range limit {
+	for range limit + len(nodes) {
 		conn, err := net.Dial("tcp", nodes[1].config.Listener.Addr().String())
 		require.NoError(t, err)
 		t.Cleanup(func() { conn.Close() })
@@ -335,11 +335,11 @@ func TestPeerThatAlwaysExceedsTheHandshakeTimeoutConnects(t *testing.T) {
 }
 
 func TestHandshakeTableEvictsFromTheBusiestSource(t *testing.T) {
-	table := handshakeTable{limit: 3}
+	table := handshakeTable{limit: 1}
 	var contexts []context.Context
 	for _, source := range []string{"a", "b", "b", "c"} {
 		ctx, cancel := context.WithCancel(t.Context())
-		table.add(&pendingHandshake{source: source, cancel: cancel})
+		table.add(&pendingHandshake{source: source, cancel: cancel}, 2)
 		contexts = append(contexts, ctx)
 	}
 	for index, ctx := range contexts {
