@@ -73,6 +73,9 @@ func startInstance(shared *environment, config EpochConfig) *instance {
 	i.isMember = i.schedule.isMember(i.self)
 	i.peers = i.schedule.selectMembers(func(id protocol.ValidatorID) bool { return id != i.self })
 	i.fetcher = newFetcher(i)
+	// An immediate first proposal would miss the headers that the shards are building on the anchor.
+	anchorAge := max(i.loop.Now().Sub(config.Anchor.Timestamp), 0)
+	i.nextProposalTime = i.loop.Elapsed() + i.parameters.RootInterval - anchorAge
 	if !i.isCaughtUp {
 		i.recovery = newRecovery(i)
 	}
