@@ -96,6 +96,8 @@ func writeCluster(ctx context.Context, directory string, options Options, addres
 			writes.Go(func() error {
 				return writeValidator(getValidatorDirectory(directory, index), secrets, addresses[index], limits[index])
 			})
+		} else if limits[index].CPUCores != 0 {
+			writes.Go(func() error { return limits[index].WriteFile(getLimitsPath(directory, index, false)) })
 		}
 	}
 	if err := errors.Join(writes.Wait(), storage.NewUnlockedDirectory(directory).SyncDirectory(validatorsDirectoryName)); err != nil {

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"fmt"
+	"path/filepath"
 
 	"github.com/salvora/salvora/internal/hardware"
 )
@@ -12,8 +13,16 @@ const minSufficientCPUCores = 0.1
 // IsUnderprovisioned reports whether the CPU limit of the validator at index may keep it from ever
 // being ready. Payments work without such validators.
 func (c *Cluster) IsUnderprovisioned(index int) bool {
-	limits, err := c.GetLimits(index)
+	limits, err := hardware.ReadLimits(getLimitsPath(c.Directory, index, c.Validators[index].Local))
 	return err == nil && limits.CPUCores != 0 && limits.CPUCores < minSufficientCPUCores
+}
+
+// getLimitsPath returns the file with a local validator's limits, or with another one's initial limits.
+func getLimitsPath(directory string, index int, isLocal bool) string {
+	if isLocal {
+		return filepath.Join(getValidatorDirectory(directory, index), limitsFileName)
+	}
+	return getValidatorDirectory(directory, index) + "-" + limitsFileName
 }
 
 // GetLimits returns the emulated hardware of the local validator at index.

@@ -3,8 +3,11 @@ package cluster
 import (
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/hardware"
 )
 
 func TestResourceCheckNamesTheShortage(t *testing.T) {
@@ -43,5 +46,18 @@ func TestHostsRunRangesOfValidators(t *testing.T) {
 	require.NoError(t, err)
 	for index, address := range addresses {
 		require.Equal(t, "aaabbbcc"[index:index+1], address.host)
+	}
+}
+
+func TestMachineWithoutValidatorsKnowsTheUnderprovisionedOnes(t *testing.T) {
+	options := Options{
+		ValidatorCount: 10, CommitteeCount: 1, AccountCount: 1, Profile: hardware.Profile{Hardware: "mixed"},
+		Hosts: []string{loopbackHost}, HostIndex: -1, GenesisTime: time.Now(),
+	}
+	c, err := Create(t.Context(), t.TempDir(), options)
+	require.NoError(t, err)
+	require.Empty(t, c.ListLocal())
+	for index, limits := range options.Profile.AssignLimits(options.ValidatorCount, options.Seed) {
+		require.Equal(t, limits.Class == "weak", c.IsUnderprovisioned(index))
 	}
 }
