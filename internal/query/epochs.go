@@ -3,6 +3,7 @@ package query
 import (
 	"fmt"
 
+	"github.com/salvora/salvora/internal/bounded"
 	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/protocol"
@@ -37,7 +38,7 @@ func (h *epochHistory) observeRoot(update *rootchain.Update) {
 		h.seed, h.seedEpoch = *block.Body.Seed, block.Header.Epoch+1
 	}
 	if block.Header.Kind == protocol.RootClosing && h.seedEpoch == update.State.Epoch {
-		h.openings = appendRecent(h.openings, EpochOpening{update.State, h.seed}, countRetainedEpochs(update.State))
+		h.openings = bounded.Append(h.openings, EpochOpening{update.State, h.seed}, countRetainedEpochs(update.State))
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/salvora/salvora/internal/bounded"
 	"github.com/salvora/salvora/internal/ledger"
 	"github.com/salvora/salvora/protocol"
 )
@@ -66,7 +67,7 @@ func (t *leaseTable) renewLease(shard protocol.ShardID, height protocol.Height, 
 // addLease leases state, unless all leases are in use.
 func (t *leaseTable) addLease(state *ledger.State, now time.Duration) {
 	if len(t.leases) < maxLeases || now-t.leases[0].useTime >= leaseEvictionDelay {
-		t.leases = appendRecent(t.leases, lease{state: state, startTime: now, useTime: now}, maxLeases)
+		t.leases = bounded.Append(t.leases, lease{state: state, startTime: now, useTime: now}, maxLeases)
 	}
 }
 

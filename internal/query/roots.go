@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/salvora/salvora/internal/bounded"
 	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
@@ -24,12 +25,7 @@ type rootHistory struct {
 }
 
 func (h *rootHistory) add(update *rootchain.Update) {
-	h.updates = appendRecent(h.updates, update, retainedRoots)
-}
-
-// appendRecent appends value, and drops the oldest elements beyond limit.
-func appendRecent[T any](recent []T, value T, limit int) []T {
-	return append(slices.Delete(recent, 0, max(len(recent)+1-limit, 0)), value)
+	h.updates = bounded.Append(h.updates, update, retainedRoots)
 }
 
 // getLatest returns nil until the node has recovered its root state.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/salvora/salvora/internal/bounded"
 	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/host"
 	"github.com/salvora/salvora/internal/ledger"
@@ -83,7 +84,7 @@ func (c *Chain) Stage(execution *ledger.Execution) bool {
 	if !isStored || !c.store.syncBlocks() {
 		return false
 	}
-	c.staged = appendBounded(c.staged, execution, maxStagedExecutions)
+	c.staged = bounded.Append(c.staged, execution, maxStagedExecutions)
 	c.isStaging = true
 	c.advanceState()
 	return true

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/salvora/salvora/internal/bounded"
 	"github.com/salvora/salvora/internal/host"
 	"github.com/salvora/salvora/protocol"
 )
@@ -105,7 +106,7 @@ func (r *requester) scheduleExpiry(expiring *request, delay time.Duration) {
 	expiring.cancelTimer = r.loop.After(delay, func() {
 		if !expiring.isRefused {
 			r.sources.removePeer(expiring.peer)
-			r.expired = appendBounded(r.expired, expiring, maxExpiredRequests)
+			r.expired = bounded.Append(r.expired, expiring, maxExpiredRequests)
 		}
 		r.lastProbeFailed = r.lastProbeFailed || expiring.isProbe
 		r.removeRequest(expiring)

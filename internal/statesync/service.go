@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/salvora/salvora/internal/bounded"
 	"github.com/salvora/salvora/internal/host"
 	"github.com/salvora/salvora/internal/ledger"
 	"github.com/salvora/salvora/internal/rootchain"
@@ -128,13 +129,8 @@ func (s *Service) ObserveRoot(root *rootchain.State) {
 
 func (r *replica) recordCertifier(term *rootchain.Term, head *protocol.ShardHeader) {
 	if term.Number == head.Term && !slices.Contains(r.certifyingCommittees, term.Committee) {
-		r.certifyingCommittees = appendBounded(r.certifyingCommittees, term.Committee, maxCertifyingCommittees)
+		r.certifyingCommittees = bounded.Append(r.certifyingCommittees, term.Committee, maxCertifyingCommittees)
 	}
-}
-
-// appendBounded appends element in place, and drops the oldest elements beyond limit.
-func appendBounded[T any](list []T, element T, limit int) []T {
-	return slices.Delete(append(list, element), 0, max(0, len(list)+1-limit))
 }
 
 // maintainClosedShard applies S16: the data stays until a committee of an epoch after all of it has

@@ -1,0 +1,9 @@
+// Package bounded keeps lists of recent values within a length limit.
+package bounded
+
+import "slices"
+
+// Append appends value, and drops the oldest elements beyond limit, which must be positive. It modifies list.
+func Append[T any](list []T, value T, limit int) []T {
+	return append(slices.Delete(list, 0, max(len(list)+1-limit, 0)), value)
+}
