@@ -34,7 +34,8 @@ func readText(t *testing.T, path string) string {
 func TestBenchReplaysATrace(t *testing.T) {
 	directory := startCluster(t).Directory
 	t.Chdir(t.TempDir())
-	trace := "Payments\r\nTime_us;From;To;Amount\r\n0;0;1;250\r\n0;0;1;250\r\n\r\n2000;2;3;1000001\r\n1000;4;4;9\r\n3000;3;2;1000000\r\n"
+	// The rows are concurrent. Account 2 receives nothing, so its overdraft is rejected in every order.
+	trace := "Payments\r\nTime_us;From;To;Amount\r\n0;0;1;250\r\n0;0;1;250\r\n\r\n2000;2;3;1000001\r\n1000;4;4;9\r\n3000;3;5;1000000\r\n"
 	require.NoError(t, os.WriteFile("trace.csv", []byte(trace), 0o600))
 	require.NoError(t, os.WriteFile("bad.csv", []byte(trace+"0;0;1;1.000\r\n"), 0o600))
 	for expectedError, arguments := range map[string][]string{
@@ -61,7 +62,7 @@ func TestBenchReplaysATrace(t *testing.T) {
 	audit := clitest.RunJSONCommand[map[string]any](t, "audit", "--dir", directory, "--balances", "balances.csv")
 	require.Subset(t, audit, map[string]any{"account_count": 100.0, "balance_sum": "100000000", "supply": "100000000"})
 	require.Positive(t, audit["root_height"])
-	require.Contains(t, readText(t, "balances.csv"), "index,balance\n0,999500\n1,1000500\n2,2000000\n3,0\n4,1000000\n")
+	require.Contains(t, readText(t, "balances.csv"), "index,balance\n0,999500\n1,1000500\n2,1000000\n3,0\n4,1000000\n5,2000000\n")
 
 	clitest.RunCommand(t, "cluster", "down", "--dir", directory)
 	clitest.RequireFailure(t, "salvora cluster up", "bench", "--dir", directory, "--rate", "5")
