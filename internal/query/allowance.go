@@ -7,11 +7,12 @@ import (
 )
 
 const (
-	// invalidSignatureCost allows a peer 1,000 invalid signatures per second. An honest one routes its
+	// invalidSignatureCost allows a peer 100 invalid signatures per second. An honest one routes its
 	// clients' transfers unverified, so they are no proof of a fault.
-	invalidSignatureCost = time.Millisecond
-	// bulkByteCost allows a peer 4 MB of chunks and blocks per second.
-	bulkByteCost = 250 * time.Nanosecond
+	invalidSignatureCost = 10 * time.Millisecond
+	// blockByteCost allows a peer 1 MB of blocks per second, which the shard loop reads. Chunks have no
+	// allowance: they are encoded in the background, and no other member may hold their state.
+	blockByteCost = time.Microsecond
 	// maxPeerDebt is the burst of each allowance.
 	maxPeerDebt = 4 * time.Second
 )
@@ -26,14 +27,12 @@ func (s *server) chargePeer(a allowance, t *task, cost time.Duration) {
 	}
 }
 
-// limitRate answers ResultBusy instead of calling run while the task's peer is over its allowance.
-func (s *server) limitRate(a allowance, run func(*task, func())) func(*task, func()) {
-	return func(t *task, done func()) {
-		if a[t.peer] <= s.Loop.Elapsed()+maxPeerDebt {
-			run(t, done)
-			return
-		}
-		s.completeTask(t, Response{Result: ResultBusy})
-		s.Loop.Post(done)
+// refuseIfOverLimit answers ResultBusy, and ends the task's turn, if its peer is over the allowance.
+func (s *server) refuseIfOverLimit(a allowance, t *task, done func()) bool {
+	if a[t.peer] <= s.Loop.Elapsed()+maxPeerDebt {
+		return false
 	}
+	s.completeTask(t, Response{Result: ResultBusy})
+	s.Loop.Post(done)
+	return true
 }

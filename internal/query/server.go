@@ -33,7 +33,7 @@ type server struct {
 	signatureQueue taskQueue
 	bulkQueue      taskQueue
 
-	signatureAllowance, bulkAllowance allowance
+	signatureAllowance, blockAllowance allowance
 }
 
 // task is a Request in progress.
@@ -73,9 +73,8 @@ func newServer(config Config, roots *rootHistory, reply func(protocol.ValidatorI
 		budget:   newBudget[requester]("requester"),
 	}
 	s.timer = scanTimer{loop: config.Loop, scan: s.scanTasks}
-	s.signatureAllowance, s.bulkAllowance = allowance{}, allowance{}
-	s.signatureQueue.run = s.limitRate(s.signatureAllowance, s.verifySignatures)
-	s.bulkQueue.run = s.limitRate(s.bulkAllowance, s.serveBulkRead)
+	s.signatureAllowance, s.blockAllowance = allowance{}, allowance{}
+	s.signatureQueue.run, s.bulkQueue.run = s.verifySignatures, s.serveBulkRead
 	return s
 }
 
@@ -195,6 +194,9 @@ func (s *server) handleRequest(from protocol.ValidatorID, request *Request) erro
 }
 
 func (s *server) verifySignatures(t *task, done func()) {
+	if s.refuseIfOverLimit(s.signatureAllowance, t, done) {
+		return
+	}
 	transfers := t.Transfers
 	var invalidIndices []int
 	s.Loop.RunBackground(func() { invalidIndices = protocol.VerifySignatures(transfers) }, func() {
@@ -270,14 +272,13 @@ func (s *server) startIfReady(t *task) {
 
 func (s *server) serveBulkRead(t *task, done func()) {
 	complete := func(result Result, data [][]byte) {
-		for _, item := range data {
-			s.chargePeer(s.bulkAllowance, t, time.Duration(len(item))*bulkByteCost)
-		}
 		s.completeTask(t, Response{Result: result, Data: data})
 		s.Loop.Post(done)
 	}
 	if t.Operation == OperationBlocks {
-		s.readBlocks(t, complete)
+		if !s.refuseIfOverLimit(s.blockAllowance, t, done) {
+			s.readBlocks(t, complete)
+		}
 		return
 	}
 	switch state, index := s.leaseState(t), int(t.Index); {
@@ -308,6 +309,9 @@ func (s *server) readBlocks(t *task, complete func(Result, [][]byte)) {
 			if len(blocks) == 0 {
 				complete(ResultPruned, nil)
 				return
+			}
+			for _, block := range blocks {
+				s.chargePeer(s.blockAllowance, t, time.Duration(block.Header.PayloadSize)*blockByteCost)
 			}
 			data := make([][]byte, min(len(blocks), maxPageBlocks))
 			s.Loop.RunBackground(func() {

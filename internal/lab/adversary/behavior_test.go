@@ -257,6 +257,6 @@ func TestPeerThatFloodsInvalidSignaturesIsAnsweredBusy(t *testing.T) {
 		n.sendMessage(sender, n.getTerm().Leader, &query.Request{Timeout: query.MaxTimeout, Transfers: transfers})
 	}
 	n.world.RunFor(time.Second)
-	require.Equal(t, 6, busyCount, "the burst covers 4 requests")
+	require.Equal(t, 9, busyCount, "the first request exceeds the burst")
 	n.runPayments(time.Second)
 }
