@@ -29,7 +29,7 @@ func TestAssignmentDivergesFixedVectors(t *testing.T) {
 	seed, candidates := newSeed(1), newCandidates(11)
 	require.Equal(t, "[0 2 0 3 1 2 3 3 0 1 2]", fmt.Sprint(DealCohort(seed, candidates, 4, 2)))
 	require.Equal(t, "[5 8 9 10]", fmt.Sprint(SampleRoot(seed, candidates, 4, 0)))
-	require.Equal(t, "[6 5 10 5 6 10 7 6]", fmt.Sprint(DrawLeaders(seed, candidates, 8)))
+	require.Equal(t, "[7 5 10 5 6 10 7 6]", fmt.Sprint(DrawLeaders(seed, candidates, 8)))
 	require.Equal(t, "[10 9 6 8 7 5 4 2 3 1 0]", fmt.Sprint(OrderRelays(seed, candidates)))
 }
 
@@ -163,6 +163,18 @@ func TestFastestFifthLeadsAtMostFortyPercent(t *testing.T) {
 	require.InDelta(t, 0.4, countByFifth[4]/drawCount, 0.01)
 	require.IsIncreasing(t, countByFifth[:])
 	require.Len(t, slices.Compact(leaders), drawCount, "consecutive leaders must differ")
+}
+
+func TestSlowValidatorsRarelyLead(t *testing.T) {
+	const drawCount, slowCount = 10000, 40
+	candidates := newCandidates(100)
+	for id := range candidates {
+		if candidates[id].Capacity = 2000; id < slowCount {
+			candidates[id].Capacity = 500
+		}
+	}
+	slowLeaders := slices.DeleteFunc(DrawLeaders(newSeed(1), candidates, drawCount), func(id protocol.ValidatorID) bool { return id >= slowCount })
+	require.Less(t, len(slowLeaders), drawCount/100)
 }
 
 func TestCappedWeightsAreWithinTwiceTheMean(t *testing.T) {

@@ -11,6 +11,10 @@ import (
 // get at most 40% of the draws.
 const maxWeightToMean = 2
 
+// slowWeightDivisor applies below half of the median capacity. A slow leader delays every payment of
+// its term, so a share in proportion to its capacity would set the p99.
+const slowWeightDivisor = 32
+
 // computeWeight returns a value in [1, 2^46), so the weights of protocol.MaxValidators fit 62 bits.
 func computeWeight(candidate Candidate) uint64 {
 	return max(uint64(candidate.Trust), 1) * max(uint64(candidate.Capacity), 1)
@@ -20,8 +24,12 @@ func computeWeight(candidate Candidate) uint64 {
 // of the mean after capping.
 func computeCappedWeights(candidates []Candidate) []uint64 {
 	weights := make([]uint64, len(candidates))
+	byCapacity := slices.SortedFunc(slices.Values(candidates), func(a, b Candidate) int { return cmp.Compare(a.Capacity, b.Capacity) })
 	for index, candidate := range candidates {
 		weights[index] = computeWeight(candidate)
+		if candidate.Capacity < byCapacity[(len(candidates)-1)/2].Capacity/2 {
+			weights[index] = max(weights[index]/slowWeightDivisor, 1)
+		}
 	}
 	count := uint64(len(weights))
 	var lowerSum uint64
