@@ -65,6 +65,7 @@ func startNetwork(t *testing.T, o options) *network {
 	t.Helper()
 	validatorCount := cmp.Or(o.validatorCount, 12)
 	parameters := protocol.DefaultParameters(validatorCount, 2, cmp.Or(o.epochDuration, 9*time.Second))
+	parameters.BeaconSize = 9 // Key generation always uses real pairings.
 	development, err := genesis.NewDevelopment(genesis.Options{
 		Seed: o.seed, ValidatorCount: validatorCount, AccountCount: accountCount, Timestamp: hosttest.StartTime, Parameters: parameters,
 	})
