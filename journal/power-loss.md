@@ -25,7 +25,8 @@ sleep 3; salvora-lab check --dir net --history history.jsonl --json
 salvora cluster up --dir net
 ```
 
-7,500 per second was the first build's peak: it settled about 7,600 per second when offered 16,000 or 24,000.
+7,500 per second was the first build's peak: it settled about 7,600 per second when offered 16,000 or 24,000. The later
+build settled 11,894 per second when offered 20,000, and ran at 11,500.
 
 ## The first run failed
 
@@ -36,17 +37,20 @@ the record of a payment that was sent. The fsync is now in `replaceFile`, which 
 
 ## Results
 
-All measured.
+All measured. Each run has two power losses and three reshuffles.
 
-| | First build with the fix |
-|---|---|
-| Transfers sent | 450,000 |
-| Settled / expired / unresolved | 375,426 / 74,574 / 0 |
-| Acknowledged transfers lost or reversed | 0 |
-| `bench`: supply, and every balance against a replay of the outcomes | passed |
-| `check`: P1-P5 | passed: 668 blocks, 3,459 reads |
-| From restart to the first acknowledgement | 3 s, 4 s |
-| From restart to 2,000 acknowledgements per second | 7 s, 6 s |
+| | First build with the fix | Commit a662e81 |
+|---|---|---|
+| Rate per second | 7,500 | 11,500 |
+| Transfers sent | 450,000 | 690,000 |
+| Settled / expired / unresolved | 375,426 / 74,574 / 0 | 657,870 / 32,130 / 0 |
+| Acknowledged transfers lost or reversed | 0 | 0 |
+| `bench`: supply, and every balance against a replay of the outcomes | passed | passed |
+| `check`: P1-P5 | passed: 668 blocks, 3,459 reads | passed: 812 blocks, 3,195 reads |
+| From restart to the first acknowledgement | 3 s, 4 s | 6 s, 6 s |
+| From restart to 2,000 acknowledgements per second | 7 s, 6 s | 6 s, 9 s |
+
+The second run misses the goal of resuming within 5 s. Its cause was not profiled.
 
 The load is open-loop and already at the peak, so the backlog of an outage cannot drain while it lasts. Transfers that
 waited past their 30 s validity expired, each with a proof that it was not paid.

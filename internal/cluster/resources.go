@@ -16,7 +16,7 @@ const (
 	validatorMemoryBytes = 20 << 20
 	validatorDiskBytes   = 8 << 20
 	// For each account of a validator's shard. A quarter of the validators also hold their next shard.
-	replicaMemoryBytes = 95
+	replicaMemoryBytes = 120
 	replicaDiskBytes   = 95
 	// For each account of the network. The memory is released before the validators start.
 	genesisMemoryBytes = 200
