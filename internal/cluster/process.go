@@ -15,12 +15,15 @@ import (
 	"time"
 
 	"github.com/shirou/gopsutil/v4/process"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/salvora/salvora/internal/node"
 )
 
 const (
 	pollInterval = 20 * time.Millisecond
+	// maxParallelStarts bounds the starts that wait for their process to appear.
+	maxParallelStarts = 16
 	// exitTimeout is how long processes may take to exit after a signal.
 	exitTimeout = 15 * time.Second
 )
@@ -50,7 +53,7 @@ func (c *Cluster) Start(ctx context.Context, indices ...int) error {
 	return err
 }
 
-// startStopped returns the indices that it started, with an error too.
+// startStopped returns the indices that it tried to start, with an error too.
 func (c *Cluster) startStopped(ctx context.Context, indices []int) (started []int, err error) {
 	if err := c.checkLocal(indices); err != nil {
 		return nil, err
@@ -60,23 +63,28 @@ func (c *Cluster) startStopped(ctx context.Context, indices []int) (started []in
 		return nil, err
 	}
 	defer lock.Close()
+	starts, startCtx := errgroup.WithContext(ctx)
+	starts.SetLimit(maxParallelStarts)
 	reportedAt := time.Now()
 	for checkedCount, index := range indices {
 		if time.Since(reportedAt) >= progressInterval {
 			reportedAt = time.Now()
 			reportProgress(c.Progress, "%d of %d validators are running", checkedCount, len(indices))
 		}
-		if ctx.Err() != nil {
-			return started, context.Cause(ctx)
-		}
-		if validator := &c.Validators[index]; validator.FindPID() == 0 {
-			if err := c.startProcess(validator); err != nil {
-				return started, fmt.Errorf("start validator %d: %w", index, err)
-			}
+		if validator := &c.Validators[index]; startCtx.Err() == nil && !slices.Contains(started, index) && validator.FindPID() == 0 {
 			started = append(started, index)
+			starts.Go(func() error {
+				if err := c.startProcess(validator); err != nil {
+					return fmt.Errorf("start validator %d: %w", index, err)
+				}
+				return nil
+			})
 		}
 	}
-	return started, nil
+	if err := starts.Wait(); err != nil {
+		return started, err
+	}
+	return started, context.Cause(ctx)
 }
 
 func (c *Cluster) startProcess(validator *Validator) (err error) {
