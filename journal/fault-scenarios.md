@@ -1,0 +1,64 @@
+# Fault scenarios on real processes
+
+The simulator has no CPU limit, sockets or real client, so it cannot show what a backlog does after a fault.
+`salvora-lab scenario` can. All figures are measured, on one 32-core virtual machine that other jobs kept at a load
+average of 50 to 385. That noise exceeds most effects below, and no comparison has the three alternating runs that a
+speed claim needs.
+
+## Design choices
+
+| Question | Options | Choice |
+|---|---|---|
+| Partitions | Firewall rules need root. A proxy for each link doubles the sockets. Dropping messages above the transport skips its timeouts and redials, which are part of the time to resume. | Block writes below TLS, with TCP's retransmission delays |
+| Resume time | The first settlement after healing flatters: payments that were final before the fault settled 0.25 to 0.75 s after healing in runs whose new payments took 5 to 8 s. | The slowest committee's first cross-committee payment sent after the recovery began, in both directions |
+| Placing attackers | Assignments after genesis depend on measured scores, so they cannot be predicted. | Members whose cohort has not moved by the start epoch |
+| Final blocks | Validators prune them after two checkpoints. | Download them during the run |
+
+## What the runs found
+
+No run lost, reversed or duplicated a payment, and every finished audit equaled the supply. The first runs had only the
+benchmark's own replay and audit; the later ones also had the history checker. Every failure was one of liveness.
+
+1. **A shard livelocked on its backlog.** In the first `kill-tenth`, one shard timed out 19 leaders in 70 s, and 54,953
+   payments expired. Each new leader verified all forwarded transfers on its event loop, ahead of the votes on its first
+   block. Verification now runs in the background. In `kill-all`, leader timeouts after the restart fell from 57 to 4,
+   and expired payments from 116,818 to 0. A limit on each forwarder was rejected without being built: the total still
+   grows with the number of forwarders.
+2. **Members timed out leaders that were loading their state,** as they were themselves. That caused the remaining 4
+   timeouts. Members that replayed root blocks after a partition also ended a term 0.5 s after its first block. The lag
+   now stands still without recent state, and cannot run ahead of local time.
+3. **Empty blocks raised the block size limit** to its maximum just before the backlog arrived. It now grows only to twice
+   a certified block. This came from reading the code; its gain was not measured alone.
+4. **The client resent every unresolved transfer every 3 s.** A budget now ties resends to progress. I took this for the
+   main cause of slow drains, which was wrong: with changes 2 to 4 together, `drain-backlog` resumed in 7.8 s instead of
+   8.5 s, in simultaneous runs.
+5. **The client livelocked on its own scans.** Its proofs stayed near root height 145 for 30 s while the chain went on.
+   A scan of the backlog outlasted its 100 ms ticker, which leaves about one response for each scan. The pause now grows
+   with the scan. `drain-backlog` then resumed in 3.1 s (5.0 and 7.8 s before), but that build also had faster signature checks.
+6. **Starting 100 processes in turn** took 0.7 to 1 s of the resume time, and more under heavy load. In parallel it took 0.3 s.
+
+## Every run of `kill-all`
+
+4 x 25 validators at 5,000/s. None met the limit of 5 s, and none had the machine to itself.
+
+| With changes | Load average at the end | Resume time | Expired of 400,000 | p99 of the first 10 s, before the fault |
+|---|---|---|---|---|
+| none | 139 | 78.2 s | 116,818 | 1.3 s |
+| 1 | 176 | 19.3 s | 0 | 2.4 s |
+| 1-4 | 158 | 9.4 s | 29,795 | 15.3 s |
+| 1-4 | 219 | 15.7 s | 239 | 1.4 s |
+| 1-5 | 385 | 38.1 s | 145,721 | 27.0 s |
+| 1-5 | 89 | 5.5 s | 0 | 1.0 s |
+| 1-6 | 53 | 10.5 s | 0 | 1.3 s |
+
+In the 5.5 s run, the root finalized again after 2.3 s, the shards proposed after 3.2 to 3.9 s, and the backlog was gone
+after 7.3 s. The load generator used 1.1 cores while draining. Each validator has its own session, and Linux shares a
+saturated machine equally among sessions, so the generator probably gets far less than that; this is not confirmed.
+
+## Other failed runs
+
+The first `isolate-committee` resumed in 5.1 s, and later runs in 3.0 and 3.5 s. It also required audits to finish during
+the cut, and they timed out in all three runs. The root had finalized a block of the isolated committee after the cut. Its
+members hold that state but may not serve it (S4), and the other shards keep their states for older root heights only for
+seconds. The scenario was therefore changed: those audits may time out, but must equal the supply if they finish, and a
+required one starts at healing. A client that hands the finality proof to an isolated member would make them finish; that is not built.
