@@ -50,6 +50,7 @@ benchmark's own replay and audit; the later ones also had the history checker. E
 | 1-5 | 385 | 38.1 s | 145,721 | 27.0 s |
 | 1-5 | 89 | 5.5 s | 0 | 1.0 s |
 | 1-6 | 53 | 10.5 s | 0 | 1.3 s |
+| 1-6 | 110 | 6.7 s | 0 | 1.4 s |
 
 In the 5.5 s run, the root finalized again after 2.3 s, the shards proposed after 3.2 to 3.9 s, and the backlog was gone
 after 7.3 s. The load generator used 1.1 cores while draining. Each validator has its own session, and Linux shares a
