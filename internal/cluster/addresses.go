@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 	"strings"
 	"syscall"
@@ -19,11 +20,11 @@ const DefaultBasePort = 7100
 
 const (
 	loopbackHost = "127.0.0.1"
-	// Loopback ports lie below the ephemeral ranges of Linux and macOS, so an outbound connection
+	// Loopback ports lie below the ephemeral range, so an outbound connection
 	// cannot take the port of a stopped validator.
-	firstLoopbackPort = 11000
-	loopbackPortCount = 32768 - firstLoopbackPort
-	maxPortAttempts   = 4 * loopbackPortCount
+	firstLoopbackPort    = 11000
+	defaultEphemeralPort = 32768
+	maxPortAttempts      = 4 * (defaultEphemeralPort - firstLoopbackPort)
 )
 
 // Indices of validatorAddress.ports.
@@ -79,6 +80,17 @@ func assignHostAddresses(options Options) ([]validatorAddress, error) {
 	return addresses, nil
 }
 
+// countLoopbackPorts returns the size of the range from firstLoopbackPort. It ends earlier on a Linux
+// machine whose ephemeral range starts below the default, provided that requiredCount ports remain.
+func countLoopbackPorts(requiredCount int) int {
+	var ephemeralPort int
+	setting, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	if _, err := fmt.Sscan(string(setting), &ephemeralPort); err != nil || ephemeralPort < firstLoopbackPort+requiredCount {
+		ephemeralPort = defaultEphemeralPort
+	}
+	return min(ephemeralPort, defaultEphemeralPort) - firstLoopbackPort
+}
+
 // portReservation holds free ports while a cluster is created, so that a concurrent creation skips them.
 type portReservation struct{ listeners []net.Listener }
 
@@ -87,6 +99,7 @@ type portReservation struct{ listeners []net.Listener }
 func (r *portReservation) assignLoopbackAddresses(options Options) ([]validatorAddress, error) {
 	addresses := make([]validatorAddress, options.ValidatorCount)
 	portCount := portsPerValidator * len(addresses)
+	loopbackPortCount := countLoopbackPorts(portCount)
 	start := rand.N(loopbackPortCount)
 	for offset := range maxPortAttempts {
 		port := firstLoopbackPort + (start+offset)%loopbackPortCount
