@@ -73,3 +73,10 @@ Two later events show what the simulator does and does not cover:
   leaver now reuses the stored signature.
 - A node could prove `conflict` for a transfer that had paid, if the payer reused the id after the entry was pruned. The
   simulator missed this, because its clients reuse an id only at once and with the same `valid_until`.
+
+## Second sweep
+
+The same seeds passed again with key generation and membership; docs/simulator.md has the figures. The slowest recovery,
+23 s, shows an open weakness: a censoring adversary led seven consecutive terms of a committee of three. One other member
+was outbound-only, and the third had resigned after a restart. The likely cause is that `announceSuccessor` ranks "has not
+failed" above "is not the current leader".
