@@ -63,8 +63,8 @@ func announceSuccessor(s *State, record *ShardRecord) {
 	successor := planTerm(s, record,
 		matchMembers(committee),
 		matchSeats(committee, record.activity.getActiveSeats(committee)),
-		negate(matchSeats(committee, record.activity.failed)),
 		negate(matchValidator(record.Term.Leader)),
+		negate(matchSeats(committee, record.activity.failed)),
 	)
 	record.Successor, record.successorAnnounced = &successor, s.now
 }
