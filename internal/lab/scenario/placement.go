@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -30,4 +31,18 @@ func (p Placement) validate(s *Scenario) error {
 // StartPart starts this machine's validators of s, and leaves them running.
 func StartPart(ctx context.Context, s *Scenario, placement Placement, directory string, progress io.Writer) error {
 	return newRunner(s, placement).startCluster(ctx, directory, progress)
+}
+
+// waitForRemoteValidators follows the shards while it waits, because the first blocks can be pruned
+// before the last machine is ready.
+func (r *runner) waitForRemoteValidators(ctx context.Context) error {
+	if len(r.placement.Hosts) == 0 {
+		return nil
+	}
+	var followers sync.WaitGroup
+	defer followers.Wait()
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	r.followShards(ctx, &followers)
+	return r.cluster.WaitReady(ctx, r.monitor.listHonest()...)
 }

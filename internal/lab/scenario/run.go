@@ -66,11 +66,14 @@ func Run(ctx context.Context, s *Scenario, placement Placement, directory string
 	}
 	defer observer.Close()
 	r.monitor = newMonitor(r.injector, r.attackers, observer)
-	if r.monitor.pollValidators(ctx) == nil {
-		return nil, errors.New("no honest validator answers a status request")
-	}
 	for shard := range protocol.ShardID(s.Cluster.CommitteeCount) {
 		r.followers = append(r.followers, &blockrecord.Follower{Client: observer, Shard: shard})
+	}
+	if err := r.waitForRemoteValidators(ctx); err != nil {
+		return nil, err
+	}
+	if r.monitor.pollValidators(ctx) == nil {
+		return nil, errors.New("no honest validator answers a status request")
 	}
 	history, err := os.Create(filepath.Join(r.cluster.Directory, historyFileName))
 	if err != nil {
@@ -120,7 +123,7 @@ func (r *runner) startCluster(ctx context.Context, directory string, progress io
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	if len(r.cluster.ListLocal()) == 0 {
-		return r.cluster.WaitReady(ctx, subtractIndices(r.injector.listRunning(), r.attackers)...)
+		return nil
 	}
 	return r.cluster.Up(ctx)
 }
@@ -135,6 +138,12 @@ func (r *runner) getArguments(index int) (arguments []string) {
 	return arguments
 }
 
+func (r *runner) followShards(ctx context.Context, collectors *sync.WaitGroup) {
+	for _, f := range r.followers {
+		collectors.Go(func() { _ = f.FetchBlocks(ctx, math.MaxUint64) }) // checkGuarantees reports missing blocks.
+	}
+}
+
 // runLoad runs the benchmark while it applies the faults and collects blocks and assignment hashes.
 func (r *runner) runLoad(ctx context.Context, history io.Writer) (report *Report, err error) {
 	var collectors, faults sync.WaitGroup
@@ -142,9 +151,7 @@ func (r *runner) runLoad(ctx context.Context, history io.Writer) (report *Report
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	collectors.Go(func() { r.monitor.watchValidators(ctx) })
-	for _, f := range r.followers {
-		collectors.Go(func() { _ = f.FetchBlocks(ctx, math.MaxUint64) }) // checkGuarantees reports missing blocks.
-	}
+	r.followShards(ctx, &collectors)
 
 	report = &Report{Attackers: r.attackers, AttackerSeats: r.monitor.attackerSeats}
 	var floodErr error
