@@ -56,6 +56,10 @@ In the 5.5 s run, the root finalized again after 2.3 s, the shards proposed afte
 after 7.3 s. The load generator used 1.1 cores while draining. Each validator has its own session, and Linux shares a
 saturated machine equally among sessions, so the generator probably gets far less than that; this is not confirmed.
 
+A later run on commit f6760f1 resumed in 5.7 s. Its logs show the root caught up 1.9 s after the restart, and three
+shards proposing at 2.6 s. The fourth shard's leader first proposed at 4.1 s and was timed out; the next one led at 4.9 s.
+The likely cause is that all 100 processes replay their block logs since the last snapshot at once; it was not profiled.
+
 ## Other failed runs
 
 The first `isolate-committee` resumed in 5.1 s, and later runs in 3.0 and 3.5 s. It also required audits to finish during
@@ -63,3 +67,6 @@ the cut, and they timed out in all three runs. The root had finalized a block of
 members hold that state but may not serve it (S4), and the other shards keep their states for older root heights only for
 seconds. The scenario was therefore changed: those audits may time out, but must equal the supply if they finish, and a
 required one starts at healing. A client that hands the finality proof to an isolated member would make them finish; that is not built.
+
+On machines whose ephemeral ports start at 16384, six of twelve scenarios failed because an outbound connection had taken
+a validator's port. Local ports now end below the machine's own ephemeral range, and all six then passed.

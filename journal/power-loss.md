@@ -54,3 +54,6 @@ The second run misses the goal of resuming within 5 s. Its cause was not profile
 
 The load is open-loop and already at the peak, so the backlog of an outage cannot drain while it lasts. Transfers that
 waited past their 30 s validity expired, each with a proof that it was not paid.
+
+A third run, on commit a59ca91 with the validators on six machines, cut the power once at 12,000 per second. All 540,000
+transfers settled, and `bench` and `check` passed. The peak rate of six machines was not measured.

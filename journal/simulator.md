@@ -80,3 +80,9 @@ The same seeds passed again with key generation and membership; docs/simulator.m
 23 s, shows an open weakness: a censoring adversary led seven consecutive terms of a committee of three. One other member
 was outbound-only, and the third had resigned after a restart. The likely cause is that `announceSuccessor` ranks "has not
 failed" above "is not the current leader".
+
+## Later sweeps
+
+A sweep with the key generation and open membership had no violation, but seed 6668 took 23 s to recover: a censor led 7
+terms in a row, because the only other reachable member had once resigned. A successor is now any other active member before
+it is the current leader. On that commit, a59ca91, seeds 1 to 10,008 pass, and the longest recovery is 17 s.
