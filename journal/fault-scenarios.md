@@ -59,6 +59,7 @@ saturated machine equally among sessions, so the generator probably gets far les
 A later run on commit f6760f1 resumed in 5.7 s. Its logs show the root caught up 1.9 s after the restart, and three
 shards proposing at 2.6 s. The fourth shard's leader first proposed at 4.1 s and was timed out; the next one led at 4.9 s.
 The likely cause is that all 100 processes replay their block logs since the last snapshot at once; it was not profiled.
+A run on 1fa5f8b resumed in 3.8 s, the only one within the limit. No change in between addressed recovery, so the miss stands.
 
 ## Other failed runs
 
