@@ -89,6 +89,7 @@ linters:
             - &layer-6 "${base-path}/client/**"
           deny:
             - pkg: github.com/salvora/salvora/internal/api
+            - pkg: github.com/salvora/salvora/internal/metrics
             - pkg: github.com/salvora/salvora/internal/node
             - pkg: github.com/salvora/salvora/internal/validator
         layer-8-tools:
@@ -100,7 +101,7 @@ linters:
             - *layer-4
             - *layer-5
             - *layer-6
-            - &layer-7 "${base-path}/internal/{api,node,validator}/**"
+            - &layer-7 "${base-path}/internal/{api,metrics,node,validator}/**"
           deny:
             - pkg: github.com/salvora/salvora/internal/audit
             - pkg: github.com/salvora/salvora/internal/bench

@@ -10,6 +10,7 @@ import (
 	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/internal/hardware"
 	"github.com/salvora/salvora/internal/host"
+	"github.com/salvora/salvora/internal/metrics"
 	"github.com/salvora/salvora/internal/transport"
 	"github.com/salvora/salvora/protocol"
 )
@@ -22,6 +23,7 @@ type loopGroup struct {
 	ctx        context.Context // canceled by Fail or by shutdown
 	cancel     context.CancelCauseFunc
 	transport  *transport.Transport
+	traffic    *metrics.Peers
 	limiter    *hardware.Limiter
 	logger     *slog.Logger
 	startTime  time.Time
@@ -29,9 +31,9 @@ type loopGroup struct {
 	goroutines sync.WaitGroup // the loops and their background work
 }
 
-func newLoopGroup(peers *transport.Transport, limiter *hardware.Limiter, logger *slog.Logger) *loopGroup {
+func newLoopGroup(peers *transport.Transport, traffic *metrics.Peers, limiter *hardware.Limiter, logger *slog.Logger) *loopGroup {
 	ctx, cancel := context.WithCancelCause(context.Background())
-	return &loopGroup{ctx: ctx, cancel: cancel, transport: peers, limiter: limiter, logger: logger, startTime: time.Now()}
+	return &loopGroup{ctx: ctx, cancel: cancel, transport: peers, traffic: traffic, limiter: limiter, logger: logger, startTime: time.Now()}
 }
 
 // addLoop returns a loop that runs from start onwards.
@@ -149,7 +151,7 @@ func (l *loop) Send(message host.Message, peers ...protocol.ValidatorID) {
 }
 
 func (l *loop) Register(kind host.Kind, handler host.Handler) {
-	l.group.transport.Register(kind, l.inbox, handler)
+	l.group.transport.Register(kind, l.inbox, l.group.traffic.WrapHandler(kind, handler))
 }
 
 func (l *loop) KeepConnected(group string, peers []protocol.ValidatorID) {

@@ -14,6 +14,7 @@ import (
 	"github.com/salvora/salvora/internal/hardware"
 	"github.com/salvora/salvora/internal/host"
 	"github.com/salvora/salvora/internal/keys"
+	"github.com/salvora/salvora/internal/metrics"
 	"github.com/salvora/salvora/internal/transport"
 	"github.com/salvora/salvora/protocol"
 )
@@ -33,7 +34,7 @@ func runLoops(t *testing.T, setUp func(first, second host.Host, record func(even
 		require.NoError(t, err)
 		defer peers.Close()
 		peers.SetEndpoints(make([]transport.Endpoint, 1))
-		group := newLoopGroup(peers, hardware.NewLimiter(0), logger)
+		group := newLoopGroup(peers, metrics.NewPeers(metrics.NewRegistry()), hardware.NewLimiter(0), logger)
 		defer group.stop()
 		first, second := group.addLoop(transport.BlockOnOverflow), group.addLoop(transport.BlockOnOverflow)
 		first.Post(func() {

@@ -15,12 +15,15 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/salvora/salvora/internal/api"
 	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/internal/genesis"
 	"github.com/salvora/salvora/internal/hardware"
 	"github.com/salvora/salvora/internal/host"
 	"github.com/salvora/salvora/internal/ledger"
+	"github.com/salvora/salvora/internal/metrics"
 	"github.com/salvora/salvora/internal/probe"
 	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/internal/storage"
@@ -63,6 +66,8 @@ type node struct {
 	identity  *Identity
 	logger    *slog.Logger
 	limiter   *hardware.Limiter
+	registry  *prometheus.Registry
+	traffic   *metrics.Peers
 	transport *transport.Transport
 	peers     *peerDirectory
 	loops     *loopGroup
@@ -130,10 +135,12 @@ func (n *node) start(ctx context.Context) error {
 		}
 		n.cleanups = append(n.cleanups, stop)
 	}
+	n.registry = metrics.NewRegistry()
+	n.traffic = metrics.NewPeers(n.registry)
 	if err := n.openTransport(ctx); err != nil {
 		return err
 	}
-	n.loops = newLoopGroup(n.transport, n.limiter, n.logger)
+	n.loops = newLoopGroup(n.transport, n.traffic, n.limiter, n.logger)
 	n.cleanups = append(n.cleanups, n.loops.stop)
 	handler, err := n.buildValidator(directory)
 	if err != nil {
@@ -142,7 +149,7 @@ func (n *node) start(ctx context.Context) error {
 	if err := n.startServer(ctx, n.config.APIListenAddress, handler); err != nil {
 		return fmt.Errorf("api_listen_address: %w", err)
 	}
-	if err := n.startServer(ctx, n.config.AdminListenAddress, newAdminHandler()); err != nil {
+	if err := n.startServer(ctx, n.config.AdminListenAddress, newAdminHandler(metrics.NewHandler(n.registry))); err != nil {
 		return fmt.Errorf("admin_listen_address: %w", err)
 	}
 	if n.config.LimitsFile != "" {
@@ -201,6 +208,7 @@ func (n *node) openTransport(ctx context.Context) (err error) {
 }
 
 func (n *node) wrapConn(conn net.Conn, getPeer func() (protocol.ValidatorID, bool)) net.Conn {
+	conn = n.traffic.WrapConn(conn)
 	if n.options.WrapConn != nil {
 		conn = n.options.WrapConn(conn, getPeer)
 	}

@@ -58,8 +58,9 @@ func serveHTTP(listener net.Listener, handler http.Handler, logger *slog.Logger,
 	}
 }
 
-func newAdminHandler() http.Handler {
+func newAdminHandler(metricsHandler http.Handler) http.Handler {
 	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", metricsHandler)
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)

@@ -1,0 +1,29 @@
+// Package metrics owns a validator's Prometheus metrics. docs/metrics.md is their reference.
+package metrics
+
+import (
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+// maxConcurrentScrapes bounds the work that scrapers can cause.
+const maxConcurrentScrapes = 4
+
+// NewRegistry returns a registry with the metrics of the process and of the Go runtime.
+func NewRegistry() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return registry
+}
+
+// NewHandler serves the metrics of registry. A collector that fails does not hide the others.
+func NewHandler(registry *prometheus.Registry) http.Handler {
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{
+		ErrorHandling:       promhttp.ContinueOnError,
+		MaxRequestsInFlight: maxConcurrentScrapes,
+		DisableCompression:  true, // A gzip writer allocates far more than the size of the response.
+	})
+}
