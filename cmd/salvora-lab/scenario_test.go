@@ -2,11 +2,15 @@ package main
 
 import (
 	"encoding/json"
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/salvora/salvora/internal/cli/clitest"
 	"github.com/salvora/salvora/internal/cluster"
@@ -64,6 +68,35 @@ limits.latency = [{ settle_p99 = "3s" }]`)
 	require.False(t, report.Passed)
 	require.Len(t, report.Violations, 1)
 	require.Contains(t, report.Violations[0], "limits.latency[0].settle_p99 is 3s")
+}
+
+func TestEachHostAppliesItsPartOfAFault(t *testing.T) {
+	t.Parallel()
+	arguments, directory := writeScenario(t, `
+workload = { rate = 50, duration = "3s" }
+faults = [{ at = "1s", action = "kill", targets = { indices = [5] } }]`)
+	// An unstarted cluster supplies a range of free ports.
+	unstarted, err := cluster.Create(t.Context(), t.TempDir(), cluster.Options{ValidatorCount: 8, CommitteeCount: 1, AccountCount: 1})
+	require.NoError(t, err)
+	_, basePort, err := net.SplitHostPort(unstarted.Genesis.Validators[0].PeerAddress)
+	require.NoError(t, err)
+	now := time.Now()
+	arguments = append(arguments, "--json", "--hosts", "127.0.0.1,127.0.0.1", "--base-port", basePort,
+		"--genesis-time", now.Format(time.RFC3339), "--load-time", now.Add(15*time.Second).Format(time.RFC3339))
+	var machines errgroup.Group
+	for _, hostIndex := range []string{"0", "1", "-1"} {
+		machines.Go(clitest.NewCommand(t, slices.Concat(arguments, []string{"--dir", filepath.Join(directory, hostIndex), "--host-index", hostIndex})...).Run)
+	}
+	runErr := machines.Wait()
+	var running []int
+	for _, hostIndex := range []string{"0", "1"} {
+		part, err := cluster.Open(filepath.Join(directory, hostIndex))
+		require.NoError(t, err)
+		running = append(running, slices.DeleteFunc(part.ListLocal(), func(index int) bool { return part.Validators[index].FindPID() == 0 })...)
+		require.NoError(t, part.Down())
+	}
+	require.NoError(t, runErr)
+	require.Equal(t, []int{0, 1, 2, 3, 4, 6, 7}, running)
 }
 
 func TestInvalidScenarioCreatesNoCluster(t *testing.T) {

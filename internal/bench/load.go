@@ -65,7 +65,9 @@ func (l *load) run(ctx context.Context) error {
 	l.outcomes = make([]Outcome, len(rows))
 	rand.Read(l.runID[:])
 	timeout := l.options.Schedule.getDuration() + l.options.DrainTimeout
-	l.startTime = time.Now().Add(signingLead)
+	if l.startTime = cmp.Or(l.options.StartTime, time.Now().Add(signingLead)); time.Now().After(l.startTime) {
+		return fmt.Errorf("the load was ready %v after its start time", time.Since(l.startTime).Round(time.Millisecond))
+	}
 
 	defer l.pending.Wait()
 	var workers sync.WaitGroup

@@ -39,6 +39,8 @@ type Options struct {
 	// ReadRate is the most sampled balance reads per second.
 	ReadRate float64
 
+	// StartTime is the time of offset 0 of the schedule; default: as soon as possible.
+	StartTime time.Time
 	// OnStart is called at offset 0 of the schedule. It must not block.
 	OnStart func()
 	// IgnoredValidators are left out of the comparison of assignment hashes.

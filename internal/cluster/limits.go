@@ -13,11 +13,11 @@ const minSufficientCPUCores = 0.1
 // IsUnderprovisioned reports whether the CPU limit of the validator at index may keep it from ever
 // being ready. Payments work without such validators.
 func (c *Cluster) IsUnderprovisioned(index int) bool {
-	limits, err := hardware.ReadLimits(getLimitsPath(c.Directory, index, c.Validators[index].Local))
+	limits, err := c.GetLimits(index)
 	return err == nil && limits.CPUCores != 0 && limits.CPUCores < minSufficientCPUCores
 }
 
-// getLimitsPath returns the file with a local validator's limits, or with another one's initial limits.
+// getLimitsPath returns the file with a local validator's limits, or this machine's record of another one's.
 func getLimitsPath(directory string, index int, isLocal bool) string {
 	if isLocal {
 		return filepath.Join(getValidatorDirectory(directory, index), limitsFileName)
@@ -25,22 +25,35 @@ func getLimitsPath(directory string, index int, isLocal bool) string {
 	return getValidatorDirectory(directory, index) + "-" + limitsFileName
 }
 
-// GetLimits returns the emulated hardware of the local validator at index.
-func (c *Cluster) GetLimits(index int) (hardware.Limits, error) {
-	if err := c.checkLocal([]int{index}); err != nil {
-		return hardware.Limits{}, err
+func (c *Cluster) findLimitsPath(index int) (string, error) {
+	if index < 0 || index >= len(c.Validators) {
+		return "", fmt.Errorf("cluster %s has no validator %d", c.Directory, index)
 	}
-	return hardware.ReadLimits(c.Validators[index].getPath(limitsFileName))
+	return getLimitsPath(c.Directory, index, c.Validators[index].Local), nil
 }
 
-// SetLimits replaces the emulated hardware of the local validator at index. A running process applies
-// it as soon as it handles the signal, and it lasts across restarts.
-func (c *Cluster) SetLimits(index int, limits hardware.Limits) error {
-	if err := c.checkLocal([]int{index}); err != nil {
-		return err
+// GetLimits returns the emulated hardware of the validator at index.
+func (c *Cluster) GetLimits(index int) (hardware.Limits, error) {
+	path, err := c.findLimitsPath(index)
+	if err != nil {
+		return hardware.Limits{}, err
 	}
-	if err := limits.WriteFile(c.Validators[index].getPath(limitsFileName)); err != nil {
+	return hardware.ReadLimits(path)
+}
+
+// SetLimits replaces the emulated hardware of the validator at index. A running process applies it as
+// soon as it handles the signal, and it lasts across restarts. For a validator of another machine,
+// only the result of GetLimits changes.
+func (c *Cluster) SetLimits(index int, limits hardware.Limits) error {
+	path, err := c.findLimitsPath(index)
+	if err == nil {
+		err = limits.WriteFile(path)
+	}
+	if err != nil {
 		return fmt.Errorf("set the limits of validator %d: %w", index, err)
+	}
+	if !c.Validators[index].Local {
+		return nil
 	}
 	return c.Signal(hardware.ReloadSignal, index)
 }

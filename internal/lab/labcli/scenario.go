@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/salvora/internal/cli"
+	"github.com/salvora/salvora/internal/cluster"
 	"github.com/salvora/salvora/internal/lab/scenario"
 )
 
@@ -26,11 +27,8 @@ func newScenarioCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if placement.IsValidatorHost() {
-				if directory == "" {
-					return errors.New("--dir is required on a machine that runs validators")
-				}
-				return scenario.StartPart(command.Context(), definition, placement, directory, command.ErrOrStderr())
+			if placement.IsValidatorHost() && directory == "" {
+				return errors.New("--dir is required on a machine that runs validators")
 			}
 			if directory != "" {
 				return runScenario(command, definition, placement, directory, isJSON)
@@ -46,15 +44,21 @@ func newScenarioCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&directory, "dir", "", "`directory` in which to keep the cluster and the history (default: a temporary one, kept only after a failure)")
 	command.Flags().StringSliceVar(&placement.Hosts, "hosts", nil, "`names` of the machines that share the validators (default: loopback only)")
-	command.Flags().IntVar(&placement.HostIndex, "host-index", 0, "start the validators of this index in --hosts and exit; -1 runs the load")
+	command.Flags().IntVar(&placement.HostIndex, "host-index", 0, "run the validators of this index in --hosts; -1 runs the load")
 	command.Flags().TimeVar(&placement.GenesisTime, "genesis-time", time.Time{}, []string{time.RFC3339}, "RFC 3339 `time`, equal on all of --hosts")
+	command.Flags().TimeVar(&placement.LoadTime, "load-time", time.Time{}, []string{time.RFC3339}, "RFC 3339 `time` at which the load starts, equal on all of --hosts")
+	command.Flags().IntVar(&placement.BasePort, "base-port", cluster.DefaultBasePort, "lowest `port` on each of --hosts")
 	command.MarkFlagsRequiredTogether("hosts", "host-index", "genesis-time")
 	cli.AddJSONFlag(command, &isJSON)
 	return command
 }
 
 func runScenario(command *cobra.Command, definition *scenario.Scenario, placement scenario.Placement, directory string, isJSON bool) error {
-	report, err := scenario.Run(command.Context(), definition, placement, directory, command.ErrOrStderr())
+	run := scenario.Run
+	if placement.IsValidatorHost() {
+		run = scenario.RunPart
+	}
+	report, err := run(command.Context(), definition, placement, directory, command.ErrOrStderr())
 	if err == nil {
 		err = cli.PrintResult(command, report, isJSON)
 	}

@@ -21,7 +21,8 @@ const (
 	stopDelay = 20 * time.Millisecond
 )
 
-// injector applies actions to processes, links and disks. Only listRunning is safe for concurrent use.
+// injector applies actions to this machine's processes, links and disks, and tracks their effect on the
+// validators of all machines. Only listRunning is safe for concurrent use.
 type injector struct {
 	cluster  *cluster.Cluster
 	cuts     []partition.Cut
@@ -46,6 +47,11 @@ func (i *injector) listRunning() []int {
 	return subtractIndices(indices, slices.Concat(i.killed, i.paused))
 }
 
+// filterLocal returns those of indices that run on this machine.
+func (i *injector) filterLocal(indices []int) []int {
+	return slices.DeleteFunc(slices.Clone(indices), func(index int) bool { return !i.cluster.Validators[index].Local })
+}
+
 // getDefaultTargets returns the targets of an action that has no selector.
 func (i *injector) getDefaultTargets(action Action) []int {
 	switch action {
@@ -67,12 +73,12 @@ func (i *injector) applyAction(ctx context.Context, action Action, targets, peer
 		return i.restartProcesses(ctx, targets, func(string) error { return nil })
 	case ActionPause:
 		i.setStopped(i.killed, mergeIndices(i.paused, targets))
-		return i.cluster.Signal(syscall.SIGSTOP, targets...)
+		return i.cluster.Signal(syscall.SIGSTOP, i.filterLocal(targets)...)
 	case ActionPartition:
 		i.cuts = append(i.cuts, partition.Cut{targets, peers})
 		return partition.WriteFile(i.getPartitionPath(), i.cuts)
 	case ActionHeal:
-		err := errors.Join(i.cluster.Signal(syscall.SIGCONT, i.paused...), partition.WriteFile(i.getPartitionPath(), nil))
+		err := errors.Join(i.cluster.Signal(syscall.SIGCONT, i.filterLocal(i.paused)...), partition.WriteFile(i.getPartitionPath(), nil))
 		i.cuts = nil
 		i.setStopped(i.killed, nil)
 		return err
@@ -96,9 +102,9 @@ func (i *injector) setStopped(killed, paused []int) {
 
 // killProcesses also reports an earlier crash, which a restart would hide.
 func (i *injector) killProcesses(targets []int) error {
-	crashErr := i.cluster.CheckProcesses(i.listRunning()...)
+	crashErr := i.cluster.CheckProcesses(i.filterLocal(i.listRunning())...)
 	i.setStopped(mergeIndices(i.killed, targets), subtractIndices(i.paused, targets))
-	return errors.Join(crashErr, i.cluster.Kill(targets...))
+	return errors.Join(crashErr, i.cluster.Kill(i.filterLocal(targets)...))
 }
 
 // restartProcesses calls editDisk with each target's data directory while all targets are stopped.
@@ -106,19 +112,19 @@ func (i *injector) restartProcesses(ctx context.Context, targets []int, editDisk
 	if err := i.killProcesses(targets); err != nil {
 		return err
 	}
-	for _, index := range targets {
+	for _, index := range i.filterLocal(targets) {
 		if err := editDisk(i.cluster.Validators[index].GetDataDirectory()); err != nil {
 			return err
 		}
 	}
 	defer i.setStopped(subtractIndices(i.killed, targets), i.paused)
-	return i.cluster.Start(ctx, targets...)
+	return i.cluster.Start(ctx, i.filterLocal(targets)...)
 }
 
 // backUpDisks pauses one validator at a time, so that each copy is a point-in-time snapshot.
 func (i *injector) backUpDisks(targets []int) error {
 	i.backedUp = mergeIndices(i.backedUp, targets)
-	for _, index := range targets {
+	for _, index := range i.filterLocal(targets) {
 		err := i.cluster.Signal(syscall.SIGSTOP, index)
 		time.Sleep(stopDelay)
 		directory := i.cluster.Validators[index].GetDataDirectory()

@@ -70,9 +70,7 @@ func (l *Limits) checkReport(report *Report, schedule bench.Schedule) {
 	if l.MaxExpired != nil && report.Expired > *l.MaxExpired {
 		report.addViolation("limits.max_expired is %d, but %d transfers expired", *l.MaxExpired, report.Expired)
 	}
-	if report.PeakMemoryMiB > l.MaxMemoryMiB {
-		report.addViolation("limits.max_memory_mib is %d, but an honest validator used %d", l.MaxMemoryMiB, report.PeakMemoryMiB)
-	}
+	l.checkMemory(report)
 	l.checkReshuffleImpact(report)
 	for index := range report.Faults {
 		fault := &report.Faults[index]
@@ -97,6 +95,12 @@ func (l *Limits) checkReport(report *Report, schedule bench.Schedule) {
 		} else if p99 > limit.SettleP99.Duration {
 			report.addViolation("limits.latency[%d].settle_p99 is %v, but it was %v", index, limit.SettleP99, p99)
 		}
+	}
+}
+
+func (l *Limits) checkMemory(report *Report) {
+	if report.PeakMemoryMiB > l.MaxMemoryMiB {
+		report.addViolation("limits.max_memory_mib is %d, but an honest validator used %d", l.MaxMemoryMiB, report.PeakMemoryMiB)
 	}
 }
 

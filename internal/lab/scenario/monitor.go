@@ -51,9 +51,14 @@ func (m *monitor) watchValidators(ctx context.Context) {
 	}
 }
 
-// pollValidators returns the newest status so far, or nil if no validator has ever answered.
+// pollValidators returns the newest status so far, or nil if no validator has ever answered. A machine
+// that has validators asks only those.
 func (m *monitor) pollValidators(ctx context.Context) *salvorav1.GetNetworkStatusResponse {
-	statuses := m.injector.cluster.QueryValidators(ctx, m.listHonest())
+	indices := m.listHonest()
+	if len(m.injector.cluster.ListLocal()) > 0 {
+		indices = m.injector.filterLocal(indices)
+	}
+	statuses := m.injector.cluster.QueryValidators(ctx, indices)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, status := range statuses {

@@ -3,34 +3,63 @@ package scenario
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/salvora/salvora/internal/bench"
 )
 
 // Placement spreads a scenario's validators over several machines, as the same fields of
 // cluster.Options do. The zero value runs them all on this machine.
+//
+// The machines exchange no commands. Each one follows the scenario's timeline from LoadTime, resolves
+// the selectors with the same seed, and applies each fault to its own validators.
 type Placement struct {
 	Hosts       []string
 	HostIndex   int // -1 on the machine that runs the load.
+	BasePort    int
 	GenesisTime time.Time
+	LoadTime    time.Time // default: as soon as the validators are ready
 }
 
-// IsValidatorHost reports whether this machine calls StartPart rather than Run.
+// IsValidatorHost reports whether this machine calls RunPart rather than Run.
 func (p Placement) IsValidatorHost() bool { return len(p.Hosts) > 0 && p.HostIndex >= 0 }
 
 func (p Placement) validate(s *Scenario) error {
 	needsProcesses := s.Limits.MaxMemoryMiB > 0 || slices.ContainsFunc(s.Faults, func(fault Fault) bool { return fault.Action != ActionAudit })
-	if len(p.Hosts) > 0 && needsProcesses {
-		return errors.New("limits.max_memory_mib and every fault but audit need all validators on one machine")
+	if len(p.Hosts) > 0 && needsProcesses && p.LoadTime.IsZero() {
+		return errors.New("on several machines, limits.max_memory_mib and every fault but audit need a load time")
 	}
 	return nil
 }
 
-// StartPart starts this machine's validators of s, and leaves them running.
-func StartPart(ctx context.Context, s *Scenario, placement Placement, directory string, progress io.Writer) error {
-	return newRunner(s, placement).startCluster(ctx, directory, progress)
+// RunPart starts this machine's validators of s, and leaves them running. With a load time, it applies
+// their part of each fault and returns at the end of the load. The report covers only those validators.
+func RunPart(ctx context.Context, s *Scenario, placement Placement, directory string, progress io.Writer) (*Report, error) {
+	r, report := newRunner(s, placement), &Report{Report: &bench.Report{Passed: true}}
+	if err := r.startCluster(ctx, directory, progress); err != nil || placement.LoadTime.IsZero() {
+		return report, err
+	}
+	if lateness := time.Since(placement.LoadTime); lateness > 0 {
+		return nil, fmt.Errorf("the validators were ready %v after the load time", lateness.Round(time.Millisecond))
+	}
+	if err := r.startMonitor(); err != nil {
+		return nil, err
+	}
+	defer r.monitor.observer.Close()
+	waitFor(ctx, time.Until(placement.LoadTime))
+	r.monitor.pollValidators(ctx)
+
+	var tasks sync.WaitGroup
+	r.startLocalTasks(ctx, &tasks, placement.LoadTime, report)
+	waitFor(ctx, time.Until(placement.LoadTime.Add(s.Workload.Duration.Duration)))
+	tasks.Wait()
+	r.checkProcesses(report)
+	s.Limits.checkMemory(report)
+	return report, context.Cause(ctx)
 }
 
 // waitForRemoteValidators follows the shards while it waits, because the first blocks can be pruned

@@ -60,12 +60,11 @@ func Run(ctx context.Context, s *Scenario, placement Placement, directory string
 	}
 	defer func() { err = errors.Join(err, r.cluster.Kill(r.cluster.ListLocal()...)) }()
 
-	observer, err := client.New(client.Options{Genesis: r.cluster.Genesis})
-	if err != nil {
+	if err := r.startMonitor(); err != nil {
 		return nil, err
 	}
+	observer := r.monitor.observer
 	defer observer.Close()
-	r.monitor = newMonitor(r.injector, r.attackers, observer)
 	for shard := range protocol.ShardID(s.Cluster.CommitteeCount) {
 		r.followers = append(r.followers, &blockrecord.Follower{Client: observer, Shard: shard})
 	}
@@ -109,6 +108,7 @@ func (r *runner) startCluster(ctx context.Context, directory string, progress io
 		Seed:           r.scenario.Seed,
 		Hosts:          r.placement.Hosts,
 		HostIndex:      r.placement.HostIndex,
+		BasePort:       r.placement.BasePort,
 		GenesisTime:    r.placement.GenesisTime,
 		GetArguments:   r.getArguments,
 		Progress:       progress,
@@ -126,6 +126,12 @@ func (r *runner) startCluster(ctx context.Context, directory string, progress io
 		return nil
 	}
 	return r.cluster.Up(ctx)
+}
+
+func (r *runner) startMonitor() error {
+	observer, err := client.New(client.Options{Genesis: r.cluster.Genesis})
+	r.monitor = newMonitor(r.injector, r.attackers, observer)
+	return err
 }
 
 func (r *runner) getArguments(index int) (arguments []string) {
@@ -162,11 +168,10 @@ func (r *runner) runLoad(ctx context.Context, history io.Writer) (report *Report
 		Progress:          r.cluster.Progress,
 		Validity:          r.scenario.Workload.Validity.Duration,
 		ReadRate:          float64(r.scenario.Workload.ReadRate),
+		StartTime:         r.placement.LoadTime,
 		IgnoredValidators: r.attackers,
 		OnStart: func() {
-			t := &timeline{faults: r.scenario.Faults, loadStart: time.Now(), random: r.random, injector: r.injector, monitor: r.monitor}
-			faults.Go(func() { report.Faults = t.runFaults(ctx) })
-			faults.Go(func() { report.PeakMemoryMiB = r.measurePeakMemory(ctx) })
+			r.startLocalTasks(ctx, &faults, time.Now(), report)
 			faults.Go(func() { report.ClientFlood, floodErr = r.runClientFlood(ctx) })
 		},
 	})
@@ -177,22 +182,39 @@ func (r *runner) runLoad(ctx context.Context, history io.Writer) (report *Report
 	return report, errors.Join(err, floodErr)
 }
 
-// checkValidators reports each fault that failed, and any honest validator that has crashed or does not
-// become ready. Readiness is not required behind a partition, or while attackers may stall a committee.
-func (r *runner) checkValidators(ctx context.Context, report *Report) {
+// startLocalTasks starts what every machine does to its own validators during the load.
+func (r *runner) startLocalTasks(ctx context.Context, tasks *sync.WaitGroup, loadStart time.Time, report *Report) {
+	t := &timeline{
+		faults: r.scenario.Faults, loadStart: loadStart, random: r.random, injector: r.injector, monitor: r.monitor,
+		skipsAudits: r.placement.IsValidatorHost(),
+	}
+	tasks.Go(func() { report.Faults = t.runFaults(ctx) })
+	tasks.Go(func() { report.PeakMemoryMiB = r.measurePeakMemory(ctx) })
+}
+
+// checkProcesses reports each fault that failed, and a local validator that has crashed.
+func (r *runner) checkProcesses(report *Report) (areRunning bool) {
 	for index, fault := range report.Faults {
 		if fault.Error != "" {
 			report.addViolation("faults[%d] (%s) failed: %s", index, fault.Action, fault.Error)
 		}
 	}
-	running := r.injector.listRunning()
-	err := r.cluster.CheckProcesses(slices.DeleteFunc(slices.Clone(running), func(index int) bool { return !r.cluster.Validators[index].Local })...)
-	if err == nil && len(r.injector.cuts) == 0 && len(r.attackers) == 0 {
-		ctx, cancel := context.WithTimeout(ctx, finishTimeout)
-		defer cancel()
-		err = r.cluster.WaitReady(ctx, running...)
-	}
+	err := r.cluster.CheckProcesses(r.injector.filterLocal(r.injector.listRunning())...)
 	if err != nil {
+		report.addViolation("after the load: %v", err)
+	}
+	return err == nil
+}
+
+// checkValidators also reports a validator that does not become ready. Readiness is not required behind
+// a partition, or while attackers may stall a committee.
+func (r *runner) checkValidators(ctx context.Context, report *Report) {
+	if !r.checkProcesses(report) || len(r.injector.cuts) > 0 || len(r.attackers) > 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, finishTimeout)
+	defer cancel()
+	if err := r.cluster.WaitReady(ctx, r.injector.listRunning()...); err != nil {
 		report.addViolation("after the load: %v", err)
 	}
 }

@@ -19,11 +19,12 @@ const auditTimeout = 2 * time.Minute
 
 // timeline applies the faults of a scenario, each at its time.
 type timeline struct {
-	faults    []Fault
-	loadStart time.Time
-	random    *rand.Rand
-	injector  *injector
-	monitor   *monitor
+	faults      []Fault
+	loadStart   time.Time
+	random      *rand.Rand
+	injector    *injector
+	monitor     *monitor
+	skipsAudits bool // on a machine that does not run the load
 }
 
 // runFaults returns a result for each fault that was due before ctx ended. Audits run concurrently with
@@ -38,10 +39,10 @@ func (t *timeline) runFaults(ctx context.Context) []FaultResult {
 		}
 		result := &results[index]
 		result.Action, result.StartMillis = fault.Action, t.getElapsedMillis()
-		if fault.Action == ActionAudit {
-			audits.Go(func() { t.finishResult(result, t.runAudit(ctx, index, result)) })
-		} else {
+		if fault.Action != ActionAudit {
 			t.finishResult(result, t.applyFault(ctx, &fault, result))
+		} else if !t.skipsAudits {
+			audits.Go(func() { t.finishResult(result, t.runAudit(ctx, index, result)) })
 		}
 	}
 	return results
