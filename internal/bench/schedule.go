@@ -21,6 +21,7 @@ type Entry struct {
 	Offset       time.Duration // From the start of the load to the scheduled send time.
 	Payer, Payee uint32
 	Amount       protocol.Amount
+	Flow         uint8 // Labels the part of a combined schedule; it has no effect on the run.
 }
 
 // Schedule lists the payments of a run, in any order of time. An entry's index is its row.

@@ -36,6 +36,7 @@ type LatencyLimit struct {
 	From           Duration `toml:"from"`
 	Until          Duration `toml:"until"`           // default: the end of the load
 	AvoidCommittee *int     `toml:"avoid_committee"` // excludes the payments from and to it
+	AvoidFlows     bool     `toml:"avoid_flows"`     // excludes the payments of Workload.Flows
 }
 
 func (l *Limits) validate(s *Scenario) error {
@@ -54,8 +55,7 @@ func (l *Limits) validate(s *Scenario) error {
 		limit.Until = cmp.Or(limit.Until, s.Workload.Duration)
 		errs = append(errs,
 			checkRange(key+".settle_p99", limit.SettleP99.Duration, time.Millisecond, maxDuration),
-			checkRange(key+".until", limit.Until.Duration, time.Millisecond, s.Workload.Duration.Duration),
-			checkRange(key+".from", limit.From.Duration, 0, limit.Until.Duration-time.Millisecond),
+			checkInterval(key, limit.From, limit.Until, &s.Workload),
 			checkOptionalRange(key+".avoid_committee", limit.AvoidCommittee, 0, s.Cluster.CommitteeCount-1),
 		)
 	}
@@ -143,7 +143,7 @@ func (l *LatencyLimit) isCovered(entry *bench.Entry, outcome *bench.Outcome) boo
 			return false
 		}
 	}
-	return entry.Offset >= l.From.Duration && entry.Offset < l.Until.Duration
+	return (entry.Flow == 0 || !l.AvoidFlows) && entry.Offset >= l.From.Duration && entry.Offset < l.Until.Duration
 }
 
 // measureResumeTime returns the time from recoveryTime until each committee has both paid another one and

@@ -51,8 +51,7 @@ func newRunner(s *Scenario, placement Placement) *runner {
 // checks are in Report.Violations. progress must be safe for concurrent use.
 func Run(ctx context.Context, s *Scenario, placement Placement, directory string, progress io.Writer) (report *Report, err error) {
 	r := newRunner(s, placement)
-	workload := bench.Workload{Name: s.Workload.Name, Rate: float64(s.Workload.Rate), Duration: s.Workload.Duration.Duration, Seed: s.Seed}
-	if r.schedule, err = bench.GenerateSchedule(workload, s.Cluster.AccountCount); err != nil {
+	if r.schedule, err = generateSchedule(s); err != nil {
 		return nil, fmt.Errorf("workload: %w", err)
 	}
 	if err := r.startCluster(ctx, directory, progress); err != nil {

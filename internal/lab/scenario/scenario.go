@@ -59,6 +59,7 @@ type Workload struct {
 	Duration Duration `toml:"duration"`
 	ReadRate int      `toml:"read_rate"`
 	Validity Duration `toml:"validity"`
+	Flows    []Flow   `toml:"flows"`
 }
 
 // Duration is a time.Duration written as text, such as "2.5s".
@@ -95,7 +96,7 @@ func parseScenario(data []byte) (*Scenario, error) {
 	if err := errors.Join(s.Cluster.resolveShape(), s.Workload.validate()); err != nil {
 		return nil, err
 	}
-	return s, errors.Join(s.Attackers.validate(&s.Cluster), s.ClientFlood.validate(&s.Cluster), validateFaults(s), s.Limits.validate(s))
+	return s, errors.Join(s.Attackers.validate(&s.Cluster), s.ClientFlood.validate(&s.Cluster), validateFlows(s), validateFaults(s), s.Limits.validate(s))
 }
 
 // resolveShape fills in the defaults of Shape, and validates the result.
