@@ -1,6 +1,7 @@
 package rootchain
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -13,7 +14,9 @@ var errNoConflict = errors.New("the two statements do not conflict")
 
 // Penalty is the consequence of a validator's proven misbehavior.
 type Penalty struct {
-	IsBanned bool
+	// Timestamp is that of the root block that recorded the first proof.
+	Timestamp protocol.Timestamp
+	IsBanned  bool
 	// VoteConflictEpoch is the epoch of the conflicting votes, for which trust is 0 before EndEpoch.
 	// EndEpoch is 0 without such a proof.
 	VoteConflictEpoch, EndEpoch protocol.Epoch
@@ -21,6 +24,7 @@ type Penalty struct {
 
 // Code implements codec.Value.
 func (p *Penalty) Code(c *codec.Codec) {
+	codec.Uint(c, &p.Timestamp)
 	c.Bool(&p.IsBanned)
 	codec.Uint(c, &p.VoteConflictEpoch)
 	codec.Uint(c, &p.EndEpoch)
@@ -56,7 +60,8 @@ func (o offense) checkState(s *State) error {
 
 // applyTo leaves the score to the next closing block, because it is frozen for the pending seed (S12).
 func (o offense) applyTo(t *transition) {
-	if p := &t.editValidator(o.offender).Penalty; o.isBanning || p.EndEpoch != 0 {
+	p := &t.editValidator(o.offender).Penalty
+	if p.Timestamp = cmp.Or(p.Timestamp, t.state.Timestamp); o.isBanning || p.EndEpoch != 0 {
 		p.IsBanned = true
 	} else {
 		p.VoteConflictEpoch, p.EndEpoch = o.epoch, t.state.Epoch+1+protocol.Epoch(t.state.Parameters.WindowEpochs)

@@ -7,6 +7,7 @@ package adversary
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
@@ -46,6 +47,7 @@ type Adversary struct {
 	signer     *voting.Signer
 	hasLoop    atomic.Bool
 	recorder   messageRecorder
+	offenses   offenseRecorder
 	// firstUpdate and update are nil before StartEpoch.
 	firstUpdate, update atomic.Pointer[rootchain.Update]
 }
@@ -90,6 +92,7 @@ func ValidateBehaviors(names []string) error {
 // WrapHost returns loop with the behaviors applied. Call it for each loop, before the loop runs.
 func (a *Adversary) WrapHost(loop host.Host) host.Host {
 	isFirstLoop := !a.hasLoop.Swap(true)
+	loop = recordingHost{loop, a}
 	for _, b := range a.behaviors {
 		wrapper := newInterceptor(a, loop, isFirstLoop)
 		b.install(wrapper)
@@ -107,9 +110,12 @@ func (a *Adversary) WrapHandler(honest http.Handler) http.Handler {
 		}
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if a.isActive() {
+		switch {
+		case request.URL.Path == offensePath:
+			_ = json.NewEncoder(writer).Encode(a.GetOffenseTime())
+		case a.isActive():
 			faulty.ServeHTTP(writer, request)
-		} else {
+		default:
 			honest.ServeHTTP(writer, request)
 		}
 	})

@@ -2,6 +2,7 @@ package adversary_test
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -109,6 +110,28 @@ func TestProvableBehaviorsLeadToABan(t *testing.T) {
 			n := startNetwork(t, options{behaviors: []string{behavior}})
 			n.runPayments(12 * time.Second)
 			require.True(t, slices.ContainsFunc(n.colluders, func(id protocol.ValidatorID) bool { return n.getRoot().Validators[id].Penalty.IsBanned }))
+		})
+	}
+}
+
+func TestEveryOffenderIsPenalizedWithinOneEpoch(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
+			t.Parallel()
+			n := startNetwork(t, options{behaviors: []string{"equivocate-shard", "equivocate-root", "forge-signatures"}, seed: seed, validatorCount: 20, colluderCount: 4})
+			n.runPayments(12 * time.Second)
+			offenseTimes := make(map[protocol.ValidatorID]protocol.Timestamp)
+			for id, faulty := range n.adversaries {
+				if offenseTime := faulty.GetOffenseTime(); offenseTime != 0 {
+					offenseTimes[id] = offenseTime
+				}
+			}
+			require.NotEmpty(t, offenseTimes)
+			epochDuration := n.Genesis.Parameters.EpochDuration
+			n.world.RunFor(epochDuration)
+			for id, offenseTime := range offenseTimes {
+				require.WithinDuration(t, offenseTime.Time(), n.getRoot().Validators[id].Penalty.Timestamp.Time(), epochDuration, "validator %d", id)
+			}
 		})
 	}
 }

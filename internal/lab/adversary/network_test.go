@@ -46,15 +46,16 @@ type options struct {
 // and an early root leader.
 type network struct {
 	*genesis.Network
-	t          *testing.T
-	world      *hosttest.World
-	validators []*validator.Validator
-	colluders  []protocol.ValidatorID
-	honest     []protocol.ValidatorID
-	accounts   []*crypto.SigningKey
-	chain      *invariant.RootChain
-	model      *invariant.Ledger
-	observers  []func(hosttest.Packet)
+	t           *testing.T
+	world       *hosttest.World
+	validators  []*validator.Validator
+	colluders   []protocol.ValidatorID
+	honest      []protocol.ValidatorID
+	adversaries map[protocol.ValidatorID]*adversary.Adversary
+	accounts    []*crypto.SigningKey
+	chain       *invariant.RootChain
+	model       *invariant.Ledger
+	observers   []func(hosttest.Packet)
 
 	isBeaconBlocked bool
 	transferCount   int
@@ -77,6 +78,7 @@ func startNetwork(t *testing.T, o options) *network {
 		n.accounts, addresses = append(n.accounts, key), append(addresses, key.Public())
 	}
 	n.model = invariant.NewLedger(n.chain, n.Genesis, addresses, n.States)
+	n.adversaries = make(map[protocol.ValidatorID]*adversary.Adversary)
 	n.colluders = selectColluders(n.getRoot(), cmp.Or(o.colluderCount, 2))
 	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
 		for _, observe := range n.observers {
@@ -124,6 +126,7 @@ func (n *network) startValidator(id protocol.ValidatorID, o options) {
 			Behaviors: o.behaviors, StartEpoch: o.startEpoch, Colluders: n.colluders, Genesis: n.Genesis, ID: id, Keys: config.Keys, BLS: config.BLS,
 		})
 		require.NoError(n.t, err)
+		n.adversaries[id] = faulty
 		newLoop, config.OnUpdate = func() host.Host { return faulty.WrapHost(node.NewLoop()) }, faulty.ObserveRoot
 	} else {
 		n.honest = append(n.honest, id)

@@ -22,6 +22,7 @@ type Limits struct {
 	MinReshuffles          int            `toml:"min_reshuffles"`
 	MaxExpired             *int           `toml:"max_expired"`
 	MinPenalized           int            `toml:"min_penalized"`
+	MaxPenaltyDelay        Duration       `toml:"max_penalty_delay"`
 	MinTrust               int            `toml:"min_trust"`
 	MaxMemoryMiB           int            `toml:"max_memory_mib"`
 	MinCapacityCorrelation float64        `toml:"min_capacity_correlation"`

@@ -21,6 +21,9 @@ type Report struct {
 	Checker   *checker.Report `json:"checker"` // nil if its input was incomplete
 	Attackers []int           `json:"attackers,omitempty"`
 	Penalized []int           `json:"penalized,omitempty"`
+	// Offenders are the attackers that sent honest validators a proof of their misbehavior.
+	Offenders             []int `json:"offenders,omitempty"`
+	MaxPenaltyDelayMillis int64 `json:"max_penalty_delay_ms,omitzero"`
 	// AttackerSeats holds, for each observed epoch, the number of attackers in each committee.
 	AttackerSeats map[uint64][]int              `json:"attacker_seats,omitempty"`
 	ClientFlood   []adversary.ClientFloodResult `json:"client_flood,omitempty"` // by validator
