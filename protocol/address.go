@@ -104,15 +104,6 @@ func (t *SlotTable) Code(c *codec.Codec) {
 	}
 }
 
-// DevelopmentBalance is the genesis balance of each development account.
-const DevelopmentBalance = 1_000_000
-
-// DeriveDevelopmentKey returns the key of a development account. It is the same on every network and
-// anyone can derive it, so it must never hold real funds.
-func DeriveDevelopmentKey(index uint64) *SigningKey {
-	return NewSigningKey(crypto.Sum(crypto.DomainDevelopmentKey, binary.BigEndian.AppendUint64(nil, index)))
-}
-
 // SigningKey is an account's Ed25519 private key. Its public key is the account's Address.
 type SigningKey = crypto.SigningKey
 

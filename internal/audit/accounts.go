@@ -1,13 +1,12 @@
 package audit
 
 import (
-	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"math"
-	"slices"
+	"math/bits"
 
-	"github.com/salvora/salvora/internal/parallel"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -19,7 +18,7 @@ const MaxAccounts = math.MaxUint32
 type AccountIndex struct {
 	addresses []protocol.Address
 	hashes    []protocol.Hash
-	bySlot    [protocol.SlotCount][]uint32 // Account indices, sorted by hash.
+	buckets   []uint32 // A hash table with linear probing. Each value is an account index plus 1, or 0 if empty.
 }
 
 // NewAccountIndex derives the first accountCount development accounts, on all cores.
@@ -27,37 +26,36 @@ func NewAccountIndex(ctx context.Context, accountCount uint64) (*AccountIndex, e
 	if accountCount == 0 || accountCount > MaxAccounts {
 		return nil, fmt.Errorf("the network has %d development accounts, expected 1 to %d", accountCount, uint64(MaxAccounts))
 	}
-	accounts := &AccountIndex{addresses: make([]protocol.Address, accountCount), hashes: make([]protocol.Hash, accountCount)}
-	err := parallel.Run(ctx, int(accountCount), func(index int) error {
-		accounts.addresses[index] = protocol.DeriveDevelopmentKey(uint64(index)).Public()
-		accounts.hashes[index] = accounts.addresses[index].Hash()
-		return nil
+	a := &AccountIndex{
+		addresses: make([]protocol.Address, accountCount), hashes: make([]protocol.Hash, accountCount), buckets: make([]uint32, 2*accountCount),
+	}
+	err := protocol.DeriveDevelopmentAddresses(ctx, int(accountCount), func(index int, address protocol.Address) {
+		a.addresses[index], a.hashes[index] = address, address.Hash()
 	})
 	if err != nil {
 		return nil, err
 	}
-	for index, hash := range accounts.hashes {
-		slot := protocol.GetHashSlot(hash)
-		accounts.bySlot[slot] = append(accounts.bySlot[slot], uint32(index))
+	for index, hash := range a.hashes {
+		*a.findBucket(hash) = uint32(index) + 1
 	}
-	return accounts, parallel.Run(ctx, protocol.SlotCount, func(slot int) error {
-		slices.SortFunc(accounts.bySlot[slot], func(a, b uint32) int { return accounts.compareHash(a, accounts.hashes[b]) })
-		return nil
-	})
+	return a, nil
 }
 
 // GetAddress returns the address of the development account at index.
 func (a *AccountIndex) GetAddress(index uint32) protocol.Address { return a.addresses[index] }
 
 func (a *AccountIndex) findIndex(hash protocol.Hash) (index uint32, found bool) {
-	candidates := a.bySlot[protocol.GetHashSlot(hash)]
-	position, found := slices.BinarySearchFunc(candidates, hash, a.compareHash)
-	if !found {
-		return 0, false
-	}
-	return candidates[position], true
+	bucket := *a.findBucket(hash)
+	return bucket - 1, bucket != 0
 }
 
-func (a *AccountIndex) compareHash(index uint32, hash protocol.Hash) int {
-	return bytes.Compare(a.hashes[index][:], hash[:])
+// findBucket returns the bucket that holds hash, or else the empty one that would. Buckets are in the order
+// of their hashes, as a chunk's accounts are, so an audit reads them sequentially.
+func (a *AccountIndex) findBucket(hash protocol.Hash) *uint32 {
+	bucketCount := uint64(len(a.buckets))
+	position, _ := bits.Mul64(binary.BigEndian.Uint64(hash[:]), bucketCount)
+	for a.buckets[position] != 0 && a.hashes[a.buckets[position]-1] != hash {
+		position = (position + 1) % bucketCount
+	}
+	return &a.buckets[position]
 }

@@ -117,7 +117,7 @@ func (l *load) getScheduledTime(row int) time.Time {
 }
 
 func (l *load) signTransfers(rows []int) []*protocol.Transfer {
-	transfers := make([]*protocol.Transfer, len(rows))
+	transfers, payers := make([]*protocol.Transfer, len(rows)), make([]uint64, len(rows))
 	now := protocol.NewTimestamp(time.Now())
 	for index, row := range rows {
 		entry := l.options.Schedule[row]
@@ -127,9 +127,9 @@ func (l *load) signTransfers(rows []int) []*protocol.Transfer {
 			Payments:   []protocol.Payment{{Payee: l.accounts.GetAddress(entry.Payee), Amount: entry.Amount}},
 		}
 		binary.BigEndian.PutUint64(transfer.ID[8:], uint64(row))
-		transfer.Sign(protocol.DeriveDevelopmentKey(uint64(entry.Payer)))
-		transfers[index] = transfer
+		transfers[index], payers[index] = transfer, uint64(entry.Payer)
 	}
+	protocol.SignDevelopmentTransfers(transfers, payers)
 	return transfers
 }
 

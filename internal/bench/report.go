@@ -122,7 +122,13 @@ func summarizeWindows(schedule Schedule, outcomes []Outcome, duration time.Durat
 }
 
 func summarizeGroups(outcomes []Outcome, groupCount int, getGroup func(row int) int) []Summary {
-	groups := make([]sampleGroup, groupCount)
+	groups, sizes := make([]sampleGroup, groupCount), make([]int, groupCount)
+	for row := range outcomes {
+		sizes[getGroup(row)]++
+	}
+	for index, size := range sizes {
+		groups[index] = sampleGroup{commitLatencies: make(latencySamples, 0, size), settleLatencies: make(latencySamples, 0, size)}
+	}
 	for row := range outcomes {
 		groups[getGroup(row)].addOutcome(&outcomes[row])
 	}
@@ -136,7 +142,7 @@ func summarizeGroups(outcomes []Outcome, groupCount int, getGroup func(row int) 
 // sampleGroup keeps every latency of a group, so its percentiles are exact.
 type sampleGroup struct {
 	counts                           Summary
-	commitLatencies, settleLatencies []time.Duration
+	commitLatencies, settleLatencies latencySamples
 }
 
 func (g *sampleGroup) addOutcome(result *Outcome) {
@@ -163,23 +169,13 @@ func (g *sampleGroup) addOutcome(result *Outcome) {
 }
 
 func (g *sampleGroup) computeSummary() Summary {
-	slices.Sort(g.commitLatencies)
-	slices.Sort(g.settleLatencies)
 	summary := g.counts
-	summary.CommitP50Millis = getPercentileMillis(g.commitLatencies, 50)
-	summary.CommitP99Millis = getPercentileMillis(g.commitLatencies, 99)
-	summary.SettleP50Millis = getPercentileMillis(g.settleLatencies, 50)
-	summary.SettleP99Millis = getPercentileMillis(g.settleLatencies, 99)
-	summary.SettleMaxMillis = getPercentileMillis(g.settleLatencies, 100)
+	summary.CommitP50Millis = g.commitLatencies.computePercentileMillis(50)
+	summary.CommitP99Millis = g.commitLatencies.computePercentileMillis(99)
+	summary.SettleP50Millis = g.settleLatencies.computePercentileMillis(50)
+	summary.SettleP99Millis = g.settleLatencies.computePercentileMillis(99)
+	summary.SettleMaxMillis = g.settleLatencies.computePercentileMillis(100)
 	return summary
-}
-
-// getPercentileMillis returns the nearest-rank percentile of sorted, or 0 if it is empty.
-func getPercentileMillis(sorted []time.Duration, percent int) float64 {
-	if len(sorted) == 0 {
-		return 0
-	}
-	return float64(sorted[(len(sorted)*percent+99)/100-1].Microseconds()) / 1000
 }
 
 func roundFigure(value float64) float64 { return math.Round(value*1000) / 1000 }

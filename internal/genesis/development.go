@@ -7,7 +7,6 @@ import (
 
 	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/internal/keys"
-	"github.com/salvora/salvora/internal/parallel"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -67,13 +66,11 @@ func NewDevelopmentContext(ctx context.Context, options Options) (*Network, erro
 		}
 		specification.Validators[index] = secrets[index].BuildInfo(peerAddress, apiURL)
 	}
-	err := parallel.Run(ctx, len(specification.Accounts), func(index int) error {
-		address := protocol.DeriveDevelopmentKey(uint64(index)).Public()
+	err := protocol.DeriveDevelopmentAddresses(ctx, len(specification.Accounts), func(index int, address protocol.Address) {
 		specification.Accounts[index] = protocol.Payment{Payee: address, Amount: protocol.DevelopmentBalance}
 		if (index+1)%progressAccountCount == 0 && options.OnProgress != nil {
 			options.OnProgress(index + 1)
 		}
-		return nil
 	})
 	if err != nil {
 		return nil, err

@@ -25,3 +25,11 @@ func Run(ctx context.Context, count int, work func(index int) error) error {
 	}
 	return group.Wait()
 }
+
+// RunBatches is Run for work that takes the indices from start to end, at most batchSize at a time.
+func RunBatches(ctx context.Context, count, batchSize int, work func(start, end int)) error {
+	return Run(ctx, (count+batchSize-1)/batchSize, func(batch int) error {
+		work(batch*batchSize, min((batch+1)*batchSize, count))
+		return nil
+	})
+}

@@ -727,7 +727,10 @@ type SubmitStreamRequest struct {
 	// At most 1,024 transfers in their canonical encoding.
 	Transfers [][]byte `protobuf:"bytes,1,rep,name=transfers,proto3" json:"transfers,omitempty"`
 	// As in SubmitRequest, for each transfer of this message.
-	After         []string `protobuf:"bytes,2,rep,name=after,proto3" json:"after,omitempty"`
+	After []string `protobuf:"bytes,2,rep,name=after,proto3" json:"after,omitempty"`
+	// In the stream's first message: makes STATUS_COMMITTED a transfer's last event. The caller can then
+	// derive settlement from GetHeads, once for all of its streams.
+	EndAtCommit   bool `protobuf:"varint,3,opt,name=end_at_commit,json=endAtCommit,proto3" json:"end_at_commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -776,15 +779,24 @@ func (x *SubmitStreamRequest) GetAfter() []string {
 	return nil
 }
 
+func (x *SubmitStreamRequest) GetEndAtCommit() bool {
+	if x != nil {
+		return x.EndAtCommit
+	}
+	return false
+}
+
 // TransferEvent is a change of one transfer's status. Only STATUS_COMMITTED is followed by another.
 type TransferEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Identifies the transfer: the 32 bytes that its payer signed.
+	// Identifies the transfer: the 32 bytes that its payer signed. Empty if transfer_proof holds an outcome
+	// with that body hash.
 	BodyHash     []byte `protobuf:"bytes,1,opt,name=body_hash,json=bodyHash,proto3" json:"body_hash,omitempty"`
 	Status       Status `protobuf:"varint,2,opt,name=status,proto3,enum=salvora.v1.Status" json:"status,omitempty"`
 	Reason       string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	RetryAfterMs uint32 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// A TransferProof against the message's header_proof. STATUS_SETTLED is proved by heads instead.
+	// An outcome's path omits the siblings that the message's previous outcome path determines.
 	TransferProof []byte `protobuf:"bytes,5,opt,name=transfer_proof,json=transferProof,proto3" json:"transfer_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1277,7 +1289,9 @@ type ValidatorStatus struct {
 	Capacity uint64 `protobuf:"varint,4,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	ApiUrl   string `protobuf:"bytes,5,opt,name=api_url,json=apiUrl,proto3" json:"api_url,omitempty"`
 	// Whether it has no seat in the current epoch, so that committee means nothing.
-	Unseated      bool `protobuf:"varint,15,opt,name=unseated,proto3" json:"unseated,omitempty"`
+	Unseated bool `protobuf:"varint,15,opt,name=unseated,proto3" json:"unseated,omitempty"`
+	// Whether it is known to leave that committee at the end of the epoch.
+	Leaving       bool `protobuf:"varint,14,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1350,6 +1364,13 @@ func (x *ValidatorStatus) GetApiUrl() string {
 func (x *ValidatorStatus) GetUnseated() bool {
 	if x != nil {
 		return x.Unseated
+	}
+	return false
+}
+
+func (x *ValidatorStatus) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
 	}
 	return false
 }
@@ -1860,7 +1881,9 @@ func (x *GetEpochStateResponse) GetSeed() []byte {
 }
 
 type GetHeadsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node waits up to 1 s for this root height, and then fails with `behind`.
+	MinRootHeight uint64 `protobuf:"varint,1,opt,name=min_root_height,json=minRootHeight,proto3" json:"min_root_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1893,6 +1916,13 @@ func (x *GetHeadsRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetHeadsRequest.ProtoReflect.Descriptor instead.
 func (*GetHeadsRequest) Descriptor() ([]byte, []int) {
 	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *GetHeadsRequest) GetMinRootHeight() uint64 {
+	if x != nil {
+		return x.MinRootHeight
+	}
+	return 0
 }
 
 type GetHeadsResponse struct {
@@ -1953,7 +1983,9 @@ type GetStateChunkRequest struct {
 	Shard  uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Height uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	// Each chunk proves the chunk count, so start with index 0.
-	Index         uint32 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Index uint32 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// Optional: the HeaderProof of that state. With it, a member that is cut off from the root can answer.
+	HeaderProof   []byte `protobuf:"bytes,4,opt,name=header_proof,json=headerProof,proto3" json:"header_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2007,6 +2039,13 @@ func (x *GetStateChunkRequest) GetIndex() uint32 {
 		return x.Index
 	}
 	return 0
+}
+
+func (x *GetStateChunkRequest) GetHeaderProof() []byte {
+	if x != nil {
+		return x.HeaderProof
+	}
+	return nil
 }
 
 type GetStateChunkResponse struct {
@@ -2209,10 +2248,11 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMsB\x06\n" +
 	"\x04form\"I\n" +
 	"\x13AwaitStatusResponse\x122\n" +
-	"\x06result\x18\x01 \x01(\v2\x1a.salvora.v1.TransferStatusR\x06result\"I\n" +
+	"\x06result\x18\x01 \x01(\v2\x1a.salvora.v1.TransferStatusR\x06result\"m\n" +
 	"\x13SubmitStreamRequest\x12\x1c\n" +
 	"\ttransfers\x18\x01 \x03(\fR\ttransfers\x12\x14\n" +
-	"\x05after\x18\x02 \x03(\tR\x05after\"\xbd\x01\n" +
+	"\x05after\x18\x02 \x03(\tR\x05after\x12\"\n" +
+	"\rend_at_commit\x18\x03 \x01(\bR\vendAtCommit\"\xbd\x01\n" +
 	"\rTransferEvent\x12\x1b\n" +
 	"\tbody_hash\x18\x01 \x01(\fR\bbodyHash\x12*\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x12.salvora.v1.StatusR\x06status\x12\x16\n" +
@@ -2249,14 +2289,15 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x18\n" +
 	"\amembers\x18\x05 \x03(\rR\amembers\x12%\n" +
 	"\x0ecredit_backlog\x18\x06 \x01(\x04R\rcreditBacklog\x12\x18\n" +
-	"\astalled\x18\a \x01(\bR\astalled\"\xa6\x01\n" +
+	"\astalled\x18\a \x01(\bR\astalled\"\xc0\x01\n" +
 	"\x0fValidatorStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1c\n" +
 	"\tcommittee\x18\x02 \x01(\rR\tcommittee\x12\x14\n" +
 	"\x05trust\x18\x03 \x01(\rR\x05trust\x12\x1a\n" +
 	"\bcapacity\x18\x04 \x01(\x04R\bcapacity\x12\x17\n" +
 	"\aapi_url\x18\x05 \x01(\tR\x06apiUrl\x12\x1a\n" +
-	"\bunseated\x18\x0f \x01(\bR\bunseated\"\xff\x03\n" +
+	"\bunseated\x18\x0f \x01(\bR\bunseated\x12\x18\n" +
+	"\aleaving\x18\x0e \x01(\bR\aleaving\"\xff\x03\n" +
 	"\x18GetNetworkStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12\x1c\n" +
@@ -2294,16 +2335,18 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"A\n" +
 	"\x15GetEpochStateResponse\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x12\n" +
-	"\x04seed\x18\x02 \x01(\fR\x04seed\"\x11\n" +
-	"\x0fGetHeadsRequest\"`\n" +
+	"\x04seed\x18\x02 \x01(\fR\x04seed\"9\n" +
+	"\x0fGetHeadsRequest\x12&\n" +
+	"\x0fmin_root_height\x18\x01 \x01(\x04R\rminRootHeight\"`\n" +
 	"\x10GetHeadsResponse\x12\x1f\n" +
 	"\vroot_height\x18\x01 \x01(\x04R\n" +
 	"rootHeight\x12+\n" +
-	"\x05heads\x18\x02 \x03(\v2\x15.salvora.v1.ShardHeadR\x05heads\"Z\n" +
+	"\x05heads\x18\x02 \x03(\v2\x15.salvora.v1.ShardHeadR\x05heads\"}\n" +
 	"\x14GetStateChunkRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\rR\x05index\"-\n" +
+	"\x05index\x18\x03 \x01(\rR\x05index\x12!\n" +
+	"\fheader_proof\x18\x04 \x01(\fR\vheaderProof\"-\n" +
 	"\x15GetStateChunkResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"N\n" +
 	"\x15GetFinalBlocksRequest\x12\x14\n" +
