@@ -27,7 +27,7 @@ type Chunk struct {
 
 	stateRoot protocol.Hash
 	location  chunkLocation
-	records   []byte
+	records   *trie.Range
 	stream    stream
 }
 
@@ -93,6 +93,19 @@ func (s *State) NewChunkEncoder() func(index int) []byte {
 	}
 }
 
+// OmitChunksBefore returns a partial state that supports only the encoding of chunks from index. A
+// snapshot that is written slowly thereby stops retaining the records that it has already written.
+func (s *State) OmitChunksBefore(index int) *State {
+	partial, location := *s, locateChunk(&s.summary, index)
+	for table := range location.table {
+		partial.tables[table] = trie.New(table.GetLayout())
+	}
+	if location.table < protocol.TableCount {
+		partial.tables[location.table] = s.tables[location.table].OmitBefore(location.offset)
+	}
+	return &partial
+}
+
 func (s *State) buildChunk(index int, proof *trie.Proof) *encodedChunk {
 	encoded := encodedChunk{Index: index, Summary: s.summary}
 	location := locateChunk(&s.summary, index)
@@ -128,7 +141,7 @@ func (c *Chunk) Accounts() iter.Seq2[protocol.Hash, protocol.Amount] {
 		if c.location.table != protocol.TableAccounts {
 			return
 		}
-		for record := range slices.Chunk(c.records, protocol.TableAccounts.GetLayout().RecordSize) {
+		for record := range slices.Chunk(c.records.CopyRecords(), protocol.TableAccounts.GetLayout().RecordSize) {
 			if !yield(protocol.ParseAccountRecord(record)) {
 				return
 			}

@@ -47,6 +47,17 @@ func newActiveNetwork() *ledgertest.Network {
 	return n
 }
 
+func TestPartialStateEncodesRemainingChunks(t *testing.T) {
+	n := newActiveNetwork()
+	n.CommitBlock(0, newBatches(n, n.Accounts[0][1], newPayments(n, 0, 7000, 1))...)
+	chunks := encodeChunks(n.States[0])
+	partial := importChunks(t, n.Config, n.States[0].Header(), chunks)
+	for index, expected := range chunks {
+		partial = partial.OmitChunksBefore(index)
+		require.Equal(t, expected, partial.EncodeChunk(index))
+	}
+}
+
 func TestSnapshotImportsInAnyOrderWithRepeats(t *testing.T) {
 	n := newActiveNetwork()
 	n.CommitBlock(0, newBatches(n, n.Accounts[0][1], newPayments(n, 0, 7000, 1))...)

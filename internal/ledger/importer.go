@@ -6,8 +6,8 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// Importer rebuilds a State from its chunks, which may arrive in any order. It inserts each chunk at
-// once and keeps no copy, so it needs little more memory than the finished State.
+// Importer rebuilds a State from its chunks, which may arrive in any order. It adopts the trie nodes
+// that verification built, so it hashes nothing again and needs no more memory than the finished State.
 type Importer struct {
 	state      *State
 	added      map[int]bool
@@ -32,7 +32,7 @@ func (i *Importer) Add(chunk *Chunk) {
 	}
 	i.added[chunk.Index], i.chunkCount = true, chunk.Count
 	if table := chunk.location.table; table < protocol.TableCount {
-		i.state.putRecords(table, chunk.records)
+		i.state.tables[table] = i.state.tables[table].AddRange(chunk.records)
 	} else {
 		i.state.streams[chunk.location.offset] = chunk.stream
 	}

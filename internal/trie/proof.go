@@ -101,21 +101,6 @@ func (p *Proof) VerifyKey(layout Layout, root Root, key []byte) (record string, 
 	return record, found, nil
 }
 
-// VerifyRange returns the concatenated records whose indices are in [start, end) in the trie that
-// root commits to. The range may extend past the last record.
-func (p *Proof) VerifyRange(layout Layout, root Root, start, end int) ([]byte, error) {
-	top, err := p.rebuildTrie(layout, root)
-	if err != nil {
-		return nil, err
-	}
-	expected := top.countOverlap(start, end)
-	records := top.appendRange(slices.Grow([]byte(nil), min(expected, MaxRangeRecords)*layout.RecordSize), layout.RecordSize, start, end)
-	if count := len(records) / layout.RecordSize; count != expected {
-		return nil, fmt.Errorf("%w: range [%d, %d) has %d records, expected %d", ErrInvalidProof, start, end, count, expected)
-	}
-	return records, nil
-}
-
 func (n *node) isOmitted() bool { return n.count > 0 && n.children == nil && n.records == "" }
 
 // countOverlap returns the number of records under n with indices in [start, end), counted from n.
@@ -134,19 +119,6 @@ func (n *node) appendProofNodes(nodes []ProofNode, start, end int) []ProofNode {
 	nodes = append(nodes, ProofNode{Kind: KindBranch, Bit: n.bit})
 	nodes = n.children[0].appendProofNodes(nodes, start, end)
 	return n.children[1].appendProofNodes(nodes, start-leftCount, end-leftCount)
-}
-
-func (n *node) appendRange(records []byte, recordSize, start, end int) []byte {
-	count := n.countOverlap(start, end)
-	switch {
-	case count == 0 || n.isOmitted():
-		return records
-	case n.children == nil:
-		return append(records, n.records[max(start, 0)*recordSize:][:count*recordSize]...)
-	}
-	leftCount := int(n.children[0].count)
-	records = n.children[0].appendRange(records, recordSize, start, end)
-	return n.children[1].appendRange(records, recordSize, start-leftCount, end-leftCount)
 }
 
 // rebuildTrie returns the partial trie that p describes, if it has the given root.

@@ -42,7 +42,7 @@ func (f *proofFixture) requireSoundness(t *testing.T, data []byte) (verified boo
 	}
 	records, rangeErr := proof.VerifyRange(f.layout, f.Root(), rangeStart, rangeEnd)
 	if rangeErr == nil {
-		require.Equal(t, f.records[3*rangeStart:3*rangeEnd], records)
+		require.Equal(t, f.records[3*rangeStart:3*rangeEnd], records.CopyRecords())
 	}
 	return keyErr == nil || rangeErr == nil
 }

@@ -58,7 +58,7 @@ func requireContents(t *rapid.T, layout trie.Layout, actual trie.Trie, expected 
 	rangeProof := actual.ProveRange(start, end)
 	provedRange, err := rangeProof.VerifyRange(layout, actual.Root(), start, end)
 	require.NoError(t, err)
-	require.Equal(t, strings.Join(records[start:min(end, len(records))], ""), string(provedRange))
+	require.Equal(t, strings.Join(records[start:min(end, len(records))], ""), string(provedRange.CopyRecords()))
 
 	prefix := drawPrefix(t)
 	records = slices.DeleteFunc(records, func(record string) bool { return !hasPrefix(record, prefix) })
