@@ -7,10 +7,15 @@ import (
 	"sync"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
+
+	"github.com/salvora/salvora/internal/crypto/blsbatch"
 )
 
 // maxCachedKeys bounds the decompressed key cache, at about 5 MB. A full cache is cleared.
 const maxCachedKeys = 16384
+
+// minVectorAggregateSize is the smallest number of signatures that blsbatch sums faster than the library.
+const minVectorAggregateSize = 3
 
 // Errors of BLS aggregation and verification.
 var (
@@ -41,6 +46,11 @@ type pairingBLS struct {
 func (*pairingBLS) Sign(key *BLSSecretKey, message []byte) BLSSignature { return key.Sign(message) }
 
 func (*pairingBLS) Aggregate(signatures []BLSSignature) (BLSSignature, error) {
+	if len(signatures) >= minVectorAggregateSize {
+		if sum, isValid := blsbatch.SumSignatures(signatures); isValid {
+			return compressSignature(&sum)
+		}
+	}
 	var sum bls12381.G1Jac
 	for index, signature := range signatures {
 		point, err := decompressSignature(signature)
@@ -53,23 +63,21 @@ func (*pairingBLS) Aggregate(signatures []BLSSignature) (BLSSignature, error) {
 }
 
 func (b *pairingBLS) Verify(keys []BLSPublicKey, message []byte, signature BLSSignature) error {
-	key, err := b.sumKeys(keys)
+	points, err := b.loadKeys(keys)
 	if err != nil {
 		return err
 	}
-	return verifyPairing(key, message, signatureTag, signature)
+	return verifyEntry(blsbatch.Entry{Keys: points, Message: message, Signature: signature}, signatureTag)
 }
 
-func (b *pairingBLS) sumKeys(keys []BLSPublicKey) (*bls12381.G2Affine, error) {
-	var sum bls12381.G2Jac
-	for _, key := range keys {
-		point, err := b.loadKey(key)
-		if err != nil {
+func (b *pairingBLS) loadKeys(keys []BLSPublicKey) (points []*bls12381.G2Affine, err error) {
+	points = make([]*bls12381.G2Affine, len(keys))
+	for index, key := range keys {
+		if points[index], err = b.loadKey(key); err != nil {
 			return nil, err
 		}
-		sum.AddMixed(point)
 	}
-	return new(bls12381.G2Affine).FromJacobian(&sum), nil
+	return points, nil
 }
 
 func (b *pairingBLS) loadKey(key BLSPublicKey) (*bls12381.G2Affine, error) {
@@ -104,7 +112,7 @@ func decompressKey(key BLSPublicKey) (*bls12381.G2Affine, error) {
 	return point, nil
 }
 
-// decompressSignature returns a curve point that may lie outside the subgroup. verifyPairing checks
+// decompressSignature returns a curve point that may lie outside the subgroup. verifyEntry checks
 // the subgroup once for a whole aggregate.
 func decompressSignature(signature BLSSignature) (*bls12381.G1Affine, error) {
 	point := new(bls12381.G1Affine)
@@ -139,21 +147,35 @@ type pairingEquation struct {
 
 // newPairingEquation rejects the identity signature, which is the only one that satisfies the equation
 // for an empty or cancelling key set.
-func newPairingEquation(key *bls12381.G2Affine, message []byte, tag string, signature BLSSignature) (*pairingEquation, error) {
-	point, err := decompressSignature(signature)
+func newPairingEquation(entry blsbatch.Entry, tag string) (*pairingEquation, error) {
+	point, err := decompressSignature(entry.Signature)
 	if err != nil {
 		return nil, err
 	}
 	if point.IsInfinity() || !point.IsInSubGroup() {
 		return nil, fmt.Errorf("%w: identity element or point outside the subgroup", ErrInvalidBLSSignature)
 	}
-	return &pairingEquation{signature: *point, hash: hashToCurve(message, tag), key: *key}, nil
+	var keySum bls12381.G2Jac
+	for _, key := range entry.Keys {
+		keySum.AddMixed(key)
+	}
+	equation := &pairingEquation{signature: *point, hash: hashToCurve(entry.Message, tag)}
+	equation.key.FromJacobian(&keySum)
+	return equation, nil
 }
 
-func verifyPairing(key *bls12381.G2Affine, message []byte, tag string, signature BLSSignature) error {
-	equation, err := newPairingEquation(key, message, tag, signature)
+// verifyEntry fails only if the library rejects entry: blsbatch can only accept.
+func verifyEntry(entry blsbatch.Entry, tag string) error {
+	if blsbatch.Verify([]blsbatch.Entry{entry}, tag) {
+		return nil
+	}
+	equation, err := newPairingEquation(entry, tag)
 	if err == nil && !checkEquations([]*pairingEquation{equation}) {
 		return fmt.Errorf("%w: does not match the message and public keys", ErrInvalidBLSSignature)
 	}
 	return err
+}
+
+func verifyPairing(key *bls12381.G2Affine, message []byte, tag string, signature BLSSignature) error {
+	return verifyEntry(blsbatch.Entry{Keys: []*bls12381.G2Affine{key}, Message: message, Signature: signature}, tag)
 }

@@ -2,10 +2,13 @@ package crypto_test
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"sync"
 	"testing"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -133,26 +136,53 @@ func FuzzBLSSignatureIsUnique(f *testing.F) {
 	})
 }
 
+// newCertificateCheck returns a check of count aggregates, each by keyCount keys and of its own message.
+func newCertificateCheck(b *testing.B, count, keyCount int) func(crypto.BLS) error {
+	keys := make([]crypto.BLSPublicKey, keyCount)
+	var secretSum fr.Element
+	for index := range keys {
+		key := crypto.NewBLSSecretKey([32]byte{byte(index), byte(index >> 8)})
+		keys[index] = key.Public()
+		secretSum.Add(&secretSum, new(fr.Element).SetBytes(key.Bytes()))
+	}
+	sumKey, err := crypto.ParseBLSSecretKey(secretSum.Marshal())
+	require.NoError(b, err)
+	signatures := make([]crypto.BLSSignature, count)
+	for index := range signatures {
+		signatures[index] = sumKey.Sign([]byte{byte(index)})
+	}
+	return func(bls crypto.BLS) (err error) {
+		for index, signature := range signatures {
+			err = errors.Join(err, bls.Verify(keys, []byte{byte(index)}, signature))
+		}
+		return err
+	}
+}
+
 func BenchmarkBLS(b *testing.B) {
 	bls := crypto.NewBLS()
-	keys, signatures := signWithKeys(bls, 55, nil)
-	aggregate, err := bls.Aggregate(signatures)
-	require.NoError(b, err)
 	b.Run("sign", func(b *testing.B) {
 		key := crypto.NewBLSSecretKey([32]byte{})
 		for b.Loop() {
 			key.Sign(nil)
 		}
 	})
-	b.Run("aggregate55", func(b *testing.B) {
-		for b.Loop() {
-			_, err := bls.Aggregate(signatures)
-			require.NoError(b, err)
-		}
-	})
-	b.Run("verify55", func(b *testing.B) {
-		for b.Loop() {
-			require.NoError(b, bls.Verify(keys, nil, aggregate))
-		}
-	})
+	for _, count := range []int{2, 3, 267} {
+		b.Run(fmt.Sprintf("aggregate=%d", count), func(b *testing.B) {
+			_, signatures := signWithKeys(bls, count, nil)
+			for b.Loop() {
+				_, err := bls.Aggregate(signatures)
+				require.NoError(b, err)
+			}
+		})
+	}
+	for _, size := range []struct{ count, keyCount int }{{1, 1}, {1, 55}, {1, 267}, {2, 55}, {10, 55}, {40, 55}} {
+		b.Run(fmt.Sprintf("verify=%d,keys=%d", size.count, size.keyCount), func(b *testing.B) {
+			check := newCertificateCheck(b, size.count, size.keyCount)
+			require.NoError(b, check(bls)) // Fills the key cache.
+			for b.Loop() {
+				require.NoError(b, crypto.BatchVerifications(bls, check))
+			}
+		})
+	}
 }

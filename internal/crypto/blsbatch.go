@@ -3,8 +3,11 @@ package crypto
 import (
 	"math/big"
 	"math/rand/v2"
+	"slices"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
+
+	"github.com/salvora/salvora/internal/crypto/blsbatch"
 )
 
 // BatchVerifications returns check(bls), but combines the pairing checks of all its Verify calls, which
@@ -12,7 +15,7 @@ import (
 func BatchVerifications(bls BLS, check func(BLS) error) error {
 	if scheme, isPairing := bls.(*pairingBLS); isPairing {
 		batch := &batchingBLS{pairingBLS: scheme}
-		if check(batch) == nil && checkEquations(batch.equations) {
+		if check(batch) == nil && checkEntries(batch.entries) {
 			return nil
 		}
 	}
@@ -22,27 +25,38 @@ func BatchVerifications(bls BLS, check func(BLS) error) error {
 // batchingBLS defers the pairing check of each Verify call.
 type batchingBLS struct {
 	*pairingBLS
-	equations []*pairingEquation
+	entries []blsbatch.Entry
 }
 
 func (b *batchingBLS) Verify(keys []BLSPublicKey, message []byte, signature BLSSignature) error {
-	key, err := b.sumKeys(keys)
-	if err != nil {
-		return err
-	}
-	equation, err := newPairingEquation(key, message, signatureTag, signature)
+	points, err := b.loadKeys(keys)
 	if err == nil {
-		b.equations = append(b.equations, equation)
+		b.entries = append(b.entries, blsbatch.Entry{Keys: points, Message: slices.Clone(message), Signature: signature})
 	}
 	return err
+}
+
+// checkEntries reports true only if all entries are valid.
+func checkEntries(entries []blsbatch.Entry) bool {
+	if len(entries) == 0 {
+		return true
+	}
+	if blsbatch.IsSupported() {
+		return blsbatch.Verify(entries, signatureTag)
+	}
+	equations := make([]*pairingEquation, len(entries))
+	for index, entry := range entries {
+		var err error
+		if equations[index], err = newPairingEquation(entry, signatureTag); err != nil {
+			return false
+		}
+	}
+	return checkEquations(equations)
 }
 
 // checkEquations checks a linear combination of equations. Secret random coefficients keep errors in
 // different signatures from cancelling: a false equation passes with probability 2^-64.
 func checkEquations(equations []*pairingEquation) bool {
-	if len(equations) == 0 {
-		return true
-	}
 	random := rand.NewChaCha8(GenerateSeed())
 	signatureSum := new(bls12381.G1Jac).FromAffine(&equations[0].signature)
 	hashes, keys := []bls12381.G1Affine{equations[0].hash}, []bls12381.G2Affine{equations[0].key}

@@ -51,18 +51,3 @@ func TestValidBatchNeedsOnePass(t *testing.T) {
 		require.Equal(t, 1, passCount)
 	}
 }
-
-func BenchmarkVerify40Signatures(b *testing.B) {
-	_, check := newSignatureCheck(40)
-	bls := NewBLS()
-	b.Run("separately", func(b *testing.B) {
-		for b.Loop() {
-			require.NoError(b, check(bls))
-		}
-	})
-	b.Run("batched", func(b *testing.B) {
-		for b.Loop() {
-			require.NoError(b, BatchVerifications(bls, check))
-		}
-	})
-}

@@ -3,7 +3,7 @@
 // It runs in variable time and must never process a private key.
 package edbatch
 
-//go:generate go run -C generator . -out ../kernels_amd64.s -pkg edbatch
+//go:generate go run -C ../generator ./edbatch -out ../edbatch/kernels_amd64.s -pkg edbatch
 
 // Entry is an Ed25519 signature of a 32-byte message.
 type Entry struct {

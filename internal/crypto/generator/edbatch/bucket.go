@@ -4,6 +4,8 @@ import (
 	"github.com/mmcloughlin/avo/build"
 	"github.com/mmcloughlin/avo/operand"
 	"github.com/mmcloughlin/avo/reg"
+
+	"github.com/salvora/salvora/internal/crypto/generator/emit"
 )
 
 const (
@@ -25,11 +27,11 @@ func transposeMatrix(rows matrix) matrix {
 			}
 			first, second := rows[index], rows[index+stride]
 			if stride == 1 {
-				rows[index] = emitVector(build.VPUNPCKLQDQ, second, first)
-				rows[index+stride] = emitVector(build.VPUNPCKHQDQ, second, first)
+				rows[index] = emit.Vector(build.VPUNPCKLQDQ, second, first)
+				rows[index+stride] = emit.Vector(build.VPUNPCKHQDQ, second, first)
 			} else {
-				rows[index] = emitVector(build.VSHUFI64X2, evenBlocks, second, first)
-				rows[index+stride] = emitVector(build.VSHUFI64X2, oddBlocks, second, first)
+				rows[index] = emit.Vector(build.VSHUFI64X2, evenBlocks, second, first)
+				rows[index+stride] = emit.Vector(build.VSHUFI64X2, oddBlocks, second, first)
 			}
 		}
 	}
@@ -48,7 +50,7 @@ func gatherBuckets(point, buckets operand.Mem) {
 	for firstLimb := 0; firstLimb < pointLimbCount; firstLimb += laneCount {
 		var rows matrix
 		for lane := range rows {
-			rows[lane] = emitVector(build.VMOVDQU64, getLimbAddress(buckets, lane, firstLimb))
+			rows[lane] = emit.Vector(build.VMOVDQU64, getLimbAddress(buckets, lane, firstLimb))
 		}
 		rows = transposeMatrix(rows)
 		for index, row := range rows[:min(laneCount, pointLimbCount-firstLimb)] {
@@ -63,7 +65,7 @@ func scatterBuckets(buckets, point operand.Mem) {
 		var rows matrix
 		for index := range rows {
 			limb := min(firstLimb+index, pointLimbCount-1)
-			rows[index] = emitVector(build.VMOVDQU64, point.Offset(limb*vectorBytes))
+			rows[index] = emit.Vector(build.VMOVDQU64, point.Offset(limb*vectorBytes))
 		}
 		for lane, row := range transposeMatrix(rows) {
 			build.VMOVDQU64(row, getLimbAddress(buckets, lane, firstLimb))
@@ -72,19 +74,19 @@ func scatterBuckets(buckets, point operand.Mem) {
 }
 
 func generateLoadBuckets() {
-	beginFunction("loadBuckets", "result, buckets")
-	gatherBuckets(loadPointer("result"), loadPointer("buckets"))
-	endFunction()
+	emit.BeginFunction("loadBuckets", "result, buckets")
+	gatherBuckets(emit.LoadPointer("result"), emit.LoadPointer("buckets"))
+	emit.EndFunction()
 }
 
 func generateAddToBuckets() {
-	beginFunction("addToBuckets", "buckets, source, sourceLane, negationMask")
-	buckets, sum := loadPointer("buckets"), allocateAligned(pointBytes)
-	source := loadPointer("source").Idx(build.Load(build.Param("sourceLane"), build.GP64()), 8)
+	emit.BeginFunction("addToBuckets", "buckets, source, sourceLane, negationMask")
+	buckets, sum := emit.LoadPointer("buckets"), allocateAligned(pointBytes)
+	source := emit.LoadPointer("source").Idx(emit.LoadParameter("sourceLane"), 8)
 	negationMask := build.K()
-	build.KMOVB(build.Load(build.Param("negationMask"), build.GP64()).(reg.GPVirtual).As32(), negationMask)
+	build.KMOVB(emit.LoadParameter("negationMask").(reg.GPVirtual).As32(), negationMask)
 	gatherBuckets(sum, buckets)
 	newKernel().emitAddition(sum, sum, newAffineAddend(source, negationMask))
 	scatterBuckets(buckets, sum)
-	endFunction()
+	emit.EndFunction()
 }

@@ -4,6 +4,8 @@ import (
 	"github.com/mmcloughlin/avo/build"
 	"github.com/mmcloughlin/avo/operand"
 	"github.com/mmcloughlin/avo/reg"
+
+	"github.com/salvora/salvora/internal/crypto/generator/emit"
 )
 
 // Field offsets of edbatch.point.
@@ -79,21 +81,21 @@ func (k *kernel) emitAddition(result, p operand.Mem, q addend) {
 // broadcastTwoD returns twice the curve constant d.
 func broadcastTwoD() (result element) {
 	for limb, value := range [limbCount]uint64{0x69b9426b2f159, 0x35050762add7a, 0x3cf44c0038052, 0x6738cc7407977, 0x2406d9dc56dff} {
-		result[limb] = broadcastConstant(value)
+		result[limb] = emit.BroadcastConstant(value)
 	}
 	return result
 }
 
 func generateAddPoints() {
-	beginFunction("addPoints", "result, p, q")
-	k, q := newKernel(), loadPointer("q")
-	k.emitAddition(loadPointer("result"), loadPointer("p"), addend{
+	emit.BeginFunction("addPoints", "result, p, q")
+	k, q := newKernel(), emit.LoadPointer("q")
+	k.emitAddition(emit.LoadPointer("result"), emit.LoadPointer("p"), addend{
 		yPlusX:      func() element { return k.computeYPlusX(q) },
 		yMinusX:     func() element { return k.computeYMinusX(q) },
 		t2D:         func() element { return k.carry(k.multiply(loadElement(q.Offset(offsetT)), broadcastTwoD())) },
 		multiplyByZ: func(z element) element { return k.multiply(z, loadElement(q.Offset(offsetZ))) },
 	})
-	endFunction()
+	emit.EndFunction()
 }
 
 // newAffineAddend broadcasts one lane of an affine point, negated in the lanes of negationMask. source
@@ -102,7 +104,7 @@ func newAffineAddend(source operand.Mem, negationMask reg.OpmaskVirtual) addend 
 	selectField := func(offset, negatedOffset int) func() element {
 		return func() (result element) {
 			for limb := range result {
-				result[limb] = emitVector(build.VPBROADCASTQ, source.Offset(offset+limb*vectorBytes))
+				result[limb] = emit.Vector(build.VPBROADCASTQ, source.Offset(offset+limb*vectorBytes))
 				build.VPBROADCASTQ(source.Offset(negatedOffset+limb*vectorBytes), negationMask, result[limb])
 			}
 			return result

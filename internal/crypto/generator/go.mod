@@ -1,4 +1,4 @@
-module github.com/salvora/salvora/internal/crypto/edbatch/generator
+module github.com/salvora/salvora/internal/crypto/generator
 
 go 1.26.8
 

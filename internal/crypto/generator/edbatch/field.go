@@ -4,6 +4,8 @@ import (
 	"github.com/mmcloughlin/avo/build"
 	"github.com/mmcloughlin/avo/operand"
 	"github.com/mmcloughlin/avo/reg"
+
+	"github.com/salvora/salvora/internal/crypto/generator/emit"
 )
 
 const (
@@ -33,25 +35,12 @@ type kernel struct {
 }
 
 func newKernel() *kernel {
-	return &kernel{limbMask: broadcastConstant(limbMask), foldFactor: broadcastConstant(foldFactor)}
-}
-
-func broadcastConstant(value uint64) reg.VecVirtual {
-	scalar := build.GP64()
-	build.MOVQ(operand.U64(value), scalar)
-	return emitVector(build.VPBROADCASTQ, scalar)
-}
-
-// emitVector emits instruction with a new register as its destination and returns that register.
-func emitVector(instruction func(...operand.Op), sources ...operand.Op) reg.VecVirtual {
-	destination := build.ZMM()
-	instruction(append(sources, destination)...)
-	return destination
+	return &kernel{limbMask: emit.BroadcastConstant(limbMask), foldFactor: emit.BroadcastConstant(foldFactor)}
 }
 
 func loadElement(source operand.Mem) (result element) {
 	for limb := range result {
-		result[limb] = emitVector(build.VMOVDQU64, source.Offset(limb*vectorBytes))
+		result[limb] = emit.Vector(build.VMOVDQU64, source.Offset(limb*vectorBytes))
 	}
 	return result
 }
@@ -65,19 +54,19 @@ func storeElement(destination operand.Mem, value element) {
 // add returns a + b without a carry.
 func (*kernel) add(a, b element) (result element) {
 	for limb := range result {
-		result[limb] = emitVector(build.VPADDQ, a[limb], b[limb])
+		result[limb] = emit.Vector(build.VPADDQ, a[limb], b[limb])
 	}
 	return result
 }
 
 // subtract returns a + biasFactor * p - b without a carry. b must be within the product bound.
 func (*kernel) subtract(a, b element) (result element) {
-	bias := broadcastConstant(biasFactor * (1<<limbBits - foldFactor))
+	bias := emit.BroadcastConstant(biasFactor * (1<<limbBits - foldFactor))
 	for limb := range result {
 		if limb == 1 {
-			bias = broadcastConstant(biasFactor * limbMask)
+			bias = emit.BroadcastConstant(biasFactor * limbMask)
 		}
-		result[limb] = emitVector(build.VPSUBQ, b[limb], emitVector(build.VPADDQ, a[limb], bias))
+		result[limb] = emit.Vector(build.VPSUBQ, b[limb], emit.Vector(build.VPADDQ, a[limb], bias))
 	}
 	return result
 }
@@ -85,10 +74,10 @@ func (*kernel) subtract(a, b element) (result element) {
 // carry reduces limbs of up to 64 bits. All five carries are independent of each other.
 func (k *kernel) carry(value element) (result element) {
 	for limb := range result {
-		result[limb] = emitVector(build.VPANDQ, k.limbMask, value[limb])
+		result[limb] = emit.Vector(build.VPANDQ, k.limbMask, value[limb])
 	}
 	for limb := range result {
-		overflow := emitVector(build.VPSRLQ, operand.U8(limbBits), value[limb])
+		overflow := emit.Vector(build.VPSRLQ, operand.U8(limbBits), value[limb])
 		if limb == limbCount-1 {
 			build.VPMADD52LUQ(k.foldFactor, overflow, result[0])
 		} else {
@@ -105,8 +94,7 @@ type columns [2 * limbCount]reg.VecVirtual
 // getAccumulator returns the register of a column, which is zeroed at its first use.
 func (c *columns) getAccumulator(index int) reg.VecVirtual {
 	if c[index] == nil {
-		// With the destination as its own source, avo would keep it live from the function's entry.
-		c[index] = emitVector(build.VPXORQ, reg.Z15, reg.Z15)
+		c[index] = emit.ZeroVector()
 	}
 	return c[index]
 }
@@ -139,8 +127,8 @@ func visitPairs(isSelected func(i, j int) bool, visit func(i, j int)) {
 // foldColumns reduces ten columns to five. Limb 0 is the largest: (1 + 19 * 14) * 2^52 = 534 * 2^51.
 func (k *kernel) foldColumns(product *columns) (result element) {
 	for limb := range result {
-		folded := emitVector(build.VPMULLQ, k.foldFactor, product[limb+limbCount])
-		result[limb] = emitVector(build.VPADDQ, folded, product[limb])
+		folded := emit.Vector(build.VPMULLQ, k.foldFactor, product[limb+limbCount])
+		result[limb] = emit.Vector(build.VPADDQ, folded, product[limb])
 	}
 	return result
 }
@@ -168,24 +156,24 @@ func (k *kernel) square(a element) element {
 }
 
 func generateBinaryKernel(name string, operation func(k *kernel, a, b element) element) {
-	beginFunction(name, "result, a, b")
+	emit.BeginFunction(name, "result, a, b")
 	k := newKernel()
-	a, b := loadElement(loadPointer("a")), loadElement(loadPointer("b"))
-	storeElement(loadPointer("result"), k.carry(operation(k, a, b)))
-	endFunction()
+	a, b := loadElement(emit.LoadPointer("a")), loadElement(emit.LoadPointer("b"))
+	storeElement(emit.LoadPointer("result"), k.carry(operation(k, a, b)))
+	emit.EndFunction()
 }
 
 func generateSquareElement() {
-	beginFunction("squareElement", "result, a, count")
+	emit.BeginFunction("squareElement", "result, a, count")
 	k := newKernel()
-	value := loadElement(loadPointer("a"))
-	count := build.Load(build.Param("count"), build.GP64())
+	value := loadElement(emit.LoadPointer("a"))
+	count := emit.LoadParameter("count")
 	build.Label("loop")
 	for limb, squared := range k.carry(k.square(value)) {
 		build.VMOVDQA64(squared, value[limb])
 	}
 	build.DECQ(count)
 	build.JG(operand.LabelRef("loop"))
-	storeElement(loadPointer("result"), value)
-	endFunction()
+	storeElement(emit.LoadPointer("result"), value)
+	emit.EndFunction()
 }

@@ -1,0 +1,20 @@
+// Package blsbatch owns the AVX-512 IFMA implementation of BLS12-381 signature verification and
+// aggregation. Its functions either succeed with the result that gnark-crypto would give, or report
+// false; package crypto then repeats the operation with gnark-crypto, which alone rejects input.
+// It runs in variable time and must never process a private key.
+package blsbatch
+
+import bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
+
+//go:generate go run -C ../generator ./blsbatch -out ../blsbatch/kernels_amd64.s -pkg blsbatch
+
+// Signature is a compressed point of G1.
+type Signature = [bls12381.SizeOfG1AffineCompressed]byte
+
+// Entry is the claim that Signature is the sum of one signature of Message by each of Keys.
+type Entry struct {
+	// Keys must be non-identity points of G2.
+	Keys      []*bls12381.G2Affine
+	Message   []byte
+	Signature Signature
+}

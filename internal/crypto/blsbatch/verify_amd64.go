@@ -1,0 +1,151 @@
+//go:build !purego
+
+package blsbatch
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"math/big"
+	"slices"
+	"sync"
+
+	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
+	"golang.org/x/sys/cpu"
+)
+
+// getScaledGenerator returns [-1/h]G, for the generator G of G2 and the cofactor multiplier h = 1 - u.
+var getScaledGenerator = sync.OnceValue(func() *bls12381.G2Affine {
+	scalar := fr.NewElement(seedMagnitude + 1)
+	return new(bls12381.G2Affine).ScalarMultiplicationBase(scalar.Inverse(&scalar).Neg(&scalar).BigInt(new(big.Int)))
+})
+
+// IsSupported reports whether the processor and the operating system can run the kernels.
+func IsSupported() bool { return cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA }
+
+// SumSignatures decompresses and adds signatures without a subgroup check. It reports false if IsSupported
+// does, or if a signature is malformed or the identity.
+func SumSignatures[S ~Signature](signatures []S) (sum bls12381.G1Jac, isValid bool) {
+	if !IsSupported() {
+		return sum, false
+	}
+	scratch, points, sums := allocateAligned[scratchSpace](), allocateAligned[g1Point](), *g1Identity
+	for chunk := range slices.Chunk(signatures, laneCount) {
+		if !decompressPoints(points, chunk) {
+			return sum, false
+		}
+		sums.addPoint(points, scratch)
+	}
+	sums.sumLanes(scratch)
+	return sums.getLane(0), true
+}
+
+// Verify reports true only if every signature S is a non-identity point of G1 and, for key sums K, secret
+// random coefficients c and hashes H under tag before cofactor clearing,
+//
+//	e(sum [c]S, [-1/h]G) * product e([c]H, K) = 1.
+//
+// The ate pairing is linear on all of E(Fp) and trivial on points of order coprime to r, so the h-th power
+// of this equation is the standard one with hashes [h]H. An invalid batch passes with probability at most
+// 2^-64. A valid batch fails if it is empty, if IsSupported is false, or in the exceptional cases of
+// setKeySum and mapToCurve. Verify allocates about 1.3 KiB per entry.
+func Verify(entries []Entry, tag string) bool {
+	if !IsSupported() || len(entries) == 0 {
+		return false
+	}
+	batch := equation{entries, make([]pairVector, len(entries)/laneCount+1), allocateAligned[scratchSpace]()}
+	if !batch.loadSignatures() || !batch.loadKeys() || !batch.loadHashes(tag) {
+		return false
+	}
+	product := runMillerLoop(batch.pairs, len(entries)+1, batch.scratch)
+	return computeFinalExponentiation(product.getValue(), batch.scratch).IsOne()
+}
+
+// equation has one pair per entry, followed by the pair of the signature sum.
+type equation struct {
+	entries []Entry
+	pairs   []pairVector
+	scratch *scratchSpace
+}
+
+func (e *equation) locatePair(index int) (vector *pairVector, lane int) {
+	return &e.pairs[index/laneCount], index % laneCount
+}
+
+// loadSignatures stores each signature in its entry's pair, and reports whether all are non-identity
+// points of G1. The pairing ignores other components, so only this check makes signatures unique (S14).
+func (e *equation) loadSignatures() bool {
+	if len(e.entries) == 1 { // Scalar code is faster than a vector with one used lane.
+		var point bls12381.G1Affine
+		if _, err := point.SetBytes(e.entries[0].Signature[:]); err != nil || point.IsInfinity() {
+			return false
+		}
+		e.pairs[0].p = g1Point{*broadcastElement(point.X), *broadcastElement(point.Y), *one}
+		return true
+	}
+	for start := 0; start < len(e.entries); start += laneCount {
+		signatures := make([]Signature, 0, laneCount)
+		for _, entry := range e.entries[start:min(start+laneCount, len(e.entries))] {
+			signatures = append(signatures, entry.Signature)
+		}
+		vector, _ := e.locatePair(start)
+		if !decompressPoints(&vector.p, signatures) || !vector.p.isInSubgroup(e.scratch) {
+			return false
+		}
+	}
+	return true
+}
+
+func (e *equation) loadKeys() bool {
+	sum := allocateAligned[g2Point]()
+	for index, entry := range e.entries {
+		if !sum.setKeySum(entry.Keys, e.scratch) {
+			return false
+		}
+		vector, lane := e.locatePair(index)
+		shuffleG2(&vector.q, &vector.q, sum, identityPattern.replaceLane(lane, 0))
+	}
+	vector, lane := e.locatePair(len(e.entries))
+	vector.q.setLane(lane, getScaledGenerator())
+	return true
+}
+
+// loadHashes replaces each signature S by [c]H, and stores the sum of all [c]S in the last pair.
+func (e *equation) loadHashes(tag string) bool {
+	// The first half of the lanes of terms holds hashes, and the second half their signatures.
+	terms, sums := allocateAligned[g1Point](), *g1Identity
+	for start := 0; start < len(e.entries); start += messagesPerVector {
+		chunk := e.entries[start:min(start+messagesPerVector, len(e.entries))]
+		if !hashMessages(terms, chunk, tag, e.scratch) {
+			return false
+		}
+		shuffleG1(terms, terms, g1Identity, 0x01238888)
+		vector, firstLane := e.locatePair(start)
+		for offset := range chunk {
+			terms.copyLane(messagesPerVector+offset, &vector.p, firstLane+offset)
+		}
+		if len(e.entries) > 1 { // The error of a single entry cannot cancel.
+			terms.multiplyByCoefficients(drawCoefficients(), e.scratch)
+		}
+		for offset := range chunk {
+			vector.p.copyLane(firstLane+offset, terms, offset)
+		}
+		sums.addPoint(terms, e.scratch)
+	}
+	shuffleG1(&sums, &sums, g1Identity, newShiftPattern(messagesPerVector))
+	sums.sumLanes(e.scratch)
+	vector, lane := e.locatePair(len(e.entries))
+	vector.p.copyLane(lane, &sums, 0)
+	return true
+}
+
+// drawCoefficients returns 4 secret random coefficients, repeated in both halves of the lanes.
+func drawCoefficients() *[laneCount]uint64 {
+	var randomBytes [8 * messagesPerVector]byte
+	_, _ = rand.Read(randomBytes[:]) // crypto/rand.Read never returns an error.
+	var coefficients [laneCount]uint64
+	for lane := range coefficients {
+		coefficients[lane] = binary.LittleEndian.Uint64(randomBytes[8*(lane%messagesPerVector):])
+	}
+	return &coefficients
+}

@@ -1,0 +1,147 @@
+//go:build !purego
+
+package blsbatch
+
+import (
+	"fmt"
+	"math/big"
+	"math/rand"
+	"slices"
+	"testing"
+
+	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
+	"github.com/stretchr/testify/require"
+)
+
+const testTag = "blsbatch test"
+
+func skipIfUnsupported(t testing.TB) {
+	t.Helper()
+	if !IsSupported() {
+		t.Skip("the processor has no AVX-512 IFMA")
+	}
+}
+
+func newValidEntries(t testing.TB, entryCount, keyCount int) []Entry {
+	t.Helper()
+	random := rand.New(rand.NewSource(1))
+	entries := make([]Entry, entryCount)
+	for index := range entries {
+		entry, secretSum := &entries[index], new(big.Int)
+		for range keyCount {
+			secret := new(big.Int).Rand(random, fr.Modulus())
+			secretSum.Add(secretSum, secret)
+			entry.Keys = append(entry.Keys, new(bls12381.G2Affine).ScalarMultiplicationBase(secret))
+		}
+		entry.Message = fmt.Append(nil, index)
+		hash, err := bls12381.HashToG1(entry.Message, []byte(testTag))
+		require.NoError(t, err)
+		entry.Signature = hash.ScalarMultiplication(&hash, secretSum.Mod(secretSum, fr.Modulus())).Bytes()
+	}
+	return entries
+}
+
+// verifyWithLibrary is the reference: the standard equation for one entry, computed by gnark-crypto.
+func verifyWithLibrary(t testing.TB, entry Entry) bool {
+	t.Helper()
+	var signature bls12381.G1Affine
+	if _, err := signature.SetBytes(entry.Signature[:]); err != nil || signature.IsInfinity() {
+		return false
+	}
+	var keySum bls12381.G2Affine
+	for _, key := range entry.Keys {
+		keySum.Add(&keySum, key)
+	}
+	hash, err := bls12381.HashToG1(entry.Message, []byte(testTag))
+	require.NoError(t, err)
+	_, _, _, generator := bls12381.Generators()
+	isValid, err := bls12381.PairingCheck([]bls12381.G1Affine{hash, *signature.Neg(&signature)}, []bls12381.G2Affine{keySum, generator})
+	require.NoError(t, err)
+	return isValid
+}
+
+func addToSignature(t testing.TB, entry *Entry, addend *bls12381.G1Affine) {
+	t.Helper()
+	point, err := decompressWithLibrary(entry.Signature)
+	require.NoError(t, err)
+	entry.Signature = point.Add(point, addend).Bytes()
+}
+
+func TestVerifyAcceptsEveryBatchAndKeyCount(t *testing.T) {
+	skipIfUnsupported(t)
+	entries := newValidEntries(t, 41, 2)
+	require.False(t, Verify(nil, testTag))
+	require.False(t, Verify(entries, "other tag"))
+	for count := 1; count <= len(entries); count++ {
+		require.True(t, Verify(entries[:count], testTag), "%d entries", count)
+		require.True(t, Verify(newValidEntries(t, 1, count), testTag), "%d keys", count)
+	}
+}
+
+func TestVerifyRejectsAnInvalidEntryAtEveryIndex(t *testing.T) {
+	skipIfUnsupported(t)
+	valid := newValidEntries(t, 17, 3)
+	_, _, generator, _ := bls12381.Generators()
+	torsion := bls12381.GeneratePointNotInG1(fp.One())
+	for name, alterEntry := range map[string]func(*Entry){
+		"other message":      func(e *Entry) { e.Message = []byte("other") },
+		"missing key":        func(e *Entry) { e.Keys = e.Keys[1:] },
+		"no keys":            func(e *Entry) { e.Keys = nil },
+		"cancelling keys":    func(e *Entry) { e.Keys = []*bls12381.G2Affine{e.Keys[0], new(bls12381.G2Affine).Neg(e.Keys[0])} },
+		"repeated keys":      func(e *Entry) { e.Keys = slices.Repeat(e.Keys, 2) },
+		"negated signature":  func(e *Entry) { e.Signature[0] ^= largestYFlag },
+		"identity signature": func(e *Entry) { e.Signature = Signature{compressedFlag | identityFlag} },
+		"other signature":    func(e *Entry) { addToSignature(t, e, &generator) },
+		"S14 order 3":        func(e *Entry) { addToSignature(t, e, &bls12381.G1Affine{Y: fp.NewElement(2)}) },
+		"S14 torsion":        func(e *Entry) { addToSignature(t, e, new(bls12381.G1Affine).FromJacobian(&torsion)) },
+	} {
+		for _, count := range []int{1, 2, 8, 17} {
+			for index := range count {
+				entries := slices.Clone(valid[:count])
+				alterEntry(&entries[index])
+				require.False(t, verifyWithLibrary(t, entries[index]), name)
+				require.False(t, Verify(entries, testTag), "%s: entry %d of %d", name, index, count)
+			}
+		}
+	}
+}
+
+func TestVerifyRejectsErrorsThatCancel(t *testing.T) {
+	skipIfUnsupported(t)
+	valid := newValidEntries(t, 10, 1)
+	_, _, generator, _ := bls12381.Generators()
+	for first := range valid {
+		for second := range first {
+			entries := slices.Clone(valid)
+			addToSignature(t, &entries[first], &generator)
+			addToSignature(t, &entries[second], new(bls12381.G1Affine).Neg(&generator))
+			require.False(t, Verify(entries, testTag), "entries %d and %d", first, second)
+		}
+	}
+}
+
+func FuzzVerifyMatchesLibrary(f *testing.F) {
+	skipIfUnsupported(f)
+	valid := newValidEntries(f, 9, 2)
+	f.Add([]byte("message"), []byte{1}, []byte{}, uint8(0), uint8(0))
+	f.Add([]byte{}, []byte{2, 3}, []byte{}, uint8(9), uint8(4))
+	f.Add([]byte{}, []byte{2}, []byte{largestYFlag}, uint8(3), uint8(1))
+	f.Fuzz(func(t *testing.T, message, secretBytes, flippedBits []byte, otherCount, index uint8) {
+		secret := new(fr.Element).SetBytes(secretBytes).BigInt(new(big.Int))
+		if secret.Sign() == 0 {
+			secret.SetInt64(1)
+		}
+		hash, err := bls12381.HashToG1(message, []byte(testTag))
+		require.NoError(t, err)
+		key := new(bls12381.G2Affine).ScalarMultiplicationBase(secret)
+		entry := Entry{[]*bls12381.G2Affine{key}, message, hash.ScalarMultiplication(&hash, secret).Bytes()}
+		for offset := range min(len(flippedBits), len(entry.Signature)) {
+			entry.Signature[offset] ^= flippedBits[offset]
+		}
+		entries := slices.Clone(valid[:int(otherCount)%(len(valid)+1)])
+		entries = slices.Insert(entries, int(index)%(len(entries)+1), entry)
+		require.Equal(t, verifyWithLibrary(t, entry), Verify(entries, testTag))
+	})
+}

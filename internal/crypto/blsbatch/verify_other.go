@@ -1,0 +1,14 @@
+//go:build !amd64 || purego
+
+package blsbatch
+
+import bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
+
+// IsSupported reports false: this build has no assembly kernels.
+func IsSupported() bool { return false }
+
+// Verify accepts no batch in this build.
+func Verify([]Entry, string) bool { return false }
+
+// SumSignatures reports false in this build.
+func SumSignatures[S ~Signature]([]S) (sum bls12381.G1Jac, isValid bool) { return sum, false }

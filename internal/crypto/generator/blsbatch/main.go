@@ -1,0 +1,128 @@
+// Command blsbatch writes the AVX-512 IFMA kernels of package blsbatch. Run it with "go generate" there.
+package main
+
+import (
+	"math/big"
+
+	"github.com/mmcloughlin/avo/build"
+	"github.com/mmcloughlin/avo/operand"
+	"github.com/mmcloughlin/avo/reg"
+
+	"github.com/salvora/salvora/internal/crypto/generator/emit"
+)
+
+const (
+	laneCount    = 8
+	limbCount    = 8
+	limbBits     = 52
+	limbMask     = 1<<limbBits - 1
+	topLimb      = limbCount - 1
+	vectorBytes  = 8 * laneCount
+	elementBytes = limbCount * vectorBytes
+	modulusHex   = "1a0111ea397fe69a4b1ba7b6434bacd764774b84f38512bf6730d2a0f6b0f6241eabfffeb153ffffb9feffffffffaaab"
+)
+
+// element is 8 field elements in registers, one register per limb.
+type element [limbCount]reg.VecVirtual
+
+// field emits arithmetic modulo p.
+type field struct {
+	modulus      *big.Int
+	modulusLimbs operand.Mem
+}
+
+func main() {
+	build.ConstraintExpr("!purego")
+	modulus, _ := new(big.Int).SetString(modulusHex, 16)
+	f := field{modulus, declareLimbs("modulusLimbs", modulus)}
+	f.generateSumProducts()
+	f.generateSumFp2Products()
+	f.generateSquareElement()
+	f.generateCombineElements()
+	generateShuffleElements()
+	build.Generate()
+}
+
+// declareTable declares 8 read-only words.
+func declareTable(name string, getWord func(index int) uint64) operand.Mem {
+	table := build.GLOBL(name, build.RODATA|build.NOPTR)
+	for index := range 8 {
+		build.DATA(8*index, operand.U64(getWord(index)))
+	}
+	return table
+}
+
+func declareLimbs(name string, value *big.Int) operand.Mem {
+	return declareTable(name, func(limb int) uint64 {
+		shifted := new(big.Int).Rsh(value, uint(limb*limbBits))
+		return shifted.And(shifted, big.NewInt(limbMask)).Uint64()
+	})
+}
+
+func getLimb(base operand.Mem, limb int) operand.Mem { return base.Offset(limb * vectorBytes) }
+
+func loadElement(source operand.Mem) (result element) {
+	for limb := range result {
+		result[limb] = emit.Vector(build.VMOVDQU64, getLimb(source, limb))
+	}
+	return result
+}
+
+func storeLimbs(destination operand.Mem, limbs []reg.VecVirtual) {
+	for limb, value := range limbs {
+		build.VMOVDQU64(value, getLimb(destination, limb))
+	}
+}
+
+// addCarry adds the signed overflow of source to destination.
+func addCarry(source, destination reg.VecVirtual) {
+	build.VPADDQ(emit.Vector(build.VPSRAQ, operand.U8(limbBits), source), destination, destination)
+}
+
+// normalizeLimbs converts the signed limbs of a nonnegative value to 52-bit limbs, in place.
+func normalizeLimbs(limbs []reg.VecVirtual) []reg.VecVirtual {
+	mask := emit.BroadcastConstant(limbMask)
+	for limb := range topLimb {
+		addCarry(limbs[limb], limbs[limb+1])
+		build.VPANDQ(mask, limbs[limb], limbs[limb])
+	}
+	return limbs
+}
+
+// generateCombineElements computes v = aFactor * a + bFactor * b and subtracts q * p, where q estimates
+// floor(v/p - 1/2) from the top limb. The top limb of p exceeds 2^16 and the omitted carry is at most
+// |aFactor| + |bFactor| <= 128, so the estimate of v/p is within 2^-8 and the result is in (0.49p, 1.51p).
+// |q| <= 257, so no limb exceeds 2^61 in magnitude.
+func (f field) generateCombineElements() {
+	const fractionBits = 48
+	emit.BeginFunction("combineElements", "result, aFactor, a, bFactor, b")
+	a, b := emit.LoadPointer("a"), emit.LoadPointer("b")
+	aFactor := emit.Vector(build.VPBROADCASTQ, emit.LoadParameter("aFactor"))
+	bFactor := emit.Vector(build.VPBROADCASTQ, emit.LoadParameter("bFactor"))
+	var sum element
+	for limb := topLimb; limb >= 0; limb-- {
+		sum[limb] = emit.Vector(build.VPADDQ,
+			emit.Vector(build.VPMULLQ, getLimb(a, limb), aFactor), emit.Vector(build.VPMULLQ, getLimb(b, limb), bFactor))
+	}
+	reciprocal := new(big.Int).Lsh(big.NewInt(1), topLimb*limbBits+fractionBits)
+	quotient := emit.Vector(build.VPMULLQ, sum[topLimb], emit.BroadcastConstant(reciprocal.Div(reciprocal, f.modulus).Uint64()))
+	build.VPSUBQ(emit.BroadcastConstant(1<<(fractionBits-1)), quotient, quotient)
+	build.VPSRAQ(operand.U8(fractionBits), quotient, quotient)
+	for limb, value := range sum {
+		build.VPSUBQ(emit.Vector(build.VPMULLQ_BCST, f.modulusLimbs.Offset(8*limb), quotient), value, value)
+	}
+	storeLimbs(emit.LoadPointer("result"), normalizeLimbs(sum[:]))
+	emit.EndFunction()
+}
+
+func generateShuffleElements() {
+	shifts := declareTable("digitShifts", func(lane int) uint64 { return uint64(4 * (laneCount - 1 - lane)) })
+	emit.BeginFunction("shuffleElements", "result, a, b, pattern")
+	indices := emit.Vector(build.VPSRLVQ, shifts, emit.Vector(build.VPBROADCASTQ, emit.LoadParameter("pattern")))
+	value, b := loadElement(emit.LoadPointer("a")), emit.LoadPointer("b")
+	for limb := range value {
+		build.VPERMT2Q(getLimb(b, limb), indices, value[limb])
+	}
+	storeLimbs(emit.LoadPointer("result"), value[:])
+	emit.EndFunction()
+}
