@@ -6,22 +6,11 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"time"
 
-	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
-)
-
-const (
-	// routeWidth is the number of a committee's members that share this client's requests.
-	routeWidth = 3
-	// membershipLifetime is the longest time between two downloads of the committees while in use.
-	membershipLifetime = 30 * time.Second
-	// probeInterval is the shortest time between two such downloads, or two probes of one committee.
-	probeInterval = 250 * time.Millisecond
 )
 
 // directory chooses the node for each request. What nodes say about committees is only a hint: every
@@ -35,6 +24,7 @@ type directory struct {
 	mutex        sync.Mutex
 	entries      pool
 	routes       []route // By shard.
+	anyCursor    int
 	epoch        protocol.Epoch
 	refreshTime  time.Time
 	isRefreshing bool
@@ -63,14 +53,6 @@ func (p *pool) findBest(excluded *endpoint, worst condition, now time.Time) (nod
 		node = p.find(excluded, accepted, now)
 	}
 	return node
-}
-
-// route holds the directly reachable members of one committee.
-type route struct {
-	members   pool // In order of preference.
-	active    pool // At most routeWidth members that have answered a probe.
-	probeTime time.Time
-	isProbing bool
 }
 
 func newDirectory(ctx context.Context, options Options) (*directory, error) {
@@ -128,141 +110,55 @@ func (d *directory) selectNode(shard protocol.ShardID, attempt int, previous *en
 	return d.selectEntry(previous, now)
 }
 
-// selectMember returns the next active member, or nil. It starts whatever discovery is due.
-func (d *directory) selectMember(shard protocol.ShardID, previous *endpoint, now time.Time) *endpoint {
+// selectAny returns a node for a request that every validator can answer. The active members of all
+// committees take turns, so that none controls the answers.
+func (d *directory) selectAny(previous *endpoint, now time.Time) *endpoint {
+	var candidates []*endpoint
 	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if len(d.validators) > 0 && !d.isRefreshing && now.After(d.refreshTime) {
-		d.isRefreshing = true
-		go d.refreshMembers()
+	for shard := range d.routes {
+		candidates = append(candidates, d.routes[shard].active...)
 	}
-	r := &d.routes[shard]
-	if !r.isProbing && now.After(r.probeTime) {
-		d.startProbes(r, now)
+	d.anyCursor++
+	node := (&pool{candidates, d.anyCursor}).find(previous, conditionHealthy, now)
+	d.mutex.Unlock()
+	if node == nil {
+		return d.selectEntry(previous, now)
 	}
-	r.active.cursor++
-	return r.active.findBest(previous, conditionSlow, now)
+	return node
 }
 
-// penalize avoids node for penaltyDuration.
+// selectMember returns the next active member, or nil.
+func (d *directory) selectMember(shard protocol.ShardID, previous *endpoint, now time.Time) *endpoint {
+	active := d.listActive(shard, now)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.routes[shard].readCursor++
+	return (&pool{active, d.routes[shard].readCursor}).findBest(previous, conditionSlow, now)
+}
+
+// listActive returns the members that share the requests for shard; the caller must not modify the list. It
+// starts whatever discovery is due.
+func (d *directory) listActive(shard protocol.ShardID, now time.Time) []*endpoint {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	r := &d.routes[shard]
+	if now.After(r.rankTime) {
+		r.rankMembers(now)
+		d.startDiscovery(shard, now)
+	}
+	return r.active
+}
+
+// penalize avoids node for penaltyDuration. After a failure, it also needs a new probe.
 func (d *directory) penalize(node *endpoint, penalty condition, now time.Time) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	node.penalty, node.penaltyEnd = max(penalty, node.getCondition(now)), now.Add(penaltyDuration)
-}
-
-// observeEpoch marks the committees as outdated after a reshuffle.
-func (d *directory) observeEpoch(epoch protocol.Epoch) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.epoch, d.refreshTime = epoch, time.Time{}
-}
-
-func (d *directory) refreshMembers() {
-	status, err := d.fetchStatus(d.ctx, true) // Fails only at Close.
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.isRefreshing, d.refreshTime = false, time.Now().Add(probeInterval)
-	if err != nil || protocol.Epoch(status.GetEpoch()) < d.epoch {
-		d.entries.cursor++
-		return
+	previous := node.getCondition(now)
+	node.penalty, node.penaltyEnd = max(penalty, previous), now.Add(penaltyDuration)
+	if r := node.confirmedRoute; r != nil && penalty > previous {
+		r.rankTime = time.Time{}
 	}
-	d.refreshTime = time.Now().Add(membershipLifetime)
-	for shard, members := range d.rankMembers(status.GetValidators()) {
-		r := &d.routes[shard]
-		r.members, r.probeTime = pool{endpoints: members}, time.Time{}
-		r.active.endpoints = slices.DeleteFunc(r.active.endpoints, func(node *endpoint) bool { return !slices.Contains(members, node) })
-	}
-}
-
-// rankMembers orders each committee at random, so that clients spread out, but with the half of higher
-// capacity first.
-func (d *directory) rankMembers(validators []*salvorav1.ValidatorStatus) [][]*endpoint {
-	validators = validators[:min(len(validators), len(d.validators))]
-	shuffle(validators)
-	slices.SortStableFunc(validators, func(a, b *salvorav1.ValidatorStatus) int { return cmp.Compare(b.GetCapacity(), a.GetCapacity()) })
-	committees := make([][]*endpoint, len(d.routes))
-	for _, validator := range validators {
-		id, shard := validator.GetId(), validator.GetCommittee()
-		if id < uint32(len(d.validators)) && shard < uint32(len(committees)) && d.validators[id] != nil && !validator.GetUnseated() {
-			committees[shard] = append(committees[shard], d.validators[id])
-		}
-	}
-	for _, members := range committees {
-		shuffle(members[:len(members)/2])
-	}
-	return committees
-}
-
-func shuffle[T any](values []T) {
-	rand.Shuffle(len(values), func(a, b int) { values[a], values[b] = values[b], values[a] })
-}
-
-// startProbes probes one new member for each vacant or unhealthy position among the active ones. A member
-// gets no request before it has answered, so an unreachable URL costs no payment a timeout.
-func (d *directory) startProbes(r *route, now time.Time) {
-	r.probeTime = now.Add(probeInterval)
-	missingCount := routeWidth
-	for _, node := range r.active.endpoints {
-		if node.getCondition(now) == conditionHealthy {
-			missingCount--
-		}
-	}
-	var candidates []*endpoint
-	for index := 0; index < len(r.members.endpoints) && len(candidates) < missingCount; index++ {
-		node := r.members.endpoints[r.members.cursor%len(r.members.endpoints)]
-		if r.members.cursor++; node.getCondition(now) == conditionHealthy && !slices.Contains(r.active.endpoints, node) {
-			candidates = append(candidates, node)
-		}
-	}
-	if r.isProbing = len(candidates) > 0; r.isProbing {
-		go d.probeMembers(r, candidates)
-	}
-}
-
-func (d *directory) probeMembers(r *route, candidates []*endpoint) {
-	ctx, cancel := context.WithTimeout(d.ctx, d.answerTimeout)
-	defer cancel()
-	var probes sync.WaitGroup
-	for _, node := range candidates {
-		probes.Go(func() {
-			if status, err := node.getService().GetNetworkStatus(ctx, &salvorav1.GetNetworkStatusRequest{}); err != nil {
-				d.penalize(node, conditionFailed, time.Now())
-			} else if status.GetCaughtUp() {
-				d.activateMember(r, node)
-			}
-		})
-	}
-	probes.Wait()
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	r.isProbing = false
-}
-
-func (d *directory) activateMember(r *route, node *endpoint) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	now, active := time.Now(), r.active.endpoints
-	unhealthyIndex := slices.IndexFunc(active, func(other *endpoint) bool { return other.getCondition(now) != conditionHealthy })
-	switch {
-	case !slices.Contains(r.members.endpoints, node) || slices.Contains(active, node):
-	case unhealthyIndex >= 0:
-		active[unhealthyIndex] = node
-	case len(active) < routeWidth:
-		r.active.endpoints = append(r.active.endpoints, node)
-	}
-}
-
-// waitForMembers gives discovery a short time to find a member of each committee.
-func (d *directory) waitForMembers(ctx context.Context) {
-	deadline := time.Now().Add(d.answerTimeout / 2)
-	for len(d.validators) > 0 && time.Now().Before(deadline) {
-		isComplete := true
-		for shard := range d.routes {
-			isComplete = d.selectMember(protocol.ShardID(shard), nil, time.Now()) != nil && isComplete
-		}
-		if isComplete || !waitForDelay(ctx, minRetryDelay) {
-			return
-		}
+	if penalty == conditionFailed {
+		node.confirmedRoute = nil
 	}
 }

@@ -1,157 +1,131 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/salvora/salvora/internal/ledger"
-	"github.com/salvora/salvora/internal/receipt"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
 )
 
 const (
-	// maxParallelChunks bounds the chunk requests of one download after each shard's first.
-	maxParallelChunks = 16
+	// requestsPerSource is the number of chunk requests in flight to one node.
+	requestsPerSource = 3
 	// bulkTimeoutFactor lengthens the timeout where another node cannot resume a download.
 	bulkTimeoutFactor = 8
 	// maxPinnedAttempts bounds the attempts at a busy node that has pinned a state.
 	maxPinnedAttempts = 16
 )
 
-// Heads holds the newest final header of every shard at one root height.
-type Heads struct {
-	RootHeight protocol.RootHeight
-	Epoch      protocol.Epoch
-	Headers    []*protocol.ShardHeader // By shard.
-}
-
 // StateChunk is a verified part of a shard's state.
 type StateChunk = ledger.Chunk
-
-// GetHeads returns verified heads that reflect after and every transfer that this client has seen committed.
-func (c *Client) GetHeads(ctx context.Context, after ...protocol.Token) (heads *Heads, err error) {
-	if err := receipt.ValidateTokens(after, c.shardCount); err != nil {
-		return nil, err
-	}
-	// A download must start while members still hold these states, so members are found first.
-	c.directory.waitForMembers(ctx)
-	required := append(c.session.GetHeightTokens(), after...)
-	err = c.directory.runRead(ctx, c.directory.newEntryRead(func(ctx context.Context, node *endpoint) error {
-		response, err := node.getService().GetHeads(ctx, &salvorav1.GetHeadsRequest{})
-		if err == nil {
-			heads, err = c.verifyHeads(ctx, node, response, required)
-		}
-		return err
-	}))
-	if err != nil {
-		return nil, fmt.Errorf("read the shard heads: %w", err)
-	}
-	return heads, nil
-}
-
-func (c *Client) verifyHeads(ctx context.Context, node *endpoint, response *salvorav1.GetHeadsResponse, required []protocol.Token) (*Heads, error) {
-	if count := len(response.GetHeads()); count != c.shardCount {
-		return nil, fmt.Errorf("%w: %d heads, expected %d", protocol.ErrInvalidProof, count, c.shardCount)
-	}
-	heads := &Heads{RootHeight: protocol.RootHeight(response.GetRootHeight())}
-	for shard, head := range response.GetHeads() {
-		proof, err := c.verifier.decodeHeader(ctx, node, head.GetProof())
-		if err != nil {
-			return nil, err
-		}
-		if int(proof.Header.Shard) != shard || !proof.IsHead() || proof.Root.Header.Height != heads.RootHeight {
-			return nil, fmt.Errorf("%w: header is not the head of shard %d at root height %d", protocol.ErrInvalidProof, shard, heads.RootHeight)
-		}
-		if err := receipt.CheckReflected(&proof.Header, required); err != nil {
-			return nil, err
-		}
-		heads.Epoch, heads.Headers = proof.Root.Header.Epoch, append(heads.Headers, &proof.Header)
-	}
-	return heads, nil
-}
 
 // DownloadState calls visit once for each chunk of each shard's state at heads: one call at a time, in any
 // order. Call it right after GetHeads. After ErrPruned, start again with new heads.
 func (c *Client) DownloadState(ctx context.Context, heads *Heads, visit func(protocol.ShardID, *StateChunk) error) error {
 	var mutex sync.Mutex
-	downloads := make([]stateDownload, len(heads.Headers))
-	fetchAndVisit := func(ctx context.Context, download *stateDownload, index int) error {
-		chunk, err := download.fetchChunk(ctx, c.directory, index)
-		if err != nil {
-			return fmt.Errorf("download chunk %d of shard %d at height %d: %w", index, download.header.Shard, download.header.Height, err)
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		return visit(download.header.Shard, chunk)
+	group, ctx := errgroup.WithContext(ctx)
+	for _, header := range heads.Headers {
+		download := &stateDownload{nodes: c.directory, header: header, visit: func(chunk *StateChunk) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			return visit(header.Shard, chunk)
+		}}
+		group.Go(func() error { return download.run(ctx) })
 	}
-
-	// The first chunk pins a state, so all shards get theirs at once.
-	group, groupCtx := errgroup.WithContext(ctx)
-	for shard, header := range heads.Headers {
-		downloads[shard].header = header
-		group.Go(func() error { return fetchAndVisit(groupCtx, &downloads[shard], 0) })
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-
-	// Taking the shards in turn keeps every lease in use.
-	group, groupCtx = errgroup.WithContext(ctx)
-	group.SetLimit(maxParallelChunks)
-	for index, hasMore := 1, true; hasMore && groupCtx.Err() == nil; index++ {
-		hasMore = false
-		for shard := range downloads {
-			if download := &downloads[shard]; index < download.chunkCount {
-				hasMore = true
-				group.Go(func() error { return fetchAndVisit(groupCtx, download, index) })
-			}
-		}
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return ctx.Err() // The loop stops early when ctx ends.
+	return group.Wait()
 }
 
-// stateDownload is the download of one shard. Chunk 0 sets pinnedNode and chunkCount.
+// stateDownload is the download of one shard.
 type stateDownload struct {
-	header     *protocol.ShardHeader
-	pinnedNode *endpoint
-	chunkCount int
+	nodes  *directory
+	header *protocol.ShardHeader
+	visit  func(*StateChunk) error
 }
 
-func (d *stateDownload) fetchChunk(ctx context.Context, nodes *directory, index int) (chunk *StateChunk, err error) {
-	request := &salvorav1.GetStateChunkRequest{Shard: uint32(d.header.Shard), Height: uint64(d.header.Height), Index: uint32(index)}
-	r := nodes.newShardRead(d.header.Shard, func(ctx context.Context, node *endpoint) error {
-		response, err := node.getService().GetStateChunk(ctx, request)
-		if err != nil {
-			return err
+// run pins the state at every active member, and gives each chunk to the source that is free first.
+func (d *stateDownload) run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	members := d.nodes.listActive(d.header.Shard, time.Now())
+	sources := make(chan *endpoint, requestsPerSource*max(len(members), 1)) // Has an element for each request that may start.
+	addSource := func(node *endpoint) {
+		for range requestsPerSource {
+			sources <- node
 		}
-		if chunk, err = ledger.DecodeChunk(d.header, response.GetChunk()); err != nil {
-			return err
-		}
-		if chunk.Index != index {
-			return fmt.Errorf("%w: index is %d, expected %d", ledger.ErrInvalidChunk, chunk.Index, index)
-		}
-		if index == 0 {
-			d.pinnedNode, d.chunkCount = node, chunk.Count
-		}
-		return nil
+	}
+	var preferred *endpoint
+	if len(members) > 0 {
+		preferred, members = members[0], members[1:]
+	}
+	for _, node := range members {
+		go func() {
+			if _, err := d.requestChunk(ctx, node, 0); err == nil {
+				addSource(node)
+			}
+		}()
+	}
+	first, node, err := d.fetchChunk(ctx, preferred, 0)
+	if err != nil {
+		return err
+	}
+	addSource(node)
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error { return d.visit(first) })
+	for index := 1; index < first.Count && groupCtx.Err() == nil; index++ {
+		source := <-sources
+		group.Go(func() error {
+			chunk, node, err := d.fetchChunk(groupCtx, source, index)
+			defer func() { sources <- node }()
+			if err != nil {
+				return err
+			}
+			return d.visit(chunk)
+		})
+	}
+	return cmp.Or(group.Wait(), context.Cause(ctx)) // The loop stops early when ctx ends.
+}
+
+// fetchChunk asks preferred, if it is not nil, and then other nodes. It also returns the one that answered.
+func (d *stateDownload) fetchChunk(ctx context.Context, preferred *endpoint, index int) (chunk *StateChunk, source *endpoint, err error) {
+	r := d.nodes.newShardRead(d.header.Shard, func(ctx context.Context, node *endpoint) (err error) {
+		source = node
+		chunk, err = d.requestChunk(ctx, node, index)
+		return err
 	})
-	if selectOther := r.selectNode; index > 0 {
+	if index > 0 {
 		r.timeout *= bulkTimeoutFactor
+	}
+	if selectOther := r.selectNode; preferred != nil {
 		r.selectNode = func(attempt int, previous *endpoint, previousErr error) *endpoint {
 			if attempt == 0 || connect.CodeOf(previousErr) == connect.CodeResourceExhausted && attempt < maxPinnedAttempts {
-				return d.pinnedNode
+				return preferred
 			}
 			return selectOther(attempt, previous, previousErr)
 		}
 	}
-	err = nodes.runRead(ctx, r)
+	if err := d.nodes.runRead(ctx, r); err != nil {
+		return nil, source, fmt.Errorf("download chunk %d of shard %d at height %d: %w", index, d.header.Shard, d.header.Height, err)
+	}
+	return chunk, source, nil
+}
+
+func (d *stateDownload) requestChunk(ctx context.Context, node *endpoint, index int) (*StateChunk, error) {
+	request := &salvorav1.GetStateChunkRequest{Shard: uint32(d.header.Shard), Height: uint64(d.header.Height), Index: uint32(index)}
+	response, err := node.getService().GetStateChunk(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	chunk, err := ledger.DecodeChunk(d.header, response.GetChunk())
+	if err == nil && chunk.Index != index {
+		return nil, fmt.Errorf("%w: index is %d, expected %d", ledger.ErrInvalidChunk, chunk.Index, index)
+	}
 	return chunk, err
 }

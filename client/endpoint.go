@@ -37,8 +37,13 @@ type endpoint struct {
 	getService func() salvorav1connect.LedgerServiceClient
 
 	// Guarded by directory.mutex.
-	penalty    condition
-	penaltyEnd time.Time
+	penalty        condition
+	penaltyEnd     time.Time
+	isProbing      bool
+	confirmedRoute *route        // That the node serves according to a probe since its last failure, or nil.
+	responseTime   time.Duration // Of the fastest probe.
+
+	load nodeLoad // Owned by the tracker.
 }
 
 // condition ranks an endpoint by its recent behavior, best first.

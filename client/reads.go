@@ -57,7 +57,7 @@ func (c *Client) GetBalance(ctx context.Context, address protocol.Address, after
 
 // GetNetworkStatus returns one entry node's view of the network, which is not verified.
 func (c *Client) GetNetworkStatus(ctx context.Context, includeValidators bool) (*salvorav1.GetNetworkStatusResponse, error) {
-	status, err := c.directory.fetchStatus(ctx, includeValidators)
+	status, err := c.directory.fetchStatus(ctx, includeValidators, c.directory.selectEntry)
 	if err != nil {
 		return nil, fmt.Errorf("read the network status: %w", err)
 	}

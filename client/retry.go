@@ -36,10 +36,15 @@ type read struct {
 	run func(ctx context.Context, node *endpoint) error
 }
 
-func (d *directory) newEntryRead(run func(context.Context, *endpoint) error) read {
+// newRootRead returns a read that any node can answer from the root chain.
+func (d *directory) newRootRead(selectNode func(*endpoint, time.Time) *endpoint, run func(context.Context, *endpoint) error) read {
 	return read{timeout: d.answerTimeout, run: run, selectNode: func(_ int, previous *endpoint, _ error) *endpoint {
-		return d.selectEntry(previous, time.Now())
+		return selectNode(previous, time.Now())
 	}}
+}
+
+func (d *directory) newEntryRead(run func(context.Context, *endpoint) error) read {
+	return d.newRootRead(d.selectEntry, run)
 }
 
 func (d *directory) newShardRead(shard protocol.ShardID, run func(context.Context, *endpoint) error) read {
@@ -101,9 +106,11 @@ func waitForDelay(ctx context.Context, delay time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-func (d *directory) fetchStatus(ctx context.Context, includeValidators bool) (status *salvorav1.GetNetworkStatusResponse, err error) {
+func (d *directory) fetchStatus(
+	ctx context.Context, includeValidators bool, selectNode func(*endpoint, time.Time) *endpoint,
+) (status *salvorav1.GetNetworkStatusResponse, err error) {
 	request := &salvorav1.GetNetworkStatusRequest{IncludeValidators: includeValidators}
-	err = d.runRead(ctx, d.newEntryRead(func(ctx context.Context, node *endpoint) (err error) {
+	err = d.runRead(ctx, d.newRootRead(selectNode, func(ctx context.Context, node *endpoint) (err error) {
 		status, err = node.getService().GetNetworkStatus(ctx, request)
 		return err
 	}))

@@ -10,15 +10,13 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/merkle"
 	"github.com/salvora/salvora/internal/receipt"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
 )
 
 const (
-	// flushInterval is the shortest time between two writes to a stream, so that transfers share messages
-	// under load. An idle stream sends at once.
-	flushInterval = 20 * time.Millisecond
 	// maxMessageTransfers and maxMessageBytes keep a message within the API's limits.
 	maxMessageTransfers = 1024
 	maxMessageBytes     = 512 << 10
@@ -30,26 +28,27 @@ type submitCall = connect.BidiStreamForClientSimple[salvorav1.SubmitStreamReques
 
 // stream is the SubmitStream call to one node.
 type stream struct {
-	node    *endpoint
-	cancel  context.CancelFunc
-	useTime time.Time // Owned by the tracker.
+	node   *endpoint
+	cancel context.CancelFunc
+	queue  *mailbox
 
-	queue *mailbox
+	// Owned by the tracker.
+	useTime time.Time
+	unsent  []*submission
 }
 
-// streamMessage is a decoded response whose headers are verified, or the error that ended the stream.
+// streamMessage is a decoded response whose header and outcome paths are verified, or the error that ended the stream.
 type streamMessage struct {
 	stream *stream
 	err    error
 	final  *protocol.HeaderProof
-	heads  []*protocol.ShardHeader
 	events []streamEvent
 }
 
-// streamEvent has a proof that is not yet verified, or else an unproven claim.
+// streamEvent has an unproven claim, or else a proof.
 type streamEvent struct {
 	bodyHash protocol.Hash
-	proof    *receipt.TransferProof
+	proof    receipt.TransferProof
 	claim    *salvorav1.TransferEvent
 }
 
@@ -65,13 +64,13 @@ type mailbox struct {
 func newMailbox(limit int) *mailbox { return &mailbox{ready: make(chan struct{}, 1), limit: limit} }
 
 // put reports false if the mailbox is full or closed.
-func (m *mailbox) put(s *submission) bool {
+func (m *mailbox) put(submissions ...*submission) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if len(m.submissions) >= m.limit {
 		return false
 	}
-	m.submissions = append(m.submissions, s)
+	m.submissions = append(m.submissions, submissions...)
 	select {
 	case m.ready <- struct{}{}:
 	default:
@@ -148,13 +147,12 @@ func (s *stream) sendTransfers(ctx context.Context, call *submitCall) {
 			}
 			queued = queued[len(request.GetTransfers()):]
 		}
-		waitForDelay(ctx, flushInterval)
 	}
 }
 
 // buildRequest takes the longest prefix of queued that fits in a message and has the same tokens.
 func buildRequest(queued []*submission) *salvorav1.SubmitStreamRequest {
-	request, size := &salvorav1.SubmitStreamRequest{After: queued[0].after}, 0
+	request, size := &salvorav1.SubmitStreamRequest{After: queued[0].after, EndAtCommit: true}, 0
 	for _, s := range queued[:min(len(queued), maxMessageTransfers)] {
 		if size += len(s.encoding); size > maxMessageBytes || !slices.Equal(s.after, request.GetAfter()) {
 			break
@@ -171,39 +169,51 @@ func (s *stream) decodeResponse(ctx context.Context, proofs *verifier, response 
 			return nil, err
 		}
 	}
-	for _, head := range response.GetHeads() {
-		proof, err := proofs.decodeHeader(ctx, s.node, head.GetProof())
-		if err != nil {
-			return nil, err
-		}
-		message.heads = append(message.heads, &proof.Header)
+	var paths *merkle.SequenceVerifier
+	if message.final != nil {
+		paths = &merkle.SequenceVerifier{Root: message.final.Header.OutcomeRoot}
 	}
-	for _, claim := range response.GetEvents() {
-		if claim.GetStatus() == salvorav1.Status_STATUS_SETTLED {
-			continue // The tracker derives settlement from the heads.
-		}
-		event, err := decodeEvent(claim, message.final != nil)
-		if err != nil {
+	message.events = make([]streamEvent, len(response.GetEvents()))
+	for index, claim := range response.GetEvents() {
+		if err := message.events[index].decodeClaim(claim, paths); err != nil {
 			return nil, err
 		}
-		message.events = append(message.events, event)
 	}
 	return message, nil
 }
 
-func decodeEvent(claim *salvorav1.TransferEvent, hasHeader bool) (event streamEvent, err error) {
-	if size := len(claim.GetBodyHash()); size != len(event.bodyHash) {
-		return event, fmt.Errorf("event's body hash has %d bytes, expected %d", size, len(event.bodyHash))
-	}
-	event.bodyHash = protocol.Hash(claim.GetBodyHash())
+// decodeClaim sets e from claim. paths is nil if the message has no header proof.
+func (e *streamEvent) decodeClaim(claim *salvorav1.TransferEvent, paths *merkle.SequenceVerifier) error {
+	bodyHash := claim.GetBodyHash()
 	switch {
 	case claim.GetStatus() < salvorav1.Status_STATUS_COMMITTED:
-		event.claim = claim
-	case !hasHeader:
-		err = fmt.Errorf("%w: %s without a header proof", protocol.ErrInvalidProof, claim.GetStatus())
+		e.claim = claim
+	case paths == nil:
+		return fmt.Errorf("%w: %s without a header proof", protocol.ErrInvalidProof, claim.GetStatus())
 	default:
-		event.proof = new(receipt.TransferProof)
-		err = codec.Decode(claim.GetTransferProof(), event.proof)
+		if err := codec.Decode(claim.GetTransferProof(), &e.proof); err != nil {
+			return err
+		}
 	}
-	return event, err
+	if outcome := &e.proof.Outcome; e.claim == nil && e.proof.State == nil {
+		if err := paths.VerifyPath(e.proof.Path, outcome.Hash()); err != nil {
+			return fmt.Errorf("%w of outcome %s: %w", protocol.ErrInvalidProof, outcome.Key, err)
+		}
+		if len(bodyHash) == 0 {
+			bodyHash = outcome.BodyHash[:]
+		}
+	}
+	if len(bodyHash) != len(e.bodyHash) {
+		return fmt.Errorf("event's body hash has %d bytes, expected %d", len(bodyHash), len(e.bodyHash))
+	}
+	e.bodyHash = protocol.Hash(bodyHash)
+	return nil
+}
+
+// verifyStatus returns the status that the event's proof shows for subject.
+func (e *streamEvent) verifyStatus(final *protocol.HeaderProof, subject *receipt.Subject) (receipt.Result, error) {
+	if e.proof.State == nil {
+		return subject.ClassifyIncluded(final, &e.proof.Outcome)
+	}
+	return e.proof.Verify(final, subject)
 }

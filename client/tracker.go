@@ -16,6 +16,11 @@ import (
 )
 
 const (
+	// flushInterval is the shortest time between two batches of new transfers, so that they share messages
+	// and signature batches under load. An idle client sends at once.
+	flushInterval = 20 * time.Millisecond
+	// headPollCount is the number of nodes that are asked for the next heads at the same time.
+	headPollCount = 2
 	// scanInterval is the resolution of timeouts, retries and cancellation.
 	scanInterval = 100 * time.Millisecond
 	// The pause after a slow scan is scanPauseFactor times its duration, up to maxScanPause. Back-to-back
@@ -38,10 +43,7 @@ type submission struct {
 	onReceipt func(Receipt)
 	receipt   Receipt
 
-	node         *endpoint // Of the latest attempt.
-	isInFlight   bool      // The attempt awaits an answer; otherwise the next attempt awaits dueTime.
-	dueTime      time.Time
-	attemptCount int
+	attempt
 }
 
 // tracker follows all submissions on one goroutine. A proof counts from whichever node it comes.
@@ -54,12 +56,15 @@ type tracker struct {
 	messages   chan *streamMessage
 	stopped    chan struct{}
 
-	streams     map[*endpoint]*stream
+	sender      *sender
 	resends     resendBudget
 	submissions []*submission
 	uncommitted map[protocol.Hash][]*submission // By body hash.
 	unsettled   [][]*submission                 // By the destination that they wait for.
-	heads       []*protocol.ShardHeader         // The newest verified header of each shard, or nil.
+
+	polledHeads chan *Heads
+	pollCount   int                 // Of the calls of pollHeads in progress.
+	rootHeight  protocol.RootHeight // Of the newest polled heads.
 }
 
 func startTracker(ctx context.Context, c *Client, maxPending int) *tracker {
@@ -67,9 +72,10 @@ func startTracker(ctx context.Context, c *Client, maxPending int) *tracker {
 	t := &tracker{
 		ctx: ctx, client: c, maxPending: maxPending, slots: semaphore.NewWeighted(int64(maxPending)),
 		inbox: newMailbox(maxPending), messages: make(chan *streamMessage, maxQueuedMessages), stopped: make(chan struct{}),
-		streams: make(map[*endpoint]*stream), resends: make(resendBudget), uncommitted: make(map[protocol.Hash][]*submission),
-		unsettled: make([][]*submission, c.shardCount), heads: make([]*protocol.ShardHeader, c.shardCount),
+		resends: make(resendBudget), uncommitted: make(map[protocol.Hash][]*submission),
+		unsettled: make([][]*submission, c.shardCount), polledHeads: make(chan *Heads, headPollCount),
 	}
+	t.sender = newSender(ctx, c, t.messages)
 	go t.run()
 	return t
 }
@@ -90,14 +96,18 @@ func (t *tracker) run() {
 	defer close(t.stopped)
 	scanTimer := time.NewTimer(scanInterval)
 	defer scanTimer.Stop()
-	for {
+	// Exactly one of these channels is not nil.
+	var ready <-chan struct{} = t.inbox.ready
+	var pause <-chan time.Time
+	for ; ; t.sender.flushStreams() {
 		select {
-		case <-t.inbox.ready:
-			now := time.Now()
-			for _, s := range t.inbox.takeAll() {
-				t.submissions, t.uncommitted[s.BodyHash] = append(t.submissions, s), append(t.uncommitted[s.BodyHash], s)
-				t.checkSubmission(s, now)
-			}
+		case <-ready:
+			ready, pause = nil, time.After(flushInterval)
+			t.startSubmissions(t.inbox.takeAll(), time.Now())
+		case <-pause:
+			ready, pause = t.inbox.ready, nil
+		case heads := <-t.polledHeads:
+			t.handleHeads(heads, time.Now())
 		case message := <-t.messages:
 			t.handleMessage(message, time.Now())
 		case <-scanTimer.C:
@@ -125,67 +135,84 @@ func (t *tracker) scanSubmissions(now time.Time) {
 	for shard, waiting := range t.unsettled {
 		t.unsettled[shard] = slices.DeleteFunc(waiting, func(s *submission) bool { return s.receipt.Done })
 	}
-	for node, open := range t.streams {
-		if now.Sub(open.useTime) > idleTimeout {
-			open.cancel()
-			delete(t.streams, node)
-		}
+	t.sender.closeIdleStreams(now)
+}
+
+func (t *tracker) startSubmissions(submissions []*submission, now time.Time) {
+	submissions = slices.DeleteFunc(submissions, t.finishIfCanceled)
+	for _, s := range submissions {
+		t.uncommitted[s.BodyHash] = append(t.uncommitted[s.BodyHash], s)
 	}
+	t.submissions = append(t.submissions, submissions...)
+	t.sender.sendBatch(submissions, now)
+}
+
+// finishIfCanceled reports whether s is done.
+func (t *tracker) finishIfCanceled(s *submission) bool {
+	if s.ctx.Err() != nil {
+		t.finishSubmission(s, context.Cause(s.ctx))
+	}
+	return s.receipt.Done
 }
 
 // checkSubmission ends s if its context has ended, and otherwise starts the attempt that is due.
 func (t *tracker) checkSubmission(s *submission, now time.Time) {
-	if s.ctx.Err() != nil {
-		t.finishSubmission(s, context.Cause(s.ctx))
-	}
-	if s.receipt.Done || now.Before(s.dueTime) {
+	if t.finishIfCanceled(s) || s.receipt.Status == StatusCommitted {
 		return
 	}
-	nodes := t.client.directory
-	// Repeated timeouts and late settlement point to a slow committee, not to one slow node.
-	if s.isInFlight && s.attemptCount == 1 && s.receipt.Status != StatusCommitted {
-		nodes.penalize(s.node, conditionSlow, now)
+	if s.isInFlight {
+		t.sender.checkTimeout(s, now)
 	}
-	if s.isInFlight = false; s.attemptCount > 0 && !t.resends.reserveResend(s.getResendGroup()) {
-		return
+	if !s.isInFlight && !now.Before(s.dueTime) && t.resends.reserveResend(s.getResendGroup()) {
+		t.sender.sendAttempt(s, nil, now)
 	}
-	s.node = nodes.selectNode(s.receipt.Shard, s.attemptCount, s.node, now)
-	s.isInFlight, s.dueTime = true, now.Add(nodes.answerTimeout<<min(s.attemptCount, 1))
-	s.attemptCount++
-	open := t.streams[s.node]
-	if open == nil {
-		open = openStream(t.ctx, s.node, t.client.verifier, t.messages)
-		t.streams[s.node] = open
-	}
-	open.useTime = now
-	open.queue.put(s)
 }
 
 func (t *tracker) handleMessage(message *streamMessage, now time.Time) {
-	err := message.err
+	err, node := message.err, message.stream.node
+	if message.final != nil {
+		t.applyHead(&message.final.Header, now)
+		t.sender.recordReport(node, &message.final.Header, now)
+	}
 	for index := 0; index < len(message.events) && err == nil; index++ {
 		event := &message.events[index]
 		for _, s := range t.uncommitted[event.bodyHash] {
-			if event.proof != nil {
-				err = t.applyProof(s, event.proof, message.final, now)
-			} else if s.isInFlight && s.node == message.stream.node {
+			if event.claim == nil {
+				if err = t.applyProof(s, event, message.final); err == nil {
+					t.sender.recordAnswer(s, node, now)
+				}
+			} else if s.isInFlight && s.node == node {
 				err = t.applyClaim(s, event.claim, now)
 			}
 		}
 	}
-	for _, head := range message.heads {
-		t.applyHead(head)
-	}
-	if message.final != nil {
-		t.applyHead(&message.final.Header)
-	}
 	if err != nil {
 		t.failStream(message.stream, err, now)
 	}
+	t.startPolls()
 }
 
-func (t *tracker) applyProof(s *submission, proof *receipt.TransferProof, final *protocol.HeaderProof, now time.Time) error {
-	result, err := proof.Verify(final, &s.Subject)
+func (t *tracker) handleHeads(heads *Heads, now time.Time) {
+	if t.pollCount--; heads != nil && heads.RootHeight > t.rootHeight {
+		t.rootHeight = heads.RootHeight
+		for _, head := range heads.Headers {
+			t.applyHead(head, now)
+		}
+	}
+	t.startPolls()
+}
+
+// startPolls follows the heads for as long as a committed transfer is unsettled.
+func (t *tracker) startPolls() {
+	for t.pollCount < headPollCount && slices.ContainsFunc(t.unsettled, func(waiting []*submission) bool { return len(waiting) > 0 }) {
+		t.pollCount++
+		minHeight := t.rootHeight + 1
+		go func() { t.polledHeads <- t.client.pollHeads(t.ctx, minHeight) }()
+	}
+}
+
+func (t *tracker) applyProof(s *submission, event *streamEvent, final *protocol.HeaderProof) error {
+	result, err := event.verifyStatus(final, &s.Subject)
 	if err != nil {
 		return err
 	}
@@ -202,7 +229,6 @@ func (t *tracker) applyProof(s *submission, proof *receipt.TransferProof, final 
 		return nil
 	}
 	s.onReceipt(s.receipt)
-	s.isInFlight, s.dueTime = true, now.Add(t.client.directory.answerTimeout)
 	t.checkSettlement(s)
 	return nil
 }
@@ -227,15 +253,16 @@ func (t *tracker) applyClaim(s *submission, claim *salvorav1.TransferEvent, now 
 }
 
 func (s *submission) scheduleRetry(earliest time.Time) {
-	s.isInFlight, s.dueTime = false, earliest.Add(computeRetryDelay(s.attemptCount))
+	s.endAttempt()
+	s.dueTime = earliest.Add(computeRetryDelay(s.attemptCount))
 }
 
-func (t *tracker) applyHead(head *protocol.ShardHeader) {
-	if known := t.heads[head.Shard]; known != nil && known.Height >= head.Height {
+func (t *tracker) applyHead(head *protocol.ShardHeader, now time.Time) {
+	if !t.sender.shards[head.Shard].recordHead(head, now) {
 		return
 	}
 	waiting := t.unsettled[head.Shard]
-	t.heads[head.Shard], t.unsettled[head.Shard] = head, nil
+	t.unsettled[head.Shard] = nil
 	for _, s := range waiting {
 		if !s.receipt.Done {
 			t.checkSettlement(s)
@@ -244,7 +271,7 @@ func (t *tracker) applyHead(head *protocol.ShardHeader) {
 }
 
 func (t *tracker) checkSettlement(s *submission) {
-	getHead := func(shard protocol.ShardID) *protocol.ShardHeader { return t.heads[shard] }
+	getHead := func(shard protocol.ShardID) *protocol.ShardHeader { return t.sender.shards[shard].head }
 	if destination, isUnsettled := receipt.FindUnsettled(s.receipt.Tokens, getHead); isUnsettled {
 		t.unsettled[destination] = append(t.unsettled[destination], s)
 		return
@@ -255,10 +282,9 @@ func (t *tracker) checkSettlement(s *submission) {
 
 // failStream moves the submissions of a broken or lying stream to other nodes.
 func (t *tracker) failStream(failed *stream, err error, now time.Time) {
-	if failed.cancel(); t.streams[failed.node] != failed {
+	if !t.sender.closeStream(failed) {
 		return
 	}
-	delete(t.streams, failed.node)
 	t.client.directory.penalize(failed.node, conditionFailed, now)
 	reason := failed.node.describeError(err)
 	for _, s := range t.submissions {
@@ -272,6 +298,7 @@ func (t *tracker) failStream(failed *stream, err error, now time.Time) {
 
 // removeUncommitted does not modify the list in place, because handleMessage may be iterating over it.
 func (t *tracker) removeUncommitted(s *submission) {
+	s.endAttempt()
 	switch list := t.uncommitted[s.BodyHash]; {
 	case !slices.Contains(list, s):
 	case len(list) == 1:

@@ -4,14 +4,20 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"time"
 
 	"github.com/salvora/salvora/internal/query"
+	"github.com/salvora/salvora/internal/receipt"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
 )
 
 // maxTransitions keeps a page of the largest root committees below protocol.MaxMessageSize.
 const maxTransitions = 16
+
+// headsTimeout bounds the wait for min_root_height.
+const headsTimeout = time.Second
 
 func (s *service) GetBalance(ctx context.Context, request *salvorav1.GetBalanceRequest) (*salvorav1.GetBalanceResponse, error) {
 	address, addressErr := protocol.ParseAddress(request.GetAddress())
@@ -63,12 +69,28 @@ func (s *service) GetEpochState(ctx context.Context, request *salvorav1.GetEpoch
 	return &salvorav1.GetEpochStateResponse{State: opening.State.Encode(), Seed: opening.Seed[:]}, nil
 }
 
-func (s *service) GetHeads(ctx context.Context, _ *salvorav1.GetHeadsRequest) (*salvorav1.GetHeadsResponse, error) {
-	heads, err := callLoop(ctx, s.QueryLoop, func(done func([]*protocol.HeaderProof, error)) { done(s.Query.GetHeads()) })
-	if err != nil {
-		return nil, err
+func (s *service) GetHeads(ctx context.Context, request *salvorav1.GetHeadsRequest) (*salvorav1.GetHeadsResponse, error) {
+	for timeout := time.After(headsTimeout); ; {
+		var rootSignal <-chan struct{}
+		heads, err := callLoop(ctx, s.QueryLoop, func(done func([]*protocol.HeaderProof, error)) {
+			rootSignal = s.Query.GetRootSignal()
+			done(s.Query.GetHeads())
+		})
+		if err != nil {
+			return nil, err
+		}
+		height := uint64(heads[0].Root.Header.Height)
+		if height >= request.GetMinRootHeight() {
+			return &salvorav1.GetHeadsResponse{RootHeight: height, Heads: encodeHeads(heads)}, nil
+		}
+		select {
+		case <-rootSignal:
+		case <-timeout:
+			return nil, convertError(fmt.Errorf("%w: root height is %d, and min_root_height is %d", receipt.ErrBehind, height, request.GetMinRootHeight()))
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
-	return &salvorav1.GetHeadsResponse{RootHeight: uint64(heads[0].Root.Header.Height), Heads: encodeHeads(heads)}, nil
 }
 
 func (s *service) GetStateChunk(ctx context.Context, request *salvorav1.GetStateChunkRequest) (*salvorav1.GetStateChunkResponse, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/salvora/salvora/internal/query"
@@ -87,6 +88,7 @@ func describeValidators(root *rootchain.State) []*salvorav1.ValidatorStatus {
 	for shard, committee := range root.Assignment.Shards {
 		for _, member := range committee.Members {
 			statuses[member].Committee, statuses[member].Unseated = uint32(shard), false
+			statuses[member].Leaving = root.NextAssignment != nil && !slices.Contains(root.NextAssignment.Shards[shard].Members, member)
 		}
 	}
 	return statuses

@@ -12,6 +12,7 @@ import (
 
 	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/query"
+	"github.com/salvora/salvora/internal/receipt"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
 )
@@ -24,6 +25,9 @@ const (
 
 // streamIdleTimeout frees the slot of a stream that gets no message. All of its transfers have ended by then.
 const streamIdleTimeout = 2 * query.MaxTimeout
+
+// typicalProofSize is the size of a TransferProof whose path has two siblings.
+const typicalProofSize = 160
 
 type submitStream = connect.BidiStream[salvorav1.SubmitStreamRequest, salvorav1.SubmitStreamResponse]
 
@@ -75,30 +79,41 @@ func (s *service) SubmitStream(ctx context.Context, stream *submitStream) error 
 
 // receiveBatches reads a message only after the loop has taken the previous one.
 func (s *service) receiveBatches(ctx context.Context, stream *submitStream, queue *reportQueue) error {
-	client := getClient(ctx)
-	follower, err := callLoop(ctx, s.QueryLoop, func(done func(*query.Stream, error)) {
-		done(s.Query.OpenStream(query.StreamOptions{Client: client, Timeout: query.MaxTimeout, OnReport: func(report *query.Report) {
-			s.refusals.chargeReport(client, report)
-			if ctx.Err() == nil {
-				queue.push(report)
-			}
-		}}), nil)
-	})
 	idleTimer := time.AfterFunc(streamIdleTimeout, func() {
 		queue.cancel(fmt.Errorf("%w: the stream got no message for %v", context.DeadlineExceeded, streamIdleTimeout))
 	})
 	defer idleTimer.Stop()
-	for ; err == nil; idleTimer.Reset(streamIdleTimeout) {
-		var request *salvorav1.SubmitStreamRequest
-		if request, err = stream.Receive(); errors.Is(err, io.EOF) {
+	var follower *query.Stream
+	for ; ; idleTimer.Reset(streamIdleTimeout) {
+		request, err := stream.Receive()
+		isEnd := errors.Is(err, io.EOF)
+		if err != nil && !isEnd {
+			return err
+		}
+		if follower == nil {
+			if follower, err = s.openFollower(ctx, queue, request.GetEndAtCommit()); err != nil {
+				return err
+			}
+		}
+		if isEnd {
 			s.QueryLoop.Post(func() { follower.NotifyWhenIdle(func() { close(queue.reports) }) })
 			return nil
 		}
-		if err == nil {
-			err = s.submitBatch(ctx, follower, request)
+		if err := s.submitBatch(ctx, follower, request); err != nil {
+			return err
 		}
 	}
-	return err
+}
+
+func (s *service) openFollower(ctx context.Context, queue *reportQueue, endAtCommit bool) (*query.Stream, error) {
+	options := query.StreamOptions{Client: getClient(ctx), Timeout: query.MaxTimeout, EndAtCommit: endAtCommit}
+	options.OnReport = func(report *query.Report) {
+		s.refusals.chargeReport(options.Client, report)
+		if ctx.Err() == nil {
+			queue.push(report)
+		}
+	}
+	return callLoop(ctx, s.QueryLoop, func(done func(*query.Stream, error)) { done(s.Query.OpenStream(options), nil) })
 }
 
 func (s *service) submitBatch(ctx context.Context, follower *query.Stream, request *salvorav1.SubmitStreamRequest) error {
@@ -132,15 +147,29 @@ func encodeReport(report *query.Report) *salvorav1.SubmitStreamResponse {
 		HeaderProof: encodeOptional(report.Final),
 		Heads:       encodeHeads(report.Heads),
 	}
+	// All events share two allocations.
+	events, proofs := make([]salvorav1.TransferEvent, len(report.Events)), make([]byte, 0, len(report.Events)*typicalProofSize)
+	var previous *receipt.TransferProof // The latest one with an outcome path.
+	var proof receipt.TransferProof
 	for index := range report.Events {
-		event := &report.Events[index]
-		response.Events[index] = &salvorav1.TransferEvent{
-			BodyHash:      event.BodyHash[:],
-			Status:        salvorav1.Status(event.Status),
-			Reason:        event.Reason,
-			RetryAfterMs:  uint32(event.RetryAfter.Milliseconds()),
-			TransferProof: encodeOptional(event.Proof),
+		event, encoded := &report.Events[index], &events[index]
+		response.Events[index] = encoded
+		encoded.BodyHash, encoded.Status = event.BodyHash[:], salvorav1.Status(event.Status)
+		encoded.Reason, encoded.RetryAfterMs = event.Reason, uint32(event.RetryAfter.Milliseconds())
+		if event.Proof == nil {
+			continue
 		}
+		if proof = *event.Proof; proof.State == nil {
+			if previous != nil {
+				proof.Path = proof.Path.TruncateAfter(previous.Path.Index)
+			}
+			if previous = event.Proof; proof.Outcome.BodyHash == event.BodyHash {
+				encoded.BodyHash = nil
+			}
+		}
+		start := len(proofs)
+		proofs = codec.Append(proofs, &proof)
+		encoded.TransferProof = proofs[start:]
 	}
 	return response
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/salvora/salvora/internal/api/apitest"
 	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/receipt"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 	"github.com/salvora/salvora/protocol"
@@ -50,6 +51,10 @@ func TestStreamEndsAfterTheLastEvent(t *testing.T) {
 	response, err := stream.Receive()
 	for ; err == nil; response, err = stream.Receive() {
 		for _, event := range response.GetEvents() {
+			if proof := new(receipt.TransferProof); len(event.GetBodyHash()) == 0 {
+				require.NoError(t, codec.Decode(event.GetTransferProof(), proof))
+				event.BodyHash = proof.Outcome.BodyHash[:]
+			}
 			hash := protocol.Hash(event.GetBodyHash())
 			actual[hash] = append(actual[hash], event.GetStatus())
 		}

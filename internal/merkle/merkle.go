@@ -83,30 +83,8 @@ func (p *Path) Code(c *codec.Codec) {
 
 // Verify checks that the path leads from leaf to root.
 func (p Path) Verify(leaf, root crypto.Hash) error {
-	if p.Index < 0 || p.Index >= p.Count {
-		return fmt.Errorf("%w: index %d is out of range for %d leaves", ErrInvalidPath, p.Index, p.Count)
-	}
-	node, siblings := leaf, p.Siblings
-	for index, width := p.Index, p.Count; width > 1; index, width = index/2, getParentWidth(width) {
-		switch {
-		case index^1 >= width:
-			continue
-		case len(siblings) == 0:
-			return fmt.Errorf("%w: %d siblings are too few for %d leaves", ErrInvalidPath, len(p.Siblings), p.Count)
-		case index%2 == 0:
-			node = hashNode(node, siblings[0])
-		default:
-			node = hashNode(siblings[0], node)
-		}
-		siblings = siblings[1:]
-	}
-	if len(siblings) > 0 {
-		return fmt.Errorf("%w: %d unused siblings", ErrInvalidPath, len(siblings))
-	}
-	if computed := hashRoot(p.Count, node); computed != root {
-		return fmt.Errorf("%w: computed root %s, expected %s", ErrInvalidPath, computed, root)
-	}
-	return nil
+	verifier := SequenceVerifier{Root: root}
+	return verifier.VerifyPath(p, leaf)
 }
 
 func getParentWidth(width int) int { return width - width/2 }

@@ -42,13 +42,14 @@ type Service struct {
 	streams  map[uint64]*Stream // Those with transfers in progress.
 	settling []*Stream          // Those with unsettled transfers.
 
+	rootSignal     chan struct{}     // Closed and replaced at each root block.
 	rootTime       time.Duration     // When the latest root block arrived.
 	initialHeights []protocol.Height // Of each shard's head in the recovered root state.
 }
 
 // New returns a Service, and registers its message handlers on config.Loop.
 func New(config Config) *Service {
-	s := &Service{config: config, roots: new(rootHistory), streams: make(map[uint64]*Stream)}
+	s := &Service{config: config, roots: new(rootHistory), streams: make(map[uint64]*Stream), rootSignal: make(chan struct{})}
 	s.server = newServer(config, s.roots, s.sendReply)
 	s.router = newRouter(config, s.roots, s.server)
 	host.Handle(config.Loop, s.server.handleRequest)
@@ -73,7 +74,12 @@ func (s *Service) ObserveRoot(update *rootchain.Update) {
 	})
 	s.server.observeRoot()
 	s.router.observeRoot()
+	close(s.rootSignal)
+	s.rootSignal = make(chan struct{})
 }
+
+// GetRootSignal returns a channel that is closed at the next root block, for callers outside the loop.
+func (s *Service) GetRootSignal() <-chan struct{} { return s.rootSignal }
 
 // ObserveFinal takes each final state of an open shard, in order. It may precede the ObserveRoot that
 // makes the state final.

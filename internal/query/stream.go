@@ -20,8 +20,8 @@ type Report struct {
 
 // StreamOptions configures a Stream.
 type StreamOptions struct {
-	// OnReport runs on the loop, and may keep its argument. Each transfer's last event has a status other
-	// than StatusPending and StatusCommitted.
+	// OnReport runs on the loop, and may keep its argument. Only StatusPending and StatusCommitted
+	// can be followed by another event of the transfer.
 	OnReport func(*Report)
 	// Timeout is the time after which an unresolved transfer ends with StatusUnknown: at most MaxTimeout.
 	Timeout time.Duration
@@ -29,6 +29,8 @@ type StreamOptions struct {
 	WatchOnly bool
 	// ReportPending adds an event when a member starts to watch a transfer.
 	ReportPending bool
+	// EndAtCommit makes StatusCommitted a transfer's last event.
+	EndAtCommit bool
 	// Client names the caller. The streams of one client share its quota.
 	Client string
 }
@@ -177,13 +179,13 @@ func (s *Stream) applyNotification(from protocol.ValidatorID, notification *Noti
 		if item == nil || event.Proof == nil && from != item.batch.member {
 			continue
 		}
-		if err = verifyEvent(&event, notification.Final, item); err != nil {
+		if err = verifyEvent(&event, notification.Final, item, from == s.service.config.Self); err != nil {
 			break
 		}
 		report.Events = append(report.Events, event)
-		switch event.Status {
-		case receipt.StatusPending:
-		case receipt.StatusCommitted:
+		switch {
+		case event.Status == receipt.StatusPending:
+		case event.Status == receipt.StatusCommitted && !s.options.EndAtCommit:
 			delete(s.uncommitted, item.BodyHash)
 			item.tokens, s.unsettled = event.Tokens, append(s.unsettled, item)
 		default:
@@ -198,12 +200,14 @@ func (s *Stream) applyNotification(from protocol.ValidatorID, notification *Noti
 }
 
 // verifyEvent sets the result of an event with a proof.
-func verifyEvent(event *Event, final *protocol.HeaderProof, item *streamItem) (err error) {
+func verifyEvent(event *Event, final *protocol.HeaderProof, item *streamItem, isLocal bool) (err error) {
 	switch {
 	case event.Proof == nil:
 		event.Reason = receipt.SanitizeReason(event.Reason)
 	case final == nil:
 		err = fmt.Errorf("%w: transfer proof without a header proof", protocol.ErrInvalidProof)
+	case isLocal && event.Proof.State == nil: // This node built the outcome tree itself.
+		event.Result, err = item.ClassifyIncluded(final, &event.Proof.Outcome)
 	default:
 		event.Result, err = event.Proof.Verify(final, &item.Subject)
 	}

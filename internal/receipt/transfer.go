@@ -68,16 +68,10 @@ type Result struct {
 func (p *TransferProof) Verify(final *protocol.HeaderProof, subject *Subject) (Result, error) {
 	header := &final.Header
 	if p.State == nil {
-		if p.Outcome.Key != subject.Key {
-			return Result{}, fmt.Errorf("%w: outcome has key %s, expected %s", protocol.ErrInvalidProof, p.Outcome.Key, subject.Key)
-		}
 		if err := p.Path.Verify(p.Outcome.Hash(), header.OutcomeRoot); err != nil {
 			return Result{}, fmt.Errorf("%w of outcome %s: %w", protocol.ErrInvalidProof, subject.Key, err)
 		}
-		if !subject.IsDecidedBy(&p.Outcome, header.Timestamp) {
-			return Result{}, errUndecidedConflict
-		}
-		return classifyOutcome(final, subject, &p.Outcome), nil
+		return subject.ClassifyIncluded(final, &p.Outcome)
 	}
 	outcome, watermark, err := p.State.VerifyOutcome(header, subject.Payer, subject.Key)
 	switch {
@@ -97,6 +91,18 @@ func (p *TransferProof) Verify(final *protocol.HeaderProof, subject *Subject) (R
 	}
 	return Result{}, fmt.Errorf("%w: absence at block time %d is not final for valid_until %d",
 		protocol.ErrInvalidProof, header.Timestamp, subject.ValidUntil)
+}
+
+// ClassifyIncluded returns the subject's status from outcome. The caller must have verified that the block
+// of final includes outcome.
+func (s *Subject) ClassifyIncluded(final *protocol.HeaderProof, outcome *protocol.Outcome) (Result, error) {
+	if outcome.Key != s.Key {
+		return Result{}, fmt.Errorf("%w: outcome has key %s, expected %s", protocol.ErrInvalidProof, outcome.Key, s.Key)
+	}
+	if !s.IsDecidedBy(outcome, final.Header.Timestamp) {
+		return Result{}, errUndecidedConflict
+	}
+	return classifyOutcome(final, s, outcome), nil
 }
 
 func classifyOutcome(final *protocol.HeaderProof, subject *Subject, outcome *protocol.Outcome) Result {

@@ -1,0 +1,112 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// membershipLifetime is the time between two downloads of the committees while in use. It is a fraction
+	// of an epoch, so that the client learns which members will leave before they do.
+	membershipLifetime = 2 * time.Second
+	// probeInterval is the shortest time between two such downloads, or two probes of one committee. With
+	// enough active members, the next probe follows after steadyProbeInterval.
+	probeInterval       = 250 * time.Millisecond
+	steadyProbeInterval = time.Second
+)
+
+// startDiscovery starts the download of the committees and the probes of shard that are due.
+func (d *directory) startDiscovery(shard protocol.ShardID, now time.Time) {
+	if len(d.validators) > 0 && !d.isRefreshing && now.After(d.refreshTime) {
+		d.isRefreshing = true
+		go d.refreshMembers()
+	}
+	r, interval := &d.routes[shard], steadyProbeInterval
+	if len(r.active) < routeWidth {
+		interval = probeInterval
+	}
+	if now.Sub(r.probeTime) < interval {
+		return
+	}
+	for _, node := range r.listProbeTargets(now) {
+		r.probeTime, node.isProbing = now, true
+		go d.probeMember(shard, node)
+	}
+}
+
+// observeEpoch marks the committees as outdated after a reshuffle.
+func (d *directory) observeEpoch(epoch protocol.Epoch) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.epoch, d.refreshTime = epoch, time.Time{}
+}
+
+func (d *directory) refreshMembers() {
+	status, err := d.fetchStatus(d.ctx, true, d.selectAny) // Fails only at Close.
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isRefreshing, d.refreshTime = false, time.Now().Add(probeInterval)
+	if err != nil || protocol.Epoch(status.GetEpoch()) < d.epoch {
+		d.entries.cursor++
+		return
+	}
+	d.refreshTime = time.Now().Add(membershipLifetime)
+	for shard, members := range d.groupMembers(status.GetValidators()) {
+		d.routes[shard].members, d.routes[shard].rankTime = members, time.Time{}
+	}
+}
+
+// groupMembers orders each committee by descending capacity, and at random among equals.
+func (d *directory) groupMembers(validators []*salvorav1.ValidatorStatus) [][]member {
+	committees := make([][]member, len(d.routes))
+	for _, id := range rand.Perm(min(len(validators), len(d.validators))) {
+		validator := validators[id]
+		if shard := validator.GetCommittee(); shard < uint32(len(committees)) && d.validators[id] != nil && !validator.GetUnseated() {
+			committees[shard] = append(committees[shard], member{d.validators[id], max(validator.GetCapacity(), 1), validator.GetLeaving()})
+		}
+	}
+	for _, members := range committees {
+		slices.SortStableFunc(members, func(a, b member) int { return cmp.Compare(b.capacity, a.capacity) })
+	}
+	return committees
+}
+
+// probeMember confirms that node serves shard, so that an unreachable URL costs no payment a timeout. The
+// answer lists all validators, so its duration reflects the node's processor and uplink as well as its distance.
+func (d *directory) probeMember(shard protocol.ShardID, node *endpoint) {
+	ctx, cancel := context.WithTimeout(d.ctx, d.answerTimeout)
+	defer cancel()
+	startTime := time.Now()
+	status, err := node.getService().GetNetworkStatus(ctx, &salvorav1.GetNetworkStatusRequest{IncludeValidators: true})
+	responseTime := time.Since(startTime)
+	if err != nil {
+		d.penalize(node, conditionFailed, time.Now())
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	r := &d.routes[shard]
+	node.isProbing, node.confirmedRoute, r.rankTime = false, nil, time.Time{}
+	if status.GetCaughtUp() && status.GetCommittee() == uint32(shard) && node.getCondition(time.Now()) != conditionFailed {
+		node.confirmedRoute, node.responseTime = r, min(responseTime, cmp.Or(node.responseTime, responseTime))
+	}
+}
+
+// waitForMembers gives discovery a short time to find members of each committee.
+func (d *directory) waitForMembers(ctx context.Context) {
+	deadline := time.Now().Add(d.answerTimeout / 2)
+	for len(d.validators) > 0 && time.Now().Before(deadline) {
+		isComplete := true
+		for shard := range d.routes {
+			isComplete = len(d.listActive(protocol.ShardID(shard), time.Now())) > 0 && isComplete
+		}
+		if isComplete || !waitForDelay(ctx, minRetryDelay) {
+			return
+		}
+	}
+}

@@ -1,0 +1,87 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/salvora/salvora/internal/receipt"
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Heads holds the newest final header of every shard at one root height.
+type Heads struct {
+	RootHeight protocol.RootHeight
+	Epoch      protocol.Epoch
+	Headers    []*protocol.ShardHeader // By shard.
+}
+
+// GetHeads returns verified heads that reflect after and every transfer that this client has seen committed.
+func (c *Client) GetHeads(ctx context.Context, after ...protocol.Token) (heads *Heads, err error) {
+	if err := receipt.ValidateTokens(after, c.shardCount); err != nil {
+		return nil, err
+	}
+	// A download must start while members still hold these states, so members are found first.
+	c.directory.waitForMembers(ctx)
+	required := append(c.session.GetHeightTokens(), after...)
+	err = c.directory.runRead(ctx, c.directory.newRootRead(c.directory.selectAny, func(ctx context.Context, node *endpoint) (err error) {
+		heads, err = c.fetchHeads(ctx, node, 0, required)
+		return err
+	}))
+	if err != nil {
+		return nil, fmt.Errorf("read the shard heads: %w", err)
+	}
+	return heads, nil
+}
+
+func (c *Client) verifyHeads(ctx context.Context, node *endpoint, response *salvorav1.GetHeadsResponse, required []protocol.Token) (*Heads, error) {
+	if count := len(response.GetHeads()); count != c.shardCount {
+		return nil, fmt.Errorf("%w: %d heads, expected %d", protocol.ErrInvalidProof, count, c.shardCount)
+	}
+	heads := &Heads{RootHeight: protocol.RootHeight(response.GetRootHeight())}
+	for shard, head := range response.GetHeads() {
+		proof, err := c.verifier.decodeHeader(ctx, node, head.GetProof())
+		if err != nil {
+			return nil, err
+		}
+		if int(proof.Header.Shard) != shard || !proof.IsHead() || proof.Root.Header.Height != heads.RootHeight {
+			return nil, fmt.Errorf("%w: header is not the head of shard %d at root height %d", protocol.ErrInvalidProof, shard, heads.RootHeight)
+		}
+		if err := receipt.CheckReflected(&proof.Header, required); err != nil {
+			return nil, err
+		}
+		heads.Epoch, heads.Headers = proof.Root.Header.Epoch, append(heads.Headers, &proof.Header)
+	}
+	return heads, nil
+}
+
+func (c *Client) fetchHeads(ctx context.Context, node *endpoint, minHeight protocol.RootHeight, required []protocol.Token) (*Heads, error) {
+	response, err := node.getService().GetHeads(ctx, &salvorav1.GetHeadsRequest{MinRootHeight: uint64(minHeight)})
+	if err != nil {
+		return nil, err
+	}
+	if height := response.GetRootHeight(); height < uint64(minHeight) {
+		return nil, fmt.Errorf("heads are of root height %d, expected at least %d", height, minHeight)
+	}
+	return c.verifyHeads(ctx, node, response, required)
+}
+
+// pollHeads asks one node for the heads at minHeight or later. After a failure, it pauses and returns nil.
+func (c *Client) pollHeads(ctx context.Context, minHeight protocol.RootHeight) *Heads {
+	node := c.directory.selectAny(nil, time.Now())
+	pollCtx, cancel := context.WithTimeout(ctx, 2*c.directory.answerTimeout)
+	defer cancel()
+	heads, err := c.fetchHeads(pollCtx, node, minHeight, nil)
+	if err != nil {
+		penalty := conditionFailed
+		if connect.IsWireError(err) {
+			penalty = conditionSlow // The root may be stalled.
+		}
+		c.directory.penalize(node, penalty, time.Now())
+		waitForDelay(ctx, scanInterval)
+	}
+	return heads
+}

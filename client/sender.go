@@ -1,0 +1,168 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// overtakenRounds is the wait, in root intervals, for a node whose transfer was overtaken by later ones.
+	overtakenRounds = 2
+	// latencyTimeoutFactor times a shard's latency is its answer timeout, between directory.answerTimeout and
+	// maxTimeoutFactor times that.
+	latencyTimeoutFactor = 3
+	maxTimeoutFactor     = 4
+)
+
+// attempt is the latest transmission of a submission.
+type attempt struct {
+	node         *endpoint
+	isInFlight   bool // The attempt awaits an answer until dueTime; otherwise the next attempt awaits dueTime.
+	isOvertaken  bool
+	attemptCount int
+	sendTime     time.Time
+	dueTime      time.Time
+}
+
+func (a *attempt) endAttempt() {
+	if a.isInFlight {
+		a.isInFlight = false
+		a.node.load.inFlightCount--
+	}
+}
+
+// sender chooses the node and the timeout of each attempt. It runs on the tracker's goroutine.
+type sender struct {
+	nodes      *directory
+	round      time.Duration
+	openStream func(*endpoint) *stream
+
+	streams   map[*endpoint]*stream
+	unflushed []*stream
+	shards    []shardProgress
+}
+
+func newSender(ctx context.Context, c *Client, messages chan<- *streamMessage) *sender {
+	return &sender{
+		nodes: c.directory, round: c.directory.answerTimeout / answerTimeoutRounds,
+		openStream: func(node *endpoint) *stream { return openStream(ctx, node, c.verifier, messages) },
+		streams:    make(map[*endpoint]*stream), shards: make([]shardProgress, c.shardCount),
+	}
+}
+
+// sendBatch makes the first attempts. Those of one shard share a message.
+func (d *sender) sendBatch(submissions []*submission, now time.Time) {
+	placements := make([]*placement, len(d.shards))
+	for _, s := range submissions {
+		shard := s.receipt.Shard
+		if placements[shard] == nil {
+			placements[shard] = new(placeBatch(d.nodes.listActive(shard, now), d.round*2/3, now))
+			for _, node := range placements[shard].lagging {
+				d.nodes.penalize(node, conditionSlow, now)
+			}
+		}
+		node := placements[shard].target
+		if trials := placements[shard].trials; len(trials) > 0 {
+			node, placements[shard].trials = trials[0], trials[1:]
+		}
+		d.sendAttempt(s, node, now)
+	}
+}
+
+// sendAttempt queues s for node until flushStreams. If node is nil, the directory chooses one.
+func (d *sender) sendAttempt(s *submission, node *endpoint, now time.Time) {
+	if node == nil {
+		node = d.nodes.selectNode(s.receipt.Shard, s.attemptCount, s.node, now)
+	}
+	s.attempt = attempt{node: node, isInFlight: true, attemptCount: s.attemptCount + 1, sendTime: now}
+	s.dueTime = now.Add(d.computeTimeout(s))
+	node.load.inFlightCount++
+	open := d.streams[node]
+	if open == nil {
+		open = d.openStream(node)
+		d.streams[node] = open
+	}
+	if len(open.unsent) == 0 {
+		d.unflushed = append(d.unflushed, open)
+	}
+	open.useTime, open.unsent = now, append(open.unsent, s)
+}
+
+func (d *sender) flushStreams() {
+	for _, open := range d.unflushed {
+		open.queue.put(open.unsent...)
+		clear(open.unsent)
+		open.unsent = open.unsent[:0]
+	}
+	d.unflushed = d.unflushed[:0]
+}
+
+func (d *sender) computeTimeout(s *submission) time.Duration {
+	minTimeout := d.nodes.answerTimeout << min(s.attemptCount-1, 1)
+	return min(max(latencyTimeoutFactor*d.shards[s.receipt.Shard].latency, minTimeout), maxTimeoutFactor*d.nodes.answerTimeout)
+}
+
+// checkTimeout ends the attempt of s if it is overdue. That is sooner if it is overtaken: other nodes have
+// proved transfers that were sent a round later, and its own node has proved no later one.
+func (d *sender) checkTimeout(s *submission, now time.Time) {
+	isNodeSilent := !s.node.load.answeredTime.After(s.sendTime)
+	isOvertaken := isNodeSilent && d.shards[s.receipt.Shard].answeredTime.Sub(s.sendTime) > d.round
+	if isOvertaken != s.isOvertaken {
+		s.isOvertaken, s.dueTime = isOvertaken, s.sendTime.Add(d.computeTimeout(s))
+		if early := now.Add(overtakenRounds * d.round); isOvertaken && early.Before(s.dueTime) {
+			s.dueTime = early
+		}
+	}
+	if now.Before(s.dueTime) {
+		return
+	}
+	switch s.endAttempt(); {
+	case isOvertaken:
+		d.nodes.penalize(s.node, conditionFailed, now)
+	case s.attemptCount == 1: // Repeated timeouts point to a slow committee, not to one slow node.
+		d.nodes.penalize(s.node, conditionSlow, now)
+	}
+}
+
+// recordReport notes that node has sent proofs against header, which must be recorded in shards.
+func (d *sender) recordReport(node *endpoint, header *protocol.ShardHeader, now time.Time) {
+	lag := d.shards[header.Shard].computeLag(header.Height, now)
+	if !node.load.hasRecentAnswer(now) {
+		node.load.lag = lag
+	}
+	addSample(&node.load.lag, lag)
+}
+
+// recordAnswer notes that node has proved the status of s. After a second attempt, it is unknown which
+// one delivered the transfer.
+func (d *sender) recordAnswer(s *submission, node *endpoint, now time.Time) {
+	if s.node != node || s.attemptCount > 1 || !s.sendTime.After(node.load.answeredTime) {
+		return
+	}
+	node.load.answeredTime = s.sendTime
+	progress := &d.shards[s.receipt.Shard]
+	addSample(&progress.latency, now.Sub(s.sendTime))
+	if s.sendTime.After(progress.answeredTime) {
+		progress.answeredTime = s.sendTime
+	}
+}
+
+// closeStream reports whether closed was its node's current stream.
+func (d *sender) closeStream(closed *stream) bool {
+	closed.cancel()
+	isCurrent := d.streams[closed.node] == closed
+	if isCurrent {
+		delete(d.streams, closed.node)
+	}
+	return isCurrent
+}
+
+func (d *sender) closeIdleStreams(now time.Time) {
+	for _, open := range d.streams {
+		if now.Sub(open.useTime) > idleTimeout {
+			d.closeStream(open)
+		}
+	}
+}
