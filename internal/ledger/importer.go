@@ -41,6 +41,9 @@ func (i *Importer) Add(chunk *Chunk) {
 // Has reports whether the chunk at index was added.
 func (i *Importer) Has(index int) bool { return i.added[index] }
 
+// CountChunks returns the number of added chunks, and the total, which is 0 until the first one proves it.
+func (i *Importer) CountChunks() (addedCount, totalCount int) { return len(i.added), i.chunkCount }
+
 // IsComplete reports whether every chunk was added.
 func (i *Importer) IsComplete() bool { return i.chunkCount > 0 && len(i.added) == i.chunkCount }
 

@@ -11,7 +11,7 @@ import (
 // startCatchUp starts the work that brings a chain that is behind closer to the head.
 func (c *Chain) startCatchUp() {
 	record := c.getRecord()
-	if c.imported != nil || c.getNextHeight() > record.Head.Height {
+	if c.imported != nil || c.getNextHeight() > record.Head.Height || c.policy.isSuspended(c.loop.Elapsed(), c.service.root, c.store.shard) {
 		return
 	}
 	if !c.hasPollTimer {
@@ -101,12 +101,6 @@ func (c *Chain) loadGenesis(header *protocol.ShardHeader) {
 	})
 }
 
-func (c *Chain) importState(state *ledger.State) {
-	c.imported, c.download = state, nil
-	c.requester.cancelRequests()
-	c.store.saveSnapshot(state)
-}
-
 // executeStoredBlock executes a final block without checking payer signatures, which a quorum has done.
 func (c *Chain) executeStoredBlock(entry *blockEntry) {
 	block, err := c.store.blocks.readBlock(entry)
@@ -127,20 +121,30 @@ func (c *Chain) executeStoredBlock(entry *blockEntry) {
 	})
 }
 
+// importState takes a state that was not downloaded.
+func (c *Chain) importState(state *ledger.State) {
+	c.imported, c.download = state, nil
+	c.requester.cancelRequests()
+	c.store.writer.saveSnapshot(state, 0)
+}
+
 func (c *Chain) continueDownload(record *rootchain.ShardRecord) {
-	if c.download != nil && c.download.importer.IsComplete() {
-		state, err := c.download.importer.Finish()
-		if err != nil {
-			c.store.stopValidator(fmt.Errorf("import final checkpoint: %w", err))
-			return
-		}
-		c.policy.recordDownload()
-		c.importState(state)
+	current := c.download
+	if current != nil && !current.isStarted() {
 		return
 	}
-	switch checkpoint := c.policy.selectCheckpoint(c.loop.Elapsed(), record, c.download, c.getNextHeight()); {
-	case c.download != nil && c.download.header.Height == checkpoint.Height:
-		c.download.requestChunks()
+	if current != nil && current.importer.IsComplete() {
+		c.finishDownload()
+		return
+	}
+	if duration := c.policy.suspendIfTooSlow(c.loop.Elapsed(), c.service.root, c.store.shard, current); duration > 0 {
+		c.loop.Logger().Warn("suspending the sync of a shard, because this machine is too slow for its load", "shard", c.store.shard, "duration", duration)
+		c.discardDownload()
+		return
+	}
+	switch checkpoint := c.policy.selectCheckpoint(c.loop.Elapsed(), record, current, c.getNextHeight()); {
+	case current != nil && current.header.Height == checkpoint.Height:
+		current.requestChunks()
 	case checkpoint.Height == 0 && !c.hasTriedGenesis:
 		c.loadGenesis(checkpoint)
 	default:
@@ -149,11 +153,37 @@ func (c *Chain) continueDownload(record *rootchain.ShardRecord) {
 }
 
 func (c *Chain) startDownload(checkpoint *protocol.ShardHeader) {
-	c.loop.Logger().Info("downloading snapshot", "shard", checkpoint.Shard, "height", checkpoint.Height)
 	c.requester.cancelRequests()
-	wasStalled := c.download != nil && c.download.isStalled
-	c.download = newDownload(c.service.config, checkpoint, c.requester)
-	c.download.isStalled = wasStalled
-	c.download.pace = drawDownloadPace(c.loop, c.service.root, c.service.self, checkpoint.Shard)
-	c.download.requestChunks()
+	started := &download{header: checkpoint, file: &c.store.partial, requester: c.requester, streamSizes: map[int]int{}}
+	started.isStalled = c.download != nil && c.download.isStalled
+	c.download = started
+	c.store.partial.openCheckpoint(c.service.config, checkpoint, func(importer *ledger.Importer) {
+		if c.download == started {
+			storedCount, _ := importer.CountChunks()
+			c.loop.Logger().Info(LogDownloadStarted, "shard", checkpoint.Shard, "height", checkpoint.Height, "stored_chunks", storedCount)
+			started.startImport(importer, drawDownloadPace(c.loop, c.service.root, c.service.self, checkpoint.Shard))
+			c.advanceState()
+		}
+	})
+}
+
+func (c *Chain) finishDownload() {
+	finished := c.download
+	state, err := finished.importer.Finish()
+	if err != nil {
+		c.store.stopValidator(fmt.Errorf("import final checkpoint: %w", err))
+		return
+	}
+	c.loop.Logger().Info(LogDownloadFinished, "shard", c.store.shard, "height", finished.header.Height,
+		"chunks", state.ChunkCount(), "invalid_chunks", finished.invalidCount, "lost_sources", c.requester.lostSources,
+		"duration", c.loop.Elapsed()-finished.startTime)
+	c.policy.recordDownload()
+	c.imported, c.download = state, nil
+	c.requester.cancelRequests()
+	c.store.partial.commitSnapshot(finished.header)
+}
+
+func (c *Chain) discardDownload() {
+	c.download = nil
+	c.store.partial.removeFile()
 }

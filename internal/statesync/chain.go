@@ -19,6 +19,14 @@ const (
 	pollInterval = 250 * time.Millisecond
 )
 
+// Messages in the log that describe a handover. Scenarios count them.
+const (
+	LogDownloadStarted  = "downloading snapshot"
+	LogDownloadFinished = "downloaded snapshot"
+	LogCaughtUp         = "caught up after a download"
+	LogLateMover        = "the epoch began before the download of its shard finished"
+)
+
 // Chain owns the durable final state of one shard, and drives it to the head that the root chain records.
 type Chain struct {
 	service *Service
@@ -40,6 +48,10 @@ type Chain struct {
 	fetchHeight protocol.Height
 	// checkpointDeadline ends the wait of a new chain for the first checkpoint of the current epoch.
 	checkpointDeadline time.Duration
+	// lastSyncTime is when the chain was opened or last at the head.
+	lastSyncTime time.Duration
+	// epoch is that of the latest root state.
+	epoch protocol.Epoch
 
 	isStaging         bool // the latest blocks came from Stage
 	hasBackgroundTask bool // a state is being loaded or a block executed
@@ -57,6 +69,7 @@ func newChain(service *Service, opened *replica, onFinal func(*ledger.Execution)
 		replica:            opened,
 		store:              opened.store,
 		onFinal:            onFinal,
+		lastSyncTime:       loop.Elapsed(),
 		checkpointDeadline: loop.Elapsed() + service.config.Parameters.LeaderTimeout,
 	}
 	c.requester = &requester{loop: loop, onExpiry: c.advanceState, sources: &sourceSelector{
@@ -92,10 +105,11 @@ func (c *Chain) Stage(execution *ledger.Execution) bool {
 // Close stops the chain; onFinal is not called again. The data is served until S16 allows its deletion.
 func (c *Chain) Close() {
 	if !c.isClosed {
-		c.isClosed, c.imported, c.staged, c.download = true, nil, nil, nil
+		c.isClosed, c.imported, c.staged = true, nil, nil
+		c.discardDownload()
 		c.requester.cancelRequests()
 		c.replica.chain, c.replica.isRebuilding = nil, false
-		c.store.writeNewestSnapshot() // A closed shard keeps no state in memory.
+		c.store.writer.removePace() // A closed shard keeps no state in memory.
 	}
 }
 
@@ -121,7 +135,13 @@ func (c *Chain) observeHead() {
 		return c.store.blocks.findEntry(staged.Block.Header.Height, staged.State.HeaderHash()) == nil
 	})
 	if c.store.isDamaged && c.state != nil {
-		c.store.saveSnapshot(c.state)
+		c.store.writer.saveSnapshot(c.state, 0)
+	}
+	if root := c.service.root; root.Epoch != c.epoch {
+		if c.state == nil && c.epoch > 0 && slices.Contains(root.Assignment.Shards[c.store.shard].Members, c.service.self) {
+			c.loop.Logger().Warn(LogLateMover, "shard", c.store.shard, "epoch", root.Epoch)
+		}
+		c.epoch = root.Epoch
 	}
 	headHeight := c.getRecord().Head.Height
 	if !c.isStaging || headHeight >= c.getNextHeight()+protocol.MaxPipelineDepth {
@@ -145,7 +165,7 @@ func (c *Chain) handleBlocks(from protocol.ValidatorID, response *BlockResponse)
 }
 
 func (c *Chain) handleChunk(from protocol.ValidatorID, response *ChunkResponse) error {
-	if c.download == nil {
+	if c.download == nil || !c.download.isStarted() {
 		return nil
 	}
 	defer c.advanceState()
@@ -172,7 +192,7 @@ func (c *Chain) advanceState() {
 // takeNextExecution returns the next final state if it is in memory and durable.
 func (c *Chain) takeNextExecution() *ledger.Execution {
 	if imported := c.imported; imported != nil {
-		if !c.store.getNewestSnapshot().isDurable() {
+		if newest := c.store.getNewestSnapshot(); newest == nil || !newest.isDurable() || newest.header.Height < imported.Header().Height {
 			return nil
 		}
 		c.imported, c.isStaging = nil, false
@@ -191,15 +211,21 @@ func (c *Chain) takeNextExecution() *ledger.Execution {
 func (c *Chain) reportFinal(execution *ledger.Execution) {
 	header := execution.State.Header()
 	if execution.Block != nil && protocol.IsCheckpoint(c.state.Header(), header) {
-		c.store.scheduleSnapshot(execution.State, drawSnapshotDelay(c.loop.Random(), c.service.root))
+		c.store.writer.saveSnapshot(execution.State, drawWriteDuration(c.loop, c.service.root))
 	}
 	c.state = execution.State
 	c.store.blocks.markFinal(header.Height, c.state.HeaderHash())
 	c.staged = slices.DeleteFunc(c.staged, func(staged *ledger.Execution) bool {
 		return staged.Block.Header.Height <= header.Height
 	})
-	if c.download != nil && c.download.header.Height <= header.Height {
-		c.download = nil
+	if c.download != nil && c.download.header.Height <= header.Height || getNewestCheckpoint(c.getRecord()).Height <= header.Height {
+		c.discardDownload()
+	}
+	if header.Height+protocol.MaxPipelineDepth >= c.getRecord().Head.Height {
+		if c.policy.recordCatchUp() {
+			c.loop.Logger().Info(LogCaughtUp, "shard", header.Shard, "height", header.Height, "duration", c.loop.Elapsed()-c.lastSyncTime)
+		}
+		c.lastSyncTime = c.loop.Elapsed()
 	}
 	c.onFinal(execution)
 }

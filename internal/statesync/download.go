@@ -1,9 +1,10 @@
 package statesync
 
 import (
-	"fmt"
+	"slices"
 	"time"
 
+	"github.com/salvora/salvora/internal/bounded"
 	"github.com/salvora/salvora/internal/ledger"
 	"github.com/salvora/salvora/protocol"
 )
@@ -14,16 +15,23 @@ const (
 	// A download is stalled after a downloadWindow with fewer than minWindowChunks new chunks.
 	downloadWindow  = 3 * time.Second
 	minWindowChunks = 3
+	// estimateWindows is the number of windows from which the remaining time is estimated.
+	estimateWindows = 3
+	// A download keeps one more request pending at each responsive peer for every chunksPerDepth chunks,
+	// up to maxPeerDepth, so that round trips do not limit the rate of a large one.
+	chunksPerDepth = 256
+	maxPeerDepth   = 6
 )
 
 // download rebuilds the state of one checkpoint from chunks, each verified on arrival.
 type download struct {
-	header    *protocol.ShardHeader
-	importer  *ledger.Importer
-	requester *requester
-	pace      downloadPace
-	// chunkCount is 0 until the first chunk, which proves it.
-	chunkCount   int
+	header       *protocol.ShardHeader
+	file         *partialFile
+	importer     *ledger.Importer // nil until file is open
+	requester    *requester
+	pace         chunkPace
+	startTime    time.Duration
+	invalidCount int
 	firstMissing int
 	// streamSizes holds the expected sizes of stream chunks, by index. One can reach several MiB, so its
 	// expected size, and with it the timeout, doubles on each attempt.
@@ -33,33 +41,48 @@ type download struct {
 	windowChunkCount int
 	windowHasRefusal bool
 	isStalled        bool
+	// recentChunkCounts holds the windowChunkCount of the latest windows.
+	recentChunkCounts []int
 }
 
-func newDownload(config *ledger.Config, header *protocol.ShardHeader, requester *requester) *download {
-	return &download{
-		header:      header,
-		importer:    ledger.NewImporter(config, header),
-		requester:   requester,
-		streamSizes: map[int]int{},
-		windowEnd:   requester.loop.Elapsed() + downloadWindow,
+func (d *download) startImport(importer *ledger.Importer, pace chunkPace) {
+	d.importer, d.pace, d.startTime = importer, pace, d.requester.loop.Elapsed()
+	d.windowEnd = d.startTime + downloadWindow
+}
+
+func (d *download) isStarted() bool { return d.importer != nil }
+
+func (d *download) hasChunks() bool {
+	addedCount, _ := d.importer.CountChunks()
+	return addedCount > 0
+}
+
+// estimateRemainingTime extrapolates the fastest of the last estimateWindows windows. It returns 0 unless
+// each had a chunk, because an outage says nothing about this machine's speed.
+func (d *download) estimateRemainingTime() time.Duration {
+	if len(d.recentChunkCounts) < estimateWindows || slices.Contains(d.recentChunkCounts, 0) {
+		return 0
 	}
+	addedCount, chunkCount := d.importer.CountChunks()
+	return downloadWindow * time.Duration((chunkCount-addedCount)/slices.Max(d.recentChunkCounts))
 }
 
 func (d *download) requestChunks() {
 	for d.importer.Has(d.firstMissing) {
 		d.firstMissing++
 	}
-	dueCount := d.pace.countDueChunks(d.requester.loop.Elapsed(), max(d.chunkCount, 1))
-	for index := d.firstMissing; index < dueCount; index++ {
+	_, chunkCount := d.importer.CountChunks()
+	dueCount := d.pace.countDueChunks(d.requester.loop.Elapsed(), max(chunkCount, 1))
+	for index := d.firstMissing; index < dueCount && len(d.file.queue) < maxQueuedOperations; index++ {
 		key := requestKey{d.header.Height, index}
 		if d.importer.Has(index) || d.requester.isRequested(func(pending *request) bool { return pending.key == key }) {
 			continue
 		}
-		sent := &request{key: key, expectedSize: max(typicalChunkSize, d.streamSizes[index])}
+		sent := &request{key: key, expectedSize: max(typicalChunkSize, d.streamSizes[index]), extraDepth: min(chunkCount/chunksPerDepth, maxPeerDepth-1)}
 		if !d.requester.sendRequest(&ChunkRequest{Shard: d.header.Shard, Height: d.header.Height, Index: index}, sent) {
 			return
 		}
-		if streamCount := len(d.header.Sent); d.chunkCount > 0 && index >= d.chunkCount-streamCount {
+		if streamCount := len(d.header.Sent); chunkCount > 0 && index >= chunkCount-streamCount {
 			d.streamSizes[index] = min(2*sent.expectedSize, protocol.MaxMessageSize)
 		}
 	}
@@ -86,15 +109,12 @@ func (d *download) handleResponse(from protocol.ValidatorID, response *ChunkResp
 }
 
 func (d *download) addChunk(index int, data []byte) error {
-	chunk, err := ledger.DecodeChunk(d.header, data)
-	if err != nil {
+	if err := importChunk(d.importer, d.header, index, data); err != nil {
+		d.invalidCount++
 		return err
 	}
-	if chunk.Index != index {
-		return fmt.Errorf("%w: index is %d, expected %d", ledger.ErrInvalidChunk, chunk.Index, index)
-	}
-	d.importer.Add(chunk)
-	d.chunkCount, d.isStalled = chunk.Count, false
+	d.file.appendChunk(index, data)
+	d.isStalled = false
 	d.windowChunkCount++
 	return nil
 }
@@ -106,6 +126,7 @@ func (d *download) detectUnavailability(now time.Duration) bool {
 		return false
 	}
 	d.isStalled = d.windowChunkCount < minWindowChunks
+	d.recentChunkCounts = bounded.Append(d.recentChunkCounts, d.windowChunkCount, estimateWindows)
 	isUnavailable := d.isStalled && d.windowHasRefusal
 	d.windowEnd, d.windowChunkCount, d.windowHasRefusal = now+downloadWindow, 0, false
 	return isUnavailable

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -76,9 +75,7 @@ func TestS16DataOfNextShardSurvivesRestart(t *testing.T) {
 	n.runRounds(2)
 	mover.cutPower()
 	n.runEpochs(1, 2, n.validators[0])
-	n.publishRoot(func(root *rootchain.State, _ *rootchain.ShardRecord) {
-		root.NextAssignment = &rootchain.Assignment{Shards: []*protocol.Committee{newCommittee(n.validators), {}}}
-	})
+	n.announceNextCommittee(n.validators...)
 	mover.restartChain()
 	n.requireSynced(time.Second, mover)
 	require.Zero(t, mover.countSent(KindChunkRequest))

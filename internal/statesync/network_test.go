@@ -145,6 +145,12 @@ func (n *testNetwork) startEpoch(members ...*testValidator) {
 	n.startTerm()
 }
 
+func (n *testNetwork) announceNextCommittee(members ...*testValidator) {
+	n.publishRoot(func(root *rootchain.State, _ *rootchain.ShardRecord) {
+		root.NextAssignment = &rootchain.Assignment{Shards: []*protocol.Committee{newCommittee(members), {}}}
+	})
+}
+
 // buildBlock extends the tip with a block that pays the other shard.
 func (n *testNetwork) buildBlock() *ledger.Execution {
 	term := n.getRecord().Term

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/protocol"
+
 	"github.com/salvora/salvora/internal/rootchain"
 )
 
@@ -13,25 +15,6 @@ func (n *testNetwork) enablePacing() {
 	n.publishRoot(func(root *rootchain.State, _ *rootchain.ShardRecord) {
 		root.Parameters.EpochDuration, root.EpochStart = 2*maxSpreadDuration, root.Timestamp
 	})
-}
-
-func TestSnapshotWritesAreSpreadOverTheEpoch(t *testing.T) {
-	n := newTestNetwork(t, 1, 20, 20, 0)
-	n.runRounds(2)
-	n.enablePacing()
-	n.runEpochs(1, 1, n.validators...)
-	countDurable := func() (count int) {
-		for _, member := range n.validators {
-			if member.chain.store.getNewestSnapshot().isDurable() {
-				count++
-			}
-		}
-		return count
-	}
-	n.world.RunFor(maxSpreadDuration / 2)
-	require.InDelta(t, 10, countDurable(), 6)
-	n.world.RunFor(maxSpreadDuration/2 + time.Second)
-	require.Equal(t, 20, countDurable())
 }
 
 func TestS16DelayedSnapshotSurvivesPowerLossAndHandover(t *testing.T) {
@@ -51,6 +34,7 @@ func TestS16DelayedSnapshotSurvivesPowerLossAndHandover(t *testing.T) {
 		n.requireSynced(10*time.Second, successor)
 		n.runRounds(2)
 		n.world.RunFor(maxSpreadDuration)
+		n.runRounds(1)
 		require.Empty(t, leaver.fs.ListFiles())
 	}
 }
@@ -70,8 +54,25 @@ func TestOnlyAMoversDownloadIsPaced(t *testing.T) {
 }
 
 func TestDownloadPaceEndsOnTime(t *testing.T) {
-	pace := downloadPace{startTime: time.Minute, duration: 10 * time.Second}
+	pace := chunkPace{startTime: time.Minute, duration: 10 * time.Second}
 	for elapsed, expectedCount := range map[time.Duration]int{0: 1, 5 * time.Second: 501, pace.duration: 1000} {
 		require.Equal(t, expectedCount, pace.countDueChunks(pace.startTime+elapsed, 1000))
 	}
+}
+
+func TestSnapshotIsServedDuringItsPacedWrite(t *testing.T) {
+	n := newTestNetwork(t, 1, 2, 1, 100_000)
+	source, joiner := n.validators[0], n.validators[1]
+	n.enablePacing()
+	n.runEpochs(1, 1, n.validators...)
+	n.world.RunFor(time.Second)
+	written := source.chain.store.getNewestSnapshot()
+	require.InDelta(t, minPacedChunks, written.writtenCount, minPacedChunks/2)
+	joiner.openChain()
+	n.requireSynced(time.Second, joiner)
+	require.False(t, written.isDurable())
+	require.True(t, n.world.RunUntil(written.isDurable, maxSpreadDuration/2))
+	source.restartChain()
+	n.requireSynced(time.Second, source)
+	require.Equal(t, []protocol.Height{1}, source.snapshotLoads)
 }

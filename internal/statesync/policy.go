@@ -11,6 +11,8 @@ const (
 	// A chain below the newest checkpoint must cut its lag by 1/minLagReductionDivisor in each lagWindow.
 	lagWindow              = 8 * time.Second
 	minLagReductionDivisor = 32
+	// maxFutileDownloads is the number of consecutive downloads without reaching the head that suspends a sync.
+	maxFutileDownloads = 2
 )
 
 // syncPolicy decides when a chain downloads a snapshot instead of fetching blocks, and of which checkpoint.
@@ -23,6 +25,10 @@ type syncPolicy struct {
 	windowEnd time.Duration
 	// newestHeight is the newest checkpoint that selectCheckpoint has seen.
 	newestHeight protocol.Height
+
+	// downloadCount and suspensionCount restart whenever the chain reaches the head.
+	downloadCount, suspensionCount int
+	suspensionEnd                  time.Duration
 }
 
 func getNewestCheckpoint(record *rootchain.ShardRecord) *protocol.ShardHeader {
@@ -48,7 +54,44 @@ func (p *syncPolicy) needsSnapshot(now time.Duration, record *rootchain.ShardRec
 	return isTooSlow
 }
 
-func (p *syncPolicy) recordDownload() { p.hasDownloaded, p.windowLag = true, 0 }
+func (p *syncPolicy) recordDownload() {
+	p.hasDownloaded, p.windowLag = true, 0
+	p.downloadCount++
+}
+
+// recordCatchUp notes that the chain is at the head, and reports whether that took a download.
+func (p *syncPolicy) recordCatchUp() (hasDownloaded bool) {
+	hasDownloaded = p.downloadCount > 0
+	p.downloadCount, p.suspensionCount, p.suspensionEnd = 0, 0, 0
+	return hasDownloaded
+}
+
+// isUnderLoad reports whether shard is committing transfers. Only then do slow validators hold back, so
+// a shard that needs their votes or their data gets them.
+func isUnderLoad(root *rootchain.State, shard protocol.ShardID) bool {
+	return !root.IsStalled(shard) && root.GetHead(shard).TransferCount > 0
+}
+
+func (p *syncPolicy) isSuspended(now time.Duration, root *rootchain.State, shard protocol.ShardID) bool {
+	return now < p.suspensionEnd && isUnderLoad(root, shard)
+}
+
+// suspendIfTooSlow suspends a sync that only uses up its sources' bandwidth, and returns for how long:
+// the current download would outlast a seat, or there is none and the previous ones were futile. Each
+// suspension lasts one epoch more, up to a rotation.
+func (p *syncPolicy) suspendIfTooSlow(now time.Duration, root *rootchain.State, shard protocol.ShardID, current *download) time.Duration {
+	epoch, cohortCount := root.Parameters.EpochDuration, root.Parameters.CohortCount
+	isTooSlow := p.downloadCount >= maxFutileDownloads
+	if current != nil {
+		isTooSlow = current.estimateRemainingTime() > epoch*time.Duration(cohortCount)
+	}
+	if !isTooSlow || !isUnderLoad(root, shard) {
+		return 0
+	}
+	p.downloadCount, p.suspensionCount = min(p.downloadCount, maxFutileDownloads-1), min(p.suspensionCount+1, cohortCount)
+	p.suspensionEnd = now + epoch*time.Duration(p.suspensionCount)
+	return p.suspensionEnd - now
+}
 
 // selectCheckpoint returns the checkpoint to download, given the current download or nil. A download
 // that has chunks continues while it is served. If the newest checkpoint is not served at all, the older
@@ -58,11 +101,11 @@ func (p *syncPolicy) selectCheckpoint(now time.Duration, record *rootchain.Shard
 	isNew := newest.Height > p.newestHeight
 	p.newestHeight = newest.Height
 	switch {
-	case current == nil, isNew && current.chunkCount == 0:
+	case current == nil, isNew && !current.hasChunks():
 		return newest
 	case !current.detectUnavailability(now):
 		return current.header
-	case current.header.Height == newest.Height && current.chunkCount == 0 && older.Height >= minHeight:
+	case current.header.Height == newest.Height && !current.hasChunks() && older.Height >= minHeight:
 		return older
 	default:
 		return newest

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxActiveRequests bounds the requests that a chain waits for, each to a different peer. At most as
+	// maxActiveRequests bounds the requests that a chain waits for, times the depth of a download. At most as
 	// many more are probes that it no longer waits for.
 	maxActiveRequests  = 6
 	maxExpiredRequests = maxActiveRequests * int(maxRequestTimeout/minRequestTimeout)
@@ -35,6 +35,7 @@ type request struct {
 	key          requestKey
 	firstHeight  protocol.Height // of a request for blocks, which covers [firstHeight, key.height]
 	expectedSize int
+	extraDepth   int // the requests that a responsive peer may already have pending
 
 	peer          protocol.ValidatorID
 	sendTime      time.Duration
@@ -58,6 +59,8 @@ type requester struct {
 	// expired holds the latest requests that timed out, to measure the latency of late responses.
 	expired         []*request
 	lastProbeFailed bool
+	// lostSources holds the latest peers that timed out after they had answered.
+	lostSources []protocol.ValidatorID
 }
 
 // listActive returns the pending requests that are worth waiting for. While a ranked peer is idle, that
@@ -78,13 +81,13 @@ func (r *requester) isRequested(matches func(*request) bool) bool {
 	return slices.ContainsFunc(r.listActive(), matches)
 }
 
-// sendRequest sends message to an idle peer. It returns false if there is none, or too many are active.
+// sendRequest sends message to a peer. It returns false if none is available, or too many are active.
 func (r *requester) sendRequest(message host.Message, sent *request) bool {
 	activeCount := len(r.listActive())
-	if activeCount >= maxActiveRequests {
+	if activeCount >= maxActiveRequests*(1+sent.extraDepth) {
 		return false
 	}
-	peer, found := r.sources.selectPeer(r.isIdle, activeCount == len(r.pending))
+	peer, found := r.selectPeer(activeCount, sent.extraDepth)
 	if !found {
 		return false
 	}
@@ -102,9 +105,24 @@ func (r *requester) sendRequest(message host.Message, sent *request) bool {
 	return true
 }
 
+// selectPeer spreads the first maxActiveRequests over idle peers. Further ones go only to peers that
+// answer within slowLatency, so the queue at a saturated link stays short.
+func (r *requester) selectPeer(activeCount, extraDepth int) (protocol.ValidatorID, bool) {
+	if activeCount < maxActiveRequests {
+		if peer, found := r.sources.selectPeer(r.isIdle, activeCount == len(r.pending)); found {
+			return peer, true
+		}
+	}
+	fastest, found := r.sources.findFastest(func(peer protocol.ValidatorID) bool { return r.countPending(peer) <= extraDepth })
+	return fastest.peer, found && fastest.latency < slowLatency
+}
+
 func (r *requester) scheduleExpiry(expiring *request, delay time.Duration) {
 	expiring.cancelTimer = r.loop.After(delay, func() {
 		if !expiring.isRefused {
+			if _, isRanked := r.sources.findLatency(expiring.peer); isRanked {
+				r.lostSources = bounded.Append(r.lostSources, expiring.peer, maxRankedSources)
+			}
 			r.sources.removePeer(expiring.peer)
 			r.expired = bounded.Append(r.expired, expiring, maxExpiredRequests)
 		}
@@ -114,21 +132,23 @@ func (r *requester) scheduleExpiry(expiring *request, delay time.Duration) {
 	})
 }
 
-func (r *requester) isIdle(peer protocol.ValidatorID) bool { return r.findRequest(peer) == nil }
+func (r *requester) isIdle(peer protocol.ValidatorID) bool { return r.countPending(peer) == 0 }
 
-func (r *requester) findRequest(peer protocol.ValidatorID) *request {
+func (r *requester) countPending(peer protocol.ValidatorID) (count int) {
 	for _, pending := range r.pending {
 		if pending.peer == peer {
-			return pending
+			count++
 		}
 	}
-	return nil
+	return count
 }
 
 // matchResponse returns the request that a response answers, or nil for a late or unsolicited response.
 func (r *requester) matchResponse(peer protocol.ValidatorID, key requestKey) *request {
-	if pending := r.findRequest(peer); pending != nil && pending.key == key && !pending.isRefused {
-		return pending
+	for _, pending := range r.pending {
+		if pending.peer == peer && pending.key == key && !pending.isRefused {
+			return pending
+		}
 	}
 	return nil
 }

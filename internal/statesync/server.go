@@ -12,7 +12,7 @@ import (
 const (
 	peerBytesPerSecond = 8 << 20
 	// totalBytesPerSecond is shared equally by the active peers, so no group of them can starve another.
-	totalBytesPerSecond = 16 << 20
+	totalBytesPerSecond = 32 << 20
 	// burstDuration is how far a peer may run ahead of its rate.
 	burstDuration = 125 * time.Millisecond
 	// requestCost is charged in bytes for each response on top of its contents, which bounds the request rate.
@@ -29,7 +29,8 @@ type server struct {
 	refillTimes map[protocol.ValidatorID]time.Duration
 }
 
-func startServer(loop host.Host, stores []*store) {
+// startServer answers Busy to the chunk requests for each shard for which isExempt holds.
+func startServer(loop host.Host, stores []*store, isExempt func(protocol.ShardID) bool) {
 	s := &server{loop: loop, stores: stores, refillTimes: map[protocol.ValidatorID]time.Duration{}}
 	host.Handle(loop, func(from protocol.ValidatorID, request *BlockRequest) error {
 		response := &BlockResponse{Shard: request.Shard, Height: request.Height, Busy: true}
@@ -41,7 +42,9 @@ func startServer(loop host.Host, stores []*store) {
 	host.Handle(loop, func(from protocol.ValidatorID, request *ChunkRequest) error {
 		response := &ChunkResponse{Request: *request, Busy: true}
 		return s.sendResponse(from, request.Shard, response, func(source *store) int {
-			response.Busy, response.Data = false, readRequestedChunk(source, request)
+			if !isExempt(request.Shard) {
+				response.Busy, response.Data = false, readRequestedChunk(source, request)
+			}
 			return len(response.Data)
 		})
 	})

@@ -9,6 +9,7 @@ package statesync
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/internal/bounded"
 	"github.com/salvora/salvora/internal/host"
@@ -37,6 +38,8 @@ type replica struct {
 	chain *Chain // nil unless the shard is open
 	// isRebuilding marks a chain that the service opened itself, to write a checkpoint's snapshot.
 	isRebuilding bool
+	// deletionTime is the earliest monotonic time at which a closed shard is deleted.
+	deletionTime time.Duration
 	// certifyingCommittees certified the latest final blocks, so their members hold the data (S16).
 	certifyingCommittees []*protocol.Committee
 }
@@ -64,7 +67,7 @@ func NewService(
 		}
 		stores, s.replicas = append(stores, opened), append(s.replicas, &replica{store: opened})
 	}
-	startServer(loop, stores)
+	startServer(loop, stores, func(shard protocol.ShardID) bool { return s.root != nil && isExemptSource(s.root, self, shard) })
 	host.Handle(loop, func(from protocol.ValidatorID, response *BlockResponse) error {
 		if chain := s.findChain(response.Shard); chain != nil {
 			return chain.handleBlocks(from, response)
@@ -116,7 +119,7 @@ func (s *Service) ObserveRoot(root *rootchain.State) {
 		current.recordCertifier(&record.Term, record.Head)
 		current.store.blocks.markFinal(record.Head.Height, record.HeadHash)
 		if !current.store.isEmpty() {
-			current.store.pruneData(record)
+			current.store.pruneData(root)
 		}
 		if current.chain != nil {
 			current.chain.observeHead()
@@ -150,7 +153,9 @@ func (s *Service) maintainClosedShard(closed *replica, record *rootchain.ShardRe
 	case !closed.isRebuilding && needsRebuild:
 		s.Open(stored.shard, func(*ledger.Execution) {})
 		closed.isRebuilding = true
-	case isSuperseded && stored.writing == nil && !s.hasSeat(stored.shard):
+	case !isSuperseded || stored.isWriting() || s.hasSeat(stored.shard):
+		closed.deletionTime = drawDeletionTime(s.loop, s.root)
+	case s.loop.Elapsed() >= closed.deletionTime:
 		s.loop.Logger().Info("deleting the data of a former shard", "shard", stored.shard)
 		stored.removeAll()
 	}

@@ -11,7 +11,11 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-const snapshotVersion = 1
+const (
+	snapshotVersion = 1
+	// firstStateChunk is the index in a snapshot file of the state's chunk 0.
+	firstStateChunk = 1
+)
 
 // snapshotManifest is chunk 0 of a snapshot file. The state's chunks follow it.
 type snapshotManifest struct {
@@ -26,8 +30,11 @@ func (m *snapshotManifest) Code(c *codec.Codec) {
 // snapshot is a final state that is on disk, or in memory until its write completes.
 type snapshot struct {
 	header *protocol.ShardHeader
-	state  *ledger.State      // nil once durable
-	file   *storage.ChunkFile // nil until durable
+	// Until the snapshot is durable, file holds the chunks below writtenCount, and state the others.
+	state        *ledger.State
+	file         *storage.ChunkFile
+	writtenCount int
+	isOutdated   bool // older than the root's checkpoints
 	// leaseExpiry is the monotonic time until which a peer's sync keeps the snapshot from being pruned.
 	leaseExpiry time.Duration
 }
@@ -35,11 +42,11 @@ type snapshot struct {
 // WriteSnapshot atomically and durably stores state as the file name.
 func WriteSnapshot(fs storage.FS, name string, state *ledger.State) error {
 	encodeChunk := state.NewChunkEncoder()
-	return storage.WriteChunkFile(fs, name, 1+state.ChunkCount(), func(index int) []byte {
+	return storage.WriteChunkFile(fs, name, firstStateChunk+state.ChunkCount(), func(index int) []byte {
 		if index == 0 {
 			return codec.Encode(&snapshotManifest{header: *state.Header()})
 		}
-		return encodeChunk(index - 1)
+		return encodeChunk(index - firstStateChunk)
 	})
 }
 
@@ -50,19 +57,47 @@ func ReadSnapshot(fs storage.FS, name string, config *ledger.Config) (*ledger.St
 		return nil, err
 	}
 	defer stored.file.Close()
-	importer := ledger.NewImporter(config, stored.header)
-	for index := 0; !importer.IsComplete(); index++ {
-		data, err := stored.readChunk(index)
+	importer, err := importChunks(stored.file, config, stored.header)
+	if err != nil {
+		return nil, fmt.Errorf("load %s: %w", name, err)
+	}
+	return importer.Finish()
+}
+
+// importChunks verifies and imports every chunk of a snapshot file, which may be incomplete.
+func importChunks(file *storage.ChunkFile, config *ledger.Config, header *protocol.ShardHeader) (*ledger.Importer, error) {
+	importer := ledger.NewImporter(config, header)
+	for _, index := range file.ListIndices()[firstStateChunk:] {
+		data, err := file.Read(index)
 		if err != nil {
 			return nil, err
 		}
-		chunk, err := ledger.DecodeChunk(stored.header, data)
-		if err != nil {
-			return nil, fmt.Errorf("%w: chunk %d of %s: %w", storage.ErrCorrupt, index, name, err)
+		if err := importChunk(importer, header, index-firstStateChunk, data); err != nil {
+			return nil, fmt.Errorf("%w: %w", storage.ErrCorrupt, err)
 		}
-		importer.Add(chunk)
 	}
-	return importer.Finish()
+	return importer, nil
+}
+
+func importChunk(importer *ledger.Importer, header *protocol.ShardHeader, index int, data []byte) error {
+	chunk, err := ledger.DecodeChunk(header, data)
+	if err != nil {
+		return err
+	}
+	if chunk.Index != index {
+		return fmt.Errorf("%w: index is %d, expected %d", ledger.ErrInvalidChunk, chunk.Index, index)
+	}
+	importer.Add(chunk)
+	return nil
+}
+
+// createSnapshotFile returns a provisional file that holds only the manifest.
+func createSnapshotFile(fs storage.FS, name string, header *protocol.ShardHeader) (*storage.ChunkFile, error) {
+	file, err := storage.CreateChunkFile(fs, name)
+	if err != nil {
+		return nil, err
+	}
+	return file, file.Append(0, codec.Encode(&snapshotManifest{header: *header}))
 }
 
 func openSnapshot(fs storage.FS, name string) (*snapshot, error) {
@@ -70,24 +105,29 @@ func openSnapshot(fs storage.FS, name string) (*snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
+	header, err := readManifest(file)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open snapshot %s: %w", name, err), file.Close())
+	}
+	return &snapshot{header: header, file: file}, nil
+}
+
+func readManifest(file *storage.ChunkFile) (*protocol.ShardHeader, error) {
 	var manifest snapshotManifest
 	data, err := file.Read(0)
 	if err == nil {
 		err = codec.Decode(data, &manifest)
 	}
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open snapshot %s: %w", name, err), file.Close())
-	}
-	return &snapshot{header: &manifest.header, file: file}, nil
+	return &manifest.header, err
 }
 
-func (s *snapshot) isDurable() bool { return s.file != nil }
+func (s *snapshot) isDurable() bool { return s.state == nil }
 
 // readChunk returns the state's chunk at index, or nil if index is out of range.
 func (s *snapshot) readChunk(index int) ([]byte, error) {
 	switch {
-	case s.isDurable() && index < s.file.Count()-1:
-		return s.file.Read(index + 1)
+	case index < s.writtenCount, s.isDurable() && index < s.file.Count()-firstStateChunk:
+		return s.file.Read(firstStateChunk + index)
 	case !s.isDurable() && index < s.state.ChunkCount():
 		return s.state.EncodeChunk(index), nil
 	default:

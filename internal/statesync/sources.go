@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/salvora/salvora/internal/reputation"
 	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
@@ -123,13 +124,26 @@ func (s *sourceSelector) removePeer(peer protocol.ValidatorID) {
 	s.ranked = slices.DeleteFunc(s.ranked, func(source rankedSource) bool { return source.peer == peer })
 }
 
-// listHolders returns first the members of the current term, then those of the assigned and the
+// getCapacityQuantile returns the capacity that the strongest 1/divisor of the shard's members reach.
+func getCapacityQuantile(root *rootchain.State, shard protocol.ShardID, divisor int) reputation.Capacity {
+	ranked := rootchain.RankByCapacity(root, root.Shards[shard].Term.Committee)
+	return root.Validators[ranked[(len(ranked)-1)/divisor]].Capacity
+}
+
+// isExemptSource reports whether self needs its uplink for payments, and leaves snapshots to stronger
+// members. At least half of a committee is never exempt, which exceeds the attackers that it tolerates.
+func isExemptSource(root *rootchain.State, self protocol.ValidatorID, shard protocol.ShardID) bool {
+	return isUnderLoad(root, shard) && root.Validators[self].Capacity < getCapacityQuantile(root, shard, 2)/2
+}
+
+// listHolders returns the current term's members by capacity, then those of the assigned and the
 // certifying committees. The leader, whose uplink is busy, and members that cannot be dialed come last.
 func listHolders(root *rootchain.State, self protocol.ValidatorID, source *replica) [][]protocol.ValidatorID {
 	shard := source.store.shard
 	term := &root.Shards[shard].Term
 	committees := append([]*protocol.Committee{term.Committee, root.Assignment.Shards[shard]}, source.certifyingCommittees...)
-	var current, others, last []protocol.ValidatorID
+	highCapacity, medianCapacity := getCapacityQuantile(root, shard, 5), getCapacityQuantile(root, shard, 2)
+	var strongest, strong, current, others, last []protocol.ValidatorID
 	isListed := map[protocol.ValidatorID]bool{self: true}
 	for _, committee := range committees {
 		for _, member := range committee.Members {
@@ -137,15 +151,19 @@ func listHolders(root *rootchain.State, self protocol.ValidatorID, source *repli
 			case isListed[member]:
 			case member == term.Leader || root.Validators[member].PeerAddress == "":
 				last = append(last, member)
-			case committee == term.Committee:
-				current = append(current, member)
-			default:
+			case committee != term.Committee:
 				others = append(others, member)
+			case root.Validators[member].Capacity >= highCapacity:
+				strongest = append(strongest, member)
+			case root.Validators[member].Capacity >= medianCapacity:
+				strong = append(strong, member)
+			default:
+				current = append(current, member)
 			}
 			isListed[member] = true
 		}
 	}
-	return [][]protocol.ValidatorID{current, others, last}
+	return [][]protocol.ValidatorID{strongest, strong, current, others, last}
 }
 
 func listRegistry(root *rootchain.State, self protocol.ValidatorID) [][]protocol.ValidatorID {

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/host"
-	"github.com/salvora/salvora/internal/ledger"
 	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/internal/storage"
 	"github.com/salvora/salvora/protocol"
@@ -35,12 +34,13 @@ type store struct {
 	shard     protocol.ShardID
 	directory string
 	blocks    *blockStore
-	snapshots []*snapshot // by ascending height; at most the last two are not durable
+	snapshots []*snapshot // by ascending height; at most two are not durable
+	writer    snapshotWriter
+	partial   partialFile
 	// onDurable runs after each snapshot write.
 	onDurable func()
 
 	lastEpoch protocol.Epoch // the highest epoch of any stored block or snapshot
-	writing   *snapshot
 	// isDamaged is set from the detection of damage, which may break the invariant, to the next snapshot.
 	isDamaged bool
 	hasFailed bool
@@ -51,6 +51,11 @@ func openStore(loop host.Host, filesystem storage.FS, network protocol.NetworkID
 	if err := storage.RemoveTemporaryFiles(filesystem, s.directory); err != nil {
 		return nil, err
 	}
+	names, err := filesystem.List(s.directory)
+	if err != nil {
+		return nil, err
+	}
+	s.writer.store, s.partial = s, partialFile{store: s, exists: slices.Contains(names, partialFileName)}
 	heights, err := storage.ListNumberedFiles(filesystem, s.directory, snapshotSuffix)
 	if err != nil {
 		return nil, err
@@ -126,7 +131,11 @@ func (s *store) addBlock(header *protocol.ShardHeader, hash protocol.Hash, body 
 
 func (s *store) syncBlocks() bool { return s.checkWrite(s.blocks.log.Sync()) }
 
-func (s *store) isEmpty() bool { return len(s.snapshots) == 0 && len(s.blocks.entries) == 0 }
+func (s *store) isEmpty() bool {
+	return len(s.snapshots) == 0 && len(s.blocks.entries) == 0 && !s.partial.exists
+}
+
+func (s *store) isWriting() bool { return s.writer.current != nil || s.partial.isBusy }
 
 func (s *store) getSnapshotName(height protocol.Height) string {
 	return path.Join(s.directory, storage.FormatNumberedName(uint64(height), snapshotSuffix))
@@ -159,59 +168,27 @@ func (s *store) findSnapshot(height protocol.Height) *snapshot {
 // renewLease delays the pruning of a snapshot and of the blocks after it.
 func (s *store) renewLease(leased *snapshot) { leased.leaseExpiry = s.loop.Elapsed() + leaseDuration }
 
-// saveSnapshot writes state in the background.
-func (s *store) saveSnapshot(state *ledger.State) {
-	s.addSnapshot(state)
-	s.writeNewestSnapshot()
+// insertSnapshot adds a snapshot of a new height, and drops any older one whose write has not started.
+func (s *store) insertSnapshot(added *snapshot) {
+	s.snapshots = append(slices.DeleteFunc(s.snapshots, func(other *snapshot) bool {
+		return !other.isDurable() && other != s.writer.current && other.header.Height < added.header.Height
+	}), added)
+	slices.SortFunc(s.snapshots, func(left, right *snapshot) int { return cmp.Compare(left.header.Height, right.header.Height) })
+	s.lastEpoch, s.isDamaged = max(s.lastEpoch, added.header.Epoch), false
 }
 
-// scheduleSnapshot is saveSnapshot for a state that the stored blocks can rebuild. It is served from
-// memory until its write, which starts after delay at the latest.
-func (s *store) scheduleSnapshot(state *ledger.State, delay time.Duration) {
-	s.addSnapshot(state)
-	s.loop.After(delay, s.writeNewestSnapshot)
-}
-
-// addSnapshot queues state, unless the store has one as new. One write runs at a time, and only the
-// newest state waits for it.
-func (s *store) addSnapshot(state *ledger.State) {
-	s.writeNewestSnapshot()
-	newest := s.getNewestSnapshot()
-	if newest != nil && newest.header.Height >= state.Header().Height {
+func (s *store) addDownloadedSnapshot(added *snapshot) {
+	if s.findSnapshot(added.header.Height) == nil {
+		s.insertSnapshot(added)
+	} else if !s.checkWrite(added.file.Close()) { // The shard was reopened, and found that state locally.
 		return
 	}
-	if newest != nil && !newest.isDurable() && newest != s.writing {
-		s.snapshots = s.snapshots[:len(s.snapshots)-1]
-	}
-	s.snapshots = append(s.snapshots, &snapshot{header: state.Header(), state: state})
-	s.lastEpoch, s.isDamaged = max(s.lastEpoch, state.Header().Epoch), false
+	s.onDurable()
 }
 
-func (s *store) writeNewestSnapshot() {
-	pending := s.getNewestSnapshot()
-	if s.writing != nil || pending == nil || pending.isDurable() {
-		return
-	}
-	s.writing = pending
-	name, state := s.getSnapshotName(pending.header.Height), pending.state
-	var file *storage.ChunkFile
-	var err error
-	s.loop.RunBackground(func() {
-		if err = WriteSnapshot(s.fs, name, state); err == nil {
-			file, err = storage.OpenChunkFile(s.fs, name)
-		}
-	}, func() {
-		if s.checkWrite(err) {
-			s.writing, pending.state, pending.file = nil, nil, file
-			s.writeNewestSnapshot()
-			s.onDurable()
-		}
-	})
-}
-
-// removeSnapshot deletes a durable snapshot, unless it is already gone.
+// removeSnapshot deletes a snapshot, unless it is already gone or not yet durable.
 func (s *store) removeSnapshot(removed *snapshot) {
-	if index := slices.Index(s.snapshots, removed); index >= 0 && !s.hasFailed {
+	if index := slices.Index(s.snapshots, removed); index >= 0 && removed.isDurable() && !s.hasFailed {
 		s.snapshots = slices.Delete(s.snapshots, index, index+1)
 		s.checkWrite(errors.Join(removed.file.Close(), s.fs.Remove(s.getSnapshotName(removed.header.Height))))
 	}
@@ -219,13 +196,18 @@ func (s *store) removeSnapshot(removed *snapshot) {
 
 // pruneData keeps the snapshots of the root's checkpoints, the newest durable one, leased ones, and
 // the blocks from the oldest of them.
-func (s *store) pruneData(record *rootchain.ShardRecord) {
+func (s *store) pruneData(root *rootchain.State) {
+	record := root.Shards[s.shard]
 	head, hasNewerDurable := record.Head, false
 	for _, candidate := range slices.Backward(slices.Clone(s.snapshots)) {
 		header := candidate.header
+		if !candidate.isOutdated && header.Height < record.Checkpoints[0].Height {
+			candidate.isOutdated = true
+			candidate.leaseExpiry = max(candidate.leaseExpiry, drawDeletionTime(s.loop, root))
+		}
 		isLeased := s.loop.Elapsed() < candidate.leaseExpiry &&
 			head.Epoch < header.Epoch+maxLeaseEpochs && head.Height < header.Height+maxBlockLag
-		if hasNewerDurable && !isLeased && header.Height < record.Checkpoints[0].Height {
+		if hasNewerDurable && !isLeased && candidate.isOutdated {
 			s.removeSnapshot(candidate)
 		}
 		hasNewerDurable = hasNewerDurable || candidate.isDurable()
@@ -243,5 +225,6 @@ func (s *store) removeAll() {
 	for _, removed := range slices.Clone(s.snapshots) {
 		s.removeSnapshot(removed)
 	}
+	s.partial.exists = false
 	s.checkWrite(cmp.Or(s.blocks.removeAll(), s.fs.Remove(s.directory)))
 }

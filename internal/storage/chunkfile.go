@@ -5,99 +5,80 @@ import (
 	"errors"
 	"fmt"
 	"path"
-	"strings"
+	"slices"
+	"sync"
 )
 
 const (
 	chunkFileFormat = "salvora chunks"
-	temporarySuffix = ".tmp"
 	offsetSize      = 8
-	writeBufferSize = 256 << 10
+	// maxUnsyncedSize bounds the bytes that one fsync of a chunk file writes, because the fsync of a
+	// block waits for them on the same disk.
+	maxUnsyncedSize = 4 << 20
 )
 
-// WriteChunkFile atomically and durably replaces name with a file of chunkCount chunks. It calls
-// getChunk once for each index in order, and holds one chunk in memory at a time. Concurrent calls
-// must use different names.
+// ChunkFile is a file of indexed chunks. It takes them in any order under a provisional name, and is
+// immutable after Commit. Read and Count may run concurrently with any method.
 //
 // The records are: file header, chunks (keyed by index), offset table, and an empty trailer whose key
 // is the table's offset.
-func WriteChunkFile(filesystem FS, name string, chunkCount int, getChunk func(index int) []byte) error {
-	return replaceFile(filesystem, name, func(file File) error { return writeChunks(file, chunkCount, getChunk) })
-}
-
-// replaceFile atomically and durably replaces name with the output of write.
-func replaceFile(filesystem FS, name string, write func(File) error) error {
-	temporaryName := name + temporarySuffix
-	file, err := filesystem.Create(temporaryName)
-	if err == nil {
-		err = errors.Join(write(file), file.Sync(), file.Close())
-	}
-	if err == nil {
-		err = filesystem.Rename(temporaryName, name)
-	}
-	if err == nil {
-		err = filesystem.SyncDirectory(path.Dir(name))
-	}
-	if err != nil {
-		return errors.Join(fmt.Errorf("write %s: %w", name, err), filesystem.Remove(temporaryName))
-	}
-	return nil
-}
-
-func writeChunks(file File, chunkCount int, getChunk func(index int) []byte) error {
-	buffer := newFileHeader(chunkFileFormat).appendTo(nil)
-	table := record{key: uint64(chunkCount)}
-	var flushedSize uint64
-	for index := range chunkCount {
-		chunk := record{key: uint64(index), data: getChunk(index)}
-		if err := chunk.checkSize(); err != nil {
-			return err
-		}
-		table.data = binary.LittleEndian.AppendUint64(table.data, flushedSize+uint64(len(buffer)))
-		if buffer = chunk.appendTo(buffer); len(buffer) >= writeBufferSize {
-			if _, err := file.Write(buffer); err != nil {
-				return err
-			}
-			flushedSize += uint64(len(buffer))
-			buffer = buffer[:0]
-		}
-	}
-	trailer := record{key: flushedSize + uint64(len(buffer))}
-	_, err := file.Write(trailer.appendTo(table.appendTo(buffer)))
-	return err
-}
-
-// RemoveTemporaryFiles removes what interrupted writes left in directory. No write may be in progress there.
-func RemoveTemporaryFiles(filesystem FS, directory string) error {
-	names, err := filesystem.List(directory)
-	for _, name := range names {
-		if err == nil && strings.HasSuffix(name, temporarySuffix) {
-			err = filesystem.Remove(path.Join(directory, name))
-		}
-	}
-	return err
-}
-
-// ChunkFile gives thread-safe random access to a file that WriteChunkFile wrote.
 type ChunkFile struct {
-	name  string
-	file  File
-	size  int64
-	table []byte
+	fs           FS
+	file         File
+	buffer       []byte // reused by Append
+	unsyncedSize int
+
+	mutex   sync.Mutex
+	name    string
+	size    int64
+	offsets map[uint64]int64 // by chunk index
 }
 
-// OpenChunkFile opens name and reads its offset table. The error wraps fs.ErrNotExist for a missing
-// file and ErrCorrupt for a damaged one.
+// CreateChunkFile creates or truncates the provisional file name.
+func CreateChunkFile(filesystem FS, name string) (*ChunkFile, error) {
+	return newChunkFile(filesystem, name, filesystem.Create, func(f *ChunkFile) error {
+		return f.writeRecords(newFileHeader(chunkFileFormat))
+	})
+}
+
+// ResumeChunkFile opens a provisional file, and truncates it at its first damaged record. Its errors
+// are those of OpenChunkFile. After a crash inside Commit, it also lists the last two records as chunks.
+func ResumeChunkFile(filesystem FS, name string) (*ChunkFile, error) {
+	return newChunkFile(filesystem, name, filesystem.Open, (*ChunkFile).scanChunks)
+}
+
+// OpenChunkFile opens a committed file. The error wraps fs.ErrNotExist for a missing file and
+// ErrCorrupt for a damaged one.
 func OpenChunkFile(filesystem FS, name string) (*ChunkFile, error) {
-	file, err := filesystem.Open(name)
+	return newChunkFile(filesystem, name, filesystem.Open, (*ChunkFile).readTable)
+}
+
+func newChunkFile(filesystem FS, name string, open func(string) (File, error), initialize func(*ChunkFile) error) (*ChunkFile, error) {
+	file, err := open(name)
 	if err != nil {
 		return nil, err
 	}
-	chunks := &ChunkFile{name: name, file: file}
-	if err := chunks.readTable(); err != nil {
+	f := &ChunkFile{fs: filesystem, file: file, name: name, offsets: map[uint64]int64{}}
+	if err := initialize(f); err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", name, err), file.Close())
 	}
-	return chunks, nil
+	return f, nil
+}
+
+func (f *ChunkFile) scanChunks() error {
+	size, err := f.file.Size()
+	if err != nil {
+		return err
+	}
+	f.size = newFileHeader(chunkFileFormat).getSize()
+	err = scanRecords(f.file, size, chunkFileFormat, func(offset int64, chunk record) error {
+		f.offsets[chunk.key], f.size = offset, offset+chunk.getSize()
+		return nil
+	})
+	if errors.Is(err, ErrCorrupt) && len(f.offsets) > 0 {
+		return f.file.Truncate(f.size)
+	}
+	return err
 }
 
 func (f *ChunkFile) readTable() (err error) {
@@ -115,42 +96,115 @@ func (f *ChunkFile) readTable() (err error) {
 	if err != nil {
 		return err
 	}
-	if f.table = table.data; uint64(f.Count()) != table.key {
-		return fmt.Errorf("%w: offset table has %d entries, expected %d", ErrCorrupt, f.Count(), table.key)
+	if entryCount := len(table.data) / offsetSize; uint64(entryCount) != table.key {
+		return fmt.Errorf("%w: offset table has %d entries, expected %d", ErrCorrupt, entryCount, table.key)
+	}
+	for index := range table.key {
+		f.offsets[index] = int64(binary.LittleEndian.Uint64(table.data[index*offsetSize:]))
 	}
 	return nil
 }
 
+// Append adds the chunk at index to a provisional file.
+func (f *ChunkFile) Append(index int, data []byte) error {
+	offset := f.size
+	if err := f.writeRecords(record{key: uint64(index), data: data}); err != nil {
+		return fmt.Errorf("write chunk %d of %s: %w", index, f.name, err)
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.offsets[uint64(index)] = offset
+	return nil
+}
+
+func (f *ChunkFile) writeRecords(records ...record) error {
+	if f.unsyncedSize >= maxUnsyncedSize {
+		f.unsyncedSize = 0
+		if err := f.file.Sync(); err != nil {
+			return err
+		}
+	}
+	f.buffer = f.buffer[:0]
+	for _, added := range records {
+		if err := added.checkSize(); err != nil {
+			return err
+		}
+		f.buffer = added.appendTo(f.buffer)
+	}
+	count, err := f.file.Write(f.buffer)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.size, f.unsyncedSize = f.size+int64(count), f.unsyncedSize+count
+	return err
+}
+
+// Commit atomically and durably replaces name, in the same directory, with a provisional file that
+// holds every index below Count. The file stays open.
+func (f *ChunkFile) Commit(name string) error {
+	table := record{key: uint64(len(f.offsets))}
+	for index := range table.key {
+		offset, found := f.offsets[index]
+		if !found {
+			return fmt.Errorf("write %s: chunk %d of %d is missing", name, index, table.key)
+		}
+		table.data = binary.LittleEndian.AppendUint64(table.data, uint64(offset))
+	}
+	err := f.writeRecords(table, record{key: uint64(f.size)})
+	if err == nil {
+		err = publishFile(f.fs, f.file, f.name, name)
+	}
+	if err != nil {
+		return fmt.Errorf("write %s: %w", name, err)
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.name, f.buffer = name, nil
+	return nil
+}
+
+// publishFile makes file, which is open as oldName, durable as newName.
+func publishFile(filesystem FS, file File, oldName, newName string) error {
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	if err := filesystem.Rename(oldName, newName); err != nil {
+		return err
+	}
+	return filesystem.SyncDirectory(path.Dir(newName))
+}
+
 // Count returns the number of chunks.
-func (f *ChunkFile) Count() int { return len(f.table) / offsetSize }
+func (f *ChunkFile) Count() int {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return len(f.offsets)
+}
+
+// ListIndices returns the ascending indices of the chunks.
+func (f *ChunkFile) ListIndices() []int {
+	indices := make([]int, 0, len(f.offsets))
+	for index := range f.offsets {
+		indices = append(indices, int(index))
+	}
+	slices.Sort(indices)
+	return indices
+}
 
 // Read returns the chunk at index. The error wraps ErrCorrupt if the chunk is absent or damaged.
 func (f *ChunkFile) Read(index int) ([]byte, error) {
-	if index < 0 || index >= f.Count() {
-		return nil, fmt.Errorf("%w: %s has %d chunks, none at index %d", ErrCorrupt, f.name, f.Count(), index)
+	f.mutex.Lock()
+	offset, found := f.offsets[uint64(index)]
+	name, size := f.name, f.size
+	f.mutex.Unlock()
+	if !found {
+		return nil, fmt.Errorf("%w: %s has %d chunks, none at index %d", ErrCorrupt, name, f.Count(), index)
 	}
-	chunk, err := readRecord(f.file, int64(binary.LittleEndian.Uint64(f.table[index*offsetSize:])), f.size)
+	chunk, err := readRecord(f.file, offset, size)
 	if err != nil {
-		return nil, fmt.Errorf("read chunk %d of %s: %w", index, f.name, err)
+		return nil, fmt.Errorf("read chunk %d of %s: %w", index, name, err)
 	}
 	return chunk.data, nil
 }
 
 // Close releases the file.
 func (f *ChunkFile) Close() error { return f.file.Close() }
-
-// WriteFile atomically and durably replaces name with a chunk file whose only chunk is data.
-func WriteFile(filesystem FS, name string, data []byte) error {
-	return WriteChunkFile(filesystem, name, 1, func(int) []byte { return data })
-}
-
-// ReadFile returns the data that WriteFile stored. The error wraps fs.ErrNotExist for a missing file
-// and ErrCorrupt for a damaged one.
-func ReadFile(filesystem FS, name string) ([]byte, error) {
-	file, err := OpenChunkFile(filesystem, name)
-	if err != nil {
-		return nil, err
-	}
-	data, err := file.Read(0)
-	return data, errors.Join(err, file.Close())
-}

@@ -47,15 +47,6 @@ func OpenDirectory(path string) (*Directory, error) {
 // NewUnlockedDirectory returns the FS of path without a lock, for immutable files that processes share.
 func NewUnlockedDirectory(path string) FS { return &Directory{root: path} }
 
-// WritePlainFile atomically and durably replaces the file at path with exactly data, without the
-// checksummed records of WriteFile.
-func WritePlainFile(path string, data []byte) error {
-	return replaceFile(NewUnlockedDirectory(filepath.Dir(path)), filepath.Base(path), func(file File) error {
-		_, err := file.Write(data)
-		return err
-	})
-}
-
 // Close releases the lock.
 func (d *Directory) Close() error { return d.lock.Unlock() }
 

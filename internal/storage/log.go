@@ -121,24 +121,12 @@ func (l *Log) loadSegment(number uint64) (err error) {
 	}
 	loaded := newSegment(number)
 	l.segments = append(l.segments, loaded)
-	err = scanSegment(l.active, size, func(offset int64, scanned record) error {
+	err = scanRecords(l.active, size, logFormat, func(offset int64, scanned record) error {
 		loaded.addRecord(offset, scanned)
 		return nil
 	})
 	if err == nil && loaded.size == 0 { // Append writes the file header and the first record together.
 		return fmt.Errorf("%w: segment ends after its file header", ErrCorrupt)
-	}
-	return err
-}
-
-func scanSegment(file File, size int64, visit func(offset int64, scanned record) error) error {
-	offset, err := readFileHeader(file, size, logFormat)
-	for err == nil && offset < size {
-		var scanned record
-		if scanned, err = readRecord(file, offset, size); err == nil {
-			err = visit(offset, scanned)
-			offset += scanned.getSize()
-		}
 	}
 	return err
 }
@@ -222,7 +210,7 @@ func (l *Log) Replay(visit func(key uint64, location Location, data []byte) erro
 			continue
 		}
 		err := l.readSegment(current, func(file File) error {
-			return scanSegment(file, current.size, func(offset int64, scanned record) error {
+			return scanRecords(file, current.size, logFormat, func(offset int64, scanned record) error {
 				return visit(scanned.key, Location{Segment: current.number, Offset: offset}, scanned.data)
 			})
 		})

@@ -100,3 +100,16 @@ func readFileHeader(file File, size int64, format string) (int64, error) {
 	}
 	return header.getSize(), nil
 }
+
+// scanRecords calls visit for each record after the header of a file of size bytes.
+func scanRecords(file File, size int64, format string, visit func(offset int64, scanned record) error) error {
+	offset, err := readFileHeader(file, size, format)
+	for err == nil && offset < size {
+		var scanned record
+		if scanned, err = readRecord(file, offset, size); err == nil {
+			err = visit(offset, scanned)
+			offset += scanned.getSize()
+		}
+	}
+	return err
+}

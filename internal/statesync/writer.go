@@ -1,0 +1,73 @@
+package statesync
+
+import (
+	"time"
+
+	"github.com/salvora/salvora/internal/ledger"
+	"github.com/salvora/salvora/internal/storage"
+)
+
+// writeInterval is the time between two steps of a paced snapshot write.
+const writeInterval = 200 * time.Millisecond
+
+// snapshotWriter makes a store's snapshots durable in the background. It writes one at a time, and only
+// the newest one waits for it.
+type snapshotWriter struct {
+	store   *store
+	current *snapshot
+	pace    chunkPace
+}
+
+// saveSnapshot writes state over about duration, unless the store has a snapshot as new. Small steps
+// keep a slow machine's votes from waiting for the write, and each frees the records that it wrote.
+func (w *snapshotWriter) saveSnapshot(state *ledger.State, duration time.Duration) {
+	if newest := w.store.getNewestSnapshot(); newest != nil && newest.header.Height >= state.Header().Height {
+		return
+	}
+	w.store.insertSnapshot(&snapshot{header: state.Header(), state: state})
+	if w.removePace(); w.current == nil {
+		w.pace = chunkPace{startTime: w.store.loop.Elapsed(), duration: duration}
+		w.startNextWrite()
+	}
+}
+
+// removePace lets the current write finish at full speed.
+func (w *snapshotWriter) removePace() { w.pace = chunkPace{} }
+
+func (w *snapshotWriter) startNextWrite() {
+	if w.current = nil; !w.store.getNewestSnapshot().isDurable() {
+		w.current = w.store.getNewestSnapshot()
+		w.writeDueChunks()
+	}
+}
+
+func (w *snapshotWriter) writeDueChunks() {
+	s, target := w.store, w.current
+	name, state, file, start := s.getSnapshotName(target.header.Height), target.state, target.file, target.writtenCount
+	end := max(w.pace.countDueChunks(s.loop.Elapsed(), state.ChunkCount()), start)
+	isComplete := end == state.ChunkCount()
+	var err error
+	s.loop.RunBackground(func() {
+		if file == nil {
+			file, err = createSnapshotFile(s.fs, name+storage.TemporarySuffix, state.Header())
+		}
+		encodeChunk := state.NewChunkEncoder()
+		for index := start; err == nil && index < end; index++ {
+			err = file.Append(firstStateChunk+index, encodeChunk(index))
+		}
+		if err == nil && isComplete {
+			err = file.Commit(name)
+		}
+	}, func() {
+		switch {
+		case !s.checkWrite(err):
+		case isComplete:
+			target.file, target.state = file, nil
+			w.startNextWrite()
+			s.onDurable()
+		default:
+			target.file, target.state, target.writtenCount = file, state.OmitChunksBefore(end), end
+			s.loop.After(writeInterval, w.writeDueChunks)
+		}
+	})
+}
