@@ -13,6 +13,8 @@ import (
 // Upper bounds of Parameters, which keep arithmetic on them far from overflow.
 const (
 	maxCohorts           = 64
+	maxEpochMoves        = 1 << 16
+	maxHotRate           = 1 << 32
 	maxCreditBacklog     = 1 << 32
 	maxParameterDuration = 365 * 24 * time.Hour
 )
@@ -28,6 +30,8 @@ type Parameters struct {
 	Fee              Amount   `json:"fee"`                // For each payee.
 	Bond             Amount   `json:"bond"`               // The price of a seat (S13).
 	MaxCreditBacklog Position `json:"max_credit_backlog"` // Unapplied credits above which a destination is busy.
+	MaxEpochMoves    int      `json:"max_epoch_moves"`    // Slot moves that may start in one epoch.
+	MinHotRate       int      `json:"min_hot_rate"`       // Transfers per second below which a shard keeps its slots.
 
 	EpochDuration     time.Duration `json:"epoch_duration_ns"`
 	TermDuration      time.Duration `json:"term_duration_ns"`
@@ -37,6 +41,7 @@ type Parameters struct {
 	BlockInterval     time.Duration `json:"block_interval_ns"`      // Between blocks of a shard under load.
 	IdleBlockInterval time.Duration `json:"idle_block_interval_ns"` // Between empty blocks of a shard.
 	LeaderTimeout     time.Duration `json:"leader_timeout_ns"`      // Until members time out a shard leader.
+	LoadWindow        time.Duration `json:"load_window_ns"`         // Over which the planner of slot moves measures load.
 }
 
 // DefaultParameters returns the parameters of a production network without fees or bonds. The root
@@ -53,6 +58,7 @@ func DefaultParameters(validatorCount, shardCount int, epochDuration time.Durati
 		CohortCount:       4,
 		WindowEpochs:      8,
 		MaxCreditBacklog:  4 * MaxBlockCredits,
+		MinHotRate:        200,
 		EpochDuration:     epochDuration,
 		TermDuration:      min(max(epochDuration/3, 3*time.Second), 20*time.Second).Truncate(time.Millisecond),
 		SampleInterval:    (epochDuration / 8).Truncate(time.Millisecond),
@@ -61,6 +67,7 @@ func DefaultParameters(validatorCount, shardCount int, epochDuration time.Durati
 		BlockInterval:     round,
 		IdleBlockInterval: 3 * round,
 		LeaderTimeout:     8 * round,
+		LoadWindow:        16 * round,
 	}
 }
 
@@ -75,6 +82,8 @@ func (p *Parameters) Code(c *codec.Codec) {
 	codec.Uint(c, &p.Fee)
 	codec.Uint(c, &p.Bond)
 	codec.Uint(c, &p.MaxCreditBacklog)
+	codec.Uint(c, &p.MaxEpochMoves)
+	codec.Uint(c, &p.MinHotRate)
 	for _, duration := range p.listDurations() {
 		codec.Uint(c, duration.value)
 	}
@@ -96,6 +105,7 @@ func (p *Parameters) listDurations() []namedDuration {
 		{"block interval", &p.BlockInterval},
 		{"idle block interval", &p.IdleBlockInterval},
 		{"leader timeout", &p.LeaderTimeout},
+		{"load window", &p.LoadWindow},
 	}
 }
 
@@ -110,6 +120,8 @@ func (p Parameters) Validate() error {
 		checkRange("fee", p.Fee, 0, MaxAmount/MaxBlockPayments),
 		checkRange("bond", p.Bond, 0, MaxAmount/MaxValidators),
 		checkRange("max credit backlog", p.MaxCreditBacklog, 1, maxCreditBacklog),
+		checkRange("max epoch moves", p.MaxEpochMoves, 0, maxEpochMoves),
+		checkRange("min hot rate", p.MinHotRate, 0, maxHotRate),
 	}
 	for _, duration := range p.listDurations() {
 		errs = append(errs, checkRange(duration.name, *duration.value, time.Millisecond, maxParameterDuration))

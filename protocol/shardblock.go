@@ -36,6 +36,7 @@ type ShardHeader struct {
 	Sent          []Position // Credits appended since genesis, by destination; 0 at index Shard.
 	Cursors       []Position // Credits applied since genesis, by source; 0 at index Shard.
 	Treasury      TreasuryFlow
+	Slots         SlotReport
 }
 
 // Code implements codec.Value.
@@ -59,6 +60,7 @@ func (h *ShardHeader) Code(c *codec.Codec) {
 	codec.UintList(c, &h.Sent, MaxShards)
 	codec.UintList(c, &h.Cursors, MaxShards)
 	h.Treasury.Code(c)
+	h.Slots.Code(c)
 }
 
 // Hash returns the block hash.
@@ -129,10 +131,12 @@ func (d *Delivery) End() Position {
 type ShardBody struct {
 	Deliveries   []*Delivery
 	Transfers    []*Transfer
-	Results      []Result   // One for each transfer.
-	Acknowledged []Position // Each destination's final cursor at RootHeight, which prunes the outbox (S9).
-	Payouts      []Payment  // From the treasury: those that the root chain has queued at RootHeight.
-	Padding      []byte     // Ignored, and empty from honest leaders. Fault tests vary a block's size or hash with it.
+	Results      []Result     // One for each transfer.
+	Acknowledged []Position   // Each destination's final cursor at RootHeight, which prunes the outbox (S9).
+	Payouts      []Payment    // From the treasury: those that the root chain has queued at RootHeight.
+	SlotChanges  []SlotChange // Those that the root chain has made since the parent's RootHeight.
+	SlotCopy     *SlotCopy    // Nil unless the block imports the slots of a move.
+	Padding      []byte       // Ignored, and empty from honest leaders. Fault tests vary a block's size or hash with it.
 }
 
 // Code implements codec.Value.
@@ -142,6 +146,8 @@ func (b *ShardBody) Code(c *codec.Codec) {
 	codec.List(c, &b.Results, MaxBlockPayments)
 	codec.UintList(c, &b.Acknowledged, MaxShards)
 	codec.List(c, &b.Payouts, MaxBlockPayouts)
+	codec.List(c, &b.SlotChanges, MaxConcurrentMoves)
+	codec.Optional(c, &b.SlotCopy)
 	c.Bytes(&b.Padding, MaxPayloadSize)
 }
 

@@ -82,11 +82,11 @@ func (p *StateProof) verifyRecord(header *ShardHeader, slot Slot, table Table, k
 	if err := p.Summary.Verify(header); err != nil {
 		return "", 0, err
 	}
-	slotRecord, owned, err := p.Slot.VerifyKey(TableSlots.GetLayout(), p.Summary.Tables[TableSlots], AppendSlotKey(nil, slot))
+	slotRecord, found, err := p.Slot.VerifyKey(TableSlots.GetLayout(), p.Summary.Tables[TableSlots], AppendSlotKey(nil, slot))
 	if err != nil {
 		return "", 0, fmt.Errorf("%w: slot %d: %w", ErrInvalidProof, slot, err)
 	}
-	if !owned {
+	if !found || ParseSlotRecord(slotRecord).Owner != header.Shard {
 		return "", 0, fmt.Errorf("%w: %w: shard %d, slot %d", ErrInvalidProof, ErrSlotNotOwned, header.Shard, slot)
 	}
 	if record, _, err = p.Record.VerifyKey(table.GetLayout(), p.Summary.Tables[table], key); err != nil {

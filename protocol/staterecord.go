@@ -13,12 +13,12 @@ type Table uint8
 
 // The tables of a shard's state, with the fields of their records.
 const (
+	// TableSlots maps each slot that the shard owns, or that a SlotChange has named, to its SlotRecord.
+	TableSlots Table = iota
 	// TableAccounts maps Address.Hash to the balance.
-	TableAccounts Table = iota
+	TableAccounts
 	// TableReplay maps the payer's slot and a TransferKey to the other fields of the Outcome.
 	TableReplay
-	// TableSlots maps each slot that the shard owns to its SlotRecord.
-	TableSlots
 	// TableCount is the number of tables.
 	TableCount
 )
@@ -34,7 +34,7 @@ func (t Table) GetLayout() trie.Layout {
 	return [TableCount]trie.Layout{
 		TableAccounts: {KeySize: crypto.HashSize, RecordSize: crypto.HashSize + 8, LeafCapacity: 16},
 		TableReplay:   {KeySize: replayKeySize, RecordSize: replayKeySize + crypto.HashSize + 8 + 8 + 1, LeafCapacity: 8},
-		TableSlots:    {KeySize: slotKeySize, RecordSize: slotKeySize + 8 + 8, LeafCapacity: 8},
+		TableSlots:    {KeySize: slotKeySize, RecordSize: slotKeySize + 8 + 8 + 4 + 2, LeafCapacity: 8},
 	}[t]
 }
 
@@ -75,9 +75,12 @@ func ParseReplayRecord(record string) (outcome Outcome) {
 	return outcome
 }
 
-// SlotRecord is the pruning state of one slot's replay entries.
+// SlotRecord is a slot's owner, and the pruning state of its replay entries.
 type SlotRecord struct {
-	Slot Slot
+	Slot  Slot
+	Owner ShardID
+	// ReplayCount is the number of replay entries after the latest measurement of the slot's load.
+	ReplayCount uint32
 	// Watermark bounds pruning: no entry with a later ValidUntil was ever deleted (S7).
 	Watermark Timestamp
 	// SweepTime is the block time of the last sweep over the slot.
@@ -93,15 +96,19 @@ func AppendSlotKey(buffer []byte, slot Slot) []byte {
 // AppendSlotRecord appends a record of TableSlots to buffer.
 func AppendSlotRecord(buffer []byte, record SlotRecord) []byte {
 	buffer = binary.BigEndian.AppendUint64(AppendSlotKey(buffer, record.Slot), uint64(record.Watermark))
-	return binary.BigEndian.AppendUint64(buffer, uint64(record.SweepTime))
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(record.SweepTime))
+	buffer = binary.BigEndian.AppendUint32(buffer, record.ReplayCount)
+	return binary.BigEndian.AppendUint16(buffer, uint16(record.Owner))
 }
 
 // ParseSlotRecord is the inverse of AppendSlotRecord.
 func ParseSlotRecord(record string) SlotRecord {
 	return SlotRecord{
-		Slot:      GetRecordSlot(record),
-		Watermark: Timestamp(readUint64(record[slotKeySize:])),
-		SweepTime: Timestamp(readUint64(record[slotKeySize+8:])),
+		Slot:        GetRecordSlot(record),
+		Watermark:   Timestamp(readUint64(record[slotKeySize:])),
+		SweepTime:   Timestamp(readUint64(record[slotKeySize+8:])),
+		ReplayCount: binary.BigEndian.Uint32([]byte(record[slotKeySize+16:])),
+		Owner:       ShardID(binary.BigEndian.Uint16([]byte(record[slotKeySize+20:]))),
 	}
 }
 

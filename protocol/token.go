@@ -8,8 +8,9 @@ import (
 	"github.com/salvora/salvora/internal/codec"
 )
 
-// tokenFormat lists a version, then the fields of a Token in declaration order.
-const tokenFormat = "t1.%d.%d.%d.%d"
+// tokenFormat lists a version, then the fields of a Token in declaration order. The text form omits
+// a SlotVersion of 0.
+const tokenFormat = "t1.%d.%d.%d.%d.%d"
 
 // ErrInvalidToken is wrapped by every error of ParseToken.
 var ErrInvalidToken = errors.New("invalid read token")
@@ -19,7 +20,8 @@ type Token struct {
 	RootHeight  RootHeight // A root height at which the write is final.
 	Source      ShardID
 	Destination ShardID
-	Position    Position // The stream position after the write, or its Height if Source is Destination.
+	Position    Position    // The stream position after the write, or its Height if Source is Destination.
+	SlotVersion SlotVersion // Of the slot table by which Destination owns the account.
 }
 
 // GetTokens returns the tokens of outcome, whose transfer executed in or before proof.Header: the
@@ -28,6 +30,7 @@ type Token struct {
 func GetTokens(proof *HeaderProof, outcome *Outcome) []Token {
 	header := &proof.Header
 	token := Token{RootHeight: proof.Root.Header.Height, Source: header.Shard, Destination: header.Shard, Position: Position(header.Height)}
+	token.SlotVersion = header.Slots.Version
 	tokens := append(make([]Token, 0, 2), token)
 	for index, position := range header.Sent {
 		token.Destination, token.Position = ShardID(index), position
@@ -54,16 +57,16 @@ func (h *ShardHeader) Reflects(token Token) bool {
 func ParseToken(text string) (Token, error) {
 	var token Token
 	text = strings.TrimSpace(text)
-	_, err := fmt.Sscanf(text, tokenFormat, &token.RootHeight, &token.Source, &token.Destination, &token.Position)
+	_, err := fmt.Sscanf(text+".0", tokenFormat, &token.RootHeight, &token.Source, &token.Destination, &token.Position, &token.SlotVersion)
 	if err != nil || token.String() != text {
-		return Token{}, fmt.Errorf("%w %.80q: expected t1.ROOT_HEIGHT.SOURCE.DESTINATION.POSITION", ErrInvalidToken, text)
+		return Token{}, fmt.Errorf("%w %.80q: expected t1.ROOT_HEIGHT.SOURCE.DESTINATION.POSITION[.SLOT_VERSION]", ErrInvalidToken, text)
 	}
 	return token, nil
 }
 
 // String returns the text form.
 func (t Token) String() string {
-	return fmt.Sprintf(tokenFormat, t.RootHeight, t.Source, t.Destination, t.Position)
+	return strings.TrimSuffix(fmt.Sprintf(tokenFormat, t.RootHeight, t.Source, t.Destination, t.Position, t.SlotVersion), ".0")
 }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -78,4 +81,5 @@ func (t *Token) Code(c *codec.Codec) {
 	codec.Uint(c, &t.Source)
 	codec.Uint(c, &t.Destination)
 	codec.Uint(c, &t.Position)
+	codec.Uint(c, &t.SlotVersion)
 }

@@ -42,7 +42,7 @@ func TestParseToken(t *testing.T) {
 	token, err := protocol.ParseToken(" t1.7.1.2.300\n")
 	require.NoError(t, err)
 	require.Equal(t, protocol.Token{RootHeight: 7, Source: 1, Destination: 2, Position: 300}, token)
-	for _, text := range []string{"", "t2.7.1.2.300", "t1.7.1.2", "t1.7.1.2.300.4", "t1.7.65536.2.300", "t1.7.1.2.-3", "t1.7.1.2.3x"} {
+	for _, text := range []string{"", "t2.7.1.2.300", "t1.7.1.2", "t1.7.1.2.300.0", "t1.7.1.2.300.4.5", "t1.7.65536.2.300", "t1.7.1.2.-3", "t1.7.1.2.3x"} {
 		_, err := protocol.ParseToken(text)
 		require.ErrorIs(t, err, protocol.ErrInvalidToken, text)
 	}

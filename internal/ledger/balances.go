@@ -43,7 +43,7 @@ func (b *balanceChanges) getAccount(address protocol.Address) *account {
 		}
 		a, b.unused = &b.unused[0], b.unused[1:]
 		a.address, a.hash = address, address.Hash()
-		a.owner = b.parent.config.Slots[protocol.GetHashSlot(a.hash)]
+		a.owner = b.parent.owners[protocol.GetHashSlot(a.hash)]
 		b.accounts[address] = a
 	}
 	return a

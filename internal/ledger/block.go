@@ -14,6 +14,7 @@ type Draft struct {
 	Closing    bool
 	Deliveries []*protocol.Delivery
 	Transfers  []*protocol.Transfer
+	SlotCopy   *protocol.SlotCopy // Nil, or one that has passed VerifySlotCopy.
 }
 
 // Exclusion is a transfer that Build left out, with the reason.
@@ -36,7 +37,8 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 	if err := s.checkMonotonicity(&block.Header); err != nil {
 		panic(fmt.Sprintf("ledger: Build with a stale view: %v", err))
 	}
-	body, e := &block.Body, newExecutor(s, block.Header.Timestamp, len(draft.Transfers))
+	body, slots := &block.Body, view.GetSlotMap()
+	e := newExecutor(s.buildSlotFields(slots, body, draft.SlotCopy), block.Header.Timestamp, len(draft.Transfers))
 	body.Payouts = s.getDuePayouts(view)
 	e.applyPayouts(body.Payouts)
 	for _, delivery := range draft.Deliveries {
@@ -44,15 +46,16 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 			body.Deliveries = append(body.Deliveries, trimmed)
 		}
 	}
+	unfrozen, frozen := excludeFrozen(slots, draft.Transfers)
 	var exclusions []Exclusion
-	body.Transfers, exclusions = e.transfers.applyTransfers(view, draft.Transfers)
+	body.Transfers, exclusions = e.transfers.applyTransfers(view, unfrozen)
 	body.Results, body.Acknowledged = e.getResults(), s.getFinalCursors(view)
 	block.Header.PayloadRoot, block.Header.PayloadSize = body.ComputeHashAndSize()
 	block.Header.TransferCount = uint32(len(body.Transfers))
 
 	execution := e.finishBlock(block.Header, body.Acknowledged)
 	block.Header, execution.Block = *execution.State.header, block
-	return execution, exclusions
+	return execution, append(exclusions, frozen...)
 }
 
 // Validate checks the parts of block that depend on the root chain, with view at the block's
@@ -63,6 +66,7 @@ func (s *State) Validate(view RootView, block *protocol.ShardBlock) error {
 		compareField("timestamp", block.Header.Timestamp, view.GetTimestamp()),
 		compareList("acknowledged", block.Body.Acknowledged, s.getFinalCursors(view)),
 		compareList("payouts", block.Body.Payouts, s.getDuePayouts(view)),
+		s.validateSlotFields(view.GetSlotMap(), &block.Body),
 	); err != nil {
 		return wrapBlockError(block, err)
 	}
@@ -74,7 +78,7 @@ func (s *State) Validate(view RootView, block *protocol.ShardBlock) error {
 	}
 	for _, transfer := range block.Body.Transfers {
 		for _, payment := range transfer.Payments {
-			if err := s.checkBackpressure(view, s.config.Slots.GetOwner(payment.Payee)); err != nil {
+			if err := s.checkBackpressure(view, view.GetSlotMap().GetOwner(payment.Payee)); err != nil {
 				return wrapTransferError(block, transfer, err)
 			}
 		}
@@ -94,7 +98,11 @@ func (s *State) Execute(block *protocol.ShardBlock) (*Execution, error) {
 	); err != nil {
 		return nil, wrapBlockError(block, err)
 	}
-	e := newExecutor(s, header.Timestamp, len(body.Transfers))
+	base, err := s.applySlotFields(body)
+	if err != nil {
+		return nil, wrapBlockError(block, err)
+	}
+	e := newExecutor(base, header.Timestamp, len(body.Transfers))
 	e.applyPayouts(body.Payouts)
 	for index, delivery := range body.Deliveries {
 		if err := e.applyDelivery(nil, delivery); err != nil {
@@ -115,6 +123,9 @@ func (s *State) Execute(block *protocol.ShardBlock) (*Execution, error) {
 		header.Treasury.CheckMatch(derived.Treasury),
 		compareList("sent", header.Sent, derived.Sent),
 		compareList("cursors", header.Cursors, derived.Cursors),
+		compareField("slot version", header.Slots.Version, derived.Slots.Version),
+		compareField("last import", header.Slots.LastImport, derived.Slots.LastImport),
+		compareList("slot loads", header.Slots.Loads, derived.Slots.Loads),
 		compareField("outcome root", header.OutcomeRoot, derived.OutcomeRoot),
 		compareField("outbox root", header.OutboxRoot, derived.OutboxRoot),
 		compareField("state root", header.StateRoot, derived.StateRoot),

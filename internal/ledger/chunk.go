@@ -24,6 +24,8 @@ const (
 type Chunk struct {
 	// Index and Count are both authenticated by the state root.
 	Index, Count int
+	// SlotChunkCount is the number of chunks, from index 0, that hold the slots table.
+	SlotChunkCount int
 
 	stateRoot protocol.Hash
 	location  chunkLocation
@@ -149,6 +151,21 @@ func (c *Chunk) Accounts() iter.Seq2[protocol.Hash, protocol.Amount] {
 	}
 }
 
+// Owners iterates over each slot in the chunk and its owner. During a move, a state also holds accounts
+// of slots that it does not own.
+func (c *Chunk) Owners() iter.Seq2[protocol.Slot, protocol.ShardID] {
+	return func(yield func(protocol.Slot, protocol.ShardID) bool) {
+		if c.location.table != protocol.TableSlots {
+			return
+		}
+		for record := range slices.Chunk(c.records.CopyRecords(), protocol.TableSlots.GetLayout().RecordSize) {
+			if slot := protocol.ParseSlotRecord(string(record)); !yield(slot.Slot, slot.Owner) {
+				return
+			}
+		}
+	}
+}
+
 // Credits iterates over the outbox entries in the chunk.
 func (c *Chunk) Credits() iter.Seq[Credit] {
 	return func(yield func(Credit) bool) {
@@ -173,6 +190,7 @@ func (c *Chunk) decodeContents(header *protocol.ShardHeader, data []byte) (err e
 		return err
 	}
 	c.Index, c.Count, c.location = encoded.Index, countChunks(summary, len(header.Sent)), locateChunk(summary, encoded.Index)
+	c.SlotChunkCount = countTableChunks(summary.Tables[protocol.TableSlots])
 	switch table, offset := c.location.table, c.location.offset; {
 	case c.Index >= c.Count:
 		return fmt.Errorf("index %d is out of range for %d chunks", c.Index, c.Count)

@@ -13,6 +13,7 @@ var (
 	ErrReplayTableFull = errors.New("replay table is full")
 	ErrDestinationBusy = errors.New("payee's shard is not accepting credits")
 	ErrBlockFull       = errors.New("block is full")
+	ErrSlotFrozen      = errors.New("slot of the payer or of a payee is moving to another shard")
 )
 
 // Errors that wrap every refusal of a peer's data.
@@ -21,7 +22,10 @@ var (
 	ErrInvalidChunk = errors.New("invalid snapshot chunk")
 )
 
+// ErrUnknownSlotCopy reports a SlotCopy that the root state at hand does not authorize.
+var ErrUnknownSlotCopy = errors.New("unknown slot copy")
+
 // IsBusy reports whether err is backpressure: the same transfer can be admitted once load drops.
 func IsBusy(err error) bool {
-	return errors.Is(err, ErrReplayTableFull) || errors.Is(err, ErrDestinationBusy) || errors.Is(err, ErrBlockFull)
+	return errors.Is(err, ErrReplayTableFull) || errors.Is(err, ErrDestinationBusy) || errors.Is(err, ErrBlockFull) || errors.Is(err, ErrSlotFrozen)
 }

@@ -69,7 +69,8 @@ func (e *executor) finishBlock(header protocol.ShardHeader, acknowledged []proto
 	accountRecords, credits := e.balances.splitChanges()
 	state.tables[protocol.TableAccounts] = state.tables[protocol.TableAccounts].Update(accountRecords, addBalance)
 	state.putRecords(protocol.TableReplay, e.transfers.replayRecords)
-	state.sweepReplayTable(header.Height, header.Timestamp)
+	header.Slots = parent.header.Slots
+	header.Slots.Loads = state.sweepSlots(header.Height, header.Timestamp)
 	for peer := range state.streams {
 		next := parent.streams[peer].pruneBatches(acknowledged[peer])
 		next.inboundDigest = e.inbox.digests[peer]

@@ -65,7 +65,7 @@ func requireInadmissible(t *testing.T, n *ledgertest.Network, transfer *protocol
 }
 
 func requireBalance(t require.TestingT, n *ledgertest.Network, address protocol.Address, expected protocol.Amount) {
-	balance, _ := n.States[n.Config.Slots.GetOwner(address)].GetBalance(address)
+	balance, _ := n.States[n.Root.Slots.GetOwner(address)].GetBalance(address)
 	require.Equal(t, expected, balance)
 }
 
@@ -84,7 +84,7 @@ func newLargeNetwork(tb testing.TB, shardCount, accountCount int) (*ledgertest.N
 func newPayments(n *ledgertest.Network, shard protocol.ShardID, count int, amount protocol.Amount) []protocol.Payment {
 	payments := make([]protocol.Payment, 0, count)
 	for number := uint64(0); len(payments) < count; number++ {
-		if address := newAddress(number); n.Config.Slots.GetOwner(address) == shard {
+		if address := newAddress(number); n.Root.Slots.GetOwner(address) == shard {
 			payments = append(payments, protocol.Payment{Payee: address, Amount: amount})
 		}
 	}

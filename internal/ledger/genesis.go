@@ -8,7 +8,7 @@ import (
 )
 
 // NewGenesisState returns the initial state of shard with the given accounts, which must be distinct
-// and belong to it. The network id depends on the roots, so the state has no header until BindGenesis.
+// and belong to it. The network id depends on the roots, so the header names only the shard until BindGenesis.
 func NewGenesisState(parameters protocol.Parameters, shard protocol.ShardID, accounts []protocol.Payment) (*State, error) {
 	if int(shard) >= parameters.ShardCount || parameters.ShardCount > protocol.MaxShards {
 		return nil, fmt.Errorf("shard %d and shard count %d must satisfy shard < count <= %d", shard, parameters.ShardCount, protocol.MaxShards)
@@ -17,7 +17,7 @@ func NewGenesisState(parameters protocol.Parameters, shard protocol.ShardID, acc
 	var slotRecords []byte
 	for slot, owner := range owners {
 		if owner == shard {
-			slotRecords = protocol.AppendSlotRecord(slotRecords, protocol.SlotRecord{Slot: protocol.Slot(slot)})
+			slotRecords = protocol.AppendSlotRecord(slotRecords, protocol.SlotRecord{Slot: protocol.Slot(slot), Owner: owner})
 		}
 	}
 	accountRecords := make([]byte, 0, len(accounts)*protocol.TableAccounts.GetLayout().RecordSize)
@@ -34,6 +34,7 @@ func NewGenesisState(parameters protocol.Parameters, shard protocol.ShardID, acc
 	}
 
 	state := newEmptyState(parameters.ShardCount)
+	state.header, state.owners = &protocol.ShardHeader{Shard: shard}, owners
 	state.putRecords(protocol.TableSlots, slotRecords)
 	state.putRecords(protocol.TableAccounts, accountRecords)
 	if count := state.CountRecords(protocol.TableAccounts); count != len(accounts) {
@@ -48,13 +49,11 @@ func NewGenesisState(parameters protocol.Parameters, shard protocol.ShardID, acc
 func (s *State) BindGenesis(genesis *protocol.Genesis) *State {
 	bound := *s
 	bound.config = NewConfig(genesis)
-	for record := range s.tables[protocol.TableSlots].Records(trie.Prefix{}) {
-		if shard := bound.config.Slots[protocol.ParseSlotRecord(record).Slot]; genesis.Shards[shard] == s.Roots() {
-			bound.setHeader(*genesis.GetShardHeader(shard))
-			return &bound
-		}
+	if genesis.Shards[s.header.Shard] != s.Roots() {
+		panic(fmt.Sprintf("ledger: genesis does not list state root %s", s.Roots().StateRoot))
 	}
-	panic(fmt.Sprintf("ledger: genesis does not list state root %s", s.Roots().StateRoot))
+	bound.setHeader(*genesis.GetShardHeader(s.header.Shard))
+	return &bound
 }
 
 func newEmptyState(shardCount int) *State {

@@ -58,5 +58,6 @@ func (i *Importer) Finish() (*State, error) {
 	if err := compareField("pair of state and outbox roots", state.Roots(), expected); err != nil {
 		return nil, fmt.Errorf("snapshot of shard %d at height %d: %w", header.Shard, header.Height, err)
 	}
+	state.loadOwners()
 	return &state, nil
 }

@@ -108,7 +108,7 @@ func (m *ledgerModel) getFee(transfer *protocol.Transfer) protocol.Amount {
 }
 
 func (m *ledgerModel) isAdmissible(shard protocol.ShardID, transfer *protocol.Transfer) bool {
-	slots, root := m.network.Config.Slots, m.network.Root
+	slots, root := m.network.Root.Slots, m.network.Root
 	balance, exists := m.balances[transfer.Payer]
 	return exists && slots.GetOwner(transfer.Payer) == shard && balance >= m.getFee(transfer) &&
 		!m.executed[transfer.Key()] && transfer.ValidUntil >= root.Timestamp &&
@@ -125,7 +125,7 @@ func (m *ledgerModel) applyTransfer(parent *protocol.ShardHeader, transfer *prot
 	}
 	m.balances[transfer.Payer] -= transfer.Total()
 	for _, payment := range transfer.Payments {
-		pair := shardPair{parent.Shard, m.network.Config.Slots.GetOwner(payment.Payee)}
+		pair := shardPair{parent.Shard, m.network.Root.Slots.GetOwner(payment.Payee)}
 		batch := m.streams[pair][parent.Sent[pair.destination]:]
 		switch index := slices.IndexFunc(batch, func(credit protocol.Payment) bool { return credit.Payee == payment.Payee }); {
 		case pair.source == pair.destination:
@@ -157,7 +157,7 @@ func (m *ledgerModel) auditShards(t *rapid.T) {
 	}
 	require.Len(t, audited, len(m.balances))
 	for _, address := range m.addresses {
-		state := n.States[n.Config.Slots.GetOwner(address)]
+		state := n.States[n.Root.Slots.GetOwner(address)]
 		balance, exists, err := proveBalance(t, state, address).VerifyBalance(state.Header(), address)
 		require.NoError(t, err)
 		expectedBalance, expectedExists := m.balances[address]

@@ -32,6 +32,9 @@ func (s *State) sweepReplayTable(height protocol.Height, now protocol.Timestamp)
 	var slotRecords []byte
 	for record := range s.tables[protocol.TableSlots].Records(prefix) {
 		slot := protocol.ParseSlotRecord(record)
+		if slot.Owner != s.header.Shard {
+			continue
+		}
 		slot.Watermark, slot.SweepTime = min(slot.SweepTime, graceStart), now
 		watermarks[slot.Slot-firstSlot] = slot.Watermark
 		slotRecords = protocol.AppendSlotRecord(slotRecords, slot)
@@ -51,7 +54,7 @@ func (s *State) checkReplayTable(payerSlot protocol.Slot, key protocol.TransferK
 	if table.Len() < s.replayLimits.slotEntries {
 		return nil
 	}
-	slotCount := table.CountRecords(trie.Prefix{Key: protocol.AppendSlotKey(nil, payerSlot), BitCount: protocol.SlotBits})
+	slotCount := table.CountRecords(getSlotPrefix(payerSlot))
 	if table.Len() >= s.replayLimits.tableEntries || slotCount >= s.replayLimits.slotEntries {
 		return fmt.Errorf("%w: %d entries, %d of them in slot %d", ErrReplayTableFull, table.Len(), slotCount, payerSlot)
 	}

@@ -18,7 +18,6 @@ import (
 type Config struct {
 	Network    protocol.NetworkID
 	Parameters protocol.Parameters
-	Slots      *protocol.SlotTable
 }
 
 // NewConfig returns the Config of the network that starts from genesis.
@@ -26,7 +25,6 @@ func NewConfig(genesis *protocol.Genesis) *Config {
 	return &Config{
 		Network:    genesis.NetworkID(),
 		Parameters: genesis.Parameters,
-		Slots:      protocol.NewSlotTable(genesis.Parameters.ShardCount),
 	}
 }
 
@@ -44,6 +42,8 @@ type RootView interface {
 	IsAcceptingCredits(shard protocol.ShardID) bool
 	// GetPayouts returns the treasury's queued payouts to the accounts of shard, from position start.
 	GetPayouts(shard protocol.ShardID, start protocol.Position) []protocol.Payment
+	// GetSlotMap returns the owners of the slots and the moves in progress.
+	GetSlotMap() *protocol.SlotMap
 }
 
 // State is one shard's state after one block.
@@ -54,7 +54,8 @@ type State struct {
 	headerHash   protocol.Hash
 
 	tables  [protocol.TableCount]trie.Trie
-	streams []stream // by peer shard; the entry of the shard itself stays zero
+	streams []stream            // by peer shard; the entry of the shard itself stays zero
+	owners  *protocol.SlotTable // the genesis table, changed by the Owner of each record of TableSlots
 
 	// Derived from tables and streams by computeRoots.
 	summary     protocol.StateSummary
@@ -118,7 +119,7 @@ func (s *State) getReplayRecord(payerSlot protocol.Slot, key protocol.TransferKe
 
 func (s *State) proveRecord(slot protocol.Slot, table protocol.Table, key []byte) (*protocol.StateProof, error) {
 	slots, slotKey := &s.tables[protocol.TableSlots], protocol.AppendSlotKey(nil, slot)
-	if _, owned := slots.Get(slotKey); !owned {
+	if s.owners[slot] != s.header.Shard {
 		return nil, fmt.Errorf("%w: shard %d, slot %d", protocol.ErrSlotNotOwned, s.header.Shard, slot)
 	}
 	return &protocol.StateProof{Summary: s.summary, Slot: slots.ProveKey(slotKey), Record: s.tables[table].ProveKey(key)}, nil

@@ -220,13 +220,16 @@ func TestStalledShardLeavesCapacityForOthers(t *testing.T) {
 func TestWaitingRequestsSurviveMoveToAnotherCommittee(t *testing.T) {
 	f := newFixture(t, querytest.Options{ValidatorCount: 32, ShardCount: 4})
 	f.IsReshuffling = true
-	f.waitUntil(func() bool { return f.Chain.State.NextAssignment != nil })
-	index := slices.IndexFunc(f.GetMembers(0), func(node *querytest.Node) bool {
+	isMover := func(node *querytest.Node) bool {
 		next, _ := f.Chain.State.NextAssignment.FindShard(node.ID())
 		return next != 0
+	}
+	f.waitUntil(func() bool {
+		return f.Chain.State.NextAssignment != nil && slices.ContainsFunc(f.GetMembers(0), isMover)
 	})
+	index, height := slices.IndexFunc(f.GetMembers(0), isMover), f.Chain.State.GetHead(0).Height+30
 	mover, transfer := f.GetMembers(0)[index], f.NewTransfer(f.payer, f.payee, 1)
-	after := []protocol.Token{receipt.NewHeightToken(0, 0, 30)}
+	after := []protocol.Token{receipt.NewHeightToken(0, 0, height)}
 	stream := f.openStream(mover, query.StreamOptions{}).addTransfers(after, transfer)
 	f.IsReshuffling = false
 
@@ -234,7 +237,7 @@ func TestWaitingRequestsSurviveMoveToAnotherCommittee(t *testing.T) {
 		mover.Service.GetBalance(f.payer.Public(), after, query.MaxTimeout, done)
 	})
 	require.NoError(t, err)
-	require.EqualValues(t, 30, balance.Height)
+	require.Equal(t, height, balance.Height)
 	require.False(t, slices.Contains(f.GetMembers(0), mover))
 	stream.requireSettled(transfer)
 }

@@ -168,6 +168,8 @@ func (t *transition) finish(body *protocol.RootBody, parentView protocol.View) p
 		closeEpoch(t)
 	}
 	advanceBeacon(s)
+	advanceMoves(s)
+	closeLoadWindow(t)
 	for shard := range shardCount {
 		if isTermOverdue(s, s.Shards[shard]) {
 			forceTermEnd(s, t.editRecord(shard), false)

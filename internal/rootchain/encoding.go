@@ -46,15 +46,16 @@ type stateCoder struct {
 // Code implements codec.Value.
 func (d *stateCoder) Code(c *codec.Codec) {
 	if c.IsDecoding() {
-		d.state = &State{Slots: new(protocol.SlotTable), Assignment: new(Assignment)}
+		d.state = &State{Assignment: new(Assignment)}
 	}
 	s := d.state
 	c.Version("root state", stateVersion)
 	s.Network.Code(c)
 	s.Parameters.Code(c)
-	for slot := range s.Slots {
-		codec.Uint(c, &s.Slots[slot])
-	}
+	codeSlotMap(c, &s.Slots)
+	s.planner.Code(c)
+	codec.Uint(c, &s.MoveCounts.Completed)
+	codec.Uint(c, &s.MoveCounts.Aborted)
 	codec.Uint(c, &s.Epoch)
 	codec.Uint(c, &s.EpochStart)
 	codec.Uint(c, &s.Height)
@@ -122,6 +123,8 @@ func (d *stateCoder) codeRecord(c *codec.Codec, pointer **ShardRecord) {
 	codeInstants(c, &r.progressed, &r.termStarted, &r.successorAnnounced)
 	codeHashHistory(c, &r.outboxRoots)
 	r.funds.Code(c)
+	r.traffic.Code(c)
+	codec.UintList(c, &r.unfrozenSent, protocol.MaxShards)
 	for _, seats := range append(r.activity.listSignerSets(), &r.activity.failed, &r.Ready) {
 		seats.Code(c)
 	}

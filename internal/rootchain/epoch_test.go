@@ -176,8 +176,8 @@ func TestAssignmentDivergesNotAfterReplayOrCheckpoint(t *testing.T) {
 	require.Len(t, d.State.GetAssignmentHashes(), 6)
 	require.Equal(t, d.State.GetAssignmentHashes(), replayed.GetAssignmentHashes())
 	require.Equal(t, d.State.GetAssignmentHashes(), restored.GetAssignmentHashes())
-	require.Equal(t, "ac473450e1e7679ffc5d999dcc21fbb096acd1bcc3931ad307e97c6925ed189e", d.State.GetAssignmentHashes()[0].Hash.String())
-	require.Equal(t, "8e288b4c33bd97b2cacb06857ad0599343b4b980775a57dd28db4e5a61d5556f", d.State.Assignment.Hash().String())
+	require.Equal(t, "186890d400ebec38b8d3053a695908b0cbbe47a4af37229ed6cdd97d35f30ef8", d.State.GetAssignmentHashes()[0].Hash.String())
+	require.Equal(t, "cffbba56f61d503e9e6311878574f8161f347c576873010b26f89b3efdb148dd", d.State.Assignment.Hash().String())
 }
 
 func TestDecodeStateRefusesOtherData(t *testing.T) {

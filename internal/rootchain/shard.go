@@ -30,6 +30,9 @@ type ShardRecord struct {
 	activity    activity
 	evidence    epochEvidence
 	funds       shardFunds
+	traffic     traffic
+	// unfrozenSent is Sent of the latest header that precedes the slot moves in progress.
+	unfrozenSent []protocol.Position
 }
 
 func newShardRecord(genesis *protocol.ShardHeader, committee *protocol.Committee) *ShardRecord {
@@ -75,6 +78,7 @@ func applyHeader(t *transition, certified *protocol.CertifiedHeader) error {
 	record.outboxRoots.add(header.OutboxRoot)
 	record.evidence.confirmFailure()
 	recordTreasuryFlow(s, record, parent)
+	recordSlotReport(s, record)
 	if protocol.IsCheckpoint(parent, header) {
 		record.Checkpoints = appendBounded(record.Checkpoints, header, retainedCheckpoints)
 	}
@@ -117,6 +121,7 @@ func checkHeader(t *transition, header *protocol.ShardHeader, signers protocol.B
 		term.Committee.CheckSigners(signers, protocol.ShardQuorum(term.Committee.Size())),
 		checkRootPosition(t.parent, record, header),
 		checkStreams(t.parent, head, header),
+		checkSlotReport(t.parent, head, header),
 		checkTreasuryFlow(t.state, record, header),
 	)
 }

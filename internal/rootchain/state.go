@@ -31,7 +31,7 @@ type Validator struct {
 type State struct {
 	Network    protocol.NetworkID
 	Parameters protocol.Parameters
-	Slots      *protocol.SlotTable
+	Slots      protocol.SlotMap
 	Epoch      protocol.Epoch     // Of the next block.
 	EpochStart protocol.Timestamp // Of the closing block or genesis that opened Epoch.
 	Height     protocol.RootHeight
@@ -47,8 +47,10 @@ type State struct {
 	NextBeacon     *BeaconKey // Nil unless a key is being generated or awaits the end of the epoch.
 
 	RewardPool protocol.Amount // Fees and forfeited bonds that the next closing block distributes.
+	MoveCounts MoveCounts
 
 	minSeatCount     int
+	planner          planner
 	now              instant
 	epochOpened      instant
 	seedRecorded     instant
@@ -71,7 +73,7 @@ func NewGenesisState(genesis *protocol.Genesis) *State {
 	s := &State{
 		Network:    genesis.NetworkID(),
 		Parameters: parameters,
-		Slots:      protocol.NewSlotTable(parameters.ShardCount),
+		Slots:      protocol.SlotMap{SlotTable: protocol.NewSlotTable(parameters.ShardCount)},
 		EpochStart: genesis.Timestamp,
 		Timestamp:  genesis.Timestamp,
 		Validators: make([]Validator, len(genesis.Validators)),

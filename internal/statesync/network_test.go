@@ -90,7 +90,7 @@ func newTestLedger(t testing.TB, extraAccountCount int) *ledgertest.Network {
 	var accounts []protocol.Payment
 	for index := uint64(0); len(accounts) < extraAccountCount; index++ {
 		var address protocol.Address
-		if binary.BigEndian.PutUint64(address[:], index); network.Config.Slots.GetOwner(address) == 0 {
+		if binary.BigEndian.PutUint64(address[:], index); network.Root.Slots.GetOwner(address) == 0 {
 			accounts = append(accounts, protocol.Payment{Payee: address, Amount: 1})
 		}
 	}

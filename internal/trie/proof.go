@@ -64,13 +64,7 @@ func (p *Proof) Code(c *codec.Codec) { codec.List(c, &p.Nodes, maxProofNodes) }
 
 // ProveKey returns a proof of the record with the given key, or of its absence.
 func (t *Trie) ProveKey(key []byte) Proof {
-	leafStart := 0
-	for n := &t.root; n.children != nil; {
-		side := getBit(key, int(n.bit))
-		leafStart += side * int(n.children[0].count)
-		n = &n.children[side]
-	}
-	return t.ProveRange(leafStart, leafStart+1)
+	return t.ProvePrefix(Prefix{Key: key, BitCount: 8 * len(key)})
 }
 
 // ProveRange returns a proof of the records whose indices in key order are in [start, end).

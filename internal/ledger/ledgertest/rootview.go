@@ -14,11 +14,13 @@ type RootView struct {
 	Headers   [][]*protocol.ShardHeader               // by shard, then by height
 	Busy      map[protocol.ShardID]bool               // shards that accept no credits
 	Payouts   map[protocol.ShardID][]protocol.Payment // since genesis
+	Slots     protocol.SlotMap
 }
 
 // NewRootView returns the view at genesis.
 func NewRootView(genesis *protocol.Genesis) *RootView {
 	view := &RootView{Timestamp: genesis.Timestamp, Busy: make(map[protocol.ShardID]bool)}
+	view.Slots.SlotTable = protocol.NewSlotTable(len(genesis.Shards))
 	for shard := range genesis.Shards {
 		view.Headers = append(view.Headers, []*protocol.ShardHeader{genesis.GetShardHeader(protocol.ShardID(shard))})
 	}
@@ -59,3 +61,6 @@ func (v *RootView) IsAcceptingCredits(shard protocol.ShardID) bool { return !v.B
 func (v *RootView) GetPayouts(shard protocol.ShardID, start protocol.Position) []protocol.Payment {
 	return slices.Concat(v.Payouts[shard][start:])
 }
+
+// GetSlotMap implements ledger.RootView.
+func (v *RootView) GetSlotMap() *protocol.SlotMap { return &v.Slots }

@@ -1,0 +1,47 @@
+package ledger_test
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"flag"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/ledger/ledgertest"
+	"github.com/salvora/salvora/protocol"
+)
+
+const stateVectorsPath = "../../protocol/testdata/state_vectors.json"
+
+var shouldUpdate = flag.Bool("update", false, "rewrite "+stateVectorsPath)
+
+func TestProofsMatchPublishedVectors(t *testing.T) {
+	n := ledgertest.NewNetwork(2, 20, 0)
+	transfer, absentAddress := n.NewTransfer(n.Accounts[0][0], n.Accounts[1][0].Address, 300), protocol.Address{}
+	for n.Root.Slots.GetOwner(absentAddress) != 0 {
+		absentAddress[0]++
+	}
+	state := n.CommitBlock(0, transfer).State
+	encodeValue := func(value codec.Value, err error) string {
+		require.NoError(t, err)
+		return hex.EncodeToString(codec.Encode(value))
+	}
+	actual, err := json.MarshalIndent(map[string]string{
+		"header":               encodeValue(state.Header(), nil),
+		"transfer":             encodeValue(transfer, nil),
+		"absent_address":       encodeValue(&absentAddress, nil),
+		"payer_balance_proof":  encodeValue(state.ProveBalance(transfer.Payer)),
+		"absent_balance_proof": encodeValue(state.ProveBalance(absentAddress)),
+		"outcome_proof":        encodeValue(state.ProveOutcome(transfer.Payer, transfer.Key())),
+	}, "", "  ")
+	require.NoError(t, err)
+	if *shouldUpdate {
+		require.NoError(t, os.WriteFile(stateVectorsPath, append(actual, '\n'), 0o600))
+	}
+	expected, err := os.ReadFile(stateVectorsPath)
+	require.NoError(t, err)
+	require.JSONEq(t, string(expected), string(actual))
+}

@@ -1,0 +1,174 @@
+package rootchain
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/protocol"
+)
+
+// journal/slot-moves.md has the measurements behind these values.
+const (
+	// A shard becomes hot after hotWindowThreshold consecutive load windows above startPercent of the mean
+	// rate, and stays hot until one window is at or below stopPercent.
+	startPercent       = 150
+	stopPercent        = 115
+	hotWindowThreshold = 3
+	// cooldownWindows is the number of load windows from the start of a slot's move until it can move again.
+	cooldownWindows = 64
+	// targetCopyKiB bounds the reported size of a move. It leaves room for growth below protocol.MaxSlotCopySize.
+	targetCopyKiB = protocol.MaxSlotCopySize * 3 / 4 >> 10
+	// maxCooldowns follows from one batch of moves in each window.
+	maxCooldowns = cooldownWindows * protocol.MaxConcurrentMoves
+)
+
+// MoveCounts counts the slot moves that have ended since genesis.
+type MoveCounts struct{ Completed, Aborted uint64 }
+
+// planner is the state from which the root decides which slots move. It reads only committed headers.
+type planner struct {
+	window         uint64 // The number of the current load window.
+	windowOpened   instant
+	epoch          protocol.Epoch
+	epochMoveCount int        // The moves that started in epoch.
+	cooldowns      []cooldown // Oldest first; shared and never modified.
+}
+
+// cooldown holds the slots of a move that started in window.
+type cooldown struct {
+	window uint64
+	slots  []protocol.Slot
+}
+
+// Code implements codec.Value.
+func (p *planner) Code(c *codec.Codec) {
+	codec.Uint(c, &p.window)
+	codeInstants(c, &p.windowOpened)
+	codec.Uint(c, &p.epoch)
+	codec.Uint(c, &p.epochMoveCount)
+	codec.ListFunc(c, &p.cooldowns, maxCooldowns, func(c *codec.Codec, entry *cooldown) {
+		codec.Uint(c, &entry.window)
+		codec.List(c, &entry.slots, protocol.MaxMoveSlots)
+	})
+}
+
+// closeLoadWindow updates each shard's rate at the end of a load window, and starts the moves that are due.
+func closeLoadWindow(t *transition) {
+	s, p := t.state, &t.state.planner
+	elapsed := s.getElapsed(p.windowOpened)
+	if elapsed < s.Parameters.LoadWindow {
+		return
+	}
+	p.window, p.windowOpened = p.window+1, s.now
+	if p.epoch != s.Epoch {
+		p.epoch, p.epochMoveCount = s.Epoch, 0
+	}
+	for len(p.cooldowns) > 0 && p.cooldowns[0].window+cooldownWindows <= p.window {
+		p.cooldowns = p.cooldowns[1:]
+	}
+	plan := movePlan{state: s}
+	for shard := range s.Shards {
+		load := &t.editRecord(protocol.ShardID(shard)).traffic
+		load.rate, load.transferCount = computeRate(load.transferCount, elapsed), 0
+		plan.rates, plan.meanRate = append(plan.rates, load.rate), plan.meanRate+load.rate
+	}
+	plan.meanRate /= Rate(len(s.Shards))
+	for _, record := range s.Shards {
+		record.traffic.classifyWindow(plan.meanRate, Rate(s.Parameters.MinHotRate)*RateScale)
+	}
+	if !canStartMoves(s) {
+		return
+	}
+	s.Slots.Changes = nil
+	for _, record := range s.Shards {
+		record.unfrozenSent = record.Head.Sent
+	}
+	plan.startMoves()
+}
+
+func (t *traffic) isHot() bool { return t.hotWindowCount == hotWindowThreshold }
+
+func (t *traffic) classifyWindow(meanRate, minHotRate Rate) {
+	percent := Rate(startPercent)
+	if t.isHot() {
+		percent = stopPercent
+	}
+	if t.rate >= minHotRate && t.rate*100 > meanRate*percent {
+		t.hotWindowCount = min(t.hotWindowCount+1, hotWindowThreshold)
+	} else {
+		t.hotWindowCount = 0
+	}
+}
+
+// canStartMoves requires that every shard has applied the previous moves. A shard that accepts no credits
+// could not drain its streams, so a move would only freeze its slots until the timeout.
+func canStartMoves(s *State) bool {
+	return len(s.Slots.Moves) == 0 && !slices.ContainsFunc(s.Shards, func(record *ShardRecord) bool {
+		return record.Head.Slots.Version != s.Slots.Version || !s.IsAcceptingCredits(record.Head.Shard)
+	})
+}
+
+// movePlan selects one batch of moves.
+type movePlan struct {
+	state    *State
+	rates    []Rate // By shard, as predicted after the moves selected so far.
+	meanRate Rate
+}
+
+// startMoves gives each shard below the mean, lightest first, one move from the busiest hot shard that has one.
+func (p *movePlan) startMoves() {
+	s := p.state
+	for _, destination := range p.sortShards() {
+		if p.rates[destination] >= p.meanRate || len(s.Slots.Moves) == protocol.MaxConcurrentMoves || s.planner.epochMoveCount >= s.Parameters.MaxEpochMoves {
+			return
+		}
+		for _, source := range slices.Backward(p.sortShards()) {
+			if slots := p.selectSlots(source, destination); len(slots) > 0 {
+				s.Slots.Moves = append(s.Slots.Moves, protocol.SlotMove{Source: source, Destination: destination, Slots: slots, StartHeight: s.Height})
+				s.planner.cooldowns = append(slices.Clip(s.planner.cooldowns), cooldown{s.planner.window, slots})
+				s.planner.epochMoveCount++
+				break
+			}
+		}
+	}
+}
+
+// sortShards returns the shards in ascending order of predicted rate.
+func (p *movePlan) sortShards() []protocol.ShardID {
+	shards := make([]protocol.ShardID, len(p.rates))
+	for shard := range shards {
+		shards[shard] = protocol.ShardID(shard)
+	}
+	slices.SortStableFunc(shards, func(a, b protocol.ShardID) int { return cmp.Compare(p.rates[a], p.rates[b]) })
+	return shards
+}
+
+// selectSlots takes the hottest slots of a hot source that fit, and updates the predicted rates.
+//
+// No slot makes the destination busier than the source, so each lowers the sum of the squared rates, and
+// steady load cannot cause a cycle. A slot that dominates its shard therefore stays, and the others leave.
+// Only the first slot may take the destination above the mean.
+func (p *movePlan) selectSlots(source, destination protocol.ShardID) (slots []protocol.Slot) {
+	record := p.state.Shards[source]
+	if !record.traffic.isHot() {
+		return nil
+	}
+	excluded, sizeKiB := record.funds.listSlots(), uint64(0)
+	for _, entry := range p.state.planner.cooldowns {
+		excluded = append(excluded, entry.slots...)
+	}
+	for _, hot := range p.state.ListHotSlots(source) {
+		if len(slots) == protocol.MaxMoveSlots || p.rates[source] <= p.meanRate {
+			break
+		}
+		raised := p.rates[destination] + hot.Rate
+		if raised+hot.Rate > p.rates[source] || len(slots) > 0 && raised > p.meanRate ||
+			sizeKiB+uint64(hot.SizeKiB) > targetCopyKiB || slices.Contains(excluded, hot.Slot) {
+			continue
+		}
+		slots, excluded, sizeKiB = append(slots, hot.Slot), append(excluded, hot.Slot), sizeKiB+uint64(hot.SizeKiB)
+		p.rates[source], p.rates[destination] = p.rates[source]-hot.Rate, raised
+	}
+	return slots
+}
