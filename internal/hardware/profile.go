@@ -16,7 +16,8 @@ const (
 	// WAN is the network profile that delays peer traffic by ComputeRoundTrip.
 	WAN = "wan"
 
-	minRoundTrip = 20 * time.Millisecond
+	// MinRoundTrip is the smallest result of ComputeRoundTrip.
+	MinRoundTrip = 20 * time.Millisecond
 	maxRoundTrip = 200 * time.Millisecond
 )
 
@@ -92,7 +93,7 @@ func (p Profile) AssignLimits(validatorCount int, seed uint64) []Limits {
 // in a real network. The mean distance is 0.453 diameters, which gives a mean of 101 ms.
 func ComputeRoundTrip(seed uint64, a, b protocol.ValidatorID) time.Duration {
 	distance := cmplx.Abs(computePosition(seed, a) - computePosition(seed, b))
-	return minRoundTrip + time.Duration(distance*float64(maxRoundTrip-minRoundTrip))
+	return MinRoundTrip + time.Duration(distance*float64(maxRoundTrip-MinRoundTrip))
 }
 
 // computePosition returns a uniform point in a disk of diameter 1.

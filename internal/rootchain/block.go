@@ -19,10 +19,24 @@ const (
 	maxBuiltBodySize = protocol.MaxMessageSize / 2
 )
 
+// ApplyHook wraps State.Apply, so that the validators of one simulation can share its results.
+type ApplyHook func(block *protocol.RootBlock, apply func() (*State, error)) (*State, error)
+
+// WithApplyHook returns a copy of s on which, and on whose descendants, Apply calls hook.
+func (s *State) WithApplyHook(hook ApplyHook) *State {
+	hooked := *s
+	hooked.applyHook = hook
+	return &hooked
+}
+
 // Apply returns the state after block. It checks every rule and derived header field, but no
 // signature. The result shares memory with block, which must not change afterwards.
-func (s *State) Apply(block *protocol.RootBlock) (*State, error) {
-	next, err := applyBlock(s, block)
+func (s *State) Apply(block *protocol.RootBlock) (next *State, err error) {
+	if s.applyHook == nil {
+		next, err = applyBlock(s, block)
+	} else {
+		next, err = s.applyHook(block, func() (*State, error) { return applyBlock(s, block) })
+	}
 	if err != nil {
 		return nil, fmt.Errorf("invalid root block at height %d: %w", block.Header.Height, err)
 	}

@@ -49,6 +49,8 @@ type State struct {
 	RewardPool protocol.Amount // Fees and forfeited bonds that the next closing block distributes.
 	MoveCounts MoveCounts
 
+	applyHook ApplyHook // Not part of the encoding.
+
 	minSeatCount     int
 	planner          planner
 	now              instant

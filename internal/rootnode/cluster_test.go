@@ -94,7 +94,7 @@ func (c *cluster) startValidators(validators ...*testValidator) {
 		shards := &shardDriver{cluster: c, validator: v, loop: loop, proposed: map[protocol.BlockReference]bool{}}
 		var err error
 		v.node, err = New(Config{
-			Loop: loop, FS: v.fs, Genesis: c.Genesis, Identity: c.IdentityKeys[v.id],
+			Loop: loop, FS: v.fs, Genesis: rootchain.NewGenesisState(c.Genesis), Identity: c.IdentityKeys[v.id],
 			Signer: voting.NewSigner(c.BLS, v.id, c.VotingKeys[v.id]),
 			OnUpdate: func(update *rootchain.Update) {
 				c.checkUpdate(v, update, startHeight)

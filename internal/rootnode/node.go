@@ -26,7 +26,7 @@ import (
 type Config struct {
 	Loop     host.Host
 	FS       storage.FS
-	Genesis  *protocol.Genesis
+	Genesis  *rootchain.State // At height 0.
 	Signer   *voting.Signer
 	Identity *crypto.SigningKey
 	// OnUpdate receives the recovered state and then each final block, on Loop. Heights jump after a
@@ -56,7 +56,7 @@ type Node struct {
 // New recovers the stored chain and registers the message handlers. The node is idle until Start.
 func New(config Config) (*Node, error) {
 	loop, self, bls := config.Loop, config.Signer.ID(), config.Signer.BLS()
-	store, err := openStore(config.FS, rootchain.NewGenesisState(config.Genesis), loop.Logger())
+	store, err := openStore(config.FS, config.Genesis, loop.Logger())
 	if err != nil {
 		return nil, fmt.Errorf("recover the root chain: %w", err)
 	}

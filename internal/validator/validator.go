@@ -30,6 +30,8 @@ type Config struct {
 	Addresses   Addresses
 	BLS         crypto.BLS
 	LoadGenesis func(protocol.ShardID) (*ledger.State, error)
+	// RootGenesis, if set, replaces the root state that New derives from Genesis.
+	RootGenesis *rootchain.State
 	// ProbeDifficulty is probe.Config.Difficulty.
 	ProbeDifficulty int
 	// OnUpdate, if set, receives each final root state on RootLoop.
@@ -92,10 +94,13 @@ func New(config Config) (*Validator, error) {
 	if err != nil {
 		return nil, err
 	}
+	if config.RootGenesis == nil {
+		config.RootGenesis = rootchain.NewGenesisState(config.Genesis)
+	}
 	v.Root, err = rootnode.New(rootnode.Config{
 		Loop:     config.RootLoop,
 		FS:       config.FS,
-		Genesis:  config.Genesis,
+		Genesis:  config.RootGenesis,
 		Signer:   signer,
 		Identity: config.Keys.Identity,
 		OnUpdate: func(update *rootchain.Update) {

@@ -99,7 +99,7 @@ func (w *World) SendPacket(packet Packet) {
 		return
 	}
 	if packet.From == packet.To {
-		w.deliverPacket(packet)
+		w.DeliverPacket(packet)
 		return
 	}
 	sent := &w.getCounters(packet.From)[packet.Kind]
@@ -112,14 +112,15 @@ func (w *World) SendPacket(packet Packet) {
 	if w.random.IntN(100) < link.LossPercent {
 		return
 	}
-	deliver := func() { w.deliverPacket(packet) }
+	deliver := func() { w.DeliverPacket(packet) }
 	w.After(link.Delay+w.drawDelay(link.Jitter), deliver)
 	if w.random.IntN(100) < link.DuplicatePercent {
 		w.After(link.Delay+w.drawDelay(link.Jitter), deliver)
 	}
 }
 
-func (w *World) deliverPacket(packet Packet) {
+// DeliverPacket passes packet to its recipient at once, without the link hook.
+func (w *World) DeliverPacket(packet Packet) {
 	node := w.nodes[packet.To]
 	if node == nil || node.stopped {
 		return

@@ -14,6 +14,7 @@ func NewRootCommand() *cobra.Command {
 		newCheckCommand(),
 		newScenarioCommand(),
 		newSimulateCommand(),
+		newSimulateScaleCommand(),
 		newValidatorCommand(),
 		newFloodCommand(),
 		newAssignmentCommand(),

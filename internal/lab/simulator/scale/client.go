@@ -1,0 +1,97 @@
+package scale
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/host"
+	"github.com/salvora/salvora/internal/query"
+	"github.com/salvora/salvora/internal/receipt"
+	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	transferValidity = time.Minute
+	// retryDelay is the time after which a client resends a transfer that was refused or timed out.
+	retryDelay = 250 * time.Millisecond
+)
+
+// payment is one transfer of the load.
+type payment struct {
+	transfer *protocol.Transfer
+	sendTime time.Duration
+	tokens   []protocol.Token // Set when the transfer is committed.
+}
+
+// client submits transfers to the validator on its machine, and believes that validator's answers.
+type client struct {
+	loop  host.Host
+	query *query.Service
+	root  *rootchain.State
+
+	unsettled                        []payment // Committed ones only.
+	commitLatencies, settleLatencies []time.Duration
+}
+
+// scheduleTransfers spreads an open-loop load over random machines, and returns its transfer count.
+func scheduleTransfers(machines []*machine, genesis *protocol.Genesis, options Options) int {
+	keys := make([]*crypto.SigningKey, genesis.DevelopmentAccountCount)
+	for index := range keys {
+		keys[index] = protocol.DeriveDevelopmentKey(uint64(index))
+	}
+	random, network := rand.New(rand.NewPCG(options.Seed, 0)), genesis.NetworkID()
+	count := int(options.Duration.Seconds() * float64(options.Rate))
+	for index := range count {
+		c, payer, payee := &machines[random.IntN(len(machines))].client, keys[random.IntN(len(keys))], keys[random.IntN(len(keys))]
+		c.loop.After(time.Duration(index)*time.Second/time.Duration(options.Rate), func() {
+			transfer := &protocol.Transfer{
+				Network: network, Payer: payer.Public(), ValidUntil: c.loop.Now().Add(transferValidity),
+				Payments: []protocol.Payment{{Payee: payee.Public(), Amount: 1}},
+			}
+			binary.BigEndian.PutUint64(transfer.ID[:], uint64(index)+1)
+			transfer.Sign(payer)
+			c.submitPayment(payment{transfer: transfer, sendTime: c.loop.Elapsed()})
+		})
+	}
+	return count
+}
+
+func (c *client) submitPayment(p payment) {
+	stream := c.query.OpenStream(query.StreamOptions{Timeout: drainTimeout, OnReport: func(report *query.Report) {
+		for _, event := range report.Events {
+			switch event.Status {
+			case receipt.StatusCommitted:
+				p.tokens = event.Tokens
+				c.commitLatencies, c.unsettled = append(c.commitLatencies, c.loop.Elapsed()-p.sendTime), append(c.unsettled, p)
+				c.observeRoot(c.root)
+			case receipt.StatusBusy, receipt.StatusUnknown:
+				if p.tokens == nil {
+					c.loop.After(retryDelay, func() { c.submitPayment(p) })
+				}
+			}
+		}
+	}})
+	stream.Add([]*protocol.Transfer{p.transfer}, nil)
+}
+
+func (c *client) observeRoot(root *rootchain.State) {
+	c.root = root
+	c.unsettled = slices.DeleteFunc(c.unsettled, func(p payment) bool {
+		_, isUnsettled := receipt.FindUnsettled(p.tokens, root.GetHead)
+		if !isUnsettled {
+			c.settleLatencies = append(c.settleLatencies, c.loop.Elapsed()-p.sendTime)
+		}
+		return !isUnsettled
+	})
+}
+
+func countSettled(machines []*machine) (count int) {
+	for _, m := range machines {
+		count += len(m.client.settleLatencies)
+	}
+	return count
+}

@@ -1,0 +1,114 @@
+package scale
+
+import (
+	"time"
+
+	"github.com/salvora/salvora/internal/crypto/cryptotest"
+	"github.com/salvora/salvora/internal/genesis"
+	"github.com/salvora/salvora/internal/hardware"
+	"github.com/salvora/salvora/internal/host"
+	"github.com/salvora/salvora/internal/host/hosttest"
+	"github.com/salvora/salvora/internal/ledger"
+	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/internal/storage/storagetest"
+	"github.com/salvora/salvora/internal/validator"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Indices of the counters of a usage.
+const (
+	counterRootBlocks = iota
+	counterRootBytesSent
+	counterRootBytesReceived
+	counterRootMessagesSent
+	counterRootMessagesReceived
+	counterOtherBytesSent
+	counterOtherMessagesSent
+	counterVerifications
+	counterCount
+)
+
+// usage is what one validator did in some period.
+type usage struct {
+	duration time.Duration
+	counters [counterCount]int
+}
+
+// machine is one validator with its links, its client and its counters.
+type machine struct {
+	id               protocol.ValidatorID
+	world            *hosttest.World
+	node             *hosttest.Node
+	uplink, downlink *link
+	bls              cryptotest.CountingBLS
+	client           client
+
+	isMeasuring, isRootMember bool
+	total                     usage // At the last recordUsage.
+	// A validator's role changes with the epoch, so its measured usage is split by role.
+	memberUsage, followerUsage usage
+}
+
+func newMachine(id protocol.ValidatorID, world *hosttest.World, limits hardware.Limits) *machine {
+	return &machine{
+		id: id, world: world, node: world.StartNode(id), bls: cryptotest.CountingBLS{BLS: cryptotest.NewFastBLS()},
+		uplink: newLink(world, limits.UploadMbps), downlink: newLink(world, limits.DownloadMbps),
+	}
+}
+
+func (m *machine) startValidator(initial *genesis.Network, root *rootchain.State) error {
+	m.client.loop = m.node.NewLoop()
+	cores, err := validator.New(validator.Config{
+		RootLoop: m.node.NewLoop(), ShardLoop: m.node.NewLoop(), QueryLoop: m.client.loop,
+		FS: storagetest.NewMemoryFS(), Genesis: initial.Genesis, ID: m.id, Keys: initial.Keys[m.id], BLS: &m.bls,
+		LoadGenesis: func(shard protocol.ShardID) (*ledger.State, error) { return initial.States[shard], nil },
+		RootGenesis: root,
+		OnUpdate:    m.observeRoot,
+	})
+	if err == nil {
+		m.client.query = cores.Query
+	}
+	return err
+}
+
+func (m *machine) receivePacket(packet hosttest.Packet) {
+	m.downlink.transmitMessage(packet.From, len(packet.Payload), func() { m.world.DeliverPacket(packet) })
+}
+
+func (m *machine) observeRoot(update *rootchain.Update) {
+	m.client.observeRoot(update.State)
+	if _, isMember := update.State.Assignment.Root.FindSeat(m.id); isMember != m.isRootMember {
+		m.recordUsage()
+		m.isRootMember = isMember
+	}
+}
+
+// recordUsage adds everything since its previous call to the current role, if the machine is measuring.
+func (m *machine) recordUsage() {
+	var rootKinds []host.Kind
+	for kind := range host.KindBaseShard {
+		rootKinds = append(rootKinds, kind)
+	}
+	root, all, previous := m.world.GetTraffic(m.id, rootKinds...), m.world.GetTraffic(m.id), m.total
+	m.total = usage{m.world.Elapsed(), [...]int{
+		counterRootBlocks:           int(m.client.root.Height),
+		counterRootBytesSent:        root.SentBytes,
+		counterRootBytesReceived:    root.ReceivedBytes,
+		counterRootMessagesSent:     root.SentMessages,
+		counterRootMessagesReceived: root.ReceivedMessages,
+		counterOtherBytesSent:       all.SentBytes - root.SentBytes,
+		counterOtherMessagesSent:    all.SentMessages - root.SentMessages,
+		counterVerifications:        m.bls.VerifyCount,
+	}}
+	if !m.isMeasuring {
+		return
+	}
+	role := &m.followerUsage
+	if m.isRootMember {
+		role = &m.memberUsage
+	}
+	role.duration += m.total.duration - previous.duration
+	for counter := range role.counters {
+		role.counters[counter] += m.total.counters[counter] - previous.counters[counter]
+	}
+}

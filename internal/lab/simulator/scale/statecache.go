@@ -1,0 +1,33 @@
+package scale
+
+import (
+	"sync"
+
+	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/protocol"
+)
+
+// maxCachedStates covers several epochs. A validator that is further behind applies its own blocks.
+const maxCachedStates = 1024
+
+// stateCache applies each root block once for all validators, which then share the immutable result.
+// The header hash identifies the parent and the body only because no simulated validator lies.
+type stateCache struct {
+	mutex   sync.Mutex
+	results map[protocol.Hash]func() (*rootchain.State, error)
+}
+
+// applyOnce is a rootchain.ApplyHook.
+func (c *stateCache) applyOnce(block *protocol.RootBlock, apply func() (*rootchain.State, error)) (*rootchain.State, error) {
+	hash := block.Header.Hash()
+	c.mutex.Lock()
+	if c.results == nil || len(c.results) >= maxCachedStates {
+		c.results = map[protocol.Hash]func() (*rootchain.State, error){}
+	}
+	if c.results[hash] == nil {
+		c.results[hash] = sync.OnceValues(apply)
+	}
+	getResult := c.results[hash]
+	c.mutex.Unlock()
+	return getResult()
+}
