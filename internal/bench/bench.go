@@ -101,7 +101,7 @@ func (r *runner) measureLoad(ctx context.Context) (*Report, []Outcome, error) {
 	}
 	defer reads.close()
 	c := r.options.Cluster
-	startCPUSeconds, err := c.GetCPUSeconds()
+	startUsage, err := sampleUsage(ctx, c)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -110,14 +110,14 @@ func (r *runner) measureLoad(ctx context.Context) (*Report, []Outcome, error) {
 	if err := sender.run(ctx); err != nil {
 		return nil, nil, err
 	}
-	endCPUSeconds, err := c.GetCPUSeconds()
+	endUsage, err := sampleUsage(ctx, c)
 	if err != nil {
 		return nil, nil, err
 	}
 	report := buildReport(r.options.Schedule, sender.outcomes, c.Genesis.Parameters.ShardCount)
 	report.ReshuffleCount = int(max(r.client.GetCheckpoint().Epoch, heads.Epoch) - heads.Epoch)
 	report.measureReshuffles(r.options.Schedule, sender.switchOffsets)
-	report.setCPUTime(max(endCPUSeconds-startCPUSeconds, 0), len(c.ListLocal()))
+	report.measureUsage(startUsage, endUsage)
 	return report, sender.outcomes, nil
 }
 

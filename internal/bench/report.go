@@ -45,10 +45,7 @@ type Report struct {
 
 	ReshuffleImpact ReshuffleImpact `json:"reshuffle_impact"`
 
-	// ValidatorCPUSeconds covers this machine's validators during the load.
-	ValidatorCPUSeconds float64 `json:"validator_cpu_seconds"`
-	// MemberCPUMicros is the mean validator's CPU time for each transfer that the mean committee executed.
-	MemberCPUMicros float64 `json:"cpu_us_per_transfer_per_member"`
+	Usage
 
 	ByPayerCommittee []Summary `json:"by_payer_committee"`
 	ByPayeeCommittee []Summary `json:"by_payee_committee"`
@@ -95,15 +92,6 @@ func (r *Report) FilterRows(schedule Schedule, isIncluded func(*Entry, *Outcome)
 		}
 	}
 	return buildReport(entries, outcomes, len(r.ByPayerCommittee))
-}
-
-// setCPUTime records that validatorCount validators used cpuSeconds together.
-func (r *Report) setCPUTime(cpuSeconds float64, validatorCount int) {
-	r.ValidatorCPUSeconds = roundFigure(cpuSeconds)
-	if executedCount := r.Settled + r.Rejected; executedCount > 0 && validatorCount > 0 {
-		transfersPerCommittee := float64(executedCount) / float64(len(r.ByPayerCommittee))
-		r.MemberCPUMicros = roundFigure(cpuSeconds * 1e6 / float64(validatorCount) / transfersPerCommittee)
-	}
 }
 
 // addViolations records the results of checks; nil is a check that passed.

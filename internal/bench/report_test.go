@@ -17,7 +17,6 @@ func TestReportGroupsByCommitteeAndWindow(t *testing.T) {
 	}
 	outcomes[199].PayeeShard, outcomes[199].EndLatency = 1, 5*time.Second
 	report := buildReport(schedule, outcomes, 2)
-	report.setCPUTime(4, 8)
 
 	require.Equal(t, Summary{
 		Submitted: 200, Settled: 200, CommitP50Millis: 1, CommitP99Millis: 1, SettleP50Millis: 100, SettleP99Millis: 198, SettleMaxMillis: 5000,
@@ -27,7 +26,6 @@ func TestReportGroupsByCommitteeAndWindow(t *testing.T) {
 	require.Len(t, report.Windows, 2)
 	require.Equal(t, 150.0, report.Windows[1].SettleP50Millis)
 	require.Equal(t, 200.0/25, report.SettledPerSecond)
-	require.Equal(t, 0.5e6/100, report.MemberCPUMicros)
 }
 
 func TestFailedTransfersCannotImproveLatency(t *testing.T) {

@@ -252,6 +252,9 @@ func (n *node) buildValidator(directory storage.FS) (http.Handler, error) {
 	if n.options.WrapHandler != nil {
 		handler = n.options.WrapHandler(handler)
 	}
+	if n.identity.Genesis.Parameters.Development {
+		handler = metrics.AddUsageRoute(handler, n.registry)
+	}
 	return handler, nil
 }
 
