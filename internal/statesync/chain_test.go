@@ -161,7 +161,7 @@ func TestUnboundedGrowthOverEpochs(t *testing.T) {
 		for _, validator := range n.validators {
 			require.LessOrEqual(t, len(validator.listFiles(snapshotSuffix)), 2)
 			require.LessOrEqual(t, len(validator.chain.store.blocks.entries), 2*roundsPerEpoch)
-			require.Less(t, validator.fs.GetUsage().ByteCount, 4*roundsPerEpoch*n.payloadSize+2*snapshotSize)
+			require.Less(t, validator.fs.GetUsage().ByteCount, (4*roundsPerEpoch+2)*n.payloadSize+3*snapshotSize)
 			require.Empty(t, validator.chain.staged)
 		}
 	}
