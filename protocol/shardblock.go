@@ -37,6 +37,7 @@ type ShardHeader struct {
 	Cursors       []Position // Credits applied since genesis, by source; 0 at index Shard.
 	Treasury      TreasuryFlow
 	Slots         SlotReport
+	Load          ShardLoad
 }
 
 // Code implements codec.Value.
@@ -61,6 +62,7 @@ func (h *ShardHeader) Code(c *codec.Codec) {
 	codec.UintList(c, &h.Cursors, MaxShards)
 	h.Treasury.Code(c)
 	h.Slots.Code(c)
+	h.Load.Code(c)
 }
 
 // Hash returns the block hash.

@@ -165,7 +165,7 @@ func TestTimeoutReturnsLatestStatusAndReadIsBehind(t *testing.T) {
 	transfer := network.NewTransfer(network.GetAccount(0, 0), network.GetAccount(1, 0), 1)
 	network.Do(func(simulation *querytest.Network) {
 		simulation.Shards[1].IsFrozen = true
-		require.NoError(t, simulation.Shards[0].Pool.Add(transfer))
+		require.NoError(t, simulation.Shards[0].QueueTransfer(transfer))
 	})
 	result := postJSON(t, network, "AwaitStatus", object{"transfer": formatTransfer(transfer), "wait_for": "STATUS_SETTLED", "timeout_ms": 1500}).Result
 	require.Equal(t, "STATUS_COMMITTED", result.Status)

@@ -44,7 +44,7 @@ func TestS9CreditCountsOnceBeforeAndAfterItIsApplied(t *testing.T) {
 	}{{client.StatusCommitted, 25}, {client.StatusSettled, 0}} {
 		network.Do(func(simulation *querytest.Network) {
 			simulation.Shards[1].IsFrozen = phase.status == client.StatusCommitted
-			require.NoError(t, simulation.Shards[0].Pool.Add(transfer))
+			require.NoError(t, simulation.Shards[0].QueueTransfer(transfer))
 		})
 		_, err := ledgerClient.SubmitAndWait(ctx, transfer, phase.status)
 		require.NoError(t, err)

@@ -92,7 +92,7 @@ func TestRunDetectsAPaymentThatItDidNotSend(t *testing.T) {
 	for _, skipReplay := range []bool{false, true} {
 		transfer := network.NewTransfer(network.GetAccount(0, 0), network.GetAccount(1, 0), 7)
 		report, err := Run(t.Context(), Options{Cluster: c, Schedule: Schedule{{Payee: 1, Amount: 5}}, SkipReplay: skipReplay, OnStart: func() {
-			network.Do(func(simulation *querytest.Network) { require.NoError(t, simulation.Shards[0].Pool.Add(transfer)) })
+			network.Do(func(simulation *querytest.Network) { require.NoError(t, simulation.Shards[0].QueueTransfer(transfer)) })
 		}})
 		require.NoError(t, err)
 		require.Equal(t, skipReplay, report.Passed, "violations: %v", report.Violations)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"math"
 
 	"github.com/salvora/salvora/protocol"
 )
@@ -15,6 +16,9 @@ type Draft struct {
 	Deliveries []*protocol.Delivery
 	Transfers  []*protocol.Transfer
 	SlotCopy   *protocol.SlotCopy // Nil, or one that has passed VerifySlotCopy.
+	Load       protocol.ShardLoad
+	// CreditLimit, if positive, is the number of credits after which a stream adds at most its first batch.
+	CreditLimit int
 }
 
 // Exclusion is a transfer that Build left out, with the reason.
@@ -31,6 +35,7 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 		Epoch:      draft.Epoch,
 		Term:       draft.Term,
 		Closing:    draft.Closing,
+		Load:       draft.Load,
 		RootHeight: view.GetHeight(),
 		Timestamp:  view.GetTimestamp(),
 	}}
@@ -42,7 +47,7 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 	body.Payouts = s.getDuePayouts(view)
 	e.applyPayouts(body.Payouts)
 	for _, delivery := range draft.Deliveries {
-		if trimmed := e.inbox.trimDelivery(delivery); e.applyDelivery(view, trimmed) == nil {
+		if trimmed := e.inbox.trimDelivery(delivery, s.header.Cursors, cmp.Or(draft.CreditLimit, math.MaxInt)); e.applyDelivery(view, trimmed) == nil {
 			body.Deliveries = append(body.Deliveries, trimmed)
 		}
 	}

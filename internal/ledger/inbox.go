@@ -31,12 +31,31 @@ func newInbox(parent *State) *inbox {
 	return in
 }
 
-// trimDelivery returns delivery without the batches that start before its stream's cursor.
-func (in *inbox) trimDelivery(delivery *protocol.Delivery) *protocol.Delivery {
+// trimDelivery returns delivery without the batches that start before its stream's cursor, and defers
+// those that start after creditLimit. A stream that is still at its entry of parentCursors keeps one batch,
+// because members time out a leader that leaves a stream unserved.
+func (in *inbox) trimDelivery(delivery *protocol.Delivery, parentCursors []protocol.Position, creditLimit int) *protocol.Delivery {
+	if int(delivery.Source) >= len(in.cursors) {
+		return delivery
+	}
 	trimmed := *delivery
-	for int(trimmed.Source) < len(in.cursors) && len(trimmed.Batches) > 0 && trimmed.Start < in.cursors[trimmed.Source] {
+	for len(trimmed.Batches) > 0 && trimmed.Start < in.cursors[trimmed.Source] {
 		trimmed.Start += protocol.Position(len(trimmed.Batches[0]))
 		trimmed.Batches = trimmed.Batches[1:]
+	}
+	if trimmed.Start != in.cursors[trimmed.Source] {
+		return &trimmed
+	}
+	keptCount, isStreamUnserved := 0, trimmed.Start == parentCursors[trimmed.Source]
+	for count := in.creditCount; keptCount < len(trimmed.Batches) && (count < creditLimit || keptCount == 0 && isStreamUnserved); keptCount++ {
+		count += len(trimmed.Batches[keptCount])
+	}
+	var deferredHashes []protocol.Hash
+	for _, credits := range trimmed.Batches[keptCount:] {
+		deferredHashes = append(deferredHashes, hashBatch(credits))
+	}
+	if len(deferredHashes) > 0 {
+		trimmed.Batches, trimmed.LaterBatches = trimmed.Batches[:keptCount], append(deferredHashes, trimmed.LaterBatches...)
 	}
 	return &trimmed
 }

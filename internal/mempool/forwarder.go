@@ -11,7 +11,7 @@ import (
 const (
 	// MaxForwarderPayments bounds the sum of payees of the transfers in a Forwarder.
 	MaxForwarderPayments = 1 << 17
-	// coalesceDelay is how long a new transfer waits for others to share its message.
+	// coalesceDelay is the shortest time between two messages with new transfers for one shard.
 	coalesceDelay = 20 * time.Millisecond
 	// resendInterval exceeds the usual time to finality, so a healthy network sees few repeats.
 	resendInterval = 2 * time.Second
@@ -50,6 +50,10 @@ type route struct {
 	payerQuota *Quota[protocol.Address] // divides the most that shardQuota gives one shard
 	entries    []*forwardEntry          // in arrival order; a scan is scheduled while it is not empty
 	unsent     []*forwardEntry          // a transmission is scheduled while it is not empty
+	nextSend   time.Duration            // of unsent
+
+	backoff      backoff
+	refusedCount uint32 // by backoff, since the last Forward
 }
 
 // NewForwarder returns a Forwarder that runs on loop and handles Refuse messages there. It calls
@@ -71,6 +75,18 @@ func NewForwarder(loop host.Host, onRefusal func(Refusal), onOverdue func(protoc
 // Len returns the number of unresolved transfers.
 func (f *Forwarder) Len() int { return len(f.entries) }
 
+// CheckBackoff returns a *RefusalError while a retry hint of the leader of shard applies to a new transfer.
+// It calls isResolved only then; a resolved transfer is not new.
+func (f *Forwarder) CheckBackoff(shard protocol.ShardID, transfer *protocol.Transfer, isResolved func() bool) error {
+	r := f.getRoute(shard)
+	err := r.backoff.checkPayer(transfer.Payer, f.loop.Elapsed())
+	if err == nil || f.entries[transfer.Key()] != nil || isResolved() {
+		return nil
+	}
+	r.refusedCount++
+	return err
+}
+
 // Add starts forwarding a validated transfer to the leader of shard, unless a transfer with its key
 // is already being forwarded. Its only error is ErrBusy.
 func (f *Forwarder) Add(shard protocol.ShardID, transfer *protocol.Transfer) error {
@@ -90,9 +106,9 @@ func (f *Forwarder) Add(shard protocol.ShardID, transfer *protocol.Transfer) err
 		f.scheduleScan(r)
 	}
 	if len(r.unsent) == 0 {
-		f.loop.After(coalesceDelay, func() {
+		f.loop.After(max(r.nextSend-f.loop.Elapsed(), 0), func() {
 			f.sendDueEntries(r, r.unsent)
-			r.unsent = nil
+			r.unsent, r.nextSend = nil, f.loop.Elapsed()+coalesceDelay
 		})
 	}
 	entry := &forwardEntry{transfer: transfer, route: r, addTime: f.loop.Elapsed()}
@@ -139,6 +155,7 @@ func (f *Forwarder) getRoute(shard protocol.ShardID) *route {
 func (f *Forwarder) scheduleScan(r *route) {
 	f.loop.After(scanInterval, func() {
 		now, elapsed := f.loop.Now(), f.loop.Elapsed()
+		r.backoff.removeExpired(elapsed)
 		r.entries = slices.DeleteFunc(r.entries, func(entry *forwardEntry) bool {
 			if entry.transfer != nil && (entry.transfer.ValidUntil < now || elapsed-entry.addTime > maxRetention) {
 				f.Remove(entry.transfer.Key())
@@ -170,13 +187,18 @@ func (f *Forwarder) sendDueEntries(r *route, entries []*forwardEntry) {
 		message.Transfers = append(message.Transfers, entry.transfer)
 		paymentCount += len(entry.transfer.Payments)
 		if len(message.Transfers) == MaxForwardTransfers || paymentCount > protocol.MaxBlockPayments-protocol.MaxPayees {
-			f.loop.Send(message, r.leader)
+			f.sendMessage(r, message)
 			message, paymentCount = &Forward{Shard: r.shard}, 0
 		}
 	}
 	if len(message.Transfers) > 0 {
-		f.loop.Send(message, r.leader)
+		f.sendMessage(r, message)
 	}
+}
+
+func (f *Forwarder) sendMessage(r *route, message *Forward) {
+	message.RefusedCount, r.refusedCount = r.refusedCount, 0
+	f.loop.Send(message, r.leader)
 }
 
 func (f *Forwarder) reportOverdue(entry *forwardEntry) {
@@ -195,6 +217,7 @@ func (f *Forwarder) handleRefuse(from protocol.ValidatorID, message *Refuse) err
 		}
 		if entry := f.entries[refusal.Key]; entry != nil && entry.route.hasLeader && entry.route.leader == from {
 			f.reportOverdue(entry)
+			entry.route.backoff.addRefusal(entry.transfer.Payer, refusal, f.loop.Elapsed())
 			f.Remove(refusal.Key)
 			f.onRefusal(refusal)
 		}

@@ -2,6 +2,8 @@ package mempool
 
 import (
 	"errors"
+	"fmt"
+	"time"
 
 	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/host"
@@ -17,6 +19,9 @@ var (
 	ErrBusy      = errors.New("queue is full")
 	ErrNotLeader = errors.New("validator does not lead the payer's shard")
 	ErrInvalid   = errors.New("transfer is invalid")
+
+	errOverloaded     = fmt.Errorf("committee is overloaded: %w", ErrBusy)
+	errPayerOverShare = fmt.Errorf("payer is over its share: %w", ErrBusy)
 )
 
 // Reason is the cause of a Refusal. No reason is a final status: it is one leader's unproved claim.
@@ -31,6 +36,8 @@ const (
 	ReasonValidityTooLong
 	ReasonUnknownPayer
 	ReasonFeeNotCovered
+	ReasonOverloaded     // The queue delay is over its limit for every payer.
+	ReasonPayerOverShare // It is over its limit for this payer.
 	ReasonInvalid
 )
 
@@ -44,6 +51,8 @@ func (r Reason) Err() error {
 		ReasonValidityTooLong: ledger.ErrValidityTooLong,
 		ReasonUnknownPayer:    ledger.ErrUnknownPayer,
 		ReasonFeeNotCovered:   ledger.ErrFeeNotCovered,
+		ReasonOverloaded:      errOverloaded,
+		ReasonPayerOverShare:  errPayerOverShare,
 		ReasonInvalid:         ErrInvalid,
 	}[min(r, ReasonInvalid)]
 }
@@ -51,7 +60,7 @@ func (r Reason) Err() error {
 // String returns the message of r.Err.
 func (r Reason) String() string { return r.Err().Error() }
 
-// GetRefusalReason maps an error of the ledger or of a Pool to its Reason.
+// GetRefusalReason maps an error of the ledger or of a Pool to its Reason. Every ErrBusy is ReasonBusy.
 func GetRefusalReason(err error) Reason {
 	if ledger.IsBusy(err) {
 		return ReasonBusy
@@ -68,6 +77,8 @@ func GetRefusalReason(err error) Reason {
 type Forward struct {
 	Shard     protocol.ShardID
 	Transfers []*protocol.Transfer
+	// RefusedCount is the number of transfers that the sender has refused for the leader since its last Forward.
+	RefusedCount uint32
 }
 
 // Kind implements host.Message.
@@ -77,18 +88,21 @@ func (*Forward) Kind() host.Kind { return host.KindBaseMempool }
 func (f *Forward) Code(c *codec.Codec) {
 	codec.Uint(c, &f.Shard)
 	codec.PointerList(c, &f.Transfers, MaxForwardTransfers)
+	codec.Uint(c, &f.RefusedCount)
 }
 
 // Refusal names a transfer that a leader dropped.
 type Refusal struct {
-	Key    protocol.TransferKey
-	Reason Reason
+	Key        protocol.TransferKey
+	Reason     Reason
+	RetryAfter time.Duration // 0 without a hint.
 }
 
 // Code implements codec.Value.
 func (r *Refusal) Code(c *codec.Codec) {
 	c.Fixed(r.Key[:])
 	codec.Enum(c, &r.Reason, ReasonInvalid)
+	codec.Enum(c, &r.RetryAfter, MaxRetryAfter)
 }
 
 // Refuse is a leader's answer to the transfers of a Forward that it dropped.

@@ -4,6 +4,9 @@
 package mempool
 
 import (
+	"math/bits"
+	"time"
+
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -11,11 +14,15 @@ import (
 const MaxPoolPayments = 8 * protocol.MaxBlockPayments
 
 // Pool is a shard leader's queue. It serves payers round-robin, and each payer in arrival order.
+//
+// A transfer enters in two steps, so that a refusal needs no signature check: Reserve, then Add or Release.
 type Pool struct {
 	quota  *Quota[protocol.Address]
 	keys   map[protocol.TransferKey]struct{}
 	queues map[protocol.Address]*payerQueue
 	order  []*payerQueue // every payer with a queued transfer; the first is served next
+	// buckets groups the payers by the bit length of their reserved payments.
+	buckets []struct{ payerCount, paymentCount int }
 }
 
 type payerQueue struct {
@@ -26,21 +33,48 @@ type payerQueue struct {
 }
 
 type poolEntry struct {
-	key      protocol.TransferKey
-	transfer *protocol.Transfer
+	key         protocol.TransferKey
+	transfer    *protocol.Transfer
+	arrivalTime time.Duration
 }
 
 // NewPool returns an empty pool.
 func NewPool() *Pool {
 	return &Pool{
-		quota:  NewQuota[protocol.Address]("payer", MaxPoolPayments),
-		keys:   make(map[protocol.TransferKey]struct{}),
-		queues: make(map[protocol.Address]*payerQueue),
+		quota:   NewQuota[protocol.Address]("payer", MaxPoolPayments),
+		keys:    make(map[protocol.TransferKey]struct{}),
+		queues:  make(map[protocol.Address]*payerQueue),
+		buckets: make([]struct{ payerCount, paymentCount int }, bits.Len(MaxPoolPayments)+1),
 	}
 }
 
 // Len returns the number of queued transfers.
 func (p *Pool) Len() int { return len(p.keys) }
+
+// CountPayments returns the sum of payees of the reserved and the queued transfers.
+func (p *Pool) CountPayments() int { return MaxPoolPayments - p.quota.free }
+
+// CountPayers returns the number of payers with a reserved or queued transfer. That many payments are
+// ahead of any other payer's transfer.
+func (p *Pool) CountPayers() int { return len(p.quota.reserved) }
+
+// CountPaymentsAhead estimates the payments that Take would return before transfer: no payer is served
+// more often than its payer is. The estimate is never too low, and less than twice too high.
+func (p *Pool) CountPaymentsAhead(transfer *protocol.Transfer) (count int) {
+	roundCount := p.quota.reserved[transfer.Payer] + 1
+	for _, bucket := range p.buckets {
+		count += min(bucket.paymentCount, bucket.payerCount*roundCount)
+	}
+	return count
+}
+
+// GetMaxAge returns how long the oldest queued transfer has waited at the monotonic time now.
+func (p *Pool) GetMaxAge(now time.Duration) (age time.Duration) {
+	for _, queue := range p.order {
+		age = max(age, now-queue.entries[0].arrivalTime)
+	}
+	return age
+}
 
 // Has reports whether a transfer with the key is queued.
 func (p *Pool) Has(key protocol.TransferKey) bool {
@@ -48,14 +82,39 @@ func (p *Pool) Has(key protocol.TransferKey) bool {
 	return found
 }
 
-// Add queues a validated transfer, unless its key is already queued. Its only error is ErrBusy.
-func (p *Pool) Add(transfer *protocol.Transfer) error {
-	key := transfer.Key()
-	if p.Has(key) {
-		return nil
-	}
+// Reserve takes capacity for transfer. Its only error is ErrBusy.
+func (p *Pool) Reserve(transfer *protocol.Transfer) error {
+	reserved := p.quota.reserved[transfer.Payer]
 	if err := p.quota.Reserve(transfer.Payer, len(transfer.Payments)); err != nil {
 		return err
+	}
+	p.moveBucket(reserved, reserved+len(transfer.Payments))
+	return nil
+}
+
+// Release returns the capacity that Reserve took for transfer.
+func (p *Pool) Release(transfer *protocol.Transfer) {
+	reserved := p.quota.reserved[transfer.Payer]
+	p.quota.Release(transfer.Payer, len(transfer.Payments))
+	p.moveBucket(reserved, reserved-len(transfer.Payments))
+}
+
+// moveBucket records that one payer's reserved payments have changed from oldCount to newCount.
+func (p *Pool) moveBucket(oldCount, newCount int) {
+	if bucket := &p.buckets[bits.Len(uint(oldCount))]; oldCount > 0 {
+		bucket.payerCount, bucket.paymentCount = bucket.payerCount-1, bucket.paymentCount-oldCount
+	}
+	if bucket := &p.buckets[bits.Len(uint(newCount))]; newCount > 0 {
+		bucket.payerCount, bucket.paymentCount = bucket.payerCount+1, bucket.paymentCount+newCount
+	}
+}
+
+// Add queues a reserved and verified transfer, or releases it if its key is already queued.
+func (p *Pool) Add(transfer *protocol.Transfer, arrivalTime time.Duration) {
+	key := transfer.Key()
+	if p.Has(key) {
+		p.Release(transfer)
+		return
 	}
 	queue := p.queues[transfer.Payer]
 	if queue == nil {
@@ -63,15 +122,13 @@ func (p *Pool) Add(transfer *protocol.Transfer) error {
 		p.queues[transfer.Payer] = queue
 		p.order = append(p.order, queue)
 	}
-	queue.entries = append(queue.entries, poolEntry{key: key, transfer: transfer})
+	queue.entries = append(queue.entries, poolEntry{key, transfer, arrivalTime})
 	p.keys[key] = struct{}{}
-	return nil
 }
 
-// Take removes and returns transfers with at most maxPayments payees in all. It stops at the first
-// transfer that does not fit, which stays first: maxPayments >= protocol.MaxPayees ensures progress.
-func (p *Pool) Take(maxPayments int) []*protocol.Transfer {
-	var transfers []*protocol.Transfer
+// Take removes and returns transfers with at most maxPayments payees in all, and their arrival times. It
+// stops at the first transfer that does not fit, unless that would leave the result empty.
+func (p *Pool) Take(maxPayments int) (transfers []*protocol.Transfer, arrivalTimes []time.Duration) {
 	for len(p.order) > 0 {
 		queue := p.order[0]
 		if queue.skipCount > 0 {
@@ -80,14 +137,14 @@ func (p *Pool) Take(maxPayments int) []*protocol.Transfer {
 			continue
 		}
 		entry := queue.entries[0]
-		payer, paymentCount := entry.transfer.Payer, len(entry.transfer.Payments)
-		if paymentCount > maxPayments {
+		paymentCount := len(entry.transfer.Payments)
+		if paymentCount > maxPayments && len(transfers) > 0 {
 			break
 		}
 		maxPayments -= paymentCount
-		transfers = append(transfers, entry.transfer)
+		transfers, arrivalTimes = append(transfers, entry.transfer), append(arrivalTimes, entry.arrivalTime)
 		delete(p.keys, entry.key)
-		p.quota.Release(payer, paymentCount)
+		p.Release(entry.transfer)
 
 		queue.entries[0] = poolEntry{}
 		queue.entries, queue.skipCount = queue.entries[1:], paymentCount-1
@@ -95,8 +152,8 @@ func (p *Pool) Take(maxPayments int) []*protocol.Transfer {
 		if len(queue.entries) > 0 {
 			p.order = append(p.order, queue)
 		} else {
-			delete(p.queues, payer)
+			delete(p.queues, entry.transfer.Payer)
 		}
 	}
-	return transfers
+	return transfers, arrivalTimes
 }

@@ -3,6 +3,7 @@ package mempool_test
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -37,6 +38,19 @@ func addUntilBusy(t *testing.T, payer byte, add func(*protocol.Transfer) error) 
 	}
 }
 
+func addTransfer(pool *mempool.Pool, transfer *protocol.Transfer) error {
+	err := pool.Reserve(transfer)
+	if err == nil {
+		pool.Add(transfer, 0)
+	}
+	return err
+}
+
+func takeTransfers(pool *mempool.Pool, maxPayments int) []*protocol.Transfer {
+	transfers, _ := pool.Take(maxPayments)
+	return transfers
+}
+
 func TestPoolServesPayersRoundRobinByPayments(t *testing.T) {
 	transfers := []*protocol.Transfer{
 		newTransfer(1, 0, 3), newTransfer(1, 1, 3),
@@ -44,32 +58,64 @@ func TestPoolServesPayersRoundRobinByPayments(t *testing.T) {
 	}
 	pool := mempool.NewPool()
 	for _, transfer := range append(transfers, newTransfer(1, 0, 5)) {
-		require.NoError(t, pool.Add(transfer))
+		require.NoError(t, addTransfer(pool, transfer))
 		require.True(t, pool.Has(transfer.Key()))
 	}
 	require.Equal(t, len(transfers), pool.Len(), "a repeated key is queued again")
-	require.Equal(t, []*protocol.Transfer{transfers[0], transfers[2], transfers[3], transfers[4]}, pool.Take(8))
+	require.Equal(t, []*protocol.Transfer{transfers[0], transfers[2], transfers[3], transfers[4]}, takeTransfers(pool, 8))
 	require.False(t, pool.Has(transfers[0].Key()))
-	require.Equal(t, []*protocol.Transfer{transfers[1], transfers[5]}, pool.Take(8))
+	require.Equal(t, []*protocol.Transfer{transfers[1], transfers[5]}, takeTransfers(pool, 8))
 	require.Zero(t, pool.Len())
 }
 
 func TestFloodingPayersLeaveCapacityForOthers(t *testing.T) {
 	pool := mempool.NewPool()
+	add := func(transfer *protocol.Transfer) error { return addTransfer(pool, transfer) }
 	for range 2 {
-		require.Equal(t, mempool.MaxPoolPayments/2, addUntilBusy(t, 1, pool.Add))
-		require.Equal(t, mempool.MaxPoolPayments/4, addUntilBusy(t, 2, pool.Add))
+		require.Equal(t, mempool.MaxPoolPayments/2, addUntilBusy(t, 1, add))
+		require.Equal(t, mempool.MaxPoolPayments/4, addUntilBusy(t, 2, add))
 		single := newTransfer(3, 0, 1)
-		require.NoError(t, pool.Add(single))
-		require.Contains(t, pool.Take(3*protocol.MaxPayees), single)
+		require.NoError(t, add(single))
+		require.Contains(t, takeTransfers(pool, 3*protocol.MaxPayees), single)
 		pool.Take(mempool.MaxPoolPayments)
 		require.Zero(t, pool.Len())
 	}
 }
 
+func TestPoolEstimatesThePaymentsAheadOfEachPayer(t *testing.T) {
+	queuedCounts := []int{0, 1, 1, 5, 7, 60, 3000}
+	for payer := range queuedCounts {
+		pool := mempool.NewPool()
+		for other, count := range queuedCounts {
+			for id := range count {
+				require.NoError(t, addTransfer(pool, newTransfer(byte(other), id, 1)))
+			}
+		}
+		transfer := newTransfer(byte(payer), -1, 1)
+		estimate := pool.CountPaymentsAhead(transfer)
+		require.NoError(t, addTransfer(pool, transfer))
+		position := slices.Index(takeTransfers(pool, mempool.MaxPoolPayments), transfer)
+		require.GreaterOrEqual(t, estimate, position, "payer %d", payer)
+		require.Less(t, estimate, 2*position, "payer %d", payer)
+		require.Zero(t, pool.CountPaymentsAhead(transfer))
+	}
+}
+
+func TestPoolTakesABatchThatExceedsTheLimitAlone(t *testing.T) {
+	pool, batch := mempool.NewPool(), newTransfer(1, 0, protocol.MaxPayees)
+	require.NoError(t, addTransfer(pool, batch))
+	require.NoError(t, addTransfer(pool, newTransfer(2, 0, 1)))
+	require.Equal(t, []*protocol.Transfer{batch}, takeTransfers(pool, 10))
+	require.Equal(t, time.Second, pool.GetMaxAge(time.Second))
+}
+
 func TestRefusalReasons(t *testing.T) {
 	for reason := range mempool.ReasonInvalid + 1 {
-		require.Equal(t, reason, mempool.GetRefusalReason(fmt.Errorf("wrapped: %w", reason.Err())))
+		expected := reason
+		if reason == mempool.ReasonOverloaded || reason == mempool.ReasonPayerOverShare {
+			expected = mempool.ReasonBusy
+		}
+		require.Equal(t, expected, mempool.GetRefusalReason(fmt.Errorf("wrapped: %w", reason.Err())))
 	}
 	for _, err := range []error{ledger.ErrReplayTableFull, ledger.ErrDestinationBusy, ledger.ErrBlockFull} {
 		require.Equal(t, mempool.ReasonBusy, mempool.GetRefusalReason(err))
@@ -88,7 +134,7 @@ func FuzzDecodeRefuse(f *testing.F) {
 func BenchmarkPoolAddAndTake(b *testing.B) {
 	pool := mempool.NewPool()
 	for id := 0; b.Loop(); id++ {
-		if err := pool.Add(newTransfer(byte(id), id, 1)); err != nil {
+		if err := addTransfer(pool, newTransfer(byte(id), id, 1)); err != nil {
 			b.Fatal(err)
 		}
 		if pool.Len() == protocol.MaxBlockPayments {

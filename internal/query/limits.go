@@ -28,8 +28,6 @@ const (
 	maxPageBlocks = 1024
 	maxPageBytes  = 1 << 20
 
-	// busyRetryDelay is the retry hint of StatusBusy: about the time in which a block frees capacity.
-	busyRetryDelay = 250 * time.Millisecond
 	// scanInterval is the resolution of all timeouts.
 	scanInterval = 100 * time.Millisecond
 )

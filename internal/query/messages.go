@@ -129,7 +129,7 @@ type Event struct {
 func NewUnprovenEvent(bodyHash protocol.Hash, status receipt.Status, cause error) Event {
 	event := Event{BodyHash: bodyHash, Result: receipt.Result{Status: status, Reason: receipt.SanitizeReason(cause.Error())}}
 	if status == receipt.StatusBusy {
-		event.RetryAfter = busyRetryDelay
+		event.RetryAfter = getRetryHint(cause)
 	}
 	return event
 }

@@ -37,7 +37,7 @@ func TestS6NodeThatIsNotCaughtUpDoesNotAnswerFromItsState(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, querytest.Options{})
 			injectFault(f.member)
-			require.NoError(t, f.Shards[0].Pool.Add(f.NewTransfer(f.payer, f.payee, 4)))
+			require.NoError(t, f.Shards[0].QueueTransfer(f.NewTransfer(f.payer, f.payee, 4)))
 			f.RunRounds(1)
 			f.requireBalance(f.member, f.payer, initialBalance-4)
 
@@ -73,7 +73,7 @@ func TestRouterFindsTheOnlyWorkingMember(t *testing.T) {
 						injectFault(member)
 					}
 				}
-				require.NoError(t, f.Shards[0].Pool.Add(f.NewTransfer(f.payer, f.payee, 4)))
+				require.NoError(t, f.Shards[0].QueueTransfer(f.NewTransfer(f.payer, f.payee, 4)))
 				f.RunRounds(1)
 				f.requireBalance(f.nonMember, f.payer, initialBalance-4)
 

@@ -197,6 +197,7 @@ func (s *server) verifySignatures(t *task, done func()) {
 	if s.refuseIfOverLimit(s.signatureAllowance, t, done) {
 		return
 	}
+	shedLoad(s, t)
 	transfers := t.Transfers
 	var invalidIndices []int
 	s.Loop.RunBackground(func() { invalidIndices = protocol.VerifySignatures(transfers) }, func() {

@@ -166,7 +166,7 @@ func TestUnknownReportedAsFailed(t *testing.T) {
 		transfer := f.NewTransfer(f.payer, f.payee, 1)
 		stream := f.submitTransfers(f.member, transfer)
 		f.RunRounds(4)
-		require.NoError(t, f.Shards[0].Pool.Add(transfer))
+		require.NoError(t, f.Shards[0].QueueTransfer(transfer))
 		stream.requireSettled(transfer)
 	})
 	t.Run("pruned outcome", func(t *testing.T) {

@@ -62,13 +62,13 @@ func (w *watcher) admitTransfers(t *task, r *replica, root ledger.RootView) {
 			continue
 		}
 		if len(w.watches[entry.Key]) >= maxKeyWatches {
-			w.reportRefusal(entry, fmt.Errorf("%w: %d requests wait for this transfer", mempool.ErrBusy, maxKeyWatches))
+			w.reportRefusal(entry.task, entry.BodyHash, fmt.Errorf("%w: %d requests wait for this transfer", mempool.ErrBusy, maxKeyWatches))
 			continue
 		}
 		if t.Operation == OperationSubmit {
 			// After ErrExpired, the shard's next blocks prove whether the transfer executed in time.
 			if err := w.forwardTransfer(entry, transfer, r.getState(), root); err != nil && !errors.Is(err, ledger.ErrExpired) {
-				w.reportRefusal(entry, err)
+				w.reportRefusal(entry.task, entry.BodyHash, err)
 				continue
 			}
 		}
@@ -108,18 +108,18 @@ func (w *watcher) findForwarded(key protocol.TransferKey) *watch {
 func (w *watcher) handleRefusal(refusal mempool.Refusal) {
 	for _, entry := range slices.Clone(w.watches[refusal.Key]) {
 		if entry.isForwarded && refusal.Reason != mempool.ReasonExpired {
-			w.reportRefusal(entry, fmt.Errorf("the leader refused the transfer: %w", refusal.Reason.Err()))
+			w.reportRefusal(entry.task, entry.BodyHash, &mempool.RefusalError{Reason: refusal.Reason, RetryAfter: refusal.RetryAfter})
 			w.removeWatch(entry)
 		}
 	}
 }
 
-func (w *watcher) reportRefusal(entry *watch, cause error) {
+func (w *watcher) reportRefusal(t *task, bodyHash protocol.Hash, cause error) {
 	status := receipt.StatusRefused
 	if mempool.GetRefusalReason(cause) == mempool.ReasonBusy {
 		status = receipt.StatusBusy
 	}
-	w.outbox.add(entry.task, nil, NewUnprovenEvent(entry.BodyHash, status, cause))
+	w.outbox.add(t, nil, NewUnprovenEvent(bodyHash, status, cause))
 }
 
 // reportOutcomes ends the watches of the transfers in a final block.
@@ -137,7 +137,7 @@ func (w *watcher) reportOutcomes(execution *ledger.Execution, final *protocol.He
 			if entry.IsDecidedBy(outcome, final.Header.Timestamp) {
 				w.outbox.add(entry.task, final, Event{BodyHash: entry.BodyHash, Proof: proof})
 			} else {
-				w.reportRefusal(entry, ledger.ErrDuplicate)
+				w.reportRefusal(entry.task, entry.BodyHash, ledger.ErrDuplicate)
 			}
 			entry.close()
 		}
@@ -163,7 +163,7 @@ func (w *watcher) reportIfProvable(entry *watch, r *replica) bool {
 		return false
 	}
 	if proof, err := state.ProveOutcome(entry.Payer, entry.Key); err != nil {
-		w.reportRefusal(entry, err)
+		w.reportRefusal(entry.task, entry.BodyHash, err)
 	} else {
 		w.outbox.add(entry.task, r.final, Event{BodyHash: entry.BodyHash, Proof: &receipt.TransferProof{State: proof}})
 	}

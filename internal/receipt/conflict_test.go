@@ -19,7 +19,7 @@ func TestUnknownReportedAsFailedByTheOutcomeOfAReusedID(t *testing.T) {
 		_, isStored = shard.Executions[f.Chain.State.GetHead(0).Height].State.GetOutcome(first.Payer, first.Key())
 	}
 	second := f.NewTransfer(f.payer, f.payee, 6, func(transfer *protocol.Transfer) { transfer.ID = first.ID })
-	require.NoError(t, shard.Pool.Add(second))
+	require.NoError(t, shard.QueueTransfer(second))
 	f.RunRounds(1)
 	height := f.Chain.State.GetHead(0).Height
 	execution := shard.Executions[height]

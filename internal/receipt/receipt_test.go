@@ -30,8 +30,8 @@ func newFixture(t testing.TB) *fixture {
 	f.payer, f.payee = f.GetAccount(0, 0), f.GetAccount(1, 0)
 	f.transfer = f.NewTransfer(f.payer, f.payee, 5)
 	f.RunRounds(commitHeight - 1)
-	require.NoError(t, f.Shards[0].Pool.Add(f.transfer))
-	require.NoError(t, f.Shards[0].Pool.Add(f.NewTransfer(f.GetAccount(0, 1), f.GetAccount(0, 2), 1)))
+	require.NoError(t, f.Shards[0].QueueTransfer(f.transfer))
+	require.NoError(t, f.Shards[0].QueueTransfer(f.NewTransfer(f.GetAccount(0, 1), f.GetAccount(0, 2), 1)))
 	f.RunRounds(3)
 	return f
 }

@@ -18,7 +18,7 @@ const maxUnverifiedPayments = mempool.MaxPoolPayments
 // behind its verification, the term would time out, and the next leader would get a larger backlog.
 type admissionQueue struct {
 	*environment
-	pool     *mempool.Pool
+	queue    *transferQueue
 	getState func() *ledger.State // May return nil while the leader catches up; Build checks admission again.
 
 	quota      *mempool.Quota[protocol.ValidatorID]
@@ -36,10 +36,10 @@ type forwarder struct {
 	fault error
 }
 
-func newAdmissionQueue(env *environment, pool *mempool.Pool, getState func() *ledger.State) *admissionQueue {
+func newAdmissionQueue(env *environment, queue *transferQueue, getState func() *ledger.State) *admissionQueue {
 	return &admissionQueue{
 		environment: env,
-		pool:        pool,
+		queue:       queue,
 		getState:    getState,
 		quota:       mempool.NewQuota[protocol.ValidatorID]("peer", maxUnverifiedPayments),
 		forwarders:  make(map[protocol.ValidatorID]*forwarder),
@@ -77,60 +77,56 @@ func (q *admissionQueue) verifyNextBatch() {
 	}
 	q.isBusy = true
 	sender, batch := q.takeBatch()
-	state, root := q.getState(), q.root
-	var refusals []mempool.Refusal
-	var fault error
-	q.Loop.RunBackground(func() { batch, refusals, fault = verifyBatch(state, root, batch) }, func() {
-		if fault != nil {
-			sender.fault = fault
+	var invalid []int
+	q.Loop.RunBackground(func() { invalid = protocol.VerifySignatures(batch) }, func() {
+		if len(invalid) > 0 {
+			sender.fault = fmt.Errorf("forwarded transfer %s: %w", batch[invalid[0]].ID, protocol.ErrInvalidSignature)
 		}
+		now := q.Loop.Elapsed()
 		for _, transfer := range batch {
-			refusals = appendRefusal(refusals, transfer, q.pool.Add(transfer))
-		}
-		if len(refusals) > 0 {
-			q.Loop.Send(&mempool.Refuse{Refusals: refusals}, sender.id)
+			if sender.fault == nil {
+				q.queue.pool.Add(transfer, now)
+			} else {
+				q.queue.pool.Release(transfer)
+			}
 		}
 		q.isBusy = false
 		q.verifyNextBatch()
 	})
 }
 
-// takeBatch dequeues the next forwarder's oldest transfers, and returns those that need verification.
+// takeBatch dequeues the next forwarder's oldest transfers. It returns those for which it has reserved
+// capacity, and refuses the others unverified.
 func (q *admissionQueue) takeBatch() (sender *forwarder, batch []*protocol.Transfer) {
 	sender, q.order = q.order[0], q.order[1:]
-	count := min(len(sender.transfers), mempool.MaxForwardTransfers)
+	count, state := min(len(sender.transfers), mempool.MaxForwardTransfers), q.getState()
+	var refusals []mempool.Refusal
 	for _, transfer := range sender.transfers[:count] {
 		q.quota.Release(sender.id, len(transfer.Payments))
-		if sender.fault == nil && !q.pool.Has(transfer.Key()) {
+		key := transfer.Key()
+		if sender.fault != nil || q.queue.pool.Has(key) {
+			continue
+		}
+		var err error
+		if state != nil {
+			err = state.CheckAdmission(q.root, transfer)
+		}
+		if errors.Is(err, ledger.ErrDuplicate) {
+			continue // Its block may never become final, so the forwarder must keep it.
+		}
+		if err != nil {
+			refusals = append(refusals, mempool.Refusal{Key: key, Reason: mempool.GetRefusalReason(err)})
+		} else if refusal := q.queue.reserveCapacity(transfer); refusal != nil {
+			refusals = append(refusals, mempool.Refusal{Key: key, Reason: refusal.Reason, RetryAfter: refusal.RetryAfter})
+		} else {
 			batch = append(batch, transfer)
 		}
+	}
+	if len(refusals) > 0 {
+		q.Loop.Send(&mempool.Refuse{Refusals: refusals}, sender.id)
 	}
 	if sender.transfers = slices.Delete(sender.transfers, 0, count); len(sender.transfers) > 0 {
 		q.order = append(q.order, sender)
 	}
 	return sender, batch
-}
-
-// verifyBatch returns the admissible transfers of batch. One invalid signature discards all of them.
-func verifyBatch(state *ledger.State, root ledger.RootView, batch []*protocol.Transfer) ([]*protocol.Transfer, []mempool.Refusal, error) {
-	var refusals []mempool.Refusal
-	if state != nil {
-		batch = slices.DeleteFunc(batch, func(transfer *protocol.Transfer) bool {
-			err := state.CheckAdmission(root, transfer)
-			refusals = appendRefusal(refusals, transfer, err)
-			return err != nil
-		})
-	}
-	if invalid := protocol.VerifySignatures(batch); len(invalid) > 0 {
-		return nil, nil, fmt.Errorf("forwarded transfer %s: %w", batch[invalid[0]].ID, protocol.ErrInvalidSignature)
-	}
-	return batch, refusals, nil
-}
-
-// appendRefusal adds nothing for a duplicate, whose block may never become final.
-func appendRefusal(refusals []mempool.Refusal, transfer *protocol.Transfer, err error) []mempool.Refusal {
-	if err == nil || errors.Is(err, ledger.ErrDuplicate) {
-		return refusals
-	}
-	return append(refusals, mempool.Refusal{Key: transfer.Key(), Reason: mempool.GetRefusalReason(err)})
 }

@@ -149,18 +149,20 @@ func (b *creditBuffer) listFinalDeliveries(height protocol.Height) []*protocol.D
 	return deliveries
 }
 
-// pruneDeliveries drops, after a block with cursors, the deliveries that it applied or refused.
-func (b *creditBuffer) pruneDeliveries(cursors []protocol.Position) {
+// pruneDeliveries drops, after a block with cursors, the deliveries that it applied or refused. If the
+// block has advanced a stream, it may only have lacked room for the rest.
+func (b *creditBuffer) pruneDeliveries(parentCursors, cursors []protocol.Position) {
 	for source, cursor := range cursors {
 		stream := &b.streams[source]
 		stream.deliveries = slices.DeleteFunc(stream.deliveries, func(d bufferedDelivery) bool {
-			isObsolete := b.isFinal(d) && d.Start <= cursor || b.Loop.Elapsed() >= d.deadline
+			isDeferred := cursor > parentCursors[source] && cursor < d.End()
+			isObsolete := b.isFinal(d) && d.Start <= cursor && !isDeferred || b.Loop.Elapsed() >= d.deadline
 			if isObsolete && !d.isAnswer {
 				b.quota.Release(d.from, d.getWeight())
 			}
 			return isObsolete
 		})
 	}
-	// No forged delivery can be buffered at this instant, so a flood of them cannot suppress the pull.
+	// A stream without progress holds no forged delivery at this instant, so a flood cannot suppress its pull.
 	b.pullMissing(cursors)
 }

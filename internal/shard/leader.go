@@ -1,14 +1,12 @@
 package shard
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/host"
 	"github.com/salvora/salvora/internal/ledger"
-	"github.com/salvora/salvora/internal/mempool"
 	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
@@ -16,10 +14,6 @@ import (
 const (
 	// maxUncertifiedBlocks keeps a leader from running far ahead of its quorum.
 	maxUncertifiedBlocks = 3
-	// A term's first block has at most initialBlockPayments, or twice the transfers of the final head. The
-	// limit then follows the time to certification, down to minBlockPayments, which fits the largest batch.
-	initialBlockPayments = protocol.MaxBlockPayments / 8
-	minBlockPayments     = protocol.MaxPayees
 	// ticksPerBlock is the number of times in a BlockInterval that a leader checks its deadlines.
 	ticksPerBlock = 4
 )
@@ -30,7 +24,7 @@ type leader struct {
 	pipeline  *pipeline
 	certifier *certifier
 	term      *rootchain.Term
-	pool      *mempool.Pool
+	queue     *transferQueue
 	admission *admissionQueue
 	lane      inclusionLane
 	credits   *creditBuffer
@@ -40,7 +34,6 @@ type leader struct {
 	firstParent   protocol.Hash // The parent of this term's first block.
 	tip           *ledger.State // After this term's newest block; nil before its first.
 	lastProposed  time.Duration
-	blockPayments int
 	uncertified   []*ownBlock
 	lastCertified *tally
 }
@@ -61,13 +54,10 @@ func startLeader(pipeline *pipeline, certifier *certifier, term *rootchain.Term)
 		pipeline:    pipeline,
 		certifier:   certifier,
 		term:        term,
-		pool:        mempool.NewPool(),
+		queue:       newTransferQueue(env, pipeline.shard),
 		credits:     newCreditBuffer(env, pipeline.shard),
 	}
-	l.admission = newAdmissionQueue(env, l.pool, l.getNewestState)
-	// Terms may have failed because their first block was too large for the quorum.
-	record := l.getRecord()
-	l.setBlockPayments(max(initialBlockPayments, 2*int(record.Head.TransferCount)) >> record.FailedTerms)
+	l.admission = newAdmissionQueue(env, l.queue, l.getNewestState)
 	l.stopTimer = host.Repeat(env.Loop, env.parameters.BlockInterval/ticksPerBlock, func() {
 		l.retryProposals()
 		l.proposeIfDue()
@@ -127,6 +117,7 @@ func (l *leader) getNewestState() *ledger.State {
 }
 
 func (l *leader) proposeIfDue() {
+	l.queue.observeFinalBlocks()
 	parent := l.findParent()
 	if l.tip != nil && l.tip.Header().Closing || !l.pipeline.extendsHead(parent) {
 		return
@@ -144,7 +135,7 @@ func (l *leader) proposeIfDue() {
 // and their header is in time for the next.
 func (l *leader) getInterval(previous *protocol.ShardHeader, hasCredits bool) time.Duration {
 	switch {
-	case !hasCredits && l.pool.Len() == 0:
+	case !hasCredits && l.queue.pool.Len() == 0:
 		return l.parameters.IdleBlockInterval
 	case hasCredits || previous.RootHeight < l.root.Height:
 		return l.parameters.BlockInterval / 2
@@ -154,20 +145,19 @@ func (l *leader) getInterval(previous *protocol.ShardHeader, hasCredits bool) ti
 }
 
 func (l *leader) buildBlock(parent *ledger.State, isClosing bool) *ledger.Execution {
+	requested, previous := l.lane.takeTransfers(), parent.Header()
+	paymentLimit := min(l.queue.sizer.getPaymentLimit(countWaitingCredits(l.root, previous)), protocol.MaxBlockPayments-countPayments(requested))
 	draft := ledger.Draft{
-		Epoch:      l.term.Epoch,
-		Term:       l.term.Number,
-		Closing:    isClosing,
-		Deliveries: l.credits.listFinalDeliveries(parent.Header().Height),
-		Transfers:  append(l.lane.takeTransfers(), l.pool.Take(l.blockPayments)...),
+		Epoch:       l.term.Epoch,
+		Term:        l.term.Number,
+		Closing:     isClosing,
+		Deliveries:  l.credits.listFinalDeliveries(previous.Height),
+		Transfers:   append(requested, l.queue.takeTransfers(previous.Height+1, paymentLimit)...),
+		Load:        l.queue.reportLoad(),
+		CreditLimit: l.queue.sizer.getCreditLimit(),
 	}
-	execution, exclusions := parent.Build(l.root, draft)
-	for _, exclusion := range exclusions {
-		if errors.Is(exclusion.Err, ledger.ErrBlockFull) {
-			_ = l.pool.Add(exclusion.Transfer) // Its forwarder resends a dropped transfer.
-		}
-	}
-	l.credits.pruneDeliveries(execution.Block.Header.Cursors)
+	execution, _ := parent.Build(l.root, draft) // Its forwarder resends an excluded transfer.
+	l.credits.pruneDeliveries(previous.Cursors, execution.Block.Header.Cursors)
 	return execution
 }
 
@@ -216,27 +206,5 @@ func (l *leader) publishCertificate(own *ownBlock, certificate *protocol.Certifi
 	for destination, start := range own.parent.Sent {
 		pushCredits(l.environment, own.state, protocol.ShardID(destination), start, listLeaders(l.root.Shards[destination])...)
 	}
-	l.adjustBlockSize(own, l.Loop.Elapsed()-own.tally.proposed)
-}
-
-// adjustBlockSize keeps the time to certification well below LeaderTimeout. The limit grows only to twice a
-// certified block, because a small block says nothing about the size that the quorum can handle.
-func (l *leader) adjustBlockSize(own *ownBlock, latency time.Duration) {
-	switch {
-	case latency > l.parameters.LeaderTimeout/2:
-		l.setBlockPayments(l.blockPayments / 2)
-	case latency < l.parameters.LeaderTimeout*3/8:
-		l.setBlockPayments(max(l.blockPayments, 2*own.countPayments()))
-	}
-}
-
-func (l *leader) setBlockPayments(count int) {
-	l.blockPayments = min(max(count, minBlockPayments), protocol.MaxBlockPayments)
-}
-
-func (b *ownBlock) countPayments() (count int) {
-	for _, transfer := range b.proposal.Block.Body.Transfers {
-		count += len(transfer.Payments)
-	}
-	return count
+	l.queue.sizer.observeCertificate(measureBlockSize(&own.proposal.Block.Body), l.Loop.Elapsed()-own.tally.proposed)
 }

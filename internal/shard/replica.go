@@ -198,6 +198,7 @@ func (r *replica) handleForward(from protocol.ValidatorID, forward *mempool.Forw
 	if l == nil {
 		return errEarly
 	}
+	l.queue.countRefusals(int(forward.RefusedCount))
 	return l.admission.addTransfers(from, forward.Transfers)
 }
 

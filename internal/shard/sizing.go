@@ -1,0 +1,95 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Block sizes are counted in payments.
+const (
+	// creditsPerPayment is the number of credits that cost a member as much as one payment: a credit has a
+	// quarter of the bytes, and no signature or replay entry.
+	creditsPerPayment = 4
+	// initialBlockSize is the limit of a shard whose load is unknown or low.
+	initialBlockSize = protocol.MaxBlockPayments / 8
+	// Below minBlockSize, the fixed cost of a block dominates.
+	minBlockSize = 64
+	maxBlockSize = protocol.MaxBlockPayments + protocol.MaxBlockCredits/creditsPerPayment
+	// maxBlockGrowth bounds the limit by a multiple of a certified block, because a small block says little
+	// about a large one.
+	maxBlockGrowth = 4
+)
+
+// blockSizer keeps a leader's blocks at a size that the quorum certifies well within LeaderTimeout.
+type blockSizer struct {
+	parameters *protocol.Parameters
+	limit      int
+	latency    time.Duration // From the proposal of the latest certified block to its certificate.
+}
+
+// newBlockSizer takes over the limit that the head reports, as far as the head's own size supports it.
+func newBlockSizer(parameters *protocol.Parameters, record *rootchain.ShardRecord) *blockSizer {
+	load, headSize := record.Head.Load, int(record.Head.TransferCount)
+	limit := max(initialBlockSize, 2*headSize)
+	if load.BlockLimit > 0 {
+		limit = min(limit, max(int(load.BlockLimit), headSize))
+	}
+	s := &blockSizer{parameters: parameters}
+	// Terms may have failed because their first block was too large for the quorum.
+	s.setLimit(limit >> (2 * record.FailedTerms))
+	return s
+}
+
+func (s *blockSizer) setLimit(size int) { s.limit = min(max(size, minBlockSize), maxBlockSize) }
+
+// observeCertificate scales the certified size to the target latency. Part of the latency is fixed, so
+// that underestimates the room for growth. One slow block at most halves the limit: it may be a pause.
+func (s *blockSizer) observeCertificate(size int, latency time.Duration) {
+	s.latency = latency
+	target := s.parameters.LeaderTimeout * 3 / 8
+	switch scaledSize := int(time.Duration(size) * target / max(latency, target/maxBlockGrowth)); {
+	case latency < target:
+		s.setLimit(max(s.limit, scaledSize))
+	case latency > s.parameters.LeaderTimeout/2:
+		s.setLimit(min(s.limit, max(scaledSize, s.limit/2)))
+	}
+}
+
+// estimateDelay returns the time in which full blocks carry paymentCount payments.
+func (s *blockSizer) estimateDelay(paymentCount int) time.Duration {
+	interval := max(s.parameters.BlockInterval, s.latency/maxUncertifiedBlocks)
+	return interval * time.Duration(paymentCount) / time.Duration(min(s.limit, protocol.MaxBlockPayments))
+}
+
+// getCreditLimit lets credits take three quarters of a block. The rest keeps the shard's payers served.
+func (s *blockSizer) getCreditLimit() int { return s.limit * creditsPerPayment * 3 / 4 }
+
+// getPaymentLimit returns the room that remains when creditCount credits wait.
+func (s *blockSizer) getPaymentLimit(creditCount int) int {
+	return min(s.limit-min(creditCount, s.getCreditLimit())/creditsPerPayment, protocol.MaxBlockPayments)
+}
+
+func measureBlockSize(body *protocol.ShardBody) int {
+	var creditCount protocol.Position
+	for _, delivery := range body.Deliveries {
+		creditCount += delivery.End() - delivery.Start
+	}
+	return countPayments(body.Transfers) + int(creditCount)/creditsPerPayment
+}
+
+func countPayments(transfers []*protocol.Transfer) (count int) {
+	for _, transfer := range transfers {
+		count += len(transfer.Payments)
+	}
+	return count
+}
+
+// countWaitingCredits returns the final credits that the blocks up to parent have not applied.
+func countWaitingCredits(root *rootchain.State, parent *protocol.ShardHeader) (count int) {
+	for source, cursor := range parent.Cursors {
+		count += int(root.Shards[source].Head.Sent[parent.Shard] - cursor)
+	}
+	return count
+}

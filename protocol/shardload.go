@@ -1,0 +1,24 @@
+package protocol
+
+import "github.com/salvora/salvora/internal/codec"
+
+// ShardLoad is a leader's report on its queue at the time of a block. Voters cannot check it, so no rule
+// of the ledger or of the root chain depends on it.
+type ShardLoad struct {
+	BlockLimit      uint32 // The size that the leader expects its quorum to process in time, in payments.
+	QueuedPayments  uint32 // Left in the queue after the block.
+	QueueAgeMillis  uint32 // Of the oldest transfer left in the queue.
+	RefusalRate     uint32 // Transfers per second that the queue's limit made the committee refuse.
+	CertifyMillis   uint32 // From the proposal of the latest certified block to its certificate.
+	CommitP99Millis uint32 // From arrival at the leader to finality, over the transfers of its latest final block.
+}
+
+// Code implements codec.Value.
+func (l *ShardLoad) Code(c *codec.Codec) {
+	codec.Uint(c, &l.BlockLimit)
+	codec.Uint(c, &l.QueuedPayments)
+	codec.Uint(c, &l.QueueAgeMillis)
+	codec.Uint(c, &l.RefusalRate)
+	codec.Uint(c, &l.CertifyMillis)
+	codec.Uint(c, &l.CommitP99Millis)
+}
