@@ -95,9 +95,11 @@ func TestParallelSendsBounceEachDeliveredOneAppliesOnce(t *testing.T) {
 	pool := mempool.NewPool()
 	for arrivals := range slices.Chunk(slices.Concat(transfers[:500], transfers[:deliveredCount], transfers[:3000]), 2000) {
 		for _, transfer := range arrivals {
-			require.NoError(t, pool.Add(transfer))
+			require.NoError(t, pool.Reserve(transfer))
+			pool.Add(transfer, 0)
 		}
-		execution, exclusions := n.States[0].Build(n.Root, ledger.Draft{Transfers: pool.Take(protocol.MaxBlockPayments)})
+		taken, _ := pool.Take(protocol.MaxBlockPayments)
+		execution, exclusions := n.States[0].Build(n.Root, ledger.Draft{Transfers: taken})
 		for _, exclusion := range exclusions {
 			require.ErrorIs(t, exclusion.Err, ledger.ErrDuplicate)
 		}

@@ -25,6 +25,7 @@ func EncodeDelay(delay time.Duration) uint16 {
 	return uint16(min(max(delay/delayUnit, 1), time.Duration(MaxDelay)))
 }
 
-func computeRate(delay uint16) Capacity {
+// ComputeRate returns the capacity that the entry of a vote report stands for.
+func ComputeRate(delay uint16) Capacity {
 	return Capacity(ProbeSize * time.Millisecond / max(time.Duration(delay)*delayUnit, minDelay))
 }

@@ -88,7 +88,7 @@ func (t *Tally) AddSample(sample Sample) {
 			r.Votes++
 		}
 		if len(sample.Delays) > 0 && sample.Delays[seat] != NoDelay && id != sample.Leader {
-			added := Measurement{sample.Leader, computeRate(sample.Delays[seat])}
+			added := Measurement{sample.Leader, ComputeRate(sample.Delays[seat])}
 			merged := mergeMeasurement(r.measurements[:r.measurementCount], added, maxEpochMeasurements)
 			r.measurementCount = uint8(len(merged))
 		}

@@ -64,6 +64,7 @@ func (d *stateCoder) Code(c *codec.Codec) {
 	s.Evidence.Code(c)
 	codec.Uint(c, &s.RewardPool)
 	codec.Uint(c, &s.minSeatCount)
+	codec.Uint(c, &s.shortEpochDebt)
 	d.codeAssignment(c, s.Assignment)
 	codeOptional(c, &s.NextAssignment, d.codeAssignment)
 	codec.ListFunc(c, &s.Shards, protocol.MaxShards, d.codeRecord)
@@ -125,6 +126,8 @@ func (d *stateCoder) codeRecord(c *codec.Codec, pointer **ShardRecord) {
 	r.funds.Code(c)
 	r.traffic.Code(c)
 	codec.UintList(c, &r.unfrozenSent, protocol.MaxShards)
+	r.backlog.Code(c)
+	codec.Uint(c, &r.quorumCapacity)
 	for _, seats := range append(r.activity.listSignerSets(), &r.activity.failed, &r.Ready) {
 		seats.Code(c)
 	}

@@ -71,10 +71,11 @@ func applyReady(t *transition, ready *protocol.ReadyCertificate) error {
 // epoch to end, so that a validator has duties in at most two committees.
 func isEpochComplete(s *State) bool {
 	elapsed, duration := s.getElapsed(s.epochOpened), s.Parameters.EpochDuration
-	if s.NextAssignment == nil || elapsed < duration {
+	if s.NextAssignment == nil || elapsed < s.GetEpochDuration() {
 		return false
 	}
-	// Movers cannot start to download before the seed, so a late seed extends the deadline.
+	// Movers cannot start to download before the seed, so a late seed extends the deadline. A short
+	// epoch keeps the full deadline: unready movers would spread one committee's trouble to the others.
 	isPastDeadline := elapsed >= duration+duration/2 && s.getElapsed(s.seedRecorded) >= duration/2
 	for shard, record := range s.Shards {
 		seatCount := s.NextAssignment.Shards[shard].Size()
@@ -105,6 +106,7 @@ func closeEpoch(t *transition) {
 		}
 	}
 	settleTreasury(s)
+	updateShortEpochDebt(s)
 	openEpoch(s, s.NextAssignment)
 	changeSeats(s)
 }

@@ -76,10 +76,11 @@ func applyReport(t *transition, report *protocol.VoteReport) error {
 		return err
 	}
 	sample.Voted = mergeSeats(sample.Voted, signers)
+	record = t.editRecord(block.Shard)
 	if len(report.Delays) > 0 && !sample.HasDelays {
 		sample.Delays, sample.HasDelays = report.Delays, true
+		record.recordQuorumCapacity(report.Delays)
 	}
-	record = t.editRecord(block.Shard)
 	record.Samples = slices.Clone(record.Samples)
 	record.Samples[index] = sample
 	if block.Epoch != record.Term.Epoch {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/salvora/salvora/internal/reputation"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -33,6 +34,9 @@ type ShardRecord struct {
 	traffic     traffic
 	// unfrozenSent is Sent of the latest header that precedes the slot moves in progress.
 	unfrozenSent []protocol.Position
+	backlog      creditBacklog
+
+	quorumCapacity reputation.Capacity
 }
 
 func newShardRecord(genesis *protocol.ShardHeader, committee *protocol.Committee) *ShardRecord {

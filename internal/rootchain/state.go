@@ -53,6 +53,7 @@ type State struct {
 
 	minSeatCount     int
 	planner          planner
+	shortEpochDebt   int // Short epochs that no full one has made up for.
 	now              instant
 	epochOpened      instant
 	seedRecorded     instant
@@ -117,22 +118,9 @@ func (s *State) FindOutboxRoot(shard protocol.ShardID, height protocol.Height) (
 	return record.outboxRoots.find(uint64(record.Head.Height - height))
 }
 
-// GetCreditBacklog returns the number of final credits that destination has not applied in a final block.
-func (s *State) GetCreditBacklog(destination protocol.ShardID) (backlog protocol.Position) {
-	for source, cursor := range s.GetHead(destination).Cursors {
-		backlog += s.Shards[source].Head.Sent[destination] - cursor
-	}
-	return backlog
-}
-
 // IsStalled reports whether the root has run for 3 LeaderTimeouts without a header of shard.
 func (s *State) IsStalled(shard protocol.ShardID) bool {
 	return s.hasTimedOut(s.Shards[shard].progressed, stalledShardTimeouts)
-}
-
-// IsAcceptingCredits reports whether other shards may debit payments to destination.
-func (s *State) IsAcceptingCredits(destination protocol.ShardID) bool {
-	return !s.IsStalled(destination) && s.GetCreditBacklog(destination) <= s.Parameters.MaxCreditBacklog
 }
 
 // GetAssignmentHashes returns the hashes of the latest epochs, ending with Epoch. The caller must not

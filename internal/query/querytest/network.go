@@ -123,13 +123,20 @@ func (n *Network) runRound() {
 	n.World.After(root.Parameters.RootInterval, n.runRound)
 }
 
+// QueueTransfer adds transfer to the shard's next block.
+func (s *Shard) QueueTransfer(transfer *protocol.Transfer) error {
+	err := s.Pool.Reserve(transfer)
+	if err == nil {
+		s.Pool.Add(transfer, 0)
+	}
+	return err
+}
+
 func (n *Network) buildBlock(id protocol.ShardID) *ledger.Execution {
 	root, shard := n.Chain.State, n.Shards[id]
 	record := root.Shards[id]
-	draft := ledger.Draft{
-		Epoch: record.Term.Epoch, Term: record.Term.Number, Closing: record.Successor != nil,
-		Transfers: shard.Pool.Take(protocol.MaxBlockPayments),
-	}
+	draft := ledger.Draft{Epoch: record.Term.Epoch, Term: record.Term.Number, Closing: record.Successor != nil}
+	draft.Transfers, _ = shard.Pool.Take(protocol.MaxBlockPayments)
 	for source, cursor := range record.Head.Cursors {
 		head := root.Shards[source].Head
 		if cursor < head.Sent[id] {

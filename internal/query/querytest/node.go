@@ -107,7 +107,7 @@ func (n *Node) handleForward(from protocol.ValidatorID, message *mempool.Forward
 	for _, transfer := range message.Transfers {
 		err := shard.Refusal
 		if err == nil {
-			err = shard.Pool.Add(transfer)
+			err = shard.QueueTransfer(transfer)
 		}
 		if err != nil {
 			reply.Refusals = append(reply.Refusals, mempool.Refusal{Key: transfer.Key(), Reason: mempool.GetRefusalReason(err)})
