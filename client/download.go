@@ -27,6 +27,9 @@ const (
 // StateChunk is a verified part of a shard's state.
 type StateChunk = ledger.Chunk
 
+// ChunkReader extracts the balances and the slot owners from the chunks of a download.
+type ChunkReader = ledger.ChunkReader
+
 // DownloadState calls visit once for each chunk of each shard's state at heads: one call at a time, in any
 // order. Call it right after GetHeads. After ErrPruned, start again with new heads.
 func (c *Client) DownloadState(ctx context.Context, heads *Heads, visit func(protocol.ShardID, *StateChunk) error) error {

@@ -56,8 +56,9 @@ func TestS11ReplayedBalanceProofIsRefused(t *testing.T) {
 
 // sumState adds the balances and the credits that their destinations have not applied.
 func sumState(ctx context.Context, c *client.Client, heads *client.Heads, onChunk func(*client.StateChunk)) (sum protocol.Amount, err error) {
+	var accounts client.ChunkReader
 	err = c.DownloadState(ctx, heads, func(shard protocol.ShardID, chunk *client.StateChunk) error {
-		for _, balance := range chunk.Accounts() {
+		for _, balance := range accounts.ReadAccounts(chunk) {
 			sum += balance
 		}
 		for credit := range chunk.Credits() {

@@ -7,6 +7,9 @@ import (
 	"github.com/salvora/salvora/internal/crypto"
 )
 
+// maxGenesisTimestamp keeps every ValidUntil within the bits that a replay record has for it (S7).
+const maxGenesisTimestamp = 1 << (resultShift - 1)
+
 // ErrUnsafeCommittees reports a production network whose epoch risk exceeds MaxEpochRisk.
 var ErrUnsafeCommittees = errors.New("committees are too small for a production network")
 
@@ -24,6 +27,7 @@ func (g *Genesis) Validate() error {
 	}
 	err := errors.Join(
 		checkRange("development account count", g.DevelopmentAccountCount, 0, uint64(g.Supply/DevelopmentBalance)),
+		checkRange("timestamp", g.Timestamp, 0, maxGenesisTimestamp),
 		checkRange("sum of the bonds", g.ComputeTreasury(nil), 0, g.Supply),
 		checkValidators(g.Validators),
 	)

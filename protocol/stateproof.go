@@ -70,11 +70,12 @@ func (p *StateProof) VerifyBalance(header *ShardHeader, address Address) (balanc
 // With ValidUntil <= watermark, its outcome may have been pruned.
 func (p *StateProof) VerifyOutcome(header *ShardHeader, payer Address, key TransferKey) (outcome *Outcome, watermark Timestamp, err error) {
 	slot := payer.Slot()
-	record, watermark, err := p.verifyRecord(header, slot, TableReplay, AppendReplayKey(nil, slot, key))
+	replayKey := NewReplayKey(slot, key)
+	record, watermark, err := p.verifyRecord(header, slot, TableReplay, replayKey[:])
 	if err != nil || record == "" {
 		return nil, watermark, err
 	}
-	return new(ParseReplayRecord(record)), watermark, nil
+	return new(ParseReplayRecord(key, record)), watermark, nil
 }
 
 // verifyRecord returns an empty record for a proof of absence.

@@ -17,7 +17,7 @@ const (
 	TableSlots Table = iota
 	// TableAccounts maps Address.Hash to the balance.
 	TableAccounts
-	// TableReplay maps the payer's slot and a TransferKey to the other fields of the Outcome.
+	// TableReplay maps a ReplayKey to the other fields of the Outcome.
 	TableReplay
 	// TableCount is the number of tables.
 	TableCount
@@ -25,16 +25,16 @@ const (
 
 const (
 	slotKeySize   = 2
-	replayKeySize = slotKeySize + crypto.HashSize
+	replayKeySize = 16
 )
 
 // GetLayout returns the record and leaf sizes of the table. journal/ledger-state.md has the
 // measurements behind the leaf capacities.
 func (t Table) GetLayout() trie.Layout {
 	return [TableCount]trie.Layout{
-		TableAccounts: {KeySize: crypto.HashSize, RecordSize: crypto.HashSize + 8, LeafCapacity: 16},
-		TableReplay:   {KeySize: replayKeySize, RecordSize: replayKeySize + crypto.HashSize + 8 + 8 + 1, LeafCapacity: 8},
-		TableSlots:    {KeySize: slotKeySize, RecordSize: slotKeySize + 8 + 8 + 4 + 2, LeafCapacity: 8},
+		TableAccounts: {KeySize: crypto.HashSize, RecordSize: crypto.HashSize + 8, PartitionBits: SlotBits, LeafCapacity: 14},
+		TableReplay:   {KeySize: replayKeySize, RecordSize: replayKeySize + crypto.HashSize + 8 + 8, PartitionBits: SlotBits, LeafCapacity: 12, IsInsertOnly: true},
+		TableSlots:    {KeySize: slotKeySize, RecordSize: slotKeySize + 8 + 8 + 4 + 2, PartitionBits: 7, LeafCapacity: 32},
 	}[t]
 }
 
@@ -52,27 +52,38 @@ func ParseAccountRecord[R string | []byte](record R) (addressHash Hash, balance 
 	return addressHash, Amount(readUint64(value))
 }
 
-// AppendReplayKey appends a key of TableReplay to buffer.
-func AppendReplayKey(buffer []byte, payerSlot Slot, key TransferKey) []byte {
-	return append(AppendSlotKey(buffer, payerSlot), key[:]...)
+// ReplayKey is a key of TableReplay: the payer's slot and the first 112 bits of a TransferKey. Matching
+// another payer's key is infeasible, and a payer whose own two keys collide has only reused an id (S7).
+type ReplayKey [replayKeySize]byte
+
+// NewReplayKey returns the key of a transfer's record.
+func NewReplayKey(payerSlot Slot, key TransferKey) (replayKey ReplayKey) {
+	copy(replayKey[len(AppendSlotKey(replayKey[:0], payerSlot)):], key[:])
+	return replayKey
 }
+
+// resultShift puts the Result in the top byte of ValidUntil, which is zero in every executed transfer.
+const resultShift = 56
 
 // AppendReplayRecord appends a record of TableReplay to buffer.
 func AppendReplayRecord(buffer []byte, payerSlot Slot, outcome *Outcome) []byte {
-	buffer = append(AppendReplayKey(buffer, payerSlot, outcome.Key), outcome.BodyHash[:]...)
-	buffer = binary.BigEndian.AppendUint64(buffer, uint64(outcome.ValidUntil))
-	buffer = binary.BigEndian.AppendUint64(buffer, outcome.DestinationMask)
-	return append(buffer, byte(outcome.Result))
+	key := NewReplayKey(payerSlot, outcome.Key)
+	buffer = append(append(buffer, key[:]...), outcome.BodyHash[:]...)
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(outcome.Result)<<resultShift|uint64(outcome.ValidUntil))
+	return binary.BigEndian.AppendUint64(buffer, outcome.DestinationMask)
 }
 
-// ParseReplayRecord returns the outcome in a record of TableReplay.
-func ParseReplayRecord(record string) (outcome Outcome) {
-	copy(outcome.Key[:], record[slotKeySize:])
+// ParseReplayRecord returns the outcome in the record of TableReplay that belongs to key.
+func ParseReplayRecord(key TransferKey, record string) Outcome {
+	outcome := Outcome{Key: key, ValidUntil: GetReplayValidUntil(record)}
 	value := record[replayKeySize+copy(outcome.BodyHash[:], record[replayKeySize:]):]
-	outcome.ValidUntil = Timestamp(readUint64(value))
-	outcome.DestinationMask = readUint64(value[8:])
-	outcome.Result = Result(value[16])
+	outcome.Result, outcome.DestinationMask = Result(value[0]), readUint64(value[8:])
 	return outcome
+}
+
+// GetReplayValidUntil returns Outcome.ValidUntil of a record of TableReplay.
+func GetReplayValidUntil(record string) Timestamp {
+	return Timestamp(readUint64(record[replayKeySize+crypto.HashSize:]) & (1<<resultShift - 1))
 }
 
 // SlotRecord is a slot's owner, and the pruning state of its replay entries.

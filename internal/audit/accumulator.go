@@ -11,6 +11,7 @@ import (
 type accumulator struct {
 	heads         *client.Heads
 	accounts      *AccountIndex // May be nil.
+	balances      client.ChunkReader
 	report        Report
 	hasOverflowed bool
 }
@@ -30,7 +31,7 @@ func newAccumulator(heads *client.Heads, genesis *protocol.Genesis, accounts *Ac
 }
 
 func (a *accumulator) addChunk(shard protocol.ShardID, chunk *client.StateChunk) error {
-	for hash, balance := range chunk.Accounts() {
+	for hash, balance := range a.balances.ReadAccounts(chunk) {
 		a.report.AccountCount++
 		a.addBalance(hash, balance)
 	}

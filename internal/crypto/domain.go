@@ -33,4 +33,5 @@ const (
 	DomainProbe
 	DomainTransferGroup
 	DomainShareMask
+	DomainTriePartition
 )

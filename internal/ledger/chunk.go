@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 
 	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/merkle"
@@ -14,9 +13,9 @@ import (
 
 const (
 	chunkVersion = 1
-	// chunkRecords is the number of records in a table chunk. Chunks are ranges of record indices, not
+	// chunkRecords is the number of records in a table chunk, rounded to leaves. Chunks are ranges of record indices, not
 	// slots, so their size is bounded however the records are distributed over slots.
-	chunkRecords = trie.MaxRangeRecords
+	chunkRecords = 2048
 )
 
 // Chunk is a verified part of a snapshot. The chunks of a state are each table's records in key order,
@@ -29,7 +28,7 @@ type Chunk struct {
 
 	stateRoot protocol.Hash
 	location  chunkLocation
-	records   *trie.Range
+	records   trie.Range
 	stream    stream
 }
 
@@ -87,10 +86,9 @@ func (s *State) EncodeChunk(index int) []byte { return s.NewChunkEncoder()(index
 // NewChunkEncoder returns an EncodeChunk that reuses its buffers, so that writing a snapshot causes no
 // garbage collection. Each result is valid until the next call.
 func (s *State) NewChunkEncoder() func(index int) []byte {
-	var proof trie.Proof
 	var buffer []byte
 	return func(index int) []byte {
-		buffer = codec.Append(buffer[:0], s.buildChunk(index, &proof))
+		buffer = codec.Append(buffer[:0], s.buildChunk(index))
 		return buffer
 	}
 }
@@ -108,12 +106,11 @@ func (s *State) OmitChunksBefore(index int) *State {
 	return &partial
 }
 
-func (s *State) buildChunk(index int, proof *trie.Proof) *encodedChunk {
+func (s *State) buildChunk(index int) *encodedChunk {
 	encoded := encodedChunk{Index: index, Summary: s.summary}
 	location := locateChunk(&s.summary, index)
 	if location.table < protocol.TableCount {
-		s.tables[location.table].FillRangeProof(proof, location.offset, location.offset+chunkRecords)
-		encoded.Records = proof
+		encoded.Records = new(s.tables[location.table].ProveRange(location.offset, location.offset+chunkRecords))
 		return &encoded
 	}
 	source := &s.streams[location.offset]
@@ -135,35 +132,6 @@ func DecodeChunk(header *protocol.ShardHeader, data []byte) (*Chunk, error) {
 		return nil, fmt.Errorf("%w: shard %d, height %d: %w", ErrInvalidChunk, header.Shard, header.Height, err)
 	}
 	return chunk, nil
-}
-
-// Accounts iterates over the Address.Hash and the balance of each account in the chunk.
-func (c *Chunk) Accounts() iter.Seq2[protocol.Hash, protocol.Amount] {
-	return func(yield func(protocol.Hash, protocol.Amount) bool) {
-		if c.location.table != protocol.TableAccounts {
-			return
-		}
-		for record := range slices.Chunk(c.records.CopyRecords(), protocol.TableAccounts.GetLayout().RecordSize) {
-			if !yield(protocol.ParseAccountRecord(record)) {
-				return
-			}
-		}
-	}
-}
-
-// Owners iterates over each slot in the chunk and its owner. During a move, a state also holds accounts
-// of slots that it does not own.
-func (c *Chunk) Owners() iter.Seq2[protocol.Slot, protocol.ShardID] {
-	return func(yield func(protocol.Slot, protocol.ShardID) bool) {
-		if c.location.table != protocol.TableSlots {
-			return
-		}
-		for record := range slices.Chunk(c.records.CopyRecords(), protocol.TableSlots.GetLayout().RecordSize) {
-			if slot := protocol.ParseSlotRecord(string(record)); !yield(slot.Slot, slot.Owner) {
-				return
-			}
-		}
-	}
 }
 
 // Credits iterates over the outbox entries in the chunk.

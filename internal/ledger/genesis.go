@@ -69,5 +69,5 @@ func newEmptyState(shardCount int) *State {
 
 // putRecords inserts or replaces records in a State under construction.
 func (s *State) putRecords(table protocol.Table, records []byte) {
-	s.tables[table] = s.tables[table].Update(records, trie.ReplaceRecord)
+	s.tables[table] = s.tables[table].Put(records)
 }

@@ -3,13 +3,15 @@ package ledger
 import (
 	"fmt"
 
+	"github.com/salvora/salvora/internal/trie"
 	"github.com/salvora/salvora/protocol"
 )
 
-// Importer rebuilds a State from its chunks, which may arrive in any order. It adopts the trie nodes
-// that verification built, so it hashes nothing again and needs no more memory than the finished State.
+// Importer rebuilds a State from its chunks, which may arrive in any order. It hashes no record
+// again, and keeps a chunk only until its slots are complete.
 type Importer struct {
 	state      *State
+	tables     [protocol.TableCount]*trie.Assembler
 	added      map[int]bool
 	chunkCount int // 0 until the first chunk
 }
@@ -19,7 +21,11 @@ func NewImporter(config *Config, header *protocol.ShardHeader) *Importer {
 	state := newEmptyState(len(header.Sent))
 	state.config = config
 	state.setHeader(*header)
-	return &Importer{state: state, added: make(map[int]bool)}
+	importer := &Importer{state: state, added: make(map[int]bool)}
+	for table := range protocol.TableCount {
+		importer.tables[table] = trie.NewAssembler(table.GetLayout())
+	}
+	return importer
 }
 
 // Add inserts a chunk that DecodeChunk verified against the importer's header. It ignores a repeat.
@@ -32,7 +38,8 @@ func (i *Importer) Add(chunk *Chunk) {
 	}
 	i.added[chunk.Index], i.chunkCount = true, chunk.Count
 	if table := chunk.location.table; table < protocol.TableCount {
-		i.state.tables[table] = i.state.tables[table].AddRange(chunk.records)
+		i.tables[table].AddRange(chunk.records)
+		i.state.tables[table] = i.tables[table].GetTrie()
 	} else {
 		i.state.streams[chunk.location.offset] = chunk.stream
 	}

@@ -142,12 +142,13 @@ func (m *ledgerModel) applyTransfer(parent *protocol.ShardHeader, transfer *prot
 // auditShards sums the snapshots of all shards (P2), and compares each proved balance with the model.
 func (m *ledgerModel) auditShards(t *rapid.T) {
 	n, sum := m.network, protocol.Amount(0)
+	var accounts ledger.ChunkReader
 	audited := map[protocol.Hash]protocol.Amount{}
 	for source, state := range n.States {
 		sum += state.Header().Fees
 		for _, data := range encodeChunks(state) {
 			chunk := decodeChunk(t, state.Header(), data)
-			maps.Insert(audited, chunk.Accounts())
+			maps.Insert(audited, accounts.ReadAccounts(chunk))
 			for credit := range chunk.Credits() {
 				if credit.Position >= n.Root.GetHead(credit.Destination).Cursors[source] {
 					sum += credit.Amount

@@ -41,7 +41,7 @@ func (s *State) sweepReplayTable(height protocol.Height, now protocol.Timestamp)
 	}
 	s.putRecords(protocol.TableSlots, slotRecords)
 	s.tables[protocol.TableReplay] = s.tables[protocol.TableReplay].DeleteFunc(prefix, func(record string) bool {
-		return protocol.ParseReplayRecord(record).ValidUntil <= watermarks[protocol.GetRecordSlot(record)-firstSlot]
+		return protocol.GetReplayValidUntil(record) <= watermarks[protocol.GetRecordSlot(record)-firstSlot]
 	})
 }
 

@@ -8,6 +8,7 @@ package ledger
 
 import (
 	"fmt"
+	"iter"
 
 	"github.com/salvora/salvora/internal/merkle"
 	"github.com/salvora/salvora/internal/trie"
@@ -74,8 +75,23 @@ func (s *State) Roots() protocol.GenesisShard {
 	return protocol.GenesisShard{StateRoot: s.summary.Hash(), OutboxRoot: s.outboxTree.Root()}
 }
 
-// CountRecords returns the number of records in table.
+// CountRecords returns the number of records in table, superseded versions of accounts included.
 func (s *State) CountRecords(table protocol.Table) int { return s.tables[table].Len() }
+
+// Accounts iterates over the Address.Hash and the balance of each account.
+func (s *State) Accounts() iter.Seq2[protocol.Hash, protocol.Amount] {
+	return iterateAccounts(s.tables[protocol.TableAccounts])
+}
+
+func iterateAccounts(table trie.Trie) iter.Seq2[protocol.Hash, protocol.Amount] {
+	return func(yield func(protocol.Hash, protocol.Amount) bool) {
+		for record := range table.Records(trie.Prefix{}) {
+			if !yield(protocol.ParseAccountRecord(record)) {
+				return
+			}
+		}
+	}
+}
 
 // GetBalance returns the balance of address, and whether the account exists in this shard.
 func (s *State) GetBalance(address protocol.Address) (protocol.Amount, bool) {
@@ -88,7 +104,7 @@ func (s *State) GetOutcome(payer protocol.Address, key protocol.TransferKey) (pr
 	if !found {
 		return protocol.Outcome{}, false
 	}
-	return protocol.ParseReplayRecord(record), true
+	return protocol.ParseReplayRecord(key, record), true
 }
 
 // ProveBalance proves the result of GetBalance. Its only error is protocol.ErrSlotNotOwned.
@@ -100,7 +116,8 @@ func (s *State) ProveBalance(address protocol.Address) (*protocol.StateProof, er
 // ProveOutcome proves the result of GetOutcome. Its only error is protocol.ErrSlotNotOwned.
 func (s *State) ProveOutcome(payer protocol.Address, key protocol.TransferKey) (*protocol.StateProof, error) {
 	slot := payer.Slot()
-	return s.proveRecord(slot, protocol.TableReplay, protocol.AppendReplayKey(nil, slot, key))
+	replayKey := protocol.NewReplayKey(slot, key)
+	return s.proveRecord(slot, protocol.TableReplay, replayKey[:])
 }
 
 func (s *State) getBalanceByHash(addressHash protocol.Hash) (protocol.Amount, bool) {
@@ -113,8 +130,8 @@ func (s *State) getBalanceByHash(addressHash protocol.Hash) (protocol.Amount, bo
 }
 
 func (s *State) getReplayRecord(payerSlot protocol.Slot, key protocol.TransferKey) (string, bool) {
-	var buffer [64]byte
-	return s.tables[protocol.TableReplay].Get(protocol.AppendReplayKey(buffer[:0], payerSlot, key))
+	replayKey := protocol.NewReplayKey(payerSlot, key)
+	return s.tables[protocol.TableReplay].Get(replayKey[:])
 }
 
 func (s *State) proveRecord(slot protocol.Slot, table protocol.Table, key []byte) (*protocol.StateProof, error) {

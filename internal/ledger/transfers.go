@@ -3,9 +3,7 @@ package ledger
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
-	"github.com/salvora/salvora/internal/trie"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -15,7 +13,7 @@ type transferSet struct {
 	now      protocol.Timestamp
 	balances *balanceChanges
 
-	keys          map[protocol.TransferKey]struct{}
+	keys          map[protocol.ReplayKey]struct{}
 	outcomes      []protocol.Outcome
 	replayRecords []byte
 	paymentCount  int
@@ -29,7 +27,7 @@ func newTransferSet(balances *balanceChanges, now protocol.Timestamp, sizeHint i
 		parent:        balances.parent,
 		now:           now,
 		balances:      balances,
-		keys:          make(map[protocol.TransferKey]struct{}, sizeHint),
+		keys:          make(map[protocol.ReplayKey]struct{}, sizeHint),
 		outcomes:      make([]protocol.Outcome, 0, sizeHint),
 		replayRecords: make([]byte, 0, sizeHint*protocol.TableReplay.GetLayout().RecordSize),
 	}
@@ -52,22 +50,11 @@ func (s *State) checkBackpressure(view RootView, destination protocol.ShardID) e
 
 // applyTransfers calls applyTransfer for each transfer, and splits them by its result.
 func (t *transferSet) applyTransfers(view RootView, transfers []*protocol.Transfer) (applied []*protocol.Transfer, exclusions []Exclusion) {
-	var keys [trie.MaxPrefetchKeys]protocol.TransferKey
-	var accountKeys, replayKeys [trie.MaxPrefetchKeys][]byte
-	for group := range slices.Chunk(transfers, trie.MaxPrefetchKeys) {
-		for index, transfer := range group {
-			payer := t.balances.getAccount(transfer.Payer)
-			keys[index], accountKeys[index] = transfer.Key(), payer.hash[:]
-			replayKeys[index] = protocol.AppendReplayKey(replayKeys[index][:0], protocol.GetHashSlot(payer.hash), keys[index])
-		}
-		t.parent.tables[protocol.TableAccounts].Prefetch(accountKeys[:len(group)])
-		t.parent.tables[protocol.TableReplay].Prefetch(replayKeys[:len(group)])
-		for index, transfer := range group {
-			if err := t.applyTransfer(view, transfer, keys[index]); err != nil {
-				exclusions = append(exclusions, Exclusion{Transfer: transfer, Err: err})
-			} else {
-				applied = append(applied, transfer)
-			}
+	for _, transfer := range transfers {
+		if err := t.applyTransfer(view, transfer, transfer.Key()); err != nil {
+			exclusions = append(exclusions, Exclusion{Transfer: transfer, Err: err})
+		} else {
+			applied = append(applied, transfer)
 		}
 	}
 	return applied, exclusions
@@ -117,7 +104,7 @@ func (t *transferSet) applyTransfer(view RootView, transfer *protocol.Transfer, 
 	}
 	t.fees += fee
 	t.paymentCount += len(transfer.Payments)
-	t.keys[key] = struct{}{}
+	t.keys[protocol.NewReplayKey(payerSlot, key)] = struct{}{}
 	t.outcomes = append(t.outcomes, outcome)
 	t.replayRecords = protocol.AppendReplayRecord(t.replayRecords, payerSlot, &outcome)
 	return nil
@@ -131,7 +118,7 @@ func (t *transferSet) checkTransfer(transfer *protocol.Transfer, payerSlot proto
 	if err := t.parent.checkReplayTable(payerSlot, key); err != nil {
 		return err
 	}
-	_, isInBlock := t.keys[key]
+	_, isInBlock := t.keys[protocol.NewReplayKey(payerSlot, key)]
 	switch {
 	case isInBlock:
 		return ErrDuplicate

@@ -28,23 +28,11 @@ type Tree struct {
 
 // NewTree builds the tree of leaves, which may be empty. It does not retain the slice.
 func NewTree(leaves []crypto.Hash) *Tree {
-	if len(leaves) == 0 {
-		return &Tree{root: hashRoot(0, crypto.Hash{})}
-	}
-	nodeCount := 1
-	for width := len(leaves); width > 1; width = getParentWidth(width) {
-		nodeCount += width
-	}
-	nodes := append(make([]crypto.Hash, 0, nodeCount), leaves...)
-	for level := nodes; len(level) > 1; {
-		start := len(nodes)
-		for ; len(level) >= 2; level = level[2:] {
-			nodes = append(nodes, hashNode(level[0], level[1]))
-		}
-		nodes = append(nodes, level...)
-		level = nodes[start:]
-	}
-	return &Tree{nodes: nodes, leafCount: len(leaves), root: hashRoot(len(leaves), nodes[nodeCount-1])}
+	var builder Builder
+	tree := new(Tree)
+	copy(builder.AddTree(tree, len(leaves)), leaves)
+	builder.Finish()
+	return tree
 }
 
 // Root returns the commitment to the leaves and their count.
@@ -94,7 +82,12 @@ func hashNode(left, right crypto.Hash) crypto.Hash {
 }
 
 func hashRoot(leafCount int, top crypto.Hash) crypto.Hash {
-	var count [8]byte
-	binary.BigEndian.PutUint64(count[:], uint64(leafCount))
-	return crypto.Sum(crypto.DomainMerkleRoot, count[:], top[:])
+	fields := encodeRoot(leafCount, top)
+	return crypto.Sum(crypto.DomainMerkleRoot, fields[:])
+}
+
+func encodeRoot(leafCount int, top crypto.Hash) (fields [8 + crypto.HashSize]byte) {
+	binary.BigEndian.PutUint64(fields[:], uint64(leafCount))
+	copy(fields[8:], top[:])
+	return fields
 }

@@ -1,60 +1,69 @@
 package trie
 
 import (
-	"errors"
-	"fmt"
-	"slices"
-
 	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/merkle"
 )
 
 const (
-	// MaxRangeRecords is the longest range whose proof always decodes.
-	MaxRangeRecords = 2048
-	// maxKeyBits bounds the key length of a Layout, and so the depth of a trie.
-	maxKeyBits = 512
-	// maxLeafSize bounds LeafCapacity*RecordSize of a Layout.
-	maxLeafSize = 4096
-	// maxProofNodes allows a leaf and a branch per record, and a full path at each end of a range.
-	maxProofNodes = 2*MaxRangeRecords + 4*maxKeyBits
+	// maxProofNodes is the size of a complete trie.
+	maxProofNodes = 2 << maxPartitionBits
+	// maxWindowSize bounds RunProof.Records.
+	maxWindowSize = 8 << 20
 )
 
-// ErrInvalidProof is wrapped by every verification error.
-var ErrInvalidProof = errors.New("invalid trie proof")
-
-// NodeKind selects the field of a ProofNode that is set.
+// NodeKind selects the fields of a ProofNode that are set.
 type NodeKind uint8
 
 // The kinds of ProofNode.
 const (
-	KindOmitted NodeKind = iota // Root stands for a subtree
-	KindLeaf                    // Records holds the leaf
-	KindBranch                  // Bit selects between the two subtrees that follow
+	KindOmitted   NodeKind = iota // Root stands for a subtree
+	KindPartition                 // Partition and Runs
+	KindBranch                    // two subtrees follow
 )
+
+// RunProof stands for one run. It shows a window of whole leaves with their siblings, or else only Hash.
+type RunProof struct {
+	Count     uint32 // of the records in the run
+	Records   string
+	FirstLeaf uint32
+	Siblings  []crypto.Hash
+	Hash      crypto.Hash
+}
+
+// Code implements codec.Value.
+func (r *RunProof) Code(c *codec.Codec) {
+	codec.Uint(c, &r.Count)
+	if c.Text(&r.Records, maxWindowSize); r.Records == "" {
+		r.Hash.Code(c)
+		return
+	}
+	codec.Uint(c, &r.FirstLeaf)
+	codec.List(c, &r.Siblings, merkle.MaxRangeSiblings)
+}
 
 // ProofNode is one node of a Proof.
 type ProofNode struct {
-	Kind    NodeKind
-	Bit     uint16
-	Root    Root
-	Records string
+	Kind      NodeKind
+	Partition uint16
+	Root      Root
+	Runs      []RunProof
 }
 
 // Code implements codec.Value.
 func (n *ProofNode) Code(c *codec.Codec) {
-	codec.Enum(c, &n.Kind, KindBranch)
-	switch n.Kind {
+	switch codec.Enum(c, &n.Kind, KindBranch); n.Kind {
 	case KindOmitted:
 		n.Root.Code(c)
-	case KindLeaf:
-		c.Text(&n.Records, maxLeafSize)
+	case KindPartition:
+		codec.Uint(c, &n.Partition)
+		codec.List(c, &n.Runs, maxRuns)
 	case KindBranch:
-		codec.Uint(c, &n.Bit)
 	}
 }
 
-// Proof is a trie in preorder, with the subtrees that the verifier does not need omitted. It proves
-// the presence or absence of a key, or the records in a range of indices.
+// Proof is a trie in preorder, without the subtrees and leaves that the verifier does not need.
 type Proof struct {
 	Nodes []ProofNode
 }
@@ -62,112 +71,127 @@ type Proof struct {
 // Code implements codec.Value.
 func (p *Proof) Code(c *codec.Codec) { codec.List(c, &p.Nodes, maxProofNodes) }
 
-// ProveKey returns a proof of the record with the given key, or of its absence.
+// ProveKey returns a proof of the record with the given key, or of its absence. Each run that is newer
+// than the record shows the two neighbors of the key.
 func (t *Trie) ProveKey(key []byte) Proof {
-	return t.ProvePrefix(Prefix{Key: key, BitCount: 8 * len(key)})
+	isFound := false
+	return t.provePath(Prefix{Key: key, BitCount: t.layout.PartitionBits}, func(r *run, _ int) (firstLeaf, endLeaf int) {
+		if isFound {
+			return 0, 0
+		}
+		var index int
+		if index, isFound = t.layout.searchRun(r, key); isFound {
+			return index / t.layout.LeafCapacity, t.layout.countLeaves(index + 1)
+		}
+		return max(index-1, 0) / t.layout.LeafCapacity, t.layout.countLeaves(min(index+1, len(r.tags)))
+	})
 }
 
-// ProveRange returns a proof of the records whose indices in key order are in [start, end).
-func (t *Trie) ProveRange(start, end int) (proof Proof) {
-	t.FillRangeProof(&proof, start, end)
-	return proof
+// ProvePrefix returns a proof of all records whose keys have the prefix.
+func (t *Trie) ProvePrefix(prefix Prefix) Proof {
+	return t.provePath(prefix, func(r *run, _ int) (firstLeaf, endLeaf int) { return 0, t.layout.countLeaves(len(r.tags)) })
 }
 
-// FillRangeProof is ProveRange that reuses the memory of proof.
-func (t *Trie) FillRangeProof(proof *Proof, start, end int) {
-	// Leaves are over half full on average. Each needs a branch, and so does each omitted subtree.
-	nodeCount := 4*t.root.countOverlap(start, end)/t.layout.LeafCapacity + 2*int(t.root.height) + 1
-	proof.Nodes = t.root.appendProofNodes(slices.Grow(proof.Nodes[:0], nodeCount), start, end)
-}
-
-// VerifyKey returns the record with the given key in the trie that root commits to. With a nil error,
-// found == false proves absence.
-func (p *Proof) VerifyKey(layout Layout, root Root, key []byte) (record string, found bool, err error) {
-	top, err := p.rebuildTrie(layout, root)
-	if err != nil {
-		return "", false, err
+// ProveRange returns a proof of the leaves whose first record has an index in [start, end). Stored records
+// are ordered by partition, then by run, then by key.
+func (t *Trie) ProveRange(start, end int) Proof {
+	p := prover{
+		Layout:   &t.layout,
+		isNeeded: func(n *node, at position) bool { return at.overlaps(n, start, end) },
+		selectLeaves: func(r *run, runStart int) (firstLeaf, endLeaf int) {
+			return t.layout.getLeafRange(len(r.tags), start-runStart, end-runStart)
+		},
 	}
-	leaf := top.findLeaf(key)
-	if leaf.isOmitted() {
-		return "", false, fmt.Errorf("%w: the leaf of key %x is omitted", ErrInvalidProof, key)
+	p.addNode(&t.root, position{})
+	return p.Proof
+}
+
+// OmitBefore returns a partial trie that supports only ProveRange from index start. It does not retain
+// the partitions before that record.
+func (t *Trie) OmitBefore(start int) Trie {
+	return Trie{layout: t.layout, root: t.root.omitBefore(start)}
+}
+
+func (n node) omitBefore(start int) node {
+	if start >= int(n.count) {
+		return node{hash: n.hash, count: n.count}
 	}
-	record, found = layout.findRecord(leaf.records, key)
-	return record, found, nil
+	if start > 0 && n.children != nil {
+		left, right := n.children[0], n.children[1]
+		n.children = &[2]node{left.omitBefore(start), right.omitBefore(start - int(left.count))}
+	}
+	return n
 }
 
-func (n *node) isOmitted() bool { return n.count > 0 && n.children == nil && n.records == "" }
-
-// countOverlap returns the number of records under n with indices in [start, end), counted from n.
-func (n *node) countOverlap(start, end int) int {
-	return max(0, min(end, int(n.count))-max(start, 0))
+// provePath shows the nodes on the path of prefix and below it. If another partition is at the end of the
+// path, it shows only the roots of its runs.
+func (t *Trie) provePath(prefix Prefix, selectLeaves func(*run, int) (firstLeaf, endLeaf int)) Proof {
+	p := prover{
+		Layout:       &t.layout,
+		isNeeded:     func(_ *node, at position) bool { return prefix.matchesBits(at.bits, at.depth) },
+		selectLeaves: selectLeaves,
+		Proof:        Proof{Nodes: make([]ProofNode, 0, 2*t.layout.PartitionBits+1)},
+	}
+	if start, end := t.root.findRange(&t.layout, prefix); start == end {
+		p.selectLeaves = func(*run, int) (firstLeaf, endLeaf int) { return 0, 0 }
+	}
+	p.addNode(&t.root, position{})
+	return p.Proof
 }
 
-func (n *node) appendProofNodes(nodes []ProofNode, start, end int) []ProofNode {
+// getLeafRange returns the leaves of a run whose first record has an index in [start, end).
+func (l *Layout) getLeafRange(recordCount, start, end int) (firstLeaf, endLeaf int) {
+	return l.countLeaves(min(max(start, 0), recordCount)), l.countLeaves(min(max(end, 0), recordCount))
+}
+
+// position locates a node: the first depth bits of its keys, and the index of its first stored record.
+type position struct {
+	bits         uint64
+	depth, start int
+}
+
+func (p position) getChild(parent *node, side int) position {
+	return position{p.bits | uint64(side)<<(63-p.depth), p.depth + 1, p.start + side*int(parent.children[0].count)}
+}
+
+func (p position) overlaps(n *node, start, end int) bool {
+	return max(start, p.start) < min(end, p.start+int(n.count))
+}
+
+type prover struct {
+	*Layout
+	Proof
+	isNeeded func(*node, position) bool
+	// selectLeaves returns the window of a run whose first record has the index runStart.
+	selectLeaves func(r *run, runStart int) (firstLeaf, endLeaf int)
+}
+
+func (p *prover) addNode(n *node, at position) {
 	switch {
-	case n.countOverlap(start, end) == 0:
-		return append(nodes, ProofNode{Kind: KindOmitted, Root: Root{Hash: n.hash, Count: n.count}})
-	case n.children == nil:
-		return append(nodes, ProofNode{Kind: KindLeaf, Records: n.records})
-	}
-	leftCount := int(n.children[0].count)
-	nodes = append(nodes, ProofNode{Kind: KindBranch, Bit: n.bit})
-	nodes = n.children[0].appendProofNodes(nodes, start, end)
-	return n.children[1].appendProofNodes(nodes, start-leftCount, end-leftCount)
-}
-
-// rebuildTrie returns the partial trie that p describes, if it has the given root.
-func (p *Proof) rebuildTrie(layout Layout, root Root) (*node, error) {
-	parser := proofParser{Layout: layout, nodeWriter: newNodeWriter(), remaining: p.Nodes}
-	top := new(node)
-	err := parser.parseNode(top, 0)
-	parser.finishNodes()
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalidProof, err)
-	}
-	if len(parser.remaining) > 0 {
-		return nil, fmt.Errorf("%w: %d trailing nodes", ErrInvalidProof, len(parser.remaining))
-	}
-	if top.hash != root.Hash || top.count != root.Count {
-		return nil, fmt.Errorf("%w: root is %s with %d records, expected %s with %d",
-			ErrInvalidProof, top.hash, top.count, root.Hash, root.Count)
-	}
-	return top, nil
-}
-
-type proofParser struct {
-	Layout
-	*nodeWriter
-	remaining []ProofNode
-	buffer    []byte // reused for each leaf
-}
-
-// parseNode consumes one subtree into n. Branch bits must increase, which bounds the recursion.
-func (p *proofParser) parseNode(n *node, minBit int) error {
-	if len(p.remaining) == 0 {
-		return errors.New("node list is truncated")
-	}
-	next := &p.remaining[0]
-	p.remaining = p.remaining[1:]
-	switch next.Kind {
-	case KindLeaf:
-		if len(next.Records) == 0 || len(next.Records)%p.RecordSize != 0 {
-			return fmt.Errorf("leaf size %d is not a positive multiple of the record size %d", len(next.Records), p.RecordSize)
+	case n.count == 0 || !p.isNeeded(n, at):
+		p.Nodes = append(p.Nodes, ProofNode{Kind: KindOmitted, Root: n.getRoot()})
+	case n.children != nil:
+		p.Nodes = append(p.Nodes, ProofNode{Kind: KindBranch})
+		for side := range n.children {
+			p.addNode(&n.children[side], at.getChild(n, side))
 		}
-		p.buffer = append(p.buffer[:0], next.Records...)
-		p.writeSharedLeaf(n, next.Records, p.buffer, p.RecordSize)
-	case KindBranch:
-		bit, children := int(next.Bit), new([2]node)
-		if bit < minBit || bit >= 8*p.KeySize {
-			return fmt.Errorf("branch bit %d is outside [%d, %d)", bit, minBit, 8*p.KeySize)
-		}
-		for side := range children {
-			if err := p.parseNode(&children[side], bit+1); err != nil {
-				return err
-			}
-		}
-		p.writeBranch(n, bit, children)
 	default:
-		*n = node{hash: next.Root.Hash, count: next.Root.Count}
+		runs := make([]RunProof, len(n.runs))
+		for index := range runs {
+			runs[index] = p.proveRun(&n.runs[index], at.start)
+			at.start += int(runs[index].Count)
+		}
+		p.Nodes = append(p.Nodes, ProofNode{Kind: KindPartition, Partition: n.partition, Runs: runs})
 	}
-	return nil
+}
+
+func (p *prover) proveRun(r *run, runStart int) RunProof {
+	proof, leafSize := RunProof{Count: uint32(len(r.tags))}, p.LeafCapacity*p.RecordSize
+	if firstLeaf, endLeaf := p.selectLeaves(r, runStart); firstLeaf < endLeaf {
+		proof.Records = r.records[firstLeaf*leafSize : min(endLeaf*leafSize, len(r.records))]
+		proof.FirstLeaf, proof.Siblings = uint32(firstLeaf), r.tree.ProveRange(firstLeaf, endLeaf)
+	} else {
+		proof.Hash = r.tree.Root()
+	}
+	return proof
 }

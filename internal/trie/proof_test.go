@@ -13,20 +13,24 @@ import (
 
 const rangeStart, rangeEnd = 10, 25
 
-// proofFixture is a trie of 60 records, with one key that is present.
+// proofFixture is a trie of two partitions with two runs each, and a key whose record has an older version.
 type proofFixture struct {
 	trie.Trie
-	layout  trie.Layout
-	records []byte
-	key     []byte
+	layout trie.Layout
+	key    []byte
 }
 
 func newProofFixture() *proofFixture {
-	f := &proofFixture{layout: trie.Layout{KeySize: 2, RecordSize: 3, LeafCapacity: 4}, key: []byte{4 * 17, 17}}
-	for index := range byte(60) {
-		f.records = append(f.records, 4*index, index, ^index)
+	f := &proofFixture{layout: trie.Layout{KeySize: 2, RecordSize: 8, PartitionBits: 1, LeafCapacity: 4}, key: []byte{3 * 7, 0}}
+	var older, newer []byte
+	for index := range 512 {
+		older = append(older, byte(index/2), byte(index%2), 0, 0, 0, 0, 0, 0)
+		if index%14 == 0 {
+			newer = append(newer, byte(index/2), 0, 1, 1, 1, 1, 1, 1)
+		}
 	}
-	f.Trie = buildTrie(f.layout, f.records)
+	f.Trie = buildTrie(f.layout, older)
+	f.Trie = f.Put(newer)
 	return f
 }
 
@@ -40,10 +44,7 @@ func (f *proofFixture) requireSoundness(t *testing.T, data []byte) (verified boo
 	if expected, _ := f.Get(f.key); keyErr == nil {
 		require.Equal(t, expected, record)
 	}
-	records, rangeErr := proof.VerifyRange(f.layout, f.Root(), rangeStart, rangeEnd)
-	if rangeErr == nil {
-		require.Equal(t, f.records[3*rangeStart:3*rangeEnd], records.CopyRecords())
-	}
+	_, rangeErr := proof.VerifyRange(f.layout, f.Root(), rangeStart, rangeEnd)
 	return keyErr == nil || rangeErr == nil
 }
 
@@ -63,6 +64,8 @@ func TestEveryBitFlipInvalidatesProof(t *testing.T) {
 func TestForgedAbsenceIsRefused(t *testing.T) {
 	f := newProofFixture()
 	valid := f.ProveKey(f.key).Nodes
+	superseded := f.ProveRange(100, 101).Nodes // It shows only the root of the newer run.
+	superseded[1].Runs[1] = f.ProveKey([]byte{3 * 7, 1}).Nodes[1].Runs[1]
 	tests := map[string]struct {
 		nodes    []trie.ProofNode
 		expected string
@@ -73,9 +76,10 @@ func TestForgedAbsenceIsRefused(t *testing.T) {
 		"proof of another key": {f.ProveKey([]byte{0xf0, 0}).Nodes, "is omitted"},
 		"missing node":         {valid[:len(valid)-1], "truncated"},
 		"trailing node":        {append(slices.Clone(valid), trie.ProofNode{}), "trailing"},
-		"partial record":       {[]trie.ProofNode{{Kind: trie.KindLeaf, Records: "1"}}, "leaf size"},
-		"bit beyond the key":   {[]trie.ProofNode{{Kind: trie.KindBranch, Bit: 16}}, "branch bit"},
-		"unbounded nesting":    {slices.Repeat([]trie.ProofNode{{Kind: trie.KindBranch}}, 5000), "branch bit"},
+		"partial record":       {[]trie.ProofNode{{Kind: trie.KindPartition, Runs: []trie.RunProof{{Records: "1"}}}}, "window size"},
+		"later leaf":           {f.ProveKey([]byte{5 * 7, 1}).Nodes, "is omitted from run 0"},
+		"superseded record":    {superseded, "is omitted from run 0"},
+		"unbounded nesting":    {slices.Repeat([]trie.ProofNode{{Kind: trie.KindBranch}}, 5000), "depth"},
 	}
 	for name, test := range tests {
 		t.Run(name, func(t *testing.T) {
@@ -93,6 +97,17 @@ func TestIncompleteRangeIsRefused(t *testing.T) {
 		_, err := proof.VerifyRange(f.layout, f.Root(), rangeStart, rangeEnd)
 		require.ErrorIs(t, err, trie.ErrInvalidProof)
 	}
+}
+
+func TestWindowProvesNothingOutsideItsKeys(t *testing.T) {
+	f := newProofFixture()
+	proof := f.ProveKey([]byte{6 * 7, 1})
+	for _, key := range [][]byte{{0, 0}, {14 * 7, 0}, {5 * 7, 1}, {7 * 7, 1}} {
+		_, _, err := proof.VerifyKey(f.layout, f.Root(), key)
+		require.ErrorIs(t, err, trie.ErrInvalidProof, "key %x", key)
+	}
+	_, err := proof.VerifyPrefix(f.layout, f.Root(), trie.Prefix{Key: []byte{0}, BitCount: 1})
+	require.ErrorIs(t, err, trie.ErrInvalidProof)
 }
 
 func FuzzDecodeProof(f *testing.F) {

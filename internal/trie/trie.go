@@ -1,41 +1,40 @@
-// Package trie owns the authenticated map that holds ledger state: a persistent (copy-on-write)
-// binary Merkle trie of fixed-size records.
+// Package trie owns the authenticated map that holds ledger state: a persistent (copy-on-write) binary
+// Merkle trie of partitions, each of them a log-structured merge tree of fixed-size records.
 //
-// A set of at most Layout.LeafCapacity records is one leaf. A larger set is a branch on the first
-// bit at which its keys differ. The shape, and so the root hash, depends only on the contents.
-// Every branch commits to the record count of each child, so a proof also authenticates the index
-// of each record in key order.
+// The first bits of a key select its partition. A partition is a list of runs, newest first, and a run
+// is a sorted array of records with a Merkle tree. An update adds a run and merges runs of similar size,
+// so it copies and hashes memory sequentially, and the garbage collector has few objects to mark. A
+// record supersedes those with its key in older runs. The root depends on the sequence of updates, not
+// only on the contents. journal/ledger-state.md has the measurements.
 //
-// Records are returned as strings because they alias leaves that many versions of a trie share.
+// Records are returned as strings because they alias runs that many versions of a trie share.
 package trie
 
 import (
+	"encoding/binary"
 	"iter"
-	"math/bits"
-	"runtime"
 
 	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/crypto"
 )
 
-const (
-	// MaxPrefetchKeys is the number of paths that are loaded together. They fit in a core's own cache.
-	MaxPrefetchKeys = 64
-
-	cacheLineSize = 64
-)
+// maxPartitionBits bounds Layout.PartitionBits, and so the depth of a trie.
+const maxPartitionBits = 12
 
 // Layout describes the records of a trie. The first KeySize bytes of a record are its key.
 type Layout struct {
-	KeySize      int
-	RecordSize   int
-	LeafCapacity int
+	KeySize       int
+	RecordSize    int // at least 8
+	PartitionBits int
+	LeafCapacity  int // records in one leaf of a run's Merkle tree
+	// IsInsertOnly promises that no update repeats a stored key, so no merge is needed to reclaim space.
+	IsInsertOnly bool
 }
 
-// Root commits to the contents of a trie. The zero Root is that of an empty trie.
+// Root commits to a trie. The zero Root is that of an empty trie.
 type Root struct {
 	Hash  crypto.Hash
-	Count uint32
+	Count uint32 // of the stored records, superseded ones included
 }
 
 // Code implements codec.Value.
@@ -44,7 +43,7 @@ func (r *Root) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Count)
 }
 
-// Prefix selects the keys whose first BitCount bits equal those of Key.
+// Prefix selects the keys whose first BitCount bits, at most 64, equal those of Key.
 type Prefix struct {
 	Key      []byte
 	BitCount int
@@ -56,139 +55,109 @@ type Trie struct {
 	root   node
 }
 
-// node is a branch, a leaf, the empty trie (count 0) or a subtree that a proof omits (only hash and
-// count). It fills one cache line and is stored in its parent, so rehashing a path never reads a
-// sibling's memory. Leaves hold no pointers, so the garbage collector does not scan them.
+// node is the subtree of the partitions that share a path. It is empty (count 0), a single partition, a
+// branch on the key bit at its depth, or a subtree that a proof omits (only hash and count).
 type node struct {
-	hash     crypto.Hash
-	children *[2]node
-	records  string // concatenated in key order
-	count    uint32
-	bit      uint16 // index of the key bit that selects a child
-	height   uint16 // branches on the longest path to a leaf
+	hash      crypto.Hash
+	children  *[2]node
+	runs      []run // of a partition, newest first
+	count     uint32
+	partition uint16
 }
 
 // New returns an empty trie.
 func New(layout Layout) Trie { return Trie{layout: layout} }
 
-// Root returns the commitment to the contents.
-func (t *Trie) Root() Root { return Root{Hash: t.root.hash, Count: t.root.count} }
+// Root returns the commitment to the stored records.
+func (t *Trie) Root() Root { return t.root.getRoot() }
 
-// Len returns the number of records.
+// Len returns the number of stored records, superseded ones included.
 func (t *Trie) Len() int { return int(t.root.count) }
 
-// Get returns the record with the given key.
-func (t *Trie) Get(key []byte) (record string, found bool) {
-	return t.layout.findRecord(t.root.findLeaf(key).records, key)
-}
-
-// Prefetch loads the paths and leaves of at most MaxPrefetchKeys keys into the processor's cache. It
-// descends one level at a time for all keys, so that their cache misses overlap.
-func (t *Trie) Prefetch(keys [][]byte) { t.root.prefetchLeaves(keys) }
-
-// CountRecords returns the number of records whose keys have the prefix.
+// CountRecords is Len for the partitions that can hold keys with the prefix.
 func (t *Trie) CountRecords(prefix Prefix) int {
-	subtree, count := t.root.findSubtree(prefix), 0
-	isLeaf := subtree.children == nil
-	subtree.visitRecords(t.layout.RecordSize, func(record string) bool {
-		if prefix.matchesRecord(record) {
-			count++
-		}
-		return isLeaf
-	})
-	if isLeaf {
-		return count
-	}
-	// The keys of this branch agree on all bits of the prefix, so the first one decides for all.
-	return count * int(subtree.count)
+	start, end := t.root.findRange(&t.layout, prefix)
+	return end - start
 }
 
-// Records iterates in key order over the records whose keys have the prefix.
+// Records iterates in key order over the current records whose keys have the prefix.
 func (t *Trie) Records(prefix Prefix) iter.Seq[string] {
 	return func(yield func(string) bool) {
-		t.root.findSubtree(prefix).visitRecords(t.layout.RecordSize, func(record string) bool {
-			return !prefix.matchesRecord(record) || yield(record)
+		subtree, _ := t.root.findSubtree(prefix)
+		m := merger{Layout: t.layout}
+		subtree.visitPartitions(func(partition *node) bool {
+			for records := m.listRecords(partition.runs); records != ""; records = records[m.RecordSize:] {
+				if prefix.matchesBits(loadBits(records), 64) && !yield(records[:m.RecordSize]) {
+					return false
+				}
+			}
+			return true
 		})
 	}
 }
 
-func (l Layout) findRecord(records string, key []byte) (record string, found bool) {
-	for ; records != ""; records = records[l.RecordSize:] {
-		if records[:l.KeySize] == string(key) {
-			return records[:l.RecordSize], true
-		}
+func (n *node) getRoot() Root { return Root{Hash: n.hash, Count: n.count} }
+
+// findSubtree returns the node that holds every record with the prefix, and the number of stored records
+// before it. A partition may hold other records too.
+func (n *node) findSubtree(prefix Prefix) (subtree *node, start int) {
+	bits := padBits(prefix.Key)
+	for depth := 0; n.children != nil && depth < prefix.BitCount; depth++ {
+		side := getBit(bits, depth)
+		start += side * int(n.children[0].count)
+		n = &n.children[side]
 	}
-	return "", false
+	return n, start
 }
 
-// findLeaf returns the only leaf that can hold key.
-func (n *node) findLeaf(key []byte) *node {
-	for n.children != nil {
-		n = &n.children[getBit(key, int(n.bit))]
+// findRange returns the indices of the stored records in the partitions that can have the prefix.
+func (n *node) findRange(layout *Layout, prefix Prefix) (start, end int) {
+	subtree, start := n.findSubtree(prefix)
+	if subtree.runs != nil && !layout.matchesPartition(prefix, subtree.partition) {
+		return start, start
 	}
-	return n
+	return start, start + int(subtree.count)
 }
 
-func (n *node) prefetchLeaves(keys [][]byte) {
-	var cursors [MaxPrefetchKeys]*node
-	for index := range keys {
-		cursors[index] = n
-	}
-	checksum := uint32(0) // keeps the compiler from removing the loads
-	for hasBranches := true; hasBranches; {
-		hasBranches = false
-		for index, key := range keys {
-			if cursor := cursors[index]; cursor.children != nil {
-				checksum += cursor.children[0].count + cursor.children[1].count
-				cursors[index], hasBranches = &cursor.children[getBit(key, int(cursor.bit))], true
-			}
-		}
-	}
-	for _, leaf := range cursors[:len(keys)] {
-		for offset := len(leaf.records) - 1; offset >= 0; offset -= cacheLineSize {
-			checksum += uint32(leaf.records[offset] + leaf.records[0])
-		}
-	}
-	runtime.KeepAlive(checksum)
-}
-
-// findSubtree returns the node that holds every record with the prefix. A leaf may hold others too.
-func (n *node) findSubtree(prefix Prefix) *node {
-	for n.children != nil && int(n.bit) < prefix.BitCount {
-		n = &n.children[getBit(prefix.Key, int(n.bit))]
-	}
-	return n
-}
-
-func (n *node) visitRecords(recordSize int, yield func(string) bool) bool {
+func (n *node) visitPartitions(visit func(*node) bool) bool {
 	if n.children != nil {
-		return n.children[0].visitRecords(recordSize, yield) && n.children[1].visitRecords(recordSize, yield)
+		return n.children[0].visitPartitions(visit) && n.children[1].visitPartitions(visit)
 	}
-	for records := n.records; records != ""; records = records[recordSize:] {
-		if !yield(records[:recordSize]) {
-			return false
-		}
+	return n.runs == nil || visit(n)
+}
+
+// matchesBits compares at most bitCount of the leading bits of a key with the prefix.
+func (p Prefix) matchesBits(bits uint64, bitCount int) bool {
+	return (bits^padBits(p.Key))>>(64-min(p.BitCount, bitCount)) == 0
+}
+
+func (l *Layout) matchesPartition(prefix Prefix, partition uint16) bool {
+	return prefix.matchesBits(l.getPartitionBits(partition), l.PartitionBits)
+}
+
+func (l *Layout) getPartition(bits uint64) uint16 { return uint16(bits >> (64 - l.PartitionBits)) }
+
+func (l *Layout) getPartitionBits(partition uint16) uint64 {
+	return uint64(partition) << (64 - l.PartitionBits)
+}
+
+// getKeyMask selects the key's part of the result of loadBits.
+func (l *Layout) getKeyMask() uint64 { return ^uint64(0) << max(64-8*l.KeySize, 0) }
+
+// loadBits returns the first 64 bits of a record.
+func loadBits(record string) uint64 {
+	_ = record[7] // With one bounds check, the compiler combines the loads.
+	return uint64(record[0])<<56 | uint64(record[1])<<48 | uint64(record[2])<<40 | uint64(record[3])<<32 |
+		uint64(record[4])<<24 | uint64(record[5])<<16 | uint64(record[6])<<8 | uint64(record[7])
+}
+
+// padBits returns the first 64 bits of a key of any length, padded with zeros.
+func padBits(key []byte) uint64 {
+	if len(key) < 8 {
+		key = append(make([]byte, 0, 8), key...)[:8]
 	}
-	return true
+	return binary.BigEndian.Uint64(key)
 }
 
-func (p Prefix) matchesRecord(record string) bool {
-	return countCommonBits(record, p.Key, (p.BitCount+7)/8) >= p.BitCount
-}
-
-type byteSequence interface{ string | []byte }
-
-// getBit returns the bit of key at index, counted from the most significant bit of the first byte.
-func getBit[K byteSequence](key K, index int) int {
-	return int(key[index>>3]>>(7-index&7)) & 1
-}
-
-// countCommonBits returns the length of the common prefix of the first size bytes of a and b.
-func countCommonBits[K byteSequence](a K, b []byte, size int) int {
-	for index := range size {
-		if difference := a[index] ^ b[index]; difference != 0 {
-			return 8*index + bits.LeadingZeros8(difference)
-		}
-	}
-	return 8 * size
-}
+// getBit returns the bit at index, counted from the most significant one.
+func getBit(bits uint64, index int) int { return int(bits << (index & 63) >> 63) }

@@ -12,10 +12,12 @@ import (
 	"github.com/salvora/salvora/internal/trie"
 )
 
-// drawKey draws 3-byte keys from 512 values with long shared prefixes, so that keys repeat and
-// branches skip bits.
+const keySize, recordSize = 4, 8
+
+// drawKey draws 4-byte keys from 625 values with long shared prefixes, so that keys and
+// tags repeat.
 func drawKey(t *rapid.T) []byte {
-	return rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 2, 3, 0x10, 0x80, 0xfe, 0xff}), 3, 3).Draw(t, "key")
+	return rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 0x10, 0x80, 0xff}), keySize, keySize).Draw(t, "key")
 }
 
 func drawPrefix(t *rapid.T) trie.Prefix {
@@ -33,15 +35,20 @@ func hasPrefix(record string, prefix trie.Prefix) bool {
 
 func buildTrie(layout trie.Layout, records []byte) trie.Trie {
 	empty := trie.New(layout)
-	return empty.Update(records, trie.ReplaceRecord)
+	return empty.Put(records)
 }
 
 // requireContents compares every read operation of actual with expected, a map from key to record.
 func requireContents(t *rapid.T, layout trie.Layout, actual trie.Trie, expected map[string]string) {
 	records := slices.Sorted(maps.Values(expected))
-	rebuilt := buildTrie(layout, []byte(strings.Join(records, "")))
-	require.Equal(t, rebuilt.Root(), actual.Root(), "the root depends on the order of operations")
-	require.Equal(t, len(records), actual.Len())
+	for group := range slices.Chunk(append(slices.Sorted(maps.Keys(expected)), string(drawKey(t))), trie.MaxLookupKeys) {
+		keys, expectedRecords, found := make([][]byte, len(group)), make([]string, len(group)), make([]string, len(group))
+		for index, key := range group {
+			keys[index], expectedRecords[index] = []byte(key), expected[key]
+		}
+		actual.GetAll(keys, found)
+		require.Equal(t, expectedRecords, found)
+	}
 
 	key := drawKey(t)
 	record, found := actual.Get(key)
@@ -53,22 +60,40 @@ func requireContents(t *rapid.T, layout trie.Layout, actual trie.Trie, expected 
 	require.Equal(t, record, provedRecord)
 	require.Equal(t, found, provedFound)
 
-	start := rapid.IntRange(0, len(records)).Draw(t, "start")
-	end := rapid.IntRange(start, len(records)+3).Draw(t, "end")
-	rangeProof := actual.ProveRange(start, end)
-	provedRange, err := rangeProof.VerifyRange(layout, actual.Root(), start, end)
-	require.NoError(t, err)
-	require.Equal(t, strings.Join(records[start:min(end, len(records))], ""), string(provedRange.CopyRecords()))
+	rangeSize, assembler := rapid.IntRange(1, 60).Draw(t, "rangeSize"), trie.NewAssembler(layout)
+	var starts []int
+	for start := 0; start < actual.Len(); start += rangeSize {
+		starts = append(starts, start)
+	}
+	for _, start := range rapid.Permutation(starts).Draw(t, "starts") {
+		proof := actual.ProveRange(start, start+rangeSize)
+		proved, err := proof.VerifyRange(layout, actual.Root(), start, start+rangeSize)
+		require.NoError(t, err)
+		assembler.AddRange(proved)
+	}
+	require.Equal(t, actual, assembler.GetTrie())
 
 	prefix := drawPrefix(t)
 	records = slices.DeleteFunc(records, func(record string) bool { return !hasPrefix(record, prefix) })
 	require.Equal(t, strings.Join(records, ""), strings.Join(slices.Collect(actual.Records(prefix)), ""))
-	require.Equal(t, len(records), actual.CountRecords(prefix))
+	prefixProof := actual.ProvePrefix(prefix)
+	provedRecords, err := prefixProof.VerifyPrefix(layout, actual.Root(), prefix)
+	require.NoError(t, err)
+	require.Equal(t, strings.Join(records, ""), string(provedRecords))
+	if prefix.BitCount <= layout.PartitionBits && !layout.IsInsertOnly {
+		require.InDelta(t, len(records), actual.CountRecords(prefix), float64(len(records))/4, "superseded records")
+	}
 }
 
 func TestEveryVersionMatchesMapModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		layout := trie.Layout{KeySize: 3, RecordSize: 4, LeafCapacity: rapid.IntRange(1, 5).Draw(t, "leafCapacity")}
+		layout := trie.Layout{
+			KeySize:       keySize,
+			RecordSize:    recordSize,
+			PartitionBits: rapid.SampledFrom([]int{0, 1, 4, 12}).Draw(t, "partitionBits"),
+			LeafCapacity:  rapid.IntRange(1, 5).Draw(t, "leafCapacity"),
+			IsInsertOnly:  rapid.Bool().Draw(t, "isInsertOnly"),
+		}
 		current, model := trie.New(layout), map[string]string{}
 		var versions []trie.Trie
 		var models []map[string]string
@@ -76,19 +101,19 @@ func TestEveryVersionMatchesMapModel(t *testing.T) {
 			"update": func(t *rapid.T) {
 				var changes []byte
 				for range rapid.IntRange(0, 30).Draw(t, "changeCount") {
-					record := append(drawKey(t), rapid.Byte().Draw(t, "value"))
+					record := append(drawKey(t), rapid.Byte().Draw(t, "value"), 0, 0, 0)
 					changes = append(changes, record...)
-					if stored, found := model[string(record[:3])]; found {
-						record[3] += stored[3]
+					if stored, found := model[string(record[:keySize])]; found {
+						record[keySize] += stored[keySize]
 					}
-					model[string(record[:3])] = string(record)
+					model[string(record[:keySize])] = string(record)
 				}
-				current = current.Update(changes, func(stored, change []byte) { stored[3] += change[3] })
+				current = current.Update(changes, func(stored, change []byte) { stored[keySize] += change[keySize] })
 			},
 			"delete": func(t *rapid.T) {
 				prefix, threshold := drawPrefix(t), rapid.Byte().Draw(t, "threshold")
-				current = current.DeleteFunc(prefix, func(record string) bool { return record[3] >= threshold })
-				maps.DeleteFunc(model, func(_, record string) bool { return hasPrefix(record, prefix) && record[3] >= threshold })
+				current = current.DeleteFunc(prefix, func(record string) bool { return record[keySize] >= threshold })
+				maps.DeleteFunc(model, func(_, record string) bool { return hasPrefix(record, prefix) && record[keySize] >= threshold })
 			},
 			"": func(t *rapid.T) {
 				requireContents(t, layout, current, model)

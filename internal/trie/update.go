@@ -13,176 +13,158 @@ import (
 // MergeFunc combines a change into stored, a copy of the existing record with the same key.
 type MergeFunc func(stored, change []byte)
 
-// ReplaceRecord is the MergeFunc that keeps the change.
-func ReplaceRecord(stored, change []byte) { copy(stored, change) }
+// Put returns the trie with records, concatenated in any order. Of several with one key, the last stays.
+func (t *Trie) Put(records []byte) Trie { return t.Update(records, nil) }
 
-// Update returns the trie with changes applied: concatenated records in any order, each inserted or,
-// if its key exists, passed to merge. It copies and hashes each affected node once.
+// Update is Put, but passes each change whose key exists to merge, unless merge is nil.
 func (t *Trie) Update(changes []byte, merge MergeFunc) Trie {
-	result := *t
-	u := updater{Layout: t.layout, nodeWriter: newNodeWriter(), merge: merge}
-	u.updateNode(&result.root, 0, sortRecords(changes, t.layout.RecordSize))
-	u.finishNodes()
+	result, w := *t, newNodeWriter(t.layout)
+	w.addRecords(&result.root, 0, t.resolveChanges(changes, merge))
+	w.finishNodes()
 	return result
 }
 
-// DeleteFunc returns the trie without the records that have the prefix and satisfy shouldDelete.
+// DeleteFunc returns the trie without the records that have the prefix and satisfy shouldDelete. Each
+// partition that loses a record is merged into one run.
 func (t *Trie) DeleteFunc(prefix Prefix, shouldDelete func(record string) bool) Trie {
-	u := updater{Layout: t.layout, nodeWriter: newNodeWriter()}
-	result := Trie{layout: t.layout, root: u.deleteRecords(&t.root, prefix, shouldDelete)}
-	u.writeUnhashedNodes(&result.root)
-	u.finishNodes()
+	w := newNodeWriter(t.layout)
+	result := Trie{layout: t.layout, root: w.deleteRecords(&t.root, 0, prefix, shouldDelete)}
+	w.writeUnhashedNodes(&result.root, 0)
+	w.finishNodes()
 	return result
 }
 
-// updater is the state of one pass over a trie.
-type updater struct {
-	Layout
-	*nodeWriter
-	merge  MergeFunc
-	buffer []byte // reused for each leaf
-}
-
-// updateNode overwrites n, which no other trie shares. The keys under n and the sorted changes agree
-// on their first depth bits.
-func (u *updater) updateNode(n *node, depth int, changes [][]byte) {
-	if len(changes) == 0 {
-		return
-	}
-	if n.children == nil {
-		u.buildNode(n, u.mergeRecords(n.records, changes))
-		return
-	}
-	bit, children := int(n.bit), *n.children
-	if bit > depth {
-		// A change that differs in the bits that n skips needs a new branch above n.
-		first, last := changes[0], changes[len(changes)-1]
-		stored := n.findLeaf(first).records
-		bit = min(bit, countCommonBits(stored, first, u.KeySize), countCommonBits(stored, last, u.KeySize))
-		if bit < int(n.bit) {
-			children = [2]node{}
-			children[getBit(stored, bit)] = *n
+// resolveChanges returns the new record of each changed key, in key order.
+func (t *Trie) resolveChanges(changes []byte, merge MergeFunc) []byte {
+	size, keySize := t.layout.RecordSize, t.layout.KeySize
+	records := make([]byte, 0, len(changes))
+	var stored [MaxLookupKeys]string
+	for keys := range slices.Chunk(t.layout.sortKeys(changes), MaxLookupKeys) {
+		if merge != nil {
+			t.GetAll(keys, stored[:])
+		}
+		for index, key := range keys {
+			change, last := key[:size], records[max(len(records)-size, 0):]
+			switch isRepeat := len(last) > 0 && bytes.Equal(last[:keySize], key); {
+			case isRepeat && merge == nil:
+				copy(last, change)
+			case isRepeat:
+				merge(last, change)
+			case stored[index] == "":
+				records = append(records, change...)
+			default:
+				records = append(records, stored[index]...)
+				merge(records[len(records)-size:], change)
+			}
 		}
 	}
-	split := sort.Search(len(changes), func(index int) bool { return getBit(changes[index], bit) == 1 })
-	for side, subset := range [2][][]byte{changes[:split], changes[split:]} {
-		if len(subset) <= MaxPrefetchKeys && len(changes) > MaxPrefetchKeys {
-			u.updateGroup(&children[side], bit+1, subset)
-		} else {
-			u.updateNode(&children[side], bit+1, subset)
-		}
-	}
-	u.writeBranch(n, bit, &children)
+	return records
 }
 
-// updateGroup is updateNode for changes whose paths fit in the processor's cache. It loads the paths
-// together, and hashes the new nodes before they are evicted.
-func (u *updater) updateGroup(n *node, depth int, changes [][]byte) {
-	n.prefetchLeaves(changes)
-	u.updateNode(n, depth, changes)
-	u.hashNodes(MaxPrefetchKeys / 2)
-}
-
-// sortRecords splits concatenated records and sorts them. Sorting integers made of each record's first
-// bits and its index is several times faster than comparing slices, and leaves only ties unsorted.
-func sortRecords(records []byte, recordSize int) [][]byte {
-	order := make([]uint64, len(records)/recordSize)
+// sortKeys returns the keys of concatenated records, as slices of them, in stable order. Sorting integers
+// made of a key's first bits and its index is several times faster than comparing slices, and leaves only
+// ties unsorted.
+func (l *Layout) sortKeys(records []byte) [][]byte {
+	order := make([]uint64, len(records)/l.RecordSize)
 	indexMask := uint64(1)<<bits.Len(uint(len(order))) - 1
+	keyMask := l.getKeyMask() &^ indexMask
 	for index := range order {
-		var prefix [8]byte
-		copy(prefix[:], records[index*recordSize:])
-		order[index] = binary.BigEndian.Uint64(prefix[:])&^indexMask | uint64(index)
+		order[index] = binary.BigEndian.Uint64(records[index*l.RecordSize:])&keyMask | uint64(index)
 	}
 	slices.Sort(order)
-	sorted := make([][]byte, len(order))
+	keys, tieStart := make([][]byte, len(order)), 0
 	for rank, entry := range order {
-		sorted[rank] = records[int(entry&indexMask)*recordSize:][:recordSize]
-	}
-	slices.SortFunc(sorted, bytes.Compare)
-	return sorted
-}
-
-// mergeRecords returns the stored records with the changes applied. The result aliases u.buffer.
-func (u *updater) mergeRecords(stored string, changes [][]byte) []byte {
-	merged := slices.Grow(u.buffer[:0], len(stored)+len(changes)*u.RecordSize)
-	for _, change := range changes {
-		key, end := change[:u.KeySize], 0
-		for end < len(stored) && stored[end:end+u.KeySize] <= string(key) {
-			end += u.RecordSize
-		}
-		merged, stored = append(merged, stored[:end]...), stored[end:]
-		if last := merged[max(0, len(merged)-u.RecordSize):]; bytes.HasPrefix(last, key) {
-			u.merge(last, change)
-		} else {
-			merged = append(merged, change...)
+		keys[rank] = records[int(entry&indexMask)*l.RecordSize:][:l.KeySize]
+		if rank+1 == len(order) || order[rank+1]&keyMask != entry&keyMask {
+			if tieStart < rank {
+				slices.SortStableFunc(keys[tieStart:rank+1], bytes.Compare)
+			}
+			tieStart = rank + 1
 		}
 	}
-	merged = append(merged, stored...)
-	u.buffer = merged
-	return merged
+	return keys
 }
 
-// buildNode sets n to the subtree of sorted records with distinct keys.
-func (u *updater) buildNode(n *node, records []byte) {
-	if len(records) <= u.LeafCapacity*u.RecordSize {
-		u.writeLeaf(n, records, u.RecordSize)
+// addRecords overwrites n, which no other trie shares. The sorted records are on the path of n.
+func (w *nodeWriter) addRecords(n *node, depth int, records []byte) {
+	count := len(records) / w.RecordSize
+	if count == 0 {
 		return
 	}
-	bit := countCommonBits(records, records[len(records)-u.RecordSize:], u.KeySize)
-	split := u.RecordSize * sort.Search(len(records)/u.RecordSize, func(index int) bool {
-		return getBit(records[index*u.RecordSize:], bit) == 1
-	})
-	children := new([2]node)
-	u.buildNode(&children[0], records[:split])
-	u.buildNode(&children[1], records[split:])
-	u.writeBranch(n, bit, children)
+	getBits := func(index int) uint64 { return binary.BigEndian.Uint64(records[index*w.RecordSize:]) }
+	if partition := w.getPartition(getBits(0)); partition == w.getPartition(getBits(count-1)) && n.canHold(partition) {
+		mergedCount := w.countMergedRuns(n, count)
+		runs := append(make([]run, 1, 1+len(n.runs)-mergedCount), n.runs[mergedCount:]...)
+		w.writeRun(&runs[0], w.mergeRuns(records, n.runs[:mergedCount]))
+		w.writePartition(n, partition, runs)
+		return
+	}
+	children := w.copyChildren(n, depth)
+	split := w.RecordSize * sort.Search(count, func(index int) bool { return getBit(getBits(index), depth) == 1 })
+	w.addRecords(&children[0], depth+1, records[:split])
+	w.addRecords(&children[1], depth+1, records[split:])
+	w.writeBranch(n, depth, children)
+}
+
+// canHold reports whether n is empty or is the given partition.
+func (n *node) canHold(partition uint16) bool {
+	return n.count == 0 || n.runs != nil && n.partition == partition
 }
 
 // deleteRecords leaves the hashes of new nodes zero, because a collapsing parent may still move them.
-func (u *updater) deleteRecords(n *node, prefix Prefix, shouldDelete func(string) bool) node {
+func (w *nodeWriter) deleteRecords(n *node, depth int, prefix Prefix, shouldDelete func(string) bool) node {
 	if n.children == nil {
-		u.buffer = u.buffer[:0]
-		n.visitRecords(u.RecordSize, func(record string) bool {
-			if !prefix.matchesRecord(record) || !shouldDelete(record) {
-				u.buffer = append(u.buffer, record...)
-			}
-			return true
-		})
-		if len(u.buffer) == len(n.records) {
-			return *n
-		}
-		return node{records: string(u.buffer), count: uint32(len(u.buffer) / u.RecordSize)}
+		return w.filterPartition(n, prefix, shouldDelete)
 	}
-	bit, children := int(n.bit), *n.children
+	children := *n.children
 	for side := range children {
-		if bit >= prefix.BitCount || side == getBit(prefix.Key, bit) {
-			children[side] = u.deleteRecords(&n.children[side], prefix, shouldDelete)
+		if depth >= prefix.BitCount || side == getBit(padBits(prefix.Key), depth) {
+			children[side] = w.deleteRecords(&n.children[side], depth+1, prefix, shouldDelete)
 		}
 	}
-	left, right := children[0], children[1]
-	switch count := left.count + right.count; {
-	case count == n.count:
+	switch left, right := children[0], children[1]; {
+	case left.count+right.count == n.count:
 		return *n
-	case left.count == 0:
+	case left.count == 0 && right.children == nil:
 		return right
-	case right.count == 0:
+	case right.count == 0 && left.children == nil:
 		return left
-	case int(count) <= u.LeafCapacity:
-		return node{records: left.records + right.records, count: count}
 	default:
-		return node{children: &[2]node{left, right}, count: count, bit: n.bit}
+		return node{children: &[2]node{left, right}, count: left.count + right.count}
 	}
 }
 
-// writeUnhashedNodes passes the new nodes of deleteRecords to the nodeWriter.
-func (u *updater) writeUnhashedNodes(n *node) {
+func (w *nodeWriter) filterPartition(n *node, prefix Prefix, shouldDelete func(string) bool) node {
+	if n.runs == nil || !w.matchesPartition(prefix, n.partition) {
+		return *n
+	}
+	current := w.listRecords(n.runs)
+	kept := slices.Grow(w.buffers[0][:0], len(current))
+	for records := current; records != ""; records = records[w.RecordSize:] {
+		if record := records[:w.RecordSize]; !prefix.matchesBits(loadBits(record), 64) || !shouldDelete(record) {
+			kept = append(kept, record...)
+		}
+	}
+	switch w.buffers[0] = kept; len(kept) {
+	case len(current):
+		return *n
+	case 0:
+		return node{}
+	}
+	runs := make([]run, 1)
+	w.writeRun(&runs[0], kept)
+	return node{partition: n.partition, runs: runs, count: uint32(len(runs[0].tags))}
+}
+
+// writeUnhashedNodes writes the new nodes of deleteRecords, now that they have their final addresses.
+func (w *nodeWriter) writeUnhashedNodes(n *node, depth int) {
 	switch {
-	case n.hash != crypto.Hash{}:
+	case n.count == 0 || n.hash != crypto.Hash{}:
 	case n.children == nil:
-		u.writeLeaf(n, append(u.buffer[:0], n.records...), u.RecordSize)
+		w.writePartition(n, n.partition, n.runs)
 	default:
-		u.writeUnhashedNodes(&n.children[0])
-		u.writeUnhashedNodes(&n.children[1])
-		u.writeBranch(n, int(n.bit), n.children)
+		w.writeUnhashedNodes(&n.children[0], depth+1)
+		w.writeUnhashedNodes(&n.children[1], depth+1)
+		w.writeBranch(n, depth, n.children)
 	}
 }

@@ -214,7 +214,7 @@ func (l *Ledger) compareBalances(state *ledger.State, expected map[protocol.Addr
 			return fmt.Errorf("P2: account %d has balance %d, expected %d", index, balance, expected[address])
 		}
 	}
-	if count := state.CountRecords(protocol.TableAccounts); count != len(expected) {
+	if count := len(maps.Collect(state.Accounts())); count != len(expected) {
 		return fmt.Errorf("P2: the state has %d accounts, expected %d", count, len(expected))
 	}
 	return nil

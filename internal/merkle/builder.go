@@ -1,0 +1,58 @@
+package merkle
+
+import "github.com/salvora/salvora/internal/crypto"
+
+// Builder builds many trees at once, so that small trees too fill the lanes of its hasher. The zero
+// value is ready to use, and Finish makes it reusable.
+type Builder struct {
+	crypto.BatchHasher
+	unfinished []unfinishedTree
+}
+
+// unfinishedTree is a tree whose highest hashed level is nodes[start:][:width].
+type unfinishedTree struct {
+	*Tree
+	start, width int
+}
+
+// AddTree allocates tree and returns its leaves, which the caller sets directly or through QueueSum.
+// tree must stay at its address, and is not valid, until Finish returns.
+func (b *Builder) AddTree(tree *Tree, leafCount int) []crypto.Hash {
+	nodeCount := 1 // The top of an empty tree is the zero hash.
+	for width := leafCount; width > 1; width = getParentWidth(width) {
+		nodeCount += width
+	}
+	*tree = Tree{nodes: make([]crypto.Hash, nodeCount), leafCount: leafCount}
+	b.unfinished = append(b.unfinished, unfinishedTree{Tree: tree, width: leafCount})
+	return tree.nodes[:leafCount]
+}
+
+// Finish hashes the inner nodes of the added trees, one level of all trees at a time.
+func (b *Builder) Finish() {
+	for b.Flush(); len(b.unfinished) > 0; b.Flush() {
+		remaining := b.unfinished[:0]
+		for _, t := range b.unfinished {
+			if t.width <= 1 {
+				fields := encodeRoot(t.leafCount, t.nodes[t.start])
+				b.QueueSum(&t.root, crypto.DomainMerkleRoot, fields[:])
+				continue
+			}
+			end := t.start + t.width
+			b.queueParents(t.nodes[end:], t.nodes[t.start:end])
+			remaining = append(remaining, unfinishedTree{t.Tree, end, getParentWidth(t.width)})
+		}
+		clear(b.unfinished[len(remaining):])
+		b.unfinished = remaining
+	}
+}
+
+// queueParents computes the level above children, whose first node is a left child, by the next Flush.
+// parents may start at the same address as children.
+func (b *Builder) queueParents(parents, children []crypto.Hash) {
+	var pair [2 * crypto.HashSize]byte
+	for ; len(children) >= 2; parents, children = parents[1:], children[2:] {
+		*(*crypto.Hash)(pair[:]), *(*crypto.Hash)(pair[crypto.HashSize:]) = children[0], children[1]
+		b.QueueSum(&parents[0], crypto.DomainMerkleNode, pair[:])
+	}
+	copy(parents, children)
+}
