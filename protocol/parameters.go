@@ -30,8 +30,11 @@ type Parameters struct {
 	Fee              Amount   `json:"fee"`                // For each payee.
 	Bond             Amount   `json:"bond"`               // The price of a seat (S13).
 	MaxCreditBacklog Position `json:"max_credit_backlog"` // Unapplied credits above which a destination is busy.
-	MaxEpochMoves    int      `json:"max_epoch_moves"`    // Slot moves that may start in one epoch.
-	MinHotRate       int      `json:"min_hot_rate"`       // Transfers per second below which a shard keeps its slots.
+	// UniformAssignment deals cohorts at random, without strata. It is the control in journal/slow-committees.md and
+	// gains nothing: some committees then get too many slow members. Only a development network may set it.
+	UniformAssignment bool `json:"uniform_assignment,omitzero"`
+	MaxEpochMoves     int  `json:"max_epoch_moves"` // Slot moves that may start in one epoch.
+	MinHotRate        int  `json:"min_hot_rate"`    // Transfers per second below which a shard keeps its slots.
 
 	EpochDuration     time.Duration `json:"epoch_duration_ns"`
 	TermDuration      time.Duration `json:"term_duration_ns"`
@@ -79,6 +82,7 @@ func (p *Parameters) Code(c *codec.Codec) {
 	codec.Uint(c, &p.CohortCount)
 	codec.Uint(c, &p.WindowEpochs)
 	c.Bool(&p.Development)
+	c.Bool(&p.UniformAssignment)
 	codec.Uint(c, &p.Fee)
 	codec.Uint(c, &p.Bond)
 	codec.Uint(c, &p.MaxCreditBacklog)
@@ -125,6 +129,9 @@ func (p Parameters) Validate() error {
 	}
 	for _, duration := range p.listDurations() {
 		errs = append(errs, checkRange(duration.name, *duration.value, time.Millisecond, maxParameterDuration))
+	}
+	if p.UniformAssignment && !p.Development {
+		errs = append(errs, errors.New("uniform assignment is set, but the network is not a development network"))
 	}
 	// A timeout that expires before a correct leader's next block would halt the network.
 	if p.RootTimeout <= p.RootInterval {

@@ -25,7 +25,7 @@ func (s *service) SubmitMembership(ctx context.Context, request *salvorav1.Submi
 	if err := action.VerifyIdentity(s.network); err != nil {
 		return nil, newInvalidArgument(err)
 	}
-	health, err := s.getHealth(ctx)
+	health, err := s.FetchHealth(ctx)
 	if err != nil {
 		return nil, err
 	}

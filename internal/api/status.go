@@ -13,26 +13,28 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-func (s *service) getHealth(ctx context.Context) (*query.Health, error) {
+// FetchHealth asks the query loop for its view of the network.
+func (c *Config) FetchHealth(ctx context.Context) (*query.Health, error) {
 	ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
 	defer cancel()
-	return callLoop(ctx, s.QueryLoop, func(done func(*query.Health, error)) { done(s.Query.GetHealth()) })
+	return callLoop(ctx, c.QueryLoop, func(done func(*query.Health, error)) { done(c.Query.GetHealth()) })
 }
 
-// serveReady answers 200, or 503 with one problem on each line.
+// serveReady answers 200 with the worst committee, or 503 with one problem on each line. An overloaded
+// committee is no problem: a load balancer would drop every validator while most payments work.
 func (s *service) serveReady(writer http.ResponseWriter, request *http.Request) {
-	switch health, err := s.getHealth(request.Context()); {
+	switch health, err := s.FetchHealth(request.Context()); {
 	case err != nil:
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 	case len(health.Problems) > 0:
 		http.Error(writer, strings.Join(health.Problems, "\n"), http.StatusServiceUnavailable)
 	default:
-		fmt.Fprintln(writer, "ready")
+		fmt.Fprintf(writer, "ready\nworst: %v\n", &health.Ranking[0])
 	}
 }
 
 func (s *service) GetNetworkStatus(ctx context.Context, request *salvorav1.GetNetworkStatusRequest) (*salvorav1.GetNetworkStatusResponse, error) {
-	health, err := s.getHealth(ctx)
+	health, err := s.FetchHealth(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -44,6 +46,7 @@ func (s *service) GetNetworkStatus(ctx context.Context, request *salvorav1.GetNe
 		CaughtUp:        health.IsCaughtUp,
 		Ready:           len(health.Problems) == 0,
 		Problems:        health.Problems,
+		Repairs:         rootchain.DescribeRepairs(root),
 		Epoch:           uint64(root.Epoch),
 		RootHeight:      uint64(root.Height),
 		RootTimestampMs: uint64(root.Timestamp),
@@ -55,6 +58,9 @@ func (s *service) GetNetworkStatus(ctx context.Context, request *salvorav1.GetNe
 	for shard := range root.Shards {
 		response.Shards = append(response.Shards, describeShard(root, protocol.ShardID(shard)))
 	}
+	for _, committee := range health.Ranking {
+		response.Health = append(response.Health, describeHealth(&committee))
+	}
 	if request.GetIncludeValidators() {
 		response.Validators = describeValidators(root)
 	}
@@ -64,17 +70,37 @@ func (s *service) GetNetworkStatus(ctx context.Context, request *salvorav1.GetNe
 func describeShard(root *rootchain.State, shard protocol.ShardID) *salvorav1.ShardStatus {
 	record := root.Shards[shard]
 	status := &salvorav1.ShardStatus{
-		Shard:         uint32(shard),
-		Leader:        uint32(record.Term.Leader),
-		Term:          uint64(record.Term.Number),
-		Height:        uint64(record.Head.Height),
-		CreditBacklog: uint64(root.GetCreditBacklog(shard)),
-		Stalled:       root.IsStalled(shard),
+		Shard:  uint32(shard),
+		Leader: uint32(record.Term.Leader),
+		Term:   uint64(record.Term.Number),
+		Height: uint64(record.Head.Height),
 	}
 	for _, member := range root.Assignment.Shards[shard].Members {
 		status.Members = append(status.Members, uint32(member))
 	}
 	return status
+}
+
+func describeHealth(health *rootchain.ShardHealth) *salvorav1.CommitteeHealth {
+	message := &salvorav1.CommitteeHealth{
+		Committee:          uint32(health.Shard),
+		Condition:          health.Condition.String(),
+		HeadAgeMs:          uint64(health.HeadAge.Milliseconds()),
+		QueuedPayments:     health.Load.QueuedPayments,
+		QueueAgeMs:         health.Load.QueueAgeMillis,
+		CreditBacklog:      uint64(health.CreditBacklog),
+		CreditAgeMs:        uint64(health.CreditAge.Milliseconds()),
+		RefusalsPerSecond:  health.Load.RefusalRate,
+		CommitP99Ms:        health.Load.CommitP99Millis,
+		CertifyMs:          health.Load.CertifyMillis,
+		BlockLimit:         health.Load.BlockLimit,
+		QuorumCapacity:     uint32(health.QuorumCapacity),
+		TransfersPerSecond: uint32(health.Rate / rootchain.RateScale),
+	}
+	for _, hot := range health.HotSlots {
+		message.HotSlots = append(message.HotSlots, &salvorav1.HotSlot{Slot: uint32(hot.Slot), TransfersPerSecond: uint32(hot.Rate / rootchain.RateScale)})
+	}
+	return message
 }
 
 func describeValidators(root *rootchain.State) []*salvorav1.ValidatorStatus {

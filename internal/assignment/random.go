@@ -35,6 +35,7 @@ const (
 	labelRootSample
 	labelLeaderDraw
 	labelRelayOrder
+	labelDealShuffle
 )
 
 // generator reduces the ChaCha8Rand stream to indices. The stream has a specification and the

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -16,7 +17,7 @@ import (
 func newStatusCommand() *cobra.Command {
 	var c connection
 	var includeValidators bool
-	command := c.newCommand("status --dir D [--validators]", "Show one node's view of the epoch, the shards and the validators' scores", defaultReadTimeout,
+	command := c.newCommand("status --dir D [--validators]", "Show one node's view of the committees, worst first, and of the validators' scores", defaultReadTimeout,
 		func(ctx context.Context, command *cobra.Command) error {
 			status, err := c.client.GetNetworkStatus(ctx, includeValidators)
 			if err != nil {
@@ -46,12 +47,16 @@ func (r statusResult) WriteText(writer io.Writer) error {
 		state = "not ready: " + strings.Join(r.GetProblems(), "; ")
 	}
 	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
+	if health := r.GetHealth(); len(health) > 0 {
+		fmt.Fprintf(table, "Worst committee: %d (%s)\n", health[0].GetCommittee(), health[0].GetCondition())
+	}
+	fmt.Fprintf(table, "Repair in progress: %s\n", cmp.Or(strings.Join(r.GetRepairs(), "; "), "none"))
 	fmt.Fprintf(table, "Network %s, according to validator %d (%s)\n", r.GetNetworkId(), r.GetValidator(), state)
 	fmt.Fprintf(table, "Epoch %d, root height %d, root leader %d\n", r.GetEpoch(), r.GetRootHeight(), r.GetRootLeader())
-	fmt.Fprintln(table, "\nSHARD\tHEIGHT\tTERM\tLEADER\tMEMBERS\tCREDIT BACKLOG\tSTALLED")
+	writeHealthTable(table, r.GetHealth())
+	fmt.Fprintln(table, "\nCOMMITTEE\tHEIGHT\tTERM\tLEADER\tMEMBERS")
 	for _, shard := range r.GetShards() {
-		fmt.Fprintf(table, "%d\t%d\t%d\t%d\t%d\t%d\t%t\n",
-			shard.GetShard(), shard.GetHeight(), shard.GetTerm(), shard.GetLeader(), len(shard.GetMembers()), shard.GetCreditBacklog(), shard.GetStalled())
+		fmt.Fprintf(table, "%d\t%d\t%d\t%d\t%d\n", shard.GetShard(), shard.GetHeight(), shard.GetTerm(), shard.GetLeader(), len(shard.GetMembers()))
 	}
 	if len(r.GetValidators()) > 0 {
 		fmt.Fprintln(table, "\nVALIDATOR\tCOMMITTEE\tTRUST\tCAPACITY")
@@ -61,6 +66,19 @@ func (r statusResult) WriteText(writer io.Writer) error {
 		fmt.Fprintf(table, "%d\t%s\t%d\t%d\n", validator.GetId(), committee, validator.GetTrust(), validator.GetCapacity())
 	}
 	return table.Flush()
+}
+
+func writeHealthTable(table io.Writer, committees []*salvorav1.CommitteeHealth) {
+	fmt.Fprintln(table, "\nCOMMITTEE\tCONDITION\tRATE\tOLDEST QUEUED\tCREDIT BACKLOG\tREFUSALS\tCOMMIT P99\tQUORUM CAPACITY\tHOTTEST SLOTS")
+	for _, health := range committees {
+		var slots []string
+		for _, hot := range health.GetHotSlots() {
+			slots = append(slots, fmt.Sprintf("%d (%d/s)", hot.GetSlot(), hot.GetTransfersPerSecond()))
+		}
+		fmt.Fprintf(table, "%d\t%s\t%d/s\t%d ms\t%d\t%d/s\t%d ms\t%d kB/s\t%s\n",
+			health.GetCommittee(), health.GetCondition(), health.GetTransfersPerSecond(), health.GetQueueAgeMs(), health.GetCreditBacklog(),
+			health.GetRefusalsPerSecond(), health.GetCommitP99Ms(), health.GetQuorumCapacity(), cmp.Or(strings.Join(slots, ", "), "none"))
+	}
 }
 
 func formatCommittee(committee uint32, hasSeat bool) string {

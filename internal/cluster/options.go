@@ -27,6 +27,8 @@ type Options struct {
 	Seed           uint64           // determines the validator keys, and their classes and positions in Profile
 	GenesisTime    time.Time        // default: now
 	Profile        hardware.Profile // default: no limits
+	// UniformAssignment sets the parameter of that name.
+	UniformAssignment bool
 
 	// Hosts names the machines of the cluster; each runs an equal range of validators. If it is
 	// empty, every validator runs on this machine and listens on free loopback ports.
@@ -44,11 +46,13 @@ func (o Options) getGenesisOptions() genesis.Options {
 	shape := genesis.Shape{
 		CommitteeCount: o.CommitteeCount, EpochDuration: o.EpochDuration, RootSize: o.RootSize, RootInterval: o.RootInterval, Fee: o.Fee, Bond: o.Bond,
 	}
+	parameters := shape.GetParameters(o.ValidatorCount)
+	parameters.Development, parameters.UniformAssignment = true, o.UniformAssignment
 	return genesis.Options{
 		Seed:           o.Seed,
 		ValidatorCount: o.ValidatorCount,
 		AccountCount:   o.AccountCount,
-		Parameters:     shape.GetParameters(o.ValidatorCount),
+		Parameters:     parameters,
 		Timestamp:      protocol.NewTimestamp(cmp.Or(o.GenesisTime, time.Now())),
 	}
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/salvora/salvora/internal/ledger"
 	"github.com/salvora/salvora/internal/metrics"
 	"github.com/salvora/salvora/internal/probe"
+	"github.com/salvora/salvora/internal/query"
 	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/internal/storage"
 	"github.com/salvora/salvora/internal/transport"
@@ -241,14 +242,16 @@ func (n *node) buildValidator(directory storage.FS) (http.Handler, error) {
 	if err != nil {
 		return nil, err
 	}
-	handler := api.NewHandler(api.Config{
+	apiConfig := api.Config{
 		QueryLoop:      config.QueryLoop,
 		Query:          cores.Query,
 		Genesis:        n.identity.Genesis,
 		RootLoop:       config.RootLoop,
 		SubmitAction:   cores.Root.SubmitAction,
 		GetTransitions: cores.Root.GetTransitions,
-	})
+	}
+	n.registry.MustRegister(metrics.NewNetworkCollector(func() (*query.Health, error) { return apiConfig.FetchHealth(n.loops.ctx) }))
+	handler := api.NewHandler(apiConfig)
 	if n.options.WrapHandler != nil {
 		handler = n.options.WrapHandler(handler)
 	}

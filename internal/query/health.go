@@ -16,8 +16,9 @@ type Health struct {
 	Self       protocol.ValidatorID
 	Shard      protocol.ShardID // That Self serves in the current epoch.
 	Root       *rootchain.State
-	RootLeader protocol.ValidatorID // Scheduled for the view after the newest final one.
-	IsCaughtUp bool                 // With the root chain and with Shard.
+	RootLeader protocol.ValidatorID    // Scheduled for the view after the newest final one.
+	IsCaughtUp bool                    // With the root chain and with Shard.
+	Ranking    []rootchain.ShardHealth // Of every committee, worst first.
 	// Problems names each reason why some payment would not work. It is empty if the node is ready.
 	Problems []string
 }
@@ -29,7 +30,7 @@ func (s *Service) GetHealth() (*Health, error) {
 	}
 	update := s.roots.getLatest()
 	root := update.State
-	health := &Health{Self: s.config.Self, Root: root, RootLeader: getRootLeader(update)}
+	health := &Health{Self: s.config.Self, Root: root, RootLeader: getRootLeader(update), Ranking: rootchain.RankShards(root)}
 	addProblem := func(format string, arguments ...any) {
 		health.Problems = append(health.Problems, fmt.Sprintf(format, arguments...))
 	}
@@ -46,13 +47,12 @@ func (s *Service) GetHealth() (*Health, error) {
 	if age := s.config.Loop.Elapsed() - s.rootTime; age >= stalledRootTimeouts*root.Parameters.RootTimeout {
 		addProblem("the root chain is stalled or unreachable: no block for %v after root height %d", age.Round(time.Second), root.Height)
 	}
-	for shard, record := range root.Shards {
-		switch height := record.Head.Height; {
-		case root.IsStalled(protocol.ShardID(shard)):
-			addProblem("committee %d is stalled at height %d", shard, height)
-		case height == s.initialHeights[shard]:
+	for _, committee := range health.Ranking {
+		if committee.Condition == rootchain.ConditionStalled {
+			addProblem("%v", &committee)
+		} else if root.GetHead(committee.Shard).Height == s.initialHeights[committee.Shard] {
 			// IsStalled does not count the time during which the whole network was stopped.
-			addProblem("committee %d has not finalized a block since this validator started", shard)
+			addProblem("committee %d has not finalized a block since this validator started", committee.Shard)
 		}
 	}
 	return health, nil

@@ -176,8 +176,8 @@ func TestAssignmentDivergesNotAfterReplayOrCheckpoint(t *testing.T) {
 	require.Len(t, d.State.GetAssignmentHashes(), 6)
 	require.Equal(t, d.State.GetAssignmentHashes(), replayed.GetAssignmentHashes())
 	require.Equal(t, d.State.GetAssignmentHashes(), restored.GetAssignmentHashes())
-	require.Equal(t, "186890d400ebec38b8d3053a695908b0cbbe47a4af37229ed6cdd97d35f30ef8", d.State.GetAssignmentHashes()[0].Hash.String())
-	require.Equal(t, "cffbba56f61d503e9e6311878574f8161f347c576873010b26f89b3efdb148dd", d.State.Assignment.Hash().String())
+	require.Equal(t, "d697eeffe555cf6cbbde090a2e910c349d7d63231ac88b0c6d610d0b2df48dec", d.State.GetAssignmentHashes()[0].Hash.String())
+	require.Equal(t, "a34a67e3673d301ce2102bea47f8b692d5ea9a28ce21aa6286b016c395e1b150", d.State.Assignment.Hash().String())
 }
 
 func TestDecodeStateRefusesOtherData(t *testing.T) {

@@ -2,12 +2,16 @@ package rootchain
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/reputation"
 	"github.com/salvora/salvora/protocol"
 )
+
+// maxHealthSlots bounds ShardHealth.HotSlots.
+const maxHealthSlots = 3
 
 // Condition classifies a committee. A higher value is worse.
 type Condition uint8
@@ -37,6 +41,15 @@ type ShardHealth struct {
 	CreditBacklog protocol.Position
 	// QuorumCapacity is that of the slowest member that a quorum needs, by the latest probes; 0 if unknown.
 	QuorumCapacity reputation.Capacity
+
+	Rate     Rate
+	HotSlots []HotSlot // Hottest first.
+}
+
+// String returns one line of text.
+func (h *ShardHealth) String() string {
+	return fmt.Sprintf("committee %d is %v (head age %v, oldest queued transfer %d ms, credit backlog %d, %d refusals/s)",
+		h.Shard, h.Condition, h.HeadAge, h.Load.QueueAgeMillis, h.CreditBacklog, h.Load.RefusalRate)
 }
 
 // getDelay returns the longest wait that the committee is known to cause.
@@ -50,9 +63,11 @@ func RankShards(s *State) []ShardHealth {
 	ranking := make([]ShardHealth, len(s.Shards))
 	for index, record := range s.Shards {
 		shard := protocol.ShardID(index)
+		hotSlots := s.ListHotSlots(shard)
 		health := ShardHealth{
 			Shard: shard, Load: record.Head.Load, HeadAge: s.Timestamp.Sub(record.Head.Timestamp),
 			CreditAge: s.getCreditAge(shard), CreditBacklog: s.GetCreditBacklog(shard), QuorumCapacity: record.quorumCapacity,
+			Rate: s.GetShardRate(shard), HotSlots: hotSlots[:min(len(hotSlots), maxHealthSlots)],
 		}
 		switch {
 		case s.IsStalled(shard):
@@ -70,4 +85,15 @@ func RankShards(s *State) []ShardHealth {
 		return cmp.Or(cmp.Compare(b.Condition, a.Condition), cmp.Compare(b.getDelay(), a.getDelay()))
 	})
 	return ranking
+}
+
+// DescribeRepairs names what the network of s is doing about slow and hot committees.
+func DescribeRepairs(s *State) (repairs []string) {
+	if duration := s.GetEpochDuration(); duration < s.Parameters.EpochDuration {
+		repairs = append(repairs, fmt.Sprintf("epoch %d is shortened from %v to %v", s.Epoch, s.Parameters.EpochDuration, duration.Round(time.Millisecond)))
+	}
+	for _, move := range s.Slots.Moves {
+		repairs = append(repairs, fmt.Sprintf("%d slots are moving from committee %d to committee %d", len(move.Slots), move.Source, move.Destination))
+	}
+	return repairs
 }

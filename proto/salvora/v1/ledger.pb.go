@@ -1191,10 +1191,7 @@ type ShardStatus struct {
 	Term   uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Height uint64                 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
 	// The shard's committee in the current epoch.
-	Members []uint32 `protobuf:"varint,5,rep,packed,name=members,proto3" json:"members,omitempty"`
-	// Final credits that the shard has not applied.
-	CreditBacklog uint64 `protobuf:"varint,6,opt,name=credit_backlog,json=creditBacklog,proto3" json:"credit_backlog,omitempty"`
-	Stalled       bool   `protobuf:"varint,7,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Members       []uint32 `protobuf:"varint,5,rep,packed,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1264,18 +1261,216 @@ func (x *ShardStatus) GetMembers() []uint32 {
 	return nil
 }
 
-func (x *ShardStatus) GetCreditBacklog() uint64 {
+// The queue, refusal, latency and block limit fields are the leader's unverified report in the newest final block.
+type CommitteeHealth struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Committee uint32                 `protobuf:"varint,1,opt,name=committee,proto3" json:"committee,omitempty"`
+	// "healthy", "overloaded", "lagging", "slow" or "stalled".
+	Condition string `protobuf:"bytes,2,opt,name=condition,proto3" json:"condition,omitempty"`
+	// The age of the newest final block.
+	HeadAgeMs      uint64 `protobuf:"varint,3,opt,name=head_age_ms,json=headAgeMs,proto3" json:"head_age_ms,omitempty"`
+	QueuedPayments uint32 `protobuf:"varint,4,opt,name=queued_payments,json=queuedPayments,proto3" json:"queued_payments,omitempty"`
+	// The wait of the oldest queued transfer.
+	QueueAgeMs uint32 `protobuf:"varint,5,opt,name=queue_age_ms,json=queueAgeMs,proto3" json:"queue_age_ms,omitempty"`
+	// Final credits that the committee has not applied.
+	CreditBacklog uint64 `protobuf:"varint,6,opt,name=credit_backlog,json=creditBacklog,proto3" json:"credit_backlog,omitempty"`
+	// A lower bound on the wait of the oldest of them.
+	CreditAgeMs uint64 `protobuf:"varint,7,opt,name=credit_age_ms,json=creditAgeMs,proto3" json:"credit_age_ms,omitempty"`
+	// Transfers answered busy because of the leader's queue.
+	RefusalsPerSecond uint32 `protobuf:"varint,8,opt,name=refusals_per_second,json=refusalsPerSecond,proto3" json:"refusals_per_second,omitempty"`
+	// From arrival at the leader to finality.
+	CommitP99Ms uint32 `protobuf:"varint,9,opt,name=commit_p99_ms,json=commitP99Ms,proto3" json:"commit_p99_ms,omitempty"`
+	// From the latest certified proposal to its certificate.
+	CertifyMs uint32 `protobuf:"varint,10,opt,name=certify_ms,json=certifyMs,proto3" json:"certify_ms,omitempty"`
+	// In payments.
+	BlockLimit uint32 `protobuf:"varint,11,opt,name=block_limit,json=blockLimit,proto3" json:"block_limit,omitempty"`
+	// Kilobytes per second of the slowest member that a quorum needs; 0 if unknown.
+	QuorumCapacity     uint32 `protobuf:"varint,12,opt,name=quorum_capacity,json=quorumCapacity,proto3" json:"quorum_capacity,omitempty"`
+	TransfersPerSecond uint32 `protobuf:"varint,13,opt,name=transfers_per_second,json=transfersPerSecond,proto3" json:"transfers_per_second,omitempty"`
+	// At most 3, hottest first.
+	HotSlots      []*HotSlot `protobuf:"bytes,14,rep,name=hot_slots,json=hotSlots,proto3" json:"hot_slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitteeHealth) Reset() {
+	*x = CommitteeHealth{}
+	mi := &file_salvora_v1_ledger_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitteeHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitteeHealth) ProtoMessage() {}
+
+func (x *CommitteeHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_salvora_v1_ledger_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitteeHealth.ProtoReflect.Descriptor instead.
+func (*CommitteeHealth) Descriptor() ([]byte, []int) {
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *CommitteeHealth) GetCommittee() uint32 {
+	if x != nil {
+		return x.Committee
+	}
+	return 0
+}
+
+func (x *CommitteeHealth) GetCondition() string {
+	if x != nil {
+		return x.Condition
+	}
+	return ""
+}
+
+func (x *CommitteeHealth) GetHeadAgeMs() uint64 {
+	if x != nil {
+		return x.HeadAgeMs
+	}
+	return 0
+}
+
+func (x *CommitteeHealth) GetQueuedPayments() uint32 {
+	if x != nil {
+		return x.QueuedPayments
+	}
+	return 0
+}
+
+func (x *CommitteeHealth) GetQueueAgeMs() uint32 {
+	if x != nil {
+		return x.QueueAgeMs
+	}
+	return 0
+}
+
+func (x *CommitteeHealth) GetCreditBacklog() uint64 {
 	if x != nil {
 		return x.CreditBacklog
 	}
 	return 0
 }
 
-func (x *ShardStatus) GetStalled() bool {
+func (x *CommitteeHealth) GetCreditAgeMs() uint64 {
 	if x != nil {
-		return x.Stalled
+		return x.CreditAgeMs
 	}
-	return false
+	return 0
+}
+
+func (x *CommitteeHealth) GetRefusalsPerSecond() uint32 {
+	if x != nil {
+		return x.RefusalsPerSecond
+	}
+	return 0
+}
+
+func (x *CommitteeHealth) GetCommitP99Ms() uint32 {
+	if x != nil {
+		return x.CommitP99Ms
+	}
+	return 0
+}
+
+func (x *CommitteeHealth) GetCertifyMs() uint32 {
+	if x != nil {
+		return x.CertifyMs
+	}
+	return 0
+}
+
+func (x *CommitteeHealth) GetBlockLimit() uint32 {
+	if x != nil {
+		return x.BlockLimit
+	}
+	return 0
+}
+
+func (x *CommitteeHealth) GetQuorumCapacity() uint32 {
+	if x != nil {
+		return x.QuorumCapacity
+	}
+	return 0
+}
+
+func (x *CommitteeHealth) GetTransfersPerSecond() uint32 {
+	if x != nil {
+		return x.TransfersPerSecond
+	}
+	return 0
+}
+
+func (x *CommitteeHealth) GetHotSlots() []*HotSlot {
+	if x != nil {
+		return x.HotSlots
+	}
+	return nil
+}
+
+type HotSlot struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Slot               uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	TransfersPerSecond uint32                 `protobuf:"varint,2,opt,name=transfers_per_second,json=transfersPerSecond,proto3" json:"transfers_per_second,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *HotSlot) Reset() {
+	*x = HotSlot{}
+	mi := &file_salvora_v1_ledger_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HotSlot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HotSlot) ProtoMessage() {}
+
+func (x *HotSlot) ProtoReflect() protoreflect.Message {
+	mi := &file_salvora_v1_ledger_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HotSlot.ProtoReflect.Descriptor instead.
+func (*HotSlot) Descriptor() ([]byte, []int) {
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *HotSlot) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *HotSlot) GetTransfersPerSecond() uint32 {
+	if x != nil {
+		return x.TransfersPerSecond
+	}
+	return 0
 }
 
 type ValidatorStatus struct {
@@ -1298,7 +1493,7 @@ type ValidatorStatus struct {
 
 func (x *ValidatorStatus) Reset() {
 	*x = ValidatorStatus{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[16]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1505,7 @@ func (x *ValidatorStatus) String() string {
 func (*ValidatorStatus) ProtoMessage() {}
 
 func (x *ValidatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[16]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1518,7 @@ func (x *ValidatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidatorStatus.ProtoReflect.Descriptor instead.
 func (*ValidatorStatus) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ValidatorStatus) GetId() uint32 {
@@ -1396,14 +1591,18 @@ type GetNetworkStatusResponse struct {
 	AssignmentHashes []*AssignmentHash `protobuf:"bytes,11,rep,name=assignment_hashes,json=assignmentHashes,proto3" json:"assignment_hashes,omitempty"`
 	Shards           []*ShardStatus    `protobuf:"bytes,12,rep,name=shards,proto3" json:"shards,omitempty"`
 	// Only with include_validators.
-	Validators    []*ValidatorStatus `protobuf:"bytes,13,rep,name=validators,proto3" json:"validators,omitempty"`
+	Validators []*ValidatorStatus `protobuf:"bytes,13,rep,name=validators,proto3" json:"validators,omitempty"`
+	// Of every committee, worst first.
+	Health []*CommitteeHealth `protobuf:"bytes,20,rep,name=health,proto3" json:"health,omitempty"`
+	// What the network is doing about them.
+	Repairs       []string `protobuf:"bytes,21,rep,name=repairs,proto3" json:"repairs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetNetworkStatusResponse) Reset() {
 	*x = GetNetworkStatusResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[17]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1614,7 @@ func (x *GetNetworkStatusResponse) String() string {
 func (*GetNetworkStatusResponse) ProtoMessage() {}
 
 func (x *GetNetworkStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[17]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1627,7 @@ func (x *GetNetworkStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetNetworkStatusResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetNetworkStatusResponse) GetNetworkId() string {
@@ -1522,6 +1721,20 @@ func (x *GetNetworkStatusResponse) GetValidators() []*ValidatorStatus {
 	return nil
 }
 
+func (x *GetNetworkStatusResponse) GetHealth() []*CommitteeHealth {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
+func (x *GetNetworkStatusResponse) GetRepairs() []string {
+	if x != nil {
+		return x.Repairs
+	}
+	return nil
+}
+
 type SubmitMembershipRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded MembershipRequest.
@@ -1532,7 +1745,7 @@ type SubmitMembershipRequest struct {
 
 func (x *SubmitMembershipRequest) Reset() {
 	*x = SubmitMembershipRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[18]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1757,7 @@ func (x *SubmitMembershipRequest) String() string {
 func (*SubmitMembershipRequest) ProtoMessage() {}
 
 func (x *SubmitMembershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[18]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1770,7 @@ func (x *SubmitMembershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitMembershipRequest.ProtoReflect.Descriptor instead.
 func (*SubmitMembershipRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SubmitMembershipRequest) GetRequest() []byte {
@@ -1575,7 +1788,7 @@ type SubmitMembershipResponse struct {
 
 func (x *SubmitMembershipResponse) Reset() {
 	*x = SubmitMembershipResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[19]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1800,7 @@ func (x *SubmitMembershipResponse) String() string {
 func (*SubmitMembershipResponse) ProtoMessage() {}
 
 func (x *SubmitMembershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[19]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1813,7 @@ func (x *SubmitMembershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitMembershipResponse.ProtoReflect.Descriptor instead.
 func (*SubmitMembershipResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 type GetGenesisRequest struct {
@@ -1611,7 +1824,7 @@ type GetGenesisRequest struct {
 
 func (x *GetGenesisRequest) Reset() {
 	*x = GetGenesisRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[20]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1836,7 @@ func (x *GetGenesisRequest) String() string {
 func (*GetGenesisRequest) ProtoMessage() {}
 
 func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[20]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1849,7 @@ func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisRequest.ProtoReflect.Descriptor instead.
 func (*GetGenesisRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 type GetGenesisResponse struct {
@@ -1650,7 +1863,7 @@ type GetGenesisResponse struct {
 
 func (x *GetGenesisResponse) Reset() {
 	*x = GetGenesisResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[21]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1875,7 @@ func (x *GetGenesisResponse) String() string {
 func (*GetGenesisResponse) ProtoMessage() {}
 
 func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[21]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1888,7 @@ func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisResponse.ProtoReflect.Descriptor instead.
 func (*GetGenesisResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetGenesisResponse) GetNetworkId() string {
@@ -1701,7 +1914,7 @@ type GetEpochTransitionsRequest struct {
 
 func (x *GetEpochTransitionsRequest) Reset() {
 	*x = GetEpochTransitionsRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[22]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1926,7 @@ func (x *GetEpochTransitionsRequest) String() string {
 func (*GetEpochTransitionsRequest) ProtoMessage() {}
 
 func (x *GetEpochTransitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[22]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1939,7 @@ func (x *GetEpochTransitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochTransitionsRequest.ProtoReflect.Descriptor instead.
 func (*GetEpochTransitionsRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetEpochTransitionsRequest) GetFromEpoch() uint64 {
@@ -1746,7 +1959,7 @@ type GetEpochTransitionsResponse struct {
 
 func (x *GetEpochTransitionsResponse) Reset() {
 	*x = GetEpochTransitionsResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[23]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1971,7 @@ func (x *GetEpochTransitionsResponse) String() string {
 func (*GetEpochTransitionsResponse) ProtoMessage() {}
 
 func (x *GetEpochTransitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[23]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1984,7 @@ func (x *GetEpochTransitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochTransitionsResponse.ProtoReflect.Descriptor instead.
 func (*GetEpochTransitionsResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetEpochTransitionsResponse) GetTransitions() [][]byte {
@@ -1791,7 +2004,7 @@ type GetEpochStateRequest struct {
 
 func (x *GetEpochStateRequest) Reset() {
 	*x = GetEpochStateRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[24]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +2016,7 @@ func (x *GetEpochStateRequest) String() string {
 func (*GetEpochStateRequest) ProtoMessage() {}
 
 func (x *GetEpochStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[24]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +2029,7 @@ func (x *GetEpochStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochStateRequest.ProtoReflect.Descriptor instead.
 func (*GetEpochStateRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetEpochStateRequest) GetEpoch() uint64 {
@@ -1838,7 +2051,7 @@ type GetEpochStateResponse struct {
 
 func (x *GetEpochStateResponse) Reset() {
 	*x = GetEpochStateResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[25]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +2063,7 @@ func (x *GetEpochStateResponse) String() string {
 func (*GetEpochStateResponse) ProtoMessage() {}
 
 func (x *GetEpochStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[25]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +2076,7 @@ func (x *GetEpochStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochStateResponse.ProtoReflect.Descriptor instead.
 func (*GetEpochStateResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetEpochStateResponse) GetState() []byte {
@@ -1890,7 +2103,7 @@ type GetHeadsRequest struct {
 
 func (x *GetHeadsRequest) Reset() {
 	*x = GetHeadsRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[26]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +2115,7 @@ func (x *GetHeadsRequest) String() string {
 func (*GetHeadsRequest) ProtoMessage() {}
 
 func (x *GetHeadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[26]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +2128,7 @@ func (x *GetHeadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeadsRequest.ProtoReflect.Descriptor instead.
 func (*GetHeadsRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetHeadsRequest) GetMinRootHeight() uint64 {
@@ -1936,7 +2149,7 @@ type GetHeadsResponse struct {
 
 func (x *GetHeadsResponse) Reset() {
 	*x = GetHeadsResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[27]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +2161,7 @@ func (x *GetHeadsResponse) String() string {
 func (*GetHeadsResponse) ProtoMessage() {}
 
 func (x *GetHeadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[27]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +2174,7 @@ func (x *GetHeadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeadsResponse.ProtoReflect.Descriptor instead.
 func (*GetHeadsResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetHeadsResponse) GetRootHeight() uint64 {
@@ -1992,7 +2205,7 @@ type GetStateChunkRequest struct {
 
 func (x *GetStateChunkRequest) Reset() {
 	*x = GetStateChunkRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[28]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2217,7 @@ func (x *GetStateChunkRequest) String() string {
 func (*GetStateChunkRequest) ProtoMessage() {}
 
 func (x *GetStateChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[28]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2230,7 @@ func (x *GetStateChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateChunkRequest.ProtoReflect.Descriptor instead.
 func (*GetStateChunkRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetStateChunkRequest) GetShard() uint32 {
@@ -2058,7 +2271,7 @@ type GetStateChunkResponse struct {
 
 func (x *GetStateChunkResponse) Reset() {
 	*x = GetStateChunkResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[29]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2070,7 +2283,7 @@ func (x *GetStateChunkResponse) String() string {
 func (*GetStateChunkResponse) ProtoMessage() {}
 
 func (x *GetStateChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[29]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2083,7 +2296,7 @@ func (x *GetStateChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateChunkResponse.ProtoReflect.Descriptor instead.
 func (*GetStateChunkResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetStateChunkResponse) GetChunk() []byte {
@@ -2104,7 +2317,7 @@ type GetFinalBlocksRequest struct {
 
 func (x *GetFinalBlocksRequest) Reset() {
 	*x = GetFinalBlocksRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[30]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2329,7 @@ func (x *GetFinalBlocksRequest) String() string {
 func (*GetFinalBlocksRequest) ProtoMessage() {}
 
 func (x *GetFinalBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[30]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2342,7 @@ func (x *GetFinalBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFinalBlocksRequest.ProtoReflect.Descriptor instead.
 func (*GetFinalBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetFinalBlocksRequest) GetShard() uint32 {
@@ -2158,7 +2371,7 @@ type GetFinalBlocksResponse struct {
 
 func (x *GetFinalBlocksResponse) Reset() {
 	*x = GetFinalBlocksResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[31]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2383,7 @@ func (x *GetFinalBlocksResponse) String() string {
 func (*GetFinalBlocksResponse) ProtoMessage() {}
 
 func (x *GetFinalBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[31]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2396,7 @@ func (x *GetFinalBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFinalBlocksResponse.ProtoReflect.Descriptor instead.
 func (*GetFinalBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetFinalBlocksResponse) GetBlocks() [][]byte {
@@ -2281,15 +2494,35 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\x12include_validators\x18\x01 \x01(\bR\x11includeValidators\":\n" +
 	"\x0eAssignmentHash\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\tR\x04hash\"\xc2\x01\n" +
+	"\x04hash\x18\x02 \x01(\tR\x04hash\"\x81\x01\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x18\n" +
-	"\amembers\x18\x05 \x03(\rR\amembers\x12%\n" +
-	"\x0ecredit_backlog\x18\x06 \x01(\x04R\rcreditBacklog\x12\x18\n" +
-	"\astalled\x18\a \x01(\bR\astalled\"\xc0\x01\n" +
+	"\amembers\x18\x05 \x03(\rR\amembers\"\xa4\x04\n" +
+	"\x0fCommitteeHealth\x12\x1c\n" +
+	"\tcommittee\x18\x01 \x01(\rR\tcommittee\x12\x1c\n" +
+	"\tcondition\x18\x02 \x01(\tR\tcondition\x12\x1e\n" +
+	"\vhead_age_ms\x18\x03 \x01(\x04R\theadAgeMs\x12'\n" +
+	"\x0fqueued_payments\x18\x04 \x01(\rR\x0equeuedPayments\x12 \n" +
+	"\fqueue_age_ms\x18\x05 \x01(\rR\n" +
+	"queueAgeMs\x12%\n" +
+	"\x0ecredit_backlog\x18\x06 \x01(\x04R\rcreditBacklog\x12\"\n" +
+	"\rcredit_age_ms\x18\a \x01(\x04R\vcreditAgeMs\x12.\n" +
+	"\x13refusals_per_second\x18\b \x01(\rR\x11refusalsPerSecond\x12\"\n" +
+	"\rcommit_p99_ms\x18\t \x01(\rR\vcommitP99Ms\x12\x1d\n" +
+	"\n" +
+	"certify_ms\x18\n" +
+	" \x01(\rR\tcertifyMs\x12\x1f\n" +
+	"\vblock_limit\x18\v \x01(\rR\n" +
+	"blockLimit\x12'\n" +
+	"\x0fquorum_capacity\x18\f \x01(\rR\x0equorumCapacity\x120\n" +
+	"\x14transfers_per_second\x18\r \x01(\rR\x12transfersPerSecond\x120\n" +
+	"\thot_slots\x18\x0e \x03(\v2\x13.salvora.v1.HotSlotR\bhotSlots\"O\n" +
+	"\aHotSlot\x12\x12\n" +
+	"\x04slot\x18\x01 \x01(\rR\x04slot\x120\n" +
+	"\x14transfers_per_second\x18\x02 \x01(\rR\x12transfersPerSecond\"\xc0\x01\n" +
 	"\x0fValidatorStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1c\n" +
 	"\tcommittee\x18\x02 \x01(\rR\tcommittee\x12\x14\n" +
@@ -2297,7 +2530,7 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\bcapacity\x18\x04 \x01(\x04R\bcapacity\x12\x17\n" +
 	"\aapi_url\x18\x05 \x01(\tR\x06apiUrl\x12\x1a\n" +
 	"\bunseated\x18\x0f \x01(\bR\bunseated\x12\x18\n" +
-	"\aleaving\x18\x0e \x01(\bR\aleaving\"\xff\x03\n" +
+	"\aleaving\x18\x0e \x01(\bR\aleaving\"\xce\x04\n" +
 	"\x18GetNetworkStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12\x1c\n" +
@@ -2317,7 +2550,9 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\x06shards\x18\f \x03(\v2\x17.salvora.v1.ShardStatusR\x06shards\x12;\n" +
 	"\n" +
 	"validators\x18\r \x03(\v2\x1b.salvora.v1.ValidatorStatusR\n" +
-	"validators\"3\n" +
+	"validators\x123\n" +
+	"\x06health\x18\x14 \x03(\v2\x1b.salvora.v1.CommitteeHealthR\x06health\x12\x18\n" +
+	"\arepairs\x18\x15 \x03(\tR\arepairs\"3\n" +
 	"\x17SubmitMembershipRequest\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\"\x1a\n" +
 	"\x18SubmitMembershipResponse\"\x13\n" +
@@ -2399,7 +2634,7 @@ func file_salvora_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_salvora_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_salvora_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_salvora_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_salvora_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                         // 0: salvora.v1.Status
 	(*Payment)(nil),                     // 1: salvora.v1.Payment
@@ -2418,22 +2653,24 @@ var file_salvora_v1_ledger_proto_goTypes = []any{
 	(*GetNetworkStatusRequest)(nil),     // 14: salvora.v1.GetNetworkStatusRequest
 	(*AssignmentHash)(nil),              // 15: salvora.v1.AssignmentHash
 	(*ShardStatus)(nil),                 // 16: salvora.v1.ShardStatus
-	(*ValidatorStatus)(nil),             // 17: salvora.v1.ValidatorStatus
-	(*GetNetworkStatusResponse)(nil),    // 18: salvora.v1.GetNetworkStatusResponse
-	(*SubmitMembershipRequest)(nil),     // 19: salvora.v1.SubmitMembershipRequest
-	(*SubmitMembershipResponse)(nil),    // 20: salvora.v1.SubmitMembershipResponse
-	(*GetGenesisRequest)(nil),           // 21: salvora.v1.GetGenesisRequest
-	(*GetGenesisResponse)(nil),          // 22: salvora.v1.GetGenesisResponse
-	(*GetEpochTransitionsRequest)(nil),  // 23: salvora.v1.GetEpochTransitionsRequest
-	(*GetEpochTransitionsResponse)(nil), // 24: salvora.v1.GetEpochTransitionsResponse
-	(*GetEpochStateRequest)(nil),        // 25: salvora.v1.GetEpochStateRequest
-	(*GetEpochStateResponse)(nil),       // 26: salvora.v1.GetEpochStateResponse
-	(*GetHeadsRequest)(nil),             // 27: salvora.v1.GetHeadsRequest
-	(*GetHeadsResponse)(nil),            // 28: salvora.v1.GetHeadsResponse
-	(*GetStateChunkRequest)(nil),        // 29: salvora.v1.GetStateChunkRequest
-	(*GetStateChunkResponse)(nil),       // 30: salvora.v1.GetStateChunkResponse
-	(*GetFinalBlocksRequest)(nil),       // 31: salvora.v1.GetFinalBlocksRequest
-	(*GetFinalBlocksResponse)(nil),      // 32: salvora.v1.GetFinalBlocksResponse
+	(*CommitteeHealth)(nil),             // 17: salvora.v1.CommitteeHealth
+	(*HotSlot)(nil),                     // 18: salvora.v1.HotSlot
+	(*ValidatorStatus)(nil),             // 19: salvora.v1.ValidatorStatus
+	(*GetNetworkStatusResponse)(nil),    // 20: salvora.v1.GetNetworkStatusResponse
+	(*SubmitMembershipRequest)(nil),     // 21: salvora.v1.SubmitMembershipRequest
+	(*SubmitMembershipResponse)(nil),    // 22: salvora.v1.SubmitMembershipResponse
+	(*GetGenesisRequest)(nil),           // 23: salvora.v1.GetGenesisRequest
+	(*GetGenesisResponse)(nil),          // 24: salvora.v1.GetGenesisResponse
+	(*GetEpochTransitionsRequest)(nil),  // 25: salvora.v1.GetEpochTransitionsRequest
+	(*GetEpochTransitionsResponse)(nil), // 26: salvora.v1.GetEpochTransitionsResponse
+	(*GetEpochStateRequest)(nil),        // 27: salvora.v1.GetEpochStateRequest
+	(*GetEpochStateResponse)(nil),       // 28: salvora.v1.GetEpochStateResponse
+	(*GetHeadsRequest)(nil),             // 29: salvora.v1.GetHeadsRequest
+	(*GetHeadsResponse)(nil),            // 30: salvora.v1.GetHeadsResponse
+	(*GetStateChunkRequest)(nil),        // 31: salvora.v1.GetStateChunkRequest
+	(*GetStateChunkResponse)(nil),       // 32: salvora.v1.GetStateChunkResponse
+	(*GetFinalBlocksRequest)(nil),       // 33: salvora.v1.GetFinalBlocksRequest
+	(*GetFinalBlocksResponse)(nil),      // 34: salvora.v1.GetFinalBlocksResponse
 }
 var file_salvora_v1_ledger_proto_depIdxs = []int32{
 	1,  // 0: salvora.v1.Transfer.payments:type_name -> salvora.v1.Payment
@@ -2448,40 +2685,42 @@ var file_salvora_v1_ledger_proto_depIdxs = []int32{
 	0,  // 9: salvora.v1.TransferEvent.status:type_name -> salvora.v1.Status
 	10, // 10: salvora.v1.SubmitStreamResponse.events:type_name -> salvora.v1.TransferEvent
 	3,  // 11: salvora.v1.SubmitStreamResponse.heads:type_name -> salvora.v1.ShardHead
-	15, // 12: salvora.v1.GetNetworkStatusResponse.assignment_hashes:type_name -> salvora.v1.AssignmentHash
-	16, // 13: salvora.v1.GetNetworkStatusResponse.shards:type_name -> salvora.v1.ShardStatus
-	17, // 14: salvora.v1.GetNetworkStatusResponse.validators:type_name -> salvora.v1.ValidatorStatus
-	3,  // 15: salvora.v1.GetHeadsResponse.heads:type_name -> salvora.v1.ShardHead
-	3,  // 16: salvora.v1.GetFinalBlocksResponse.head:type_name -> salvora.v1.ShardHead
-	5,  // 17: salvora.v1.LedgerService.Submit:input_type -> salvora.v1.SubmitRequest
-	9,  // 18: salvora.v1.LedgerService.SubmitStream:input_type -> salvora.v1.SubmitStreamRequest
-	19, // 19: salvora.v1.LedgerService.SubmitMembership:input_type -> salvora.v1.SubmitMembershipRequest
-	7,  // 20: salvora.v1.LedgerService.AwaitStatus:input_type -> salvora.v1.AwaitStatusRequest
-	12, // 21: salvora.v1.LedgerService.GetBalance:input_type -> salvora.v1.GetBalanceRequest
-	14, // 22: salvora.v1.LedgerService.GetNetworkStatus:input_type -> salvora.v1.GetNetworkStatusRequest
-	21, // 23: salvora.v1.LedgerService.GetGenesis:input_type -> salvora.v1.GetGenesisRequest
-	23, // 24: salvora.v1.LedgerService.GetEpochTransitions:input_type -> salvora.v1.GetEpochTransitionsRequest
-	25, // 25: salvora.v1.LedgerService.GetEpochState:input_type -> salvora.v1.GetEpochStateRequest
-	27, // 26: salvora.v1.LedgerService.GetHeads:input_type -> salvora.v1.GetHeadsRequest
-	29, // 27: salvora.v1.LedgerService.GetStateChunk:input_type -> salvora.v1.GetStateChunkRequest
-	31, // 28: salvora.v1.LedgerService.GetFinalBlocks:input_type -> salvora.v1.GetFinalBlocksRequest
-	6,  // 29: salvora.v1.LedgerService.Submit:output_type -> salvora.v1.SubmitResponse
-	11, // 30: salvora.v1.LedgerService.SubmitStream:output_type -> salvora.v1.SubmitStreamResponse
-	20, // 31: salvora.v1.LedgerService.SubmitMembership:output_type -> salvora.v1.SubmitMembershipResponse
-	8,  // 32: salvora.v1.LedgerService.AwaitStatus:output_type -> salvora.v1.AwaitStatusResponse
-	13, // 33: salvora.v1.LedgerService.GetBalance:output_type -> salvora.v1.GetBalanceResponse
-	18, // 34: salvora.v1.LedgerService.GetNetworkStatus:output_type -> salvora.v1.GetNetworkStatusResponse
-	22, // 35: salvora.v1.LedgerService.GetGenesis:output_type -> salvora.v1.GetGenesisResponse
-	24, // 36: salvora.v1.LedgerService.GetEpochTransitions:output_type -> salvora.v1.GetEpochTransitionsResponse
-	26, // 37: salvora.v1.LedgerService.GetEpochState:output_type -> salvora.v1.GetEpochStateResponse
-	28, // 38: salvora.v1.LedgerService.GetHeads:output_type -> salvora.v1.GetHeadsResponse
-	30, // 39: salvora.v1.LedgerService.GetStateChunk:output_type -> salvora.v1.GetStateChunkResponse
-	32, // 40: salvora.v1.LedgerService.GetFinalBlocks:output_type -> salvora.v1.GetFinalBlocksResponse
-	29, // [29:41] is the sub-list for method output_type
-	17, // [17:29] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	18, // 12: salvora.v1.CommitteeHealth.hot_slots:type_name -> salvora.v1.HotSlot
+	15, // 13: salvora.v1.GetNetworkStatusResponse.assignment_hashes:type_name -> salvora.v1.AssignmentHash
+	16, // 14: salvora.v1.GetNetworkStatusResponse.shards:type_name -> salvora.v1.ShardStatus
+	19, // 15: salvora.v1.GetNetworkStatusResponse.validators:type_name -> salvora.v1.ValidatorStatus
+	17, // 16: salvora.v1.GetNetworkStatusResponse.health:type_name -> salvora.v1.CommitteeHealth
+	3,  // 17: salvora.v1.GetHeadsResponse.heads:type_name -> salvora.v1.ShardHead
+	3,  // 18: salvora.v1.GetFinalBlocksResponse.head:type_name -> salvora.v1.ShardHead
+	5,  // 19: salvora.v1.LedgerService.Submit:input_type -> salvora.v1.SubmitRequest
+	9,  // 20: salvora.v1.LedgerService.SubmitStream:input_type -> salvora.v1.SubmitStreamRequest
+	21, // 21: salvora.v1.LedgerService.SubmitMembership:input_type -> salvora.v1.SubmitMembershipRequest
+	7,  // 22: salvora.v1.LedgerService.AwaitStatus:input_type -> salvora.v1.AwaitStatusRequest
+	12, // 23: salvora.v1.LedgerService.GetBalance:input_type -> salvora.v1.GetBalanceRequest
+	14, // 24: salvora.v1.LedgerService.GetNetworkStatus:input_type -> salvora.v1.GetNetworkStatusRequest
+	23, // 25: salvora.v1.LedgerService.GetGenesis:input_type -> salvora.v1.GetGenesisRequest
+	25, // 26: salvora.v1.LedgerService.GetEpochTransitions:input_type -> salvora.v1.GetEpochTransitionsRequest
+	27, // 27: salvora.v1.LedgerService.GetEpochState:input_type -> salvora.v1.GetEpochStateRequest
+	29, // 28: salvora.v1.LedgerService.GetHeads:input_type -> salvora.v1.GetHeadsRequest
+	31, // 29: salvora.v1.LedgerService.GetStateChunk:input_type -> salvora.v1.GetStateChunkRequest
+	33, // 30: salvora.v1.LedgerService.GetFinalBlocks:input_type -> salvora.v1.GetFinalBlocksRequest
+	6,  // 31: salvora.v1.LedgerService.Submit:output_type -> salvora.v1.SubmitResponse
+	11, // 32: salvora.v1.LedgerService.SubmitStream:output_type -> salvora.v1.SubmitStreamResponse
+	22, // 33: salvora.v1.LedgerService.SubmitMembership:output_type -> salvora.v1.SubmitMembershipResponse
+	8,  // 34: salvora.v1.LedgerService.AwaitStatus:output_type -> salvora.v1.AwaitStatusResponse
+	13, // 35: salvora.v1.LedgerService.GetBalance:output_type -> salvora.v1.GetBalanceResponse
+	20, // 36: salvora.v1.LedgerService.GetNetworkStatus:output_type -> salvora.v1.GetNetworkStatusResponse
+	24, // 37: salvora.v1.LedgerService.GetGenesis:output_type -> salvora.v1.GetGenesisResponse
+	26, // 38: salvora.v1.LedgerService.GetEpochTransitions:output_type -> salvora.v1.GetEpochTransitionsResponse
+	28, // 39: salvora.v1.LedgerService.GetEpochState:output_type -> salvora.v1.GetEpochStateResponse
+	30, // 40: salvora.v1.LedgerService.GetHeads:output_type -> salvora.v1.GetHeadsResponse
+	32, // 41: salvora.v1.LedgerService.GetStateChunk:output_type -> salvora.v1.GetStateChunkResponse
+	34, // 42: salvora.v1.LedgerService.GetFinalBlocks:output_type -> salvora.v1.GetFinalBlocksResponse
+	31, // [31:43] is the sub-list for method output_type
+	19, // [19:31] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_salvora_v1_ledger_proto_init() }
@@ -2503,7 +2742,7 @@ func file_salvora_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_salvora_v1_ledger_proto_rawDesc), len(file_salvora_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
