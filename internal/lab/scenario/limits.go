@@ -29,6 +29,7 @@ type Limits struct {
 	MinSettledShare        float64        `toml:"min_settled_share"`
 	MaxSwitchP99Ratio      float64        `toml:"max_switch_p99_ratio"`
 	Latency                []LatencyLimit `toml:"latency"`
+	Health                 *HealthLimits  `toml:"health"`
 }
 
 // LatencyLimit bounds the worst committee's p99 over the payments that are due in [From, Until).
@@ -49,6 +50,7 @@ func (l *Limits) validate(s *Scenario) error {
 		checkRange("limits.min_capacity_correlation", l.MinCapacityCorrelation, 0, 1),
 		checkRange("limits.min_settled_share", l.MinSettledShare, 0, 1),
 		checkRange("limits.max_switch_p99_ratio", l.MaxSwitchP99Ratio, 0, math.MaxInt32),
+		l.Health.validate(s),
 		checkOptionalRange("limits.max_expired", l.MaxExpired, 0, math.MaxInt32),
 	}
 	for index := range l.Latency {
@@ -108,7 +110,6 @@ func (l *Limits) checkMemory(report *Report) {
 // checkWindows bounds the p99 of each of the benchmark's windows, and the time from the start of the
 // first window above slowSettleTime to the end of the last.
 func (l *Limits) checkWindows(report *Report) {
-	const slowSettleTime = 3 * time.Second
 	var slowIndices []int
 	for index, window := range report.Windows {
 		p99 := convertMillis(window.SettleP99Millis)

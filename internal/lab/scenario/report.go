@@ -18,6 +18,7 @@ type Report struct {
 	Faults    []FaultResult   `json:"faults"`
 	Latency   []LatencyResult `json:"latency_limits,omitempty"`
 	Scores    *Scores         `json:"scores,omitempty"`
+	Health    *Health         `json:"health,omitempty"`
 	Checker   *checker.Report `json:"checker"` // nil if its input was incomplete
 	Attackers []int           `json:"attackers,omitempty"`
 	Penalized []int           `json:"penalized,omitempty"`
@@ -66,6 +67,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	}
 	if len(r.Penalized) > 0 {
 		fmt.Fprintf(&text, "Penalized validators: %v\n", r.Penalized)
+	}
+	if r.Health != nil {
+		fmt.Fprintln(&text, r.Health)
 	}
 	if r.PeakMemoryMiB > 0 {
 		fmt.Fprintf(&text, "Peak memory of an honest validator: %d MiB\n", r.PeakMemoryMiB)

@@ -88,6 +88,7 @@ func Run(ctx context.Context, s *Scenario, placement Placement, directory string
 		report.addViolation("the guarantees could not be checked: %v", err)
 	}
 	s.Limits.checkReport(report, r.schedule)
+	s.Limits.Health.checkReport(report, r.schedule, s)
 	return report, context.Cause(ctx)
 }
 
@@ -111,6 +112,8 @@ func (r *runner) startCluster(ctx context.Context, directory string, progress io
 		GenesisTime:    r.placement.GenesisTime,
 		GetArguments:   r.getArguments,
 		Progress:       progress,
+
+		UniformAssignment: shape.UniformAssignment,
 	})
 	if err != nil {
 		return fmt.Errorf("cluster: %w", err)
@@ -118,6 +121,11 @@ func (r *runner) startCluster(ctx context.Context, directory string, progress io
 	r.injector = &injector{cluster: r.cluster}
 	if r.attackers, err = r.scenario.Attackers.selectValidators(r.cluster.Genesis, r.random); err != nil {
 		return err
+	}
+	for _, throttle := range shape.Throttles {
+		if err := throttle.applyLimits(r.cluster, r.random); err != nil {
+			return err
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
@@ -171,6 +179,7 @@ func (r *runner) runLoad(ctx context.Context, history io.Writer) (report *Report
 		IgnoredValidators: r.attackers,
 		OnStart: func() {
 			r.startLocalTasks(ctx, &faults, time.Now(), report)
+			faults.Go(func() { report.Health = r.sampleHealth(ctx, time.Now()) })
 			faults.Go(func() { report.ClientFlood, floodErr = r.runClientFlood(ctx) })
 		},
 	})

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2/unstable"
 
+	"github.com/salvora/salvora/internal/genesis"
 	"github.com/salvora/salvora/internal/tomlconfig"
 	"github.com/salvora/salvora/protocol"
 )
@@ -50,6 +51,9 @@ type Cluster struct {
 	RootInterval   Duration `toml:"round"`
 	Hardware       string   `toml:"hardware"`
 	Network        string   `toml:"network"`
+
+	UniformAssignment bool              `toml:"uniform_assignment"`
+	Throttles         []GenesisThrottle `toml:"throttles"`
 }
 
 // Workload describes the load.
@@ -118,8 +122,13 @@ func (c *Cluster) resolveShape() error {
 	return errors.Join(
 		checkRange("cluster.committees", c.CommitteeCount, 1, c.ValidatorCount),
 		checkRange("cluster.accounts", c.AccountCount, 2, maxAccounts),
+		validateThrottles(c),
 		checkRange("cluster.root_size", c.RootSize, 0, c.ValidatorCount),
 	)
+}
+
+func (c *Cluster) getEpochDuration() time.Duration {
+	return cmp.Or(c.EpochDuration.Duration, genesis.DefaultEpochDuration)
 }
 
 func (w *Workload) validate() error {

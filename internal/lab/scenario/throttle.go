@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 
 	"github.com/salvora/salvora/internal/cluster"
 	"github.com/salvora/salvora/internal/hardware"
+	"github.com/salvora/salvora/internal/lab/blockrecord"
+	"github.com/salvora/salvora/internal/rootchain"
 )
 
 // Throttle is a change of emulated hardware. An absent key keeps its limit, and 0 removes it. The other
@@ -61,4 +64,36 @@ func (t *Throttle) applyLimits(network *cluster.Cluster, targets []int) error {
 		}
 	}
 	return nil
+}
+
+// GenesisThrottle limits the hardware of Targets before they first start.
+type GenesisThrottle struct {
+	Targets  Selector  `toml:"targets"`
+	Hardware *Throttle `toml:"hardware"`
+}
+
+func validateThrottles(shape *Cluster) (err error) {
+	for index, t := range shape.Throttles {
+		key := fmt.Sprintf("cluster.throttles[%d]", index)
+		err = errors.Join(err, t.Targets.validate(key+".targets", shape), t.Hardware.validate(key+".hardware", ActionThrottle))
+	}
+	return err
+}
+
+func (t *GenesisThrottle) applyLimits(network *cluster.Cluster, random *rand.Rand) error {
+	root := rootchain.NewGenesisState(network.Genesis)
+	duties := &topology{
+		validatorCount: len(root.Validators),
+		rootMembers:    blockrecord.ConvertIntegers[int](root.Assignment.Root.Members),
+		rootLeader:     int(root.Assignment.GetRootLeader(1)),
+	}
+	for _, record := range root.Shards {
+		duties.committees = append(duties.committees, blockrecord.ConvertIntegers[int](record.Term.Committee.Members))
+		duties.shardLeaders = append(duties.shardLeaders, int(record.Term.Leader))
+	}
+	targets := t.Targets.selectValidators(duties, random)
+	if len(targets) == 0 {
+		return errors.New("an entry of cluster.throttles selects no validator at genesis")
+	}
+	return t.Hardware.applyLimits(network, targets)
 }
