@@ -53,7 +53,7 @@ func (g *Genesis) Validate() error {
 func checkValidators(validators []ValidatorInfo) error {
 	identities := make(map[Address]int, len(validators))
 	votingKeys := make(map[crypto.BLSPublicKey]int, len(validators))
-	hasPeerAddress := false
+	outboundOnlyCount := 0
 	for id, validator := range validators {
 		if other, isRepeated := identities[validator.Identity]; isRepeated {
 			return fmt.Errorf("validators %d and %d have the same identity", other, id)
@@ -65,10 +65,18 @@ func checkValidators(validators []ValidatorInfo) error {
 			return fmt.Errorf("peer address or API URL of validator %d exceeds %d bytes", id, MaxEndpointSize)
 		}
 		identities[validator.Identity], votingKeys[validator.VotingKey] = id, id
-		hasPeerAddress = hasPeerAddress || validator.PeerAddress != ""
+		if validator.PeerAddress == "" {
+			outboundOnlyCount++
+		}
 	}
-	if !hasPeerAddress {
-		return errors.New("no validator has a peer address")
+	return CheckOutboundOnlyShare(outboundOnlyCount, len(validators)-outboundOnlyCount)
+}
+
+// CheckOutboundOnlyShare limits the validators without a peer address to half of all. A committee needs
+// a member that accepts connections, and the assignment may not swap one in (S12).
+func CheckOutboundOnlyShare(outboundOnlyCount, reachableCount int) error {
+	if outboundOnlyCount > reachableCount {
+		return fmt.Errorf("%d of %d validators would have no peer address, expected at most half", outboundOnlyCount, outboundOnlyCount+reachableCount)
 	}
 	return nil
 }

@@ -25,3 +25,5 @@ func TestMembershipRequestIsValidOnOneNetwork(t *testing.T) {
 }
 
 func FuzzMembershipRequest(f *testing.F) { codectest.Fuzz(f, newExampleMembershipRequest()) }
+
+func FuzzHeartbeat(f *testing.F) { codectest.Fuzz(f, &protocol.Heartbeat{Validator: 1, Timestamp: 2}) }

@@ -18,6 +18,7 @@ const (
 	messageDealing
 	messageKeyConfirmation
 	messageMembership
+	messageHeartbeat
 )
 
 // RootVoteKind is the statement that a root member signs.

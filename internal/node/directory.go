@@ -42,16 +42,21 @@ func getEndpoint(info *protocol.ValidatorInfo) transport.Endpoint {
 // updateFrom replaces endpoints, and reports true, if state is newer and its registry differs.
 func (d *peerDirectory) updateFrom(state *rootchain.State) bool {
 	registry := state.Validators
+	getEntry := func(id int) transport.Endpoint {
+		endpoint := getEndpoint(&registry[id].ValidatorInfo)
+		endpoint.IsRevoked = state.IsRevoked(protocol.ValidatorID(id))
+		return endpoint
+	}
 	isCurrent := len(registry) == len(d.endpoints)
 	for id := 0; isCurrent && id < len(registry); id++ {
-		isCurrent = d.endpoints[id] == getEndpoint(&registry[id].ValidatorInfo)
+		isCurrent = d.endpoints[id] == getEntry(id)
 	}
 	if isCurrent || state.Height < d.height {
 		return false
 	}
 	d.height, d.endpoints = state.Height, make([]transport.Endpoint, len(registry))
 	for id := range registry {
-		d.endpoints[id] = getEndpoint(&registry[id].ValidatorInfo)
+		d.endpoints[id] = getEntry(id)
 	}
 	return true
 }

@@ -52,8 +52,10 @@ type Membership struct {
 	Owed            protocol.Amount // Rewards and the returned bond, until they are queued as a payout.
 
 	RequestCount uint64 // The Sequence of the next request.
-	RequestEpoch protocol.Epoch
 	RequestTime  protocol.Timestamp
+
+	HeartbeatEpoch protocol.Epoch     // In which the last heartbeat was recorded.
+	HeartbeatTime  protocol.Timestamp // By the validator's own clock; 0 before its first heartbeat.
 }
 
 // Code implements codec.Value.
@@ -64,8 +66,9 @@ func (m *Membership) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Bond)
 	codec.Uint(c, &m.Owed)
 	codec.Uint(c, &m.RequestCount)
-	codec.Uint(c, &m.RequestEpoch)
 	codec.Uint(c, &m.RequestTime)
+	codec.Uint(c, &m.HeartbeatEpoch)
+	codec.Uint(c, &m.HeartbeatTime)
 }
 
 // GetUnlockEpoch returns the epoch at whose start an Exited validator gets its bond back. The lock
@@ -105,6 +108,8 @@ func (s *State) CheckMembershipRequest(request *protocol.MembershipRequest) erro
 		return fmt.Errorf("validator %d has requested its exit; another seat needs new keys", id)
 	case !request.IsExit && s.Timestamp.Sub(m.RequestTime) < interval:
 		return fmt.Errorf("%w: validator %d may send one every %v", ErrRequestTooEarly, id, interval)
+	case request.Info.PeerAddress == "" && validator.PeerAddress != "":
+		return checkOutboundOnlyLimit(s, validator.Identity)
 	}
 	return nil
 }
@@ -118,6 +123,11 @@ func checkJoin(s *State, request *protocol.MembershipRequest) error {
 		}
 		if s.Validators[id].Membership.Status == Waiting {
 			waitingCount++
+		}
+	}
+	if info.PeerAddress == "" {
+		if err := checkOutboundOnlyLimit(s, info.Identity); err != nil {
+			return err
 		}
 	}
 	_, hasDeposit := s.Shards[s.Slots.GetOwner(info.Identity)].funds.findDeposit(info.Identity)
@@ -159,7 +169,7 @@ func (a *MembershipAction) applyTo(t *transition, _ protocol.ValidatorID) {
 	validator := t.editValidator(id)
 	validator.PeerAddress, validator.APIURL = a.Info.PeerAddress, a.Info.APIURL
 	m := &validator.Membership
-	m.IsExitRequested, m.RequestCount, m.RequestEpoch, m.RequestTime = a.IsExit, m.RequestCount+1, t.state.Epoch, t.state.Timestamp
+	m.IsExitRequested, m.RequestCount, m.RequestTime = a.IsExit, m.RequestCount+1, t.state.Timestamp
 	if m.Status == Released && !a.IsExit {
 		m.Status = Waiting
 	}

@@ -65,7 +65,14 @@ func (d membershipDriver) newRequest(index int, edit func(*protocol.MembershipRe
 }
 
 func (d membershipDriver) newActionBody(action rootchain.Action) *protocol.RootBody {
-	return &protocol.RootBody{Operations: []*protocol.Operation{d.State.SignOperation(action, 0, newOperatorKeys(0).identity)}}
+	sender := slices.IndexFunc(d.State.Validators, func(v rootchain.Validator) bool { return v.Membership.Status == rootchain.Seated })
+	return &protocol.RootBody{Operations: []*protocol.Operation{d.State.SignOperation(action, protocol.ValidatorID(sender), newOperatorKeys(sender).identity)}}
+}
+
+func (d membershipDriver) newHeartbeat(id protocol.ValidatorID) *rootchain.HeartbeatAction {
+	action := &rootchain.HeartbeatAction{Heartbeat: protocol.Heartbeat{Validator: id, Timestamp: d.State.Timestamp}}
+	action.Sign(d.State.Network, newOperatorKeys(int(id)).identity)
+	return action
 }
 
 func (d membershipDriver) commitAction(action rootchain.Action) {
@@ -254,7 +261,7 @@ func TestS15AbsenteesAreReleasedWithinTenPercentAndMayReturn(t *testing.T) {
 	require.True(t, d.hasSeat(3), "a third absentee would exceed 10% of the registry")
 
 	d.isDown[1] = false
-	d.commitRequest(1, nil)
+	d.commitAction(d.newHeartbeat(1))
 	d.closeEpochsUntil(func() bool { return d.hasSeat(1) && !d.hasSeat(3) })
 	require.Equal(t, testBond, d.getMembership(1).Bond)
 }
@@ -262,14 +269,31 @@ func TestS15AbsenteesAreReleasedWithinTenPercentAndMayReturn(t *testing.T) {
 func TestS15SlownessAndStallsCostNoSeat(t *testing.T) {
 	d := newMembershipDriver(t, 20, 2)
 	for epoch := range 24 {
-		d.isDown[1] = epoch >= 3 // Every vote is too late, but requests arrive.
+		d.isDown[1] = epoch >= 3 // Every vote is too late, but heartbeats arrive.
 		d.isDisconnected[0], d.isDisconnected[1] = epoch >= 16, epoch >= 16
-		if d.State.CountAbsentEpochs(1) > d.State.Parameters.WindowEpochs/2 {
-			d.commitRequest(1, nil)
+		if d.State.IsHeartbeatDue(1) {
+			d.commitAction(d.newHeartbeat(1))
 		}
 		d.closeEpoch()
 		require.Len(t, d.State.Assignment.Root.Members, 20)
 	}
+}
+
+func TestS15InvalidHeartbeatsAreRefused(t *testing.T) {
+	d := newMembershipDriver(t, 10, 1)
+	d.runEpochs(3)
+	d.isDown[1] = true
+	isDue := func() bool { return d.State.IsHeartbeatDue(1) }
+	d.closeEpochsUntil(isDue)
+	replayed := d.newHeartbeat(1)
+	d.commitAction(replayed)
+	for _, id := range []protocol.ValidatorID{1, 2, 10} { // Just recorded, voting and unregistered.
+		d.requireRefused(d.newActionBody(d.newHeartbeat(id)), "is due")
+	}
+	d.closeEpochsUntil(isDue)
+	d.requireRefused(d.newActionBody(replayed), "heartbeat timestamp")
+	replayed.Timestamp++
+	require.ErrorIs(t, d.State.VerifySignatures(d.BLS, d.newActionBody(replayed)), protocol.ErrInvalidSignature)
 }
 
 func TestS13InvalidMembershipRequestsAreRefused(t *testing.T) {

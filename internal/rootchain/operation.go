@@ -17,6 +17,7 @@ const (
 	kindKeyComplaint
 	kindKeyConfirmation
 	kindMembership
+	kindHeartbeat
 )
 
 // Action is the decoded payload of a protocol.Operation.
@@ -35,6 +36,8 @@ func newAction(kind protocol.OperationKind) (Action, error) {
 	switch kind {
 	case kindMembership:
 		return new(MembershipAction), nil
+	case kindHeartbeat:
+		return new(HeartbeatAction), nil
 	case kindShardConflict:
 		return new(ShardConflict), nil
 	case kindRootConflict:
@@ -70,7 +73,7 @@ func decodeOperation(s *State, operation *protocol.Operation) (Action, error) {
 	if operation.Epoch > s.Epoch || operation.Epoch+1 < s.Epoch {
 		return nil, fmt.Errorf("operation of epoch %d is invalid in epoch %d", operation.Epoch, s.Epoch)
 	}
-	if _, err := findValidator(s, operation.Sender); err != nil {
+	if err := checkSender(s, operation.Sender); err != nil {
 		return nil, err
 	}
 	action, err := newAction(operation.Kind)

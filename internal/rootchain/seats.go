@@ -10,31 +10,6 @@ import (
 // genesis is checked against the risk bound, and smaller committees are easier to capture.
 const minSeatPercent = 75
 
-// isAbsentee includes a released validator that waits to return.
-func (m *Membership) isAbsentee() bool {
-	return m.Status == Released || m.Status == Waiting && m.SeatEpoch > 0
-}
-
-func countAbsentees(s *State) (count int) {
-	for id := range s.Validators {
-		if s.Validators[id].Membership.isAbsentee() {
-			count++
-		}
-	}
-	return count
-}
-
-// CountAbsentEpochs returns for how many of the latest closed epochs validator id has held a seat
-// without a vote or a request. A request shows that a validator whose votes all come too late is
-// running, so slowness never costs a seat (S15).
-func (s *State) CountAbsentEpochs(id protocol.ValidatorID) int {
-	count := s.Evidence.CountEpochsWithoutVote(id)
-	if m := &s.Validators[id].Membership; m.RequestCount > 0 {
-		return min(count, max(int(s.Epoch-m.RequestEpoch)-1, 0))
-	}
-	return count
-}
-
 // newEpochTally returns an empty tally for s.Epoch, in which validators without a seat gain no tenure.
 func newEpochTally(s *State) *reputation.Tally {
 	tally := reputation.NewTally(len(s.Validators))
@@ -67,10 +42,7 @@ func changeSeats(s *State) {
 	c.removeMembers(Exited, c.seatCount, func(id protocol.ValidatorID) bool { return s.Validators[id].Penalty.IsBanned })
 	c.removeMembers(Exited, c.countSpareSeats(), func(id protocol.ValidatorID) bool { return s.Validators[id].Membership.IsExitRequested })
 	releaseLimit := assignment.CountExcludable(c.seatCount-c.removedCount, countAbsentees(s))
-	c.removeMembers(Released, min(c.countSpareSeats(), releaseLimit), func(id protocol.ValidatorID) bool {
-		// Fewer samples than epochs mean that its committee was stalled.
-		return s.CountAbsentEpochs(id) >= s.Parameters.WindowEpochs && int(s.Evidence.GetEvidence(id).Samples) >= s.Parameters.WindowEpochs
-	})
+	c.removeMembers(Released, min(c.countSpareSeats(), releaseLimit), func(id protocol.ValidatorID) bool { return isAbsent(s, id) })
 	c.admitMembers()
 }
 

@@ -79,7 +79,7 @@ func (p *peer) connect() bool {
 
 func (p *peer) startDialLocked() bool {
 	t := p.transport
-	if p.isDialing || t.ctx.Err() != nil || p.getEndpoint().Address == "" {
+	if endpoint := p.getEndpoint(); p.isDialing || t.ctx.Err() != nil || endpoint.Address == "" || endpoint.IsRevoked {
 		return false
 	}
 	now := t.getElapsed()

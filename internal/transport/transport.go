@@ -28,8 +28,9 @@ const maxPinnedDialsPerTick = 32
 
 // Endpoint is the registry entry of one validator.
 type Endpoint struct {
-	Identity protocol.Address
-	Address  string // host:port; empty for a validator that accepts no connections
+	Identity  protocol.Address
+	Address   string // host:port; empty for a validator that accepts no connections
+	IsRevoked bool   // refuses every connection with the validator
 }
 
 // ConnWrapper intercepts the bytes of a peer connection, below TLS. getPeer returns the remote
@@ -128,11 +129,13 @@ func (t *Transport) Close() {
 }
 
 // SetEndpoints replaces the peer directory, which is indexed by validator ID, and keeps the slice.
-// A changed address applies from the next dial.
+// A changed address applies from the next dial, and a revocation from the next tick.
 func (t *Transport) SetEndpoints(endpoints []Endpoint) {
 	ids := make(map[protocol.Address]protocol.ValidatorID, len(endpoints))
 	for id, endpoint := range endpoints {
-		ids[endpoint.Identity] = protocol.ValidatorID(id)
+		if !endpoint.IsRevoked {
+			ids[endpoint.Identity] = protocol.ValidatorID(id)
+		}
 	}
 	t.registry.Store(&registry{endpoints: endpoints, ids: ids})
 }
@@ -241,6 +244,9 @@ func (t *Transport) maintainPeers() {
 	}
 	dialCount := 0
 	for _, p := range t.listPeers() {
+		if p.getEndpoint().IsRevoked {
+			p.closeConnections()
+		}
 		isPinned := int(p.id) < len(pinned) && pinned[p.id]
 		p.maintain(isPinned)
 		if isPinned && dialCount < maxPinnedDialsPerTick && p.connect() {

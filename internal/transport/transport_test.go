@@ -250,6 +250,18 @@ func TestHomeNetworkChangedAddressIsDialed(t *testing.T) {
 	require.False(t, nodes[2].Dispatch(nodes[2].inbox))
 }
 
+func TestS13RevokedPeerIsDisconnectedAndRefused(t *testing.T) {
+	nodes := startNodes(t, 2, nil)
+	nodes[1].Send(&testMessage{}, 0)
+	nodes[0].receiveMessage(t)
+	endpoints := nodes[0].registry.Load().endpoints
+	revoked := endpoints[1]
+	revoked.IsRevoked = true
+	nodes[0].SetEndpoints([]Endpoint{endpoints[0], revoked})
+	waitUntil(t, func() bool { return len(nodes[0].listConnections(1)) == 0 })
+	require.ErrorContains(t, nodes[0].dial(nodes[0].getPeer(1)), "not the identity of another registered validator")
+}
+
 func TestHandshakeRefusals(t *testing.T) {
 	useKey := func(seed byte) func(*Transport) {
 		return func(transport *Transport) {

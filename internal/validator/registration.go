@@ -22,8 +22,8 @@ func (a Addresses) ApplyTo(info protocol.ValidatorInfo) protocol.ValidatorInfo {
 	return info
 }
 
-// maintainRegistration sends a membership request if the validator's addresses have changed, or if it
-// has lost its seat for absence or is halfway to that (S15). It runs on the root loop.
+// maintainRegistration sends a membership request if the validator's addresses have changed.
+// It runs on the root loop.
 func (v *Validator) maintainRegistration(config *Config, update *rootchain.Update) {
 	state := update.State
 	if update.SyncedHeight == 0 || state.Height%registrationCheckBlocks != 0 || int(config.ID) >= len(state.Validators) {
@@ -31,16 +31,13 @@ func (v *Validator) maintainRegistration(config *Config, update *rootchain.Updat
 	}
 	entry := &state.Validators[config.ID]
 	request := protocol.MembershipRequest{Info: config.Addresses.ApplyTo(entry.ValidatorInfo), Sequence: entry.Membership.RequestCount}
-	isDue := request.Info != entry.ValidatorInfo || entry.Membership.Status == rootchain.Released ||
-		state.CountAbsentEpochs(config.ID) > state.Parameters.WindowEpochs/2
-	if !isDue || state.CheckMembershipRequest(&request) != nil {
+	if request.Info == entry.ValidatorInfo || state.CheckMembershipRequest(&request) != nil {
 		return
 	}
 	request.Sign(state.Network, config.Keys.Identity, config.Keys.Voting)
 	// The root node stores state only after it has announced it.
 	config.RootLoop.Post(func() {
 		err := v.Root.SubmitAction(&rootchain.MembershipAction{MembershipRequest: request})
-		config.RootLoop.Logger().Info("renewing the registration",
-			"status", entry.Membership.Status, "peer_address", request.Info.PeerAddress, "error", err)
+		config.RootLoop.Logger().Info("publishing changed addresses", "peer_address", request.Info.PeerAddress, "error", err)
 	})
 }

@@ -97,6 +97,7 @@ func New(config Config) (*Validator, error) {
 	if config.RootGenesis == nil {
 		config.RootGenesis = rootchain.NewGenesisState(config.Genesis)
 	}
+	heartbeats := startHeartbeatService(&config, func(action rootchain.Action) error { return v.Root.SubmitAction(action) })
 	v.Root, err = rootnode.New(rootnode.Config{
 		Loop:     config.RootLoop,
 		FS:       config.FS,
@@ -109,6 +110,7 @@ func New(config Config) (*Validator, error) {
 				v.Shards.ObserveRoot(update)
 				probes.ObserveRoot(update.State)
 			})
+			heartbeats.root = update.State
 			v.maintainRegistration(&config, update)
 			if config.OnUpdate != nil {
 				config.OnUpdate(update)

@@ -74,6 +74,13 @@ func (n *network) startValidators(ctx context.Context, initial *genesis.Network)
 	})
 }
 
+func (n *network) getEpoch() (epoch protocol.Epoch) {
+	for _, m := range n.machines {
+		epoch = max(epoch, m.client.root.Epoch)
+	}
+	return epoch
+}
+
 func (n *network) setMeasuring(isMeasuring bool) {
 	for _, m := range n.machines {
 		m.recordUsage()

@@ -91,7 +91,7 @@ type Report struct {
 	Followers   Rates `json:"followers"` // The validators outside the root committee.
 }
 
-func buildReport(options Options, parameters protocol.Parameters, submittedCount int, machines []*machine) *Report {
+func buildReport(options Options, parameters protocol.Parameters, machines []*machine) *Report {
 	var commits, settlements []time.Duration
 	var members, followers []usage
 	for _, m := range machines {
@@ -102,8 +102,7 @@ func buildReport(options Options, parameters protocol.Parameters, submittedCount
 	minDuration := min(options.Duration, parameters.EpochDuration) / 2
 	return &Report{
 		ValidatorCount: len(machines), CommitteeCount: parameters.ShardCount, RootSize: parameters.RootSize,
-		RoundMS: parameters.RootInterval.Milliseconds(), ReshuffleCount: int(machines[0].client.root.Epoch),
-		Submitted: submittedCount, Settled: len(settlements),
+		RoundMS: parameters.RootInterval.Milliseconds(), Settled: len(settlements),
 		CommitMS: summarizeValues(commits, convertToMilliseconds), SettleMS: summarizeValues(settlements, convertToMilliseconds),
 		RootMembers: computeRates(members, minDuration), Followers: computeRates(followers, minDuration),
 	}

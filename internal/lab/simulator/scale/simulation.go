@@ -17,6 +17,10 @@ import (
 const (
 	// warmUpRounds, in root intervals, outlasts the views in which a starting root abstains (S6).
 	warmUpRounds = 24
+	// scoredEpoch is the first epoch whose leaders and relays are drawn by measured capacity. With limited
+	// bandwidth the load waits for it, for up to maxWarmUpEpochs epoch durations.
+	scoredEpoch     = 2
+	maxWarmUpEpochs = 10
 	// drainTimeout bounds the wait for the transfers that are open when the load ends.
 	drainTimeout = 10 * time.Second
 	// accountsPerCommittee is small, because every member holds its own copy of the changed state.
@@ -65,10 +69,13 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	if err := n.startValidators(ctx, initial); err != nil {
 		return nil, err
 	}
-	if err := n.runFor(ctx, warmUpRounds*parameters.RootInterval); err != nil {
+	isWarm := func() bool {
+		return n.elapsed >= warmUpRounds*parameters.RootInterval && (options.Hardware == "" || n.getEpoch() >= scoredEpoch)
+	}
+	if err := n.runUntil(ctx, isWarm, warmUpRounds*parameters.RootInterval+maxWarmUpEpochs*parameters.EpochDuration); err != nil {
 		return nil, err
 	}
-	submittedCount := scheduleTransfers(n.machines, initial.Genesis, options)
+	startEpoch, submittedCount := n.getEpoch(), scheduleTransfers(n.machines, initial.Genesis, options)
 	n.setMeasuring(true)
 	if err := n.runFor(ctx, options.Duration); err != nil {
 		return nil, err
@@ -77,5 +84,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	if err := n.runUntil(ctx, func() bool { return countSettled(n.machines) == submittedCount }, drainTimeout); err != nil {
 		return nil, err
 	}
-	return buildReport(options, parameters, submittedCount, n.machines), nil
+	report := buildReport(options, parameters, n.machines)
+	report.Submitted, report.ReshuffleCount = submittedCount, int(n.getEpoch()-startEpoch)
+	return report, nil
 }

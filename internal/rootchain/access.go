@@ -1,0 +1,42 @@
+package rootchain
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/salvora/salvora/protocol"
+)
+
+// IsRevoked reports whether peers refuse validator id, which must exist. That is permanent, and starts
+// once it has neither a seat nor a bond, and no shard can still need its data (S16).
+func (s *State) IsRevoked(id protocol.ValidatorID) bool {
+	validator := &s.Validators[id]
+	m := &validator.Membership
+	return m.Status == Exited && (validator.Penalty.IsBanned || s.Epoch >= m.GetUnlockEpoch(&s.Parameters)) &&
+		!slices.ContainsFunc(s.Shards, func(record *ShardRecord) bool { return record.Head.Epoch < m.SeatEpoch })
+}
+
+// checkSender returns why validator id may not send operations.
+func checkSender(s *State, id protocol.ValidatorID) error {
+	validator, err := findValidator(s, id)
+	if err == nil && (validator.Penalty.IsBanned || s.IsRevoked(id)) {
+		return fmt.Errorf("sender %d is banned or has exited", id)
+	}
+	return err
+}
+
+// checkOutboundOnlyLimit returns an error unless the validator with identity, registered or not, can
+// become outbound-only. Validators without a seat count only if they would raise the share.
+func checkOutboundOnlyLimit(s *State, identity protocol.Address) error {
+	outboundOnlyCount, reachableCount := 1, 0
+	for id := range s.Validators {
+		switch validator := &s.Validators[id]; {
+		case validator.Identity == identity || validator.Membership.Status == Exited:
+		case validator.PeerAddress == "":
+			outboundOnlyCount++
+		case validator.Membership.Status == Seated:
+			reachableCount++
+		}
+	}
+	return protocol.CheckOutboundOnlyShare(outboundOnlyCount, reachableCount)
+}
