@@ -85,10 +85,10 @@ func (p *g2Point) doublePoint(tangent *line, scratch *scratchSpace) {
 // setKeySum sets lane 0 to the sum of keys. It reports false if keys is empty, or if two partial sums are
 // equal or opposite, which requires repeated keys or signers who chose related keys.
 func (p *g2Point) setKeySum(keys []*bls12381.G2Affine, scratch *scratchSpace) bool {
-	var addend g2Point
+	addend := allocateAligned[g2Point]()
 	addLanes := func(count int) {
 		addend.addPoint(p, nil, scratch)
-		shuffleG2(p, p, &addend, newBlendPattern(func(lane int) bool { return lane < count }))
+		shuffleG2(p, p, addend, newBlendPattern(func(lane int) bool { return lane < count }))
 	}
 	sumCount := min(len(keys), laneCount)
 	for lane, key := range keys[:sumCount] {
@@ -103,7 +103,7 @@ func (p *g2Point) setKeySum(keys []*bls12381.G2Affine, scratch *scratchSpace) bo
 	for sumCount > 1 {
 		mergedCount := sumCount / 2
 		sumCount -= mergedCount
-		shuffleG2(&addend, p, p, newShiftPattern(sumCount))
+		shuffleG2(addend, p, p, newShiftPattern(sumCount))
 		addLanes(mergedCount)
 	}
 	return len(keys) > 0 && p.z.getLane(0) != bls12381.E2{}

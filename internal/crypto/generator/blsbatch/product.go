@@ -100,21 +100,13 @@ func (f field) generateSumProducts() {
 	emit.EndFunction()
 }
 
-// allocateColumns returns stack memory for one columns value, aligned to a cache line.
-func allocateColumns() operand.Mem {
-	address := build.GP64()
-	build.LEAQ(build.AllocLocal(2*elementBytes+vectorBytes).Offset(vectorBytes-1), address)
-	build.ANDQ(operand.I8(-vectorBytes), address)
-	return operand.Mem{Base: address}
-}
-
 // generateSumFp2Products applies Karatsuba's method to whole sums, so n products in Fp2 take 3n
 // multiplications and 2 reductions.
 func (f field) generateSumFp2Products() {
 	// The bias 2^390 * p exceeds 16 products of 4p^2 each, so the real part is positive.
 	bias := declareLimbs("biasLimbs", new(big.Int).Lsh(f.modulus, 390-topLimb*limbBits))
 	emit.BeginFunction("sumFp2Products", sumParameters)
-	crossColumns, realColumns := allocateColumns(), allocateColumns()
+	crossColumns, realColumns := emit.AllocateAligned(2*elementBytes), emit.AllocateAligned(2*elementBytes)
 	sum := accumulateProducts("componentSums", loadComponentSumLimb)
 	storeLimbs(crossColumns, sum[:])
 	sum = accumulateProducts("realParts", loadRealLimb)

@@ -81,7 +81,7 @@ func generateLoadBuckets() {
 
 func generateAddToBuckets() {
 	emit.BeginFunction("addToBuckets", "buckets, source, sourceLane, negationMask")
-	buckets, sum := emit.LoadPointer("buckets"), allocateAligned(pointBytes)
+	buckets, sum := emit.LoadPointer("buckets"), emit.AllocateAligned(pointBytes)
 	source := emit.LoadPointer("source").Idx(emit.LoadParameter("sourceLane"), 8)
 	negationMask := build.K()
 	build.KMOVB(emit.LoadParameter("negationMask").(reg.GPVirtual).As32(), negationMask)

@@ -28,14 +28,6 @@ const (
 // spillBytes is the stack space that emitAddition needs.
 const spillBytes = 4 * elementBytes
 
-// allocateAligned reserves stack space on a cache line boundary; Go aligns frames to 8 bytes only.
-func allocateAligned(byteCount int) operand.Mem {
-	base := build.GP64()
-	build.LEAQ(build.AllocLocal(byteCount+vectorBytes).Offset(vectorBytes-1), base)
-	build.ANDQ(operand.I8(-vectorBytes), base)
-	return operand.Mem{Base: base}
-}
-
 // addend emits the terms of a point addition that depend on the form of its second operand.
 type addend struct {
 	// yPlusX, yMinusX and t2D return reduced elements; t2D is 2 * d * T.
@@ -55,7 +47,7 @@ func (k *kernel) computeYMinusX(point operand.Mem) element {
 // emitAddition emits result = p + q with the Hisil-Wong-Carter-Dawson formula for a = -1, whose
 // letters the variables use. It reads every input before the first write, so result may alias them.
 func (k *kernel) emitAddition(result, p operand.Mem, q addend) {
-	spill := allocateAligned(spillBytes)
+	spill := emit.AllocateAligned(spillBytes)
 	e, f, g, h := spill, spill.Offset(elementBytes), spill.Offset(2*elementBytes), spill.Offset(3*elementBytes)
 
 	a := k.multiply(k.computeYMinusX(p), q.yMinusX())

@@ -47,3 +47,12 @@ func BroadcastConstant(value uint64) reg.VecVirtual {
 	build.MOVQ(operand.U64(value), scalar)
 	return Vector(build.VPBROADCASTQ, scalar)
 }
+
+// AllocateAligned reserves stack space on a cache line boundary; Go aligns frames to 8 bytes only.
+func AllocateAligned(byteCount int) operand.Mem {
+	const cacheLineBytes = 64
+	base := build.GP64()
+	build.LEAQ(build.AllocLocal(byteCount+cacheLineBytes).Offset(cacheLineBytes-1), base)
+	build.ANDQ(operand.I8(-cacheLineBytes), base)
+	return operand.Mem{Base: base}
+}

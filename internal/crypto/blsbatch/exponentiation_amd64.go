@@ -4,40 +4,6 @@ package blsbatch
 
 import bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
 
-// pairVector holds the arguments of 8 pairings e(p, q), and the multiple of q that the Miller loop updates.
-type pairVector struct {
-	p           g1Point
-	q, multiple g2Point
-}
-
-// runMillerLoop returns the product of the Miller functions for -u of the first pairCount pairs. It
-// computes lines with one pair per lane, and multiplies them into a single accumulator.
-func runMillerLoop(pairs []pairVector, pairCount int, scratch *scratchSpace) *fp12 {
-	product, lines := newFp12(new(bls12381.E12).SetOne()), allocateAligned[line]()
-	multiplyByLines := func(computeLines func(*pairVector)) {
-		for index := range pairs {
-			vector := &pairs[index]
-			computeLines(vector)
-			lines.constant.multiplyByElement(&vector.p.z)
-			lines.xTerm.multiplyByElement(&vector.p.x)
-			lines.yTerm.multiplyByElement(&vector.p.y)
-			for lane := range min(laneCount, pairCount-index*laneCount) {
-				product.multiplyByLine(lines, lane, scratch)
-			}
-		}
-	}
-	for index := range pairs {
-		pairs[index].multiple = pairs[index].q
-	}
-	visitSeedBits(func() {
-		product.squareInPlace(scratch)
-		multiplyByLines(func(vector *pairVector) { vector.multiple.doublePoint(lines, scratch) })
-	}, func() {
-		multiplyByLines(func(vector *pairVector) { vector.multiple.addPoint(&vector.q, lines, scratch) })
-	})
-	return product
-}
-
 // computeFinalExponentiation returns value^(3 (p^12 - 1) / r). After the factor (p^6 - 1)(p^2 + 1), the
 // remaining exponent is (u - 1)^2 (u + p)(u^2 + p^2 - 1) + 3. gnark-crypto computes the inverse and the
 // Frobenius maps, which are a small part of the work.
