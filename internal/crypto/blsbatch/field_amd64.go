@@ -67,12 +67,10 @@ func (e *element) getLane(lane int) fp.Element {
 
 func (e *element) isLaneZero(lane int) bool { return e.getLane(lane) == fp.Element{} }
 
-func scaleElement(result *element, factor int, a *element) { combineElements(result, factor, a, 0, a) }
-
 // negateLanes negates the lanes for which isNegated is true.
 func (e *element) negateLanes(isNegated func(lane int, value fp.Element) bool) {
 	var negated element
-	scaleElement(&negated, -1, e)
+	scaleElements(&negated, -1, e)
 	shuffleElements(e, e, &negated, newBlendPattern(func(lane int) bool { return isNegated(lane, e.getLane(lane)) }))
 }
 

@@ -48,6 +48,10 @@ func checkKernels(t *testing.T, lane int, first, second *big.Int, aFactor, bFact
 	var result fp2
 	combineElements(&result.real, aFactor, &operand.real, bFactor, &operand.imaginary)
 	require.Equal(t, *new(fp.Element).Add(scaleValue(aFactor, &a), scaleValue(bFactor, &b)), decodeLane(t, &result.real, lane))
+	scaleFp2(&result, aFactor, &operand)
+	combineFp2(&result, 1, &result, bFactor, &operand)
+	require.Equal(t, *scaleValue(aFactor+bFactor, &a), decodeLane(t, &result.real, lane))
+	require.Equal(t, *scaleValue(aFactor+bFactor, &b), decodeLane(t, &result.imaginary, lane))
 	squareElement(&result.real, &operand.real)
 	require.Equal(t, *new(fp.Element).Square(&a), decodeLane(t, &result.real, lane))
 	for _, count := range []int{1, 16} {

@@ -21,18 +21,6 @@ func (e *fp2) getLane(lane int) bls12381.E2 {
 	return bls12381.E2{A0: e.real.getLane(lane), A1: e.imaginary.getLane(lane)}
 }
 
-func combineFp2(result *fp2, aFactor int, a *fp2, bFactor int, b *fp2) {
-	combineElements(&result.real, aFactor, &a.real, bFactor, &b.real)
-	combineElements(&result.imaginary, aFactor, &a.imaginary, bFactor, &b.imaginary)
-}
-
-func scaleFp2(result *fp2, factor int, a *fp2) { combineFp2(result, factor, a, 0, a) }
-
-func shuffleFp2(result, a, b *fp2, pattern shufflePattern) {
-	shuffleElements(&result.real, &a.real, &b.real, pattern)
-	shuffleElements(&result.imaginary, &a.imaginary, &b.imaginary, pattern)
-}
-
 // multiplyByNonResidue sets result to factor * (1 + i) * a. result must not alias a.
 func multiplyByNonResidue(result *fp2, factor int, a *fp2) {
 	combineElements(&result.real, factor, &a.real, -factor, &a.imaginary)

@@ -84,7 +84,7 @@ func (m *curveMap) mapToCurve(result *g1Point, input *element) bool {
 	sumProducts(&denominator, &ratio, &ratio, &ratio, one)
 	sumProducts(&numerator, &denominator, m.b, one, m.b)
 	sumProducts(&denominator, &denominator, m.a)
-	scaleElement(&denominator, -1, &denominator)
+	scaleElements(&denominator, -1, &denominator)
 
 	// x^3 + ax + b = curveValue/cubed for the first candidate.
 	var curveValue, cubed element

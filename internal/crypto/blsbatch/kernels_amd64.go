@@ -23,7 +23,21 @@ func squareElement(result, a *element)
 //go:noescape
 func combineElements(result *element, aFactor int, a *element, bFactor int, b *element)
 
+//go:noescape
+func combineFp2(result *fp2, aFactor int, a *fp2, bFactor int, b *fp2)
+
+// scaleElements is combineElements with one operand.
+//
+//go:noescape
+func scaleElements(result *element, aFactor int, a *element)
+
+//go:noescape
+func scaleFp2(result *fp2, aFactor int, a *fp2)
+
 // shuffleElements fills result with the lanes of a and b that pattern selects.
 //
 //go:noescape
 func shuffleElements(result, a, b *element, pattern shufflePattern)
+
+//go:noescape
+func shuffleFp2(result, a, b *fp2, pattern shufflePattern)

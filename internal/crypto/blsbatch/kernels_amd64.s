@@ -1806,97 +1806,6 @@ TEXT ·squareElement(SB), $0-16
 	VZEROUPPER
 	RET
 
-// func combineElements(result uintptr, aFactor uintptr, a uintptr, bFactor uintptr, b uintptr)
-// Requires: AVX, AVX512DQ, AVX512F
-TEXT ·combineElements(SB), $0-40
-	MOVQ         a+16(FP), AX
-	MOVQ         b+32(FP), CX
-	MOVQ         aFactor+8(FP), DX
-	VPBROADCASTQ DX, Z0
-	MOVQ         bFactor+24(FP), DX
-	VPBROADCASTQ DX, Z1
-	VPMULLQ      448(AX), Z0, Z2
-	VPMULLQ      448(CX), Z1, Z3
-	VPADDQ       Z2, Z3, Z2
-	VPMULLQ      384(AX), Z0, Z3
-	VPMULLQ      384(CX), Z1, Z4
-	VPADDQ       Z3, Z4, Z3
-	VPMULLQ      320(AX), Z0, Z4
-	VPMULLQ      320(CX), Z1, Z5
-	VPADDQ       Z4, Z5, Z4
-	VPMULLQ      256(AX), Z0, Z5
-	VPMULLQ      256(CX), Z1, Z6
-	VPADDQ       Z5, Z6, Z5
-	VPMULLQ      192(AX), Z0, Z6
-	VPMULLQ      192(CX), Z1, Z7
-	VPADDQ       Z6, Z7, Z6
-	VPMULLQ      128(AX), Z0, Z7
-	VPMULLQ      128(CX), Z1, Z8
-	VPADDQ       Z7, Z8, Z7
-	VPMULLQ      64(AX), Z0, Z8
-	VPMULLQ      64(CX), Z1, Z9
-	VPADDQ       Z8, Z9, Z8
-	VPMULLQ      (AX), Z0, Z0
-	VPMULLQ      (CX), Z1, Z1
-	VPADDQ       Z0, Z1, Z0
-	MOVQ         $0x000000009d835d2f, AX
-	VPBROADCASTQ AX, Z1
-	VPMULLQ      Z2, Z1, Z1
-	MOVQ         $0x0000800000000000, AX
-	VPBROADCASTQ AX, Z9
-	VPSUBQ       Z9, Z1, Z1
-	VPSRAQ       $0x30, Z1, Z1
-	VPMULLQ.BCST modulusLimbs<>+0(SB), Z1, Z9
-	VPSUBQ       Z9, Z0, Z0
-	VPMULLQ.BCST modulusLimbs<>+8(SB), Z1, Z9
-	VPSUBQ       Z9, Z8, Z8
-	VPMULLQ.BCST modulusLimbs<>+16(SB), Z1, Z9
-	VPSUBQ       Z9, Z7, Z7
-	VPMULLQ.BCST modulusLimbs<>+24(SB), Z1, Z9
-	VPSUBQ       Z9, Z6, Z6
-	VPMULLQ.BCST modulusLimbs<>+32(SB), Z1, Z9
-	VPSUBQ       Z9, Z5, Z5
-	VPMULLQ.BCST modulusLimbs<>+40(SB), Z1, Z9
-	VPSUBQ       Z9, Z4, Z4
-	VPMULLQ.BCST modulusLimbs<>+48(SB), Z1, Z9
-	VPSUBQ       Z9, Z3, Z3
-	VPMULLQ.BCST modulusLimbs<>+56(SB), Z1, Z1
-	VPSUBQ       Z1, Z2, Z2
-	MOVQ         result+0(FP), AX
-	MOVQ         $0x000fffffffffffff, CX
-	VPBROADCASTQ CX, Z1
-	VPSRAQ       $0x34, Z0, Z9
-	VPADDQ       Z9, Z8, Z8
-	VPANDQ       Z1, Z0, Z0
-	VPSRAQ       $0x34, Z8, Z9
-	VPADDQ       Z9, Z7, Z7
-	VPANDQ       Z1, Z8, Z8
-	VPSRAQ       $0x34, Z7, Z9
-	VPADDQ       Z9, Z6, Z6
-	VPANDQ       Z1, Z7, Z7
-	VPSRAQ       $0x34, Z6, Z9
-	VPADDQ       Z9, Z5, Z5
-	VPANDQ       Z1, Z6, Z6
-	VPSRAQ       $0x34, Z5, Z9
-	VPADDQ       Z9, Z4, Z4
-	VPANDQ       Z1, Z5, Z5
-	VPSRAQ       $0x34, Z4, Z9
-	VPADDQ       Z9, Z3, Z3
-	VPANDQ       Z1, Z4, Z4
-	VPSRAQ       $0x34, Z3, Z9
-	VPADDQ       Z9, Z2, Z2
-	VPANDQ       Z1, Z3, Z3
-	VMOVDQU64    Z0, (AX)
-	VMOVDQU64    Z8, 64(AX)
-	VMOVDQU64    Z7, 128(AX)
-	VMOVDQU64    Z6, 192(AX)
-	VMOVDQU64    Z5, 256(AX)
-	VMOVDQU64    Z4, 320(AX)
-	VMOVDQU64    Z3, 384(AX)
-	VMOVDQU64    Z2, 448(AX)
-	VZEROUPPER
-	RET
-
 DATA digitShifts<>+0(SB)/8, $0x000000000000001c
 DATA digitShifts<>+8(SB)/8, $0x0000000000000018
 DATA digitShifts<>+16(SB)/8, $0x0000000000000014
@@ -1907,38 +1816,560 @@ DATA digitShifts<>+48(SB)/8, $0x0000000000000004
 DATA digitShifts<>+56(SB)/8, $0x0000000000000000
 GLOBL digitShifts<>(SB), RODATA|NOPTR, $64
 
+// func combineElements(result uintptr, aFactor uintptr, a uintptr, bFactor uintptr, b uintptr)
+// Requires: AVX, AVX512DQ, AVX512F
+TEXT ·combineElements(SB), $0-40
+	MOVQ         a+16(FP), AX
+	MOVQ         aFactor+8(FP), CX
+	VPBROADCASTQ CX, Z0
+	VPMULLQ      448(AX), Z0, Z1
+	VPMULLQ      384(AX), Z0, Z2
+	VPMULLQ      320(AX), Z0, Z3
+	VPMULLQ      256(AX), Z0, Z4
+	VPMULLQ      192(AX), Z0, Z5
+	VPMULLQ      128(AX), Z0, Z6
+	VPMULLQ      64(AX), Z0, Z7
+	VPMULLQ      (AX), Z0, Z0
+	MOVQ         b+32(FP), AX
+	MOVQ         bFactor+24(FP), CX
+	VPBROADCASTQ CX, Z8
+	VPMULLQ      448(AX), Z8, Z9
+	VPADDQ       Z1, Z9, Z9
+	VPMULLQ      384(AX), Z8, Z1
+	VPADDQ       Z2, Z1, Z1
+	VPMULLQ      320(AX), Z8, Z2
+	VPADDQ       Z3, Z2, Z2
+	VPMULLQ      256(AX), Z8, Z3
+	VPADDQ       Z4, Z3, Z3
+	VPMULLQ      192(AX), Z8, Z4
+	VPADDQ       Z5, Z4, Z4
+	VPMULLQ      128(AX), Z8, Z5
+	VPADDQ       Z6, Z5, Z5
+	VPMULLQ      64(AX), Z8, Z6
+	VPADDQ       Z7, Z6, Z6
+	VPMULLQ      (AX), Z8, Z7
+	VPADDQ       Z0, Z7, Z7
+	MOVQ         $0x000000009d835d2f, AX
+	VPBROADCASTQ AX, Z0
+	VPMULLQ      Z9, Z0, Z0
+	MOVQ         $0x0000800000000000, AX
+	VPBROADCASTQ AX, Z8
+	VPSUBQ       Z8, Z0, Z0
+	VPSRAQ       $0x30, Z0, Z0
+	VPMULLQ.BCST modulusLimbs<>+0(SB), Z0, Z8
+	VPSUBQ       Z8, Z7, Z7
+	VPMULLQ.BCST modulusLimbs<>+8(SB), Z0, Z8
+	VPSUBQ       Z8, Z6, Z6
+	VPMULLQ.BCST modulusLimbs<>+16(SB), Z0, Z8
+	VPSUBQ       Z8, Z5, Z5
+	VPMULLQ.BCST modulusLimbs<>+24(SB), Z0, Z8
+	VPSUBQ       Z8, Z4, Z4
+	VPMULLQ.BCST modulusLimbs<>+32(SB), Z0, Z8
+	VPSUBQ       Z8, Z3, Z3
+	VPMULLQ.BCST modulusLimbs<>+40(SB), Z0, Z8
+	VPSUBQ       Z8, Z2, Z2
+	VPMULLQ.BCST modulusLimbs<>+48(SB), Z0, Z8
+	VPSUBQ       Z8, Z1, Z1
+	VPMULLQ.BCST modulusLimbs<>+56(SB), Z0, Z0
+	VPSUBQ       Z0, Z9, Z9
+	MOVQ         result+0(FP), AX
+	MOVQ         $0x000fffffffffffff, CX
+	VPBROADCASTQ CX, Z0
+	VPSRAQ       $0x34, Z7, Z8
+	VPADDQ       Z8, Z6, Z6
+	VPANDQ       Z0, Z7, Z7
+	VPSRAQ       $0x34, Z6, Z8
+	VPADDQ       Z8, Z5, Z5
+	VPANDQ       Z0, Z6, Z6
+	VPSRAQ       $0x34, Z5, Z8
+	VPADDQ       Z8, Z4, Z4
+	VPANDQ       Z0, Z5, Z5
+	VPSRAQ       $0x34, Z4, Z8
+	VPADDQ       Z8, Z3, Z3
+	VPANDQ       Z0, Z4, Z4
+	VPSRAQ       $0x34, Z3, Z8
+	VPADDQ       Z8, Z2, Z2
+	VPANDQ       Z0, Z3, Z3
+	VPSRAQ       $0x34, Z2, Z8
+	VPADDQ       Z8, Z1, Z1
+	VPANDQ       Z0, Z2, Z2
+	VPSRAQ       $0x34, Z1, Z8
+	VPADDQ       Z8, Z9, Z9
+	VPANDQ       Z0, Z1, Z1
+	VMOVDQU64    Z7, (AX)
+	VMOVDQU64    Z6, 64(AX)
+	VMOVDQU64    Z5, 128(AX)
+	VMOVDQU64    Z4, 192(AX)
+	VMOVDQU64    Z3, 256(AX)
+	VMOVDQU64    Z2, 320(AX)
+	VMOVDQU64    Z1, 384(AX)
+	VMOVDQU64    Z9, 448(AX)
+	VZEROUPPER
+	RET
+
+// func scaleElements(result uintptr, aFactor uintptr, a uintptr)
+// Requires: AVX, AVX512DQ, AVX512F
+TEXT ·scaleElements(SB), $0-24
+	MOVQ         a+16(FP), AX
+	MOVQ         aFactor+8(FP), CX
+	VPBROADCASTQ CX, Z0
+	VPMULLQ      448(AX), Z0, Z1
+	VPMULLQ      384(AX), Z0, Z2
+	VPMULLQ      320(AX), Z0, Z3
+	VPMULLQ      256(AX), Z0, Z4
+	VPMULLQ      192(AX), Z0, Z5
+	VPMULLQ      128(AX), Z0, Z6
+	VPMULLQ      64(AX), Z0, Z7
+	VPMULLQ      (AX), Z0, Z0
+	MOVQ         $0x000000009d835d2f, AX
+	VPBROADCASTQ AX, Z8
+	VPMULLQ      Z1, Z8, Z8
+	MOVQ         $0x0000800000000000, AX
+	VPBROADCASTQ AX, Z9
+	VPSUBQ       Z9, Z8, Z8
+	VPSRAQ       $0x30, Z8, Z8
+	VPMULLQ.BCST modulusLimbs<>+0(SB), Z8, Z9
+	VPSUBQ       Z9, Z0, Z0
+	VPMULLQ.BCST modulusLimbs<>+8(SB), Z8, Z9
+	VPSUBQ       Z9, Z7, Z7
+	VPMULLQ.BCST modulusLimbs<>+16(SB), Z8, Z9
+	VPSUBQ       Z9, Z6, Z6
+	VPMULLQ.BCST modulusLimbs<>+24(SB), Z8, Z9
+	VPSUBQ       Z9, Z5, Z5
+	VPMULLQ.BCST modulusLimbs<>+32(SB), Z8, Z9
+	VPSUBQ       Z9, Z4, Z4
+	VPMULLQ.BCST modulusLimbs<>+40(SB), Z8, Z9
+	VPSUBQ       Z9, Z3, Z3
+	VPMULLQ.BCST modulusLimbs<>+48(SB), Z8, Z9
+	VPSUBQ       Z9, Z2, Z2
+	VPMULLQ.BCST modulusLimbs<>+56(SB), Z8, Z8
+	VPSUBQ       Z8, Z1, Z1
+	MOVQ         result+0(FP), AX
+	MOVQ         $0x000fffffffffffff, CX
+	VPBROADCASTQ CX, Z8
+	VPSRAQ       $0x34, Z0, Z9
+	VPADDQ       Z9, Z7, Z7
+	VPANDQ       Z8, Z0, Z0
+	VPSRAQ       $0x34, Z7, Z9
+	VPADDQ       Z9, Z6, Z6
+	VPANDQ       Z8, Z7, Z7
+	VPSRAQ       $0x34, Z6, Z9
+	VPADDQ       Z9, Z5, Z5
+	VPANDQ       Z8, Z6, Z6
+	VPSRAQ       $0x34, Z5, Z9
+	VPADDQ       Z9, Z4, Z4
+	VPANDQ       Z8, Z5, Z5
+	VPSRAQ       $0x34, Z4, Z9
+	VPADDQ       Z9, Z3, Z3
+	VPANDQ       Z8, Z4, Z4
+	VPSRAQ       $0x34, Z3, Z9
+	VPADDQ       Z9, Z2, Z2
+	VPANDQ       Z8, Z3, Z3
+	VPSRAQ       $0x34, Z2, Z9
+	VPADDQ       Z9, Z1, Z1
+	VPANDQ       Z8, Z2, Z2
+	VMOVDQU64    Z0, (AX)
+	VMOVDQU64    Z7, 64(AX)
+	VMOVDQU64    Z6, 128(AX)
+	VMOVDQU64    Z5, 192(AX)
+	VMOVDQU64    Z4, 256(AX)
+	VMOVDQU64    Z3, 320(AX)
+	VMOVDQU64    Z2, 384(AX)
+	VMOVDQU64    Z1, 448(AX)
+	VZEROUPPER
+	RET
+
 // func shuffleElements(result uintptr, a uintptr, b uintptr, pattern uintptr)
 // Requires: AVX, AVX512F
 TEXT ·shuffleElements(SB), $0-32
 	MOVQ         pattern+24(FP), AX
 	VPBROADCASTQ AX, Z0
 	VPSRLVQ      digitShifts<>+0(SB), Z0, Z0
-	MOVQ         a+8(FP), AX
-	VMOVDQU64    (AX), Z1
-	VMOVDQU64    64(AX), Z2
-	VMOVDQU64    128(AX), Z3
-	VMOVDQU64    192(AX), Z4
-	VMOVDQU64    256(AX), Z5
-	VMOVDQU64    320(AX), Z6
-	VMOVDQU64    384(AX), Z7
-	VMOVDQU64    448(AX), Z8
-	MOVQ         b+16(FP), AX
-	VPERMT2Q     (AX), Z0, Z1
-	VPERMT2Q     64(AX), Z0, Z2
-	VPERMT2Q     128(AX), Z0, Z3
-	VPERMT2Q     192(AX), Z0, Z4
-	VPERMT2Q     256(AX), Z0, Z5
-	VPERMT2Q     320(AX), Z0, Z6
-	VPERMT2Q     384(AX), Z0, Z7
-	VPERMT2Q     448(AX), Z0, Z8
 	MOVQ         result+0(FP), AX
+	MOVQ         a+8(FP), CX
+	MOVQ         b+16(FP), DX
+	VMOVDQU64    (CX), Z1
+	VPERMT2Q     (DX), Z0, Z1
 	VMOVDQU64    Z1, (AX)
-	VMOVDQU64    Z2, 64(AX)
-	VMOVDQU64    Z3, 128(AX)
-	VMOVDQU64    Z4, 192(AX)
-	VMOVDQU64    Z5, 256(AX)
-	VMOVDQU64    Z6, 320(AX)
-	VMOVDQU64    Z7, 384(AX)
+	VMOVDQU64    64(CX), Z1
+	VPERMT2Q     64(DX), Z0, Z1
+	VMOVDQU64    Z1, 64(AX)
+	VMOVDQU64    128(CX), Z1
+	VPERMT2Q     128(DX), Z0, Z1
+	VMOVDQU64    Z1, 128(AX)
+	VMOVDQU64    192(CX), Z1
+	VPERMT2Q     192(DX), Z0, Z1
+	VMOVDQU64    Z1, 192(AX)
+	VMOVDQU64    256(CX), Z1
+	VPERMT2Q     256(DX), Z0, Z1
+	VMOVDQU64    Z1, 256(AX)
+	VMOVDQU64    320(CX), Z1
+	VPERMT2Q     320(DX), Z0, Z1
+	VMOVDQU64    Z1, 320(AX)
+	VMOVDQU64    384(CX), Z1
+	VPERMT2Q     384(DX), Z0, Z1
+	VMOVDQU64    Z1, 384(AX)
+	VMOVDQU64    448(CX), Z1
+	VPERMT2Q     448(DX), Z0, Z1
+	VMOVDQU64    Z1, 448(AX)
+	VZEROUPPER
+	RET
+
+// func combineFp2(result uintptr, aFactor uintptr, a uintptr, bFactor uintptr, b uintptr)
+// Requires: AVX, AVX512DQ, AVX512F
+TEXT ·combineFp2(SB), $0-40
+	MOVQ         a+16(FP), AX
+	MOVQ         aFactor+8(FP), CX
+	VPBROADCASTQ CX, Z0
+	VPMULLQ      960(AX), Z0, Z1
+	VPMULLQ      896(AX), Z0, Z2
+	VPMULLQ      832(AX), Z0, Z3
+	VPMULLQ      768(AX), Z0, Z4
+	VPMULLQ      704(AX), Z0, Z5
+	VPMULLQ      640(AX), Z0, Z6
+	VPMULLQ      576(AX), Z0, Z7
+	VPMULLQ      512(AX), Z0, Z8
+	VPMULLQ      448(AX), Z0, Z9
+	VPMULLQ      384(AX), Z0, Z10
+	VPMULLQ      320(AX), Z0, Z11
+	VPMULLQ      256(AX), Z0, Z12
+	VPMULLQ      192(AX), Z0, Z13
+	VPMULLQ      128(AX), Z0, Z14
+	VPMULLQ      64(AX), Z0, Z15
+	VPMULLQ      (AX), Z0, Z0
+	MOVQ         b+32(FP), AX
+	MOVQ         bFactor+24(FP), CX
+	VPBROADCASTQ CX, Z16
+	VPMULLQ      960(AX), Z16, Z17
+	VPADDQ       Z1, Z17, Z17
+	VPMULLQ      896(AX), Z16, Z1
+	VPADDQ       Z2, Z1, Z1
+	VPMULLQ      832(AX), Z16, Z2
+	VPADDQ       Z3, Z2, Z2
+	VPMULLQ      768(AX), Z16, Z3
+	VPADDQ       Z4, Z3, Z3
+	VPMULLQ      704(AX), Z16, Z4
+	VPADDQ       Z5, Z4, Z4
+	VPMULLQ      640(AX), Z16, Z5
+	VPADDQ       Z6, Z5, Z5
+	VPMULLQ      576(AX), Z16, Z6
+	VPADDQ       Z7, Z6, Z6
+	VPMULLQ      512(AX), Z16, Z7
+	VPADDQ       Z8, Z7, Z7
+	VPMULLQ      448(AX), Z16, Z8
+	VPADDQ       Z9, Z8, Z8
+	VPMULLQ      384(AX), Z16, Z9
+	VPADDQ       Z10, Z9, Z9
+	VPMULLQ      320(AX), Z16, Z10
+	VPADDQ       Z11, Z10, Z10
+	VPMULLQ      256(AX), Z16, Z11
+	VPADDQ       Z12, Z11, Z11
+	VPMULLQ      192(AX), Z16, Z12
+	VPADDQ       Z13, Z12, Z12
+	VPMULLQ      128(AX), Z16, Z13
+	VPADDQ       Z14, Z13, Z13
+	VPMULLQ      64(AX), Z16, Z14
+	VPADDQ       Z15, Z14, Z14
+	VPMULLQ      (AX), Z16, Z15
+	VPADDQ       Z0, Z15, Z15
+	MOVQ         $0x000000009d835d2f, AX
+	VPBROADCASTQ AX, Z0
+	VPMULLQ      Z8, Z0, Z0
+	MOVQ         $0x0000800000000000, AX
+	VPBROADCASTQ AX, Z16
+	VPSUBQ       Z16, Z0, Z0
+	VPSRAQ       $0x30, Z0, Z0
+	VPMULLQ.BCST modulusLimbs<>+0(SB), Z0, Z16
+	VPSUBQ       Z16, Z15, Z15
+	VPMULLQ.BCST modulusLimbs<>+8(SB), Z0, Z16
+	VPSUBQ       Z16, Z14, Z14
+	VPMULLQ.BCST modulusLimbs<>+16(SB), Z0, Z16
+	VPSUBQ       Z16, Z13, Z13
+	VPMULLQ.BCST modulusLimbs<>+24(SB), Z0, Z16
+	VPSUBQ       Z16, Z12, Z12
+	VPMULLQ.BCST modulusLimbs<>+32(SB), Z0, Z16
+	VPSUBQ       Z16, Z11, Z11
+	VPMULLQ.BCST modulusLimbs<>+40(SB), Z0, Z16
+	VPSUBQ       Z16, Z10, Z10
+	VPMULLQ.BCST modulusLimbs<>+48(SB), Z0, Z16
+	VPSUBQ       Z16, Z9, Z9
+	VPMULLQ.BCST modulusLimbs<>+56(SB), Z0, Z0
+	VPSUBQ       Z0, Z8, Z8
+	MOVQ         $0x000000009d835d2f, AX
+	VPBROADCASTQ AX, Z0
+	VPMULLQ      Z17, Z0, Z0
+	MOVQ         $0x0000800000000000, AX
+	VPBROADCASTQ AX, Z16
+	VPSUBQ       Z16, Z0, Z0
+	VPSRAQ       $0x30, Z0, Z0
+	VPMULLQ.BCST modulusLimbs<>+0(SB), Z0, Z16
+	VPSUBQ       Z16, Z7, Z7
+	VPMULLQ.BCST modulusLimbs<>+8(SB), Z0, Z16
+	VPSUBQ       Z16, Z6, Z6
+	VPMULLQ.BCST modulusLimbs<>+16(SB), Z0, Z16
+	VPSUBQ       Z16, Z5, Z5
+	VPMULLQ.BCST modulusLimbs<>+24(SB), Z0, Z16
+	VPSUBQ       Z16, Z4, Z4
+	VPMULLQ.BCST modulusLimbs<>+32(SB), Z0, Z16
+	VPSUBQ       Z16, Z3, Z3
+	VPMULLQ.BCST modulusLimbs<>+40(SB), Z0, Z16
+	VPSUBQ       Z16, Z2, Z2
+	VPMULLQ.BCST modulusLimbs<>+48(SB), Z0, Z16
+	VPSUBQ       Z16, Z1, Z1
+	VPMULLQ.BCST modulusLimbs<>+56(SB), Z0, Z0
+	VPSUBQ       Z0, Z17, Z17
+	MOVQ         result+0(FP), AX
+	MOVQ         $0x000fffffffffffff, CX
+	VPBROADCASTQ CX, Z0
+	VPSRAQ       $0x34, Z15, Z16
+	VPADDQ       Z16, Z14, Z14
+	VPANDQ       Z0, Z15, Z15
+	VPSRAQ       $0x34, Z7, Z16
+	VPADDQ       Z16, Z6, Z6
+	VPANDQ       Z0, Z7, Z7
+	VPSRAQ       $0x34, Z14, Z16
+	VPADDQ       Z16, Z13, Z13
+	VPANDQ       Z0, Z14, Z14
+	VPSRAQ       $0x34, Z6, Z16
+	VPADDQ       Z16, Z5, Z5
+	VPANDQ       Z0, Z6, Z6
+	VPSRAQ       $0x34, Z13, Z16
+	VPADDQ       Z16, Z12, Z12
+	VPANDQ       Z0, Z13, Z13
+	VPSRAQ       $0x34, Z5, Z16
+	VPADDQ       Z16, Z4, Z4
+	VPANDQ       Z0, Z5, Z5
+	VPSRAQ       $0x34, Z12, Z16
+	VPADDQ       Z16, Z11, Z11
+	VPANDQ       Z0, Z12, Z12
+	VPSRAQ       $0x34, Z4, Z16
+	VPADDQ       Z16, Z3, Z3
+	VPANDQ       Z0, Z4, Z4
+	VPSRAQ       $0x34, Z11, Z16
+	VPADDQ       Z16, Z10, Z10
+	VPANDQ       Z0, Z11, Z11
+	VPSRAQ       $0x34, Z3, Z16
+	VPADDQ       Z16, Z2, Z2
+	VPANDQ       Z0, Z3, Z3
+	VPSRAQ       $0x34, Z10, Z16
+	VPADDQ       Z16, Z9, Z9
+	VPANDQ       Z0, Z10, Z10
+	VPSRAQ       $0x34, Z2, Z16
+	VPADDQ       Z16, Z1, Z1
+	VPANDQ       Z0, Z2, Z2
+	VPSRAQ       $0x34, Z9, Z16
+	VPADDQ       Z16, Z8, Z8
+	VPANDQ       Z0, Z9, Z9
+	VPSRAQ       $0x34, Z1, Z16
+	VPADDQ       Z16, Z17, Z17
+	VPANDQ       Z0, Z1, Z1
+	VMOVDQU64    Z15, (AX)
+	VMOVDQU64    Z14, 64(AX)
+	VMOVDQU64    Z13, 128(AX)
+	VMOVDQU64    Z12, 192(AX)
+	VMOVDQU64    Z11, 256(AX)
+	VMOVDQU64    Z10, 320(AX)
+	VMOVDQU64    Z9, 384(AX)
 	VMOVDQU64    Z8, 448(AX)
+	VMOVDQU64    Z7, 512(AX)
+	VMOVDQU64    Z6, 576(AX)
+	VMOVDQU64    Z5, 640(AX)
+	VMOVDQU64    Z4, 704(AX)
+	VMOVDQU64    Z3, 768(AX)
+	VMOVDQU64    Z2, 832(AX)
+	VMOVDQU64    Z1, 896(AX)
+	VMOVDQU64    Z17, 960(AX)
+	VZEROUPPER
+	RET
+
+// func scaleFp2(result uintptr, aFactor uintptr, a uintptr)
+// Requires: AVX, AVX512DQ, AVX512F
+TEXT ·scaleFp2(SB), $0-24
+	MOVQ         a+16(FP), AX
+	MOVQ         aFactor+8(FP), CX
+	VPBROADCASTQ CX, Z0
+	VPMULLQ      960(AX), Z0, Z1
+	VPMULLQ      896(AX), Z0, Z2
+	VPMULLQ      832(AX), Z0, Z3
+	VPMULLQ      768(AX), Z0, Z4
+	VPMULLQ      704(AX), Z0, Z5
+	VPMULLQ      640(AX), Z0, Z6
+	VPMULLQ      576(AX), Z0, Z7
+	VPMULLQ      512(AX), Z0, Z8
+	VPMULLQ      448(AX), Z0, Z9
+	VPMULLQ      384(AX), Z0, Z10
+	VPMULLQ      320(AX), Z0, Z11
+	VPMULLQ      256(AX), Z0, Z12
+	VPMULLQ      192(AX), Z0, Z13
+	VPMULLQ      128(AX), Z0, Z14
+	VPMULLQ      64(AX), Z0, Z15
+	VPMULLQ      (AX), Z0, Z0
+	MOVQ         $0x000000009d835d2f, AX
+	VPBROADCASTQ AX, Z16
+	VPMULLQ      Z9, Z16, Z16
+	MOVQ         $0x0000800000000000, AX
+	VPBROADCASTQ AX, Z17
+	VPSUBQ       Z17, Z16, Z16
+	VPSRAQ       $0x30, Z16, Z16
+	VPMULLQ.BCST modulusLimbs<>+0(SB), Z16, Z17
+	VPSUBQ       Z17, Z0, Z0
+	VPMULLQ.BCST modulusLimbs<>+8(SB), Z16, Z17
+	VPSUBQ       Z17, Z15, Z15
+	VPMULLQ.BCST modulusLimbs<>+16(SB), Z16, Z17
+	VPSUBQ       Z17, Z14, Z14
+	VPMULLQ.BCST modulusLimbs<>+24(SB), Z16, Z17
+	VPSUBQ       Z17, Z13, Z13
+	VPMULLQ.BCST modulusLimbs<>+32(SB), Z16, Z17
+	VPSUBQ       Z17, Z12, Z12
+	VPMULLQ.BCST modulusLimbs<>+40(SB), Z16, Z17
+	VPSUBQ       Z17, Z11, Z11
+	VPMULLQ.BCST modulusLimbs<>+48(SB), Z16, Z17
+	VPSUBQ       Z17, Z10, Z10
+	VPMULLQ.BCST modulusLimbs<>+56(SB), Z16, Z16
+	VPSUBQ       Z16, Z9, Z9
+	MOVQ         $0x000000009d835d2f, AX
+	VPBROADCASTQ AX, Z16
+	VPMULLQ      Z1, Z16, Z16
+	MOVQ         $0x0000800000000000, AX
+	VPBROADCASTQ AX, Z17
+	VPSUBQ       Z17, Z16, Z16
+	VPSRAQ       $0x30, Z16, Z16
+	VPMULLQ.BCST modulusLimbs<>+0(SB), Z16, Z17
+	VPSUBQ       Z17, Z8, Z8
+	VPMULLQ.BCST modulusLimbs<>+8(SB), Z16, Z17
+	VPSUBQ       Z17, Z7, Z7
+	VPMULLQ.BCST modulusLimbs<>+16(SB), Z16, Z17
+	VPSUBQ       Z17, Z6, Z6
+	VPMULLQ.BCST modulusLimbs<>+24(SB), Z16, Z17
+	VPSUBQ       Z17, Z5, Z5
+	VPMULLQ.BCST modulusLimbs<>+32(SB), Z16, Z17
+	VPSUBQ       Z17, Z4, Z4
+	VPMULLQ.BCST modulusLimbs<>+40(SB), Z16, Z17
+	VPSUBQ       Z17, Z3, Z3
+	VPMULLQ.BCST modulusLimbs<>+48(SB), Z16, Z17
+	VPSUBQ       Z17, Z2, Z2
+	VPMULLQ.BCST modulusLimbs<>+56(SB), Z16, Z16
+	VPSUBQ       Z16, Z1, Z1
+	MOVQ         result+0(FP), AX
+	MOVQ         $0x000fffffffffffff, CX
+	VPBROADCASTQ CX, Z16
+	VPSRAQ       $0x34, Z0, Z17
+	VPADDQ       Z17, Z15, Z15
+	VPANDQ       Z16, Z0, Z0
+	VPSRAQ       $0x34, Z8, Z17
+	VPADDQ       Z17, Z7, Z7
+	VPANDQ       Z16, Z8, Z8
+	VPSRAQ       $0x34, Z15, Z17
+	VPADDQ       Z17, Z14, Z14
+	VPANDQ       Z16, Z15, Z15
+	VPSRAQ       $0x34, Z7, Z17
+	VPADDQ       Z17, Z6, Z6
+	VPANDQ       Z16, Z7, Z7
+	VPSRAQ       $0x34, Z14, Z17
+	VPADDQ       Z17, Z13, Z13
+	VPANDQ       Z16, Z14, Z14
+	VPSRAQ       $0x34, Z6, Z17
+	VPADDQ       Z17, Z5, Z5
+	VPANDQ       Z16, Z6, Z6
+	VPSRAQ       $0x34, Z13, Z17
+	VPADDQ       Z17, Z12, Z12
+	VPANDQ       Z16, Z13, Z13
+	VPSRAQ       $0x34, Z5, Z17
+	VPADDQ       Z17, Z4, Z4
+	VPANDQ       Z16, Z5, Z5
+	VPSRAQ       $0x34, Z12, Z17
+	VPADDQ       Z17, Z11, Z11
+	VPANDQ       Z16, Z12, Z12
+	VPSRAQ       $0x34, Z4, Z17
+	VPADDQ       Z17, Z3, Z3
+	VPANDQ       Z16, Z4, Z4
+	VPSRAQ       $0x34, Z11, Z17
+	VPADDQ       Z17, Z10, Z10
+	VPANDQ       Z16, Z11, Z11
+	VPSRAQ       $0x34, Z3, Z17
+	VPADDQ       Z17, Z2, Z2
+	VPANDQ       Z16, Z3, Z3
+	VPSRAQ       $0x34, Z10, Z17
+	VPADDQ       Z17, Z9, Z9
+	VPANDQ       Z16, Z10, Z10
+	VPSRAQ       $0x34, Z2, Z17
+	VPADDQ       Z17, Z1, Z1
+	VPANDQ       Z16, Z2, Z2
+	VMOVDQU64    Z0, (AX)
+	VMOVDQU64    Z15, 64(AX)
+	VMOVDQU64    Z14, 128(AX)
+	VMOVDQU64    Z13, 192(AX)
+	VMOVDQU64    Z12, 256(AX)
+	VMOVDQU64    Z11, 320(AX)
+	VMOVDQU64    Z10, 384(AX)
+	VMOVDQU64    Z9, 448(AX)
+	VMOVDQU64    Z8, 512(AX)
+	VMOVDQU64    Z7, 576(AX)
+	VMOVDQU64    Z6, 640(AX)
+	VMOVDQU64    Z5, 704(AX)
+	VMOVDQU64    Z4, 768(AX)
+	VMOVDQU64    Z3, 832(AX)
+	VMOVDQU64    Z2, 896(AX)
+	VMOVDQU64    Z1, 960(AX)
+	VZEROUPPER
+	RET
+
+// func shuffleFp2(result uintptr, a uintptr, b uintptr, pattern uintptr)
+// Requires: AVX, AVX512F
+TEXT ·shuffleFp2(SB), $0-32
+	MOVQ         pattern+24(FP), AX
+	VPBROADCASTQ AX, Z0
+	VPSRLVQ      digitShifts<>+0(SB), Z0, Z0
+	MOVQ         result+0(FP), AX
+	MOVQ         a+8(FP), CX
+	MOVQ         b+16(FP), DX
+	VMOVDQU64    (CX), Z1
+	VPERMT2Q     (DX), Z0, Z1
+	VMOVDQU64    Z1, (AX)
+	VMOVDQU64    64(CX), Z1
+	VPERMT2Q     64(DX), Z0, Z1
+	VMOVDQU64    Z1, 64(AX)
+	VMOVDQU64    128(CX), Z1
+	VPERMT2Q     128(DX), Z0, Z1
+	VMOVDQU64    Z1, 128(AX)
+	VMOVDQU64    192(CX), Z1
+	VPERMT2Q     192(DX), Z0, Z1
+	VMOVDQU64    Z1, 192(AX)
+	VMOVDQU64    256(CX), Z1
+	VPERMT2Q     256(DX), Z0, Z1
+	VMOVDQU64    Z1, 256(AX)
+	VMOVDQU64    320(CX), Z1
+	VPERMT2Q     320(DX), Z0, Z1
+	VMOVDQU64    Z1, 320(AX)
+	VMOVDQU64    384(CX), Z1
+	VPERMT2Q     384(DX), Z0, Z1
+	VMOVDQU64    Z1, 384(AX)
+	VMOVDQU64    448(CX), Z1
+	VPERMT2Q     448(DX), Z0, Z1
+	VMOVDQU64    Z1, 448(AX)
+	VMOVDQU64    512(CX), Z1
+	VPERMT2Q     512(DX), Z0, Z1
+	VMOVDQU64    Z1, 512(AX)
+	VMOVDQU64    576(CX), Z1
+	VPERMT2Q     576(DX), Z0, Z1
+	VMOVDQU64    Z1, 576(AX)
+	VMOVDQU64    640(CX), Z1
+	VPERMT2Q     640(DX), Z0, Z1
+	VMOVDQU64    Z1, 640(AX)
+	VMOVDQU64    704(CX), Z1
+	VPERMT2Q     704(DX), Z0, Z1
+	VMOVDQU64    Z1, 704(AX)
+	VMOVDQU64    768(CX), Z1
+	VPERMT2Q     768(DX), Z0, Z1
+	VMOVDQU64    Z1, 768(AX)
+	VMOVDQU64    832(CX), Z1
+	VPERMT2Q     832(DX), Z0, Z1
+	VMOVDQU64    Z1, 832(AX)
+	VMOVDQU64    896(CX), Z1
+	VPERMT2Q     896(DX), Z0, Z1
+	VMOVDQU64    Z1, 896(AX)
+	VMOVDQU64    960(CX), Z1
+	VPERMT2Q     960(DX), Z0, Z1
+	VMOVDQU64    Z1, 960(AX)
 	VZEROUPPER
 	RET

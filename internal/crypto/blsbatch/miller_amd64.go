@@ -68,8 +68,8 @@ func (v *pairVector) computePackedTangents(tangent *line, scratch *scratchSpace)
 	combineFp2(&tangent.constant, 1, e, -1, yProducts)
 	shuffleFp2(left, otherProducts, yProducts, 0x45ef0000)
 	shuffleFp2(&tangent.constant, &tangent.constant, left, 0x0189ab00) // e - yy, xx, yz
-	scaleElement(&left.real, 3, &v.p.x)
-	scaleElement(&left.imaginary, -2, &v.p.y)
+	scaleElements(&left.real, 3, &v.p.x)
+	scaleElements(&left.imaginary, -2, &v.p.y)
 	shuffleElements(coordinates, &v.p.z, &left.real, 0x01890000)
 	shuffleElements(coordinates, coordinates, &left.imaginary, 0x01238900) // p.z, 3 p.x, -2 p.y
 	tangent.constant.multiplyByElement(coordinates)

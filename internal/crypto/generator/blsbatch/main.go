@@ -3,6 +3,7 @@ package main
 
 import (
 	"math/big"
+	"slices"
 
 	"github.com/mmcloughlin/avo/build"
 	"github.com/mmcloughlin/avo/operand"
@@ -38,8 +39,13 @@ func main() {
 	f.generateSumProducts()
 	f.generateSumFp2Products()
 	f.generateSquareElement()
-	f.generateCombineElements()
-	generateShuffleElements()
+	digitShifts := declareTable("digitShifts", func(lane int) uint64 { return uint64(4 * (laneCount - 1 - lane)) })
+	for index, suffix := range []string{"Elements", "Fp2"} {
+		componentCount := index + 1
+		f.generateCombination("combine"+suffix, componentCount, "a", "b")
+		f.generateCombination("scale"+suffix, componentCount, "a")
+		generateShuffle("shuffle"+suffix, componentCount, digitShifts)
+	}
 	build.Generate()
 }
 
@@ -79,50 +85,65 @@ func addCarry(source, destination reg.VecVirtual) {
 	build.VPADDQ(emit.Vector(build.VPSRAQ, operand.U8(limbBits), source), destination, destination)
 }
 
-// normalizeLimbs converts the signed limbs of a nonnegative value to 52-bit limbs, in place.
+// normalizeLimbs converts the signed limbs of one or more nonnegative values to 52-bit limbs, in place.
 func normalizeLimbs(limbs []reg.VecVirtual) []reg.VecVirtual {
 	mask := emit.BroadcastConstant(limbMask)
 	for limb := range topLimb {
-		addCarry(limbs[limb], limbs[limb+1])
-		build.VPANDQ(mask, limbs[limb], limbs[limb])
+		for value := range slices.Chunk(limbs, limbCount) {
+			addCarry(value[limb], value[limb+1])
+			build.VPANDQ(mask, value[limb], value[limb])
+		}
 	}
 	return limbs
 }
 
-// generateCombineElements computes v = aFactor * a + bFactor * b and subtracts q * p, where q estimates
-// floor(v/p - 1/2) from the top limb. The top limb of p exceeds 2^16 and the omitted carry is at most
-// |aFactor| + |bFactor| <= 128, so the estimate of v/p is within 2^-8 and the result is in (0.49p, 1.51p).
-// |q| <= 257, so no limb exceeds 2^61 in magnitude.
-func (f field) generateCombineElements() {
-	const fractionBits = 48
-	emit.BeginFunction("combineElements", "result, aFactor, a, bFactor, b")
-	a, b := emit.LoadPointer("a"), emit.LoadPointer("b")
-	aFactor := emit.Vector(build.VPBROADCASTQ, emit.LoadParameter("aFactor"))
-	bFactor := emit.Vector(build.VPBROADCASTQ, emit.LoadParameter("bFactor"))
-	var sum element
-	for limb := topLimb; limb >= 0; limb-- {
-		sum[limb] = emit.Vector(build.VPADDQ,
-			emit.Vector(build.VPMULLQ, getLimb(a, limb), aFactor), emit.Vector(build.VPMULLQ, getLimb(b, limb), bFactor))
+// generateCombination emits a function that sums the named operands, each times a small integer.
+func (f field) generateCombination(name string, componentCount int, operandNames ...string) {
+	parameters := "result"
+	for _, operandName := range operandNames {
+		parameters += ", " + operandName + "Factor, " + operandName
 	}
-	reciprocal := new(big.Int).Lsh(big.NewInt(1), topLimb*limbBits+fractionBits)
-	quotient := emit.Vector(build.VPMULLQ, sum[topLimb], emit.BroadcastConstant(reciprocal.Div(reciprocal, f.modulus).Uint64()))
-	build.VPSUBQ(emit.BroadcastConstant(1<<(fractionBits-1)), quotient, quotient)
-	build.VPSRAQ(operand.U8(fractionBits), quotient, quotient)
-	for limb, value := range sum {
-		build.VPSUBQ(emit.Vector(build.VPMULLQ_BCST, f.modulusLimbs.Offset(8*limb), quotient), value, value)
+	emit.BeginFunction(name, parameters)
+	sums := make([]reg.VecVirtual, componentCount*limbCount)
+	for _, operandName := range operandNames {
+		source, factor := emit.LoadPointer(operandName), emit.Vector(build.VPBROADCASTQ, emit.LoadParameter(operandName+"Factor"))
+		for index, sum := range slices.Backward(sums) {
+			sums[index] = emit.Vector(build.VPMULLQ, getLimb(source, index), factor)
+			if sum != nil {
+				build.VPADDQ(sum, sums[index], sums[index])
+			}
+		}
 	}
-	storeLimbs(emit.LoadPointer("result"), normalizeLimbs(sum[:]))
+	for component := range slices.Chunk(sums, limbCount) {
+		f.subtractModulusMultiple(component)
+	}
+	storeLimbs(emit.LoadPointer("result"), normalizeLimbs(sums))
 	emit.EndFunction()
 }
 
-func generateShuffleElements() {
-	shifts := declareTable("digitShifts", func(lane int) uint64 { return uint64(4 * (laneCount - 1 - lane)) })
-	emit.BeginFunction("shuffleElements", "result, a, b, pattern")
-	indices := emit.Vector(build.VPSRLVQ, shifts, emit.Vector(build.VPBROADCASTQ, emit.LoadParameter("pattern")))
-	value, b := loadElement(emit.LoadPointer("a")), emit.LoadPointer("b")
-	for limb := range value {
-		build.VPERMT2Q(getLimb(b, limb), indices, value[limb])
+// subtractModulusMultiple subtracts q * p from a combination v, where q estimates floor(v/p - 1/2) from
+// the top limb. The top limb of p exceeds 2^16 and the omitted carry is at most 128, the sum of the
+// factors' magnitudes, so the estimate of v/p is within 2^-8 and the result is in (0.49p, 1.51p).
+// |q| <= 257, so no limb exceeds 2^61 in magnitude.
+func (f field) subtractModulusMultiple(limbs []reg.VecVirtual) {
+	const fractionBits = 48
+	reciprocal := new(big.Int).Lsh(big.NewInt(1), topLimb*limbBits+fractionBits)
+	quotient := emit.Vector(build.VPMULLQ, limbs[topLimb], emit.BroadcastConstant(reciprocal.Div(reciprocal, f.modulus).Uint64()))
+	build.VPSUBQ(emit.BroadcastConstant(1<<(fractionBits-1)), quotient, quotient)
+	build.VPSRAQ(operand.U8(fractionBits), quotient, quotient)
+	for limb, value := range limbs {
+		build.VPSUBQ(emit.Vector(build.VPMULLQ_BCST, f.modulusLimbs.Offset(8*limb), quotient), value, value)
 	}
-	storeLimbs(emit.LoadPointer("result"), value[:])
+}
+
+func generateShuffle(name string, componentCount int, digitShifts operand.Mem) {
+	emit.BeginFunction(name, "result, a, b, pattern")
+	indices := emit.Vector(build.VPSRLVQ, digitShifts, emit.Vector(build.VPBROADCASTQ, emit.LoadParameter("pattern")))
+	result, a, b := emit.LoadPointer("result"), emit.LoadPointer("a"), emit.LoadPointer("b")
+	for index := range componentCount * limbCount {
+		value := emit.Vector(build.VMOVDQU64, getLimb(a, index))
+		build.VPERMT2Q(getLimb(b, index), indices, value)
+		build.VMOVDQU64(value, getLimb(result, index))
+	}
 	emit.EndFunction()
 }
