@@ -114,7 +114,7 @@ func (c *Cluster) startProcess(validator *Validator) (err error) {
 	threadCount := max(2*runtime.NumCPU()/len(c.ListLocal()), int(math.Ceil(limits.CPUCores)), 1)
 	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(min(threadCount, runtime.NumCPU()))}, os.Environ()...)
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // Detaches from the terminal's signals.
-	if err := command.Start(); err != nil {
+	if err := startWithTimerSlack(command); err != nil {
 		return err
 	}
 	exited := make(chan error, 1)
