@@ -11,8 +11,7 @@ import (
 // two for the TCP handshake, its own, and that of the reply, whose sender does not know its peer yet.
 const connectDelayCount = 4
 
-// limitedConn passes its bytes through the emulated CPU and link. Output waits for the CPU, so a peer
-// sees a result only when the emulated machine would have computed it.
+// limitedConn passes its bytes through the emulated CPU and link.
 type limitedConn struct {
 	*delayedConn
 	limiter *Limiter
@@ -29,7 +28,7 @@ func (c *limitedConn) Read(buffer []byte) (int, error) {
 	count, err := c.delayedConn.Read(buffer)
 	if m := c.limiter.machine.Load(); m != nil && count > 0 { // The limits can change during the read.
 		m.waitForLink(&m.download, count, c.closed)
-		m.waitForCPU(c.closed)
+		c.waitForCPU(m)
 	}
 	return count, err
 }
@@ -41,7 +40,7 @@ func (c *limitedConn) Write(data []byte) (written int, err error) {
 		segment, delay := data[written:], time.Duration(0)
 		if m := c.limiter.machine.Load(); m != nil {
 			segment, delay = m.upload.getSegment(segment), c.getDelay(m)
-			m.waitForCPU(c.closed)
+			c.waitForCPU(m)
 			m.waitForLink(&m.upload, len(segment), c.closed)
 		}
 		var count int
@@ -49,6 +48,16 @@ func (c *limitedConn) Write(data []byte) (written int, err error) {
 		written, c.isConnecting = written+count, false
 	}
 	return written, err
+}
+
+// waitForCPU holds back clients and accepted handshakes until the emulated machine has computed their
+// results. Peer messages wait in the Task of their event loop instead, since all loops share a connection.
+func (c *limitedConn) waitForCPU(m *machine) {
+	if _, isPeer := c.getPeer(); isPeer {
+		m.waitForCPULead(c.closed)
+	} else {
+		m.waitForCPU(c.closed)
+	}
 }
 
 func (c *limitedConn) getDelay(m *machine) time.Duration {

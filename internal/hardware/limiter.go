@@ -72,14 +72,6 @@ func (l *Limiter) WatchFile(path string, logger *slog.Logger) (stop func(), err 
 	}, nil
 }
 
-// WaitForCPU sleeps while the process has used more CPU time than its limit allows. Every goroutine
-// that takes on new work must call it first; wrapped connections call it themselves.
-func (l *Limiter) WaitForCPU() {
-	if m := l.machine.Load(); m != nil {
-		m.waitForCPU(nil)
-	}
-}
-
 // WrapConn applies the limits to a peer connection. getPeer reports false while the remote validator
 // is unknown, and nothing is delayed until then.
 func (l *Limiter) WrapConn(conn net.Conn, getPeer func() (protocol.ValidatorID, bool)) net.Conn {

@@ -42,12 +42,22 @@ func (m *machine) waitForCPU(canceled <-chan struct{}) {
 	}
 }
 
+// waitForCPULead sleeps while the process is more than maxCPULead ahead of its limit.
+func (m *machine) waitForCPULead(canceled <-chan struct{}) {
+	if m.cpu.cores > 0 {
+		m.sleepUntil(m.cpu.getBusyUntil().Add(-m.cpu.scaleTime(maxCPULead)), canceled)
+	}
+}
+
 // waitForLink returns when l would have carried size more bytes.
 func (m *machine) waitForLink(l *link, size int, canceled <-chan struct{}) {
 	if l.bytesPerSecond == 0 {
 		return
 	}
-	end := l.reserve(time.Now(), time.Duration(float64(size)/l.bytesPerSecond*float64(time.Second)))
+	m.sleepUntil(l.reserve(time.Now(), time.Duration(float64(size)/l.bytesPerSecond*float64(time.Second))), canceled)
+}
+
+func (m *machine) sleepUntil(end time.Time, canceled <-chan struct{}) {
 	if duration := time.Until(end); duration >= minSleep {
 		select {
 		case <-time.After(duration):

@@ -2,6 +2,7 @@ package hardware
 
 import (
 	"bufio"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"log/slog"
@@ -32,10 +33,11 @@ func runBusyProcess(path string) {
 		fmt.Println(err)
 		return
 	}
-	for range 2 {
+	for _, share := range []float64{0, 0.5} {
 		go func() {
-			for {
-				limiter.WaitForCPU()
+			for task := limiter.NewTask(share); ; task.Pause() {
+				task.Resume()
+				sha256.Sum256(make([]byte, 256<<10))
 			}
 		}()
 	}

@@ -12,6 +12,10 @@ import (
 // itself, so sleeping more often would consume a noticeable part of a low limit.
 const cpuQuantum = 500 * time.Microsecond
 
+// maxCPULead is the unpaid CPU time at which peer connections and tasks with a reserved share wait too.
+// It exceeds the longest background computation.
+const maxCPULead = time.Second
+
 // processor suspends goroutines while the process is ahead of the emulated CPU. They all resume
 // together: with a timer for each, the wakeups alone would exhaust a low limit.
 type processor struct {
@@ -57,14 +61,25 @@ func (p *processor) endSuspension() {
 	}
 }
 
-// chargeLocked schedules the CPU time used since its last call. If the process is then too far ahead,
-// it starts the timer for endSuspension and returns true.
-func (p *processor) chargeLocked() bool {
+// getBusyUntil returns when the emulated CPU finishes the work that the process has done.
+func (p *processor) getBusyUntil() time.Time {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.scheduleWorkLocked()
+}
+
+// scheduleWorkLocked schedules the CPU time used since its last call, and returns when all work ends.
+func (p *processor) scheduleWorkLocked() time.Time {
 	now, used := time.Now(), getProcessCPUTime()-p.cpuTime
 	// The work has just ended. With several threads it took less wall time than CPU time.
 	start := now.Add(-min(used, now.Sub(p.chargedAt)))
 	p.cpuTime, p.chargedAt = p.cpuTime+used, now
-	backlog := p.schedule.reserve(start, p.scaleTime(used)).Sub(now)
+	return p.schedule.reserve(start, p.scaleTime(used))
+}
+
+// chargeLocked starts the timer for endSuspension and returns true if the process is too far ahead.
+func (p *processor) chargeLocked() bool {
+	backlog := time.Until(p.scheduleWorkLocked())
 	if backlog < max(p.scaleTime(cpuQuantum), minSleep) {
 		return false
 	}

@@ -18,6 +18,10 @@ import (
 // messageTimeSlice is how long a loop handles peer messages before it runs timers and posted calls.
 const messageTimeSlice = 5 * time.Millisecond
 
+// rootCPUShare is the share of an emulated CPU that the root loop gets while the process is busy: what the
+// Go scheduler gives it on a real machine, beside one long computation.
+const rootCPUShare = 0.5
+
 // loopGroup is what the event loops of one validator share.
 type loopGroup struct {
 	ctx        context.Context // canceled by Fail or by shutdown
@@ -36,10 +40,10 @@ func newLoopGroup(peers *transport.Transport, traffic *metrics.Peers, limiter *h
 	return &loopGroup{ctx: ctx, cancel: cancel, transport: peers, traffic: traffic, limiter: limiter, logger: logger, startTime: time.Now()}
 }
 
-// addLoop returns a loop that runs from start onwards.
-func (g *loopGroup) addLoop(policy transport.OverflowPolicy) *loop {
+// addLoop returns a loop that runs from start onwards. cpuShare applies only to an emulated CPU.
+func (g *loopGroup) addLoop(policy transport.OverflowPolicy, cpuShare float64) *loop {
 	l := &loop{group: g, random: rand.New(rand.NewChaCha8(crypto.GenerateSeed())), wakeup: make(chan struct{}, 1)}
-	l.inbox = transport.NewInbox(policy, l.wake)
+	l.inbox, l.task = transport.NewInbox(policy, l.wake), g.limiter.NewTask(cpuShare)
 	g.loops = append(g.loops, l)
 	return l
 }
@@ -60,6 +64,7 @@ func (g *loopGroup) stop() {
 type loop struct {
 	group  *loopGroup
 	inbox  *transport.Inbox
+	task   *hardware.Task
 	random *rand.Rand
 	wakeup chan struct{}
 
@@ -79,7 +84,7 @@ func (l *loop) run() {
 		case <-l.group.ctx.Done():
 			return
 		}
-		l.group.limiter.WaitForCPU() // Once a slice: after each message, the many readers would starve the loop.
+		l.task.Resume()
 		sliceEnd := l.Elapsed() + messageTimeSlice
 		for l.isRunning() && l.group.transport.Dispatch(l.inbox) {
 			if l.Elapsed() > sliceEnd {
@@ -97,6 +102,7 @@ func (l *loop) run() {
 			}
 		}
 		clear(callbacks)
+		l.task.Pause()
 	}
 }
 
@@ -145,6 +151,9 @@ func (l *loop) RunBackground(work, done func()) {
 }
 
 func (l *loop) Send(message host.Message, peers ...protocol.ValidatorID) {
+	// A peer sees a result only when an emulated CPU would have computed it.
+	l.task.Pause()
+	l.task.Resume()
 	if l.isRunning() {
 		l.group.transport.Send(message, peers...)
 	}

@@ -222,10 +222,10 @@ func (n *node) wrapConn(conn net.Conn, getPeer func() (protocol.ValidatorID, boo
 // buildValidator creates the protocol cores on new loops, and returns their API handler.
 func (n *node) buildValidator(directory storage.FS) (http.Handler, error) {
 	config := validator.Config{
-		RootLoop:  n.addLoop(RootLoop, transport.BlockOnOverflow),
-		ShardLoop: n.addLoop(ShardLoop, transport.BlockOnOverflow),
+		RootLoop:  n.addLoop(RootLoop, transport.BlockOnOverflow, rootCPUShare),
+		ShardLoop: n.addLoop(ShardLoop, transport.BlockOnOverflow, 0),
 		// Backpressure on routed reads would also stall the consensus messages on their connection.
-		QueryLoop: n.addLoop(QueryLoop, transport.DropOnOverflow),
+		QueryLoop: n.addLoop(QueryLoop, transport.DropOnOverflow, 0),
 		FS:        directory,
 		Genesis:   n.identity.Genesis,
 		ID:        n.identity.ID,
@@ -261,8 +261,8 @@ func (n *node) buildValidator(directory storage.FS) (http.Handler, error) {
 	return handler, nil
 }
 
-func (n *node) addLoop(name LoopName, policy transport.OverflowPolicy) host.Host {
-	l := n.loops.addLoop(policy)
+func (n *node) addLoop(name LoopName, policy transport.OverflowPolicy, cpuShare float64) host.Host {
+	l := n.loops.addLoop(policy, cpuShare)
 	if n.options.WrapHost != nil {
 		return n.options.WrapHost(n.identity, name, l)
 	}

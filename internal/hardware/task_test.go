@@ -1,0 +1,27 @@
+package hardware
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestTaskWithReservedShareSkipsTheBacklogOfOthers(t *testing.T) {
+	limiter := NewLimiter(0)
+	limiter.setLimits(Limits{CPUCores: 0.001})
+	cpu := &limiter.machine.Load().cpu
+	cpu.schedule.reserve(time.Now(), cpu.scaleTime(maxCPULead/10))
+
+	resumedShares := make(chan float64)
+	for _, share := range []float64{0, 0.5} {
+		go func() {
+			limiter.NewTask(share).Resume()
+			resumedShares <- share
+		}()
+	}
+	require.Positive(t, <-resumedShares)
+	require.NotNil(t, cpu.getSuspension())
+	limiter.setLimits(Limits{})
+	require.Zero(t, <-resumedShares)
+}
