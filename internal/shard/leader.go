@@ -113,6 +113,12 @@ func (l *leader) getNewestState() *ledger.State {
 	if parent := l.findParent(); parent != nil {
 		return parent
 	}
+	// A successor is sent every unresolved transfer, and most of them are in the non-final blocks.
+	for _, e := range slices.Backward(l.pipeline.entries) {
+		if e.state != nil {
+			return e.state
+		}
+	}
 	return l.pipeline.chain.GetFinalState()
 }
 

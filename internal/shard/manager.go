@@ -110,7 +110,7 @@ func (m *Manager) ObserveRoot(update *rootchain.Update) {
 				m.replicas[shard] = r
 			}
 			r.observeRoot()
-			peers = append(peers, r.listPeers()...)
+			peers = append(peers, listShardPeers(update.State, shard, m.env.self)...)
 		case r != nil:
 			r.close()
 			m.replicas[shard] = nil

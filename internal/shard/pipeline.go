@@ -63,6 +63,9 @@ func (p *pipeline) addProposal(from protocol.ValidatorID, proposal *Proposal) er
 	if children := newRelayTree(view, term).getChildren(p.self); len(children) > 0 {
 		p.Loop.Send(proposal, children...)
 	}
+	if targets := listFeedTargets(view, p.shard, term, p.self); len(targets) > 0 {
+		p.Loop.Send(proposal, targets...)
+	}
 	return nil
 }
 

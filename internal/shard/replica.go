@@ -154,19 +154,6 @@ func (r *replica) reportReadiness() {
 	}
 }
 
-// listPeers returns the connections to open ahead of use. No relay can dial an outbound-only member.
-func (r *replica) listPeers() []protocol.ValidatorID {
-	var peers []protocol.ValidatorID
-	for _, term := range listTerms(r.getRecord()) {
-		if term.Leader == r.self || r.root.Validators[r.self].PeerAddress == "" {
-			peers = append(peers, term.Committee.Members...)
-		} else if hasSeat(term.Committee, r.self) {
-			peers = append(peers, term.Leader)
-		}
-	}
-	return peers
-}
-
 func (r *replica) handleProposal(from protocol.ValidatorID, proposal *Proposal) error {
 	if err := r.pipeline.addProposal(from, proposal); err != nil {
 		return err

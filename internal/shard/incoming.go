@@ -1,0 +1,68 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/protocol"
+)
+
+// feederDivisor selects the members that pass proposals on to incoming members: the strongest fifth.
+const feederDivisor = 5
+
+// listIncomingMembers returns the movers that are about to join the committee of term. A mover that
+// followed only final blocks would lack the parent of its epoch's first block, and so vote a root round late.
+func listIncomingMembers(view *rootchain.State, shard protocol.ShardID, term *rootchain.Term) (incoming []protocol.ValidatorID) {
+	next, hasSwitched := view.Assignment, term.Epoch < view.Epoch
+	if !hasSwitched {
+		next = view.NextAssignment
+		if next == nil || view.Timestamp.Sub(view.EpochStart) < view.GetEpochDuration()-view.Parameters.LeaderTimeout {
+			return nil
+		}
+	}
+	for seat, member := range next.Shards[shard].Members {
+		if !hasSeat(term.Committee, member) && (hasSwitched || view.Shards[shard].Ready.Has(seat)) {
+			incoming = append(incoming, member)
+		}
+	}
+	return incoming
+}
+
+// listFeedTargets returns the incoming members to which self sends a proposal of term. One whose feeder
+// fails still fetches the block once it is final.
+func listFeedTargets(view *rootchain.State, shard protocol.ShardID, term *rootchain.Term, self protocol.ValidatorID) (targets []protocol.ValidatorID) {
+	incoming := listIncomingMembers(view, shard, term)
+	if len(incoming) == 0 || term.Committee.Size() == 1 {
+		return nil
+	}
+	feeders := slices.DeleteFunc(rootchain.RankByCapacity(view, term.Committee), func(id protocol.ValidatorID) bool { return id == term.Leader })
+	for index, member := range incoming {
+		if feeders[index%max(len(feeders)/feederDivisor, 1)] == self {
+			targets = append(targets, member)
+		}
+	}
+	return targets
+}
+
+// listShardPeers returns the connections that self opens ahead of use, because a handshake would add three
+// round trips to a term's first block: any member can be its relay, and leaders exchange credits.
+func listShardPeers(root *rootchain.State, shard protocol.ShardID, self protocol.ValidatorID) []protocol.ValidatorID {
+	record := root.Shards[shard]
+	peers := slices.Concat(record.Term.Committee.Members, root.Assignment.Shards[shard].Members)
+	if next := root.NextAssignment; next != nil && hasSeat(next.Shards[shard], self) {
+		// The handshakes are spread over the first three quarters of the epoch, each pair at its own time.
+		const stepCount = 16
+		dueSteps := int(root.Timestamp.Sub(root.EpochStart) * stepCount / root.GetEpochDuration())
+		for _, member := range next.Shards[shard].Members {
+			if int(self+member)%(stepCount*3/4) < dueSteps {
+				peers = append(peers, member)
+			}
+		}
+	}
+	if slices.Contains(listLeaders(record), self) {
+		for _, other := range root.Shards {
+			peers = append(peers, listLeaders(other)...)
+		}
+	}
+	return peers
+}

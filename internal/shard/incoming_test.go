@@ -1,0 +1,32 @@
+package shard_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/host/hosttest"
+	"github.com/salvora/salvora/internal/shard"
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestLostAtTheBoundaryMoversVoteWithTheStayers(t *testing.T) {
+	n := startNetwork(t, 6*time.Second)
+	n.runUntil(func() bool { return n.root.Epoch == 2 }, time.Minute)
+	previous := n.root.Assignment
+	firstVoteTimes, movers := map[protocol.BlockReference]time.Duration{}, map[protocol.ValidatorID]bool{}
+	filterMessages(n, func(packet hosttest.Packet, vote *shard.Vote) bool {
+		if _, found := firstVoteTimes[vote.Block]; !found {
+			firstVoteTimes[vote.Block] = n.world.Elapsed()
+		}
+		if n.root.Epoch > previous.Epoch && !slices.Contains(previous.Shards[vote.Block.Shard].Members, packet.From) && !movers[packet.From] {
+			movers[packet.From] = true
+			require.Less(t, n.world.Elapsed()-firstVoteTimes[vote.Block], n.root.Parameters.RootInterval/5, "validator %d", packet.From)
+		}
+		return false
+	})
+	n.runUntil(func() bool { return n.root.GetHead(0).Epoch > previous.Epoch && n.root.GetHead(1).Epoch > previous.Epoch }, time.Minute)
+	require.NotEmpty(t, movers, "no mover voted before the first block of its epoch was final")
+}
