@@ -27,6 +27,8 @@ type ReshuffleImpact struct {
 	SwitchSettleP99Millis   float64   `json:"switch_settle_p99_ms"`
 	SteadySettleP99Millis   float64   `json:"steady_settle_p99_ms"`
 	SettleP99MillisBySecond []float64 `json:"settle_p99_ms_by_second"`
+	// SettledBySecond counts by the time of settlement, up to the end of the schedule.
+	SettledBySecond []float64 `json:"settled_by_second"`
 }
 
 // watchEpochs records the offset of each epoch switch until ctx ends.
@@ -60,6 +62,13 @@ func (r *Report) measureReshuffles(schedule Schedule, switchOffsets []time.Durat
 	}
 	for _, second := range summarizeWindows(schedule, r.Outcomes, time.Second) {
 		impact.SettleP99MillisBySecond = append(impact.SettleP99MillisBySecond, second.SettleP99Millis)
+	}
+	impact.SettledBySecond = make([]float64, len(impact.SettleP99MillisBySecond))
+	for row := range r.Outcomes {
+		outcome := &r.Outcomes[row]
+		if second := int((schedule[row].Offset + outcome.EndLatency) / time.Second); outcome.Status == client.StatusSettled && second < len(impact.SettledBySecond) {
+			impact.SettledBySecond[second]++
+		}
 	}
 	r.ReshuffleImpact = impact
 }

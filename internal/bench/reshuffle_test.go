@@ -32,5 +32,6 @@ func TestReshuffleImpactShowsAPause(t *testing.T) {
 		require.InDelta(t, test.expectedSwitchMillis, impact.SwitchSettleP99Millis, 0)
 		require.InDelta(t, 1000, impact.SteadySettleP99Millis, 0)
 		require.Len(t, impact.SettleP99MillisBySecond, 40)
+		require.Equal(t, test.pause > 0, impact.SettledBySecond[21] == 0)
 	}
 }

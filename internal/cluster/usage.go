@@ -29,20 +29,27 @@ func (c *Cluster) QueryUsage(ctx context.Context) []*metrics.Usage {
 }
 
 func (v *Validator) requestUsage(ctx context.Context) (*metrics.Usage, error) {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, v.APIURL+metrics.UsagePath, nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
 	usage := new(metrics.Usage)
-	if err := json.NewDecoder(io.LimitReader(response.Body, maxUsageBytes)).Decode(usage); err != nil {
+	err := fetchURL(ctx, v.APIURL+metrics.UsagePath, func(body io.Reader) error {
+		return json.NewDecoder(io.LimitReader(body, maxUsageBytes)).Decode(usage)
+	})
+	if err != nil {
 		return nil, err
 	}
 	return usage, nil
+}
+
+func fetchURL(ctx context.Context, url string, readBody func(io.Reader) error) error {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	return readBody(response.Body)
 }

@@ -69,9 +69,10 @@ func New(config Config) (*Adversary, error) {
 		return nil, fmt.Errorf("flood rate %d is outside the range [0, %d]", config.FloodRate, maxFloodRate)
 	}
 	config.FloodRate = cmp.Or(config.FloodRate, defaultFloodRate)
+	available := append(getCatalog(), behavior{name: StopAndCopy, install: installStopAndCopy})
 	return &Adversary{
 		config:     config,
-		behaviors:  slices.DeleteFunc(getCatalog(), func(b behavior) bool { return !slices.Contains(config.Behaviors, b.name) }),
+		behaviors:  slices.DeleteFunc(available, func(b behavior) bool { return !slices.Contains(config.Behaviors, b.name) }),
 		network:    config.Genesis.NetworkID(),
 		parameters: &config.Genesis.Parameters,
 		signer:     voting.NewSigner(config.BLS, config.ID, config.Keys.Voting),
@@ -82,7 +83,7 @@ func New(config Config) (*Adversary, error) {
 func ValidateBehaviors(names []string) error {
 	known := ListBehaviors()
 	for _, name := range names {
-		if !slices.Contains(known, name) {
+		if !slices.Contains(known, name) && name != StopAndCopy {
 			return fmt.Errorf("behavior %q is unknown, expected one of %s", name, strings.Join(known, ", "))
 		}
 	}

@@ -16,6 +16,7 @@ type interceptor struct {
 	host.Host
 	*Adversary
 	isFirstLoop  bool
+	onRegister   func(host.Kind) // optional
 	sendHooks    map[host.Kind]func(host.Message, []protocol.ValidatorID)
 	receiveHooks map[host.Kind]func(from protocol.ValidatorID, payload []byte, handler host.Handler) error
 }
@@ -44,6 +45,9 @@ func (i *interceptor) Send(message host.Message, peers ...protocol.ValidatorID) 
 
 // Register implements host.Host.
 func (i *interceptor) Register(kind host.Kind, handler host.Handler) {
+	if i.onRegister != nil {
+		i.onRegister(kind)
+	}
 	hook := i.receiveHooks[kind]
 	i.Host.Register(kind, func(from protocol.ValidatorID, payload []byte) error {
 		if hook != nil && i.isActive() {

@@ -1,55 +1,14 @@
 package assignmentmodel
 
 import (
-	"bytes"
 	"context"
-	_ "embed" // For plotTemplate.
 	"fmt"
 	"math"
-	"strings"
-	"text/template"
 
+	"github.com/salvora/salvora/internal/lab/svgplot"
 	"github.com/salvora/salvora/internal/parallel"
 	"github.com/salvora/salvora/protocol"
 )
-
-// The geometry of a panel, in the units of plotTemplate.
-const (
-	panelWidth  = 270
-	panelHeight = 240
-	panelStride = 300
-	xTickCount  = 5
-)
-
-//go:embed plot.svg.tmpl
-var plotTemplate string
-
-type plotLabel struct {
-	Offset float64
-	Text   string
-}
-
-type plotSeries struct {
-	plotLabel // In the legend.
-	Color     string
-}
-
-type plotPanel struct {
-	plotLabel
-	Points []string // Of the polyline of each series.
-}
-
-// plot is the data of plotTemplate. Each panel is a rule, and each series a strategy.
-type plot struct {
-	Title                      string
-	Panels                     []plotPanel
-	Series                     []plotSeries
-	BoundPoints                string
-	XTicks, YTicks, Thresholds []plotLabel
-	Width, Height              int
-
-	seatCount, decadeCount int
-}
 
 // RenderPlot runs the main rules against the main strategies, ignoring options.Rule and
 // options.Strategy. It returns an SVG plot of the tail of each Report.EpochsByMaxAttackers.
@@ -58,71 +17,77 @@ func RenderPlot(ctx context.Context, options Options) ([]byte, error) {
 		return nil, err
 	}
 	p := newPlot(options)
-	err := parallel.Run(ctx, len(p.Panels)*len(p.Series), func(index int) error {
-		panel, seriesIndex, runOptions := p.Panels[index/len(p.Series)], index%len(p.Series), options
-		runOptions.Rule, runOptions.Strategy = panel.Text, p.Series[seriesIndex].Text
+	strategyCount := len(p.Series) - 1
+	err := parallel.Run(ctx, len(p.Panels)*strategyCount, func(index int) error {
+		panel, seriesIndex, runOptions := p.Panels[index/strategyCount], index%strategyCount, options
+		runOptions.Rule, runOptions.Strategy = panel.Title, p.Series[seriesIndex].Name
 		report, err := Run(ctx, runOptions)
 		if err == nil {
-			panel.Points[seriesIndex] = p.formatPoints(report.computeTailShare)
+			panel.Lines[seriesIndex] = p.listPoints(report.computeTailShare)
 		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	var svg bytes.Buffer
-	err = template.Must(template.New("plot").Parse(plotTemplate)).Execute(&svg, p)
-	return svg.Bytes(), err
+	return p.RenderSVG()
 }
 
-// newPlot returns a plot without the points of its panels.
+// plot has a panel for each rule. Its series are the strategies, followed by the binomial bound.
+type plot struct {
+	svgplot.Figure
+	seatCount, decadeCount int
+}
+
+// newPlot returns a plot without the lines of the strategies.
 func newPlot(o Options) *plot {
-	p := &plot{
+	const xTickCount = 5
+	p := &plot{seatCount: o.ValidatorCount / o.CommitteeCount, decadeCount: len(fmt.Sprint(o.EpochCount - 1))}
+	p.Figure = svgplot.Figure{
 		Title: fmt.Sprintf("Simulated: %d validators, %d committees, %.4g%% attackers, %d epochs for each line",
 			o.ValidatorCount, o.CommitteeCount, 100*o.AttackerShare, o.EpochCount),
-		Series: []plotSeries{
-			{plotLabel{0, "mimic"}, "#0072b2"}, {plotLabel{130, "top-score"}, "#009e73"},
-			{plotLabel{260, "steer"}, "#d55e00"}, {plotLabel{390, "rejoin"}, "#cc79a7"},
+		XLabel: "Some committee has at least this many attackers",
+		YLabel: "Share of epochs",
+		Series: []svgplot.Series{
+			{Name: "mimic", Color: svgplot.Blue}, {Name: "top-score", Color: svgplot.Green},
+			{Name: "steer", Color: svgplot.Orange}, {Name: "rejoin", Color: svgplot.Purple},
+			{Name: "binomial bound", Color: svgplot.Black, IsDashed: true},
 		},
-		Width: panelWidth, Height: panelHeight,
-		seatCount: o.ValidatorCount / o.CommitteeCount, decadeCount: len(fmt.Sprint(o.EpochCount - 1)),
-	}
-	for index, rule := range []string{"uniform", "greedy", ProductRule} {
-		p.Panels = append(p.Panels, plotPanel{plotLabel{float64(index * panelStride), rule}, make([]string, len(p.Series))})
+		Markers: []svgplot.Marker{
+			{Tick: svgplot.Tick{Position: p.computeX(protocol.CountOverThird(p.seatCount)), Text: "over 1/3"}, Color: svgplot.Black},
+			{Tick: svgplot.Tick{Position: p.computeX(protocol.ShardQuorum(p.seatCount)), Text: "quorum"}, Color: svgplot.Black},
+		},
 	}
 	for tick := range xTickCount + 1 {
 		count := p.seatCount * tick / xTickCount
-		p.XTicks = append(p.XTicks, plotLabel{p.computeX(count), fmt.Sprint(count)})
+		p.XTicks = append(p.XTicks, svgplot.Tick{Position: p.computeX(count), Text: fmt.Sprint(count)})
 	}
+	var yTicks []svgplot.Tick
 	for decade := range p.decadeCount + 1 {
 		share := math.Pow10(-decade)
-		p.YTicks = append(p.YTicks, plotLabel{p.computeY(share), fmt.Sprintf("%.3g%%", 100*share)})
+		yTicks = append(yTicks, svgplot.Tick{Position: p.computeY(share), Text: fmt.Sprintf("%.3g%%", 100*share)})
 	}
-	p.Thresholds = []plotLabel{
-		{p.computeX(protocol.CountOverThird(p.seatCount)), "over 1/3"},
-		{p.computeX(protocol.ShardQuorum(p.seatCount)), "quorum"},
-	}
-	p.BoundPoints = p.formatPoints(func(attackerCount int) float64 {
+	bound := p.listPoints(func(attackerCount int) float64 {
 		return o.getParameters().ComputeCommitteeRisk(o.ValidatorCount, o.AttackerShare, func(int) int { return attackerCount })
 	})
+	for _, rule := range []string{"uniform", "greedy", ProductRule} {
+		p.Panels = append(p.Panels, svgplot.Panel{Title: rule, YTicks: yTicks, Lines: append(make([][]svgplot.Point, len(p.Series)-1), bound)})
+	}
 	return p
 }
 
-func (p *plot) computeX(attackerCount int) float64 {
-	return computeRatio(attackerCount*panelWidth, p.seatCount)
-}
+func (p *plot) computeX(attackerCount int) float64 { return computeRatio(attackerCount, p.seatCount) }
 
 // computeY is logarithmic. A share below the axis, such as zero, lies on the axis.
 func (p *plot) computeY(share float64) float64 {
-	return math.Round(panelHeight * min(math.Log10(1/share)/float64(p.decadeCount), 1))
+	return max(1+math.Log10(share)/float64(p.decadeCount), 0)
 }
 
-// formatPoints returns a polyline that ends where it reaches the horizontal axis.
-func (p *plot) formatPoints(getShare func(attackerCount int) float64) string {
-	points := []string{"0,0"}
-	for count, y := 1, 0.0; count <= p.seatCount && y < panelHeight; count++ {
-		y = p.computeY(getShare(count))
-		points = append(points, fmt.Sprintf("%.1f,%g", p.computeX(count), y))
+// listPoints returns a line that ends where it reaches the horizontal axis.
+func (p *plot) listPoints(getShare func(attackerCount int) float64) []svgplot.Point {
+	points := []svgplot.Point{{X: 0, Y: 1}}
+	for count := 1; count <= p.seatCount && points[count-1].Y > 0; count++ {
+		points = append(points, svgplot.Point{X: p.computeX(count), Y: p.computeY(getShare(count))})
 	}
-	return strings.Join(points, " ")
+	return points
 }

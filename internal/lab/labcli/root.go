@@ -13,6 +13,7 @@ func NewRootCommand() *cobra.Command {
 		"salvora-lab", "Fault injection and checks for the Salvora ledger",
 		newCheckCommand(),
 		newScenarioCommand(),
+		newScenarioPlotCommand(),
 		newSimulateCommand(),
 		newSimulateScaleCommand(),
 		newValidatorCommand(),

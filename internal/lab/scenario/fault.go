@@ -3,6 +3,7 @@ package scenario
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 )
 
@@ -25,7 +26,8 @@ const (
 
 // Fault is one timed action.
 type Fault struct {
-	At       Duration  `toml:"at"` // since the start of the load
+	At       Duration  `toml:"at"` // since the start of Epoch, or else of the load
+	Epoch    uint64    `toml:"epoch"`
 	Action   Action    `toml:"action"`
 	Targets  *Selector `toml:"targets"`
 	Peers    *Selector `toml:"peers"` // the other side of a partition; default: all other validators
@@ -42,9 +44,14 @@ func (a Action) isRecovery() bool {
 func validateFaults(s *Scenario) error {
 	var errs []error
 	var previousTime time.Duration
+	var previousEpoch uint64
 	hasBackup := false
 	for index, fault := range s.Faults {
 		key := fmt.Sprintf("faults[%d]", index)
+		errs = append(errs, checkRange(key+".epoch", fault.Epoch, previousEpoch, math.MaxInt32))
+		if fault.Epoch > previousEpoch {
+			previousEpoch, previousTime = fault.Epoch, 0
+		}
 		errs = append(errs, checkRange(key+".at", fault.At.Duration, previousTime, s.Workload.Duration.Duration), fault.validate(key, &s.Cluster))
 		errs = append(errs, fault.Hardware.validate(key+".hardware", fault.Action))
 		previousTime = fault.At.Duration

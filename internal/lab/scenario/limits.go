@@ -28,6 +28,8 @@ type Limits struct {
 	MinCapacityCorrelation float64        `toml:"min_capacity_correlation"`
 	MinSettledShare        float64        `toml:"min_settled_share"`
 	MaxSwitchP99Ratio      float64        `toml:"max_switch_p99_ratio"`
+	MaxGrowth              float64        `toml:"max_growth"`
+	Handover               HandoverLimits `toml:"handover"`
 	Latency                []LatencyLimit `toml:"latency"`
 	Health                 *HealthLimits  `toml:"health"`
 }
@@ -51,6 +53,7 @@ func (l *Limits) validate(s *Scenario) error {
 		checkRange("limits.min_settled_share", l.MinSettledShare, 0, 1),
 		checkRange("limits.max_switch_p99_ratio", l.MaxSwitchP99Ratio, 0, math.MaxInt32),
 		l.Health.validate(s),
+		checkRange("limits.max_growth", l.MaxGrowth, 0, math.MaxInt32),
 		checkOptionalRange("limits.max_expired", l.MaxExpired, 0, math.MaxInt32),
 	}
 	for index := range l.Latency {
@@ -75,6 +78,7 @@ func (l *Limits) checkReport(report *Report, schedule bench.Schedule) {
 	}
 	l.checkMemory(report)
 	l.checkReshuffleImpact(report)
+	l.checkGrowth(report)
 	for index := range report.Faults {
 		fault := &report.Faults[index]
 		if !fault.Action.isRecovery() {

@@ -44,6 +44,15 @@ func newMonitor(faults *injector, attackers []int, observer *client.Client) *mon
 
 func (m *monitor) listHonest() []int { return subtractIndices(m.injector.listRunning(), m.attackers) }
 
+// listPolled returns the validators to ask. A machine that has validators asks only those.
+func (m *monitor) listPolled() []int {
+	indices := m.listHonest()
+	if len(m.injector.cluster.ListLocal()) > 0 {
+		indices = m.injector.filterLocal(indices)
+	}
+	return indices
+}
+
 // watchValidators polls until ctx ends, so that P5 also covers the hashes from before a wipe or restart.
 func (m *monitor) watchValidators(ctx context.Context) {
 	for waitFor(ctx, max(minPollInterval, time.Duration(len(m.injector.cluster.Validators))*pollPerValidator)) {
@@ -51,14 +60,9 @@ func (m *monitor) watchValidators(ctx context.Context) {
 	}
 }
 
-// pollValidators returns the newest status so far, or nil if no validator has ever answered. A machine
-// that has validators asks only those.
+// pollValidators returns the newest status so far, or nil if no validator has ever answered.
 func (m *monitor) pollValidators(ctx context.Context) *salvorav1.GetNetworkStatusResponse {
-	indices := m.listHonest()
-	if len(m.injector.cluster.ListLocal()) > 0 {
-		indices = m.injector.filterLocal(indices)
-	}
-	statuses := m.injector.cluster.QueryValidators(ctx, indices)
+	statuses := m.injector.cluster.QueryValidators(ctx, m.listPolled())
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, status := range statuses {
@@ -92,6 +96,10 @@ func (m *monitor) fetchTopology(ctx context.Context) *topology {
 	for _, shard := range status.GetShards() {
 		duties.committees = append(duties.committees, blockrecord.ConvertIntegers[int](shard.GetMembers()))
 		duties.shardLeaders = append(duties.shardLeaders, int(shard.GetLeader()))
+	}
+	// Without an answer the roles stay empty, which fails a fault that selects them.
+	if validators, err := m.injector.cluster.GetScores(ctx, int(status.GetValidator())); err == nil {
+		duties.addHandoverRoles(validators)
 	}
 	return duties
 }

@@ -29,9 +29,10 @@ type Placement struct {
 func (p Placement) IsValidatorHost() bool { return len(p.Hosts) > 0 && p.HostIndex >= 0 }
 
 func (p Placement) validate(s *Scenario) error {
-	needsProcesses := s.Limits.MaxMemoryMiB > 0 || slices.ContainsFunc(s.Faults, func(fault Fault) bool { return fault.Action != ActionAudit })
+	needsProcesses := s.Limits.MaxMemoryMiB > 0 || s.Limits.MaxGrowth > 0 || s.Limits.Handover != HandoverLimits{} ||
+		slices.ContainsFunc(s.Faults, func(fault Fault) bool { return fault.Action != ActionAudit })
 	if len(p.Hosts) > 0 && needsProcesses && p.LoadTime.IsZero() {
-		return errors.New("on several machines, limits.max_memory_mib and every fault but audit need a load time")
+		return errors.New("on several machines, limits.max_memory_mib, limits.max_growth, limits.handover and every fault but audit need a load time")
 	}
 	return nil
 }
@@ -58,7 +59,9 @@ func RunPart(ctx context.Context, s *Scenario, placement Placement, directory st
 	waitFor(ctx, time.Until(placement.LoadTime.Add(s.Workload.Duration.Duration)))
 	tasks.Wait()
 	r.checkProcesses(report)
+	r.checkHandovers(report)
 	s.Limits.checkMemory(report)
+	s.Limits.checkGrowth(report)
 	return report, context.Cause(ctx)
 }
 

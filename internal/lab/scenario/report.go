@@ -29,6 +29,8 @@ type Report struct {
 	AttackerSeats map[uint64][]int              `json:"attacker_seats,omitempty"`
 	ClientFlood   []adversary.ClientFloodResult `json:"client_flood,omitempty"` // by validator
 	PeakMemoryMiB int                           `json:"peak_memory_mib,omitzero"`
+	Handovers     *Handovers                    `json:"handovers,omitempty"`
+	Resources     Resources                     `json:"resources,omitempty"`
 }
 
 // FaultResult describes one applied Fault.
@@ -70,6 +72,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	}
 	if r.Health != nil {
 		fmt.Fprintln(&text, r.Health)
+	}
+	if r.Handovers != nil {
+		fmt.Fprintln(&text, r.Handovers)
 	}
 	if r.PeakMemoryMiB > 0 {
 		fmt.Fprintf(&text, "Peak memory of an honest validator: %d MiB\n", r.PeakMemoryMiB)

@@ -82,6 +82,7 @@ func Run(ctx context.Context, s *Scenario, placement Placement, directory string
 		return nil, err
 	}
 	r.checkScores(ctx, report)
+	r.checkHandovers(report)
 	r.checkPenalties(ctx, observer, report)
 	r.checkValidators(ctx, report)
 	if err := r.checkGuarantees(ctx, report, history); err != nil {
@@ -145,6 +146,9 @@ func (r *runner) getArguments(index int) (arguments []string) {
 	if slices.ContainsFunc(r.scenario.Faults, func(fault Fault) bool { return fault.Action == ActionPartition }) {
 		arguments = []string{"--partition-file", r.injector.getPartitionPath()}
 	}
+	if handover := r.scenario.Cluster.Handover; handover != "" {
+		arguments = append(arguments, "--behaviors", handover)
+	}
 	if slices.Contains(r.attackers, index) {
 		arguments = append(arguments, r.scenario.Attackers.formatArguments(r.attackers)...)
 	}
@@ -193,10 +197,12 @@ func (r *runner) runLoad(ctx context.Context, history io.Writer) (report *Report
 // startLocalTasks starts what every machine does to its own validators during the load.
 func (r *runner) startLocalTasks(ctx context.Context, tasks *sync.WaitGroup, loadStart time.Time, report *Report) {
 	t := &timeline{
-		faults: r.scenario.Faults, loadStart: loadStart, random: r.random, injector: r.injector, monitor: r.monitor,
+		faults: r.scenario.Faults, loadStart: loadStart, loadEnd: loadStart.Add(r.scenario.Workload.Duration.Duration),
+		random: r.random, injector: r.injector, monitor: r.monitor,
 		skipsAudits: r.placement.IsValidatorHost(),
 	}
 	tasks.Go(func() { report.Faults = t.runFaults(ctx) })
+	tasks.Go(func() { report.Resources = r.sampleResources(ctx, loadStart) })
 	tasks.Go(func() { report.PeakMemoryMiB = r.measurePeakMemory(ctx) })
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/pelletier/go-toml/v2/unstable"
 
 	"github.com/salvora/salvora/internal/genesis"
+	"github.com/salvora/salvora/internal/lab/adversary"
 	"github.com/salvora/salvora/internal/tomlconfig"
 	"github.com/salvora/salvora/protocol"
 )
@@ -54,6 +55,7 @@ type Cluster struct {
 
 	UniformAssignment bool              `toml:"uniform_assignment"`
 	Throttles         []GenesisThrottle `toml:"throttles"`
+	Handover          string            `toml:"handover"` // default: the product's
 }
 
 // Workload describes the load.
@@ -123,6 +125,7 @@ func (c *Cluster) resolveShape() error {
 		checkRange("cluster.committees", c.CommitteeCount, 1, c.ValidatorCount),
 		checkRange("cluster.accounts", c.AccountCount, 2, maxAccounts),
 		validateThrottles(c),
+		checkChoice("cluster.handover", c.Handover, "", adversary.StopAndCopy),
 		checkRange("cluster.root_size", c.RootSize, 0, c.ValidatorCount),
 	)
 }

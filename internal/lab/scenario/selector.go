@@ -17,6 +17,8 @@ const (
 	RoleShardLeaders Role = "shard-leaders"
 	RoleRootLeader   Role = "root-leader"
 	RoleRootMembers  Role = "root-members"
+	RoleMovers       Role = "movers"
+	RoleSources      Role = "sources"
 )
 
 // Selector chooses validators. Those that match all of Role, Committee and Indices are its candidates.
@@ -32,18 +34,19 @@ type Selector struct {
 
 // topology holds the duties of the validators at one root height.
 type topology struct {
-	validatorCount int
-	committees     [][]int // by shard
-	shardLeaders   []int   // by shard
-	rootMembers    []int
-	rootLeader     int
+	validatorCount  int
+	committees      [][]int // by shard
+	shardLeaders    []int   // by shard
+	rootMembers     []int
+	rootLeader      int
+	movers, sources []int
 }
 
 func (s *Selector) isSample() bool { return s.Share != nil || s.Count != nil }
 
 func (s *Selector) validate(key string, shape *Cluster) error {
 	errs := []error{
-		checkChoice(key+".role", s.Role, "", RoleAll, RoleShardLeaders, RoleRootLeader, RoleRootMembers),
+		checkChoice(key+".role", s.Role, "", RoleAll, RoleShardLeaders, RoleRootLeader, RoleRootMembers, RoleMovers, RoleSources),
 		checkOptionalRange(key+".committee", s.Committee, 0, shape.CommitteeCount-1),
 		checkOptionalRange(key+".count", s.Count, 1, shape.ValidatorCount),
 	}
@@ -95,6 +98,10 @@ func (s *Selector) isCandidate(duties *topology, index int) bool {
 		return slices.Contains(duties.shardLeaders, index)
 	case RoleRootLeader:
 		return index == duties.rootLeader
+	case RoleMovers:
+		return slices.Contains(duties.movers, index)
+	case RoleSources:
+		return slices.Contains(duties.sources, index)
 	case RoleRootMembers:
 		return slices.Contains(duties.rootMembers, index)
 	default:

@@ -19,12 +19,12 @@ const auditTimeout = 2 * time.Minute
 
 // timeline applies the faults of a scenario, each at its time.
 type timeline struct {
-	faults      []Fault
-	loadStart   time.Time
-	random      *rand.Rand
-	injector    *injector
-	monitor     *monitor
-	skipsAudits bool // on a machine that does not run the load
+	faults             []Fault
+	loadStart, loadEnd time.Time
+	random             *rand.Rand
+	injector           *injector
+	monitor            *monitor
+	skipsAudits        bool // on a machine that does not run the load
 }
 
 // runFaults returns a result for each fault that was due before ctx ended. Audits run concurrently with
@@ -33,15 +33,24 @@ func (t *timeline) runFaults(ctx context.Context) []FaultResult {
 	results := make([]FaultResult, len(t.faults))
 	var audits sync.WaitGroup
 	defer audits.Wait()
+	epochs := &epochClock{monitor: t.monitor, startTimes: make(map[uint64]time.Time)}
+	loadContext, cancel := context.WithDeadline(ctx, t.loadEnd)
+	defer cancel()
 	for index, fault := range t.faults {
-		if !waitFor(ctx, time.Until(t.loadStart.Add(fault.At.Duration))) {
+		var timingErr error
+		if fault.Epoch > 0 {
+			timingErr = epochs.waitUntilDue(loadContext, &fault)
+		} else if !waitFor(ctx, time.Until(t.loadStart.Add(fault.At.Duration))) {
 			return results[:index]
 		}
 		result := &results[index]
 		result.Action, result.StartMillis = fault.Action, t.getElapsedMillis()
-		if fault.Action != ActionAudit {
+		switch {
+		case timingErr != nil:
+			t.finishResult(result, timingErr)
+		case fault.Action != ActionAudit:
 			t.finishResult(result, t.applyFault(ctx, &fault, result))
-		} else if !t.skipsAudits {
+		case !t.skipsAudits:
 			audits.Go(func() { t.finishResult(result, t.runAudit(ctx, index, result)) })
 		}
 	}
@@ -78,7 +87,7 @@ func (t *timeline) applyFault(ctx context.Context, fault *Fault, result *FaultRe
 // runAudit must finish before the next recovery, or it would not show the state during the fault.
 func (t *timeline) runAudit(ctx context.Context, index int, result *FaultResult) error {
 	timeout, later := auditTimeout, t.faults[index+1:]
-	if next := slices.IndexFunc(later, func(fault Fault) bool { return fault.Action.isRecovery() }); next >= 0 {
+	if next := slices.IndexFunc(later, func(fault Fault) bool { return fault.Action.isRecovery() }); next >= 0 && later[next].Epoch == 0 {
 		timeout = time.Until(t.loadStart.Add(later[next].At.Duration))
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)

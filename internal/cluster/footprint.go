@@ -1,0 +1,62 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+
+	"github.com/salvora/salvora/internal/node"
+)
+
+// ReadLog returns the newest log file of a local validator.
+func (v *Validator) ReadLog() ([]byte, error) { return os.ReadFile(v.getPath(logFileName)) }
+
+// MeasureUsage returns the resources that a running local validator holds, by name.
+func (v *Validator) MeasureUsage(ctx context.Context) (map[string]float64, error) {
+	gauges, err := v.fetchGauges(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("read the metrics of validator %d: %w", v.Index, err)
+	}
+	return map[string]float64{
+		"resident_mib": gauges["process_resident_memory_bytes"] / (1 << 20),
+		"disk_mib":     float64(v.measureDiskUsage()) / (1 << 20),
+		"goroutines":   gauges["go_goroutines"],
+		"open_files":   gauges["process_open_fds"],
+		"peer_sockets": gauges["salvora_peer_connections"],
+	}, nil
+}
+
+// measureDiskUsage skips the files that the validator deletes meanwhile.
+func (v *Validator) measureDiskUsage() (byteCount int64) {
+	_ = filepath.Walk(v.GetDataDirectory(), func(_ string, info fs.FileInfo, err error) error {
+		if err == nil {
+			byteCount += info.Size()
+		}
+		return nil
+	})
+	return byteCount
+}
+
+func (v *Validator) fetchGauges(ctx context.Context) (map[string]float64, error) {
+	config, err := node.ReadConfig(v.getPath(configFileName))
+	if err != nil {
+		return nil, err
+	}
+	gauges := make(map[string]float64)
+	return gauges, fetchURL(ctx, "http://"+config.AdminListenAddress+"/metrics", func(body io.Reader) error {
+		parser := expfmt.NewTextParser(model.UTF8Validation)
+		families, err := parser.TextToMetricFamilies(body)
+		for name, family := range families {
+			for _, metric := range family.GetMetric() {
+				gauges[name] += metric.GetGauge().GetValue()
+			}
+		}
+		return err
+	})
+}

@@ -1,0 +1,65 @@
+package scenario
+
+import (
+	"bytes"
+	"encoding/xml"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/bench"
+	"github.com/salvora/salvora/internal/statesync"
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestHandoversAreCountedFromLogs(t *testing.T) {
+	var logs strings.Builder
+	logger := slog.New(slog.NewTextHandler(&logs, nil))
+	logger.Info(statesync.LogDownloadStarted, "stored_chunks", 0)
+	logger.Info(statesync.LogDownloadStarted, "stored_chunks", 40)
+	logger.Info(statesync.LogDownloadFinished, "invalid_chunks", 2, "lost_sources", []protocol.ValidatorID{3, 17}, "duration", time.Second)
+	logger.Info(statesync.LogDownloadFinished, "invalid_chunks", 1, "lost_sources", []protocol.ValidatorID{1}, "duration", 3*time.Second)
+	logger.Warn(statesync.LogLateMover)
+	report := &Report{Report: new(bench.Report), Handovers: parseHandovers(logs.String(), []int{17})}
+	require.Equal(t, &Handovers{
+		DownloadCount: 2, ResumedCount: 1, ReroutedCount: 1, InvalidChunkCount: 3, LateMoverCount: 1, DownloadSeconds: Spread{2, 3, 3},
+	}, report.Handovers)
+	(&HandoverLimits{MinResumed: 1, MinRerouted: 2}).checkCounts(report)
+	require.Equal(t, []string{"limits.handover.min_rerouted is 2, but the count was 1"}, report.Violations)
+}
+
+func TestGrowthLimitIgnoresWarmUp(t *testing.T) {
+	for name, test := range map[string]struct {
+		means, maxima  [4]float64
+		violationCount int
+	}{
+		"plateau":             {[4]float64{1, 10, 10, 10.5}, [4]float64{1, 20, 20, 20}, 0},
+		"leak in all":         {[4]float64{9, 10, 11, 12}, [4]float64{20, 20, 20, 20}, 1},
+		"leak in one process": {[4]float64{10, 10, 10, 10}, [4]float64{20, 30, 40, 50}, 1},
+	} {
+		report := &Report{Report: new(bench.Report), Resources: Resources{}}
+		for index, mean := range test.means {
+			report.Resources["goroutines"] = append(report.Resources["goroutines"], Spread{Mean: mean, Maximum: test.maxima[index]})
+		}
+		(&Limits{MaxGrowth: 1.1}).checkGrowth(report)
+		require.Len(t, report.Violations, test.violationCount, name)
+	}
+}
+
+func TestPlotEscapesTextAndRefusesOtherFiles(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "a&b.json")
+	require.NoError(t, os.WriteFile(path, []byte(`{"reshuffle_impact": {"settled_by_second": [5, 0, 9], "switch_seconds": [1]}}`), 0o600))
+	svg, err := RenderPlot("<title>", []string{path, path})
+	require.NoError(t, err)
+	require.NoError(t, xml.Unmarshal(svg, new(struct{})))
+	require.Equal(t, 4, bytes.Count(svg, []byte("<polyline")))
+
+	require.NoError(t, os.WriteFile(path, []byte(`{}`), 0o600))
+	_, err = RenderPlot("", []string{path})
+	require.ErrorContains(t, err, "settled_by_second is missing")
+}

@@ -1,0 +1,82 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	resourceSampleCount       = 240
+	minResourceSampleInterval = time.Second
+)
+
+// Spread summarizes one quantity over several validators or events.
+type Spread struct {
+	Mean    float64 `json:"mean"`
+	Median  float64 `json:"median"`
+	Maximum float64 `json:"max"`
+}
+
+// Resources holds, by the name of each resource, its use by this machine's validators at equal intervals.
+type Resources map[string][]Spread
+
+func computeSpread(values []float64) Spread {
+	if len(values) == 0 {
+		return Spread{}
+	}
+	sorted, sum := slices.Sorted(slices.Values(values)), 0.0
+	for _, value := range sorted {
+		sum += value
+	}
+	return Spread{Mean: sum / float64(len(sorted)), Median: sorted[len(sorted)/2], Maximum: sorted[len(sorted)-1]}
+}
+
+// sampleResources returns at the end of the load, or at once if the scenario does not limit growth.
+func (r *runner) sampleResources(ctx context.Context, loadStart time.Time) Resources {
+	if r.scenario.Limits.MaxGrowth == 0 || len(r.cluster.ListLocal()) == 0 {
+		return nil
+	}
+	resources, duration := Resources{}, r.scenario.Workload.Duration.Duration
+	interval := max(duration/resourceSampleCount, minResourceSampleInterval)
+	for offset := time.Duration(0); offset < duration && waitFor(ctx, time.Until(loadStart.Add(offset))); offset += interval {
+		values := make(map[string][]float64)
+		for _, index := range r.injector.filterLocal(r.monitor.listHonest()) {
+			usage, err := r.cluster.Validators[index].MeasureUsage(ctx)
+			if err != nil { // A fault may have stopped it just now. checkProcesses reports a crash.
+				fmt.Fprintf(r.cluster.Progress, "No resource sample of validator %d: %v\n", index, err)
+			}
+			for name, value := range usage {
+				values[name] = append(values[name], value)
+			}
+		}
+		for name := range values {
+			resources[name] = append(resources[name], computeSpread(values[name]))
+		}
+	}
+	return resources
+}
+
+// checkGrowth compares the last quarter of the load with the second; the first is the warm-up. It checks
+// the mean validator, and also the largest, which shows a leak in a single process.
+func (l *Limits) checkGrowth(report *Report) {
+	if report.Resources != nil && len(report.Resources) == 0 {
+		report.addViolation("limits.max_growth is %v, but no validator could be sampled", l.MaxGrowth)
+	}
+	for _, name := range slices.Sorted(maps.Keys(report.Resources)) {
+		samples := report.Resources[name]
+		quarter := len(samples) / 4
+		var early, late Spread
+		for index, sample := range samples[quarter : 2*quarter] {
+			later := samples[len(samples)-quarter+index]
+			early.Mean, early.Maximum = early.Mean+sample.Mean, early.Maximum+sample.Maximum
+			late.Mean, late.Maximum = late.Mean+later.Mean, late.Maximum+later.Maximum
+		}
+		if late.Mean > l.MaxGrowth*early.Mean || late.Maximum > l.MaxGrowth*early.Maximum {
+			report.addViolation("limits.max_growth is %v, but %s grew by a factor of %.2f in the mean and %.2f at the maximum",
+				l.MaxGrowth, name, late.Mean/early.Mean, late.Maximum/early.Maximum)
+		}
+	}
+}
