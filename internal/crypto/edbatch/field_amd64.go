@@ -46,41 +46,29 @@ func (e *element) setLane(lane int, value limbs) {
 	e[0][lane], e[1][lane], e[2][lane], e[3][lane], e[4][lane] = value[0], value[1], value[2], value[3], value[4]
 }
 
-// reduceLane returns the canonical value of a lane: below p, with limbs below 2^51.
-func (e *element) reduceLane(lane int) limbs {
-	value := e.getLane(lane)
-	// After the top limb's overflow is folded, value < 2p, so floor(value / p) = (value + 19) >> 255.
-	value[0] += foldFactor * (value[limbCount-1] >> limbBits)
-	value[limbCount-1] &= limbMask
-	quotient := uint64(foldFactor)
-	for index := range value {
-		quotient = (value[index] + quotient) >> limbBits
+// elementPair is 16 integers modulo p.
+type elementPair [2]element
+
+func multiplyPairs(result, a, b *elementPair) {
+	for index := range result {
+		multiplyElements(&result[index], &a[index], &b[index])
 	}
-	carry := foldFactor * quotient
-	for index := range value {
-		carry += value[index]
-		value[index] = carry & limbMask
-		carry >>= limbBits
-	}
-	return value
 }
 
-func (e *element) isLaneZero(lane int) bool { return e.reduceLane(lane) == limbs{} }
-
 // raiseToRootExponent sets result to base^((p - 5) / 8) = base^(2^252 - 3).
-func raiseToRootExponent(result, base *element) {
+func raiseToRootExponent(result, base *elementPair) {
 	// power is base^(2^n - 1). Each step doubles n and adds the next bit of 250, ending at n = 250.
 	const finalLength, finalLengthBits = 250, 8
 	power := *base
-	var shifted element
+	var shifted elementPair
 	for bit := finalLengthBits - 2; bit >= 0; bit-- {
-		squareElement(&shifted, &power, finalLength>>(bit+1))
-		multiplyElements(&power, &power, &shifted)
+		squarePair(&shifted, &power, finalLength>>(bit+1))
+		multiplyPairs(&power, &power, &shifted)
 		if finalLength>>bit&1 == 1 {
-			squareElement(&power, &power, 1)
-			multiplyElements(&power, &power, base)
+			squarePair(&power, &power, 1)
+			multiplyPairs(&power, &power, base)
 		}
 	}
-	squareElement(&power, &power, 2)
-	multiplyElements(result, &power, base)
+	squarePair(&power, &power, 2)
+	multiplyPairs(result, &power, base)
 }

@@ -53,17 +53,25 @@ func requireFieldOperationsMatch(t *testing.T, a, b *element) {
 		{"subtract", subtractElements, (*big.Int).Sub, maxOutputLimb},
 		{"multiply", multiplyElements, (*big.Int).Mul, maxOutputLimb},
 		{
-			"square", func(result, a, _ *element) { squareElement(result, a, 1) },
+			"square", func(result, a, _ *element) {
+				pair := elementPair{1: *a}
+				squarePair(&pair, &pair, 1)
+				*result = pair[1]
+			},
 			func(result, a, _ *big.Int) *big.Int { return result.Mul(a, a) }, maxOutputLimb,
 		},
 	} {
 		result := *a
 		operation.compute(&result, &result, b)
+		zeroMask, oddMask := classifyLanes(&result)
 		for lane := range laneCount {
 			left, right, actual := a.getLane(lane), b.getLane(lane), result.getLane(lane)
 			expected := operation.reference(new(big.Int), convertToInteger(left), convertToInteger(right))
-			encoding := encodeInteger(expected.Mod(expected, prime))
-			if result.reduceLane(lane) != decodeLimbs(&encoding) || slices.Max(actual[:]) > operation.maxLimb {
+			expected.Mod(expected, prime)
+			if (zeroMask>>lane&1 == 1) != (expected.Sign() == 0) || uint(oddMask>>lane&1) != expected.Bit(0) {
+				t.Fatalf("%x in lane %d has zeroMask %08b and oddMask %08b", actual, lane, zeroMask, oddMask)
+			}
+			if new(big.Int).Mod(convertToInteger(actual), prime).Cmp(expected) != 0 || slices.Max(actual[:]) > operation.maxLimb {
 				t.Fatalf("%s(%x, %x) = %x in lane %d, expected %x with limbs of at most %x",
 					operation.name, left, right, actual, lane, expected, operation.maxLimb)
 			}
@@ -107,12 +115,15 @@ func TestFieldOperationsAtLimbBounds(t *testing.T) {
 func TestRaiseToRootExponent(t *testing.T) {
 	skipIfUnsupported(t)
 	exponent := new(big.Int).Rsh(newPrime(), 3)
-	for _, base := range listLimbCombinations(0, limbMask, maxInputLimb) {
-		var result element
-		raiseToRootExponent(&result, &base)
-		for lane := range laneCount {
-			expected := new(big.Int).Exp(convertToInteger(base.getLane(lane)), exponent, newPrime())
-			requireLaneEqual(t, expected, &result, lane)
+	extremes := listLimbCombinations(0, limbMask, maxInputLimb)
+	for start := range len(extremes) - 1 {
+		var result elementPair
+		raiseToRootExponent(&result, (*elementPair)(extremes[start:]))
+		for index := range result {
+			for lane := range laneCount {
+				expected := new(big.Int).Exp(convertToInteger(extremes[start+index].getLane(lane)), exponent, newPrime())
+				requireLaneEqual(t, expected, &result[index], lane)
+			}
 		}
 	}
 }
@@ -120,7 +131,7 @@ func TestRaiseToRootExponent(t *testing.T) {
 func requireLaneEqual(t *testing.T, expected *big.Int, actual *element, lane int) {
 	t.Helper()
 	reduced := new(big.Int).Mod(expected, newPrime())
-	require.Equal(t, reduced.Text(16), convertToInteger(actual.reduceLane(lane)).Text(16), "lane %d", lane)
+	require.Equal(t, reduced.Text(16), new(big.Int).Mod(convertToInteger(actual.getLane(lane)), newPrime()).Text(16), "lane %d", lane)
 }
 
 func FuzzFieldOperationsMatchBigInt(f *testing.F) {

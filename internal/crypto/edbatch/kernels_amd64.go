@@ -14,10 +14,20 @@ func subtractElements(result, a, b *element)
 //go:noescape
 func multiplyElements(result, a, b *element)
 
-// squareElement sets result to a^(2^count). count must be at least 1.
+// squarePair raises both elements of a to the power 2^count. count must be at least 1.
 //
 //go:noescape
-func squareElement(result, a *element, count int)
+func squarePair(result, a *elementPair, count int)
+
+// classifyLanes sets bit i of a mask if the canonical value of lane i is zero or odd, respectively.
+//
+//go:noescape
+func classifyLanes(a *element) (zeroMask, oddMask uint64)
+
+// copyLanes copies lane i of a to result if bit i of laneMask is set.
+//
+//go:noescape
+func copyLanes(result, a *element, laneMask uint64)
 
 // addPoints sets result to p + q. The formula is complete: it also holds for p = q and for points of
 // small order.
@@ -30,8 +40,8 @@ func addPoints(result, p, q *point)
 //go:noescape
 func loadBuckets(result *point, buckets *[laneCount]*bucket)
 
-// addToBuckets adds the point in sourceLane of source to 8 distinct buckets. If bit i of negationMask
-// is set, it subtracts the point from buckets[i] instead.
+// addToBuckets reads 8 biased digits of width bits from windows. It adds the point in sourceLane of source,
+// negated if digit i is negative, to bucket [|digit i|][i] of the bucketTable that starts at table.
 //
 //go:noescape
-func addToBuckets(buckets *[laneCount]*bucket, source *affinePoint, sourceLane, negationMask int)
+func addToBuckets(table *bucket, source *affinePoint, sourceLane int, windows uint64, width int)

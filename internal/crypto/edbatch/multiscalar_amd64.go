@@ -118,18 +118,9 @@ func (t bucketTable) resetBuckets() {
 
 // accumulateTerms adds each point to the buckets of the 8 digits that start at byte offset.
 func (t bucketTable) accumulateTerms(terms termList, offset, width int) {
-	digitMask, digitBias := uint64(1)<<width-1, 1<<(width-1)
-	var selected [laneCount]*bucket
+	_ = t[countMagnitudes(width)-1] // The kernel checks no bounds.
 	for index := range terms.scalars {
-		windows, negationMask := terms.scalars[index].loadWord(offset), 0
-		for lane := range laneCount {
-			digit := int(windows&digitMask) - digitBias
-			sign := digit >> 63 // The sign is random, so a branch on it would be mispredicted.
-			selected[lane] = &t[(digit^sign)-sign][lane]
-			negationMask |= sign & (1 << lane)
-			windows >>= width
-		}
-		addToBuckets(&selected, &terms.points[index/laneCount], index%laneCount, negationMask)
+		addToBuckets(&t[0][0], &terms.points[index/laneCount], index%laneCount, terms.scalars[index].loadWord(offset), width)
 	}
 }
 

@@ -15,71 +15,74 @@ type affinePoint struct {
 	yPlusX, yMinusX, xy2D, negatedXY2D element
 }
 
-func newIdentity() point {
-	one := broadcastLimbs(limbs{1})
-	return point{y: one, z: one}
-}
+// Constants of the field and the curve, equal in all lanes.
+var (
+	zero, one      = element{}, broadcastLimbs(limbs{1})
+	curveD         = broadcastLimbs(limbs{0x34dca135978a3, 0x1a8283b156ebd, 0x5e7a26001c029, 0x739c663a03cbb, 0x52036cee2b6ff})
+	rootOfMinusOne = broadcastLimbs(limbs{0x61b274a0ea0b0, 0xd5a5fc8f189d, 0x7ef5e9cbd0c60, 0x78595a6804c9e, 0x2b8324804fc1d})
+)
 
-// decompress decodes 8 points and reports whether all are on the curve. As ZIP-215 requires, it
-// accepts a y of p or above, and a set sign bit with x = 0.
-func (p *affinePoint) decompress(encodings *[laneCount][32]byte) bool {
-	one := broadcastLimbs(limbs{1})
-	curveD := broadcastLimbs(limbs{0x34dca135978a3, 0x1a8283b156ebd, 0x5e7a26001c029, 0x739c663a03cbb, 0x52036cee2b6ff})
-	var x, y, numerator, denominator, negatedX, zero element
-	for lane := range encodings {
-		y.setLane(lane, decodeLimbs(&encodings[lane]))
+func newIdentity() point { return point{y: one, z: one} }
+
+// decompressPair decodes up to 2 vectors of points and reports whether all are on the curve. As ZIP-215
+// requires, it accepts a y of p or above, and a set sign bit with x = 0.
+func decompressPair(points []affinePoint, encodings *[2][laneCount][32]byte) bool {
+	var x, y, numerator, denominator elementPair
+	var signMasks [len(y)]uint64
+	for index := range points {
+		for lane := range laneCount {
+			encoding := &encodings[index][lane]
+			y[index].setLane(lane, decodeLimbs(encoding))
+			signMasks[index] |= uint64(encoding[31]>>7) << lane
+		}
 	}
 
 	// The curve equation gives x^2 = (y^2 - 1) / (d y^2 + 1). The denominator is never zero.
-	squareElement(&numerator, &y, 1)
-	multiplyElements(&denominator, &numerator, &curveD)
-	subtractElements(&numerator, &numerator, &one)
-	addElements(&denominator, &denominator, &one)
-	if !computeRatioRoot(&x, &numerator, &denominator) {
-		return false
+	squarePair(&numerator, &y, 1)
+	for index := range points {
+		multiplyElements(&denominator[index], &numerator[index], &curveD)
+		subtractElements(&numerator[index], &numerator[index], &one)
+		addElements(&denominator[index], &denominator[index], &one)
 	}
-	subtractElements(&negatedX, &zero, &x)
-	for lane := range encodings {
-		if x.reduceLane(lane)[0]&1 != uint64(encodings[lane][31]>>7) {
-			x.setLane(lane, negatedX.getLane(lane))
+	multiplyPairs(&x, &numerator, &denominator)
+	raiseToRootExponent(&x, &x)
+	multiplyPairs(&x, &x, &numerator)
+	for index := range points {
+		if !correctRoot(&x[index], &numerator[index], &denominator[index], signMasks[index]) {
+			return false
 		}
+		points[index].setCoordinates(&x[index], &y[index])
 	}
-
-	addElements(&p.yPlusX, &y, &x)
-	subtractElements(&p.yMinusX, &y, &x)
-	multiplyElements(&p.xy2D, &x, &y)
-	multiplyElements(&p.xy2D, &p.xy2D, &curveD)
-	addElements(&p.xy2D, &p.xy2D, &p.xy2D)
-	subtractElements(&p.negatedXY2D, &zero, &p.xy2D)
 	return true
 }
 
-// computeRatioRoot sets root to a square root of numerator / denominator, and reports whether one
-// exists in every lane. root must not alias an operand.
-func computeRatioRoot(root, numerator, denominator *element) bool {
-	multiplyElements(root, numerator, denominator)
-	raiseToRootExponent(root, root)
-	multiplyElements(root, root, numerator)
+// correctRoot turns a candidate into the square root of numerator / denominator whose parity is the lane's
+// bit of signMask, and reports whether a root exists in every lane. If the ratio is a square, the
+// candidate's square is the ratio or its negation, because p = 5 modulo 8.
+func correctRoot(root, numerator, denominator *element, signMask uint64) bool {
+	var product, temporary element
+	multiplyElements(&product, root, root)
+	multiplyElements(&product, &product, denominator)
+	subtractElements(&temporary, &product, numerator)
+	equalMask, _ := classifyLanes(&temporary)
+	addElements(&temporary, &product, numerator)
+	oppositeMask, _ := classifyLanes(&temporary)
+	multiplyElements(&temporary, root, &rootOfMinusOne)
+	copyLanes(root, &temporary, ^equalMask)
 
-	// If the ratio is a square, then root^2 is the ratio or its negation, because p = 5 modulo 8.
-	var check, difference, sum element
-	squareElement(&check, root, 1)
-	multiplyElements(&check, &check, denominator)
-	subtractElements(&difference, &check, numerator)
-	addElements(&sum, &check, numerator)
-	rootOfMinusOne := broadcastLimbs(limbs{0x61b274a0ea0b0, 0xd5a5fc8f189d, 0x7ef5e9cbd0c60, 0x78595a6804c9e, 0x2b8324804fc1d})
-	var correctedRoot element
-	multiplyElements(&correctedRoot, root, &rootOfMinusOne)
-	for lane := range laneCount {
-		if difference.isLaneZero(lane) {
-			continue
-		}
-		if !sum.isLaneZero(lane) {
-			return false
-		}
-		root.setLane(lane, correctedRoot.getLane(lane))
-	}
-	return true
+	_, oddMask := classifyLanes(root)
+	subtractElements(&temporary, &zero, root)
+	copyLanes(root, &temporary, oddMask^signMask)
+	return equalMask|oppositeMask == 1<<laneCount-1
+}
+
+func (p *affinePoint) setCoordinates(x, y *element) {
+	addElements(&p.yPlusX, y, x)
+	subtractElements(&p.yMinusX, y, x)
+	multiplyElements(&p.xy2D, x, y)
+	multiplyElements(&p.xy2D, &p.xy2D, &curveD)
+	addElements(&p.xy2D, &p.xy2D, &p.xy2D)
+	subtractElements(&p.negatedXY2D, &zero, &p.xy2D)
 }
 
 // setFirstLane copies sourceLane of source into lane 0.
@@ -99,5 +102,10 @@ func (p *point) multiplyByPowerOfTwo(exponent int) {
 // isFirstLaneIdentity reports whether lane 0 is (0, 1). No curve point has z = 0; that check makes
 // zeroed memory, which every addition would propagate, reject a batch instead of accepting it.
 func (p *point) isFirstLaneIdentity() bool {
-	return p.x.isLaneZero(0) && p.y.reduceLane(0) == p.z.reduceLane(0) && !p.z.isLaneZero(0)
+	var difference element
+	subtractElements(&difference, &p.y, &p.z)
+	zeroXMask, _ := classifyLanes(&p.x)
+	equalMask, _ := classifyLanes(&difference)
+	zeroZMask, _ := classifyLanes(&p.z)
+	return zeroXMask&equalMask&^zeroZMask&1 == 1
 }

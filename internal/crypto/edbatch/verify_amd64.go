@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/sha512"
 	"fmt"
+	"slices"
 
 	"filippo.io/edwards25519"
 	"github.com/oasisprotocol/curve25519-voi/curve"
@@ -88,13 +89,14 @@ func (e *equation) decompressPoints(entries []Entry) bool {
 // decompressPoints decodes one point per scalar and reports whether all are on the curve.
 func (l *termList) decompressPoints(getEncoding func(index int) [32]byte) bool {
 	l.points = make([]affinePoint, (len(l.scalars)+laneCount-1)/laneCount)
-	for vectorIndex := range l.points {
-		var encodings [laneCount][32]byte // Unused lanes have y = 0, which is on the curve.
-		start := vectorIndex * laneCount
-		for lane := range min(laneCount, len(l.scalars)-start) {
-			encodings[lane] = getEncoding(start + lane)
+	index := 0
+	for points := range slices.Chunk(l.points, 2) {
+		var encodings [2][laneCount][32]byte // Unused lanes have y = 0, which is on the curve.
+		for offset := range min(2*laneCount, len(l.scalars)-index) {
+			encodings[offset/laneCount][offset%laneCount] = getEncoding(index)
+			index++
 		}
-		if !l.points[vectorIndex].decompress(&encodings) {
+		if !decompressPair(points, &encodings) {
 			return false
 		}
 	}

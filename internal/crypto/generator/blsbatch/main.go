@@ -39,7 +39,7 @@ func main() {
 	f.generateSumProducts()
 	f.generateSumFp2Products()
 	f.generateSquareElement()
-	digitShifts := declareTable("digitShifts", func(lane int) uint64 { return uint64(4 * (laneCount - 1 - lane)) })
+	digitShifts := emit.DeclareTable("digitShifts", func(lane int) uint64 { return uint64(4 * (laneCount - 1 - lane)) })
 	for index, suffix := range []string{"Elements", "Fp2"} {
 		componentCount := index + 1
 		f.generateCombination("combine"+suffix, componentCount, "a", "b")
@@ -49,17 +49,8 @@ func main() {
 	build.Generate()
 }
 
-// declareTable declares 8 read-only words.
-func declareTable(name string, getWord func(index int) uint64) operand.Mem {
-	table := build.GLOBL(name, build.RODATA|build.NOPTR)
-	for index := range 8 {
-		build.DATA(8*index, operand.U64(getWord(index)))
-	}
-	return table
-}
-
 func declareLimbs(name string, value *big.Int) operand.Mem {
-	return declareTable(name, func(limb int) uint64 {
+	return emit.DeclareTable(name, func(limb int) uint64 {
 		shifted := new(big.Int).Rsh(value, uint(limb*limbBits))
 		return shifted.And(shifted, big.NewInt(limbMask)).Uint64()
 	})

@@ -11,6 +11,7 @@ import (
 const (
 	// pointLimbCount is the number of vectors in a point, and of limbs in a bucket.
 	pointLimbCount = pointBytes / vectorBytes
+	bucketBytes    = 3 * vectorBytes
 	// VSHUFI64X2 selectors for the even and the odd 128-bit blocks of both sources.
 	evenBlocks = operand.U8(0x88)
 	oddBlocks  = operand.U8(0xdd)
@@ -79,12 +80,29 @@ func generateLoadBuckets() {
 	emit.EndFunction()
 }
 
+// selectBuckets splits the windows parameter into 8 signed digits. It returns an array of pointers to the
+// buckets of their magnitudes, and the mask of the negative digits.
+func selectBuckets(laneIndices operand.Mem) (buckets operand.Mem, negationMask reg.OpmaskVirtual) {
+	broadcastParameter := func(name string) reg.VecVirtual { return emit.Vector(build.VPBROADCASTQ, emit.LoadParameter(name)) }
+	width, one := broadcastParameter("width"), emit.BroadcastConstant(1)
+	radix := emit.Vector(build.VPSLLVQ, width, one)
+	digits := emit.Vector(build.VPSRLVQ, emit.Vector(build.VPMULUDQ, laneIndices, width), broadcastParameter("windows"))
+	build.VPANDQ(emit.Vector(build.VPSUBQ, one, radix), digits, digits)
+	build.VPSUBQ(emit.Vector(build.VPSRLQ, operand.U8(1), radix), digits, digits)
+	buckets, negationMask = emit.AllocateAligned(vectorBytes), build.K()
+	build.VPMOVQ2M(digits, negationMask)
+	addresses := broadcastParameter("table")
+	build.VPMADD52LUQ(laneIndices, emit.BroadcastConstant(bucketBytes), addresses)
+	build.VPMADD52LUQ(emit.Vector(build.VPABSQ, digits), emit.BroadcastConstant(laneCount*bucketBytes), addresses)
+	build.VMOVDQU64(addresses, buckets)
+	return buckets, negationMask
+}
+
 func generateAddToBuckets() {
-	emit.BeginFunction("addToBuckets", "buckets, source, sourceLane, negationMask")
-	buckets, sum := emit.LoadPointer("buckets"), emit.AllocateAligned(pointBytes)
-	source := emit.LoadPointer("source").Idx(emit.LoadParameter("sourceLane"), 8)
-	negationMask := build.K()
-	build.KMOVB(emit.LoadParameter("negationMask").(reg.GPVirtual).As32(), negationMask)
+	laneIndices := emit.DeclareTable("laneIndices", func(lane int) uint64 { return uint64(lane) })
+	emit.BeginFunction("addToBuckets", "table, source, sourceLane, windows, width")
+	buckets, negationMask := selectBuckets(laneIndices)
+	source, sum := emit.LoadPointer("source").Idx(emit.LoadParameter("sourceLane"), 8), emit.AllocateAligned(pointBytes)
 	gatherBuckets(sum, buckets)
 	newKernel().emitAddition(sum, sum, newAffineAddend(source, negationMask))
 	scatterBuckets(buckets, sum)

@@ -163,17 +163,69 @@ func generateBinaryKernel(name string, operation func(k *kernel, a, b element) e
 	emit.EndFunction()
 }
 
-func generateSquareElement() {
-	emit.BeginFunction("squareElement", "result, a, count")
-	k := newKernel()
-	value := loadElement(emit.LoadPointer("a"))
-	count := emit.LoadParameter("count")
+// generateSquarePair emits two independent chains, because one alone is bound by instruction latency.
+func generateSquarePair() {
+	emit.BeginFunction("squarePair", "result, a, count")
+	k, source, count := newKernel(), emit.LoadPointer("a"), emit.LoadParameter("count")
+	values := []element{loadElement(source), loadElement(source.Offset(elementBytes))}
 	build.Label("loop")
-	for limb, squared := range k.carry(k.square(value)) {
-		build.VMOVDQA64(squared, value[limb])
+	for _, value := range values {
+		for limb, squared := range k.carry(k.square(value)) {
+			build.VMOVDQA64(squared, value[limb])
+		}
 	}
 	build.DECQ(count)
 	build.JG(operand.LabelRef("loop"))
-	storeElement(emit.LoadPointer("result"), value)
+	for index, value := range values {
+		storeElement(emit.LoadPointer("result").Offset(index*elementBytes), value)
+	}
+	emit.EndFunction()
+}
+
+// reduceFully returns the canonical value: below p, with limbs below 2^51.
+func (k *kernel) reduceFully(value element) element {
+	// After a carry, value < 2p, so floor(value / p) = (value + 19) >> 255.
+	value = k.carry(value)
+	quotient := k.foldFactor
+	for _, limb := range value {
+		quotient = emit.Vector(build.VPSRLQ, operand.U8(limbBits), emit.Vector(build.VPADDQ, limb, quotient))
+	}
+	overflow := emit.Vector(build.VPMULLQ, k.foldFactor, quotient)
+	for index, limb := range value {
+		build.VPADDQ(overflow, limb, limb)
+		if index < limbCount-1 {
+			build.VPSRLQ(operand.U8(limbBits), limb, overflow)
+		}
+		build.VPANDQ(k.limbMask, limb, limb)
+	}
+	return value
+}
+
+func generateClassifyLanes() {
+	build.TEXT("classifyLanes", 0, "func(a uintptr) (zeroMask, oddMask uint64)")
+	value := newKernel().reduceFully(loadElement(emit.LoadPointer("a")))
+	union := value[0]
+	for _, limb := range value[1:] {
+		union = emit.Vector(build.VPORQ, limb, union)
+	}
+	mask, bits := build.K(), build.GP64()
+	build.VPTESTNMQ(union, union, mask)
+	build.KMOVB(mask, bits.As32())
+	build.Store(bits, build.Return("zeroMask"))
+	build.VPTESTMQ(value[0], emit.BroadcastConstant(1), mask)
+	build.KMOVB(mask, bits.As32())
+	build.Store(bits, build.Return("oddMask"))
+	emit.EndFunction()
+}
+
+func generateCopyLanes() {
+	emit.BeginFunction("copyLanes", "result, a, laneMask")
+	result, source, mask := emit.LoadPointer("result"), emit.LoadPointer("a"), build.K()
+	build.KMOVB(emit.LoadParameter("laneMask").(reg.GPVirtual).As32(), mask)
+	value := loadElement(result)
+	for limb := range value {
+		build.VMOVDQU64(source.Offset(limb*vectorBytes), mask, value[limb])
+	}
+	storeElement(result, value)
 	emit.EndFunction()
 }

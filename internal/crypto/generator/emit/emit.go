@@ -56,3 +56,12 @@ func AllocateAligned(byteCount int) operand.Mem {
 	build.ANDQ(operand.I8(-cacheLineBytes), base)
 	return operand.Mem{Base: base}
 }
+
+// DeclareTable declares 8 read-only words.
+func DeclareTable(name string, getWord func(index int) uint64) operand.Mem {
+	table := build.GLOBL(name, build.RODATA|build.NOPTR)
+	for index := range 8 {
+		build.DATA(8*index, operand.U64(getWord(index)))
+	}
+	return table
+}
