@@ -112,6 +112,19 @@ func TestS14SignatureOutsideSubgroupIsRefused(t *testing.T) {
 	require.ErrorContains(t, bls.Verify(keys, nil, shifted), "outside the subgroup")
 }
 
+func TestLibraryHandlesInputThatTheVectorCodeDeclines(t *testing.T) {
+	bls := crypto.NewBLS()
+	keys, signatures := signWithKeys(bls, 1, nil)
+	doubled, err := bls.Aggregate([]crypto.BLSSignature{signatures[0], {identityFlags}, signatures[0]})
+	require.NoError(t, err)
+	verifyRepeatedKey := func(bls crypto.BLS) error { return bls.Verify([]crypto.BLSPublicKey{keys[0], keys[0]}, nil, doubled) }
+	require.NoError(t, verifyRepeatedKey(bls))
+	require.NoError(t, crypto.BatchVerifications(bls, verifyRepeatedKey))
+
+	_, err = bls.Aggregate([]crypto.BLSSignature{doubled, doubled, {0xff}})
+	require.ErrorContains(t, err, "signature 2: invalid BLS signature")
+}
+
 func TestParseBLSSecretKey(t *testing.T) {
 	key := crypto.NewBLSSecretKey([32]byte{1})
 	parsed, err := crypto.ParseBLSSecretKey(key.Bytes())

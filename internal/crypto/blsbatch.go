@@ -44,6 +44,10 @@ func checkEntries(entries []blsbatch.Entry) bool {
 	if blsbatch.IsSupported() {
 		return blsbatch.Verify(entries, signatureTag)
 	}
+	return checkEntriesWithLibrary(entries)
+}
+
+func checkEntriesWithLibrary(entries []blsbatch.Entry) bool {
 	equations := make([]*pairingEquation, len(entries))
 	for index, entry := range entries {
 		var err error

@@ -37,7 +37,13 @@ func TestHollowCertificateFailsInABatch(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			signatures, check := newSignatureCheck(4)
+			checkWithLibrary := func() bool {
+				batch := &batchingBLS{pairingBLS: NewBLS().(*pairingBLS)}
+				return check(batch) == nil && checkEntriesWithLibrary(batch.entries)
+			}
+			require.True(t, checkWithLibrary())
 			test.alter(signatures)
+			require.False(t, checkWithLibrary())
 			require.ErrorContains(t, BatchVerifications(NewBLS(), check), test.expectedError)
 		})
 	}
