@@ -160,6 +160,12 @@ func checkRange[T cmp.Ordered](name string, value, minimum, maximum T) error {
 	return nil
 }
 
+// GetNextRoundStart returns the first time after timestamp at which a root leader proposes, if it can.
+func (p Parameters) GetNextRoundStart(timestamp Timestamp) Timestamp {
+	interval := Timestamp(p.RootInterval.Milliseconds())
+	return (timestamp/interval + 1) * interval
+}
+
 // IsSample reports whether header is the first block of its SampleInterval. Votes for sample blocks
 // are the evidence of trust and capacity.
 func (p Parameters) IsSample(parent, header *ShardHeader) bool {

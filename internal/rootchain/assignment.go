@@ -6,6 +6,7 @@ import (
 	"github.com/salvora/salvora/internal/assignment"
 	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/voting"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -34,6 +35,9 @@ type Assignment struct {
 	// epoch opens. State.NextAssignment lists only the first leaders, so that headers reach them before
 	// the switch; they keep their runs if they are still active then.
 	RootLeaders []protocol.ValidatorID
+	// RootRelays are the root members that pass root blocks on, strongest first. They are fixed with the
+	// seed, so that validators connect to them before the switch.
+	RootRelays []protocol.ValidatorID
 }
 
 // AssignmentHash is the Assignment.Hash of an epoch.
@@ -42,7 +46,7 @@ type AssignmentHash struct {
 	Hash  protocol.Hash
 }
 
-// Hash commits to all but RootLeaders, so it does not change when the epoch opens (P5).
+// Hash commits to all but RootLeaders and RootRelays, so it does not change when the epoch opens (P5).
 func (a *Assignment) Hash() protocol.Hash {
 	return crypto.SumEncoding(crypto.DomainAssignment, func(c *codec.Codec) { new(stateCoder).codeCommittees(c, a) })
 }
@@ -129,6 +133,17 @@ func newCommittee(registry []Validator, members []protocol.ValidatorID) *protoco
 		committee.Keys[seat] = registry[id].VotingKey
 	}
 	return committee
+}
+
+func drawRootRelays(s *State, next *Assignment) []protocol.ValidatorID {
+	count := voting.GetRelayCount(next.Root.Size())
+	relays := assignment.OrderRelays(next.Seed.Derive(labelRelays), selectLeaderCandidates(s, next.Root, count, []preference{matchActive(s)}))
+	return slices.Clone(relays[:min(count, len(relays))])
+}
+
+// GetRootRelays returns the root members that pass root blocks to the validator id.
+func (a *Assignment) GetRootRelays(id protocol.ValidatorID) []protocol.ValidatorID {
+	return voting.NewRelayGroups(a.RootRelays).GetRelays(id)
 }
 
 // drawRootLeaders prefers active members that are not suspended. The schedule cannot change until one

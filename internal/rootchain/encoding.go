@@ -106,6 +106,7 @@ func (d *stateCoder) codeCommittees(c *codec.Codec, a *Assignment) {
 func (d *stateCoder) codeAssignment(c *codec.Codec, a *Assignment) {
 	d.codeCommittees(c, a)
 	codec.UintList(c, &a.RootLeaders, maxRootLeaderRuns)
+	codec.UintList(c, &a.RootRelays, protocol.MaxCommitteeSize)
 }
 
 func (d *stateCoder) codeRecord(c *codec.Codec, pointer **ShardRecord) {

@@ -14,7 +14,7 @@ const (
 	// maxUnreadyPercent is the share of a committee's seats for which the epoch does not wait.
 	maxUnreadyPercent = 10
 	// announcedRootLeaders is the length of NextAssignment.RootLeaders.
-	announcedRootLeaders = 2
+	announcedRootLeaders = 5
 	// retainedAssignmentHashes bounds State.GetAssignmentHashes.
 	retainedAssignmentHashes = 64
 )
@@ -33,6 +33,7 @@ func applySeed(t *transition, signature *crypto.BLSSignature) error {
 	s.seedKey = s.Beacon.GroupKey
 	s.NextAssignment, s.seedRecorded = dealNextAssignment(s, deriveSeed(signature[:])), s.now
 	s.NextAssignment.RootLeaders = slices.Clone(drawRootLeaders(s, s.NextAssignment)[:announcedRootLeaders])
+	s.NextAssignment.RootRelays = drawRootRelays(s, s.NextAssignment)
 	for shard, next := range s.NextAssignment.Shards {
 		t.editRecord(protocol.ShardID(shard)).Ready = selectSeats(next, matchMembers(s.Assignment.Shards[shard]))
 	}

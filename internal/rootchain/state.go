@@ -91,6 +91,7 @@ func NewGenesisState(genesis *protocol.Genesis) *State {
 	for shard := range s.Shards {
 		s.Shards[shard] = newShardRecord(genesis.GetShardHeader(protocol.ShardID(shard)), first.Shards[shard])
 	}
+	first.RootRelays = drawRootRelays(s, first)
 	openEpoch(s, first)
 	for _, record := range s.Shards {
 		record.startTerm(planTerm(s, record), s.now)

@@ -15,6 +15,7 @@ import (
 // application implements simplex.Application on the root state machine.
 type application struct {
 	loop     host.Host
+	store    *store
 	pool     *pool
 	headers  *headerCache
 	beacon   *beacon.Beacon
@@ -55,6 +56,15 @@ func (a *application) Finalize(block *protocol.RootBlock, proof *protocol.RootPr
 	if a.commitBlock(finalState{a.getState(block.Header.Hash()), &FinalBlock{Proof: proof, Body: block.Body}}) {
 		a.follower.observeConsensusBlock()
 	}
+}
+
+// SyncFinalBlocks implements simplex.Application.
+func (a *application) SyncFinalBlocks() bool { return checkDisk(a.loop, a.store.blocks.Sync()) }
+
+// IsPenalized implements simplex.Application.
+func (a *application) IsPenalized(member protocol.ValidatorID) bool {
+	final := a.store.head.state
+	return final.Validators[member].Penalty.IsActive(final.Epoch)
 }
 
 // ReportLag implements simplex.Application.

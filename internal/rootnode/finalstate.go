@@ -46,11 +46,3 @@ func isRootMember(state *rootchain.State, id protocol.ValidatorID) bool {
 	_, isMember := state.Assignment.Root.FindSeat(id)
 	return isMember
 }
-
-// getShardMembers returns the members of the shard committee that id belongs to, if any.
-func getShardMembers(assignment *rootchain.Assignment, id protocol.ValidatorID) []protocol.ValidatorID {
-	if shard, isAssigned := assignment.FindShard(id); isAssigned {
-		return assignment.Shards[shard].Members
-	}
-	return nil
-}

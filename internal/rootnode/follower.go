@@ -31,11 +31,11 @@ type follower struct {
 	store *store
 	round time.Duration
 
-	candidates, nextCandidates *sourceList
-	pollIndex                  int
-	pollHeight                 protocol.RootHeight    // The head's height at the last pollNextPeer.
-	sources                    []protocol.ValidatorID // Empty while consensus delivers the blocks.
-	renewalHeight              protocol.RootHeight
+	candidates    *sourceList
+	pollIndex     int
+	pollHeight    protocol.RootHeight    // The head's height at the last pollNextPeer.
+	sources       []protocol.ValidatorID // Empty while consensus delivers the blocks.
+	renewalHeight protocol.RootHeight
 
 	cancelTimeout               func()
 	nextHintTime, nextStaleTime time.Duration
@@ -75,7 +75,10 @@ func (f *follower) observeLagHint(peer protocol.ValidatorID) {
 // observeProgress maintains the subscription at start and after each new head.
 func (f *follower) observeProgress() {
 	state := f.store.head.state
-	isNewEpoch := f.updateCandidates()
+	isNewEpoch := f.candidates == nil || f.candidates.epoch != state.Epoch
+	if isNewEpoch {
+		f.candidates = newSourceList(state, f.self)
+	}
 	if (isNewEpoch || len(f.sources) == 0) && !isRootMember(state, f.self) {
 		f.setSources(f.candidates.getPreferred(initialSourceCount))
 	}
@@ -108,22 +111,6 @@ func (f *follower) renewSubscription() {
 	if len(standby) > 0 {
 		f.sendRequest(false, standby[f.loop.Random().IntN(len(standby))])
 	}
-}
-
-// updateCandidates follows the assignment, and connects to the next epoch's sources ahead of time.
-func (f *follower) updateCandidates() (isNewEpoch bool) {
-	state := f.store.head.state
-	if isNewEpoch = f.candidates == nil || f.candidates.epoch != state.Epoch; isNewEpoch {
-		if f.candidates = f.nextCandidates; f.candidates == nil || f.candidates.epoch != state.Epoch {
-			f.candidates = newSourceList(state, state.Assignment, f.self)
-		}
-		f.loop.KeepConnected("root sources", f.candidates.getPreferred(standbyCount))
-	}
-	if next := state.NextAssignment; next != nil && (f.nextCandidates == nil || f.nextCandidates.epoch != next.Epoch) {
-		f.nextCandidates = newSourceList(state, next, f.self)
-		f.loop.KeepConnected("next root sources", f.nextCandidates.getPreferred(standbyCount))
-	}
-	return isNewEpoch
 }
 
 func (f *follower) isSource(peer protocol.ValidatorID) bool { return slices.Contains(f.sources, peer) }

@@ -111,7 +111,7 @@ func TestSyncTrappedOneHonestPeerIsEnough(t *testing.T) {
 			c.crashValidators(v)
 			v.fs = storagetest.NewMemoryFS()
 			genesis := c.updates[0].State
-			honest := newSourceList(genesis, genesis.Assignment, v.id).peers[testValidatorCount-2]
+			honest := newSourceList(genesis, v.id).peers[testValidatorCount-2]
 			c.editResponses(v.id, honest, editResponse)
 			c.startValidators(v)
 			c.waitUntilSynced(30 * time.Second)

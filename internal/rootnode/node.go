@@ -68,7 +68,7 @@ func New(config Config) (*Node, error) {
 	}
 	n.beacon = beacon.New(beacon.Config{Loop: loop, Network: state.Network, Signer: config.Signer, SubmitAction: n.SubmitAction})
 	n.application = &application{
-		loop: loop, pool: newPool(bls, state, headers), headers: headers, beacon: n.beacon, follower: n.follower,
+		loop: loop, store: store, pool: newPool(bls, state, headers), headers: headers, beacon: n.beacon, follower: n.follower,
 		commitBlock: n.commitBlock, submitAction: n.SubmitAction, states: make(map[protocol.Hash]*rootchain.State),
 	}
 	if n.engine, err = simplex.New(loop, config.FS, config.Signer, state.Network, state.Parameters, n.application); err != nil {
@@ -122,20 +122,20 @@ func (n *Node) GetTransitions(from protocol.Epoch, limit int) []*protocol.EpochT
 
 func (n *Node) handleSubmission(from protocol.ValidatorID, submission *Submission) error {
 	n.application.pool.addItems(from, &submission.Items)
-	// The current leader verifies on arrival, so that its proposal does not wait for the checks.
-	if slices.Contains(n.engine.GetUpcomingLeaders(1), n.self) {
+	// The current and the next leader verify on arrival, so that no proposal waits for the checks.
+	if slices.Contains(n.engine.GetUpcomingLeaders(2), n.self) {
 		n.application.pool.verifyInbox(n.store.head.state, from)
 	}
 	return nil
 }
 
 // commitBlock announces a block before it is durable here, since a quorum's votes already are (S5).
-// Only a member of the block's epoch or the next needs the fsync, before consensus prunes its votes.
+// A member of either epoch must fsync a closing block, because the next instance prunes the vote log.
 func (n *Node) commitBlock(next finalState) bool {
 	n.server.pushBlock(next.block)
 	n.announceState(next)
 	parent := n.store.head.state
-	mustSync := isRootMember(parent, n.self) || isRootMember(next.state, n.self)
+	mustSync := next.state.Epoch != parent.Epoch && (isRootMember(parent, n.self) || isRootMember(next.state, n.self))
 	if !checkDisk(n.loop, n.store.appendBlock(next, mustSync)) {
 		return false
 	}
@@ -173,11 +173,9 @@ func (n *Node) announceState(final finalState) {
 // startEpoch derives the consensus instance from the epoch-opening state, on which all validators agree.
 func (n *Node) startEpoch() {
 	opening := n.store.opening.state
+	n.loop.KeepConnected("root relays", opening.Assignment.GetRootRelays(n.self))
 	n.engine.StartEpoch(simplex.EpochConfig{
-		Epoch: opening.Epoch, Committee: opening.Assignment.Root, Leaders: opening.Assignment.RootLeaders,
-		GetRelayOrder: func(leader protocol.ValidatorID, salt uint64) []protocol.ValidatorID {
-			return opening.GetRelayOrder(opening.Assignment.Root, leader, salt)
-		},
+		Epoch: opening.Epoch, Committee: opening.Assignment.Root, Leaders: opening.Assignment.RootLeaders, Relays: opening.Assignment.RootRelays,
 		Anchor: simplex.Anchor{Hash: opening.BlockHash, Height: opening.Height, Timestamp: opening.Timestamp},
 	})
 }
@@ -190,11 +188,6 @@ func (n *Node) observeHead() {
 	}
 	n.application.observeFinal(state)
 	n.submitter.observeFinal(state)
-	// An epoch's first leaders would otherwise start their runs with a handshake for each member.
-	var nextMembers []protocol.ValidatorID
-	if next := state.NextAssignment; next != nil && slices.Contains(next.RootLeaders, n.self) {
-		nextMembers = next.Root.Members
-	}
-	n.loop.KeepConnected("next root members", nextMembers)
+	n.loop.KeepConnected("next root", listNextEpochPeers(state, n.self))
 	n.beacon.ObserveFinal(state, n.engine.GetUpcomingLeaders(recipientCount))
 }

@@ -14,6 +14,8 @@ const (
 	maxPooledOperationBytes = 8 << 20
 	// operationOverheadBytes is charged for each operation, which bounds their number too.
 	operationOverheadBytes = 2048
+	// minLargeOperationBytes is the size from which an operation noticeably delays its block.
+	minLargeOperationBytes = 4096
 )
 
 // operationPool holds operations in arrival order, and verifies only those of the next proposal.
@@ -61,7 +63,13 @@ func (p *operationPool) pruneOperations(final *rootchain.State) {
 // collectOperations returns the oldest valid operations that apply to parent, and adds the senders of
 // invalid ones to blocked.
 func (p *operationPool) collectOperations(parent *rootchain.State, blocked map[protocol.ValidatorID]bool) (verified []*protocol.Operation) {
+	largeCount := 0
 	for _, operation := range parent.SelectOperations(p.pending) {
+		if len(operation.Payload) >= minLargeOperationBytes {
+			if largeCount++; largeCount > getMaxLargeOperations(&parent.Parameters) {
+				continue
+			}
+		}
 		if parent.VerifySignatures(p.bls, wrapOperation(operation)) == nil {
 			verified = append(verified, operation)
 		} else {
@@ -70,6 +78,12 @@ func (p *operationPool) collectOperations(parent *rootchain.State, blocked map[p
 	}
 	p.removeOperations(func(operation *protocol.Operation) bool { return blocked[operation.Sender] })
 	return verified
+}
+
+// getMaxLargeOperations returns the limit for one block, which spreads the dealings of a key generation over
+// about a third of an epoch.
+func getMaxLargeOperations(parameters *protocol.Parameters) int {
+	return 1 + 3*parameters.BeaconSize/2/max(int(parameters.EpochDuration/parameters.RootInterval), 1)
 }
 
 func wrapOperation(operation *protocol.Operation) *protocol.RootBody {

@@ -15,7 +15,7 @@ const (
 	// subscriptionBlocks is the lifetime of a subscription. It counts blocks, so a stall ends none.
 	subscriptionBlocks = 16
 	// spareSubscriberCount, plus the validators per root member, bounds the subscribers outside the
-	// server's shard committee. Those inside are always accepted, so no other peer can displace them.
+	// server's relay group. Those inside are always accepted, so no other peer can displace them.
 	spareSubscriberCount = 16
 	// targetResponseSize is the size at which a response stops growing: about one round of a 5 Mbit/s link.
 	targetResponseSize = 128 << 10
@@ -118,9 +118,9 @@ func (s *server) addSubscription(peer protocol.ValidatorID, lastHeight protocol.
 		}
 	}
 	state := s.store.head.state
-	isForeign := !slices.Contains(getShardMembers(state.Assignment, s.self), peer)
+	isForeign := !slices.Contains(state.Assignment.GetRootRelays(peer), s.self)
 	if isForeign && state.NextAssignment != nil { // The peer may have seen the closing block first.
-		isForeign = !slices.Contains(getShardMembers(state.NextAssignment, s.self), peer)
+		isForeign = !slices.Contains(state.NextAssignment.GetRootRelays(peer), s.self)
 	}
 	if !isForeign || foreignCount < spareSubscriberCount+len(state.Validators)/state.Assignment.Root.Size() {
 		s.subscriptions = append(s.subscriptions, subscription{peer, lastHeight, isForeign})

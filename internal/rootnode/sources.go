@@ -2,14 +2,18 @@ package rootnode
 
 import (
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/internal/voting"
 	"github.com/salvora/salvora/protocol"
 )
 
 const (
-	// standbyCount is the number of preferred sources to which connections are held open.
-	standbyCount = 4
+	// standbyCount is the number of preferred sources: the validator's relays, to which connections are open.
+	standbyCount = voting.RelaysPerGroup
+	// connectionSteps is the number of times in an epoch at which validators connect for the next one.
+	connectionSteps = 61
 	// initialSourceCount is the number of subscriptions that a follower starts with, so that one
 	// unavailable source delays no block.
 	initialSourceCount = 2
@@ -18,12 +22,13 @@ const (
 // sourceList holds the validators that one validator can ask for final blocks in one epoch.
 type sourceList struct {
 	epoch protocol.Epoch
-	// peers lists the root members of the validator's own shard committee, then the other root
-	// members, then everyone else. Each validator has its own order, which spreads the load.
+	// peers lists the validator's relays, then the other root members, then everyone else.
+	// Each validator has its own order, which spreads the load.
 	peers []protocol.ValidatorID
 }
 
-func newSourceList(state *rootchain.State, assignment *rootchain.Assignment, self protocol.ValidatorID) *sourceList {
+func newSourceList(state *rootchain.State, self protocol.ValidatorID) *sourceList {
+	assignment := state.Assignment
 	list := &sourceList{epoch: assignment.Epoch}
 	isListed := make([]bool, len(state.Validators))
 	addPeer := func(id protocol.ValidatorID) {
@@ -35,13 +40,7 @@ func newSourceList(state *rootchain.State, assignment *rootchain.Assignment, sel
 	origin := assignment.RootLeaders[0]
 	order := state.GetRelayOrder(assignment.Root, origin, uint64(self))[1:]
 	order = append(order, origin)
-	shardMembers := getShardMembers(assignment, self)
-	for _, id := range order {
-		if slices.Contains(shardMembers, id) {
-			addPeer(id)
-		}
-	}
-	for _, id := range order {
+	for _, id := range slices.Concat(assignment.GetRootRelays(self), order) {
 		addPeer(id)
 	}
 	for offset := range state.Validators {
@@ -53,4 +52,18 @@ func newSourceList(state *rootchain.State, assignment *rootchain.Assignment, sel
 // getPreferred returns a copy of the first count peers.
 func (l *sourceList) getPreferred(count int) []protocol.ValidatorID {
 	return slices.Clone(l.peers[:min(count, len(l.peers))])
+}
+
+// listNextEpochPeers returns the relays and root leaders that self needs when the next epoch opens.
+// Validators start to connect to them at different times, within three quarters of the epoch.
+func listNextEpochPeers(state *rootchain.State, self protocol.ValidatorID) []protocol.ValidatorID {
+	next := state.NextAssignment
+	delay := state.GetEpochDuration() * 3 / 4 / connectionSteps * time.Duration(self%connectionSteps)
+	if next == nil || state.Timestamp.Sub(state.EpochStart) < delay {
+		return nil
+	}
+	if _, isMember := next.Root.FindSeat(self); isMember {
+		return slices.Concat(next.GetRootRelays(self), next.RootLeaders)
+	}
+	return next.GetRootRelays(self)
 }

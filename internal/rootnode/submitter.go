@@ -14,8 +14,10 @@ const (
 	// recipientCount is the number of upcoming leaders that receive each item: the current one, the
 	// next one, and one more in case the next is unavailable.
 	recipientCount = 3
+	// headerRecipientCount also allows for a leader change that is not yet final, since payments wait for headers.
+	headerRecipientCount = recipientCount + 1
 	// connectedLeaderCount is the number of upcoming leaders that a shard leader stays connected to.
-	connectedLeaderCount = recipientCount + 2
+	connectedLeaderCount = headerRecipientCount + 2
 	// closingRounds before the earliest end of an epoch, the next one's first leaders become recipients.
 	closingRounds = 8
 	// resendRounds is the longest time for which pending items are not sent again.
@@ -76,8 +78,11 @@ func (s *submitter) sendPending() {
 	if now := s.loop.Elapsed(); now >= s.resendTime {
 		s.informed, s.resendTime = nil, now+resendRounds*round
 	}
-	informedCount := len(s.informed)
-	for _, leader := range s.listLeaders(recipientCount) {
+	informedCount, leaderCount := len(s.informed), recipientCount
+	if len(s.pending.Headers) > 0 {
+		leaderCount = headerRecipientCount
+	}
+	for _, leader := range s.listLeaders(leaderCount) {
 		if !slices.Contains(s.informed, leader) {
 			s.informed = append(s.informed, leader)
 		}
@@ -94,5 +99,5 @@ func (s *submitter) listLeaders(count int) []protocol.ValidatorID {
 	if next == nil || s.state.Timestamp.Sub(s.state.EpochStart) < s.state.GetEpochDuration()-closingRounds*parameters.RootInterval {
 		return leaders
 	}
-	return slices.Concat(leaders, next.RootLeaders)
+	return slices.Concat(leaders, next.RootLeaders[:min(count-1, len(next.RootLeaders))])
 }

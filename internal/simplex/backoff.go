@@ -1,6 +1,7 @@
 package simplex
 
 import (
+	"slices"
 	"time"
 
 	"github.com/salvora/salvora/protocol"
@@ -11,16 +12,19 @@ const (
 	// Absent leaders are no evidence of a slow network, up to this many between two finalizations.
 	toleratedTimeouts = 2
 	toleratedSkips    = 2 * lookaheadRuns
+	// measuredViews spans several leaders, so that no single one determines the median view duration.
+	measuredViews = 4 * protocol.RootRunLength
 )
 
-// backoff adapts the view timeout. It changes at most once per run, so it does not grow during a
-// partition that stops the views.
+// backoff adapts the view timeout. It does not grow during a partition that stops the views.
 type backoff struct {
 	baseTimeout, timeout time.Duration
 	// The counts of failed runs since the last finalization.
 	timeoutCount, skipCount int
 	// expiredView is the last view that timed out without raising the timeout, or 0.
 	expiredView protocol.View
+	// viewDurations holds the durations of the latest notarized views, newest first.
+	viewDurations [measuredViews]time.Duration
 }
 
 func newBackoff(baseTimeout time.Duration) backoff {
@@ -36,9 +40,9 @@ func (b *backoff) recordTimeout(view protocol.View) {
 }
 
 // recordArrival accounts for the proposal or notarization of view. If that view had expired, its
-// leader was alive and the timeout too short.
+// leader was alive and the timeout too short. One such run may be the fault of its leader alone.
 func (b *backoff) recordArrival(view protocol.View) {
-	if view == b.expiredView {
+	if view == b.expiredView && b.timeoutCount > 1 {
 		b.doubleTimeout()
 	}
 }
@@ -51,10 +55,21 @@ func (b *backoff) recordSkip() {
 	}
 }
 
-// recordFinalization lowers the timeout by a quarter, but not below three times viewDuration.
-func (b *backoff) recordFinalization(viewDuration time.Duration) {
+// recordView accounts for a notarized view, and returns the time by which its leader was late.
+func (b *backoff) recordView(duration time.Duration) (overrun time.Duration) {
+	copy(b.viewDurations[1:], b.viewDurations[:])
+	b.viewDurations[0] = duration
+	return max(duration-b.timeout*3/8, 0)
+}
+
+// recordFinalization lowers the timeout by a quarter, but not below three times the latest view's duration,
+// and keeps it above 3.5 times the median duration.
+func (b *backoff) recordFinalization() {
 	b.timeoutCount, b.skipCount, b.expiredView = 0, 0, 0
-	b.timeout = min(b.timeout, max(b.baseTimeout, b.timeout*3/4, 3*viewDuration))
+	lowered := min(b.timeout, max(b.baseTimeout, b.timeout*3/4, 3*b.viewDurations[0]))
+	sorted := b.viewDurations
+	slices.Sort(sorted[:])
+	b.timeout = min(max(lowered, sorted[measuredViews/2-1]*7/2), maxTimeoutFactor*b.baseTimeout)
 }
 
 func (b *backoff) doubleTimeout() {

@@ -66,7 +66,7 @@ func TestKilledLeaderCostsOneTimeout(t *testing.T) {
 func TestSilentRelaysCostOneRetry(t *testing.T) {
 	c := startCluster(t, clusterOptions{memberCount: 40, headerCount: 40})
 	c.requireProgress(6*protocol.RootRunLength, 7*time.Second)
-	for _, relay := range c.validators[:getRelayFanout(40)] {
+	for _, relay := range c.validators[:6] {
 		relay.node.Crash()
 	}
 	height := c.getHeight()

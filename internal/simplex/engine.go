@@ -22,9 +22,14 @@ type Application interface {
 	// VerifyBlock validates block, with the same guarantee for its parent. If notarized is true,
 	// a quorum has already checked the signatures in its body.
 	VerifyBlock(block *protocol.RootBlock, notarized bool) error
-	// Finalize applies a built or verified block, in height order, and makes it durable before it
-	// returns. It may call StartEpoch and ObserveFinal. Only committee members receive it.
+	// Finalize applies a built or verified block, in height order. It may call StartEpoch and
+	// ObserveFinal. Only committee members receive it.
 	Finalize(block *protocol.RootBlock, proof *protocol.RootProof)
+	// SyncFinalBlocks makes the final blocks durable, and reports whether it succeeded. Until then, the
+	// vote log keeps their certificates.
+	SyncFinalBlocks() bool
+	// IsPenalized reports whether the final state holds a proof of member's misbehavior.
+	IsPenalized(member protocol.ValidatorID) bool
 	// ReportLag is an unverified hint that peer has final blocks that this validator lacks.
 	ReportLag(peer protocol.ValidatorID)
 	// ReportConflict passes two unverified statements that signer must not both have signed.
@@ -44,9 +49,9 @@ type EpochConfig struct {
 	Committee *protocol.Committee
 	// Leaders is a non-empty list of members, cycled by run.
 	Leaders []protocol.ValidatorID
-	// GetRelayOrder lists the members: leader first, then the strongest relays.
-	GetRelayOrder func(leader protocol.ValidatorID, salt uint64) []protocol.ValidatorID
-	Anchor        Anchor
+	// Relays is a non-empty list of members, for voting.NewRelayGroups.
+	Relays []protocol.ValidatorID
+	Anchor Anchor
 }
 
 // environment is the part of an Engine that its instances share.
@@ -58,6 +63,7 @@ type environment struct {
 	application Application
 	log         *voteLog
 	backoff     backoff
+	fitness     fitness
 	isCaughtUp  bool
 }
 
@@ -79,7 +85,7 @@ func New(loop host.Host, fs storage.FS, signer *voting.Signer, network protocol.
 	}
 	e := &Engine{environment: environment{
 		loop: loop, signer: signer, network: network, parameters: parameters,
-		application: application, log: log, backoff: newBackoff(parameters.RootTimeout),
+		application: application, log: log, backoff: newBackoff(parameters.RootTimeout), fitness: newFitness(),
 	}}
 	registerHandler(e, (*instance).handleProposal)
 	registerHandler(e, (*instance).handleVote)
@@ -90,10 +96,15 @@ func New(loop host.Host, fs storage.FS, signer *voting.Signer, network protocol.
 	registerHandler(e, (*instance).handleBlockResponse)
 	registerHandler(e, (*instance).handleQuery)
 	registerHandler(e, (*instance).handleQueryResponse)
+	registerHandler(e, func(i *instance, from protocol.ValidatorID, probe *RelayProbe) error {
+		i.disseminator.handleProbe(from, probe)
+		return nil
+	})
 	return e, nil
 }
 
-// StartEpoch replaces the running instance with that of a later epoch.
+// StartEpoch replaces the running instance with that of a later epoch. On a member of either, the
+// anchor must be durable.
 func (e *Engine) StartEpoch(config EpochConfig) {
 	if e.instance != nil {
 		if config.Epoch <= e.instance.Epoch {
@@ -107,7 +118,7 @@ func (e *Engine) StartEpoch(config EpochConfig) {
 	}
 }
 
-// ObserveFinal reports a durable block that the caller applied from disk or from a peer, after
+// ObserveFinal reports a block that the caller applied from disk or from a peer, after
 // verifying proof. Heights may jump; blocks of other epochs and known blocks are ignored.
 func (e *Engine) ObserveFinal(proof *protocol.RootProof) {
 	if e.instance != nil && proof.Header.Epoch == e.instance.Epoch {

@@ -65,7 +65,8 @@ type testValidator struct {
 	// votes holds every statement sent, across restarts.
 	votes map[epochRun][]Statement
 	// isFaulty exempts the validator's messages from all checks.
-	isFaulty bool
+	isFaulty    bool
+	isPenalized bool
 	// interceptSend replaces Host.Send, and wrapHandler decorates Host.Register.
 	interceptSend func(message host.Message, peers []protocol.ValidatorID)
 	wrapHandler   func(host.Kind, host.Handler) host.Handler
@@ -239,10 +240,7 @@ func (v *testValidator) reportHeight() {
 		members := config.Committee.Members
 		offset := int(config.Epoch) % len(members)
 		config.Leaders = slices.Concat(members[offset:], members[:offset])
-		config.GetRelayOrder = func(leader protocol.ValidatorID, _ uint64) []protocol.ValidatorID {
-			index := slices.Index(members, leader)
-			return slices.Concat(members[index:index+1], members[:index], members[index+1:])
-		}
+		config.Relays = members[:voting.GetRelayCount(len(members))]
 		v.engine.StartEpoch(config)
 	}
 	if v.height > 0 {
@@ -308,9 +306,15 @@ func (v *testValidator) Finalize(block *protocol.RootBlock, proof *protocol.Root
 	v.reportHeight()
 }
 
-// ReportLag copies the peer's height after one round trip, if both directions are open.
+func (*testValidator) SyncFinalBlocks() bool { return true }
+
+func (v *testValidator) IsPenalized(id protocol.ValidatorID) bool {
+	return v.cluster.validators[id].isPenalized
+}
+
 func (*testValidator) ReportConflict(protocol.ValidatorID, *Vote, *Vote) {}
 
+// ReportLag copies the peer's height after one round trip, if both directions are open.
 func (v *testValidator) ReportLag(peer protocol.ValidatorID) {
 	c, request := v.cluster, hosttest.Packet{From: v.id, To: peer, Kind: host.KindBaseRoot}
 	response := hosttest.Packet{From: peer, To: v.id, Kind: host.KindBaseRoot}

@@ -16,6 +16,8 @@ const (
 	maxPendingFinalizations = 32
 	// maxPendingFinalizeVotes bounds the own finalize votes that are retransmitted.
 	maxPendingFinalizeVotes = protocol.RootRunLength
+	// pruneIntervalViews is the number of views whose final blocks share one fsync.
+	pruneIntervalViews = 2 * protocol.RootRunLength
 )
 
 // instance is the consensus of one epoch. Handlers record what they learn and call advance, which
@@ -34,14 +36,16 @@ type instance struct {
 	blocks       *blockTree
 	schedule     *schedule
 	fetcher      *fetcher
+	disseminator *disseminator
 	// recovery is nil if this validator had caught up before the epoch began.
 	recovery *recovery
 
 	current          viewState
-	lastViewDuration time.Duration
+	isAdvancePending bool
 	nextProposalTime time.Duration
 	nextStatusTime   time.Duration
 	forwardedView    protocol.View
+	prunedView       protocol.View
 	// collectors holds one collector for each statement that isCollectable accepts.
 	collectors map[Statement]*voting.Collector
 	conflicts  *conflictDetector
@@ -64,7 +68,8 @@ func startInstance(shared *environment, config EpochConfig) *instance {
 		voter:           &voter{signer: shared.signer, log: shared.log, network: shared.network, epoch: config.Epoch},
 		certificates:    newCertificateStore(),
 		blocks:          newBlockTree(shared.network, shared.application, config.Anchor),
-		schedule:        newSchedule(&config),
+		schedule:        newSchedule(&config, shared.application.IsPenalized),
+		disseminator:    newDisseminator(shared.loop, shared.signer.ID(), &config),
 		current:         viewState{entryTime: shared.loop.Elapsed()},
 		collectors:      map[Statement]*voting.Collector{},
 		conflicts:       newConflictDetector(),
@@ -74,14 +79,12 @@ func startInstance(shared *environment, config EpochConfig) *instance {
 	i.peers = i.schedule.selectMembers(func(id protocol.ValidatorID) bool { return id != i.self })
 	i.fetcher = newFetcher(i)
 	// An immediate first proposal would miss the headers that the shards are building on the anchor.
-	anchorAge := max(i.loop.Now().Sub(config.Anchor.Timestamp), 0)
-	i.nextProposalTime = i.loop.Elapsed() + i.parameters.RootInterval - anchorAge
+	i.scheduleProposalAfter(config.Anchor.Timestamp)
 	if !i.isCaughtUp {
 		i.recovery = newRecovery(i)
 	}
 	i.log.replayEpoch(i.Epoch, i.restoreRecord)
 	i.log.pruneBelow(i.Epoch, 0)
-	i.loop.KeepConnected(relayConnectionGroup, findDefaultRelay(&config, i.self))
 	if !i.isMember {
 		i.loop.KeepConnected(leaderConnectionGroup, nil)
 	}
@@ -130,8 +133,26 @@ func (i *instance) acceptsMessage(from protocol.ValidatorID, kind host.Kind) boo
 	if !i.schedule.isMember(from) {
 		return i.isMember && kind == KindQuery
 	}
-	i.schedule.markActive(from)
+	if from != i.self { // Its own activity is what the others have seen.
+		i.schedule.markActive(from)
+	}
 	return i.isMember || kind == KindQueryResponse
+}
+
+// postAdvance enters the view of the highest certificate, and advances after the messages that are already
+// queued. A member that is behind then does not check and vote for what a quorum has certified meanwhile.
+func (i *instance) postAdvance() {
+	if !i.isMember {
+		return
+	}
+	i.updateView()
+	if !i.isAdvancePending {
+		i.isAdvancePending = true
+		i.loop.Post(func() {
+			i.isAdvancePending = false
+			i.advance()
+		})
+	}
 }
 
 func (i *instance) advance() {
@@ -140,9 +161,7 @@ func (i *instance) advance() {
 	}
 	// The finalize vote precedes the next view, where a nullify vote could forbid it.
 	i.voteToFinalize()
-	if view := i.certificates.certifiedView + 1; view > i.current.view {
-		i.enterView(view)
-	}
+	i.updateView()
 	i.checkTimeout()
 	i.fetcher.clearRequests()
 	i.deliverFinalBlocks()
@@ -158,8 +177,7 @@ func (i *instance) handleCertificates(_ protocol.ValidatorID, message *Certifica
 	return i.importCertificates(message.Certificates)
 }
 
-// importCertificates verifies and applies the new ones among a peer's certificates. The instance
-// may have stopped when it returns.
+// importCertificates verifies and applies the new ones among a peer's certificates.
 func (i *instance) importCertificates(certificates []*Certificate) error {
 	var verified []*Certificate
 	for _, certificate := range certificates {
@@ -176,7 +194,7 @@ func (i *instance) importCertificates(certificates []*Certificate) error {
 		i.addCertificate(certificate)
 	}
 	if len(verified) > 0 {
-		i.advance()
+		i.postAdvance()
 	}
 	return nil
 }
@@ -189,7 +207,8 @@ func (i *instance) addCertificate(certificate *Certificate) {
 	i.storeCertificate(certificate)
 	if i.isMember {
 		i.log.appendRecord(i.Epoch, certificate.View, &logRecord{Certificate: certificate})
-		i.schedule.markSignersActive(certificate.Votes.Signers)
+		i.schedule.recordCertificate(certificate.Votes.Signers)
+		i.fitness.recordCertificate(certificate.Votes.Signers.Has(i.schedule.seats[i.self]) || i.voter.isAbstaining(certificate.View))
 	}
 }
 
@@ -201,7 +220,7 @@ func (i *instance) storeCertificate(certificate *Certificate) {
 	if certificate.Kind != protocol.RootFinalize {
 		return
 	}
-	i.backoff.recordFinalization(i.lastViewDuration)
+	i.backoff.recordFinalization()
 	i.finalizeVotes = slices.DeleteFunc(i.finalizeVotes, func(pending pendingVote) bool {
 		return pending.vote.Statement.View <= certificate.View
 	})
@@ -261,8 +280,11 @@ func (i *instance) observeFinal(proof *protocol.RootProof) {
 
 func (i *instance) setApplied(node *treeNode) {
 	view := node.Header.View
-	// Only the previous block is certain to be durable in the application.
-	i.log.pruneBelow(i.Epoch, i.blocks.applied.Header.View)
+	// Only the previous block is certain to be stored in the application.
+	if stored := i.blocks.applied.Header.View; i.isMember && stored >= i.prunedView+pruneIntervalViews && i.application.SyncFinalBlocks() {
+		i.prunedView = stored
+		i.log.pruneBelow(i.Epoch, stored)
+	}
 	i.blocks.applied = node
 	i.blocks.pruneBelow(view)
 	i.finalizations = slices.DeleteFunc(i.finalizations, func(finalization *Certificate) bool { return finalization.View <= view })

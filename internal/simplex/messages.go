@@ -18,6 +18,7 @@ const (
 	KindBlockResponse
 	KindQuery
 	KindQueryResponse
+	KindRelayProbe
 )
 
 const (
@@ -97,7 +98,7 @@ func (m *Proposal) Code(c *codec.Codec) {
 	codec.Required(c, &m.Block)
 	m.Signature.Code(c)
 	codec.PointerList(c, &m.Certificates, maxMessageCertificates)
-	codec.UintList(c, &m.ForwardTo, maxRelayFanout)
+	codec.UintList(c, &m.ForwardTo, protocol.MaxCommitteeSize)
 }
 
 func (m *Proposal) getEpoch() protocol.Epoch { return m.Block.Header.Epoch }
@@ -247,3 +248,22 @@ func (m *QueryResponse) Code(c *codec.Codec) {
 }
 
 func (m *QueryResponse) getEpoch() protocol.Epoch { return m.Epoch }
+
+// RelayProbe lets an upcoming leader rank the relays by round trip. A relay returns it with IsReply set.
+type RelayProbe struct {
+	Epoch   protocol.Epoch
+	View    protocol.View // Of the leader, when it sent the probe.
+	IsReply bool
+}
+
+// Kind implements host.Message.
+func (*RelayProbe) Kind() host.Kind { return KindRelayProbe }
+
+// Code implements codec.Value.
+func (m *RelayProbe) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Epoch)
+	codec.Uint(c, &m.View)
+	c.Bool(&m.IsReply)
+}
+
+func (m *RelayProbe) getEpoch() protocol.Epoch { return m.Epoch }

@@ -33,7 +33,14 @@ func (i *instance) findParent(parentView protocol.View) *treeNode {
 	return chain[len(chain)-1]
 }
 
-// proposeBlock proposes on the highest notarized block, one RootInterval after the last proposal.
+// scheduleProposalAfter sets the next proposal to the first multiple of RootInterval after timestamp, so
+// that delays and leader changes do not accumulate. A wrong clock moves it by at most one interval.
+func (i *instance) scheduleProposalAfter(timestamp protocol.Timestamp) {
+	delay := i.parameters.GetNextRoundStart(timestamp).Sub(i.loop.Now())
+	i.nextProposalTime = i.loop.Elapsed() + min(max(delay, 0), i.parameters.RootInterval)
+}
+
+// proposeBlock proposes on the highest notarized block, at nextProposalTime or as soon as possible after it.
 func (i *instance) proposeBlock() {
 	current := &i.current
 	// Every member resolves the parent, so that missing data is fetched before the proposal arrives.
@@ -48,8 +55,8 @@ func (i *instance) proposeBlock() {
 		}
 		return
 	}
-	i.nextProposalTime = i.loop.Elapsed() + i.parameters.RootInterval
 	node := i.blocks.buildBlock(parent, current.view)
+	i.scheduleProposalAfter(i.loop.Now())
 	vote := i.voter.signVote(Statement{protocol.RootPropose, current.view, node.hash})
 	if vote == nil {
 		return
@@ -57,21 +64,26 @@ func (i *instance) proposeBlock() {
 	current.proposal = node
 	proposal := Proposal{Block: node.RootBlock, Signature: vote.Signature}
 	proposal.Certificates, _ = i.certificates.getJustification(current.view, parent.Header.View)
-	disseminateProposal(i.loop, &i.EpochConfig, i.schedule, proposal, i.peers)
-	i.scheduleRetry(&proposal, Statement{protocol.RootNotarize, current.view, node.hash})
+	i.disseminator.sendProposal(proposal, i.peers)
+	i.scheduleRetry(&proposal, Statement{protocol.RootNotarize, current.view, node.hash}, true)
 }
 
-// scheduleRetry resends proposal directly to members that have not voted, until its view ends.
-func (i *instance) scheduleRetry(proposal *Proposal, statement Statement) {
+// scheduleRetry resends proposal to the members that have not voted, until its view ends: alternately
+// through other relays and directly.
+func (i *instance) scheduleRetry(proposal *Proposal, statement Statement, usesRelays bool) {
 	i.startTimer(min(i.backoff.timeout/3, i.getStatusInterval()), func() {
 		if statement.View != i.current.view {
 			return
 		}
 		collector := i.collectors[statement]
-		resendProposal(i.loop, i.schedule, proposal, i.schedule.selectMembers(func(id protocol.ValidatorID) bool {
-			return collector == nil || !collector.Has(id)
-		}))
-		i.scheduleRetry(proposal, statement)
+		missing := i.schedule.selectMembers(func(id protocol.ValidatorID) bool { return collector == nil || !collector.Has(id) })
+		if usesRelays {
+			i.disseminator.replaceRelays(i.Committee.Members, missing)
+			i.disseminator.sendProposal(*proposal, missing)
+		} else {
+			i.disseminator.sendDirectly(proposal, missing, i.schedule.isResponsive)
+		}
+		i.scheduleRetry(proposal, statement, !usesRelays)
 	})
 }
 
@@ -110,8 +122,8 @@ func (i *instance) handleProposal(from protocol.ValidatorID, proposal *Proposal)
 	case isFirst:
 		i.current.proposal = node
 		i.backoff.recordArrival(view)
-		i.nextProposalTime = i.loop.Elapsed() + i.parameters.RootInterval
-		i.advance()
+		i.scheduleProposalAfter(node.Header.Timestamp)
+		i.postAdvance()
 	case isFromLeader && i.current.notarizeVote != nil:
 		i.loop.Send(i.current.notarizeVote, from)
 	}
@@ -120,8 +132,8 @@ func (i *instance) handleProposal(from protocol.ValidatorID, proposal *Proposal)
 
 func (i *instance) checkProposal(proposal *Proposal, node *treeNode, needsSignature bool) error {
 	view := node.Header.View
-	if slices.ContainsFunc(proposal.ForwardTo, func(id protocol.ValidatorID) bool { return !i.schedule.isMember(id) }) {
-		return fmt.Errorf("root proposal of view %d lists a non-member in ForwardTo %v", view, proposal.ForwardTo)
+	if slices.ContainsFunc(proposal.ForwardTo, func(id protocol.ValidatorID) bool { return !i.schedule.isMember(id) || !i.disseminator.isRelayOf(id) }) {
+		return fmt.Errorf("root proposal of view %d lists a non-member of the relay group in ForwardTo %v", view, proposal.ForwardTo)
 	}
 	if err := node.checkBodyHash(); err != nil || !needsSignature {
 		return err
@@ -144,6 +156,7 @@ func (i *instance) voteToNotarize() {
 	if parent == nil || node.Header.Timestamp > i.loop.Now().Add(maxTimestampLead) {
 		return
 	}
+	startTime := i.loop.Elapsed()
 	if err := i.blocks.verifyBlock(parent, node, false); err != nil {
 		i.loop.Logger().Warn("root proposal is invalid", "epoch", i.Epoch, "view", current.view, "error", err)
 		current.isRejected, current.isTimedOut = true, true
@@ -154,5 +167,6 @@ func (i *instance) voteToNotarize() {
 	i.log.appendRecord(i.Epoch, current.view, &logRecord{Block: node.RootBlock})
 	if current.notarizeVote = i.voter.signVote(Statement{protocol.RootNotarize, current.view, node.hash}); current.notarizeVote != nil {
 		i.loop.Send(current.notarizeVote, i.getLeader(current.view))
+		i.fitness.recordVote(i.loop.Elapsed()-startTime, i.parameters.RootInterval, i.Committee.Size())
 	}
 }

@@ -10,9 +10,6 @@ import (
 )
 
 const (
-	relayConnectionGroup = "simplex-relay"
-	// maxRelayFanout reaches protocol.MaxCommitteeSize members in two hops.
-	maxRelayFanout = 64
 	// maxDirectBytes is the total that a leader sends without relays. It takes 42 ms at 50 Mbit/s,
 	// about as long as the hop that it saves.
 	maxDirectBytes = 256 << 10
@@ -20,70 +17,105 @@ const (
 	maxRetryBytes = 2 << 20
 )
 
-// getRelayFanout returns the smallest fanout that reaches memberCount members in two hops.
-func getRelayFanout(memberCount int) int {
-	fanout := 1
-	for 1+fanout+fanout*fanout < memberCount {
-		fanout++
+// disseminator sends this member's proposals. It uses each group's relay that answered its probe first:
+// one that is online, fast and near, so that two hops take little longer than one.
+type disseminator struct {
+	loop host.Host
+	self protocol.ValidatorID
+	// groups holds each group's relays in order of preference.
+	groups voting.RelayGroups
+	probe  RelayProbe
+	// replyCounts holds, by group, the number of leading relays that have answered probe.
+	replyCounts []int
+	// failedRelays are those whose group did not vote. Their replies are ignored.
+	failedRelays map[protocol.ValidatorID]bool
+}
+
+func newDisseminator(loop host.Host, self protocol.ValidatorID, config *EpochConfig) *disseminator {
+	groups := voting.NewRelayGroups(config.Relays)
+	return &disseminator{
+		loop: loop, self: self, groups: groups, probe: RelayProbe{Epoch: config.Epoch},
+		replyCounts: make([]int, len(groups)), failedRelays: map[protocol.ValidatorID]bool{},
 	}
-	return fanout
 }
 
-// getRelayOrder uses one salt for the whole epoch, so that the trees share their connections.
-func getRelayOrder(config *EpochConfig, leader protocol.ValidatorID) []protocol.ValidatorID {
-	return slices.Clone(config.GetRelayOrder(leader, uint64(config.Epoch)))
+func (d *disseminator) isRelayOf(id protocol.ValidatorID) bool {
+	return slices.Contains(d.groups.GetRelays(id), d.self)
 }
 
-// findDefaultRelay returns the relay of member in the first leader's tree, if it has one. An
-// outbound-only member must open that connection itself.
-func findDefaultRelay(config *EpochConfig, member protocol.ValidatorID) []protocol.ValidatorID {
-	order := getRelayOrder(config, config.Leaders[0])
-	fanout := getRelayFanout(len(order))
-	for _, relay := range voting.GetRelayChildren(order, fanout, order[0]) {
-		if slices.Contains(voting.GetRelayChildren(order, fanout, relay), member) {
-			return []protocol.ValidatorID{relay}
-		}
-	}
-	return nil
+func (d *disseminator) probeRelays(view protocol.View) {
+	d.probe.View = view
+	clear(d.replyCounts)
+	d.loop.Send(&d.probe, slices.DeleteFunc(slices.Concat(d.groups...), func(id protocol.ValidatorID) bool { return id == d.self })...)
 }
 
-// disseminateProposal sends the current leader's proposal to peers: directly if it is small, and
-// otherwise through a tree in which the strongest responsive members replace unresponsive relays.
-func disseminateProposal(loop host.Host, config *EpochConfig, schedule *schedule, proposal Proposal, peers []protocol.ValidatorID) {
-	if len(codec.Encode(&proposal))*len(peers) <= maxDirectBytes {
-		loop.Send(&proposal, peers...)
+func (d *disseminator) handleProbe(from protocol.ValidatorID, probe *RelayProbe) {
+	if !probe.IsReply {
+		d.loop.Send(&RelayProbe{Epoch: probe.Epoch, View: probe.View, IsReply: true}, from)
 		return
 	}
-	order := getRelayOrder(config, schedule.getLeader(schedule.run))
-	fanout := getRelayFanout(len(order))
-	relays, leaves := order[1:1+fanout], order[1+fanout:]
-	for index, relay := range relays {
-		if schedule.isResponsive(relay) {
-			continue
-		}
-		if substitute := slices.IndexFunc(leaves, schedule.isResponsive); substitute >= 0 {
-			relays[index], leaves[substitute] = leaves[substitute], relay
-		}
+	if probe.View != d.probe.View || d.failedRelays[from] {
+		return
 	}
-	for _, relay := range relays {
-		addressed := proposal
-		addressed.ForwardTo = voting.GetRelayChildren(order, fanout, relay)
-		loop.Send(&addressed, relay)
+	for group, relays := range d.groups {
+		if index, rank := slices.Index(relays, from), d.replyCounts[group]; index >= rank {
+			relays[index], relays[rank] = relays[rank], from
+			d.replyCounts[group]++
+		}
 	}
 }
 
-// resendProposal sends proposal to as many candidates as maxRetryBytes allows: responsive ones
-// first, and otherwise at random. It reorders candidates.
-func resendProposal(loop host.Host, schedule *schedule, proposal *Proposal, candidates []protocol.ValidatorID) {
-	loop.Random().Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
+func (d *disseminator) splitByGroup(ids []protocol.ValidatorID) [][]protocol.ValidatorID {
+	lists := make([][]protocol.ValidatorID, len(d.groups))
+	for _, id := range ids {
+		group := d.groups.GetIndex(id)
+		lists[group] = append(lists[group], id)
+	}
+	return lists
+}
+
+// sendProposal sends proposal to recipients: directly if the copies are small, and otherwise through relays.
+func (d *disseminator) sendProposal(proposal Proposal, recipients []protocol.ValidatorID) {
+	if len(codec.Encode(&proposal))*len(recipients) <= maxDirectBytes {
+		d.loop.Send(&proposal, recipients...)
+		return
+	}
+	for group, members := range d.splitByGroup(recipients) {
+		if relay := d.groups[group][0]; relay == d.self || len(members) <= 1 {
+			d.loop.Send(&proposal, members...)
+		} else {
+			addressed := proposal
+			addressed.ForwardTo = members
+			d.loop.Send(&addressed, relay)
+		}
+	}
+}
+
+// replaceRelays moves each group to its next relay, because a relay forwards once in a view. missing are
+// those of members that have not voted.
+func (d *disseminator) replaceRelays(members, missing []protocol.ValidatorID) {
+	missingByGroup := d.splitByGroup(missing)
+	for group, groupMembers := range d.splitByGroup(members) {
+		relays := d.groups[group]
+		if 2*len(missingByGroup[group]) > len(groupMembers) {
+			d.failedRelays[relays[0]] = true
+		}
+		d.groups[group] = slices.Concat(relays[1:], relays[:1])
+	}
+}
+
+// sendDirectly sends proposal to as many candidates as maxRetryBytes allows: responsive ones first, and
+// otherwise at random. It reorders candidates.
+func (d *disseminator) sendDirectly(proposal *Proposal, candidates []protocol.ValidatorID, isResponsive func(protocol.ValidatorID) bool) {
+	d.loop.Random().Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
 	var responsive, others []protocol.ValidatorID
 	for _, candidate := range candidates {
-		if schedule.isResponsive(candidate) {
+		if isResponsive(candidate) {
 			responsive = append(responsive, candidate)
 		} else {
 			others = append(others, candidate)
 		}
 	}
 	count := min(len(candidates), 1+maxRetryBytes/len(codec.Encode(proposal)))
-	loop.Send(proposal, append(responsive, others...)[:count]...)
+	d.loop.Send(proposal, append(responsive, others...)[:count]...)
 }

@@ -8,8 +8,14 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// lookaheadRuns is how many runs before its own a leader sends its heartbeat.
-const lookaheadRuns = 4
+const (
+	// lookaheadRuns is how many runs before its own a leader must show that it is online.
+	lookaheadRuns = 4
+	// An upcoming leader that signed none of the last heartbeatCertificates sends a heartbeat. A member is
+	// unresponsive after absenceCertificates, which leaves the heartbeat several round trips.
+	heartbeatCertificates = 4
+	absenceCertificates   = 2 * heartbeatCertificates
+)
 
 // runNumber counts the runs of an epoch from 1. View 0, the anchor, is in run 0.
 type runNumber uint64
@@ -23,12 +29,15 @@ func getRunEnd(view protocol.View) protocol.View {
 // schedule maps runs to leaders and tracks which members are reachable. Safety depends on none of
 // its estimates: they only choose timeouts, collectors and relays.
 type schedule struct {
-	committee *protocol.Committee
-	leaders   []protocol.ValidatorID
-	seats     map[protocol.ValidatorID]int
-	run       runNumber
-	// activeRuns holds, by seat, the last local run with a message or signature from the member.
-	activeRuns []runNumber
+	committee   *protocol.Committee
+	leaders     []protocol.ValidatorID
+	seats       map[protocol.ValidatorID]int
+	run         runNumber
+	isPenalized func(protocol.ValidatorID) bool
+	// certificateCount is the clock of the members' activity, which stands still during a stall.
+	certificateCount int
+	// activeCounts holds, by seat, the certificateCount at the member's last message or signature.
+	activeCounts []int
 	// window holds the current run and the next lookaheadRuns.
 	window map[runNumber]*upcomingRun
 }
@@ -37,12 +46,15 @@ type upcomingRun struct {
 	// heartbeatTime is when the run entered the window, so that its leader's heartbeat became due.
 	heartbeatTime time.Duration
 	hasResigned   bool
+	// overrun is the time by which the leader's earlier views were late. It shortens the later ones.
+	overrun time.Duration
 }
 
-func newSchedule(config *EpochConfig) *schedule {
+func newSchedule(config *EpochConfig, isPenalized func(protocol.ValidatorID) bool) *schedule {
 	s := &schedule{
 		committee: config.Committee, leaders: config.Leaders, seats: map[protocol.ValidatorID]int{}, run: 1,
-		activeRuns: make([]runNumber, config.Committee.Size()), window: map[runNumber]*upcomingRun{},
+		isPenalized: isPenalized, certificateCount: absenceCertificates,
+		activeCounts: make([]int, config.Committee.Size()), window: map[runNumber]*upcomingRun{},
 	}
 	for seat, member := range config.Committee.Members {
 		s.seats[member] = seat
@@ -59,51 +71,50 @@ func (s *schedule) isMember(id protocol.ValidatorID) bool {
 	return isMember
 }
 
-// enterRun moves the window to run, and returns the leaders whose heartbeats become due.
-func (s *schedule) enterRun(run runNumber, now time.Duration) (dueLeaders []protocol.ValidatorID) {
+// enterRun moves the window to run.
+func (s *schedule) enterRun(run runNumber, now time.Duration) {
 	s.run = run
 	maps.DeleteFunc(s.window, func(old runNumber, _ *upcomingRun) bool { return old < run })
 	for next := run; next <= run+lookaheadRuns; next++ {
 		if s.window[next] == nil {
 			s.window[next] = &upcomingRun{heartbeatTime: now}
-			dueLeaders = append(dueLeaders, s.getLeader(next))
 		}
 	}
-	return dueLeaders
 }
 
-func (s *schedule) markActive(member protocol.ValidatorID) { s.activeRuns[s.seats[member]] = s.run }
+func (s *schedule) markActive(member protocol.ValidatorID) {
+	s.activeCounts[s.seats[member]] = s.certificateCount
+}
 
-func (s *schedule) markSignersActive(signers protocol.Bitmap) {
-	for seat := range s.activeRuns {
+func (s *schedule) recordCertificate(signers protocol.Bitmap) {
+	s.certificateCount++
+	for seat := range s.activeCounts {
 		if signers.Has(seat) {
-			s.activeRuns[seat] = s.run
+			s.activeCounts[seat] = s.certificateCount
 		}
 	}
 }
 
-// wasActive reports whether member was active in run or at most runCount runs before it.
-func (s *schedule) wasActive(member protocol.ValidatorID, run, runCount runNumber) bool {
-	activeRun := s.activeRuns[s.seats[member]]
-	return activeRun > 0 && activeRun+runCount >= run
+// countMissedCertificates returns the number of certificates since member was last active.
+func (s *schedule) countMissedCertificates(member protocol.ValidatorID) int {
+	return s.certificateCount - s.activeCounts[s.seats[member]]
 }
 
-// isResponsive reports whether member was active in the current or the previous run.
 func (s *schedule) isResponsive(member protocol.ValidatorID) bool {
-	return s.wasActive(member, s.run, 1)
+	return s.countMissedCertificates(member) < absenceCertificates
 }
 
-// isLeaderPresent reports whether the leader of run has been active since its heartbeat was due.
-// One extra run allows for a heartbeat that overtakes the certificate that prompted it.
 func (s *schedule) isLeaderPresent(run runNumber) bool {
-	return s.wasActive(s.getLeader(run), run, lookaheadRuns+1)
+	return s.isResponsive(s.getLeader(run)) && !s.isPenalized(s.getLeader(run))
 }
 
-// listLeaders returns the distinct leaders of runCount runs from firstRun.
+// listLeaders returns the distinct leaders of runCount runs from firstRun. Penalized leaders' runs do not count.
 func (s *schedule) listLeaders(firstRun runNumber, runCount int) []protocol.ValidatorID {
 	var leaders []protocol.ValidatorID
-	for offset := range runNumber(runCount) {
-		leaders = appendDistinct(leaders, s.getLeader(firstRun+offset))
+	for run := firstRun; runCount > 0 && run < firstRun+runNumber(len(s.leaders)); run++ {
+		if leader := s.getLeader(run); !s.isPenalized(leader) {
+			leaders, runCount = appendDistinct(leaders, leader), runCount-1
+		}
 	}
 	return leaders
 }

@@ -55,24 +55,39 @@ func (i *instance) getUpcomingLeaders(count int) []protocol.ValidatorID {
 	return i.schedule.listLeaders(run, count)
 }
 
-func (i *instance) enterView(view protocol.View) {
-	previous, now := i.current, i.loop.Elapsed()
+// updateView enters the view after the highest certified one, unless it is the current view.
+func (i *instance) updateView() {
+	view, previous, now := i.certificates.certifiedView+1, i.current, i.loop.Elapsed()
+	if view <= previous.view {
+		return
+	}
 	previous.stopTimer()
 	if previous.proposal != nil && i.certificates.isNotarized(previous.view, previous.proposal.hash) {
 		i.blocks.add(previous.proposal)
-		i.lastViewDuration = now - previous.entryTime
+		i.schedule.window[i.schedule.run].overrun += i.backoff.recordView(now - previous.entryTime)
 	}
 	i.current = viewState{view: view, entryTime: now}
 	maps.DeleteFunc(i.collectors, func(statement Statement, _ *voting.Collector) bool { return !i.isCollectable(statement) })
 	i.conflicts.enterView(view)
 	if run := getRun(view); run != getRun(previous.view) {
-		if slices.Contains(i.schedule.enterRun(run, now), i.self) {
-			i.loop.Send(&Certificates{Epoch: i.Epoch}, i.peers...)
-		}
+		i.schedule.enterRun(run, now)
 		i.loop.KeepConnected(leaderConnectionGroup, i.schedule.listLeaders(run, lookaheadRuns+1))
-		if i.voter.isAbstaining(view) {
+		if i.voter.isAbstaining(view) || i.fitness.isTooSlow() {
 			i.resignRun()
 		}
+		if i.schedule.getLeader(run+1) == i.self || previous.view == 0 && i.getLeader(view) == i.self {
+			i.disseminator.probeRelays(view)
+		}
+	}
+	i.sendHeartbeat()
+}
+
+// sendHeartbeat shows that this upcoming leader is online, unless the recent certificates do.
+func (i *instance) sendHeartbeat() {
+	if i.schedule.countMissedCertificates(i.self) >= heartbeatCertificates && !i.fitness.isTooSlow() &&
+		slices.Contains(i.schedule.listLeaders(i.schedule.run, lookaheadRuns+1), i.self) {
+		i.schedule.markActive(i.self)
+		i.loop.Send(&Certificates{Epoch: i.Epoch}, i.peers...)
 	}
 }
 
@@ -112,14 +127,17 @@ func (i *instance) checkTimeout() {
 // updateDeadline sets the timer of the current view, or reports that the view has expired.
 func (i *instance) updateDeadline() (isExpired bool) {
 	current, run := &i.current, i.schedule.window[i.schedule.run]
+	if run.hasResigned || i.schedule.isPenalized(i.getLeader(current.view)) {
+		return true
+	}
 	// Waiting gains nothing in a run in which this member will send no finalize vote.
-	if run.hasResigned || i.voter.hasNullified(current.view) || (i.voter.isResumed && i.voter.isAbstaining(current.view)) {
+	if i.voter.hasNullified(current.view) || (i.voter.isResumed && i.voter.isAbstaining(current.view)) {
 		return true
 	}
 	isPresent := current.proposal != nil || i.getLeader(current.view) == i.self || i.schedule.isLeaderPresent(i.schedule.run)
 	deadline := run.heartbeatTime + i.backoff.timeout/2
 	if isPresent {
-		deadline = current.entryTime + i.backoff.timeout
+		deadline = current.entryTime + i.backoff.timeout - min(run.overrun, i.backoff.timeout/2)
 	}
 	if remaining := deadline - i.loop.Elapsed(); remaining > 0 {
 		if deadline != current.timerDeadline {
@@ -262,6 +280,7 @@ func (i *instance) handleVote(from protocol.ValidatorID, vote *Vote) error {
 		certificate := &Certificate{statement, *votes}
 		i.loop.Send(&Certificates{Epoch: i.Epoch, Certificates: []*Certificate{certificate}}, i.peers...)
 		i.addCertificate(certificate)
+		i.schedule.markActive(i.self)
 		i.advance()
 	} else if statement.Kind == protocol.RootNullify && collector.Count() > i.Committee.Size()-quorum {
 		// The remaining members are too few to finalize any later view of this run.
