@@ -143,6 +143,9 @@ func (c *Chain) observeHead() {
 		}
 		c.epoch = root.Epoch
 	}
+	if c.download != nil { // The root shortens an epoch in which a committee is stalled or slow.
+		c.download.pace.duration = min(c.download.pace.duration, getSpreadDuration(c.service.root))
+	}
 	headHeight := c.getRecord().Head.Height
 	if !c.isStaging || headHeight >= c.getNextHeight()+protocol.MaxPipelineDepth {
 		c.fetchHeight = headHeight

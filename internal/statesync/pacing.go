@@ -19,7 +19,7 @@ const (
 // getSpreadDuration returns the start of an epoch over which its snapshot writes, downloads and deletions are
 // spread. All of them become possible at the switch, and together they would delay payments.
 func getSpreadDuration(root *rootchain.State) time.Duration {
-	return min(root.Parameters.EpochDuration*2/3, maxSpreadDuration)
+	return min(root.GetEpochDuration()*2/3, maxSpreadDuration)
 }
 
 func drawSpreadPart(loop host.Host, root *rootchain.State) time.Duration {
