@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/query"
 	"github.com/salvora/salvora/internal/receipt"
+	"github.com/salvora/salvora/internal/rootchain"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
 )
@@ -60,13 +61,14 @@ func (s *service) GetEpochState(ctx context.Context, request *salvorav1.GetEpoch
 	if request.GetEpoch() == 0 {
 		return nil, newInvalidArgument(errors.New("epoch is 0, expected at least 1: the state of epoch 0 follows from the genesis"))
 	}
-	opening, err := callLoop(ctx, s.QueryLoop, func(done func(query.EpochOpening, error)) {
+	opening, err := callLoop(ctx, s.QueryLoop, func(done func(*rootchain.State, error)) {
 		done(s.Query.GetEpochOpening(protocol.Epoch(request.GetEpoch())))
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &salvorav1.GetEpochStateResponse{State: opening.State.Encode(), Seed: opening.Seed[:]}, nil
+	seed := opening.GetSeedSignature()
+	return &salvorav1.GetEpochStateResponse{State: opening.Encode(), Seed: seed[:]}, nil
 }
 
 func (s *service) GetHeads(ctx context.Context, request *salvorav1.GetHeadsRequest) (*salvorav1.GetHeadsResponse, error) {

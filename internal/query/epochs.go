@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/salvora/salvora/internal/bounded"
-	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
@@ -16,29 +15,23 @@ const (
 	maxRetainedEpochs       = 64
 )
 
-// EpochOpening is the root state with which an epoch opened, and the signature that seeded its assignment.
-type EpochOpening struct {
-	State *rootchain.State
-	Seed  crypto.BLSSignature
-}
-
-// epochHistory holds the latest openings that the node has seen, with their seeds, since it started.
+// epochHistory holds the root states with which the latest epochs opened.
 type epochHistory struct {
-	openings  []EpochOpening
-	seed      crypto.BLSSignature
-	seedEpoch protocol.Epoch
+	openings []*rootchain.State
 }
 
 func (h *epochHistory) observeRoot(update *rootchain.Update) {
-	block := update.Block
-	if block == nil {
-		return
+	for _, opening := range update.Openings {
+		h.addOpening(opening)
 	}
-	if block.Body.Seed != nil {
-		h.seed, h.seedEpoch = *block.Body.Seed, block.Header.Epoch+1
+	if update.Block != nil && update.Block.Header.Kind == protocol.RootClosing {
+		h.addOpening(update.State)
 	}
-	if block.Header.Kind == protocol.RootClosing && h.seedEpoch == update.State.Epoch {
-		h.openings = bounded.Append(h.openings, EpochOpening{update.State, h.seed}, countRetainedEpochs(update.State))
+}
+
+func (h *epochHistory) addOpening(opening *rootchain.State) {
+	if count := len(h.openings); count == 0 || h.openings[count-1].Epoch < opening.Epoch {
+		h.openings = bounded.Append(h.openings, opening, countRetainedEpochs(opening))
 	}
 }
 
@@ -47,19 +40,19 @@ func countRetainedEpochs(state *rootchain.State) int {
 }
 
 // GetEpochOpening returns the opening of a recent epoch.
-func (s *Service) GetEpochOpening(epoch protocol.Epoch) (EpochOpening, error) {
+func (s *Service) GetEpochOpening(epoch protocol.Epoch) (*rootchain.State, error) {
 	if err := s.checkStarted(); err != nil {
-		return EpochOpening{}, err
+		return nil, err
 	}
 	for _, opening := range s.epochs.openings {
-		if opening.State.Epoch == epoch {
+		if opening.Epoch == epoch {
 			return opening, nil
 		}
 	}
 	state := s.roots.getState()
 	if epoch > state.Epoch {
-		return EpochOpening{}, fmt.Errorf("%w: epoch %d has not begun; validator %d is in epoch %d", ErrUnavailable, epoch, s.config.Self, state.Epoch)
+		return nil, fmt.Errorf("%w: epoch %d has not begun; validator %d is in epoch %d", ErrUnavailable, epoch, s.config.Self, state.Epoch)
 	}
-	return EpochOpening{}, fmt.Errorf("%w: validator %d is in epoch %d, and holds at most the last %d epochs that were seeded since it started",
+	return nil, fmt.Errorf("%w: validator %d is in epoch %d, and holds at most the last %d epochs",
 		ErrPruned, s.config.Self, state.Epoch, countRetainedEpochs(state))
 }

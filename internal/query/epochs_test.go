@@ -21,8 +21,8 @@ func TestUnboundedGrowthEpochOpeningsArePruned(t *testing.T) {
 		opening, err := network.Nodes[0].Service.GetEpochOpening(epoch)
 		require.ErrorIs(t, err, expectedErr, "epoch %d", epoch)
 		if err == nil {
-			require.Equal(t, network.Transitions[epoch-1].Proof.Header.StateHash, opening.State.Hash())
-			require.NoError(t, opening.State.VerifyAssignmentSeed(opening.Seed))
+			require.Equal(t, network.Transitions[epoch-1].Proof.Header.StateHash, opening.Hash())
+			require.NoError(t, opening.VerifyAssignmentSeed(opening.GetSeedSignature()))
 		}
 	}
 }

@@ -72,6 +72,7 @@ func (d *stateCoder) Code(c *codec.Codec) {
 	codeOptional(c, &s.NextBeacon, d.codeBeaconKey)
 	codeInstants(c, &s.now, &s.epochOpened, &s.seedRecorded)
 	s.seedKey.Code(c)
+	s.seedSignature.Code(c)
 	codec.Uint(c, &s.lastView)
 	codec.ListFunc(c, &s.assignmentHashes, retainedAssignmentHashes, codeAssignmentHash)
 	codec.List(c, &s.suspensions, protocol.MaxValidators)

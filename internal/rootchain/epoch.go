@@ -30,7 +30,7 @@ func applySeed(t *transition, signature *crypto.BLSSignature) error {
 	if !isSeedNeeded(s, signature) {
 		return fmt.Errorf("repeated seed in epoch %d", s.Epoch)
 	}
-	s.seedKey = s.Beacon.GroupKey
+	s.seedKey, s.seedSignature = s.Beacon.GroupKey, *signature
 	s.NextAssignment, s.seedRecorded = dealNextAssignment(s, deriveSeed(signature[:])), s.now
 	s.NextAssignment.RootLeaders = slices.Clone(drawRootLeaders(s, s.NextAssignment)[:announcedRootLeaders])
 	s.NextAssignment.RootRelays = drawRootRelays(s, s.NextAssignment)

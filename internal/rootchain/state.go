@@ -58,6 +58,7 @@ type State struct {
 	epochOpened      instant
 	seedRecorded     instant
 	seedKey          crypto.BLSPublicKey // Signed the latest seed. Beacon may have changed since.
+	seedSignature    crypto.BLSSignature // The latest seed.
 	lastView         protocol.View       // 0 at the start of an epoch.
 	assignmentHashes []AssignmentHash
 	suspensions      []suspension // Oldest first.

@@ -10,6 +10,9 @@ import (
 // The checks in this file let an observer repeat, from epoch-opening states alone, what validators
 // derived from the blocks.
 
+// GetSeedSignature returns the latest beacon signature, which in an opening state seeded Assignment.
+func (s *State) GetSeedSignature() crypto.BLSSignature { return s.seedSignature }
+
 // VerifyAssignmentSeed checks that signature is the beacon's for the epoch, and seeded its assignment.
 func (s *State) VerifyAssignmentSeed(signature crypto.BLSSignature) error {
 	if deriveSeed(signature[:]) != s.Assignment.Seed {

@@ -12,7 +12,7 @@ import (
 const (
 	blockDirectory      = "root/blocks"      // FinalBlock records by height.
 	transitionDirectory = "root/transitions" // transitionRecord records by epoch.
-	checkpointFile      = "root/checkpoint"  // One Checkpoint.
+	checkpointFile      = "root/checkpoint"  // The Checkpoints of up to two epochs, oldest first.
 
 	diskFormatVersion uint8 = 1
 )

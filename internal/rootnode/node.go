@@ -164,6 +164,9 @@ func (n *Node) announceState(final finalState) {
 		n.loop.Logger().Info("caught up with the root chain", "epoch", final.state.Epoch, "height", n.syncedHeight)
 	}
 	update := &rootchain.Update{State: final.state, SyncedHeight: n.syncedHeight}
+	for _, opening := range n.store.listOpenings() {
+		update.Openings = append(update.Openings, opening.state)
+	}
 	if final.block != nil {
 		update.Block, update.Proof = final.block.getBlock(), final.block.Proof
 	}

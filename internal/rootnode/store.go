@@ -19,8 +19,8 @@ type store struct {
 	fs          storage.FS
 	transitions *transitionLog
 	head        finalState
-	opening     finalState          // The state that opened head's epoch.
-	pruneHeight protocol.RootHeight // The height that opened the epoch before it.
+	opening     finalState // The state that opened head's epoch.
+	previous    finalState // The one before it. Its block is nil if there is none.
 	blocks      *storage.Log
 	locations   []storage.Location // Of consecutive blocks, the last of which is head's.
 }
@@ -49,19 +49,35 @@ func openStore(filesystem storage.FS, genesis *rootchain.State, logger *slog.Log
 }
 
 func (s *store) loadCheckpoint() error {
-	data, err := storage.ReadFile(s.fs, checkpointFile)
+	file, err := storage.OpenChunkFile(s.fs, checkpointFile)
 	if err != nil {
 		return err
 	}
-	var checkpoint Checkpoint
-	if err := codec.Decode(data, diskRecord{&checkpoint}); err != nil {
-		return err
+	defer file.Close()
+	for index := range file.Count() {
+		data, err := file.Read(index)
+		if err != nil {
+			return err
+		}
+		var checkpoint Checkpoint
+		if err := codec.Decode(data, diskRecord{&checkpoint}); err != nil {
+			return err
+		}
+		if err := checkNetwork(checkpoint.Closing.Proof, s.head.state.Network); err != nil {
+			return err
+		}
+		s.previous = s.head
+		if s.head, err = decodeCheckpoint(&checkpoint); err != nil {
+			return err
+		}
 	}
-	if err := checkNetwork(checkpoint.Closing.Proof, s.head.state.Network); err != nil {
-		return err
-	}
-	s.head, err = decodeCheckpoint(&checkpoint)
-	return err
+	return nil
+}
+
+// listOpenings returns the known states that a closing block opened, oldest first. A client needs two
+// to verify an assignment.
+func (s *store) listOpenings() []finalState {
+	return slices.DeleteFunc([]finalState{s.previous, s.opening}, func(opening finalState) bool { return opening.block == nil })
 }
 
 func (s *store) replayBlocks() error {
@@ -109,7 +125,7 @@ func (s *store) advanceHead(next finalState) error {
 	if next.block.Proof.Header.Kind != protocol.RootClosing {
 		return nil
 	}
-	s.pruneHeight, s.opening = s.opening.state.Height, next
+	s.previous, s.opening = s.opening, next
 	return s.transitions.appendTransition(&protocol.EpochTransition{Proof: *next.block.Proof, Next: *next.state.Assignment.Root})
 }
 
@@ -128,7 +144,7 @@ func (s *store) appendBlock(next finalState, mustSync bool) error {
 
 // installCheckpoint durably replaces head with a later epoch-opening state.
 func (s *store) installCheckpoint(opening finalState) error {
-	s.head, s.opening, s.locations = opening, opening, nil
+	s.head, s.opening, s.previous, s.locations = opening, opening, finalState{}, nil
 	if err := s.saveCheckpoint(); err != nil {
 		return err
 	}
@@ -141,13 +157,19 @@ func (s *store) saveCheckpoint() error {
 	if err := s.transitions.syncLog(); err != nil {
 		return fmt.Errorf("sync %s: %w", transitionDirectory, err)
 	}
-	if err := storage.WriteFile(s.fs, checkpointFile, codec.Encode(diskRecord{s.opening.encodeCheckpoint()})); err != nil {
+	openings := s.listOpenings()
+	encodeOpening := func(index int) []byte { return codec.Encode(diskRecord{openings[index].encodeCheckpoint()}) }
+	if err := storage.WriteChunkFile(s.fs, checkpointFile, len(openings), encodeOpening); err != nil {
 		return fmt.Errorf("write %s: %w", checkpointFile, err)
 	}
-	if keptCount := int(s.head.state.Height - s.pruneHeight); keptCount < len(s.locations) {
+	if s.previous.block == nil {
+		return nil
+	}
+	pruneHeight := s.previous.state.Height
+	if keptCount := int(s.head.state.Height - pruneHeight); keptCount < len(s.locations) {
 		s.locations = slices.Clone(s.locations[len(s.locations)-keptCount:])
 	}
-	return s.blocks.Prune(uint64(s.pruneHeight) + 1)
+	return s.blocks.Prune(uint64(pruneHeight) + 1)
 }
 
 // getFirstHeight returns the height of the oldest stored block, or of head's child if there is none.

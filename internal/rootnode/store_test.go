@@ -71,6 +71,12 @@ func TestStoreKeepsSyncedBlocksThroughACrashAtEachOperation(t *testing.T) {
 		require.Equal(t, chain.Updates[head.Height].State.BlockHash, head.BlockHash)
 		require.Equal(t, head.Epoch, s.transitions.getCount())
 		require.Equal(t, head.Epoch, s.opening.state.Epoch)
+		openings := s.listOpenings()
+		require.Len(t, openings, min(int(head.Epoch), 2))
+		for index, opening := range openings {
+			require.Equal(t, head.Epoch-protocol.Epoch(len(openings)-1-index), opening.state.Epoch)
+			require.NoError(t, opening.state.VerifyAssignmentSeed(opening.state.GetSeedSignature()))
+		}
 	}
 }
 

@@ -13,8 +13,7 @@ import (
 
 // checkPenalties reads the penalties from the verified state with which the newest epoch opened.
 func (r *runner) checkPenalties(ctx context.Context, observer *client.Client, report *Report) {
-	// A restarted validator serves only epochs that were seeded since its start, which takes up to two epochs.
-	ctx, cancel := context.WithTimeout(ctx, finishTimeout+2*r.cluster.Genesis.Parameters.EpochDuration)
+	ctx, cancel := context.WithTimeout(ctx, finishTimeout)
 	defer cancel()
 	minEpoch := protocol.Epoch(r.monitor.pollValidators(ctx).GetEpoch())
 	state, err := observer.AwaitEpochState(ctx, func(state *client.EpochState) (bool, error) { return state.Epoch >= minEpoch, nil })
