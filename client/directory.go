@@ -24,10 +24,10 @@ type directory struct {
 	mutex        sync.Mutex
 	entries      pool
 	routes       []route // By shard.
-	anyCursor    int
 	epoch        protocol.Epoch
 	refreshTime  time.Time
 	isRefreshing bool
+	isStale      bool // The latest download of the committees was of an old epoch.
 }
 
 // pool is a ring of endpoints.
@@ -91,6 +91,9 @@ func newDirectory(ctx context.Context, options Options) (*directory, error) {
 	return d, nil
 }
 
+// getRound returns the root interval, or more if that is too short to time a node by.
+func (d *directory) getRound() time.Duration { return d.answerTimeout / answerTimeoutRounds }
+
 // selectEntry returns an entry node, other than previous if there is a choice. It keeps to one node for
 // as long as that one works.
 func (d *directory) selectEntry(previous *endpoint, now time.Time) *endpoint {
@@ -110,18 +113,17 @@ func (d *directory) selectNode(shard protocol.ShardID, attempt int, previous *en
 	return d.selectEntry(previous, now)
 }
 
-// selectAny returns a node for a request that every validator can answer. The active members of all
-// committees take turns, so that none controls the answers.
+// selectAny returns a node for a request that every validator can answer. It is drawn from the active
+// members of all committees, so that none controls the answers. A retry goes to an entry node.
 func (d *directory) selectAny(previous *endpoint, now time.Time) *endpoint {
 	var candidates []*endpoint
 	d.mutex.Lock()
 	for shard := range d.routes {
 		candidates = append(candidates, d.routes[shard].active...)
 	}
-	d.anyCursor++
-	node := (&pool{candidates, d.anyCursor}).find(previous, conditionHealthy, now)
+	node := (&pool{candidates, rand.IntN(len(candidates) + 1)}).find(previous, conditionHealthy, now)
 	d.mutex.Unlock()
-	if node == nil {
+	if node == nil || previous != nil {
 		return d.selectEntry(previous, now)
 	}
 	return node

@@ -25,7 +25,7 @@ const (
 func (d *directory) startDiscovery(shard protocol.ShardID, now time.Time) {
 	if len(d.validators) > 0 && !d.isRefreshing && now.After(d.refreshTime) {
 		d.isRefreshing = true
-		go d.refreshMembers()
+		go d.refreshMembers(d.isStale)
 	}
 	r, interval := &d.routes[shard], steadyProbeInterval
 	if len(r.active) < routeWidth {
@@ -47,12 +47,16 @@ func (d *directory) observeEpoch(epoch protocol.Epoch) {
 	d.epoch, d.refreshTime = epoch, time.Time{}
 }
 
-func (d *directory) refreshMembers() {
-	status, err := d.fetchStatus(d.ctx, true, d.selectAny) // Fails only at Close.
+func (d *directory) refreshMembers(isRetry bool) {
+	selectNode := d.selectAny
+	if isRetry {
+		selectNode = d.selectEntry
+	}
+	status, err := d.fetchStatus(d.ctx, true, selectNode) // Fails only at Close.
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.isRefreshing, d.refreshTime = false, time.Now().Add(probeInterval)
-	if err != nil || protocol.Epoch(status.GetEpoch()) < d.epoch {
+	if d.isStale = err != nil || protocol.Epoch(status.GetEpoch()) < d.epoch; d.isStale {
 		d.entries.cursor++
 		return
 	}

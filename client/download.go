@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -36,7 +37,7 @@ func (c *Client) DownloadState(ctx context.Context, heads *Heads, visit func(pro
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	for _, header := range heads.Headers {
-		download := &stateDownload{nodes: c.directory, header: header, visit: func(chunk *StateChunk) error {
+		download := &stateDownload{nodes: c.directory, heads: heads, header: header, visit: func(chunk *StateChunk) error {
 			mutex.Lock()
 			defer mutex.Unlock()
 			return visit(header.Shard, chunk)
@@ -49,6 +50,7 @@ func (c *Client) DownloadState(ctx context.Context, heads *Heads, visit func(pro
 // stateDownload is the download of one shard.
 type stateDownload struct {
 	nodes  *directory
+	heads  *Heads
 	header *protocol.ShardHeader
 	visit  func(*StateChunk) error
 }
@@ -75,7 +77,7 @@ func (d *stateDownload) run(ctx context.Context) error {
 			}
 		}()
 	}
-	first, node, err := d.fetchChunk(ctx, preferred, 0)
+	first, node, err := d.fetchFirstChunk(ctx, preferred)
 	if err != nil {
 		return err
 	}
@@ -94,6 +96,19 @@ func (d *stateDownload) run(ctx context.Context) error {
 		})
 	}
 	return cmp.Or(group.Wait(), context.Cause(ctx)) // The loop stops early when ctx ends.
+}
+
+// fetchFirstChunk alternates between fetchChunk and a search for a holder that does not know that its state is final.
+func (d *stateDownload) fetchFirstChunk(ctx context.Context, preferred *endpoint) (*StateChunk, *endpoint, error) {
+	for attempt := 0; ; attempt++ {
+		attemptCtx, cancel := context.WithTimeout(ctx, 2*d.nodes.answerTimeout<<min(attempt, maxReadDoublings))
+		chunk, source, err := d.fetchChunk(attemptCtx, preferred, 0)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return chunk, source, err
+		}
+		preferred = d.nodes.findHolder(ctx, d.heads, d.header.Shard)
+	}
 }
 
 // fetchChunk asks preferred, if it is not nil, and then other nodes. It also returns the one that answered.

@@ -17,6 +17,9 @@ type Heads struct {
 	RootHeight protocol.RootHeight
 	Epoch      protocol.Epoch
 	Headers    []*protocol.ShardHeader // By shard.
+
+	proofs [][]byte // Of Headers.
+	source *endpoint
 }
 
 // GetHeads returns verified heads that reflect after and every transfer that this client has seen committed.
@@ -41,7 +44,7 @@ func (c *Client) verifyHeads(ctx context.Context, node *endpoint, response *salv
 	if count := len(response.GetHeads()); count != c.shardCount {
 		return nil, fmt.Errorf("%w: %d heads, expected %d", protocol.ErrInvalidProof, count, c.shardCount)
 	}
-	heads := &Heads{RootHeight: protocol.RootHeight(response.GetRootHeight())}
+	heads := &Heads{RootHeight: protocol.RootHeight(response.GetRootHeight()), source: node}
 	for shard, head := range response.GetHeads() {
 		proof, err := c.verifier.decodeHeader(ctx, node, head.GetProof())
 		if err != nil {
@@ -54,6 +57,7 @@ func (c *Client) verifyHeads(ctx context.Context, node *endpoint, response *salv
 			return nil, err
 		}
 		heads.Epoch, heads.Headers = proof.Root.Header.Epoch, append(heads.Headers, &proof.Header)
+		heads.proofs = append(heads.proofs, head.GetProof())
 	}
 	return heads, nil
 }
@@ -69,7 +73,7 @@ func (c *Client) fetchHeads(ctx context.Context, node *endpoint, minHeight proto
 	return c.verifyHeads(ctx, node, response, required)
 }
 
-// pollHeads asks one node for the heads at minHeight or later. After a failure, it pauses and returns nil.
+// pollHeads asks one node for the heads at minHeight or later. It returns nil after a failure.
 func (c *Client) pollHeads(ctx context.Context, minHeight protocol.RootHeight) *Heads {
 	node := c.directory.selectAny(nil, time.Now())
 	pollCtx, cancel := context.WithTimeout(ctx, 2*c.directory.answerTimeout)
@@ -81,7 +85,40 @@ func (c *Client) pollHeads(ctx context.Context, minHeight protocol.RootHeight) *
 			penalty = conditionSlow // The root may be stalled.
 		}
 		c.directory.penalize(node, penalty, time.Now())
-		waitForDelay(ctx, scanInterval)
 	}
 	return heads
+}
+
+const (
+	// pollsPerHeight nodes are asked for each root height, and as many more after each 1.5 rounds without it.
+	pollsPerHeight = 2
+	maxPolls       = 8
+)
+
+// headPoller follows the heads for the tracker, on whose goroutine it runs.
+type headPoller struct {
+	results    chan *Heads // Has capacity for maxPolls.
+	pollCount  int         // Of the calls of pollHeads in progress.
+	rootHeight protocol.RootHeight
+	dueTime    time.Time
+}
+
+func (p *headPoller) startPolls(ctx context.Context, c *Client, now time.Time) {
+	if now.Before(p.dueTime) {
+		return
+	}
+	minHeight := p.rootHeight + 1
+	for range min(pollsPerHeight, maxPolls-p.pollCount) {
+		p.pollCount, p.dueTime = p.pollCount+1, now.Add(c.directory.getRound()*3/2)
+		go func() { p.results <- c.pollHeads(ctx, minHeight) }()
+	}
+}
+
+// recordResult takes a value from results, and reports whether it is newer than all earlier ones.
+func (p *headPoller) recordResult(heads *Heads) bool {
+	if p.pollCount--; heads == nil || heads.RootHeight <= p.rootHeight {
+		return false
+	}
+	p.rootHeight, p.dueTime = heads.RootHeight, time.Time{}
+	return true
 }

@@ -3,13 +3,16 @@ package client_test
 import (
 	"bytes"
 	"context"
+	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/query/querytest"
+	"github.com/salvora/salvora/internal/receipt"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 	"github.com/salvora/salvora/protocol"
@@ -92,6 +95,46 @@ func TestDownloadOutlastsTheRecentStatesUnderLoad(t *testing.T) {
 	heads.Headers[0] = f.Genesis.GetShardHeader(0)
 	_, err = sumState(f.ctx, c, heads, func(*client.StateChunk) {})
 	require.ErrorIs(t, err, client.ErrPruned)
+}
+
+func TestS4CommitteeCutOffFromTheRootServesOnlyAProvenState(t *testing.T) {
+	f := newFixture(t, querytest.Options{ValidatorCount: 16})
+	var isolated []*querytest.Node
+	var lastHeight protocol.Height
+	f.Do(func(simulation *querytest.Network) {
+		isolated = simulation.GetMembers(0)
+		for _, node := range isolated {
+			node.IsRootFrozen = true
+		}
+		simulation.RunRounds(1)
+		simulation.Shards[0].IsFrozen, simulation.IsReshuffling = true, true
+		lastHeight = simulation.Chain.State.GetHead(0).Height
+		for _, node := range simulation.Nodes {
+			node.IsShardFrozen = true // No mover gets the state.
+		}
+	})
+	f.waitUntil(func(simulation *querytest.Network) bool { return simulation.Chain.State.Epoch >= 2 })
+	c := f.newClient(client.Options{})
+	heads, err := c.GetHeads(f.ctx, receipt.NewHeightToken(0, 0, lastHeight))
+	require.NoError(t, err)
+
+	var forged *protocol.HeaderProof
+	f.Do(func(simulation *querytest.Network) {
+		forged, _ = simulation.Chain.Updates[heads.RootHeight].ProveHeader(0, lastHeight)
+	})
+	member := salvorav1connect.NewLedgerServiceClient(http.DefaultClient, f.GetURL(isolated[0].ID()))
+	for _, cause := range []error{receipt.ErrFutureEpoch, protocol.ErrInvalidProof} {
+		_, err = member.PinState(f.ctx, &salvorav1.PinStateRequest{HeaderProof: codec.Encode(forged)})
+		require.ErrorContains(t, err, cause.Error())
+		forged.Root.Header.Epoch = 0
+	}
+	_, err = member.GetStateChunk(f.newTimeout(300*time.Millisecond), &salvorav1.GetStateChunkRequest{Height: uint64(lastHeight)})
+	require.Error(t, err)
+
+	heads.Headers = heads.Headers[:1]
+	sum, err := sumState(f.ctx, c, heads, func(*client.StateChunk) {})
+	require.NoError(t, err)
+	require.Positive(t, sum)
 }
 
 func TestS10BulkDataIsVerified(t *testing.T) {

@@ -46,7 +46,7 @@ type sender struct {
 
 func newSender(ctx context.Context, c *Client, messages chan<- *streamMessage) *sender {
 	return &sender{
-		nodes: c.directory, round: c.directory.answerTimeout / answerTimeoutRounds,
+		nodes: c.directory, round: c.directory.getRound(),
 		openStream: func(node *endpoint) *stream { return openStream(ctx, node, c.verifier, messages) },
 		streams:    make(map[*endpoint]*stream), shards: make([]shardProgress, c.shardCount),
 	}

@@ -49,6 +49,7 @@ func TestUnsuccessfulTransferHasTypedError(t *testing.T) {
 	}{
 		{f.payer, func(transfer *protocol.Transfer) { transfer.Payments[0].Amount = initialBalance }, client.ErrRejected, "insufficient funds"},
 		{f.payer, func(transfer *protocol.Transfer) { transfer.Payments[0].Amount = 0 }, protocol.ErrZeroAmount, "payment 0"},
+		{f.payer, func(transfer *protocol.Transfer) { transfer.Payments[0].Payee = protocol.Address{} }, protocol.ErrSmallOrderPayee, "payment 0"},
 		{f.payer, func(transfer *protocol.Transfer) { transfer.ID = paid.ID }, client.ErrConflict, "a different transfer"},
 		{f.payer, func(transfer *protocol.Transfer) { transfer.ValidUntil = 0 }, client.ErrOutcomeUnknown, "pruned"},
 		{f.payee, func(transfer *protocol.Transfer) { transfer.Payer = paid.Payer }, protocol.ErrInvalidSignature, "is not signed by"},

@@ -19,8 +19,6 @@ const (
 	// flushInterval is the shortest time between two batches of new transfers, so that they share messages
 	// and signature batches under load. An idle client sends at once.
 	flushInterval = 20 * time.Millisecond
-	// headPollCount is the number of nodes that are asked for the next heads at the same time.
-	headPollCount = 2
 	// scanInterval is the resolution of timeouts, retries and cancellation.
 	scanInterval = 100 * time.Millisecond
 	// The pause after a slow scan is scanPauseFactor times its duration, up to maxScanPause. Back-to-back
@@ -61,10 +59,7 @@ type tracker struct {
 	submissions []*submission
 	uncommitted map[protocol.Hash][]*submission // By body hash.
 	unsettled   [][]*submission                 // By the destination that they wait for.
-
-	polledHeads chan *Heads
-	pollCount   int                 // Of the calls of pollHeads in progress.
-	rootHeight  protocol.RootHeight // Of the newest polled heads.
+	poller      headPoller
 }
 
 func startTracker(ctx context.Context, c *Client, maxPending int) *tracker {
@@ -73,7 +68,7 @@ func startTracker(ctx context.Context, c *Client, maxPending int) *tracker {
 		ctx: ctx, client: c, maxPending: maxPending, slots: semaphore.NewWeighted(int64(maxPending)),
 		inbox: newMailbox(maxPending), messages: make(chan *streamMessage, maxQueuedMessages), stopped: make(chan struct{}),
 		resends: make(resendBudget), uncommitted: make(map[protocol.Hash][]*submission),
-		unsettled: make([][]*submission, c.shardCount), polledHeads: make(chan *Heads, headPollCount),
+		unsettled: make([][]*submission, c.shardCount), poller: headPoller{results: make(chan *Heads, maxPolls)},
 	}
 	t.sender = newSender(ctx, c, t.messages)
 	go t.run()
@@ -99,14 +94,14 @@ func (t *tracker) run() {
 	// Exactly one of these channels is not nil.
 	var ready <-chan struct{} = t.inbox.ready
 	var pause <-chan time.Time
-	for ; ; t.sender.flushStreams() {
+	for ; ; t.sendRequests() {
 		select {
 		case <-ready:
 			ready, pause = nil, time.After(flushInterval)
 			t.startSubmissions(t.inbox.takeAll(), time.Now())
 		case <-pause:
 			ready, pause = t.inbox.ready, nil
-		case heads := <-t.polledHeads:
+		case heads := <-t.poller.results:
 			t.handleHeads(heads, time.Now())
 		case message := <-t.messages:
 			t.handleMessage(message, time.Now())
@@ -189,25 +184,21 @@ func (t *tracker) handleMessage(message *streamMessage, now time.Time) {
 	if err != nil {
 		t.failStream(message.stream, err, now)
 	}
-	t.startPolls()
 }
 
 func (t *tracker) handleHeads(heads *Heads, now time.Time) {
-	if t.pollCount--; heads != nil && heads.RootHeight > t.rootHeight {
-		t.rootHeight = heads.RootHeight
+	if t.poller.recordResult(heads) {
 		for _, head := range heads.Headers {
 			t.applyHead(head, now)
 		}
 	}
-	t.startPolls()
 }
 
-// startPolls follows the heads for as long as a committed transfer is unsettled.
-func (t *tracker) startPolls() {
-	for t.pollCount < headPollCount && slices.ContainsFunc(t.unsettled, func(waiting []*submission) bool { return len(waiting) > 0 }) {
-		t.pollCount++
-		minHeight := t.rootHeight + 1
-		go func() { t.polledHeads <- t.client.pollHeads(t.ctx, minHeight) }()
+// sendRequests sends the queued attempts, and follows the heads while a committed transfer is unsettled.
+func (t *tracker) sendRequests() {
+	t.sender.flushStreams()
+	if slices.ContainsFunc(t.unsettled, func(waiting []*submission) bool { return len(waiting) > 0 }) {
+		t.poller.startPolls(t.ctx, t.client, time.Now())
 	}
 }
 

@@ -17,6 +17,7 @@ var (
 	ErrTooManyPayees    = errors.New("too many payees")
 	ErrReferenceTooLong = errors.New("reference is too long")
 	ErrZeroAmount       = errors.New("amount is zero")
+	ErrSmallOrderPayee  = errors.New("payee is a small-order key, from which anyone could spend")
 	ErrInvalidSignature = errors.New("invalid payer signature")
 )
 
@@ -122,6 +123,9 @@ func (t *Transfer) Validate(network NetworkID) error {
 		amount := t.Payments[index].Amount
 		if amount == 0 {
 			return fmt.Errorf("payment %d: %w", index, ErrZeroAmount)
+		}
+		if crypto.HasSmallOrder(t.Payments[index].Payee) {
+			return fmt.Errorf("payment %d to %s: %w", index, t.Payments[index].Payee, ErrSmallOrderPayee)
 		}
 		if amount > remaining {
 			return fmt.Errorf("sum of payments 0 to %d: %w", index, ErrAmountOverflow)

@@ -11,7 +11,7 @@ import (
 )
 
 func newPayments(count int, amount protocol.Amount) []protocol.Payment {
-	return slices.Repeat([]protocol.Payment{{Amount: amount}}, count)
+	return slices.Repeat([]protocol.Payment{{Payee: protocol.Address{2}, Amount: amount}}, count)
 }
 
 func TestTransferAtEveryLimitIsValid(t *testing.T) {

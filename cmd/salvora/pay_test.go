@@ -146,7 +146,7 @@ func testBadTransfers(t *testing.T, c *cluster.Cluster) {
 		"amount is zero":          func(transfer *protocol.Transfer) { transfer.Payments[0].Amount = 0; transfer.Sign(key) },
 	} {
 		transfer := &protocol.Transfer{
-			Network: c.Genesis.NetworkID(), Payer: key.Public(), Payments: []protocol.Payment{{Amount: 5}},
+			Network: c.Genesis.NetworkID(), Payer: key.Public(), Payments: []protocol.Payment{{Payee: protocol.Address{2}, Amount: 5}},
 			ValidUntil: protocol.NewTimestamp(time.Now().Add(time.Minute)),
 		}
 		transfer.Sign(key)

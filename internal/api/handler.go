@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// maxRequestBytes bounds a unary request, and maxStreamMessageBytes one message of a stream.
+	// maxRequestBytes bounds a unary request, and maxStreamMessageBytes one message of a stream or of PinState.
 	maxRequestBytes       = 128 << 10
 	maxStreamMessageBytes = 1 << 20
 
@@ -29,6 +29,7 @@ const (
 	maxSubmits   = 4096
 	maxReads     = 4096
 	maxBulkReads = 64
+	maxPins      = 16
 
 	// ioTimeout is the time in which a client must send a request, or read a message.
 	ioTimeout = 10 * time.Second
@@ -71,7 +72,7 @@ func NewHandler(config Config) http.Handler {
 		connect.WithCodec(jsonCodec("json; charset=utf-8")),
 		connect.WithCompression("gzip", nil, nil), // Hashes and signatures do not compress.
 	)
-	unary := limitUnaryCall(handler)
+	unary := limitUnaryCall(handler, maxRequestBytes)
 	bulk := limitConcurrency(unary, "bulk reads", maxBulkReads)
 
 	mux := http.NewServeMux()
@@ -83,6 +84,7 @@ func NewHandler(config Config) http.Handler {
 	mux.Handle(salvorav1connect.LedgerServiceGetStateChunkProcedure, bulk)
 	mux.Handle(salvorav1connect.LedgerServiceGetFinalBlocksProcedure, bulk)
 	mux.Handle(salvorav1connect.LedgerServiceGetEpochTransitionsProcedure, limitConcurrency(unary, "transition reads", maxStreams))
+	mux.Handle(salvorav1connect.LedgerServicePinStateProcedure, limitConcurrency(limitUnaryCall(handler, maxStreamMessageBytes), "pins", maxPins))
 	mux.HandleFunc("GET /ready", s.serveReady)
 	return mux
 }
@@ -103,8 +105,8 @@ func limitConcurrency(next http.Handler, class string, limit int) http.Handler {
 }
 
 // limitUnaryCall bounds the size of the request, and the time for which a slow client holds a slot.
-func limitUnaryCall(next http.Handler) http.Handler {
-	next = http.MaxBytesHandler(limitWriteTime(next), maxRequestBytes)
+func limitUnaryCall(next http.Handler, maxBytes int64) http.Handler {
+	next = http.MaxBytesHandler(limitWriteTime(next), maxBytes)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// An expired read deadline cancels an HTTP/1 request, so it must cover the longest wait.
 		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(query.MaxTimeout + ioTimeout))

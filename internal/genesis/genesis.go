@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/internal/keys"
 	"github.com/salvora/salvora/internal/ledger"
 	"github.com/salvora/salvora/internal/parallel"
@@ -46,6 +47,9 @@ func Build(ctx context.Context, specification Specification) (*Network, error) {
 		if account.Amount > protocol.MaxAmount-genesis.Supply {
 			return nil, fmt.Errorf("%w: balance %d of %s takes the supply above %d",
 				protocol.ErrAmountOverflow, account.Amount, account.Payee, protocol.MaxAmount)
+		}
+		if crypto.HasSmallOrder(account.Payee) {
+			return nil, fmt.Errorf("account %s: %w", account.Payee, protocol.ErrSmallOrderPayee)
 		}
 		genesis.Supply += account.Amount
 	}

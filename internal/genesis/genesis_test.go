@@ -64,8 +64,13 @@ func TestBuildRefusesInvalidSpecifications(t *testing.T) {
 		"shard count 0":            func(s *Specification) { s.Parameters.ShardCount = 0 },
 		"committees are too small": func(s *Specification) { s.Parameters.Development = false },
 		"same identity":            func(s *Specification) { s.Validators = append(s.Validators, s.Validators[0]) },
-		"duplicate addresses":      func(s *Specification) { s.Accounts = []protocol.Payment{{Amount: 1}, {Amount: 2}} },
-		"takes the supply above":   func(s *Specification) { s.Accounts = []protocol.Payment{{Amount: protocol.MaxAmount}, {Amount: 1}} },
+		"small-order key":          func(s *Specification) { s.Accounts = []protocol.Payment{{Amount: 1}} },
+		"duplicate addresses": func(s *Specification) {
+			s.Accounts = []protocol.Payment{{Payee: protocol.Address{2}, Amount: 1}, {Payee: protocol.Address{2}, Amount: 2}}
+		},
+		"takes the supply above": func(s *Specification) {
+			s.Accounts = []protocol.Payment{{Payee: protocol.Address{2}, Amount: protocol.MaxAmount}, {Payee: protocol.Address{2}, Amount: 1}}
+		},
 	} {
 		specification := Specification{Parameters: valid.Parameters, Validators: valid.Validators}
 		modify(&specification)

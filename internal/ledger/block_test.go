@@ -48,7 +48,7 @@ func TestS1AlteredBlockIsRefusedWithFieldName(t *testing.T) {
 }
 
 func TestBodyAtEveryLimitFitsInPayload(t *testing.T) {
-	payment := protocol.Payment{Amount: protocol.MaxAmount}
+	payment := protocol.Payment{Payee: protocol.Address{2}, Amount: protocol.MaxAmount}
 	body := protocol.ShardBody{
 		Deliveries: slices.Repeat([]*protocol.Delivery{{
 			Source: protocol.MaxShards, Height: math.MaxUint64, Start: math.MaxUint64,

@@ -92,7 +92,7 @@ func newPayments(n *ledgertest.Network, shard protocol.ShardID, count int, amoun
 }
 
 func newAddress(number uint64) (address protocol.Address) {
-	binary.BigEndian.PutUint64(address[:], number)
+	binary.BigEndian.PutUint64(address[:], number+1) // The zero address has small order.
 	return address
 }
 

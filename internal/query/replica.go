@@ -64,11 +64,13 @@ func (t *leaseTable) renewLease(shard protocol.ShardID, height protocol.Height, 
 	return nil
 }
 
-// addLease leases state, unless all leases are in use.
-func (t *leaseTable) addLease(state *ledger.State, now time.Duration) {
-	if len(t.leases) < maxLeases || now-t.leases[0].useTime >= leaseEvictionDelay {
+// addLease leases state. It reports false if all leases are in use.
+func (t *leaseTable) addLease(state *ledger.State, now time.Duration) bool {
+	hasCapacity := len(t.leases) < maxLeases || now-t.leases[0].useTime >= leaseEvictionDelay
+	if hasCapacity {
 		t.leases = bounded.Append(t.leases, lease{state: state, startTime: now, useTime: now}, maxLeases)
 	}
+	return hasCapacity
 }
 
 func (t *leaseTable) expireLeases(now time.Duration) {

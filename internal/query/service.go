@@ -26,6 +26,8 @@ type Config struct {
 	Parameters protocol.Parameters
 	// ReadFinalBlocks reads consecutive final blocks from disk, and calls done once, on any loop.
 	ReadFinalBlocks func(shard protocol.ShardID, from protocol.Height, maxBytes int, done func([]*protocol.ShardBlock))
+	// FindState finds the executed state whose header has hash, and calls done once, on any loop, with it or nil.
+	FindState func(shard protocol.ShardID, hash protocol.Hash, done func(*ledger.State))
 	// OnOverdue receives a sample of the transfers that their leader ignores or refuses.
 	OnOverdue func(protocol.ShardID, *protocol.Transfer)
 }

@@ -61,7 +61,7 @@ func (c offenderChain) newForgery(provedIndex int, isProposal bool) *rootchain.F
 	var body protocol.ShardBody
 	payer := protocol.DeriveDevelopmentKey(0)
 	for index := range byte(20) {
-		transfer := &protocol.Transfer{Payer: payer.Public(), ID: protocol.TransferID{index}, Payments: []protocol.Payment{{Amount: 1}}}
+		transfer := &protocol.Transfer{Payer: payer.Public(), ID: protocol.TransferID{index}, Payments: []protocol.Payment{{Payee: protocol.Address{2}, Amount: 1}}}
 		transfer.Sign(payer)
 		body.Transfers = append(body.Transfers, transfer)
 	}

@@ -143,3 +143,11 @@ func (m *Manager) ReportOverdue(shard protocol.ShardID, transfer *protocol.Trans
 func (m *Manager) ReadFinalBlocks(shard protocol.ShardID, from protocol.Height, maxBytes int) []*protocol.ShardBlock {
 	return m.store.ReadFinalBlocks(shard, from, maxBytes)
 }
+
+// FindState returns the final state or the validated non-final state of shard whose header has hash, or nil.
+func (m *Manager) FindState(shard protocol.ShardID, hash protocol.Hash) *ledger.State {
+	if m.env.checkShard(shard) != nil || m.replicas[shard] == nil {
+		return nil
+	}
+	return m.replicas[shard].pipeline.findState(hash)
+}

@@ -59,6 +59,9 @@ func New(config Config) (*Validator, error) {
 		ReadFinalBlocks: func(id protocol.ShardID, from protocol.Height, maxBytes int, done func([]*protocol.ShardBlock)) {
 			config.ShardLoop.Post(func() { done(v.Shards.ReadFinalBlocks(id, from, maxBytes)) })
 		},
+		FindState: func(id protocol.ShardID, hash protocol.Hash, done func(*ledger.State)) {
+			config.ShardLoop.Post(func() { done(v.Shards.FindState(id, hash)) })
+		},
 		OnOverdue: func(id protocol.ShardID, transfer *protocol.Transfer) {
 			config.ShardLoop.Post(func() { v.Shards.ReportOverdue(id, transfer) })
 		},

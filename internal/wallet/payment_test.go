@@ -14,7 +14,7 @@ import (
 )
 
 func newTransfer(id byte) *protocol.Transfer {
-	return &protocol.Transfer{ID: protocol.TransferID{id}, Payments: []protocol.Payment{{Amount: 5}}}
+	return &protocol.Transfer{ID: protocol.TransferID{id}, Payments: []protocol.Payment{{Payee: protocol.Address{2}, Amount: 5}}}
 }
 
 func TestS7ConcurrentPaymentsWithOneRecordShareOneTransfer(t *testing.T) {

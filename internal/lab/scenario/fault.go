@@ -32,8 +32,6 @@ type Fault struct {
 	Targets  *Selector `toml:"targets"`
 	Peers    *Selector `toml:"peers"` // the other side of a partition; default: all other validators
 	Hardware *Throttle `toml:"hardware"`
-	// MayTimeOut lets an audit fail to finish, where no validator can serve the final state of a shard.
-	MayTimeOut bool `toml:"may_time_out"`
 }
 
 // isRecovery reports whether Limits.ResumeTime is measured from the action.
@@ -69,8 +67,6 @@ func (f *Fault) validate(key string, shape *Cluster) error {
 	hasNoTargets := f.Action == ActionHeal || f.Action == ActionRollback || f.Action == ActionAudit
 	switch {
 	case err != nil:
-	case f.MayTimeOut && f.Action != ActionAudit:
-		err = fmt.Errorf("%s.may_time_out does not apply to action %q", key, f.Action)
 	case f.Targets != nil && hasNoTargets:
 		err = fmt.Errorf("%s.targets does not apply to action %q", key, f.Action)
 	case f.Targets != nil:

@@ -98,14 +98,10 @@ func (t *timeline) runAudit(ctx context.Context, index int, result *FaultResult)
 		return err
 	}
 	defer auditor.Close()
-	switch result.Audit, err = audit.Run(ctx, auditor, network.Genesis, nil, network.GetRecentTokens(ctx)...); {
-	case err == nil:
-		return result.Audit.CheckSupply()
-	case t.faults[index].MayTimeOut && errors.Is(err, context.DeadlineExceeded):
-		return nil
-	default:
+	if result.Audit, err = audit.Run(ctx, auditor, network.Genesis, nil, network.GetRecentTokens(ctx)...); err != nil {
 		return err
 	}
+	return result.Audit.CheckSupply()
 }
 
 // waitFor reports false if ctx ends before delay has passed.

@@ -55,6 +55,7 @@ func newNode(network *Network, id protocol.ValidatorID) *Node {
 	n.SetClockOffset(root.Timestamp.Sub(hosttest.StartTime))
 	n.Loop = n.NewLoop()
 	n.Service = query.New(query.Config{
+		FindState: n.findState,
 		OnOverdue: func(protocol.ShardID, *protocol.Transfer) {},
 		Loop:      editingHost{n.Loop, n}, Self: id, Network: root.Network, Parameters: root.Parameters, ReadFinalBlocks: n.readFinalBlocks,
 	})
@@ -125,4 +126,18 @@ func (n *Node) readFinalBlocks(shard protocol.ShardID, from protocol.Height, _ i
 		blocks = append(blocks, n.network.Shards[shard].Executions[height].Block)
 	}
 	done(blocks)
+}
+
+// findState also finds the block after the node's final state, as if the node had voted for it.
+func (n *Node) findState(shard protocol.ShardID, hash protocol.Hash, done func(*ledger.State)) {
+	if height, isOpen := n.heights[shard]; isOpen {
+		executions := n.network.Shards[shard].Executions[height:]
+		for _, execution := range executions[:min(len(executions), 2)] {
+			if execution.State.HeaderHash() == hash {
+				done(execution.State)
+				return
+			}
+		}
+	}
+	done(nil)
 }

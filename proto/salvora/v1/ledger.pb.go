@@ -2196,9 +2196,7 @@ type GetStateChunkRequest struct {
 	Shard  uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Height uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	// Each chunk proves the chunk count, so start with index 0.
-	Index uint32 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	// Optional: the HeaderProof of that state. With it, a member that is cut off from the root can answer.
-	HeaderProof   []byte `protobuf:"bytes,4,opt,name=header_proof,json=headerProof,proto3" json:"header_proof,omitempty"`
+	Index         uint32 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2254,13 +2252,6 @@ func (x *GetStateChunkRequest) GetIndex() uint32 {
 	return 0
 }
 
-func (x *GetStateChunkRequest) GetHeaderProof() []byte {
-	if x != nil {
-		return x.HeaderProof
-	}
-	return nil
-}
-
 type GetStateChunkResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The chunk with its proof against the state root.
@@ -2306,6 +2297,96 @@ func (x *GetStateChunkResponse) GetChunk() []byte {
 	return nil
 }
 
+type PinStateRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A HeaderProof.
+	HeaderProof []byte `protobuf:"bytes,1,opt,name=header_proof,json=headerProof,proto3" json:"header_proof,omitempty"`
+	// At most 16 consecutive EpochTransitions that include those from the node's epoch to that of the proof.
+	Transitions   [][]byte `protobuf:"bytes,2,rep,name=transitions,proto3" json:"transitions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinStateRequest) Reset() {
+	*x = PinStateRequest{}
+	mi := &file_salvora_v1_ledger_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinStateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinStateRequest) ProtoMessage() {}
+
+func (x *PinStateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_salvora_v1_ledger_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinStateRequest.ProtoReflect.Descriptor instead.
+func (*PinStateRequest) Descriptor() ([]byte, []int) {
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *PinStateRequest) GetHeaderProof() []byte {
+	if x != nil {
+		return x.HeaderProof
+	}
+	return nil
+}
+
+func (x *PinStateRequest) GetTransitions() [][]byte {
+	if x != nil {
+		return x.Transitions
+	}
+	return nil
+}
+
+type PinStateResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinStateResponse) Reset() {
+	*x = PinStateResponse{}
+	mi := &file_salvora_v1_ledger_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinStateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinStateResponse) ProtoMessage() {}
+
+func (x *PinStateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_salvora_v1_ledger_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinStateResponse.ProtoReflect.Descriptor instead.
+func (*PinStateResponse) Descriptor() ([]byte, []int) {
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{33}
+}
+
 type GetFinalBlocksRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -2317,7 +2398,7 @@ type GetFinalBlocksRequest struct {
 
 func (x *GetFinalBlocksRequest) Reset() {
 	*x = GetFinalBlocksRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[32]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2410,7 @@ func (x *GetFinalBlocksRequest) String() string {
 func (*GetFinalBlocksRequest) ProtoMessage() {}
 
 func (x *GetFinalBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[32]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2423,7 @@ func (x *GetFinalBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFinalBlocksRequest.ProtoReflect.Descriptor instead.
 func (*GetFinalBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetFinalBlocksRequest) GetShard() uint32 {
@@ -2371,7 +2452,7 @@ type GetFinalBlocksResponse struct {
 
 func (x *GetFinalBlocksResponse) Reset() {
 	*x = GetFinalBlocksResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[33]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2464,7 @@ func (x *GetFinalBlocksResponse) String() string {
 func (*GetFinalBlocksResponse) ProtoMessage() {}
 
 func (x *GetFinalBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[33]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2477,7 @@ func (x *GetFinalBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFinalBlocksResponse.ProtoReflect.Descriptor instead.
 func (*GetFinalBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetFinalBlocksResponse) GetBlocks() [][]byte {
@@ -2576,14 +2657,17 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\x10GetHeadsResponse\x12\x1f\n" +
 	"\vroot_height\x18\x01 \x01(\x04R\n" +
 	"rootHeight\x12+\n" +
-	"\x05heads\x18\x02 \x03(\v2\x15.salvora.v1.ShardHeadR\x05heads\"}\n" +
+	"\x05heads\x18\x02 \x03(\v2\x15.salvora.v1.ShardHeadR\x05heads\"Z\n" +
 	"\x14GetStateChunkRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\rR\x05index\x12!\n" +
-	"\fheader_proof\x18\x04 \x01(\fR\vheaderProof\"-\n" +
+	"\x05index\x18\x03 \x01(\rR\x05index\"-\n" +
 	"\x15GetStateChunkResponse\x12\x14\n" +
-	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"N\n" +
+	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"V\n" +
+	"\x0fPinStateRequest\x12!\n" +
+	"\fheader_proof\x18\x01 \x01(\fR\vheaderProof\x12 \n" +
+	"\vtransitions\x18\x02 \x03(\fR\vtransitions\"\x12\n" +
+	"\x10PinStateResponse\"N\n" +
 	"\x15GetFinalBlocksRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vfrom_height\x18\x02 \x01(\x04R\n" +
@@ -2604,7 +2688,7 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\x0eSTATUS_EXPIRED\x10\t\x12\x13\n" +
 	"\x0fSTATUS_CONFLICT\x10\n" +
 	"\x12\x11\n" +
-	"\rSTATUS_PRUNED\x10\v2\xba\b\n" +
+	"\rSTATUS_PRUNED\x10\v2\x86\t\n" +
 	"\rLedgerService\x12D\n" +
 	"\x06Submit\x12\x19.salvora.v1.SubmitRequest\x1a\x1a.salvora.v1.SubmitResponse\"\x03\x90\x02\x02\x12U\n" +
 	"\fSubmitStream\x12\x1f.salvora.v1.SubmitStreamRequest\x1a .salvora.v1.SubmitStreamResponse(\x010\x01\x12b\n" +
@@ -2618,7 +2702,8 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\x13GetEpochTransitions\x12&.salvora.v1.GetEpochTransitionsRequest\x1a'.salvora.v1.GetEpochTransitionsResponse\"\x03\x90\x02\x01\x12Y\n" +
 	"\rGetEpochState\x12 .salvora.v1.GetEpochStateRequest\x1a!.salvora.v1.GetEpochStateResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\bGetHeads\x12\x1b.salvora.v1.GetHeadsRequest\x1a\x1c.salvora.v1.GetHeadsResponse\"\x03\x90\x02\x01\x12Y\n" +
-	"\rGetStateChunk\x12 .salvora.v1.GetStateChunkRequest\x1a!.salvora.v1.GetStateChunkResponse\"\x03\x90\x02\x01\x12\\\n" +
+	"\rGetStateChunk\x12 .salvora.v1.GetStateChunkRequest\x1a!.salvora.v1.GetStateChunkResponse\"\x03\x90\x02\x01\x12J\n" +
+	"\bPinState\x12\x1b.salvora.v1.PinStateRequest\x1a\x1c.salvora.v1.PinStateResponse\"\x03\x90\x02\x02\x12\\\n" +
 	"\x0eGetFinalBlocks\x12!.salvora.v1.GetFinalBlocksRequest\x1a\".salvora.v1.GetFinalBlocksResponse\"\x03\x90\x02\x01B7Z5github.com/salvora/salvora/proto/salvora/v1;salvorav1b\x06proto3"
 
 var (
@@ -2634,7 +2719,7 @@ func file_salvora_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_salvora_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_salvora_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_salvora_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_salvora_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                         // 0: salvora.v1.Status
 	(*Payment)(nil),                     // 1: salvora.v1.Payment
@@ -2669,8 +2754,10 @@ var file_salvora_v1_ledger_proto_goTypes = []any{
 	(*GetHeadsResponse)(nil),            // 30: salvora.v1.GetHeadsResponse
 	(*GetStateChunkRequest)(nil),        // 31: salvora.v1.GetStateChunkRequest
 	(*GetStateChunkResponse)(nil),       // 32: salvora.v1.GetStateChunkResponse
-	(*GetFinalBlocksRequest)(nil),       // 33: salvora.v1.GetFinalBlocksRequest
-	(*GetFinalBlocksResponse)(nil),      // 34: salvora.v1.GetFinalBlocksResponse
+	(*PinStateRequest)(nil),             // 33: salvora.v1.PinStateRequest
+	(*PinStateResponse)(nil),            // 34: salvora.v1.PinStateResponse
+	(*GetFinalBlocksRequest)(nil),       // 35: salvora.v1.GetFinalBlocksRequest
+	(*GetFinalBlocksResponse)(nil),      // 36: salvora.v1.GetFinalBlocksResponse
 }
 var file_salvora_v1_ledger_proto_depIdxs = []int32{
 	1,  // 0: salvora.v1.Transfer.payments:type_name -> salvora.v1.Payment
@@ -2703,21 +2790,23 @@ var file_salvora_v1_ledger_proto_depIdxs = []int32{
 	27, // 27: salvora.v1.LedgerService.GetEpochState:input_type -> salvora.v1.GetEpochStateRequest
 	29, // 28: salvora.v1.LedgerService.GetHeads:input_type -> salvora.v1.GetHeadsRequest
 	31, // 29: salvora.v1.LedgerService.GetStateChunk:input_type -> salvora.v1.GetStateChunkRequest
-	33, // 30: salvora.v1.LedgerService.GetFinalBlocks:input_type -> salvora.v1.GetFinalBlocksRequest
-	6,  // 31: salvora.v1.LedgerService.Submit:output_type -> salvora.v1.SubmitResponse
-	11, // 32: salvora.v1.LedgerService.SubmitStream:output_type -> salvora.v1.SubmitStreamResponse
-	22, // 33: salvora.v1.LedgerService.SubmitMembership:output_type -> salvora.v1.SubmitMembershipResponse
-	8,  // 34: salvora.v1.LedgerService.AwaitStatus:output_type -> salvora.v1.AwaitStatusResponse
-	13, // 35: salvora.v1.LedgerService.GetBalance:output_type -> salvora.v1.GetBalanceResponse
-	20, // 36: salvora.v1.LedgerService.GetNetworkStatus:output_type -> salvora.v1.GetNetworkStatusResponse
-	24, // 37: salvora.v1.LedgerService.GetGenesis:output_type -> salvora.v1.GetGenesisResponse
-	26, // 38: salvora.v1.LedgerService.GetEpochTransitions:output_type -> salvora.v1.GetEpochTransitionsResponse
-	28, // 39: salvora.v1.LedgerService.GetEpochState:output_type -> salvora.v1.GetEpochStateResponse
-	30, // 40: salvora.v1.LedgerService.GetHeads:output_type -> salvora.v1.GetHeadsResponse
-	32, // 41: salvora.v1.LedgerService.GetStateChunk:output_type -> salvora.v1.GetStateChunkResponse
-	34, // 42: salvora.v1.LedgerService.GetFinalBlocks:output_type -> salvora.v1.GetFinalBlocksResponse
-	31, // [31:43] is the sub-list for method output_type
-	19, // [19:31] is the sub-list for method input_type
+	33, // 30: salvora.v1.LedgerService.PinState:input_type -> salvora.v1.PinStateRequest
+	35, // 31: salvora.v1.LedgerService.GetFinalBlocks:input_type -> salvora.v1.GetFinalBlocksRequest
+	6,  // 32: salvora.v1.LedgerService.Submit:output_type -> salvora.v1.SubmitResponse
+	11, // 33: salvora.v1.LedgerService.SubmitStream:output_type -> salvora.v1.SubmitStreamResponse
+	22, // 34: salvora.v1.LedgerService.SubmitMembership:output_type -> salvora.v1.SubmitMembershipResponse
+	8,  // 35: salvora.v1.LedgerService.AwaitStatus:output_type -> salvora.v1.AwaitStatusResponse
+	13, // 36: salvora.v1.LedgerService.GetBalance:output_type -> salvora.v1.GetBalanceResponse
+	20, // 37: salvora.v1.LedgerService.GetNetworkStatus:output_type -> salvora.v1.GetNetworkStatusResponse
+	24, // 38: salvora.v1.LedgerService.GetGenesis:output_type -> salvora.v1.GetGenesisResponse
+	26, // 39: salvora.v1.LedgerService.GetEpochTransitions:output_type -> salvora.v1.GetEpochTransitionsResponse
+	28, // 40: salvora.v1.LedgerService.GetEpochState:output_type -> salvora.v1.GetEpochStateResponse
+	30, // 41: salvora.v1.LedgerService.GetHeads:output_type -> salvora.v1.GetHeadsResponse
+	32, // 42: salvora.v1.LedgerService.GetStateChunk:output_type -> salvora.v1.GetStateChunkResponse
+	34, // 43: salvora.v1.LedgerService.PinState:output_type -> salvora.v1.PinStateResponse
+	36, // 44: salvora.v1.LedgerService.GetFinalBlocks:output_type -> salvora.v1.GetFinalBlocksResponse
+	32, // [32:45] is the sub-list for method output_type
+	19, // [19:32] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
 	19, // [19:19] is the sub-list for extension extendee
 	0,  // [0:19] is the sub-list for field type_name
@@ -2742,7 +2831,7 @@ func file_salvora_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_salvora_v1_ledger_proto_rawDesc), len(file_salvora_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

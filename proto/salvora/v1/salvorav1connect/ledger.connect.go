@@ -64,6 +64,8 @@ const (
 	// LedgerServiceGetStateChunkProcedure is the fully-qualified name of the LedgerService's
 	// GetStateChunk RPC.
 	LedgerServiceGetStateChunkProcedure = "/salvora.v1.LedgerService/GetStateChunk"
+	// LedgerServicePinStateProcedure is the fully-qualified name of the LedgerService's PinState RPC.
+	LedgerServicePinStateProcedure = "/salvora.v1.LedgerService/PinState"
 	// LedgerServiceGetFinalBlocksProcedure is the fully-qualified name of the LedgerService's
 	// GetFinalBlocks RPC.
 	LedgerServiceGetFinalBlocksProcedure = "/salvora.v1.LedgerService/GetFinalBlocks"
@@ -94,6 +96,9 @@ type LedgerServiceClient interface {
 	GetHeads(context.Context, *v1.GetHeadsRequest) (*v1.GetHeadsResponse, error)
 	// GetStateChunk returns one chunk of a recent final state, and pins that state for later calls.
 	GetStateChunk(context.Context, *v1.GetStateChunkRequest) (*v1.GetStateChunkResponse, error)
+	// PinState proves to a member that is cut off from the root that a state which it holds is final, so that
+	// it answers GetStateChunk. It is not routed, and fails with not_found on a node without that state.
+	PinState(context.Context, *v1.PinStateRequest) (*v1.PinStateResponse, error)
 	// GetFinalBlocks returns one page of a shard's final blocks.
 	GetFinalBlocks(context.Context, *v1.GetFinalBlocksRequest) (*v1.GetFinalBlocksResponse, error)
 }
@@ -185,6 +190,13 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		pinState: connect.NewClient[v1.PinStateRequest, v1.PinStateResponse](
+			httpClient,
+			baseURL+LedgerServicePinStateProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("PinState")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
 		getFinalBlocks: connect.NewClient[v1.GetFinalBlocksRequest, v1.GetFinalBlocksResponse](
 			httpClient,
 			baseURL+LedgerServiceGetFinalBlocksProcedure,
@@ -208,6 +220,7 @@ type ledgerServiceClient struct {
 	getEpochState       *connect.Client[v1.GetEpochStateRequest, v1.GetEpochStateResponse]
 	getHeads            *connect.Client[v1.GetHeadsRequest, v1.GetHeadsResponse]
 	getStateChunk       *connect.Client[v1.GetStateChunkRequest, v1.GetStateChunkResponse]
+	pinState            *connect.Client[v1.PinStateRequest, v1.PinStateResponse]
 	getFinalBlocks      *connect.Client[v1.GetFinalBlocksRequest, v1.GetFinalBlocksResponse]
 }
 
@@ -306,6 +319,15 @@ func (c *ledgerServiceClient) GetStateChunk(ctx context.Context, req *v1.GetStat
 	return nil, err
 }
 
+// PinState calls salvora.v1.LedgerService.PinState.
+func (c *ledgerServiceClient) PinState(ctx context.Context, req *v1.PinStateRequest) (*v1.PinStateResponse, error) {
+	response, err := c.pinState.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetFinalBlocks calls salvora.v1.LedgerService.GetFinalBlocks.
 func (c *ledgerServiceClient) GetFinalBlocks(ctx context.Context, req *v1.GetFinalBlocksRequest) (*v1.GetFinalBlocksResponse, error) {
 	response, err := c.getFinalBlocks.CallUnary(ctx, connect.NewRequest(req))
@@ -340,6 +362,9 @@ type LedgerServiceHandler interface {
 	GetHeads(context.Context, *v1.GetHeadsRequest) (*v1.GetHeadsResponse, error)
 	// GetStateChunk returns one chunk of a recent final state, and pins that state for later calls.
 	GetStateChunk(context.Context, *v1.GetStateChunkRequest) (*v1.GetStateChunkResponse, error)
+	// PinState proves to a member that is cut off from the root that a state which it holds is final, so that
+	// it answers GetStateChunk. It is not routed, and fails with not_found on a node without that state.
+	PinState(context.Context, *v1.PinStateRequest) (*v1.PinStateResponse, error)
 	// GetFinalBlocks returns one page of a shard's final blocks.
 	GetFinalBlocks(context.Context, *v1.GetFinalBlocksRequest) (*v1.GetFinalBlocksResponse, error)
 }
@@ -427,6 +452,13 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServicePinStateHandler := connect.NewUnaryHandlerSimple(
+		LedgerServicePinStateProcedure,
+		svc.PinState,
+		connect.WithSchema(ledgerServiceMethods.ByName("PinState")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceGetFinalBlocksHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceGetFinalBlocksProcedure,
 		svc.GetFinalBlocks,
@@ -458,6 +490,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetHeadsHandler.ServeHTTP(w, r)
 		case LedgerServiceGetStateChunkProcedure:
 			ledgerServiceGetStateChunkHandler.ServeHTTP(w, r)
+		case LedgerServicePinStateProcedure:
+			ledgerServicePinStateHandler.ServeHTTP(w, r)
 		case LedgerServiceGetFinalBlocksProcedure:
 			ledgerServiceGetFinalBlocksHandler.ServeHTTP(w, r)
 		default:
@@ -511,6 +545,10 @@ func (UnimplementedLedgerServiceHandler) GetHeads(context.Context, *v1.GetHeadsR
 
 func (UnimplementedLedgerServiceHandler) GetStateChunk(context.Context, *v1.GetStateChunkRequest) (*v1.GetStateChunkResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("salvora.v1.LedgerService.GetStateChunk is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) PinState(context.Context, *v1.PinStateRequest) (*v1.PinStateResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("salvora.v1.LedgerService.PinState is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetFinalBlocks(context.Context, *v1.GetFinalBlocksRequest) (*v1.GetFinalBlocksResponse, error) {

@@ -1,0 +1,57 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/protocol"
+)
+
+// maxParallelPins bounds the requests of one search for a state's holder.
+const maxParallelPins = 16
+
+// findHolder returns a node that has pinned the state of shard at heads, or nil. The members that certified a
+// header may since have been cut off from the root and rotated out, so it offers the proof of finality to
+// all known nodes.
+func (d *directory) findHolder(ctx context.Context, heads *Heads, shard protocol.ShardID) *endpoint {
+	// A committee may certify a block one epoch early.
+	transitions := d.fetchTransitionPage(ctx, heads.source, max(heads.Headers[shard].Epoch, 1)-1)
+	request := &salvorav1.PinStateRequest{HeaderProof: heads.proofs[shard], Transitions: transitions}
+	nodes := d.validators
+	if len(nodes) == 0 {
+		nodes = d.entries.endpoints
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var holder atomic.Pointer[endpoint]
+	var requests errgroup.Group
+	requests.SetLimit(maxParallelPins)
+	for _, index := range rand.Perm(len(nodes)) {
+		if node := nodes[index]; node != nil && ctx.Err() == nil {
+			requests.Go(func() error {
+				pinCtx, cancelPin := context.WithTimeout(ctx, d.answerTimeout)
+				defer cancelPin()
+				_, err := node.getService().PinState(pinCtx, request)
+				if err == nil {
+					holder.Store(node)
+					cancel()
+				}
+				return err
+			})
+		}
+	}
+	_ = requests.Wait() // Most nodes do not hold the state.
+	return holder.Load()
+}
+
+// fetchTransitionPage returns node's unverified transitions from an epoch on, or nil after a failure.
+func (d *directory) fetchTransitionPage(ctx context.Context, node *endpoint, from protocol.Epoch) [][]byte {
+	ctx, cancel := context.WithTimeout(ctx, d.answerTimeout)
+	defer cancel()
+	response, _ := node.getService().GetEpochTransitions(ctx, &salvorav1.GetEpochTransitionsRequest{FromEpoch: uint64(from)})
+	return response.GetTransitions()
+}
