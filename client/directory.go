@@ -102,10 +102,13 @@ func (d *directory) selectEntry(previous *endpoint, now time.Time) *endpoint {
 	return cmp.Or(d.entries.findBest(previous, conditionFailed, now), previous)
 }
 
-// selectNode returns the node for an attempt, counted from 0, at a request for shard. Every third attempt
-// goes to an entry node, so that the active members cannot block a request even together.
+// isEntryAttempt reports whether an attempt, counted from 0, goes to an entry node. Every third does, so
+// that the active members cannot block a request even together.
+func isEntryAttempt(attempt int) bool { return attempt%3 == 2 }
+
+// selectNode returns the node for an attempt at a request for shard.
 func (d *directory) selectNode(shard protocol.ShardID, attempt int, previous *endpoint, now time.Time) *endpoint {
-	if attempt%3 != 2 {
+	if !isEntryAttempt(attempt) {
 		if node := d.selectMember(shard, previous, now); node != nil {
 			return node
 		}

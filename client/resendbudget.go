@@ -25,13 +25,11 @@ func (s *submission) getResendGroup() resendGroup {
 	return resendGroup{s.receipt.Shard, s.receipt.Status}
 }
 
-// reserveResend reports whether group may resend one transfer now.
-func (b resendBudget) reserveResend(group resendGroup) bool {
-	if b[group] == maxResendBurst {
-		return false
-	}
-	b[group]++
-	return true
+// reserveResends returns how many of count transfers group may resend now.
+func (b resendBudget) reserveResends(group resendGroup, count int) int {
+	count = min(count, maxResendBurst-b[group])
+	b[group] += count
+	return count
 }
 
 func (b resendBudget) refundResends(group resendGroup, count int) {

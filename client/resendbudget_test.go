@@ -8,12 +8,7 @@ import (
 
 func TestResendBudgetFollowsProgressOfEachGroup(t *testing.T) {
 	budget, stalled := make(resendBudget), resendGroup{shard: 0, status: StatusBusy}
-	countResends := func(group resendGroup) (count int) {
-		for budget.reserveResend(group) {
-			count++
-		}
-		return count
-	}
+	countResends := func(group resendGroup) int { return budget.reserveResends(group, 2*maxResendBurst) }
 	require.Equal(t, maxResendBurst, countResends(stalled))
 	require.Equal(t, maxResendBurst, countResends(resendGroup{shard: 0, status: StatusUnknown}))
 	require.Equal(t, maxResendBurst, countResends(resendGroup{shard: 1, status: StatusBusy}))

@@ -52,7 +52,7 @@ func newSender(ctx context.Context, c *Client, messages chan<- *streamMessage) *
 	}
 }
 
-// sendBatch makes the first attempts. Those of one shard share a message.
+// sendBatch makes the next attempt of each submission. Those of one shard share a message.
 func (d *sender) sendBatch(submissions []*submission, now time.Time) {
 	placements := make([]*placement, len(d.shards))
 	for _, s := range submissions {
@@ -64,18 +64,18 @@ func (d *sender) sendBatch(submissions []*submission, now time.Time) {
 			}
 		}
 		node := placements[shard].target
-		if trials := placements[shard].trials; len(trials) > 0 {
+		switch trials := placements[shard].trials; {
+		case s.attemptCount == 0 && len(trials) > 0:
 			node, placements[shard].trials = trials[0], trials[1:]
+		case node == nil || node == s.node || isEntryAttempt(s.attemptCount):
+			node = d.nodes.selectNode(shard, s.attemptCount, s.node, now)
 		}
 		d.sendAttempt(s, node, now)
 	}
 }
 
-// sendAttempt queues s for node until flushStreams. If node is nil, the directory chooses one.
+// sendAttempt queues s for node until flushStreams.
 func (d *sender) sendAttempt(s *submission, node *endpoint, now time.Time) {
-	if node == nil {
-		node = d.nodes.selectNode(s.receipt.Shard, s.attemptCount, s.node, now)
-	}
 	s.attempt = attempt{node: node, isInFlight: true, attemptCount: s.attemptCount + 1, sendTime: now}
 	s.dueTime = now.Add(d.computeTimeout(s))
 	node.load.inFlightCount++

@@ -23,7 +23,7 @@ const (
 	scanInterval = 100 * time.Millisecond
 	// The pause after a slow scan is scanPauseFactor times its duration, up to maxScanPause. Back-to-back
 	// scans of a large backlog would leave no time for the responses that shrink it.
-	scanPauseFactor = 4
+	scanPauseFactor = 8
 	maxScanPause    = 2 * time.Second
 	// maxRetryHint bounds the delay that a node can impose.
 	maxRetryHint = 5 * time.Second
@@ -56,7 +56,7 @@ type tracker struct {
 
 	sender      *sender
 	resends     resendBudget
-	submissions []*submission
+	submissions []*submission                   // In order of arrival, until a scan finds them committed or done.
 	uncommitted map[protocol.Hash][]*submission // By body hash.
 	unsettled   [][]*submission                 // By the destination that they wait for.
 	poller      headPoller
@@ -111,7 +111,7 @@ func (t *tracker) run() {
 			scanTimer.Reset(min(max(scanInterval, scanPauseFactor*time.Since(start)), maxScanPause))
 		case <-t.ctx.Done():
 			t.inbox.close()
-			for _, s := range append(t.submissions, t.inbox.takeAll()...) {
+			for _, s := range slices.Concat(t.submissions, slices.Concat(t.unsettled...), t.inbox.takeAll()) {
 				t.finishSubmission(s, ErrClosed)
 			}
 			return
@@ -123,12 +123,25 @@ func (t *tracker) scanSubmissions(now time.Time) {
 	for group := range t.resends {
 		t.resends.refundResends(group, resendsPerScan)
 	}
+	due := make(map[resendGroup][]*submission)
 	t.submissions = slices.DeleteFunc(t.submissions, func(s *submission) bool {
-		t.checkSubmission(s, now)
-		return s.receipt.Done
+		if s.receipt.Status == StatusCommitted || t.finishIfCanceled(s) {
+			return true
+		}
+		if s.isInFlight {
+			t.sender.checkTimeout(s, now)
+		}
+		if !s.isInFlight && !now.Before(s.dueTime) {
+			due[s.getResendGroup()] = append(due[s.getResendGroup()], s)
+		}
+		return false
 	})
+	for group, submissions := range due {
+		// The newest go first: in an overload, the oldest would expire before they commit.
+		t.sender.sendBatch(submissions[len(submissions)-t.resends.reserveResends(group, len(submissions)):], now)
+	}
 	for shard, waiting := range t.unsettled {
-		t.unsettled[shard] = slices.DeleteFunc(waiting, func(s *submission) bool { return s.receipt.Done })
+		t.unsettled[shard] = slices.DeleteFunc(waiting, t.finishIfCanceled)
 	}
 	t.sender.closeIdleStreams(now)
 }
@@ -148,19 +161,6 @@ func (t *tracker) finishIfCanceled(s *submission) bool {
 		t.finishSubmission(s, context.Cause(s.ctx))
 	}
 	return s.receipt.Done
-}
-
-// checkSubmission ends s if its context has ended, and otherwise starts the attempt that is due.
-func (t *tracker) checkSubmission(s *submission, now time.Time) {
-	if t.finishIfCanceled(s) || s.receipt.Status == StatusCommitted {
-		return
-	}
-	if s.isInFlight {
-		t.sender.checkTimeout(s, now)
-	}
-	if !s.isInFlight && !now.Before(s.dueTime) && t.resends.reserveResend(s.getResendGroup()) {
-		t.sender.sendAttempt(s, nil, now)
-	}
 }
 
 func (t *tracker) handleMessage(message *streamMessage, now time.Time) {
@@ -255,9 +255,7 @@ func (t *tracker) applyHead(head *protocol.ShardHeader, now time.Time) {
 	waiting := t.unsettled[head.Shard]
 	t.unsettled[head.Shard] = nil
 	for _, s := range waiting {
-		if !s.receipt.Done {
-			t.checkSettlement(s)
-		}
+		t.checkSettlement(s)
 	}
 }
 

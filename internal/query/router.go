@@ -55,18 +55,6 @@ type flow struct {
 // String implements fmt.Stringer.
 func (f flow) String() string { return fmt.Sprintf("%q of shard %d", f.client, f.shard) }
 
-// route is what the router remembers about one shard's members.
-type route struct {
-	// seat selects the member that gets new calls. Using one member keeps events in large batches.
-	seat int
-	// seatOrder is a random permutation, so that faulty members with consecutive IDs are not tried in a row.
-	seatOrder []int
-	// leaseHolder last served a chunk of the state at leaseHeight, and may be the only one to have it.
-	leaseHolder    protocol.ValidatorID
-	leaseHeight    protocol.Height
-	hasLeaseHolder bool
-}
-
 // call is a client's request in progress.
 type call struct {
 	Request
@@ -100,9 +88,6 @@ func newRouter(config Config, roots *rootHistory, server *server) *router {
 		routes: make([]route, config.Parameters.ShardCount),
 		byID:   make(map[uint64]*call),
 	}
-	for shard := range r.routes {
-		r.routes[shard].seat = config.Loop.Random().IntN(protocol.MaxCommitteeSize)
-	}
 	r.timer = scanTimer{loop: config.Loop, scan: r.scanCalls}
 	return r
 }
@@ -116,7 +101,7 @@ func (r *router) startCall(c *call) {
 		c.onFailure(err)
 		return
 	}
-	c.ID, c.deadline, c.seat = r.Loop.Random().Uint64(), r.Loop.Elapsed()+min(c.Timeout, MaxTimeout), r.routes[c.Shard].seat
+	c.ID, c.deadline, c.seat = r.Loop.Random().Uint64(), r.Loop.Elapsed()+min(c.Timeout, MaxTimeout), r.getRoute(c.Shard).seat
 	if c.Operation.isBulkRead() {
 		// Only the client can verify bulk data, so a repeated read must be able to reach another member.
 		c.seat = r.Loop.Random().IntN(protocol.MaxCommitteeSize)
@@ -164,8 +149,8 @@ func (r *router) sendCall(c *call) {
 
 // selectMember falls back on this node, whose server refuses what it cannot serve.
 func (r *router) selectMember(c *call) protocol.ValidatorID {
-	state, known := r.roots.getState(), &r.routes[c.Shard]
-	members := state.Shards[c.Shard].Term.Committee.Members
+	state, known := r.roots.getState(), r.getRoute(c.Shard)
+	members := known.members
 	isUntried := func(id protocol.ValidatorID) bool { return c.attemptCount == 0 || c.member != id }
 	if c.Operation == OperationChunk && known.hasLeaseHolder && known.leaseHeight == c.Height && isUntried(known.leaseHolder) {
 		return known.leaseHolder
@@ -174,11 +159,8 @@ func (r *router) selectMember(c *call) protocol.ValidatorID {
 		(c.Operation == OperationChunk || slices.Contains(members, r.Self)) {
 		return r.Self
 	}
-	if len(known.seatOrder) != len(members) {
-		known.seatOrder = r.Loop.Random().Perm(len(members))
-	}
 	for range members {
-		if member := members[known.seatOrder[c.seat%len(members)]]; member != r.Self && state.Validators[member].PeerAddress != "" {
+		if member := members[c.seat%len(members)]; member != r.Self && state.Validators[member].PeerAddress != "" {
 			return member
 		}
 		c.seat++
