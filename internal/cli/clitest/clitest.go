@@ -23,7 +23,7 @@ func RunTestsOrMain(m *testing.M, main func()) {
 }
 
 // NewCommand returns an unstarted command that runs the program.
-func NewCommand(t *testing.T, arguments ...string) *exec.Cmd {
+func NewCommand(t testing.TB, arguments ...string) *exec.Cmd {
 	executable, err := os.Executable()
 	require.NoError(t, err)
 	command := exec.Command(executable, arguments...)
@@ -32,7 +32,7 @@ func NewCommand(t *testing.T, arguments ...string) *exec.Cmd {
 }
 
 // RunCommand runs the program, requires success, and returns its standard output.
-func RunCommand(t *testing.T, arguments ...string) []byte {
+func RunCommand(t testing.TB, arguments ...string) []byte {
 	t.Helper()
 	var errorOutput bytes.Buffer
 	command := NewCommand(t, arguments...)
@@ -43,14 +43,14 @@ func RunCommand(t *testing.T, arguments ...string) []byte {
 }
 
 // RunJSONCommand runs the program with --json and decodes its output.
-func RunJSONCommand[T any](t *testing.T, arguments ...string) (result T) {
+func RunJSONCommand[T any](t testing.TB, arguments ...string) (result T) {
 	t.Helper()
 	require.NoError(t, json.Unmarshal(RunCommand(t, append(arguments, "--json")...), &result))
 	return result
 }
 
 // RequireFailure runs the program, and requires exit code 1 and expectedError in its output.
-func RequireFailure(t *testing.T, expectedError string, arguments ...string) {
+func RequireFailure(t testing.TB, expectedError string, arguments ...string) {
 	t.Helper()
 	output, err := NewCommand(t, arguments...).CombinedOutput()
 	require.EqualError(t, err, "exit status 1", "command %q: %s", arguments, output)
