@@ -20,11 +20,13 @@ const (
 )
 
 const (
-	hotAccountShare = 0.05
-	payerExponent   = 0.6
-	payeeExponent   = 0.9
-	// maxGeneratedAmount lets a development balance cover about 400,000 payments of the hot payer.
+	hotAccountShare    = 0.05
+	payerExponent      = 0.6
+	payeeExponent      = 0.9
 	maxGeneratedAmount = 4
+	// The hot payee pays refillAmount to the hot payer whenever that has spent as much. A development
+	// balance would otherwise last only for the first 8 million transfers of a run.
+	refillAmount = protocol.DevelopmentBalance / 10
 )
 
 // Workload describes generated traffic.
@@ -49,10 +51,11 @@ func GenerateSchedule(workload Workload, accountCount uint64) (Schedule, error) 
 
 	random := rand.New(rand.NewPCG(workload.Seed, 0))
 	var drawPayer, drawPayee func() uint32
+	var hotPayer, hotPayee uint32
 	switch workload.Name {
 	case WorkloadRetail:
-		drawPayer = newRetailSampler(random, accountCount, payerExponent)
-		drawPayee = newRetailSampler(random, accountCount, payeeExponent)
+		drawPayer, hotPayer = newRetailSampler(random, accountCount, payerExponent)
+		drawPayee, hotPayee = newRetailSampler(random, accountCount, payeeExponent)
 	case WorkloadUniform:
 		drawPayer = func() uint32 { return uint32(random.Uint64N(accountCount)) }
 		drawPayee = drawPayer
@@ -71,12 +74,27 @@ func GenerateSchedule(workload Workload, accountCount uint64) (Schedule, error) 
 			Payer:  payer, Payee: payee, Amount: protocol.Amount(1 + random.Uint64N(maxGeneratedAmount)),
 		}
 	}
+	if hotPayer != hotPayee {
+		schedule.insertRefills(hotPayee, hotPayer)
+	}
 	return schedule, nil
+}
+
+// insertRefills replaces an entry by a payment from source each time that spender has paid refillAmount.
+func (s Schedule) insertRefills(source, spender uint32) {
+	var spent protocol.Amount
+	for row, entry := range s {
+		if spent >= refillAmount {
+			s[row], spent = Entry{Offset: entry.Offset, Payer: source, Payee: spender, Amount: spent}, 0
+		} else if entry.Payer == spender {
+			spent += entry.Amount
+		}
+	}
 }
 
 // newRetailSampler returns a generator of account indices. Rank 0 is the hot account, and the other ranks
 // are Zipf-distributed. A random affine permutation maps ranks to accounts without a table.
-func newRetailSampler(random *rand.Rand, accountCount uint64, exponent float64) func() uint32 {
+func newRetailSampler(random *rand.Rand, accountCount uint64, exponent float64) (drawAccount func() uint32, hotAccount uint32) {
 	offset, stride := random.Uint64N(accountCount), uint64(0)
 	for new(big.Int).GCD(nil, nil, big.NewInt(int64(stride)), big.NewInt(int64(accountCount))).Int64() != 1 {
 		stride = random.Uint64N(accountCount)
@@ -87,7 +105,7 @@ func newRetailSampler(random *rand.Rand, accountCount uint64, exponent float64) 
 			return uint32(offset)
 		}
 		return uint32((offset + drawRank()*stride) % accountCount)
-	}
+	}, uint32(offset)
 }
 
 // newZipfSampler returns a generator of ranks from 1 to maxRank with weight rank^-exponent, for an exponent

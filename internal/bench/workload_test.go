@@ -78,3 +78,15 @@ func TestGenerateScheduleChecksItsArguments(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, schedule.validate(2))
 }
+
+func TestRetailRefillsTheHotPayer(t *testing.T) {
+	const accountCount = 100_000
+	schedule, err := GenerateSchedule(Workload{Name: WorkloadRetail, Rate: 60_000, Duration: 30 * time.Second}, accountCount)
+	require.NoError(t, err)
+	netSpent := make([]int, accountCount)
+	for _, entry := range schedule {
+		netSpent[entry.Payer] += int(entry.Amount)
+		netSpent[entry.Payee] -= int(entry.Amount)
+	}
+	require.LessOrEqual(t, slices.Max(netSpent), refillAmount)
+}
