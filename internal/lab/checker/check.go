@@ -46,7 +46,7 @@ type Report struct {
 
 // Check checks P1-P5. An error means that the input is malformed or incomplete, and proves nothing.
 func Check(input Input) (*Report, error) {
-	h, err := indexHistory(input.Records)
+	h, err := indexHistory(input)
 	if err != nil {
 		return nil, err
 	}

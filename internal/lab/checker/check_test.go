@@ -201,9 +201,8 @@ func FuzzCheck(f *testing.F) {
 	seed := newFixture()
 	f.Add(encodeLines(f, seed.Records), encodeLines(f, seed.Blocks))
 	f.Fuzz(func(t *testing.T, historyFile, blockFile []byte) {
-		records, _ := ReadLines[Record](bytes.NewReader(historyFile))
 		blocks, _ := ReadLines[Block](bytes.NewReader(blockFile))
-		if report, err := Check(Input{records, blocks}); err == nil {
+		if report, err := Check(Input{History: bytes.NewReader(historyFile), Blocks: blocks}); err == nil {
 			require.Equal(t, report.Passed, report.Err() == nil)
 		}
 	})

@@ -5,40 +5,60 @@ import (
 	"fmt"
 )
 
-// submission is a transfer that a client sent, with the statuses that it received.
+// submission is a transfer that a client sent, with the statuses that it received. It keeps only the
+// fields of those records that apply, because a history can hold millions.
 type submission struct {
-	*Record
-	statuses []*Record
+	Row                                int
+	TimeMicros                         int64
+	ID                                 string
+	ValidUntilMillis, Amount, From, To uint64
+	statuses                           []provenStatus
 }
 
-// history is Input.Records, validated and grouped by type.
+type provenStatus struct {
+	Status     string
+	TimeMicros int64
+	Height     uint64
+}
+
+type accountBalances struct{ Account, InitialBalance, Balance uint64 }
+
+// history holds the records of an Input, validated and grouped by type.
 type history struct {
 	start         *Record
 	before, after *Record // Nil if absent. Without before, the run starts at genesis.
 	hasEnded      bool
 
-	submissions                          []*submission
-	submissionByRow                      map[int]*submission
-	reads, audits, accounts, assignments []*Record
+	submissions                []*submission
+	submissionByRow            map[int]*submission
+	accounts                   []accountBalances
+	reads, audits, assignments []*Record
 }
 
-func indexHistory(records []Record) (*history, error) {
-	if len(records) == 0 || records[0].Type != TypeStart {
-		return nil, errors.New("the history does not begin with a start record")
+var errNoStart = errors.New("the history does not begin with a start record")
+
+func indexHistory(input Input) (*history, error) {
+	h, count := &history{submissionByRow: map[int]*submission{}}, 0
+	addRecord := func(record Record) error {
+		count++
+		if err := h.addRecord(&record); err != nil {
+			return fmt.Errorf("history record %d: %w", count, err)
+		}
+		return nil
 	}
-	h := &history{start: &records[0], submissionByRow: map[int]*submission{}}
-	if h.start.Version != HistoryVersion {
-		return nil, fmt.Errorf("history version is %d, expected %d", h.start.Version, HistoryVersion)
+	if input.History != nil {
+		if err := visitLines(input.History, addRecord); err != nil {
+			return nil, err
+		}
 	}
-	if h.start.ShardCount < 1 || h.start.ShardCount > maxShardCount {
-		return nil, fmt.Errorf("shard_count is %d, expected 1 to %d", h.start.ShardCount, maxShardCount)
-	}
-	for index := 1; index < len(records); index++ {
-		if err := h.addRecord(&records[index]); err != nil {
-			return nil, fmt.Errorf("history record %d: %w", index+1, err)
+	for _, record := range input.Records {
+		if err := addRecord(record); err != nil {
+			return nil, err
 		}
 	}
 	switch {
+	case h.start == nil:
+		return nil, errNoStart
 	case !h.hasEnded:
 		return nil, errors.New("the history has no end record: the run was interrupted")
 	case h.before != nil && h.after == nil:
@@ -47,20 +67,39 @@ func indexHistory(records []Record) (*history, error) {
 	return h, nil
 }
 
+func checkStart(record *Record) error {
+	switch {
+	case record.Type != TypeStart:
+		return errNoStart
+	case record.Version != HistoryVersion:
+		return fmt.Errorf("history version is %d, expected %d", record.Version, HistoryVersion)
+	case record.ShardCount < 1 || record.ShardCount > maxShardCount:
+		return fmt.Errorf("shard_count is %d, expected 1 to %d", record.ShardCount, maxShardCount)
+	}
+	return nil
+}
+
 func (h *history) addRecord(record *Record) error {
+	if h.start == nil {
+		h.start = record
+		return checkStart(record)
+	}
 	switch record.Type {
 	case TypeSend:
 		if h.submissionByRow[record.Row] != nil {
 			return fmt.Errorf("row %d has a second send record", record.Row)
 		}
-		sent := &submission{Record: record}
+		sent := &submission{
+			Row: record.Row, TimeMicros: record.TimeMicros, ID: record.ID,
+			ValidUntilMillis: record.ValidUntilMillis, Amount: record.Amount, From: record.From, To: record.To,
+		}
 		h.submissions, h.submissionByRow[record.Row] = append(h.submissions, sent), sent
 	case TypeStatus, TypeRead:
 		return h.addResponse(record)
 	case TypeAudit:
 		return h.addAudit(record)
 	case TypeAccount:
-		h.accounts = append(h.accounts, record)
+		h.accounts = append(h.accounts, accountBalances{record.Account, record.InitialBalance, record.Balance})
 	case TypeAssignment:
 		h.assignments = append(h.assignments, record)
 	case TypeEnd:
@@ -85,7 +124,7 @@ func (h *history) addResponse(record *Record) error {
 	}
 	switch record.Status {
 	case statusCommitted, statusSettled, statusRejected, statusExpired, statusConflict:
-		sent.statuses = append(sent.statuses, record)
+		sent.statuses = append(sent.statuses, provenStatus{record.Status, record.TimeMicros, record.Height})
 	case "pruned", "unknown", "pending", "busy", "refused", "invalid":
 	default:
 		return fmt.Errorf("unknown status %.32q", record.Status)

@@ -4,10 +4,15 @@
 // inherit a bug from the product.
 package checker
 
-import "fmt"
+import (
+	"fmt"
+	"io"
+)
 
 // Input is the evidence of one run.
 type Input struct {
+	// History, if set, supplies the records before Records, as the lines of a history file.
+	History io.Reader
 	// Records is the history, which must hold every transfer sent during the run. Audit and assignment
 	// records from other observers may follow it.
 	Records []Record

@@ -3,7 +3,10 @@ package checker
 import (
 	"fmt"
 	"math"
+	"runtime"
+	"slices"
 	"sort"
+	"sync"
 )
 
 // balanceVersion is an account's balance after the block at height.
@@ -76,6 +79,7 @@ func newModel(h *history, chains []chain) *model {
 	for range chains {
 		m.streams = append(m.streams, make([]stream, len(chains)))
 	}
+	m.loadAccounts(h.submissions)
 	for _, sent := range h.submissions {
 		m.executionByBody[m.getBody(sent)] = nil
 	}
@@ -87,14 +91,44 @@ func newModel(h *history, chains []chain) *model {
 	return m
 }
 
+func (m *model) newAccount(index uint64) *account {
+	address := deriveAddress(index)
+	return &account{index: index, address: address, shard: address.getShard(len(m.chains)), initialBalance: developmentBalance}
+}
+
+func (m *model) addAccount(created *account) {
+	m.accountByIndex[created.index], m.accountByAddress[created.address] = created, created
+}
+
 // loadAccount returns the development account at index, and creates it on first use.
 func (m *model) loadAccount(index uint64) *account {
 	if m.accountByIndex[index] == nil {
-		address := deriveAddress(index)
-		created := &account{index: index, address: address, shard: address.getShard(len(m.chains)), initialBalance: developmentBalance}
-		m.accountByIndex[index], m.accountByAddress[address] = created, created
+		m.addAccount(m.newAccount(index))
 	}
 	return m.accountByIndex[index]
+}
+
+// loadAccounts derives the addresses of all payers and payees in parallel, which is most of a check's work.
+func (m *model) loadAccounts(submissions []*submission) {
+	var indices []uint64
+	for _, sent := range submissions {
+		indices = append(indices, sent.From, sent.To)
+	}
+	slices.Sort(indices)
+	indices = slices.Compact(indices)
+	accounts, workerCount := make([]*account, len(indices)), runtime.GOMAXPROCS(0)
+	var workers sync.WaitGroup
+	for worker := range workerCount {
+		workers.Go(func() {
+			for position := worker; position < len(indices); position += workerCount {
+				accounts[position] = m.newAccount(indices[position])
+			}
+		})
+	}
+	workers.Wait()
+	for _, created := range accounts {
+		m.addAccount(created)
+	}
 }
 
 func (m *model) getBody(sent *submission) transferBody {

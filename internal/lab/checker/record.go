@@ -66,15 +66,25 @@ type Record struct {
 }
 
 // ReadLines decodes records or blocks from one JSON object on each line.
-func ReadLines[T Record | Block](reader io.Reader) ([]T, error) {
-	var values []T
-	for decoder := json.NewDecoder(reader); ; {
+func ReadLines[T Record | Block](reader io.Reader) (values []T, err error) {
+	err = visitLines(reader, func(value T) error {
+		values = append(values, value)
+		return nil
+	})
+	return values, err
+}
+
+func visitLines[T Record | Block](reader io.Reader, visit func(T) error) error {
+	decoder := json.NewDecoder(reader)
+	for count := 1; ; count++ {
 		var value T
 		if err := decoder.Decode(&value); errors.Is(err, io.EOF) {
-			return values, nil
+			return nil
 		} else if err != nil {
-			return nil, fmt.Errorf("record %d: %w", len(values)+1, err)
+			return fmt.Errorf("record %d: %w", count, err)
 		}
-		values = append(values, value)
+		if err := visit(value); err != nil {
+			return err
+		}
 	}
 }

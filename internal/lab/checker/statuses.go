@@ -36,7 +36,7 @@ func checkSubmissions(h *history, m *model, report *Report) {
 
 // findContradiction returns an empty string if the final blocks agree with status. A transfer has one
 // execution, so two statuses that contradict each other cannot both pass.
-func findContradiction(m *model, sent *submission, status *Record) (Promise, string) {
+func findContradiction(m *model, sent *submission, status provenStatus) (Promise, string) {
 	blocks, body := m.chains[m.loadAccount(sent.From).shard], m.getBody(sent)
 	provingBlock, executed := blocks.findBlock(status.Height), m.executionByBody[body]
 	if provingBlock == nil {

@@ -1,10 +1,11 @@
 package scenario
 
 import (
+	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
-	"slices"
 
 	"github.com/salvora/salvora/internal/audit"
 	"github.com/salvora/salvora/internal/lab/blockrecord"
@@ -18,7 +19,7 @@ func (r *runner) checkGuarantees(ctx context.Context, report *Report, history io
 		return errors.New("the audit after the load is missing")
 	}
 	r.monitor.pollValidators(ctx)
-	input := checker.Input{Records: r.monitor.listAssignmentRecords()}
+	input := checker.Input{History: bufio.NewReader(history), Records: r.monitor.listAssignmentRecords()}
 	newestAudit := report.Audit
 	for _, fault := range report.Faults {
 		if fault.Audit != nil {
@@ -36,11 +37,7 @@ func (r *runner) checkGuarantees(ctx context.Context, report *Report, history io
 	if _, err := history.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
-	records, err := checker.ReadLines[checker.Record](history)
-	if err != nil {
-		return err
-	}
-	input.Records = slices.Concat(records, input.Records)
+	fmt.Fprintln(r.cluster.Progress, "Checking the history")
 	if report.Checker, err = checker.Check(input); err != nil {
 		return err
 	}
