@@ -9,10 +9,12 @@ import (
 
 const (
 	// targetGCInterval is the time between garbage collections that the heap's headroom is sized for.
-	targetGCInterval = 10 * time.Second
+	targetGCInterval = 6 * time.Second
 	gcTuningInterval = 2 * time.Second
-	minGCPercent     = 25
+	minGCPercent     = 15
 	maxGCPercent     = 100
+	// maxIdleExcessBytes is the memory above the heap's goal that an idle validator keeps.
+	maxIdleExcessBytes = 16 << 20
 )
 
 // tuneGC adapts the process's GC percent to its allocation rate until stop is called, unless GOGC is set.
@@ -21,7 +23,10 @@ func tuneGC() (stop func()) {
 	if os.Getenv("GOGC") != "" {
 		return func() {}
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+	}
 	var previousTotal uint64
 	var previousPercent int
 	return runPeriodically(gcTuningInterval, func() {
@@ -30,6 +35,11 @@ func tuneGC() (stop func()) {
 		percent := computeGCPercent((total-previousTotal)*uint64(targetGCInterval/gcTuningInterval), samples[1].Value.Uint64())
 		if percent != previousPercent { // Each call stops the world.
 			debug.SetGCPercent(percent)
+		}
+		// The runtime takes about an epoch to return the memory of a shard that the validator has left.
+		retainedBytes := samples[3].Value.Uint64() + samples[4].Value.Uint64()
+		if percent < maxGCPercent && retainedBytes > samples[2].Value.Uint64()+maxIdleExcessBytes {
+			debug.FreeOSMemory()
 		}
 		previousTotal, previousPercent = total, percent
 	})
