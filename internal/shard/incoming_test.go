@@ -27,6 +27,8 @@ func TestLostAtTheBoundaryMoversVoteWithTheStayers(t *testing.T) {
 		}
 		return false
 	})
-	n.runUntil(func() bool { return n.root.GetHead(0).Epoch > previous.Epoch && n.root.GetHead(1).Epoch > previous.Epoch }, time.Minute)
+	n.runUntil(func() bool {
+		return n.root.GetHead(0).Epoch > previous.Epoch && n.root.GetHead(1).Epoch > previous.Epoch
+	}, time.Minute)
 	require.NotEmpty(t, movers, "no mover voted before the first block of its epoch was final")
 }
