@@ -13,12 +13,12 @@ variants ran alternately. Compare figures only within one table. No Intel proces
 ## Decision
 
 `internal/crypto/edbatch` checks the cofactored ZIP-215 batch equation with AVX-512 IFMA. The 128-bit coefficients
-come from the operating system on every call. An avo program in a separate module generates the assembly:
+come from the operating system on every call. An avo program in the module `internal/crypto/generator` writes the assembly:
 `go generate ./internal/crypto/edbatch`.
 
 - **Field.** Each vector holds one 51-bit limb of 8 elements. Point addition adds and subtracts products before it
   carries them.
-- **Decompression.** One exponentiation decodes 8 points.
+- **Decompression.** One exponentiation decodes 16 points, as two independent chains of squarings.
 - **Multi-scalar multiplication.** Pippenger's method runs with one window per lane. Each lane has its own buckets, so
   lanes never conflict. Windows are 4 bits wide below 64 signatures, 5 or 6 bits below 288, and 8 bits from there on.
 - **Coefficients.** The random bits are read as signed digits, so a coefficient fills exactly 16 windows of 8 bits.
@@ -31,6 +31,7 @@ handles smaller batches, processors without IFMA and `purego` builds.
 ## Result
 
 Microseconds per signature, as the median of 15 alternating pairs of runs. The speedup is computed within each pair.
+This table and the roofline precede commit bdf9860, whose gain is listed under "Gain of each step".
 
 | Batch size | Invalid | Library | `VerifyBatch` | Speedup, median (range) |
 |---|---|---|---|---|
@@ -81,13 +82,24 @@ Each row is its own alternating comparison. Decompression and the bucket method 
 neither was measured without the other. The ranges of the last row overlap. In isolation, hashing and scalar
 arithmetic took 2.54 us per signature with the library and 1.35 us in a prototype of the replacement.
 
+Commit bdf9860 runs two squaring chains at once, and moves canonical reduction and digit extraction from Go into the
+kernels. The three changes were measured together, in microseconds per signature over 15 alternating runs.
+
+| Batch size | Before, median (range) | After, median (range) |
+|---|---|---|
+| 8 | 33.9 (27.8 to 46.3) | 31.3 (24.5 to 49.1) |
+| 64 | 10.7 (9.6 to 13.1) | 9.6 (7.6 to 12.4) |
+| 512 | 7.2 (5.7 to 8.8) | 5.8 (4.8 to 7.9) |
+| 2,000 | 6.3 (5.1 to 7.8) | 5.3 (4.4 to 7.0) |
+
+In a profile at 512 signatures after that commit, bucket accumulation takes 33%, decompression 26%, bucket sums and
+doublings 13%, scalar arithmetic 10%, SHA-512 9% and allocation 4%.
+
 ## What failed
 
 - **One window width.** At 64 signatures, 8-bit windows take 16.6 us against 12.1, because the bucket sums dominate.
   At 2,000, 4-bit windows take 9.8 us against 7.9. The two thresholds are the measured crossover points.
 - **Very small batches.** Each call pays for 256 sequential doublings. The speedup is 0.95 at 4 signatures and 1.15 at 6.
-- **Two interleaved squaring chains.** A prototype took 19.3 ns per squaring instead of 24.4. That extrapolates to
-  0.3 us per signature, which did not justify a 16-lane form of decompression.
 
 ## Agreement with the library
 

@@ -10,7 +10,6 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 
 	"github.com/salvora/salvora/internal/codec"
-	"github.com/salvora/salvora/internal/crypto/blsbatch"
 )
 
 // Hash-to-curve tags of the IETF proof-of-possession ciphersuite with signatures in G1.
@@ -96,11 +95,8 @@ func (k *BLSSecretKey) ProvePossession() BLSSignature {
 }
 
 func (k *BLSSecretKey) signWithTag(message []byte, tag string) BLSSignature {
-	point, isHashed := blsbatch.HashToG1(message, tag)
-	if !isHashed {
-		point.FromAffine(new(hashToCurve(message, tag)))
-	}
-	return new(bls12381.G1Affine).FromJacobian(point.ScalarMultiplication(&point, k.scalar)).Bytes()
+	point := hashToCurve(message, tag)
+	return point.ScalarMultiplication(&point, k.scalar).Bytes()
 }
 
 // VerifyPossession checks that key is a non-identity subgroup element and that proof comes from

@@ -104,9 +104,6 @@ func FuzzHashMatchesLibrary(f *testing.F) {
 		expected, err := bls12381.HashToG1(message, []byte(testTag))
 		require.NoError(t, err)
 		require.Equal(t, &expected, new(bls12381.G1Affine).ClearCofactor(convertToAffine(hashes.getLane(lane))))
-		hash, isValid := HashToG1(message, testTag)
-		require.True(t, isValid)
-		require.Equal(t, &expected, convertToAffine(hash))
 	})
 }
 

@@ -3,7 +3,6 @@
 package blsbatch
 
 import (
-	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/hash_to_curve"
 )
@@ -39,18 +38,6 @@ func newCurveMap() *curveMap {
 		}
 	}
 	return result
-}
-
-// HashToG1 is the hash_to_curve function of RFC 9380. It reports false if IsSupported or hashMessages does.
-func HashToG1(message []byte, tag string) (hash bls12381.G1Jac, isValid bool) {
-	points := allocateAligned[g1Point]()
-	if !IsSupported() || !hashMessages(points, []Entry{{Message: message}}, tag, new(scratchSpace)) {
-		return hash, false
-	}
-	hash = points.getLane(0)
-	// A secret multiple of a point off the curve could reveal the key, so a defect must not produce one.
-	isValid = hash.ClearCofactor(&hash).IsOnCurve()
-	return hash, isValid
 }
 
 // hashMessages sets the first lanes of result to the hashes of the messages of up to 4 entries, without

@@ -108,6 +108,18 @@ func TestVerifyRejectsAnInvalidEntryAtEveryIndex(t *testing.T) {
 	}
 }
 
+// Each guard is tested alone, because the pairing check or the other guard would hide its absence.
+func TestIdentitySignatureAndKeySumAreRejectedBeforePairing(t *testing.T) {
+	skipIfUnsupported(t)
+	_, _, _, key := bls12381.Generators()
+	entry := Entry{Keys: []*bls12381.G2Affine{&key, new(bls12381.G2Affine).Neg(&key)}, Signature: Signature{compressedFlag | identityFlag}}
+	for _, entries := range [][]Entry{{entry}, {entry, entry}} {
+		batch := equation{entries, make([]pairVector, 1), new(scratchSpace)}
+		require.False(t, batch.loadSignatures())
+		require.False(t, batch.loadKeys())
+	}
+}
+
 func TestVerifyRejectsErrorsThatCancel(t *testing.T) {
 	skipIfUnsupported(t)
 	valid := newValidEntries(t, 10, 1)

@@ -12,6 +12,3 @@ func Verify([]Entry, string) bool { return false }
 
 // SumSignatures reports false in this build.
 func SumSignatures[S ~Signature]([]S) (sum bls12381.G1Jac, isValid bool) { return sum, false }
-
-// HashToG1 reports false in this build.
-func HashToG1([]byte, string) (hash bls12381.G1Jac, isValid bool) { return hash, false }

@@ -9,11 +9,9 @@ const (
 	limbCount = 5
 	limbBits  = 51
 	limbMask  = 1<<limbBits - 1
-	// foldFactor is 2^255 modulo the field prime p = 2^255 - 19.
-	foldFactor = 19
 )
 
-// limbs is one integer modulo p in radix 2^51, least significant limb first.
+// limbs is one integer modulo p = 2^255 - 19 in radix 2^51, least significant limb first.
 type limbs [limbCount]uint64
 
 // element is 8 integers modulo p, indexed by limb and then by lane. Every limb is below 2^52, because
