@@ -92,14 +92,22 @@ func (b *SignedBlock) ConflictsWith(other *SignedBlock) bool {
 }
 
 func (b *SignedBlock) verifySigner(s *State, bls crypto.BLS, id protocol.ValidatorID) error {
-	signer := &s.Validators[id]
-	if len(b.Signature) == len(crypto.BLSSignature{}) {
-		return bls.Verify([]crypto.BLSPublicKey{signer.VotingKey}, s.Network.ShardVoteMessage(b.Block), crypto.BLSSignature(b.Signature))
+	message := s.Network.ShardVoteMessage(b.Block)
+	if b.isProposal() {
+		message = s.Network.ShardProposalMessage(b.Block)
 	}
-	if !b.isProposal() || !crypto.VerifySignature(signer.Identity, s.Network.ShardProposalMessage(b.Block), [proposalSignatureSize]byte(b.Signature)) {
-		return fmt.Errorf("proposal of validator %d: %w", id, protocol.ErrInvalidSignature)
+	return s.Validators[id].verifySignature(bls, b.isProposal(), message, b.Signature)
+}
+
+// verifySignature checks a proposal against the identity key, and a vote against the voting key.
+func (v *Validator) verifySignature(bls crypto.BLS, isProposal bool, message, signature []byte) error {
+	switch {
+	case !isProposal && len(signature) == len(crypto.BLSSignature{}):
+		return bls.Verify([]crypto.BLSPublicKey{v.VotingKey}, message, crypto.BLSSignature(signature))
+	case isProposal && len(signature) == proposalSignatureSize && crypto.VerifySignature(v.Identity, message, [proposalSignatureSize]byte(signature)):
+		return nil
 	}
-	return nil
+	return fmt.Errorf("%w: %d bytes by identity %s", protocol.ErrInvalidSignature, len(signature), v.Identity)
 }
 
 // ShardConflict proves that Offender proposed, or voted for, two blocks of one term and height.
@@ -145,7 +153,7 @@ type RootConflict struct {
 	Epoch      protocol.Epoch
 	View       protocol.View
 	Hashes     [2]protocol.Hash
-	Signatures [2]crypto.BLSSignature
+	Signatures [2][]byte // As in SignedBlock.
 }
 
 // Code implements codec.Value.
@@ -156,7 +164,7 @@ func (p *RootConflict) Code(c *codec.Codec) {
 	codec.Uint(c, &p.View)
 	for index := range p.Hashes {
 		p.Hashes[index].Code(c)
-		p.Signatures[index].Code(c)
+		c.Bytes(&p.Signatures[index], proposalSignatureSize)
 	}
 }
 
@@ -174,9 +182,9 @@ func (p *RootConflict) checkState(s *State, _ protocol.ValidatorID) error {
 }
 
 func (p *RootConflict) verifyProof(s *State, bls crypto.BLS, _ protocol.ValidatorID) error {
-	keys := []crypto.BLSPublicKey{s.Validators[p.Offender].VotingKey}
 	for index, hash := range p.Hashes {
-		if err := bls.Verify(keys, s.Network.RootMessage(p.Kind, p.Epoch, p.View, hash), p.Signatures[index]); err != nil {
+		message := s.Network.RootMessage(p.Kind, p.Epoch, p.View, hash)
+		if err := s.Validators[p.Offender].verifySignature(bls, p.Kind == protocol.RootPropose, message, p.Signatures[index]); err != nil {
 			return fmt.Errorf("statement %d of validator %d: %w", index, p.Offender, err)
 		}
 	}

@@ -51,7 +51,11 @@ func (c offenderChain) newShardConflict(isProposal bool) *rootchain.ShardConflic
 func (c offenderChain) newRootConflict(kind protocol.RootVoteKind) *rootchain.RootConflict {
 	conflict := &rootchain.RootConflict{Offender: offenderID, Kind: kind, View: 5, Hashes: [2]protocol.Hash{{1}, {2}}}
 	for index, hash := range conflict.Hashes {
-		conflict.Signatures[index] = c.BLS.Sign(c.VotingKeys[offenderID], c.State.Network.RootMessage(kind, 0, 5, hash))
+		message := c.State.Network.RootMessage(kind, 0, 5, hash)
+		conflict.Signatures[index] = new(c.BLS.Sign(c.VotingKeys[offenderID], message))[:]
+		if kind == protocol.RootPropose {
+			conflict.Signatures[index] = new(c.IdentityKeys[offenderID].Sign(message))[:]
+		}
 	}
 	return conflict
 }

@@ -5,7 +5,6 @@ import (
 	"maps"
 
 	"github.com/salvora/salvora/internal/beacon"
-	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/internal/host"
 	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/internal/simplex"
@@ -71,11 +70,11 @@ func (a *application) IsPenalized(member protocol.ValidatorID) bool {
 func (a *application) ReportLag(peer protocol.ValidatorID) { a.follower.observeLagHint(peer) }
 
 // ReportConflict implements simplex.Application.
-func (a *application) ReportConflict(signer protocol.ValidatorID, first, second *simplex.Vote) {
+func (a *application) ReportConflict(signer protocol.ValidatorID, epoch protocol.Epoch, first, second *simplex.SignedStatement) {
 	err := a.submitAction(&rootchain.RootConflict{
-		Offender: signer, Kind: first.Statement.Kind, Epoch: first.Epoch, View: first.Statement.View,
+		Offender: signer, Kind: first.Statement.Kind, Epoch: epoch, View: first.Statement.View,
 		Hashes:     [2]protocol.Hash{first.Statement.Hash, second.Statement.Hash},
-		Signatures: [2]crypto.BLSSignature{first.Signature, second.Signature},
+		Signatures: [2][]byte{first.Signature, second.Signature},
 	})
 	a.loop.Logger().Warn("received conflicting root statements", "signer", signer, "error", err)
 }

@@ -71,7 +71,7 @@ func New(config Config) (*Node, error) {
 		loop: loop, store: store, pool: newPool(bls, state, headers), headers: headers, beacon: n.beacon, follower: n.follower,
 		commitBlock: n.commitBlock, submitAction: n.SubmitAction, states: make(map[protocol.Hash]*rootchain.State),
 	}
-	if n.engine, err = simplex.New(loop, config.FS, config.Signer, state.Network, state.Parameters, n.application); err != nil {
+	if n.engine, err = simplex.New(loop, config.FS, config.Signer, config.Identity, state.Network, state.Parameters, n.application); err != nil {
 		return nil, fmt.Errorf("recover root consensus: %w", err)
 	}
 	n.submitter = &submitter{loop: loop, self: self, getUpcomingLeaders: n.engine.GetUpcomingLeaders, state: state, cancelTimer: func() {}}
@@ -179,7 +179,8 @@ func (n *Node) startEpoch() {
 	n.loop.KeepConnected("root relays", opening.Assignment.GetRootRelays(n.self))
 	n.engine.StartEpoch(simplex.EpochConfig{
 		Epoch: opening.Epoch, Committee: opening.Assignment.Root, Leaders: opening.Assignment.RootLeaders, Relays: opening.Assignment.RootRelays,
-		Anchor: simplex.Anchor{Hash: opening.BlockHash, Height: opening.Height, Timestamp: opening.Timestamp},
+		GetIdentity: func(id protocol.ValidatorID) protocol.Address { return opening.Validators[id].Identity },
+		Anchor:      simplex.Anchor{Hash: opening.BlockHash, Height: opening.Height, Timestamp: opening.Timestamp},
 	})
 }
 

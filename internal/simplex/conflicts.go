@@ -9,10 +9,16 @@ import (
 // conflictViews is the number of recent views whose statements a conflictDetector compares.
 const conflictViews = 4
 
+// SignedStatement is a proposal or a vote, with an unverified signature.
+type SignedStatement struct {
+	Statement Statement
+	Signature []byte
+}
+
 // conflictDetector finds members that sign one kind of statement for two blocks of a view. It checks no
 // signature, so each peer can cause one report in an epoch.
 type conflictDetector struct {
-	firstVotes map[conflictKey]*Vote
+	firstVotes map[conflictKey]*SignedStatement
 	reporters  map[protocol.ValidatorID]bool
 }
 
@@ -23,15 +29,15 @@ type conflictKey struct {
 }
 
 func newConflictDetector() *conflictDetector {
-	return &conflictDetector{make(map[conflictKey]*Vote), make(map[protocol.ValidatorID]bool)}
+	return &conflictDetector{make(map[conflictKey]*SignedStatement), make(map[protocol.ValidatorID]bool)}
 }
 
 func (d *conflictDetector) enterView(view protocol.View) {
-	maps.DeleteFunc(d.firstVotes, func(key conflictKey, _ *Vote) bool { return key.view+conflictViews <= view })
+	maps.DeleteFunc(d.firstVotes, func(key conflictKey, _ *SignedStatement) bool { return key.view+conflictViews <= view })
 }
 
 // findConflict records a vote of signer that arrived from a peer, and returns an earlier conflicting one.
-func (d *conflictDetector) findConflict(currentView protocol.View, from, signer protocol.ValidatorID, vote *Vote) (*Vote, bool) {
+func (d *conflictDetector) findConflict(currentView protocol.View, from, signer protocol.ValidatorID, vote *SignedStatement) (*SignedStatement, bool) {
 	key := conflictKey{signer, vote.Statement.Kind, vote.Statement.View}
 	first := d.firstVotes[key]
 	if first == nil && key.view <= currentView && key.view+conflictViews > currentView {

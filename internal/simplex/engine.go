@@ -8,6 +8,7 @@ import (
 	"fmt"
 
 	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/internal/host"
 	"github.com/salvora/salvora/internal/storage"
 	"github.com/salvora/salvora/internal/voting"
@@ -33,7 +34,7 @@ type Application interface {
 	// ReportLag is an unverified hint that peer has final blocks that this validator lacks.
 	ReportLag(peer protocol.ValidatorID)
 	// ReportConflict passes two unverified statements that signer must not both have signed.
-	ReportConflict(signer protocol.ValidatorID, first, second *Vote)
+	ReportConflict(signer protocol.ValidatorID, epoch protocol.Epoch, first, second *SignedStatement)
 }
 
 // Anchor identifies the block that an epoch builds on: the previous closing block, or genesis.
@@ -47,6 +48,8 @@ type Anchor struct {
 type EpochConfig struct {
 	Epoch     protocol.Epoch
 	Committee *protocol.Committee
+	// GetIdentity returns the key that signs the proposals of member.
+	GetIdentity func(member protocol.ValidatorID) protocol.Address
 	// Leaders is a non-empty list of members, cycled by run.
 	Leaders []protocol.ValidatorID
 	// Relays is a non-empty list of members, for voting.NewRelayGroups.
@@ -58,6 +61,7 @@ type EpochConfig struct {
 type environment struct {
 	loop        host.Host
 	signer      *voting.Signer
+	identity    *crypto.SigningKey
 	network     protocol.NetworkID
 	parameters  protocol.Parameters
 	application Application
@@ -76,7 +80,7 @@ type Engine struct {
 
 // New opens the vote log in fs and registers the message handlers. The engine is idle until
 // StartEpoch.
-func New(loop host.Host, fs storage.FS, signer *voting.Signer, network protocol.NetworkID,
+func New(loop host.Host, fs storage.FS, signer *voting.Signer, identity *crypto.SigningKey, network protocol.NetworkID,
 	parameters protocol.Parameters, application Application,
 ) (*Engine, error) {
 	log, err := openVoteLog(fs, loop.Fail)
@@ -84,7 +88,7 @@ func New(loop host.Host, fs storage.FS, signer *voting.Signer, network protocol.
 		return nil, err
 	}
 	e := &Engine{environment: environment{
-		loop: loop, signer: signer, network: network, parameters: parameters,
+		loop: loop, signer: signer, identity: identity, network: network, parameters: parameters,
 		application: application, log: log, backoff: newBackoff(parameters.RootTimeout), fitness: newFitness(),
 	}}
 	registerHandler(e, (*instance).handleProposal)

@@ -55,11 +55,12 @@ type cluster struct {
 // testValidator is a validator's Application, and the Host that observes what its engine sends.
 type testValidator struct {
 	host.Host
-	cluster *cluster
-	id      protocol.ValidatorID
-	key     *crypto.BLSSecretKey
-	node    *hosttest.Node
-	engine  *Engine
+	cluster  *cluster
+	id       protocol.ValidatorID
+	key      *crypto.BLSSecretKey
+	identity *crypto.SigningKey
+	node     *hosttest.Node
+	engine   *Engine
 	disk
 	verified map[protocol.Hash]protocol.RootHeader
 	// votes holds every statement sent, across restarts.
@@ -99,7 +100,7 @@ func newCluster(t testing.TB, options clusterOptions) *cluster {
 		var seed [32]byte
 		binary.BigEndian.PutUint32(seed[:], uint32(id))
 		c.validators = append(c.validators, &testValidator{
-			cluster: c, id: id, key: crypto.NewBLSSecretKey(seed),
+			cluster: c, id: id, key: crypto.NewBLSSecretKey(seed), identity: crypto.NewSigningKey(seed),
 			disk: disk{fs: storagetest.NewMemoryFS()}, votes: map[epochRun][]Statement{},
 		})
 	}
@@ -216,7 +217,7 @@ func (v *testValidator) start() {
 func (v *testValidator) startEngine() {
 	c := v.cluster
 	parameters := protocol.Parameters{RootInterval: testInterval, RootTimeout: testTimeout}
-	engine, err := New(v, v.fs, voting.NewSigner(c.bls, v.id, v.key), c.network, parameters, v)
+	engine, err := New(v, v.fs, voting.NewSigner(c.bls, v.id, v.key), v.identity, c.network, parameters, v)
 	require.NoError(c.t, err)
 	v.engine, v.verified = engine, map[protocol.Hash]protocol.RootHeader{}
 	v.reportHeight()
@@ -240,6 +241,7 @@ func (v *testValidator) reportHeight() {
 		members := config.Committee.Members
 		offset := int(config.Epoch) % len(members)
 		config.Leaders = slices.Concat(members[offset:], members[:offset])
+		config.GetIdentity = func(id protocol.ValidatorID) protocol.Address { return c.validators[id].identity.Public() }
 		config.Relays = members[:voting.GetRelayCount(len(members))]
 		v.engine.StartEpoch(config)
 	}
@@ -312,7 +314,8 @@ func (v *testValidator) IsPenalized(id protocol.ValidatorID) bool {
 	return v.cluster.validators[id].isPenalized
 }
 
-func (*testValidator) ReportConflict(protocol.ValidatorID, *Vote, *Vote) {}
+func (*testValidator) ReportConflict(protocol.ValidatorID, protocol.Epoch, *SignedStatement, *SignedStatement) {
+}
 
 // ReportLag copies the peer's height after one round trip, if both directions are open.
 func (v *testValidator) ReportLag(peer protocol.ValidatorID) {
@@ -381,7 +384,7 @@ func (v *testValidator) alterProposal(proposal *Proposal, alter func(*protocol.R
 	altered, block := *proposal, *proposal.Block
 	alter(&block.Header)
 	altered.Block = &block
-	altered.Signature = v.signStatement(block.Header.Epoch, Statement{protocol.RootPropose, block.Header.View, block.Header.Hash()}).Signature
+	altered.Signature = v.identity.Sign(v.cluster.network.RootMessage(protocol.RootPropose, block.Header.Epoch, block.Header.View, block.Header.Hash()))
 	return &altered
 }
 

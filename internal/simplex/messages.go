@@ -1,6 +1,8 @@
 package simplex
 
 import (
+	"crypto/ed25519"
+
 	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/internal/host"
@@ -83,8 +85,9 @@ func (m *Certificate) Code(c *codec.Codec) {
 
 // Proposal carries a leader's block, with the certificates that justify its parent.
 type Proposal struct {
-	Block        *protocol.RootBlock
-	Signature    crypto.BLSSignature
+	Block *protocol.RootBlock
+	// Signature is by the leader's identity key: it is never aggregated, so it needs no pairing check.
+	Signature    [ed25519.SignatureSize]byte
 	Certificates []*Certificate
 	// ForwardTo lists the members to which the recipient relays the proposal. Only the leader sets it.
 	ForwardTo []protocol.ValidatorID
@@ -96,7 +99,7 @@ func (*Proposal) Kind() host.Kind { return KindProposal }
 // Code implements codec.Value.
 func (m *Proposal) Code(c *codec.Codec) {
 	codec.Required(c, &m.Block)
-	m.Signature.Code(c)
+	c.Fixed(m.Signature[:])
 	codec.PointerList(c, &m.Certificates, maxMessageCertificates)
 	codec.UintList(c, &m.ForwardTo, protocol.MaxCommitteeSize)
 }

@@ -53,6 +53,10 @@ func FuzzQueryResponse(f *testing.F) {
 	codectest.Fuzz(f, &QueryResponse{State: MemberAbstaining, Certificates: newSampleCertificates()})
 }
 
+func FuzzRelayProbe(f *testing.F) {
+	codectest.Fuzz(f, &RelayProbe{Epoch: 3, View: 9, IsReply: true})
+}
+
 func FuzzLogRecord(f *testing.F) {
 	codectest.Fuzz(f, &logRecord{Vote: &newSampleVote().Statement, Certificate: newSampleCertificates()[1], Block: &protocol.RootBlock{}})
 }

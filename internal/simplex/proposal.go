@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -57,12 +58,12 @@ func (i *instance) proposeBlock() {
 	}
 	node := i.blocks.buildBlock(parent, current.view)
 	i.scheduleProposalAfter(i.loop.Now())
-	vote := i.voter.signVote(Statement{protocol.RootPropose, current.view, node.hash})
-	if vote == nil {
+	statement := Statement{protocol.RootPropose, current.view, node.hash}
+	if !i.voter.logStatement(statement) {
 		return
 	}
 	current.proposal = node
-	proposal := Proposal{Block: node.RootBlock, Signature: vote.Signature}
+	proposal := Proposal{Block: node.RootBlock, Signature: i.identity.Sign(statement.GetMessage(i.network, i.Epoch))}
 	proposal.Certificates, _ = i.certificates.getJustification(current.view, parent.Header.View)
 	i.disseminator.sendProposal(proposal, i.peers)
 	i.scheduleRetry(&proposal, Statement{protocol.RootNotarize, current.view, node.hash}, true)
@@ -103,12 +104,11 @@ func (i *instance) handleProposal(from protocol.ValidatorID, proposal *Proposal)
 	isFirst := view == i.current.view && i.current.proposal == nil
 	mustForward := isFromLeader && len(proposal.ForwardTo) > 0 && view > i.forwardedView
 	if isFirst || mustForward {
-		// The connection authenticates a proposal that comes from the leader and goes no further.
-		if err := i.checkProposal(proposal, node, mustForward || !isFromLeader); err != nil {
+		if err := i.checkProposal(proposal, node); err != nil {
 			return err
 		}
 	}
-	i.checkConflict(from, i.getLeader(view), &Vote{i.Epoch, Statement{protocol.RootPropose, view, node.hash}, proposal.Signature})
+	i.checkConflict(from, i.getLeader(view), &SignedStatement{Statement{protocol.RootPropose, view, node.hash}, proposal.Signature[:]})
 	if mustForward {
 		i.forwardedView = view
 		// The leader's copies of known certificates are unverified, so the relay attaches its own.
@@ -130,18 +130,17 @@ func (i *instance) handleProposal(from protocol.ValidatorID, proposal *Proposal)
 	return nil
 }
 
-func (i *instance) checkProposal(proposal *Proposal, node *treeNode, needsSignature bool) error {
+func (i *instance) checkProposal(proposal *Proposal, node *treeNode) error {
 	view := node.Header.View
 	if slices.ContainsFunc(proposal.ForwardTo, func(id protocol.ValidatorID) bool { return !i.schedule.isMember(id) || !i.disseminator.isRelayOf(id) }) {
 		return fmt.Errorf("root proposal of view %d lists a non-member of the relay group in ForwardTo %v", view, proposal.ForwardTo)
 	}
-	if err := node.checkBodyHash(); err != nil || !needsSignature {
+	if err := node.checkBodyHash(); err != nil {
 		return err
 	}
-	seat := i.schedule.seats[i.getLeader(view)]
 	message := i.network.RootMessage(protocol.RootPropose, i.Epoch, view, node.hash)
-	if err := i.signer.BLS().Verify(i.Committee.Keys[seat:seat+1], message, proposal.Signature); err != nil {
-		return fmt.Errorf("leader signature on root proposal of view %d: %w", view, err)
+	if !crypto.VerifySignature(i.GetIdentity(i.getLeader(view)), message, proposal.Signature) {
+		return fmt.Errorf("leader signature on root proposal of view %d: %w", view, protocol.ErrInvalidSignature)
 	}
 	return nil
 }

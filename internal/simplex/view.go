@@ -251,9 +251,9 @@ func (i *instance) isCollectable(statement Statement) bool {
 	}
 }
 
-func (i *instance) checkConflict(from, signer protocol.ValidatorID, vote *Vote) {
+func (i *instance) checkConflict(from, signer protocol.ValidatorID, vote *SignedStatement) {
 	if first, found := i.conflicts.findConflict(i.current.view, from, signer, vote); found {
-		i.application.ReportConflict(signer, first, vote)
+		i.application.ReportConflict(signer, i.Epoch, first, vote)
 	}
 }
 
@@ -263,7 +263,7 @@ func (i *instance) handleVote(from protocol.ValidatorID, vote *Vote) error {
 	if vote.Epoch != i.Epoch || statement.Kind == protocol.RootPropose {
 		return fmt.Errorf("root vote of kind %d and epoch %d is invalid in epoch %d", statement.Kind, vote.Epoch, i.Epoch)
 	}
-	i.checkConflict(from, from, vote)
+	i.checkConflict(from, from, &SignedStatement{statement, vote.Signature[:]})
 	if !i.isCollectable(statement) {
 		return nil
 	}

@@ -10,7 +10,7 @@ import (
 // unknownHorizon is the abstention horizon until the start-up query is answered.
 const unknownHorizon = protocol.View(math.MaxUint64)
 
-// voter holds the voting rules of one epoch (S5, S6). Every root signature comes from signVote.
+// voter holds the voting rules of one epoch (S5, S6). Every root signature follows logStatement.
 type voter struct {
 	signer  *voting.Signer
 	log     *voteLog
@@ -47,17 +47,25 @@ func (v *voter) permitsVote(kind protocol.RootVoteKind, view protocol.View) bool
 	}
 }
 
-// signVote returns the vote for statement once it is durable. It returns nil if the rules forbid
-// the vote or the log has failed.
-func (v *voter) signVote(statement Statement) *Vote {
+// logStatement makes statement durable. It reports false, and statement must not be signed, if the
+// rules forbid it or the log has failed.
+func (v *voter) logStatement(statement Statement) bool {
 	if !v.permitsVote(statement.Kind, statement.View) {
-		return nil
+		return false
 	}
 	v.log.appendRecord(v.epoch, statement.View, &logRecord{Vote: &statement})
 	if !v.log.sync() {
-		return nil
+		return false
 	}
 	v.recordVote(statement)
+	return true
+}
+
+// signVote returns the vote for statement, or nil if logStatement refuses it.
+func (v *voter) signVote(statement Statement) *Vote {
+	if !v.logStatement(statement) {
+		return nil
+	}
 	return &Vote{Epoch: v.epoch, Statement: statement, Signature: v.signer.Sign(statement.GetMessage(v.network, v.epoch))}
 }
 

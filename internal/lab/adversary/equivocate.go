@@ -55,5 +55,5 @@ func signConflictingRootVotes(i *interceptor) {
 
 func (a *Adversary) signRootProposal(block *protocol.RootBlock, justification []*simplex.Certificate) *simplex.Proposal {
 	message := a.network.RootMessage(protocol.RootPropose, block.Header.Epoch, block.Header.View, block.Header.Hash())
-	return &simplex.Proposal{Block: block, Signature: a.signer.Sign(message), Certificates: justification}
+	return &simplex.Proposal{Block: block, Signature: a.config.Keys.Identity.Sign(message), Certificates: justification}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/salvora/salvora/internal/host"
 	"github.com/salvora/salvora/internal/host/hosttest"
 	"github.com/salvora/salvora/internal/shard"
+	"github.com/salvora/salvora/internal/simplex"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -58,6 +59,9 @@ type routedHost struct {
 func (h routedHost) Send(message host.Message, peers ...protocol.ValidatorID) {
 	if proposal, isProposal := message.(*shard.Proposal); isProposal && h.machine.isHonest() {
 		h.machine.recordViolation(h.machine.signer.ObserveProposal(&proposal.Block.Header))
+	}
+	if proposal, isProposal := message.(*simplex.Proposal); isProposal && h.machine.isHonest() {
+		h.machine.recordViolation(h.machine.signer.ObserveRootProposal(&proposal.Block.Header, h.machine.disk))
 	}
 	var recipients []endpoint
 	for _, other := range h.machine.simulation.machines {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/internal/simplex"
 	"github.com/salvora/salvora/internal/storage/storagetest"
 	"github.com/salvora/salvora/protocol"
@@ -96,6 +97,15 @@ func (s *Signer) ObserveProposal(header *protocol.ShardHeader) error {
 		return s.observeShardSignature(header.Reference(), true)
 	}
 	return nil
+}
+
+// ObserveRootProposal is ObserveProposal for a root block.
+func (s *Signer) ObserveRootProposal(header *protocol.RootHeader, disk *storagetest.MemoryFS) error {
+	opening := slices.IndexFunc(s.chain.states, func(state *rootchain.State) bool { return state.Epoch == header.Epoch })
+	if s.chain.states[opening].Assignment.GetRootLeader(header.View.GetRun()) != s.id {
+		return nil
+	}
+	return s.observeRootVote(rootVote{rootPosition: rootPosition{protocol.RootPropose, header.Epoch, header.View}, hash: header.Hash()}, disk)
 }
 
 // CheckFinalVotes checks that each block that has become final was durable when the validator voted for it.
