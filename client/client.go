@@ -45,7 +45,6 @@ type Options struct {
 // Client talks to one network. It is safe for concurrent use.
 type Client struct {
 	network           protocol.NetworkID
-	slots             *protocol.SlotTable
 	shardCount        int
 	genesis           *protocol.Genesis
 	initialCheckpoint Checkpoint
@@ -84,7 +83,7 @@ func New(options Options) (*Client, error) {
 	}
 	shardCount := genesis.Parameters.ShardCount
 	c := &Client{
-		network: checkpoint.Network, slots: protocol.NewSlotTable(shardCount), shardCount: shardCount,
+		network: checkpoint.Network, shardCount: shardCount,
 		genesis: genesis, initialCheckpoint: *checkpoint,
 		session: receipt.NewSession(shardCount), directory: nodes, cancel: cancel,
 		verifier: newVerifier(receipt.NewLightClient(crypto.NewBLS(), *checkpoint), nodes.observeEpoch),
@@ -107,9 +106,10 @@ func (c *Client) GetCheckpoint() Checkpoint { return c.verifier.light.GetCheckpo
 // GetNetworkID returns the value for protocol.Transfer.Network.
 func (c *Client) GetNetworkID() protocol.NetworkID { return c.network }
 
-// GetShard returns the shard that holds the account of address.
+// GetShard returns the shard that holds the account of address, as far as this client knows. It learns
+// of a slot move from the next proof about an account of that slot.
 func (c *Client) GetShard(address protocol.Address) protocol.ShardID {
-	return c.slots.GetOwner(address)
+	return c.session.GetOwner(address)
 }
 
 // NewTransfer returns a signed transfer with a random id, valid for DefaultValidity by the local clock.

@@ -31,15 +31,30 @@ type StateChunk = ledger.Chunk
 // ChunkReader extracts the balances and the slot owners from the chunks of a download.
 type ChunkReader = ledger.ChunkReader
 
-// DownloadState calls visit once for each chunk of each shard's state at heads: one call at a time, in any
-// order. Call it right after GetHeads. After ErrPruned, start again with new heads.
+// DownloadState calls visit once for each chunk of each shard's state at heads: one call at a time. The
+// slots table of heads.GetSlotAuthority comes first, and the other chunks in any order.
+// Call it right after GetHeads. After ErrPruned, start again with new heads.
 func (c *Client) DownloadState(ctx context.Context, heads *Heads, visit func(protocol.ShardID, *StateChunk) error) error {
 	var mutex sync.Mutex
+	authority, slotChunkCount, slotsVisited := heads.GetSlotAuthority(), 0, make(chan struct{})
 	group, ctx := errgroup.WithContext(ctx)
 	for _, header := range heads.Headers {
-		download := &stateDownload{nodes: c.directory, heads: heads, header: header, visit: func(chunk *StateChunk) error {
+		download := &stateDownload{nodes: c.directory, heads: heads, header: header, visit: func(ctx context.Context, chunk *StateChunk) error {
+			isSlotChunk := header.Shard == authority && chunk.Index < chunk.SlotChunkCount
+			if !isSlotChunk {
+				select {
+				case <-slotsVisited:
+				case <-ctx.Done():
+					return context.Cause(ctx)
+				}
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
+			if isSlotChunk {
+				if slotChunkCount++; slotChunkCount == chunk.SlotChunkCount {
+					close(slotsVisited)
+				}
+			}
 			return visit(header.Shard, chunk)
 		}}
 		group.Go(func() error { return download.run(ctx) })
@@ -52,7 +67,7 @@ type stateDownload struct {
 	nodes  *directory
 	heads  *Heads
 	header *protocol.ShardHeader
-	visit  func(*StateChunk) error
+	visit  func(context.Context, *StateChunk) error
 }
 
 // run pins the state at every active member, and gives each chunk to the source that is free first.
@@ -83,7 +98,7 @@ func (d *stateDownload) run(ctx context.Context) error {
 	}
 	addSource(node)
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.Go(func() error { return d.visit(first) })
+	group.Go(func() error { return d.visit(groupCtx, first) })
 	for index := 1; index < first.Count && groupCtx.Err() == nil; index++ {
 		source := <-sources
 		group.Go(func() error {
@@ -92,7 +107,7 @@ func (d *stateDownload) run(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			return d.visit(chunk)
+			return d.visit(groupCtx, chunk)
 		})
 	}
 	return cmp.Or(group.Wait(), context.Cause(ctx)) // The loop stops early when ctx ends.

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -20,6 +22,12 @@ type Heads struct {
 
 	proofs [][]byte // Of Headers.
 	source *endpoint
+}
+
+// GetSlotAuthority returns a shard whose head has the newest slot version. An account counts only in the
+// state of the shard that owns it by that shard's slots table; during a move, a second state holds a copy.
+func (h *Heads) GetSlotAuthority() protocol.ShardID {
+	return slices.MaxFunc(h.Headers, func(a, b *protocol.ShardHeader) int { return cmp.Compare(a.Slots.Version, b.Slots.Version) }).Shard
 }
 
 // GetHeads returns verified heads that reflect after and every transfer that this client has seen committed.

@@ -23,17 +23,15 @@ func (c *Client) GetBalance(ctx context.Context, address protocol.Address, after
 	if err := receipt.ValidateTokens(after, c.shardCount); err != nil {
 		return Balance{}, err
 	}
-	shard := c.GetShard(address)
-	tokens := c.session.GetTokens(shard, after...)
-	request := &salvorav1.GetBalanceRequest{
-		Address: address.String(),
-		After:   formatTokens(tokens),
-		// The node gives up before the client does, so that its error names the cause.
-		TimeoutMs: uint32(min(c.directory.answerTimeout*3/4, maxNodeWait).Milliseconds()),
-	}
 	var balance Balance
-	err := c.directory.runRead(ctx, c.directory.newShardRead(shard, func(ctx context.Context, node *endpoint) error {
-		response, err := node.getService().GetBalance(ctx, request)
+	err := c.directory.runRead(ctx, c.directory.newShardRead(c.GetShard(address), func(ctx context.Context, node *endpoint) error {
+		attempt := receipt.NewRead(c.session, address, after...)
+		response, err := node.getService().GetBalance(ctx, &salvorav1.GetBalanceRequest{
+			Address: address.String(),
+			After:   formatTokens(attempt.Tokens),
+			// The node gives up before the client does, so that its error names the cause.
+			TimeoutMs: uint32(min(c.directory.answerTimeout*3/4, maxNodeWait).Milliseconds()),
+		})
 		if err != nil {
 			return err
 		}
@@ -44,10 +42,8 @@ func (c *Client) GetBalance(ctx context.Context, address protocol.Address, after
 		if err := c.verifier.verifyHeader(ctx, node, &proof.Final); err != nil {
 			return err
 		}
-		if balance, err = proof.Verify(address, tokens); err != nil {
-			return err
-		}
-		return c.session.AcceptRead(balance)
+		balance, err = attempt.AcceptProof(&proof)
+		return err
 	}))
 	if err != nil {
 		return Balance{}, fmt.Errorf("read the balance of %s: %w", address, err)

@@ -55,7 +55,7 @@ type Receipt struct {
 	// protocol.ErrInvalidSignature.
 	Err error
 
-	Shard      protocol.ShardID    // The payer's.
+	Shard      protocol.ShardID    // The payer's; with a proven Status, that of the proving header.
 	Height     protocol.Height     // Of the proving header; the transfer executed at or before it.
 	RootHeight protocol.RootHeight // At which that header is final.
 	// Tokens make another client's read or submission reflect the transfer.
@@ -109,6 +109,11 @@ func (c *Client) Pay(ctx context.Context, key *protocol.SigningKey, payee protoc
 	transfer, err := c.NewTransfer(key, nil, protocol.Payment{Payee: payee, Amount: amount})
 	if err != nil {
 		return Receipt{Status: StatusInvalid}, err
+	}
+	if !c.session.IsOwnerCurrent(transfer.Payer) {
+		if _, err := c.GetBalance(ctx, transfer.Payer); err != nil {
+			return Receipt{Transfer: transfer, Status: StatusUnknown}, err
+		}
 	}
 	return c.SubmitAndWait(ctx, transfer, StatusSettled, c.session.GetTokens(c.GetShard(transfer.Payer))...)
 }

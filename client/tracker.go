@@ -214,6 +214,10 @@ func (t *tracker) applyProof(s *submission, event *streamEvent, final *protocol.
 		result.Reason = fmt.Sprintf("%s (last refusal: %s)", result.Reason, s.receipt.Reason)
 	}
 	s.receipt.Status, s.receipt.Reason, s.receipt.Tokens = result.Status, result.Reason, result.Tokens
+	if final.Header.Shard != s.receipt.Shard {
+		s.receipt.Shard = final.Header.Shard
+		t.client.session.RecordOwner(s.Payer, &final.Header)
+	}
 	s.receipt.Height, s.receipt.RootHeight = final.Header.Height, final.Root.Header.Height
 	if result.Status != StatusCommitted {
 		t.finishSubmission(s, nil)

@@ -7,17 +7,19 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// accumulator builds a Report from the chunks of the states at heads, in any order.
+// accumulator builds a Report from the chunks of the states at heads, in the order of client.DownloadState.
 type accumulator struct {
 	heads         *client.Heads
 	accounts      *AccountIndex // May be nil.
 	balances      client.ChunkReader
+	owners        *protocol.SlotTable
 	report        Report
 	hasOverflowed bool
 }
 
 func newAccumulator(heads *client.Heads, genesis *protocol.Genesis, accounts *AccountIndex) *accumulator {
 	a := &accumulator{heads: heads, accounts: accounts, report: Report{RootHeight: heads.RootHeight, Epoch: heads.Epoch, Supply: genesis.Supply}}
+	a.owners, a.report.MovedSlots = protocol.NewSlotTable(len(heads.Headers)), map[protocol.Slot]protocol.ShardID{}
 	if accounts != nil {
 		a.report.Balances = make([]protocol.Amount, len(accounts.addresses))
 	}
@@ -31,7 +33,18 @@ func newAccumulator(heads *client.Heads, genesis *protocol.Genesis, accounts *Ac
 }
 
 func (a *accumulator) addChunk(shard protocol.ShardID, chunk *client.StateChunk) error {
+	if shard == a.heads.GetSlotAuthority() {
+		for slot, owner := range a.balances.ReadOwners(chunk) {
+			if owner != a.owners[slot] {
+				a.owners[slot], a.report.MovedSlots[slot] = owner, owner
+			}
+		}
+	}
 	for hash, balance := range a.balances.ReadAccounts(chunk) {
+		if a.owners[protocol.GetHashSlot(hash)] != shard {
+			a.report.CopiedAccountCount++
+			continue
+		}
 		a.report.AccountCount++
 		a.addBalance(hash, balance)
 	}

@@ -20,6 +20,10 @@ type Report struct {
 	Heights    []protocol.Height   `json:"heights"` // Of each shard's head.
 	// AccountCount omits an account whose first credit is still pending.
 	AccountCount uint64 `json:"account_count"`
+	// CopiedAccountCount counts the second copies of accounts whose slot is moving. No sum includes them.
+	CopiedAccountCount uint64 `json:"copied_account_count"`
+	// MovedSlots holds the owner of each slot that is not in its genesis shard.
+	MovedSlots map[protocol.Slot]protocol.ShardID `json:"-"`
 	// BalanceSum includes PendingCreditSum and Treasury.
 	BalanceSum protocol.Amount `json:"balance_sum"`
 	// PendingCreditSum is the value of the final credits that their destination has yet to apply (S9).
@@ -41,14 +45,20 @@ func Run(ctx context.Context, ledgerClient *client.Client, genesis *protocol.Gen
 		if err != nil {
 			return nil, errors.Join(err, downloadErr)
 		}
-		sums := newAccumulator(heads, genesis, accounts)
-		if downloadErr = ledgerClient.DownloadState(ctx, heads, sums.addChunk); downloadErr == nil {
-			return sums.finishReport()
-		}
-		if !errors.Is(downloadErr, client.ErrPruned) {
-			return nil, downloadErr
+		var report *Report
+		if report, downloadErr = RunAt(ctx, ledgerClient, genesis, accounts, heads); !errors.Is(downloadErr, client.ErrPruned) {
+			return report, downloadErr
 		}
 	}
+}
+
+// RunAt audits the root height of heads. It fails with client.ErrPruned unless they are recent.
+func RunAt(ctx context.Context, ledgerClient *client.Client, genesis *protocol.Genesis, accounts *AccountIndex, heads *client.Heads) (*Report, error) {
+	sums := newAccumulator(heads, genesis, accounts)
+	if err := ledgerClient.DownloadState(ctx, heads, sums.addChunk); err != nil {
+		return nil, err
+	}
+	return sums.finishReport()
 }
 
 // CheckSupply returns an error unless the balances sum to the supply.

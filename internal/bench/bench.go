@@ -81,7 +81,7 @@ func (r *runner) runAudit(ctx context.Context, phase string) (*audit.Report, err
 	}
 	r.history.writeRecord(&Record{
 		Type: RecordAudit, Phase: phase, RootHeight: result.RootHeight, Heights: result.Heights,
-		AccountCount: result.AccountCount, BalanceSum: result.BalanceSum, Supply: result.Supply,
+		AccountCount: result.AccountCount, BalanceSum: result.BalanceSum, Supply: result.Supply, MovedSlots: result.MovedSlots,
 	})
 	return result, nil
 }

@@ -166,6 +166,9 @@ func (l *load) recordReceipt(row int, receipt client.Receipt) {
 	if receipt.Status == client.StatusCommitted || receipt.Status == client.StatusRejected {
 		result.CommitLatency = cmp.Or(result.CommitLatency, result.EndLatency)
 	}
+	if receipt.Status == client.StatusCommitted { // Either account may have moved to another shard.
+		result.PayerShard, result.PayeeShard = receipt.Shard, receipt.Tokens[len(receipt.Tokens)-1].Destination
+	}
 	if l.history.isEnabled() {
 		l.history.writeRecord(&Record{
 			Type: RecordStatus, Row: row, Status: receipt.Status.String(), Reason: receipt.Reason,

@@ -60,7 +60,7 @@ func (s *readSampler) readBalance(row int, account uint32, tokens []protocol.Tok
 	balance, err := s.client.GetBalance(ctx, address, tokens...)
 	s.history.writeRecord(&Record{
 		Type: RecordRead, StartMicros: s.history.getMicros(startTime), Row: row, Tokens: tokens,
-		Account: uint64(account), Shard: s.client.GetShard(address), Error: formatError(err),
+		Account: uint64(account), Shard: balance.Shard, Error: formatError(err),
 		Balance: balance.Amount, Height: balance.Height, RootHeight: balance.RootHeight,
 	})
 }

@@ -39,9 +39,10 @@ type Record struct {
 	Fee             protocol.Amount    `json:"fee,omitzero"`
 	Supply          protocol.Amount    `json:"supply,omitzero"`
 
-	Phase      string            `json:"phase,omitzero"`
-	Heights    []protocol.Height `json:"heights,omitempty"`
-	BalanceSum protocol.Amount   `json:"balance_sum,omitzero"`
+	Phase      string                             `json:"phase,omitzero"`
+	Heights    []protocol.Height                  `json:"heights,omitempty"`
+	BalanceSum protocol.Amount                    `json:"balance_sum,omitzero"`
+	MovedSlots map[protocol.Slot]protocol.ShardID `json:"moved_slots,omitempty"`
 
 	Row             int                 `json:"row,omitzero"`
 	ScheduledMicros int64               `json:"scheduled_us,omitzero"`

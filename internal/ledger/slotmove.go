@@ -178,14 +178,22 @@ func (s *State) applySlotChange(change protocol.SlotChange) {
 	s.header.Slots.Version++
 }
 
-// adoptOwners returns s with the owners in slots, if those are newer. The result serves admission checks
-// only: a destination holds a slot's records before it owns them.
-func (s *State) adoptOwners(slots *protocol.SlotMap) *State {
-	if slots.Version <= s.header.Slots.Version {
+// adoptOwners returns s with the owners in slots, for the admission check of a transfer from payer. A
+// destination admits the payers whose records it has imported: a forwarder may already know the root block
+// that completes their move.
+func (s *State) adoptOwners(slots *protocol.SlotMap, payer protocol.Address) *State {
+	owners := s.owners
+	if slots.Version > s.header.Slots.Version {
+		owners = slots.SlotTable
+	}
+	if move := slots.FindMove(s.header.Shard); move != nil && slices.Contains(move.Slots, payer.Slot()) {
+		owners = owners.ApplyChange(protocol.SlotChange{Slots: move.Slots, Owner: move.Destination})
+	}
+	if owners == s.owners {
 		return s
 	}
 	state := new(*s)
-	state.owners = slots.SlotTable
+	state.owners = owners
 	return state
 }
 

@@ -37,7 +37,7 @@ func newTransferSet(balances *balanceChanges, now protocol.Timestamp, sizeHint i
 // the signature. Insufficient funds are no error: they lead to a recorded rejection. Neither is a
 // frozen slot: the transfer waits at the leader until the move ends.
 func (s *State) CheckAdmission(view RootView, transfer *protocol.Transfer) error {
-	return newTransferSet(newBalanceChanges(s.adoptOwners(view.GetSlotMap()), 2), view.GetTimestamp(), 1).applyTransfer(view, transfer, transfer.Key())
+	return newTransferSet(newBalanceChanges(s.adoptOwners(view.GetSlotMap(), transfer.Payer), 2), view.GetTimestamp(), 1).applyTransfer(view, transfer, transfer.Key())
 }
 
 // checkBackpressure returns an error if the root chain bars new credits for destination.

@@ -28,12 +28,13 @@ func (o Operation) isBulkRead() bool { return o >= OperationChunk }
 
 // Request asks a member of Shard's committee to act for the sender's client.
 type Request struct {
-	ID        uint64 // Random, so that only a recipient can answer.
-	Operation Operation
-	Shard     protocol.ShardID
-	Timeout   time.Duration    // After which the member forgets the request.
-	After     []protocol.Token // The member waits until its final state reflects them (S11).
-	MinHeight protocol.Height  // The member also waits until its final state has this height.
+	ID          uint64 // Random, so that only a recipient can answer.
+	Operation   Operation
+	Shard       protocol.ShardID
+	Timeout     time.Duration        // After which the member forgets the request.
+	After       []protocol.Token     // The member waits until its final state reflects them (S11).
+	MinHeight   protocol.Height      // The member also waits until its final state has this height.
+	SlotVersion protocol.SlotVersion // Of the slot table by which the sender selected Shard.
 
 	Stream        uint64 // Names the Notifications for Transfers.
 	ReportPending bool   // Asks for an event for each transfer that the member starts to watch.
@@ -57,6 +58,7 @@ func (r *Request) Code(c *codec.Codec) {
 	codec.Enum(c, &r.Timeout, MaxTimeout)
 	codec.List(c, &r.After, receipt.MaxTokens)
 	codec.Uint(c, &r.MinHeight)
+	codec.Uint(c, &r.SlotVersion)
 	switch {
 	case r.Operation.hasTransfers():
 		codec.Uint(c, &r.Stream)

@@ -22,6 +22,12 @@ func (s *Service) GetBalance(address protocol.Address, after []protocol.Token, t
 	shard := s.roots.getState().Slots.GetOwner(address)
 	c := &call{Request: Request{Operation: OperationBalance, Shard: shard, Timeout: timeout, After: after, Address: address}}
 	c.onFailure = func(err error) { done(nil, err) }
+	c.onSlotChange = func(slots *protocol.SlotMap) {
+		if c.hasMoved(slots, address) {
+			s.router.finishCall(c)
+			s.GetBalance(address, after, s.router.getRemainingTime(c), done)
+		}
+	}
 	c.onResponse = func(response *Response) error {
 		if response.Balance == nil {
 			return errors.New("response has no balance")

@@ -63,6 +63,8 @@ type call struct {
 	// onResponse takes the result of a read, or returns why it is invalid.
 	onResponse func(*Response) error
 	onFailure  func(error)
+	// onSlotChange, if set, moves the work for accounts that have left Shard to new calls.
+	onSlotChange func(*protocol.SlotMap)
 
 	release           func()
 	deadline, dueTime time.Duration
@@ -94,7 +96,7 @@ func newRouter(config Config, roots *rootHistory, server *server) *router {
 
 // startCall routes c for at most c.Timeout. It may call c.onFailure before it returns.
 func (r *router) startCall(c *call) {
-	c.After = slices.DeleteFunc(slices.Clone(c.After), func(token protocol.Token) bool { return token.Destination != c.Shard })
+	c.After, c.SlotVersion = receipt.SelectTokens(c.After, c.Shard), r.roots.getState().Slots.Version
 	var err error
 	if c.release, err = r.budget.reserve(flow{c.Shard, c.client}, &c.Request); err != nil {
 		c.isDone = true
@@ -127,10 +129,12 @@ func (r *router) failCall(c *call, err error) {
 	c.onFailure(err)
 }
 
+func (r *router) getRemainingTime(c *call) time.Duration { return max(c.deadline-r.Loop.Elapsed(), 0) }
+
 func (r *router) sendCall(c *call) {
 	now := r.Loop.Elapsed()
 	request := c.Request
-	request.Timeout = max(c.deadline-now, 0)
+	request.Timeout = r.getRemainingTime(c)
 	if c.listTransfers != nil {
 		if request.Transfers = c.listTransfers(); len(request.Transfers) == 0 {
 			c.dueTime = c.deadline

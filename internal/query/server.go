@@ -117,7 +117,7 @@ func (s *server) advanceReplica(shard protocol.ShardID) {
 			continue
 		}
 		s.watcher.reportOutcomes(execution, r.final)
-		hasGap := parent == nil || execution.Block == nil || parent.Header.Height+1 != header.Height
+		hasGap := parent == nil || execution.Block == nil || parent.Header.Height+1 != header.Height || parent.Header.Slots.Version != header.Slots.Version
 		for _, t := range s.tasks {
 			if t.Shard == shard {
 				s.watcher.reportFromState(t, r, hasGap)
@@ -240,7 +240,7 @@ func (s *server) isReady(t *task) bool {
 	if s.renewLease(&t.Request) != nil {
 		return true
 	}
-	if !s.isCurrent(t.Shard) {
+	if root := s.roots.getState(); !s.isCurrent(t.Shard) || !s.replicas[t.Shard].hasSlots(&t.Request, &root.Slots, root.GetHead(t.Shard)) {
 		return false
 	}
 	header := &s.replicas[t.Shard].final.Header
@@ -249,7 +249,7 @@ func (s *server) isReady(t *task) bool {
 		return true // A token that is never reflected must not hide a final status.
 	}
 	isAhead := func(token protocol.Token) bool { return !header.Reflects(token) }
-	return header.Height >= t.MinHeight && !slices.ContainsFunc(t.After, isAhead)
+	return header.Height >= t.MinHeight && header.Slots.Version >= receipt.GetSlotVersion(t.After) && !slices.ContainsFunc(t.After, isAhead)
 }
 
 func (s *server) startIfReady(t *task) {

@@ -67,6 +67,7 @@ func (s *Service) ObserveRoot(update *rootchain.Update) {
 			s.initialHeights = append(s.initialHeights, record.Head.Height)
 		}
 	}
+	hasSlotChanges := s.roots.getLatest() != nil && s.roots.getState().Slots.Version != update.State.Slots.Version
 	s.roots.add(update)
 	s.epochs.observeRoot(update)
 	s.rootTime = s.config.Loop.Elapsed()
@@ -74,6 +75,9 @@ func (s *Service) ObserveRoot(update *rootchain.Update) {
 		stream.reportSettled(0)
 		return len(stream.unsettled) == 0
 	})
+	if hasSlotChanges {
+		followSlotChanges(&update.State.Slots, s.server, s.router)
+	}
 	s.server.observeRoot()
 	s.router.observeRoot()
 	close(s.rootSignal)

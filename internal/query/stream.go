@@ -76,6 +76,10 @@ func (s *Service) OpenStream(options StreamOptions) *Stream {
 // Add submits or watches at most MaxBatchTransfers transfers. after must pass receipt.ValidateTokens.
 // A transfer that already waits for its outcome on this stream is ignored.
 func (s *Stream) Add(transfers []*protocol.Transfer, after []protocol.Token) {
+	s.addTransfers(transfers, after, s.options.Timeout)
+}
+
+func (s *Stream) addTransfers(transfers []*protocol.Transfer, after []protocol.Token, timeout time.Duration) {
 	var refusals []Event
 	var batches []*streamBatch
 	for _, transfer := range transfers {
@@ -90,7 +94,7 @@ func (s *Stream) Add(transfers []*protocol.Transfer, after []protocol.Token) {
 		shard := s.service.roots.getState().Slots.GetOwner(transfer.Payer)
 		index := slices.IndexFunc(batches, func(batch *streamBatch) bool { return batch.Shard == shard })
 		if index < 0 {
-			index, batches = len(batches), append(batches, s.newBatch(shard, after))
+			index, batches = len(batches), append(batches, s.newBatch(shard, after, timeout))
 		}
 		item.batch = batches[index]
 		item.batch.items, item.batch.Transfers = append(item.batch.items, item), append(item.batch.Transfers, transfer)
@@ -121,9 +125,9 @@ func (s *Stream) checkTransfer(transfer *protocol.Transfer) (receipt.Status, err
 	return receipt.StatusUnknown, s.service.checkStarted()
 }
 
-func (s *Stream) newBatch(shard protocol.ShardID, after []protocol.Token) *streamBatch {
+func (s *Stream) newBatch(shard protocol.ShardID, after []protocol.Token, timeout time.Duration) *streamBatch {
 	batch := new(streamBatch)
-	batch.Request = Request{Shard: shard, Timeout: s.options.Timeout, After: after, Stream: s.id, ReportPending: s.options.ReportPending}
+	batch.Request = Request{Shard: shard, Timeout: timeout, After: after, Stream: s.id, ReportPending: s.options.ReportPending}
 	batch.client = s.options.Client
 	if s.options.WatchOnly {
 		batch.Operation = OperationWatch
@@ -138,6 +142,7 @@ func (s *Stream) newBatch(shard protocol.ShardID, after []protocol.Token) *strea
 		return transfers
 	}
 	batch.onFailure = func(err error) { s.failBatch(batch, err) }
+	batch.onSlotChange = func(slots *protocol.SlotMap) { rerouteBatch(s, batch, slots, after) }
 	return batch
 }
 

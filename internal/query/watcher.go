@@ -58,7 +58,7 @@ func (w *watcher) admitTransfers(t *task, r *replica, root ledger.RootView) {
 	for index, transfer := range t.Transfers {
 		entry := &t.watches[index]
 		entry.Subject, entry.task = receipt.NewSubject(transfer), t
-		if w.reportIfProvable(entry, r) {
+		if t.hasMoved(root.GetSlotMap(), entry.Payer) || w.reportIfProvable(entry, r) {
 			continue
 		}
 		if len(w.watches[entry.Key]) >= maxKeyWatches {
@@ -145,7 +145,7 @@ func (w *watcher) reportOutcomes(execution *ledger.Execution, final *protocol.He
 }
 
 // reportFromState ends the watches of t that have expired. After a gap, which is a block whose
-// outcomes were not reported, it looks up every watch in the replay table.
+// outcomes were not reported or that changed the slot table, it looks up every watch in the replay table.
 func (w *watcher) reportFromState(t *task, r *replica, hasGap bool) {
 	for index := range t.watches {
 		entry := &t.watches[index]
@@ -162,11 +162,11 @@ func (w *watcher) reportIfProvable(entry *watch, r *replica) bool {
 	if now := state.Header().Timestamp; !found && entry.ValidUntil >= now || found && entry.CanExecuteAfter(&outcome, now) {
 		return false
 	}
-	if proof, err := state.ProveOutcome(entry.Payer, entry.Key); err != nil {
-		w.reportRefusal(entry.task, entry.BodyHash, err)
-	} else {
-		w.outbox.add(entry.task, r.final, Event{BodyHash: entry.BodyHash, Proof: &receipt.TransferProof{State: proof}})
+	proof, err := state.ProveOutcome(entry.Payer, entry.Key)
+	if err != nil {
+		return false // The block that gives the payer's slot to this shard is not yet final.
 	}
+	w.outbox.add(entry.task, r.final, Event{BodyHash: entry.BodyHash, Proof: &receipt.TransferProof{State: proof}})
 	return true
 }
 

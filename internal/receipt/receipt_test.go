@@ -180,9 +180,9 @@ func TestS11OmittedCreditIsDetected(t *testing.T) {
 
 func TestStateRunsBackwardsBetweenConcurrentReads(t *testing.T) {
 	session := receipt.NewSession(2)
-	require.NoError(t, session.AcceptRead(receipt.Balance{Shard: 1, Height: 4}))
-	require.ErrorIs(t, session.AcceptRead(receipt.Balance{Shard: 1, Height: 3}), receipt.ErrBehind)
-	require.NoError(t, session.AcceptRead(receipt.Balance{Shard: 0, Height: 3}))
+	require.NoError(t, session.AcceptRead(protocol.Address{}, receipt.Balance{Shard: 1, Height: 4}))
+	require.ErrorIs(t, session.AcceptRead(protocol.Address{}, receipt.Balance{Shard: 1, Height: 3}), receipt.ErrBehind)
+	require.NoError(t, session.AcceptRead(protocol.Address{}, receipt.Balance{Shard: 0, Height: 3}))
 
 	credit := protocol.Token{Source: 0, Destination: 1, Position: 9}
 	tokens := session.GetTokens(1, credit, receipt.NewHeightToken(0, 1, 2), receipt.NewHeightToken(0, 0, 50))

@@ -2,7 +2,6 @@ package receipt
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/salvora/salvora/protocol"
@@ -12,13 +11,37 @@ import (
 // one token for each pair of shards, and is safe for concurrent use.
 type Session struct {
 	mutex       sync.Mutex
-	tokens      [][]protocol.Token // By destination, then source; nil until a destination has a token.
-	readHeights []protocol.Height  // Of the newest accepted read, by shard.
+	tokens      [][]protocol.Token   // By destination, then source; nil until a destination has a token.
+	readHeights []protocol.Height    // Of the newest accepted read, by shard.
+	slotVersion protocol.SlotVersion // The highest of any token.
+	owners      *ownerCache
 }
 
 // NewSession returns a Session without tokens.
 func NewSession(shardCount int) *Session {
-	return &Session{tokens: make([][]protocol.Token, shardCount), readHeights: make([]protocol.Height, shardCount)}
+	return &Session{
+		tokens: make([][]protocol.Token, shardCount), readHeights: make([]protocol.Height, shardCount), owners: newOwnerCache(shardCount),
+	}
+}
+
+// GetOwner returns the shard of address by the newest proof about its slot, or else by the genesis.
+func (s *Session) GetOwner(address protocol.Address) protocol.ShardID {
+	owner, _ := s.owners.getOwner(address.Slot())
+	return owner
+}
+
+// RecordOwner takes a final header that has proved the balance or a transfer of address.
+func (s *Session) RecordOwner(address protocol.Address, header *protocol.ShardHeader) {
+	s.owners.recordOwner(address.Slot(), header.Shard, header.Slots.Version)
+}
+
+// IsOwnerCurrent reports whether the tokens of GetOwner cover the session's writes to address. If they may
+// not, because slots have moved, one Read of address establishes it.
+func (s *Session) IsOwnerCurrent(address protocol.Address) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, version := s.owners.getOwner(address.Slot())
+	return version >= s.slotVersion
 }
 
 // AddTokens records the tokens of a verified write.
@@ -36,13 +59,14 @@ func (s *Session) GetTokens(shard protocol.ShardID, extra ...protocol.Token) []p
 	bySource := make([]protocol.Token, len(s.readHeights))
 	s.mutex.Lock()
 	copy(bySource, s.tokens[shard])
+	version := max(s.slotVersion, GetSlotVersion(extra))
 	s.mutex.Unlock()
 	for _, token := range extra {
 		if token.Destination == shard {
 			mergeToken(bySource, token)
 		}
 	}
-	return slices.DeleteFunc(bySource, func(token protocol.Token) bool { return token.Position == 0 })
+	return raiseSlotVersion(SelectTokens(bySource, shard), shard, version)
 }
 
 // GetHeightTokens returns the token of the highest block of each shard that the session has seen.
@@ -57,12 +81,15 @@ func (s *Session) GetHeightTokens() (tokens []protocol.Token) {
 	return tokens
 }
 
-// AcceptRead records a verified read, or returns ErrBehind if a newer read of its shard was accepted.
-func (s *Session) AcceptRead(balance Balance) error {
+// AcceptRead records a verified read, or returns ErrBehind if a newer read of its shard or slot was accepted.
+func (s *Session) AcceptRead(address protocol.Address, balance Balance) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if newest := s.readHeights[balance.Shard]; balance.Height < newest {
 		return fmt.Errorf("%w: read of shard %d at height %d follows one at height %d", ErrBehind, balance.Shard, balance.Height, newest)
+	}
+	if !s.owners.recordOwner(address.Slot(), balance.Shard, balance.SlotVersion) {
+		return fmt.Errorf("%w: read of shard %d at slot version %d follows a newer proof about its slot", ErrBehind, balance.Shard, balance.SlotVersion)
 	}
 	s.readHeights[balance.Shard] = balance.Height
 	s.addToken(balance.GetToken())
@@ -70,6 +97,7 @@ func (s *Session) AcceptRead(balance Balance) error {
 }
 
 func (s *Session) addToken(token protocol.Token) {
+	s.slotVersion = max(s.slotVersion, token.SlotVersion)
 	if s.tokens[token.Destination] == nil {
 		s.tokens[token.Destination] = make([]protocol.Token, len(s.tokens))
 	}

@@ -77,7 +77,11 @@ func closeLoadWindow(t *transition) {
 	for _, record := range s.Shards {
 		record.traffic.classifyWindow(plan.meanRate, Rate(s.Parameters.MinHotRate)*RateScale)
 	}
-	if !canStartMoves(s) {
+	plan.conditions = make([]Condition, len(s.Shards))
+	for _, health := range RankShards(s) {
+		plan.conditions[health.Shard] = health.Condition
+	}
+	if !plan.canStartMoves() {
 		return
 	}
 	s.Slots.Changes = nil
@@ -101,19 +105,20 @@ func (t *traffic) classifyWindow(meanRate, minHotRate Rate) {
 	}
 }
 
-// canStartMoves requires that every shard has applied the previous moves. A shard that accepts no credits
-// could not drain its streams, so a move would only freeze its slots until the timeout.
-func canStartMoves(s *State) bool {
-	return len(s.Slots.Moves) == 0 && !slices.ContainsFunc(s.Shards, func(record *ShardRecord) bool {
-		return record.Head.Slots.Version != s.Slots.Version || !s.IsAcceptingCredits(record.Head.Shard)
-	})
-}
-
 // movePlan selects one batch of moves.
 type movePlan struct {
-	state    *State
-	rates    []Rate // By shard, as predicted after the moves selected so far.
-	meanRate Rate
+	state      *State
+	rates      []Rate // By shard, as predicted after the moves selected so far.
+	meanRate   Rate
+	conditions []Condition // By shard.
+}
+
+// canStartMoves requires that every shard has applied the previous moves. A lagging shard would
+// not drain its streams in time, so a move would only freeze its slots until the timeout.
+func (p *movePlan) canStartMoves() bool {
+	slots := &p.state.Slots
+	isOutdated := func(record *ShardRecord) bool { return record.Head.Slots.Version != slots.Version }
+	return len(slots.Moves) == 0 && slices.Max(p.conditions) < ConditionLagging && !slices.ContainsFunc(p.state.Shards, isOutdated)
 }
 
 // startMoves gives each shard below the mean, lightest first, one move from the busiest hot shard that has one.
@@ -151,7 +156,7 @@ func (p *movePlan) sortShards() []protocol.ShardID {
 // Only the first slot may take the destination above the mean.
 func (p *movePlan) selectSlots(source, destination protocol.ShardID) (slots []protocol.Slot) {
 	record := p.state.Shards[source]
-	if !record.traffic.isHot() {
+	if !record.traffic.isHot() || p.conditions[destination] != ConditionHealthy {
 		return nil
 	}
 	excluded, sizeKiB := record.funds.listSlots(), uint64(0)

@@ -64,7 +64,7 @@ func (t *traffic) Code(c *codec.Codec) {
 func (t *traffic) addHeader(header *protocol.ShardHeader) {
 	t.transferCount += uint64(header.TransferCount)
 	report := slotRates{blockTime: header.Timestamp}
-	if len(t.reports) == protocol.LoadReportPeriod {
+	if len(t.reports) > 0 {
 		elapsed := header.Timestamp.Sub(t.reports[0].blockTime)
 		for _, load := range header.Slots.Loads {
 			report.slots = append(report.slots, HotSlot{load.Slot, computeRate(uint64(load.TransferCount), elapsed), load.SizeKiB})

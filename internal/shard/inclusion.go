@@ -116,7 +116,7 @@ func (d *censorshipDetector) observeBlock(execution *ledger.Execution) {
 }
 
 func (d *censorshipDetector) isAdmissible(final *ledger.State, transfer *protocol.Transfer) bool {
-	return final.CheckAdmission(d.root, transfer) == nil
+	return ledger.CheckFrozen(&d.root.Slots, transfer) == nil && final.CheckAdmission(d.root, transfer) == nil
 }
 
 // sendRequest runs at each root block. It repeats the open request, or opens one for the next candidate.

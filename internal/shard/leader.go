@@ -28,6 +28,8 @@ type leader struct {
 	admission *admissionQueue
 	lane      inclusionLane
 	credits   *creditBuffer
+	importer  slotImporter
+	frozen    frozenQueue
 	stopTimer func()
 
 	closingHash   protocol.Hash // The predecessor's certified closing block, once known.
@@ -56,6 +58,7 @@ func startLeader(pipeline *pipeline, certifier *certifier, term *rootchain.Term)
 		term:        term,
 		queue:       newTransferQueue(env, pipeline.shard),
 		credits:     newCreditBuffer(env, pipeline.shard),
+		importer:    slotImporter{environment: env, shard: pipeline.shard},
 	}
 	l.admission = newAdmissionQueue(env, l.queue, l.getNewestState)
 	l.stopTimer = host.Repeat(env.Loop, env.parameters.BlockInterval/ticksPerBlock, func() {
@@ -132,7 +135,7 @@ func (l *leader) proposeIfDue() {
 	hasCredits := l.credits.pullMissing(previous.Cursors)
 	isClosing := getNewestTerm(l.getRecord()).Number != l.term.Number
 	if len(l.uncertified) < maxUncertifiedBlocks && isWithinPipeline(l.root, previous.Shard, previous.Height+1) &&
-		(l.tip == nil || isClosing || l.Loop.Elapsed()-l.lastProposed >= l.getInterval(previous, hasCredits)) {
+		(l.tip == nil || isClosing || l.Loop.Elapsed()-l.lastProposed >= l.getInterval(previous, hasCredits || l.importer.isBlockNeeded(previous))) {
 		l.proposeBlock(previous, l.buildBlock(parent, isClosing))
 	}
 }
@@ -159,12 +162,22 @@ func (l *leader) buildBlock(parent *ledger.State, isClosing bool) *ledger.Execut
 		Closing:     isClosing,
 		Deliveries:  l.credits.listFinalDeliveries(previous.Height),
 		Transfers:   append(requested, l.queue.takeTransfers(previous.Height+1, paymentLimit)...),
+		SlotCopy:    l.importer.getCopy(),
 		Load:        l.queue.reportLoad(),
 		CreditLimit: l.queue.sizer.getCreditLimit(),
 	}
-	execution, _ := parent.Build(l.root, draft) // Its forwarder resends an excluded transfer.
+	execution, exclusions := parent.Build(l.root, draft)
+	l.frozen.addExclusions(exclusions) // Its forwarder resends any other excluded transfer.
 	l.credits.pruneDeliveries(previous.Cursors, execution.Block.Header.Cursors)
 	return execution
+}
+
+func (l *leader) requeueUnfrozen() {
+	for _, transfer := range l.frozen.takeUnfrozen(&l.root.Slots) {
+		if l.queue.pool.Reserve(transfer) == nil {
+			l.queue.pool.Add(transfer, l.Loop.Elapsed())
+		}
+	}
 }
 
 // proposeBlock sends the block before its own fsync: a restarted leader never resumes a term (S6).

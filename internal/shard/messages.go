@@ -18,6 +18,7 @@ const (
 	KindComparison
 	KindEscalation
 	KindInclusionRequest
+	KindSlotPush
 )
 
 // Proposal carries a block down the relay tree.

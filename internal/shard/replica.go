@@ -20,6 +20,7 @@ type replica struct {
 	detector   *detector
 	watchdog   watchdog
 	answers    pullLimiter
+	exporter   slotExporter
 	censorship *censorshipDetector // nil without a seat in the current term, and once a successor takes the transfers.
 	leaders    []*leader           // For the current term and its successor, where this validator leads them.
 
@@ -57,11 +58,16 @@ func (r *replica) observeRoot() {
 	r.checkCensorship()
 	r.watchdog.checkProgress(r.environment, r.getRecord(), r.hasRecentState(), r.mustResign() || r.censorship != nil && r.censorship.isCensoring)
 	r.reportReadiness()
+	r.exporter.pushSlots(r.environment, r.pipeline.chain.GetFinalState())
+	for _, l := range r.leaders {
+		l.requeueUnfrozen()
+	}
 	r.scheduleWork()
 }
 
 func (r *replica) observeFinal(execution *ledger.Execution) {
 	r.OnFinal(execution)
+	r.exporter.pushSlots(r.environment, execution.State)
 	if execution.Block != nil {
 		r.detector.observeFinal(execution.Block.Header.Reference())
 		r.voter.voteOnFinalSample(r.getRecord(), execution.Block)
@@ -213,6 +219,16 @@ func (r *replica) handleCreditPull(from protocol.ValidatorID, pull *CreditPull) 
 		return errEarly
 	}
 	r.answers[from] = r.Loop.Elapsed()
+	return nil
+}
+
+func (r *replica) handleSlotPush(_ protocol.ValidatorID, push *SlotPush) error {
+	for _, l := range r.leaders {
+		if err := l.importer.addCopy(push.Copy); err != nil {
+			return err
+		}
+	}
+	r.scheduleWork()
 	return nil
 }
 

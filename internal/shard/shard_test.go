@@ -275,3 +275,6 @@ func TestKeyGenerationHaltsTheChainPaymentsContinue(t *testing.T) {
 	n.world.SetLinkHook(nil)
 	n.runUntil(func() bool { return n.root.Epoch > epoch }, 15*time.Second)
 }
+func FuzzSlotPush(f *testing.F) {
+	codectest.Fuzz(f, &shard.SlotPush{Copy: &protocol.SlotCopy{Slots: []protocol.Slot{1}}})
+}

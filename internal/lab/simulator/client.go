@@ -163,7 +163,7 @@ func (c *client) readBalance(holder *account) {
 				return err
 			}
 			balance, err := proof.Verify(holder.address, tokens)
-			if err == nil && !isDone && c.session.AcceptRead(balance) == nil {
+			if err == nil && !isDone && c.session.AcceptRead(holder.address, balance) == nil {
 				isDone, c.oldProofs[holder] = true, proof
 				c.openReadCount--
 				c.history.recordRead(read, balance)

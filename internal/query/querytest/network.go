@@ -5,6 +5,7 @@ package querytest
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -30,6 +31,7 @@ type Options struct {
 	Round          time.Duration      // Default 250 ms. An epoch has at least 16 rounds.
 	StartTime      protocol.Timestamp // Default hosttest.StartTime.
 	BLS            crypto.BLS         // Default cryptotest.NewFastBLS.
+	MovesSlots     bool               // Lets StartMove cause one slot move in each epoch.
 	GetAPIURL      func(protocol.ValidatorID) string
 }
 
@@ -64,6 +66,9 @@ func NewNetwork(t testing.TB, options Options) *Network {
 	parameters := protocol.DefaultParameters(validatorCount, cmp.Or(options.ShardCount, 2), 16*round)
 	parameters.RootInterval, parameters.BlockInterval, parameters.IdleBlockInterval = round, round, round
 	parameters.RootTimeout, parameters.LeaderTimeout = 4*round, 8*round
+	if parameters.MaxEpochMoves = 0; options.MovesSlots {
+		parameters.MaxEpochMoves, parameters.MinHotRate, parameters.LoadWindow = 1, 0, 8*round
+	}
 	development, err := genesis.NewDevelopment(genesis.Options{
 		Seed: options.Seed, ValidatorCount: validatorCount, AccountCount: cmp.Or(options.AccountCount, 64),
 		Parameters: parameters, Timestamp: cmp.Or(options.StartTime, hosttest.StartTime),
@@ -144,13 +149,39 @@ func (n *Network) buildBlock(id protocol.ShardID) *ledger.Execution {
 			draft.Deliveries = append(draft.Deliveries, delivery)
 		}
 	}
-	execution, _ := shard.GetState().Build(root, draft)
+	if move := root.Slots.FindMove(id); move != nil && move.IsDrained() {
+		draft.SlotCopy, _ = n.Shards[move.Source].Executions[root.GetHead(move.Source).Height].State.CopySlots(move)
+	}
+	execution, exclusions := shard.GetState().Build(root, draft)
+	for _, exclusion := range exclusions {
+		if errors.Is(exclusion.Err, ledger.ErrSlotFrozen) {
+			_ = shard.QueueTransfer(exclusion.Transfer) // It has just left the pool.
+		}
+	}
 	return execution
 }
 
 // RunRounds runs the world for count rounds.
 func (n *Network) RunRounds(count int) {
 	n.World.RunFor(time.Duration(count) * n.Chain.State.Parameters.RootInterval)
+}
+
+// StartMove loads shard 0 until a root block starts a move, and returns an account in one of its slots.
+// The load changes no balance.
+func (n *Network) StartMove() *protocol.SigningKey {
+	const payerCount = 4
+	for {
+		for index := range payerCount {
+			if payer := n.GetAccount(0, index); n.Chain.State.Slots.IsFrozen(protocol.Address(payer.Public()).Slot()) {
+				return payer
+			}
+		}
+		for index := range payerCount {
+			payer := n.GetAccount(0, index)
+			_ = n.Shards[0].QueueTransfer(n.NewTransfer(payer, payer, 1)) // Each round empties the pool.
+		}
+		n.RunRounds(1)
+	}
 }
 
 // GetMembers returns the nodes of shard's committee in the current epoch.

@@ -1,0 +1,188 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/ledger"
+	"github.com/salvora/salvora/internal/ledger/ledgertest"
+	"github.com/salvora/salvora/internal/trie"
+	"github.com/salvora/salvora/protocol"
+)
+
+// moveFixture is a drained move of one account's slot from shard 0 to shard 1.
+type moveFixture struct {
+	*ledgertest.Network
+	t         *testing.T
+	moved     ledgertest.Account
+	paid      *protocol.Transfer // Of 5 units from moved, before the move.
+	move      *protocol.SlotMove
+	staleCopy *protocol.SlotCopy // From before paid.
+}
+
+func newMoveFixture(t *testing.T) *moveFixture {
+	n := ledgertest.NewNetwork(3, 2, 0)
+	f := &moveFixture{Network: n, t: t, moved: n.Accounts[0][0]}
+	move := protocol.SlotMove{Source: 0, Destination: 1, Slots: []protocol.Slot{f.moved.Address.Slot()}, StartHeight: 1}
+	f.staleCopy, _ = n.States[0].CopySlots(&move)
+	f.paid = n.NewTransfer(f.moved, n.Accounts[0][1].Address, 5)
+	move.SourceRoots = []protocol.Hash{n.CommitBlock(0, f.paid).State.Header().StateRoot}
+	n.Root.Slots.Moves, f.move = []protocol.SlotMove{move}, &move
+	return f
+}
+
+func (f *moveFixture) buildImport() *ledger.Execution {
+	slotCopy, fits := f.States[0].CopySlots(f.move)
+	require.True(f.t, fits)
+	require.NoError(f.t, ledger.VerifySlotCopy(f.move, slotCopy))
+	execution, _ := f.States[1].Build(f.Root, ledger.Draft{SlotCopy: slotCopy})
+	return execution
+}
+
+// finalizeVerified checks the block as a voter does, and continues from a snapshot of its state.
+func (f *moveFixture) finalizeVerified(execution *ledger.Execution) {
+	header := execution.State.Header()
+	require.NoError(f.t, verifyBlock(f.States[header.Shard], f.Root, codec.Clone(execution.Block)))
+	f.FinalizeBlock(execution)
+	importer := ledger.NewImporter(f.Config, header)
+	for index := range execution.State.ChunkCount() {
+		chunk, err := ledger.DecodeChunk(header, execution.State.EncodeChunk(index))
+		require.NoError(f.t, err)
+		importer.Add(chunk)
+	}
+	var err error
+	f.States[header.Shard], err = importer.Finish()
+	require.NoError(f.t, err)
+}
+
+func (f *moveFixture) endMove(owner protocol.ShardID) {
+	slots, change := &f.Root.Slots, protocol.SlotChange{Slots: f.move.Slots, Owner: owner}
+	*slots = protocol.SlotMap{SlotTable: slots.ApplyChange(change), Version: slots.Version + 1, Changes: []protocol.SlotChange{change}}
+}
+
+func (f *moveFixture) requireNotOwned(shard protocol.ShardID) {
+	_, err := f.States[shard].ProveBalance(f.moved.Address)
+	require.ErrorIs(f.t, err, protocol.ErrSlotNotOwned)
+}
+
+func TestS17MoveKeepsBalancesAndOutcomesInOneShard(t *testing.T) {
+	for name, owner := range map[string]protocol.ShardID{"completed": 1, "aborted": 0} {
+		t.Run(name, func(t *testing.T) {
+			f, other := newMoveFixture(t), 1-owner
+			f.finalizeVerified(f.buildImport())
+			f.requireNotOwned(1)
+			f.endMove(owner)
+			for shard := range protocol.ShardID(3) {
+				f.finalizeVerified(f.BuildBlock(shard))
+			}
+
+			f.requireNotOwned(other)
+			_, exists := f.States[other].GetBalance(f.moved.Address)
+			require.False(t, exists)
+			require.Zero(t, f.States[other].CountRecords(protocol.TableReplay))
+			debit := f.NewTransfer(f.moved, f.Accounts[2][0].Address, 1)
+			require.ErrorIs(t, f.States[other].CheckAdmission(f.Root, debit), ledger.ErrUnknownPayer)
+			require.ErrorIs(t, f.States[owner].CheckAdmission(f.Root, f.paid), ledger.ErrDuplicate, "S7")
+
+			f.CommitBlock(2, f.NewTransfer(f.Accounts[2][0], f.moved.Address, 20))
+			state := f.CommitBlock(owner, debit).State
+			proof, err := state.ProveBalance(f.moved.Address)
+			require.NoError(t, err)
+			balance, _, err := proof.VerifyBalance(state.Header(), f.moved.Address)
+			require.NoError(t, err)
+			require.EqualValues(t, initialBalance-5+20-1, balance)
+		})
+	}
+}
+
+func TestS10RecordOfAnotherOwnerProvesNothing(t *testing.T) {
+	f := newMoveFixture(t)
+	proof, err := f.States[0].ProveOutcome(f.moved.Address, protocol.TransferKey{})
+	require.NoError(t, err)
+	header := *f.States[0].Header()
+	header.Shard = 1 // A destination that has imported the slot holds the same slot record.
+	_, _, err = proof.VerifyOutcome(&header, f.moved.Address, protocol.TransferKey{})
+	require.ErrorIs(t, err, protocol.ErrSlotNotOwned)
+}
+
+func TestS17FrozenSlotTakesNoDebitOrCredit(t *testing.T) {
+	f := newMoveFixture(t)
+	for shard, transfer := range map[protocol.ShardID]*protocol.Transfer{
+		0: f.NewTransfer(f.moved, f.Accounts[0][1].Address, 1),
+		2: f.NewBatch(f.Accounts[2][0], protocol.Payment{Payee: f.Accounts[2][1].Address, Amount: 1}, protocol.Payment{Payee: f.moved.Address, Amount: 1}),
+	} {
+		state := f.States[shard]
+		require.NoError(t, state.CheckAdmission(f.Root, transfer))
+		execution, exclusions := state.Build(f.Root, ledger.Draft{Transfers: []*protocol.Transfer{transfer}})
+		require.Equal(t, []ledger.Exclusion{{Transfer: transfer, Err: ledger.ErrSlotFrozen}}, exclusions)
+		require.ErrorIs(t, state.Validate(f.Root, appendTransfer(execution.Block, transfer)), ledger.ErrSlotFrozen)
+	}
+}
+
+func TestS17AlteredImportIsRefused(t *testing.T) {
+	for expected, alter := range map[string]func(*moveFixture, *protocol.ShardBody){
+		"not the state root of a drained": func(f *moveFixture, body *protocol.ShardBody) { body.SlotCopy = f.staleCopy },
+		"no move of slots [7]":            func(_ *moveFixture, body *protocol.ShardBody) { body.SlotCopy.Slots = []protocol.Slot{7} },
+		"started at root height 2":        func(_ *moveFixture, body *protocol.ShardBody) { body.SlotCopy.StartHeight++ },
+		"started at root height 1":        func(f *moveFixture, _ *protocol.ShardBody) { f.Root.Slots.Moves = nil },
+		"already imported":                func(f *moveFixture, _ *protocol.ShardBody) { f.States[1] = f.buildImport().State },
+		"proof count":                     func(_ *moveFixture, body *protocol.ShardBody) { body.SlotCopy.Proofs = body.SlotCopy.Proofs[1:] },
+		"table 2 of slot": func(_ *moveFixture, body *protocol.ShardBody) {
+			body.SlotCopy.Proofs[protocol.TableReplay].Nodes = []trie.ProofNode{{Root: body.SlotCopy.Summary.Tables[protocol.TableReplay]}}
+		},
+		"table 1 of slot": func(f *moveFixture, body *protocol.ShardBody) {
+			body.SlotCopy.Proofs[protocol.TableAccounts] = f.staleCopy.Proofs[protocol.TableAccounts]
+		},
+		"from version 0 to version 0": func(f *moveFixture, body *protocol.ShardBody) {
+			body.SlotChanges = []protocol.SlotChange{{Slots: f.move.Slots, Owner: 1}}
+		},
+		"from version 0 to version 1": func(f *moveFixture, _ *protocol.ShardBody) { f.endMove(0) },
+	} {
+		f := newMoveFixture(t)
+		block := f.buildImport().Block
+		alter(f, &block.Body)
+		sealPayload(block)
+		require.ErrorContains(t, verifyBlock(f.States[1], f.Root, block), expected)
+	}
+}
+
+func TestOversizedSlotIsNotCopied(t *testing.T) {
+	f := newMoveFixture(t)
+	f.Root.Slots.Moves = nil
+	for f.States[0].CountRecords(protocol.TableReplay)*protocol.TableReplay.GetLayout().RecordSize <= protocol.MaxSlotCopySize {
+		transfers := make([]*protocol.Transfer, protocol.MaxBlockPayments)
+		for index := range transfers {
+			transfers[index] = f.NewTransfer(f.moved, f.moved.Address, 1)
+		}
+		f.CommitBlock(0, transfers...)
+	}
+	_, fits := f.States[0].CopySlots(f.move)
+	require.False(t, fits)
+}
+
+func TestHeadersReportEachTransferOnceDespitePruning(t *testing.T) {
+	n := ledgertest.NewNetwork(2, 3, 0)
+	expected, reported := map[protocol.Slot]uint32{}, map[protocol.Slot]uint32{}
+	const loadedBlockCount = 5 * ledger.ReplayGraceBlocks
+	for height := range loadedBlockCount + protocol.LoadReportPeriod {
+		var transfers []*protocol.Transfer
+		for index, payer := range n.Accounts[0] {
+			if height < loadedBlockCount && height%(index+1) == 0 {
+				transfers = append(transfers, n.NewTransfer(payer, payer.Address, 1))
+				expected[payer.Address.Slot()]++
+			}
+		}
+		for _, load := range n.CommitBlock(0, transfers...).Block.Header.Slots.Loads {
+			reported[load.Slot] += load.TransferCount
+			require.Positive(t, load.SizeKiB)
+		}
+	}
+	require.Equal(t, expected, reported)
+	require.Less(t, n.States[0].CountRecords(protocol.TableReplay), loadedBlockCount*11/6)
+
+	block := n.BuildBlock(0).Block
+	block.Header.Slots.Loads = []protocol.SlotLoad{{TransferCount: 1}}
+	require.ErrorContains(t, verifyBlock(n.States[0], n.Root, block), "slot loads")
+}
