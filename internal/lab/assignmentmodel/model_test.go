@@ -55,6 +55,10 @@ func TestS12GreedyRuleIsCapturedBySteering(t *testing.T) {
 	require.Greater(t, report.ForgeableEpochs, report.EpochCount*9/10)
 }
 
+func TestS12CompensatingOneStratumIsASteeringLever(t *testing.T) {
+	require.Greater(t, runModel(t, newOptions("strata-compensated", "outlier")).TargetMeanAttackers, 22.0)
+}
+
 func TestS13OpenAdmissionLetsAttackersAccumulate(t *testing.T) {
 	require.Greater(t, runModel(t, newOptions("strata-open-admission", "rejoin")).TargetMeanAttackers, 40.0)
 }
@@ -62,6 +66,9 @@ func TestS13OpenAdmissionLetsAttackersAccumulate(t *testing.T) {
 func TestStrataBalanceBetterThanUniformRandom(t *testing.T) {
 	strata, uniform := runModel(t, newOptions(ProductRule, "mimic")), runModel(t, newOptions("uniform", "mimic"))
 	require.Less(t, strata.MaxCapacityDeviation, uniform.MaxCapacityDeviation/4)
+	require.IsIncreasing(t, []float64{0, strata.CapacityDeviationP50, strata.CapacityDeviationP99, strata.MaxCapacityDeviation})
+	require.Greater(t, strata.BalancedCommitteeShare, 0.98)
+	require.Less(t, strata.MaxQuorumCapacityDeviation, uniform.MaxQuorumCapacityDeviation/4)
 	require.Less(t, strata.MaxTrustDeviation, min(uniform.MaxTrustDeviation, balanceTolerance))
 }
 

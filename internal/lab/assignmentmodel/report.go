@@ -10,15 +10,12 @@ import (
 )
 
 const (
-	// balanceTolerance is the largest deviation of a committee in a balanced epoch.
-	balanceTolerance = 0.05
 	// batchEpochs is the length of the batches from which the standard error is estimated. Consecutive
 	// epochs share three cohorts, so single epochs are not independent samples.
 	batchEpochs = 100
 )
 
-// Report is the result of a run. A deviation is the relative difference between a committee's mean
-// score and the network's.
+// Report is the result of a run.
 type Report struct {
 	Options
 	MaxAttackers        int     `json:"max_attackers"`          // In any committee and epoch.
@@ -30,9 +27,7 @@ type Report struct {
 	TargetMeanAttackers float64 `json:"target_mean_attackers"`  // In the committee that they aim at.
 	MaxMovedShare       float64 `json:"max_moved_share"`        // Of validators that change committee in one epoch.
 
-	MaxTrustDeviation    float64 `json:"max_trust_deviation"`
-	MaxCapacityDeviation float64 `json:"max_capacity_deviation"`
-	BalancedShare        float64 `json:"balanced_share"` // Of epochs with every deviation within balanceTolerance.
+	Balance
 
 	// EpochsByMaxAttackers is a histogram, indexed by the most attackers in one committee.
 	EpochsByMaxAttackers []int `json:"epochs_by_max_attackers"`
@@ -51,6 +46,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	fmt.Fprintf(table, "Epochs with a forgeable committee\t%d\n", r.ForgeableEpochs)
 	fmt.Fprintf(table, "Most validators moved in an epoch\t%.2f%%\n", 100*r.MaxMovedShare)
 	fmt.Fprintf(table, "Largest deviation of a committee's mean\ttrust %.1f%%, capacity %.1f%%\n", 100*r.MaxTrustDeviation, 100*r.MaxCapacityDeviation)
+	fmt.Fprintf(table, "Deviation of mean capacity\tp50 %.1f%%, p99 %.1f%%\n", 100*r.CapacityDeviationP50, 100*r.CapacityDeviationP99)
+	fmt.Fprintf(table, "Largest deviation of quorum capacity\t%.1f%%\n", 100*r.MaxQuorumCapacityDeviation)
+	fmt.Fprintf(table, "Committees within %g%%\t%.2f%%\n", 100*balanceTolerance, 100*r.BalancedCommitteeShare)
 	fmt.Fprintf(table, "Epochs with every committee within %g%%\t%.2f%%\n", 100*balanceTolerance, 100*r.BalancedShare)
 	return table.Flush()
 }
@@ -66,8 +64,9 @@ func (r *Report) computeTailShare(attackerCount int) float64 {
 
 // statistics accumulates a Report.
 type statistics struct {
-	report                                                     Report
-	epochCount, overThirdCount, balancedCount, targetAttackers int
+	report                                      Report
+	epochCount, overThirdCount, targetAttackers int
+	balance                                     balanceStatistics
 	// The values of overThirdCount at the end of the last batch, and the sum of each batch's squared increase.
 	batchedCount, batchSquareSum int
 }
@@ -80,7 +79,7 @@ func newStatistics(options Options) *statistics {
 func (s *statistics) addEpoch(n *network) {
 	committees := n.sumCommittees()
 	s.addAttackerCounts(committees)
-	s.addDeviations(committees)
+	s.balance.addEpoch(n, committees)
 	s.report.MaxMovedShare = max(s.report.MaxMovedShare, computeRatio(n.countMoved(), s.report.ValidatorCount))
 	if s.epochCount++; s.epochCount%batchEpochs == 0 {
 		increase := s.overThirdCount - s.batchedCount
@@ -107,33 +106,15 @@ func (s *statistics) addAttackerCounts(committees []committeeTotals) {
 	for _, committee := range committees {
 		maxCount = max(maxCount, committee.attackerCount)
 	}
-	for len(r.EpochsByMaxAttackers) <= maxCount {
-		r.EpochsByMaxAttackers = append(r.EpochsByMaxAttackers, 0)
-	}
-	r.EpochsByMaxAttackers[maxCount]++
+	r.EpochsByMaxAttackers = incrementBin(r.EpochsByMaxAttackers, maxCount)
 }
 
-func (s *statistics) addDeviations(committees []committeeTotals) {
-	trust := computeMaxDeviation(committees, func(t committeeTotals) int { return t.trust })
-	capacity := computeMaxDeviation(committees, func(t committeeTotals) int { return t.capacity })
-	s.report.MaxTrustDeviation = max(s.report.MaxTrustDeviation, trust)
-	s.report.MaxCapacityDeviation = max(s.report.MaxCapacityDeviation, capacity)
-	if max(trust, capacity) <= balanceTolerance {
-		s.balancedCount++
+func incrementBin(histogram []int, bin int) []int {
+	for len(histogram) <= bin {
+		histogram = append(histogram, 0)
 	}
-}
-
-func computeMaxDeviation(committees []committeeTotals, getSum func(committeeTotals) int) (deviation float64) {
-	var sum, seatCount int
-	for _, committee := range committees {
-		sum, seatCount = sum+getSum(committee), seatCount+committee.seatCount
-	}
-	for _, committee := range committees {
-		// Immediate admission can leave a small committee empty.
-		mean := computeRatio(getSum(committee), max(committee.seatCount, 1))
-		deviation = max(deviation, math.Abs(mean/computeRatio(sum, seatCount)-1))
-	}
-	return deviation
+	histogram[bin]++
+	return histogram
 }
 
 func (s *statistics) buildReport() *Report {
@@ -141,7 +122,7 @@ func (s *statistics) buildReport() *Report {
 	r.MaxAttackers = len(r.EpochsByMaxAttackers) - 1
 	r.ShareOverThird = computeRatio(s.overThirdCount, s.epochCount)
 	r.TargetMeanAttackers = computeRatio(s.targetAttackers, s.epochCount)
-	r.BalancedShare = computeRatio(s.balancedCount, s.epochCount)
+	r.Balance = s.balance.buildBalance()
 	if batchCount := s.epochCount / batchEpochs; batchCount > 1 {
 		mean := computeRatio(s.batchedCount, batchCount)
 		variance := max(computeRatio(s.batchSquareSum, batchCount)-mean*mean, 0)

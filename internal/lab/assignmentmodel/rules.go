@@ -25,6 +25,7 @@ func getRules() map[string]rule {
 		ProductRule:             {dealCohort: dealStrata},
 		"strata-latest-scores":  {dealCohort: dealStrata, readsLatestScores: true},
 		"strata-open-admission": {dealCohort: dealStrata, admitsImmediately: true},
+		"strata-compensated":    {dealCohort: dealWithCompensation},
 		"uniform":               {dealCohort: dealUniformly},
 		"greedy":                {dealCohort: dealGreedily, readsLatestScores: true},
 	}
@@ -38,6 +39,37 @@ func dealStrata(n *network, movers []validator) {
 	seed := assignment.Seed{}.Derive(n.random.Uint64())
 	for index, shard := range assignment.DealCohort(seed, candidates, n.committeeCount, n.getSeatOffset()) {
 		movers[index].committee = int(shard)
+	}
+}
+
+// dealWithCompensation deals by strata, and then deals the stratum with the widest range of capacities
+// again: its strongest member goes to the weakest committee. That reads who stays, against S12.
+func dealWithCompensation(n *network, movers []validator) {
+	dealStrata(n, movers)
+	if len(movers) == 0 || len(movers)%n.committeeCount != 0 {
+		return // The seed selected a remainder, so the strata are unknown here.
+	}
+	var ranked, widest []*validator
+	for index := range movers {
+		ranked = append(ranked, &movers[index])
+	}
+	slices.SortStableFunc(ranked, compareRanks)
+	getRange := func(stratum []*validator) int {
+		return int(stratum[0].score.Capacity - stratum[len(stratum)-1].score.Capacity)
+	}
+	for stratum := range slices.Chunk(ranked, n.committeeCount) {
+		slices.SortFunc(stratum, func(a, b *validator) int { return cmp.Compare(b.score.Capacity, a.score.Capacity) })
+		if widest == nil || getRange(stratum) > getRange(widest) {
+			widest = stratum
+		}
+	}
+	for _, v := range widest {
+		v.committee = noCommittee
+	}
+	totals, committees := n.sumCommittees(), n.random.Perm(n.committeeCount)
+	slices.SortFunc(committees, func(a, b int) int { return cmp.Compare(totals[a].capacity, totals[b].capacity) })
+	for rank, v := range widest {
+		v.committee = committees[rank]
 	}
 }
 

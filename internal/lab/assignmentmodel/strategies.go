@@ -38,6 +38,7 @@ func getStrategies() map[string]strategy {
 		"steer":      {chooseScores: steerScores},
 		"rejoin":     {chooseScores: keepHonestScores, changeMembership: rejoinOutsideTarget},
 		"interleave": {chooseScores: interleaveScores},
+		"outlier":    {chooseScores: showOneOutlier},
 		"adaptive":   {chooseScores: adaptScores},
 		"remainder":  {chooseScores: interleaveScores, chooseCohorts: shiftAttackers},
 	}
@@ -86,11 +87,28 @@ func interleaveScores(_ *network, cohort []validator) {
 	if len(honest) == 0 {
 		return
 	}
-	slices.SortFunc(honest, func(a, b *validator) int {
-		return cmp.Compare(assignment.GetRankKey(a.score), assignment.GetRankKey(b.score))
-	})
+	slices.SortFunc(honest, compareRanks)
 	for rank, attacker := range attackers {
 		attacker.score = honest[(2*rank+1)*len(honest)/(2*len(attackers))].score
+	}
+}
+
+func compareRanks(a, b *validator) int {
+	return cmp.Compare(assignment.GetRankKey(a.score), assignment.GetRankKey(b.score))
+}
+
+// showOneOutlier interleaves, but makes the target look weak and one attacker look strongest. A rule that
+// compensates with even one stratum then gives that attacker a certain seat in the target.
+func showOneOutlier(n *network, cohort []validator) {
+	interleaveScores(n, cohort)
+	attackers, _ := splitCohort(cohort)
+	for _, attacker := range attackers {
+		if attacker.committee == targetCommittee {
+			attacker.score.Capacity = 1
+		}
+	}
+	if outside := listOutsideTarget(cohort); len(outside) > 0 {
+		outside[0].score = reputation.Score{Trust: 0, Capacity: topCapacity - 1} // The lowest rank of the rack servers' band.
 	}
 }
 
