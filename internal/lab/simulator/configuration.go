@@ -32,8 +32,9 @@ type shape struct {
 
 // getFaultyLimit returns how many validators may cheat or lose synced data at one time. Even if they
 // share a committee, they are under a third of the root and leave the committee an honest quorum.
-func (s shape) getFaultyLimit() int {
-	return min((s.rootSize-1)/3, (s.validatorCount/s.shardCount-1)/2)
+func (c *configuration) getFaultyLimit() int {
+	rootSize, committeeSize := min(c.rootSize, c.validatorCount-c.exitCount), c.validatorCount/c.shardCount-c.exitCount
+	return min((rootSize-1)/3, (committeeSize-1)/2)
 }
 
 // configuration holds the choices of a seed that stay fixed for its whole run.
@@ -43,6 +44,7 @@ type configuration struct {
 	faultDuration time.Duration // Of the phase before healing.
 	fee           protocol.Amount
 	creditBacklog protocol.Position
+	exitCount     int // 0 or 1.
 
 	linkDelay       time.Duration // The least one-way delay; the jitter is as large.
 	backgroundDelay time.Duration
@@ -67,6 +69,9 @@ func drawConfiguration(random *rand.Rand) configuration {
 	}
 	if random.IntN(costlySeedRatio) == 0 {
 		c.faultDuration = longFaultDuration
+	}
+	if random.IntN(churnSeedRatio) == 0 {
+		c.exitCount, c.faultDuration = 1, max(c.faultDuration, churnEpochs*c.epochDuration)
 	}
 	var ids []protocol.ValidatorID
 	for _, index := range random.Perm(c.validatorCount) {

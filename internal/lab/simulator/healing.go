@@ -34,6 +34,7 @@ func runHealingPhase(s *simulation) (recoveryTime time.Duration) {
 	recoveryTime = s.world.Elapsed() - startTime
 
 	requireProgress(s.workload.checkFinished)
+	requireProgress(func() error { return checkJoinRecorded(s) })
 	for _, m := range s.filterMachines((*machine).isHonest) {
 		requireProgress(func() error { return checkReady(m, startEpoch+1) })
 	}

@@ -31,7 +31,7 @@ func startInjector(s *simulation) *injector {
 		m := drawElement(s.random, s.machines)
 		m.backup = m.disk.Clone()
 	})
-	for _, twin := range s.machines[s.validatorCount:] {
+	for _, twin := range s.machines[len(s.machines)-len(s.twins):] {
 		i.splitPeers(s.machines[twin.id], twin)
 	}
 	if len(s.adversaries) > 0 {

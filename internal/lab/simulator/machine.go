@@ -47,7 +47,7 @@ type machine struct {
 type process struct {
 	*hosttest.Node
 	*validator.Validator // nil if the start failed.
-	queryLoop            host.Host
+	rootLoop, queryLoop  host.Host
 }
 
 func newMachine(s *simulation, id protocol.ValidatorID) *machine {
@@ -92,7 +92,7 @@ func (m *machine) startProcess() {
 		m.recordViolation(m.installAdversary(&config))
 	}
 	var err error
-	m.process.queryLoop = config.QueryLoop
+	m.process.rootLoop, m.process.queryLoop = config.RootLoop, config.QueryLoop
 	if m.process.Validator, err = validator.New(config); err != nil {
 		config.RootLoop.Fail(err)
 	}

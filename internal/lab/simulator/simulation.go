@@ -80,6 +80,7 @@ func RunSeed(seed uint64, trace io.Writer) (result Result) {
 	if s.violation == nil {
 		s.recordViolation(s.workload.checkAnswers())
 	}
+	countSeatChanges(s, s.injector.counts)
 	result.EpochCount, result.FaultCounts, result.StatusCounts = int(s.chain.GetLatest().Epoch), s.injector.counts, s.workload.countStatuses()
 	return result
 }
@@ -108,6 +109,12 @@ func (s *simulation) startNetwork(seed uint64) (err error) {
 	s.world.SetBackgroundDelay(s.backgroundDelay)
 	for id := range protocol.ValidatorID(s.validatorCount) {
 		s.machines = append(s.machines, newMachine(s, id))
+	}
+	if s.exitCount > 0 {
+		scheduleExit(s)
+		if s.genesis.Genesis.Parameters.Bond == 0 {
+			addJoiner(s, seed)
+		}
 	}
 	for _, id := range s.twins {
 		s.machines = append(s.machines, newMachine(s, id))

@@ -18,7 +18,7 @@ func TestPromisesHoldUnderEveryFaultKind(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, summary.Failures)
 	require.Equal(t, quickSeedCount, summary.SeedCount)
-	expectedFaults := []string{"twin", "adversary"}
+	expectedFaults := []string{"twin", "adversary", "join", "exit"}
 	for _, kind := range listFaultKinds() {
 		expectedFaults = append(expectedFaults, kind.name)
 	}
