@@ -56,14 +56,14 @@ func newMachine(id protocol.ValidatorID, world *hosttest.World, limits hardware.
 	}
 }
 
-func (m *machine) startValidator(initial *genesis.Network, root *rootchain.State) error {
+func (m *machine) startValidator(initial *genesis.Network, root *rootchain.State, blobs *blobTable) error {
 	m.client.loop = m.node.NewLoop()
 	cores, err := validator.New(validator.Config{
 		RootLoop: m.node.NewLoop(), ShardLoop: m.node.NewLoop(), QueryLoop: m.client.loop,
-		FS: storagetest.NewMemoryFS(), Genesis: initial.Genesis, ID: m.id, Keys: initial.Keys[m.id], BLS: &m.bls,
+		Genesis: initial.Genesis, ID: m.id, Keys: initial.Keys[m.id], BLS: &m.bls,
 		LoadGenesis: func(shard protocol.ShardID) (*ledger.State, error) { return initial.States[shard], nil },
-		RootGenesis: root,
-		OnUpdate:    m.observeRoot,
+		FS:          deduplicatedFS{storagetest.NewMemoryFS(), blobs}, RootGenesis: root,
+		OnUpdate: m.observeRoot,
 	})
 	if err == nil {
 		m.client.query = cores.Query

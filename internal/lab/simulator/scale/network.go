@@ -64,9 +64,10 @@ func newNetwork(options Options, limits []hardware.Limits) *network {
 
 func (n *network) startValidators(ctx context.Context, initial *genesis.Network) error {
 	root := rootchain.NewGenesisState(initial.Genesis).WithApplyHook(new(stateCache).applyOnce)
+	blobs := &blobTable{indices: map[string]int{}}
 	return parallel.Run(ctx, len(n.groups), func(index int) error {
 		for _, m := range n.groups[index].machines {
-			if err := m.startValidator(initial, root); err != nil {
+			if err := m.startValidator(initial, root, blobs); err != nil {
 				return fmt.Errorf("start validator %d: %w", m.id, err)
 			}
 		}

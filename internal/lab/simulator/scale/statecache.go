@@ -1,6 +1,7 @@
 package scale
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/salvora/salvora/internal/rootchain"
@@ -14,7 +15,12 @@ const maxCachedStates = 1024
 // The header hash identifies the parent and the body only because no simulated validator lies.
 type stateCache struct {
 	mutex   sync.Mutex
-	results map[protocol.Hash]func() (*rootchain.State, error)
+	results map[protocol.Hash]*cachedBlock
+}
+
+type cachedBlock struct {
+	headers  []*protocol.CertifiedHeader
+	getState func() (*rootchain.State, error)
 }
 
 // applyOnce is a rootchain.ApplyHook.
@@ -22,12 +28,13 @@ func (c *stateCache) applyOnce(block *protocol.RootBlock, apply func() (*rootcha
 	hash := block.Header.Hash()
 	c.mutex.Lock()
 	if c.results == nil || len(c.results) >= maxCachedStates {
-		c.results = map[protocol.Hash]func() (*rootchain.State, error){}
+		c.results = map[protocol.Hash]*cachedBlock{}
 	}
 	if c.results[hash] == nil {
-		c.results[hash] = sync.OnceValues(apply)
+		c.results[hash] = &cachedBlock{slices.Clone(block.Body.Headers), sync.OnceValues(apply)}
 	}
-	getResult := c.results[hash]
+	cached := c.results[hash]
+	copy(block.Body.Headers, cached.headers) // Validators retain blocks, so they share these equal headers too.
 	c.mutex.Unlock()
-	return getResult()
+	return cached.getState()
 }
