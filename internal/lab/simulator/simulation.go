@@ -161,6 +161,9 @@ func (s *simulation) observeUpdate(update *rootchain.Update) error {
 		return fmt.Errorf("S5: the timestamp of root height %d is %v ahead of the true time", state.Height, lead)
 	}
 	for _, m := range s.filterMachines((*machine).isHonest) {
+		if int(m.id) >= len(state.Validators) {
+			continue // It has not joined yet.
+		}
 		m.recordViolation(m.signer.CheckFinalVotes())
 		if penalty := state.Validators[m.id].Penalty; penalty != (rootchain.Penalty{}) {
 			m.recordViolation(fmt.Errorf("S6: penalty %+v for an honest validator", penalty))

@@ -16,6 +16,8 @@ import (
 
 const (
 	transferValidity = time.Minute
+	// minEntryMbps excludes slow validators as entry nodes, as package client does by their response times.
+	minEntryMbps = 50
 	// retryDelay is the time after which a client resends a transfer that was refused or timed out.
 	retryDelay = 250 * time.Millisecond
 )
@@ -39,6 +41,7 @@ type client struct {
 
 // scheduleTransfers spreads an open-loop load over random machines, and returns its transfer count.
 func scheduleTransfers(machines []*machine, genesis *protocol.Genesis, options Options) int {
+	machines = slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return m.uplink.mbps > 0 && m.uplink.mbps < minEntryMbps })
 	keys := make([]*crypto.SigningKey, genesis.DevelopmentAccountCount)
 	for index := range keys {
 		keys[index] = protocol.DeriveDevelopmentKey(uint64(index))
