@@ -23,6 +23,7 @@ type leader struct {
 	*environment
 	pipeline  *pipeline
 	certifier *certifier
+	omissions *omissionTracker
 	term      *rootchain.Term
 	queue     *transferQueue
 	admission *admissionQueue
@@ -49,12 +50,13 @@ type ownBlock struct {
 	nextRetry time.Duration
 }
 
-func startLeader(pipeline *pipeline, certifier *certifier, term *rootchain.Term) *leader {
+func startLeader(pipeline *pipeline, certifier *certifier, omissions *omissionTracker, term *rootchain.Term) *leader {
 	env := pipeline.environment
 	l := &leader{
 		environment: env,
 		pipeline:    pipeline,
 		certifier:   certifier,
+		omissions:   omissions,
 		term:        term,
 		queue:       newTransferQueue(env, pipeline.shard),
 		credits:     newCreditBuffer(env, pipeline.shard),
@@ -218,6 +220,7 @@ func (l *leader) publishCertificate(own *ownBlock, certificate *protocol.Certifi
 	l.uncertified = slices.DeleteFunc(l.uncertified, func(other *ownBlock) bool { return other == own })
 	l.lastCertified = own.tally
 	certified := &protocol.CertifiedHeader{Header: own.proposal.Block.Header, Certificate: *certificate}
+	l.omissions.ownHeaders = append(l.omissions.ownHeaders, certified)
 	l.SubmitToRoot(&protocol.RootBody{Headers: []*protocol.CertifiedHeader{certified}})
 	if successor := l.getRecord().Successor; certified.Header.Closing && successor != nil {
 		l.Loop.Send(&Handover{Closing: *certified}, successor.Leader)

@@ -76,6 +76,7 @@ func New(config Config) (*Manager, error) {
 	routeMessages(m, func(e *Escalation) protocol.ShardID { return e.Shard }, (*replica).handleEscalation)
 	routeMessages(m, func(r *InclusionRequest) protocol.ShardID { return r.Shard }, (*replica).handleInclusionRequest)
 	routeMessages(m, func(p *SlotPush) protocol.ShardID { return p.Destination }, (*replica).handleSlotPush)
+	routeMessages(m, func(o *OmittedHeader) protocol.ShardID { return o.Certified.Header.Shard }, handleOmittedHeader)
 	host.Handle(config.Loop, m.certifier.handleVote)
 	return m, nil
 }

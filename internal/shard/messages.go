@@ -19,6 +19,7 @@ const (
 	KindEscalation
 	KindInclusionRequest
 	KindSlotPush
+	KindOmittedHeader
 )
 
 // Proposal carries a block down the relay tree.

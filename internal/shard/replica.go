@@ -19,6 +19,7 @@ type replica struct {
 	voter      *voter
 	detector   *detector
 	watchdog   watchdog
+	omissions  omissionTracker
 	answers    pullLimiter
 	exporter   slotExporter
 	censorship *censorshipDetector // nil without a seat in the current term, and once a successor takes the transfers.
@@ -56,7 +57,9 @@ func (r *replica) observeRoot() {
 	}
 	r.updateLeaders()
 	r.checkCensorship()
-	r.watchdog.checkProgress(r.environment, r.getRecord(), r.hasRecentState(), r.mustResign() || r.censorship != nil && r.censorship.isCensoring)
+	isLeaderDue := r.hasRecentState() && !r.omissions.isWaitingForRoot(r.getRecord())
+	r.watchdog.checkProgress(r.environment, r.getRecord(), isLeaderDue, r.mustResign() || r.censorship != nil && r.censorship.isCensoring)
+	r.omissions.observeRoot(r.environment, r.getRecord(), &r.watchdog)
 	r.reportReadiness()
 	r.exporter.pushSlots(r.environment, r.pipeline.chain.GetFinalState())
 	for _, l := range r.leaders {
@@ -109,7 +112,7 @@ func (r *replica) updateLeaders() {
 	})
 	for _, term := range listTerms(record) {
 		if term.Leader == r.self && r.isFreshTerm(r.shard, term.Number) && r.findLeader(term) == nil {
-			r.leaders = append(r.leaders, startLeader(r.pipeline, r.certifier, term))
+			r.leaders = append(r.leaders, startLeader(r.pipeline, r.certifier, &r.omissions, term))
 		}
 	}
 }

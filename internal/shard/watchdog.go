@@ -32,12 +32,12 @@ type watchdog struct {
 	hasVoted bool
 }
 
-func (w *watchdog) checkProgress(env *environment, record *rootchain.ShardRecord, isCurrent, mustEndTerm bool) {
+func (w *watchdog) checkProgress(env *environment, record *rootchain.ShardRecord, isLeaderDue, mustEndTerm bool) {
 	parameters, term, shard := env.parameters, &record.Term, record.Head.Shard
 	if w.term != term.Number {
 		*w = watchdog{term: term.Number, head: record.Head, observed: env.root.Timestamp, started: env.Loop.Elapsed()}
 	}
-	if isCurrent {
+	if isLeaderDue {
 		// The second bound applies while old root blocks are replayed.
 		w.lag += min(env.root.Timestamp.Sub(w.observed), parameters.RootInterval*3/2)
 		w.lag = min(w.lag, env.Loop.Elapsed()-w.started+parameters.RootInterval)

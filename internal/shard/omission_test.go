@@ -1,0 +1,41 @@
+package shard_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/codec/codectest"
+	"github.com/salvora/salvora/internal/host/hosttest"
+	"github.com/salvora/salvora/internal/rootnode"
+	"github.com/salvora/salvora/internal/shard"
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestRootLeadersThatOmitHeadersEndNoTerm(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	term := n.getTerm()
+	omissionEnd := n.world.Elapsed() + 4*protocol.RootRunLength*n.root.Parameters.RootInterval
+	filterMessages(n, func(_ hosttest.Packet, submission *rootnode.Submission) bool {
+		return len(submission.Items.Headers) > 0 && n.world.Elapsed() < omissionEnd
+	})
+	n.forwardTransfer(n.newTransfer())
+	n.runUntil(n.isSettled, 8*time.Second)
+	n.world.RunFor(2 * time.Second)
+	require.Equal(t, term.Number, n.getTerm().Number)
+}
+
+func TestOmittedHeaderNeedsAValidCertificate(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	n.world.RunFor(n.root.Parameters.RootInterval / 2)
+	term := n.getTerm()
+	header := protocol.ShardHeader{Term: term.Number, Parent: n.root.Shards[0].HeadHash}
+	n.sendMessage(term.Leader, n.getFollower(), &shard.OmittedHeader{Certified: protocol.CertifiedHeader{Header: header}})
+	n.runUntil(func() bool { return len(n.world.GetHandlerErrors()) > 0 }, time.Second)
+	require.ErrorContains(t, n.world.GetHandlerErrors()[0], "omitted header")
+}
+
+func FuzzOmittedHeader(f *testing.F) {
+	codectest.Fuzz(f, &shard.OmittedHeader{})
+}
