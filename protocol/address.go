@@ -74,6 +74,11 @@ func (a *Address) Code(c *codec.Codec) { c.Fixed(a[:]) }
 // Hash returns the hash that locates the account in the state.
 func (a Address) Hash() Hash { return crypto.Sum(crypto.DomainAddress, a[:]) }
 
+// QueueHash stores the result of Hash in destination by the time hasher is flushed.
+func (a *Address) QueueHash(hasher *crypto.BatchHasher, destination *Hash) {
+	hasher.QueueSum(destination, crypto.DomainAddress, a[:])
+}
+
 // Slot returns the first 12 bits of Hash.
 func (a Address) Slot() Slot { return GetHashSlot(a.Hash()) }
 

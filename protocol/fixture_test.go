@@ -40,7 +40,7 @@ func newExampleShardBlock() *protocol.ShardBlock {
 			LaterBatches: []protocol.Hash{{9}}, Path: merkle.Path{Index: 1, Count: 3, Siblings: []protocol.Hash{{10}, {11}}},
 		}},
 		Transfers: []*protocol.Transfer{newExampleTransfer()}, Results: []protocol.Result{protocol.ResultInsufficientFunds},
-		Acknowledged: []protocol.Position{12, 0, 13}, Padding: []byte{0, 0},
+		Acknowledged: []protocol.Position{12, 0, 13},
 	}
 	header := protocol.ShardHeader{
 		Network: getExampleNetwork(), Shard: 1, Epoch: 2, Term: 3, Height: 4, Parent: protocol.Hash{5}, RootHeight: 6,

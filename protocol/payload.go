@@ -1,7 +1,8 @@
 package protocol
 
 import (
-	"slices"
+	"errors"
+	"fmt"
 
 	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/crypto"
@@ -11,6 +12,9 @@ import (
 // transferGroupSize is the number of transfers in one leaf of the payload tree. A group of the largest
 // batches fits in an Operation.
 const transferGroupSize = 8
+
+// ErrInvalidPayload reports a body that is oversized or is not the one that its header commits to.
+var ErrInvalidPayload = errors.New("invalid block payload")
 
 // TransferGroup proves that a block holds some transfers, signatures included, without its whole body.
 type TransferGroup struct {
@@ -26,21 +30,60 @@ func (g *TransferGroup) Code(c *codec.Codec) {
 
 // VerifyInclusion checks the group against header.PayloadRoot.
 func (g *TransferGroup) VerifyInclusion(header *ShardHeader) error {
-	return g.Path.Verify(hashTransferGroup(g.Transfers), header.PayloadRoot)
+	leaf := crypto.SumEncoding(crypto.DomainTransferGroup, func(c *codec.Codec) { codeGroupLeaf(c, g.Transfers, ComputeBodyHashes(g.Transfers)) })
+	return g.Path.Verify(leaf, header.PayloadRoot)
 }
 
-func hashTransferGroup(transfers []*Transfer) Hash {
-	return crypto.SumEncoding(crypto.DomainTransferGroup, func(c *codec.Codec) { codec.PointerList(c, &transfers, transferGroupSize) })
+// codeGroupLeaf uses the body hashes, which signature checks and outcomes need anyway.
+func codeGroupLeaf(c *codec.Codec, transfers []*Transfer, bodyHashes []Hash) {
+	for index, transfer := range transfers {
+		bodyHashes[index].Code(c)
+		c.Fixed(transfer.Signature[:])
+	}
+}
+
+// codeBlockTransfers omits the version and the network of each transfer after the first. A list with
+// several networks is invalid, and decodes to one that does not match its PayloadRoot.
+func codeBlockTransfers(c *codec.Codec, transfers *[]*Transfer) {
+	var first *Transfer
+	codec.ListFunc(c, transfers, MaxBlockPayments, func(c *codec.Codec, transfer **Transfer) {
+		if first == nil {
+			codec.Required(c, transfer)
+			first = *transfer
+			return
+		}
+		if c.IsDecoding() {
+			*transfer = &Transfer{Network: first.Network}
+		}
+		(*transfer).codeOwnFields(c)
+		c.Fixed((*transfer).Signature[:])
+	})
+}
+
+// Hash returns the value of ShardHeader.PayloadRoot.
+func (b *ShardBody) Hash() Hash { return b.buildPayloadTree(ComputeBodyHashes(b.Transfers)).Root() }
+
+// ComputeHashAndSize returns ShardHeader.PayloadRoot and PayloadSize.
+func (b *ShardBody) ComputeHashAndSize() (hash Hash, size uint32) {
+	return b.DeriveHashAndSize(ComputeBodyHashes(b.Transfers))
+}
+
+// DeriveHashAndSize is ComputeHashAndSize for a caller that has the BodyHash of each transfer.
+func (b *ShardBody) DeriveHashAndSize(bodyHashes []Hash) (hash Hash, size uint32) {
+	codec.WithEncoding(b.Code, func(encoding []byte) { size = uint32(len(encoding)) })
+	return b.buildPayloadTree(bodyHashes).Root(), size
 }
 
 // buildPayloadTree hashes the body without its transfers, and then each group of transfers.
-func (b *ShardBody) buildPayloadTree() *merkle.Tree {
+func (b *ShardBody) buildPayloadTree(bodyHashes []Hash) *merkle.Tree {
 	remainder := *b
 	remainder.Transfers = nil
-	leaves := append(make([]Hash, 0, len(b.Transfers)/transferGroupSize+2), crypto.SumEncoding(crypto.DomainShardBody, remainder.Code))
-	for group := range slices.Chunk(b.Transfers, transferGroupSize) {
-		leaves = append(leaves, hashTransferGroup(group))
-	}
+	leaves := make([]Hash, 1+(len(b.Transfers)+transferGroupSize-1)/transferGroupSize)
+	leaves[0] = crypto.SumEncoding(crypto.DomainShardBody, remainder.Code)
+	crypto.SumEncodings(crypto.DomainTransferGroup, leaves[1:], func(c *codec.Codec, group int) {
+		start := group * transferGroupSize
+		codeGroupLeaf(c, b.Transfers[start:min(start+transferGroupSize, len(b.Transfers))], bodyHashes[start:])
+	})
 	return merkle.NewTree(leaves)
 }
 
@@ -49,6 +92,45 @@ func (b *ShardBody) ProveTransfer(index int) TransferGroup {
 	start := index - index%transferGroupSize
 	return TransferGroup{
 		Transfers: b.Transfers[start:min(start+transferGroupSize, len(b.Transfers))],
-		Path:      b.buildPayloadTree().Prove(1 + index/transferGroupSize),
+		Path:      b.buildPayloadTree(ComputeBodyHashes(b.Transfers)).Prove(1 + index/transferGroupSize),
 	}
+}
+
+// CheckedBlock is a block whose body matches its header. It keeps the hashes that this check computed,
+// so that signature verification and execution do not repeat them. The block must not be modified.
+type CheckedBlock struct {
+	*ShardBlock
+	bodyHashes []Hash
+}
+
+// NewCheckedBlock checks the body of b against the header's PayloadRoot, PayloadSize and TransferCount.
+func NewCheckedBlock(b *ShardBlock) (*CheckedBlock, error) {
+	bodyHashes := ComputeBodyHashes(b.Body.Transfers)
+	hash, size := b.Body.DeriveHashAndSize(bodyHashes)
+	switch count := int(b.Header.TransferCount); {
+	case size > MaxPayloadSize:
+		return nil, fmt.Errorf("%w: %d bytes exceed the limit of %d", ErrInvalidPayload, size, MaxPayloadSize)
+	case len(b.Body.Transfers) != count || len(b.Body.Results) != count:
+		return nil, fmt.Errorf("%w: %d transfers and %d results, expected %d of each",
+			ErrInvalidPayload, len(b.Body.Transfers), len(b.Body.Results), count)
+	case size != b.Header.PayloadSize:
+		return nil, fmt.Errorf("%w: size is %d bytes, expected %d", ErrInvalidPayload, size, b.Header.PayloadSize)
+	case hash != b.Header.PayloadRoot:
+		return nil, fmt.Errorf("%w: hash is %s, expected %s", ErrInvalidPayload, hash, b.Header.PayloadRoot)
+	}
+	return &CheckedBlock{ShardBlock: b, bodyHashes: bodyHashes}, nil
+}
+
+// CheckPayload returns the error of NewCheckedBlock.
+func (b *ShardBlock) CheckPayload() error {
+	_, err := NewCheckedBlock(b)
+	return err
+}
+
+// GetBodyHashes returns the BodyHash of each transfer. The caller must not modify the result.
+func (b *CheckedBlock) GetBodyHashes() []Hash { return b.bodyHashes }
+
+// VerifySignatures returns, in ascending order, the indices of the transfers that fail VerifySignature.
+func (b *CheckedBlock) VerifySignatures() (invalidIndices []int) {
+	return verifyHashedTransfers(b.Body.Transfers, b.bodyHashes)
 }

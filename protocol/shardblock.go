@@ -1,9 +1,6 @@
 package protocol
 
 import (
-	"errors"
-	"fmt"
-
 	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/internal/merkle"
@@ -11,9 +8,6 @@ import (
 
 // CheckpointInterval is the largest distance between two checkpoints of a shard, in blocks.
 const CheckpointInterval = 1024
-
-// ErrInvalidPayload reports a body that is oversized or is not the one that its header commits to.
-var ErrInvalidPayload = errors.New("invalid block payload")
 
 // ShardHeader commits to a shard block's body and to the state after it.
 type ShardHeader struct {
@@ -138,31 +132,17 @@ type ShardBody struct {
 	Payouts      []Payment    // From the treasury: those that the root chain has queued at RootHeight.
 	SlotChanges  []SlotChange // Those that the root chain has made since the parent's RootHeight.
 	SlotCopy     *SlotCopy    // Nil unless the block imports the slots of a move.
-	Padding      []byte       // Ignored, and empty from honest leaders. Fault tests vary a block's size or hash with it.
 }
 
 // Code implements codec.Value.
 func (b *ShardBody) Code(c *codec.Codec) {
 	codec.PointerList(c, &b.Deliveries, MaxBlockCredits)
-	codec.PointerList(c, &b.Transfers, MaxBlockPayments)
+	codeBlockTransfers(c, &b.Transfers)
 	codec.List(c, &b.Results, MaxBlockPayments)
 	codec.UintList(c, &b.Acknowledged, MaxShards)
 	codec.List(c, &b.Payouts, MaxBlockPayouts)
 	codec.List(c, &b.SlotChanges, MaxConcurrentMoves)
 	codec.Optional(c, &b.SlotCopy)
-	c.Bytes(&b.Padding, MaxPayloadSize)
-}
-
-// Hash returns the value of ShardHeader.PayloadRoot.
-func (b *ShardBody) Hash() Hash {
-	hash, _ := b.ComputeHashAndSize()
-	return hash
-}
-
-// ComputeHashAndSize returns ShardHeader.PayloadRoot and PayloadSize from one encoding pass.
-func (b *ShardBody) ComputeHashAndSize() (hash Hash, size uint32) {
-	codec.WithEncoding(b.Code, func(encoding []byte) { size = uint32(len(encoding)) })
-	return b.buildPayloadTree().Root(), size
 }
 
 // ShardBlock is a block of one shard's chain.
@@ -175,21 +155,4 @@ type ShardBlock struct {
 func (b *ShardBlock) Code(c *codec.Codec) {
 	b.Header.Code(c)
 	b.Body.Code(c)
-}
-
-// CheckPayload checks the body against the header's PayloadRoot, PayloadSize and TransferCount.
-func (b *ShardBlock) CheckPayload() error {
-	hash, size := b.Body.ComputeHashAndSize()
-	switch count := int(b.Header.TransferCount); {
-	case size > MaxPayloadSize:
-		return fmt.Errorf("%w: %d bytes exceed the limit of %d", ErrInvalidPayload, size, MaxPayloadSize)
-	case len(b.Body.Transfers) != count || len(b.Body.Results) != count:
-		return fmt.Errorf("%w: %d transfers and %d results, expected %d of each",
-			ErrInvalidPayload, len(b.Body.Transfers), len(b.Body.Results), count)
-	case size != b.Header.PayloadSize:
-		return fmt.Errorf("%w: size is %d bytes, expected %d", ErrInvalidPayload, size, b.Header.PayloadSize)
-	case hash != b.Header.PayloadRoot:
-		return fmt.Errorf("%w: hash is %s, expected %s", ErrInvalidPayload, hash, b.Header.PayloadRoot)
-	}
-	return nil
 }

@@ -17,7 +17,7 @@ func TestCheckPayloadBindsBodyToHeader(t *testing.T) {
 		"expected 2 of each":        func(b *protocol.ShardBlock) { b.Header.TransferCount++ },
 		"1 transfers and 0 results": func(b *protocol.ShardBlock) { b.Body.Results = nil },
 		"exceed the limit": func(b *protocol.ShardBlock) {
-			b.Body.Padding = make([]byte, protocol.MaxPayloadSize)
+			b.Body.Deliveries[0].LaterBatches = make([]protocol.Hash, protocol.MaxPayloadSize/len(protocol.Hash{}))
 			b.Header.PayloadRoot, b.Header.PayloadSize = b.Body.ComputeHashAndSize()
 		},
 	} {

@@ -78,6 +78,11 @@ func (t *Transfer) Code(c *codec.Codec) {
 func (t *Transfer) codeBody(c *codec.Codec) {
 	c.Version("transfer", transferVersion)
 	t.Network.Code(c)
+	t.codeOwnFields(c)
+}
+
+// codeOwnFields codes the part of the body that differs between the transfers of a block.
+func (t *Transfer) codeOwnFields(c *codec.Codec) {
 	t.Payer.Code(c)
 	t.ID.Code(c)
 	codec.Uint(c, &t.ValidUntil)
@@ -87,6 +92,13 @@ func (t *Transfer) codeBody(c *codec.Codec) {
 
 // Key returns the transfer's key in the replay table.
 func (t *Transfer) Key() TransferKey { return ComputeTransferKey(t.Payer, t.ID) }
+
+// QueueKey stores the result of Key in destination by the time hasher is flushed.
+func (t *Transfer) QueueKey(hasher *crypto.BatchHasher, destination *TransferKey) {
+	var fields [len(t.Payer) + len(t.ID)]byte
+	copy(fields[copy(fields[:], t.Payer[:]):], t.ID[:])
+	hasher.QueueSum(destination, crypto.DomainTransferKey, fields[:])
+}
 
 // BodyHash returns the hash of every field but Signature. It is the message that the payer signs.
 func (t *Transfer) BodyHash() Hash { return crypto.SumEncoding(crypto.DomainTransferBody, t.codeBody) }
@@ -145,9 +157,20 @@ func (t *Transfer) VerifySignature() error {
 
 // VerifySignatures returns, in ascending order, the indices of the transfers that fail VerifySignature.
 func VerifySignatures(transfers []*Transfer) (invalidIndices []int) {
+	return verifyHashedTransfers(transfers, ComputeBodyHashes(transfers))
+}
+
+// ComputeBodyHashes returns the BodyHash of each transfer, faster than one call for each.
+func ComputeBodyHashes(transfers []*Transfer) []Hash {
+	hashes := make([]Hash, len(transfers))
+	crypto.SumEncodings(crypto.DomainTransferBody, hashes, func(c *codec.Codec, index int) { transfers[index].codeBody(c) })
+	return hashes
+}
+
+func verifyHashedTransfers(transfers []*Transfer, bodyHashes []Hash) (invalidIndices []int) {
 	entries := make([]crypto.SignedHash, len(transfers))
 	for index, transfer := range transfers {
-		entries[index] = crypto.SignedHash{PublicKey: transfer.Payer, Hash: transfer.BodyHash(), Signature: transfer.Signature}
+		entries[index] = crypto.SignedHash{PublicKey: transfer.Payer, Hash: bodyHashes[index], Signature: transfer.Signature}
 	}
 	return crypto.VerifyBatch(entries)
 }

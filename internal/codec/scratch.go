@@ -14,3 +14,14 @@ func WithEncoding(code func(*Codec), use func(encoding []byte)) {
 	use(c.buffer)
 	scratchEncoders.Put(c)
 }
+
+// WithEncodings is WithEncoding for each index below count, with one buffer for all.
+func WithEncodings(count int, code func(c *Codec, index int), use func(encoding []byte, index int)) {
+	WithEncoding(func(c *Codec) {
+		for index := range count {
+			c.buffer = c.buffer[:0]
+			code(c, index)
+			use(c.buffer, index)
+		}
+	}, func([]byte) {})
+}

@@ -1,6 +1,12 @@
 package ledger
 
-import "github.com/salvora/salvora/protocol"
+import (
+	"slices"
+
+	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/trie"
+	"github.com/salvora/salvora/protocol"
+)
 
 // balanceChanges accumulates one block's net change per address, on top of the parent state. The
 // changes for the shard's own accounts go to its trie, and the others become outbound credits.
@@ -10,19 +16,20 @@ type balanceChanges struct {
 	parent   *State
 	accounts map[protocol.Address]*account
 	modified []*account // in order of first change, which is the order of credits in a batch
+	unloaded []*account // added since the last loadAccounts
 	unused   []account  // the rest of one allocation for the whole block
 }
 
 type account struct {
 	address protocol.Address
-	hash    protocol.Hash
-	// delta wraps around for a net debit. Adding it to the stored balance gives the exact result, so a
-	// credit needs no lookup.
-	delta  protocol.Amount
-	stored protocol.Amount // balance in the parent state, if isStored
-	owner  protocol.ShardID
+	delta   protocol.Amount // wraps around for a net debit
 
-	isStored   bool
+	// Set by loadAccounts.
+	hash     protocol.Hash
+	stored   protocol.Amount // balance in the parent state, if isStored
+	owner    protocol.ShardID
+	isStored bool
+
 	isModified bool
 }
 
@@ -35,6 +42,7 @@ func newBalanceChanges(parent *State, sizeHint int) *balanceChanges {
 	}
 }
 
+// getAccount returns an account that supports only addDelta until the next loadAccounts.
 func (b *balanceChanges) getAccount(address protocol.Address) *account {
 	a := b.accounts[address]
 	if a == nil {
@@ -42,20 +50,44 @@ func (b *balanceChanges) getAccount(address protocol.Address) *account {
 			b.unused = make([]account, len(b.accounts)+1)
 		}
 		a, b.unused = &b.unused[0], b.unused[1:]
-		a.address, a.hash = address, address.Hash()
-		a.owner = b.parent.owners[protocol.GetHashSlot(a.hash)]
-		b.accounts[address] = a
+		a.address, b.accounts[address] = address, a
+		b.unloaded = append(b.unloaded, a)
 	}
 	return a
+}
+
+// loadAccounts hashes and looks up the new accounts in batches.
+func (b *balanceChanges) loadAccounts() {
+	var local [trie.MaxLookupKeys]*account
+	var keys [trie.MaxLookupKeys][]byte
+	var records [trie.MaxLookupKeys]string
+	for group := range slices.Chunk(b.unloaded, trie.MaxLookupKeys) {
+		crypto.WithBatchHasher(func(hasher *crypto.BatchHasher) {
+			for _, a := range group {
+				a.address.QueueHash(hasher, &a.hash)
+			}
+		})
+		count := 0
+		for _, a := range group {
+			if a.owner = b.parent.owners[protocol.GetHashSlot(a.hash)]; a.owner == b.parent.header.Shard {
+				local[count], keys[count] = a, a.hash[:]
+				count++
+			}
+		}
+		b.parent.tables[protocol.TableAccounts].GetAll(keys[:count], records[:])
+		for index, a := range local[:count] {
+			if a.isStored = records[index] != ""; a.isStored {
+				_, a.stored = protocol.ParseAccountRecord(records[index])
+			}
+		}
+	}
+	b.unloaded = b.unloaded[:0]
 }
 
 // getBalance returns the current balance, and whether the account exists in this shard.
 func (b *balanceChanges) getBalance(a *account) (protocol.Amount, bool) {
 	if a.owner != b.parent.header.Shard {
 		return 0, false
-	}
-	if !a.isStored {
-		a.stored, a.isStored = b.parent.getBalanceByHash(a.hash)
 	}
 	return a.stored + a.delta, a.isStored || a.isModified
 }
@@ -68,9 +100,10 @@ func (b *balanceChanges) addDelta(a *account, delta protocol.Amount) {
 	}
 }
 
-// splitChanges returns the shard's own changes as records for addBalance, and the credits for each
+// splitChanges returns the new records of the shard's own accounts, and the credits for each
 // other shard.
 func (b *balanceChanges) splitChanges() (records []byte, credits [][]protocol.Payment) {
+	b.loadAccounts()
 	counts := make([]int, len(b.parent.streams))
 	for _, a := range b.modified {
 		counts[a.owner]++
@@ -80,7 +113,7 @@ func (b *balanceChanges) splitChanges() (records []byte, credits [][]protocol.Pa
 	credits = make([][]protocol.Payment, len(counts))
 	for _, a := range b.modified {
 		if a.owner == shard {
-			records = protocol.AppendAccountRecord(records, a.hash, a.delta)
+			records = protocol.AppendAccountRecord(records, a.hash, a.stored+a.delta)
 			continue
 		}
 		if credits[a.owner] == nil {
@@ -89,11 +122,4 @@ func (b *balanceChanges) splitChanges() (records []byte, credits [][]protocol.Pa
 		credits[a.owner] = append(credits[a.owner], protocol.Payment{Payee: a.address, Amount: a.delta})
 	}
 	return records, credits
-}
-
-// addBalance is the trie.MergeFunc for account records that hold a delta.
-func addBalance(stored, change []byte) {
-	hash, balance := protocol.ParseAccountRecord(stored)
-	_, delta := protocol.ParseAccountRecord(change)
-	protocol.AppendAccountRecord(stored[:0], hash, balance+delta)
 }

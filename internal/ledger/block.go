@@ -53,9 +53,9 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 	}
 	unfrozen, frozen := excludeFrozen(slots, draft.Transfers)
 	var exclusions []Exclusion
-	body.Transfers, exclusions = e.transfers.applyTransfers(view, unfrozen)
+	body.Transfers, exclusions = e.transfers.applyTransfers(view, unfrozen, protocol.ComputeBodyHashes(unfrozen))
 	body.Results, body.Acknowledged = e.getResults(), s.getFinalCursors(view)
-	block.Header.PayloadRoot, block.Header.PayloadSize = body.ComputeHashAndSize()
+	block.Header.PayloadRoot, block.Header.PayloadSize = body.DeriveHashAndSize(e.getBodyHashes())
 	block.Header.TransferCount = uint32(len(body.Transfers))
 
 	execution := e.finishBlock(block.Header, body.Acknowledged)
@@ -81,6 +81,9 @@ func (s *State) Validate(view RootView, block *protocol.ShardBlock) error {
 			return wrapDeliveryError(block, index, err)
 		}
 	}
+	if !s.hasBusyDestination(view) {
+		return nil // Finding each payee's shard costs a hash.
+	}
 	for _, transfer := range block.Body.Transfers {
 		for _, payment := range transfer.Payments {
 			if err := s.checkBackpressure(view, view.GetSlotMap().GetOwner(payment.Payee)); err != nil {
@@ -94,12 +97,20 @@ func (s *State) Validate(view RootView, block *protocol.ShardBlock) error {
 // Execute applies block to s, and checks its payload, the admissibility and results of its transfers
 // and every derived header field. It needs no root state, so a final block replays without Validate.
 func (s *State) Execute(block *protocol.ShardBlock) (*Execution, error) {
-	header, body := &block.Header, &block.Body
+	checked, err := protocol.NewCheckedBlock(block)
+	if err != nil {
+		return nil, wrapBlockError(block, err)
+	}
+	return s.ExecuteChecked(checked)
+}
+
+// ExecuteChecked is Execute for a block whose payload is already checked.
+func (s *State) ExecuteChecked(checked *protocol.CheckedBlock) (*Execution, error) {
+	block, header, body := checked.ShardBlock, &checked.Header, &checked.Body
 	if err := cmp.Or(
 		compareField("parent", header.Parent, s.headerHash),
 		compareField("length of acknowledged", len(body.Acknowledged), len(s.streams)),
 		s.checkMonotonicity(header),
-		block.CheckPayload(),
 	); err != nil {
 		return nil, wrapBlockError(block, err)
 	}
@@ -114,7 +125,7 @@ func (s *State) Execute(block *protocol.ShardBlock) (*Execution, error) {
 			return nil, wrapDeliveryError(block, index, err)
 		}
 	}
-	if _, exclusions := e.transfers.applyTransfers(nil, body.Transfers); len(exclusions) > 0 {
+	if _, exclusions := e.transfers.applyTransfers(nil, body.Transfers, checked.GetBodyHashes()); len(exclusions) > 0 {
 		return nil, wrapTransferError(block, exclusions[0].Transfer, exclusions[0].Err)
 	}
 	execution := e.finishBlock(*header, body.Acknowledged)

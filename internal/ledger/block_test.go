@@ -23,7 +23,7 @@ func TestS1AlteredBlockIsRefusedWithFieldName(t *testing.T) {
 		"parent":                 func(b *protocol.ShardBlock) { b.Header.Parent[0]++ },
 		"root height":            func(b *protocol.ShardBlock) { b.Header.RootHeight++ },
 		"timestamp":              func(b *protocol.ShardBlock) { b.Header.Timestamp++ },
-		"payload":                func(b *protocol.ShardBlock) { b.Body.Padding = []byte{0} },
+		"payload":                func(b *protocol.ShardBlock) { b.Body.Transfers[0].Signature[0]++ },
 		"outcome root":           func(b *protocol.ShardBlock) { b.Header.OutcomeRoot[0]++ },
 		"state root":             func(b *protocol.ShardBlock) { b.Header.StateRoot[0]++ },
 		"outbox root":            func(b *protocol.ShardBlock) { b.Header.OutboxRoot[0]++ },

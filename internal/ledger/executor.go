@@ -3,6 +3,8 @@ package ledger
 import (
 	"slices"
 
+	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/internal/merkle"
 	"github.com/salvora/salvora/protocol"
 )
@@ -67,7 +69,7 @@ func (e *executor) finishBlock(header protocol.ShardHeader, acknowledged []proto
 	state := new(*parent)
 	state.streams = make([]stream, len(parent.streams))
 	accountRecords, credits := e.balances.splitChanges()
-	state.tables[protocol.TableAccounts] = state.tables[protocol.TableAccounts].Update(accountRecords, addBalance)
+	state.putRecords(protocol.TableAccounts, accountRecords)
 	state.putRecords(protocol.TableReplay, e.transfers.replayRecords)
 	header.Slots = parent.header.Slots
 	header.Slots.Loads = state.sweepSlots(header.Height, header.Timestamp)
@@ -83,9 +85,7 @@ func (e *executor) finishBlock(header protocol.ShardHeader, acknowledged []proto
 
 	outcomes := e.transfers.outcomes
 	outcomeHashes := make([]protocol.Hash, len(outcomes))
-	for index := range outcomes {
-		outcomeHashes[index] = outcomes[index].Hash()
-	}
+	crypto.SumEncodings(crypto.DomainOutcome, outcomeHashes, func(c *codec.Codec, index int) { outcomes[index].Code(c) })
 	outcomeTree, roots := merkle.NewTree(outcomeHashes), state.Roots()
 	header.OutcomeRoot, header.StateRoot, header.OutboxRoot = outcomeTree.Root(), roots.StateRoot, roots.OutboxRoot
 	state.setHeader(header)
@@ -98,4 +98,12 @@ func (e *executor) getResults() []protocol.Result {
 		results = append(results, e.transfers.outcomes[index].Result)
 	}
 	return results
+}
+
+func (e *executor) getBodyHashes() []protocol.Hash {
+	hashes := make([]protocol.Hash, len(e.transfers.outcomes))
+	for index := range hashes {
+		hashes[index] = e.transfers.outcomes[index].BodyHash
+	}
+	return hashes
 }

@@ -45,11 +45,8 @@ func (s *State) sweepReplayTable(height protocol.Height, now protocol.Timestamp)
 	})
 }
 
-// checkReplayTable returns an error unless the table can take a new entry with the key (S7).
-func (s *State) checkReplayTable(payerSlot protocol.Slot, key protocol.TransferKey) error {
-	if _, found := s.getReplayRecord(payerSlot, key); found {
-		return ErrDuplicate
-	}
+// checkReplayCapacity returns an error unless the table can take a new entry in the slot (S7).
+func (s *State) checkReplayCapacity(payerSlot protocol.Slot) error {
 	table := &s.tables[protocol.TableReplay]
 	if table.Len() < s.replayLimits.slotEntries {
 		return nil

@@ -95,12 +95,19 @@ func iterateAccounts(table trie.Trie) iter.Seq2[protocol.Hash, protocol.Amount] 
 
 // GetBalance returns the balance of address, and whether the account exists in this shard.
 func (s *State) GetBalance(address protocol.Address) (protocol.Amount, bool) {
-	return s.getBalanceByHash(address.Hash())
+	key := address.Hash()
+	record, found := s.tables[protocol.TableAccounts].Get(key[:])
+	if !found {
+		return 0, false
+	}
+	_, balance := protocol.ParseAccountRecord(record)
+	return balance, true
 }
 
 // GetOutcome returns the outcome of payer's transfer, if the replay table holds one.
 func (s *State) GetOutcome(payer protocol.Address, key protocol.TransferKey) (protocol.Outcome, bool) {
-	record, found := s.getReplayRecord(payer.Slot(), key)
+	replayKey := protocol.NewReplayKey(payer.Slot(), key)
+	record, found := s.tables[protocol.TableReplay].Get(replayKey[:])
 	if !found {
 		return protocol.Outcome{}, false
 	}
@@ -118,20 +125,6 @@ func (s *State) ProveOutcome(payer protocol.Address, key protocol.TransferKey) (
 	slot := payer.Slot()
 	replayKey := protocol.NewReplayKey(slot, key)
 	return s.proveRecord(slot, protocol.TableReplay, replayKey[:])
-}
-
-func (s *State) getBalanceByHash(addressHash protocol.Hash) (protocol.Amount, bool) {
-	record, found := s.tables[protocol.TableAccounts].Get(addressHash[:])
-	if !found {
-		return 0, false
-	}
-	_, balance := protocol.ParseAccountRecord(record)
-	return balance, true
-}
-
-func (s *State) getReplayRecord(payerSlot protocol.Slot, key protocol.TransferKey) (string, bool) {
-	replayKey := protocol.NewReplayKey(payerSlot, key)
-	return s.tables[protocol.TableReplay].Get(replayKey[:])
 }
 
 func (s *State) proveRecord(slot protocol.Slot, table protocol.Table, key []byte) (*protocol.StateProof, error) {

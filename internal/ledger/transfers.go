@@ -3,7 +3,10 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
+	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/trie"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -19,7 +22,18 @@ type transferSet struct {
 	paymentCount  int
 	fees          protocol.Amount
 	depositors    []protocol.Address
-	payees        []*account // reused for each transfer
+	payees        []*account // backs loadedTransfer.payees of one group
+}
+
+// loadedTransfer is a transfer with its hashes and with what the parent state holds for it.
+type loadedTransfer struct {
+	*protocol.Transfer
+	key        protocol.TransferKey
+	bodyHash   protocol.Hash
+	replayKey  protocol.ReplayKey
+	hasOutcome bool
+	payer      *account
+	payees     []*account
 }
 
 func newTransferSet(balances *balanceChanges, now protocol.Timestamp, sizeHint int) *transferSet {
@@ -37,7 +51,19 @@ func newTransferSet(balances *balanceChanges, now protocol.Timestamp, sizeHint i
 // the signature. Insufficient funds are no error: they lead to a recorded rejection. Neither is a
 // frozen slot: the transfer waits at the leader until the move ends.
 func (s *State) CheckAdmission(view RootView, transfer *protocol.Transfer) error {
-	return newTransferSet(newBalanceChanges(s.adoptOwners(view.GetSlotMap(), transfer.Payer), 2), view.GetTimestamp(), 1).applyTransfer(view, transfer, transfer.Key())
+	t := newTransferSet(newBalanceChanges(s.adoptOwners(view.GetSlotMap(), transfer.Payer), 2), view.GetTimestamp(), 1)
+	var loaded [1]loadedTransfer // The outcome is discarded, so it needs no body hash.
+	t.loadTransfers(loaded[:], []*protocol.Transfer{transfer})
+	return t.applyTransfer(view, &loaded[0])
+}
+
+func (s *State) hasBusyDestination(view RootView) bool {
+	for destination := range s.streams {
+		if !view.IsAcceptingCredits(protocol.ShardID(destination)) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkBackpressure returns an error if the root chain bars new credits for destination.
@@ -49,23 +75,57 @@ func (s *State) checkBackpressure(view RootView, destination protocol.ShardID) e
 }
 
 // applyTransfers calls applyTransfer for each transfer, and splits them by its result.
-func (t *transferSet) applyTransfers(view RootView, transfers []*protocol.Transfer) (applied []*protocol.Transfer, exclusions []Exclusion) {
-	for _, transfer := range transfers {
-		if err := t.applyTransfer(view, transfer, transfer.Key()); err != nil {
-			exclusions = append(exclusions, Exclusion{Transfer: transfer, Err: err})
-		} else {
-			applied = append(applied, transfer)
+func (t *transferSet) applyTransfers(
+	view RootView, transfers []*protocol.Transfer, bodyHashes []protocol.Hash,
+) (applied []*protocol.Transfer, exclusions []Exclusion) {
+	loaded := make([]loadedTransfer, min(len(transfers), trie.MaxLookupKeys))
+	for group := range slices.Chunk(transfers, trie.MaxLookupKeys) {
+		t.loadTransfers(loaded, group)
+		for index, transfer := range group {
+			loaded[index].bodyHash, bodyHashes = bodyHashes[0], bodyHashes[1:]
+			if err := t.applyTransfer(view, &loaded[index]); err != nil {
+				exclusions = append(exclusions, Exclusion{Transfer: transfer, Err: err})
+			} else {
+				applied = append(slices.Grow(applied, 1+len(bodyHashes)), transfer)
+			}
 		}
 	}
 	return applied, exclusions
 }
 
+// loadTransfers fills loaded, except for bodyHash, from at most trie.MaxLookupKeys transfers.
+func (t *transferSet) loadTransfers(loaded []loadedTransfer, transfers []*protocol.Transfer) {
+	t.payees = t.payees[:0]
+	crypto.WithBatchHasher(func(hasher *crypto.BatchHasher) {
+		for index, transfer := range transfers {
+			start := len(t.payees)
+			for _, payment := range transfer.Payments {
+				t.payees = append(t.payees, t.balances.getAccount(payment.Payee))
+			}
+			loaded[index] = loadedTransfer{Transfer: transfer, payer: t.balances.getAccount(transfer.Payer), payees: t.payees[start:]}
+			transfer.QueueKey(hasher, &loaded[index].key)
+		}
+	})
+	t.balances.loadAccounts()
+	var keys [trie.MaxLookupKeys][]byte
+	var records [trie.MaxLookupKeys]string
+	for index := range transfers {
+		transfer := &loaded[index]
+		transfer.replayKey = protocol.NewReplayKey(protocol.GetHashSlot(transfer.payer.hash), transfer.key)
+		keys[index] = transfer.replayKey[:]
+	}
+	t.parent.tables[protocol.TableReplay].GetAll(keys[:len(transfers)], records[:])
+	for index := range transfers {
+		loaded[index].hasOutcome = records[index] != ""
+	}
+}
+
 // applyTransfer records an outcome for transfer, or returns why it is inadmissible and changes
 // nothing. A nil view skips checkBackpressure, for a block that Validate has accepted or that is final.
-func (t *transferSet) applyTransfer(view RootView, transfer *protocol.Transfer, key protocol.TransferKey) error {
-	payer := t.balances.getAccount(transfer.Payer)
+func (t *transferSet) applyTransfer(view RootView, loaded *loadedTransfer) error {
+	transfer, payer := loaded.Transfer, loaded.payer
 	payerSlot := protocol.GetHashSlot(payer.hash)
-	if err := t.checkTransfer(transfer, payerSlot, key); err != nil {
+	if err := t.checkTransfer(loaded, payerSlot); err != nil {
 		return err
 	}
 	balance, exists := t.balances.getBalance(payer)
@@ -76,21 +136,21 @@ func (t *transferSet) applyTransfer(view RootView, transfer *protocol.Transfer, 
 	if balance/payeeCount < feePerPayee { // The product could overflow.
 		return fmt.Errorf("%w: balance is %d, fee is %d for each of %d payees", ErrFeeNotCovered, balance, feePerPayee, payeeCount)
 	}
-	if err := t.loadPayees(view, transfer); err != nil {
+	if err := t.checkPayees(view, loaded); err != nil {
 		return err
 	}
 
 	fee := feePerPayee * payeeCount
 	outcome := protocol.Outcome{
-		Key:        key,
-		BodyHash:   transfer.BodyHash(),
+		Key:        loaded.key,
+		BodyHash:   loaded.bodyHash,
 		Result:     protocol.ResultInsufficientFunds,
 		ValidUntil: transfer.ValidUntil,
 	}
 	t.balances.addDelta(payer, -fee)
 	if transfer.Total() <= balance-fee {
 		outcome.Result = protocol.ResultCommitted
-		for index, payee := range t.payees {
+		for index, payee := range loaded.payees {
 			t.balances.addDelta(payer, -transfer.Payments[index].Amount)
 			if transfer.Payments[index].IsDeposit() {
 				t.depositors = append(t.depositors, transfer.Payer)
@@ -104,21 +164,24 @@ func (t *transferSet) applyTransfer(view RootView, transfer *protocol.Transfer, 
 	}
 	t.fees += fee
 	t.paymentCount += len(transfer.Payments)
-	t.keys[protocol.NewReplayKey(payerSlot, key)] = struct{}{}
+	t.keys[loaded.replayKey] = struct{}{}
 	t.outcomes = append(t.outcomes, outcome)
 	t.replayRecords = protocol.AppendReplayRecord(t.replayRecords, payerSlot, &outcome)
 	return nil
 }
 
 // checkTransfer applies the rules that depend on no balance and no payee.
-func (t *transferSet) checkTransfer(transfer *protocol.Transfer, payerSlot protocol.Slot, key protocol.TransferKey) error {
+func (t *transferSet) checkTransfer(transfer *loadedTransfer, payerSlot protocol.Slot) error {
 	if err := transfer.Validate(t.parent.config.Network); err != nil {
 		return err
 	}
-	if err := t.parent.checkReplayTable(payerSlot, key); err != nil {
+	if transfer.hasOutcome {
+		return ErrDuplicate
+	}
+	if err := t.parent.checkReplayCapacity(payerSlot); err != nil {
 		return err
 	}
-	_, isInBlock := t.keys[protocol.NewReplayKey(payerSlot, key)]
+	_, isInBlock := t.keys[transfer.replayKey]
 	switch {
 	case isInBlock:
 		return ErrDuplicate
@@ -133,20 +196,18 @@ func (t *transferSet) checkTransfer(transfer *protocol.Transfer, payerSlot proto
 	return nil
 }
 
-// loadPayees fills t.payees, and checks that every destination can take a credit (S8).
-func (t *transferSet) loadPayees(view RootView, transfer *protocol.Transfer) error {
-	t.payees = t.payees[:0]
-	for _, payment := range transfer.Payments {
+// checkPayees checks that every destination can take a credit (S8).
+func (t *transferSet) checkPayees(view RootView, transfer *loadedTransfer) error {
+	for index, payment := range transfer.Payments {
 		if payment.IsDeposit() {
-			if err := t.checkDeposit(transfer); err != nil {
+			if err := t.checkDeposit(transfer.Transfer); err != nil {
 				return err
 			}
 		}
-		payee := t.balances.getAccount(payment.Payee)
+		payee := transfer.payees[index]
 		if err := cmp.Or(t.parent.checkOutbox(payee.owner), t.parent.checkBackpressure(view, payee.owner)); err != nil {
 			return err
 		}
-		t.payees = append(t.payees, payee)
 	}
 	return nil
 }

@@ -23,14 +23,13 @@ type pipeline struct {
 
 // entry is an authenticated proposal.
 type entry struct {
-	block     *protocol.ShardBlock
+	block     *protocol.CheckedBlock // Nil once processed.
 	reference protocol.BlockReference
 	signature [64]byte
 	view      *rootchain.State // At the block's RootHeight.
 	term      *rootchain.Term
 
-	isProcessed bool
-	state       *ledger.State // Set once the block is validated, executed and durable.
+	state *ledger.State // Set once the block is validated, executed and durable.
 }
 
 func (p *pipeline) addProposal(from protocol.ValidatorID, proposal *Proposal) error {
@@ -54,8 +53,8 @@ func (p *pipeline) addProposal(from protocol.ValidatorID, proposal *Proposal) er
 		}
 		return p.detector.compareProposals(signed)
 	}
-	e := &entry{block: proposal.Block, reference: reference, signature: proposal.Signature, view: view, term: term}
-	if err := p.checkProposal(e); err != nil {
+	e := &entry{reference: reference, signature: proposal.Signature, view: view, term: term}
+	if err := p.checkProposal(e, proposal.Block); err != nil {
 		return fmt.Errorf("proposal for shard %d, height %d: %w", p.shard, header.Height, err)
 	}
 	p.entries = append(p.entries, e)
@@ -70,17 +69,18 @@ func (p *pipeline) addProposal(from protocol.ValidatorID, proposal *Proposal) er
 }
 
 // checkProposal checks all that needs no ledger state, so that a relay cannot substitute a body.
-func (p *pipeline) checkProposal(e *entry) error {
+func (p *pipeline) checkProposal(e *entry, block *protocol.ShardBlock) (err error) {
 	if err := p.verifyProposalSignature(e.term.Leader, SignedProposal{e.reference, e.signature}); err != nil {
 		return err
 	}
-	switch header := &e.block.Header; {
+	switch header := &block.Header; {
 	case header.Epoch != e.term.Epoch:
 		return fmt.Errorf("epoch is %d, expected %d", header.Epoch, e.term.Epoch)
 	case !isWithinPipeline(e.view, p.shard, header.Height):
 		return fmt.Errorf("height is more than %d above the final head", protocol.MaxPipelineDepth)
 	}
-	return e.block.CheckPayload()
+	e.block, err = protocol.NewCheckedBlock(block)
+	return err
 }
 
 // isObsolete reports whether a block can never become final, or is far enough behind to be fetched.
@@ -129,14 +129,14 @@ func (p *pipeline) extendsHead(state *ledger.State) bool {
 // executeNext processes one proposal whose parent state is known, and reports whether there was one.
 func (p *pipeline) executeNext() bool {
 	for _, e := range p.entries {
-		if e.isProcessed || p.isObsolete(e.reference) {
+		if e.block == nil || p.isObsolete(e.reference) {
 			continue
 		}
 		if parent := p.findState(e.block.Header.Parent); parent != nil {
-			e.isProcessed = true
 			if err := p.executeEntry(parent, e); err != nil {
 				p.Loop.Logger().Warn("refused an invalid block", "leader", e.term.Leader, "error", err)
 			}
+			e.block = nil
 			return true
 		}
 	}
@@ -152,7 +152,7 @@ func (p *pipeline) executeEntry(parent *ledger.State, e *entry) error {
 			return err
 		}
 	}
-	execution, err := parent.Execute(e.block)
+	execution, err := parent.ExecuteChecked(e.block)
 	if err != nil {
 		return err
 	}
@@ -166,7 +166,7 @@ func (p *pipeline) executeEntry(parent *ledger.State, e *entry) error {
 
 // addOwnBlock takes a block that this validator built from verified transfers.
 func (p *pipeline) addOwnBlock(term *rootchain.Term, execution *ledger.Execution) {
-	e := &entry{block: execution.Block, reference: execution.Block.Header.Reference(), view: p.root, term: term, isProcessed: true}
+	e := &entry{reference: execution.Block.Header.Reference(), view: p.root, term: term}
 	p.entries = append(p.entries, e)
 	p.persistAndVote(e, execution)
 }
@@ -183,11 +183,11 @@ func (p *pipeline) validateBlock(parent *ledger.State, e *entry) error {
 	if previous := parent.Header(); previous.Term > e.reference.Term || previous.Closing && previous.Term == e.reference.Term {
 		return fmt.Errorf("term %d ended before height %d", e.reference.Term, e.reference.Height)
 	}
-	if err := parent.Validate(e.view, e.block); err != nil {
+	if err := parent.Validate(e.view, e.block.ShardBlock); err != nil {
 		return err
 	}
 	block := e.block
-	if invalid := protocol.VerifySignatures(block.Body.Transfers); len(invalid) > 0 {
+	if invalid := block.VerifySignatures(); len(invalid) > 0 {
 		p.SubmitAction(&rootchain.Forgery{
 			Offender: e.term.Leader, Header: block.Header, Signature: e.signature[:], Transfers: block.Body.ProveTransfer(invalid[0]),
 		})

@@ -154,16 +154,16 @@ func (n *testNetwork) announceNextCommittee(members ...*testValidator) {
 // buildBlock extends the tip with a block that pays the other shard.
 func (n *testNetwork) buildBlock() *ledger.Execution {
 	term := n.getRecord().Term
-	transfer := n.ledger.NewTransfer(n.ledger.Accounts[0][0], n.ledger.Accounts[1][0].Address, 1)
-	execution, exclusions := n.tip.Build(n.ledger.Root, ledger.Draft{
-		Epoch: term.Epoch, Term: term.Number, Transfers: []*protocol.Transfer{transfer},
-	})
+	payment := protocol.Payment{Payee: n.ledger.Accounts[1][0].Address, Amount: 1}
+	draft := ledger.Draft{Epoch: term.Epoch, Term: term.Number}
+	paymentSize, batchOverhead := len(codec.Encode(&payment)), 120
+	for size := max(n.payloadSize, 1); size > 0; {
+		count := min(max((size-batchOverhead)/paymentSize, 1), protocol.MaxPayees)
+		draft.Transfers = append(draft.Transfers, n.ledger.NewBatch(n.ledger.Accounts[0][0], slices.Repeat([]protocol.Payment{payment}, count)...))
+		size -= batchOverhead + count*paymentSize
+	}
+	execution, exclusions := n.tip.Build(n.ledger.Root, draft)
 	require.Empty(n.t, exclusions)
-	padded := *execution.Block
-	padded.Body.Padding = make([]byte, n.payloadSize)
-	padded.Header.PayloadRoot, padded.Header.PayloadSize = padded.Body.ComputeHashAndSize()
-	execution, err := n.tip.Execute(&padded)
-	require.NoError(n.t, err)
 	n.tip, n.unfinalized = execution.State, append(n.unfinalized, execution)
 	return execution
 }

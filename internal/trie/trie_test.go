@@ -103,12 +103,9 @@ func TestEveryVersionMatchesMapModel(t *testing.T) {
 				for range rapid.IntRange(0, 30).Draw(t, "changeCount") {
 					record := append(drawKey(t), rapid.Byte().Draw(t, "value"), 0, 0, 0)
 					changes = append(changes, record...)
-					if stored, found := model[string(record[:keySize])]; found {
-						record[keySize] += stored[keySize]
-					}
 					model[string(record[:keySize])] = string(record)
 				}
-				current = current.Update(changes, func(stored, change []byte) { stored[keySize] += change[keySize] })
+				current = current.Put(changes)
 			},
 			"delete": func(t *rapid.T) {
 				prefix, threshold := drawPrefix(t), rapid.Byte().Draw(t, "threshold")

@@ -10,16 +10,10 @@ import (
 	"github.com/salvora/salvora/internal/crypto"
 )
 
-// MergeFunc combines a change into stored, a copy of the existing record with the same key.
-type MergeFunc func(stored, change []byte)
-
 // Put returns the trie with records, concatenated in any order. Of several with one key, the last stays.
-func (t *Trie) Put(records []byte) Trie { return t.Update(records, nil) }
-
-// Update is Put, but passes each change whose key exists to merge, unless merge is nil.
-func (t *Trie) Update(changes []byte, merge MergeFunc) Trie {
+func (t *Trie) Put(records []byte) Trie {
 	result, w := *t, newNodeWriter(t.layout)
-	w.addRecords(&result.root, 0, t.resolveChanges(changes, merge))
+	w.addRecords(&result.root, 0, t.layout.sortRecords(records))
 	w.finishNodes()
 	return result
 }
@@ -34,55 +28,41 @@ func (t *Trie) DeleteFunc(prefix Prefix, shouldDelete func(record string) bool) 
 	return result
 }
 
-// resolveChanges returns the new record of each changed key, in key order.
-func (t *Trie) resolveChanges(changes []byte, merge MergeFunc) []byte {
-	size, keySize := t.layout.RecordSize, t.layout.KeySize
-	records := make([]byte, 0, len(changes))
-	var stored [MaxLookupKeys]string
-	for keys := range slices.Chunk(t.layout.sortKeys(changes), MaxLookupKeys) {
-		if merge != nil {
-			t.GetAll(keys, stored[:])
+// sortRecords returns the last record of each key, in key order.
+func (l *Layout) sortRecords(records []byte) []byte {
+	order, indexMask := l.sortIndices(records)
+	getRecord := func(entry uint64) []byte { return records[int(entry&indexMask)*l.RecordSize:][:l.RecordSize] }
+	compareKeys := func(a, b uint64) int { return bytes.Compare(getRecord(a)[:l.KeySize], getRecord(b)[:l.KeySize]) }
+	sorted := make([]byte, 0, len(records))
+	for len(order) > 0 {
+		tieCount := 1
+		for tieCount < len(order) && (order[tieCount]^order[0])&^indexMask == 0 {
+			tieCount++
 		}
-		for index, key := range keys {
-			change, last := key[:size], records[max(len(records)-size, 0):]
-			switch isRepeat := len(last) > 0 && bytes.Equal(last[:keySize], key); {
-			case isRepeat && merge == nil:
-				copy(last, change)
-			case isRepeat:
-				merge(last, change)
-			case stored[index] == "":
-				records = append(records, change...)
-			default:
-				records = append(records, stored[index]...)
-				merge(records[len(records)-size:], change)
+		if tieCount > 1 {
+			slices.SortStableFunc(order[:tieCount], compareKeys)
+		}
+		for index, entry := range order[:tieCount] {
+			if index+1 == tieCount || compareKeys(entry, order[index+1]) != 0 {
+				sorted = append(sorted, getRecord(entry)...)
 			}
 		}
+		order = order[tieCount:]
 	}
-	return records
+	return sorted
 }
 
-// sortKeys returns the keys of concatenated records, as slices of them, in stable order. Sorting integers
-// made of a key's first bits and its index is several times faster than comparing slices, and leaves only
-// ties unsorted.
-func (l *Layout) sortKeys(records []byte) [][]byte {
-	order := make([]uint64, len(records)/l.RecordSize)
-	indexMask := uint64(1)<<bits.Len(uint(len(order))) - 1
+// sortIndices returns, in ascending order, one integer for each record: the first bits of its key, then its
+// index in the bits of indexMask. Sorting integers is several times faster than comparing keys.
+func (l *Layout) sortIndices(records []byte) (order []uint64, indexMask uint64) {
+	order = make([]uint64, len(records)/l.RecordSize)
+	indexMask = uint64(1)<<bits.Len(uint(len(order))) - 1
 	keyMask := l.getKeyMask() &^ indexMask
 	for index := range order {
 		order[index] = binary.BigEndian.Uint64(records[index*l.RecordSize:])&keyMask | uint64(index)
 	}
 	slices.Sort(order)
-	keys, tieStart := make([][]byte, len(order)), 0
-	for rank, entry := range order {
-		keys[rank] = records[int(entry&indexMask)*l.RecordSize:][:l.KeySize]
-		if rank+1 == len(order) || order[rank+1]&keyMask != entry&keyMask {
-			if tieStart < rank {
-				slices.SortStableFunc(keys[tieStart:rank+1], bytes.Compare)
-			}
-			tieStart = rank + 1
-		}
-	}
-	return keys
+	return order, indexMask
 }
 
 // addRecords overwrites n, which no other trie shares. The sorted records are on the path of n.

@@ -7,10 +7,10 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// equivocateInShard proposes two valid chains, which differ in their padding.
+// equivocateInShard proposes two valid chains, which differ in the load that they report.
 func equivocateInShard(i *interceptor) {
 	fork := &shardFork{interceptor: i, isEquivocating: true, alterBlock: func(block *protocol.ShardBlock) {
-		block.Body.Padding = append(block.Body.Padding, 0)
+		block.Header.Load.RefusalRate++
 	}}
 	fork.install()
 }

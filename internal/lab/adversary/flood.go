@@ -159,10 +159,11 @@ func newForgedTransfer(genesis *protocol.Genesis, network protocol.NetworkID, no
 // and blocks that wait for a root height that never comes. It also sends lists above their length limit.
 func sendOversizedMessages(i *interceptor) {
 	getPadding := sync.OnceValue(func() []byte { return make([]byte, protocol.MaxMessageSize) })
+	getHashes := sync.OnceValue(func() []protocol.Hash { return make([]protocol.Hash, protocol.MaxPayloadSize/len(protocol.Hash{})) })
 	sentCount := 0
 	i.repeatWhileActive(time.Second*oversizedRateDivisor/time.Duration(i.config.FloodRate), func() {
 		record, targets := i.selectTargets()
-		early := &protocol.ShardBlock{Header: *record.Head, Body: protocol.ShardBody{Padding: getPadding()[:protocol.MaxPayloadSize]}}
+		early := &protocol.ShardBlock{Header: *record.Head, Body: protocol.ShardBody{Deliveries: []*protocol.Delivery{{LaterBatches: getHashes()}}}}
 		early.Header.RootHeight += inventedHeightOffset
 		requests := i.listValidRequests(record)
 		messages := []host.Message{
