@@ -19,6 +19,7 @@ const (
 	messageKeyConfirmation
 	messageMembership
 	messageHeartbeat
+	messageManifest
 )
 
 // RootVoteKind is the statement that a root member signs.
@@ -47,6 +48,14 @@ func (n NetworkID) encodeMessage(kind messageType, codeFields func(*codec.Codec)
 // ShardProposalMessage returns what a leader signs to propose block.
 func (n NetworkID) ShardProposalMessage(block BlockReference) []byte {
 	return n.encodeMessage(messageShardProposal, block.Code)
+}
+
+// ManifestMessage returns what a leader signs to commit to the fragments of a proposed block.
+func (n NetworkID) ManifestMessage(block BlockReference, commitment codec.Value) []byte {
+	return n.encodeMessage(messageManifest, func(c *codec.Codec) {
+		block.Code(c)
+		commitment.Code(c)
+	})
 }
 
 // ShardVoteMessage returns what a member signs once it has validated, executed and fsynced block (S1).

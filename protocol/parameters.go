@@ -30,6 +30,10 @@ type Parameters struct {
 	Fee              Amount   `json:"fee"`                // For each payee.
 	Bond             Amount   `json:"bond"`               // The price of a seat (S13).
 	MaxCreditBacklog Position `json:"max_credit_backlog"` // Unapplied credits above which a destination is busy.
+	// MinCodedBlockSize is the payload size from which a block is sent as erasure-coded fragments. 0 sends every
+	// block through the relay tree, which saves a fifth of the bytes but needs a leader with ten times the
+	// uplink. Use it only if all validators have fast links (journal/block-dissemination.md).
+	MinCodedBlockSize int `json:"min_coded_block_size"`
 	// UniformAssignment deals cohorts at random, without strata. It is the control in journal/slow-committees.md and
 	// gains nothing: some committees then get too many slow members. Only a development network may set it.
 	UniformAssignment bool `json:"uniform_assignment,omitzero"`
@@ -62,6 +66,7 @@ func DefaultParameters(validatorCount, shardCount int, epochDuration time.Durati
 		WindowEpochs:      8,
 		MaxCreditBacklog:  4 * MaxBlockCredits,
 		MinHotRate:        200,
+		MinCodedBlockSize: 32 << 10,
 		EpochDuration:     epochDuration,
 		TermDuration:      min(max(epochDuration/3, 3*time.Second), 20*time.Second).Truncate(time.Millisecond),
 		SampleInterval:    (epochDuration / 8).Truncate(time.Millisecond),
@@ -86,6 +91,7 @@ func (p *Parameters) Code(c *codec.Codec) {
 	codec.Uint(c, &p.Fee)
 	codec.Uint(c, &p.Bond)
 	codec.Uint(c, &p.MaxCreditBacklog)
+	codec.Uint(c, &p.MinCodedBlockSize)
 	codec.Uint(c, &p.MaxEpochMoves)
 	codec.Uint(c, &p.MinHotRate)
 	for _, duration := range p.listDurations() {
@@ -123,6 +129,7 @@ func (p Parameters) Validate() error {
 		checkRange("window epochs", p.WindowEpochs, 1, MaxWindowEpochs),
 		checkRange("fee", p.Fee, 0, MaxAmount/MaxBlockPayments),
 		checkRange("bond", p.Bond, 0, MaxAmount/MaxValidators),
+		checkRange("min coded block size", p.MinCodedBlockSize, 0, MaxPayloadSize),
 		checkRange("max credit backlog", p.MaxCreditBacklog, 1, maxCreditBacklog),
 		checkRange("max epoch moves", p.MaxEpochMoves, 0, maxEpochMoves),
 		checkRange("min hot rate", p.MinHotRate, 0, maxHotRate),

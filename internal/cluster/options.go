@@ -27,6 +27,7 @@ type Options struct {
 	Seed           uint64           // determines the validator keys, and their classes and positions in Profile
 	GenesisTime    time.Time        // default: now
 	Profile        hardware.Profile // default: no limits
+	IsTreeOnly     bool
 	// UniformAssignment sets the parameter of that name.
 	UniformAssignment bool
 
@@ -45,6 +46,7 @@ type Options struct {
 func (o Options) getGenesisOptions() genesis.Options {
 	shape := genesis.Shape{
 		CommitteeCount: o.CommitteeCount, EpochDuration: o.EpochDuration, RootSize: o.RootSize, RootInterval: o.RootInterval, Fee: o.Fee, Bond: o.Bond,
+		IsTreeOnly: o.IsTreeOnly,
 	}
 	parameters := shape.GetParameters(o.ValidatorCount)
 	parameters.Development, parameters.UniformAssignment = true, o.UniformAssignment
@@ -92,6 +94,7 @@ func (c *Cluster) CheckOptions(options Options) error {
 		compareOption("epoch duration", options.EpochDuration, parameters.EpochDuration),
 		compareOption("root size", options.RootSize, parameters.RootSize),
 		compareOption("round interval", options.RootInterval, parameters.RootInterval),
+		compareOption("tree-only setting", options.IsTreeOnly, parameters.MinCodedBlockSize == 0),
 		compareOption("fee", options.Fee, parameters.Fee),
 		compareOption("bond", options.Bond, parameters.Bond),
 		compareOption("genesis time", options.GenesisTime.Truncate(time.Millisecond).UTC(), c.Genesis.Timestamp.Time().UTC()),

@@ -34,4 +34,5 @@ const (
 	DomainTransferGroup
 	DomainShareMask
 	DomainTriePartition
+	DomainFragment
 )

@@ -18,6 +18,8 @@ type Shape struct {
 	RootSize       int
 	RootInterval   time.Duration
 	Fee, Bond      protocol.Amount
+	// IsTreeOnly clears protocol.Parameters.MinCodedBlockSize.
+	IsTreeOnly bool
 }
 
 // GetParameters returns the default parameters adjusted to the shape. Block intervals and timeouts
@@ -26,6 +28,9 @@ func (s Shape) GetParameters(validatorCount int) protocol.Parameters {
 	p := protocol.DefaultParameters(validatorCount, s.CommitteeCount, cmp.Or(s.EpochDuration, DefaultEpochDuration))
 	p.RootSize = cmp.Or(s.RootSize, p.RootSize)
 	p.Fee, p.Bond = s.Fee, s.Bond
+	if s.IsTreeOnly {
+		p.MinCodedBlockSize = 0
+	}
 	defaultInterval := p.RootInterval
 	for _, duration := range []*time.Duration{&p.RootInterval, &p.RootTimeout, &p.BlockInterval, &p.IdleBlockInterval, &p.LeaderTimeout} {
 		*duration = time.Duration(float64(*duration) / float64(defaultInterval) * float64(cmp.Or(s.RootInterval, defaultInterval)))

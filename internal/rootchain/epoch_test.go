@@ -176,8 +176,8 @@ func TestAssignmentDivergesNotAfterReplayOrCheckpoint(t *testing.T) {
 	require.Len(t, d.State.GetAssignmentHashes(), 6)
 	require.Equal(t, d.State.GetAssignmentHashes(), replayed.GetAssignmentHashes())
 	require.Equal(t, d.State.GetAssignmentHashes(), restored.GetAssignmentHashes())
-	require.Equal(t, "d697eeffe555cf6cbbde090a2e910c349d7d63231ac88b0c6d610d0b2df48dec", d.State.GetAssignmentHashes()[0].Hash.String())
-	require.Equal(t, "a34a67e3673d301ce2102bea47f8b692d5ea9a28ce21aa6286b016c395e1b150", d.State.Assignment.Hash().String())
+	require.Equal(t, "1f87af6bcb6b68d842c115034188baab283a7363a93ce0712d4f1549336ac68c", d.State.GetAssignmentHashes()[0].Hash.String())
+	require.Equal(t, "558d862b1cd334437b33ef0f3becac9ffa63df446fd787ead56fc7f808bbc188", d.State.Assignment.Hash().String())
 }
 
 func TestDecodeStateRefusesOtherData(t *testing.T) {

@@ -9,10 +9,11 @@ import (
 	"github.com/salvora/salvora/internal/host/hosttest"
 	"github.com/salvora/salvora/internal/mempool"
 	"github.com/salvora/salvora/internal/shard"
+	"github.com/salvora/salvora/protocol"
 )
 
 func TestBlockSizeGrowsOnlyAfterLargeBlocks(t *testing.T) {
-	n := startNetwork(t, longEpoch)
+	n := startNetwork(t, longEpoch, func(parameters *protocol.Parameters) { parameters.MinCodedBlockSize = 0 })
 	var firstSize, maxSize uint32
 	filterMessages(n, func(_ hosttest.Packet, proposal *shard.Proposal) bool {
 		if maxSize = max(maxSize, proposal.Block.Header.TransferCount); firstSize == 0 {

@@ -21,17 +21,18 @@ const (
 // leader proposes the blocks of one term.
 type leader struct {
 	*environment
-	pipeline  *pipeline
-	certifier *certifier
-	omissions *omissionTracker
-	term      *rootchain.Term
-	queue     *transferQueue
-	admission *admissionQueue
-	lane      inclusionLane
-	credits   *creditBuffer
-	importer  slotImporter
-	frozen    frozenQueue
-	stopTimer func()
+	pipeline    *pipeline
+	certifier   *certifier
+	distributor *distributor
+	omissions   *omissionTracker
+	term        *rootchain.Term
+	queue       *transferQueue
+	admission   *admissionQueue
+	lane        inclusionLane
+	credits     *creditBuffer
+	importer    slotImporter
+	frozen      frozenQueue
+	stopTimer   func()
 
 	closingHash   protocol.Hash // The predecessor's certified closing block, once known.
 	firstParent   protocol.Hash // The parent of this term's first block.
@@ -43,11 +44,9 @@ type leader struct {
 
 // ownBlock is a proposal that awaits its certificate.
 type ownBlock struct {
-	proposal  *Proposal
-	parent    *protocol.ShardHeader
-	state     *ledger.State
-	tally     *tally
-	nextRetry time.Duration
+	*transmission
+	parent *protocol.ShardHeader
+	state  *ledger.State
 }
 
 func startLeader(pipeline *pipeline, certifier *certifier, omissions *omissionTracker, term *rootchain.Term) *leader {
@@ -57,6 +56,7 @@ func startLeader(pipeline *pipeline, certifier *certifier, omissions *omissionTr
 		pipeline:    pipeline,
 		certifier:   certifier,
 		omissions:   omissions,
+		distributor: newDistributor(env, term),
 		term:        term,
 		queue:       newTransferQueue(env, pipeline.shard),
 		credits:     newCreditBuffer(env, pipeline.shard),
@@ -64,7 +64,9 @@ func startLeader(pipeline *pipeline, certifier *certifier, omissions *omissionTr
 	}
 	l.admission = newAdmissionQueue(env, l.queue, l.getNewestState)
 	l.stopTimer = host.Repeat(env.Loop, env.parameters.BlockInterval/ticksPerBlock, func() {
-		l.retryProposals()
+		for _, own := range l.uncertified {
+			l.distributor.retryIfOverdue(own.transmission)
+		}
 		l.proposeIfDue()
 	})
 	return l
@@ -191,34 +193,18 @@ func (l *leader) proposeBlock(parent *protocol.ShardHeader, execution *ledger.Ex
 		l.firstParent = header.Parent
 	}
 	l.tip, l.lastProposed = execution.State, l.Loop.Elapsed()
-	own := &ownBlock{
-		proposal:  &Proposal{Block: execution.Block, Signature: l.Identity.Sign(l.network.ShardProposalMessage(reference))},
-		parent:    parent,
-		state:     execution.State,
-		nextRetry: l.lastProposed + 2*l.parameters.BlockInterval,
-	}
-	own.tally = l.certifier.openTally(reference, l.term.Committee, l.parameters.IsSample(parent, header),
+	own := &ownBlock{parent: parent, state: execution.State}
+	votes := l.certifier.openTally(reference, l.term.Committee, l.parameters.IsSample(parent, header),
 		func(certificate *protocol.Certificate) { l.publishCertificate(own, certificate) })
+	own.transmission = l.distributor.sendProposal(
+		&Proposal{Block: execution.Block, Signature: l.Identity.Sign(l.network.ShardProposalMessage(reference))}, votes)
 	l.uncertified = append(l.uncertified, own)
-	l.Loop.Send(own.proposal, newRelayTree(l.root, l.term).listLeaderTargets(func(relay protocol.ValidatorID) bool {
-		return l.lastCertified != nil && !l.lastCertified.votes.Has(relay)
-	})...)
 	l.pipeline.addOwnBlock(l.term, execution)
-}
-
-// retryProposals sends an overdue block directly to the members that have not voted for it.
-func (l *leader) retryProposals() {
-	for _, own := range l.uncertified {
-		if now := l.Loop.Elapsed(); now >= own.nextRetry {
-			own.nextRetry = now + l.parameters.LeaderTimeout/2
-			l.Loop.Send(own.proposal, own.tally.listMissingVoters()...)
-		}
-	}
 }
 
 func (l *leader) publishCertificate(own *ownBlock, certificate *protocol.Certificate) {
 	l.uncertified = slices.DeleteFunc(l.uncertified, func(other *ownBlock) bool { return other == own })
-	l.lastCertified = own.tally
+	l.distributor.observeCertificate(own.tally)
 	certified := &protocol.CertifiedHeader{Header: own.proposal.Block.Header, Certificate: *certificate}
 	l.omissions.ownHeaders = append(l.omissions.ownHeaders, certified)
 	l.SubmitToRoot(&protocol.RootBody{Headers: []*protocol.CertifiedHeader{certified}})

@@ -68,6 +68,10 @@ func New(config Config) (*Manager, error) {
 		m.voters = append(m.voters, voter{environment: env})
 	}
 	routeMessages(m, func(p *Proposal) protocol.ShardID { return p.Block.Header.Shard }, (*replica).handleProposal)
+	routeMessages(m, func(f *Fragment) protocol.ShardID { return f.Manifest.Block.Shard }, (*replica).handleFragment)
+	routeMessages(m, func(f *Manifest) protocol.ShardID { return f.Block.Shard }, (*replica).handleManifest)
+	routeMessages(m, func(r *FragmentRequest) protocol.ShardID { return r.Block.Shard }, (*replica).handleFragmentRequest)
+	routeMessages(m, func(p *RelayPause) protocol.ShardID { return p.Shard }, (*replica).handleRelayPause)
 	routeMessages(m, func(h *Handover) protocol.ShardID { return h.Closing.Header.Shard }, (*replica).handleHandover)
 	routeMessages(m, func(p *CreditPush) protocol.ShardID { return p.Destination }, (*replica).handleCreditPush)
 	routeMessages(m, func(p *CreditPull) protocol.ShardID { return p.Source }, (*replica).handleCreditPull)

@@ -20,9 +20,13 @@ const (
 	KindInclusionRequest
 	KindSlotPush
 	KindOmittedHeader
+	KindManifest
+	KindFragment
+	KindFragmentRequest
+	KindRelayPause
 )
 
-// Proposal carries a block down the relay tree.
+// Proposal carries a block, down the relay tree or inside Fragments.
 type Proposal struct {
 	Block *protocol.ShardBlock
 	// Signature is the leader's, on ShardProposalMessage. It uses the identity key, because every

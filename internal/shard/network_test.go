@@ -39,10 +39,13 @@ type network struct {
 	transferCount uint64
 }
 
-func startNetwork(t *testing.T, epochDuration time.Duration) *network {
+func startNetwork(t *testing.T, epochDuration time.Duration, adjustments ...func(*protocol.Parameters)) *network {
 	t.Helper()
 	parameters := protocol.DefaultParameters(validatorCount, 2, epochDuration)
 	parameters.BeaconSize = 5
+	for _, adjustParameters := range adjustments {
+		adjustParameters(&parameters)
+	}
 	development, err := genesis.NewDevelopment(genesis.Options{
 		Seed: 1, ValidatorCount: validatorCount, AccountCount: accountCount, Timestamp: hosttest.StartTime,
 		Parameters: parameters,

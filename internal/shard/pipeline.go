@@ -32,40 +32,35 @@ type entry struct {
 	state *ledger.State // Set once the block is validated, executed and durable.
 }
 
-func (p *pipeline) addProposal(from protocol.ValidatorID, proposal *Proposal) error {
+// addProposal returns the new entry, or nil if the proposal is known or obsolete.
+func (p *pipeline) addProposal(from protocol.ValidatorID, proposal *Proposal) (*entry, error) {
 	header := &proposal.Block.Header
 	if header.RootHeight > p.root.Height {
-		return errEarly
+		return nil, errEarly
 	}
 	reference := header.Reference()
 	signed := SignedProposal{reference, proposal.Signature}
 	view, isRecent := p.findRoot(header.RootHeight)
 	if !isRecent || p.isObsolete(reference) {
-		return nil
+		return nil, nil
 	}
 	term, isOpen := view.Shards[p.shard].FindTerm(header.Term)
 	if !isOpen {
-		return fmt.Errorf("term %d of shard %d is not open at root height %d", header.Term, p.shard, view.Height)
+		return nil, fmt.Errorf("term %d of shard %d is not open at root height %d", header.Term, p.shard, view.Height)
 	}
 	if slices.ContainsFunc(p.entries, func(e *entry) bool { return hasSameTermAndHeight(e.reference, reference) }) {
 		if from == term.Leader {
 			p.voter.resendVote(reference, from)
 		}
-		return p.detector.compareProposals(signed)
+		return nil, p.detector.compareProposals(signed)
 	}
 	e := &entry{reference: reference, signature: proposal.Signature, view: view, term: term}
 	if err := p.checkProposal(e, proposal.Block); err != nil {
-		return fmt.Errorf("proposal for shard %d, height %d: %w", p.shard, header.Height, err)
+		return nil, fmt.Errorf("proposal for shard %d, height %d: %w", p.shard, header.Height, err)
 	}
 	p.entries = append(p.entries, e)
 	p.detector.addProposal(term.Leader, signed)
-	if children := newRelayTree(view, term).getChildren(p.self); len(children) > 0 {
-		p.Loop.Send(proposal, children...)
-	}
-	if targets := listFeedTargets(view, p.shard, term, p.self); len(targets) > 0 {
-		p.Loop.Send(proposal, targets...)
-	}
-	return nil
+	return e, nil
 }
 
 // checkProposal checks all that needs no ledger state, so that a relay cannot substitute a body.
@@ -92,6 +87,12 @@ func (p *pipeline) isObsolete(block protocol.BlockReference) bool {
 	final := p.chain.GetFinalState()
 	return block.Height+protocol.MaxPipelineDepth <= record.Head.Height ||
 		final != nil && block.Height <= final.Header().Height
+}
+
+// hasRecentState reports whether the final state is within MaxPipelineDepth of the root's head.
+func (p *pipeline) hasRecentState() bool {
+	final := p.chain.GetFinalState()
+	return final != nil && final.Header().Height+protocol.MaxPipelineDepth >= p.root.GetHead(p.shard).Height
 }
 
 // pruneEntries reports whether the forced end of a term has dropped a block.

@@ -16,6 +16,7 @@ type replica struct {
 	shard      protocol.ShardID
 	certifier  *certifier
 	pipeline   *pipeline
+	fragments  *reassembler
 	voter      *voter
 	detector   *detector
 	watchdog   watchdog
@@ -34,6 +35,7 @@ func openReplica(env *environment, store *statesync.Service, certifier *certifie
 	r := &replica{environment: env, shard: shard, certifier: certifier, voter: voter, answers: pullLimiter{}}
 	r.detector = &detector{environment: env, shard: shard}
 	r.pipeline = &pipeline{environment: env, shard: shard, chain: store.Open(shard, r.observeFinal), voter: r.voter, detector: r.detector}
+	r.fragments = newReassembler(r.pipeline)
 	return r
 }
 
@@ -52,12 +54,13 @@ func (r *replica) observeRoot() {
 	if r.pipeline.pruneEntries() {
 		r.detector.sendComparison()
 	}
+	r.fragments.observeRoot()
 	if r.syncedRoot == nil {
 		return
 	}
 	r.updateLeaders()
 	r.checkCensorship()
-	isLeaderDue := r.hasRecentState() && !r.omissions.isWaitingForRoot(r.getRecord())
+	isLeaderDue := r.pipeline.hasRecentState() && !r.omissions.isWaitingForRoot(r.getRecord())
 	r.watchdog.checkProgress(r.environment, r.getRecord(), isLeaderDue, r.mustResign() || r.censorship != nil && r.censorship.isCensoring)
 	r.omissions.observeRoot(r.environment, r.getRecord(), &r.watchdog)
 	r.reportReadiness()
@@ -145,16 +148,10 @@ func (r *replica) mustResign() bool {
 	return term.Leader == r.self && (l == nil || l.isOrphaned())
 }
 
-// hasRecentState reports whether the final state is within MaxPipelineDepth of the root's head.
-func (r *replica) hasRecentState() bool {
-	final := r.pipeline.chain.GetFinalState()
-	return final != nil && final.Header().Height+protocol.MaxPipelineDepth >= r.getRecord().Head.Height
-}
-
 // reportReadiness tells the root once that this mover holds the state of its next shard.
 func (r *replica) reportReadiness() {
 	next := r.root.NextAssignment
-	if next == nil || next.Epoch == r.readyEpoch || !r.hasRecentState() || hasSeat(r.root.Assignment.Shards[r.shard], r.self) {
+	if next == nil || next.Epoch == r.readyEpoch || !r.pipeline.hasRecentState() || hasSeat(r.root.Assignment.Shards[r.shard], r.self) {
 		return
 	}
 	r.readyEpoch = next.Epoch
@@ -164,10 +161,39 @@ func (r *replica) reportReadiness() {
 }
 
 func (r *replica) handleProposal(from protocol.ValidatorID, proposal *Proposal) error {
-	if err := r.pipeline.addProposal(from, proposal); err != nil {
+	e, err := r.pipeline.addProposal(from, proposal)
+	if e == nil {
 		return err
 	}
+	if targets := slices.Concat(newRelayTree(e.view, e.term).getChildren(r.self), listFeedTargets(e.view, r.shard, e.term, r.self)); len(targets) > 0 {
+		r.Loop.Send(proposal, targets...)
+	}
 	r.scheduleWork()
+	return nil
+}
+
+func (r *replica) handleFragment(from protocol.ValidatorID, fragment *Fragment) error {
+	r.scheduleWork()
+	return r.fragments.handleFragment(from, fragment)
+}
+
+func (r *replica) handleManifest(from protocol.ValidatorID, manifest *Manifest) error {
+	return r.fragments.handleManifest(from, manifest)
+}
+
+func (r *replica) handleRelayPause(from protocol.ValidatorID, _ *RelayPause) error {
+	r.fragments.pauseRelaying(from)
+	return nil
+}
+
+func (r *replica) handleFragmentRequest(from protocol.ValidatorID, request *FragmentRequest) error {
+	for _, l := range r.leaders {
+		for _, own := range l.uncertified {
+			if own.manifest != nil && own.manifest.Block == request.Block && hasSeat(l.term.Committee, from) {
+				l.distributor.handleRequest(own.transmission, from, request.Held)
+			}
+		}
+	}
 	return nil
 }
 

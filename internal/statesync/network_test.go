@@ -151,18 +151,30 @@ func (n *testNetwork) announceNextCommittee(members ...*testValidator) {
 	})
 }
 
+// payoutView has the same payouts at every position.
+type payoutView struct {
+	ledger.RootView
+	payouts []protocol.Payment
+}
+
+func (v payoutView) GetPayouts(protocol.ShardID, protocol.Position) []protocol.Payment {
+	return v.payouts
+}
+
 // buildBlock extends the tip with a block that pays the other shard.
 func (n *testNetwork) buildBlock() *ledger.Execution {
 	term := n.getRecord().Term
 	payment := protocol.Payment{Payee: n.ledger.Accounts[1][0].Address, Amount: 1}
 	draft := ledger.Draft{Epoch: term.Epoch, Term: term.Number}
 	paymentSize, batchOverhead := len(codec.Encode(&payment)), 120
-	for size := max(n.payloadSize, 1); size > 0; {
+	// Payouts fill as much of payloadSize as they can, because they leave no replay entries.
+	payouts := slices.Repeat([]protocol.Payment{{Payee: n.ledger.Accounts[0][0].Address}}, min(n.payloadSize/paymentSize, protocol.MaxBlockPayouts))
+	for size := max(n.payloadSize-len(payouts)*paymentSize, 1); size > 0; {
 		count := min(max((size-batchOverhead)/paymentSize, 1), protocol.MaxPayees)
 		draft.Transfers = append(draft.Transfers, n.ledger.NewBatch(n.ledger.Accounts[0][0], slices.Repeat([]protocol.Payment{payment}, count)...))
 		size -= batchOverhead + count*paymentSize
 	}
-	execution, exclusions := n.tip.Build(n.ledger.Root, draft)
+	execution, exclusions := n.tip.Build(payoutView{n.ledger.Root, payouts}, draft)
 	require.Empty(n.t, exclusions)
 	n.tip, n.unfinalized = execution.State, append(n.unfinalized, execution)
 	return execution

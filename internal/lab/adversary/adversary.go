@@ -97,6 +97,7 @@ func (a *Adversary) WrapHost(loop host.Host) host.Host {
 	for _, b := range a.behaviors {
 		wrapper := newInterceptor(a, loop, isFirstLoop)
 		b.install(wrapper)
+		applyProposalHookToFragments(wrapper)
 		loop = wrapper
 	}
 	return loop

@@ -49,6 +49,7 @@ func withholdBlocks(i *interceptor) {
 		i.transmitMessage(proposal, append(colluders, honest[len(honest)-honestCount:]...)...)
 	})
 	filterSends(i, func(proposal *simplex.Proposal) bool { return i.isRootLeader(&proposal.Block.Header) })
+	dropSends[shard.Fragment](i)
 	dropSends[simplex.BlockResponse](i)
 	dropSends[rootnode.SyncResponse](i)
 	dropSends[statesync.BlockResponse](i)

@@ -15,6 +15,8 @@ import (
 const (
 	// accountCount is small, so that transfers and reads contend for the same accounts.
 	accountCount = 12
+	// smallBlockSize is that of about one transfer, so that runs mix coded and whole proposals.
+	smallBlockSize = 200
 	// maxAttackerPercent is the share of validators that the protocol assumes attackers to hold at most.
 	maxAttackerPercent = 20
 	// maxBehaviorCount is small, because a behavior that drops messages hides those that alter them.
@@ -98,6 +100,7 @@ func (c *configuration) buildGenesis(seed uint64) (*genesis.Network, error) {
 	parameters := genesis.Shape{CommitteeCount: c.shardCount, EpochDuration: c.epochDuration, RootSize: c.rootSize}.GetParameters(c.validatorCount)
 	parameters.Fee, parameters.MaxCreditBacklog = c.fee, c.creditBacklog
 	parameters.Bond = 1000 * c.fee
+	parameters.MinCodedBlockSize = int(seed%3) * smallBlockSize / 2
 	return genesis.NewDevelopment(genesis.Options{
 		Seed: seed, ValidatorCount: c.validatorCount, AccountCount: accountCount, Parameters: parameters, Timestamp: hosttest.StartTime,
 		GetAddresses: func(id protocol.ValidatorID) (peerAddress, apiURL string) {
