@@ -22,10 +22,15 @@ const (
 // One leader's report can make its committee look slow, and each epoch is another draw for the attackers.
 // So at most one full rotation is short in a row, and each further short epoch needs a full one before it.
 func (s *State) GetEpochDuration() time.Duration {
+	degradedCount := 0
 	for shard := range protocol.ShardID(len(s.Shards)) {
-		if s.shortEpochDebt < s.Parameters.CohortCount && len(s.Shards) > 1 && (s.IsStalled(shard) || isSlow(s, shard)) {
-			return s.Parameters.EpochDuration / shortEpochDivisor
+		if s.IsStalled(shard) || isSlow(s, shard) {
+			degradedCount++
 		}
+	}
+	// Rotation helps only if another committee has better members.
+	if degradedCount > 0 && degradedCount < len(s.Shards) && s.shortEpochDebt < s.Parameters.CohortCount {
+		return s.Parameters.EpochDuration / shortEpochDivisor
 	}
 	return s.Parameters.EpochDuration
 }
