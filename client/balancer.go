@@ -47,6 +47,7 @@ func (p *shardProgress) computeLag(height protocol.Height, now time.Time) time.D
 
 // nodeLoad is what the tracker has seen of one node's stream.
 type nodeLoad struct {
+	shard         protocol.ShardID // Of the latest attempt.
 	inFlightCount int
 	answeredTime  time.Time     // As in shardProgress.
 	lag           time.Duration // Moving average of shardProgress.computeLag for the node's proofs.

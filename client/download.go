@@ -31,14 +31,15 @@ type StateChunk = ledger.Chunk
 // ChunkReader extracts the balances and the slot owners from the chunks of a download.
 type ChunkReader = ledger.ChunkReader
 
-// DownloadState calls visit once for each chunk of each shard's state at heads: one call at a time. The
-// slots table of heads.GetSlotAuthority comes first, and the other chunks in any order.
+// DownloadState calls visit once for each chunk of each shard's state at heads, except those of the replay
+// table. The slots table of heads.GetSlotAuthority comes first, and the other chunks in any order. Calls for
+// different shards run concurrently.
 // Call it right after GetHeads. After ErrPruned, start again with new heads.
 func (c *Client) DownloadState(ctx context.Context, heads *Heads, visit func(protocol.ShardID, *StateChunk) error) error {
-	var mutex sync.Mutex
 	authority, slotChunkCount, slotsVisited := heads.GetSlotAuthority(), 0, make(chan struct{})
 	group, ctx := errgroup.WithContext(ctx)
 	for _, header := range heads.Headers {
+		var mutex sync.Mutex
 		download := &stateDownload{nodes: c.directory, heads: heads, header: header, visit: func(ctx context.Context, chunk *StateChunk) error {
 			isSlotChunk := header.Shard == authority && chunk.Index < chunk.SlotChunkCount
 			if !isSlotChunk {
@@ -52,7 +53,7 @@ func (c *Client) DownloadState(ctx context.Context, heads *Heads, visit func(pro
 			defer mutex.Unlock()
 			if isSlotChunk {
 				if slotChunkCount++; slotChunkCount == chunk.SlotChunkCount {
-					close(slotsVisited)
+					defer close(slotsVisited)
 				}
 			}
 			return visit(header.Shard, chunk)
@@ -100,6 +101,9 @@ func (d *stateDownload) run(ctx context.Context) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return d.visit(groupCtx, first) })
 	for index := 1; index < first.Count && groupCtx.Err() == nil; index++ {
+		if index >= first.ReplayStart && index < first.Count-len(d.header.Sent) {
+			continue
+		}
 		source := <-sources
 		group.Go(func() error {
 			chunk, node, err := d.fetchChunk(groupCtx, source, index)

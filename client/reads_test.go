@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"net/http"
+	"sync"
 	"testing"
 	"time"
 
@@ -60,7 +61,10 @@ func TestS11ReplayedBalanceProofIsRefused(t *testing.T) {
 // sumState adds the balances and the credits that their destinations have not applied.
 func sumState(ctx context.Context, c *client.Client, heads *client.Heads, onChunk func(*client.StateChunk)) (sum protocol.Amount, err error) {
 	var accounts client.ChunkReader
+	var mutex sync.Mutex
 	err = c.DownloadState(ctx, heads, func(shard protocol.ShardID, chunk *client.StateChunk) error {
+		mutex.Lock()
+		defer mutex.Unlock()
 		for _, balance := range accounts.ReadAccounts(chunk) {
 			sum += balance
 		}

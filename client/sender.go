@@ -78,6 +78,7 @@ func (d *sender) sendBatch(submissions []*submission, now time.Time) {
 func (d *sender) sendAttempt(s *submission, node *endpoint, now time.Time) {
 	s.attempt = attempt{node: node, isInFlight: true, attemptCount: s.attemptCount + 1, sendTime: now}
 	s.dueTime = now.Add(d.computeTimeout(s))
+	node.load.shard = s.receipt.Shard
 	node.load.inFlightCount++
 	open := d.streams[node]
 	if open == nil {
@@ -128,6 +129,9 @@ func (d *sender) checkTimeout(s *submission, now time.Time) {
 
 // recordReport notes that node has sent proofs against header, which must be recorded in shards.
 func (d *sender) recordReport(node *endpoint, header *protocol.ShardHeader, now time.Time) {
+	if header.Shard != node.load.shard {
+		return // The node has routed the transfer, which takes longer.
+	}
 	lag := d.shards[header.Shard].computeLag(header.Height, now)
 	if !node.load.hasRecentAnswer(now) {
 		node.load.lag = lag

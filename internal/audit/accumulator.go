@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"sync/atomic"
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/protocol"
@@ -9,12 +10,30 @@ import (
 
 // accumulator builds a Report from the chunks of the states at heads, in the order of client.DownloadState.
 type accumulator struct {
-	heads         *client.Heads
-	accounts      *AccountIndex // May be nil.
-	balances      client.ChunkReader
-	owners        *protocol.SlotTable
-	report        Report
+	heads    *client.Heads
+	accounts *AccountIndex // May be nil.
+	owners   *protocol.SlotTable
+	shards   []shardSums
+	report   Report
+}
+
+// shardSums is the part of an accumulator that only one shard's chunks write.
+type shardSums struct {
+	reader                           client.ChunkReader
+	accountCount, copiedAccountCount uint64
+	pendingCredits                   protocol.Amount
+	balances                         amountSum
+}
+
+// amountSum detects overflow, because a balance that wrapped below zero would wrap the sum back to the supply.
+type amountSum struct {
+	total         protocol.Amount
 	hasOverflowed bool
+}
+
+func (s *amountSum) addAmount(amount protocol.Amount) {
+	s.hasOverflowed = s.hasOverflowed || amount > protocol.MaxAmount-s.total
+	s.total += amount
 }
 
 func newAccumulator(heads *client.Heads, genesis *protocol.Genesis, accounts *AccountIndex) *accumulator {
@@ -28,55 +47,59 @@ func newAccumulator(heads *client.Heads, genesis *protocol.Genesis, accounts *Ac
 		a.report.FeeSum += header.Fees
 	}
 	a.report.Treasury = genesis.ComputeTreasury(heads.Headers)
-	a.addToSum(a.report.Treasury)
+	a.shards = make([]shardSums, len(heads.Headers))
 	return a
 }
 
+// addChunk may run concurrently for different shards.
 func (a *accumulator) addChunk(shard protocol.ShardID, chunk *client.StateChunk) error {
+	sums := a.shards[shard] // A copy, because adjacent elements share cache lines.
 	if shard == a.heads.GetSlotAuthority() {
-		for slot, owner := range a.balances.ReadOwners(chunk) {
+		for slot, owner := range sums.reader.ReadOwners(chunk) {
 			if owner != a.owners[slot] {
 				a.owners[slot], a.report.MovedSlots[slot] = owner, owner
 			}
 		}
 	}
-	for hash, balance := range a.balances.ReadAccounts(chunk) {
+	for hash, balance := range sums.reader.ReadAccounts(chunk) {
 		if a.owners[protocol.GetHashSlot(hash)] != shard {
-			a.report.CopiedAccountCount++
+			sums.copiedAccountCount++
 			continue
 		}
-		a.report.AccountCount++
-		a.addBalance(hash, balance)
+		sums.accountCount++
+		a.addBalance(&sums, hash, balance)
 	}
 	for credit := range chunk.Credits() {
 		// An outbox also holds applied credits, until the source learns the destination's cursor.
 		if credit.Position >= a.heads.Headers[credit.Destination].Cursors[shard] {
-			a.report.PendingCreditSum += credit.Amount
-			a.addBalance(credit.Payee.Hash(), credit.Amount)
+			sums.pendingCredits += credit.Amount
+			a.addBalance(&sums, credit.Payee.Hash(), credit.Amount)
 		}
 	}
+	a.shards[shard] = sums
 	return nil
 }
 
-func (a *accumulator) addBalance(addressHash protocol.Hash, amount protocol.Amount) {
-	a.addToSum(amount)
+func (a *accumulator) addBalance(sums *shardSums, addressHash protocol.Hash, amount protocol.Amount) {
+	sums.balances.addAmount(amount)
 	if a.accounts == nil {
 		return
 	}
 	if index, found := a.accounts.findIndex(addressHash); found {
-		a.report.Balances[index] += amount
+		atomic.AddUint64((*uint64)(&a.report.Balances[index]), uint64(amount))
 	}
-}
-
-// addToSum detects overflow, because a balance that wrapped below zero would wrap the sum back to the supply.
-func (a *accumulator) addToSum(amount protocol.Amount) {
-	a.hasOverflowed = a.hasOverflowed || amount > protocol.MaxAmount-a.report.BalanceSum
-	a.report.BalanceSum += amount
 }
 
 func (a *accumulator) finishReport() (*Report, error) {
-	if a.hasOverflowed {
-		return nil, fmt.Errorf("sum of the balances at root height %d: %w", a.report.RootHeight, protocol.ErrAmountOverflow)
+	report, balances := a.report, amountSum{total: a.report.Treasury}
+	for _, sums := range a.shards {
+		if balances.addAmount(sums.balances.total); balances.hasOverflowed || sums.balances.hasOverflowed {
+			return nil, fmt.Errorf("sum of the balances at root height %d: %w", report.RootHeight, protocol.ErrAmountOverflow)
+		}
+		report.AccountCount += sums.accountCount
+		report.CopiedAccountCount += sums.copiedAccountCount
+		report.PendingCreditSum += sums.pendingCredits
 	}
-	return &a.report, nil
+	report.BalanceSum = balances.total
+	return &report, nil
 }
