@@ -4,13 +4,17 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 )
 
-// maxWriteSize is the most plaintext that one system call sends.
-const maxWriteSize = 64 << 10
+const (
+	// maxWriteSize is the plaintext size at which one system call takes no further fragment.
+	maxWriteSize = 64 << 10
+	// slowWriteDuration is the duration of a write after which the next one is limited to maxFragmentSize,
+	// because nothing can interrupt a write.
+	slowWriteDuration = 5 * time.Millisecond
+)
 
 // connection is an authenticated TLS connection. Its times are values of Transport.getElapsed.
 type connection struct {
@@ -24,6 +28,7 @@ type connection struct {
 	isReaderBlocked atomic.Bool
 
 	// The peer's mutex guards the remaining fields.
+	fragments       fragmenter
 	establishedAt   time.Duration
 	lastWriteAt     time.Duration
 	unansweredSince time.Duration // the first write after the last read; outdated once a read follows it
@@ -38,7 +43,6 @@ type connection struct {
 
 // writeBuffers are pooled, so that an idle connection holds none.
 type writeBuffers struct {
-	frames    [][]byte
 	plaintext []byte
 	records   []byte
 }
@@ -55,7 +59,7 @@ func (c *connection) startWriterLocked() {
 	}
 }
 
-// retireLocked starts a close that loses no message: the writer finishes its batch and half-closes,
+// retireLocked starts a close that loses no message: the writer finishes its messages and half-closes,
 // the remote side does the same when it reads the end of the stream, and then both close.
 func (c *connection) retireLocked(now time.Duration) {
 	if c.retiredAt == 0 {
@@ -69,13 +73,17 @@ func (c *connection) writeFrames() {
 	pool := &c.peer.transport.writeBuffers
 	buffers := pool.Get().(*writeBuffers)
 	defer pool.Put(buffers)
-	for {
-		hasBatch, isRetired := c.takeBatch(buffers)
+	for writeSize := maxFragmentSize; ; {
+		hasBatch, isRetired := c.takeBatch(buffers, writeSize)
 		var err error
 		if isRetired {
 			err = c.closeWrite()
 		} else if hasBatch {
-			err = c.writeBatch(buffers)
+			start := time.Now()
+			err = c.write(buffers, start)
+			if writeSize = maxWriteSize; time.Since(start) > slowWriteDuration {
+				writeSize = maxFragmentSize
+			}
 		}
 		if err != nil {
 			c.peer.closeConnection(c, err)
@@ -86,21 +94,25 @@ func (c *connection) writeFrames() {
 	}
 }
 
-// takeBatch moves control frames to buffers.plaintext and queued messages to buffers.frames.
-func (c *connection) takeBatch(buffers *writeBuffers) (hasBatch, isRetired bool) {
+// takeBatch moves about writeSize bytes of messages, and any control frames, to buffers.plaintext.
+func (c *connection) takeBatch(buffers *writeBuffers, writeSize int) (hasBatch, isRetired bool) {
 	p, t := c.peer, c.peer.transport
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if c.retiredAt != 0 {
-		return false, true
-	}
 	now := t.getElapsed()
-	buffers.frames, buffers.plaintext = buffers.frames[:0], buffers.plaintext[:0]
+	var queue *sendQueue
 	if c == p.getActiveLocked() {
-		p.queue.dropBefore(now - t.timing.maxMessageAge)
-		buffers.frames = p.queue.popBatch(buffers.frames, maxWriteSize)
+		queue = &p.queue
+		queue.dropBefore(now - t.timing.maxMessageAge)
 	}
-	if len(buffers.frames) == 0 && !c.needsProbe && !c.needsProbeReply {
+	buffers.plaintext = buffers.plaintext[:0]
+	for hasFragment := true; hasFragment && len(buffers.plaintext) < writeSize; {
+		buffers.plaintext, hasFragment = c.fragments.appendNext(buffers.plaintext, queue)
+	}
+	if c.retiredAt != 0 {
+		return len(buffers.plaintext) > 0, len(buffers.plaintext) == 0
+	}
+	if len(buffers.plaintext) == 0 && !c.needsProbe && !c.needsProbeReply {
 		c.isWriting = false
 		return false, false
 	}
@@ -121,34 +133,12 @@ func (c *connection) takeBatch(buffers *writeBuffers) (hasBatch, isRetired bool)
 	return true, false
 }
 
-// writeBatch copies small frames into one write. Only the last frame can exceed maxWriteSize; its
-// remainder is written in place.
-func (c *connection) writeBatch(buffers *writeBuffers) error {
-	var remainder []byte
-	for index, frame := range buffers.frames {
-		if space := max(maxWriteSize-len(buffers.plaintext), 0); index == len(buffers.frames)-1 && len(frame) > space {
-			frame, remainder = frame[:space], frame[space:]
-		}
-		buffers.plaintext = append(buffers.plaintext, frame...)
-	}
-	clear(buffers.frames)
-	if err := c.write(buffers.plaintext, &buffers.records); err != nil {
+func (c *connection) write(buffers *writeBuffers, now time.Time) error {
+	if err := c.socket.SetWriteDeadline(now.Add(c.peer.transport.timing.writeTimeout)); err != nil {
 		return err
 	}
-	for part := range slices.Chunk(remainder, maxWriteSize) {
-		if err := c.write(part, &buffers.records); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (c *connection) write(plaintext []byte, records *[]byte) error {
-	if err := c.socket.SetWriteDeadline(time.Now().Add(c.peer.transport.timing.writeTimeout)); err != nil {
-		return err
-	}
-	c.socket.startBuffering(records)
-	_, err := c.stream.Write(plaintext)
+	c.socket.startBuffering(&buffers.records)
+	_, err := c.stream.Write(buffers.plaintext)
 	return errors.Join(err, c.socket.flush())
 }
 

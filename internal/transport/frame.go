@@ -22,6 +22,7 @@ const (
 	frameMessage    frameType = iota
 	frameProbe                // requests any frame in return
 	frameProbeReply           // answers a probe
+	frameFragment             // continues a message; see fragmenter
 )
 
 var errInvalidFrame = errors.New("invalid frame")
@@ -40,7 +41,7 @@ func parseFrameHeader(data [frameHeaderSize]byte) (frameHeader, error) {
 	size := binary.BigEndian.Uint32(data[2:])
 	header := frameHeader{frameType: frameType(data[0]), kind: host.Kind(data[1]), size: int(size)}
 	switch {
-	case header.frameType > frameProbeReply:
+	case header.frameType > frameFragment:
 		return header, fmt.Errorf("%w: unknown type %d", errInvalidFrame, header.frameType)
 	case header.frameType != frameMessage && (size != 0 || header.kind != 0):
 		return header, fmt.Errorf("%w: type %d has kind %d and size %d, expected 0", errInvalidFrame, header.frameType, header.kind, size)
@@ -64,5 +65,7 @@ func encodeFrame(message host.Message) ([]byte, error) {
 // priorityCount is the number of host.Kind bases, which are 32 apart.
 const priorityCount = 8
 
-// getPriority returns the send priority of a frame; 0 is the highest.
-func getPriority(frame []byte) int { return int(frame[1]) / (256 / priorityCount) }
+// getPriority returns the send priority of kind; 0 is the highest.
+func getPriority(kind host.Kind) int { return int(kind) / (256 / priorityCount) }
+
+func getFramePriority(frame []byte) int { return getPriority(host.Kind(frame[1])) }

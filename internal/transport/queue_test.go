@@ -57,7 +57,7 @@ func TestSendQueue(t *testing.T) {
 			}
 			queue.dropBefore(test.cutoff)
 			var labels []byte
-			for _, frame := range queue.popBatch(nil, maxQueueBytes) {
+			for frame := queue.popFrame(priorityCount); frame != nil; frame = queue.popFrame(priorityCount) {
 				labels = append(labels, frame[frameHeaderSize])
 			}
 			require.Equal(t, test.expectedLabels, string(labels))

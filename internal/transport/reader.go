@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -24,7 +25,7 @@ type receiveBudget struct {
 	limit int
 
 	mutex        sync.Mutex
-	reservations []reservation // oldest first; at most one for each connection
+	reservations []reservation // oldest first; at most one for each connection and priority
 	bytes        int
 }
 
@@ -41,29 +42,36 @@ func (b *receiveBudget) reserve(c *connection, size int) (evicted *connection) {
 	b.bytes += size
 	if b.bytes > b.limit {
 		evicted = slices.MaxFunc(b.reservations, func(x, y reservation) int { return x.size - y.size }).connection
-		b.releaseLocked(evicted)
+		for isReleased := true; isReleased; {
+			isReleased = b.releaseLocked(evicted)
+		}
 	}
 	return evicted
 }
 
+// release ends the newest reservation of c, unless c was evicted.
 func (b *receiveBudget) release(c *connection) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.releaseLocked(c)
 }
 
-func (b *receiveBudget) releaseLocked(c *connection) {
-	if index := slices.IndexFunc(b.reservations, func(r reservation) bool { return r.connection == c }); index >= 0 {
-		b.bytes -= b.reservations[index].size
-		b.reservations = slices.Delete(b.reservations, index, index+1)
+func (b *receiveBudget) releaseLocked(c *connection) (isReleased bool) {
+	for index, r := range slices.Backward(b.reservations) {
+		if r.connection == c {
+			b.bytes -= r.size
+			b.reservations = slices.Delete(b.reservations, index, index+1)
+			return true
+		}
 	}
+	return false
 }
 
 // readFrames is the goroutine of a connection. It runs until either side closes.
 func (c *connection) readFrames() {
-	var err error
-	for err == nil {
-		err = c.readFrame()
+	err := c.readUntilFragment(priorityCount)
+	if err == nil {
+		err = fmt.Errorf("%w: fragment without a message", errInvalidFrame)
 	}
 	switch {
 	case errors.Is(err, io.EOF):
@@ -76,29 +84,45 @@ func (c *connection) readFrames() {
 	c.peer.closeConnection(c, err)
 }
 
-func (c *connection) readFrame() error {
-	if _, err := io.ReadFull(c.stream, c.headerBuffer[:]); err != nil {
-		return err
+// readUntilFragment handles frames up to the header of a fragment. They interrupt a message of priority
+// priorityLimit, so their own must be higher, which bounds the recursion.
+func (c *connection) readUntilFragment(priorityLimit int) error {
+	for {
+		if _, err := io.ReadFull(c.stream, c.headerBuffer[:]); err != nil {
+			return err
+		}
+		header, err := parseFrameHeader(c.headerBuffer)
+		switch {
+		case err != nil || header.frameType == frameFragment:
+			return err
+		case header.frameType == frameProbe:
+			c.peer.answerProbe(c)
+		case header.frameType != frameMessage:
+		case getPriority(header.kind) >= priorityLimit:
+			return fmt.Errorf("%w: kind %d interrupts a message of priority %d", errInvalidFrame, header.kind, priorityLimit)
+		default:
+			if err := c.readMessage(header); err != nil {
+				return err
+			}
+		}
 	}
-	header, err := parseFrameHeader(c.headerBuffer)
-	switch {
-	case err != nil:
-		return err
-	case header.frameType == frameMessage:
-		return c.readMessage(header)
-	case header.frameType == frameProbe:
-		c.peer.answerProbe(c)
+}
+
+func (c *connection) readPayload(header frameHeader) ([]byte, error) {
+	payload := make([]byte, header.size)
+	for remainder := payload; ; {
+		size, err := io.ReadFull(c.stream, remainder[:min(len(remainder), maxFragmentSize)])
+		if remainder = remainder[size:]; err != nil || len(remainder) == 0 {
+			return payload, err
+		}
+		if err := c.readUntilFragment(getPriority(header.kind)); err != nil {
+			return nil, err
+		}
 	}
-	return nil
 }
 
 func (c *connection) readMessage(header frameHeader) error {
 	t := c.peer.transport
-	route := t.routes[header.kind].Load()
-	if route == nil {
-		_, err := io.CopyN(io.Discard, c.stream, int64(header.size))
-		return err
-	}
 	if header.size > maxUnbudgetedPayload {
 		defer t.receiving.release(c)
 		if evicted := t.receiving.reserve(c, header.size); evicted == c {
@@ -107,8 +131,9 @@ func (c *connection) readMessage(header frameHeader) error {
 			evicted.peer.closeConnection(evicted, errReceiveBudget)
 		}
 	}
-	payload := make([]byte, header.size)
-	if _, err := io.ReadFull(c.stream, payload); err != nil {
+	payload, err := c.readPayload(header)
+	route := t.routes[header.kind].Load()
+	if err != nil || route == nil {
 		return err
 	}
 	c.isReaderBlocked.Store(true)

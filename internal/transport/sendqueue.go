@@ -30,7 +30,7 @@ type sendQueue struct {
 
 // push appends frame. Over the bound, it drops the oldest frames of the lowest priority.
 func (q *sendQueue) push(frame []byte, now time.Duration) {
-	priority := getPriority(frame)
+	priority := getFramePriority(frame)
 	q.frames[priority] = append(q.frames[priority], queuedFrame{frame: frame, queuedAt: now})
 	limit := maxQueueBytes
 	if q.totalBytes.Load() > congestedTotalBytes && !q.isEmpty() {
@@ -46,16 +46,14 @@ func (q *sendQueue) push(frame []byte, now time.Duration) {
 	}
 }
 
-// popBatch appends frames to batch in priority order, until they reach size bytes.
-func (q *sendQueue) popBatch(batch [][]byte, size int) [][]byte {
-	for priority := range q.frames {
-		for size > 0 && len(q.frames[priority]) > 0 {
-			frame := q.removeOldest(priority)
-			batch = append(batch, frame)
-			size -= len(frame)
+// popFrame removes the oldest frame of the highest priority, or returns nil if that is not above priorityLimit.
+func (q *sendQueue) popFrame(priorityLimit int) []byte {
+	for priority := range priorityLimit {
+		if len(q.frames[priority]) > 0 {
+			return q.removeOldest(priority)
 		}
 	}
-	return batch
+	return nil
 }
 
 // dropBefore drops the frames that were queued before cutoff.

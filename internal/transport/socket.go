@@ -17,7 +17,7 @@ const (
 	maxHandshakeBytes = 16 << 10
 	// maxUnsentKernelBytes keeps a backlog in the send queue, where priorities apply, and out of the
 	// kernel's socket buffer, where they do not.
-	maxUnsentKernelBytes = 128 << 10
+	maxUnsentKernelBytes = 2 * maxFragmentSize
 )
 
 // socket is the byte stream below TLS. It records read progress, and merges the TLS records of one

@@ -23,7 +23,7 @@ type timing struct {
 	minBackoff       time.Duration // between the starts of two dials
 	maxBackoff       time.Duration
 	maxMessageAge    time.Duration // in a send queue
-	writeTimeout     time.Duration // for one write of at most maxWriteSize bytes
+	writeTimeout     time.Duration // for one write of about maxWriteSize bytes
 	probeDelay       time.Duration // sends unanswered for this long add a probe to the next write
 	probeTimeout     time.Duration // a probe unanswered for this long closes the connection
 	drainTimeout     time.Duration // for the remote side to close after a local half-close
