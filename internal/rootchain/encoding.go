@@ -129,7 +129,7 @@ func (d *stateCoder) codeRecord(c *codec.Codec, pointer **ShardRecord) {
 	r.traffic.Code(c)
 	codec.UintList(c, &r.unfrozenSent, protocol.MaxShards)
 	r.backlog.Code(c)
-	codec.Uint(c, &r.quorumCapacity)
+	r.capacity.Code(c)
 	for _, seats := range append(r.activity.listSignerSets(), &r.activity.failed, &r.Ready) {
 		seats.Code(c)
 	}

@@ -66,7 +66,7 @@ func RankShards(s *State) []ShardHealth {
 		hotSlots := s.ListHotSlots(shard)
 		health := ShardHealth{
 			Shard: shard, Load: record.Head.Load, HeadAge: s.Timestamp.Sub(record.Head.Timestamp),
-			CreditAge: s.getCreditAge(shard), CreditBacklog: s.GetCreditBacklog(shard), QuorumCapacity: record.quorumCapacity,
+			CreditAge: s.getCreditAge(shard), CreditBacklog: s.GetCreditBacklog(shard), QuorumCapacity: record.capacity.getValue(),
 			Rate: s.GetShardRate(shard), HotSlots: hotSlots[:min(len(hotSlots), maxHealthSlots)],
 		}
 		switch {

@@ -36,6 +36,8 @@ func TestSlowQuorumShortensEpochsUntilRotationRepairsIt(t *testing.T) {
 			}
 			return 10
 		}
+		d.runFor(epochDuration / 4)
+		require.Empty(t, rootchain.DescribeRepairs(d.State), "only one leader has reported the slowdown")
 		if d.runFor(epochDuration / 4); isSlow {
 			d.requireWorst(2, rootchain.ConditionSlow)
 			require.Equal(t, []string{"epoch 1 is shortened from 16s to 5.333s"}, rootchain.DescribeRepairs(d.State))

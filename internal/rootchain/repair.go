@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/reputation"
 	"github.com/salvora/salvora/protocol"
 )
@@ -19,7 +20,7 @@ const (
 // GetEpochDuration returns the least duration of the current epoch. It is shorter while a committee is
 // stalled or slow, so that ordinary rotation repairs it; who moves where does not change (S12).
 //
-// One leader's report can make its committee look slow, and each epoch is another draw for the attackers.
+// Two leaders' reports can make their committee look slow, and each epoch is another draw for the attackers.
 // So at most one full rotation is short in a row, and each further short epoch needs a full one before it.
 func (s *State) GetEpochDuration() time.Duration {
 	degradedCount := 0
@@ -45,24 +46,44 @@ func updateShortEpochDebt(s *State) {
 }
 
 func isSlow(s *State, shard protocol.ShardID) bool {
-	capacity := s.Shards[shard].quorumCapacity
+	capacity := s.Shards[shard].capacity.getValue()
 	measuredCount, fasterCount := 0, 0
 	for other, record := range s.Shards {
-		if other != int(shard) && record.quorumCapacity > 0 {
+		if other != int(shard) && record.capacity.getValue() > 0 {
 			measuredCount++
 		}
-		if record.quorumCapacity/slowCapacityDivisor > capacity {
+		if record.capacity.getValue()/slowCapacityDivisor > capacity {
 			fasterCount++
 		}
 	}
 	return capacity > 0 && 2*fasterCount > measuredCount
 }
 
-// recordQuorumCapacity takes the delays of a leader's report, if they cover at least half of the seats.
-// Scores would show a slowdown only after half of their window.
-func (r *ShardRecord) recordQuorumCapacity(delays []uint16) {
+// quorumCapacity is the capacity of the slowest member that a quorum needs, by the probes of a shard's two
+// latest reporting leaders. Scores would show a slowdown only after half of their window.
+type quorumCapacity struct {
+	leader           protocol.ValidatorID // Of latest.
+	latest, previous reputation.Capacity
+}
+
+// Code implements codec.Value.
+func (q *quorumCapacity) Code(c *codec.Codec) {
+	codec.Uint(c, &q.leader)
+	codec.Uint(c, &q.latest)
+	codec.Uint(c, &q.previous)
+}
+
+// getValue returns 0 without a report. One leader that lies, or is slow itself, cannot lower the result.
+func (q *quorumCapacity) getValue() reputation.Capacity { return max(q.latest, q.previous) }
+
+// addReport ignores delays that cover less than half of the seats.
+func (q *quorumCapacity) addReport(leader protocol.ValidatorID, delays []uint16) {
 	measured := slices.DeleteFunc(slices.Sorted(slices.Values(delays)), func(delay uint16) bool { return delay == reputation.NoDelay })
-	if 2*len(measured) >= len(delays) {
-		r.quorumCapacity = reputation.ComputeRate(measured[protocol.ShardQuorum(len(measured))-1])
+	if 2*len(measured) < len(delays) {
+		return
 	}
+	if leader != q.leader {
+		q.leader, q.previous = leader, q.latest
+	}
+	q.latest = reputation.ComputeRate(measured[protocol.ShardQuorum(len(measured))-1])
 }

@@ -79,7 +79,7 @@ func applyReport(t *transition, report *protocol.VoteReport) error {
 	record = t.editRecord(block.Shard)
 	if len(report.Delays) > 0 && !sample.HasDelays {
 		sample.Delays, sample.HasDelays = report.Delays, true
-		record.recordQuorumCapacity(report.Delays)
+		record.capacity.addReport(sample.Leader, report.Delays)
 	}
 	record.Samples = slices.Clone(record.Samples)
 	record.Samples[index] = sample

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/salvora/salvora/internal/reputation"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -35,8 +34,7 @@ type ShardRecord struct {
 	// unfrozenSent is Sent of the latest header that precedes the slot moves in progress.
 	unfrozenSent []protocol.Position
 	backlog      creditBacklog
-
-	quorumCapacity reputation.Capacity
+	capacity     quorumCapacity
 }
 
 func newShardRecord(genesis *protocol.ShardHeader, committee *protocol.Committee) *ShardRecord {
