@@ -17,9 +17,9 @@ import (
 const (
 	// warmUpRounds, in root intervals, outlasts the views in which a starting root abstains (S6).
 	warmUpRounds = 24
-	// scoredEpoch is the first epoch whose leaders and relays are drawn by measured capacity. With limited
+	// scoredEpoch is an epoch by which enough leaders have measured every capacity. With limited
 	// bandwidth the load waits for it, for up to maxWarmUpEpochs epoch durations.
-	scoredEpoch     = 2
+	scoredEpoch     = 4
 	maxWarmUpEpochs = 10
 	// drainTimeout bounds the wait for the transfers that are open when the load ends.
 	drainTimeout = 10 * time.Second
