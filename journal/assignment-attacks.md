@@ -82,7 +82,7 @@ No order met 5% in every epoch, and with no unreliable machines all of them gave
 rarely a multiple of 40, so some committees get one more. The seed matters because it sets those remainders. Giving the
 extra servers to the committees that lack them would remove the deviation, but that is the greedy rule, and attackers
 can appear to be rack servers. We kept the deviation. With the current capacity formula and 100,000 epochs, its maximum
-is 11.9%, against 68.1% for uniform random.
+is 11.9%, against 68.1% for uniform random. [capacity-balance.md](capacity-balance.md) separates the causes.
 
 ## Limits of the model
 
