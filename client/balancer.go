@@ -18,9 +18,11 @@ const (
 type shardProgress struct {
 	head       *protocol.ShardHeader      // The newest verified one, or nil.
 	finalTimes [retainedHeights]time.Time // At which each height was first known to be final.
-	// answeredTime is the latest send time of a first attempt that got its proof.
+	// answeredTime is the latest send time of a first attempt or a probe that got its proof.
 	answeredTime time.Time
 	latency      time.Duration // Moving average from a first attempt to its proof.
+	// stallTime is when an overdue transfer last had no proved successor, and probeTime when one was resent.
+	stallTime, probeTime time.Time
 }
 
 // recordHead reports whether head is newer than all earlier ones.
@@ -49,6 +51,7 @@ func (p *shardProgress) computeLag(height protocol.Height, now time.Time) time.D
 type nodeLoad struct {
 	shard         protocol.ShardID // Of the latest attempt.
 	inFlightCount int
+	refusalCount  int           // In about the last second.
 	answeredTime  time.Time     // As in shardProgress.
 	lag           time.Duration // Moving average of shardProgress.computeLag for the node's proofs.
 }
@@ -56,6 +59,9 @@ type nodeLoad struct {
 func (l *nodeLoad) hasRecentAnswer(now time.Time) bool {
 	return now.Sub(l.answeredTime) < penaltyDuration
 }
+
+// countTransfers includes refusals, or a node that refuses everything would attract all transfers.
+func (l *nodeLoad) countTransfers() int { return l.inFlightCount + l.refusalCount }
 
 func addSample(average *time.Duration, sample time.Duration) {
 	*average += (sample - *average) / smoothingDivisor
@@ -66,8 +72,9 @@ type placement struct {
 	// target gets the batch. It is nil if no member is active.
 	target *endpoint
 	// trials get one transfer each, so that a member cannot delay many before it has proved one in time.
-	trials  []*endpoint
-	lagging []*endpoint
+	trials       []*endpoint
+	lagging      []*endpoint
+	hasUsedEntry bool
 }
 
 // placeBatch targets the member with the fewest transfers in flight, among those that have answered
@@ -88,7 +95,7 @@ func placeBatch(active []*endpoint, maxExtraLag time.Duration, now time.Time) (r
 			if node.load.inFlightCount == 0 {
 				result.trials = append(result.trials, node)
 			}
-		} else if result.target == nil || node.load.inFlightCount < result.target.load.inFlightCount {
+		} else if result.target == nil || node.load.countTransfers() < result.target.load.countTransfers() {
 			result.target = node
 		}
 	}

@@ -54,7 +54,7 @@ func TestRankMembersPrefersFastMembersThatStay(t *testing.T) {
 func TestPlaceBatchGivesUnprovenAndLaggingMembersOneTransfer(t *testing.T) {
 	now := time.Now()
 	active := []*endpoint{
-		{url: "a", load: nodeLoad{inFlightCount: 90, answeredTime: now}},
+		{url: "a", load: nodeLoad{inFlightCount: 10, refusalCount: 80, answeredTime: now}},
 		{url: "b", load: nodeLoad{inFlightCount: 80, answeredTime: now, lag: testRound}},
 		{url: "c", load: nodeLoad{answeredTime: now, lag: 2 * testRound}},
 		{url: "d", load: nodeLoad{inFlightCount: 1}},
@@ -93,6 +93,38 @@ func TestOnlyAnOvertakenMemberTimesOutEarly(t *testing.T) {
 		require.Equal(t, test.expected, node.getCondition(now), name)
 		require.Zero(t, node.load.inFlightCount, name)
 	}
+}
+
+func TestStalledCommitteeGetsOneResendInEachRound(t *testing.T) {
+	start, node := time.Now(), new(endpoint)
+	d := sender{
+		nodes: &directory{answerTimeout: answerTimeoutRounds * testRound}, round: testRound,
+		shards: make([]shardProgress, 1), streams: map[*endpoint]*stream{node: {}},
+	}
+	submissions := make([]submission, 100)
+	for index := range submissions {
+		d.sendAttempt(&submissions[index], node, start)
+	}
+	now := start
+	countInFlightAfter := func(roundCount int) int {
+		for range roundCount {
+			now = now.Add(testRound)
+			for index := range submissions {
+				if submissions[index].isInFlight {
+					d.checkTimeout(&submissions[index], now)
+				}
+			}
+		}
+		return node.load.inFlightCount
+	}
+	require.Equal(t, 97, countInFlightAfter(answerTimeoutRounds+2))
+
+	other := new(endpoint)
+	d.streams[other] = new(stream)
+	d.sendAttempt(&submissions[0], other, now)
+	d.recordAnswer(&submissions[0], other, now)
+	require.Equal(t, 97, countInFlightAfter(recoveryRounds-1))
+	require.Zero(t, countInFlightAfter(1))
 }
 
 func TestLagCountsFromTheFirstReportOfAHeight(t *testing.T) {

@@ -32,6 +32,14 @@ func (b resendBudget) reserveResends(group resendGroup, count int) int {
 	return count
 }
 
+// recordProof refunds one resend of group. A proof for a transfer that was never refused also refunds a busy
+// one, so that the backlog of a stall drains as soon as the shard admits transfers again.
+func (b resendBudget) recordProof(group resendGroup) {
+	if b.refundResends(group, 1); group.status == StatusUnknown {
+		b.refundResends(resendGroup{group.shard, StatusBusy}, 1)
+	}
+}
+
 func (b resendBudget) refundResends(group resendGroup, count int) {
 	if b[group] > count {
 		b[group] -= count

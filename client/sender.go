@@ -10,6 +10,8 @@ import (
 const (
 	// overtakenRounds is the wait, in root intervals, for a node whose transfer was overtaken by later ones.
 	overtakenRounds = 2
+	// recoveryRounds is the time after a stall in which members, not the client, resend the backlog.
+	recoveryRounds = 8
 	// latencyTimeoutFactor times a shard's latency is its answer timeout, between directory.answerTimeout and
 	// maxTimeoutFactor times that.
 	latencyTimeoutFactor = 3
@@ -21,6 +23,7 @@ type attempt struct {
 	node         *endpoint
 	isInFlight   bool // The attempt awaits an answer until dueTime; otherwise the next attempt awaits dueTime.
 	isOvertaken  bool
+	isProbe      bool // The submission was resent during a stall, to test another node.
 	attemptCount int
 	sendTime     time.Time
 	dueTime      time.Time
@@ -63,20 +66,28 @@ func (d *sender) sendBatch(submissions []*submission, now time.Time) {
 				d.nodes.penalize(node, conditionSlow, now)
 			}
 		}
-		node := placements[shard].target
-		switch trials := placements[shard].trials; {
-		case s.attemptCount == 0 && len(trials) > 0:
-			node, placements[shard].trials = trials[0], trials[1:]
-		case node == nil || node == s.node || isEntryAttempt(s.attemptCount):
-			node = d.nodes.selectNode(shard, s.attemptCount, s.node, now)
-		}
-		d.sendAttempt(s, node, now)
+		d.sendAttempt(s, d.selectNode(s, placements[shard], now), now)
 	}
+}
+
+// selectNode sends at most one transfer of a batch through an entry node, which may be a weak machine.
+func (d *sender) selectNode(s *submission, batch *placement, now time.Time) (node *endpoint) {
+	switch {
+	case batch.target == nil || isEntryAttempt(s.attemptCount) && !batch.hasUsedEntry:
+		node, batch.hasUsedEntry = d.nodes.selectEntry(s.node, now), true
+	case s.attemptCount == 0 && len(batch.trials) > 0:
+		node, batch.trials = batch.trials[0], batch.trials[1:]
+	case batch.target == s.node:
+		node = d.nodes.selectNode(s.receipt.Shard, 0, s.node, now)
+	default:
+		node = batch.target
+	}
+	return node
 }
 
 // sendAttempt queues s for node until flushStreams.
 func (d *sender) sendAttempt(s *submission, node *endpoint, now time.Time) {
-	s.attempt = attempt{node: node, isInFlight: true, attemptCount: s.attemptCount + 1, sendTime: now}
+	s.attempt = attempt{node: node, isInFlight: true, isProbe: s.isProbe, attemptCount: s.attemptCount + 1, sendTime: now}
 	s.dueTime = now.Add(d.computeTimeout(s))
 	node.load.shard = s.receipt.Shard
 	node.load.inFlightCount++
@@ -107,9 +118,11 @@ func (d *sender) computeTimeout(s *submission) time.Duration {
 
 // checkTimeout ends the attempt of s if it is overdue. That is sooner if it is overtaken: other nodes have
 // proved transfers that were sent a round later, and its own node has proved no later one.
+// While no node proves later transfers, the committee is probably stalled, and one attempt ends in each round.
 func (d *sender) checkTimeout(s *submission, now time.Time) {
+	progress := &d.shards[s.receipt.Shard]
 	isNodeSilent := !s.node.load.answeredTime.After(s.sendTime)
-	isOvertaken := isNodeSilent && d.shards[s.receipt.Shard].answeredTime.Sub(s.sendTime) > d.round
+	isOvertaken := isNodeSilent && progress.answeredTime.Sub(s.sendTime) > d.round
 	if isOvertaken != s.isOvertaken {
 		s.isOvertaken, s.dueTime = isOvertaken, s.sendTime.Add(d.computeTimeout(s))
 		if early := now.Add(overtakenRounds * d.round); isOvertaken && early.Before(s.dueTime) {
@@ -117,6 +130,14 @@ func (d *sender) checkTimeout(s *submission, now time.Time) {
 		}
 	}
 	if now.Before(s.dueTime) {
+		return
+	}
+	if progress.answeredTime.Before(s.sendTime) {
+		if progress.stallTime = now; now.Sub(progress.probeTime) < d.round {
+			return
+		}
+		progress.probeTime, s.isProbe = now, true
+	} else if now.Sub(progress.stallTime) < recoveryRounds*d.round {
 		return
 	}
 	switch s.endAttempt(); {
@@ -139,17 +160,26 @@ func (d *sender) recordReport(node *endpoint, header *protocol.ShardHeader, now 
 	addSample(&node.load.lag, lag)
 }
 
-// recordAnswer notes that node has proved the status of s. After a second attempt, it is unknown which
-// one delivered the transfer.
+// recordAnswer notes that node has proved the status of s. A resend says little about its node, because an
+// earlier attempt may have delivered the transfer.
 func (d *sender) recordAnswer(s *submission, node *endpoint, now time.Time) {
-	if s.node != node || s.attemptCount > 1 || !s.sendTime.After(node.load.answeredTime) {
+	if s.node != node {
 		return
 	}
-	node.load.answeredTime = s.sendTime
 	progress := &d.shards[s.receipt.Shard]
-	addSample(&progress.latency, now.Sub(s.sendTime))
-	if s.sendTime.After(progress.answeredTime) {
+	if s.attemptCount == 1 && s.sendTime.After(node.load.answeredTime) {
+		node.load.answeredTime = s.sendTime
+		addSample(&progress.latency, now.Sub(s.sendTime))
+	}
+	if (s.attemptCount == 1 || s.isProbe) && s.sendTime.After(progress.answeredTime) {
 		progress.answeredTime = s.sendTime
+	}
+	if isEntryAttempt(s.attemptCount - 1) {
+		for _, member := range d.nodes.listActive(s.receipt.Shard, now) {
+			if !member.load.hasRecentAnswer(now) {
+				d.nodes.penalize(member, conditionSlow, now)
+			}
+		}
 	}
 }
 
@@ -163,8 +193,10 @@ func (d *sender) closeStream(closed *stream) bool {
 	return isCurrent
 }
 
-func (d *sender) closeIdleStreams(now time.Time) {
+// scanStreams runs once in each scanInterval.
+func (d *sender) scanStreams(now time.Time) {
 	for _, open := range d.streams {
+		open.node.load.refusalCount = open.node.load.refusalCount * 9 / 10
 		if now.Sub(open.useTime) > idleTimeout {
 			d.closeStream(open)
 		}

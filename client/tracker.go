@@ -143,7 +143,7 @@ func (t *tracker) scanSubmissions(now time.Time) {
 	for shard, waiting := range t.unsettled {
 		t.unsettled[shard] = slices.DeleteFunc(waiting, t.finishIfCanceled)
 	}
-	t.sender.closeIdleStreams(now)
+	t.sender.scanStreams(now)
 }
 
 func (t *tracker) startSubmissions(submissions []*submission, now time.Time) {
@@ -207,7 +207,7 @@ func (t *tracker) applyProof(s *submission, event *streamEvent, final *protocol.
 	if err != nil {
 		return err
 	}
-	t.resends.refundResends(s.getResendGroup(), 1)
+	t.resends.recordProof(s.getResendGroup())
 	t.removeUncommitted(s)
 	t.client.session.AddTokens(result.Tokens)
 	if result.Status == StatusExpired && s.receipt.Reason != "" {
@@ -243,6 +243,7 @@ func (t *tracker) applyClaim(s *submission, claim *salvorav1.TransferEvent, now 
 		s.receipt.Status, s.receipt.Reason = Status(claim.GetStatus()), receipt.SanitizeReason(claim.GetReason())
 		s.onReceipt(s.receipt)
 	}
+	s.node.load.refusalCount++
 	s.scheduleRetry(now.Add(min(time.Duration(claim.GetRetryAfterMs())*time.Millisecond, maxRetryHint)))
 	return nil
 }
