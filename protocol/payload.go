@@ -9,34 +9,37 @@ import (
 	"github.com/salvora/salvora/internal/merkle"
 )
 
-// transferGroupSize is the number of transfers in one leaf of the payload tree. A group of the largest
+// TransferGroupSize is the number of transfers in one leaf of the payload tree. A group of the largest
 // batches fits in an Operation.
-const transferGroupSize = 8
+const TransferGroupSize = 8
 
 // ErrInvalidPayload reports a body that is oversized or is not the one that its header commits to.
 var ErrInvalidPayload = errors.New("invalid block payload")
 
-// TransferGroup proves that a block holds some transfers, signatures included, without its whole body.
+// TransferGroup proves that a block holds some transfers, with their signatures and results, without its whole body.
 type TransferGroup struct {
 	Transfers []*Transfer
+	Results   []Result
 	Path      merkle.Path
 }
 
 // Code implements codec.Value.
 func (g *TransferGroup) Code(c *codec.Codec) {
-	codec.PointerList(c, &g.Transfers, transferGroupSize)
+	codec.PointerList(c, &g.Transfers, TransferGroupSize)
+	codec.List(c, &g.Results, TransferGroupSize)
 	g.Path.Code(c)
 }
 
 // VerifyInclusion checks the group against header.PayloadRoot.
 func (g *TransferGroup) VerifyInclusion(header *ShardHeader) error {
-	leaf := crypto.SumEncoding(crypto.DomainTransferGroup, func(c *codec.Codec) { codeGroupLeaf(c, g.Transfers, ComputeBodyHashes(g.Transfers)) })
+	leaf := crypto.SumEncoding(crypto.DomainTransferGroup, func(c *codec.Codec) { g.codeLeaf(c, ComputeBodyHashes(g.Transfers)) })
 	return g.Path.Verify(leaf, header.PayloadRoot)
 }
 
-// codeGroupLeaf uses the body hashes, which signature checks and outcomes need anyway.
-func codeGroupLeaf(c *codec.Codec, transfers []*Transfer, bodyHashes []Hash) {
-	for index, transfer := range transfers {
+// codeLeaf uses the body hashes, which signature checks and outcomes need anyway.
+func (g *TransferGroup) codeLeaf(c *codec.Codec, bodyHashes []Hash) {
+	codec.List(c, &g.Results, TransferGroupSize)
+	for index, transfer := range g.Transfers {
 		bodyHashes[index].Code(c)
 		c.Fixed(transfer.Signature[:])
 	}
@@ -61,7 +64,7 @@ func codeBlockTransfers(c *codec.Codec, transfers *[]*Transfer) {
 }
 
 // Hash returns the value of ShardHeader.PayloadRoot.
-func (b *ShardBody) Hash() Hash { return b.buildPayloadTree(ComputeBodyHashes(b.Transfers)).Root() }
+func (b *ShardBody) Hash() Hash { return merkle.NewTree(b.ComputePayloadLeaves()).Root() }
 
 // ComputeHashAndSize returns ShardHeader.PayloadRoot and PayloadSize.
 func (b *ShardBody) ComputeHashAndSize() (hash Hash, size uint32) {
@@ -71,29 +74,41 @@ func (b *ShardBody) ComputeHashAndSize() (hash Hash, size uint32) {
 // DeriveHashAndSize is ComputeHashAndSize for a caller that has the BodyHash of each transfer.
 func (b *ShardBody) DeriveHashAndSize(bodyHashes []Hash) (hash Hash, size uint32) {
 	codec.WithEncoding(b.Code, func(encoding []byte) { size = uint32(len(encoding)) })
-	return b.buildPayloadTree(bodyHashes).Root(), size
+	return merkle.NewTree(b.derivePayloadLeaves(bodyHashes)).Root(), size
 }
 
-// buildPayloadTree hashes the body without its transfers, and then each group of transfers.
-func (b *ShardBody) buildPayloadTree(bodyHashes []Hash) *merkle.Tree {
+// ComputePayloadLeaves returns the leaves under PayloadRoot: the body without its transfers, and then each
+// TransferGroup.
+func (b *ShardBody) ComputePayloadLeaves() []Hash {
+	return b.derivePayloadLeaves(ComputeBodyHashes(b.Transfers))
+}
+
+func (b *ShardBody) derivePayloadLeaves(bodyHashes []Hash) []Hash {
 	remainder := *b
 	remainder.Transfers = nil
-	leaves := make([]Hash, 1+(len(b.Transfers)+transferGroupSize-1)/transferGroupSize)
+	leaves := make([]Hash, 1+(len(b.Transfers)+TransferGroupSize-1)/TransferGroupSize)
 	leaves[0] = crypto.SumEncoding(crypto.DomainShardBody, remainder.Code)
-	crypto.SumEncodings(crypto.DomainTransferGroup, leaves[1:], func(c *codec.Codec, group int) {
-		start := group * transferGroupSize
-		codeGroupLeaf(c, b.Transfers[start:min(start+transferGroupSize, len(b.Transfers))], bodyHashes[start:])
+	crypto.SumEncodings(crypto.DomainTransferGroup, leaves[1:], func(c *codec.Codec, groupIndex int) {
+		group := b.GetTransferGroup(groupIndex)
+		group.codeLeaf(c, bodyHashes[groupIndex*TransferGroupSize:])
 	})
-	return merkle.NewTree(leaves)
+	return leaves
+}
+
+// GetTransferGroup returns the group at groupIndex without its Path. An unchecked body may lack results.
+func (b *ShardBody) GetTransferGroup(groupIndex int) TransferGroup {
+	start, end := groupIndex*TransferGroupSize, (groupIndex+1)*TransferGroupSize
+	return TransferGroup{
+		Transfers: b.Transfers[start:min(end, len(b.Transfers))],
+		Results:   b.Results[min(start, len(b.Results)):min(end, len(b.Results))],
+	}
 }
 
 // ProveTransfer returns the group that holds the transfer at index.
 func (b *ShardBody) ProveTransfer(index int) TransferGroup {
-	start := index - index%transferGroupSize
-	return TransferGroup{
-		Transfers: b.Transfers[start:min(start+transferGroupSize, len(b.Transfers))],
-		Path:      b.buildPayloadTree(ComputeBodyHashes(b.Transfers)).Prove(1 + index/transferGroupSize),
-	}
+	group := b.GetTransferGroup(index / TransferGroupSize)
+	group.Path = merkle.NewTree(b.ComputePayloadLeaves()).Prove(1 + index/TransferGroupSize)
+	return group
 }
 
 // CheckedBlock is a block whose body matches its header. It keeps the hashes that this check computed,

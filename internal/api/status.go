@@ -78,6 +78,16 @@ func describeShard(root *rootchain.State, shard protocol.ShardID) *salvorav1.Sha
 	for _, member := range root.Assignment.Shards[shard].Members {
 		status.Members = append(status.Members, uint32(member))
 	}
+	if root.NextAssignment != nil {
+		next := root.NextAssignment.Shards[shard].Members
+		for _, member := range next {
+			if !slices.Contains(status.Members, uint32(member)) {
+				status.IncomingCount++
+			}
+		}
+		// Members that stay are ready from the start.
+		status.IncomingReadyCount = status.IncomingCount - uint32(len(next)-record.Ready.Count())
+	}
 	return status
 }
 

@@ -1191,9 +1191,13 @@ type ShardStatus struct {
 	Term   uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Height uint64                 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
 	// The shard's committee in the current epoch.
-	Members       []uint32 `protobuf:"varint,5,rep,packed,name=members,proto3" json:"members,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Members []uint32 `protobuf:"varint,5,rep,packed,name=members,proto3" json:"members,omitempty"`
+	// The validators that join the committee in the next epoch; 0 until the beacon has dealt them.
+	IncomingCount uint32 `protobuf:"varint,6,opt,name=incoming_count,json=incomingCount,proto3" json:"incoming_count,omitempty"`
+	// Those of them that have downloaded the shard.
+	IncomingReadyCount uint32 `protobuf:"varint,7,opt,name=incoming_ready_count,json=incomingReadyCount,proto3" json:"incoming_ready_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -1259,6 +1263,20 @@ func (x *ShardStatus) GetMembers() []uint32 {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *ShardStatus) GetIncomingCount() uint32 {
+	if x != nil {
+		return x.IncomingCount
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetIncomingReadyCount() uint32 {
+	if x != nil {
+		return x.IncomingReadyCount
+	}
+	return 0
 }
 
 // The queue, refusal, latency and block limit fields are the leader's unverified report in the newest final block.
@@ -2575,13 +2593,15 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\x12include_validators\x18\x01 \x01(\bR\x11includeValidators\":\n" +
 	"\x0eAssignmentHash\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\tR\x04hash\"\x81\x01\n" +
+	"\x04hash\x18\x02 \x01(\tR\x04hash\"\xda\x01\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x18\n" +
-	"\amembers\x18\x05 \x03(\rR\amembers\"\xa4\x04\n" +
+	"\amembers\x18\x05 \x03(\rR\amembers\x12%\n" +
+	"\x0eincoming_count\x18\x06 \x01(\rR\rincomingCount\x120\n" +
+	"\x14incoming_ready_count\x18\a \x01(\rR\x12incomingReadyCount\"\xa4\x04\n" +
 	"\x0fCommitteeHealth\x12\x1c\n" +
 	"\tcommittee\x18\x01 \x01(\rR\tcommittee\x12\x1c\n" +
 	"\tcondition\x18\x02 \x01(\tR\tcondition\x12\x1e\n" +

@@ -1,0 +1,82 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+const (
+	feedCursorPrefix = "c1."
+	offsetIndexBits  = 16
+	// offsetHeightBits leaves one bit spare, so that the successor of a parsed offset does not overflow.
+	offsetHeightBits = 63 - offsetIndexBits
+)
+
+// ErrInvalidCursor is wrapped by every error of ParseFeedCursor.
+var ErrInvalidCursor = errors.New("invalid cursor")
+
+// TransferOffset orders the transfers of one shard: by height, and then by index in the block.
+type TransferOffset uint64
+
+// NewTransferOffset returns the offset of the transfer at index, which is at most MaxBlockPayments.
+func NewTransferOffset(height Height, index int) TransferOffset {
+	return TransferOffset(height)<<offsetIndexBits | TransferOffset(index)
+}
+
+// GetHeight returns the height of the transfer's block.
+func (o TransferOffset) GetHeight() Height { return Height(o >> offsetIndexBits) }
+
+// GetIndex returns the transfer's index in its block.
+func (o TransferOffset) GetIndex() int { return int(o % (1 << offsetIndexBits)) }
+
+// FeedCursor divides all final transfers into earlier and later ones. It holds, by shard, the lowest offset
+// that is later. It depends only on the chains, so it is valid at every gateway, and a client can check
+// that no event repeats.
+type FeedCursor []TransferOffset
+
+// NewGenesisCursor returns the cursor before the first transfer.
+func NewGenesisCursor(shardCount int) FeedCursor {
+	return slices.Repeat(FeedCursor{NewTransferOffset(1, 0)}, shardCount)
+}
+
+// ParseFeedCursor is the inverse of FeedCursor.String. It ignores surrounding whitespace.
+func ParseFeedCursor(text string, shardCount int) (FeedCursor, error) {
+	offsets, hasPrefix := strings.CutPrefix(strings.TrimSpace(text), feedCursorPrefix)
+	if !hasPrefix || strings.Count(offsets, ".")+1 != shardCount {
+		return nil, fmt.Errorf("%w %.80q: expected c1 and one .HEIGHT-INDEX for each of %d shards", ErrInvalidCursor, text, shardCount)
+	}
+	var cursor FeedCursor
+	for offset := range strings.SplitSeq(offsets, ".") {
+		heightText, indexText, _ := strings.Cut(offset, "-")
+		height, heightErr := strconv.ParseUint(heightText, 10, offsetHeightBits)
+		index, indexErr := strconv.ParseUint(indexText, 10, offsetIndexBits)
+		if heightErr != nil || indexErr != nil || height == 0 {
+			return nil, fmt.Errorf("%w: shard %d has offset %.40q, expected HEIGHT-INDEX with a height above 0", ErrInvalidCursor, len(cursor), offset)
+		}
+		cursor = append(cursor, NewTransferOffset(Height(height), int(index)))
+	}
+	return cursor, nil
+}
+
+// String returns the text form, which is empty for a nil cursor.
+func (c FeedCursor) String() string {
+	if c == nil {
+		return ""
+	}
+	offsets := make([]string, len(c))
+	for shard, offset := range c {
+		offsets[shard] = fmt.Sprintf("%d-%d", offset.GetHeight(), offset.GetIndex())
+	}
+	return feedCursorPrefix + strings.Join(offsets, ".")
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (c FeedCursor) MarshalText() ([]byte, error) { return []byte(c.String()), nil }
+
+// Covers reports whether c is at or after other, which has the same length, in every shard.
+func (c FeedCursor) Covers(other FeedCursor) bool {
+	return slices.EqualFunc(c, other, func(own, bound TransferOffset) bool { return own >= bound })
+}
