@@ -46,7 +46,7 @@ func fetchURL(ctx context.Context, url string, readBody func(io.Reader) error) e
 	if err != nil {
 		return err
 	}
-	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	response, err := (&http.Transport{DisableKeepAlives: true, DisableCompression: true}).RoundTrip(request)
 	if err != nil {
 		return err
 	}

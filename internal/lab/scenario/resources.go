@@ -2,15 +2,15 @@ package scenario
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 )
 
 const (
 	resourceSampleCount       = 240
-	minResourceSampleInterval = time.Second
+	minResourceSampleInterval = 4 * time.Second // A sample costs a validator a few milliseconds.
 )
 
 // Spread summarizes one quantity over several validators or events.
@@ -41,22 +41,32 @@ func (r *runner) sampleResources(ctx context.Context, loadStart time.Time) Resou
 	}
 	resources, duration := Resources{}, r.scenario.Workload.Duration.Duration
 	interval := max(duration/resourceSampleCount, minResourceSampleInterval)
-	for offset := time.Duration(0); offset < duration && waitFor(ctx, time.Until(loadStart.Add(offset))); offset += interval {
-		values := make(map[string][]float64)
-		for _, index := range r.injector.filterLocal(r.monitor.listHonest()) {
-			usage, err := r.cluster.Validators[index].MeasureUsage(ctx)
-			if err != nil { // A fault may have stopped it just now. checkProcesses reports a crash.
-				fmt.Fprintf(r.cluster.Progress, "No resource sample of validator %d: %v\n", index, err)
-			}
-			for name, value := range usage {
-				values[name] = append(values[name], value)
-			}
-		}
-		for name := range values {
-			resources[name] = append(resources[name], computeSpread(values[name]))
+	ctx, cancel := context.WithDeadline(ctx, loadStart.Add(duration))
+	defer cancel()
+	for waitFor(ctx, interval-time.Since(loadStart)%interval) {
+		for name, values := range r.measureLocalUsage(ctx) {
+			resources[name] = append(resources[name], computeSpread(values))
 		}
 	}
 	return resources
+}
+
+// measureLocalUsage omits a validator that does not answer in time. checkProcesses reports a crash.
+func (r *runner) measureLocalUsage(ctx context.Context) map[string][]float64 {
+	indices := r.injector.filterLocal(r.monitor.listHonest())
+	usages := make([]map[string]float64, len(indices))
+	var requests sync.WaitGroup
+	for position, index := range indices {
+		requests.Go(func() { usages[position], _ = r.cluster.Validators[index].MeasureUsage(ctx) })
+	}
+	requests.Wait()
+	values := make(map[string][]float64)
+	for _, usage := range usages {
+		for name, value := range usage {
+			values[name] = append(values[name], value)
+		}
+	}
+	return values
 }
 
 // checkGrowth compares the last quarter of the load with the second; the first is the warm-up. It checks
