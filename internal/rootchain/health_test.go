@@ -38,12 +38,10 @@ func TestSlowQuorumShortensEpochsUntilRotationRepairsIt(t *testing.T) {
 		}
 		d.runFor(epochDuration / 4)
 		require.Empty(t, rootchain.DescribeRepairs(d.State), "only one leader has reported the slowdown")
-		if d.runFor(epochDuration / 4); isSlow {
-			d.requireWorst(2, rootchain.ConditionSlow)
-			require.Equal(t, []string{"epoch 1 is shortened from 16s to 5.333s"}, rootchain.DescribeRepairs(d.State))
-		}
 		require.Equal(t, isSlow, d.isNextEpochShort(), "%d slow members", slowCount)
 		if isSlow {
+			d.requireWorst(2, rootchain.ConditionSlow)
+			require.Equal(t, []string{"epoch 2 is shortened from 16s to 5.333s"}, rootchain.DescribeRepairs(d.State))
 			d.runEpochs(3)
 			require.False(t, d.isNextEpochShort())
 		}
@@ -64,7 +62,7 @@ func TestS12FalseReportsShortenOnlyABoundedShareOfEpochs(t *testing.T) {
 }
 
 func TestShortEpochWaitsForItsMovers(t *testing.T) {
-	d := newDriver(t, newNetwork(36, 3))
+	d := newDriver(t, newNetwork(240, 6))
 	d.isDisconnected[1] = true
 	d.runFor(epochDuration / 2)
 	d.requireWorst(1, rootchain.ConditionStalled)

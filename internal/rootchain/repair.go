@@ -13,7 +13,7 @@ const (
 	// shortEpochDivisor shortens an epoch while a committee needs other members.
 	shortEpochDivisor = 3
 	// slowCapacityDivisor, applied to the median of the other committees, gives the quorum capacity below
-	// which a committee is slow. Adjacent classes of ordinary hardware differ by less.
+	// which a committee is slow.
 	slowCapacityDivisor = 4
 )
 
@@ -76,14 +76,15 @@ func (q *quorumCapacity) Code(c *codec.Codec) {
 // getValue returns 0 without a report. One leader that lies, or is slow itself, cannot lower the result.
 func (q *quorumCapacity) getValue() reputation.Capacity { return max(q.latest, q.previous) }
 
-// addReport ignores delays that cover less than half of the seats.
+// addReport ignores delays that miss over a quarter of the seats. Missing seats count as fast, so that
+// sampling error cannot make a committee slow.
 func (q *quorumCapacity) addReport(leader protocol.ValidatorID, delays []uint16) {
-	measured := slices.DeleteFunc(slices.Sorted(slices.Values(delays)), func(delay uint16) bool { return delay == reputation.NoDelay })
-	if 2*len(measured) < len(delays) {
+	sorted := slices.Sorted(slices.Values(delays))
+	if sorted[len(sorted)/4] == reputation.NoDelay {
 		return
 	}
 	if leader != q.leader {
 		q.leader, q.previous = leader, q.latest
 	}
-	q.latest = reputation.ComputeRate(measured[protocol.ShardQuorum(len(measured))-1])
+	q.latest = reputation.ComputeRate(sorted[protocol.ShardQuorum(len(sorted))-1])
 }
