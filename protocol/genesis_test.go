@@ -63,9 +63,12 @@ func TestGenesisValidationNamesCause(t *testing.T) {
 		"validator count 0 is outside":           func(g *protocol.Genesis) { g.Validators = nil },
 		"development account count 5 is outside": func(g *protocol.Genesis) { g.Supply-- },
 		"0 and 2 have the same identity":         func(g *protocol.Genesis) { g.Validators[2].Identity = g.Validators[0].Identity },
-		"validator 1 exceeds 512 bytes":          func(g *protocol.Genesis) { g.Validators[1].APIURL = strings.Repeat("a", 513) },
-		"has 5 development accounts":             func(g *protocol.Genesis) { g.Parameters.Development = false },
-		"committees are too small":               func(g *protocol.Genesis) { g.Parameters.Development, g.DevelopmentAccountCount = false, 0 },
+		"2 of 3 validators would have no peer": func(g *protocol.Genesis) {
+			g.Validators[0].PeerAddress, g.Validators[1].PeerAddress, g.Validators[2].PeerAddress = "", "", "a:1"
+		},
+		"validator 1 exceeds 512 bytes": func(g *protocol.Genesis) { g.Validators[1].APIURL = strings.Repeat("a", 513) },
+		"has 5 development accounts":    func(g *protocol.Genesis) { g.Parameters.Development = false },
+		"committees are too small":      func(g *protocol.Genesis) { g.Parameters.Development, g.DevelopmentAccountCount = false, 0 },
 	} {
 		genesis := newExampleGenesis()
 		alter(genesis)

@@ -1,0 +1,53 @@
+# Simulating 4,000 validators, and the limit at 400 committees
+
+## Problem
+
+Real runs stop at 1,000 processes, and the target is 4,000 with a root of 600. Root traffic and latency at that size
+must come from the product's own code, quickly enough to repeat after a change to the root.
+[docs/simulator.md](../docs/simulator.md#full-size-networks) has the command and the current figures.
+
+## Making it fit
+
+Measured, one run each. The first three rows ran on a shared 32-core machine.
+
+| Step | Validators | Simulated time | Resident memory | CPU time |
+|---|---|---|---|---|
+| 128 event queues that run in parallel for 10 ms, the shortest link delay | 1,000 | 46 s | 9.3 GB | 334 s |
+| Each root block is applied once, and the state is shared | 1,000 | 37 s | 4.4 GB | 267 s |
+| The same | 4,000 | 22 s | 25 GB, at the memory limit | 737 s |
+| Equal disk writes and decoded headers are stored once | 4,000 | 38 s | 11 GB | 1,203 s |
+
+The beacon's key generation uses real BLS, and took about 40% of the CPU time at 1,000 validators.
+
+## What it found
+
+All figures are simulated.
+
+- **Latency does not depend on size.** The p99 to `settled` is 1.95 to 1.98 s for all three shapes at 250 ms rounds. It is
+  2.63 s for 10 x 100 at 500 ms rounds.
+- **Fixed root relays concentrate the upload.** When every root member served followers, the busiest sent 1.1 MB/s at
+  40 x 100. With commit 9b3d0a1 the relays serve them, and the busiest sends 12.3 MB/s, which only a rack server can.
+- **Key generation sets the p99 when bandwidth is limited.** Its 14 blocks of about 40 kB took 0.4 to 1.2 s to become
+  final under a leader with 50 Mbit/s, and 1.0 to 4.6 s under one with 10 Mbit/s, against 0.3 s for other blocks.
+
+## 400 committees
+
+A shard header has a position for each destination and a cursor for each source, and each root block has a header of
+each of the `M` shards. A header takes about `260 + 2 * M * w` bytes, where `w` is the size of a position. It is 1 in a
+short simulation, and 4 once a stream has carried two million credits. The formula gives 371 kB/s for 160 committees,
+and a run with 640 validators received 370 kB/s. The rest is extrapolated, for 250 ms rounds and `w` = 4:
+
+| | 40 committees | 400 committees |
+|---|---|---|
+| Headers in a root block | 23 kB | 1.4 MB |
+| Download of every validator | 0.7 Mbit/s | 44 Mbit/s |
+| Mean upload of 600 root members | 5 Mbit/s | 3 Gbit/s |
+| Certificate checks of a root member, at 0.23 ms each | 0.04 cores | 0.37 cores |
+| Root state at genesis | 0.95 MB (measured) | 9.5 MB, above the 8 MiB limit of a checkpoint message |
+
+**The first limit is the root block, which grows with the square of the committee count and goes to every validator.**
+A desktop root member's 50 Mbit/s are used up at about 100 committees, even if the upload is spread evenly.
+
+Headers would have to commit to the two vectors by hash, and credits would carry proofs of their entries. That leaves
+104 kB a block, which followers must also relay among themselves. Certificate checks are the next limit: they exceed a
+home machine's 0.15 cores at about 160 committees.
