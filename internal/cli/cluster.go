@@ -50,7 +50,8 @@ func newClusterUpCommand() *cobra.Command {
 			}
 			options.CommitteeCount, options.EpochDuration = network.CommitteeCount, network.EpochDuration
 			options.RootSize, options.RootInterval, options.GenesisTime = network.RootSize, network.RootInterval, network.genesisTime
-			options.Fee, options.Bond, options.IsTreeOnly = network.Fee, network.Bond, network.IsTreeOnly
+			options.Fee, options.Bond = network.Fee, network.Bond
+			options.IsTreeOnly, options.EarlyCredits = network.IsTreeOnly, network.EarlyCredits
 			options.Progress = command.ErrOrStderr()
 			c, err := openOrCreateCluster(command.Context(), directory, options)
 			if err != nil {

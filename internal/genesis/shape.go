@@ -19,7 +19,8 @@ type Shape struct {
 	RootInterval   time.Duration
 	Fee, Bond      protocol.Amount
 	// IsTreeOnly clears protocol.Parameters.MinCodedBlockSize.
-	IsTreeOnly bool
+	IsTreeOnly   bool
+	EarlyCredits bool
 }
 
 // GetParameters returns the default parameters adjusted to the shape. Block intervals and timeouts
@@ -27,7 +28,7 @@ type Shape struct {
 func (s Shape) GetParameters(validatorCount int) protocol.Parameters {
 	p := protocol.DefaultParameters(validatorCount, s.CommitteeCount, cmp.Or(s.EpochDuration, DefaultEpochDuration))
 	p.RootSize = cmp.Or(s.RootSize, p.RootSize)
-	p.Fee, p.Bond = s.Fee, s.Bond
+	p.Fee, p.Bond, p.EarlyCredits = s.Fee, s.Bond, s.EarlyCredits
 	if s.IsTreeOnly {
 		p.MinCodedBlockSize = 0
 	}

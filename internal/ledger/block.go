@@ -17,6 +17,8 @@ type Draft struct {
 	Transfers  []*protocol.Transfer
 	SlotCopy   *protocol.SlotCopy // Nil, or one that has passed VerifySlotCopy.
 	Load       protocol.ShardLoad
+	// EarlySources are the non-final blocks against which Deliveries may be proved.
+	EarlySources []protocol.CreditSource
 	// CreditLimit, if positive, is the number of credits after which a stream adds at most its first batch.
 	CreditLimit int
 }
@@ -46,11 +48,13 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 	e := newExecutor(s.buildSlotFields(slots, body, draft.SlotCopy), block.Header.Timestamp, len(draft.Transfers))
 	body.Payouts = s.getDuePayouts(view)
 	e.applyPayouts(body.Payouts)
+	sources := draft.EarlySources[:min(len(draft.EarlySources), s.getEarlySourceLimit(view))]
 	for _, delivery := range draft.Deliveries {
-		if trimmed := e.inbox.trimDelivery(delivery, s.header.Cursors, cmp.Or(draft.CreditLimit, math.MaxInt)); e.applyDelivery(view, trimmed) == nil {
+		if trimmed := e.inbox.trimDelivery(delivery, s.header.Cursors, cmp.Or(draft.CreditLimit, math.MaxInt)); e.applyDelivery(earlyView{view, sources}, trimmed) == nil {
 			body.Deliveries = append(body.Deliveries, trimmed)
 		}
 	}
+	block.Header.EarlySources = selectUsedSources(sources, body.Deliveries)
 	unfrozen, frozen := excludeFrozen(slots, draft.Transfers)
 	var exclusions []Exclusion
 	body.Transfers, exclusions = e.transfers.applyTransfers(view, unfrozen, protocol.ComputeBodyHashes(unfrozen))
@@ -71,13 +75,14 @@ func (s *State) Validate(view RootView, block *protocol.ShardBlock) error {
 		compareField("timestamp", block.Header.Timestamp, view.GetTimestamp()),
 		compareList("acknowledged", block.Body.Acknowledged, s.getFinalCursors(view)),
 		compareList("payouts", block.Body.Payouts, s.getDuePayouts(view)),
+		s.checkEarlySources(view, &block.Header),
 		s.validateSlotFields(view.GetSlotMap(), &block.Body),
 	); err != nil {
 		return wrapBlockError(block, err)
 	}
 	in := newInbox(s)
 	for index, delivery := range block.Body.Deliveries {
-		if err := in.acceptDelivery(view, delivery); err != nil {
+		if err := in.acceptDelivery(earlyView{view, block.Header.EarlySources}, delivery); err != nil {
 			return wrapDeliveryError(block, index, err)
 		}
 	}

@@ -80,7 +80,7 @@ func (s *State) Build(view, parentView protocol.View, now protocol.Timestamp, ca
 	slices.SortStableFunc(headers, func(a, b *protocol.CertifiedHeader) int { return cmp.Compare(a.Header.Height, b.Header.Height) })
 	var body protocol.RootBody
 	remainingSize := maxBuiltBodySize
-	body.Headers = selectItems(t, headers, applyHeader, &remainingSize)
+	body.Headers = selectHeaders(t, headers, &remainingSize)
 	body.Reports = selectItems(t, candidates.Reports, applyReport, &remainingSize)
 	body.Timeouts = selectItems(t, candidates.Timeouts, applyTimeout, &remainingSize)
 	body.Ready = selectItems(t, candidates.Ready, applyReady, &remainingSize)

@@ -176,8 +176,8 @@ func TestAssignmentDivergesNotAfterReplayOrCheckpoint(t *testing.T) {
 	require.Len(t, d.State.GetAssignmentHashes(), 6)
 	require.Equal(t, d.State.GetAssignmentHashes(), replayed.GetAssignmentHashes())
 	require.Equal(t, d.State.GetAssignmentHashes(), restored.GetAssignmentHashes())
-	require.Equal(t, "1f87af6bcb6b68d842c115034188baab283a7363a93ce0712d4f1549336ac68c", d.State.GetAssignmentHashes()[0].Hash.String())
-	require.Equal(t, "558d862b1cd334437b33ef0f3becac9ffa63df446fd787ead56fc7f808bbc188", d.State.Assignment.Hash().String())
+	require.Equal(t, "1694a499fe62fc0a8c8bb1e04b5cb12424514c9b89cefd5a4790b4430a9df0de", d.State.GetAssignmentHashes()[0].Hash.String())
+	require.Equal(t, "28e2331c06786310b9e69a053dd8a515dbd9092422edb5a51fcdf1dcbc61a397", d.State.Assignment.Hash().String())
 }
 
 func TestDecodeStateRefusesOtherData(t *testing.T) {

@@ -122,7 +122,8 @@ func checkHeader(t *transition, header *protocol.ShardHeader, signers protocol.B
 	return errors.Join(
 		term.Committee.CheckSigners(signers, protocol.ShardQuorum(term.Committee.Size())),
 		checkRootPosition(t.parent, record, header),
-		checkStreams(t.parent, head, header),
+		checkStreams(t.getCreditState(), head, header),
+		checkEarlySources(t.state, header),
 		checkSlotReport(t.parent, head, header),
 		checkTreasuryFlow(t.state, record, header),
 	)

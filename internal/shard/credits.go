@@ -24,11 +24,11 @@ const (
 	maxAnswerWeight = 2 * protocol.MaxBlockPayments
 )
 
-// pushCredits sends the credits from position start of a stream, and reports whether state has any.
-func pushCredits(env *environment, state *ledger.State, destination protocol.ShardID, start protocol.Position, peers ...protocol.ValidatorID) bool {
-	delivery, found := state.GetDelivery(destination, start, protocol.MaxBlockPayments)
-	if found {
-		env.Loop.Send(&CreditPush{Destination: destination, Delivery: delivery}, peers...)
+// pushCredits completes push with the credits from position start of its stream and sends it. It reports
+// whether state has any.
+func pushCredits(env *environment, state *ledger.State, push CreditPush, start protocol.Position, peers ...protocol.ValidatorID) (found bool) {
+	if push.Delivery, found = state.GetDelivery(push.Destination, start, protocol.MaxBlockPayments); found {
+		env.Loop.Send(&push, peers...)
 	}
 	return found
 }
@@ -53,6 +53,7 @@ type creditBuffer struct {
 	shard   protocol.ShardID
 	quota   *mempool.Quota[protocol.ValidatorID]
 	streams []inboundStream // By source.
+	early   earlySources
 }
 
 type inboundStream struct {
@@ -82,6 +83,7 @@ func newCreditBuffer(env *environment, shard protocol.ShardID) *creditBuffer {
 	return &creditBuffer{
 		environment: env,
 		shard:       shard,
+		early:       earlySources{environment: env},
 		quota:       mempool.NewQuota[protocol.ValidatorID]("peer", maxBufferedCredits),
 		streams:     make([]inboundStream, env.parameters.ShardCount),
 	}
@@ -113,16 +115,21 @@ func (b *creditBuffer) isFinal(d bufferedDelivery) bool {
 	return d.Height <= b.root.GetHead(d.Source).Height
 }
 
+// isProvable reports whether a block can hold d now.
+func (b *creditBuffer) isProvable(d bufferedDelivery) bool {
+	return b.isFinal(d) || b.early.hasSource(d.Source, d.Height)
+}
+
 // pullMissing asks for the final credits after cursors that no delivery holds, and reports whether a
 // delivery holds any.
 func (b *creditBuffer) pullMissing(cursors []protocol.Position) (hasCredits bool) {
 	for source, cursor := range cursors {
 		stream, record := &b.streams[source], b.root.Shards[source]
-		continuesStream := func(d bufferedDelivery) bool { return b.isFinal(d) && d.Start <= cursor && cursor < d.End() }
+		continuesStream := func(d bufferedDelivery) bool { return b.isProvable(d) && d.Start <= cursor && cursor < d.End() }
 		switch {
-		case record.Head.Sent[b.shard] <= cursor:
 		case slices.ContainsFunc(stream.deliveries, continuesStream):
 			hasCredits = true
+		case record.Head.Sent[b.shard] <= cursor:
 		case b.Loop.Elapsed() >= stream.nextPull:
 			peers := b.drawMembers(protocol.ShardID(source), pullPeerCount)
 			b.Loop.Send(&CreditPull{Source: protocol.ShardID(source), Destination: b.shard, Start: cursor}, peers...)
@@ -136,12 +143,12 @@ func (b *creditBuffer) pullMissing(cursors []protocol.Position) (hasCredits bool
 	return hasCredits
 }
 
-// listFinalDeliveries rotates the first source with height, so that full blocks starve no stream.
-func (b *creditBuffer) listFinalDeliveries(height protocol.Height) []*protocol.Delivery {
+// listProvableDeliveries rotates the first source with height, so that full blocks starve no stream.
+func (b *creditBuffer) listProvableDeliveries(height protocol.Height) []*protocol.Delivery {
 	var deliveries []*protocol.Delivery
 	for offset := range b.streams {
 		for _, d := range b.streams[(int(height)+offset)%len(b.streams)].deliveries {
-			if b.isFinal(d) {
+			if b.isProvable(d) {
 				deliveries = append(deliveries, d.Delivery)
 			}
 		}

@@ -64,6 +64,11 @@ func (e *environment) isFreshBlock(block protocol.BlockReference) bool {
 		e.syncedRoot != nil && !isWithinPipeline(e.syncedRoot, block.Shard, block.Height)
 }
 
+func (e *environment) verifyCertifiedHeader(committee *protocol.Committee, certified *protocol.CertifiedHeader) error {
+	message := e.network.ShardVoteMessage(certified.Header.Reference())
+	return committee.VerifyCertificate(e.Signer.BLS(), message, &certified.Certificate, protocol.ShardQuorum(committee.Size()))
+}
+
 // drawMembers returns count random members of the shard's current term, with replacement.
 func (e *environment) drawMembers(shard protocol.ShardID, count int) []protocol.ValidatorID {
 	members, drawn := e.root.Shards[shard].Term.Committee.Members, make([]protocol.ValidatorID, count)

@@ -34,12 +34,11 @@ type leader struct {
 	frozen      frozenQueue
 	stopTimer   func()
 
-	closingHash   protocol.Hash // The predecessor's certified closing block, once known.
-	firstParent   protocol.Hash // The parent of this term's first block.
-	tip           *ledger.State // After this term's newest block; nil before its first.
-	lastProposed  time.Duration
-	uncertified   []*ownBlock
-	lastCertified *tally
+	closingHash  protocol.Hash // The predecessor's certified closing block, once known.
+	firstParent  protocol.Hash // The parent of this term's first block.
+	tip          *ledger.State // After this term's newest block; nil before its first.
+	lastProposed time.Duration
+	uncertified  []*ownBlock
 }
 
 // ownBlock is a proposal that awaits its certificate.
@@ -87,8 +86,7 @@ func (l *leader) acceptClosingBlock(committee *protocol.Committee, closing *prot
 	if !closing.Header.Closing {
 		return fmt.Errorf("handover at height %d is not a closing block", reference.Height)
 	}
-	message, quorum := l.network.ShardVoteMessage(reference), protocol.ShardQuorum(committee.Size())
-	if err := committee.VerifyCertificate(l.Signer.BLS(), message, &closing.Certificate, quorum); err != nil {
+	if err := l.verifyCertifiedHeader(committee, closing); err != nil {
 		return fmt.Errorf("handover at height %d: %w", reference.Height, err)
 	}
 	l.closingHash = reference.Hash
@@ -109,10 +107,10 @@ func (l *leader) findParent() *ledger.State {
 }
 
 // isOrphaned reports, for the current term, whether its blocks extend a closing block other than the one
-// that the root recorded. Proposing again at their heights would be equivocation.
+// that the root recorded, or depend on a dropped source. Proposing again at their heights would be equivocation.
 func (l *leader) isOrphaned() bool {
 	record := l.getRecord()
-	return l.tip != nil && record.Head.Term != l.term.Number && record.HeadHash != l.firstParent
+	return l.tip != nil && record.Head.Term != l.term.Number && record.HeadHash != l.firstParent || l.credits.early.isLost
 }
 
 // getNewestState returns the newest known ancestor of the next block, or nil.
@@ -161,17 +159,19 @@ func (l *leader) buildBlock(parent *ledger.State, isClosing bool) *ledger.Execut
 	requested, previous := l.lane.takeTransfers(), parent.Header()
 	paymentLimit := min(l.queue.sizer.getPaymentLimit(countWaitingCredits(l.root, previous)), protocol.MaxBlockPayments-countPayments(requested))
 	draft := ledger.Draft{
-		Epoch:       l.term.Epoch,
-		Term:        l.term.Number,
-		Closing:     isClosing,
-		Deliveries:  l.credits.listFinalDeliveries(previous.Height),
-		Transfers:   append(requested, l.queue.takeTransfers(previous.Height+1, paymentLimit)...),
-		SlotCopy:    l.importer.getCopy(),
-		Load:        l.queue.reportLoad(),
-		CreditLimit: l.queue.sizer.getCreditLimit(),
+		Epoch:        l.term.Epoch,
+		Term:         l.term.Number,
+		Closing:      isClosing,
+		Deliveries:   l.credits.listProvableDeliveries(previous.Height),
+		EarlySources: l.credits.early.listSources(),
+		Transfers:    append(requested, l.queue.takeTransfers(previous.Height+1, paymentLimit)...),
+		SlotCopy:     l.importer.getCopy(),
+		Load:         l.queue.reportLoad(),
+		CreditLimit:  l.queue.sizer.getCreditLimit(),
 	}
 	execution, exclusions := parent.Build(l.root, draft)
 	l.frozen.addExclusions(exclusions) // Its forwarder resends any other excluded transfer.
+	l.credits.early.markUsed(&execution.Block.Header)
 	l.credits.pruneDeliveries(previous.Cursors, execution.Block.Header.Cursors)
 	return execution
 }
@@ -212,7 +212,11 @@ func (l *leader) publishCertificate(own *ownBlock, certificate *protocol.Certifi
 		l.Loop.Send(&Handover{Closing: *certified}, successor.Leader)
 	}
 	for destination, start := range own.parent.Sent {
-		pushCredits(l.environment, own.state, protocol.ShardID(destination), start, listLeaders(l.root.Shards[destination])...)
+		push := CreditPush{Destination: protocol.ShardID(destination)}
+		if l.parameters.EarlyCredits {
+			push.Source = certified
+		}
+		pushCredits(l.environment, own.state, push, start, listLeaders(l.root.Shards[destination])...)
 	}
 	l.queue.sizer.observeCertificate(measureBlockSize(&own.proposal.Block.Body), l.Loop.Elapsed()-own.tally.proposed)
 }

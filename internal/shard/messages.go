@@ -73,6 +73,7 @@ func (h *Handover) Code(c *codec.Codec) { h.Closing.Code(c) }
 type CreditPush struct {
 	Destination protocol.ShardID
 	Delivery    *protocol.Delivery
+	Source      *protocol.CertifiedHeader // The block that proves Delivery; set only with Parameters.EarlyCredits.
 }
 
 // Kind implements host.Message.
@@ -82,6 +83,7 @@ func (*CreditPush) Kind() host.Kind { return KindCreditPush }
 func (p *CreditPush) Code(c *codec.Codec) {
 	codec.Uint(c, &p.Destination)
 	codec.Required(c, &p.Delivery)
+	codec.Optional(c, &p.Source)
 }
 
 // CreditPull asks a member of Source for the final credits from position Start of a stream.

@@ -107,6 +107,7 @@ func (r *replica) scheduleWork() {
 func (r *replica) updateLeaders() {
 	record := r.getRecord()
 	r.leaders = slices.DeleteFunc(r.leaders, func(l *leader) bool {
+		l.credits.early.pruneDecided()
 		_, isOpen := record.FindTerm(l.term.Number)
 		if !isOpen {
 			l.stop()
@@ -231,7 +232,9 @@ func (r *replica) handleCreditPush(from protocol.ValidatorID, push *CreditPush) 
 	err := errEarly
 	for _, l := range r.leaders {
 		if l.credits.addDelivery(from, push.Delivery) {
-			err = nil
+			if err = nil; push.Source != nil && push.Source.Header.Shard == push.Delivery.Source {
+				err = l.credits.early.addSource(from, push.Source)
+			}
 			r.scheduleWork()
 		}
 	}
@@ -244,7 +247,7 @@ func (r *replica) handleCreditPull(from protocol.ValidatorID, pull *CreditPull) 
 	}
 	final := r.pipeline.chain.GetFinalState()
 	if final == nil || !slices.Contains(listLeaders(r.root.Shards[pull.Destination]), from) ||
-		!pushCredits(r.environment, final, pull.Destination, pull.Start, from) {
+		!pushCredits(r.environment, final, CreditPush{Destination: pull.Destination}, pull.Start, from) {
 		return errEarly
 	}
 	r.answers[from] = r.Loop.Elapsed()

@@ -89,7 +89,7 @@ func countPayments(transfers []*protocol.Transfer) (count int) {
 // countWaitingCredits returns the final credits that the blocks up to parent have not applied.
 func countWaitingCredits(root *rootchain.State, parent *protocol.ShardHeader) (count int) {
 	for source, cursor := range parent.Cursors {
-		count += int(root.Shards[source].Head.Sent[parent.Shard] - cursor)
+		count += int(max(root.Shards[source].Head.Sent[parent.Shard], cursor) - cursor)
 	}
 	return count
 }

@@ -36,8 +36,8 @@ func TestHealthLimitsDetectViolations(t *testing.T) {
 		`throughput = [{ from = "1s", until = "10s", min_rate = 9 }]`:              "",
 		`repair = { committee = 0, from = "10s", status_time = "3s", epochs = 3 }`: "",
 
-		`max_queued_payments = 99`: "a leader queued 100",
-		`max_credit_backlog = 199`: "a backlog reached 200",
+		`max_queued_payments = 99`:                                                 "a leader queued 100",
+		`max_credit_backlog = 199`:                                                 "a backlog reached 200",
 		`throughput = [{ from = "11s", until = "21s", min_rate = 8 }]`:             "7 payments per second settled",
 		`repair = { committee = 0, from = "10s", status_time = "2s", epochs = 3 }`: "status_time is 2s, but it was 3s",
 		`repair = { committee = 1, from = "10s", status_time = "9s", epochs = 3 }`: "never named committee 1",

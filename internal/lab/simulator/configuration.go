@@ -100,6 +100,7 @@ func (c *configuration) buildGenesis(seed uint64) (*genesis.Network, error) {
 	parameters := genesis.Shape{CommitteeCount: c.shardCount, EpochDuration: c.epochDuration, RootSize: c.rootSize}.GetParameters(c.validatorCount)
 	parameters.Fee, parameters.MaxCreditBacklog = c.fee, c.creditBacklog
 	parameters.Bond = 1000 * c.fee
+	parameters.EarlyCredits = seed%4 == 0
 	parameters.MinCodedBlockSize = int(seed%3) * smallBlockSize / 2
 	return genesis.NewDevelopment(genesis.Options{
 		Seed: seed, ValidatorCount: c.validatorCount, AccountCount: accountCount, Parameters: parameters, Timestamp: hosttest.StartTime,

@@ -118,12 +118,17 @@ func (l *Ledger) HasExecuted(rootHeight protocol.RootHeight) bool {
 func (l *Ledger) takeExecutableBlock() *ledger.Execution {
 	for _, model := range l.shards {
 		height := protocol.Height(len(model.states))
-		if next := model.waiting[height]; next != nil && l.HasExecuted(next.Block.Header.RootHeight) {
+		if next := model.waiting[height]; next != nil && l.hasExecutedSources(&next.Block.Header) {
 			delete(model.waiting, height)
 			return next
 		}
 	}
 	return nil
+}
+
+func (l *Ledger) hasExecutedSources(header *protocol.ShardHeader) bool {
+	isPending := func(source protocol.CreditSource) bool { return source.Height > l.getHeight(source.Shard) }
+	return l.HasExecuted(header.RootHeight) && !slices.ContainsFunc(header.EarlySources, isPending)
 }
 
 func (l *Ledger) executeBlock(execution *ledger.Execution) error {
@@ -164,7 +169,7 @@ func (l *Ledger) executeBlock(execution *ledger.Execution) error {
 // applyCredits applies the model's own batches up to the header's cursors, whatever the block delivers.
 func (l *Ledger) applyCredits(header *protocol.ShardHeader) error {
 	for source, cursor := range header.Cursors {
-		if sent := l.chain.states[header.RootHeight].Shards[source].Head.Sent[header.Shard]; cursor > sent {
+		if sent := l.chain.states[header.RootHeight].Shards[source].Head.Sent[header.Shard]; cursor > sent && !l.genesis.Parameters.EarlyCredits {
 			return fmt.Errorf("S9: cursor %d exceeds the %d final credits of shard %d", cursor, sent, source)
 		}
 		outbox := &l.shards[source].outboxes[header.Shard]

@@ -105,6 +105,11 @@ func (c *RootChain) appendHeader(certified *protocol.CertifiedHeader) error {
 	if 2*signerCount <= seatCount || signerCount < seatCount*55/100 {
 		return fmt.Errorf("S2: height %d of shard %d is final with %d of %d votes", header.Height, header.Shard, signerCount, seatCount)
 	}
+	for source, cursor := range header.Cursors {
+		if sent := c.headers[source][len(c.headers[source])-1].Sent[header.Shard]; cursor > sent {
+			return fmt.Errorf("S9: cursor %d of shard %d is final before the debits of shard %d, which end at %d", cursor, header.Shard, source, sent)
+		}
+	}
 	c.headers[header.Shard] = append(headers, header)
 	return nil
 }
