@@ -5,6 +5,7 @@ import (
 
 	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/internal/host"
+	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -45,12 +46,7 @@ func (i *importer) importResponse(response *SyncResponse) error {
 	if response.Checkpoint != nil {
 		return i.importCheckpoint(response.Checkpoint)
 	}
-	for _, block := range response.Blocks {
-		if canContinue, err := i.importBlock(block); !canContinue {
-			return err
-		}
-	}
-	return nil
+	return i.importBlocks(response.Blocks)
 }
 
 func (i *importer) importTransition(transition *protocol.EpochTransition) (canContinue bool, err error) {
@@ -86,15 +82,43 @@ func (i *importer) importCheckpoint(checkpoint *Checkpoint) error {
 	return err
 }
 
-// importBlock verifies every block's own proof, because clients and other peers receive it unchanged.
-func (i *importer) importBlock(block *FinalBlock) (canContinue bool, err error) {
-	head := i.store.head
-	if block.Proof.Header.Height != head.state.Height+1 {
-		return true, nil
+// importBlocks commits the blocks that continue the chain. It verifies each block's own proof, because
+// clients and other peers receive it unchanged, in one batch for each epoch.
+func (i *importer) importBlocks(blocks []*FinalBlock) error {
+	for {
+		head := i.store.head.state
+		children := selectChildren(head, blocks)
+		if len(children) == 0 {
+			return nil
+		}
+		if err := crypto.BatchVerifications(i.bls, func(bls crypto.BLS) error { return verifyProofs(bls, head, children) }); err != nil {
+			return err
+		}
+		for _, block := range children {
+			if next, err := i.store.head.applyBlock(block); err != nil || !i.commitBlock(next) {
+				return err
+			}
+		}
 	}
-	if err := block.Proof.Verify(i.bls, head.state.Network, head.state.Assignment.Root); err != nil {
-		return false, err
+}
+
+// selectChildren returns the blocks with the heights that follow head, up to the first closing block.
+func selectChildren(head *rootchain.State, blocks []*FinalBlock) (children []*FinalBlock) {
+	for _, block := range blocks {
+		if header := &block.Proof.Header; header.Height == head.Height+1+protocol.RootHeight(len(children)) {
+			if children = append(children, block); header.Kind == protocol.RootClosing {
+				break
+			}
+		}
 	}
-	next, err := head.applyBlock(block)
-	return err == nil && i.commitBlock(next), err
+	return children
+}
+
+func verifyProofs(bls crypto.BLS, head *rootchain.State, blocks []*FinalBlock) error {
+	for _, block := range blocks {
+		if err := block.Proof.Verify(bls, head.Network, head.Assignment.Root); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -27,7 +27,7 @@ type instance struct {
 	EpochConfig
 	self     protocol.ValidatorID
 	isMember bool
-	// peers are the members other than this validator.
+	// peers are the members other than this validator. Relays come first, because followers wait for them.
 	peers     []protocol.ValidatorID
 	isStopped bool
 
@@ -76,7 +76,8 @@ func startInstance(shared *environment, config EpochConfig) *instance {
 		laterEpochPeers: map[protocol.ValidatorID]bool{},
 	}
 	i.isMember = i.schedule.isMember(i.self)
-	i.peers = i.schedule.selectMembers(func(id protocol.ValidatorID) bool { return id != i.self })
+	others := i.schedule.selectMembers(func(id protocol.ValidatorID) bool { return !slices.Contains(config.Relays, id) })
+	i.peers = slices.DeleteFunc(slices.Concat(config.Relays, others), func(id protocol.ValidatorID) bool { return id == i.self })
 	i.fetcher = newFetcher(i)
 	// An immediate first proposal would miss the headers that the shards are building on the anchor.
 	i.scheduleProposalAfter(config.Anchor.Timestamp)

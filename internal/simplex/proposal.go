@@ -49,6 +49,9 @@ func (i *instance) proposeBlock() {
 	if parent == nil || i.getLeader(current.view) != i.self || !i.voter.permitsVote(protocol.RootPropose, current.view) {
 		return
 	}
+	if i.schedule.window[i.schedule.run].hasResigned {
+		return
+	}
 	if delay := i.nextProposalTime - i.loop.Elapsed(); delay > 0 {
 		if !current.isProposalScheduled {
 			current.isProposalScheduled = true
@@ -149,6 +152,9 @@ func (i *instance) checkProposal(proposal *Proposal, node *treeNode) error {
 func (i *instance) voteToNotarize() {
 	current, node := &i.current, i.current.proposal
 	if node == nil || current.isRejected || !i.voter.permitsVote(protocol.RootNotarize, current.view) {
+		return
+	}
+	if i.schedule.isPenalized(i.getLeader(current.view)) {
 		return
 	}
 	parent := i.findParent(node.Header.ParentView)
