@@ -21,13 +21,16 @@ The beacon's key generation uses real BLS, and took about 40% of the CPU time at
 
 ## What it found
 
-All figures are simulated.
+All figures are simulated, on commit f3520c6 unless another is named.
 
 - **Latency does not depend on size.** The p99 to `settled` is 1.95 to 1.98 s for all three shapes at 250 ms rounds. It is
   2.63 s for 10 x 100 at 500 ms rounds.
 - **Fixed root relays concentrate the upload.** When every root member served followers, the busiest sent 1.1 MB/s at
   40 x 100. With commit 9b3d0a1 the relays serve them, and the busiest sends 12.3 MB/s, which only a rack server can.
-- **Key generation sets the p99 when bandwidth is limited.** Its 14 blocks of about 40 kB took 0.4 to 1.2 s to become
+- **Limited bandwidth costs little once capacities are measured.** With `--hardware mixed --epoch 20s --duration 60s`,
+  10 x 100 had a p99 of 2.02 s over three reshuffles (commit df621e8). An earlier build that started the load in epoch 2
+  had 4.4 s, and 11 s at 500 ms rounds. We first blamed key generation alone, but slow machines were also still leading.
+  Its 14 blocks of about 40 kB took 0.4 to 1.2 s to become
   final under a leader with 50 Mbit/s, and 1.0 to 4.6 s under one with 10 Mbit/s, against 0.3 s for other blocks.
 
 ## 400 committees
