@@ -82,7 +82,7 @@ func TestS12StrataAreFixedBeforeTheStayersAreKnown(t *testing.T) {
 	network := newNetwork(32, 2)
 	control, perturbed := newDriver(t, network), newDriver(t, network)
 	control.runEpochs(9)
-	perturbed.runEpochs(4) // The seed of epoch 5 is released during epoch 4.
+	perturbed.runEpochs(4)                                                                        // The seed of epoch 5 is released during epoch 4.
 	perturbed.getDelay = func(_, voter protocol.ValidatorID) uint16 { return 39 - uint16(voter) } // Too close to shorten an epoch.
 	perturbed.isDown[28], perturbed.isDown[29] = true, true
 	perturbed.runEpochs(5)
