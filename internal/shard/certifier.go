@@ -72,11 +72,12 @@ func (c *certifier) closeTally(t *tally, isSample bool) {
 		return
 	}
 	if votes, ok := t.votes.Certify(1); ok {
-		delays := c.GetProbeDelays(t.committee)
-		signature := c.Signer.Sign(c.network.DelayReportMessage(t.block, delays))
-		c.SubmitToRoot(&protocol.RootBody{Reports: []*protocol.VoteReport{
-			{Block: t.block, Votes: *votes, Delays: delays, LeaderSignature: signature},
-		}})
+		c.FetchProbeDelays(t.committee, func(delays []uint16) {
+			signature := c.Signer.Sign(c.network.DelayReportMessage(t.block, delays))
+			c.SubmitToRoot(&protocol.RootBody{Reports: []*protocol.VoteReport{
+				{Block: t.block, Votes: *votes, Delays: delays, LeaderSignature: signature},
+			}})
+		})
 	}
 }
 

@@ -29,8 +29,8 @@ type Config struct {
 	Identity     *crypto.SigningKey
 	LoadGenesis  func(protocol.ShardID) (*ledger.State, error)
 	SubmitToRoot func(*protocol.RootBody)
-	// GetProbeDelays returns the Delays of a leader's VoteReport.
-	GetProbeDelays func(*protocol.Committee) []uint16
+	// FetchProbeDelays calls done on Loop, with the Delays of a leader's VoteReport.
+	FetchProbeDelays func(committee *protocol.Committee, done func([]uint16))
 	// SubmitAction takes an unverified proof of misbehavior.
 	SubmitAction func(rootchain.Action)
 	// OnFinal receives each durable final state of an open shard. Block is nil after a snapshot.

@@ -66,19 +66,25 @@ func New(config Config) (*Validator, error) {
 			config.ShardLoop.Post(func() { v.Shards.ReportOverdue(id, transfer) })
 		},
 	})
+	// On the shard loop, a probe would wait for blocks, and measure the load instead of the machine.
 	probes := probe.NewService(probe.Config{
-		Loop: config.ShardLoop, Self: config.ID, Parameters: ledgerConfig.Parameters, Difficulty: config.ProbeDifficulty,
+		Loop: config.RootLoop, Self: config.ID, Parameters: ledgerConfig.Parameters, Difficulty: config.ProbeDifficulty,
 	})
 	var err error
 	v.Shards, err = shard.New(shard.Config{
-		Loop:           config.ShardLoop,
-		FS:             config.FS,
-		Ledger:         ledgerConfig,
-		Signer:         signer,
-		Identity:       config.Keys.Identity,
-		LoadGenesis:    config.LoadGenesis,
-		SubmitToRoot:   func(items *protocol.RootBody) { config.RootLoop.Post(func() { v.Root.Submit(items) }) },
-		GetProbeDelays: probes.GetDelays,
+		Loop:         config.ShardLoop,
+		FS:           config.FS,
+		Ledger:       ledgerConfig,
+		Signer:       signer,
+		Identity:     config.Keys.Identity,
+		LoadGenesis:  config.LoadGenesis,
+		SubmitToRoot: func(items *protocol.RootBody) { config.RootLoop.Post(func() { v.Root.Submit(items) }) },
+		FetchProbeDelays: func(committee *protocol.Committee, done func([]uint16)) {
+			config.RootLoop.Post(func() {
+				delays := probes.GetDelays(committee)
+				config.ShardLoop.Post(func() { done(delays) })
+			})
+		},
 		SubmitAction: func(action rootchain.Action) {
 			config.RootLoop.Post(func() {
 				if err := v.Root.SubmitAction(action); err != nil {
@@ -109,10 +115,8 @@ func New(config Config) (*Validator, error) {
 		Identity: config.Keys.Identity,
 		OnUpdate: func(update *rootchain.Update) {
 			config.QueryLoop.Post(func() { v.Query.ObserveRoot(update) })
-			config.ShardLoop.Post(func() {
-				v.Shards.ObserveRoot(update)
-				probes.ObserveRoot(update.State)
-			})
+			config.ShardLoop.Post(func() { v.Shards.ObserveRoot(update) })
+			probes.ObserveRoot(update.State)
 			heartbeats.root = update.State
 			v.maintainRegistration(&config, update)
 			if config.OnUpdate != nil {
