@@ -53,6 +53,7 @@ type nodeLoad struct {
 	inFlightCount int
 	refusalCount  int           // In about the last second.
 	answeredTime  time.Time     // As in shardProgress.
+	heardTime     time.Time     // Of the latest message.
 	lag           time.Duration // Moving average of shardProgress.computeLag for the node's proofs.
 }
 

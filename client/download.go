@@ -68,7 +68,9 @@ type stateDownload struct {
 	nodes  *directory
 	heads  *Heads
 	header *protocol.ShardHeader
-	visit  func(context.Context, *StateChunk) error
+	// isReplayRead selects the replay table instead of the accounts and streams. Both include the slots table.
+	isReplayRead bool
+	visit        func(context.Context, *StateChunk) error
 }
 
 // run pins the state at every active member, and gives each chunk to the source that is free first.
@@ -101,7 +103,8 @@ func (d *stateDownload) run(ctx context.Context) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return d.visit(groupCtx, first) })
 	for index := 1; index < first.Count && groupCtx.Err() == nil; index++ {
-		if index >= first.ReplayStart && index < first.Count-len(d.header.Sent) {
+		isReplayChunk := index >= first.ReplayStart && index < first.Count-len(d.header.Sent)
+		if index >= first.SlotChunkCount && isReplayChunk != d.isReplayRead {
 			continue
 		}
 		source := <-sources

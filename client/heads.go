@@ -20,7 +20,7 @@ type Heads struct {
 	Epoch      protocol.Epoch
 	Headers    []*protocol.ShardHeader // By shard.
 
-	proofs [][]byte // Of Headers.
+	proofs []*protocol.HeaderProof // Of Headers.
 	source *endpoint
 }
 
@@ -65,7 +65,7 @@ func (c *Client) verifyHeads(ctx context.Context, node *endpoint, response *salv
 			return nil, err
 		}
 		heads.Epoch, heads.Headers = proof.Root.Header.Epoch, append(heads.Headers, &proof.Header)
-		heads.proofs = append(heads.proofs, head.GetProof())
+		heads.proofs = append(heads.proofs, proof)
 	}
 	return heads, nil
 }

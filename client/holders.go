@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/salvora/salvora/internal/codec"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
 )
@@ -20,7 +21,7 @@ const maxParallelPins = 16
 func (d *directory) findHolder(ctx context.Context, heads *Heads, shard protocol.ShardID) *endpoint {
 	// A committee may certify a block one epoch early.
 	transitions := d.fetchTransitionPage(ctx, heads.source, max(heads.Headers[shard].Epoch, 1)-1)
-	request := &salvorav1.PinStateRequest{HeaderProof: heads.proofs[shard], Transitions: transitions}
+	request := &salvorav1.PinStateRequest{HeaderProof: codec.Encode(heads.proofs[shard]), Transitions: transitions}
 	nodes := d.validators
 	if len(nodes) == 0 {
 		nodes = d.entries.endpoints

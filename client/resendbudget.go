@@ -12,8 +12,9 @@ const (
 // resendGroup separates the budgets, so that neither a stalled shard nor the transfers that are busy or
 // unsettled because of it delay the resending of others.
 type resendGroup struct {
-	shard  protocol.ShardID
-	status Status
+	shard    protocol.ShardID
+	status   Status
+	isLapsed bool
 }
 
 // resendBudget limits resends to a low fixed rate plus the rate of proven progress. Otherwise the resends
@@ -22,7 +23,7 @@ type resendGroup struct {
 type resendBudget map[resendGroup]int
 
 func (s *submission) getResendGroup() resendGroup {
-	return resendGroup{s.receipt.Shard, s.receipt.Status}
+	return resendGroup{s.receipt.Shard, s.receipt.Status, s.isLapsed}
 }
 
 // reserveResends returns how many of count transfers group may resend now.
@@ -36,7 +37,7 @@ func (b resendBudget) reserveResends(group resendGroup, count int) int {
 // one, so that the backlog of a stall drains as soon as the shard admits transfers again.
 func (b resendBudget) recordProof(group resendGroup) {
 	if b.refundResends(group, 1); group.status == StatusUnknown {
-		b.refundResends(resendGroup{group.shard, StatusBusy}, 1)
+		b.refundResends(resendGroup{shard: group.shard, status: StatusBusy}, 1)
 	}
 }
 

@@ -61,7 +61,7 @@ func (d *sender) sendBatch(submissions []*submission, now time.Time) {
 	for _, s := range submissions {
 		shard := s.receipt.Shard
 		if placements[shard] == nil {
-			placements[shard] = new(placeBatch(d.nodes.listActive(shard, now), d.round*2/3, now))
+			placements[shard] = new(placeBatch(d.nodes.listActive(shard, now), max(d.round*2/3, d.shards[shard].latency/5), now))
 			for _, node := range placements[shard].lagging {
 				d.nodes.penalize(node, conditionSlow, now)
 			}
@@ -117,11 +117,11 @@ func (d *sender) computeTimeout(s *submission) time.Duration {
 }
 
 // checkTimeout ends the attempt of s if it is overdue. That is sooner if it is overtaken: other nodes have
-// proved transfers that were sent a round later, and its own node has proved no later one.
+// proved transfers that were sent a round later, and its own node has fallen silent.
 // While no node proves later transfers, the committee is probably stalled, and one attempt ends in each round.
 func (d *sender) checkTimeout(s *submission, now time.Time) {
 	progress := &d.shards[s.receipt.Shard]
-	isNodeSilent := !s.node.load.answeredTime.After(s.sendTime)
+	isNodeSilent := !s.node.load.answeredTime.After(s.sendTime) && now.Sub(s.node.load.heardTime) > overtakenRounds*d.round
 	isOvertaken := isNodeSilent && progress.answeredTime.Sub(s.sendTime) > d.round
 	if isOvertaken != s.isOvertaken {
 		s.isOvertaken, s.dueTime = isOvertaken, s.sendTime.Add(d.computeTimeout(s))
@@ -141,8 +141,11 @@ func (d *sender) checkTimeout(s *submission, now time.Time) {
 		return
 	}
 	switch s.endAttempt(); {
-	case isOvertaken:
+	case isOvertaken && now.Sub(s.node.load.heardTime) > penaltyDuration:
 		d.nodes.penalize(s.node, conditionFailed, now)
+	case isOvertaken:
+		s.node.load.answeredTime = time.Time{} // The node must pass a trial again.
+		d.nodes.penalize(s.node, conditionSlow, now)
 	case s.attemptCount == 1: // Repeated timeouts point to a slow committee, not to one slow node.
 		d.nodes.penalize(s.node, conditionSlow, now)
 	}

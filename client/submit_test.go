@@ -188,6 +188,34 @@ func TestParallelSendsBounceThroughReshufflesAndFailures(t *testing.T) {
 	f.requireBalance(f.newClient(client.Options{Checkpoint: &checkpoint}), f.payer, initialBalance-transferCount)
 }
 
+func TestS7SweepSeparatesExpiredFromCommittedTransfers(t *testing.T) {
+	const transferCount = 12_000
+	f := newFixture(t, querytest.Options{Round: 100 * time.Millisecond})
+	expected := make(map[*protocol.Transfer]client.Status)
+	f.Do(func(simulation *querytest.Network) {
+		for index := range transferCount {
+			transfer := simulation.NewTransfer(f.payer, f.payee, 1, func(transfer *protocol.Transfer) { transfer.ValidUntil -= 59_700 })
+			if expected[transfer] = client.StatusExpired; index%4 == 0 {
+				expected[transfer] = client.StatusSettled
+				require.NoError(t, simulation.Shards[0].QueueTransfer(transfer))
+			}
+		}
+	})
+	f.overrideStream(nil) // Only a sweep can decide the transfers.
+	c, receipts := f.newEntryClient(0), make(chan client.Receipt, transferCount)
+	for transfer := range expected {
+		require.NoError(t, c.Submit(f.ctx, transfer, func(latest client.Receipt) {
+			if latest.Done {
+				receipts <- latest
+			}
+		}))
+	}
+	for range transferCount {
+		result := <-receipts
+		require.Equal(t, expected[result.Transfer], result.Status)
+	}
+}
+
 func TestClientSendsDirectlyToCurrentMembers(t *testing.T) {
 	f := newFixture(t, querytest.Options{ValidatorCount: 12, ShardCount: 4})
 	c := f.newClient(client.Options{URLs: []string{f.GetURL(0)}})

@@ -41,6 +41,8 @@ type submission struct {
 	onReceipt func(Receipt)
 	receipt   Receipt
 
+	isLapsed bool // The shard's head has passed ValidUntil, so the status can no longer change.
+	wasSwept bool // A sweep left the status open, because the payer has moved.
 	attempt
 }
 
@@ -60,6 +62,7 @@ type tracker struct {
 	uncommitted map[protocol.Hash][]*submission // By body hash.
 	unsettled   [][]*submission                 // By the destination that they wait for.
 	poller      headPoller
+	sweeper     sweeper
 }
 
 func startTracker(ctx context.Context, c *Client, maxPending int) *tracker {
@@ -70,7 +73,7 @@ func startTracker(ctx context.Context, c *Client, maxPending int) *tracker {
 		resends: make(resendBudget), uncommitted: make(map[protocol.Hash][]*submission),
 		unsettled: make([][]*submission, c.shardCount), poller: headPoller{results: make(chan *Heads, maxPolls)},
 	}
-	t.sender = newSender(ctx, c, t.messages)
+	t.sender, t.sweeper = newSender(ctx, c, t.messages), newSweeper(c.shardCount)
 	go t.run()
 	return t
 }
@@ -103,6 +106,8 @@ func (t *tracker) run() {
 			ready, pause = t.inbox.ready, nil
 		case heads := <-t.poller.results:
 			t.handleHeads(heads, time.Now())
+		case result := <-t.sweeper.results:
+			t.handleSweep(result, time.Now())
 		case message := <-t.messages:
 			t.handleMessage(message, time.Now())
 		case <-scanTimer.C:
@@ -120,30 +125,69 @@ func (t *tracker) run() {
 }
 
 func (t *tracker) scanSubmissions(now time.Time) {
-	for group := range t.resends {
-		t.resends.refundResends(group, resendsPerScan)
-	}
-	due := make(map[resendGroup][]*submission)
 	t.submissions = slices.DeleteFunc(t.submissions, func(s *submission) bool {
-		if s.receipt.Status == StatusCommitted || t.finishIfCanceled(s) {
-			return true
-		}
-		if s.isInFlight {
-			t.sender.checkTimeout(s, now)
-		}
-		if !s.isInFlight && !now.Before(s.dueTime) {
-			due[s.getResendGroup()] = append(due[s.getResendGroup()], s)
-		}
-		return false
+		return s.receipt.Status == StatusCommitted || t.finishIfCanceled(s)
 	})
-	for group, submissions := range due {
-		// The newest go first: in an overload, the oldest would expire before they commit.
-		t.sender.sendBatch(submissions[len(submissions)-t.resends.reserveResends(group, len(submissions)):], now)
-	}
 	for shard, waiting := range t.unsettled {
 		t.unsettled[shard] = slices.DeleteFunc(waiting, t.finishIfCanceled)
 	}
+	for group := range t.resends {
+		t.resends.refundResends(group, resendsPerScan)
+	}
+	due := t.collectDue(now)
+	for group, submissions := range due {
+		// The newest go first, because in an overload the oldest would expire before they commit. Of lapsed
+		// transfers the oldest go first, because their outcomes are pruned first.
+		if !group.isLapsed {
+			slices.Reverse(submissions)
+		}
+		batch := submissions[:t.resends.reserveResends(group, len(submissions))]
+		slices.Reverse(batch)
+		t.sender.sendBatch(batch, now)
+	}
+	if len(due) > 0 {
+		t.poller.startPolls(t.ctx, t.client, now) // The heads tell which transfers have lapsed.
+	}
 	t.sender.scanStreams(now)
+}
+
+// collectDue ends overdue attempts, and returns the submissions that need another, in order of arrival.
+func (t *tracker) collectDue(now time.Time) map[resendGroup][]*submission {
+	due, lapsed := make(map[resendGroup][]*submission), make([][]*submission, t.client.shardCount)
+	addIfDue := func(s *submission) {
+		if group := s.getResendGroup(); !s.isInFlight && !now.Before(s.dueTime) {
+			due[group] = append(due[group], s)
+		}
+	}
+	for _, s := range t.submissions {
+		if s.isInFlight {
+			t.sender.checkTimeout(s, now)
+		}
+		head := t.sender.shards[s.receipt.Shard].head
+		if s.isLapsed = head != nil && s.ValidUntil < head.Timestamp; s.isLapsed && !s.wasSwept {
+			lapsed[head.Shard] = append(lapsed[head.Shard], s)
+		} else {
+			addIfDue(s)
+		}
+	}
+	for shard, submissions := range lapsed {
+		if len(submissions) > 0 && !t.sweeper.takeLapsed(t.ctx, t.client, t.sender.shards[shard].head, submissions, now) {
+			for _, s := range submissions {
+				addIfDue(s)
+			}
+		}
+	}
+	return due
+}
+
+func (t *tracker) handleSweep(w *sweep, now time.Time) {
+	t.sweeper.recordResult(w, now)
+	for _, s := range w.submissions {
+		s.wasSwept = w.err == nil
+		if result, err := w.classifySubject(&s.Subject); err == nil && !s.receipt.Done && !s.receipt.Status.IsProven() {
+			t.applyResult(s, result, w.final)
+		}
+	}
 }
 
 func (t *tracker) startSubmissions(submissions []*submission, now time.Time) {
@@ -165,6 +209,7 @@ func (t *tracker) finishIfCanceled(s *submission) bool {
 
 func (t *tracker) handleMessage(message *streamMessage, now time.Time) {
 	err, node := message.err, message.stream.node
+	node.load.heardTime = now
 	if message.final != nil {
 		t.applyHead(&message.final.Header, now)
 		t.sender.recordReport(node, &message.final.Header, now)
@@ -208,6 +253,11 @@ func (t *tracker) applyProof(s *submission, event *streamEvent, final *protocol.
 		return err
 	}
 	t.resends.recordProof(s.getResendGroup())
+	t.applyResult(s, result, final)
+	return nil
+}
+
+func (t *tracker) applyResult(s *submission, result receipt.Result, final *protocol.HeaderProof) {
 	t.removeUncommitted(s)
 	t.client.session.AddTokens(result.Tokens)
 	if result.Status == StatusExpired && s.receipt.Reason != "" {
@@ -221,11 +271,10 @@ func (t *tracker) applyProof(s *submission, event *streamEvent, final *protocol.
 	s.receipt.Height, s.receipt.RootHeight = final.Header.Height, final.Root.Header.Height
 	if result.Status != StatusCommitted {
 		t.finishSubmission(s, nil)
-		return nil
+		return
 	}
 	s.onReceipt(s.receipt)
 	t.checkSettlement(s)
-	return nil
 }
 
 // applyClaim schedules the next attempt after an unproven status. It returns an error for a provable lie.

@@ -41,3 +41,21 @@ func TestFailedTransfersCannotImproveLatency(t *testing.T) {
 		require.Zero(t, report.SettledPerSecond)
 	}
 }
+
+// BenchmarkTenMinuteRun covers the work before and after the load of 54 million transfers. It needs 6 GB.
+func BenchmarkTenMinuteRun(b *testing.B) {
+	for b.Loop() {
+		startTime := time.Now()
+		schedule, err := GenerateSchedule(Workload{Name: WorkloadRetail, Rate: 90_000, Duration: 10 * time.Minute}, 30_000_000)
+		require.NoError(b, err)
+		outcomes := make([]Outcome, len(schedule))
+		for _, row := range schedule.sortRows() {
+			entry := schedule[row]
+			outcomes[row] = Outcome{Status: client.StatusSettled, CommitLatency: time.Duration(entry.Payer), EndLatency: time.Duration(entry.Payee)}
+		}
+		b.ReportMetric(time.Since(startTime).Seconds(), "schedule-s")
+		startTime = time.Now()
+		buildReport(schedule, outcomes, 1).measureReshuffles(schedule, []time.Duration{time.Minute})
+		b.ReportMetric(time.Since(startTime).Seconds(), "report-s")
+	}
+}

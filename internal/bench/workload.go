@@ -118,8 +118,10 @@ func newZipfSampler(random *rand.Rand, maxRank uint64, exponent float64) func() 
 	return func() uint64 {
 		for {
 			area := minArea + random.Float64()*(maxArea-minArea)
-			rank := min(max(math.Round(math.Pow(area*power, 1/power)), 1), float64(maxRank))
-			if area >= integrateWeight(rank+0.5)-math.Pow(rank, -exponent) {
+			position := math.Pow(area*power, 1/power)
+			rank := min(max(math.Round(position), 1), float64(maxRank))
+			// The excess is always within the first tenth of a rank's interval.
+			if position >= rank-0.4 || area >= integrateWeight(rank+0.5)-math.Pow(rank, -exponent) {
 				return uint64(rank)
 			}
 		}

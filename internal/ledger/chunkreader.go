@@ -37,6 +37,11 @@ func (r *ChunkReader) ReadOwners(chunk *Chunk) iter.Seq2[protocol.Slot, protocol
 	}
 }
 
+// ReadRecords returns the records of table in their stored form.
+func (r *ChunkReader) ReadRecords(chunk *Chunk, table protocol.Table) iter.Seq[string] {
+	return new(r.readTable(chunk, table)).Records(trie.Prefix{})
+}
+
 func (r *ChunkReader) readTable(chunk *Chunk, table protocol.Table) trie.Trie {
 	if chunk.location.table != table {
 		return trie.New(table.GetLayout())

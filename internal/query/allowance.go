@@ -21,15 +21,23 @@ const (
 // peer, the time at which its debt is repaid. The API limits this node's own clients.
 type allowance map[protocol.ValidatorID]time.Duration
 
+func (a allowance) addDebt(peer protocol.ValidatorID, cost, now time.Duration) {
+	a[peer] = max(a[peer], now) + cost
+}
+
+func (a allowance) hasCredit(peer protocol.ValidatorID, now time.Duration) bool {
+	return a[peer] <= now+maxPeerDebt
+}
+
 func (s *server) chargePeer(a allowance, t *task, cost time.Duration) {
 	if t.peer != s.Self && cost > 0 {
-		a[t.peer] = max(a[t.peer], s.Loop.Elapsed()) + cost
+		a.addDebt(t.peer, cost, s.Loop.Elapsed())
 	}
 }
 
 // refuseIfOverLimit answers ResultBusy, and ends the task's turn, if its peer is over the allowance.
 func (s *server) refuseIfOverLimit(a allowance, t *task, done func()) bool {
-	if a[t.peer] <= s.Loop.Elapsed()+maxPeerDebt {
+	if a.hasCredit(t.peer, s.Loop.Elapsed()) {
 		return false
 	}
 	s.completeTask(t, Response{Result: ResultBusy})

@@ -26,7 +26,8 @@ type replica struct {
 	// early holds the executions that overtook their root block on the way to this loop. That block is
 	// already in the loop's queue, so the list stays short.
 	early  []*ledger.Execution
-	states []*ledger.State       // Final, oldest first.
+	states []*ledger.State // Final, oldest first.
+	recent recentBlocks
 	final  *protocol.HeaderProof // Of the newest state; nil if its root block is not retained.
 }
 

@@ -69,7 +69,7 @@ func newServer(config Config, roots *rootHistory, reply func(protocol.ValidatorI
 	s := &server{
 		Config: config, roots: roots, reply: reply,
 		replicas: make([]*replica, config.Parameters.ShardCount),
-		watcher:  newWatcher(config, reply),
+		watcher:  newWatcher(config, roots, reply),
 		budget:   newBudget[requester]("requester"),
 	}
 	s.timer = scanTimer{loop: config.Loop, scan: s.scanTasks}
@@ -116,6 +116,7 @@ func (s *server) advanceReplica(shard protocol.ShardID) {
 		if r.final == nil {
 			continue
 		}
+		r.recent.addBlock(execution, r.final)
 		s.watcher.reportOutcomes(execution, r.final)
 		hasGap := parent == nil || execution.Block == nil || parent.Header.Height+1 != header.Height || parent.Header.Slots.Version != header.Slots.Version
 		for _, t := range s.tasks {

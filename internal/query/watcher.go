@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/internal/host"
 	"github.com/salvora/salvora/internal/ledger"
@@ -15,10 +16,17 @@ import (
 // maxKeyWatches bounds the watches of one transfer, whose list is searched linearly.
 const maxKeyWatches = 256
 
-var errKeyPending = errors.New("a different transfer with this payer and id is pending")
+var (
+	errKeyPending = errors.New("a different transfer with this payer and id is pending")
+	errProofRate  = fmt.Errorf("%w: over %d state proofs per second", mempool.ErrBusy, time.Second/stateProofCost)
+)
 
 // watcher follows transfers on a member, from admission to a provable status.
 type watcher struct {
+	Config
+	roots          *rootHistory
+	proofAllowance allowance
+
 	forwarder *mempool.Forwarder
 	outbox    *outbox
 	watches   map[protocol.TransferKey][]*watch // The open ones.
@@ -32,8 +40,11 @@ type watch struct {
 	isForwarded bool
 }
 
-func newWatcher(config Config, reply func(protocol.ValidatorID, host.Message)) *watcher {
-	w := &watcher{outbox: newOutbox(config.Loop, reply), watches: make(map[protocol.TransferKey][]*watch)}
+func newWatcher(config Config, roots *rootHistory, reply func(protocol.ValidatorID, host.Message)) *watcher {
+	w := &watcher{
+		Config: config, roots: roots, proofAllowance: allowance{},
+		outbox: newOutbox(config.Loop, reply), watches: make(map[protocol.TransferKey][]*watch),
+	}
 	w.forwarder = mempool.NewForwarder(config.Loop, w.handleRefusal, config.OnOverdue)
 	return w
 }
@@ -155,12 +166,15 @@ func (w *watcher) reportFromState(t *task, r *replica, hasGap bool) {
 	}
 }
 
-// reportIfProvable sends a state proof if the transfer has an outcome or can no longer get one.
+// reportIfProvable sends the last event if the transfer has an outcome or can no longer get one.
 func (w *watcher) reportIfProvable(entry *watch, r *replica) bool {
 	state := r.getState()
 	outcome, found := state.GetOutcome(entry.Payer, entry.Key)
 	if now := state.Header().Timestamp; !found && entry.ValidUntil >= now || found && entry.CanExecuteAfter(&outcome, now) {
 		return false
+	}
+	if len(entry.task.Transfers) >= minBulkTransfers && w.reportWithoutState(entry, r) {
+		return true
 	}
 	proof, err := state.ProveOutcome(entry.Payer, entry.Key)
 	if err != nil {
@@ -168,6 +182,24 @@ func (w *watcher) reportIfProvable(entry *watch, r *replica) bool {
 	}
 	w.outbox.add(entry.task, r.final, Event{BodyHash: entry.BodyHash, Proof: &receipt.TransferProof{State: proof}})
 	return true
+}
+
+// reportWithoutState reports false if the transfer needs a state proof, and its peer's allowance covers one.
+func (w *watcher) reportWithoutState(entry *watch, r *replica) bool {
+	t, maxAge := entry.task, protocol.RootHeight(maxPeerRecentAge)
+	if t.peer == w.Self {
+		maxAge = maxRecentAge
+	}
+	if proof, final := r.recent.proveOutcome(&entry.Subject, w.roots.getState().Height, maxAge); proof != nil {
+		w.outbox.add(t, final, Event{BodyHash: entry.BodyHash, Proof: proof})
+		return true
+	}
+	if !w.proofAllowance.hasCredit(t.peer, w.Loop.Elapsed()) {
+		w.reportRefusal(t, entry.BodyHash, errProofRate)
+		return true
+	}
+	w.proofAllowance.addDebt(t.peer, stateProofCost, w.Loop.Elapsed())
+	return false
 }
 
 // cancelTask finishes t without reporting its open watches.

@@ -74,23 +74,31 @@ func (p *TransferProof) Verify(final *protocol.HeaderProof, subject *Subject) (R
 		return subject.ClassifyIncluded(final, &p.Outcome)
 	}
 	outcome, watermark, err := p.State.VerifyOutcome(header, subject.Payer, subject.Key)
-	switch {
-	case err != nil:
+	if err != nil {
 		return Result{}, err
-	case outcome != nil && subject.CanExecuteAfter(outcome, header.Timestamp):
+	}
+	return subject.ClassifyRecord(final, outcome, watermark)
+}
+
+// ClassifyRecord returns the subject's status from its entry in the replay table, which is nil if absent. The
+// caller must have verified outcome, watermark and the ownership of the payer's slot in the state of final.
+func (s *Subject) ClassifyRecord(final *protocol.HeaderProof, outcome *protocol.Outcome, watermark protocol.Timestamp) (Result, error) {
+	header := &final.Header
+	switch {
+	case outcome != nil && s.CanExecuteAfter(outcome, header.Timestamp):
 		return Result{}, errUndecidedConflict
-	case outcome != nil && (outcome.BodyHash == subject.BodyHash || subject.ValidUntil > watermark):
-		return classifyOutcome(final, subject, outcome), nil
-	case subject.ValidUntil <= watermark:
+	case outcome != nil && (outcome.BodyHash == s.BodyHash || s.ValidUntil > watermark):
+		return classifyOutcome(final, s, outcome), nil
+	case s.ValidUntil <= watermark:
 		// Absence proves nothing here: the transfer may have committed, and its id may be in use again (S7).
-		reason := fmt.Sprintf("outcomes with valid_until up to %d are pruned, and valid_until is %d", watermark, subject.ValidUntil)
+		reason := fmt.Sprintf("outcomes with valid_until up to %d are pruned, and valid_until is %d", watermark, s.ValidUntil)
 		return Result{Status: StatusPruned, Reason: reason}, nil
-	case subject.ValidUntil < header.Timestamp:
-		reason := fmt.Sprintf("block time %d is after valid_until %d", header.Timestamp, subject.ValidUntil)
+	case s.ValidUntil < header.Timestamp:
+		reason := fmt.Sprintf("block time %d is after valid_until %d", header.Timestamp, s.ValidUntil)
 		return Result{Status: StatusExpired, Reason: reason}, nil
 	}
 	return Result{}, fmt.Errorf("%w: absence at block time %d is not final for valid_until %d",
-		protocol.ErrInvalidProof, header.Timestamp, subject.ValidUntil)
+		protocol.ErrInvalidProof, header.Timestamp, s.ValidUntil)
 }
 
 // ClassifyIncluded returns the subject's status from outcome. The caller must have verified that the block
