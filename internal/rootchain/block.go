@@ -174,6 +174,7 @@ func (t *transition) finish(body *protocol.RootBody, parentView protocol.View) p
 	shardCount := protocol.ShardID(len(s.Shards))
 	for shard := range shardCount {
 		updateCreditBacklog(t, shard)
+		updateLag(t, shard)
 		for hasExpiredSample(s, s.Shards[shard]) {
 			closeOldestSample(s, t.editRecord(shard))
 		}

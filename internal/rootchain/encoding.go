@@ -130,6 +130,7 @@ func (d *stateCoder) codeRecord(c *codec.Codec, pointer **ShardRecord) {
 	codec.UintList(c, &r.unfrozenSent, protocol.MaxShards)
 	r.backlog.Code(c)
 	r.capacity.Code(c)
+	codec.Uint(c, &r.lag)
 	for _, seats := range append(r.activity.listSignerSets(), &r.activity.failed, &r.Ready) {
 		seats.Code(c)
 	}

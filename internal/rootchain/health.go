@@ -21,7 +21,7 @@ const (
 	ConditionHealthy    Condition = iota
 	ConditionOverloaded           // Its leader refuses transfers.
 	ConditionLagging              // Its head or its oldest credit is older than 1.5 LeaderTimeouts.
-	ConditionSlow                 // Its quorum capacity is far below the other committees'.
+	ConditionSlow                 // It lags persistently, or its quorum capacity is far below the other committees'.
 	ConditionStalled
 )
 
@@ -74,7 +74,7 @@ func RankShards(s *State) []ShardHealth {
 			health.Condition = ConditionStalled
 		case isSlow(s, shard):
 			health.Condition = ConditionSlow
-		case max(health.HeadAge, health.CreditAge) > s.Parameters.LeaderTimeout*3/2:
+		case isLagging(s, shard):
 			health.Condition = ConditionLagging
 		case health.Load.RefusalRate > 0:
 			health.Condition = ConditionOverloaded

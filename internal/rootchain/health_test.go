@@ -3,6 +3,7 @@ package rootchain_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -61,6 +62,25 @@ func TestS12FalseReportsShortenOnlyABoundedShareOfEpochs(t *testing.T) {
 	}
 }
 
+func TestFalseHealthOccasionalBlocksDoNotHideASlowCommittee(t *testing.T) {
+	d := newDriver(t, newNetwork(12, 3))
+	d.isSeedWithheld = true
+	for range 2 {
+		header := d.newNextHeader(1)
+		d.isDisconnected[1] = true
+		d.runFor(7 * time.Second / 2)
+		d.requireWorst(1, rootchain.ConditionLagging)
+		require.Len(t, d.commit(newHeaderBody(d.Certify(header))).Block.Body.Headers, 1)
+	}
+	d.runFor(2 * time.Second)
+	d.requireWorst(1, rootchain.ConditionSlow)
+	require.NotEmpty(t, rootchain.DescribeRepairs(d.State))
+
+	d.isDisconnected[1] = false
+	d.runFor(2 * time.Second)
+	require.Empty(t, rootchain.DescribeRepairs(d.State))
+}
+
 func TestShortEpochWaitsForItsMovers(t *testing.T) {
 	d := newDriver(t, newNetwork(240, 6))
 	d.isDisconnected[1] = true
@@ -99,7 +119,7 @@ func TestUnboundedGrowthEveryonePaysOneSlowCommittee(t *testing.T) {
 		if d.State.IsAcceptingCredits(0) {
 			d.commitCredits(sentCount, appliedCount)
 		} else {
-			d.requireWorst(0, rootchain.ConditionLagging)
+			require.GreaterOrEqual(t, rootchain.RankShards(d.State)[0].Condition, rootchain.ConditionLagging)
 			d.commitCredits(0, appliedCount)
 		}
 		require.LessOrEqual(t, int(d.State.GetCreditBacklog(0)), 2*sentCount*2*overdueRounds)

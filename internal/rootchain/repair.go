@@ -15,12 +15,14 @@ const (
 	// slowCapacityDivisor, applied to the median of the other committees, gives the quorum capacity below
 	// which a committee is slow.
 	slowCapacityDivisor = 4
+	// slowLagTimeouts is the accumulated lag, in LeaderTimeouts, at which a committee is slow. Twice that is its limit.
+	slowLagTimeouts = 3
 )
 
 // GetEpochDuration returns the least duration of the current epoch. It is shorter while a committee is
 // stalled or slow, so that ordinary rotation repairs it; who moves where does not change (S12).
 //
-// Two leaders' reports can make their committee look slow, and each epoch is another draw for the attackers.
+// A few faulty leaders can make their committee look slow, and each epoch is another draw for the attackers.
 // So at most one full rotation is short in a row, and each further short epoch needs a full one before it.
 func (s *State) GetEpochDuration() time.Duration {
 	degradedCount := 0
@@ -45,7 +47,33 @@ func updateShortEpochDebt(s *State) {
 	}
 }
 
+// isLagging reports whether the head of shard or its oldest credit is older than 1.5 LeaderTimeouts,
+// not counting a root stall since.
+func isLagging(s *State, shard protocol.ShardID) bool {
+	record := s.Shards[shard]
+	headAge := record.ProgressTime.Sub(record.Head.Timestamp) + s.getElapsed(record.progressed)
+	return max(headAge, s.getCreditAge(shard)) > s.Parameters.LeaderTimeout*3/2
+}
+
+// updateLag adds the duration of the block to the lag of a lagging shard, and otherwise subtracts it. A
+// committee that certifies an occasional block is not stalled, and its terms are too short for probes.
+func updateLag(t *transition, shard protocol.ShardID) {
+	s := t.state
+	change := s.getElapsed(t.parent.now)
+	if !isLagging(s, shard) {
+		change = -change
+	}
+	old := s.Shards[shard].lag
+	if lag := min(max(old+change, 0), 2*slowLagTimeouts*s.Parameters.LeaderTimeout); lag != old {
+		t.editRecord(shard).lag = lag
+	}
+}
+
 func isSlow(s *State, shard protocol.ShardID) bool {
+	return s.Shards[shard].lag >= slowLagTimeouts*s.Parameters.LeaderTimeout || hasLowCapacity(s, shard)
+}
+
+func hasLowCapacity(s *State, shard protocol.ShardID) bool {
 	capacity := s.Shards[shard].capacity.getValue()
 	measuredCount, fasterCount := 0, 0
 	for other, record := range s.Shards {

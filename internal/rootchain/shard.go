@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/salvora/salvora/protocol"
 )
@@ -35,6 +36,7 @@ type ShardRecord struct {
 	unfrozenSent []protocol.Position
 	backlog      creditBacklog
 	capacity     quorumCapacity
+	lag          time.Duration
 }
 
 func newShardRecord(genesis *protocol.ShardHeader, committee *protocol.Committee) *ShardRecord {

@@ -36,6 +36,9 @@ func newBlockSizer(parameters *protocol.Parameters, record *rootchain.ShardRecor
 	if load.BlockLimit > 0 {
 		limit = min(limit, max(int(load.BlockLimit), headSize))
 	}
+	if isForced := record.Successor == nil && !record.Head.Closing && record.Head.Height > 0; isForced {
+		limit /= 2 // The backlog of a forced end fills the first blocks.
+	}
 	s := &blockSizer{parameters: parameters}
 	// Terms may have failed because their first block was too large for the quorum.
 	s.setLimit(limit >> (2 * record.FailedTerms))
