@@ -66,7 +66,7 @@ func (p *operationPool) collectOperations(parent *rootchain.State, blocked map[p
 	largeCount := 0
 	for _, operation := range parent.SelectOperations(p.pending) {
 		if len(operation.Payload) >= minLargeOperationBytes {
-			if largeCount++; largeCount > getMaxLargeOperations(&parent.Parameters) {
+			if largeCount++; largeCount > getMaxLargeOperations(parent) {
 				continue
 			}
 		}
@@ -81,9 +81,9 @@ func (p *operationPool) collectOperations(parent *rootchain.State, blocked map[p
 }
 
 // getMaxLargeOperations returns the limit for one block, which spreads the dealings of a key generation over
-// about a third of an epoch.
-func getMaxLargeOperations(parameters *protocol.Parameters) int {
-	return 1 + 3*parameters.BeaconSize/2/max(int(parameters.EpochDuration/parameters.RootInterval), 1)
+// about half of an epoch.
+func getMaxLargeOperations(state *rootchain.State) int {
+	return 1 + state.Parameters.BeaconSize/max(int(state.GetEpochDuration()/state.Parameters.RootInterval), 1)
 }
 
 func wrapOperation(operation *protocol.Operation) *protocol.RootBody {

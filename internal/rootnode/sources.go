@@ -40,7 +40,9 @@ func newSourceList(state *rootchain.State, self protocol.ValidatorID) *sourceLis
 	origin := assignment.RootLeaders[0]
 	order := state.GetRelayOrder(assignment.Root, origin, uint64(self))[1:]
 	order = append(order, origin)
-	for _, id := range slices.Concat(assignment.GetRootRelays(self), order) {
+	relays := assignment.GetRootRelays(self)
+	first := int(self) / len(assignment.RootRelays) % len(relays)
+	for _, id := range slices.Concat(relays[first:], relays[:first], order) {
 		addPeer(id)
 	}
 	for offset := range state.Validators {

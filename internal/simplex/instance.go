@@ -45,6 +45,7 @@ type instance struct {
 	nextProposalTime time.Duration
 	nextStatusTime   time.Duration
 	forwardedView    protocol.View
+	appliedTime      time.Duration
 	prunedView       protocol.View
 	// collectors holds one collector for each statement that isCollectable accepts.
 	collectors map[Statement]*voting.Collector
@@ -71,6 +72,7 @@ func startInstance(shared *environment, config EpochConfig) *instance {
 		schedule:        newSchedule(&config, shared.application.IsPenalized),
 		disseminator:    newDisseminator(shared.loop, shared.signer.ID(), &config),
 		current:         viewState{entryTime: shared.loop.Elapsed()},
+		appliedTime:     shared.loop.Elapsed(),
 		collectors:      map[Statement]*voting.Collector{},
 		conflicts:       newConflictDetector(),
 		laterEpochPeers: map[protocol.ValidatorID]bool{},
@@ -125,13 +127,21 @@ func (i *instance) runTick() {
 		i.startTimer(i.parameters.RootInterval, i.runTick)
 	}
 	i.fetcher.resetQuotas()
-	i.retransmitStatus()
+	if i.loop.Elapsed()-i.appliedTime > i.parameters.RootTimeout {
+		i.fitness.lateCertificateCount = 0 // The quorum may need this member.
+	}
+	if !i.isPassive() {
+		i.retransmitStatus()
+	}
 	i.advance()
 }
 
+// isPassive reports whether this member only follows the final chain, at a quarter of the cost of voting.
+func (i *instance) isPassive() bool { return i.isCaughtUp && i.fitness.isOverloaded() }
+
 // acceptsMessage filters a message by membership, and counts it as activity of its sender.
 func (i *instance) acceptsMessage(from protocol.ValidatorID, kind host.Kind) bool {
-	if !i.schedule.isMember(from) {
+	if !i.schedule.isMember(from) || i.isPassive() {
 		return i.isMember && kind == KindQuery
 	}
 	if from != i.self { // Its own activity is what the others have seen.
@@ -157,7 +167,7 @@ func (i *instance) postAdvance() {
 }
 
 func (i *instance) advance() {
-	if !i.isMember || i.isStopped {
+	if !i.isMember || i.isStopped || i.isPassive() {
 		return
 	}
 	// The finalize vote precedes the next view, where a nullify vote could forbid it.
@@ -286,7 +296,7 @@ func (i *instance) setApplied(node *treeNode) {
 		i.prunedView = stored
 		i.log.pruneBelow(i.Epoch, stored)
 	}
-	i.blocks.applied = node
+	i.blocks.applied, i.appliedTime = node, i.loop.Elapsed()
 	i.blocks.pruneBelow(view)
 	i.finalizations = slices.DeleteFunc(i.finalizations, func(finalization *Certificate) bool { return finalization.View <= view })
 	// A quorum holds the notarization of each final block, so a block above the reported view was

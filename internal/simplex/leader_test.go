@@ -83,6 +83,19 @@ func TestLeaderIsTooSlowOnlyWithBothSignals(t *testing.T) {
 	}
 }
 
+func TestOverloadedMemberVotesOnlyWhenTheQuorumNeedsIt(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 4})
+	v := c.validators[3]
+	v.engine.fitness = fitness{lateCertificateCount: maxLateCertificates + 1}
+	host.Repeat(v, testInterval/2, func() { v.ReportLag(0) })
+	sentCount := c.GetTraffic(v.id).SentMessages
+	c.requireProgress(20, 7*time.Second)
+	require.Equal(t, sentCount, c.GetTraffic(v.id).SentMessages)
+
+	c.validators[1].node.Crash()
+	c.requireProgress(2, 4*time.Second)
+}
+
 func TestLeaderUsesTheNearestRelay(t *testing.T) {
 	const distantCount = 5 // The first relay of each group.
 	c := startCluster(t, clusterOptions{memberCount: 40, headerCount: 40})

@@ -7,8 +7,12 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// maxQueriesPerTick spreads the connections that many validators open when they start together.
-const maxQueriesPerTick = 128
+const (
+	// maxQueriesPerTick spreads the connections that many validators open when they start together.
+	maxQueriesPerTick = 128
+	// maxPostponedTicks bounds the delay of repeated queries, which faulty responders could otherwise extend.
+	maxPostponedTicks = 8
+)
 
 // recovery runs the start-up query (S6). It sets the voter's horizon, and lets the voter resume
 // when the committee cannot pass the horizon without it.
@@ -34,10 +38,24 @@ type poll struct {
 	nonce        uint64
 	responders   map[protocol.ValidatorID]bool
 	countByState [MemberAbstaining + 1]int
+	queryCount   int
+	// hasNewResponse covers the time since the last tick.
+	hasNewResponse bool
+	postponedTicks int
 	// A poll is complete when the responders, with this validator if it is a member, are a quorum.
 	isComplete     bool
 	completionTime time.Duration
 	certifiedView  protocol.View
+}
+
+// postponeQueries reports whether this tick repeats no query, because responses still arrive. Duplicates
+// would keep a slow machine from ever reading them all.
+func (p *poll) postponeQueries(peerCount int) bool {
+	if p.postponedTicks++; !p.hasNewResponse || p.queryCount < max(peerCount, maxQueriesPerTick) || p.postponedTicks > maxPostponedTicks {
+		p.postponedTicks = 0
+	}
+	p.hasNewResponse = false
+	return p.postponedTicks > 0
 }
 
 func newRecovery(i *instance) *recovery {
@@ -77,6 +95,9 @@ func (r *recovery) sendQueries() {
 	if r.poll.isComplete && r.loop.Elapsed()-r.poll.completionTime >= time.Duration(r.pollCount)*r.pollInterval {
 		r.startPoll()
 	}
+	if r.poll.postponeQueries(len(r.peers)) {
+		return
+	}
 	var recipients []protocol.ValidatorID
 	for count := 0; count < len(r.peers) && len(recipients) < maxQueriesPerTick; count++ {
 		r.nextPeerIndex = (r.nextPeerIndex + 1) % len(r.peers)
@@ -84,13 +105,14 @@ func (r *recovery) sendQueries() {
 			recipients = append(recipients, peer)
 		}
 	}
+	r.poll.queryCount += len(recipients)
 	r.loop.Send(&Query{Epoch: r.voter.epoch, Nonce: r.poll.nonce}, recipients...)
 }
 
 // addResponse counts a response whose certificates are already in the store.
 func (r *recovery) addResponse(from protocol.ValidatorID, response *QueryResponse) {
 	if response.Nonce == r.poll.nonce && !r.poll.responders[from] {
-		r.poll.responders[from] = true
+		r.poll.responders[from], r.poll.hasNewResponse = true, true
 		r.poll.countByState[response.State]++
 		r.evaluatePoll()
 	}

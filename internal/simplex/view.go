@@ -45,6 +45,9 @@ func (i *instance) getLeader(view protocol.View) protocol.ValidatorID {
 
 func (i *instance) getUpcomingLeaders(count int) []protocol.ValidatorID {
 	run := getRun(i.certificates.certifiedView + 1)
+	if i.isPassive() {
+		return i.schedule.listLeaders(run, count)
+	}
 	// In view 1, the order in which heartbeats arrive says nothing about the first leader.
 	if i.isMember && i.certificates.certifiedView > 0 {
 		return i.schedule.selectLeaders(run, count)
