@@ -20,7 +20,10 @@ const maxParallelPins = 16
 // all known nodes.
 func (d *directory) findHolder(ctx context.Context, heads *Heads, shard protocol.ShardID) *endpoint {
 	// A committee may certify a block one epoch early.
-	transitions := d.fetchTransitionPage(ctx, heads.source, max(heads.Headers[shard].Epoch, 1)-1)
+	firstEpoch := max(heads.Headers[shard].Epoch, 1) - 1
+	transitions := d.fetchTransitionPage(ctx, heads.source, firstEpoch)
+	// Later transitions would retire the committee that signed the proof.
+	transitions = transitions[:min(protocol.Epoch(len(transitions)), heads.Epoch-firstEpoch)]
 	request := &salvorav1.PinStateRequest{HeaderProof: codec.Encode(heads.proofs[shard]), Transitions: transitions}
 	nodes := d.validators
 	if len(nodes) == 0 {

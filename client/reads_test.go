@@ -135,6 +135,7 @@ func TestS4CommitteeCutOffFromTheRootServesOnlyAProvenState(t *testing.T) {
 	_, err = member.GetStateChunk(f.newTimeout(300*time.Millisecond), &salvorav1.GetStateChunkRequest{Height: uint64(lastHeight)})
 	require.Error(t, err)
 
+	f.waitUntil(func(simulation *querytest.Network) bool { return simulation.Chain.State.Epoch > heads.Epoch+4 })
 	heads.Headers = heads.Headers[:1]
 	sum, err := sumState(f.ctx, c, heads, func(*client.StateChunk) {})
 	require.NoError(t, err)
