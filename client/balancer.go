@@ -16,6 +16,7 @@ const (
 // shardProgress is what the tracker has seen of one shard, through all nodes. A comparison with it tells a
 // faulty or slow member from a slow committee.
 type shardProgress struct {
+	window     congestionWindow
 	head       *protocol.ShardHeader      // The newest verified one, or nil.
 	finalTimes [retainedHeights]time.Time // At which each height was first known to be final.
 	// answeredTime is the latest send time of a first attempt or a probe that got its proof.

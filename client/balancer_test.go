@@ -82,7 +82,7 @@ func TestOnlyAnOvertakenMemberTimesOutEarly(t *testing.T) {
 			shards: []shardProgress{{answeredTime: test.shardAnswer, latency: 4 * testRound}},
 		}
 		node := &endpoint{load: nodeLoad{inFlightCount: 1, answeredTime: test.nodeAnswer}}
-		s := &submission{attempt: attempt{node: node, isInFlight: true, attemptCount: 1, sendTime: start}}
+		s := &submission{attempt: attempt{window: new(congestionWindow), node: node, isInFlight: true, attemptCount: 1, sendTime: start}}
 		s.dueTime = start.Add(d.computeTimeout(s))
 		now := later
 		for s.isInFlight {

@@ -9,12 +9,22 @@ const (
 	resendsPerScan = 32
 )
 
+// resendKind selects the limits of a resendGroup.
+type resendKind uint8
+
+const (
+	resendOrdinary resendKind = iota // Limited by the budget and the congestion window.
+	resendUnsent                     // Limited by the window.
+	resendProbe                      // Limited by the budget.
+	resendLapsed                     // Limited by the budget.
+)
+
 // resendGroup separates the budgets, so that neither a stalled shard nor the transfers that are busy or
 // unsettled because of it delay the resending of others.
 type resendGroup struct {
-	shard    protocol.ShardID
-	status   Status
-	isLapsed bool
+	shard  protocol.ShardID
+	status Status
+	kind   resendKind
 }
 
 // resendBudget limits resends to a low fixed rate plus the rate of proven progress. Otherwise the resends
@@ -23,7 +33,16 @@ type resendGroup struct {
 type resendBudget map[resendGroup]int
 
 func (s *submission) getResendGroup() resendGroup {
-	return resendGroup{s.receipt.Shard, s.receipt.Status, s.isLapsed}
+	group := resendGroup{shard: s.receipt.Shard, status: s.receipt.Status}
+	switch {
+	case s.isLapsed:
+		group.kind = resendLapsed
+	case s.isProbe:
+		group.kind = resendProbe
+	case s.attemptCount == 0:
+		group.kind = resendUnsent
+	}
+	return group
 }
 
 // reserveResends returns how many of count transfers group may resend now.

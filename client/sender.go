@@ -20,6 +20,7 @@ const (
 
 // attempt is the latest transmission of a submission.
 type attempt struct {
+	window       *congestionWindow
 	node         *endpoint
 	isInFlight   bool // The attempt awaits an answer until dueTime; otherwise the next attempt awaits dueTime.
 	isOvertaken  bool
@@ -33,6 +34,7 @@ func (a *attempt) endAttempt() {
 	if a.isInFlight {
 		a.isInFlight = false
 		a.node.load.inFlightCount--
+		a.window.inFlightCount--
 	}
 }
 
@@ -55,11 +57,15 @@ func newSender(ctx context.Context, c *Client, messages chan<- *streamMessage) *
 	}
 }
 
-// sendBatch makes the next attempt of each submission. Those of one shard share a message.
+// sendBatch makes the next attempt of each submission that its window admits.
+// Those of one shard share a message.
 func (d *sender) sendBatch(submissions []*submission, now time.Time) {
 	placements := make([]*placement, len(d.shards))
 	for _, s := range submissions {
 		shard := s.receipt.Shard
+		if d.shards[shard].window.countFree() == 0 && !s.isProbe && !s.isLapsed {
+			continue
+		}
 		if placements[shard] == nil {
 			placements[shard] = new(placeBatch(d.nodes.listActive(shard, now), max(d.round*2/3, d.shards[shard].latency/5), now))
 			for _, node := range placements[shard].lagging {
@@ -91,6 +97,8 @@ func (d *sender) sendAttempt(s *submission, node *endpoint, now time.Time) {
 	s.dueTime = now.Add(d.computeTimeout(s))
 	node.load.shard = s.receipt.Shard
 	node.load.inFlightCount++
+	s.window = &d.shards[s.receipt.Shard].window
+	s.window.inFlightCount++
 	open := d.streams[node]
 	if open == nil {
 		open = d.openStream(node)
@@ -133,6 +141,7 @@ func (d *sender) checkTimeout(s *submission, now time.Time) {
 		return
 	}
 	if progress.answeredTime.Before(s.sendTime) {
+		progress.window.recordStall(now, d.nodes.answerTimeout)
 		if progress.stallTime = now; now.Sub(progress.probeTime) < d.round {
 			return
 		}
@@ -166,10 +175,10 @@ func (d *sender) recordReport(node *endpoint, header *protocol.ShardHeader, now 
 // recordAnswer notes that node has proved the status of s. A resend says little about its node, because an
 // earlier attempt may have delivered the transfer.
 func (d *sender) recordAnswer(s *submission, node *endpoint, now time.Time) {
-	if s.node != node {
+	progress := &d.shards[s.receipt.Shard]
+	if progress.window.recordProof(); s.node != node {
 		return
 	}
-	progress := &d.shards[s.receipt.Shard]
 	if s.attemptCount == 1 && s.sendTime.After(node.load.answeredTime) {
 		node.load.answeredTime = s.sendTime
 		addSample(&progress.latency, now.Sub(s.sendTime))

@@ -136,19 +136,28 @@ func (t *tracker) scanSubmissions(now time.Time) {
 	}
 	due := t.collectDue(now)
 	for group, submissions := range due {
-		// The newest go first, because in an overload the oldest would expire before they commit. Of lapsed
-		// transfers the oldest go first, because their outcomes are pruned first.
-		if !group.isLapsed {
-			slices.Reverse(submissions)
-		}
-		batch := submissions[:t.resends.reserveResends(group, len(submissions))]
-		slices.Reverse(batch)
-		t.sender.sendBatch(batch, now)
+		t.sender.sendBatch(t.selectResends(group, submissions), now)
 	}
 	if len(due) > 0 {
 		t.poller.startPolls(t.ctx, t.client, now) // The heads tell which transfers have lapsed.
 	}
 	t.sender.scanStreams(now)
+}
+
+// selectResends prefers the newest, because in an overload the oldest would expire before they commit. Of
+// lapsed transfers it prefers the oldest, whose outcomes are pruned first.
+func (t *tracker) selectResends(group resendGroup, due []*submission) []*submission {
+	count := len(due)
+	if group.kind == resendOrdinary || group.kind == resendUnsent {
+		count = min(count, t.sender.shards[group.shard].window.countFree())
+	}
+	if group.kind != resendUnsent {
+		count = t.resends.reserveResends(group, count)
+	}
+	if group.kind == resendLapsed {
+		return due[:count]
+	}
+	return due[len(due)-count:]
 }
 
 // collectDue ends overdue attempts, and returns the submissions that need another, in order of arrival.
