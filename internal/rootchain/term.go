@@ -56,7 +56,7 @@ func isSuccessorDue(s *State, record *ShardRecord) bool {
 	return record.Successor == nil && (hasExpired || record.Term.Epoch != s.Epoch)
 }
 
-// announceSuccessor prefers a member of the current committee, which receives the certified closing
+// announceSuccessor prefers a member of the current committee, which receives the closing
 // block and can build on it before it is final.
 func announceSuccessor(s *State, record *ShardRecord) {
 	committee := record.Term.Committee

@@ -95,17 +95,19 @@ func TestS3SuccessorOfAnotherClosingBlockResigns(t *testing.T) {
 	n.runUntil(func() bool { return n.root.Shards[0].Successor != nil }, longEpoch)
 	term, successor := n.getTerm(), *n.root.Shards[0].Successor
 	// The leader hands over one closing block, and gives the root another with a colluders' certificate.
-	var handover *shard.Handover
+	var other protocol.ShardHeader
 	hasSuccessorBlock := false
 	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
 		var proposal shard.Proposal
 		switch {
 		case packet.From == term.Leader && packet.Kind == new(rootnode.Submission).Kind():
 			return hosttest.BlockedLink()
-		case packet.From == term.Leader && packet.Kind == shard.KindHandover:
-			handover = new(shard.Handover)
-			require.NoError(t, codec.Decode(packet.Payload, handover))
-			n.world.After(20*time.Millisecond, n.nodes[term.Leader].Crash)
+		case packet.From == term.Leader && packet.Kind == shard.KindProposal:
+			require.NoError(t, codec.Decode(packet.Payload, &proposal))
+			if proposal.Block.Header.Closing {
+				other = proposal.Block.Header
+				n.world.After(20*time.Millisecond, n.nodes[term.Leader].Crash)
+			}
 		case packet.From == successor.Leader && packet.Kind == shard.KindProposal:
 			require.NoError(t, codec.Decode(packet.Payload, &proposal))
 			hasSuccessorBlock = proposal.Block.Header.Term == successor.Number
@@ -114,7 +116,6 @@ func TestS3SuccessorOfAnotherClosingBlockResigns(t *testing.T) {
 	})
 	n.runUntil(func() bool { return hasSuccessorBlock }, time.Second)
 
-	other := handover.Closing.Header
 	n.runUntil(func() bool { return n.root.Height > other.RootHeight }, 2*time.Second)
 	other.Timestamp, other.RootHeight = n.root.Timestamp, n.root.Height
 	message := n.root.Network.ShardVoteMessage(other.Reference())

@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"github.com/salvora/salvora/internal/ledger"
 	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
@@ -42,6 +43,18 @@ func listFeedTargets(view *rootchain.State, shard protocol.ShardID, term *rootch
 		}
 	}
 	return targets
+}
+
+// findClosingState returns the validated state after the closing block of term, or nil. A successor builds
+// on it without waiting for its certificate, which would pause the shard at every term change. If the root
+// records anything else, the successor's blocks extend no final head and are dropped (S3).
+func findClosingState(p *pipeline, term protocol.TermNumber) *ledger.State {
+	for _, e := range p.entries {
+		if e.reference.Term == term && e.state != nil && e.state.Header().Closing {
+			return e.state
+		}
+	}
+	return nil
 }
 
 // listShardPeers returns the connections that self opens ahead of use, because a handshake would add three

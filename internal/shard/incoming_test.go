@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/host/hosttest"
 	"github.com/salvora/salvora/internal/shard"
 	"github.com/salvora/salvora/protocol"
@@ -31,4 +32,26 @@ func TestLostAtTheBoundaryMoversVoteWithTheStayers(t *testing.T) {
 		return n.root.GetHead(0).Epoch > previous.Epoch && n.root.GetHead(1).Epoch > previous.Epoch
 	}, time.Minute)
 	require.NotEmpty(t, movers, "no mover voted before the first block of its epoch was final")
+}
+
+func TestSuccessorProposesBeforeTheClosingBlockIsCertified(t *testing.T) {
+	const voteDelay = 400 * time.Millisecond
+	n := startNetwork(t, 9*time.Second)
+	closed := n.getTerm()
+	var closingTime, successorTime time.Duration
+	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+		if packet.Kind != shard.KindVote {
+			return hosttest.DefaultLink()
+		}
+		var vote shard.Vote
+		require.NoError(t, codec.Decode(packet.Payload, &vote))
+		if vote.Block.Shard == 0 && vote.Block.Term == closed.Number {
+			closingTime = n.world.Elapsed()
+		} else if vote.Block.Shard == 0 && successorTime == 0 {
+			successorTime = n.world.Elapsed()
+			require.Less(t, successorTime-closingTime, voteDelay/2)
+		}
+		return hosttest.Link{Delay: voteDelay}
+	})
+	n.runUntil(func() bool { return n.root.GetHead(0).Term == closed.Number+1 }, 10*time.Second)
 }

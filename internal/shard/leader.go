@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -34,7 +33,6 @@ type leader struct {
 	frozen      frozenQueue
 	stopTimer   func()
 
-	closingHash  protocol.Hash // The predecessor's certified closing block, once known.
 	firstParent  protocol.Hash // The parent of this term's first block.
 	tip          *ledger.State // After this term's newest block; nil before its first.
 	lastProposed time.Duration
@@ -78,22 +76,6 @@ func (l *leader) stop() {
 
 func (l *leader) getRecord() *rootchain.ShardRecord { return l.root.Shards[l.pipeline.shard] }
 
-func (l *leader) acceptClosingBlock(committee *protocol.Committee, closing *protocol.CertifiedHeader) error {
-	if l.closingHash != (protocol.Hash{}) {
-		return nil
-	}
-	reference := closing.Header.Reference()
-	if !closing.Header.Closing {
-		return fmt.Errorf("handover at height %d is not a closing block", reference.Height)
-	}
-	if err := l.verifyCertifiedHeader(committee, closing); err != nil {
-		return fmt.Errorf("handover at height %d: %w", reference.Height, err)
-	}
-	l.closingHash = reference.Hash
-	l.proposeIfDue()
-	return nil
-}
-
 // findParent returns the state that the next block extends, or nil while it is unknown.
 func (l *leader) findParent() *ledger.State {
 	switch record := l.getRecord(); {
@@ -102,7 +84,7 @@ func (l *leader) findParent() *ledger.State {
 	case record.Term.Number == l.term.Number:
 		return l.pipeline.findState(record.HeadHash)
 	default:
-		return l.pipeline.findState(l.closingHash)
+		return findClosingState(l.pipeline, record.Term.Number)
 	}
 }
 
@@ -208,9 +190,6 @@ func (l *leader) publishCertificate(own *ownBlock, certificate *protocol.Certifi
 	certified := &protocol.CertifiedHeader{Header: own.proposal.Block.Header, Certificate: *certificate}
 	l.omissions.ownHeaders = append(l.omissions.ownHeaders, certified)
 	l.SubmitToRoot(&protocol.RootBody{Headers: []*protocol.CertifiedHeader{certified}})
-	if successor := l.getRecord().Successor; certified.Header.Closing && successor != nil {
-		l.Loop.Send(&Handover{Closing: *certified}, successor.Leader)
-	}
 	for destination, start := range own.parent.Sent {
 		push := CreditPush{Destination: protocol.ShardID(destination)}
 		if l.parameters.EarlyCredits {

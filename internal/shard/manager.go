@@ -72,7 +72,6 @@ func New(config Config) (*Manager, error) {
 	routeMessages(m, func(f *Manifest) protocol.ShardID { return f.Block.Shard }, (*replica).handleManifest)
 	routeMessages(m, func(r *FragmentRequest) protocol.ShardID { return r.Block.Shard }, (*replica).handleFragmentRequest)
 	routeMessages(m, func(p *RelayPause) protocol.ShardID { return p.Shard }, (*replica).handleRelayPause)
-	routeMessages(m, func(h *Handover) protocol.ShardID { return h.Closing.Header.Shard }, (*replica).handleHandover)
 	routeMessages(m, func(p *CreditPush) protocol.ShardID { return p.Destination }, (*replica).handleCreditPush)
 	routeMessages(m, func(p *CreditPull) protocol.ShardID { return p.Source }, (*replica).handleCreditPull)
 	routeMessages(m, func(f *mempool.Forward) protocol.ShardID { return f.Shard }, (*replica).handleForward)

@@ -12,7 +12,6 @@ import (
 const (
 	KindProposal = host.KindBaseShard + iota
 	KindVote
-	KindHandover
 	KindCreditPush
 	KindCreditPull
 	KindComparison
@@ -57,17 +56,6 @@ func (v *Vote) Code(c *codec.Codec) {
 	v.Block.Code(c)
 	v.Signature.Code(c)
 }
-
-// Handover gives the successor a certified closing block, on which it may build before finality.
-type Handover struct {
-	Closing protocol.CertifiedHeader
-}
-
-// Kind implements host.Message.
-func (*Handover) Kind() host.Kind { return KindHandover }
-
-// Code implements codec.Value.
-func (h *Handover) Code(c *codec.Codec) { h.Closing.Code(c) }
 
 // CreditPush carries credits to the leader of Destination, unasked or in answer to a CreditPull.
 type CreditPush struct {

@@ -202,20 +202,6 @@ func (r *replica) handleComparison(_ protocol.ValidatorID, comparison *Compariso
 	return r.detector.compareProposals(comparison.Proposals...)
 }
 
-func (r *replica) handleHandover(from protocol.ValidatorID, handover *Handover) error {
-	header, record := &handover.Closing.Header, r.getRecord()
-	if header.RootHeight > r.root.Height {
-		return errEarly
-	}
-	if record.Successor == nil || from != record.Term.Leader || header.Term != record.Term.Number {
-		return nil
-	}
-	if l := r.findLeader(record.Successor); l != nil {
-		return l.acceptClosingBlock(record.Term.Committee, &handover.Closing)
-	}
-	return nil
-}
-
 func (r *replica) handleForward(from protocol.ValidatorID, forward *mempool.Forward) error {
 	l := r.findLeader(getNewestTerm(r.getRecord()))
 	if l == nil {

@@ -215,7 +215,6 @@ func TestBacklogFromEveryMemberAppliesOnce(t *testing.T) {
 
 func FuzzProposal(f *testing.F) { codectest.Fuzz(f, &shard.Proposal{Block: &protocol.ShardBlock{}}) }
 func FuzzVote(f *testing.F)     { codectest.Fuzz(f, &shard.Vote{}) }
-func FuzzHandover(f *testing.F) { codectest.Fuzz(f, &shard.Handover{}) }
 func FuzzCreditPush(f *testing.F) {
 	codectest.Fuzz(f, &shard.CreditPush{Delivery: &protocol.Delivery{}})
 }

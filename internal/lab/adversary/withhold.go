@@ -59,7 +59,6 @@ func withholdBlocks(i *interceptor) {
 // withholdCertificates collects votes and publishes no result. It still sends heartbeats.
 func withholdCertificates(i *interceptor) {
 	alterSends(i, func(submission *rootnode.Submission) { submission.Items.Headers = nil })
-	dropSends[shard.Handover](i)
 	filterSends(i, func(message *simplex.Certificates) bool { return len(message.Certificates) == 0 })
 }
 
