@@ -89,9 +89,14 @@ func (c *Cluster) queryValidators(ctx context.Context, validators []Validator) [
 	return statuses
 }
 
+// GetRegistryStatus returns the status of the validator at index, with its registry.
+func (c *Cluster) GetRegistryStatus(ctx context.Context, index int) (*salvorav1.GetNetworkStatusResponse, error) {
+	return c.Validators[index].requestStatus(ctx, &salvorav1.GetNetworkStatusRequest{IncludeValidators: true})
+}
+
 // GetScores returns the registry, with trust and capacity, as the validator at index reports it.
 func (c *Cluster) GetScores(ctx context.Context, index int) ([]*salvorav1.ValidatorStatus, error) {
-	report, err := c.Validators[index].requestStatus(ctx, &salvorav1.GetNetworkStatusRequest{IncludeValidators: true})
+	report, err := c.GetRegistryStatus(ctx, index)
 	return report.GetValidators(), err
 }
 

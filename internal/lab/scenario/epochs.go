@@ -5,55 +5,90 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 )
 
 const (
-	epochPollInterval = 50 * time.Millisecond
+	epochPollInterval   = 50 * time.Millisecond
+	maxRegistryRequests = 8
 	// sourceDivisor selects the members that movers ask first: the strongest fifth of a committee.
 	sourceDivisor = 5
 )
 
-// epochClock records when this machine first saw each epoch.
+// epochClock records when this machine first saw each epoch. It is safe for concurrent use.
 type epochClock struct {
-	monitor    *monitor
-	startTimes map[uint64]time.Time
-	pollCount  int
+	mutex     sync.Mutex
+	epoch     uint64
+	startTime time.Time // zero for the epoch in which the load started
 }
 
-// pollEpoch returns the epoch of the next running validator in turn, or 0 if it does not answer.
-func (c *epochClock) pollEpoch(ctx context.Context) uint64 {
-	indices := c.monitor.listPolled()
-	if len(indices) == 0 {
-		return 0
+// watchEpochs asks the running validators in turn until ctx ends. A slow one delays no other request.
+func (c *epochClock) watchEpochs(ctx context.Context, m *monitor) {
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	c.observeEpoch(m.pollValidators(ctx).GetEpoch(), time.Time{})
+	for turn := 0; waitFor(ctx, epochPollInterval); turn++ {
+		if indices := m.listPolled(); len(indices) > 0 {
+			requests.Go(func() {
+				statuses := m.injector.cluster.QueryValidators(ctx, []int{indices[turn%len(indices)]})
+				c.observeEpoch(statuses[0].Report.GetEpoch(), time.Now())
+			})
+		}
 	}
-	c.pollCount++
-	return c.monitor.injector.cluster.QueryValidators(ctx, []int{indices[c.pollCount%len(indices)]})[0].Report.GetEpoch()
+}
+
+func (c *epochClock) observeEpoch(epoch uint64, startTime time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if epoch > c.epoch {
+		c.epoch, c.startTime = epoch, startTime
+	}
 }
 
 // waitUntilDue returns at fault.At after the start of fault.Epoch. It fails unless that epoch starts during
 // the load and is still open then, so a pair of faults in two epochs is certain to span the switch.
 func (c *epochClock) waitUntilDue(ctx context.Context, fault *Fault) error {
-	if _, hasStarted := c.startTimes[fault.Epoch]; !hasStarted {
-		if epoch := c.monitor.pollValidators(ctx).GetEpoch(); epoch >= fault.Epoch {
-			return fmt.Errorf("the start of epoch %d was missed: the network is already in epoch %d", fault.Epoch, epoch)
+	for waitFor(ctx, epochPollInterval) {
+		c.mutex.Lock()
+		epoch, startTime := c.epoch, c.startTime
+		c.mutex.Unlock()
+		switch {
+		case epoch < fault.Epoch:
+		case startTime.IsZero():
+			return fmt.Errorf("the load started in epoch %d, expected one before epoch %d", epoch, fault.Epoch)
+		case epoch > fault.Epoch:
+			return fmt.Errorf("epoch %d ended before %v", fault.Epoch, fault.At)
+		case time.Since(startTime) >= fault.At.Duration:
+			return nil
 		}
-		for c.pollEpoch(ctx) < fault.Epoch {
-			if !waitFor(ctx, epochPollInterval) {
-				return fmt.Errorf("epoch %d did not start during the load", fault.Epoch)
+	}
+	return fmt.Errorf("the load ended before %v of epoch %d", fault.At, fault.Epoch)
+}
+
+// fetchRegistry returns the registry from the first validator that answers at minRootHeight or later, or nil.
+func fetchRegistry(ctx context.Context, m *monitor, minRootHeight uint64) (registry []*salvorav1.ValidatorStatus) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var first sync.Once
+	var requests errgroup.Group
+	requests.SetLimit(maxRegistryRequests)
+	for _, index := range m.listPolled() {
+		requests.Go(func() error {
+			status, err := m.injector.cluster.GetRegistryStatus(ctx, index)
+			if err == nil && status.GetRootHeight() >= minRootHeight {
+				first.Do(func() { registry = status.GetValidators() })
+				cancel()
 			}
-		}
-		c.startTimes[fault.Epoch] = time.Now()
+			return err
+		})
 	}
-	if !waitFor(ctx, time.Until(c.startTimes[fault.Epoch].Add(fault.At.Duration))) {
-		return fmt.Errorf("the load ended before %v of epoch %d", fault.At, fault.Epoch)
-	}
-	if epoch := c.monitor.pollValidators(ctx).GetEpoch(); epoch != fault.Epoch {
-		return fmt.Errorf("epoch %d ended before %v", fault.Epoch, fault.At)
-	}
-	return nil
+	_ = requests.Wait() // The other requests are canceled.
+	return registry
 }
 
 // addHandoverRoles fills in the movers, and the members from which they download first.

@@ -63,3 +63,17 @@ func TestPlotEscapesTextAndRefusesOtherFiles(t *testing.T) {
 	_, err = RenderPlot("", []string{path})
 	require.ErrorContains(t, err, "settled_by_second is missing")
 }
+
+func TestEpochFaultIsDueOnlyInsideItsEpoch(t *testing.T) {
+	for expectedError, clock := range map[string]*epochClock{
+		"":                   {epoch: 3, startTime: time.Now()},
+		"started in epoch 3": {epoch: 3},
+		"epoch 3 ended":      {epoch: 4, startTime: time.Now()},
+	} {
+		if err := clock.waitUntilDue(t.Context(), &Fault{Epoch: 3}); expectedError == "" {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, expectedError)
+		}
+	}
+}

@@ -98,9 +98,7 @@ func (m *monitor) fetchTopology(ctx context.Context) *topology {
 		duties.shardLeaders = append(duties.shardLeaders, int(shard.GetLeader()))
 	}
 	// Without an answer the roles stay empty, which fails a fault that selects them.
-	if validators, err := m.injector.cluster.GetScores(ctx, int(status.GetValidator())); err == nil {
-		duties.addHandoverRoles(validators)
-	}
+	duties.addHandoverRoles(fetchRegistry(ctx, m, status.GetRootHeight()))
 	return duties
 }
 

@@ -31,11 +31,14 @@ type timeline struct {
 // later faults.
 func (t *timeline) runFaults(ctx context.Context) []FaultResult {
 	results := make([]FaultResult, len(t.faults))
-	var audits sync.WaitGroup
-	defer audits.Wait()
-	epochs := &epochClock{monitor: t.monitor, startTimes: make(map[uint64]time.Time)}
+	var background sync.WaitGroup
+	defer background.Wait()
+	var epochs epochClock
 	loadContext, cancel := context.WithDeadline(ctx, t.loadEnd)
 	defer cancel()
+	if len(t.faults) > 0 && t.faults[len(t.faults)-1].Epoch > 0 {
+		background.Go(func() { epochs.watchEpochs(loadContext, t.monitor) })
+	}
 	for index, fault := range t.faults {
 		var timingErr error
 		if fault.Epoch > 0 {
@@ -51,7 +54,7 @@ func (t *timeline) runFaults(ctx context.Context) []FaultResult {
 		case fault.Action != ActionAudit:
 			t.finishResult(result, t.applyFault(ctx, &fault, result))
 		case !t.skipsAudits:
-			audits.Go(func() { t.finishResult(result, t.runAudit(ctx, index, result)) })
+			background.Go(func() { t.finishResult(result, t.runAudit(ctx, index, result)) })
 		}
 	}
 	return results
