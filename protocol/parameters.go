@@ -69,6 +69,7 @@ func DefaultParameters(validatorCount, shardCount int, epochDuration time.Durati
 		CohortCount:       4,
 		WindowEpochs:      8,
 		MaxCreditBacklog:  4 * MaxBlockCredits,
+		MaxEpochMoves:     8,
 		MinHotRate:        200,
 		MinCodedBlockSize: 32 << 10,
 		EpochDuration:     epochDuration,

@@ -16,7 +16,10 @@ func ConvertBlock(block *protocol.ShardBlock) checker.Block {
 		Shard: int(header.Shard), Height: uint64(header.Height), Hash: header.Hash().String(), Parent: header.Parent.String(),
 		TimeMillis: uint64(header.Timestamp), Fees: uint64(header.Fees),
 		Deposited: uint64(header.Treasury.Deposited), PaidOut: uint64(header.Treasury.PaidOut), Payouts: convertPayments(block.Body.Payouts),
-		Sent: ConvertIntegers[uint64](header.Sent), Cursors: ConvertIntegers[uint64](header.Cursors),
+		Sent: ConvertIntegers[uint64](header.Sent), Cursors: ConvertIntegers[uint64](header.Cursors), SlotVersion: uint64(header.Slots.Version),
+	}
+	for _, change := range block.Body.SlotChanges {
+		record.SlotChanges = append(record.SlotChanges, checker.SlotChange{Slots: ConvertIntegers[int](change.Slots), Owner: int(change.Owner)})
 	}
 	for _, delivery := range block.Body.Deliveries {
 		converted := checker.Delivery{Source: int(delivery.Source), SourceHeight: uint64(delivery.Height), Start: uint64(delivery.Start)}
@@ -42,8 +45,8 @@ func convertPayments(payments []protocol.Payment) []checker.Payment {
 	return converted
 }
 
-// ConvertIntegers returns heights, positions or validator IDs as plain integers.
-func ConvertIntegers[To int | uint64, From ~uint32 | ~uint64](values []From) []To {
+// ConvertIntegers returns heights, positions, slots or validator IDs as plain integers.
+func ConvertIntegers[To int | uint64, From ~uint16 | ~uint32 | ~uint64](values []From) []To {
 	converted := make([]To, len(values))
 	for index, value := range values {
 		converted[index] = To(value)

@@ -26,9 +26,9 @@ func deriveAddress(index uint64) Address {
 	return Address(ed25519.NewKeyFromSeed(seed[:])[ed25519.SeedSize:])
 }
 
-func (a Address) getShard(shardCount int) int {
+func (a Address) getSlot() int {
 	hash := sha256.Sum256(append([]byte{domainAddress}, a[:]...))
-	return int(binary.BigEndian.Uint16(hash[:])>>(16-slotBitCount)) % shardCount
+	return int(binary.BigEndian.Uint16(hash[:]) >> (16 - slotBitCount))
 }
 
 // MarshalText implements encoding.TextMarshaler.

@@ -56,9 +56,10 @@ func checkHeads(m *model, audit *Record, report *Report) {
 // such as those of a reversed transfer.
 func checkFinalBalances(h *history, m *model, report *Report) {
 	pending := sumPendingCredits(m, h.after.Heights)
+	isAudited := func(block *Block) bool { return block.Height <= h.after.Heights[block.Shard] }
 	for _, record := range h.accounts {
 		holder := m.loadAccount(record.Account)
-		if expected := addSaturating(holder.getBalance(h.after.Heights[holder.shard]), pending[holder.address]); record.Balance != expected {
+		if expected := addSaturating(holder.findBalance(isAudited), pending[holder.address]); record.Balance != expected {
 			report.addViolation(Durability, "%v holds %d at root height %d, but its committed transfers leave %d", holder, record.Balance, h.after.RootHeight, expected)
 		}
 	}

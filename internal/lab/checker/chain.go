@@ -64,6 +64,13 @@ func validateBlock(block *Block, shardCount int) error {
 	if len(block.Sent) != shardCount || len(block.Cursors) != shardCount {
 		return fmt.Errorf("sent has %d positions and cursors has %d, expected %d", len(block.Sent), len(block.Cursors), shardCount)
 	}
+	for _, change := range block.SlotChanges {
+		for _, slot := range change.Slots {
+			if err := validateSlotOwner(slot, change.Owner, shardCount); err != nil {
+				return err
+			}
+		}
+	}
 	for _, delivery := range block.Deliveries {
 		if delivery.Source < 0 || delivery.Source >= shardCount {
 			return fmt.Errorf("delivery source is %d, expected 0 to %d", delivery.Source, shardCount-1)

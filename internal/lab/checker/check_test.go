@@ -178,7 +178,7 @@ func TestIncompleteInputIsAnError(t *testing.T) {
 }
 
 func TestAddressMatchesTheSpecification(t *testing.T) {
-	require.Equal(t, 0x48f, deriveAddress(0).getShard(1<<slotBitCount))
+	require.Equal(t, 0x48f, deriveAddress(0).getSlot())
 }
 
 func TestPackageImportsOnlyTheStandardLibrary(t *testing.T) {

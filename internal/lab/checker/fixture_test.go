@@ -27,7 +27,7 @@ type fixture struct {
 }
 
 func findAccount(shard int, firstIndex uint64) uint64 {
-	for deriveAddress(firstIndex).getShard(2) != shard {
+	for deriveAddress(firstIndex).getSlot()%2 != shard {
 		firstIndex++
 	}
 	return firstIndex
@@ -51,7 +51,7 @@ func newFixture() *fixture {
 		{Type: TypeStatus, TimeMicros: 20, Row: rowSettled, Status: statusSettled, Height: 3},
 		{Type: TypeStatus, TimeMicros: 20, Row: rowPending, Status: statusCommitted, Height: 4},
 		{Type: TypeStatus, TimeMicros: 30, Row: rowExpired, Status: statusExpired, Height: 5},
-		{Type: TypeRead, StartMicros: 21, TimeMicros: 22, Row: rowSettled, Account: f.remotePayee, Height: 4, Balance: 87},
+		{Type: TypeRead, StartMicros: 21, TimeMicros: 22, Row: rowSettled, Account: f.remotePayee, Shard: 1, Height: 4, Balance: 87},
 		{Type: TypeRead, StartMicros: 21, TimeMicros: 22, Row: rowPending, Account: f.localPayee, Height: 4, Balance: 49},
 		{Type: TypeRead, StartMicros: 11, TimeMicros: 25, Row: rowLocal, Account: f.localPayee, Height: 3, Balance: 60},
 		{Type: TypeRead, StartMicros: 40, TimeMicros: 50, Row: rowLocal, Account: f.payer, Error: "timeout"},

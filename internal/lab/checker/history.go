@@ -18,6 +18,7 @@ type submission struct {
 type provenStatus struct {
 	Status     string
 	TimeMicros int64
+	Shard      int
 	Height     uint64
 }
 
@@ -116,6 +117,9 @@ func (h *history) addResponse(record *Record) error {
 	if sent == nil {
 		return fmt.Errorf("row %d has no send record before its %s record", record.Row, record.Type)
 	}
+	if record.Shard < 0 || record.Shard >= h.start.ShardCount {
+		return fmt.Errorf("shard is %d, expected 0 to %d", record.Shard, h.start.ShardCount-1)
+	}
 	if record.Type == TypeRead {
 		if record.Error == "" {
 			h.reads = append(h.reads, record)
@@ -124,7 +128,7 @@ func (h *history) addResponse(record *Record) error {
 	}
 	switch record.Status {
 	case statusCommitted, statusSettled, statusRejected, statusExpired, statusConflict:
-		sent.statuses = append(sent.statuses, provenStatus{record.Status, record.TimeMicros, record.Height})
+		sent.statuses = append(sent.statuses, provenStatus{record.Status, record.TimeMicros, record.Shard, record.Height})
 	case "pruned", "unknown", "pending", "busy", "refused", "invalid":
 	default:
 		return fmt.Errorf("unknown status %.32q", record.Status)
@@ -135,6 +139,11 @@ func (h *history) addResponse(record *Record) error {
 func (h *history) addAudit(record *Record) error {
 	if len(record.Heights) != h.start.ShardCount {
 		return fmt.Errorf("audit has %d heights, expected %d", len(record.Heights), h.start.ShardCount)
+	}
+	for slot, owner := range record.MovedSlots {
+		if err := validateSlotOwner(slot, owner, h.start.ShardCount); err != nil {
+			return err
+		}
 	}
 	switch record.Phase {
 	case PhaseBefore:

@@ -37,6 +37,15 @@ type Block struct {
 	Payouts    []Payment  `json:"payouts,omitempty"` // From the treasury.
 	Deliveries []Delivery `json:"deliveries,omitempty"`
 	Transfers  []Transfer `json:"transfers,omitempty"`
+	// SlotVersion counts the SlotChanges since genesis, those of this block included.
+	SlotVersion uint64       `json:"slot_version,omitzero"`
+	SlotChanges []SlotChange `json:"slot_changes,omitempty"`
+}
+
+// SlotChange gives slots to a shard, before the block's credits and transfers.
+type SlotChange struct {
+	Slots []int `json:"slots"`
+	Owner int   `json:"owner"`
 }
 
 // String identifies the block in messages.

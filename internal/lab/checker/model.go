@@ -9,34 +9,43 @@ import (
 	"sync"
 )
 
-// balanceVersion is an account's balance after the block at height.
-type balanceVersion struct{ height, balance uint64 }
+// balanceVersion is an account's balance after block.
+type balanceVersion struct {
+	block   *Block
+	balance uint64
+}
 
 // account is a payer or payee of the history.
 type account struct {
 	index          uint64
 	address        Address
-	shard          int
+	slot           int
 	initialBalance uint64 // In the state of its chain's base.
 	versions       []balanceVersion
 }
 
 func (a *account) String() string { return fmt.Sprintf("account %d", a.index) }
 
-func (a *account) getBalance(height uint64) uint64 {
-	count := sort.Search(len(a.versions), func(index int) bool { return a.versions[index].height > height })
+// findBalance returns the balance after the last block that satisfies isIncluded, as all earlier ones must.
+func (a *account) findBalance(isIncluded func(*Block) bool) uint64 {
+	count := sort.Search(len(a.versions), func(index int) bool { return !isIncluded(a.versions[index].block) })
 	if count == 0 {
 		return a.initialBalance
 	}
 	return a.versions[count-1].balance
 }
 
-// setBalance must be called in height order.
-func (a *account) setBalance(height, balance uint64) {
-	if last := len(a.versions) - 1; last >= 0 && a.versions[last].height == height {
+// getBalance returns the balance after block, whose shard must own the account.
+func (a *account) getBalance(block *Block) uint64 {
+	return a.findBalance(func(other *Block) bool { return other.isAtOrBefore(block) })
+}
+
+// setBalance must be called in the order of Block.isAtOrBefore.
+func (a *account) setBalance(block *Block, balance uint64) {
+	if last := len(a.versions) - 1; last >= 0 && a.versions[last].block == block {
 		a.versions = a.versions[:last]
 	}
-	a.versions = append(a.versions, balanceVersion{height, balance})
+	a.versions = append(a.versions, balanceVersion{block, balance})
 }
 
 // transferKey has at most one outcome (S7).
@@ -62,6 +71,7 @@ type execution struct {
 // model is the ledger that results from applying the final blocks one transfer at a time.
 type model struct {
 	chains           []chain
+	owners           *ownership
 	accountByIndex   map[uint64]*account
 	accountByAddress map[Address]*account
 	streams          [][]stream // By source, then destination.
@@ -91,9 +101,9 @@ func newModel(h *history, chains []chain) *model {
 	return m
 }
 
-func (m *model) newAccount(index uint64) *account {
+func newAccount(index uint64) *account {
 	address := deriveAddress(index)
-	return &account{index: index, address: address, shard: address.getShard(len(m.chains)), initialBalance: developmentBalance}
+	return &account{index: index, address: address, slot: address.getSlot(), initialBalance: developmentBalance}
 }
 
 func (m *model) addAccount(created *account) {
@@ -103,7 +113,7 @@ func (m *model) addAccount(created *account) {
 // loadAccount returns the development account at index, and creates it on first use.
 func (m *model) loadAccount(index uint64) *account {
 	if m.accountByIndex[index] == nil {
-		m.addAccount(m.newAccount(index))
+		m.addAccount(newAccount(index))
 	}
 	return m.accountByIndex[index]
 }
@@ -121,7 +131,7 @@ func (m *model) loadAccounts(submissions []*submission) {
 	for worker := range workerCount {
 		workers.Go(func() {
 			for position := worker; position < len(indices); position += workerCount {
-				accounts[position] = m.newAccount(indices[position])
+				accounts[position] = newAccount(indices[position])
 			}
 		})
 	}

@@ -2,47 +2,71 @@ package checker
 
 import "fmt"
 
+// readScope selects one client's reads of one shard or of one slot.
+type readScope struct{ client, index int }
+
+type readTimelines map[readScope]*heightTimeline
+
+func (t readTimelines) getTimeline(client, index int) *heightTimeline {
+	scope := readScope{client, index}
+	if t[scope] == nil {
+		t[scope] = new(heightTimeline)
+	}
+	return t[scope]
+}
+
 // checkReads requires that each read returns the balance that the committed order gives at its height,
 // includes the write that the reader knew of, and is no older than that reader's earlier reads (P3).
 func checkReads(h *history, m *model, report *Report) {
-	readHeights := map[int][]heightTimeline{} // By client, then shard.
+	heights, slotVersions := readTimelines{}, readTimelines{}
 	for _, read := range h.reads {
-		if readHeights[read.Client] == nil {
-			readHeights[read.Client] = make([]heightTimeline, len(m.chains))
+		heights.getTimeline(read.Client, read.Shard).addHeight(read.TimeMicros, read.Height)
+		if block := findReadBlock(m, read); block != nil {
+			slotVersions.getTimeline(read.Client, m.loadAccount(read.Account).slot).addHeight(read.TimeMicros, block.SlotVersion)
 		}
-		readHeights[read.Client][m.loadAccount(read.Account).shard].addHeight(read.TimeMicros, read.Height)
 	}
 	for _, read := range h.reads {
 		holder := m.loadAccount(read.Account)
-		earlierHeight := readHeights[read.Client][holder.shard].getHeightBefore(read.StartMicros)
-		if err := checkRead(m, read, m.findExecution(h.submissionByRow[read.Row]), earlierHeight); err != nil {
-			report.addViolation(Ordering, "the read of %v at height %d of shard %d %v", holder, read.Height, holder.shard, err)
+		earlierHeight := heights.getTimeline(read.Client, read.Shard).getHeightBefore(read.StartMicros)
+		earlierVersion := slotVersions.getTimeline(read.Client, holder.slot).getHeightBefore(read.StartMicros)
+		if err := checkRead(m, read, m.findExecution(h.submissionByRow[read.Row]), earlierHeight, earlierVersion); err != nil {
+			report.addViolation(Ordering, "the read of %v at height %d of shard %d %v", holder, read.Height, read.Shard, err)
 		}
 	}
 }
 
-func checkRead(m *model, read *Record, write *execution, earlierHeight uint64) error {
-	holder := m.loadAccount(read.Account)
-	switch head, expected := m.chains[holder.shard].getHead(), holder.getBalance(read.Height); {
-	case read.Height > head.Height:
-		return fmt.Errorf("is above the last final block, at height %d", head.Height)
-	case !isWriteVisible(write, holder.shard, read.Height):
+// findReadBlock returns the chain's base for an earlier height, and nil for a height above its head.
+func findReadBlock(m *model, read *Record) *Block {
+	blocks := m.chains[read.Shard]
+	return blocks.findBlock(max(read.Height, blocks.getBase().Height))
+}
+
+func checkRead(m *model, read *Record, write *execution, earlierHeight, earlierVersion uint64) error {
+	holder, block := m.loadAccount(read.Account), findReadBlock(m, read)
+	switch {
+	case block == nil:
+		return fmt.Errorf("is above the last final block, at height %d", m.chains[read.Shard].getHead().Height)
+	case m.owners.getOwner(holder, block) != read.Shard:
+		return fmt.Errorf("is of an account that belongs to shard %d", m.owners.getOwner(holder, block))
+	case !isWriteVisible(m, write, holder, block):
 		return fmt.Errorf("does not reflect row %d, which was committed before it started", read.Row)
 	case read.Height < earlierHeight:
 		return fmt.Errorf("started after the same client had read height %d", earlierHeight)
-	case read.Balance != expected:
-		return fmt.Errorf("returned %d, expected %d", read.Balance, expected)
+	case block.SlotVersion < earlierVersion:
+		return fmt.Errorf("started after the same client had read its slot at slot version %d", earlierVersion)
+	case read.Balance != holder.getBalance(block):
+		return fmt.Errorf("returned %d, expected %d", read.Balance, holder.getBalance(block))
 	}
 	return nil
 }
 
-// isWriteVisible reports whether the state of shard at height includes its part of write.
-func isWriteVisible(write *execution, shard int, height uint64) bool {
+// isWriteVisible reports whether the state after block includes the part of write that concerns holder.
+func isWriteVisible(m *model, write *execution, holder *account, block *Block) bool {
 	switch {
 	case write == nil:
 		return false
-	case write.block.Shard == shard:
-		return write.block.Height <= height
+	case m.owners.getOwner(holder, write.block) == write.block.Shard:
+		return write.block.isAtOrBefore(block)
 	}
-	return write.batch != nil && write.batch.isAppliedBy(height)
+	return write.batch != nil && write.batch.creditBlock != nil && write.batch.creditBlock.isAtOrBefore(block)
 }

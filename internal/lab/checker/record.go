@@ -38,10 +38,11 @@ type Record struct {
 	Fee        uint64 `json:"fee,string,omitzero"`
 	Supply     uint64 `json:"supply,string,omitzero"`
 
-	Phase      string   `json:"phase,omitzero"`
-	RootHeight uint64   `json:"root_height,omitzero"`
-	Heights    []uint64 `json:"heights,omitzero"`
-	BalanceSum uint64   `json:"balance_sum,string,omitzero"`
+	Phase      string      `json:"phase,omitzero"`
+	RootHeight uint64      `json:"root_height,omitzero"`
+	Heights    []uint64    `json:"heights,omitzero"`
+	BalanceSum uint64      `json:"balance_sum,string,omitzero"`
+	MovedSlots map[int]int `json:"moved_slots,omitempty"`
 
 	Row              int    `json:"row,omitzero"`
 	ID               string `json:"id,omitzero"`
@@ -51,6 +52,7 @@ type Record struct {
 	To               uint64 `json:"to,omitzero"`
 
 	Status string `json:"status,omitzero"`
+	Shard  int    `json:"shard,omitzero"`
 	Height uint64 `json:"height,omitzero"`
 	Error  string `json:"error,omitzero"`
 

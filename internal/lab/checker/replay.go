@@ -1,5 +1,10 @@
 package checker
 
+import (
+	"cmp"
+	"slices"
+)
+
 // replayer applies one block to the model, by the rules in docs/ledger.md.
 type replayer struct {
 	*model
@@ -11,18 +16,20 @@ type replayer struct {
 	batches    map[int]*creditBatch // The block's outbound credits, by destination.
 }
 
-// replayChains builds the model. Blocks list the credits that they apply, so each shard replays alone,
-// and checkStreams compares the two ends of each stream afterwards.
+// replayChains builds the model. Blocks list the credits that they apply, so the shards replay
+// independently within one slot version, and checkStreams compares the two ends of each stream afterwards.
 func replayChains(h *history, chains []chain, report *Report) *model {
 	m := newModel(h, chains)
+	var ordered []*Block
 	for _, blocks := range chains {
 		recordDeliveries(m, blocks, report)
+		ordered = append(ordered, blocks[1:]...)
 	}
-	for _, blocks := range chains {
-		for index, block := range blocks[1:] {
-			r := replayer{model: m, report: report, fee: h.start.Fee, block: block, batches: map[int]*creditBatch{}}
-			r.applyBlock(blocks[index])
-		}
+	slices.SortStableFunc(ordered, func(a, b *Block) int { return cmp.Compare(a.SlotVersion, b.SlotVersion) })
+	m.owners = buildOwnership(h, chains, ordered, report)
+	for _, block := range ordered {
+		r := replayer{model: m, report: report, fee: h.start.Fee, block: block, batches: map[int]*creditBatch{}}
+		r.applyBlock(chains[block.Shard].findBlock(block.Height - 1))
 	}
 	return m
 }
@@ -64,8 +71,12 @@ func (r *replayer) applyBlock(parent *Block) {
 
 func (r *replayer) applyCredit(credit Payment) {
 	// checkStreams reports a credit that no debit of the run explains.
-	if payee := r.accountByAddress[credit.Payee]; payee != nil && payee.shard == r.block.Shard {
-		payee.setBalance(r.block.Height, addSaturating(payee.getBalance(r.block.Height), credit.Amount))
+	switch payee := r.accountByAddress[credit.Payee]; {
+	case payee == nil:
+	case r.owners.getOwner(payee, r.block) != r.block.Shard:
+		r.report.addViolation(Conservation, "%v credits %v, which belongs to shard %d", r.block, payee, r.owners.getOwner(payee, r.block))
+	default:
+		payee.setBalance(r.block, addSaturating(payee.getBalance(r.block), credit.Amount))
 	}
 }
 
@@ -80,8 +91,8 @@ func (r *replayer) admitTransfer(transfer *Transfer) *execution {
 		return nil
 	}
 	payer := r.accountByAddress[transfer.Payer]
-	if payer.shard != r.block.Shard {
-		r.report.addViolation(Conservation, "%v debits %v, which belongs to shard %d", r.block, payer, payer.shard)
+	if owner := r.owners.getOwner(payer, r.block); owner != r.block.Shard {
+		r.report.addViolation(Conservation, "%v debits %v, which belongs to shard %d", r.block, payer, owner)
 		return nil
 	}
 	if transfer.ValidUntilMillis < r.block.TimeMillis {
@@ -100,7 +111,7 @@ func (r *replayer) admitTransfer(transfer *Transfer) *execution {
 // applyTransfer follows the block's result even where it is wrong, so that one fault is reported once.
 func (r *replayer) applyTransfer(executed *execution) {
 	payer, payment := r.accountByAddress[executed.Payer], executed.Payments[0]
-	balance, debit := payer.getBalance(r.block.Height), r.fee
+	balance, debit := payer.getBalance(r.block), r.fee
 	if total := addSaturating(payment.Amount, r.fee); executed.IsCommitted {
 		debit = total
 	} else if balance >= total {
@@ -110,12 +121,12 @@ func (r *replayer) applyTransfer(executed *execution) {
 	if debit > balance {
 		r.report.addViolation(Conservation, "%v overdraws %v: transfer %q takes %d from a balance of %d", r.block, payer, executed.ID, debit, balance)
 	}
-	payer.setBalance(r.block.Height, balance-min(debit, balance))
+	payer.setBalance(r.block, balance-min(debit, balance))
 	r.feeSum = addSaturating(r.feeSum, r.fee)
 	if !executed.IsCommitted {
 		return
 	}
-	destination := r.accountByAddress[payment.Payee].shard
+	destination := r.owners.getOwner(r.accountByAddress[payment.Payee], r.block)
 	if destination == r.block.Shard {
 		r.applyCredit(payment)
 		return

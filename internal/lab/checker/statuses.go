@@ -15,11 +15,10 @@ const (
 func checkSubmissions(h *history, m *model, report *Report) {
 	provenHeights := make([]heightTimeline, len(m.chains))
 	for _, sent := range h.submissions {
-		shard := m.loadAccount(sent.From).shard
 		for _, status := range sent.statuses {
-			provenHeights[shard].addHeight(status.TimeMicros, status.Height)
+			provenHeights[status.Shard].addHeight(status.TimeMicros, status.Height)
 			if promise, contradiction := findContradiction(m, sent, status); contradiction != "" {
-				report.addViolation(promise, "row %d was %s at height %d of shard %d, but %s", sent.Row, status.Status, status.Height, shard, contradiction)
+				report.addViolation(promise, "row %d was %s at height %d of shard %d, but %s", sent.Row, status.Status, status.Height, status.Shard, contradiction)
 			}
 		}
 	}
@@ -37,14 +36,17 @@ func checkSubmissions(h *history, m *model, report *Report) {
 // findContradiction returns an empty string if the final blocks agree with status. A transfer has one
 // execution, so two statuses that contradict each other cannot both pass.
 func findContradiction(m *model, sent *submission, status provenStatus) (Promise, string) {
-	blocks, body := m.chains[m.loadAccount(sent.From).shard], m.getBody(sent)
+	blocks, body := m.chains[status.Shard], m.getBody(sent)
 	provingBlock, executed := blocks.findBlock(status.Height), m.executionByBody[body]
 	if provingBlock == nil {
 		return Durability, fmt.Sprintf("the run's final blocks span heights %d to %d", blocks.getBase().Height, blocks.getHead().Height)
 	}
+	if owner := m.owners.getOwner(m.loadAccount(sent.From), provingBlock); owner != status.Shard {
+		return Atomicity, fmt.Sprintf("its payer belongs to shard %d", owner)
+	}
 	switch status.Status {
 	case statusCommitted, statusSettled:
-		if contradiction := compareOutcome(executed, true, status.Height); contradiction != "" {
+		if contradiction := compareOutcome(executed, true, provingBlock); contradiction != "" {
 			return Durability, contradiction
 		}
 		if status.Status == statusSettled && executed.batch != nil && executed.batch.creditBlock == nil {
@@ -52,26 +54,26 @@ func findContradiction(m *model, sent *submission, status provenStatus) (Promise
 		}
 		return "", ""
 	case statusRejected:
-		return Atomicity, compareOutcome(executed, false, status.Height)
+		return Atomicity, compareOutcome(executed, false, provingBlock)
 	}
 	switch other := m.executionByKey[body.transferKey]; {
 	case executed != nil:
 		return Atomicity, fmt.Sprintf("it executed in %v", executed.block)
 	case status.Status == statusExpired && provingBlock.TimeMillis <= sent.ValidUntilMillis:
 		return Atomicity, fmt.Sprintf("it is valid until %d and the block time is %d", sent.ValidUntilMillis, provingBlock.TimeMillis)
-	case status.Status == statusConflict && (other == nil || other.block.Height > status.Height):
+	case status.Status == statusConflict && (other == nil || !other.block.isAtOrBefore(provingBlock)):
 		return Atomicity, "no other transfer had used its id"
 	}
 	return "", ""
 }
 
-func compareOutcome(executed *execution, isCommitted bool, maxHeight uint64) (contradiction string) {
+func compareOutcome(executed *execution, isCommitted bool, provingBlock *Block) (contradiction string) {
 	switch {
 	case executed == nil:
 		return "no final block holds it"
 	case executed.IsCommitted != isCommitted:
 		return fmt.Sprintf("%v records the opposite result", executed.block)
-	case executed.block.Height > maxHeight:
+	case !executed.block.isAtOrBefore(provingBlock):
 		return fmt.Sprintf("it executed only in %v", executed.block)
 	}
 	return ""

@@ -31,6 +31,7 @@ type Limits struct {
 	MaxGrowth              float64        `toml:"max_growth"`
 	Handover               HandoverLimits `toml:"handover"`
 	Latency                []LatencyLimit `toml:"latency"`
+	SlotMoves              SlotMoveLimits `toml:"slot_moves"`
 	Health                 *HealthLimits  `toml:"health"`
 }
 
@@ -55,6 +56,7 @@ func (l *Limits) validate(s *Scenario) error {
 		l.Health.validate(s),
 		checkRange("limits.max_growth", l.MaxGrowth, 0, math.MaxInt32),
 		checkOptionalRange("limits.max_expired", l.MaxExpired, 0, math.MaxInt32),
+		l.SlotMoves.validate(s),
 	}
 	for index := range l.Latency {
 		limit, key := &l.Latency[index], fmt.Sprintf("limits.latency[%d]", index)
@@ -94,6 +96,7 @@ func (l *Limits) checkReport(report *Report, schedule bench.Schedule) {
 		}
 	}
 	l.checkWindows(report)
+	l.SlotMoves.checkReport(report, schedule)
 	for index, limit := range l.Latency {
 		covered := report.FilterRows(schedule, limit.isCovered)
 		report.Latency = append(report.Latency, LatencyResult{covered.Summary, covered.WorstCommitteeSettleP99Millis})

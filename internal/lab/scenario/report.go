@@ -19,6 +19,7 @@ type Report struct {
 	Latency   []LatencyResult `json:"latency_limits,omitempty"`
 	Scores    *Scores         `json:"scores,omitempty"`
 	Health    *Health         `json:"health,omitempty"`
+	SlotMoves SlotMoveReport  `json:"slot_moves"`
 	Checker   *checker.Report `json:"checker"` // nil if its input was incomplete
 	Attackers []int           `json:"attackers,omitempty"`
 	Penalized []int           `json:"penalized,omitempty"`
@@ -66,6 +67,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	for index, result := range r.Latency {
 		fmt.Fprintf(&text, "limits.latency[%d]: worst committee's p99 is %s over %d payments\n",
 			index, convertMillis(result.WorstCommitteeSettleP99Millis), result.Submitted)
+	}
+	if len(r.SlotMoves.Moves) > 0 {
+		fmt.Fprintln(&text, &r.SlotMoves)
 	}
 	if len(r.Penalized) > 0 {
 		fmt.Fprintf(&text, "Penalized validators: %v\n", r.Penalized)

@@ -184,6 +184,8 @@ func (r *runner) runLoad(ctx context.Context, history io.Writer) (report *Report
 		OnStart: func() {
 			r.startLocalTasks(ctx, &faults, time.Now(), report)
 			faults.Go(func() { report.Health = r.sampleHealth(ctx, time.Now()) })
+			report.SlotMoves.loadStart = time.Now()
+			faults.Go(func() { report.SlotMoves.Audits = auditMoves(ctx, r.scenario, r.monitor.observer, r.cluster.Genesis) })
 			faults.Go(func() { report.ClientFlood, floodErr = r.runClientFlood(ctx) })
 		},
 	})

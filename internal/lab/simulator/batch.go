@@ -43,14 +43,16 @@ type Summary struct {
 	// TraceHash is the sum of the seeds' trace hashes, modulo 2^64.
 	TraceHash uint64 `json:"trace_hash,string"`
 
-	SimulatedMillis   int64          `json:"simulated_ms"`
-	EpochCount        int            `json:"epoch_count"`
-	FaultCounts       map[string]int `json:"faults"`
-	StatusCounts      map[string]int `json:"transfers"`
-	RecoveryP50Millis int64          `json:"recovery_p50_ms"`
-	RecoveryP99Millis int64          `json:"recovery_p99_ms"`
-	RecoveryMaxMillis int64          `json:"recovery_max_ms"`
-	SlowestSeed       uint64         `json:"slowest_seed"` // Has the longest recovery.
+	SimulatedMillis    int64          `json:"simulated_ms"`
+	EpochCount         int            `json:"epoch_count"`
+	CompletedMoveCount uint64         `json:"completed_move_count"`
+	AbortedMoveCount   uint64         `json:"aborted_move_count"`
+	FaultCounts        map[string]int `json:"faults"`
+	StatusCounts       map[string]int `json:"transfers"`
+	RecoveryP50Millis  int64          `json:"recovery_p50_ms"`
+	RecoveryP99Millis  int64          `json:"recovery_p99_ms"`
+	RecoveryMaxMillis  int64          `json:"recovery_max_ms"`
+	SlowestSeed        uint64         `json:"slowest_seed"` // Has the longest recovery.
 
 	recoveries []recovery
 }
@@ -110,6 +112,7 @@ func (s *Summary) WriteText(writer io.Writer) error {
 	}
 	fmt.Fprintf(&text, "seeds: %d passed, %d failed; trace hash %d\n", s.SeedCount-len(s.Failures), len(s.Failures), s.TraceHash)
 	fmt.Fprintf(&text, "simulated: %v, %d epochs\n", time.Duration(s.SimulatedMillis)*time.Millisecond, s.EpochCount)
+	fmt.Fprintf(&text, "slot moves: %d completed, %d aborted\n", s.CompletedMoveCount, s.AbortedMoveCount)
 	fmt.Fprintf(&text, "faults: %s\ntransfers: %s\n", formatCounts(s.FaultCounts), formatCounts(s.StatusCounts))
 	fmt.Fprintf(&text, "recovery: p50 %d ms, p99 %d ms, longest %d ms (seed %d)\n",
 		s.RecoveryP50Millis, s.RecoveryP99Millis, s.RecoveryMaxMillis, s.SlowestSeed)
@@ -130,6 +133,8 @@ func (s *Summary) addResult(result Result) {
 	s.TraceHash += result.TraceHash
 	s.SimulatedMillis += result.SimulatedTime.Milliseconds()
 	s.EpochCount += result.EpochCount
+	s.CompletedMoveCount += result.MoveCounts.Completed
+	s.AbortedMoveCount += result.MoveCounts.Aborted
 	for name, count := range result.FaultCounts {
 		s.FaultCounts[name] += count
 	}

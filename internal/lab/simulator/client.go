@@ -26,9 +26,9 @@ type submission struct {
 	transfer      *protocol.Transfer
 	after         []protocol.Token
 	payer, payee  *account
-	provingHeight protocol.Height     // Of the header that proved the outcome.
-	settledHeight protocol.RootHeight // The highest final one when the client accepted the settlement.
-	lastClaim     receipt.Result      // The latest status without a proof.
+	provingHeader *protocol.ShardHeader // Proved the outcome.
+	settledHeight protocol.RootHeight   // The highest final one when the client accepted the settlement.
+	lastClaim     receipt.Result        // The latest status without a proof.
 }
 
 func (s *submission) isDone() bool { return s.Status > receipt.StatusCommitted }
@@ -99,7 +99,7 @@ func (c *client) sendRequest(request func(attempt)) {
 }
 
 func (c *client) submitTransfer(pending *submission) {
-	pending.after = c.session.GetTokens(pending.payer.shard)
+	pending.after = c.session.GetTokens(c.session.GetOwner(pending.Payer))
 	c.retryUntil(pending.isDone, func() { c.sendTransfer(pending) })
 }
 
@@ -130,23 +130,23 @@ func (c *client) verifyReport(node attempt, pending *submission, report *query.R
 		if err != nil {
 			return err
 		}
-		c.acceptResult(pending, result, report.Final.Header.Height)
+		c.acceptResult(pending, result, &report.Final.Header)
 	}
 	_, isUnsettled := receipt.FindUnsettled(pending.Tokens, func(shard protocol.ShardID) *protocol.ShardHeader { return c.heads[shard] })
 	if pending.Status == receipt.StatusCommitted && !isUnsettled {
 		pending.Status, pending.settledHeight = receipt.StatusSettled, c.simulation.chain.GetLatest().Height
-		c.history.recordStatus(pending, pending.Status, pending.provingHeight)
+		c.history.recordStatus(pending, pending.Status, pending.provingHeader)
 	}
 	return nil
 }
 
 // acceptResult keeps a transfer's first proven result, and reads back a committed one at once.
-func (c *client) acceptResult(pending *submission, result receipt.Result, provingHeight protocol.Height) {
-	c.history.recordStatus(pending, result.Status, provingHeight)
+func (c *client) acceptResult(pending *submission, result receipt.Result, provingHeader *protocol.ShardHeader) {
+	c.history.recordStatus(pending, result.Status, provingHeader)
 	if pending.Status.IsProven() {
 		return
 	}
-	pending.Result, pending.provingHeight = result, provingHeight
+	pending.Result, pending.provingHeader = result, provingHeader
 	c.session.AddTokens(result.Tokens)
 	if result.Status == receipt.StatusCommitted {
 		c.writes = append(c.writes, pending)
@@ -156,14 +156,14 @@ func (c *client) acceptResult(pending *submission, result receipt.Result, provin
 
 func (c *client) readBalance(holder *account) {
 	read := balanceRead{c.index, holder, c.simulation.world.Elapsed(), c.writes}
-	tokens, isDone := c.session.GetTokens(holder.shard), false
-	deliverProof := func(node attempt, proof *receipt.BalanceProof) {
+	isDone := false
+	deliverProof := func(node attempt, sent *receipt.Read, proof *receipt.BalanceProof) {
 		node.deliverAnswer(func() error {
 			if err := c.verifyHeader(node, &proof.Final); err != nil {
 				return err
 			}
-			balance, err := proof.Verify(holder.address, tokens)
-			if err == nil && !isDone && c.session.AcceptRead(holder.address, balance) == nil {
+			_, err := proof.Verify(holder.address, sent.Tokens)
+			if balance, staleErr := sent.AcceptProof(proof); staleErr == nil && !isDone {
 				isDone, c.oldProofs[holder] = true, proof
 				c.openReadCount--
 				c.history.recordRead(read, balance)
@@ -172,12 +172,13 @@ func (c *client) readBalance(holder *account) {
 		})
 	}
 	request := func(node attempt) {
+		sent := receipt.NewRead(c.session, holder.address)
 		if old := c.oldProofs[holder]; old != nil && !node.machine.isHonest() {
-			deliverProof(node, old)
+			deliverProof(node, sent, old)
 		}
-		node.Query.GetBalance(holder.address, tokens, requestTimeout, func(balance *query.ProvenBalance, err error) {
+		node.Query.GetBalance(holder.address, sent.Tokens, requestTimeout, func(balance *query.ProvenBalance, err error) {
 			if err == nil {
-				deliverProof(node, balance.Proof)
+				deliverProof(node, sent, balance.Proof)
 			}
 		})
 	}

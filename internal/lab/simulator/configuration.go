@@ -46,7 +46,8 @@ type configuration struct {
 	faultDuration time.Duration // Of the phase before healing.
 	fee           protocol.Amount
 	creditBacklog protocol.Position
-	exitCount     int // 0 or 1.
+	exitCount     int           // 0 or 1.
+	loadWindow    time.Duration // Short enough for random load to move slots; 0 disables moves.
 
 	linkDelay       time.Duration // The least one-way delay; the jitter is as large.
 	backgroundDelay time.Duration
@@ -63,6 +64,7 @@ func drawConfiguration(random *rand.Rand) configuration {
 		faultDuration:   drawDuration(random, 10*time.Second, 30*time.Second),
 		fee:             drawElement(random, []protocol.Amount{0, 3}),
 		creditBacklog:   drawElement(random, []protocol.Position{2, protocol.MaxBlockCredits, protocol.MaxBlockCredits}),
+		loadWindow:      drawElement(random, []time.Duration{0, 500 * time.Millisecond, time.Second, time.Second}),
 		linkDelay:       drawElement(random, []time.Duration{time.Millisecond, 10 * time.Millisecond, 50 * time.Millisecond}),
 		backgroundDelay: drawElement(random, []time.Duration{time.Millisecond, 30 * time.Millisecond}),
 	}
@@ -102,6 +104,9 @@ func (c *configuration) buildGenesis(seed uint64) (*genesis.Network, error) {
 	parameters.Bond = 1000 * c.fee
 	parameters.EarlyCredits = seed%4 == 0
 	parameters.MinCodedBlockSize = int(seed%3) * smallBlockSize / 2
+	if parameters.MaxEpochMoves = 0; c.loadWindow > 0 {
+		parameters.MaxEpochMoves, parameters.MinHotRate, parameters.LoadWindow = protocol.MaxConcurrentMoves, 0, c.loadWindow
+	}
 	return genesis.NewDevelopment(genesis.Options{
 		Seed: seed, ValidatorCount: c.validatorCount, AccountCount: accountCount, Parameters: parameters, Timestamp: hosttest.StartTime,
 		GetAddresses: func(id protocol.ValidatorID) (peerAddress, apiURL string) {

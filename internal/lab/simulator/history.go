@@ -36,9 +36,9 @@ func (h *history) recordSend(sent *submission) {
 	})
 }
 
-func (h *history) recordStatus(sent *submission, status receipt.Status, provingHeight protocol.Height) {
+func (h *history) recordStatus(sent *submission, status receipt.Status, provingHeader *protocol.ShardHeader) {
 	h.simulation.logger.Info("a client verified a status", "transfer", sent.row, "status", status)
-	h.addRecord(checker.Record{Type: checker.TypeStatus, Row: sent.row, Status: status.String(), Height: uint64(provingHeight)})
+	h.addRecord(checker.Record{Type: checker.TypeStatus, Row: sent.row, Status: status.String(), Shard: int(provingHeader.Shard), Height: uint64(provingHeader.Height)})
 }
 
 // balanceRead is a read in progress.
@@ -55,7 +55,7 @@ func (h *history) recordRead(read balanceRead, balance receipt.Balance) {
 		if write.payer == read.holder || write.payee == read.holder {
 			h.addRecord(checker.Record{
 				Type: checker.TypeRead, Row: write.row, Client: read.clientIndex, StartMicros: read.startTime.Microseconds(),
-				Account: read.holder.index, Height: uint64(balance.Height), Balance: uint64(balance.Amount),
+				Account: read.holder.index, Shard: int(balance.Shard), Height: uint64(balance.Height), Balance: uint64(balance.Amount),
 			})
 		}
 	}

@@ -21,6 +21,7 @@ type injector struct {
 	kinds      []faultKind
 	undos      []func()
 	counts     map[string]int // Of injected faults, by name.
+	moves      moveWatcher
 }
 
 func startInjector(s *simulation) *injector {
@@ -43,6 +44,7 @@ func startInjector(s *simulation) *injector {
 // observeBlock aims extra faults at the moments just after an epoch closes or a term is announced.
 func (i *injector) observeBlock(state *rootchain.State) {
 	s := i.simulation
+	i.moves.observeBlock(i, state)
 	isBoundary := state.EpochStart == state.Timestamp || slices.ContainsFunc(state.Shards, func(record *rootchain.ShardRecord) bool {
 		return record.Term.OpenHeight == state.Height || record.Successor != nil && record.Successor.OpenHeight == state.Height
 	})
@@ -52,11 +54,14 @@ func (i *injector) observeBlock(state *rootchain.State) {
 }
 
 func (i *injector) injectFault() {
+	i.injectKind(drawElement(i.simulation.random, i.kinds), i.drawTargets())
+}
+
+func (i *injector) injectKind(kind faultKind, targets []*machine) {
 	s := i.simulation
 	if s.isHealing {
 		return
 	}
-	kind, targets := drawElement(s.random, i.kinds), i.drawTargets()
 	duration := drawDuration(s.random, 0, drawElement(s.random, []time.Duration{100 * time.Millisecond, time.Second, 4 * time.Second}))
 	if len(targets) <= s.validatorCount/2 && s.random.IntN(4) == 0 {
 		duration = drawDuration(s.random, s.epochDuration, 3*s.epochDuration)

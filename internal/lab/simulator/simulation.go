@@ -37,6 +37,7 @@ type Result struct {
 	SimulatedTime time.Duration
 	RecoveryTime  time.Duration // From healing until new transfers between all shards had settled.
 	EpochCount    int
+	MoveCounts    rootchain.MoveCounts
 	FaultCounts   map[string]int // By fault kind.
 	StatusCounts  map[string]int // Of transfers, by last proven status.
 }
@@ -81,6 +82,7 @@ func RunSeed(seed uint64, trace io.Writer) (result Result) {
 		s.recordViolation(s.workload.checkAnswers())
 	}
 	countSeatChanges(s, s.injector.counts)
+	result.MoveCounts = s.chain.GetLatest().MoveCounts
 	result.EpochCount, result.FaultCounts, result.StatusCounts = int(s.chain.GetLatest().Epoch), s.injector.counts, s.workload.countStatuses()
 	return result
 }
@@ -193,6 +195,9 @@ func (r rootSummary) LogValue() slog.Value {
 	for shard, record := range r.Shards {
 		term := record.Term
 		text += fmt.Sprintf("; shard %d: height %d, term %d, leader %d of %v", shard, record.Head.Height, term.Number, term.Leader, term.Committee.Members)
+	}
+	for _, move := range r.Slots.Moves {
+		text += fmt.Sprintf("; slots %v from shard %d to %d: %s", move.Slots, move.Source, move.Destination, getMoveStep(r.State, &move))
 	}
 	return slog.StringValue(text)
 }

@@ -15,6 +15,7 @@ const (
 	clientCount          = 2
 	meanTransferInterval = 300 * time.Millisecond
 	meanReplayInterval   = 2 * time.Second
+	meanHotSpotInterval  = 8 * time.Second
 )
 
 // account is a development account.
@@ -22,7 +23,7 @@ type account struct {
 	index   uint64
 	key     *crypto.SigningKey
 	address protocol.Address
-	shard   protocol.ShardID
+	shard   protocol.ShardID // At genesis.
 }
 
 // workload generates the clients' transfers.
@@ -34,6 +35,7 @@ type workload struct {
 	// probePayers, one in each shard, pay only after healing, so they cannot run out of funds.
 	probePayers, payers []*account
 	submissions         []*submission
+	hotShard            protocol.ShardID // Has most of the payers of new transfers.
 }
 
 func startWorkload(s *simulation) *workload {
@@ -53,6 +55,7 @@ func startWorkload(s *simulation) *workload {
 	}
 	s.repeatUntilHealing(meanTransferInterval, w.submitRandomTransfer)
 	s.repeatUntilHealing(meanReplayInterval, w.replayRandomTransfer)
+	s.repeatUntilHealing(meanHotSpotInterval, func() { w.hotShard = w.getOwner(drawElement(s.random, w.payers)) })
 	return w
 }
 
@@ -63,10 +66,25 @@ func (w *workload) listAddresses() (addresses []protocol.Address) {
 	return addresses
 }
 
+func (w *workload) getOwner(holder *account) protocol.ShardID {
+	return w.simulation.chain.GetLatest().Slots.GetOwner(holder.address)
+}
+
+// drawPayer prefers the accounts of hotShard, so that slots move.
+func (w *workload) drawPayer() (payer *account) {
+	const maxDrawCount = 4
+	for range maxDrawCount {
+		if payer = drawElement(w.simulation.random, w.payers); w.getOwner(payer) == w.hotShard {
+			break
+		}
+	}
+	return payer
+}
+
 // submitRandomTransfer includes overdrafts, validities that race with the commit, and reused ids.
 func (w *workload) submitRandomTransfer() {
 	random := w.simulation.random
-	payer, payee := drawElement(random, w.payers), drawElement(random, w.accounts)
+	payer, payee := w.drawPayer(), drawElement(random, w.accounts)
 	amount := protocol.Amount(1 + random.IntN(drawElement(random, []int{1000, 1000, 1000, protocol.DevelopmentBalance})))
 	validity := drawDuration(random, 0, drawElement(random, []time.Duration{2 * time.Second, 30 * time.Second, 30 * time.Second}))
 	id := len(w.submissions)

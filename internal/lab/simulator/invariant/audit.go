@@ -1,9 +1,11 @@
 package invariant
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
+	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -18,14 +20,18 @@ func (l *Ledger) auditNewHeights() error {
 }
 
 // sumFunds adds up the balances, the treasury and unapplied credits in the validators' states, not the model's.
+// As in an audit, an account counts in the shard that owns it by the newest slot version among the heads.
 func (l *Ledger) sumFunds(rootHeight protocol.RootHeight) (sum protocol.Amount) {
 	records := l.chain.states[rootHeight].Shards
 	sum = l.chain.states[rootHeight].SumTreasury()
+	newest := slices.MaxFunc(records, func(a, b *rootchain.ShardRecord) int { return cmp.Compare(a.Head.Slots.Version, b.Head.Slots.Version) })
 	for source, record := range records {
 		state := l.shards[source].states[record.Head.Height]
 		for _, address := range l.accounts {
-			balance, _ := state.GetBalance(address)
-			sum += balance
+			if l.getSlotMap(newest.Head).GetOwner(address) == record.Head.Shard {
+				balance, _ := state.GetBalance(address)
+				sum += balance
+			}
 		}
 		for _, destination := range records {
 			// One delivery covers the whole outbox at the simulated load.
@@ -42,8 +48,8 @@ func (l *Ledger) sumFunds(rootHeight protocol.RootHeight) (sum protocol.Amount) 
 // CheckSettled returns an error unless the payee's shard had applied the credit of transfer in a
 // block that was final at rootHeight. HasExecuted(rootHeight) must hold.
 func (l *Ledger) CheckSettled(transfer *protocol.Transfer, rootHeight protocol.RootHeight) error {
-	head := l.chain.states[rootHeight].GetHead(l.getOwner(transfer.Payments[0].Payee))
-	if executed := l.outcomes[transfer.Key()]; executed == nil || executed.creditHeight == 0 || executed.creditHeight > head.Height {
+	root := l.chain.states[rootHeight]
+	if executed := l.outcomes[transfer.Key()]; executed == nil || executed.creditHeight == 0 || executed.creditHeight > root.GetHead(executed.creditShard).Height {
 		return fmt.Errorf("S4: transfer %s was reported as settled at root height %d, before its credit was applied", transfer.ID, rootHeight)
 	}
 	return nil

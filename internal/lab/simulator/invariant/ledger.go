@@ -1,6 +1,7 @@
 package invariant
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -41,8 +42,9 @@ type creditBatch struct {
 type outcome struct {
 	transfer     *protocol.Transfer
 	result       protocol.Result
-	debitHeight  protocol.Height
-	creditHeight protocol.Height // In the payee's shard; 0 until the credit is applied.
+	rootHeight   protocol.RootHeight // Against which the debit executed.
+	creditShard  protocol.ShardID
+	creditHeight protocol.Height // In creditShard; 0 until the credit is applied.
 }
 
 // NewLedger returns the model of a development network with the given accounts and genesis states.
@@ -58,7 +60,7 @@ func NewLedger(chain *RootChain, genesis *protocol.Genesis, accounts []protocol.
 		})
 	}
 	for _, address := range accounts {
-		l.shards[l.getOwner(address)].balances[0][address] = protocol.DevelopmentBalance
+		l.shards[chain.states[0].Slots.GetOwner(address)].balances[0][address] = protocol.DevelopmentBalance
 	}
 	l.accounts = slices.Clone(accounts)
 	for _, validator := range genesis.Validators {
@@ -100,10 +102,6 @@ func (l *Ledger) ObserveFinal(execution *ledger.Execution) error {
 	return l.auditNewHeights()
 }
 
-func (l *Ledger) getOwner(address protocol.Address) protocol.ShardID {
-	return l.chain.GetLatest().Slots.GetOwner(address)
-}
-
 // HasExecuted reports whether the model has executed every block that is final at rootHeight.
 func (l *Ledger) HasExecuted(rootHeight protocol.RootHeight) bool {
 	for _, record := range l.chain.states[rootHeight].Shards {
@@ -136,7 +134,7 @@ func (l *Ledger) executeBlock(execution *ledger.Execution) error {
 	model := l.shards[header.Shard]
 	l.blocks, model.states = append(l.blocks, execution.Block), append(model.states, execution.State)
 	model.balances = append(model.balances, maps.Clone(model.balances[header.Height-1]))
-	if err := l.applyCredits(header); err != nil {
+	if err := cmp.Or(l.applySlotMoves(execution.Block), l.applyCredits(header)); err != nil {
 		return err
 	}
 	for _, payout := range body.Payouts { // The audit of each root height detects an unfunded one.
@@ -148,7 +146,7 @@ func (l *Ledger) executeBlock(execution *ledger.Execution) error {
 		if err != nil {
 			return err
 		}
-		switch destination := l.getOwner(transfer.Payments[0].Payee); {
+		switch destination := l.getSlotMap(header).GetOwner(transfer.Payments[0].Payee); {
 		case executed.result != body.Results[index]:
 			return fmt.Errorf("P3: transfer %s has result %q, expected %q", transfer.ID, body.Results[index], executed.result)
 		case executed.result != protocol.ResultCommitted:
@@ -186,12 +184,15 @@ func (l *Ledger) applyCredits(header *protocol.ShardHeader) error {
 func (l *Ledger) creditPayee(header *protocol.ShardHeader, executed *outcome) {
 	payment := executed.transfer.Payments[0]
 	l.shards[header.Shard].balances[header.Height][payment.Payee] += payment.Amount
-	executed.creditHeight = header.Height
+	executed.creditShard, executed.creditHeight = header.Shard, header.Height
 }
 
 func (l *Ledger) debitPayer(header *protocol.ShardHeader, transfer *protocol.Transfer) (*outcome, error) {
 	balances, fee := l.shards[header.Shard].balances[header.Height], l.genesis.Parameters.Fee
-	balance, isOwned := balances[transfer.Payer]
+	if err := l.checkOwnership(header, transfer); err != nil {
+		return nil, err
+	}
+	balance, exists := balances[transfer.Payer]
 	switch signature, isSigned := l.signatures[transfer.BodyHash()]; {
 	case !isSigned || signature != transfer.Signature:
 		return nil, fmt.Errorf("S1: transfer %s is not signed by its payer", transfer.ID)
@@ -199,12 +200,12 @@ func (l *Ledger) debitPayer(header *protocol.ShardHeader, transfer *protocol.Tra
 		return nil, fmt.Errorf("S7: transfer %s has a second outcome", transfer.ID)
 	case transfer.ValidUntil < header.Timestamp:
 		return nil, fmt.Errorf("S7: transfer %s with valid_until %d executes at time %d", transfer.ID, transfer.ValidUntil, header.Timestamp)
-	case !isOwned:
-		return nil, fmt.Errorf("S17: transfer %s debits an account of another shard", transfer.ID)
+	case !exists:
+		return nil, fmt.Errorf("S17: transfer %s debits an account that its shard does not hold", transfer.ID)
 	case balance < fee:
 		return nil, fmt.Errorf("P2: transfer %s takes fee %d from balance %d", transfer.ID, fee, balance)
 	}
-	executed := &outcome{transfer: transfer, result: protocol.ResultInsufficientFunds, debitHeight: header.Height}
+	executed := &outcome{transfer: transfer, result: protocol.ResultInsufficientFunds, rootHeight: header.RootHeight}
 	balance -= fee
 	if amount := transfer.Payments[0].Amount; balance >= amount {
 		balance, executed.result = balance-amount, protocol.ResultCommitted

@@ -1,0 +1,71 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/protocol"
+)
+
+// moveStep is what a slot move waits for.
+type moveStep string
+
+// The steps of a move, in order.
+const (
+	stepFreeze moveStep = "freeze" // A block of every shard that knows of the move.
+	stepDrain  moveStep = "drain"  // The cursors of the source's streams.
+	stepImport moveStep = "import" // The destination's block with the copy.
+	stepChange moveStep = "change" // The blocks that apply the new owner.
+)
+
+// listMoveFaultKinds returns the faults that are aimed at each step of a move, whichever the seed has enabled.
+func listMoveFaultKinds(step moveStep) []faultKind {
+	return []faultKind{
+		{fmt.Sprintf("crash-at-%s", step), applyToEach(injectPowerLoss)},
+		{fmt.Sprintf("partition-at-%s", step), injectPartition},
+	}
+}
+
+// moveWatcher aims faults at the committees of a slot move.
+type moveWatcher struct {
+	moves []protocol.SlotMove // Of the previous root state.
+	step  moveStep
+}
+
+func (w *moveWatcher) observeBlock(i *injector, state *rootchain.State) {
+	s := i.simulation
+	const stepsPerFault = 4
+	moves := state.Slots.Moves
+	if len(moves) == 0 {
+		moves = slices.DeleteFunc(slices.Clone(w.moves), func(ended protocol.SlotMove) bool { return !ended.IsDrained() })
+	}
+	if w.moves = state.Slots.Moves; len(moves) == 0 {
+		return
+	}
+	move := drawElement(s.random, moves)
+	step := getMoveStep(state, &move)
+	isNewStep := step != w.step
+	// Under the simulated load, few moves have to wait for a drain.
+	if w.step = step; !isNewStep || step != stepDrain && s.random.IntN(stepsPerFault) > 0 {
+		return
+	}
+	term := state.Shards[drawElement(s.random, []protocol.ShardID{move.Source, move.Destination})].Term
+	ids := drawElement(s.random, [][]protocol.ValidatorID{{term.Leader}, term.Committee.Members})
+	kind := drawElement(s.random, listMoveFaultKinds(step))
+	s.world.After(drawDuration(s.random, 0, state.Parameters.RootInterval), func() {
+		i.injectKind(kind, s.filterMachines(func(m *machine) bool { return slices.Contains(ids, m.id) }))
+	})
+}
+
+func getMoveStep(state *rootchain.State, move *protocol.SlotMove) moveStep {
+	switch {
+	case len(state.Slots.Moves) == 0:
+		return stepChange
+	case move.IsDrained():
+		return stepImport
+	case slices.ContainsFunc(state.Shards, func(record *rootchain.ShardRecord) bool { return record.Head.RootHeight < move.StartHeight }):
+		return stepFreeze
+	}
+	return stepDrain
+}

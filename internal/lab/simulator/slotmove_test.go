@@ -1,0 +1,30 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/host/hosttest"
+)
+
+func TestS17PromisesHoldWithACrashAndAPartitionAtEachStepOfAMove(t *testing.T) {
+	t.Parallel()
+	const maxSeed = 500
+	var missing []faultKind
+	for _, step := range []moveStep{stepFreeze, stepDrain, stepImport, stepChange} {
+		missing = append(missing, listMoveFaultKinds(step)...)
+	}
+	var completedCount, abortedCount uint64
+	for seed := uint64(quickSeedCount + 1); len(missing) > 0 || completedCount == 0 || abortedCount == 0; seed++ {
+		require.Less(t, seed, uint64(maxSeed), "%d completed moves, %d aborted moves, missing faults %v", completedCount, abortedCount, missing)
+		if c := drawConfiguration(hosttest.NewWorld(seed).Random()); c.loadWindow == 0 || c.shardCount < 3 {
+			continue
+		}
+		result := RunSeed(seed, nil)
+		require.NoError(t, result.Violation, "seed %d", seed)
+		missing = slices.DeleteFunc(missing, func(kind faultKind) bool { return result.FaultCounts[kind.name] > 0 })
+		completedCount, abortedCount = completedCount+result.MoveCounts.Completed, abortedCount+result.MoveCounts.Aborted
+	}
+}
