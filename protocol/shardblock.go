@@ -133,7 +133,8 @@ type ShardBody struct {
 	Acknowledged []Position   // Each destination's final cursor at RootHeight, which prunes the outbox (S9).
 	Payouts      []Payment    // From the treasury: those that the root chain has queued at RootHeight.
 	SlotChanges  []SlotChange // Those that the root chain has made since the parent's RootHeight.
-	SlotCopy     *SlotCopy    // Nil unless the block imports the slots of a move.
+	SlotExports  []SlotExport // Of the moves from the shard that are frozen at RootHeight.
+	SlotImport   *SlotImport  // May be nil.
 }
 
 // Code implements codec.Value.
@@ -144,7 +145,8 @@ func (b *ShardBody) Code(c *codec.Codec) {
 	codec.UintList(c, &b.Acknowledged, MaxShards)
 	codec.List(c, &b.Payouts, MaxBlockPayouts)
 	codec.List(c, &b.SlotChanges, MaxConcurrentMoves)
-	codec.Optional(c, &b.SlotCopy)
+	codec.List(c, &b.SlotExports, MaxConcurrentMoves)
+	codec.Optional(c, &b.SlotImport)
 }
 
 // ShardBlock is a block of one shard's chain.

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/salvora/salvora/internal/codec"
-	"github.com/salvora/salvora/internal/trie"
 )
 
 // Limits on slot moves. docs/slot-moves.md describes the protocol.
@@ -13,10 +12,10 @@ const (
 	MaxMoveSlots = 32
 	// MaxConcurrentMoves bounds the moves in progress, and so the SlotChanges of one block.
 	MaxConcurrentMoves = 4
-	// MaxSlotCopySize bounds the records of a SlotCopy, in bytes.
-	MaxSlotCopySize = 1 << 20
-	// MaxSourceRoots bounds SlotMove.SourceRoots.
-	MaxSourceRoots = 2 * MaxPipelineDepth
+	// MaxMoveSize bounds the records of one move, in bytes.
+	MaxMoveSize = 2 << 20
+	// MaxImportSize bounds the records of a SlotImport, in bytes.
+	MaxImportSize = 64 << 10
 	// LoadReportPeriod is the number of blocks between two measurements of one slot's load.
 	LoadReportPeriod = 16
 	// MaxSlotLoads bounds SlotReport.Loads.
@@ -28,16 +27,55 @@ type SlotVersion uint64
 
 // SlotReport is the part of a ShardHeader that concerns slot moves.
 type SlotReport struct {
-	Version    SlotVersion // Of the root state at the block's RootHeight.
-	LastImport RootHeight  // SlotMove.StartHeight of the latest SlotCopy that the shard has imported.
-	Loads      []SlotLoad  // The highest among the slots that this block measured, in descending order.
+	Version SlotVersion // Of the root state at the block's RootHeight.
+	Import  ImportReport
+	Exports []ExportReport // One for each of the body's SlotExports.
+	Loads   []SlotLoad     // The highest among the slots that this block measured, in descending order.
 }
 
 // Code implements codec.Value.
 func (r *SlotReport) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Version)
-	codec.Uint(c, &r.LastImport)
+	r.Import.Code(c)
+	codec.List(c, &r.Exports, MaxConcurrentMoves)
 	codec.List(c, &r.Loads, MaxSlotLoads)
+}
+
+// ImportStage is a destination's progress in one move.
+type ImportStage uint8
+
+// The stages of an import.
+const (
+	ImportPartial ImportStage = iota
+	ImportStaged              // The destination has a recent copy, so the root can freeze the slots.
+	ImportSealed              // The destination claims to have the final records, and imports no more.
+)
+
+// ImportReport describes a shard's latest SlotImport.
+type ImportReport struct {
+	StartHeight RootHeight
+	Stage       ImportStage
+	Digest      Hash // Of the slots' records; zero before ImportSealed.
+}
+
+// Code implements codec.Value.
+func (r *ImportReport) Code(c *codec.Codec) {
+	codec.Uint(c, &r.StartHeight)
+	if codec.Enum(c, &r.Stage, ImportSealed); r.Stage == ImportSealed {
+		r.Digest.Code(c)
+	}
+}
+
+// ExportReport is the digest of the records of the frozen slots that move to Destination.
+type ExportReport struct {
+	Destination ShardID
+	Digest      Hash
+}
+
+// Code implements codec.Value.
+func (r *ExportReport) Code(c *codec.Codec) {
+	codec.Uint(c, &r.Destination)
+	r.Digest.Code(c)
 }
 
 // SlotLoad is the committed load of one slot.
@@ -57,15 +95,18 @@ func (l *SlotLoad) Code(c *codec.Codec) {
 // Code implements codec.Value.
 func (s *Slot) Code(c *codec.Codec) { codec.Enum(c, s, SlotCount-1) }
 
-// SlotMove is a move in progress. Its slots are frozen: a block that executes against a root state with
-// the move holds no transfer whose payer or payee is in one of them (S17).
+// SlotMove is a move in progress.
 type SlotMove struct {
 	Source, Destination ShardID
-	Slots               []Slot
+	Slots               []Slot     // Ascending.
 	StartHeight         RootHeight // Of the first root state with the move.
-	// SourceRoots is empty until the streams to and from Source are drained. It then holds the state
-	// roots of Source's latest final headers, any of which proves a SlotCopy.
-	SourceRoots []Hash
+	// FreezeHeight is 0 until the destination has staged a copy. From that root height on, no block holds a
+	// transfer whose payer or payee is in Slots (S17).
+	FreezeHeight RootHeight
+	// Inbound and Outbound are, by peer, the credits that blocks below FreezeHeight sent to and from Source.
+	Inbound, Outbound []Position
+	// IsFenced is set once every shard's head has reached FreezeHeight. Inbound and Outbound are then constant.
+	IsFenced bool
 }
 
 // Code implements codec.Value.
@@ -74,39 +115,79 @@ func (m *SlotMove) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Destination)
 	codec.List(c, &m.Slots, MaxMoveSlots)
 	codec.Uint(c, &m.StartHeight)
-	codec.List(c, &m.SourceRoots, MaxSourceRoots)
+	codec.Uint(c, &m.FreezeHeight)
+	codec.UintList(c, &m.Inbound, MaxShards)
+	codec.UintList(c, &m.Outbound, MaxShards)
+	c.Bool(&m.IsFenced)
 }
 
-// IsDrained reports whether the balances of the slots are complete in Source, so that they can be copied.
-func (m *SlotMove) IsDrained() bool { return len(m.SourceRoots) > 0 }
+// IsFrozen reports whether the move has reached its FreezeHeight.
+func (m *SlotMove) IsFrozen() bool { return m.FreezeHeight > 0 }
 
-// SlotChange ends a drained move. Owner is its destination, or its source if the move was aborted. Every
-// other shard deletes its records of the slots.
+// IsCompleteAfter reports whether the slots have their final records after a block of Source.
+func (m *SlotMove) IsCompleteAfter(source *ShardHeader) bool {
+	return m.IsFenced && source.RootHeight >= m.FreezeHeight &&
+		slices.EqualFunc(source.Cursors, m.Inbound, func(cursor, sent Position) bool { return cursor >= sent })
+}
+
+// GetImportStage returns the progress of the move after a block of Destination.
+func (m *SlotMove) GetImportStage(destination *ShardHeader) ImportStage {
+	if destination.Slots.Import.StartHeight != m.StartHeight {
+		return ImportPartial
+	}
+	return destination.Slots.Import.Stage
+}
+
+// SlotChange ends a move. Every shard but Owner deletes its records of the slots.
 type SlotChange struct {
-	Slots []Slot
-	Owner ShardID
+	Slots       []Slot
+	Destination ShardID // Of the move.
+	Owner       ShardID // Destination, or the source if the move was aborted.
 }
 
 // Code implements codec.Value.
 func (s *SlotChange) Code(c *codec.Codec) {
 	codec.List(c, &s.Slots, MaxMoveSlots)
+	codec.Uint(c, &s.Destination)
 	codec.Uint(c, &s.Owner)
 }
 
-// SlotCopy is the state of a move's slots in a final block of its source.
-type SlotCopy struct {
-	StartHeight RootHeight // Of the move.
-	Summary     StateSummary
+// SlotExport names the frozen slots of a move from the block's shard.
+type SlotExport struct {
 	Slots       []Slot
-	Proofs      []trie.Proof // Of all records of each table, for each of Slots.
+	Destination ShardID
 }
 
 // Code implements codec.Value.
-func (s *SlotCopy) Code(c *codec.Codec) {
-	codec.Uint(c, &s.StartHeight)
-	s.Summary.Code(c)
-	codec.List(c, &s.Slots, MaxMoveSlots)
-	codec.List(c, &s.Proofs, MaxMoveSlots*int(TableCount))
+func (e *SlotExport) Code(c *codec.Codec) {
+	codec.List(c, &e.Slots, MaxMoveSlots)
+	codec.Uint(c, &e.Destination)
+}
+
+// SlotImport holds some records of the slots that move to the block's shard.
+type SlotImport struct {
+	StartHeight RootHeight // Of the move.
+	Stage       ImportStage
+	Slots       []Slot
+	Records     [TableCount][]byte // Concatenated in key order.
+}
+
+// Code implements codec.Value.
+func (i *SlotImport) Code(c *codec.Codec) {
+	codec.Uint(c, &i.StartHeight)
+	codec.Enum(c, &i.Stage, ImportSealed)
+	codec.List(c, &i.Slots, MaxMoveSlots)
+	for table := range i.Records {
+		c.Bytes(&i.Records[table], MaxImportSize)
+	}
+}
+
+// GetSize returns the bytes of all Records.
+func (i *SlotImport) GetSize() (size int) {
+	for _, records := range i.Records {
+		size += len(records)
+	}
+	return size
 }
 
 // SlotMap is the ownership of slots at one root height. It is immutable.
@@ -133,9 +214,17 @@ func (m *SlotMap) FindMove(destination ShardID) *SlotMove {
 	return nil
 }
 
-// IsFrozen reports whether a move in progress holds slot.
+// IsFrozen reports whether a move has frozen slot.
 func (m *SlotMap) IsFrozen(slot Slot) bool {
-	return slices.ContainsFunc(m.Moves, func(move SlotMove) bool { return slices.Contains(move.Slots, slot) })
+	return slices.ContainsFunc(m.Moves, func(move SlotMove) bool { return move.IsFrozen() && slices.Contains(move.Slots, slot) })
+}
+
+// GetFreezeHeight returns the highest FreezeHeight of Moves, which is 0 if no slot is frozen.
+func (m *SlotMap) GetFreezeHeight() (height RootHeight) {
+	for index := range m.Moves {
+		height = max(height, m.Moves[index].FreezeHeight)
+	}
+	return height
 }
 
 // ApplyChange returns a copy of the table in which change.Owner has change.Slots.

@@ -42,7 +42,7 @@ func TestS17AuditEqualsTheSupplyAtEveryRootHeightOfAMove(t *testing.T) {
 				require.Equal(t, slices.Repeat([]protocol.Amount{protocol.DevelopmentBalance}, accountCount), report.Balances)
 				hasCopy = append(hasCopy, report.CopiedAccountCount > 0)
 			}
-			require.Equal(t, []bool{false, false, true, lateShard == 0, false, false}, hasCopy)
+			require.Equal(t, []bool{true, true, true, lateShard == 0, false, false}, hasCopy)
 		})
 	}
 }

@@ -35,4 +35,6 @@ const (
 	DomainShareMask
 	DomainTriePartition
 	DomainFragment
+	DomainSlotRecords
+	DomainSlotDigest
 )

@@ -10,13 +10,13 @@ import (
 
 // Draft is a leader's input to Build. The transfers' signatures must be valid.
 type Draft struct {
-	Epoch      protocol.Epoch
-	Term       protocol.TermNumber
-	Closing    bool
-	Deliveries []*protocol.Delivery
-	Transfers  []*protocol.Transfer
-	SlotCopy   *protocol.SlotCopy // Nil, or one that has passed VerifySlotCopy.
-	Load       protocol.ShardLoad
+	Epoch       protocol.Epoch
+	Term        protocol.TermNumber
+	Closing     bool
+	Deliveries  []*protocol.Delivery
+	Transfers   []*protocol.Transfer
+	SlotRecords *SlotRecords // Of the move to the shard; may be nil.
+	Load        protocol.ShardLoad
 	// EarlySources are the non-final blocks against which Deliveries may be proved.
 	EarlySources []protocol.CreditSource
 	// CreditLimit, if positive, is the number of credits after which a stream adds at most its first batch.
@@ -45,7 +45,7 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 		panic(fmt.Sprintf("ledger: Build with a stale view: %v", err))
 	}
 	body, slots := &block.Body, view.GetSlotMap()
-	e := newExecutor(s.buildSlotFields(slots, body, draft.SlotCopy), block.Header.Timestamp, len(draft.Transfers))
+	e := newExecutor(s.buildSlotFields(slots, body, draft.SlotRecords), block.Header.Timestamp, len(draft.Transfers))
 	body.Payouts = s.getDuePayouts(view)
 	e.applyPayouts(body.Payouts)
 	sources := draft.EarlySources[:min(len(draft.EarlySources), s.getEarlySourceLimit(view))]
@@ -145,7 +145,8 @@ func (s *State) ExecuteChecked(checked *protocol.CheckedBlock) (*Execution, erro
 		compareList("sent", header.Sent, derived.Sent),
 		compareList("cursors", header.Cursors, derived.Cursors),
 		compareField("slot version", header.Slots.Version, derived.Slots.Version),
-		compareField("last import", header.Slots.LastImport, derived.Slots.LastImport),
+		compareField("import report", header.Slots.Import, derived.Slots.Import),
+		compareList("export reports", header.Slots.Exports, derived.Slots.Exports),
 		compareList("slot loads", header.Slots.Loads, derived.Slots.Loads),
 		compareField("outcome root", header.OutcomeRoot, derived.OutcomeRoot),
 		compareField("outbox root", header.OutboxRoot, derived.OutboxRoot),

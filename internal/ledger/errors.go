@@ -22,9 +22,6 @@ var (
 	ErrInvalidChunk = errors.New("invalid snapshot chunk")
 )
 
-// ErrUnknownSlotCopy reports a SlotCopy that the root state at hand does not authorize.
-var ErrUnknownSlotCopy = errors.New("unknown slot copy")
-
 // IsBusy reports whether err is backpressure: the same transfer can be admitted once load drops.
 func IsBusy(err error) bool {
 	return errors.Is(err, ErrReplayTableFull) || errors.Is(err, ErrDestinationBusy) || errors.Is(err, ErrBlockFull) || errors.Is(err, ErrSlotFrozen)

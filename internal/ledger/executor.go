@@ -71,8 +71,7 @@ func (e *executor) finishBlock(header protocol.ShardHeader, acknowledged []proto
 	accountRecords, credits := e.balances.splitChanges()
 	state.putRecords(protocol.TableAccounts, accountRecords)
 	state.putRecords(protocol.TableReplay, e.transfers.replayRecords)
-	header.Slots = parent.header.Slots
-	header.Slots.Loads = state.sweepSlots(header.Height, header.Timestamp)
+	header.Slots = state.finishSlots(header.Height, header.Timestamp)
 	for peer := range state.streams {
 		next := parent.streams[peer].pruneBatches(acknowledged[peer])
 		next.inboundDigest = e.inbox.digests[peer]

@@ -20,8 +20,6 @@ const (
 	// MaxBlockDeliveries bounds the deliveries in a block. A body that reaches every block limit at once
 	// still fits in protocol.MaxPayloadSize.
 	MaxBlockDeliveries = 2 * protocol.MaxShards
-	// maxEncodedCopySize bounds an encoded SlotCopy: its records and their proofs.
-	maxEncodedCopySize = protocol.MaxSlotCopySize * 5 / 4
 )
 
 // replayLimits holds MaxReplayEntries and MaxSlotReplayEntries in a State, where tests can lower them.

@@ -32,7 +32,7 @@ func (s *State) sweepReplayTable(height protocol.Height, now protocol.Timestamp)
 	var slotRecords []byte
 	for record := range s.tables[protocol.TableSlots].Records(prefix) {
 		slot := protocol.ParseSlotRecord(record)
-		if slot.Owner != s.header.Shard {
+		if !s.isSwept(slot.Slot) {
 			continue
 		}
 		slot.Watermark, slot.SweepTime = min(slot.SweepTime, graceStart), now

@@ -42,7 +42,7 @@ func (s *State) sweepSlots(height protocol.Height, now protocol.Timestamp) []pro
 func (s *State) listMeasuredSlots(height protocol.Height) (slots []protocol.Slot) {
 	for run := protocol.Slot(height % protocol.LoadReportPeriod); run < ReplayGraceBlocks; run += protocol.LoadReportPeriod {
 		for slot := run * slotsPerSweep; slot < (run+1)*slotsPerSweep; slot++ {
-			if s.owners[slot] == s.header.Shard {
+			if s.isSwept(slot) {
 				slots = append(slots, slot)
 			}
 		}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/trie"
 	"github.com/salvora/salvora/protocol"
 )
@@ -14,95 +13,43 @@ func (s *State) IsOwner(address protocol.Address) bool {
 	return s.owners.GetOwner(address) == s.header.Shard
 }
 
-// CheckFrozen returns ErrSlotFrozen if a move in progress holds the payer or a payee of transfer (S17).
+// CheckFrozen returns ErrSlotFrozen if a move has frozen the payer or a payee of transfer (S17).
 func CheckFrozen(slots *protocol.SlotMap, transfer *protocol.Transfer) error {
 	isFrozen := func(payment protocol.Payment) bool { return slots.IsFrozen(payment.Payee.Slot()) }
-	if len(slots.Moves) > 0 && (slots.IsFrozen(transfer.Payer.Slot()) || slices.ContainsFunc(transfer.Payments, isFrozen)) {
+	if slots.GetFreezeHeight() > 0 && (slots.IsFrozen(transfer.Payer.Slot()) || slices.ContainsFunc(transfer.Payments, isFrozen)) {
 		return ErrSlotFrozen
 	}
 	return nil
 }
 
-// CopySlots returns the records of the move's slots with their proofs, or false if they exceed
-// protocol.MaxSlotCopySize.
-func (s *State) CopySlots(move *protocol.SlotMove) (*protocol.SlotCopy, bool) {
-	slotCopy, size := &protocol.SlotCopy{StartHeight: move.StartHeight, Summary: s.summary, Slots: move.Slots}, 0
-	for _, slot := range move.Slots {
-		if size += s.getSlotSize(slot); size > protocol.MaxSlotCopySize {
-			return nil, false
-		}
-		for table := range s.tables {
-			slotCopy.Proofs = append(slotCopy.Proofs, s.tables[table].ProvePrefix(getSlotPrefix(slot)))
+// listExports returns the moves from shard that are frozen.
+func listExports(slots *protocol.SlotMap, shard protocol.ShardID) (exports []protocol.SlotExport) {
+	for _, move := range slots.Moves {
+		if move.Source == shard && move.IsFrozen() {
+			exports = append(exports, protocol.SlotExport{Slots: move.Slots, Destination: move.Destination})
 		}
 	}
-	return slotCopy, true
-}
-
-// VerifySlotCopy checks that slotCopy is the complete state of the move's slots, after they were drained.
-func VerifySlotCopy(move *protocol.SlotMove, slotCopy *protocol.SlotCopy) error {
-	if err := checkCopySource(move, slotCopy); err != nil {
-		return err
-	}
-	_, err := extractRecords(slotCopy)
-	return err
-}
-
-func checkCopySource(move *protocol.SlotMove, slotCopy *protocol.SlotCopy) error {
-	if move == nil || move.StartHeight != slotCopy.StartHeight || !slices.Equal(move.Slots, slotCopy.Slots) {
-		return fmt.Errorf("%w: no move of slots %v to this shard started at root height %d", ErrUnknownSlotCopy, slotCopy.Slots, slotCopy.StartHeight)
-	}
-	if root := slotCopy.Summary.Hash(); !slices.Contains(move.SourceRoots, root) {
-		return fmt.Errorf("%w: %s is not the state root of a drained final block of shard %d", ErrUnknownSlotCopy, root, move.Source)
-	}
-	return nil
-}
-
-// extractRecords verifies the proofs against slotCopy.Summary, and returns each table's records.
-func extractRecords(slotCopy *protocol.SlotCopy) (records [protocol.TableCount][]byte, err error) {
-	if err := compareField("proof count", len(slotCopy.Proofs), len(slotCopy.Slots)*len(records)); err != nil {
-		return records, err
-	}
-	// A proof may expand more of its trie than it needs, so the limit applies to the encoding.
-	var size int
-	codec.WithEncoding(slotCopy.Code, func(encoding []byte) { size = len(encoding) })
-	if size > maxEncodedCopySize {
-		return records, fmt.Errorf("slot copy of %d bytes exceeds the limit of %d", size, maxEncodedCopySize)
-	}
-	for index := range slotCopy.Proofs {
-		slot, table := slotCopy.Slots[index/len(records)], protocol.Table(index%len(records))
-		proved, err := slotCopy.Proofs[index].VerifyPrefix(table.GetLayout(), slotCopy.Summary.Tables[table], getSlotPrefix(slot))
-		if err != nil {
-			return records, fmt.Errorf("table %d of slot %d: %w", table, slot, err)
-		}
-		records[table] = append(records[table], proved...)
-	}
-	return records, nil
-}
-
-// checkImport returns an error unless the block after s may hold slotCopy. It does not verify the proofs.
-func (s *State) checkImport(slots *protocol.SlotMap, slotCopy *protocol.SlotCopy) error {
-	if slotCopy.StartHeight <= s.header.Slots.LastImport {
-		return fmt.Errorf("the move that started at root height %d is already imported", slotCopy.StartHeight)
-	}
-	return checkCopySource(slots.FindMove(s.header.Shard), slotCopy)
+	return exports
 }
 
 // buildSlotFields sets the fields of body that concern slot moves, and returns the result of applySlotFields.
-func (s *State) buildSlotFields(slots *protocol.SlotMap, body *protocol.ShardBody, slotCopy *protocol.SlotCopy) *State {
-	body.SlotChanges = slices.Concat(slots.GetChanges(s.header.Slots.Version))
-	if slotCopy != nil && s.checkImport(slots, slotCopy) == nil {
-		body.SlotCopy = slotCopy
+func (s *State) buildSlotFields(slots *protocol.SlotMap, body *protocol.ShardBody, target *SlotRecords) *State {
+	body.SlotChanges, body.SlotExports = slices.Concat(slots.GetChanges(s.header.Slots.Version)), listExports(slots, s.header.Shard)
+	move := slots.FindMove(s.header.Shard)
+	if next := buildImport(s, move, target); next != nil && checkImportMove(s.header, move, next) == nil {
+		body.SlotImport = next
 	}
 	state, err := s.applySlotFields(body)
-	if err != nil {
-		panic(fmt.Sprintf("ledger: Build with an unverified slot copy: %v", err))
+	if err != nil { // A faulty leader of either shard has supplied false records. The move will time out.
+		body.SlotImport = nil
+		state, _ = s.applySlotFields(body) // The other fields come from the root state.
 	}
 	return state
 }
 
 // excludeFrozen splits transfers by the result of CheckFrozen.
 func excludeFrozen(slots *protocol.SlotMap, transfers []*protocol.Transfer) (remaining []*protocol.Transfer, exclusions []Exclusion) {
-	if len(slots.Moves) == 0 {
+	if slots.GetFreezeHeight() == 0 {
 		return transfers, nil
 	}
 	for _, transfer := range transfers {
@@ -118,46 +65,60 @@ func excludeFrozen(slots *protocol.SlotMap, transfers []*protocol.Transfer) (rem
 // validateSlotFields checks body against the slot map at the block's root height (S17).
 func (s *State) validateSlotFields(slots *protocol.SlotMap, body *protocol.ShardBody) error {
 	version := s.header.Slots.Version
-	isEqual := func(a, b protocol.SlotChange) bool { return a.Owner == b.Owner && slices.Equal(a.Slots, b.Slots) }
-	if version+protocol.SlotVersion(len(body.SlotChanges)) != slots.Version || !slices.EqualFunc(body.SlotChanges, slots.GetChanges(version), isEqual) {
+	isSameChange := func(a, b protocol.SlotChange) bool {
+		return a.Destination == b.Destination && a.Owner == b.Owner && slices.Equal(a.Slots, b.Slots)
+	}
+	if version+protocol.SlotVersion(len(body.SlotChanges)) != slots.Version || !slices.EqualFunc(body.SlotChanges, slots.GetChanges(version), isSameChange) {
 		return fmt.Errorf("slot changes %v do not lead from version %d to version %d", body.SlotChanges, version, slots.Version)
+	}
+	isSameExport := func(a, b protocol.SlotExport) bool {
+		return a.Destination == b.Destination && slices.Equal(a.Slots, b.Slots)
+	}
+	if expected := listExports(slots, s.header.Shard); !slices.EqualFunc(body.SlotExports, expected, isSameExport) {
+		return fmt.Errorf("slot exports are %v, expected %v", body.SlotExports, expected)
 	}
 	if _, exclusions := excludeFrozen(slots, body.Transfers); len(exclusions) > 0 {
 		return fmt.Errorf("transfer %s: %w", exclusions[0].Transfer.ID, exclusions[0].Err)
 	}
-	if body.SlotCopy == nil {
+	if body.SlotImport == nil {
 		return nil
 	}
-	return s.checkImport(slots, body.SlotCopy)
+	return checkImportMove(s.header, slots.FindMove(s.header.Shard), body.SlotImport)
 }
 
 // applySlotFields returns the state on which the rest of body executes. That state has the parent's
-// header hash, the block's own slot version, and roots that finishBlock has yet to compute.
-//
-// Imported records are inert: their slot record names the source as owner until a SlotChange follows.
+// header hash, the block's own slot version and import report, and roots that finishBlock has yet to compute.
 func (s *State) applySlotFields(body *protocol.ShardBody) (*State, error) {
-	if len(body.SlotChanges) == 0 && body.SlotCopy == nil {
+	if len(body.SlotChanges)+len(body.SlotExports)+len(s.exports) == 0 && body.SlotImport == nil {
 		return s, nil
 	}
 	state := new(*s)
-	state.header = new(*s.header)
+	state.header, state.exports = new(*s.header), body.SlotExports
 	for _, change := range body.SlotChanges {
 		if int(change.Owner) >= len(s.streams) {
 			return nil, fmt.Errorf("slot owner %d is not one of the %d shards", change.Owner, len(s.streams))
 		}
 		state.applySlotChange(change)
 	}
-	if body.SlotCopy != nil {
-		records, err := extractRecords(body.SlotCopy)
-		if err != nil {
-			return nil, err
-		}
-		for table := range protocol.TableCount {
-			state.putRecords(table, records[table])
-		}
-		state.header.Slots.LastImport = body.SlotCopy.StartHeight
+	if body.SlotImport == nil {
+		return state, nil
 	}
-	return state, nil
+	return state, applyImport(state, body.SlotImport)
+}
+
+// finishSlots sweeps a State under construction, and returns the report for its header.
+func (s *State) finishSlots(height protocol.Height, now protocol.Timestamp) protocol.SlotReport {
+	report := protocol.SlotReport{Version: s.header.Slots.Version, Import: s.header.Slots.Import, Loads: s.sweepSlots(height, now)}
+	for _, export := range s.exports {
+		report.Exports = append(report.Exports, protocol.ExportReport{Destination: export.Destination, Digest: s.hashSlots(export.Slots)})
+	}
+	return report
+}
+
+// isSwept excludes frozen slots, whose digest must not depend on the height.
+func (s *State) isSwept(slot protocol.Slot) bool {
+	return s.owners[slot] == s.header.Shard &&
+		!slices.ContainsFunc(s.exports, func(export protocol.SlotExport) bool { return slices.Contains(export.Slots, slot) })
 }
 
 func (s *State) applySlotChange(change protocol.SlotChange) {
@@ -176,6 +137,9 @@ func (s *State) applySlotChange(change protocol.SlotChange) {
 	s.putRecords(protocol.TableSlots, slotRecords)
 	s.owners = s.owners.ApplyChange(change)
 	s.header.Slots.Version++
+	if change.Destination == s.header.Shard {
+		s.header.Slots.Import = protocol.ImportReport{}
+	}
 }
 
 // adoptOwners returns s with the owners in slots, for the admission check of a transfer from payer. A

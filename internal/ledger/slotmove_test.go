@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,33 +13,62 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// moveFixture is a drained move of one account's slot from shard 0 to shard 1.
+// moveFixture is a move of one account's slot from shard 0 to shard 1.
 type moveFixture struct {
 	*ledgertest.Network
-	t         *testing.T
-	moved     ledgertest.Account
-	paid      *protocol.Transfer // Of 5 units from moved, before the move.
-	move      *protocol.SlotMove
-	staleCopy *protocol.SlotCopy // From before paid.
+	t     *testing.T
+	moved ledgertest.Account
+	paid  *protocol.Transfer // Of 5 units from moved, after the staged copy.
+	move  *protocol.SlotMove
 }
 
-func newMoveFixture(t *testing.T) *moveFixture {
+func startMove(t *testing.T) *moveFixture {
 	n := ledgertest.NewNetwork(3, 2, 0)
-	f := &moveFixture{Network: n, t: t, moved: n.Accounts[0][0]}
-	move := protocol.SlotMove{Source: 0, Destination: 1, Slots: []protocol.Slot{f.moved.Address.Slot()}, StartHeight: 1}
-	f.staleCopy, _ = n.States[0].CopySlots(&move)
-	f.paid = n.NewTransfer(f.moved, n.Accounts[0][1].Address, 5)
-	move.SourceRoots = []protocol.Hash{n.CommitBlock(0, f.paid).State.Header().StateRoot}
-	n.Root.Slots.Moves, f.move = []protocol.SlotMove{move}, &move
+	n.Root.Slots.Moves = []protocol.SlotMove{{Source: 0, Destination: 1, Slots: []protocol.Slot{n.Accounts[0][0].Address.Slot()}, StartHeight: 1}}
+	return &moveFixture{Network: n, t: t, moved: n.Accounts[0][0], move: &n.Root.Slots.Moves[0]}
+}
+
+// newMoveFixture returns a fenced move whose destination has staged an outdated copy.
+func newMoveFixture(t *testing.T) *moveFixture {
+	f := startMove(t)
+	f.requireImport(protocol.ImportStaged)
+	f.paid = f.NewTransfer(f.moved, f.Accounts[0][1].Address, 5)
+	f.CommitBlock(0, f.paid)
+	f.freezeSlots()
 	return f
 }
 
+func (f *moveFixture) freezeSlots() {
+	f.move.FreezeHeight, f.move.Inbound, f.move.IsFenced = f.Root.Height, make([]protocol.Position, 3), true
+	f.finalizeVerified(f.BuildBlock(0))
+}
+
+// commitSelfPayments adds count replay entries to the moving slot.
+func (f *moveFixture) commitSelfPayments(count int) {
+	transfers := make([]*protocol.Transfer, count)
+	for index := range transfers {
+		transfers[index] = f.NewTransfer(f.moved, f.moved.Address, 1)
+	}
+	f.CommitBlock(0, transfers...)
+}
+
 func (f *moveFixture) buildImport() *ledger.Execution {
-	slotCopy, fits := f.States[0].CopySlots(f.move)
+	slotCopy, fits := f.States[0].CopySlots(f.move.Slots)
 	require.True(f.t, fits)
-	require.NoError(f.t, ledger.VerifySlotCopy(f.move, slotCopy))
-	execution, _ := f.States[1].Build(f.Root, ledger.Draft{SlotCopy: slotCopy})
+	records, err := codec.Clone(slotCopy).Verify(f.move)
+	require.NoError(f.t, err)
+	execution, _ := f.States[1].Build(f.Root, ledger.Draft{SlotRecords: records})
 	return execution
+}
+
+func (f *moveFixture) requireImport(expected protocol.ImportStage) {
+	execution := f.buildImport()
+	require.Equal(f.t, expected, execution.Block.Body.SlotImport.Stage)
+	f.finalizeVerified(execution)
+}
+
+func (f *moveFixture) hasEqualDigests() bool {
+	return f.States[0].Header().Slots.Exports[0].Digest == f.States[1].Header().Slots.Import.Digest
 }
 
 // finalizeVerified checks the block as a voter does, and continues from a snapshot of its state.
@@ -58,7 +88,7 @@ func (f *moveFixture) finalizeVerified(execution *ledger.Execution) {
 }
 
 func (f *moveFixture) endMove(owner protocol.ShardID) {
-	slots, change := &f.Root.Slots, protocol.SlotChange{Slots: f.move.Slots, Owner: owner}
+	slots, change := &f.Root.Slots, protocol.SlotChange{Slots: f.move.Slots, Destination: 1, Owner: owner}
 	*slots = protocol.SlotMap{SlotTable: slots.ApplyChange(change), Version: slots.Version + 1, Changes: []protocol.SlotChange{change}}
 }
 
@@ -71,7 +101,9 @@ func TestS17MoveKeepsBalancesAndOutcomesInOneShard(t *testing.T) {
 	for name, owner := range map[string]protocol.ShardID{"completed": 1, "aborted": 0} {
 		t.Run(name, func(t *testing.T) {
 			f, other := newMoveFixture(t), 1-owner
-			f.finalizeVerified(f.buildImport())
+			f.requireImport(protocol.ImportSealed)
+			require.True(t, f.hasEqualDigests())
+			require.Nil(t, f.buildImport().Block.Body.SlotImport)
 			f.requireNotOwned(1)
 			f.endMove(owner)
 			for shard := range protocol.ShardID(3) {
@@ -121,20 +153,61 @@ func TestS17FrozenSlotTakesNoDebitOrCredit(t *testing.T) {
 	}
 }
 
-func TestS17AlteredImportIsRefused(t *testing.T) {
+func TestImportConvergesInSmallBlocksWhileTheSourcePrunes(t *testing.T) {
+	f := startMove(t)
+	f.commitSelfPayments(1800)
+	for _, stage := range []protocol.ImportStage{protocol.ImportPartial, protocol.ImportPartial, protocol.ImportStaged} {
+		f.requireImport(stage)
+	}
+	require.Nil(t, f.buildImport().Block.Body.SlotImport)
+	for f.States[0].CountRecords(protocol.TableReplay) >= 1800 {
+		f.commitSelfPayments(1)
+	}
+	f.freezeSlots()
+	f.requireImport(protocol.ImportSealed)
+	for range ledger.ReplayGraceBlocks {
+		f.CommitBlock(0)
+		require.True(t, f.hasEqualDigests())
+	}
+}
+
+func TestS17AlteredRecordsGiveAnotherDigest(t *testing.T) {
+	for table := range protocol.TableCount {
+		f := newMoveFixture(t)
+		block := f.buildImport().Block
+		records := &block.Body.SlotImport.Records[table]
+		if *records = nil; table == protocol.TableSlots {
+			*records = protocol.AppendSlotRecord(nil, protocol.SlotRecord{Slot: f.move.Slots[0], Watermark: 1})
+		}
+		sealPayload(block)
+		require.ErrorContains(t, verifyBlock(f.States[1], f.Root, block), "import report", "table %d", table)
+	}
+}
+
+func TestS17InvalidSlotFieldsAreRefused(t *testing.T) {
+	setRecords := func(table protocol.Table, getRecords func(*moveFixture, []byte) []byte) func(*moveFixture, *protocol.ShardBody) {
+		return func(f *moveFixture, body *protocol.ShardBody) {
+			body.SlotImport.Records[table] = getRecords(f, body.SlotImport.Records[table])
+		}
+	}
 	for expected, alter := range map[string]func(*moveFixture, *protocol.ShardBody){
-		"not the state root of a drained": func(f *moveFixture, body *protocol.ShardBody) { body.SlotCopy = f.staleCopy },
-		"no move of slots [7]":            func(_ *moveFixture, body *protocol.ShardBody) { body.SlotCopy.Slots = []protocol.Slot{7} },
-		"started at root height 2":        func(_ *moveFixture, body *protocol.ShardBody) { body.SlotCopy.StartHeight++ },
-		"started at root height 1":        func(f *moveFixture, _ *protocol.ShardBody) { f.Root.Slots.Moves = nil },
-		"already imported":                func(f *moveFixture, _ *protocol.ShardBody) { f.States[1] = f.buildImport().State },
-		"proof count":                     func(_ *moveFixture, body *protocol.ShardBody) { body.SlotCopy.Proofs = body.SlotCopy.Proofs[1:] },
-		"table 2 of slot": func(_ *moveFixture, body *protocol.ShardBody) {
-			body.SlotCopy.Proofs[protocol.TableReplay].Nodes = []trie.ProofNode{{Root: body.SlotCopy.Summary.Tables[protocol.TableReplay]}}
+		"no move of slots [7]":     func(_ *moveFixture, body *protocol.ShardBody) { body.SlotImport.Slots = []protocol.Slot{7} },
+		"started at root height 2": func(_ *moveFixture, body *protocol.ShardBody) { body.SlotImport.StartHeight++ },
+		"started at root height 1": func(f *moveFixture, _ *protocol.ShardBody) { f.Root.Slots.Moves = nil },
+		"already sealed":           func(f *moveFixture, _ *protocol.ShardBody) { f.States[1] = f.buildImport().State },
+		"already stored": func(f *moveFixture, _ *protocol.ShardBody) {
+			f.move.IsFenced = false
+			f.States[1] = f.buildImport().State
 		},
-		"table 1 of slot": func(f *moveFixture, body *protocol.ShardBody) {
-			body.SlotCopy.Proofs[protocol.TableAccounts] = f.staleCopy.Proofs[protocol.TableAccounts]
-		},
+		"not a multiple":  setRecords(protocol.TableAccounts, func(_ *moveFixture, records []byte) []byte { return records[1:] }),
+		"does not follow": setRecords(protocol.TableReplay, func(_ *moveFixture, records []byte) []byte { return slices.Repeat(records, 2) }),
+		"not part of the move": setRecords(protocol.TableAccounts, func(f *moveFixture, _ []byte) []byte {
+			return protocol.AppendAccountRecord(nil, f.Accounts[1][0].Address.Hash(), protocol.MaxAmount)
+		}),
+		"with owner 0": setRecords(protocol.TableSlots, func(f *moveFixture, _ []byte) []byte {
+			return protocol.AppendSlotRecord(nil, protocol.SlotRecord{Slot: f.move.Slots[0], Owner: 1})
+		}),
+		"slot exports are": func(_ *moveFixture, body *protocol.ShardBody) { body.SlotExports = []protocol.SlotExport{{}} },
 		"from version 0 to version 0": func(f *moveFixture, body *protocol.ShardBody) {
 			body.SlotChanges = []protocol.SlotChange{{Slots: f.move.Slots, Owner: 1}}
 		},
@@ -143,22 +216,35 @@ func TestS17AlteredImportIsRefused(t *testing.T) {
 		f := newMoveFixture(t)
 		block := f.buildImport().Block
 		alter(f, &block.Body)
+		block.Header.Parent = f.States[1].HeaderHash()
 		sealPayload(block)
 		require.ErrorContains(t, verifyBlock(f.States[1], f.Root, block), expected)
 	}
 }
 
-func TestOversizedSlotIsNotCopied(t *testing.T) {
-	f := newMoveFixture(t)
-	f.Root.Slots.Moves = nil
-	for f.States[0].CountRecords(protocol.TableReplay)*protocol.TableReplay.GetLayout().RecordSize <= protocol.MaxSlotCopySize {
-		transfers := make([]*protocol.Transfer, protocol.MaxBlockPayments)
-		for index := range transfers {
-			transfers[index] = f.NewTransfer(f.moved, f.moved.Address, 1)
-		}
-		f.CommitBlock(0, transfers...)
+func TestIncompleteSlotCopyIsRefused(t *testing.T) {
+	for expected, alter := range map[string]func(*ledger.SlotCopy){
+		"shard is 2":    func(slotCopy *ledger.SlotCopy) { slotCopy.Header.Shard = 2 },
+		"proof count":   func(slotCopy *ledger.SlotCopy) { slotCopy.Proofs = slotCopy.Proofs[1:] },
+		"state root is": func(slotCopy *ledger.SlotCopy) { slotCopy.Summary.Tables[protocol.TableReplay] = trie.Root{} },
+		"table 2 of slot": func(slotCopy *ledger.SlotCopy) {
+			slotCopy.Proofs[protocol.TableReplay].Nodes = []trie.ProofNode{{Root: slotCopy.Summary.Tables[protocol.TableReplay]}}
+		},
+	} {
+		f := newMoveFixture(t)
+		slotCopy, _ := f.States[0].CopySlots(f.move.Slots)
+		alter(slotCopy)
+		_, err := slotCopy.Verify(f.move)
+		require.ErrorContains(t, err, expected)
 	}
-	_, fits := f.States[0].CopySlots(f.move)
+}
+
+func TestOversizedSlotIsNotCopied(t *testing.T) {
+	f := startMove(t)
+	for f.States[0].CountRecords(protocol.TableReplay)*protocol.TableReplay.GetLayout().RecordSize < protocol.MaxMoveSize {
+		f.commitSelfPayments(protocol.MaxBlockPayments)
+	}
+	_, fits := f.States[0].CopySlots(f.move.Slots)
 	require.False(t, fits)
 }
 

@@ -55,8 +55,9 @@ type State struct {
 	headerHash   protocol.Hash
 
 	tables  [protocol.TableCount]trie.Trie
-	streams []stream            // by peer shard; the entry of the shard itself stays zero
-	owners  *protocol.SlotTable // the genesis table, changed by the Owner of each record of TableSlots
+	streams []stream              // by peer shard; the entry of the shard itself stays zero
+	owners  *protocol.SlotTable   // the genesis table, changed by the Owner of each record of TableSlots
+	exports []protocol.SlotExport // of the block under construction
 
 	// Derived from tables and streams by computeRoots.
 	summary     protocol.StateSummary

@@ -38,7 +38,7 @@ func (r *replica) hasSlots(request *Request, slots *protocol.SlotMap, head *prot
 	case request.Operation == OperationBalance:
 		return r.getState().IsOwner(request.Address) || slots.GetOwner(request.Address) != request.Shard
 	default:
-		return report.LastImport == head.Slots.LastImport
+		return report.Import == head.Slots.Import
 	}
 }
 

@@ -127,7 +127,6 @@ func (d *stateCoder) codeRecord(c *codec.Codec, pointer **ShardRecord) {
 	codeHashHistory(c, &r.outboxRoots)
 	r.funds.Code(c)
 	r.traffic.Code(c)
-	codec.UintList(c, &r.unfrozenSent, protocol.MaxShards)
 	r.backlog.Code(c)
 	r.capacity.Code(c)
 	codec.Uint(c, &r.lag)

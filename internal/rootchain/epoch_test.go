@@ -176,8 +176,8 @@ func TestAssignmentDivergesNotAfterReplayOrCheckpoint(t *testing.T) {
 	require.Len(t, d.State.GetAssignmentHashes(), 6)
 	require.Equal(t, d.State.GetAssignmentHashes(), replayed.GetAssignmentHashes())
 	require.Equal(t, d.State.GetAssignmentHashes(), restored.GetAssignmentHashes())
-	require.Equal(t, "1694a499fe62fc0a8c8bb1e04b5cb12424514c9b89cefd5a4790b4430a9df0de", d.State.GetAssignmentHashes()[0].Hash.String())
-	require.Equal(t, "28e2331c06786310b9e69a053dd8a515dbd9092422edb5a51fcdf1dcbc61a397", d.State.Assignment.Hash().String())
+	require.Equal(t, "e35b5ec253d9ef2319d1968ed5c96c8fe7814ae2b202a31373f51aeb8cc073a0", d.State.GetAssignmentHashes()[0].Hash.String())
+	require.Equal(t, "3f8a64693d5a4f1b4dd3d78f88269a4ceb2d8e46870a499f61debe8c3cd8a7da", d.State.Assignment.Hash().String())
 }
 
 func TestDecodeStateRefusesOtherData(t *testing.T) {

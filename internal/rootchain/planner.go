@@ -15,10 +15,14 @@ const (
 	startPercent       = 150
 	stopPercent        = 115
 	hotWindowThreshold = 3
-	// cooldownWindows is the number of load windows from the start of a slot's move until it can move again.
+	// cooldownWindows is the number of load windows for which a slot stays after a move, and
+	// retryWindows that after an aborted one.
 	cooldownWindows = 64
-	// targetCopyKiB bounds the reported size of a move. It leaves room for growth below protocol.MaxSlotCopySize.
-	targetCopyKiB = protocol.MaxSlotCopySize * 3 / 4 >> 10
+	retryWindows    = 8
+	// targetMoveKiB bounds the reported size of a move. It leaves room for growth below protocol.MaxMoveSize.
+	targetMoveKiB = protocol.MaxMoveSize / 2 >> 10
+	// backlogBlocks is the number of root blocks after a move in which the transfers that it delayed become final.
+	backlogBlocks = 8
 	// maxCooldowns follows from one batch of moves in each window.
 	maxCooldowns = cooldownWindows * protocol.MaxConcurrentMoves
 )
@@ -30,12 +34,14 @@ type MoveCounts struct{ Completed, Aborted uint64 }
 type planner struct {
 	window         uint64 // The number of the current load window.
 	windowOpened   instant
+	windowHeight   protocol.RootHeight // At which it opened.
+	moveEndHeight  protocol.RootHeight // Of the latest move.
 	epoch          protocol.Epoch
 	epochMoveCount int        // The moves that started in epoch.
-	cooldowns      []cooldown // Oldest first; shared and never modified.
+	cooldowns      []cooldown // Shared and never modified.
 }
 
-// cooldown holds the slots of a move that started in window.
+// cooldown holds the slots of an ended move until window.
 type cooldown struct {
 	window uint64
 	slots  []protocol.Slot
@@ -45,12 +51,23 @@ type cooldown struct {
 func (p *planner) Code(c *codec.Codec) {
 	codec.Uint(c, &p.window)
 	codeInstants(c, &p.windowOpened)
+	codec.Uint(c, &p.windowHeight)
+	codec.Uint(c, &p.moveEndHeight)
 	codec.Uint(c, &p.epoch)
 	codec.Uint(c, &p.epochMoveCount)
 	codec.ListFunc(c, &p.cooldowns, maxCooldowns, func(c *codec.Codec, entry *cooldown) {
 		codec.Uint(c, &entry.window)
 		codec.List(c, &entry.slots, protocol.MaxMoveSlots)
 	})
+}
+
+// recordMoveEnd takes a move that ended at height with change.
+func (p *planner) recordMoveEnd(height protocol.RootHeight, change protocol.SlotChange) {
+	entry := cooldown{p.window + retryWindows, change.Slots}
+	if change.Owner == change.Destination {
+		entry.window = p.window + cooldownWindows
+	}
+	p.moveEndHeight, p.cooldowns = height, append(slices.Clip(p.cooldowns), entry)
 }
 
 // closeLoadWindow updates each shard's rate at the end of a load window, and starts the moves that are due.
@@ -60,20 +77,22 @@ func closeLoadWindow(t *transition) {
 	if elapsed < s.Parameters.LoadWindow {
 		return
 	}
-	p.window, p.windowOpened = p.window+1, s.now
+	// A move delays transfers, so a window that overlaps one would misjudge both shards.
+	isDistorted := len(s.Slots.Moves) > 0 || p.moveEndHeight > 0 && p.windowHeight < p.moveEndHeight+backlogBlocks
+	p.window, p.windowOpened, p.windowHeight = p.window+1, s.now, s.Height
 	if p.epoch != s.Epoch {
 		p.epoch, p.epochMoveCount = s.Epoch, 0
 	}
-	for len(p.cooldowns) > 0 && p.cooldowns[0].window+cooldownWindows <= p.window {
-		p.cooldowns = p.cooldowns[1:]
-	}
+	p.cooldowns = slices.DeleteFunc(slices.Clone(p.cooldowns), func(entry cooldown) bool { return entry.window <= p.window })
 	plan := movePlan{state: s}
 	for shard := range s.Shards {
 		load := &t.editRecord(protocol.ShardID(shard)).traffic
 		load.rate, load.transferCount = computeRate(load.transferCount, elapsed), 0
 		plan.rates, plan.meanRate = append(plan.rates, load.rate), plan.meanRate+load.rate
 	}
-	plan.meanRate /= Rate(len(s.Shards))
+	if plan.meanRate /= Rate(len(s.Shards)); isDistorted {
+		return
+	}
 	for _, record := range s.Shards {
 		record.traffic.classifyWindow(plan.meanRate, Rate(s.Parameters.MinHotRate)*RateScale)
 	}
@@ -81,14 +100,10 @@ func closeLoadWindow(t *transition) {
 	for _, health := range RankShards(s) {
 		plan.conditions[health.Shard] = health.Condition
 	}
-	if !plan.canStartMoves() {
-		return
+	if plan.canStartMoves() {
+		s.Slots.Changes = nil
+		plan.startMoves()
 	}
-	s.Slots.Changes = nil
-	for _, record := range s.Shards {
-		record.unfrozenSent = record.Head.Sent
-	}
-	plan.startMoves()
 }
 
 func (t *traffic) isHot() bool { return t.hotWindowCount == hotWindowThreshold }
@@ -116,9 +131,8 @@ type movePlan struct {
 // canStartMoves requires that every shard has applied the previous moves. A lagging shard would
 // not drain its streams in time, so a move would only freeze its slots until the timeout.
 func (p *movePlan) canStartMoves() bool {
-	slots := &p.state.Slots
-	isOutdated := func(record *ShardRecord) bool { return record.Head.Slots.Version != slots.Version }
-	return len(slots.Moves) == 0 && slices.Max(p.conditions) < ConditionLagging && !slices.ContainsFunc(p.state.Shards, isOutdated)
+	isOutdated := func(record *ShardRecord) bool { return record.Head.Slots.Version != p.state.Slots.Version }
+	return slices.Max(p.conditions) < ConditionLagging && !slices.ContainsFunc(p.state.Shards, isOutdated)
 }
 
 // startMoves gives each shard below the mean, lightest first, one move from the busiest hot shard that has one.
@@ -131,7 +145,6 @@ func (p *movePlan) startMoves() {
 		for _, source := range slices.Backward(p.sortShards()) {
 			if slots := p.selectSlots(source, destination); len(slots) > 0 {
 				s.Slots.Moves = append(s.Slots.Moves, protocol.SlotMove{Source: source, Destination: destination, Slots: slots, StartHeight: s.Height})
-				s.planner.cooldowns = append(slices.Clip(s.planner.cooldowns), cooldown{s.planner.window, slots})
 				s.planner.epochMoveCount++
 				break
 			}
@@ -163,17 +176,21 @@ func (p *movePlan) selectSlots(source, destination protocol.ShardID) (slots []pr
 	for _, entry := range p.state.planner.cooldowns {
 		excluded = append(excluded, entry.slots...)
 	}
+	for _, move := range p.state.Slots.Moves { // A slot has one move at a time (S17).
+		excluded = append(excluded, move.Slots...)
+	}
 	for _, hot := range p.state.ListHotSlots(source) {
 		if len(slots) == protocol.MaxMoveSlots || p.rates[source] <= p.meanRate {
 			break
 		}
 		raised := p.rates[destination] + hot.Rate
 		if raised+hot.Rate > p.rates[source] || len(slots) > 0 && raised > p.meanRate ||
-			sizeKiB+uint64(hot.SizeKiB) > targetCopyKiB || slices.Contains(excluded, hot.Slot) {
+			sizeKiB+uint64(hot.SizeKiB) > targetMoveKiB || slices.Contains(excluded, hot.Slot) {
 			continue
 		}
 		slots, excluded, sizeKiB = append(slots, hot.Slot), append(excluded, hot.Slot), sizeKiB+uint64(hot.SizeKiB)
 		p.rates[source], p.rates[destination] = p.rates[source]-hot.Rate, raised
 	}
+	slices.Sort(slots)
 	return slots
 }

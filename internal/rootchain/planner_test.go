@@ -45,8 +45,15 @@ func (d *loadDriver) addLoad(header *protocol.ShardHeader) {
 		}
 	}
 	header.Slots.Loads = header.Slots.Loads[:min(len(header.Slots.Loads), protocol.MaxSlotLoads)]
-	if move := d.State.Slots.FindMove(header.Shard); move != nil {
-		header.Slots.LastImport = move.StartHeight // The root must ignore it until the move is drained.
+	for _, move := range d.State.Slots.Moves {
+		switch {
+		case header.Shard == move.Source:
+			header.Slots.Exports = append(header.Slots.Exports, protocol.ExportReport{Destination: move.Destination})
+		case header.Shard == move.Destination && move.IsFrozen(): // The root must ignore the seal until the streams are drained.
+			header.Slots.Import = protocol.ImportReport{StartHeight: move.StartHeight, Stage: protocol.ImportSealed}
+		case header.Shard == move.Destination:
+			header.Slots.Import = protocol.ImportReport{StartHeight: move.StartHeight, Stage: protocol.ImportStaged}
+		}
 	}
 }
 
@@ -101,7 +108,7 @@ func (d *loadDriver) requireNoSecondMove() {
 func TestPlannerBalancesSteadyLoadAndStops(t *testing.T) {
 	d := newLoadDriver(t, 8)
 	d.setLoad(0, 64, 5)
-	d.runLoadFor(4 * epochDuration)
+	d.runLoadFor(5 * epochDuration)
 	require.LessOrEqual(t, d.getLoadRatio(), 1.15)
 	counts := d.State.MoveCounts
 	d.runLoadFor(80 * d.State.Parameters.LoadWindow) // Beyond the cooldown.

@@ -32,11 +32,9 @@ type ShardRecord struct {
 	evidence    epochEvidence
 	funds       shardFunds
 	traffic     traffic
-	// unfrozenSent is Sent of the latest header that precedes the slot moves in progress.
-	unfrozenSent []protocol.Position
-	backlog      creditBacklog
-	capacity     quorumCapacity
-	lag          time.Duration
+	backlog     creditBacklog
+	capacity    quorumCapacity
+	lag         time.Duration
 }
 
 func newShardRecord(genesis *protocol.ShardHeader, committee *protocol.Committee) *ShardRecord {
@@ -82,7 +80,8 @@ func applyHeader(t *transition, certified *protocol.CertifiedHeader) error {
 	record.outboxRoots.add(header.OutboxRoot)
 	record.evidence.confirmFailure()
 	recordTreasuryFlow(s, record, parent)
-	recordSlotReport(s, record)
+	record.traffic.addHeader(header)
+	recordUnfrozenCredits(s, header)
 	if protocol.IsCheckpoint(parent, header) {
 		record.Checkpoints = appendBounded(record.Checkpoints, header, retainedCheckpoints)
 	}
@@ -126,7 +125,7 @@ func checkHeader(t *transition, header *protocol.ShardHeader, signers protocol.B
 		checkRootPosition(t.parent, record, header),
 		checkStreams(t.getCreditState(), head, header),
 		checkEarlySources(t.state, header),
-		checkSlotReport(t.parent, head, header),
+		checkSlotVersion(t.parent, head, header),
 		checkTreasuryFlow(t.state, record, header),
 	)
 }

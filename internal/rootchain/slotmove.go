@@ -8,85 +8,106 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// moveTimeoutBlocks is the number of root blocks after which an unfinished move is aborted. It bounds
-// the time for which a slot is frozen, whichever committee stalls.
-const moveTimeoutBlocks = 12
+// The root aborts a move after this many root blocks in one phase.
+const (
+	// copyTimeoutBlocks suffices for protocol.MaxMoveSize at one block of the destination for each.
+	copyTimeoutBlocks = 96
+	// freezeTimeoutBlocks bounds the wait of an account, whichever committee stalls.
+	freezeTimeoutBlocks = 12
+)
 
 // GetSlotMap returns Slots. The caller must not modify it.
 func (s *State) GetSlotMap() *protocol.SlotMap { return &s.Slots }
 
-// checkSlotReport keeps the slot version and the import marker of a shard within what the root has issued.
-func checkSlotReport(parent *State, head, header *protocol.ShardHeader) error {
+// checkSlotVersion keeps the slot version of a shard within what the root has issued.
+func checkSlotVersion(parent *State, head, header *protocol.ShardHeader) error {
 	if version := header.Slots.Version; version < head.Slots.Version || version > parent.Slots.Version {
 		return fmt.Errorf("slot version %d is outside the range [%d, %d]", version, head.Slots.Version, parent.Slots.Version)
-	}
-	if height := header.Slots.LastImport; height < head.Slots.LastImport || height > header.RootHeight {
-		return fmt.Errorf("last import %d is outside the range [%d, %d]", height, head.Slots.LastImport, header.RootHeight)
 	}
 	return nil
 }
 
-// recordSlotReport takes the load of record.Head, and its part in the moves in progress.
-func recordSlotReport(s *State, record *ShardRecord) {
-	header := record.Head
-	record.traffic.addHeader(header)
-	// All moves in progress have one StartHeight.
-	if len(s.Slots.Moves) > 0 && header.RootHeight < s.Slots.Moves[0].StartHeight {
-		record.unfrozenSent = header.Sent
-	}
+// recordUnfrozenCredits extends the positions that each move must drain, if header precedes its freeze.
+func recordUnfrozenCredits(s *State, header *protocol.ShardHeader) {
 	for index, move := range s.Slots.Moves {
-		if move.Source == header.Shard && move.IsDrained() {
-			s.Slots.Moves = slices.Clone(s.Slots.Moves)
-			s.Slots.Moves[index].SourceRoots = appendBounded(move.SourceRoots, header.StateRoot, protocol.MaxSourceRoots)
+		if header.RootHeight >= move.FreezeHeight {
+			continue
 		}
+		move.Inbound = slices.Clone(move.Inbound)
+		if move.Inbound[header.Shard] = header.Sent[move.Source]; header.Shard == move.Source {
+			move.Outbound = header.Sent
+		}
+		s.Slots.Moves = slices.Clone(s.Slots.Moves)
+		s.Slots.Moves[index] = move
 	}
 }
 
 // advanceMoves runs at the end of each block, after the treasury has queued its payouts.
 //
 // Ownership changes here and nowhere else, while the slots are frozen. So the source's blocks debit a
-// slot only below StartHeight, and the destination's only from this height on (S17).
+// slot only below FreezeHeight, and the destination's only from this height on (S17).
 func advanceMoves(s *State) {
 	var remaining []protocol.SlotMove
 	for _, move := range s.Slots.Moves {
 		isPinned := slices.ContainsFunc(s.Shards[move.Source].funds.listSlots(), func(slot protocol.Slot) bool { return slices.Contains(move.Slots, slot) })
+		if !move.IsFrozen() && !isPinned && move.GetImportStage(s.GetHead(move.Destination)) == protocol.ImportStaged && areShardsCurrent(s) {
+			freezeSlots(s, &move)
+		}
+		deadline := move.StartHeight + copyTimeoutBlocks
+		if move.IsFrozen() {
+			deadline = move.FreezeHeight + freezeTimeoutBlocks
+			move.IsFenced = !slices.ContainsFunc(s.Shards, func(record *ShardRecord) bool { return record.Head.RootHeight < move.FreezeHeight })
+		}
 		switch {
-		case !isPinned && move.IsDrained() && s.GetHead(move.Destination).Slots.LastImport == move.StartHeight:
-			changeOwner(s, move.Slots, move.Destination)
+		case !isPinned && areStreamsDrained(s, &move) && haveEqualDigests(s, &move):
+			endMove(s, &move, move.Destination)
 			s.MoveCounts.Completed++
-		case isPinned || s.Height >= move.StartHeight+moveTimeoutBlocks:
-			if move.IsDrained() { // The destination may hold a copy, which the change deletes.
-				changeOwner(s, move.Slots, move.Source)
-			}
+		case isPinned && move.IsFrozen() || s.Height >= deadline:
+			endMove(s, &move, move.Source)
 			s.MoveCounts.Aborted++
 		default:
-			if !move.IsDrained() && areStreamsDrained(s, &move) {
-				move.SourceRoots = []protocol.Hash{s.GetHead(move.Source).StateRoot}
-			}
 			remaining = append(remaining, move)
 		}
 	}
 	s.Slots.Moves = remaining
 }
 
+// areShardsCurrent delays a freeze while some shard would prolong it: every head must be final within
+// three quarters of a LeaderTimeout, and of the current epoch.
+func areShardsCurrent(s *State) bool {
+	return !slices.ContainsFunc(s.Shards, func(record *ShardRecord) bool {
+		return s.Timestamp.Sub(record.Head.Timestamp) >= s.Parameters.LeaderTimeout*3/4 || record.Head.Epoch != s.Epoch
+	})
+}
+
+func freezeSlots(s *State, move *protocol.SlotMove) {
+	move.FreezeHeight, move.Outbound = s.Height, s.GetHead(move.Source).Sent
+	for _, record := range s.Shards {
+		move.Inbound = append(move.Inbound, record.Head.Sent[move.Source])
+	}
+}
+
 // areStreamsDrained reports whether every credit to or from the source that precedes the freeze is applied
 // in a final block. The inbound streams complete the balances. The outbound ones settle the outcomes in the
 // replay table, whose tokens will name the destination's streams (S11).
 func areStreamsDrained(s *State, move *protocol.SlotMove) bool {
-	source := s.Shards[move.Source]
-	for peer, record := range s.Shards {
-		if record.Head.RootHeight < move.StartHeight ||
-			source.Head.Cursors[peer] < record.unfrozenSent[move.Source] || record.Head.Cursors[move.Source] < source.unfrozenSent[peer] {
-			return false
-		}
-	}
-	return true
+	return move.IsCompleteAfter(s.GetHead(move.Source)) && slices.EqualFunc(s.Shards, move.Outbound, func(record *ShardRecord, sent protocol.Position) bool {
+		return record.Head.Cursors[move.Source] >= sent
+	})
 }
 
-func changeOwner(s *State, slots []protocol.Slot, owner protocol.ShardID) {
-	change := protocol.SlotChange{Slots: slots, Owner: owner}
+// haveEqualDigests reports whether the destination has sealed exactly the records of the source's head.
+func haveEqualDigests(s *State, move *protocol.SlotMove) bool {
+	destination := s.GetHead(move.Destination)
+	return move.GetImportStage(destination) == protocol.ImportSealed &&
+		slices.Contains(s.GetHead(move.Source).Slots.Exports, protocol.ExportReport{Destination: move.Destination, Digest: destination.Slots.Import.Digest})
+}
+
+func endMove(s *State, move *protocol.SlotMove, owner protocol.ShardID) {
+	change := protocol.SlotChange{Slots: move.Slots, Destination: move.Destination, Owner: owner}
 	s.Slots.SlotTable, s.Slots.Changes = s.Slots.ApplyChange(change), append(slices.Clip(s.Slots.Changes), change)
 	s.Slots.Version++
+	s.planner.recordMoveEnd(s.Height, change)
 }
 
 // listSlots returns the slots of the queued payouts and unclaimed deposits. The treasury files both by

@@ -15,7 +15,10 @@ import (
 
 func TestLostAtTheBoundaryMoversVoteWithTheStayers(t *testing.T) {
 	n := startNetwork(t, 6*time.Second)
-	n.runUntil(func() bool { return n.root.Epoch == 2 }, time.Minute)
+	n.runUntil(func() bool {
+		next := n.root.NextAssignment // A deal can leave every member where it is.
+		return n.root.Epoch >= 2 && next != nil && !slices.Equal(next.Shards[0].Members, n.root.Assignment.Shards[0].Members)
+	}, time.Minute)
 	previous := n.root.Assignment
 	firstVoteTimes, movers := map[protocol.BlockReference]time.Duration{}, map[protocol.ValidatorID]bool{}
 	filterMessages(n, func(packet hosttest.Packet, vote *shard.Vote) bool {

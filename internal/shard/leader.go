@@ -147,7 +147,7 @@ func (l *leader) buildBlock(parent *ledger.State, isClosing bool) *ledger.Execut
 		Deliveries:   l.credits.listProvableDeliveries(previous.Height),
 		EarlySources: l.credits.early.listSources(),
 		Transfers:    append(requested, l.queue.takeTransfers(previous.Height+1, paymentLimit)...),
-		SlotCopy:     l.importer.getCopy(),
+		SlotRecords:  l.importer.getRecords(),
 		Load:         l.queue.reportLoad(),
 		CreditLimit:  l.queue.sizer.getCreditLimit(),
 	}
@@ -156,14 +156,6 @@ func (l *leader) buildBlock(parent *ledger.State, isClosing bool) *ledger.Execut
 	l.credits.early.markUsed(&execution.Block.Header)
 	l.credits.pruneDeliveries(previous.Cursors, execution.Block.Header.Cursors)
 	return execution
-}
-
-func (l *leader) requeueUnfrozen() {
-	for _, transfer := range l.frozen.takeUnfrozen(&l.root.Slots) {
-		if l.queue.pool.Reserve(transfer) == nil {
-			l.queue.pool.Add(transfer, l.Loop.Elapsed())
-		}
-	}
 }
 
 // proposeBlock sends the block before its own fsync: a restarted leader never resumes a term (S6).

@@ -64,16 +64,15 @@ func (r *replica) observeRoot() {
 	r.watchdog.checkProgress(r.environment, r.getRecord(), isLeaderDue, r.mustResign() || r.censorship != nil && r.censorship.isCensoring)
 	r.omissions.observeRoot(r.environment, r.getRecord(), &r.watchdog)
 	r.reportReadiness()
-	r.exporter.pushSlots(r.environment, r.pipeline.chain.GetFinalState())
 	for _, l := range r.leaders {
-		l.requeueUnfrozen()
+		l.frozen.requeueUnfrozen(r.environment, r.shard, l.queue.pool)
+		l.frozen.forwardToDestinations(r.environment, r.shard)
 	}
 	r.scheduleWork()
 }
 
 func (r *replica) observeFinal(execution *ledger.Execution) {
 	r.OnFinal(execution)
-	r.exporter.pushSlots(r.environment, execution.State)
 	if execution.Block != nil {
 		r.detector.observeFinal(execution.Block.Header.Reference())
 		r.voter.voteOnFinalSample(r.getRecord(), execution.Block)
@@ -101,6 +100,7 @@ func (r *replica) scheduleWork() {
 		for _, l := range r.leaders {
 			l.proposeIfDue()
 		}
+		r.exporter.pushSlots(r.pipeline)
 	})
 }
 
@@ -242,7 +242,7 @@ func (r *replica) handleCreditPull(from protocol.ValidatorID, pull *CreditPull) 
 
 func (r *replica) handleSlotPush(_ protocol.ValidatorID, push *SlotPush) error {
 	for _, l := range r.leaders {
-		if err := l.importer.addCopy(push.Copy); err != nil {
+		if err := l.importer.addCopy(push); err != nil {
 			return err
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/salvora/salvora/internal/codec/codectest"
 	"github.com/salvora/salvora/internal/crypto/cryptotest"
 	"github.com/salvora/salvora/internal/host/hosttest"
+	"github.com/salvora/salvora/internal/ledger"
 	"github.com/salvora/salvora/internal/mempool"
 	"github.com/salvora/salvora/internal/shard"
 	"github.com/salvora/salvora/internal/storage/storagetest"
@@ -275,5 +276,5 @@ func TestKeyGenerationHaltsTheChainPaymentsContinue(t *testing.T) {
 	n.runUntil(func() bool { return n.root.Epoch > epoch }, 15*time.Second)
 }
 func FuzzSlotPush(f *testing.F) {
-	codectest.Fuzz(f, &shard.SlotPush{Copy: &protocol.SlotCopy{Slots: []protocol.Slot{1}}})
+	codectest.Fuzz(f, &shard.SlotPush{Copy: &ledger.SlotCopy{}})
 }

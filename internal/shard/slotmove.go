@@ -1,22 +1,24 @@
 package shard
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/host"
 	"github.com/salvora/salvora/internal/ledger"
+	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
 
-// maxFrozenPayments bounds the sum of payees of the transfers in a frozenQueue.
-const maxFrozenPayments = 2 * protocol.MaxBlockPayments
+// copyPeriod is the number of root blocks between two copies of a move that is not yet fenced.
+const copyPeriod = 4
 
-// SlotPush carries the slots of a drained move to the leader of Destination.
+// SlotPush carries the slots of a move to the leader of Destination.
 type SlotPush struct {
 	Destination protocol.ShardID
-	Copy        *protocol.SlotCopy
+	StartHeight protocol.RootHeight
+	Copy        *ledger.SlotCopy
+	Signature   [64]byte // Of the proposal of Copy.Header; zero if that block is final.
 }
 
 // Kind implements host.Message.
@@ -25,103 +27,114 @@ func (*SlotPush) Kind() host.Kind { return KindSlotPush }
 // Code implements codec.Value.
 func (p *SlotPush) Code(c *codec.Codec) {
 	codec.Uint(c, &p.Destination)
+	codec.Uint(c, &p.StartHeight)
 	codec.Required(c, &p.Copy)
+	c.Fixed(p.Signature[:])
 }
 
-// slotExporter sends the slots that leave a shard. At each root height, another of the shard's relays
-// sends each drained move, so a faulty relay costs one root block and the destination needs no request.
-type slotExporter struct{ sentHeight protocol.RootHeight }
+// slotExporter sends the slots that leave a shard. The shard's relays take turns, so a faulty one costs
+// one copy, and the destination needs no request.
+type slotExporter struct {
+	sentHeights [protocol.MaxConcurrentMoves]protocol.RootHeight // By index in SlotMap.Moves.
+}
 
-func (x *slotExporter) pushSlots(env *environment, final *ledger.State) {
-	root := env.root
-	if final == nil || x.sentHeight == root.Height {
-		return
-	}
-	header := final.Header()
+func (x *slotExporter) pushSlots(p *pipeline) {
+	root := p.root
 	for index, move := range root.Slots.Moves {
-		if move.Source != header.Shard || !slices.Contains(move.SourceRoots, header.StateRoot) {
+		if move.Source != p.shard || x.sentHeights[index] == root.Height || !isCopySender(p.environment, &move) {
 			continue
 		}
-		x.sentHeight = root.Height
-		tree := newRelayTree(root, &root.Shards[move.Source].Term)
-		if tree.order[(1+(int(root.Height)+index)%tree.fanout)%len(tree.order)] != env.self {
+		push := &SlotPush{Destination: move.Destination, StartHeight: move.StartHeight}
+		var state *ledger.State
+		if state, push.Signature = selectCopiedState(p, &move); state == nil {
 			continue
 		}
-		if slotCopy, fits := final.CopySlots(&move); fits {
-			env.Loop.Send(&SlotPush{Destination: move.Destination, Copy: slotCopy}, listLeaders(root.Shards[move.Destination])...)
+		x.sentHeights[index] = root.Height
+		var fits bool
+		if push.Copy, fits = state.CopySlots(move.Slots); fits {
+			p.Loop.Send(push, listLeaders(root.Shards[move.Destination])...)
 		}
 	}
 }
 
-// slotImporter holds a leader's verified copy of the slots that enter its shard.
+// isCopySender reports whether it is this validator's turn at the current root height.
+func isCopySender(env *environment, move *protocol.SlotMove) bool {
+	turn := int(env.root.Height - move.StartHeight)
+	if !move.IsFenced {
+		if turn%copyPeriod != 0 {
+			return false
+		}
+		turn /= copyPeriod
+	}
+	tree := newRelayTree(env.root, &env.root.Shards[move.Source].Term)
+	return tree.order[(1+(turn+int(move.Destination))%tree.fanout)%len(tree.order)] == env.self
+}
+
+// selectCopiedState returns the final state or, once move is fenced, any state with the slots' final records,
+// or nil. Not waiting for that block's finality shortens the freeze by a third. Nothing non-final takes effect
+// (S4): the root compares the digests of final headers.
+func selectCopiedState(p *pipeline, move *protocol.SlotMove) (state *ledger.State, signature [64]byte) {
+	if final := p.chain.GetFinalState(); final == nil || !move.IsFenced || move.IsCompleteAfter(final.Header()) {
+		return final, signature
+	}
+	for _, e := range p.entries {
+		if e.term.Leader != p.self && p.extendsHead(e.state) && move.IsCompleteAfter(e.state.Header()) { // An own entry has no signature.
+			return e.state, e.signature
+		}
+	}
+	return nil, signature
+}
+
+// slotImporter holds a leader's newest verified copy of the slots that enter its shard.
 type slotImporter struct {
 	*environment
-	shard    protocol.ShardID
-	slotCopy *protocol.SlotCopy
+	shard   protocol.ShardID
+	records *ledger.SlotRecords
 }
 
-func (i *slotImporter) addCopy(slotCopy *protocol.SlotCopy) error {
-	if i.getCopy() != nil {
-		return nil
-	}
-	err := ledger.VerifySlotCopy(i.root.Slots.FindMove(i.shard), slotCopy)
-	if errors.Is(err, ledger.ErrUnknownSlotCopy) {
+// addCopy accepts only a final state or one that the source's leader has signed, because false records
+// would make the move time out.
+func (i *slotImporter) addCopy(push *SlotPush) error {
+	move, header := i.root.Slots.FindMove(i.shard), &push.Copy.Header
+	if move == nil || move.StartHeight != push.StartHeight {
 		return errEarly
 	}
+	if known := i.getRecords(); known != nil && (known.Header.Height >= header.Height || move.IsCompleteAfter(&known.Header)) {
+		return nil
+	}
+	reference := header.Reference()
+	if !slices.ContainsFunc(i.recentRoots, func(root *rootchain.State) bool { return root.Shards[move.Source].HeadHash == reference.Hash }) {
+		term, isOpen := i.root.Shards[move.Source].FindTerm(header.Term)
+		if !isOpen || !move.IsCompleteAfter(header) || i.verifyProposalSignature(term.Leader, SignedProposal{reference, push.Signature}) != nil {
+			return errEarly
+		}
+	}
+	records, err := push.Copy.Verify(move)
 	if err == nil {
-		i.slotCopy = slotCopy
+		i.records = records
 	}
 	return err
 }
 
-// getCopy returns nil once the copy's move has ended.
-func (i *slotImporter) getCopy() *protocol.SlotCopy {
-	if move := i.root.Slots.FindMove(i.shard); i.slotCopy != nil && (move == nil || move.StartHeight != i.slotCopy.StartHeight) {
-		i.slotCopy = nil
+// getRecords returns nil once their move has ended.
+func (i *slotImporter) getRecords() *ledger.SlotRecords {
+	if move := i.root.Slots.FindMove(i.shard); i.records != nil && (move == nil || move.StartHeight != i.records.StartHeight) {
+		i.records = nil
 	}
-	return i.slotCopy
+	return i.records
 }
 
-// isBlockNeeded reports whether a move waits for the block after previous: to acknowledge the freeze, to
-// import the slots or to apply their new owner.
+// isBlockNeeded reports whether a move waits for the block after previous: to import records, to
+// acknowledge the freeze or to apply the new owner.
 func (i *slotImporter) isBlockNeeded(previous *protocol.ShardHeader) bool {
-	slots, slotCopy := &i.root.Slots, i.getCopy()
-	return len(slots.Moves) > 0 && previous.RootHeight < slots.Moves[0].StartHeight ||
-		slotCopy != nil && previous.Slots.LastImport < slotCopy.StartHeight ||
-		previous.Slots.Version < slots.Version
-}
-
-// frozenQueue holds the transfers that a leader left out because of a slot move. It drops the excess,
-// which the forwarders resend.
-type frozenQueue struct {
-	transfers    []*protocol.Transfer
-	paymentCount int
-}
-
-func (q *frozenQueue) addExclusions(exclusions []ledger.Exclusion) {
-	for _, exclusion := range exclusions {
-		if errors.Is(exclusion.Err, ledger.ErrSlotFrozen) {
-			q.addTransfer(exclusion.Transfer)
-		}
+	slots := &i.root.Slots
+	if previous.RootHeight < slots.GetFreezeHeight() || previous.Slots.Version < slots.Version {
+		return true
 	}
-}
-
-func (q *frozenQueue) addTransfer(transfer *protocol.Transfer) {
-	if count := q.paymentCount + len(transfer.Payments); count <= maxFrozenPayments {
-		q.transfers, q.paymentCount = append(q.transfers, transfer), count
+	records, move := i.getRecords(), slots.FindMove(i.shard)
+	if records == nil {
+		return false
 	}
-}
-
-// takeUnfrozen removes and returns the transfers that no move of slots holds.
-func (q *frozenQueue) takeUnfrozen(slots *protocol.SlotMap) (unfrozen []*protocol.Transfer) {
-	transfers := q.transfers
-	*q = frozenQueue{}
-	for _, transfer := range transfers {
-		if ledger.CheckFrozen(slots, transfer) == nil {
-			unfrozen = append(unfrozen, transfer)
-		} else {
-			q.addTransfer(transfer)
-		}
-	}
-	return unfrozen
+	stage := move.GetImportStage(previous)
+	return stage == protocol.ImportPartial || stage == protocol.ImportStaged && move.IsCompleteAfter(&records.Header)
 }

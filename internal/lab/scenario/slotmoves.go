@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/salvora/salvora/client"
@@ -16,7 +17,7 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// importPollInterval is well below one root block, which is as long as two states may hold a slot.
+// importPollInterval is well below one root block, which is as long as a head may show a seal.
 const importPollInterval = 50 * time.Millisecond
 
 // SlotMoveLimits are the requirements on slot moves. A zero field sets none.
@@ -49,7 +50,7 @@ type SlotMoveReport struct {
 	loadStart time.Time
 }
 
-// SlotMoveResult describes one move that reached its copy. If it was aborted, Destination equals Source.
+// SlotMoveResult describes one move. If it was aborted, Destination equals Source.
 type SlotMoveResult struct {
 	TimeMillis  int64 `json:"time_ms"` // of the destination's first block as the owner
 	Source      int   `json:"source"`
@@ -69,7 +70,7 @@ func (m *SlotMoveReport) String() string {
 func (l *SlotMoveLimits) validate(s *Scenario) error {
 	errs := []error{
 		checkRange("limits.slot_moves.max_moves_per_slot", l.MaxMovesPerSlot, 0, math.MaxInt32),
-		checkRange("limits.slot_moves.min_audits", l.MinAudits, 0, math.MaxInt32),
+		checkRange("limits.slot_moves.min_audits", l.MinAudits, 0, math.MaxUint8),
 	}
 	for index := range l.Intervals {
 		limit, key := &l.Intervals[index], fmt.Sprintf("limits.slot_moves.intervals[%d]", index)
@@ -84,26 +85,38 @@ func (l *SlotMoveLimits) validate(s *Scenario) error {
 	return errors.Join(errs...)
 }
 
-// auditMoves audits the root heights at which a destination's head has imported a copy, until MinAudits
-// of them have found one or the load ends. checkReport reports a shortfall, whatever its cause.
-func auditMoves(ctx context.Context, s *Scenario, observer *client.Client, genesis *protocol.Genesis) (audits []*audit.Report) {
+// auditMoves audits root heights at which a destination's head has sealed its import or holds part of it, in turn.
+// It stops after MinAudits of them or at the end of the load. checkReport reports a shortfall.
+func auditMoves(ctx context.Context, s *Scenario, observer *client.Client, genesis *protocol.Genesis) []*audit.Report {
 	ctx, cancel := context.WithTimeout(ctx, s.Workload.Duration.Duration)
 	defer cancel()
-	for auditedImport := protocol.RootHeight(0); len(audits) < s.Limits.SlotMoves.MinAudits && ctx.Err() == nil; time.Sleep(importPollInterval) {
-		heads, err := observer.GetHeads(ctx)
-		if err != nil {
-			continue
-		}
-		newest := slices.MaxFunc(heads.Headers, func(a, b *protocol.ShardHeader) int { return cmp.Compare(a.Slots.LastImport, b.Slots.LastImport) })
-		if newest.Slots.LastImport <= auditedImport {
-			continue
-		}
-		auditedImport = newest.Slots.LastImport
-		if result, err := audit.RunAt(ctx, observer, genesis, nil, heads); err == nil && (result.CopiedAccountCount > 0 || result.CheckSupply() != nil) {
-			audits = append(audits, result)
+	audits := make([]*audit.Report, s.Limits.SlotMoves.MinAudits)
+	stages := []protocol.ImportStage{protocol.ImportSealed, protocol.ImportPartial}
+	var auditors sync.WaitGroup
+	for offset, stage := range stages {
+		auditors.Go(func() {
+			for index := offset; index < len(audits); index += len(stages) {
+				audits[index] = auditAtStage(ctx, observer, genesis, stage)
+			}
+		})
+	}
+	auditors.Wait()
+	return slices.DeleteFunc(audits, func(result *audit.Report) bool { return result == nil })
+}
+
+// auditAtStage returns nil if ctx ends first.
+func auditAtStage(ctx context.Context, observer *client.Client, genesis *protocol.Genesis, stage protocol.ImportStage) *audit.Report {
+	isAtStage := func(head *protocol.ShardHeader) bool {
+		return head.Slots.Import.StartHeight > 0 && head.Slots.Import.Stage == stage
+	}
+	for ; ctx.Err() == nil; time.Sleep(importPollInterval) {
+		if heads, err := observer.GetHeads(ctx); err == nil && slices.ContainsFunc(heads.Headers, isAtStage) {
+			if result, err := audit.RunAt(ctx, observer, genesis, nil, heads); err == nil {
+				return result
+			}
 		}
 	}
-	return audits
+	return nil
 }
 
 // addMoves takes the moves from the final blocks of a network that started from the genesis table.

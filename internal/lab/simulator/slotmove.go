@@ -13,9 +13,9 @@ type moveStep string
 
 // The steps of a move, in order.
 const (
-	stepFreeze moveStep = "freeze" // A block of every shard that knows of the move.
-	stepDrain  moveStep = "drain"  // The cursors of the source's streams.
-	stepImport moveStep = "import" // The destination's block with the copy.
+	stepCopy   moveStep = "copy"   // The destination's import of a recent copy.
+	stepFreeze moveStep = "freeze" // A block of every shard that knows of the freeze.
+	stepSeal   moveStep = "seal"   // The last credits, and the destination's import of the final records.
 	stepChange moveStep = "change" // The blocks that apply the new owner.
 )
 
@@ -35,10 +35,10 @@ type moveWatcher struct {
 
 func (w *moveWatcher) observeBlock(i *injector, state *rootchain.State) {
 	s := i.simulation
-	const stepsPerFault = 4
+	const stepsPerFault = 3
 	moves := state.Slots.Moves
 	if len(moves) == 0 {
-		moves = slices.DeleteFunc(slices.Clone(w.moves), func(ended protocol.SlotMove) bool { return !ended.IsDrained() })
+		moves = w.moves
 	}
 	if w.moves = state.Slots.Moves; len(moves) == 0 {
 		return
@@ -46,8 +46,7 @@ func (w *moveWatcher) observeBlock(i *injector, state *rootchain.State) {
 	move := drawElement(s.random, moves)
 	step := getMoveStep(state, &move)
 	isNewStep := step != w.step
-	// Under the simulated load, few moves have to wait for a drain.
-	if w.step = step; !isNewStep || step != stepDrain && s.random.IntN(stepsPerFault) > 0 {
+	if w.step = step; !isNewStep || s.random.IntN(stepsPerFault) > 0 {
 		return
 	}
 	term := state.Shards[drawElement(s.random, []protocol.ShardID{move.Source, move.Destination})].Term
@@ -62,10 +61,10 @@ func getMoveStep(state *rootchain.State, move *protocol.SlotMove) moveStep {
 	switch {
 	case len(state.Slots.Moves) == 0:
 		return stepChange
-	case move.IsDrained():
-		return stepImport
-	case slices.ContainsFunc(state.Shards, func(record *rootchain.ShardRecord) bool { return record.Head.RootHeight < move.StartHeight }):
+	case !move.IsFrozen():
+		return stepCopy
+	case !move.IsFenced:
 		return stepFreeze
 	}
-	return stepDrain
+	return stepSeal
 }

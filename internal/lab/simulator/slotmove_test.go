@@ -13,7 +13,7 @@ func TestS17PromisesHoldWithACrashAndAPartitionAtEachStepOfAMove(t *testing.T) {
 	t.Parallel()
 	const maxSeed = 500
 	var missing []faultKind
-	for _, step := range []moveStep{stepFreeze, stepDrain, stepImport, stepChange} {
+	for _, step := range []moveStep{stepCopy, stepFreeze, stepSeal, stepChange} {
 		missing = append(missing, listMoveFaultKinds(step)...)
 	}
 	var completedCount, abortedCount uint64

@@ -149,8 +149,9 @@ func (n *Network) buildBlock(id protocol.ShardID) *ledger.Execution {
 			draft.Deliveries = append(draft.Deliveries, delivery)
 		}
 	}
-	if move := root.Slots.FindMove(id); move != nil && move.IsDrained() {
-		draft.SlotCopy, _ = n.Shards[move.Source].Executions[root.GetHead(move.Source).Height].State.CopySlots(move)
+	if move := root.Slots.FindMove(id); move != nil {
+		slotCopy, _ := n.Shards[move.Source].Executions[root.GetHead(move.Source).Height].State.CopySlots(move.Slots)
+		draft.SlotRecords, _ = slotCopy.Verify(move)
 	}
 	execution, exclusions := shard.GetState().Build(root, draft)
 	for _, exclusion := range exclusions {
@@ -166,7 +167,7 @@ func (n *Network) RunRounds(count int) {
 	n.World.RunFor(time.Duration(count) * n.Chain.State.Parameters.RootInterval)
 }
 
-// StartMove loads shard 0 until a root block starts a move, and returns an account in one of its slots.
+// StartMove loads shard 0 until a root block freezes the slots of a move, and returns an account in one.
 // The load changes no balance.
 func (n *Network) StartMove() *protocol.SigningKey {
 	const payerCount = 4

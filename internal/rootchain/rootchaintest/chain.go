@@ -92,7 +92,7 @@ func (c *Chain) NewHeader(parent *protocol.ShardHeader) *protocol.ShardHeader {
 		StateRoot: parent.StateRoot, OutboxRoot: parent.OutboxRoot, Fees: parent.Fees,
 		Treasury: parent.Treasury.AddBlock(nil, 0, c.State.GetPayouts(parent.Shard, parent.Treasury.PayoutCursor)),
 		Sent:     slices.Clone(parent.Sent), Cursors: slices.Clone(parent.Cursors),
-		Slots: protocol.SlotReport{Version: c.State.Slots.Version, LastImport: parent.Slots.LastImport},
+		Slots: protocol.SlotReport{Version: c.State.Slots.Version},
 	}
 }
 

@@ -42,7 +42,6 @@ type creditBatch struct {
 type outcome struct {
 	transfer     *protocol.Transfer
 	result       protocol.Result
-	rootHeight   protocol.RootHeight // Against which the debit executed.
 	creditShard  protocol.ShardID
 	creditHeight protocol.Height // In creditShard; 0 until the credit is applied.
 }
@@ -134,7 +133,7 @@ func (l *Ledger) executeBlock(execution *ledger.Execution) error {
 	model := l.shards[header.Shard]
 	l.blocks, model.states = append(l.blocks, execution.Block), append(model.states, execution.State)
 	model.balances = append(model.balances, maps.Clone(model.balances[header.Height-1]))
-	if err := cmp.Or(l.applySlotMoves(execution.Block), l.applyCredits(header)); err != nil {
+	if err := cmp.Or(l.applySlotChanges(model.states[header.Height-1].Header(), header), l.applyCredits(header)); err != nil {
 		return err
 	}
 	for _, payout := range body.Payouts { // The audit of each root height detects an unfunded one.
@@ -205,7 +204,7 @@ func (l *Ledger) debitPayer(header *protocol.ShardHeader, transfer *protocol.Tra
 	case balance < fee:
 		return nil, fmt.Errorf("P2: transfer %s takes fee %d from balance %d", transfer.ID, fee, balance)
 	}
-	executed := &outcome{transfer: transfer, result: protocol.ResultInsufficientFunds, rootHeight: header.RootHeight}
+	executed := &outcome{transfer: transfer, result: protocol.ResultInsufficientFunds}
 	balance -= fee
 	if amount := transfer.Payments[0].Amount; balance >= amount {
 		balance, executed.result = balance-amount, protocol.ResultCommitted
@@ -215,12 +214,19 @@ func (l *Ledger) debitPayer(header *protocol.ShardHeader, transfer *protocol.Tra
 }
 
 func (l *Ledger) compareBalances(state *ledger.State, expected map[protocol.Address]protocol.Amount) error {
+	// Imported accounts count only once the shard owns them.
+	move := l.getSlotMap(state.Header()).FindMove(state.Header().Shard)
+	isImported := func(hash protocol.Hash, _ protocol.Amount) bool {
+		return move != nil && slices.Contains(move.Slots, protocol.GetHashSlot(hash))
+	}
 	for index, address := range l.accounts {
-		if balance, _ := state.GetBalance(address); balance != expected[address] {
+		if balance, _ := state.GetBalance(address); balance != expected[address] && !isImported(address.Hash(), balance) {
 			return fmt.Errorf("P2: account %d has balance %d, expected %d", index, balance, expected[address])
 		}
 	}
-	if count := len(maps.Collect(state.Accounts())); count != len(expected) {
+	accounts := maps.Collect(state.Accounts())
+	maps.DeleteFunc(accounts, isImported)
+	if count := len(accounts); count != len(expected) {
 		return fmt.Errorf("P2: the state has %d accounts, expected %d", count, len(expected))
 	}
 	return nil

@@ -3,8 +3,8 @@ package invariant
 import (
 	"fmt"
 	"maps"
-	"slices"
 
+	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -13,43 +13,42 @@ func (l *Ledger) getSlotMap(header *protocol.ShardHeader) *protocol.SlotMap {
 	return &l.chain.states[header.RootHeight].Slots
 }
 
-// applySlotMoves deletes and imports accounts in the model. It takes the imported balances from the
-// model of the source, whatever the block's copy holds.
-func (l *Ledger) applySlotMoves(block *protocol.ShardBlock) error {
-	header := &block.Header
+// applySlotChanges moves accounts in the model. It takes their balances from the model of the source when
+// the root changed the owner, whatever the blocks have imported.
+func (l *Ledger) applySlotChanges(parent, header *protocol.ShardHeader) error {
 	slots, balances := l.getSlotMap(header), l.shards[header.Shard].balances[header.Height]
 	if header.Slots.Version != slots.Version {
 		return fmt.Errorf("S17: slot version is %d, expected %d", header.Slots.Version, slots.Version)
 	}
-	move := slots.FindMove(header.Shard)
-	isIncoming := func(address protocol.Address) bool { return move != nil && slices.Contains(move.Slots, address.Slot()) }
-	maps.DeleteFunc(balances, func(address protocol.Address, _ protocol.Amount) bool {
-		return slots.GetOwner(address) != header.Shard && !isIncoming(address)
-	})
-	if block.Body.SlotCopy == nil {
+	if header.Slots.Version == parent.Slots.Version {
 		return nil
 	}
-	if move == nil {
-		return fmt.Errorf("S17: import of slots %v without a move", block.Body.SlotCopy.Slots)
-	}
-	sourceHead := l.chain.states[header.RootHeight].GetHead(move.Source)
-	for address, balance := range l.shards[move.Source].balances[sourceHead.Height] {
-		if isIncoming(address) {
-			balances[address] = balance
+	maps.DeleteFunc(balances, func(address protocol.Address, _ protocol.Amount) bool { return slots.GetOwner(address) != header.Shard })
+	for rootHeight := parent.RootHeight + 1; rootHeight <= header.RootHeight; rootHeight++ {
+		root := l.chain.states[rootHeight]
+		for _, address := range l.accounts {
+			source := l.chain.states[rootHeight-1].Slots.GetOwner(address)
+			if source == header.Shard || root.Slots.GetOwner(address) != header.Shard {
+				continue
+			}
+			if err := l.checkDrained(root, address); err != nil {
+				return err
+			}
+			if balance, exists := l.shards[source].balances[root.GetHead(source).Height][address]; exists {
+				balances[address] = balance
+			}
 		}
 	}
-	return l.checkDrained(header.RootHeight, isIncoming)
+	return nil
 }
 
-// checkDrained returns an error if a transfer from or to a moving account has an unapplied credit. An
-// import can become final after its move was aborted, so transfers after its rootHeight do not count.
-func (l *Ledger) checkDrained(rootHeight protocol.RootHeight, isMoving func(protocol.Address) bool) error {
-	for _, model := range l.shards {
-		for _, batch := range slices.Concat(model.outboxes...) {
-			for _, pending := range batch.outcomes {
-				if pending.rootHeight <= rootHeight && (isMoving(pending.transfer.Payer) || isMoving(pending.transfer.Payments[0].Payee)) {
-					return fmt.Errorf("S17: a slot is copied before the credit of transfer %s is applied", pending.transfer.ID)
-				}
+// checkDrained returns an error unless every earlier transfer from or to address is settled in root.
+func (l *Ledger) checkDrained(root *rootchain.State, address protocol.Address) error {
+	for _, block := range l.blocks {
+		for index, transfer := range block.Body.Transfers {
+			isInvolved := transfer.Payer == address || transfer.Payments[0].Payee == address
+			if isInvolved && block.Header.RootHeight < root.Height && block.Body.Results[index] == protocol.ResultCommitted && l.CheckSettled(transfer, root.Height) != nil {
+				return fmt.Errorf("S17: a slot of transfer %s moves at root height %d, before its credit is applied", transfer.ID, root.Height)
 			}
 		}
 	}
