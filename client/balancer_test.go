@@ -123,6 +123,7 @@ func TestStalledCommitteeGetsOneResendInEachRound(t *testing.T) {
 	d.streams[other] = new(stream)
 	d.sendAttempt(&submissions[0], other, now)
 	d.recordAnswer(&submissions[0], other, now)
+	node.load.heardTime = now.Add(time.Hour) // Only a silent node loses its transfers sooner.
 	require.Equal(t, 97, countInFlightAfter(recoveryRounds-1))
 	require.Zero(t, countInFlightAfter(1))
 }

@@ -107,10 +107,18 @@ func (d *directory) waitForMembers(ctx context.Context) {
 	for len(d.validators) > 0 && time.Now().Before(deadline) {
 		isComplete := true
 		for shard := range d.routes {
-			isComplete = len(d.listActive(protocol.ShardID(shard), time.Now())) > 0 && isComplete
+			isComplete = d.hasMembers(protocol.ShardID(shard)) && isComplete
 		}
 		if isComplete || !waitForDelay(ctx, minRetryDelay) {
 			return
 		}
 	}
+}
+
+// hasMembers reports whether shard has enough active members, or one and no prospect of another.
+func (d *directory) hasMembers(shard protocol.ShardID) bool {
+	activeCount := len(d.listActive(shard, time.Now()))
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return activeCount >= minRouteWidth || activeCount > 0 && !slices.ContainsFunc(d.routes[shard].members, func(m member) bool { return m.isProbing })
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -71,6 +72,9 @@ type stateDownload struct {
 	// isReplayRead selects the replay table instead of the accounts and streams. Both include the slots table.
 	isReplayRead bool
 	visit        func(context.Context, *StateChunk) error
+
+	mutex  sync.Mutex
+	pinned []*endpoint // The nodes that have served chunk 0.
 }
 
 // run pins the state at every active member, and gives each chunk to the source that is free first.
@@ -80,6 +84,9 @@ func (d *stateDownload) run(ctx context.Context) error {
 	members := d.nodes.listActive(d.header.Shard, time.Now())
 	sources := make(chan *endpoint, requestsPerSource*max(len(members), 1)) // Has an element for each request that may start.
 	addSource := func(node *endpoint) {
+		d.mutex.Lock()
+		d.pinned = append(d.pinned, node)
+		d.mutex.Unlock()
 		for range requestsPerSource {
 			sources <- node
 		}
@@ -148,6 +155,9 @@ func (d *stateDownload) fetchChunk(ctx context.Context, preferred *endpoint, ind
 			if attempt == 0 || connect.CodeOf(previousErr) == connect.CodeResourceExhausted && attempt < maxPinnedAttempts {
 				return preferred
 			}
+			if node := d.selectPinned(attempt, previous); node != nil {
+				return node
+			}
 			return selectOther(attempt, previous, previousErr)
 		}
 	}
@@ -155,6 +165,16 @@ func (d *stateDownload) fetchChunk(ctx context.Context, preferred *endpoint, ind
 		return nil, source, fmt.Errorf("download chunk %d of shard %d at height %d: %w", index, d.header.Shard, d.header.Height, err)
 	}
 	return chunk, source, nil
+}
+
+// selectPinned returns nil once each pinned node has had two attempts. Other nodes seldom still hold the state.
+func (d *stateDownload) selectPinned(attempt int, previous *endpoint) *endpoint {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if attempt >= 2*len(d.pinned) {
+		return nil
+	}
+	return d.pinned[(slices.Index(d.pinned, previous)+1)%len(d.pinned)]
 }
 
 func (d *stateDownload) requestChunk(ctx context.Context, node *endpoint, index int) (*StateChunk, error) {

@@ -29,6 +29,7 @@ type fixture struct {
 
 	overrides     sync.Map // From procedure to the http.Handler that replaces it at validator 0.
 	streamedNodes sync.Map // The validators that have received a SubmitStream call.
+	chunkNodes    sync.Map // Those that have received a GetStateChunk call.
 }
 
 func newFixture(t *testing.T, options querytest.Options) *fixture {
@@ -40,6 +41,9 @@ func newFixture(t *testing.T, options querytest.Options) *fixture {
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if request.URL.Path == salvorav1connect.LedgerServiceSubmitStreamProcedure {
 				f.streamedNodes.Store(id, true)
+			}
+			if request.URL.Path == salvorav1connect.LedgerServiceGetStateChunkProcedure {
+				f.chunkNodes.Store(id, true)
 			}
 			if override, found := f.overrides.Load(request.URL.Path); found && id == 0 {
 				override.(http.Handler).ServeHTTP(writer, request)

@@ -101,6 +101,23 @@ func TestDownloadOutlastsTheRecentStatesUnderLoad(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrPruned)
 }
 
+func TestDownloadSurvivesTheLossOfOnePinnedMember(t *testing.T) {
+	f := newFixture(t, querytest.Options{ValidatorCount: 24, AccountCount: 120_000, Round: 150 * time.Millisecond})
+	c := f.newClient(client.Options{})
+	heads, err := c.GetHeads(f.ctx)
+	require.NoError(t, err)
+	stopSource := sync.OnceFunc(func() {
+		f.waitUntil(func(simulation *querytest.Network) bool { return simulation.Chain.State.Height > heads.RootHeight+14 })
+		f.chunkNodes.Range(func(id, _ any) bool {
+			f.StopServer(id.(protocol.ValidatorID))
+			return false
+		})
+	})
+	sum, err := sumState(f.ctx, c, heads, func(*client.StateChunk) { stopSource() })
+	require.NoError(t, err)
+	require.Equal(t, f.Genesis.Supply, sum)
+}
+
 func TestS4CommitteeCutOffFromTheRootServesOnlyAProvenState(t *testing.T) {
 	f := newFixture(t, querytest.Options{ValidatorCount: 16})
 	var isolated []*querytest.Node

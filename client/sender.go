@@ -146,7 +146,7 @@ func (d *sender) checkTimeout(s *submission, now time.Time) {
 			return
 		}
 		progress.probeTime, s.isProbe = now, true
-	} else if now.Sub(progress.stallTime) < recoveryRounds*d.round {
+	} else if !isOvertaken && now.Sub(progress.stallTime) < recoveryRounds*d.round {
 		return
 	}
 	switch s.endAttempt(); {
