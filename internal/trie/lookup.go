@@ -26,22 +26,30 @@ func (t *Trie) Get(key []byte) (record string, found bool) {
 // GetAll sets records[i] to the record with keys[i], or to "", for at most MaxLookupKeys keys. It takes
 // each step for all keys before the next, and no branch depends on a step's loads, so their misses overlap.
 func (t *Trie) GetAll(keys [][]byte, records []string) {
-	var partitions [MaxLookupKeys][]run
+	var partitions [MaxLookupKeys]*node
 	var tags [MaxLookupKeys]uint16
+	var keyBits [MaxLookupKeys]uint64
 	for index, key := range keys {
-		bits := padBits(key)
-		partitions[index], tags[index] = t.findRuns(bits), t.layout.getTag(bits)
+		keyBits[index] = padBits(key)
+		partitions[index], tags[index] = &t.root, t.layout.getTag(keyBits[index])
+	}
+	for depth := range t.layout.PartitionBits {
+		for index, n := range partitions[:len(keys)] {
+			if n.children != nil {
+				partitions[index] = &n.children[getBit(keyBits[index], depth)]
+			}
+		}
 	}
 	checksum := uint16(0) // keeps the compiler from removing the loads
-	for index, runs := range partitions[:len(keys)] {
-		for runIndex := range runs {
-			r := &runs[runIndex]
+	for index, partition := range partitions[:len(keys)] {
+		for runIndex := range partition.runs {
+			r := &partition.runs[runIndex]
 			start, end := r.getWindow(tags[index], tagsPerCacheLine)
 			checksum += r.tags[start] + r.tags[(start+end)/2] + r.tags[end-1]
 		}
 	}
-	for index, runs := range partitions[:len(keys)] {
-		records[index] = t.layout.findCandidate(runs, tags[index])
+	for index, partition := range partitions[:len(keys)] {
+		records[index] = t.layout.findCandidate(partition.runs, tags[index])
 	}
 	for _, record := range records[:len(keys)] {
 		if record != "" {
