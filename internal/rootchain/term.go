@@ -37,6 +37,7 @@ func planTerm(s *State, record *ShardRecord, preferences ...preference) Term {
 	shard := record.Head.Shard
 	committee := s.Assignment.Shards[shard]
 	seed := s.Assignment.Seed.Derive(labelTerms).Derive(uint64(shard)).Derive(uint64(number))
+	preferences = append(preferences, listLoadPreferences(s, record, committee)...)
 	leaders := assignment.DrawLeaders(seed, selectLeaderCandidates(s, committee, 1, preferences), 1)
 	return Term{number, s.Epoch, leaders[0], committee, s.Height, s.Timestamp}
 }
