@@ -10,8 +10,13 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// maxUnverifiedPayments bounds the sum of payees of the transfers in an admissionQueue.
-const maxUnverifiedPayments = mempool.MaxPoolPayments
+const (
+	// maxUnverifiedPayments bounds the sum of payees of the transfers in an admissionQueue.
+	maxUnverifiedPayments = mempool.MaxPoolPayments
+	// minBackgroundBatch transfers cost a third as much per signature as those of one Forward under load.
+	// Fewer wait for verifyRemainder.
+	minBackgroundBatch = 512
+)
 
 // admissionQueue verifies forwarded transfers off the loop, one batch at a time, and adds them to a
 // leader's pool. A new leader gets a stalled shard's whole backlog from each forwarder. If votes waited
@@ -21,10 +26,11 @@ type admissionQueue struct {
 	queue    *transferQueue
 	getState func() *ledger.State // May return nil while the leader catches up; Build checks admission again.
 
-	quota      *mempool.Quota[protocol.ValidatorID]
-	forwarders map[protocol.ValidatorID]*forwarder
-	order      []*forwarder // Those with transfers; the first is served next.
-	isBusy     bool
+	quota         *mempool.Quota[protocol.ValidatorID]
+	forwarders    map[protocol.ValidatorID]*forwarder
+	order         []*forwarder // Those with transfers; the first is served next.
+	transferCount int
+	isBusy        bool
 }
 
 // forwarder holds the unverified transfers from one validator.
@@ -64,42 +70,66 @@ func (q *admissionQueue) addTransfers(from protocol.ValidatorID, transfers []*pr
 			q.order = append(q.order, sender)
 		}
 		sender.transfers = append(sender.transfers, transfer)
+		q.transferCount++
 	}
 	return sender.fault
 }
 
 // discardTransfers ends the queue's work when its term has ended.
-func (q *admissionQueue) discardTransfers() { q.order = nil }
+func (q *admissionQueue) discardTransfers() { q.order, q.transferCount = nil, 0 }
 
 func (q *admissionQueue) verifyNextBatch() {
-	if q.isBusy || len(q.order) == 0 {
+	if q.isBusy || q.transferCount < minBackgroundBatch {
 		return
 	}
 	q.isBusy = true
-	sender, batch := q.takeBatch()
-	var invalid []int
-	q.Loop.RunBackground(func() { invalid = protocol.VerifySignatures(batch) }, func() {
-		if len(invalid) > 0 {
-			sender.fault = fmt.Errorf("forwarded transfer %s: %w", batch[invalid[0]].ID, protocol.ErrInvalidSignature)
-		}
-		now := q.Loop.Elapsed()
-		for _, transfer := range batch {
-			if sender.fault == nil {
-				q.queue.pool.Add(transfer, now)
-			} else {
-				q.queue.pool.Release(transfer)
-			}
-		}
+	batch, senders := q.takeBatch()
+	var invalidIndices []int
+	q.Loop.RunBackground(func() { invalidIndices = protocol.VerifySignatures(batch) }, func() {
+		q.admitBatch(batch, senders, invalidIndices)
 		q.isBusy = false
 		q.verifyNextBatch()
 	})
 }
 
-// takeBatch dequeues the next forwarder's oldest transfers. It returns those for which it has reserved
+// verifyRemainder verifies, on the loop, the transfers that are too few for a background batch. The leader
+// calls it at each tick and before each block, so waiting for a batch delays no transfer.
+func (q *admissionQueue) verifyRemainder() {
+	if !q.isBusy && q.transferCount > 0 {
+		batch, senders := q.takeBatch()
+		q.admitBatch(batch, senders, protocol.VerifySignatures(batch))
+	}
+}
+
+func (q *admissionQueue) admitBatch(batch []*protocol.Transfer, senders []*forwarder, invalidIndices []int) {
+	for _, index := range invalidIndices {
+		senders[index].fault = fmt.Errorf("forwarded transfer %s: %w", batch[index].ID, protocol.ErrInvalidSignature)
+	}
+	now := q.Loop.Elapsed()
+	for index, transfer := range batch {
+		if senders[index].fault == nil {
+			q.queue.pool.Add(transfer, now)
+		} else {
+			q.queue.pool.Release(transfer)
+		}
+	}
+}
+
+// takeBatch serves forwarders in turn, and returns their admissible transfers with the sender of each.
+func (q *admissionQueue) takeBatch() (batch []*protocol.Transfer, senders []*forwarder) {
+	for remainingCount := max(q.transferCount-mempool.MaxForwardTransfers, 0); q.transferCount > remainingCount; {
+		sender, transfers := q.takeNextForwarder()
+		batch, senders = append(batch, transfers...), append(senders, slices.Repeat([]*forwarder{sender}, len(transfers))...)
+	}
+	return batch, senders
+}
+
+// takeNextForwarder dequeues the next forwarder's oldest transfers. It returns those for which it has reserved
 // capacity, and refuses the others unverified.
-func (q *admissionQueue) takeBatch() (sender *forwarder, batch []*protocol.Transfer) {
+func (q *admissionQueue) takeNextForwarder() (sender *forwarder, batch []*protocol.Transfer) {
 	sender, q.order = q.order[0], q.order[1:]
 	count, state := min(len(sender.transfers), mempool.MaxForwardTransfers), q.getState()
+	q.transferCount -= count
 	var refusals []mempool.Refusal
 	for _, transfer := range sender.transfers[:count] {
 		q.quota.Release(sender.id, len(transfer.Payments))

@@ -31,19 +31,21 @@ type leader struct {
 	credits     *creditBuffer
 	importer    slotImporter
 	frozen      frozenQueue
-	stopTimer   func()
+	cadence     cadence
 
-	firstParent  protocol.Hash // The parent of this term's first block.
-	tip          *ledger.State // After this term's newest block; nil before its first.
-	lastProposed time.Duration
-	uncertified  []*ownBlock
+	stopTimer, cancelBlockTimer func()
+
+	firstParent protocol.Hash // The parent of this term's first block.
+	tip         *ledger.State // After this term's newest block; nil before its first.
+	uncertified []*ownBlock
 }
 
 // ownBlock is a proposal that awaits its certificate.
 type ownBlock struct {
 	*transmission
-	parent *protocol.ShardHeader
-	state  *ledger.State
+	startTime time.Duration
+	parent    *protocol.ShardHeader
+	state     *ledger.State
 }
 
 func startLeader(pipeline *pipeline, certifier *certifier, omissions *omissionTracker, term *rootchain.Term) *leader {
@@ -59,11 +61,13 @@ func startLeader(pipeline *pipeline, certifier *certifier, omissions *omissionTr
 		credits:     newCreditBuffer(env, pipeline.shard),
 		importer:    slotImporter{environment: env, shard: pipeline.shard},
 	}
+	l.cadence, l.cancelBlockTimer = newCadence(env, l.getRecord().Head), func() {}
 	l.admission = newAdmissionQueue(env, l.queue, l.getNewestState)
 	l.stopTimer = host.Repeat(env.Loop, env.parameters.BlockInterval/ticksPerBlock, func() {
 		for _, own := range l.uncertified {
 			l.distributor.retryIfOverdue(own.transmission)
 		}
+		l.admission.verifyRemainder()
 		l.proposeIfDue()
 	})
 	return l
@@ -71,6 +75,7 @@ func startLeader(pipeline *pipeline, certifier *certifier, omissions *omissionTr
 
 func (l *leader) stop() {
 	l.stopTimer()
+	l.cancelBlockTimer()
 	l.admission.discardTransfers()
 }
 
@@ -118,26 +123,17 @@ func (l *leader) proposeIfDue() {
 	previous := parent.Header()
 	hasCredits := l.credits.pullMissing(previous.Cursors)
 	isClosing := getNewestTerm(l.getRecord()).Number != l.term.Number
+	isDue := l.cadence.isBlockDue(l.queue.pool.CountPayments()+l.admission.transferCount, hasCredits || l.importer.isBlockNeeded(previous))
 	if len(l.uncertified) < maxUncertifiedBlocks && isWithinPipeline(l.root, previous.Shard, previous.Height+1) &&
-		(l.tip == nil || isClosing || l.Loop.Elapsed()-l.lastProposed >= l.getInterval(previous, hasCredits || l.importer.isBlockNeeded(previous))) {
+		(l.tip == nil || isClosing || isDue) {
+		l.cancelBlockTimer()
+		l.cancelBlockTimer = l.Loop.After(l.cadence.startBlock(), l.proposeIfDue)
 		l.proposeBlock(previous, l.buildBlock(parent, isClosing))
 	}
 }
 
-// getInterval aligns blocks with root blocks: the credits that one makes final are applied at once,
-// and their header is in time for the next.
-func (l *leader) getInterval(previous *protocol.ShardHeader, hasCredits bool) time.Duration {
-	switch {
-	case !hasCredits && l.queue.pool.Len() == 0:
-		return l.parameters.IdleBlockInterval
-	case hasCredits || previous.RootHeight < l.root.Height:
-		return l.parameters.BlockInterval / 2
-	default:
-		return l.parameters.BlockInterval * 3 / 2
-	}
-}
-
 func (l *leader) buildBlock(parent *ledger.State, isClosing bool) *ledger.Execution {
+	l.admission.verifyRemainder()
 	requested, previous := l.lane.takeTransfers(), parent.Header()
 	paymentLimit := min(l.queue.sizer.getPaymentLimit(countWaitingCredits(l.root, previous)), protocol.MaxBlockPayments-countPayments(requested))
 	draft := ledger.Draft{
@@ -166,8 +162,8 @@ func (l *leader) proposeBlock(parent *protocol.ShardHeader, execution *ledger.Ex
 		l.Loop.Logger().Info("leading a term", "shard", header.Shard, "term", header.Term, "height", header.Height)
 		l.firstParent = header.Parent
 	}
-	l.tip, l.lastProposed = execution.State, l.Loop.Elapsed()
-	own := &ownBlock{parent: parent, state: execution.State}
+	l.tip = execution.State
+	own := &ownBlock{parent: parent, state: execution.State, startTime: l.cadence.lastStart}
 	votes := l.certifier.openTally(reference, l.term.Committee, l.parameters.IsSample(parent, header),
 		func(certificate *protocol.Certificate) { l.publishCertificate(own, certificate) })
 	own.transmission = l.distributor.sendProposal(
@@ -179,6 +175,7 @@ func (l *leader) proposeBlock(parent *protocol.ShardHeader, execution *ledger.Ex
 func (l *leader) publishCertificate(own *ownBlock, certificate *protocol.Certificate) {
 	l.uncertified = slices.DeleteFunc(l.uncertified, func(other *ownBlock) bool { return other == own })
 	l.distributor.observeCertificate(own.tally)
+	l.cadence.observeLatency(l.Loop.Elapsed() - own.startTime)
 	certified := &protocol.CertifiedHeader{Header: own.proposal.Block.Header, Certificate: *certificate}
 	l.omissions.ownHeaders = append(l.omissions.ownHeaders, certified)
 	l.SubmitToRoot(&protocol.RootBody{Headers: []*protocol.CertifiedHeader{certified}})

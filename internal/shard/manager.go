@@ -64,6 +64,7 @@ func New(config Config) (*Manager, error) {
 		certifier: newCertifier(env),
 		replicas:  make([]*replica, env.parameters.ShardCount),
 	}
+	env.onWorkDone = m.prioritizeVotes
 	for range env.parameters.ShardCount {
 		m.voters = append(m.voters, voter{environment: env})
 	}
@@ -127,6 +128,16 @@ func (m *Manager) ObserveRoot(update *rootchain.Update) {
 		m.env.Loop.KeepConnected("shard", peers)
 	}
 	m.inbox.retryMessages()
+}
+
+// prioritizeVotes lets a mover sync its next shard only between the blocks of its current one.
+func (m *Manager) prioritizeVotes() {
+	voting := slices.IndexFunc(m.replicas, func(r *replica) bool { return r != nil && r.hasVoteDue() })
+	for shard, r := range m.replicas {
+		if r != nil {
+			r.pipeline.chain.SetYielding(voting >= 0 && voting != shard)
+		}
+	}
 }
 
 // isAssigned includes the current term's committee, because a term can outlive its epoch.

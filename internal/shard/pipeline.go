@@ -129,19 +129,24 @@ func (p *pipeline) extendsHead(state *ledger.State) bool {
 
 // executeNext processes one proposal whose parent state is known, and reports whether there was one.
 func (p *pipeline) executeNext() bool {
+	e := p.findExecutable()
+	if e == nil {
+		return false
+	}
+	if err := p.executeEntry(p.findState(e.block.Header.Parent), e); err != nil {
+		p.Loop.Logger().Warn("refused an invalid block", "leader", e.term.Leader, "error", err)
+	}
+	e.block = nil
+	return true
+}
+
+func (p *pipeline) findExecutable() *entry {
 	for _, e := range p.entries {
-		if e.block == nil || p.isObsolete(e.reference) {
-			continue
-		}
-		if parent := p.findState(e.block.Header.Parent); parent != nil {
-			if err := p.executeEntry(parent, e); err != nil {
-				p.Loop.Logger().Warn("refused an invalid block", "leader", e.term.Leader, "error", err)
-			}
-			e.block = nil
-			return true
+		if e.block != nil && !p.isObsolete(e.reference) && p.findState(e.block.Header.Parent) != nil {
+			return e
 		}
 	}
-	return false
+	return nil
 }
 
 func (p *pipeline) executeEntry(parent *ledger.State, e *entry) error {

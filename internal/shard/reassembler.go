@@ -31,6 +31,7 @@ type codedBlock struct {
 	Manifest
 	term       *rootchain.Term
 	decoder    *erasure.Decoder
+	startTime  time.Duration
 	hasRelayed bool
 	early      *Proposal // Decoded before its root block arrived.
 }
@@ -59,7 +60,7 @@ func (r *reassembler) addManifest(manifest *Manifest) (*codedBlock, error) {
 	case !crypto.VerifySignature(r.root.Validators[term.Leader].Identity, manifest.getSignedMessage(r.network), manifest.Signature):
 		return nil, fmt.Errorf("manifest for height %d is not signed by leader %d", reference.Height, term.Leader)
 	}
-	block := &codedBlock{Manifest: *manifest, term: term, decoder: erasure.NewDecoder(manifest.Commitment)}
+	block := &codedBlock{Manifest: *manifest, term: term, startTime: r.Loop.Elapsed(), decoder: erasure.NewDecoder(manifest.Commitment)}
 	r.blocks = append(r.blocks, block)
 	r.scheduleRequests(block, maxUnpromptedRequests)
 	return block, nil
@@ -140,6 +141,13 @@ func (r *reassembler) deliverProposal(block *codedBlock, err error) {
 	if block.early = nil; err != nil {
 		r.Loop.Logger().Warn("refused an invalid block", "leader", block.term.Leader, "error", err)
 	}
+}
+
+// isReceiving reports whether the rest of a block's fragments are likely to arrive soon.
+func (r *reassembler) isReceiving() bool {
+	return slices.ContainsFunc(r.blocks, func(block *codedBlock) bool {
+		return (!block.decoder.IsComplete() || block.early != nil) && r.Loop.Elapsed()-block.startTime < r.parameters.BlockInterval/2
+	})
 }
 
 func (r *reassembler) pauseRelaying(member protocol.ValidatorID) {

@@ -101,7 +101,13 @@ func (r *replica) scheduleWork() {
 			l.proposeIfDue()
 		}
 		r.exporter.pushSlots(r.pipeline)
+		r.onWorkDone()
 	})
+}
+
+// hasVoteDue reports whether a block of the validator's current committee is arriving or can be executed.
+func (r *replica) hasVoteDue() bool {
+	return hasSeat(r.getRecord().Term.Committee, r.self) && r.pipeline.hasRecentState() && (r.fragments.isReceiving() || r.pipeline.findExecutable() != nil)
 }
 
 func (r *replica) updateLeaders() {

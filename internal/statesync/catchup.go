@@ -11,7 +11,7 @@ import (
 // startCatchUp starts the work that brings a chain that is behind closer to the head.
 func (c *Chain) startCatchUp() {
 	record := c.getRecord()
-	if c.imported != nil || c.getNextHeight() > record.Head.Height || c.policy.isSuspended(c.loop.Elapsed(), c.service.root, c.store.shard) {
+	if c.isYielding || c.imported != nil || c.getNextHeight() > record.Head.Height || c.policy.isSuspended(c.loop.Elapsed(), c.service.root, c.store.shard) {
 		return
 	}
 	if !c.hasPollTimer {

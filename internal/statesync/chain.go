@@ -53,6 +53,7 @@ type Chain struct {
 	// epoch is that of the latest root state.
 	epoch protocol.Epoch
 
+	isYielding bool // see SetYielding
 	isStaging         bool // the latest blocks came from Stage
 	hasBackgroundTask bool // a state is being loaded or a block executed
 	hasTriedGenesis   bool
@@ -100,6 +101,15 @@ func (c *Chain) Stage(execution *ledger.Execution) bool {
 	c.isStaging = true
 	c.advanceState()
 	return true
+}
+
+// SetYielding keeps the chain from starting catch-up work while the validator has a vote to cast in another
+// shard. A mover's vote is often part of that shard's quorum.
+func (c *Chain) SetYielding(isYielding bool) {
+	wasYielding := c.isYielding
+	if c.isYielding = isYielding; wasYielding && !isYielding {
+		c.advanceState()
+	}
 }
 
 // Close stops the chain; onFinal is not called again. The data is served until S16 allows its deletion.
