@@ -15,6 +15,9 @@ const (
 	maxGCPercent     = 100
 	// maxIdleExcessBytes is the memory above the heap's goal that an idle validator keeps.
 	maxIdleExcessBytes = 16 << 20
+	// maxIdleAllocation is the most that an idle validator allocates in a gcTuningInterval. A busier one would
+	// fault every released page in again.
+	maxIdleAllocation = 16 << 20
 )
 
 // tuneGC adapts the process's GC percent to its allocation rate until stop is called, unless GOGC is set.
@@ -33,12 +36,16 @@ func tuneGC() (stop func()) {
 		metrics.Read(samples)
 		total := samples[0].Value.Uint64()
 		percent := computeGCPercent((total-previousTotal)*uint64(targetGCInterval/gcTuningInterval), samples[1].Value.Uint64())
+		isIdle := total-previousTotal <= maxIdleAllocation
+		if !isIdle {
+			percent = max(percent, previousPercent-1) // The runtime releases memory whenever the goal falls.
+		}
 		if percent != previousPercent { // Each call stops the world.
 			debug.SetGCPercent(percent)
 		}
 		// The runtime takes about an epoch to return the memory of a shard that the validator has left.
 		retainedBytes := samples[3].Value.Uint64() + samples[4].Value.Uint64()
-		if percent < maxGCPercent && retainedBytes > samples[2].Value.Uint64()+maxIdleExcessBytes {
+		if isIdle && percent < maxGCPercent && retainedBytes > samples[2].Value.Uint64()+maxIdleExcessBytes {
 			debug.FreeOSMemory()
 		}
 		previousTotal, previousPercent = total, percent
