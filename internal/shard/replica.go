@@ -61,7 +61,7 @@ func (r *replica) observeRoot() {
 	r.updateLeaders()
 	r.checkCensorship()
 	isLeaderDue := r.pipeline.hasRecentState() && !r.omissions.isWaitingForRoot(r.getRecord())
-	r.watchdog.checkProgress(r.environment, r.getRecord(), isLeaderDue, r.mustResign() || r.censorship != nil && r.censorship.isCensoring)
+	r.watchdog.checkProgress(r.pipeline, r.getRecord(), isLeaderDue, r.mustResign() || r.censorship != nil && r.censorship.isCensoring)
 	r.omissions.observeRoot(r.environment, r.getRecord(), &r.watchdog)
 	r.reportReadiness()
 	for _, l := range r.leaders {

@@ -30,16 +30,22 @@ type watchdog struct {
 	started  time.Duration
 	lag      time.Duration
 	hasVoted bool
+	// newestHeight is the highest proposed or final height, and silence the root time since it last grew.
+	newestHeight protocol.Height
+	silence      time.Duration
+	newestTime   time.Duration // Bounds silence while old root blocks are replayed.
 }
 
-func (w *watchdog) checkProgress(env *environment, record *rootchain.ShardRecord, isLeaderDue, mustEndTerm bool) {
+func (w *watchdog) checkProgress(p *pipeline, record *rootchain.ShardRecord, isLeaderDue, mustEndTerm bool) {
+	env := p.environment
 	parameters, term, shard := env.parameters, &record.Term, record.Head.Shard
 	if w.term != term.Number {
 		*w = watchdog{term: term.Number, head: record.Head, observed: env.root.Timestamp, started: env.Loop.Elapsed()}
 	}
 	if isLeaderDue {
 		// The second bound applies while old root blocks are replayed.
-		w.lag += min(env.root.Timestamp.Sub(w.observed), parameters.RootInterval*3/2)
+		elapsed := min(env.root.Timestamp.Sub(w.observed), parameters.RootInterval*3/2)
+		w.lag, w.silence = w.lag+elapsed, w.silence+elapsed
 		w.lag = min(w.lag, env.Loop.Elapsed()-w.started+parameters.RootInterval)
 	}
 	if record.Head.Height > w.head.Height && isUsefulProgress(env, w.head, record.Head) {
@@ -49,7 +55,7 @@ func (w *watchdog) checkProgress(env *environment, record *rootchain.ShardRecord
 
 	timeout := parameters.LeaderTimeout + parameters.LeaderTimeout/4*time.Duration(min(record.FailedTerms, maxBackoffSteps))
 	// The leader's own vote is a resignation, which ends the term at once.
-	if w.hasVoted || w.lag < timeout && !mustEndTerm {
+	if w.hasVoted || w.lag < timeout && !mustEndTerm && !w.detectSilence(p, record) {
 		return
 	}
 	w.hasVoted = true
@@ -57,6 +63,21 @@ func (w *watchdog) checkProgress(env *environment, record *rootchain.ShardRecord
 		env.Loop.Logger().Info("voted to end a term", "shard", shard, "term", term.Number, "leader", term.Leader, "lag", w.lag)
 		env.SubmitToRoot(&protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{{Shard: shard, Term: term.Number, Certificate: certificate}}})
 	}
+}
+
+// detectSilence reports a leader that has proposed nothing for two idle intervals, although all its blocks
+// are final. The lag would show that later, because it counts from the finality of the last block. A term
+// that follows a forced end is exempt until its first block: its leader had no time to prepare.
+func (w *watchdog) detectSilence(p *pipeline, record *rootchain.ShardRecord) bool {
+	height, now := record.Head.Height, p.Loop.Elapsed()
+	for _, e := range p.entries {
+		height = max(height, e.reference.Height)
+	}
+	if height > w.newestHeight {
+		w.newestHeight, w.silence, w.newestTime = height, 0, now
+	}
+	isPrepared := record.Head.Term == w.term || record.Head.Closing && record.Term.OpenHeight <= record.Head.RootHeight
+	return isPrepared && height == record.Head.Height && min(w.silence, now-w.newestTime) >= 2*p.parameters.IdleBlockInterval-p.parameters.RootInterval/2
 }
 
 // isUsefulProgress reports whether head is recent and advances every stream that has old credits. A
