@@ -15,14 +15,10 @@ var ErrUnknownCommittee = errors.New("unknown committee")
 // VerifySignatures checks every signature in body, for a block that extends s. Only headers need a
 // quorum here, so that a pool can verify single votes; Apply counts the signers of the other items.
 func (s *State) VerifySignatures(bls crypto.BLS, body *protocol.RootBody) error {
-	if err := crypto.BatchVerifications(bls, func(bls crypto.BLS) error { return verifier{s, bls}.verifyCertificates(body) }); err != nil {
+	if err := crypto.BatchVerifications(bls, func(bls crypto.BLS) error { return verifier{s, bls}.verifyItems(body) }); err != nil {
 		return err
 	}
-	v := verifier{s, bls}
-	if err := checkItems(s, "operation", body.Operations, v.verifyOperation); err != nil {
-		return err
-	}
-	return v.verifySeed(body.Seed)
+	return verifier{s, bls}.verifySeed(body.Seed)
 }
 
 type verifier struct {
@@ -30,7 +26,7 @@ type verifier struct {
 	bls   crypto.BLS
 }
 
-func (v verifier) verifyCertificates(body *protocol.RootBody) error {
+func (v verifier) verifyItems(body *protocol.RootBody) error {
 	s := v.state
 	if err := checkItems(s, "header", body.Headers, v.verifyHeader); err != nil {
 		return err
@@ -39,6 +35,9 @@ func (v verifier) verifyCertificates(body *protocol.RootBody) error {
 		return err
 	}
 	if err := checkItems(s, "timeout", body.Timeouts, v.verifyTimeout); err != nil {
+		return err
+	}
+	if err := checkItems(s, "operation", body.Operations, v.verifyOperation); err != nil {
 		return err
 	}
 	return checkItems(s, "ready certificate", body.Ready, v.verifyReady)

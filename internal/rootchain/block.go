@@ -187,7 +187,7 @@ func (t *transition) finish(body *protocol.RootBody, parentView protocol.View) p
 	advanceMoves(s)
 	closeLoadWindow(t)
 	for shard := range shardCount {
-		if isTermOverdue(s, s.Shards[shard]) {
+		if isTermOverdue(s, s.Shards[shard]) || isLeaderPenalized(s, &s.Shards[shard].Term) {
 			forceTermEnd(s, t.editRecord(shard), false)
 		} else if isSuccessorDue(s, s.Shards[shard]) {
 			announceSuccessor(s, t.editRecord(shard))

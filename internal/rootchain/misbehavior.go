@@ -181,6 +181,9 @@ func (p *RootConflict) checkState(s *State, _ protocol.ValidatorID) error {
 	return p.getOffense().checkState(s)
 }
 
+// IsApplicable reports whether s would record the proof, if its signatures are valid.
+func (p *RootConflict) IsApplicable(s *State) bool { return p.checkState(s, p.Offender) == nil }
+
 func (p *RootConflict) verifyProof(s *State, bls crypto.BLS, _ protocol.ValidatorID) error {
 	for index, hash := range p.Hashes {
 		message := s.Network.RootMessage(p.Kind, p.Epoch, p.View, hash)

@@ -82,6 +82,11 @@ func isTermOverdue(s *State, record *ShardRecord) bool {
 		s.now.runCount-since.runCount >= progressRootRuns
 }
 
+// isLeaderPenalized reports a proof against the leader that was recorded after its term was announced.
+func isLeaderPenalized(s *State, term *Term) bool {
+	return s.Validators[term.Leader].Penalty.Timestamp > term.OpenTime
+}
+
 // forceTermEnd replaces Term without a closing block. The new number is also above Successor's,
 // whose early blocks extend a closing block that can no longer become final (S3).
 func forceTermEnd(s *State, record *ShardRecord, isLeaderSuspected bool) {

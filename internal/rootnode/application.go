@@ -20,8 +20,8 @@ type application struct {
 	beacon   *beacon.Beacon
 	follower *follower
 	// commitBlock returns false after Host.Fail.
-	commitBlock  func(finalState) bool
-	submitAction func(rootchain.Action) error
+	commitBlock func(finalState) bool
+	conflicts   conflictQueue
 	// states holds, by block hash, the final state and those of the non-final blocks that the engine
 	// has built or verified: at most two per view since the last final block.
 	states map[protocol.Hash]*rootchain.State
@@ -71,12 +71,11 @@ func (a *application) ReportLag(peer protocol.ValidatorID) { a.follower.observeL
 
 // ReportConflict implements simplex.Application.
 func (a *application) ReportConflict(signer protocol.ValidatorID, epoch protocol.Epoch, first, second *simplex.SignedStatement) {
-	err := a.submitAction(&rootchain.RootConflict{
+	a.conflicts.addConflict(&rootchain.RootConflict{
 		Offender: signer, Kind: first.Statement.Kind, Epoch: epoch, View: first.Statement.View,
 		Hashes:     [2]protocol.Hash{first.Statement.Hash, second.Statement.Hash},
 		Signatures: [2][]byte{first.Signature, second.Signature},
 	})
-	a.loop.Logger().Warn("received conflicting root statements", "signer", signer, "error", err)
 }
 
 func (a *application) getState(blockHash protocol.Hash) *rootchain.State {

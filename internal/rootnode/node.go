@@ -69,7 +69,8 @@ func New(config Config) (*Node, error) {
 	n.beacon = beacon.New(beacon.Config{Loop: loop, Network: state.Network, Signer: config.Signer, SubmitAction: n.SubmitAction})
 	n.application = &application{
 		loop: loop, store: store, pool: newPool(bls, state, headers), headers: headers, beacon: n.beacon, follower: n.follower,
-		commitBlock: n.commitBlock, submitAction: n.SubmitAction, states: make(map[protocol.Hash]*rootchain.State),
+		commitBlock: n.commitBlock, conflicts: conflictQueue{loop: loop, submitAction: n.SubmitAction},
+		states: make(map[protocol.Hash]*rootchain.State),
 	}
 	if n.engine, err = simplex.New(loop, config.FS, config.Signer, config.Identity, state.Network, state.Parameters, n.application); err != nil {
 		return nil, fmt.Errorf("recover root consensus: %w", err)
@@ -192,6 +193,7 @@ func (n *Node) observeHead() {
 	}
 	n.application.observeFinal(state)
 	n.submitter.observeFinal(state)
+	n.application.conflicts.submitConflicts(state, protocol.MaxBlockOperations-1-len(n.submitter.pending.Operations))
 	n.loop.KeepConnected("next root", listNextEpochPeers(state, n.self))
 	n.beacon.ObserveFinal(state, n.engine.GetUpcomingLeaders(recipientCount))
 }

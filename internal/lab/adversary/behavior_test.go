@@ -177,7 +177,8 @@ func runDetectors(t *testing.T, o options, detectors map[string]detector) (detec
 		n.sendMessage(n.honest[0], n.colluders[0], request)
 	}
 	n.runPayments(6 * time.Second)
-	require.NotZero(t, n.getRoot().Epoch)
+	// A silent mover extends the epoch by half of its duration.
+	require.True(t, n.world.RunUntil(func() bool { return n.getRoot().Epoch > 0 }, 2*time.Second))
 	for name, isDetected := range results {
 		if isDetected() {
 			detected = append(detected, name)
