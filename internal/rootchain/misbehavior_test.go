@@ -104,6 +104,16 @@ func TestProofOfMisbehaviorPenalizesOnce(t *testing.T) {
 	}
 }
 
+func TestProofEndsTheOffendersTermAtOnce(t *testing.T) {
+	c := newOffenderChain()
+	for c.State.Shards[0].Term.Leader != offenderID {
+		c.Commit(&protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{c.SignTimeout(0)}})
+		require.Less(t, c.State.Height, protocol.RootHeight(100))
+	}
+	require.NoError(t, c.submitAction(c.newForgery(9, true)))
+	require.NotEqual(t, offenderID, c.State.Shards[0].Term.Leader)
+}
+
 func TestConflictingVotesCostAWindowAndThenTheSeat(t *testing.T) {
 	c := newOffenderChain()
 	first := c.newShardConflict(false)
