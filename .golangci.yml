@@ -106,8 +106,11 @@ linters:
             - pkg: github.com/salvora/salvora/internal/audit
             - pkg: github.com/salvora/salvora/internal/bench
             - pkg: github.com/salvora/salvora/internal/cluster
+            - pkg: github.com/salvora/salvora/internal/dashboard
             - pkg: github.com/salvora/salvora/internal/demo
+            - pkg: github.com/salvora/salvora/internal/gateway
             - pkg: github.com/salvora/salvora/internal/operator
+            - pkg: github.com/salvora/salvora/internal/paymentstore
             - pkg: github.com/salvora/salvora/internal/wallet
         layer-9-commands:
           files:
@@ -119,7 +122,7 @@ linters:
             - *layer-5
             - *layer-6
             - *layer-7
-            - "${base-path}/internal/{audit,bench,cluster,demo,operator,wallet}/**"
+            - "${base-path}/internal/{audit,bench,cluster,dashboard,demo,gateway,operator,paymentstore,wallet}/**"
           deny:
             - pkg: github.com/salvora/salvora/internal/cli
         deterministic-cores:

@@ -14,54 +14,65 @@ import (
 // every transfer that this client has seen committed. Validators keep blocks back to the shard's second
 // newest checkpoint; for older ones the error is ErrPruned.
 func (c *Client) GetFinalBlocks(ctx context.Context, shard protocol.ShardID, from protocol.Height) (blocks []*protocol.ShardBlock, err error) {
+	blocks, _, err = c.GetProvenBlocks(ctx, shard, from)
+	return blocks, err
+}
+
+// GetProvenBlocks is GetFinalBlocks, and also returns the proof of the last block, if there is one.
+func (c *Client) GetProvenBlocks(
+	ctx context.Context, shard protocol.ShardID, from protocol.Height,
+) (blocks []*protocol.ShardBlock, head *protocol.HeaderProof, err error) {
 	if int(shard) >= c.shardCount || from == 0 {
-		return nil, fmt.Errorf("shard is %d and from is %d, expected a shard below %d and a height above 0", shard, from, c.shardCount)
+		return nil, nil, fmt.Errorf("shard is %d and from is %d, expected a shard below %d and a height above 0", shard, from, c.shardCount)
 	}
 	required := c.session.GetHeightTokens()
 	r := c.directory.newShardRead(shard, func(ctx context.Context, node *endpoint) (err error) {
-		blocks, err = c.fetchBlocks(ctx, node, shard, from, required)
+		blocks, head, err = c.fetchBlocks(ctx, node, shard, from, required)
 		return err
 	})
 	r.timeout *= bulkTimeoutFactor
 	if err := c.directory.runRead(ctx, r); err != nil {
-		return nil, fmt.Errorf("read the blocks of shard %d from height %d: %w", shard, from, err)
+		return nil, nil, fmt.Errorf("read the blocks of shard %d from height %d: %w", shard, from, err)
 	}
-	return blocks, nil
+	return blocks, head, nil
 }
 
 // fetchBlocks reads pages up to the head of the first page.
-func (c *Client) fetchBlocks(ctx context.Context, node *endpoint, shard protocol.ShardID, from protocol.Height, required []protocol.Token) ([]*protocol.ShardBlock, error) {
+func (c *Client) fetchBlocks(
+	ctx context.Context, node *endpoint, shard protocol.ShardID, from protocol.Height, required []protocol.Token,
+) ([]*protocol.ShardBlock, *protocol.HeaderProof, error) {
 	fetchPage := func(height protocol.Height) (*salvorav1.GetFinalBlocksResponse, error) {
 		return node.getService().GetFinalBlocks(ctx, &salvorav1.GetFinalBlocksRequest{Shard: uint32(shard), FromHeight: uint64(height)})
 	}
 	page, err := fetchPage(from)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	proof, err := c.verifier.decodeHeader(ctx, node, page.GetHead().GetProof())
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	head := &proof.Header
 	if head.Shard != shard {
-		return nil, fmt.Errorf("%w: head is of shard %d, expected %d", protocol.ErrInvalidProof, head.Shard, shard)
+		return nil, nil, fmt.Errorf("%w: head is of shard %d, expected %d", protocol.ErrInvalidProof, head.Shard, shard)
 	}
 	if err := receipt.CheckReflected(head, required); err != nil || head.Height < from {
-		return nil, err
+		return nil, nil, err
 	}
 	count := int(head.Height - from + 1)
 	encodings := page.GetBlocks()
 	for len(encodings) < count {
 		height := from + protocol.Height(len(encodings))
 		if page, err = fetchPage(height); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if len(page.GetBlocks()) == 0 {
-			return nil, fmt.Errorf("no block at height %d below the head at height %d", height, head.Height)
+			return nil, nil, fmt.Errorf("no block at height %d below the head at height %d", height, head.Height)
 		}
 		encodings = append(encodings, page.GetBlocks()...)
 	}
-	return decodeChain(encodings[:count], head.Hash())
+	blocks, err := decodeChain(encodings[:count], head.Hash())
+	return blocks, proof, err
 }
 
 // decodeChain verifies blocks backwards from the hash of the last one.

@@ -42,3 +42,19 @@ func (g *TransferGroup) VerifyTransfer(header *ShardHeader, index int) (*Transfe
 	}
 	return g.Transfers[offset], g.Results[offset], nil
 }
+
+// IsEventOf reports whether the transfer, with result, belongs to the history of address. A rejected
+// transfer is not shown to its payees, who could mistake it for a payment.
+func (t *Transfer) IsEventOf(address Address, result Result) bool {
+	return t.Payer == address || result == ResultCommitted && t.SumPaymentsTo(address) > 0
+}
+
+// SumPaymentsTo returns the part of Total that goes to payee. The transfer must pass Validate.
+func (t *Transfer) SumPaymentsTo(payee Address) (sum Amount) {
+	for _, payment := range t.Payments {
+		if payment.Payee == payee {
+			sum += payment.Amount
+		}
+	}
+	return sum
+}

@@ -66,17 +66,28 @@ type service struct {
 func NewHandler(config Config) http.Handler {
 	s := &service{Config: config, refusals: newRefusalLimiter(), network: config.Genesis.NetworkID(), getGenesisJSON: sync.OnceValues(config.Genesis.Marshal)}
 	s.membershipLimiter = rate.NewLimiter(maxMembershipRate, maxMembershipRate)
-	path, handler := salvorav1connect.NewLedgerServiceHandler(s,
+	_, handler := salvorav1connect.NewLedgerServiceHandler(s, newHandlerOptions())
+	mux := newLedgerMux(handler)
+	mux.HandleFunc("GET /ready", s.serveReady)
+	return mux
+}
+
+func newHandlerOptions() connect.HandlerOption {
+	return connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxStreamMessageBytes),
 		connect.WithCodec(jsonCodec("json")),
 		connect.WithCodec(jsonCodec("json; charset=utf-8")),
 		connect.WithCompression("gzip", nil, nil), // Hashes and signatures do not compress.
 	)
+}
+
+// newLedgerMux passes the calls of LedgerService to handler, within the limits of their classes.
+func newLedgerMux(handler http.Handler) *http.ServeMux {
 	unary := limitUnaryCall(handler, maxRequestBytes)
 	bulk := limitConcurrency(unary, "bulk reads", maxBulkReads)
 
 	mux := http.NewServeMux()
-	mux.Handle(path, limitConcurrency(unary, "reads", maxReads))
+	mux.Handle("/"+salvorav1connect.LedgerServiceName+"/", limitConcurrency(unary, "reads", maxReads))
 	mux.Handle(salvorav1connect.LedgerServiceSubmitProcedure, limitConcurrency(unary, "submissions", maxSubmits))
 	mux.Handle(salvorav1connect.LedgerServiceSubmitStreamProcedure, limitConcurrency(limitWriteTime(handler), "streams", maxStreams))
 	mux.Handle(salvorav1connect.LedgerServiceGetGenesisProcedure, bulk)
@@ -85,7 +96,6 @@ func NewHandler(config Config) http.Handler {
 	mux.Handle(salvorav1connect.LedgerServiceGetFinalBlocksProcedure, bulk)
 	mux.Handle(salvorav1connect.LedgerServiceGetEpochTransitionsProcedure, limitConcurrency(unary, "transition reads", maxStreams))
 	mux.Handle(salvorav1connect.LedgerServicePinStateProcedure, limitConcurrency(limitUnaryCall(handler, maxStreamMessageBytes), "pins", maxPins))
-	mux.HandleFunc("GET /ready", s.serveReady)
 	return mux
 }
 

@@ -49,15 +49,20 @@ func (c *connection) newCommand(use, summary string, timeout time.Duration, run 
 			return run(ctx, command)
 		},
 	}
-	flags := command.Flags()
-	flags.StringVar(&c.directory, "dir", "", "cluster `directory`")
-	flags.StringVar(&c.genesisPath, "genesis", "", "genesis `file` of the network, instead of --dir")
-	flags.StringSliceVar(&c.urls, "url", nil, "API `URLs` of the only nodes to contact (default: those in the genesis)")
-	flags.DurationVar(&c.timeout, "timeout", timeout, "time after which the command stops waiting")
+	addNetworkSourceFlags(command, &c.directory, &c.genesisPath, &c.urls)
+	command.Flags().DurationVar(&c.timeout, "timeout", timeout, "time after which the command stops waiting")
 	AddJSONFlag(command, &c.asJSON)
+	return command
+}
+
+// addNetworkSourceFlags adds the flags that select a network and its nodes.
+func addNetworkSourceFlags(command *cobra.Command, directory, genesisPath *string, urls *[]string) {
+	flags := command.Flags()
+	flags.StringVar(directory, "dir", "", "cluster `directory`")
+	flags.StringVar(genesisPath, "genesis", "", "genesis `file` of the network, instead of --dir")
+	flags.StringSliceVar(urls, "url", nil, "API `URLs` of the only nodes to contact (default: those in the genesis)")
 	command.MarkFlagsOneRequired("dir", "genesis")
 	command.MarkFlagsMutuallyExclusive("dir", "genesis")
-	return command
 }
 
 func (c *connection) addAfterFlag(command *cobra.Command) {

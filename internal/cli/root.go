@@ -23,6 +23,7 @@ func NewRootCommand() *cobra.Command {
 	return NewCommandGroup(
 		"salvora", "A sharded payments ledger with reputation-balanced committees",
 		newClusterCommand(), newGenesisCommand(), newKeyCommand(), newValidatorGroup(),
+		newGatewayCommand(), newHistoryCommand(), newWatchCommand(),
 		newAssignmentCommand(), newReputationCommand(), newRiskCommand(),
 		newAuditCommand(), newBalanceCommand(), newBenchCommand(), newDemoCommand(), newPayCommand(), newStatusCommand(),
 	)

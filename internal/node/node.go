@@ -291,7 +291,7 @@ func (n *node) startServer(ctx context.Context, address string, handler http.Han
 	if n.config.LimitsFile != "" {
 		listener = n.limiter.WrapListener(listener)
 	}
-	n.cleanups = append(n.cleanups, serveHTTP(listener, handler, n.logger, n.loops.cancel))
+	n.cleanups = append(n.cleanups, ServeHTTP(listener, handler, n.logger, n.loops.cancel))
 	return nil
 }
 

@@ -24,9 +24,9 @@ const (
 	httpShutdownDeadline = time.Second
 )
 
-// serveHTTP serves HTTP/1.1 and unencrypted HTTP/2 on listener, and reports a failure to onFailure.
+// ServeHTTP serves HTTP/1.1 and unencrypted HTTP/2 on listener, and reports a failure to onFailure.
 // stop lets requests finish for up to httpShutdownDeadline.
-func serveHTTP(listener net.Listener, handler http.Handler, logger *slog.Logger, onFailure func(error)) (stop func()) {
+func ServeHTTP(listener net.Listener, handler http.Handler, logger *slog.Logger, onFailure func(error)) (stop func()) {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetUnencryptedHTTP2(true)

@@ -1,0 +1,179 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/receipt"
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
+	"github.com/salvora/salvora/protocol"
+)
+
+// GapError reports that a gateway lacks the next blocks of a history or feed. It matches ErrPruned. The
+// caller can take its cursor to another gateway, or accept the gap and continue from ResumeCursor.
+type GapError struct {
+	Reason       string
+	ResumeCursor protocol.FeedCursor
+}
+
+func (e *GapError) Error() string { return e.Reason }
+
+func (e *GapError) Unwrap() error { return ErrPruned }
+
+// Gateway reads histories and feeds from one gateway. It verifies each event, so the gateway cannot invent,
+// alter or repeat one. It can omit one. Gateway is safe for concurrent use.
+type Gateway struct {
+	client       *Client
+	node         *endpoint
+	service      salvorav1connect.GatewayServiceClient
+	timeout      time.Duration
+	verifyHeader func(context.Context, *endpoint, *protocol.HeaderProof) error
+}
+
+// NewGateway returns access to the gateway at url. Its calls retry until they have had no answer for timeout.
+// A Client with Options.Checkpoint does not trust retired keys, so it refuses events whose proofs are older
+// than the checkpoint or than 4 epochs.
+func (c *Client) NewGateway(url string, timeout time.Duration) (*Gateway, error) {
+	if err := validateURL(url); err != nil {
+		return nil, err
+	}
+	g := &Gateway{
+		client: c, node: newEndpoint(c.directory.httpClient, url), timeout: timeout, verifyHeader: c.verifier.verifyHeader,
+		service: salvorav1connect.NewGatewayServiceClient(c.directory.httpClient, url, connect.WithReadMaxBytes(2*protocol.MaxMessageSize)),
+	}
+	if c.initialCheckpoint.Epoch == 0 {
+		g.verifyHeader = newArchiveVerifier(c.initialCheckpoint).verifyHeader
+	}
+	return g, nil
+}
+
+// GetFeedCursor returns the cursor after the blocks of GetHeads: a feed from it holds every later transfer.
+func (c *Client) GetFeedCursor(ctx context.Context, after ...protocol.Token) (cursor protocol.FeedCursor, err error) {
+	heads, err := c.GetHeads(ctx, after...)
+	if err != nil {
+		return nil, err
+	}
+	for _, header := range heads.Headers {
+		cursor = append(cursor, protocol.NewTransferOffset(header.Height+1, 0))
+	}
+	return cursor, nil
+}
+
+// GetHistory returns up to limit events of address before cursor, newest first. The first cursor comes from
+// Client.GetFeedCursor, and each further one from the previous page. The last page's Cursor is nil.
+func (g *Gateway) GetHistory(ctx context.Context, address protocol.Address, cursor protocol.FeedCursor, limit uint32) (page *PaymentPage, err error) {
+	if err := g.checkCursor(cursor); err != nil {
+		return nil, err
+	}
+	request := &salvorav1.GetHistoryRequest{Subject: &salvorav1.GetHistoryRequest_Address{Address: address.String()}, Cursor: cursor.String(), Limit: limit}
+	err = g.retryCall(ctx, func(ctx context.Context, _ *time.Timer) error {
+		response, err := g.service.GetHistory(ctx, request)
+		if err == nil {
+			page, err = newPageVerifier(g, address, cursor, true).verifyPage(ctx, response.GetEvents(), response.GetNextCursor())
+		}
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read the history of %s: %w", address, newPageVerifier(g, address, cursor, true).verifyError(err))
+	}
+	return page, nil
+}
+
+// WatchPayments passes each event of address after cursor to onPage, once, and reconnects after a failure.
+// Pages without events advance an idle feed's cursor. To resume after a crash, store a page's Cursor
+// atomically with the effects of its events. The call ends only with an error, such as that of onPage.
+func (g *Gateway) WatchPayments(ctx context.Context, address protocol.Address, cursor protocol.FeedCursor, onPage func(*PaymentPage) error) error {
+	if err := g.checkCursor(cursor); err != nil {
+		return err
+	}
+	var callbackErr error
+	err := g.retryCall(ctx, func(ctx context.Context, silence *time.Timer) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel() // Ends the stream.
+		stream, err := g.service.WatchPayments(ctx, &salvorav1.WatchPaymentsRequest{Address: address.String(), Cursor: cursor.String()})
+		if err != nil {
+			return err
+		}
+		for stream.Receive() {
+			page, err := newPageVerifier(g, address, cursor, false).verifyPage(ctx, stream.Msg().GetEvents(), stream.Msg().GetCursor())
+			if err != nil {
+				return err
+			}
+			silence.Stop()
+			if cursor, callbackErr = page.Cursor, onPage(page); callbackErr != nil {
+				return nil
+			}
+			silence.Reset(g.timeout)
+		}
+		return cmp.Or(stream.Err(), io.ErrUnexpectedEOF)
+	})
+	return fmt.Errorf("watch the payments of %s: %w", address, cmp.Or(callbackErr, newPageVerifier(g, address, cursor, false).verifyError(err)))
+}
+
+func (g *Gateway) checkCursor(cursor protocol.FeedCursor) error {
+	if len(cursor) != g.client.shardCount {
+		return fmt.Errorf("%w: %d offsets, expected %d", protocol.ErrInvalidCursor, len(cursor), g.client.shardCount)
+	}
+	return nil
+}
+
+// retryCall repeats call after transient errors, until ctx ends or the silence timer expires.
+func (g *Gateway) retryCall(ctx context.Context, call func(ctx context.Context, silence *time.Timer) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(g.client.directory.ctx, func() { cancel(ErrClosed) })()
+	silence := time.AfterFunc(g.timeout, func() { cancel(fmt.Errorf("%w: no answer for %v", context.DeadlineExceeded, g.timeout)) })
+	defer silence.Stop()
+	var cause string
+	for attempt := 0; ; attempt++ {
+		err := call(ctx, silence)
+		if err == nil {
+			return nil
+		}
+		if err := g.findPermanentError(err); err != nil {
+			return err
+		}
+		if cause == "" || ctx.Err() == nil {
+			cause = g.node.describeError(err)
+		}
+		if !waitForDelay(ctx, computeRetryDelay(attempt)) {
+			return fmt.Errorf("%w (last failure: %s)", context.Cause(ctx), cause)
+		}
+	}
+}
+
+// findPermanentError returns the error for the caller, or nil if a retry may succeed.
+func (g *Gateway) findPermanentError(err error) error {
+	for _, invalid := range []error{protocol.ErrInvalidProof, protocol.ErrInvalidCursor, codec.ErrMalformed, receipt.ErrRetiredEpoch} {
+		if errors.Is(err, invalid) {
+			return fmt.Errorf("%s: %w", g.node.url, err)
+		}
+	}
+	refusal, isRefusal := errors.AsType[*connect.Error](err)
+	if !isRefusal {
+		return nil
+	}
+	for _, detail := range refusal.Details() {
+		value, _ := detail.Value() // Nil for an unknown type.
+		if gap, isGap := value.(*salvorav1.Gap); isGap {
+			cursor, err := protocol.ParseFeedCursor(gap.GetResumeCursor(), g.client.shardCount)
+			return cmp.Or[error](err, &GapError{Reason: receipt.SanitizeReason(refusal.Message()), ResumeCursor: cursor})
+		}
+	}
+	switch refusal.Code() {
+	case connect.CodeInvalidArgument:
+		return errors.New(g.node.describeError(err))
+	case connect.CodeUnimplemented:
+		return fmt.Errorf("%s is not a gateway", g.node.url)
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/salvora/salvora/internal/gateway"
+	"github.com/salvora/salvora/internal/genesis"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	defaultGatewayAddress = "127.0.0.1:7480"
+	defaultRetention      = 24 * time.Hour
+)
+
+func newGatewayCommand() *cobra.Command {
+	var config gateway.Config
+	var directory, genesisPath, address string
+	command := &cobra.Command{
+		Use:   "gateway (--dir D | --genesis FILE --data DIRECTORY)",
+		Short: "Run a non-voting node with account history, payment feeds and a dashboard",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if err := checkPositiveFlags(command, "retention"); err != nil {
+				return err
+			}
+			if directory != "" {
+				genesisPath = filepath.Join(directory, genesis.FileName)
+				config.DataDirectory = cmp.Or(config.DataDirectory, filepath.Join(directory, "gateway"))
+			}
+			if config.DataDirectory == "" {
+				return errors.New("--data is required without --dir")
+			}
+			if config.Genesis, err = protocol.ReadGenesis(genesisPath); err != nil {
+				return err
+			}
+			listener, err := net.Listen("tcp", address)
+			if err != nil {
+				return fmt.Errorf("--listen: %w", err)
+			}
+			defer listener.Close()
+			config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			return gateway.Run(command.Context(), config, listener)
+		},
+	}
+	addNetworkSourceFlags(command, &directory, &genesisPath, &config.URLs)
+	flags := command.Flags()
+	flags.StringVar(&config.DataDirectory, "data", "", "`directory` of the history (default with --dir: D/gateway)")
+	flags.StringVar(&address, "listen", defaultGatewayAddress, "`host:port` of the API and the dashboard")
+	flags.DurationVar(&config.Retention, "retention", defaultRetention, "time for which transfers are kept")
+	return command
+}

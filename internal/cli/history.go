@@ -1,0 +1,108 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/protocol"
+)
+
+// defaultWatchTimeout outlasts the restart of a gateway.
+const defaultWatchTimeout = time.Minute
+
+// accountReader holds what the history and watch commands share.
+type accountReader struct {
+	connection
+	gatewayURL, cursorText string
+
+	gateway *client.Gateway
+	address protocol.Address
+	cursor  protocol.FeedCursor
+}
+
+func (r *accountReader) newReadCommand(use, summary string, timeout time.Duration, run func(context.Context, *cobra.Command) error) *cobra.Command {
+	command := r.newCommand(use, summary, timeout, func(ctx context.Context, command *cobra.Command) error {
+		if err := r.parseArguments(ctx, command); err != nil {
+			return err
+		}
+		err := run(ctx, command)
+		if gap, isGap := errors.AsType[*client.GapError](err); isGap {
+			return fmt.Errorf("%w. Ask another gateway, or skip the missing blocks with --cursor %s", err, gap.ResumeCursor)
+		}
+		return err
+	})
+	command.Args = cobra.ExactArgs(1)
+	command.Flags().StringVar(&r.gatewayURL, "gateway", "http://"+defaultGatewayAddress, "`URL` of the gateway")
+	command.Flags().StringVar(&r.cursorText, "cursor", "now", "where to start: now, genesis, or a `cursor` from earlier output")
+	return command
+}
+
+func (r *accountReader) parseArguments(ctx context.Context, command *cobra.Command) (err error) {
+	if r.address, err = protocol.ParseAddress(command.Flags().Arg(0)); err != nil {
+		return err
+	}
+	if r.gateway, err = r.client.NewGateway(r.gatewayURL, r.timeout); err != nil {
+		return fmt.Errorf("--gateway: %w", err)
+	}
+	switch shardCount := r.genesis.Parameters.ShardCount; r.cursorText {
+	case "now":
+		r.cursor, err = r.client.GetFeedCursor(ctx, r.getTokens(ctx)...)
+	case "genesis":
+		r.cursor = protocol.NewGenesisCursor(shardCount)
+	default:
+		r.cursor, err = protocol.ParseFeedCursor(r.cursorText, shardCount)
+	}
+	return err
+}
+
+func newHistoryCommand() *cobra.Command {
+	var r accountReader
+	var limit uint32
+	command := r.newReadCommand("history --dir D ADDRESS", "Print a page of an account's verified transfers from a gateway, newest first", defaultReadTimeout,
+		func(ctx context.Context, command *cobra.Command) error {
+			page, err := r.gateway.GetHistory(ctx, r.address, r.cursor, limit)
+			if err != nil {
+				return err
+			}
+			if page.Cursor != nil && !r.asJSON {
+				defer command.PrintErrf("For older transfers, add --cursor %s\n", page.Cursor)
+			}
+			return PrintResult(command, newPageResult(r.address, page), r.asJSON)
+		})
+	command.Flags().Uint32Var(&limit, "limit", 100, "most transfers in the page, up to 1,000")
+	r.addAfterFlag(command)
+	return command
+}
+
+func newWatchCommand() *cobra.Command {
+	var r accountReader
+	command := r.newReadCommand("watch --dir D ADDRESS", "Print an account's verified transfers from a gateway as they become final", defaultWatchTimeout,
+		func(_ context.Context, command *cobra.Command) error {
+			command.PrintErrf("Watching from cursor %s\n", r.cursor)
+			err := r.gateway.WatchPayments(command.Context(), r.address, r.cursor, func(page *client.PaymentPage) (err error) {
+				if result := newPageResult(r.address, page); r.asJSON {
+					err = json.NewEncoder(command.OutOrStdout()).Encode(result)
+				} else {
+					err = result.WriteText(command.OutOrStdout())
+				}
+				if err == nil {
+					r.cursor = page.Cursor
+				}
+				return err
+			})
+			command.PrintErrf("Stopped at cursor %s\n", r.cursor)
+			if command.Context().Err() != nil {
+				return nil
+			}
+			return err
+		})
+	command.Flag("timeout").Usage = "time without an answer from the gateway after which the command fails"
+	command.Flag("json").Usage = "print one line of JSON for each page"
+	return command
+}
