@@ -1,0 +1,123 @@
+// Drives the dashboard in Chromium, against a real cluster and gateway.
+import assert from "node:assert/strict";
+import { execSync } from "node:child_process";
+import { after, afterEach, beforeEach, test } from "node:test";
+import { chromium } from "playwright-core";
+import { startNetwork } from "./testnetwork.js";
+
+const MARKUP_REFERENCE = "<img src=x onerror=alert(1)>\u202e";
+const UNSAFE_AMOUNT = String(2n ** 53n + 1n);
+
+const executablePath = process.env.CHROMIUM ?? execSync("command -v chromium", { encoding: "utf8" }).trim();
+const network = await startNetwork();
+const payer = network.runCommand("key", "development", "--index", "0", "--out", "payer.json");
+const payee = network.runCommand("key", "generate", "--out", "payee.json");
+const payArguments = ["pay", "--dir", "net", "--key", "payer.json", "--to", payee, "--amount"];
+network.runCommand(...payArguments, "1250", "--reference", MARKUP_REFERENCE);
+assert.throws(() => network.runCommand(...payArguments, UNSAFE_AMOUNT), /insufficient funds/);
+
+const browser = await chromium.launch({ executablePath });
+const page = await browser.newPage();
+/** @type {Error[]} */
+const pageErrors = [];
+page.on("pageerror", (error) => pageErrors.push(error));
+const result = page.getByRole("region", { name: "Look-up result" });
+const committeeRows = page.locator("#committees tbody tr");
+
+beforeEach(() => page.goto(network.gatewayURL));
+afterEach(async () => {
+  await page.unrouteAll({ behavior: "wait" });
+  assert.deepEqual(pageErrors, []);
+});
+after(() => browser.close());
+
+/**
+ * @param {string} query
+ * @returns {Promise<void>}
+ */
+async function submitQuery(query) {
+  await page.getByRole("searchbox").fill(query);
+  await page.getByRole("button", { name: "Look up" }).click();
+}
+
+/**
+ * Replaces some fields in each of the gateway's answers to method.
+ * @param {string} method
+ * @param {object} fields
+ * @returns {Promise<void>}
+ */
+async function overrideResponse(method, fields) {
+  await page.route(`**/${method}`, async (route) => {
+    const response = await route.fetch();
+    await route.fulfill({ body: JSON.stringify({ ...(await response.json()), ...fields }) });
+  });
+}
+
+test("shows committees, handover progress and reshuffles", async () => {
+  await committeeRows.getByText(/\d of \d ready|no movers/).first().waitFor();
+  assert.equal(await committeeRows.count(), 2);
+  assert.match(await committeeRows.first().innerText(), /\d%/);
+  for (const chart of ["#throughput", "#latency"]) await page.locator(`${chart} .reshuffle`).first().waitFor({ state: "attached" });
+});
+
+test("lists the worst committee first", async () => {
+  const load = { transfers_per_second: 0, commit_p99_ms: 4200, queued_payments: 0, credit_backlog: "0", quorum_capacity: 1500 };
+  const shard = { leader: 0, members: [0], incoming_count: 25, incoming_ready_count: 7 };
+  await overrideResponse("GetNetworkStatus", {
+    problems: ["committee 1 is <b>stalled</b>"],
+    shards: [shard, shard],
+    health: [
+      { ...load, committee: 1, condition: "stalled" },
+      { ...load, committee: 0, condition: "healthy" },
+    ],
+  });
+  await page.getByText("committee 1 is <b>stalled</b>").waitFor();
+  assert.match(await committeeRows.first().innerText(), /^1\s+stalled.*4\.2 s.*1\.5 MB\/s\s+7 of 25 ready/s);
+});
+
+test("shows a reference as text in an account and in a transfer", async () => {
+  await submitQuery(` ${payee.toUpperCase()} `);
+  await result.getByRole("cell", { name: "+1,250" }).waitFor();
+  assert.equal(await result.locator(".reference").innerText(), "<img src=x onerror=alert(1)>\\u{202e}");
+  await result.getByRole("link").last().click();
+  await result.getByRole("heading", { name: "Transfer" }).waitFor();
+  assert.equal(await result.locator(".reference").innerText(), "<img src=x onerror=alert(1)>\\u{202e}");
+  assert.equal(await result.locator("img").count(), 0);
+});
+
+test("rounded amount: shows 2^53 + 1 exactly", async () => {
+  await submitQuery(payer);
+  await result.getByRole("row", { name: "rejected" }).getByRole("link").last().click();
+  await result.getByRole("heading", { name: "Transfer" }).waitFor();
+  assert.equal(await result.getByRole("cell").last().innerText(), "9,007,199,254,740,993");
+});
+
+test("looks up a validator, and explains each query without a result", async () => {
+  const expectedTexts = {
+    3: /Validator 3/,
+    99: /validator 99 is not registered/,
+    sal1qqq: /invalid address/,
+    ["ab".repeat(16)]: /No final transfer was found/,
+    "<script>": /expected a validator number/,
+  };
+  for (const [query, expected] of Object.entries(expectedTexts)) {
+    await submitQuery(query);
+    await result.getByText("Searching").waitFor({ state: "hidden" });
+    assert.match(await result.innerText(), expected);
+  }
+});
+
+test("feed gap: warns that a history beyond retention is incomplete", async () => {
+  const url = await network.startGateway("--data", "short", "--retention", "1ms");
+  await page.goto(`${url}/#query=${payee}`);
+  assert.match(await result.getByText("may be incomplete").first().innerText(), /pruned: the gateway lacks heights 1 to/);
+});
+
+test("marks the figures as outdated while the gateway is unreachable", async () => {
+  await committeeRows.first().waitFor();
+  await page.route("**/GetGatewayStatus", (route) => route.abort());
+  await page.getByText("not current").waitFor();
+  assert.equal(await committeeRows.count(), 2);
+  await page.unrouteAll();
+  await page.getByText("not current").waitFor({ state: "hidden" });
+});

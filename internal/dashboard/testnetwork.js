@@ -1,0 +1,48 @@
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { after } from "node:test";
+
+/**
+ * @typedef {object} TestNetwork
+ * @property {string} gatewayURL
+ * @property {(...commandArguments: string[]) => string} runCommand Runs salvora where the cluster's directory is "net".
+ * @property {(...flags: string[]) => Promise<string>} startGateway Starts a further gateway, and returns its URL.
+ */
+
+/**
+ * Builds salvora, and starts a cluster and a gateway that stop with the test process.
+ * @returns {Promise<TestNetwork>}
+ */
+export async function startNetwork() {
+  const directory = mkdtempSync(join(tmpdir(), "salvora-"));
+  const executable = join(directory, "salvora");
+  const shutdown = new AbortController();
+  execFileSync("go", ["build", "-o", executable, "github.com/salvora/salvora/cmd/salvora"]);
+
+  /** @type {TestNetwork["runCommand"]} */
+  const runCommand = (...commandArguments) =>
+    execFileSync(executable, commandArguments, { cwd: directory, encoding: "utf8", stdio: "pipe" }).trim();
+
+  /** @type {TestNetwork["startGateway"]} */
+  const startGateway = async (...flags) => {
+    const gateway = spawn(executable, ["gateway", "--dir", "net", "--listen", "127.0.0.1:0", ...flags], { cwd: directory });
+    shutdown.signal.addEventListener("abort", () => gateway.kill("SIGKILL"));
+    const line = String(await once(createInterface(gateway.stderr), "line"));
+    const url = /url=(\S+)/.exec(line)?.[1];
+    if (!url) throw new Error(`the gateway did not start: ${line}`);
+    return url;
+  };
+
+  after(() => shutdown.abort());
+  process.on("exit", () => {
+    shutdown.abort();
+    runCommand("cluster", "down", "--dir", "net");
+    rmSync(directory, { recursive: true, force: true });
+  });
+  runCommand("cluster", "up", "--dir", "net", "--validators", "8", "--committees", "2", "--accounts", "100", "--epoch", "6s");
+  return { gatewayURL: await startGateway(), runCommand, startGateway };
+}

@@ -1,0 +1,41 @@
+package protocol_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/codec/codectest"
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestParseFeedCursor(t *testing.T) {
+	cursor, err := protocol.ParseFeedCursor(" c1.7-0.12-345\n", 2)
+	require.NoError(t, err)
+	require.Equal(t, protocol.FeedCursor{protocol.NewTransferOffset(7, 0), protocol.NewTransferOffset(12, 345)}, cursor)
+	require.True(t, cursor.Covers(protocol.NewGenesisCursor(2)))
+	require.False(t, cursor.Covers(protocol.FeedCursor{cursor[0] - 1, cursor[1] + 1}))
+
+	for _, text := range []string{"", "7-0.12-0", "c1.7-0", "c1.7-0.1-0.1-0", "c1.7.12", "c1.0-0.1-0", "c1.1-65536.1-0", "c1.1-0.140737488355328-0"} {
+		_, err := protocol.ParseFeedCursor(text, 2)
+		require.ErrorIs(t, err, protocol.ErrInvalidCursor, text)
+	}
+}
+
+func FuzzParseFeedCursor(f *testing.F) {
+	f.Add("c1.7-0.140737488355327-65535")
+	f.Fuzz(func(t *testing.T, text string) {
+		cursor, err := protocol.ParseFeedCursor(text, 2)
+		if err != nil {
+			require.ErrorIs(t, err, protocol.ErrInvalidCursor)
+			return
+		}
+		parsed, err := protocol.ParseFeedCursor(cursor.String(), 2)
+		require.NoError(t, err)
+		require.Equal(t, cursor, parsed)
+	})
+}
+
+func FuzzBlockProof(f *testing.F) {
+	codectest.Fuzz(f, &protocol.BlockProof{Ancestors: []protocol.ShardHeader{{Height: 3}}})
+}
