@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/audit"
 )
@@ -86,13 +88,23 @@ func (r *runner) runAudit(ctx context.Context, phase string) (*audit.Report, err
 	return result, nil
 }
 
+// warmUpClient lets the client learn the current epoch and members, which may have changed since the audit
+// began. It leaves half of warmUpLead for sorting the schedule.
+func (r *runner) warmUpClient(ctx context.Context) error {
+	waitUntil(ctx, r.options.StartTime.Add(-warmUpLead))
+	ctx, cancel := context.WithTimeout(ctx, r.options.AuditTimeout)
+	defer cancel()
+	for {
+		if _, err := r.client.GetHeads(ctx); err != nil || time.Until(r.options.StartTime) < warmUpLead/2 {
+			return err
+		}
+		waitUntil(ctx, time.Now().Add(warmUpInterval))
+	}
+}
+
 // measureLoad sends the schedule, and returns a report without the results of the checks.
 func (r *runner) measureLoad(ctx context.Context) (*Report, []Outcome, error) {
-	// A long audit can span a reshuffle, so the first epoch is read again.
-	headsCtx, cancel := context.WithTimeout(ctx, r.options.AuditTimeout)
-	defer cancel()
-	heads, err := r.client.GetHeads(headsCtx)
-	if err != nil {
+	if err := r.warmUpClient(ctx); err != nil {
 		return nil, nil, err
 	}
 	reads, err := newReadSampler(ctx, r.options, r.accounts, r.history)
@@ -101,21 +113,26 @@ func (r *runner) measureLoad(ctx context.Context) (*Report, []Outcome, error) {
 	}
 	defer reads.close()
 	c := r.options.Cluster
-	startUsage, err := sampleUsage(ctx, c)
-	if err != nil {
-		return nil, nil, err
-	}
+	// A slow validator's answer must not delay the load.
+	var startUsage usageSample
+	var sampler errgroup.Group
+	sampler.Go(func() (err error) {
+		waitUntil(ctx, r.options.StartTime)
+		startUsage, err = sampleUsage(ctx, c)
+		return err
+	})
+	firstEpoch := r.client.GetCheckpoint().Epoch
 	fmt.Fprintf(r.options.Progress, "Sending %d transfers over %v\n", len(r.options.Schedule), r.options.Schedule.getDuration().Round(time.Millisecond))
 	sender := &load{runner: r, reads: reads}
 	if err := sender.run(ctx); err != nil {
 		return nil, nil, err
 	}
 	endUsage, err := sampleUsage(ctx, c)
-	if err != nil {
+	if err := errors.Join(err, sampler.Wait()); err != nil {
 		return nil, nil, err
 	}
 	report := buildReport(r.options.Schedule, sender.outcomes, c.Genesis.Parameters.ShardCount)
-	report.ReshuffleCount = int(max(r.client.GetCheckpoint().Epoch, heads.Epoch) - heads.Epoch)
+	report.ReshuffleCount = int(r.client.GetCheckpoint().Epoch - firstEpoch)
 	report.measureReshuffles(r.options.Schedule, sender.switchOffsets)
 	report.measureUsage(startUsage, endUsage)
 	return report, sender.outcomes, nil

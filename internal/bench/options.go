@@ -18,6 +18,8 @@ const (
 	// DefaultDrainMargin is what the default of Options.DrainTimeout adds to Validity.
 	DefaultDrainMargin = time.Minute
 	maxReadRate        = 100_000
+	warmUpLead         = 10 * time.Second
+	warmUpInterval     = 500 * time.Millisecond
 	progressInterval   = 5 * time.Second
 )
 
