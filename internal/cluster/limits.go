@@ -7,14 +7,18 @@ import (
 	"github.com/salvora/salvora/internal/hardware"
 )
 
-// minSufficientCPUCores is the CPU limit below which a root member may not keep up with an idle network.
-const minSufficientCPUCores = 0.1
+// Below these limits, a root member or relay may not keep up with an idle network.
+const (
+	minSufficientCPUCores   = 0.1
+	minSufficientUploadMbps = 2
+)
 
-// IsUnderprovisioned reports whether the CPU limit of the validator at index may keep it from ever
+// IsUnderprovisioned reports whether the limits of the validator at index may keep it from ever
 // being ready. Payments work without such validators.
 func (c *Cluster) IsUnderprovisioned(index int) bool {
 	limits, err := c.GetLimits(index)
-	return err == nil && limits.CPUCores != 0 && limits.CPUCores < minSufficientCPUCores
+	isBelow := func(limit, minimum float64) bool { return limit != 0 && limit < minimum }
+	return err == nil && (isBelow(limits.CPUCores, minSufficientCPUCores) || isBelow(limits.UploadMbps, minSufficientUploadMbps))
 }
 
 // getLimitsPath returns the file with a local validator's limits, or this machine's record of another one's.
