@@ -50,7 +50,7 @@ func advanceMoves(s *State) {
 	var remaining []protocol.SlotMove
 	for _, move := range s.Slots.Moves {
 		isPinned := slices.ContainsFunc(s.Shards[move.Source].funds.listSlots(), func(slot protocol.Slot) bool { return slices.Contains(move.Slots, slot) })
-		if !move.IsFrozen() && !isPinned && move.GetImportStage(s.GetHead(move.Destination)) == protocol.ImportStaged && areShardsCurrent(s) {
+		if !move.IsFrozen() && !isPinned && move.GetImportStage(s.GetHead(move.Destination)) == protocol.ImportStaged && isFreezeTimely(s) {
 			freezeSlots(s, &move)
 		}
 		deadline := move.StartHeight + copyTimeoutBlocks
@@ -72,9 +72,12 @@ func advanceMoves(s *State) {
 	s.Slots.Moves = remaining
 }
 
-// areShardsCurrent delays a freeze while some shard would prolong it: every head must be final within
-// three quarters of a LeaderTimeout, and of the current epoch.
-func areShardsCurrent(s *State) bool {
+// isFreezeTimely is false while a late shard or an epoch switch would add to the wait of the frozen accounts.
+func isFreezeTimely(s *State) bool {
+	duration := s.GetEpochDuration()
+	if remaining := duration - s.getElapsed(s.epochOpened); remaining > 0 && remaining < min(2*s.Parameters.LeaderTimeout, duration/5) {
+		return false
+	}
 	return !slices.ContainsFunc(s.Shards, func(record *ShardRecord) bool {
 		return s.Timestamp.Sub(record.Head.Timestamp) >= s.Parameters.LeaderTimeout*3/4 || record.Head.Epoch != s.Epoch
 	})
