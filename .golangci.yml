@@ -32,6 +32,7 @@ linters:
             - *layer-1
             - &layer-2 "${base-path}/{proto,protocol}/**"
           deny:
+            - pkg: github.com/salvora/salvora/internal/csvtable
             - pkg: github.com/salvora/salvora/internal/hardware
             - pkg: github.com/salvora/salvora/internal/host
             - pkg: github.com/salvora/salvora/internal/keys
@@ -44,7 +45,7 @@ linters:
             - "!$test"
             - *layer-1
             - *layer-2
-            - &layer-3 "${base-path}/internal/{hardware,host,keys,storage,tomlconfig,transport,voting}/**"
+            - &layer-3 "${base-path}/internal/{csvtable,hardware,host,keys,storage,tomlconfig,transport,voting}/**"
           deny:
             - pkg: github.com/salvora/salvora/internal/assignment
             - pkg: github.com/salvora/salvora/internal/ledger
@@ -111,6 +112,7 @@ linters:
             - pkg: github.com/salvora/salvora/internal/gateway
             - pkg: github.com/salvora/salvora/internal/operator
             - pkg: github.com/salvora/salvora/internal/paymentstore
+            - pkg: github.com/salvora/salvora/internal/payout
             - pkg: github.com/salvora/salvora/internal/wallet
         layer-9-commands:
           files:
@@ -122,7 +124,7 @@ linters:
             - *layer-5
             - *layer-6
             - *layer-7
-            - "${base-path}/internal/{audit,bench,cluster,dashboard,demo,gateway,operator,paymentstore,wallet}/**"
+            - "${base-path}/internal/{audit,bench,cluster,dashboard,demo,gateway,operator,paymentstore,payout,wallet}/**"
           deny:
             - pkg: github.com/salvora/salvora/internal/cli
         deterministic-cores:

@@ -2,7 +2,7 @@ import javascript from "@eslint/js";
 import { defineConfig, globalIgnores } from "eslint/config";
 import typescript from "typescript-eslint";
 
-export default defineConfig(globalIgnores(["bin", "**/dist"]), javascript.configs.recommended, typescript.configs.recommendedTypeChecked, {
+export default defineConfig(globalIgnores(["bin", "**/dist", "**/generated"]), javascript.configs.recommended, typescript.configs.recommendedTypeChecked, {
   languageOptions: { parserOptions: { projectService: true } },
   rules: {
     eqeqeq: "error",

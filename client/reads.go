@@ -27,10 +27,9 @@ func (c *Client) GetBalance(ctx context.Context, address protocol.Address, after
 	err := c.directory.runRead(ctx, c.directory.newShardRead(c.GetShard(address), func(ctx context.Context, node *endpoint) error {
 		attempt := receipt.NewRead(c.session, address, after...)
 		response, err := node.getService().GetBalance(ctx, &salvorav1.GetBalanceRequest{
-			Address: address.String(),
-			After:   formatTokens(attempt.Tokens),
-			// The node gives up before the client does, so that its error names the cause.
-			TimeoutMs: uint32(min(c.directory.answerTimeout*3/4, maxNodeWait).Milliseconds()),
+			Address:   address.String(),
+			After:     formatTokens(attempt.Tokens),
+			TimeoutMs: c.getNodeWaitMs(),
 		})
 		if err != nil {
 			return err
@@ -49,6 +48,11 @@ func (c *Client) GetBalance(ctx context.Context, address protocol.Address, after
 		return Balance{}, fmt.Errorf("read the balance of %s: %w", address, err)
 	}
 	return balance, nil
+}
+
+// getNodeWaitMs makes a node stop waiting before the client does, so that its answer names the cause.
+func (c *Client) getNodeWaitMs() uint32 {
+	return uint32(min(c.directory.answerTimeout*3/4, maxNodeWait).Milliseconds())
 }
 
 // GetNetworkStatus returns one entry node's view of the network, which is not verified.

@@ -60,10 +60,15 @@ func (v *verifier) verifyHeader(ctx context.Context, node *endpoint, proof *prot
 	return v.light.VerifyHeader(proof)
 }
 
+// transitionApplier is a light client, or a wrapper of one.
+type transitionApplier interface {
+	ApplyTransition(*protocol.EpochTransition) error
+}
+
 // fetchTransitions applies to light one page of the transitions that lead from its epoch, from, to
 // lastEpoch. It returns the closing header of the last one, which is verified unless light had
 // already passed its epoch.
-func fetchTransitions(ctx context.Context, node *endpoint, light *receipt.LightClient, from, lastEpoch protocol.Epoch) (*protocol.RootHeader, error) {
+func fetchTransitions(ctx context.Context, node *endpoint, light transitionApplier, from, lastEpoch protocol.Epoch) (*protocol.RootHeader, error) {
 	ctx, cancel := context.WithTimeout(ctx, transitionTimeout)
 	defer cancel()
 	response, err := node.getService().GetEpochTransitions(ctx, &salvorav1.GetEpochTransitionsRequest{FromEpoch: uint64(from)})

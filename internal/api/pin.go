@@ -32,25 +32,10 @@ func (s *service) PinState(ctx context.Context, request *salvorav1.PinStateReque
 		return nil, err
 	}
 	s.refusals.addDebt(getClient(ctx), time.Duration(1+len(transitions))*certificateCost)
-	if err := verifyFinality(held.Checkpoint, transitions, proof); err != nil {
+	if err := receipt.VerifyFinality(crypto.NewBLS(), held.Checkpoint, transitions, proof); err != nil {
 		return nil, newInvalidArgument(err)
 	}
 	return callLoop(ctx, s.QueryLoop, func(done func(*salvorav1.PinStateResponse, error)) {
 		done(new(salvorav1.PinStateResponse), s.Query.PinState(held))
 	})
-}
-
-func verifyFinality(checkpoint receipt.Checkpoint, transitions [][]byte, proof *protocol.HeaderProof) error {
-	light := receipt.NewLightClient(crypto.NewBLS(), checkpoint)
-	for index, data := range transitions {
-		transition := new(protocol.EpochTransition)
-		err := codec.Decode(data, transition)
-		if err == nil {
-			err = light.ApplyTransition(transition)
-		}
-		if err != nil {
-			return fmt.Errorf("transition %d: %w", index, err)
-		}
-	}
-	return wrapFieldError("header_proof", light.VerifyHeader(proof))
 }

@@ -47,5 +47,6 @@ func newBalanceCommand() *cobra.Command {
 		})
 	command.Args = cobra.ExactArgs(1)
 	c.addAfterFlag(command)
+	addCheckpointFlag(command, &c.checkpointPath)
 	return command
 }

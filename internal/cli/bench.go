@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
+	"io"
 	"strings"
 	"time"
 
@@ -61,7 +61,9 @@ func (f *benchFlags) runBench(command *cobra.Command, directory string, asJSON b
 		return err
 	}
 	if accountCount := options.Cluster.Genesis.DevelopmentAccountCount; command.Flags().Changed("trace") {
-		options.Schedule, err = readTraceFile(f.tracePath, accountCount)
+		options.Schedule, err = parseFile(f.tracePath, func(reader io.Reader) (bench.Schedule, error) {
+			return bench.ReadTrace(reader, accountCount)
+		})
 	} else {
 		options.Schedule, err = bench.GenerateSchedule(f.workload, accountCount)
 	}
@@ -84,19 +86,6 @@ func (f *benchFlags) runBench(command *cobra.Command, directory string, asJSON b
 		return err
 	}
 	return printBenchReport(command, report, asJSON)
-}
-
-func readTraceFile(path string, accountCount uint64) (bench.Schedule, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, fmt.Errorf("--trace: %w", err)
-	}
-	defer file.Close()
-	schedule, err := bench.ReadTrace(file, accountCount)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return schedule, nil
 }
 
 // printBenchReport prints report, and returns an error if a check failed.

@@ -25,6 +25,7 @@ type connection struct {
 
 	cluster                *cluster.Cluster // Nil with --genesis.
 	directory, genesisPath string
+	checkpointPath         string
 	urls                   []string
 	after                  []protocol.Token
 	timeout                time.Duration
@@ -84,8 +85,12 @@ func (c *connection) openClient() (err error) {
 	} else if c.cluster, err = cluster.Open(c.directory); err == nil {
 		c.genesis, err = c.cluster.Genesis, c.cluster.CheckRunning()
 	}
+	var checkpoint *client.Checkpoint
+	if err == nil && c.checkpointPath != "" {
+		checkpoint, err = parseFile(c.checkpointPath, readCheckpoint)
+	}
 	if err == nil {
-		c.client, err = client.New(client.Options{Genesis: c.genesis, URLs: c.urls, DisableDirect: len(c.urls) > 0})
+		c.client, err = client.New(client.Options{Genesis: c.genesis, Checkpoint: checkpoint, URLs: c.urls, DisableDirect: len(c.urls) > 0})
 	}
 	return err
 }

@@ -26,22 +26,30 @@ type eventResult struct {
 	Payer    protocol.Address    `json:"payer"`
 	Payees   []protocol.Address  `json:"payees"`
 	ID       protocol.TransferID `json:"id"`
+	referenceResult
+	Shard  protocol.ShardID `json:"shard"`
+	Height protocol.Height  `json:"height"`
+	Index  int              `json:"index"`
+}
+
+type referenceResult struct {
 	// Reference has the escapes of a Go string, because the payer chooses it and JSON passes some control characters.
-	Reference      string           `json:"reference"`
-	ReferenceBytes []byte           `json:"reference_base64"`
-	Shard          protocol.ShardID `json:"shard"`
-	Height         protocol.Height  `json:"height"`
-	Index          int              `json:"index"`
+	Reference      string `json:"reference"`
+	ReferenceBytes []byte `json:"reference_base64"`
+}
+
+func newReferenceResult(reference []byte) referenceResult {
+	quoted := strconv.Quote(string(reference))
+	return referenceResult{Reference: quoted[1 : len(quoted)-1], ReferenceBytes: append([]byte{}, reference...)}
 }
 
 func newPageResult(address protocol.Address, page *client.PaymentPage) *pageResult {
 	result := &pageResult{Events: make([]eventResult, len(page.Events)), Cursor: page.Cursor, address: address}
 	for index, event := range page.Events {
 		transfer := event.Transfer
-		quoted := strconv.Quote(string(transfer.Reference))
 		result.Events[index] = eventResult{
 			Time: event.Timestamp.Time(), Status: event.Status.String(), Received: event.Received, Sent: event.Sent,
-			Payer: transfer.Payer, ID: transfer.ID, Reference: quoted[1 : len(quoted)-1], ReferenceBytes: append([]byte{}, transfer.Reference...),
+			Payer: transfer.Payer, ID: transfer.ID, referenceResult: newReferenceResult(transfer.Reference),
 			Shard: event.Shard, Height: event.Offset.GetHeight(), Index: event.Offset.GetIndex(),
 		}
 		for _, payment := range transfer.Payments {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/salvora/salvora/internal/gateway"
 	"github.com/salvora/salvora/internal/genesis"
+	"github.com/salvora/salvora/internal/node"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -23,7 +24,8 @@ const (
 
 func newGatewayCommand() *cobra.Command {
 	var config gateway.Config
-	var directory, genesisPath, address string
+	var directory, genesisPath, address, certificatePath, keyPath string
+	rateLimit := new(uint32)
 	command := &cobra.Command{
 		Use:   "gateway (--dir D | --genesis FILE --data DIRECTORY)",
 		Short: "Run a non-voting node with account history, payment feeds and a dashboard",
@@ -42,6 +44,12 @@ func newGatewayCommand() *cobra.Command {
 			if config.Genesis, err = protocol.ReadGenesis(genesisPath); err != nil {
 				return err
 			}
+			if !command.Flags().Changed("rate-limit") {
+				rateLimit = nil
+			}
+			if config.Access, err = node.NewAccess(config.Genesis, certificatePath, keyPath, rateLimit); err != nil {
+				return fmt.Errorf("--tls-certificate and --tls-key: %w", err)
+			}
 			listener, err := net.Listen("tcp", address)
 			if err != nil {
 				return fmt.Errorf("--listen: %w", err)
@@ -55,6 +63,9 @@ func newGatewayCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&config.DataDirectory, "data", "", "`directory` of the history (default with --dir: D/gateway)")
 	flags.StringVar(&address, "listen", defaultGatewayAddress, "`host:port` of the API and the dashboard")
+	flags.StringVar(&certificatePath, "tls-certificate", "", "PEM `file` with the certificate chain, to serve HTTPS")
+	flags.StringVar(&keyPath, "tls-key", "", "PEM `file` with the certificate's private key")
+	flags.Uint32Var(rateLimit, "rate-limit", 0, "`requests` per second from one client, or 0 for no limit (default: 500, or 0 on a development network)")
 	flags.DurationVar(&config.Retention, "retention", defaultRetention, "time for which transfers are kept")
 	return command
 }

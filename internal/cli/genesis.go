@@ -58,10 +58,9 @@ func newGenesisCommand() *cobra.Command {
 	flags.BoolVar(&isDevelopment, "development", false, "permit committees that are too small to be safe")
 	flags.Func("account", "initial balance, as `ADDRESS=AMOUNT`; repeatable", func(text string) error {
 		addressText, amountText, _ := strings.Cut(text, "=")
-		address, addressErr := protocol.ParseAddress(addressText)
-		amount, amountErr := protocol.ParseAmount(amountText)
-		accounts = append(accounts, protocol.Payment{Payee: address, Amount: amount})
-		return cmp.Or(addressErr, amountErr)
+		account, err := parsePayment(addressText, amountText)
+		accounts = append(accounts, account)
+		return err
 	})
 	AddJSONFlag(command, &asJSON)
 	RequireFlags(command, "out", "committees", "account")

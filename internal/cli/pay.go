@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/keys"
+	"github.com/salvora/salvora/internal/storage"
 	"github.com/salvora/salvora/internal/wallet"
 	"github.com/salvora/salvora/protocol"
 )
@@ -22,22 +24,27 @@ const defaultPayTimeout = 2 * client.DefaultValidity
 
 type payFlags struct {
 	connection
-	keyPath, payee, amount, reference, recordPath string
+	keyPath, payee, amount, reference, recordPath, proofPath string
+	filePath, outcomesPath, gatewayURL                       string
 
 	hasRecord bool // recordPath existed before this command.
 }
 
 func newPayCommand() *cobra.Command {
 	var f payFlags
-	command := f.newCommand("pay --dir D --key FILE --to ADDRESS --amount N", "Pay an account, and wait until the payment is settled", defaultPayTimeout, f.runPay)
+	command := f.newCommand("pay --dir D --key FILE (--to ADDRESS --amount N | --file CSV)", "Pay an account, or each row of a file, and wait for the proof", defaultPayTimeout, f.runPay)
 	command.Long = command.Short + fmt.Sprintf(`.
 
 Exit code 0 means paid, and 1 means not paid. Exit code %d means that the outcome
-is unknown: repeat the command with the --record that it names, which cannot pay twice.`, exitCodeOutcomeUnknown)
+is unknown: repeat the command with the --record that it names, which cannot pay twice.
+
+With --file, those codes mean that every row is paid, that a row is not, and that
+a row's outcome is unknown. Repeating the command pays only the unpaid rows, and
+--timeout applies to each wait for the network.`, exitCodeOutcomeUnknown)
 	connectAndPay := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		_, err := os.Stat(f.recordPath)
-		f.hasRecord = !errors.Is(err, fs.ErrNotExist)
+		f.hasRecord = f.filePath == "" && !errors.Is(err, fs.ErrNotExist)
 		err = connectAndPay(command, arguments)
 		if err != nil && f.hasRecord && !errors.Is(err, wallet.ErrNotPaid) && !errors.Is(err, client.ErrOutcomeUnknown) {
 			// An earlier command may have sent the recorded transfer.
@@ -51,29 +58,38 @@ is unknown: repeat the command with the --record that it names, which cannot pay
 	flags.StringVar(&f.payee, "to", "", "`address` of the payee")
 	flags.StringVar(&f.amount, "amount", "", "`units` to pay, as a decimal integer")
 	flags.StringVar(&f.reference, "reference", "", fmt.Sprintf("`text` of up to %d bytes that travels with the payment", protocol.MaxReferenceSize))
-	flags.StringVar(&f.recordPath, "record", "", "`file` that keeps the transfer and its outcome; commands with the same file pay at most once")
-	RequireFlags(command, "key", "to", "amount")
+	flags.StringVar(&f.recordPath, "record", "", "`path` that keeps the transfers and their outcomes; commands with the same path pay at most once")
+	flags.StringVar(&f.proofPath, "proof", "", "`file` to create, with a proof for \"salvora verify\"")
+	addCheckpointFlag(command, &f.checkpointPath)
+	f.addFileFlags(command)
+	RequireFlags(command, "key")
 	return command
 }
 
 func (f *payFlags) runPay(ctx context.Context, command *cobra.Command) error {
-	key, keyErr := keys.ReadAccount(f.keyPath)
-	payee, payeeErr := protocol.ParseAddress(f.payee)
-	amount, amountErr := protocol.ParseAmount(f.amount)
-	if err := errors.Join(keyErr, payeeErr, amountErr); err != nil {
-		return err
-	}
 	if f.recordPath == "" && command.Flags().Changed("record") {
 		return errors.New("--record is empty, expected a file name")
 	}
-	transfer, err := f.client.NewTransfer(key, []byte(f.reference), protocol.Payment{Payee: payee, Amount: amount})
+	if command.Flags().Changed("file") {
+		return f.payFile(ctx, command)
+	}
+	return f.payAccount(ctx, command)
+}
+
+func (f *payFlags) payAccount(ctx context.Context, command *cobra.Command) error {
+	key, keyErr := keys.ReadAccount(f.keyPath)
+	order, orderErr := parsePayment(f.payee, f.amount)
+	if err := errors.Join(keyErr, orderErr); err != nil {
+		return err
+	}
+	transfer, err := f.client.NewTransfer(key, []byte(f.reference), order)
 	if err != nil {
 		return err
 	}
 	recordPath := cmp.Or(f.recordPath, filepath.Join(os.TempDir(), fmt.Sprintf("salvora-payment-%s.json", transfer.ID)))
 	tokens := f.getTokens(ctx)
 	if !f.hasRecord {
-		if err := f.checkPayer(ctx, transfer.Payer, tokens); err != nil {
+		if err := cmp.Or(f.checkProofPath(), f.checkPayer(ctx, transfer.Payer, tokens)); err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
 	}
@@ -84,18 +100,21 @@ func (f *payFlags) runPay(ctx context.Context, command *cobra.Command) error {
 	if payment.IsResumed {
 		command.PrintErrf("Resuming the payment in %s; no new payment is made\n", recordPath)
 	} else {
-		command.PrintErrf("Paying %d to %s; if interrupted, repeat the command with --record %q\n", amount, payee, recordPath)
+		command.PrintErrf("Paying %d to %s; if interrupted, repeat the command with --record %q\n", order.Amount, order.Payee, recordPath)
 	}
 
 	// From here on only the outcome sets the exit code: a failure would invite a second payment.
 	result, recordErr := payment.Complete(ctx, f.client, tokens...)
 	outputErr := PrintResult(command, result, f.asJSON)
+	if f.proofPath != "" && result.CheckPaid() == nil {
+		if err := f.writeProof(command.Context(), payment.GetTransfer()); err != nil {
+			outputErr = errors.Join(outputErr, fmt.Errorf("paid, but no proof was written: %w", err))
+		}
+	}
 	if result.IsFinal && f.recordPath == "" && outputErr == nil {
 		recordErr = os.Remove(recordPath)
 	}
-	if err := errors.Join(recordErr, outputErr); err != nil {
-		command.PrintErrln("Warning:", err)
-	}
+	printWarning(command, errors.Join(recordErr, outputErr))
 	if !result.IsFinal {
 		return fmt.Errorf("%w: it may be paid already, or later. Do not pay again; repeat the command with --record %q", result.CheckPaid(), recordPath)
 	}
@@ -110,4 +129,48 @@ func (f *payFlags) checkPayer(ctx context.Context, payer protocol.Address, token
 		return fmt.Errorf("payer account %s does not exist at root height %d", payer, balance.RootHeight)
 	}
 	return err
+}
+
+// checkProofPath refuses to replace a file, because an old payment cannot be proved again.
+func (f *payFlags) checkProofPath() error {
+	if f.proofPath == "" {
+		return nil
+	}
+	if _, err := os.Lstat(f.proofPath); err == nil {
+		return fmt.Errorf("--proof: %s exists", f.proofPath)
+	}
+	if _, err := os.Stat(filepath.Dir(f.proofPath)); err != nil {
+		return fmt.Errorf("--proof: %w", err)
+	}
+	return nil
+}
+
+func (f *payFlags) writeProof(ctx context.Context, transfer *protocol.Transfer) error {
+	if err := f.checkProofPath(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, f.timeout)
+	defer cancel()
+	proof, err := f.client.ProvePayment(ctx, transfer)
+	if err != nil {
+		return err
+	}
+	text, err := json.MarshalIndent(proof, "", "  ")
+	if err != nil {
+		return err
+	}
+	return storage.WritePlainFile(f.proofPath, append(text, '\n'))
+}
+
+func parsePayment(payeeText, amountText string) (protocol.Payment, error) {
+	payee, payeeErr := protocol.ParseAddress(payeeText)
+	amount, amountErr := protocol.ParseAmount(amountText)
+	return protocol.Payment{Payee: payee, Amount: amount}, errors.Join(payeeErr, amountErr)
+}
+
+// printWarning reports an error that must not change the exit code. err may be nil.
+func printWarning(command *cobra.Command, err error) {
+	if err != nil {
+		command.PrintErrln("Warning:", err)
+	}
 }

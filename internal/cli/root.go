@@ -24,6 +24,7 @@ func NewRootCommand() *cobra.Command {
 		"salvora", "A sharded payments ledger with reputation-balanced committees",
 		newClusterCommand(), newGenesisCommand(), newKeyCommand(), newValidatorGroup(),
 		newGatewayCommand(), newHistoryCommand(), newWatchCommand(),
+		newCheckpointCommand(), newVerifyCommand(), newVersionCommand(),
 		newAssignmentCommand(), newReputationCommand(), newRiskCommand(),
 		newAuditCommand(), newBalanceCommand(), newBenchCommand(), newDemoCommand(), newPayCommand(), newStatusCommand(),
 	)

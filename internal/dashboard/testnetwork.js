@@ -8,6 +8,7 @@ import { after } from "node:test";
 
 /**
  * @typedef {object} TestNetwork
+ * @property {string} directory
  * @property {string} gatewayURL
  * @property {(...commandArguments: string[]) => string} runCommand Runs salvora where the cluster's directory is "net".
  * @property {(...flags: string[]) => Promise<string>} startGateway Starts a further gateway, and returns its URL.
@@ -44,5 +45,5 @@ export async function startNetwork() {
     rmSync(directory, { recursive: true, force: true });
   });
   runCommand("cluster", "up", "--dir", "net", "--validators", "8", "--committees", "2", "--accounts", "100", "--epoch", "6s");
-  return { gatewayURL: await startGateway(), runCommand, startGateway };
+  return { directory, gatewayURL: await startGateway(), runCommand, startGateway };
 }

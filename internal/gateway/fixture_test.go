@@ -176,6 +176,6 @@ func (f *fixture) startFaultyGateway(getMessage messageSource) (url string) {
 	listener, url := f.openListener()
 	proxy := &httputil.ReverseProxy{Rewrite: func(*httputil.ProxyRequest) {}, Transport: f.ledger.NewForwarder()}
 	handler := api.NewGatewayMux(faultyGateway{getMessage: getMessage}, proxy)
-	f.t.Cleanup(node.ServeHTTP(listener, handler, slog.New(slog.DiscardHandler), func(err error) { f.t.Error(err) }))
+	f.t.Cleanup(node.ServeHTTP(listener, handler, node.Access{}, slog.New(slog.DiscardHandler), func(err error) { f.t.Error(err) }))
 	return url
 }

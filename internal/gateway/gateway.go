@@ -30,6 +30,7 @@ type Config struct {
 	DataDirectory string
 	// Retention is the block time for which transfers are kept.
 	Retention time.Duration
+	Access    node.Access
 	Logger    *slog.Logger
 }
 
@@ -62,8 +63,8 @@ func Run(ctx context.Context, config Config, listener net.Listener) (err error) 
 	mux.HandleFunc("GET /ready", s.serveReady)
 	mux.Handle("/", dashboard.NewHandler())
 	gate := &requestGate{next: mux}
-	stopServer := node.ServeHTTP(listener, gate, config.Logger, stop)
-	config.Logger.Info("gateway started", "url", "http://"+listener.Addr().String(), "retention", config.Retention)
+	stopServer := node.ServeHTTP(listener, gate, config.Access, config.Logger, stop)
+	config.Logger.Info("gateway started", "url", config.Access.GetScheme()+"://"+listener.Addr().String(), "retention", config.Retention)
 
 	<-runCtx.Done()
 	stopServer()

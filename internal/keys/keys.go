@@ -17,7 +17,7 @@ import (
 
 const (
 	fileVersion = 1
-	maxFileSize = 4096
+	maxFileSize = 16 << 10
 )
 
 // Validator holds the secret keys of one validator.
@@ -104,24 +104,29 @@ func parseBLSKey(name string, value *secret) (*crypto.BLSSecretKey, error) {
 	return crypto.ParseBLSSecretKey(value[:])
 }
 
+// ReadSecret returns the content of a key file of any format. It refuses a file that other users can access.
+func ReadSecret(path string) ([]byte, error) {
+	switch info, err := os.Stat(path); {
+	case err != nil:
+		return nil, fmt.Errorf("read key file: %w", err)
+	case !info.Mode().IsRegular() || info.Size() > maxFileSize:
+		return nil, fmt.Errorf("read key file %s: expected a regular file of at most %d bytes", path, maxFileSize)
+	case info.Mode().Perm()&0o077 != 0:
+		return nil, fmt.Errorf("read key file %s: mode %04o gives other users access, expected 0600", path, info.Mode().Perm())
+	}
+	return os.ReadFile(path)
+}
+
 func readFile[Key any](path string, parseKey func(*keyFile) (*Key, error)) (key *Key, err error) {
+	data, err := ReadSecret(path)
+	if err != nil {
+		return nil, err
+	}
 	defer func() {
 		if err != nil {
 			key, err = nil, fmt.Errorf("read key file %s: %w", path, err)
 		}
 	}()
-	switch info, err := os.Stat(path); {
-	case err != nil:
-		return nil, err
-	case !info.Mode().IsRegular() || info.Size() > maxFileSize:
-		return nil, fmt.Errorf("expected a regular file of at most %d bytes", maxFileSize)
-	case info.Mode().Perm()&0o077 != 0:
-		return nil, fmt.Errorf("mode %04o gives other users access, expected 0600", info.Mode().Perm())
-	}
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
 	var file keyFile
 	if err := json.Unmarshal(data, &file); err != nil {
 		return nil, err

@@ -39,7 +39,7 @@ func TestReadValidatorNamesTheCause(t *testing.T) {
 		{`{"version":1,"signing_seed":"` + seed + `"}`, 0o600, "voting_key is missing"},
 		{`{"version":1,"signing_seed":"` + seed + `0"}`, 0o600, "64 hexadecimal digits"},
 		{`{"version":1,"voting_key":"` + strings.Repeat("0", 64) + `"}`, 0o600, "key is zero"},
-		{strings.Repeat(" ", maxFileSize+1), 0o600, "at most 4096 bytes"},
+		{strings.Repeat(" ", maxFileSize+1), 0o600, "at most 16384 bytes"},
 	} {
 		path := filepath.Join(t.TempDir(), "key")
 		require.NoError(t, os.WriteFile(path, []byte(test.content), 0o600))

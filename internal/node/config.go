@@ -29,6 +29,9 @@ type Config struct {
 	LimitsFile            string   `toml:"limits_file,omitempty"`
 	PeerListenAddress     string   `toml:"peer_listen_address,omitempty"`
 	APIListenAddress      string   `toml:"api_listen_address,omitempty"`
+	TLSCertificateFile    string   `toml:"tls_certificate_file,omitempty"`
+	TLSKeyFile            string   `toml:"tls_key_file,omitempty"`
+	APIRateLimit          *uint32  `toml:"api_rate_limit,omitempty"`
 	AdminListenAddress    string   `toml:"admin_listen_address,omitempty"`
 	PeerAddress           *string  `toml:"peer_address,omitempty"`
 	APIURL                *string  `toml:"api_url,omitempty"`
@@ -83,6 +86,8 @@ func (c *Config) resolvePaths(directory string) error {
 		{"key_file", &c.KeyFile, true},
 		{"data_directory", &c.DataDirectory, true},
 		{"cpu_time_file", &c.CPUTimeFile, false},
+		{"tls_certificate_file", &c.TLSCertificateFile, false},
+		{"tls_key_file", &c.TLSKeyFile, false},
 		{"log_file", &c.LogFile, false},
 		{"limits_file", &c.LimitsFile, false},
 	} {

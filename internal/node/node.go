@@ -116,6 +116,10 @@ func Run(ctx context.Context, config *Config, logOutput io.Writer, options Optio
 }
 
 func (n *node) start(ctx context.Context) error {
+	access, err := NewAccess(n.identity.Genesis, n.config.TLSCertificateFile, n.config.TLSKeyFile, n.config.APIRateLimit)
+	if err != nil {
+		return fmt.Errorf("tls_certificate_file and tls_key_file: %w", err)
+	}
 	directory, err := n.openDataDirectory()
 	if err != nil {
 		return fmt.Errorf("data_directory: %w", err)
@@ -147,10 +151,10 @@ func (n *node) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := n.startServer(ctx, n.config.APIListenAddress, handler); err != nil {
+	if err := n.startServer(ctx, n.config.APIListenAddress, handler, access); err != nil {
 		return fmt.Errorf("api_listen_address: %w", err)
 	}
-	if err := n.startServer(ctx, n.config.AdminListenAddress, newAdminHandler(metrics.NewHandler(n.registry))); err != nil {
+	if err := n.startServer(ctx, n.config.AdminListenAddress, newAdminHandler(metrics.NewHandler(n.registry)), Access{}); err != nil {
 		return fmt.Errorf("admin_listen_address: %w", err)
 	}
 	if n.config.LimitsFile != "" {
@@ -280,7 +284,7 @@ func (n *node) observeRoot(update *rootchain.Update) {
 }
 
 // startServer serves handler on address, unless address is empty.
-func (n *node) startServer(ctx context.Context, address string, handler http.Handler) error {
+func (n *node) startServer(ctx context.Context, address string, handler http.Handler, access Access) error {
 	if address == "" {
 		return nil
 	}
@@ -291,7 +295,7 @@ func (n *node) startServer(ctx context.Context, address string, handler http.Han
 	if n.config.LimitsFile != "" {
 		listener = n.limiter.WrapListener(listener)
 	}
-	n.cleanups = append(n.cleanups, ServeHTTP(listener, handler, n.logger, n.loops.cancel))
+	n.cleanups = append(n.cleanups, ServeHTTP(listener, handler, access, n.logger, n.loops.cancel))
 	return nil
 }
 

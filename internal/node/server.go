@@ -24,14 +24,15 @@ const (
 	httpShutdownDeadline = time.Second
 )
 
-// ServeHTTP serves HTTP/1.1 and unencrypted HTTP/2 on listener, and reports a failure to onFailure.
+// ServeHTTP serves HTTP/1.1 and HTTP/2 on listener, and reports a failure to onFailure.
 // stop lets requests finish for up to httpShutdownDeadline.
-func ServeHTTP(listener net.Listener, handler http.Handler, logger *slog.Logger, onFailure func(error)) (stop func()) {
+func ServeHTTP(listener net.Listener, handler http.Handler, access Access, logger *slog.Logger, onFailure func(error)) (stop func()) {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	server := &http.Server{
-		Handler:           handler,
+		Handler:           api.LimitRate(handler, access.rateLimit),
 		Protocols:         &protocols,
 		MaxHeaderBytes:    maxHTTPHeaderBytes,
 		ReadHeaderTimeout: httpHeaderTimeout,
@@ -45,7 +46,7 @@ func ServeHTTP(listener net.Listener, handler http.Handler, logger *slog.Logger,
 		},
 	}
 	go func() {
-		if err := server.Serve(api.LimitListener(listener, maxHTTPConnections)); !errors.Is(err, http.ErrServerClosed) {
+		if err := server.Serve(access.wrapListener(api.LimitListener(listener, maxHTTPConnections))); !errors.Is(err, http.ErrServerClosed) {
 			onFailure(fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err))
 		}
 	}()

@@ -43,6 +43,9 @@ func OpenPayment(path string, transfer *protocol.Transfer) (*Payment, error) {
 	return payment, nil
 }
 
+// GetTransfer returns the transfer in the record.
+func (p *Payment) GetTransfer() *protocol.Transfer { return p.transfer }
+
 // Complete sends the transfer until it is settled, has failed, or ctx ends, unless the record has a final
 // result already. Check the Result even if there is an error, which only means that it was not recorded.
 func (p *Payment) Complete(ctx context.Context, ledgerClient *client.Client, after ...protocol.Token) (*Result, error) {

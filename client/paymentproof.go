@@ -1,0 +1,129 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/receipt"
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/protocol"
+)
+
+// maxProofTransitionBytes keeps a proof within its limit after base64 encoding.
+const maxProofTransitionBytes = receipt.MaxPaymentProofBytes / 2
+
+// PaymentProof shows offline that a transfer is committed. It can be stored as JSON.
+type PaymentProof = receipt.PaymentProof
+
+// provenStatus is a verified answer of the AwaitStatus method.
+type provenStatus struct {
+	receipt.Result
+	final *protocol.HeaderProof
+	proof receipt.TransferProof
+}
+
+// AwaitOutcome is SubmitAndWait until StatusCommitted, except that it never sends transfer.
+func (c *Client) AwaitOutcome(ctx context.Context, transfer *protocol.Transfer) (Receipt, error) {
+	status, err := c.fetchProvenStatus(ctx, transfer)
+	if err != nil {
+		return Receipt{Transfer: transfer, Status: StatusUnknown}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	}
+	header := &status.final.Header
+	result := Receipt{
+		Transfer: transfer, Status: status.Status, Reason: status.Reason, Tokens: status.Tokens, Done: true,
+		Shard: header.Shard, Height: header.Height, RootHeight: status.final.Root.Header.Height,
+	}
+	return result, result.getError(StatusCommitted)
+}
+
+// ProvePayment returns a proof of a committed transfer for anyone who trusts this client's Options.Checkpoint,
+// or else the genesis. Validators can prove a transfer for at least 60 s after its ValidUntil.
+func (c *Client) ProvePayment(ctx context.Context, transfer *protocol.Transfer) (*PaymentProof, error) {
+	status, err := c.fetchProvenStatus(ctx, transfer)
+	if err != nil {
+		return nil, err
+	}
+	if status.Status != StatusCommitted {
+		return nil, fmt.Errorf("transfer %s is %s: %s", transfer.ID, status.Status, status.Reason)
+	}
+	proof := receipt.NewPaymentProof(transfer, status.final, &status.proof)
+	proof.Transitions, err = c.collectTransitions(ctx, status.final.Root.Header.Epoch)
+	return proof, err
+}
+
+// VerifyPayment returns the transfer that proof shows to be committed, and the root header by which it is
+// final. It contacts no node. A proof stays valid, so a payee must accept each transfer only once.
+func VerifyPayment(proof *PaymentProof, checkpoint Checkpoint) (*protocol.Transfer, *protocol.RootHeader, error) {
+	return proof.Verify(crypto.NewBLS(), checkpoint)
+}
+
+func (c *Client) fetchProvenStatus(ctx context.Context, transfer *protocol.Transfer) (status *provenStatus, err error) {
+	unsigned := *transfer
+	clear(unsigned.Signature[:]) // With it, the node could submit the transfer.
+	request := &salvorav1.AwaitStatusRequest{
+		Form:    &salvorav1.AwaitStatusRequest_EncodedTransfer{EncodedTransfer: codec.Encode(&unsigned)},
+		WaitFor: salvorav1.Status_STATUS_COMMITTED, TimeoutMs: c.getNodeWaitMs(),
+	}
+	err = c.directory.runRead(ctx, c.directory.newShardRead(c.GetShard(transfer.Payer), func(ctx context.Context, node *endpoint) error {
+		response, err := node.getService().AwaitStatus(ctx, request)
+		if err != nil {
+			return err
+		}
+		claim := response.GetResult()
+		if claim.GetStatus() < salvorav1.Status_STATUS_COMMITTED {
+			return fmt.Errorf("%w: the node knows no outcome of transfer %s", receipt.ErrBehind, transfer.ID)
+		}
+		status = new(provenStatus)
+		if status.final, err = c.verifier.decodeHeader(ctx, node, claim.GetHeaderProof()); err != nil {
+			return err
+		}
+		if err := codec.Decode(claim.GetTransferProof(), &status.proof); err != nil {
+			return err
+		}
+		status.Result, err = status.proof.Verify(status.final, new(receipt.NewSubject(transfer)))
+		return err
+	}))
+	if err != nil {
+		return nil, fmt.Errorf("read the status of transfer %s: %w", transfer.ID, err)
+	}
+	c.session.AddTokens(status.Tokens)
+	return status, nil
+}
+
+// collectTransitions returns the verified, encoded transitions from the initial checkpoint to epoch.
+func (c *Client) collectTransitions(ctx context.Context, epoch protocol.Epoch) ([][]byte, error) {
+	recorder := &transitionRecorder{light: receipt.NewLightClient(crypto.NewBLS(), c.initialCheckpoint)}
+	for recorder.light.GetEpoch() < epoch {
+		r := c.directory.newEntryRead(func(ctx context.Context, node *endpoint) error {
+			_, err := fetchTransitions(ctx, node, recorder, recorder.light.GetEpoch(), epoch)
+			return err
+		})
+		r.timeout = transitionTimeout
+		if err := c.directory.runRead(ctx, r); err != nil {
+			return nil, fmt.Errorf("follow epochs to %d: %w", epoch, err)
+		}
+		if recorder.byteCount > maxProofTransitionBytes {
+			return nil, fmt.Errorf("the transitions from epoch %d to %d exceed %d bytes; start from a newer checkpoint",
+				c.initialCheckpoint.Epoch, epoch, maxProofTransitionBytes)
+		}
+	}
+	return recorder.encodings, nil
+}
+
+// transitionRecorder keeps each transition that light accepts.
+type transitionRecorder struct {
+	light     *receipt.LightClient
+	encodings [][]byte
+	byteCount int
+}
+
+func (r *transitionRecorder) ApplyTransition(transition *protocol.EpochTransition) error {
+	if err := r.light.ApplyTransition(transition); err != nil {
+		return err
+	}
+	encoding := codec.Encode(transition)
+	r.encodings, r.byteCount = append(r.encodings, encoding), r.byteCount+len(encoding)
+	return nil
+}

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/cli/clitest"
+	"github.com/salvora/salvora/internal/cluster"
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestMerchantCommands(t *testing.T) {
+	c := startCluster(t)
+	t.Run("S7 killed payouts pay each row once", func(t *testing.T) { testKilledPayouts(t, c) })
+	t.Run("S10 a proof verifies offline", func(t *testing.T) { testOfflineProof(t, c) })
+}
+
+// killPayout kills the command at delay after it has recorded a new group of transfers.
+func killPayout(t *testing.T, delay time.Duration, arguments []string) {
+	countGroups := func() int {
+		names, _ := filepath.Glob("payer.json.payouts/*/*.payouts") // The pattern is well-formed.
+		return len(names)
+	}
+	initialCount, command := countGroups(), clitest.NewCommand(t, arguments...)
+	require.NoError(t, command.Start())
+	require.Eventually(t, func() bool { return countGroups() > initialCount }, time.Minute, time.Millisecond)
+	time.Sleep(delay)
+	require.NoError(t, command.Process.Kill())
+	require.EqualError(t, command.Wait(), "signal: killed")
+}
+
+func testKilledPayouts(t *testing.T, c *cluster.Cluster) {
+	const rowCount, payeeCount, killCount = 3000, 10, 12
+	preparePayment(t, c)
+	random, expected := rand.New(rand.NewPCG(1, 2)), make(map[string]int)
+	var rows []string
+	for index := range rowCount {
+		payee, amount := protocol.Address{2, byte(index % payeeCount)}.String(), 1+random.IntN(9)
+		rows = append(rows, fmt.Sprintf("%s,%d,order %d\n", payee, amount, index%100))
+		expected[payee] += amount
+	}
+	saveFile := func(name string, replacements ...string) {
+		random.Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
+		text := strings.NewReplacer(replacements...).Replace("to,amount,reference\n" + strings.Join(rows, ""))
+		require.NoError(t, os.WriteFile(name, []byte(text), 0o600))
+	}
+	arguments := []string{"pay", "--dir", c.Directory, "--key", "payer.json", "--file", "payouts.csv"}
+	require.NoError(t, os.WriteFile("payouts.csv", []byte("to,amount,reference\n"+rows[0]+"Total,5\n"), 0o600))
+	clitest.RequireFailure(t, "payouts.csv: line 3: column to", arguments...)
+	require.NoDirExists(t, "payer.json.payouts")
+
+	for kill := range killCount {
+		saveFile("payouts.csv", ",", []string{",", ";", "\t"}[kill%3], "\n", []string{"\n", "\r\n"}[kill%2])
+		killPayout(t, time.Duration(4*kill*kill)*time.Millisecond, arguments)
+	}
+	require.Subset(t, clitest.RunJSONCommand[map[string]any](t, arguments...), map[string]any{"paid": float64(rowCount)})
+	rerun := clitest.RunJSONCommand[map[string]any](t, append(arguments, "--outcomes", "outcomes.csv")...)
+	require.Subset(t, rerun, map[string]any{"paid_earlier": float64(rowCount)})
+	require.Equal(t, rowCount, strings.Count(readText(t, "outcomes.csv"), ",paid,"))
+	saveFile("copy.csv")
+	clitest.RequireFailure(t, "equals a payment of another file", append(arguments, "--file", "copy.csv")...)
+	saveFile("payouts.csv", "order 7\n", "Order 7\n")
+	clitest.RequireFailure(t, "may be an edit of an earlier payment", arguments...)
+	for payee, amount := range expected {
+		requireBalance(t, c, payee, strconv.Itoa(amount))
+	}
+}
+
+func testOfflineProof(t *testing.T, c *cluster.Cluster) {
+	const reference = "order 7\x1b[2J"
+	payee, arguments := preparePayment(t, c)
+	arguments = slices.Clip(append(arguments, "--reference", reference, "--proof", "proof.json"))
+	require.NoError(t, os.WriteFile("checkpoint.json", clitest.RunCommand(t, "checkpoint", "--dir", c.Directory), 0o600))
+	clitest.RunCommand(t, arguments...)
+	clitest.RequireFailure(t, "nothing was sent: --proof: proof.json exists", arguments...)
+	clitest.RunCommand(t, append(arguments, "--proof", "short.json", "--checkpoint", "checkpoint.json")...)
+	clitest.RunCommand(t, "cluster", "down", "--dir", c.Directory)
+
+	verification := []string{"verify", "proof.json", "--dir", c.Directory, "--to", payee, "--amount", "250", "--reference", reference}
+	require.Contains(t, string(clitest.RunCommand(t, verification...)), `Reference: "order 7\x1b[2J"`+"\nPaid 250 to "+payee)
+	for _, name := range []string{"proof.json", "short.json"} {
+		require.Equal(t, "committed", clitest.RunJSONCommand[paymentResult](t, "verify", name, "--checkpoint", "checkpoint.json").Status)
+	}
+	clitest.RequireFailure(t, "epoch", "verify", "short.json", "--dir", c.Directory)
+	clitest.RequireFailure(t, "payment_proof_version is 0", "verify", "checkpoint.json", "--dir", c.Directory)
+	for expectedError, override := range map[string][]string{
+		"received 250, expected 251": {"--amount", "251"},
+		"received 0, expected 250":   {"--to", protocol.Address{2}.String()},
+		`expected ""`:                {"--reference", ""},
+		"wrong network":              {"--dir", createCluster(t, 1).Directory},
+	} {
+		clitest.RequireFailure(t, expectedError, append(verification, override...)...)
+	}
+}

@@ -1,0 +1,85 @@
+package payout
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/salvora/salvora/protocol"
+)
+
+// Errors of a file that the record leaves ambiguous.
+var (
+	ErrChangedRow = errors.New("the row may be an edit of an earlier payment")
+	ErrOtherFile  = errors.New("the row equals a payment of another file")
+)
+
+// matching pairs rows with the attempts that have not failed. It compares only orders, so it survives a
+// change of the file's format, row order or line numbers.
+type matching struct {
+	rows     []Row
+	attempts []*attempt // By row; nil for a row that needs a new transfer.
+	// unmatched holds the attempts whose rows were removed or changed.
+	unmatched []*attempt
+}
+
+func matchRows(rows []Row, recorded []*attempt) *matching {
+	m := &matching{rows: rows, attempts: make([]*attempt, len(rows))}
+	freeRows := make(map[Order][]int)
+	for index, row := range rows {
+		freeRows[row.Order] = append(freeRows[row.Order], index)
+	}
+	// Paid attempts go first: if one of two equal rows was removed, the unresolved one must not be resent.
+	for _, isPaid := range []bool{true, false} {
+		for _, a := range recorded {
+			if a.hasFailed() || a.isPaid() != isPaid {
+				continue
+			}
+			if indices := freeRows[a.getOrder()]; len(indices) > 0 {
+				m.attempts[indices[0]], freeRows[a.getOrder()] = a, indices[1:]
+			} else {
+				m.unmatched = append(m.unmatched, a)
+			}
+		}
+	}
+	return m
+}
+
+func (m *matching) isUnmatched(a *attempt) bool {
+	return a.isResumed && slices.Contains(m.unmatched, a)
+}
+
+func (m *matching) listOpenRows() (indices []int) {
+	for index, a := range m.attempts {
+		if a == nil {
+			indices = append(indices, index)
+		}
+	}
+	return indices
+}
+
+// checkFileName refuses a row that matches a payment of another file: it may be a copy, or next month's.
+func (m *matching) checkFileName(fileName string) error {
+	for index, a := range m.attempts {
+		if a != nil && string(a.group.fileName) != fileName {
+			return fmt.Errorf("line %d: %w, %q", m.rows[index].LineNumber, ErrOtherFile, a.group.fileName)
+		}
+	}
+	return nil
+}
+
+// checkEdits refuses to pay the payee of an unmatched attempt. A spreadsheet that saves reference 0042 as 42
+// makes a paid row look like a new one.
+func (m *matching) checkEdits() error {
+	unmatchedByPayee := make(map[protocol.Address]*attempt)
+	for _, a := range m.unmatched {
+		unmatchedByPayee[a.getOrder().Payee] = a
+	}
+	for _, index := range m.listOpenRows() {
+		if a := unmatchedByPayee[m.rows[index].Payee]; a != nil {
+			return fmt.Errorf("line %d: %w: transfer %s of %q has this payee, amount %d, reference %q and status %s, but no row matches it",
+				m.rows[index].LineNumber, ErrChangedRow, a.transfer.ID, a.group.fileName, a.transfer.Total(), a.transfer.Reference, a.status)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,57 @@
+package payout
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/protocol"
+)
+
+// parseText replaces each @ by an address.
+func parseText(text string) ([]Row, error) {
+	return ReadRows(strings.NewReader(strings.ReplaceAll(text, "@", protocol.Address{2, 1}.String())))
+}
+
+func TestReadRowsAcceptsEquivalentFiles(t *testing.T) {
+	for _, text := range []string{
+		"to,amount,reference\n@,9007199254740993,café 7\n@,5\n",
+		"\ufeffMarch\r\n\r\nTo;Amount;Reference\r\n@;9007199254740993;café 7\r\n;;\r\n@;5,00;\r\n",
+		"name\treference\tamount\tto\nAda\tcafé 7\t9007199254740993\t@\n# note\nBo\t\t5\t@",
+	} {
+		rows, err := parseText(text)
+		require.NoError(t, err, text)
+		require.Len(t, rows, 2)
+		require.Equal(t, []Row{newRow(rows[0].LineNumber, 1, 1<<53+1, "café 7"), newRow(rows[1].LineNumber, 1, 5, "")}, rows)
+	}
+}
+
+func TestReadRowsNamesTheCauseOfAnError(t *testing.T) {
+	const start = "to,amount,reference\n@,1\n"
+	for text, expectedError := range map[string]string{
+		"to,amount":                                "no payments",
+		"@,5\nto,amount\n@,5":                      "line 1 holds a payment, but no line above it is the header to,amount",
+		"to,amount\n@,1,000":                       "line 2: 3 fields, expected 2",
+		"reference,to,amount\n# 7,@,5":             `line 2: "# 7" may start a comment or a payment`,
+		start + "@x,5":                             "line 3: column to: invalid address",
+		start + "Total,1":                          "line 3: column to",
+		start + "@,1.000":                          `line 3: column amount: "1.000"`,
+		start + "@,0":                              "amount is zero",
+		start + "@,5,caf\xe9":                      "is not UTF-8",
+		start + "@,5," + strings.Repeat("x", 33):   "line 3: reference is too long",
+		start + protocol.Address{}.String() + ",5": "small-order",
+		start + strings.Repeat("@,1\n", maxRows):   "limit of 100000 payments",
+	} {
+		_, err := parseText(text)
+		require.ErrorContains(t, err, expectedError)
+	}
+}
+
+func FuzzReadRows(f *testing.F) {
+	f.Add("title\nreference;amount;to\n\"a\";1,0;@\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		rows, err := parseText(text)
+		require.Equal(t, err == nil, len(rows) > 0)
+	})
+}

@@ -1,0 +1,42 @@
+# Payouts that never pay twice
+
+## Problem
+
+The ledger executes a signed transfer at most once, but forgets its outcome about 90 s after it was signed. A payout file
+is rerun hours later, often after a spreadsheet has saved it. Only the payer's machine can remember what was sent.
+
+## Identifying a row
+
+| Option | Fails when |
+|---|---|
+| A transfer id derived from the row, with no local state | The outcome is pruned: the id is free again and the row is paid twice |
+| The file's hash and the line number | The file is sorted or saved again |
+| A required unique reference | A spreadsheet turns `0042` into `42`, or `2027-03` into a date |
+| Payee, amount and reference, counted as a multiset | The same, unless the leftover transfer is noticed |
+| That multiset, and a stop if a leftover transfer has the payee of an unpaid row (chosen) | A paid row gets another payee, who is then paid once |
+
+The first design kept the record beside the payout file. `payouts (1).csv` would then have been paid again in full, so the
+default record is beside the key. That made next month's identical file look paid. The command cannot tell those two
+cases apart, so a match across file names stops until `--record` decides.
+
+## Storing attempts
+
+`storage.Log` truncates at the first damaged record. That is right for a validator, whose peers supply the rest, and here
+it would turn one flipped bit into repeated payments. Each group of 128 transfers is instead one checksummed file that is
+replaced atomically. Damage or a gap in the numbers stops the run. The loss of the newest files is not detectable.
+
+One batch transfer for 256 rows would leave one unknown outcome instead of 128, but a batch has only one reference.
+
+## Pruned outcomes
+
+The payer's balance does not decide them, because credits arrive meanwhile. A gateway proves that a transfer executed, but
+not that it did not. Such a row stays unknown, and the command stops.
+
+Resending every unresolved transfer on a rerun looked harmless, since it cannot pay twice. It would pay the mistyped
+amount that made the user kill the command. A transfer whose row is gone is therefore only awaited, without its signature.
+
+## Checks
+
+`TestS7PowerLossAtEachOperationPaysEveryRowOnce` cuts the power at each disk operation of a simulated filesystem.
+`TestMerchantCommands` sends SIGKILL to the real command 12 times, 0 to 484 ms after it records a group, and shuffles and
+reformats the 3,000 rows before each run.

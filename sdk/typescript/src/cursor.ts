@@ -1,0 +1,34 @@
+import { assertValid } from "./encoding.js";
+
+const INDEX_BITS = 16n;
+
+function computeOffset(height: bigint | string, index: number | string): bigint {
+  return (BigInt(height) << INDEX_BITS) + BigInt(index);
+}
+
+function parseOffsets(text: string): bigint[] {
+  assertValid(/^c1(\.\d{1,15}-\d{1,5})+$/.test(text), `invalid cursor ${JSON.stringify(text.slice(0, 80))}`);
+  return [...text.matchAll(/\.(\d+)-(\d+)/g)].map(([, height = "", index = ""]) => computeOffset(height, index));
+}
+
+/** The lowest offset of each shard that a feed has not passed. It never moves back, so no event repeats. */
+export class FeedCursor {
+  /** A shard without an entry is at the genesis. */
+  private offsets: bigint[];
+
+  constructor(text: string) {
+    this.offsets = text === "" ? [] : parseOffsets(text);
+  }
+
+  passEvent(shard: number, height: bigint, index: number): void {
+    const offset = computeOffset(height, index);
+    assertValid(offset >= (this.offsets[shard] ?? 0n), `transfer ${index} at height ${height} is repeated or out of order`);
+    this.offsets[shard] = offset + 1n;
+  }
+
+  checkSuccessor(text: string): void {
+    const next = parseOffsets(text);
+    const isCovered = this.offsets.every((offset, shard) => offset <= (next[shard] ?? 0n));
+    assertValid(isCovered, `cursor ${text} would repeat events`);
+  }
+}

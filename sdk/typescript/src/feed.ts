@@ -1,0 +1,163 @@
+import { Code, ConnectError } from "@connectrpc/connect";
+
+import { Connection, waitBeforeRetry } from "./connection.js";
+import { FeedCursor } from "./cursor.js";
+import { assertEqualBytes, assertValid, decodeValue, encodeBytes, type Reader } from "./encoding.js";
+import { GapSchema, type PaymentEvent as EventMessage, type WatchPaymentsResponse } from "./generated/salvora/v1/gateway_pb.js";
+import { computeHash, Domain, readPath, verifyPath } from "./hashing.js";
+import { readHeaderProof, readShardHeader, type ShardHeader } from "./headers.js";
+import { normalizeAddress } from "./keys.js";
+import { LightClient, type Checkpoint } from "./lightclient.js";
+import { convertResult, type ExecutionStatus } from "./status.js";
+import { computeBodyHash, readTransfer, sumPaymentsTo, type Transfer } from "./transfer.js";
+
+const TRANSFER_GROUP_SIZE = 8;
+/** An idle feed has a message each second. */
+const SILENCE_TIMEOUT_MS = 15_000;
+
+export interface FeedOptions {
+  /** Of a gateway. */
+  url: string;
+  address: string;
+  /** It must not be newer than the first event after cursor. */
+  checkpoint: Checkpoint;
+  /** The default is the genesis. */
+  cursor?: string;
+  /** Ends the iteration. */
+  signal?: AbortSignal;
+  /** Gets each failure after which the feed reconnects. */
+  onRetry?: (error: Error) => void;
+}
+
+/** A verified transfer from or to the account. */
+export interface PaymentEvent {
+  transfer: Transfer;
+  status: ExecutionStatus;
+  /** The account's credit; 0 for a rejected transfer. */
+  received: bigint;
+  timestampMs: bigint;
+}
+
+/** To resume after a crash, store cursor and checkpoint atomically with the effects of events. */
+export interface PaymentPage {
+  events: PaymentEvent[];
+  cursor: string;
+  checkpoint: Checkpoint;
+}
+
+/** The gateway lacks the next blocks. Use another gateway, or accept the gap and continue from resumeCursor. */
+export class GapError extends Error {
+  override name = "GapError";
+
+  constructor(readonly resumeCursor: string) {
+    super(`the gateway has pruned blocks before cursor ${resumeCursor}`);
+  }
+}
+
+/**
+ * Yields the account's transfers after the cursor, and reconnects after a failure. The gateway cannot invent,
+ * alter or repeat an event. It can omit one.
+ */
+export async function* watchPayments(options: FeedOptions): AsyncGenerator<PaymentPage, void> {
+  const feed = new Feed(options);
+  for (let failureCount = 0; !options.signal?.aborted; await waitBeforeRetry(failureCount++)) {
+    try {
+      for await (const response of feed.streamResponses()) {
+        failureCount = 0;
+        yield await feed.verifyPage(response);
+      }
+    } catch (error) {
+      if (options.signal?.aborted) return;
+      feed.assertTransient(error);
+      options.onRetry?.(error as Error);
+    }
+  }
+}
+
+class Feed {
+  private readonly connection: Connection;
+  private readonly light: LightClient;
+  private readonly address: string;
+  private readonly signal?: AbortSignal;
+  private cursor: string;
+
+  constructor({ url, address, checkpoint, cursor = "", signal }: FeedOptions) {
+    this.connection = new Connection(url);
+    this.light = new LightClient(checkpoint);
+    this.address = normalizeAddress(address);
+    this.cursor = cursor;
+    this.signal = signal;
+  }
+
+  /** The silence timer does not run while the consumer handles a response. */
+  async *streamResponses(): AsyncGenerator<WatchPaymentsResponse, void> {
+    const call = new AbortController();
+    const signal = this.signal ? AbortSignal.any([call.signal, this.signal]) : call.signal;
+    const startTimer = () => setTimeout(() => call.abort(`no message for ${SILENCE_TIMEOUT_MS} ms`), SILENCE_TIMEOUT_MS);
+    let timer = startTimer();
+    try {
+      for await (const response of this.connection.gateway.watchPayments({ address: this.address, cursor: this.cursor }, { signal })) {
+        clearTimeout(timer);
+        yield response;
+        timer = startTimer();
+      }
+    } catch (error) {
+      throw ConnectError.from(error);
+    } finally {
+      clearTimeout(timer);
+      call.abort();
+    }
+  }
+
+  async verifyPage(response: WatchPaymentsResponse): Promise<PaymentPage> {
+    const cursor = new FeedCursor(this.cursor);
+    const events = [];
+    let header: ShardHeader | undefined;
+    for (const message of response.events) {
+      if (!header || message.blockProof.length > 0) header = await this.verifyBlock(message.blockProof);
+      events.push(verifyEvent(message, header, this.address));
+      cursor.passEvent(header.shard, header.height, message.index);
+    }
+    cursor.checkSuccessor(response.cursor);
+    this.cursor = response.cursor;
+    return { events, cursor: this.cursor, checkpoint: this.light.getCheckpoint() };
+  }
+
+  assertTransient(error: unknown): void {
+    if (!(error instanceof ConnectError) || [Code.InvalidArgument, Code.Unimplemented].includes(error.code)) throw error;
+    const [gap] = error.findDetails(GapSchema);
+    if (!gap) return;
+    new FeedCursor(this.cursor).checkSuccessor(gap.resumeCursor);
+    throw new GapError(gap.resumeCursor);
+  }
+
+  private async verifyBlock(data: Uint8Array): Promise<ShardHeader> {
+    const { ancestors, final } = decodeValue(data, readBlockProof);
+    await this.connection.verifyHeader(this.light, final, this.signal);
+    return ancestors.reduceRight((child, parent) => {
+      assertEqualBytes(parent.hash, child.parent, `the parent of height ${child.height}`);
+      return parent;
+    }, final.header);
+  }
+}
+
+function readBlockProof(reader: Reader) {
+  return { ancestors: reader.readList(readShardHeader), final: readHeaderProof(reader) };
+}
+
+function readTransferGroup(reader: Reader) {
+  return { transfers: reader.readList(readTransfer, TRANSFER_GROUP_SIZE), results: reader.readBytes(), path: readPath(reader) };
+}
+
+function verifyEvent({ transferProof, index }: EventMessage, header: ShardHeader, address: string): PaymentEvent {
+  const { transfers, results, path } = decodeValue(transferProof, readTransferGroup);
+  const signedHashes = transfers.flatMap((transfer) => [computeBodyHash(transfer), transfer.signature]);
+  verifyPath(path, computeHash(Domain.TransferGroup, encodeBytes(results), ...signedHashes), header.payloadRoot);
+  const offset = index - (path.index - 1) * TRANSFER_GROUP_SIZE;
+  const transfer = transfers[offset];
+  assertValid(transfer, `payload leaf ${path.index} does not hold transfer ${index}`);
+  const status = convertResult(results[offset]);
+  const received = status === "committed" ? sumPaymentsTo(transfer, address) : 0n;
+  assertValid(received > 0n || transfer.payer === address, `transfer ${transfer.id} is not an event of the account`);
+  return { transfer, status, received, timestampMs: header.timestampMs };
+}

@@ -1,0 +1,100 @@
+// Headers and their finality proofs. A hash covers the received bytes, so unused fields are only skipped.
+import { hex } from "@scure/base";
+
+import type { Decoder, Reader } from "./encoding.js";
+import { computeHash, Domain, readPath } from "./hashing.js";
+
+const BLS_KEY_SIZE = 96;
+const BLS_SIGNATURE_SIZE = 48;
+const IMPORT_SEALED = 2;
+
+export const RootKind = { closing: 1, filler: 2 };
+
+export type ShardHeader = ReturnType<typeof readShardHeader>;
+export type RootProof = ReturnType<typeof readRootProof>;
+export type HeaderProof = ReturnType<typeof readHeaderProof>;
+
+export function readHashed<T>(reader: Reader, domain: Domain, decoder: Decoder<T>): T & { hash: Uint8Array } {
+  const [value, encoding] = reader.readWithEncoding(decoder);
+  return { ...value, hash: computeHash(domain, encoding) };
+}
+
+export function readShardHeader(reader: Reader) {
+  return readHashed(reader, Domain.ShardHeader, () => {
+    const header = {
+      networkId: reader.readFixed(16),
+      shard: reader.readNumber(),
+      epoch: reader.readUint(),
+      term: reader.readUint(),
+      height: reader.readUint(),
+      parent: reader.readHash(),
+      rootHeight: reader.readUint(),
+      timestampMs: reader.readUint(),
+      isClosing: reader.readEnum(1) === 1,
+      payloadRoot: reader.readHash(),
+      payloadSize: reader.readNumber(),
+      transferCount: reader.readNumber(),
+      outcomeRoot: reader.readHash(),
+      stateRoot: reader.readHash(),
+    };
+    skipValidatorFields(reader);
+    return header;
+  });
+}
+
+/** Skips the fields of a ShardHeader after state_root. */
+function skipValidatorFields(reader: Reader): void {
+  reader.readHash(); // outbox_root
+  reader.readUint(); // fees
+  reader.readList(() => reader.readUint()); // sent
+  reader.readList(() => reader.readUint()); // cursors
+  reader.readList(() => reader.readHash()); // depositors
+  reader.skipUints(3); // deposited, paid_out, payout_cursor
+  reader.skipUints(2); // slot_version, and the import's start_height
+  if (reader.readEnum(IMPORT_SEALED) === IMPORT_SEALED) reader.readHash();
+  reader.readList(() => [reader.readUint(), reader.readHash()]); // exports
+  reader.readList(() => reader.skipUints(3)); // slot_loads
+  reader.skipUints(6); // block_limit to commit_p99_ms
+  reader.readList(() => [reader.skipUints(2), reader.readHash()]); // early_sources
+}
+
+function readRootHeader(reader: Reader) {
+  return readHashed(reader, Domain.RootHeader, () => ({
+    networkId: reader.readFixed(16),
+    epoch: reader.readNumber(),
+    view: reader.readUint(),
+    height: reader.readUint(),
+    parent: reader.readHash(),
+    parentView: reader.readUint(),
+    timestampMs: reader.readUint(),
+    kind: reader.readEnum(RootKind.filler),
+    bodyHash: reader.readHash(),
+    headersRoot: reader.readHash(),
+    nextCommittee: reader.readHash(),
+    stateHash: reader.readHash(),
+  }));
+}
+
+function readRootProof(reader: Reader) {
+  return {
+    header: readRootHeader(reader),
+    descendants: reader.readList(readRootHeader),
+    signers: reader.readBytes(),
+    signature: reader.readFixed(BLS_SIGNATURE_SIZE),
+  };
+}
+
+export function readHeaderProof(reader: Reader) {
+  return { header: readShardHeader(reader), path: readPath(reader), root: readRootProof(reader) };
+}
+
+export function readCommittee(reader: Reader) {
+  return readHashed(reader, Domain.Committee, () => ({
+    members: reader.readList(() => reader.readNumber()),
+    keys: reader.readList(() => hex.encode(reader.readFixed(BLS_KEY_SIZE))),
+  }));
+}
+
+export function readTransition(reader: Reader) {
+  return { proof: readRootProof(reader), next: readCommittee(reader) };
+}

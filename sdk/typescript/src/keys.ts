@@ -1,0 +1,51 @@
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { bech32m, hex } from "@scure/base";
+
+const ADDRESS_PREFIX = "sal";
+export const ADDRESS_SIZE = 32;
+
+export function formatAddress(publicKey: Uint8Array): string {
+  return bech32m.encodeFromBytes(ADDRESS_PREFIX, publicKey);
+}
+
+/** Returns the public key of an address, ignoring letter case and surrounding whitespace. */
+export function parseAddress(address: string): Uint8Array {
+  // The library's error holds the matching checksum, which would make a mistyped key payable.
+  const decoded = bech32m.decodeUnsafe(address.trim().toLowerCase());
+  const publicKey = decoded && decoded.prefix === ADDRESS_PREFIX && bech32m.fromWordsUnsafe(decoded.words);
+  if (!publicKey || publicKey.length !== ADDRESS_SIZE) {
+    throw new RangeError(`invalid address ${JSON.stringify(address)}: wrong prefix, length or checksum`);
+  }
+  return publicKey;
+}
+
+export function normalizeAddress(address: string): string {
+  return formatAddress(parseAddress(address));
+}
+
+/** An account's Ed25519 key. Neither logging nor JSON shows its seed. */
+export class SigningKey {
+  readonly address: string;
+  readonly #seed: Uint8Array;
+
+  constructor(seed: Uint8Array) {
+    this.#seed = Uint8Array.from(seed);
+    this.address = formatAddress(ed25519.getPublicKey(seed));
+  }
+
+  /** Parses the text of a file from `salvora key generate`. */
+  static fromKeyFile(text: string): SigningKey {
+    const file = JSON.parse(text) as { version?: unknown; signing_seed?: unknown };
+    if (file.version !== 1 || typeof file.signing_seed !== "string") throw new TypeError("expected a key file with version 1 and a signing_seed");
+    return new SigningKey(hex.decode(file.signing_seed));
+  }
+
+  signMessage(message: Uint8Array): Uint8Array {
+    return ed25519.sign(message, this.#seed);
+  }
+}
+
+/** Reports a key from whose account anyone could spend. */
+export function hasSmallOrder(publicKey: Uint8Array): boolean {
+  return ed25519.utils.isValidPublicKey(publicKey, true) && ed25519.Point.fromBytes(publicKey, true).isSmallOrder();
+}

@@ -1,0 +1,69 @@
+// TransferProof: the status of a transfer under a final header of its payer's shard.
+import { bytesToNumberBE, concatBytes, equalBytes, numberToBytesBE } from "@noble/curves/utils.js";
+import { hex } from "@scure/base";
+
+import { assertEqualBytes, assertValid, decodeValue, type Reader } from "./encoding.js";
+import { computeHash, Domain, readPath, verifyPath } from "./hashing.js";
+import { readHashed, type ShardHeader } from "./headers.js";
+import { parseAddress } from "./keys.js";
+import { computeBodyHash, type Transfer } from "./transfer.js";
+import { readProvenRecord, readRoot } from "./trie.js";
+
+const TRANSFER_PROOF_VERSION = 1;
+const SLOT_KEY_MASK = 0xfff0n;
+
+// The layouts of two state tables, with the byte ranges of the fields in use.
+const SLOTS = { recordSize: 24, partitionBits: 7, leafCapacity: 32, watermark: [2, 10], owner: [22, 24] } as const;
+const REPLAY = { recordSize: 64, partitionBits: 12, leafCapacity: 12, key: [0, 16], bodyHash: [16, 48], result: 48 } as const;
+
+export type ExecutionStatus = "committed" | "rejected";
+export type ProvenStatus = ExecutionStatus | "expired" | "pruned";
+
+export function convertResult(result: number | undefined): ExecutionStatus {
+  return result === 0 ? "committed" : "rejected";
+}
+
+/** Returns the status that an encoded TransferProof shows. The caller must have verified that header is final. */
+export function verifyStatus(data: Uint8Array, header: ShardHeader, transfer: Transfer): ProvenStatus {
+  return decodeValue(data, (reader) => {
+    reader.readVersion("transfer proof", TRANSFER_PROOF_VERSION);
+    return (reader.readEnum(1) === 0 ? verifyOutcome : verifyState)(reader, header, transfer);
+  });
+}
+
+function verifyOutcome(reader: Reader, header: ShardHeader, transfer: Transfer): ProvenStatus {
+  const outcome = readHashed(reader, Domain.Outcome, () => ({
+    key: reader.readHash(),
+    bodyHash: reader.readHash(),
+    result: reader.readEnum(0xff),
+    validUntilMs: reader.readUint(),
+    destinationMask: reader.readUint(),
+  }));
+  verifyPath(readPath(reader), outcome.hash, header.outcomeRoot);
+  assertEqualBytes(outcome.bodyHash, computeBodyHash(transfer), "the outcome's body hash");
+  return convertResult(outcome.result);
+}
+
+function verifyState(reader: Reader, header: ShardHeader, transfer: Transfer): ProvenStatus {
+  const summary = readHashed(reader, Domain.ShardState, () => ({
+    slots: readRoot(reader),
+    accounts: readRoot(reader),
+    replay: readRoot(reader),
+    streamsRoot: reader.readHash(),
+  }));
+  assertEqualBytes(summary.hash, header.stateRoot, "the state root");
+
+  const payer = parseAddress(transfer.payer);
+  const slotKey = numberToBytesBE(bytesToNumberBE(computeHash(Domain.Address, payer).subarray(0, 2)) & SLOT_KEY_MASK, 2);
+  const slot = readProvenRecord(reader, SLOTS, summary.slots, slotKey);
+  // Any other shard could prove the outcome absent.
+  assertValid(slot && bytesToNumberBE(slot.subarray(...SLOTS.owner)) === BigInt(header.shard), `shard ${header.shard} does not own the payer's slot`);
+
+  const replayKey = concatBytes(slotKey, computeHash(Domain.TransferKey, payer, hex.decode(transfer.id))).subarray(...REPLAY.key);
+  const outcome = readProvenRecord(reader, REPLAY, summary.replay, replayKey);
+  if (outcome && equalBytes(outcome.subarray(...REPLAY.bodyHash), computeBodyHash(transfer))) return convertResult(outcome[REPLAY.result]);
+  // Absence proves expiry only if watermark < valid_until < block time (S7).
+  if (transfer.validUntilMs <= bytesToNumberBE(slot.subarray(...SLOTS.watermark))) return "pruned";
+  assertValid(transfer.validUntilMs < header.timestampMs, `absence at block time ${header.timestampMs} is not final for valid_until ${transfer.validUntilMs}`);
+  return "expired";
+}

@@ -1,0 +1,119 @@
+import { concatBytes, randomBytes } from "@noble/curves/utils.js";
+import { hex } from "@scure/base";
+
+import { decodeValue, encodeBytes, encodeUint, MAX_UINT64, type Reader } from "./encoding.js";
+import { computeHash, Domain } from "./hashing.js";
+import { ADDRESS_SIZE, formatAddress, hasSmallOrder, normalizeAddress, parseAddress, type SigningKey } from "./keys.js";
+
+const TRANSFER_VERSION = 1;
+const ID_SIZE = 16;
+const MAX_PAYEES = 256;
+const MAX_REFERENCE_SIZE = 32;
+export const SIGNATURE_SIZE = 64;
+export const DEFAULT_VALIDITY_MS = 30_000;
+
+export interface Payment {
+  payee: string;
+  amount: bigint;
+}
+
+interface TransferBody {
+  /** In hexadecimal, as is id. */
+  networkId: string;
+  payer: string;
+  id: string;
+  /** The last block time at which the transfer may execute. */
+  validUntilMs: bigint;
+  reference: Uint8Array;
+  /** They apply atomically. */
+  payments: Payment[];
+}
+
+export interface Transfer extends TransferBody {
+  signature: Uint8Array;
+}
+
+export interface TransferOptions {
+  networkId: string;
+  payments: Payment[];
+  /** At most 32 bytes. A string is encoded as UTF-8. */
+  reference?: string | Uint8Array;
+  /** At most 120 s ahead. The default is 30 s ahead by the local clock. */
+  validUntilMs?: bigint;
+}
+
+/** Returns a transfer with a random id. To survive a crash without paying twice, store it before submitting it. */
+export function signTransfer(key: SigningKey, { networkId, payments, reference = "", validUntilMs }: TransferOptions): Transfer {
+  const body = {
+    networkId,
+    payer: key.address,
+    id: hex.encode(randomBytes(ID_SIZE)),
+    validUntilMs: validUntilMs ?? BigInt(Date.now() + DEFAULT_VALIDITY_MS),
+    reference: typeof reference === "string" ? new TextEncoder().encode(reference) : reference,
+    payments: payments.map(({ payee, amount }) => ({ payee: normalizeAddress(payee), amount })),
+  };
+  validateBody(body);
+  return { ...body, signature: key.signMessage(computeBodyHash(body)) };
+}
+
+function validateBody({ networkId, reference, payments }: TransferBody): void {
+  if (networkId.length !== 2 * ID_SIZE) throw new RangeError(`networkId has ${networkId.length} digits, expected ${2 * ID_SIZE}`);
+  if (reference.length > MAX_REFERENCE_SIZE) throw new RangeError(`reference has ${reference.length} bytes, expected at most ${MAX_REFERENCE_SIZE}`);
+  if (payments.length === 0 || payments.length > MAX_PAYEES) throw new RangeError(`${payments.length} payments, expected 1 to ${MAX_PAYEES}`);
+  for (const { payee, amount } of payments) {
+    if (typeof amount !== "bigint") throw new TypeError(`amount is a ${typeof amount}, expected a bigint`);
+    if (amount <= 0n) throw new RangeError(`amount is ${amount}, expected at least 1`);
+    if (hasSmallOrder(parseAddress(payee))) throw new RangeError(`payee ${payee} is a small-order key, from which anyone could spend`);
+  }
+  if (sumAmounts(payments) > MAX_UINT64) throw new RangeError("the sum of the amounts overflows 64 bits");
+}
+
+function sumAmounts(payments: Payment[]): bigint {
+  return payments.reduce((sum, { amount }) => sum + amount, 0n);
+}
+
+/** Returns what address receives if the transfer commits. */
+export function sumPaymentsTo(transfer: TransferBody, address: string): bigint {
+  const normalized = normalizeAddress(address);
+  return sumAmounts(transfer.payments.filter(({ payee }) => payee === normalized));
+}
+
+function encodeBody(body: TransferBody): Uint8Array {
+  return concatBytes(
+    Uint8Array.of(TRANSFER_VERSION),
+    hex.decode(body.networkId),
+    parseAddress(body.payer),
+    hex.decode(body.id),
+    encodeUint(body.validUntilMs),
+    encodeBytes(body.reference),
+    encodeUint(body.payments.length),
+    ...body.payments.flatMap(({ payee, amount }) => [parseAddress(payee), encodeUint(amount)]),
+  );
+}
+
+/** Returns the hash that the payer signs. It identifies a payment, because a body executes at most once (S7). */
+export function computeBodyHash(body: TransferBody): Uint8Array {
+  return computeHash(Domain.TransferBody, encodeBody(body));
+}
+
+export function encodeTransfer(transfer: Transfer): Uint8Array {
+  return concatBytes(encodeBody(transfer), transfer.signature);
+}
+
+export function decodeTransfer(data: Uint8Array): Transfer {
+  return decodeValue(data, readTransfer);
+}
+
+export function readTransfer(reader: Reader): Transfer {
+  const readAddress = () => formatAddress(reader.readFixed(ADDRESS_SIZE));
+  reader.readVersion("transfer", TRANSFER_VERSION);
+  return {
+    networkId: hex.encode(reader.readFixed(ID_SIZE)),
+    payer: readAddress(),
+    id: hex.encode(reader.readFixed(ID_SIZE)),
+    validUntilMs: reader.readUint(),
+    reference: reader.readBytes(),
+    payments: reader.readList(() => ({ payee: readAddress(), amount: reader.readUint() }), MAX_PAYEES),
+    signature: reader.readFixed(SIGNATURE_SIZE),
+  };
+}

@@ -1,0 +1,129 @@
+// Runs the client and the example against a real cluster and gateway.
+import assert from "node:assert/strict";
+import { execFile, spawn } from "node:child_process";
+import { createHash, randomBytes } from "node:crypto";
+import { once } from "node:events";
+import { readFileSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+
+import { create, toBinary } from "@bufbuild/protobuf";
+import { Client, InvalidProofError, OutcomeUnknownError, SigningKey, signTransfer, verifyPayment, watchPayments } from "salvora";
+
+import { startNetwork } from "../../../internal/dashboard/testnetwork.js";
+import { Status, SubmitResponseSchema } from "../dist/generated/salvora/v1/ledger_pb.js";
+
+const { directory, gatewayURL, runCommand } = await startNetwork();
+const readJSON = (/** @type {string} */ name) => /** @type {unknown} */ (JSON.parse(readFileSync(join(directory, name), "utf8")));
+runCommand("key", "development", "--index", "0", "--out", "payer.json");
+writeFileSync(join(directory, "checkpoint.json"), runCommand("checkpoint", "--dir", "net"));
+const payer = SigningKey.fromKeyFile(readFileSync(join(directory, "payer.json"), "utf8"));
+const payee = new SigningKey(randomBytes(32)).address;
+const checkpoint = /** @type {import("salvora").Checkpoint} */ (readJSON("checkpoint.json"));
+const client = new Client({ urls: [gatewayURL], checkpoint });
+
+/**
+ * @param {bigint} amount
+ * @param {Partial<import("salvora").TransferOptions>} [options]
+ */
+function createTransfer(amount, options) {
+  return signTransfer(payer, { networkId: checkpoint.network_id, payments: [{ payee, amount }], ...options });
+}
+
+/** @param {import("salvora").Transfer} transfer */
+async function commitTransfer(transfer) {
+  const receipt = await client.submitTransfer(transfer);
+  assert(receipt.status === "committed", receipt.status);
+  return receipt.proof;
+}
+
+test("awaitOutcome proves the expiry of a transfer that was never sent, across an epoch", async () => {
+  const transfer = createTransfer(1n, { validUntilMs: BigInt(Date.now() + 7_000) });
+  assert.deepEqual(await client.awaitOutcome(transfer), { status: "expired" });
+});
+
+test("the Go and TypeScript clients verify each other's proofs", async () => {
+  const transfer = createTransfer(25n, { reference: "order 1" });
+  const proof = await client.addTransitions(await commitTransfer(transfer));
+  assert.equal((await client.awaitOutcome(transfer)).status, "committed");
+  assert.deepEqual(verifyPayment(proof, checkpoint), transfer);
+  assert.throws(() => verifyPayment({ ...proof, transitions: [] }, checkpoint), InvalidProofError);
+  writeFileSync(join(directory, "typescript.json"), JSON.stringify(proof));
+  runCommand("verify", "typescript.json", "--checkpoint", "checkpoint.json", "--to", payee, "--amount", "25", "--reference", "order 1");
+
+  runCommand("pay", "--dir", "net", "--key", "payer.json", "--to", payee, "--amount", "7", "--proof", "go.json");
+  assert.deepEqual(verifyPayment(readJSON("go.json"), checkpoint).payments, [{ payee, amount: 7n }]);
+});
+
+test("a resumed feed has each transfer once, and 2^53 + 1 stays exact", async () => {
+  const paid = createTransfer(3n);
+  await commitTransfer(paid);
+  await commitTransfer(paid);
+  const large = createTransfer(2n ** 53n + 1n);
+  assert.deepEqual(await client.submitTransfer(large), { status: "rejected" });
+
+  /** @type {import("salvora").PaymentEvent[]} */
+  const events = [];
+  const signal = AbortSignal.timeout(60_000);
+  for (let position = { checkpoint }; !signal.aborted && events.at(-1)?.transfer.id !== large.id; ) {
+    for await (const page of watchPayments({ url: gatewayURL, address: payer.address, signal, ...position })) {
+      events.push(...page.events);
+      position = page;
+      break;
+    }
+  }
+  assert.deepEqual(
+    events.filter(({ transfer }) => [paid.id, large.id].includes(transfer.id)).map(({ status, transfer }) => [status, transfer.payments[0]?.amount]),
+    [
+      ["committed", 3n],
+      ["rejected", 9007199254740993n],
+    ],
+  );
+});
+
+test("S10: a node's false `expired` leaves the outcome unknown", async (context) => {
+  const other = await commitTransfer(createTransfer(1n));
+  const result = { status: Status.EXPIRED, headerProof: Buffer.from(other.header_proof, "base64"), transferProof: Buffer.from(other.transfer_proof, "base64") };
+  const body = toBinary(SubmitResponseSchema, create(SubmitResponseSchema, { result }));
+  const faultyNode = createServer((_, response) => response.writeHead(200, { "Content-Type": "application/proto" }).end(body));
+  await once(faultyNode.listen(0, "127.0.0.1"), "listening");
+  context.after(() => faultyNode.close());
+  const url = `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (faultyNode.address()).port}`;
+
+  const transfer = createTransfer(1n);
+  await assert.rejects(new Client({ urls: [url], checkpoint }).submitTransfer(transfer, { signal: AbortSignal.timeout(500) }), OutcomeUnknownError);
+  assert.equal((await new Client({ urls: [url, gatewayURL], checkpoint }).submitTransfer(transfer)).status, "committed");
+});
+
+test("the pay-per-request example accepts each payment once, also after a restart", async (context) => {
+  const buildArguments = (/** @type {string} */ script, /** @type {string[]} */ ...flags) => [
+    fileURLToPath(new URL(`../examples/pay-per-request/${script}`, import.meta.url)),
+    ...["--url", gatewayURL, "--checkpoint", "checkpoint.json", ...flags],
+  ];
+  const startServer = async () => {
+    const child = spawn(process.execPath, buildArguments("server.js", "--payee", payee, "--data", "spent", "--port", "0"), { cwd: directory });
+    context.after(() => child.kill());
+    return { child, url: String(await once(createInterface(child.stdout), "line", { signal: AbortSignal.timeout(60_000) })) };
+  };
+  let server = await startServer();
+  const postProof = async (/** @type {unknown} */ proof, secret = "secret") =>
+    (await fetch(server.url, { method: "POST", headers: { "Payment-Secret": secret }, body: JSON.stringify(proof) })).text();
+
+  const customer = await promisify(execFile)(process.execPath, buildArguments("customer.js", "--key", "payer.json", "--server", server.url), { cwd: directory });
+  assert.match(customer.stdout, /First request: 200 .*\nReplayed request: 402 .*already spent/);
+
+  const reference = createHash("sha256").update("secret").digest();
+  const [proof, underpaid] = await Promise.all([5n, 4n].map((amount) => commitTransfer(createTransfer(amount, { reference }))));
+  assert.match(await postProof(underpaid), /less than the price/);
+  assert.match(await postProof(proof, "other"), /not the hash/);
+  assert.match(await postProof(null), /invalid proof/);
+  const answers = await Promise.all(Array.from({ length: 8 }, () => postProof(proof)));
+  assert.equal(answers.filter((answer) => answer.includes("number")).length, 1);
+  server.child.kill("SIGKILL");
+  server = await startServer();
+  assert.match(await postProof(proof), /already spent/);
+});

@@ -1,0 +1,111 @@
+// The Go tests write and check the same vector files.
+import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+
+import { computeBodyHash, decodeTransfer, encodeTransfer, formatAddress, InvalidProofError, SigningKey, signTransfer } from "salvora";
+
+import { FeedCursor } from "../dist/cursor.js";
+import { decodeValue } from "../dist/encoding.js";
+import { readCommittee, readHeaderProof, readShardHeader } from "../dist/headers.js";
+import { LightClient } from "../dist/lightclient.js";
+import { verifyStatus } from "../dist/status.js";
+
+/** @param {string} fileName */
+function loadVectors(fileName) {
+  /** @type {unknown} */
+  const vectors = JSON.parse(readFileSync(new URL(`../../../protocol/testdata/${fileName}`, import.meta.url), "utf8"));
+  return (/** @type {string} */ name) => Uint8Array.from(Buffer.from(/** @type {Record<string, string>} */ (vectors)[name] ?? assert.fail(name), "hex"));
+}
+
+/**
+ * Requires that verify refuses data after a change of one byte, at each multiple of stride.
+ * @param {Uint8Array} data
+ * @param {(data: Uint8Array) => unknown} verify
+ */
+function assertChangesAreRefused(data, verify, stride = 1) {
+  for (const [index, byte] of data.entries()) {
+    if (index % stride === 0) assert.throws(() => verify(data.with(index, byte ^ 1)), InvalidProofError, `byte ${index}`);
+  }
+}
+
+const getVector = loadVectors("vectors.json");
+const getStateVector = loadVectors("state_vectors.json");
+const networkId = "aa0000000000000000000000000000bb";
+const firstDevelopmentKey = new SigningKey(createHash("sha256").update(Uint8Array.of(13)).update(new Uint8Array(8)).digest());
+
+function createLightClient() {
+  return new LightClient({ network_id: networkId, epoch: 2, root_committee: decodeValue(getVector("root_committee"), readCommittee) });
+}
+
+test("a transfer has the encoding, hash and signature of the Go client", () => {
+  const transfer = decodeTransfer(getVector("transfer"));
+  assert.equal(transfer.payer, "sal1nyrczk860wnxxlapa3q9z8develzggcs0gq7460lqcveggypc4cq7x7ev7");
+  assert.deepEqual(encodeTransfer(transfer), getVector("transfer"));
+  assert.deepEqual(computeBodyHash(transfer), getVector("transfer_body_hash"));
+  assert.deepEqual(firstDevelopmentKey.signMessage(computeBodyHash(transfer)), transfer.signature);
+});
+
+test("signTransfer names the cause of an error", () => {
+  const payee = firstDevelopmentKey.address;
+  const payment = { payee, amount: 2n ** 63n };
+  for (const [expectedError, override] of Object.entries({
+    "expected a bigint": { payments: [{ payee, amount: /** @type {never} */ (5) }] },
+    "amount is 0": { payments: [{ payee, amount: 0n }] },
+    "overflows 64 bits": { payments: [payment, payment] },
+    "invalid address": { payments: [{ ...payment, payee: payee.replace("z", "q") }] },
+    "small-order": { payments: [{ ...payment, payee: formatAddress(new Uint8Array(32)) }] },
+    "0 payments": { payments: [] },
+    "reference has 34 bytes": { reference: "é".repeat(17) },
+  })) {
+    assert.throws(() => signTransfer(firstDevelopmentKey, { networkId, payments: [payment], ...override }), new RegExp(expectedError));
+  }
+});
+
+test("S10: only the exact header proof and epoch transition verify", () => {
+  const stride = 7; // Most cases cost a pairing.
+  const light = createLightClient();
+  const verifyHeader = (/** @type {Uint8Array} */ data) => light.verifyHeader(decodeValue(data, readHeaderProof));
+  verifyHeader(getVector("header_proof"));
+  assertChangesAreRefused(getVector("header_proof"), verifyHeader, stride);
+  light.applyTransition(getVector("epoch_transition"));
+  assert.equal(light.getEpoch(), 3);
+  const other = createLightClient();
+  assertChangesAreRefused(getVector("epoch_transition"), (data) => other.applyTransition(data), stride);
+});
+
+test("hollow certificates are refused", () => {
+  const proof = decodeValue(getVector("header_proof"), readHeaderProof);
+  const identity = new Uint8Array(48).with(0, 0xc0);
+  for (const [expectedError, override] of Object.entries({
+    "0 signers": { signers: Uint8Array.of(0), signature: identity },
+    "2 signers": { signers: Uint8Array.of(0b11) },
+    "beyond 4 seats": { signers: proof.root.signers.map((byte) => byte | 0x10) },
+    "certificate's signature": { signature: identity },
+  })) {
+    assert.throws(() => createLightClient().verifyHeader({ ...proof, root: { ...proof.root, ...override } }), new RegExp(expectedError));
+  }
+});
+
+test("S7: a state proof commits only its own transfer", () => {
+  const header = decodeValue(getStateVector("header"), readShardHeader);
+  const transfer = decodeTransfer(getStateVector("transfer"));
+  const proof = Uint8Array.of(1, 1, ...getStateVector("outcome_proof"));
+  assert.equal(verifyStatus(proof, header, transfer), "committed");
+  assertChangesAreRefused(proof, (data) => verifyStatus(data, header, transfer));
+  assert.throws(() => verifyStatus(proof, { ...header, shard: header.shard + 1 }, transfer), /does not own/);
+  assert.throws(() => verifyStatus(proof, header, { ...transfer, validUntilMs: header.timestampMs }), /is not final/);
+  assert.equal(verifyStatus(proof, header, { ...transfer, validUntilMs: header.timestampMs - 1n }), "expired");
+  assert.equal(verifyStatus(proof, header, { ...transfer, validUntilMs: 0n }), "pruned");
+});
+
+test("a feed cursor refuses a repeated event", () => {
+  const cursor = new FeedCursor("c1.5-0.7-2");
+  assert.throws(() => cursor.passEvent(1, 7n, 1), /repeated/);
+  cursor.passEvent(1, 7n, 2);
+  assert.throws(() => cursor.passEvent(1, 7n, 2), /repeated/);
+  assert.throws(() => cursor.checkSuccessor("c1.9-0.7-2"), /would repeat/);
+  assert.throws(() => cursor.checkSuccessor("c1.9-0"), /would repeat/);
+  cursor.checkSuccessor("c1.5-0.7-3");
+});
