@@ -5,8 +5,10 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
 	"github.com/salvora/salvora/client"
-	"github.com/salvora/salvora/internal/paymentstore"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -16,39 +18,75 @@ const (
 	// prunedConfirmations is the number of consecutive downloads, each from several nodes, that must find
 	// a block pruned before it becomes a permanent gap.
 	prunedConfirmations = 3
-	// pruneStepCount is the number of deletions in one retention period.
-	pruneStepCount = 32
+	// maxQueuedBytes bounds the payloads of all shards that wait for the store, and maxQueuedDownloads the
+	// downloads of one shard.
+	maxQueuedBytes     = 1 << 30
+	maxQueuedDownloads = 1024
 )
 
-// follower copies one shard's final blocks to the store. Each shard has its own, so an unreachable
-// committee cannot delay the others until their blocks are pruned.
+// download is a run of verified blocks that ends at head.
+type download struct {
+	blocks []*protocol.ShardBlock
+	head   *protocol.HeaderProof
+}
+
+// computeWeight returns the download's share of maxQueuedBytes.
+func (d download) computeWeight() (byteCount int64) {
+	for _, block := range d.blocks {
+		byteCount += int64(block.Header.PayloadSize)
+	}
+	return min(byteCount, maxQueuedBytes)
+}
+
+// follower downloads one shard's final blocks. Validators soon prune them, so it waits neither for another
+// shard nor, within the bounds of its queue, for the store.
 type follower struct {
-	config   *Config
-	ledger   *client.Client
-	store    *paymentstore.Store
-	timeline *timeline
-	shard    protocol.ShardID
+	config      *Config
+	ledger      *client.Client
+	queuedBytes *semaphore.Weighted // Of maxQueuedBytes, shared by all followers.
+	shard       protocol.ShardID
 
 	nextHeight  protocol.Height
-	prunedCount int                // Of the downloads since the last successful one.
-	pruneTime   protocol.Timestamp // The block time of the next deletion.
+	prunedCount int // Of the downloads since the last successful one.
 }
 
-// followBlocks returns nil when ctx ends, or the error of the store. It retries every failed download.
-func (f *follower) followBlocks(ctx context.Context) error {
-	for {
-		blocks, head := f.downloadBlocks(ctx)
-		if len(blocks) > 0 {
-			if err := f.storeBlocks(blocks, head); err != nil {
-				return err
+// followBlocks passes each download to write, in order. It returns the error of write or of ctx.
+func (f *follower) followBlocks(ctx context.Context, write func(download) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	queue := make(chan download, maxQueuedDownloads)
+	group.Go(func() error { return f.fillQueue(ctx, queue) })
+	group.Go(func() error {
+		for {
+			select {
+			case next := <-queue:
+				if err := write(next); err != nil {
+					return err
+				}
+				f.queuedBytes.Release(next.computeWeight())
+			case <-ctx.Done():
+				return ctx.Err()
 			}
-		} else if waitForDelay(ctx, f.config.Genesis.Parameters.RootInterval/2) != nil {
-			return nil
 		}
-	}
+	})
+	return group.Wait()
 }
 
-func (f *follower) downloadBlocks(ctx context.Context) ([]*protocol.ShardBlock, *protocol.HeaderProof) {
+// fillQueue retries every failed download until ctx ends.
+func (f *follower) fillQueue(ctx context.Context, queue chan<- download) error {
+	for ctx.Err() == nil {
+		if next := f.downloadBlocks(ctx); len(next.blocks) > 0 && f.queuedBytes.Acquire(ctx, next.computeWeight()) == nil {
+			select {
+			case queue <- next:
+				f.nextHeight = next.head.Header.Height + 1
+			case <-ctx.Done():
+			}
+		}
+		waitForDelay(ctx, f.config.Genesis.Parameters.RootInterval/2)
+	}
+	return ctx.Err()
+}
+
+func (f *follower) downloadBlocks(ctx context.Context) download {
 	downloadCtx, cancel := context.WithTimeout(ctx, downloadTimeout)
 	defer cancel()
 	blocks, head, err := f.ledger.GetProvenBlocks(downloadCtx, f.shard, f.nextHeight)
@@ -61,7 +99,7 @@ func (f *follower) downloadBlocks(ctx context.Context) ([]*protocol.ShardBlock, 
 	if err != nil && ctx.Err() == nil {
 		f.config.Logger.Warn("download failed", "shard", f.shard, "error", err)
 	}
-	return blocks, head
+	return download{blocks, head}
 }
 
 // skipPrunedBlocks moves a quarter of the way to the head, because no node reports its oldest block.
@@ -82,28 +120,10 @@ func (f *follower) skipPrunedBlocks(ctx context.Context) error {
 	return nil
 }
 
-func (f *follower) storeBlocks(blocks []*protocol.ShardBlock, head *protocol.HeaderProof) error {
-	if err := f.store.AppendBlocks(blocks, head); err != nil {
-		return err
-	}
-	f.nextHeight = head.Header.Height + 1
-	for _, block := range blocks {
-		f.timeline.addHeader(&block.Header)
-	}
-	// Block time, because a wrong local clock must not delete history.
-	now := head.Header.Timestamp
-	if now < f.pruneTime {
-		return nil
-	}
-	f.pruneTime = now.Add(f.config.Retention / pruneStepCount)
-	return f.store.PruneBlocks(f.shard, now.Add(-f.config.Retention))
-}
-
-// waitForDelay returns the error of ctx if it ends first.
-func waitForDelay(ctx context.Context, delay time.Duration) error {
+// waitForDelay returns early if ctx ends.
+func waitForDelay(ctx context.Context, delay time.Duration) {
 	select {
 	case <-time.After(delay):
 	case <-ctx.Done():
 	}
-	return ctx.Err()
 }

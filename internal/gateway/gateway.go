@@ -14,6 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/api"
 	"github.com/salvora/salvora/internal/dashboard"
@@ -55,9 +57,11 @@ func Run(ctx context.Context, config Config, listener net.Listener) (err error) 
 	defer stop(nil)
 	s := &service{genesis: config.Genesis, ledger: ledger, store: store, timeline: newTimeline(len(progress.Cursor))}
 	var followers sync.WaitGroup
+	queuedBytes := semaphore.NewWeighted(maxQueuedBytes)
 	for shard, offset := range progress.Cursor {
-		f := &follower{config: &config, ledger: ledger, store: store, timeline: s.timeline, shard: protocol.ShardID(shard), nextHeight: offset.GetHeight()}
-		followers.Go(func() { stop(f.followBlocks(runCtx)) })
+		f := &follower{config: &config, ledger: ledger, queuedBytes: queuedBytes, shard: protocol.ShardID(shard), nextHeight: offset.GetHeight()}
+		w := &writer{store: store, timeline: s.timeline, retention: config.Retention}
+		followers.Go(func() { stop(f.followBlocks(runCtx, w.writeDownload)) })
 	}
 	mux := api.NewGatewayMux(s, newLedgerProxy(ledger, config.Logger))
 	mux.HandleFunc("GET /ready", s.serveReady)

@@ -104,7 +104,7 @@ func (s *service) waitForCursor(ctx context.Context, cursor protocol.FeedCursor)
 		if err != nil || progress.Cursor.Covers(cursor) {
 			return err
 		}
-		if waitForDelay(ctx, pollInterval) != nil {
+		if waitForDelay(ctx, pollInterval); ctx.Err() != nil {
 			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("%w: the gateway is at cursor %s, expected %s", receipt.ErrBehind, progress.Cursor, cursor))
 		}
 	}

@@ -37,7 +37,7 @@ function createCommitteeTable(network) {
       Committee: String(health.committee),
       Condition: createBadge(health.condition),
       "Transfers/s": formatInteger(health.transfers_per_second),
-      "Commit p99": formatDuration(health.commit_p99_ms),
+      "Commit p99": health.commit_p99_ms ? formatDuration(health.commit_p99_ms) : "no report",
       Queued: formatInteger(health.queued_payments),
       "Credit backlog": formatInteger(health.credit_backlog),
       Members: String(shard.members.length),
