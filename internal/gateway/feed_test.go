@@ -107,7 +107,7 @@ func TestFeedGapCursorBeyondRetentionIsPruned(t *testing.T) {
 	require.Empty(t, ids)
 }
 
-func TestReadsStarvePaymentsSubscriberThatNeverReads(t *testing.T) {
+func TestReadsStarvePaymentsByFeedThatIsNeverRead(t *testing.T) {
 	const windowBytes = 1 << 10
 	f := newFixture(t, apitest.Options{})
 	f.startGateway()
