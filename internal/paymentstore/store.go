@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"runtime"
 	"sort"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -20,6 +21,10 @@ import (
 const (
 	memTableBytes = 64 << 20
 	cacheBytes    = 256 << 20 // Includes the memtables.
+
+	minBlobValueBytes   = 512
+	maxBlobDepth        = 100
+	maxBlobGarbageRatio = 0.2
 )
 
 // Store is safe for concurrent use, provided that each shard has one writer.
@@ -38,6 +43,10 @@ func Open(directory string, network protocol.NetworkID, shardCount int, logger *
 		CompactionConcurrencyRange: func() (int, int) { return 1, max(runtime.GOMAXPROCS(0)/2, 1) },
 	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone }) // Keys and signatures do not compress.
+	// Transfer groups go to blob files, which compaction does not rewrite (journal/gateway.md).
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: minBlobValueBytes, MaxBlobReferenceDepth: maxBlobDepth, TargetGarbageRatio: maxBlobGarbageRatio, RewriteMinimumAge: time.Minute}
+	}
 	db, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, fmt.Errorf("open %s, which no other gateway may be using: %w", directory, err)
