@@ -79,13 +79,30 @@ func isEpochComplete(s *State) bool {
 	// epoch keeps the full deadline: unready movers would spread one committee's trouble to the others.
 	isPastDeadline := elapsed >= duration+duration/2 && s.getElapsed(s.seedRecorded) >= duration/2
 	for shard, record := range s.Shards {
-		seatCount := s.NextAssignment.Shards[shard].Size()
-		isReady := seatCount-record.Ready.Count() <= seatCount*maxUnreadyPercent/100
-		if record.Term.Epoch != s.Epoch || !isReady && !isPastDeadline {
+		if record.Term.Epoch != s.Epoch || !isPastDeadline && !isCommitteeReady(s, s.NextAssignment.Shards[shard], record.Ready, elapsed >= duration) {
 			return false
 		}
 	}
 	return true
+}
+
+// isCommitteeReady reports whether enough of the next committee holds its shard. After a full epoch, slow
+// movers are not waited for if a quorum of other members is ready: under load they never catch up.
+func isCommitteeReady(s *State, next *protocol.Committee, ready protocol.Bitmap, isFullEpoch bool) bool {
+	if next.Size()-ready.Count() <= next.Size()*maxUnreadyPercent/100 {
+		return true
+	}
+	slowCapacity, fastCount := GetSlowMemberCapacity(s, next), 0
+	for seat, member := range next.Members {
+		if s.Validators[member].Capacity < slowCapacity {
+			continue
+		}
+		if !ready.Has(seat) {
+			return false
+		}
+		fastCount++
+	}
+	return isFullEpoch && fastCount >= protocol.ShardQuorum(next.Size())
 }
 
 // closeEpoch freezes the scores for the next seed, and switches to NextAssignment.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/salvora/salvora/internal/reputation"
 	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
@@ -124,16 +123,10 @@ func (s *sourceSelector) removePeer(peer protocol.ValidatorID) {
 	s.ranked = slices.DeleteFunc(s.ranked, func(source rankedSource) bool { return source.peer == peer })
 }
 
-// getCapacityQuantile returns the capacity that the strongest 1/divisor of the shard's members reach.
-func getCapacityQuantile(root *rootchain.State, shard protocol.ShardID, divisor int) reputation.Capacity {
-	ranked := rootchain.RankByCapacity(root, root.Shards[shard].Term.Committee)
-	return root.Validators[ranked[(len(ranked)-1)/divisor]].Capacity
-}
-
 // isExemptSource reports whether self needs its uplink for payments, and leaves snapshots to stronger
 // members. At least half of a committee is never exempt, which exceeds the attackers that it tolerates.
 func isExemptSource(root *rootchain.State, self protocol.ValidatorID, shard protocol.ShardID) bool {
-	return isUnderLoad(root, shard) && root.Validators[self].Capacity < getCapacityQuantile(root, shard, 2)/2
+	return isUnderLoad(root, shard) && root.Validators[self].Capacity < rootchain.GetSlowMemberCapacity(root, root.Shards[shard].Term.Committee)
 }
 
 // listHolders returns the current term's members by capacity, then those of the assigned and the
@@ -142,7 +135,7 @@ func listHolders(root *rootchain.State, self protocol.ValidatorID, source *repli
 	shard := source.store.shard
 	term := &root.Shards[shard].Term
 	committees := append([]*protocol.Committee{term.Committee, root.Assignment.Shards[shard]}, source.certifyingCommittees...)
-	highCapacity, medianCapacity := getCapacityQuantile(root, shard, 5), getCapacityQuantile(root, shard, 2)
+	highCapacity, medianCapacity := rootchain.GetCapacityQuantile(root, term.Committee, 5), rootchain.GetCapacityQuantile(root, term.Committee, 2)
 	var strongest, strong, current, others, last []protocol.ValidatorID
 	isListed := map[protocol.ValidatorID]bool{self: true}
 	for _, committee := range committees {
