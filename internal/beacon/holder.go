@@ -1,6 +1,7 @@
 package beacon
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/salvora/salvora/internal/crypto"
@@ -23,15 +24,14 @@ func (h *holder) observeKey(key *rootchain.BeaconKey) {
 	h.key = key
 	self := h.config.Signer.ID()
 	seat, isHolder := key.Holders.FindSeat(self)
-	switch {
-	case !isHolder:
-	case key.IsDealt && !h.isOpening:
-		h.isOpening = true
-		h.openShares(key, seat)
-	case !key.IsDealt && !h.hasDealt && !slices.Contains(key.Dealers, self):
+	if !isHolder {
+		return
+	}
+	if !key.IsDealt && !h.hasDealt && !slices.Contains(key.Dealers, self) {
 		h.hasDealt = true
 		h.submitDealing(key)
 	}
+	h.openShares(seat)
 }
 
 func (h *holder) submitDealing(key *rootchain.BeaconKey) {
@@ -53,22 +53,38 @@ func (h *holder) submitDealing(key *rootchain.BeaconKey) {
 	})
 }
 
-func (h *holder) openShares(key *rootchain.BeaconKey, seat int) {
-	config, shares := h.config, make(map[protocol.ValidatorID]*crypto.BLSSecretKey)
+// openShares checks each dealing as soon as it is final. Checking them all after the last one would take
+// half a second on every holder at once.
+func (h *holder) openShares(seat int) {
+	key, config, opened := h.key, h.config, h.shares
+	isNew := func(dealer protocol.ValidatorID) bool {
+		_, isOpened := opened[dealer]
+		return !isOpened
+	}
+	if h.isOpening || !slices.ContainsFunc(key.Dealers, isNew) {
+		return
+	}
+	h.isOpening = true
+	shares := make(map[protocol.ValidatorID]*crypto.BLSSecretKey)
+	maps.Copy(shares, opened)
 	var complaints []*rootchain.KeyComplaint
 	config.Loop.RunBackground(func() {
 		for index, dealer := range key.Dealers {
+			if !isNew(dealer) {
+				continue
+			}
 			share, evidence := config.Signer.OpenShare(key.Dealings[index], config.Network.DealingMessage(key.Number, dealer), seat)
 			if shares[dealer] = share; share == nil {
 				complaints = append(complaints, &rootchain.KeyComplaint{Number: key.Number, Dealer: dealer, Evidence: evidence})
 			}
 		}
 	}, func() {
-		h.shares = shares
+		h.shares, h.isOpening = shares, false
 		// Only a few operations of one sender can be pending, so each holder starts with different ones.
 		for _, index := range config.Loop.Random().Perm(len(complaints)) {
 			config.submit(complaints[index])
 		}
+		h.openShares(seat)
 	})
 }
 
