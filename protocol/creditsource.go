@@ -2,7 +2,7 @@ package protocol
 
 import "github.com/salvora/salvora/internal/codec"
 
-// MaxEarlySourcesPerShard, times the shard count, bounds ShardHeader.EarlySources.
+// MaxEarlySourcesPerShard times the shard count bounds ShardHeader.EarlySources.
 const MaxEarlySourcesPerShard = 2
 
 // CreditSource names a block of another shard whose credits a block applies before that one is final. The

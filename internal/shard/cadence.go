@@ -9,49 +9,75 @@ import (
 )
 
 const (
-	// maxLatencySamples is the number of recent blocks whose slowest predicts the next one's latency.
+	// maxLatencySamples is the number of recent blocks that predict the next one's latency.
 	maxLatencySamples = 4
 	// splitPayments is the queue length from which a round has several blocks. Smaller blocks are certified
 	// sooner, but below this size they cost much more per transfer.
 	splitPayments = 2048
 )
 
+// blockKind is what a leader proposes next.
+type blockKind uint8
+
+const (
+	noBlock blockKind = iota
+	fullBlock
+	// A creditBlock holds few transfers, so it is certified in time for the same round as the preceding
+	// fullBlock. Its credits would otherwise settle a round later.
+	creditBlock
+)
+
 // cadence times a leader's blocks so that their headers reach the root just before a round starts. An
 // earlier block would be final no sooner, and would leave more transfers for the next round.
 type cadence struct {
 	*environment
-	latencies []time.Duration // From the start of a block's execution to its certificate.
+	// latencies holds, by kind, recent times from the start of a block to its certificate.
+	latencies [creditBlock + 1][]time.Duration
 	lastStart time.Duration
 	nextStart time.Duration
+	// creditDeadline is the latest start of a creditBlock; 0 once there was one.
+	creditDeadline time.Duration
 }
 
 func newCadence(env *environment, head *protocol.ShardHeader) cadence {
-	return cadence{environment: env, latencies: []time.Duration{time.Duration(head.Load.CertifyMillis) * time.Millisecond}}
+	c, latency := cadence{environment: env}, time.Duration(head.Load.CertifyMillis)*time.Millisecond
+	c.observeLatency(fullBlock, latency)
+	c.observeLatency(creditBlock, latency/2)
+	return c
 }
 
-func (c *cadence) observeLatency(latency time.Duration) {
-	c.latencies = bounded.Append(c.latencies, latency, maxLatencySamples)
+func (c *cadence) observeLatency(kind blockKind, latency time.Duration) {
+	c.latencies[kind] = bounded.Append(c.latencies[kind], latency, maxLatencySamples)
 }
 
-// startBlock notes that a block starts now, and returns the time until the next one. The wall clock sets
-// only the phase, so a wrong one costs at most a round.
-func (c *cadence) startBlock() time.Duration {
-	round, latency := c.parameters.RootInterval, slices.Max(c.latencies)
+// startBlock notes that a block starts now, and returns the time until the next fullBlock. The wall clock
+// sets only the phase, so a wrong one costs at most a round.
+func (c *cadence) startBlock(kind blockKind) time.Duration {
+	now, round := c.Loop.Elapsed(), c.parameters.RootInterval
+	if kind == creditBlock {
+		c.creditDeadline = 0
+		return c.nextStart - now
+	}
 	// A certificate takes three hops, and its submission to the root leader one more.
-	lead := latency + min(max(latency/3, round/8), round/2)
-	arrival := c.Loop.Now().Add(c.getMinInterval() + lead)
-	c.lastStart = c.Loop.Elapsed()
-	c.nextStart = c.lastStart + c.getMinInterval() + c.parameters.GetNextRoundStart(arrival).Sub(arrival)
-	return c.nextStart - c.lastStart
+	latency := slices.Max(c.latencies[fullBlock])
+	earliestArrival := c.Loop.Now().Add(c.getMinInterval() + latency + min(max(latency/4, round/8), round/2))
+	c.lastStart, c.nextStart = now, now+c.getMinInterval()+c.parameters.GetNextRoundStart(earliestArrival).Sub(earliestArrival)
+	c.creditDeadline = c.nextStart - round + latency - slices.Min(c.latencies[creditBlock])
+	return c.nextStart - now
 }
 
 func (c *cadence) getMinInterval() time.Duration { return c.parameters.BlockInterval / 3 }
 
-// isBlockDue reports whether to start a block, when paymentCount payments wait.
-func (c *cadence) isBlockDue(paymentCount int, hasOtherWork bool) bool {
+// getDueBlock returns the block to start now, when paymentCount payments wait.
+func (c *cadence) getDueBlock(paymentCount int, hasCredits bool) blockKind {
 	now := c.Loop.Elapsed()
-	if paymentCount == 0 && !hasOtherWork {
-		return now-c.lastStart >= c.parameters.IdleBlockInterval
+	switch isIdle := paymentCount == 0 && !hasCredits; {
+	case now-c.lastStart >= c.parameters.IdleBlockInterval, !isIdle && now >= c.nextStart:
+		return fullBlock
+	case hasCredits && now < c.creditDeadline:
+		return creditBlock
+	case paymentCount >= splitPayments && min(now-c.lastStart, c.nextStart-now) > c.getMinInterval():
+		return fullBlock
 	}
-	return now >= c.nextStart || paymentCount >= splitPayments && min(now-c.lastStart, c.nextStart-now) > c.getMinInterval()
+	return noBlock
 }

@@ -43,6 +43,7 @@ type leader struct {
 // ownBlock is a proposal that awaits its certificate.
 type ownBlock struct {
 	*transmission
+	kind      blockKind
 	startTime time.Duration
 	parent    *protocol.ShardHeader
 	state     *ledger.State
@@ -123,19 +124,37 @@ func (l *leader) proposeIfDue() {
 	previous := parent.Header()
 	hasCredits := l.credits.pullMissing(previous.Cursors)
 	isClosing := getNewestTerm(l.getRecord()).Number != l.term.Number
-	isDue := l.cadence.isBlockDue(l.queue.pool.CountPayments()+l.admission.transferCount, hasCredits || l.importer.isBlockNeeded(previous))
-	if len(l.uncertified) < maxUncertifiedBlocks && isWithinPipeline(l.root, previous.Shard, previous.Height+1) &&
-		(l.tip == nil || isClosing || isDue) {
+	kind := l.cadence.getDueBlock(l.queue.pool.CountPayments()+l.admission.transferCount, hasCredits || l.importer.isBlockNeeded(previous))
+	if l.tip == nil || isClosing {
+		kind = fullBlock
+	} else if kind == creditBlock && !isWithinPipeline(l.root, previous.Shard, previous.Height+maxUncertifiedBlocks) {
+		kind = noBlock // The remaining heights are for transfers.
+	}
+	if kind != noBlock && l.countUncertified() < maxUncertifiedBlocks && isWithinPipeline(l.root, previous.Shard, previous.Height+1) {
 		l.cancelBlockTimer()
-		l.cancelBlockTimer = l.Loop.After(l.cadence.startBlock(), l.proposeIfDue)
-		l.proposeBlock(previous, l.buildBlock(parent, isClosing))
+		l.cancelBlockTimer = l.Loop.After(l.cadence.startBlock(kind), l.proposeIfDue)
+		own := &ownBlock{kind: kind, startTime: l.Loop.Elapsed(), parent: previous}
+		l.proposeBlock(own, l.buildBlock(parent, kind, isClosing))
 	}
 }
 
-func (l *leader) buildBlock(parent *ledger.State, isClosing bool) *ledger.Execution {
+// countUncertified omits credit blocks, which add little to the quorum's backlog.
+func (l *leader) countUncertified() (count int) {
+	for _, own := range l.uncertified {
+		if own.kind == fullBlock {
+			count++
+		}
+	}
+	return count
+}
+
+func (l *leader) buildBlock(parent *ledger.State, kind blockKind, isClosing bool) *ledger.Execution {
 	l.admission.verifyRemainder()
 	requested, previous := l.lane.takeTransfers(), parent.Header()
 	paymentLimit := min(l.queue.sizer.getPaymentLimit(countWaitingCredits(l.root, previous)), protocol.MaxBlockPayments-countPayments(requested))
+	if kind == creditBlock {
+		paymentLimit = min(paymentLimit, minBlockSize)
+	}
 	draft := ledger.Draft{
 		Epoch:        l.term.Epoch,
 		Term:         l.term.Number,
@@ -155,16 +174,15 @@ func (l *leader) buildBlock(parent *ledger.State, isClosing bool) *ledger.Execut
 }
 
 // proposeBlock sends the block before its own fsync: a restarted leader never resumes a term (S6).
-func (l *leader) proposeBlock(parent *protocol.ShardHeader, execution *ledger.Execution) {
+func (l *leader) proposeBlock(own *ownBlock, execution *ledger.Execution) {
 	header := &execution.Block.Header
 	reference := header.Reference()
 	if l.tip == nil {
 		l.Loop.Logger().Info("leading a term", "shard", header.Shard, "term", header.Term, "height", header.Height)
 		l.firstParent = header.Parent
 	}
-	l.tip = execution.State
-	own := &ownBlock{parent: parent, state: execution.State, startTime: l.cadence.lastStart}
-	votes := l.certifier.openTally(reference, l.term.Committee, l.parameters.IsSample(parent, header),
+	l.tip, own.state = execution.State, execution.State
+	votes := l.certifier.openTally(reference, l.term.Committee, l.parameters.IsSample(own.parent, header),
 		func(certificate *protocol.Certificate) { l.publishCertificate(own, certificate) })
 	own.transmission = l.distributor.sendProposal(
 		&Proposal{Block: execution.Block, Signature: l.Identity.Sign(l.network.ShardProposalMessage(reference))}, votes)
@@ -175,7 +193,7 @@ func (l *leader) proposeBlock(parent *protocol.ShardHeader, execution *ledger.Ex
 func (l *leader) publishCertificate(own *ownBlock, certificate *protocol.Certificate) {
 	l.uncertified = slices.DeleteFunc(l.uncertified, func(other *ownBlock) bool { return other == own })
 	l.distributor.observeCertificate(own.tally)
-	l.cadence.observeLatency(l.Loop.Elapsed() - own.startTime)
+	l.cadence.observeLatency(own.kind, l.Loop.Elapsed()-own.startTime)
 	certified := &protocol.CertifiedHeader{Header: own.proposal.Block.Header, Certificate: *certificate}
 	l.omissions.ownHeaders = append(l.omissions.ownHeaders, certified)
 	l.SubmitToRoot(&protocol.RootBody{Headers: []*protocol.CertifiedHeader{certified}})
@@ -186,5 +204,7 @@ func (l *leader) publishCertificate(own *ownBlock, certificate *protocol.Certifi
 		}
 		pushCredits(l.environment, own.state, push, start, listLeaders(l.root.Shards[destination])...)
 	}
-	l.queue.sizer.observeCertificate(measureBlockSize(&own.proposal.Block.Body), l.Loop.Elapsed()-own.tally.proposed)
+	if own.kind == fullBlock {
+		l.queue.sizer.observeCertificate(measureBlockSize(&own.proposal.Block.Body), l.Loop.Elapsed()-own.tally.proposed)
+	}
 }

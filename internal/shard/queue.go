@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/mempool"
+	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -42,8 +43,9 @@ type blockArrival struct {
 // newTransferQueue starts congested if its predecessor was, or each term would admit another burst.
 func newTransferQueue(env *environment, shard protocol.ShardID) *transferQueue {
 	record := env.root.Shards[shard]
+	roundPayments := time.Duration(env.root.GetShardRate(shard)/rootchain.RateScale) * env.parameters.BlockInterval / time.Second
 	q := &transferQueue{
-		environment: env, shard: shard, pool: mempool.NewPool(), sizer: newBlockSizer(env.parameters, record),
+		environment: env, shard: shard, pool: mempool.NewPool(), sizer: newBlockSizer(env.parameters, record, int(roundPayments)),
 		// A successor collects transfers for a while before its first block.
 		congestionStart: env.Loop.Elapsed() + env.parameters.LeaderTimeout,
 	}

@@ -17,6 +17,9 @@ import (
 // maxUnpromptedRequests bounds the FragmentRequests for one block that no Manifest has asked for.
 const maxUnpromptedRequests = 3
 
+// maxRelayedLag is the lag above which a member sends RelayPause. A short stall stays below it.
+const maxRelayedLag = 3 * protocol.MaxPipelineDepth
+
 // reassembler relays the fragments of a shard's coded proposals, and passes the decoded ones to the
 // pipeline. Like the pipeline, it accepts one for each term and height near the final head.
 type reassembler struct {
@@ -101,7 +104,7 @@ func (r *reassembler) handleFragment(from protocol.ValidatorID, fragment *Fragme
 		return err
 	}
 	mustRelay := fragment.IsForRelay && from == block.term.Leader && !block.hasRelayed
-	if !mustRelay && !r.pipeline.hasRecentState() {
+	if !mustRelay && !r.pipeline.isWithinLag(maxRelayedLag) {
 		r.Loop.Send(&RelayPause{Shard: r.pipeline.shard}, from)
 	}
 	if !mustRelay && block.decoder.IsComplete() {

@@ -29,10 +29,11 @@ type blockSizer struct {
 	latency    time.Duration // From the proposal of the latest certified block to its certificate.
 }
 
-// newBlockSizer takes over the limit that the head reports, as far as the head's own size supports it.
-func newBlockSizer(parameters *protocol.Parameters, record *rootchain.ShardRecord) *blockSizer {
+// newBlockSizer takes over the limit that the head reports, as far as the head's own size, or the
+// roundPayments that the shard has lately committed in each round, support it.
+func newBlockSizer(parameters *protocol.Parameters, record *rootchain.ShardRecord, roundPayments int) *blockSizer {
 	load, headSize := record.Head.Load, int(record.Head.TransferCount)
-	limit := max(initialBlockSize, 2*headSize)
+	limit := max(initialBlockSize, 2*headSize, 2*roundPayments)
 	if load.BlockLimit > 0 {
 		limit = min(limit, max(int(load.BlockLimit), headSize))
 	}

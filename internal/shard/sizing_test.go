@@ -11,7 +11,7 @@ import (
 )
 
 func newTestSizer(head protocol.ShardHeader, failedTerms int) *blockSizer {
-	return newBlockSizer(new(protocol.DefaultParameters(100, 1, time.Minute)), &rootchain.ShardRecord{Head: &head, FailedTerms: failedTerms})
+	return newBlockSizer(new(protocol.DefaultParameters(100, 1, time.Minute)), &rootchain.ShardRecord{Head: &head, FailedTerms: failedTerms}, 0)
 }
 
 func TestBlockSizeFollowsTheQuorum(t *testing.T) {

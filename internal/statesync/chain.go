@@ -53,7 +53,7 @@ type Chain struct {
 	// epoch is that of the latest root state.
 	epoch protocol.Epoch
 
-	isYielding bool // see SetYielding
+	isYielding        bool // see SetYielding
 	isStaging         bool // the latest blocks came from Stage
 	hasBackgroundTask bool // a state is being loaded or a block executed
 	hasTriedGenesis   bool
