@@ -31,14 +31,18 @@ func (c *Chain) startCatchUp() {
 		c.store.blocks.addFinalHeader(record.Head, record.HeadHash)
 	}
 	next := c.store.blocks.findFinalBlock(finalHeight + 1)
-	if next != nil && !c.hasBackgroundTask {
+	if next != nil && !c.hasBackgroundTask && c.loop.Elapsed() >= c.nextReplayTime {
 		c.executeStoredBlock(next)
 	}
 	if c.download != nil || c.policy.needsSnapshot(c.loop.Elapsed(), record, finalHeight, next != nil) {
 		c.continueDownload(record)
 	}
 	if isWithinReach && c.imported == nil && (c.download == nil || c.download.isStalled) {
-		c.fetcher.requestBlocks(finalHeight, c.fetchHeight)
+		window := protocol.Height(fetchWindow)
+		if getReplayTime(c.service.root, c.service.self, c.state.Header()) > 0 {
+			window = maxActiveRequests
+		}
+		c.fetcher.requestBlocks(finalHeight, c.fetchHeight, window)
 	}
 }
 
@@ -108,6 +112,10 @@ func (c *Chain) executeStoredBlock(entry *blockEntry) {
 		return
 	}
 	parent := c.state
+	if interval := getReplayInterval(c.service.root, c.service.self, parent.Header(), &block.Header); interval > 0 {
+		c.nextReplayTime = c.loop.Elapsed() + interval
+		c.loop.After(interval, c.advanceState)
+	}
 	var execution *ledger.Execution
 	c.runTask(func() (err error) {
 		execution, err = parent.Execute(block)

@@ -46,6 +46,8 @@ type Chain struct {
 	policy    syncPolicy
 	// fetchHeight is the newest head whose grace period has passed.
 	fetchHeight protocol.Height
+	// nextReplayTime is the earliest start of the next stored block.
+	nextReplayTime time.Duration
 	// checkpointDeadline ends the wait of a new chain for the first checkpoint of the current epoch.
 	checkpointDeadline time.Duration
 	// lastSyncTime is when the chain was opened or last at the head.

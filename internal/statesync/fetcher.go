@@ -18,9 +18,10 @@ type fetcher struct {
 	requester *requester
 }
 
-// requestBlocks requests the missing blocks in (finalHeight, targetHeight], lowest first.
-func (f *fetcher) requestBlocks(finalHeight, targetHeight protocol.Height) {
-	for first := finalHeight + 1; first <= min(targetHeight, finalHeight+fetchWindow); first++ {
+// requestBlocks requests the missing blocks in (finalHeight, targetHeight], lowest first. No request
+// starts more than window above finalHeight.
+func (f *fetcher) requestBlocks(finalHeight, targetHeight, window protocol.Height) {
+	for first := finalHeight + 1; first <= min(targetHeight, finalHeight+window); first++ {
 		if !f.needsRequest(first) {
 			continue
 		}

@@ -45,7 +45,7 @@ type chunkPace struct {
 // drawDownloadPace ends a mover's download in the second half of the spread duration. It does not slow
 // down a late mover, or a validator whose vote the shard needs now.
 func drawDownloadPace(loop host.Host, root *rootchain.State, self protocol.ValidatorID, shard protocol.ShardID) chunkPace {
-	if slices.Contains(root.Assignment.Shards[shard].Members, self) || slices.Contains(root.Shards[shard].Term.Committee.Members, self) {
+	if isSeated(root, self, shard) {
 		return chunkPace{}
 	}
 	remaining := getSpreadDuration(root) - root.Timestamp.Sub(root.EpochStart)
@@ -60,4 +60,25 @@ func (p chunkPace) countDueChunks(now time.Duration, chunkCount int) int {
 	}
 	pacedCount := max(time.Duration(chunkCount)*elapsed/p.duration, minPacedChunks*elapsed/time.Second)
 	return min(1+int(pacedCount), chunkCount)
+}
+
+func isSeated(root *rootchain.State, self protocol.ValidatorID, shard protocol.ShardID) bool {
+	return slices.Contains(root.Assignment.Shards[shard].Members, self) || slices.Contains(root.Shards[shard].Term.Committee.Members, self)
+}
+
+// getReplayTime returns the time in which a mover with the state after header should reach the head, or 0
+// for no pacing. A replay at full speed would use all of its CPU, and its vote is often part of a quorum.
+func getReplayTime(root *rootchain.State, self protocol.ValidatorID, header *protocol.ShardHeader) time.Duration {
+	if isSeated(root, self, header.Shard) || !isUnderLoad(root, header.Shard) || root.Timestamp.Sub(header.Timestamp) < root.Parameters.LeaderTimeout {
+		return 0
+	}
+	return max(root.GetEpochDuration()*3/4-root.Timestamp.Sub(root.EpochStart), 0)
+}
+
+// getReplayInterval returns the time between the starts of the block with header and of the next one. At
+// that speed, the replay of a shard that keeps growing ends after getReplayTime.
+func getReplayInterval(root *rootchain.State, self protocol.ValidatorID, parent, header *protocol.ShardHeader) time.Duration {
+	remaining := getReplayTime(root, self, parent)
+	percent := 100 * remaining / max(remaining+root.Timestamp.Sub(parent.Timestamp), 1)
+	return header.Timestamp.Sub(parent.Timestamp) / 100 * percent
 }
