@@ -21,7 +21,7 @@ func TestHighLoadSelectsStrongLeadersUntilTwoFail(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := newDriver(t, newNetwork(validatorCount, 1))
-			d.getDelay = func(_, voter protocol.ValidatorID) uint16 { return uint16(30 + 10*min(voter/strongCount, 1)) }
+			d.getDelay = func(_, voter protocol.ValidatorID) uint16 { return uint16(30 + 20*min(voter/strongCount, 1)) }
 			d.runEpochs(3)
 			hasOtherLeader := false
 			for firstTerm := d.State.Shards[0].Term.Number + 2; d.State.Shards[0].Term.Number < firstTerm+termCount; {
@@ -37,4 +37,19 @@ func TestHighLoadSelectsStrongLeadersUntilTwoFail(t *testing.T) {
 			require.Equal(t, test.expectsOtherLeader, hasOtherLeader)
 		})
 	}
+}
+
+func TestRisingLoadEndsTheTermOfAnOrdinaryLeader(t *testing.T) {
+	const strongCount = 8
+	d := newDriver(t, newNetwork(40, 1))
+	d.getDelay = func(_, voter protocol.ValidatorID) uint16 { return uint16(30 + 20*min(voter/strongCount, 1)) }
+	d.runEpochs(3)
+	d.runUntil(func() bool { return d.State.Shards[0].Term.Leader >= strongCount && d.State.Shards[0].Head.Closing })
+	for start := d.State.Timestamp; d.State.Shards[0].Successor == nil; {
+		require.Less(t, d.State.Timestamp.Sub(start), d.State.Parameters.LeaderTimeout)
+		header := d.newNextHeader(0)
+		header.Load.QueuedPayments = protocol.MaxBlockPayments
+		d.commit(newHeaderBody(d.Certify(header)))
+	}
+	require.Less(t, int(d.State.Shards[0].Successor.Leader), strongCount)
 }

@@ -37,7 +37,7 @@ func planTerm(s *State, record *ShardRecord, preferences ...preference) Term {
 	shard := record.Head.Shard
 	committee := s.Assignment.Shards[shard]
 	seed := s.Assignment.Seed.Derive(labelTerms).Derive(uint64(shard)).Derive(uint64(number))
-	preferences = append(preferences, listLoadPreferences(s, record, committee)...)
+	preferences = append(preferences, listCapacityPreferences(s, record, committee)...)
 	leaders := assignment.DrawLeaders(seed, selectLeaderCandidates(s, committee, 1, preferences), 1)
 	return Term{number, s.Epoch, leaders[0], committee, s.Height, s.Timestamp}
 }
@@ -53,8 +53,11 @@ func (r *ShardRecord) hasBlockInTerm() bool { return r.Head.Term == r.Term.Numbe
 
 // isSuccessorDue leaves a term without a block to the progress deadline, which has a backoff.
 func isSuccessorDue(s *State, record *ShardRecord) bool {
-	hasExpired := record.hasBlockInTerm() && s.getElapsed(record.termStarted) >= s.Parameters.TermDuration
-	return record.Successor == nil && (hasExpired || record.Term.Epoch != s.Epoch)
+	if record.Successor != nil {
+		return false
+	}
+	hasExpired := s.getElapsed(record.termStarted) >= s.Parameters.TermDuration || isLeaderOutgrown(s, record)
+	return record.hasBlockInTerm() && hasExpired || record.Term.Epoch != s.Epoch
 }
 
 // announceSuccessor prefers a member of the current committee, which receives the closing
