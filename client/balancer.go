@@ -16,6 +16,9 @@ const (
 // shardProgress is what the tracker has seen of one shard, through all nodes. A comparison with it tells a
 // faulty or slow member from a slow committee.
 type shardProgress struct {
+	hasQueue     bool // New transfers must wait behind older ones.
+	arrivalCount int  // Of new transfers since the last scan.
+
 	window     congestionWindow
 	head       *protocol.ShardHeader      // The newest verified one, or nil.
 	finalTimes [retainedHeights]time.Time // At which each height was first known to be final.
@@ -54,6 +57,7 @@ type nodeLoad struct {
 	inFlightCount int
 	refusalCount  int           // In about the last second.
 	answeredTime  time.Time     // As in shardProgress.
+	resumeTime    time.Time     // Until which the node refuses all transfers.
 	heardTime     time.Time     // Of the latest message.
 	lag           time.Duration // Moving average of shardProgress.computeLag for the node's proofs.
 }
@@ -77,6 +81,7 @@ type placement struct {
 	trials       []*endpoint
 	lagging      []*endpoint
 	hasUsedEntry bool
+	isPaused     bool // Every active member is before its resumeTime.
 }
 
 // placeBatch targets the member with the fewest transfers in flight, among those that have answered

@@ -14,7 +14,7 @@ type resendKind uint8
 
 const (
 	resendOrdinary resendKind = iota // Limited by the budget and the congestion window.
-	resendUnsent                     // Limited by the window.
+	resendQueued                     // Unsent, or refused by an overloaded committee. Limited by the window.
 	resendProbe                      // Limited by the budget.
 	resendLapsed                     // Limited by the budget.
 )
@@ -39,8 +39,8 @@ func (s *submission) getResendGroup() resendGroup {
 		group.kind = resendLapsed
 	case s.isProbe:
 		group.kind = resendProbe
-	case s.attemptCount == 0:
-		group.kind = resendUnsent
+	case s.attemptCount == 0 || s.isQueued:
+		group.kind, group.status = resendQueued, StatusUnknown
 	}
 	return group
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/salvora/salvora/protocol"
@@ -24,6 +25,7 @@ type attempt struct {
 	node         *endpoint
 	isInFlight   bool // The attempt awaits an answer until dueTime; otherwise the next attempt awaits dueTime.
 	isOvertaken  bool
+	isQueued     bool // The attempt was refused because the committee is overloaded.
 	isProbe      bool // The submission was resent during a stall, to test another node.
 	attemptCount int
 	sendTime     time.Time
@@ -57,23 +59,33 @@ func newSender(ctx context.Context, c *Client, messages chan<- *streamMessage) *
 	}
 }
 
-// sendBatch makes the next attempt of each submission that its window admits.
+// sendBatch makes the next attempt of each submission that its shard can take, and returns their number.
 // Those of one shard share a message.
-func (d *sender) sendBatch(submissions []*submission, now time.Time) {
+func (d *sender) sendBatch(submissions []*submission, now time.Time) (sentCount int) {
 	placements := make([]*placement, len(d.shards))
 	for _, s := range submissions {
 		shard := s.receipt.Shard
-		if d.shards[shard].window.countFree() == 0 && !s.isProbe && !s.isLapsed {
-			continue
-		}
 		if placements[shard] == nil {
-			placements[shard] = new(placeBatch(d.nodes.listActive(shard, now), max(d.round*2/3, d.shards[shard].latency/5), now))
-			for _, node := range placements[shard].lagging {
-				d.nodes.penalize(node, conditionSlow, now)
-			}
+			placements[shard] = d.computePlacement(shard, now)
 		}
-		d.sendAttempt(s, d.selectNode(s, placements[shard], now), now)
+		if s.isProbe || s.isLapsed || !placements[shard].isPaused && d.shards[shard].window.countFree() > 0 {
+			d.sendAttempt(s, d.selectNode(s, placements[shard], now), now)
+			sentCount++
+		}
 	}
+	return sentCount
+}
+
+// computePlacement pauses each member by its own refusals, so that a lying one cannot pause the shard.
+func (d *sender) computePlacement(shard protocol.ShardID, now time.Time) *placement {
+	active := d.nodes.listActive(shard, now)
+	accepting := slices.DeleteFunc(slices.Clone(active), func(node *endpoint) bool { return now.Before(node.load.resumeTime) })
+	batch := placeBatch(accepting, max(d.round*2/3, d.shards[shard].latency/5), now)
+	batch.isPaused = len(active) > 0 && len(accepting) == 0
+	for _, node := range batch.lagging {
+		d.nodes.penalize(node, conditionSlow, now)
+	}
+	return &batch
 }
 
 // selectNode sends at most one transfer of a batch through an entry node, which may be a weak machine.

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/salvora/salvora/internal/mempool"
 	"github.com/salvora/salvora/internal/receipt"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
@@ -41,8 +42,9 @@ type submission struct {
 	onReceipt func(Receipt)
 	receipt   Receipt
 
-	isLapsed bool // The shard's head has passed ValidUntil, so the status can no longer change.
-	wasSwept bool // A sweep left the status open, because the payer has moved.
+	startTime time.Time
+	isLapsed  bool // The shard's head has passed ValidUntil, so the status can no longer change.
+	wasSwept  bool // A sweep left the status open, because the payer has moved.
 	attempt
 }
 
@@ -134,59 +136,10 @@ func (t *tracker) scanSubmissions(now time.Time) {
 	for group := range t.resends {
 		t.resends.refundResends(group, resendsPerScan)
 	}
-	due := t.collectDue(now)
-	for group, submissions := range due {
-		t.sender.sendBatch(t.selectResends(group, submissions), now)
-	}
-	if len(due) > 0 {
+	if t.sendBacklog(now) {
 		t.poller.startPolls(t.ctx, t.client, now) // The heads tell which transfers have lapsed.
 	}
 	t.sender.scanStreams(now)
-}
-
-// selectResends prefers the newest, because in an overload the oldest would expire before they commit. Of
-// lapsed transfers it prefers the oldest, whose outcomes are pruned first.
-func (t *tracker) selectResends(group resendGroup, due []*submission) []*submission {
-	count := len(due)
-	if group.kind == resendOrdinary || group.kind == resendUnsent {
-		count = min(count, t.sender.shards[group.shard].window.countFree())
-	}
-	if group.kind != resendUnsent {
-		count = t.resends.reserveResends(group, count)
-	}
-	if group.kind == resendLapsed {
-		return due[:count]
-	}
-	return due[len(due)-count:]
-}
-
-// collectDue ends overdue attempts, and returns the submissions that need another, in order of arrival.
-func (t *tracker) collectDue(now time.Time) map[resendGroup][]*submission {
-	due, lapsed := make(map[resendGroup][]*submission), make([][]*submission, t.client.shardCount)
-	addIfDue := func(s *submission) {
-		if group := s.getResendGroup(); !s.isInFlight && !now.Before(s.dueTime) {
-			due[group] = append(due[group], s)
-		}
-	}
-	for _, s := range t.submissions {
-		if s.isInFlight {
-			t.sender.checkTimeout(s, now)
-		}
-		head := t.sender.shards[s.receipt.Shard].head
-		if s.isLapsed = head != nil && s.ValidUntil < head.Timestamp; s.isLapsed && !s.wasSwept {
-			lapsed[head.Shard] = append(lapsed[head.Shard], s)
-		} else {
-			addIfDue(s)
-		}
-	}
-	for shard, submissions := range lapsed {
-		if len(submissions) > 0 && !t.sweeper.takeLapsed(t.ctx, t.client, t.sender.shards[shard].head, submissions, now) {
-			for _, s := range submissions {
-				addIfDue(s)
-			}
-		}
-	}
-	return due
 }
 
 func (t *tracker) handleSweep(w *sweep, now time.Time) {
@@ -203,9 +156,11 @@ func (t *tracker) startSubmissions(submissions []*submission, now time.Time) {
 	submissions = slices.DeleteFunc(submissions, t.finishIfCanceled)
 	for _, s := range submissions {
 		t.uncommitted[s.BodyHash] = append(t.uncommitted[s.BodyHash], s)
+		s.startTime = now
+		t.sender.shards[s.receipt.Shard].arrivalCount++
 	}
 	t.submissions = append(t.submissions, submissions...)
-	t.sender.sendBatch(submissions, now)
+	t.sender.sendBatch(slices.DeleteFunc(submissions, func(s *submission) bool { return t.sender.shards[s.receipt.Shard].hasQueue }), now)
 }
 
 // finishIfCanceled reports whether s is done.
@@ -302,13 +257,19 @@ func (t *tracker) applyClaim(s *submission, claim *salvorav1.TransferEvent, now 
 		s.onReceipt(s.receipt)
 	}
 	s.node.load.refusalCount++
-	s.scheduleRetry(now.Add(min(time.Duration(claim.GetRetryAfterMs())*time.Millisecond, maxRetryHint)))
+	s.scheduleRetry(now)
+	if hint := time.Duration(claim.GetRetryAfterMs()) * time.Millisecond; hint > 0 {
+		s.dueTime = now.Add(min(hint, maxRetryHint))
+		if s.isQueued = claim.GetReason() == mempool.ReasonOverloaded.String(); s.isQueued {
+			s.node.load.resumeTime = s.dueTime
+		}
+	}
 	return nil
 }
 
-func (s *submission) scheduleRetry(earliest time.Time) {
+func (s *submission) scheduleRetry(now time.Time) {
 	s.endAttempt()
-	s.dueTime = earliest.Add(computeRetryDelay(s.attemptCount))
+	s.dueTime = now.Add(computeRetryDelay(s.attemptCount))
 }
 
 func (t *tracker) applyHead(head *protocol.ShardHeader, now time.Time) {
