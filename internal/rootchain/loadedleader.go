@@ -71,8 +71,9 @@ func matchCapacity(s *State, minCapacity reputation.Capacity) preference {
 	return func(id protocol.ValidatorID) bool { return s.Validators[id].Capacity >= minCapacity }
 }
 
-// hasHighLoad also counts the head and its leader's queue, which show a rise before the measured rate does.
+// hasHighLoad also counts the head and its leader's queue and refusals, which show a rise before the measured rate does.
 func hasHighLoad(s *State, head *protocol.ShardHeader) bool {
 	paymentCount := time.Duration(head.TransferCount) + time.Duration(head.Load.QueuedPayments)
-	return s.GetShardRate(head.Shard) >= highLoadRate*RateScale || paymentCount*time.Second/highLoadRate >= 2*s.Parameters.BlockInterval
+	offeredRate := s.GetShardRate(head.Shard) + Rate(head.Load.RefusalRate)*RateScale
+	return offeredRate >= highLoadRate*RateScale || paymentCount*time.Second/highLoadRate >= 2*s.Parameters.BlockInterval
 }
