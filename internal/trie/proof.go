@@ -150,8 +150,8 @@ type position struct {
 	depth, start int
 }
 
-func (p position) getChild(parent *node, side int) position {
-	return position{p.bits | uint64(side)<<(63-p.depth), p.depth + 1, p.start + side*int(parent.children[0].count)}
+func (p position) getChild(children *[2]node, side int) position {
+	return position{p.bits | uint64(side)<<(63-p.depth), p.depth + 1, p.start + side*int(children[0].count)}
 }
 
 func (p position) overlaps(n *node, start, end int) bool {
@@ -173,7 +173,7 @@ func (p *prover) addNode(n *node, at position) {
 	case n.children != nil:
 		p.Nodes = append(p.Nodes, ProofNode{Kind: KindBranch})
 		for side := range n.children {
-			p.addNode(&n.children[side], at.getChild(n, side))
+			p.addNode(&n.children[side], at.getChild(n.children, side))
 		}
 	default:
 		runs := make([]RunProof, len(n.runs))

@@ -3,6 +3,7 @@ package trie
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/salvora/salvora/internal/crypto"
 )
@@ -121,15 +122,18 @@ func (t *provedTrie) selectPartitions(start, end int) (selected []provedPartitio
 	return selected, nil
 }
 
+// rebuildTrie checks the structure too, because the sender of a slot copy can also choose root.
 func (p *Proof) rebuildTrie(layout Layout, root Root) (*provedTrie, error) {
 	parser := proofParser{nodeWriter: newNodeWriter(layout), remaining: p.Nodes}
-	err := parser.parseNode(&parser.result.top, 0)
+	err := parser.parseNode(&parser.result.top, position{})
 	parser.finishNodes()
 	switch actual := parser.result.top.getRoot(); {
 	case err != nil:
 		return nil, fmt.Errorf("%w: %w", ErrInvalidProof, err)
 	case len(parser.remaining) > 0:
 		return nil, fmt.Errorf("%w: %d trailing nodes", ErrInvalidProof, len(parser.remaining))
+	case int64(parser.recordCount) > math.MaxUint32:
+		return nil, fmt.Errorf("%w: record count %d overflows 32 bits", ErrInvalidProof, parser.recordCount)
 	case actual != root:
 		return nil, fmt.Errorf("%w: root is %s with %d records, expected %s with %d", ErrInvalidProof, actual.Hash, actual.Count, root.Hash, root.Count)
 	}
@@ -144,7 +148,7 @@ type proofParser struct {
 }
 
 // parseNode consumes one subtree into n.
-func (p *proofParser) parseNode(n *node, depth int) error {
+func (p *proofParser) parseNode(n *node, at position) error {
 	if len(p.remaining) == 0 {
 		return errors.New("node list is truncated")
 	}
@@ -152,25 +156,31 @@ func (p *proofParser) parseNode(n *node, depth int) error {
 	p.remaining = p.remaining[1:]
 	switch {
 	case next.Kind == KindPartition:
-		return p.parsePartition(n, next)
+		return p.parsePartition(n, next, at)
 	case next.Kind == KindOmitted:
 		*n = node{hash: next.Root.Hash, count: next.Root.Count}
 		p.recordCount += int(n.count)
-	case depth == p.PartitionBits:
-		return fmt.Errorf("a branch has depth %d, expected less than %d", depth, p.PartitionBits)
+	case at.depth == p.PartitionBits:
+		return fmt.Errorf("a branch has depth %d, expected less than %d", at.depth, p.PartitionBits)
 	default:
 		children := new([2]node)
 		for side := range children {
-			if err := p.parseNode(&children[side], depth+1); err != nil {
+			if err := p.parseNode(&children[side], at.getChild(children, side)); err != nil {
 				return err
 			}
 		}
-		p.writeBranch(n, depth, children)
+		p.writeBranch(n, at.depth, children)
 	}
 	return nil
 }
 
-func (p *proofParser) parsePartition(n *node, proof *ProofNode) (err error) {
+func (p *proofParser) parsePartition(n *node, proof *ProofNode, at position) (err error) {
+	if uint64(proof.Partition)>>(p.PartitionBits-at.depth) != at.bits>>(64-at.depth) {
+		return fmt.Errorf("partition %d is not on its path at depth %d", proof.Partition, at.depth)
+	}
+	if len(proof.Runs) == 0 {
+		return fmt.Errorf("partition %d has no runs", proof.Partition)
+	}
 	partition := provedPartition{number: proof.Partition, start: p.recordCount, windows: make([]provedWindow, len(proof.Runs))}
 	roots := make([]Root, len(proof.Runs))
 	for index := range roots {
@@ -189,13 +199,22 @@ func (p *proofParser) parsePartition(n *node, proof *ProofNode) (err error) {
 // hashWindow sets window.leaves and returns the root of its run.
 func (p *proofParser) hashWindow(window *provedWindow) (root Root, err error) {
 	root = Root{Hash: window.Hash, Count: window.Count}
-	if size := len(window.Records); size%p.RecordSize != 0 {
+	size := len(window.Records)
+	leafCount := p.countLeaves(size / p.RecordSize)
+	expectedCount := min(leafCount*p.LeafCapacity, int(window.Count)-int(window.FirstLeaf)*p.LeafCapacity)
+	switch {
+	case size%p.RecordSize != 0:
 		return root, fmt.Errorf("window size %d is not a multiple of the record size %d", size, p.RecordSize)
-	} else if size > 0 {
-		window.leaves = make([]crypto.Hash, p.countLeaves(size/p.RecordSize))
-		p.fields = append(p.fields[:0], window.Records...)
-		p.queueLeaves(window.leaves, p.fields)
-		root.Hash, err = p.trees.ComputeRangeRoot(p.countLeaves(int(window.Count)), int(window.FirstLeaf), window.leaves, window.Siblings)
+	case window.Count == 0:
+		return root, errors.New("record count is 0")
+	case size == 0:
+		return root, nil
+	case size/p.RecordSize != expectedCount:
+		return root, fmt.Errorf("window has %d records, expected %d", size/p.RecordSize, expectedCount)
 	}
+	window.leaves = make([]crypto.Hash, leafCount)
+	p.fields = append(p.fields[:0], window.Records...)
+	p.queueLeaves(window.leaves, p.fields)
+	root.Hash, err = p.trees.ComputeRangeRoot(p.countLeaves(int(window.Count)), int(window.FirstLeaf), window.leaves, window.Siblings)
 	return root, err
 }
