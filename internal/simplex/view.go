@@ -26,6 +26,7 @@ type viewState struct {
 	isTimedOut    bool
 
 	isProposalScheduled bool
+	hasSentResignation  bool
 	// proposal is the leader's first block. isRejected means that it is invalid.
 	proposal     *treeNode
 	isRejected   bool
@@ -75,12 +76,13 @@ func (i *instance) updateView() {
 	if run := getRun(view); run != getRun(previous.view) {
 		i.schedule.enterRun(run, now)
 		i.loop.KeepConnected(leaderConnectionGroup, i.schedule.listLeaders(run, lookaheadRuns+1))
-		if i.voter.isAbstaining(view) || i.fitness.isTooSlow() {
-			i.resignRun()
-		}
 		if i.schedule.getLeader(run+1) == i.self || previous.view == 0 && i.getLeader(view) == i.self {
 			i.disseminator.probeRelays(view)
 		}
+	}
+	// A run that continues after a resignation shows that some members missed it.
+	if i.schedule.window[i.schedule.run].hasResigned || i.voter.isAbstaining(view) || i.fitness.isTooSlow() {
+		i.resignRun()
 	}
 	i.sendHeartbeat()
 }
@@ -96,8 +98,9 @@ func (i *instance) sendHeartbeat() {
 
 // resignRun makes the members nullify the current run at once, if this member leads it.
 func (i *instance) resignRun() {
-	if run := i.schedule.window[i.schedule.run]; i.getLeader(i.current.view) == i.self && !run.hasResigned {
+	if run := i.schedule.window[i.schedule.run]; i.getLeader(i.current.view) == i.self && !i.current.hasSentResignation {
 		run.hasResigned = true
+		i.current.hasSentResignation = true
 		i.loop.Send(&Resignation{Epoch: i.Epoch, View: i.current.view}, i.Committee.Members...)
 	}
 }
