@@ -81,6 +81,33 @@ func TestManifestOfAnotherMemberIsRefused(t *testing.T) {
 	require.Len(t, n.world.GetHandlerErrors(), term.Committee.Size())
 }
 
+func TestCodedProposalMustMatchItsManifest(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	term, member := n.getTerm(), n.getFollower()
+	var proposal *shard.Proposal
+	filterMessages(n, func(_ hosttest.Packet, sent *shard.Proposal) bool {
+		if proposal == nil && sent.Block.Header.Shard == 0 && sent.Block.Header.Height > 3 {
+			proposal = sent
+		}
+		return proposal != nil
+	})
+	n.runUntil(func() bool { return proposal != nil }, 6*time.Second)
+	hasVoted := false
+	filterMessages(n, func(packet hosttest.Packet, vote *shard.Vote) bool {
+		hasVoted = hasVoted || packet.From == member && vote.Block == proposal.Block.Header.Reference()
+		return false
+	})
+	commitment, parts := erasure.Encode(codec.Encode(proposal), 1)
+	manifest := shard.Manifest{Block: proposal.Block.Header.Reference(), Commitment: commitment}
+	manifest.Block.Height++
+	manifest.Signature = n.Keys[term.Leader].Identity.Sign(n.root.Network.ManifestMessage(manifest.Block, &commitment))
+	for _, part := range parts {
+		n.sendMessage(term.Leader, member, &shard.Fragment{Manifest: manifest, Part: part})
+	}
+	n.world.RunFor(n.root.Parameters.BlockInterval) // The leader's retry comes later.
+	require.False(t, hasVoted)
+}
+
 func newExampleFragment() *shard.Fragment {
 	commitment, parts := erasure.Encode(codec.Encode(&shard.Proposal{Block: &protocol.ShardBlock{}}), 1)
 	return &shard.Fragment{Manifest: shard.Manifest{Commitment: commitment}, Part: parts[0]}

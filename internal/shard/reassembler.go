@@ -117,8 +117,19 @@ func (r *reassembler) handleFragment(from protocol.ValidatorID, fragment *Fragme
 		r.relayFragment(block, fragment.Part)
 	}
 	if payload := block.decoder.AddFragment(&fragment.Part); payload != nil {
-		block.early = new(Proposal)
-		r.deliverProposal(block, codec.Decode(payload, block.early))
+		r.deliverProposal(block, block.decodeProposal(payload))
+	}
+	return nil
+}
+
+// decodeProposal sets early. Only the manifest was routed by its shard, so the proposal must be its block.
+func (b *codedBlock) decodeProposal(payload []byte) error {
+	b.early = new(Proposal)
+	if err := codec.Decode(payload, b.early); err != nil {
+		return err
+	}
+	if reference := b.early.Block.Header.Reference(); reference != b.Block {
+		return fmt.Errorf("fragments decode to block %v, expected %v", reference, b.Block)
 	}
 	return nil
 }

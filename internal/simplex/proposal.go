@@ -138,6 +138,10 @@ func (i *instance) checkProposal(proposal *Proposal, node *treeNode) error {
 	if slices.ContainsFunc(proposal.ForwardTo, func(id protocol.ValidatorID) bool { return !i.schedule.isMember(id) || !i.disseminator.isRelayOf(id) }) {
 		return fmt.Errorf("root proposal of view %d lists a non-member of the relay group in ForwardTo %v", view, proposal.ForwardTo)
 	}
+	// Each repetition would cost this relay another copy of the block, at the highest priority.
+	if count := len(proposal.ForwardTo); len(slices.Compact(slices.Sorted(slices.Values(proposal.ForwardTo)))) < count {
+		return fmt.Errorf("root proposal of view %d repeats a member among the %d in ForwardTo", view, count)
+	}
 	if err := node.checkBodyHash(); err != nil {
 		return err
 	}
