@@ -66,8 +66,8 @@ A run on 1fa5f8b resumed in 3.8 s, the only one within the limit. No change in b
 The first `isolate-committee` resumed in 5.1 s, and later runs in 3.0 and 3.5 s. It also required audits to finish during
 the cut, and they timed out in all three runs. The root had finalized a block of the isolated committee after the cut. Its
 members hold that state but may not serve it (S4), and the other shards keep their states for older root heights only for
-seconds. The scenario was therefore changed: those audits may time out, but must equal the supply if they finish, and a
-required one starts at healing. A client that hands the finality proof to an isolated member would make them finish; that is not built.
+seconds. For a time the scenario allowed those audits to time out. It requires them again, because the client now hands
+the finality proof to the isolated members ([user-latency.md](user-latency.md)).
 
 On machines whose ephemeral ports start at 16384, six of twelve scenarios failed because an outbound connection had taken
 a validator's port. Local ports now end below the machine's own ephemeral range, and all six then passed.

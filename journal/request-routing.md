@@ -15,7 +15,7 @@ proof for each status is too expensive.
 | An outcome path under a header proof that the message shares; `settled` from the destination's cursor | 482 to 486 bytes for both statuses (measured) |
 
 We use the second. State proofs remain for expiry, for a repeated transfer and for a member that skipped the block.
-A multi-leaf proof could shrink the paths further; it was not built.
+[entry-nodes.md](entry-nodes.md) records how the paths shrank later, and replaces the failover and costs below.
 
 The cursor proves more than is needed: that the destination applied every credit of the source block. Credits
 arrive in whole batches, so this costs no time. After a state proof the position is that of a later header, and
