@@ -4,7 +4,6 @@
 package mempool
 
 import (
-	"math/bits"
 	"time"
 
 	"github.com/salvora/salvora/protocol"
@@ -21,8 +20,8 @@ type Pool struct {
 	keys   map[protocol.TransferKey]struct{}
 	queues map[protocol.Address]*payerQueue
 	order  []*payerQueue // every payer with a queued transfer; the first is served next
-	// buckets groups the payers by the bit length of their reserved payments.
-	buckets []struct{ payerCount, paymentCount int }
+	// payerShare is the number of payments that the latest Take would have served of a payer with a long queue.
+	payerShare int
 }
 
 type payerQueue struct {
@@ -41,10 +40,10 @@ type poolEntry struct {
 // NewPool returns an empty pool.
 func NewPool() *Pool {
 	return &Pool{
-		quota:   NewQuota[protocol.Address]("payer", MaxPoolPayments),
-		keys:    make(map[protocol.TransferKey]struct{}),
-		queues:  make(map[protocol.Address]*payerQueue),
-		buckets: make([]struct{ payerCount, paymentCount int }, bits.Len(MaxPoolPayments)+1),
+		quota:      NewQuota[protocol.Address]("payer", MaxPoolPayments),
+		keys:       make(map[protocol.TransferKey]struct{}),
+		queues:     make(map[protocol.Address]*payerQueue),
+		payerShare: protocol.MaxBlockPayments,
 	}
 }
 
@@ -58,14 +57,10 @@ func (p *Pool) CountPayments() int { return MaxPoolPayments - p.quota.free }
 // ahead of any other payer's transfer.
 func (p *Pool) CountPayers() int { return len(p.quota.reserved) }
 
-// CountPaymentsAhead estimates the payments that Take would return before transfer: no payer is served
-// more often than its payer is. The estimate is never too low, and less than twice too high.
-func (p *Pool) CountPaymentsAhead(transfer *protocol.Transfer) (count int) {
-	roundCount := p.quota.reserved[transfer.Payer] + 1
-	for _, bucket := range p.buckets {
-		count += min(bucket.paymentCount, bucket.payerCount*roundCount)
-	}
-	return count
+// CountBlocksAhead returns the number of blocks like the latest that would serve the queue of payer. Its
+// position in the pool would give too few, because each new payer overtakes all but its first transfer.
+func (p *Pool) CountBlocksAhead(payer protocol.Address) int {
+	return p.quota.reserved[payer] / p.payerShare
 }
 
 // GetMaxAge returns how long the oldest queued transfer has waited at the monotonic time now.
@@ -84,29 +79,12 @@ func (p *Pool) Has(key protocol.TransferKey) bool {
 
 // Reserve takes capacity for transfer. Its only error is ErrBusy.
 func (p *Pool) Reserve(transfer *protocol.Transfer) error {
-	reserved := p.quota.reserved[transfer.Payer]
-	if err := p.quota.Reserve(transfer.Payer, len(transfer.Payments)); err != nil {
-		return err
-	}
-	p.moveBucket(reserved, reserved+len(transfer.Payments))
-	return nil
+	return p.quota.Reserve(transfer.Payer, len(transfer.Payments))
 }
 
 // Release returns the capacity that Reserve took for transfer.
 func (p *Pool) Release(transfer *protocol.Transfer) {
-	reserved := p.quota.reserved[transfer.Payer]
 	p.quota.Release(transfer.Payer, len(transfer.Payments))
-	p.moveBucket(reserved, reserved-len(transfer.Payments))
-}
-
-// moveBucket records that one payer's reserved payments have changed from oldCount to newCount.
-func (p *Pool) moveBucket(oldCount, newCount int) {
-	if bucket := &p.buckets[bits.Len(uint(oldCount))]; oldCount > 0 {
-		bucket.payerCount, bucket.paymentCount = bucket.payerCount-1, bucket.paymentCount-oldCount
-	}
-	if bucket := &p.buckets[bits.Len(uint(newCount))]; newCount > 0 {
-		bucket.payerCount, bucket.paymentCount = bucket.payerCount+1, bucket.paymentCount+newCount
-	}
 }
 
 // Add queues a reserved and verified transfer, or releases it if its key is already queued.
@@ -129,7 +107,11 @@ func (p *Pool) Add(transfer *protocol.Transfer, arrivalTime time.Duration) {
 // Take removes and returns transfers with at most maxPayments payees in all, and their arrival times. It
 // stops at the first transfer that does not fit, unless that would leave the result empty.
 func (p *Pool) Take(maxPayments int) (transfers []*protocol.Transfer, arrivalTimes []time.Duration) {
-	for len(p.order) > 0 {
+	roundCount, roundRemainder := 0, 0
+	for ; len(p.order) > 0; roundRemainder-- {
+		if roundRemainder == 0 {
+			roundCount, roundRemainder = roundCount+1, len(p.order)
+		}
 		queue := p.order[0]
 		if queue.skipCount > 0 {
 			queue.skipCount--
@@ -155,5 +137,6 @@ func (p *Pool) Take(maxPayments int) (transfers []*protocol.Transfer, arrivalTim
 			delete(p.queues, entry.transfer.Payer)
 		}
 	}
+	p.payerShare = max(roundCount+maxPayments, 1)
 	return transfers, arrivalTimes
 }

@@ -3,7 +3,6 @@ package mempool_test
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -82,22 +81,19 @@ func TestFloodingPayersLeaveCapacityForOthers(t *testing.T) {
 	}
 }
 
-func TestPoolEstimatesThePaymentsAheadOfEachPayer(t *testing.T) {
-	queuedCounts := []int{0, 1, 1, 5, 7, 60, 3000}
-	for payer := range queuedCounts {
+func TestPoolEstimatesAPayersWaitFromItsShareOfTheLatestBlock(t *testing.T) {
+	const blockSize, hotPayer = 100, 255
+	for otherCount, expected := range map[byte]int{0: 9, 50: 19, 90: 99, 200: 999} {
 		pool := mempool.NewPool()
-		for other, count := range queuedCounts {
-			for id := range count {
-				require.NoError(t, addTransfer(pool, newTransfer(byte(other), id, 1)))
-			}
+		for id := range 1000 {
+			require.NoError(t, addTransfer(pool, newTransfer(hotPayer, id, 1)))
 		}
-		transfer := newTransfer(byte(payer), -1, 1)
-		estimate := pool.CountPaymentsAhead(transfer)
-		require.NoError(t, addTransfer(pool, transfer))
-		position := slices.Index(takeTransfers(pool, mempool.MaxPoolPayments), transfer)
-		require.GreaterOrEqual(t, estimate, position, "payer %d", payer)
-		require.Less(t, estimate, 2*position, "payer %d", payer)
-		require.Zero(t, pool.CountPaymentsAhead(transfer))
+		for payer := range otherCount {
+			require.NoError(t, addTransfer(pool, newTransfer(payer, 0, 1)))
+		}
+		pool.Take(blockSize)
+		require.InEpsilon(t, expected, pool.CountBlocksAhead(protocol.Address{hotPayer}), 0.12, "%d other payers", otherCount)
+		require.Zero(t, pool.CountBlocksAhead(protocol.Address{hotPayer - 1}))
 	}
 }
 

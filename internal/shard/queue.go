@@ -68,17 +68,18 @@ func (q *transferQueue) isCongested() bool {
 // time in which the wait falls to half of its limit, so the pool does not run empty before the retry.
 func (q *transferQueue) reserveCapacity(transfer *protocol.Transfer) *mempool.RefusalError {
 	maxDelay := maxQueueIntervals * q.parameters.BlockInterval
-	delay := q.sizer.estimateDelay(q.pool.CountPaymentsAhead(transfer))
+	roundDelay := q.sizer.estimateDelay(q.pool.CountPayers())
+	delay := max(roundDelay, q.sizer.getInterval()*time.Duration(q.pool.CountBlocksAhead(transfer.Payer)))
 	if (delay <= maxDelay || !q.isCongested()) && q.pool.Reserve(transfer) == nil {
 		return nil
 	}
 	q.congestionEnd = q.getCongestionDeadline()
 	q.countRefusals(1)
-	refusal := &mempool.RefusalError{Reason: mempool.ReasonPayerOverShare, RetryAfter: min(max(delay, maxDelay)-maxDelay/2, mempool.MaxRetryAfter)}
-	if q.sizer.estimateDelay(q.pool.CountPayers()) > maxDelay {
-		refusal.Reason = mempool.ReasonOverloaded
+	reason := mempool.ReasonPayerOverShare
+	if roundDelay > maxDelay {
+		reason, delay = mempool.ReasonOverloaded, roundDelay
 	}
-	return refusal
+	return &mempool.RefusalError{Reason: reason, RetryAfter: min(max(delay, maxDelay)-maxDelay/2, mempool.MaxRetryAfter)}
 }
 
 // countRefusals ignores a member's claim unless the leader's own hints can have caused the refusals.

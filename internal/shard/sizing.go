@@ -61,10 +61,13 @@ func (s *blockSizer) observeCertificate(size int, latency time.Duration) {
 	}
 }
 
+func (s *blockSizer) getInterval() time.Duration {
+	return max(s.parameters.BlockInterval, s.latency/maxUncertifiedBlocks)
+}
+
 // estimateDelay returns the time in which full blocks carry paymentCount payments.
 func (s *blockSizer) estimateDelay(paymentCount int) time.Duration {
-	interval := max(s.parameters.BlockInterval, s.latency/maxUncertifiedBlocks)
-	return interval * time.Duration(paymentCount) / time.Duration(min(s.limit, protocol.MaxBlockPayments))
+	return s.getInterval() * time.Duration(paymentCount) / time.Duration(min(s.limit, protocol.MaxBlockPayments))
 }
 
 // getCreditLimit lets credits take three quarters of a block. The rest keeps the shard's payers served.
