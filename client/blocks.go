@@ -10,6 +10,9 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+// maxUnverifiedBlockBytes bounds the memory that a lying node can fill during one download of blocks.
+const maxUnverifiedBlockBytes = 256 << 20
+
 // GetFinalBlocks returns the verified blocks of shard from the height from to its head, which includes
 // every transfer that this client has seen committed. Validators keep blocks back to the shard's second
 // newest checkpoint; for older ones the error is ErrPruned.
@@ -59,20 +62,50 @@ func (c *Client) fetchBlocks(
 	if err := receipt.CheckReflected(head, required); err != nil || head.Height < from {
 		return nil, nil, err
 	}
-	count := int(head.Height - from + 1)
-	encodings := page.GetBlocks()
-	for len(encodings) < count {
-		height := from + protocol.Height(len(encodings))
-		if page, err = fetchPage(height); err != nil {
-			return nil, nil, err
-		}
-		if len(page.GetBlocks()) == 0 {
-			return nil, nil, fmt.Errorf("no block at height %d below the head at height %d", height, head.Height)
-		}
-		encodings = append(encodings, page.GetBlocks()...)
-	}
-	blocks, err := decodeChain(encodings[:count], head.Hash())
+	download := blockDownload{fetchPage: fetchPage, maxUnverifiedBytes: maxUnverifiedBlockBytes}
+	blocks, err := download.fetchRange(page.GetBlocks(), from, head.Height, head.Hash())
 	return blocks, proof, err
+}
+
+// blockDownload reads blocks from one node. Pages ascend, but only a block's child authenticates it.
+type blockDownload struct {
+	fetchPage          func(from protocol.Height) (*salvorav1.GetFinalBlocksResponse, error)
+	maxUnverifiedBytes int
+}
+
+// fetchRange returns the verified blocks in [first, last]. page is empty or starts at first.
+func (d blockDownload) fetchRange(page [][]byte, first, last protocol.Height, lastHash protocol.Hash) ([]*protocol.ShardBlock, error) {
+	var encodings [][]byte
+	for byteCount, height := 0, first; height <= last; height++ {
+		if byteCount > d.maxUnverifiedBytes {
+			return d.fetchHalves(first, last, lastHash)
+		}
+		if len(page) == 0 {
+			response, err := d.fetchPage(height)
+			if err != nil {
+				return nil, err
+			}
+			if page = response.GetBlocks(); len(page) == 0 {
+				return nil, fmt.Errorf("no block at height %d, although height %d is final", height, last)
+			}
+		}
+		encodings, byteCount, page = append(encodings, page[0]), byteCount+len(page[0]), page[1:]
+	}
+	return decodeChain(encodings, lastHash)
+}
+
+// fetchHalves is fetchRange for at least two blocks. It verifies the upper half before it reads the lower.
+func (d blockDownload) fetchHalves(first, last protocol.Height, lastHash protocol.Hash) ([]*protocol.ShardBlock, error) {
+	middle := first + (last-first)/2
+	upper, err := d.fetchRange(nil, middle+1, last, lastHash)
+	if err != nil {
+		return nil, err
+	}
+	lower, err := d.fetchRange(nil, first, middle, upper[0].Header.Parent)
+	if err != nil {
+		return nil, err
+	}
+	return append(lower, upper...), nil
 }
 
 // decodeChain verifies blocks backwards from the hash of the last one.
