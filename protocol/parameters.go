@@ -36,7 +36,7 @@ type Parameters struct {
 	MinCodedBlockSize int `json:"min_coded_block_size"`
 	// EarlyCredits lets a shard apply the credits of a certified block before that block is final, which settles
 	// payments about a round earlier. It is off because one cheating leader can then end the terms of all shards.
-	// Turn it on only where every validator is trusted (journal/early-credits.md).
+	// Only a development network, whose validators are all trusted, may set it (journal/early-credits.md).
 	EarlyCredits bool `json:"early_credits,omitzero"`
 	// UniformAssignment deals cohorts at random, without strata. It is the control in journal/slow-committees.md and
 	// gains nothing: some committees then get too many slow members. Only a development network may set it.
@@ -145,6 +145,9 @@ func (p Parameters) Validate() error {
 	}
 	if p.UniformAssignment && !p.Development {
 		errs = append(errs, errors.New("uniform assignment is set, but the network is not a development network"))
+	}
+	if p.EarlyCredits && !p.Development {
+		errs = append(errs, errors.New("early credits are set, but the network is not a development network"))
 	}
 	// A timeout that expires before a correct leader's next block would halt the network.
 	if p.RootTimeout <= p.RootInterval {
