@@ -2,6 +2,7 @@ package rootnode
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/host"
 	"github.com/salvora/salvora/internal/host/hosttest"
+	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/internal/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/storage/storagetest"
 	"github.com/salvora/salvora/protocol"
@@ -110,6 +112,20 @@ func TestS6AllValidatorsRestartAfterPowerLoss(t *testing.T) {
 	c.startValidators(c.validators...)
 	c.waitUntilSynced(5 * time.Second)
 	require.Empty(t, c.world.GetHandlerErrors())
+}
+
+// The vote log of this small network is too short to lose a segment, so a restart would hide a missing fsync.
+func TestS5FinalBlocksAreDurableBeforeTheirVotesArePruned(t *testing.T) {
+	const maxUnsyncedBlocks = 2*protocol.RootRunLength + 1
+	c := startCluster(t, 5)
+	member := c.findValidator(true)
+	c.waitUntil("the member is late in its first epoch", testEpochDuration, func() bool { return member.last.State.Height > maxUnsyncedBlocks+4 })
+	require.Zero(t, member.last.State.Epoch, "a closing block has its own fsync")
+	member.process.Crash()
+	member.fs.Crash(nil)
+	recovered, err := openStore(member.fs, rootchain.NewGenesisState(c.Genesis), slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, recovered.head.state.Height+maxUnsyncedBlocks, member.last.State.Height)
 }
 
 func TestLogNeedsNoManualRepair(t *testing.T) {

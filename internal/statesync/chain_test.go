@@ -155,13 +155,12 @@ func TestUnboundedGrowthOverEpochs(t *testing.T) {
 	n.validators[1].openChain()
 	n.requireSynced(time.Second, n.validators[1])
 	const roundsPerEpoch = 10
-	snapshotSize := n.validators[1].fs.GetUsage().ByteCount
 	for range 30 {
 		n.runEpochs(1, roundsPerEpoch, n.validators[0])
 		for _, validator := range n.validators {
 			require.LessOrEqual(t, len(validator.listFiles(snapshotSuffix)), 2)
 			require.LessOrEqual(t, len(validator.chain.store.blocks.entries), 2*roundsPerEpoch)
-			require.Less(t, validator.fs.GetUsage().ByteCount, (4*roundsPerEpoch+2)*n.payloadSize+3*snapshotSize)
+			require.Less(t, validator.fs.GetUsage().ByteCount, 5*roundsPerEpoch*n.payloadSize)
 			require.Empty(t, validator.chain.staged)
 		}
 	}

@@ -41,4 +41,6 @@ func censorTransfers(i *interceptor) {
 // censorSubmissions leads the root without any header, timeout or report from an honest validator.
 func censorSubmissions(i *interceptor) {
 	filterReceives(i, func(from protocol.ValidatorID, _ *rootnode.Submission) bool { return i.isColluder(from) })
+	// The honest core would submit an omitted header as its own.
+	filterReceives(i, func(from protocol.ValidatorID, _ *shard.OmittedHeader) bool { return i.isColluder(from) })
 }
