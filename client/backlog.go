@@ -1,6 +1,10 @@
 package client
 
-import "time"
+import (
+	"time"
+
+	"github.com/salvora/salvora/protocol"
+)
 
 const (
 	// A shard's queue drains by drainFactor times its arrivals in each scan, and at least by minDrainCount.
@@ -9,6 +13,8 @@ const (
 	// maxFIFOAge separates an outage from an overload. In order of arrival, no transfer waits much longer than
 	// an outage lasted, but in an overload every transfer would wait until it expires.
 	maxFIFOAge = 10 * time.Second
+	// spareDivisor makes the scans of one round fill a third of the unused part of a block.
+	spareDivisor = 8
 )
 
 // sendBacklog starts the attempts that are due and within their limits. It reports whether any were due.
@@ -22,13 +28,20 @@ func (t *tracker) sendBacklog(now time.Time) bool {
 		if group.kind == resendOrdinary || group.kind == resendQueued {
 			count = min(count, progress.window.countFree())
 		}
-		switch {
-		case group.kind != resendQueued:
+		isBusy := group.kind == resendQueued || group.kind == resendOrdinary && group.status == StatusBusy
+		isOverload := isBusy && now.Sub(submissions[0].startTime) > maxFIFOAge
+		if isOverload {
+			count = min(count, countSpareCapacity(progress.head))
+		}
+		if group.kind != resendQueued {
 			count = t.resends.reserveResends(group, count)
+		}
+		if isOverload {
+			submissions = submissions[len(submissions)-count:]
+		}
+		if group.kind != resendQueued || isOverload {
 			t.resends.refundResends(group, count-t.sender.sendBatch(submissions[:count], now))
-		case now.Sub(submissions[0].startTime) > maxFIFOAge:
-			t.sender.sendBatch(submissions[len(submissions)-min(count, max(progress.arrivalCount, minDrainCount)):], now)
-		default:
+		} else {
 			count = min(count, max(drainFactor*progress.arrivalCount, minDrainCount))
 			progress.hasQueue = t.sender.sendBatch(submissions[:count], now) < len(submissions)
 		}
@@ -37,6 +50,16 @@ func (t *tracker) sendBacklog(now time.Time) bool {
 		t.sender.shards[shard].arrivalCount = 0
 	}
 	return len(due) > 0
+}
+
+// countSpareCapacity returns how many transfers of an overload's backlog one scan may resend after head, which
+// may be nil. The whole backlog would keep the committee overloaded long after the load has dropped.
+func countSpareCapacity(head *protocol.ShardHeader) int {
+	if head == nil || head.Load.RefusalRate > 0 {
+		return resendsPerScan
+	}
+	unusedCount := min(int(head.Load.BlockLimit), protocol.MaxBlockPayments) - int(head.TransferCount) - int(head.Load.QueuedPayments)
+	return resendsPerScan + max(unusedCount, 0)/spareDivisor
 }
 
 // collectDue ends overdue attempts, and returns the submissions that need another, in order of arrival.

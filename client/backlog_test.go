@@ -35,9 +35,21 @@ func TestBacklogDrainsOldestFirstOnlyAfterAShortOutage(t *testing.T) {
 		tracked.sendBacklog(start)
 		require.Empty(t, open.unsent)
 
+		tracked.sender.shards[0].head = &protocol.ShardHeader{Load: protocol.ShardLoad{BlockLimit: (minDrainCount - resendsPerScan) * spareDivisor}}
 		tracked.sendBacklog(start.Add(outage))
 		require.True(t, slices.Equal(tracked.submissions[expectedFirst:][:minDrainCount], open.unsent), "outage of %v", outage)
 		addSubmissions(1, start.Add(outage))
 		require.Equal(t, outage > maxFIFOAge, len(open.unsent) > minDrainCount, "outage of %v", outage)
+	}
+}
+
+func TestOverloadBacklogUsesOnlySpareCapacity(t *testing.T) {
+	for load, expected := range map[protocol.ShardLoad]int{
+		{BlockLimit: 1800}: 100,
+		{BlockLimit: 1800, QueuedPayments: 900}: 0,
+		{BlockLimit: 1800, RefusalRate: 1}: 0,
+		{BlockLimit: 1 << 30}: 899,
+	} {
+		require.Equal(t, resendsPerScan+expected, countSpareCapacity(&protocol.ShardHeader{TransferCount: 1000, Load: load}), "%+v", load)
 	}
 }
