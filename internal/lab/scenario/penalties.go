@@ -11,28 +11,47 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// checkPenalties reads the penalties from the verified state with which the newest epoch opened.
+// checkPenalties reads the penalties from the verified state with which an epoch opened: the newest one,
+// or a later one if an offender's penalty is still due.
 func (r *runner) checkPenalties(ctx context.Context, observer *client.Client, report *Report) {
-	ctx, cancel := context.WithTimeout(ctx, finishTimeout)
+	limits := &r.scenario.Limits
+	ctx, cancel := context.WithTimeout(ctx, finishTimeout+limits.MaxPenaltyDelay.Duration+2*r.cluster.Genesis.Parameters.EpochDuration)
 	defer cancel()
+	offenseTimes, err := r.fetchOffenseTimes(ctx)
+	if err != nil {
+		report.addViolation("read offenses: %v", err)
+	}
 	minEpoch := protocol.Epoch(r.monitor.pollValidators(ctx).GetEpoch())
-	state, err := observer.AwaitEpochState(ctx, func(state *client.EpochState) (bool, error) { return state.Epoch >= minEpoch, nil })
+	state, err := observer.AwaitEpochState(ctx, func(state *client.EpochState) (bool, error) {
+		for index, offenseTime := range offenseTimes {
+			if state.Validators[index].Penalty.Timestamp == 0 && state.Timestamp <= offenseTime.Add(limits.MaxPenaltyDelay.Duration) {
+				return false, nil
+			}
+		}
+		return state.Epoch >= minEpoch, nil
+	})
 	if err != nil {
 		report.addViolation("read penalties: %v", err)
 		return
 	}
-	r.scenario.Limits.checkPenalties(report, state.Validators)
+	limits.checkPenalties(report, state.Validators)
+	for index, offenseTime := range offenseTimes {
+		limits.checkPenaltyDelay(report, index, offenseTime, cmp.Or(state.Validators[index].Penalty.Timestamp, state.Timestamp))
+	}
+}
+
+// fetchOffenseTimes returns the time of each validator's first offense, or 0, if a limit needs them.
+func (r *runner) fetchOffenseTimes(ctx context.Context) (offenseTimes []protocol.Timestamp, err error) {
 	if r.scenario.Limits.MaxPenaltyDelay.Duration == 0 {
-		return
+		return nil, nil
 	}
+	offenseTimes = make([]protocol.Timestamp, len(r.cluster.Validators))
 	for _, index := range r.attackers {
-		offenseTime, err := adversary.FetchOffenseTime(ctx, r.cluster.Validators[index].APIURL)
-		if err != nil {
-			report.addViolation("read the offense of validator %d: %v", index, err)
-			return
+		if offenseTimes[index], err = adversary.FetchOffenseTime(ctx, r.cluster.Validators[index].APIURL); err != nil {
+			return nil, err
 		}
-		r.scenario.Limits.checkPenaltyDelay(report, index, offenseTime, cmp.Or(state.Validators[index].Penalty.Timestamp, state.Timestamp))
 	}
+	return offenseTimes, nil
 }
 
 // checkPenaltyDelay takes the time of a validator's penalty as endTime, or else the last time at which
