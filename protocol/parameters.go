@@ -146,9 +146,6 @@ func (p Parameters) Validate() error {
 	if p.UniformAssignment && !p.Development {
 		errs = append(errs, errors.New("uniform assignment is set, but the network is not a development network"))
 	}
-	if p.EarlyCredits && !p.Development {
-		errs = append(errs, errors.New("early credits are set, but the network is not a development network"))
-	}
 	// A timeout that expires before a correct leader's next block would halt the network.
 	if p.RootTimeout <= p.RootInterval {
 		errs = append(errs, fmt.Errorf("root timeout %v does not exceed root interval %v", p.RootTimeout, p.RootInterval))
