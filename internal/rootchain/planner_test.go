@@ -106,6 +106,7 @@ func (d *loadDriver) requireNoSecondMove() {
 }
 
 func TestPlannerBalancesSteadyLoadAndStops(t *testing.T) {
+	t.Parallel()
 	d := newLoadDriver(t, 8)
 	d.setLoad(0, 64, 5)
 	d.runLoadFor(5 * epochDuration)
@@ -117,6 +118,7 @@ func TestPlannerBalancesSteadyLoadAndStops(t *testing.T) {
 }
 
 func TestPlannerMovesTheNeighborsOfADominantSlot(t *testing.T) {
+	t.Parallel()
 	d := newLoadDriver(t, 8)
 	d.setLoad(0, 7, 5)
 	d.loads[0] = 200
@@ -126,6 +128,7 @@ func TestPlannerMovesTheNeighborsOfADominantSlot(t *testing.T) {
 }
 
 func TestPlannerStartsNoMove(t *testing.T) {
+	t.Parallel()
 	for name, prepare := range map[string]func(*loadDriver){
 		"below the least rate": func(d *loadDriver) { d.setLoad(0, 40, 1) },
 		"below the threshold": func(d *loadDriver) {
@@ -147,6 +150,7 @@ func TestPlannerStartsNoMove(t *testing.T) {
 }
 
 func TestShiftingHotSpotCausesNoOscillation(t *testing.T) {
+	t.Parallel()
 	for _, period := range []time.Duration{6 * time.Second, 14 * time.Second, 40 * time.Second} {
 		d := newLoadDriver(t, 8)
 		for phase := range int(5 * time.Minute / period) {

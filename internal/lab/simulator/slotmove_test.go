@@ -3,6 +3,7 @@ package simulator
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,8 +20,8 @@ func TestS17PromisesHoldWithACrashAndAPartitionAtEachStepOfAMove(t *testing.T) {
 	var completedCount, abortedCount uint64
 	for seed := uint64(quickSeedCount + 1); len(missing) > 0 || completedCount == 0 || abortedCount == 0; seed++ {
 		require.Less(t, seed, uint64(maxSeed), "%d completed moves, %d aborted moves, missing faults %v", completedCount, abortedCount, missing)
-		if c := drawConfiguration(hosttest.NewWorld(seed).Random()); c.loadWindow == 0 || c.shardCount < 3 {
-			continue
+		if c := drawConfiguration(hosttest.NewWorld(seed).Random()); c.loadWindow == 0 || c.shape != (shape{9, 3, 7}) || c.faultDuration > 30*time.Second {
+			continue // The other seeds have few moves for their cost.
 		}
 		result := RunSeed(seed, nil)
 		require.NoError(t, result.Violation, "seed %d", seed)
