@@ -16,6 +16,10 @@ const cpuQuantum = 500 * time.Microsecond
 // It exceeds the longest background computation.
 const maxCPULead = time.Second
 
+// maxLeadDuration bounds the time in which the emulated CPU repays a lead. At 0.03 cores, maxCPULead alone
+// would let a process exceed its limit by half for a minute.
+const maxLeadDuration = 5 * time.Second
+
 // processor suspends goroutines while the process is ahead of the emulated CPU. They all resume
 // together: with a timer for each, the wakeups alone would exhaust a low limit.
 type processor struct {
@@ -85,6 +89,10 @@ func (p *processor) chargeLocked() bool {
 	}
 	time.AfterFunc(backlog, p.endSuspension)
 	return true
+}
+
+func (p *processor) getLeadDuration() time.Duration {
+	return min(p.scaleTime(maxCPULead), maxLeadDuration)
 }
 
 func (p *processor) scaleTime(cpuTime time.Duration) time.Duration {

@@ -9,9 +9,9 @@ import (
 
 func TestTaskWithReservedShareSkipsTheBacklogOfOthers(t *testing.T) {
 	limiter := NewLimiter(0)
-	limiter.setLimits(Limits{CPUCores: 0.001})
+	limiter.setLimits(Limits{CPUCores: 0.1})
 	cpu := &limiter.machine.Load().cpu
-	cpu.schedule.reserve(time.Now(), cpu.scaleTime(maxCPULead/10))
+	cpu.schedule.reserve(time.Now(), maxLeadDuration/2)
 
 	resumedShares := make(chan float64)
 	for _, share := range []float64{0, 0.5} {
@@ -24,4 +24,10 @@ func TestTaskWithReservedShareSkipsTheBacklogOfOthers(t *testing.T) {
 	require.NotNil(t, cpu.getSuspension())
 	limiter.setLimits(Limits{})
 	require.Zero(t, <-resumedShares)
+}
+
+func TestCPULeadScalesWithALowLimit(t *testing.T) {
+	for cores, expected := range map[float64]time.Duration{0.03: maxLeadDuration, 0.5: 2 * maxCPULead} {
+		require.Equal(t, expected, newMachine(Limits{CPUCores: cores}).cpu.getLeadDuration())
+	}
 }
