@@ -7,10 +7,10 @@ import (
 	"github.com/salvora/salvora/internal/hardware"
 )
 
-// Below these limits, a root member or relay may not keep up with an idle network.
+// Below these limits, a validator may not keep up with the root chain or catch up with its shard.
 const (
-	minSufficientCPUCores   = 0.1
-	minSufficientUploadMbps = 2
+	minSufficientCPUCores     = 0.1
+	minSufficientDownloadMbps = 10
 )
 
 // IsUnderprovisioned reports whether the limits of the validator at index may keep it from ever
@@ -18,7 +18,7 @@ const (
 func (c *Cluster) IsUnderprovisioned(index int) bool {
 	limits, err := c.GetLimits(index)
 	isBelow := func(limit, minimum float64) bool { return limit != 0 && limit < minimum }
-	return err == nil && (isBelow(limits.CPUCores, minSufficientCPUCores) || isBelow(limits.UploadMbps, minSufficientUploadMbps))
+	return err == nil && (isBelow(limits.CPUCores, minSufficientCPUCores) || isBelow(limits.DownloadMbps, minSufficientDownloadMbps))
 }
 
 // getLimitsPath returns the file with a local validator's limits, or this machine's record of another one's.

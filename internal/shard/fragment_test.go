@@ -108,6 +108,23 @@ func TestCodedProposalMustMatchItsManifest(t *testing.T) {
 	require.False(t, hasVoted)
 }
 
+func TestFragmentFarFromTheHeadPausesItsRelay(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	n.runUntil(func() bool { return n.root.GetHead(0).Height > protocol.MaxPipelineDepth }, 10*time.Second)
+	head := n.root.GetHead(0).Height
+	for height, expected := range map[protocol.Height]bool{1: true, head: false, head + 2*protocol.MaxPipelineDepth: true} {
+		isPaused, fragment := false, newExampleFragment()
+		filterMessages(n, func(hosttest.Packet, *shard.RelayPause) bool {
+			isPaused = true
+			return true
+		})
+		fragment.Manifest.Block.Height = height
+		n.sendMessage(n.getTerm().Leader, n.getFollower(), fragment)
+		n.world.RunFor(50 * time.Millisecond)
+		require.Equal(t, expected, isPaused, "height %d", height)
+	}
+}
+
 func newExampleFragment() *shard.Fragment {
 	commitment, parts := erasure.Encode(codec.Encode(&shard.Proposal{Block: &protocol.ShardBlock{}}), 1)
 	return &shard.Fragment{Manifest: shard.Manifest{Commitment: commitment}, Part: parts[0]}

@@ -20,6 +20,9 @@ const maxUnpromptedRequests = 3
 // maxRelayedLag is the lag above which a member sends RelayPause. A short stall stays below it.
 const maxRelayedLag = 3 * protocol.MaxPipelineDepth
 
+// maxFragmentSkew is the distance in blocks from the non-final heights at which a fragment causes RelayPause.
+const maxFragmentSkew = protocol.MaxPipelineDepth / 2
+
 // reassembler relays the fragments of a shard's coded proposals, and passes the decoded ones to the
 // pipeline. Like the pipeline, it accepts one for each term and height near the final head.
 type reassembler struct {
@@ -99,6 +102,12 @@ func (r *reassembler) handleManifest(from protocol.ValidatorID, manifest *Manife
 }
 
 func (r *reassembler) handleFragment(from protocol.ValidatorID, fragment *Fragment) error {
+	// On a link that is too slow, either the fragments or the root blocks fall behind.
+	height, headHeight := fragment.Manifest.Block.Height, r.root.GetHead(r.pipeline.shard).Height
+	if height+maxFragmentSkew < headHeight || height > headHeight+protocol.MaxPipelineDepth+maxFragmentSkew {
+		r.Loop.Send(&RelayPause{Shard: r.pipeline.shard}, from)
+		return nil
+	}
 	block, err := r.addManifest(&fragment.Manifest)
 	if block == nil {
 		return err
