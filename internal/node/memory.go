@@ -8,16 +8,18 @@ import (
 )
 
 const (
-	// targetGCInterval is the time between garbage collections that the heap's headroom is sized for.
+	// targetGCInterval is the time between garbage collections that the heap's headroom is sized for
+	// under load. An idle validator allocates so little that minGCPercent normally applies.
 	targetGCInterval = 6 * time.Second
+	idleGCInterval   = 2 * time.Second
 	gcTuningInterval = 2 * time.Second
-	minGCPercent     = 15
+	minGCPercent     = 10
 	maxGCPercent     = 100
 	// maxIdleExcessBytes is the memory above the heap's goal that an idle validator keeps.
-	maxIdleExcessBytes = 16 << 20
+	maxIdleExcessBytes = 8 << 20
 	// maxIdleAllocation is the most that an idle validator allocates in a gcTuningInterval. A busier one would
 	// fault every released page in again.
-	maxIdleAllocation = 16 << 20
+	maxIdleAllocation = 8 << 20
 )
 
 // tuneGC adapts the process's GC percent to its allocation rate until stop is called, unless GOGC is set.
@@ -35,17 +37,20 @@ func tuneGC() (stop func()) {
 	return runPeriodically(gcTuningInterval, func() {
 		metrics.Read(samples)
 		total := samples[0].Value.Uint64()
-		percent := computeGCPercent((total-previousTotal)*uint64(targetGCInterval/gcTuningInterval), samples[1].Value.Uint64())
+		computePercent := func(interval time.Duration) int {
+			return computeGCPercent((total-previousTotal)*uint64(interval/gcTuningInterval), samples[1].Value.Uint64())
+		}
+		percent := computePercent(idleGCInterval)
 		isIdle := total-previousTotal <= maxIdleAllocation
 		if !isIdle {
-			percent = max(percent, previousPercent-1) // The runtime releases memory whenever the goal falls.
+			percent = max(computePercent(targetGCInterval), previousPercent-1) // The runtime releases memory whenever the goal falls.
 		}
 		if percent != previousPercent { // Each call stops the world.
 			debug.SetGCPercent(percent)
 		}
 		// The runtime takes about an epoch to return the memory of a shard that the validator has left.
 		retainedBytes := samples[3].Value.Uint64() + samples[4].Value.Uint64()
-		if isIdle && percent < maxGCPercent && retainedBytes > samples[2].Value.Uint64()+maxIdleExcessBytes {
+		if isIdle && retainedBytes > samples[2].Value.Uint64()+maxIdleExcessBytes {
 			debug.FreeOSMemory()
 		}
 		previousTotal, previousPercent = total, percent
