@@ -16,7 +16,7 @@ const (
 	minPacedChunks = 16
 )
 
-// getSpreadDuration returns the start of an epoch over which its snapshot writes, downloads and deletions are
+// getSpreadDuration returns the start of an epoch over which its downloads and deletions are
 // spread. All of them become possible at the switch, and together they would delay payments.
 func getSpreadDuration(root *rootchain.State) time.Duration {
 	return min(root.GetEpochDuration()*2/3, maxSpreadDuration)
@@ -26,10 +26,10 @@ func drawSpreadPart(loop host.Host, root *rootchain.State) time.Duration {
 	return time.Duration(loop.Random().Int64N(int64(getSpreadDuration(root)) + 1))
 }
 
-// drawWriteDuration returns a quarter to a half of the spread duration. A longer write would retain
-// more of the records that later blocks replace.
+// drawWriteDuration returns a third to a half of the epoch. A shorter write of a large state delays a slow
+// member's votes. A longer one retains more replaced records, and leaves a restart more blocks to replay.
 func drawWriteDuration(loop host.Host, root *rootchain.State) time.Duration {
-	return (getSpreadDuration(root) + drawSpreadPart(loop, root)) / 4
+	return root.GetEpochDuration()/2 - drawSpreadPart(loop, root)/4
 }
 
 // drawDeletionTime keeps a whole committee from waiting for its disks at once.

@@ -15,7 +15,8 @@ const (
 	maxActiveRequests  = 6
 	maxExpiredRequests = maxActiveRequests * int(maxRequestTimeout/minRequestTimeout)
 	// A request times out after minRequestTimeout plus the transfer time of all pending responses at
-	// minBytesPerSecond, or twice its peer's latency if that is longer. A later response is still used.
+	// minBytesPerSecond, or twice its peer's latency if that is longer. A probe gets twice the lowest
+	// latency, because repeating requests would only fill a slow downlink further. A later response is still used.
 	minRequestTimeout = 500 * time.Millisecond
 	maxRequestTimeout = 10 * time.Second
 	minBytesPerSecond = 512 << 10
@@ -100,7 +101,7 @@ func (r *requester) sendRequest(message host.Message, sent *request) bool {
 	for _, pending := range r.pending {
 		timeout += time.Duration(pending.expectedSize) * time.Second / minBytesPerSecond
 	}
-	r.scheduleExpiry(sent, min(max(timeout, 2*latency), maxRequestTimeout))
+	r.scheduleExpiry(sent, min(max(timeout, 2*latency, 2*r.sources.getLowestLatency()), maxRequestTimeout))
 	r.loop.Send(message, peer)
 	return true
 }
