@@ -45,10 +45,10 @@ func TestBacklogDrainsOldestFirstOnlyAfterAShortOutage(t *testing.T) {
 
 func TestOverloadBacklogUsesOnlySpareCapacity(t *testing.T) {
 	for load, expected := range map[protocol.ShardLoad]int{
-		{BlockLimit: 1800}: 100,
+		{BlockLimit: 1800}:                      100,
 		{BlockLimit: 1800, QueuedPayments: 900}: 0,
-		{BlockLimit: 1800, RefusalRate: 1}: 0,
-		{BlockLimit: 1 << 30}: 899,
+		{BlockLimit: 1800, RefusalRate: 1}:      0,
+		{BlockLimit: 1 << 30}:                   899,
 	} {
 		require.Equal(t, resendsPerScan+expected, countSpareCapacity(&protocol.ShardHeader{TransferCount: 1000, Load: load}), "%+v", load)
 	}

@@ -54,8 +54,10 @@ type sender struct {
 func newSender(ctx context.Context, c *Client, messages chan<- *streamMessage) *sender {
 	return &sender{
 		nodes: c.directory, round: c.directory.getRound(),
-		openStream: func(node *endpoint) *stream { return openStream(ctx, node, c.verifier, messages) },
-		streams:    make(map[*endpoint]*stream), shards: make([]shardProgress, c.shardCount),
+		openStream: func(node *endpoint) *stream {
+			return openStream(ctx, node, c.directory.answerTimeout, c.verifier, messages)
+		},
+		streams: make(map[*endpoint]*stream), shards: make([]shardProgress, c.shardCount),
 	}
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -28,9 +29,10 @@ type submitCall = connect.BidiStreamForClientSimple[salvorav1.SubmitStreamReques
 
 // stream is the SubmitStream call to one node.
 type stream struct {
-	node   *endpoint
-	cancel context.CancelFunc
-	queue  *mailbox
+	node     *endpoint
+	cancel   context.CancelFunc
+	queue    *mailbox
+	liveness *livenessMonitor
 
 	// Owned by the tracker.
 	useTime time.Time
@@ -92,9 +94,10 @@ func (m *mailbox) close() {
 }
 
 // openStream starts a stream that sends each response, and last its error, to messages until ctx ends.
-func openStream(ctx context.Context, node *endpoint, proofs *verifier, messages chan<- *streamMessage) *stream {
+func openStream(ctx context.Context, node *endpoint, answerTimeout time.Duration, proofs *verifier, messages chan<- *streamMessage) *stream {
 	ctx, cancel := context.WithCancel(ctx)
 	s := &stream{node: node, cancel: cancel, queue: newMailbox(maxQueuedTransfers)}
+	s.liveness = &livenessMonitor{node: node, answerTimeout: answerTimeout}
 	deliver := func(message *streamMessage) {
 		message.stream = s
 		select {
@@ -107,22 +110,25 @@ func openStream(ctx context.Context, node *endpoint, proofs *verifier, messages 
 }
 
 func (s *stream) run(ctx context.Context, proofs *verifier, deliver func(*streamMessage)) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	s.liveness.isAwaitingResponse.Store(true)
+	go func() { cancel(s.liveness.waitForFailure(ctx)) }()
 	call, err := s.node.getService().SubmitStream(ctx)
 	if err != nil {
 		return err
 	}
 	defer func() {
-		cancel() // CloseResponse would otherwise wait for the node.
+		cancel(nil) // CloseResponse would otherwise wait for the node.
 		_ = call.CloseResponse()
 	}()
 	go s.sendTransfers(ctx, call)
 	for {
 		response, err := call.Receive()
 		if err != nil {
-			return err
+			return cmp.Or(context.Cause(ctx), err)
 		}
+		s.liveness.recordResponse()
 		message, err := s.decodeResponse(ctx, proofs, response)
 		if err != nil {
 			return err
@@ -142,6 +148,7 @@ func (s *stream) sendTransfers(ctx context.Context, call *submitCall) {
 		}
 		for queued := s.queue.takeAll(); len(queued) > 0; {
 			request := buildRequest(queued)
+			s.liveness.isAwaitingResponse.Store(true)
 			if call.Send(request) != nil {
 				return
 			}
