@@ -26,6 +26,22 @@ func TestRootLeadersThatOmitHeadersEndNoTerm(t *testing.T) {
 	require.Equal(t, term.Number, n.getTerm().Number)
 }
 
+func TestLeaderThatStopsWithABlockInFlightIsReplacedEarly(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	term := n.getTerm()
+	filterMessages(n, func(packet hosttest.Packet, _ *shard.Vote) bool {
+		if packet.To == term.Leader && packet.From != term.Leader && n.transferCount > 10 {
+			n.nodes[term.Leader].Crash()
+		}
+		return false
+	})
+	for n.nodes[term.Leader].IsRunning() {
+		n.forwardTransfer(n.newTransfer())
+		n.world.RunFor(50 * time.Millisecond)
+	}
+	n.runUntil(func() bool { return n.getTerm().Number > term.Number }, n.root.Parameters.LeaderTimeout)
+}
+
 func TestOmittedHeaderNeedsAValidCertificate(t *testing.T) {
 	n := startNetwork(t, longEpoch)
 	n.world.RunFor(n.root.Parameters.RootInterval / 2)

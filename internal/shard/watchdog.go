@@ -65,19 +65,21 @@ func (w *watchdog) checkProgress(p *pipeline, record *rootchain.ShardRecord, isL
 	}
 }
 
-// detectSilence reports a leader that has proposed nothing for two idle intervals, although all its blocks
-// are final. The lag would show that later, because it counts from the finality of the last block. A term
+// detectSilence reports a leader that has proposed nothing for two idle intervals, although it waits for no
+// certificate. The lag would show that later, because it counts from the finality of the last block. A term
 // that follows a forced end is exempt until its first block: its leader had no time to prepare.
 func (w *watchdog) detectSilence(p *pipeline, record *rootchain.ShardRecord) bool {
-	height, now := record.Head.Height, p.Loop.Elapsed()
+	height, now, hasClosed := record.Head.Height, p.Loop.Elapsed(), false
 	for _, e := range p.entries {
 		height = max(height, e.reference.Height)
+		hasClosed = hasClosed || record.Successor != nil && (e.state == nil || e.state.Header().Closing)
 	}
 	if height > w.newestHeight {
 		w.newestHeight, w.silence, w.newestTime = height, 0, now
 	}
 	isPrepared := record.Head.Term == w.term || record.Head.Closing && record.Term.OpenHeight <= record.Head.RootHeight
-	return isPrepared && height == record.Head.Height && min(w.silence, now-w.newestTime) >= 2*p.parameters.IdleBlockInterval-p.parameters.RootInterval/2
+	canPropose := height < record.Head.Height+maxUncertifiedBlocks && !hasClosed
+	return isPrepared && canPropose && min(w.silence, now-w.newestTime) >= 2*p.parameters.IdleBlockInterval-p.parameters.RootInterval/2
 }
 
 // isUsefulProgress reports whether head is recent and advances every stream that has old credits. A
