@@ -22,6 +22,9 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+// verificationsPerRound bounds the batches in which a leader checks arriving items.
+const verificationsPerRound = 4
+
 // Config holds the dependencies of a Node.
 type Config struct {
 	Loop     host.Host
@@ -50,7 +53,8 @@ type Node struct {
 	application *application
 	engine      *simplex.Engine
 
-	syncedHeight protocol.RootHeight
+	syncedHeight            protocol.RootHeight
+	isVerificationScheduled bool
 }
 
 // New recovers the stored chain and registers the message handlers. The node is idle until Start.
@@ -123,9 +127,13 @@ func (n *Node) GetTransitions(from protocol.Epoch, limit int) []*protocol.EpochT
 
 func (n *Node) handleSubmission(from protocol.ValidatorID, submission *Submission) error {
 	n.application.pool.addItems(from, &submission.Items)
-	// The current and the next leader verify on arrival, so that no proposal waits for the checks.
-	if slices.Contains(n.engine.GetUpcomingLeaders(2), n.self) {
-		n.application.pool.verifyInbox(n.store.head.state, from)
+	// The current and the next leader verify in a few batches per round, so that no proposal waits for many checks.
+	if !n.isVerificationScheduled && slices.Contains(n.engine.GetUpcomingLeaders(2), n.self) {
+		n.isVerificationScheduled = true
+		n.loop.After(n.store.head.state.Parameters.RootInterval/verificationsPerRound, func() {
+			n.isVerificationScheduled = false
+			n.application.pool.verifyInboxes(n.store.head.state)
+		})
 	}
 	return nil
 }

@@ -100,14 +100,32 @@ func (p *pool) observeFinal(final *rootchain.State) {
 
 // collectCandidates returns the verified items that parent does not include.
 func (p *pool) collectCandidates(parent *rootchain.State) *protocol.RootBody {
-	candidates := new(protocol.RootBody)
-	for _, sender := range slices.Sorted(maps.Keys(p.inboxes)) {
-		headers, reports := p.verifyInbox(parent, sender)
-		candidates.Headers, candidates.Reports = append(candidates.Headers, headers...), append(candidates.Reports, reports...)
-	}
+	candidates := p.verifyInboxes(parent)
 	p.votes.appendCertificates(parent, candidates)
 	candidates.Operations = p.operations.collectOperations(parent, p.blocked)
 	return candidates
+}
+
+// verifyInboxes returns the valid headers and reports that parent does not include.
+func (p *pool) verifyInboxes(parent *rootchain.State) *protocol.RootBody {
+	senders := slices.Sorted(maps.Keys(p.inboxes))
+	// Only the leaders' own headers share a batch, so that no other validator can make it fail.
+	var batch protocol.RootBody
+	for _, sender := range senders {
+		for _, certified := range p.inboxes[sender].items.Headers {
+			block := certified.Header.Reference()
+			if _, leader, err := p.final.FindVoters(block); err == nil && leader == sender && p.headers.verified[block] == nil {
+				batch.Headers = append(batch.Headers, certified)
+			}
+		}
+	}
+	_ = p.headers.verifyAndStore(p.final, &batch) // After a failure, verifyInbox finds the sender.
+	verified := new(protocol.RootBody)
+	for _, sender := range senders {
+		headers, reports := p.verifyInbox(parent, sender)
+		verified.Headers, verified.Reports = append(verified.Headers, headers...), append(verified.Reports, reports...)
+	}
+	return verified
 }
 
 // verifyInbox returns the valid items of sender that parent does not include. It keeps the items of a
