@@ -125,6 +125,22 @@ func TestFragmentFarFromTheHeadPausesItsRelay(t *testing.T) {
 	}
 }
 
+func TestRelayPauseLastsOneLeaderTimeout(t *testing.T) {
+	n := startNetwork(t, longEpoch, codeAllBlocks)
+	term, paused, hasFragment := n.getTerm(), n.getFollower(), false
+	for _, member := range term.Committee.Members {
+		n.sendMessage(paused, member, &shard.RelayPause{})
+	}
+	n.world.RunFor(n.root.Parameters.LeaderTimeout / 10)
+	filterMessages(n, func(packet hosttest.Packet, _ *shard.Fragment) bool {
+		hasFragment = hasFragment || packet.To == paused && packet.From != term.Leader
+		return false
+	})
+	n.world.RunFor(n.root.Parameters.LeaderTimeout * 8 / 10)
+	require.False(t, hasFragment)
+	n.runUntil(func() bool { return hasFragment }, n.root.Parameters.LeaderTimeout)
+}
+
 func newExampleFragment() *shard.Fragment {
 	commitment, parts := erasure.Encode(codec.Encode(&shard.Proposal{Block: &protocol.ShardBlock{}}), 1)
 	return &shard.Fragment{Manifest: shard.Manifest{Commitment: commitment}, Part: parts[0]}

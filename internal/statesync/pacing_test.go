@@ -76,3 +76,37 @@ func TestSnapshotIsServedDuringItsPacedWrite(t *testing.T) {
 	n.requireSynced(time.Second, source)
 	require.Equal(t, []protocol.Height{1}, source.snapshotLoads)
 }
+
+func TestYieldingChainSyncsOnlyAfterwards(t *testing.T) {
+	n := newTestNetwork(t, 1, 2, 1, 0)
+	mover := n.validators[1]
+	n.runEpochs(1, 2, n.validators[0])
+	mover.openChain()
+	mover.chain.SetYielding(true)
+	n.world.RunFor(10 * time.Second)
+	require.Nil(t, mover.chain.GetFinalState())
+	mover.chain.SetYielding(false)
+	n.requireSynced(10*time.Second, mover)
+}
+
+func TestOnlyAnEarlyMoversReplayIsPaced(t *testing.T) {
+	const member, mover = 0, 1
+	for name, test := range map[string]struct {
+		self                    protocol.ValidatorID
+		epochAge, lag, expected time.Duration
+	}{
+		"mover":              {mover, 30 * time.Second, 20 * time.Second, 750 * time.Millisecond},
+		"member":             {member, 30 * time.Second, 20 * time.Second, 0},
+		"late in the epoch":  {mover, 90 * time.Second, 20 * time.Second, 0},
+		"almost at the head": {mover, 30 * time.Second, time.Second, 0},
+	} {
+		committee := &protocol.Committee{Members: []protocol.ValidatorID{member}}
+		root := *newTestNetwork(t, 1, 2, 1, 0).root
+		root.Parameters.EpochDuration, root.Timestamp = 2*time.Minute, root.EpochStart.Add(test.epochAge)
+		root.Assignment = &rootchain.Assignment{Shards: []*protocol.Committee{committee}}
+		root.Shards = []*rootchain.ShardRecord{{Head: &protocol.ShardHeader{TransferCount: 1}, Term: rootchain.Term{Committee: committee}}}
+		parent := &protocol.ShardHeader{Timestamp: root.Timestamp.Add(-test.lag)}
+		next := &protocol.ShardHeader{Timestamp: parent.Timestamp.Add(time.Second)}
+		require.Equal(t, test.expected, getReplayInterval(&root, test.self, parent, next), name)
+	}
+}
