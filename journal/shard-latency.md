@@ -31,8 +31,16 @@ The first three changes and the timing of blocks to the root's rounds (fa4f0b4) 
 | 2 x 50 | With them, no audit | 400 | 6,000 | 1.9 | 3.2 | 31.0 | 222 | 2,229 |
 | 2 x 50 | The same | 400 | 9,000 | 2.1 | 3.3 | 25.8 | 220 | 1,914 |
 | 2 x 50 | With credit blocks, no audit | 250 | 13,000 | 2.9 | 3.9 | 22.3 | 221 | 1,733 |
+| 2 x 50 | All changes (cefd820); 190 s, three switches | 300 | 9,000 | 3.3 | 4.1 | 26.7 | 328 | 1,846 |
 
-CPU is per transfer per member. Received bytes are the median member's per transfer, and sent bytes the busiest member's.
+CPU is per transfer per member. Received bytes are the median member's per transfer, and sent bytes the busiest member's. The
+runs with about 220 B had one switch. Snapshot downloads count as received bytes too.
+
+In the last run, 7 of 19 windows of 10 s had a settle p99 within 3 s. A leader with 0.5 cores was replaced within 2 s, without
+a timeout. Pacing the replay gained less than hoped: the votes of movers with 0.5 cores still had a p90 of 0.5-1.3 s, at half
+as much load again, against 0.4-0.7 s for the others. They set the tail, and what delays them now was not profiled.
+
+Two more runs at 6,000/s began before the network had capacity scores. Their settle p99 was 19 and 37 s.
 
 Credit blocks by themselves, switched off within one run at 6,000/s: settle p99 exceeded commit p99 by 1.13, 1.23 and 1.24 s
 in three 10 s windows with them, and by 1.32, 1.67 and 1.48 s without.

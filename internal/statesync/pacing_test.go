@@ -102,7 +102,7 @@ func TestOnlyAnEarlyMoversReplayIsPaced(t *testing.T) {
 	} {
 		committee := &protocol.Committee{Members: []protocol.ValidatorID{member}}
 		root := *newTestNetwork(t, 1, 2, 1, 0).root
-		root.Parameters.EpochDuration, root.Timestamp = 2*time.Minute, root.EpochStart.Add(test.epochAge)
+		root.Parameters, root.Timestamp = protocol.DefaultParameters(2, 1, 2*time.Minute), root.EpochStart.Add(test.epochAge)
 		root.Assignment = &rootchain.Assignment{Shards: []*protocol.Committee{committee}}
 		root.Shards = []*rootchain.ShardRecord{{Head: &protocol.ShardHeader{TransferCount: 1}, Term: rootchain.Term{Committee: committee}}}
 		parent := &protocol.ShardHeader{Timestamp: root.Timestamp.Add(-test.lag)}
