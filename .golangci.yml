@@ -16,13 +16,13 @@ linters:
     - usetesting
   settings:
     depguard:
-      # Imports point down the layers. Layer 1 is bounded, codec, crypto, erasure, merkle, parallel and trie. Each layer rule lists
+      # Imports point down the layers. Layer 1 is the primitives. Each layer rule lists
       # that layer's packages under deny, and all lower layers under files.
       rules:
         layer-2-protocol:
           files:
             - "!$test"
-            - &layer-1 "${base-path}/internal/{bounded,codec,crypto,erasure,merkle,parallel,trie}/**"
+            - &layer-1 "${base-path}/internal/{bounded,codec,crypto,erasure,merkle,parallel,realtime,trie}/**"
           deny:
             - pkg: github.com/salvora/salvora/proto/
             - pkg: github.com/salvora/salvora/protocol
@@ -137,6 +137,7 @@ linters:
             - pkg: net
             - pkg: os
             - pkg: github.com/salvora/salvora/internal/hardware
+            - pkg: github.com/salvora/salvora/internal/realtime
             - pkg: github.com/salvora/salvora/internal/transport
         independent-checker:
           list-mode: strict

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/salvora/salvora/internal/realtime"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
 )
@@ -109,7 +110,7 @@ func (d *directory) waitForMembers(ctx context.Context) {
 		for shard := range d.routes {
 			isComplete = d.hasMembers(protocol.ShardID(shard)) && isComplete
 		}
-		if isComplete || !waitForDelay(ctx, minRetryDelay) {
+		if isComplete || !realtime.Sleep(ctx, minRetryDelay) {
 			return
 		}
 	}

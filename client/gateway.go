@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/realtime"
 	"github.com/salvora/salvora/internal/receipt"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
@@ -144,7 +145,7 @@ func (g *Gateway) retryCall(ctx context.Context, call func(ctx context.Context, 
 		if cause == "" || ctx.Err() == nil {
 			cause = g.node.describeError(err)
 		}
-		if !waitForDelay(ctx, computeRetryDelay(attempt)) {
+		if !realtime.Sleep(ctx, computeRetryDelay(attempt)) {
 			return fmt.Errorf("%w (last failure: %s)", context.Cause(ctx), cause)
 		}
 	}

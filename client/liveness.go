@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/salvora/salvora/internal/realtime"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 )
 
@@ -33,10 +34,8 @@ func (m *livenessMonitor) recordResponse() {
 func (m *livenessMonitor) waitForFailure(ctx context.Context) error {
 	for silentCheckCount := 0; ; {
 		responseCount := m.responseCount.Load()
-		select {
-		case <-ctx.Done():
+		if !realtime.Sleep(ctx, m.answerTimeout/livenessChecksPerTimeout) {
 			return ctx.Err()
-		case <-time.After(m.answerTimeout / livenessChecksPerTimeout):
 		}
 		if silentCheckCount++; !m.isAwaitingResponse.Load() || m.responseCount.Load() != responseCount {
 			silentCheckCount = 0

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/realtime"
 	"github.com/salvora/salvora/internal/rootchain"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
@@ -59,7 +60,7 @@ func (c *Client) AwaitEpochState(ctx context.Context, isExpected func(*EpochStat
 			}
 			minEpoch = state.Epoch + 1
 		}
-		if !waitForDelay(ctx, interval) {
+		if !realtime.Sleep(ctx, interval) {
 			return nil, fmt.Errorf("wait for epoch %d or a later one: %w", minEpoch, cmp.Or(err, context.Cause(ctx)))
 		}
 	}

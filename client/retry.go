@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/salvora/salvora/internal/ledger"
+	"github.com/salvora/salvora/internal/realtime"
 	"github.com/salvora/salvora/internal/receipt"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
@@ -91,19 +92,10 @@ func (d *directory) runRead(ctx context.Context, r read) error {
 				return fmt.Errorf("%w: %s", ErrPruned, cause)
 			}
 		}
-		if !waitForDelay(ctx, computeRetryDelay(attempt)) {
+		if !realtime.Sleep(ctx, computeRetryDelay(attempt)) {
 			return fmt.Errorf("%w (last failure: %s)", context.Cause(ctx), cause)
 		}
 	}
-}
-
-// waitForDelay reports false if ctx ends first.
-func waitForDelay(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-time.After(delay):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
 
 func (d *directory) fetchStatus(

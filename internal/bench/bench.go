@@ -12,6 +12,7 @@ import (
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/audit"
+	"github.com/salvora/salvora/internal/realtime"
 )
 
 // runner holds what the phases of one run share.
@@ -98,7 +99,7 @@ func (r *runner) warmUpClient(ctx context.Context) error {
 		if _, err := r.client.GetHeads(ctx); err != nil || time.Until(r.options.StartTime) < warmUpLead/2 {
 			return err
 		}
-		waitUntil(ctx, time.Now().Add(warmUpInterval))
+		realtime.Sleep(ctx, warmUpInterval)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/realtime"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -194,10 +195,7 @@ func (l *load) reportProgress(ctx context.Context) {
 // waitUntil reports false if ctx has ended, which also ends the wait.
 func waitUntil(ctx context.Context, instant time.Time) bool {
 	if delay := time.Until(instant); delay > 0 {
-		select {
-		case <-time.After(max(delay, minSendInterval)):
-		case <-ctx.Done():
-		}
+		return realtime.Sleep(ctx, max(delay, minSendInterval))
 	}
 	return ctx.Err() == nil
 }

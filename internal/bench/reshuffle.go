@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/realtime"
 )
 
 const (
@@ -33,7 +34,7 @@ type ReshuffleImpact struct {
 
 // watchEpochs records the offset of each epoch switch until ctx ends.
 func (l *load) watchEpochs(ctx context.Context) {
-	for epoch := l.client.GetCheckpoint().Epoch; waitUntil(ctx, time.Now().Add(epochPollInterval)); {
+	for epoch := l.client.GetCheckpoint().Epoch; realtime.Sleep(ctx, epochPollInterval); {
 		if current := l.client.GetCheckpoint().Epoch; current != epoch {
 			epoch, l.switchOffsets = current, append(l.switchOffsets, time.Since(l.startTime))
 		}

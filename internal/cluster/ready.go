@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/salvora/salvora/internal/realtime"
 )
 
 const (
@@ -79,10 +81,7 @@ func (c *Cluster) waitReady(ctx context.Context, indices []int, onStopped func(*
 			reportedAt = time.Now()
 			reportProgress(c.Progress, "%d of %d validators are ready (%s)", validatorCount-len(pending), validatorCount, problem)
 		}
-		select {
-		case <-time.After(minReadyPollInterval + time.Duration(len(pending))*readyPollPerValidator):
-		case <-ctx.Done():
-		}
+		realtime.Sleep(ctx, minReadyPollInterval+time.Duration(len(pending))*readyPollPerValidator)
 	}
 	return fmt.Errorf("%d of %d validators are not ready (%s): %w", len(pending), validatorCount, problem, context.Cause(ctx))
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/realtime"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -81,7 +82,7 @@ func (f *follower) fillQueue(ctx context.Context, queue chan<- download) error {
 			case <-ctx.Done():
 			}
 		}
-		waitForDelay(ctx, f.config.Genesis.Parameters.RootInterval/2)
+		realtime.Sleep(ctx, f.config.Genesis.Parameters.RootInterval/2)
 	}
 	return ctx.Err()
 }
@@ -118,12 +119,4 @@ func (f *follower) skipPrunedBlocks(ctx context.Context) error {
 		f.nextHeight += (head - f.nextHeight + 3) / 4
 	}
 	return nil
-}
-
-// waitForDelay returns early if ctx ends.
-func waitForDelay(ctx context.Context, delay time.Duration) {
-	select {
-	case <-time.After(delay):
-	case <-ctx.Done():
-	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/paymentstore"
+	"github.com/salvora/salvora/internal/realtime"
 	"github.com/salvora/salvora/internal/receipt"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
@@ -104,7 +105,7 @@ func (s *service) waitForCursor(ctx context.Context, cursor protocol.FeedCursor)
 		if err != nil || progress.Cursor.Covers(cursor) {
 			return err
 		}
-		if waitForDelay(ctx, pollInterval); ctx.Err() != nil {
+		if realtime.Sleep(ctx, pollInterval); ctx.Err() != nil {
 			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("%w: the gateway is at cursor %s, expected %s", receipt.ErrBehind, progress.Cursor, cursor))
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"net"
 	"slices"
 	"sync"
+
+	"github.com/salvora/salvora/internal/realtime"
 )
 
 // maxPendingHandshakes bounds the accepted connections that are not authenticated yet, beyond one for
@@ -28,7 +30,7 @@ func (t *Transport) acceptConnections() {
 		}
 		if err != nil {
 			t.logWarning("cannot accept a peer connection", "error", err)
-			sleep(t.ctx, t.timing.minBackoff)
+			realtime.Sleep(t.ctx, t.timing.minBackoff)
 			continue
 		}
 		address := conn.RemoteAddr().String()

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/salvora/salvora/internal/realtime"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -96,7 +97,7 @@ func (p *peer) startDialLocked() bool {
 
 func (p *peer) dialAfter(delay time.Duration) {
 	t := p.transport
-	if sleep(t.ctx, delay) && !p.isConnected() {
+	if realtime.Sleep(t.ctx, delay) && !p.isConnected() {
 		if err := t.dial(p); err != nil {
 			t.logHandshakeError(p.getEndpoint().Address, err)
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/salvora/salvora/internal/realtime"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -138,7 +139,7 @@ func (c *connection) readMessage(header frameHeader) error {
 	}
 	c.isReaderBlocked.Store(true)
 	defer c.isReaderBlocked.Store(false)
-	if sleep(c.ctx, c.peer.getThrottleDelay()) {
+	if realtime.Sleep(c.ctx, c.peer.getThrottleDelay()) {
 		route.inbox.push(c.ctx, inboundMessage{sender: c.peer, kind: header.kind, payload: payload}, route.inbox.policy)
 	}
 	return c.ctx.Err()

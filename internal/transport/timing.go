@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"context"
 	"time"
 )
 
@@ -52,15 +51,4 @@ func newTiming() timing {
 		penalty:          100 * time.Millisecond,
 		penaltyAllowance: time.Second,
 	}
-}
-
-// sleep waits for duration, and reports false if ctx is canceled.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	if duration > 0 {
-		select {
-		case <-time.After(duration):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }

@@ -20,6 +20,7 @@ import (
 
 	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/internal/host"
+	"github.com/salvora/salvora/internal/realtime"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -110,7 +111,7 @@ func (t *Transport) Start() {
 		t.goroutines.Go(t.acceptConnections)
 	}
 	t.goroutines.Go(func() {
-		for sleep(t.ctx, t.timing.tick) {
+		for realtime.Sleep(t.ctx, t.timing.tick) {
 			t.maintainPeers()
 		}
 	})

@@ -8,6 +8,7 @@ import (
 	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/host"
 	"github.com/salvora/salvora/internal/query"
+	"github.com/salvora/salvora/internal/realtime"
 	"github.com/salvora/salvora/internal/rootnode"
 	"github.com/salvora/salvora/internal/shard"
 	"github.com/salvora/salvora/internal/simplex"
@@ -27,10 +28,7 @@ func dropAllMessages(i *interceptor) {
 // newSilentHandler accepts each request and never answers it.
 func newSilentHandler(*Adversary, http.Handler) http.Handler {
 	return http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-		select {
-		case <-request.Context().Done():
-		case <-time.After(query.MaxTimeout):
-		}
+		realtime.Sleep(request.Context(), query.MaxTimeout)
 		panic(http.ErrAbortHandler) // Returning would send status 200.
 	})
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/lab/checker"
+	"github.com/salvora/salvora/internal/realtime"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -84,9 +85,7 @@ func (r tailReader) Read(buffer []byte) (int, error) {
 		if count, err := r.file.Read(buffer); count > 0 || !errors.Is(err, io.EOF) {
 			return count, err
 		}
-		select {
-		case <-time.After(tailPollInterval):
-		case <-ctx.Done():
+		if !realtime.Sleep(ctx, tailPollInterval) {
 			return 0, context.Cause(ctx)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/lab/checker"
+	"github.com/salvora/salvora/internal/realtime"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -29,12 +30,10 @@ type Follower struct {
 func (f *Follower) FetchBlocks(ctx context.Context, lastHeight protocol.Height) error {
 	var lastErr error
 	for delay := time.Duration(0); f.Height < lastHeight; delay = fetchInterval {
-		select {
-		case <-time.After(delay):
-			lastErr = f.fetchToHead(ctx)
-		case <-ctx.Done():
+		if !realtime.Sleep(ctx, delay) {
 			return fmt.Errorf("shard %d: downloaded final blocks up to height %d, expected %d: %w", f.Shard, f.Height, lastHeight, cmp.Or(lastErr, ctx.Err()))
 		}
+		lastErr = f.fetchToHead(ctx)
 	}
 	return nil
 }

@@ -5,6 +5,8 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"github.com/salvora/salvora/internal/realtime"
 )
 
 // TCP repeats a lost segment after a delay that doubles, until a timeout. The first delays are those
@@ -35,7 +37,7 @@ func (c *connection) Write(data []byte) (int, error) {
 		delay, remaining, c.isConnecting = connectDelay, connectTimeout, false
 	}
 	for ; c.isBlocked(); delay *= 2 {
-		if !c.waitFor(min(delay, remaining)) {
+		if !realtime.Sleep(c.ctx, min(delay, remaining)) {
 			return 0, net.ErrClosed
 		}
 		if remaining -= delay; remaining <= 0 {
@@ -49,7 +51,7 @@ func (c *connection) Write(data []byte) (int, error) {
 func (c *connection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	for err != nil && c.isBlocked() {
-		if !c.waitFor(reloadInterval) {
+		if !realtime.Sleep(c.ctx, reloadInterval) {
 			return count, net.ErrClosed
 		}
 	}
@@ -59,14 +61,4 @@ func (c *connection) Read(buffer []byte) (int, error) {
 func (c *connection) Close() error {
 	c.cancel()
 	return c.Conn.Close()
-}
-
-// waitFor reports false if the connection is closed before delay has passed.
-func (c *connection) waitFor(delay time.Duration) bool {
-	select {
-	case <-time.After(delay):
-		return true
-	case <-c.ctx.Done():
-		return false
-	}
 }

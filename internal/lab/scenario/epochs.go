@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/salvora/salvora/internal/realtime"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 )
 
@@ -32,7 +33,7 @@ func (c *epochClock) watchEpochs(ctx context.Context, m *monitor) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	c.observeEpoch(m.pollValidators(ctx).GetEpoch(), time.Time{})
-	for turn := 0; waitFor(ctx, epochPollInterval); turn++ {
+	for turn := 0; realtime.Sleep(ctx, epochPollInterval); turn++ {
 		if indices := m.listPolled(); len(indices) > 0 {
 			requests.Go(func() {
 				statuses := m.injector.cluster.QueryValidators(ctx, []int{indices[turn%len(indices)]})
@@ -53,7 +54,7 @@ func (c *epochClock) observeEpoch(epoch uint64, startTime time.Time) {
 // waitUntilDue returns at fault.At after the start of fault.Epoch. It fails unless that epoch starts during
 // the load and is still open then, so a pair of faults in two epochs is certain to span the switch.
 func (c *epochClock) waitUntilDue(ctx context.Context, fault *Fault) error {
-	for waitFor(ctx, epochPollInterval) {
+	for realtime.Sleep(ctx, epochPollInterval) {
 		c.mutex.Lock()
 		epoch, startTime := c.epoch, c.startTime
 		c.mutex.Unlock()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/bench"
+	"github.com/salvora/salvora/internal/realtime"
 	"github.com/salvora/salvora/internal/rootchain"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 )
@@ -110,7 +111,7 @@ func (r *runner) sampleHealth(ctx context.Context, loadStart time.Time) *Health 
 		return nil
 	}
 	health := new(Health)
-	for count := 0; time.Since(loadStart) < r.scenario.Workload.Duration.Duration && waitFor(ctx, healthSampleInterval); count++ {
+	for count := 0; time.Since(loadStart) < r.scenario.Workload.Duration.Duration && realtime.Sleep(ctx, healthSampleInterval); count++ {
 		indices := slices.DeleteFunc(r.monitor.listHonest(), r.cluster.IsUnderprovisioned)
 		if len(indices) == 0 {
 			continue

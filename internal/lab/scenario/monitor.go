@@ -9,6 +9,7 @@ import (
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/lab/blockrecord"
 	"github.com/salvora/salvora/internal/lab/checker"
+	"github.com/salvora/salvora/internal/realtime"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 )
 
@@ -55,7 +56,7 @@ func (m *monitor) listPolled() []int {
 
 // watchValidators polls until ctx ends, so that P5 also covers the hashes from before a wipe or restart.
 func (m *monitor) watchValidators(ctx context.Context) {
-	for waitFor(ctx, max(minPollInterval, time.Duration(len(m.injector.cluster.Validators))*pollPerValidator)) {
+	for realtime.Sleep(ctx, max(minPollInterval, time.Duration(len(m.injector.cluster.Validators))*pollPerValidator)) {
 		m.pollValidators(ctx)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/bench"
+	"github.com/salvora/salvora/internal/realtime"
 )
 
 // Placement spreads a scenario's validators over several machines, as the same fields of
@@ -51,12 +52,12 @@ func RunPart(ctx context.Context, s *Scenario, placement Placement, directory st
 		return nil, err
 	}
 	defer r.monitor.observer.Close()
-	waitFor(ctx, time.Until(placement.LoadTime))
+	realtime.Sleep(ctx, time.Until(placement.LoadTime))
 	r.monitor.pollValidators(ctx)
 
 	var tasks sync.WaitGroup
 	r.startLocalTasks(ctx, &tasks, placement.LoadTime, report)
-	waitFor(ctx, time.Until(placement.LoadTime.Add(s.Workload.Duration.Duration)))
+	realtime.Sleep(ctx, time.Until(placement.LoadTime.Add(s.Workload.Duration.Duration)))
 	tasks.Wait()
 	r.checkProcesses(report)
 	r.checkHandovers(report)

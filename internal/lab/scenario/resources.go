@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/salvora/salvora/internal/realtime"
 )
 
 const (
@@ -43,7 +45,7 @@ func (r *runner) sampleResources(ctx context.Context, loadStart time.Time) Resou
 	interval := max(duration/resourceSampleCount, minResourceSampleInterval)
 	ctx, cancel := context.WithDeadline(ctx, loadStart.Add(duration))
 	defer cancel()
-	for waitFor(ctx, interval-time.Since(loadStart)%interval) {
+	for realtime.Sleep(ctx, interval-time.Since(loadStart)%interval) {
 		for name, values := range r.measureLocalUsage(ctx) {
 			resources[name] = append(resources[name], computeSpread(values))
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/audit"
+	"github.com/salvora/salvora/internal/realtime"
 )
 
 // auditTimeout bounds an audit that no recovery follows.
@@ -43,7 +44,7 @@ func (t *timeline) runFaults(ctx context.Context) []FaultResult {
 		var timingErr error
 		if fault.Epoch > 0 {
 			timingErr = epochs.waitUntilDue(loadContext, &fault)
-		} else if !waitFor(ctx, time.Until(t.loadStart.Add(fault.At.Duration))) {
+		} else if !realtime.Sleep(ctx, time.Until(t.loadStart.Add(fault.At.Duration))) {
 			return results[:index]
 		}
 		result := &results[index]
@@ -105,13 +106,4 @@ func (t *timeline) runAudit(ctx context.Context, index int, result *FaultResult)
 		return err
 	}
 	return result.Audit.CheckSupply()
-}
-
-// waitFor reports false if ctx ends before delay has passed.
-func waitFor(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-time.After(delay):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
