@@ -7,6 +7,7 @@ import { GatewayService } from "./generated/salvora/v1/gateway_pb.js";
 import { LedgerService } from "./generated/salvora/v1/ledger_pb.js";
 import type { HeaderProof } from "./headers.js";
 import type { LightClient } from "./lightclient.js";
+import { fetchWithLimits } from "./limitedfetch.js";
 
 const TRANSITION_TIMEOUT_MS = 30_000;
 const MIN_RETRY_DELAY_MS = 50;
@@ -18,12 +19,7 @@ export class Connection {
 
   constructor(url: string) {
     if (!/^https?:\/\/[^/]/i.test(url)) throw new RangeError(`node URL ${JSON.stringify(url)} does not start with http:// or https://`);
-    const transport = createConnectTransport({
-      baseUrl: url,
-      useBinaryFormat: true,
-      // A node must not be able to send the client to another host.
-      fetch: (input, options) => fetch(input, { ...options, redirect: "manual" }),
-    });
+    const transport = createConnectTransport({ baseUrl: url, useBinaryFormat: true, fetch: fetchWithLimits });
     this.ledger = createClient(LedgerService, transport);
     this.gateway = createClient(GatewayService, transport);
   }
