@@ -19,6 +19,10 @@ The first design kept the record beside the payout file. `payouts (1).csv` would
 default record is beside the key. That made next month's identical file look paid. The command cannot tell those two
 cases apart, so a match across file names stops until `--record` decides.
 
+A record that is found by the key file's path is missed by a copy of the key. One in the home directory, found by the
+payer's address, is missed after `sudo` or in a new container. The record therefore stays beside the key, and the home
+directory holds only a pointer to it: a file is paid twice only if both the key file and the home directory are others.
+
 ## Storing attempts
 
 `storage.Log` truncates at the first damaged record. That is right for a validator, whose peers supply the rest, and here

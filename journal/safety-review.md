@@ -12,6 +12,9 @@ to a false `expired`, a double debit, a lost credit or a forged proof within the
 | Medium | A block download buffered up to 16 MiB for each missing height before it checked a hash, so one node could exhaust a gateway's memory. | `TestUnboundedGrowthByUnverifiedBlocks` |
 | Medium | A root leader could list a member 4,096 times in `ForwardTo`. The relay queued each copy at the highest priority. | `TestInvalidMessageIsRefused` |
 | Medium | The CPU limiter let `weak` validators exceed their limit; see below. | `TestCPULeadScalesWithALowLimit` |
+| Medium | The default payout record was found by the key file's path, so a copy of the key or a link to it paid a file again. | `TestS7EveryCopyOfAKeyUsesOneRecord` |
+| Low | A gateway could keep `pay --file` waiting with endless empty history pages. | `TestEndlessHistoryStopsTheRun` |
+| Low | The TypeScript client set no size limit on a node's response. | `sdk/typescript/test/limits.test.js` |
 | Low | A coded proposal was not compared with its manifest, so it bypassed the routing by shard. Execution would have refused another shard's block. | `TestCodedProposalMustMatchItsManifest` |
 | Low | A production genesis accepted early credits, with which one leader can end every shard's term. | `TestGenesisValidationNamesCause` |
 | Low | The root node's and the simulator's tests passed without the fsync of final root blocks that precedes the pruning of votes. | `TestS5FinalBlocksAreDurableBeforeTheirVotesArePruned` |
@@ -52,10 +55,6 @@ No scenario lost a limit. `isolate-committee`, `sleeper-committee` and `sleeper-
 ## Not fixed
 
 - A term ends at once only on its leader's first penalty. After a later one, the ordinary timeout ends it.
-- A gateway can return empty history pages without end. `pay --file --gateway` then waits until it is interrupted, and
-  pays nothing twice.
-- The default payout record is found by the key file's path, so a copy of the key or a link to it starts an empty record.
-- The TypeScript client sets no size limit on a node's response.
 
 ## Not read
 

@@ -41,6 +41,8 @@ func killPayout(t *testing.T, delay time.Duration, arguments []string) {
 func testKilledPayouts(t *testing.T, c *cluster.Cluster) {
 	const rowCount, payeeCount, killCount = 3000, 10, 12
 	preparePayment(t, c)
+	t.Setenv("HOME", t.TempDir()) // With the next line, this moves os.UserConfigDir on Linux and macOS.
+	t.Setenv("XDG_CONFIG_HOME", "")
 	random, expected := rand.New(rand.NewPCG(1, 2)), make(map[string]int)
 	var rows []string
 	for index := range rowCount {
@@ -66,6 +68,8 @@ func testKilledPayouts(t *testing.T, c *cluster.Cluster) {
 	rerun := clitest.RunJSONCommand[map[string]any](t, append(arguments, "--outcomes", "outcomes.csv")...)
 	require.Subset(t, rerun, map[string]any{"paid_earlier": float64(rowCount)})
 	require.Equal(t, rowCount, strings.Count(readText(t, "outcomes.csv"), ",paid,"))
+	require.NoError(t, os.WriteFile("copy.json", []byte(readText(t, "payer.json")), 0o600))
+	require.Equal(t, rerun, clitest.RunJSONCommand[map[string]any](t, append(arguments, "--key", "copy.json")...))
 	saveFile("copy.csv")
 	clitest.RequireFailure(t, "equals a payment of another file", append(arguments, "--file", "copy.csv")...)
 	saveFile("payouts.csv", "order 7\n", "Order 7\n")

@@ -1,26 +1,24 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
+	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/keys"
 	"github.com/salvora/salvora/internal/payout"
 	"github.com/salvora/salvora/internal/storage"
+	"github.com/salvora/salvora/protocol"
 )
 
-const (
-	// payoutRecordSuffix follows the key file's name. A record beside the payout file would not notice a copy of it.
-	payoutRecordSuffix = ".payouts"
-	progressInterval   = 100 * time.Millisecond
-)
+const progressInterval = 100 * time.Millisecond
 
 func (f *payFlags) addFileFlags(command *cobra.Command) {
 	flags := command.Flags()
@@ -43,7 +41,10 @@ func (f *payFlags) payFile(ctx context.Context, command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	recordPath := cmp.Or(f.recordPath, f.keyPath+payoutRecordSuffix)
+	recordPath, err := f.locatePayoutRecord(options.Key.Public())
+	if err != nil {
+		return fmt.Errorf("%w: find the default --record: %w", client.ErrOutcomeUnknown, err)
+	}
 	record, err := storage.OpenDirectory(recordPath)
 	if err != nil {
 		return fmt.Errorf("--record: %w", err)
@@ -69,6 +70,17 @@ func (f *payFlags) payFile(ctx context.Context, command *cobra.Command) error {
 	}
 	printWarning(command, errors.Join(outputErr, outputs.closeFiles()))
 	return addPayoutAdvice(err, recordPath)
+}
+
+func (f *payFlags) locatePayoutRecord(payer protocol.Address) (string, error) {
+	if f.recordPath != "" {
+		return f.recordPath, nil
+	}
+	configDirectory, err := os.UserConfigDir()
+	if err != nil {
+		return "", err
+	}
+	return payout.LocateRecord(configDirectory, f.keyPath, f.client.GetNetworkID(), payer)
 }
 
 func (f *payFlags) buildPayoutOptions(ctx context.Context) (options payout.Options, err error) {

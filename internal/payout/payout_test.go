@@ -106,6 +106,24 @@ func TestUnknownIsNeverReportedAsFailed(t *testing.T) {
 	}
 }
 
+// endlessHistory answers each request with an empty page that has a successor.
+type endlessHistory struct{}
+
+func (endlessHistory) GetHistory(_ context.Context, _ protocol.Address, cursor protocol.FeedCursor, _ uint32) (*client.PaymentPage, error) {
+	return &client.PaymentPage{Cursor: cursor}, nil
+}
+
+func TestEndlessHistoryStopsTheRun(t *testing.T) {
+	f, rows := newFixture(t), buildRows(1)
+	f.ledger.dropsAnswers = true
+	require.ErrorIs(t, f.payRows(rows...), client.ErrOutcomeUnknown)
+	f.ledger.isPruned, f.History = true, endlessHistory{}
+	err := f.payRows(rows...)
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	require.ErrorContains(t, err, "history pages without events")
+	f.requirePayments(rows...)
+}
+
 func TestDamagedRecordStopsTheRun(t *testing.T) {
 	for name, damageRecord := range map[string]func(f *fixture, files []string){
 		"flipped bit":  func(f *fixture, files []string) { f.filesystem.FlipBit(files[1], 800) },

@@ -12,6 +12,9 @@ import (
 
 const (
 	historyPageSize = 256
+	// maxEmptyPages bounds the pages without events in one search. Events are verified and never repeat, so only
+	// such pages let a faulty gateway prolong it. An honest one returns them after collisions in its index.
+	maxEmptyPages = 16
 	// cancelGraceTime lets an interrupted run record the outcomes in flight, which validators soon prune.
 	cancelGraceTime = 5 * time.Second
 )
@@ -68,26 +71,35 @@ func (r *run) searchHistory(ctx context.Context, attempts []*attempt) error {
 	cursorCtx, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
 	cursor, err := r.Ledger.GetFeedCursor(cursorCtx)
-	for err == nil && cursor != nil && len(pruned) > 0 {
-		cursor, err = r.searchPage(ctx, cursor, pruned)
+	if err != nil {
+		return err
 	}
-	return errors.Join(err, r.record.flushChanges())
+	return errors.Join(r.searchPages(ctx, cursor, pruned), r.record.flushChanges())
 }
 
-func (r *run) searchPage(ctx context.Context, cursor protocol.FeedCursor, pruned map[protocol.Hash]*attempt) (protocol.FeedCursor, error) {
-	page, err := r.History.GetHistory(ctx, r.Key.Public(), cursor, historyPageSize)
-	if errors.Is(err, client.ErrPruned) {
-		return nil, nil // The gateway's history ends here.
-	} else if err != nil {
-		return nil, err
-	}
-	for _, event := range page.Events {
-		hash := event.Transfer.BodyHash()
-		if a := pruned[hash]; a != nil {
-			a.status, a.cause = event.Status, nil
-			r.record.markChanged(a)
-			delete(pruned, hash)
+func (r *run) searchPages(ctx context.Context, cursor protocol.FeedCursor, pruned map[protocol.Hash]*attempt) error {
+	for emptyPageCount := 0; cursor != nil && len(pruned) > 0; {
+		if emptyPageCount == maxEmptyPages {
+			return fmt.Errorf("the gateway returned %d history pages without events", maxEmptyPages)
 		}
+		page, err := r.History.GetHistory(ctx, r.Key.Public(), cursor, historyPageSize)
+		if errors.Is(err, client.ErrPruned) {
+			return nil // The gateway's history ends here.
+		} else if err != nil {
+			return err
+		}
+		for _, event := range page.Events {
+			hash := event.Transfer.BodyHash()
+			if a := pruned[hash]; a != nil {
+				a.status, a.cause = event.Status, nil
+				r.record.markChanged(a)
+				delete(pruned, hash)
+			}
+		}
+		if len(page.Events) == 0 {
+			emptyPageCount++
+		}
+		cursor = page.Cursor
 	}
-	return page.Cursor, nil
+	return nil
 }
