@@ -22,7 +22,7 @@ linters:
         layer-2-protocol:
           files:
             - "!$test"
-            - &layer-1 "${base-path}/internal/{bounded,codec,crypto,erasure,merkle,parallel,realtime,trie}/**"
+            - &layer-1 "${base-path}/internal/{bounded,codec,crypto,erasure,jsonfile,merkle,parallel,realtime,trie}/**"
           deny:
             - pkg: github.com/salvora/salvora/proto/
             - pkg: github.com/salvora/salvora/protocol
@@ -164,6 +164,7 @@ linters:
             - pkg: github.com/salvora/salvora/internal/query/querytest
             - pkg: github.com/salvora/salvora/internal/rootchain/rootchaintest
             - pkg: github.com/salvora/salvora/internal/storage/storagetest
+            - pkg: github.com/salvora/salvora/internal/validator/validatortest
   exclusions:
     generated: strict
     presets:

@@ -12,6 +12,7 @@ import (
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/api/apitest"
+	"github.com/salvora/salvora/internal/ledger/ledgertest"
 	"github.com/salvora/salvora/internal/query/querytest"
 	"github.com/salvora/salvora/protocol"
 )
@@ -41,13 +42,9 @@ func BenchmarkSubmit(b *testing.B) {
 			})
 		},
 	})
-	c, err := client.New(client.Options{Genesis: network.Genesis})
-	require.NoError(b, err)
-	defer c.Close()
-	keys, transfers := make([]*protocol.SigningKey, accountCount), make([]*protocol.Transfer, b.N)
-	for index := range keys {
-		keys[index] = protocol.DeriveDevelopmentKey(uint64(index))
-	}
+	c := apitest.NewClient(b, client.Options{Genesis: network.Genesis})
+	keys, _ := ledgertest.DeriveAccounts(accountCount)
+	transfers := make([]*protocol.Transfer, b.N)
 	for index := range transfers {
 		transfers[index] = network.NewTransfer(keys[index%accountCount], keys[(index+1)%accountCount], 1)
 	}

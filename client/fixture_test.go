@@ -58,10 +58,7 @@ func newFixture(t *testing.T, options querytest.Options) *fixture {
 
 func (f *fixture) newClient(options client.Options) *client.Client {
 	options.Genesis = f.Genesis
-	c, err := client.New(options)
-	require.NoError(f.t, err)
-	f.t.Cleanup(c.Close)
-	return c
+	return apitest.NewClient(f.t, options)
 }
 
 // newEntryClient returns a client that uses only the given validators, in that order.

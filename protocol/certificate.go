@@ -85,6 +85,9 @@ func (m *Committee) FindSeat(id ValidatorID) (int, bool) {
 	return seat, seat >= 0
 }
 
+// HasMember reports whether validator id has a seat.
+func (m *Committee) HasMember(id ValidatorID) bool { return slices.Contains(m.Members, id) }
+
 // Hash returns the commitment to the members, their keys and their order.
 func (m *Committee) Hash() Hash { return crypto.SumEncoding(crypto.DomainCommittee, m.Code) }
 

@@ -91,12 +91,7 @@ func TestEncodingVectors(t *testing.T) {
 		"ready_message":          hex.EncodeToString(network.ReadyMessage(2, 1)),
 		"root_nullify_message":   hex.EncodeToString(network.RootMessage(protocol.RootNullify, 2, 9, protocol.Hash{})),
 	}
-	if *updateVectors {
-		data, err := json.MarshalIndent(actual, "", "  ")
-		require.NoError(t, err)
-		require.NoError(t, os.WriteFile("testdata/vectors.json", append(data, '\n'), 0o644))
-	}
-	require.Equal(t, readVectors(t, "testdata/vectors.json"), actual)
+	codectest.RequireVectors(t, "testdata/vectors.json", actual, *updateVectors)
 }
 
 func FuzzTransfer(f *testing.F)        { codectest.Fuzz(f, newExampleTransfer()) }

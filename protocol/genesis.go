@@ -1,15 +1,12 @@
 package protocol
 
 import (
-	"bytes"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"os"
 
 	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/jsonfile"
 )
 
 const (
@@ -77,13 +74,8 @@ func ReadGenesis(path string) (*Genesis, error) {
 // ParseGenesis decodes a genesis file and calls Validate, but not VerifyKeys.
 func ParseGenesis(data []byte) (*Genesis, error) {
 	genesis := new(Genesis)
-	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(genesis); err != nil {
+	if err := jsonfile.Decode(data, genesis); err != nil {
 		return nil, fmt.Errorf("decode genesis JSON: %w", err)
-	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return nil, errors.New("decode genesis JSON: trailing data after the object")
 	}
 	if err := genesis.Validate(); err != nil {
 		return nil, fmt.Errorf("invalid genesis: %w", err)
@@ -92,13 +84,7 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 }
 
 // Marshal returns the contents of the genesis file.
-func (g *Genesis) Marshal() ([]byte, error) {
-	data, err := json.MarshalIndent(g, "", "  ")
-	if err != nil {
-		return nil, fmt.Errorf("encode genesis JSON: %w", err)
-	}
-	return append(data, '\n'), nil
-}
+func (g *Genesis) Marshal() ([]byte, error) { return jsonfile.Encode(g) }
 
 // Code implements codec.Value.
 func (g *Genesis) Code(c *codec.Codec) {

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/api/apitest"
 	"github.com/salvora/salvora/internal/cli/clitest"
 	"github.com/salvora/salvora/internal/cluster"
 	"github.com/salvora/salvora/protocol"
@@ -42,9 +43,7 @@ func newGatewayFixture(t *testing.T) *gatewayFixture {
 	clitest.RunCommand(t, "cluster", "up", "--dir", f.directory, "--validators", "8", "--committees", "2", "--accounts", "100", "--epoch", "10s")
 	c, err := cluster.Open(f.directory)
 	require.NoError(t, err)
-	f.ledger, err = client.New(client.Options{Genesis: c.Genesis})
-	require.NoError(t, err)
-	t.Cleanup(f.ledger.Close)
+	f.ledger = apitest.NewClient(t, client.Options{Genesis: c.Genesis})
 	f.startGateway()
 	f.reader, err = f.ledger.NewGateway("http://"+f.address, time.Minute)
 	require.NoError(t, err)

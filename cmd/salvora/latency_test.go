@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/api/apitest"
 	"github.com/salvora/salvora/internal/cli/clitest"
 	"github.com/salvora/salvora/internal/cluster"
 	"github.com/salvora/salvora/internal/codec"
@@ -39,9 +40,7 @@ func BenchmarkUserLatency(b *testing.B) {
 }
 
 func runLatencyBenchmarks(b *testing.B, c *cluster.Cluster, payeeCount int) {
-	ledgerClient, err := client.New(client.Options{Genesis: c.Genesis})
-	require.NoError(b, err)
-	defer ledgerClient.Close()
+	ledgerClient := apitest.NewClient(b, client.Options{Genesis: c.Genesis})
 	payer := protocol.DeriveDevelopmentKey(0)
 	address := protocol.Address(payer.Public())
 	measureCall := func(name string, call func(*testing.B)) {

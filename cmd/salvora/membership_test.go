@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/api/apitest"
 	"github.com/salvora/salvora/internal/audit"
 	"github.com/salvora/salvora/internal/cli/clitest"
 	"github.com/salvora/salvora/internal/cluster"
@@ -46,9 +46,7 @@ func startOpenNetwork(t *testing.T, validatorCount int) *openNetwork {
 		"--epoch", "1500ms", "--round", "100ms", "--bond", testBond.String(), "--fee", testFee.String())
 	c, err := cluster.Open(directory)
 	require.NoError(t, err)
-	observer, err := client.New(client.Options{Genesis: c.Genesis})
-	require.NoError(t, err)
-	t.Cleanup(observer.Close)
+	observer := apitest.NewClient(t, client.Options{Genesis: c.Genesis})
 	return &openNetwork{c, t, observer}
 }
 
@@ -146,7 +144,7 @@ func TestHomeNetworkReleasedValidatorReturnsUnaidedAtANewAddress(t *testing.T) {
 	const id = 1
 	n := startOpenNetwork(t, 10)
 	require.NoError(t, n.Kill(id))
-	n.awaitEpoch(func(s *rootchain.State) bool { return !slices.Contains(s.Assignment.Root.Members, id) })
+	n.awaitEpoch(func(s *rootchain.State) bool { return !s.Assignment.Root.HasMember(id) })
 
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)

@@ -124,7 +124,7 @@ func describeValidators(root *rootchain.State) []*salvorav1.ValidatorStatus {
 	for shard, committee := range root.Assignment.Shards {
 		for _, member := range committee.Members {
 			statuses[member].Committee, statuses[member].Unseated = uint32(shard), false
-			statuses[member].Leaving = root.NextAssignment != nil && !slices.Contains(root.NextAssignment.Shards[shard].Members, member)
+			statuses[member].Leaving = root.NextAssignment != nil && !root.NextAssignment.Shards[shard].HasMember(member)
 		}
 	}
 	return statuses

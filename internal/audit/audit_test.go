@@ -20,9 +20,7 @@ import (
 
 func startNetwork(t *testing.T, options apitest.Options) (context.Context, *apitest.Network, *client.Client) {
 	network := apitest.NewNetwork(t, options)
-	ledgerClient, err := client.New(client.Options{Genesis: network.Genesis})
-	require.NoError(t, err)
-	t.Cleanup(ledgerClient.Close)
+	ledgerClient := apitest.NewClient(t, client.Options{Genesis: network.Genesis})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
 	return ctx, network, ledgerClient

@@ -75,7 +75,7 @@ func (b *Beacon) ObserveFinal(state *rootchain.State, leaders []protocol.Validat
 	if state.Beacon != nil && state.NextAssignment == nil {
 		b.seed = b.continueRound(previousSeed, b.current, state.Epoch+1, leaders)
 	}
-	if state.IsKeyConfirmationDue() {
+	if rootchain.IsKeyConfirmationDue(state) {
 		b.confirmation = b.continueRound(previousConfirmation, b.next, 0, leaders)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/beacon"
-	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/codec/codectest"
 	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/internal/host/hosttest"
@@ -89,7 +88,7 @@ func (f *fixture) sendShare(from protocol.ValidatorID, signature crypto.BLSSigna
 	key := f.State.Beacon
 	f.beacons[leaderID].ObserveFinal(f.State, nil)
 	share := &beacon.Share{Subject: beacon.Subject{Key: key.Number, DealingCount: len(key.Dealings), Epoch: f.State.Epoch + 1}, Signature: signature}
-	f.world.SendPacket(hosttest.Packet{From: from, To: leaderID, Kind: share.Kind(), Payload: codec.Encode(share)})
+	f.world.SendMessage(from, leaderID, share)
 	f.world.RunFor(time.Second)
 }
 
@@ -167,7 +166,7 @@ func TestCheatingDealerIsRemovedAndBanned(t *testing.T) {
 
 func TestFalseComplaintAndConfirmationAreRefused(t *testing.T) {
 	f := newFixture(t)
-	require.True(t, f.runUntil(func() bool { return f.State.IsKeyConfirmationDue() }, epochDuration))
+	require.True(t, f.runUntil(func() bool { return rootchain.IsKeyConfirmationDue(f.State) }, epochDuration))
 	key := f.State.NextBeacon
 	sender := key.Holders.Members[0]
 	for expected, action := range map[string]rootchain.Action{

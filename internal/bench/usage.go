@@ -3,10 +3,10 @@ package bench
 import (
 	"context"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/salvora/salvora/internal/cluster"
+	"github.com/salvora/salvora/internal/hardware"
 	"github.com/salvora/salvora/internal/metrics"
 )
 
@@ -35,11 +35,7 @@ type usageSample struct {
 
 func sampleUsage(ctx context.Context, c *cluster.Cluster) (sample usageSample, err error) {
 	sample.validators = c.QueryUsage(ctx)
-	var own syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &own); err != nil {
-		return sample, err
-	}
-	sample.generatorCPUTime = time.Duration(own.Utime.Nano() + own.Stime.Nano())
+	sample.generatorCPUTime = hardware.GetProcessCPUTime()
 	if sample.isLocal = len(c.ListLocal()) == len(c.Validators); sample.isLocal {
 		sample.localCPUSeconds, err = c.GetCPUSeconds()
 	}

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"time"
@@ -10,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/jsonfile"
 )
 
 const (
@@ -36,10 +36,12 @@ func addCheckpointFlag(command *cobra.Command, path *string) {
 }
 
 func readCheckpoint(reader io.Reader) (*client.Checkpoint, error) {
+	data, err := io.ReadAll(io.LimitReader(reader, maxCheckpointBytes))
+	if err != nil {
+		return nil, err
+	}
 	checkpoint := new(client.Checkpoint)
-	decoder := json.NewDecoder(io.LimitReader(reader, maxCheckpointBytes))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(checkpoint); err != nil {
+	if err := jsonfile.Decode(data, checkpoint); err != nil {
 		return nil, fmt.Errorf("not a checkpoint: %w", err)
 	}
 	return checkpoint, checkpoint.Validate(checkpoint.Network)

@@ -57,7 +57,7 @@ func newClusterUpCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			ctx, cancel := context.WithTimeoutCause(command.Context(), timeout, fmt.Errorf("--timeout of %v expired", timeout))
+			ctx, cancel := applyTimeoutFlag(command, timeout)
 			defer cancel()
 			if err := c.Up(ctx); err != nil {
 				return err

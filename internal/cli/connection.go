@@ -2,8 +2,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
-	"io"
 	"strings"
 	"time"
 
@@ -45,7 +43,7 @@ func (c *connection) newCommand(use, summary string, timeout time.Duration, run 
 				return err
 			}
 			defer c.client.Close()
-			ctx, cancel := context.WithTimeoutCause(command.Context(), c.timeout, fmt.Errorf("--timeout of %v expired", c.timeout))
+			ctx, cancel := applyTimeoutFlag(command, c.timeout)
 			defer cancel()
 			return run(ctx, command)
 		},
@@ -101,12 +99,4 @@ func (c *connection) getTokens(ctx context.Context) []protocol.Token {
 		return c.after
 	}
 	return append(c.cluster.GetRecentTokens(ctx), c.after...)
-}
-
-// PrintResult writes result to the command's standard output, as JSON or as text.
-func PrintResult(command *cobra.Command, result interface{ WriteText(io.Writer) error }, asJSON bool) error {
-	if asJSON {
-		return PrintJSON(command, result)
-	}
-	return result.WriteText(command.OutOrStdout())
 }

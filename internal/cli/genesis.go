@@ -45,11 +45,8 @@ func newGenesisCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if asJSON {
-				return PrintJSON(command, map[string]any{"network": created.NetworkID(), "supply": created.Supply})
-			}
-			_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote network %s with a supply of %s to %s\n", created.NetworkID(), created.Supply, outputDirectory)
-			return err
+			text := fmt.Sprintf("Wrote network %s with a supply of %s to %s", created.NetworkID(), created.Supply, outputDirectory)
+			return printFields(command, map[string]any{"network": created.NetworkID(), "supply": created.Supply}, text, asJSON)
 		},
 	}
 	network.addTo(command)

@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"fmt"
-
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/salvora/internal/crypto"
@@ -90,9 +88,5 @@ func addKeyOutputFlag(command *cobra.Command, path *string) {
 }
 
 func printAddress(command *cobra.Command, address protocol.Address, asJSON bool) error {
-	if asJSON {
-		return PrintJSON(command, map[string]any{"address": address})
-	}
-	_, err := fmt.Fprintln(command.OutOrStdout(), address)
-	return err
+	return printFields(command, map[string]any{"address": address}, address.String(), asJSON)
 }

@@ -56,13 +56,10 @@ func newValidatorInitCommand() *cobra.Command {
 			if network.Parameters.Bond == 0 {
 				cost = 0
 			}
-			if asJSON {
-				return PrintJSON(command, map[string]any{"identity": identity, "config": configPath, "join_cost": cost})
-			}
-			_, err = fmt.Fprintf(command.OutOrStdout(),
+			text := fmt.Sprintf(
 				"Joining takes %d units from the validator's account, %s. Once it holds them, run:\n"+
-					"  salvora validator join --config %[3]q\n  salvora validator --config %[3]q\n", cost, identity, configPath)
-			return err
+					"  salvora validator join --config %[3]q\n  salvora validator --config %[3]q", cost, identity, configPath)
+			return printFields(command, map[string]any{"identity": identity, "config": configPath, "join_cost": cost}, text, asJSON)
 		},
 	}
 	flags := command.Flags()
@@ -94,7 +91,7 @@ func newOperatorCommand(name, summary string, timeout time.Duration, run func(*o
 				return err
 			}
 			defer o.Close()
-			ctx, cancel := context.WithTimeoutCause(command.Context(), timeout, fmt.Errorf("--timeout of %v expired", timeout))
+			ctx, cancel := applyTimeoutFlag(command, timeout)
 			defer cancel()
 			status, err := run(o, ctx)
 			if err != nil {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -38,15 +37,4 @@ func (f *networkFlags) addTo(command *cobra.Command) {
 		}
 		return nil
 	})
-}
-
-// checkPositiveFlags refuses an explicit zero or negative value, because zero selects a default.
-func checkPositiveFlags(command *cobra.Command, names ...string) error {
-	for _, name := range names {
-		flag := command.Flags().Lookup(name)
-		if value := flag.Value.String(); flag.Changed && (value == "0" || value == "0s" || strings.HasPrefix(value, "-")) {
-			return fmt.Errorf("--%s is %s, expected a positive value", name, value)
-		}
-	}
-	return nil
 }

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/jsonfile"
 	"github.com/salvora/salvora/internal/keys"
 	"github.com/salvora/salvora/internal/storage"
 	"github.com/salvora/salvora/internal/wallet"
@@ -155,22 +155,15 @@ func (f *payFlags) writeProof(ctx context.Context, transfer *protocol.Transfer) 
 	if err != nil {
 		return err
 	}
-	text, err := json.MarshalIndent(proof, "", "  ")
+	text, err := jsonfile.Encode(proof)
 	if err != nil {
 		return err
 	}
-	return storage.WritePlainFile(f.proofPath, append(text, '\n'))
+	return storage.WritePlainFile(f.proofPath, text)
 }
 
 func parsePayment(payeeText, amountText string) (protocol.Payment, error) {
 	payee, payeeErr := protocol.ParseAddress(payeeText)
 	amount, amountErr := protocol.ParseAmount(amountText)
 	return protocol.Payment{Payee: payee, Amount: amount}, errors.Join(payeeErr, amountErr)
-}
-
-// printWarning reports an error that must not change the exit code. err may be nil.
-func printWarning(command *cobra.Command, err error) {
-	if err != nil {
-		command.PrintErrln("Warning:", err)
-	}
 }

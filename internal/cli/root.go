@@ -4,7 +4,6 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"os"
 	"os/signal"
@@ -60,25 +59,4 @@ func NewCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra
 	}
 	group.AddCommand(subcommands...)
 	return group
-}
-
-// RequireFlags marks flags of command as mandatory.
-func RequireFlags(command *cobra.Command, names ...string) {
-	for _, name := range names {
-		if err := command.MarkFlagRequired(name); err != nil {
-			panic(err)
-		}
-	}
-}
-
-// AddJSONFlag adds --json to command.
-func AddJSONFlag(command *cobra.Command, enabled *bool) {
-	command.Flags().BoolVar(enabled, "json", false, "print one JSON object")
-}
-
-// PrintJSON writes value to the command's standard output as one JSON object.
-func PrintJSON(command *cobra.Command, value any) error {
-	encoder := json.NewEncoder(command.OutOrStdout())
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(value)
 }

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
+	"github.com/salvora/salvora/internal/metrics"
 	"github.com/salvora/salvora/internal/node"
 )
 
@@ -48,15 +50,12 @@ func (v *Validator) fetchGauges(ctx context.Context) (map[string]float64, error)
 	if err != nil {
 		return nil, err
 	}
-	gauges := make(map[string]float64)
-	return gauges, fetchURL(ctx, "http://"+config.AdminListenAddress+"/metrics", func(body io.Reader) error {
+	var gauges map[string]float64
+	err = fetchURL(ctx, "http://"+config.AdminListenAddress+"/metrics", func(body io.Reader) error {
 		parser := expfmt.NewTextParser(model.UTF8Validation)
 		families, err := parser.TextToMetricFamilies(body)
-		for name, family := range families {
-			for _, metric := range family.GetMetric() {
-				gauges[name] += metric.GetGauge().GetValue()
-			}
-		}
+		gauges = metrics.SumFamilies(maps.Values(families))
 		return err
 	})
+	return gauges, err
 }

@@ -16,8 +16,6 @@ import (
 
 	"github.com/shirou/gopsutil/v4/process"
 	"golang.org/x/sync/errgroup"
-
-	"github.com/salvora/salvora/internal/node"
 )
 
 const (
@@ -87,17 +85,31 @@ func (c *Cluster) startStopped(ctx context.Context, indices []int) (started []in
 	return started, context.Cause(ctx)
 }
 
-func (c *Cluster) startProcess(validator *Validator) (err error) {
+func (c *Cluster) buildCommand(validator *Validator) (_ *exec.Cmd, err error) {
 	executable, arguments := c.Executable, validator.getArguments()
 	if executable == "" {
 		if executable, err = os.Executable(); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if c.GetArguments != nil {
 		arguments = append(arguments, c.GetArguments(validator.Index)...)
 	}
 	limits, err := c.GetLimits(validator.Index)
+	if err != nil {
+		return nil, err
+	}
+	command := exec.Command(executable, arguments...)
+	// Validators share the cores: a scheduler thread for each core in each process would exhaust
+	// process IDs and waste time spinning. A later entry wins, so the caller can override this.
+	threadCount := max(2*runtime.NumCPU()/len(c.ListLocal()), int(math.Ceil(limits.CPUCores)), 1)
+	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(min(threadCount, runtime.NumCPU()))}, os.Environ()...)
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // Detaches from the terminal's signals.
+	return command, nil
+}
+
+func (c *Cluster) startProcess(validator *Validator) error {
+	command, err := c.buildCommand(validator)
 	if err != nil {
 		return err
 	}
@@ -107,13 +119,7 @@ func (c *Cluster) startProcess(validator *Validator) (err error) {
 	}
 	defer logFile.Close()
 
-	command := exec.Command(executable, arguments...)
 	command.Stdout, command.Stderr = logFile, logFile
-	// Validators share the cores: a scheduler thread for each core in each process would exhaust
-	// process IDs and waste time spinning. A later entry wins, so the caller can override this.
-	threadCount := max(2*runtime.NumCPU()/len(c.ListLocal()), int(math.Ceil(limits.CPUCores)), 1)
-	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(min(threadCount, runtime.NumCPU()))}, os.Environ()...)
-	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // Detaches from the terminal's signals.
 	if err := startWithTimerSlack(command); err != nil {
 		return err
 	}
@@ -128,7 +134,7 @@ func (c *Cluster) startProcess(validator *Validator) (err error) {
 		case exitErr := <-exited:
 			return errors.Join(exitErr, validator.newExitError())
 		case <-timeout:
-			return errors.Join(fmt.Errorf("process %d does not show the arguments %q", command.Process.Pid, arguments), command.Process.Kill())
+			return errors.Join(fmt.Errorf("process %d does not show the arguments %q", command.Process.Pid, command.Args[1:]), command.Process.Kill())
 		case <-time.After(time.Millisecond):
 		}
 	}
@@ -181,18 +187,4 @@ func (c *Cluster) waitForExit(indices []int) error {
 		}
 	}
 	return nil
-}
-
-// GetCPUSeconds returns the CPU time that this machine's validators have used in all their runs.
-// Each validator updates its total once a second.
-func (c *Cluster) GetCPUSeconds() (float64, error) {
-	var total float64
-	for _, index := range c.ListLocal() {
-		seconds, err := node.ReadCPUSeconds(c.Validators[index].getPath(cpuTimeFileName))
-		if err != nil {
-			return 0, err
-		}
-		total += seconds
-	}
-	return total, nil
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/salvora/salvora/internal/metrics"
+	"github.com/salvora/salvora/internal/node"
 )
 
 const maxUsageBytes = 4096
@@ -52,4 +53,18 @@ func fetchURL(ctx context.Context, url string, readBody func(io.Reader) error) e
 	}
 	defer response.Body.Close()
 	return readBody(response.Body)
+}
+
+// GetCPUSeconds returns the CPU time that this machine's validators have used in all their runs.
+// Each validator updates its total once a second.
+func (c *Cluster) GetCPUSeconds() (float64, error) {
+	var total float64
+	for _, index := range c.ListLocal() {
+		seconds, err := node.ReadCPUSeconds(c.Validators[index].getPath(cpuTimeFileName))
+		if err != nil {
+			return 0, err
+		}
+		total += seconds
+	}
+	return total, nil
 }

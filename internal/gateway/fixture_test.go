@@ -58,10 +58,7 @@ func newFixture(t *testing.T, options apitest.Options) *fixture {
 
 func (f *fixture) newClient(options client.Options) *client.Client {
 	options.Genesis = f.network.Genesis
-	ledger, err := client.New(options)
-	require.NoError(f.t, err)
-	f.t.Cleanup(ledger.Close)
-	return ledger
+	return apitest.NewClient(f.t, options)
 }
 
 func (f *fixture) openListener() (_ net.Listener, url string) {

@@ -18,14 +18,12 @@ import (
 func TestFeedGapDownloadsContinueWhileTheStoreIsBlocked(t *testing.T) {
 	t.Parallel()
 	genesis := apitest.NewNetwork(t, apitest.Options{}).Genesis
-	ledger, err := client.New(client.Options{Genesis: genesis})
-	require.NoError(t, err)
-	defer ledger.Close()
+	ledger := apitest.NewClient(t, client.Options{Genesis: genesis})
 	config := &Config{Genesis: genesis, Logger: slog.New(slog.DiscardHandler)}
 	f := &follower{config: config, ledger: ledger, queuedBytes: semaphore.NewWeighted(maxQueuedBytes), nextHeight: 1}
 
 	errDiskFull, expectedHeight, writeCount := errors.New("the disk is full"), protocol.Height(1), 0
-	err = f.followBlocks(t.Context(), func(current download) error {
+	err := f.followBlocks(t.Context(), func(current download) error {
 		assert.Equal(t, expectedHeight, current.blocks[0].Header.Height)
 		expectedHeight = current.head.Header.Height + 1
 		assert.Eventually(t, func() bool {

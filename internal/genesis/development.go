@@ -23,8 +23,7 @@ type Options struct {
 	AccountCount   uint64
 	Parameters     protocol.Parameters // Development is set regardless
 	Timestamp      protocol.Timestamp
-	// GetAddresses returns a validator's registered addresses. If nil, each validator gets a peer
-	// address under the reserved .invalid domain, which suits simulated networks.
+	// GetAddresses returns a validator's registered addresses. If nil, FormatSimulatedAddress gives the peer address.
 	GetAddresses func(id protocol.ValidatorID) (peerAddress, apiURL string)
 	// OnProgress, if set, is called from any goroutine with the approximate number of derived accounts.
 	OnProgress func(derivedCount int)
@@ -60,7 +59,7 @@ func NewDevelopmentContext(ctx context.Context, options Options) (*Network, erro
 	secrets := make([]*keys.Validator, options.ValidatorCount)
 	for index := range secrets {
 		secrets[index] = DeriveValidatorKeys(options.Seed, index)
-		peerAddress, apiURL := fmt.Sprintf("validator-%d.invalid:1", index), ""
+		peerAddress, apiURL := FormatSimulatedAddress(protocol.ValidatorID(index)), ""
 		if options.GetAddresses != nil {
 			peerAddress, apiURL = options.GetAddresses(protocol.ValidatorID(index))
 		}
@@ -102,4 +101,9 @@ func DeriveValidatorKeys(seed uint64, index int) *keys.Validator {
 func deriveSeed(seed uint64, purpose seedPurpose, index int) [32]byte {
 	input := binary.BigEndian.AppendUint64([]byte{byte(purpose)}, seed)
 	return crypto.Sum(crypto.DomainDevelopmentValidator, binary.BigEndian.AppendUint32(input, uint32(index)))
+}
+
+// FormatSimulatedAddress returns a peer address under the reserved .invalid domain.
+func FormatSimulatedAddress(id protocol.ValidatorID) string {
+	return fmt.Sprintf("validator-%d.invalid:1", id)
 }

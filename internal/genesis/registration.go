@@ -1,11 +1,10 @@
 package genesis
 
 import (
-	"bytes"
-	"encoding/json"
 	"fmt"
 	"os"
 
+	"github.com/salvora/salvora/internal/jsonfile"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -15,9 +14,7 @@ func ReadRegistrations(paths []string) ([]protocol.ValidatorInfo, error) {
 	for index, path := range paths {
 		data, err := os.ReadFile(path)
 		if err == nil {
-			decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\uFEFF"))))
-			decoder.DisallowUnknownFields()
-			err = decoder.Decode(&validators[index])
+			err = jsonfile.Decode(data, &validators[index])
 		}
 		if err == nil {
 			err = validators[index].Verify()

@@ -4,14 +4,13 @@
 package hardware
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"time"
 
+	"github.com/salvora/salvora/internal/jsonfile"
 	"github.com/salvora/salvora/internal/storage"
 )
 
@@ -65,9 +64,7 @@ func ReadLimits(path string) (Limits, error) {
 		return Limits{}, err
 	}
 	var limits Limits
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err = decoder.Decode(&limits); err == nil {
+	if err = jsonfile.Decode(data, &limits); err == nil {
 		err = limits.Validate()
 	}
 	if err != nil {
@@ -81,9 +78,9 @@ func (l Limits) WriteFile(path string) error {
 	if err := l.Validate(); err != nil {
 		return err
 	}
-	data, err := json.MarshalIndent(l, "", "  ")
+	data, err := jsonfile.Encode(l)
 	if err != nil {
 		return err
 	}
-	return storage.WritePlainFile(path, append(data, '\n'))
+	return storage.WritePlainFile(path, data)
 }

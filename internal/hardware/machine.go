@@ -28,7 +28,7 @@ func newMachine(limits Limits) *machine {
 		replaced: make(chan struct{}),
 		download: link{bytesPerSecond: limits.DownloadMbps * bytesPerMegabit},
 		upload:   link{bytesPerSecond: limits.UploadMbps * bytesPerMegabit},
-		cpu:      processor{cores: limits.CPUCores, cpuTime: getProcessCPUTime(), chargedAt: time.Now()},
+		cpu:      processor{cores: limits.CPUCores, cpuTime: GetProcessCPUTime(), chargedAt: time.Now()},
 	}
 }
 

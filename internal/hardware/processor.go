@@ -32,8 +32,8 @@ type processor struct {
 	resumed   chan struct{} // closed at the end of the current suspension; nil if there is none
 }
 
-// getProcessCPUTime covers all threads, so it includes system calls and garbage collection.
-func getProcessCPUTime() time.Duration {
+// GetProcessCPUTime covers all threads, so it includes system calls and garbage collection.
+func GetProcessCPUTime() time.Duration {
 	var value unix.Timespec
 	if err := unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &value); err != nil {
 		panic(fmt.Sprintf("hardware: read the process CPU clock: %v", err))
@@ -74,7 +74,7 @@ func (p *processor) getBusyUntil() time.Time {
 
 // scheduleWorkLocked schedules the CPU time used since its last call, and returns when all work ends.
 func (p *processor) scheduleWorkLocked() time.Time {
-	now, used := time.Now(), getProcessCPUTime()-p.cpuTime
+	now, used := time.Now(), GetProcessCPUTime()-p.cpuTime
 	// The work has just ended. With several threads it took less wall time than CPU time.
 	start := now.Add(-min(used, now.Sub(p.chargedAt)))
 	p.cpuTime, p.chargedAt = p.cpuTime+used, now

@@ -34,13 +34,13 @@ func (t *Task) Resume() {
 	if end := m.cpu.getBusyUntil(); end.Before(t.busyUntil) {
 		t.busyUntil = end // An otherwise idle machine gives the task its whole CPU.
 	}
-	t.cpuTime, t.resumedAt = getProcessCPUTime(), time.Now()
+	t.cpuTime, t.resumedAt = GetProcessCPUTime(), time.Now()
 }
 
 // Pause charges the task for the CPU time of the whole process since Resume, which is an upper bound.
 func (t *Task) Pause() {
 	if m := t.limiter.machine.Load(); m != nil && m.cpu.cores > 0 && !t.resumedAt.IsZero() {
-		cost := m.cpu.scaleTime(getProcessCPUTime() - t.cpuTime)
+		cost := m.cpu.scaleTime(GetProcessCPUTime() - t.cpuTime)
 		if t.busyUntil.Before(t.resumedAt) {
 			t.busyUntil = t.resumedAt
 		}

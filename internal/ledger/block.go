@@ -46,9 +46,9 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 	}
 	body, slots := &block.Body, view.GetSlotMap()
 	e := newExecutor(s.buildSlotFields(slots, body, draft.SlotRecords), block.Header.Timestamp, len(draft.Transfers))
-	body.Payouts = s.getDuePayouts(view)
+	body.Payouts = getDuePayouts(s, view)
 	e.applyPayouts(body.Payouts)
-	sources := draft.EarlySources[:min(len(draft.EarlySources), s.getEarlySourceLimit(view))]
+	sources := draft.EarlySources[:min(len(draft.EarlySources), getEarlySourceLimit(s, view))]
 	for _, delivery := range draft.Deliveries {
 		if trimmed := e.inbox.trimDelivery(delivery, s.header.Cursors, cmp.Or(draft.CreditLimit, math.MaxInt)); e.applyDelivery(earlyView{view, sources}, trimmed) == nil {
 			body.Deliveries = append(body.Deliveries, trimmed)
@@ -74,8 +74,8 @@ func (s *State) Validate(view RootView, block *protocol.ShardBlock) error {
 		compareField("root height", block.Header.RootHeight, view.GetHeight()),
 		compareField("timestamp", block.Header.Timestamp, view.GetTimestamp()),
 		compareList("acknowledged", block.Body.Acknowledged, s.getFinalCursors(view)),
-		compareList("payouts", block.Body.Payouts, s.getDuePayouts(view)),
-		s.checkEarlySources(view, &block.Header),
+		compareList("payouts", block.Body.Payouts, getDuePayouts(s, view)),
+		checkEarlySources(s, view, &block.Header),
 		s.validateSlotFields(view.GetSlotMap(), &block.Body),
 	); err != nil {
 		return wrapBlockError(block, err)

@@ -24,15 +24,15 @@ func (v earlyView) FindOutboxRoot(shard protocol.ShardID, height protocol.Height
 }
 
 // getEarlySourceLimit is 0 during a slot move: a source might already route by owners that view lacks (S17).
-func (s *State) getEarlySourceLimit(view RootView) int {
+func getEarlySourceLimit(s *State, view RootView) int {
 	if len(view.GetSlotMap().Moves) > 0 {
 		return 0
 	}
 	return s.config.Parameters.GetEarlySourceLimit()
 }
 
-func (s *State) checkEarlySources(view RootView, header *protocol.ShardHeader) error {
-	if count, limit := len(header.EarlySources), s.getEarlySourceLimit(view); count > limit {
+func checkEarlySources(s *State, view RootView, header *protocol.ShardHeader) error {
+	if count, limit := len(header.EarlySources), getEarlySourceLimit(s, view); count > limit {
 		return fmt.Errorf("%d early credit sources exceed the limit of %d", count, limit)
 	}
 	return nil

@@ -35,7 +35,7 @@ type SlotRecords struct {
 func (s *State) CopySlots(slots []protocol.Slot) (*SlotCopy, bool) {
 	slotCopy, size := &SlotCopy{Header: *s.header, Summary: s.summary}, 0
 	for _, slot := range slots {
-		if size += s.getSlotSize(slot); size > protocol.MaxMoveSize {
+		if size += getSlotSize(s, slot); size > protocol.MaxMoveSize {
 			return nil, false
 		}
 		for table := range s.tables {

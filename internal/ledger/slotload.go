@@ -12,18 +12,18 @@ import (
 //
 // Each transfer adds one replay entry to its payer's slot, so the growth of that count is the load, and
 // measuring costs nothing per transfer. The slots that a block prunes are among those that it measures.
-func (s *State) sweepSlots(height protocol.Height, now protocol.Timestamp) []protocol.SlotLoad {
-	measured := s.listMeasuredSlots(height)
+func sweepSlots(s *State, height protocol.Height, now protocol.Timestamp) []protocol.SlotLoad {
+	measured := listMeasuredSlots(s, height)
 	var loads []protocol.SlotLoad
 	for _, slot := range measured {
-		if count := s.countReplayEntries(slot) - s.getSlotRecord(slot).ReplayCount; count > 0 {
+		if count := countReplayEntries(s, slot) - s.getSlotRecord(slot).ReplayCount; count > 0 {
 			loads = append(loads, protocol.SlotLoad{Slot: slot, TransferCount: count})
 		}
 	}
 	s.sweepReplayTable(height, now)
 	var slotRecords []byte
 	for _, slot := range measured {
-		if record, count := s.getSlotRecord(slot), s.countReplayEntries(slot); count != record.ReplayCount {
+		if record, count := s.getSlotRecord(slot), countReplayEntries(s, slot); count != record.ReplayCount {
 			record.ReplayCount = count
 			slotRecords = protocol.AppendSlotRecord(slotRecords, record)
 		}
@@ -33,13 +33,13 @@ func (s *State) sweepSlots(height protocol.Height, now protocol.Timestamp) []pro
 	slices.SortStableFunc(loads, func(a, b protocol.SlotLoad) int { return cmp.Compare(b.TransferCount, a.TransferCount) })
 	loads = slices.Clone(loads[:min(len(loads), protocol.MaxSlotLoads)])
 	for index := range loads {
-		loads[index].SizeKiB = uint32((s.getSlotSize(loads[index].Slot) + 1023) / 1024)
+		loads[index].SizeKiB = uint32((getSlotSize(s, loads[index].Slot) + 1023) / 1024)
 	}
 	return loads
 }
 
 // listMeasuredSlots returns the shard's slots in every protocol.LoadReportPeriod-th run of slotsPerSweep.
-func (s *State) listMeasuredSlots(height protocol.Height) (slots []protocol.Slot) {
+func listMeasuredSlots(s *State, height protocol.Height) (slots []protocol.Slot) {
 	for run := protocol.Slot(height % protocol.LoadReportPeriod); run < ReplayGraceBlocks; run += protocol.LoadReportPeriod {
 		for slot := run * slotsPerSweep; slot < (run+1)*slotsPerSweep; slot++ {
 			if s.isSwept(slot) {
@@ -50,12 +50,12 @@ func (s *State) listMeasuredSlots(height protocol.Height) (slots []protocol.Slot
 	return slots
 }
 
-func (s *State) countReplayEntries(slot protocol.Slot) uint32 {
+func countReplayEntries(s *State, slot protocol.Slot) uint32 {
 	return uint32(s.tables[protocol.TableReplay].CountRecords(getSlotPrefix(slot)))
 }
 
 // getSlotSize returns the bytes of the slot's records in all tables.
-func (s *State) getSlotSize(slot protocol.Slot) (size int) {
+func getSlotSize(s *State, slot protocol.Slot) (size int) {
 	for table := range protocol.TableCount {
 		size += s.tables[table].CountRecords(getSlotPrefix(slot)) * table.GetLayout().RecordSize
 	}

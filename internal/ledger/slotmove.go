@@ -108,7 +108,7 @@ func (s *State) applySlotFields(body *protocol.ShardBody) (*State, error) {
 
 // finishSlots sweeps a State under construction, and returns the report for its header.
 func (s *State) finishSlots(height protocol.Height, now protocol.Timestamp) protocol.SlotReport {
-	report := protocol.SlotReport{Version: s.header.Slots.Version, Import: s.header.Slots.Import, Loads: s.sweepSlots(height, now)}
+	report := protocol.SlotReport{Version: s.header.Slots.Version, Import: s.header.Slots.Import, Loads: sweepSlots(s, height, now)}
 	for _, export := range s.exports {
 		report.Exports = append(report.Exports, protocol.ExportReport{Destination: export.Destination, Digest: s.hashSlots(export.Slots)})
 	}

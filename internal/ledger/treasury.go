@@ -20,7 +20,7 @@ func (t *transferSet) checkDeposit(transfer *protocol.Transfer) error {
 
 // getDuePayouts returns the payouts that the block after s must apply. A leader has no choice, so it
 // can neither invent nor withhold one.
-func (s *State) getDuePayouts(view RootView) []protocol.Payment {
+func getDuePayouts(s *State, view RootView) []protocol.Payment {
 	payouts := view.GetPayouts(s.header.Shard, s.header.Treasury.PayoutCursor)
 	return payouts[:min(len(payouts), protocol.MaxBlockPayouts)]
 }

@@ -2,14 +2,13 @@ package ledger_test
 
 import (
 	"encoding/hex"
-	"encoding/json"
 	"flag"
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/codec/codectest"
 	"github.com/salvora/salvora/internal/ledger/ledgertest"
 	"github.com/salvora/salvora/protocol"
 )
@@ -29,19 +28,13 @@ func TestProofsMatchPublishedVectors(t *testing.T) {
 		require.NoError(t, err)
 		return hex.EncodeToString(codec.Encode(value))
 	}
-	actual, err := json.MarshalIndent(map[string]string{
+	actual := map[string]string{
 		"header":               encodeValue(state.Header(), nil),
 		"transfer":             encodeValue(transfer, nil),
 		"absent_address":       encodeValue(&absentAddress, nil),
 		"payer_balance_proof":  encodeValue(state.ProveBalance(transfer.Payer)),
 		"absent_balance_proof": encodeValue(state.ProveBalance(absentAddress)),
 		"outcome_proof":        encodeValue(state.ProveOutcome(transfer.Payer, transfer.Key())),
-	}, "", "  ")
-	require.NoError(t, err)
-	if *shouldUpdate {
-		require.NoError(t, os.WriteFile(stateVectorsPath, append(actual, '\n'), 0o600))
 	}
-	expected, err := os.ReadFile(stateVectorsPath)
-	require.NoError(t, err)
-	require.JSONEq(t, string(expected), string(actual))
+	codectest.RequireVectors(t, stateVectorsPath, actual, *shouldUpdate)
 }

@@ -44,7 +44,7 @@ func listNodeGauges() (gauges []gauge[*query.Health]) {
 	addGauge("epoch", "The current epoch.",
 		func(h *query.Health) float64 { return float64(h.Root.Epoch) })
 	addGauge("epoch_duration_seconds", "The least duration of the current epoch; lower during a repair.",
-		func(h *query.Health) float64 { return h.Root.GetEpochDuration().Seconds() })
+		func(h *query.Health) float64 { return rootchain.GetEpochDuration(h.Root).Seconds() })
 	addGauge("root_height", "The height of the newest final root block.",
 		func(h *query.Health) float64 { return float64(h.Root.Height) })
 	addGauge("slot_moves", "Slot moves in progress.",

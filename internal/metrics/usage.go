@@ -2,9 +2,12 @@ package metrics
 
 import (
 	"encoding/json"
+	"iter"
 	"net/http"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
 )
 
 // UsagePath is where the API port of a development network's validator serves its Usage as JSON.
@@ -28,16 +31,22 @@ func AddUsageRoute(next http.Handler, registry prometheus.Gatherer) http.Handler
 			http.Error(writer, err.Error(), http.StatusInternalServerError)
 			return
 		}
-		values := make(map[string]float64)
-		for _, family := range families {
-			for _, metric := range family.GetMetric() {
-				values[family.GetName()] += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
-			}
-		}
+		values := SumFamilies(slices.Values(families))
 		_ = json.NewEncoder(writer).Encode(Usage{ // Fails only if the client has gone.
 			StartUnixSeconds: values["process_start_time_seconds"], CPUSeconds: values["process_cpu_seconds_total"],
 			SentBytes: values["salvora_peer_sent_bytes_total"], ReceivedBytes: values["salvora_peer_received_bytes_total"],
 		})
 	})
 	return mux
+}
+
+// SumFamilies returns, by name, the sum of each family's counters and gauges over all labels.
+func SumFamilies(families iter.Seq[*dto.MetricFamily]) map[string]float64 {
+	sums := make(map[string]float64)
+	for family := range families {
+		for _, metric := range family.GetMetric() {
+			sums[family.GetName()] += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+		}
+	}
+	return sums
 }

@@ -7,8 +7,9 @@ import (
 	"os"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
+
+	"github.com/salvora/salvora/internal/hardware"
 )
 
 // cpuTimeInterval bounds the CPU time that goes unrecorded when the process is killed.
@@ -37,12 +38,9 @@ func recordCPUTime(path string) (stop func(), err error) {
 		return nil, err
 	}
 	writeTotal := func() {
-		var usage syscall.Rusage
-		if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
-			seconds := previousSeconds + time.Duration(usage.Utime.Nano()+usage.Stime.Nano()).Seconds()
-			// A fixed width needs no truncation, so a reader never finds the file empty.
-			_, _ = file.WriteAt(fmt.Appendf(nil, "%015.3f\n", seconds), 0)
-		}
+		seconds := previousSeconds + hardware.GetProcessCPUTime().Seconds()
+		// A fixed width needs no truncation, so a reader never finds the file empty.
+		_, _ = file.WriteAt(fmt.Appendf(nil, "%015.3f\n", seconds), 0)
 	}
 	stopWriting := runPeriodically(cpuTimeInterval, writeTotal)
 	return func() {

@@ -44,7 +44,7 @@ func (d *peerDirectory) updateFrom(state *rootchain.State) bool {
 	registry := state.Validators
 	getEntry := func(id int) transport.Endpoint {
 		endpoint := getEndpoint(&registry[id].ValidatorInfo)
-		endpoint.IsRevoked = state.IsRevoked(protocol.ValidatorID(id))
+		endpoint.IsRevoked = rootchain.IsRevoked(state, protocol.ValidatorID(id))
 		return endpoint
 	}
 	isCurrent := len(registry) == len(d.endpoints)

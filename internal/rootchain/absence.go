@@ -40,7 +40,7 @@ func isAbsent(s *State, id protocol.ValidatorID) bool {
 
 // IsHeartbeatDue reports whether validator id has been released, or is halfway to that. The root records
 // no other heartbeats, which bounds their rate.
-func (s *State) IsHeartbeatDue(id protocol.ValidatorID) bool {
+func IsHeartbeatDue(s *State, id protocol.ValidatorID) bool {
 	validator, err := findValidator(s, id)
 	if err != nil || validator.Penalty.IsBanned {
 		return false
@@ -55,7 +55,7 @@ type HeartbeatAction struct{ protocol.Heartbeat }
 func (*HeartbeatAction) getKind() protocol.OperationKind { return kindHeartbeat }
 
 func (a *HeartbeatAction) checkState(s *State, _ protocol.ValidatorID) error {
-	if !s.IsHeartbeatDue(a.Validator) {
+	if !IsHeartbeatDue(s, a.Validator) {
 		return fmt.Errorf("no heartbeat of validator %d is due", a.Validator)
 	}
 	if recorded := s.Validators[a.Validator].Membership.HeartbeatTime; a.Timestamp <= recorded {

@@ -9,7 +9,7 @@ import (
 
 // IsRevoked reports whether peers refuse validator id, which must exist. That is permanent, and starts
 // once it has neither a seat nor a bond, and no shard can still need its data (S16).
-func (s *State) IsRevoked(id protocol.ValidatorID) bool {
+func IsRevoked(s *State, id protocol.ValidatorID) bool {
 	validator := &s.Validators[id]
 	m := &validator.Membership
 	return m.Status == Exited && (validator.Penalty.IsBanned || s.Epoch >= m.GetUnlockEpoch(&s.Parameters)) &&
@@ -19,7 +19,7 @@ func (s *State) IsRevoked(id protocol.ValidatorID) bool {
 // checkSender returns why validator id may not send operations.
 func checkSender(s *State, id protocol.ValidatorID) error {
 	validator, err := findValidator(s, id)
-	if err == nil && (validator.Penalty.IsBanned || s.IsRevoked(id)) {
+	if err == nil && (validator.Penalty.IsBanned || IsRevoked(s, id)) {
 		return fmt.Errorf("sender %d is banned or has exited", id)
 	}
 	return err

@@ -21,11 +21,11 @@ func TestS13BannedAndExitedValidatorsAreRevoked(t *testing.T) {
 	d.banValidator(banned)
 	d.commitRequest(exited, setExit)
 	d.requireSenderRefused(banned)
-	require.False(t, d.State.IsRevoked(banned), "its seat still counts (S2)")
+	require.False(t, rootchain.IsRevoked(d.State, banned), "its seat still counts (S2)")
 
-	d.closeEpochsUntil(func() bool { return d.State.IsRevoked(banned) })
+	d.closeEpochsUntil(func() bool { return rootchain.IsRevoked(d.State, banned) })
 	require.False(t, d.hasSeat(banned))
-	d.closeEpochsUntil(func() bool { return d.State.IsRevoked(exited) })
+	d.closeEpochsUntil(func() bool { return rootchain.IsRevoked(d.State, exited) })
 	require.Equal(t, new(d.getMembership(exited)).GetUnlockEpoch(&d.State.Parameters), d.State.Epoch)
 	d.requireSenderRefused(exited)
 }
@@ -36,9 +36,9 @@ func TestS16RevocationWaitsForABlockOfEveryLaterCommittee(t *testing.T) {
 	d.closeEpochsUntil(func() bool { return !d.hasSeat(1) })
 	d.isDisconnected[0] = true
 	d.runEpochs(2)
-	require.False(t, d.State.IsRevoked(1))
+	require.False(t, rootchain.IsRevoked(d.State, 1))
 	d.isDisconnected[0] = false
-	d.closeEpochsUntil(func() bool { return d.State.IsRevoked(1) })
+	d.closeEpochsUntil(func() bool { return rootchain.IsRevoked(d.State, 1) })
 }
 
 func TestAtMostHalfOfTheValidatorsBecomeOutboundOnly(t *testing.T) {

@@ -133,7 +133,7 @@ func listCandidates(s *State, ids []protocol.ValidatorID) []assignment.Candidate
 // GetRelayOrder returns origin, then the other members of committee: the active, the inactive and the
 // outbound-only ones, each group by weight. Activity changes with Height, so validators agree on a
 // relay tree only if they use the same state and salt.
-func (s *State) GetRelayOrder(committee *protocol.Committee, origin protocol.ValidatorID, salt uint64) []protocol.ValidatorID {
+func GetRelayOrder(s *State, committee *protocol.Committee, origin protocol.ValidatorID, salt uint64) []protocol.ValidatorID {
 	seed := s.Assignment.Seed.Derive(labelRelays).Derive(uint64(origin)).Derive(salt)
 	isReachable, isActive := matchReachable(s), matchActive(s)
 	active := append(make([]protocol.ValidatorID, 0, committee.Size()+1), origin)

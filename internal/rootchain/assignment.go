@@ -54,7 +54,7 @@ func (a *Assignment) Hash() protocol.Hash {
 // FindShard returns the shard whose committee includes id.
 func (a *Assignment) FindShard(id protocol.ValidatorID) (protocol.ShardID, bool) {
 	for shard, committee := range a.Shards {
-		if _, isMember := committee.FindSeat(id); isMember {
+		if committee.HasMember(id) {
 			return protocol.ShardID(shard), true
 		}
 	}

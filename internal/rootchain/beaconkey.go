@@ -47,7 +47,7 @@ func (k *BeaconKey) ComputeGroupKey() (crypto.BLSPublicKey, error) {
 }
 
 // IsKeyConfirmationDue reports whether the time for complaints about NextBeacon has passed.
-func (s *State) IsKeyConfirmationDue() bool {
+func IsKeyConfirmationDue(s *State) bool {
 	next := s.NextBeacon
 	return next != nil && next.IsDealt && !next.IsConfirmed && s.getElapsed(next.changed) >= s.Parameters.EpochDuration/8
 }

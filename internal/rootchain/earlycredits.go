@@ -7,12 +7,6 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// HasRecorded reports whether source is one of the recent headers of its shard.
-func (s *State) HasRecorded(source protocol.CreditSource) bool {
-	root, isFound := s.FindOutboxRoot(source.Shard, source.Height)
-	return isFound && root == source.OutboxRoot
-}
-
 // checkEarlySources makes a credit final no earlier than its debit (S4, S9). s includes the preceding
 // headers of the same root block.
 func checkEarlySources(s *State, header *protocol.ShardHeader) error {

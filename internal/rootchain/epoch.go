@@ -35,7 +35,7 @@ func applySeed(t *transition, signature *crypto.BLSSignature) error {
 	s.NextAssignment.RootLeaders = slices.Clone(drawRootLeaders(s, s.NextAssignment)[:announcedRootLeaders])
 	s.NextAssignment.RootRelays = drawRootRelays(s, s.NextAssignment)
 	for shard, next := range s.NextAssignment.Shards {
-		t.editRecord(protocol.ShardID(shard)).Ready = selectSeats(next, matchMembers(s.Assignment.Shards[shard]))
+		t.editRecord(protocol.ShardID(shard)).Ready = selectSeats(next, s.Assignment.Shards[shard].HasMember)
 	}
 	return nil
 }
@@ -72,7 +72,7 @@ func applyReady(t *transition, ready *protocol.ReadyCertificate) error {
 // epoch to end, so that a validator has duties in at most two committees.
 func isEpochComplete(s *State) bool {
 	elapsed, duration := s.getElapsed(s.epochOpened), s.Parameters.EpochDuration
-	if s.NextAssignment == nil || elapsed < s.GetEpochDuration() {
+	if s.NextAssignment == nil || elapsed < GetEpochDuration(s) {
 		return false
 	}
 	// Movers cannot start to download before the seed, so a late seed extends the deadline. A short

@@ -89,7 +89,7 @@ func RankShards(s *State) []ShardHealth {
 
 // DescribeRepairs names what the network of s is doing about slow and hot committees.
 func DescribeRepairs(s *State) (repairs []string) {
-	if duration := s.GetEpochDuration(); duration < s.Parameters.EpochDuration {
+	if duration := GetEpochDuration(s); duration < s.Parameters.EpochDuration {
 		repairs = append(repairs, fmt.Sprintf("epoch %d is shortened from %v to %v", s.Epoch, s.Parameters.EpochDuration, duration.Round(time.Millisecond)))
 	}
 	for _, move := range s.Slots.Moves {

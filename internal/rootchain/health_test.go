@@ -86,7 +86,7 @@ func TestShortEpochWaitsForItsMovers(t *testing.T) {
 	d.isDisconnected[1] = true
 	d.runFor(epochDuration / 2)
 	d.requireWorst(1, rootchain.ConditionStalled)
-	require.Less(t, d.State.GetEpochDuration(), epochDuration/2)
+	require.Less(t, rootchain.GetEpochDuration(d.State), epochDuration/2)
 	require.Zero(t, d.State.Epoch)
 	d.commit(&protocol.RootBody{Ready: []*protocol.ReadyCertificate{d.SignReady(1)}})
 	require.EqualValues(t, 1, d.State.Epoch)

@@ -36,7 +36,7 @@ func (a *KeyDealing) checkState(s *State, sender protocol.ValidatorID) error {
 	switch {
 	case err != nil:
 		return err
-	case key.IsDealt || !matchMembers(key.Holders)(sender) || slices.Contains(key.Dealers, sender) || s.Validators[sender].Penalty.IsBanned:
+	case key.IsDealt || !key.Holders.HasMember(sender) || slices.Contains(key.Dealers, sender) || s.Validators[sender].Penalty.IsBanned:
 		return fmt.Errorf("beacon key %d takes no dealing from validator %d", a.Number, sender)
 	case len(a.Dealing.Commitments) != key.GetThreshold() || len(a.Dealing.MaskedShares) != key.Holders.Size():
 		return fmt.Errorf("dealing has %d commitments and %d shares, expected %d and %d",
@@ -77,7 +77,7 @@ func (*KeyComplaint) getKind() protocol.OperationKind { return kindKeyComplaint 
 
 func (a *KeyComplaint) checkState(s *State, sender protocol.ValidatorID) error {
 	key, err := findOpenKey(s, a.Number)
-	if err == nil && (!matchMembers(key.Holders)(sender) || !slices.Contains(key.Dealers, a.Dealer)) {
+	if err == nil && (!key.Holders.HasMember(sender) || !slices.Contains(key.Dealers, a.Dealer)) {
 		return fmt.Errorf("beacon key %d has no share from validator %d for validator %d", a.Number, a.Dealer, sender)
 	}
 	return err
@@ -118,7 +118,7 @@ func (a *KeyConfirmation) checkState(s *State, _ protocol.ValidatorID) error {
 	switch {
 	case err != nil:
 		return err
-	case !s.IsKeyConfirmationDue():
+	case !IsKeyConfirmationDue(s):
 		return fmt.Errorf("beacon key %d still takes dealings or complaints", a.Number)
 	case a.DealingCount != len(key.Dealings):
 		return fmt.Errorf("confirmation covers %d dealings of beacon key %d, expected %d", a.DealingCount, a.Number, len(key.Dealings))

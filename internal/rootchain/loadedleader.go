@@ -29,7 +29,7 @@ func listCapacityPreferences(s *State, record *ShardRecord, committee *protocol.
 	if isStrong, isRequired := matchStrongLeaders(s, record); isRequired {
 		preferences = append(preferences, isStrong)
 		if next := s.NextAssignment; next != nil { // A mover is busy with its next shard.
-			preferences = append(preferences, matchMembers(next.Shards[record.Head.Shard]))
+			preferences = append(preferences, next.Shards[record.Head.Shard].HasMember)
 		}
 	}
 	return preferences

@@ -24,7 +24,7 @@ const (
 //
 // A few faulty leaders can make their committee look slow, and each epoch is another draw for the attackers.
 // So at most one full rotation is short in a row, and each further short epoch needs a full one before it.
-func (s *State) GetEpochDuration() time.Duration {
+func GetEpochDuration(s *State) time.Duration {
 	degradedCount := 0
 	for shard := range protocol.ShardID(len(s.Shards)) {
 		if s.IsStalled(shard) || isSlow(s, shard) {

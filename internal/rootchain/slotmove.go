@@ -16,9 +16,6 @@ const (
 	freezeTimeoutBlocks = 12
 )
 
-// GetSlotMap returns Slots. The caller must not modify it.
-func (s *State) GetSlotMap() *protocol.SlotMap { return &s.Slots }
-
 // checkSlotVersion keeps the slot version of a shard within what the root has issued.
 func checkSlotVersion(parent *State, head, header *protocol.ShardHeader) error {
 	if version := header.Slots.Version; version < head.Slots.Version || version > parent.Slots.Version {
@@ -74,7 +71,7 @@ func advanceMoves(s *State) {
 
 // isFreezeTimely is false while a late shard or an epoch switch would add to the wait of the frozen accounts.
 func isFreezeTimely(s *State) bool {
-	duration := s.GetEpochDuration()
+	duration := GetEpochDuration(s)
 	if remaining := duration - s.getElapsed(s.epochOpened); remaining > 0 && remaining < min(2*s.Parameters.LeaderTimeout, duration/5) {
 		return false
 	}

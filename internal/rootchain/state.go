@@ -101,34 +101,6 @@ func NewGenesisState(genesis *protocol.Genesis) *State {
 	return s
 }
 
-// GetHeight returns Height.
-func (s *State) GetHeight() protocol.RootHeight { return s.Height }
-
-// GetTimestamp returns Timestamp.
-func (s *State) GetTimestamp() protocol.Timestamp { return s.Timestamp }
-
-// GetHead returns the newest final header of shard, which must exist.
-func (s *State) GetHead(shard protocol.ShardID) *protocol.ShardHeader { return s.Shards[shard].Head }
-
-// FindOutboxRoot returns the outbox root of shard at height, if it is one of the last
-// RetainedOutboxRoots final heights.
-func (s *State) FindOutboxRoot(shard protocol.ShardID, height protocol.Height) (protocol.Hash, bool) {
-	record, err := findRecord(s, shard)
-	if err != nil || height > record.Head.Height {
-		return protocol.Hash{}, false
-	}
-	return record.outboxRoots.find(uint64(record.Head.Height - height))
-}
-
-// IsStalled reports whether the root has run for 3 LeaderTimeouts without a header of shard.
-func (s *State) IsStalled(shard protocol.ShardID) bool {
-	return s.hasTimedOut(s.Shards[shard].progressed, stalledShardTimeouts)
-}
-
-// GetAssignmentHashes returns the hashes of the latest epochs, ending with Epoch. The caller must not
-// modify the result.
-func (s *State) GetAssignmentHashes() []AssignmentHash { return s.assignmentHashes }
-
 func (s *State) getElapsed(since instant) time.Duration { return s.now.uptime - since.uptime }
 
 func (s *State) hasTimedOut(since instant, leaderTimeoutCount int) bool {

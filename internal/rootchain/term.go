@@ -65,7 +65,7 @@ func isSuccessorDue(s *State, record *ShardRecord) bool {
 func announceSuccessor(s *State, record *ShardRecord) {
 	committee := record.Term.Committee
 	successor := planTerm(s, record,
-		matchMembers(committee),
+		committee.HasMember,
 		matchSeats(committee, record.activity.getActiveSeats(committee)),
 		negate(matchValidator(record.Term.Leader)),
 		negate(matchSeats(committee, record.activity.failed)),

@@ -1,8 +1,6 @@
 package rootchain
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/codec"
@@ -71,17 +69,4 @@ func (t *traffic) addHeader(header *protocol.ShardHeader) {
 		}
 	}
 	t.reports = appendBounded(t.reports, report, protocol.LoadReportPeriod)
-}
-
-// GetShardRate returns the rate of the transfers that shard committed in the previous load window.
-func (s *State) GetShardRate(shard protocol.ShardID) Rate { return s.Shards[shard].traffic.rate }
-
-// ListHotSlots returns the slots of shard that its latest headers report, the highest rate first.
-func (s *State) ListHotSlots(shard protocol.ShardID) (slots []HotSlot) {
-	for _, report := range s.Shards[shard].traffic.reports {
-		slots = append(slots, report.slots...)
-	}
-	slots = slices.DeleteFunc(slots, func(hot HotSlot) bool { return s.Slots.SlotTable[hot.Slot] != shard })
-	slices.SortStableFunc(slots, func(a, b HotSlot) int { return cmp.Compare(b.Rate, a.Rate) })
-	return slots
 }

@@ -59,31 +59,6 @@ func (f *shardFunds) refundOldestDeposit(bond protocol.Amount) {
 	f.removeDeposit(0)
 }
 
-// GetPayouts returns the payouts to shard's accounts from position start, or nil if a final block has
-// applied that position. The caller must not modify the result.
-func (s *State) GetPayouts(shard protocol.ShardID, start protocol.Position) []protocol.Payment {
-	record := s.Shards[shard]
-	if offset := start - record.Head.Treasury.PayoutCursor; offset < protocol.Position(len(record.funds.payouts)) {
-		return record.funds.payouts[offset:]
-	}
-	return nil
-}
-
-// SumTreasury adds up the funds that the root chain holds. It equals Genesis.ComputeTreasury of the heads.
-func (s *State) SumTreasury() protocol.Amount {
-	sum := s.RewardPool
-	for id := range s.Validators {
-		sum += s.Validators[id].Membership.Bond + s.Validators[id].Membership.Owed
-	}
-	for _, record := range s.Shards {
-		sum += protocol.Amount(len(record.funds.deposits)) * s.Parameters.Bond
-		for _, payout := range record.funds.payouts {
-			sum += payout.Amount
-		}
-	}
-	return sum
-}
-
 // checkTreasuryFlow requires that header applies a prefix of the queued payouts, so each applies once.
 func checkTreasuryFlow(s *State, record *ShardRecord, header *protocol.ShardHeader) error {
 	flow, parent, queued := &header.Treasury, &record.Head.Treasury, record.funds.payouts

@@ -166,7 +166,7 @@ func (c *cluster) runEpochs(count int) {
 }
 
 func (c *cluster) findValidator(isMember bool) *testValidator {
-	return c.validators[slices.IndexFunc(c.validators, func(v *testValidator) bool { return isRootMember(c.head, v.id) == isMember })]
+	return c.validators[slices.IndexFunc(c.validators, func(v *testValidator) bool { return c.head.Assignment.Root.HasMember(v.id) == isMember })]
 }
 
 func (c *cluster) blockPackets(isBlocked func(hosttest.Packet) bool) {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/salvora/salvora/internal/rootchain"
-	"github.com/salvora/salvora/protocol"
 )
 
 // finalState is a state of the final chain and the block that produced it, which is nil at genesis.
@@ -40,9 +39,4 @@ func decodeCheckpoint(checkpoint *Checkpoint) (finalState, error) {
 		return finalState{}, fmt.Errorf("checkpoint at root height %d: %w", header.Height, err)
 	}
 	return finalState{state, checkpoint.Closing}, nil
-}
-
-func isRootMember(state *rootchain.State, id protocol.ValidatorID) bool {
-	_, isMember := state.Assignment.Root.FindSeat(id)
-	return isMember
 }

@@ -58,7 +58,7 @@ func (f *follower) observeDelivery(peer protocol.ValidatorID, hasMore bool) {
 		f.checkFreshness()
 		return
 	}
-	if isRootMember(f.store.head.state, peer) {
+	if f.store.head.state.Assignment.Root.HasMember(peer) {
 		f.setSources([]protocol.ValidatorID{peer})
 	}
 	f.observeProgress()
@@ -79,7 +79,7 @@ func (f *follower) observeProgress() {
 	if isNewEpoch {
 		f.candidates = newSourceList(state, f.self)
 	}
-	if (isNewEpoch || len(f.sources) == 0) && !isRootMember(state, f.self) {
+	if (isNewEpoch || len(f.sources) == 0) && !state.Assignment.Root.HasMember(f.self) {
 		f.setSources(f.candidates.getPreferred(initialSourceCount))
 	}
 	if len(f.sources) > 0 && state.Height >= f.renewalHeight {

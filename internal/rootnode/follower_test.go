@@ -147,7 +147,7 @@ func TestServerLimitsTheBytesSentToOnePeer(t *testing.T) {
 	c.crashValidators(requester)
 	before := c.world.GetTraffic(source.id, kindSyncResponse).SentBytes
 	for range 2000 {
-		c.world.SendPacket(hosttest.Packet{From: requester.id, To: source.id, Kind: kindSyncRequest, Payload: codec.Encode(&SyncRequest{})})
+		c.world.SendMessage(requester.id, source.id, &SyncRequest{})
 	}
 	c.world.RunFor(testRound)
 	sent := c.world.GetTraffic(source.id, kindSyncResponse).SentBytes - before

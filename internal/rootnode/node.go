@@ -144,7 +144,7 @@ func (n *Node) commitBlock(next finalState) bool {
 	n.server.pushBlock(next.block)
 	n.announceState(next)
 	parent := n.store.head.state
-	mustSync := next.state.Epoch != parent.Epoch && (isRootMember(parent, n.self) || isRootMember(next.state, n.self))
+	mustSync := next.state.Epoch != parent.Epoch && (parent.Assignment.Root.HasMember(n.self) || next.state.Assignment.Root.HasMember(n.self))
 	if !checkDisk(n.loop, n.store.appendBlock(next, mustSync)) {
 		return false
 	}

@@ -83,7 +83,7 @@ func (p *operationPool) collectOperations(parent *rootchain.State, blocked map[p
 // getMaxLargeOperations returns the limit for one block, which spreads the dealings of a key generation over
 // about half of an epoch.
 func getMaxLargeOperations(state *rootchain.State) int {
-	return 1 + state.Parameters.BeaconSize/max(int(state.GetEpochDuration()/state.Parameters.RootInterval), 1)
+	return 1 + state.Parameters.BeaconSize/max(int(rootchain.GetEpochDuration(state)/state.Parameters.RootInterval), 1)
 }
 
 func wrapOperation(operation *protocol.Operation) *protocol.RootBody {

@@ -38,7 +38,7 @@ func newSourceList(state *rootchain.State, self protocol.ValidatorID) *sourceLis
 	}
 	// The origin is first in every validator's order, so it is moved last.
 	origin := assignment.RootLeaders[0]
-	order := state.GetRelayOrder(assignment.Root, origin, uint64(self))[1:]
+	order := rootchain.GetRelayOrder(state, assignment.Root, origin, uint64(self))[1:]
 	order = append(order, origin)
 	relays := assignment.GetRootRelays(self)
 	first := int(self) / len(assignment.RootRelays) % len(relays)
@@ -60,11 +60,11 @@ func (l *sourceList) getPreferred(count int) []protocol.ValidatorID {
 // Validators start to connect to them at different times, within three quarters of the epoch.
 func listNextEpochPeers(state *rootchain.State, self protocol.ValidatorID) []protocol.ValidatorID {
 	next := state.NextAssignment
-	delay := state.GetEpochDuration() * 3 / 4 / connectionSteps * time.Duration(self%connectionSteps)
+	delay := rootchain.GetEpochDuration(state) * 3 / 4 / connectionSteps * time.Duration(self%connectionSteps)
 	if next == nil || state.Timestamp.Sub(state.EpochStart) < delay {
 		return nil
 	}
-	if _, isMember := next.Root.FindSeat(self); isMember {
+	if next.Root.HasMember(self) {
 		return slices.Concat(next.GetRootRelays(self), next.RootLeaders)
 	}
 	return next.GetRootRelays(self)

@@ -96,7 +96,7 @@ func (s *submitter) sendPending() {
 // listLeaders returns count upcoming leaders and, near the end of the epoch, the next epoch's first.
 func (s *submitter) listLeaders(count int) []protocol.ValidatorID {
 	leaders, next, parameters := s.getUpcomingLeaders(count), s.state.NextAssignment, &s.state.Parameters
-	if next == nil || s.state.Timestamp.Sub(s.state.EpochStart) < s.state.GetEpochDuration()-closingRounds*parameters.RootInterval {
+	if next == nil || s.state.Timestamp.Sub(s.state.EpochStart) < rootchain.GetEpochDuration(s.state)-closingRounds*parameters.RootInterval {
 		return leaders
 	}
 	return slices.Concat(leaders, next.RootLeaders[:min(count-1, len(next.RootLeaders))])

@@ -26,7 +26,7 @@ func TestBlockSizeGrowsOnlyAfterLargeBlocks(t *testing.T) {
 		for range mempool.MaxForwardTransfers {
 			backlog.Transfers = append(backlog.Transfers, n.newTransfer())
 		}
-		n.sendMessage(n.getFollower(), n.getTerm().Leader, &backlog)
+		n.world.SendMessage(n.getFollower(), n.getTerm().Leader, &backlog)
 	}
 	n.world.RunFor(2 * time.Second)
 	require.LessOrEqual(t, firstSize, uint32(1024))

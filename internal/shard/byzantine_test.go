@@ -32,7 +32,7 @@ func TestS9ForgedPushesDoNotSuppressPulls(t *testing.T) {
 	n.withholdCredits()
 	var pushForgery func()
 	pushForgery = func() {
-		n.sendMessage(n.getTerm().Leader, n.root.Shards[1].Term.Leader, newForgedPush(1, 1))
+		n.world.SendMessage(n.getTerm().Leader, n.root.Shards[1].Term.Leader, newForgedPush(1, 1))
 		n.world.After(200*time.Microsecond, pushForgery)
 	}
 	pushForgery()
@@ -51,7 +51,7 @@ func TestS9FullCreditBufferAdmitsPulledCredits(t *testing.T) {
 		for payeeIndex := range protocol.MaxPayees {
 			batch.Payments = append(batch.Payments, protocol.Payment{Payee: protocol.Address{batchIndex, byte(payeeIndex)}, Amount: 1})
 		}
-		batch.Sign(protocol.DeriveDevelopmentKey(n.findAccount(0)))
+		batch.Sign(n.findAccount(0))
 		n.forwardTransfer(batch)
 	}
 	n.world.RunFor(3 * time.Second)
@@ -61,7 +61,7 @@ func TestS9FullCreditBufferAdmitsPulledCredits(t *testing.T) {
 		for hashCount := 1 << 16; hashCount > 0; hashCount /= 2 {
 			push := newForgedPush(1<<40, 1)
 			push.Delivery.LaterBatches = make([]protocol.Hash, hashCount)
-			n.sendMessage(member, leader, push)
+			n.world.SendMessage(member, leader, push)
 		}
 		n.world.RunFor(20 * time.Millisecond)
 	}
@@ -83,7 +83,7 @@ func TestRepeatedPullsGetBoundedAnswers(t *testing.T) {
 	n.world.RunFor(time.Second)
 	answerCount = 0
 	for range 1000 {
-		n.sendMessage(n.root.Shards[1].Term.Leader, source, &shard.CreditPull{Destination: 1})
+		n.world.SendMessage(n.root.Shards[1].Term.Leader, source, &shard.CreditPull{Destination: 1})
 		n.world.RunFor(time.Millisecond)
 	}
 	require.Positive(t, answerCount)
@@ -126,7 +126,7 @@ func TestS3SuccessorOfAnotherClosingBlockResigns(t *testing.T) {
 	certificate, _ := votes.Certify(1)
 	for _, member := range n.root.Assignment.Root.Members {
 		items := protocol.RootBody{Headers: []*protocol.CertifiedHeader{{Header: other, Certificate: *certificate}}}
-		n.sendMessage(n.root.Shards[1].Term.Committee.Members[0], member, &rootnode.Submission{Items: items})
+		n.world.SendMessage(n.root.Shards[1].Term.Committee.Members[0], member, &rootnode.Submission{Items: items})
 	}
 	n.runUntil(func() bool { return n.root.Shards[0].HeadHash == other.Hash() }, 2*time.Second)
 	n.runUntil(func() bool { return n.getTerm().Number > successor.Number }, n.root.Parameters.LeaderTimeout/2)

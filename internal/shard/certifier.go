@@ -83,7 +83,7 @@ func (c *certifier) closeTally(t *tally, isSample bool) {
 
 func (c *certifier) handleVote(from protocol.ValidatorID, vote *Vote) error {
 	t := c.tallies[getTallyKey(vote.Block)]
-	if t == nil || !hasSeat(t.committee, from) {
+	if t == nil || !t.committee.HasMember(from) {
 		return nil
 	}
 	c.checkConflict(t, from, vote)

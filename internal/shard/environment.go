@@ -89,11 +89,6 @@ func isAbandoned(record *rootchain.ShardRecord, block protocol.BlockReference) b
 	return block.Height > record.Head.Height && block.Term < record.Term.Number
 }
 
-func hasSeat(committee *protocol.Committee, id protocol.ValidatorID) bool {
-	_, found := committee.FindSeat(id)
-	return found
-}
-
 // listTerms returns the current term, followed by its successor if one is announced.
 func listTerms(record *rootchain.ShardRecord) []*rootchain.Term {
 	if record.Successor == nil {

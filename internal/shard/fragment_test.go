@@ -53,7 +53,7 @@ func TestFaultyRelaysCostNoTerm(t *testing.T) {
 				isFaulty := slices.Contains(faulty, packet.From)
 				if isFaulty && test.isCorrupt {
 					fragment.Part.Data[0]++
-					n.sendMessage(packet.From, packet.To, fragment)
+					n.world.SendMessage(packet.From, packet.To, fragment)
 				}
 				return isFaulty
 			})
@@ -74,7 +74,7 @@ func TestManifestOfAnotherMemberIsRefused(t *testing.T) {
 	fragment.Manifest.Block = protocol.BlockReference{Term: term.Number, Height: n.root.GetHead(0).Height + 4}
 	fragment.Manifest.Signature = n.Keys[n.getFollower()].Identity.Sign(n.root.Network.ManifestMessage(fragment.Manifest.Block, &fragment.Manifest.Commitment))
 	for _, member := range term.Committee.Members {
-		n.sendMessage(n.getFollower(), member, fragment)
+		n.world.SendMessage(n.getFollower(), member, fragment)
 	}
 	n.runUntil(func() bool { return n.root.GetHead(0).Height > fragment.Manifest.Block.Height }, 6*time.Second)
 	require.Equal(t, term.Number, n.getTerm().Number)
@@ -102,7 +102,7 @@ func TestCodedProposalMustMatchItsManifest(t *testing.T) {
 	manifest.Block.Height++
 	manifest.Signature = n.Keys[term.Leader].Identity.Sign(n.root.Network.ManifestMessage(manifest.Block, &commitment))
 	for _, part := range parts {
-		n.sendMessage(term.Leader, member, &shard.Fragment{Manifest: manifest, Part: part})
+		n.world.SendMessage(term.Leader, member, &shard.Fragment{Manifest: manifest, Part: part})
 	}
 	n.world.RunFor(n.root.Parameters.BlockInterval) // The leader's retry comes later.
 	require.False(t, hasVoted)
@@ -119,7 +119,7 @@ func TestFragmentFarFromTheHeadPausesItsRelay(t *testing.T) {
 			return true
 		})
 		fragment.Manifest.Block.Height = height
-		n.sendMessage(n.getTerm().Leader, n.getFollower(), fragment)
+		n.world.SendMessage(n.getTerm().Leader, n.getFollower(), fragment)
 		n.world.RunFor(50 * time.Millisecond)
 		require.Equal(t, expected, isPaused, "height %d", height)
 	}
@@ -129,7 +129,7 @@ func TestRelayPauseLastsOneLeaderTimeout(t *testing.T) {
 	n := startNetwork(t, longEpoch, codeAllBlocks)
 	term, paused, hasFragment := n.getTerm(), n.getFollower(), false
 	for _, member := range term.Committee.Members {
-		n.sendMessage(paused, member, &shard.RelayPause{})
+		n.world.SendMessage(paused, member, &shard.RelayPause{})
 	}
 	n.world.RunFor(n.root.Parameters.LeaderTimeout / 10)
 	filterMessages(n, func(packet hosttest.Packet, _ *shard.Fragment) bool {

@@ -17,12 +17,12 @@ func listIncomingMembers(view *rootchain.State, shard protocol.ShardID, term *ro
 	next, hasSwitched := view.Assignment, term.Epoch < view.Epoch
 	if !hasSwitched {
 		next = view.NextAssignment
-		if next == nil || view.Timestamp.Sub(view.EpochStart) < view.GetEpochDuration()-view.Parameters.LeaderTimeout {
+		if next == nil || view.Timestamp.Sub(view.EpochStart) < rootchain.GetEpochDuration(view)-view.Parameters.LeaderTimeout {
 			return nil
 		}
 	}
 	for seat, member := range next.Shards[shard].Members {
-		if !hasSeat(term.Committee, member) && (hasSwitched || view.Shards[shard].Ready.Has(seat)) {
+		if !term.Committee.HasMember(member) && (hasSwitched || view.Shards[shard].Ready.Has(seat)) {
 			incoming = append(incoming, member)
 		}
 	}
@@ -62,10 +62,10 @@ func findClosingState(p *pipeline, term protocol.TermNumber) *ledger.State {
 func listShardPeers(root *rootchain.State, shard protocol.ShardID, self protocol.ValidatorID) []protocol.ValidatorID {
 	record := root.Shards[shard]
 	peers := slices.Concat(record.Term.Committee.Members, root.Assignment.Shards[shard].Members)
-	if next := root.NextAssignment; next != nil && hasSeat(next.Shards[shard], self) {
+	if next := root.NextAssignment; next != nil && next.Shards[shard].HasMember(self) {
 		// The handshakes are spread over the first three quarters of the epoch, each pair at its own time.
 		const stepCount = 16
-		dueSteps := int(root.Timestamp.Sub(root.EpochStart) * stepCount / root.GetEpochDuration())
+		dueSteps := int(root.Timestamp.Sub(root.EpochStart) * stepCount / rootchain.GetEpochDuration(root))
 		for _, member := range next.Shards[shard].Members {
 			if int(self+member)%(stepCount*3/4) < dueSteps {
 				peers = append(peers, member)

@@ -25,7 +25,7 @@ func TestLostAtTheBoundaryMoversVoteWithTheStayers(t *testing.T) {
 		if _, found := firstVoteTimes[vote.Block]; !found {
 			firstVoteTimes[vote.Block] = n.world.Elapsed()
 		}
-		if n.root.Epoch > previous.Epoch && !slices.Contains(previous.Shards[vote.Block.Shard].Members, packet.From) && !movers[packet.From] {
+		if n.root.Epoch > previous.Epoch && !previous.Shards[vote.Block.Shard].HasMember(packet.From) && !movers[packet.From] {
 			movers[packet.From] = true
 			require.Less(t, n.world.Elapsed()-firstVoteTimes[vote.Block], n.root.Parameters.RootInterval/5, "validator %d", packet.From)
 		}

@@ -140,12 +140,10 @@ func (m *Manager) prioritizeVotes() {
 	}
 }
 
-// isAssigned includes the current term's committee, because a term can outlive its epoch.
+// isAssigned reports whether this validator has a seat of shard now or in the next epoch.
 func (m *Manager) isAssigned(shard protocol.ShardID) bool {
 	root, self := m.env.root, m.env.self
-	return hasSeat(root.Shards[shard].Term.Committee, self) ||
-		hasSeat(root.Assignment.Shards[shard], self) ||
-		root.NextAssignment != nil && hasSeat(root.NextAssignment.Shards[shard], self)
+	return root.IsSeated(self, shard) || root.NextAssignment != nil && root.NextAssignment.Shards[shard].HasMember(self)
 }
 
 // ReportOverdue takes a verified transfer that the leader of its shard has ignored or refused.

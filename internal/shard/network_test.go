@@ -1,22 +1,22 @@
 package shard_test
 
 import (
-	"encoding/binary"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/codec"
-	"github.com/salvora/salvora/internal/crypto/cryptotest"
 	"github.com/salvora/salvora/internal/genesis"
 	"github.com/salvora/salvora/internal/host"
 	"github.com/salvora/salvora/internal/host/hosttest"
 	"github.com/salvora/salvora/internal/ledger"
+	"github.com/salvora/salvora/internal/ledger/ledgertest"
 	"github.com/salvora/salvora/internal/mempool"
 	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/internal/storage/storagetest"
 	"github.com/salvora/salvora/internal/validator"
+	"github.com/salvora/salvora/internal/validator/validatortest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -67,21 +67,19 @@ func (n *network) startValidator(id protocol.ValidatorID) {
 	node := n.world.StartNode(id)
 	n.nodes[id] = node
 	n.disks[id].Crash(nil)
-	_, err := validator.New(validator.Config{
-		RootLoop: node.NewLoop(), ShardLoop: node.NewLoop(), QueryLoop: node.NewLoop(),
-		FS: n.disks[id], Genesis: n.Genesis, ID: id, Keys: n.Keys[id], BLS: cryptotest.NewFastBLS(),
-		LoadGenesis: func(shard protocol.ShardID) (*ledger.State, error) { return n.States[shard], nil },
-		OnUpdate: func(update *rootchain.Update) {
-			if update.State.Height > n.root.Height {
-				n.root = update.State
-			}
-		},
-		OnFinal: func(execution *ledger.Execution) {
-			if header := execution.State.Header(); header.Height > n.final[header.Shard].Header().Height {
-				n.final[header.Shard] = execution.State
-			}
-		},
-	})
+	config := validatortest.NewConfig(n.Network, id, n.disks[id])
+	config.RootLoop, config.ShardLoop, config.QueryLoop = node.NewLoop(), node.NewLoop(), node.NewLoop()
+	config.OnUpdate = func(update *rootchain.Update) {
+		if update.State.Height > n.root.Height {
+			n.root = update.State
+		}
+	}
+	config.OnFinal = func(execution *ledger.Execution) {
+		if header := execution.State.Header(); header.Height > n.final[header.Shard].Header().Height {
+			n.final[header.Shard] = execution.State
+		}
+	}
+	_, err := validator.New(config)
 	require.NoError(n.t, err)
 }
 
@@ -101,29 +99,15 @@ func (n *network) getFollower() protocol.ValidatorID {
 	return term.Committee.Members[0]
 }
 
-func (n *network) findAccount(shard protocol.ShardID) uint64 {
-	index := uint64(0)
-	for n.root.Slots.GetOwner(protocol.DeriveDevelopmentKey(index).Public()) != shard {
-		index++
-	}
-	return index
+func (n *network) findAccount(shard protocol.ShardID) *protocol.SigningKey {
+	return ledgertest.FindAccount(n.root.Slots.SlotTable, shard, 0)
 }
 
 // newTransfer returns a payment of 1 from shard 0 to shard 1.
 func (n *network) newTransfer() *protocol.Transfer {
-	payer := protocol.DeriveDevelopmentKey(n.findAccount(0))
-	transfer := &protocol.Transfer{
-		Network: n.root.Network, Payer: payer.Public(), ValidUntil: n.world.Now().Add(time.Minute),
-		Payments: []protocol.Payment{{Payee: protocol.DeriveDevelopmentKey(n.findAccount(1)).Public(), Amount: 1}},
-	}
 	n.transferCount++
-	binary.BigEndian.PutUint64(transfer.ID[:], n.transferCount)
-	transfer.Sign(payer)
-	return transfer
-}
-
-func (n *network) sendMessage(from, to protocol.ValidatorID, message host.Message) {
-	n.world.SendPacket(hosttest.Packet{From: from, To: to, Kind: message.Kind(), Payload: codec.Encode(message)})
+	payment := protocol.Payment{Payee: n.findAccount(1).Public(), Amount: 1}
+	return ledgertest.SignTransfer(n.root.Network, n.findAccount(0), n.transferCount, n.world.Now().Add(time.Minute), payment)
 }
 
 func (n *network) forwardTransfer(transfer *protocol.Transfer) {
@@ -131,7 +115,7 @@ func (n *network) forwardTransfer(transfer *protocol.Transfer) {
 	if successor := n.root.Shards[0].Successor; successor != nil {
 		leader = successor.Leader
 	}
-	n.sendMessage(n.getFollower(), leader, &mempool.Forward{Transfers: []*protocol.Transfer{transfer}})
+	n.world.SendMessage(n.getFollower(), leader, &mempool.Forward{Transfers: []*protocol.Transfer{transfer}})
 }
 
 // isSettled reports whether shard 1 has applied one credit for each transfer created so far.

@@ -47,7 +47,7 @@ func TestOmittedHeaderNeedsAValidCertificate(t *testing.T) {
 	n.world.RunFor(n.root.Parameters.RootInterval / 2)
 	term := n.getTerm()
 	header := protocol.ShardHeader{Term: term.Number, Parent: n.root.Shards[0].HeadHash}
-	n.sendMessage(term.Leader, n.getFollower(), &shard.OmittedHeader{Certified: protocol.CertifiedHeader{Header: header}})
+	n.world.SendMessage(term.Leader, n.getFollower(), &shard.OmittedHeader{Certified: protocol.CertifiedHeader{Header: header}})
 	n.runUntil(func() bool { return len(n.world.GetHandlerErrors()) > 0 }, time.Second)
 	require.ErrorContains(t, n.world.GetHandlerErrors()[0], "omitted header")
 }

@@ -16,7 +16,7 @@ type relayTree struct {
 }
 
 func newRelayTree(view *rootchain.State, term *rootchain.Term) relayTree {
-	tree := relayTree{order: view.GetRelayOrder(term.Committee, term.Leader, uint64(term.Number)), fanout: minRelayFanout}
+	tree := relayTree{order: rootchain.GetRelayOrder(view, term.Committee, term.Leader, uint64(term.Number)), fanout: minRelayFanout}
 	for tree.fanout*tree.fanout < len(tree.order) {
 		tree.fanout++
 	}

@@ -107,7 +107,7 @@ func (r *replica) scheduleWork() {
 
 // hasVoteDue reports whether a block of the validator's current committee is arriving or can be executed.
 func (r *replica) hasVoteDue() bool {
-	return hasSeat(r.getRecord().Term.Committee, r.self) && r.pipeline.hasRecentState() && (r.fragments.isReceiving() || r.pipeline.findExecutable() != nil)
+	return r.getRecord().Term.Committee.HasMember(r.self) && r.pipeline.hasRecentState() && (r.fragments.isReceiving() || r.pipeline.findExecutable() != nil)
 }
 
 func (r *replica) updateLeaders() {
@@ -130,7 +130,7 @@ func (r *replica) updateLeaders() {
 func (r *replica) checkCensorship() {
 	record, final := r.getRecord(), r.pipeline.chain.GetFinalState()
 	switch {
-	case record.Successor != nil || final == nil || !hasSeat(record.Term.Committee, r.self):
+	case record.Successor != nil || final == nil || !record.Term.Committee.HasMember(r.self):
 		r.censorship = nil
 	case r.censorship == nil || r.censorship.term.Number != record.Term.Number:
 		r.censorship = &censorshipDetector{environment: r.environment, shard: r.shard, term: &record.Term}
@@ -158,7 +158,7 @@ func (r *replica) mustResign() bool {
 // reportReadiness tells the root once that this mover holds the state of its next shard.
 func (r *replica) reportReadiness() {
 	next := r.root.NextAssignment
-	if next == nil || next.Epoch == r.readyEpoch || !r.pipeline.hasRecentState() || hasSeat(r.root.Assignment.Shards[r.shard], r.self) {
+	if next == nil || next.Epoch == r.readyEpoch || !r.pipeline.hasRecentState() || r.root.Assignment.Shards[r.shard].HasMember(r.self) {
 		return
 	}
 	r.readyEpoch = next.Epoch
@@ -196,7 +196,7 @@ func (r *replica) handleRelayPause(from protocol.ValidatorID, _ *RelayPause) err
 func (r *replica) handleFragmentRequest(from protocol.ValidatorID, request *FragmentRequest) error {
 	for _, l := range r.leaders {
 		for _, own := range l.uncertified {
-			if own.manifest != nil && own.manifest.Block == request.Block && hasSeat(l.term.Committee, from) {
+			if own.manifest != nil && own.manifest.Block == request.Block && l.term.Committee.HasMember(from) {
 				l.distributor.handleRequest(own.transmission, from, request.Held)
 			}
 		}
@@ -259,7 +259,7 @@ func (r *replica) handleSlotPush(_ protocol.ValidatorID, push *SlotPush) error {
 // isCurrentEscalation reports whether escalation names the current term and comes from a member.
 func (r *replica) isCurrentEscalation(from protocol.ValidatorID, escalation *Escalation) (bool, error) {
 	term := &r.getRecord().Term
-	if escalation.Term != term.Number || !hasSeat(term.Committee, from) {
+	if escalation.Term != term.Number || !term.Committee.HasMember(from) {
 		return false, nil
 	}
 	err := checkEscalatedTransfer(r.network, term.Committee, escalation.Transfer)

@@ -28,7 +28,7 @@ func TestLostAtTheBoundaryPaymentsSettleThroughReshuffles(t *testing.T) {
 		n.forwardTransfer(n.newTransfer())
 		n.runUntil(n.isSettled, 1500*time.Millisecond)
 	}
-	balance, _ := n.final[1].GetBalance(protocol.DeriveDevelopmentKey(n.findAccount(1)).Public())
+	balance, _ := n.final[1].GetBalance(n.findAccount(1).Public())
 	require.Equal(t, protocol.DevelopmentBalance+protocol.Amount(n.transferCount), balance)
 	require.Empty(t, n.world.GetHandlerErrors())
 }
@@ -63,7 +63,7 @@ func TestS1InvalidBlockGetsNoVote(t *testing.T) {
 				return false
 			})
 			for _, member := range term.Committee.Members {
-				n.sendMessage(term.Leader, member, proposal)
+				n.world.SendMessage(term.Leader, member, proposal)
 			}
 			n.runUntil(func() bool { return n.root.GetHead(0).Height > block.Header.Height }, 5*time.Second)
 			if name == "payer signature" {
@@ -206,7 +206,7 @@ func TestBacklogFromEveryMemberAppliesOnce(t *testing.T) {
 	}
 	term := n.getTerm()
 	for _, member := range term.Committee.Members {
-		n.sendMessage(member, term.Leader, &backlog)
+		n.world.SendMessage(member, term.Leader, &backlog)
 	}
 	n.world.RunFor(2 * time.Second)
 	balance, _ := n.final[1].GetBalance(backlog.Transfers[0].Payments[0].Payee)
@@ -236,7 +236,7 @@ func TestEquivocatingLeaderIsBanned(t *testing.T) {
 			second = proposal
 			second.Block.Header.StateRoot[0] ^= 1
 			second.Signature = n.Keys[leader].Identity.Sign(n.root.Network.ShardProposalMessage(second.Block.Header.Reference()))
-			n.world.After(0, func() { n.sendMessage(leader, follower, second) })
+			n.world.After(0, func() { n.world.SendMessage(leader, follower, second) })
 			return true
 		}
 		return false
@@ -252,7 +252,7 @@ func TestConflictingVoterIsPenalized(t *testing.T) {
 			hasSent = true
 			vote.Block.Hash[0] ^= 1
 			vote.Signature = cryptotest.NewFastBLS().Sign(n.Keys[follower].Voting, n.root.Network.ShardVoteMessage(vote.Block))
-			n.world.After(0, func() { n.sendMessage(follower, packet.To, vote) })
+			n.world.After(0, func() { n.world.SendMessage(follower, packet.To, vote) })
 		}
 		return false
 	})

@@ -69,7 +69,7 @@ func TestMoveCompletesDespiteForgedAndLostCopies(t *testing.T) {
 		return isLost
 	})
 	for !n.world.RunUntil(func() bool { return len(n.root.Slots.Moves) == 0 }, n.root.Parameters.RootInterval/2) {
-		n.sendMessage(forger, n.root.Shards[1].Term.Leader, push)
+		n.world.SendMessage(forger, n.root.Shards[1].Term.Leader, push)
 	}
 	require.Len(t, hasLost, 2)
 	require.Equal(t, rootchain.MoveCounts{Completed: 1}, n.root.MoveCounts)

@@ -24,7 +24,7 @@ func hasSameTermAndHeight(a, b protocol.BlockReference) bool {
 }
 
 func (v *voter) canVote(block protocol.BlockReference, committee *protocol.Committee) bool {
-	return hasSeat(committee, v.self) && v.isFreshBlock(block) &&
+	return committee.HasMember(v.self) && v.isFreshBlock(block) &&
 		!slices.ContainsFunc(v.votes, func(vote *castVote) bool { return hasSameTermAndHeight(vote.Block, block) })
 }
 

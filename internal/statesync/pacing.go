@@ -1,7 +1,6 @@
 package statesync
 
 import (
-	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/host"
@@ -19,7 +18,7 @@ const (
 // getSpreadDuration returns the start of an epoch over which its downloads and deletions are
 // spread. All of them become possible at the switch, and together they would delay payments.
 func getSpreadDuration(root *rootchain.State) time.Duration {
-	return min(root.GetEpochDuration()*2/3, maxSpreadDuration)
+	return min(rootchain.GetEpochDuration(root)*2/3, maxSpreadDuration)
 }
 
 func drawSpreadPart(loop host.Host, root *rootchain.State) time.Duration {
@@ -29,7 +28,7 @@ func drawSpreadPart(loop host.Host, root *rootchain.State) time.Duration {
 // drawWriteDuration returns a third to a half of the epoch. A shorter write of a large state delays a slow
 // member's votes. A longer one retains more replaced records, and leaves a restart more blocks to replay.
 func drawWriteDuration(loop host.Host, root *rootchain.State) time.Duration {
-	return root.GetEpochDuration()/2 - drawSpreadPart(loop, root)/4
+	return rootchain.GetEpochDuration(root)/2 - drawSpreadPart(loop, root)/4
 }
 
 // drawDeletionTime keeps a whole committee from waiting for its disks at once.
@@ -45,7 +44,7 @@ type chunkPace struct {
 // drawDownloadPace ends a mover's download in the second half of the spread duration. It does not slow
 // down a late mover, or a validator whose vote the shard needs now.
 func drawDownloadPace(loop host.Host, root *rootchain.State, self protocol.ValidatorID, shard protocol.ShardID) chunkPace {
-	if isSeated(root, self, shard) {
+	if root.IsSeated(self, shard) {
 		return chunkPace{}
 	}
 	remaining := getSpreadDuration(root) - root.Timestamp.Sub(root.EpochStart)
@@ -62,17 +61,13 @@ func (p chunkPace) countDueChunks(now time.Duration, chunkCount int) int {
 	return min(1+int(pacedCount), chunkCount)
 }
 
-func isSeated(root *rootchain.State, self protocol.ValidatorID, shard protocol.ShardID) bool {
-	return slices.Contains(root.Assignment.Shards[shard].Members, self) || slices.Contains(root.Shards[shard].Term.Committee.Members, self)
-}
-
 // getReplayTime returns the time in which a mover with the state after header should reach the head, or 0
 // for no pacing. A replay at full speed would use all of its CPU, and its vote is often part of a quorum.
 func getReplayTime(root *rootchain.State, self protocol.ValidatorID, header *protocol.ShardHeader) time.Duration {
-	if isSeated(root, self, header.Shard) || !isUnderLoad(root, header.Shard) || root.Timestamp.Sub(header.Timestamp) < root.Parameters.LeaderTimeout {
+	if root.IsSeated(self, header.Shard) || !isUnderLoad(root, header.Shard) || root.Timestamp.Sub(header.Timestamp) < root.Parameters.LeaderTimeout {
 		return 0
 	}
-	return max(root.GetEpochDuration()*3/4-root.Timestamp.Sub(root.EpochStart), 0)
+	return max(rootchain.GetEpochDuration(root)*3/4-root.Timestamp.Sub(root.EpochStart), 0)
 }
 
 // getReplayInterval returns the time between the starts of the block with header and of the next one. At

@@ -168,7 +168,7 @@ func (s *Service) hasSeat(shard protocol.ShardID) bool {
 		committees = append(committees, next.Shards[shard])
 	}
 	return slices.ContainsFunc(committees, func(committee *protocol.Committee) bool {
-		return slices.Contains(committee.Members, s.self)
+		return committee.HasMember(s.self)
 	})
 }
 

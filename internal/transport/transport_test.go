@@ -1,13 +1,10 @@
 package transport
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
-	"io"
 	"log/slog"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -262,103 +259,6 @@ func TestS13RevokedPeerIsDisconnectedAndRefused(t *testing.T) {
 	require.ErrorContains(t, nodes[0].dial(nodes[0].getPeer(1)), "not the identity of another registered validator")
 }
 
-func TestHandshakeRefusals(t *testing.T) {
-	useKey := func(seed byte) func(*Transport) {
-		return func(transport *Transport) {
-			certificate, err := newCertificate(crypto.NewSigningKey([32]byte{seed}))
-			require.NoError(t, err)
-			transport.certificate = certificate
-		}
-	}
-	for name, test := range map[string]struct {
-		configureDialer func(*Transport)
-		expectedError   string
-	}{
-		"other network":    {func(transport *Transport) { transport.config.Network[0] = 1 }, "unsupported application protocols"},
-		"unregistered key": {useKey(99), "not the identity of another registered validator"},
-		"listener's key":   {useKey(1), "not the identity of another registered validator"},
-		"certificate without its private key": {func(transport *Transport) {
-			transport.certificate.PrivateKey = crypto.NewSigningKey([32]byte{99}).Standard()
-		}, "invalid signature"},
-		"oversized certificate chain": {func(transport *Transport) {
-			transport.certificate.Certificate = append(transport.certificate.Certificate, make([]byte, 200<<10))
-		}, "handshake exceeds the limit"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			nodes := startNodes(t, 2, func(index int, transport *Transport) {
-				if index == 0 {
-					test.configureDialer(transport)
-				}
-			})
-			listener, err := Listen(t.Context(), "127.0.0.1:0")
-			require.NoError(t, err)
-			defer listener.Close()
-			dialed, err := net.Dial("tcp", listener.Addr().String())
-			require.NoError(t, err)
-			go func() { _ = nodes[0].runHandshake(t.Context(), dialed, nodes[0].getPeer(1)) }()
-			accepted, err := listener.Accept()
-			require.NoError(t, err)
-			require.ErrorContains(t, nodes[1].runHandshake(t.Context(), accepted, nil), test.expectedError)
-			require.Empty(t, nodes[1].listConnections(0))
-		})
-	}
-}
-
-func TestIdleUnauthenticatedConnectionsDoNotLockOutPeers(t *testing.T) {
-	const limit = 4
-	nodes := startNodes(t, 2, func(_ int, transport *Transport) {
-		transport.handshakes.limit, transport.timing.handshakeTimeout = limit, time.Hour
-	})
-	var conns []net.Conn
-	for range limit + len(nodes) {
-		conn, err := net.Dial("tcp", nodes[1].config.Listener.Addr().String())
-		require.NoError(t, err)
-		t.Cleanup(func() { conn.Close() })
-		conns = append(conns, conn)
-	}
-	sendUntilReceived(t, nodes[0], nodes[1], 1)
-	require.NoError(t, conns[0].SetReadDeadline(time.Now().Add(testTimeout)))
-	_, err := conns[0].Read(make([]byte, 1))
-	require.ErrorIs(t, err, io.EOF)
-}
-
-// slowConn delays each write.
-type slowConn struct {
-	net.Conn
-	delay time.Duration
-}
-
-func (c slowConn) Write(data []byte) (int, error) {
-	time.Sleep(c.delay)
-	return c.Conn.Write(data)
-}
-
-func TestPeerThatAlwaysExceedsTheHandshakeTimeoutConnects(t *testing.T) {
-	const handshakeTimeout = 200 * time.Millisecond
-	nodes := startNodes(t, 2, func(index int, transport *Transport) {
-		transport.timing.handshakeTimeout = handshakeTimeout
-		if index == 1 {
-			transport.config.WrapConn = func(conn net.Conn, _ func() (protocol.ValidatorID, bool)) net.Conn {
-				return slowConn{conn, 2 * handshakeTimeout}
-			}
-		}
-	})
-	sendUntilReceived(t, nodes[0], nodes[1], 1)
-}
-
-func TestHandshakeTableEvictsFromTheBusiestSource(t *testing.T) {
-	table := handshakeTable{limit: 1}
-	var contexts []context.Context
-	for _, source := range []string{"a", "b", "b", "c"} {
-		ctx, cancel := context.WithCancel(t.Context())
-		table.add(&pendingHandshake{source: source, cancel: cancel}, 2)
-		contexts = append(contexts, ctx)
-	}
-	for index, ctx := range contexts {
-		require.Equal(t, index == 1, ctx.Err() != nil, "handshake %d", index)
-	}
-}
-
 // getStream returns the TLS stream from sender to receiver, for writing raw frames.
 func getStream(t *testing.T, sender, receiver *testNode) *tls.Conn {
 	require.NoError(t, sender.dial(sender.getPeer(receiver.config.Self)))
@@ -406,43 +306,4 @@ func TestInvalidMessagesThrottleOnlyTheirSender(t *testing.T) {
 		nodes[0].receiveMessage(t)
 	}
 	require.Equal(t, 11, handledCounts[1])
-}
-
-func BenchmarkRoundTrip(b *testing.B) {
-	for name, size := range map[string]int{"vote": 100, "block": 256 << 10} {
-		b.Run(name, func(b *testing.B) {
-			nodes := startNodes(b, 2, nil)
-			message := &testMessage{Data: make([]byte, size)}
-			b.SetBytes(int64(2 * size))
-			b.ReportAllocs()
-			for b.Loop() {
-				nodes[0].Send(message, 1)
-				nodes[1].Send(nodes[1].receiveMessage(b), 0)
-				nodes[0].receiveMessage(b)
-			}
-		})
-	}
-}
-
-// BenchmarkConnectMesh reports the heap and stack memory of one end of an idle connection.
-func BenchmarkConnectMesh(b *testing.B) {
-	const nodeCount = 32
-	getMemory := func() float64 {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.GC()
-		runtime.ReadMemStats(&stats)
-		return float64(stats.HeapAlloc + stats.StackInuse)
-	}
-	for b.Loop() {
-		nodes := startNodes(b, nodeCount, func(_ int, transport *Transport) { transport.timing.tick = time.Second })
-		memoryBefore := getMemory()
-		for index, sender := range nodes {
-			for _, receiver := range nodes[:index] {
-				sender.Send(&testMessage{}, receiver.config.Self)
-				receiver.receiveMessage(b)
-			}
-		}
-		b.ReportMetric((getMemory()-memoryBefore)/(nodeCount*(nodeCount-1)), "B/endpoint")
-	}
 }

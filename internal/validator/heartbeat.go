@@ -55,7 +55,7 @@ func (s *heartbeatService) sendHeartbeat() {
 	if root == nil || int(s.self) >= len(root.Validators) {
 		return
 	}
-	if root.IsHeartbeatDue(s.self) || now.Sub(root.Timestamp) > root.Parameters.EpochDuration/2 {
+	if rootchain.IsHeartbeatDue(root, s.self) || now.Sub(root.Timestamp) > root.Parameters.EpochDuration/2 {
 		s.replaceOldestSponsor()
 		heartbeat := protocol.Heartbeat{Validator: s.self, Timestamp: max(now, root.Validators[s.self].Membership.HeartbeatTime+1)}
 		heartbeat.Sign(root.Network, s.identity)
@@ -81,7 +81,7 @@ func (s *heartbeatService) replaceOldestSponsor() {
 
 func (s *heartbeatService) handleHeartbeat(from protocol.ValidatorID, message *heartbeatMessage) error {
 	root := s.root
-	if root == nil || root.Height < s.nextSponsorHeight || message.Validator != from || !s.isSponsor(from) || !root.IsHeartbeatDue(from) {
+	if root == nil || root.Height < s.nextSponsorHeight || message.Validator != from || !s.isSponsor(from) || !rootchain.IsHeartbeatDue(root, from) {
 		return nil
 	}
 	if err := message.Verify(root.Network, root.Validators[from].Identity); err != nil {

@@ -51,55 +51,13 @@ type Validator struct {
 func New(config Config) (*Validator, error) {
 	v := &Validator{}
 	signer, ledgerConfig := voting.NewSigner(config.BLS, config.ID, config.Keys.Voting), ledger.NewConfig(config.Genesis)
-	v.Query = query.New(query.Config{
-		Loop:       config.QueryLoop,
-		Self:       config.ID,
-		Network:    ledgerConfig.Network,
-		Parameters: ledgerConfig.Parameters,
-		ReadFinalBlocks: func(id protocol.ShardID, from protocol.Height, maxBytes int, done func([]*protocol.ShardBlock)) {
-			config.ShardLoop.Post(func() { done(v.Shards.ReadFinalBlocks(id, from, maxBytes)) })
-		},
-		FindState: func(id protocol.ShardID, hash protocol.Hash, done func(*ledger.State)) {
-			config.ShardLoop.Post(func() { done(v.Shards.FindState(id, hash)) })
-		},
-		OnOverdue: func(id protocol.ShardID, transfer *protocol.Transfer) {
-			config.ShardLoop.Post(func() { v.Shards.ReportOverdue(id, transfer) })
-		},
-	})
+	v.Query = query.New(v.buildQueryConfig(&config, ledgerConfig))
 	// On the shard loop, a probe would wait for blocks, and measure the load instead of the machine.
 	probes := probe.NewService(probe.Config{
 		Loop: config.RootLoop, Self: config.ID, Parameters: ledgerConfig.Parameters, Difficulty: config.ProbeDifficulty,
 	})
 	var err error
-	v.Shards, err = shard.New(shard.Config{
-		Loop:         config.ShardLoop,
-		FS:           config.FS,
-		Ledger:       ledgerConfig,
-		Signer:       signer,
-		Identity:     config.Keys.Identity,
-		LoadGenesis:  config.LoadGenesis,
-		SubmitToRoot: func(items *protocol.RootBody) { config.RootLoop.Post(func() { v.Root.Submit(items) }) },
-		FetchProbeDelays: func(committee *protocol.Committee, done func([]uint16)) {
-			config.RootLoop.Post(func() {
-				delays := probes.GetDelays(committee)
-				config.ShardLoop.Post(func() { done(delays) })
-			})
-		},
-		SubmitAction: func(action rootchain.Action) {
-			config.RootLoop.Post(func() {
-				if err := v.Root.SubmitAction(action); err != nil {
-					config.RootLoop.Logger().Debug("dropped a proof of misbehavior", "error", err)
-				}
-			})
-		},
-		OnFinal: func(execution *ledger.Execution) {
-			config.QueryLoop.Post(func() { v.Query.ObserveFinal(execution) })
-			if config.OnFinal != nil {
-				config.OnFinal(execution)
-			}
-		},
-		OnClose: func(id protocol.ShardID) { config.QueryLoop.Post(func() { v.Query.ObserveClose(id) }) },
-	})
+	v.Shards, err = shard.New(v.buildShardConfig(&config, ledgerConfig, signer, probes))
 	if err != nil {
 		return nil, err
 	}
@@ -129,4 +87,56 @@ func New(config Config) (*Validator, error) {
 	}
 	config.RootLoop.Post(v.Root.Start)
 	return v, nil
+}
+
+// buildQueryConfig posts each call of the query service to the shard loop.
+func (v *Validator) buildQueryConfig(config *Config, ledgerConfig *ledger.Config) query.Config {
+	return query.Config{
+		Loop:       config.QueryLoop,
+		Self:       config.ID,
+		Network:    ledgerConfig.Network,
+		Parameters: ledgerConfig.Parameters,
+		ReadFinalBlocks: func(id protocol.ShardID, from protocol.Height, maxBytes int, done func([]*protocol.ShardBlock)) {
+			config.ShardLoop.Post(func() { done(v.Shards.ReadFinalBlocks(id, from, maxBytes)) })
+		},
+		FindState: func(id protocol.ShardID, hash protocol.Hash, done func(*ledger.State)) {
+			config.ShardLoop.Post(func() { done(v.Shards.FindState(id, hash)) })
+		},
+		OnOverdue: func(id protocol.ShardID, transfer *protocol.Transfer) {
+			config.ShardLoop.Post(func() { v.Shards.ReportOverdue(id, transfer) })
+		},
+	}
+}
+
+// buildShardConfig posts each call of the shard manager to the root loop or the query loop.
+func (v *Validator) buildShardConfig(config *Config, ledgerConfig *ledger.Config, signer *voting.Signer, probes *probe.Service) shard.Config {
+	return shard.Config{
+		Loop:         config.ShardLoop,
+		FS:           config.FS,
+		Ledger:       ledgerConfig,
+		Signer:       signer,
+		Identity:     config.Keys.Identity,
+		LoadGenesis:  config.LoadGenesis,
+		SubmitToRoot: func(items *protocol.RootBody) { config.RootLoop.Post(func() { v.Root.Submit(items) }) },
+		FetchProbeDelays: func(committee *protocol.Committee, done func([]uint16)) {
+			config.RootLoop.Post(func() {
+				delays := probes.GetDelays(committee)
+				config.ShardLoop.Post(func() { done(delays) })
+			})
+		},
+		SubmitAction: func(action rootchain.Action) {
+			config.RootLoop.Post(func() {
+				if err := v.Root.SubmitAction(action); err != nil {
+					config.RootLoop.Logger().Debug("dropped a proof of misbehavior", "error", err)
+				}
+			})
+		},
+		OnFinal: func(execution *ledger.Execution) {
+			config.QueryLoop.Post(func() { v.Query.ObserveFinal(execution) })
+			if config.OnFinal != nil {
+				config.OnFinal(execution)
+			}
+		},
+		OnClose: func(id protocol.ShardID) { config.QueryLoop.Post(func() { v.Query.ObserveClose(id) }) },
+	}
 }

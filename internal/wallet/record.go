@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/jsonfile"
 	"github.com/salvora/salvora/internal/storage"
 	"github.com/salvora/salvora/protocol"
 )
@@ -37,11 +38,11 @@ func (p *Payment) createRecord() error {
 }
 
 func (p *Payment) writeRecord() error {
-	data, err := json.MarshalIndent(record{Version: recordVersion, Transfer: codec.Encode(p.transfer), Result: p.result}, "", "  ")
+	data, err := jsonfile.Encode(record{Version: recordVersion, Transfer: codec.Encode(p.transfer), Result: p.result})
 	if err != nil {
 		return err
 	}
-	return storage.WritePlainFile(p.path, append(data, '\n'))
+	return storage.WritePlainFile(p.path, data)
 }
 
 func (p *Payment) readRecord() error {

@@ -2,11 +2,13 @@
 package codectest
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/jsonfile"
 )
 
 // Fuzz checks that decoding a T never panics, and that input which decodes encodes back to the same
@@ -29,4 +31,17 @@ func Fuzz[T any, P codec.Pointer[T]](f *testing.F, seeds ...*T) {
 		}
 		require.Equal(t, string(data), string(codec.Encode(value)), "encoding is not canonical")
 	})
+}
+
+// RequireVectors requires that the JSON file at path holds actual. With shouldUpdate, it first rewrites the file.
+func RequireVectors(t *testing.T, path string, actual map[string]string, shouldUpdate bool) {
+	t.Helper()
+	data, err := jsonfile.Encode(actual)
+	require.NoError(t, err)
+	if shouldUpdate {
+		require.NoError(t, os.WriteFile(path, data, 0o644))
+	}
+	expected, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.JSONEq(t, string(expected), string(data))
 }

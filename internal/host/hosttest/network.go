@@ -142,3 +142,8 @@ func (w *World) recordHandlerError(packet Packet, err error) {
 		w.handlerErrors = append(w.handlerErrors, HandlerError{From: packet.From, To: packet.To, Kind: packet.Kind, Err: err})
 	}
 }
+
+// SendMessage is SendPacket for the encoding of message.
+func (w *World) SendMessage(from, to protocol.ValidatorID, message host.Message) {
+	w.SendPacket(Packet{From: from, To: to, Kind: message.Kind(), Payload: codec.Encode(message)})
+}

@@ -26,9 +26,7 @@ func newEntryClient(t *testing.T, n *apitest.Network, ids ...protocol.ValidatorI
 	for _, id := range ids {
 		options.URLs = append(options.URLs, n.GetURL(id))
 	}
-	c, err := client.New(options)
-	require.NoError(t, err)
-	t.Cleanup(c.Close)
+	c := apitest.NewClient(t, options)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
 	return ctx, c

@@ -170,11 +170,11 @@ func runDetectors(t *testing.T, o options, detectors map[string]detector) (detec
 	for _, id := range n.colluders {
 		served, _ := n.getRoot().Assignment.FindShard(id)
 		record := n.getRoot().Shards[served]
-		n.sendMessage(n.honest[0], id, &statesync.BlockRequest{Shard: served, Height: record.Head.Height, Hash: record.HeadHash, Count: 2})
+		n.world.SendMessage(n.honest[0], id, &statesync.BlockRequest{Shard: served, Height: record.Head.Height, Hash: record.HeadHash, Count: 2})
 	}
 	for _, payer := range n.accounts[:8] {
 		request := &query.Request{Shard: n.getRoot().Slots.GetOwner(payer.Public()), Timeout: query.MaxTimeout, Transfers: []*protocol.Transfer{n.newTransfer(payer)}}
-		n.sendMessage(n.honest[0], n.colluders[0], request)
+		n.world.SendMessage(n.honest[0], n.colluders[0], request)
 	}
 	n.runPayments(6 * time.Second)
 	// A silent mover extends the epoch by half of its duration.
@@ -255,7 +255,7 @@ func TestPeerThatFloodsInvalidSignaturesIsAnsweredBusy(t *testing.T) {
 	})
 	for range 10 {
 		transfers := slices.Repeat([]*protocol.Transfer{forged}, query.MaxBatchTransfers)
-		n.sendMessage(sender, n.getTerm().Leader, &query.Request{Timeout: query.MaxTimeout, Transfers: transfers})
+		n.world.SendMessage(sender, n.getTerm().Leader, &query.Request{Timeout: query.MaxTimeout, Transfers: transfers})
 	}
 	n.world.RunFor(time.Second)
 	require.Equal(t, 9, busyCount, "the first request exceeds the burst")

@@ -76,7 +76,7 @@ func TestEscalationsDoNotDeposeAnHonestLeader(t *testing.T) {
 					transfer := n.newTransfer(payer)
 					alterTransfer(n, transfer, payer)
 					n.model.ObserveTransfer(transfer)
-					n.sendMessage(faulty, member, &shard.Escalation{Term: term.Number, Transfer: transfer})
+					n.world.SendMessage(faulty, member, &shard.Escalation{Term: term.Number, Transfer: transfer})
 				}
 				n.world.RunFor(500 * time.Millisecond)
 			}

@@ -2,7 +2,6 @@ package adversary_test
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -11,18 +10,19 @@ import (
 
 	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/crypto"
-	"github.com/salvora/salvora/internal/crypto/cryptotest"
 	"github.com/salvora/salvora/internal/genesis"
 	"github.com/salvora/salvora/internal/host"
 	"github.com/salvora/salvora/internal/host/hosttest"
 	"github.com/salvora/salvora/internal/lab/adversary"
 	"github.com/salvora/salvora/internal/lab/simulator/invariant"
 	"github.com/salvora/salvora/internal/ledger"
+	"github.com/salvora/salvora/internal/ledger/ledgertest"
 	"github.com/salvora/salvora/internal/query"
 	"github.com/salvora/salvora/internal/receipt"
 	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/internal/storage/storagetest"
 	"github.com/salvora/salvora/internal/validator"
+	"github.com/salvora/salvora/internal/validator/validatortest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -73,10 +73,7 @@ func startNetwork(t *testing.T, o options) *network {
 	require.NoError(t, err)
 	n := &network{Network: development, t: t, world: hosttest.NewWorld(o.seed), chain: invariant.NewRootChain(development.Genesis)}
 	var addresses []protocol.Address
-	for index := range uint64(accountCount) {
-		key := protocol.DeriveDevelopmentKey(index)
-		n.accounts, addresses = append(n.accounts, key), append(addresses, key.Public())
-	}
+	n.accounts, addresses = ledgertest.DeriveAccounts(accountCount)
 	n.model = invariant.NewLedger(n.chain, n.Genesis, addresses, n.States)
 	n.adversaries = make(map[protocol.ValidatorID]*adversary.Adversary)
 	n.colluders = selectColluders(n.getRoot(), cmp.Or(o.colluderCount, 2))
@@ -115,11 +112,8 @@ func selectColluders(state *rootchain.State, count int) []protocol.ValidatorID {
 
 func (n *network) startValidator(id protocol.ValidatorID, o options) {
 	node := n.world.StartNode(id)
-	config := validator.Config{
-		FS: storagetest.NewMemoryFS(), Genesis: n.Genesis, ID: id, Keys: n.Keys[id], BLS: cryptotest.NewFastBLS(),
-		LoadGenesis: func(shard protocol.ShardID) (*ledger.State, error) { return n.States[shard], nil },
-		OnUpdate:    func(update *rootchain.Update) { require.NoError(n.t, n.chain.ObserveUpdate(update)) },
-	}
+	config := validatortest.NewConfig(n.Network, id, storagetest.NewMemoryFS())
+	config.OnUpdate = func(update *rootchain.Update) { require.NoError(n.t, n.chain.ObserveUpdate(update)) }
 	newLoop := node.NewLoop
 	if n.isColluder(id) {
 		faulty, err := adversary.New(adversary.Config{
@@ -150,17 +144,10 @@ func (n *network) runUntil(condition func() bool, timeout time.Duration) {
 	require.True(n.t, n.world.RunUntil(condition, timeout), "condition is false after %v", timeout)
 }
 
-func (n *network) sendMessage(from, to protocol.ValidatorID, message host.Message) {
-	n.world.SendPacket(hosttest.Packet{From: from, To: to, Kind: message.Kind(), Payload: codec.Encode(message)})
-}
-
 func (n *network) newTransfer(payer *crypto.SigningKey) *protocol.Transfer {
-	transfer := &protocol.Transfer{
-		Network: n.getRoot().Network, Payer: payer.Public(), ValidUntil: n.world.Now().Add(protocol.MaxValidity - 20*time.Second),
-		Payments: []protocol.Payment{{Payee: n.accounts[n.world.Random().IntN(accountCount)].Public(), Amount: 1}},
-	}
-	binary.BigEndian.PutUint64(transfer.ID[:], n.world.Random().Uint64())
-	transfer.Sign(payer)
+	payment := protocol.Payment{Payee: n.accounts[n.world.Random().IntN(accountCount)].Public(), Amount: 1}
+	validUntil := n.world.Now().Add(protocol.MaxValidity - 20*time.Second)
+	transfer := ledgertest.SignTransfer(n.getRoot().Network, payer, n.world.Random().Uint64(), validUntil, payment)
 	n.model.ObserveTransfer(transfer)
 	return transfer
 }

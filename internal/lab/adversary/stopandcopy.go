@@ -47,8 +47,8 @@ type copyBarrier struct {
 
 func installStopAndCopy(i *interceptor) {
 	b := &copyBarrier{interceptor: i}
-	filterSends(i, func(request *statesync.ChunkRequest) bool { return b.isMember(request.Shard) })
-	filterSends(i, func(request *statesync.BlockRequest) bool { return b.isMember(request.Shard) })
+	filterSends(i, func(request *statesync.ChunkRequest) bool { return b.getRoot().IsSeated(b.config.ID, request.Shard) })
+	filterSends(i, func(request *statesync.BlockRequest) bool { return b.getRoot().IsSeated(b.config.ID, request.Shard) })
 	dropSends[shard.Escalation](i)
 	interceptSends(i, b.sendVote)
 	interceptSends(i, b.holdForward)
@@ -60,11 +60,6 @@ func installStopAndCopy(i *interceptor) {
 		}
 	}
 	i.repeatWhileActive(i.parameters.LeaderTimeout, b.claimReadiness)
-}
-
-func (b *copyBarrier) isMember(id protocol.ShardID) bool {
-	root := b.getRoot()
-	return slices.Contains(root.Assignment.Shards[id].Members, b.config.ID) || slices.Contains(root.Shards[id].Term.Committee.Members, b.config.ID)
 }
 
 // claimReadiness keeps the root from extending the epoch for downloads that have not started.
@@ -126,7 +121,7 @@ func (b *copyBarrier) isStopped() bool {
 	members := root.Assignment.Shards[id].Members
 	if previous := b.assignment; previous != nil && previous.Epoch != root.Epoch {
 		b.copying = slices.DeleteFunc(slices.Clone(members), func(member protocol.ValidatorID) bool {
-			return slices.Contains(previous.Shards[id].Members, member)
+			return previous.Shards[id].HasMember(member)
 		})
 	}
 	b.assignment = root.Assignment

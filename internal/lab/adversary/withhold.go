@@ -9,6 +9,7 @@ import (
 	"github.com/salvora/salvora/internal/host"
 	"github.com/salvora/salvora/internal/query"
 	"github.com/salvora/salvora/internal/realtime"
+	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/internal/rootnode"
 	"github.com/salvora/salvora/internal/shard"
 	"github.com/salvora/salvora/internal/simplex"
@@ -42,7 +43,7 @@ func withholdBlocks(i *interceptor) {
 			return
 		}
 		// The last members of the relay order have no children.
-		colluders, honest := i.splitPeers(i.getRoot().GetRelayOrder(term.Committee, term.Leader, uint64(term.Number)))
+		colluders, honest := i.splitPeers(rootchain.GetRelayOrder(i.getRoot(), term.Committee, term.Leader, uint64(term.Number)))
 		honestCount := max(protocol.ShardQuorum(term.Committee.Size())-1-len(colluders), 0)
 		i.transmitMessage(proposal, append(colluders, honest[len(honest)-honestCount:]...)...)
 	})

@@ -40,9 +40,7 @@ func TestCollectedPaymentPassesTheChecker(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	genesis := apitest.NewNetwork(t, apitest.Options{}).Genesis
-	observer, err := client.New(client.Options{Genesis: genesis})
-	require.NoError(t, err)
-	defer observer.Close()
+	observer := apitest.NewClient(t, client.Options{Genesis: genesis})
 	accounts, err := audit.NewAccountIndex(ctx, genesis.DevelopmentAccountCount)
 	require.NoError(t, err)
 

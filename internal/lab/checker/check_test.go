@@ -201,7 +201,11 @@ func FuzzCheck(f *testing.F) {
 	seed := newFixture()
 	f.Add(encodeLines(f, seed.Records), encodeLines(f, seed.Blocks))
 	f.Fuzz(func(t *testing.T, historyFile, blockFile []byte) {
-		blocks, _ := ReadLines[Block](bytes.NewReader(blockFile))
+		var blocks []Block
+		_ = visitLines(bytes.NewReader(blockFile), func(block Block) error { // The blocks before a malformed line are checked.
+			blocks = append(blocks, block)
+			return nil
+		})
 		if report, err := Check(Input{History: bytes.NewReader(historyFile), Blocks: blocks}); err == nil {
 			require.Equal(t, report.Passed, report.Err() == nil)
 		}

@@ -67,15 +67,7 @@ type Record struct {
 	Validators []int  `json:"validators,omitzero"`
 }
 
-// ReadLines decodes records or blocks from one JSON object on each line.
-func ReadLines[T Record | Block](reader io.Reader) (values []T, err error) {
-	err = visitLines(reader, func(value T) error {
-		values = append(values, value)
-		return nil
-	})
-	return values, err
-}
-
+// visitLines decodes one JSON object from each line.
 func visitLines[T Record | Block](reader io.Reader, visit func(T) error) error {
 	decoder := json.NewDecoder(reader)
 	for count := 1; ; count++ {

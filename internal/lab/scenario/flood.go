@@ -12,14 +12,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/shirou/gopsutil/v4/process"
-
 	"github.com/salvora/salvora/internal/cluster"
 	"github.com/salvora/salvora/internal/lab/adversary"
 	"github.com/salvora/salvora/protocol"
 )
-
-const memorySampleInterval = 250 * time.Millisecond
 
 // ClientFlood describes abusive clients of the scenario's own validators, active throughout the load.
 type ClientFlood struct {
@@ -78,19 +74,4 @@ func (f *ClientFlood) FloodCluster(ctx context.Context, directory string, durati
 	}
 	floods.Wait()
 	return results, nil
-}
-
-// measurePeakMemory returns the largest resident set of an honest validator during the load, in MiB.
-// It returns 0 at once if the scenario sets no limit on it.
-func (r *runner) measurePeakMemory(ctx context.Context) (peakMiB int) {
-	deadline := time.Now().Add(r.scenario.Workload.Duration.Duration)
-	for ; r.scenario.Limits.MaxMemoryMiB > 0 && ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(memorySampleInterval) {
-		for _, index := range subtractIndices(r.cluster.ListLocal(), r.attackers) {
-			running := process.Process{Pid: int32(r.cluster.Validators[index].FindPID())}
-			if memory, err := running.MemoryInfo(); err == nil {
-				peakMiB = max(peakMiB, int(memory.RSS>>20))
-			}
-		}
-	}
-	return peakMiB
 }

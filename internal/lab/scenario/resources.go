@@ -7,12 +7,15 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shirou/gopsutil/v4/process"
+
 	"github.com/salvora/salvora/internal/realtime"
 )
 
 const (
 	resourceSampleCount       = 240
 	minResourceSampleInterval = 4 * time.Second // A sample costs a validator a few milliseconds.
+	memorySampleInterval      = 250 * time.Millisecond
 )
 
 // Spread summarizes one quantity over several validators or events.
@@ -91,4 +94,19 @@ func (l *Limits) checkGrowth(report *Report) {
 				l.MaxGrowth, name, late.Mean/early.Mean, late.Maximum/early.Maximum)
 		}
 	}
+}
+
+// measurePeakMemory returns the largest resident set of an honest validator during the load, in MiB.
+// It returns 0 at once if the scenario sets no limit on it.
+func (r *runner) measurePeakMemory(ctx context.Context) (peakMiB int) {
+	deadline := time.Now().Add(r.scenario.Workload.Duration.Duration)
+	for ; r.scenario.Limits.MaxMemoryMiB > 0 && ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(memorySampleInterval) {
+		for _, index := range subtractIndices(r.cluster.ListLocal(), r.attackers) {
+			running := process.Process{Pid: int32(r.cluster.Validators[index].FindPID())}
+			if memory, err := running.MemoryInfo(); err == nil {
+				peakMiB = max(peakMiB, int(memory.RSS>>20))
+			}
+		}
+	}
+	return peakMiB
 }

@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -113,7 +112,7 @@ func (c *configuration) buildGenesis(seed uint64) (*genesis.Network, error) {
 			if slices.Contains(c.outboundOnly, id) {
 				return "", ""
 			}
-			return fmt.Sprintf("validator-%d.invalid:1", id), ""
+			return genesis.FormatSimulatedAddress(id), ""
 		},
 	})
 }

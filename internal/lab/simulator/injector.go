@@ -91,7 +91,7 @@ func (i *injector) drawTargets() []*machine {
 	case 1:
 		return drawSubset(s.random, s.machines, len(s.machines))
 	case 2:
-		return s.filterMachines(func(m *machine) bool { return slices.Contains(record.Term.Committee.Members, m.id) })
+		return s.filterMachines(func(m *machine) bool { return record.Term.Committee.HasMember(m.id) })
 	case 3, 4:
 		if record.Successor != nil && s.random.IntN(2) == 0 {
 			return []*machine{s.machines[record.Successor.Leader]}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/crypto"
-	"github.com/salvora/salvora/internal/crypto/cryptotest"
 	"github.com/salvora/salvora/internal/host"
 	"github.com/salvora/salvora/internal/host/hosttest"
 	"github.com/salvora/salvora/internal/lab/adversary"
@@ -16,6 +15,7 @@ import (
 	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/internal/storage/storagetest"
 	"github.com/salvora/salvora/internal/validator"
+	"github.com/salvora/salvora/internal/validator/validatortest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -101,14 +101,12 @@ func (m *machine) startProcess() {
 func (m *machine) newValidatorConfig() validator.Config {
 	s := m.simulation
 	newLoop := func() host.Host { return routedHost{m.process.NewLoop(), m} }
-	return validator.Config{
-		RootLoop: newLoop(), ShardLoop: newLoop(), QueryLoop: newLoop(),
-		FS: m.disk, Genesis: s.genesis.Genesis, ID: m.id, Keys: s.genesis.Keys[m.id],
-		BLS:         observedBLS{cryptotest.NewFastBLS(), m},
-		LoadGenesis: func(shard protocol.ShardID) (*ledger.State, error) { return s.genesis.States[shard], nil },
-		OnUpdate:    func(update *rootchain.Update) { m.recordViolation(s.observeUpdate(update)) },
-		OnFinal:     func(execution *ledger.Execution) { m.recordViolation(s.model.ObserveFinal(execution)) },
-	}
+	config := validatortest.NewConfig(s.genesis, m.id, m.disk)
+	config.RootLoop, config.ShardLoop, config.QueryLoop = newLoop(), newLoop(), newLoop()
+	config.BLS = observedBLS{config.BLS, m}
+	config.OnUpdate = func(update *rootchain.Update) { m.recordViolation(s.observeUpdate(update)) }
+	config.OnFinal = func(execution *ledger.Execution) { m.recordViolation(s.model.ObserveFinal(execution)) }
+	return config
 }
 
 // installAdversary wraps the loops of config. The cores inside stay honest, so their final states are still checked.

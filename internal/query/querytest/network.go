@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 	"github.com/salvora/salvora/internal/genesis"
 	"github.com/salvora/salvora/internal/host/hosttest"
 	"github.com/salvora/salvora/internal/ledger"
+	"github.com/salvora/salvora/internal/ledger/ledgertest"
 	"github.com/salvora/salvora/internal/mempool"
 	"github.com/salvora/salvora/internal/rootchain/rootchaintest"
 	"github.com/salvora/salvora/protocol"
@@ -76,7 +76,7 @@ func NewNetwork(t testing.TB, options Options) *Network {
 			if options.GetAPIURL != nil {
 				apiURL = options.GetAPIURL(id)
 			}
-			return fmt.Sprintf("validator-%d.invalid:1", id), apiURL
+			return genesis.FormatSimulatedAddress(id), apiURL
 		},
 	})
 	require.NoError(t, err)
@@ -195,13 +195,7 @@ func (n *Network) GetMembers(shard protocol.ShardID) (nodes []*Node) {
 
 // GetAccount returns the key of the development account at index among those of shard.
 func (n *Network) GetAccount(shard protocol.ShardID, index int) *protocol.SigningKey {
-	for number := uint64(0); ; number++ {
-		if key := protocol.DeriveDevelopmentKey(number); n.Chain.State.Slots.GetOwner(key.Public()) == shard {
-			if index--; index < 0 {
-				return key
-			}
-		}
-	}
+	return ledgertest.FindAccount(n.Chain.State.Slots.SlotTable, shard, index)
 }
 
 // NewTransfer returns a signed transfer with a new id, valid for a minute. edits run before it is signed.

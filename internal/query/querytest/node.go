@@ -1,7 +1,6 @@
 package querytest
 
 import (
-	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/host"
@@ -84,7 +83,7 @@ func (n *Node) observeShards(root *rootchain.State) {
 		height, isOpen := n.heights[shard]
 		execution := n.network.Shards[shard].Executions[head]
 		switch {
-		case !slices.Contains(record.Term.Committee.Members, n.ID()) && !slices.Contains(root.Assignment.Shards[shard].Members, n.ID()):
+		case !root.IsSeated(n.ID(), shard):
 			if delete(n.heights, shard); isOpen {
 				n.Service.ObserveClose(shard)
 			}

@@ -1,13 +1,12 @@
 package scale
 
 import (
-	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"time"
 
-	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/internal/host"
+	"github.com/salvora/salvora/internal/ledger/ledgertest"
 	"github.com/salvora/salvora/internal/query"
 	"github.com/salvora/salvora/internal/receipt"
 	"github.com/salvora/salvora/internal/rootchain"
@@ -42,21 +41,14 @@ type client struct {
 // scheduleTransfers spreads an open-loop load over random machines, and returns its transfer count.
 func scheduleTransfers(machines []*machine, genesis *protocol.Genesis, options Options) int {
 	machines = slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return m.uplink.mbps > 0 && m.uplink.mbps < minEntryMbps })
-	keys := make([]*crypto.SigningKey, genesis.DevelopmentAccountCount)
-	for index := range keys {
-		keys[index] = protocol.DeriveDevelopmentKey(uint64(index))
-	}
+	keys, _ := ledgertest.DeriveAccounts(genesis.DevelopmentAccountCount)
 	random, network := rand.New(rand.NewPCG(options.Seed, 0)), genesis.NetworkID()
 	count := int(options.Duration.Seconds() * float64(options.Rate))
 	for index := range count {
 		c, payer, payee := &machines[random.IntN(len(machines))].client, keys[random.IntN(len(keys))], keys[random.IntN(len(keys))]
 		c.loop.After(time.Duration(index)*time.Second/time.Duration(options.Rate), func() {
-			transfer := &protocol.Transfer{
-				Network: network, Payer: payer.Public(), ValidUntil: c.loop.Now().Add(transferValidity),
-				Payments: []protocol.Payment{{Payee: payee.Public(), Amount: 1}},
-			}
-			binary.BigEndian.PutUint64(transfer.ID[:], uint64(index)+1)
-			transfer.Sign(payer)
+			order := protocol.Payment{Payee: payee.Public(), Amount: 1}
+			transfer := ledgertest.SignTransfer(network, payer, uint64(index)+1, c.loop.Now().Add(transferValidity), order)
 			c.submitPayment(payment{transfer: transfer, sendTime: c.loop.Elapsed()})
 		})
 	}

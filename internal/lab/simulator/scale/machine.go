@@ -8,10 +8,10 @@ import (
 	"github.com/salvora/salvora/internal/hardware"
 	"github.com/salvora/salvora/internal/host"
 	"github.com/salvora/salvora/internal/host/hosttest"
-	"github.com/salvora/salvora/internal/ledger"
 	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/internal/storage/storagetest"
 	"github.com/salvora/salvora/internal/validator"
+	"github.com/salvora/salvora/internal/validator/validatortest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -58,13 +58,10 @@ func newMachine(id protocol.ValidatorID, world *hosttest.World, limits hardware.
 
 func (m *machine) startValidator(initial *genesis.Network, root *rootchain.State, blobs *blobTable) error {
 	m.client.loop = m.node.NewLoop()
-	cores, err := validator.New(validator.Config{
-		RootLoop: m.node.NewLoop(), ShardLoop: m.node.NewLoop(), QueryLoop: m.client.loop,
-		Genesis: initial.Genesis, ID: m.id, Keys: initial.Keys[m.id], BLS: &m.bls,
-		LoadGenesis: func(shard protocol.ShardID) (*ledger.State, error) { return initial.States[shard], nil },
-		FS:          deduplicatedFS{storagetest.NewMemoryFS(), blobs}, RootGenesis: root,
-		OnUpdate: m.observeRoot,
-	})
+	config := validatortest.NewConfig(initial, m.id, deduplicatedFS{storagetest.NewMemoryFS(), blobs})
+	config.RootLoop, config.ShardLoop, config.QueryLoop = m.node.NewLoop(), m.node.NewLoop(), m.client.loop
+	config.BLS, config.RootGenesis, config.OnUpdate = &m.bls, root, m.observeRoot
+	cores, err := validator.New(config)
 	if err == nil {
 		m.client.query = cores.Query
 	}
@@ -77,7 +74,7 @@ func (m *machine) receivePacket(packet hosttest.Packet) {
 
 func (m *machine) observeRoot(update *rootchain.Update) {
 	m.client.observeRoot(update.State)
-	if _, isMember := update.State.Assignment.Root.FindSeat(m.id); isMember != m.isRootMember {
+	if isMember := update.State.Assignment.Root.HasMember(m.id); isMember != m.isRootMember {
 		m.recordUsage()
 		m.isRootMember = isMember
 	}

@@ -1,0 +1,89 @@
+package rootchain
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/salvora/salvora/protocol"
+)
+
+// GetHeight returns Height.
+func (s *State) GetHeight() protocol.RootHeight { return s.Height }
+
+// GetTimestamp returns Timestamp.
+func (s *State) GetTimestamp() protocol.Timestamp { return s.Timestamp }
+
+// GetHead returns the newest final header of shard, which must exist.
+func (s *State) GetHead(shard protocol.ShardID) *protocol.ShardHeader { return s.Shards[shard].Head }
+
+// FindOutboxRoot returns the outbox root of shard at height, if it is one of the last
+// RetainedOutboxRoots final heights.
+func (s *State) FindOutboxRoot(shard protocol.ShardID, height protocol.Height) (protocol.Hash, bool) {
+	record, err := findRecord(s, shard)
+	if err != nil || height > record.Head.Height {
+		return protocol.Hash{}, false
+	}
+	return record.outboxRoots.find(uint64(record.Head.Height - height))
+}
+
+// HasRecorded reports whether source is one of the recent headers of its shard.
+func (s *State) HasRecorded(source protocol.CreditSource) bool {
+	root, isFound := s.FindOutboxRoot(source.Shard, source.Height)
+	return isFound && root == source.OutboxRoot
+}
+
+// IsStalled reports whether the root has run for 3 LeaderTimeouts without a header of shard.
+func (s *State) IsStalled(shard protocol.ShardID) bool {
+	return s.hasTimedOut(s.Shards[shard].progressed, stalledShardTimeouts)
+}
+
+// IsSeated reports whether validator id is in shard's committee of this epoch, or in that of its current term,
+// which can outlive its epoch.
+func (s *State) IsSeated(id protocol.ValidatorID, shard protocol.ShardID) bool {
+	return s.Assignment.Shards[shard].HasMember(id) || s.Shards[shard].Term.Committee.HasMember(id)
+}
+
+// GetAssignmentHashes returns the hashes of the latest epochs, ending with Epoch. The caller must not
+// modify the result.
+func (s *State) GetAssignmentHashes() []AssignmentHash { return s.assignmentHashes }
+
+// GetSlotMap returns Slots. The caller must not modify it.
+func (s *State) GetSlotMap() *protocol.SlotMap { return &s.Slots }
+
+// GetShardRate returns the rate of the transfers that shard committed in the previous load window.
+func (s *State) GetShardRate(shard protocol.ShardID) Rate { return s.Shards[shard].traffic.rate }
+
+// ListHotSlots returns the slots of shard that its latest headers report, the highest rate first.
+func (s *State) ListHotSlots(shard protocol.ShardID) (slots []HotSlot) {
+	for _, report := range s.Shards[shard].traffic.reports {
+		slots = append(slots, report.slots...)
+	}
+	slots = slices.DeleteFunc(slots, func(hot HotSlot) bool { return s.Slots.SlotTable[hot.Slot] != shard })
+	slices.SortStableFunc(slots, func(a, b HotSlot) int { return cmp.Compare(b.Rate, a.Rate) })
+	return slots
+}
+
+// GetPayouts returns the payouts to shard's accounts from position start, or nil if a final block has
+// applied that position. The caller must not modify the result.
+func (s *State) GetPayouts(shard protocol.ShardID, start protocol.Position) []protocol.Payment {
+	record := s.Shards[shard]
+	if offset := start - record.Head.Treasury.PayoutCursor; offset < protocol.Position(len(record.funds.payouts)) {
+		return record.funds.payouts[offset:]
+	}
+	return nil
+}
+
+// SumTreasury adds up the funds that the root chain holds. It equals Genesis.ComputeTreasury of the heads.
+func (s *State) SumTreasury() protocol.Amount {
+	sum := s.RewardPool
+	for id := range s.Validators {
+		sum += s.Validators[id].Membership.Bond + s.Validators[id].Membership.Owed
+	}
+	for _, record := range s.Shards {
+		sum += protocol.Amount(len(record.funds.deposits)) * s.Parameters.Bond
+		for _, payout := range record.funds.payouts {
+			sum += payout.Amount
+		}
+	}
+	return sum
+}
