@@ -15,7 +15,7 @@ import (
 const archiveInterval = 64
 
 // archiveVerifier verifies proofs of any epoch since the genesis. Like every start from the genesis, it
-// assumes that retired keys were not sold. It is safe for concurrent use.
+// assumes that retired keys are not compromised. It is safe for concurrent use.
 type archiveVerifier struct {
 	bls crypto.BLS
 

@@ -53,13 +53,13 @@ func (p *shardProgress) computeLag(height protocol.Height, now time.Time) time.D
 
 // nodeLoad is what the tracker has seen of one node's stream.
 type nodeLoad struct {
-	shard         protocol.ShardID // Of the latest attempt.
-	inFlightCount int
-	refusalCount  int           // In about the last second.
-	answeredTime  time.Time     // As in shardProgress.
-	resumeTime    time.Time     // Until which the node refuses all transfers.
-	heardTime     time.Time     // Of the latest message.
-	lag           time.Duration // Moving average of shardProgress.computeLag for the node's proofs.
+	shard           protocol.ShardID // Of the latest attempt.
+	inFlightCount   int
+	refusalCount    int           // In about the last second.
+	answeredTime    time.Time     // As in shardProgress.
+	resumeTime      time.Time     // Until which the node refuses all transfers.
+	lastMessageTime time.Time     // Of the latest message.
+	lag             time.Duration // Moving average of shardProgress.computeLag for the node's proofs.
 }
 
 func (l *nodeLoad) hasRecentAnswer(now time.Time) bool {
@@ -84,9 +84,9 @@ type placement struct {
 	isPaused     bool // Every active member is before its resumeTime.
 }
 
-// placeBatch targets the member with the fewest transfers in flight, among those that have answered
+// selectPlacement targets the member with the fewest transfers in flight, among those that have answered
 // recently and lag at most maxExtraLag more than the best.
-func placeBatch(active []*endpoint, maxExtraLag time.Duration, now time.Time) (result placement) {
+func selectPlacement(active []*endpoint, maxExtraLag time.Duration, now time.Time) (result placement) {
 	var best *endpoint
 	for _, node := range active {
 		if node.load.hasRecentAnswer(now) && (best == nil || node.load.lag < best.load.lag) {

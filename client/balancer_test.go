@@ -60,9 +60,9 @@ func TestPlaceBatchGivesUnprovenAndLaggingMembersOneTransfer(t *testing.T) {
 		{url: "d", load: nodeLoad{inFlightCount: 1}},
 		{url: "e"},
 	}
-	result := placeBatch(active, testRound, now)
+	result := selectPlacement(active, testRound, now)
 	require.Equal(t, []string{"b", "ce", "c"}, []string{result.target.url, joinURLs(result.trials...), joinURLs(result.lagging...)})
-	require.Equal(t, placement{target: active[4]}, placeBatch(active[3:], testRound, now))
+	require.Equal(t, placement{target: active[4]}, selectPlacement(active[3:], testRound, now))
 }
 
 func TestOnlyAnOvertakenMemberTimesOutEarly(t *testing.T) {
@@ -123,7 +123,7 @@ func TestStalledCommitteeGetsOneResendInEachRound(t *testing.T) {
 	d.streams[other] = new(stream)
 	d.sendAttempt(&submissions[0], other, now)
 	d.recordAnswer(&submissions[0], other, now)
-	node.load.heardTime = now.Add(time.Hour) // Only a silent node loses its transfers sooner.
+	node.load.lastMessageTime = now.Add(time.Hour) // Only a silent node loses its transfers sooner.
 	require.Equal(t, 97, countInFlightAfter(recoveryRounds-1))
 	require.Zero(t, countInFlightAfter(1))
 }

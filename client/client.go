@@ -32,7 +32,7 @@ type Checkpoint = receipt.Checkpoint
 // Options configures a Client.
 type Options struct {
 	Genesis *protocol.Genesis
-	// Checkpoint replaces Genesis as the root of trust. It should be younger than 5 epochs.
+	// Checkpoint replaces Genesis as the root of trust. It should be less than 5 epochs old.
 	Checkpoint *Checkpoint
 	// URLs lists the entry nodes. The default is every API URL in Genesis.
 	URLs []string
@@ -42,7 +42,7 @@ type Options struct {
 	MaxPending int
 }
 
-// Client talks to one network. It is safe for concurrent use.
+// Client accesses one network. It is safe for concurrent use.
 type Client struct {
 	network           protocol.NetworkID
 	shardCount        int

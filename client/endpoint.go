@@ -51,7 +51,7 @@ type condition int
 
 const (
 	conditionHealthy condition = iota
-	// conditionSlow follows a timeout, for which the network may be to blame instead.
+	// conditionSlow follows a timeout, which the network may have caused instead.
 	conditionSlow
 	// conditionFailed follows a broken connection or an invalid answer.
 	conditionFailed

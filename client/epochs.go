@@ -18,7 +18,7 @@ type EpochState = rootchain.State
 
 // GetEpochState returns the state of epoch, verified against the block that closed the epoch before,
 // and against the beacon's signature. Validators keep only recent epochs; for older ones the error is
-// ErrPruned. The client forgets retired root committees, so each call follows the epoch transitions
+// ErrPruned. The client discards retired root committees, so each call follows the epoch transitions
 // again from Options.Checkpoint, or from the genesis.
 func (c *Client) GetEpochState(ctx context.Context, epoch protocol.Epoch) (state *EpochState, err error) {
 	if epoch == 0 {

@@ -29,7 +29,7 @@ func (f forwarder) RoundTrip(request *http.Request) (*http.Response, error) {
 	forwarded.URL, forwarded.Host = target, target.Host
 	response, err := f.directory.httpClient.Transport.RoundTrip(forwarded)
 	if err != nil && request.Context().Err() == nil {
-		f.directory.penalize(node, conditionSlow, time.Now()) // The caller's request body may be to blame.
+		f.directory.penalize(node, conditionSlow, time.Now()) // The caller's request body may be the cause.
 	}
 	return response, err
 }

@@ -82,7 +82,7 @@ func (d *sender) sendBatch(submissions []*submission, now time.Time) (sentCount 
 func (d *sender) computePlacement(shard protocol.ShardID, now time.Time) *placement {
 	active := d.nodes.listActive(shard, now)
 	accepting := slices.DeleteFunc(slices.Clone(active), func(node *endpoint) bool { return now.Before(node.load.resumeTime) })
-	batch := placeBatch(accepting, max(d.round*2/3, d.shards[shard].latency/5), now)
+	batch := selectPlacement(accepting, max(d.round*2/3, d.shards[shard].latency/5), now)
 	batch.isPaused = len(active) > 0 && len(accepting) == 0
 	for _, node := range batch.lagging {
 		d.nodes.penalize(node, conditionSlow, now)
@@ -143,7 +143,7 @@ func (d *sender) computeTimeout(s *submission) time.Duration {
 // While no node proves later transfers, the committee is probably stalled, and one attempt ends in each round.
 func (d *sender) checkTimeout(s *submission, now time.Time) {
 	progress := &d.shards[s.receipt.Shard]
-	isNodeSilent := !s.node.load.answeredTime.After(s.sendTime) && now.Sub(s.node.load.heardTime) > overtakenRounds*d.round
+	isNodeSilent := !s.node.load.answeredTime.After(s.sendTime) && now.Sub(s.node.load.lastMessageTime) > overtakenRounds*d.round
 	isOvertaken := isNodeSilent && progress.answeredTime.Sub(s.sendTime) > d.round
 	if isOvertaken != s.isOvertaken {
 		s.isOvertaken, s.dueTime = isOvertaken, s.sendTime.Add(d.computeTimeout(s))
@@ -164,7 +164,7 @@ func (d *sender) checkTimeout(s *submission, now time.Time) {
 		return
 	}
 	switch s.endAttempt(); {
-	case isOvertaken && now.Sub(s.node.load.heardTime) > penaltyDuration:
+	case isOvertaken && now.Sub(s.node.load.lastMessageTime) > penaltyDuration:
 		d.nodes.penalize(s.node, conditionFailed, now)
 	case isOvertaken:
 		s.node.load.answeredTime = time.Time{} // The node must pass a trial again.

@@ -173,7 +173,7 @@ func (t *tracker) finishIfCanceled(s *submission) bool {
 
 func (t *tracker) handleMessage(message *streamMessage, now time.Time) {
 	err, node := message.err, message.stream.node
-	node.load.heardTime = now
+	node.load.lastMessageTime = now
 	if message.final != nil {
 		t.applyHead(&message.final.Header, now)
 		t.sender.recordReport(node, &message.final.Header, now)

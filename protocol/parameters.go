@@ -35,7 +35,7 @@ type Parameters struct {
 	// uplink. Use it only if all validators have fast links (journal/block-dissemination.md).
 	MinCodedBlockSize int `json:"min_coded_block_size"`
 	// EarlyCredits lets a shard apply the credits of a certified block before that block is final, which settles
-	// payments about a round earlier. It is off because one cheating leader can then end the terms of all shards.
+	// payments about a round earlier. It is off because one faulty leader can then end the terms of all shards.
 	// Only a development network, whose validators are all trusted, may set it (journal/early-credits.md).
 	EarlyCredits bool `json:"early_credits,omitzero"`
 	// UniformAssignment deals cohorts at random, without strata. It is the control in journal/slow-committees.md and

@@ -21,7 +21,7 @@ func GetRankKey(score reputation.Score) uint64 {
 
 // DealCohort returns the shard of each validator of cohort, which must be sorted by ID. It takes no
 // input about the members that stay or about load (S12). The scores must be older than the seeds that
-// placed those members, or attackers can adapt their strata to who stays.
+// assigned those members, or attackers can adapt their strata to who stays.
 //
 // The validators that do not fill a stratum go to consecutive shards from seatOffset, the total size
 // of the lower-numbered cohorts, so that committee sizes differ by at most one. The seed selects

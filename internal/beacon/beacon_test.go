@@ -148,17 +148,17 @@ func TestCheatingDealerIsRemovedAndBanned(t *testing.T) {
 		"ephemeral":  func(d *crypto.Dealing) { d.Ephemeral = d.Commitments[0] },
 	} {
 		t.Run(name, func(t *testing.T) {
-			f, cheater := newFixture(t), leaderID
+			f, faultyDealer := newFixture(t), leaderID
 			f.alterAction = func(sender protocol.ValidatorID, action rootchain.Action) {
-				if cheater == leaderID {
-					cheater = sender
+				if faultyDealer == leaderID {
+					faultyDealer = sender
 					alterDealing(action.(*rootchain.KeyDealing).Dealing)
 				}
 			}
 			require.True(t, f.runUntil(f.hasSeed, epochDuration))
-			require.NotContains(t, f.State.Beacon.Dealers, cheater)
+			require.NotContains(t, f.State.Beacon.Dealers, faultyDealer)
 			for id, validator := range f.State.Validators {
-				require.Equal(t, protocol.ValidatorID(id) == cheater, validator.Penalty.IsBanned)
+				require.Equal(t, protocol.ValidatorID(id) == faultyDealer, validator.Penalty.IsBanned)
 			}
 		})
 	}

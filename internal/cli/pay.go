@@ -57,7 +57,7 @@ a row's outcome is unknown. Repeating the command pays only the unpaid rows, and
 	flags.StringVar(&f.keyPath, "key", "", "key `file` of the payer")
 	flags.StringVar(&f.payee, "to", "", "`address` of the payee")
 	flags.StringVar(&f.amount, "amount", "", "`units` to pay, as a decimal integer")
-	flags.StringVar(&f.reference, "reference", "", fmt.Sprintf("`text` of up to %d bytes that travels with the payment", protocol.MaxReferenceSize))
+	flags.StringVar(&f.reference, "reference", "", fmt.Sprintf("`text` of up to %d bytes that the payment includes", protocol.MaxReferenceSize))
 	flags.StringVar(&f.recordPath, "record", "", "`path` that keeps the transfers and their outcomes; commands with the same path pay at most once")
 	flags.StringVar(&f.proofPath, "proof", "", "`file` to create, with a proof for \"salvora verify\"")
 	addCheckpointFlag(command, &f.checkpointPath)
@@ -103,7 +103,7 @@ func (f *payFlags) payAccount(ctx context.Context, command *cobra.Command) error
 		command.PrintErrf("Paying %d to %s; if interrupted, repeat the command with --record %q\n", order.Amount, order.Payee, recordPath)
 	}
 
-	// From here on only the outcome sets the exit code: a failure would invite a second payment.
+	// From here on only the outcome sets the exit code: a failure could cause a second payment.
 	result, recordErr := payment.Complete(ctx, f.client, tokens...)
 	outputErr := PrintResult(command, result, f.asJSON)
 	if f.proofPath != "" && result.CheckPaid() == nil {

@@ -73,14 +73,14 @@ func TestHollowCertificateIdentitySignatureIsRefused(t *testing.T) {
 }
 
 func TestHollowCertificateRogueKeyHasNoProofOfPossession(t *testing.T) {
-	honest, cheater := crypto.NewBLSSecretKey([32]byte{1}), crypto.NewBLSSecretKey([32]byte{2})
-	honestKey, cheaterKey := honest.Public(), cheater.Public()
+	honest, attacker := crypto.NewBLSSecretKey([32]byte{1}), crypto.NewBLSSecretKey([32]byte{2})
+	honestKey, attackerKey := honest.Public(), attacker.Public()
 	rogueKey := new(bls12381.G2Affine).Sub(
-		decompress[bls12381.G2Affine](t, cheaterKey[:]), decompress[bls12381.G2Affine](t, honestKey[:])).Bytes()
+		decompress[bls12381.G2Affine](t, attackerKey[:]), decompress[bls12381.G2Affine](t, honestKey[:])).Bytes()
 
-	// If the rogue key were registered, the cheater alone could sign for both keys.
-	require.NoError(t, crypto.NewBLS().Verify([]crypto.BLSPublicKey{honestKey, rogueKey}, nil, cheater.Sign(nil)))
-	require.ErrorIs(t, crypto.VerifyPossession(rogueKey, cheater.ProvePossession()), crypto.ErrInvalidBLSSignature)
+	// If the rogue key were registered, the attacker alone could sign for both keys.
+	require.NoError(t, crypto.NewBLS().Verify([]crypto.BLSPublicKey{honestKey, rogueKey}, nil, attacker.Sign(nil)))
+	require.ErrorIs(t, crypto.VerifyPossession(rogueKey, attacker.ProvePossession()), crypto.ErrInvalidBLSSignature)
 	require.ErrorIs(t, crypto.VerifyPossession(rogueKey, honest.ProvePossession()), crypto.ErrInvalidBLSSignature)
 }
 

@@ -66,13 +66,13 @@ func Run(ctx context.Context, config Config, listener net.Listener) (err error) 
 	mux := api.NewGatewayMux(s, newLedgerProxy(ledger, config.Logger))
 	mux.HandleFunc("GET /ready", s.serveReady)
 	mux.Handle("/", dashboard.NewHandler())
-	gate := &requestGate{next: mux}
-	stopServer := node.ServeHTTP(listener, gate, config.Access, config.Logger, stop)
+	handler := &drainingHandler{next: mux}
+	stopServer := node.ServeHTTP(listener, handler, config.Access, config.Logger, stop)
 	config.Logger.Info("gateway started", "url", config.Access.GetScheme()+"://"+listener.Addr().String(), "retention", config.Retention)
 
 	<-runCtx.Done()
 	stopServer()
-	gate.drainRequests()
+	handler.drainRequests()
 	followers.Wait()
 	if ctx.Err() != nil {
 		return nil
@@ -96,20 +96,20 @@ func newLedgerProxy(ledger *client.Client, logger *slog.Logger) http.Handler {
 	}
 }
 
-// requestGate keeps the store open while a handler runs: a closed http.Server does not wait for its handlers.
-type requestGate struct {
+// drainingHandler keeps the store open while a handler runs: a closed http.Server does not wait for its handlers.
+type drainingHandler struct {
 	next  http.Handler
 	mutex sync.RWMutex
 }
 
-func (g *requestGate) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	if !g.mutex.TryRLock() {
+func (h *drainingHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if !h.mutex.TryRLock() {
 		api.WriteUnavailable(writer, request, errors.New("the gateway is stopping"))
 		return
 	}
-	defer g.mutex.RUnlock()
-	g.next.ServeHTTP(writer, request)
+	defer h.mutex.RUnlock()
+	h.next.ServeHTTP(writer, request)
 }
 
 // drainRequests waits for the requests in progress, and refuses all later ones.
-func (g *requestGate) drainRequests() { g.mutex.Lock() }
+func (h *drainingHandler) drainRequests() { h.mutex.Lock() }

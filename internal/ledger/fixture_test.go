@@ -33,7 +33,7 @@ func sealPayload(block *protocol.ShardBlock) {
 	block.Header.TransferCount = uint32(len(block.Body.Transfers))
 }
 
-// appendTransfer adds transfer to block without any check, as a cheating leader would.
+// appendTransfer adds transfer to block without any check, as a faulty leader would.
 func appendTransfer(block *protocol.ShardBlock, transfer *protocol.Transfer) *protocol.ShardBlock {
 	block.Body.Transfers = append(block.Body.Transfers, transfer)
 	block.Body.Results = append(block.Body.Results, protocol.ResultCommitted)

@@ -63,7 +63,7 @@ func checkImportMove(parent *protocol.ShardHeader, move *protocol.SlotMove, next
 
 // applyImport writes the records of next to a State under construction.
 //
-// Voters cannot tell whether the records are genuine, and need not: they are inert while the slot records
+// Voters cannot tell whether the records are genuine, and need not: they have no effect while the slot records
 // name the source as owner, and the root changes the owner only if both shards report the same digest.
 func applyImport(s *State, next *protocol.SlotImport) error {
 	if size := next.GetSize(); size > protocol.MaxImportSize {

@@ -64,7 +64,7 @@ func (s *stream) pruneBatches(finalCursor protocol.Position) stream {
 	return pruned
 }
 
-// checkOutbox returns an error unless the stream to destination has room for the largest batch.
+// checkOutbox returns an error unless the stream to destination has capacity for the largest batch.
 func (s *State) checkOutbox(destination protocol.ShardID) error {
 	batches := s.streams[destination].batches
 	if len(batches) == 0 {

@@ -26,7 +26,7 @@ type Pool struct {
 
 type payerQueue struct {
 	entries []poolEntry
-	// skipCount is the number of rounds that the payer sits out after a batch, one per extra payee,
+	// skipCount is the number of rounds in which the payer is skipped after a batch, one per extra payee,
 	// so that its share of a block is measured in payments.
 	skipCount int
 }

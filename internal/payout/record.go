@@ -64,7 +64,7 @@ func (g *group) Code(c *codec.Codec) {
 }
 
 // record holds every attempt of one payer on one network. It is a set of atomically replaced files and not a
-// log, because the recovery of a log takes damage for a torn write, and a forgotten attempt is paid twice.
+// log, because the recovery of a log takes damage for a torn write, and a lost attempt is paid twice.
 type record struct {
 	filesystem storage.FS
 	directory  string

@@ -31,7 +31,7 @@ type Request struct {
 	ID          uint64 // Random, so that only a recipient can answer.
 	Operation   Operation
 	Shard       protocol.ShardID
-	Timeout     time.Duration        // After which the member forgets the request.
+	Timeout     time.Duration        // After which the member drops the request.
 	After       []protocol.Token     // The member waits until its final state reflects them (S11).
 	MinHeight   protocol.Height      // The member also waits until its final state has this height.
 	SlotVersion protocol.SlotVersion // Of the slot table by which the sender selected Shard.

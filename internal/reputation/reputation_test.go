@@ -41,7 +41,7 @@ func TestComputeTrust(t *testing.T) {
 		{"absent for one epoch of eight", Evidence{Counts: Counts{Samples: 64, Votes: 56}}, 8750},
 		{"always absent", Evidence{Counts: Counts{Samples: 64}}, 0},
 		{"one failed term", Evidence{Counts: Counts{Samples: 64, Votes: 64, LedTerms: 2, FailedTerms: 1}}, 9428},
-		{"newcomer", Evidence{WindowEpochs: 8}, 5000},
+		{"new validator", Evidence{WindowEpochs: 8}, 5000},
 		{"registered for half of the window", Evidence{Counts: Counts{Samples: 8, Votes: 8}, WindowEpochs: 8, RegisteredEpochs: 4}, 7500},
 	} {
 		require.Equal(t, test.expected, test.evidence.ComputeTrust(), test.name)
@@ -60,7 +60,7 @@ func TestEvidenceLeavesTheWindow(t *testing.T) {
 		require.Equal(t, expected, window.ComputeScores(1)[0].Trust)
 	}
 	require.Equal(t, Counts{FailedTerms: 1}, first.GetEvidence(0).Counts, "Advance must not modify its receiver")
-	require.Equal(t, MaxTrust/2, window.ComputeScores(2)[1].Trust, "validator 1 is a newcomer")
+	require.Equal(t, MaxTrust/2, window.ComputeScores(2)[1].Trust, "validator 1 is a new validator")
 }
 
 func TestS15DelayAffectsOnlyCapacity(t *testing.T) {

@@ -49,7 +49,7 @@ type Evidence struct {
 	Measurements     []Measurement `json:"measurements"`      // One for each distinct leader.
 }
 
-// ComputeTrust returns the share of duties performed, scaled from one half for a newcomer to one for
+// ComputeTrust returns the share of duties performed, scaled from one half for a new validator to one for
 // a validator seated throughout the window. It is a ratio, so a stalled committee, which has no
 // duties, loses nothing.
 func (e *Evidence) ComputeTrust() Trust {

@@ -15,7 +15,7 @@ const (
 	MaxHeadersPerShard = 2 * protocol.MaxPipelineDepth
 	// maxItemsPerShard, times the shard count, bounds each list of a body, and so its signature checks.
 	maxItemsPerShard = MaxHeadersPerShard
-	// maxBuiltBodySize leaves half of a message for the proof that travels with a block.
+	// maxBuiltBodySize leaves half of a message for the proof that is sent with a block.
 	maxBuiltBodySize = protocol.MaxMessageSize / 2
 )
 

@@ -18,7 +18,7 @@ const (
 	maxStepCount  = 5000
 )
 
-// driver plays the shard committees of a chain. It checks that each block has valid signatures, gives
+// driver simulates the shard committees of a chain. It checks that each block has valid signatures, gives
 // a follower the same state as its builder, and leaves the parent state unchanged.
 type driver struct {
 	*rootchaintest.Chain

@@ -76,7 +76,7 @@ func isEpochComplete(s *State) bool {
 		return false
 	}
 	// Movers cannot start to download before the seed, so a late seed extends the deadline. A short
-	// epoch keeps the full deadline: unready movers would spread one committee's trouble to the others.
+	// epoch keeps the full deadline: unready movers would spread one committee's slowdown to the others.
 	isPastDeadline := elapsed >= duration+duration/2 && s.getElapsed(s.seedRecorded) >= duration/2
 	for shard, record := range s.Shards {
 		if record.Term.Epoch != s.Epoch || !isPastDeadline && !isCommitteeReady(s, s.NextAssignment.Shards[shard], record.Ready, elapsed >= duration) {

@@ -114,7 +114,7 @@ func (s *State) CheckMembershipRequest(request *protocol.MembershipRequest) erro
 	return nil
 }
 
-// checkJoin checks the deposit last, so that ErrNoDeposit tells a joiner that paying is worthwhile.
+// checkJoin checks the deposit last, so that ErrNoDeposit tells a joiner that only the deposit is missing.
 func checkJoin(s *State, request *protocol.MembershipRequest) error {
 	info, parameters, waitingCount := &request.Info, &s.Parameters, 0
 	for id := range s.Validators {

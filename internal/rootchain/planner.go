@@ -19,7 +19,7 @@ const (
 	// retryWindows that after an aborted one.
 	cooldownWindows = 64
 	retryWindows    = 8
-	// targetMoveKiB bounds the reported size of a move. It leaves room for growth below protocol.MaxMoveSize.
+	// targetMoveKiB bounds the reported size of a move. It leaves capacity for growth below protocol.MaxMoveSize.
 	targetMoveKiB = protocol.MaxMoveSize / 2 >> 10
 	// backlogBlocks is the number of root blocks after a move in which the transfers that it delayed become final.
 	backlogBlocks = 8

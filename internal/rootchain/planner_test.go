@@ -14,7 +14,7 @@ import (
 
 const loadShardCount = 4
 
-// loadDriver plays committees whose slots have a constant load, and which take each step of a move at once.
+// loadDriver simulates committees whose slots have a constant load, and which take each step of a move at once.
 type loadDriver struct {
 	*driver
 	loads      [protocol.SlotCount]uint32 // Transfers in each block.

@@ -134,7 +134,7 @@ func (e *epochEvidence) confirmFailure() {
 	e.suspect = termResult{}
 }
 
-// moveTo adds the closed samples and terms to tally, and forgets them.
+// moveTo adds the closed samples and terms to tally, and removes them.
 func (e *epochEvidence) moveTo(tally *reputation.Tally) {
 	for _, sample := range e.samples {
 		tally.AddSample(reputation.Sample{

@@ -142,7 +142,7 @@ func TestS15AbsenteesKeepShardSeatsAndAtMostTenPercentLoseTheRoot(t *testing.T) 
 			_, hasSeat := d.State.Assignment.FindShard(id)
 			require.True(t, hasSeat)
 		}
-		// 4 of the 8 absentees are barred, and the sample omits one of the other 36 validators.
+		// 4 of the 8 absentees are excluded, and the sample omits one of the other 36 validators.
 		require.Contains(t, []int{31, 32}, len(d.listOnlineMembers(d.State.Assignment.Root)))
 		d.runEpochs(1)
 	}

@@ -16,7 +16,7 @@ const (
 	maxShardDeposits = 256
 	// targetQueuedPayouts is the queue length from which closing blocks defer a shard's payouts.
 	targetQueuedPayouts = 8 * protocol.MaxBlockPayouts
-	// maxQueuedPayouts also leaves room for refunds. A valid shard block applies far more than it causes.
+	// maxQueuedPayouts also leaves capacity for refunds. A valid shard block applies far more than it causes.
 	maxQueuedPayouts = 2 * targetQueuedPayouts
 )
 
@@ -72,7 +72,7 @@ func checkTreasuryFlow(s *State, record *ShardRecord, header *protocol.ShardHead
 	return flow.CheckMatch(parent.AddBlock(flow.Depositors, s.Parameters.Bond, queued[:appliedCount]))
 }
 
-// recordTreasuryFlow takes the fees and deposits of record.Head, and forgets the payouts that it applied.
+// recordTreasuryFlow takes the fees and deposits of record.Head, and removes the payouts that it applied.
 func recordTreasuryFlow(s *State, record *ShardRecord, parent *protocol.ShardHeader) {
 	flow, funds := &record.Head.Treasury, &record.funds
 	s.RewardPool += record.Head.Fees - parent.Fees

@@ -22,7 +22,7 @@ const (
 // renewalBlocks is the interval of subscription renewals.
 const renewalBlocks = subscriptionBlocks / 2
 
-// follower decides whom to ask for final blocks. It believes no claim: a peer becomes the source only
+// follower decides whom to ask for final blocks. It trusts no claim: a peer becomes the source only
 // by being the first to deliver proved data, and other peers are polled in turn for as long as blocks
 // are missing or late. So one honest peer is enough.
 type follower struct {

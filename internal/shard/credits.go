@@ -157,7 +157,7 @@ func (b *creditBuffer) listProvableDeliveries(height protocol.Height) []*protoco
 }
 
 // pruneDeliveries drops, after a block with cursors, the deliveries that it applied or refused. If the
-// block has advanced a stream, it may only have lacked room for the rest.
+// block has advanced a stream, it may only have lacked capacity for the rest.
 func (b *creditBuffer) pruneDeliveries(parentCursors, cursors []protocol.Position) {
 	for source, cursor := range cursors {
 		stream := &b.streams[source]

@@ -13,7 +13,7 @@ import (
 // inclusionLanePayments is the part of each block that is reserved for inclusion requests.
 const inclusionLanePayments = protocol.MaxBlockPayments / 8
 
-// checkEscalatedTransfer limits a transfer to one seat's share of the lane, so that one block has room
+// checkEscalatedTransfer limits a transfer to one seat's share of the lane, so that one block has capacity
 // for a request from every member. It does not check the signature.
 func checkEscalatedTransfer(network protocol.NetworkID, committee *protocol.Committee, transfer *protocol.Transfer) error {
 	if limit := max(inclusionLanePayments/committee.Size(), 1); len(transfer.Payments) > limit {
@@ -62,7 +62,7 @@ func (l *inclusionLane) takeTransfers() (transfers []*protocol.Transfer) {
 
 // censorshipDetector tests, for one term, whether the leader includes the transfers that members
 // escalate. An Escalation is no evidence: each member sends the transfer to the leader itself and
-// judges only its own request, so faulty members cannot turn honest ones against an honest leader.
+// times only its own request, so faulty members cannot turn honest ones against an honest leader.
 type censorshipDetector struct {
 	*environment
 	shard protocol.ShardID

@@ -26,7 +26,7 @@ const (
 	longEpoch      = time.Minute
 )
 
-// network runs whole validators in two committees, and submits transfers straight to their leaders.
+// network runs whole validators in two committees, and submits transfers directly to their leaders.
 type network struct {
 	*genesis.Network
 	t     *testing.T

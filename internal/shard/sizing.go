@@ -49,7 +49,7 @@ func newBlockSizer(parameters *protocol.Parameters, record *rootchain.ShardRecor
 func (s *blockSizer) setLimit(size int) { s.limit = min(max(size, minBlockSize), maxBlockSize) }
 
 // observeCertificate scales the certified size to the target latency. Part of the latency is fixed, so
-// that underestimates the room for growth. One slow block at most halves the limit: it may be a pause.
+// that underestimates the spare capacity. One slow block at most halves the limit: it may be a pause.
 func (s *blockSizer) observeCertificate(size int, latency time.Duration) {
 	s.latency = latency
 	target := s.parameters.LeaderTimeout * 3 / 8
@@ -73,7 +73,7 @@ func (s *blockSizer) estimateDelay(paymentCount int) time.Duration {
 // getCreditLimit lets credits take three quarters of a block. The rest keeps the shard's payers served.
 func (s *blockSizer) getCreditLimit() int { return s.limit * creditsPerPayment * 3 / 4 }
 
-// getPaymentLimit returns the room that remains when creditCount credits wait.
+// getPaymentLimit returns the capacity that remains when creditCount credits wait.
 func (s *blockSizer) getPaymentLimit(creditCount int) int {
 	return min(s.limit-min(creditCount, s.getCreditLimit())/creditsPerPayment, protocol.MaxBlockPayments)
 }

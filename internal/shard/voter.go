@@ -64,7 +64,7 @@ func (v *voter) voteOnFinalSample(record *rootchain.ShardRecord, block *protocol
 }
 
 // reportOmittedVotes sends the root this validator's votes that the leader's report has left out, and
-// forgets the votes that no later vote can conflict with.
+// removes the votes that no later vote can conflict with.
 func (v *voter) reportOmittedVotes(record *rootchain.ShardRecord) {
 	oldestHeight := record.Head.Height
 	for index := range record.Samples {

@@ -254,7 +254,7 @@ func (i *instance) getChain(hash protocol.Hash) []*treeNode {
 	return chain
 }
 
-// deliverFinalBlocks hands the application each final block whose ancestors are present.
+// deliverFinalBlocks passes to the application each final block whose ancestors are present.
 func (i *instance) deliverFinalBlocks() {
 	for len(i.finalizations) > 0 && !i.isStopped {
 		finalization := i.finalizations[0]

@@ -11,8 +11,8 @@ const (
 	// A chain below the newest checkpoint must cut its lag by 1/minLagReductionDivisor in each lagWindow.
 	lagWindow              = 8 * time.Second
 	minLagReductionDivisor = 32
-	// maxFutileDownloads is the number of consecutive downloads without reaching the head that suspends a sync.
-	maxFutileDownloads = 2
+	// maxIneffectiveDownloads is the number of consecutive downloads without reaching the head that suspends a sync.
+	maxIneffectiveDownloads = 2
 )
 
 // syncPolicy decides when a chain downloads a snapshot instead of fetching blocks, and of which checkpoint.
@@ -77,18 +77,18 @@ func (p *syncPolicy) isSuspended(now time.Duration, root *rootchain.State, shard
 }
 
 // suspendIfTooSlow suspends a sync that only uses up its sources' bandwidth, and returns for how long:
-// the current download would outlast a seat, or there is none and the previous ones were futile. Each
+// the current download would outlast a seat, or there is none and the previous ones were ineffective. Each
 // suspension lasts one epoch more, up to a rotation.
 func (p *syncPolicy) suspendIfTooSlow(now time.Duration, root *rootchain.State, shard protocol.ShardID, current *download) time.Duration {
 	epoch, cohortCount := root.Parameters.EpochDuration, root.Parameters.CohortCount
-	isTooSlow := p.downloadCount >= maxFutileDownloads
+	isTooSlow := p.downloadCount >= maxIneffectiveDownloads
 	if current != nil {
 		isTooSlow = current.estimateRemainingTime() > epoch*time.Duration(cohortCount)
 	}
 	if !isTooSlow || !isUnderLoad(root, shard) {
 		return 0
 	}
-	p.downloadCount, p.suspensionCount = min(p.downloadCount, maxFutileDownloads-1), min(p.suspensionCount+1, cohortCount)
+	p.downloadCount, p.suspensionCount = min(p.downloadCount, maxIneffectiveDownloads-1), min(p.suspensionCount+1, cohortCount)
 	p.suspensionEnd = now + epoch*time.Duration(p.suspensionCount)
 	return p.suspensionEnd - now
 }

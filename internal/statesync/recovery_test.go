@@ -160,29 +160,29 @@ func TestRandomFaultsEndInSync(t *testing.T) {
 				return hosttest.Link{Jitter: 400 * time.Millisecond, LossPercent: 15, DuplicatePercent: 15}
 			})
 			for range 80 {
-				victim := n.validators[1+random.IntN(5)]
+				target := n.validators[1+random.IntN(5)]
 				switch random.IntN(8) {
 				case 0:
-					victim.restartChain()
+					target.restartChain()
 				case 1:
-					victim.fs = storagetest.NewMemoryFS()
-					victim.restartChain()
+					target.fs = storagetest.NewMemoryFS()
+					target.restartChain()
 				case 2:
-					backup := backups[victim.id]
-					if backups[victim.id] = victim.fs.Clone(); backup != nil {
-						victim.fs = backup
-						victim.restartChain()
+					backup := backups[target.id]
+					if backups[target.id] = target.fs.Clone(); backup != nil {
+						target.fs = backup
+						target.restartChain()
 					}
 				case 3:
-					victim.chain.Close()
-					victim.final = nil
+					target.chain.Close()
+					target.final = nil
 					n.runRounds(random.IntN(3))
-					victim.openChain()
+					target.openChain()
 				case 4:
 					n.stageBlock()
 					n.startTerm()
 				case 5:
-					n.startEpoch(slices.Concat(n.validators[:1], n.validators[victim.id:])...)
+					n.startEpoch(slices.Concat(n.validators[:1], n.validators[target.id:])...)
 				}
 				n.runRounds(random.IntN(4))
 			}

@@ -56,7 +56,7 @@ func (a *Assembler) AddRange(added Range) {
 // GetTrie returns the trie of the complete partitions. Once all ranges are added, it equals the original.
 func (a *Assembler) GetTrie() Trie { return a.trie }
 
-// TakeTrie is GetTrie, and forgets those partitions.
+// TakeTrie is GetTrie, and removes those partitions.
 func (a *Assembler) TakeTrie() (taken Trie) {
 	taken, a.trie.root = a.trie, node{}
 	return taken

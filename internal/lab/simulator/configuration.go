@@ -31,7 +31,7 @@ type shape struct {
 	validatorCount, shardCount, rootSize int
 }
 
-// getFaultyLimit returns how many validators may cheat or lose synced data at one time. Even if they
+// getFaultyLimit returns how many validators may be Byzantine or lose synced data at one time. Even if they
 // share a committee, they are under a third of the root and leave the committee an honest quorum.
 func (c *configuration) getFaultyLimit() int {
 	rootSize, committeeSize := min(c.rootSize, c.validatorCount-c.exitCount), c.validatorCount/c.shardCount-c.exitCount

@@ -64,7 +64,7 @@ func newMachine(s *simulation, id protocol.ValidatorID) *machine {
 
 func (m *machine) isHonest() bool { return m.signer != nil }
 
-// isFaulty reports whether the machine cheats, or lost data that a later committee has not yet replaced.
+// isFaulty reports whether the machine is Byzantine, or lost data that a later committee has not yet replaced.
 func (m *machine) isFaulty() bool {
 	return !m.isHonest() || slices.ContainsFunc(m.simulation.chain.GetLatest().Shards, func(record *rootchain.ShardRecord) bool {
 		return record.Head.Epoch < m.recoveryEpoch

@@ -74,7 +74,7 @@ func (h routedHost) Send(message host.Message, peers ...protocol.ValidatorID) {
 }
 
 // Register implements host.Host. A handler error makes a real host throttle the sender, so it must
-// never blame an honest one.
+// never report an honest one.
 func (h routedHost) Register(kind host.Kind, handler host.Handler) {
 	h.Host.Register(kind, func(from endpoint, payload []byte) error {
 		sender := h.machine.simulation.machines[from]

@@ -33,7 +33,7 @@ export class OutcomeUnknownError extends Error {
   }
 }
 
-/** Talks to the validators or gateways of one network, and trusts none of them (S10). */
+/** Calls the validators or gateways of one network, and trusts none of them (S10). */
 export class Client {
   private readonly connections: Connection[];
   private readonly initialCheckpoint: Checkpoint;

@@ -28,7 +28,7 @@ type payment struct {
 	tokens   []protocol.Token // Set when the transfer is committed.
 }
 
-// client submits transfers to the validator on its machine, and believes that validator's answers.
+// client submits transfers to the validator on its machine, and trusts that validator's answers.
 type client struct {
 	loop  host.Host
 	query *query.Service
