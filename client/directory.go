@@ -77,7 +77,8 @@ func newDirectory(ctx context.Context, options Options) (*directory, error) {
 	validators := make([]*endpoint, len(options.Genesis.Validators))
 	for _, id := range rand.Perm(len(validators)) {
 		if address := options.Genesis.Validators[id].APIURL; validateURL(address) == nil {
-			if validators[id] = getEndpoint(address); len(options.URLs) == 0 {
+			validators[id] = getEndpoint(address)
+			if len(options.URLs) == 0 {
 				d.entries.endpoints = append(d.entries.endpoints, validators[id])
 			}
 		}

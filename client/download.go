@@ -53,7 +53,8 @@ func (c *Client) DownloadState(ctx context.Context, heads *Heads, visit func(pro
 			mutex.Lock()
 			defer mutex.Unlock()
 			if isSlotChunk {
-				if slotChunkCount++; slotChunkCount == chunk.SlotChunkCount {
+				slotChunkCount++
+				if slotChunkCount == chunk.SlotChunkCount {
 					defer close(slotsVisited)
 				}
 			}

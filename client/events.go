@@ -111,7 +111,8 @@ func (v *pageVerifier) verifyEvent(message *salvorav1.PaymentEvent) (PaymentEven
 		Shard: v.header.Shard, Offset: protocol.NewTransferOffset(v.header.Height, index), Timestamp: v.header.Timestamp,
 	}
 	if result == protocol.ResultCommitted {
-		if event.Status, event.Received = StatusCommitted, transfer.SumPaymentsTo(v.address); transfer.Payer == v.address {
+		event.Status, event.Received = StatusCommitted, transfer.SumPaymentsTo(v.address)
+		if transfer.Payer == v.address {
 			event.Sent = transfer.Total()
 		}
 	}
@@ -124,7 +125,8 @@ func (v *pageVerifier) advanceCursor(event *PaymentEvent) error {
 	if (event.Offset < *offset) != v.isDescending {
 		return fmt.Errorf("%w: transfer %s is repeated or out of order", protocol.ErrInvalidProof, event.Transfer.ID)
 	}
-	if *offset = event.Offset; !v.isDescending {
+	*offset = event.Offset
+	if !v.isDescending {
 		*offset++
 	}
 	return nil

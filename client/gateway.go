@@ -109,7 +109,8 @@ func (g *Gateway) WatchPayments(ctx context.Context, address protocol.Address, c
 				return err
 			}
 			silence.Stop()
-			if cursor, callbackErr = page.Cursor, onPage(page); callbackErr != nil {
+			cursor, callbackErr = page.Cursor, onPage(page)
+			if callbackErr != nil {
 				return nil
 			}
 			silence.Reset(g.timeout)

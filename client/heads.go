@@ -124,7 +124,8 @@ func (p *headPoller) startPolls(ctx context.Context, c *Client, now time.Time) {
 
 // recordResult takes a value from results, and reports whether it is newer than all earlier ones.
 func (p *headPoller) recordResult(heads *Heads) bool {
-	if p.pollCount--; heads == nil || heads.RootHeight <= p.rootHeight {
+	p.pollCount--
+	if heads == nil || heads.RootHeight <= p.rootHeight {
 		return false
 	}
 	p.rootHeight, p.dueTime = heads.RootHeight, time.Time{}

@@ -37,7 +37,8 @@ func (m *livenessMonitor) waitForFailure(ctx context.Context) error {
 		if !realtime.Sleep(ctx, m.answerTimeout/livenessChecksPerTimeout) {
 			return ctx.Err()
 		}
-		if silentCheckCount++; !m.isAwaitingResponse.Load() || m.responseCount.Load() != responseCount {
+		silentCheckCount++
+		if !m.isAwaitingResponse.Load() || m.responseCount.Load() != responseCount {
 			silentCheckCount = 0
 		}
 		if silentCheckCount%livenessChecksPerTimeout == livenessChecksPerTimeout-1 && !m.answersStatus(ctx) && m.responseCount.Load() == responseCount {

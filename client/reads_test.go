@@ -168,18 +168,24 @@ func TestS10BulkDataIsVerified(t *testing.T) {
 	require.NoError(t, err)
 	f.waitUntil(func(simulation *querytest.Network) bool { return simulation.Chain.State.Height > 6 })
 
-	overrideUnary(f, salvorav1connect.LedgerServiceGetHeadsProcedure, func(ctx context.Context, request *salvorav1.GetHeadsRequest) (*salvorav1.GetHeadsResponse, error) {
+	overrideUnary(f, salvorav1connect.LedgerServiceGetHeadsProcedure, func(
+		ctx context.Context, request *salvorav1.GetHeadsRequest,
+	) (*salvorav1.GetHeadsResponse, error) {
 		response, err := honest.GetHeads(ctx, request)
 		if err == nil {
 			response.Heads[0] = oldHeads.GetHeads()[0]
 		}
 		return response, err
 	})
-	overrideUnary(f, salvorav1connect.LedgerServiceGetStateChunkProcedure, func(ctx context.Context, request *salvorav1.GetStateChunkRequest) (*salvorav1.GetStateChunkResponse, error) {
+	overrideUnary(f, salvorav1connect.LedgerServiceGetStateChunkProcedure, func(
+		ctx context.Context, request *salvorav1.GetStateChunkRequest,
+	) (*salvorav1.GetStateChunkResponse, error) {
 		request.Index = 0
 		return honest.GetStateChunk(ctx, request)
 	})
-	overrideUnary(f, salvorav1connect.LedgerServiceGetFinalBlocksProcedure, func(ctx context.Context, request *salvorav1.GetFinalBlocksRequest) (*salvorav1.GetFinalBlocksResponse, error) {
+	overrideUnary(f, salvorav1connect.LedgerServiceGetFinalBlocksProcedure, func(
+		ctx context.Context, request *salvorav1.GetFinalBlocksRequest,
+	) (*salvorav1.GetFinalBlocksResponse, error) {
 		response, err := honest.GetFinalBlocks(ctx, request)
 		for index, block := range response.GetBlocks() {
 			response.Blocks[index] = bytes.Replace(block, paid.Transfer.ID[:], make([]byte, len(paid.Transfer.ID)), 1)

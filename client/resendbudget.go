@@ -55,7 +55,8 @@ func (b resendBudget) reserveResends(group resendGroup, count int) int {
 // recordProof refunds one resend of group. A proof for a transfer that was never refused also refunds a busy
 // one, so that the backlog of a stall drains as soon as the shard admits transfers again.
 func (b resendBudget) recordProof(group resendGroup) {
-	if b.refundResends(group, 1); group.status == StatusUnknown {
+	b.refundResends(group, 1)
+	if group.status == StatusUnknown {
 		b.refundResends(resendGroup{shard: group.shard, status: StatusBusy}, 1)
 	}
 }

@@ -88,7 +88,8 @@ func (d *directory) runRead(ctx context.Context, r read) error {
 			d.penalize(node, conditionFailed, time.Now())
 		}
 		if connect.CodeOf(err) == connect.CodeNotFound || errors.Is(err, ledger.ErrInvalidChunk) {
-			if missingCount++; missingCount == maxMissingAnswers {
+			missingCount++
+			if missingCount == maxMissingAnswers {
 				return fmt.Errorf("%w: %s", ErrPruned, cause)
 			}
 		}

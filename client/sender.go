@@ -156,7 +156,8 @@ func (d *sender) checkTimeout(s *submission, now time.Time) {
 	}
 	if progress.answeredTime.Before(s.sendTime) {
 		progress.window.recordStall(now, d.nodes.answerTimeout)
-		if progress.stallTime = now; now.Sub(progress.probeTime) < d.round {
+		progress.stallTime = now
+		if now.Sub(progress.probeTime) < d.round {
 			return
 		}
 		progress.probeTime, s.isProbe = now, true
@@ -190,7 +191,8 @@ func (d *sender) recordReport(node *endpoint, header *protocol.ShardHeader, now 
 // earlier attempt may have delivered the transfer.
 func (d *sender) recordAnswer(s *submission, node *endpoint, now time.Time) {
 	progress := &d.shards[s.receipt.Shard]
-	if progress.window.recordProof(); s.node != node {
+	progress.window.recordProof()
+	if s.node != node {
 		return
 	}
 	if s.attemptCount == 1 && s.sendTime.After(node.load.answeredTime) {

@@ -161,7 +161,8 @@ func (s *stream) sendTransfers(ctx context.Context, call *submitCall) {
 func buildRequest(queued []*submission) *salvorav1.SubmitStreamRequest {
 	request, size := &salvorav1.SubmitStreamRequest{After: queued[0].after, EndAtCommit: true}, 0
 	for _, s := range queued[:min(len(queued), maxMessageTransfers)] {
-		if size += len(s.encoding); size > maxMessageBytes || !slices.Equal(s.after, request.GetAfter()) {
+		size += len(s.encoding)
+		if size > maxMessageBytes || !slices.Equal(s.after, request.GetAfter()) {
 			break
 		}
 		request.Transfers = append(request.Transfers, s.encoding)

@@ -162,7 +162,8 @@ func TestParallelSendsBounceThroughReshufflesAndFailures(t *testing.T) {
 	for index, transfer := range transfers {
 		var history []client.Status
 		require.NoError(t, c.Submit(f.ctx, transfer, func(latest client.Receipt) {
-			if history = append(history, latest.Status); latest.Done {
+			history = append(history, latest.Status)
+			if latest.Done {
 				histories <- history
 			}
 		}))
@@ -195,7 +196,8 @@ func TestS7SweepSeparatesExpiredFromCommittedTransfers(t *testing.T) {
 	f.Do(func(simulation *querytest.Network) {
 		for index := range transferCount {
 			transfer := simulation.NewTransfer(f.payer, f.payee, 1, func(transfer *protocol.Transfer) { transfer.ValidUntil -= 59_700 })
-			if expected[transfer] = client.StatusExpired; index%4 == 0 {
+			expected[transfer] = client.StatusExpired
+			if index%4 == 0 {
 				expected[transfer] = client.StatusSettled
 				require.NoError(t, simulation.Shards[0].QueueTransfer(transfer))
 			}

@@ -116,7 +116,8 @@ func (p *sweeper) takeLapsed(ctx context.Context, c *Client, head *protocol.Shar
 
 func (p *sweeper) recordResult(w *sweep, now time.Time) {
 	state := &p.shards[w.shard]
-	if state.isActive, state.hasFailed = false, w.err != nil; w.err == nil {
+	state.isActive, state.hasFailed = false, w.err != nil
+	if w.err == nil {
 		state.endTime = now
 	}
 }

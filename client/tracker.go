@@ -302,7 +302,8 @@ func (t *tracker) failStream(failed *stream, err error, now time.Time) {
 	reason := failed.node.describeError(err)
 	for _, s := range t.submissions {
 		if s.node == failed.node && s.isInFlight {
-			if s.scheduleRetry(now); s.receipt.Status == StatusUnknown {
+			s.scheduleRetry(now)
+			if s.receipt.Status == StatusUnknown {
 				s.receipt.Reason = reason
 			}
 		}

@@ -61,7 +61,8 @@ type ImportReport struct {
 // Code implements codec.Value.
 func (r *ImportReport) Code(c *codec.Codec) {
 	codec.Uint(c, &r.StartHeight)
-	if codec.Enum(c, &r.Stage, ImportSealed); r.Stage == ImportSealed {
+	codec.Enum(c, &r.Stage, ImportSealed)
+	if r.Stage == ImportSealed {
 		r.Digest.Code(c)
 	}
 }

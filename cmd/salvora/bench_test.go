@@ -49,7 +49,8 @@ func TestBenchReplaysATrace(t *testing.T) {
 		clitest.RequireFailure(t, expectedError, append([]string{"bench", "--dir", directory}, arguments...)...)
 	}
 
-	report := clitest.RunJSONCommand[map[string]any](t, "bench", "--dir", directory, "--trace", "trace.csv", "--outcomes", "outcomes.csv", "--history", "history.jsonl")
+	report := clitest.RunJSONCommand[map[string]any](t, "bench", "--dir", directory,
+		"--trace", "trace.csv", "--outcomes", "outcomes.csv", "--history", "history.jsonl")
 	require.Subset(t, report, map[string]any{"submitted": 5.0, "settled": 4.0, "rejected": 1.0, "expired": 0.0, "unresolved": 0.0, "passed": true})
 	for _, key := range []string{"settled_per_second", "commit_p99_ms", "settle_p50_ms", "settle_p99_ms", "worst_committee_settle_p99_ms"} {
 		require.Positive(t, report[key], key)

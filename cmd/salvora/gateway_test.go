@@ -114,7 +114,8 @@ func (f *gatewayFixture) payInRing(keys []*protocol.SigningKey, stop <-chan stru
 func (f *gatewayFixture) readFeed(address protocol.Address, isComplete func(protocol.FeedCursor) bool) (events []client.PaymentEvent, err error) {
 	errComplete := errors.New("the feed is complete")
 	err = f.reader.WatchPayments(f.ctx, address, protocol.NewGenesisCursor(2), func(page *client.PaymentPage) error {
-		if events = append(events, page.Events...); isComplete(page.Cursor) {
+		events = append(events, page.Events...)
+		if isComplete(page.Cursor) {
 			return errComplete
 		}
 		return nil

@@ -74,7 +74,8 @@ func startProcess(t *testing.T, arguments ...string) *exec.Cmd {
 	require.NoError(t, command.Start())
 	t.Cleanup(func() {
 		_ = command.Process.Kill()
-		if _ = command.Wait(); t.Failed() {
+		_ = command.Wait()
+		if t.Failed() {
 			t.Logf("salvora %q: %s", arguments, &output)
 		}
 	})

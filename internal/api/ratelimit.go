@@ -24,7 +24,9 @@ func LimitRate(next http.Handler, requestsPerSecond uint32) http.Handler {
 	if requestsPerSecond == 0 {
 		return next
 	}
-	seed, errorWriter, buckets := maphash.MakeSeed(), connect.NewErrorWriter(), make([]*rate.Limiter, rateBucketCount)
+	seed := maphash.MakeSeed()
+	errorWriter := connect.NewErrorWriter()
+	buckets := make([]*rate.Limiter, rateBucketCount)
 	for index := range buckets {
 		buckets[index] = rate.NewLimiter(rate.Limit(requestsPerSecond), rateBurstSeconds*int(requestsPerSecond))
 	}

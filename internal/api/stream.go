@@ -148,7 +148,8 @@ func encodeReport(report *query.Report) *salvorav1.SubmitStreamResponse {
 		Heads:       encodeHeads(report.Heads),
 	}
 	// All events share two allocations.
-	events, proofs := make([]salvorav1.TransferEvent, len(report.Events)), make([]byte, 0, len(report.Events)*typicalProofSize)
+	events := make([]salvorav1.TransferEvent, len(report.Events))
+	proofs := make([]byte, 0, len(report.Events)*typicalProofSize)
 	var previous *receipt.TransferProof // The latest one with an outcome path.
 	var proof receipt.TransferProof
 	for index := range report.Events {
@@ -163,7 +164,8 @@ func encodeReport(report *query.Report) *salvorav1.SubmitStreamResponse {
 			if previous != nil {
 				proof.Path = proof.Path.TruncateAfter(previous.Path.Index)
 			}
-			if previous = event.Proof; proof.Outcome.BodyHash == event.BodyHash {
+			previous = event.Proof
+			if proof.Outcome.BodyHash == event.BodyHash {
 				encoded.BodyHash = nil
 			}
 		}

@@ -169,7 +169,8 @@ func TestSlowValidatorsRarelyLead(t *testing.T) {
 	const drawCount, slowCount = 10000, 40
 	candidates := newCandidates(100)
 	for id := range candidates {
-		if candidates[id].Capacity = 2000; id < slowCount {
+		candidates[id].Capacity = 2000
+		if id < slowCount {
 			candidates[id].Capacity = 500
 		}
 	}

@@ -93,7 +93,8 @@ func (a *accumulator) addBalance(sums *shardSums, addressHash protocol.Hash, amo
 func (a *accumulator) finishReport() (*Report, error) {
 	report, balances := a.report, amountSum{total: a.report.Treasury}
 	for _, sums := range a.shards {
-		if balances.addAmount(sums.balances.total); balances.hasOverflowed || sums.balances.hasOverflowed {
+		balances.addAmount(sums.balances.total)
+		if balances.hasOverflowed || sums.balances.hasOverflowed {
 			return nil, fmt.Errorf("sum of the balances at root height %d: %w", report.RootHeight, protocol.ErrAmountOverflow)
 		}
 		report.AccountCount += sums.accountCount

@@ -93,7 +93,9 @@ func (f *fixture) sendShare(from protocol.ValidatorID, signature crypto.BLSSigna
 }
 
 func TestS14KeyIsRenewedWithinFiveEpochsAndOnlyAtAFreeze(t *testing.T) {
-	f, keyByEpoch, epochCounts := newFixture(t), map[protocol.Epoch]crypto.BLSPublicKey{}, map[crypto.BLSPublicKey]int{}
+	f := newFixture(t)
+	keyByEpoch := map[protocol.Epoch]crypto.BLSPublicKey{}
+	epochCounts := map[crypto.BLSPublicKey]int{}
 	require.True(t, f.runUntil(func() bool {
 		if key, isKnown := keyByEpoch[f.State.Epoch]; isKnown {
 			require.Equal(t, key, f.State.Beacon.GroupKey)
@@ -173,7 +175,9 @@ func TestFalseComplaintAndConfirmationAreRefused(t *testing.T) {
 		"is not the point":       &rootchain.KeyComplaint{Dealer: key.Dealers[0], Evidence: key.Holders.Keys[0]},
 		"is not being generated": &rootchain.KeyComplaint{Number: 1},
 		"takes no dealing":       &rootchain.KeyDealing{Dealing: key.Dealings[0]},
-		"invalid BLS signature":  &rootchain.KeyConfirmation{DealingCount: len(key.Dealings), Signature: f.VotingKeys[0].Sign(f.State.Network.KeyConfirmationMessage(0))},
+		"invalid BLS signature": &rootchain.KeyConfirmation{
+			DealingCount: len(key.Dealings), Signature: f.VotingKeys[0].Sign(f.State.Network.KeyConfirmationMessage(0)),
+		},
 	} {
 		body := &protocol.RootBody{Operations: []*protocol.Operation{f.State.SignOperation(action, sender, f.IdentityKeys[sender])}}
 		require.ErrorContains(t, f.State.VerifySignatures(f.BLS, body), expected)

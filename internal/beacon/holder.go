@@ -74,7 +74,8 @@ func (h *holder) openShares(seat int) {
 				continue
 			}
 			share, evidence := config.Signer.OpenShare(key.Dealings[index], config.Network.DealingMessage(key.Number, dealer), seat)
-			if shares[dealer] = share; share == nil {
+			shares[dealer] = share
+			if share == nil {
 				complaints = append(complaints, &rootchain.KeyComplaint{Number: key.Number, Dealer: dealer, Evidence: evidence})
 			}
 		}

@@ -94,7 +94,8 @@ func (l *load) run(ctx context.Context) error {
 	}
 	workers.Go(func() { l.reportProgress(ctx) })
 	workers.Go(func() { l.watchEpochs(ctx) })
-	if waitUntil(ctx, l.startTime); l.options.OnStart != nil {
+	waitUntil(ctx, l.startTime)
+	if l.options.OnStart != nil {
 		l.options.OnStart()
 	}
 	for start := 0; start < len(rows); start += signingBatchSize {

@@ -76,7 +76,8 @@ func buildReport(schedule Schedule, outcomes []Outcome, shardCount int) *Report 
 			elapsed = max(elapsed, schedule[row].Offset+result.EndLatency)
 		}
 	}
-	if report.ElapsedSeconds = roundFigure(elapsed.Seconds()); elapsed > 0 {
+	report.ElapsedSeconds = roundFigure(elapsed.Seconds())
+	if elapsed > 0 {
 		report.SettledPerSecond = roundFigure(float64(report.Settled) / elapsed.Seconds())
 	}
 	return report

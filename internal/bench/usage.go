@@ -52,14 +52,16 @@ func (r *Report) measureUsage(start, end usageSample) {
 			sentBytes, receivedBytes = append(sentBytes, last.SentBytes-first.SentBytes), append(receivedBytes, last.ReceivedBytes-first.ReceivedBytes)
 		}
 	}
-	if r.MeasuredValidators = len(sentBytes); end.isLocal {
+	r.MeasuredValidators = len(sentBytes)
+	if end.isLocal {
 		cpuSeconds, r.MeasuredValidators = max(end.localCPUSeconds-start.localCPUSeconds, 0), len(end.validators)
 	}
 	r.ValidatorCPUSeconds = roundFigure(cpuSeconds)
 	r.GeneratorCPUMicros = roundFigure(float64((end.generatorCPUTime - start.generatorCPUTime).Microseconds()) / float64(r.Submitted))
 	if transferCount := float64(r.Settled+r.Rejected) / float64(len(r.ByPayerCommittee)); transferCount > 0 {
 		r.MemberCPUMicros = roundFigure(cpuSeconds * 1e6 / float64(max(r.MeasuredValidators, 1)) / transferCount)
-		if slices.Sort(receivedBytes); len(receivedBytes) > 0 {
+		slices.Sort(receivedBytes)
+		if len(receivedBytes) > 0 {
 			r.MedianReceivedBytes = roundFigure(receivedBytes[len(receivedBytes)/2] / transferCount)
 			r.MaxSentBytes = roundFigure(slices.Max(sentBytes) / transferCount)
 		}

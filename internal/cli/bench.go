@@ -37,7 +37,8 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&f.historyPath, "history", "", "JSON-lines `file` for every request and answer")
 	flags.StringVar(&f.outcomesPath, "outcomes", "", "CSV `file` for row,status")
 	flags.DurationVar(&f.options.Validity, "validity", client.DefaultValidity, "time after which a transfer expires")
-	flags.DurationVar(&f.options.DrainTimeout, "drain-timeout", 0, fmt.Sprintf("wait for outcomes after the last send (default: --validity plus %v)", bench.DefaultDrainMargin))
+	flags.DurationVar(&f.options.DrainTimeout, "drain-timeout", 0,
+		fmt.Sprintf("wait for outcomes after the last send (default: --validity plus %v)", bench.DefaultDrainMargin))
 	flags.DurationVar(&f.options.AuditTimeout, "audit-timeout", bench.DefaultAuditTimeout, "time for each of the two audits")
 	flags.Float64Var(&f.options.ReadRate, "read-rate", 0, fmt.Sprintf("sampled balance reads per second (default %d with --history)", defaultHistoryReadRate))
 	flags.BoolVar(&f.options.SkipReplay, "skip-replay", false, "do not compare balances with the outcomes, because other clients pay during the run")

@@ -61,7 +61,8 @@ func newPageResult(address protocol.Address, page *client.PaymentPage) *pageResu
 
 func (r *pageResult) WriteText(writer io.Writer) error {
 	for _, event := range r.Events {
-		_, err := fmt.Fprintf(writer, "%s  %s  id %s  reference \"%s\"\n", event.Time.Format(time.RFC3339), event.describeEffect(r.address), event.ID, event.Reference)
+		_, err := fmt.Fprintf(writer, "%s  %s  id %s  reference \"%s\"\n",
+			event.Time.Format(time.RFC3339), event.describeEffect(r.address), event.ID, event.Reference)
 		if err != nil {
 			return err
 		}

@@ -44,7 +44,8 @@ func newValidatorInitCommand() *cobra.Command {
 				return err
 			}
 			if hostName, port, _ := net.SplitHostPort(peerAddress); config.PeerListenAddress == "" && port != "" {
-				if config.PeerListenAddress = ":" + port; node.IsLoopback(hostName) {
+				config.PeerListenAddress = ":" + port
+				if node.IsLoopback(hostName) {
 					config.PeerListenAddress = peerAddress
 				}
 			}
@@ -52,7 +53,8 @@ func newValidatorInitCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			configPath, cost := filepath.Join(directory, operator.ConfigFileName), network.Parameters.Bond+network.Parameters.Fee
+			configPath := filepath.Join(directory, operator.ConfigFileName)
+			cost := network.Parameters.Bond + network.Parameters.Fee
 			if network.Parameters.Bond == 0 {
 				cost = 0
 			}

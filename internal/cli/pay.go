@@ -32,7 +32,8 @@ type payFlags struct {
 
 func newPayCommand() *cobra.Command {
 	var f payFlags
-	command := f.newCommand("pay --dir D --key FILE (--to ADDRESS --amount N | --file CSV)", "Pay an account, or each row of a file, and wait for the proof", defaultPayTimeout, f.runPay)
+	command := f.newCommand("pay --dir D --key FILE (--to ADDRESS --amount N | --file CSV)",
+		"Pay an account, or each row of a file, and wait for the proof", defaultPayTimeout, f.runPay)
 	command.Long = command.Short + fmt.Sprintf(`.
 
 Exit code 0 means paid, and 1 means not paid. Exit code %d means that the outcome

@@ -64,7 +64,8 @@ func (f *payFlags) payFile(ctx context.Context, command *cobra.Command) error {
 	command.PrintErrln()
 	var outputErr error
 	if report != nil {
-		if outputErr = PrintResult(command, report, f.asJSON); outcomes != nil {
+		outputErr = PrintResult(command, report, f.asJSON)
+		if outcomes != nil {
 			outputErr = errors.Join(outputErr, report.WriteOutcomes(outcomes))
 		}
 	}

@@ -17,7 +17,8 @@ import (
 func newStatusCommand() *cobra.Command {
 	var c connection
 	var includeValidators bool
-	command := c.newCommand("status --dir D [--validators]", "Show one node's view of the committees, worst first, and of the validators' scores", defaultReadTimeout,
+	command := c.newCommand("status --dir D [--validators]",
+		"Show one node's view of the committees, worst first, and of the validators' scores", defaultReadTimeout,
 		func(ctx context.Context, command *cobra.Command) error {
 			status, err := c.client.GetNetworkStatus(ctx, includeValidators)
 			if err != nil {

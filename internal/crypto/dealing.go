@@ -166,7 +166,8 @@ func (p PublicPolynomial) GetShareKey(index int) BLSPublicKey {
 	for _, coefficient := range slices.Backward(p) {
 		factor := value
 		for bit := bits.Len(x) - 2; bit >= 0; bit-- {
-			if value.DoubleAssign(); x>>bit&1 == 1 {
+			value.DoubleAssign()
+			if x>>bit&1 == 1 {
 				value.AddAssign(&factor)
 			}
 		}

@@ -34,7 +34,8 @@ func (h *BatchHasher) QueueSum(destination *Hash, domain Domain, data []byte) {
 	message := &h.messages[h.count]
 	message[0] = byte(domain)
 	h.sizes[h.count], h.destinations[h.count] = 1+copy(message[1:], data), destination
-	if h.count++; h.count == laneCount {
+	h.count++
+	if h.count == laneCount {
 		h.Flush()
 	}
 }

@@ -48,7 +48,8 @@ func newPrunedError(page *paymentstore.Page) error {
 	for page.Cursor[shard] == page.ResumeCursor[shard] {
 		shard++
 	}
-	start, end := min(page.Cursor[shard], page.ResumeCursor[shard]), max(page.Cursor[shard], page.ResumeCursor[shard])
+	start := min(page.Cursor[shard], page.ResumeCursor[shard])
+	end := max(page.Cursor[shard], page.ResumeCursor[shard])
 	detail, err := connect.NewErrorDetail(&salvorav1.Gap{ResumeCursor: page.ResumeCursor.String()})
 	if err != nil {
 		return err

@@ -69,7 +69,9 @@ func (f *fixture) openListener() (_ net.Listener, url string) {
 
 func (f *fixture) startGateway() {
 	listener, url := f.openListener()
-	config := gateway.Config{Genesis: f.network.Genesis, DataDirectory: f.directory, Retention: cmp.Or(f.retention, time.Hour), Logger: slog.New(slog.DiscardHandler)}
+	config := gateway.Config{
+		Genesis: f.network.Genesis, DataDirectory: f.directory, Retention: cmp.Or(f.retention, time.Hour), Logger: slog.New(slog.DiscardHandler),
+	}
 	ctx, cancel := context.WithCancel(f.ctx)
 	result := make(chan error)
 	go func() { result <- gateway.Run(ctx, config, listener) }()
@@ -104,7 +106,8 @@ func (f *fixture) getCursor() protocol.FeedCursor {
 func (f *fixture) readFeed(url string, cursor protocol.FeedCursor) (ids []protocol.TransferID, err error) {
 	end := f.getCursor()
 	err = f.newReader(url).WatchPayments(f.ctx, f.merchant, cursor, func(page *client.PaymentPage) error {
-		if ids = append(ids, listIDs(page)...); page.Cursor.Covers(end) {
+		ids = append(ids, listIDs(page)...)
+		if page.Cursor.Covers(end) {
 			return errFeedComplete
 		}
 		return nil
@@ -161,7 +164,9 @@ type faultyGateway struct {
 	getMessage messageSource
 }
 
-func (g faultyGateway) WatchPayments(_ context.Context, request *salvorav1.WatchPaymentsRequest, stream *connect.ServerStream[salvorav1.WatchPaymentsResponse]) error {
+func (g faultyGateway) WatchPayments(
+	_ context.Context, request *salvorav1.WatchPaymentsRequest, stream *connect.ServerStream[salvorav1.WatchPaymentsResponse],
+) error {
 	message, err := g.getMessage(request)
 	if err != nil {
 		return err

@@ -105,7 +105,8 @@ func (f *follower) downloadBlocks(ctx context.Context) download {
 
 // skipPrunedBlocks moves a quarter of the way to the head, because no node reports its oldest block.
 func (f *follower) skipPrunedBlocks(ctx context.Context) error {
-	if f.prunedCount++; f.prunedCount < prunedConfirmations {
+	f.prunedCount++
+	if f.prunedCount < prunedConfirmations {
 		return nil
 	}
 	if f.prunedCount == prunedConfirmations {

@@ -34,7 +34,8 @@ func TestFeedGapDownloadsContinueWhileTheStoreIsBlocked(t *testing.T) {
 			}
 			return !isQueueEmpty
 		}, time.Minute, time.Millisecond)
-		if writeCount++; writeCount == 3 {
+		writeCount++
+		if writeCount == 3 {
 			return errDiskFull
 		}
 		return nil

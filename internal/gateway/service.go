@@ -66,7 +66,9 @@ func (s *service) GetHistory(ctx context.Context, request *salvorav1.GetHistoryR
 	return response, nil
 }
 
-func (s *service) WatchPayments(ctx context.Context, request *salvorav1.WatchPaymentsRequest, stream *connect.ServerStream[salvorav1.WatchPaymentsResponse]) error {
+func (s *service) WatchPayments(
+	ctx context.Context, request *salvorav1.WatchPaymentsRequest, stream *connect.ServerStream[salvorav1.WatchPaymentsResponse],
+) error {
 	query, err := parseWatchRequest(request, s.genesis.Parameters.ShardCount)
 	if err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err)
@@ -79,7 +81,8 @@ func (s *service) WatchPayments(ctx context.Context, request *salvorav1.WatchPay
 		if err != nil {
 			return err
 		}
-		if query.Cursor = page.Cursor; len(page.Events) > 0 || time.Since(sendTime) >= heartbeatInterval {
+		query.Cursor = page.Cursor
+		if len(page.Events) > 0 || time.Since(sendTime) >= heartbeatInterval {
 			if err := stream.Send(&salvorav1.WatchPaymentsResponse{Events: encodeEvents(page.Events), Cursor: page.Cursor.String()}); err != nil {
 				return err
 			}
@@ -105,7 +108,8 @@ func (s *service) waitForCursor(ctx context.Context, cursor protocol.FeedCursor)
 		if err != nil || progress.Cursor.Covers(cursor) {
 			return err
 		}
-		if realtime.Sleep(ctx, pollInterval); ctx.Err() != nil {
+		realtime.Sleep(ctx, pollInterval)
+		if ctx.Err() != nil {
 			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("%w: the gateway is at cursor %s, expected %s", receipt.ErrBehind, progress.Cursor, cursor))
 		}
 	}

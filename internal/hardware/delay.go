@@ -112,7 +112,8 @@ func (c *delayedConn) SetDeadline(deadline time.Time) error {
 func (c *delayedConn) SetWriteDeadline(deadline time.Time) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.writeDeadline = deadline; len(c.queue) > 0 {
+	c.writeDeadline = deadline
+	if len(c.queue) > 0 {
 		return nil
 	}
 	return c.Conn.SetWriteDeadline(deadline)

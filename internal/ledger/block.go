@@ -50,7 +50,8 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 	e.applyPayouts(body.Payouts)
 	sources := draft.EarlySources[:min(len(draft.EarlySources), getEarlySourceLimit(s, view))]
 	for _, delivery := range draft.Deliveries {
-		if trimmed := e.inbox.trimDelivery(delivery, s.header.Cursors, cmp.Or(draft.CreditLimit, math.MaxInt)); e.applyDelivery(earlyView{view, sources}, trimmed) == nil {
+		trimmed := e.inbox.trimDelivery(delivery, s.header.Cursors, cmp.Or(draft.CreditLimit, math.MaxInt))
+		if e.applyDelivery(earlyView{view, sources}, trimmed) == nil {
 			body.Deliveries = append(body.Deliveries, trimmed)
 		}
 	}

@@ -59,7 +59,8 @@ func (e *encodedChunk) Code(c *codec.Codec) {
 	c.Version("chunk", chunkVersion)
 	codec.Uint(c, &e.Index)
 	e.Summary.Code(c)
-	if codec.Optional(c, &e.Records); e.Records == nil {
+	codec.Optional(c, &e.Records)
+	if e.Records == nil {
 		codec.Required(c, &e.Stream)
 	}
 }

@@ -27,7 +27,8 @@ func NewGenesisState(parameters protocol.Parameters, shard protocol.ShardID, acc
 		if owner := owners[protocol.GetHashSlot(hash)]; owner != shard {
 			return nil, fmt.Errorf("account %s belongs to shard %d, not to shard %d", account.Payee, owner, shard)
 		}
-		if balanceSum += account.Amount; balanceSum < account.Amount {
+		balanceSum += account.Amount
+		if balanceSum < account.Amount {
 			return nil, fmt.Errorf("balance %d of account %s overflows the supply", account.Amount, account.Payee)
 		}
 		accountRecords = protocol.AppendAccountRecord(accountRecords, hash, account.Amount)

@@ -80,7 +80,8 @@ func (m *ledgerModel) restoreSnapshot(t *rapid.T) {
 func (m *ledgerModel) commitBlock(t *rapid.T) {
 	n, shard := m.network, m.drawShard(t)
 	m.deliveries = append(m.deliveries, n.GetDeliveries(shard)...)
-	parent, draft := n.States[shard], ledger.Draft{Deliveries: drawSubset(t, m.deliveries), Transfers: drawSubset(t, m.transfers)}
+	parent := n.States[shard]
+	draft := ledger.Draft{Deliveries: drawSubset(t, m.deliveries), Transfers: drawSubset(t, m.transfers)}
 	execution, _ := parent.Build(n.Root, draft)
 	parent.Build(n.Root, ledger.Draft{Deliveries: m.deliveries, Transfers: m.transfers})
 	require.NoError(t, verifyBlock(parent, n.Root, codec.Clone(execution.Block)))

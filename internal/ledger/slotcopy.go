@@ -35,7 +35,8 @@ type SlotRecords struct {
 func (s *State) CopySlots(slots []protocol.Slot) (*SlotCopy, bool) {
 	slotCopy, size := &SlotCopy{Header: *s.header, Summary: s.summary}, 0
 	for _, slot := range slots {
-		if size += getSlotSize(s, slot); size > protocol.MaxMoveSize {
+		size += getSlotSize(s, slot)
+		if size > protocol.MaxMoveSize {
 			return nil, false
 		}
 		for table := range s.tables {

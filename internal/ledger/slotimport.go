@@ -73,7 +73,8 @@ func applyImport(s *State, next *protocol.SlotImport) error {
 		if err := checkImportedRecords(s, table, next); err != nil {
 			return fmt.Errorf("import into table %d: %w", table, err)
 		}
-		if s.putRecords(table, next.Records[table]); table == protocol.TableSlots {
+		s.putRecords(table, next.Records[table])
+		if table == protocol.TableSlots {
 			pruneImportedEntries(s, next.Records[table])
 		}
 	}
@@ -99,7 +100,8 @@ func checkImportedRecords(s *State, table protocol.Table, next *protocol.SlotImp
 			return fmt.Errorf("slot %d is not part of the move", slot)
 		case table == protocol.TableSlots:
 			expected := protocol.ParseSlotRecord(string(record))
-			if expected.Owner = s.owners[slot]; !bytes.Equal(record, protocol.AppendSlotRecord(nil, expected)) {
+			expected.Owner = s.owners[slot]
+			if !bytes.Equal(record, protocol.AppendSlotRecord(nil, expected)) {
 				return fmt.Errorf("record %x is not one of slot %d with owner %d", record, slot, expected.Owner)
 			}
 		case layout.IsInsertOnly:

@@ -176,7 +176,8 @@ func TestS17AlteredRecordsGiveAnotherDigest(t *testing.T) {
 		f := newMoveFixture(t)
 		block := f.buildImport().Block
 		records := &block.Body.SlotImport.Records[table]
-		if *records = nil; table == protocol.TableSlots {
+		*records = nil
+		if table == protocol.TableSlots {
 			*records = protocol.AppendSlotRecord(nil, protocol.SlotRecord{Slot: f.move.Slots[0], Watermark: 1})
 		}
 		sealPayload(block)

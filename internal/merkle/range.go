@@ -28,12 +28,14 @@ func (t *Tree) ProveRange(start, end int) (siblings []crypto.Hash) {
 // ComputeRangeRoot returns the root of a tree of leafCount leaves, given its leaves from index start and
 // their siblings from ProveRange. It first completes the queued sums.
 func (b *Builder) ComputeRangeRoot(leafCount, start int, leaves, siblings []crypto.Hash) (crypto.Hash, error) {
-	if b.Flush(); start < 0 || len(leaves) == 0 || len(leaves) > leafCount-start {
+	b.Flush()
+	if start < 0 || len(leaves) == 0 || len(leaves) > leafCount-start {
 		return crypto.Hash{}, fmt.Errorf("%w: %d leaves from index %d are not a range of %d leaves", ErrInvalidPath, len(leaves), start, leafCount)
 	}
 	level, usedCount := append(make([]crypto.Hash, 0, len(leaves)+2), leaves...), 0
 	takeSibling := func() (sibling crypto.Hash) {
-		if usedCount++; usedCount <= len(siblings) {
+		usedCount++
+		if usedCount <= len(siblings) {
 			sibling = siblings[usedCount-1]
 		}
 		return sibling

@@ -66,13 +66,15 @@ func (v *SequenceVerifier) computeAncestor(p Path, leaf crypto.Hash, topLevel in
 	node, siblings := leaf, p.Siblings
 	for level, width := 0, p.Count; level < topLevel; level, width = level+1, getParentWidth(width) {
 		index := p.Index >> level
-		if v.nodes[level] = node; index^1 >= width {
+		v.nodes[level] = node
+		if index^1 >= width {
 			continue
 		}
 		if len(siblings) == 0 {
 			return node, fmt.Errorf("%w: %d siblings are too few for %d leaves", ErrInvalidPath, len(p.Siblings), p.Count)
 		}
-		if v.siblings[level], siblings = siblings[0], siblings[1:]; index%2 == 0 {
+		v.siblings[level], siblings = siblings[0], siblings[1:]
+		if index%2 == 0 {
 			node = hashNode(node, v.siblings[level])
 		} else {
 			node = hashNode(v.siblings[level], node)

@@ -144,7 +144,8 @@ func (r *pageReader) selectScan() (next *shardScan) {
 
 func (r *pageReader) addEvent(scan *shardScan) error {
 	offset := scan.getEntry()
-	groupIndex, index := offset.GetIndex()/protocol.TransferGroupSize, offset.GetIndex()%protocol.TransferGroupSize
+	groupIndex := offset.GetIndex() / protocol.TransferGroupSize
+	index := offset.GetIndex() % protocol.TransferGroupSize
 	group, err := readValue[protocol.TransferGroup](r.snapshot, newGroupKey(scan.shard, offset.GetHeight(), groupIndex))
 	if err != nil {
 		return err

@@ -100,7 +100,8 @@ type blockRecord struct {
 
 // Code implements codec.Value.
 func (r *blockRecord) Code(c *codec.Codec) {
-	if codec.Optional(c, &r.proof); r.proof != nil {
+	codec.Optional(c, &r.proof)
+	if r.proof != nil {
 		r.header = r.proof.Header
 	} else {
 		r.header.Code(c)

@@ -45,7 +45,10 @@ func Open(directory string, network protocol.NetworkID, shardCount int, logger *
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone }) // Keys and signatures do not compress.
 	// Transfer groups go to blob files, which compaction does not rewrite (journal/gateway.md).
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: minBlobValueBytes, MaxBlobReferenceDepth: maxBlobDepth, TargetGarbageRatio: maxBlobGarbageRatio, RewriteMinimumAge: time.Minute}
+		return pebble.ValueSeparationPolicy{
+			Enabled: true, MinimumSize: minBlobValueBytes, MaxBlobReferenceDepth: maxBlobDepth,
+			TargetGarbageRatio: maxBlobGarbageRatio, RewriteMinimumAge: time.Minute,
+		}
 	}
 	db, err := pebble.Open(directory, options)
 	if err != nil {

@@ -56,7 +56,8 @@ func (l *fakeLedger) resolveTransfer(transfer *protocol.Transfer, statusIfPendin
 		return client.Receipt{Status: client.StatusPruned}, client.ErrOutcomeUnknown
 	}
 	if l.statuses[transfer.ID] == client.StatusPending && !l.isOffline {
-		if l.statuses[transfer.ID] = statusIfPending; statusIfPending == client.StatusCommitted {
+		l.statuses[transfer.ID] = statusIfPending
+		if statusIfPending == client.StatusCommitted {
 			l.events = append(l.events, client.PaymentEvent{Transfer: transfer, Status: client.StatusCommitted})
 		}
 	}

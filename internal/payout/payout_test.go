@@ -32,7 +32,8 @@ func TestS7PowerLossAtEachOperationPaysEveryRowOnce(t *testing.T) {
 				require.Greater(t, operation, 20)
 				break
 			}
-			if f.filesystem.Crash(random); isLate {
+			f.filesystem.Crash(random)
+			if isLate {
 				f.ledger.expirePending()
 			}
 			random.Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
@@ -97,7 +98,8 @@ func TestUnknownIsNeverReportedAsFailed(t *testing.T) {
 		require.ErrorIs(t, err, client.ErrOutcomeUnknown)
 		require.ErrorContains(t, err, "line 2 may or may not be paid")
 
-		if f.History = f.ledger; isPaid {
+		f.History = f.ledger
+		if isPaid {
 			require.NoError(t, f.payRows(rows[0]))
 		} else {
 			require.ErrorIs(t, f.payRows(rows[0]), client.ErrOutcomeUnknown)

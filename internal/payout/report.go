@@ -107,7 +107,8 @@ func (m *matching) listLines(status string) (description string, first *attempt)
 	var lines []string
 	for index, a := range m.attempts {
 		if a != nil && getRowStatus(a) == status {
-			if lines = append(lines, strconv.Itoa(m.rows[index].LineNumber)); first == nil {
+			lines = append(lines, strconv.Itoa(m.rows[index].LineNumber))
+			if first == nil {
 				first = a
 			}
 		}

@@ -83,7 +83,8 @@ func TestOneDelayedResponseDoesNotChangeTheResult(t *testing.T) {
 		n, responseCount := newTestNetwork(), 0
 		n.getExtraDelay = func(packet hosttest.Packet) time.Duration {
 			if packet.From == 1 {
-				if responseCount++; responseCount-1 == delayedIndex {
+				responseCount++
+				if responseCount-1 == delayedIndex {
 					return 200 * time.Millisecond
 				}
 			}

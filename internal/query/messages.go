@@ -139,10 +139,12 @@ func NewUnprovenEvent(bodyHash protocol.Hash, status receipt.Status, cause error
 // Code implements codec.Value.
 func (e *Event) Code(c *codec.Codec) {
 	e.BodyHash.Code(c)
-	if codec.Optional(c, &e.Proof); e.Proof != nil {
+	codec.Optional(c, &e.Proof)
+	if e.Proof != nil {
 		return
 	}
-	if codec.Enum(c, &e.Status, receipt.StatusInvalid); e.Status < receipt.StatusUnknown {
+	codec.Enum(c, &e.Status, receipt.StatusInvalid)
+	if e.Status < receipt.StatusUnknown {
 		c.Failf("event has neither a status nor a proof")
 	}
 	c.Text(&e.Reason, receipt.MaxReasonSize)

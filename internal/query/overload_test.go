@@ -13,7 +13,8 @@ import (
 
 func TestOverloadedCommitteeRefusesBeforeTheSignatureCheck(t *testing.T) {
 	f := newFixture(t, querytest.Options{})
-	settled, expired := f.NewTransfer(f.payer, f.payee, 1), f.NewTransfer(f.payer, f.payee, 1, setValidity(time.Millisecond))
+	settled := f.NewTransfer(f.payer, f.payee, 1)
+	expired := f.NewTransfer(f.payer, f.payee, 1, setValidity(time.Millisecond))
 	f.submitTransfers(f.member, settled).requireSettled(settled)
 	f.RunRounds(2)
 

@@ -31,7 +31,9 @@ func TestRequestsFollowAMovingSlotWithoutARefusal(t *testing.T) {
 				}
 				moved, entry := f.StartMove(), f.GetMembers(entryShard)[0]
 				start := f.World.Elapsed()
-				debit, credit, late := f.NewTransfer(moved, f.payee, 3), f.NewTransfer(f.payee, moved, 10), f.NewTransfer(moved, f.payee, 1, setValidity(time.Millisecond))
+				debit := f.NewTransfer(moved, f.payee, 3)
+				credit := f.NewTransfer(f.payee, moved, 10)
+				late := f.NewTransfer(moved, f.payee, 1, setValidity(time.Millisecond))
 				stream := f.submitTransfers(entry, debit, credit, late)
 				watcher := f.openStream(entry, query.StreamOptions{WatchOnly: true}).addTransfers(nil, debit)
 

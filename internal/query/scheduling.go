@@ -20,7 +20,8 @@ func (t *scanTimer) schedule() {
 	}
 	t.isScheduled = true
 	t.loop.After(scanInterval, func() {
-		if t.isScheduled = false; t.scan() {
+		t.isScheduled = false
+		if t.scan() {
 			t.schedule()
 		}
 	})

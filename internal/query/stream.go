@@ -163,14 +163,17 @@ func (s *Stream) failBatch(batch *streamBatch, cause error) {
 }
 
 func (s *Stream) finishItem(item *streamItem) {
-	if item.isDone = true; item.tokens == nil {
+	item.isDone = true
+	if item.tokens == nil {
 		delete(s.uncommitted, item.BodyHash)
 	}
-	if item.batch.openCount--; item.batch.openCount > 0 {
+	item.batch.openCount--
+	if item.batch.openCount > 0 {
 		return
 	}
 	s.service.router.finishCall(&item.batch.call)
-	if s.weight -= item.batch.weight; s.weight == 0 {
+	s.weight -= item.batch.weight
+	if s.weight == 0 {
 		delete(s.service.streams, s.id)
 	}
 }
@@ -198,7 +201,8 @@ func (s *Stream) applyNotification(from protocol.ValidatorID, notification *Noti
 		}
 	}
 	s.sendReport(report)
-	if s.reportSettled(oldCount); oldCount == 0 && len(s.unsettled) > 0 {
+	s.reportSettled(oldCount)
+	if oldCount == 0 && len(s.unsettled) > 0 {
 		s.service.settling = append(s.service.settling, s)
 	}
 	return err

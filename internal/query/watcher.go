@@ -226,7 +226,8 @@ func (w *watcher) removeWatch(entry *watch) {
 
 func (entry *watch) close() {
 	entry.isOpen = false
-	if entry.task.watchCount--; entry.task.watchCount == 0 {
+	entry.task.watchCount--
+	if entry.task.watchCount == 0 {
 		entry.task.finish()
 	}
 }

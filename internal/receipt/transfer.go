@@ -51,7 +51,8 @@ type TransferProof struct {
 // Code implements codec.Value.
 func (p *TransferProof) Code(c *codec.Codec) {
 	c.Version("transfer proof", transferProofVersion)
-	if codec.Optional(c, &p.State); p.State == nil {
+	codec.Optional(c, &p.State)
+	if p.State == nil {
 		p.Outcome.Code(c)
 		p.Path.Code(c)
 	}

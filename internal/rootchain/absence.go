@@ -70,7 +70,8 @@ func (a *HeartbeatAction) verifyProof(s *State, _ crypto.BLS, _ protocol.Validat
 
 func (a *HeartbeatAction) applyTo(t *transition, _ protocol.ValidatorID) {
 	m := &t.editValidator(a.Validator).Membership
-	if m.HeartbeatEpoch, m.HeartbeatTime = t.state.Epoch, a.Timestamp; m.Status == Released {
+	m.HeartbeatEpoch, m.HeartbeatTime = t.state.Epoch, a.Timestamp
+	if m.Status == Released {
 		m.Status = Waiting
 	}
 }

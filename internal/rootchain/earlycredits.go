@@ -33,7 +33,8 @@ func (t *transition) getCreditState() *State {
 func selectHeaders(t *transition, candidates []*protocol.CertifiedHeader, remainingSize *int) (headers []*protocol.CertifiedHeader) {
 	for {
 		selected := selectItems(t, candidates, applyHeader, remainingSize)
-		if headers = append(headers, selected...); len(selected) == 0 || !t.state.Parameters.EarlyCredits {
+		headers = append(headers, selected...)
+		if len(selected) == 0 || !t.state.Parameters.EarlyCredits {
 			return headers
 		}
 		candidates = slices.DeleteFunc(candidates, func(header *protocol.CertifiedHeader) bool { return slices.Contains(selected, header) })

@@ -203,7 +203,8 @@ func codeHashHistory(c *codec.Codec, history *hashHistory) {
 // codeOptional is codec.Optional for a type whose coding needs a stateCoder.
 func codeOptional[T any](c *codec.Codec, pointer **T, codeValue func(*codec.Codec, *T)) {
 	isPresent := *pointer != nil
-	if c.Bool(&isPresent); !isPresent {
+	c.Bool(&isPresent)
+	if !isPresent {
 		return
 	}
 	if c.IsDecoding() {

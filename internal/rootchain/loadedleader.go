@@ -48,7 +48,8 @@ func isLeaderOutgrown(s *State, record *ShardRecord) bool {
 // high load, or after another member has failed, which may have been too slow even to report the load.
 func matchStrongLeaders(s *State, record *ShardRecord) (isStrong preference, isRequired bool) {
 	committee := record.Term.Committee
-	active, capacities := record.activity.getActiveSeats(committee), make([]reputation.Capacity, 0, committee.Size())
+	active := record.activity.getActiveSeats(committee)
+	capacities := make([]reputation.Capacity, 0, committee.Size())
 	var failed []protocol.ValidatorID
 	for seat, id := range committee.Members {
 		if active.Has(seat) {

@@ -61,7 +61,8 @@ func (o offense) checkState(s *State) error {
 // applyTo leaves the score to the next closing block, because it is frozen for the pending seed (S12).
 func (o offense) applyTo(t *transition) {
 	p := &t.editValidator(o.offender).Penalty
-	if p.Timestamp = cmp.Or(p.Timestamp, t.state.Timestamp); o.isBanning || p.EndEpoch != 0 {
+	p.Timestamp = cmp.Or(p.Timestamp, t.state.Timestamp)
+	if o.isBanning || p.EndEpoch != 0 {
 		p.IsBanned = true
 	} else {
 		p.VoteConflictEpoch, p.EndEpoch = o.epoch, t.state.Epoch+1+protocol.Epoch(t.state.Parameters.WindowEpochs)

@@ -90,7 +90,8 @@ func closeLoadWindow(t *transition) {
 		load.rate, load.transferCount = computeRate(load.transferCount, elapsed), 0
 		plan.rates, plan.meanRate = append(plan.rates, load.rate), plan.meanRate+load.rate
 	}
-	if plan.meanRate /= Rate(len(s.Shards)); isDistorted {
+	plan.meanRate /= Rate(len(s.Shards))
+	if isDistorted {
 		return
 	}
 	for _, record := range s.Shards {

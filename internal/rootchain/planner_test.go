@@ -40,7 +40,8 @@ func (d *loadDriver) addLoad(header *protocol.ShardHeader) {
 		if load == 0 || d.State.Slots.SlotTable[slot] != header.Shard {
 			continue
 		}
-		if header.TransferCount += load; slot/loadShardCount%protocol.LoadReportPeriod == int(header.Height%protocol.LoadReportPeriod) {
+		header.TransferCount += load
+		if slot/loadShardCount%protocol.LoadReportPeriod == int(header.Height%protocol.LoadReportPeriod) {
 			header.Slots.Loads = append(header.Slots.Loads, protocol.SlotLoad{Slot: protocol.Slot(slot), TransferCount: load * protocol.LoadReportPeriod, SizeKiB: 200})
 		}
 	}
@@ -63,7 +64,8 @@ func (d *loadDriver) runLoadUntil(condition func() bool) {
 		require.Less(d.t, stepCount, maxStepCount, "the condition was not reached")
 		body := d.collectCandidates()
 		for index, certified := range body.Headers {
-			if d.addLoad(&certified.Header); d.editHeader != nil {
+			d.addLoad(&certified.Header)
+			if d.editHeader != nil {
 				d.editHeader(&certified.Header)
 			}
 			body.Headers[index] = d.Certify(&certified.Header)

@@ -31,7 +31,8 @@ func recordUnfrozenCredits(s *State, header *protocol.ShardHeader) {
 			continue
 		}
 		move.Inbound = slices.Clone(move.Inbound)
-		if move.Inbound[header.Shard] = header.Sent[move.Source]; header.Shard == move.Source {
+		move.Inbound[header.Shard] = header.Sent[move.Source]
+		if header.Shard == move.Source {
 			move.Outbound = header.Sent
 		}
 		s.Slots.Moves = slices.Clone(s.Slots.Moves)

@@ -157,7 +157,8 @@ func (f *follower) pollNextPeer() {
 	f.pollHeight = f.store.head.state.Height
 	for range f.candidates.peers {
 		peer := f.candidates.peers[f.pollIndex%len(f.candidates.peers)]
-		if f.pollIndex++; !f.isSource(peer) {
+		f.pollIndex++
+		if !f.isSource(peer) {
 			f.sendRequest(false, peer)
 			return
 		}

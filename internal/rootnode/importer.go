@@ -106,7 +106,8 @@ func (i *importer) importBlocks(blocks []*FinalBlock) error {
 func selectChildren(head *rootchain.State, blocks []*FinalBlock) (children []*FinalBlock) {
 	for _, block := range blocks {
 		if header := &block.Proof.Header; header.Height == head.Height+1+protocol.RootHeight(len(children)) {
-			if children = append(children, block); header.Kind == protocol.RootClosing {
+			children = append(children, block)
+			if header.Kind == protocol.RootClosing {
 				break
 			}
 		}

@@ -199,7 +199,8 @@ func runRandomFaults(t *testing.T, seed uint64) *cluster {
 			c.crashValidators(c.validators...)
 			c.startValidators(c.validators...)
 		default:
-			if c.crashValidators(v); random.IntN(2) == 0 {
+			c.crashValidators(v)
+			if random.IntN(2) == 0 {
 				v.fs = storagetest.NewMemoryFS()
 			}
 			repair = func() { c.startValidators(v) }

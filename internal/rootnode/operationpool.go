@@ -34,7 +34,8 @@ func (p *operationPool) addOperation(from protocol.ValidatorID, operation *proto
 	heldCount := 0
 	for _, held := range p.pending {
 		if held.Sender == from {
-			if heldCount++; held.Signature == operation.Signature || heldCount == protocol.MaxBlockOperations {
+			heldCount++
+			if held.Signature == operation.Signature || heldCount == protocol.MaxBlockOperations {
 				return
 			}
 		}
@@ -66,7 +67,8 @@ func (p *operationPool) collectOperations(parent *rootchain.State, blocked map[p
 	largeCount := 0
 	for _, operation := range parent.SelectOperations(p.pending) {
 		if len(operation.Payload) >= minLargeOperationBytes {
-			if largeCount++; largeCount > getMaxLargeOperations(parent) {
+			largeCount++
+			if largeCount > getMaxLargeOperations(parent) {
 				continue
 			}
 		}

@@ -43,7 +43,8 @@ func storeChain(s *store, chain *rootchaintest.Chain) (durableHeight protocol.Ro
 		if err := s.appendBlock(getFinalState(update), true); err != nil {
 			return durableHeight, err
 		}
-		if durableHeight = update.State.Height; update.Block.Header.Kind == protocol.RootClosing {
+		durableHeight = update.State.Height
+		if update.Block.Header.Kind == protocol.RootClosing {
 			if err := s.saveCheckpoint(); err != nil {
 				return durableHeight, err
 			}

@@ -16,7 +16,8 @@ func TestBlockSizeGrowsOnlyAfterLargeBlocks(t *testing.T) {
 	n := startNetwork(t, longEpoch, func(parameters *protocol.Parameters) { parameters.MinCodedBlockSize = 0 })
 	var firstSize, maxSize uint32
 	filterMessages(n, func(_ hosttest.Packet, proposal *shard.Proposal) bool {
-		if maxSize = max(maxSize, proposal.Block.Header.TransferCount); firstSize == 0 {
+		maxSize = max(maxSize, proposal.Block.Header.TransferCount)
+		if firstSize == 0 {
 			firstSize = maxSize
 		}
 		return false

@@ -35,7 +35,8 @@ func (f *queueFixture) offerTransfers(count int, isFlood bool) {
 	for range count {
 		f.transferCount++
 		transfer := &protocol.Transfer{Payments: make([]protocol.Payment, 1)}
-		if binary.BigEndian.PutUint64(transfer.ID[:], f.transferCount); !isFlood {
+		binary.BigEndian.PutUint64(transfer.ID[:], f.transferCount)
+		if !isFlood {
 			copy(transfer.Payer[:], transfer.ID[:])
 		}
 		if refusal := f.reserveCapacity(transfer); refusal != nil {

@@ -144,7 +144,8 @@ func (b *codedBlock) decodeProposal(payload []byte) error {
 }
 
 func (r *reassembler) relayFragment(block *codedBlock, part erasure.Fragment) {
-	if block.hasRelayed = true; !slices.Contains(listFragmentRelays(r.root, block.term), r.self) {
+	block.hasRelayed = true
+	if !slices.Contains(listFragmentRelays(r.root, block.term), r.self) {
 		return
 	}
 	recipients := slices.Concat(block.term.Committee.Members, listIncomingMembers(r.root, r.pipeline.shard, block.term))
@@ -161,7 +162,8 @@ func (r *reassembler) deliverProposal(block *codedBlock, err error) {
 	if errors.Is(err, errEarly) {
 		return
 	}
-	if block.early = nil; err != nil {
+	block.early = nil
+	if err != nil {
 		r.Loop.Logger().Warn("refused an invalid block", "leader", block.term.Leader, "error", err)
 	}
 }

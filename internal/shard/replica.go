@@ -224,7 +224,8 @@ func (r *replica) handleCreditPush(from protocol.ValidatorID, push *CreditPush) 
 	err := errEarly
 	for _, l := range r.leaders {
 		if l.credits.addDelivery(from, push.Delivery) {
-			if err = nil; push.Source != nil && push.Source.Header.Shard == push.Delivery.Source {
+			err = nil
+			if push.Source != nil && push.Source.Header.Shard == push.Delivery.Source {
 				err = l.credits.early.addSource(from, push.Source)
 			}
 			r.scheduleWork()

@@ -34,7 +34,8 @@ func newFitness() fitness { return fitness{signedHistory: math.MaxUint16} }
 
 func (f *fitness) recordCertificate(hasSigned bool) {
 	pushBit(&f.signedHistory, hasSigned)
-	if f.lateCertificateCount++; hasSigned || f.lateCertificateCount > maxLateCertificates+overloadedCertificates {
+	f.lateCertificateCount++
+	if hasSigned || f.lateCertificateCount > maxLateCertificates+overloadedCertificates {
 		f.lateCertificateCount = 0
 	}
 }

@@ -51,7 +51,8 @@ type poll struct {
 // postponeQueries reports whether this tick repeats no query, because responses still arrive. Duplicates
 // would keep a slow machine from ever reading them all.
 func (p *poll) postponeQueries(peerCount int) bool {
-	if p.postponedTicks++; !p.hasNewResponse || p.queryCount < max(peerCount, maxQueriesPerTick) || p.postponedTicks > maxPostponedTicks {
+	p.postponedTicks++
+	if !p.hasNewResponse || p.queryCount < max(peerCount, maxQueriesPerTick) || p.postponedTicks > maxPostponedTicks {
 		p.postponedTicks = 0
 	}
 	p.hasNewResponse = false

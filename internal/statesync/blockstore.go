@@ -191,7 +191,8 @@ func (s *blockStore) pruneBlocks(floor, headHeight protocol.Height, currentTerm 
 		entries = slices.DeleteFunc(entries, func(entry *blockEntry) bool {
 			return height < floor || (height > headHeight && entry.header.Term < currentTerm)
 		})
-		if s.entries[height] = entries; len(entries) == 0 {
+		s.entries[height] = entries
+		if len(entries) == 0 {
 			delete(s.entries, height)
 		}
 		retained = append(retained, entries...)

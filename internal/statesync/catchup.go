@@ -66,7 +66,8 @@ func (c *Chain) runTask(work func() error, finish func(error)) {
 	c.hasBackgroundTask = true
 	var err error
 	c.loop.RunBackground(func() { err = work() }, func() {
-		if c.hasBackgroundTask = false; c.isRunning() {
+		c.hasBackgroundTask = false
+		if c.isRunning() {
 			finish(err)
 			c.advanceState()
 		}

@@ -109,7 +109,8 @@ func (c *Chain) Stage(execution *ledger.Execution) bool {
 // shard. A mover's vote is often part of that shard's quorum.
 func (c *Chain) SetYielding(isYielding bool) {
 	wasYielding := c.isYielding
-	if c.isYielding = isYielding; wasYielding && !isYielding {
+	c.isYielding = isYielding
+	if wasYielding && !isYielding {
 		c.advanceState()
 	}
 }

@@ -90,7 +90,8 @@ func newTestLedger(t testing.TB, extraAccountCount int) *ledgertest.Network {
 	var accounts []protocol.Payment
 	for index := uint64(0); len(accounts) < extraAccountCount; index++ {
 		var address protocol.Address
-		if binary.BigEndian.PutUint64(address[:], index); network.Root.Slots.GetOwner(address) == 0 {
+		binary.BigEndian.PutUint64(address[:], index)
+		if network.Root.Slots.GetOwner(address) == 0 {
 			accounts = append(accounts, protocol.Payment{Payee: address, Amount: 1})
 		}
 	}
@@ -267,7 +268,8 @@ func (v *testValidator) openChain() {
 		} else {
 			require.Equal(t, v.final.HeaderHash(), header.Parent)
 		}
-		if v.final = execution.State; v.onFinal != nil {
+		v.final = execution.State
+		if v.onFinal != nil {
 			v.onFinal(execution)
 		}
 	})

@@ -169,7 +169,8 @@ func TestRandomFaultsEndInSync(t *testing.T) {
 					target.restartChain()
 				case 2:
 					backup := backups[target.id]
-					if backups[target.id] = target.fs.Clone(); backup != nil {
+					backups[target.id] = target.fs.Clone()
+					if backup != nil {
 						target.fs = backup
 						target.restartChain()
 					}

@@ -181,7 +181,8 @@ func (s *Service) ReadFinalBlocks(shard protocol.ShardID, from protocol.Height, 
 	stored := s.replicas[shard].store
 	var blocks []*protocol.ShardBlock
 	for entry := stored.blocks.findFinalBlock(from); entry != nil; entry = stored.blocks.findFinalBlock(entry.header.Height + 1) {
-		if maxBytes -= int(entry.size); maxBytes < 0 && len(blocks) > 0 {
+		maxBytes -= int(entry.size)
+		if maxBytes < 0 && len(blocks) > 0 {
 			break
 		}
 		block, err := stored.blocks.readBlock(entry)

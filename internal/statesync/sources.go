@@ -141,7 +141,8 @@ func listHolders(root *rootchain.State, self protocol.ValidatorID, source *repli
 	shard := source.store.shard
 	term := &root.Shards[shard].Term
 	committees := append([]*protocol.Committee{term.Committee, root.Assignment.Shards[shard]}, source.certifyingCommittees...)
-	highCapacity, medianCapacity := rootchain.GetCapacityQuantile(root, term.Committee, 5), rootchain.GetCapacityQuantile(root, term.Committee, 2)
+	highCapacity := rootchain.GetCapacityQuantile(root, term.Committee, 5)
+	medianCapacity := rootchain.GetCapacityQuantile(root, term.Committee, 2)
 	var strongest, strong, current, others, last []protocol.ValidatorID
 	isListed := map[protocol.ValidatorID]bool{self: true}
 	for _, committee := range committees {

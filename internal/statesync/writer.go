@@ -25,7 +25,8 @@ func (w *snapshotWriter) saveSnapshot(state *ledger.State, duration time.Duratio
 		return
 	}
 	w.store.insertSnapshot(&snapshot{header: state.Header(), state: state})
-	if w.removePace(); w.current == nil {
+	w.removePace()
+	if w.current == nil {
 		w.pace = chunkPace{startTime: w.store.loop.Elapsed(), duration: duration}
 		w.startNextWrite()
 	}
@@ -35,7 +36,8 @@ func (w *snapshotWriter) saveSnapshot(state *ledger.State, duration time.Duratio
 func (w *snapshotWriter) removePace() { w.pace = chunkPace{} }
 
 func (w *snapshotWriter) startNextWrite() {
-	if w.current = nil; !w.store.getNewestSnapshot().isDurable() {
+	w.current = nil
+	if !w.store.getNewestSnapshot().isDurable() {
 		w.current = w.store.getNewestSnapshot()
 		w.writeDueChunks()
 	}
@@ -43,7 +45,10 @@ func (w *snapshotWriter) startNextWrite() {
 
 func (w *snapshotWriter) writeDueChunks() {
 	s, target := w.store, w.current
-	name, state, file, start := s.getSnapshotName(target.header.Height), target.state, target.file, target.writtenCount
+	name := s.getSnapshotName(target.header.Height)
+	state := target.state
+	file := target.file
+	start := target.writtenCount
 	end := max(w.pace.countDueChunks(s.loop.Elapsed(), state.ChunkCount()), start)
 	isComplete := end == state.ChunkCount()
 	var err error

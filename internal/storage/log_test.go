@@ -97,7 +97,8 @@ func TestLogNeedsManualRepairAtEachByte(t *testing.T) {
 func writeUntilError(filesystem storage.FS) (firstKey, endKey uint64, err error) {
 	log, err := storage.OpenLog(filesystem, logDirectory)
 	for key := uint64(0); key < 12 && err == nil; key++ {
-		if _, err = log.Append(key, newRecord(key, sealingRecordSize)); key%3 != 0 && log.Sync() == nil {
+		_, err = log.Append(key, newRecord(key, sealingRecordSize))
+		if key%3 != 0 && log.Sync() == nil {
 			firstKey, endKey = max(key, 3)-3, key+1
 		}
 		if err == nil {

@@ -81,7 +81,8 @@ func (c *connection) writeFrames() {
 		} else if hasBatch {
 			start := time.Now()
 			err = c.write(buffers, start)
-			if writeSize = maxWriteSize; time.Since(start) > slowWriteDuration {
+			writeSize = maxWriteSize
+			if time.Since(start) > slowWriteDuration {
 				writeSize = maxFragmentSize
 			}
 		}

@@ -35,7 +35,8 @@ type RunProof struct {
 // Code implements codec.Value.
 func (r *RunProof) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Count)
-	if c.Text(&r.Records, maxWindowSize); r.Records == "" {
+	c.Text(&r.Records, maxWindowSize)
+	if r.Records == "" {
 		r.Hash.Code(c)
 		return
 	}

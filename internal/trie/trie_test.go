@@ -42,7 +42,9 @@ func buildTrie(layout trie.Layout, records []byte) trie.Trie {
 func requireContents(t *rapid.T, layout trie.Layout, actual trie.Trie, expected map[string]string) {
 	records := slices.Sorted(maps.Values(expected))
 	for group := range slices.Chunk(append(slices.Sorted(maps.Keys(expected)), string(drawKey(t))), trie.MaxLookupKeys) {
-		keys, expectedRecords, found := make([][]byte, len(group)), make([]string, len(group)), make([]string, len(group))
+		keys := make([][]byte, len(group))
+		expectedRecords := make([]string, len(group))
+		found := make([]string, len(group))
 		for index, key := range group {
 			keys[index], expectedRecords[index] = []byte(key), expected[key]
 		}

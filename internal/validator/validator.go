@@ -50,7 +50,8 @@ type Validator struct {
 // New recovers a validator from config.FS. Call it before the loops run; it starts when they do.
 func New(config Config) (*Validator, error) {
 	v := &Validator{}
-	signer, ledgerConfig := voting.NewSigner(config.BLS, config.ID, config.Keys.Voting), ledger.NewConfig(config.Genesis)
+	signer := voting.NewSigner(config.BLS, config.ID, config.Keys.Voting)
+	ledgerConfig := ledger.NewConfig(config.Genesis)
 	v.Query = query.New(v.buildQueryConfig(&config, ledgerConfig))
 	// On the shard loop, a probe would wait for blocks, and measure the load instead of the machine.
 	probes := probe.NewService(probe.Config{

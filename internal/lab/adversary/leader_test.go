@@ -118,7 +118,9 @@ func TestEveryOffenderIsPenalizedWithinOneEpoch(t *testing.T) {
 	for seed := range uint64(3) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
-			n := startNetwork(t, options{behaviors: []string{"equivocate-shard", "equivocate-root", "forge-signatures"}, seed: seed, validatorCount: 20, colluderCount: 4})
+			n := startNetwork(t, options{
+				behaviors: []string{"equivocate-shard", "equivocate-root", "forge-signatures"}, seed: seed, validatorCount: 20, colluderCount: 4,
+			})
 			n.runPayments(12 * time.Second)
 			offenseTimes := make(map[protocol.ValidatorID]protocol.Timestamp)
 			for id, faulty := range n.adversaries {

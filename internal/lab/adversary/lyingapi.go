@@ -89,7 +89,8 @@ func inventOutcome(update *rootchain.Update, transfer *protocol.Transfer) *salvo
 	}
 	outcome := protocol.Outcome{Key: transfer.Key(), BodyHash: transfer.BodyHash(), ValidUntil: transfer.ValidUntil}
 	claim := claims[int(outcome.BodyHash[0])%len(claims)]
-	if outcome.Result = protocol.ResultCommitted; claim != salvorav1.Status_STATUS_COMMITTED {
+	outcome.Result = protocol.ResultCommitted
+	if claim != salvorav1.Status_STATUS_COMMITTED {
 		outcome.Result = protocol.ResultInsufficientFunds
 	}
 	proof := &receipt.TransferProof{Outcome: outcome, Path: merkle.Path{Count: 1}}

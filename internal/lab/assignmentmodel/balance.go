@@ -50,7 +50,8 @@ func (s *balanceStatistics) addEpoch(n *network, committees []committeeTotals) {
 	}
 	b.MaxQuorumCapacityDeviation = max(b.MaxQuorumCapacityDeviation, computeQuorumDeviation(n))
 	s.committeeCount, s.balancedCommitteeCount = s.committeeCount+len(committees), s.balancedCommitteeCount+balancedCount
-	if s.epochCount++; balancedCount == len(committees) {
+	s.epochCount++
+	if balancedCount == len(committees) {
 		s.balancedEpochCount++
 	}
 }
@@ -79,7 +80,8 @@ func computeQuorumDeviation(n *network) float64 {
 	}
 	var limits []int
 	for _, capacities := range byCommittee {
-		if slices.Sort(capacities); len(capacities) > 0 {
+		slices.Sort(capacities)
+		if len(capacities) > 0 {
 			limits = append(limits, int(capacities[len(capacities)-protocol.ShardQuorum(len(capacities))]))
 		}
 	}

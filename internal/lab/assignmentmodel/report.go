@@ -81,7 +81,8 @@ func (s *statistics) addEpoch(n *network) {
 	s.addAttackerCounts(committees)
 	s.balance.addEpoch(n, committees)
 	s.report.MaxMovedShare = max(s.report.MaxMovedShare, computeRatio(n.countMoved(), s.report.ValidatorCount))
-	if s.epochCount++; s.epochCount%batchEpochs == 0 {
+	s.epochCount++
+	if s.epochCount%batchEpochs == 0 {
 		increase := s.overThirdCount - s.batchedCount
 		s.batchedCount, s.batchSquareSum = s.overThirdCount, s.batchSquareSum+increase*increase
 	}

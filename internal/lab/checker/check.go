@@ -84,7 +84,8 @@ func checkAssignments(assignments []*Record, report *Report) {
 }
 
 func (r *Report) addViolation(promise Promise, format string, arguments ...any) {
-	if r.ViolationCounts[promise]++; r.ViolationCounts[promise] <= MaxViolationsPerPromise {
+	r.ViolationCounts[promise]++
+	if r.ViolationCounts[promise] <= MaxViolationsPerPromise {
 		r.Violations = append(r.Violations, Violation{promise, fmt.Sprintf(format, arguments...)})
 	}
 }

@@ -29,7 +29,8 @@ func buildOwnership(h *history, chains []chain, blocks []*Block, report *Report)
 	for _, block := range blocks {
 		version := chains[block.Shard].findBlock(block.Height - 1).SlotVersion
 		for _, change := range block.SlotChanges {
-			if version++; version > o.baseVersion && !o.applyChange(version, change) {
+			version++
+			if version > o.baseVersion && !o.applyChange(version, change) {
 				report.addViolation(Conservation, "%v gives slots %v to shard %d at slot version %d, unlike another shard", block, change.Slots, change.Owner, version)
 			}
 		}

@@ -42,11 +42,13 @@ func newScenarioCommand() *cobra.Command {
 			return errors.Join(err, os.RemoveAll(directory))
 		},
 	}
-	command.Flags().StringVar(&directory, "dir", "", "`directory` in which to keep the cluster and the history (default: a temporary one, kept only after a failure)")
+	command.Flags().StringVar(&directory, "dir", "",
+		"`directory` in which to keep the cluster and the history (default: a temporary one, kept only after a failure)")
 	command.Flags().StringSliceVar(&placement.Hosts, "hosts", nil, "`names` of the machines that share the validators (default: loopback only)")
 	command.Flags().IntVar(&placement.HostIndex, "host-index", 0, "run the validators of this index in --hosts; -1 runs the load")
 	command.Flags().TimeVar(&placement.GenesisTime, "genesis-time", time.Time{}, []string{time.RFC3339}, "RFC 3339 `time`, equal on all of --hosts")
-	command.Flags().TimeVar(&placement.LoadTime, "load-time", time.Time{}, []string{time.RFC3339}, "RFC 3339 `time` at which the load starts, equal on all of --hosts")
+	command.Flags().TimeVar(&placement.LoadTime, "load-time", time.Time{}, []string{time.RFC3339},
+		"RFC 3339 `time` at which the load starts, equal on all of --hosts")
 	command.Flags().IntVar(&placement.BasePort, "base-port", cluster.DefaultBasePort, "lowest `port` on each of --hosts")
 	command.MarkFlagsRequiredTogether("hosts", "host-index", "genesis-time")
 	cli.AddJSONFlag(command, &isJSON)

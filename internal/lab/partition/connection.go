@@ -40,7 +40,8 @@ func (c *connection) Write(data []byte) (int, error) {
 		if !realtime.Sleep(c.ctx, min(delay, remaining)) {
 			return 0, net.ErrClosed
 		}
-		if remaining -= delay; remaining <= 0 {
+		remaining -= delay
+		if remaining <= 0 {
 			return 0, syscall.ETIMEDOUT
 		}
 	}

@@ -96,7 +96,8 @@ func fetchRegistry(ctx context.Context, m *monitor, minRootHeight uint64) (regis
 func (t *topology) addHandoverRoles(validators []*salvorav1.ValidatorStatus) {
 	capacities := make(map[int]uint64)
 	for index, validator := range validators {
-		if capacities[index] = validator.GetCapacity(); validator.GetLeaving() {
+		capacities[index] = validator.GetCapacity()
+		if validator.GetLeaving() {
 			t.movers = append(t.movers, index)
 		}
 	}

@@ -111,7 +111,8 @@ func (f *Flow) generateEntries(s *Scenario, number uint8) (bench.Schedule, error
 		if payees != nil {
 			entry.Payee = payees[random.IntN(len(payees))]
 		}
-		if entry.Offset, entry.Flow = entry.Offset+f.From.Duration, number; entry.Payer != entry.Payee {
+		entry.Offset, entry.Flow = entry.Offset+f.From.Duration, number
+		if entry.Payer != entry.Payee {
 			entries = append(entries, entry)
 		}
 	}

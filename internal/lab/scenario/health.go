@@ -153,7 +153,8 @@ func (l *HealthLimits) checkReport(report *Report, schedule bench.Schedule, s *S
 			settledCount += count
 		}
 		rate := int(float64(settledCount) / (limit.Until.Duration - limit.From.Duration).Seconds())
-		if health.SettledRates = append(health.SettledRates, rate); rate < limit.MinRate {
+		health.SettledRates = append(health.SettledRates, rate)
+		if rate < limit.MinRate {
 			report.addViolation("limits.health.throughput[%d].min_rate is %d, but %d payments per second settled", index, limit.MinRate, rate)
 		}
 	}

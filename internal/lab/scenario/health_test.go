@@ -48,7 +48,8 @@ workload = { rate = 9, duration = "45s" }
 limits = { health = { ` + limits + ` } }`))
 		require.NoError(t, err)
 		report, schedule := newRepairReport()
-		if s.Limits.Health.checkReport(report, schedule, s); expectedViolation == "" {
+		s.Limits.Health.checkReport(report, schedule, s)
+		if expectedViolation == "" {
 			require.Empty(t, report.Violations, limits)
 		} else {
 			require.Len(t, report.Violations, 1, limits)

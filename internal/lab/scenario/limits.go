@@ -161,7 +161,8 @@ func (l *LatencyLimit) isCovered(entry *bench.Entry, outcome *bench.Outcome) boo
 func measureResumeTime(schedule bench.Schedule, report *bench.Report, recoveryTime time.Duration) (resumeTime time.Duration, hasResumed bool) {
 	const never = time.Duration(math.MaxInt64)
 	shardCount := len(report.ByPayerCommittee)
-	firstDebits, firstCredits := slices.Repeat([]time.Duration{never}, shardCount), slices.Repeat([]time.Duration{never}, shardCount)
+	firstDebits := slices.Repeat([]time.Duration{never}, shardCount)
+	firstCredits := slices.Repeat([]time.Duration{never}, shardCount)
 	for row, outcome := range report.Outcomes {
 		payer, payee, offset := outcome.PayerShard, outcome.PayeeShard, schedule[row].Offset-recoveryTime
 		if offset >= 0 && outcome.Status == client.StatusSettled && (payer != payee || shardCount == 1) {

@@ -134,7 +134,8 @@ func (m *SlotMoveReport) addMoves(blocks []checker.Block, shardCount int) {
 	for index := range m.Moves {
 		move := &m.Moves[index]
 		for _, slot := range move.Slots {
-			if move.Source, owners[slot] = int(owners[slot]), protocol.ShardID(move.Destination); move.Source != move.Destination {
+			move.Source, owners[slot] = int(owners[slot]), protocol.ShardID(move.Destination)
+			if move.Source != move.Destination {
 				moveCounts[slot]++
 				m.MaxMovesPerSlot = max(m.MaxMovesPerSlot, moveCounts[slot])
 			}

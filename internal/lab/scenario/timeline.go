@@ -64,7 +64,8 @@ func (t *timeline) runFaults(ctx context.Context) []FaultResult {
 func (t *timeline) getElapsedMillis() int64 { return time.Since(t.loadStart).Milliseconds() }
 
 func (t *timeline) finishResult(result *FaultResult, err error) {
-	if result.EndMillis = t.getElapsedMillis(); err != nil {
+	result.EndMillis = t.getElapsedMillis()
+	if err != nil {
 		result.Error = err.Error()
 	}
 	fmt.Fprintln(t.injector.cluster.Progress, result)
@@ -72,7 +73,8 @@ func (t *timeline) finishResult(result *FaultResult, err error) {
 
 func (t *timeline) applyFault(ctx context.Context, fault *Fault, result *FaultResult) error {
 	var peers []int
-	if result.Targets = t.injector.getDefaultTargets(fault.Action); fault.Targets != nil {
+	result.Targets = t.injector.getDefaultTargets(fault.Action)
+	if fault.Targets != nil {
 		duties := t.monitor.fetchTopology(ctx)
 		result.Targets = fault.Targets.selectValidators(duties, t.random)
 		peers = subtractIndices(cmp.Or(fault.Peers, &Selector{Role: RoleAll}).selectValidators(duties, t.random), result.Targets)

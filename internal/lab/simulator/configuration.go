@@ -34,7 +34,8 @@ type shape struct {
 // getFaultyLimit returns how many validators may be Byzantine or lose synced data at one time. Even if they
 // share a committee, they are under a third of the root and leave the committee an honest quorum.
 func (c *configuration) getFaultyLimit() int {
-	rootSize, committeeSize := min(c.rootSize, c.validatorCount-c.exitCount), c.validatorCount/c.shardCount-c.exitCount
+	rootSize := min(c.rootSize, c.validatorCount-c.exitCount)
+	committeeSize := c.validatorCount/c.shardCount - c.exitCount
 	return min((rootSize-1)/3, (committeeSize-1)/2)
 }
 
@@ -103,7 +104,8 @@ func (c *configuration) buildGenesis(seed uint64) (*genesis.Network, error) {
 	parameters.Bond = 1000 * c.fee
 	parameters.EarlyCredits = seed%4 == 0
 	parameters.MinCodedBlockSize = int(seed%3) * smallBlockSize / 2
-	if parameters.MaxEpochMoves = 0; c.loadWindow > 0 {
+	parameters.MaxEpochMoves = 0
+	if c.loadWindow > 0 {
 		parameters.MaxEpochMoves, parameters.MinHotRate, parameters.LoadWindow = protocol.MaxConcurrentMoves, 0, c.loadWindow
 	}
 	return genesis.NewDevelopment(genesis.Options{

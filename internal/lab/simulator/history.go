@@ -38,7 +38,9 @@ func (h *history) recordSend(sent *submission) {
 
 func (h *history) recordStatus(sent *submission, status receipt.Status, provingHeader *protocol.ShardHeader) {
 	h.simulation.logger.Info("a client verified a status", "transfer", sent.row, "status", status)
-	h.addRecord(checker.Record{Type: checker.TypeStatus, Row: sent.row, Status: status.String(), Shard: int(provingHeader.Shard), Height: uint64(provingHeader.Height)})
+	h.addRecord(checker.Record{
+		Type: checker.TypeStatus, Row: sent.row, Status: status.String(), Shard: int(provingHeader.Shard), Height: uint64(provingHeader.Height),
+	})
 }
 
 // balanceRead is a read in progress.

@@ -144,7 +144,8 @@ func (m *machine) pauseProcess() (resume func()) {
 	m.pauseCount++
 	m.process.Pause()
 	return func() {
-		if m.pauseCount--; m.pauseCount == 0 {
+		m.pauseCount--
+		if m.pauseCount == 0 {
 			m.process.Resume()
 		}
 	}

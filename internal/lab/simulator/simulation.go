@@ -73,7 +73,8 @@ func RunSeed(seed uint64, trace io.Writer) (result Result) {
 		}
 		result.Seed, result.TraceHash, result.Violation, result.SimulatedTime = seed, world.GetTraceHash(), s.violation, world.Elapsed()
 	}()
-	if s.recordViolation(s.startNetwork(seed)); s.violation != nil {
+	s.recordViolation(s.startNetwork(seed))
+	if s.violation != nil {
 		return result
 	}
 	s.runUntil(func() bool { return false }, s.faultDuration)

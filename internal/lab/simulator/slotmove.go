@@ -40,13 +40,15 @@ func (w *moveWatcher) observeBlock(i *injector, state *rootchain.State) {
 	if len(moves) == 0 {
 		moves = w.moves
 	}
-	if w.moves = state.Slots.Moves; len(moves) == 0 {
+	w.moves = state.Slots.Moves
+	if len(moves) == 0 {
 		return
 	}
 	move := drawElement(s.random, moves)
 	step := getMoveStep(state, &move)
 	isNewStep := step != w.step
-	if w.step = step; !isNewStep || s.random.IntN(stepsPerFault) > 0 {
+	w.step = step
+	if !isNewStep || s.random.IntN(stepsPerFault) > 0 {
 		return
 	}
 	term := state.Shards[drawElement(s.random, []protocol.ShardID{move.Source, move.Destination})].Term

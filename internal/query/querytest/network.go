@@ -66,7 +66,8 @@ func NewNetwork(t testing.TB, options Options) *Network {
 	parameters := protocol.DefaultParameters(validatorCount, cmp.Or(options.ShardCount, 2), 16*round)
 	parameters.RootInterval, parameters.BlockInterval, parameters.IdleBlockInterval = round, round, round
 	parameters.RootTimeout, parameters.LeaderTimeout = 4*round, 8*round
-	if parameters.MaxEpochMoves = 0; options.MovesSlots {
+	parameters.MaxEpochMoves = 0
+	if options.MovesSlots {
 		parameters.MaxEpochMoves, parameters.MinHotRate, parameters.LoadWindow = 1, 0, 8*round
 	}
 	development, err := genesis.NewDevelopment(genesis.Options{

@@ -84,7 +84,8 @@ func (n *Node) observeShards(root *rootchain.State) {
 		execution := n.network.Shards[shard].Executions[head]
 		switch {
 		case !root.IsSeated(n.ID(), shard):
-			if delete(n.heights, shard); isOpen {
+			delete(n.heights, shard)
+			if isOpen {
 				n.Service.ObserveClose(shard)
 			}
 			continue

@@ -97,7 +97,8 @@ func (f field) generateCombination(name string, componentCount int, operandNames
 	emit.BeginFunction(name, parameters)
 	sums := make([]reg.VecVirtual, componentCount*limbCount)
 	for _, operandName := range operandNames {
-		source, factor := emit.LoadPointer(operandName), emit.Vector(build.VPBROADCASTQ, emit.LoadParameter(operandName+"Factor"))
+		source := emit.LoadPointer(operandName)
+		factor := emit.Vector(build.VPBROADCASTQ, emit.LoadParameter(operandName+"Factor"))
 		for index, sum := range slices.Backward(sums) {
 			sums[index] = emit.Vector(build.VPMULLQ, getLimb(source, index), factor)
 			if sum != nil {

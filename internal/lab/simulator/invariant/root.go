@@ -101,7 +101,8 @@ func (c *RootChain) appendHeader(certified *protocol.CertifiedHeader) error {
 	if parent := headers[len(headers)-1]; header.Height != parent.Height+1 || header.Parent != parent.Hash() {
 		return fmt.Errorf("S3: height %d of shard %d does not extend the head at height %d", header.Height, header.Shard, parent.Height)
 	}
-	signerCount, seatCount := certified.Certificate.Signers.Count(), c.assignments[header.Epoch].Shards[header.Shard].Size()
+	signerCount := certified.Certificate.Signers.Count()
+	seatCount := c.assignments[header.Epoch].Shards[header.Shard].Size()
 	if 2*signerCount <= seatCount || signerCount < seatCount*55/100 {
 		return fmt.Errorf("S2: height %d of shard %d is final with %d of %d votes", header.Height, header.Shard, signerCount, seatCount)
 	}

@@ -45,7 +45,9 @@ func scheduleTransfers(machines []*machine, genesis *protocol.Genesis, options O
 	random, network := rand.New(rand.NewPCG(options.Seed, 0)), genesis.NetworkID()
 	count := int(options.Duration.Seconds() * float64(options.Rate))
 	for index := range count {
-		c, payer, payee := &machines[random.IntN(len(machines))].client, keys[random.IntN(len(keys))], keys[random.IntN(len(keys))]
+		c := &machines[random.IntN(len(machines))].client
+		payer := keys[random.IntN(len(keys))]
+		payee := keys[random.IntN(len(keys))]
 		c.loop.After(time.Duration(index)*time.Second/time.Duration(options.Rate), func() {
 			order := protocol.Payment{Payee: payee.Public(), Amount: 1}
 			transfer := ledgertest.SignTransfer(network, payer, uint64(index)+1, c.loop.Now().Add(transferValidity), order)

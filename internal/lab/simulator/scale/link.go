@@ -47,11 +47,13 @@ func (l *link) transmitSegment() {
 	size := min(l.queues[peer][0].remainingSize, segmentSize)
 	l.world.After(time.Duration(float64(8*size)/l.mbps*float64(time.Microsecond)), func() {
 		queue := l.queues[peer]
-		if queue[0].remainingSize -= size; queue[0].remainingSize == 0 {
+		queue[0].remainingSize -= size
+		if queue[0].remainingSize == 0 {
 			l.world.After(0, queue[0].onDone)
 			queue = queue[1:]
 		}
-		if l.activePeers = l.activePeers[1:]; len(queue) == 0 {
+		l.activePeers = l.activePeers[1:]
+		if len(queue) == 0 {
 			delete(l.queues, peer)
 		} else {
 			l.queues[peer], l.activePeers = queue, append(l.activePeers, peer)

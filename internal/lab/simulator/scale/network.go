@@ -106,7 +106,8 @@ func (n *network) runUntil(ctx context.Context, condition func() bool, timeout t
 			}
 			g.outbox = nil
 		}
-		if n.elapsed += lookahead; n.elapsed%time.Second == 0 && n.options.OnProgress != nil {
+		n.elapsed += lookahead
+		if n.elapsed%time.Second == 0 && n.options.OnProgress != nil {
 			n.options.OnProgress(n.elapsed)
 		}
 	}
