@@ -184,9 +184,5 @@ func (d *stateDownload) requestChunk(ctx context.Context, node *endpoint, index 
 	if err != nil {
 		return nil, err
 	}
-	chunk, err := ledger.DecodeChunk(d.header, response.GetChunk())
-	if err == nil && chunk.Index != index {
-		return nil, fmt.Errorf("%w: index is %d, expected %d", ledger.ErrInvalidChunk, chunk.Index, index)
-	}
-	return chunk, err
+	return ledger.DecodeChunkAt(d.header, index, response.GetChunk())
 }

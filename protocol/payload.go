@@ -73,7 +73,7 @@ func (b *ShardBody) ComputeHashAndSize() (hash Hash, size uint32) {
 
 // DeriveHashAndSize is ComputeHashAndSize for a caller that has the BodyHash of each transfer.
 func (b *ShardBody) DeriveHashAndSize(bodyHashes []Hash) (hash Hash, size uint32) {
-	codec.WithEncoding(b.Code, func(encoding []byte) { size = uint32(len(encoding)) })
+	size = uint32(codec.MeasureSize(b))
 	return merkle.NewTree(b.derivePayloadLeaves(bodyHashes)).Root(), size
 }
 

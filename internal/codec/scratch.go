@@ -25,3 +25,9 @@ func WithEncodings(count int, code func(c *Codec, index int), use func(encoding 
 		}
 	}, func([]byte) {})
 }
+
+// MeasureSize returns the length of value's encoding.
+func MeasureSize(value Value) (size int) {
+	WithEncoding(value.Code, func(encoding []byte) { size = len(encoding) })
+	return size
+}

@@ -128,6 +128,15 @@ func (s *State) buildChunk(index int) *encodedChunk {
 	return &encoded
 }
 
+// DecodeChunkAt is DecodeChunk for the chunk at index.
+func DecodeChunkAt(header *protocol.ShardHeader, index int, data []byte) (*Chunk, error) {
+	chunk, err := DecodeChunk(header, data)
+	if err == nil && chunk.Index != index {
+		return nil, fmt.Errorf("%w: index is %d, expected %d", ErrInvalidChunk, chunk.Index, index)
+	}
+	return chunk, err
+}
+
 // DecodeChunk verifies data as a chunk of the state after the header's block.
 func DecodeChunk(header *protocol.ShardHeader, data []byte) (*Chunk, error) {
 	chunk := &Chunk{stateRoot: header.StateRoot}

@@ -161,9 +161,7 @@ func (r *pageReader) addEvent(scan *shardScan) error {
 		group.Path = r.tree.Prove(1 + groupIndex)
 		event.TransferProof = codec.Encode(group)
 	}
-	codec.WithEncoding(event.Transfer.Code, func(encoding []byte) {
-		r.byteCount += len(encoding) + len(event.BlockProof) + len(event.TransferProof)
-	})
+	r.byteCount += codec.MeasureSize(event.Transfer) + len(event.BlockProof) + len(event.TransferProof)
 	r.page.Events = append(r.page.Events, event)
 	return nil
 }

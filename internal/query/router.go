@@ -293,7 +293,7 @@ func (r *router) processAnswer(from protocol.ValidatorID, message host.Message, 
 				r.Loop.Logger().Debug("invalid deferred answer", "peer", from, "error", err)
 			}
 		}}
-		codec.WithEncoding(message.Code, func(encoding []byte) { answer.size = len(encoding) })
+		answer.size = codec.MeasureSize(message)
 		r.deferAnswer(answer)
 	case !errors.Is(err, errMissingRoot):
 		return err

@@ -125,10 +125,7 @@ func (s *server) advanceReplica(shard protocol.ShardID) {
 			}
 		}
 	}
-	term := &record.Term
-	if record.Successor != nil {
-		term = record.Successor
-	}
+	term := record.GetNewestTerm()
 	s.watcher.forwarder.SetLeader(shard, term.Number, term.Leader)
 }
 

@@ -113,8 +113,7 @@ func getItemLimit(s *State) int { return maxItemsPerShard * len(s.Shards) }
 // selectItems applies and returns the candidates that are valid and fit remainingSize.
 func selectItems[T codec.Value](t *transition, candidates []T, apply func(*transition, T) error, remainingSize *int) (items []T) {
 	for _, item := range candidates {
-		var size int
-		codec.WithEncoding(item.Code, func(encoding []byte) { size = len(encoding) })
+		size := codec.MeasureSize(item)
 		if len(items) < getItemLimit(t.parent) && size <= *remainingSize && apply(t, item) == nil {
 			items = append(items, item)
 			*remainingSize -= size

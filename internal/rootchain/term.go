@@ -1,6 +1,7 @@
 package rootchain
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/salvora/salvora/internal/assignment"
@@ -30,10 +31,7 @@ type Term struct {
 
 // planTerm returns a term of the current assignment with an unused number.
 func planTerm(s *State, record *ShardRecord, preferences ...preference) Term {
-	number := record.Term.Number + 1
-	if record.Successor != nil {
-		number = record.Successor.Number + 1
-	}
+	number := record.GetNewestTerm().Number + 1
 	shard := record.Head.Shard
 	committee := s.Assignment.Shards[shard]
 	seed := s.Assignment.Seed.Derive(labelTerms).Derive(uint64(shard)).Derive(uint64(number))
@@ -147,3 +145,6 @@ func applyTimeout(t *transition, timeout *protocol.TimeoutCertificate) error {
 	forceTermEnd(t.state, record, !hasResigned && signerCount >= protocol.ShardQuorum(seatCount))
 	return nil
 }
+
+// GetNewestTerm returns Successor if one is announced, and otherwise Term.
+func (r *ShardRecord) GetNewestTerm() *Term { return cmp.Or(r.Successor, &r.Term) }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/salvora/salvora/internal/bounded"
 	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/protocol"
@@ -38,10 +39,7 @@ func (e *environment) verifyProposalSignature(leader protocol.ValidatorID, propo
 
 // addProposal takes a proposal whose signature is verified.
 func (d *detector) addProposal(leader protocol.ValidatorID, proposal SignedProposal) {
-	if len(d.recent) == maxRecentProposals {
-		d.recent = slices.Delete(d.recent, 0, 1)
-	}
-	d.recent = append(d.recent, recentProposal{proposal, leader})
+	d.recent = bounded.Append(d.recent, recentProposal{proposal, leader}, maxRecentProposals)
 }
 
 // compareProposals reports the first of proposals that conflicts with a recent one.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/salvora/salvora/internal/bounded"
 	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
@@ -29,10 +30,7 @@ type environment struct {
 
 func (e *environment) observeRoot(update *rootchain.Update) {
 	e.root = update.State
-	if len(e.recentRoots) == maxRootStates {
-		e.recentRoots = slices.Delete(e.recentRoots, 0, 1)
-	}
-	e.recentRoots = append(e.recentRoots, e.root)
+	e.recentRoots = bounded.Append(e.recentRoots, e.root, maxRootStates)
 	if e.syncedRoot == nil && update.SyncedHeight != 0 && e.root.Height >= update.SyncedHeight {
 		e.syncedRoot = e.root
 	}
@@ -56,7 +54,7 @@ func (e *environment) checkShard(shard protocol.ShardID) error {
 
 // isFreshTerm reports whether the term was announced after this validator caught up (S6).
 func (e *environment) isFreshTerm(shard protocol.ShardID, term protocol.TermNumber) bool {
-	return e.syncedRoot != nil && term > getNewestTerm(e.syncedRoot.Shards[shard]).Number
+	return e.syncedRoot != nil && term > e.syncedRoot.Shards[shard].GetNewestTerm().Number
 }
 
 // isFreshBlock reports whether no earlier process of this validator can have voted at the term and
@@ -97,11 +95,6 @@ func listTerms(record *rootchain.ShardRecord) []*rootchain.Term {
 	return []*rootchain.Term{&record.Term, record.Successor}
 }
 
-func getNewestTerm(record *rootchain.ShardRecord) *rootchain.Term {
-	terms := listTerms(record)
-	return terms[len(terms)-1]
-}
-
 func listLeaders(record *rootchain.ShardRecord) []protocol.ValidatorID {
-	return slices.Compact([]protocol.ValidatorID{record.Term.Leader, getNewestTerm(record).Leader})
+	return slices.Compact([]protocol.ValidatorID{record.Term.Leader, record.GetNewestTerm().Leader})
 }

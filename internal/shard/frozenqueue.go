@@ -61,7 +61,7 @@ func (q *frozenQueue) forwardToDestinations(env *environment, shard protocol.Sha
 			}
 		}
 		for batch := range slices.Chunk(transfers, mempool.MaxForwardTransfers) {
-			env.Loop.Send(&mempool.Forward{Shard: move.Destination, Transfers: batch}, getNewestTerm(env.root.Shards[move.Destination]).Leader)
+			env.Loop.Send(&mempool.Forward{Shard: move.Destination, Transfers: batch}, env.root.Shards[move.Destination].GetNewestTerm().Leader)
 		}
 	}
 }

@@ -123,7 +123,7 @@ func (l *leader) proposeIfDue() {
 	}
 	previous := parent.Header()
 	hasCredits := l.credits.pullMissing(previous.Cursors)
-	isClosing := getNewestTerm(l.getRecord()).Number != l.term.Number
+	isClosing := l.getRecord().GetNewestTerm().Number != l.term.Number
 	kind := l.cadence.getDueBlock(l.queue.pool.CountPayments()+l.admission.transferCount, hasCredits || l.importer.isBlockNeeded(previous))
 	if l.tip == nil || isClosing {
 		kind = fullBlock

@@ -57,7 +57,7 @@ func (r *reassembler) addManifest(manifest *Manifest) (*codedBlock, error) {
 	}
 	term, isOpen := record.FindTerm(reference.Term)
 	switch {
-	case reference.Term > getNewestTerm(record).Number || !isWithinPipeline(r.root, reference.Shard, reference.Height):
+	case reference.Term > record.GetNewestTerm().Number || !isWithinPipeline(r.root, reference.Shard, reference.Height):
 		return nil, errEarly
 	case !isOpen || r.pipeline.isObsolete(reference):
 		return nil, nil

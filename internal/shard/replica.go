@@ -209,7 +209,7 @@ func (r *replica) handleComparison(_ protocol.ValidatorID, comparison *Compariso
 }
 
 func (r *replica) handleForward(from protocol.ValidatorID, forward *mempool.Forward) error {
-	l := r.findLeader(getNewestTerm(r.getRecord()))
+	l := r.findLeader(r.getRecord().GetNewestTerm())
 	if l == nil {
 		return errEarly
 	}

@@ -76,7 +76,7 @@ func (d *disseminator) splitByGroup(ids []protocol.ValidatorID) [][]protocol.Val
 
 // sendProposal sends proposal to recipients: directly if the copies are small, and otherwise through relays.
 func (d *disseminator) sendProposal(proposal Proposal, recipients []protocol.ValidatorID) {
-	if len(codec.Encode(&proposal))*len(recipients) <= maxDirectBytes {
+	if codec.MeasureSize(&proposal)*len(recipients) <= maxDirectBytes {
 		d.loop.Send(&proposal, recipients...)
 		return
 	}
@@ -116,6 +116,6 @@ func (d *disseminator) sendDirectly(proposal *Proposal, candidates []protocol.Va
 			others = append(others, candidate)
 		}
 	}
-	count := min(len(candidates), 1+maxRetryBytes/len(codec.Encode(proposal)))
+	count := min(len(candidates), 1+maxRetryBytes/codec.MeasureSize(proposal))
 	d.loop.Send(proposal, append(responsive, others...)[:count]...)
 }

@@ -80,12 +80,9 @@ func importChunks(file *storage.ChunkFile, config *ledger.Config, header *protoc
 }
 
 func importChunk(importer *ledger.Importer, header *protocol.ShardHeader, index int, data []byte) error {
-	chunk, err := ledger.DecodeChunk(header, data)
+	chunk, err := ledger.DecodeChunkAt(header, index, data)
 	if err != nil {
 		return err
-	}
-	if chunk.Index != index {
-		return fmt.Errorf("%w: index is %d, expected %d", ledger.ErrInvalidChunk, chunk.Index, index)
 	}
 	importer.Add(chunk)
 	return nil
