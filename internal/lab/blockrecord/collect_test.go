@@ -64,6 +64,7 @@ func TestCollectedPaymentPassesTheChecker(t *testing.T) {
 	for index, balance := range runAudit(bench.PhaseAfter) {
 		writeRecord(bench.Record{Type: bench.RecordAccount, Account: uint64(index), InitialBalance: before[index], Balance: balance})
 	}
+	writeRecord(bench.Record{Type: bench.RecordAssignment})
 	writeRecord(bench.Record{Type: bench.RecordEnd})
 
 	input, err := blockrecord.CollectInput(ctx, observer, &history, testTimeout)

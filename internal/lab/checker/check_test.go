@@ -125,6 +125,13 @@ func TestP4ViolationsAreDetected(t *testing.T) {
 		{"credit proved before its debit", func(f *fixture) { f.getBlock(1, 4).Deliveries[0].SourceHeight = 2 }, "earlier height 2"},
 		{"credit final before its debit", func(f *fixture) { f.appendAudit(15, 2, 4) }, "applied 2 credits .* sent only 1"},
 		{"settled without credit", setStatus(rowPending, statusSettled), "no final block applies its credit"},
+		{"settled before the credit", func(f *fixture) {
+			f.Records = append(f.Records, Record{
+				Type: TypeSend, TimeMicros: 21, Row: rowConflict + 1, ID: "f", From: f.remotePayee, To: f.remotePayee, Amount: 1, ValidUntilMillis: fixtureValidUntil,
+			})
+			f.appendTransfer(5, rowConflict+1, true)
+			f.getBlock(1, 4).Transfers, f.getBlock(0, 5).Transfers = f.getBlock(0, 5).Transfers, nil
+		}, "a credit of height 4 was reported as settled"},
 		{"rejected but committed", setStatus(rowLocal, statusRejected), "opposite result"},
 		{"conflict without another transfer", setStatus(rowExpired, statusConflict), "no other transfer"},
 		{"expired but committed", func(f *fixture) { f.appendTransfer(4, rowExpired, true) }, "was expired .* executed in block 4"},
@@ -159,6 +166,9 @@ func TestIncompleteInputIsAnError(t *testing.T) {
 		{"no shards", func(f *fixture) { f.Records[0].ShardCount = 0 }, "shard_count is 0"},
 		{"interrupted run", func(f *fixture) { f.Records = f.Records[:10] }, "no end record"},
 		{"no second audit", func(f *fixture) { f.Records = append(f.Records[:10], Record{Type: TypeEnd}) }, "no audit after"},
+		{"no assignments", func(f *fixture) {
+			f.Records = slices.DeleteFunc(f.Records, func(record Record) bool { return record.Type == TypeAssignment })
+		}, "no assignment record"},
 		{"repeated row", func(f *fixture) { f.getRecord(TypeSend, rowLocal).Row = rowSettled }, "second send record"},
 		{"unknown row", func(f *fixture) { f.getRecord(TypeRead, rowLocal).Row = 99 }, "row 99 has no send record"},
 		{"unknown status", func(f *fixture) { f.getRecord(TypeStatus, rowLocal).Status = "paid" }, `unknown status "paid"`},

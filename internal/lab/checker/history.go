@@ -64,6 +64,8 @@ func indexHistory(input Input) (*history, error) {
 		return nil, errors.New("the history has no end record: the run was interrupted")
 	case h.before != nil && h.after == nil:
 		return nil, errors.New("the history has no audit after the load, so it lacks the initial balances")
+	case h.after != nil && len(h.assignments) == 0:
+		return nil, errors.New("the history has no assignment record, so P5 cannot be checked")
 	}
 	return h, nil
 }

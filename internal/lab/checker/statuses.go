@@ -13,7 +13,7 @@ const (
 
 // checkSubmissions compares every proven status with the final blocks, and the committed order with real time.
 func checkSubmissions(h *history, m *model, report *Report) {
-	provenHeights := make([]heightTimeline, len(m.chains))
+	provenHeights, creditHeights := make([]heightTimeline, len(m.chains)), collectCreditHeights(h, m)
 	for _, sent := range h.submissions {
 		for _, status := range sent.statuses {
 			provenHeights[status.Shard].addHeight(status.TimeMicros, status.Height)
@@ -30,7 +30,29 @@ func checkSubmissions(h *history, m *model, report *Report) {
 		if height := provenHeights[executed.block.Shard].getHeightBefore(sent.TimeMicros); executed.block.Height <= height {
 			report.addViolation(Ordering, "row %d is in %v, but was sent after height %d was acknowledged", sent.Row, executed.block, height)
 		}
+		if height := creditHeights[executed.block.Shard].getHeightBefore(sent.TimeMicros); executed.block.Height <= height {
+			report.addViolation(Atomicity, "row %d is in %v, but was sent after a credit of height %d was reported as settled", sent.Row, executed.block, height)
+		}
 	}
+}
+
+// collectCreditHeights returns, by shard, the heights that were final according to the settled statuses.
+// A block that holds a later transfer refutes such a status without comparing two clocks.
+func collectCreditHeights(h *history, m *model) []heightTimeline {
+	timelines := make([]heightTimeline, len(m.chains))
+	for _, sent := range h.submissions {
+		executed := m.findExecution(sent)
+		if executed == nil || executed.batch == nil || executed.batch.creditBlock == nil {
+			continue
+		}
+		block := executed.batch.creditBlock
+		for _, status := range sent.statuses {
+			if status.Status == statusSettled {
+				timelines[block.Shard].addHeight(status.TimeMicros, block.Height)
+			}
+		}
+	}
+	return timelines
 }
 
 // findContradiction returns an empty string if the final blocks agree with status. A transfer has one
