@@ -127,5 +127,8 @@ func describeValidators(root *rootchain.State) []*salvorav1.ValidatorStatus {
 			statuses[member].Leaving = root.NextAssignment != nil && !root.NextAssignment.Shards[shard].HasMember(member)
 		}
 	}
+	for _, member := range root.Assignment.Root.Members {
+		statuses[member].RootMember = true
+	}
 	return statuses
 }

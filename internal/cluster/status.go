@@ -94,12 +94,6 @@ func (c *Cluster) GetRegistryStatus(ctx context.Context, index int) (*salvorav1.
 	return c.Validators[index].requestStatus(ctx, &salvorav1.GetNetworkStatusRequest{IncludeValidators: true})
 }
 
-// GetScores returns the registry, with trust and capacity, as the validator at index reports it.
-func (c *Cluster) GetScores(ctx context.Context, index int) ([]*salvorav1.ValidatorStatus, error) {
-	report, err := c.GetRegistryStatus(ctx, index)
-	return report.GetValidators(), err
-}
-
 func (v *Validator) requestStatus(ctx context.Context, request *salvorav1.GetNetworkStatusRequest) (*salvorav1.GetNetworkStatusResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()

@@ -92,11 +92,14 @@ func fetchRegistry(ctx context.Context, m *monitor, minRootHeight uint64) (regis
 	return registry
 }
 
-// addHandoverRoles fills in the movers, and the members from which they download first.
-func (t *topology) addHandoverRoles(validators []*salvorav1.ValidatorStatus) {
+// addRegistryRoles fills in the root members, the movers, and the members from which those download first.
+func (t *topology) addRegistryRoles(validators []*salvorav1.ValidatorStatus) {
 	capacities := make(map[int]uint64)
 	for index, validator := range validators {
 		capacities[index] = validator.GetCapacity()
+		if validator.GetRootMember() {
+			t.rootMembers = append(t.rootMembers, index)
+		}
 		if validator.GetLeaving() {
 			t.movers = append(t.movers, index)
 		}

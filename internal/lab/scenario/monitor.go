@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/lab/blockrecord"
 	"github.com/salvora/salvora/internal/lab/checker"
 	"github.com/salvora/salvora/internal/realtime"
@@ -28,7 +27,6 @@ type assignmentKey struct {
 type monitor struct {
 	injector  *injector
 	attackers []int
-	observer  *client.Client // follows the root committee
 
 	mutex         sync.Mutex
 	newest        *salvorav1.GetNetworkStatusResponse // by root height
@@ -36,9 +34,9 @@ type monitor struct {
 	attackerSeats map[uint64][]int
 }
 
-func newMonitor(faults *injector, attackers []int, observer *client.Client) *monitor {
+func newMonitor(faults *injector, attackers []int) *monitor {
 	return &monitor{
-		injector: faults, attackers: attackers, observer: observer,
+		injector: faults, attackers: attackers,
 		assignments: make(map[assignmentKey][]int), attackerSeats: make(map[uint64][]int),
 	}
 }
@@ -91,7 +89,6 @@ func (m *monitor) fetchTopology(ctx context.Context) *topology {
 	status := m.pollValidators(ctx)
 	duties := &topology{
 		validatorCount: len(m.injector.cluster.Validators),
-		rootMembers:    blockrecord.ConvertIntegers[int](m.observer.GetCheckpoint().Committee.Members),
 		rootLeader:     int(status.GetRootLeader()),
 	}
 	for _, shard := range status.GetShards() {
@@ -99,7 +96,7 @@ func (m *monitor) fetchTopology(ctx context.Context) *topology {
 		duties.shardLeaders = append(duties.shardLeaders, int(shard.GetLeader()))
 	}
 	// Without an answer the roles stay empty, which fails a fault that selects them.
-	duties.addHandoverRoles(fetchRegistry(ctx, m, status.GetRootHeight()))
+	duties.addRegistryRoles(fetchRegistry(ctx, m, status.GetRootHeight()))
 	return duties
 }
 

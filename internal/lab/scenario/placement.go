@@ -48,10 +48,6 @@ func RunPart(ctx context.Context, s *Scenario, placement Placement, directory st
 	if lateness := time.Since(placement.LoadTime); lateness > 0 {
 		return nil, fmt.Errorf("the validators were ready %v after the load time", lateness.Round(time.Millisecond))
 	}
-	if err := r.startMonitor(); err != nil {
-		return nil, err
-	}
-	defer r.monitor.observer.Close()
 	realtime.Sleep(ctx, time.Until(placement.LoadTime))
 	r.monitor.pollValidators(ctx)
 

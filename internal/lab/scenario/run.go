@@ -59,10 +59,10 @@ func Run(ctx context.Context, s *Scenario, placement Placement, directory string
 	}
 	defer func() { err = errors.Join(err, r.cluster.Kill(r.cluster.ListLocal()...)) }()
 
-	if err := r.startMonitor(); err != nil {
+	observer, err := client.New(client.Options{Genesis: r.cluster.Genesis})
+	if err != nil {
 		return nil, err
 	}
-	observer := r.monitor.observer
 	defer observer.Close()
 	for shard := range protocol.ShardID(s.Cluster.CommitteeCount) {
 		r.followers = append(r.followers, &blockrecord.Follower{Client: observer, Shard: shard})
@@ -78,7 +78,7 @@ func Run(ctx context.Context, s *Scenario, placement Placement, directory string
 		return nil, err
 	}
 	defer history.Close()
-	if report, err = r.runLoad(ctx, history); err != nil {
+	if report, err = r.runLoad(ctx, observer, history); err != nil {
 		return nil, err
 	}
 	r.checkScores(ctx, report)
@@ -123,6 +123,7 @@ func (r *runner) startCluster(ctx context.Context, directory string, progress io
 	if r.attackers, err = r.scenario.Attackers.selectValidators(r.cluster.Genesis, r.random); err != nil {
 		return err
 	}
+	r.monitor = newMonitor(r.injector, r.attackers)
 	for _, throttle := range shape.Throttles {
 		if err := throttle.applyLimits(r.cluster, r.random); err != nil {
 			return err
@@ -134,12 +135,6 @@ func (r *runner) startCluster(ctx context.Context, directory string, progress io
 		return nil
 	}
 	return r.cluster.Up(ctx)
-}
-
-func (r *runner) startMonitor() error {
-	observer, err := client.New(client.Options{Genesis: r.cluster.Genesis})
-	r.monitor = newMonitor(r.injector, r.attackers, observer)
-	return err
 }
 
 func (r *runner) getArguments(index int) (arguments []string) {
@@ -162,7 +157,7 @@ func (r *runner) followShards(ctx context.Context, collectors *sync.WaitGroup) {
 }
 
 // runLoad runs the benchmark while it applies the faults and collects blocks and assignment hashes.
-func (r *runner) runLoad(ctx context.Context, history io.Writer) (report *Report, err error) {
+func (r *runner) runLoad(ctx context.Context, observer *client.Client, history io.Writer) (report *Report, err error) {
 	var collectors, faults sync.WaitGroup
 	defer collectors.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -185,7 +180,7 @@ func (r *runner) runLoad(ctx context.Context, history io.Writer) (report *Report
 			r.startLocalTasks(ctx, &faults, time.Now(), report)
 			faults.Go(func() { report.Health = r.sampleHealth(ctx, time.Now()) })
 			report.SlotMoves.loadStart = time.Now()
-			faults.Go(func() { report.SlotMoves.Audits = auditMoves(ctx, r.scenario, r.monitor.observer, r.cluster.Genesis) })
+			faults.Go(func() { report.SlotMoves.Audits = auditMoves(ctx, r.scenario, observer, r.cluster.Genesis) })
 			faults.Go(func() { report.ClientFlood, floodErr = r.runClientFlood(ctx) })
 		},
 	})

@@ -2,7 +2,6 @@ package scenario
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -51,14 +50,12 @@ func (l *Limits) checkScores(report *Report, trustedIndices []int) {
 	}
 }
 
-// fetchScores asks the honest validator with the newest root state.
+// fetchScores accepts the registry of any honest validator that has the newest root state.
 func (r *runner) fetchScores(ctx context.Context) (*Scores, error) {
-	validators, err := r.cluster.GetScores(ctx, int(r.monitor.pollValidators(ctx).GetValidator()))
-	if err != nil {
-		return nil, err
-	}
+	rootHeight := r.monitor.pollValidators(ctx).GetRootHeight()
+	validators := fetchRegistry(ctx, r.monitor, rootHeight)
 	if len(validators) < len(r.cluster.Validators) {
-		return nil, errors.New("the status omits validators of the genesis")
+		return nil, fmt.Errorf("no honest validator returned a complete registry at root height %d or later", rootHeight)
 	}
 	scores := &Scores{}
 	for index := range r.cluster.Validators {

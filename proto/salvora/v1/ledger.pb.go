@@ -1504,7 +1504,9 @@ type ValidatorStatus struct {
 	// Whether it has no seat in the current epoch, so that committee means nothing.
 	Unseated bool `protobuf:"varint,15,opt,name=unseated,proto3" json:"unseated,omitempty"`
 	// Whether it is known to leave that committee at the end of the epoch.
-	Leaving       bool `protobuf:"varint,14,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Leaving bool `protobuf:"varint,14,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// Whether it is in the root committee of the current epoch.
+	RootMember    bool `protobuf:"varint,6,opt,name=root_member,json=rootMember,proto3" json:"root_member,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1584,6 +1586,13 @@ func (x *ValidatorStatus) GetUnseated() bool {
 func (x *ValidatorStatus) GetLeaving() bool {
 	if x != nil {
 		return x.Leaving
+	}
+	return false
+}
+
+func (x *ValidatorStatus) GetRootMember() bool {
+	if x != nil {
+		return x.RootMember
 	}
 	return false
 }
@@ -2623,7 +2632,7 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\thot_slots\x18\x0e \x03(\v2\x13.salvora.v1.HotSlotR\bhotSlots\"O\n" +
 	"\aHotSlot\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x120\n" +
-	"\x14transfers_per_second\x18\x02 \x01(\rR\x12transfersPerSecond\"\xc0\x01\n" +
+	"\x14transfers_per_second\x18\x02 \x01(\rR\x12transfersPerSecond\"\xe1\x01\n" +
 	"\x0fValidatorStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1c\n" +
 	"\tcommittee\x18\x02 \x01(\rR\tcommittee\x12\x14\n" +
@@ -2631,7 +2640,9 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\bcapacity\x18\x04 \x01(\x04R\bcapacity\x12\x17\n" +
 	"\aapi_url\x18\x05 \x01(\tR\x06apiUrl\x12\x1a\n" +
 	"\bunseated\x18\x0f \x01(\bR\bunseated\x12\x18\n" +
-	"\aleaving\x18\x0e \x01(\bR\aleaving\"\xce\x04\n" +
+	"\aleaving\x18\x0e \x01(\bR\aleaving\x12\x1f\n" +
+	"\vroot_member\x18\x06 \x01(\bR\n" +
+	"rootMember\"\xce\x04\n" +
 	"\x18GetNetworkStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12\x1c\n" +
