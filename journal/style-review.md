@@ -34,5 +34,6 @@ line reverted the test fails with the reported message. With it, 32 of 32 runs p
 - Three rate limits keep a repayment time in one line each. `x/time/rate` uses floats, which the cores avoid.
 - The history checker and the simulator's invariants repeat product rules, because they must be independent.
 - The methods of `client.Client` are in 11 files, one for each part of the public API.
-- `go test ./...` passed on two cores of a shared machine in 4.5 min (measured once, before these changes). The slowest
-  packages were `cmd/salvora` (151 s), `lab/adversary` (58 s), `lab/simulator` (33 s) and `gateway` (32 s).
+- `go test ./...` passed on two cores of a shared machine, measured once before these changes (4.5 min, compiled beforehand)
+  and once after them (6.8 min, with compilation). The slowest packages were `cmd/salvora` (151 and 156 s),
+  `lab/adversary` (58 and 70 s) and `lab/simulator` (33 and 60 s).
