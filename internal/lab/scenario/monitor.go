@@ -18,6 +18,9 @@ const (
 	pollPerValidator = 10 * time.Millisecond
 )
 
+// quickPollTimeout keeps throttled validators, which answer seconds late, from delaying a fault.
+const quickPollTimeout = 250 * time.Millisecond
+
 type assignmentKey struct {
 	epoch uint64
 	hash  string
@@ -84,9 +87,22 @@ func (m *monitor) pollValidators(ctx context.Context) *salvorav1.GetNetworkStatu
 	return m.newest
 }
 
+// fetchNewestStatus waits for slow validators only if the others report no new root height.
+func (m *monitor) fetchNewestStatus(ctx context.Context) *salvorav1.GetNetworkStatusResponse {
+	m.mutex.Lock()
+	knownHeight := m.newest.GetRootHeight()
+	m.mutex.Unlock()
+	quickContext, cancel := context.WithTimeout(ctx, quickPollTimeout)
+	defer cancel()
+	if status := m.pollValidators(quickContext); status.GetRootHeight() > knownHeight {
+		return status
+	}
+	return m.pollValidators(ctx)
+}
+
 // fetchTopology returns the current duties, or the last known ones if no validator answers.
 func (m *monitor) fetchTopology(ctx context.Context) *topology {
-	status := m.pollValidators(ctx)
+	status := m.fetchNewestStatus(ctx)
 	duties := &topology{
 		validatorCount: len(m.injector.cluster.Validators),
 		rootLeader:     int(status.GetRootLeader()),
