@@ -41,7 +41,7 @@ type LatencyLimit struct {
 	From           Duration `toml:"from"`
 	Until          Duration `toml:"until"`           // default: the end of the load
 	AvoidCommittee *int     `toml:"avoid_committee"` // excludes the payments from and to it
-	AvoidFlows     bool     `toml:"avoid_flows"`     // excludes the payments of Workload.Flows
+	AvoidFlow      *int     `toml:"avoid_flow"`      // excludes the payments of this index in Workload.Flows
 }
 
 func (l *Limits) validate(s *Scenario) error {
@@ -64,6 +64,7 @@ func (l *Limits) validate(s *Scenario) error {
 		errs = append(errs,
 			checkRange(key+".settle_p99", limit.SettleP99.Duration, time.Millisecond, maxDuration),
 			checkInterval(key, limit.From, limit.Until, &s.Workload),
+			checkOptionalRange(key+".avoid_flow", limit.AvoidFlow, 0, len(s.Workload.Flows)-1),
 			checkOptionalRange(key+".avoid_committee", limit.AvoidCommittee, 0, s.Cluster.CommitteeCount-1),
 		)
 	}
@@ -152,7 +153,7 @@ func (l *LatencyLimit) isCovered(entry *bench.Entry, outcome *bench.Outcome) boo
 			return false
 		}
 	}
-	return (entry.Flow == 0 || !l.AvoidFlows) && entry.Offset >= l.From.Duration && entry.Offset < l.Until.Duration
+	return (l.AvoidFlow == nil || int(entry.Flow) != *l.AvoidFlow+1) && entry.Offset >= l.From.Duration && entry.Offset < l.Until.Duration
 }
 
 // measureResumeTime returns the time from recoveryTime until each committee has both paid another one and
