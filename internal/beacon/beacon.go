@@ -69,7 +69,7 @@ func New(config Config) *Beacon {
 // ObserveFinal sends the outstanding shares to leaders. state must be final: a seed released before
 // the block that freezes its scores is final could be used to steer them (S12, S14).
 func (b *Beacon) ObserveFinal(state *rootchain.State, leaders []protocol.ValidatorID) {
-	b.current, b.next = b.updateHolder(state.Beacon), b.updateHolder(state.NextBeacon)
+	b.current, b.next = b.updateHolder(state, state.Beacon), b.updateHolder(state, state.NextBeacon)
 	previousSeed, previousConfirmation := b.seed, b.confirmation
 	b.seed, b.confirmation = nil, nil
 	if state.Beacon != nil && state.NextAssignment == nil {
@@ -80,7 +80,7 @@ func (b *Beacon) ObserveFinal(state *rootchain.State, leaders []protocol.Validat
 	}
 }
 
-func (b *Beacon) updateHolder(key *rootchain.BeaconKey) *holder {
+func (b *Beacon) updateHolder(state *rootchain.State, key *rootchain.BeaconKey) *holder {
 	if key == nil {
 		return nil
 	}
@@ -90,7 +90,7 @@ func (b *Beacon) updateHolder(key *rootchain.BeaconKey) *holder {
 			updated = known
 		}
 	}
-	updated.observeKey(key)
+	updated.observeKey(state, key)
 	return updated
 }
 

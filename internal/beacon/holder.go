@@ -3,6 +3,7 @@ package beacon
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/internal/rootchain"
@@ -20,18 +21,26 @@ type holder struct {
 	shares    map[protocol.ValidatorID]*crypto.BLSSecretKey // By dealer; nil for an invalid share.
 }
 
-func (h *holder) observeKey(key *rootchain.BeaconKey) {
+func (h *holder) observeKey(state *rootchain.State, key *rootchain.BeaconKey) {
 	h.key = key
 	self := h.config.Signer.ID()
 	seat, isHolder := key.Holders.FindSeat(self)
 	if !isHolder {
 		return
 	}
-	if !key.IsDealt && !h.hasDealt && !slices.Contains(key.Dealers, self) {
+	if !key.IsDealt && !h.hasDealt && !slices.Contains(key.Dealers, self) && isDealingDue(state, key, seat) {
 		h.hasDealt = true
 		h.submitDealing(key)
 	}
 	h.openShares(seat)
+}
+
+// isDealingDue spreads the dealings of a renewal, which starts at an epoch switch, from an eighth to five
+// eighths of the epoch. The last holders then usually need not deal at all.
+func isDealingDue(state *rootchain.State, key *rootchain.BeaconKey, seat int) bool {
+	duration := rootchain.GetEpochDuration(state)
+	return state.Beacon == nil ||
+		state.Timestamp.Sub(state.EpochStart) >= duration/8+duration/2/time.Duration(key.Holders.Size())*time.Duration(seat)
 }
 
 func (h *holder) submitDealing(key *rootchain.BeaconKey) {
