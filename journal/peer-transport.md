@@ -67,7 +67,8 @@ One thread used about 9% less CPU, so `cluster up` selects it when validators ou
 rose from pair to pair under both settings. The machine was shared and the cause was not isolated, so
 these runs do not rank the settings by latency.
 
-## Not built
+## Fragments
 
-Messages are not fragmented, so a large low-priority message that has started delays a vote behind
-it: 1.6 s for a 200 kB snapshot chunk at 1 Mbit/s (extrapolated).
+A large low-priority message that had started delayed a vote behind it: 1.6 s for a 200 kB snapshot
+chunk at 1 Mbit/s (extrapolated). Messages now travel in fragments of 16 KiB, and one of a higher
+priority can interrupt after any write. Interruptions nest, so a fragment needs no message id.
