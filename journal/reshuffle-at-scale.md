@@ -96,7 +96,6 @@ by mistake, so its replay check failed. The gain of that step is therefore not m
 | 48 of one machine's 50 validators downloaded at once | Hosts and cohorts both alternated by index | Each host runs a range of indices |
 | `cluster up` never finished on the `bench` machine | It waited for other machines' weak validators | It records their limits |
 
-## Not done
+## Later work
 
-A comparison with stop-and-copy handover, faults during downloads at this size, a one-hour soak, more than 750,000
-accounts per committee, and the `wan` profile.
+[handover-cost.md](handover-cost.md) continues with stop-and-copy, faults during downloads, larger states and the `wan` profile.

@@ -69,10 +69,6 @@ The duplicates that this causes are the 0.5% of extra bytes in the table above.
 - Four bugs were planted: no fsync before a vote, no fsync of fetched blocks, deletion at the epoch change, and a report
   before the snapshot write. The tests missed the last one, and now check each report against the disk.
 
-## Open
+## Later work
 
-- Each validator writes a full snapshot per epoch, in 100-145 ms (measured). For 1,000 validators on one disk that is
-  31 GB per epoch, all at its start (extrapolated). Delaying or skipping writes is untried; a checkpoint is already
-  served from memory until its write completes.
-- A partial download does not survive a restart of the process.
-- Downloads run as fast as six requests allow, and are not paced over the epoch.
+[handover-cost.md](handover-cost.md) covers paced writes, resumable downloads and the choice of strong sources.

@@ -20,6 +20,20 @@ old committee finishes its term after the epoch has closed, and the successor's 
 both committees, so it already holds the closing block. Simulated at the root's level
 (`TestLostAtTheBoundaryReshuffleDropsNoBlock`): in 7 shapes over 4 epochs, every root block recorded a header of every shard.
 
+## Not waiting for the certificate
+
+"One vote round trip" was a wrong estimate under load: at 6,000 transfers/s on `mixed` hardware, certification took 0.55-1.5 s
+(measured), and nobody proposed meanwhile. The successor now builds as soon as it has validated the closing block itself
+(d4f82ad), and the message that carried the certificate is gone.
+
+Safety never depended on that certificate. Members did not check it, and the root accepts a header only on top of its recorded
+head (S3). If the closing block is never certified, the term ends by force and the successor gets a fresh number. A leader can
+now mislead its successor without colluding voters, but only by proposing two closing blocks, which is proof for a ban.
+
+Without CPU costs or large blocks, the simulator shows no gain: settle p99 is 1.82-1.85 s either way. With votes delayed by
+400 ms, `TestSuccessorProposesBeforeTheClosingBlockIsCertified` shows that the pause is gone. The gain was not measured
+alone on real processes.
+
 ## Why a forced end skips a term number
 
 Members may have voted for the successor's early blocks when the root ends the old term without its closing block.
