@@ -226,7 +226,7 @@ func (c *Chain) takeNextExecution() *ledger.Execution {
 
 func (c *Chain) reportFinal(execution *ledger.Execution) {
 	header := execution.State.Header()
-	if execution.Block != nil && protocol.IsCheckpoint(c.state.Header(), header) {
+	if execution.Block != nil && protocol.IsCheckpoint(c.state.Header(), header) && !canSkipSnapshot(c.service.root, c.service.self, c.store) {
 		c.store.writer.saveSnapshot(execution.State, drawWriteDuration(c.loop, c.service.root))
 	}
 	c.state = execution.State

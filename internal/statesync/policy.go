@@ -13,6 +13,8 @@ const (
 	minLagReductionDivisor = 32
 	// maxIneffectiveDownloads is the number of consecutive downloads without reaching the head that suspends a sync.
 	maxIneffectiveDownloads = 2
+	// From minLoadRate, a shard is under load even if its head holds only credits.
+	minLoadRate = 100 * rootchain.RateScale
 )
 
 // syncPolicy decides when a chain downloads a snapshot instead of fetching blocks, and of which checkpoint.
@@ -69,7 +71,7 @@ func (p *syncPolicy) recordCatchUp() (hasDownloaded bool) {
 // isUnderLoad reports whether shard is committing transfers. Only then do slow validators hold back, so
 // a shard that needs their votes or their data gets them.
 func isUnderLoad(root *rootchain.State, shard protocol.ShardID) bool {
-	return !root.IsStalled(shard) && root.GetHead(shard).TransferCount > 0
+	return !root.IsStalled(shard) && (root.GetHead(shard).TransferCount > 0 || root.GetShardRate(shard) >= minLoadRate)
 }
 
 func (p *syncPolicy) isSuspended(now time.Duration, root *rootchain.State, shard protocol.ShardID) bool {

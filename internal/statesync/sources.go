@@ -16,6 +16,8 @@ const (
 	// slowLatency is the response time above which every second request probes for a faster peer, so
 	// peers that answer just before the timeout cannot hold all requests.
 	slowLatency = 400 * time.Millisecond
+	// strongSourceDivisor selects the members that are asked first: the strongest fifth.
+	strongSourceDivisor = 5
 )
 
 type rankedSource struct {
@@ -141,7 +143,7 @@ func listHolders(root *rootchain.State, self protocol.ValidatorID, source *repli
 	shard := source.store.shard
 	term := &root.Shards[shard].Term
 	committees := append([]*protocol.Committee{term.Committee, root.Assignment.Shards[shard]}, source.certifyingCommittees...)
-	highCapacity := rootchain.GetCapacityQuantile(root, term.Committee, 5)
+	highCapacity := rootchain.GetCapacityQuantile(root, term.Committee, strongSourceDivisor)
 	medianCapacity := rootchain.GetCapacityQuantile(root, term.Committee, 2)
 	var strongest, strong, current, others, last []protocol.ValidatorID
 	isListed := map[protocol.ValidatorID]bool{self: true}
