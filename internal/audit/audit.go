@@ -71,7 +71,11 @@ func (r *Report) CheckSupply() error {
 
 // WriteText writes a summary for a terminal.
 func (r *Report) WriteText(writer io.Writer) error {
-	_, err := fmt.Fprintf(writer, "Audit at root height %d: %d accounts hold %d; the supply is %d\n", r.RootHeight, r.AccountCount, r.BalanceSum, r.Supply)
+	holders := fmt.Sprintf("%d accounts", r.AccountCount)
+	if r.Treasury > 0 {
+		holders += fmt.Sprintf(" and the treasury (%d)", r.Treasury)
+	}
+	_, err := fmt.Fprintf(writer, "Audit at root height %d: %s hold %d; the supply is %d\n", r.RootHeight, holders, r.BalanceSum, r.Supply)
 	return err
 }
 

@@ -86,3 +86,9 @@ func TestWrongSumsAreReported(t *testing.T) {
 	_, err = sums.finishReport()
 	require.ErrorIs(t, err, protocol.ErrAmountOverflow)
 }
+
+func TestTextNamesTheTreasuryInTheSum(t *testing.T) {
+	var text strings.Builder
+	require.NoError(t, (&Report{AccountCount: 2, BalanceSum: 100, Treasury: 30}).WriteText(&text))
+	require.Contains(t, text.String(), "2 accounts and the treasury (30) hold 100")
+}
