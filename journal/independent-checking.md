@@ -28,3 +28,33 @@ stopped at `conflict`, but any node that held the bytes could still make them pa
 
 Of 11 mutations of the root's deadlines and seed rule, 3 passed the tests of a root stall and of a missing seed:
 two deadlines measured by wall time, and samples that stayed open. The tests now catch all 11.
+
+## Faults planted in a recorded run
+
+Slot moves changed the checker's notion of order, and its tests use a fixture of 6 transfers. So it was also tried on a
+real record: `combined-faults.toml` scaled to 28 validators, with 100,596 transfers, 18,887 reads, 3,285 blocks and 6 moves.
+Each of 21 faults was planted 5 times, at a random record. Those that concern an account used a moved one, except the
+early `settled`. A fault counts as found only under its own promise.
+
+| | Found 5 times of 5 | Found 0 times |
+|---|---|---|
+| P1 | A transfer lost before the move, or after it; a unit in the wrong account; a fork at the slot change | |
+| P2 | A replay at the new owner; a debit by the former owner, or too early by the new one; shards that disagree on the owner; a double count; an overdraft; an altered credit | |
+| P3 | A stale read at the former owner; a read of an unfinished import; a wrong balance; a false rejection | |
+| P4 | `expired` from either owner for a paid transfer; a skipped credit | `settled` at the time of `committed` |
+| P5 | A second hash | No assignment records at all |
+
+The checker accepted `settled` if any later block applied the credit. Block times cannot refute it, because they may be
+2 s ahead. Send times can: a block that holds a transfer sent after the status did not exist yet. That finds 4 of the 5;
+it needs such a transfer at or below the credit's block. A history without assignments is now refused as incomplete.
+
+## Repeating the fault scenarios after the optimizations
+
+At commit 4c77b1a, 17 of 18 older scenarios passed at the first run, as did two [power losses](power-loss.md). The faults
+that turned up were all in the scenario runner:
+
+| Fault | Effect | Fix |
+|---|---|---|
+| Scores came from the one validator with the highest root height. That favors the slowest to answer. | `capacity-ranking` failed with a timeout. | Any validator at that height may answer. |
+| A validator machine took the root committee from a client that had made no request. | On several machines, `root-members` meant the root of the genesis. | The status lists the root members. |
+| Each selector waited for the status of every weak validator. | With `mixed`, faults came 2.0-2.8 s late, so a 3 s outage lasted 0.2 s. | The wait is 250 ms if another validator has a new height. |

@@ -57,3 +57,6 @@ waited past their 30 s validity expired, each with a proof that it was not paid.
 
 A third run, on commit a59ca91 with the validators on six machines, cut the power once at 12,000 per second. All 540,000
 transfers settled, and `bench` and `check` passed. The peak rate of six machines was not measured.
+
+A fourth run, on commit d536961 with 48 validators on one machine, cut the power twice at 6,000 per second. All 450,000
+transfers settled, and `bench` and `check` passed. The first acknowledgements came 3.6 s after each restart.
