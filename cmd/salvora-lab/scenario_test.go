@@ -70,6 +70,14 @@ limits.latency = [{ settle_p99 = "3s" }]`)
 	require.Contains(t, report.Violations[0], "limits.latency[0].settle_p99 is 3s")
 }
 
+func TestLoadWaitsForItsStartEpoch(t *testing.T) {
+	t.Parallel()
+	arguments, _ := writeScenario(t, `workload = { rate = 50, duration = "1s", start_epoch = 3 }`)
+	report := clitest.RunJSONCommand[scenario.Report](t, arguments...)
+	require.True(t, report.Passed)
+	require.Greater(t, report.Checker.EpochCount, 3)
+}
+
 func TestEachHostAppliesItsPartOfAFault(t *testing.T) {
 	t.Parallel()
 	arguments, directory := writeScenario(t, `

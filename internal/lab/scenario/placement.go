@@ -61,17 +61,3 @@ func RunPart(ctx context.Context, s *Scenario, placement Placement, directory st
 	s.Limits.checkGrowth(report)
 	return report, context.Cause(ctx)
 }
-
-// waitForRemoteValidators follows the shards while it waits, because the first blocks can be pruned
-// before the last machine is ready.
-func (r *runner) waitForRemoteValidators(ctx context.Context) error {
-	if len(r.placement.Hosts) == 0 {
-		return nil
-	}
-	var followers sync.WaitGroup
-	defer followers.Wait()
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
-	r.followShards(ctx, &followers)
-	return r.cluster.WaitReady(ctx, r.monitor.listHonest()...)
-}

@@ -18,6 +18,7 @@ import (
 	"github.com/salvora/salvora/internal/cluster"
 	"github.com/salvora/salvora/internal/hardware"
 	"github.com/salvora/salvora/internal/lab/blockrecord"
+	"github.com/salvora/salvora/internal/realtime"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -67,7 +68,7 @@ func Run(ctx context.Context, s *Scenario, placement Placement, directory string
 	for shard := range protocol.ShardID(s.Cluster.CommitteeCount) {
 		r.followers = append(r.followers, &blockrecord.Follower{Client: observer, Shard: shard})
 	}
-	if err := r.waitForRemoteValidators(ctx); err != nil {
+	if err := r.waitForNetwork(ctx); err != nil {
 		return nil, err
 	}
 	if r.monitor.pollValidators(ctx) == nil {
@@ -148,6 +149,28 @@ func (r *runner) getArguments(index int) (arguments []string) {
 		arguments = append(arguments, r.scenario.Attackers.formatArguments(r.attackers)...)
 	}
 	return arguments
+}
+
+// waitForNetwork waits for the validators of other machines, and for Workload.StartEpoch. It follows the
+// shards meanwhile, because their first blocks can be pruned before the load starts.
+func (r *runner) waitForNetwork(ctx context.Context) error {
+	var followers sync.WaitGroup
+	defer followers.Wait()
+	startEpoch := r.scenario.Workload.StartEpoch
+	ctx, cancel := context.WithTimeout(ctx, startTimeout+time.Duration(startEpoch)*r.cluster.Genesis.Parameters.EpochDuration)
+	defer cancel()
+	r.followShards(ctx, &followers)
+	if len(r.placement.Hosts) > 0 {
+		if err := r.cluster.WaitReady(ctx, r.monitor.listHonest()...); err != nil {
+			return err
+		}
+	}
+	for r.monitor.pollValidators(ctx).GetEpoch() < startEpoch {
+		if !realtime.Sleep(ctx, minPollInterval) {
+			return fmt.Errorf("wait for workload.start_epoch %d: %w", startEpoch, context.Cause(ctx))
+		}
+	}
+	return nil
 }
 
 func (r *runner) followShards(ctx context.Context, collectors *sync.WaitGroup) {

@@ -23,6 +23,7 @@ import (
 const (
 	maxValidators = 1000
 	maxAccounts   = 1 << 26
+	maxStartEpoch = 100
 	maxRate       = 1_000_000
 	maxDuration   = 24 * time.Hour
 )
@@ -65,7 +66,9 @@ type Workload struct {
 	Duration Duration `toml:"duration"`
 	ReadRate int      `toml:"read_rate"`
 	Validity Duration `toml:"validity"`
-	Flows    []Flow   `toml:"flows"`
+	// StartEpoch delays the load, for example until every cohort has been dealt by measured capacity.
+	StartEpoch uint64 `toml:"start_epoch"`
+	Flows      []Flow `toml:"flows"`
 }
 
 // Duration is a time.Duration written as text, such as "2.5s".
@@ -140,6 +143,7 @@ func (w *Workload) validate() error {
 		checkRange("workload.rate", w.Rate, 1, maxRate),
 		checkRange("workload.duration", w.Duration.Duration, time.Second, maxDuration),
 		checkRange("workload.read_rate", w.ReadRate, 0, maxRate),
+		checkRange("workload.start_epoch", w.StartEpoch, 0, maxStartEpoch),
 		checkRange("workload.validity", w.Validity.Duration, 0, protocol.MaxValidity),
 	)
 }
