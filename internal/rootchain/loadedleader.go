@@ -12,6 +12,9 @@ const (
 	// highLoadRate is the number of transfers per second from which leading, which costs about three times as
 	// much as voting, noticeably delays a median member.
 	highLoadRate = 1000
+	// A leader has half of the capacity that the top 1/leaderQuantileDivisor of its committee reach. The median
+	// would not do: in a small committee, it is often a slow member.
+	leaderQuantileDivisor = 3
 	// A strong member has 3/4 of the capacity that the top 1/strongQuantileDivisor of the active ones reach.
 	strongQuantileDivisor = 8
 	// maxStrongFailures bounds the terms of an epoch that attackers can waste by holding the top capacities.
@@ -24,8 +27,7 @@ func listCapacityPreferences(s *State, record *ShardRecord, committee *protocol.
 	if record.FailedTerms > maxStrongFailures {
 		return nil
 	}
-	ranked := RankByCapacity(s, committee)
-	preferences := []preference{matchCapacity(s, s.Validators[ranked[len(ranked)/2]].Capacity/2)}
+	preferences := []preference{matchCapacity(s, GetCapacityQuantile(s, committee, leaderQuantileDivisor)/2)}
 	if isStrong, isRequired := matchStrongLeaders(s, record); isRequired {
 		preferences = append(preferences, isStrong)
 		if next := s.NextAssignment; next != nil { // A mover is busy with its next shard.

@@ -53,3 +53,14 @@ func TestRisingLoadEndsTheTermOfAnOrdinaryLeader(t *testing.T) {
 	}
 	require.Less(t, int(d.State.Shards[0].Successor.Leader), strongCount)
 }
+
+func TestSlowMajorityDoesNotLead(t *testing.T) {
+	const validatorCount, fastCount = 25, 10
+	d := newDriver(t, newNetwork(validatorCount, 1))
+	d.getDelay = func(_, voter protocol.ValidatorID) uint16 { return uint16(30 + 90*min(voter/fastCount, 1)) }
+	d.runEpochs(3)
+	for range 20 {
+		d.runEpochs(1)
+		require.Less(t, int(d.State.Shards[0].Term.Leader), fastCount)
+	}
+}
