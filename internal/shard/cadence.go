@@ -11,6 +11,8 @@ import (
 const (
 	// maxLatencySamples is the number of recent blocks that predict the next one's latency.
 	maxLatencySamples = 4
+	// maxSubmissionDelay is about the longest one-way delay between two validators.
+	maxSubmissionDelay = 100 * time.Millisecond
 	// splitPayments is the queue length from which a round has several blocks. Smaller blocks are certified
 	// sooner, but below this size they cost much more per transfer.
 	splitPayments = 2048
@@ -58,9 +60,9 @@ func (c *cadence) startBlock(kind blockKind) time.Duration {
 		c.creditDeadline = 0
 		return c.nextStart - now
 	}
-	// A certificate takes three hops, and its submission to the root leader one more.
+	// A certificate takes three typical hops. Its submission takes one more, to a root leader that may be far away.
 	latency := slices.Max(c.latencies[fullBlock])
-	earliestArrival := c.Loop.Now().Add(c.getMinInterval() + latency + min(max(latency/4, round/8), round/2))
+	earliestArrival := c.Loop.Now().Add(c.getMinInterval() + latency + max(min(latency/2, maxSubmissionDelay), round/8))
 	c.lastStart, c.nextStart = now, now+c.getMinInterval()+c.parameters.GetNextRoundStart(earliestArrival).Sub(earliestArrival)
 	c.creditDeadline = c.nextStart - round + latency - slices.Min(c.latencies[creditBlock])
 	return c.nextStart - now
