@@ -26,7 +26,7 @@ const (
 	// MaxBlockCredits bounds the credits of all deliveries in a shard block.
 	MaxBlockCredits = 32768
 	// MaxPipelineDepth bounds the non-final blocks of a shard.
-	MaxPipelineDepth = 8
+	MaxPipelineDepth = 12
 	// MaxMessageSize bounds an encoded message, in bytes.
 	MaxMessageSize = 8 << 20
 	// MaxPayloadSize bounds an encoded ShardBody, so that a block and its envelope fit in a message.

@@ -127,9 +127,9 @@ func TestItemsOfAnUnknownShardAreRefused(t *testing.T) {
 		require.ErrorContains(t, d.State.VerifySignatures(d.BLS, body), "shard 1 is not one of")
 		require.Empty(t, d.State.Filter(body))
 	}
-	oversized := newTimeoutBody(slices.Repeat([]*protocol.TimeoutCertificate{d.SignTimeout(0)}, 17)...)
-	d.requireRefused(oversized, "exceeds the limit of 16")
-	require.ErrorContains(t, d.State.VerifySignatures(d.BLS, oversized), "exceeds the limit of 16")
+	oversized := newTimeoutBody(slices.Repeat([]*protocol.TimeoutCertificate{d.SignTimeout(0)}, 25)...)
+	d.requireRefused(oversized, "exceeds the limit of 24")
+	require.ErrorContains(t, d.State.VerifySignatures(d.BLS, oversized), "exceeds the limit of 24")
 }
 
 func TestBuildOrdersAndBoundsHeadersAndUpdateProvesThem(t *testing.T) {
