@@ -104,6 +104,11 @@ func matchActive(s *State) preference {
 	return func(id protocol.ValidatorID) bool { return active.Has(int(id)) }
 }
 
+// ListInactiveMembers returns the members of committee that have signed nothing recently.
+func ListInactiveMembers(s *State, committee *protocol.Committee) []protocol.ValidatorID {
+	return slices.DeleteFunc(slices.Clone(committee.Members), matchActive(s))
+}
+
 // selectLeaderCandidates narrows committee to its reachable and unpenalized members, then by each of
 // preferences in order. It skips a step that would leave fewer than minCount.
 func selectLeaderCandidates(s *State, committee *protocol.Committee, minCount int, preferences []preference) []assignment.Candidate {

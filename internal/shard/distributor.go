@@ -14,6 +14,10 @@ import (
 // seatsPerFragmentGroup makes each relay send about 12 times the size of a block.
 const seatsPerFragmentGroup = 50
 
+// maxDirectBytes bounds the copies of one block that a leader sends without relays. They take 34 ms at
+// 1 Gbit/s, less than the hop that they save.
+const maxDirectBytes = 4 << 20
+
 func countFragmentGroups(committee *protocol.Committee) int {
 	return min(max((committee.Size()+seatsPerFragmentGroup/2)/seatsPerFragmentGroup, 1), erasure.MaxGroups)
 }
@@ -30,10 +34,14 @@ func listFragmentRelays(root *rootchain.State, term *rootchain.Term) []protocol.
 // distributor gets one leader's proposals to the members: small ones through the relay tree, and large ones
 // as erasure-coded fragments, each through its own relay. The leader then uploads 1.25 copies of a block
 // instead of one for each relay, and a silent relay delays no one. journal/block-dissemination.md compares them.
+// A fast leader needs neither while a copy for each member is within directLimit.
 type distributor struct {
 	*environment
 	term          *rootchain.Term
 	lastCertified *tally
+	// directLimit is maxDirectBytes for a leader with 1.5 times the capacity that the top third of the members
+	// reach, and otherwise 0. Capacity says little about the uplink, so a slow direct block lowers it.
+	directLimit int
 	// suspendedUntil holds the members whose vote or fragment was late. Others are preferred as relays.
 	suspendedUntil map[protocol.ValidatorID]time.Duration
 }
@@ -52,13 +60,26 @@ type transmission struct {
 	unserved  []protocol.ValidatorID // May get fragments directly, once for each retry.
 }
 
+func (t *transmission) computeDirectSize() int {
+	return int(t.proposal.Block.Header.PayloadSize) * t.tally.committee.Size()
+}
+
+// newDistributor suspends the inactive members, or each term's first blocks would go to relays that are down.
 func newDistributor(env *environment, term *rootchain.Term) *distributor {
-	return &distributor{environment: env, term: term, suspendedUntil: make(map[protocol.ValidatorID]time.Duration)}
+	d := &distributor{environment: env, term: term, suspendedUntil: make(map[protocol.ValidatorID]time.Duration)}
+	d.suspendRelays(rootchain.ListInactiveMembers(env.root, term.Committee)...)
+	if env.root.Validators[env.self].Capacity/3*2 > rootchain.GetCapacityQuantile(env.root, term.Committee, 3) {
+		d.directLimit = maxDirectBytes
+	}
+	return d
 }
 
 func (d *distributor) sendProposal(proposal *Proposal, votes *tally) *transmission {
 	t := &transmission{proposal: proposal, tally: votes, nextRetry: d.Loop.Elapsed() + 2*d.parameters.BlockInterval}
-	if minSize := d.parameters.MinCodedBlockSize; minSize == 0 || int(proposal.Block.Header.PayloadSize) < minSize || !d.sendCoded(t) {
+	if t.computeDirectSize() < d.directLimit {
+		proposal.IsDirect = true
+		d.Loop.Send(proposal, slices.DeleteFunc(slices.Clone(d.term.Committee.Members), func(id protocol.ValidatorID) bool { return id == d.self })...)
+	} else if minSize := d.parameters.MinCodedBlockSize; minSize == 0 || int(proposal.Block.Header.PayloadSize) < minSize || !d.sendCoded(t) {
 		d.Loop.Send(proposal, newRelayTree(d.root, d.term).listLeaderTargets(func(relay protocol.ValidatorID) bool {
 			return d.lastCertified != nil && !d.lastCertified.votes.Has(relay)
 		})...)
@@ -102,9 +123,16 @@ func (d *distributor) suspendRelays(relays ...protocol.ValidatorID) {
 }
 
 // observeCertificate suspends the members that are well behind the quorum: down, or with a full uplink.
-func (d *distributor) observeCertificate(votes *tally) {
-	d.lastCertified = votes
-	d.Loop.After(d.parameters.BlockInterval/2, func() { d.suspendRelays(votes.listMissingVoters()...) })
+func (d *distributor) observeCertificate(t *transmission) {
+	d.adaptDirectLimit(t)
+	d.lastCertified = t.tally
+	d.Loop.After(d.parameters.BlockInterval/2, func() { d.suspendRelays(t.tally.listMissingVoters()...) })
+}
+
+func (d *distributor) adaptDirectLimit(certified *transmission) {
+	if certified.proposal.IsDirect && d.Loop.Elapsed()-certified.tally.proposed > d.parameters.BlockInterval*3/2 {
+		d.directLimit = min(d.directLimit, certified.computeDirectSize()/2)
+	}
 }
 
 // retryIfOverdue bypasses the relays for the members that have not voted. For a coded proposal it first

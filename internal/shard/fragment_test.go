@@ -11,6 +11,7 @@ import (
 	"github.com/salvora/salvora/internal/codec/codectest"
 	"github.com/salvora/salvora/internal/erasure"
 	"github.com/salvora/salvora/internal/host/hosttest"
+	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/internal/shard"
 	"github.com/salvora/salvora/protocol"
 )
@@ -66,6 +67,38 @@ func TestFaultyRelaysCostNoTerm(t *testing.T) {
 			require.Equal(t, test.isCorrupt, len(n.world.GetHandlerErrors()) > 0)
 		})
 	}
+}
+
+func TestNewLeaderAvoidsAnInactiveRelay(t *testing.T) {
+	n := startNetwork(t, longEpoch, codeAllBlocks, func(parameters *protocol.Parameters) {
+		parameters.TermDuration, parameters.SampleInterval = 8*time.Second, time.Second
+	})
+	term := n.getTerm()
+	silent := slices.DeleteFunc(rootchain.RankByCapacity(n.root, term.Committee), func(id protocol.ValidatorID) bool { return id == term.Leader })[0]
+	filterMessages(n, func(packet hosttest.Packet, fragment *shard.Fragment) bool {
+		require.False(t, packet.To == silent && fragment.IsForRelay && fragment.Manifest.Block.Term > term.Number)
+		return false
+	})
+	n.nodes[silent].Crash()
+	n.runUntil(func() bool { return n.root.GetHead(0).Term > term.Number }, 12*time.Second)
+}
+
+func TestDirectProposalIsNotRelayed(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	leader, firstHeight := n.getTerm().Leader, n.root.GetHead(0).Height+3
+	filterMessages(n, func(packet hosttest.Packet, proposal *shard.Proposal) bool {
+		if header := &proposal.Block.Header; header.Shard != 0 || header.Height < firstHeight {
+			return false
+		}
+		require.Equal(t, leader, packet.From)
+		if proposal.IsDirect {
+			return false
+		}
+		proposal.IsDirect = true
+		n.world.SendMessage(leader, packet.To, proposal)
+		return true
+	})
+	n.runUntil(func() bool { return n.root.GetHead(0).Height > firstHeight }, 6*time.Second)
 }
 
 func TestManifestOfAnotherMemberIsRefused(t *testing.T) {

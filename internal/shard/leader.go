@@ -192,7 +192,7 @@ func (l *leader) proposeBlock(own *ownBlock, execution *ledger.Execution) {
 
 func (l *leader) publishCertificate(own *ownBlock, certificate *protocol.Certificate) {
 	l.uncertified = slices.DeleteFunc(l.uncertified, func(other *ownBlock) bool { return other == own })
-	l.distributor.observeCertificate(own.tally)
+	l.distributor.observeCertificate(own.transmission)
 	l.cadence.observeLatency(own.kind, l.Loop.Elapsed()-own.startTime)
 	certified := &protocol.CertifiedHeader{Header: own.proposal.Block.Header, Certificate: *certificate}
 	l.omissions.ownHeaders = append(l.omissions.ownHeaders, certified)

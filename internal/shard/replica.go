@@ -172,7 +172,11 @@ func (r *replica) handleProposal(from protocol.ValidatorID, proposal *Proposal) 
 	if e == nil {
 		return err
 	}
-	if targets := slices.Concat(newRelayTree(e.view, e.term).getChildren(r.self), listFeedTargets(e.view, r.shard, e.term, r.self)); len(targets) > 0 {
+	targets := listFeedTargets(e.view, r.shard, e.term, r.self)
+	if !proposal.IsDirect || from != e.term.Leader {
+		targets = slices.Concat(newRelayTree(e.view, e.term).getChildren(r.self), targets)
+	}
+	if len(targets) > 0 {
 		r.Loop.Send(proposal, targets...)
 	}
 	r.scheduleWork()
