@@ -58,3 +58,18 @@ that turned up were all in the scenario runner:
 | Scores came from the one validator with the highest root height. That favors the slowest to answer. | `capacity-ranking` failed with a timeout. | Any validator at that height may answer. |
 | A validator machine took the root committee from a client that had made no request. | On several machines, `root-members` meant the root of the genesis. | The status lists the root members. |
 | Each selector waited for the status of every weak validator. | With `mixed`, faults came 2.0-2.8 s late, so a 3 s outage lasted 0.2 s. | The wait is 250 ms if another validator has a new height. |
+
+## Following the recovery instructions
+
+The manual said that a network resumes by itself after any number of disks is restored. Tried once each on 16 processes:
+
+| Empty disks | Survivors | Result |
+|---|---|---|
+| 14 | Reachable | It resumed with the right balance. |
+| 8 | Paused for 6 s | No answer until they returned, then the right balance |
+| 12 | Paused for 6 s | **The 12 finalized root height 1 again.** They dropped that chain when the survivors returned. |
+| 5, then 7 more | Paused after the first group | It resumed on the original chain. |
+
+Twelve lost disks exceed the assumption of a third, and no message tells that state from the first start. The manual now
+prescribes groups. Refusing an empty start long after the genesis time was not chosen: it would also refuse a network
+that starts late, and would not cover a quorum of old backups.
