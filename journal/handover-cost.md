@@ -38,7 +38,7 @@ reached 166 MiB. A heap headroom of 10% is affordable only because the ledger's 
 
 The live run's first switch came 3 s after the start of the load, and sets its 3.29 s. Around the five later switches, no
 second's p99 exceeded 2.8 s. It still misses the 95% that every window should settle; one root block is 5% of a window. Stop-and-copy stopped
-for about 10 s at four of its five switches, although it waits for only 90% of the seats.
+for 6-9 s at four of its five switches, although it waits for only 90% of the seats.
 
 ## Snapshot writes
 

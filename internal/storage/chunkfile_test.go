@@ -88,14 +88,53 @@ func TestOtherFormatVersionIsRefusedAndKept(t *testing.T) {
 func FuzzOpenChunkFile(f *testing.F) {
 	f.Add(encodeFile(f, "contents"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		file, err := storage.OpenChunkFile(newFSWithFile(t, fileName, data), fileName)
-		if err != nil {
-			return
-		}
-		for index := range file.Count() {
-			if _, err := file.Read(index); err != nil {
-				require.ErrorIs(t, err, storage.ErrCorrupt)
+		for _, open := range []func(storage.FS, string) (*storage.ChunkFile, error){storage.OpenChunkFile, storage.ResumeChunkFile} {
+			file, err := open(newFSWithFile(t, fileName, data), fileName)
+			if err != nil {
+				continue
+			}
+			for _, index := range file.ListIndices() {
+				if _, err := file.Read(index); err != nil {
+					require.ErrorIs(t, err, storage.ErrCorrupt)
+				}
 			}
 		}
 	})
+}
+
+func TestProvisionalFileResumesAfterACutAtEachByte(t *testing.T) {
+	const provisionalName = fileName + ".partial"
+	order := []int{2, 0, 1}
+	appendChunks := func(file *storage.ChunkFile) {
+		for _, index := range order[file.Count():] {
+			require.NoError(t, file.Append(index, []byte{byte(index)}))
+		}
+	}
+	original := storagetest.NewMemoryFS()
+	file, err := storage.CreateChunkFile(original, provisionalName)
+	require.NoError(t, err)
+	appendChunks(file)
+	for size, storedCount := int64(0), 0; storedCount < len(order); size++ {
+		filesystem := original.Clone()
+		cut, err := filesystem.Open(provisionalName)
+		require.NoError(t, err)
+		require.NoError(t, cut.Truncate(size))
+		if file, err = storage.ResumeChunkFile(filesystem, provisionalName); err != nil {
+			require.ErrorIs(t, err, storage.ErrCorrupt)
+			require.Zero(t, storedCount)
+			continue
+		}
+		if storedCount = file.Count(); storedCount > 0 && storedCount < len(order) {
+			require.ErrorContains(t, file.Commit(fileName), "is missing")
+		}
+		appendChunks(file)
+		require.NoError(t, file.Commit(fileName))
+		file, err = storage.OpenChunkFile(filesystem, fileName)
+		require.NoError(t, err)
+		for index := range order {
+			data, err := file.Read(index)
+			require.NoError(t, err)
+			require.Equal(t, []byte{byte(index)}, data)
+		}
+	}
 }
