@@ -1,6 +1,9 @@
 package client
 
-import "github.com/salvora/salvora/protocol"
+import (
+	"github.com/salvora/salvora/internal/mempool"
+	"github.com/salvora/salvora/protocol"
+)
 
 const (
 	// maxResendBurst is the number of resends that one group may make at once.
@@ -25,6 +28,7 @@ type resendGroup struct {
 	shard  protocol.ShardID
 	status Status
 	kind   resendKind
+	payer  protocol.Address // Zero unless that payer is over its share.
 }
 
 // resendBudget limits resends to a low fixed rate plus the rate of proven progress. Otherwise the resends
@@ -34,6 +38,9 @@ type resendBudget map[resendGroup]int
 
 func (s *submission) getResendGroup() resendGroup {
 	group := resendGroup{shard: s.receipt.Shard, status: s.receipt.Status}
+	if s.receipt.Reason == mempool.ReasonPayerOverShare.String() && !s.isLapsed {
+		group.payer = s.Payer
+	}
 	switch {
 	case s.isLapsed:
 		group.kind = resendLapsed

@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/mempool"
+	"github.com/salvora/salvora/protocol"
 )
 
 func TestResendBudgetFollowsProgressOfEachGroup(t *testing.T) {
@@ -19,4 +22,14 @@ func TestResendBudgetFollowsProgressOfEachGroup(t *testing.T) {
 	require.Equal(t, 1, countResends(stalled))
 	budget.refundResends(stalled, 2*maxResendBurst)
 	require.Equal(t, maxResendBurst, countResends(stalled))
+}
+
+func TestPayersOverTheirShareHaveSeparateBudgets(t *testing.T) {
+	getGroup := func(payer byte, reason mempool.Reason) resendGroup {
+		s := submission{receipt: Receipt{Status: StatusBusy, Reason: reason.String()}}
+		s.Payer = protocol.Address{payer}
+		return s.getResendGroup()
+	}
+	require.NotEqual(t, getGroup(2, mempool.ReasonPayerOverShare), getGroup(3, mempool.ReasonPayerOverShare))
+	require.Equal(t, getGroup(2, mempool.ReasonBusy), getGroup(3, mempool.ReasonBusy))
 }

@@ -98,7 +98,7 @@ func TestParallelSendsBounceEachDeliveredOneAppliesOnce(t *testing.T) {
 			require.NoError(t, pool.Reserve(transfer))
 			pool.Add(transfer, 0)
 		}
-		taken, _ := pool.Take(protocol.MaxBlockPayments)
+		taken, _ := pool.Take(protocol.MaxBlockPayments, protocol.MaxBlockPayments)
 		execution, exclusions := n.States[0].Build(n.Root, ledger.Draft{Transfers: taken})
 		for _, exclusion := range exclusions {
 			require.ErrorIs(t, exclusion.Err, ledger.ErrDuplicate)

@@ -43,7 +43,7 @@ func NewPool() *Pool {
 		quota:      NewQuota[protocol.Address]("payer", MaxPoolPayments),
 		keys:       make(map[protocol.TransferKey]struct{}),
 		queues:     make(map[protocol.Address]*payerQueue),
-		payerShare: protocol.MaxBlockPayments,
+		payerShare: protocol.MaxPayees,
 	}
 }
 
@@ -59,8 +59,9 @@ func (p *Pool) CountPayers() int { return len(p.quota.reserved) }
 
 // CountBlocksAhead returns the number of blocks like the latest that would serve the queue of payer. Its
 // position in the pool would give too few, because each new payer overtakes all but its first transfer.
-func (p *Pool) CountBlocksAhead(payer protocol.Address) int {
-	return p.quota.reserved[payer] / p.payerShare
+// A block is assumed to serve at least minShare of its payments.
+func (p *Pool) CountBlocksAhead(payer protocol.Address, minShare int) int {
+	return p.quota.reserved[payer] / max(p.payerShare, minShare)
 }
 
 // GetMaxAge returns how long the oldest queued transfer has waited at the monotonic time now.
@@ -105,11 +106,15 @@ func (p *Pool) Add(transfer *protocol.Transfer, arrivalTime time.Duration) {
 }
 
 // Take removes and returns transfers with at most maxPayments payees in all, and their arrival times. It
-// stops at the first transfer that does not fit, unless that would leave the result empty.
-func (p *Pool) Take(maxPayments int) (transfers []*protocol.Transfer, arrivalTimes []time.Duration) {
+// stops at the first transfer that does not fit, unless that would leave the result empty, or after
+// each payer has had maxRounds turns.
+func (p *Pool) Take(maxPayments, maxRounds int) (transfers []*protocol.Transfer, arrivalTimes []time.Duration) {
 	roundCount, roundRemainder := 0, 0
 	for ; len(p.order) > 0; roundRemainder-- {
 		if roundRemainder == 0 {
+			if roundCount == maxRounds {
+				break
+			}
 			roundCount, roundRemainder = roundCount+1, len(p.order)
 		}
 		queue := p.order[0]
@@ -137,6 +142,6 @@ func (p *Pool) Take(maxPayments int) (transfers []*protocol.Transfer, arrivalTim
 			delete(p.queues, entry.transfer.Payer)
 		}
 	}
-	p.payerShare = max(roundCount+maxPayments, 1)
+	p.payerShare = max(min(roundCount+maxPayments, maxRounds), 1)
 	return transfers, arrivalTimes
 }

@@ -46,7 +46,7 @@ func addTransfer(pool *mempool.Pool, transfer *protocol.Transfer) error {
 }
 
 func takeTransfers(pool *mempool.Pool, maxPayments int) []*protocol.Transfer {
-	transfers, _ := pool.Take(maxPayments)
+	transfers, _ := pool.Take(maxPayments, protocol.MaxBlockPayments)
 	return transfers
 }
 
@@ -76,7 +76,7 @@ func TestFloodingPayersLeaveCapacityForOthers(t *testing.T) {
 		single := newTransfer(3, 0, 1)
 		require.NoError(t, add(single))
 		require.Contains(t, takeTransfers(pool, 3*protocol.MaxPayees), single)
-		pool.Take(mempool.MaxPoolPayments)
+		pool.Take(mempool.MaxPoolPayments, mempool.MaxPoolPayments)
 		require.Zero(t, pool.Len())
 	}
 }
@@ -91,9 +91,9 @@ func TestPoolEstimatesAPayersWaitFromItsShareOfTheLatestBlock(t *testing.T) {
 		for payer := range otherCount {
 			require.NoError(t, addTransfer(pool, newTransfer(payer, 0, 1)))
 		}
-		pool.Take(blockSize)
-		require.InEpsilon(t, expected, pool.CountBlocksAhead(protocol.Address{hotPayer}), 0.12, "%d other payers", otherCount)
-		require.Zero(t, pool.CountBlocksAhead(protocol.Address{hotPayer - 1}))
+		pool.Take(blockSize, protocol.MaxBlockPayments)
+		require.InEpsilon(t, expected, pool.CountBlocksAhead(protocol.Address{hotPayer}, 0), 0.12, "%d other payers", otherCount)
+		require.Zero(t, pool.CountBlocksAhead(protocol.Address{hotPayer - 1}, 0))
 	}
 }
 
@@ -134,7 +134,7 @@ func BenchmarkPoolAddAndTake(b *testing.B) {
 			b.Fatal(err)
 		}
 		if pool.Len() == protocol.MaxBlockPayments {
-			pool.Take(1500)
+			pool.Take(1500, protocol.MaxBlockPayments)
 		}
 	}
 }

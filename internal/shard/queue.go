@@ -16,6 +16,8 @@ const (
 	// congestionIntervals is the time, in BlockIntervals, after which a queue that no block has emptied is
 	// congested. It stays so for as long after its last refusal.
 	congestionIntervals = 4
+	// minShareDivisor, applied to the block size limit, gives the turns that a flood leaves to each payer.
+	minShareDivisor = 8
 )
 
 // transferQueue is a leader's pool, with admission by queue delay. A burst may fill the whole pool, because
@@ -29,6 +31,9 @@ type transferQueue struct {
 	congestionStart time.Duration // Applies unless a block empties the pool first.
 	congestionEnd   time.Duration // Applies unless another refusal comes first.
 
+	roundLimit int // The turns of each payer in a block, during a flood.
+
+	served    rateCounter
 	refusals  rateCounter
 	inFlight  []blockArrival // Of this term's non-final blocks, oldest first.
 	commitP99 time.Duration
@@ -51,6 +56,7 @@ func newTransferQueue(env *environment, shard protocol.ShardID) *transferQueue {
 	}
 	if record.Head.Load.RefusalRate > 0 {
 		q.congestionEnd = q.getCongestionDeadline()
+		q.countRefusals(int(record.Head.Load.RefusalRate))
 	}
 	return q
 }
@@ -69,7 +75,13 @@ func (q *transferQueue) isCongested() bool {
 func (q *transferQueue) reserveCapacity(transfer *protocol.Transfer) *mempool.RefusalError {
 	maxDelay := maxQueueIntervals * q.parameters.BlockInterval
 	roundDelay := q.sizer.estimateDelay(q.pool.CountPayers())
-	delay := max(roundDelay, q.sizer.getInterval()*time.Duration(q.pool.CountBlocksAhead(transfer.Payer)))
+	// Unless the number of payers is near its limit, one crowded block says little about the next. A refusal
+	// would give an ordinary hot payer a backlog, whose resends then look like a flood.
+	minShare := 0
+	if roundDelay <= maxDelay*2/3 {
+		minShare = q.sizer.limit / minShareDivisor
+	}
+	delay := max(roundDelay, q.sizer.getInterval()*time.Duration(q.pool.CountBlocksAhead(transfer.Payer, minShare)))
 	if (delay <= maxDelay || !q.isCongested()) && q.pool.Reserve(transfer) == nil {
 		return nil
 	}
@@ -91,7 +103,8 @@ func (q *transferQueue) countRefusals(count int) {
 
 // takeTransfers dequeues the transfers of the block at height.
 func (q *transferQueue) takeTransfers(height protocol.Height, maxPayments int) []*protocol.Transfer {
-	transfers, arrivalTimes := q.pool.Take(maxPayments)
+	transfers, arrivalTimes := q.pool.Take(maxPayments, q.adjustRoundLimit())
+	q.served.addEvents(q.Loop.Elapsed(), len(transfers))
 	if q.pool.Len() == 0 {
 		q.congestionStart = q.getCongestionDeadline()
 	}
@@ -102,6 +115,23 @@ func (q *transferQueue) takeTransfers(height protocol.Height, maxPayments int) [
 		q.commitP99 = 0
 	}
 	return transfers
+}
+
+// adjustRoundLimit returns the turns that each payer gets in the next block. There is no limit unless more
+// transfers are refused than served. The payer of such a flood would fill every block, and so delay all
+// others; it gets only what the quorum certifies within 1.5 BlockIntervals.
+func (q *transferQueue) adjustRoundLimit() int {
+	now := q.Loop.Elapsed()
+	if q.refusals.getRate(now) <= q.served.getRate(now) {
+		return protocol.MaxBlockPayments
+	}
+	if q.sizer.latency < q.parameters.BlockInterval*3/2 {
+		q.roundLimit += q.roundLimit / 16
+	} else {
+		q.roundLimit /= 2
+	}
+	q.roundLimit = min(max(q.roundLimit, q.sizer.limit/minShareDivisor), protocol.MaxBlockPayments)
+	return q.roundLimit
 }
 
 // observeFinalBlocks measures the latency of the blocks that have become final since its last call.

@@ -81,6 +81,34 @@ func TestUnboundedGrowthOverloadKeepsTheQueueShortAndTheBlocksFull(t *testing.T)
 	require.Equal(t, protocol.ShardLoad{BlockLimit: initialBlockSize}, f.reportLoad())
 }
 
+func TestFloodingPayerFillsBlocksOnlyWhileTheQuorumIsFast(t *testing.T) {
+	const otherCount = 200
+	f := newQueueFixture()
+	for _, test := range []struct {
+		latency      time.Duration
+		expectedSize int
+	}{{100 * time.Millisecond, initialBlockSize}, {500 * time.Millisecond, otherCount + initialBlockSize/minShareDivisor}} {
+		f.sizer.latency = test.latency
+		var block []*protocol.Transfer
+		for range 50 {
+			f.offerTransfers(3*initialBlockSize, true)
+			f.offerTransfers(otherCount, false)
+			block = f.buildBlock()
+		}
+		require.Len(t, block, test.expectedSize)
+	}
+}
+
+func TestOneCrowdedBlockDoesNotRefuseAHotPayer(t *testing.T) {
+	f := newQueueFixture()
+	f.world.RunFor(time.Minute)
+	f.offerTransfers(2*initialBlockSize, false)
+	f.buildBlock()
+	require.True(t, f.isCongested())
+	f.offerTransfers(initialBlockSize/4, true)
+	require.Empty(t, f.refusals)
+}
+
 func TestFloodingPayerDelaysNoOtherPayer(t *testing.T) {
 	const otherCount = initialBlockSize * 3 / 4
 	f := newQueueFixture()
