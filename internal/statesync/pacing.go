@@ -62,6 +62,12 @@ func drawDownloadPace(loop host.Host, root *rootchain.State, self protocol.Valid
 	return chunkPace{startTime: loop.Elapsed(), duration: remaining - drawSpreadPart(loop, root)/2}
 }
 
+// getStepLimit bounds the chunks of one write step by those that are due in 1.5 writeIntervals. A step that
+// made up for a slow one would be slower still.
+func (p chunkPace) getStepLimit(chunkCount int) int {
+	return p.countDueChunks(p.startTime+writeInterval*3/2, chunkCount)
+}
+
 // countDueChunks returns how many of chunkCount chunks may have been requested at the monotonic time now.
 func (p chunkPace) countDueChunks(now time.Duration, chunkCount int) int {
 	elapsed := now - p.startTime

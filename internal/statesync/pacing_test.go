@@ -134,3 +134,9 @@ func TestS16WeakerMembersSkipEverySecondSnapshotUnderLoad(t *testing.T) {
 	successor.openChain()
 	n.requireSynced(20*time.Second, successor)
 }
+
+func TestOnlyAPacedWriteStepIsBounded(t *testing.T) {
+	for pace, expectedCount := range map[chunkPace]int{{}: 2000, {startTime: time.Minute, duration: 20 * time.Second}: 31} {
+		require.Equal(t, expectedCount, pace.getStepLimit(2000))
+	}
+}

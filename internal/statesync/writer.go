@@ -50,6 +50,7 @@ func (w *snapshotWriter) writeDueChunks() {
 	file := target.file
 	start := target.writtenCount
 	end := max(w.pace.countDueChunks(s.loop.Elapsed(), state.ChunkCount()), start)
+	end = min(end, start+w.pace.getStepLimit(state.ChunkCount()))
 	isComplete := end == state.ChunkCount()
 	var err error
 	s.loop.RunBackground(func() {
