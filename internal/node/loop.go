@@ -15,8 +15,12 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// messageTimeSlice is how long a loop handles peer messages before it runs timers and posted calls.
-const messageTimeSlice = 5 * time.Millisecond
+// A loop handles peer messages for messageTimeSlice before it runs timers and posted calls. The slice doubles,
+// up to maxMessageTimeSlice, while messages remain: long calls would otherwise starve them.
+const (
+	messageTimeSlice    = 5 * time.Millisecond
+	maxMessageTimeSlice = 40 * time.Millisecond
+)
 
 // rootCPUShare is the share of an emulated CPU that the root loop gets while the process is busy: what the
 // Go scheduler gives it on a real machine, beside one long computation.
@@ -78,6 +82,7 @@ var _ host.Host = (*loop)(nil)
 // not overtake the queued message that would have canceled it.
 func (l *loop) run() {
 	var callbacks []func()
+	slice := messageTimeSlice
 	for {
 		select {
 		case <-l.wakeup:
@@ -85,9 +90,11 @@ func (l *loop) run() {
 			return
 		}
 		l.task.Resume()
-		sliceEnd := l.Elapsed() + messageTimeSlice
+		sliceEnd, nextSlice := l.Elapsed()+slice, min(2*slice, maxMessageTimeSlice)
+		slice = messageTimeSlice
 		for l.isRunning() && l.group.transport.Dispatch(l.inbox) {
 			if l.Elapsed() > sliceEnd {
+				slice = nextSlice
 				l.wake()
 				break
 			}

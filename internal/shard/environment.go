@@ -24,8 +24,8 @@ type environment struct {
 	// syncedRoot is newer than every root state that an earlier process can have seen, and nil until
 	// the validator has caught up. It bounds what that process can have signed (S6).
 	syncedRoot *rootchain.State
-	// onWorkDone runs after each scheduled step of a replica.
-	onWorkDone func()
+	// prioritizeVotes runs before and after each scheduled step of a replica.
+	prioritizeVotes func()
 }
 
 func (e *environment) observeRoot(update *rootchain.Update) {

@@ -64,7 +64,7 @@ func New(config Config) (*Manager, error) {
 		certifier: newCertifier(env),
 		replicas:  make([]*replica, env.parameters.ShardCount),
 	}
-	env.onWorkDone = m.prioritizeVotes
+	env.prioritizeVotes = m.prioritizeVotes
 	for range env.parameters.ShardCount {
 		m.voters = append(m.voters, voter{environment: env})
 	}

@@ -89,6 +89,7 @@ func (r *replica) scheduleWork() {
 		return
 	}
 	r.isScheduled = true
+	r.prioritizeVotes() // Callbacks that were posted earlier would otherwise start more sync work first.
 	r.Loop.Post(func() {
 		r.isScheduled = false
 		if r.isClosed {
@@ -101,7 +102,7 @@ func (r *replica) scheduleWork() {
 			l.proposeIfDue()
 		}
 		r.exporter.pushSlots(r.pipeline)
-		r.onWorkDone()
+		r.prioritizeVotes()
 	})
 }
 
@@ -184,7 +185,7 @@ func (r *replica) handleProposal(from protocol.ValidatorID, proposal *Proposal) 
 }
 
 func (r *replica) handleFragment(from protocol.ValidatorID, fragment *Fragment) error {
-	r.scheduleWork()
+	defer r.scheduleWork()
 	return r.fragments.handleFragment(from, fragment)
 }
 
