@@ -140,3 +140,18 @@ func TestOnlyAPacedWriteStepIsBounded(t *testing.T) {
 		require.Equal(t, expectedCount, pace.getStepLimit(2000))
 	}
 }
+
+func TestSecondCheckpointKeepsTheWritePaced(t *testing.T) {
+	n := newTestNetwork(t, 1, 1, 1, 100_000)
+	stored := n.validators[0].chain.store
+	n.enablePacing()
+	n.runEpochs(1, 1, n.validators...)
+	first := stored.getNewestSnapshot()
+	n.runEpochs(1, 1, n.validators...)
+	n.world.RunFor(time.Second)
+	require.False(t, first.isDurable())
+	require.True(t, n.world.RunUntil(first.isDurable, maxSpreadDuration))
+	n.world.RunFor(time.Second)
+	require.False(t, stored.getNewestSnapshot().isDurable())
+	require.True(t, n.world.RunUntil(stored.getNewestSnapshot().isDurable, maxSpreadDuration))
+}

@@ -25,11 +25,12 @@ func (w *snapshotWriter) saveSnapshot(state *ledger.State, duration time.Duratio
 		return
 	}
 	w.store.insertSnapshot(&snapshot{header: state.Header(), state: state})
-	w.removePace()
-	if w.current == nil {
-		w.pace = chunkPace{startTime: w.store.loop.Elapsed(), duration: duration}
-		w.startNextWrite()
+	if w.current != nil { // Both writes stay paced, because a whole committee reaches a checkpoint at once.
+		w.pace.duration = min(w.pace.duration, duration)
+		return
 	}
+	w.pace.duration = duration
+	w.startNextWrite()
 }
 
 // removePace lets the current write finish at full speed.
@@ -38,7 +39,7 @@ func (w *snapshotWriter) removePace() { w.pace = chunkPace{} }
 func (w *snapshotWriter) startNextWrite() {
 	w.current = nil
 	if !w.store.getNewestSnapshot().isDurable() {
-		w.current = w.store.getNewestSnapshot()
+		w.current, w.pace.startTime = w.store.getNewestSnapshot(), w.store.loop.Elapsed()
 		w.writeDueChunks()
 	}
 }
