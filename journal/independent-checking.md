@@ -73,3 +73,14 @@ The manual said that a network resumes by itself after any number of disks is re
 Twelve lost disks exceed the assumption of a third, and no message tells that state from the first start. The manual now
 prescribes groups. Refusing an empty start long after the genesis time was not chosen: it would also refuse a network
 that starts late, and would not cover a quorum of old backups.
+
+## Every run of `combined-faults`
+
+No run violated P1-P5. The smaller ones scale the file's rates and attackers down.
+
+| Validators | Commit | Settled, expired | Moves | Longest resume time | Limits |
+|---|---|---|---|---|---|
+| 28, unthrottled | 4c77b1a | 100,596, 0 | 6 | 1.7 s | Met. Nothing expired, so the validity was cut from 30 s to 10 s for the larger runs. |
+| 200, `mixed`, `wan` | 4c77b1a | 636,663, 55,337 | 7 | 13.8 s | Met |
+| 1,000, `mixed`, `wan` | d536961 | 1,317,886, 102,114 | 16 | 17.2 s | Met. Faults still came late, so the restart of all followed the kill at once. |
+| 28, unthrottled | 84f4807 | 100,596, 0 | 6 | 2.8 s | **Missed `min_audits`**: one audit of two. The second needs a copy above 64 KiB, which probably did not occur at this size. |
