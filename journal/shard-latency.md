@@ -38,7 +38,7 @@ runs with about 220 B had one switch. Snapshot downloads count as received bytes
 
 In the last run, 7 of 19 windows of 10 s had a settle p99 within 3 s. A leader with 0.5 cores was replaced within 2 s, without
 a timeout. Pacing the replay gained less than hoped: the votes of movers with 0.5 cores still had a p90 of 0.5-1.3 s, at half
-as much load again, against 0.4-0.7 s for the others. They set the tail, and what delays them now was not profiled.
+as much load again, against 0.4-0.7 s for the others. [A later trace](tail-latency.md) follows them up.
 
 Two more runs at 6,000/s began before the network had capacity scores. Their settle p99 was 19 and 37 s.
 
