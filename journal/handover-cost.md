@@ -62,6 +62,26 @@ total cost is unchanged, and a restart can have up to 1.5 epochs of blocks to re
 Ten times the accounts take 3 times as long and 7.5 times the memory. Another cluster started on the last row's machine
 10 s before its load ended.
 
+## Soak
+
+`soak.toml` (6f63592) ran 4 x 25 validators with 750,000 accounts per committee on two machines, at 1,000/s for one hour. It passed:
+all 3,600,000 transfers settled over 120 reshuffles and 2,215 downloads, and the worst committee's p99 was 1.06 s.
+
+| Median validator on each machine | Minutes 15-22 | Minutes 52-60 |
+|---|---|---|
+| Resident MiB | 134, 119 | 137, 123 |
+| Disk MiB | 68, 67 | 74, 74 |
+| Goroutines | 123, 121 | 123, 122 |
+| Open files | 122, 122 | 122, 122 |
+| Peer sockets | 99, 99 | 99, 99 |
+
+The rise of the disk figure is probably aliasing, but that was not confirmed. Samples were 15 s apart and epochs lasted 30.08 s, so
+the samples drifted toward the switch, when three snapshots exist. The interval no longer divides the epoch. In a run of 172 short
+epochs with 16 validators, the median disk stayed at 9-10 MiB.
+
+The soak sets no latency limits, and would miss those of `reshuffle-at-scale.toml`: p99 was 1.43 s around switches against 0.99 s,
+and the worst of about 720 windows settled 74%. That build predates the staggering of key generation, which is the suspected cause.
+
 ## Restart
 
 | Case | Time |

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	resourceSampleCount       = 240
+	resourceSampleCount       = 233             // A prime, so that samples do not stay at one phase of the epoch.
 	minResourceSampleInterval = 4 * time.Second // A sample costs a validator a few milliseconds.
 	memorySampleInterval      = 250 * time.Millisecond
 )
