@@ -59,6 +59,11 @@ that turned up were all in the scenario runner:
 | A validator machine took the root committee from a client that had made no request. | On several machines, `root-members` meant the root of the genesis. | The status lists the root members. |
 | Each selector waited for the status of every weak validator. | With `mixed`, faults came 2.0-2.8 s late, so a 3 s outage lasted 0.2 s. | The wait is 250 ms if another validator has a new height. |
 
+At commit b6a9f79, 15 of the 18 were repeated and passed; `kill-tenth` and the two `colluders-45` files were not. Faults
+came at most 0.3 s late on every machine. Restarts were slower: `kill-all` resumed in 4.8 and 4.1 s, against 3.0 s at
+4c77b1a, and `kill-all-repeatedly` in 2.3 s against 1.6 s. The two commits ran on different virtual machines, so this does
+not separate code from machine. The limit is 5 s.
+
 ## Following the recovery instructions
 
 The manual said that a network resumes by itself after any number of disks is restored. Tried once each on 16 processes:
@@ -84,3 +89,4 @@ No run violated P1-P5. The smaller ones scale the file's rates and attackers dow
 | 200, `mixed`, `wan` | 4c77b1a | 636,663, 55,337 | 7 | 13.8 s | Met |
 | 1,000, `mixed`, `wan` | d536961 | 1,317,886, 102,114 | 16 | 17.2 s | Met. Faults still came late, so the restart of all followed the kill at once. |
 | 28, unthrottled | 84f4807 | 100,596, 0 | 6 | 2.8 s | **Missed `min_audits`**: one audit of two. The second needs a copy above 64 KiB, which probably did not occur at this size. |
+| 200, `mixed`, `wan` | b6a9f79 | 626,254, 65,746 | 9 | 13.3 s | Met |

@@ -60,3 +60,9 @@ transfers settled, and `bench` and `check` passed. The peak rate of six machines
 
 A fourth run, on commit d536961 with 48 validators on one machine, cut the power twice at 6,000 per second. All 450,000
 transfers settled, and `bench` and `check` passed. The first acknowledgements came 3.6 s after each restart.
+
+A fifth run, on commit b6a9f79 with 100 validators on three machines, cut it twice at 10,000 per second. All 1,000,000
+transfers settled, and both checks passed. The first acknowledgements came 5.3 s and 7.9 s after the restarts, which
+**misses 5 s**. After the second cut, every validator had the root chain within 3.5 s, and the shards took the rest. The
+likely cause is that 33 processes on 8 cores replay their logs at once, and most now skip every second snapshot. It was
+not profiled.
