@@ -33,6 +33,21 @@ All figures are simulated, on commit f3520c6 unless another is named.
   Its 14 blocks of about 40 kB took 0.4 to 1.2 s to become
   final under a leader with 50 Mbit/s, and 1.0 to 4.6 s under one with 10 Mbit/s, against 0.3 s for other blocks.
 
+## Against a real run
+
+Shape `deep` with `mixed` hardware, `wan` and 250 ms rounds. The simulation (f298fe9) had 200 transfers/s and 20 s epochs; the
+real run (9780e50) had 12,000/s and 30 s epochs, on 24 machines of 8 cores.
+
+| Seconds | Simulated | Measured |
+|---|---|---|
+| p99 to `committed` | 1.25 | 1.59 |
+| p50 to `settled` | 1.52 | 2.02 |
+| p99 to `settled` | 2.06 | 2.77 |
+
+The simulation is optimistic by about 0.35 s for each of a payment's two finalizations. It omits computation on throttled
+machines, fsync and the size of loaded blocks; those were not separated. Adding that gap to the simulated 1.97 s at 40 x 100
+extrapolates to 2.7 s. That is still low, because a real root member of 40 committees also checks four times as many certificates.
+
 ## 400 committees
 
 A shard header has a position for each destination and a cursor for each source, and each root block has a header of
