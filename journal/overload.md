@@ -1,0 +1,45 @@
+# Admission under overload
+
+## Problem
+
+The leader's pool held 65,536 payments whatever the committee's speed, and a member and the leader both verified a
+transfer before refusing it. The retry hint was a constant. Credits did not count toward a block's size, and a
+destination was `busy` only at 131,072 credits. We knew this from the code, and did not measure the old version.
+
+All figures are measured, one run each: 2 committees of 100 on five AMD EPYC virtual machines of 8 cores, with the
+client on a sixth. 80% of the validators have 0.12 cores. The load is `retail`, with 30 s epochs and no added delay.
+Other changes landed between runs, so no row isolates one gain.
+
+## Options
+
+| Where to decide | Why not, or why |
+|---|---|
+| Each member, by the age of its oldest transfer | Not built. The signal arrives a second late, in which a threefold load adds two seconds of queue. |
+| Each member, by a window of transfers in flight | Not built. 100 minimum windows already exceed a slow committee's rate. |
+| **The leader, with a hint that members enforce** | The leader alone knows the queue and the block size. One refusal then covers all transfers until the hint expires. |
+
+A queue limit in time needs a block size that fits the load, and the size lags a step by a few blocks. So the limit
+applies only to a queue that has persisted for a second.
+
+For backpressure we rejected a bound on the backlog in proportion to the recent rate, because it refuses every step from
+idle. The root times the cursors instead. It must skip a silent source, whose unavailable credits would otherwise close
+the destination to everyone.
+
+## What failed
+
+| Version | Observation | Change |
+|---|---|---|
+| Any member may lead (182d847, 0.15 cores) | At 4,000/s, slow leaders drove the block limit to 64 and settled under 1,000/s. Smaller blocks cannot help when the leader is the bottleneck. | Loaded shards get strong leaders, and refusals count as load. 10,000/s then had a p99 of 2.2 s for 20 s (3519397). |
+| A payer's wait is its position in the pool (3519397) | Its transfers waited 6 to 8 s, because each later payer overtakes them. | The wait follows from its share of the latest block. Ages of 11 s still occur, probably from the queue that a new leader admits before its first block. |
+| The client resends its whole backlog (3519397) | 20 s after the load fell from 24,000/s to 6,000/s, the committees were still overloaded. | It resends only into the spare capacity of the load report. With a fall to 3,500/s, p99 was 1.6 s after 5 s. |
+| Turns by payer, and nothing else (0ba8054) | A flood filled every block, so certification took 0.5 to 1 s instead of 0.13 s. | While refusals exceed the served rate, each payer's turns follow the certification time. It then mostly took 0.2 to 0.6 s. |
+| That limit, with refusals by the latest block alone | The other payers' p99 stayed at 38 s. In a 10 s sample, all of the slow transfers came from the ordinary hot payer, at 240/s. Once refused, its resends kept it over its share. | Unless the committee is overloaded by many payers, each may queue half a block. |
+
+The flood rule depends on refusal counts from members, which can lie. A false count can slow a hot payer only while the
+queue is congested, and never below an eighth of a block.
+
+## Results
+
+[docs/health.md](../docs/health.md#measured-results) has the final runs. In the search for the sustained rate (3655754),
+95 s each at 7,000, 7,700 and 8,500/s gave a p99 of 7.9, 38.5 and 39.4 s. So 7,000/s is an upper bound, and the
+scenarios use it as the stricter reference.
