@@ -33,7 +33,10 @@ the destination to everyone.
 | A payer's wait is its position in the pool (3519397) | Its transfers waited 6 to 8 s, because each later payer overtakes them. | The wait follows from its share of the latest block. Ages of 11 s still occur, probably from the queue that a new leader admits before its first block. |
 | The client resends its whole backlog (3519397) | 20 s after the load fell from 24,000/s to 6,000/s, the committees were still overloaded. | It resends only into the spare capacity of the load report. With a fall to 3,500/s, p99 was 1.6 s after 5 s. |
 | Turns by payer, and nothing else (0ba8054) | A flood filled every block, so certification took 0.5 to 1 s instead of 0.13 s. | While refusals exceed the served rate, each payer's turns follow the certification time. It then mostly took 0.2 to 0.6 s. |
-| That limit, with refusals by the latest block alone | The other payers' p99 stayed at 38 s. In a 10 s sample, all of the slow transfers came from the ordinary hot payer, at 240/s. Once refused, its resends kept it over its share. | Unless the committee is overloaded by many payers, each may queue half a block. |
+| That limit, with refusals by the latest block alone | The other payers' p99 stayed at 38 s. In a 10 s sample, all of the slow transfers came from the ordinary hot payer, at 240/s. Once refused, its resends kept it over its share. | Unless the committee is overloaded by many payers, each may queue half a block. The p99 fell to 5.5 s. |
+
+That remaining miss comes from one pause in epoch 4, about 80 s into the flood. The first flood run paused at the same
+time. We did not trace the cause.
 
 The flood rule depends on refusal counts from members, which can lie. A false count can slow a hot payer only while the
 queue is congested, and never below an eighth of a block.

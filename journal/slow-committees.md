@@ -33,6 +33,8 @@ members that have no state.
 - **The first test from genesis** left 1,689 transfers unresolved: the client could not fetch 110,000 proofs of expiry
   before they were pruned. It now decides a mass expiry from one download. The second never started its load, because
   the stalled committee kept readiness false past the load time.
+- **The credit backlog** reached 17,259 in the third, against a limit of 16,384. It jumped right after the backlog had
+  drained, when clients could resend what had been refused. The bound is in time, so it admits 4 s of such a burst.
 - **Slow links instead of slow processors. Not fixed.** With 40% of the machines at 1.5 Mbit/s and 1,200 transfers/s per
   committee, the root nearly stopped. A root quorum needs some of those machines, and pushed fragments filled their
   downlinks. They now ask relays to pause. At 3 Mbit/s and 2,200/s the network then ran for 40 s, until their snapshot
