@@ -38,6 +38,9 @@ Under a fast leader the two are equally quick, and the tree needs a fifth fewer 
 (4254b42) is the default because the strong members may be down or be the attackers, and load can arrive during any term.
 Small blocks keep the tree: ten copies of 32 KiB take 52 ms at 50 Mbit/s.
 
+Since loaded shards draw strong leaders, the difference is smaller: in a [later comparison](speed-gains.md#protocol-options)
+at 3,000/s, the ranges of the two methods' p99 overlapped.
+
 ## Details
 
 - **The leader picks the relays for each block**, and a flag in the fragment asks for relaying. Members need no common

@@ -42,6 +42,9 @@ was a shared, busy AMD EPYC (Zen 4) virtual machine with Go 1.26.8. No Intel pro
 | 40 certificates | 34,786 (25,887 to 40,844) | 9,391 | 9,414 | 9,299 (8,309 to 12,939) | 3.7 |
 | Aggregate 267 signatures | 7,655 (5,776 to 10,074) | 1,913 | 1,864 | 1,908 (1,772 to 2,665) | 4.0 |
 
+[On an idle machine](speed-gains.md#vector-code), the gain of 45ccc86 was confirmed. Those of the two later steps were within
+the variation between runs.
+
 A well-formed wrong signature pays for both paths: about 2.8 ms instead of 1.8 (extrapolated). A batch that fails is
 checked again one certificate at a time.
 

@@ -46,7 +46,10 @@ trial build switched the method on one running network, for six alternating runs
 
 ## Decision
 
-Early credits save about 0.4 s, and stay off. A certified block is dropped whenever its term is ended by force first. Every
+Early credits save about 0.4 s at the median. At p99 they saved 0.4 s here, and 0.2 s in a
+[later comparison](speed-gains.md#protocol-options) without hardware limits.
+
+They stay off. A certified block is dropped whenever its term is ended by force first. Every
 shard that has applied its credits then stops until that is known, loses its non-final blocks and needs a new leader.
 `TestS9CreditOfDroppedBlockIsNeverFinal` shows this; after finality, the destination keeps its term.
 

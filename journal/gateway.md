@@ -55,7 +55,8 @@ value separation moves them to blob files. Measured on a busy shared machine, al
 | Values in tables (18b7101) | 134,000 / 95,000 / 130,000 | 102 / 115 / 104 | 846 / 864 / 853 |
 | Values in blob files | 157,000 / 159,000 / 187,000 | 92 / 94 / 92 | 720 / 724 / 720 |
 
-It saves 16% of the writes and about 10% of the CPU time, less than I expected, for 2% more disk space. It is on.
+At that size it saves 16% of the writes and about 10% of the CPU time, less than I expected, for 2% more disk space. It is on.
+With 2.25 million transfers [on an idle machine](speed-gains.md#single-commits), it was no faster and wrote 11% more.
 
 ### Cost to validators
 

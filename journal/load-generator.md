@@ -35,7 +35,7 @@ At that cost, 90,000 transfers/s need 10 cores. We made one process cheaper, ins
 |---|---|
 | Development keys are public, so they use a 5.4 MiB table with variable-time lookups and shared inversions. The signatures are those of RFC 8032 | 8.4 µs for an address, and 10.6 µs for a signature with its key expansion |
 | Shorter proofs and one poll of the heads ([entry-nodes.md](entry-nodes.md)) | 124 bytes of answers for each transfer, instead of 487 |
-| Both, from `9f885e0` to `4d64e9b`; not timed apart | User CPU for 100,000 transfers: 9.7, 9.0 and 10.4 s, then 3.8, 3.9 and 3.9 s |
+| Both, from `9f885e0` to `4d64e9b`; [each by itself](speed-gains.md#single-commits) | User CPU for 100,000 transfers: 9.7, 9.0 and 10.4 s, then 3.8, 3.9 and 3.9 s |
 
 Consecutive nonces would make a signature one point addition. That was not built, because such signatures are not what a
 wallet sends.

@@ -43,7 +43,8 @@ as much load again, against 0.4-0.7 s for the others. [A later trace](tail-laten
 Two more runs at 6,000/s began before the network had capacity scores. Their settle p99 was 19 and 37 s.
 
 Credit blocks by themselves, switched off within one run at 6,000/s: settle p99 exceeded commit p99 by 1.13, 1.23 and 1.24 s
-in three 10 s windows with them, and by 1.32, 1.67 and 1.48 s without.
+in three 10 s windows with them, and by 1.32, 1.67 and 1.48 s without. [Alternating runs](speed-gains.md#protocol-options)
+on 4 x 25 without hardware limits showed no gain, so it is unconfirmed.
 
 ## Wrong guesses
 
