@@ -41,6 +41,31 @@ time. We did not trace the cause.
 The flood rule depends on refusal counts from members, which can lie. A false count can slow a hot payer only while the
 queue is congested, and never below an eighth of a block.
 
+## After the latency fixes
+
+One run each at d91c4a2, which has the [latency fixes](tail-latency.md), with unchanged files on new machines of the same
+size. The client's machine also ran another scenario's client. The validators ran until the report existed. Neither run
+violated P1-P5, and each missed its latency limit and no other.
+
+**`flooding-payer`: 3.86 s.** The pause did not recur: no term ended by timeout votes during the flood. Of the 425,000 other
+payments, 5,033 took over 3 s, and 2,745 of those came from the ordinary hot payer. Without that payer, the p99 is 3.03 s.
+3,948 of them were sent in the flood's first 24 s. In that time, each of three successive leaders queued 3,000 to 7,700
+payments, and the oldest waited up to 9.4 s, although admission aims at 750 ms. Certification took 0.55 to 1 s instead of
+375 ms. Most of the rest came within 7 s of an epoch switch. Members used 52 us per transfer, against 40 us in the previous
+run. A likely cause, not tested: a leader estimates a payer's wait from one block's share, and the flood rule then cuts that
+share. The previous run's status samples show 3 s without a block and then a much smaller block limit, which suggests a
+forced end of a term. Its logs were not kept.
+
+**`hot-payee`: 22.9 s, against 2.2 s in the earlier run.** That earlier run had failed too, because it was stopped while two
+validators were catching up. Now the p99 was 2.58 s from 60 to 115 s, and 72,857 of 567,000 payments took over 3 s, nearly all
+after the epoch switch at 119 s. All leaders in that time were unthrottled, no term ended by timeout votes, and the hosts were
+20 to 43% idle. The quorum slowed steadily, until the block limit fell below the load and leaders refused transfers:
+
+| Median certification time in ms, for 15 s from | 60 s | 75 s | 90 s | 105 s | 120 s | 135 s |
+|---|---|---|---|---|---|---|
+| Earlier run, other machines | 343 | 367 | 356 | 396 | 254 | 329 |
+| d91c4a2 | 223 | 378 | 539 | 678 | 752 | 741 |
+
 ## Results
 
 [docs/health.md](../docs/health.md#measured-results) has the final runs. In the search for the sustained rate (3655754),

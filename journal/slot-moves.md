@@ -66,11 +66,25 @@ All measured. The *extra wait* is the longest latency of any payment that a move
 | `hot-shard` | 044202f | 2.80, then 1.08 | 3 | 2.64 s | met |
 | `shifting-hot-spot` | just before 760626c | 2.21, then 1.10 | 6 | **3.22 s** | all but the wait |
 | `shifting-hot-spot` | 044202f | 2.21, then 1.11 | 8 | **3.47 s** | all but the wait |
+| `shifting-hot-spot` | d91c4a2 | 2.21, then 1.07 | 6 | **3.94 s** | all but the wait |
 
-Of these 23 moves none was aborted, no slot moved twice, and 17 had an extra wait under 3 s. Three of the other six came
+Of the 23 moves of the first four runs, none was aborted, no slot moved twice, and 17 had an extra wait under 3 s. Three of the other six came
 within 6 s of an epoch switch, when the median of all payments was 2.6 s instead of 1.8 s. In the worst payments of the other
 three, the commit came 2.3 to 2.6 s late, and the credit then took 1.3 to 1.4 s instead of 0.9 s. Windows without any move
 had a p99 of up to 7 s in the later two runs, and of up to 15 s right after genesis in the earlier two.
+
+The fifth run has the [latency fixes](tail-latency.md), and its load started 60 s after genesis. It settled all 600,000
+transfers, with a median of 1.62 s. Its moves came in two batches of three:
+
+| Batch | Extra wait | Median between shards 0 and 1 meanwhile | Slowest payment: committed, settled |
+|---|---|---|---|
+| From shard 2, at 77 s | 3.92 to 3.94 s | 2.4 to 2.7 s | 4.80 s, 5.56 s |
+| From shard 3, at 118 s | 2.87 to 2.92 s | 2.0 to 2.1 s | 3.76 s, 4.54 s |
+
+So a freeze adds 2.5 to 3 s to the latency of that moment, and the limit leaves no slack for another slowdown. The first batch
+coincided with a CPU peak that left three hosts 6 to 16% idle, against about 45% on average. Such peaks came once a minute,
+the period of beacon key generation; we did not profile them. No term ended by timeout votes. Not tried: postponing a
+freeze during key generation.
 
 A wrong guess: that the delayed transfers make the destination's first block too large, so that a lower rate for each move
 would help. `hot-shard` then moved more load in each move with a shorter wait, and that limit was not added. The remaining

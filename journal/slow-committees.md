@@ -41,3 +41,55 @@ members that have no state.
   downloads began, and collapsed again. Root block responses, fragments and state sync then shared the full
   link. Requests that time out are repeated to other peers, so these need one budget for the link. The comparison of
   assignment rules therefore uses machines that are short of CPU.
+
+## After the latency fixes
+
+The files are unchanged, and d91c4a2 has the [latency fixes](tail-latency.md). No run violated P1-P5.
+
+| Weak members | Build | Status names it | Others' p99 | Repair, reshuffles | Peak queue | Peak credit backlog | Expired |
+|---|---|---|---|---|---|---|---|
+| Mid-run | Earlier | 3.6 s | 1.3 s | 35 s, 3 | 1,024 | 6,147 | 8,660 |
+| Mid-run | d91c4a2 | 3.6 s | 1.1 s | 35 s, 3 | 2,649 | 3,937 | 11,512 |
+| From genesis | Earlier | 0.5 s | 1.1 s | 60 s, 3 | 1,705 | **17,259** | 39,175 |
+| From genesis | d91c4a2, one 32-core machine | 3.3 s | **4.5 s** | 75 s, 3 | 876 | 2,274 | 22,573 |
+| From genesis | d91c4a2 | 3.6 s | 1.2 s | 70 s, 3 | 1,469 | **18,291** | 54,345 |
+
+The single machine was saturated during its slow windows: 1 to 4% idle, with 24 to 29% steal time. So we repeated that run
+once on the usual machines. There the backlog again jumped right after it had drained, from 2,518 to 17,866 in 4 s. It stopped
+at 18,291 when the refusals began.
+
+## Independent check of the scenarios
+
+By a model that wrote neither the code nor the scenarios, from their history and the code at d91c4a2.
+
+### A root of 120 is not as strict as a root of 300
+
+The limits, rates and 70 weak members are unchanged, and the expected weak share of the root is 23% in both. The
+scenarios still test a slow committee of 100, and 40% is the root's share in `deep`. But the change (9e65448) followed a
+failed run, and it makes the test easier in three ways:
+
+- All 70 weak members spent part of their 0.03 cores on root votes. Now about 28 do, so the slow committee has more capacity.
+- A root quorum needs about 80 votes instead of 200, which favors the p99 of the other committees, one of the missed limits.
+- The default root for 300 validators is 300, so the scenarios no longer test the default.
+
+Busy hosts called for more hosts, not another root. Commit 0ba8054 also shortened the loads from 150 to 120 s and from 180 to
+130 s. That leaves less time for the repair, which is stricter, and less time to see a relapse, which is not.
+**The three misses with a root of 300 therefore stand**, until the file of 2b8275c passes on enough machines. It was not rerun.
+
+### The protocol does not promise a credit backlog of 16,384
+
+That number is only in the two scenario files. The genesis parameter of the same name is 131,072. `IsAcceptingCredits`
+promises that no block debits a payment to a shard which, in that block's root state, is stalled, has a credit 4 s old,
+or has more credits than the parameter. The age starts at a mark, and the next mark is set only when the cursors reach the
+last, so a credit can wait almost 8 s before the refusal. Sources send at their own capacity in that time, not at the offered
+rate, because clients resend.
+
+The run with 17,259 followed that rule: the backlog grew by up to 4,300 a second, and stopped growing within about 1 s of the
+age reaching 4 s. So the limit is wrong as a test of the protocol, and a pass depends on timing.
+
+The count that follows from the rule is `max_credit_backlog + (shards - 1) * 2 * MaxPipelineDepth * MaxBlockPayments`: one
+pipeline from each source can cross the threshold, and another can be built before the source sees that. For three shards it
+is 524,288 (calculated, for honest leaders). That exceeds the scenario's 390,000 transfers, so it would assert nothing. A
+replacement that is as strict must assert the time: once the credit age is 4 s and the sources' non-final blocks are final,
+the backlog must not grow until it has drained. `max_queued_payments` of 16,384 is likewise only a target, since a burst may
+fill the pool of 65,536. Both limits are unchanged, so the runs that exceeded them count as misses.
