@@ -65,6 +65,12 @@ after the epoch switch at 119 s. All leaders in that time were unthrottled, no t
 |---|---|---|---|---|---|---|
 | Earlier run, other machines | 343 | 367 | 356 | 396 | 254 | 329 |
 | d91c4a2 | 223 | 378 | 539 | 678 | 752 | 741 |
+| 47301d9, same machines | 374 | 399 | 642 | 776 | 821 | 720 |
+
+Movers fell behind: from 43 to 133 s, 95 snapshot downloads started, and only 20 movers caught up. A wrong guess: that
+putting votes before replay (eca81f1) had caused the miss. Commit 47301d9, which has none of the latency fixes, then had a p99 of
+22.8 s on the same machines, with 2,133 transfers expired. So 6,300/s is probably at the capacity of members with 0.12 cores
+during rotation. The sustained rate without a hot payee was not measured there, so these runs do not give the hot payee's cost.
 
 ## Results
 
