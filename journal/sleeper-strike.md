@@ -38,6 +38,9 @@ machines. Every payment settled, and the audit and the history checker passed.
 | Penalized: attackers / honest | 0 / 0 | 173 / 0 | 28 / 0 |
 | Longest time from a proof to its penalty (limit 12 s) | | 6.1 s | 0.5 s |
 
+A second `sleeper-strike` (f97785b, 35 machines) had no window above 2.1 s. It penalized 196 attackers and no honest validator,
+and each of the 190 offenders within 6.2 s.
+
 Several changes came between the two sets of runs, so their gains are not separated here: [cheaper handovers](handover-cost.md),
 [vectorized BLS](bls-verification.md), and [a root that skips penalized leaders and ends their terms](root-fixed-cost.md).
 
