@@ -75,6 +75,7 @@ failed run, and it makes the test easier in three ways:
 Busy hosts called for more hosts, not another root. Commit 0ba8054 also shortened the loads from 150 to 120 s and from 180 to
 130 s. That leaves less time for the repair, which is stricter, and less time to see a relapse, which is not.
 **The three misses with a root of 300 therefore stand**, until the file of 2b8275c passes on enough machines. It was not rerun.
+Both files have their original root and duration again.
 
 ### The protocol does not promise a credit backlog of 16,384
 
