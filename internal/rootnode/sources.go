@@ -14,6 +14,10 @@ const (
 	standbyCount = voting.RelaysPerGroup
 	// connectionSteps is the number of times in an epoch at which validators connect for the next one.
 	connectionSteps = 61
+	// spareLeaderCount is the number of skipped runs in an epoch that the early connections allow for.
+	spareLeaderCount = 6
+	// maxPreconnectedLeaders bounds the early connections for a long epoch.
+	maxPreconnectedLeaders = 48
 	// initialSourceCount is the number of subscriptions that a follower starts with, so that one
 	// unavailable source delays no block.
 	initialSourceCount = 2
@@ -65,7 +69,9 @@ func listNextEpochPeers(state *rootchain.State, self protocol.ValidatorID) []pro
 		return nil
 	}
 	if next.Root.HasMember(self) {
-		return slices.Concat(next.GetRootRelays(self), next.RootLeaders)
+		// The whole schedule names nearly every member. Consensus connects to later leaders as they approach.
+		runCount := spareLeaderCount + int(rootchain.GetEpochDuration(state)/(protocol.RootRunLength*state.Parameters.RootInterval))
+		return slices.Concat(next.GetRootRelays(self), next.RootLeaders[:min(runCount, maxPreconnectedLeaders, len(next.RootLeaders))])
 	}
 	return next.GetRootRelays(self)
 }
