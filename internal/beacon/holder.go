@@ -35,12 +35,12 @@ func (h *holder) observeKey(state *rootchain.State, key *rootchain.BeaconKey) {
 	h.openShares(seat)
 }
 
-// isDealingDue spreads the dealings of a renewal, which starts at an epoch switch, from an eighth to five
+// isDealingDue spreads the turns of a renewal, which starts at an epoch switch, from an eighth to seven
 // eighths of the epoch. The last holders then usually need not deal at all.
 func isDealingDue(state *rootchain.State, key *rootchain.BeaconKey, seat int) bool {
 	duration := rootchain.GetEpochDuration(state)
 	return state.Beacon == nil ||
-		state.Timestamp.Sub(state.EpochStart) >= duration/8+duration/2/time.Duration(key.Holders.Size())*time.Duration(seat)
+		state.Timestamp.Sub(state.EpochStart) >= duration/8+duration*3/4/time.Duration(key.Holders.Size())*time.Duration(seat)
 }
 
 func (h *holder) submitDealing(key *rootchain.BeaconKey) {
@@ -63,7 +63,7 @@ func (h *holder) submitDealing(key *rootchain.BeaconKey) {
 }
 
 // openShares checks each dealing as soon as it is final. Checking them all after the last one would take
-// half a second on every holder at once.
+// 0.1 s of CPU time on every holder at once.
 func (h *holder) openShares(seat int) {
 	key, config, opened := h.key, h.config, h.shares
 	isNew := func(dealer protocol.ValidatorID) bool {

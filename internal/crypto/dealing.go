@@ -1,6 +1,7 @@
 package crypto
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 
 	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/crypto/blsbatch"
 )
 
 // MaxShareCount bounds the holders of a threshold key.
@@ -55,12 +57,12 @@ func NewDealing(seed [32]byte, context []byte, threshold int, holders []BLSPubli
 	}
 	dealing.Possession = newKeyFromScalar(coefficients[0]).Sign(context)
 	for index, holder := range holders {
-		sharedPoint, err := ephemeral.multiplyKey(holder)
+		holderPoint, err := decompressKey(holder)
 		if err != nil {
 			return nil, fmt.Errorf("holder %d: %w", index, err)
 		}
 		var value fr.Element
-		x, mask := getShareCoordinate(index), deriveMask(sharedPoint)
+		x, mask := getShareCoordinate(index), deriveMask(ephemeral.multiplyPoint(holderPoint))
 		for _, coefficient := range slices.Backward(coefficients) {
 			value.Mul(&value, &x).Add(&value, &coefficient)
 		}
@@ -80,10 +82,11 @@ func (d *Dealing) VerifyPossession(context []byte) error {
 // OpenShare returns the share of the holder at index. If the dealing is invalid for that holder, it
 // returns nil and the evidence for VerifyComplaint.
 func (d *Dealing) OpenShare(context []byte, index int, key *BLSSecretKey) (share *BLSSecretKey, evidence BLSPublicKey) {
-	if !d.isWellFormed(context) {
+	ephemeral, isBound := d.parseEphemeral(context)
+	if !isBound {
 		return nil, evidence
 	}
-	sharedPoint, _ := key.multiplyKey(d.Ephemeral) // isWellFormed has parsed it.
+	sharedPoint := key.multiplyPoint(ephemeral)
 	if share = d.unmaskShare(index, sharedPoint); share == nil {
 		evidence = sharedPoint
 	}
@@ -92,7 +95,7 @@ func (d *Dealing) OpenShare(context []byte, index int, key *BLSSecretKey) (share
 
 // VerifyComplaint returns nil if evidence proves that the dealing is invalid for the holder at index.
 func (d *Dealing) VerifyComplaint(context []byte, index int, holder, evidence BLSPublicKey) error {
-	if !d.isWellFormed(context) {
+	if _, isBound := d.parseEphemeral(context); !isBound {
 		return nil
 	}
 	holderPoint, holderErr := decompressKey(holder)
@@ -112,9 +115,9 @@ func (d *Dealing) VerifyComplaint(context []byte, index int, holder, evidence BL
 	return nil
 }
 
-func (d *Dealing) isWellFormed(context []byte) bool {
+func (d *Dealing) parseEphemeral(context []byte) (ephemeral *bls12381.G2Affine, isBound bool) {
 	ephemeral, err := decompressKey(d.Ephemeral)
-	return err == nil && ephemeral.IsInSubGroup() && verifyPairing(ephemeral, context, signatureTag, d.Binding) == nil
+	return ephemeral, err == nil && verifyPairing(ephemeral, context, signatureTag, d.Binding) == nil
 }
 
 // unmaskShare returns nil if the share does not match the commitments.
@@ -141,18 +144,40 @@ func SumShares(shares []*BLSSecretKey) *BLSSecretKey {
 type PublicPolynomial []bls12381.G2Jac
 
 // SumCommitments returns the first coefficientCount coefficients of the sum of dealings.
+//
+// A coefficient may have a component outside G2, but no key that is derived from it can: a share key must
+// equal a multiple of the generator, and signature checks refuse other keys. The group order is coprime to
+// its cofactor, so accepted shares lie on the polynomial of the G2 components, whose constant
+// VerifyPossession has checked.
 func SumCommitments(dealings []*Dealing, coefficientCount int) (PublicPolynomial, error) {
-	sum := make(PublicPolynomial, coefficientCount)
+	commitments := make([]BLSPublicKey, 0, len(dealings)*coefficientCount)
 	for _, dealing := range dealings {
-		for degree := range sum {
-			point, err := decompressKey(dealing.Commitments[degree])
-			if err != nil {
-				return nil, fmt.Errorf("commitment %d: %w", degree, err)
-			}
-			sum[degree].AddMixed(point)
-		}
+		commitments = append(commitments, dealing.Commitments[:coefficientCount]...)
+	}
+	points, err := decompressCommitments(commitments)
+	if err != nil {
+		return nil, err
+	}
+	sum := make(PublicPolynomial, coefficientCount)
+	for index := range points {
+		sum[index%coefficientCount].AddMixed(&points[index])
 	}
 	return sum, nil
+}
+
+// decompressCommitments returns non-identity points of the twist, without a subgroup check.
+func decompressCommitments(commitments []BLSPublicKey) ([]bls12381.G2Affine, error) {
+	if points, isValid := blsbatch.DecompressTwistPoints(commitments); isValid {
+		return points, nil
+	}
+	points := make([]bls12381.G2Affine, len(commitments))
+	for index := range commitments {
+		decoder := bls12381.NewDecoder(bytes.NewReader(commitments[index][:]), bls12381.NoSubgroupChecks())
+		if decoder.Decode(&points[index]) != nil || points[index].IsInfinity() {
+			return nil, fmt.Errorf("%w: commitment %d is the identity or not a compressed point", ErrInvalidBLSKey, index)
+		}
+	}
+	return points, nil
 }
 
 // GetGroupKey returns the public key of the shared secret.
@@ -176,12 +201,8 @@ func (p PublicPolynomial) GetShareKey(index int) BLSPublicKey {
 	return new(bls12381.G2Affine).FromJacobian(&value).Bytes()
 }
 
-func (k *BLSSecretKey) multiplyKey(other BLSPublicKey) (BLSPublicKey, error) {
-	point, err := decompressKey(other)
-	if err != nil {
-		return BLSPublicKey{}, err
-	}
-	return new(bls12381.G2Affine).ScalarMultiplication(point, k.scalar).Bytes(), nil
+func (k *BLSSecretKey) multiplyPoint(point *bls12381.G2Affine) BLSPublicKey {
+	return new(bls12381.G2Affine).ScalarMultiplication(point, k.scalar).Bytes()
 }
 
 func deriveMask(sharedPoint BLSPublicKey) fr.Element {

@@ -2,8 +2,10 @@ package crypto_test
 
 import (
 	"math/big"
+	"slices"
 	"testing"
 
+	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 	"github.com/stretchr/testify/require"
 
@@ -84,6 +86,29 @@ func TestComplaintHoldsOnlyAgainstAnInvalidShare(t *testing.T) {
 	share, evidence = valid.OpenShare([]byte{2}, 4, holder)
 	require.Nil(t, share)
 	require.Zero(t, evidence, "a complaint about a copied dealing unmasks the original")
+}
+
+func TestCommitmentOutsideTheSubgroupYieldsAComplaint(t *testing.T) {
+	context, holder, dealing := []byte{1}, newHolderKey(4), newDealing(t, 1, 3, 5)
+	var commitment bls12381.G2Affine
+	_, err := commitment.SetBytes(dealing.Commitments[1][:])
+	require.NoError(t, err)
+	torsion := bls12381.GeneratePointNotInG2(commitment.X)
+	dealing.Commitments[1] = commitment.FromJacobian(torsion.AddMixed(&commitment)).Bytes()
+	share, evidence := dealing.OpenShare(context, 4, holder)
+	require.Nil(t, share)
+	require.NoError(t, dealing.VerifyComplaint(context, 4, holder.Public(), evidence))
+
+	dealing.Commitments[0] = dealing.Commitments[1]
+	require.ErrorIs(t, dealing.VerifyPossession(context), crypto.ErrInvalidBLSKey)
+}
+
+func BenchmarkSumConstants(b *testing.B) {
+	dealings := slices.Repeat([]*crypto.Dealing{newDealing(b, 1, 55, 100)}, 55)
+	for b.Loop() {
+		_, err := crypto.SumCommitments(dealings, 1)
+		require.NoError(b, err)
+	}
 }
 
 func BenchmarkOpenShare(b *testing.B) {

@@ -11,6 +11,9 @@ import bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
 // Signature is a compressed point of G1.
 type Signature = [bls12381.SizeOfG1AffineCompressed]byte
 
+// Key is a compressed point of the twist that contains G2.
+type Key = [bls12381.SizeOfG2AffineCompressed]byte
+
 // Entry is the claim that Signature is the sum of one signature of Message by each of Keys.
 type Entry struct {
 	// Keys must be non-identity points of G2.

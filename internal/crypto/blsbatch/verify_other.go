@@ -12,3 +12,6 @@ func Verify([]Entry, string) bool { return false }
 
 // SumSignatures reports false in this build.
 func SumSignatures[S ~Signature]([]S) (sum bls12381.G1Jac, isValid bool) { return sum, false }
+
+// DecompressTwistPoints reports false in this build.
+func DecompressTwistPoints[K ~Key]([]K) (points []bls12381.G2Affine, isValid bool) { return nil, false }
