@@ -32,17 +32,6 @@ func newCertificate(identity *crypto.SigningKey) (tls.Certificate, error) {
 	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}, nil
 }
 
-func (t *Transport) dial(p *peer) error {
-	dialer := net.Dialer{Timeout: t.timing.connectTimeout, KeepAlive: -1}
-	conn, err := dialer.DialContext(t.ctx, "tcp", p.getEndpoint().Address)
-	if err != nil {
-		return err
-	}
-	err = t.runHandshake(t.ctx, conn, p)
-	p.hasSlowHandshake = errors.Is(err, context.DeadlineExceeded)
-	return err
-}
-
 // runHandshake authenticates conn and adds it to its peer, or closes it. dialed is the expected
 // peer, or nil for an accepted connection.
 func (t *Transport) runHandshake(ctx context.Context, conn net.Conn, dialed *peer) error {

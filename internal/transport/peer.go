@@ -30,8 +30,8 @@ type peer struct {
 	id        protocol.ValidatorID
 	// penaltyEnd is the time at which the penalties for invalid messages have all expired.
 	penaltyEnd atomic.Int64
-	// hasSlowHandshake is set if the latest dialed handshake timed out. Only the current dial uses it.
-	hasSlowHandshake bool
+	// The result of the latest dial. Only the current dial uses it.
+	hasSlowHandshake, hasRefused bool
 
 	mutex       sync.Mutex
 	queue       sendQueue
@@ -97,7 +97,7 @@ func (p *peer) startDialLocked() bool {
 
 func (p *peer) dialAfter(delay time.Duration) {
 	t := p.transport
-	if realtime.Sleep(t.ctx, delay) && !p.isConnected() {
+	if realtime.Sleep(t.ctx, delay) {
 		if err := t.dial(p); err != nil {
 			t.logHandshakeError(p.getEndpoint().Address, err)
 		}

@@ -21,6 +21,7 @@ type timing struct {
 	handshakeTimeout time.Duration // for the TLS handshake; see slowHandshakeFactor
 	minBackoff       time.Duration // between the starts of two dials
 	maxBackoff       time.Duration
+	refusalPause     time.Duration // for which a refused redial counts toward maxRefusedRedials
 	maxMessageAge    time.Duration // in a send queue
 	writeTimeout     time.Duration // for one write of about maxWriteSize bytes
 	probeDelay       time.Duration // sends unanswered for this long add a probe to the next write
@@ -40,6 +41,7 @@ func newTiming() timing {
 		handshakeTimeout: 5 * time.Second,
 		minBackoff:       50 * time.Millisecond,
 		maxBackoff:       time.Second,
+		refusalPause:     time.Second,
 		maxMessageAge:    5 * time.Second,
 		writeTimeout:     20 * time.Second,
 		probeDelay:       3 * time.Second,

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/salvora/salvora/internal/crypto"
@@ -63,6 +64,7 @@ type Transport struct {
 	queuedBytes  atomic.Int64               // sum over all send queues
 	receiving    receiveBudget
 	handshakes   handshakeTable
+	redials      *semaphore.Weighted // see maxRefusedRedials
 	warnings     *rate.Limiter
 	writeBuffers sync.Pool
 
@@ -95,6 +97,7 @@ func New(config Config) (*Transport, error) {
 		startTime:    time.Now(),
 		receiving:    receiveBudget{limit: maxReceivingBytes},
 		handshakes:   handshakeTable{limit: maxPendingHandshakes},
+		redials:      semaphore.NewWeighted(maxRefusedRedials),
 		warnings:     rate.NewLimiter(1, 20),
 		writeBuffers: sync.Pool{New: func() any { return new(writeBuffers) }},
 		peers:        make(map[protocol.ValidatorID]*peer),

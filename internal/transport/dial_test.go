@@ -1,0 +1,37 @@
+package transport
+
+import (
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+type recordCounter struct{ atomic.Int64 }
+
+func (c *recordCounter) Write(record []byte) (int, error) {
+	c.Add(1)
+	return len(record), nil
+}
+
+func TestRefusedRedialsAreBoundedAndDelayNoOtherPeer(t *testing.T) {
+	const stoppedCount = 2 * maxRefusedRedials
+	var failures recordCounter
+	nodes := startNodes(t, 2+stoppedCount, func(index int, transport *Transport) {
+		if index == 0 {
+			transport.config.Logger = slog.New(slog.NewTextHandler(&failures, &slog.HandlerOptions{Level: slog.LevelDebug}))
+			transport.timing.minBackoff, transport.timing.refusalPause = time.Millisecond, time.Hour
+		}
+	})
+	for _, node := range nodes[2:] {
+		node.Close()
+		nodes[0].Send(&testMessage{}, node.config.Self)
+	}
+	waitUntil(t, func() bool { return failures.Load() >= stoppedCount+maxRefusedRedials })
+	nodes[0].Send(&testMessage{}, 1)
+	nodes[1].receiveMessage(t)
+	time.Sleep(100 * time.Millisecond)
+	require.Less(t, failures.Load(), int64(2*stoppedCount))
+}
