@@ -79,6 +79,10 @@ Twelve lost disks exceed the assumption of a third, and no message tells that st
 prescribes groups. Refusing an empty start long after the genesis time was not chosen: it would also refuse a network
 that starts late, and would not cover a quorum of old backups.
 
+A note is no fix, so each validator now writes its newest epoch beside its key, and votes in no earlier one. That covers empty
+and old data directories, and keys restored from a backup of a running network. `TestS6QuorumWithEmptyDisksWaitsForASurvivor`
+forks at height 1 without the rule. A quorum that loses data within one epoch, or restores the file with the data, is still not detected.
+
 ## Every run of `combined-faults`
 
 No run violated P1-P5. The smaller ones scale the file's rates and attackers down.

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -231,6 +232,7 @@ func (n *node) buildValidator(directory storage.FS) (http.Handler, error) {
 		// Backpressure on routed reads would also stall the consensus messages on their connection.
 		QueryLoop: n.addLoop(QueryLoop, transport.DropOnOverflow, 0),
 		FS:        directory,
+		KeyFS:     storage.NewUnlockedDirectory(filepath.Dir(n.config.KeyFile)),
 		Genesis:   n.identity.Genesis,
 		ID:        n.identity.ID,
 		Keys:      n.identity.Keys,

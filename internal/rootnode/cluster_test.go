@@ -46,6 +46,7 @@ type cluster struct {
 type testValidator struct {
 	id      protocol.ValidatorID
 	fs      *storagetest.MemoryFS
+	keyFS   *storagetest.MemoryFS
 	process *hosttest.Node
 	node    *Node
 	last    *rootchain.Update
@@ -80,7 +81,7 @@ func startCluster(t *testing.T, seed uint64) *cluster {
 	}
 	c.head = rootchain.NewGenesisState(c.Genesis)
 	for id := range protocol.ValidatorID(testValidatorCount) {
-		c.validators = append(c.validators, &testValidator{id: id, fs: storagetest.NewMemoryFS()})
+		c.validators = append(c.validators, &testValidator{id: id, fs: storagetest.NewMemoryFS(), keyFS: storagetest.NewMemoryFS()})
 	}
 	c.startValidators(c.validators...)
 	c.waitUntilSynced(10 * time.Second)
@@ -94,7 +95,7 @@ func (c *cluster) startValidators(validators ...*testValidator) {
 		shards := &shardDriver{cluster: c, validator: v, loop: loop, proposed: map[protocol.BlockReference]bool{}}
 		var err error
 		v.node, err = New(Config{
-			Loop: loop, FS: v.fs, Genesis: rootchain.NewGenesisState(c.Genesis), Identity: c.IdentityKeys[v.id],
+			Loop: loop, FS: v.fs, KeyFS: v.keyFS, Genesis: rootchain.NewGenesisState(c.Genesis), Identity: c.IdentityKeys[v.id],
 			Signer: voting.NewSigner(c.BLS, v.id, c.VotingKeys[v.id]),
 			OnUpdate: func(update *rootchain.Update) {
 				c.checkUpdate(v, update, startHeight)

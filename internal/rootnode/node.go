@@ -29,6 +29,7 @@ const verificationsPerRound = 4
 type Config struct {
 	Loop     host.Host
 	FS       storage.FS
+	KeyFS    storage.FS       // The directory of the key file, which outlives FS.
 	Genesis  *rootchain.State // At height 0.
 	Signer   *voting.Signer
 	Identity *crypto.SigningKey
@@ -45,6 +46,7 @@ type Node struct {
 	onUpdate func(*rootchain.Update)
 
 	store       *store
+	marker      *epochMarker
 	server      *server
 	follower    *follower
 	importer    *importer
@@ -67,6 +69,7 @@ func New(config Config) (*Node, error) {
 	state, headers := store.head.state, newHeaderCache(bls)
 	n := &Node{
 		loop: loop, self: self, identity: config.Identity, onUpdate: config.OnUpdate, store: store,
+		marker:   loadEpochMarker(&config),
 		server:   newServer(loop, self, store),
 		follower: newFollower(loop, self, store),
 	}
@@ -152,10 +155,16 @@ func (n *Node) commitBlock(next finalState) bool {
 		n.startEpoch()
 		// The random delay keeps the validators from all writing at the epoch switch.
 		delay := time.Duration(n.loop.Random().Int64N(int64(parent.Parameters.EpochDuration))) / 2
-		n.loop.After(delay, func() { checkDisk(n.loop, n.store.saveCheckpoint()) })
+		n.loop.After(delay, n.saveCheckpoint)
 	}
 	n.observeHead()
 	return true
+}
+
+func (n *Node) saveCheckpoint() {
+	if checkDisk(n.loop, n.store.saveCheckpoint()) {
+		n.marker.raiseEpoch(n.store.opening.state.Epoch)
+	}
 }
 
 func (n *Node) commitCheckpoint(opening finalState) {
@@ -186,8 +195,13 @@ func (n *Node) announceState(final finalState) {
 func (n *Node) startEpoch() {
 	opening := n.store.opening.state
 	n.loop.KeepConnected("root relays", opening.Assignment.GetRootRelays(n.self))
+	hasEnded := opening.Epoch < n.marker.epoch
+	if hasEnded {
+		n.loop.Logger().Warn("data_directory is empty or old; waiting for a peer with a later epoch", "epoch", opening.Epoch, "required_epoch", n.marker.epoch)
+	}
 	n.engine.StartEpoch(simplex.EpochConfig{
-		Epoch: opening.Epoch, Committee: opening.Assignment.Root, Leaders: opening.Assignment.RootLeaders, Relays: opening.Assignment.RootRelays,
+		HasEnded: hasEnded,
+		Epoch:    opening.Epoch, Committee: opening.Assignment.Root, Leaders: opening.Assignment.RootLeaders, Relays: opening.Assignment.RootRelays,
 		GetIdentity: func(id protocol.ValidatorID) protocol.Address { return opening.Validators[id].Identity },
 		Anchor:      simplex.Anchor{Hash: opening.BlockHash, Height: opening.Height, Timestamp: opening.Timestamp},
 	})

@@ -44,7 +44,7 @@ type Anchor struct {
 	Timestamp protocol.Timestamp
 }
 
-// EpochConfig describes one consensus instance. All validators must pass equal values.
+// EpochConfig describes one consensus instance. All validators must pass equal values, except HasEnded.
 type EpochConfig struct {
 	Epoch     protocol.Epoch
 	Committee *protocol.Committee
@@ -55,6 +55,8 @@ type EpochConfig struct {
 	// Relays is a non-empty list of members, for voting.NewRelayGroups.
 	Relays []protocol.ValidatorID
 	Anchor Anchor
+	// HasEnded is true if this validator reached a later epoch before it lost data. It then never votes.
+	HasEnded bool
 }
 
 // environment is the part of an Engine that its instances share.

@@ -25,6 +25,7 @@ type recovery struct {
 	committeeSize int
 	pollInterval  time.Duration
 	nextPeerIndex int
+	hasEpochEnded bool
 
 	// reportedView is the highest certified view at the time when the horizon was set.
 	reportedView protocol.View
@@ -63,7 +64,7 @@ func newRecovery(i *instance) *recovery {
 	r := &recovery{
 		loop: i.loop, voter: i.voter, certificates: i.certificates, peers: i.peers, committeeSize: i.Committee.Size(),
 		pollInterval: i.parameters.RootTimeout * 3 / 2, nextPeerIndex: i.loop.Random().IntN(i.Committee.Size()),
-		reportedView: unknownHorizon,
+		reportedView: unknownHorizon, hasEpochEnded: i.HasEnded,
 	}
 	r.voter.horizon = unknownHorizon
 	r.startPoll()
@@ -123,7 +124,7 @@ func (r *recovery) evaluatePoll() {
 	quorum, certifiedView := protocol.RootQuorum(r.committeeSize), r.certificates.certifiedView
 	abstainingCount := r.poll.countByState[MemberAbstaining]
 	blockedCount := abstainingCount + r.poll.countByState[MemberTimedOut]
-	if r.isFinished() || blockedCount+r.poll.countByState[MemberRunning] < quorum {
+	if r.isFinished() || r.hasEpochEnded || blockedCount+r.poll.countByState[MemberRunning] < quorum {
 		return
 	}
 	if !r.poll.isComplete {

@@ -24,6 +24,7 @@ type Config struct {
 	RootLoop, ShardLoop, QueryLoop host.Host
 
 	FS          storage.FS
+	KeyFS       storage.FS // rootnode.Config.KeyFS
 	Genesis     *protocol.Genesis
 	ID          protocol.ValidatorID
 	Keys        *keys.Validator
@@ -69,6 +70,7 @@ func New(config Config) (*Validator, error) {
 	v.Root, err = rootnode.New(rootnode.Config{
 		Loop:     config.RootLoop,
 		FS:       config.FS,
+		KeyFS:    config.KeyFS,
 		Genesis:  config.RootGenesis,
 		Signer:   signer,
 		Identity: config.Keys.Identity,

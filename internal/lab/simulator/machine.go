@@ -33,6 +33,7 @@ type machine struct {
 	endpoint   endpoint
 	disk       *storagetest.MemoryFS
 	backup     *storagetest.MemoryFS // An earlier copy of disk.
+	keyDisk    *storagetest.MemoryFS // Survives the loss of disk.
 	signer     *invariant.Signer     // nil for an attacker.
 	process    *process
 
@@ -53,7 +54,7 @@ type process struct {
 func newMachine(s *simulation, id protocol.ValidatorID) *machine {
 	m := &machine{
 		simulation: s, id: id, endpoint: endpoint(len(s.machines)),
-		disk: storagetest.NewMemoryFS(), backup: storagetest.NewMemoryFS(),
+		disk: storagetest.NewMemoryFS(), backup: storagetest.NewMemoryFS(), keyDisk: storagetest.NewMemoryFS(),
 		clockSkew: drawDuration(s.random, -maxClockSkew, maxClockSkew),
 	}
 	if !slices.Contains(s.twins, id) && !slices.Contains(s.adversaries, id) {
@@ -103,7 +104,7 @@ func (m *machine) newValidatorConfig() validator.Config {
 	newLoop := func() host.Host { return routedHost{m.process.NewLoop(), m} }
 	config := validatortest.NewConfig(s.genesis, m.id, m.disk)
 	config.RootLoop, config.ShardLoop, config.QueryLoop = newLoop(), newLoop(), newLoop()
-	config.BLS = observedBLS{config.BLS, m}
+	config.KeyFS, config.BLS = m.keyDisk, observedBLS{config.BLS, m}
 	config.OnUpdate = func(update *rootchain.Update) { m.recordViolation(s.observeUpdate(update)) }
 	config.OnFinal = func(execution *ledger.Execution) { m.recordViolation(s.model.ObserveFinal(execution)) }
 	return config

@@ -6,6 +6,7 @@ import (
 	"github.com/salvora/salvora/internal/genesis"
 	"github.com/salvora/salvora/internal/ledger"
 	"github.com/salvora/salvora/internal/storage"
+	"github.com/salvora/salvora/internal/storage/storagetest"
 	"github.com/salvora/salvora/internal/validator"
 	"github.com/salvora/salvora/protocol"
 )
@@ -13,7 +14,8 @@ import (
 // NewConfig returns the Config, without loops, of validator id of a development network. It uses cryptotest.NewFastBLS.
 func NewConfig(network *genesis.Network, id protocol.ValidatorID, filesystem storage.FS) validator.Config {
 	return validator.Config{
-		FS: filesystem, Genesis: network.Genesis, ID: id, Keys: network.Keys[id], BLS: cryptotest.NewFastBLS(),
+		FS: filesystem, KeyFS: storagetest.NewMemoryFS(),
+		Genesis: network.Genesis, ID: id, Keys: network.Keys[id], BLS: cryptotest.NewFastBLS(),
 		LoadGenesis: func(shard protocol.ShardID) (*ledger.State, error) { return network.States[shard], nil },
 	}
 }
