@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -35,6 +36,14 @@ type sweep struct {
 func (w *sweep) run(ctx context.Context, c *Client, head *protocol.ShardHeader) error {
 	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
 	defer cancel()
+	for { // Members retain more states once a request has come too late.
+		if err := w.downloadTables(ctx, c, head); !errors.Is(err, ErrPruned) || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+func (w *sweep) downloadTables(ctx context.Context, c *Client, head *protocol.ShardHeader) error {
 	w.slots, w.outcomes = make(map[protocol.Slot]protocol.SlotRecord), make(map[protocol.ReplayKey]string, len(w.submissions))
 	for _, s := range w.submissions {
 		w.outcomes[protocol.NewReplayKey(s.Payer.Slot(), s.Key)] = ""

@@ -20,7 +20,6 @@ import (
 const (
 	largeAccountCount = 750_000
 	largeShardCount   = 10
-	blockTransfers    = 1500
 )
 
 func getCollectorCPUSeconds() float64 {
@@ -40,7 +39,7 @@ func (d distribution) drawIndex(random *rand.Rand, count int) int {
 }
 
 // newLoadDraft returns a block's transfers for shard 0, with the matching volume of inbound credits.
-func newLoadDraft(n *ledgertest.Network, accounts []protocol.Payment, random *rand.Rand, payers, payees distribution) ledger.Draft {
+func newLoadDraft(n *ledgertest.Network, accounts []protocol.Payment, random *rand.Rand, payers, payees distribution, blockTransfers int) ledger.Draft {
 	var headers []*protocol.ShardHeader
 	for source := protocol.ShardID(1); source < largeShardCount; source++ {
 		payments := make([]protocol.Payment, blockTransfers/largeShardCount)
@@ -65,15 +64,17 @@ func newLoadDraft(n *ledgertest.Network, accounts []protocol.Payment, random *ra
 	return draft
 }
 
-// BenchmarkBuildBlock times the work of Validate and Execute together, at 6,000 transfers/s of block
+// BenchmarkBuildBlock times the work of Validate and Execute together, at 4 blocks per second of block
 // time, once pruning keeps pace with insertion. With -cpu 1, the time includes garbage collection.
 func BenchmarkBuildBlock(b *testing.B) {
 	workloads := []struct {
 		name           string
 		payers, payees distribution
+		blockTransfers int
 	}{
-		{"retail", distribution{0.6, 0.05}, distribution{0.9, 0.05}},
-		{"uniform", distribution{}, distribution{}},
+		{"retail", distribution{0.6, 0.05}, distribution{0.9, 0.05}, 1500},
+		{"small", distribution{0.6, 0.05}, distribution{0.9, 0.05}, 750},
+		{"uniform", distribution{}, distribution{}, 1500},
 	}
 	for _, workload := range workloads {
 		b.Run(workload.name, func(b *testing.B) {
@@ -81,7 +82,7 @@ func BenchmarkBuildBlock(b *testing.B) {
 			random := rand.New(rand.NewPCG(1, 2))
 			buildBlock := func() {
 				b.StopTimer()
-				draft := newLoadDraft(n, accounts, random, workload.payers, workload.payees)
+				draft := newLoadDraft(n, accounts, random, workload.payers, workload.payees, workload.blockTransfers)
 				b.StartTimer()
 				execution, exclusions := n.States[0].Build(n.Root, draft)
 				require.Empty(b, exclusions)
@@ -94,7 +95,7 @@ func BenchmarkBuildBlock(b *testing.B) {
 			for b.Loop() {
 				buildBlock()
 			}
-			transferCount := float64(b.N * blockTransfers)
+			transferCount := float64(b.N * workload.blockTransfers)
 			b.ReportMetric(1e6*b.Elapsed().Seconds()/transferCount, "us/transfer")
 			b.ReportMetric(1e6*(getCollectorCPUSeconds()-collectorStart)/transferCount, "gc-us/transfer")
 			b.ReportMetric(float64(n.States[0].CountRecords(protocol.TableReplay)), "replay-entries")

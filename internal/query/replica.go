@@ -10,8 +10,13 @@ import (
 )
 
 const (
-	// retainedStates is the number of final states of a shard at which a download can start.
-	retainedStates = 12
+	// A download can start at minRetainedStates final states of a shard. Each retains the records that its
+	// successor replaced, so the number grows to maxRetainedStates only for extensionBlocks after a late request.
+	minRetainedStates = 3
+	maxRetainedStates = 12
+	extensionBlocks   = 64
+	// Below minCostlyReplayEntries, a shard has so little load that old states cost almost nothing.
+	minCostlyReplayEntries = 1 << 13
 	// maxLeases bounds the older states that downloads keep in memory.
 	maxLeases = 2
 	// A lease ends after leaseIdleTimeout without use, and at the latest after maxLeaseDuration. After
@@ -29,6 +34,16 @@ type replica struct {
 	states []*ledger.State // Final, oldest first.
 	recent recentBlocks
 	final  *protocol.HeaderProof // Of the newest state; nil if its root block is not retained.
+	// extensionEnd is the height below which maxRetainedStates applies.
+	extensionEnd protocol.Height
+}
+
+func (r *replica) addState(state *ledger.State) {
+	limit := minRetainedStates
+	if state.Header().Height < r.extensionEnd || state.CountRecords(protocol.TableReplay) < minCostlyReplayEntries {
+		limit = maxRetainedStates
+	}
+	r.states = append(slices.Delete(r.states, 0, max(len(r.states)+1-limit, 0)), state)
 }
 
 func (r *replica) getState() *ledger.State { return r.states[len(r.states)-1] }
@@ -39,6 +54,7 @@ func (r *replica) findState(height protocol.Height) *ledger.State {
 			return state
 		}
 	}
+	r.extensionEnd = max(r.extensionEnd, height+extensionBlocks)
 	return nil
 }
 

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/salvora/salvora/internal/bounded"
 	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/host"
 	"github.com/salvora/salvora/internal/ledger"
@@ -112,7 +111,8 @@ func (s *server) advanceReplica(shard protocol.ShardID) {
 		execution, parent := r.early[0], r.final
 		header := execution.State.Header()
 		r.early = slices.Delete(r.early, 0, 1)
-		r.states, r.final = bounded.Append(r.states, execution.State, retainedStates), s.roots.proveHeader(header)
+		r.addState(execution.State)
+		r.final = s.roots.proveHeader(header)
 		if r.final == nil {
 			continue
 		}

@@ -9,8 +9,8 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// retainedCheckpoints gives a download of the older snapshot time to finish.
-const retainedCheckpoints = 2
+// retainedCheckpoints lets a member serve its shard with one snapshot write between two moves.
+const retainedCheckpoints = 3
 
 // ShardRecord is what the root knows about one shard.
 type ShardRecord struct {

@@ -57,6 +57,11 @@ func (d *download) hasChunks() bool {
 	return addedCount > 0
 }
 
+// isAbandoned reports whether none of the last estimateWindows windows had a chunk.
+func (d *download) isAbandoned() bool {
+	return len(d.recentChunkCounts) == estimateWindows && slices.Max(d.recentChunkCounts) == 0
+}
+
 // estimateRemainingTime extrapolates the fastest of the last estimateWindows windows. It returns 0 unless
 // each had a chunk, because an outage says nothing about this machine's speed.
 func (d *download) estimateRemainingTime() time.Duration {

@@ -198,7 +198,7 @@ func (n *testNetwork) finalizeBlocks() {
 		for _, execution := range n.unfinalized {
 			header := execution.State.Header()
 			if protocol.IsCheckpoint(record.Head, header) {
-				record.Checkpoints = []*protocol.ShardHeader{getNewestCheckpoint(record), header}
+				record.Checkpoints = append(slices.Clone(record.Checkpoints[max(len(record.Checkpoints)-2, 0):]), header)
 			}
 			record.Head, record.HeadHash = header, execution.State.HeaderHash()
 			n.ledger.FinalizeBlock(execution)

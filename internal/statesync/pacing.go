@@ -3,7 +3,6 @@ package statesync
 import (
 	"time"
 
-	"github.com/salvora/salvora/internal/assignment"
 	"github.com/salvora/salvora/internal/host"
 	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/protocol"
@@ -32,19 +31,9 @@ func drawWriteDuration(loop host.Host, root *rootchain.State) time.Duration {
 	return rootchain.GetEpochDuration(root)/2 - drawSpreadPart(loop, root)/4
 }
 
-// canSkipSnapshot reports whether self may omit the snapshot of the newest checkpoint. Under load, members
-// outside the strongest fifth write every second one. Cohorts alternate, and the one that is downloading its
-// next shard skips. Each member still holds one of the root's checkpoints, which S16 needs.
-func canSkipSnapshot(root *rootchain.State, self protocol.ValidatorID, stored *store) bool {
-	record, validator := root.Shards[stored.shard], &root.Validators[self]
-	return isUnderLoad(root, stored.shard) && stored.findSnapshot(record.Checkpoints[0].Height) != nil &&
-		validator.Capacity < rootchain.GetCapacityQuantile(root, record.Term.Committee, strongSourceDivisor) &&
-		validator.Cohort%2 == assignment.GetMovingCohort(root.Epoch+1, root.Parameters.CohortCount)%2
-}
-
 // drawDeletionTime keeps a whole committee from waiting for its disks at once.
 func drawDeletionTime(loop host.Host, root *rootchain.State) time.Duration {
-	return loop.Elapsed() + drawSpreadPart(loop, root)/2
+	return loop.Elapsed() + drawSpreadPart(loop, root)/4
 }
 
 // chunkPace spreads chunk requests or writes evenly over duration. The zero value sets no limit.

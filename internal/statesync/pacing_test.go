@@ -1,7 +1,6 @@
 package statesync
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -110,29 +109,6 @@ func TestOnlyAnEarlyMoversReplayIsPaced(t *testing.T) {
 		next := &protocol.ShardHeader{Timestamp: parent.Timestamp.Add(time.Second)}
 		require.Equal(t, test.expected, getReplayInterval(&root, test.self, parent, next), name)
 	}
-}
-
-func TestS16WeakerMembersSkipEverySecondSnapshotUnderLoad(t *testing.T) {
-	n := newTestNetwork(t, 1, 4, 3, 0)
-	members, successor := n.validators[:3], n.validators[3]
-	n.root.Parameters.CohortCount, n.root.Parameters.LeaderTimeout = 4, time.Second
-	n.root.Validators[0].Capacity, n.root.Validators[2].Cohort = 1, 1
-	var previousWriter *testValidator
-	for range 4 {
-		n.runEpochs(1, 2, members...)
-		writers := slices.DeleteFunc(slices.Clone(members), func(member *testValidator) bool {
-			return member.chain.store.findSnapshot(getNewestCheckpoint(n.getRecord()).Height) == nil
-		})
-		require.Len(t, writers, 2)
-		require.Same(t, members[0], writers[0])
-		require.NotSame(t, previousWriter, writers[1])
-		previousWriter = writers[1]
-	}
-	members[0].cutPower()
-	previousWriter.cutPower()
-	n.startEpoch(successor)
-	successor.openChain()
-	n.requireSynced(20*time.Second, successor)
 }
 
 func TestOnlyAPacedWriteStepIsBounded(t *testing.T) {

@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/rootchain"
@@ -27,14 +28,12 @@ type syncPolicy struct {
 	windowEnd time.Duration
 	// newestHeight is the newest checkpoint that selectCheckpoint has seen.
 	newestHeight protocol.Height
+	// triedHeight is the newest checkpoint that was found unavailable.
+	triedHeight protocol.Height
 
 	// downloadCount and suspensionCount restart whenever the chain reaches the head.
 	downloadCount, suspensionCount int
 	suspensionEnd                  time.Duration
-}
-
-func getNewestCheckpoint(record *rootchain.ShardRecord) *protocol.ShardHeader {
-	return record.Checkpoints[len(record.Checkpoints)-1]
 }
 
 // needsSnapshot reports whether a chain at finalHeight should give up on blocks. Measuring the lag covers
@@ -44,8 +43,8 @@ func (p *syncPolicy) needsSnapshot(now time.Duration, record *rootchain.ShardRec
 		p.hasDownloaded, p.windowLag = false, 0
 		return false
 	}
-	if finalHeight+1 < record.Checkpoints[0].Height && !p.hasDownloaded && !hasNextBlock {
-		return true // Peers prune the blocks below the older checkpoint.
+	if finalHeight+1 < getPreviousCheckpoint(record).Height && !p.hasDownloaded && !hasNextBlock {
+		return true // Peers prune the blocks below the previous checkpoint.
 	}
 	if p.windowLag > 0 && now < p.windowEnd {
 		return false
@@ -96,20 +95,23 @@ func (p *syncPolicy) suspendIfTooSlow(now time.Duration, root *rootchain.State, 
 }
 
 // selectCheckpoint returns the checkpoint to download, given the current download or nil. A download
-// that has chunks continues while it is served. If the newest checkpoint is not served at all, the older
-// one is tried, unless it is below minHeight: the holders may have stopped before they wrote the newest.
+// that has chunks continues while it is served. Otherwise the checkpoints from the newest
+// down to minHeight are tried in turn: most members hold only one of them.
 func (p *syncPolicy) selectCheckpoint(now time.Duration, record *rootchain.ShardRecord, current *download, minHeight protocol.Height) *protocol.ShardHeader {
-	older, newest := record.Checkpoints[0], getNewestCheckpoint(record)
+	newest := getNewestCheckpoint(record)
 	isNew := newest.Height > p.newestHeight
 	p.newestHeight = newest.Height
 	switch {
 	case current == nil, isNew && !current.hasChunks():
 		return newest
-	case !current.detectUnavailability(now):
+	case !current.detectUnavailability(now), current.header.Height == newest.Height && current.hasChunks() && !current.isAbandoned():
 		return current.header
-	case current.header.Height == newest.Height && !current.hasChunks() && older.Height >= minHeight:
-		return older
-	default:
-		return newest
 	}
+	p.triedHeight = max(p.triedHeight, current.header.Height)
+	for _, older := range slices.Backward(record.Checkpoints) {
+		if p.triedHeight == newest.Height && minHeight <= older.Height && older.Height < current.header.Height {
+			return older
+		}
+	}
+	return newest
 }

@@ -143,10 +143,7 @@ func (s *Service) maintainClosedShard(closed *replica, record *rootchain.ShardRe
 	isSuperseded := record.Head.Epoch > stored.lastEpoch
 	// Peers can verify only the snapshots of the root's checkpoints. A validator that stopped before it
 	// wrote one may hold the last copy of the shard, so it replays its blocks to write one now.
-	needsRebuild := !isSuperseded && stored.blocks.findFinalBlock(record.Head.Height) != nil &&
-		!slices.ContainsFunc(record.Checkpoints, func(checkpoint *protocol.ShardHeader) bool {
-			return stored.findSnapshot(checkpoint.Height) != nil
-		})
+	needsRebuild := !isSuperseded && stored.blocks.findFinalBlock(record.Head.Height) != nil && !stored.hasAnySnapshot(record.Checkpoints)
 	switch {
 	case closed.isRebuilding && !needsRebuild:
 		closed.chain.Close()

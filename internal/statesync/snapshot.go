@@ -34,7 +34,7 @@ type snapshot struct {
 	state        *ledger.State
 	file         *storage.ChunkFile
 	writtenCount int
-	isOutdated   bool // older than the root's checkpoints
+	isOutdated   bool // needed only until a newer one is durable
 	// leaseExpiry is the monotonic time until which a peer's sync keeps the snapshot from being pruned.
 	leaseExpiry time.Duration
 }

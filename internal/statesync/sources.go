@@ -137,15 +137,16 @@ func isExemptSource(root *rootchain.State, self protocol.ValidatorID, shard prot
 	return isUnderLoad(root, shard) && root.Validators[self].Capacity < rootchain.GetSlowMemberCapacity(root, root.Shards[shard].Term.Committee)
 }
 
-// listHolders returns the current term's members by capacity, then those of the assigned and the
-// certifying committees. The leader, whose uplink is busy, and members that cannot be dialed come last.
+// listHolders returns the current term's members by capacity, the strong snapshot writers first, then those of the
+// assigned and the certifying committees. The leader, whose uplink is busy, and members that cannot be dialed come last.
 func listHolders(root *rootchain.State, self protocol.ValidatorID, source *replica) [][]protocol.ValidatorID {
 	shard := source.store.shard
 	term := &root.Shards[shard].Term
 	committees := append([]*protocol.Committee{term.Committee, root.Assignment.Shards[shard]}, source.certifyingCommittees...)
 	highCapacity := rootchain.GetCapacityQuantile(root, term.Committee, strongSourceDivisor)
 	medianCapacity := rootchain.GetCapacityQuantile(root, term.Committee, 2)
-	var strongest, strong, current, others, last []protocol.ValidatorID
+	writers := listSnapshotWriters(root, shard)
+	var strongestWriters, strongWriters, strongest, strong, current, others, last []protocol.ValidatorID
 	isListed := map[protocol.ValidatorID]bool{self: true}
 	for _, committee := range committees {
 		for _, member := range committee.Members {
@@ -155,6 +156,10 @@ func listHolders(root *rootchain.State, self protocol.ValidatorID, source *repli
 				last = append(last, member)
 			case committee != term.Committee:
 				others = append(others, member)
+			case root.Validators[member].Capacity >= highCapacity && slices.Contains(writers, member):
+				strongestWriters = append(strongestWriters, member)
+			case root.Validators[member].Capacity >= medianCapacity && slices.Contains(writers, member):
+				strongWriters = append(strongWriters, member)
 			case root.Validators[member].Capacity >= highCapacity:
 				strongest = append(strongest, member)
 			case root.Validators[member].Capacity >= medianCapacity:
@@ -165,7 +170,7 @@ func listHolders(root *rootchain.State, self protocol.ValidatorID, source *repli
 			isListed[member] = true
 		}
 	}
-	return [][]protocol.ValidatorID{strongest, strong, current, others, last}
+	return [][]protocol.ValidatorID{strongestWriters, strongWriters, strongest, strong, current, others, last}
 }
 
 func listRegistry(root *rootchain.State, self protocol.ValidatorID) [][]protocol.ValidatorID {

@@ -165,6 +165,10 @@ func (s *store) findSnapshot(height protocol.Height) *snapshot {
 	return nil
 }
 
+func (s *store) hasAnySnapshot(headers []*protocol.ShardHeader) bool {
+	return slices.ContainsFunc(headers, func(header *protocol.ShardHeader) bool { return s.findSnapshot(header.Height) != nil })
+}
+
 // renewLease delays the pruning of a snapshot and of the blocks after it.
 func (s *store) renewLease(leased *snapshot) { leased.leaseExpiry = s.loop.Elapsed() + leaseDuration }
 
@@ -194,14 +198,14 @@ func (s *store) removeSnapshot(removed *snapshot) {
 	}
 }
 
-// pruneData keeps the snapshots of the root's checkpoints, the newest durable one, leased ones, and
-// the blocks from the oldest of them.
+// pruneData keeps the newest durable snapshot, those from getSnapshotFloor, leased ones, and the blocks from
+// the oldest of them or from the previous checkpoint.
 func (s *store) pruneData(root *rootchain.State) {
 	record := root.Shards[s.shard]
 	head, hasNewerDurable := record.Head, false
 	for _, candidate := range slices.Backward(slices.Clone(s.snapshots)) {
 		header := candidate.header
-		if !candidate.isOutdated && header.Height < record.Checkpoints[0].Height {
+		if !candidate.isOutdated && header.Height < getSnapshotFloor(record) {
 			candidate.isOutdated = true
 			candidate.leaseExpiry = max(candidate.leaseExpiry, drawDeletionTime(s.loop, root))
 		}
@@ -214,7 +218,7 @@ func (s *store) pruneData(root *rootchain.State) {
 	}
 	var floor protocol.Height
 	if hasNewerDurable {
-		floor = s.snapshots[0].header.Height
+		floor = min(s.snapshots[0].header.Height, getPreviousCheckpoint(record).Height)
 	}
 	s.checkRead(s.blocks.pruneBlocks(floor, head.Height, record.Term.Number))
 }
