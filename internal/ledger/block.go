@@ -58,7 +58,7 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 	block.Header.EarlySources = selectUsedSources(sources, body.Deliveries)
 	unfrozen, frozen := excludeFrozen(slots, draft.Transfers)
 	var exclusions []Exclusion
-	body.Transfers, exclusions = e.transfers.applyTransfers(view, unfrozen, protocol.ComputeBodyHashes(unfrozen))
+	body.Transfers, exclusions = e.transfers.applyTransfers(newCreditBudget(view, s.header), unfrozen, protocol.ComputeBodyHashes(unfrozen))
 	body.Results, body.Acknowledged = e.getResults(), s.getFinalCursors(view)
 	block.Header.PayloadRoot, block.Header.PayloadSize = body.DeriveHashAndSize(e.getBodyHashes())
 	block.Header.TransferCount = uint32(len(body.Transfers))
@@ -87,17 +87,7 @@ func (s *State) Validate(view RootView, block *protocol.ShardBlock) error {
 			return wrapDeliveryError(block, index, err)
 		}
 	}
-	if !s.hasBusyDestination(view) {
-		return nil // Finding each payee's shard costs a hash.
-	}
-	for _, transfer := range block.Body.Transfers {
-		for _, payment := range transfer.Payments {
-			if err := s.checkBackpressure(view, view.GetSlotMap().GetOwner(payment.Payee)); err != nil {
-				return wrapTransferError(block, transfer, err)
-			}
-		}
-	}
-	return nil
+	return validateCreditWindows(view, s.header, block)
 }
 
 // Execute applies block to s, and checks its payload, the admissibility and results of its transfers

@@ -39,8 +39,8 @@ type RootView interface {
 	GetHead(shard protocol.ShardID) *protocol.ShardHeader
 	// FindOutboxRoot returns the OutboxRoot of a recent final header.
 	FindOutboxRoot(shard protocol.ShardID, height protocol.Height) (protocol.Hash, bool)
-	// IsAcceptingCredits reports whether shard is neither stalled nor over its credit backlog.
-	IsAcceptingCredits(shard protocol.ShardID) bool
+	// GetCreditWindow returns how far each other shard's Sent may run ahead of the final cursor of shard.
+	GetCreditWindow(shard protocol.ShardID) protocol.Position
 	// GetPayouts returns the treasury's queued payouts to the accounts of shard, from position start.
 	GetPayouts(shard protocol.ShardID, start protocol.Position) []protocol.Payment
 	// GetSlotMap returns the owners of the slots and the moves in progress.

@@ -51,39 +51,28 @@ func newTransferSet(balances *balanceChanges, now protocol.Timestamp, sizeHint i
 // the signature. Insufficient funds are no error: they lead to a recorded rejection. Neither is a
 // frozen slot: the transfer waits at the leader until the move ends.
 func (s *State) CheckAdmission(view RootView, transfer *protocol.Transfer) error {
+	return s.ReserveAdmission(view, transfer, nil)
+}
+
+// ReserveAdmission is CheckAdmission for a block that already holds the payments in reserved, to which it adds
+// those of an admissible transfer.
+func (s *State) ReserveAdmission(view RootView, transfer *protocol.Transfer, reserved CreditCounts) error {
 	t := newTransferSet(newBalanceChanges(s.adoptOwners(view.GetSlotMap(), transfer.Payer), 2), view.GetTimestamp(), 1)
 	var loaded [1]loadedTransfer // The outcome is discarded, so it needs no body hash.
 	t.loadTransfers(loaded[:], []*protocol.Transfer{transfer})
-	return t.applyTransfer(view, &loaded[0])
-}
-
-func (s *State) hasBusyDestination(view RootView) bool {
-	for destination := range s.streams {
-		if !view.IsAcceptingCredits(protocol.ShardID(destination)) {
-			return true
-		}
-	}
-	return false
-}
-
-// checkBackpressure returns an error if the root chain bars new credits for destination.
-func (s *State) checkBackpressure(view RootView, destination protocol.ShardID) error {
-	if view != nil && destination != s.header.Shard && !view.IsAcceptingCredits(destination) {
-		return fmt.Errorf("%w: shard %d is stalled or over its credit backlog", ErrDestinationBusy, destination)
-	}
-	return nil
+	return t.applyTransfer(&creditBudget{view, s.header, reserved}, &loaded[0])
 }
 
 // applyTransfers calls applyTransfer for each transfer, and splits them by its result.
 func (t *transferSet) applyTransfers(
-	view RootView, transfers []*protocol.Transfer, bodyHashes []protocol.Hash,
+	budget *creditBudget, transfers []*protocol.Transfer, bodyHashes []protocol.Hash,
 ) (applied []*protocol.Transfer, exclusions []Exclusion) {
 	loaded := make([]loadedTransfer, min(len(transfers), trie.MaxLookupKeys))
 	for group := range slices.Chunk(transfers, trie.MaxLookupKeys) {
 		t.loadTransfers(loaded, group)
 		for index, transfer := range group {
 			loaded[index].bodyHash, bodyHashes = bodyHashes[0], bodyHashes[1:]
-			if err := t.applyTransfer(view, &loaded[index]); err != nil {
+			if err := t.applyTransfer(budget, &loaded[index]); err != nil {
 				exclusions = append(exclusions, Exclusion{Transfer: transfer, Err: err})
 			} else {
 				applied = append(slices.Grow(applied, 1+len(bodyHashes)), transfer)
@@ -121,8 +110,8 @@ func (t *transferSet) loadTransfers(loaded []loadedTransfer, transfers []*protoc
 }
 
 // applyTransfer records an outcome for transfer, or returns why it is inadmissible and changes
-// nothing. A nil view skips checkBackpressure, for a block that Validate has accepted or that is final.
-func (t *transferSet) applyTransfer(view RootView, loaded *loadedTransfer) error {
+// nothing. budget is nil for a block that Validate has accepted or that is final.
+func (t *transferSet) applyTransfer(budget *creditBudget, loaded *loadedTransfer) error {
 	transfer, payer := loaded.Transfer, loaded.payer
 	payerSlot := protocol.GetHashSlot(payer.hash)
 	if err := t.checkTransfer(loaded, payerSlot); err != nil {
@@ -136,7 +125,7 @@ func (t *transferSet) applyTransfer(view RootView, loaded *loadedTransfer) error
 	if balance/payeeCount < feePerPayee { // The product could overflow.
 		return fmt.Errorf("%w: balance is %d, fee is %d for each of %d payees", ErrFeeNotCovered, balance, feePerPayee, payeeCount)
 	}
-	if err := t.checkPayees(view, loaded); err != nil {
+	if err := t.checkPayees(budget, loaded); err != nil {
 		return err
 	}
 
@@ -196,8 +185,8 @@ func (t *transferSet) checkTransfer(transfer *loadedTransfer, payerSlot protocol
 	return nil
 }
 
-// checkPayees checks that every destination can take a credit (S8).
-func (t *transferSet) checkPayees(view RootView, transfer *loadedTransfer) error {
+// checkPayees checks that every destination can take a credit (S8), and then charges budget.
+func (t *transferSet) checkPayees(budget *creditBudget, transfer *loadedTransfer) error {
 	for index, payment := range transfer.Payments {
 		if payment.IsDeposit() {
 			if err := t.checkDeposit(transfer.Transfer); err != nil {
@@ -205,9 +194,12 @@ func (t *transferSet) checkPayees(view RootView, transfer *loadedTransfer) error
 			}
 		}
 		payee := transfer.payees[index]
-		if err := cmp.Or(t.parent.checkOutbox(payee.owner), t.parent.checkBackpressure(view, payee.owner)); err != nil {
+		if err := cmp.Or(t.parent.checkOutbox(payee.owner), budget.checkDestination(payee.owner)); err != nil {
 			return err
 		}
+	}
+	for _, payee := range transfer.payees {
+		budget.addPayment(payee.owner)
 	}
 	return nil
 }

@@ -31,6 +31,9 @@ type admissionQueue struct {
 	order         []*forwarder // Those with transfers; the first is served next.
 	transferCount int
 	isBusy        bool
+	// reservedCredits counts the payments admitted since the latest block. A burst beyond a credit window would
+	// otherwise enter the pool, and take the other transfers' room in blocks that cannot hold it.
+	reservedCredits ledger.CreditCounts
 }
 
 // forwarder holds the unverified transfers from one validator.
@@ -49,6 +52,8 @@ func newAdmissionQueue(env *environment, queue *transferQueue, getState func() *
 		getState:    getState,
 		quota:       mempool.NewQuota[protocol.ValidatorID]("peer", maxUnverifiedPayments),
 		forwarders:  make(map[protocol.ValidatorID]*forwarder),
+
+		reservedCredits: ledger.CreditCounts{},
 	}
 }
 
@@ -139,7 +144,7 @@ func (q *admissionQueue) takeNextForwarder() (sender *forwarder, batch []*protoc
 		}
 		var err error
 		if state != nil {
-			err = state.CheckAdmission(q.root, transfer)
+			err = state.ReserveAdmission(q.root, transfer, q.reservedCredits)
 		}
 		if errors.Is(err, ledger.ErrDuplicate) {
 			continue // Its block may never become final, so the forwarder must keep it.

@@ -167,6 +167,7 @@ func (l *leader) buildBlock(parent *ledger.State, kind blockKind, isClosing bool
 		CreditLimit:  l.queue.sizer.getCreditLimit(),
 	}
 	execution, exclusions := parent.Build(l.root, draft)
+	clear(l.admission.reservedCredits)
 	l.frozen.addExclusions(exclusions) // Its forwarder resends any other excluded transfer.
 	l.credits.early.markUsed(&execution.Block.Header)
 	l.credits.pruneDeliveries(previous.Cursors, execution.Block.Header.Cursors)

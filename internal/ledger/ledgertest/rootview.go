@@ -1,6 +1,8 @@
 package ledgertest
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -15,6 +17,8 @@ type RootView struct {
 	Busy      map[protocol.ShardID]bool               // shards that accept no credits
 	Payouts   map[protocol.ShardID][]protocol.Payment // since genesis
 	Slots     protocol.SlotMap
+	// CreditWindow applies to every shard that is not Busy; 0 sets no limit.
+	CreditWindow protocol.Position
 }
 
 // NewRootView returns the view at genesis.
@@ -54,8 +58,13 @@ func (v *RootView) FindOutboxRoot(shard protocol.ShardID, height protocol.Height
 	return v.Headers[shard][height].OutboxRoot, true
 }
 
-// IsAcceptingCredits implements ledger.RootView.
-func (v *RootView) IsAcceptingCredits(shard protocol.ShardID) bool { return !v.Busy[shard] }
+// GetCreditWindow implements ledger.RootView.
+func (v *RootView) GetCreditWindow(shard protocol.ShardID) protocol.Position {
+	if v.Busy[shard] {
+		return 0
+	}
+	return cmp.Or(v.CreditWindow, math.MaxInt32)
+}
 
 // GetPayouts implements ledger.RootView.
 func (v *RootView) GetPayouts(shard protocol.ShardID, start protocol.Position) []protocol.Payment {
