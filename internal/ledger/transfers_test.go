@@ -60,7 +60,7 @@ func TestCreditWindowBoundsAStream(t *testing.T) {
 	require.NoError(t, n.States[0].ReserveAdmission(n.Root, transfers[1], reserved))
 	require.ErrorIs(t, n.States[0].ReserveAdmission(n.Root, excess, reserved), ledger.ErrDestinationBusy)
 
-	execution := n.BuildBlock(0, transfers[0], transfers[1], excess, other)
+	execution, _ := n.States[0].Build(n.Root, ledger.Draft{Transfers: append(transfers, other)})
 	require.Equal(t, []*protocol.Transfer{transfers[0], transfers[1], other}, execution.Block.Body.Transfers)
 	require.NoError(t, n.States[0].Validate(n.Root, execution.Block))
 	n.Root.CreditWindow = 2
