@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"strings"
@@ -80,12 +79,7 @@ func (a *Address) QueueHash(hasher *crypto.BatchHasher, destination *Hash) {
 }
 
 // Slot returns the first 12 bits of Hash.
-func (a Address) Slot() Slot { return GetHashSlot(a.Hash()) }
-
-// GetHashSlot returns the slot of the address with the given Address.Hash.
-func GetHashSlot(hash Hash) Slot {
-	return Slot(binary.BigEndian.Uint16(hash[:]) >> (16 - SlotBits))
-}
+func (a Address) Slot() Slot { return a.AccountKey().Slot() }
 
 // SlotTable maps each slot to the shard that owns it.
 type SlotTable [SlotCount]ShardID

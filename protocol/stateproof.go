@@ -54,8 +54,8 @@ func (p *StateProof) Code(c *codec.Codec) {
 
 // VerifyBalance returns the balance of address after the header's block.
 func (p *StateProof) VerifyBalance(header *ShardHeader, address Address) (balance Amount, exists bool, err error) {
-	key := address.Hash()
-	record, _, err := p.verifyRecord(header, address.Slot(), TableAccounts, key[:])
+	key := address.AccountKey()
+	record, _, err := p.verifyRecord(header, key.Slot(), TableAccounts, key[:])
 	if err != nil || record == "" {
 		return 0, false, err
 	}

@@ -15,7 +15,7 @@ type Table uint8
 const (
 	// TableSlots maps each slot that the shard owns, or that a SlotChange has named, to its SlotRecord.
 	TableSlots Table = iota
-	// TableAccounts maps Address.Hash to the balance.
+	// TableAccounts maps an AccountKey to the balance.
 	TableAccounts
 	// TableReplay maps a ReplayKey to the other fields of the Outcome.
 	TableReplay
@@ -24,15 +24,16 @@ const (
 )
 
 const (
-	slotKeySize   = 2
-	replayKeySize = 16
+	slotKeySize    = 2
+	accountKeySize = 20
+	replayKeySize  = 16
 )
 
 // GetLayout returns the record and leaf sizes of the table. journal/ledger-state.md has the
 // measurements behind the leaf capacities.
 func (t Table) GetLayout() trie.Layout {
 	return [TableCount]trie.Layout{
-		TableAccounts: {KeySize: crypto.HashSize, RecordSize: crypto.HashSize + 8, PartitionBits: SlotBits, LeafCapacity: 14},
+		TableAccounts: {KeySize: accountKeySize, RecordSize: accountKeySize + 8, PartitionBits: SlotBits, LeafCapacity: 20},
 		TableReplay:   {KeySize: replayKeySize, RecordSize: replayKeySize + crypto.HashSize + 8 + 8, PartitionBits: SlotBits, LeafCapacity: 12, IsInsertOnly: true},
 		TableSlots:    {KeySize: slotKeySize, RecordSize: slotKeySize + 8 + 8 + 4 + 2, PartitionBits: 7, LeafCapacity: 32},
 	}[t]
@@ -41,15 +42,29 @@ func (t Table) GetLayout() trie.Layout {
 // GetRecordSlot returns the slot of a record of any table.
 func GetRecordSlot(record string) Slot { return Slot(readUint64(record) >> (64 - SlotBits)) }
 
+// AccountKey is a key of TableAccounts: the first 160 bits of Address.Hash. Matching the key of any of 2^32
+// accounts takes 2^128 steps, as breaking an Ed25519 key does. Two addresses that their owner has made to
+// collide share one balance.
+type AccountKey [accountKeySize]byte
+
+// AccountKey returns the key of the address's record.
+func (a Address) AccountKey() AccountKey {
+	hash := a.Hash()
+	return AccountKey(hash[:])
+}
+
+// Slot returns the first SlotBits bits of the key.
+func (k AccountKey) Slot() Slot { return Slot(binary.BigEndian.Uint16(k[:]) >> (16 - SlotBits)) }
+
 // AppendAccountRecord appends a record of TableAccounts to buffer.
-func AppendAccountRecord(buffer []byte, addressHash Hash, balance Amount) []byte {
-	return binary.BigEndian.AppendUint64(append(buffer, addressHash[:]...), uint64(balance))
+func AppendAccountRecord(buffer []byte, key AccountKey, balance Amount) []byte {
+	return binary.BigEndian.AppendUint64(append(buffer, key[:]...), uint64(balance))
 }
 
 // ParseAccountRecord is the inverse of AppendAccountRecord.
-func ParseAccountRecord[R string | []byte](record R) (addressHash Hash, balance Amount) {
-	value := record[copy(addressHash[:], record):]
-	return addressHash, Amount(readUint64(value))
+func ParseAccountRecord[R string | []byte](record R) (key AccountKey, balance Amount) {
+	value := record[copy(key[:], record):]
+	return key, Amount(readUint64(value))
 }
 
 // ReplayKey is a key of TableReplay: the payer's slot and the first 112 bits of a TransferKey. Matching

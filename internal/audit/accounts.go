@@ -13,11 +13,11 @@ import (
 // MaxAccounts bounds an AccountIndex, whose indices have 32 bits.
 const MaxAccounts = math.MaxUint32
 
-// AccountIndex maps between development account indices and the address hashes that key the state.
+// AccountIndex maps between development account indices and their keys in the state.
 // It is immutable.
 type AccountIndex struct {
 	addresses []protocol.Address
-	hashes    []protocol.Hash
+	keys      []protocol.AccountKey
 	buckets   []uint32 // A hash table with linear probing. Each value is an account index plus 1, or 0 if empty.
 }
 
@@ -27,16 +27,16 @@ func NewAccountIndex(ctx context.Context, accountCount uint64) (*AccountIndex, e
 		return nil, fmt.Errorf("the network has %d development accounts, expected 1 to %d", accountCount, uint64(MaxAccounts))
 	}
 	a := &AccountIndex{
-		addresses: make([]protocol.Address, accountCount), hashes: make([]protocol.Hash, accountCount), buckets: make([]uint32, 2*accountCount),
+		addresses: make([]protocol.Address, accountCount), keys: make([]protocol.AccountKey, accountCount), buckets: make([]uint32, 2*accountCount),
 	}
 	err := protocol.DeriveDevelopmentAddresses(ctx, int(accountCount), func(index int, address protocol.Address) {
-		a.addresses[index], a.hashes[index] = address, address.Hash()
+		a.addresses[index], a.keys[index] = address, address.AccountKey()
 	})
 	if err != nil {
 		return nil, err
 	}
-	for index, hash := range a.hashes {
-		*a.findBucket(hash) = uint32(index) + 1
+	for index, key := range a.keys {
+		*a.findBucket(key) = uint32(index) + 1
 	}
 	return a, nil
 }
@@ -44,17 +44,17 @@ func NewAccountIndex(ctx context.Context, accountCount uint64) (*AccountIndex, e
 // GetAddress returns the address of the development account at index.
 func (a *AccountIndex) GetAddress(index uint32) protocol.Address { return a.addresses[index] }
 
-func (a *AccountIndex) findIndex(hash protocol.Hash) (index uint32, found bool) {
-	bucket := *a.findBucket(hash)
+func (a *AccountIndex) findIndex(key protocol.AccountKey) (index uint32, found bool) {
+	bucket := *a.findBucket(key)
 	return bucket - 1, bucket != 0
 }
 
-// findBucket returns the bucket that holds hash, or else the empty one that would. Buckets are in the order
-// of their hashes, as a chunk's accounts are, so an audit reads them sequentially.
-func (a *AccountIndex) findBucket(hash protocol.Hash) *uint32 {
+// findBucket returns the bucket that holds key, or else the empty one that would. Buckets are in the order
+// of their keys, as a chunk's accounts are, so an audit reads them sequentially.
+func (a *AccountIndex) findBucket(key protocol.AccountKey) *uint32 {
 	bucketCount := uint64(len(a.buckets))
-	position, _ := bits.Mul64(binary.BigEndian.Uint64(hash[:]), bucketCount)
-	for a.buckets[position] != 0 && a.hashes[a.buckets[position]-1] != hash {
+	position, _ := bits.Mul64(binary.BigEndian.Uint64(key[:]), bucketCount)
+	for a.buckets[position] != 0 && a.keys[a.buckets[position]-1] != key {
 		position = (position + 1) % bucketCount
 	}
 	return &a.buckets[position]

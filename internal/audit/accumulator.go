@@ -61,31 +61,31 @@ func (a *accumulator) addChunk(shard protocol.ShardID, chunk *client.StateChunk)
 			}
 		}
 	}
-	for hash, balance := range sums.reader.ReadAccounts(chunk) {
-		if a.owners[protocol.GetHashSlot(hash)] != shard {
+	for key, balance := range sums.reader.ReadAccounts(chunk) {
+		if a.owners[key.Slot()] != shard {
 			sums.copiedAccountCount++
 			continue
 		}
 		sums.accountCount++
-		a.addBalance(&sums, hash, balance)
+		a.addBalance(&sums, key, balance)
 	}
 	for credit := range chunk.Credits() {
 		// An outbox also holds applied credits, until the source learns the destination's cursor.
 		if credit.Position >= a.heads.Headers[credit.Destination].Cursors[shard] {
 			sums.pendingCredits += credit.Amount
-			a.addBalance(&sums, credit.Payee.Hash(), credit.Amount)
+			a.addBalance(&sums, credit.Payee.AccountKey(), credit.Amount)
 		}
 	}
 	a.shards[shard] = sums
 	return nil
 }
 
-func (a *accumulator) addBalance(sums *shardSums, addressHash protocol.Hash, amount protocol.Amount) {
+func (a *accumulator) addBalance(sums *shardSums, key protocol.AccountKey, amount protocol.Amount) {
 	sums.balances.addAmount(amount)
 	if a.accounts == nil {
 		return
 	}
-	if index, found := a.accounts.findIndex(addressHash); found {
+	if index, found := a.accounts.findIndex(key); found {
 		atomic.AddUint64((*uint64)(&a.report.Balances[index]), uint64(amount))
 	}
 }

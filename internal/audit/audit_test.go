@@ -77,12 +77,12 @@ func TestAuditRestartsAfterItsStateIsPruned(t *testing.T) {
 
 func TestWrongSumsAreReported(t *testing.T) {
 	sums := newAccumulator(&client.Heads{Headers: []*protocol.ShardHeader{{Fees: 3}}}, &protocol.Genesis{Supply: 100}, nil)
-	sums.addBalance(&sums.shards[0], protocol.Hash{1}, 98)
+	sums.addBalance(&sums.shards[0], protocol.AccountKey{1}, 98)
 	report, err := sums.finishReport()
 	require.NoError(t, err)
 	require.ErrorContains(t, report.CheckSupply(), "sum to 101, expected the supply of 100")
 
-	sums.addBalance(&sums.shards[0], protocol.Hash{2}, protocol.MaxAmount) // A balance of -1, which wraps the sum to the supply.
+	sums.addBalance(&sums.shards[0], protocol.AccountKey{2}, protocol.MaxAmount) // A balance of -1, which wraps the sum to the supply.
 	_, err = sums.finishReport()
 	require.ErrorIs(t, err, protocol.ErrAmountOverflow)
 }

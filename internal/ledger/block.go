@@ -46,6 +46,7 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 	}
 	body, slots := &block.Body, view.GetSlotMap()
 	e := newExecutor(s.buildSlotFields(slots, body, draft.SlotRecords), block.Header.Timestamp, len(draft.Transfers))
+	defer e.releaseBuffers()
 	body.Payouts = getDuePayouts(s, view)
 	e.applyPayouts(body.Payouts)
 	sources := draft.EarlySources[:min(len(draft.EarlySources), getEarlySourceLimit(s, view))]
@@ -115,6 +116,7 @@ func (s *State) ExecuteChecked(checked *protocol.CheckedBlock) (*Execution, erro
 		return nil, wrapBlockError(block, err)
 	}
 	e := newExecutor(base, header.Timestamp, len(body.Transfers))
+	defer e.releaseBuffers()
 	e.applyPayouts(body.Payouts)
 	for index, delivery := range body.Deliveries {
 		if err := e.applyDelivery(nil, delivery); err != nil {

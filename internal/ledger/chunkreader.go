@@ -19,8 +19,8 @@ type stateTable struct {
 	table     protocol.Table
 }
 
-// ReadAccounts returns the Address.Hash and the balance of accounts.
-func (r *ChunkReader) ReadAccounts(chunk *Chunk) iter.Seq2[protocol.Hash, protocol.Amount] {
+// ReadAccounts returns the keys and balances of accounts.
+func (r *ChunkReader) ReadAccounts(chunk *Chunk) iter.Seq2[protocol.AccountKey, protocol.Amount] {
 	return iterateAccounts(r.readTable(chunk, protocol.TableAccounts))
 }
 

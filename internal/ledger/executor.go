@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/crypto"
@@ -22,20 +23,33 @@ type Execution struct {
 type executor struct {
 	parent    *State
 	inbox     *inbox
-	balances  *balanceChanges
-	transfers *transferSet
+	balances  balanceChanges
+	transfers transferSet
 	payouts   []protocol.Payment
+	useCount  int
 }
+
+// maxExecutorUses bounds the time for which the buffers of one large block stay in memory.
+const maxExecutorUses = 64
+
+// executors recycles buffers. It carries no state from one use to the next.
+var executors = sync.Pool{New: func() any { return new(executor) }}
 
 func newExecutor(parent *State, now protocol.Timestamp, transferCount int) *executor {
 	const accountsPerTransfer = 3 // payer, payee and one inbound credit, on average
 	transferCount = min(transferCount, protocol.MaxBlockPayments)
-	balances := newBalanceChanges(parent, accountsPerTransfer*transferCount)
-	return &executor{
-		parent:    parent,
-		inbox:     newInbox(parent),
-		balances:  balances,
-		transfers: newTransferSet(balances, now, transferCount),
+	e := executors.Get().(*executor)
+	e.parent, e.inbox = parent, newInbox(parent)
+	e.balances.resetChanges(parent, accountsPerTransfer*transferCount)
+	e.transfers.resetTransfers(&e.balances, now, transferCount)
+	return e
+}
+
+// releaseBuffers ends the use of e.
+func (e *executor) releaseBuffers() {
+	e.parent, e.balances.parent, e.transfers.parent, e.transfers.outcomes, e.payouts = nil, nil, nil, nil, nil
+	if e.useCount++; e.useCount < maxExecutorUses {
+		executors.Put(e)
 	}
 }
 
@@ -51,8 +65,8 @@ func (e *executor) applyDelivery(view RootView, delivery *protocol.Delivery) err
 }
 
 func (e *executor) applyCredits(credits []protocol.Payment) {
-	for _, credit := range credits {
-		e.balances.addDelta(e.balances.getAccount(credit.Payee), credit.Amount)
+	for index, payee := range e.balances.loadAccounts(len(credits), func(index int) *protocol.Address { return &credits[index].Payee }) {
+		e.balances.addDelta(payee, credits[index].Amount)
 	}
 }
 

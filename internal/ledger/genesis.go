@@ -23,15 +23,15 @@ func NewGenesisState(parameters protocol.Parameters, shard protocol.ShardID, acc
 	accountRecords := make([]byte, 0, len(accounts)*protocol.TableAccounts.GetLayout().RecordSize)
 	var balanceSum protocol.Amount
 	for _, account := range accounts {
-		hash := account.Payee.Hash()
-		if owner := owners[protocol.GetHashSlot(hash)]; owner != shard {
+		key := account.Payee.AccountKey()
+		if owner := owners[key.Slot()]; owner != shard {
 			return nil, fmt.Errorf("account %s belongs to shard %d, not to shard %d", account.Payee, owner, shard)
 		}
 		balanceSum += account.Amount
 		if balanceSum < account.Amount {
 			return nil, fmt.Errorf("balance %d of account %s overflows the supply", account.Amount, account.Payee)
 		}
-		accountRecords = protocol.AppendAccountRecord(accountRecords, hash, account.Amount)
+		accountRecords = protocol.AppendAccountRecord(accountRecords, key, account.Amount)
 	}
 
 	state := newEmptyState(parameters.ShardCount)

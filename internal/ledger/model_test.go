@@ -144,7 +144,7 @@ func (m *ledgerModel) applyTransfer(parent *protocol.ShardHeader, transfer *prot
 func (m *ledgerModel) auditShards(t *rapid.T) {
 	n, sum := m.network, protocol.Amount(0)
 	var accounts ledger.ChunkReader
-	audited := map[protocol.Hash]protocol.Amount{}
+	audited := map[protocol.AccountKey]protocol.Amount{}
 	for source, state := range n.States {
 		sum += state.Header().Fees
 		for _, data := range encodeChunks(state) {
@@ -166,7 +166,7 @@ func (m *ledgerModel) auditShards(t *rapid.T) {
 		require.Equal(t, expectedBalance, balance)
 		require.Equal(t, expectedExists, exists)
 		require.LessOrEqual(t, balance, n.Genesis.Supply)
-		sum += audited[address.Hash()]
+		sum += audited[address.AccountKey()]
 	}
 	require.Equal(t, n.Genesis.Supply, sum)
 }

@@ -203,7 +203,7 @@ func TestS17InvalidSlotFieldsAreRefused(t *testing.T) {
 		"not a multiple":  setRecords(protocol.TableAccounts, func(_ *moveFixture, records []byte) []byte { return records[1:] }),
 		"does not follow": setRecords(protocol.TableReplay, func(_ *moveFixture, records []byte) []byte { return slices.Repeat(records, 2) }),
 		"not part of the move": setRecords(protocol.TableAccounts, func(f *moveFixture, _ []byte) []byte {
-			return protocol.AppendAccountRecord(nil, f.Accounts[1][0].Address.Hash(), protocol.MaxAmount)
+			return protocol.AppendAccountRecord(nil, f.Accounts[1][0].Address.AccountKey(), protocol.MaxAmount)
 		}),
 		"with owner 0": setRecords(protocol.TableSlots, func(f *moveFixture, _ []byte) []byte {
 			return protocol.AppendSlotRecord(nil, protocol.SlotRecord{Slot: f.move.Slots[0], Owner: 1})

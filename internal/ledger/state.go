@@ -79,13 +79,13 @@ func (s *State) Roots() protocol.GenesisShard {
 // CountRecords returns the number of records in table, superseded versions of accounts included.
 func (s *State) CountRecords(table protocol.Table) int { return s.tables[table].Len() }
 
-// Accounts iterates over the Address.Hash and the balance of each account.
-func (s *State) Accounts() iter.Seq2[protocol.Hash, protocol.Amount] {
+// Accounts iterates over the key and the balance of each account.
+func (s *State) Accounts() iter.Seq2[protocol.AccountKey, protocol.Amount] {
 	return iterateAccounts(s.tables[protocol.TableAccounts])
 }
 
-func iterateAccounts(table trie.Trie) iter.Seq2[protocol.Hash, protocol.Amount] {
-	return func(yield func(protocol.Hash, protocol.Amount) bool) {
+func iterateAccounts(table trie.Trie) iter.Seq2[protocol.AccountKey, protocol.Amount] {
+	return func(yield func(protocol.AccountKey, protocol.Amount) bool) {
 		for record := range table.Records(trie.Prefix{}) {
 			if !yield(protocol.ParseAccountRecord(record)) {
 				return
@@ -96,7 +96,7 @@ func iterateAccounts(table trie.Trie) iter.Seq2[protocol.Hash, protocol.Amount] 
 
 // GetBalance returns the balance of address, and whether the account exists in this shard.
 func (s *State) GetBalance(address protocol.Address) (protocol.Amount, bool) {
-	key := address.Hash()
+	key := address.AccountKey()
 	record, found := s.tables[protocol.TableAccounts].Get(key[:])
 	if !found {
 		return 0, false
@@ -117,8 +117,8 @@ func (s *State) GetOutcome(payer protocol.Address, key protocol.TransferKey) (pr
 
 // ProveBalance proves the result of GetBalance. Its only error is protocol.ErrSlotNotOwned.
 func (s *State) ProveBalance(address protocol.Address) (*protocol.StateProof, error) {
-	key := address.Hash()
-	return s.proveRecord(address.Slot(), protocol.TableAccounts, key[:])
+	key := address.AccountKey()
+	return s.proveRecord(key.Slot(), protocol.TableAccounts, key[:])
 }
 
 // ProveOutcome proves the result of GetOutcome. Its only error is protocol.ErrSlotNotOwned.

@@ -22,7 +22,7 @@ type transferSet struct {
 	paymentCount  int
 	fees          protocol.Amount
 	depositors    []protocol.Address
-	payees        []*account // backs loadedTransfer.payees of one group
+	addresses     []protocol.Address // the payer and payees of each transfer of one group
 }
 
 // loadedTransfer is a transfer with its hashes and with what the parent state holds for it.
@@ -36,14 +36,21 @@ type loadedTransfer struct {
 	payees     []*account
 }
 
-func newTransferSet(balances *balanceChanges, now protocol.Timestamp, sizeHint int) *transferSet {
-	return &transferSet{
+// resetTransfers prepares t, which may be the zero value, for a block. It reuses all buffers but outcomes,
+// which the previous Execution holds.
+func (t *transferSet) resetTransfers(balances *balanceChanges, now protocol.Timestamp, sizeHint int) {
+	if t.keys == nil {
+		t.keys = make(map[protocol.ReplayKey]struct{}, sizeHint)
+	}
+	clear(t.keys)
+	*t = transferSet{
 		parent:        balances.parent,
 		now:           now,
 		balances:      balances,
-		keys:          make(map[protocol.ReplayKey]struct{}, sizeHint),
+		keys:          t.keys,
 		outcomes:      make([]protocol.Outcome, 0, sizeHint),
-		replayRecords: make([]byte, 0, sizeHint*protocol.TableReplay.GetLayout().RecordSize),
+		replayRecords: slices.Grow(t.replayRecords[:0], sizeHint*protocol.TableReplay.GetLayout().RecordSize),
+		addresses:     t.addresses,
 	}
 }
 
@@ -57,7 +64,10 @@ func (s *State) CheckAdmission(view RootView, transfer *protocol.Transfer) error
 // ReserveAdmission is CheckAdmission for a block that already holds the payments in reserved, to which it adds
 // those of an admissible transfer.
 func (s *State) ReserveAdmission(view RootView, transfer *protocol.Transfer, reserved CreditCounts) error {
-	t := newTransferSet(newBalanceChanges(s.adoptOwners(view.GetSlotMap(), transfer.Payer), 2), view.GetTimestamp(), 1)
+	var balances balanceChanges
+	var t transferSet
+	balances.resetChanges(s.adoptOwners(view.GetSlotMap(), transfer.Payer), 2)
+	t.resetTransfers(&balances, view.GetTimestamp(), 1)
 	var loaded [1]loadedTransfer // The outcome is discarded, so it needs no body hash.
 	t.loadTransfers(loaded[:], []*protocol.Transfer{transfer})
 	return t.applyTransfer(&creditBudget{view, s.header, reserved}, &loaded[0])
@@ -84,23 +94,25 @@ func (t *transferSet) applyTransfers(
 
 // loadTransfers fills loaded, except for bodyHash, from at most trie.MaxLookupKeys transfers.
 func (t *transferSet) loadTransfers(loaded []loadedTransfer, transfers []*protocol.Transfer) {
-	t.payees = t.payees[:0]
+	t.addresses = slices.Grow(t.addresses[:0], 2*len(transfers))
 	crypto.WithBatchHasher(func(hasher *crypto.BatchHasher) {
 		for index, transfer := range transfers {
-			start := len(t.payees)
+			t.addresses = append(t.addresses, transfer.Payer)
 			for _, payment := range transfer.Payments {
-				t.payees = append(t.payees, t.balances.getAccount(payment.Payee))
+				t.addresses = append(t.addresses, payment.Payee)
 			}
-			loaded[index] = loadedTransfer{Transfer: transfer, payer: t.balances.getAccount(transfer.Payer), payees: t.payees[start:]}
+			loaded[index] = loadedTransfer{Transfer: transfer}
 			transfer.QueueKey(hasher, &loaded[index].key)
 		}
 	})
-	t.balances.loadAccounts()
+	accounts := t.balances.loadAccounts(len(t.addresses), func(index int) *protocol.Address { return &t.addresses[index] })
 	var keys [trie.MaxLookupKeys][]byte
 	var records [trie.MaxLookupKeys]string
 	for index := range transfers {
 		transfer := &loaded[index]
-		transfer.replayKey = protocol.NewReplayKey(protocol.GetHashSlot(transfer.payer.hash), transfer.key)
+		end := 1 + len(transfer.Payments)
+		transfer.payer, transfer.payees, accounts = accounts[0], accounts[1:end], accounts[end:]
+		transfer.replayKey = protocol.NewReplayKey(transfer.payer.key.Slot(), transfer.key)
 		keys[index] = transfer.replayKey[:]
 	}
 	t.parent.tables[protocol.TableReplay].GetAll(keys[:len(transfers)], records[:])
@@ -113,7 +125,7 @@ func (t *transferSet) loadTransfers(loaded []loadedTransfer, transfers []*protoc
 // nothing. budget is nil for a block that Validate has accepted or that is final.
 func (t *transferSet) applyTransfer(budget *creditBudget, loaded *loadedTransfer) error {
 	transfer, payer := loaded.Transfer, loaded.payer
-	payerSlot := protocol.GetHashSlot(payer.hash)
+	payerSlot := payer.key.Slot()
 	if err := t.checkTransfer(loaded, payerSlot); err != nil {
 		return err
 	}

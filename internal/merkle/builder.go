@@ -11,20 +11,15 @@ type Builder struct {
 
 // unfinishedTree is a tree whose highest hashed level is nodes[start:][:width].
 type unfinishedTree struct {
-	*Tree
+	Tree
 	start, width int
 }
 
-// AddTree allocates tree and returns its leaves, which the caller sets directly or through QueueSum.
-// tree must stay at its address, and is not valid, until Finish returns.
-func (b *Builder) AddTree(tree *Tree, leafCount int) []crypto.Hash {
-	nodeCount := 1 // The top of an empty tree is the zero hash.
-	for width := leafCount; width > 1; width = getParentWidth(width) {
-		nodeCount += width
-	}
-	*tree = Tree{nodes: make([]crypto.Hash, nodeCount), leafCount: leafCount}
-	b.unfinished = append(b.unfinished, unfinishedTree{Tree: tree, width: leafCount})
-	return tree.nodes[:leafCount]
+// AddTree returns the leaves of a tree with zeroed storage, which the caller sets directly or through QueueSum.
+// The tree is not valid until Finish returns.
+func (b *Builder) AddTree(tree Tree) []crypto.Hash {
+	b.unfinished = append(b.unfinished, unfinishedTree{Tree: tree, width: tree.leafCount})
+	return tree.getNodes()[:tree.leafCount]
 }
 
 // Finish hashes the inner nodes of the added trees, one level of all trees at a time.
@@ -33,12 +28,12 @@ func (b *Builder) Finish() {
 		remaining := b.unfinished[:0]
 		for _, t := range b.unfinished {
 			if t.width <= 1 {
-				fields := encodeRoot(t.leafCount, t.nodes[t.start])
-				b.QueueSum(&t.root, crypto.DomainMerkleRoot, fields[:])
+				fields := encodeRoot(t.leafCount, t.getNodes()[t.start])
+				b.QueueSum(&t.hashes[RootIndex], crypto.DomainMerkleRoot, fields[:])
 				continue
 			}
 			end := t.start + t.width
-			b.queueParents(t.nodes[end:], t.nodes[t.start:end])
+			b.queueParents(t.getNodes()[end:], t.getNodes()[t.start:end])
 			remaining = append(remaining, unfinishedTree{t.Tree, end, getParentWidth(t.width)})
 		}
 		clear(b.unfinished[len(remaining):])

@@ -21,31 +21,49 @@ var ErrInvalidPath = errors.New("invalid Merkle path")
 
 // Tree is an immutable Merkle tree.
 type Tree struct {
-	nodes     []crypto.Hash // All levels, leaves first.
+	hashes    []crypto.Hash // The root, then all levels, leaves first.
 	leafCount int
-	root      crypto.Hash
 }
+
+// RootIndex locates the root in the storage of a tree.
+const RootIndex = 0
+
+// CountHashes returns the size of the storage of a tree.
+func CountHashes(leafCount int) int {
+	count := 2 // The root and the top node, which is the zero hash in an empty tree.
+	for width := leafCount; width > 1; width = getParentWidth(width) {
+		count += width
+	}
+	return count
+}
+
+// WrapTree returns the tree that is stored in hashes, which has CountHashes(leafCount) elements.
+func WrapTree(hashes []crypto.Hash, leafCount int) Tree {
+	return Tree{hashes: hashes, leafCount: leafCount}
+}
+
+func (t Tree) getNodes() []crypto.Hash { return t.hashes[RootIndex+1:] }
 
 // NewTree builds the tree of leaves, which may be empty. It does not retain the slice.
 func NewTree(leaves []crypto.Hash) *Tree {
 	var builder Builder
-	tree := new(Tree)
-	copy(builder.AddTree(tree, len(leaves)), leaves)
+	tree := WrapTree(make([]crypto.Hash, CountHashes(len(leaves))), len(leaves))
+	copy(builder.AddTree(tree), leaves)
 	builder.Finish()
-	return tree
+	return &tree
 }
 
 // Root returns the commitment to the leaves and their count.
-func (t *Tree) Root() crypto.Hash { return t.root }
+func (t Tree) Root() crypto.Hash { return t.hashes[RootIndex] }
 
 // Prove returns the path of the leaf at index, which must be in range.
-func (t *Tree) Prove(index int) Path {
+func (t Tree) Prove(index int) Path {
 	if index < 0 || index >= t.leafCount {
 		panic(fmt.Sprintf("merkle: index %d is out of range for %d leaves", index, t.leafCount))
 	}
 	path := Path{Index: index, Count: t.leafCount}
 	siblings := make([]crypto.Hash, 0, maxDepth)
-	for level, width := t.nodes, t.leafCount; width > 1; level, width = level[width:], getParentWidth(width) {
+	for level, width := t.getNodes(), t.leafCount; width > 1; level, width = level[width:], getParentWidth(width) {
 		if index^1 < width {
 			siblings = append(siblings, level[index^1])
 		}

@@ -12,8 +12,8 @@ const MaxRangeSiblings = 2 * maxDepth
 
 // ProveRange returns the siblings of the leaves in [start, end), which must be a non-empty range of the
 // tree: for each level from the leaves upwards, the one left of the range and then the one right of it.
-func (t *Tree) ProveRange(start, end int) (siblings []crypto.Hash) {
-	for level, width := t.nodes, t.leafCount; width > 1; level, width = level[width:], getParentWidth(width) {
+func (t Tree) ProveRange(start, end int) (siblings []crypto.Hash) {
+	for level, width := t.getNodes(), t.leafCount; width > 1; level, width = level[width:], getParentWidth(width) {
 		if start%2 == 1 {
 			siblings = append(siblings, level[start-1])
 		}

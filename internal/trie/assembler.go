@@ -3,7 +3,6 @@ package trie
 import (
 	"cmp"
 	"slices"
-	"strings"
 )
 
 // Range is the verified result of VerifyRange.
@@ -66,13 +65,13 @@ func (w *nodeWriter) joinWindows(windowsByRun [][]provedWindow) []run {
 	runs := make([]run, len(windowsByRun))
 	for runIndex, windows := range windowsByRun {
 		slices.SortFunc(windows, func(a, b provedWindow) int { return cmp.Compare(a.FirstLeaf, b.FirstLeaf) })
-		parts := make([]string, len(windows))
-		for index, window := range windows {
-			parts[index] = window.Records
+		w.fields = w.fields[:0]
+		for _, window := range windows {
+			w.fields = append(w.fields, window.Records...)
 		}
 		r := &runs[runIndex]
-		*r = w.newRun(strings.Join(parts, ""))
-		leaves := w.trees.AddTree(&r.tree, w.countLeaves(len(r.tags)))
+		*r = w.newRun(w.fields)
+		leaves := w.trees.AddTree(w.getTree(r))
 		for _, window := range windows {
 			copy(leaves[window.FirstLeaf:], window.leaves)
 		}

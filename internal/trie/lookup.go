@@ -1,6 +1,7 @@
 package trie
 
 import (
+	"math/bits"
 	"runtime"
 	"sort"
 )
@@ -17,7 +18,7 @@ func (t *Trie) Get(key []byte) (record string, found bool) {
 	runs := t.findRuns(padBits(key))
 	for runIndex := range runs {
 		if index, found := t.layout.searchRun(&runs[runIndex], key); found {
-			return t.layout.getRecord(runs[runIndex].records, index), true
+			return t.layout.getRecord(runs[runIndex].data, index), true
 		}
 	}
 	return "", false
@@ -40,16 +41,23 @@ func (t *Trie) GetAll(keys [][]byte, records []string) {
 			}
 		}
 	}
-	checksum := uint16(0) // keeps the compiler from removing the loads
+	var runMasks [MaxLookupKeys]uint32 // the runs whose filters pass a key
 	for index, partition := range partitions[:len(keys)] {
 		for runIndex := range partition.runs {
-			r := &partition.runs[runIndex]
+			runMasks[index] |= partition.runs[runIndex].getFilterBit(keyBits[index]) << (runIndex % maxRuns)
+		}
+	}
+	checksum := uint16(0) // keeps the compiler from removing the loads
+	for index, partition := range partitions[:len(keys)] {
+		for mask := runMasks[index]; mask != 0; mask &= mask - 1 {
+			r := &partition.runs[bits.TrailingZeros32(mask)]
 			start, end := r.getWindow(tags[index], tagsPerCacheLine)
-			checksum += r.tags[start] + r.tags[(start+end)/2] + r.tags[end-1]
+			window := r.getTags()[start:end]
+			checksum += window[0] + window[len(window)/2] + window[len(window)-1]
 		}
 	}
 	for index, partition := range partitions[:len(keys)] {
-		records[index] = t.layout.findCandidate(partition.runs, tags[index])
+		records[index] = t.layout.findCandidate(partition.runs, runMasks[index], tags[index])
 	}
 	for _, record := range records[:len(keys)] {
 		if record != "" {
@@ -73,12 +81,12 @@ func (t *Trie) findRuns(keyBits uint64) []run {
 	return n.runs
 }
 
-// findCandidate returns the first record with tag in the newest run that has one, or "".
-func (l *Layout) findCandidate(runs []run, tag uint16) string {
-	for runIndex := range runs {
-		r := &runs[runIndex]
-		if index := r.searchTag(tag); index < len(r.tags) && r.tags[index] == tag {
-			return l.getRecord(r.records, index)
+// findCandidate returns the first record with tag in the newest run of mask that has one, or "".
+func (l *Layout) findCandidate(runs []run, mask uint32, tag uint16) string {
+	for ; mask != 0; mask &= mask - 1 {
+		r := &runs[bits.TrailingZeros32(mask)]
+		if index := r.searchTag(tag); index < r.countRecords() && r.getTags()[index] == tag {
+			return l.getRecord(r.data, index)
 		}
 	}
 	return ""
@@ -88,7 +96,7 @@ func (l *Layout) findCandidate(runs []run, tag uint16) string {
 func (l *Layout) searchRun(r *run, key []byte) (index int, found bool) {
 	tag := l.getTag(padBits(key))
 	isBelow := func(index int) bool {
-		return index < len(r.tags) && r.tags[index] == tag && l.getRecord(r.records, index)[:l.KeySize] < string(key)
+		return index < r.countRecords() && r.getTags()[index] == tag && l.getRecord(r.data, index)[:l.KeySize] < string(key)
 	}
 	// A payer can choose keys with equal tags, so the search among them is logarithmic too.
 	start, span := r.searchTag(tag), 0
@@ -96,19 +104,19 @@ func (l *Layout) searchRun(r *run, key []byte) (index int, found bool) {
 		span = 2*span + 1
 	}
 	index = start + sort.Search(span, func(offset int) bool { return !isBelow(start + offset) })
-	return index, index < len(r.tags) && r.tags[index] == tag && l.getRecord(r.records, index)[:l.KeySize] == string(key)
+	return index, index < r.countRecords() && r.getTags()[index] == tag && l.getRecord(r.data, index)[:l.KeySize] == string(key)
 }
 
 // getWindow returns the non-empty range within radius of where tag is if tags are uniformly distributed.
 func (r *run) getWindow(tag uint16, radius int) (start, end int) {
-	estimate := int(tag) * len(r.tags) >> 16
-	return max(estimate-radius, 0), min(estimate+radius, len(r.tags))
+	estimate := int(tag) * r.countRecords() >> 16
+	return max(estimate-radius, 0), min(estimate+radius, r.countRecords())
 }
 
 // searchTag returns the number of smaller tags. It widens the window until it holds the answer, so skewed
 // tags cost logarithmic time.
 func (r *run) searchTag(tag uint16) int {
-	tags := r.tags
+	tags := r.getTags()
 	start, end := r.getWindow(tag, tagsPerCacheLine)
 	for radius := 2 * tagsPerCacheLine; start > 0 && tags[start] >= tag || end < len(tags) && tags[end-1] < tag; radius *= 2 {
 		start, end = r.getWindow(tag, radius)

@@ -84,13 +84,13 @@ func (t *Trie) ProveKey(key []byte) Proof {
 		if index, isFound = t.layout.searchRun(r, key); isFound {
 			return index / t.layout.LeafCapacity, t.layout.countLeaves(index + 1)
 		}
-		return max(index-1, 0) / t.layout.LeafCapacity, t.layout.countLeaves(min(index+1, len(r.tags)))
+		return max(index-1, 0) / t.layout.LeafCapacity, t.layout.countLeaves(min(index+1, r.countRecords()))
 	})
 }
 
 // ProvePrefix returns a proof of all records whose keys have the prefix.
 func (t *Trie) ProvePrefix(prefix Prefix) Proof {
-	return t.provePath(prefix, func(r *run, _ int) (firstLeaf, endLeaf int) { return 0, t.layout.countLeaves(len(r.tags)) })
+	return t.provePath(prefix, func(r *run, _ int) (firstLeaf, endLeaf int) { return 0, t.layout.countLeaves(r.countRecords()) })
 }
 
 // ProveRange returns a proof of the leaves whose first record has an index in [start, end). Stored records
@@ -100,7 +100,7 @@ func (t *Trie) ProveRange(start, end int) Proof {
 		Layout:   &t.layout,
 		isNeeded: func(n *node, at position) bool { return at.overlaps(n, start, end) },
 		selectLeaves: func(r *run, runStart int) (firstLeaf, endLeaf int) {
-			return t.layout.getLeafRange(len(r.tags), start-runStart, end-runStart)
+			return t.layout.getLeafRange(r.countRecords(), start-runStart, end-runStart)
 		},
 	}
 	p.addNode(&t.root, position{})
@@ -187,12 +187,12 @@ func (p *prover) addNode(n *node, at position) {
 }
 
 func (p *prover) proveRun(r *run, runStart int) RunProof {
-	proof, leafSize := RunProof{Count: uint32(len(r.tags))}, p.LeafCapacity*p.RecordSize
+	proof, leafSize := RunProof{Count: r.count}, p.LeafCapacity*p.RecordSize
 	if firstLeaf, endLeaf := p.selectLeaves(r, runStart); firstLeaf < endLeaf {
-		proof.Records = r.records[firstLeaf*leafSize : min(endLeaf*leafSize, len(r.records))]
-		proof.FirstLeaf, proof.Siblings = uint32(firstLeaf), r.tree.ProveRange(firstLeaf, endLeaf)
+		proof.Records = r.getRecords()[firstLeaf*leafSize : min(endLeaf*leafSize, len(r.getRecords()))]
+		proof.FirstLeaf, proof.Siblings = uint32(firstLeaf), p.getTree(r).ProveRange(firstLeaf, endLeaf)
 	} else {
-		proof.Hash = r.tree.Root()
+		proof.Hash = p.getTree(r).Root()
 	}
 	return proof
 }

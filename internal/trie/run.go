@@ -1,28 +1,25 @@
 package trie
 
 import (
-	"encoding/binary"
-	"math/bits"
-	"slices"
+	"unsafe"
 
+	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/internal/merkle"
 )
 
 const (
-	// maxRuns bounds the runs of a partition: their record counts have distinct bit lengths.
-	maxRuns = 32
-	// minRunRecords is the size below which rewriting a run costs less than searching it.
-	minRunRecords = 16
-	// mergePhaseCount is the number of distinct thresholds for a full merge. It is prime, so that it shares
-	// no factor with the distance between the slots of a shard.
-	mergePhaseCount = 61
+	tagSize = 2
+	// maxFilteredRecords bounds the runs with a filter. A larger one is usually the oldest, which holds most keys.
+	maxFilteredRecords = 1023
 )
 
-// run is a non-empty sorted array of records with distinct keys.
+// run is a non-empty sorted array of records with distinct keys. It is one allocation without pointers, because
+// a block replaces hundreds of runs, and the garbage collector's cost grows with the number of objects.
 type run struct {
-	records string
-	tags    []uint16 // for each record, the 16 key bits after its partition; a search reads only these
-	tree    merkle.Tree
+	// data holds the records, a tag for each, the filter and the Merkle tree. Only a nodeWriter writes to it.
+	data       string
+	count      uint32
+	recordSize uint32
 }
 
 func (l *Layout) getTag(keyBits uint64) uint16 {
@@ -37,78 +34,73 @@ func (l *Layout) countLeaves(recordCount int) int {
 	return (recordCount + l.LeafCapacity - 1) / l.LeafCapacity
 }
 
-// newRun returns a run without its tree.
-func (l *Layout) newRun(records string) run {
-	tags, mask := make([]uint16, len(records)/l.RecordSize), l.getKeyMask()
+// newRun returns a run with a copy of records, and a zeroed tree.
+func (l *Layout) newRun(records []byte) run {
+	r := run{count: uint32(len(records) / l.RecordSize), recordSize: uint32(l.RecordSize)}
+	data := make([]byte, r.getTreeOffset()+crypto.HashSize*merkle.CountHashes(l.countLeaves(r.countRecords())))
+	copy(data, records)
+	r.data = unsafe.String(&data[0], len(data))
+	tags, mask := r.getTags(), l.getKeyMask()
 	for index := range tags {
-		tags[index] = l.getTag(loadBits(records[index*l.RecordSize:]) & mask)
-	}
-	return run{records: records, tags: tags}
-}
-
-// countMergedRuns returns how many of the newest runs of partition merge with addedCount new records. It
-// determines the root, so it is part of the protocol.
-//
-// Runs merge like the digits of a binary counter. All of them merge once the newer ones exceed between an
-// eighth and a quarter of the oldest, which bounds the superseded records. That share differs between
-// partitions, because they fill at the same rate and would otherwise all merge in one update.
-func (l *Layout) countMergedRuns(partition *node, addedCount int) (runCount int) {
-	runs := partition.runs
-	if len(runs) > 0 && !l.IsInsertOnly {
-		oldestCount, phase := len(runs[len(runs)-1].tags), int(partition.partition)%mergePhaseCount
-		if (int(partition.count)-oldestCount+addedCount)*8*mergePhaseCount > oldestCount*(mergePhaseCount+phase) {
-			return len(runs)
+		keyBits := loadBits(r.data[index*l.RecordSize:]) & mask
+		tags[index] = l.getTag(keyBits)
+		if r.hasFilter() {
+			offset, shift := r.locateFilterBit(keyBits)
+			data[offset] |= 1 << shift
 		}
 	}
-	for ; runCount < len(runs); runCount++ {
-		olderCount := len(runs[runCount].tags)
-		if olderCount >= minRunRecords && bits.Len(uint(olderCount)) > bits.Len(uint(addedCount)) {
-			break
-		}
-		addedCount += olderCount
-	}
-	return runCount
+	return r
 }
 
-// merger merges runs between two buffers that it reuses.
-type merger struct {
-	Layout
-	buffers [2][]byte
+func (r *run) countRecords() int { return int(r.count) }
+
+func (r *run) hasFilter() bool { return r.count <= maxFilteredRecords }
+
+func (r *run) getTagOffset() int { return int(r.count) * int(r.recordSize) }
+
+func (r *run) getFilterOffset() int { return r.getTagOffset() + tagSize*int(r.count) }
+
+func (r *run) getTreeOffset() int {
+	if r.hasFilter() {
+		return r.getFilterOffset() + int(r.count)
+	}
+	return r.getFilterOffset()
 }
 
-// listRecords returns the current records of a partition in key order.
-func (m *merger) listRecords(runs []run) string {
-	if len(runs) == 1 {
-		return runs[0].records
-	}
-	return string(m.mergeRuns(nil, runs))
+func (r *run) getRecords() string { return r.data[:r.getTagOffset()] }
+
+// getTags returns, for each record, the 16 key bits after its partition. A search reads only these.
+func (r *run) getTags() []uint16 {
+	return castSlice[uint16](r.data[r.getTagOffset():r.getFilterOffset()])
 }
 
-// mergeRuns returns the union of sorted records and older runs. The result is valid until the next call.
-func (m *merger) mergeRuns(records []byte, runs []run) []byte {
-	for index := range runs {
-		older, buffer := runs[index].records, &m.buffers[index%2]
-		*buffer = m.appendUnion(slices.Grow((*buffer)[:0], len(records)+len(older)), records, older)
-		records = *buffer
-	}
-	return records
+func (l *Layout) getTree(r *run) merkle.Tree {
+	return merkle.WrapTree(castSlice[crypto.Hash](r.data[r.getTreeOffset():]), l.countLeaves(r.countRecords()))
 }
 
-func (m *merger) appendUnion(union, newer []byte, older string) []byte {
-	size, keySize, mask := m.RecordSize, m.KeySize, m.getKeyMask()
-	for ; len(newer) > 0 && older != ""; newer = newer[size:] {
-		newerBits, end := binary.BigEndian.Uint64(newer)&mask, 0
-		for end < len(older) && loadBits(older[end:])&mask < newerBits {
-			end += size
-		}
-		next := end
-		for next < len(older) && loadBits(older[next:])&mask == newerBits && older[next:][:keySize] <= string(newer[:keySize]) {
-			if older[next:][:keySize] != string(newer[:keySize]) {
-				end += size
-			}
-			next += size
-		}
-		union, older = append(append(union, older[:end]...), newer[:size]...), older[next:]
+func (r *run) getRoot() Root {
+	return Root{Hash: castSlice[crypto.Hash](r.data[r.getTreeOffset():])[merkle.RootIndex], Count: r.count}
+}
+
+// locateFilterBit returns the bit in data that is set if the run has a key. The filter has 8 bits per record,
+// so it rules out 88% of the absent keys.
+func (r *run) locateFilterBit(keyBits uint64) (offset int, shift uint64) {
+	const fibonacciMultiplier = 0x9e3779b97f4a7c15
+	index := (keyBits * fibonacciMultiplier >> 32) * uint64(8*r.count) >> 32
+	return r.getFilterOffset() + int(index/8), index % 8
+}
+
+// getFilterBit returns 0 only if the run lacks the key.
+func (r *run) getFilterBit(keyBits uint64) uint32 {
+	if !r.hasFilter() {
+		return 1
 	}
-	return append(append(union, newer...), older...)
+	offset, shift := r.locateFilterBit(keyBits)
+	return uint32(r.data[offset] >> shift & 1)
+}
+
+// castSlice reinterprets data, which must be aligned for T.
+func castSlice[T uint16 | crypto.Hash](data string) []T {
+	first := (*T)(unsafe.Pointer(unsafe.StringData(data)))
+	return unsafe.Slice(first, uintptr(len(data))/unsafe.Sizeof(*first))
 }

@@ -24,7 +24,7 @@ const maxPartitionBits = 12
 // Layout describes the records of a trie. The first KeySize bytes of a record are its key.
 type Layout struct {
 	KeySize       int
-	RecordSize    int // at least 8
+	RecordSize    int // even, and at least 8
 	PartitionBits int
 	LeafCapacity  int // records in one leaf of a run's Merkle tree
 	// IsInsertOnly promises that no update repeats a stored key, so no merge is needed to reclaim space.

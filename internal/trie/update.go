@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+	"unsafe"
 
 	"github.com/salvora/salvora/internal/crypto"
 )
@@ -13,13 +14,13 @@ import (
 // Put returns the trie with records, concatenated in any order. Of several with one key, the last stays.
 func (t *Trie) Put(records []byte) Trie {
 	result, w := *t, newNodeWriter(t.layout)
-	w.addRecords(&result.root, 0, t.layout.sortRecords(records))
+	w.addRecords(&result.root, 0, w.sortRecords(records))
 	w.finishNodes()
 	return result
 }
 
 // DeleteFunc returns the trie without the records that have the prefix and satisfy shouldDelete. Each
-// partition that loses a record is merged into one run.
+// partition that loses a record is merged into one run. shouldDelete must not retain its argument.
 func (t *Trie) DeleteFunc(prefix Prefix, shouldDelete func(record string) bool) Trie {
 	w := newNodeWriter(t.layout)
 	result := Trie{layout: t.layout, root: w.deleteRecords(&t.root, 0, prefix, shouldDelete)}
@@ -29,11 +30,13 @@ func (t *Trie) DeleteFunc(prefix Prefix, shouldDelete func(record string) bool) 
 }
 
 // sortRecords returns the last record of each key, in key order.
-func (l *Layout) sortRecords(records []byte) []byte {
+func (w *nodeWriter) sortRecords(records []byte) []byte {
+	l := &w.Layout
 	order, indexMask := l.sortIndices(records)
 	getRecord := func(entry uint64) []byte { return records[int(entry&indexMask)*l.RecordSize:][:l.RecordSize] }
 	compareKeys := func(a, b uint64) int { return bytes.Compare(getRecord(a)[:l.KeySize], getRecord(b)[:l.KeySize]) }
-	sorted := make([]byte, 0, len(records))
+	w.sorted = slices.Grow(w.sorted[:0], len(records))
+	sorted := w.sorted
 	for len(order) > 0 {
 		tieCount := 1
 		for tieCount < len(order) && (order[tieCount]^order[0])&^indexMask == 0 {
@@ -118,14 +121,14 @@ func (w *nodeWriter) filterPartition(n *node, prefix Prefix, shouldDelete func(s
 	if n.runs == nil || !w.matchesPartition(prefix, n.partition) {
 		return *n
 	}
-	current := w.listRecords(n.runs)
-	kept := slices.Grow(w.buffers[0][:0], len(current))
-	for records := current; records != ""; records = records[w.RecordSize:] {
+	current := w.mergeRuns(nil, n.runs)
+	kept := slices.Grow(w.sorted[:0], len(current))
+	for records := unsafe.String(&current[0], len(current)); records != ""; records = records[w.RecordSize:] {
 		if record := records[:w.RecordSize]; !prefix.matchesBits(loadBits(record), 64) || !shouldDelete(record) {
 			kept = append(kept, record...)
 		}
 	}
-	switch w.buffers[0] = kept; len(kept) {
+	switch w.sorted = kept; len(kept) {
 	case len(current):
 		return *n
 	case 0:
@@ -133,7 +136,7 @@ func (w *nodeWriter) filterPartition(n *node, prefix Prefix, shouldDelete func(s
 	}
 	runs := make([]run, 1)
 	w.writeRun(&runs[0], kept)
-	return node{partition: n.partition, runs: runs, count: uint32(len(runs[0].tags))}
+	return node{partition: n.partition, runs: runs, count: runs[0].count}
 }
 
 // writeUnhashedNodes writes the new nodes of deleteRecords, now that they have their final addresses.

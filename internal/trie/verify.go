@@ -191,7 +191,7 @@ func (p *proofParser) parsePartition(n *node, proof *ProofNode, at position) (er
 		partition.count += int(roots[index].Count)
 	}
 	*n = node{partition: proof.Partition, runs: make([]run, len(roots)), count: uint32(partition.count)}
-	p.queuePartition(n, func(index int) Root { return roots[index] })
+	p.queuePartition(n, roots)
 	p.result.partitions, p.recordCount = append(p.result.partitions, partition), p.recordCount+partition.count
 	return nil
 }

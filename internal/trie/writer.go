@@ -8,6 +8,9 @@ import (
 	"github.com/salvora/salvora/internal/merkle"
 )
 
+// maxRecycledSize keeps the buffer of a genesis state out of nodeWriters.
+const maxRecycledSize = 2 << 20
+
 // nodeWriters recycles buffers. It carries no state from one use to the next.
 var nodeWriters = sync.Pool{New: func() any { return new(nodeWriter) }}
 
@@ -15,8 +18,10 @@ var nodeWriters = sync.Pool{New: func() any { return new(nodeWriter) }}
 // messages. Each must stay at its address, and its hash is not valid, until finishNodes.
 type nodeWriter struct {
 	merger
+	sorted     []byte // reused by sortRecords
 	trees      merkle.Builder
 	partitions []*node
+	runRoots   []Root                    // reused by finishNodes
 	branches   [maxPartitionBits][]*node // by depth
 	fields     []byte                    // reused for each hash input
 }
@@ -29,8 +34,8 @@ func newNodeWriter(layout Layout) *nodeWriter {
 
 // writeRun sets r to a copy of sorted records.
 func (w *nodeWriter) writeRun(r *run, records []byte) {
-	*r = w.newRun(string(records))
-	w.queueLeaves(w.trees.AddTree(&r.tree, w.countLeaves(len(r.tags))), records)
+	*r = w.newRun(records)
+	w.queueLeaves(w.trees.AddTree(w.getTree(r)), records)
 }
 
 func (w *nodeWriter) queueLeaves(leaves []crypto.Hash, records []byte) {
@@ -44,7 +49,7 @@ func (w *nodeWriter) queueLeaves(leaves []crypto.Hash, records []byte) {
 func (w *nodeWriter) writePartition(n *node, partition uint16, runs []run) {
 	*n = node{partition: partition, runs: runs}
 	for index := range runs {
-		n.count += uint32(len(runs[index].tags))
+		n.count += runs[index].count
 	}
 	w.partitions = append(w.partitions, n)
 }
@@ -64,11 +69,11 @@ func (w *nodeWriter) copyChildren(n *node, depth int) *[2]node {
 	return children
 }
 
-// queuePartition hashes n, whose run at index has the root getRunRoot(index).
-func (w *nodeWriter) queuePartition(n *node, getRunRoot func(index int) Root) {
+// queuePartition hashes n, whose runs have roots.
+func (w *nodeWriter) queuePartition(n *node, roots []Root) {
 	w.fields = binary.BigEndian.AppendUint16(w.fields[:0], n.partition)
-	for index := range n.runs {
-		w.fields = appendRoot(w.fields, getRunRoot(index))
+	for _, root := range roots {
+		w.fields = appendRoot(w.fields, root)
 	}
 	w.trees.QueueSum(&n.hash, crypto.DomainTriePartition, w.fields)
 }
@@ -76,8 +81,16 @@ func (w *nodeWriter) queuePartition(n *node, getRunRoot func(index int) Root) {
 // finishNodes computes the hash of everything written. w must not be used afterwards.
 func (w *nodeWriter) finishNodes() {
 	w.trees.Finish()
+	w.runRoots = w.runRoots[:0]
+	for _, n := range w.partitions { // In a loop of their own, the cache misses on old runs overlap.
+		for index := range n.runs {
+			w.runRoots = append(w.runRoots, n.runs[index].getRoot())
+		}
+	}
+	roots := w.runRoots
 	w.hashNodes(&w.partitions, func(n *node) {
-		w.queuePartition(n, func(index int) Root { return n.runs[index].getRoot() })
+		w.queuePartition(n, roots[:len(n.runs)])
+		roots = roots[len(n.runs):]
 	})
 	for depth := len(w.branches) - 1; depth >= 0; depth-- {
 		w.hashNodes(&w.branches[depth], func(n *node) {
@@ -85,7 +98,9 @@ func (w *nodeWriter) finishNodes() {
 			w.trees.QueueSum(&n.hash, crypto.DomainTrieBranch, w.fields)
 		})
 	}
-	nodeWriters.Put(w)
+	if cap(w.sorted) <= maxRecycledSize {
+		nodeWriters.Put(w)
+	}
 }
 
 // hashNodes empties a list of nodes that do not depend on each other.
@@ -97,8 +112,6 @@ func (w *nodeWriter) hashNodes(nodes *[]*node, queueNode func(*node)) {
 	clear(*nodes)
 	*nodes = (*nodes)[:0]
 }
-
-func (r *run) getRoot() Root { return Root{Hash: r.tree.Root(), Count: uint32(len(r.tags))} }
 
 func appendRoot(buffer []byte, root Root) []byte {
 	return binary.BigEndian.AppendUint32(append(buffer, root.Hash[:]...), root.Count)

@@ -216,11 +216,11 @@ func (l *Ledger) debitPayer(header *protocol.ShardHeader, transfer *protocol.Tra
 func (l *Ledger) compareBalances(state *ledger.State, expected map[protocol.Address]protocol.Amount) error {
 	// Imported accounts count only once the shard owns them.
 	move := l.getSlotMap(state.Header()).FindMove(state.Header().Shard)
-	isImported := func(hash protocol.Hash, _ protocol.Amount) bool {
-		return move != nil && slices.Contains(move.Slots, protocol.GetHashSlot(hash))
+	isImported := func(key protocol.AccountKey, _ protocol.Amount) bool {
+		return move != nil && slices.Contains(move.Slots, key.Slot())
 	}
 	for index, address := range l.accounts {
-		if balance, _ := state.GetBalance(address); balance != expected[address] && !isImported(address.Hash(), balance) {
+		if balance, _ := state.GetBalance(address); balance != expected[address] && !isImported(address.AccountKey(), balance) {
 			return fmt.Errorf("P2: account %d has balance %d, expected %d", index, balance, expected[address])
 		}
 	}

@@ -1,0 +1,84 @@
+package trie
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
+
+const (
+	// maxRuns bounds the runs of a partition: their record counts have distinct bit lengths.
+	maxRuns = 32
+	// minRunRecords is the size below which rewriting a run costs less than searching it.
+	minRunRecords = 16
+	// mergePhaseCount is the number of distinct thresholds for a full merge. It is prime, so that it shares
+	// no factor with the distance between the slots of a shard.
+	mergePhaseCount = 61
+)
+
+// countMergedRuns returns how many of the newest runs of partition merge with addedCount new records. It
+// determines the root, so it is part of the protocol.
+//
+// Runs merge like the digits of a binary counter. All of them merge once the newer ones exceed between an
+// eighth and a quarter of the oldest, which bounds the superseded records. That share differs between
+// partitions, because they fill at the same rate and would otherwise all merge in one update.
+func (l *Layout) countMergedRuns(partition *node, addedCount int) (runCount int) {
+	runs := partition.runs
+	if len(runs) > 0 && !l.IsInsertOnly {
+		oldestCount, phase := runs[len(runs)-1].countRecords(), int(partition.partition)%mergePhaseCount
+		if (int(partition.count)-oldestCount+addedCount)*8*mergePhaseCount > oldestCount*(mergePhaseCount+phase) {
+			return len(runs)
+		}
+	}
+	for ; runCount < len(runs); runCount++ {
+		olderCount := runs[runCount].countRecords()
+		if olderCount >= minRunRecords && bits.Len(uint(olderCount)) > bits.Len(uint(addedCount)) {
+			break
+		}
+		addedCount += olderCount
+	}
+	return runCount
+}
+
+// merger merges runs between two buffers that it reuses.
+type merger struct {
+	Layout
+	buffers [2][]byte
+}
+
+// listRecords returns the current records of a partition in key order.
+func (m *merger) listRecords(runs []run) string {
+	if len(runs) == 1 {
+		return runs[0].getRecords()
+	}
+	return string(m.mergeRuns(nil, runs))
+}
+
+// mergeRuns returns the union of sorted records and older runs. The result is valid until the next call.
+func (m *merger) mergeRuns(records []byte, runs []run) []byte {
+	for index := range runs {
+		older, buffer := runs[index].getRecords(), &m.buffers[index%2]
+		*buffer = m.appendUnion(slices.Grow((*buffer)[:0], len(records)+len(older)), records, older)
+		records = *buffer
+	}
+	return records
+}
+
+func (m *merger) appendUnion(union, newer []byte, older string) []byte {
+	size, keySize, mask := m.RecordSize, m.KeySize, m.getKeyMask()
+	for ; len(newer) > 0 && older != ""; newer = newer[size:] {
+		newerBits, end := binary.BigEndian.Uint64(newer)&mask, 0
+		for end < len(older) && loadBits(older[end:])&mask < newerBits {
+			end += size
+		}
+		next := end
+		for next < len(older) && loadBits(older[next:])&mask == newerBits && older[next:][:keySize] <= string(newer[:keySize]) {
+			if older[next:][:keySize] != string(newer[:keySize]) {
+				end += size
+			}
+			next += size
+		}
+		union, older = append(append(union, older[:end]...), newer[:size]...), older[next:]
+	}
+	return append(append(union, newer...), older...)
+}
