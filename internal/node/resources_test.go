@@ -40,11 +40,27 @@ func TestUnboundedGrowthOfLogFile(t *testing.T) {
 	require.True(t, strings.HasSuffix(written.String()+"panic", string(retained)))
 }
 
-func TestGCPercentFollowsAllocationRate(t *testing.T) {
-	for _, test := range []struct {
-		allocatedBytes, liveBytes uint64
-		expectedPercent           int
-	}{{0, 0, minGCPercent}, {1 << 20, 40 << 20, minGCPercent}, {20 << 20, 40 << 20, 50}, {1 << 40, 0, maxGCPercent}} {
-		require.Equal(t, test.expectedPercent, computeGCPercent(test.allocatedBytes, test.liveBytes))
+func TestGCPercentFollowsAllocationRateAndAvailableMemory(t *testing.T) {
+	const liveBytes = 50 << 20
+	var tuner gcTuner
+	for _, phase := range []struct {
+		name                             string
+		allocatedBytes, availablePercent uint64
+		intervalCount, expectedPercent   int
+	}{
+		{"idle", 0, 100, 1, 12},
+		{"light load", 4 << 20, 100, 50, 47},
+		{"heavy load", 1 << 30, 100, 1, 100},
+		{"low memory", 1 << 30, criticalPercent, 50, 100},
+		{"critical memory", 1 << 30, criticalPercent - 1, 20, 12},
+		{"low memory again", 1 << 30, lowPercent - 1, 50, 12},
+		{"stepwise growth", 1 << 30, lowPercent, 4, 20},
+		{"idle again", 0, 100, 50, 12},
+	} {
+		var percent int
+		for range phase.intervalCount {
+			percent = tuner.computeGCPercent(phase.allocatedBytes, liveBytes, phase.availablePercent)
+		}
+		require.Equal(t, phase.expectedPercent, percent, phase.name)
 	}
 }
