@@ -45,20 +45,35 @@ func (g *TransferGroup) codeLeaf(c *codec.Codec, bodyHashes []Hash) {
 	}
 }
 
+// maxSlabTransfers bounds the transfers of a block that share one allocation.
+const maxSlabTransfers = 64
+
+// decodedTransfer is a transfer with the storage for a single payment, which is the common case.
+type decodedTransfer struct {
+	Transfer
+	payments [1]Payment
+}
+
 // codeBlockTransfers omits the version and the network of each transfer after the first. A list with
 // several networks is invalid, and decodes to one that does not match its PayloadRoot.
 func codeBlockTransfers(c *codec.Codec, transfers *[]*Transfer) {
 	var first *Transfer
+	var slab []decodedTransfer
 	codec.ListFunc(c, transfers, MaxBlockPayments, func(c *codec.Codec, transfer **Transfer) {
 		if first == nil {
 			codec.Required(c, transfer)
 			first = *transfer
 			return
 		}
+		var paymentStorage []Payment
 		if c.IsDecoding() {
-			*transfer = &Transfer{Network: first.Network}
+			if len(slab) == 0 {
+				slab = make([]decodedTransfer, min(len(*transfers), maxSlabTransfers))
+			}
+			*transfer, paymentStorage, slab = &slab[0].Transfer, slab[0].payments[:], slab[1:]
+			(*transfer).Network = first.Network
 		}
-		(*transfer).codeOwnFields(c)
+		(*transfer).codeOwnFields(c, paymentStorage)
 		c.Fixed((*transfer).Signature[:])
 	})
 }

@@ -4,6 +4,8 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/crypto"
@@ -78,16 +80,17 @@ func (t *Transfer) Code(c *codec.Codec) {
 func (t *Transfer) codeBody(c *codec.Codec) {
 	c.Version("transfer", transferVersion)
 	t.Network.Code(c)
-	t.codeOwnFields(c)
+	t.codeOwnFields(c, nil)
 }
 
-// codeOwnFields codes the part of the body that differs between the transfers of a block.
-func (t *Transfer) codeOwnFields(c *codec.Codec) {
+// codeOwnFields codes the part of the body that differs between the transfers of a block. Decoded
+// payments are stored in paymentStorage if they fit.
+func (t *Transfer) codeOwnFields(c *codec.Codec, paymentStorage []Payment) {
 	t.Payer.Code(c)
 	t.ID.Code(c)
 	codec.Uint(c, &t.ValidUntil)
 	c.Bytes(&t.Reference, MaxReferenceSize)
-	codec.List(c, &t.Payments, MaxPayees)
+	codec.ListInto(c, &t.Payments, paymentStorage, MaxPayees, func(c *codec.Codec, payment *Payment) { payment.Code(c) })
 }
 
 // Key returns the transfer's key in the replay table.
@@ -167,10 +170,15 @@ func ComputeBodyHashes(transfers []*Transfer) []Hash {
 	return hashes
 }
 
+// signatureBuffers recycles buffers. It carries no state from one use to the next.
+var signatureBuffers = sync.Pool{New: func() any { return new([]crypto.SignedHash) }}
+
 func verifyHashedTransfers(transfers []*Transfer, bodyHashes []Hash) (invalidIndices []int) {
-	entries := make([]crypto.SignedHash, len(transfers))
+	entries := signatureBuffers.Get().(*[]crypto.SignedHash)
+	defer signatureBuffers.Put(entries)
+	*entries = slices.Grow((*entries)[:0], len(transfers))
 	for index, transfer := range transfers {
-		entries[index] = crypto.SignedHash{PublicKey: transfer.Payer, Hash: bodyHashes[index], Signature: transfer.Signature}
+		*entries = append(*entries, crypto.SignedHash{PublicKey: transfer.Payer, Message: bodyHashes[index], Signature: transfer.Signature})
 	}
-	return crypto.VerifyBatch(entries)
+	return crypto.VerifyBatch(*entries)
 }

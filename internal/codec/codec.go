@@ -183,12 +183,20 @@ func Enum[T Integer](c *Codec, value *T, maximum T) {
 
 // ListFunc codes at most limit elements with codeElement. An empty list decodes to nil.
 func ListFunc[S ~[]T, T any](c *Codec, list *S, limit int, codeElement func(*Codec, *T)) {
+	ListInto(c, list, nil, limit, codeElement)
+}
+
+// ListInto is ListFunc, except that it decodes into storage if that is long enough.
+func ListInto[S ~[]T, T any](c *Codec, list *S, storage S, limit int, codeElement func(*Codec, *T)) {
 	count := c.codeCount(len(*list), limit)
-	if c.decoding {
+	switch {
+	case !c.decoding:
+	case count == 0:
 		*list = nil
-		if count > 0 {
-			*list = make(S, 0, min(count, maxPreallocatedElements))
-		}
+	case count <= len(storage):
+		*list = storage[:0:count]
+	default:
+		*list = make(S, 0, min(count, maxPreallocatedElements))
 	}
 	for index := 0; index < count && c.err == nil; index++ {
 		if c.decoding {

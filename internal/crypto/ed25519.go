@@ -11,14 +11,11 @@ import (
 )
 
 const (
-	// maxLibraryBatchSize bounds the signatures in one batch equation of curve25519-voi, which verifies
-	// a failed batch one signature at a time. It also bounds the work that one invalid signature causes.
-	maxLibraryBatchSize = 512
 	// minVectorBatchSize is the smallest batch that edbatch verifies faster than the library.
 	minVectorBatchSize = 8
-	// maxVectorBatchSize bounds the memory of one edbatch call to about 1 MiB.
-	maxVectorBatchSize = 2048
-	// retryBatchSize is the size of the batches into which a batch that edbatch rejects is split.
+	// maxBatchSize bounds the memory of one batch equation to 1 or 2 MiB.
+	maxBatchSize = 2048
+	// retryBatchSize is the size of the batches into which a rejected batch is split.
 	retryBatchSize = 64
 )
 
@@ -66,62 +63,45 @@ func VerifySignature(publicKey [32]byte, message []byte, signature [64]byte) boo
 }
 
 // SignedHash is an Ed25519 signature whose message is a hash.
-type SignedHash struct {
-	PublicKey [32]byte
-	Hash      Hash
-	Signature [64]byte
-}
+type SignedHash = edbatch.Entry
 
 // VerifyBatch returns, in ascending order, the indices of the entries that VerifySignature rejects.
 // The batch coefficients come from the operating system, and the result does not depend on them.
 func VerifyBatch(entries []SignedHash) (invalidIndices []int) {
-	if !edbatch.IsSupported() {
-		return verifyWithLibrary(entries, 0)
-	}
-	return verifyWithVectors(entries, 0, maxVectorBatchSize)
+	batchCount := 1 + len(entries)/maxBatchSize
+	return verifyInBatches(entries, 0, 1+len(entries)/batchCount)
 }
 
-// verifyWithVectors returns the indices of the invalid entries, counted from firstIndex. edbatch can
-// only accept: an entry is reported as invalid only if the library rejects it.
-func verifyWithVectors(entries []SignedHash, firstIndex, batchSize int) (invalidIndices []int) {
+// verifyInBatches returns the indices of the invalid entries, counted from firstIndex. A batch equation
+// can only accept: an entry is reported as invalid only if VerifySignature rejects it.
+func verifyInBatches(entries []SignedHash, firstIndex, batchSize int) (invalidIndices []int) {
 	for batch := range slices.Chunk(entries, batchSize) {
 		switch {
-		case len(batch) >= minVectorBatchSize && edbatch.Verify(convertEntries(batch)):
+		case len(batch) > 1 && isBatchValid(batch):
 		case len(batch) > retryBatchSize:
-			invalidIndices = append(invalidIndices, verifyWithVectors(batch, firstIndex, retryBatchSize)...)
+			invalidIndices = append(invalidIndices, verifyInBatches(batch, firstIndex, retryBatchSize)...)
 		default:
-			invalidIndices = append(invalidIndices, verifyWithLibrary(batch, firstIndex)...)
+			for index := range batch {
+				if entry := &batch[index]; !VerifySignature(entry.PublicKey, entry.Message[:], entry.Signature) {
+					invalidIndices = append(invalidIndices, firstIndex+index)
+				}
+			}
 		}
 		firstIndex += len(batch)
 	}
 	return invalidIndices
 }
 
-func convertEntries(entries []SignedHash) []edbatch.Entry {
-	converted := make([]edbatch.Entry, len(entries))
-	for index, entry := range entries {
-		converted[index] = edbatch.Entry{PublicKey: entry.PublicKey, Message: entry.Hash, Signature: entry.Signature}
+// isBatchValid checks one batch equation over entries.
+func isBatchValid(entries []SignedHash) bool {
+	if edbatch.IsSupported() && len(entries) >= minVectorBatchSize {
+		return edbatch.Verify(entries)
 	}
-	return converted
-}
-
-// verifyWithLibrary returns the indices of the invalid entries, counted from firstIndex.
-func verifyWithLibrary(entries []SignedHash, firstIndex int) (invalidIndices []int) {
-	options := newVerifyOptions()
-	verifier := ed25519.NewBatchVerifierWithCapacity(min(len(entries), maxLibraryBatchSize))
-	for start := 0; start < len(entries); start += maxLibraryBatchSize {
-		// Precomputed tables help only when a key is reused, and most payers sign once per batch.
-		verifier.Reset().ForceNoPublicKeyExpansion()
-		for index := start; index < min(start+maxLibraryBatchSize, len(entries)); index++ {
-			entry := &entries[index]
-			verifier.AddWithOptions(entry.PublicKey[:], entry.Hash[:], entry.Signature[:], options)
-		}
-		_, results := verifier.Verify(nil)
-		for offset, isValid := range results {
-			if !isValid {
-				invalidIndices = append(invalidIndices, firstIndex+start+offset)
-			}
-		}
+	// Precomputed tables help only when a key is reused, and most payers sign once per batch.
+	options, verifier := newVerifyOptions(), ed25519.NewBatchVerifierWithCapacity(len(entries)).ForceNoPublicKeyExpansion()
+	for index := range entries {
+		entry := &entries[index]
+		verifier.AddWithOptions(entry.PublicKey[:], entry.Message[:], entry.Signature[:], options)
 	}
-	return invalidIndices
+	return verifier.VerifyBatchOnly(nil)
 }

@@ -18,7 +18,7 @@ func newSignedHashes(count int) []crypto.SignedHash {
 	for index := range entries {
 		hash := crypto.Hash{byte(index), byte(index >> 8)}
 		key := crypto.NewSigningKey(hash)
-		entries[index] = crypto.SignedHash{PublicKey: key.Public(), Hash: hash, Signature: key.Sign(hash[:])}
+		entries[index] = crypto.SignedHash{PublicKey: key.Public(), Message: hash, Signature: key.Sign(hash[:])}
 	}
 	return entries
 }
@@ -34,7 +34,7 @@ func requireInvalidIndices(t *testing.T, expected []int, entries []crypto.Signed
 	t.Helper()
 	require.Equal(t, expected, crypto.VerifyBatch(entries))
 	for index, entry := range entries {
-		isValid := crypto.VerifySignature(entry.PublicKey, entry.Hash[:], entry.Signature)
+		isValid := crypto.VerifySignature(entry.PublicKey, entry.Message[:], entry.Signature)
 		require.Equal(t, !slices.Contains(expected, index), isValid, "entry %d", index)
 	}
 }
@@ -52,10 +52,10 @@ func TestVerifyBatchIsolatesInvalidSignatures(t *testing.T) {
 	requireInvalidIndices(t, nil, nil)
 	requireInvalidIndices(t, nil, entries)
 
-	entries[0].Hash[9]++
+	entries[0].Message[9]++
 	entries[511].Signature[0]++
 	entries[512].PublicKey = [32]byte{2} // No curve point has y = 2.
-	entries[2047].Hash[9]++
+	entries[2047].Message[9]++
 	entries[2048].Signature[40]++
 	entries[2114].Signature = entries[2113].Signature
 	requireInvalidIndices(t, []int{0, 511, 512, 2047, 2048, 2114}, entries)
@@ -80,7 +80,7 @@ func TestZIP215AcceptsSmallOrderAndNonCanonicalPoints(t *testing.T) {
 	}
 	requireInvalidIndices(t, nil, entries)
 
-	entries[0].Hash[0]++ // The fallback after a failed batch must apply the same rules.
+	entries[0].Message[0]++ // The fallback after a failed batch must apply the same rules.
 	requireInvalidIndices(t, []int{0}, entries)
 }
 
@@ -99,7 +99,7 @@ func BenchmarkVerifyBatch(b *testing.B) {
 		b.Run(fmt.Sprintf("size=%d/invalid=%d", shape.size, shape.invalidCount), func(b *testing.B) {
 			entries := newSignedHashes(shape.size)
 			for index := range shape.invalidCount {
-				entries[index].Hash[9]++
+				entries[index].Message[9]++
 			}
 			for b.Loop() {
 				crypto.VerifyBatch(entries)

@@ -3,8 +3,8 @@
 package erasure
 
 import (
-	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/klauspost/reedsolomon"
 
@@ -129,8 +129,9 @@ func (d *Decoder) GetAdded() IndexSet { return d.added }
 // IsComplete reports whether AddFragment has returned the payload.
 func (d *Decoder) IsComplete() bool { return d.parts == nil }
 
-// AddFragment takes a fragment that has passed Verify. It returns the payload if this one completes it.
-func (d *Decoder) AddFragment(fragment *Fragment) (payload []byte) {
+// AddFragment takes a fragment that has passed Verify. If this one completes the payload, it returns the
+// payload, which overwrites buffer if it fits.
+func (d *Decoder) AddFragment(fragment *Fragment, buffer []byte) (payload []byte) {
 	index := fragment.Path.Index
 	if d.IsComplete() || d.added.Has(index) {
 		return nil
@@ -140,6 +141,10 @@ func (d *Decoder) AddFragment(fragment *Fragment) (payload []byte) {
 		return nil
 	}
 	requireSuccess(d.commitment.newCoder().ReconstructData(d.parts))
-	payload, d.parts = bytes.Join(d.parts[:d.addedCount], nil), nil
+	payload = slices.Grow(buffer[:0], d.addedCount*len(fragment.Data))
+	for _, part := range d.parts[:d.addedCount] {
+		payload = append(payload, part...)
+	}
+	d.parts = nil
 	return payload[:d.commitment.Size]
 }

@@ -23,8 +23,8 @@ func TestAnyRequiredSubsetDecodes(t *testing.T) {
 			if index+1 == commitment.CountRequired() {
 				expected = payload
 			}
-			require.Equal(t, expected, decoder.AddFragment(&fragment))
-			require.Nil(t, decoder.AddFragment(&fragment))
+			require.Equal(t, expected, decoder.AddFragment(&fragment, nil))
+			require.Nil(t, decoder.AddFragment(&fragment, nil))
 		}
 	})
 }

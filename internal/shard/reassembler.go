@@ -29,6 +29,7 @@ type reassembler struct {
 	*environment
 	pipeline    *pipeline
 	blocks      []*codedBlock
+	buffer      []byte                                 // Reused for each encoded proposal.
 	pausedUntil map[protocol.ValidatorID]time.Duration // By sender of a recent RelayPause.
 }
 
@@ -125,7 +126,8 @@ func (r *reassembler) handleFragment(from protocol.ValidatorID, fragment *Fragme
 	if mustRelay {
 		r.relayFragment(block, fragment.Part)
 	}
-	if payload := block.decoder.AddFragment(&fragment.Part); payload != nil {
+	if payload := block.decoder.AddFragment(&fragment.Part, r.buffer); payload != nil {
+		r.buffer = payload
 		r.deliverProposal(block, block.decodeProposal(payload))
 	}
 	return nil

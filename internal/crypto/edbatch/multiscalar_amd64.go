@@ -12,7 +12,8 @@ import (
 // the 8 additions of one step never write to the same bucket, whatever the scalars are.
 
 const (
-	scalarBytes = 32
+	scalarBytes   = 32
+	maxWindowBits = 8
 	// coefficientBytes is the length of a random batch coefficient.
 	coefficientBytes = 16
 	// Batch sizes from which wider windows save more additions than their buckets cost.
@@ -76,14 +77,13 @@ type termList struct {
 	scalarLength int
 }
 
-// sumTerms returns the sum of all terms in lane 0.
-func sumTerms(layout windowLayout, termLists ...termList) point {
-	buckets := make(bucketTable, countMagnitudes(slices.Max(layout)))
+// sumTerms returns the sum of all terms in lane 0. It overwrites t.
+func (t bucketTable) sumTerms(layout windowLayout, termLists ...termList) point {
 	total, windowSum := newIdentity(), newIdentity()
 	offset := scalarBytes
 	for _, width := range slices.Backward(layout) {
 		offset -= width
-		table := buckets[:countMagnitudes(width)]
+		table := t[:countMagnitudes(width)]
 		table.resetBuckets()
 		for _, terms := range termLists {
 			if offset < terms.scalarLength {
@@ -103,6 +103,8 @@ func sumTerms(layout windowLayout, termLists ...termList) point {
 // bucketTable is indexed by digit magnitude and then by lane. The buckets of magnitude 0 are never
 // summed; they exist so that a zero digit needs no branch.
 type bucketTable [][laneCount]bucket
+
+func newBucketTable() bucketTable { return make(bucketTable, countMagnitudes(maxWindowBits)) }
 
 // countMagnitudes returns the number of absolute values of a signed digit of width bits.
 func countMagnitudes(width int) int { return 1<<(width-1) + 1 }

@@ -110,7 +110,7 @@ func FuzzScalarMultiplicationMatchesLibrary(f *testing.F) {
 			bias := layout.computeBias()
 			require.NoError(t, multiplier.ToBytes(terms.scalars[0][:scalarBytes]))
 			terms.scalars[0].addBias(&bias)
-			product := sumTerms(layout, terms)
+			product := newBucketTable().sumTerms(layout, terms)
 			require.Equal(t, expected, compressFirstLane(&product), "layout %v", layout)
 		}
 	})

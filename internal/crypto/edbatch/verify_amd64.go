@@ -7,6 +7,7 @@ import (
 	"crypto/sha512"
 	"fmt"
 	"slices"
+	"sync"
 
 	"filippo.io/edwards25519"
 	"github.com/oasisprotocol/curve25519-voi/curve"
@@ -21,21 +22,19 @@ func IsSupported() bool { return cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cp
 //
 //	[8] (sum [z]R + sum [z k]A - [sum z s]B) = identity.
 //
-// A valid batch always passes, and any other batch with probability at most 2^-128. It allocates about
-// 450 bytes per entry, so the caller bounds len(entries).
+// A valid batch always passes, and any other batch with probability at most 2^-128. It needs about
+// 420 bytes per entry, so the caller bounds len(entries).
 func Verify(entries []Entry) bool {
 	if !IsSupported() {
 		return false
 	}
 	layout := selectWindowLayout(len(entries))
-	batch := equation{
-		commitments: termList{scalarLength: coefficientBytes},
-		keys:        termList{scalarLength: scalarBytes},
-	}
+	batch := equations.Get().(*equation)
+	defer equations.Put(batch)
 	if !batch.computeScalars(entries, layout.computeBias()) || !batch.decompressPoints(entries) {
 		return false
 	}
-	sum := sumTerms(layout, batch.commitments, batch.keys)
+	sum := batch.buckets.sumTerms(layout, batch.commitments, batch.keys)
 	sum.multiplyByPowerOfTwo(cofactorBits)
 	return sum.isFirstLaneIdentity()
 }
@@ -43,14 +42,30 @@ func Verify(entries []Entry) bool {
 // equation holds the terms [z]R in commitments, and the terms [z k]A followed by -[sum z s]B in keys.
 type equation struct {
 	commitments, keys termList
+	randomBytes       []byte
+	buckets           bucketTable
+}
+
+// equations recycles buffers. It carries no state from one use to the next.
+var equations = sync.Pool{New: func() any {
+	return &equation{
+		commitments: termList{scalarLength: coefficientBytes},
+		keys:        termList{scalarLength: scalarBytes},
+		buckets:     newBucketTable(),
+	}
+}}
+
+// resizeBuffer leaves arbitrary values in the elements of buffer.
+func resizeBuffer[T any](buffer *[]T, length int) {
+	*buffer = slices.Grow((*buffer)[:0], length)[:length]
 }
 
 // computeScalars draws the coefficients and reports whether every s is below the group order.
 func (e *equation) computeScalars(entries []Entry, bias biasedScalar) bool {
-	e.commitments.scalars = make([]biasedScalar, len(entries))
-	e.keys.scalars = make([]biasedScalar, len(entries)+1)
-	randomBytes := make([]byte, coefficientBytes*len(entries))
-	_, _ = rand.Read(randomBytes) // crypto/rand.Read never returns an error.
+	resizeBuffer(&e.commitments.scalars, len(entries))
+	resizeBuffer(&e.keys.scalars, len(entries)+1)
+	resizeBuffer(&e.randomBytes, coefficientBytes*len(entries))
+	_, _ = rand.Read(e.randomBytes) // crypto/rand.Read never returns an error.
 
 	coefficientBias := decodeCoefficient(&bias)
 	var response, product, baseScalar edwards25519.Scalar
@@ -62,7 +77,7 @@ func (e *equation) computeScalars(entries []Entry, bias biasedScalar) bool {
 
 		// The random bytes are the biased representation of z, so z is uniform over 2^128 consecutive
 		// integers, some negative, and its signed digits never carry into a further window.
-		copy(e.commitments.scalars[index][:coefficientBytes], randomBytes[index*coefficientBytes:])
+		copy(e.commitments.scalars[index][:coefficientBytes], e.randomBytes[index*coefficientBytes:])
 		coefficient := decodeCoefficient(&e.commitments.scalars[index])
 		coefficient.Subtract(&coefficient, &coefficientBias)
 
@@ -88,7 +103,7 @@ func (e *equation) decompressPoints(entries []Entry) bool {
 
 // decompressPoints decodes one point per scalar and reports whether all are on the curve.
 func (l *termList) decompressPoints(getEncoding func(index int) [32]byte) bool {
-	l.points = make([]affinePoint, (len(l.scalars)+laneCount-1)/laneCount)
+	resizeBuffer(&l.points, (len(l.scalars)+laneCount-1)/laneCount)
 	index := 0
 	for points := range slices.Chunk(l.points, 2) {
 		var encodings [2][laneCount][32]byte // Unused lanes have y = 0, which is on the curve.

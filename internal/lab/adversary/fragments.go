@@ -31,7 +31,7 @@ func applyProposalHookToFragments(i *interceptor) {
 		if block.Shard != newest.Shard || block.Term != newest.Term || block.Height > newest.Height {
 			newest, decoder = block, erasure.NewDecoder(fragment.Manifest.Commitment)
 		}
-		if proposal := new(shard.Proposal); block == newest && codec.Decode(decoder.AddFragment(&fragment.Part), proposal) == nil {
+		if proposal := new(shard.Proposal); block == newest && codec.Decode(decoder.AddFragment(&fragment.Part, nil), proposal) == nil {
 			proposalHook(proposal, term.Committee.Members)
 		}
 	})
