@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/crypto"
@@ -72,6 +73,9 @@ func (t Tree) Prove(index int) Path {
 	path.Siblings = append(path.Siblings, siblings...) // One allocation; siblings is on the stack.
 	return path
 }
+
+// CopyLeaves returns the hashes from which the tree was built.
+func (t Tree) CopyLeaves() []crypto.Hash { return slices.Clone(t.getNodes()[:t.leafCount]) }
 
 // Path proves that a leaf is at Index in a list of Count leaves.
 type Path struct {

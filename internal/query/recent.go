@@ -24,12 +24,14 @@ const (
 	maxPeerRecentAge = retainedRoots - 2*maxReplicaLag
 )
 
-// recentBlock holds the outcomes of a final block.
+// recentBlock holds the leaves of a final block's outcome tree. The replay table has the outcomes.
 type recentBlock struct {
-	final    *protocol.HeaderProof
-	outcomes []protocol.Outcome
-	tree     *merkle.Tree
-	indices  map[uint64]int // By getKeyPrefix; built on first use.
+	final  *protocol.HeaderProof
+	leaves []protocol.Hash
+
+	// Built on first use, because most members are never asked.
+	tree    *merkle.Tree
+	indices map[uint64]int // By getHashPrefix.
 }
 
 // recentBlocks is ordered by height.
@@ -40,23 +42,27 @@ type recentBlocks struct {
 
 func (r *recentBlocks) addBlock(execution *ledger.Execution, final *protocol.HeaderProof) {
 	if len(execution.Outcomes) > 0 {
-		r.blocks = append(r.blocks, &recentBlock{final: final, outcomes: execution.Outcomes, tree: execution.OutcomeTree})
+		r.blocks = append(r.blocks, &recentBlock{final: final, leaves: execution.OutcomeTree.CopyLeaves()})
 		r.outcomeCount += len(execution.Outcomes)
 	}
 	for len(r.blocks) > 0 && (r.outcomeCount > maxRecentOutcomes || r.blocks[0].getAge(final.Root.Header.Height) > maxRecentAge) {
-		r.outcomeCount -= len(r.blocks[0].outcomes)
+		r.outcomeCount -= len(r.blocks[0].leaves)
 		r.blocks = slices.Delete(r.blocks, 0, 1)
 	}
 }
 
-// proveOutcome returns nil unless subject executed in a block that is at most maxAge old at rootHeight.
-func (r *recentBlocks) proveOutcome(subject *receipt.Subject, rootHeight, maxAge protocol.RootHeight) (*receipt.TransferProof, *protocol.HeaderProof) {
+// proveOutcome returns nil unless outcome is in a block that is at most maxAge old at rootHeight.
+func (r *recentBlocks) proveOutcome(outcome *protocol.Outcome, rootHeight, maxAge protocol.RootHeight) (*receipt.TransferProof, *protocol.HeaderProof) {
+	leaf := outcome.Hash()
 	for _, block := range slices.Backward(r.blocks) {
 		if block.getAge(rootHeight) > maxAge {
 			break
 		}
-		if index := block.findIndex(subject.Key); block.outcomes[index].BodyHash == subject.BodyHash {
-			return &receipt.TransferProof{Outcome: block.outcomes[index], Path: block.tree.Prove(index)}, block.final
+		if index := block.findIndex(leaf); block.leaves[index] == leaf {
+			if block.tree == nil {
+				block.tree = merkle.NewTree(block.leaves)
+			}
+			return &receipt.TransferProof{Outcome: *outcome, Path: block.tree.Prove(index)}, block.final
 		}
 	}
 	return nil, nil
@@ -66,15 +72,15 @@ func (b *recentBlock) getAge(rootHeight protocol.RootHeight) protocol.RootHeight
 	return rootHeight - min(b.final.Root.Header.Height, rootHeight)
 }
 
-// findIndex returns the only index whose outcome the caller needs to compare with key.
-func (b *recentBlock) findIndex(key protocol.TransferKey) int {
+// findIndex returns the only index that the caller needs to compare with leaf.
+func (b *recentBlock) findIndex(leaf protocol.Hash) int {
 	if b.indices == nil {
-		b.indices = make(map[uint64]int, len(b.outcomes))
-		for index := range b.outcomes {
-			b.indices[getKeyPrefix(b.outcomes[index].Key)] = index
+		b.indices = make(map[uint64]int, len(b.leaves))
+		for index, hash := range b.leaves {
+			b.indices[getHashPrefix(hash)] = index
 		}
 	}
-	return b.indices[getKeyPrefix(key)]
+	return b.indices[getHashPrefix(leaf)]
 }
 
-func getKeyPrefix(key protocol.TransferKey) uint64 { return binary.BigEndian.Uint64(key[:]) }
+func getHashPrefix(hash protocol.Hash) uint64 { return binary.BigEndian.Uint64(hash[:]) }

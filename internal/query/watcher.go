@@ -173,7 +173,7 @@ func (w *watcher) reportIfProvable(entry *watch, r *replica) bool {
 	if now := state.Header().Timestamp; !found && entry.ValidUntil >= now || found && entry.CanExecuteAfter(&outcome, now) {
 		return false
 	}
-	if len(entry.task.Transfers) >= minBulkTransfers && w.reportWithoutState(entry, r) {
+	if len(entry.task.Transfers) >= minBulkTransfers && (found && w.reportFromRecent(entry, r, &outcome) || w.refuseIfOverProofRate(entry)) {
 		return true
 	}
 	proof, err := state.ProveOutcome(entry.Payer, entry.Key)
@@ -184,16 +184,23 @@ func (w *watcher) reportIfProvable(entry *watch, r *replica) bool {
 	return true
 }
 
-// reportWithoutState reports false if the transfer needs a state proof, and its peer's allowance covers one.
-func (w *watcher) reportWithoutState(entry *watch, r *replica) bool {
-	t, maxAge := entry.task, protocol.RootHeight(maxPeerRecentAge)
-	if t.peer == w.Self {
+// reportFromRecent reports false unless outcome is that of the watched transfer, in a recent block.
+func (w *watcher) reportFromRecent(entry *watch, r *replica, outcome *protocol.Outcome) bool {
+	maxAge := protocol.RootHeight(maxPeerRecentAge)
+	if entry.task.peer == w.Self {
 		maxAge = maxRecentAge
 	}
-	if proof, final := r.recent.proveOutcome(&entry.Subject, w.roots.getState().Height, maxAge); proof != nil {
-		w.outbox.add(t, final, Event{BodyHash: entry.BodyHash, Proof: proof})
-		return true
+	proof, final := r.recent.proveOutcome(outcome, w.roots.getState().Height, maxAge)
+	if proof == nil || outcome.BodyHash != entry.BodyHash {
+		return false
 	}
+	w.outbox.add(entry.task, final, Event{BodyHash: entry.BodyHash, Proof: proof})
+	return true
+}
+
+// refuseIfOverProofRate reports false if the peer's allowance covers a state proof, and charges it.
+func (w *watcher) refuseIfOverProofRate(entry *watch) bool {
+	t := entry.task
 	if !w.proofAllowance.hasCredit(t.peer, w.Loop.Elapsed()) {
 		w.reportRefusal(t, entry.BodyHash, errProofRate)
 		return true
