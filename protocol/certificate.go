@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/crypto"
@@ -107,19 +108,24 @@ func (m *Committee) CheckSigners(signers Bitmap, quorum int) error {
 	return nil
 }
 
+// signerKeyPool saves an allocation of 96 bytes per signer in each VerifyCertificate call.
+var signerKeyPool = sync.Pool{New: func() any { return new([]crypto.BLSPublicKey) }}
+
 // VerifyCertificate checks that at least quorum distinct seats, and never zero, signed message (S2).
 func (m *Committee) VerifyCertificate(bls crypto.BLS, message []byte, certificate *Certificate, quorum int) error {
 	signers := certificate.Signers
 	if err := m.CheckSigners(signers, quorum); err != nil {
 		return err
 	}
-	keys := make([]crypto.BLSPublicKey, 0, signers.Count())
+	keys := signerKeyPool.Get().(*[]crypto.BLSPublicKey)
+	defer signerKeyPool.Put(keys)
+	*keys = slices.Grow((*keys)[:0], len(m.Keys))
 	for seat := range m.Keys {
 		if signers.Has(seat) {
-			keys = append(keys, m.Keys[seat])
+			*keys = append(*keys, m.Keys[seat])
 		}
 	}
-	if err := bls.Verify(keys, message, certificate.Signature); err != nil {
+	if err := bls.Verify(*keys, message, certificate.Signature); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidCertificate, err)
 	}
 	return nil

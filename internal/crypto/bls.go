@@ -31,7 +31,7 @@ type BLS interface {
 	// if one is malformed or if the sum is the identity, which Verify never accepts.
 	Aggregate(signatures []BLSSignature) (BLSSignature, error)
 	// Verify checks that signature is the sum of one signature of message by each of keys. The caller
-	// must know that each key has a proof of possession.
+	// must know that each key has a proof of possession. Verify does not retain keys.
 	Verify(keys []BLSPublicKey, message []byte, signature BLSSignature) error
 }
 

@@ -83,9 +83,8 @@ func (p *g2Point) doublePoint(tangent *line, scratch *scratchSpace) {
 }
 
 // setKeySum sets lane 0 to the sum of keys. It reports false if keys is empty, or if two partial sums are
-// equal or opposite, which requires repeated keys or signers who chose related keys.
-func (p *g2Point) setKeySum(keys []*bls12381.G2Affine, scratch *scratchSpace) bool {
-	addend := allocateAligned[g2Point]()
+// equal or opposite, which requires repeated keys or signers who chose related keys. It overwrites addend.
+func (p *g2Point) setKeySum(keys []*bls12381.G2Affine, addend *g2Point, scratch *scratchSpace) bool {
 	addLanes := func(count int) {
 		addend.addPoint(p, nil, scratch)
 		shuffleG2(p, p, addend, newBlendPattern(func(lane int) bool { return lane < count }))

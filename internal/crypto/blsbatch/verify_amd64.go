@@ -48,12 +48,17 @@ func SumSignatures[S ~Signature](signatures []S) (sum bls12381.G1Jac, isValid bo
 // The ate pairing is linear on all of E(Fp) and trivial on points of order coprime to r, so the h-th power
 // of this equation is the standard one with hashes [h]H. An invalid batch passes with probability at most
 // 2^-64. A valid batch fails if it is empty, if IsSupported is false, or in the exceptional cases of
-// setKeySum and mapToCurve. Verify allocates about 1.3 KiB per entry.
+// setKeySum and mapToCurve.
 func Verify(entries []Entry, tag string) bool {
 	if !IsSupported() || len(entries) == 0 {
 		return false
 	}
-	batch := equation{entries, make([]pairVector, len(entries)/laneCount+1), allocateAligned[scratchSpace]()}
+	batch := equationPool.Get().(*equation)
+	batch.entries, batch.pairs = entries, append(batch.pairs[:0], make([]pairVector, len(entries)/laneCount+1)...)
+	defer func() {
+		batch.entries = nil
+		equationPool.Put(batch)
+	}()
 	if !batch.loadSignatures() || !batch.loadKeys() || !batch.loadHashes(tag) {
 		return false
 	}
@@ -65,8 +70,13 @@ func Verify(entries []Entry, tag string) bool {
 type equation struct {
 	entries []Entry
 	pairs   []pairVector
+	keys    *[2]g2Point // The sum and the addend of setKeySum.
 	scratch *scratchSpace
 }
+
+var equationPool = sync.Pool{New: func() any {
+	return &equation{keys: allocateAligned[[2]g2Point](), scratch: allocateAligned[scratchSpace]()}
+}}
 
 func (e *equation) locatePair(index int) (vector *pairVector, lane int) {
 	return &e.pairs[index/laneCount], index % laneCount
@@ -97,9 +107,9 @@ func (e *equation) loadSignatures() bool {
 }
 
 func (e *equation) loadKeys() bool {
-	sum := allocateAligned[g2Point]()
+	sum := &e.keys[0]
 	for index, entry := range e.entries {
-		if !sum.setKeySum(entry.Keys, e.scratch) {
+		if !sum.setKeySum(entry.Keys, &e.keys[1], e.scratch) {
 			return false
 		}
 		vector, lane := e.locatePair(index)

@@ -114,7 +114,7 @@ func TestIdentitySignatureAndKeySumAreRejectedBeforePairing(t *testing.T) {
 	_, _, _, key := bls12381.Generators()
 	entry := Entry{Keys: []*bls12381.G2Affine{&key, new(bls12381.G2Affine).Neg(&key)}, Signature: Signature{compressedFlag | identityFlag}}
 	for _, entries := range [][]Entry{{entry}, {entry, entry}} {
-		batch := equation{entries, make([]pairVector, 1), new(scratchSpace)}
+		batch := equation{entries, make([]pairVector, 1), new([2]g2Point), new(scratchSpace)}
 		require.False(t, batch.loadSignatures())
 		require.False(t, batch.loadKeys())
 	}
