@@ -45,7 +45,8 @@ func (m *machine) waitForCPU(canceled <-chan struct{}) {
 // waitForCPULead sleeps while the process is more than maxCPULead or maxLeadDuration ahead of its limit.
 func (m *machine) waitForCPULead(canceled <-chan struct{}) {
 	if m.cpu.cores > 0 {
-		m.sleepUntil(m.cpu.getBusyUntil().Add(-m.cpu.getLeadDuration()), canceled)
+		end, _ := m.cpu.getBusyUntil(leadClockInterval)
+		m.sleepUntil(end.Add(-m.cpu.getLeadDuration()), canceled)
 	}
 }
 

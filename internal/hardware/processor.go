@@ -12,6 +12,13 @@ import (
 // itself, so sleeping more often would consume a noticeable part of a low limit.
 const cpuQuantum = 500 * time.Microsecond
 
+// Reading the CPU clock is a system call, so a reading serves for clockInterval, and for leadClockInterval
+// in the comparison with maxCPULead. The next reading charges the work in between.
+const (
+	clockInterval     = cpuQuantum / 4
+	leadClockInterval = 50 * time.Millisecond
+)
+
 // maxCPULead is the unpaid CPU time at which peer connections and tasks with a reserved share wait too.
 // It exceeds the longest background computation.
 const maxCPULead = time.Second
@@ -65,16 +72,23 @@ func (p *processor) endSuspension() {
 	}
 }
 
-// getBusyUntil returns when the emulated CPU finishes the work that the process has done.
-func (p *processor) getBusyUntil() time.Time {
+// getBusyUntil returns when the emulated CPU finishes the work that the process has done, and the
+// CPU time of that work.
+func (p *processor) getBusyUntil(maxClockAge time.Duration) (end time.Time, cpuTime time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.scheduleWorkLocked()
+	end = p.scheduleWorkLocked(maxClockAge)
+	return end, p.cpuTime
 }
 
-// scheduleWorkLocked schedules the CPU time used since its last call, and returns when all work ends.
-func (p *processor) scheduleWorkLocked() time.Time {
-	now, used := time.Now(), GetProcessCPUTime()-p.cpuTime
+// scheduleWorkLocked schedules the CPU time used since its last call, unless that was within maxClockAge,
+// and returns when all work ends.
+func (p *processor) scheduleWorkLocked(maxClockAge time.Duration) time.Time {
+	now := time.Now()
+	if now.Sub(p.chargedAt) < maxClockAge {
+		return p.schedule.busyUntil
+	}
+	used := GetProcessCPUTime() - p.cpuTime
 	// The work has just ended. With several threads it took less wall time than CPU time.
 	start := now.Add(-min(used, now.Sub(p.chargedAt)))
 	p.cpuTime, p.chargedAt = p.cpuTime+used, now
@@ -83,7 +97,7 @@ func (p *processor) scheduleWorkLocked() time.Time {
 
 // chargeLocked starts the timer for endSuspension and returns true if the process is too far ahead.
 func (p *processor) chargeLocked() bool {
-	backlog := time.Until(p.scheduleWorkLocked())
+	backlog := time.Until(p.scheduleWorkLocked(clockInterval))
 	if backlog < max(p.scaleTime(cpuQuantum), minSleep) {
 		return false
 	}

@@ -31,16 +31,18 @@ func (t *Task) Resume() {
 		m.sleepUntil(t.busyUntil, resumed)
 		m.waitForCPULead(nil)
 	}
-	if end := m.cpu.getBusyUntil(); end.Before(t.busyUntil) {
+	end, cpuTime := m.cpu.getBusyUntil(clockInterval)
+	if end.Before(t.busyUntil) {
 		t.busyUntil = end // An otherwise idle machine gives the task its whole CPU.
 	}
-	t.cpuTime, t.resumedAt = GetProcessCPUTime(), time.Now()
+	t.cpuTime, t.resumedAt = cpuTime, time.Now()
 }
 
 // Pause charges the task for the CPU time of the whole process since Resume, which is an upper bound.
 func (t *Task) Pause() {
 	if m := t.limiter.machine.Load(); m != nil && m.cpu.cores > 0 && !t.resumedAt.IsZero() {
-		cost := m.cpu.scaleTime(GetProcessCPUTime() - t.cpuTime)
+		_, cpuTime := m.cpu.getBusyUntil(clockInterval)
+		cost := m.cpu.scaleTime(cpuTime - t.cpuTime)
 		if t.busyUntil.Before(t.resumedAt) {
 			t.busyUntil = t.resumedAt
 		}
