@@ -31,6 +31,7 @@ type connection struct {
 	fragments       fragmenter
 	establishedAt   time.Duration
 	lastWriteAt     time.Duration
+	writeStartedAt  time.Duration // zero unless a write is in progress
 	unansweredSince time.Duration // the first write after the last read; outdated once a read follows it
 	probedAt        time.Duration // outdated in the same way
 	retiredAt       time.Duration // nonzero once the connection takes no more messages
@@ -80,7 +81,7 @@ func (c *connection) writeFrames() {
 			err = c.closeWrite()
 		} else if hasBatch {
 			start := time.Now()
-			err = c.write(buffers, start)
+			err = c.write(buffers)
 			writeSize = maxWriteSize
 			if time.Since(start) > slowWriteDuration {
 				writeSize = maxFragmentSize
@@ -110,11 +111,12 @@ func (c *connection) takeBatch(buffers *writeBuffers, writeSize int) (hasBatch, 
 	for hasFragment := true; hasFragment && len(buffers.plaintext) < writeSize; {
 		buffers.plaintext, hasFragment = c.fragments.appendNext(buffers.plaintext, queue)
 	}
+	c.writeStartedAt = now
 	if c.retiredAt != 0 {
 		return len(buffers.plaintext) > 0, len(buffers.plaintext) == 0
 	}
 	if len(buffers.plaintext) == 0 && !c.needsProbe && !c.needsProbeReply {
-		c.isWriting = false
+		c.isWriting, c.writeStartedAt = false, 0
 		return false, false
 	}
 	c.lastWriteAt = now
@@ -134,10 +136,9 @@ func (c *connection) takeBatch(buffers *writeBuffers, writeSize int) (hasBatch, 
 	return true, false
 }
 
-func (c *connection) write(buffers *writeBuffers, now time.Time) error {
-	if err := c.socket.SetWriteDeadline(now.Add(c.peer.transport.timing.writeTimeout)); err != nil {
-		return err
-	}
+// write sets no deadline, whose timer would wake the process long after the write. peer.maintain ends a
+// write that blocks.
+func (c *connection) write(buffers *writeBuffers) error {
 	c.socket.startBuffering(&buffers.records)
 	_, err := c.stream.Write(buffers.plaintext)
 	return errors.Join(err, c.socket.flush())
@@ -149,7 +150,7 @@ func (c *connection) closeWrite() error {
 	}
 	c.peer.mutex.Lock()
 	defer c.peer.mutex.Unlock()
-	c.isWriteClosed = true
+	c.isWriteClosed, c.writeStartedAt = true, 0
 	if c.isReadClosed {
 		c.peer.closeConnectionLocked(c, nil)
 	}

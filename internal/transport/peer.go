@@ -20,6 +20,7 @@ const maxPeerConnections = 3
 
 var (
 	errProbeTimeout = errors.New("probe was not answered")
+	errWriteTimeout = errors.New("remote side did not read")
 	errDrainTimeout = errors.New("remote side did not close")
 	errSuperseded   = errors.New("superseded by newer connections")
 )
@@ -212,6 +213,8 @@ func (p *peer) maintain(isPinned bool) {
 		active := p.getActiveLocked()
 		idleTime := now - max(c.lastWriteAt, c.getLastReadAt())
 		switch {
+		case c.writeStartedAt != 0 && now-c.writeStartedAt > t.timing.writeTimeout:
+			p.closeConnectionLocked(c, errWriteTimeout)
 		case c.retiredAt != 0:
 			if now-max(c.retiredAt, c.getLastReadAt()) > t.timing.drainTimeout {
 				p.closeConnectionLocked(c, errDrainTimeout)
