@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/realtime"
+	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/protocol"
 )
 
 const (
@@ -26,7 +28,7 @@ const (
 // validators that it started.
 func (c *Cluster) Up(ctx context.Context) error {
 	local := c.ListLocal()
-	started, err := c.startStopped(ctx, local)
+	started, err := c.startStopped(ctx, c.sortRootLast(local))
 	if err == nil {
 		reportProgress(c.Progress, "Started %d validators", len(started))
 		err = c.waitReady(ctx, local, func(validator *Validator) error {
@@ -42,6 +44,22 @@ func (c *Cluster) Up(ctx context.Context) error {
 		return errors.Join(err, c.Stop(started...))
 	}
 	return nil
+}
+
+// sortRootLast returns indices with the first root's members last. Every validator queries all of them at its
+// start, and paces the handshakes only with peers that refused its first dial. The first epoch then also
+// begins with all other validators running.
+func (c *Cluster) sortRootLast(indices []int) []int {
+	root := rootchain.NewGenesisState(c.Genesis).Assignment.Root
+	var members, others []int
+	for _, index := range indices {
+		if root.HasMember(protocol.ValidatorID(index)) {
+			members = append(members, index)
+		} else {
+			others = append(others, index)
+		}
+	}
+	return append(others, members...)
 }
 
 // WaitReady waits until the validators at indices, or all validators if there are no indices, have

@@ -21,6 +21,7 @@ type connection struct {
 	peer         *peer
 	socket       *socket
 	stream       *tls.Conn
+	isDialed     bool
 	ctx          context.Context // canceled when the connection closes
 	cancel       context.CancelFunc
 	headerBuffer [frameHeaderSize]byte

@@ -37,6 +37,7 @@ type peer struct {
 	mutex       sync.Mutex
 	queue       sendQueue
 	connections []*connection // oldest first
+	isPinned    bool          // as of the last maintenance pass
 	isDialing   bool
 	nextDialAt  time.Duration
 	backoff     time.Duration
@@ -99,7 +100,7 @@ func (p *peer) startDialLocked() bool {
 func (p *peer) dialAfter(delay time.Duration) {
 	t := p.transport
 	if realtime.Sleep(t.ctx, delay) {
-		if err := t.dial(p); err != nil {
+		if err := t.dialIfNeeded(p); err != nil {
 			t.logHandshakeError(p.getEndpoint().Address, err)
 		}
 	}
@@ -109,10 +110,10 @@ func (p *peer) dialAfter(delay time.Duration) {
 	p.flushQueueLocked()
 }
 
-func (p *peer) isConnected() bool {
+func (p *peer) needsConnection() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.getActiveLocked() != nil
+	return p.getActiveLocked() == nil && (p.isPinned || !p.queue.isEmpty())
 }
 
 func (p *peer) getEndpoint() Endpoint {
@@ -132,10 +133,11 @@ func (p *peer) addConnection(s *socket, stream *tls.Conn) {
 		return
 	}
 	s.isEstablished = true
-	s.peer.Store(p)
-	c := &connection{peer: p, socket: s, stream: stream, establishedAt: t.getElapsed()}
+	isDialed := s.peer.Swap(p) != nil
+	c := &connection{peer: p, socket: s, stream: stream, isDialed: isDialed, establishedAt: t.getElapsed()}
 	c.ctx, c.cancel = context.WithCancel(t.ctx)
 	p.connections = append(p.connections, c)
+	t.connectionCount.Add(1)
 	if len(p.connections) > maxPeerConnections {
 		p.closeConnectionLocked(p.connections[0], errSuperseded)
 	}
@@ -178,6 +180,7 @@ func (p *peer) closeConnectionLocked(c *connection, cause error) {
 		return
 	}
 	p.connections = slices.Delete(p.connections, index, index+1)
+	p.transport.connectionCount.Add(-1)
 	c.cancel()
 	_ = c.socket.Close()
 	p.transport.config.Logger.Debug("peer connection closed", "peer", p.id, "cause", cause)
@@ -208,6 +211,7 @@ func (p *peer) maintain(isPinned bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := t.getElapsed()
+	p.isPinned = isPinned
 	p.queue.dropBefore(now - t.timing.maxMessageAge)
 	for _, c := range slices.Backward(p.connections) { // Backward, because closing removes c.
 		active := p.getActiveLocked()
@@ -233,6 +237,9 @@ func (p *peer) maintain(isPinned bool) {
 			c.needsProbe = true
 			c.startWriterLocked()
 		case idleTime > t.timing.idleTimeout:
+			c.retireLocked(now)
+		// Only the dialer closes early: if the other side has pinned the connection, it becomes the dialer.
+		case c.isDialed && !isPinned && idleTime > t.timing.excessIdleTimeout && t.connectionCount.Load() > excessConnectionCount:
 			c.retireLocked(now)
 		}
 	}
