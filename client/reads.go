@@ -55,14 +55,20 @@ func (c *Client) getNodeWaitMs() uint32 {
 	return uint32(min(c.directory.answerTimeout*3/4, maxNodeWait).Milliseconds())
 }
 
-// GetNetworkStatus returns one entry node's view of the network, which is not verified.
+// GetNetworkStatus returns one entry node's view of the network, which is not verified. Its problems, repairs
+// and conditions are safe to print.
 func (c *Client) GetNetworkStatus(ctx context.Context, includeValidators bool) (*salvorav1.GetNetworkStatusResponse, error) {
 	status, err := c.directory.fetchStatus(ctx, includeValidators, c.directory.selectEntry)
 	if err != nil {
 		return nil, fmt.Errorf("read the network status: %w", err)
 	}
-	for index, problem := range status.GetProblems() {
-		status.Problems[index] = receipt.SanitizeReason(problem)
+	for _, texts := range [][]string{status.GetProblems(), status.GetRepairs()} {
+		for index, text := range texts {
+			texts[index] = receipt.SanitizeReason(text)
+		}
+	}
+	for _, health := range status.GetHealth() {
+		health.Condition = receipt.SanitizeReason(health.GetCondition())
 	}
 	return status, nil
 }

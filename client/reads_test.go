@@ -237,3 +237,19 @@ func TestNewNamesTheInvalidOption(t *testing.T) {
 		require.ErrorContains(t, err, cause)
 	}
 }
+
+func TestNetworkStatusHasNoControlCharacters(t *testing.T) {
+	f := newFixture(t, querytest.Options{})
+	const text = "a\x1b[2J\n\tb"
+	overrideUnary(f, salvorav1connect.LedgerServiceGetNetworkStatusProcedure,
+		func(context.Context, *salvorav1.GetNetworkStatusRequest) (*salvorav1.GetNetworkStatusResponse, error) {
+			return &salvorav1.GetNetworkStatusResponse{
+				Problems: []string{text}, Repairs: []string{text}, Health: []*salvorav1.CommitteeHealth{{Condition: text}},
+			}, nil
+		})
+	status, err := f.newEntryClient(0).GetNetworkStatus(f.ctx, false)
+	require.NoError(t, err)
+	for _, actual := range []string{status.GetProblems()[0], status.GetRepairs()[0], status.GetHealth()[0].GetCondition()} {
+		require.Equal(t, "a[2Jb", actual)
+	}
+}
