@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 
 	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/jsonfile"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -67,7 +68,7 @@ func WriteValidator(path string, validator *Validator) error {
 func ReadValidator(path string) (*Validator, error) {
 	return readFile(path, func(file *keyFile) (*Validator, error) {
 		identity, identityErr := file.parseSigningKey()
-		voting, votingErr := parseBLSKey("voting_key", file.VotingKey)
+		voting, votingErr := file.parseVotingKey()
 		return &Validator{Identity: identity, Voting: voting}, errors.Join(identityErr, votingErr)
 	})
 }
@@ -97,11 +98,11 @@ func (f *keyFile) parseSigningKey() (*crypto.SigningKey, error) {
 	return crypto.NewSigningKey(*f.SigningSeed), nil
 }
 
-func parseBLSKey(name string, value *secret) (*crypto.BLSSecretKey, error) {
-	if value == nil {
-		return nil, fmt.Errorf("%s is missing", name)
+func (f *keyFile) parseVotingKey() (*crypto.BLSSecretKey, error) {
+	if f.VotingKey == nil {
+		return nil, errors.New("voting_key is missing")
 	}
-	return crypto.ParseBLSSecretKey(value[:])
+	return crypto.ParseBLSSecretKey(f.VotingKey[:])
 }
 
 // ReadSecret returns the content of a key file of any format. It refuses a file that other users can access.
@@ -128,7 +129,7 @@ func readFile[Key any](path string, parseKey func(*keyFile) (*Key, error)) (key 
 		}
 	}()
 	var file keyFile
-	if err := json.Unmarshal(data, &file); err != nil {
+	if err := jsonfile.Decode(data, &file); err != nil {
 		return nil, err
 	}
 	if file.Version != fileVersion {

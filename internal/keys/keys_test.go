@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -25,6 +26,14 @@ func TestKeyFilesRoundTripAndAreNeverOverwritten(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, validator.Identity.Public(), account.Public())
 	}
+}
+
+func TestKeyFileMayStartWithAByteOrderMark(t *testing.T) {
+	key, path := GenerateAccount(), filepath.Join(t.TempDir(), "key")
+	require.NoError(t, os.WriteFile(path, fmt.Appendf([]byte("\uFEFF"), `{"version":1,"signing_seed":"%x"}`, key.Seed()), 0o600))
+	restored, err := ReadAccount(path)
+	require.NoError(t, err)
+	require.Equal(t, key.Public(), restored.Public())
 }
 
 func TestReadValidatorNamesTheCause(t *testing.T) {

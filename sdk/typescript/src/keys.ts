@@ -23,6 +23,15 @@ export function normalizeAddress(address: string): string {
   return formatAddress(parseAddress(address));
 }
 
+/** Accepts a byte order mark. The error of JSON.parse is dropped, because it quotes part of the secret text. */
+function parseKeyFile(text: string): Record<string, unknown> {
+  try {
+    return Object(JSON.parse(text.trim())) as Record<string, unknown>;
+  } catch {
+    throw new SyntaxError("the key file is not valid JSON");
+  }
+}
+
 /** An account's Ed25519 key. Neither logging nor JSON shows its seed. */
 export class SigningKey {
   readonly address: string;
@@ -35,9 +44,11 @@ export class SigningKey {
 
   /** Parses the text of a file from `salvora key generate`. */
   static fromKeyFile(text: string): SigningKey {
-    const file = JSON.parse(text) as { version?: unknown; signing_seed?: unknown };
-    if (file.version !== 1 || typeof file.signing_seed !== "string") throw new TypeError("expected a key file with version 1 and a signing_seed");
-    return new SigningKey(hex.decode(file.signing_seed));
+    const { version, signing_seed: seed } = parseKeyFile(text);
+    if (version !== 1 || typeof seed !== "string" || !/^[0-9a-f]{64}$/i.test(seed)) {
+      throw new TypeError("expected a key file with version 1 and a signing_seed of 64 hexadecimal digits");
+    }
+    return new SigningKey(hex.decode(seed));
   }
 
   signMessage(message: Uint8Array): Uint8Array {

@@ -47,6 +47,14 @@ test("a transfer has the encoding, hash and signature of the Go client", () => {
   assert.deepEqual(firstDevelopmentKey.signMessage(computeBodyHash(transfer)), transfer.signature);
 });
 
+test("a key file may start with a byte order mark, and no error quotes its seed", () => {
+  const seed = "ab".repeat(32);
+  const text = `{"version":1,"signing_seed":"${seed}"}`;
+  assert.equal(SigningKey.fromKeyFile(`\ufeff${text}`).address, new SigningKey(Buffer.from(seed, "hex")).address);
+  assert.throws(() => SigningKey.fromKeyFile(text.replace(`"${seed}"`, seed)), { message: "the key file is not valid JSON" });
+  assert.throws(() => SigningKey.fromKeyFile(text.replace("ab", "xy")), /64 hexadecimal digits/);
+});
+
 test("signTransfer names the cause of an error", () => {
   const payee = firstDevelopmentKey.address;
   const payment = { payee, amount: 2n ** 63n };
