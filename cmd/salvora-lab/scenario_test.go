@@ -30,6 +30,7 @@ func TestScenarioKeepsGuaranteesUnderEveryFault(t *testing.T) {
 	t.Parallel()
 	arguments, directory := writeScenario(t, `
 workload = { rate = 50, duration = "8s" }
+limits = { max_memory_mib = 4096 }
 faults = [
   { at = "0s", action = "backup", targets = { indices = [1] } },
   { at = "0s", action = "partition", targets = { share = 0.5 } },
@@ -49,6 +50,7 @@ faults = [
 	require.Equal(t, 400, report.Checker.TransferCount)
 	require.Equal(t, 3, report.Checker.AuditCount)
 	require.Len(t, report.Faults[8].Targets, 8)
+	require.Positive(t, report.PeakMemoryMiB)
 
 	stopped, err := cluster.Open(directory)
 	require.NoError(t, err)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
+	"github.com/shirou/gopsutil/v4/process"
 
 	"github.com/salvora/salvora/internal/metrics"
 	"github.com/salvora/salvora/internal/node"
@@ -26,12 +27,22 @@ func (v *Validator) MeasureUsage(ctx context.Context) (map[string]float64, error
 		return nil, fmt.Errorf("read the metrics of validator %d: %w", v.Index, err)
 	}
 	return map[string]float64{
-		"resident_mib": gauges["process_resident_memory_bytes"] / (1 << 20),
+		"resident_mib": v.MeasureResidentMiB(),
 		"disk_mib":     float64(v.measureDiskUsage()) / (1 << 20),
 		"goroutines":   gauges["go_goroutines"],
 		"open_files":   gauges["process_open_fds"],
 		"peer_sockets": gauges["salvora_peer_connections"],
 	}, nil
+}
+
+// MeasureResidentMiB returns the resident set of a local validator, or 0 if it is stopped.
+func (v *Validator) MeasureResidentMiB() float64 {
+	if pid := v.FindPID(); pid != 0 {
+		if memory, err := (&process.Process{Pid: int32(pid)}).MemoryInfo(); err == nil {
+			return float64(memory.RSS) / (1 << 20)
+		}
+	}
+	return 0
 }
 
 // measureDiskUsage skips the files that the validator deletes meanwhile.

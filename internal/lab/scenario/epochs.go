@@ -1,25 +1,15 @@
 package scenario
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/salvora/salvora/internal/realtime"
-	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 )
 
-const (
-	epochPollInterval   = 50 * time.Millisecond
-	maxRegistryRequests = 8
-	// sourceDivisor selects the members that movers ask first: the strongest fifth of a committee.
-	sourceDivisor = 5
-)
+const epochPollInterval = 50 * time.Millisecond
 
 // epochClock records when this machine first saw each epoch. It is safe for concurrent use.
 type epochClock struct {
@@ -69,43 +59,4 @@ func (c *epochClock) waitUntilDue(ctx context.Context, fault *Fault) error {
 		}
 	}
 	return fmt.Errorf("the load ended before %v of epoch %d", fault.At, fault.Epoch)
-}
-
-// fetchRegistry returns the registry from the first validator that answers at minRootHeight or later, or nil.
-func fetchRegistry(ctx context.Context, m *monitor, minRootHeight uint64) (registry []*salvorav1.ValidatorStatus) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var first sync.Once
-	var requests errgroup.Group
-	requests.SetLimit(maxRegistryRequests)
-	for _, index := range m.listPolled() {
-		requests.Go(func() error {
-			status, err := m.injector.cluster.GetRegistryStatus(ctx, index)
-			if err == nil && status.GetRootHeight() >= minRootHeight {
-				first.Do(func() { registry = status.GetValidators() })
-				cancel()
-			}
-			return err
-		})
-	}
-	_ = requests.Wait() // The other requests are canceled.
-	return registry
-}
-
-// addRegistryRoles fills in the root members, the movers, and the members from which those download first.
-func (t *topology) addRegistryRoles(validators []*salvorav1.ValidatorStatus) {
-	capacities := make(map[int]uint64)
-	for index, validator := range validators {
-		capacities[index] = validator.GetCapacity()
-		if validator.GetRootMember() {
-			t.rootMembers = append(t.rootMembers, index)
-		}
-		if validator.GetLeaving() {
-			t.movers = append(t.movers, index)
-		}
-	}
-	for _, members := range t.committees {
-		ranked := slices.SortedStableFunc(slices.Values(members), func(left, right int) int { return cmp.Compare(capacities[right], capacities[left]) })
-		t.sources = append(t.sources, ranked[:(len(ranked)+sourceDivisor-1)/sourceDivisor]...)
-	}
 }

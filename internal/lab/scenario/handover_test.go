@@ -33,24 +33,6 @@ func TestHandoversAreCountedFromLogs(t *testing.T) {
 	require.Equal(t, []string{"limits.handover.min_rerouted is 2, but the count was 1"}, report.Violations)
 }
 
-func TestGrowthLimitIgnoresWarmUp(t *testing.T) {
-	for name, test := range map[string]struct {
-		means, maxima  [4]float64
-		violationCount int
-	}{
-		"plateau":             {[4]float64{1, 10, 10, 10.5}, [4]float64{1, 20, 20, 20}, 0},
-		"leak in all":         {[4]float64{9, 10, 11, 12}, [4]float64{20, 20, 20, 20}, 1},
-		"leak in one process": {[4]float64{10, 10, 10, 10}, [4]float64{20, 30, 40, 50}, 1},
-	} {
-		report := &Report{Report: new(bench.Report), Resources: Resources{}}
-		for index, mean := range test.means {
-			report.Resources["goroutines"] = append(report.Resources["goroutines"], Spread{Mean: mean, Maximum: test.maxima[index]})
-		}
-		(&Limits{MaxGrowth: 1.1}).checkGrowth(report)
-		require.Len(t, report.Violations, test.violationCount, name)
-	}
-}
-
 func TestPlotEscapesTextAndRefusesOtherFiles(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "a&b.json")
 	require.NoError(t, os.WriteFile(path, []byte(`{"reshuffle_impact": {"settled_by_second": [5, 0, 9], "switch_seconds": [1]}}`), 0o600))

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/salvora/salvora/internal/lab/blockrecord"
 	"github.com/salvora/salvora/internal/lab/checker"
 	"github.com/salvora/salvora/internal/realtime"
@@ -20,6 +22,9 @@ const (
 
 // quickPollTimeout keeps throttled validators, which answer seconds late, from delaying a fault.
 const quickPollTimeout = 250 * time.Millisecond
+
+// maxRegistryRequests bounds the concurrent requests of fetchRegistry.
+const maxRegistryRequests = 8
 
 type assignmentKey struct {
 	epoch uint64
@@ -126,4 +131,25 @@ func (m *monitor) listAssignmentRecords() (records []checker.Record) {
 		})
 	}
 	return records
+}
+
+// fetchRegistry returns the registry from the first validator that answers at minRootHeight or later, or nil.
+func fetchRegistry(ctx context.Context, m *monitor, minRootHeight uint64) (registry []*salvorav1.ValidatorStatus) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var first sync.Once
+	var requests errgroup.Group
+	requests.SetLimit(maxRegistryRequests)
+	for _, index := range m.listPolled() {
+		requests.Go(func() error {
+			status, err := m.injector.cluster.GetRegistryStatus(ctx, index)
+			if err == nil && status.GetRootHeight() >= minRootHeight {
+				first.Do(func() { registry = status.GetValidators() })
+				cancel()
+			}
+			return err
+		})
+	}
+	_ = requests.Wait() // The other requests are canceled.
+	return registry
 }

@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shirou/gopsutil/v4/process"
-
 	"github.com/salvora/salvora/internal/realtime"
 )
 
@@ -39,20 +37,41 @@ func computeSpread(values []float64) Spread {
 	return Spread{Mean: sum / float64(len(sorted)), Median: sorted[len(sorted)/2], Maximum: sorted[len(sorted)-1]}
 }
 
+// repeatDuringLoad calls takeSample at each multiple of interval after loadStart, until the load ends.
+func (r *runner) repeatDuringLoad(ctx context.Context, loadStart time.Time, interval time.Duration, takeSample func(context.Context)) {
+	ctx, cancel := context.WithDeadline(ctx, loadStart.Add(r.scenario.Workload.Duration.Duration))
+	defer cancel()
+	for realtime.Sleep(ctx, interval-time.Since(loadStart)%interval) {
+		takeSample(ctx)
+	}
+}
+
+// measurePeakMemory returns the largest resident set of an honest validator during the load, in MiB.
+// It returns 0 at once if the scenario sets no limit on it.
+func (r *runner) measurePeakMemory(ctx context.Context, loadStart time.Time) (peakMiB int) {
+	if r.scenario.Limits.MaxMemoryMiB == 0 {
+		return 0
+	}
+	r.repeatDuringLoad(ctx, loadStart, memorySampleInterval, func(context.Context) {
+		for _, index := range subtractIndices(r.cluster.ListLocal(), r.attackers) {
+			peakMiB = max(peakMiB, int(r.cluster.Validators[index].MeasureResidentMiB()))
+		}
+	})
+	return peakMiB
+}
+
 // sampleResources returns at the end of the load, or at once if the scenario does not limit growth.
 func (r *runner) sampleResources(ctx context.Context, loadStart time.Time) Resources {
 	if r.scenario.Limits.MaxGrowth == 0 || len(r.cluster.ListLocal()) == 0 {
 		return nil
 	}
-	resources, duration := Resources{}, r.scenario.Workload.Duration.Duration
-	interval := max(duration/resourceSampleCount, minResourceSampleInterval)
-	ctx, cancel := context.WithDeadline(ctx, loadStart.Add(duration))
-	defer cancel()
-	for realtime.Sleep(ctx, interval-time.Since(loadStart)%interval) {
+	resources := Resources{}
+	interval := max(r.scenario.Workload.Duration.Duration/resourceSampleCount, minResourceSampleInterval)
+	r.repeatDuringLoad(ctx, loadStart, interval, func(ctx context.Context) {
 		for name, values := range r.measureLocalUsage(ctx) {
 			resources[name] = append(resources[name], computeSpread(values))
 		}
-	}
+	})
 	return resources
 }
 
@@ -83,6 +102,9 @@ func (l *Limits) checkGrowth(report *Report) {
 	for _, name := range slices.Sorted(maps.Keys(report.Resources)) {
 		samples := report.Resources[name]
 		quarter := len(samples) / 4
+		if quarter == 0 {
+			report.addViolation("limits.max_growth is %v, but %s has %d samples, expected at least 4", l.MaxGrowth, name, len(samples))
+		}
 		var early, late Spread
 		for index, sample := range samples[quarter : 2*quarter] {
 			later := samples[len(samples)-quarter+index]
@@ -94,19 +116,4 @@ func (l *Limits) checkGrowth(report *Report) {
 				l.MaxGrowth, name, late.Mean/early.Mean, late.Maximum/early.Maximum)
 		}
 	}
-}
-
-// measurePeakMemory returns the largest resident set of an honest validator during the load, in MiB.
-// It returns 0 at once if the scenario sets no limit on it.
-func (r *runner) measurePeakMemory(ctx context.Context) (peakMiB int) {
-	deadline := time.Now().Add(r.scenario.Workload.Duration.Duration)
-	for ; r.scenario.Limits.MaxMemoryMiB > 0 && ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(memorySampleInterval) {
-		for _, index := range subtractIndices(r.cluster.ListLocal(), r.attackers) {
-			running := process.Process{Pid: int32(r.cluster.Validators[index].FindPID())}
-			if memory, err := running.MemoryInfo(); err == nil {
-				peakMiB = max(peakMiB, int(memory.RSS>>20))
-			}
-		}
-	}
-	return peakMiB
 }

@@ -223,7 +223,7 @@ func (r *runner) startLocalTasks(ctx context.Context, tasks *sync.WaitGroup, loa
 	}
 	tasks.Go(func() { report.Faults = t.runFaults(ctx) })
 	tasks.Go(func() { report.Resources = r.sampleResources(ctx, loadStart) })
-	tasks.Go(func() { report.PeakMemoryMiB = r.measurePeakMemory(ctx) })
+	tasks.Go(func() { report.PeakMemoryMiB = r.measurePeakMemory(ctx, loadStart) })
 }
 
 // checkProcesses reports each fault that failed, and a local validator that has crashed.

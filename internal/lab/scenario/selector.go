@@ -1,11 +1,14 @@
 package scenario
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
+
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 )
 
 // Role names the validators that have one duty when a fault occurs.
@@ -40,6 +43,27 @@ type topology struct {
 	rootMembers     []int
 	rootLeader      int
 	movers, sources []int
+}
+
+// sourceDivisor selects the members that movers ask first: the strongest fifth of a committee.
+const sourceDivisor = 5
+
+// addRegistryRoles fills in the root members, the movers, and the members from which those download first.
+func (t *topology) addRegistryRoles(validators []*salvorav1.ValidatorStatus) {
+	capacities := make(map[int]uint64)
+	for index, validator := range validators {
+		capacities[index] = validator.GetCapacity()
+		if validator.GetRootMember() {
+			t.rootMembers = append(t.rootMembers, index)
+		}
+		if validator.GetLeaving() {
+			t.movers = append(t.movers, index)
+		}
+	}
+	for _, members := range t.committees {
+		ranked := slices.SortedStableFunc(slices.Values(members), func(left, right int) int { return cmp.Compare(capacities[right], capacities[left]) })
+		t.sources = append(t.sources, ranked[:(len(ranked)+sourceDivisor-1)/sourceDivisor]...)
+	}
 }
 
 func (s *Selector) isSample() bool { return s.Share != nil || s.Count != nil }
