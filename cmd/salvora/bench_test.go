@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -60,6 +61,7 @@ func TestBenchReplaysATrace(t *testing.T) {
 	require.Equal(t, "row,status\n0,settled\n1,settled\n2,rejected\n3,settled\n4,settled\n", readText(t, "outcomes.csv"))
 	require.Contains(t, readText(t, "history.jsonl"), `"type":"read"`)
 
+	clitest.RequireFailure(t, "another flag already uses", "audit", "--dir", directory, "--balances", filepath.Join(directory, "genesis.json"))
 	audit := clitest.RunJSONCommand[map[string]any](t, "audit", "--dir", directory, "--balances", "balances.csv")
 	require.Subset(t, audit, map[string]any{"account_count": 100.0, "balance_sum": "100000000", "supply": "100000000"})
 	require.Positive(t, audit["root_height"])

@@ -35,7 +35,7 @@ func (f *auditFlags) runAudit(ctx context.Context, command *cobra.Command) (err 
 	if err != nil {
 		return err
 	}
-	outputs := outputFiles{usedPaths: []string{f.genesisPath}}
+	outputs := outputFiles{usedPaths: []string{f.getGenesisPath()}}
 	balances, err := outputs.createFile("balances", f.balancesPath)
 	if balances != nil {
 		err = errors.Join(report.WriteBalances(balances), outputs.closeFiles())

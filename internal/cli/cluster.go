@@ -69,7 +69,7 @@ func newClusterUpCommand() *cobra.Command {
 				directory, len(c.Validators), c.Genesis.Parameters.ShardCount, c.Validators[0].APIURL)
 			return err
 		})
-	network.addTo(command)
+	network.addFlags(command)
 	flags := command.Flags()
 	flags.IntVar(&options.ValidatorCount, "validators", 0, "number of validators, one process each")
 	flags.Uint64Var(&options.AccountCount, "accounts", 0, "number of development accounts, with 1,000,000 units each")

@@ -17,16 +17,15 @@ const defaultReadTimeout = 15 * time.Second
 
 // connection is a command's access to a network, and the flags that configure it.
 type connection struct {
+	networkSource
 	client  *client.Client
 	genesis *protocol.Genesis
 	asJSON  bool
 
-	cluster                *cluster.Cluster // Nil with --genesis.
-	directory, genesisPath string
-	checkpointPath         string
-	urls                   []string
-	after                  []protocol.Token
-	timeout                time.Duration
+	cluster        *cluster.Cluster // Nil with --genesis.
+	checkpointPath string
+	after          []protocol.Token
+	timeout        time.Duration
 }
 
 // newCommand returns a command that connects, and calls run with a context that ends at --timeout.
@@ -48,20 +47,10 @@ func (c *connection) newCommand(use, summary string, timeout time.Duration, run 
 			return run(ctx, command)
 		},
 	}
-	addNetworkSourceFlags(command, &c.directory, &c.genesisPath, &c.urls)
+	c.addSourceFlags(command)
 	command.Flags().DurationVar(&c.timeout, "timeout", timeout, "time after which the command stops waiting")
 	AddJSONFlag(command, &c.asJSON)
 	return command
-}
-
-// addNetworkSourceFlags adds the flags that select a network and its nodes.
-func addNetworkSourceFlags(command *cobra.Command, directory, genesisPath *string, urls *[]string) {
-	flags := command.Flags()
-	flags.StringVar(directory, "dir", "", "cluster `directory`")
-	flags.StringVar(genesisPath, "genesis", "", "genesis `file` of the network, instead of --dir")
-	flags.StringSliceVar(urls, "url", nil, "API `URLs` of the only nodes to contact (default: those in the genesis)")
-	command.MarkFlagsOneRequired("dir", "genesis")
-	command.MarkFlagsMutuallyExclusive("dir", "genesis")
 }
 
 func (c *connection) addAfterFlag(command *cobra.Command) {

@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/salvora/internal/gateway"
-	"github.com/salvora/salvora/internal/genesis"
 	"github.com/salvora/salvora/internal/node"
 	"github.com/salvora/salvora/protocol"
 )
@@ -24,7 +23,8 @@ const (
 
 func newGatewayCommand() *cobra.Command {
 	var config gateway.Config
-	var directory, genesisPath, address, certificatePath, keyPath string
+	var source networkSource
+	var address, certificatePath, keyPath string
 	rateLimit := new(uint32)
 	command := &cobra.Command{
 		Use:   "gateway (--dir D | --genesis FILE --data DIRECTORY)",
@@ -34,14 +34,13 @@ func newGatewayCommand() *cobra.Command {
 			if err := checkPositiveFlags(command, "retention"); err != nil {
 				return err
 			}
-			if directory != "" {
-				genesisPath = filepath.Join(directory, genesis.FileName)
-				config.DataDirectory = cmp.Or(config.DataDirectory, filepath.Join(directory, "gateway"))
+			if source.directory != "" {
+				config.DataDirectory = cmp.Or(config.DataDirectory, filepath.Join(source.directory, "gateway"))
 			}
 			if config.DataDirectory == "" {
 				return errors.New("--data is required without --dir")
 			}
-			if config.Genesis, err = protocol.ReadGenesis(genesisPath); err != nil {
+			if config.Genesis, err = protocol.ReadGenesis(source.getGenesisPath()); err != nil {
 				return err
 			}
 			if !command.Flags().Changed("rate-limit") {
@@ -55,11 +54,12 @@ func newGatewayCommand() *cobra.Command {
 				return fmt.Errorf("--listen: %w", err)
 			}
 			defer listener.Close()
+			config.URLs = source.urls
 			config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 			return gateway.Run(command.Context(), config, listener)
 		},
 	}
-	addNetworkSourceFlags(command, &directory, &genesisPath, &config.URLs)
+	source.addSourceFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&config.DataDirectory, "data", "", "`directory` of the history (default with --dir: D/gateway)")
 	flags.StringVar(&address, "listen", defaultGatewayAddress, "`host:port` of the API and the dashboard")

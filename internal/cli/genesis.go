@@ -49,7 +49,7 @@ func newGenesisCommand() *cobra.Command {
 			return printFields(command, map[string]any{"network": created.NetworkID(), "supply": created.Supply}, text, asJSON)
 		},
 	}
-	network.addTo(command)
+	network.addFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&outputDirectory, "out", "", "`directory` to create")
 	flags.BoolVar(&isDevelopment, "development", false, "permit committees that are too small to be safe")

@@ -17,7 +17,7 @@ type networkFlags struct {
 	genesisTime time.Time
 }
 
-func (f *networkFlags) addTo(command *cobra.Command) {
+func (f *networkFlags) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.IntVar(&f.CommitteeCount, "committees", 0, "number of committees, one for each shard")
 	flags.DurationVar(&f.EpochDuration, "epoch", 0, fmt.Sprintf("time between reshuffles (default %v)", genesis.DefaultEpochDuration))

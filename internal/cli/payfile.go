@@ -50,7 +50,7 @@ func (f *payFlags) payFile(ctx context.Context, command *cobra.Command) error {
 		return fmt.Errorf("--record: %w", err)
 	}
 	defer record.Close()
-	outputs := outputFiles{usedPaths: []string{f.filePath, f.keyPath, f.genesisPath, f.checkpointPath}}
+	outputs := outputFiles{usedPaths: []string{f.filePath, f.keyPath, f.getGenesisPath(), f.checkpointPath}}
 	outcomes, err := outputs.createFile("outcomes", f.outcomesPath)
 	if err != nil {
 		return err

@@ -3,21 +3,20 @@ package cli
 import (
 	"fmt"
 	"io"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/salvora/client"
-	"github.com/salvora/salvora/internal/genesis"
 	"github.com/salvora/salvora/internal/receipt"
 	"github.com/salvora/salvora/protocol"
 )
 
 type verifyFlags struct {
-	directory, genesisPath, checkpointPath string
-	payee, amount, reference               string
-	asJSON                                 bool
+	networkSource
+	checkpointPath           string
+	payee, amount, reference string
+	asJSON                   bool
 }
 
 func newVerifyCommand() *cobra.Command {
@@ -72,10 +71,7 @@ func (f *verifyFlags) loadCheckpoint() (*client.Checkpoint, error) {
 	if f.checkpointPath != "" {
 		return parseFile(f.checkpointPath, readCheckpoint)
 	}
-	if f.directory != "" {
-		f.genesisPath = filepath.Join(f.directory, genesis.FileName)
-	}
-	network, err := protocol.ReadGenesis(f.genesisPath)
+	network, err := protocol.ReadGenesis(f.getGenesisPath())
 	if err != nil {
 		return nil, err
 	}
