@@ -83,7 +83,10 @@ func testOfflineProof(t *testing.T, c *cluster.Cluster) {
 	const reference = "order 7\x1b[2J"
 	payee, arguments := preparePayment(t, c)
 	arguments = slices.Clip(append(arguments, "--reference", reference, "--proof", "proof.json"))
-	require.NoError(t, os.WriteFile("checkpoint.json", clitest.RunCommand(t, "checkpoint", "--dir", c.Directory), 0o600))
+	// In epoch 0, a proof from the checkpoint would also verify from the genesis.
+	node := []string{"--dir", c.Directory, "--url", c.Validators[0].APIURL}
+	clitest.RunCommand(t, append([]string{"assignment", "--epoch", "1"}, node...)...)
+	require.NoError(t, os.WriteFile("checkpoint.json", clitest.RunCommand(t, append([]string{"checkpoint"}, node...)...), 0o600))
 	clitest.RunCommand(t, arguments...)
 	clitest.RequireFailure(t, "nothing was sent: --proof: proof.json exists", arguments...)
 	clitest.RunCommand(t, append(arguments, "--proof", "short.json", "--checkpoint", "checkpoint.json")...)
