@@ -92,7 +92,7 @@ func (s *service) WatchPayments(
 			return newPrunedError(page)
 		}
 		if page.IsLast {
-			time.Sleep(pollInterval)
+			realtime.Sleep(ctx, pollInterval)
 		}
 	}
 	return ctx.Err()
@@ -108,8 +108,7 @@ func (s *service) waitForCursor(ctx context.Context, cursor protocol.FeedCursor)
 		if err != nil || progress.Cursor.Covers(cursor) {
 			return err
 		}
-		realtime.Sleep(ctx, pollInterval)
-		if ctx.Err() != nil {
+		if !realtime.Sleep(ctx, pollInterval) {
 			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("%w: the gateway is at cursor %s, expected %s", receipt.ErrBehind, progress.Cursor, cursor))
 		}
 	}

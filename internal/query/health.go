@@ -63,6 +63,5 @@ func getRootLeader(update *rootchain.Update) protocol.ValidatorID {
 	if update.Proof != nil && update.Proof.Header.Epoch == update.State.Epoch {
 		view += update.Proof.Header.View
 	}
-	leaders := update.State.Assignment.RootLeaders
-	return leaders[(view.GetRun()-1)%uint64(len(leaders))]
+	return update.State.Assignment.GetRootLeader(view.GetRun())
 }

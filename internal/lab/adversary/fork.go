@@ -3,6 +3,7 @@ package adversary
 import (
 	"slices"
 
+	"github.com/salvora/salvora/internal/bounded"
 	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/internal/rootnode"
@@ -89,7 +90,7 @@ func (f *shardFork) getVariant(original *protocol.ShardBlock, term *rootchain.Te
 		proposal: &shard.Proposal{Block: block, Signature: f.config.Keys.Identity.Sign(f.network.ShardProposalMessage(reference))},
 		votes:    voting.NewCollector(f.config.BLS, term.Committee, f.network.ShardVoteMessage(reference)),
 	}
-	f.variants = append(f.variants[max(len(f.variants)+1-maxVariants, 0):], v)
+	f.variants = bounded.Append(f.variants, v, maxVariants)
 	f.sendVote(reference, f.config.ID)
 	return v
 }

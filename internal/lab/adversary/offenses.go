@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/salvora/salvora/internal/bounded"
 	"github.com/salvora/salvora/internal/host"
 	"github.com/salvora/salvora/internal/shard"
 	"github.com/salvora/salvora/internal/simplex"
@@ -93,7 +94,7 @@ func (r *offenseRecorder) addStatement(position any, hash protocol.Hash) (isConf
 	if index := slices.IndexFunc(r.statements, func(known sentStatement) bool { return known.position == position }); index >= 0 {
 		return r.statements[index].hash != hash
 	}
-	r.statements = append(r.statements[max(len(r.statements)+1-maxRecordedStatements, 0):], sentStatement{position, hash})
+	r.statements = bounded.Append(r.statements, sentStatement{position, hash}, maxRecordedStatements)
 	return false
 }
 

@@ -4,8 +4,6 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
-	"encoding/hex"
-	"fmt"
 )
 
 // These values repeat docs/protocol.md on purpose.
@@ -17,7 +15,7 @@ const (
 	maxShardCount        = 1024
 )
 
-// Address is an account's public key. Its text form is hexadecimal.
+// Address is an account's public key.
 type Address [32]byte
 
 // deriveAddress returns the address of the development account at index.
@@ -29,16 +27,4 @@ func deriveAddress(index uint64) Address {
 func (a Address) getSlot() int {
 	hash := sha256.Sum256(append([]byte{domainAddress}, a[:]...))
 	return int(binary.BigEndian.Uint16(hash[:]) >> (16 - slotBitCount))
-}
-
-// MarshalText implements encoding.TextMarshaler.
-func (a Address) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, a[:]), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (a *Address) UnmarshalText(text []byte) error {
-	if expected := hex.EncodedLen(len(a)); len(text) != expected {
-		return fmt.Errorf("address has %d characters, expected %d", len(text), expected)
-	}
-	_, err := hex.Decode(a[:], text)
-	return err
 }

@@ -199,23 +199,18 @@ func TestPackageImportsOnlyTheStandardLibrary(t *testing.T) {
 	}
 }
 
-func encodeLines[T any](tb testing.TB, values []T) []byte {
-	var buffer bytes.Buffer
-	for _, value := range values {
-		require.NoError(tb, json.NewEncoder(&buffer).Encode(value))
-	}
-	return buffer.Bytes()
-}
-
 func FuzzCheck(f *testing.F) {
 	seed := newFixture()
-	f.Add(encodeLines(f, seed.Records), encodeLines(f, seed.Blocks))
+	var history bytes.Buffer
+	for _, record := range seed.Records {
+		require.NoError(f, json.NewEncoder(&history).Encode(record))
+	}
+	encodedBlocks, err := json.Marshal(seed.Blocks)
+	require.NoError(f, err)
+	f.Add(history.Bytes(), encodedBlocks)
 	f.Fuzz(func(t *testing.T, historyFile, blockFile []byte) {
 		var blocks []Block
-		_ = visitLines(bytes.NewReader(blockFile), func(block Block) error { // The blocks before a malformed line are checked.
-			blocks = append(blocks, block)
-			return nil
-		})
+		_ = json.Unmarshal(blockFile, &blocks) // A partial result is checked too.
 		if report, err := Check(Input{History: bytes.NewReader(historyFile), Blocks: blocks}); err == nil {
 			require.Equal(t, report.Passed, report.Err() == nil)
 		}

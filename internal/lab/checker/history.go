@@ -48,7 +48,7 @@ func indexHistory(input Input) (*history, error) {
 		return nil
 	}
 	if input.History != nil {
-		if err := visitLines(input.History, addRecord); err != nil {
+		if err := visitRecords(input.History, addRecord); err != nil {
 			return nil, err
 		}
 	}

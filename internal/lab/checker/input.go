@@ -23,29 +23,29 @@ type Input struct {
 
 // Block is a final block of one shard.
 type Block struct {
-	Shard      int    `json:"shard"`
-	Height     uint64 `json:"height"`
-	Hash       string `json:"hash"`
-	Parent     string `json:"parent"`
-	TimeMillis uint64 `json:"time_ms"`
+	Shard      int
+	Height     uint64
+	Hash       string
+	Parent     string
+	TimeMillis uint64
 	// Fees, Deposited, PaidOut, Sent (by destination) and Cursors (by source) count from genesis.
-	Fees       uint64     `json:"fees,string"`
-	Deposited  uint64     `json:"deposited,string,omitzero"`
-	PaidOut    uint64     `json:"paid_out,string,omitzero"`
-	Sent       []uint64   `json:"sent"`
-	Cursors    []uint64   `json:"cursors"`
-	Payouts    []Payment  `json:"payouts,omitempty"` // From the treasury.
-	Deliveries []Delivery `json:"deliveries,omitempty"`
-	Transfers  []Transfer `json:"transfers,omitempty"`
+	Fees       uint64
+	Deposited  uint64
+	PaidOut    uint64
+	Sent       []uint64
+	Cursors    []uint64
+	Payouts    []Payment // From the treasury.
+	Deliveries []Delivery
+	Transfers  []Transfer
 	// SlotVersion counts the SlotChanges since genesis, those of this block included.
-	SlotVersion uint64       `json:"slot_version,omitzero"`
-	SlotChanges []SlotChange `json:"slot_changes,omitempty"`
+	SlotVersion uint64
+	SlotChanges []SlotChange
 }
 
 // SlotChange gives slots to a shard, before the block's credits and transfers.
 type SlotChange struct {
-	Slots []int `json:"slots"`
-	Owner int   `json:"owner"`
+	Slots []int
+	Owner int
 }
 
 // String identifies the block in messages.
@@ -53,23 +53,23 @@ func (b *Block) String() string { return fmt.Sprintf("block %d of shard %d", b.H
 
 // Delivery is a run of credit batches that a block applied, before its transfers.
 type Delivery struct {
-	Source       int         `json:"source"`
-	SourceHeight uint64      `json:"source_height"` // The source block that proved the batches.
-	Start        uint64      `json:"start"`         // The stream position of the first credit.
-	Batches      [][]Payment `json:"batches"`
+	Source       int
+	SourceHeight uint64 // The source block that proved the batches.
+	Start        uint64 // The stream position of the first credit.
+	Batches      [][]Payment
 }
 
 // Transfer is a transfer in a block, with its result.
 type Transfer struct {
-	Payer            Address   `json:"payer"`
-	ID               string    `json:"id"`
-	ValidUntilMillis uint64    `json:"valid_until_ms"`
-	Payments         []Payment `json:"payments"`
-	IsCommitted      bool      `json:"committed"` // False if it was rejected for insufficient funds.
+	Payer            Address
+	ID               string
+	ValidUntilMillis uint64
+	Payments         []Payment
+	IsCommitted      bool // False if it was rejected for insufficient funds.
 }
 
 // Payment is one payee's part of a transfer, or a credit.
 type Payment struct {
-	Payee  Address `json:"payee"`
-	Amount uint64  `json:"amount,string"`
+	Payee  Address
+	Amount uint64
 }

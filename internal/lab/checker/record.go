@@ -67,17 +67,17 @@ type Record struct {
 	Validators []int  `json:"validators,omitzero"`
 }
 
-// visitLines decodes one JSON object from each line.
-func visitLines[T Record | Block](reader io.Reader, visit func(T) error) error {
+// visitRecords decodes the lines of a history file.
+func visitRecords(reader io.Reader, visit func(Record) error) error {
 	decoder := json.NewDecoder(reader)
 	for count := 1; ; count++ {
-		var value T
-		if err := decoder.Decode(&value); errors.Is(err, io.EOF) {
+		var record Record
+		if err := decoder.Decode(&record); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return fmt.Errorf("record %d: %w", count, err)
 		}
-		if err := visit(value); err != nil {
+		if err := visit(record); err != nil {
 			return err
 		}
 	}

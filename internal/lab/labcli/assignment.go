@@ -12,7 +12,7 @@ import (
 
 func newAssignmentCommand() *cobra.Command {
 	var options assignmentmodel.Options
-	var isJSON bool
+	var asJSON bool
 	command := &cobra.Command{
 		Use:   "assignment",
 		Short: "Simulate committee assignment under an attack strategy",
@@ -25,14 +25,14 @@ func newAssignmentCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return cli.PrintResult(command, report, isJSON)
+			return cli.PrintResult(command, report, asJSON)
 		},
 	}
 	addAssignmentModelFlags(command, &options)
 	flags := command.Flags()
 	flags.StringVar(&options.Strategy, "strategy", "mimic", "attack strategy: "+strings.Join(assignmentmodel.ListStrategies(), ", "))
 	flags.StringVar(&options.Rule, "rule", assignmentmodel.ProductRule, "assignment rule: "+strings.Join(assignmentmodel.ListRules(), ", "))
-	cli.AddJSONFlag(command, &isJSON)
+	cli.AddJSONFlag(command, &asJSON)
 	return command
 }
 

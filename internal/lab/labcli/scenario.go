@@ -15,7 +15,7 @@ import (
 
 func newScenarioCommand() *cobra.Command {
 	var directory string
-	var isJSON bool
+	var asJSON bool
 	var placement scenario.Placement
 	command := &cobra.Command{
 		Use:     "scenario FILE",
@@ -31,12 +31,12 @@ func newScenarioCommand() *cobra.Command {
 				return errors.New("--dir is required on a machine that runs validators")
 			}
 			if directory != "" {
-				return runScenario(command, definition, placement, directory, isJSON)
+				return runScenario(command, definition, placement, directory, asJSON)
 			}
 			if directory, err = os.MkdirTemp("", "salvora-scenario-"); err != nil {
 				return err
 			}
-			if err = runScenario(command, definition, placement, directory, isJSON); err != nil && command.Context().Err() == nil {
+			if err = runScenario(command, definition, placement, directory, asJSON); err != nil && command.Context().Err() == nil {
 				return fmt.Errorf("%w; logs and data are kept in %s", err, directory)
 			}
 			return errors.Join(err, os.RemoveAll(directory))
@@ -51,18 +51,18 @@ func newScenarioCommand() *cobra.Command {
 		"RFC 3339 `time` at which the load starts, equal on all of --hosts")
 	command.Flags().IntVar(&placement.BasePort, "base-port", cluster.DefaultBasePort, "lowest `port` on each of --hosts")
 	command.MarkFlagsRequiredTogether("hosts", "host-index", "genesis-time")
-	cli.AddJSONFlag(command, &isJSON)
+	cli.AddJSONFlag(command, &asJSON)
 	return command
 }
 
-func runScenario(command *cobra.Command, definition *scenario.Scenario, placement scenario.Placement, directory string, isJSON bool) error {
+func runScenario(command *cobra.Command, definition *scenario.Scenario, placement scenario.Placement, directory string, asJSON bool) error {
 	run := scenario.Run
 	if placement.IsValidatorHost() {
 		run = scenario.RunPart
 	}
 	report, err := run(command.Context(), definition, placement, directory, command.ErrOrStderr())
 	if err == nil {
-		err = cli.PrintResult(command, report, isJSON)
+		err = cli.PrintResult(command, report, asJSON)
 	}
 	if err == nil && !report.Passed {
 		err = fmt.Errorf("the scenario failed with %d violations", len(report.Violations))

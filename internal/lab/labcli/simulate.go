@@ -15,7 +15,7 @@ const progressSeedCount = 100
 
 func newSimulateCommand() *cobra.Command {
 	var options simulator.Options
-	var isTracing, isJSON bool
+	var isTracing, asJSON bool
 	command := &cobra.Command{
 		Use:     "simulate",
 		Short:   "Run validators on a simulated clock, network and disk under seeded faults, and check the guarantees",
@@ -25,7 +25,7 @@ func newSimulateCommand() *cobra.Command {
 			if isTracing {
 				options.Trace = command.ErrOrStderr()
 			}
-			return runSimulation(command, options, isJSON)
+			return runSimulation(command, options, asJSON)
 		},
 	}
 	flags := command.Flags()
@@ -33,11 +33,11 @@ func newSimulateCommand() *cobra.Command {
 	flags.IntVar(&options.SeedCount, "seeds", 1, "`count` of consecutive seeds")
 	flags.IntVar(&options.WorkerCount, "workers", runtime.GOMAXPROCS(0), "`count` of seeds that run in parallel")
 	flags.BoolVar(&isTracing, "trace", false, "print one seed's faults, root blocks and validator logs to standard error")
-	cli.AddJSONFlag(command, &isJSON)
+	cli.AddJSONFlag(command, &asJSON)
 	return command
 }
 
-func runSimulation(command *cobra.Command, options simulator.Options, isJSON bool) error {
+func runSimulation(command *cobra.Command, options simulator.Options, asJSON bool) error {
 	options.OnProgress = func(result simulator.Result, finishedCount int) {
 		if result.Violation != nil {
 			command.PrintErrf("seed %d failed\n", result.Seed)
@@ -47,12 +47,8 @@ func runSimulation(command *cobra.Command, options simulator.Options, isJSON boo
 		}
 	}
 	summary, err := simulator.RunSeeds(command.Context(), options)
-	switch {
-	case err != nil:
-	case isJSON:
-		err = cli.PrintJSON(command, summary)
-	default:
-		err = summary.WriteText(command.OutOrStdout())
+	if err == nil {
+		err = cli.PrintResult(command, summary, asJSON)
 	}
 	if err == nil && !summary.Passed {
 		err = fmt.Errorf("%d of %d seeds failed; to repeat the first, run: %s --seed %d --trace",

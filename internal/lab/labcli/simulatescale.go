@@ -13,7 +13,7 @@ import (
 
 func newSimulateScaleCommand() *cobra.Command {
 	var options scale.Options
-	var isJSON bool
+	var asJSON bool
 	command := &cobra.Command{
 		Use:     "simulate-scale",
 		Short:   "Simulate a full-size network under wan delay, and report root traffic per validator and payment latency",
@@ -25,7 +25,7 @@ func newSimulateScaleCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err = cli.PrintResult(command, report, isJSON); err == nil && report.Settled < report.Submitted {
+			if err = cli.PrintResult(command, report, asJSON); err == nil && report.Settled < report.Submitted {
 				err = fmt.Errorf("only %d of %d transfers settled", report.Settled, report.Submitted)
 			}
 			return err
@@ -41,6 +41,6 @@ func newSimulateScaleCommand() *cobra.Command {
 	flags.IntVar(&options.Rate, "rate", 200, "transfers per second")
 	flags.DurationVar(&options.Duration, "duration", genesis.DefaultEpochDuration, "simulated time under load")
 	flags.Uint64Var(&options.Seed, "seed", 1, "random seed")
-	cli.AddJSONFlag(command, &isJSON)
+	cli.AddJSONFlag(command, &asJSON)
 	return command
 }

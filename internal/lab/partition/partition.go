@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/salvora/salvora/internal/realtime"
 	"github.com/salvora/salvora/internal/storage"
 	"github.com/salvora/salvora/protocol"
 )
@@ -48,16 +49,12 @@ func NewFilter(path string, self protocol.ValidatorID) (*Filter, error) {
 
 // WatchFile applies each change of the file. It returns nil when ctx ends.
 func (f *Filter) WatchFile(ctx context.Context) error {
-	for ticks := time.Tick(reloadInterval); ; {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticks:
-			if err := f.reloadFile(); err != nil {
-				return err
-			}
+	for realtime.Sleep(ctx, reloadInterval) {
+		if err := f.reloadFile(); err != nil {
+			return err
 		}
 	}
+	return nil
 }
 
 func (f *Filter) reloadFile() error {

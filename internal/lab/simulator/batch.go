@@ -86,7 +86,7 @@ func RunSeeds(ctx context.Context, options Options) (*Summary, error) {
 	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
 		return nil, fmt.Errorf("stopped after %d of %d seeds: %w", summary.SeedCount, options.SeedCount, err)
 	}
-	summary.finish()
+	summary.finishSummary()
 	return summary, nil
 }
 
@@ -148,7 +148,7 @@ func (s *Summary) addResult(result Result) {
 	}
 }
 
-func (s *Summary) finish() {
+func (s *Summary) finishSummary() {
 	s.Passed = len(s.Failures) == 0
 	slices.SortFunc(s.Failures, func(left, right Failure) int { return cmp.Compare(left.Seed, right.Seed) })
 	slices.SortFunc(s.recoveries, func(left, right recovery) int {
