@@ -80,9 +80,13 @@ func BenchmarkBuildBlock(b *testing.B) {
 		b.Run(workload.name, func(b *testing.B) {
 			n, accounts := newLargeNetwork(b, largeShardCount, largeAccountCount)
 			random := rand.New(rand.NewPCG(1, 2))
+			evictionBuffer := make([]byte, 64<<20) // A validator starts each block with cold caches.
 			buildBlock := func() {
 				b.StopTimer()
 				draft := newLoadDraft(n, accounts, random, workload.payers, workload.payees, workload.blockTransfers)
+				for offset := 0; offset < len(evictionBuffer); offset += 64 {
+					evictionBuffer[offset]++
+				}
 				b.StartTimer()
 				execution, exclusions := n.States[0].Build(n.Root, draft)
 				require.Empty(b, exclusions)

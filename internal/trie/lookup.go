@@ -2,7 +2,6 @@ package trie
 
 import (
 	"math/bits"
-	"runtime"
 	"sort"
 )
 
@@ -25,14 +24,12 @@ func (t *Trie) Get(key []byte) (record string, found bool) {
 }
 
 // GetAll sets records[i] to the record with keys[i], or to "", for at most MaxLookupKeys keys. It takes
-// each step for all keys before the next, and no branch depends on a step's loads, so their misses overlap.
+// each step for all keys before the next, and prefetches what that step reads.
 func (t *Trie) GetAll(keys [][]byte, records []string) {
 	var partitions [MaxLookupKeys]*node
-	var tags [MaxLookupKeys]uint16
 	var keyBits [MaxLookupKeys]uint64
 	for index, key := range keys {
-		keyBits[index] = padBits(key)
-		partitions[index], tags[index] = &t.root, t.layout.getTag(keyBits[index])
+		partitions[index], keyBits[index] = &t.root, padBits(key)
 	}
 	for depth := range t.layout.PartitionBits {
 		for index, n := range partitions[:len(keys)] {
@@ -40,36 +37,49 @@ func (t *Trie) GetAll(keys [][]byte, records []string) {
 				partitions[index] = &n.children[getBit(keyBits[index], depth)]
 			}
 		}
+		prefetchNodes(partitions[:len(keys)])
 	}
-	var runMasks [MaxLookupKeys]uint32 // the runs whose filters pass a key
+	var p prefetcher
+	runMasks := t.layout.filterRuns(&p, partitions[:len(keys)], &keyBits)
 	for index, partition := range partitions[:len(keys)] {
-		for runIndex := range partition.runs {
-			runMasks[index] |= partition.runs[runIndex].getFilterBit(keyBits[index]) << (runIndex % maxRuns)
+		if records[index] = t.layout.findCandidate(partition.runs, runMasks[index], t.layout.getTag(keyBits[index])); records[index] != "" {
+			p.addBytes(records[index])
 		}
 	}
-	checksum := uint16(0) // keeps the compiler from removing the loads
-	for index, partition := range partitions[:len(keys)] {
-		for mask := runMasks[index]; mask != 0; mask &= mask - 1 {
-			r := &partition.runs[bits.TrailingZeros32(mask)]
-			start, end := r.getWindow(tags[index], tagsPerCacheLine)
-			window := r.getTags()[start:end]
-			checksum += window[0] + window[len(window)/2] + window[len(window)-1]
-		}
-	}
-	for index, partition := range partitions[:len(keys)] {
-		records[index] = t.layout.findCandidate(partition.runs, runMasks[index], tags[index])
-	}
-	for _, record := range records[:len(keys)] {
-		if record != "" {
-			checksum += uint16(record[0] + record[len(record)-1])
-		}
-	}
-	runtime.KeepAlive(checksum)
+	p.loadAddresses()
 	for index, key := range keys {
 		if record := records[index]; record != "" && record[:len(key)] != string(key) {
 			records[index], _ = t.Get(key)
 		}
 	}
+}
+
+// filterRuns returns, for each key, a bit for each run of its partition that may hold it. It prefetches their tags.
+func (l *Layout) filterRuns(p *prefetcher, partitions []*node, keyBits *[MaxLookupKeys]uint64) (runMasks [MaxLookupKeys]uint32) {
+	for _, partition := range partitions {
+		p.addRunList(partition)
+	}
+	p.loadAddresses()
+	for index, partition := range partitions {
+		for runIndex := range partition.runs {
+			if r := &partition.runs[runIndex]; r.hasFilter() {
+				offset, _ := r.locateFilterBit(keyBits[index])
+				p.addBytes(r.data[offset:][:1])
+			}
+		}
+	}
+	p.loadAddresses()
+	for index, partition := range partitions {
+		for runIndex := range partition.runs {
+			if r := &partition.runs[runIndex]; r.mayHold(keyBits[index]) {
+				runMasks[index] |= 1 << runIndex
+				start, end := r.getWindow(l.getTag(keyBits[index]), tagsPerCacheLine)
+				p.addBytes(r.data[r.getTagOffset():][tagSize*start : tagSize*end])
+			}
+		}
+	}
+	p.loadAddresses()
+	return runMasks
 }
 
 // findRuns returns the runs of the only partition that can hold a key.

@@ -90,13 +90,9 @@ func (r *run) locateFilterBit(keyBits uint64) (offset int, shift uint64) {
 	return r.getFilterOffset() + int(index/8), index % 8
 }
 
-// getFilterBit returns 0 only if the run lacks the key.
-func (r *run) getFilterBit(keyBits uint64) uint32 {
-	if !r.hasFilter() {
-		return 1
-	}
+func (r *run) mayHold(keyBits uint64) bool {
 	offset, shift := r.locateFilterBit(keyBits)
-	return uint32(r.data[offset] >> shift & 1)
+	return !r.hasFilter() || r.data[offset]>>shift&1 == 1
 }
 
 // castSlice reinterprets data, which must be aligned for T.

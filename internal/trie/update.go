@@ -11,10 +11,27 @@ import (
 	"github.com/salvora/salvora/internal/crypto"
 )
 
+const (
+	updateGroupSize = 32
+	// maxPrefetchSize is the start of a run after which the processor's own prefetcher takes over.
+	maxPrefetchSize = 4 << 10
+)
+
+// partitionUpdate holds the sorted new records of a partition, whose node no other trie shares.
+type partitionUpdate struct {
+	*node
+	records []byte
+}
+
 // Put returns the trie with records, concatenated in any order. Of several with one key, the last stays.
 func (t *Trie) Put(records []byte) Trie {
 	result, w := *t, newNodeWriter(t.layout)
 	w.addRecords(&result.root, 0, w.sortRecords(records))
+	for group := range slices.Chunk(w.updates, updateGroupSize) {
+		w.updatePartitions(group)
+	}
+	clear(w.updates)
+	w.updates = w.updates[:0]
 	w.finishNodes()
 	return result
 }
@@ -68,7 +85,8 @@ func (l *Layout) sortIndices(records []byte) (order []uint64, indexMask uint64) 
 	return order, indexMask
 }
 
-// addRecords overwrites n, which no other trie shares. The sorted records are on the path of n.
+// addRecords overwrites n, which no other trie shares. The sorted records are on the path of n. It
+// leaves the partitions to updatePartitions.
 func (w *nodeWriter) addRecords(n *node, depth int, records []byte) {
 	count := len(records) / w.RecordSize
 	if count == 0 {
@@ -76,10 +94,7 @@ func (w *nodeWriter) addRecords(n *node, depth int, records []byte) {
 	}
 	getBits := func(index int) uint64 { return binary.BigEndian.Uint64(records[index*w.RecordSize:]) }
 	if partition := w.getPartition(getBits(0)); partition == w.getPartition(getBits(count-1)) && n.canHold(partition) {
-		mergedCount := w.countMergedRuns(n, count)
-		runs := append(make([]run, 1, 1+len(n.runs)-mergedCount), n.runs[mergedCount:]...)
-		w.writeRun(&runs[0], w.mergeRuns(records, n.runs[:mergedCount]))
-		w.writePartition(n, partition, runs)
+		w.updates = append(w.updates, partitionUpdate{n, records})
 		return
 	}
 	children := w.copyChildren(n, depth)
@@ -87,6 +102,33 @@ func (w *nodeWriter) addRecords(n *node, depth int, records []byte) {
 	w.addRecords(&children[0], depth+1, records[:split])
 	w.addRecords(&children[1], depth+1, records[split:])
 	w.writeBranch(n, depth, children)
+}
+
+// updatePartitions adds a run to each partition, after prefetching the runs that merge and the roots of the others.
+func (w *nodeWriter) updatePartitions(updates []partitionUpdate) {
+	var p prefetcher
+	for _, update := range updates {
+		p.addRunList(update.node)
+	}
+	p.loadAddresses()
+	var mergedCounts [updateGroupSize]int
+	for index, update := range updates {
+		mergedCounts[index] = w.countMergedRuns(update.node, len(update.records)/w.RecordSize)
+		for runIndex := range update.runs {
+			if r := &update.runs[runIndex]; runIndex < mergedCounts[index] {
+				p.addBytes(r.data[:min(r.getTagOffset(), maxPrefetchSize)])
+			} else {
+				p.addBytes(r.data[r.getTreeOffset():][:crypto.HashSize])
+			}
+		}
+	}
+	p.loadAddresses()
+	for index, update := range updates {
+		merged, kept := update.runs[:mergedCounts[index]], update.runs[mergedCounts[index]:]
+		runs := append(make([]run, 1, 1+len(kept)), kept...)
+		w.writeRun(&runs[0], w.mergeRuns(update.records, merged))
+		w.writePartition(update.node, w.getPartition(binary.BigEndian.Uint64(update.records)), runs)
+	}
 }
 
 // canHold reports whether n is empty or is the given partition.

@@ -15,12 +15,13 @@ const maxRecycledSize = 2 << 20
 var nodeWriters = sync.Pool{New: func() any { return new(nodeWriter) }}
 
 // nodeWriter fills in new runs and nodes, children first, and hashes them in batches of independent
-// messages. Each must stay at its address, and its hash is not valid, until finishNodes.
+// messages. Each must stay at its address, and its hash and count are not valid, until finishNodes.
 type nodeWriter struct {
 	merger
 	sorted     []byte // reused by sortRecords
 	trees      merkle.Builder
 	partitions []*node
+	updates    []partitionUpdate
 	runRoots   []Root                    // reused by finishNodes
 	branches   [maxPartitionBits][]*node // by depth
 	fields     []byte                    // reused for each hash input
@@ -55,7 +56,7 @@ func (w *nodeWriter) writePartition(n *node, partition uint16, runs []run) {
 }
 
 func (w *nodeWriter) writeBranch(n *node, depth int, children *[2]node) {
-	*n = node{children: children, count: children[0].count + children[1].count}
+	*n = node{children: children}
 	w.branches[depth] = append(w.branches[depth], n)
 }
 
@@ -94,6 +95,7 @@ func (w *nodeWriter) finishNodes() {
 	})
 	for depth := len(w.branches) - 1; depth >= 0; depth-- {
 		w.hashNodes(&w.branches[depth], func(n *node) {
+			n.count = n.children[0].count + n.children[1].count
 			w.fields = appendRoot(appendRoot(w.fields[:0], n.children[0].getRoot()), n.children[1].getRoot())
 			w.trees.QueueSum(&n.hash, crypto.DomainTrieBranch, w.fields)
 		})
