@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"unsafe"
 )
 
 // ErrMalformed is wrapped by every decoding error.
@@ -30,9 +31,10 @@ type Pointer[T any] interface {
 
 // Codec is the state of one encoding or decoding pass. After an error, decoding calls do nothing.
 type Codec struct {
-	buffer   []byte
-	decoding bool
-	err      error
+	buffer    []byte
+	decoding  bool
+	isSharing bool
+	err       error
 }
 
 // Encode returns the encoding of value.
@@ -46,8 +48,13 @@ func Append(buffer []byte, value Value) []byte {
 }
 
 // Decode fills value from data, which must hold exactly one encoding. value does not alias data.
-func Decode(data []byte, value Value) error {
-	c := Codec{buffer: data, decoding: true}
+func Decode(data []byte, value Value) error { return decodeValue(data, value, false) }
+
+// DecodeShared is Decode, but the byte strings and strings of value alias data, which must not change meanwhile.
+func DecodeShared(data []byte, value Value) error { return decodeValue(data, value, true) }
+
+func decodeValue(data []byte, value Value, isSharing bool) error {
+	c := Codec{buffer: data, decoding: true, isSharing: isSharing}
 	value.Code(&c)
 	if len(c.buffer) > 0 {
 		c.Failf("%d trailing bytes", len(c.buffer))
@@ -94,8 +101,7 @@ func (c *Codec) Fixed(value []byte) {
 func (c *Codec) Bytes(value *[]byte, limit int) {
 	length := c.codeCount(len(*value), limit)
 	if c.decoding {
-		*value = append([]byte(nil), c.buffer[:length]...)
-		c.buffer = c.buffer[length:]
+		*value = c.takeBytes(length)
 		return
 	}
 	c.Fixed(*value)
@@ -105,10 +111,19 @@ func (c *Codec) Bytes(value *[]byte, limit int) {
 func (c *Codec) Text(value *string, limit int) {
 	length := c.codeCount(len(*value), limit)
 	if c.decoding {
-		*value, c.buffer = string(c.buffer[:length]), c.buffer[length:]
+		data := c.takeBytes(length)
+		*value = unsafe.String(unsafe.SliceData(data), length)
 		return
 	}
 	c.buffer = append(c.buffer, *value...)
+}
+
+func (c *Codec) takeBytes(length int) (data []byte) {
+	data, c.buffer = c.buffer[:length:length], c.buffer[length:]
+	if c.isSharing && length > 0 {
+		return data
+	}
+	return append([]byte(nil), data...)
 }
 
 // Bool codes a boolean as 0 or 1.

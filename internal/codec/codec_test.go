@@ -109,3 +109,15 @@ func TestDecodeErrorNamesCause(t *testing.T) {
 }
 
 func FuzzRecord(f *testing.F) { codectest.Fuzz(f, new(record), newRecord()) }
+
+func TestOnlyDecodeSharedAliasesItsInput(t *testing.T) {
+	data := codec.Encode(newRecord())
+	var copied, shared record
+	require.NoError(t, codec.Decode(data, &copied))
+	require.NoError(t, codec.DecodeShared(data, &shared))
+	require.Equal(t, copied, shared)
+	require.Len(t, shared.Data, cap(shared.Data))
+	clear(data)
+	require.Equal(t, *newRecord(), copied)
+	require.Equal(t, make([]byte, len(copied.Data)), shared.Data)
+}

@@ -36,7 +36,7 @@ type Message interface {
 }
 
 // Handler processes one encoded message from an authenticated peer. It returns an error only when
-// no honest peer could have sent the message; the host then throttles that peer.
+// no honest peer could have sent the message; the host then throttles that peer. It may retain payload.
 type Handler func(from protocol.ValidatorID, payload []byte) error
 
 // Host is one event loop of one validator. Callbacks run one at a time, never inside the call that
@@ -69,13 +69,24 @@ type Host interface {
 }
 
 // Handle registers a handler for the message type T.
-func Handle[T any, P interface {
+func Handle[T any, P messagePointer[T]](loop Host, handler func(from protocol.ValidatorID, message P) error) {
+	registerHandler(loop, codec.Decode, handler)
+}
+
+// HandleShared is Handle with codec.DecodeShared. handler must not modify the byte strings of a message.
+func HandleShared[T any, P messagePointer[T]](loop Host, handler func(from protocol.ValidatorID, message P) error) {
+	registerHandler(loop, codec.DecodeShared, handler)
+}
+
+type messagePointer[T any] interface {
 	*T
 	Message
-}](loop Host, handler func(from protocol.ValidatorID, message P) error) {
+}
+
+func registerHandler[T any, P messagePointer[T]](loop Host, decode func([]byte, codec.Value) error, handler func(protocol.ValidatorID, P) error) {
 	loop.Register(P(new(T)).Kind(), func(from protocol.ValidatorID, payload []byte) error {
 		message := P(new(T))
-		if err := codec.Decode(payload, message); err != nil {
+		if err := decode(payload, message); err != nil {
 			return err
 		}
 		return handler(from, message)

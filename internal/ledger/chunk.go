@@ -84,16 +84,11 @@ func (s *State) ChunkCount() int { return countChunks(&s.summary, len(s.streams)
 
 // EncodeChunk returns the chunk at index, which must be below ChunkCount, with its proof against the
 // state root. The result leaves over 2 MiB of protocol.MaxMessageSize free.
-func (s *State) EncodeChunk(index int) []byte { return s.NewChunkEncoder()(index) }
+func (s *State) EncodeChunk(index int) []byte { return s.AppendChunk(nil, index) }
 
-// NewChunkEncoder returns an EncodeChunk that reuses its buffers, so that writing a snapshot causes no
-// garbage collection. Each result is valid until the next call.
-func (s *State) NewChunkEncoder() func(index int) []byte {
-	var buffer []byte
-	return func(index int) []byte {
-		buffer = codec.Append(buffer[:0], s.buildChunk(index))
-		return buffer
-	}
+// AppendChunk appends the result of EncodeChunk to buffer.
+func (s *State) AppendChunk(buffer []byte, index int) []byte {
+	return codec.Append(buffer, s.buildChunk(index))
 }
 
 // OmitChunksBefore returns a partial state that supports only the encoding of chunks from index. A
@@ -137,7 +132,7 @@ func DecodeChunkAt(header *protocol.ShardHeader, index int, data []byte) (*Chunk
 	return chunk, err
 }
 
-// DecodeChunk verifies data as a chunk of the state after the header's block.
+// DecodeChunk verifies data as a chunk of the state after the header's block. The Chunk aliases data.
 func DecodeChunk(header *protocol.ShardHeader, data []byte) (*Chunk, error) {
 	chunk := &Chunk{stateRoot: header.StateRoot}
 	if err := chunk.decodeContents(header, data); err != nil {
@@ -162,7 +157,7 @@ func (c *Chunk) Credits() iter.Seq[Credit] {
 
 func (c *Chunk) decodeContents(header *protocol.ShardHeader, data []byte) (err error) {
 	var encoded encodedChunk
-	if err := codec.Decode(data, &encoded); err != nil {
+	if err := codec.DecodeShared(data, &encoded); err != nil {
 		return err
 	}
 	summary := &encoded.Summary

@@ -41,13 +41,14 @@ func newExecutor(parent *State, now protocol.Timestamp, transferCount int) *exec
 	e := executors.Get().(*executor)
 	e.parent, e.inbox = parent, newInbox(parent)
 	e.balances.resetChanges(parent, accountsPerTransfer*transferCount)
-	e.transfers.resetTransfers(&e.balances, now, transferCount)
+	e.transfers.resetTransfers(&e.balances, now, make([]protocol.Outcome, 0, transferCount))
 	return e
 }
 
 // releaseBuffers ends the use of e.
 func (e *executor) releaseBuffers() {
-	e.parent, e.balances.parent, e.transfers.parent, e.transfers.outcomes, e.payouts = nil, nil, nil, nil, nil
+	e.parent, e.payouts = nil, nil
+	e.transfers.releaseState()
 	if e.useCount++; e.useCount < maxExecutorUses {
 		executors.Put(e)
 	}

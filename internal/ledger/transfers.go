@@ -36,9 +36,10 @@ type loadedTransfer struct {
 	payees     []*account
 }
 
-// resetTransfers prepares t, which may be the zero value, for a block. It reuses all buffers but outcomes,
-// which the previous Execution holds.
-func (t *transferSet) resetTransfers(balances *balanceChanges, now protocol.Timestamp, sizeHint int) {
+// resetTransfers prepares t, which may be the zero value, for a block. outcomes is empty, and its capacity is
+// the expected number of transfers.
+func (t *transferSet) resetTransfers(balances *balanceChanges, now protocol.Timestamp, outcomes []protocol.Outcome) {
+	sizeHint := cap(outcomes)
 	if t.keys == nil {
 		t.keys = make(map[protocol.ReplayKey]struct{}, sizeHint)
 	}
@@ -48,30 +49,14 @@ func (t *transferSet) resetTransfers(balances *balanceChanges, now protocol.Time
 		now:           now,
 		balances:      balances,
 		keys:          t.keys,
-		outcomes:      make([]protocol.Outcome, 0, sizeHint),
+		outcomes:      outcomes,
 		replayRecords: slices.Grow(t.replayRecords[:0], sizeHint*protocol.TableReplay.GetLayout().RecordSize),
 		addresses:     t.addresses,
 	}
 }
 
-// CheckAdmission returns nil if transfer could be the first of the block after s. It does not verify
-// the signature. Insufficient funds are no error: they lead to a recorded rejection. Neither is a
-// frozen slot: the transfer waits at the leader until the move ends.
-func (s *State) CheckAdmission(view RootView, transfer *protocol.Transfer) error {
-	return s.ReserveAdmission(view, transfer, nil)
-}
-
-// ReserveAdmission is CheckAdmission for a block that already holds the payments in reserved, to which it adds
-// those of an admissible transfer.
-func (s *State) ReserveAdmission(view RootView, transfer *protocol.Transfer, reserved CreditCounts) error {
-	var balances balanceChanges
-	var t transferSet
-	balances.resetChanges(s.adoptOwners(view.GetSlotMap(), transfer.Payer), 2)
-	t.resetTransfers(&balances, view.GetTimestamp(), 1)
-	var loaded [1]loadedTransfer // The outcome is discarded, so it needs no body hash.
-	t.loadTransfers(loaded[:], []*protocol.Transfer{transfer})
-	return t.applyTransfer(&creditBudget{view, s.header, reserved}, &loaded[0])
-}
+// releaseState keeps recycled buffers from retaining a state or its outcomes.
+func (t *transferSet) releaseState() { t.parent, t.balances.parent, t.outcomes = nil, nil, nil }
 
 // applyTransfers calls applyTransfer for each transfer, and splits them by its result.
 func (t *transferSet) applyTransfers(

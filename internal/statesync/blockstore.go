@@ -61,7 +61,7 @@ func openBlockStore(fs storage.FS, directory string, acceptHeader func(*protocol
 	s := &blockStore{log: log, entries: map[protocol.Height][]*blockEntry{}}
 	err = log.Replay(func(key uint64, location storage.Location, data []byte) error {
 		var record blockRecord
-		if err := codec.Decode(data, &record); err != nil {
+		if err := codec.DecodeShared(data, &record); err != nil {
 			return err
 		}
 		s.setLocation(s.addEntry(&record.header, record.header.Hash()), key, location, len(data))
@@ -146,12 +146,13 @@ func (s *blockStore) addBlock(header *protocol.ShardHeader, hash protocol.Hash, 
 	return s.appendRecord(entry, body)
 }
 
-func (s *blockStore) appendRecord(entry *blockEntry, body []byte) error {
-	data := codec.Encode(&blockRecord{header: entry.header, body: body})
-	location, err := s.log.Append(s.nextKey, data)
-	if err == nil {
-		s.setLocation(entry, s.nextKey, location, len(data))
-	}
+func (s *blockStore) appendRecord(entry *blockEntry, body []byte) (err error) {
+	codec.WithEncoding((&blockRecord{header: entry.header, body: body}).Code, func(data []byte) {
+		var location storage.Location
+		if location, err = s.log.Append(s.nextKey, data); err == nil {
+			s.setLocation(entry, s.nextKey, location, len(data))
+		}
+	})
 	return err
 }
 
@@ -165,7 +166,7 @@ func (s *blockStore) readBody(entry *blockEntry) ([]byte, error) {
 	var record blockRecord
 	data, err := s.log.Read(entry.location)
 	if err == nil {
-		err = codec.Decode(data, &record)
+		err = codec.DecodeShared(data, &record)
 	}
 	if err != nil {
 		entry.isStored = false

@@ -309,6 +309,9 @@ func (h alteringHost) Send(message host.Message, peers ...protocol.ValidatorID) 
 		message = new(BlockResponse)
 		require.NoError(h.validator.network.t, codec.Decode(encoding, message))
 	}
+	if chunk, isChunk := message.(*ChunkResponse); isChunk { // Its data aliases the sender's buffer.
+		message = codec.Clone(chunk)
+	}
 	if delay, isSent := h.validator.alterMessage(message); isSent {
 		h.After(delay, func() { h.Host.Send(message, peers...) })
 	}

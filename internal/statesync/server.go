@@ -19,19 +19,22 @@ const (
 	requestCost = 16 << 10
 	// headerCost is charged in bytes for each header.
 	headerCost = 1 << 10
+	// maxTableChunkSize covers a chunk of replay entries with its proof. A larger chunk costs an allocation.
+	maxTableChunkSize = 144 << 10
 )
 
 // server answers requests from the stores, within a rate limit for each peer.
 type server struct {
-	loop   host.Host
-	stores []*store // by shard
+	loop        host.Host
+	stores      []*store // by shard
+	chunkBuffer []byte
 	// refillTimes holds, for each active peer, the monotonic time at which its allowance is full again.
 	refillTimes map[protocol.ValidatorID]time.Duration
 }
 
 // startServer answers Busy to the chunk requests for each shard for which isExempt holds.
 func startServer(loop host.Host, stores []*store, isExempt func(protocol.ShardID) bool) {
-	s := &server{loop: loop, stores: stores, refillTimes: map[protocol.ValidatorID]time.Duration{}}
+	s := &server{loop: loop, stores: stores, chunkBuffer: make([]byte, maxTableChunkSize), refillTimes: map[protocol.ValidatorID]time.Duration{}}
 	host.Handle(loop, func(from protocol.ValidatorID, request *BlockRequest) error {
 		response := &BlockResponse{Shard: request.Shard, Height: request.Height, Busy: true}
 		return s.sendResponse(from, request.Shard, response, func(source *store) int {
@@ -43,7 +46,7 @@ func startServer(loop host.Host, stores []*store, isExempt func(protocol.ShardID
 		response := &ChunkResponse{Request: *request, Busy: true}
 		return s.sendResponse(from, request.Shard, response, func(source *store) int {
 			if !isExempt(request.Shard) {
-				response.Busy, response.Data = false, readRequestedChunk(source, request)
+				response.Busy, response.Data = false, s.readRequestedChunk(source, request)
 			}
 			return len(response.Data)
 		})
@@ -91,13 +94,14 @@ func fillBlockResponse(source *store, request *BlockRequest, response *BlockResp
 	return bodySize + headerCost*len(response.Headers)
 }
 
-func readRequestedChunk(source *store, request *ChunkRequest) []byte {
+// readRequestedChunk returns data that is valid until its next call.
+func (s *server) readRequestedChunk(source *store, request *ChunkRequest) []byte {
 	requested := source.findSnapshot(request.Height)
 	if requested == nil {
 		return nil
 	}
 	source.renewLease(requested)
-	data, err := requested.readChunk(request.Index)
+	data, err := requested.readChunk(request.Index, s.chunkBuffer)
 	if !source.checkRead(err) {
 		source.removeSnapshot(requested)
 	}

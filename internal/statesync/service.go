@@ -68,13 +68,13 @@ func NewService(
 		stores, s.replicas = append(stores, opened), append(s.replicas, &replica{store: opened})
 	}
 	startServer(loop, stores, func(shard protocol.ShardID) bool { return s.root != nil && isExemptSource(s.root, self, shard) })
-	host.Handle(loop, func(from protocol.ValidatorID, response *BlockResponse) error {
+	host.HandleShared(loop, func(from protocol.ValidatorID, response *BlockResponse) error {
 		if chain := s.findChain(response.Shard); chain != nil {
 			return chain.handleBlocks(from, response)
 		}
 		return nil
 	})
-	host.Handle(loop, func(from protocol.ValidatorID, response *ChunkResponse) error {
+	host.HandleShared(loop, func(from protocol.ValidatorID, response *ChunkResponse) error {
 		if chain := s.findChain(response.Request.Shard); chain != nil {
 			return chain.handleChunk(from, response)
 		}

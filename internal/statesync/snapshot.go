@@ -41,12 +41,13 @@ type snapshot struct {
 
 // WriteSnapshot atomically and durably stores state as the file name.
 func WriteSnapshot(fs storage.FS, name string, state *ledger.State) error {
-	encodeChunk := state.NewChunkEncoder()
+	var buffer []byte
 	return storage.WriteChunkFile(fs, name, firstStateChunk+state.ChunkCount(), func(index int) []byte {
 		if index == 0 {
 			return codec.Encode(&snapshotManifest{header: *state.Header()})
 		}
-		return encodeChunk(index - firstStateChunk)
+		buffer = state.AppendChunk(buffer[:0], index-firstStateChunk)
+		return buffer
 	})
 }
 
@@ -120,13 +121,13 @@ func readManifest(file *storage.ChunkFile) (*protocol.ShardHeader, error) {
 
 func (s *snapshot) isDurable() bool { return s.state == nil }
 
-// readChunk returns the state's chunk at index, or nil if index is out of range.
-func (s *snapshot) readChunk(index int) ([]byte, error) {
+// readChunk returns the state's chunk at index, or nil if index is out of range. The result may alias buffer.
+func (s *snapshot) readChunk(index int, buffer []byte) ([]byte, error) {
 	switch {
 	case index < s.writtenCount, s.isDurable() && index < s.file.Count()-firstStateChunk:
-		return s.file.Read(firstStateChunk + index)
+		return s.file.ReadInto(buffer, firstStateChunk+index)
 	case !s.isDurable() && index < s.state.ChunkCount():
-		return s.state.EncodeChunk(index), nil
+		return s.state.AppendChunk(buffer[:0], index), nil
 	default:
 		return nil, nil
 	}

@@ -16,6 +16,7 @@ type snapshotWriter struct {
 	store   *store
 	current *snapshot
 	pace    chunkPace
+	buffer  []byte // used only by the background step
 }
 
 // saveSnapshot writes state over about duration, unless the store has a snapshot as new. Small steps
@@ -58,9 +59,9 @@ func (w *snapshotWriter) writeDueChunks() {
 		if file == nil {
 			file, err = createSnapshotFile(s.fs, name+storage.TemporarySuffix, state.Header())
 		}
-		encodeChunk := state.NewChunkEncoder()
 		for index := start; err == nil && index < end; index++ {
-			err = file.Append(firstStateChunk+index, encodeChunk(index))
+			w.buffer = state.AppendChunk(w.buffer[:0], index)
+			err = file.Append(firstStateChunk+index, w.buffer)
 		}
 		if err == nil && isComplete {
 			err = file.Commit(name)
@@ -69,7 +70,7 @@ func (w *snapshotWriter) writeDueChunks() {
 		switch {
 		case !s.checkWrite(err):
 		case isComplete:
-			target.file, target.state = file, nil
+			target.file, target.state, w.buffer = file, nil, nil
 			w.startNextWrite()
 			s.onDurable()
 		default:

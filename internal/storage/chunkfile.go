@@ -25,7 +25,6 @@ const (
 type ChunkFile struct {
 	fs           FS
 	file         File
-	buffer       []byte // reused by Append
 	unsyncedSize int
 
 	mutex   sync.Mutex
@@ -124,14 +123,12 @@ func (f *ChunkFile) writeRecords(records ...record) error {
 			return err
 		}
 	}
-	f.buffer = f.buffer[:0]
 	for _, added := range records {
 		if err := added.checkSize(); err != nil {
 			return err
 		}
-		f.buffer = added.appendTo(f.buffer)
 	}
-	count, err := f.file.Write(f.buffer)
+	count, err := writeRecords(f.file, records...)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.size, f.unsyncedSize = f.size+int64(count), f.unsyncedSize+count
@@ -158,7 +155,7 @@ func (f *ChunkFile) Commit(name string) error {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.name, f.buffer = name, nil
+	f.name = name
 	return nil
 }
 
@@ -191,7 +188,10 @@ func (f *ChunkFile) ListIndices() []int {
 }
 
 // Read returns the chunk at index. The error wraps ErrCorrupt if the chunk is absent or damaged.
-func (f *ChunkFile) Read(index int) ([]byte, error) {
+func (f *ChunkFile) Read(index int) ([]byte, error) { return f.ReadInto(nil, index) }
+
+// ReadInto is Read, but uses buffer if its capacity suffices.
+func (f *ChunkFile) ReadInto(buffer []byte, index int) ([]byte, error) {
 	f.mutex.Lock()
 	offset, found := f.offsets[uint64(index)]
 	name, size := f.name, f.size
@@ -199,7 +199,7 @@ func (f *ChunkFile) Read(index int) ([]byte, error) {
 	if !found {
 		return nil, fmt.Errorf("%w: %s has %d chunks, none at index %d", ErrCorrupt, name, f.Count(), index)
 	}
-	chunk, err := readRecord(f.file, offset, size)
+	chunk, err := readRecordInto(buffer, f.file, offset, size)
 	if err != nil {
 		return nil, fmt.Errorf("read chunk %d of %s: %w", index, name, err)
 	}

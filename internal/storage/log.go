@@ -145,12 +145,12 @@ func (l *Log) Append(key uint64, data []byte) (Location, error) {
 			}
 		}
 		last := l.getLastSegment()
-		var buffer []byte
-		if last.size == 0 {
-			buffer = newFileHeader(logFormat).appendTo(nil)
+		location = Location{Segment: last.number, Offset: last.size}
+		records := []record{added}
+		if header := newFileHeader(logFormat); last.size == 0 {
+			records, location.Offset = []record{header, added}, header.getSize()
 		}
-		location = Location{Segment: last.number, Offset: last.size + int64(len(buffer))}
-		if _, err := l.active.Write(added.appendTo(buffer)); err != nil {
+		if _, err := writeRecords(l.active, records...); err != nil {
 			return err
 		}
 		last.addRecord(location.Offset, added)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"sync"
 )
 
 // MaxRecordSize bounds the data of one log record or chunk.
@@ -42,6 +43,20 @@ func (r record) appendTo(buffer []byte) []byte {
 	return append(append(buffer, header[:]...), r.data...)
 }
 
+// writeBuffers recycles the buffers of writeRecords.
+var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// writeRecords appends records to file with one write.
+func writeRecords(file File, records ...record) (int, error) {
+	buffer := writeBuffers.Get().(*[]byte)
+	defer writeBuffers.Put(buffer)
+	*buffer = (*buffer)[:0]
+	for _, added := range records {
+		*buffer = added.appendTo(*buffer)
+	}
+	return file.Write(*buffer)
+}
+
 func computeChecksum(header, data []byte) uint32 {
 	table := crc32.MakeTable(crc32.Castagnoli)
 	return crc32.Update(crc32.Checksum(header[checksumSize:], table), table, data)
@@ -50,10 +65,14 @@ func computeChecksum(header, data []byte) uint32 {
 // readRecord reads the record at offset, which must lie before end. A damaged length therefore
 // cannot cause an allocation larger than the file.
 func readRecord(file File, offset, end int64) (record, error) {
+	return readRecordInto(nil, file, offset, end)
+}
+
+func readRecordInto(buffer []byte, file File, offset, end int64) (record, error) {
 	if offset < 0 || offset > end-recordHeaderSize {
 		return record{}, fmt.Errorf("%w: no record fits at offset %d of %d bytes", ErrCorrupt, offset, end)
 	}
-	header, err := readRange(file, offset, recordHeaderSize)
+	header, err := readRange(nil, file, offset, recordHeaderSize)
 	if err != nil {
 		return record{}, err
 	}
@@ -61,7 +80,7 @@ func readRecord(file File, offset, end int64) (record, error) {
 	if length > end-offset-recordHeaderSize {
 		return record{}, fmt.Errorf("%w: record of %d bytes at offset %d is truncated", ErrCorrupt, length, offset)
 	}
-	data, err := readRange(file, offset+recordHeaderSize, length)
+	data, err := readRange(buffer, file, offset+recordHeaderSize, length)
 	if err != nil {
 		return record{}, err
 	}
@@ -71,8 +90,11 @@ func readRecord(file File, offset, end int64) (record, error) {
 	return record{key: binary.LittleEndian.Uint64(header[keyOffset:]), data: data}, nil
 }
 
-func readRange(file File, offset, length int64) ([]byte, error) {
-	data := make([]byte, length)
+func readRange(buffer []byte, file File, offset, length int64) ([]byte, error) {
+	if buffer == nil || int64(cap(buffer)) < length {
+		buffer = make([]byte, length)
+	}
+	data := buffer[:length]
 	count, err := file.ReadAt(data, offset)
 	switch {
 	case count == len(data):

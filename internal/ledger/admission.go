@@ -1,0 +1,38 @@
+package ledger
+
+import (
+	"sync"
+
+	"github.com/salvora/salvora/protocol"
+)
+
+// admissionCheck holds the buffers for a block of one transfer.
+type admissionCheck struct {
+	balances  balanceChanges
+	transfers transferSet
+	loaded    [1]loadedTransfer
+	outcomes  [1]protocol.Outcome // Discarded, so it needs no body hash.
+}
+
+// admissionChecks recycles buffers. It carries no state from one use to the next.
+var admissionChecks = sync.Pool{New: func() any { return new(admissionCheck) }}
+
+// CheckAdmission returns nil if transfer could be the first of the block after s. It does not verify
+// the signature. Insufficient funds are no error: they lead to a recorded rejection. Neither is a
+// frozen slot: the transfer waits at the leader until the move ends.
+func (s *State) CheckAdmission(view RootView, transfer *protocol.Transfer) error {
+	return s.ReserveAdmission(view, transfer, nil)
+}
+
+// ReserveAdmission is CheckAdmission for a block that already holds the payments in reserved, to which it adds
+// those of an admissible transfer.
+func (s *State) ReserveAdmission(view RootView, transfer *protocol.Transfer, reserved CreditCounts) error {
+	check := admissionChecks.Get().(*admissionCheck)
+	defer admissionChecks.Put(check)
+	t := &check.transfers
+	defer t.releaseState()
+	check.balances.resetChanges(s.adoptOwners(view.GetSlotMap(), transfer.Payer), 1+len(transfer.Payments))
+	t.resetTransfers(&check.balances, view.GetTimestamp(), check.outcomes[:0])
+	t.loadTransfers(check.loaded[:], []*protocol.Transfer{transfer})
+	return t.applyTransfer(&creditBudget{view, s.header, reserved}, &check.loaded[0])
+}
