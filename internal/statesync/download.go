@@ -103,7 +103,7 @@ func (d *download) handleResponse(from protocol.ValidatorID, response *ChunkResp
 			err = d.addChunk(key.chunkIndex, response.Data)
 		}
 		if err == nil {
-			d.requester.recordSuccess(from, key)
+			d.requester.recordSuccess(from, key, len(response.Data))
 			return nil
 		}
 	}

@@ -49,7 +49,7 @@ func (f *fetcher) extendRange(first, targetHeight protocol.Height) (last protoco
 	for last, size = first, f.getPayloadSize(first); last < targetHeight && f.needsRequest(last+1); last++ {
 		nextSize := size + f.getPayloadSize(last+1)
 		_, isKnown := f.store.blocks.findFinalHash(last)
-		if isKnown && (last-first+1 >= maxResponseBodies || nextSize > targetResponseSize) {
+		if isKnown && (last-first+1 >= maxResponseBodies || nextSize > min(targetResponseSize, f.requester.window.getSize())) {
 			break
 		}
 		size = nextSize
@@ -70,7 +70,11 @@ func (f *fetcher) handleResponse(from protocol.ValidatorID, response *BlockRespo
 	err := f.storeResponse(response, finalHeight)
 	isStored := f.store.blocks.findFinalBlock(response.Height) != nil
 	if err == nil && (isStored || hasAllHeaders(f.requester.matchResponse(from, key), response)) {
-		f.requester.recordSuccess(from, key)
+		size := 0
+		for _, body := range response.Bodies {
+			size += len(body)
+		}
+		f.requester.recordSuccess(from, key, size)
 	} else {
 		f.requester.recordRefusal(from, key, response.Busy)
 	}

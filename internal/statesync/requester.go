@@ -15,8 +15,8 @@ const (
 	maxActiveRequests  = 6
 	maxExpiredRequests = maxActiveRequests * int(maxRequestTimeout/minRequestTimeout)
 	// A request times out after minRequestTimeout plus the transfer time of all pending responses at
-	// minBytesPerSecond, or twice its peer's latency if that is longer. A probe gets twice the lowest
-	// latency, because repeating requests would only fill a slow downlink further. A later response is still used.
+	// minBytesPerSecond, or twice the latency of its peer or of the latest response if that is longer. A later
+	// response is still used.
 	minRequestTimeout = 500 * time.Millisecond
 	maxRequestTimeout = 10 * time.Second
 	minBytesPerSecond = 512 << 10
@@ -40,6 +40,7 @@ type request struct {
 
 	peer          protocol.ValidatorID
 	sendTime      time.Duration
+	startSize     int  // receiveWindow.receivedSize at sendTime
 	isProbe       bool // peer was not ranked
 	isSpeculative bool // a probe after a failed probe, or to a peer that timed out
 	isRefused     bool
@@ -56,6 +57,7 @@ type requester struct {
 	sources *sourceSelector
 	// onExpiry runs when a request has timed out or its retryDelay has passed.
 	onExpiry func()
+	window   receiveWindow
 	pending  []*request
 	// expired holds the latest requests that timed out, to measure the latency of late responses.
 	expired         []*request
@@ -84,16 +86,20 @@ func (r *requester) isRequested(matches func(*request) bool) bool {
 
 // sendRequest sends message to a peer. It returns false if none is available, or too many are active.
 func (r *requester) sendRequest(message host.Message, sent *request) bool {
-	activeCount := len(r.listActive())
-	if activeCount >= maxActiveRequests*(1+sent.extraDepth) {
+	active := r.listActive()
+	flightSize := sent.expectedSize
+	for _, other := range active {
+		flightSize += other.expectedSize
+	}
+	if len(active) >= maxActiveRequests*(1+sent.extraDepth) || len(active) > 0 && flightSize > r.window.getSize() {
 		return false
 	}
-	peer, found := r.selectPeer(activeCount, sent.extraDepth)
+	peer, found := r.selectPeer(len(active), sent.extraDepth)
 	if !found {
 		return false
 	}
 	latency, isRanked := r.sources.findLatency(peer)
-	sent.peer, sent.sendTime = peer, r.loop.Elapsed()
+	sent.peer, sent.sendTime, sent.startSize = peer, r.loop.Elapsed(), r.window.receivedSize
 	hasTimedOut := slices.ContainsFunc(r.expired, func(expired *request) bool { return expired.peer == peer })
 	sent.isProbe, sent.isSpeculative = !isRanked, !isRanked && (r.lastProbeFailed || hasTimedOut)
 	r.pending = append(r.pending, sent)
@@ -101,7 +107,7 @@ func (r *requester) sendRequest(message host.Message, sent *request) bool {
 	for _, pending := range r.pending {
 		timeout += time.Duration(pending.expectedSize) * time.Second / minBytesPerSecond
 	}
-	r.scheduleExpiry(sent, min(max(timeout, 2*latency, 2*r.sources.getLowestLatency()), maxRequestTimeout))
+	r.scheduleExpiry(sent, min(max(timeout, 2*latency, 2*r.window.latency), maxRequestTimeout))
 	r.loop.Send(message, peer)
 	return true
 }
@@ -122,6 +128,7 @@ func (r *requester) scheduleExpiry(expiring *request, delay time.Duration) {
 	expiring.cancelTimer = r.loop.After(delay, func() {
 		if !expiring.isRefused {
 			if _, isRanked := r.sources.findLatency(expiring.peer); isRanked {
+				r.window.observeTimeout()
 				r.lostSources = bounded.Append(r.lostSources, expiring.peer, maxRankedSources)
 			}
 			r.sources.removePeer(expiring.peer)
@@ -154,8 +161,8 @@ func (r *requester) matchResponse(peer protocol.ValidatorID, key requestKey) *re
 	return nil
 }
 
-// recordSuccess ranks a peer that has sent the data of a pending or expired request, and ends the request.
-func (r *requester) recordSuccess(peer protocol.ValidatorID, key requestKey) {
+// recordSuccess ranks a peer that has sent size bytes for a pending or expired request, and ends the request.
+func (r *requester) recordSuccess(peer protocol.ValidatorID, key requestKey, size int) {
 	answered := r.matchResponse(peer, key)
 	if answered == nil {
 		index := slices.IndexFunc(r.expired, func(expired *request) bool { return expired.peer == peer && expired.key == key })
@@ -165,7 +172,9 @@ func (r *requester) recordSuccess(peer protocol.ValidatorID, key requestKey) {
 		answered = r.expired[index]
 		r.expired = slices.Delete(r.expired, index, index+1)
 	}
-	r.sources.recordSuccess(peer, r.loop.Elapsed()-answered.sendTime)
+	latency := r.loop.Elapsed() - answered.sendTime
+	r.sources.recordSuccess(peer, latency)
+	r.window.observeResponse(size, answered.startSize, latency)
 	r.removeRequest(answered)
 	r.lastProbeFailed = r.lastProbeFailed && !answered.isProbe
 }

@@ -114,12 +114,6 @@ func (s *sourceSelector) findLatency(peer protocol.ValidatorID) (time.Duration, 
 	return source.latency, isRanked
 }
 
-// getLowestLatency returns 0 if no peer is ranked.
-func (s *sourceSelector) getLowestLatency() time.Duration {
-	fastest, _ := s.findFastest(func(protocol.ValidatorID) bool { return true })
-	return fastest.latency
-}
-
 // demotePeer makes a ranked peer count as slow.
 func (s *sourceSelector) demotePeer(peer protocol.ValidatorID) {
 	if latency, isRanked := s.findLatency(peer); isRanked {

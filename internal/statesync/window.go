@@ -1,0 +1,40 @@
+package statesync
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// minWindowSize fits one chunk. A single request may exceed any window.
+	minWindowSize = typicalChunkSize
+	// targetQueueDelay is what a full window may add to the latency of a response.
+	targetQueueDelay = 2 * slowLatency
+	// maxWindowGrowth bounds a window by a multiple of the bytes that have arrived together.
+	maxWindowGrowth = 4
+)
+
+// receiveWindow bounds the response bytes that a chain has asked for. On a slow downlink, more would time out
+// and be requested again from other peers, until they leave no bandwidth for the root chain.
+type receiveWindow struct {
+	size         int
+	receivedSize int           // of all responses
+	latency      time.Duration // of the latest response
+	minLatency   time.Duration
+}
+
+func (w *receiveWindow) getSize() int { return max(w.size, minWindowSize) }
+
+// observeResponse takes the size of a response, and receivedSize at the time of its request.
+func (w *receiveWindow) observeResponse(size, startSize int, latency time.Duration) {
+	w.receivedSize += size
+	w.latency, w.minLatency = latency, min(cmp.Or(w.minLatency, latency), latency)
+	queueDelay := max(latency-w.minLatency, targetQueueDelay/maxWindowGrowth)
+	if scaledSize := int(time.Duration(w.receivedSize-startSize) * targetQueueDelay / queueDelay); queueDelay <= targetQueueDelay {
+		w.size = max(w.size, scaledSize)
+	} else {
+		w.size = min(w.size, scaledSize)
+	}
+}
+
+func (w *receiveWindow) observeTimeout() { w.size /= 2 }
