@@ -52,6 +52,7 @@ type ThroughputLimit struct {
 type Health struct {
 	Samples            []HealthSample `json:"samples"`
 	Windows            []HealthWindow `json:"windows"`
+	Epochs             []HealthEpoch  `json:"epochs"`
 	PeakQueuedPayments int            `json:"peak_queued_payments"`
 	PeakCreditBacklog  int            `json:"peak_credit_backlog"`
 	SettledRates       []int          `json:"settled_rates,omitempty"` // by ThroughputLimit
@@ -69,6 +70,15 @@ type HealthSample struct {
 	RootHeight uint64                       `json:"root_height"`
 	Committees []*salvorav1.CommitteeHealth `json:"committees"` // worst first
 	Repairs    []string                     `json:"repairs,omitempty"`
+}
+
+// HealthEpoch describes the members of each committee at the last sample of one epoch.
+type HealthEpoch struct {
+	Epoch     uint64 `json:"epoch"`
+	EndMillis int64  `json:"end_ms"`
+	// SlowCounts are the underprovisioned members, and BehindCounts those of them that are not caught up.
+	SlowCounts   []int `json:"slow_members"`
+	BehindCounts []int `json:"slow_members_behind"`
 }
 
 // HealthWindow covers healthWindowDuration of the load.
@@ -112,17 +122,31 @@ func (r *runner) sampleHealth(ctx context.Context, loadStart time.Time) *Health 
 	}
 	health := new(Health)
 	for count := 0; time.Since(loadStart) < r.scenario.Workload.Duration.Duration && realtime.Sleep(ctx, healthSampleInterval); count++ {
-		indices := slices.DeleteFunc(r.monitor.listHonest(), r.cluster.IsUnderprovisioned)
+		honest := r.monitor.listHonest()
+		indices := slices.DeleteFunc(slices.Clone(honest), r.cluster.IsUnderprovisioned)
 		if len(indices) == 0 {
 			continue
 		}
 		if status := r.cluster.QueryValidators(ctx, []int{indices[count%len(indices)]})[0].Report; len(status.GetHealth()) > 0 {
-			health.Samples = append(health.Samples, HealthSample{
-				time.Since(loadStart).Milliseconds(), status.GetEpoch(), status.GetRootHeight(), status.GetHealth(), status.GetRepairs(),
-			})
+			health.addSample(time.Since(loadStart).Milliseconds(), status, subtractIndices(honest, indices), r.monitor.listCaughtUp())
 		}
 	}
 	return health
+}
+
+func (h *Health) addSample(millis int64, status *salvorav1.GetNetworkStatusResponse, slow, caughtUp []int) {
+	h.Samples = append(h.Samples, HealthSample{millis, status.GetEpoch(), status.GetRootHeight(), status.GetHealth(), status.GetRepairs()})
+	epoch := HealthEpoch{Epoch: status.GetEpoch(), EndMillis: millis}
+	for _, shard := range status.GetShards() {
+		members := slices.DeleteFunc(slices.Clone(slow), func(index int) bool { return !slices.Contains(shard.GetMembers(), uint32(index)) })
+		epoch.SlowCounts = append(epoch.SlowCounts, len(members))
+		epoch.BehindCounts = append(epoch.BehindCounts, len(subtractIndices(members, caughtUp)))
+	}
+	if last := len(h.Epochs) - 1; last < 0 || h.Epochs[last].Epoch < epoch.Epoch {
+		h.Epochs = append(h.Epochs, epoch)
+	} else if h.Epochs[last].Epoch == epoch.Epoch {
+		h.Epochs[last] = epoch
+	}
 }
 
 func (l *HealthLimits) checkReport(report *Report, schedule bench.Schedule, s *Scenario) {
@@ -210,6 +234,13 @@ func (h *Health) String() string {
 	text := fmt.Sprintf("Peak queue: %d payments; peak credit backlog: %d", h.PeakQueuedPayments, h.PeakCreditBacklog)
 	if len(h.SettledRates) > 0 {
 		text += fmt.Sprintf("; settled per second: %v", h.SettledRates)
+	}
+	var slowCounts []int
+	for _, epoch := range h.Epochs {
+		slowCounts = append(slowCounts, slices.Max(epoch.SlowCounts))
+	}
+	if slices.ContainsFunc(slowCounts, func(count int) bool { return count > 0 }) {
+		text += fmt.Sprintf("; most slow members of a committee, by epoch: %v", slowCounts)
 	}
 	if h.StatusMillis > 0 {
 		text += fmt.Sprintf("; status named the committee after %v; repaired after %v and %d reshuffles",

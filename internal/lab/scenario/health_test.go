@@ -30,6 +30,15 @@ func newRepairReport() (*Report, bench.Schedule) {
 	return report, schedule
 }
 
+func TestSlowMembersAreCountedForEachEpoch(t *testing.T) {
+	var health Health
+	shards := []*salvorav1.ShardStatus{{Members: []uint32{0, 1, 2}}, {Members: []uint32{3, 4, 5}}}
+	for millis, epoch := range []uint64{1, 1, 2, 1} { // The last sample is from a lagging validator.
+		health.addSample(int64(millis), &salvorav1.GetNetworkStatusResponse{Epoch: epoch, Shards: shards}, []int{0, 1, 5}, []int{1, 2, 5})
+	}
+	require.Equal(t, []HealthEpoch{{1, 1, []int{2, 1}, []int{1, 0}}, {2, 2, []int{2, 1}, []int{1, 0}}}, health.Epochs)
+}
+
 func TestHealthLimitsDetectViolations(t *testing.T) {
 	for limits, expectedViolation := range map[string]string{
 		`max_queued_payments = 100, max_credit_backlog = 200`:                      "",

@@ -40,6 +40,7 @@ type monitor struct {
 	newest        *salvorav1.GetNetworkStatusResponse // by root height
 	assignments   map[assignmentKey][]int             // the validators that reported each hash
 	attackerSeats map[uint64][]int
+	caughtUp      []int // the validators that reported so in the latest poll
 }
 
 func newMonitor(faults *injector, attackers []int) *monitor {
@@ -72,7 +73,11 @@ func (m *monitor) pollValidators(ctx context.Context) *salvorav1.GetNetworkStatu
 	statuses := m.injector.cluster.QueryValidators(ctx, m.listPolled())
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.caughtUp = nil
 	for _, status := range statuses {
+		if status.Report.GetCaughtUp() {
+			m.caughtUp = append(m.caughtUp, status.Index)
+		}
 		for _, entry := range status.Report.GetAssignmentHashes() {
 			if key := (assignmentKey{entry.GetEpoch(), entry.GetHash()}); !slices.Contains(m.assignments[key], status.Index) {
 				m.assignments[key] = append(m.assignments[key], status.Index)
@@ -90,6 +95,12 @@ func (m *monitor) pollValidators(ctx context.Context) *salvorav1.GetNetworkStatu
 		m.attackerSeats[m.newest.GetEpoch()] = seats
 	}
 	return m.newest
+}
+
+func (m *monitor) listCaughtUp() []int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.caughtUp
 }
 
 // fetchNewestStatus waits for slow validators only if the others report no new root height.
