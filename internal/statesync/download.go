@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,14 +26,15 @@ const (
 
 // download rebuilds the state of one checkpoint from chunks, each verified on arrival.
 type download struct {
-	header       *protocol.ShardHeader
-	file         *partialFile
-	importer     *ledger.Importer // nil until file is open
-	requester    *requester
-	pace         chunkPace
-	startTime    time.Duration
-	invalidCount int
-	firstMissing int
+	header           *protocol.ShardHeader
+	file             *partialFile
+	importer         *ledger.Importer // nil until file is open
+	requester        *requester
+	pace             chunkPace
+	startTime        time.Duration
+	invalidCount     int
+	firstMissing     int
+	largestChunkSize int
 	// streamSizes holds the expected sizes of stream chunks, by index. One can reach several MiB, so its
 	// expected size, and with it the timeout, doubles on each attempt.
 	streamSizes map[int]int
@@ -83,7 +85,8 @@ func (d *download) requestChunks() {
 		if d.importer.Has(index) || d.requester.isRequested(func(pending *request) bool { return pending.key == key }) {
 			continue
 		}
-		sent := &request{key: key, expectedSize: max(typicalChunkSize, d.streamSizes[index]), extraDepth: min(chunkCount/chunksPerDepth, maxPeerDepth-1)}
+		expectedSize := max(cmp.Or(d.largestChunkSize, typicalChunkSize), d.streamSizes[index])
+		sent := &request{key: key, expectedSize: expectedSize, extraDepth: min(chunkCount/chunksPerDepth, maxPeerDepth-1)}
 		if !d.requester.sendRequest(&ChunkRequest{Shard: d.header.Shard, Height: d.header.Height, Index: index}, sent) {
 			return
 		}
@@ -119,7 +122,7 @@ func (d *download) addChunk(index int, data []byte) error {
 		return err
 	}
 	d.file.appendChunk(index, data)
-	d.isStalled = false
+	d.isStalled, d.largestChunkSize = false, max(d.largestChunkSize, len(data))
 	d.windowChunkCount++
 	return nil
 }
