@@ -17,7 +17,7 @@ const (
 )
 
 // BatchHasher computes many independent Sums. With AVX-512 it hashes 16 messages at a time, one in
-// each vector lane; otherwise it calls Sum. The zero value is ready to use.
+// each vector lane, and with only the SHA extensions 2; otherwise it calls Sum. The zero value is ready to use.
 type BatchHasher struct {
 	messages     [laneCount][laneSize]byte
 	sizes        [laneCount]int
@@ -27,7 +27,7 @@ type BatchHasher struct {
 
 // QueueSum stores Sum(domain, data) in destination by the time Flush returns. It does not retain data.
 func (h *BatchHasher) QueueSum(destination *Hash, domain Domain, data []byte) {
-	if !hasVectorLanes() || 1+len(data)+minPaddingSize > laneSize {
+	if !hasVectorLanes() && !hasSHAExtensions() || 1+len(data)+minPaddingSize > laneSize {
 		*destination = Sum(domain, data)
 		return
 	}
@@ -60,11 +60,25 @@ func (h *BatchHasher) Flush() {
 		binary.BigEndian.PutUint64(padding[len(padding)-8:], 8*uint64(size))
 		blockCounts[lane] = uint32(blockCount)
 	}
+	if !hasVectorLanes() {
+		h.hashPairs(destinations, &blockCounts)
+		return
+	}
 	var digests [HashSize / 4][laneCount]uint32
 	hashLanes(&digests, &h.messages, &blockCounts)
 	for lane, destination := range destinations {
 		for word := range digests {
 			binary.BigEndian.PutUint32(destination[4*word:], digests[word][lane])
 		}
+	}
+}
+
+func (h *BatchHasher) hashPairs(destinations []*Hash, blockCounts *[laneCount]uint32) {
+	last := len(destinations) - 1
+	for lane := 0; lane < last; lane += 2 {
+		hashPair(destinations[lane], destinations[lane+1], (*[2][laneSize]byte)(h.messages[lane:]), (*[2]uint32)(blockCounts[lane:]))
+	}
+	if last%2 == 0 {
+		*destinations[last] = sha256.Sum256(h.messages[last][:h.sizes[last]])
 	}
 }

@@ -142,6 +142,101 @@ done:
 	VZEROUPPER
 	RET
 
+// SHA-256 of 2 messages with the SHA extensions. One message alone is bound by instruction latency.
+//
+// X0        the sum of message words and round constants
+// X1-X2     the first message's working variables, as abef and cdgh
+// X3-X6     the last 16 words of its message schedule
+// X7-X12    the same for the second message
+// X13       temporary
+// X14       byte order mask
+// 0-63(SP)  both states before the current block
+
+#define FOUR_ROUNDS(index, w, abef, cdgh) \
+	VPADDD      (16*index)(AX), w, X0; \
+	SHA256RNDS2 X0, abef, cdgh;        \
+	VPSHUFD     $0x0e, X0, X0;         \
+	SHA256RNDS2 X0, cdgh, abef
+
+// Replaces the 4 oldest words of the schedule, in w0, with the next 4.
+#define SCHEDULE_FOUR(w0, w4, w8, w12) \
+	SHA256MSG1 w4, w0;           \
+	VPALIGNR   $4, w8, w12, X13; \
+	VPADDD     X13, w0, w0;      \
+	SHA256MSG2 w12, w0
+
+#define ROUNDS_OF_PAIR(index, first, second) \
+	FOUR_ROUNDS(index, first, X1, X2); \
+	FOUR_ROUNDS(index, second, X7, X8)
+
+#define LOAD_PAIR(index, first, second) \
+	VMOVDQU (16*index)(SI), first;                 \
+	VMOVDQU (16*index+const_laneSize)(SI), second; \
+	VPSHUFB X14, first, first;                     \
+	VPSHUFB X14, second, second
+
+#define REVERSE_WORDS $0x1b
+
+#define STORE_DIGEST(abef, cdgh, destination) \
+	VPSHUFD     REVERSE_WORDS, abef, X3; \
+	VPSHUFD     REVERSE_WORDS, cdgh, X4; \
+	VPUNPCKLQDQ X4, X3, X5;              \
+	VPUNPCKHQDQ X4, X3, X6;              \
+	VPSHUFB     X14, X5, X5;             \
+	VPSHUFB     X14, X6, X6;             \
+	VMOVDQU     X5, (destination);       \
+	VMOVDQU     X6, 16(destination)
+
+// func hashPair(first, second *Hash, messages *[2][laneSize]byte, blockCounts *[2]uint32)
+TEXT ·hashPair(SB), NOSPLIT, $64-32
+	MOVQ           first+0(FP), R8
+	MOVQ           second+8(FP), R9
+	MOVQ           messages+16(FP), SI
+	MOVQ           blockCounts+24(FP), DX
+	MOVL           (DX), BX  // remaining blocks of the first message
+	MOVL           4(DX), DX // and of the second
+	VMOVDQU        byteOrder<>(SB), X14
+	VMOVDQU        initialState<>(SB), X0
+	VPUNPCKLQDQ    initialState<>+16(SB), X0, X1
+	VPUNPCKHQDQ    initialState<>+16(SB), X0, X2
+	VPSHUFD        REVERSE_WORDS, X1, X1
+	VPSHUFD        REVERSE_WORDS, X2, X2
+	VMOVDQA        X1, X7
+	VMOVDQA        X2, X8
+
+nextBlock:
+	VMOVDQU X1, 0(SP); VMOVDQU X2, 16(SP); VMOVDQU X7, 32(SP); VMOVDQU X8, 48(SP)
+	LOAD_PAIR(0, X3, X9); LOAD_PAIR(1, X4, X10); LOAD_PAIR(2, X5, X11); LOAD_PAIR(3, X6, X12)
+	LEAQ    roundConstants<>(SB), AX
+	MOVL    $3, CX // groups of 16 rounds that extend the schedule
+
+nextRounds:
+	ROUNDS_OF_PAIR(0, X3, X9); SCHEDULE_FOUR(X3, X4, X5, X6); SCHEDULE_FOUR(X9, X10, X11, X12)
+	ROUNDS_OF_PAIR(1, X4, X10); SCHEDULE_FOUR(X4, X5, X6, X3); SCHEDULE_FOUR(X10, X11, X12, X9)
+	ROUNDS_OF_PAIR(2, X5, X11); SCHEDULE_FOUR(X5, X6, X3, X4); SCHEDULE_FOUR(X11, X12, X9, X10)
+	ROUNDS_OF_PAIR(3, X6, X12); SCHEDULE_FOUR(X6, X3, X4, X5); SCHEDULE_FOUR(X12, X9, X10, X11)
+	ADDQ $64, AX
+	DECL CX
+	JNZ  nextRounds
+
+	ROUNDS_OF_PAIR(0, X3, X9); ROUNDS_OF_PAIR(1, X4, X10); ROUNDS_OF_PAIR(2, X5, X11); ROUNDS_OF_PAIR(3, X6, X12)
+	VPADDD 0(SP), X1, X1; VPADDD 16(SP), X2, X2; VPADDD 32(SP), X7, X7; VPADDD 48(SP), X8, X8
+	ADDQ   $64, SI
+	DECL   BX
+	JNZ    checkSecond
+	STORE_DIGEST(X1, X2, R8)
+
+checkSecond:
+	DECL DX
+	JG   nextBlock
+	JL   checkFirst
+	STORE_DIGEST(X7, X8, R9)
+
+checkFirst:
+	TESTL BX, BX
+	JG    nextBlock
+	RET
+
 DATA byteOrder<>+0(SB)/8, $0x0405060700010203
 DATA byteOrder<>+8(SB)/8, $0x0c0d0e0f08090a0b
 GLOBL byteOrder<>(SB), RODATA|NOPTR, $16

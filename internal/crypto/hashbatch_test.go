@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/cpu"
 
 	"github.com/salvora/salvora/internal/crypto"
 )
@@ -28,6 +29,12 @@ func TestBatchHasherMatchesSum(t *testing.T) {
 		hasher.Flush()
 		require.Equal(t, expected, actual, "batch length %d", batchLength)
 	}
+}
+
+func TestBatchHasherMatchesSumWithoutVectorLanes(t *testing.T) {
+	defer func(isSupported bool) { cpu.X86.HasAVX512F = isSupported }(cpu.X86.HasAVX512F)
+	cpu.X86.HasAVX512F = false
+	TestBatchHasherMatchesSum(t)
 }
 
 func BenchmarkBatchHasher(b *testing.B) {
