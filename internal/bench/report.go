@@ -3,6 +3,7 @@ package bench
 import (
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/salvora/salvora/client"
@@ -59,15 +60,17 @@ type Report struct {
 
 func buildReport(schedule Schedule, outcomes []Outcome, shardCount int) *Report {
 	elapsed := schedule.getDuration()
-	report := &Report{
-		Summary:          summarizeGroups(outcomes, 1, func(int) int { return 0 })[0],
-		ByPayerCommittee: summarizeGroups(outcomes, shardCount, func(row int) int { return int(outcomes[row].PayerShard) }),
-		ByPayeeCommittee: summarizeGroups(outcomes, shardCount, func(row int) int { return int(outcomes[row].PayeeShard) }),
-		Windows:          summarizeWindows(schedule, outcomes, WindowDuration),
-		Outcomes:         outcomes,
-		Violations:       []string{},
-		Passed:           true,
-	}
+	report := &Report{Outcomes: outcomes, Violations: []string{}, Passed: true}
+	var groupings sync.WaitGroup
+	groupings.Go(func() { report.Summary = summarizeGroups(outcomes, 1, func(int) int { return 0 })[0] })
+	groupings.Go(func() {
+		report.ByPayerCommittee = summarizeGroups(outcomes, shardCount, func(row int) int { return int(outcomes[row].PayerShard) })
+	})
+	groupings.Go(func() {
+		report.ByPayeeCommittee = summarizeGroups(outcomes, shardCount, func(row int) int { return int(outcomes[row].PayeeShard) })
+	})
+	report.Windows = summarizeWindows(schedule, outcomes, WindowDuration)
+	groupings.Wait()
 	for _, committee := range slices.Concat(report.ByPayerCommittee, report.ByPayeeCommittee) {
 		report.WorstCommitteeSettleP99Millis = max(report.WorstCommitteeSettleP99Millis, committee.SettleP99Millis)
 	}
