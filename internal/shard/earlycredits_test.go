@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/host/hosttest"
+	"github.com/salvora/salvora/internal/mempool"
 	"github.com/salvora/salvora/internal/rootnode"
 	"github.com/salvora/salvora/internal/shard"
 	"github.com/salvora/salvora/protocol"
@@ -41,7 +42,8 @@ func TestS9CreditOfDroppedBlockIsNeverFinal(t *testing.T) {
 			require.Zero(t, n.root.GetHead(1).Cursors[0])
 			require.Equal(t, hasEarlyCredits, n.root.Shards[1].Term.Number > destination.Number, "the destination's term has ended")
 
-			n.forwardTransfer(transfer)
+			// The former leader is still cut off, so it must not be the sender.
+			n.world.SendMessage(destination.Leader, n.getTerm().Leader, &mempool.Forward{Transfers: []*protocol.Transfer{transfer}})
 			n.runUntil(n.isSettled, 5*time.Second)
 		})
 	}

@@ -71,7 +71,8 @@ func TestFaultyRelaysCostNoTerm(t *testing.T) {
 
 func TestNewLeaderAvoidsAnInactiveRelay(t *testing.T) {
 	n := startNetwork(t, longEpoch, codeAllBlocks, func(parameters *protocol.Parameters) {
-		parameters.TermDuration, parameters.SampleInterval = 8*time.Second, time.Second
+		// Each interval must hold a sample's report, or live members count as inactive and too few relays remain.
+		parameters.TermDuration, parameters.SampleInterval = 8*time.Second, 2*time.Second
 	})
 	term := n.getTerm()
 	silent := slices.DeleteFunc(rootchain.RankByCapacity(n.root, term.Committee), func(id protocol.ValidatorID) bool { return id == term.Leader })[0]
