@@ -89,7 +89,11 @@ type limitedListener struct {
 	limiter *Limiter
 }
 
+// Accept leaves connections in the kernel's backlog while the process is far ahead of its CPU limit.
 func (l *limitedListener) Accept() (net.Conn, error) {
+	if m := l.limiter.machine.Load(); m != nil {
+		m.waitForCPULead(nil)
+	}
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
