@@ -1,6 +1,7 @@
 package hardware
 
 import (
+	"net"
 	"testing"
 	"time"
 
@@ -24,6 +25,19 @@ func TestTaskWithReservedShareSkipsTheBacklogOfOthers(t *testing.T) {
 	require.NotNil(t, cpu.getSuspension())
 	limiter.setLimits(Limits{})
 	require.Zero(t, <-resumedShares)
+}
+
+func TestListenerAcceptsNothingBeyondTheCPULead(t *testing.T) {
+	const excess = 200 * time.Millisecond
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	require.NoError(t, listener.Close())
+	limiter, start := NewLimiter(0), time.Now()
+	limiter.setLimits(Limits{CPUCores: 0.1})
+	limiter.machine.Load().cpu.schedule.reserve(start, maxLeadDuration+excess)
+	_, err = limiter.WrapListener(listener).Accept()
+	require.ErrorIs(t, err, net.ErrClosed)
+	require.GreaterOrEqual(t, time.Since(start), excess)
 }
 
 func TestCPULeadScalesWithALowLimit(t *testing.T) {

@@ -8,14 +8,14 @@ import (
 	"time"
 )
 
-// maxRefusedRedials bounds the concurrent dials of peers that refused the previous one. While a large network
+// maxRefusedRedials bounds the concurrent dials of peers that have just refused one. While a large network
 // starts, that is most peers: unbounded redials would exhaust the CPU, and their handshakes would then time
 // out together. A peer that starts dials the validators that it needs itself.
 const maxRefusedRedials = 16
 
 // dialIfNeeded makes at most one attempt to connect to p.
 func (t *Transport) dialIfNeeded(p *peer) (err error) {
-	if p.hasRefused {
+	if t.getElapsed() < p.refusalExpiresAt {
 		if err := t.redials.Acquire(t.ctx, 1); err != nil {
 			return err
 		}
@@ -39,7 +39,11 @@ func (t *Transport) dialIfNeeded(p *peer) (err error) {
 func (t *Transport) dial(p *peer) error {
 	dialer := net.Dialer{Timeout: t.timing.connectTimeout, KeepAlive: -1}
 	conn, err := dialer.DialContext(t.ctx, "tcp", p.getEndpoint().Address)
-	if p.hasRefused = errors.Is(err, syscall.ECONNREFUSED); err != nil {
+	p.refusalExpiresAt = 0
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		p.refusalExpiresAt = t.getElapsed() + t.timing.maxRefusalAge
+	}
+	if err != nil {
 		return err
 	}
 	err = t.runHandshake(t.ctx, conn, p)

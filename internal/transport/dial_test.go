@@ -30,6 +30,7 @@ func TestRefusedRedialsAreBoundedAndDelayNoOtherPeer(t *testing.T) {
 		nodes[0].Send(&testMessage{}, node.config.Self)
 	}
 	waitUntil(t, func() bool { return failures.Load() >= stoppedCount+maxRefusedRedials })
+	nodes[0].getPeer(1).refusalExpiresAt = nodes[0].getElapsed()
 	nodes[0].Send(&testMessage{}, 1)
 	nodes[1].receiveMessage(t)
 	time.Sleep(100 * time.Millisecond)

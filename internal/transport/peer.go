@@ -32,7 +32,8 @@ type peer struct {
 	// penaltyEnd is the time at which the penalties for invalid messages have all expired.
 	penaltyEnd atomic.Int64
 	// The result of the latest dial. Only the current dial uses it.
-	hasSlowHandshake, hasRefused bool
+	hasSlowHandshake bool
+	refusalExpiresAt time.Duration
 
 	mutex       sync.Mutex
 	queue       sendQueue

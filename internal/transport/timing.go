@@ -22,6 +22,7 @@ type timing struct {
 	minBackoff        time.Duration // between the starts of two dials
 	maxBackoff        time.Duration
 	refusalPause      time.Duration // for which a refused redial counts toward maxRefusedRedials
+	maxRefusalAge     time.Duration // after which a dial no longer waits behind the redials of stopped peers
 	maxMessageAge     time.Duration // in a send queue
 	writeTimeout      time.Duration // for one write of about maxWriteSize bytes
 	probeDelay        time.Duration // sends unanswered for this long add a probe to the next write
@@ -43,6 +44,7 @@ func newTiming() timing {
 		minBackoff:        50 * time.Millisecond,
 		maxBackoff:        time.Second,
 		refusalPause:      time.Second,
+		maxRefusalAge:     10 * time.Second,
 		maxMessageAge:     5 * time.Second,
 		writeTimeout:      20 * time.Second,
 		probeDelay:        3 * time.Second,
