@@ -37,8 +37,6 @@ type Cluster struct {
 	Genesis    *protocol.Genesis
 	Validators []Validator // by index, those of other machines included
 
-	// Executable is started as "Executable validator --config FILE"; empty means the running program.
-	Executable string
 	// GetArguments, if set, returns further command-line arguments for the validator at index.
 	GetArguments func(index int) []string
 	// Progress, if set, receives progress lines.

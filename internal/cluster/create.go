@@ -67,7 +67,7 @@ func Create(ctx context.Context, directory string, options Options) (*Cluster, e
 	if err != nil {
 		return nil, err
 	}
-	c.Executable, c.GetArguments, c.Progress = options.Executable, options.GetArguments, options.Progress
+	c.GetArguments, c.Progress = options.GetArguments, options.Progress
 	return c, nil
 }
 

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -17,8 +18,15 @@ import (
 	"github.com/salvora/salvora/internal/node"
 )
 
-// ReadLog returns the newest log file of a local validator.
-func (v *Validator) ReadLog() ([]byte, error) { return os.ReadFile(v.getPath(logFileName)) }
+// ReadLog returns the retained log of a local validator, oldest line first.
+func (v *Validator) ReadLog() ([]byte, error) {
+	backup, err := os.ReadFile(v.getPath(logFileName + node.BackupLogSuffix))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	newest, err := os.ReadFile(v.getPath(logFileName))
+	return append(backup, newest...), err
+}
 
 // MeasureUsage returns the resources that a running local validator holds, by name.
 func (v *Validator) MeasureUsage(ctx context.Context) (map[string]float64, error) {

@@ -39,7 +39,6 @@ type Options struct {
 	BasePort  int // the lowest port on each of Hosts
 
 	// These set the fields of the same names in the returned Cluster.
-	Executable   string
 	GetArguments func(index int) []string
 	Progress     io.Writer
 }

@@ -85,13 +85,12 @@ func (c *Cluster) startStopped(ctx context.Context, indices []int) (started []in
 	return started, context.Cause(ctx)
 }
 
-func (c *Cluster) buildCommand(validator *Validator) (_ *exec.Cmd, err error) {
-	executable, arguments := c.Executable, validator.getArguments()
-	if executable == "" {
-		if executable, err = os.Executable(); err != nil {
-			return nil, err
-		}
+func (c *Cluster) buildCommand(validator *Validator) (*exec.Cmd, error) {
+	executable, err := os.Executable()
+	if err != nil {
+		return nil, err
 	}
+	arguments := validator.getArguments()
 	if c.GetArguments != nil {
 		arguments = append(arguments, c.GetArguments(validator.Index)...)
 	}

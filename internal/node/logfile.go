@@ -7,7 +7,8 @@ import (
 
 const (
 	maxLogFileBytes = 2 << 20
-	backupLogSuffix = ".1"
+	// BackupLogSuffix ends the name of the file with the older output.
+	BackupLogSuffix = ".1"
 )
 
 // logFile keeps the newest output in a file and one backup, each of at most maxLogFileBytes. It copies
@@ -27,7 +28,7 @@ func (l *logFile) Write(line []byte) (int, error) {
 	if size, err := l.file.Seek(0, io.SeekEnd); err == nil && size+int64(len(line)) > maxLogFileBytes {
 		// The backup is optional: on a full disk, the truncation must still happen.
 		newest, _ := io.ReadAll(io.NewSectionReader(l.file, max(size-maxLogFileBytes, 0), maxLogFileBytes))
-		_ = os.WriteFile(l.file.Name()+backupLogSuffix, newest, 0o644)
+		_ = os.WriteFile(l.file.Name()+BackupLogSuffix, newest, 0o644)
 		if err := l.file.Truncate(0); err != nil {
 			return 0, err
 		}

@@ -30,7 +30,7 @@ func TestUnboundedGrowthOfLogFile(t *testing.T) {
 	require.NoError(t, err)
 
 	var retained []byte
-	for _, name := range []string{path + backupLogSuffix, path} {
+	for _, name := range []string{path + BackupLogSuffix, path} {
 		data, err := os.ReadFile(name)
 		require.NoError(t, err)
 		require.LessOrEqual(t, len(data), maxLogFileBytes)
