@@ -45,7 +45,7 @@ func (g *Genesis) Validate() error {
 			"per epoch, above the limit of %.0e; enlarge the committees or mark the network as a development network",
 			ErrUnsafeCommittees, validatorCount, parameters.ShardCount, parameters.RootSize, risk, MaxEpochRisk)
 	}
-	if risk := parameters.computeBeaconRisk(); risk > MaxEpochRisk && !parameters.Development {
+	if risk := parameters.computeBeaconRisk(); risk > MaxEpochRisk {
 		return fmt.Errorf("%w: attackers capture a beacon of %d holders with probability %.1e, above the limit of %.0e",
 			ErrUnsafeCommittees, parameters.BeaconSize, risk, MaxEpochRisk)
 	}

@@ -49,7 +49,8 @@ func newExecutor(parent *State, now protocol.Timestamp, transferCount int) *exec
 func (e *executor) releaseBuffers() {
 	e.parent, e.payouts = nil, nil
 	e.transfers.releaseState()
-	if e.useCount++; e.useCount < maxExecutorUses {
+	e.useCount++
+	if e.useCount < maxExecutorUses {
 		executors.Put(e)
 	}
 }

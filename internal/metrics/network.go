@@ -100,7 +100,8 @@ func (c *networkCollector) Collect(metrics chan<- prometheus.Metric) {
 	if err == nil && len(health.Problems) == 0 {
 		readiness = 1
 	}
-	if metrics <- prometheus.MustNewConstMetric(c.ready, prometheus.GaugeValue, readiness); err != nil {
+	metrics <- prometheus.MustNewConstMetric(c.ready, prometheus.GaugeValue, readiness)
+	if err != nil {
 		return
 	}
 	for _, g := range c.nodeGauges {

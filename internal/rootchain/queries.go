@@ -43,6 +43,11 @@ func (s *State) IsSeated(id protocol.ValidatorID, shard protocol.ShardID) bool {
 	return s.Assignment.Shards[shard].HasMember(id) || s.Shards[shard].Term.Committee.HasMember(id)
 }
 
+// IsAssigned reports whether id is seated in shard, or has a seat of it in the next epoch.
+func (s *State) IsAssigned(id protocol.ValidatorID, shard protocol.ShardID) bool {
+	return s.IsSeated(id, shard) || s.NextAssignment != nil && s.NextAssignment.Shards[shard].HasMember(id)
+}
+
 // GetAssignmentHashes returns the hashes of the latest epochs, ending with Epoch. The caller must not
 // modify the result.
 func (s *State) GetAssignmentHashes() []AssignmentHash { return s.assignmentHashes }

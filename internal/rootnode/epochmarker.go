@@ -50,7 +50,8 @@ func (m *epochMarker) raiseEpoch(epoch protocol.Epoch) {
 	m.epoch, m.isSaving = epoch, true
 	var err error
 	m.loop.RunBackground(func() { err = storage.WriteFile(m.fs, m.name, codec.Encode(diskRecord{&epochRecord{epoch}})) }, func() {
-		if m.isSaving = false; err != nil {
+		m.isSaving = false
+		if err != nil {
 			m.loop.Logger().Warn("cannot write the epoch marker beside key_file", "error", err)
 		}
 	})

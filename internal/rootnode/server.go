@@ -80,9 +80,7 @@ func (s *server) handleRequest(from protocol.ValidatorID, request *SyncRequest) 
 	if len(response.Transitions) == 0 && response.Checkpoint == nil && len(response.Blocks) == 0 {
 		return nil
 	}
-	codec.WithEncoding(response.Code, func(encoding []byte) {
-		s.refillTimes[from] = max(s.refillTimes[from], now) + time.Duration(len(encoding))*time.Second/peerBytesPerSecond
-	})
+	s.refillTimes[from] = max(s.refillTimes[from], now) + time.Duration(codec.MeasureSize(response))*time.Second/peerBytesPerSecond
 	s.loop.Send(response, from)
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/salvora/salvora/internal/bounded"
 	"github.com/salvora/salvora/internal/ledger"
 	"github.com/salvora/salvora/internal/mempool"
 	"github.com/salvora/salvora/protocol"
@@ -134,9 +135,8 @@ func (b *creditBuffer) pullMissing(cursors []protocol.Position) (hasCredits bool
 			peers := b.drawMembers(protocol.ShardID(source), pullPeerCount)
 			b.Loop.Send(&CreditPull{Source: protocol.ShardID(source), Destination: b.shard, Start: cursor}, peers...)
 			for _, peer := range peers {
-				stream.pulls = append(stream.pulls, openPull{peer, cursor})
+				stream.pulls = bounded.Append(stream.pulls, openPull{peer, cursor}, maxOpenPulls)
 			}
-			stream.pulls = stream.pulls[max(len(stream.pulls)-maxOpenPulls, 0):]
 			stream.nextPull = b.Loop.Elapsed() + b.parameters.BlockInterval
 		}
 	}

@@ -110,7 +110,7 @@ func (m *Manager) ObserveRoot(update *rootchain.Update) {
 	for index, r := range m.replicas {
 		shard := protocol.ShardID(index)
 		switch {
-		case m.isAssigned(shard):
+		case update.State.IsAssigned(m.env.self, shard):
 			if r == nil {
 				r = openReplica(m.env, m.store, m.certifier, &m.voters[shard], shard)
 				m.replicas[shard] = r
@@ -138,12 +138,6 @@ func (m *Manager) prioritizeVotes() {
 			r.pipeline.chain.SetYielding(voting >= 0 && voting != shard)
 		}
 	}
-}
-
-// isAssigned reports whether this validator has a seat of shard now or in the next epoch.
-func (m *Manager) isAssigned(shard protocol.ShardID) bool {
-	root, self := m.env.root, m.env.self
-	return root.IsSeated(self, shard) || root.NextAssignment != nil && root.NextAssignment.Shards[shard].HasMember(self)
 }
 
 // ReportOverdue takes a verified transfer that the leader of its shard has ignored or refused.

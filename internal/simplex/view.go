@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/salvora/salvora/internal/bounded"
 	"github.com/salvora/salvora/internal/voting"
 	"github.com/salvora/salvora/protocol"
 )
@@ -171,8 +172,7 @@ func (i *instance) voteToFinalize() {
 		return
 	}
 	i.loop.Send(vote, i.getLeader(view))
-	i.finalizeVotes = append(i.finalizeVotes, pendingVote{vote, i.loop.Elapsed()})
-	i.finalizeVotes = i.finalizeVotes[max(0, len(i.finalizeVotes)-maxPendingFinalizeVotes):]
+	i.finalizeVotes = bounded.Append(i.finalizeVotes, pendingVote{vote, i.loop.Elapsed()}, maxPendingFinalizeVotes)
 }
 
 // getStatusInterval returns the retransmission interval. It does not back off, which bounds the

@@ -150,23 +150,12 @@ func (s *Service) maintainClosedShard(closed *replica, record *rootchain.ShardRe
 	case !closed.isRebuilding && needsRebuild:
 		s.Open(stored.shard, func(*ledger.Execution) {})
 		closed.isRebuilding = true
-	case !isSuperseded || stored.isWriting() || s.hasSeat(stored.shard):
+	case !isSuperseded || stored.isWriting() || s.root.IsAssigned(s.self, stored.shard):
 		closed.deletionTime = drawDeletionTime(s.loop, s.root)
 	case s.loop.Elapsed() >= closed.deletionTime:
 		s.loop.Logger().Info("deleting the data of a former shard", "shard", stored.shard)
 		stored.removeAll()
 	}
-}
-
-// hasSeat reports whether the validator serves shard now or in the next epoch.
-func (s *Service) hasSeat(shard protocol.ShardID) bool {
-	committees := []*protocol.Committee{s.root.Shards[shard].Term.Committee, s.root.Assignment.Shards[shard]}
-	if next := s.root.NextAssignment; next != nil {
-		committees = append(committees, next.Shards[shard])
-	}
-	return slices.ContainsFunc(committees, func(committee *protocol.Committee) bool {
-		return committee.HasMember(s.self)
-	})
 }
 
 // ReadFinalBlocks returns the stored final blocks of shard at consecutive heights starting at from: at
