@@ -40,6 +40,7 @@ type machine struct {
 	world            *hosttest.World
 	node             *hosttest.Node
 	uplink, downlink *link
+	processor        *processor
 	bls              cryptotest.CountingBLS
 	client           client
 
@@ -50,8 +51,9 @@ type machine struct {
 }
 
 func newMachine(id protocol.ValidatorID, world *hosttest.World, limits hardware.Limits) *machine {
+	cpu := &processor{BLS: cryptotest.NewFastBLS(), world: world, cores: limits.CPUCores}
 	return &machine{
-		id: id, world: world, node: world.StartNode(id), bls: cryptotest.CountingBLS{BLS: cryptotest.NewFastBLS()},
+		id: id, world: world, node: world.StartNode(id), processor: cpu, bls: cryptotest.CountingBLS{BLS: cpu},
 		uplink: newLink(world, limits.UploadMbps), downlink: newLink(world, limits.DownloadMbps),
 	}
 }
@@ -69,7 +71,14 @@ func (m *machine) startValidator(initial *genesis.Network, root *rootchain.State
 }
 
 func (m *machine) receivePacket(packet hosttest.Packet) {
-	m.downlink.transmitMessage(packet.From, len(packet.Payload), func() { m.world.DeliverPacket(packet) })
+	m.downlink.transmitMessage(packet.From, len(packet.Payload), func() {
+		m.processor.runWork(receiveCost+receivedByteCost*time.Duration(len(packet.Payload)), func() { m.world.DeliverPacket(packet) })
+	})
+}
+
+// sendPacket calls onSent when the last byte of packet has left the machine.
+func (m *machine) sendPacket(packet hosttest.Packet, onSent func()) {
+	m.processor.runWork(sendCost, func() { m.uplink.transmitMessage(packet.To, len(packet.Payload), onSent) })
 }
 
 func (m *machine) observeRoot(update *rootchain.Update) {

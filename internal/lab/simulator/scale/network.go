@@ -46,7 +46,7 @@ func newNetwork(options Options, limits []hardware.Limits) *network {
 	for index := range uint64(groupCount) {
 		g := &group{world: hosttest.NewWorld(options.Seed*groupCount + index)}
 		g.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
-			n.machines[packet.From].uplink.transmitMessage(packet.To, len(packet.Payload), func() {
+			n.machines[packet.From].sendPacket(packet, func() {
 				delay := hardware.ComputeRoundTrip(options.Seed, packet.From, packet.To) / 2
 				g.outbox = append(g.outbox, timedPacket{packet, g.world.Elapsed() + delay})
 			})
