@@ -99,13 +99,18 @@ func (b *RootBlock) Code(c *codec.Codec) {
 // CertifiedHeader is a shard header with a ShardQuorum's signature of its ShardVoteMessage (S3).
 type CertifiedHeader struct {
 	Header      ShardHeader
-	Certificate Certificate
+	Certificate Certificate // In a RootBody, it may be empty if the header's child of the same term comes next.
 }
+
+// HasCertificate reports whether Certificate is not empty.
+func (h *CertifiedHeader) HasCertificate() bool { return len(h.Certificate.Signers) > 0 }
 
 // Code implements codec.Value.
 func (h *CertifiedHeader) Code(c *codec.Codec) {
 	h.Header.Code(c)
-	h.Certificate.Code(c)
+	if h.Certificate.Signers.Code(c); h.HasCertificate() {
+		h.Certificate.Signature.Code(c)
+	}
 }
 
 // TimeoutCertificate holds signatures of a TimeoutMessage. It ends the term if a TimeoutQuorum or the

@@ -54,6 +54,7 @@ func applyBlock(s *State, block *protocol.RootBlock) (*State, error) {
 	t := newTransition(s, header.View, header.Timestamp)
 	// Each list is applied even after an error in another, which is harmless because t is then discarded.
 	err := cmp.Or(
+		checkImpliedCertificates(body.Headers),
 		applyItems(t, "header", body.Headers, applyHeader),
 		applyItems(t, "report", body.Reports, applyReport),
 		applyItems(t, "timeout", body.Timeouts, applyTimeout),
@@ -77,10 +78,12 @@ func applyBlock(s *State, block *protocol.RootBlock) (*State, error) {
 func (s *State) Build(view, parentView protocol.View, now protocol.Timestamp, candidates *protocol.RootBody) (*protocol.RootBlock, *State) {
 	t := newTransition(s, view, max(now, s.Timestamp+1))
 	headers := slices.Clone(candidates.Headers)
-	slices.SortStableFunc(headers, func(a, b *protocol.CertifiedHeader) int { return cmp.Compare(a.Header.Height, b.Header.Height) })
+	slices.SortStableFunc(headers, func(a, b *protocol.CertifiedHeader) int {
+		return cmp.Or(cmp.Compare(a.Header.Shard, b.Header.Shard), cmp.Compare(a.Header.Height, b.Header.Height))
+	})
 	var body protocol.RootBody
 	remainingSize := maxBuiltBodySize
-	body.Headers = selectHeaders(t, headers, &remainingSize)
+	body.Headers = omitImpliedCertificates(s, selectHeaders(t, headers, &remainingSize))
 	body.Reports = selectItems(t, candidates.Reports, applyReport, &remainingSize)
 	body.Timeouts = selectItems(t, candidates.Timeouts, applyTimeout, &remainingSize)
 	body.Ready = selectItems(t, candidates.Ready, applyReady, &remainingSize)

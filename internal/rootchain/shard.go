@@ -70,7 +70,7 @@ func (r *ShardRecord) FindTerm(number protocol.TermNumber) (*Term, bool) {
 // applyHeader makes certified the head of its shard (S3).
 func applyHeader(t *transition, certified *protocol.CertifiedHeader) error {
 	s, signers := t.state, certified.Certificate.Signers
-	if err := checkHeader(t, &certified.Header, signers); err != nil {
+	if err := checkHeader(t, certified); err != nil {
 		return fmt.Errorf("shard %d height %d: %w", certified.Header.Shard, certified.Header.Height, err)
 	}
 	header, record := &certified.Header, t.editRecord(certified.Header.Shard)
@@ -88,7 +88,9 @@ func applyHeader(t *transition, certified *protocol.CertifiedHeader) error {
 	if s.Parameters.IsSample(parent, header) {
 		openSample(s, record, signers)
 	}
-	record.activity.addQuorum(signers)
+	if certified.HasCertificate() {
+		record.activity.addQuorum(signers)
+	}
 	if header.Closing {
 		record.evidence.addTerm(record.Term.Leader, false)
 		record.startTerm(*record.Successor, s.now)
@@ -96,7 +98,8 @@ func applyHeader(t *transition, certified *protocol.CertifiedHeader) error {
 	return nil
 }
 
-func checkHeader(t *transition, header *protocol.ShardHeader, signers protocol.Bitmap) error {
+func checkHeader(t *transition, certified *protocol.CertifiedHeader) error {
+	header := &certified.Header
 	record, err := findRecord(t.state, header.Shard)
 	if err != nil {
 		return err
@@ -121,7 +124,7 @@ func checkHeader(t *transition, header *protocol.ShardHeader, signers protocol.B
 		return fmt.Errorf("cumulative fees decrease from %d to %d", head.Fees, header.Fees)
 	}
 	return errors.Join(
-		term.Committee.CheckSigners(signers, protocol.ShardQuorum(term.Committee.Size())),
+		checkHeaderSigners(t.state, record, certified),
 		checkRootPosition(t.parent, record, header),
 		checkStreams(t.getCreditState(), head, header),
 		checkEarlySources(t.state, header),

@@ -86,8 +86,9 @@ func (c *RootChain) appendBlock(update *rootchain.Update) error {
 	case 3*signerCount <= 2*seatCount:
 		return fmt.Errorf("S5: root height %d is final with %d of %d votes", header.Height, signerCount, seatCount)
 	}
-	for _, certified := range update.Block.Body.Headers {
-		if err := c.appendHeader(certified); err != nil {
+	headers := update.Block.Body.Headers
+	for index, certified := range headers {
+		if err := c.appendHeader(&certified.Header, countVoters(headers[index:])); err != nil {
 			return err
 		}
 	}
@@ -95,13 +96,20 @@ func (c *RootChain) appendBlock(update *rootchain.Update) error {
 	return nil
 }
 
-func (c *RootChain) appendHeader(certified *protocol.CertifiedHeader) error {
-	header := &certified.Header
+// countVoters returns the signer count of headers[0] or, if it has no certificate, of its child in the same term.
+func countVoters(headers []*protocol.CertifiedHeader) int {
+	first := headers[0]
+	if !first.HasCertificate() && len(headers) > 1 && headers[1].Header.Parent == first.Header.Hash() && headers[1].Header.Term == first.Header.Term {
+		return countVoters(headers[1:])
+	}
+	return first.Certificate.Signers.Count()
+}
+
+func (c *RootChain) appendHeader(header *protocol.ShardHeader, signerCount int) error {
 	headers := c.headers[header.Shard]
 	if parent := headers[len(headers)-1]; header.Height != parent.Height+1 || header.Parent != parent.Hash() {
 		return fmt.Errorf("S3: height %d of shard %d does not extend the head at height %d", header.Height, header.Shard, parent.Height)
 	}
-	signerCount := certified.Certificate.Signers.Count()
 	seatCount := c.assignments[header.Epoch].Shards[header.Shard].Size()
 	if 2*signerCount <= seatCount || signerCount < seatCount*55/100 {
 		return fmt.Errorf("S2: height %d of shard %d is final with %d of %d votes", header.Height, header.Shard, signerCount, seatCount)
