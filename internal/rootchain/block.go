@@ -54,8 +54,8 @@ func applyBlock(s *State, block *protocol.RootBlock) (*State, error) {
 	t := newTransition(s, header.View, header.Timestamp)
 	// Each list is applied even after an error in another, which is harmless because t is then discarded.
 	err := cmp.Or(
-		checkImpliedCertificates(body.Headers),
 		applyItems(t, "header", body.Headers, applyHeader),
+		checkImpliedCertificates(body.Headers),
 		applyItems(t, "report", body.Reports, applyReport),
 		applyItems(t, "timeout", body.Timeouts, applyTimeout),
 		applyItems(t, "ready certificate", body.Ready, applyReady),

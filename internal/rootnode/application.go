@@ -38,16 +38,17 @@ func (a *application) BuildBlock(parentHash protocol.Hash, view, parentView prot
 }
 
 // VerifyBlock implements simplex.Application.
-func (a *application) VerifyBlock(block *protocol.RootBlock, notarized bool) error {
-	parent := a.getState(block.Header.Parent)
-	state, err := parent.Apply(block)
-	if err == nil && !notarized {
-		err = a.headers.verifyBody(parent, block.Body)
-	}
+func (a *application) VerifyBlock(block *protocol.RootBlock) error {
+	state, err := a.getState(block.Header.Parent).Apply(block)
 	if err == nil {
 		a.states[state.BlockHash] = state
 	}
 	return err
+}
+
+// VerifySignatures implements simplex.Application.
+func (a *application) VerifySignatures(block *protocol.RootBlock) error {
+	return a.headers.verifyBody(a.getState(block.Header.Parent), block.Body)
 }
 
 // Finalize implements simplex.Application.

@@ -152,7 +152,7 @@ func TestHollowCertificateOfACachedHeaderIsRefused(t *testing.T) {
 	voter := &application{headers: f.pool.headers, states: map[protocol.Hash]*rootchain.State{f.State.BlockHash: f.State}}
 	verifyProposal := func(view protocol.View, certified *protocol.CertifiedHeader) error {
 		block, _ := f.State.Build(view, 0, f.State.Timestamp+1, newHeaderBody(certified))
-		return voter.VerifyBlock(block, false)
+		return voter.VerifySignatures(block)
 	}
 	valid := f.Certify(f.NewHeader(f.State.GetHead(0)))
 	require.NoError(t, verifyProposal(1, valid))

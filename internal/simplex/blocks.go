@@ -15,7 +15,8 @@ const retainedFinalViews = 4 * protocol.RootRunLength
 type treeNode struct {
 	*protocol.RootBlock
 	hash       protocol.Hash
-	isVerified bool
+	isVerified bool // In all but the signatures in its body.
+	body       bodyStatus
 }
 
 func newTreeNode(block *protocol.RootBlock) *treeNode {
@@ -76,7 +77,7 @@ func (t *blockTree) getChain(hash protocol.Hash) (chain []*treeNode, missing pro
 	chain = append(chain, t.applied)
 	slices.Reverse(chain)
 	for index, node := range chain[1:] {
-		if err := t.verifyBlock(chain[index], node, true); err != nil {
+		if err := t.verifyBlock(chain[index], node); err != nil {
 			return nil, node.hash, err
 		}
 	}
@@ -84,7 +85,7 @@ func (t *blockTree) getChain(hash protocol.Hash) (chain []*treeNode, missing pro
 }
 
 // verifyBlock validates node as a child of the verified block parent (S5).
-func (t *blockTree) verifyBlock(parent, node *treeNode, isNotarized bool) (err error) {
+func (t *blockTree) verifyBlock(parent, node *treeNode) (err error) {
 	header := &node.Header
 	switch {
 	case node.isVerified:
@@ -93,6 +94,8 @@ func (t *blockTree) verifyBlock(parent, node *treeNode, isNotarized bool) (err e
 	case parent.Header.Kind != protocol.RootOrdinary:
 		if node.hash != buildFiller(parent, header.View).Header.Hash() {
 			err = fmt.Errorf("block of view %d follows the closing block but is not its filler", header.View)
+		} else {
+			node.body = bodyValid
 		}
 	case header.Kind == protocol.RootFiller:
 		err = fmt.Errorf("filler of view %d precedes the closing block", header.View)
@@ -104,7 +107,7 @@ func (t *blockTree) verifyBlock(parent, node *treeNode, isNotarized bool) (err e
 	case header.Timestamp <= parent.Header.Timestamp:
 		err = fmt.Errorf("block timestamp %d does not exceed the parent's %d", header.Timestamp, parent.Header.Timestamp)
 	default:
-		err = t.application.VerifyBlock(node.RootBlock, isNotarized)
+		err = t.application.VerifyBlock(node.RootBlock)
 	}
 	node.isVerified = err == nil
 	return err
@@ -118,7 +121,7 @@ func (t *blockTree) buildBlock(parent *treeNode, view protocol.View) *treeNode {
 	} else {
 		node = newTreeNode(buildFiller(parent, view))
 	}
-	node.isVerified = true
+	node.isVerified, node.body = true, bodyValid
 	return node
 }
 

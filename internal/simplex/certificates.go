@@ -14,6 +14,8 @@ type certificateStore struct {
 	notarizations map[protocol.View]*Certificate
 	// nullifications holds, for each run, the nullification that covers the most views.
 	nullifications map[runNumber]*Certificate
+	// held holds the notarizations whose blocks are not known to have valid bodies. They count for no progress.
+	held map[protocol.View]*Certificate
 	progress
 }
 
@@ -41,6 +43,7 @@ func newCertificateStore() *certificateStore {
 	return &certificateStore{
 		notarizations:  map[protocol.View]*Certificate{},
 		nullifications: map[runNumber]*Certificate{},
+		held:           map[protocol.View]*Certificate{},
 	}
 }
 
@@ -50,7 +53,7 @@ func (s *certificateStore) isNew(statement Statement) bool {
 	case statement.View <= s.finalizedView:
 		return false
 	case statement.Kind == protocol.RootNotarize:
-		return s.notarizations[statement.View] == nil
+		return s.notarizations[statement.View] == nil && s.held[statement.View] == nil
 	case statement.Kind == protocol.RootNullify:
 		return s.findNullification(statement.View) == nil
 	default:
@@ -69,7 +72,13 @@ func (s *certificateStore) add(certificate *Certificate) {
 	if certificate.Kind == protocol.RootFinalize {
 		maps.DeleteFunc(s.notarizations, func(view protocol.View, _ *Certificate) bool { return view < s.finalizedView })
 		maps.DeleteFunc(s.nullifications, func(_ runNumber, old *Certificate) bool { return old.View < s.finalizedView })
+		maps.DeleteFunc(s.held, func(view protocol.View, _ *Certificate) bool { return view <= s.finalizedView })
 	}
+}
+
+// getHighestView returns the highest view that a certificate covers, held ones included.
+func (s *certificateStore) getHighestView() protocol.View {
+	return slices.Max(slices.AppendSeq([]protocol.View{s.certifiedView}, maps.Keys(s.held)))
 }
 
 // isNotarized reports whether the block with hash is known to be notarized in view.

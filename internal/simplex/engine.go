@@ -20,9 +20,10 @@ type Application interface {
 	// BuildBlock returns a proposal for view. parent is the last final block, or a block that was
 	// built or verified before; it is never a closing block.
 	BuildBlock(parent protocol.Hash, view, parentView protocol.View) *protocol.RootBlock
-	// VerifyBlock validates block, with the same guarantee for its parent. If notarized is true,
-	// a quorum has already checked the signatures in its body.
-	VerifyBlock(block *protocol.RootBlock, notarized bool) error
+	// VerifyBlock validates all of block but the signatures in its body, with the same guarantee for its parent.
+	VerifyBlock(block *protocol.RootBlock) error
+	// VerifySignatures checks the signatures in the body of a verified block that is not final.
+	VerifySignatures(block *protocol.RootBlock) error
 	// Finalize applies a built or verified block, in height order. It may call StartEpoch and
 	// ObserveFinal. Only committee members receive it.
 	Finalize(block *protocol.RootBlock, proof *protocol.RootProof)

@@ -40,7 +40,9 @@ type instance struct {
 	// recovery is nil if this validator had caught up before the epoch began.
 	recovery *recovery
 
-	current          viewState
+	current viewState
+	// earlyProposal is the leader's first block of a view that follows a held notarization.
+	earlyProposal    *treeNode
 	isAdvancePending bool
 	nextProposalTime time.Duration
 	nextStatusTime   time.Duration
@@ -170,11 +172,13 @@ func (i *instance) advance() {
 	if !i.isMember || i.isStopped || i.isPassive() {
 		return
 	}
+	i.fetcher.clearRequests()
+	i.checkVotedProposal()
+	i.releaseNotarizations()
 	// The finalize vote precedes the next view, where a nullify vote could forbid it.
 	i.voteToFinalize()
 	i.updateView()
 	i.checkTimeout()
-	i.fetcher.clearRequests()
 	i.deliverFinalBlocks()
 	if i.isStopped {
 		return
@@ -202,7 +206,7 @@ func (i *instance) importCertificates(certificates []*Certificate) error {
 		verified = append(verified, certificate)
 	}
 	for _, certificate := range verified {
-		i.addCertificate(certificate)
+		i.admitCertificate(certificate)
 	}
 	if len(verified) > 0 {
 		i.postAdvance()

@@ -100,11 +100,13 @@ func (i *instance) handleProposal(from protocol.ValidatorID, proposal *Proposal)
 		i.advance() // The proposal precedes the instance's first tick.
 	}
 	// An honest leader includes the certificate that opens its view, so later views need no buffer.
-	if err := i.importCertificates(proposal.Certificates); err != nil || view > i.current.view {
+	err := i.importCertificates(proposal.Certificates)
+	isEarly := view > i.current.view
+	if err != nil || isEarly && i.certificates.held[view-1] == nil {
 		return err
 	}
 	node, isFromLeader := newTreeNode(proposal.Block), from == i.getLeader(view)
-	isFirst := view == i.current.view && i.current.proposal == nil
+	isFirst := view == i.current.view && i.current.proposal == nil || isEarly && (i.earlyProposal == nil || i.earlyProposal.Header.View < view)
 	mustForward := isFromLeader && len(proposal.ForwardTo) > 0 && view > i.forwardedView
 	if isFirst || mustForward {
 		if err := i.checkProposal(proposal, node); err != nil {
@@ -122,15 +124,21 @@ func (i *instance) handleProposal(from protocol.ValidatorID, proposal *Proposal)
 	switch {
 	case view < i.current.view:
 		return i.importNotarizedBlock(from, node)
+	case isFirst && isEarly:
+		i.earlyProposal = node
 	case isFirst:
-		i.current.proposal = node
-		i.backoff.recordArrival(view)
-		i.scheduleProposalAfter(node.Header.Timestamp)
+		i.setProposal(node)
 		i.postAdvance()
-	case isFromLeader && i.current.notarizeVote != nil:
+	case isFromLeader && !isEarly && i.current.notarizeVote != nil:
 		i.loop.Send(i.current.notarizeVote, from)
 	}
 	return nil
+}
+
+func (i *instance) setProposal(node *treeNode) {
+	i.current.proposal = node
+	i.backoff.recordArrival(node.Header.View)
+	i.scheduleProposalAfter(node.Header.Timestamp)
 }
 
 func (i *instance) checkProposal(proposal *Proposal, node *treeNode) error {
@@ -152,7 +160,7 @@ func (i *instance) checkProposal(proposal *Proposal, node *treeNode) error {
 	return nil
 }
 
-// voteToNotarize votes for the current proposal once it is justified, timely and valid.
+// voteToNotarize votes for the current proposal once it is justified, timely and verified.
 func (i *instance) voteToNotarize() {
 	current, node := &i.current, i.current.proposal
 	if node == nil || current.isRejected || !i.voter.permitsVote(protocol.RootNotarize, current.view) {
@@ -166,7 +174,7 @@ func (i *instance) voteToNotarize() {
 		return
 	}
 	startTime := i.loop.Elapsed()
-	if err := i.blocks.verifyBlock(parent, node, false); err != nil {
+	if err := i.blocks.verifyBlock(parent, node); err != nil {
 		i.loop.Logger().Warn("root proposal is invalid", "epoch", i.Epoch, "view", current.view, "error", err)
 		current.isRejected, current.isTimedOut = true, true
 		i.checkTimeout()
@@ -176,6 +184,7 @@ func (i *instance) voteToNotarize() {
 	i.log.appendRecord(i.Epoch, current.view, &logRecord{Block: node.RootBlock})
 	if current.notarizeVote = i.voter.signVote(Statement{protocol.RootNotarize, current.view, node.hash}); current.notarizeVote != nil {
 		i.loop.Send(current.notarizeVote, i.getLeader(current.view))
-		i.fitness.recordVote(i.loop.Elapsed()-startTime, i.parameters.RootInterval, i.Committee.Size())
+		current.voteDuration = i.loop.Elapsed() - startTime
+		i.postAdvance() // Checks the body.
 	}
 }

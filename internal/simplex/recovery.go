@@ -121,7 +121,7 @@ func (r *recovery) addResponse(from protocol.ValidatorID, response *QueryRespons
 }
 
 func (r *recovery) evaluatePoll() {
-	quorum, certifiedView := protocol.RootQuorum(r.committeeSize), r.certificates.certifiedView
+	quorum, certifiedView := protocol.RootQuorum(r.committeeSize), r.certificates.getHighestView()
 	abstainingCount := r.poll.countByState[MemberAbstaining]
 	blockedCount := abstainingCount + r.poll.countByState[MemberTimedOut]
 	if r.isFinished() || r.hasEpochEnded || blockedCount+r.poll.countByState[MemberRunning] < quorum {

@@ -123,7 +123,7 @@ func (v *testValidator) BuildBlock(parentHash protocol.Hash, view, parentView pr
 	return block
 }
 
-func (v *testValidator) VerifyBlock(block *protocol.RootBlock, _ bool) error {
+func (v *testValidator) VerifyBlock(block *protocol.RootBlock) error {
 	parent := v.getParent(block.Header.Parent)
 	if block.Header.Kind != v.getKind(parent.Height+1) || block.Header.StateHash != (protocol.Hash{}) {
 		return errors.New("block has an invalid kind or state hash")
@@ -132,9 +132,19 @@ func (v *testValidator) VerifyBlock(block *protocol.RootBlock, _ bool) error {
 	return nil
 }
 
+// VerifySignatures treats any seed as forged.
+func (v *testValidator) VerifySignatures(block *protocol.RootBlock) error {
+	v.getParent(block.Header.Parent)
+	if block.Body.Seed != nil {
+		return protocol.ErrInvalidSignature
+	}
+	return nil
+}
+
 func (v *testValidator) Finalize(block *protocol.RootBlock, proof *protocol.RootProof) {
 	c := v.cluster
 	v.height++
+	require.Nil(c.t, block.Body.Seed, "a block with a forged signature is final")
 	require.NoError(c.t, proof.Verify(c.bls, c.network, c.getCommittee(block.Header.Epoch)))
 	if v.height > c.getHeight() {
 		c.chain, c.finalTimes = append(c.chain, proof), append(c.finalTimes, c.Now())

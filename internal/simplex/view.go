@@ -33,6 +33,7 @@ type viewState struct {
 	isRejected   bool
 	notarizeVote *Vote
 	nullifyVote  *Vote
+	voteDuration time.Duration // Of the work for notarizeVote.
 }
 
 func (s *viewState) stopTimer() {
@@ -72,6 +73,9 @@ func (i *instance) updateView() {
 		i.schedule.window[i.schedule.run].overrun += i.backoff.recordView(now - previous.entryTime)
 	}
 	i.current = viewState{view: view, entryTime: now}
+	if early := i.earlyProposal; early != nil && early.Header.View == view {
+		i.setProposal(early)
+	}
 	maps.DeleteFunc(i.collectors, func(statement Statement, _ *voting.Collector) bool { return !i.isCollectable(statement) })
 	i.conflicts.enterView(view)
 	if run := getRun(view); run != getRun(previous.view) {
@@ -285,7 +289,7 @@ func (i *instance) handleVote(from protocol.ValidatorID, vote *Vote) error {
 	if votes, isCertified := collector.Certify(quorum); isCertified {
 		certificate := &Certificate{statement, *votes}
 		i.loop.Send(&Certificates{Epoch: i.Epoch, Certificates: []*Certificate{certificate}}, i.peers...)
-		i.addCertificate(certificate)
+		i.admitCertificate(certificate)
 		i.schedule.markActive(i.self)
 		i.advance()
 	} else if statement.Kind == protocol.RootNullify && collector.Count() > i.Committee.Size()-quorum {
