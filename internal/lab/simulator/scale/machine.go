@@ -3,11 +3,13 @@ package scale
 import (
 	"time"
 
+	"github.com/salvora/salvora/internal/crypto"
 	"github.com/salvora/salvora/internal/crypto/cryptotest"
 	"github.com/salvora/salvora/internal/genesis"
 	"github.com/salvora/salvora/internal/hardware"
 	"github.com/salvora/salvora/internal/host"
 	"github.com/salvora/salvora/internal/host/hosttest"
+	"github.com/salvora/salvora/internal/probe"
 	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/internal/storage/storagetest"
 	"github.com/salvora/salvora/internal/validator"
@@ -78,6 +80,9 @@ func (m *machine) receivePacket(packet hosttest.Packet) {
 
 // sendPacket calls onSent when the last byte of packet has left the machine.
 func (m *machine) sendPacket(packet hosttest.Packet, onSent func()) {
+	if packet.Kind == new(probe.Response).Kind() && len(packet.Payload) > crypto.HashSize {
+		m.processor.addWork(challengeCost)
+	}
 	m.processor.runWork(sendCost, func() { m.uplink.transmitMessage(packet.To, len(packet.Payload), onSent) })
 }
 
