@@ -134,3 +134,27 @@ func TestUnboundedGrowthUnderFlood(t *testing.T) {
 		require.Less(t, target.fs.GetUsage().ByteCount, 200<<10)
 	}
 }
+
+func TestS3NotarizedBlockWithAForgedBodyIsNeitherFinalizedNorExtended(t *testing.T) {
+	runSeeds(t, 5, func(t *testing.T, seed uint64) {
+		c := startCluster(t, clusterOptions{seed: seed, memberCount: 7})
+		leader, omitted, height := c.getLeader(1), c.getLeader(2), c.getHeight()
+		leader.isFaulty, leader.forgedSeed = true, new(crypto.BLSSignature)
+		// The next leader learns of the block only from its notarization.
+		c.isBlocked = func(packet hosttest.Packet) bool {
+			return packet.Kind == KindProposal && packet.From == leader.id && packet.To == omitted.id || packet.Kind == KindStatus
+		}
+		store := omitted.engine.instance.certificates
+		require.True(t, c.RunUntil(func() bool { return store.held[leader.engine.instance.voter.proposedView] != nil }, 2*time.Second))
+		view := store.getHighestView()
+		c.RunFor(2 * testTimeout)
+		for _, v := range c.validators {
+			if i := v.engine.instance; v != leader {
+				require.Equal(t, []protocol.View{view, view, view - 1}, []protocol.View{i.current.view, i.voter.nullifiedView, i.voter.finalizedView})
+			}
+		}
+		c.healNetwork()
+		c.requireProgress(8, 5*time.Second)
+		require.Zero(t, c.countBlocksBy(leader, height))
+	})
+}

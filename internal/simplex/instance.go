@@ -46,7 +46,6 @@ type instance struct {
 	isAdvancePending bool
 	nextProposalTime time.Duration
 	nextStatusTime   time.Duration
-	forwardedView    protocol.View
 	appliedTime      time.Duration
 	prunedView       protocol.View
 	// collectors holds one collector for each statement that isCollectable accepts.

@@ -124,3 +124,17 @@ func TestRelaysThatOnlyAnswerProbesCostNoRun(t *testing.T) {
 	last := c.chain[c.getHeight()-1].Header
 	require.EqualValues(t, last.Height-first.Height, last.View-first.View)
 }
+
+func TestLeaderSendsALargeProposalOnlyToItsHubs(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 40, headerCount: 200})
+	leader := c.validators[25] // The first 20 are relays.
+	require.True(t, c.RunUntil(func() bool { return c.getLeader(0) == leader }, time.Minute))
+	c.validators[leader.engine.instance.disseminator.hubs[0]].dropMessages(func(message host.Message) bool {
+		proposal, isProposal := message.(*Proposal)
+		return isProposal && proposal.Route == RouteFromHub
+	})
+	height := c.getHeight()
+	c.requireProgress(2*protocol.RootRunLength, 3*time.Second)
+	require.Equal(t, protocol.RootRunLength, c.countBlocksBy(leader, height))
+	require.Equal(t, hubCount*protocol.RootRunLength, c.GetTraffic(leader.id, KindProposal).SentMessages)
+}

@@ -91,7 +91,18 @@ type Proposal struct {
 	Certificates []*Certificate
 	// ForwardTo lists the members to which the recipient relays the proposal. Only the leader sets it.
 	ForwardTo []protocol.ValidatorID
+	Route     Route
 }
+
+// Route is the hop of a proposal that goes through a hub.
+type Route uint8
+
+// Routes.
+const (
+	RouteWithoutHub Route = iota
+	RouteToHub            // ForwardTo lists one relay of each group.
+	RouteFromHub          // The recipient relays the proposal to its whole group.
+)
 
 // Kind implements host.Message.
 func (*Proposal) Kind() host.Kind { return KindProposal }
@@ -102,6 +113,7 @@ func (m *Proposal) Code(c *codec.Codec) {
 	c.Fixed(m.Signature[:])
 	codec.PointerList(c, &m.Certificates, maxMessageCertificates)
 	codec.UintList(c, &m.ForwardTo, protocol.MaxCommitteeSize)
+	codec.Enum(c, &m.Route, RouteFromHub)
 }
 
 func (m *Proposal) getEpoch() protocol.Epoch { return m.Block.Header.Epoch }

@@ -68,7 +68,7 @@ func (i *instance) proposeBlock() {
 	current.proposal = node
 	proposal := Proposal{Block: node.RootBlock, Signature: i.identity.Sign(statement.GetMessage(i.network, i.Epoch))}
 	proposal.Certificates, _ = i.certificates.getJustification(current.view, parent.Header.View)
-	i.disseminator.sendProposal(proposal, i.peers)
+	i.disseminator.broadcastProposal(proposal, i.peers)
 	i.scheduleRetry(&proposal, Statement{protocol.RootNotarize, current.view, node.hash}, true)
 }
 
@@ -107,7 +107,7 @@ func (i *instance) handleProposal(from protocol.ValidatorID, proposal *Proposal)
 	}
 	node, isFromLeader := newTreeNode(proposal.Block), from == i.getLeader(view)
 	isFirst := view == i.current.view && i.current.proposal == nil || isEarly && (i.earlyProposal == nil || i.earlyProposal.Header.View < view)
-	mustForward := isFromLeader && len(proposal.ForwardTo) > 0 && view > i.forwardedView
+	mustForward := i.disseminator.mustForward(proposal, from, isFromLeader)
 	if isFirst || mustForward {
 		if err := i.checkProposal(proposal, node); err != nil {
 			return err
@@ -115,11 +115,9 @@ func (i *instance) handleProposal(from protocol.ValidatorID, proposal *Proposal)
 	}
 	i.checkConflict(from, i.getLeader(view), &SignedStatement{Statement{protocol.RootPropose, view, node.hash}, proposal.Signature[:]})
 	if mustForward {
-		i.forwardedView = view
 		// The leader's copies of known certificates are unverified, so the relay attaches its own.
-		forwarded := &Proposal{Block: proposal.Block, Signature: proposal.Signature}
-		forwarded.Certificates, _ = i.certificates.getJustification(view, parentView)
-		i.loop.Send(forwarded, proposal.ForwardTo...)
+		justification, _ := i.certificates.getJustification(view, parentView)
+		i.disseminator.forwardProposal(proposal, justification, i.peers)
 	}
 	switch {
 	case view < i.current.view:
@@ -143,7 +141,9 @@ func (i *instance) setProposal(node *treeNode) {
 
 func (i *instance) checkProposal(proposal *Proposal, node *treeNode) error {
 	view := node.Header.View
-	if slices.ContainsFunc(proposal.ForwardTo, func(id protocol.ValidatorID) bool { return !i.schedule.isMember(id) || !i.disseminator.isRelayOf(id) }) {
+	if slices.ContainsFunc(proposal.ForwardTo, func(id protocol.ValidatorID) bool {
+		return !i.schedule.isMember(id) || !i.disseminator.isForwardTarget(id, proposal.Route)
+	}) {
 		return fmt.Errorf("root proposal of view %d lists a non-member of the relay group in ForwardTo %v", view, proposal.ForwardTo)
 	}
 	// Each repetition would cost this relay another copy of the block, at the highest priority.
