@@ -81,9 +81,8 @@ func (c *Client) fetchHeads(ctx context.Context, node *endpoint, minHeight proto
 	return c.verifyHeads(ctx, node, response, required)
 }
 
-// pollHeads asks one node for the heads at minHeight or later. It returns nil after a failure.
-func (c *Client) pollHeads(ctx context.Context, minHeight protocol.RootHeight) *Heads {
-	node := c.directory.selectAny(nil, time.Now())
+// pollHeads asks node for the heads at minHeight or later. It returns nil after a failure.
+func (c *Client) pollHeads(ctx context.Context, node *endpoint, minHeight protocol.RootHeight) *Heads {
 	pollCtx, cancel := context.WithTimeout(ctx, 2*c.directory.answerTimeout)
 	defer cancel()
 	heads, err := c.fetchHeads(pollCtx, node, minHeight, nil)
@@ -109,6 +108,9 @@ type headPoller struct {
 	pollCount  int         // Of the calls of pollHeads in progress.
 	rootHeight protocol.RootHeight
 	dueTime    time.Time
+	// fastest was the first to report rootHeight, and gets one poll for the next height. Nodes learn of a root
+	// block over 100 ms apart, so random ones would delay every settlement.
+	fastest *endpoint
 }
 
 func (p *headPoller) startPolls(ctx context.Context, c *Client, now time.Time) {
@@ -118,7 +120,9 @@ func (p *headPoller) startPolls(ctx context.Context, c *Client, now time.Time) {
 	minHeight := p.rootHeight + 1
 	for range min(pollsPerHeight, maxPolls-p.pollCount) {
 		p.pollCount, p.dueTime = p.pollCount+1, now.Add(c.directory.getRound()*3/2)
-		go func() { p.results <- c.pollHeads(ctx, minHeight) }()
+		node := cmp.Or(p.fastest, c.directory.selectAny(nil, now))
+		p.fastest = nil
+		go func() { p.results <- c.pollHeads(ctx, node, minHeight) }()
 	}
 }
 
@@ -128,6 +132,6 @@ func (p *headPoller) recordResult(heads *Heads) bool {
 	if heads == nil || heads.RootHeight <= p.rootHeight {
 		return false
 	}
-	p.rootHeight, p.dueTime = heads.RootHeight, time.Time{}
+	p.rootHeight, p.dueTime, p.fastest = heads.RootHeight, time.Time{}, heads.source
 	return true
 }

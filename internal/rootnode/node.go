@@ -194,7 +194,7 @@ func (n *Node) announceState(final finalState) {
 // startEpoch derives the consensus instance from the epoch-opening state, on which all validators agree.
 func (n *Node) startEpoch() {
 	opening := n.store.opening.state
-	n.loop.KeepConnected("root relays", opening.Assignment.GetRootRelays(n.self))
+	n.loop.KeepConnected("root relays", listConnectedRelays(opening.Assignment, n.self))
 	hasEnded := opening.Epoch < n.marker.epoch
 	if hasEnded {
 		n.loop.Logger().Warn("data_directory is empty or old; waiting for a peer with a later epoch", "epoch", opening.Epoch, "required_epoch", n.marker.epoch)

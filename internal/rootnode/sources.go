@@ -60,6 +60,14 @@ func (l *sourceList) getPreferred(count int) []protocol.ValidatorID {
 	return slices.Clone(l.peers[:min(count, len(l.peers))])
 }
 
+// listConnectedRelays returns the relays of self's group, or all relays if self is one and so may be a hub.
+func listConnectedRelays(assignment *rootchain.Assignment, self protocol.ValidatorID) []protocol.ValidatorID {
+	if slices.Contains(assignment.RootRelays, self) {
+		return assignment.RootRelays
+	}
+	return assignment.GetRootRelays(self)
+}
+
 // listNextEpochPeers returns the relays and root leaders that self needs when the next epoch opens.
 // Validators start to connect to them at different times, within three quarters of the epoch.
 func listNextEpochPeers(state *rootchain.State, self protocol.ValidatorID) []protocol.ValidatorID {
@@ -71,7 +79,7 @@ func listNextEpochPeers(state *rootchain.State, self protocol.ValidatorID) []pro
 	if next.Root.HasMember(self) {
 		// The whole schedule names nearly every member. Consensus connects to later leaders as they approach.
 		runCount := spareLeaderCount + int(rootchain.GetEpochDuration(state)/(protocol.RootRunLength*state.Parameters.RootInterval))
-		return slices.Concat(next.GetRootRelays(self), next.RootLeaders[:min(runCount, maxPreconnectedLeaders, len(next.RootLeaders))])
+		return slices.Concat(listConnectedRelays(next, self), next.RootLeaders[:min(runCount, maxPreconnectedLeaders, len(next.RootLeaders))])
 	}
 	return next.GetRootRelays(self)
 }

@@ -30,6 +30,7 @@ type testValidator struct {
 	votes map[epochRun][]Statement
 	// isFaulty exempts the validator's messages from all checks.
 	isFaulty    bool
+	forgedSeed  *crypto.BLSSignature // Goes into each block that the validator builds.
 	isPenalized bool
 	// interceptSend replaces Host.Send, and wrapHandler decorates Host.Register.
 	interceptSend func(message host.Message, peers []protocol.ValidatorID)
@@ -118,6 +119,7 @@ func (v *testValidator) BuildBlock(parentHash protocol.Hash, view, parentView pr
 	for range v.cluster.headerCount {
 		block.Body.Headers = append(block.Body.Headers, &protocol.CertifiedHeader{})
 	}
+	block.Body.Seed = v.forgedSeed
 	block.Header.BodyHash = block.Body.Hash()
 	v.verified[block.Header.Hash()] = block.Header
 	return block
