@@ -63,7 +63,7 @@ func newMachine(id protocol.ValidatorID, world *hosttest.World, limits hardware.
 func (m *machine) startValidator(initial *genesis.Network, root *rootchain.State, blobs *blobTable) error {
 	m.client.loop = m.node.NewLoop()
 	config := validatortest.NewConfig(initial, m.id, deduplicatedFS{storagetest.NewMemoryFS(), blobs})
-	config.RootLoop, config.ShardLoop, config.QueryLoop = m.node.NewLoop(), m.node.NewLoop(), m.client.loop
+	config.RootLoop, config.ShardLoop, config.QueryLoop = timedHost{m.node.NewLoop(), m.processor}, m.node.NewLoop(), m.client.loop
 	config.BLS, config.RootGenesis, config.OnUpdate = &m.bls, root, m.observeRoot
 	cores, err := validator.New(config)
 	if err == nil {

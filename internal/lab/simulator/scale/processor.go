@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/host"
 	"github.com/salvora/salvora/internal/host/hosttest"
+	"github.com/salvora/salvora/protocol"
 )
 
 // CPU times on one core, from journal/root-fixed-cost.md and journal/bls-verification.md.
@@ -70,4 +72,23 @@ func (p *processor) Verify(keys []crypto.BLSPublicKey, message []byte, signature
 	}
 	p.addWork(verifyCost)
 	return p.BLS.Verify(keys, message, signature)
+}
+
+// timedHost advances a loop's clocks by the unpaid work, so that a root member can measure its own speed.
+type timedHost struct {
+	host.Host
+	processor *processor
+}
+
+// Now implements host.Host.
+func (h timedHost) Now() protocol.Timestamp {
+	return hosttest.StartTime.Add(h.processor.world.Elapsed() + h.processor.addWork(0))
+}
+
+// Elapsed implements host.Host.
+func (h timedHost) Elapsed() time.Duration { return h.Host.Elapsed() + h.processor.addWork(0) }
+
+// After implements host.Host.
+func (h timedHost) After(delay time.Duration, callback func()) (cancel func()) {
+	return h.Host.After(delay+h.processor.addWork(0), callback)
 }

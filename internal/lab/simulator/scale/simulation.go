@@ -19,7 +19,7 @@ const (
 	warmUpRounds = 24
 	// scoredEpoch is an epoch by which enough leaders have measured every capacity. With limited
 	// bandwidth the load waits for it, for up to maxWarmUpEpochs epoch durations.
-	scoredEpoch     = 4
+	scoredEpoch     = 5
 	maxWarmUpEpochs = 10
 	// drainTimeout bounds the wait for the transfers that are open when the load ends.
 	drainTimeout = 10 * time.Second
