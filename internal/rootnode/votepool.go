@@ -7,6 +7,9 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+// shardsPerTurn is the number of shards whose readiness and omitted votes share a block.
+const shardsPerTurn = 10
+
 type subjectKind uint8
 
 const (
@@ -109,7 +112,12 @@ func (p *votePool) pruneSubjects(final *rootchain.State) {
 
 // appendCertificates adds one verified aggregate to body for each subject that has enough votes.
 func (p *votePool) appendCertificates(parent *rootchain.State, body *protocol.RootBody) {
+	// Only timeouts are urgent. For the rest, shards take turns within a run, so that no block has a burst of checks.
+	turnCount := protocol.RootHeight(min((len(parent.Shards)+shardsPerTurn-1)/shardsPerTurn, protocol.RootRunLength))
 	p.visitCollectors(parent, func(open openSubject, collector *voting.Collector) {
+		if open.kind != subjectTimeout && (parent.Height+protocol.RootHeight(open.Shard))%turnCount != 0 {
+			return
+		}
 		quorum := 1
 		if open.kind == subjectTimeout {
 			if collector.Has(open.leader) {

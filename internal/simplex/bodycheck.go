@@ -50,7 +50,7 @@ func (i *instance) admitCertificate(certificate *Certificate) {
 		i.addCertificate(certificate)
 		return
 	}
-	for _, node := range []*treeNode{i.current.proposal, i.earlyProposal} {
+	for _, node := range []*treeNode{i.current.proposal, i.earlyProposals[certificate.View]} {
 		if node != nil && node.hash == certificate.Hash {
 			i.blocks.add(node)
 		}

@@ -41,8 +41,9 @@ type instance struct {
 	recovery *recovery
 
 	current viewState
-	// earlyProposal is the leader's first block of a view that follows a held notarization.
-	earlyProposal    *treeNode
+	// earlyProposals holds the leaders' first blocks of at most two views that this member has not entered.
+	earlyProposals   map[protocol.View]*treeNode
+	scheduledView    protocol.View // Of the latest timer for nextProposalTime.
 	isAdvancePending bool
 	nextProposalTime time.Duration
 	nextStatusTime   time.Duration
@@ -75,6 +76,7 @@ func startInstance(shared *environment, config EpochConfig) *instance {
 		current:         viewState{entryTime: shared.loop.Elapsed()},
 		appliedTime:     shared.loop.Elapsed(),
 		collectors:      map[Statement]*voting.Collector{},
+		earlyProposals:  map[protocol.View]*treeNode{},
 		conflicts:       newConflictDetector(),
 		laterEpochPeers: map[protocol.ValidatorID]bool{},
 	}
@@ -365,7 +367,9 @@ func (i *instance) handleBlockResponse(from protocol.ValidatorID, response *Bloc
 
 // importNotarizedBlock stores a block if it is notarized or the ancestor of a notarized block.
 func (i *instance) importNotarizedBlock(from protocol.ValidatorID, node *treeNode) error {
-	isRequired := i.certificates.isNotarized(node.Header.View, node.hash) || i.fetcher.hasRequest(Request{Epoch: i.Epoch, Hash: node.hash})
+	held := i.certificates.held[node.Header.View]
+	isRequired := i.certificates.isNotarized(node.Header.View, node.hash) || held != nil && held.Hash == node.hash ||
+		i.fetcher.hasRequest(Request{Epoch: i.Epoch, Hash: node.hash})
 	if !isRequired || i.blocks.nodes[node.hash] != nil {
 		return nil
 	}

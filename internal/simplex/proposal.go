@@ -2,6 +2,7 @@ package simplex
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -41,44 +42,72 @@ func (i *instance) scheduleProposalAfter(timestamp protocol.Timestamp) {
 	i.nextProposalTime = i.loop.Elapsed() + min(max(delay, 0), i.parameters.RootInterval)
 }
 
-// proposeBlock proposes on the highest notarized block, at nextProposalTime or as soon as possible after it.
-func (i *instance) proposeBlock() {
-	current := &i.current
+// findProposalParent returns the next view that this member could propose in, and that block's parent or nil.
+// Within its run, a leader does not wait for the last votes on its previous block, so a view that takes
+// longer than a round delays no later one. If that block is not notarized, the run ends anyway.
+func (i *instance) findProposalParent() (protocol.View, *treeNode) {
+	view, own := i.current.view, i.current.proposal
 	// Every member resolves the parent, so that missing data is fetched before the proposal arrives.
 	parent := i.findParent(i.certificates.notarizedView)
-	if parent == nil || i.getLeader(current.view) != i.self || !i.voter.permitsVote(protocol.RootPropose, current.view) {
+	if own == nil || own.body != bodyValid || own.Header.Kind != protocol.RootOrdinary || view == getRunEnd(view) {
+		return view, parent
+	}
+	// With fewer votes, the block is still on its way, and another one would slow it down.
+	if votes := i.collectors[Statement{protocol.RootNotarize, view, own.hash}]; votes != nil && votes.Count() >= i.getPipelineVoteCount() {
+		return view + 1, own
+	}
+	return view, parent
+}
+
+func (i *instance) getPipelineVoteCount() int { return i.Committee.Size()/3 + 1 }
+
+// proposeBlock proposes at nextProposalTime or as soon as possible after it.
+func (i *instance) proposeBlock() {
+	view, parent := i.findProposalParent()
+	if parent == nil || i.getLeader(view) != i.self || !i.voter.permitsVote(protocol.RootPropose, view) {
 		return
 	}
 	if i.schedule.window[i.schedule.run].hasResigned {
 		return
 	}
 	if delay := i.nextProposalTime - i.loop.Elapsed(); delay > 0 {
-		if !current.isProposalScheduled {
-			current.isProposalScheduled = true
+		if i.scheduledView != view {
+			i.scheduledView = view
 			i.startTimer(delay, i.advance)
 		}
 		return
 	}
-	node := i.blocks.buildBlock(parent, current.view)
+	node := i.blocks.buildBlock(parent, view)
 	i.scheduleProposalAfter(i.loop.Now())
-	statement := Statement{protocol.RootPropose, current.view, node.hash}
+	statement := Statement{protocol.RootPropose, view, node.hash}
 	if !i.voter.logStatement(statement) {
 		return
 	}
-	current.proposal = node
+	if view == i.current.view {
+		i.current.proposal = node
+	} else {
+		i.earlyProposals[view] = node
+	}
 	proposal := Proposal{Block: node.RootBlock, Signature: i.identity.Sign(statement.GetMessage(i.network, i.Epoch))}
-	proposal.Certificates, _ = i.certificates.getJustification(current.view, parent.Header.View)
+	proposal.Certificates, _ = i.certificates.getJustification(view, parent.Header.View)
 	i.disseminator.broadcastProposal(proposal, i.peers)
-	i.scheduleRetry(&proposal, Statement{protocol.RootNotarize, current.view, node.hash}, true)
+	i.scheduleRetry(&proposal, Statement{protocol.RootNotarize, view, node.hash}, true)
 }
 
 // scheduleRetry resends proposal to the members that have not voted, until its view ends: alternately
 // through other relays and directly.
 func (i *instance) scheduleRetry(proposal *Proposal, statement Statement, usesRelays bool) {
-	i.startTimer(min(i.backoff.timeout/3, i.getStatusInterval()), func() {
-		if statement.View != i.current.view {
+	delay := min(i.backoff.timeout/3, i.getStatusInterval())
+	i.startTimer(delay, func() {
+		if statement.View < i.current.view {
 			return
 		}
+		// No member could vote for an early proposal before the notarization of its parent.
+		if statement.View > i.current.view || i.loop.Elapsed()-i.current.entryTime < delay/2 {
+			i.scheduleRetry(proposal, statement, usesRelays)
+			return
+		}
+		proposal.Certificates, _ = i.certificates.getJustification(statement.View, proposal.Block.Header.ParentView)
 		collector := i.collectors[statement]
 		missing := i.schedule.selectMembers(func(id protocol.ValidatorID) bool { return collector == nil || !collector.Has(id) })
 		if usesRelays {
@@ -99,14 +128,14 @@ func (i *instance) handleProposal(from protocol.ValidatorID, proposal *Proposal)
 	if i.current.view == 0 {
 		i.advance() // The proposal precedes the instance's first tick.
 	}
-	// An honest leader includes the certificate that opens its view, so later views need no buffer.
+	// An honest leader has sent the certificate that opens its view or the previous one of its run.
 	err := i.importCertificates(proposal.Certificates)
-	isEarly := view > i.current.view
-	if err != nil || isEarly && i.certificates.held[view-1] == nil {
+	if openView := i.certificates.getHighestView() + 1; err != nil || view > min(openView+1, getRunEnd(openView)) {
 		return err
 	}
+	isEarly := view > i.current.view
 	node, isFromLeader := newTreeNode(proposal.Block), from == i.getLeader(view)
-	isFirst := view == i.current.view && i.current.proposal == nil || isEarly && (i.earlyProposal == nil || i.earlyProposal.Header.View < view)
+	isFirst := view == i.current.view && i.current.proposal == nil || isEarly && i.earlyProposals[view] == nil
 	mustForward := i.disseminator.mustForward(proposal, from, isFromLeader)
 	if isFirst || mustForward {
 		if err := i.checkProposal(proposal, node); err != nil {
@@ -120,10 +149,12 @@ func (i *instance) handleProposal(from protocol.ValidatorID, proposal *Proposal)
 		i.disseminator.forwardProposal(proposal, justification, i.peers)
 	}
 	switch {
-	case view < i.current.view:
+	case view < i.current.view || isEarly && view <= i.certificates.getHighestView() || i.certificates.held[view] != nil:
 		return i.importNotarizedBlock(from, node)
 	case isFirst && isEarly:
-		i.earlyProposal = node
+		i.earlyProposals[view] = node
+		highestView := i.certificates.getHighestView()
+		maps.DeleteFunc(i.earlyProposals, func(old protocol.View, _ *treeNode) bool { return old <= highestView })
 	case isFirst:
 		i.setProposal(node)
 		i.postAdvance()

@@ -2,6 +2,7 @@ package simplex
 
 import (
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/internal/codec"
 	"github.com/salvora/salvora/internal/host"
@@ -20,6 +21,8 @@ const (
 	maxRelayedBytes = 160 << 10
 	// hubCount lets one hub fail without a delay.
 	hubCount = 2
+	// replyDelayFactor estimates the time to upload a block to a group from the time to vote for it.
+	replyDelayFactor = 2
 )
 
 // disseminator sends this member's proposals. It uses each group's relay that answered its probe first:
@@ -35,6 +38,7 @@ type disseminator struct {
 	replyCounts []int
 	// failedRelays are those whose group did not vote. Their replies are ignored.
 	failedRelays map[protocol.ValidatorID]bool
+	probers      map[protocol.ValidatorID]bool // Those with a scheduled reply.
 	hubs         []protocol.ValidatorID
 	// This member forwards one proposal of a view as a relay, and one as a hub.
 	relayView, hubView protocol.View
@@ -44,7 +48,7 @@ func newDisseminator(loop host.Host, self protocol.ValidatorID, config *EpochCon
 	groups := voting.NewRelayGroups(config.Relays)
 	return &disseminator{
 		loop: loop, self: self, groups: groups, probe: RelayProbe{Epoch: config.Epoch},
-		replyCounts: make([]int, len(groups)), failedRelays: map[protocol.ValidatorID]bool{},
+		replyCounts: make([]int, len(groups)), failedRelays: map[protocol.ValidatorID]bool{}, probers: map[protocol.ValidatorID]bool{},
 	}
 }
 
@@ -91,9 +95,17 @@ func (d *disseminator) probeRelays(view protocol.View) {
 	d.loop.Send(&d.probe, slices.DeleteFunc(slices.Concat(d.groups...), func(id protocol.ValidatorID) bool { return id == d.self })...)
 }
 
-func (d *disseminator) handleProbe(from protocol.ValidatorID, probe *RelayProbe) {
+// handleProbe delays a reply in proportion to voteDuration, this machine's time for one block. Leaders then
+// avoid slow relays, which the draw includes while capacity scores are missing or noisy.
+func (d *disseminator) handleProbe(from protocol.ValidatorID, probe *RelayProbe, voteDuration time.Duration) {
 	if !probe.IsReply {
-		d.loop.Send(&RelayProbe{Epoch: probe.Epoch, View: probe.View, IsReply: true}, from)
+		if !d.probers[from] {
+			d.probers[from] = true
+			d.loop.After(replyDelayFactor*voteDuration, func() {
+				delete(d.probers, from)
+				d.loop.Send(&RelayProbe{Epoch: probe.Epoch, View: probe.View, IsReply: true}, from)
+			})
+		}
 		return
 	}
 	if probe.View != d.probe.View || d.failedRelays[from] {

@@ -26,8 +26,7 @@ type viewState struct {
 	cancelTimer   func()
 	isTimedOut    bool
 
-	isProposalScheduled bool
-	hasSentResignation  bool
+	hasSentResignation bool
 	// proposal is the leader's first block. isRejected means that it is invalid.
 	proposal     *treeNode
 	isRejected   bool
@@ -73,7 +72,7 @@ func (i *instance) updateView() {
 		i.schedule.window[i.schedule.run].overrun += i.backoff.recordView(now - previous.entryTime)
 	}
 	i.current = viewState{view: view, entryTime: now}
-	if early := i.earlyProposal; early != nil && early.Header.View == view {
+	if early := i.earlyProposals[view]; early != nil {
 		i.setProposal(early)
 	}
 	maps.DeleteFunc(i.collectors, func(statement Statement, _ *voting.Collector) bool { return !i.isCollectable(statement) })
@@ -295,6 +294,8 @@ func (i *instance) handleVote(from protocol.ValidatorID, vote *Vote) error {
 	} else if statement.Kind == protocol.RootNullify && collector.Count() > i.Committee.Size()-quorum {
 		// The remaining members are too few to finalize any later view of this run.
 		i.resignRun()
+	} else if statement.Kind == protocol.RootNotarize && collector.Count() == i.getPipelineVoteCount() {
+		i.advance()
 	}
 	return nil
 }
