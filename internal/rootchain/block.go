@@ -83,7 +83,9 @@ func (s *State) Build(view, parentView protocol.View, now protocol.Timestamp, ca
 	})
 	var body protocol.RootBody
 	remainingSize := maxBuiltBodySize
-	body.Headers = omitImpliedCertificates(s, selectHeaders(t, headers, &remainingSize))
+	// Signers change the state, so the headers are selected on a copy, and applied as the block holds them.
+	headers = selectHeaders(newTransition(s, view, t.state.Timestamp), headers, new(maxBuiltBodySize))
+	body.Headers = selectItems(t, omitImpliedCertificates(s, headers), applyHeader, &remainingSize)
 	body.Reports = selectItems(t, candidates.Reports, applyReport, &remainingSize)
 	body.Timeouts = selectItems(t, candidates.Timeouts, applyTimeout, &remainingSize)
 	body.Ready = selectItems(t, candidates.Ready, applyReady, &remainingSize)

@@ -49,9 +49,7 @@ func (d *driver) commit(candidates *protocol.RootBody) *rootchain.Update {
 	update := d.Commit(candidates)
 	var received protocol.RootBlock
 	require.NoError(d.t, codec.Decode(codec.Encode(update.Block), &received))
-	signed := received.Body
-	signed.Headers = slices.DeleteFunc(slices.Clone(signed.Headers), func(h *protocol.CertifiedHeader) bool { return !h.HasCertificate() })
-	require.NoError(d.t, parent.VerifySignatures(d.BLS, &signed))
+	require.NoError(d.t, parent.VerifySignatures(d.BLS, rootchain.SelectSignedItems(received.Body)))
 	applied, err := parent.Apply(&received)
 	require.NoError(d.t, err)
 	require.Equal(d.t, d.State.Hash(), applied.Hash())

@@ -2,6 +2,7 @@ package rootchain
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/salvora/salvora/protocol"
 )
@@ -26,6 +27,12 @@ func checkImpliedCertificates(headers []*protocol.CertifiedHeader) error {
 		}
 	}
 	return nil
+}
+
+// SelectSignedItems returns a body that has passed State.Apply, without the headers that have no certificate.
+func SelectSignedItems(body protocol.RootBody) *protocol.RootBody {
+	body.Headers = slices.DeleteFunc(slices.Clone(body.Headers), func(h *protocol.CertifiedHeader) bool { return !h.HasCertificate() })
+	return &body
 }
 
 // checkHeaderSigners requires a sample block's own certificate, whose signers are evidence.

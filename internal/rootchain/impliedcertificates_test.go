@@ -16,7 +16,8 @@ func TestBuildKeepsOnlyTheCertificatesOfSamplesAndLastHeaders(t *testing.T) {
 	d.requireRefused(newHeaderBody(&protocol.CertifiedHeader{Header: *sample}, d.Certify(second)), "invalid certificate")
 
 	var hasCertificate []bool
-	body := newHeaderBody(d.Certify(sample), d.Certify(second), d.Certify(d.newNextHeader(1)), d.Certify(d.NewHeader(second)))
+	quorum := d.State.Shards[0].Term.Committee.Members[1:] // The omitted certificate has one more signer.
+	body := newHeaderBody(d.Certify(sample, quorum...), d.Certify(second), d.Certify(d.newNextHeader(1)), d.Certify(d.NewHeader(second), quorum...))
 	for _, certified := range d.commit(body).Block.Body.Headers {
 		hasCertificate = append(hasCertificate, certified.HasCertificate())
 	}

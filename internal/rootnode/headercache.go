@@ -28,14 +28,13 @@ func newHeaderCache(bls crypto.BLS) *headerCache {
 }
 
 // verifyBody checks the signatures of a body that passed parent.Apply, except cached certificates.
-// Apply has checked that a later certificate implies each omitted one (S3).
 func (c *headerCache) verifyBody(parent *rootchain.State, body protocol.RootBody) error {
 	body.Headers = slices.DeleteFunc(slices.Clone(body.Headers), func(certified *protocol.CertifiedHeader) bool {
 		cached := c.verified[certified.Header.Reference()]
-		return !certified.HasCertificate() || cached != nil && cached.Certificate.Signature == certified.Certificate.Signature &&
+		return cached != nil && cached.Certificate.Signature == certified.Certificate.Signature &&
 			bytes.Equal(cached.Certificate.Signers, certified.Certificate.Signers)
 	})
-	return c.verifyAndStore(parent, &body)
+	return c.verifyAndStore(parent, rootchain.SelectSignedItems(body))
 }
 
 // verifyHeader returns the header with a valid certificate: the cached one, or else its own. Signers

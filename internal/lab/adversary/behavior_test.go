@@ -14,6 +14,7 @@ import (
 	"github.com/salvora/salvora/internal/lab/adversary"
 	"github.com/salvora/salvora/internal/mempool"
 	"github.com/salvora/salvora/internal/query"
+	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/internal/rootnode"
 	"github.com/salvora/salvora/internal/shard"
 	"github.com/salvora/salvora/internal/simplex"
@@ -117,7 +118,7 @@ func listDetectors() map[string]detector {
 		}),
 		"forge-certificates": detectMessage(func(n *network, _ hosttest.Packet, proposal *simplex.Proposal) bool {
 			_, err := n.getRoot().Apply(proposal.Block)
-			return err == nil && n.getRoot().VerifySignatures(cryptotest.NewFastBLS(), &proposal.Block.Body) != nil
+			return err == nil && n.getRoot().VerifySignatures(cryptotest.NewFastBLS(), rootchain.SelectSignedItems(proposal.Block.Body)) != nil
 		}),
 		"forge-credits": detectMessage(func(_ *network, _ hosttest.Packet, push *shard.CreditPush) bool {
 			return push.Delivery.Batches[0][0].Amount > 1000
