@@ -32,8 +32,8 @@ func TestS3OnlyAChildOfTheSameTermImpliesACertificate(t *testing.T) {
 	first.Closing, closing.Closing = false, true
 	closing.Term, closing.Parent = first.Term, first.Hash()
 	for name, following := range map[string][]*protocol.CertifiedHeader{
-		"no header":                  nil,
-		"header of another shard":    {d.Certify(d.newNextHeader(1))},
+		"no header":                   nil,
+		"header of another shard":     {d.Certify(d.newNextHeader(1))},
 		"child in the successor term": {d.Certify(d.NewHeader(closing))},
 	} {
 		body := newHeaderBody(append([]*protocol.CertifiedHeader{d.Certify(first), {Header: *closing}}, following...)...)

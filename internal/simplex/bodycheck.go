@@ -3,6 +3,7 @@ package simplex
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/protocol"
 )
@@ -41,7 +42,8 @@ func (i *instance) checkVotedProposal() {
 	if !i.checkBody(current.proposal) {
 		current.isRejected, current.isTimedOut = true, true
 	}
-	i.fitness.recordVote(current.voteDuration+i.loop.Elapsed()-startTime, i.parameters.RootInterval, i.Committee.Size())
+	checkDuration := (i.loop.Elapsed() - startTime) * referenceHeaderCount / time.Duration(max(len(current.proposal.Body.Headers), referenceHeaderCount))
+	i.fitness.recordVote(current.voteDuration+checkDuration, i.parameters.RootInterval, i.Committee.Size())
 }
 
 // admitCertificate adds a valid certificate, but holds back a notarization until its block's body is checked.

@@ -9,6 +9,8 @@ import (
 const (
 	// seatsPerVoteCost is the number of members whose messages cost a leader as much as one vote of its own.
 	seatsPerVoteCost = 32
+	// referenceHeaderCount is the size to which the check of a larger body is scaled. Leading costs no more with more shards.
+	referenceHeaderCount = 10
 	// minSignedCertificates is a third of the certificates in fitness.signedHistory.
 	minSignedCertificates = 5
 	// minFastVotes is half of the votes in fitness.fastVoteHistory.
