@@ -120,10 +120,14 @@ func (p *headPoller) startPolls(ctx context.Context, c *Client, now time.Time) {
 	minHeight := p.rootHeight + 1
 	for range min(pollsPerHeight, maxPolls-p.pollCount) {
 		p.pollCount, p.dueTime = p.pollCount+1, now.Add(c.directory.getRound()*3/2)
-		node := cmp.Or(p.fastest, c.directory.selectAny(nil, now))
-		p.fastest = nil
+		node := p.selectNode(c.directory.selectAny(nil, now))
 		go func() { p.results <- c.pollHeads(ctx, node, minHeight) }()
 	}
+}
+
+func (p *headPoller) selectNode(random *endpoint) (node *endpoint) {
+	node, p.fastest = cmp.Or(p.fastest, random), nil
+	return node
 }
 
 // recordResult takes a value from results, and reports whether it is newer than all earlier ones.

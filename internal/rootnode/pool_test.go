@@ -3,6 +3,7 @@ package rootnode
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -164,4 +165,25 @@ func TestHollowCertificateOfACachedHeaderIsRefused(t *testing.T) {
 	wrongSigners.Certificate.Signers[0] ^= 1
 	require.ErrorIs(t, verifyProposal(3, wrongSignature), protocol.ErrInvalidCertificate)
 	require.ErrorIs(t, verifyProposal(4, wrongSigners), protocol.ErrInvalidCertificate)
+}
+
+func TestReadinessOfManyShardsIsSpreadOverARun(t *testing.T) {
+	const shardCount = 2 * shardsPerTurn
+	chain := rootchaintest.NewChain(rootchaintest.NewNetwork(1, shardCount, protocol.DefaultParameters(shardCount, shardCount, time.Minute)))
+	chain.Commit(&protocol.RootBody{Seed: chain.SignSeed(1)})
+	votes := newVotePool(chain.BLS)
+	for shard := range protocol.ShardID(shardCount) {
+		committee := chain.State.NextAssignment.Shards[shard]
+		vote := chain.Sign(committee, chain.State.Network.ReadyMessage(1, shard))
+		votes.addVote(chain.State, committee.Members[0], newReadySubject(shard, 1), vote.Signature)
+	}
+	isIncluded := map[protocol.ShardID]bool{}
+	for turn := 1; turn <= 2; turn++ {
+		var body protocol.RootBody
+		votes.appendCertificates(chain.Commit(new(protocol.RootBody)).State, &body)
+		for _, ready := range body.Ready {
+			isIncluded[ready.Shard] = true
+		}
+		require.Len(t, isIncluded, turn*shardsPerTurn)
+	}
 }

@@ -138,3 +138,34 @@ func TestLeaderSendsALargeProposalOnlyToItsHubs(t *testing.T) {
 	require.Equal(t, protocol.RootRunLength, c.countBlocksBy(leader, height))
 	require.Equal(t, hubCount*protocol.RootRunLength, c.GetTraffic(leader.id, KindProposal).SentMessages)
 }
+
+func TestViewsLongerThanARoundDelayNoProposalOfTheRun(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 10})
+	c.getLink = func(packet hosttest.Packet) hosttest.Link {
+		if packet.Kind == KindProposal && packet.To%2 == 0 {
+			return hosttest.Link{Delay: testInterval * 6 / 5}
+		}
+		return hosttest.DefaultLink()
+	}
+	c.requireProgress(24, 7*time.Second)
+	for _, proof := range c.chain[4:] {
+		if header := proof.Header; header.View%protocol.RootRunLength != 1 {
+			require.LessOrEqual(t, header.Timestamp.Sub(hosttest.StartTime)%testInterval, time.Millisecond, "view %d", header.View)
+		}
+	}
+}
+
+func TestLeaderAvoidsANearRelayThatVotesSlowly(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 40, headerCount: 40})
+	slow := c.validators[0]
+	c.getLink = func(packet hosttest.Packet) hosttest.Link {
+		if slow.engine.fitness.voteDuration = 30 * time.Millisecond; packet.From == slow.id || packet.To == slow.id {
+			return hosttest.Link{Delay: time.Millisecond}
+		}
+		return hosttest.DefaultLink()
+	}
+	c.requireProgress(3*protocol.RootRunLength, 4*time.Second)
+	sentCount := c.GetTraffic(slow.id, KindProposal).SentMessages
+	c.requireProgress(2*protocol.RootRunLength, 3*time.Second)
+	require.Equal(t, sentCount, c.GetTraffic(slow.id, KindProposal).SentMessages)
+}

@@ -37,7 +37,7 @@ func newSimulateScaleCommand() *cobra.Command {
 	flags.IntVar(&options.RootSize, "root-size", 0, "seats of the root committee (default: as in cluster up)")
 	flags.DurationVar(&options.RootInterval, "round", 0, "time between root blocks (default: as in cluster up)")
 	flags.DurationVar(&options.EpochDuration, "epoch", genesis.DefaultEpochDuration, "time between reshuffles")
-	flags.StringVar(&options.Hardware, "hardware", "", "limit each validator's bandwidth, but not its CPU, by a `profile`: mixed")
+	flags.StringVar(&options.Hardware, "hardware", "", "limit each validator's CPU and bandwidth by a `profile`: mixed")
 	flags.IntVar(&options.Rate, "rate", 200, "transfers per second")
 	flags.DurationVar(&options.Duration, "duration", genesis.DefaultEpochDuration, "simulated time under load")
 	flags.Uint64Var(&options.Seed, "seed", 1, "random seed")

@@ -114,7 +114,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	writeRow := func(label string, d Distribution) {
 		fmt.Fprintf(table, "%s\t%.1f\t%.1f\t%.1f\t%.1f\n", label, d.Mean, d.P50, d.P99, d.Max)
 	}
-	fmt.Fprintf(table, "Simulated %d validators, %d committees, a root of %d and %d ms rounds; stand-in BLS, no CPU time\n",
+	fmt.Fprintf(table, "Simulated %d validators, %d committees, a root of %d and %d ms rounds; stand-in BLS, no block execution time\n",
 		r.ValidatorCount, r.CommitteeCount, r.RootSize, r.RoundMS)
 	fmt.Fprintf(table, "Settled %d of %d transfers; reshuffles: %d\n\tMean\tp50\tp99\tMax\n", r.Settled, r.Submitted, r.ReshuffleCount)
 	writeRow("Committed after, ms", r.CommitMS)

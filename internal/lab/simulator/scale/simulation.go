@@ -1,6 +1,6 @@
 // Package scale owns the fault-free simulation of full-size networks. It runs production validators
 // under the network profile wan, and reports their traffic and the latency of payments. Votes use a
-// stand-in for BLS, and computation takes no simulated time. docs/simulator.md has its results.
+// stand-in for BLS, and only the work that processor lists takes time. docs/simulator.md has its results.
 package scale
 
 import (
@@ -33,7 +33,7 @@ const (
 type Options struct {
 	genesis.Shape
 	ValidatorCount int
-	Hardware       string        // The profile whose bandwidths apply, or empty for no limits.
+	Hardware       string        // The profile whose bandwidths and CPU limits apply, or empty for no limits.
 	Rate           int           // Transfers per second, between uniformly drawn accounts.
 	Duration       time.Duration // Of the load and of the traffic measurement.
 	Seed           uint64

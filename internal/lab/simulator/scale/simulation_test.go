@@ -67,3 +67,10 @@ func TestConnectionsShareTheBandwidthOfALink(t *testing.T) {
 	world.RunFor(time.Second)
 	require.Equal(t, map[string]int64{"other peer": 2, "large": 11, "same peer": 12}, endTimes)
 }
+
+func TestProcessorQueuesWorkAtItsCoreLimit(t *testing.T) {
+	p := processor{world: hosttest.NewWorld(1), cores: 0.5}
+	require.Equal(t, 2*time.Millisecond, p.addWork(time.Millisecond))
+	p.world.RunFor(time.Millisecond)
+	require.Equal(t, 3*time.Millisecond, p.addWork(time.Millisecond))
+}
