@@ -69,7 +69,7 @@ func New(config Config) (*Manager, error) {
 		m.voters = append(m.voters, voter{environment: env})
 	}
 	routeMessages(m, func(p *Proposal) protocol.ShardID { return p.Block.Header.Shard }, (*replica).handleProposal)
-	routeMessages(m, func(f *Fragment) protocol.ShardID { return f.Manifest.Block.Shard }, (*replica).handleFragment)
+	host.HandleShared(m.inbox, newRouter(m, func(f *Fragment) protocol.ShardID { return f.Manifest.Block.Shard }, (*replica).handleFragment))
 	routeMessages(m, func(f *Manifest) protocol.ShardID { return f.Block.Shard }, (*replica).handleManifest)
 	routeMessages(m, func(r *FragmentRequest) protocol.ShardID { return r.Block.Shard }, (*replica).handleFragmentRequest)
 	routeMessages(m, func(p *RelayPause) protocol.ShardID { return p.Shard }, (*replica).handleRelayPause)
@@ -90,7 +90,11 @@ func routeMessages[T any, P interface {
 	*T
 	host.Message
 }](m *Manager, getShard func(P) protocol.ShardID, handle func(*replica, protocol.ValidatorID, P) error) {
-	host.Handle(m.inbox, func(from protocol.ValidatorID, message P) error {
+	host.Handle(m.inbox, newRouter(m, getShard, handle))
+}
+
+func newRouter[P any](m *Manager, getShard func(P) protocol.ShardID, handle func(*replica, protocol.ValidatorID, P) error) func(protocol.ValidatorID, P) error {
+	return func(from protocol.ValidatorID, message P) error {
 		shard := getShard(message)
 		if err := m.env.checkShard(shard); err != nil {
 			return err
@@ -99,7 +103,7 @@ func routeMessages[T any, P interface {
 			return errEarly
 		}
 		return handle(m.replicas[shard], from, message)
-	})
+	}
 }
 
 // ObserveRoot takes each final root state, in order.
