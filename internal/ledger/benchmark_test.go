@@ -28,6 +28,16 @@ func getCollectorCPUSeconds() float64 {
 	return samples[0].Value.Float64()
 }
 
+// newCacheEvictor returns a function that empties the processor's caches, as a validator finds them at each block.
+func newCacheEvictor() func() {
+	buffer := make([]byte, 64<<20)
+	return func() {
+		for offset := 0; offset < len(buffer); offset += 64 {
+			buffer[offset]++
+		}
+	}
+}
+
 // distribution is a Zipf distribution with an exponent below 1, plus a share for index 0.
 type distribution struct{ exponent, hotShare float64 }
 
@@ -80,13 +90,11 @@ func BenchmarkBuildBlock(b *testing.B) {
 		b.Run(workload.name, func(b *testing.B) {
 			n, accounts := newLargeNetwork(b, largeShardCount, largeAccountCount)
 			random := rand.New(rand.NewPCG(1, 2))
-			evictionBuffer := make([]byte, 64<<20) // A validator starts each block with cold caches.
+			evictCaches := newCacheEvictor()
 			buildBlock := func() {
 				b.StopTimer()
 				draft := newLoadDraft(n, accounts, random, workload.payers, workload.payees, workload.blockTransfers)
-				for offset := 0; offset < len(evictionBuffer); offset += 64 {
-					evictionBuffer[offset]++
-				}
+				evictCaches()
 				b.StartTimer()
 				execution, exclusions := n.States[0].Build(n.Root, draft)
 				require.Empty(b, exclusions)
@@ -103,6 +111,33 @@ func BenchmarkBuildBlock(b *testing.B) {
 			b.ReportMetric(1e6*b.Elapsed().Seconds()/transferCount, "us/transfer")
 			b.ReportMetric(1e6*(getCollectorCPUSeconds()-collectorStart)/transferCount, "gc-us/transfer")
 			b.ReportMetric(float64(n.States[0].CountRecords(protocol.TableReplay)), "replay-entries")
+		})
+	}
+}
+
+// BenchmarkCheckAdmission checks requests of 128 transfers against a state that has many runs.
+func BenchmarkCheckAdmission(b *testing.B) {
+	const requestSize = 128
+	n, accounts := newLargeNetwork(b, largeShardCount, largeAccountCount)
+	random, evictCaches := rand.New(rand.NewPCG(1, 2)), newCacheEvictor()
+	for range 2 * ledger.ReplayGraceBlocks {
+		execution, _ := n.States[0].Build(n.Root, newLoadDraft(n, accounts, random, distribution{}, distribution{}, 1500))
+		n.FinalizeBlock(execution)
+	}
+	for name, prefetched := range map[string]*ledger.State{"direct": nil, "prefetched": n.States[0]} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				transfers := newLoadDraft(n, accounts, random, distribution{0.6, 0.05}, distribution{0.9, 0.05}, requestSize).Transfers
+				evictCaches()
+				b.StartTimer()
+				for _, transfer := range prefetched.PrefetchTransfers(transfers) {
+					if err := n.States[0].CheckAdmission(n.Root, transfer); err != nil {
+						b.Fatal(err)
+					}
+				}
+			}
+			b.ReportMetric(1e6*b.Elapsed().Seconds()/float64(b.N*requestSize), "us/transfer")
 		})
 	}
 }

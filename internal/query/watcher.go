@@ -66,7 +66,7 @@ func (w *watcher) refuseSignatures(t *task, invalidIndices []int) {
 // admitTransfers answers, refuses or starts to watch each transfer of t, whose signatures are verified.
 func (w *watcher) admitTransfers(t *task, r *replica, root ledger.RootView) {
 	t.watches = make([]watch, len(t.Transfers))
-	for index, transfer := range t.Transfers {
+	for index, transfer := range r.getState().PrefetchTransfers(t.Transfers) {
 		entry := &t.watches[index]
 		entry.Subject, entry.task = receipt.NewSubject(transfer), t
 		if t.hasMoved(root.GetSlotMap(), entry.Payer) || w.reportIfProvable(entry, r) {

@@ -136,7 +136,7 @@ func (q *admissionQueue) takeNextForwarder() (sender *forwarder, batch []*protoc
 	count, state := min(len(sender.transfers), mempool.MaxForwardTransfers), q.getState()
 	q.transferCount -= count
 	var refusals []mempool.Refusal
-	for _, transfer := range sender.transfers[:count] {
+	for _, transfer := range state.PrefetchTransfers(sender.transfers[:count]) {
 		q.quota.Release(sender.id, len(transfer.Payments))
 		key := transfer.Key()
 		if sender.fault != nil || q.queue.pool.Has(key) {
