@@ -28,6 +28,28 @@ confirmation and every seed alone. Only a complaint within an eighth of an epoch
 epochs one faulty root leader's run lasts that long. A dealer now signs with its constant, and voters check
 that signature before the dealing is recorded (`TestS14LastDealerCannotChooseTheGroupKey`).
 
+## CPU cost
+
+With 100 idle holders, a renewal raised each one's CPU use from 12 to 50 ms/s for 12 s, which is 70% of a 0.07-core
+validator. Most of it was 55 x 55 point decompressions, each a square root and a subgroup check. Every validator also
+summed the 55 constants on its root loop. Measured on a shared Zen 5 machine, one run each:
+
+| Figure | Before | After |
+|---|---|---|
+| `BenchmarkOpenShare`, ms | 5.7 | 2.5 |
+| Sum of 55 constants, ms | about 5 (computed) | 0.6 |
+| CPU added by a renewal, ms/s per holder, in two clusters side by side | 38 | 14 |
+
+The square roots now use the vector kernels. Commitments get no separate subgroup check, because the share equation and
+the proof of the constant make it redundant; `SumCommitments` has the argument. Turns span three quarters of the epoch
+instead of half. The three changes were not timed apart.
+
+| Rejected on paper | Reason |
+|---|---|
+| Turns over a whole epoch | With 24% silent holders, the confirmation would miss the closing block |
+| Commitments in G1 | About half the remaining cost, but signature shares are checked against keys in G2 |
+| Checking the ephemeral key's signature only before a complaint | Saves a fifth, but a dealer could then deal shares that are related to another's |
+
 ## Limits
 
 The last dealer can bias the public key, but cannot compute a signature of it, so it learns nothing about

@@ -72,3 +72,33 @@ these runs do not rank the settings by latency.
 A large low-priority message that had started delayed a vote behind it: 1.6 s for a 200 kB snapshot
 chunk at 1 Mbit/s (extrapolated). Messages now travel in fragments of 16 KiB, and one of a higher
 priority can interrupt after any write. Interruptions nest, so a fragment needs no message id.
+
+## Connection count and idle cost
+
+With 1,000 validators, processes held 300 to 500 connections, and the garbage collector scanned each one's stack and
+objects. Two causes: members of the next root connected to all 800 scheduled leaders, although an epoch has 15 runs;
+and the query of the root at each start left its connections open for 120 s.
+
+Measured on a shared Zen 5 machine, `mixed`, 500 ms rounds, no load, one run each. Small clusters ran side by side.
+
+| Change | Validators / root | CPU per validator before and after, ms/s | Kept |
+|---|---|---|---|
+| Pooled buffers for certificate checks, no write deadline timers, fewer readings of the CPU clock | 40 / 16 | 11.2, 10.4 | Yes |
+| Those, the two causes above, and the work of the same day on GC headroom and snapshots | 440 / 300 | 15.8, 9.7; 406 and 193 connections | Yes |
+| Raw socket system calls, which do not wake the runtime's monitor thread | 40 / 16 | 10.4, 10.2 | No: they would delay preemption |
+| Huge pages for the heap / for the program text | 40 / 16 | 9.3, 9.6 / 9.4 | No |
+| `SCHED_BATCH` / one thread for `rack` validators too | 60 / 24 | 7.7, 7.8 / 7.7 | No |
+
+Fewer connections cost more handshakes: at 440 validators, 1.6 instead of 0.2 per second each, since the old code had a
+nearly full mesh. The remaining profile is flat: pairing checks 27%, signing 3%, handshakes 8%, socket reads and writes 10%,
+the Go scheduler and its monitor thread 11%, logs 5%, probes 3% and the maintenance pass 2.5%.
+
+## Start of a large network
+
+`cluster up` took 120 s for 1,000 validators on 32 cores. No committee was at fault: the root's first block came after 107 s.
+Every validator queries the 400 root members (S6), which needs about 320,000 handshakes (computed), and redialed each stopped
+peer every second. One committee then lost two more terms under `weak` leaders, because epoch 0 has no scores.
+
+Dials after a refusal now share 16 slots per process, and `cluster up` starts the root last. With 440 validators on 14 cores
+that gained nothing (25.5 s before, 27.0 s after). With 1,000 on 14 cores, open sockets fell from 1.1 to 0.63 million, but no
+variant was ready within 150 s. While the root stalls, followers and members keep dialing new peers.
