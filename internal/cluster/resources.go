@@ -11,16 +11,16 @@ import (
 	"github.com/shirou/gopsutil/v4/mem"
 )
 
-// Needs of an idle cluster, averaged over a rotation; journal/reshuffle-at-scale.md has the measurements.
+// Needs of an idle cluster, averaged over a rotation; journal/memory-and-disk.md has the measurements.
 const (
-	validatorMemoryBytes = 20 << 20
+	validatorMemoryBytes = 28 << 20
 	validatorDiskBytes   = 8 << 20
 	// For each account of a validator's shard. A quarter of the validators also hold their next shard.
-	replicaMemoryBytes = 120
-	replicaDiskBytes   = 95
+	replicaMemoryBytes = 60
+	replicaDiskBytes   = 50
 	// For each account of the network. The memory is released before the validators start.
 	genesisMemoryBytes = 200
-	genesisDiskBytes   = 42
+	genesisDiskBytes   = 30
 	// spareFileCount covers a process's open files other than one socket for each validator.
 	spareFileCount = 128
 )

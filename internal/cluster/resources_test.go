@@ -17,8 +17,8 @@ func TestResourceCheckNamesTheShortage(t *testing.T) {
 		expectedError string
 	}{
 		"fits":          {Options{ValidatorCount: 1000, CommitteeCount: 40, AccountCount: 30e6}, ""},
-		"memory":        {Options{ValidatorCount: 1000, CommitteeCount: 20, AccountCount: 30e6}, "of memory on this machine, but 128.0 GB"},
-		"disk":          {Options{ValidatorCount: 1000, CommitteeCount: 10, AccountCount: 30e6}, "of disk space on this machine, but 200.0 GB"},
+		"memory":        {Options{ValidatorCount: 1000, CommitteeCount: 10, AccountCount: 30e6}, "of memory on this machine, but 128.0 GB"},
+		"disk":          {Options{ValidatorCount: 1000, CommitteeCount: 5, AccountCount: 30e6}, "of disk space on this machine, but 200.0 GB"},
 		"several hosts": {Options{ValidatorCount: 1000, CommitteeCount: 10, AccountCount: 30e6, Hosts: []string{"a", "b", "c"}}, ""},
 		"files":         {Options{ValidatorCount: 2000, CommitteeCount: 40, AccountCount: 1}, "6128 open files"},
 	} {
