@@ -1,6 +1,7 @@
 package client
 
 import (
+	"maps"
 	"time"
 
 	"github.com/salvora/salvora/protocol"
@@ -19,6 +20,7 @@ const (
 
 // sendBacklog starts the attempts that are due and within their limits. It reports whether any were due.
 func (t *tracker) sendBacklog(now time.Time) bool {
+	maps.DeleteFunc(t.overShareTimes, func(_ protocol.Address, refusalTime time.Time) bool { return now.Sub(refusalTime) > maxFIFOAge })
 	due := t.collectDue(now)
 	for shard := range t.sender.shards {
 		t.sender.shards[shard].hasQueue = false
@@ -43,7 +45,9 @@ func (t *tracker) sendBacklog(now time.Time) bool {
 			t.resends.refundResends(group, count-t.sender.sendBatch(submissions[:count], now))
 		} else {
 			count = min(count, max(drainFactor*progress.arrivalCount, minDrainCount))
-			progress.hasQueue = t.sender.sendBatch(submissions[:count], now) < len(submissions)
+			if t.sender.sendBatch(submissions[:count], now) < len(submissions) && !group.isDemoted {
+				progress.hasQueue = true
+			}
 		}
 	}
 	for shard := range t.sender.shards {
@@ -66,9 +70,14 @@ func countSpareCapacity(head *protocol.ShardHeader) int {
 func (t *tracker) collectDue(now time.Time) map[resendGroup][]*submission {
 	due, lapsed := make(map[resendGroup][]*submission), make([][]*submission, t.client.shardCount)
 	addIfDue := func(s *submission) {
-		if group := s.getResendGroup(); !s.isInFlight && !now.Before(s.dueTime) {
-			due[group] = append(due[group], s)
+		if s.isInFlight || now.Before(s.dueTime) {
+			return
 		}
+		group := s.getResendGroup()
+		if group.kind == resendQueued {
+			_, group.isDemoted = t.overShareTimes[s.Payer]
+		}
+		due[group] = append(due[group], s)
 	}
 	for _, s := range t.submissions {
 		if s.isInFlight {

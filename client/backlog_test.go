@@ -12,23 +12,58 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+func newTestTracker(start time.Time) (*tracker, *stream) {
+	node, open := new(endpoint), new(stream)
+	return &tracker{
+		client: &Client{shardCount: 1}, uncommitted: make(map[protocol.Hash][]*submission),
+		resends: make(resendBudget), overShareTimes: make(map[protocol.Address]time.Time),
+		sender: &sender{
+			nodes:  &directory{answerTimeout: time.Hour, routes: []route{{active: []*endpoint{node}, rankTime: start.Add(time.Hour)}}},
+			shards: make([]shardProgress, 1), streams: map[*endpoint]*stream{node: open},
+		},
+	}, open
+}
+
+func newRefusal(reason mempool.Reason) *salvorav1.TransferEvent {
+	return &salvorav1.TransferEvent{Status: salvorav1.Status_STATUS_BUSY, Reason: reason.String(), RetryAfterMs: 1000}
+}
+
+func TestNoPayerWaitsBehindOneThatIsOverItsShare(t *testing.T) {
+	start := time.Now()
+	tracked, open := newTestTracker(start)
+	addSubmission := func(payer byte) *submission {
+		s := &submission{ctx: t.Context(), onReceipt: func(Receipt) {}}
+		s.Payer = protocol.Address{payer}
+		tracked.startSubmissions([]*submission{s}, start)
+		return s
+	}
+	for _, reason := range []mempool.Reason{mempool.ReasonPayerOverShare, mempool.ReasonOverloaded} {
+		require.NoError(t, tracked.applyClaim(addSubmission(1), newRefusal(reason), start))
+	}
+	for range 2 * minDrainCount {
+		addSubmission(1)
+	}
+	other := addSubmission(2)
+	tracked.sendBacklog(start)
+	require.False(t, other.isInFlight)
+	tracked.sendBacklog(start.Add(time.Second))
+	require.True(t, slices.Contains(open.unsent, other))
+	require.False(t, tracked.sender.shards[0].hasQueue)
+}
+
 func TestBacklogDrainsOldestFirstOnlyAfterAShortOutage(t *testing.T) {
 	const refusedCount = 2 * minDrainCount
 	for outage, expectedFirst := range map[time.Duration]int{2 * time.Second: 0, 2 * maxFIFOAge: minDrainCount + 1} {
-		start, node, open := time.Now(), new(endpoint), new(stream)
-		tracked := tracker{client: &Client{shardCount: 1}, uncommitted: make(map[protocol.Hash][]*submission), sender: &sender{
-			nodes:  &directory{answerTimeout: time.Hour, routes: []route{{active: []*endpoint{node}, rankTime: start.Add(time.Hour)}}},
-			shards: make([]shardProgress, 1), streams: map[*endpoint]*stream{node: open},
-		}}
+		start := time.Now()
+		tracked, open := newTestTracker(start)
 		addSubmissions := func(count int, now time.Time) {
 			for range count {
 				tracked.startSubmissions([]*submission{{ctx: t.Context(), onReceipt: func(Receipt) {}}}, now)
 			}
 		}
 		addSubmissions(refusedCount, start)
-		refusal := &salvorav1.TransferEvent{Status: salvorav1.Status_STATUS_BUSY, Reason: mempool.ReasonOverloaded.String(), RetryAfterMs: 1000}
 		for _, s := range open.unsent {
-			require.NoError(t, tracked.applyClaim(s, refusal, start))
+			require.NoError(t, tracked.applyClaim(s, newRefusal(mempool.ReasonOverloaded), start))
 		}
 		open.unsent = nil
 		addSubmissions(1, start)

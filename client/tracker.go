@@ -58,13 +58,14 @@ type tracker struct {
 	messages   chan *streamMessage
 	stopped    chan struct{}
 
-	sender      *sender
-	resends     resendBudget
-	submissions []*submission                   // In order of arrival, until a scan finds them committed or done.
-	uncommitted map[protocol.Hash][]*submission // By body hash.
-	unsettled   [][]*submission                 // By the destination that they wait for.
-	poller      headPoller
-	sweeper     sweeper
+	sender         *sender
+	resends        resendBudget
+	submissions    []*submission                   // In order of arrival, until a scan finds them committed or done.
+	uncommitted    map[protocol.Hash][]*submission // By body hash.
+	unsettled      [][]*submission                 // By the destination that they wait for.
+	overShareTimes map[protocol.Address]time.Time  // Of each payer's latest such refusal, for maxFIFOAge.
+	poller         headPoller
+	sweeper        sweeper
 }
 
 func startTracker(ctx context.Context, c *Client, maxPending int) *tracker {
@@ -73,7 +74,8 @@ func startTracker(ctx context.Context, c *Client, maxPending int) *tracker {
 		ctx: ctx, client: c, maxPending: maxPending, slots: semaphore.NewWeighted(int64(maxPending)),
 		inbox: newMailbox(maxPending), messages: make(chan *streamMessage, maxQueuedMessages), stopped: make(chan struct{}),
 		resends: make(resendBudget), uncommitted: make(map[protocol.Hash][]*submission),
-		unsettled: make([][]*submission, c.shardCount), poller: headPoller{results: make(chan *Heads, maxPolls)},
+		overShareTimes: make(map[protocol.Address]time.Time),
+		unsettled:      make([][]*submission, c.shardCount), poller: headPoller{results: make(chan *Heads, maxPolls)},
 	}
 	t.sender, t.sweeper = newSender(ctx, c, t.messages), newSweeper(c.shardCount)
 	go t.run()
@@ -262,6 +264,8 @@ func (t *tracker) applyClaim(s *submission, claim *salvorav1.TransferEvent, now 
 		s.dueTime = now.Add(min(hint, maxRetryHint))
 		if s.isQueued = claim.GetReason() == mempool.ReasonOverloaded.String(); s.isQueued {
 			s.node.load.resumeTime = s.dueTime
+		} else if claim.GetReason() == mempool.ReasonPayerOverShare.String() {
+			t.overShareTimes[s.Payer] = now
 		}
 	}
 	return nil

@@ -123,9 +123,9 @@ func TestParallelSendsBounceEachDeliveredOneAppliesOnce(t *testing.T) {
 	for arrivals := range slices.Chunk(slices.Concat(transfers[:500], transfers[:deliveredCount], transfers[:3000]), 2000) {
 		for _, transfer := range arrivals {
 			require.NoError(t, pool.Reserve(transfer))
-			pool.Add(transfer, 0)
+			pool.Add(transfer, 0, 0)
 		}
-		taken, _ := pool.Take(protocol.MaxBlockPayments, protocol.MaxBlockPayments)
+		taken, _ := pool.Take(protocol.MaxBlockPayments)
 		execution, exclusions := n.States[0].Build(n.Root, ledger.Draft{Transfers: taken})
 		for _, exclusion := range exclusions {
 			require.ErrorIs(t, exclusion.Err, ledger.ErrDuplicate)

@@ -4,6 +4,7 @@
 package mempool
 
 import (
+	"slices"
 	"time"
 
 	"github.com/salvora/salvora/protocol"
@@ -20,8 +21,6 @@ type Pool struct {
 	keys   map[protocol.TransferKey]struct{}
 	queues map[protocol.Address]*payerQueue
 	order  []*payerQueue // every payer with a queued transfer; the first is served next
-	// payerShare is the number of payments that the latest Take would have served of a payer with a long queue.
-	payerShare int
 }
 
 type payerQueue struct {
@@ -34,16 +33,16 @@ type payerQueue struct {
 type poolEntry struct {
 	key         protocol.TransferKey
 	transfer    *protocol.Transfer
+	sender      protocol.ValidatorID
 	arrivalTime time.Duration
 }
 
 // NewPool returns an empty pool.
 func NewPool() *Pool {
 	return &Pool{
-		quota:      NewQuota[protocol.Address]("payer", MaxPoolPayments),
-		keys:       make(map[protocol.TransferKey]struct{}),
-		queues:     make(map[protocol.Address]*payerQueue),
-		payerShare: protocol.MaxPayees,
+		quota:  NewQuota[protocol.Address]("payer", MaxPoolPayments),
+		keys:   make(map[protocol.TransferKey]struct{}),
+		queues: make(map[protocol.Address]*payerQueue),
 	}
 }
 
@@ -57,12 +56,8 @@ func (p *Pool) CountPayments() int { return MaxPoolPayments - p.quota.free }
 // ahead of any other payer's transfer.
 func (p *Pool) CountPayers() int { return len(p.quota.reserved) }
 
-// CountBlocksAhead returns the number of blocks like the latest that would serve the queue of payer. Its
-// position in the pool would give too few, because each new payer overtakes all but its first transfer.
-// A block is assumed to serve at least minShare of its payments.
-func (p *Pool) CountBlocksAhead(payer protocol.Address, minShare int) int {
-	return p.quota.reserved[payer] / max(p.payerShare, minShare)
-}
+// CountPayerPayments returns the part of CountPayments that belongs to payer.
+func (p *Pool) CountPayerPayments(payer protocol.Address) int { return p.quota.reserved[payer] }
 
 // GetMaxAge returns how long the oldest queued transfer has waited at the monotonic time now.
 func (p *Pool) GetMaxAge(now time.Duration) (age time.Duration) {
@@ -89,7 +84,7 @@ func (p *Pool) Release(transfer *protocol.Transfer) {
 }
 
 // Add queues a reserved and verified transfer, or releases it if its key is already queued.
-func (p *Pool) Add(transfer *protocol.Transfer, arrivalTime time.Duration) {
+func (p *Pool) Add(transfer *protocol.Transfer, sender protocol.ValidatorID, arrivalTime time.Duration) {
 	key := transfer.Key()
 	if p.Has(key) {
 		p.Release(transfer)
@@ -101,22 +96,14 @@ func (p *Pool) Add(transfer *protocol.Transfer, arrivalTime time.Duration) {
 		p.queues[transfer.Payer] = queue
 		p.order = append(p.order, queue)
 	}
-	queue.entries = append(queue.entries, poolEntry{key, transfer, arrivalTime})
+	queue.entries = append(queue.entries, poolEntry{key, transfer, sender, arrivalTime})
 	p.keys[key] = struct{}{}
 }
 
 // Take removes and returns transfers with at most maxPayments payees in all, and their arrival times. It
-// stops at the first transfer that does not fit, unless that would leave the result empty, or after
-// each payer has had maxRounds turns.
-func (p *Pool) Take(maxPayments, maxRounds int) (transfers []*protocol.Transfer, arrivalTimes []time.Duration) {
-	roundCount, roundRemainder := 0, 0
-	for ; len(p.order) > 0; roundRemainder-- {
-		if roundRemainder == 0 {
-			if roundCount == maxRounds {
-				break
-			}
-			roundCount, roundRemainder = roundCount+1, len(p.order)
-		}
+// stops at the first transfer that does not fit, unless that would leave the result empty.
+func (p *Pool) Take(maxPayments int) (transfers []*protocol.Transfer, arrivalTimes []time.Duration) {
+	for len(p.order) > 0 {
 		queue := p.order[0]
 		if queue.skipCount > 0 {
 			queue.skipCount--
@@ -142,6 +129,28 @@ func (p *Pool) Take(maxPayments, maxRounds int) (transfers []*protocol.Transfer,
 			delete(p.queues, entry.transfer.Payer)
 		}
 	}
-	p.payerShare = max(min(roundCount+maxPayments, maxRounds), 1)
 	return transfers, arrivalTimes
+}
+
+// Evict removes each transfer that arrived before minArrivalTime, or that waits behind getLimit payments of
+// its own payer. It keeps every payer's first transfer, and returns the removed keys by sender.
+func (p *Pool) Evict(minArrivalTime time.Duration, getLimit func(payer protocol.Address) int) map[protocol.ValidatorID][]protocol.TransferKey {
+	evicted := make(map[protocol.ValidatorID][]protocol.TransferKey)
+	for _, queue := range p.order {
+		if len(queue.entries) == 1 {
+			continue
+		}
+		keptCount, limit := 0, getLimit(queue.entries[0].transfer.Payer)
+		queue.entries = slices.DeleteFunc(queue.entries, func(entry poolEntry) bool {
+			if keptCount == 0 || keptCount < limit && entry.arrivalTime >= minArrivalTime {
+				keptCount += len(entry.transfer.Payments)
+				return false
+			}
+			evicted[entry.sender] = append(evicted[entry.sender], entry.key)
+			delete(p.keys, entry.key)
+			p.Release(entry.transfer)
+			return true
+		})
+	}
+	return evicted
 }

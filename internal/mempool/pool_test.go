@@ -40,13 +40,13 @@ func addUntilBusy(t *testing.T, payer byte, add func(*protocol.Transfer) error) 
 func addTransfer(pool *mempool.Pool, transfer *protocol.Transfer) error {
 	err := pool.Reserve(transfer)
 	if err == nil {
-		pool.Add(transfer, 0)
+		pool.Add(transfer, 0, 0)
 	}
 	return err
 }
 
 func takeTransfers(pool *mempool.Pool, maxPayments int) []*protocol.Transfer {
-	transfers, _ := pool.Take(maxPayments, protocol.MaxBlockPayments)
+	transfers, _ := pool.Take(maxPayments)
 	return transfers
 }
 
@@ -76,25 +76,23 @@ func TestFloodingPayersLeaveCapacityForOthers(t *testing.T) {
 		single := newTransfer(3, 0, 1)
 		require.NoError(t, add(single))
 		require.Contains(t, takeTransfers(pool, 3*protocol.MaxPayees), single)
-		pool.Take(mempool.MaxPoolPayments, mempool.MaxPoolPayments)
+		pool.Take(mempool.MaxPoolPayments)
 		require.Zero(t, pool.Len())
 	}
 }
 
-func TestPoolEstimatesAPayersWaitFromItsShareOfTheLatestBlock(t *testing.T) {
-	const blockSize, hotPayer = 100, 255
-	for otherCount, expected := range map[byte]int{0: 9, 50: 19, 90: 99, 200: 999} {
-		pool := mempool.NewPool()
-		for id := range 1000 {
-			require.NoError(t, addTransfer(pool, newTransfer(hotPayer, id, 1)))
-		}
-		for payer := range otherCount {
-			require.NoError(t, addTransfer(pool, newTransfer(payer, 0, 1)))
-		}
-		pool.Take(blockSize, protocol.MaxBlockPayments)
-		require.InEpsilon(t, expected, pool.CountBlocksAhead(protocol.Address{hotPayer}, 0), 0.12, "%d other payers", otherCount)
-		require.Zero(t, pool.CountBlocksAhead(protocol.Address{hotPayer - 1}, 0))
+func TestPoolEvictsOldAndExcessTransfersExceptEachPayersFirst(t *testing.T) {
+	pool := mempool.NewPool()
+	transfers := []*protocol.Transfer{newTransfer(1, 0, 1), newTransfer(2, 0, 1), newTransfer(2, 1, 1), newTransfer(2, 2, 2), newTransfer(2, 3, 1)}
+	for index, transfer := range transfers {
+		require.NoError(t, pool.Reserve(transfer))
+		pool.Add(transfer, protocol.ValidatorID(index), time.Duration(index))
 	}
+	expected := map[protocol.ValidatorID][]protocol.TransferKey{2: {transfers[2].Key()}, 4: {transfers[4].Key()}}
+	require.Equal(t, expected, pool.Evict(3, func(protocol.Address) int { return 3 }))
+	require.Equal(t, []*protocol.Transfer{transfers[0], transfers[1], transfers[3]}, takeTransfers(pool, 10))
+	require.Zero(t, pool.Len())
+	require.Zero(t, pool.CountPayments())
 }
 
 func TestPoolTakesABatchThatExceedsTheLimitAlone(t *testing.T) {
@@ -134,7 +132,7 @@ func BenchmarkPoolAddAndTake(b *testing.B) {
 			b.Fatal(err)
 		}
 		if pool.Len() == protocol.MaxBlockPayments {
-			pool.Take(1500, protocol.MaxBlockPayments)
+			pool.Take(1500)
 		}
 	}
 }

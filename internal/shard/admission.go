@@ -113,7 +113,7 @@ func (q *admissionQueue) admitBatch(batch []*protocol.Transfer, senders []*forwa
 	now := q.Loop.Elapsed()
 	for index, transfer := range batch {
 		if senders[index].fault == nil {
-			q.queue.pool.Add(transfer, now)
+			q.queue.pool.Add(transfer, senders[index].id, now)
 		} else {
 			q.queue.pool.Release(transfer)
 		}

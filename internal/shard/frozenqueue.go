@@ -40,7 +40,7 @@ func (q *frozenQueue) requeueUnfrozen(env *environment, shard protocol.ShardID, 
 			return false
 		}
 		if env.root.Slots.GetOwner(entry.Payer) == shard && pool.Reserve(entry.Transfer) == nil {
-			pool.Add(entry.Transfer, env.Loop.Elapsed())
+			pool.Add(entry.Transfer, env.self, env.Loop.Elapsed())
 		}
 		q.paymentCount -= len(entry.Payments)
 		return true

@@ -44,6 +44,7 @@ type leader struct {
 type ownBlock struct {
 	*transmission
 	kind      blockKind
+	size      blockSize
 	startTime time.Duration
 	parent    *protocol.ShardHeader
 	state     *ledger.State
@@ -148,10 +149,18 @@ func (l *leader) countUncertified() (count int) {
 	return count
 }
 
+func (l *leader) sumUncertifiedSizes() (sum int) {
+	for _, own := range l.uncertified {
+		sum += own.size.own
+	}
+	return sum
+}
+
 func (l *leader) buildBlock(parent *ledger.State, kind blockKind, isClosing bool) *ledger.Execution {
 	l.admission.verifyRemainder()
 	requested, previous := l.lane.takeTransfers(), parent.Header()
-	paymentLimit := min(l.queue.sizer.getPaymentLimit(countWaitingCredits(l.root, previous)), protocol.MaxBlockPayments-countPayments(requested))
+	paymentLimit, creditLimit := l.queue.sizer.getBlockLimits(l.sumUncertifiedSizes(), countWaitingCredits(l.root, previous))
+	paymentLimit = min(paymentLimit, protocol.MaxBlockPayments-countPayments(requested))
 	if kind == creditBlock {
 		paymentLimit = min(paymentLimit, minBlockSize)
 	}
@@ -164,7 +173,7 @@ func (l *leader) buildBlock(parent *ledger.State, kind blockKind, isClosing bool
 		Transfers:    append(requested, l.queue.takeTransfers(previous.Height+1, paymentLimit)...),
 		SlotRecords:  l.importer.getRecords(),
 		Load:         l.queue.reportLoad(),
-		CreditLimit:  l.queue.sizer.getCreditLimit(),
+		CreditLimit:  creditLimit,
 	}
 	execution, exclusions := parent.Build(l.root, draft)
 	clear(l.admission.reservedCredits)
@@ -187,6 +196,7 @@ func (l *leader) proposeBlock(own *ownBlock, execution *ledger.Execution) {
 		func(certificate *protocol.Certificate) { l.publishCertificate(own, certificate) })
 	own.transmission = l.distributor.sendProposal(
 		&Proposal{Block: execution.Block, Signature: l.Identity.Sign(l.network.ShardProposalMessage(reference))}, votes)
+	own.size = blockSize{own: measureBlockSize(&execution.Block.Body), ahead: l.sumUncertifiedSizes()}
 	l.uncertified = append(l.uncertified, own)
 	l.pipeline.addOwnBlock(l.term, execution)
 }
@@ -206,6 +216,6 @@ func (l *leader) publishCertificate(own *ownBlock, certificate *protocol.Certifi
 		pushCredits(l.environment, own.state, push, start, listLeaders(l.root.Shards[destination])...)
 	}
 	if own.kind == fullBlock {
-		l.queue.sizer.observeCertificate(measureBlockSize(&own.proposal.Block.Body), l.Loop.Elapsed()-own.tally.proposed)
+		l.queue.observeCertificate(own.size, l.Loop.Elapsed()-own.tally.proposed)
 	}
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -16,8 +17,10 @@ const (
 	// congestionIntervals is the time, in BlockIntervals, after which a queue that no block has emptied is
 	// congested. It stays so for as long after its last refusal.
 	congestionIntervals = 4
-	// minShareDivisor, applied to the block size limit, gives the turns that a flood leaves to each payer.
-	minShareDivisor = 8
+	// maxSojournIntervals is the actual wait, in BlockIntervals, after which a congested queue evicts a transfer.
+	maxSojournIntervals = 2 * maxQueueIntervals
+	// minFloodDivisor, applied to the block size limit, gives the least share of a flooding payer.
+	minFloodDivisor = 16
 )
 
 // transferQueue is a leader's pool, with admission by queue delay. A burst may fill the whole pool, because
@@ -31,9 +34,12 @@ type transferQueue struct {
 	congestionStart time.Duration // Applies unless a block empties the pool first.
 	congestionEnd   time.Duration // Applies unless another refusal comes first.
 
-	roundLimit int // The turns of each payer in a block, during a flood.
+	lastTakeTime time.Duration
 
-	served    rateCounter
+	heavyPayers map[protocol.Address]bool // Those that have reached getPayerLimit in this term.
+	floodShare  int                       // The payments that each of them may queue during a flood.
+
+	served    rateCounter // Omits heavyPayers.
 	refusals  rateCounter
 	inFlight  []blockArrival // Of this term's non-final blocks, oldest first.
 	commitP99 time.Duration
@@ -48,15 +54,18 @@ type blockArrival struct {
 // newTransferQueue starts congested if its predecessor was, or each term would admit another burst.
 func newTransferQueue(env *environment, shard protocol.ShardID) *transferQueue {
 	record := env.root.Shards[shard]
-	roundPayments := time.Duration(env.root.GetShardRate(shard)/rootchain.RateScale) * env.parameters.BlockInterval / time.Second
+	rate := env.root.GetShardRate(shard) / rootchain.RateScale
+	roundPayments := time.Duration(rate) * env.parameters.BlockInterval / time.Second
 	q := &transferQueue{
 		environment: env, shard: shard, pool: mempool.NewPool(), sizer: newBlockSizer(env.parameters, record, int(roundPayments)),
+		heavyPayers: make(map[protocol.Address]bool), floodShare: minBlockSize,
 		// A successor collects transfers for a while before its first block.
 		congestionStart: env.Loop.Elapsed() + env.parameters.LeaderTimeout,
 	}
 	if record.Head.Load.RefusalRate > 0 {
 		q.congestionEnd = q.getCongestionDeadline()
 		q.countRefusals(int(record.Head.Load.RefusalRate))
+		q.served.addEvents(env.Loop.Elapsed(), int(rate))
 	}
 	return q
 }
@@ -70,28 +79,67 @@ func (q *transferQueue) isCongested() bool {
 	return now >= q.congestionStart && q.pool.Len() > 0 || now < q.congestionEnd
 }
 
-// reserveCapacity returns nil if it has reserved capacity in the pool. The retry hint of a refusal is the
+// reserveCapacity returns nil if it has reserved capacity in the pool. The retry hint of an overload is the
 // time in which the wait falls to half of its limit, so the pool does not run empty before the retry.
 func (q *transferQueue) reserveCapacity(transfer *protocol.Transfer) *mempool.RefusalError {
-	maxDelay := maxQueueIntervals * q.parameters.BlockInterval
-	roundDelay := q.sizer.estimateDelay(q.pool.CountPayers())
-	// Unless the number of payers is near its limit, one crowded block says little about the next. A refusal
-	// would give an ordinary hot payer a backlog, whose resends then look like a flood.
-	minShare := 0
-	if roundDelay <= maxDelay*2/3 {
-		minShare = q.sizer.limit / minShareDivisor
-	}
-	delay := max(roundDelay, q.sizer.getInterval()*time.Duration(q.pool.CountBlocksAhead(transfer.Payer, minShare)))
-	if (delay <= maxDelay || !q.isCongested()) && q.pool.Reserve(transfer) == nil {
+	maxDelay, delay := maxQueueIntervals*q.parameters.BlockInterval, q.sizer.estimateDelay(q.pool.CountPayers())
+	isOverShare := q.pool.CountPayerPayments(transfer.Payer) >= q.getPayerLimit(transfer.Payer)
+	if (delay <= maxDelay && !isOverShare || !q.isCongested()) && q.pool.Reserve(transfer) == nil {
 		return nil
 	}
-	q.congestionEnd = q.getCongestionDeadline()
-	q.countRefusals(1)
-	reason := mempool.ReasonPayerOverShare
-	if roundDelay > maxDelay {
-		reason, delay = mempool.ReasonOverloaded, roundDelay
+	q.recordRefusals(1)
+	if isOverShare {
+		q.heavyPayers[transfer.Payer] = true
+	} else if delay > maxDelay {
+		return &mempool.RefusalError{Reason: mempool.ReasonOverloaded, RetryAfter: min(delay-maxDelay/2, mempool.MaxRetryAfter)}
 	}
-	return &mempool.RefusalError{Reason: reason, RetryAfter: min(max(delay, maxDelay)-maxDelay/2, mempool.MaxRetryAfter)}
+	return &mempool.RefusalError{Reason: mempool.ReasonPayerOverShare, RetryAfter: q.parameters.BlockInterval}
+}
+
+// getPayerLimit returns the payments that payer may have in a congested queue. A flood is on while the refusals
+// outnumber the served transfers of the payers that are not heavy. It would fill every block, and so delay them.
+func (q *transferQueue) getPayerLimit(payer protocol.Address) int {
+	switch now := q.Loop.Elapsed(); {
+	case q.refusals.getRate(now) <= q.served.getRate(now):
+		return maxQueueIntervals * max(q.sizer.limit, initialBlockSize)
+	case q.heavyPayers[payer]:
+		return q.floodShare
+	default: // A new leader must find the flooding payer before it fills a block.
+		return max(q.sizer.limit/2, initialBlockSize)
+	}
+}
+
+// observeCertificate gives a flood only what is certified in half a BlockInterval, or adds less than a quarter of one
+// to the term's fastest certification. Members need the rest of their time to catch up after a reshuffle.
+func (q *transferQueue) observeCertificate(size blockSize, latency time.Duration) {
+	q.sizer.observeCertificate(size, latency)
+	if interval := q.parameters.BlockInterval; len(q.heavyPayers) > 0 && latency < max(interval/2, q.sizer.minLatency+interval/4) {
+		q.floodShare += q.floodShare / 4
+	} else {
+		q.floodShare /= 2
+	}
+	q.floodShare = min(max(q.floodShare, q.sizer.limit/minFloodDivisor, minBlockSize), q.sizer.limit)
+}
+
+// evictTransfers refuses queued transfers. A flood's first burst would otherwise hold its senders for many terms.
+func (q *transferQueue) evictTransfers() {
+	evicted := q.pool.Evict(q.lastTakeTime-maxSojournIntervals*q.parameters.BlockInterval, q.getPayerLimit)
+	for _, sender := range slices.Sorted(maps.Keys(evicted)) {
+		for keys := range slices.Chunk(evicted[sender], mempool.MaxForwardTransfers) {
+			refusals := make([]mempool.Refusal, len(keys))
+			for index, key := range keys {
+				refusals[index] = mempool.Refusal{Key: key, Reason: mempool.ReasonPayerOverShare, RetryAfter: q.parameters.BlockInterval}
+			}
+			q.recordRefusals(len(refusals))
+			q.Loop.Send(&mempool.Refuse{Refusals: refusals}, sender)
+		}
+	}
+}
+
+// recordRefusals takes the leader's own refusals.
+func (q *transferQueue) recordRefusals(count int) {
+	q.congestionEnd = q.getCongestionDeadline()
+	q.countRefusals(count)
 }
 
 // countRefusals ignores a member's claim unless the leader's own hints can have caused the refusals.
@@ -103,8 +151,16 @@ func (q *transferQueue) countRefusals(count int) {
 
 // takeTransfers dequeues the transfers of the block at height.
 func (q *transferQueue) takeTransfers(height protocol.Height, maxPayments int) []*protocol.Transfer {
-	transfers, arrivalTimes := q.pool.Take(maxPayments, q.adjustRoundLimit())
-	q.served.addEvents(q.Loop.Elapsed(), len(transfers))
+	if q.isCongested() {
+		q.evictTransfers()
+	}
+	transfers, arrivalTimes := q.pool.Take(maxPayments)
+	q.lastTakeTime = q.Loop.Elapsed()
+	for _, transfer := range transfers {
+		if !q.heavyPayers[transfer.Payer] {
+			q.served.addEvents(q.lastTakeTime, 1)
+		}
+	}
 	if q.pool.Len() == 0 {
 		q.congestionStart = q.getCongestionDeadline()
 	}
@@ -115,23 +171,6 @@ func (q *transferQueue) takeTransfers(height protocol.Height, maxPayments int) [
 		q.commitP99 = 0
 	}
 	return transfers
-}
-
-// adjustRoundLimit returns the turns that each payer gets in the next block. There is no limit unless more
-// transfers are refused than served. The payer of such a flood would fill every block, and so delay all
-// others; it gets only what the quorum certifies within 1.5 BlockIntervals.
-func (q *transferQueue) adjustRoundLimit() int {
-	now := q.Loop.Elapsed()
-	if q.refusals.getRate(now) <= q.served.getRate(now) {
-		return protocol.MaxBlockPayments
-	}
-	if q.sizer.latency < q.parameters.BlockInterval*3/2 {
-		q.roundLimit += q.roundLimit / 16
-	} else {
-		q.roundLimit /= 2
-	}
-	q.roundLimit = min(max(q.roundLimit, q.sizer.limit/minShareDivisor), protocol.MaxBlockPayments)
-	return q.roundLimit
 }
 
 // observeFinalBlocks measures the latency of the blocks that have become final since its last call.

@@ -7,10 +7,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/host"
 	"github.com/salvora/salvora/internal/host/hosttest"
 	"github.com/salvora/salvora/internal/mempool"
 	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/protocol"
+)
+
+// Payers of offerTransfers.
+const (
+	distinctPayers = iota
+	floodingPayer
+	hotPayer
 )
 
 // queueFixture is a queue whose blocks hold initialBlockSize payments.
@@ -18,6 +26,7 @@ type queueFixture struct {
 	*transferQueue
 	world         *hosttest.World
 	transferCount uint64
+	evictedCount  int
 	refusals      map[mempool.Reason]int
 }
 
@@ -27,22 +36,26 @@ func newQueueFixture() *queueFixture {
 		Config: Config{Loop: world.StartNode(0).NewLoop()}, parameters: new(protocol.DefaultParameters(100, 1, time.Minute)),
 		root: &rootchain.State{Shards: []*rootchain.ShardRecord{{Head: new(protocol.ShardHeader)}}},
 	}
-	return &queueFixture{transferQueue: newTransferQueue(env, 0), world: world, refusals: make(map[mempool.Reason]int)}
+	f := &queueFixture{transferQueue: newTransferQueue(env, 0), world: world, refusals: make(map[mempool.Reason]int)}
+	host.Handle(env.Loop, func(_ protocol.ValidatorID, message *mempool.Refuse) error {
+		f.evictedCount += len(message.Refusals)
+		return nil
+	})
+	return f
 }
 
-// offerTransfers offers count transfers, from the zero address if isFlood and otherwise from distinct payers.
-func (f *queueFixture) offerTransfers(count int, isFlood bool) {
+func (f *queueFixture) offerTransfers(count int, payer byte) {
 	for range count {
 		f.transferCount++
-		transfer := &protocol.Transfer{Payments: make([]protocol.Payment, 1)}
+		transfer := &protocol.Transfer{Payer: protocol.Address{payer}, Payments: make([]protocol.Payment, 1)}
 		binary.BigEndian.PutUint64(transfer.ID[:], f.transferCount)
-		if !isFlood {
+		if payer == distinctPayers {
 			copy(transfer.Payer[:], transfer.ID[:])
 		}
 		if refusal := f.reserveCapacity(transfer); refusal != nil {
 			f.refusals[refusal.Reason]++
 		} else {
-			f.pool.Add(transfer, f.Loop.Elapsed())
+			f.pool.Add(transfer, 0, f.Loop.Elapsed())
 		}
 	}
 }
@@ -56,14 +69,14 @@ func TestQueueAdmitsABurst(t *testing.T) {
 	f := newQueueFixture()
 	f.world.RunFor(time.Minute)
 	f.buildBlock()
-	f.offerTransfers(10*initialBlockSize, true)
+	f.offerTransfers(10*initialBlockSize, floodingPayer)
 	require.Empty(t, f.refusals)
 }
 
 func TestUnboundedGrowthOverloadKeepsTheQueueShortAndTheBlocksFull(t *testing.T) {
 	f := newQueueFixture()
 	for range 40 {
-		f.offerTransfers(3*initialBlockSize, false)
+		f.offerTransfers(3*initialBlockSize, distinctPayers)
 		require.Len(t, f.buildBlock(), initialBlockSize)
 	}
 	load := f.reportLoad()
@@ -74,7 +87,7 @@ func TestUnboundedGrowthOverloadKeepsTheQueueShortAndTheBlocksFull(t *testing.T)
 
 	clear(f.refusals)
 	for range 8 {
-		f.offerTransfers(initialBlockSize/2, false)
+		f.offerTransfers(initialBlockSize/2, distinctPayers)
 		f.buildBlock()
 	}
 	require.Empty(t, f.refusals)
@@ -82,30 +95,47 @@ func TestUnboundedGrowthOverloadKeepsTheQueueShortAndTheBlocksFull(t *testing.T)
 }
 
 func TestFloodingPayerFillsBlocksOnlyWhileTheQuorumIsFast(t *testing.T) {
-	const otherCount = 200
+	const otherCount, hotCount = 200, 400
 	f := newQueueFixture()
 	for _, test := range []struct {
 		latency      time.Duration
 		expectedSize int
-	}{{100 * time.Millisecond, initialBlockSize}, {500 * time.Millisecond, otherCount + initialBlockSize/minShareDivisor}} {
-		f.sizer.latency = test.latency
+	}{{400 * time.Millisecond, initialBlockSize}, {480 * time.Millisecond, otherCount + hotCount + minBlockSize}} {
 		var block []*protocol.Transfer
 		for range 50 {
-			f.offerTransfers(3*initialBlockSize, true)
-			f.offerTransfers(otherCount, false)
+			f.offerTransfers(3*initialBlockSize, floodingPayer)
+			f.offerTransfers(hotCount, hotPayer)
+			f.offerTransfers(otherCount, distinctPayers)
 			block = f.buildBlock()
+			f.observeCertificate(blockSize{own: len(block)}, test.latency)
 		}
 		require.Len(t, block, test.expectedSize)
+	}
+}
+
+func TestCongestedQueueEvictsAPayersBacklog(t *testing.T) {
+	for name, test := range map[string]struct{ payerCount, otherCount int }{
+		"flood":                    {5 * initialBlockSize, initialBlockSize / 2},
+		"hot payer in an overload": {100, 2 * initialBlockSize},
+	} {
+		f := newQueueFixture()
+		for range 24 {
+			f.offerTransfers(test.payerCount, floodingPayer)
+			f.offerTransfers(test.otherCount, distinctPayers)
+			f.buildBlock()
+		}
+		require.Less(t, f.reportLoad().QueueAgeMillis, uint32(3500), name)
+		require.Positive(t, f.evictedCount, name)
 	}
 }
 
 func TestOneCrowdedBlockDoesNotRefuseAHotPayer(t *testing.T) {
 	f := newQueueFixture()
 	f.world.RunFor(time.Minute)
-	f.offerTransfers(2*initialBlockSize, false)
+	f.offerTransfers(2*initialBlockSize, distinctPayers)
 	f.buildBlock()
 	require.True(t, f.isCongested())
-	f.offerTransfers(initialBlockSize/4, true)
+	f.offerTransfers(initialBlockSize/4, floodingPayer)
 	require.Empty(t, f.refusals)
 }
 
@@ -113,11 +143,11 @@ func TestFloodingPayerDelaysNoOtherPayer(t *testing.T) {
 	const otherCount = initialBlockSize * 3 / 4
 	f := newQueueFixture()
 	for range 40 {
-		f.offerTransfers(5*initialBlockSize, true)
-		f.offerTransfers(otherCount, false)
+		f.offerTransfers(5*initialBlockSize, floodingPayer)
+		f.offerTransfers(otherCount, distinctPayers)
 		counts := make(map[bool]int)
 		for _, transfer := range f.buildBlock() {
-			counts[transfer.Payer == protocol.Address{}]++
+			counts[transfer.Payer == protocol.Address{floodingPayer}]++
 		}
 		require.Equal(t, otherCount, counts[false])
 		require.Positive(t, counts[true])

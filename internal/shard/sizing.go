@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/salvora/salvora/internal/rootchain"
@@ -20,13 +21,22 @@ const (
 	// maxBlockGrowth bounds the limit by a multiple of a certified block, because a small block says little
 	// about a large one.
 	maxBlockGrowth = 4
+	// maxBurstFactor bounds, as a multiple of the limit, a block that uses the capacity left by those before it.
+	maxBurstFactor = 2
 )
 
-// blockSizer keeps a leader's blocks at a size that the quorum certifies well within LeaderTimeout.
+// blockSizer keeps a leader's uncertified blocks at a total size that the quorum certifies well within LeaderTimeout.
 type blockSizer struct {
 	parameters *protocol.Parameters
-	limit      int
+	limit      int           // For each of maxUncertifiedBlocks blocks.
 	latency    time.Duration // From the proposal of the latest certified block to its certificate.
+	minLatency time.Duration // Of this term; 0 before its first certificate.
+}
+
+// blockSize is the work that the quorum had before it when a block was proposed.
+type blockSize struct {
+	own   int
+	ahead int // Of the uncertified blocks before it.
 }
 
 // newBlockSizer takes over the limit that the head reports, as far as the head's own size, or the
@@ -48,16 +58,18 @@ func newBlockSizer(parameters *protocol.Parameters, record *rootchain.ShardRecor
 
 func (s *blockSizer) setLimit(size int) { s.limit = min(max(size, minBlockSize), maxBlockSize) }
 
-// observeCertificate scales the certified size to the target latency. Part of the latency is fixed, so
+// observeCertificate scales the size that was in flight to the target latency. Part of the latency is fixed, so
 // that underestimates the spare capacity. One slow block at most halves the limit: it may be a pause.
-func (s *blockSizer) observeCertificate(size int, latency time.Duration) {
-	s.latency = latency
+func (s *blockSizer) observeCertificate(size blockSize, latency time.Duration) {
+	latency = max(latency, time.Millisecond)
+	s.latency, s.minLatency = latency, min(cmp.Or(s.minLatency, latency), latency)
 	target := s.parameters.LeaderTimeout * 3 / 8
-	switch scaledSize := int(time.Duration(size) * target / max(latency, target/maxBlockGrowth)); {
+	scaleSize := func(size int) int { return int(time.Duration(size) * target / latency) }
+	switch meanSize := (size.ahead + size.own) / maxUncertifiedBlocks; {
 	case latency < target:
-		s.setLimit(max(s.limit, scaledSize))
+		s.setLimit(max(s.limit, min(scaleSize(meanSize), maxBlockGrowth*size.own)))
 	case latency > s.parameters.LeaderTimeout/2:
-		s.setLimit(min(s.limit, max(scaledSize, s.limit/2)))
+		s.setLimit(min(s.limit, max(scaleSize(max(meanSize, size.own)), s.limit/2)))
 	}
 }
 
@@ -70,12 +82,15 @@ func (s *blockSizer) estimateDelay(paymentCount int) time.Duration {
 	return s.getInterval() * time.Duration(paymentCount) / time.Duration(min(s.limit, protocol.MaxBlockPayments))
 }
 
-// getCreditLimit lets credits take three quarters of a block. The rest keeps the shard's payers served.
-func (s *blockSizer) getCreditLimit() int { return s.limit * creditsPerPayment * 3 / 4 }
-
-// getPaymentLimit returns the capacity that remains when creditCount credits wait.
-func (s *blockSizer) getPaymentLimit(creditCount int) int {
-	return min(s.limit-min(creditCount, s.getCreditLimit())/creditsPerPayment, protocol.MaxBlockPayments)
+// getBlockLimits returns the capacity of a block behind uncertified ones of aheadSize, when creditCount credits
+// wait. They may take three quarters of it. The rest keeps the shard's payers served.
+func (s *blockSizer) getBlockLimits(aheadSize, creditCount int) (paymentLimit, creditLimit int) {
+	size := s.limit
+	if s.latency > 0 {
+		size = min(max(maxUncertifiedBlocks*s.limit-aheadSize, s.limit), maxBurstFactor*s.limit, maxBlockSize)
+	}
+	creditLimit = size * creditsPerPayment * 3 / 4
+	return min(size-min(creditCount, creditLimit)/creditsPerPayment, protocol.MaxBlockPayments), creditLimit
 }
 
 func measureBlockSize(body *protocol.ShardBody) int {

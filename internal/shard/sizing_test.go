@@ -18,11 +18,24 @@ func TestBlockSizeFollowsTheQuorum(t *testing.T) {
 	sizer := newTestSizer(protocol.ShardHeader{}, 0)
 	for _, paymentsPerSecond := range []time.Duration{8000, 200, 3000} {
 		for range 10 {
-			sizer.observeCertificate(sizer.limit, 200*time.Millisecond+time.Duration(sizer.limit)*time.Second/paymentsPerSecond)
+			sizer.observeCertificate(blockSize{own: sizer.limit, ahead: 2 * sizer.limit}, 200*time.Millisecond+time.Duration(sizer.limit)*time.Second/paymentsPerSecond)
 		}
 		require.Greater(t, sizer.latency, sizer.parameters.LeaderTimeout/4, "%d payments per second", paymentsPerSecond)
 		require.LessOrEqual(t, sizer.latency, sizer.parameters.LeaderTimeout/2, "%d payments per second", paymentsPerSecond)
 	}
+}
+
+func TestBurstAfterLightLoadIsCertifiedWithinLeaderTimeout(t *testing.T) {
+	const paymentCost = 300 * time.Microsecond
+	sizer := newTestSizer(protocol.ShardHeader{}, 0)
+	sizer.observeCertificate(blockSize{own: 700}, 700*paymentCost)
+	aheadSize := 0
+	for range maxUncertifiedBlocks {
+		paymentLimit, _ := sizer.getBlockLimits(aheadSize, 0)
+		aheadSize += paymentLimit
+	}
+	require.Greater(t, aheadSize, maxUncertifiedBlocks*sizer.limit)
+	require.Less(t, time.Duration(aheadSize)*paymentCost, sizer.parameters.LeaderTimeout*2/3)
 }
 
 func TestFirstBlockLimit(t *testing.T) {

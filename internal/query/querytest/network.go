@@ -133,7 +133,7 @@ func (n *Network) runRound() {
 func (s *Shard) QueueTransfer(transfer *protocol.Transfer) error {
 	err := s.Pool.Reserve(transfer)
 	if err == nil {
-		s.Pool.Add(transfer, 0)
+		s.Pool.Add(transfer, 0, 0)
 	}
 	return err
 }
@@ -142,7 +142,7 @@ func (n *Network) buildBlock(id protocol.ShardID) *ledger.Execution {
 	root, shard := n.Chain.State, n.Shards[id]
 	record := root.Shards[id]
 	draft := ledger.Draft{Epoch: record.Term.Epoch, Term: record.Term.Number, Closing: record.Successor != nil}
-	draft.Transfers, _ = shard.Pool.Take(protocol.MaxBlockPayments, protocol.MaxBlockPayments)
+	draft.Transfers, _ = shard.Pool.Take(protocol.MaxBlockPayments)
 	for source, cursor := range record.Head.Cursors {
 		head := root.Shards[source].Head
 		if cursor < head.Sent[id] {
