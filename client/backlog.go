@@ -2,6 +2,7 @@ package client
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/salvora/salvora/protocol"
@@ -31,7 +32,7 @@ func (t *tracker) sendBacklog(now time.Time) bool {
 			count = min(count, progress.window.countFree())
 		}
 		isBusy := group.kind == resendQueued || group.kind == resendOrdinary && group.status == StatusBusy
-		isOverload := isBusy && now.Sub(submissions[0].startTime) > maxFIFOAge
+		isOverload := isBusy && (t.parkedGroups[group] || now.Sub(submissions[0].startTime) > maxFIFOAge)
 		if isOverload {
 			count = min(count, countSpareCapacity(progress.head))
 		}
@@ -39,6 +40,7 @@ func (t *tracker) sendBacklog(now time.Time) bool {
 			count = t.resends.reserveResends(group, count)
 		}
 		if isOverload {
+			t.parkSubmissions(group, submissions[:len(submissions)-count])
 			submissions = submissions[len(submissions)-count:]
 		}
 		if group.kind != resendQueued || isOverload {
@@ -53,7 +55,19 @@ func (t *tracker) sendBacklog(now time.Time) bool {
 	for shard := range t.sender.shards {
 		t.sender.shards[shard].arrivalCount = 0
 	}
+	if len(t.parkedGroups) > 0 {
+		t.unparked = slices.DeleteFunc(t.unparked, func(s *submission) bool { return s.isParked })
+	}
 	return len(due) > 0
+}
+
+func (t *tracker) parkSubmissions(group resendGroup, submissions []*submission) {
+	for _, s := range submissions {
+		s.isParked = true
+	}
+	if len(submissions) > 0 {
+		t.parkedGroups[group] = true
+	}
 }
 
 // countSpareCapacity returns how many transfers of an overload's backlog one scan may resend after head, which
@@ -79,7 +93,8 @@ func (t *tracker) collectDue(now time.Time) map[resendGroup][]*submission {
 		}
 		due[group] = append(due[group], s)
 	}
-	for _, s := range t.submissions {
+	for _, s := range t.unparked {
+		s.isParked = false
 		if s.isInFlight {
 			t.sender.checkTimeout(s, now)
 		}
@@ -91,10 +106,12 @@ func (t *tracker) collectDue(now time.Time) map[resendGroup][]*submission {
 		}
 	}
 	for shard, submissions := range lapsed {
-		if len(submissions) > 0 && !t.sweeper.takeLapsed(t.ctx, t.client, t.sender.shards[shard].head, submissions, now) {
-			for _, s := range submissions {
-				addIfDue(s)
-			}
+		if len(submissions) > 0 && t.sweeper.takeLapsed(t.ctx, t.client, t.sender.shards[shard].head, submissions, now) {
+			t.parkSubmissions(submissions[0].getResendGroup(), submissions)
+			continue
+		}
+		for _, s := range submissions {
+			addIfDue(s)
 		}
 	}
 	return due

@@ -13,10 +13,11 @@ import (
 )
 
 func newTestTracker(start time.Time) (*tracker, *stream) {
-	node, open := new(endpoint), new(stream)
+	node := new(endpoint)
+	open := &stream{node: node}
 	return &tracker{
 		client: &Client{shardCount: 1}, uncommitted: make(map[protocol.Hash][]*submission),
-		resends: make(resendBudget), overShareTimes: make(map[protocol.Address]time.Time),
+		resends: make(resendBudget), overShareTimes: make(map[protocol.Address]time.Time), parkedGroups: make(map[resendGroup]bool),
 		sender: &sender{
 			nodes:  &directory{answerTimeout: time.Hour, routes: []route{{active: []*endpoint{node}, rankTime: start.Add(time.Hour)}}},
 			shards: make([]shardProgress, 1), streams: map[*endpoint]*stream{node: open},
@@ -75,6 +76,27 @@ func TestBacklogDrainsOldestFirstOnlyAfterAShortOutage(t *testing.T) {
 		require.True(t, slices.Equal(tracked.submissions[expectedFirst:][:minDrainCount], open.unsent), "outage of %v", outage)
 		addSubmissions(1, start.Add(outage))
 		require.Equal(t, outage > maxFIFOAge, len(open.unsent) > minDrainCount, "outage of %v", outage)
+	}
+}
+
+func TestOnlyFullScansVisitTheBacklogOfAnOverload(t *testing.T) {
+	const refusedCount = 10 * resendsPerScan
+	start := time.Now().Add(-2 * maxFIFOAge)
+	tracked, open := newTestTracker(start)
+	tracked.poller.dueTime = start.Add(time.Hour)
+	for range refusedCount {
+		tracked.startSubmissions([]*submission{{ctx: t.Context(), onReceipt: func(Receipt) {}}}, start)
+		require.NoError(t, tracked.applyClaim(open.unsent[0], newRefusal(mempool.ReasonPayerOverShare), start))
+		open.unsent = nil
+	}
+	for _, step := range []struct {
+		fullScanDelay time.Duration
+		expectedCount int
+	}{{0, resendsPerScan}, {time.Hour, resendsPerScan}, {0, 2 * resendsPerScan}} {
+		tracked.fullScanTime = start.Add(step.fullScanDelay)
+		tracked.runScan()
+		require.Len(t, open.unsent, step.expectedCount)
+		require.Len(t, tracked.unparked, step.expectedCount)
 	}
 }
 

@@ -44,6 +44,7 @@ type submission struct {
 
 	startTime time.Time
 	isLapsed  bool // The shard's head has passed ValidUntil, so the status can no longer change.
+	isParked  bool // Left unsent in the backlog of an overload, which only a full scan visits.
 	wasSwept  bool // A sweep left the status open, because the payer has moved.
 	attempt
 }
@@ -61,6 +62,9 @@ type tracker struct {
 	sender         *sender
 	resends        resendBudget
 	submissions    []*submission                   // In order of arrival, until a scan finds them committed or done.
+	unparked       []*submission                   // The part of submissions that every scan visits.
+	parkedGroups   map[resendGroup]bool            // Those with parked submissions.
+	fullScanTime   time.Time                       // When the next full scan is due.
 	uncommitted    map[protocol.Hash][]*submission // By body hash.
 	unsettled      [][]*submission                 // By the destination that they wait for.
 	overShareTimes map[protocol.Address]time.Time  // Of each payer's latest such refusal, for maxFIFOAge.
@@ -74,8 +78,8 @@ func startTracker(ctx context.Context, c *Client, maxPending int) *tracker {
 		ctx: ctx, client: c, maxPending: maxPending, slots: semaphore.NewWeighted(int64(maxPending)),
 		inbox: newMailbox(maxPending), messages: make(chan *streamMessage, maxQueuedMessages), stopped: make(chan struct{}),
 		resends: make(resendBudget), uncommitted: make(map[protocol.Hash][]*submission),
-		overShareTimes: make(map[protocol.Address]time.Time),
-		unsettled:      make([][]*submission, c.shardCount), poller: headPoller{results: make(chan *Heads, maxPolls)},
+		overShareTimes: make(map[protocol.Address]time.Time), parkedGroups: make(map[resendGroup]bool),
+		unsettled: make([][]*submission, c.shardCount), poller: headPoller{results: make(chan *Heads, maxPolls)},
 	}
 	t.sender, t.sweeper = newSender(ctx, c, t.messages), newSweeper(c.shardCount)
 	go t.run()
@@ -115,9 +119,7 @@ func (t *tracker) run() {
 		case message := <-t.messages:
 			t.handleMessage(message, time.Now())
 		case <-scanTimer.C:
-			start := time.Now()
-			t.scanSubmissions(start)
-			scanTimer.Reset(min(max(scanInterval, scanPauseFactor*time.Since(start)), maxScanPause))
+			scanTimer.Reset(t.runScan())
 		case <-t.ctx.Done():
 			t.inbox.close()
 			for _, s := range slices.Concat(t.submissions, slices.Concat(t.unsettled...), t.inbox.takeAll()) {
@@ -128,10 +130,30 @@ func (t *tracker) run() {
 	}
 }
 
+// runScan returns the time until the next scan. A large backlog makes only the full scans rare, so it does not
+// delay the timeouts and retries of other transfers.
+func (t *tracker) runScan() time.Duration {
+	start := time.Now()
+	isFinished := func(s *submission) bool { return s.receipt.Status == StatusCommitted || t.finishIfCanceled(s) }
+	isFull := len(t.parkedGroups) == 0 || !start.Before(t.fullScanTime)
+	if isFull {
+		t.submissions = slices.DeleteFunc(t.submissions, isFinished)
+		clear(t.unparked)
+		t.unparked = append(t.unparked[:0], t.submissions...)
+		clear(t.parkedGroups)
+	} else {
+		t.unparked = slices.DeleteFunc(t.unparked, isFinished)
+	}
+	t.scanSubmissions(start)
+	pause := min(max(scanInterval, scanPauseFactor*time.Since(start)), maxScanPause)
+	if isFull && len(t.parkedGroups) > 0 {
+		t.fullScanTime = time.Now().Add(pause)
+		return scanInterval
+	}
+	return pause
+}
+
 func (t *tracker) scanSubmissions(now time.Time) {
-	t.submissions = slices.DeleteFunc(t.submissions, func(s *submission) bool {
-		return s.receipt.Status == StatusCommitted || t.finishIfCanceled(s)
-	})
 	for shard, waiting := range t.unsettled {
 		t.unsettled[shard] = slices.DeleteFunc(waiting, t.finishIfCanceled)
 	}
@@ -161,7 +183,7 @@ func (t *tracker) startSubmissions(submissions []*submission, now time.Time) {
 		s.startTime = now
 		t.sender.shards[s.receipt.Shard].arrivalCount++
 	}
-	t.submissions = append(t.submissions, submissions...)
+	t.submissions, t.unparked = append(t.submissions, submissions...), append(t.unparked, submissions...)
 	t.sender.sendBatch(slices.DeleteFunc(submissions, func(s *submission) bool { return t.sender.shards[s.receipt.Shard].hasQueue }), now)
 }
 
