@@ -14,8 +14,11 @@ import (
 
 const (
 	fetchInterval = 500 * time.Millisecond
-	// fetchTimeout is short, so that a paused validator cannot delay a request until its blocks are pruned.
-	fetchTimeout = 4 * time.Second
+	// hedgeInterval is short, so that a paused or slow validator cannot delay a download until its blocks are pruned.
+	hedgeInterval = 4 * time.Second
+	// attemptIntervals is the timeout of one download, in hedgeIntervals. It exceeds the time after which the
+	// client avoids a slow validator.
+	attemptIntervals = 5
 )
 
 // Follower downloads one shard's final blocks before validators prune them.
@@ -39,11 +42,43 @@ func (f *Follower) FetchBlocks(ctx context.Context, lastHeight protocol.Height) 
 }
 
 func (f *Follower) fetchToHead(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
-	defer cancel()
-	blocks, err := f.Client.GetFinalBlocks(ctx, f.Shard, f.Height+1)
+	from := f.Height + 1
+	blocks, err := fetchWithHedging(ctx, func(ctx context.Context) ([]*protocol.ShardBlock, error) {
+		return f.Client.GetFinalBlocks(ctx, f.Shard, from)
+	})
 	for _, block := range blocks {
 		f.Blocks, f.Height = append(f.Blocks, ConvertBlock(block)), block.Header.Height
 	}
 	return err
+}
+
+// fetchWithHedging starts fetch once in each hedgeInterval, and returns the first result that is no timeout.
+func fetchWithHedging(ctx context.Context, fetch func(context.Context) ([]*protocol.ShardBlock, error)) ([]*protocol.ShardBlock, error) {
+	type result struct {
+		blocks []*protocol.ShardBlock
+		err    error
+	}
+	results := make(chan result)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for {
+		go func() {
+			attemptContext, cancelAttempt := context.WithTimeout(ctx, attemptIntervals*hedgeInterval)
+			defer cancelAttempt()
+			blocks, err := fetch(attemptContext)
+			if attemptContext.Err() == nil {
+				select {
+				case results <- result{blocks, err}:
+				case <-ctx.Done():
+				}
+			}
+		}()
+		select {
+		case first := <-results:
+			return first.blocks, first.err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(hedgeInterval):
+		}
+	}
 }
