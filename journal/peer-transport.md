@@ -99,6 +99,7 @@ the Go scheduler and its monitor thread 11%, logs 5%, probes 3% and the maintena
 Every validator queries the 400 root members (S6), which needs about 320,000 handshakes (computed), and redialed each stopped
 peer every second. One committee then lost two more terms under `weak` leaders, because epoch 0 has no scores.
 
-Dials after a refusal now share 16 slots per process, and `cluster up` starts the root last. With 440 validators on 14 cores
+Dials after a refusal now share 16 slots per process, and `cluster up` starts the root last. Together with the larger GC
+headroom, the same start then took about 44 s (one run, with 45 s epochs). With 440 validators on 14 cores
 that gained nothing (25.5 s before, 27.0 s after). With 1,000 on 14 cores, open sockets fell from 1.1 to 0.63 million, but no
 variant was ready within 150 s. While the root stalls, followers and members keep dialing new peers.
