@@ -26,15 +26,20 @@ func (t *tracker) sendBacklog(now time.Time) bool {
 	for shard := range t.sender.shards {
 		t.sender.shards[shard].hasQueue = false
 	}
+	overloadCounts := make([]int, len(t.sender.shards)) // Of the groups that share each shard's spare capacity.
+	for group, submissions := range due {
+		if t.isOverloadBacklog(group, submissions, now) {
+			overloadCounts[group.shard]++
+		}
+	}
 	for group, submissions := range due {
 		progress, count := &t.sender.shards[group.shard], len(submissions)
 		if group.kind == resendOrdinary || group.kind == resendQueued {
 			count = min(count, progress.window.countFree())
 		}
-		isBusy := group.kind == resendQueued || group.kind == resendOrdinary && group.status == StatusBusy
-		isOverload := isBusy && (t.parkedGroups[group] || now.Sub(submissions[0].startTime) > maxFIFOAge)
+		isOverload := t.isOverloadBacklog(group, submissions, now)
 		if isOverload {
-			count = min(count, countSpareCapacity(progress.head))
+			count = min(count, max(countSpareCapacity(progress.head)/overloadCounts[group.shard], 1))
 		}
 		if group.kind != resendQueued {
 			count = t.resends.reserveResends(group, count)
@@ -47,7 +52,7 @@ func (t *tracker) sendBacklog(now time.Time) bool {
 			t.resends.refundResends(group, count-t.sender.sendBatch(submissions[:count], now))
 		} else {
 			count = min(count, max(drainFactor*progress.arrivalCount, minDrainCount))
-			if t.sender.sendBatch(submissions[:count], now) < len(submissions) && !group.isDemoted {
+			if t.sender.sendBatch(submissions[:count], now) < len(submissions) && group.payer == (protocol.Address{}) {
 				progress.hasQueue = true
 			}
 		}
@@ -59,6 +64,11 @@ func (t *tracker) sendBacklog(now time.Time) bool {
 		t.unparked = slices.DeleteFunc(t.unparked, func(s *submission) bool { return s.isParked })
 	}
 	return len(due) > 0
+}
+
+func (t *tracker) isOverloadBacklog(group resendGroup, due []*submission, now time.Time) bool {
+	isBusy := group.kind == resendQueued || group.kind == resendOrdinary && group.status == StatusBusy
+	return isBusy && (t.parkedGroups[group] || now.Sub(due[0].startTime) > maxFIFOAge)
 }
 
 func (t *tracker) parkSubmissions(group resendGroup, submissions []*submission) {
@@ -88,8 +98,8 @@ func (t *tracker) collectDue(now time.Time) map[resendGroup][]*submission {
 			return
 		}
 		group := s.getResendGroup()
-		if group.kind == resendQueued {
-			_, group.isDemoted = t.overShareTimes[s.Payer]
+		if group.kind == resendQueued && !t.overShareTimes[s.Payer].IsZero() {
+			group.payer = s.Payer // No other payer waits behind its backlog.
 		}
 		due[group] = append(due[group], s)
 	}

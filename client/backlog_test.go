@@ -84,8 +84,9 @@ func TestOnlyFullScansVisitTheBacklogOfAnOverload(t *testing.T) {
 	start := time.Now().Add(-2 * maxFIFOAge)
 	tracked, open := newTestTracker(start)
 	tracked.poller.dueTime = start.Add(time.Hour)
-	for range refusedCount {
+	for index := range refusedCount {
 		tracked.startSubmissions([]*submission{{ctx: t.Context(), onReceipt: func(Receipt) {}}}, start)
+		open.unsent[0].Payer[0] = byte(index % 2) // Both payers share one allowance.
 		require.NoError(t, tracked.applyClaim(open.unsent[0], newRefusal(mempool.ReasonPayerOverShare), start))
 		open.unsent = nil
 	}

@@ -29,8 +29,6 @@ type resendGroup struct {
 	status Status
 	kind   resendKind
 	payer  protocol.Address // Zero unless that payer is over its share.
-	// isDemoted marks the queued transfers of payers that were recently over their share. No others wait behind them.
-	isDemoted bool
 }
 
 // resendBudget limits resends to a low fixed rate plus the rate of proven progress. Otherwise the resends
