@@ -10,9 +10,9 @@ import (
 
 const (
 	// maxSpreadDuration bounds the blocks that a paced mover must replay.
-	maxSpreadDuration = 20 * time.Second
+	maxSpreadDuration = time.Minute
 	// minPacedChunks are due in each second, so a paced download never looks stalled.
-	minPacedChunks = 16
+	minPacedChunks = 4
 )
 
 // getSpreadDuration returns the start of an epoch over which its downloads and deletions are
