@@ -40,7 +40,8 @@ func (d *conflictDetector) enterView(view protocol.View) {
 func (d *conflictDetector) findConflict(currentView protocol.View, from, signer protocol.ValidatorID, vote *SignedStatement) (*SignedStatement, bool) {
 	key := conflictKey{signer, vote.Statement.Kind, vote.Statement.View}
 	first := d.firstVotes[key]
-	if first == nil && key.view <= currentView && key.view+conflictViews > currentView {
+	// handleProposal bounds the view of an early proposal.
+	if first == nil && (key.view <= currentView || key.kind == protocol.RootPropose) && key.view+conflictViews > currentView {
 		d.firstVotes[key] = vote
 	}
 	if first == nil || first.Statement == vote.Statement || d.reporters[from] {

@@ -79,6 +79,7 @@ func (i *instance) updateView() {
 	i.conflicts.enterView(view)
 	if run := getRun(view); run != getRun(previous.view) {
 		i.schedule.enterRun(run, now)
+		maps.DeleteFunc(i.earlyProposals, func(old protocol.View, _ *treeNode) bool { return old < view })
 		i.loop.KeepConnected(leaderConnectionGroup, i.schedule.listLeaders(run, lookaheadRuns+1))
 		if i.schedule.getLeader(run+1) == i.self || previous.view == 0 && i.getLeader(view) == i.self {
 			i.disseminator.probeRelays(view)
