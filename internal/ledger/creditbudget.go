@@ -9,6 +9,14 @@ import (
 // CreditCounts holds the payments of one block by destination. Netting can only make its credits fewer.
 type CreditCounts map[protocol.ShardID]int
 
+// ReleaseTransfer undoes the reservation of State.ReserveAdmission.
+func (c CreditCounts) ReleaseTransfer(owners *protocol.SlotTable, transfer *protocol.Transfer) {
+	for _, payment := range transfer.Payments {
+		destination := owners.GetOwner(payment.Payee)
+		c[destination] = max(c[destination]-1, 0)
+	}
+}
+
 // creditBudget applies the root chain's credit windows to the block after parent. A transfer needs one free
 // position in each of its windows, so a batch fits any window and exceeds it by less than protocol.MaxPayees.
 // A nil budget admits everything.

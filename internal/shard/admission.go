@@ -152,6 +152,7 @@ func (q *admissionQueue) takeNextForwarder() (sender *forwarder, batch []*protoc
 		if err != nil {
 			refusals = append(refusals, mempool.Refusal{Key: key, Reason: mempool.GetRefusalReason(err)})
 		} else if refusal := q.queue.reserveCapacity(transfer); refusal != nil {
+			q.reservedCredits.ReleaseTransfer(q.root.Slots.SlotTable, transfer)
 			refusals = append(refusals, mempool.Refusal{Key: key, Reason: refusal.Reason, RetryAfter: refusal.RetryAfter})
 		} else {
 			batch = append(batch, transfer)
