@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"sync/atomic"
 
 	"github.com/salvora/salvora/protocol"
 )
@@ -31,12 +32,10 @@ func NewAccountIndex(ctx context.Context, accountCount uint64) (*AccountIndex, e
 	}
 	err := protocol.DeriveDevelopmentAddresses(ctx, int(accountCount), func(index int, address protocol.Address) {
 		a.addresses[index], a.keys[index] = address, address.AccountKey()
+		a.insertIndex(uint32(index))
 	})
 	if err != nil {
 		return nil, err
-	}
-	for index, key := range a.keys {
-		*a.findBucket(key) = uint32(index) + 1
 	}
 	return a, nil
 }
@@ -44,18 +43,24 @@ func NewAccountIndex(ctx context.Context, accountCount uint64) (*AccountIndex, e
 // GetAddress returns the address of the development account at index.
 func (a *AccountIndex) GetAddress(index uint32) protocol.Address { return a.addresses[index] }
 
-func (a *AccountIndex) findIndex(key protocol.AccountKey) (index uint32, found bool) {
-	bucket := *a.findBucket(key)
-	return bucket - 1, bucket != 0
+// insertIndex may run concurrently for different accounts.
+func (a *AccountIndex) insertIndex(index uint32) {
+	for position := a.getFirstPosition(a.keys[index]); !atomic.CompareAndSwapUint32(&a.buckets[position], 0, index+1); {
+		position = (position + 1) % len(a.buckets)
+	}
 }
 
-// findBucket returns the bucket that holds key, or else the empty one that would. Buckets are in the order
-// of their keys, as a chunk's accounts are, so an audit reads them sequentially.
-func (a *AccountIndex) findBucket(key protocol.AccountKey) *uint32 {
-	bucketCount := uint64(len(a.buckets))
-	position, _ := bits.Mul64(binary.BigEndian.Uint64(key[:]), bucketCount)
+func (a *AccountIndex) findIndex(key protocol.AccountKey) (index uint32, found bool) {
+	position := a.getFirstPosition(key)
 	for a.buckets[position] != 0 && a.keys[a.buckets[position]-1] != key {
-		position = (position + 1) % bucketCount
+		position = (position + 1) % len(a.buckets)
 	}
-	return &a.buckets[position]
+	return a.buckets[position] - 1, a.buckets[position] != 0
+}
+
+// getFirstPosition returns where probing for key starts. Buckets are in the order of their keys, as a chunk's
+// accounts are, so an audit reads them sequentially.
+func (a *AccountIndex) getFirstPosition(key protocol.AccountKey) int {
+	position, _ := bits.Mul64(binary.BigEndian.Uint64(key[:]), uint64(len(a.buckets)))
+	return int(position)
 }
