@@ -5,7 +5,7 @@
 Scores are medians over 8 epochs, so they show a slowdown after about 4. By then ordinary rotation has already repaired
 it. Every validator also needs to name the worst committee, but only a leader knows its queue.
 
-All figures are measured, one run each: 3 committees of 100 on five AMD EPYC virtual machines of 8 cores, with the
+Unless noted, figures are measured, one run each: 3 committees of 100 on five AMD EPYC virtual machines of 8 cores, with the
 client on a sixth and no added delay. [docs/health.md](../docs/health.md#measured-results) has the final runs.
 
 ## Signals for a short epoch
@@ -35,7 +35,7 @@ members that have no state.
   the stalled committee kept readiness false past the load time.
 - **The credit backlog** reached 17,259 in the third, against a limit of 16,384. It jumped right after the backlog had
   drained, when clients could resend what had been refused. The bound is in time, so it admits 4 s of such a burst.
-- **Slow links instead of slow processors. Not fixed.** With 40% of the machines at 1.5 Mbit/s and 1,200 transfers/s per
+- **Slow links instead of slow processors** ([fixed later](#slow-links)). With 40% of the machines at 1.5 Mbit/s and 1,200 transfers/s per
   committee, the root nearly stopped. A root quorum needs some of those machines, and pushed fragments filled their
   downlinks. They now ask relays to pause. At 3 Mbit/s and 2,200/s the network then ran for 40 s, until their snapshot
   downloads began, and collapsed again. Root block responses, fragments and state sync then shared the full
@@ -94,3 +94,69 @@ is 524,288 (calculated, for honest leaders). That exceeds the scenario's 390,000
 replacement that is as strict must assert the time: once the credit age is 4 s and the sources' non-final blocks are final,
 the backlog must not grow until it has drained. `max_queued_payments` of 16,384 is likewise only a target, since a burst may
 fill the pool of 65,536. Both limits are unchanged, so the runs that exceeded them count as misses.
+
+## A window for credits
+
+The runs from here on used 5 to 14 cores of one Zen 5 machine, whose other cores and disk were busy.
+
+On/off backpressure admits 4 to 8 s of resends when it turns off. Options:
+
+| Option | Result |
+|---|---|
+| A lower `max_credit_backlog` | Not built. One count cannot suit 600/s and 6,000/s, and the sources' non-final blocks still exceed it. |
+| A threshold that follows the applied rate | Not built. It has the same overshoot, and refuses a step from idle. |
+| **A window for each stream, only after congestion** | Chosen. It counts non-final blocks, so voters enforce it to within one batch. |
+
+The leader also charges the window at admission. Otherwise the resends would enter its pool, and take the room of other
+payments in blocks that cannot hold them.
+
+| Weak members | Seats | Cores | Peak credit backlog | Other limits |
+|---|---|---|---|---|
+| Mid-run | 20 | 5 | 2,954 | Met. Status after 3.5 s, others' p99 of 2.5 s, repair after 60 s. |
+| From genesis | 40 | 8 | 3,338 | **Missed.** The cores were saturated, and other processes stalled the disk for a minute. |
+| Mid-run, the file as written | 100 | 14 | 4,466 | **Missed.** The cores were saturated before the fault, at 48 ms/s for each validator. Status after 3.4 s. |
+
+The window does not bound the first congestion, which admits up to 8 s of the offered rate.
+
+The last run also could not check its history. The checker abandoned each download of blocks after 4 s, before the client
+would have avoided a weak member, and the range only grew. It now starts another download every 4 s and keeps the older ones.
+
+With 20 seats, one "short" epoch lasted 47 s: it waited for 4 weak leavers of the slow committee, who were over a tenth of
+their next one. With 100 seats that needs 11 of about 18 in one committee (calculated: under 1% for each committee and
+epoch). Not waiting for such leavers would also stop the wait when most committees are overloaded, so the rule is unchanged.
+
+## Slow links
+
+State sync assumed 512 kB/s, and repeated overdue requests to other peers. Below about 3 Mbit/s it thus asked for bytes
+faster than they arrived.
+
+| Option | Result |
+|---|---|
+| Throttle sync while root blocks are late | Not built. By then megabytes are queued, and a silent root leader would throttle everyone. |
+| Take the rate from the validator's own capacity score | Not built. The score ignores the downlink, and follows a slowdown after about 4 epochs. |
+| A window from the expected sizes and the response times | One small response opened it fully: a queue of 9.9 s. Peers that all answer 4 s late shrank it until the honest one was found too late. |
+| **A window from the received bytes and the delay above the shortest response time** | Chosen |
+
+On a simulated downlink of 150 kB/s, the longest queue fell from 22.1 to 1.3 s, and the sync from 51 to 32 s. On unlimited links
+the slow start costs time: `BenchmarkHandover` went from 3.1 to 3.8 s, and from 97 to 118 s with 99 silent peers (simulated medians).
+
+Two committees of 20 at 2,400/s, with 16 machines at 1.2 Mbit/s down and an unlimited uplink:
+
+| Build | Root blocks per second | Longest root stall | p99 | Worst 5 s window after the first 10 s |
+|---|---|---|---|---|
+| Before | 1.9 | over 8 s | 21.9 s | 23.0 s |
+| With the window | 4.0 | under 2 s | **4.8 s** | 1.4 s |
+
+In the first 10 s a slow machine was leader, because probes do not measure the downlink. `slow-links.toml` was written after
+that run and limits both directions, so it does not cover this case. Pushed fragments needed no further change.
+
+## What the comparison of assignment rules can show
+
+A committee of 100 loses its fast quorum with 46 slow members. With 120 slow machines of 300, a uniform deal does that to some
+committee in 26% of epochs, and at least once in 92% of runs of 13 epochs (simulated, 4,000 runs). So one control run in 12
+shows no difference, and `health.epochs` now tells which kind a run was.
+
+The pair also assumes that 0.07 cores cannot follow 2,700 transfers/s. The earlier reports could not show that. In one run with
+3 committees of 25 and strata, all 30 slow machines were behind at the end of each epoch of the full load, and none before it.
+No committee had over 12, one fewer than would break its quorum of 13. The p99 was 1.6 s or less in 20 of 22 windows, and **3.5 s**
+overall: the other two coincided with key generation and with another process saturating the disk.
