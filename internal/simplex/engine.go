@@ -104,7 +104,7 @@ func New(loop host.Host, fs storage.FS, signer *voting.Signer, identity *crypto.
 	registerHandler(e, (*instance).handleQuery)
 	registerHandler(e, (*instance).handleQueryResponse)
 	registerHandler(e, func(i *instance, from protocol.ValidatorID, probe *RelayProbe) error {
-		i.disseminator.handleProbe(from, probe, i.fitness.voteDuration)
+		i.disseminator.handleProbe(from, probe)
 		return nil
 	})
 	return e, nil

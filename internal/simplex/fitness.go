@@ -30,8 +30,6 @@ type fitness struct {
 	fastVoteHistory uint8
 	// lateCertificateCount is the number of certificates since this member signed one, or voted within half a round.
 	lateCertificateCount int
-	// voteDuration is a moving average over the latest votes.
-	voteDuration time.Duration
 }
 
 func newFitness() fitness { return fitness{signedHistory: math.MaxUint16} }
@@ -46,7 +44,6 @@ func (f *fitness) recordCertificate(hasSigned bool) {
 
 // recordVote accounts for the time that validating a proposal and voting for it took.
 func (f *fitness) recordVote(duration, rootInterval time.Duration, seatCount int) {
-	f.voteDuration += (min(duration, rootInterval) - f.voteDuration) / 4
 	pushBit(&f.fastVoteHistory, duration*time.Duration(seatCount) <= rootInterval*seatsPerVoteCost)
 	if duration <= rootInterval/2 {
 		f.lateCertificateCount = 0

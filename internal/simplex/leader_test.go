@@ -159,7 +159,7 @@ func TestLeaderAvoidsANearRelayThatVotesSlowly(t *testing.T) {
 	c := startCluster(t, clusterOptions{memberCount: 40, headerCount: 40})
 	slow := c.validators[0]
 	c.getLink = func(packet hosttest.Packet) hosttest.Link {
-		if slow.engine.fitness.voteDuration = 30 * time.Millisecond; packet.From == slow.id || packet.To == slow.id {
+		if slow.engine.instance.disseminator.voteDuration = 30 * time.Millisecond; packet.From == slow.id || packet.To == slow.id {
 			return hosttest.Link{Delay: time.Millisecond}
 		}
 		return hosttest.DefaultLink()

@@ -22,7 +22,7 @@ const (
 	// hubCount lets one hub fail without a delay.
 	hubCount = 2
 	// replyDelayFactor estimates the time to upload a block to a group from the time to vote for it.
-	replyDelayFactor = 2
+	replyDelayFactor = 3
 )
 
 // disseminator sends this member's proposals. It uses each group's relay that answered its probe first:
@@ -40,6 +40,7 @@ type disseminator struct {
 	failedRelays map[protocol.ValidatorID]bool
 	probers      map[protocol.ValidatorID]bool // Those with a scheduled reply.
 	hubs         []protocol.ValidatorID
+	voteDuration time.Duration // A moving average, with the check of the body.
 	// This member forwards one proposal of a view as a relay, and one as a hub.
 	relayView, hubView protocol.View
 }
@@ -95,13 +96,17 @@ func (d *disseminator) probeRelays(view protocol.View) {
 	d.loop.Send(&d.probe, slices.DeleteFunc(slices.Concat(d.groups...), func(id protocol.ValidatorID) bool { return id == d.self })...)
 }
 
+func (d *disseminator) recordVote(duration time.Duration) {
+	d.voteDuration += (duration - d.voteDuration) / 4
+}
+
 // handleProbe delays a reply in proportion to voteDuration, this machine's time for one block. Leaders then
 // avoid slow relays, which the draw includes while capacity scores are missing or noisy.
-func (d *disseminator) handleProbe(from protocol.ValidatorID, probe *RelayProbe, voteDuration time.Duration) {
+func (d *disseminator) handleProbe(from protocol.ValidatorID, probe *RelayProbe) {
 	if !probe.IsReply {
 		if !d.probers[from] {
 			d.probers[from] = true
-			d.loop.After(replyDelayFactor*voteDuration, func() {
+			d.loop.After(replyDelayFactor*d.voteDuration, func() {
 				delete(d.probers, from)
 				d.loop.Send(&RelayProbe{Epoch: probe.Epoch, View: probe.View, IsReply: true}, from)
 			})
