@@ -116,7 +116,7 @@ A slow view collects more headers, up to 320, and the larger block slows the nex
 | That, and one shard block per root block while the root lags | 4.8 / 2.8 / 6.6 |
 
 The early retry is probably what gets around a slow relay. Not tried: checking only each shard's last certificate in a block, and
-encoding headers as differences from their parents.
+encoding headers as differences from their parents. [root-views.md](root-views.md) continues from here.
 
 ## What failed or was rejected
 
