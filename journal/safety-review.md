@@ -61,3 +61,49 @@ No scenario lost a limit. `isolate-committee`, `sleeper-committee` and `sleeper-
 The generated assembly and its generators, the field arithmetic and final exponentiation of `blsbatch`, the dashboard,
 metrics, the load generator and most of the lab. The 8 differential fuzz targets of `blsbatch` and `edbatch` each ran for
 40 s on a processor with IFMA, without a failure.
+
+## Second review: the speed work after 64c9111
+
+A model that wrote none of these commits read their safety-relevant code against S1-S17. It found no violation of P1-P5.
+
+| Severity | Fault, now fixed | Test |
+|---|---|---|
+| Medium | The conflict detector stored no statement above the current view. A root leader that sent one of two proposals early was never reported. | `TestS5ConflictingEarlyProposalsAreReported` |
+| Medium | A transfer that the pool refused kept its credit reservation. One payer's refused batches filled even the largest window at no cost, and the leader refused every payment to that shard until its next block. | `TestRefusedTransfersDoNotFillTheCreditWindow` |
+| Low | A leader kept its own early proposals until it received another leader's, or the epoch ended. | `TestUnboundedGrowthOfOwnEarlyProposals` |
+
+| Change | Why the rules hold |
+|---|---|
+| Implied certificates | A member executes a block only on the final state or on one that it has validated. The last header of each term in a root block, and each sample, keeps its certificate. Client proofs and misbehavior proofs read no shard certificate from a root block. |
+| Body check after the notarize vote | A member stores, logs and serves a notarization only after the check, and finalize votes, child votes and view changes read only stored ones. A failed check ends the view and stops no process. |
+| Pipelined proposals | Each is fsynced first. It stays within its run, and the restart horizon covers whole runs. |
+| Hubs | A relay checks the leader's signature and the body hash, and forwards once per view and role. |
+| 160-bit account keys | A block's balance changes use the same key, so colliding addresses cannot spend one balance twice. The TypeScript client reads no account record. |
+| Commitments without a subgroup check | The constant term and each derived share key are checked. The vector decoder accepts only what the library accepts, so complaints have one result on every processor. |
+| Credit window | It is an integer function of root state, and a leader and its voters apply the same budget before the debit. |
+| Pooled and shared buffers | Trie runs and decoded proposals copy their input, and only buffers that are never reused are decoded without a copy. |
+| Fewer snapshots | A snapshot is deleted only after a newer one is durable, and blocks are kept from the oldest snapshot. |
+| Epoch marker | It is written after that epoch's opening state is durable, and a damaged file counts as epoch 0. |
+| Eviction | It removes only transfers that no block holds, and a refusal is no final status. |
+
+**The body check must now give one result on every honest member.** Before, a notarization overrode a member's own
+check. If members disagreed now, some would vote to finalize and the others to nullify, and neither group might reach a
+quorum. The header cache, the per-signature subgroup checks and both batch verifiers were read for this.
+
+Remaining limits:
+
+- A key collision between two chosen addresses costs 2^80 hashes. docs/guarantees.md now lists that assumption.
+- The epoch marker is written up to half an epoch after the switch, and protects only the earlier epochs until then.
+- A credit window is filled in order of arrival, so after congestion one payer's admitted transfers can take all of it.
+- One request for a state at a very large height keeps a member at 12 retained states, the earlier fixed number.
+
+| Changed test | Verdict |
+|---|---|
+| The simulator's S2 invariant | It counts the child's signers for a header without a certificate, and checks the parent hash and term itself. |
+| `TestS16WeakerMembersSkipEverySecondSnapshotUnderLoad` | Removed with its rule. Two new tests cover the new rule and a handover from the oldest checkpoint. |
+| `TestPoolEstimatesAPayersWaitFromItsShareOfTheLatestBlock` | Removed with its function. |
+| `TestFloodingPayerFillsBlocksOnlyWhileTheQuorumIsFast` | It follows the new rule, still with exact block sizes, and adds an ordinary hot payer. |
+| `TestNewLeaderAvoidsAnInactiveRelay`, `TestS9CreditOfDroppedBlockIsNeverFinal` | Only preconditions changed. |
+| `TestResourceCheckNamesTheShortage`, the GC test, `FuzzCheck` | As strict, for the new estimates and formats. |
+
+Not read: the transport's pacing, the SHA assembly, the trie's lookup prefetching and the client's resend queues.
