@@ -101,6 +101,17 @@ func TestOnlyFullScansVisitTheBacklogOfAnOverload(t *testing.T) {
 	}
 }
 
+func TestSweepIsAppliedInBatches(t *testing.T) {
+	p := newSweeper(1)
+	p.shards[0].isActive = true
+	p.results <- &sweep{submissions: make([]*submission, maxSweepBatch+1)}
+	for _, expectedCount := range []int{maxSweepBatch, 1} {
+		require.True(t, p.shards[0].isActive)
+		require.Len(t, p.takeBatch(<-p.results, time.Now()), expectedCount)
+	}
+	require.False(t, p.shards[0].isActive)
+}
+
 func TestOverloadBacklogUsesOnlySpareCapacity(t *testing.T) {
 	for load, expected := range map[protocol.ShardLoad]int{
 		{BlockLimit: 1800}:                      100,

@@ -15,6 +15,8 @@ import (
 // minSweepTransfers on, the client downloads the shard's replay table instead, which decides all of them.
 const (
 	minSweepTransfers = 1024
+	// maxSweepBatch bounds the results that the tracker applies at once. A flood's whole sweep would block it for seconds.
+	maxSweepBatch = 256
 	// sweepInterval is the pause between two sweeps of a shard. With sweepTimeout, it allows a second try
 	// within ledger.ReplayGraceTime.
 	sweepInterval = 8 * time.Second
@@ -123,10 +125,17 @@ func (p *sweeper) takeLapsed(ctx context.Context, c *Client, head *protocol.Shar
 	return !state.hasFailed
 }
 
-func (p *sweeper) recordResult(w *sweep, now time.Time) {
+// takeBatch takes a value from results, and returns it there until its last batch.
+func (p *sweeper) takeBatch(w *sweep, now time.Time) (batch []*submission) {
+	if len(w.submissions) > maxSweepBatch {
+		batch, w.submissions = w.submissions[:maxSweepBatch], w.submissions[maxSweepBatch:]
+		p.results <- w
+		return batch
+	}
 	state := &p.shards[w.shard]
 	state.isActive, state.hasFailed = false, w.err != nil
 	if w.err == nil {
 		state.endTime = now
 	}
+	return w.submissions
 }

@@ -166,9 +166,9 @@ func (t *tracker) scanSubmissions(now time.Time) {
 	t.sender.scanStreams(now)
 }
 
+// handleSweep applies one batch of w, and queues the rest behind the other events.
 func (t *tracker) handleSweep(w *sweep, now time.Time) {
-	t.sweeper.recordResult(w, now)
-	for _, s := range w.submissions {
+	for _, s := range t.sweeper.takeBatch(w, now) {
 		s.wasSwept = w.err == nil
 		if result, err := w.classifySubject(&s.Subject); err == nil && !s.receipt.Done && !s.receipt.Status.IsProven() {
 			t.applyResult(s, result, w.final)
