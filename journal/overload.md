@@ -72,6 +72,29 @@ putting votes before replay (eca81f1) had caused the miss. Commit 47301d9, which
 22.8 s on the same machines, with 2,133 transfers expired. So 6,300/s is probably at the capacity of members with 0.12 cores
 during rotation. The sustained rate without a hot payee was not measured there, so these runs do not give the hot payee's cost.
 
+## Eviction, and block size by flight
+
+Measured once each on a shared 32-core virtual machine. Its speed varied so much that the same light load took 3 to 8% of a core
+per validator, so **no row isolates a gain, and no flood run met its limit**. No run violated P1-P5. The flood runs have 2 committees
+of 20, 80% of the members at 0.2 cores, 5,000/s of `retail` and 15,000/s from one payer.
+
+| Version | Observation | Change |
+|---|---|---|
+| Turn limit, no eviction | The flood's burst stayed queued: up to 21,829 payments and 6.6 s. The others' p99 was 3.9 s in its first 5 s. | Evict by age and by queue length. Size the 3 uncertified blocks together, since each could take the whole target time. |
+| Flood rule only while refusals exceed all served transfers | The first 5 s had 2.7 s, and that queue stayed under 1.2 s. But the flood got up to 12,000/s, and the other committee, which applies its credits, became overloaded. | Count only the other payers as served, and give the flood half as much certification time. |
+| That rule | The root fell to 1 block/s three times. A wrong guess: the faster root views. Old and new builds later dipped together, so it was the host. The ordinary hot payer starved in the client behind the flooding one. | One client queue for each over-share payer |
+| Separate client queues | The slow host was overloaded before the flood. Later, certification mostly took under 0.4 s, but the others' median was 5 to 11 s, and the client reported almost nothing for 5 s. Its tracker spent 1 s of CPU time on expiry sweeps in a 10 s profile. | Apply a sweep in batches of 256 |
+
+The only run with batched sweeps, on 7 validators, was also overloaded before its flood, so their gain is not measured. The client's
+full scan of a backlog still blocks its tracker: it took 1.3 s of that profile, with 700,000 transfers.
+
+An overload of 2 committees of 16 at 0.15 cores, before batched sweeps, got 18,000/s for 145 s and then 3,000/s. Payments sent from 5 s
+after the drop had a p99 of 2.0 s. Mean memory rose from 74 to 173 MiB and disk use from 7 to about 50 MiB, and both stopped rising
+about 2 minutes after the step, the lifetime of a replay entry. `overload.toml` took its baseline 40 to 140 s after the step, so it
+measured that fill. Its overload now lasts 7 minutes. That also raises the ratio that any linear leak would show.
+
+Two committees of 100 at 0.06 cores would need half the host, but they stalled even at 200/s.
+
 ## Results
 
 [docs/health.md](../docs/health.md#measured-results) has the final runs. In the search for the sustained rate (3655754),
