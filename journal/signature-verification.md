@@ -25,8 +25,8 @@ come from the operating system on every call. An avo program in the module `inte
   An unsigned coefficient would carry into a 17th window and need a third vector addition.
 
 `crypto.VerifyBatch` passes batches of 8 to 2,048 signatures to `edbatch`. It retries a rejected batch in groups of 64
-and passes each rejected group to the library, so only the library reports a signature as invalid. The library also
-handles smaller batches, processors without IFMA and `purego` builds.
+and has the library check a rejected group one by one, so only the library reports a signature as invalid. The library also
+handles smaller batches, processors without IFMA and `purego` builds. [transfer-cost.md](transfer-cost.md) has later changes.
 
 ## Result
 
