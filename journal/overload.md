@@ -91,7 +91,7 @@ full scan of a backlog still blocks its tracker: it took 1.3 s of that profile, 
 An overload of 2 committees of 16 at 0.15 cores, before batched sweeps, got 18,000/s for 145 s and then 3,000/s. Payments sent from 5 s
 after the drop had a p99 of 2.0 s. Mean memory rose from 74 to 173 MiB and disk use from 7 to about 50 MiB, and both stopped rising
 about 2 minutes after the step, the lifetime of a replay entry. `overload.toml` took its baseline 40 to 140 s after the step, so it
-measured that fill. Its overload now lasts 7 minutes. That also raises the ratio that any linear leak would show.
+measured that fill. An overload of 7 minutes would leave that fill out of the baseline. That is looser, so the file keeps its 5 minutes.
 
 Two committees of 100 at 0.06 cores would need half the host, but they stalled even at 200/s.
 

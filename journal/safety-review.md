@@ -106,7 +106,7 @@ Remaining limits:
 | `TestNewLeaderAvoidsAnInactiveRelay`, `TestS9CreditOfDroppedBlockIsNeverFinal` | Only preconditions changed. |
 | `TestResourceCheckNamesTheShortage`, the GC test, `FuzzCheck` | As strict, for the new estimates and formats. |
 | `reshuffle-at-scale-wide`, `stop-and-copy-wide` | Rounds of 250 ms instead of 350 ms, with the same limits. |
-| `overload` | 7 minutes instead of 5, with every throughput limit kept and one added. The baseline of `max_growth` moves from 100-200 s to 130-260 s. That is stricter for a steady leak, but looser for growth that levels off, and the last run had missed that limit. A pass shows flat memory only after that warm-up. |
+| `overload` | 7 minutes instead of 5, with every throughput limit kept and one added. The baseline of `max_growth` moves from 100-200 s to 130-260 s. That is stricter for a steady leak, but looser for growth that levels off, and the last run had missed that limit. It was reverted. |
 
 At 51e8b3f, `salvora-lab simulate --seed 200000 --seeds 200` passed. `go test -race` passed at 2092249 for the packages with
 new pools, and at a185d4b for the transport and the shard's fragment tests.
