@@ -90,6 +90,10 @@ A wrong guess: that the delayed transfers make the destination's first block too
 would help. `hot-shard` then moved more load in each move with a shorter wait, and that limit was not added. The remaining
 option is a later freeze for payers than for payees, which needs another way to prove `settled` for old outcomes.
 
+A later trace used the first 150 s of `shifting-hot-spot` with committees of 25, on 9 saturated cores with up to 26% steal time.
+The fence took 4 root blocks, the source's last credits 2 to 6 more, and the seal 2 to 4 more. One of the moves timed out. The
+extra wait was up to **4.6 s**, and 4,526 transfers expired. Fence and drain are both needed for S17, so the freeze is unchanged.
+
 `hot-payer-neighbors` is `retail` at 3,000/s on 16 committees of 25, at 760626c, with one run for each row:
 
 | `max_epoch_moves` | Moves | Busiest shard at the end | p99 | Worst committee's p99 | Extra wait |

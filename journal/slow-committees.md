@@ -113,6 +113,7 @@ payments in blocks that cannot hold them.
 | Weak members | Seats | Cores | Peak credit backlog | Other limits |
 |---|---|---|---|---|
 | Mid-run | 20 | 5 | 2,954 | Met. Status after 3.5 s, others' p99 of 2.5 s, repair after 60 s. |
+| From genesis | 20 | 9 | 3,140 | Met. Status after 0.5 s, others' p99 of 1.4 s, repair after 35 s of load. An earlier run, with 30 to 40% steal time, did not recover. |
 | From genesis | 40 | 8 | 3,338 | **Missed.** The cores were saturated, and other processes stalled the disk for a minute. |
 | Mid-run, the file as written | 100 | 14 | 4,466 | **Missed.** The cores were saturated before the fault, at 48 ms/s for each validator. Status after 3.4 s. |
 
@@ -148,7 +149,16 @@ Two committees of 20 at 2,400/s, with 16 machines at 1.2 Mbit/s down and an unli
 | With the window | 4.0 | under 2 s | **4.8 s** | 1.4 s |
 
 In the first 10 s a slow machine was leader, because probes do not measure the downlink. `slow-links.toml` was written after
-that run and limits both directions, so it does not cover this case. Pushed fragments needed no further change.
+that run and limits both directions, so it does not cover this case. **The file has not passed:**
+
+| Steal time | p99 | Expired | Observations |
+|---|---|---|---|
+| 30 to 40% | 43.6 s | 8,447 | The root fell to about 1 block a second, and two other clusters on the machine collapsed too. |
+| 15 to 22% | 8.4 s | 0 | One committee began with 10 slow members of 20, so it had no fast quorum. |
+| 3% | 42.8 s | 22,484 | The same for 23 s. Later the root stalled twice, once for over 4 s. We did not find the cause. |
+
+Committees of 20 leave a margin of one fast member, and the probes did not rank these machines in time. Slow uplinks that serve
+state or lead the root are the first suspect for the remaining stalls (not tested).
 
 ## What the comparison of assignment rules can show
 
