@@ -145,8 +145,8 @@ Two committees of 20 at 2,400/s, with 16 machines at 1.2 Mbit/s down and an unli
 
 | Build | Root blocks per second | Longest root stall | p99 | Worst 5 s window after the first 10 s |
 |---|---|---|---|---|
-| Before | 1.9 | over 8 s | 21.9 s | 23.0 s |
-| With the window | 4.0 | under 2 s | **4.8 s** | 1.4 s |
+| Before | 1.8 | 9.6 s | 21.9 s | 23.0 s |
+| With the window | 4.0 | 1.1 s | **4.8 s** | 1.4 s |
 
 In the first 10 s a slow machine was leader, because probes do not measure the downlink. `slow-links.toml` was written after
 that run and limits both directions, so it does not cover this case. **The file has not passed:**
@@ -155,7 +155,7 @@ that run and limits both directions, so it does not cover this case. **The file 
 |---|---|---|---|
 | 30 to 40% | 43.6 s | 8,447 | The root fell to about 1 block a second, and two other clusters on the machine collapsed too. |
 | 15 to 22% | 8.4 s | 0 | One committee began with 10 slow members of 20, so it had no fast quorum. |
-| 3% | 42.8 s | 22,484 | The same for 23 s. Later the root stalled twice, once for over 4 s. We did not find the cause. |
+| 3% | 42.8 s | 22,484 | The same for 23 s. Later the root stalled twice, once for 6.6 s. We did not find the cause. |
 
 Committees of 20 leave a margin of one fast member, and the probes did not rank these machines in time. Slow uplinks that serve
 state or lead the root are the first suspect for the remaining stalls (not tested).
