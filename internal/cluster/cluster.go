@@ -39,6 +39,8 @@ type Cluster struct {
 
 	// GetArguments, if set, returns further command-line arguments for the validator at index.
 	GetArguments func(index int) []string
+	// IsExpectedProblem, if set, selects the problems that Up and WaitReady ignore.
+	IsExpectedProblem func(problem string) bool
 	// Progress, if set, receives progress lines.
 	Progress io.Writer
 

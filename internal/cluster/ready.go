@@ -87,7 +87,7 @@ func (c *Cluster) waitReady(ctx context.Context, indices []int, onStopped func(*
 					return err
 				}
 			}
-			if !status.Ready && !c.IsUnderprovisioned(status.Index) {
+			if !status.Ready && !c.hasOnlyExpectedProblems(&status) && !c.IsUnderprovisioned(status.Index) {
 				pending = append(pending, *validator)
 				problem = fmt.Sprintf("validator %d: %.100s", validator.Index, status.Problem)
 			}
@@ -102,6 +102,11 @@ func (c *Cluster) waitReady(ctx context.Context, indices []int, onStopped func(*
 		realtime.Sleep(ctx, minReadyPollInterval+time.Duration(len(pending))*readyPollPerValidator)
 	}
 	return fmt.Errorf("%d of %d validators are not ready (%s): %w", len(pending), validatorCount, problem, context.Cause(ctx))
+}
+
+func (c *Cluster) hasOnlyExpectedProblems(status *ValidatorStatus) bool {
+	return c.IsExpectedProblem != nil && status.Report != nil &&
+		!slices.ContainsFunc(status.Report.GetProblems(), func(problem string) bool { return !c.IsExpectedProblem(problem) })
 }
 
 // CheckProcesses returns an error, with the end of its log, for the first of indices that is not running.

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -71,6 +72,7 @@ func Run(ctx context.Context, s *Scenario, placement Placement, directory string
 	if err := r.waitForNetwork(ctx); err != nil {
 		return nil, err
 	}
+	r.cluster.IsExpectedProblem = nil
 	if r.monitor.pollValidators(ctx) == nil {
 		return nil, errors.New("no honest validator answers a status request")
 	}
@@ -119,6 +121,10 @@ func (r *runner) startCluster(ctx context.Context, directory string, progress io
 	})
 	if err != nil {
 		return fmt.Errorf("cluster: %w", err)
+	}
+	// A committee that is slow from genesis can be stalled. The load must start before rotation has repaired it.
+	if health := r.scenario.Limits.Health; health != nil && health.Repair != nil && health.Repair.From.Duration == 0 {
+		r.cluster.IsExpectedProblem = regexp.MustCompile(fmt.Sprintf(`\b(committee|shard) %d\b`, health.Repair.Committee)).MatchString
 	}
 	r.injector = &injector{cluster: r.cluster}
 	if r.attackers, err = r.scenario.Attackers.selectValidators(r.cluster.Genesis, r.random); err != nil {
