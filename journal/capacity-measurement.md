@@ -67,3 +67,13 @@ A weak validator still cannot hold a root seat at four rounds a second, which co
 verification is 46% of its profile. It follows the root chain, never catches up with its shard, and gets the lowest
 capacity through probe timeouts. With two rounds a second and a root of 20 it votes and is really measured: 4 to 26 kB/s,
 with a correlation of 0.927 under `wan` and liars.
+
+## Scores after the first epoch
+
+`handover-kill-movers` failed once: 279 of 300,000 transfers expired, a minute before its fault (measured, 7d9afaf). The load began
+in epoch 1. Two `home` members led one shard in turn and were timed out, and p99 was 15-32 s for 30 s. A capacity needed three
+measuring leaders, and epoch 0 has at most three regular terms, so epoch 1 probably had no capacities.
+
+One leader is now enough while the window holds one epoch. A liar can therefore set its committee's capacities for epoch 1. The
+risk bound holds for any scores, and the root stops preferring strong leaders after two have failed, so we accept that. The fixed
+assignment vector changed with the rule. Epoch 0 still has no scores.

@@ -82,6 +82,14 @@ func TestUnmeasuredValidatorGetsTheNetworkMedian(t *testing.T) {
 	require.Equal(t, Capacity(8192), window.ComputeScores(4)[0].Capacity)
 }
 
+func TestFirstEpochNeedsOnlyOneMeasuringLeader(t *testing.T) {
+	tally := NewTally(2)
+	tally.AddSample(newSample(10, 20, 200))
+	first := Window{}.Advance(tally, 8)
+	require.Equal(t, []Score{{MaxTrust, 8192}, {MaxTrust, 819}}, first.ComputeScores(2))
+	require.Equal(t, []Score{{MaxTrust, 0}, {MaxTrust, 0}}, first.Advance(NewTally(2), 8).ComputeScores(2))
+}
+
 func TestTallyKeepsTheLatestRateOfBoundedLeaders(t *testing.T) {
 	tally := NewTally(1)
 	for _, delay := range []uint16{50, 100, NoDelay} {

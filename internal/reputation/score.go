@@ -63,9 +63,10 @@ func (e *Evidence) ComputeTrust() Trust {
 	return Trust(trust)
 }
 
-// ComputeCapacity returns the median rate, or false if too few leaders measured the validator.
+// ComputeCapacity returns the median rate, or false if too few leaders measured the validator. After a
+// network's first epoch, which rarely has enough leaders, any is sufficient: without scores, slow machines lead.
 func (e *Evidence) ComputeCapacity() (Capacity, bool) {
-	if len(e.Measurements) < minMeasuringLeaders {
+	if count := len(e.Measurements); count == 0 || count < minMeasuringLeaders && e.WindowEpochs > 1 {
 		return 0, false
 	}
 	rates := make([]Capacity, len(e.Measurements))

@@ -177,7 +177,7 @@ func TestAssignmentDivergesNotAfterReplayOrCheckpoint(t *testing.T) {
 	require.Equal(t, d.State.GetAssignmentHashes(), replayed.GetAssignmentHashes())
 	require.Equal(t, d.State.GetAssignmentHashes(), restored.GetAssignmentHashes())
 	require.Equal(t, "e35b5ec253d9ef2319d1968ed5c96c8fe7814ae2b202a31373f51aeb8cc073a0", d.State.GetAssignmentHashes()[0].Hash.String())
-	require.Equal(t, "3f8a64693d5a4f1b4dd3d78f88269a4ceb2d8e46870a499f61debe8c3cd8a7da", d.State.Assignment.Hash().String())
+	require.Equal(t, "9c8c005d1c7452d3264c704c87826a65661e655059f0136dfcbe9c9169cc1cbe", d.State.Assignment.Hash().String())
 }
 
 func TestDecodeStateRefusesOtherData(t *testing.T) {
