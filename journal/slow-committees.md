@@ -170,3 +170,14 @@ The pair also assumes that 0.07 cores cannot follow 2,700 transfers/s. The earli
 3 committees of 25 and strata, all 30 slow machines were behind at the end of each epoch of the full load, and none before it.
 No committee had over 12, one fewer than would break its quorum of 13. The p99 was 1.6 s or less in 20 of 22 windows, and **3.5 s**
 overall: the other two coincided with key generation and with another process saturating the disk.
+
+## With the original root, on separate machines
+
+Measured once each at da3086a, with the files as written. [docs/health.md](../docs/health.md#measured-results) has the figures.
+Both `slow-hot-committee` files passed with a root of 300, and the credit backlog stayed under 2,600.
+
+The genesis variant first tested nothing. Its committee was stalled even without load, so the runner waited for readiness until
+rotation had repaired it. The runner now ignores that one committee's problems before the load.
+
+Under strata, no committee ever had more than 41 slow members. The uniform deal had 47, 51, 48 and 47 in four successive epochs,
+and p99 reached 38 s in that time. Neither run had the spikes that key generation used to cause.
