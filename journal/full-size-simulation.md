@@ -35,18 +35,22 @@ All figures are simulated, on commit f3520c6 unless another is named.
 
 ## Against a real run
 
-Shape `deep` with `mixed` hardware, `wan` and 250 ms rounds. The simulation (f298fe9) had 200 transfers/s and 20 s epochs; the
-real run (9780e50) had 12,000/s and 30 s epochs, on 24 machines of 8 cores.
+All rows have `wan` delays, and all but the simulation of 40 x 25 have `mixed` hardware. Simulations are at 7d9afaf, with 250 ms rounds.
+The real runs are on several 8-core machines.
 
-| Seconds | Simulated | Measured |
-|---|---|---|
-| p99 to `committed` | 1.25 | 1.59 |
-| p50 to `settled` | 1.52 | 2.02 |
-| p99 to `settled` | 2.06 | 2.77 |
+| Shape | Kind | Transfers/s | p99 to `committed` | p50 to `settled` | p99 to `settled` |
+|---|---|---|---|---|---|
+| 10 x 100 (`deep`) | Simulated | 200 | 1.24 s | 1.59 s | 2.07 s |
+| | Measured (9780e50) | 12,000 | 1.59 s | 2.02 s | 2.77 s |
+| | Measured, with 30 million accounts and hosts 80% busy | 60,000 | 2.69 s | 2.50 s | 4.12 s |
+| 40 x 25 (`wide`) | Simulated | 200 | 1.21 s | 1.54 s | 1.94 s |
+| | Measured | 60,000 | 1.64 s | 1.91 s | 2.84 s |
 
-The simulation is optimistic by about 0.35 s for each of a payment's two finalizations. It omits computation on throttled
-machines, fsync and the size of loaded blocks; those were not separated. Adding that gap to the simulated 1.97 s at 40 x 100
-extrapolates to 2.7 s. That is still low, because a real root member of 40 committees also checks four times as many certificates.
+At 1,200 to 1,500 transfers/s per committee, the simulation is optimistic by about 0.4 s at the median and 0.7 to 0.9 s at p99.
+At 6,000/s per committee, the gap is 2 s. It omits block execution and the size of loaded blocks; those were not separated from the
+contention of the hosts. Adding the smaller gap to the simulated 2.01 s at 40 x 100 extrapolates to 2.7 to 2.9 s at 60,000/s.
+
+40 x 100 was not simulated with `--hardware mixed`. For 10 x 100, that took 14 minutes of CPU time.
 
 ## 400 committees
 

@@ -62,6 +62,11 @@ total cost is unchanged, and a restart can have up to 1.5 epochs of blocks to re
 Ten times the accounts take 3 times as long and 7.5 times the memory. Another cluster started on the last row's machine
 10 s before its load ended.
 
+[docs/storage.md](../docs/storage.md#figures) has the same sizes at 7d9afaf. They ran at once on 32 Zen 5 cores, beside three simulations,
+with 2% steal time, and all passed. Ten times the accounts took 2.4 times as long and 4.5 times the memory. The largest peak fell by
+half. The three smaller catch-ups took 1 to 5 s longer than above; the [receive window](slow-committees.md#slow-links) and the shared
+machine were not separated as causes.
+
 ## Soak
 
 `soak.toml` (6f63592) ran 4 x 25 validators with 750,000 accounts per committee on two machines, at 1,000/s for one hour. It passed:

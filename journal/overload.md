@@ -97,6 +97,39 @@ Two committees of 100 at 0.06 cores would need half the host, but they stalled e
 
 ## Results
 
-[docs/health.md](../docs/health.md#measured-results) has the final runs. In the search for the sustained rate (3655754),
-95 s each at 7,000, 7,700 and 8,500/s gave a p99 of 7.9, 38.5 and 39.4 s. So 7,000/s is an upper bound, and the
-scenarios use it as the stricter reference.
+[docs/health.md](../docs/health.md#hot-accounts-and-overload) has the current figures. On five 8-core machines (3655754), 95 s each at
+7,000, 7,700 and 8,500/s gave a p99 of 7.9, 38.5 and 39.4 s, so the scenarios first used 7,000/s as the failing rate.
+
+These runs are at 7d9afaf, once each, with all 200 validators and the client on one 32-core Zen 5 virtual machine. A model that
+wrote none of the code ran them. No run violated P1-P5. The p99 is that of the scenario's limit.
+
+| Run | Transfers/s | Worst committee's p99 | Steal time: mean, peak |
+|---|---|---|---|
+| Steps of 15 s | 5,000; 6,000; 7,000 | Last window: 1.7 s; **3.5 s**; **34 s** | 3%, 6% |
+| `sustained-rate` | 5,220 | **4.87 s**, and one validator was not ready afterwards | 4%, 7% |
+| `hot-payee` | 5,400 | **5.01 s** | 4%, 5% |
+| `flooding-payer` | 4,285 + 8,571 | **11.98 s** | 11%, 31% |
+| `overload` | 18,000, then 3,000 | 2.06 s, then **14.22 s** | 7%, 22% |
+| `sustained-rate` | 4,541 | 2.33 s | 9%, 20% |
+| `hot-payee` | 4,697 | 2.75 s | 3%, 12% |
+
+**Short steps overestimate the sustained rate.** They suggested a failing rate of 6,000/s, but the control failed at 87% of that.
+The last two runs take that 5,220/s as the failing rate; the other two files keep their higher loads. The bottleneck is the emulated
+CPU: a member uses about 49 us per transfer, so 2,600/s take all of its 0.12 cores. Movers needed up to 107 s to catch up, and
+epochs ran to their deadline, in the passing runs too.
+
+**The flood.** For its first 65 s, no other payer was refused, and their p99 over both committees was 2.03 s. Steal time then rose to
+16-25%, the root fell to about 2 blocks a second, and 1,217 of their transfers expired.
+
+**The overload** settled 6,460/s, and 7,416/s in its last minute. That exceeds the sustained rate, which also bounds latency.
+Memory grew by a factor of 1.24 in the mean and 1.44 at the maximum, and disk use by 1.46 and 1.79. The baseline includes the fill of
+the replay tables, but mean memory was still rising slowly after it: 169, 169, 180 and 189 MiB at intervals of 48 s.
+
+The epoch switched 12 s after the drop, while many members were still catching up. Over 1% of the payments of those 10 s took
+10 to 16 s, although certification took 170 ms and the leaders' queues were short. They settled at about the start of the next term.
+The cause was not established. One candidate is an entry node that lags in its shard and holds its transfers.
+
+**Before capacities are measured**, every run had 5 s windows with a p99 of 11 to 32 s at only 200/s. Throttled members led, and
+certification took 0.2 to 1.2 s, against 40 ms under an unthrottled leader. The block limit fell to 64. Profiles of two such leaders
+had 37% of their time in system calls and no dominant function. Commit 4970955, which these runs predate,
+[scores capacity an epoch earlier](capacity-measurement.md).
