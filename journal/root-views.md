@@ -65,6 +65,28 @@ The host had up to 44% steal time and a saturated disk, so neither run shows a g
 - At 2 x 8 and 1,000/s, settle p50 was 2.7 and 2.5 s for the old build, and 3.2 and 2.6 s for the new one. Both roots fell below one
   block per second in the same three periods, and neither finished the third load.
 
+### On an idle machine
+
+`64c9111` and `7d9afaf` ran alternately three times on 32 AMD EPYC (Zen 3) cores without AVX-512 IFMA, where certificate checks
+take about three times as long as with it. Other changes lie between the commits, so the gain is not that of the root views alone.
+
+```sh
+salvora cluster up --dir D --validators 320 --committees 40 --root-size 100 --accounts 40000 --epoch 10s \
+  --hardware mixed --network wan --round 250ms
+salvora bench --dir D --rate 2000 --duration 33s --drain-timeout 15s --seed 1 --json   # from epoch 5
+```
+
+| 40 x 8 | `64c9111` | `7d9afaf` |
+|---|---|---|
+| Root blocks per second, of 4 scheduled | 1.0, 1.2, 0.9 | 2.0, 2.0, 2.0 |
+| Commit p99, s | 17.6, 15.1, 19.2 | 7.1, 8.5, 4.9 |
+| Settle p50, s | 8.6, 8.6, 10.3 | 5.3, 4.7, 4.4 |
+| Worst committee's settle p99, s | 30 or more, 22.3, 30 or more | 10.6, 12.0, 7.8 |
+| Expired or unresolved, of 66,000 | 36, 0, 970 | 0, 0, 0 |
+
+**Both commits are overloaded here.** The machine was 70-75% busy, and samples of its run queue held 61-264 threads. The runs do not separate
+that contention from the emulated CPU limits. The first old run had reached only epoch 3 when its load began.
+
 ## What failed or was rejected
 
 - **Building the state before omitting certificates.** Signers count as activity, so each leader's state differed from the

@@ -10,16 +10,34 @@ with the load generator. In every run with 100 validators, all transfers settled
 
 ## Total against the baseline
 
-**On shape `small`, the sustained rate rose from between 5,000 and 10,000/s to about 17,000/s.** At equal rates, CPU per
-transfer fell by about 30%.
+**On shape `small`, the sustained rate rose from at most 10,000/s to at least 24,000/s.** At 10,000/s, CPU per
+transfer fell by 38%.
 
 ```sh
 salvora cluster up --dir D --validators 100 --committees 4 --accounts 1000000 --epoch 10s
 salvora bench --dir D --rate R --duration 33s --seed K --json
 ```
 
-Each run used a new cluster for its rates in turn, with 3 or 4 reshuffles at each. `b6a9f79` followed 20,000/s with
-23,000/s if p99 was within 3 s, and otherwise with 17,000/s. A dash marks a rate that was not run.
+Each run used a new cluster for its rates in turn, with 3 or 4 reshuffles at each. It began at 10,000/s, and continued
+upward if p99 was within 3 s, and otherwise downward. A dash marks a rate that was not run.
+
+| Rate/s | Commit | Worst committee's settle p99, s | Commit p99, s | CPU per transfer per member, µs |
+|---|---|---|---|---|
+| 5,000 | `baseline` | 3.08, -, 3.26 | 2.50, -, 2.68 | 186, -, 162 |
+| 7,500 | `baseline` | 3.25, -, 3.04 | 2.33, -, 2.42 | 130, -, 125 |
+| 10,000 | `baseline` | 3.48, 2.98, 3.03 | 2.65, 2.09, 2.27 | 106, 98, 98 |
+| 12,500 | `baseline` | -, 4.64, - | -, 3.42, - | -, 95, - |
+| 10,000 | `7d9afaf` | 0.98, 0.95, 0.95 | 0.73, 0.72, 0.71 | 63, 60, 60 |
+| 20,000 | `7d9afaf` | 1.24, 1.29, 1.28 | 0.82, 0.85, 0.80 | 49, 48, 48 |
+| 24,000 | `7d9afaf` | 1.89, 1.91, 1.43 | 1.23, 1.18, 0.91 | 47, 46, 43 |
+
+No higher rate was run; at 24,000/s the validators use 25 to 28 cores. The baseline's p99 is near the limit at every rate up to
+10,000/s, so it has no sharp sustained rate. The processors waited for the host for 27, 8 and 3 s in total in the baseline's
+runs, and for 10, 2 and 0.4 s in the others.
+
+### Earlier comparison
+
+`b6a9f79` sustained about 17,000/s. It followed 20,000/s with 23,000/s if p99 was within 3 s, and otherwise with 17,000/s.
 
 | Rate/s | Commit | Worst committee's settle p99, s | Commit p99, s | CPU per transfer per member, µs |
 |---|---|---|---|---|
@@ -36,6 +54,34 @@ least for the host: 1 s in total, against 16 and 63 s. In the baseline's runs th
 
 ## One committee of 100 at saturation
 
+**At saturation a transfer costs 32-39 µs per member, which misses the target of 28 µs on this processor.** That is 0.652, 0.55
+and 0.52 of an unbatched signature check, so the median meets the target of 0.65. `64c9111` had 1.02, 0.86 and 0.70.
+The byte targets of 250 and 3,000 are met in every step.
+
+```sh
+go test crypto/ed25519 -run '^$' -bench Verification -cpu 1
+salvora cluster up --dir D --validators 100 --committees 1 --accounts 750000
+salvora bench --dir D --rate R --duration 15s --seed R --json
+```
+
+After 5 s without load, rates rose until settle p99 exceeded 3 s. That last step counts as saturation: the validators used 29 to 30 cores.
+The unbatched check took 59.7, 60.5 and 59.3 µs before the runs of `64c9111`, and 59.8, 59.6 and 61.0 µs before the others.
+
+| Commit | Offered/s | Settled/s, drain included | Settle p99, s | CPU per transfer per member, µs | Median member receives, B | Busiest sends, B |
+|---|---|---|---|---|---|---|
+| `64c9111` | 6,000 | 4,864; 5,795; 5,715 | 7.18, 2.44, 1.56 | 61.0, 50.8, 47.0 | 215, 202, 199 | 1,877; 1,915; 1,928 |
+| `64c9111` | 8,000 | -; 5,578; 7,489 | -, 7.88, 2.06 | -, 52.2, 38.5 | -, 200, 199 | -; 1,746; 1,916 |
+| `64c9111` | 10,000 | -; -; 7,159 | -, -, 8.61 | -, -, 41.8 | -, -, 209 | -; -; 1,587 |
+| `7d9afaf` | 6,000 | 5,799; 5,874; 5,801 | 1.15, 0.95, 1.00 | 43.0, 39.5, 40.2 | 199, 199, 199 | 1,926; 1,932; 1,922 |
+| `7d9afaf` | 8,000 | 7,420; 7,637; 7,724 | 1.84, 1.48, 1.16 | 37.4, 36.1, 34.7 | 197, 195, 195 | 1,905; 1,909; 1,913 |
+| `7d9afaf` | 10,000 | 7,391; 8,946; 9,238 | 6.64, 3.06, 2.54 | 39.0, 32.6, 31.3 | 197, 206, 197 | 1,776; 1,711; 1,904 |
+| `7d9afaf` | 12,000 | -; -; 9,018 | -, -, 5.79 | -, -, 31.7 | -, -, 200 | -; -; 1,770 |
+
+The processors waited for the host for 6, 8 and 0.3 s in the runs of `64c9111`, and for 9, 0.7 and 0.4 s in the others. The third
+runs are therefore the fairest pair: 10-25% less CPU at equal rates.
+
+### Earlier comparison
+
 The cluster had `--validators 100 --committees 1 --accounts 100000`. Rates rose in steps of 10 s until settle p99 exceeded
 3 s. The first step began directly after start-up and includes its cost. Every validator is also a root member.
 
@@ -49,7 +95,7 @@ The cluster had `--validators 100 --committees 1 --accounts 100000`. Rates rose 
 | `47301d9` | 10,000 | -; -; 6,923 | -, -, 5.68 | -, -, 43 | -, -, 207 | -; -; 1,785 |
 
 One unbatched check (`go test crypto/ed25519 -run '^$' -bench Verification -cpu 1`) took 59.5 to 63.5 µs in the same six
-runs, with a median of 60.1. **A transfer therefore costs 0.72 of a check, which misses the target of 0.65.** Batched
+runs, with a median of 60.1. A transfer therefore cost 0.72 of a check. Batched
 signature checks take at least 17 of the 43 µs on this processor. The byte targets of 250 and 3,000 are met.
 
 ## Single commits
@@ -71,6 +117,27 @@ Each commit ran against its parent. Benchmarks ran with `go test PACKAGE -run '^
 
 The gateway rows store 2.25 million transfers. The [earlier comparison](gateway.md#value-separation), which showed a gain,
 stored 6 million and was not repeated.
+
+### Memory and cache changes
+
+Where a commit added or changed its benchmark, the parent ran that version too, without the new prefetch call.
+
+| Change | Commit | Measure | Before | After | Result |
+|---|---|---|---|---|---|
+| 28-byte accounts | `0ba4967` | `BuildBlock/retail`, 150 blocks, µs per transfer | 5.35, 6.28, 5.96 | 5.57, 5.62, 5.70 | Not shown |
+| | | MB allocated per block, in every run | 4.31 | 2.40 | 44% less |
+| Prefetched runs | `c696d76` | The same with cold caches, µs per transfer | 6.13, 6.16, 6.16 | 5.89, 5.76, 5.44 | 1.07 times as fast |
+| Paired SHA-256 | `6fbd8df` | `BatchHasher/QueueSum`, 74 B, ns | 175, 161, 168 | 59, 60, 59 | 2.8 times |
+| | | 480 B, ns | 405, 405, 403 | 188, 193, 195 | 2.1 times |
+| Signature buffers, larger batches | `9d2789b` | `VerifyBatch`, 512 signatures, µs each | 17.5, 17.0, 17.1 | 18.8, 18.8, 18.9 | **10% worse**; cause not investigated |
+| | | 2,000 signatures, µs each | 17.8, 16.9, 17.7 | 16.8, 16.8, 17.3 | 1.06 times; ranges overlap |
+| | | MB allocated for 2,000, in every run | 1.40 | 1.90 | 36% more; only the vector path reuses buffers |
+| Fewer chunk copies | `9f3d54e` | `Snapshot/read`, 9 iterations, ms | 78, 80, 82 | 73, 73, 74 | 1.09 times |
+| | | MB allocated, in every run | 80.5 | 58.6 | 27% less |
+| | | `Snapshot/write`, ms | 47, 50, 50 | 50, 47, 50 | Not shown |
+| Prefetched admission | `9c6f150` | `CheckAdmission/prefetched`, 100 requests, µs per transfer | 3.37, 3.33, 3.44 | 2.83, 2.61, 2.45 | 1.3 times |
+| Beacon commitments, without their vector code | `f11570e` | `SumConstants`, ms | 7.5, 5.4, 5.8 | 2.2, 2.5, 2.9 | 2.3 times |
+| | | `OpenShare`, ms | 11.3, 7.8, 8.5 | 4.5, 4.8, 6.1 | 1.8 times |
 
 ## Vector code
 
@@ -109,4 +176,5 @@ Each run used a new cluster of 100 validators with 20,000 accounts.
 
 The other changes were not timed by themselves here. They include the client's backlog rules
 ([entry-nodes.md](entry-nodes.md)), the timer slack and root changes ([root-fixed-cost.md](root-fixed-cost.md)), and the
-pacing of snapshots and replay ([tail-latency.md](tail-latency.md)).
+pacing of snapshots and replay ([tail-latency.md](tail-latency.md)). The certificate buffers (`5cb28ff`) and the root's
+fewer connections (`8a5d082`) are also only part of the totals, as are the [root views](root-views.md#real-runs).

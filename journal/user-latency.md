@@ -25,6 +25,50 @@ The third run of `4d64e9b` was the noisiest. Other changes lie between the commi
 | `salvora audit` | small | 122, 113, 100 | 129, 107, 292 |
 | | large | 2,754, 2,436, 2,737 | 1,367, 969, 1,663 |
 
+## On an idle machine
+
+The same benchmark, in milliseconds, alternately three times, on 32 AMD EPYC (Zen 3) cores without AVX-512 IFMA that ran nothing else.
+
+| Call | Size | `64c9111` | `7d9afaf` |
+|---|---|---|---|
+| JSON submit, until `pending` | small | 0.94, 0.84, 0.57 | 0.83, 0.49, 0.75 |
+| | large | failed | failed |
+| JSON balance | small | 0.80, 0.67, 0.44 | 0.64, 0.39, 0.69 |
+| | large | 0.91, 0.67, 0.76 | 0.40, 0.58, 0.66 |
+| Verified balance, warm client | small | 0.67, 0.67, 0.62 | 0.61, 0.56, 0.61 |
+| | large | 0.74, 0.66, 0.67 | 0.60, 0.58, 0.56 |
+| `salvora balance` | small | 25, 22, 23 | 21, 21, 23 |
+| | large | 52, 41, 36 | 36, 35, 35 |
+| Proof check with its certificate | small | 1.48, 1.34, 1.48 | 1.30, 1.30, 1.46 |
+| | large | 1.40, 1.43, 1.50 | 1.43, 1.40, 1.43 |
+| `salvora audit` | small | 92, 85, 91 | 85, 83, 86 |
+| | large | 793, 706, 717 | 542, 523, 525 |
+
+## Restart and catch-up
+
+Members now write fewer snapshots, so we expected a slower restart. **It is no slower in these runs, and faster with the large state.**
+
+```sh
+salvora cluster up --dir D --validators 24 --committees 2 --accounts 6000000 --network wan   # or 1500000
+salvora bench --dir D --rate 12000 --duration 92s --seed 1 --json                            # or 3000
+```
+
+Both sizes ran side by side on that machine, alternately three times for each commit. Validators 18 and 19 got SIGKILL and lost their data
+8 s into epoch 1. Validators 20 to 23, one of each cohort, got SIGKILL 21 s into epoch 2. Each started again 1 s later, with
+`GOMAXPROCS=2`. The table has the seconds from that start until `GET /ready` succeeded; semicolons separate the runs.
+
+| Case | Accounts and transfers/s per committee | `64c9111` | `7d9afaf` |
+|---|---|---|---|
+| Restart | 750,000; 1,500 | 0.9, 1.4, 0.9, 1.7; 0.9, 1.5, 0.8, 1.5; 0.8, 1.4, 0.9, 0.8 | 1.0, 0.8, 0.7, 0.8; 0.9, 0.8, 0.7, 1.2; 0.8, 0.8, 1.3, 1.4 |
+| | 3 million; 6,000 | 2.2, 2.4, 2.5, 2.9; 2.6, 4.5, 2.5, 3.0; 2.4, 4.3, 2.6, 2.3 | 1.6, 1.5, 1.5, 3.0; 1.6, 3.0, 1.7, 3.1; 1.4, 2.8, 1.6, 1.5 |
+| Catch-up from an empty disk | 750,000; 1,500 | 1.4, 1.4; 1.3, 1.4; 1.4, 1.5 | 1.0, 1.4; 1.2, 1.6; 1.2, 1.3 |
+| | 3 million; 6,000 | 3.7, 3.8; 2.9, 4.9; 3.3, 3.3 | 3.1, 3.6; 2.9, 3.4; 2.9, 2.9 |
+| Worst committee's settle p99 | 750,000; 1,500 | 3.3; 1.9; 2.1 | 2.9; 2.8; 1.9 |
+| | 3 million; 6,000 | 3.8; 3.9; 2.0 | 3.0; 2.0; 3.2 |
+
+Every transfer settled, and all checks of `bench` passed. The age of each validator's snapshot was not recorded, and 4 of 12 members
+write every snapshot, so the sample may lack the longest replay. There were no CPU or bandwidth limits.
+
 ## The audit
 
 It was the slowest by far. It read each shard from one member, summed all shards under one lock, and downloaded the
