@@ -71,3 +71,29 @@ the finality proof to the isolated members ([user-latency.md](user-latency.md)).
 
 On machines whose ephemeral ports start at 16384, six of twelve scenarios failed because an outbound connection had taken
 a validator's port. Local ports now end below the machine's own ephemeral range, and all six then passed.
+
+## Runs at b6a9f79
+
+Workload `retail` on 8-core AMD EPYC virtual machines: one for up to 40 validators, and four for 100. All met their limits.
+
+| File in `scenarios/` | Validators, rate | Settled | Reshuffles | Longest resume time |
+|---|---|---|---|---|
+| `kill-all-repeatedly` | 4 x 10, 1,000/s | all 70,000 | 7 | 2.3 s |
+| `split-committee` | 4 x 10, 1,000/s | all 80,000 | 10 | 0.4 s |
+| `isolate-committee` | 4 x 10, 1,000/s | all 60,000 | 8 | 1.6 s |
+| `split-root` | 4 x 10, 1,000/s | all 75,000 | 7 | 1.3 s |
+| `pause-leaders` | 4 x 10, 1,000/s | all 75,000 | 9 | 0.6 s |
+| `wipe-disks` | 4 x 10, 1,000/s | all 65,000 | 8 | 1.2 s |
+| `roll-back-disks` | 4 x 10, 1,000/s | all 65,000 | 8 | 1.5 s |
+| `drain-backlog` | 4 x 6, 5,000/s | all 225,000 | 3 | 4.3 s |
+| `kill-tenth` (commit 4c77b1a) | 4 x 25, 5,000/s | all 550,000 | 6 | 0.8 s |
+| `kill-all` | 4 x 25, 5,000/s | all 400,000 | 4 | 4.8 and 4.1 s in two runs |
+
+In `isolate-committee`, payments between the other committees had a p99 of 0.6 s during the cut.
+
+## Runs at 4970955
+
+[docs/scenarios.md](../docs/scenarios.md#measured-results) has the figures. Four clusters ran at once on 32 Zen 5 cores, with under 1% steal time.
+`isolate-committee` **failed**: payments between the other committees had a p99 of 6.84 s, against 3 s. That was a scheduling
+error. One cluster of 400 validators stopped during the cut, with 66% system time, and another started. Those payments then took up to
+5.5 and 7.4 s, and under 1 s otherwise. `roll-back-disks` had 5.5 and 7.3 s in the same windows, in the first of them without any fault.

@@ -86,3 +86,16 @@ failed" above "is not the current leader".
 A sweep with the key generation and open membership had no violation, but seed 6668 took 23 s to recover: a censor led 7
 terms in a row, because the only other reachable member had once resigned. A successor is now any other active member before
 it is the current leader. On that commit, a59ca91, seeds 1 to 10,008 pass, and the longest recovery is 17 s.
+
+## 3,000 seeds
+
+Simulated at commit b6a9f79 with `GOGC=400 salvora-lab simulate --seed 100000 --seeds 3000`, which takes under 6 minutes
+on 20 AMD EPYC virtual cores.
+
+| Figure | Value |
+|---|---|
+| Violations and failures to recover | 0 |
+| Simulated time, epochs | 27.6 hours, 11,831 |
+| Faults, twins, adversaries | 41,990, 613, 1,282 |
+| Slot moves completed, aborted | 2,662, 366 |
+| Recovery time, with attackers still active: p50, p99, longest | 1.25 s, 6.0 s, 10.5 s |

@@ -94,6 +94,16 @@ A later trace used the first 150 s of `shifting-hot-spot` with committees of 25,
 The fence took 4 root blocks, the source's last credits 2 to 6 more, and the seal 2 to 4 more. One of the moves timed out. The
 extra wait was up to **4.6 s**, and 4,526 transfers expired. Fence and drain are both needed for S17, so the freeze is unchanged.
 
+At 4970955, each file ran once with all 400 validators on one 32-core Zen 5 machine. Both settled every transfer, and missed only the wait.
+
+| Scenario | Extra wait of each move, in s | Median, worst committee's p99 | Steal time: mean, peak |
+|---|---|---|---|
+| `hot-shard` | **3.47**, 2.97, **3.47** | 1.81 s, 4.13 s | 1%, 17% |
+| `shifting-hot-spot` | 2.43, 2.76, 2.73; 2.25, **5.86**, **4.31**; 2.65, 2.64, 2.65 | 1.84 s, 7.00 s | 0%, 8% |
+
+The validators shared one disk, which took 280 MB/s just before the moves of `hot-shard`. Its windows without a move had a p99 of
+2.1 to 4.8 s. So these runs do not separate the freeze from the machine. Four small clusters also ran during the first 20 s of the second load.
+
 `hot-payer-neighbors` is `retail` at 3,000/s on 16 committees of 25, at 760626c, with one run for each row:
 
 | `max_epoch_moves` | Moves | Busiest shard at the end | p99 | Worst committee's p99 | Extra wait |
