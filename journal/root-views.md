@@ -5,7 +5,8 @@
 With 1,000 `mixed` validators under `wan`, 40 x 25 needed 350 ms rounds. Settle latency had a p50 of 2.1-2.2 s at any rate, and
 the worst committee's p99 was 3.0 s. At 250 ms, [a slow view collected more headers](root-fixed-cost.md#forty-shards), which slowed the next.
 
-**40 shards now run at 250 ms, and settle about 0.4 s sooner. That is simulated; no real run in this entry confirms it.**
+**40 shards now run at 250 ms, and settle about 0.4 s sooner. That is simulated.** [Real runs](#on-an-idle-machine) confirm
+250 ms rounds and a gain with 20 shards; with 40, both builds were overloaded.
 
 ## Method
 
@@ -86,6 +87,20 @@ salvora bench --dir D --rate 2000 --duration 33s --drain-timeout 15s --seed 1 --
 
 **Both commits are overloaded here.** The machine was 70-75% busy, and samples of its run queue held 61-264 threads. The runs do not separate
 that contention from the emulated CPU limits. The first old run had reached only epoch 3 when its load began.
+
+A smaller network left the machine 72% idle: `--validators 140 --committees 20 --root-size 40 --accounts 20000 --epoch 8s`, with
+1,000/s for 25 s and 3 or 4 reshuffles. Every transfer settled, and all checks passed.
+
+| 20 x 7 | `64c9111` | `7d9afaf` |
+|---|---|---|
+| Root blocks per second, from two status samples | 2.6, 2.5, 2.7 | 3.9, 4.1, 3.9 |
+| Commit p99, s | 4.11, 3.43, 3.21 | 1.58, 1.70, 2.09 |
+| Settle p50, s | 2.99, 2.68, 2.44 | 1.84, 1.74, 1.83 |
+| Settle p99, s | 6.03, 4.90, 4.47 | 2.69, 2.70, 3.31 |
+| Worst committee's settle p99, s | 7.25, 7.08, 5.08 | 3.66, 3.43, 4.20 |
+| Worst 5 s window | 73%, 89%, 92% | 91%, 90%, 81% |
+
+The new root keeps its 250 ms rounds, and the old one does not. The worst committee of 7 still exceeds 3 s.
 
 ## What failed or was rejected
 

@@ -32,7 +32,7 @@ The same benchmark, in milliseconds, alternately three times, on 32 AMD EPYC (Ze
 | Call | Size | `64c9111` | `7d9afaf` |
 |---|---|---|---|
 | JSON submit, until `pending` | small | 0.94, 0.84, 0.57 | 0.83, 0.49, 0.75 |
-| | large | failed | failed |
+| | large, run alone with `-benchtime 10x` | 2.96, 2.43, 2.36 | 2.68, 3.14, 2.42 |
 | JSON balance | small | 0.80, 0.67, 0.44 | 0.64, 0.39, 0.69 |
 | | large | 0.91, 0.67, 0.76 | 0.40, 0.58, 0.66 |
 | Verified balance, warm client | small | 0.67, 0.67, 0.62 | 0.61, 0.56, 0.61 |
@@ -43,6 +43,8 @@ The same benchmark, in milliseconds, alternately three times, on 32 AMD EPYC (Ze
 | | large | 1.40, 1.43, 1.50 | 1.43, 1.40, 1.43 |
 | `salvora audit` | small | 92, 85, 91 | 85, 83, 86 |
 | | large | 793, 706, 717 | 542, 523, 525 |
+
+After the other calls, `large/json-submit` failed in all six runs. Alone it passes, with `-benchtime 300ms` too.
 
 ## Restart and catch-up
 
