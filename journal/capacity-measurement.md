@@ -77,3 +77,6 @@ measuring leaders, and epoch 0 has at most three regular terms, so epoch 1 proba
 One leader is now enough while the window holds one epoch. A liar can therefore set its committee's capacities for epoch 1. The
 risk bound holds for any scores, and the root stops preferring strong leaders after two have failed, so we accept that. The fixed
 assignment vector changed with the rule. Epoch 0 still has no scores.
+
+With the change, that scenario passed with a p99 of 2.0 s. Its load also began in epoch 1. In `handover-weak-movers`, whose load began
+in epoch 0, the first 10 s still had a p99 of 8.7 s. Each ran once.

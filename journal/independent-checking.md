@@ -92,5 +92,6 @@ No run violated P1-P5. The smaller ones scale the file's rates and attackers dow
 | 28, unthrottled | 4c77b1a | 100,596, 0 | 6 | 1.7 s | Met. Nothing expired, so the validity was cut from 30 s to 10 s for the larger runs. |
 | 200, `mixed`, `wan` | 4c77b1a | 636,663, 55,337 | 7 | 13.8 s | Met |
 | 1,000, `mixed`, `wan` | d536961 | 1,317,886, 102,114 | 16 | 17.2 s | Met. Faults still came late, so the restart of all followed the kill at once. |
+| The same on 16 machines instead of 24 | 4970955 | 1,146,843, 273,157 | 20 | 35.7 s | **Missed** 30 s after the restart of all. Fewer machines, paced handshakes and a longer replay are possible causes, and were not separated. |
 | 28, unthrottled | 84f4807 | 100,596, 0 | 6 | 2.8 s | **Missed `min_audits`**: one audit of two. The second needs a copy above 64 KiB, which probably did not occur at this size. |
 | 200, `mixed`, `wan` | b6a9f79 | 626,254, 65,746 | 9 | 13.3 s | Met |

@@ -104,3 +104,7 @@ by mistake, so its replay check failed. The gain of that step is therefore not m
 which missed 3 s by 0.16 s, and of 20,000/s for `wide`, which held. Neither sustained rate was searched further.
 The p99 ratio now holds. The 95% per window does not: in `deep`, the lowest windows lie near switches, but windows between
 switches also vary from 94% to 110%.
+
+`handover-faults.toml` ran once on 24 machines at 5,000/s (47301d9). All 1,650,000 transfers settled and P1-P5 held, with a worst
+committee's p99 of 8.1 s. The faults caused 100 resumed and 252 rerouted downloads, 2,986 invalid chunks and 107 late starts. One
+machine's report failed because it had no late mover.

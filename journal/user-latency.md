@@ -46,7 +46,7 @@ The same benchmark, in milliseconds, alternately three times, on 32 AMD EPYC (Ze
 
 With `-benchtime 300ms`, `large/json-submit` failed in all six of those runs, and in two of eight more. The two recorded responses were `busy`:
 the benchmark's one payer had filled its queue share of 32,768 payments, or 128 transfers. The passing runs took 2.80, 2.98 and 2.84 ms at
-`64c9111`, and 2.87, 2.90 and 2.65 ms at `7d9afaf`. An iteration count below 128 cannot fill that share.
+`64c9111`, and 2.87, 2.90 and 2.65 ms at `7d9afaf`. An iteration count below 128 cannot fill that share. The benchmark now rotates its payers.
 
 ## Restart and catch-up
 

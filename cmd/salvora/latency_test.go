@@ -76,11 +76,14 @@ func runLatencyBenchmarks(b *testing.B, c *cluster.Cluster, payeeCount int) {
 	}
 	paymentsJSON, err := json.Marshal(paymentObjects)
 	require.NoError(b, err)
+	var payerIndex uint64 // One payer would exceed its share of the queue.
 	measureCall("json-submit", func(b *testing.B) {
+		payerIndex = (payerIndex + 1) % c.Genesis.DevelopmentAccountCount
+		payer := protocol.DeriveDevelopmentKey(payerIndex)
 		transfer, err := ledgerClient.NewTransfer(payer, nil, payments...)
 		require.NoError(b, err)
 		response := postRequest(b, c, "Submit", map[string]any{"transfer": map[string]any{
-			"network_id": transfer.Network, "payer": address, "id": transfer.ID, "valid_until_ms": transfer.ValidUntil,
+			"network_id": transfer.Network, "payer": transfer.Payer, "id": transfer.ID, "valid_until_ms": transfer.ValidUntil,
 			"payments": json.RawMessage(paymentsJSON), "signature": hex.EncodeToString(transfer.Signature[:]),
 		}})
 		require.Contains(b, string(response), "STATUS_PENDING")
