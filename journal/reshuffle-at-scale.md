@@ -108,3 +108,6 @@ switches also vary from 94% to 110%.
 `handover-faults.toml` ran once on 24 machines at 5,000/s (47301d9). All 1,650,000 transfers settled and P1-P5 held, with a worst
 committee's p99 of 8.1 s. The faults caused 100 resumed and 252 rerouted downloads, 2,986 invalid chunks and 107 late starts. One
 machine's report failed because it had no late mover.
+
+The comparison with stop-and-copy was repeated once at 4970955, scaled to 2 x 25 on one machine: 750,000 accounts each, 2,400/s and
+20 s epochs. The live handover had a worst committee's p99 of 1.85 s, and its worst window settled 94.6%. Stop-and-copy had 10.7 s and 0%.
