@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/salvora/salvora/client"
-	"github.com/salvora/salvora/internal/api/apitest"
-	"github.com/salvora/salvora/internal/ledger/ledgertest"
-	"github.com/salvora/salvora/internal/query/querytest"
+	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
+	"github.com/salvora/salvora/internal/service/api/apitest"
+	"github.com/salvora/salvora/internal/service/query/querytest"
 	"github.com/salvora/salvora/protocol"
 )
 

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/salvora/salvora/internal/realtime"
+	"github.com/salvora/salvora/internal/platform/realtime"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
 )

@@ -1,7 +1,7 @@
 package client
 
 import (
-	"github.com/salvora/salvora/internal/mempool"
+	"github.com/salvora/salvora/internal/service/mempool"
 	"github.com/salvora/salvora/protocol"
 )
 

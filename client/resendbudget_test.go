@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/mempool"
+	"github.com/salvora/salvora/internal/service/mempool"
 	"github.com/salvora/salvora/protocol"
 )
 

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/client"
-	"github.com/salvora/salvora/internal/query/querytest"
+	"github.com/salvora/salvora/internal/service/query/querytest"
 )
 
 func TestClientFollowsAMovedAccount(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/salvora/salvora/internal/receipt"
+	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/protocol"
 )
 

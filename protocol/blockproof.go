@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/platform/codec"
 )
 
 // BlockProof proves that a shard block is final, as an ancestor of a final header or as that header itself.

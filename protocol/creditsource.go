@@ -1,6 +1,6 @@
 package protocol
 
-import "github.com/salvora/salvora/internal/codec"
+import "github.com/salvora/salvora/internal/platform/codec"
 
 // MaxEarlySourcesPerShard times the shard count bounds ShardHeader.EarlySources.
 const MaxEarlySourcesPerShard = 2

@@ -4,9 +4,9 @@ import (
 	"context"
 	"encoding/binary"
 
-	"github.com/salvora/salvora/internal/crypto"
-	"github.com/salvora/salvora/internal/crypto/edbulk"
-	"github.com/salvora/salvora/internal/parallel"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/crypto/edbulk"
+	"github.com/salvora/salvora/internal/platform/parallel"
 )
 
 const (

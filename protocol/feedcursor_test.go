@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/codec/codectest"
+	"github.com/salvora/salvora/internal/platform/codec/codectest"
 	"github.com/salvora/salvora/protocol"
 )
 

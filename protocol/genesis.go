@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/salvora/salvora/internal/codec"
-	"github.com/salvora/salvora/internal/crypto"
-	"github.com/salvora/salvora/internal/jsonfile"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/jsonfile"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/platform/crypto"
 )
 
 // maxGenesisTimestamp keeps every ValidUntil within the bits that a replay record has for it (S7).

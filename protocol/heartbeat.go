@@ -3,8 +3,8 @@ package protocol
 import (
 	"fmt"
 
-	"github.com/salvora/salvora/internal/codec"
-	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
 )
 
 // Heartbeat shows that a validator is running although none of its votes arrives in time (S15). It

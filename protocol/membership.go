@@ -7,8 +7,8 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/salvora/salvora/internal/codec"
-	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
 )
 
 // MembershipRequest is a validator's statement that it holds, or applies for, a seat at the addresses in

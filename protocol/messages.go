@@ -1,6 +1,6 @@
 package protocol
 
-import "github.com/salvora/salvora/internal/codec"
+import "github.com/salvora/salvora/internal/platform/codec"
 
 // messageType follows the network id in every message that a validator signs, so that a signature is valid for
 // one network and one purpose only (S5). The values are part of the protocol.

@@ -1,6 +1,6 @@
 package protocol
 
-import "github.com/salvora/salvora/internal/codec"
+import "github.com/salvora/salvora/internal/platform/codec"
 
 const (
 	// MaxBlockOperations bounds the operations of a root block, and so the cost of verifying them.

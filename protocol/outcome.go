@@ -3,8 +3,8 @@ package protocol
 import (
 	"fmt"
 
-	"github.com/salvora/salvora/internal/codec"
-	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
 )
 
 // Result is what executing a transfer did.

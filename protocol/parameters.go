@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/salvora/salvora/internal/codec"
-	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
 )
 
 // Upper bounds of Parameters, which keep arithmetic on them far from overflow.

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/salvora/salvora/internal/codec"
-	"github.com/salvora/salvora/internal/crypto"
-	"github.com/salvora/salvora/internal/merkle"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/merkle"
 )
 
 // TransferGroupSize is the number of transfers in one leaf of the payload tree. A group of the largest

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/salvora/salvora/internal/codec"
-	"github.com/salvora/salvora/internal/crypto"
-	"github.com/salvora/salvora/internal/merkle"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/merkle"
 )
 
 // ErrInvalidProof reports a proof that does not verify.

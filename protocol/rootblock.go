@@ -1,8 +1,8 @@
 package protocol
 
 import (
-	"github.com/salvora/salvora/internal/codec"
-	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
 )
 
 // RootRunLength is the number of consecutive views that one root leader serves.

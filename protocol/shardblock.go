@@ -1,9 +1,9 @@
 package protocol
 
 import (
-	"github.com/salvora/salvora/internal/codec"
-	"github.com/salvora/salvora/internal/crypto"
-	"github.com/salvora/salvora/internal/merkle"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/merkle"
 )
 
 // CheckpointInterval is the largest distance between two checkpoints of a shard, in blocks.

@@ -1,6 +1,6 @@
 package protocol
 
-import "github.com/salvora/salvora/internal/codec"
+import "github.com/salvora/salvora/internal/platform/codec"
 
 // ShardLoad is a leader's report on its queue at the time of a block. Voters cannot check it, so no rule
 // of the ledger or of the root chain depends on it.

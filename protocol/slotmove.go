@@ -3,7 +3,7 @@ package protocol
 import (
 	"slices"
 
-	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/platform/codec"
 )
 
 // Limits on slot moves. docs/slot-moves.md describes the protocol.

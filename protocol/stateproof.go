@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/salvora/salvora/internal/codec"
-	"github.com/salvora/salvora/internal/crypto"
-	"github.com/salvora/salvora/internal/trie"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/trie"
 )
 
 // ErrSlotNotOwned reports a proof, or a request for one, about an account of another shard.

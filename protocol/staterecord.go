@@ -3,8 +3,8 @@ package protocol
 import (
 	"encoding/binary"
 
-	"github.com/salvora/salvora/internal/crypto"
-	"github.com/salvora/salvora/internal/trie"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/trie"
 )
 
 // Table identifies one of the tries of a shard's state. Every key starts with the 12 bits of its

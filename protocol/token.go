@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/platform/codec"
 )
 
 // tokenFormat lists a version, then the fields of a Token in declaration order. The text form omits

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/salvora/salvora/internal/codec"
-	"github.com/salvora/salvora/internal/crypto"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
 )
 
 const transferVersion = 1

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/salvora/salvora/internal/codec"
+	"github.com/salvora/salvora/internal/platform/codec"
 )
 
 const (

@@ -3,7 +3,7 @@ package main
 import (
 	"testing"
 
-	"github.com/salvora/salvora/internal/cli/clitest"
+	"github.com/salvora/salvora/internal/command/cli/clitest"
 )
 
 func TestMain(m *testing.M) { clitest.RunTestsOrMain(m, main) }

@@ -16,8 +16,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/cli/clitest"
-	"github.com/salvora/salvora/internal/cluster"
+	"github.com/salvora/salvora/internal/command/cli/clitest"
+	"github.com/salvora/salvora/internal/command/cluster"
 )
 
 // clusterStatus spells out the JSON keys that scripts rely on.

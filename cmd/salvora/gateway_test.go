@@ -19,9 +19,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/salvora/salvora/client"
-	"github.com/salvora/salvora/internal/api/apitest"
-	"github.com/salvora/salvora/internal/cli/clitest"
-	"github.com/salvora/salvora/internal/cluster"
+	"github.com/salvora/salvora/internal/command/cli/clitest"
+	"github.com/salvora/salvora/internal/command/cluster"
+	"github.com/salvora/salvora/internal/service/api/apitest"
 	"github.com/salvora/salvora/protocol"
 )
 

@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/cli/clitest"
-	"github.com/salvora/salvora/internal/cluster"
-	"github.com/salvora/salvora/internal/hardware"
+	"github.com/salvora/salvora/internal/command/cli/clitest"
+	"github.com/salvora/salvora/internal/command/cluster"
+	"github.com/salvora/salvora/internal/platform/hardware"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 )
 

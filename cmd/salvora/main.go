@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"github.com/salvora/salvora/internal/cli"
+	"github.com/salvora/salvora/internal/command/cli"
 )
 
 func main() { os.Exit(cli.Execute(cli.NewRootCommand())) }

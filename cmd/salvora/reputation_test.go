@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/cli/clitest"
+	"github.com/salvora/salvora/internal/command/cli/clitest"
 )
 
 func TestRiskMatchesExactTails(t *testing.T) {

@@ -14,11 +14,11 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/salvora/salvora/internal/crypto"
-	"github.com/salvora/salvora/internal/host"
-	"github.com/salvora/salvora/internal/keys"
-	"github.com/salvora/salvora/internal/rootchain"
-	"github.com/salvora/salvora/internal/voting"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/keys"
 	"github.com/salvora/salvora/protocol"
 )
 

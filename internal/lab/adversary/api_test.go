@@ -11,10 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/client"
-	"github.com/salvora/salvora/internal/api/apitest"
-	"github.com/salvora/salvora/internal/keys"
 	"github.com/salvora/salvora/internal/lab/adversary"
-	"github.com/salvora/salvora/internal/query/querytest"
+	"github.com/salvora/salvora/internal/platform/keys"
+	"github.com/salvora/salvora/internal/service/api/apitest"
+	"github.com/salvora/salvora/internal/service/query/querytest"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 	"github.com/salvora/salvora/protocol"

@@ -8,17 +8,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/crypto/cryptotest"
-	"github.com/salvora/salvora/internal/host"
-	"github.com/salvora/salvora/internal/host/hosttest"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/lab/adversary"
-	"github.com/salvora/salvora/internal/mempool"
-	"github.com/salvora/salvora/internal/query"
-	"github.com/salvora/salvora/internal/rootchain"
-	"github.com/salvora/salvora/internal/rootnode"
-	"github.com/salvora/salvora/internal/shard"
-	"github.com/salvora/salvora/internal/simplex"
-	"github.com/salvora/salvora/internal/statesync"
+	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/service/mempool"
+	"github.com/salvora/salvora/internal/service/query"
+	"github.com/salvora/salvora/internal/service/rootnode"
+	"github.com/salvora/salvora/internal/service/shard"
+	"github.com/salvora/salvora/internal/service/statesync"
 	"github.com/salvora/salvora/protocol"
 )
 

@@ -3,9 +3,9 @@ package adversary
 import (
 	"slices"
 
-	"github.com/salvora/salvora/internal/mempool"
-	"github.com/salvora/salvora/internal/rootnode"
-	"github.com/salvora/salvora/internal/shard"
+	"github.com/salvora/salvora/internal/service/mempool"
+	"github.com/salvora/salvora/internal/service/rootnode"
+	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/protocol"
 )
 

@@ -1,9 +1,9 @@
 package adversary
 
 import (
-	"github.com/salvora/salvora/internal/query"
-	"github.com/salvora/salvora/internal/rootnode"
-	"github.com/salvora/salvora/internal/statesync"
+	"github.com/salvora/salvora/internal/service/query"
+	"github.com/salvora/salvora/internal/service/rootnode"
+	"github.com/salvora/salvora/internal/service/statesync"
 	"github.com/salvora/salvora/protocol"
 )
 

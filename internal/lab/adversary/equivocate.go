@@ -3,7 +3,7 @@ package adversary
 import (
 	"slices"
 
-	"github.com/salvora/salvora/internal/simplex"
+	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/protocol"
 )
 

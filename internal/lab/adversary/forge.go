@@ -1,8 +1,8 @@
 package adversary
 
 import (
-	"github.com/salvora/salvora/internal/shard"
-	"github.com/salvora/salvora/internal/simplex"
+	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/protocol"
 )
 

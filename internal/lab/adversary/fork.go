@@ -3,12 +3,12 @@ package adversary
 import (
 	"slices"
 
-	"github.com/salvora/salvora/internal/bounded"
-	"github.com/salvora/salvora/internal/codec"
-	"github.com/salvora/salvora/internal/rootchain"
-	"github.com/salvora/salvora/internal/rootnode"
-	"github.com/salvora/salvora/internal/shard"
-	"github.com/salvora/salvora/internal/voting"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/internal/platform/bounded"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/service/rootnode"
+	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/protocol"
 )
 

@@ -1,9 +1,9 @@
 package adversary
 
 import (
-	"github.com/salvora/salvora/internal/codec"
-	"github.com/salvora/salvora/internal/erasure"
-	"github.com/salvora/salvora/internal/shard"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/erasure"
+	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/protocol"
 )
 

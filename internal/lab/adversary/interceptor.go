@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
-	"github.com/salvora/salvora/internal/codec"
-	"github.com/salvora/salvora/internal/host"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/protocol"
 )
 

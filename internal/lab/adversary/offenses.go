@@ -8,10 +8,10 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/salvora/salvora/internal/bounded"
-	"github.com/salvora/salvora/internal/host"
-	"github.com/salvora/salvora/internal/shard"
-	"github.com/salvora/salvora/internal/simplex"
+	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/platform/bounded"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/protocol"
 )
 

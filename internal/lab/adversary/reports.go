@@ -3,8 +3,8 @@ package adversary
 import (
 	"math"
 
-	"github.com/salvora/salvora/internal/rootchain"
-	"github.com/salvora/salvora/internal/rootnode"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/protocol"
 )
 

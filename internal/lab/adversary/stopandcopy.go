@@ -3,14 +3,14 @@ package adversary
 import (
 	"slices"
 
-	"github.com/salvora/salvora/internal/assignment"
-	"github.com/salvora/salvora/internal/bounded"
-	"github.com/salvora/salvora/internal/codec"
-	"github.com/salvora/salvora/internal/host"
-	"github.com/salvora/salvora/internal/mempool"
-	"github.com/salvora/salvora/internal/rootchain"
-	"github.com/salvora/salvora/internal/shard"
-	"github.com/salvora/salvora/internal/statesync"
+	"github.com/salvora/salvora/internal/core/assignment"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/bounded"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/service/mempool"
+	"github.com/salvora/salvora/internal/service/shard"
+	"github.com/salvora/salvora/internal/service/statesync"
 	"github.com/salvora/salvora/protocol"
 )
 

@@ -1,9 +1,9 @@
 package adversary
 
 import (
-	"github.com/salvora/salvora/internal/rootchain"
-	"github.com/salvora/salvora/internal/rootnode"
-	"github.com/salvora/salvora/internal/shard"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/service/rootnode"
+	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/protocol"
 )
 

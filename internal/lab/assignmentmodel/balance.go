@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/salvora/salvora/internal/reputation"
+	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/protocol"
 )
 

@@ -3,8 +3,8 @@ package assignmentmodel
 import (
 	"math/rand/v2"
 
-	"github.com/salvora/salvora/internal/hardware"
-	"github.com/salvora/salvora/internal/reputation"
+	"github.com/salvora/salvora/internal/core/reputation"
+	"github.com/salvora/salvora/internal/platform/hardware"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/salvora/salvora/internal/genesis"
+	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/protocol"
 )
 

@@ -3,8 +3,8 @@ package assignmentmodel
 import (
 	"math/rand/v2"
 
-	"github.com/salvora/salvora/internal/assignment"
-	"github.com/salvora/salvora/internal/reputation"
+	"github.com/salvora/salvora/internal/core/assignment"
+	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/protocol"
 )
 

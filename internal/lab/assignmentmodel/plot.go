@@ -6,7 +6,7 @@ import (
 	"math"
 
 	"github.com/salvora/salvora/internal/lab/svgplot"
-	"github.com/salvora/salvora/internal/parallel"
+	"github.com/salvora/salvora/internal/platform/parallel"
 	"github.com/salvora/salvora/protocol"
 )
 

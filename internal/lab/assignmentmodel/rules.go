@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/salvora/salvora/internal/assignment"
+	"github.com/salvora/salvora/internal/core/assignment"
 	"github.com/salvora/salvora/protocol"
 )
 

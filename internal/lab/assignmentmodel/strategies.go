@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/salvora/salvora/internal/assignment"
-	"github.com/salvora/salvora/internal/reputation"
+	"github.com/salvora/salvora/internal/core/assignment"
+	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/protocol"
 )
 

@@ -12,11 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/client"
-	"github.com/salvora/salvora/internal/api/apitest"
-	"github.com/salvora/salvora/internal/audit"
-	"github.com/salvora/salvora/internal/bench"
+	"github.com/salvora/salvora/internal/command/audit"
+	"github.com/salvora/salvora/internal/command/bench"
 	"github.com/salvora/salvora/internal/lab/blockrecord"
 	"github.com/salvora/salvora/internal/lab/checker"
+	"github.com/salvora/salvora/internal/service/api/apitest"
 	"github.com/salvora/salvora/protocol"
 )
 

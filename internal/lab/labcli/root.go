@@ -4,7 +4,7 @@ package labcli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/salvora/salvora/internal/cli"
+	"github.com/salvora/salvora/internal/command/cli"
 )
 
 // NewRootCommand returns the salvora-lab command with all its subcommands.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/salvora/salvora/internal/cli"
-	"github.com/salvora/salvora/internal/cluster"
+	"github.com/salvora/salvora/internal/command/cli"
+	"github.com/salvora/salvora/internal/command/cluster"
 	"github.com/salvora/salvora/internal/lab/scenario"
 )
 

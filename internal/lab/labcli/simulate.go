@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/salvora/salvora/internal/cli"
+	"github.com/salvora/salvora/internal/command/cli"
 	"github.com/salvora/salvora/internal/lab/simulator"
 )
 

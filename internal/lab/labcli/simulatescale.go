@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/salvora/salvora/internal/cli"
-	"github.com/salvora/salvora/internal/genesis"
+	"github.com/salvora/salvora/internal/command/cli"
+	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/lab/simulator/scale"
 )
 

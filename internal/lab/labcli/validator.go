@@ -7,12 +7,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/salvora/salvora/internal/cli"
-	"github.com/salvora/salvora/internal/crypto"
-	"github.com/salvora/salvora/internal/host"
+	"github.com/salvora/salvora/internal/command/cli"
 	"github.com/salvora/salvora/internal/lab/adversary"
 	"github.com/salvora/salvora/internal/lab/partition"
-	"github.com/salvora/salvora/internal/node"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/service/node"
 	"github.com/salvora/salvora/protocol"
 )
 

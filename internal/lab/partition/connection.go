@@ -6,11 +6,11 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/salvora/salvora/internal/realtime"
+	"github.com/salvora/salvora/internal/platform/realtime"
 )
 
 // TCP repeats a lost segment after a delay that doubles, until a timeout. The first delays are those
-// of Linux, and the timeouts those of internal/transport.
+// of Linux, and the timeouts those of internal/platform/transport.
 const (
 	connectDelay, connectTimeout = time.Second, 2 * time.Second
 	segmentDelay, segmentTimeout = 200 * time.Millisecond, 4 * time.Second

@@ -14,8 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/salvora/salvora/internal/realtime"
-	"github.com/salvora/salvora/internal/storage"
+	"github.com/salvora/salvora/internal/platform/realtime"
+	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
 )
 

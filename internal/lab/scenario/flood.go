@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/salvora/salvora/internal/cluster"
+	"github.com/salvora/salvora/internal/command/cluster"
 	"github.com/salvora/salvora/internal/lab/adversary"
 	"github.com/salvora/salvora/protocol"
 )

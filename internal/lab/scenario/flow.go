@@ -8,7 +8,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/salvora/salvora/internal/bench"
+	"github.com/salvora/salvora/internal/command/bench"
 	"github.com/salvora/salvora/protocol"
 )
 

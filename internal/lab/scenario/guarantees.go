@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/salvora/salvora/internal/audit"
+	"github.com/salvora/salvora/internal/command/audit"
 	"github.com/salvora/salvora/internal/lab/blockrecord"
 	"github.com/salvora/salvora/internal/lab/checker"
 )

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/salvora/salvora/internal/statesync"
+	"github.com/salvora/salvora/internal/service/statesync"
 )
 
 // HandoverLimits require that faults really hit the downloads of honest validators. A zero field sets none.

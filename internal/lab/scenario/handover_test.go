@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/bench"
-	"github.com/salvora/salvora/internal/statesync"
+	"github.com/salvora/salvora/internal/command/bench"
+	"github.com/salvora/salvora/internal/service/statesync"
 	"github.com/salvora/salvora/protocol"
 )
 

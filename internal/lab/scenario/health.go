@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/client"
-	"github.com/salvora/salvora/internal/bench"
-	"github.com/salvora/salvora/internal/realtime"
-	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/internal/command/bench"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/realtime"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 )
 

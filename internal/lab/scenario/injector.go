@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/salvora/salvora/internal/cluster"
+	"github.com/salvora/salvora/internal/command/cluster"
 	"github.com/salvora/salvora/internal/lab/partition"
 )
 

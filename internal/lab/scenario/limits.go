@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/client"
-	"github.com/salvora/salvora/internal/bench"
-	"github.com/salvora/salvora/internal/reputation"
+	"github.com/salvora/salvora/internal/command/bench"
+	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/protocol"
 )
 

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/client"
-	"github.com/salvora/salvora/internal/bench"
+	"github.com/salvora/salvora/internal/command/bench"
 	"github.com/salvora/salvora/protocol"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"github.com/salvora/salvora/internal/lab/blockrecord"
 	"github.com/salvora/salvora/internal/lab/checker"
-	"github.com/salvora/salvora/internal/realtime"
+	"github.com/salvora/salvora/internal/platform/realtime"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 )
 

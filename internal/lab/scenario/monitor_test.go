@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/api/apitest"
-	"github.com/salvora/salvora/internal/cluster"
+	"github.com/salvora/salvora/internal/command/cluster"
+	"github.com/salvora/salvora/internal/service/api/apitest"
 )
 
 func TestRegistryIsReadWhileValidatorsDoNotAnswer(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/lab/adversary"
-	"github.com/salvora/salvora/internal/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
 

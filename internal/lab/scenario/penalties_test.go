@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/bench"
-	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/internal/command/bench"
+	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
 

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/salvora/salvora/internal/bench"
-	"github.com/salvora/salvora/internal/realtime"
+	"github.com/salvora/salvora/internal/command/bench"
+	"github.com/salvora/salvora/internal/platform/realtime"
 )
 
 // Placement spreads a scenario's validators over several machines, as the same fields of

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/salvora/salvora/internal/bench"
+	"github.com/salvora/salvora/internal/command/bench"
 	"github.com/salvora/salvora/internal/lab/svgplot"
 )
 

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/salvora/salvora/internal/audit"
-	"github.com/salvora/salvora/internal/bench"
+	"github.com/salvora/salvora/internal/command/audit"
+	"github.com/salvora/salvora/internal/command/bench"
 	"github.com/salvora/salvora/internal/lab/adversary"
 	"github.com/salvora/salvora/internal/lab/checker"
 )

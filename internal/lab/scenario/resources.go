@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/salvora/salvora/internal/realtime"
+	"github.com/salvora/salvora/internal/platform/realtime"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/bench"
+	"github.com/salvora/salvora/internal/command/bench"
 )
 
 func TestGrowthLimitIgnoresWarmUp(t *testing.T) {

@@ -15,11 +15,11 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/client"
-	"github.com/salvora/salvora/internal/bench"
-	"github.com/salvora/salvora/internal/cluster"
-	"github.com/salvora/salvora/internal/hardware"
+	"github.com/salvora/salvora/internal/command/bench"
+	"github.com/salvora/salvora/internal/command/cluster"
 	"github.com/salvora/salvora/internal/lab/blockrecord"
-	"github.com/salvora/salvora/internal/realtime"
+	"github.com/salvora/salvora/internal/platform/hardware"
+	"github.com/salvora/salvora/internal/platform/realtime"
 	"github.com/salvora/salvora/protocol"
 )
 

@@ -13,9 +13,9 @@ import (
 
 	"github.com/pelletier/go-toml/v2/unstable"
 
-	"github.com/salvora/salvora/internal/genesis"
+	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/lab/adversary"
-	"github.com/salvora/salvora/internal/tomlconfig"
+	"github.com/salvora/salvora/internal/platform/tomlconfig"
 	"github.com/salvora/salvora/protocol"
 )
 

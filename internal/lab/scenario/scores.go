@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/salvora/salvora/internal/hardware"
+	"github.com/salvora/salvora/internal/platform/hardware"
 )
 
 // Scores compares the reputation of the validators after the load with their emulated hardware.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/lab/blockrecord"
-	"github.com/salvora/salvora/internal/rootchain/rootchaintest"
 	"github.com/salvora/salvora/protocol"
 )
 

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/client"
-	"github.com/salvora/salvora/internal/audit"
-	"github.com/salvora/salvora/internal/bench"
+	"github.com/salvora/salvora/internal/command/audit"
+	"github.com/salvora/salvora/internal/command/bench"
 	"github.com/salvora/salvora/internal/lab/checker"
 	"github.com/salvora/salvora/protocol"
 )

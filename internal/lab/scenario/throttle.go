@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 
-	"github.com/salvora/salvora/internal/cluster"
-	"github.com/salvora/salvora/internal/hardware"
+	"github.com/salvora/salvora/internal/command/cluster"
+	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/lab/blockrecord"
-	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/internal/platform/hardware"
 )
 
 // Throttle is a change of emulated hardware. An absent key keeps its limit, and 0 removes it. The other

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/hardware"
+	"github.com/salvora/salvora/internal/platform/hardware"
 )
 
 func parseFault(keys string) (*Scenario, error) {

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/client"
-	"github.com/salvora/salvora/internal/audit"
-	"github.com/salvora/salvora/internal/realtime"
+	"github.com/salvora/salvora/internal/command/audit"
+	"github.com/salvora/salvora/internal/platform/realtime"
 )
 
 // auditTimeout bounds an audit that no recovery follows.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/host/hosttest"
-	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
 )
 
 func TestS15OnlyAStoppedValidatorLosesItsSeat(t *testing.T) {

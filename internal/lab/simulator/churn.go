@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/salvora/salvora/internal/genesis"
-	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
 

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/salvora/salvora/internal/crypto/cryptotest"
-	"github.com/salvora/salvora/internal/query"
-	"github.com/salvora/salvora/internal/receipt"
+	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
+	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/protocol"
 )
 

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/salvora/salvora/internal/genesis"
-	"github.com/salvora/salvora/internal/host/hosttest"
+	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/lab/adversary"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
 )
 

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/salvora/salvora/internal/host/hosttest"
-	"github.com/salvora/salvora/internal/storage/storagetest"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 )
 
 // faultKind is one way to break a set of machines.

@@ -3,9 +3,9 @@ package simulator
 import (
 	"time"
 
+	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/lab/blockrecord"
 	"github.com/salvora/salvora/internal/lab/checker"
-	"github.com/salvora/salvora/internal/receipt"
 	"github.com/salvora/salvora/protocol"
 )
 

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/salvora/salvora/internal/host/hosttest"
-	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
 )
 
 const (

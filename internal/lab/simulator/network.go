@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/salvora/salvora/internal/host"
-	"github.com/salvora/salvora/internal/host/hosttest"
-	"github.com/salvora/salvora/internal/shard"
-	"github.com/salvora/salvora/internal/simplex"
+	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/protocol"
 )
 

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/salvora/salvora/internal/crypto"
-	"github.com/salvora/salvora/internal/receipt"
+	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/protocol"
 )
 

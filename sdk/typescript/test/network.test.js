@@ -14,7 +14,7 @@ import { promisify } from "node:util";
 import { create, toBinary } from "@bufbuild/protobuf";
 import { Client, InvalidProofError, OutcomeUnknownError, SigningKey, signTransfer, verifyPayment, watchPayments } from "salvora";
 
-import { startNetwork } from "../../../internal/dashboard/testnetwork.js";
+import { startNetwork } from "../../../internal/service/dashboard/testnetwork.js";
 import { Status, SubmitResponseSchema } from "../dist/generated/salvora/v1/ledger_pb.js";
 
 const { directory, gatewayURL, runCommand } = await startNetwork();

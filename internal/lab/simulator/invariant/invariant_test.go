@@ -6,16 +6,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/codec"
-	"github.com/salvora/salvora/internal/crypto/cryptotest"
-	"github.com/salvora/salvora/internal/genesis"
-	"github.com/salvora/salvora/internal/host/hosttest"
-	"github.com/salvora/salvora/internal/ledger"
-	"github.com/salvora/salvora/internal/rootchain"
-	"github.com/salvora/salvora/internal/rootchain/rootchaintest"
-	"github.com/salvora/salvora/internal/simplex"
-	"github.com/salvora/salvora/internal/storage"
-	"github.com/salvora/salvora/internal/storage/storagetest"
+	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/protocol"
 )
 

@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/salvora/salvora/internal/ledger"
+	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/protocol"
 )
 

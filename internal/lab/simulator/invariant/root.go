@@ -6,7 +6,7 @@ package invariant
 import (
 	"fmt"
 
-	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
 

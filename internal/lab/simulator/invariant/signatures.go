@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/salvora/salvora/internal/codec"
-	"github.com/salvora/salvora/internal/rootchain"
-	"github.com/salvora/salvora/internal/simplex"
-	"github.com/salvora/salvora/internal/storage/storagetest"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/protocol"
 )
 

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"maps"
 
-	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
 

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/salvora/salvora/internal/host"
-	"github.com/salvora/salvora/internal/ledger/ledgertest"
-	"github.com/salvora/salvora/internal/query"
-	"github.com/salvora/salvora/internal/receipt"
-	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
+	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/protocol"
 )
 

@@ -7,7 +7,7 @@ import (
 	"sort"
 	"sync"
 
-	"github.com/salvora/salvora/internal/storage"
+	"github.com/salvora/salvora/internal/platform/storage"
 )
 
 // extentSize is the size of an encoded extent: its index in the blobTable and its length.

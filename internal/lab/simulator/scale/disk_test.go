@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/storage/storagetest"
+	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 )
 
 func TestDeduplicatedFileKeepsItsContents(t *testing.T) {

@@ -3,17 +3,17 @@ package scale
 import (
 	"time"
 
-	"github.com/salvora/salvora/internal/crypto"
-	"github.com/salvora/salvora/internal/crypto/cryptotest"
-	"github.com/salvora/salvora/internal/genesis"
-	"github.com/salvora/salvora/internal/hardware"
-	"github.com/salvora/salvora/internal/host"
-	"github.com/salvora/salvora/internal/host/hosttest"
-	"github.com/salvora/salvora/internal/probe"
-	"github.com/salvora/salvora/internal/rootchain"
-	"github.com/salvora/salvora/internal/storage/storagetest"
-	"github.com/salvora/salvora/internal/validator"
-	"github.com/salvora/salvora/internal/validator/validatortest"
+	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
+	"github.com/salvora/salvora/internal/platform/hardware"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/platform/storage/storagetest"
+	"github.com/salvora/salvora/internal/service/probe"
+	"github.com/salvora/salvora/internal/service/validator"
+	"github.com/salvora/salvora/internal/service/validator/validatortest"
 	"github.com/salvora/salvora/protocol"
 )
 

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/salvora/salvora/internal/genesis"
-	"github.com/salvora/salvora/internal/hardware"
-	"github.com/salvora/salvora/internal/host/hosttest"
-	"github.com/salvora/salvora/internal/parallel"
-	"github.com/salvora/salvora/internal/rootchain"
+	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/hardware"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/platform/parallel"
 	"github.com/salvora/salvora/protocol"
 )
 

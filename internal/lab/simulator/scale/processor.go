@@ -3,9 +3,9 @@ package scale
 import (
 	"time"
 
-	"github.com/salvora/salvora/internal/crypto"
-	"github.com/salvora/salvora/internal/host"
-	"github.com/salvora/salvora/internal/host/hosttest"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
 )
 

@@ -9,9 +9,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/salvora/salvora/internal/genesis"
-	"github.com/salvora/salvora/internal/hardware"
-	"github.com/salvora/salvora/internal/host/hosttest"
+	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/platform/hardware"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
 )
 
 const (

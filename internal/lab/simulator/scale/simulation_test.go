@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/genesis"
-	"github.com/salvora/salvora/internal/hardware"
-	"github.com/salvora/salvora/internal/host/hosttest"
+	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/platform/hardware"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
 )
 
 func newOptions() Options {

@@ -1,0 +1,173 @@
+// Package bench owns the load generator. It sends a schedule of payments through the public client in an
+// open loop, measures their latencies, and checks the ledger against the outcomes that it was told.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/command/audit"
+	"github.com/salvora/salvora/internal/platform/realtime"
+)
+
+// runner holds what the phases of one run share.
+type runner struct {
+	options  *Options
+	client   *client.Client
+	accounts *audit.AccountIndex
+	history  *historyWriter
+}
+
+// Run audits the cluster, sends the schedule, and checks the result. An error means that the run could not
+// be made or recorded; failed checks are in Report.Violations.
+func Run(ctx context.Context, options Options) (report *Report, err error) {
+	options.setDefaults()
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	r, genesis := &runner{options: &options}, options.Cluster.Genesis
+	if r.client, err = client.New(client.Options{Genesis: genesis}); err != nil {
+		return nil, err
+	}
+	defer r.client.Close()
+	fmt.Fprintf(options.Progress, "Deriving %d development accounts\n", genesis.DevelopmentAccountCount)
+	if r.accounts, err = audit.NewAccountIndex(ctx, genesis.DevelopmentAccountCount); err != nil {
+		return nil, err
+	}
+	r.history = startHistory(options.History)
+	defer func() { err = errors.Join(err, r.history.close()) }()
+	r.history.writeRecord(&Record{
+		Type: RecordStart, Version: HistoryVersion, Network: r.client.GetNetworkID(), StartUnixMicros: r.history.origin.UnixMicro(),
+		ShardCount: genesis.Parameters.ShardCount, AccountCount: genesis.DevelopmentAccountCount, Fee: genesis.Parameters.Fee, Supply: genesis.Supply,
+	})
+
+	before, err := r.runAudit(ctx, PhaseBefore)
+	if err != nil {
+		return nil, err
+	}
+	report, outcomes, err := r.measureLoad(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if options.Outcomes != nil {
+		if err := writeOutcomes(options.Outcomes, outcomes); err != nil {
+			return nil, fmt.Errorf("write the outcomes: %w", err)
+		}
+	}
+	report.addViolations(before.CheckSupply(), checkResolved(outcomes))
+	r.checkLedger(ctx, report, before, outcomes)
+	status, err := options.Cluster.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	assignments := collectAssignments(status, options.IgnoredValidators)
+	report.addViolations(checkAssignments(assignments)...)
+	for _, record := range assignments {
+		r.history.writeRecord(record)
+	}
+	r.history.writeRecord(&Record{Type: RecordEnd})
+	return report, nil
+}
+
+func (r *runner) runAudit(ctx context.Context, phase string) (*audit.Report, error) {
+	fmt.Fprintf(r.options.Progress, "Auditing the ledger %s the load\n", phase)
+	ctx, cancel := context.WithTimeoutCause(ctx, r.options.AuditTimeout, fmt.Errorf("audit timeout of %v expired", r.options.AuditTimeout))
+	defer cancel()
+	result, err := audit.Run(ctx, r.client, r.options.Cluster.Genesis, r.accounts, r.options.Cluster.GetRecentTokens(ctx)...)
+	if err != nil {
+		return nil, fmt.Errorf("audit %s the load: %w", phase, err)
+	}
+	r.history.writeRecord(&Record{
+		Type: RecordAudit, Phase: phase, RootHeight: result.RootHeight, Heights: result.Heights,
+		AccountCount: result.AccountCount, BalanceSum: result.BalanceSum, Supply: result.Supply, MovedSlots: result.MovedSlots,
+	})
+	return result, nil
+}
+
+// warmUpClient lets the client learn the current epoch and members, which may have changed since the audit
+// began. It leaves half of warmUpLead for sorting the schedule.
+func (r *runner) warmUpClient(ctx context.Context) error {
+	waitUntil(ctx, r.options.StartTime.Add(-warmUpLead))
+	ctx, cancel := context.WithTimeout(ctx, r.options.AuditTimeout)
+	defer cancel()
+	for {
+		if _, err := r.client.GetHeads(ctx); err != nil || time.Until(r.options.StartTime) < warmUpLead/2 {
+			return err
+		}
+		realtime.Sleep(ctx, warmUpInterval)
+	}
+}
+
+// measureLoad sends the schedule, and returns a report without the results of the checks.
+func (r *runner) measureLoad(ctx context.Context) (*Report, []Outcome, error) {
+	if err := r.warmUpClient(ctx); err != nil {
+		return nil, nil, err
+	}
+	reads, err := newReadSampler(ctx, r.options, r.accounts, r.history)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer reads.close()
+	c := r.options.Cluster
+	// A slow validator's answer must not delay the load.
+	var startUsage usageSample
+	var sampler errgroup.Group
+	sampler.Go(func() (err error) {
+		waitUntil(ctx, r.options.StartTime)
+		startUsage, err = sampleUsage(ctx, c)
+		return err
+	})
+	firstEpoch := r.client.GetCheckpoint().Epoch
+	fmt.Fprintf(r.options.Progress, "Sending %d transfers over %v\n", len(r.options.Schedule), r.options.Schedule.getDuration().Round(time.Millisecond))
+	sender := &load{runner: r, reads: reads}
+	if err := sender.run(ctx); err != nil {
+		return nil, nil, err
+	}
+	endUsage, err := sampleUsage(ctx, c)
+	if err := errors.Join(err, sampler.Wait()); err != nil {
+		return nil, nil, err
+	}
+	report := buildReport(r.options.Schedule, sender.outcomes, c.Genesis.Parameters.ShardCount)
+	report.ReshuffleCount = int(r.client.GetCheckpoint().Epoch - firstEpoch)
+	report.measureReshuffles(r.options.Schedule, sender.switchOffsets)
+	report.measureUsage(startUsage, endUsage)
+	return report, sender.outcomes, nil
+}
+
+// checkLedger audits the ledger after the load, and compares it with the supply and the outcomes.
+func (r *runner) checkLedger(ctx context.Context, report *Report, before *audit.Report, outcomes []Outcome) {
+	after, err := r.runAudit(ctx, PhaseAfter)
+	if err != nil {
+		report.addViolations(err)
+		return
+	}
+	report.Audit = after
+	report.addViolations(after.CheckSupply())
+	if !r.options.SkipReplay {
+		fee := r.options.Cluster.Genesis.Parameters.Fee
+		report.addViolations(checkBalances(replayOutcomes(before.Balances, r.options.Schedule, outcomes, fee), after.Balances))
+	}
+	if r.history.isEnabled() {
+		r.recordAccounts(before, after)
+	}
+}
+
+func (r *runner) recordAccounts(before, after *audit.Report) {
+	isUsed := make([]bool, len(before.Balances))
+	for _, entry := range r.options.Schedule {
+		isUsed[entry.Payer], isUsed[entry.Payee] = true, true
+	}
+	for index := range isUsed {
+		if isUsed[index] {
+			r.history.writeRecord(&Record{
+				Type: RecordAccount, Account: uint64(index), Shard: r.client.GetShard(r.accounts.GetAddress(uint32(index))),
+				InitialBalance: before.Balances[index], Balance: after.Balances[index],
+			})
+		}
+	}
+}

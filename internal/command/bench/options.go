@@ -1,0 +1,74 @@
+package bench
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/command/cluster"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// DefaultAuditTimeout is the default of Options.AuditTimeout.
+	DefaultAuditTimeout = 5 * time.Minute
+	// DefaultDrainMargin is what the default of Options.DrainTimeout adds to Validity.
+	DefaultDrainMargin = time.Minute
+	maxReadRate        = 100_000
+	warmUpLead         = 10 * time.Second
+	warmUpInterval     = 500 * time.Millisecond
+	progressInterval   = 5 * time.Second
+)
+
+// Options configures Run. Only Cluster and Schedule are required.
+type Options struct {
+	Cluster  *cluster.Cluster
+	Schedule Schedule
+
+	History  io.Writer // Receives one Record on each line.
+	Outcomes io.Writer // Receives CSV with the header row,status.
+	Progress io.Writer
+
+	// Validity is the time from a transfer's scheduled send to its ValidUntil; default client.DefaultValidity.
+	Validity time.Duration
+	// DrainTimeout is the wait for outcomes after the last scheduled send.
+	DrainTimeout time.Duration
+	// AuditTimeout bounds each of the two audits.
+	AuditTimeout time.Duration
+	// ReadRate is the most sampled balance reads per second.
+	ReadRate float64
+
+	// StartTime is the time of offset 0 of the schedule; default: as soon as possible.
+	StartTime time.Time
+	// OnStart is called at offset 0 of the schedule. It must not block.
+	OnStart func()
+	// IgnoredValidators are left out of the comparison of assignment hashes.
+	IgnoredValidators []int
+	// SkipReplay omits the comparison of balances, which fails if another client pays during the run.
+	SkipReplay bool
+}
+
+func (o *Options) setDefaults() {
+	o.Validity = cmp.Or(o.Validity, client.DefaultValidity)
+	o.DrainTimeout = cmp.Or(o.DrainTimeout, o.Validity+DefaultDrainMargin)
+	o.AuditTimeout = cmp.Or(o.AuditTimeout, DefaultAuditTimeout)
+	if o.Progress == nil {
+		o.Progress = io.Discard
+	}
+}
+
+// Validate checks the options without contacting the cluster.
+func (o *Options) Validate() error {
+	switch {
+	case o.Validity < 0 || o.Validity > protocol.MaxValidity:
+		return fmt.Errorf("validity is %v, expected a positive value up to %v", o.Validity, protocol.MaxValidity)
+	case o.DrainTimeout < 0 || o.DrainTimeout > MaxDuration:
+		return fmt.Errorf("drain timeout is %v, expected a positive value up to %v", o.DrainTimeout, MaxDuration)
+	case math.IsNaN(o.ReadRate) || o.ReadRate < 0 || o.ReadRate > maxReadRate:
+		return fmt.Errorf("read rate is %v, expected 0 to %d", o.ReadRate, maxReadRate)
+	}
+	return o.Schedule.validate(o.Cluster.Genesis.DevelopmentAccountCount)
+}

@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/command/cluster"
+	"github.com/salvora/salvora/protocol"
+)
+
+// defaultReadTimeout is the default of --timeout for a single read.
+const defaultReadTimeout = 15 * time.Second
+
+// connection is a command's access to a network, and the flags that configure it.
+type connection struct {
+	networkSource
+	client  *client.Client
+	genesis *protocol.Genesis
+	asJSON  bool
+
+	cluster        *cluster.Cluster // Nil with --genesis.
+	checkpointPath string
+	after          []protocol.Token
+	timeout        time.Duration
+}
+
+// newCommand returns a command that connects, and calls run with a context that ends at --timeout.
+func (c *connection) newCommand(use, summary string, timeout time.Duration, run func(ctx context.Context, command *cobra.Command) error) *cobra.Command {
+	command := &cobra.Command{
+		Use:   use,
+		Short: summary,
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := checkPositiveFlags(command, "timeout"); err != nil {
+				return err
+			}
+			if err := c.openClient(); err != nil {
+				return err
+			}
+			defer c.client.Close()
+			ctx, cancel := applyTimeoutFlag(command, c.timeout)
+			defer cancel()
+			return run(ctx, command)
+		},
+	}
+	c.addSourceFlags(command)
+	command.Flags().DurationVar(&c.timeout, "timeout", timeout, "time after which the command stops waiting")
+	AddJSONFlag(command, &c.asJSON)
+	return command
+}
+
+func (c *connection) addAfterFlag(command *cobra.Command) {
+	command.Flags().Func("after", "comma-separated read `tokens` of earlier payments to wait for", func(list string) error {
+		for text := range strings.SplitSeq(list, ",") {
+			token, err := protocol.ParseToken(text)
+			if err != nil {
+				return err
+			}
+			c.after = append(c.after, token)
+		}
+		return nil
+	})
+}
+
+func (c *connection) openClient() (err error) {
+	if c.genesisPath != "" {
+		c.genesis, err = protocol.ReadGenesis(c.genesisPath)
+	} else if c.cluster, err = cluster.Open(c.directory); err == nil {
+		c.genesis, err = c.cluster.Genesis, c.cluster.CheckRunning()
+	}
+	var checkpoint *client.Checkpoint
+	if err == nil && c.checkpointPath != "" {
+		checkpoint, err = parseFile(c.checkpointPath, readCheckpoint)
+	}
+	if err == nil {
+		c.client, err = client.New(client.Options{Genesis: c.genesis, Checkpoint: checkpoint, URLs: c.urls, DisableDirect: len(c.urls) > 0})
+	}
+	return err
+}
+
+// getTokens returns what a read must reflect: --after, and a cluster's recent heads unless --url limits the nodes.
+func (c *connection) getTokens(ctx context.Context) []protocol.Token {
+	if c.cluster == nil || len(c.urls) > 0 {
+		return c.after
+	}
+	return append(c.cluster.GetRecentTokens(ctx), c.after...)
+}

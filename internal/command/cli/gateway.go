@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/salvora/salvora/internal/service/gateway"
+	"github.com/salvora/salvora/internal/service/node"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	defaultGatewayAddress = "127.0.0.1:7480"
+	defaultRetention      = 24 * time.Hour
+)
+
+func newGatewayCommand() *cobra.Command {
+	var config gateway.Config
+	var source networkSource
+	var address, certificatePath, keyPath string
+	rateLimit := new(uint32)
+	command := &cobra.Command{
+		Use:   "gateway (--dir D | --genesis FILE --data DIRECTORY)",
+		Short: "Run a non-voting node with account history, payment feeds and a dashboard",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if err := checkPositiveFlags(command, "retention"); err != nil {
+				return err
+			}
+			if source.directory != "" {
+				config.DataDirectory = cmp.Or(config.DataDirectory, filepath.Join(source.directory, "gateway"))
+			}
+			if config.DataDirectory == "" {
+				return errors.New("--data is required without --dir")
+			}
+			if config.Genesis, err = protocol.ReadGenesis(source.getGenesisPath()); err != nil {
+				return err
+			}
+			if !command.Flags().Changed("rate-limit") {
+				rateLimit = nil
+			}
+			if config.Access, err = node.NewAccess(config.Genesis, certificatePath, keyPath, rateLimit); err != nil {
+				return fmt.Errorf("--tls-certificate and --tls-key: %w", err)
+			}
+			listener, err := net.Listen("tcp", address)
+			if err != nil {
+				return fmt.Errorf("--listen: %w", err)
+			}
+			defer listener.Close()
+			config.URLs = source.urls
+			config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			return gateway.Run(command.Context(), config, listener)
+		},
+	}
+	source.addSourceFlags(command)
+	flags := command.Flags()
+	flags.StringVar(&config.DataDirectory, "data", "", "`directory` of the history (default with --dir: D/gateway)")
+	flags.StringVar(&address, "listen", defaultGatewayAddress, "`host:port` of the API and the dashboard")
+	flags.StringVar(&certificatePath, "tls-certificate", "", "PEM `file` with the certificate chain, to serve HTTPS")
+	flags.StringVar(&keyPath, "tls-key", "", "PEM `file` with the certificate's private key")
+	flags.Uint32Var(rateLimit, "rate-limit", 0, "`requests` per second from one client, or 0 for no limit (default: 500, or 0 on a development network)")
+	flags.DurationVar(&config.Retention, "retention", defaultRetention, "time for which transfers are kept")
+	return command
+}

@@ -1,0 +1,40 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/salvora/salvora/internal/core/genesis"
+)
+
+// networkFlags are the flags of every command that creates a network.
+type networkFlags struct {
+	genesis.Shape
+	genesisTime time.Time
+}
+
+func (f *networkFlags) addFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.IntVar(&f.CommitteeCount, "committees", 0, "number of committees, one for each shard")
+	flags.DurationVar(&f.EpochDuration, "epoch", 0, fmt.Sprintf("time between reshuffles (default %v)", genesis.DefaultEpochDuration))
+	flags.IntVar(&f.RootSize, "root-size", 0, "seats of the root committee (default: every validator up to 400, then up to 600)")
+	flags.DurationVar(&f.RootInterval, "round", 0, "time between root blocks; timeouts scale with it (default 250ms, or 500ms above 400 validators)")
+	flags.BoolVar(&f.IsTreeOnly, "tree-only", false, "send large blocks through the relay tree too, not erasure-coded; needs fast uplinks")
+	flags.BoolVar(&f.EarlyCredits, "early-credits", false, "apply credits before their source block is final; only for trusted validators")
+	flags.TextVar(&f.Fee, "fee", f.Fee, "`amount` charged for each payee, and paid to the validators")
+	flags.TextVar(&f.Bond, "bond", f.Bond, "`amount` that a seat costs; the first validators' bonds are added to the supply")
+	flags.Func("genesis-time", "genesis `time`, in Unix seconds or RFC 3339 (default: now)", func(text string) (err error) {
+		if seconds, err := strconv.ParseUint(text, 10, 33); err == nil {
+			f.genesisTime = time.Unix(int64(seconds), 0)
+			return nil
+		}
+		if f.genesisTime, err = time.Parse(time.RFC3339, text); err != nil || f.genesisTime.Unix() < 0 {
+			return errors.New("expected Unix seconds, or a time after 1970 such as 2026-01-02T15:04:05Z")
+		}
+		return nil
+	})
+}

@@ -1,0 +1,31 @@
+package cli
+
+import (
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/salvora/salvora/internal/core/genesis"
+)
+
+// networkSource holds the flags that select an existing network and its nodes.
+type networkSource struct {
+	directory, genesisPath string
+	urls                   []string
+}
+
+func (s *networkSource) addSourceFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&s.directory, "dir", "", "cluster `directory`")
+	flags.StringVar(&s.genesisPath, "genesis", "", "genesis `file` of the network, instead of --dir")
+	flags.StringSliceVar(&s.urls, "url", nil, "API `URLs` of the only nodes to contact (default: those in the genesis)")
+	command.MarkFlagsOneRequired("dir", "genesis")
+	command.MarkFlagsMutuallyExclusive("dir", "genesis")
+}
+
+func (s *networkSource) getGenesisPath() string {
+	if s.directory != "" {
+		return filepath.Join(s.directory, genesis.FileName)
+	}
+	return s.genesisPath
+}

@@ -1,0 +1,170 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/command/wallet"
+	"github.com/salvora/salvora/internal/platform/jsonfile"
+	"github.com/salvora/salvora/internal/platform/keys"
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/protocol"
+)
+
+// defaultPayTimeout outlasts a transfer's validity, so a working network always proves an outcome in time.
+const defaultPayTimeout = 2 * client.DefaultValidity
+
+type payFlags struct {
+	connection
+	keyPath, payee, amount, reference, recordPath, proofPath string
+	filePath, outcomesPath, gatewayURL                       string
+
+	hasRecord bool // recordPath existed before this command.
+}
+
+func newPayCommand() *cobra.Command {
+	var f payFlags
+	command := f.newCommand("pay --dir D --key FILE (--to ADDRESS --amount N | --file CSV)",
+		"Pay an account, or each row of a file, and wait for the proof", defaultPayTimeout, f.runPay)
+	command.Long = command.Short + fmt.Sprintf(`.
+
+Exit code 0 means paid, and 1 means not paid. Exit code %d means that the outcome
+is unknown: repeat the command with the --record that it names, which cannot pay twice.
+
+With --file, those codes mean that every row is paid, that a row is not, and that
+a row's outcome is unknown. Repeating the command pays only the unpaid rows, and
+--timeout applies to each wait for the network.`, exitCodeOutcomeUnknown)
+	connectAndPay := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		_, err := os.Stat(f.recordPath)
+		f.hasRecord = f.filePath == "" && !errors.Is(err, fs.ErrNotExist)
+		err = connectAndPay(command, arguments)
+		if err != nil && f.hasRecord && !errors.Is(err, wallet.ErrNotPaid) && !errors.Is(err, client.ErrOutcomeUnknown) {
+			// An earlier command may have sent the recorded transfer.
+			return fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)
+		}
+		return err
+	}
+	f.addAfterFlag(command)
+	flags := command.Flags()
+	flags.StringVar(&f.keyPath, "key", "", "key `file` of the payer")
+	flags.StringVar(&f.payee, "to", "", "`address` of the payee")
+	flags.StringVar(&f.amount, "amount", "", "`units` to pay, as a decimal integer")
+	flags.StringVar(&f.reference, "reference", "", fmt.Sprintf("`text` of up to %d bytes that the payment includes", protocol.MaxReferenceSize))
+	flags.StringVar(&f.recordPath, "record", "", "`path` that keeps the transfers and their outcomes; commands with the same path pay at most once")
+	flags.StringVar(&f.proofPath, "proof", "", "`file` to create, with a proof for \"salvora verify\"")
+	addCheckpointFlag(command, &f.checkpointPath)
+	f.addFileFlags(command)
+	RequireFlags(command, "key")
+	return command
+}
+
+func (f *payFlags) runPay(ctx context.Context, command *cobra.Command) error {
+	if f.recordPath == "" && command.Flags().Changed("record") {
+		return errors.New("--record is empty, expected a file name")
+	}
+	if command.Flags().Changed("file") {
+		return f.payFile(ctx, command)
+	}
+	return f.payAccount(ctx, command)
+}
+
+func (f *payFlags) payAccount(ctx context.Context, command *cobra.Command) error {
+	key, keyErr := keys.ReadAccount(f.keyPath)
+	order, orderErr := parsePayment(f.payee, f.amount)
+	if err := errors.Join(keyErr, orderErr); err != nil {
+		return err
+	}
+	transfer, err := f.client.NewTransfer(key, []byte(f.reference), order)
+	if err != nil {
+		return err
+	}
+	recordPath := cmp.Or(f.recordPath, filepath.Join(os.TempDir(), fmt.Sprintf("salvora-payment-%s.json", transfer.ID)))
+	tokens := f.getTokens(ctx)
+	if !f.hasRecord {
+		if err := cmp.Or(f.checkProofPath(), f.checkPayer(ctx, transfer.Payer, tokens)); err != nil {
+			return fmt.Errorf("nothing was sent: %w", err)
+		}
+	}
+	payment, err := wallet.OpenPayment(recordPath, transfer)
+	if err != nil {
+		return err
+	}
+	if payment.IsResumed {
+		command.PrintErrf("Resuming the payment in %s; no new payment is made\n", recordPath)
+	} else {
+		command.PrintErrf("Paying %d to %s; if interrupted, repeat the command with --record %q\n", order.Amount, order.Payee, recordPath)
+	}
+
+	// From here on only the outcome sets the exit code: a failure could cause a second payment.
+	result, recordErr := payment.Complete(ctx, f.client, tokens...)
+	outputErr := PrintResult(command, result, f.asJSON)
+	if f.proofPath != "" && result.CheckPaid() == nil {
+		if err := f.writeProof(command.Context(), payment.GetTransfer()); err != nil {
+			outputErr = errors.Join(outputErr, fmt.Errorf("paid, but no proof was written: %w", err))
+		}
+	}
+	if result.IsFinal && f.recordPath == "" && outputErr == nil {
+		recordErr = os.Remove(recordPath)
+	}
+	printWarning(command, errors.Join(recordErr, outputErr))
+	if !result.IsFinal {
+		return fmt.Errorf("%w: it may be paid already, or later. Do not pay again; repeat the command with --record %q", result.CheckPaid(), recordPath)
+	}
+	return result.CheckPaid()
+}
+
+// checkPayer fails at once for a payer without an account. No block admits its transfer, so the only final
+// answer would be the expiry.
+func (f *payFlags) checkPayer(ctx context.Context, payer protocol.Address, tokens []protocol.Token) error {
+	balance, err := f.client.GetBalance(ctx, payer, tokens...)
+	if err == nil && !balance.Exists {
+		return fmt.Errorf("payer account %s does not exist at root height %d", payer, balance.RootHeight)
+	}
+	return err
+}
+
+// checkProofPath refuses to replace a file, because an old payment cannot be proved again.
+func (f *payFlags) checkProofPath() error {
+	if f.proofPath == "" {
+		return nil
+	}
+	if _, err := os.Lstat(f.proofPath); err == nil {
+		return fmt.Errorf("--proof: %s exists", f.proofPath)
+	}
+	if _, err := os.Stat(filepath.Dir(f.proofPath)); err != nil {
+		return fmt.Errorf("--proof: %w", err)
+	}
+	return nil
+}
+
+func (f *payFlags) writeProof(ctx context.Context, transfer *protocol.Transfer) error {
+	if err := f.checkProofPath(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, f.timeout)
+	defer cancel()
+	proof, err := f.client.ProvePayment(ctx, transfer)
+	if err != nil {
+		return err
+	}
+	text, err := jsonfile.Encode(proof)
+	if err != nil {
+		return err
+	}
+	return storage.WritePlainFile(f.proofPath, text)
+}
+
+func parsePayment(payeeText, amountText string) (protocol.Payment, error) {
+	payee, payeeErr := protocol.ParseAddress(payeeText)
+	amount, amountErr := protocol.ParseAmount(amountText)
+	return protocol.Payment{Payee: payee, Amount: amount}, errors.Join(payeeErr, amountErr)
+}

@@ -1,0 +1,111 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/command/payout"
+	"github.com/salvora/salvora/internal/platform/keys"
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/protocol"
+)
+
+const progressInterval = 100 * time.Millisecond
+
+func (f *payFlags) addFileFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&f.filePath, "file", "", "CSV `file` of payments with the columns to, amount and optionally reference")
+	flags.StringVar(&f.outcomesPath, "outcomes", "", "with --file: CSV `file` to write, with the status of each row")
+	flags.StringVar(&f.gatewayURL, "gateway", "", "with --file: `URL` of a gateway that proves outcomes which validators have pruned")
+	command.MarkFlagsOneRequired("to", "file")
+	command.MarkFlagsRequiredTogether("to", "amount")
+	for _, names := range [][]string{{"file", "to"}, {"file", "reference"}, {"file", "proof"}, {"to", "outcomes"}, {"to", "gateway"}} {
+		command.MarkFlagsMutuallyExclusive(names...)
+	}
+}
+
+func (f *payFlags) payFile(ctx context.Context, command *cobra.Command) error {
+	rows, err := parseFile(f.filePath, payout.ReadRows)
+	if err != nil {
+		return fmt.Errorf("%w; this run sent nothing", err)
+	}
+	options, err := f.buildPayoutOptions(ctx)
+	if err != nil {
+		return err
+	}
+	recordPath, err := f.locatePayoutRecord(options.Key.Public())
+	if err != nil {
+		return fmt.Errorf("%w: find the default --record: %w", client.ErrOutcomeUnknown, err)
+	}
+	record, err := storage.OpenDirectory(recordPath)
+	if err != nil {
+		return fmt.Errorf("--record: %w", err)
+	}
+	defer record.Close()
+	outputs := outputFiles{usedPaths: []string{f.filePath, f.keyPath, f.getGenesisPath(), f.checkpointPath}}
+	outcomes, err := outputs.createFile("outcomes", f.outcomesPath)
+	if err != nil {
+		return err
+	}
+
+	command.PrintErrf("Paying %d rows with the record %q; if interrupted, repeat the command\n", len(rows), recordPath)
+	bar := progressbar.NewOptions(len(rows), progressbar.OptionSetWriter(command.ErrOrStderr()),
+		progressbar.OptionShowCount(), progressbar.OptionThrottle(progressInterval))
+	options.Record, options.OnProgress = record, func(paidCount int) { _ = bar.Set(paidCount) } // Payments outlive a closed terminal.
+	report, err := payout.Run(command.Context(), rows, options)
+	command.PrintErrln()
+	var outputErr error
+	if report != nil {
+		outputErr = PrintResult(command, report, f.asJSON)
+		if outcomes != nil {
+			outputErr = errors.Join(outputErr, report.WriteOutcomes(outcomes))
+		}
+	}
+	printWarning(command, errors.Join(outputErr, outputs.closeFiles()))
+	return addPayoutAdvice(err, recordPath)
+}
+
+func (f *payFlags) locatePayoutRecord(payer protocol.Address) (string, error) {
+	if f.recordPath != "" {
+		return f.recordPath, nil
+	}
+	configDirectory, err := os.UserConfigDir()
+	if err != nil {
+		return "", err
+	}
+	return payout.LocateRecord(configDirectory, f.keyPath, f.client.GetNetworkID(), payer)
+}
+
+func (f *payFlags) buildPayoutOptions(ctx context.Context) (options payout.Options, err error) {
+	options = payout.Options{Ledger: f.client, Fee: f.genesis.Parameters.Fee, Timeout: f.timeout, AllowOtherFiles: f.recordPath != ""}
+	if options.Key, err = keys.ReadAccount(f.keyPath); err != nil {
+		return options, err
+	}
+	if f.gatewayURL != "" {
+		if options.History, err = f.client.NewGateway(f.gatewayURL, f.timeout); err != nil {
+			return options, fmt.Errorf("--gateway: %w", err)
+		}
+	}
+	options.After = f.getTokens(ctx)
+	options.FileName, err = filepath.Abs(f.filePath)
+	return options, err
+}
+
+func addPayoutAdvice(err error, recordPath string) error {
+	const newPaymentsAdvice = "If all of its rows are new payments, name a new directory with --record"
+	switch {
+	case errors.Is(err, payout.ErrOtherFile):
+		return fmt.Errorf("%w\nIf the file is a renamed copy, pass --record %q. %s", err, recordPath, newPaymentsAdvice)
+	case errors.Is(err, payout.ErrChangedRow):
+		return fmt.Errorf("%w\nIf the file was edited, restore that transfer's row. %s", err, newPaymentsAdvice)
+	}
+	return err
+}

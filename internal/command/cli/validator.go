@@ -1,0 +1,28 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/salvora/salvora/internal/service/node"
+)
+
+// NewValidatorCommand returns the validator command. It reads options when it runs, so another
+// program can add flags and set hooks from them in PreRunE.
+func NewValidatorCommand(options *node.Options) *cobra.Command {
+	var configPath string
+	command := &cobra.Command{
+		Use:   "validator --config FILE",
+		Short: "Run one validator in the foreground",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			config, err := node.ReadConfig(configPath)
+			if err != nil {
+				return err
+			}
+			return node.Run(command.Context(), config, command.ErrOrStderr(), *options)
+		},
+	}
+	command.Flags().StringVar(&configPath, "config", "", "TOML configuration `file`")
+	RequireFlags(command, "config")
+	return command
+}

@@ -1,0 +1,122 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/protocol"
+)
+
+type verifyFlags struct {
+	networkSource
+	checkpointPath           string
+	payee, amount, reference string
+	asJSON                   bool
+}
+
+func newVerifyCommand() *cobra.Command {
+	var f verifyFlags
+	command := &cobra.Command{
+		Use:   "verify PROOF --genesis FILE [--to ADDRESS --amount N] [--reference TEXT]",
+		Short: "Check a payment proof, without contacting any node",
+		Args:  cobra.ExactArgs(1),
+		RunE:  f.runVerify,
+	}
+	flags := command.Flags()
+	flags.StringVar(&f.directory, "dir", "", "cluster `directory` whose genesis is trusted")
+	flags.StringVar(&f.genesisPath, "genesis", "", "trusted genesis `file`")
+	addCheckpointFlag(command, &f.checkpointPath)
+	flags.StringVar(&f.payee, "to", "", "fail unless this `address` received --amount")
+	flags.StringVar(&f.amount, "amount", "", "exact `units` that --to must have received")
+	flags.StringVar(&f.reference, "reference", "", "fail unless the payment has this `text` as its reference")
+	AddJSONFlag(command, &f.asJSON)
+	command.MarkFlagsOneRequired("dir", "genesis", "checkpoint")
+	command.MarkFlagsMutuallyExclusive("dir", "genesis", "checkpoint")
+	command.MarkFlagsRequiredTogether("to", "amount")
+	return command
+}
+
+func (f *verifyFlags) runVerify(command *cobra.Command, arguments []string) error {
+	checkpoint, err := f.loadCheckpoint()
+	if err != nil {
+		return err
+	}
+	proof, err := parseFile(arguments[0], receipt.ReadPaymentProof)
+	if err != nil {
+		return err
+	}
+	transfer, root, err := client.VerifyPayment(proof, *checkpoint)
+	if err == nil {
+		err = f.checkExpectations(command, transfer)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", arguments[0], err)
+	}
+	result := verifiedPayment{
+		Status: client.StatusCommitted.String(), Payer: transfer.Payer, ID: transfer.ID, RootHeight: root.Height, Time: root.Timestamp.Time(),
+		referenceResult: newReferenceResult(transfer.Reference),
+	}
+	for _, payment := range transfer.Payments {
+		result.Payments = append(result.Payments, paymentResult(payment))
+	}
+	return PrintResult(command, &result, f.asJSON)
+}
+
+func (f *verifyFlags) loadCheckpoint() (*client.Checkpoint, error) {
+	if f.checkpointPath != "" {
+		return parseFile(f.checkpointPath, readCheckpoint)
+	}
+	network, err := protocol.ReadGenesis(f.getGenesisPath())
+	if err != nil {
+		return nil, err
+	}
+	return new(receipt.NewGenesisCheckpoint(network)), nil
+}
+
+// checkExpectations treats an empty flag as given, so that an unset shell variable disables no check.
+func (f *verifyFlags) checkExpectations(command *cobra.Command, transfer *protocol.Transfer) error {
+	if command.Flags().Changed("reference") && string(transfer.Reference) != f.reference {
+		return fmt.Errorf("the reference is %q, expected %q", transfer.Reference, f.reference)
+	}
+	if !command.Flags().Changed("to") {
+		return nil
+	}
+	expected, err := parsePayment(f.payee, f.amount)
+	if err != nil {
+		return err
+	}
+	if received := transfer.SumPaymentsTo(expected.Payee); received != expected.Amount {
+		return fmt.Errorf("%s received %d, expected %d", expected.Payee, received, expected.Amount)
+	}
+	return nil
+}
+
+type verifiedPayment struct {
+	Status   string              `json:"status"`
+	Payer    protocol.Address    `json:"payer"`
+	ID       protocol.TransferID `json:"id"`
+	Payments []paymentResult     `json:"payments"`
+	referenceResult
+	RootHeight protocol.RootHeight `json:"root_height"`
+	Time       time.Time           `json:"time"`
+}
+
+type paymentResult struct {
+	Payee  protocol.Address `json:"payee"`
+	Amount protocol.Amount  `json:"amount"`
+}
+
+func (p *verifiedPayment) WriteText(writer io.Writer) error {
+	text := fmt.Sprintf("Verified: committed by %s (root height %d)\nPayer: %s\nTransfer id: %s\nReference: %q\n",
+		p.Time.Format(time.RFC3339), p.RootHeight, p.Payer, p.ID, p.ReferenceBytes)
+	for _, payment := range p.Payments {
+		text += fmt.Sprintf("Paid %d to %s\n", payment.Amount, payment.Payee)
+	}
+	_, err := io.WriteString(writer, text)
+	return err
+}

@@ -1,0 +1,146 @@
+// Package operator owns what the operator of one validator does: creating its files, joining a live
+// network, and exiting. Every result comes from a verified root state, and every step may be repeated.
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/keys"
+	"github.com/salvora/salvora/internal/service/node"
+	"github.com/salvora/salvora/protocol"
+)
+
+// maxClaimAttempts bounds the nodes that are tried after a deposit, since some may not have seen it yet.
+const maxClaimAttempts = 4
+
+// Operator acts for the validator of one configuration file. The caller must Close it.
+type Operator struct {
+	config   *node.Config
+	keys     *keys.Validator
+	client   *client.Client
+	progress io.Writer
+	// nextDepositEpoch keeps nodes that deny a deposit from causing another before it is refunded.
+	nextDepositEpoch protocol.Epoch
+}
+
+// Open reads the validator's files, without waiting for the network.
+func Open(configPath string, progress io.Writer) (*Operator, error) {
+	config, err := node.ReadConfig(configPath)
+	if err != nil {
+		return nil, err
+	}
+	genesis, genesisErr := protocol.ReadGenesis(config.GenesisFile)
+	secrets, keyErr := keys.ReadValidator(config.KeyFile)
+	if err := errors.Join(genesisErr, keyErr); err != nil {
+		return nil, err
+	}
+	ledgerClient, err := config.NewClient(genesis)
+	if err != nil {
+		return nil, err
+	}
+	return &Operator{config: config, keys: secrets, client: ledgerClient, progress: progress}, nil
+}
+
+// Close closes the connections.
+func (o *Operator) Close() { o.client.Close() }
+
+// GetStatus returns the validator's status at the start of the current epoch.
+func (o *Operator) GetStatus(ctx context.Context) (*Status, error) {
+	return o.awaitStatus(ctx, func(*rootchain.State) (bool, error) { return true, nil })
+}
+
+// Join registers the validator, and pays the bond from its account. For a registered validator it
+// publishes the configured addresses, and asks for a released seat back.
+func (o *Operator) Join(ctx context.Context) (*Status, error) {
+	return o.awaitStatus(ctx, func(state *rootchain.State) (bool, error) {
+		entry, isRegistered := o.findEntry(state)
+		request := &protocol.MembershipRequest{Info: o.config.GetAddresses().ApplyTo(entry.ValidatorInfo), Sequence: entry.Membership.RequestCount}
+		isCurrent := isRegistered && request.Info == entry.ValidatorInfo && entry.Membership.Status != rootchain.Released
+		if isCurrent && !entry.Membership.IsExitRequested && !entry.Penalty.IsBanned {
+			return true, nil
+		}
+		if err := o.config.CheckPeerAddress(request.Info.PeerAddress); err != nil {
+			return false, err
+		}
+		return false, o.submitRequest(ctx, state, request)
+	})
+}
+
+// Exit requests the validator's exit, which cannot be revoked.
+func (o *Operator) Exit(ctx context.Context) (*Status, error) {
+	return o.awaitStatus(ctx, func(state *rootchain.State) (bool, error) {
+		entry, _ := o.findEntry(state)
+		if entry.Membership.IsExitRequested {
+			return true, nil
+		}
+		request := &protocol.MembershipRequest{Info: entry.ValidatorInfo, Sequence: entry.Membership.RequestCount, IsExit: true}
+		return false, o.submitRequest(ctx, state, request)
+	})
+}
+
+// findEntry returns the validator's registry entry, or one that holds only its keys.
+func (o *Operator) findEntry(state *rootchain.State) (entry *rootchain.Validator, isRegistered bool) {
+	if id, isRegistered := state.FindIdentity(o.keys.Identity.Public()); isRegistered {
+		return &state.Validators[id], true
+	}
+	return &rootchain.Validator{ValidatorInfo: o.keys.BuildInfo("", "")}, false
+}
+
+// submitRequest fails at once if the verified state refuses request, and so before any payment.
+func (o *Operator) submitRequest(ctx context.Context, state *rootchain.State, request *protocol.MembershipRequest) error {
+	request.Sign(state.Network, o.keys.Identity, o.keys.Voting)
+	err := state.CheckMembershipRequest(request)
+	if err != nil && !errors.Is(err, rootchain.ErrNoDeposit) && !errors.Is(err, rootchain.ErrRequestTooEarly) {
+		return err
+	}
+	_, isRegistered := o.findEntry(state)
+	// Only a node knows of a deposit since the start of the epoch. A needless one is refunded.
+	if err = o.client.SubmitMembershipRequest(ctx, request); errors.Is(err, client.ErrNoDeposit) && !isRegistered && state.Epoch >= o.nextDepositEpoch {
+		o.nextDepositEpoch = state.Epoch + rootchain.DepositEpochs + 1
+		if err := o.payBond(ctx, &state.Parameters); err != nil {
+			return err
+		}
+		for attempt := 0; attempt < maxClaimAttempts && errors.Is(err, client.ErrNoDeposit); attempt++ {
+			err = o.client.SubmitMembershipRequest(ctx, request)
+		}
+	}
+	if err != nil && !errors.Is(err, client.ErrNoDeposit) {
+		return err
+	}
+	fmt.Fprintf(o.progress, "Sent the request; waiting for epoch %d, whose state can prove it\n", state.Epoch+1)
+	return nil
+}
+
+func (o *Operator) payBond(ctx context.Context, parameters *protocol.Parameters) error {
+	address := protocol.Address(o.keys.Identity.Public())
+	balance, err := o.client.GetBalance(ctx, address)
+	if err != nil {
+		return err
+	}
+	if balance.Amount < parameters.Bond+parameters.Fee {
+		return fmt.Errorf("nothing was sent: account %s holds %d, expected at least the bond of %d plus the fee of %d",
+			address, balance.Amount, parameters.Bond, parameters.Fee)
+	}
+	fmt.Fprintf(o.progress, "Depositing the bond of %d; it is refunded unless a join claims it\n", parameters.Bond)
+	if _, err := o.client.Pay(ctx, o.keys.Identity, protocol.GetBondAddress(), parameters.Bond); err != nil {
+		return fmt.Errorf("deposit the bond (it is safe to repeat the command): %w", err)
+	}
+	return nil
+}
+
+func (o *Operator) awaitStatus(ctx context.Context, isDone func(*rootchain.State) (bool, error)) (*Status, error) {
+	state, err := o.client.AwaitEpochState(ctx, isDone)
+	if err != nil {
+		return nil, err
+	}
+	balance, err := o.client.GetBalance(ctx, o.keys.Identity.Public())
+	if err != nil {
+		return nil, err
+	}
+	return newStatus(state, o.keys.Identity.Public(), balance.Amount), nil
+}

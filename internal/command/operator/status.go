@@ -1,0 +1,74 @@
+package operator
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+
+	"github.com/salvora/salvora/internal/core/reputation"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Status describes a validator at the start of Epoch. Balance is its account's current one.
+type Status struct {
+	Identity      protocol.Address `json:"identity"`
+	Epoch         protocol.Epoch   `json:"epoch"`
+	Status        string           `json:"status"` // A rootchain.MembershipStatus, or "unregistered".
+	Balance       protocol.Amount  `json:"balance"`
+	*Registration                  // Nil if unregistered.
+}
+
+// Registration is the part of a Status that comes from the registry.
+type Registration struct {
+	ID              protocol.ValidatorID `json:"id"`
+	SeatEpoch       protocol.Epoch       `json:"seat_epoch"`
+	PeerAddress     string               `json:"peer_address"`
+	APIURL          string               `json:"api_url"`
+	Trust           reputation.Trust     `json:"trust"`
+	Bond            protocol.Amount      `json:"bond"`
+	IsBanned        bool                 `json:"banned"`
+	IsExitRequested bool                 `json:"exit_requested"`
+	UnlockEpoch     protocol.Epoch       `json:"unlock_epoch,omitzero"`
+}
+
+func newStatus(state *rootchain.State, identity protocol.Address, balance protocol.Amount) *Status {
+	status := &Status{Identity: identity, Epoch: state.Epoch, Status: "unregistered", Balance: balance}
+	id, isRegistered := state.FindIdentity(identity)
+	if !isRegistered {
+		return status
+	}
+	entry := &state.Validators[id]
+	m := &entry.Membership
+	status.Status, status.Registration = m.Status.String(), &Registration{
+		ID: id, SeatEpoch: m.SeatEpoch, PeerAddress: entry.PeerAddress, APIURL: entry.APIURL,
+		Trust: entry.Trust, Bond: m.Bond, IsBanned: entry.Penalty.IsBanned, IsExitRequested: m.IsExitRequested,
+	}
+	if m.Status == rootchain.Exited && !entry.Penalty.IsBanned {
+		status.UnlockEpoch = m.GetUnlockEpoch(&state.Parameters)
+	}
+	return status
+}
+
+// WriteText writes a summary for a terminal.
+func (s *Status) WriteText(writer io.Writer) error {
+	buffer := bufio.NewWriter(writer)
+	fmt.Fprintf(buffer, "Account %s holds %d\n", s.Identity, s.Balance)
+	if s.Registration == nil {
+		fmt.Fprintf(buffer, "It is not registered at the start of epoch %d\n", s.Epoch)
+		return buffer.Flush()
+	}
+	fmt.Fprintf(buffer, "Validator %d is %s as of epoch %d, with trust %d of %d and a bond of %d\n",
+		s.ID, s.Status, max(s.Epoch, s.SeatEpoch), s.Trust, reputation.MaxTrust, s.Bond)
+	switch {
+	case s.IsBanned:
+		fmt.Fprintln(buffer, "It is banned, and its bond is forfeited")
+	case s.UnlockEpoch > s.Epoch && s.Epoch > s.SeatEpoch:
+		fmt.Fprintf(buffer, "The bond returns to its account in epoch %d\n", s.UnlockEpoch)
+	case s.UnlockEpoch > s.Epoch:
+		fmt.Fprintf(buffer, "Keep it running through epoch %d; the bond returns to its account in epoch %d\n", s.SeatEpoch, s.UnlockEpoch)
+	case s.IsExitRequested && s.UnlockEpoch == 0:
+		fmt.Fprintln(buffer, "Its exit takes effect when its cohort moves; keep it running")
+	}
+	return buffer.Flush()
+}

@@ -1,0 +1,75 @@
+package payout
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/protocol"
+)
+
+// recordSuffix follows the key file's name. A record beside the payout file would not notice a copy of it.
+const recordSuffix = ".payouts"
+
+// LocateRecord returns the directory of payer's default record, and creates it on first use. It lies beside the
+// first key file that was used, so it survives a change of the home directory. A pointer file under
+// configDirectory leads every copy of that key file to it.
+func LocateRecord(configDirectory, keyPath string, network protocol.NetworkID, payer protocol.Address) (string, error) {
+	adjacentPath, err := getAdjacentPath(keyPath)
+	if err != nil {
+		return "", err
+	}
+	pointerPath := filepath.Join(configDirectory, "salvora", "payouts", payer.String(), network.String())
+	lock, err := storage.OpenDirectory(filepath.Dir(pointerPath))
+	if err != nil {
+		return "", err
+	}
+	defer lock.Close()
+	recordPath, err := os.ReadFile(pointerPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return adjacentPath, createDefaultRecord(adjacentPath, pointerPath)
+	} else if err != nil {
+		return "", err
+	}
+	if err := checkOnlyRecord(string(recordPath), adjacentPath); err != nil {
+		return "", fmt.Errorf("%w; if %q holds all of the payer's earlier payouts, delete the pointer file %q", err, adjacentPath, pointerPath)
+	}
+	return string(recordPath), nil
+}
+
+// getAdjacentPath returns the absolute path of the record beside the file to which keyPath resolves.
+func getAdjacentPath(keyPath string) (string, error) {
+	directory, err := os.Getwd()
+	if err != nil {
+		return "", err
+	}
+	if !filepath.IsAbs(keyPath) {
+		keyPath = directory + string(filepath.Separator) + keyPath // filepath.Abs would remove ".." before links are resolved.
+	}
+	keyPath, err = filepath.EvalSymlinks(keyPath)
+	return keyPath + recordSuffix, err
+}
+
+// createDefaultRecord creates the directory first, so that a pointer without one proves a move or a deletion.
+func createDefaultRecord(recordPath, pointerPath string) error {
+	directory, err := storage.OpenDirectory(recordPath)
+	if err != nil {
+		return err
+	}
+	return errors.Join(storage.WritePlainFile(pointerPath, []byte(recordPath)), directory.Close())
+}
+
+// checkOnlyRecord fails unless recordPath exists, and adjacentPath is absent or the same directory.
+func checkOnlyRecord(recordPath, adjacentPath string) error {
+	recorded, err := os.Stat(recordPath)
+	if err != nil {
+		return fmt.Errorf("the payer's record is missing: %w", err)
+	}
+	if adjacent, err := os.Stat(adjacentPath); !errors.Is(err, fs.ErrNotExist) && !os.SameFile(recorded, adjacent) {
+		return fmt.Errorf("the payer has another record, %q", recordPath)
+	}
+	return nil
+}

@@ -1,0 +1,149 @@
+// Package payout pays the rows of a CSV file, each at most once over any number of interrupted runs. A signed
+// transfer is durable in the record before it is sent, and its row gets another one only after a proof that it
+// failed (S7). docs/merchants.md is its reference.
+package payout
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Ledger is the part of client.Client that Run uses.
+type Ledger interface {
+	GetNetworkID() protocol.NetworkID
+	GetBalance(ctx context.Context, address protocol.Address, after ...protocol.Token) (client.Balance, error)
+	NewTransfer(key *protocol.SigningKey, reference []byte, payments ...protocol.Payment) (*protocol.Transfer, error)
+	SubmitAndWait(ctx context.Context, transfer *protocol.Transfer, until client.Status, after ...protocol.Token) (client.Receipt, error)
+	AwaitOutcome(ctx context.Context, transfer *protocol.Transfer) (client.Receipt, error)
+	GetFeedCursor(ctx context.Context, after ...protocol.Token) (protocol.FeedCursor, error)
+}
+
+// History is the part of client.Gateway that Run uses.
+type History interface {
+	GetHistory(ctx context.Context, address protocol.Address, cursor protocol.FeedCursor, limit uint32) (*client.PaymentPage, error)
+}
+
+// Options configures Run.
+type Options struct {
+	Ledger Ledger
+	// History proves outcomes that the validators have pruned. It may be nil.
+	History History
+	Key     *protocol.SigningKey
+	Fee     protocol.Amount
+	// After holds the tokens of the credits that the payer spends.
+	After []protocol.Token
+	// Record holds the transfers of all runs. The caller must lock it.
+	Record storage.FS
+	// FileName is the payout file's. Unless AllowOtherFiles is set, a row may match only its payments.
+	FileName        string
+	AllowOtherFiles bool
+	// Timeout bounds each wait for the network.
+	Timeout time.Duration
+	// OnProgress gets the number of rows that are paid.
+	OnProgress func(paidCount int)
+}
+
+type run struct {
+	Options
+	record   *record
+	matching *matching
+}
+
+// Run pays the rows that the record does not show as paid. It returns nil only if every row is paid, and
+// wraps client.ErrOutcomeUnknown if a row may or may not be. The report is nil only if the record is unreadable.
+func Run(ctx context.Context, rows []Row, options Options) (*Report, error) {
+	stored, err := openRecord(options.Record, options.Ledger.GetNetworkID(), options.Key.Public())
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)
+	}
+	r := &run{Options: options, record: stored, matching: matchRows(rows, stored.attempts)}
+	if err = r.resumeAttempts(ctx); err == nil && r.matching.checkOutcomes() == nil {
+		err = r.payOpenRows(ctx)
+	}
+	return newReport(r.matching), errors.Join(err, r.matching.checkOutcomes())
+}
+
+// resumeAttempts resolves the transfers of earlier runs. It resends only those that a row still asks for.
+func (r *run) resumeAttempts(ctx context.Context) error {
+	if err := r.matching.checkFileName(r.FileName); err != nil && !r.AllowOtherFiles {
+		return err
+	}
+	unresolved := slices.DeleteFunc(slices.Clone(r.record.attempts), (*attempt).isResolved)
+	if err := r.resolveAttempts(ctx, unresolved); err != nil {
+		return err
+	}
+	if err := r.searchHistory(ctx, unresolved); err != nil {
+		return err
+	}
+	r.matching = matchRows(r.matching.rows, r.record.attempts)
+	return r.matching.checkEdits()
+}
+
+// payOpenRows stops after the first group in which a transfer is not committed.
+func (r *run) payOpenRows(ctx context.Context) error {
+	openRows := r.matching.listOpenRows()
+	if err := r.checkBalance(ctx, openRows); err != nil {
+		return err
+	}
+	paidCount := len(r.matching.rows) - len(openRows)
+	r.OnProgress(paidCount)
+	for indices := range slices.Chunk(openRows, groupSize) {
+		if ctx.Err() != nil {
+			return fmt.Errorf("stopped before line %d: %w", r.matching.rows[indices[0]].LineNumber, context.Cause(ctx))
+		}
+		g, err := r.signGroup(indices)
+		if err == nil {
+			err = r.resolveAttempts(ctx, g.attempts)
+		}
+		if err != nil || slices.ContainsFunc(g.attempts, func(a *attempt) bool { return !a.isPaid() }) {
+			return err
+		}
+		paidCount += len(indices)
+		r.OnProgress(paidCount)
+	}
+	return nil
+}
+
+func (r *run) checkBalance(ctx context.Context, openRows []int) error {
+	if len(openRows) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
+	defer cancel()
+	balance, err := r.Ledger.GetBalance(ctx, r.Key.Public(), r.After...)
+	if err != nil {
+		return err
+	}
+	convertAmount := func(amount protocol.Amount) *big.Int { return new(big.Int).SetUint64(uint64(amount)) }
+	cost := new(big.Int)
+	for _, index := range openRows {
+		cost.Add(cost, convertAmount(r.matching.rows[index].Amount)).Add(cost, convertAmount(r.Fee))
+	}
+	if cost.Cmp(convertAmount(balance.Amount)) > 0 {
+		return fmt.Errorf("insufficient funds: %d unpaid rows cost %d with fees, and the payer has %d", len(openRows), cost, balance.Amount)
+	}
+	return nil
+}
+
+// signGroup returns the durable attempts of the rows at indices.
+func (r *run) signGroup(indices []int) (*group, error) {
+	g := &group{fileName: []byte(r.FileName)}
+	for _, index := range indices {
+		row := r.matching.rows[index]
+		transfer, err := r.Ledger.NewTransfer(r.Key, []byte(row.Reference), row.Payment)
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", row.LineNumber, err)
+		}
+		r.matching.attempts[index] = &attempt{transfer: transfer, status: client.StatusUnknown}
+		g.attempts = append(g.attempts, r.matching.attempts[index])
+	}
+	return g, r.record.createGroup(g)
+}

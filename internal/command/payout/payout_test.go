@@ -1,0 +1,172 @@
+package payout
+
+import (
+	"context"
+	"encoding/csv"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/platform/codec/codectest"
+	"github.com/salvora/salvora/protocol"
+)
+
+func buildRows(count int) (rows []Row) {
+	for index := range count {
+		rows = append(rows, newRow(index+2, byte(index%7), protocol.Amount(1+index%5), ""))
+	}
+	return rows
+}
+
+func TestS7PowerLossAtEachOperationPaysEveryRowOnce(t *testing.T) {
+	random, rows := rand.New(rand.NewPCG(1, 2)), buildRows(2*groupSize+5)
+	for _, isLate := range []bool{false, true} {
+		for operation := 1; ; operation++ {
+			f := newFixture(t)
+			f.filesystem.CrashAtOperation(operation)
+			if f.payRows(rows...) == nil {
+				require.Greater(t, operation, 20)
+				break
+			}
+			f.filesystem.Crash(random)
+			if isLate {
+				f.ledger.expirePending()
+			}
+			random.Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
+			require.NoError(t, f.payRows(rows...), "operation %d", operation)
+			f.requirePayments(rows...)
+		}
+	}
+}
+
+func TestEditedFilePaysNobodyTwice(t *testing.T) {
+	first, second, added := newRow(2, 1, 10, "0042"), newRow(3, 2, 20, ""), newRow(4, 3, 30, "")
+	for name, test := range map[string]struct {
+		rows, expectedNew []Row
+		expectedError     string
+	}{
+		"reordered":         {rows: []Row{second, first}},
+		"removed and added": {rows: []Row{second, added}, expectedNew: []Row{added}},
+		"equal row added":   {rows: []Row{first, second, second}, expectedNew: []Row{second}},
+		"changed reference": {rows: []Row{added, newRow(5, 1, 10, "42")}, expectedError: "line 5: the row may be an edit"},
+		"changed amount":    {rows: []Row{first, newRow(3, 2, 21, "")}, expectedError: "line 3: the row may be an edit"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			require.NoError(t, f.payRows(first, second))
+			if err := f.payRows(test.rows...); test.expectedError == "" {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, test.expectedError)
+			}
+			f.requirePayments(append(test.expectedNew, first, second)...)
+		})
+	}
+}
+
+func TestRenamedFileNeedsAnExplicitRecord(t *testing.T) {
+	f, rows := newFixture(t), buildRows(2)
+	require.NoError(t, f.payRows(rows[0]))
+	f.FileName = "copy.csv"
+	require.ErrorIs(t, f.payRows(rows...), ErrOtherFile)
+	f.requirePayments(rows[0])
+	f.AllowOtherFiles = true
+	require.NoError(t, f.payRows(rows...))
+	f.requirePayments(rows...)
+}
+
+func TestChangedRowIsNotResent(t *testing.T) {
+	f, corrected := newFixture(t), newRow(2, 1, 10, "")
+	f.ledger.isOffline = true
+	require.ErrorIs(t, f.payRows(newRow(2, 1, 1000, "")), client.ErrOutcomeUnknown)
+	f.ledger.isOffline = false
+	require.NoError(t, f.payRows(corrected))
+	f.requirePayments(corrected)
+}
+
+func TestUnknownIsNeverReportedAsFailed(t *testing.T) {
+	for _, isPaid := range []bool{true, false} {
+		f, rows := newFixture(t), buildRows(2)
+		f.ledger.dropsAnswers, f.ledger.isOffline = true, !isPaid
+		require.ErrorIs(t, f.payRows(rows[0]), client.ErrOutcomeUnknown)
+		f.ledger.isPruned = true
+		err := f.payRows(rows...)
+		require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+		require.ErrorContains(t, err, "line 2 may or may not be paid")
+
+		f.History = f.ledger
+		if isPaid {
+			require.NoError(t, f.payRows(rows[0]))
+		} else {
+			require.ErrorIs(t, f.payRows(rows[0]), client.ErrOutcomeUnknown)
+		}
+		require.Equal(t, 1, f.ledger.signedCount)
+	}
+}
+
+// endlessHistory answers each request with an empty page that has a successor.
+type endlessHistory struct{}
+
+func (endlessHistory) GetHistory(_ context.Context, _ protocol.Address, cursor protocol.FeedCursor, _ uint32) (*client.PaymentPage, error) {
+	return &client.PaymentPage{Cursor: cursor}, nil
+}
+
+func TestEndlessHistoryStopsTheRun(t *testing.T) {
+	f, rows := newFixture(t), buildRows(1)
+	f.ledger.dropsAnswers = true
+	require.ErrorIs(t, f.payRows(rows...), client.ErrOutcomeUnknown)
+	f.ledger.isPruned, f.History = true, endlessHistory{}
+	err := f.payRows(rows...)
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	require.ErrorContains(t, err, "history pages without events")
+	f.requirePayments(rows...)
+}
+
+func TestDamagedRecordStopsTheRun(t *testing.T) {
+	for name, damageRecord := range map[string]func(f *fixture, files []string){
+		"flipped bit":  func(f *fixture, files []string) { f.filesystem.FlipBit(files[1], 800) },
+		"missing file": func(f *fixture, files []string) { require.NoError(t, f.filesystem.Remove(files[0])) },
+		"other payer":  func(f *fixture, _ []string) { f.Key = protocol.DeriveDevelopmentKey(1) },
+	} {
+		f, rows := newFixture(t), buildRows(groupSize+1)
+		require.NoError(t, f.payRows(rows...))
+		damageRecord(f, f.filesystem.ListFiles())
+		require.ErrorIs(t, f.payRows(rows...), client.ErrOutcomeUnknown, name)
+		f.requirePayments(rows...)
+	}
+}
+
+func TestNothingIsSignedWithoutFundsOrAfterCancellation(t *testing.T) {
+	f := newFixture(t)
+	f.Fee = 1
+	require.ErrorContains(t, f.payRows(newRow(2, 1, 1, ""), newRow(3, 1, 999_998, "")), "cost 1000001 with fees")
+	require.ErrorContains(t, f.payRows(newRow(2, 1, protocol.MaxAmount, "")), "cost 18446744073709551616")
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := Run(ctx, buildRows(1), f.Options)
+	require.ErrorContains(t, err, "stopped before line 2")
+	require.Zero(t, f.ledger.signedCount)
+}
+
+func TestReferenceStaysTextInOutcomes(t *testing.T) {
+	for _, reference := range []string{"=1+1", "a;=1+1", "\t@SUM(1)", "\x1b[2J\n", "0042", `a,"b`} {
+		report, err := Run(t.Context(), []Row{newRow(2, 1, 5, reference)}, newFixture(t).Options)
+		require.NoError(t, err)
+		var output strings.Builder
+		require.NoError(t, report.WriteOutcomes(&output))
+		table, err := csv.NewReader(strings.NewReader(output.String())).ReadAll()
+		require.NoError(t, err)
+		require.Regexp(t, `^"[ -:<-~]*"$`, table[1][5])
+		unquoted, err := strconv.Unquote(table[1][5])
+		require.NoError(t, err)
+		require.Equal(t, reference, unquoted)
+	}
+}
+
+func FuzzGroup(f *testing.F) {
+	codectest.Fuzz(f, &group{fileName: []byte("a.csv"), attempts: []*attempt{{transfer: new(protocol.Transfer), status: client.StatusCommitted}}})
+}

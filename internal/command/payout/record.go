@@ -1,0 +1,143 @@
+package payout
+
+import (
+	"errors"
+	"fmt"
+	"path"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	groupVersion = 1
+	groupSuffix  = ".payouts"
+	// groupSize bounds the transfers in flight, and so the outcomes that a crash leaves unrecorded.
+	groupSize       = 128
+	maxFileNameSize = 4096
+)
+
+// attempt is a signed transfer that may have been sent.
+type attempt struct {
+	transfer *protocol.Transfer
+	status   client.Status
+
+	// Not stored.
+	group     *group
+	isResumed bool  // An earlier run signed it.
+	cause     error // Why this run did not see it committed.
+}
+
+// Code implements codec.Value.
+func (a *attempt) Code(c *codec.Codec) {
+	codec.Required(c, &a.transfer)
+	codec.Enum(c, &a.status, client.StatusPruned)
+}
+
+func (a *attempt) getOrder() Order {
+	return Order{Payment: a.transfer.Payments[0], Reference: string(a.transfer.Reference)}
+}
+
+func (a *attempt) isPaid() bool { return a.status == client.StatusCommitted }
+
+// hasFailed reports a proof that the transfer paid nothing and never will, which alone permits another (S7).
+func (a *attempt) hasFailed() bool {
+	return a.status == client.StatusRejected || a.status == client.StatusExpired
+}
+
+func (a *attempt) isResolved() bool { return a.isPaid() || a.hasFailed() }
+
+// group is the attempts that are sent together. It is one file of the record.
+type group struct {
+	number   uint64
+	fileName []byte // Of the payout file.
+	attempts []*attempt
+}
+
+// Code implements codec.Value.
+func (g *group) Code(c *codec.Codec) {
+	c.Version("payout record", groupVersion)
+	c.Bytes(&g.fileName, maxFileNameSize)
+	codec.PointerList(c, &g.attempts, groupSize)
+}
+
+// record holds every attempt of one payer on one network. It is a set of atomically replaced files and not a
+// log, because the recovery of a log takes damage for a torn write, and a lost attempt is paid twice.
+type record struct {
+	filesystem storage.FS
+	directory  string
+	groupCount uint64
+	attempts   []*attempt
+	changed    map[*group]bool
+}
+
+func openRecord(filesystem storage.FS, network protocol.NetworkID, payer protocol.Address) (*record, error) {
+	r := &record{filesystem: filesystem, directory: network.String(), changed: make(map[*group]bool)}
+	numbers, err := storage.ListNumberedFiles(filesystem, r.directory, groupSuffix)
+	if err != nil || len(numbers) == 0 {
+		return r, err
+	}
+	for range numbers { // A gap in the numbers fails as a missing file.
+		name := r.getFileName(r.groupCount)
+		if err := r.loadGroup(name, payer); err != nil {
+			return nil, fmt.Errorf("record file %s: %w", name, err)
+		}
+	}
+	// A killed run may have renamed a file without syncing, and this run may send its transfers.
+	return r, filesystem.SyncDirectory(r.directory)
+}
+
+func (r *record) loadGroup(name string, payer protocol.Address) error {
+	data, err := storage.ReadFile(r.filesystem, name)
+	if err != nil {
+		return err
+	}
+	g := new(group)
+	if err := codec.Decode(data, g); err != nil {
+		return err
+	}
+	for _, a := range g.attempts {
+		if a.transfer.Payer != payer {
+			return fmt.Errorf("the payer is %s, expected %s", a.transfer.Payer, payer)
+		}
+		if len(a.transfer.Payments) != 1 {
+			return errors.New("a transfer does not have exactly one payment")
+		}
+		a.isResumed = true
+	}
+	r.addGroup(g)
+	return nil
+}
+
+// createGroup makes g durable. Its transfers may be sent only afterwards.
+func (r *record) createGroup(g *group) error {
+	r.addGroup(g)
+	r.changed[g] = true
+	return r.flushChanges()
+}
+
+func (r *record) addGroup(g *group) {
+	for _, a := range g.attempts {
+		a.group = g
+	}
+	g.number, r.attempts = r.groupCount, append(r.attempts, g.attempts...)
+	r.groupCount++
+}
+
+func (r *record) markChanged(a *attempt) { r.changed[a.group] = true }
+
+func (r *record) flushChanges() error {
+	for g := range r.changed {
+		if err := storage.WriteFile(r.filesystem, r.getFileName(g.number), codec.Encode(g)); err != nil {
+			return fmt.Errorf("write the record: %w", err)
+		}
+		delete(r.changed, g)
+	}
+	return nil
+}
+
+func (r *record) getFileName(number uint64) string {
+	return path.Join(r.directory, storage.FormatNumberedName(number, groupSuffix))
+}

@@ -1,0 +1,106 @@
+// Package genesis builds a network's genesis file and the initial state of each shard, and owns
+// the files in which those states reach the validators.
+package genesis
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/keys"
+	"github.com/salvora/salvora/internal/platform/parallel"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Specification lists what a new network starts with.
+type Specification struct {
+	Timestamp               protocol.Timestamp
+	Parameters              protocol.Parameters
+	Validators              []protocol.ValidatorInfo
+	Accounts                []protocol.Payment // initial balances
+	DevelopmentAccountCount uint64             // how many of Accounts are development accounts
+}
+
+// Network is a genesis and the data that its validators need.
+type Network struct {
+	Genesis *protocol.Genesis
+	States  []*ledger.State   // by shard
+	Keys    []*keys.Validator // by validator ID; only from NewDevelopment
+}
+
+// Build builds a network from public data alone.
+func Build(ctx context.Context, specification Specification) (*Network, error) {
+	if err := checkShape(len(specification.Validators), specification.Parameters); err != nil {
+		return nil, err
+	}
+	genesis := &protocol.Genesis{
+		Version:                 protocol.GenesisVersion,
+		Timestamp:               specification.Timestamp,
+		Parameters:              specification.Parameters,
+		Validators:              specification.Validators,
+		DevelopmentAccountCount: specification.DevelopmentAccountCount,
+		Shards:                  make([]protocol.GenesisShard, specification.Parameters.ShardCount),
+	}
+	genesis.Supply = genesis.ComputeTreasury(nil)
+	for _, account := range specification.Accounts {
+		if account.Amount > protocol.MaxAmount-genesis.Supply {
+			return nil, fmt.Errorf("%w: balance %d of %s takes the supply above %d",
+				protocol.ErrAmountOverflow, account.Amount, account.Payee, protocol.MaxAmount)
+		}
+		if crypto.HasSmallOrder(account.Payee) {
+			return nil, fmt.Errorf("account %s: %w", account.Payee, protocol.ErrSmallOrderPayee)
+		}
+		genesis.Supply += account.Amount
+	}
+	network := &Network{Genesis: genesis}
+	if err := genesis.Validate(); err != nil {
+		return nil, err
+	}
+	if err := network.buildStates(ctx, specification.Accounts); err != nil {
+		return nil, err
+	}
+	return network, nil
+}
+
+// checkShape checks the counts that allocations depend on, ahead of Genesis.Validate.
+func checkShape(validatorCount int, parameters protocol.Parameters) error {
+	if minimum := max(parameters.ShardCount, parameters.RootSize, 1); validatorCount < minimum || validatorCount > protocol.MaxValidators {
+		return fmt.Errorf("validator count %d is outside the range [%d, %d] for %d committees and root size %d",
+			validatorCount, minimum, protocol.MaxValidators, parameters.ShardCount, parameters.RootSize)
+	}
+	return parameters.Validate()
+}
+
+func (n *Network) buildStates(ctx context.Context, accounts []protocol.Payment) error {
+	parameters := n.Genesis.Parameters
+	slots := protocol.NewSlotTable(parameters.ShardCount)
+	owners := make([]protocol.ShardID, len(accounts))
+	err := parallel.Run(ctx, len(accounts), func(index int) error {
+		owners[index] = slots.GetOwner(accounts[index].Payee)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	n.States = make([]*ledger.State, parameters.ShardCount)
+	err = parallel.Run(ctx, parameters.ShardCount, func(shard int) (err error) {
+		var owned []protocol.Payment
+		for index, owner := range owners {
+			if int(owner) == shard {
+				owned = append(owned, accounts[index])
+			}
+		}
+		if n.States[shard], err = ledger.NewGenesisState(parameters, protocol.ShardID(shard), owned); err == nil {
+			n.Genesis.Shards[shard] = n.States[shard].Roots()
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for shard, state := range n.States {
+		n.States[shard] = state.BindGenesis(n.Genesis)
+	}
+	return nil
+}

@@ -1,0 +1,66 @@
+package ledger_test
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/merkle"
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestS1AlteredBlockIsRefusedWithFieldName(t *testing.T) {
+	n := newActiveNetwork()
+	parent, valid := n.States[0], n.BuildBlock(0, newTransferBetween(n, 0, 1, 5)).Block
+	for expected, alter := range map[string]func(*protocol.ShardBlock){
+		"network":                func(b *protocol.ShardBlock) { b.Header.Network[0]++ },
+		"shard is":               func(b *protocol.ShardBlock) { b.Header.Shard = 900 },
+		": height is":            func(b *protocol.ShardBlock) { b.Header.Height++ },
+		"parent":                 func(b *protocol.ShardBlock) { b.Header.Parent[0]++ },
+		"root height":            func(b *protocol.ShardBlock) { b.Header.RootHeight++ },
+		"timestamp":              func(b *protocol.ShardBlock) { b.Header.Timestamp++ },
+		"payload":                func(b *protocol.ShardBlock) { b.Body.Transfers[0].Signature[0]++ },
+		"outcome root":           func(b *protocol.ShardBlock) { b.Header.OutcomeRoot[0]++ },
+		"state root":             func(b *protocol.ShardBlock) { b.Header.StateRoot[0]++ },
+		"outbox root":            func(b *protocol.ShardBlock) { b.Header.OutboxRoot[0]++ },
+		"fees":                   func(b *protocol.ShardBlock) { b.Header.Fees++ },
+		"sent[1]":                func(b *protocol.ShardBlock) { b.Header.Sent[1]++ },
+		"length of cursors":      func(b *protocol.ShardBlock) { b.Header.Cursors = nil },
+		"results[0]":             func(b *protocol.ShardBlock) { b.Body.Results[0]++; sealPayload(b) },
+		"acknowledged[2]":        func(b *protocol.ShardBlock) { b.Body.Acknowledged[2]++; sealPayload(b) },
+		"length of acknowledged": func(b *protocol.ShardBlock) { b.Body.Acknowledged = nil; sealPayload(b) },
+	} {
+		block := codec.Clone(valid)
+		alter(block)
+		err := verifyBlock(parent, n.Root, block)
+		require.ErrorIs(t, err, ledger.ErrInvalidBlock, expected)
+		require.ErrorContains(t, err, expected)
+	}
+	require.NoError(t, verifyBlock(parent, n.Root, valid))
+
+	valid.Header.Timestamp = parent.Header().Timestamp - 1
+	_, err := parent.Execute(valid)
+	require.ErrorContains(t, err, "precedes the parent's")
+}
+
+func TestBodyAtEveryLimitFitsInPayload(t *testing.T) {
+	payment := protocol.Payment{Payee: protocol.Address{2}, Amount: protocol.MaxAmount}
+	body := protocol.ShardBody{
+		Deliveries: slices.Repeat([]*protocol.Delivery{{
+			Source: protocol.MaxShards, Height: math.MaxUint64, Start: math.MaxUint64,
+			Batches:      slices.Repeat([][]protocol.Payment{{payment}}, protocol.MaxBlockCredits/ledger.MaxBlockDeliveries),
+			LaterBatches: make([]protocol.Hash, ledger.MaxBlockLaterBatches/ledger.MaxBlockDeliveries),
+			Path:         merkle.NewTree(make([]protocol.Hash, protocol.MaxShards)).Prove(protocol.MaxShards - 1),
+		}}, ledger.MaxBlockDeliveries),
+		Transfers: slices.Repeat([]*protocol.Transfer{{
+			ValidUntil: math.MaxUint64, Reference: make([]byte, protocol.MaxReferenceSize), Payments: []protocol.Payment{payment},
+		}}, protocol.MaxBlockPayments),
+		Results:      make([]protocol.Result, protocol.MaxBlockPayments),
+		Acknowledged: slices.Repeat([]protocol.Position{math.MaxUint64}, protocol.MaxShards),
+	}
+	require.Less(t, len(codec.Encode(&body)), protocol.MaxPayloadSize)
+}

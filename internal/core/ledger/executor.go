@@ -1,0 +1,124 @@
+package ledger
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/merkle"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Execution is a block with its effects. It is immutable.
+type Execution struct {
+	Block       *protocol.ShardBlock
+	State       *State
+	Outcomes    []protocol.Outcome // by index in Block.Body.Transfers
+	OutcomeTree *merkle.Tree
+}
+
+// executor derives one block's state and header. Build and Execute both use it, so a leader and its
+// voters cannot disagree. Deliveries go first, so a transfer can spend a credit of the same block.
+type executor struct {
+	parent    *State
+	inbox     *inbox
+	balances  balanceChanges
+	transfers transferSet
+	payouts   []protocol.Payment
+	useCount  int
+}
+
+// maxExecutorUses bounds the time for which the buffers of one large block stay in memory.
+const maxExecutorUses = 64
+
+// executors recycles buffers. It carries no state from one use to the next.
+var executors = sync.Pool{New: func() any { return new(executor) }}
+
+func newExecutor(parent *State, now protocol.Timestamp, transferCount int) *executor {
+	const accountsPerTransfer = 3 // payer, payee and one inbound credit, on average
+	transferCount = min(transferCount, protocol.MaxBlockPayments)
+	e := executors.Get().(*executor)
+	e.parent, e.inbox = parent, newInbox(parent)
+	e.balances.resetChanges(parent, accountsPerTransfer*transferCount)
+	e.transfers.resetTransfers(&e.balances, now, make([]protocol.Outcome, 0, transferCount))
+	return e
+}
+
+// releaseBuffers ends the use of e.
+func (e *executor) releaseBuffers() {
+	e.parent, e.payouts = nil, nil
+	e.transfers.releaseState()
+	e.useCount++
+	if e.useCount < maxExecutorUses {
+		executors.Put(e)
+	}
+}
+
+// applyDelivery credits the payees of delivery. A credit cannot fail, and creates its account (S8).
+func (e *executor) applyDelivery(view RootView, delivery *protocol.Delivery) error {
+	if err := e.inbox.acceptDelivery(view, delivery); err != nil {
+		return err
+	}
+	for _, credits := range delivery.Batches {
+		e.applyCredits(credits)
+	}
+	return nil
+}
+
+func (e *executor) applyCredits(credits []protocol.Payment) {
+	for index, payee := range e.balances.loadAccounts(len(credits), func(index int) *protocol.Address { return &credits[index].Payee }) {
+		e.balances.addDelta(payee, credits[index].Amount)
+	}
+}
+
+// finishBlock updates each trie in one pass and returns the Execution, without its Block. It takes the
+// leader's choices and the payload fields from header, and derives the other fields of the new header.
+func (e *executor) finishBlock(header protocol.ShardHeader, acknowledged []protocol.Position) *Execution {
+	parent := e.parent
+	header.Network, header.Shard = parent.header.Network, parent.header.Shard
+	header.Height, header.Parent = parent.header.Height+1, parent.headerHash
+	header.Fees = parent.header.Fees + e.transfers.fees
+	header.Treasury = parent.header.Treasury.AddBlock(e.transfers.depositors, parent.config.Parameters.Bond, e.payouts)
+	header.Sent, header.Cursors = slices.Clone(parent.header.Sent), e.inbox.cursors
+
+	state := new(*parent)
+	state.streams = make([]stream, len(parent.streams))
+	accountRecords, credits := e.balances.splitChanges()
+	state.putRecords(protocol.TableAccounts, accountRecords)
+	state.putRecords(protocol.TableReplay, e.transfers.replayRecords)
+	header.Slots = state.finishSlots(header.Height, header.Timestamp)
+	for peer := range state.streams {
+		next := parent.streams[peer].pruneBatches(acknowledged[peer])
+		next.inboundDigest = e.inbox.digests[peer]
+		if len(credits[peer]) > 0 {
+			header.Sent[peer] = next.appendBatch(header.Sent[peer], credits[peer])
+		}
+		state.streams[peer] = next
+	}
+	state.computeRoots()
+
+	outcomes := e.transfers.outcomes
+	outcomeHashes := make([]protocol.Hash, len(outcomes))
+	crypto.SumEncodings(crypto.DomainOutcome, outcomeHashes, func(c *codec.Codec, index int) { outcomes[index].Code(c) })
+	outcomeTree, roots := merkle.NewTree(outcomeHashes), state.Roots()
+	header.OutcomeRoot, header.StateRoot, header.OutboxRoot = outcomeTree.Root(), roots.StateRoot, roots.OutboxRoot
+	state.setHeader(header)
+	return &Execution{State: state, Outcomes: outcomes, OutcomeTree: outcomeTree}
+}
+
+func (e *executor) getResults() []protocol.Result {
+	results := slices.Grow([]protocol.Result(nil), len(e.transfers.outcomes))
+	for index := range e.transfers.outcomes {
+		results = append(results, e.transfers.outcomes[index].Result)
+	}
+	return results
+}
+
+func (e *executor) getBodyHashes() []protocol.Hash {
+	hashes := make([]protocol.Hash, len(e.transfers.outcomes))
+	for index := range hashes {
+		hashes[index] = e.transfers.outcomes[index].BodyHash
+	}
+	return hashes
+}

@@ -1,0 +1,59 @@
+package ledger
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/salvora/salvora/internal/platform/trie"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// ReplayGraceTime is the least block time for which a replay entry outlives its ValidUntil.
+	ReplayGraceTime = 60 * time.Second
+	// ReplayGraceBlocks is the least number of blocks for which it does so, and the period of the sweep.
+	ReplayGraceBlocks = 1 << sweepPrefixBits
+
+	sweepPrefixBits = 7
+	slotsPerSweep   = protocol.SlotCount / ReplayGraceBlocks
+)
+
+// sweepReplayTable prunes one run of slots, chosen by height, in a State under construction (S7).
+//
+// A slot's watermark rises at most to the block time of its previous sweep, ReplayGraceBlocks ago,
+// so a jump of block time alone deletes nothing. The watermark stays below block time, and a transfer
+// needs ValidUntil >= block time to be admitted, so a pruned transfer can never execute again.
+func (s *State) sweepReplayTable(height protocol.Height, now protocol.Timestamp) {
+	firstSlot := protocol.Slot(height % ReplayGraceBlocks * slotsPerSweep)
+	prefix := trie.Prefix{Key: protocol.AppendSlotKey(nil, firstSlot), BitCount: sweepPrefixBits}
+	graceStart := now.Add(-ReplayGraceTime)
+
+	var watermarks [slotsPerSweep]protocol.Timestamp
+	var slotRecords []byte
+	for record := range s.tables[protocol.TableSlots].Records(prefix) {
+		slot := protocol.ParseSlotRecord(record)
+		if !s.isSwept(slot.Slot) {
+			continue
+		}
+		slot.Watermark, slot.SweepTime = min(slot.SweepTime, graceStart), now
+		watermarks[slot.Slot-firstSlot] = slot.Watermark
+		slotRecords = protocol.AppendSlotRecord(slotRecords, slot)
+	}
+	s.putRecords(protocol.TableSlots, slotRecords)
+	s.tables[protocol.TableReplay] = s.tables[protocol.TableReplay].DeleteFunc(prefix, func(record string) bool {
+		return protocol.GetReplayValidUntil(record) <= watermarks[protocol.GetRecordSlot(record)-firstSlot]
+	})
+}
+
+// checkReplayCapacity returns an error unless the table can take a new entry in the slot (S7).
+func (s *State) checkReplayCapacity(payerSlot protocol.Slot) error {
+	table := &s.tables[protocol.TableReplay]
+	if table.Len() < s.replayLimits.slotEntries {
+		return nil
+	}
+	slotCount := table.CountRecords(getSlotPrefix(payerSlot))
+	if table.Len() >= s.replayLimits.tableEntries || slotCount >= s.replayLimits.slotEntries {
+		return fmt.Errorf("%w: %d entries, %d of them in slot %d", ErrReplayTableFull, table.Len(), slotCount, payerSlot)
+	}
+	return nil
+}

@@ -1,0 +1,86 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/trie"
+	"github.com/salvora/salvora/protocol"
+)
+
+// SlotCopy proves all records of a move's slots after one block of its source.
+type SlotCopy struct {
+	Header  protocol.ShardHeader
+	Summary protocol.StateSummary
+	Proofs  []trie.Proof // Of each table, for each slot.
+}
+
+// Code implements codec.Value.
+func (s *SlotCopy) Code(c *codec.Codec) {
+	s.Header.Code(c)
+	s.Summary.Code(c)
+	codec.List(c, &s.Proofs, protocol.MaxMoveSlots*int(protocol.TableCount))
+}
+
+// SlotRecords is a verified SlotCopy. Blocks of the destination import what they lack of it.
+type SlotRecords struct {
+	StartHeight protocol.RootHeight // Of the move.
+	Header      protocol.ShardHeader
+	records     [protocol.TableCount][]byte // In key order.
+}
+
+// CopySlots returns the records of slots with their proofs, or false if they exceed protocol.MaxMoveSize.
+func (s *State) CopySlots(slots []protocol.Slot) (*SlotCopy, bool) {
+	slotCopy, size := &SlotCopy{Header: *s.header, Summary: s.summary}, 0
+	for _, slot := range slots {
+		size += getSlotSize(s, slot)
+		if size > protocol.MaxMoveSize {
+			return nil, false
+		}
+		for table := range s.tables {
+			slotCopy.Proofs = append(slotCopy.Proofs, s.tables[table].ProvePrefix(getSlotPrefix(slot)))
+		}
+	}
+	return slotCopy, true
+}
+
+// Verify checks that the copy holds every record of the move's slots. The caller authenticates Header.
+func (s *SlotCopy) Verify(move *protocol.SlotMove) (*SlotRecords, error) {
+	const tableCount = int(protocol.TableCount)
+	if err := cmp.Or(
+		compareField("shard", s.Header.Shard, move.Source),
+		compareField("proof count", len(s.Proofs), len(move.Slots)*tableCount),
+		s.Summary.Verify(&s.Header),
+	); err != nil {
+		return nil, err
+	}
+	verified := &SlotRecords{StartHeight: move.StartHeight, Header: s.Header}
+	for index := range s.Proofs {
+		slot, table := move.Slots[index/tableCount], protocol.Table(index%tableCount)
+		records, err := s.Proofs[index].VerifyPrefix(table.GetLayout(), s.Summary.Tables[table], getSlotPrefix(slot))
+		if err != nil {
+			return nil, fmt.Errorf("table %d of slot %d: %w", table, slot, err)
+		}
+		verified.records[table] = append(verified.records[table], records...)
+	}
+	return verified, nil
+}
+
+// hashSlots returns a digest of the current records of slots. Unlike a trie root, it does not depend on
+// the order in which they were written.
+func (s *State) hashSlots(slots []protocol.Slot) protocol.Hash {
+	var digests, records []byte
+	for _, slot := range slots {
+		for table := range s.tables {
+			records = records[:0]
+			for record := range s.tables[table].Records(getSlotPrefix(slot)) {
+				records = append(records, record...)
+			}
+			digest := crypto.Sum(crypto.DomainSlotRecords, records)
+			digests = append(digests, digest[:]...)
+		}
+	}
+	return crypto.Sum(crypto.DomainSlotDigest, digests)
+}

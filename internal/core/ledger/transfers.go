@@ -1,0 +1,202 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/trie"
+	"github.com/salvora/salvora/protocol"
+)
+
+// transferSet admits and applies the transfers of one block, in order.
+type transferSet struct {
+	parent   *State
+	now      protocol.Timestamp
+	balances *balanceChanges
+
+	keys          map[protocol.ReplayKey]struct{}
+	outcomes      []protocol.Outcome
+	replayRecords []byte
+	paymentCount  int
+	fees          protocol.Amount
+	depositors    []protocol.Address
+	addresses     []protocol.Address // the payer and payees of each transfer of one group
+}
+
+// loadedTransfer is a transfer with its hashes and with what the parent state holds for it.
+type loadedTransfer struct {
+	*protocol.Transfer
+	key        protocol.TransferKey
+	bodyHash   protocol.Hash
+	replayKey  protocol.ReplayKey
+	hasOutcome bool
+	payer      *account
+	payees     []*account
+}
+
+// resetTransfers prepares t, which may be the zero value, for a block. outcomes is empty, and its capacity is
+// the expected number of transfers.
+func (t *transferSet) resetTransfers(balances *balanceChanges, now protocol.Timestamp, outcomes []protocol.Outcome) {
+	sizeHint := cap(outcomes)
+	if t.keys == nil {
+		t.keys = make(map[protocol.ReplayKey]struct{}, sizeHint)
+	}
+	clear(t.keys)
+	*t = transferSet{
+		parent:        balances.parent,
+		now:           now,
+		balances:      balances,
+		keys:          t.keys,
+		outcomes:      outcomes,
+		replayRecords: slices.Grow(t.replayRecords[:0], sizeHint*protocol.TableReplay.GetLayout().RecordSize),
+		addresses:     t.addresses,
+	}
+}
+
+// releaseState keeps recycled buffers from retaining a state or its outcomes.
+func (t *transferSet) releaseState() { t.parent, t.balances.parent, t.outcomes = nil, nil, nil }
+
+// applyTransfers calls applyTransfer for each transfer, and splits them by its result.
+func (t *transferSet) applyTransfers(
+	budget *creditBudget, transfers []*protocol.Transfer, bodyHashes []protocol.Hash,
+) (applied []*protocol.Transfer, exclusions []Exclusion) {
+	loaded := make([]loadedTransfer, min(len(transfers), trie.MaxLookupKeys))
+	for group := range slices.Chunk(transfers, trie.MaxLookupKeys) {
+		t.loadTransfers(loaded, group)
+		for index, transfer := range group {
+			loaded[index].bodyHash, bodyHashes = bodyHashes[0], bodyHashes[1:]
+			if err := t.applyTransfer(budget, &loaded[index]); err != nil {
+				exclusions = append(exclusions, Exclusion{Transfer: transfer, Err: err})
+			} else {
+				applied = append(slices.Grow(applied, 1+len(bodyHashes)), transfer)
+			}
+		}
+	}
+	return applied, exclusions
+}
+
+// loadTransfers fills loaded, except for bodyHash, from at most trie.MaxLookupKeys transfers.
+func (t *transferSet) loadTransfers(loaded []loadedTransfer, transfers []*protocol.Transfer) {
+	t.addresses = slices.Grow(t.addresses[:0], 2*len(transfers))
+	crypto.WithBatchHasher(func(hasher *crypto.BatchHasher) {
+		for index, transfer := range transfers {
+			t.addresses = append(t.addresses, transfer.Payer)
+			for _, payment := range transfer.Payments {
+				t.addresses = append(t.addresses, payment.Payee)
+			}
+			loaded[index] = loadedTransfer{Transfer: transfer}
+			transfer.QueueKey(hasher, &loaded[index].key)
+		}
+	})
+	accounts := t.balances.loadAccounts(len(t.addresses), func(index int) *protocol.Address { return &t.addresses[index] })
+	var keys [trie.MaxLookupKeys][]byte
+	var records [trie.MaxLookupKeys]string
+	for index := range transfers {
+		transfer := &loaded[index]
+		end := 1 + len(transfer.Payments)
+		transfer.payer, transfer.payees, accounts = accounts[0], accounts[1:end], accounts[end:]
+		transfer.replayKey = protocol.NewReplayKey(transfer.payer.key.Slot(), transfer.key)
+		keys[index] = transfer.replayKey[:]
+	}
+	t.parent.tables[protocol.TableReplay].GetAll(keys[:len(transfers)], records[:])
+	for index := range transfers {
+		loaded[index].hasOutcome = records[index] != ""
+	}
+}
+
+// applyTransfer records an outcome for transfer, or returns why it is inadmissible and changes
+// nothing. budget is nil for a block that Validate has accepted or that is final.
+func (t *transferSet) applyTransfer(budget *creditBudget, loaded *loadedTransfer) error {
+	transfer, payer := loaded.Transfer, loaded.payer
+	payerSlot := payer.key.Slot()
+	if err := t.checkTransfer(loaded, payerSlot); err != nil {
+		return err
+	}
+	balance, exists := t.balances.getBalance(payer)
+	payeeCount, feePerPayee := protocol.Amount(len(transfer.Payments)), t.parent.config.Parameters.Fee
+	if !exists {
+		return fmt.Errorf("%w: %s in shard %d", ErrUnknownPayer, transfer.Payer, t.parent.header.Shard)
+	}
+	if balance/payeeCount < feePerPayee { // The product could overflow.
+		return fmt.Errorf("%w: balance is %d, fee is %d for each of %d payees", ErrFeeNotCovered, balance, feePerPayee, payeeCount)
+	}
+	if err := t.checkPayees(budget, loaded); err != nil {
+		return err
+	}
+
+	fee := feePerPayee * payeeCount
+	outcome := protocol.Outcome{
+		Key:        loaded.key,
+		BodyHash:   loaded.bodyHash,
+		Result:     protocol.ResultInsufficientFunds,
+		ValidUntil: transfer.ValidUntil,
+	}
+	t.balances.addDelta(payer, -fee)
+	if transfer.Total() <= balance-fee {
+		outcome.Result = protocol.ResultCommitted
+		for index, payee := range loaded.payees {
+			t.balances.addDelta(payer, -transfer.Payments[index].Amount)
+			if transfer.Payments[index].IsDeposit() {
+				t.depositors = append(t.depositors, transfer.Payer)
+				continue
+			}
+			t.balances.addDelta(payee, transfer.Payments[index].Amount)
+			if payee.owner != payer.owner {
+				outcome.DestinationMask |= protocol.GetDestinationBit(payee.owner)
+			}
+		}
+	}
+	t.fees += fee
+	t.paymentCount += len(transfer.Payments)
+	t.keys[loaded.replayKey] = struct{}{}
+	t.outcomes = append(t.outcomes, outcome)
+	t.replayRecords = protocol.AppendReplayRecord(t.replayRecords, payerSlot, &outcome)
+	return nil
+}
+
+// checkTransfer applies the rules that depend on no balance and no payee.
+func (t *transferSet) checkTransfer(transfer *loadedTransfer, payerSlot protocol.Slot) error {
+	if err := transfer.Validate(t.parent.config.Network); err != nil {
+		return err
+	}
+	if transfer.hasOutcome {
+		return ErrDuplicate
+	}
+	if err := t.parent.checkReplayCapacity(payerSlot); err != nil {
+		return err
+	}
+	_, isInBlock := t.keys[transfer.replayKey]
+	switch {
+	case isInBlock:
+		return ErrDuplicate
+	case transfer.ValidUntil < t.now:
+		return fmt.Errorf("%w: valid_until is %d, block time is %d", ErrExpired, transfer.ValidUntil, t.now)
+	case transfer.ValidUntil > t.now.Add(protocol.MaxValidity):
+		return fmt.Errorf("%w: valid_until %d is over %s after block time %d",
+			ErrValidityTooLong, transfer.ValidUntil, protocol.MaxValidity, t.now)
+	case t.paymentCount+len(transfer.Payments) > protocol.MaxBlockPayments:
+		return fmt.Errorf("%w: the limit is %d payments", ErrBlockFull, protocol.MaxBlockPayments)
+	}
+	return nil
+}
+
+// checkPayees checks that every destination can take a credit (S8), and then charges budget.
+func (t *transferSet) checkPayees(budget *creditBudget, transfer *loadedTransfer) error {
+	for index, payment := range transfer.Payments {
+		if payment.IsDeposit() {
+			if err := t.checkDeposit(transfer.Transfer); err != nil {
+				return err
+			}
+		}
+		payee := transfer.payees[index]
+		if err := cmp.Or(t.parent.checkOutbox(payee.owner), budget.checkDestination(payee.owner)); err != nil {
+			return err
+		}
+	}
+	for _, payee := range transfer.payees {
+		budget.addPayment(payee.owner)
+	}
+	return nil
+}

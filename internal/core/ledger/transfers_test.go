@@ -1,0 +1,139 @@
+package ledger_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
+	"github.com/salvora/salvora/internal/service/mempool"
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestS8InadmissibleTransferChangesNothing(t *testing.T) {
+	n := ledgertest.NewNetwork(3, 1, initialBalance/2)
+	n.Root.Busy[2] = true
+	now := n.Root.Timestamp
+	tests := []struct {
+		name     string
+		alter    func(*protocol.Transfer)
+		expected error
+	}{
+		{"wrong network", func(x *protocol.Transfer) { x.Network[0]++ }, protocol.ErrWrongNetwork},
+		{"no payments", func(x *protocol.Transfer) { x.Payments = nil }, protocol.ErrNoPayments},
+		{"zero amount", func(x *protocol.Transfer) { x.Payments[1].Amount = 0 }, protocol.ErrZeroAmount},
+		{"total overflows", func(x *protocol.Transfer) { x.Payments[1].Amount = protocol.MaxAmount }, protocol.ErrAmountOverflow},
+		{"expired", func(x *protocol.Transfer) { x.ValidUntil = now - 1 }, ledger.ErrExpired},
+		{"too far ahead", func(x *protocol.Transfer) { x.ValidUntil = now.Add(protocol.MaxValidity) + 1 }, ledger.ErrValidityTooLong},
+		{"unknown payer", func(x *protocol.Transfer) { x.Payer = newPayments(n, 0, 1, 1)[0].Payee }, ledger.ErrUnknownPayer},
+		{"payer of another shard", func(x *protocol.Transfer) { x.Payer = n.Accounts[1][0].Address }, ledger.ErrUnknownPayer},
+		{"fee not covered", func(x *protocol.Transfer) { x.Payments = newPayments(n, 1, 3, 1) }, ledger.ErrFeeNotCovered},
+		{"busy destination", func(x *protocol.Transfer) { x.Payments[1].Payee = n.Accounts[2][0].Address }, ledger.ErrDestinationBusy},
+	}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			transfer := n.NewBatch(n.Accounts[0][0], newPayments(n, 1, 2, 1)...)
+			for _, transfer.ValidUntil = range []protocol.Timestamp{now, now.Add(protocol.MaxValidity)} {
+				require.NoError(t, n.States[0].CheckAdmission(n.Root, transfer))
+			}
+			test.alter(transfer)
+			requireInadmissible(t, n, transfer, test.expected)
+		})
+	}
+}
+
+func TestCreditWindowBoundsAStream(t *testing.T) {
+	n := ledgertest.NewNetwork(3, 1, 0)
+	n.Root.CreditWindow = 3
+	payer := n.Accounts[0][0]
+	var transfers []*protocol.Transfer
+	for payments := range slices.Chunk(newPayments(n, 1, 6, 1), 2) {
+		transfers = append(transfers, n.NewBatch(payer, payments...))
+	}
+	excess, other := transfers[2], newTransferBetween(n, 0, 2, 1)
+
+	reserved := ledger.CreditCounts{}
+	require.NoError(t, n.States[0].ReserveAdmission(n.Root, transfers[0], reserved))
+	require.NoError(t, n.States[0].ReserveAdmission(n.Root, transfers[1], reserved))
+	require.ErrorIs(t, n.States[0].ReserveAdmission(n.Root, excess, reserved), ledger.ErrDestinationBusy)
+
+	execution, _ := n.States[0].Build(n.Root, ledger.Draft{Transfers: append(transfers, other)})
+	require.Equal(t, []*protocol.Transfer{transfers[0], transfers[1], other}, execution.Block.Body.Transfers)
+	require.NoError(t, n.States[0].Validate(n.Root, execution.Block))
+	n.Root.CreditWindow = 2
+	require.ErrorIs(t, n.States[0].Validate(n.Root, execution.Block), ledger.ErrDestinationBusy)
+
+	n.FinalizeBlock(execution)
+	requireInadmissible(t, n, excess, ledger.ErrDestinationBusy)
+	n.CommitBlock(1)
+	require.NoError(t, n.States[0].CheckAdmission(n.Root, excess))
+}
+
+func TestOverflowingFeeIsNotCovered(t *testing.T) {
+	n := ledgertest.NewNetwork(1, 1, 1<<63)
+	requireInadmissible(t, n, n.NewBatch(n.Accounts[0][0], newPayments(n, 0, 2, 1)...), ledger.ErrFeeNotCovered)
+}
+
+func TestBatchIsAtomicAndRejectionPaysFee(t *testing.T) {
+	const fee = 10
+	n := ledgertest.NewNetwork(2, 2, fee)
+	payer, local, remote := n.Accounts[0][0], n.Accounts[0][1].Address, n.Accounts[1][0].Address
+	newBatch := func(total protocol.Amount) *protocol.Transfer {
+		return n.NewBatch(payer, protocol.Payment{Payee: local, Amount: 1}, protocol.Payment{Payee: remote, Amount: total - 1})
+	}
+	rejected, committed := newBatch(initialBalance-2*fee+1), newBatch(initialBalance-4*fee)
+	execution := n.CommitBlock(0, rejected, committed)
+	require.Equal(t, []protocol.Outcome{
+		{Key: rejected.Key(), BodyHash: rejected.BodyHash(), ValidUntil: rejected.ValidUntil, Result: protocol.ResultInsufficientFunds},
+		{Key: committed.Key(), BodyHash: committed.BodyHash(), ValidUntil: committed.ValidUntil, DestinationMask: 0b10},
+	}, execution.Outcomes)
+	header := execution.State.Header()
+	require.NoError(t, execution.OutcomeTree.Prove(1).Verify(execution.Outcomes[1].Hash(), header.OutcomeRoot))
+	require.EqualValues(t, 4*fee, header.Fees)
+	requireBalance(t, n, payer.Address, 0)
+	requireBalance(t, n, local, initialBalance+1)
+}
+
+func TestOnlyLocalCreditIsSpendableInSameBlock(t *testing.T) {
+	n := ledgertest.NewNetwork(2, 1, 0)
+	payer := n.Accounts[0][0]
+	for shard, expected := range []error{nil, ledger.ErrUnknownPayer} {
+		payee := ledgertest.Account{Key: payer.Key, Address: newPayments(n, protocol.ShardID(shard), 1, 1)[0].Payee}
+		transfers := []*protocol.Transfer{n.NewTransfer(payer, payee.Address, 5), n.NewTransfer(payee, payer.Address, 5)}
+		execution, exclusions := n.States[0].Build(n.Root, ledger.Draft{Transfers: transfers})
+		if expected == nil {
+			require.Equal(t, []protocol.Result{protocol.ResultCommitted, protocol.ResultCommitted}, execution.Block.Body.Results)
+		} else {
+			require.ErrorIs(t, exclusions[0].Err, expected)
+		}
+	}
+}
+
+func TestParallelSendsBounceEachDeliveredOneAppliesOnce(t *testing.T) {
+	const sentCount, deliveredCount = 10_000, 9_000
+	n := ledgertest.NewNetwork(2, 1, 0)
+	transfers := make([]*protocol.Transfer, sentCount)
+	for _, index := range rand.New(rand.NewPCG(3, 4)).Perm(sentCount) {
+		transfers[index] = newTransferBetween(n, 0, 1, 7)
+	}
+	pool := mempool.NewPool()
+	for arrivals := range slices.Chunk(slices.Concat(transfers[:500], transfers[:deliveredCount], transfers[:3000]), 2000) {
+		for _, transfer := range arrivals {
+			require.NoError(t, pool.Reserve(transfer))
+			pool.Add(transfer, 0, 0)
+		}
+		taken, _ := pool.Take(protocol.MaxBlockPayments)
+		execution, exclusions := n.States[0].Build(n.Root, ledger.Draft{Transfers: taken})
+		for _, exclusion := range exclusions {
+			require.ErrorIs(t, exclusion.Err, ledger.ErrDuplicate)
+		}
+		require.LessOrEqual(t, execution.Block.Header.Sent[1], n.States[0].Header().Sent[1]+1, "credits are netted per payee (S8)")
+		n.FinalizeBlock(execution)
+	}
+	n.CommitBlock(1)
+	requireBalance(t, n, n.Accounts[0][0].Address, initialBalance-7*deliveredCount)
+	requireBalance(t, n, n.Accounts[1][0].Address, initialBalance+7*deliveredCount)
+}

@@ -1,0 +1,130 @@
+package receipt
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	balanceProofVersion = 1
+	// MaxTokens bounds the `after` tokens of one request. One for each source shard is always enough.
+	MaxTokens = protocol.MaxShards
+)
+
+// ErrBehind reports a state that does not reflect a required token (S11).
+var ErrBehind = errors.New("behind")
+
+// Balance is a verified read of one account.
+type Balance struct {
+	Amount      protocol.Amount
+	Exists      bool
+	Shard       protocol.ShardID
+	Height      protocol.Height      // Of the shard block after which the account was read.
+	RootHeight  protocol.RootHeight  // At which that block is final.
+	Timestamp   protocol.Timestamp   // Of that root block.
+	SlotVersion protocol.SlotVersion // By which Shard owns the account.
+}
+
+// GetToken returns the token that keeps a later read from being older than b.
+func (b Balance) GetToken() protocol.Token {
+	token := NewHeightToken(b.RootHeight, b.Shard, b.Height)
+	token.SlotVersion = b.SlotVersion
+	return token
+}
+
+// NewHeightToken returns the token that the states of shard reflect from height on.
+func NewHeightToken(rootHeight protocol.RootHeight, shard protocol.ShardID, height protocol.Height) protocol.Token {
+	return protocol.Token{RootHeight: rootHeight, Source: shard, Destination: shard, Position: protocol.Position(height)}
+}
+
+// BalanceProof proves one account's balance.
+type BalanceProof struct {
+	Final protocol.HeaderProof
+	State protocol.StateProof
+}
+
+// Code implements codec.Value.
+func (p *BalanceProof) Code(c *codec.Codec) {
+	c.Version("balance proof", balanceProofVersion)
+	p.Final.Code(c)
+	p.State.Code(c)
+}
+
+// Verify returns the balance of address, if the state reflects after. The caller must have verified Final.
+func (p *BalanceProof) Verify(address protocol.Address, after []protocol.Token) (Balance, error) {
+	header, root := &p.Final.Header, &p.Final.Root.Header
+	// The state proof also shows that header is of the account's shard, whose tokens are the ones that count.
+	amount, exists, err := p.State.VerifyBalance(header, address)
+	if err := cmp.Or(err, checkSlotVersion(header, after), CheckReflected(header, after)); err != nil {
+		return Balance{}, err
+	}
+	return Balance{
+		Amount: amount, Exists: exists, Shard: header.Shard, Height: header.Height,
+		RootHeight: root.Height, Timestamp: root.Timestamp, SlotVersion: header.Slots.Version,
+	}, nil
+}
+
+// CheckReflected returns ErrBehind unless the state after header reflects all tokens.
+func CheckReflected(header *protocol.ShardHeader, tokens []protocol.Token) error {
+	for _, token := range tokens {
+		if !header.Reflects(token) {
+			return fmt.Errorf("%w: shard %d at height %d does not reflect token %s", ErrBehind, header.Shard, header.Height, token)
+		}
+	}
+	return nil
+}
+
+// GetSlotVersion returns the highest slot version of tokens.
+func GetSlotVersion(tokens []protocol.Token) (version protocol.SlotVersion) {
+	for _, token := range tokens {
+		version = max(version, token.SlotVersion)
+	}
+	return version
+}
+
+// checkSlotVersion refuses a state from before a slot move, because a token may name the account's next
+// owner. A later state needs no check: a move carries all earlier writes with it (S11).
+func checkSlotVersion(header *protocol.ShardHeader, tokens []protocol.Token) error {
+	if version := GetSlotVersion(tokens); header.Slots.Version < version {
+		return fmt.Errorf("%w: shard %d at height %d has slot version %d, expected %d", ErrBehind, header.Shard, header.Height, header.Slots.Version, version)
+	}
+	return nil
+}
+
+// SelectTokens returns tokens that require the same of shard as tokens, and name no other destination.
+func SelectTokens(tokens []protocol.Token, shard protocol.ShardID) (selected []protocol.Token) {
+	for _, token := range tokens {
+		if token.Destination == shard && token.Position > 0 {
+			selected = append(selected, token)
+		}
+	}
+	return raiseSlotVersion(selected, shard, GetSlotVersion(tokens))
+}
+
+// raiseSlotVersion makes the tokens of shard require version. It modifies tokens.
+func raiseSlotVersion(tokens []protocol.Token, shard protocol.ShardID, version protocol.SlotVersion) []protocol.Token {
+	if version > GetSlotVersion(tokens) {
+		if len(tokens) == 0 {
+			tokens = append(tokens, NewHeightToken(0, shard, 0))
+		}
+		tokens[0].SlotVersion = version
+	}
+	return tokens
+}
+
+// ValidateTokens checks the count of a request's tokens, and that their shards exist.
+func ValidateTokens(tokens []protocol.Token, shardCount int) error {
+	if len(tokens) > MaxTokens {
+		return fmt.Errorf("%w: %d tokens exceed the limit of %d", protocol.ErrInvalidToken, len(tokens), MaxTokens)
+	}
+	for _, token := range tokens {
+		if int(max(token.Source, token.Destination)) >= shardCount {
+			return fmt.Errorf("%w %q: the network has %d shards", protocol.ErrInvalidToken, token, shardCount)
+		}
+	}
+	return nil
+}

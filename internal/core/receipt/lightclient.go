@@ -1,0 +1,136 @@
+package receipt
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// retainedEpochs bounds the root committees whose certificates count. The security assumption
+	// covers a committee for 5 epochs; after that its keys may be corrupted.
+	retainedEpochs = 4
+	// rootCacheSize is the number of verified root blocks that are remembered.
+	rootCacheSize = 1024
+)
+
+var (
+	// ErrFutureEpoch reports a proof that can be verified only after more epoch transitions.
+	ErrFutureEpoch = errors.New("root committee is not yet known")
+	// ErrRetiredEpoch reports a proof by a root committee that is too old to be trusted.
+	ErrRetiredEpoch = errors.New("root committee is retired")
+)
+
+// Checkpoint is a root of trust: the root committee of one epoch.
+type Checkpoint struct {
+	Network   protocol.NetworkID `json:"network_id"`
+	Epoch     protocol.Epoch     `json:"epoch"`
+	Committee protocol.Committee `json:"root_committee"`
+}
+
+// NewGenesisCheckpoint returns the Checkpoint of epoch 0. genesis must be valid.
+func NewGenesisCheckpoint(genesis *protocol.Genesis) Checkpoint {
+	state := rootchain.NewGenesisState(genesis)
+	return Checkpoint{Network: state.Network, Committee: *state.Assignment.Root}
+}
+
+// Validate checks that the checkpoint is well-formed and belongs to network.
+func (c *Checkpoint) Validate(network protocol.NetworkID) error {
+	if c.Network != network {
+		return fmt.Errorf("%w: checkpoint has network id %s, expected %s", protocol.ErrWrongNetwork, c.Network, network)
+	}
+	if size := c.Committee.Size(); size == 0 || size != len(c.Committee.Keys) {
+		return fmt.Errorf("checkpoint's root committee has %d members and %d keys", size, len(c.Committee.Keys))
+	}
+	return nil
+}
+
+// LightClient verifies finality by following the root committees from a Checkpoint (S10). It is safe for
+// concurrent use.
+type LightClient struct {
+	bls     crypto.BLS
+	network protocol.NetworkID
+
+	mutex         sync.Mutex // Held during a certificate check, so that concurrent callers do not repeat it.
+	epoch         protocol.Epoch
+	committees    map[protocol.Epoch]*protocol.Committee
+	verifiedRoots [rootCacheSize]protocol.Hash // Indexed by root height modulo rootCacheSize.
+}
+
+// NewLightClient returns a LightClient that trusts checkpoint.
+func NewLightClient(bls crypto.BLS, checkpoint Checkpoint) *LightClient {
+	return &LightClient{
+		bls: bls, network: checkpoint.Network, epoch: checkpoint.Epoch,
+		committees: map[protocol.Epoch]*protocol.Committee{checkpoint.Epoch: &checkpoint.Committee},
+	}
+}
+
+// GetEpoch returns the newest epoch whose root committee is known.
+func (l *LightClient) GetEpoch() protocol.Epoch {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.epoch
+}
+
+// GetCheckpoint returns the Checkpoint of GetEpoch.
+func (l *LightClient) GetCheckpoint() Checkpoint {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	committee := l.committees[l.epoch]
+	return Checkpoint{
+		Network: l.network, Epoch: l.epoch,
+		Committee: protocol.Committee{Members: slices.Clone(committee.Members), Keys: slices.Clone(committee.Keys)},
+	}
+}
+
+// ApplyTransition verifies the transition that closes the newest known epoch, and enters the next. It
+// ignores an older transition, which a concurrent caller may have applied.
+func (l *LightClient) ApplyTransition(transition *protocol.EpochTransition) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	header := &transition.Proof.Header
+	if header.Epoch < l.epoch {
+		return nil
+	}
+	if header.Epoch > l.epoch {
+		return fmt.Errorf("%w: transition closes epoch %d, expected %d", protocol.ErrInvalidProof, header.Epoch, l.epoch)
+	}
+	if err := transition.Verify(l.bls, l.network, l.committees[l.epoch]); err != nil {
+		return err
+	}
+	l.verifiedRoots[header.Height%rootCacheSize] = header.Hash()
+	l.epoch++
+	l.committees[l.epoch] = &transition.Next
+	delete(l.committees, l.epoch-retainedEpochs)
+	return nil
+}
+
+// VerifyHeader checks that proof.Header is final. It verifies one certificate for each root block.
+func (l *LightClient) VerifyHeader(proof *protocol.HeaderProof) error {
+	if err := proof.VerifyInclusion(); err != nil {
+		return err
+	}
+	root := &proof.Root.Header
+	hash := root.Hash()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	cached, committee := &l.verifiedRoots[root.Height%rootCacheSize], l.committees[root.Epoch]
+	switch {
+	case *cached == hash:
+		return nil
+	case root.Epoch > l.epoch:
+		return fmt.Errorf("%w: proof is of epoch %d, after epoch %d", ErrFutureEpoch, root.Epoch, l.epoch)
+	case committee == nil:
+		return fmt.Errorf("%w: proof is of epoch %d, and epoch %d has begun", ErrRetiredEpoch, root.Epoch, l.epoch)
+	}
+	if err := proof.Root.Verify(l.bls, l.network, committee); err != nil {
+		return err
+	}
+	*cached = hash
+	return nil
+}

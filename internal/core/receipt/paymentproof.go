@@ -1,0 +1,97 @@
+package receipt
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	paymentProofVersion = 1
+	// MaxPaymentProofBytes bounds the JSON text of a PaymentProof.
+	MaxPaymentProofBytes = 64 << 20
+)
+
+// PaymentProof shows, without a node, that a transfer is committed. It is stored as JSON, and its fields hold
+// canonical encodings.
+type PaymentProof struct {
+	Version       int    `json:"payment_proof_version"`
+	Transfer      []byte `json:"transfer"`
+	HeaderProof   []byte `json:"header_proof"`
+	TransferProof []byte `json:"transfer_proof"`
+	// Transitions are consecutive, and lead to the epoch of HeaderProof.
+	Transitions [][]byte `json:"transitions,omitempty"`
+}
+
+// NewPaymentProof returns a proof without transitions.
+func NewPaymentProof(transfer *protocol.Transfer, final *protocol.HeaderProof, status *TransferProof) *PaymentProof {
+	return &PaymentProof{
+		Version: paymentProofVersion, Transfer: codec.Encode(transfer), HeaderProof: codec.Encode(final), TransferProof: codec.Encode(status),
+	}
+}
+
+// ReadPaymentProof parses the JSON text of a proof. It does not verify it.
+func ReadPaymentProof(reader io.Reader) (*PaymentProof, error) {
+	text, err := io.ReadAll(io.LimitReader(reader, MaxPaymentProofBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(text) > MaxPaymentProofBytes {
+		return nil, fmt.Errorf("the payment proof exceeds the limit of %d bytes", MaxPaymentProofBytes)
+	}
+	proof := new(PaymentProof)
+	if err := json.Unmarshal(text, proof); err != nil {
+		return nil, fmt.Errorf("not a payment proof: %w", err)
+	}
+	return proof, nil
+}
+
+// Verify returns the committed transfer, and the root header by which it is final. It skips the transitions
+// before checkpoint.
+func (p *PaymentProof) Verify(bls crypto.BLS, checkpoint Checkpoint) (*protocol.Transfer, *protocol.RootHeader, error) {
+	if p.Version != paymentProofVersion {
+		return nil, nil, fmt.Errorf("payment_proof_version is %d, expected %d", p.Version, paymentProofVersion)
+	}
+	transfer, final, status := new(protocol.Transfer), new(protocol.HeaderProof), new(TransferProof)
+	if err := cmp.Or(codec.Decode(p.Transfer, transfer), codec.Decode(p.HeaderProof, final), codec.Decode(p.TransferProof, status)); err != nil {
+		return nil, nil, err
+	}
+	if err := cmp.Or(transfer.Validate(checkpoint.Network), transfer.VerifySignature()); err != nil {
+		return nil, nil, err
+	}
+	if err := VerifyFinality(bls, checkpoint, p.Transitions, final); err != nil {
+		return nil, nil, err
+	}
+	result, err := status.Verify(final, new(NewSubject(transfer)))
+	if err != nil {
+		return nil, nil, err
+	}
+	if result.Status != StatusCommitted {
+		return nil, nil, fmt.Errorf("%w: the transfer is %s: %s", protocol.ErrInvalidProof, result.Status, result.Reason)
+	}
+	return transfer, &final.Root.Header, nil
+}
+
+// VerifyFinality checks that proof.Header is final, after following the encoded transitions from checkpoint.
+func VerifyFinality(bls crypto.BLS, checkpoint Checkpoint, transitions [][]byte, proof *protocol.HeaderProof) error {
+	light := NewLightClient(bls, checkpoint)
+	for index, data := range transitions {
+		transition := new(protocol.EpochTransition)
+		err := codec.Decode(data, transition)
+		if err == nil {
+			err = light.ApplyTransition(transition)
+		}
+		if err != nil {
+			return fmt.Errorf("transition %d: %w", index, err)
+		}
+	}
+	if err := light.VerifyHeader(proof); err != nil {
+		return fmt.Errorf("header_proof: %w", err)
+	}
+	return nil
+}

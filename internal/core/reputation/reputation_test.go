@@ -1,0 +1,131 @@
+package reputation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/platform/codec/codectest"
+	"github.com/salvora/salvora/protocol"
+)
+
+// newSample returns a sample on which the validators with IDs below len(delays) all voted.
+func newSample(leader int, delays ...uint16) Sample {
+	sample := Sample{Leader: protocol.ValidatorID(leader), Voted: protocol.NewBitmap(len(delays)), Delays: delays}
+	for seat := range delays {
+		sample.Members = append(sample.Members, protocol.ValidatorID(seat))
+		sample.Voted.Set(seat)
+	}
+	return sample
+}
+
+// newWindow returns a window of at most 8 epochs, with one of samples in each.
+func newWindow(samples ...Sample) (window Window) {
+	for _, sample := range samples {
+		tally := NewTally(len(sample.Members))
+		tally.AddSample(sample)
+		window = window.Advance(tally, 8)
+	}
+	return window
+}
+
+func TestComputeTrust(t *testing.T) {
+	for _, test := range []struct {
+		name     string
+		evidence Evidence
+		expected Trust
+	}{
+		{"genesis", Evidence{}, 10000},
+		{"no duties", Evidence{WindowEpochs: 8, RegisteredEpochs: 8}, 10000},
+		{"absent for one epoch of eight", Evidence{Counts: Counts{Samples: 64, Votes: 56}}, 8750},
+		{"always absent", Evidence{Counts: Counts{Samples: 64}}, 0},
+		{"one failed term", Evidence{Counts: Counts{Samples: 64, Votes: 64, LedTerms: 2, FailedTerms: 1}}, 9428},
+		{"new validator", Evidence{WindowEpochs: 8}, 5000},
+		{"registered for half of the window", Evidence{Counts: Counts{Samples: 8, Votes: 8}, WindowEpochs: 8, RegisteredEpochs: 4}, 7500},
+	} {
+		require.Equal(t, test.expected, test.evidence.ComputeTrust(), test.name)
+	}
+}
+
+func TestEvidenceLeavesTheWindow(t *testing.T) {
+	failure := NewTally(1)
+	failure.AddTerm(0, true)
+	first := Window{}.Advance(failure, 3)
+	window := first
+	for _, expected := range []Trust{2000, 3333, MaxTrust} {
+		tally := NewTally(1)
+		tally.AddTerm(0, false)
+		window = window.Advance(tally, 3)
+		require.Equal(t, expected, window.ComputeScores(1)[0].Trust)
+	}
+	require.Equal(t, Counts{FailedTerms: 1}, first.GetEvidence(0).Counts, "Advance must not modify its receiver")
+	require.Equal(t, MaxTrust/2, window.ComputeScores(2)[1].Trust, "validator 1 is a new validator")
+}
+
+func TestS15DelayAffectsOnlyCapacity(t *testing.T) {
+	window := newWindow(newSample(10, 1, 310, MaxDelay), newSample(11, 1, 310, MaxDelay), newSample(12, 1, 310, MaxDelay))
+	require.Equal(t, []Score{{MaxTrust, 16384}, {MaxTrust, 528}, {MaxTrust, 2}}, window.ComputeScores(3))
+}
+
+func TestUnfairScoreLyingLeaderDoesNotMoveTheMedian(t *testing.T) {
+	samples := []Sample{newSample(10, 20, 200), newSample(11, 20, 200)}
+	for range 6 {
+		samples = append(samples, newSample(12, MaxDelay, 1))
+	}
+	require.Equal(t, []Score{{MaxTrust, 8192}, {MaxTrust, 819}}, newWindow(samples...).ComputeScores(2))
+}
+
+func TestUnmeasuredValidatorGetsTheNetworkMedian(t *testing.T) {
+	// Validator 0 cannot measure itself, which leaves it with two leaders.
+	window := newWindow(newSample(0, 1, 10, 20, 40), newSample(10, 1, 10, 20, 40), newSample(11, 1, 10, 20, 40))
+	require.Equal(t, Capacity(8192), window.ComputeScores(4)[0].Capacity)
+}
+
+func TestFirstEpochNeedsOnlyOneMeasuringLeader(t *testing.T) {
+	tally := NewTally(2)
+	tally.AddSample(newSample(10, 20, 200))
+	first := Window{}.Advance(tally, 8)
+	require.Equal(t, []Score{{MaxTrust, 8192}, {MaxTrust, 819}}, first.ComputeScores(2))
+	require.Equal(t, []Score{{MaxTrust, 0}, {MaxTrust, 0}}, first.Advance(NewTally(2), 8).ComputeScores(2))
+}
+
+func TestTallyKeepsTheLatestRateOfBoundedLeaders(t *testing.T) {
+	tally := NewTally(1)
+	for _, delay := range []uint16{50, 100, NoDelay} {
+		for leader := 1; leader <= 6; leader++ {
+			tally.AddSample(newSample(leader, delay))
+		}
+	}
+	expected := []Measurement{{1, 1638}, {2, 1638}, {3, 1638}, {4, 1638}}
+	require.Equal(t, expected, Window{}.Advance(tally, 1).GetEvidence(0).Measurements)
+}
+
+func FuzzWindow(f *testing.F) {
+	codectest.Fuzz(f, new(newWindow(newSample(1, 5, 0, 900), newSample(2, 7, 8, 9))))
+}
+
+// BenchmarkComputeScores measures a full window of 4,000 validators with three leaders in each epoch.
+func BenchmarkComputeScores(b *testing.B) {
+	var window Window
+	delays := make([]uint16, 4000)
+	for epoch := range 8 {
+		tally := NewTally(len(delays))
+		for leader := 3 * epoch; leader < 3*epoch+3; leader++ {
+			for seat := range delays {
+				delays[seat] = uint16(1 + (seat+1)*(leader+7919)%251)
+			}
+			tally.AddSample(newSample(leader, delays...))
+		}
+		window = window.Advance(tally, 8)
+	}
+	for b.Loop() {
+		window.ComputeScores(len(delays))
+	}
+}
+
+func TestEncodeDelayNeverReturnsNoDelay(t *testing.T) {
+	for delay, expected := range map[time.Duration]uint16{time.Nanosecond: 1, 25 * time.Millisecond: 250, time.Hour: MaxDelay} {
+		require.Equal(t, expected, EncodeDelay(delay))
+	}
+}

@@ -1,0 +1,158 @@
+package reputation
+
+import (
+	"math"
+	"slices"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// MaxTrust is the trust of a validator with no evidence against it for a whole window.
+	MaxTrust Trust = 10000
+	// TierCount is the number of equal ranges into which GetTier divides trust.
+	TierCount = 10
+
+	// FailedTermWeight is the number of missed votes that one failed term equals.
+	FailedTermWeight = 4
+	// minMeasuringLeaders is the smallest count whose median one leader cannot set.
+	minMeasuringLeaders = 3
+)
+
+// Trust is the share of its duties that a validator performed, in basis points.
+type Trust uint16
+
+// GetTier returns a value in [0, TierCount), so that small differences of trust have no effect.
+func (t Trust) GetTier() int { return min(int(t/(MaxTrust/TierCount)), TierCount-1) }
+
+// Capacity is the rate at which a validator computes and uploads payload, in kB/s.
+type Capacity uint32
+
+// Score is a validator's reputation during one epoch.
+type Score struct {
+	Trust    Trust    `json:"trust"`
+	Capacity Capacity `json:"capacity"`
+}
+
+// Code implements codec.Value.
+func (s *Score) Code(c *codec.Codec) {
+	codec.Enum(c, &s.Trust, MaxTrust)
+	codec.Uint(c, &s.Capacity)
+}
+
+// Evidence is everything in a Window about one validator.
+type Evidence struct {
+	Counts
+	WindowEpochs     int           `json:"window_epochs"`     // Epochs in the window.
+	RegisteredEpochs int           `json:"registered_epochs"` // Those during which the validator held a seat.
+	Measurements     []Measurement `json:"measurements"`      // One for each distinct leader.
+}
+
+// ComputeTrust returns the share of duties performed, scaled from one half for a new validator to one for
+// a validator seated throughout the window. It is a ratio, so a stalled committee, which has no
+// duties, loses nothing.
+func (e *Evidence) ComputeTrust() Trust {
+	trust := uint64(MaxTrust)
+	if duties := uint64(e.Samples) + uint64(e.LedTerms) + FailedTermWeight*uint64(e.FailedTerms); duties > 0 {
+		trust = trust * (uint64(e.Votes) + uint64(e.LedTerms)) / duties
+	}
+	if e.RegisteredEpochs < e.WindowEpochs {
+		trust = trust * uint64(e.WindowEpochs+e.RegisteredEpochs) / uint64(2*e.WindowEpochs)
+	}
+	return Trust(trust)
+}
+
+// ComputeCapacity returns the median rate, or false if too few leaders measured the validator. After a
+// network's first epoch, which rarely has enough leaders, any is sufficient: without scores, slow machines lead.
+func (e *Evidence) ComputeCapacity() (Capacity, bool) {
+	if count := len(e.Measurements); count == 0 || count < minMeasuringLeaders && e.WindowEpochs > 1 {
+		return 0, false
+	}
+	rates := make([]Capacity, len(e.Measurements))
+	for index, measurement := range e.Measurements {
+		rates[index] = measurement.Rate
+	}
+	return computeMedian(rates), true
+}
+
+// computeMedian sorts values and returns their upper median, or 0 if there are none.
+func computeMedian(values []Capacity) Capacity {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[len(values)/2]
+}
+
+// Window is the immutable evidence of the latest closed epochs. The zero value is empty.
+type Window struct{ epochs []*Tally }
+
+// Code implements codec.Value.
+func (w *Window) Code(c *codec.Codec) { codec.PointerList(c, &w.epochs, protocol.MaxWindowEpochs) }
+
+// Advance returns the window that ends with tally and holds at most epochCount epochs.
+func (w Window) Advance(tally *Tally, epochCount int) Window {
+	kept := w.epochs[max(len(w.epochs)+1-epochCount, 0):]
+	return Window{slices.Concat(kept, []*Tally{tally})}
+}
+
+// GetEvidence returns the evidence from which the score of validator id follows.
+func (w Window) GetEvidence(id protocol.ValidatorID) Evidence {
+	evidence := Evidence{
+		WindowEpochs: len(w.epochs),
+		Measurements: make([]Measurement, 0, len(w.epochs)*maxEpochMeasurements),
+	}
+	for _, tally := range w.epochs {
+		if int(id) >= len(tally.records) {
+			continue
+		}
+		r := &tally.records[id]
+		if !r.isUnseated {
+			evidence.RegisteredEpochs++
+		}
+		evidence.Samples += r.Samples
+		evidence.Votes += r.Votes
+		evidence.LedTerms += r.LedTerms
+		evidence.FailedTerms += r.FailedTerms
+		for _, measurement := range r.measurements[:r.measurementCount] {
+			evidence.Measurements = mergeMeasurement(evidence.Measurements, measurement, math.MaxInt)
+		}
+	}
+	return evidence
+}
+
+// CountEpochsWithoutVote returns in how many consecutive epochs, up to the newest, validator id held a
+// seat and has no vote.
+func (w Window) CountEpochsWithoutVote(id protocol.ValidatorID) (count int) {
+	for _, tally := range slices.Backward(w.epochs) {
+		if int(id) >= len(tally.records) || tally.records[id].isUnseated || tally.records[id].Votes > 0 {
+			break
+		}
+		count++
+	}
+	return count
+}
+
+// ComputeScores returns the scores of the validator IDs below validatorCount. A validator that too
+// few leaders measured gets the median capacity of the others.
+func (w Window) ComputeScores(validatorCount int) []Score {
+	scores := make([]Score, validatorCount)
+	capacities := make([]Capacity, 0, validatorCount)
+	var unmeasuredIDs []int
+	for id := range scores {
+		evidence := w.GetEvidence(protocol.ValidatorID(id))
+		capacity, isMeasured := evidence.ComputeCapacity()
+		scores[id] = Score{evidence.ComputeTrust(), capacity}
+		if isMeasured {
+			capacities = append(capacities, capacity)
+		} else {
+			unmeasuredIDs = append(unmeasuredIDs, id)
+		}
+	}
+	median := computeMedian(capacities)
+	for _, id := range unmeasuredIDs {
+		scores[id].Capacity = median
+	}
+	return scores
+}

@@ -1,0 +1,77 @@
+package rootchain
+
+import (
+	"fmt"
+
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/protocol"
+)
+
+// isAbsentee includes a released validator that waits to return.
+func (m *Membership) isAbsentee() bool {
+	return m.Status == Released || m.Status == Waiting && m.SeatEpoch > 0
+}
+
+func countAbsentees(s *State) (count int) {
+	for id := range s.Validators {
+		if s.Validators[id].Membership.isAbsentee() {
+			count++
+		}
+	}
+	return count
+}
+
+// countAbsentEpochs returns for how many of the latest closed epochs validator id has held a seat
+// without a vote or a heartbeat.
+func countAbsentEpochs(s *State, id protocol.ValidatorID) int {
+	count := s.Evidence.CountEpochsWithoutVote(id)
+	if m := &s.Validators[id].Membership; m.HeartbeatTime > 0 {
+		return min(count, max(int(s.Epoch-m.HeartbeatEpoch)-1, 0))
+	}
+	return count
+}
+
+// isAbsent reports whether validator id may be released (S15). Fewer samples than epochs mean that its
+// committee was stalled.
+func isAbsent(s *State, id protocol.ValidatorID) bool {
+	windowEpochs := s.Parameters.WindowEpochs
+	return countAbsentEpochs(s, id) >= windowEpochs && int(s.Evidence.GetEvidence(id).Samples) >= windowEpochs
+}
+
+// IsHeartbeatDue reports whether validator id has been released, or is halfway to that. The root records
+// no other heartbeats, which bounds their rate.
+func IsHeartbeatDue(s *State, id protocol.ValidatorID) bool {
+	validator, err := findValidator(s, id)
+	if err != nil || validator.Penalty.IsBanned {
+		return false
+	}
+	status := validator.Membership.Status
+	return status == Released || status == Seated && 2*countAbsentEpochs(s, id) >= s.Parameters.WindowEpochs
+}
+
+// HeartbeatAction keeps the seat of a validator that is only slow, or queues a released one again (S15).
+type HeartbeatAction struct{ protocol.Heartbeat }
+
+func (*HeartbeatAction) getKind() protocol.OperationKind { return kindHeartbeat }
+
+func (a *HeartbeatAction) checkState(s *State, _ protocol.ValidatorID) error {
+	if !IsHeartbeatDue(s, a.Validator) {
+		return fmt.Errorf("no heartbeat of validator %d is due", a.Validator)
+	}
+	if recorded := s.Validators[a.Validator].Membership.HeartbeatTime; a.Timestamp <= recorded {
+		return fmt.Errorf("heartbeat timestamp is %d, expected more than %d", a.Timestamp, recorded)
+	}
+	return nil
+}
+
+func (a *HeartbeatAction) verifyProof(s *State, _ crypto.BLS, _ protocol.ValidatorID) error {
+	return a.Verify(s.Network, s.Validators[a.Validator].Identity)
+}
+
+func (a *HeartbeatAction) applyTo(t *transition, _ protocol.ValidatorID) {
+	m := &t.editValidator(a.Validator).Membership
+	m.HeartbeatEpoch, m.HeartbeatTime = t.state.Epoch, a.Timestamp
+	if m.Status == Released {
+		m.Status = Waiting
+	}
+}

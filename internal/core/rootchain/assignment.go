@@ -1,0 +1,164 @@
+package rootchain
+
+import (
+	"slices"
+
+	"github.com/salvora/salvora/internal/core/assignment"
+	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Bounds of the length of Assignment.RootLeaders. The minimum lets a small root follow the weights too.
+const (
+	minRootLeaderRuns = 128
+	maxRootLeaderRuns = 3 * protocol.MaxCommitteeSize
+)
+
+// Labels of the seeds that are derived from Assignment.Seed. The values are part of the protocol.
+const (
+	labelCohorts = iota
+	labelRoot
+	labelTerms
+	labelRelays
+	labelBeacon
+)
+
+// Assignment names the committees of one epoch. Their members are sorted by ID.
+type Assignment struct {
+	Epoch  protocol.Epoch
+	Seed   assignment.Seed
+	Shards []*protocol.Committee
+	Root   *protocol.Committee
+	// RootLeaders is the leader of each run of views, and repeats. It depends on who is active when the
+	// epoch opens. State.NextAssignment lists only the first leaders, so that headers reach them before
+	// the switch; they keep their runs if they are still active then.
+	RootLeaders []protocol.ValidatorID
+	// RootRelays are the root members that pass root blocks on, strongest first. They are fixed with the
+	// seed, so that validators connect to them before the switch.
+	RootRelays []protocol.ValidatorID
+}
+
+// AssignmentHash is the Assignment.Hash of an epoch.
+type AssignmentHash struct {
+	Epoch protocol.Epoch
+	Hash  protocol.Hash
+}
+
+// Hash commits to all but RootLeaders and RootRelays, so it does not change when the epoch opens (P5).
+func (a *Assignment) Hash() protocol.Hash {
+	return crypto.SumEncoding(crypto.DomainAssignment, func(c *codec.Codec) { new(stateCoder).codeCommittees(c, a) })
+}
+
+// FindShard returns the shard whose committee includes id.
+func (a *Assignment) FindShard(id protocol.ValidatorID) (protocol.ShardID, bool) {
+	for shard, committee := range a.Shards {
+		if committee.HasMember(id) {
+			return protocol.ShardID(shard), true
+		}
+	}
+	return 0, false
+}
+
+func deriveSeed(entropy []byte) assignment.Seed {
+	return assignment.Seed(crypto.Sum(crypto.DomainEpochSeed, entropy))
+}
+
+// dealGenesisAssignment deals every cohort. The network ID is its seed: the genesis is trusted anyway.
+func dealGenesisAssignment(s *State) *Assignment {
+	seed, shardByValidator := deriveSeed(s.Network[:]), make([]protocol.ShardID, len(s.Validators))
+	for cohort := range s.Parameters.CohortCount {
+		dealCohort(s, seed, cohort, make([]int, len(s.Shards)), shardByValidator)
+	}
+	return newAssignment(s, 0, seed, shardByValidator)
+}
+
+// dealNextAssignment deals one cohort, by scores that were frozen before seed was known (S12).
+func dealNextAssignment(s *State, seed assignment.Seed) *Assignment {
+	shardByValidator := make([]protocol.ShardID, len(s.Validators))
+	for shard, committee := range s.Assignment.Shards {
+		for _, id := range committee.Members {
+			shardByValidator[id] = protocol.ShardID(shard)
+		}
+	}
+	epoch := s.Epoch + 1
+	cohort := assignment.GetMovingCohort(epoch, s.Parameters.CohortCount)
+	dealCohort(s, seed, cohort, countStayers(s, cohort), shardByValidator)
+	return newAssignment(s, epoch, seed, shardByValidator)
+}
+
+// dealCohort overwrites the entries of shardByValidator that belong to cohort.
+func dealCohort(s *State, seed assignment.Seed, cohort int, stayerCounts []int, shardByValidator []protocol.ShardID) {
+	var members []assignment.Candidate
+	seatOffset := 0
+	for _, id := range listSeated(s) {
+		switch other := s.Validators[id].Cohort; {
+		case other == cohort:
+			members = append(members, assignment.Candidate{ID: id, Score: s.Validators[id].StratumScore})
+		case other < cohort:
+			seatOffset++
+		}
+	}
+	seed = seed.Derive(labelCohorts).Derive(uint64(cohort))
+	shards := assignment.DealCohort(seed, members, s.Parameters.ShardCount, seatOffset)
+	if s.Parameters.UniformAssignment {
+		assignment.ShuffleDeal(seed, shards)
+	}
+	assignment.BalanceSizes(shards, stayerCounts, seatOffset)
+	for index, shard := range shards {
+		shardByValidator[members[index].ID] = shard
+	}
+}
+
+func newAssignment(s *State, epoch protocol.Epoch, seed assignment.Seed, shardByValidator []protocol.ShardID) *Assignment {
+	registry := listSeated(s)
+	membersByShard := make([][]protocol.ValidatorID, s.Parameters.ShardCount)
+	for _, id := range registry {
+		shard := shardByValidator[id]
+		membersByShard[shard] = append(membersByShard[shard], id)
+	}
+	rootSize := min(s.Parameters.RootSize, len(registry))
+	rootMembers := assignment.SampleRoot(seed.Derive(labelRoot), listCandidates(s, registry), rootSize, countAbsentees(s))
+	result := &Assignment{Epoch: epoch, Seed: seed, Root: newCommittee(s.Validators, rootMembers)}
+	for _, members := range membersByShard {
+		result.Shards = append(result.Shards, newCommittee(s.Validators, members))
+	}
+	return result
+}
+
+func newCommittee(registry []Validator, members []protocol.ValidatorID) *protocol.Committee {
+	committee := &protocol.Committee{Members: members, Keys: make([]crypto.BLSPublicKey, len(members))}
+	for seat, id := range members {
+		committee.Keys[seat] = registry[id].VotingKey
+	}
+	return committee
+}
+
+func drawRootRelays(s *State, next *Assignment) []protocol.ValidatorID {
+	count := voting.GetRelayCount(next.Root.Size())
+	relays := assignment.OrderRelays(next.Seed.Derive(labelRelays), selectLeaderCandidates(s, next.Root, count, []preference{matchActive(s)}))
+	return slices.Clone(relays[:min(count, len(relays))])
+}
+
+// GetRootRelays returns the root members that pass root blocks to the validator id.
+func (a *Assignment) GetRootRelays(id protocol.ValidatorID) []protocol.ValidatorID {
+	return voting.NewRelayGroups(a.RootRelays).GetRelays(id)
+}
+
+// drawRootLeaders prefers active members that are not suspended. The schedule cannot change until one
+// of its leaders closes the epoch, so it is extended until every root quorum includes one of them.
+func drawRootLeaders(s *State, next *Assignment) []protocol.ValidatorID {
+	seatCount := next.Root.Size()
+	minCount := seatCount - protocol.RootQuorum(seatCount) + 1
+	candidates := selectLeaderCandidates(s, next.Root, minCount, []preference{matchActive(s), negate(matchSuspended(s))})
+	leaders := assignment.DrawLeaders(next.Seed.Derive(labelRoot), candidates, max(2*seatCount, minRootLeaderRuns))
+	distinctCount := len(slices.Compact(slices.Sorted(slices.Values(leaders))))
+	for _, candidate := range candidates {
+		if distinctCount < minCount && !slices.Contains(leaders, candidate.ID) {
+			leaders = append(leaders, candidate.ID)
+			distinctCount++
+		}
+	}
+	return leaders
+}

@@ -1,0 +1,205 @@
+package rootchain
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// MaxHeadersPerShard bounds one shard's headers in a root block: the full pipelines of a term and
+	// of its successor.
+	MaxHeadersPerShard = 2 * protocol.MaxPipelineDepth
+	// maxItemsPerShard, times the shard count, bounds each list of a body, and so its signature checks.
+	maxItemsPerShard = MaxHeadersPerShard
+	// maxBuiltBodySize leaves half of a message for the proof that is sent with a block.
+	maxBuiltBodySize = protocol.MaxMessageSize / 2
+)
+
+// ApplyHook wraps State.Apply, so that the validators of one simulation can share its results.
+type ApplyHook func(block *protocol.RootBlock, apply func() (*State, error)) (*State, error)
+
+// WithApplyHook returns a copy of s on which, and on whose descendants, Apply calls hook.
+func (s *State) WithApplyHook(hook ApplyHook) *State {
+	hooked := *s
+	hooked.applyHook = hook
+	return &hooked
+}
+
+// Apply returns the state after block. It checks every rule and derived header field, but no
+// signature. The result shares memory with block, which must not change afterwards.
+func (s *State) Apply(block *protocol.RootBlock) (next *State, err error) {
+	if s.applyHook == nil {
+		next, err = applyBlock(s, block)
+	} else {
+		next, err = s.applyHook(block, func() (*State, error) { return applyBlock(s, block) })
+	}
+	if err != nil {
+		return nil, fmt.Errorf("invalid root block at height %d: %w", block.Header.Height, err)
+	}
+	return next, nil
+}
+
+func applyBlock(s *State, block *protocol.RootBlock) (*State, error) {
+	header, body := &block.Header, &block.Body
+	switch {
+	case header.Height != s.Height+1 || header.Parent != s.BlockHash:
+		return nil, fmt.Errorf("parent %s does not extend block %s at height %d", header.Parent, s.BlockHash, s.Height)
+	case header.Timestamp <= s.Timestamp:
+		return nil, fmt.Errorf("timestamp %d does not exceed the parent's %d", header.Timestamp, s.Timestamp)
+	}
+	t := newTransition(s, header.View, header.Timestamp)
+	// Each list is applied even after an error in another, which is harmless because t is then discarded.
+	err := cmp.Or(
+		applyItems(t, "header", body.Headers, applyHeader),
+		checkImpliedCertificates(body.Headers),
+		applyItems(t, "report", body.Reports, applyReport),
+		applyItems(t, "timeout", body.Timeouts, applyTimeout),
+		applyItems(t, "ready certificate", body.Ready, applyReady),
+		applyItems(t, "operation", body.Operations, applyOperation),
+	)
+	if err == nil && body.Seed != nil {
+		err = applySeed(t, body.Seed)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if expected := t.finish(body, header.ParentView); *header != expected {
+		return nil, fmt.Errorf("header is %+v, expected %+v", *header, expected)
+	}
+	return t.state, nil
+}
+
+// Build returns the next block, made of the candidates that apply, and the state after it. Every
+// candidate must have passed VerifySignatures on a final state.
+func (s *State) Build(view, parentView protocol.View, now protocol.Timestamp, candidates *protocol.RootBody) (*protocol.RootBlock, *State) {
+	t := newTransition(s, view, max(now, s.Timestamp+1))
+	headers := slices.Clone(candidates.Headers)
+	slices.SortStableFunc(headers, func(a, b *protocol.CertifiedHeader) int {
+		return cmp.Or(cmp.Compare(a.Header.Shard, b.Header.Shard), cmp.Compare(a.Header.Height, b.Header.Height))
+	})
+	var body protocol.RootBody
+	remainingSize := maxBuiltBodySize
+	// Signers change the state, so the headers are selected on a copy, and applied as the block holds them.
+	headers = selectHeaders(newTransition(s, view, t.state.Timestamp), headers, new(maxBuiltBodySize))
+	body.Headers = selectItems(t, omitImpliedCertificates(s, headers), applyHeader, &remainingSize)
+	body.Reports = selectItems(t, candidates.Reports, applyReport, &remainingSize)
+	body.Timeouts = selectItems(t, candidates.Timeouts, applyTimeout, &remainingSize)
+	body.Ready = selectItems(t, candidates.Ready, applyReady, &remainingSize)
+	body.Operations = selectItems(t, candidates.Operations, applyOperation, &remainingSize)
+	if candidates.Seed != nil && applySeed(t, candidates.Seed) == nil {
+		body.Seed = candidates.Seed
+	}
+	return &protocol.RootBlock{Header: t.finish(&body, parentView), Body: body}, t.state
+}
+
+func applyItems[T any](t *transition, name string, items []T, apply func(*transition, T) error) error {
+	return checkItems(t.parent, name, items, func(item T) error { return apply(t, item) })
+}
+
+// checkItems enforces the length limit of a body's list, and returns the first error of check.
+func checkItems[T any](s *State, name string, items []T, check func(T) error) error {
+	if limit := getItemLimit(s); len(items) > limit {
+		return fmt.Errorf("%s count %d exceeds the limit of %d", name, len(items), limit)
+	}
+	for index, item := range items {
+		if err := check(item); err != nil {
+			return fmt.Errorf("%s %d: %w", name, index, err)
+		}
+	}
+	return nil
+}
+
+func getItemLimit(s *State) int { return maxItemsPerShard * len(s.Shards) }
+
+// selectItems applies and returns the candidates that are valid and fit remainingSize.
+func selectItems[T codec.Value](t *transition, candidates []T, apply func(*transition, T) error, remainingSize *int) (items []T) {
+	for _, item := range candidates {
+		size := codec.MeasureSize(item)
+		if len(items) < getItemLimit(t.parent) && size <= *remainingSize && apply(t, item) == nil {
+			items = append(items, item)
+			*remainingSize -= size
+		}
+	}
+	return items
+}
+
+// transition is the application of one block, shared by Apply and Build. A function that applies an
+// item checks it completely first, so an error leaves state unchanged.
+type transition struct {
+	parent *State
+	state  *State // A shallow copy of parent. Its shard records may be written only through editRecord.
+
+	operationCount   int
+	isRegistryCopied bool
+}
+
+func newTransition(parent *State, view protocol.View, timestamp protocol.Timestamp) *transition {
+	s := *parent
+	s.Shards = slices.Clone(parent.Shards)
+	s.Height, s.Timestamp, s.lastView = parent.Height+1, timestamp, view
+	s.now.uptime += min(timestamp.Sub(parent.Timestamp), s.Parameters.RootTimeout)
+	if view.GetRun() != parent.lastView.GetRun() {
+		s.now.runCount++
+	}
+	if parent.Height > 0 { // Every member abstains in the first views after genesis (S6).
+		suspendFailedLeaders(&s, parent.lastView, view)
+	}
+	return &transition{parent: parent, state: &s}
+}
+
+// editRecord returns the record of shard, copying it on first use. Its slices remain shared.
+func (t *transition) editRecord(shard protocol.ShardID) *ShardRecord {
+	if shared := t.parent.Shards[shard]; t.state.Shards[shard] == shared {
+		t.state.Shards[shard] = new(*shared)
+	}
+	return t.state.Shards[shard]
+}
+
+// editValidator returns the registry entry of id, copying the registry on first use.
+func (t *transition) editValidator(id protocol.ValidatorID) *Validator {
+	if !t.isRegistryCopied {
+		t.state.Validators, t.isRegistryCopied = slices.Clone(t.state.Validators), true
+	}
+	return &t.state.Validators[id]
+}
+
+// finish applies the rules that depend on time, and returns the header of the block with body.
+func (t *transition) finish(body *protocol.RootBody, parentView protocol.View) protocol.RootHeader {
+	s := t.state
+	header := protocol.RootHeader{
+		Network: s.Network, Epoch: s.Epoch, View: s.lastView, Height: s.Height, Timestamp: s.Timestamp,
+		Parent: t.parent.BlockHash, ParentView: parentView,
+		BodyHash: body.Hash(), HeadersRoot: newHeaderTree(s, body).tree.Root(),
+	}
+	shardCount := protocol.ShardID(len(s.Shards))
+	for shard := range shardCount {
+		updateCreditBacklog(t, shard)
+		updateLag(t, shard)
+		for hasExpiredSample(s, s.Shards[shard]) {
+			closeOldestSample(s, t.editRecord(shard))
+		}
+	}
+	if isEpochComplete(s) {
+		header.Kind = protocol.RootClosing
+		closeEpoch(t)
+	}
+	advanceBeacon(s)
+	advanceMoves(s)
+	closeLoadWindow(t)
+	for shard := range shardCount {
+		if isTermOverdue(s, s.Shards[shard]) || isLeaderPenalized(s, &s.Shards[shard].Term) {
+			forceTermEnd(s, t.editRecord(shard), false)
+		} else if isSuccessorDue(s, s.Shards[shard]) {
+			announceSuccessor(s, t.editRecord(shard))
+		}
+	}
+	if header.Kind == protocol.RootClosing {
+		header.NextCommittee, header.StateHash = s.Assignment.Root.Hash(), s.Hash()
+	}
+	s.BlockHash = header.Hash()
+	return header
+}

@@ -1,0 +1,216 @@
+package rootchain_test
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/protocol"
+)
+
+var _ ledger.RootView = (*rootchain.State)(nil)
+
+func TestS3RefusesInvalidHeaders(t *testing.T) {
+	type header = protocol.ShardHeader
+	base := newDriver(t, newNetwork(12, 3))
+	source := base.newNextHeader(1)
+	source.Sent[0] = 10
+	base.CommitHeaders(source)
+	head := base.newNextHeader(0)
+	head.Sent[1], head.Cursors[1], head.Fees = 5, 5, 5
+	base.CommitHeaders(head)
+	for _, test := range []struct {
+		name   string
+		mutate func(*header)
+		cause  string
+	}{
+		{"wrong network", func(h *header) { h.Network[0]++ }, "network"},
+		{"unknown shard", func(h *header) { h.Shard = 3 }, "not one of the 3 shards"},
+		{"wrong epoch", func(h *header) { h.Epoch++ }, "expected term 1 of epoch 0"},
+		{"wrong term", func(h *header) { h.Term++ }, "expected term 1 of epoch 0"},
+		{"skipped height", func(h *header) { h.Height++ }, "does not extend head"},
+		{"fork of the head", func(h *header) { h.Height, h.Parent = head.Height, head.Parent }, "does not extend head"},
+		{"wrong parent", func(h *header) { h.Parent[0]++ }, "does not extend head"},
+		{"closing without a successor", func(h *header) { h.Closing = true }, "before a successor"},
+		{"oversized payload", func(h *header) { h.PayloadSize = protocol.MaxPayloadSize + 1 }, "payload size"},
+		{"too many transfers", func(h *header) { h.TransferCount = protocol.MaxBlockPayments + 1 }, "transfer count"},
+		{"decreasing fees", func(h *header) { h.Fees-- }, "fees decrease"},
+		{"non-final root height", func(h *header) { h.RootHeight++; h.Timestamp++ }, "root height"},
+		{"root height below the head's", func(h *header) { h.RootHeight, h.Timestamp = 0, base.Genesis.Timestamp }, "root height"},
+		{"future timestamp", func(h *header) { h.Timestamp++ }, "timestamp"},
+		{"timestamp of another height", func(h *header) { h.RootHeight-- }, "timestamp"},
+		{"short sent vector", func(h *header) { h.Sent = h.Sent[:2] }, "expected 3 of each"},
+		{"no cursors", func(h *header) { h.Cursors = nil }, "expected 3 of each"},
+		{"stream to itself", func(h *header) { h.Sent[0] = 1 }, "shard itself"},
+		{"decreasing sent count", func(h *header) { h.Sent[1]-- }, "sent count 4"},
+		{"overflowing sent count", func(h *header) { h.Sent[1] = math.MaxUint64 }, "sent count"},
+		{"too many credits in total", func(h *header) { h.Sent[1]++; h.Sent[2] = protocol.MaxBlockPayments }, "sent count"},
+		{"decreasing cursor", func(h *header) { h.Cursors[1]-- }, "cursor 4"},
+		{"cursor beyond the source", func(h *header) { h.Cursors[1] = 11 }, "cursor 11"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			d := &driver{Chain: base.Chain, t: t}
+			certified := d.Certify(d.newNextHeader(0))
+			test.mutate(&certified.Header)
+			d.requireRefused(newHeaderBody(certified), test.cause)
+		})
+	}
+}
+
+func TestS9CursorCannotCoverCreditsOfTheSameRootBlock(t *testing.T) {
+	d := newDriver(t, newNetwork(8, 2))
+	source, destination := d.newNextHeader(0), d.newNextHeader(1)
+	source.Sent[1], destination.Cursors[0] = 1, 1
+	d.requireRefused(newHeaderBody(d.Certify(source), d.Certify(destination)), "cursor 1")
+}
+
+func TestHollowCertificateIsRefused(t *testing.T) {
+	d := newDriver(t, newNetwork(10, 2))
+	header, committees := d.newNextHeader(0), d.State.Assignment.Shards
+	message := d.State.Network.ShardVoteMessage(header.Reference())
+	short := d.Sign(committees[0], message, committees[0].Members[:2]...)
+	for name, certificate := range map[string]protocol.Certificate{
+		"no bitmap":       {},
+		"empty bitmap":    {Signers: protocol.NewBitmap(5)},
+		"one vote short":  short,
+		"stray bit":       {Signers: protocol.Bitmap{0b10000011}, Signature: short.Signature},
+		"absent signer":   {Signers: protocol.Bitmap{0b111}, Signature: short.Signature},
+		"other committee": d.Sign(committees[1], message),
+		"other message":   d.SignTimeout(0).Certificate,
+	} {
+		body := newHeaderBody(&protocol.CertifiedHeader{Header: *header, Certificate: certificate})
+		require.ErrorIs(t, d.State.VerifySignatures(d.BLS, body), protocol.ErrInvalidCertificate, name)
+	}
+	d.requireRefused(newHeaderBody(&protocol.CertifiedHeader{Header: *header, Certificate: short}), "below the quorum")
+}
+
+func TestApplyChecksEveryDerivedField(t *testing.T) {
+	type header = protocol.RootHeader
+	d := newDriver(t, newNetwork(8, 2))
+	d.runEpochs(1)
+	parent, closing := d.Updates[d.State.Height-1].State, d.Updates[d.State.Height].Block
+	for name, mutate := range map[string]func(*header){
+		"network":        func(h *header) { h.Network[0]++ },
+		"epoch":          func(h *header) { h.Epoch++ },
+		"height":         func(h *header) { h.Height++ },
+		"parent":         func(h *header) { h.Parent[0]++ },
+		"timestamp":      func(h *header) { h.Timestamp = parent.Timestamp },
+		"ordinary kind":  func(h *header) { h.Kind = protocol.RootOrdinary },
+		"filler kind":    func(h *header) { h.Kind = protocol.RootFiller },
+		"body hash":      func(h *header) { h.BodyHash[0]++ },
+		"headers root":   func(h *header) { h.HeadersRoot[0]++ },
+		"next committee": func(h *header) { h.NextCommittee[0]++ },
+		"state hash":     func(h *header) { h.StateHash[0]++ },
+	} {
+		block := *closing
+		mutate(&block.Header)
+		_, err := parent.Apply(&block)
+		require.Error(t, err, name)
+	}
+}
+
+func TestItemsOfAnUnknownShardAreRefused(t *testing.T) {
+	d := newDriver(t, newNetwork(4, 1))
+	d.runFor(time.Second)
+	for _, body := range []*protocol.RootBody{
+		newHeaderBody(&protocol.CertifiedHeader{Header: protocol.ShardHeader{Shard: 1}}),
+		newTimeoutBody(&protocol.TimeoutCertificate{Shard: 1}),
+		{Reports: []*protocol.VoteReport{{Block: protocol.BlockReference{Shard: 1}}}},
+		{Ready: []*protocol.ReadyCertificate{{Epoch: 1, Shard: 1}}},
+	} {
+		d.requireRefused(body, "shard 1 is not one of")
+		require.ErrorContains(t, d.State.VerifySignatures(d.BLS, body), "shard 1 is not one of")
+		require.Empty(t, d.State.Filter(body))
+	}
+	oversized := newTimeoutBody(slices.Repeat([]*protocol.TimeoutCertificate{d.SignTimeout(0)}, 25)...)
+	d.requireRefused(oversized, "exceeds the limit of 24")
+	require.ErrorContains(t, d.State.VerifySignatures(d.BLS, oversized), "exceeds the limit of 24")
+}
+
+func TestBuildOrdersAndBoundsHeadersAndUpdateProvesThem(t *testing.T) {
+	d := newDriver(t, newNetwork(8, 2))
+	_, isProved := d.Updates[0].ProveHeader(0, 0)
+	require.False(t, isProved)
+	candidates := new(protocol.RootBody)
+	for header := d.newNextHeader(1); header.Height <= rootchain.MaxHeadersPerShard+2; header = d.NewHeader(header) {
+		candidates.Headers = append(candidates.Headers, d.Certify(header))
+	}
+	slices.Reverse(candidates.Headers)
+	update := d.commit(candidates)
+	require.Equal(t, candidates.Headers[:2], d.State.Filter(candidates).Headers)
+	for _, certified := range append(candidates.Headers, &protocol.CertifiedHeader{Header: *d.State.GetHead(0)}) {
+		header := certified.Header
+		proof, isProved := update.ProveHeader(header.Shard, header.Height)
+		require.Equal(t, header.Height <= rootchain.MaxHeadersPerShard, isProved)
+		if isProved {
+			require.Equal(t, header, proof.Header)
+			require.NoError(t, proof.VerifyInclusion())
+			require.NoError(t, proof.Root.Verify(d.BLS, d.State.Network, d.State.Assignment.Root))
+			require.Equal(t, header.Height == d.State.GetHead(header.Shard).Height, proof.IsHead())
+		}
+	}
+}
+
+func TestFindOutboxRootCoversTheRetainedHeights(t *testing.T) {
+	network := newNetwork(4, 1)
+	network.Genesis.Parameters.TermDuration = time.Hour
+	d := newDriver(t, network)
+	for head := protocol.Height(1); head < 4*rootchain.RetainedOutboxRoots; head++ {
+		header := d.newNextHeader(0)
+		header.OutboxRoot = protocol.Hash{byte(head)}
+		d.CommitHeaders(header)
+		for height := range head + 2 {
+			root, isFound := d.State.FindOutboxRoot(0, height)
+			require.Equal(t, height <= head && height+rootchain.RetainedOutboxRoots > head, isFound)
+			require.True(t, !isFound || root == protocol.Hash{byte(height)})
+		}
+	}
+	_, isFound := d.State.FindOutboxRoot(1, 0)
+	require.False(t, isFound)
+}
+
+func TestIsAcceptingCredits(t *testing.T) {
+	network := newNetwork(12, 3)
+	network.Genesis.Parameters.MaxCreditBacklog = 100
+	d := newDriver(t, network)
+	first, second := d.newNextHeader(0), d.newNextHeader(1)
+	first.Sent[2], second.Sent[2] = 60, 41
+	d.CommitHeaders(first, second)
+	require.False(t, d.State.IsAcceptingCredits(2))
+	require.True(t, d.State.IsAcceptingCredits(1))
+
+	destination := d.newNextHeader(2)
+	destination.Cursors[1] = 1
+	d.CommitHeaders(destination)
+	parameters := d.State.Parameters
+	d.Advance(3*parameters.LeaderTimeout - parameters.RootInterval)
+	require.True(t, d.State.IsAcceptingCredits(2))
+	d.Advance(parameters.RootInterval)
+	require.False(t, d.State.IsAcceptingCredits(2))
+	d.CommitHeaders(d.newNextHeader(2))
+	require.True(t, d.State.IsAcceptingCredits(2))
+}
+
+// BenchmarkApply measures blocks with 40 headers, for 4,000 validators and a full window.
+func BenchmarkApply(b *testing.B) {
+	d := newDriver(b, newNetwork(4000, 40))
+	for d.State.Epoch <= protocol.Epoch(d.State.Parameters.WindowEpochs) {
+		d.Commit(d.collectCandidates())
+	}
+	b.Logf("encoded state: %d bytes", len(d.State.Encode()))
+	for age, name := range []string{"closing", "ordinary"} {
+		height := int(d.State.Height) - age
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				_, err := d.Updates[height-1].State.Apply(d.Updates[height].Block)
+				require.NoError(b, err)
+			}
+		})
+	}
+}

@@ -1,0 +1,164 @@
+package rootchain_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	epochDuration = 16 * time.Second
+	maxStepCount  = 5000
+)
+
+// driver simulates the shard committees of a chain. It checks that each block has valid signatures, gives
+// a follower the same state as its builder, and leaves the parent state unchanged.
+type driver struct {
+	*rootchaintest.Chain
+	t testing.TB
+
+	isDown         map[protocol.ValidatorID]bool
+	isDisconnected map[protocol.ShardID]bool
+	isSeedWithheld bool
+	// getDelay returns the delay that leader reports for voter. 0 omits the vote.
+	getDelay func(leader, voter protocol.ValidatorID) uint16
+}
+
+func newNetwork(validatorCount, shardCount int) *rootchaintest.Network {
+	return rootchaintest.NewNetwork(1, validatorCount, protocol.DefaultParameters(validatorCount, shardCount, epochDuration))
+}
+
+func newDriver(t testing.TB, network *rootchaintest.Network) *driver {
+	require.NoError(t, network.Genesis.Validate())
+	return &driver{
+		Chain: rootchaintest.NewChain(network), t: t,
+		isDown: map[protocol.ValidatorID]bool{}, isDisconnected: map[protocol.ShardID]bool{},
+		getDelay: func(_, _ protocol.ValidatorID) uint16 { return 10 },
+	}
+}
+
+func (d *driver) commit(candidates *protocol.RootBody) *rootchain.Update {
+	parent, parentHash := d.State, d.State.Hash()
+	update := d.Commit(candidates)
+	var received protocol.RootBlock
+	require.NoError(d.t, codec.Decode(codec.Encode(update.Block), &received))
+	require.NoError(d.t, parent.VerifySignatures(d.BLS, rootchain.SelectSignedItems(received.Body)))
+	applied, err := parent.Apply(&received)
+	require.NoError(d.t, err)
+	require.Equal(d.t, d.State.Hash(), applied.Hash())
+	require.Equal(d.t, received.Header.Hash(), applied.BlockHash)
+	require.Equal(d.t, parentHash, parent.Hash(), "the parent state was modified")
+	require.Empty(d.t, d.State.Filter(&received.Body))
+	return update
+}
+
+// requireRefused checks that Build omits the last item of body, and that Apply names cause.
+func (d *driver) requireRefused(body *protocol.RootBody, cause string) {
+	d.t.Helper()
+	hash := d.State.Hash()
+	block, _ := d.State.Build(1, 0, d.State.Timestamp, body)
+	require.NotEqual(d.t, body.Hash(), block.Header.BodyHash)
+	block.Body, block.Header.BodyHash = *body, body.Hash()
+	_, err := d.State.Apply(block)
+	require.ErrorContains(d.t, err, cause)
+	require.Equal(d.t, hash, d.State.Hash())
+}
+
+func newHeaderBody(headers ...*protocol.CertifiedHeader) *protocol.RootBody {
+	return &protocol.RootBody{Headers: headers}
+}
+
+func newTimeoutBody(timeouts ...*protocol.TimeoutCertificate) *protocol.RootBody {
+	return &protocol.RootBody{Timeouts: timeouts}
+}
+
+func (d *driver) newNextHeader(shard protocol.ShardID) *protocol.ShardHeader {
+	return d.NewHeader(d.State.GetHead(shard))
+}
+
+func (d *driver) listOnlineMembers(committee *protocol.Committee) []protocol.ValidatorID {
+	return slices.DeleteFunc(slices.Clone(committee.Members), func(id protocol.ValidatorID) bool { return d.isDown[id] })
+}
+
+// listFollowers returns the members of shard 0 other than its leader.
+func (d *driver) listFollowers() []protocol.ValidatorID {
+	term := d.State.Shards[0].Term
+	return slices.DeleteFunc(slices.Clone(term.Committee.Members), func(id protocol.ValidatorID) bool { return id == term.Leader })
+}
+
+func (d *driver) collectCandidates() *protocol.RootBody {
+	body := new(protocol.RootBody)
+	if d.State.NextAssignment == nil && !d.isSeedWithheld {
+		body.Seed = d.SignSeed(d.State.Epoch + 1)
+	}
+	for _, record := range d.State.Shards {
+		shard := record.Head.Shard
+		if d.isDisconnected[shard] {
+			continue
+		}
+		d.addHeaderOrTimeout(body, record)
+		for index := range record.Samples {
+			d.addReport(body, &record.Samples[index])
+		}
+		if next := d.State.NextAssignment; next != nil {
+			body.Ready = append(body.Ready, d.SignReady(shard, d.listOnlineMembers(next.Shards[shard])...))
+		}
+	}
+	return body
+}
+
+func (d *driver) addHeaderOrTimeout(body *protocol.RootBody, record *rootchain.ShardRecord) {
+	term, online := record.Term, d.listOnlineMembers(record.Term.Committee)
+	if quorum := protocol.ShardQuorum(term.Committee.Size()); !d.isDown[term.Leader] && len(online) >= quorum {
+		header := d.NewHeader(record.Head)
+		header.Closing = record.Successor != nil
+		body.Headers = append(body.Headers, d.Certify(header, online[:quorum]...))
+	} else if d.State.Timestamp.Sub(max(record.ProgressTime, term.OpenTime)) >= d.State.Parameters.LeaderTimeout {
+		body.Timeouts = append(body.Timeouts, d.SignTimeout(record.Head.Shard, online...))
+	}
+}
+
+// addReport adds the leader's report first, and in later blocks the members' own.
+func (d *driver) addReport(body *protocol.RootBody, sample *rootchain.Sample) {
+	voters := d.listOnlineMembers(sample.Committee)
+	var delays []uint16
+	if !sample.HasDelays && !d.isDown[sample.Leader] {
+		voters, delays = nil, make([]uint16, sample.Committee.Size())
+		for seat, id := range sample.Committee.Members {
+			if delay := d.getDelay(sample.Leader, id); delay > 0 && !d.isDown[id] {
+				voters, delays[seat] = append(voters, id), delay
+			}
+		}
+	}
+	body.Reports = append(body.Reports, d.SignReport(sample, delays, voters...))
+}
+
+func (d *driver) runUntil(condition func() bool) {
+	d.t.Helper()
+	for stepCount := 0; !condition(); stepCount++ {
+		require.Less(d.t, stepCount, maxStepCount, "the condition was not reached")
+		d.commit(d.collectCandidates())
+	}
+}
+
+func (d *driver) runFor(duration time.Duration) {
+	end := d.State.Timestamp.Add(duration)
+	d.runUntil(func() bool { return d.State.Timestamp >= end })
+}
+
+func (d *driver) runEpochs(count protocol.Epoch) {
+	end := d.State.Epoch + count
+	d.runUntil(func() bool { return d.State.Epoch == end })
+}
+
+func (d *driver) runUntilSuccessor() *rootchain.Term {
+	d.runUntil(func() bool { return d.State.Shards[0].Successor != nil })
+	return d.State.Shards[0].Successor
+}

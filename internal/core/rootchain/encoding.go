@@ -1,0 +1,214 @@
+package rootchain
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/protocol"
+)
+
+// stateVersion is the version of the encoding of a State.
+const stateVersion = 1
+
+// Encode returns the canonical encoding of everything but BlockHash, which depends on Hash.
+func (s *State) Encode() []byte { return codec.Encode(&stateCoder{state: s}) }
+
+// Hash returns the hash of Encode.
+func (s *State) Hash() protocol.Hash { return crypto.Sum(crypto.DomainRootState, s.Encode()) }
+
+// DecodeState returns the state that opens the epoch after closing, whose finality the caller has
+// verified. It checks the hash before it parses data.
+func DecodeState(data []byte, closing *protocol.RootHeader) (*State, error) {
+	if closing.Kind != protocol.RootClosing {
+		return nil, fmt.Errorf("root block at height %d does not close an epoch", closing.Height)
+	}
+	if hash := crypto.Sum(crypto.DomainRootState, data); hash != closing.StateHash {
+		return nil, fmt.Errorf("root state at height %d has hash %s, expected %s", closing.Height, hash, closing.StateHash)
+	}
+	var coder stateCoder
+	if err := codec.Decode(data, &coder); err != nil {
+		return nil, err
+	}
+	coder.state.BlockHash = closing.Hash()
+	return coder.state, nil
+}
+
+// stateCoder codes a State. It writes a committee as its member IDs, and restores the keys from the
+// registry.
+type stateCoder struct {
+	state *State
+	// committees holds the decoded committees, so that terms and samples share them as in a live state.
+	committees []*protocol.Committee
+}
+
+// Code implements codec.Value.
+func (d *stateCoder) Code(c *codec.Codec) {
+	if c.IsDecoding() {
+		d.state = &State{Assignment: new(Assignment)}
+	}
+	s := d.state
+	c.Version("root state", stateVersion)
+	s.Network.Code(c)
+	s.Parameters.Code(c)
+	codeSlotMap(c, &s.Slots)
+	s.planner.Code(c)
+	codec.Uint(c, &s.MoveCounts.Completed)
+	codec.Uint(c, &s.MoveCounts.Aborted)
+	codec.Uint(c, &s.Epoch)
+	codec.Uint(c, &s.EpochStart)
+	codec.Uint(c, &s.Height)
+	codec.Uint(c, &s.Timestamp)
+	codec.ListFunc(c, &s.Validators, protocol.MaxValidators, codeValidator)
+	s.Evidence.Code(c)
+	codec.Uint(c, &s.RewardPool)
+	codec.Uint(c, &s.minSeatCount)
+	codec.Uint(c, &s.shortEpochDebt)
+	d.codeAssignment(c, s.Assignment)
+	codeOptional(c, &s.NextAssignment, d.codeAssignment)
+	codec.ListFunc(c, &s.Shards, protocol.MaxShards, d.codeRecord)
+	codeOptional(c, &s.Beacon, d.codeBeaconKey)
+	codeOptional(c, &s.NextBeacon, d.codeBeaconKey)
+	codeInstants(c, &s.now, &s.epochOpened, &s.seedRecorded)
+	s.seedKey.Code(c)
+	s.seedSignature.Code(c)
+	codec.Uint(c, &s.lastView)
+	codec.ListFunc(c, &s.assignmentHashes, retainedAssignmentHashes, codeAssignmentHash)
+	codec.List(c, &s.suspensions, protocol.MaxValidators)
+}
+
+func (d *stateCoder) codeCommittee(c *codec.Codec, committee **protocol.Committee) {
+	if !c.IsDecoding() {
+		codec.UintList(c, &(*committee).Members, protocol.MaxCommitteeSize)
+		return
+	}
+	var members []protocol.ValidatorID
+	codec.UintList(c, &members, protocol.MaxCommitteeSize)
+	if len(members) == 0 || int(slices.Max(members)) >= len(d.state.Validators) {
+		c.Failf("committee is empty or has a member outside the registry of %d validators", len(d.state.Validators))
+		return
+	}
+	index := slices.IndexFunc(d.committees, func(known *protocol.Committee) bool { return slices.Equal(known.Members, members) })
+	if index < 0 {
+		index, d.committees = len(d.committees), append(d.committees, newCommittee(d.state.Validators, members))
+	}
+	*committee = d.committees[index]
+}
+
+// codeCommittees codes the part of a that Assignment.Hash covers.
+func (d *stateCoder) codeCommittees(c *codec.Codec, a *Assignment) {
+	codec.Uint(c, &a.Epoch)
+	c.Fixed(a.Seed[:])
+	codec.ListFunc(c, &a.Shards, protocol.MaxShards, d.codeCommittee)
+	d.codeCommittee(c, &a.Root)
+}
+
+func (d *stateCoder) codeAssignment(c *codec.Codec, a *Assignment) {
+	d.codeCommittees(c, a)
+	codec.UintList(c, &a.RootLeaders, maxRootLeaderRuns)
+	codec.UintList(c, &a.RootRelays, protocol.MaxCommitteeSize)
+}
+
+func (d *stateCoder) codeRecord(c *codec.Codec, pointer **ShardRecord) {
+	if c.IsDecoding() {
+		*pointer = new(ShardRecord)
+	}
+	r := *pointer
+	codec.Required(c, &r.Head)
+	r.HeadHash.Code(c)
+	codec.Uint(c, &r.ProgressTime)
+	d.codeTerm(c, &r.Term)
+	codeOptional(c, &r.Successor, d.codeTerm)
+	codec.Uint(c, &r.FailedTerms)
+	codec.PointerList(c, &r.Checkpoints, retainedCheckpoints)
+	codec.ListFunc(c, &r.Samples, maxOpenSamples, d.codeSample)
+	codeInstants(c, &r.progressed, &r.termStarted, &r.successorAnnounced)
+	codeHashHistory(c, &r.outboxRoots)
+	r.funds.Code(c)
+	r.traffic.Code(c)
+	r.backlog.Code(c)
+	r.capacity.Code(c)
+	codec.Uint(c, &r.lag)
+	for _, seats := range append(r.activity.listSignerSets(), &r.activity.failed, &r.Ready) {
+		seats.Code(c)
+	}
+	codec.ListFunc(c, &r.evidence.samples, maxEpochEvidence, d.codeSample)
+	codec.ListFunc(c, &r.evidence.terms, maxEpochEvidence, codeTermResult)
+	codeTermResult(c, &r.evidence.suspect)
+}
+
+func (d *stateCoder) codeTerm(c *codec.Codec, term *Term) {
+	codec.Uint(c, &term.Number)
+	codec.Uint(c, &term.Epoch)
+	codec.Uint(c, &term.Leader)
+	d.codeCommittee(c, &term.Committee)
+	codec.Uint(c, &term.OpenHeight)
+	codec.Uint(c, &term.OpenTime)
+}
+
+func (d *stateCoder) codeSample(c *codec.Codec, sample *Sample) {
+	sample.Block.Code(c)
+	d.codeCommittee(c, &sample.Committee)
+	codec.Uint(c, &sample.Leader)
+	sample.Voted.Code(c)
+	c.Bool(&sample.HasDelays)
+	codec.UintList(c, &sample.Delays, protocol.MaxCommitteeSize)
+	codec.Uint(c, &sample.FinalTime)
+	codeInstants(c, &sample.opened)
+}
+
+func codeValidator(c *codec.Codec, validator *Validator) {
+	validator.ValidatorInfo.Code(c)
+	validator.Membership.Code(c)
+	validator.Score.Code(c)
+	codec.Uint(c, &validator.Cohort)
+	validator.Penalty.Code(c)
+	validator.StratumScore.Code(c)
+}
+
+func codeAssignmentHash(c *codec.Codec, entry *AssignmentHash) {
+	codec.Uint(c, &entry.Epoch)
+	entry.Hash.Code(c)
+}
+
+func codeTermResult(c *codec.Codec, result *termResult) {
+	codec.Uint(c, &result.leader)
+	c.Bool(&result.hasFailed)
+}
+
+func codeInstants(c *codec.Codec, instants ...*instant) {
+	for _, value := range instants {
+		codec.Uint(c, &value.uptime)
+		codec.Uint(c, &value.runCount)
+	}
+}
+
+// codeHashHistory codes the visible hashes, newest first, so the generations do not affect the encoding.
+func codeHashHistory(c *codec.Codec, history *hashHistory) {
+	var hashes []protocol.Hash
+	for age := range uint64(RetainedOutboxRoots) {
+		if hash, exists := history.find(age); exists {
+			hashes = append(hashes, hash)
+		}
+	}
+	codec.List(c, &hashes, RetainedOutboxRoots)
+	if c.IsDecoding() {
+		for _, hash := range slices.Backward(hashes) {
+			history.add(hash)
+		}
+	}
+}
+
+// codeOptional is codec.Optional for a type whose coding needs a stateCoder.
+func codeOptional[T any](c *codec.Codec, pointer **T, codeValue func(*codec.Codec, *T)) {
+	isPresent := *pointer != nil
+	c.Bool(&isPresent)
+	if !isPresent {
+		return
+	}
+	if c.IsDecoding() {
+		*pointer = new(T)
+	}
+	codeValue(c, *pointer)
+}

@@ -1,0 +1,175 @@
+package rootchain_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/protocol"
+)
+
+// isNextEpochShort runs d to the end of the current epoch.
+func (d *driver) isNextEpochShort() bool {
+	start := d.State.EpochStart
+	d.runEpochs(1)
+	return d.State.EpochStart.Sub(start) < epochDuration
+}
+
+func (d *driver) requireWorst(shard protocol.ShardID, condition rootchain.Condition) {
+	d.t.Helper()
+	worst := rootchain.RankShards(d.State)[0]
+	require.Equal(d.t, condition.String(), worst.Condition.String())
+	require.Equal(d.t, shard, worst.Shard)
+}
+
+func TestSlowQuorumShortensEpochsUntilRotationRepairsIt(t *testing.T) {
+	const seatCount = 20
+	for slowCount, isSlow := range map[int]bool{protocol.TimeoutQuorum(seatCount) - 1: false, 14: true} {
+		d := newDriver(t, newNetwork(3*seatCount, 3))
+		require.False(t, d.isNextEpochShort())
+		slow := d.State.Assignment.Shards[2].Members[:slowCount]
+		d.getDelay = func(_, voter protocol.ValidatorID) uint16 {
+			if slices.Contains(slow, voter) {
+				return 100
+			}
+			return 10
+		}
+		d.runFor(epochDuration / 4)
+		require.Empty(t, rootchain.DescribeRepairs(d.State), "only one leader has reported the slowdown")
+		require.Equal(t, isSlow, d.isNextEpochShort(), "%d slow members", slowCount)
+		if isSlow {
+			d.requireWorst(2, rootchain.ConditionSlow)
+			require.Equal(t, []string{"epoch 2 is shortened from 16s to 5.333s"}, rootchain.DescribeRepairs(d.State))
+			d.runEpochs(3)
+			require.False(t, d.isNextEpochShort())
+		}
+	}
+}
+
+func TestS12FalseReportsShortenOnlyABoundedShareOfEpochs(t *testing.T) {
+	d := newDriver(t, newNetwork(12, 3))
+	d.getDelay = func(leader, _ protocol.ValidatorID) uint16 {
+		if shard, _ := d.State.Assignment.FindShard(leader); shard == 0 {
+			return 1000
+		}
+		return 10
+	}
+	for epoch, expected := range []bool{true, true, true, true, false, true, false, true} {
+		require.Equal(t, expected, d.isNextEpochShort(), "epoch %d", epoch)
+	}
+}
+
+func TestFalseHealthOccasionalBlocksDoNotHideASlowCommittee(t *testing.T) {
+	d := newDriver(t, newNetwork(12, 3))
+	d.isSeedWithheld = true
+	for range 2 {
+		header := d.newNextHeader(1)
+		d.isDisconnected[1] = true
+		d.runFor(7 * time.Second / 2)
+		d.requireWorst(1, rootchain.ConditionLagging)
+		require.Len(t, d.commit(newHeaderBody(d.Certify(header))).Block.Body.Headers, 1)
+	}
+	d.runFor(2 * time.Second)
+	d.requireWorst(1, rootchain.ConditionSlow)
+	require.NotEmpty(t, rootchain.DescribeRepairs(d.State))
+
+	d.isDisconnected[1] = false
+	d.runFor(2 * time.Second)
+	require.Empty(t, rootchain.DescribeRepairs(d.State))
+}
+
+func TestShortEpochWaitsForItsMovers(t *testing.T) {
+	d := newDriver(t, newNetwork(240, 6))
+	d.isDisconnected[1] = true
+	d.runFor(epochDuration / 2)
+	d.requireWorst(1, rootchain.ConditionStalled)
+	require.Less(t, rootchain.GetEpochDuration(d.State), epochDuration/2)
+	require.Zero(t, d.State.Epoch)
+	d.commit(&protocol.RootBody{Ready: []*protocol.ReadyCertificate{d.SignReady(1)}})
+	require.EqualValues(t, 1, d.State.Epoch)
+}
+
+// commitCredits finalizes a block of each shard but silent. In it, shards 1 and 2 each send sentCount
+// credits to shard 0, which applies up to appliedCount of those from each shard that is not silent.
+func (d *driver) commitCredits(sentCount, appliedCount protocol.Position, silent ...protocol.ShardID) {
+	destination := d.newNextHeader(0)
+	headers := []*protocol.ShardHeader{destination}
+	for source := protocol.ShardID(1); source <= 2; source++ {
+		if header := d.newNextHeader(source); !slices.Contains(silent, source) {
+			destination.Cursors[source] = min(destination.Cursors[source]+appliedCount, header.Sent[0])
+			header.Sent[0] += sentCount
+			headers = append(headers, header)
+		}
+	}
+	body := new(protocol.RootBody)
+	for _, header := range headers {
+		header.Closing = d.State.Shards[header.Shard].Successor != nil
+		body.Headers = append(body.Headers, d.Certify(header))
+	}
+	require.Len(d.t, d.commit(body).Block.Body.Headers, len(headers))
+}
+
+func TestUnboundedGrowthEveryonePaysOneSlowCommittee(t *testing.T) {
+	const sentCount, appliedCount, roundCount, overdueRounds = 100, 25, 300, 16
+	d := newDriver(t, newNetwork(12, 3))
+	for range roundCount {
+		if d.State.IsAcceptingCredits(0) {
+			d.commitCredits(sentCount, appliedCount)
+		} else {
+			require.GreaterOrEqual(t, rootchain.RankShards(d.State)[0].Condition, rootchain.ConditionLagging)
+			d.commitCredits(0, appliedCount)
+		}
+		require.LessOrEqual(t, int(d.State.GetCreditBacklog(0)), 2*sentCount*2*overdueRounds)
+	}
+	require.Greater(t, int(d.State.GetHead(0).Cursors[1]), roundCount*appliedCount*9/10, "backpressure left the destination idle")
+}
+
+// fillCreditWindows is commitCredits for sources that send as much as shard 0 admits.
+func (d *driver) fillCreditWindows(appliedCount protocol.Position) {
+	window, backlog := d.State.GetCreditWindow(0), d.State.GetCreditBacklog(0)/2
+	d.commitCredits(min(window-min(window, backlog), protocol.MaxBlockPayments), appliedCount)
+}
+
+func TestCreditWindowFollowsTheDestination(t *testing.T) {
+	const appliedCount, overdueRounds = 100, 16
+	d := newDriver(t, newNetwork(12, 3))
+	fullWindow := d.State.GetCreditWindow(0)
+	for d.State.IsAcceptingCredits(0) {
+		d.commitCredits(10, 0)
+	}
+	for range 200 {
+		d.fillCreditWindows(appliedCount)
+		require.Less(t, int(d.State.GetCreditBacklog(0)), 2*appliedCount*overdueRounds)
+	}
+	require.Greater(t, int(d.State.GetHead(0).Cursors[1]), 190*appliedCount, "the window left the destination idle")
+
+	for range 8 {
+		d.fillCreditWindows(protocol.MaxBlockPayments)
+	}
+	require.Greater(t, int(d.State.GetCreditWindow(0)), 2*protocol.MaxBlockPayments)
+	for range 40 {
+		d.commitCredits(0, protocol.MaxBlockPayments)
+	}
+	require.Equal(t, fullWindow, d.State.GetCreditWindow(0))
+}
+
+func TestFastCommitteeAcceptsALargeBacklog(t *testing.T) {
+	d := newDriver(t, newNetwork(12, 3))
+	for range 40 {
+		d.commitCredits(protocol.MaxBlockPayments, protocol.MaxBlockPayments)
+		require.Greater(t, int(d.State.GetCreditWindow(0)), protocol.MaxPipelineDepth*protocol.MaxBlockPayments)
+	}
+}
+
+func TestS9CreditsOfAStalledSourceBlockNoOther(t *testing.T) {
+	d := newDriver(t, newNetwork(12, 3))
+	d.commitCredits(100, 0)
+	for range 40 {
+		d.commitCredits(100, 100, 2)
+		require.True(t, d.State.IsAcceptingCredits(0))
+	}
+	require.EqualValues(t, 200, d.State.GetCreditBacklog(0))
+}

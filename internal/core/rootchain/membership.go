@@ -1,0 +1,189 @@
+package rootchain
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// maxWaitingValidators bounds the validators that wait for a seat, except those that return.
+	maxWaitingValidators = 256
+	// maxRequestInterval, or a shorter epoch, is the time between two requests of one validator. Each
+	// costs every node a copy of the registry.
+	maxRequestInterval = time.Minute
+)
+
+// Refusals of a membership request that its sender can overcome.
+var (
+	ErrNoDeposit       = errors.New("no bond is deposited")
+	ErrRequestRecorded = errors.New("a request with this sequence number is already recorded")
+	ErrRequestTooEarly = errors.New("the previous request is too recent")
+)
+
+// MembershipStatus tells whether a validator is dealt into committees.
+type MembershipStatus uint8
+
+// A validator becomes Seated, or ceases to be, only in the closing block before its cohort is dealt (S13).
+const (
+	Seated   MembershipStatus = iota
+	Waiting                   // For admission to a cohort.
+	Released                  // For absence. It keeps its bond, and may return (S15).
+	Exited                    // On request or after a ban. Its ID and keys are never used again.
+)
+
+// String returns the status in lower case.
+func (s MembershipStatus) String() string {
+	return [...]string{"seated", "waiting", "released", "exited"}[s]
+}
+
+// Membership is the state of a validator's seat and bond.
+type Membership struct {
+	Status MembershipStatus
+	// SeatEpoch is the first epoch with the seat if Status is Seated, and otherwise the first without
+	// it. It is 0 until the first such change.
+	SeatEpoch       protocol.Epoch
+	IsExitRequested bool
+	Bond            protocol.Amount
+	Owed            protocol.Amount // Rewards and the returned bond, until they are queued as a payout.
+
+	RequestCount uint64 // The Sequence of the next request.
+	RequestTime  protocol.Timestamp
+
+	HeartbeatEpoch protocol.Epoch     // In which the last heartbeat was recorded.
+	HeartbeatTime  protocol.Timestamp // By the validator's own clock; 0 before its first heartbeat.
+}
+
+// Code implements codec.Value.
+func (m *Membership) Code(c *codec.Codec) {
+	codec.Enum(c, &m.Status, Exited)
+	codec.Uint(c, &m.SeatEpoch)
+	c.Bool(&m.IsExitRequested)
+	codec.Uint(c, &m.Bond)
+	codec.Uint(c, &m.Owed)
+	codec.Uint(c, &m.RequestCount)
+	codec.Uint(c, &m.RequestTime)
+	codec.Uint(c, &m.HeartbeatEpoch)
+	codec.Uint(c, &m.HeartbeatTime)
+}
+
+// GetUnlockEpoch returns the epoch at whose start an Exited validator gets its bond back. The lock
+// outlasts a rotation plus the window (S13), and so every proof of misbehavior.
+func (m *Membership) GetUnlockEpoch(parameters *protocol.Parameters) protocol.Epoch {
+	return m.SeatEpoch + protocol.Epoch(parameters.CohortCount+parameters.WindowEpochs+1)
+}
+
+// FindIdentity returns the ID of the validator with identity.
+func (s *State) FindIdentity(identity protocol.Address) (protocol.ValidatorID, bool) {
+	for id := range s.Validators {
+		if s.Validators[id].Identity == identity {
+			return protocol.ValidatorID(id), true
+		}
+	}
+	return 0, false
+}
+
+// CheckMembershipRequest returns why the root chain would refuse request, apart from request.Verify.
+func (s *State) CheckMembershipRequest(request *protocol.MembershipRequest) error {
+	id, isRegistered := s.FindIdentity(request.Info.Identity)
+	if !isRegistered {
+		return checkJoin(s, request)
+	}
+	validator := &s.Validators[id]
+	interval := min(s.Parameters.EpochDuration, maxRequestInterval)
+	switch m := &validator.Membership; {
+	case validator.VotingKey != request.Info.VotingKey:
+		return fmt.Errorf("validator %d has identity %s with another voting key", id, validator.Identity)
+	case request.Sequence < m.RequestCount:
+		return fmt.Errorf("%w: %d of validator %d", ErrRequestRecorded, request.Sequence, id)
+	case request.Sequence > m.RequestCount:
+		return fmt.Errorf("sequence number is %d, expected %d", request.Sequence, m.RequestCount)
+	case validator.Penalty.IsBanned:
+		return fmt.Errorf("validator %d is banned", id)
+	case m.IsExitRequested:
+		return fmt.Errorf("validator %d has requested its exit; another seat needs new keys", id)
+	case !request.IsExit && s.Timestamp.Sub(m.RequestTime) < interval:
+		return fmt.Errorf("%w: validator %d may send one every %v", ErrRequestTooEarly, id, interval)
+	case request.Info.PeerAddress == "" && validator.PeerAddress != "":
+		return checkOutboundOnlyLimit(s, validator.Identity)
+	}
+	return nil
+}
+
+// checkJoin checks the deposit last, so that ErrNoDeposit tells a joiner that only the deposit is missing.
+func checkJoin(s *State, request *protocol.MembershipRequest) error {
+	info, parameters, waitingCount := &request.Info, &s.Parameters, 0
+	for id := range s.Validators {
+		if s.Validators[id].VotingKey == info.VotingKey { // It would give one signer two votes (S2).
+			return fmt.Errorf("validator %d has the same voting key", id)
+		}
+		if s.Validators[id].Membership.Status == Waiting {
+			waitingCount++
+		}
+	}
+	if info.PeerAddress == "" {
+		if err := checkOutboundOnlyLimit(s, info.Identity); err != nil {
+			return err
+		}
+	}
+	_, hasDeposit := s.Shards[s.Slots.GetOwner(info.Identity)].funds.findDeposit(info.Identity)
+	// A committee exceeds the mean size by at most one member of each cohort.
+	limit := min(protocol.MaxValidators, parameters.ShardCount*(protocol.MaxCommitteeSize-parameters.CohortCount))
+	switch {
+	case request.IsExit || request.Sequence != 0:
+		return fmt.Errorf("no validator has identity %s", info.Identity)
+	case parameters.Bond == 0 && !parameters.Development:
+		return errors.New("the network has no bond, so it admits no new validators")
+	case len(s.Validators) >= limit:
+		return fmt.Errorf("the registry has reached its limit of %d validators", limit)
+	case waitingCount >= maxWaitingValidators:
+		return fmt.Errorf("the limit of %d validators that wait for a seat is reached", maxWaitingValidators)
+	case parameters.Bond > 0 && !hasDeposit:
+		return fmt.Errorf("%w: account %s must pay %d to %s", ErrNoDeposit, info.Identity, parameters.Bond, protocol.GetBondAddress())
+	}
+	return nil
+}
+
+// MembershipAction records a request. It changes no seat: the registry is frozen for the pending seed (S12).
+type MembershipAction struct{ protocol.MembershipRequest }
+
+func (*MembershipAction) getKind() protocol.OperationKind { return kindMembership }
+
+func (a *MembershipAction) checkState(s *State, _ protocol.ValidatorID) error {
+	return s.CheckMembershipRequest(&a.MembershipRequest)
+}
+
+func (a *MembershipAction) verifyProof(s *State, _ crypto.BLS, _ protocol.ValidatorID) error {
+	return a.Verify(s.Network)
+}
+
+func (a *MembershipAction) applyTo(t *transition, _ protocol.ValidatorID) {
+	id, isRegistered := t.state.FindIdentity(a.Info.Identity)
+	if !isRegistered {
+		id = registerValidator(t, a.Info)
+	}
+	validator := t.editValidator(id)
+	validator.PeerAddress, validator.APIURL = a.Info.PeerAddress, a.Info.APIURL
+	m := &validator.Membership
+	m.IsExitRequested, m.RequestCount, m.RequestTime = a.IsExit, m.RequestCount+1, t.state.Timestamp
+	if m.Status == Released && !a.IsExit {
+		m.Status = Waiting
+	}
+}
+
+// registerValidator turns the deposit of info.Identity into the bond of a new registry entry.
+func registerValidator(t *transition, info protocol.ValidatorInfo) protocol.ValidatorID {
+	s := t.state
+	funds := &t.editRecord(s.Slots.GetOwner(info.Identity)).funds
+	if index, exists := funds.findDeposit(info.Identity); exists {
+		funds.removeDeposit(index)
+	}
+	count := len(s.Validators)
+	entry := Validator{ValidatorInfo: info, Membership: Membership{Status: Waiting, Bond: s.Parameters.Bond}}
+	s.Validators, t.isRegistryCopied = append(s.Validators[:count:count], entry), true
+	return protocol.ValidatorID(count)
+}

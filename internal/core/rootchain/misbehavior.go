@@ -1,0 +1,235 @@
+package rootchain
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/protocol"
+)
+
+var errNoConflict = errors.New("the two statements do not conflict")
+
+// Penalty is the consequence of a validator's proven misbehavior.
+type Penalty struct {
+	// Timestamp is that of the root block that recorded the first proof.
+	Timestamp protocol.Timestamp
+	IsBanned  bool
+	// VoteConflictEpoch is the epoch of the conflicting votes, for which trust is 0 before EndEpoch.
+	// EndEpoch is 0 without such a proof.
+	VoteConflictEpoch, EndEpoch protocol.Epoch
+}
+
+// Code implements codec.Value.
+func (p *Penalty) Code(c *codec.Codec) {
+	codec.Uint(c, &p.Timestamp)
+	c.Bool(&p.IsBanned)
+	codec.Uint(c, &p.VoteConflictEpoch)
+	codec.Uint(c, &p.EndEpoch)
+}
+
+// IsActive reports whether the validator has no trust and is passed over as a leader in epoch.
+func (p *Penalty) IsActive(epoch protocol.Epoch) bool { return p.IsBanned || epoch < p.EndEpoch }
+
+func matchUnpenalized(s *State) preference {
+	return func(id protocol.ValidatorID) bool { return !s.Validators[id].Penalty.IsActive(s.Epoch) }
+}
+
+// offense is what a proof of misbehavior establishes.
+type offense struct {
+	offender  protocol.ValidatorID
+	epoch     protocol.Epoch
+	isBanning bool // False for conflicting votes, which ban only when repeated in another epoch.
+}
+
+func (o offense) checkState(s *State) error {
+	validator, err := findValidator(s, o.offender)
+	if err != nil {
+		return err
+	}
+	if o.epoch > s.Epoch || s.Epoch-o.epoch > protocol.Epoch(s.Parameters.WindowEpochs) {
+		return fmt.Errorf("misbehavior in epoch %d is outside the window of epoch %d", o.epoch, s.Epoch)
+	}
+	if p := validator.Penalty; p.IsBanned || !o.isBanning && p.EndEpoch != 0 && p.VoteConflictEpoch == o.epoch {
+		return fmt.Errorf("validator %d is already penalized", o.offender)
+	}
+	return nil
+}
+
+// applyTo leaves the score to the next closing block, because it is frozen for the pending seed (S12).
+func (o offense) applyTo(t *transition) {
+	p := &t.editValidator(o.offender).Penalty
+	p.Timestamp = cmp.Or(p.Timestamp, t.state.Timestamp)
+	if o.isBanning || p.EndEpoch != 0 {
+		p.IsBanned = true
+	} else {
+		p.VoteConflictEpoch, p.EndEpoch = o.epoch, t.state.Epoch+1+protocol.Epoch(t.state.Parameters.WindowEpochs)
+	}
+}
+
+// SignedBlock is a shard leader's proposal signature or a member's vote, told apart by their lengths.
+type SignedBlock struct {
+	Block     protocol.BlockReference
+	Signature []byte
+}
+
+const proposalSignatureSize = 64
+
+// Code implements codec.Value.
+func (b *SignedBlock) Code(c *codec.Codec) {
+	b.Block.Code(c)
+	c.Bytes(&b.Signature, proposalSignatureSize)
+}
+
+func (b *SignedBlock) isProposal() bool { return len(b.Signature) == proposalSignatureSize }
+
+// ConflictsWith reports whether no honest validator signs both b and other.
+func (b *SignedBlock) ConflictsWith(other *SignedBlock) bool {
+	rehashed := b.Block
+	rehashed.Hash = other.Block.Hash
+	return b.Block != other.Block && rehashed == other.Block && len(b.Signature) == len(other.Signature)
+}
+
+func (b *SignedBlock) verifySigner(s *State, bls crypto.BLS, id protocol.ValidatorID) error {
+	message := s.Network.ShardVoteMessage(b.Block)
+	if b.isProposal() {
+		message = s.Network.ShardProposalMessage(b.Block)
+	}
+	return s.Validators[id].verifySignature(bls, b.isProposal(), message, b.Signature)
+}
+
+// verifySignature checks a proposal against the identity key, and a vote against the voting key.
+func (v *Validator) verifySignature(bls crypto.BLS, isProposal bool, message, signature []byte) error {
+	switch {
+	case !isProposal && len(signature) == len(crypto.BLSSignature{}):
+		return bls.Verify([]crypto.BLSPublicKey{v.VotingKey}, message, crypto.BLSSignature(signature))
+	case isProposal && len(signature) == proposalSignatureSize && crypto.VerifySignature(v.Identity, message, [proposalSignatureSize]byte(signature)):
+		return nil
+	}
+	return fmt.Errorf("%w: %d bytes by identity %s", protocol.ErrInvalidSignature, len(signature), v.Identity)
+}
+
+// ShardConflict proves that Offender proposed, or voted for, two blocks of one term and height.
+type ShardConflict struct {
+	Offender      protocol.ValidatorID
+	First, Second SignedBlock
+}
+
+// Code implements codec.Value.
+func (p *ShardConflict) Code(c *codec.Codec) {
+	codec.Uint(c, &p.Offender)
+	p.First.Code(c)
+	p.Second.Code(c)
+}
+
+func (*ShardConflict) getKind() protocol.OperationKind { return kindShardConflict }
+
+func (p *ShardConflict) getOffense() offense {
+	return offense{p.Offender, p.First.Block.Epoch, p.First.isProposal()}
+}
+
+func (p *ShardConflict) checkState(s *State, _ protocol.ValidatorID) error {
+	if !p.First.ConflictsWith(&p.Second) {
+		return errNoConflict
+	}
+	return p.getOffense().checkState(s)
+}
+
+func (p *ShardConflict) verifyProof(s *State, bls crypto.BLS, _ protocol.ValidatorID) error {
+	if err := p.Second.verifySigner(s, bls, p.Offender); err != nil {
+		return err
+	}
+	return p.First.verifySigner(s, bls, p.Offender)
+}
+
+func (p *ShardConflict) applyTo(t *transition, _ protocol.ValidatorID) { p.getOffense().applyTo(t) }
+
+// RootConflict proves that Offender signed one kind of statement for two root blocks of one view. A
+// nullify and a finalize vote are no such proof: an honest member with a restored disk can sign both (S6).
+type RootConflict struct {
+	Offender   protocol.ValidatorID
+	Kind       protocol.RootVoteKind
+	Epoch      protocol.Epoch
+	View       protocol.View
+	Hashes     [2]protocol.Hash
+	Signatures [2][]byte // As in SignedBlock.
+}
+
+// Code implements codec.Value.
+func (p *RootConflict) Code(c *codec.Codec) {
+	codec.Uint(c, &p.Offender)
+	p.Kind.Code(c)
+	codec.Uint(c, &p.Epoch)
+	codec.Uint(c, &p.View)
+	for index := range p.Hashes {
+		p.Hashes[index].Code(c)
+		c.Bytes(&p.Signatures[index], proposalSignatureSize)
+	}
+}
+
+func (*RootConflict) getKind() protocol.OperationKind { return kindRootConflict }
+
+func (p *RootConflict) getOffense() offense {
+	return offense{p.Offender, p.Epoch, p.Kind == protocol.RootPropose}
+}
+
+func (p *RootConflict) checkState(s *State, _ protocol.ValidatorID) error {
+	if p.Hashes[0] == p.Hashes[1] {
+		return errNoConflict
+	}
+	return p.getOffense().checkState(s)
+}
+
+// IsApplicable reports whether s would record the proof, if its signatures are valid.
+func (p *RootConflict) IsApplicable(s *State) bool { return p.checkState(s, p.Offender) == nil }
+
+func (p *RootConflict) verifyProof(s *State, bls crypto.BLS, _ protocol.ValidatorID) error {
+	for index, hash := range p.Hashes {
+		message := s.Network.RootMessage(p.Kind, p.Epoch, p.View, hash)
+		if err := s.Validators[p.Offender].verifySignature(bls, p.Kind == protocol.RootPropose, message, p.Signatures[index]); err != nil {
+			return fmt.Errorf("statement %d of validator %d: %w", index, p.Offender, err)
+		}
+	}
+	return nil
+}
+
+func (p *RootConflict) applyTo(t *transition, _ protocol.ValidatorID) { p.getOffense().applyTo(t) }
+
+// Forgery proves that Offender proposed, or voted for, a block with an invalid payer signature.
+type Forgery struct {
+	Offender  protocol.ValidatorID
+	Header    protocol.ShardHeader
+	Signature []byte // As in SignedBlock.
+	Transfers protocol.TransferGroup
+}
+
+// Code implements codec.Value.
+func (p *Forgery) Code(c *codec.Codec) {
+	codec.Uint(c, &p.Offender)
+	p.Header.Code(c)
+	c.Bytes(&p.Signature, proposalSignatureSize)
+	p.Transfers.Code(c)
+}
+
+func (*Forgery) getKind() protocol.OperationKind { return kindForgery }
+
+func (p *Forgery) getOffense() offense { return offense{p.Offender, p.Header.Epoch, true} }
+
+func (p *Forgery) checkState(s *State, _ protocol.ValidatorID) error {
+	return p.getOffense().checkState(s)
+}
+
+func (p *Forgery) verifyProof(s *State, bls crypto.BLS, _ protocol.ValidatorID) error {
+	if err := p.Transfers.VerifyInclusion(&p.Header); err != nil {
+		return err
+	}
+	if len(protocol.VerifySignatures(p.Transfers.Transfers)) == 0 {
+		return errors.New("every payer signature is valid")
+	}
+	signed := SignedBlock{p.Header.Reference(), p.Signature}
+	return signed.verifySigner(s, bls, p.Offender)
+}
+
+func (p *Forgery) applyTo(t *transition, _ protocol.ValidatorID) { p.getOffense().applyTo(t) }

@@ -1,0 +1,118 @@
+package rootchain
+
+import (
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/core/reputation"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// shortEpochDivisor shortens an epoch while a committee needs other members.
+	shortEpochDivisor = 3
+	// slowCapacityDivisor, applied to the median of the other committees, gives the quorum capacity below
+	// which a committee is slow.
+	slowCapacityDivisor = 4
+	// slowLagTimeouts is the accumulated lag, in LeaderTimeouts, at which a committee is slow. Twice that is its limit.
+	slowLagTimeouts = 3
+)
+
+// GetEpochDuration returns the least duration of the current epoch. It is shorter while a committee is
+// stalled or slow, so that ordinary rotation repairs it; who moves where does not change (S12).
+//
+// A few faulty leaders can make their committee look slow, and each epoch is another draw for the attackers.
+// So at most one full rotation is short in a row, and each further short epoch needs a full one before it.
+func GetEpochDuration(s *State) time.Duration {
+	degradedCount := 0
+	for shard := range protocol.ShardID(len(s.Shards)) {
+		if s.IsStalled(shard) || isSlow(s, shard) {
+			degradedCount++
+		}
+	}
+	// Rotation helps only if another committee has better members.
+	if degradedCount > 0 && degradedCount < len(s.Shards) && s.shortEpochDebt < s.Parameters.CohortCount {
+		return s.Parameters.EpochDuration / shortEpochDivisor
+	}
+	return s.Parameters.EpochDuration
+}
+
+// updateShortEpochDebt accounts for the epoch that is closing.
+func updateShortEpochDebt(s *State) {
+	if s.getElapsed(s.epochOpened) < s.Parameters.EpochDuration {
+		s.shortEpochDebt++
+	} else {
+		s.shortEpochDebt = max(s.shortEpochDebt-1, 0)
+	}
+}
+
+// isLagging reports whether the head of shard or its oldest credit is older than 1.5 LeaderTimeouts,
+// not counting a root stall since.
+func isLagging(s *State, shard protocol.ShardID) bool {
+	record := s.Shards[shard]
+	headAge := record.ProgressTime.Sub(record.Head.Timestamp) + s.getElapsed(record.progressed)
+	return max(headAge, s.getCreditAge(shard)) > s.Parameters.LeaderTimeout*3/2
+}
+
+// updateLag adds the duration of the block to the lag of a lagging shard, and otherwise subtracts it. A
+// committee that certifies an occasional block is not stalled, and its terms are too short for probes.
+func updateLag(t *transition, shard protocol.ShardID) {
+	s := t.state
+	change := s.getElapsed(t.parent.now)
+	if !isLagging(s, shard) {
+		change = -change
+	}
+	old := s.Shards[shard].lag
+	if lag := min(max(old+change, 0), 2*slowLagTimeouts*s.Parameters.LeaderTimeout); lag != old {
+		t.editRecord(shard).lag = lag
+	}
+}
+
+func isSlow(s *State, shard protocol.ShardID) bool {
+	return s.Shards[shard].lag >= slowLagTimeouts*s.Parameters.LeaderTimeout || hasLowCapacity(s, shard)
+}
+
+func hasLowCapacity(s *State, shard protocol.ShardID) bool {
+	capacity := s.Shards[shard].capacity.getValue()
+	measuredCount, fasterCount := 0, 0
+	for other, record := range s.Shards {
+		if other != int(shard) && record.capacity.getValue() > 0 {
+			measuredCount++
+		}
+		if record.capacity.getValue()/slowCapacityDivisor > capacity {
+			fasterCount++
+		}
+	}
+	return capacity > 0 && 2*fasterCount > measuredCount
+}
+
+// quorumCapacity is the capacity of the slowest member that a quorum needs, by the probes of a shard's two
+// latest reporting leaders. Scores would show a slowdown only after half of their window.
+type quorumCapacity struct {
+	leader           protocol.ValidatorID // Of latest.
+	latest, previous reputation.Capacity
+}
+
+// Code implements codec.Value.
+func (q *quorumCapacity) Code(c *codec.Codec) {
+	codec.Uint(c, &q.leader)
+	codec.Uint(c, &q.latest)
+	codec.Uint(c, &q.previous)
+}
+
+// getValue returns 0 without a report. One leader that lies, or is slow itself, cannot lower the result.
+func (q *quorumCapacity) getValue() reputation.Capacity { return max(q.latest, q.previous) }
+
+// addReport ignores delays that miss over a quarter of the seats. Missing seats count as fast, so that
+// sampling error cannot make a committee slow.
+func (q *quorumCapacity) addReport(leader protocol.ValidatorID, delays []uint16) {
+	sorted := slices.Sorted(slices.Values(delays))
+	if sorted[len(sorted)/4] == reputation.NoDelay {
+		return
+	}
+	if leader != q.leader {
+		q.leader, q.previous = leader, q.latest
+	}
+	q.latest = reputation.ComputeRate(sorted[protocol.ShardQuorum(len(sorted))-1])
+}

@@ -1,0 +1,149 @@
+package rootchain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/reputation"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/protocol"
+)
+
+// listPenalizedValidators returns the validators whose trust is below the maximum.
+func (d *driver) listPenalizedValidators() (ids []protocol.ValidatorID) {
+	for id, validator := range d.State.Validators {
+		if validator.Trust < reputation.MaxTrust {
+			ids = append(ids, protocol.ValidatorID(id))
+		}
+	}
+	return ids
+}
+
+func (d *driver) runUntilSample() {
+	d.runUntil(func() bool { return len(d.State.Shards[0].Samples) > 0 })
+}
+
+func newReportBody(report *protocol.VoteReport) *protocol.RootBody {
+	return &protocol.RootBody{Reports: []*protocol.VoteReport{report}}
+}
+
+func TestReportRules(t *testing.T) {
+	d := newDriver(t, newNetwork(5, 1))
+	d.runUntilSample()
+	sample := &d.State.Shards[0].Samples[0]
+	d.requireRefused(newReportBody(d.SignReport(sample, nil, 0)), "adds nothing")
+	d.requireRefused(newReportBody(d.SignReport(sample, []uint16{1, 2})), "2 delays for 5 seats")
+	altered := d.SignReport(sample, []uint16{1, 2, 3, 0, 0})
+	altered.Delays[0]++
+	require.ErrorIs(t, d.State.VerifySignatures(d.BLS, newReportBody(altered)), crypto.ErrInvalidBLSSignature)
+	altered.Votes.Signers = protocol.Bitmap{1, 1}
+	d.requireRefused(newReportBody(altered), "bitmap has 2 bytes")
+
+	// The sample outlives its term, and keeps the first delays.
+	d.commit(newTimeoutBody(d.SignTimeout(0)))
+	d.commit(newReportBody(d.SignReport(sample, []uint16{1, 2, 3, 0, 0}, 0)))
+	d.commit(newReportBody(d.SignReport(sample, []uint16{9, 9, 9, 9, 0}, 3)))
+	require.Equal(t, []uint16{1, 2, 3, 0, 0}, d.State.Shards[0].Samples[0].Delays)
+	require.Equal(t, protocol.Bitmap{0b1111}, d.State.Shards[0].Samples[0].Voted)
+
+	late := newReportBody(d.SignReport(sample, nil, 4))
+	require.Equal(t, late, d.State.Filter(late))
+	d.Advance(3 * d.State.Parameters.LeaderTimeout)
+	require.Empty(t, d.State.Filter(late))
+	d.requireRefused(late, "adds nothing")
+}
+
+func TestValidatorDownForAnEpochHasLowerTrustForOneWindow(t *testing.T) {
+	const absentee = protocol.ValidatorID(3)
+	d := newDriver(t, newNetwork(20, 2))
+	d.runEpochs(1)
+	d.isDown[absentee] = true
+	d.runEpochs(1)
+	require.Equal(t, []protocol.ValidatorID{absentee}, d.listPenalizedValidators())
+	evidence := d.State.Evidence.GetEvidence(absentee)
+	require.Less(t, evidence.Votes, evidence.Samples)
+	require.Equal(t, d.State.Validators[absentee].Trust, evidence.ComputeTrust())
+
+	clear(d.isDown)
+	d.runEpochs(protocol.Epoch(d.State.Parameters.WindowEpochs) - 1)
+	require.Equal(t, []protocol.ValidatorID{absentee}, d.listPenalizedValidators())
+	d.runEpochs(1)
+	require.Empty(t, d.listPenalizedValidators())
+}
+
+func TestUnfairScoreDistanceAndOmissionCostNoTrust(t *testing.T) {
+	d := newDriver(t, newNetwork(40, 2))
+	isDistant := func(id protocol.ValidatorID) bool { return id >= 34 }
+	d.getDelay = func(leader, voter protocol.ValidatorID) uint16 {
+		switch {
+		case !isDistant(voter):
+			return 10
+		case leader%5 == 0:
+			return 0
+		}
+		return 310
+	}
+	d.runEpochs(8)
+	require.Empty(t, d.listPenalizedValidators())
+	for id, validator := range d.State.Validators {
+		expected := reputation.Capacity(10 * reputation.ProbeSize / int(d.getDelay(1, protocol.ValidatorID(id))))
+		require.Equal(t, expected, validator.Capacity, "validator %d", id)
+	}
+}
+
+func TestUnfairScoreOnlyAnIsolatedLeaderFailureCostsTrust(t *testing.T) {
+	timeOutLeader := func(d *driver) { d.commit(newTimeoutBody(d.SignTimeout(0, d.listFollowers()...))) }
+	for _, test := range []struct {
+		name              string
+		injectFault       func(*driver)
+		isLeaderPenalized bool
+	}{
+		{"silent leader", timeOutLeader, true},
+		{"resignation", func(d *driver) { d.commit(newTimeoutBody(d.SignTimeout(0, d.State.Shards[0].Term.Leader))) }, false},
+		{"leader signs the timeout", func(d *driver) { d.commit(newTimeoutBody(d.SignTimeout(0))) }, false},
+		{"no quorum online", func(d *driver) {
+			d.commit(newTimeoutBody(d.SignTimeout(0, d.listFollowers()[:protocol.TimeoutQuorum(20)]...)))
+		}, false},
+		{"consecutive leaders fail", func(d *driver) { timeOutLeader(d); timeOutLeader(d) }, false},
+		{"committee disconnected before it reports", func(d *driver) {
+			d.isDisconnected[0] = true
+			d.runEpochs(2)
+			clear(d.isDisconnected)
+		}, false},
+		{"root stalls before the reports", func(d *driver) { d.CommitAt(d.State.Timestamp.Add(time.Hour), &protocol.RootBody{}) }, false},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			d := newDriver(t, newNetwork(40, 2))
+			d.runUntilSample()
+			var expected []protocol.ValidatorID
+			if test.isLeaderPenalized {
+				expected = append(expected, d.State.Shards[0].Term.Leader)
+			}
+			test.injectFault(d)
+			d.runEpochs(1)
+			require.Equal(t, expected, d.listPenalizedValidators())
+		})
+	}
+}
+
+func TestS15AbsenteesKeepShardSeatsAndAtMostTenPercentLoseTheRoot(t *testing.T) {
+	const validatorCount, absenteeCount = 40, 8
+	network := newNetwork(validatorCount, 2)
+	network.Genesis.Parameters.RootSize = 35
+	d := newDriver(t, network)
+	for id := range protocol.ValidatorID(absenteeCount) {
+		d.isDown[id] = true
+	}
+	d.runEpochs(2)
+	for range 4 {
+		for id := range protocol.ValidatorID(validatorCount) {
+			_, hasSeat := d.State.Assignment.FindShard(id)
+			require.True(t, hasSeat)
+		}
+		// 4 of the 8 absentees are excluded, and the sample omits one of the other 36 validators.
+		require.Contains(t, []int{31, 32}, len(d.listOnlineMembers(d.State.Assignment.Root)))
+		d.runEpochs(1)
+	}
+}

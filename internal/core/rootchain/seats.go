@@ -1,0 +1,124 @@
+package rootchain
+
+import (
+	"github.com/salvora/salvora/internal/core/assignment"
+	"github.com/salvora/salvora/internal/core/reputation"
+	"github.com/salvora/salvora/protocol"
+)
+
+// minSeatPercent is the share of the genesis seats at which exits and releases wait for joiners. The
+// genesis is checked against the risk bound, and smaller committees are easier to capture.
+const minSeatPercent = 75
+
+// newEpochTally returns an empty tally for s.Epoch, in which validators without a seat gain no tenure.
+func newEpochTally(s *State) *reputation.Tally {
+	tally := reputation.NewTally(len(s.Validators))
+	for id := range s.Validators {
+		m := &s.Validators[id].Membership
+		if hasSeat := (m.Status == Seated) == (s.Epoch >= m.SeatEpoch); !hasSeat {
+			tally.MarkUnseated(protocol.ValidatorID(id))
+		}
+	}
+	return tally
+}
+
+// cohortChange removes members from, and admits members to, the cohort that is dealt for epoch.
+type cohortChange struct {
+	state       *State
+	epoch       protocol.Epoch
+	cohort      int
+	members     []protocol.ValidatorID // Before the change, as are cohortSizes and seatCount.
+	cohortSizes []int
+	seatCount   int
+	// minCohortSize is the number of committees that have no member of another cohort.
+	minCohortSize int
+	removedCount  int
+}
+
+// changeSeats runs in the closing block that opens s.Epoch, on its copy of the registry. The seed
+// that deals the changed cohort is released only after that block is final (S12, S13).
+func changeSeats(s *State) {
+	c := newCohortChange(s)
+	c.removeMembers(Exited, c.seatCount, func(id protocol.ValidatorID) bool { return s.Validators[id].Penalty.IsBanned })
+	c.removeMembers(Exited, c.countSpareSeats(), func(id protocol.ValidatorID) bool { return s.Validators[id].Membership.IsExitRequested })
+	releaseLimit := assignment.CountExcludable(c.seatCount-c.removedCount, countAbsentees(s))
+	c.removeMembers(Released, min(c.countSpareSeats(), releaseLimit), func(id protocol.ValidatorID) bool { return isAbsent(s, id) })
+	c.admitMembers()
+}
+
+func newCohortChange(s *State) *cohortChange {
+	c := &cohortChange{state: s, epoch: s.Epoch + 1, cohortSizes: make([]int, s.Parameters.CohortCount)}
+	c.cohort = assignment.GetMovingCohort(c.epoch, len(c.cohortSizes))
+	for _, id := range listSeated(s) {
+		c.seatCount++
+		c.cohortSizes[s.Validators[id].Cohort]++
+		if s.Validators[id].Cohort == c.cohort {
+			c.members = append(c.members, id)
+		}
+	}
+	for _, stayerCount := range countStayers(s, c.cohort) {
+		if stayerCount == 0 {
+			c.minCohortSize++
+		}
+	}
+	return c
+}
+
+func (c *cohortChange) countSpareSeats() int {
+	return c.seatCount - c.removedCount - c.state.minSeatCount
+}
+
+// removeMembers gives status to at most limit members, lowest ID first. It leaves no committee empty.
+func (c *cohortChange) removeMembers(status MembershipStatus, limit int, isRemoved func(protocol.ValidatorID) bool) {
+	maxRemovedCount := min(c.removedCount+limit, len(c.members)-c.minCohortSize)
+	for _, id := range c.members {
+		if m := &c.state.Validators[id].Membership; c.removedCount < maxRemovedCount && m.Status == Seated && isRemoved(id) {
+			m.Status, m.SeatEpoch = status, c.epoch
+			c.removedCount++
+		}
+	}
+}
+
+// admitMembers takes waiting validators by ID, so in the order in which they joined. It also completes
+// the exits of validators without a seat.
+func (c *cohortChange) admitMembers() {
+	var waiting []*Validator
+	for id := range c.state.Validators {
+		validator := &c.state.Validators[id]
+		switch m := &validator.Membership; {
+		case m.Status == Seated || m.Status == Exited:
+		case m.IsExitRequested || validator.Penalty.IsBanned:
+			m.Status, m.SeatEpoch = Exited, max(m.SeatEpoch, c.state.Epoch)
+		case m.Status == Waiting:
+			waiting = append(waiting, validator)
+		}
+	}
+	for _, validator := range waiting[:assignment.CountAdmissions(c.cohortSizes, c.cohort, c.removedCount, len(waiting))] {
+		validator.Cohort, validator.StratumScore = c.cohort, reputation.Score{}
+		validator.Membership.Status, validator.Membership.SeatEpoch = Seated, c.epoch
+	}
+}
+
+// listSeated returns the validators that have a seat in the next deal.
+func listSeated(s *State) []protocol.ValidatorID {
+	seated := make([]protocol.ValidatorID, 0, len(s.Validators))
+	for id := range s.Validators {
+		if s.Validators[id].Membership.Status == Seated {
+			seated = append(seated, protocol.ValidatorID(id))
+		}
+	}
+	return seated
+}
+
+// countStayers returns, by shard, the members of the current committees that are not in cohort.
+func countStayers(s *State, cohort int) []int {
+	counts := make([]int, len(s.Shards))
+	for shard, committee := range s.Assignment.Shards {
+		for _, id := range committee.Members {
+			if s.Validators[id].Cohort != cohort {
+				counts[shard]++
+			}
+		}
+	}
+	return counts
+}

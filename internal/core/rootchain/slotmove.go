@@ -1,0 +1,131 @@
+package rootchain
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/protocol"
+)
+
+// The root aborts a move after this many root blocks in one phase.
+const (
+	// copyTimeoutBlocks suffices for protocol.MaxMoveSize at one block of the destination for each.
+	copyTimeoutBlocks = 96
+	// freezeTimeoutBlocks bounds the wait of an account, whichever committee stalls.
+	freezeTimeoutBlocks = 12
+)
+
+// checkSlotVersion keeps the slot version of a shard within what the root has issued.
+func checkSlotVersion(parent *State, head, header *protocol.ShardHeader) error {
+	if version := header.Slots.Version; version < head.Slots.Version || version > parent.Slots.Version {
+		return fmt.Errorf("slot version %d is outside the range [%d, %d]", version, head.Slots.Version, parent.Slots.Version)
+	}
+	return nil
+}
+
+// recordUnfrozenCredits extends the positions that each move must drain, if header precedes its freeze.
+func recordUnfrozenCredits(s *State, header *protocol.ShardHeader) {
+	for index, move := range s.Slots.Moves {
+		if header.RootHeight >= move.FreezeHeight {
+			continue
+		}
+		move.Inbound = slices.Clone(move.Inbound)
+		move.Inbound[header.Shard] = header.Sent[move.Source]
+		if header.Shard == move.Source {
+			move.Outbound = header.Sent
+		}
+		s.Slots.Moves = slices.Clone(s.Slots.Moves)
+		s.Slots.Moves[index] = move
+	}
+}
+
+// advanceMoves runs at the end of each block, after the treasury has queued its payouts.
+//
+// Ownership changes here and nowhere else, while the slots are frozen. So the source's blocks debit a
+// slot only below FreezeHeight, and the destination's only from this height on (S17).
+func advanceMoves(s *State) {
+	var remaining []protocol.SlotMove
+	for _, move := range s.Slots.Moves {
+		isPinned := slices.ContainsFunc(s.Shards[move.Source].funds.listSlots(), func(slot protocol.Slot) bool { return slices.Contains(move.Slots, slot) })
+		if !move.IsFrozen() && !isPinned && move.GetImportStage(s.GetHead(move.Destination)) == protocol.ImportStaged && isFreezeTimely(s) {
+			freezeSlots(s, &move)
+		}
+		deadline := move.StartHeight + copyTimeoutBlocks
+		if move.IsFrozen() {
+			deadline = move.FreezeHeight + freezeTimeoutBlocks
+			move.IsFenced = !slices.ContainsFunc(s.Shards, func(record *ShardRecord) bool { return record.Head.RootHeight < move.FreezeHeight })
+		}
+		switch {
+		case !isPinned && areStreamsDrained(s, &move) && haveEqualDigests(s, &move):
+			endMove(s, &move, move.Destination)
+			s.MoveCounts.Completed++
+		case isPinned && move.IsFrozen() || s.Height >= deadline:
+			endMove(s, &move, move.Source)
+			s.MoveCounts.Aborted++
+		default:
+			remaining = append(remaining, move)
+		}
+	}
+	s.Slots.Moves = remaining
+}
+
+// isFreezeTimely is false while a late shard or an epoch switch would add to the wait of the frozen accounts.
+func isFreezeTimely(s *State) bool {
+	duration := GetEpochDuration(s)
+	if remaining := duration - s.getElapsed(s.epochOpened); remaining > 0 && remaining < min(2*s.Parameters.LeaderTimeout, duration/5) {
+		return false
+	}
+	return !slices.ContainsFunc(s.Shards, func(record *ShardRecord) bool {
+		return s.Timestamp.Sub(record.Head.Timestamp) >= s.Parameters.LeaderTimeout*3/4 || record.Head.Epoch != s.Epoch
+	})
+}
+
+func freezeSlots(s *State, move *protocol.SlotMove) {
+	move.FreezeHeight, move.Outbound = s.Height, s.GetHead(move.Source).Sent
+	for _, record := range s.Shards {
+		move.Inbound = append(move.Inbound, record.Head.Sent[move.Source])
+	}
+}
+
+// areStreamsDrained reports whether every credit to or from the source that precedes the freeze is applied
+// in a final block. The inbound streams complete the balances. The outbound ones settle the outcomes in the
+// replay table, whose tokens will name the destination's streams (S11).
+func areStreamsDrained(s *State, move *protocol.SlotMove) bool {
+	return move.IsCompleteAfter(s.GetHead(move.Source)) && slices.EqualFunc(s.Shards, move.Outbound, func(record *ShardRecord, sent protocol.Position) bool {
+		return record.Head.Cursors[move.Source] >= sent
+	})
+}
+
+// haveEqualDigests reports whether the destination has sealed exactly the records of the source's head.
+func haveEqualDigests(s *State, move *protocol.SlotMove) bool {
+	destination := s.GetHead(move.Destination)
+	return move.GetImportStage(destination) == protocol.ImportSealed &&
+		slices.Contains(s.GetHead(move.Source).Slots.Exports, protocol.ExportReport{Destination: move.Destination, Digest: destination.Slots.Import.Digest})
+}
+
+func endMove(s *State, move *protocol.SlotMove, owner protocol.ShardID) {
+	change := protocol.SlotChange{Slots: move.Slots, Destination: move.Destination, Owner: owner}
+	s.Slots.SlotTable, s.Slots.Changes = s.Slots.ApplyChange(change), append(slices.Clip(s.Slots.Changes), change)
+	s.Slots.Version++
+	s.planner.recordMoveEnd(s.Height, change)
+}
+
+// listSlots returns the slots of the queued payouts and unclaimed deposits. The treasury files both by
+// shard, so these slots cannot move.
+func (f *shardFunds) listSlots() (slots []protocol.Slot) {
+	for _, payout := range f.payouts {
+		slots = append(slots, payout.Payee.Slot())
+	}
+	for _, unclaimed := range f.deposits {
+		slots = append(slots, unclaimed.payer.Slot())
+	}
+	return slots
+}
+
+func codeSlotMap(c *codec.Codec, slots *protocol.SlotMap) {
+	codec.Required(c, &slots.SlotTable)
+	codec.Uint(c, &slots.Version)
+	codec.List(c, &slots.Changes, protocol.MaxConcurrentMoves)
+	codec.List(c, &slots.Moves, protocol.MaxConcurrentMoves)
+}

@@ -1,0 +1,108 @@
+// Package rootchain owns the state machine of the root chain: each shard's final head and terms, the
+// evidence behind scores, and the epochs with their assignments.
+//
+// A State is immutable. Applying a block returns a new State that shares every unchanged part, so
+// any goroutine may read one, and tables indexed by validator are copied only when they change.
+package rootchain
+
+import (
+	"time"
+
+	"github.com/salvora/salvora/internal/core/reputation"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/protocol"
+)
+
+// stalledShardTimeouts is the time without progress, in LeaderTimeouts, after which a shard is stalled.
+const stalledShardTimeouts = 3
+
+// Validator is an entry of the registry. Its score is frozen for the epoch.
+type Validator struct {
+	protocol.ValidatorInfo
+	reputation.Score
+	Cohort  int
+	Penalty Penalty
+	// StratumScore selects the validator's stratum in the next deal of its cohort.
+	StratumScore reputation.Score
+	Membership   Membership
+}
+
+// State is the root chain's state after the block at Height.
+type State struct {
+	Network    protocol.NetworkID
+	Parameters protocol.Parameters
+	Slots      protocol.SlotMap
+	Epoch      protocol.Epoch     // Of the next block.
+	EpochStart protocol.Timestamp // Of the closing block or genesis that opened Epoch.
+	Height     protocol.RootHeight
+	Timestamp  protocol.Timestamp
+	BlockHash  protocol.Hash // At genesis, the hash of the state.
+
+	Validators     []Validator       // Indexed by ValidatorID.
+	Evidence       reputation.Window // The source of the scores in Validators.
+	Assignment     *Assignment
+	NextAssignment *Assignment // Nil until the seed is recorded.
+	Shards         []*ShardRecord
+	Beacon         *BeaconKey // Signs the next seed. Nil until the first key generation completes.
+	NextBeacon     *BeaconKey // Nil unless a key is being generated or awaits the end of the epoch.
+
+	RewardPool protocol.Amount // Fees and forfeited bonds that the next closing block distributes.
+	MoveCounts MoveCounts
+
+	applyHook ApplyHook // Not part of the encoding.
+
+	minSeatCount     int
+	planner          planner
+	shortEpochDebt   int // Short epochs that no full one has made up for.
+	now              instant
+	epochOpened      instant
+	seedRecorded     instant
+	seedKey          crypto.BLSPublicKey // Signed the latest seed. Beacon may have changed since.
+	seedSignature    crypto.BLSSignature // The latest seed.
+	lastView         protocol.View       // 0 at the start of an epoch.
+	assignmentHashes []AssignmentHash
+	suspensions      []suspension // Oldest first.
+}
+
+// instant is a reading of the clock by which every deadline is measured. The clock stands still
+// while the root is stalled, because nobody can record a header or a vote during that time.
+type instant struct {
+	uptime   time.Duration // The sum of the intervals between blocks, each limited to RootTimeout.
+	runCount uint64        // The runs of root leaders that have produced a block.
+}
+
+// NewGenesisState returns the state at height 0 of the network that genesis, which must be valid, defines.
+func NewGenesisState(genesis *protocol.Genesis) *State {
+	parameters := genesis.Parameters
+	s := &State{
+		Network:    genesis.NetworkID(),
+		Parameters: parameters,
+		Slots:      protocol.SlotMap{SlotTable: protocol.NewSlotTable(parameters.ShardCount)},
+		EpochStart: genesis.Timestamp,
+		Timestamp:  genesis.Timestamp,
+		Validators: make([]Validator, len(genesis.Validators)),
+		Shards:     make([]*ShardRecord, parameters.ShardCount),
+	}
+	for id, score := range s.Evidence.ComputeScores(len(s.Validators)) {
+		s.Validators[id] = Validator{ValidatorInfo: genesis.Validators[id], Score: score, StratumScore: score, Cohort: id % parameters.CohortCount}
+		s.Validators[id].Membership.Bond = parameters.Bond
+	}
+	s.minSeatCount = len(s.Validators) - len(s.Validators)*(100-minSeatPercent)/100
+	first := dealGenesisAssignment(s)
+	for shard := range s.Shards {
+		s.Shards[shard] = newShardRecord(genesis.GetShardHeader(protocol.ShardID(shard)), first.Shards[shard])
+	}
+	first.RootRelays = drawRootRelays(s, first)
+	openEpoch(s, first)
+	for _, record := range s.Shards {
+		record.startTerm(planTerm(s, record), s.now)
+	}
+	s.BlockHash = s.Hash()
+	return s
+}
+
+func (s *State) getElapsed(since instant) time.Duration { return s.now.uptime - since.uptime }
+
+func (s *State) hasTimedOut(since instant, leaderTimeoutCount int) bool {
+	return s.getElapsed(since) >= time.Duration(leaderTimeoutCount)*s.Parameters.LeaderTimeout
+}

@@ -1,0 +1,150 @@
+package rootchain
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// DepositEpochs is the number of whole epochs after which an unclaimed deposit is refunded.
+	DepositEpochs = 4
+	// maxShardDeposits bounds a shard's unclaimed deposits. The oldest is refunded to admit another.
+	maxShardDeposits = 256
+	// targetQueuedPayouts is the queue length from which closing blocks defer a shard's payouts.
+	targetQueuedPayouts = 8 * protocol.MaxBlockPayouts
+	// maxQueuedPayouts also leaves capacity for refunds. A valid shard block applies far more than it causes.
+	maxQueuedPayouts = 2 * targetQueuedPayouts
+)
+
+// deposit is a bond that its payer has not yet claimed with a join.
+type deposit struct {
+	payer protocol.Address
+	epoch protocol.Epoch
+}
+
+// Code implements codec.Value.
+func (d *deposit) Code(c *codec.Codec) {
+	d.payer.Code(c)
+	codec.Uint(c, &d.epoch)
+}
+
+// shardFunds is the part of the treasury that belongs to one shard's accounts. Its slices are shared
+// and never modified.
+type shardFunds struct {
+	deposits []deposit          // Oldest first.
+	payouts  []protocol.Payment // From the PayoutCursor of the shard's head.
+}
+
+// Code implements codec.Value.
+func (f *shardFunds) Code(c *codec.Codec) {
+	codec.List(c, &f.deposits, maxShardDeposits)
+	codec.List(c, &f.payouts, maxQueuedPayouts)
+}
+
+func (f *shardFunds) findDeposit(payer protocol.Address) (index int, exists bool) {
+	index = slices.IndexFunc(f.deposits, func(d deposit) bool { return d.payer == payer })
+	return index, index >= 0
+}
+
+func (f *shardFunds) removeDeposit(index int) {
+	f.deposits = slices.Concat(f.deposits[:index], f.deposits[index+1:])
+}
+
+func (f *shardFunds) refundOldestDeposit(bond protocol.Amount) {
+	f.payouts = append(slices.Clip(f.payouts), protocol.Payment{Payee: f.deposits[0].payer, Amount: bond})
+	f.removeDeposit(0)
+}
+
+// checkTreasuryFlow requires that header applies a prefix of the queued payouts, so each applies once.
+func checkTreasuryFlow(s *State, record *ShardRecord, header *protocol.ShardHeader) error {
+	flow, parent, queued := &header.Treasury, &record.Head.Treasury, record.funds.payouts
+	appliedCount := flow.PayoutCursor - parent.PayoutCursor
+	if appliedCount > protocol.Position(len(queued)) {
+		return fmt.Errorf("payout cursor moves from %d to %d with %d payouts queued", parent.PayoutCursor, flow.PayoutCursor, len(queued))
+	}
+	if limit := min(protocol.MaxBlockDeposits, maxQueuedPayouts-len(queued[appliedCount:])); len(flow.Depositors) > limit {
+		return fmt.Errorf("deposit count %d exceeds the limit of %d", len(flow.Depositors), limit)
+	}
+	return flow.CheckMatch(parent.AddBlock(flow.Depositors, s.Parameters.Bond, queued[:appliedCount]))
+}
+
+// recordTreasuryFlow takes the fees and deposits of record.Head, and removes the payouts that it applied.
+func recordTreasuryFlow(s *State, record *ShardRecord, parent *protocol.ShardHeader) {
+	flow, funds := &record.Head.Treasury, &record.funds
+	s.RewardPool += record.Head.Fees - parent.Fees
+	if appliedCount := flow.PayoutCursor - parent.Treasury.PayoutCursor; appliedCount > 0 {
+		funds.payouts = slices.Concat(funds.payouts[appliedCount:])
+	}
+	for _, payer := range flow.Depositors {
+		if len(funds.deposits) == maxShardDeposits {
+			funds.refundOldestDeposit(s.Parameters.Bond)
+		}
+		funds.deposits = append(slices.Clip(funds.deposits), deposit{payer, s.Epoch})
+	}
+}
+
+// settleTreasury runs in the closing block of s.Epoch, once the registry and every record are copied.
+func settleTreasury(s *State) {
+	for id := range s.Validators {
+		settleBond(s, &s.Validators[id])
+	}
+	distributeRewards(s)
+	queuePayouts(s)
+}
+
+// settleBond forfeits the bond of a banned validator, seated or not, and returns an unlocked one.
+func settleBond(s *State, validator *Validator) {
+	switch m := &validator.Membership; {
+	case validator.Penalty.IsBanned:
+		s.RewardPool, m.Bond = s.RewardPool+m.Bond, 0
+	case m.Status == Exited && s.Epoch+1 >= m.GetUnlockEpoch(&s.Parameters):
+		m.Owed, m.Bond = m.Owed+m.Bond, 0
+	}
+}
+
+// distributeRewards divides the pool among the members of the closing epoch by trust. Capacity rests
+// on leaders' reports, so paying for it would reward false ones. The remainder stays in the pool.
+func distributeRewards(s *State) {
+	var members []*Validator
+	var totalTrust uint64
+	for _, committee := range s.Assignment.Shards {
+		for _, id := range committee.Members {
+			if member := &s.Validators[id]; member.Trust > 0 {
+				members, totalTrust = append(members, member), totalTrust+uint64(member.Trust)
+			}
+		}
+	}
+	pool := uint64(s.RewardPool)
+	for _, member := range members {
+		high, low := bits.Mul64(pool, uint64(member.Trust))
+		reward, _ := bits.Div64(high, low, totalTrust)
+		member.Membership.Owed += protocol.Amount(reward)
+		s.RewardPool -= protocol.Amount(reward)
+	}
+}
+
+// queuePayouts passes owed amounts and expired deposits to the payees' shards. What a stalled shard's
+// queue cannot take waits for a later epoch.
+func queuePayouts(s *State) {
+	for _, record := range s.Shards {
+		funds := &record.funds
+		for len(funds.deposits) > 0 && funds.deposits[0].epoch+DepositEpochs <= s.Epoch && len(funds.payouts) < targetQueuedPayouts {
+			funds.refundOldestDeposit(s.Parameters.Bond)
+		}
+		funds.payouts = slices.Clip(funds.payouts)
+	}
+	for id := range s.Validators {
+		validator := &s.Validators[id]
+		if validator.Membership.Owed == 0 {
+			continue
+		}
+		if funds := &s.Shards[s.Slots.GetOwner(validator.Identity)].funds; len(funds.payouts) < targetQueuedPayouts {
+			funds.payouts = append(funds.payouts, protocol.Payment{Payee: validator.Identity, Amount: validator.Membership.Owed})
+			validator.Membership.Owed = 0
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package rootchain_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestFeesArePaidOutByTrust(t *testing.T) {
+	const fees = protocol.Amount(1) << 62
+	d := newMembershipDriver(t, 8, 1)
+	d.runEpochs(4)
+	d.isDown[1] = true
+	d.runEpochs(2)
+	header := d.newNextHeader(0)
+	header.Fees = fees
+	d.CommitHeaders(header)
+	joiner := d.joinValidator()
+	payouts := d.closeEpoch()
+
+	validators := d.State.Validators
+	require.NotContains(t, payouts, validators[joiner].Identity)
+	require.Less(t, validators[1].Trust, validators[0].Trust)
+	require.InEpsilon(t, float64(validators[1].Trust)/float64(validators[0].Trust),
+		float64(payouts[validators[1].Identity])/float64(payouts[validators[0].Identity]), 1e-9)
+	require.Less(t, d.State.RewardPool, protocol.Amount(8))
+}
+
+func TestUnclaimedDepositsAreRefunded(t *testing.T) {
+	d := newMembershipDriver(t, 8, 2)
+	payer := d.State.Validators[d.joinValidator()].Identity
+	shard := d.commitDeposit(payer) // A second one, which no join can claim.
+	for range rootchain.DepositEpochs {
+		require.Empty(t, d.closeEpoch())
+	}
+	require.Equal(t, map[protocol.Address]protocol.Amount{payer: testBond}, d.closeEpoch())
+
+	const depositCount = 300 // More than the table holds.
+	for range depositCount {
+		d.commitDeposit(payer)
+	}
+	d.closeEpochsUntil(func() bool { return d.State.SumTreasury() == 9*testBond })
+	require.Equal(t, (1+depositCount)*testBond, d.State.GetHead(shard).Treasury.PaidOut)
+}
+
+func TestS9PayoutsApplyExactlyOnce(t *testing.T) {
+	d := newMembershipDriver(t, 8, 1)
+	d.banValidator(1)
+	require.Len(t, d.closeEpoch(), 7)
+	for _, test := range []struct {
+		edit  func(*protocol.TreasuryFlow)
+		cause string
+	}{
+		{func(f *protocol.TreasuryFlow) { f.PayoutCursor++ }, "with 7 payouts queued"},
+		{func(f *protocol.TreasuryFlow) { f.PayoutCursor-- }, "treasury flow"},
+		{func(f *protocol.TreasuryFlow) { f.PaidOut++ }, "treasury flow"},
+		{func(f *protocol.TreasuryFlow) { f.Depositors = make([]protocol.Address, 1) }, "treasury flow"},
+	} {
+		header := d.newNextHeader(0)
+		test.edit(&header.Treasury)
+		d.requireRefused(newHeaderBody(d.Certify(header)), test.cause)
+	}
+	d.CommitHeaders(d.newNextHeader(0))
+	require.Empty(t, d.State.GetPayouts(0, 0))
+	header := d.newNextHeader(0)
+	header.Treasury = protocol.TreasuryFlow{}
+	d.requireRefused(newHeaderBody(d.Certify(header)), "moves from 7 to 0")
+}

@@ -1,0 +1,60 @@
+package rootchain
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/salvora/salvora/internal/platform/merkle"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Update announces a final root state. It is safe for concurrent use, and must not be copied.
+type Update struct {
+	State *State
+	Block *protocol.RootBlock // The block that produced State. Nil at genesis.
+	Proof *protocol.RootProof // Of Block. Nil at genesis.
+	// SyncedHeight is 0 until the node has caught up (S6). From then on it is a fixed height, above
+	// every root height that the node can have seen before it started.
+	SyncedHeight protocol.RootHeight
+	// Openings are the states that opened the latest epochs, oldest first, even before the node started.
+	Openings []*State
+
+	buildTree sync.Once
+	headers   headerTree
+}
+
+// ProveHeader proves the header of shard at height, if it is the shard's head or is in Block.
+func (u *Update) ProveHeader(shard protocol.ShardID, height protocol.Height) (*protocol.HeaderProof, bool) {
+	if u.Block == nil || u.Proof == nil {
+		return nil, false
+	}
+	u.buildTree.Do(func() { u.headers = newHeaderTree(u.State, &u.Block.Body) })
+	index := slices.IndexFunc(u.headers.leaves, func(header *protocol.ShardHeader) bool {
+		return header.Shard == shard && header.Height == height
+	})
+	if index < 0 {
+		return nil, false
+	}
+	return &protocol.HeaderProof{Header: *u.headers.leaves[index], Path: u.headers.tree.Prove(index), Root: *u.Proof}, true
+}
+
+// headerTree is the list tree of RootHeader.HeadersRoot.
+type headerTree struct {
+	leaves []*protocol.ShardHeader
+	tree   *merkle.Tree
+}
+
+// newHeaderTree takes the state after body.
+func newHeaderTree(s *State, body *protocol.RootBody) headerTree {
+	leaves := make([]*protocol.ShardHeader, len(s.Shards))
+	hashes := make([]protocol.Hash, len(s.Shards))
+	for shard, record := range s.Shards {
+		leaves[shard], hashes[shard] = record.Head, record.HeadHash
+	}
+	for _, certified := range body.Headers {
+		if header := &certified.Header; header.Height != s.GetHead(header.Shard).Height {
+			leaves, hashes = append(leaves, header), append(hashes, header.Hash())
+		}
+	}
+	return headerTree{leaves, merkle.NewTree(hashes)}
+}

@@ -1,0 +1,171 @@
+package simplex
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/protocol"
+)
+
+// withholdFinalizeVotes lets blocks be notarized but not finalized.
+func (c *cluster) withholdFinalizeVotes() {
+	for _, v := range c.validators {
+		v.dropMessages(func(message host.Message) bool {
+			vote, isVote := message.(*Vote)
+			return message.Kind() == KindStatus || (isVote && vote.Statement.Kind == protocol.RootFinalize)
+		})
+	}
+}
+
+func (c *cluster) countMessages() (count int) {
+	for _, v := range c.validators {
+		count += c.GetTraffic(v.id).SentMessages
+	}
+	return count
+}
+
+func TestTrafficIsLinearAndPaced(t *testing.T) {
+	const blockCount = 12
+	for _, memberCount := range []int{4, 25, 150} {
+		c := startCluster(t, clusterOptions{memberCount: memberCount, headerCount: 10})
+		c.requireProgress(2, time.Second)
+		messageCount, syncCount, start := c.countMessages(), c.validators[0].fs.GetUsage().SyncCount, c.Elapsed()
+		c.requireProgress(blockCount, (blockCount+1)*testInterval)
+		require.Greater(t, c.Elapsed()-start, (blockCount-1)*testInterval)
+		require.LessOrEqual(t, c.countMessages()-messageCount, memberCount*(5*blockCount+blockCount/protocol.RootRunLength))
+		require.LessOrEqual(t, c.validators[0].fs.GetUsage().SyncCount-syncCount, 2*blockCount+protocol.RootRunLength+2)
+	}
+}
+
+func TestAbsentLeadersAreSkippedWithoutTimeout(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 16})
+	for offset := range runNumber(3) {
+		c.getLeader(lookaheadRuns + 2 + offset).node.Crash()
+	}
+	height := c.getHeight()
+	c.requireProgress(100, 27*time.Second)
+	require.Less(t, c.getLongestGap(height), 2*testInterval)
+}
+
+func TestKilledLeaderCostsOneTimeout(t *testing.T) {
+	runSeeds(t, 20, func(t *testing.T, seed uint64) {
+		c := startCluster(t, clusterOptions{seed: seed, memberCount: 7})
+		c.runRandomTime(2 * time.Second)
+		c.getLeader(runNumber(seed % 2)).node.Crash()
+		height := c.getHeight()
+		c.requireProgress(12, 5*time.Second)
+		require.Less(t, c.getLongestGap(height), testTimeout+testInterval)
+	})
+}
+
+func TestSilentRelaysCostOneRetry(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 40, headerCount: 40})
+	c.requireProgress(6*protocol.RootRunLength, 7*time.Second)
+	for _, relay := range c.validators[:6] {
+		relay.node.Crash()
+	}
+	height := c.getHeight()
+	c.requireProgress(3*protocol.RootRunLength, 5*time.Second)
+	require.Less(t, c.getLongestGap(height), testInterval+testTimeout/2)
+
+	c.requireProgress(1, time.Second)
+	last := c.getHeight() - 1
+	require.Less(t, c.finalTimes[last].Sub(c.chain[last].Header.Timestamp), testInterval/2, "relays were not replaced")
+}
+
+func TestBackupCollectorsFinalizeForLeader(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 7})
+	for _, v := range c.validators {
+		v.dropMessages(func(message host.Message) bool {
+			vote, isVote := message.(*Vote)
+			return isVote && vote.Statement.Kind == protocol.RootFinalize
+		})
+	}
+	c.requireProgress(20, 6*time.Second)
+}
+
+func TestTimeoutBacksOffAndRecovers(t *testing.T) {
+	runSeeds(t, 5, func(t *testing.T, seed uint64) {
+		c := startCluster(t, clusterOptions{seed: seed, memberCount: 7})
+		c.setLink(hosttest.Link{Delay: 2 * time.Second, Jitter: time.Second})
+		c.requireProgress(10, 2*time.Minute)
+		require.Greater(t, c.validators[0].engine.backoff.timeout, 4*testTimeout)
+		c.healNetwork()
+		c.requireProgress(30, 15*time.Second)
+		require.Equal(t, testTimeout, c.validators[0].engine.backoff.timeout)
+	})
+}
+
+func TestLostAtTheBoundaryEarlyMessagesCostNoRetry(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 7, epochBlocks: 6})
+	// The closing block's collector leads the next epoch, so its proposal overtakes the finalization.
+	c.getLink = func(packet hosttest.Packet) hosttest.Link {
+		if packet.Kind == KindCertificates {
+			return hosttest.Link{Delay: 60 * time.Millisecond}
+		}
+		return hosttest.DefaultLink()
+	}
+	c.requireProgress(30, 10*time.Second)
+	for index, proof := range c.chain {
+		require.Less(t, c.finalTimes[index].Sub(proof.Header.Timestamp), testInterval, "height %d", index+1)
+	}
+}
+
+func TestS5FillersFinalizeClosingBlock(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 4, epochBlocks: 5})
+	c.withholdFinalizeVotes()
+	c.RunFor(3 * time.Second)
+	for _, v := range c.validators {
+		v.interceptSend = nil
+	}
+	c.requireProgress(6, 3*time.Second)
+	closing := c.chain[4]
+	require.NotEmpty(t, closing.Descendants)
+	for _, descendant := range closing.Descendants {
+		require.Equal(t, protocol.RootFiller, descendant.Kind)
+	}
+	require.Equal(t, closing.Header.Hash(), c.chain[5].Header.Parent)
+}
+
+func TestClosingFinalizationAtFewMembersStrandsNobody(t *testing.T) {
+	runSeeds(t, 18, func(t *testing.T, seed uint64) {
+		c := startCluster(t, clusterOptions{seed: seed, memberCount: 19, epochBlocks: 4})
+		c.requireProgress(3-c.getHeight(), time.Second)
+		leader := c.getLeader(0)
+		leader.interceptSend = func(message host.Message, peers []protocol.ValidatorID) {
+			if hasCertificate(message, protocol.RootFinalize) {
+				defer leader.node.Crash()
+				peers = peers[seed%18:]
+			}
+			leader.Host.Send(message, peers...)
+		}
+		c.requireProgress(2, 3*time.Second)
+	})
+}
+
+func TestLaggingMemberCatchesUp(t *testing.T) {
+	for _, outage := range []time.Duration{time.Second, 20 * time.Second} {
+		c := startCluster(t, clusterOptions{memberCount: 7})
+		c.isBlocked = func(packet hosttest.Packet) bool { return packet.To == 0 || packet.From == 0 }
+		c.RunFor(outage)
+		c.healNetwork()
+		c.validators[1].node.Crash()
+		c.validators[2].node.Crash()
+		c.requireProgress(4, 5*time.Second)
+	}
+}
+
+func TestGetUpcomingLeaders(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 7, spareCount: 1})
+	require.Equal(t, []protocol.ValidatorID{2, 3, 4}, c.validators[0].engine.GetUpcomingLeaders(3))
+	require.Equal(t, []protocol.ValidatorID{2, 3, 4}, c.validators[7].engine.GetUpcomingLeaders(3))
+	c.validators[3].node.Crash()
+	require.True(t, c.RunUntil(func() bool {
+		return slices.Equal([]protocol.ValidatorID{2, 4, 5}, c.validators[0].engine.GetUpcomingLeaders(3))
+	}, 10*time.Second))
+}

@@ -1,0 +1,171 @@
+package simplex
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/protocol"
+)
+
+// countBlocksBy returns the number of final blocks above height that leader proposed in the only epoch.
+func (c *cluster) countBlocksBy(leader *testValidator, height protocol.RootHeight) (count int) {
+	for _, proof := range c.chain[height:] {
+		if leader.engine.instance.getLeader(proof.Header.View) == leader.id {
+			count++
+		}
+	}
+	return count
+}
+
+func TestEachRoundHasOneBlockAcrossLeadersAndEpochs(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 7, epochBlocks: 10})
+	c.setLink(hosttest.Link{Delay: 20 * time.Millisecond, Jitter: 20 * time.Millisecond})
+	c.requireProgress(60, 16*time.Second)
+	for index, proof := range c.chain[3:] {
+		require.InDelta(t, time.Duration(index)*testInterval, proof.Header.Timestamp.Sub(c.chain[3].Header.Timestamp), float64(time.Millisecond))
+	}
+}
+
+func TestLeaderThatFailsAfterItsHeartbeatIsSkipped(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 16})
+	c.getLeader(3).node.Crash()
+	height := c.getHeight()
+	c.requireProgress(20, 6*time.Second)
+	require.Less(t, c.getLongestGap(height), 2*testInterval)
+}
+
+func TestPenalizedLeaderIsSkippedWithoutTimeout(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 7, spareCount: 1})
+	leader, height := c.getLeader(1), c.getHeight()
+	leader.isPenalized = true
+	require.NotContains(t, c.validators[7].engine.GetUpcomingLeaders(3), leader.id)
+	c.requireProgress(20, 6*time.Second)
+	require.Less(t, c.getLongestGap(height), 2*testInterval)
+	require.Zero(t, c.countBlocksBy(leader, height))
+}
+
+func TestLeaderThatProposesJustBeforeTheTimeoutLosesItsRun(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 7})
+	leader, height := c.getLeader(1), c.getHeight()
+	leader.interceptSend = func(message host.Message, peers []protocol.ValidatorID) {
+		if message.Kind() != KindProposal {
+			leader.Host.Send(message, peers...)
+			return
+		}
+		leader.After(testTimeout*85/100-testInterval, func() { leader.Host.Send(message, peers...) })
+	}
+	c.requireProgress(12, 6*time.Second)
+	require.Equal(t, 1, c.countBlocksBy(leader, height))
+	require.Equal(t, testTimeout, c.validators[0].engine.backoff.timeout)
+}
+
+func TestLeaderIsTooSlowOnlyWithBothSignals(t *testing.T) {
+	for name, test := range map[string]struct {
+		hasSigned    bool
+		voteDuration time.Duration
+		isTooSlow    bool
+	}{
+		"fast":                     {true, time.Millisecond, false},
+		"omitted by collectors":    {false, time.Millisecond, false},
+		"as slow as the committee": {true, testInterval, false},
+		"slower than the quorum":   {false, testInterval, true},
+	} {
+		f := newFitness()
+		for range 16 {
+			f.recordCertificate(test.hasSigned)
+			f.recordVote(test.voteDuration, testInterval, 400)
+		}
+		require.Equal(t, test.isTooSlow, f.isTooSlow(), name)
+	}
+}
+
+func TestOverloadedMemberVotesOnlyWhenTheQuorumNeedsIt(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 4})
+	v := c.validators[3]
+	v.engine.fitness = fitness{lateCertificateCount: maxLateCertificates + 1}
+	host.Repeat(v, testInterval/2, func() { v.ReportLag(0) })
+	sentCount := c.GetTraffic(v.id).SentMessages
+	c.requireProgress(20, 7*time.Second)
+	require.Equal(t, sentCount, c.GetTraffic(v.id).SentMessages)
+
+	c.validators[1].node.Crash()
+	c.requireProgress(2, 4*time.Second)
+}
+
+func TestLeaderUsesTheNearestRelay(t *testing.T) {
+	const distantCount = 5 // The first relay of each group.
+	c := startCluster(t, clusterOptions{memberCount: 40, headerCount: 40})
+	c.getLink = func(packet hosttest.Packet) hosttest.Link {
+		if packet.From < distantCount || packet.To < distantCount {
+			return hosttest.Link{Delay: 80 * time.Millisecond}
+		}
+		return hosttest.DefaultLink()
+	}
+	c.requireProgress(8*protocol.RootRunLength, 10*time.Second)
+	for index := c.getHeight() - 2*protocol.RootRunLength; index < c.getHeight(); index++ {
+		require.Less(t, c.finalTimes[index].Sub(c.chain[index].Header.Timestamp), 80*time.Millisecond)
+	}
+}
+
+func TestRelaysThatOnlyAnswerProbesCostNoRun(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 40, headerCount: 40})
+	for _, relay := range c.validators[:13] {
+		relay.dropMessages(func(message host.Message) bool {
+			proposal, isProposal := message.(*Proposal)
+			return isProposal && relay.engine.instance.getLeader(proposal.Block.Header.View) != relay.id
+		})
+	}
+	first := c.chain[c.getHeight()-1].Header
+	c.requireProgress(24, 12*time.Second)
+	last := c.chain[c.getHeight()-1].Header
+	require.EqualValues(t, last.Height-first.Height, last.View-first.View)
+}
+
+func TestLeaderSendsALargeProposalOnlyToItsHubs(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 40, headerCount: 200})
+	leader := c.validators[25] // The first 20 are relays.
+	require.True(t, c.RunUntil(func() bool { return c.getLeader(0) == leader }, time.Minute))
+	c.validators[leader.engine.instance.disseminator.hubs[0]].dropMessages(func(message host.Message) bool {
+		proposal, isProposal := message.(*Proposal)
+		return isProposal && proposal.Route == RouteFromHub
+	})
+	height := c.getHeight()
+	c.requireProgress(2*protocol.RootRunLength, 3*time.Second)
+	require.Equal(t, protocol.RootRunLength, c.countBlocksBy(leader, height))
+	require.Equal(t, hubCount*protocol.RootRunLength, c.GetTraffic(leader.id, KindProposal).SentMessages)
+}
+
+func TestViewsLongerThanARoundDelayNoProposalOfTheRun(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 10})
+	c.getLink = func(packet hosttest.Packet) hosttest.Link {
+		if packet.Kind == KindProposal && packet.To%2 == 0 {
+			return hosttest.Link{Delay: testInterval * 6 / 5}
+		}
+		return hosttest.DefaultLink()
+	}
+	c.requireProgress(24, 7*time.Second)
+	for _, proof := range c.chain[4:] {
+		if header := proof.Header; header.View%protocol.RootRunLength != 1 {
+			require.LessOrEqual(t, header.Timestamp.Sub(hosttest.StartTime)%testInterval, time.Millisecond, "view %d", header.View)
+		}
+	}
+}
+
+func TestLeaderAvoidsANearRelayThatVotesSlowly(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 40, headerCount: 40})
+	slow := c.validators[0]
+	c.getLink = func(packet hosttest.Packet) hosttest.Link {
+		if slow.engine.instance.disseminator.voteDuration = 30 * time.Millisecond; packet.From == slow.id || packet.To == slow.id {
+			return hosttest.Link{Delay: time.Millisecond}
+		}
+		return hosttest.DefaultLink()
+	}
+	c.requireProgress(3*protocol.RootRunLength, 4*time.Second)
+	sentCount := c.GetTraffic(slow.id, KindProposal).SentMessages
+	c.requireProgress(2*protocol.RootRunLength, 3*time.Second)
+	require.Equal(t, sentCount, c.GetTraffic(slow.id, KindProposal).SentMessages)
+}

@@ -1,0 +1,284 @@
+package simplex
+
+import (
+	"crypto/ed25519"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Message kinds. A changed encoding takes a new kind.
+const (
+	KindProposal = host.KindBaseSimplex + iota
+	KindVote
+	KindCertificates
+	KindStatus
+	KindResignation
+	KindRequest
+	KindBlockResponse
+	KindQuery
+	KindQueryResponse
+	KindRelayProbe
+)
+
+const (
+	maxMessageCertificates = 16
+	// maxHighestCertificates allows one finalization, one notarization and one nullification.
+	maxHighestCertificates = 3
+)
+
+// epochMessage is a message that belongs to one consensus instance.
+type epochMessage interface {
+	host.Message
+	getEpoch() protocol.Epoch
+}
+
+// MemberState tells a restarted validator whether a member is making progress.
+type MemberState uint8
+
+// Member states.
+const (
+	MemberRunning MemberState = iota
+	MemberTimedOut
+	MemberAbstaining
+)
+
+// Statement is what a root signature asserts within an epoch. Hash is zero for a nullify vote.
+type Statement struct {
+	Kind protocol.RootVoteKind
+	View protocol.View
+	Hash protocol.Hash
+}
+
+// Code implements codec.Value.
+func (s *Statement) Code(c *codec.Codec) {
+	codec.Uint(c, &s.Kind)
+	codec.Uint(c, &s.View)
+	switch s.Kind {
+	case protocol.RootPropose, protocol.RootNotarize, protocol.RootFinalize:
+		s.Hash.Code(c)
+	case protocol.RootNullify:
+	default:
+		c.Failf("root vote kind %d is unknown", s.Kind)
+	}
+}
+
+// GetMessage returns the signed bytes (S5).
+func (s *Statement) GetMessage(network protocol.NetworkID, epoch protocol.Epoch) []byte {
+	return network.RootMessage(s.Kind, epoch, s.View, s.Hash)
+}
+
+// Certificate is a root quorum's signature on a statement: a notarization, a nullification or a
+// finalization.
+type Certificate struct {
+	Statement
+	Votes protocol.Certificate
+}
+
+// Code implements codec.Value.
+func (m *Certificate) Code(c *codec.Codec) {
+	m.Statement.Code(c)
+	m.Votes.Code(c)
+}
+
+// Proposal carries a leader's block, with the certificates that justify its parent.
+type Proposal struct {
+	Block *protocol.RootBlock
+	// Signature is by the leader's identity key: it is never aggregated, so it needs no pairing check.
+	Signature    [ed25519.SignatureSize]byte
+	Certificates []*Certificate
+	// ForwardTo lists the members to which the recipient relays the proposal. Only the leader sets it.
+	ForwardTo []protocol.ValidatorID
+	Route     Route
+}
+
+// Route is the hop of a proposal that goes through a hub.
+type Route uint8
+
+// Routes.
+const (
+	RouteWithoutHub Route = iota
+	RouteToHub            // ForwardTo lists one relay of each group.
+	RouteFromHub          // The recipient relays the proposal to its whole group.
+)
+
+// Kind implements host.Message.
+func (*Proposal) Kind() host.Kind { return KindProposal }
+
+// Code implements codec.Value.
+func (m *Proposal) Code(c *codec.Codec) {
+	codec.Required(c, &m.Block)
+	c.Fixed(m.Signature[:])
+	codec.PointerList(c, &m.Certificates, maxMessageCertificates)
+	codec.UintList(c, &m.ForwardTo, protocol.MaxCommitteeSize)
+	codec.Enum(c, &m.Route, RouteFromHub)
+}
+
+func (m *Proposal) getEpoch() protocol.Epoch { return m.Block.Header.Epoch }
+
+// Vote is one member's signature on a statement, sent to a collector.
+type Vote struct {
+	Epoch     protocol.Epoch
+	Statement Statement
+	Signature crypto.BLSSignature
+}
+
+// Kind implements host.Message.
+func (*Vote) Kind() host.Kind { return KindVote }
+
+// Code implements codec.Value.
+func (m *Vote) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Epoch)
+	m.Statement.Code(c)
+	m.Signature.Code(c)
+}
+
+func (m *Vote) getEpoch() protocol.Epoch { return m.Epoch }
+
+// Certificates carries certificates and needs no reply. An empty one is a heartbeat.
+type Certificates struct {
+	Epoch        protocol.Epoch
+	Certificates []*Certificate
+}
+
+// Kind implements host.Message.
+func (*Certificates) Kind() host.Kind { return KindCertificates }
+
+// Code implements codec.Value.
+func (m *Certificates) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Epoch)
+	codec.PointerList(c, &m.Certificates, maxMessageCertificates)
+}
+
+func (m *Certificates) getEpoch() protocol.Epoch { return m.Epoch }
+
+// Status carries the highest certificates and the uncertified votes of a member that sees no
+// progress. The recipient collects the votes, and replies if it has higher certificates.
+type Status struct {
+	Epoch        protocol.Epoch
+	Certificates []*Certificate
+	Votes        []*Vote
+}
+
+// Kind implements host.Message.
+func (*Status) Kind() host.Kind { return KindStatus }
+
+// Code implements codec.Value.
+func (m *Status) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Epoch)
+	codec.PointerList(c, &m.Certificates, maxHighestCertificates)
+	codec.PointerList(c, &m.Votes, maxPendingFinalizeVotes+1)
+}
+
+func (m *Status) getEpoch() protocol.Epoch { return m.Epoch }
+
+// Resignation is sent by the leader of View to end its run without a timeout.
+type Resignation struct {
+	Epoch protocol.Epoch
+	View  protocol.View
+}
+
+// Kind implements host.Message.
+func (*Resignation) Kind() host.Kind { return KindResignation }
+
+// Code implements codec.Value.
+func (m *Resignation) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Epoch)
+	codec.Uint(c, &m.View)
+}
+
+func (m *Resignation) getEpoch() protocol.Epoch { return m.Epoch }
+
+// Request asks for the certificates of View and earlier views or, if View is 0, for the block
+// with the given Hash.
+type Request struct {
+	Epoch protocol.Epoch
+	View  protocol.View
+	Hash  protocol.Hash
+}
+
+// Kind implements host.Message.
+func (*Request) Kind() host.Kind { return KindRequest }
+
+// Code implements codec.Value.
+func (m *Request) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Epoch)
+	codec.Uint(c, &m.View)
+	m.Hash.Code(c)
+}
+
+func (m *Request) getEpoch() protocol.Epoch { return m.Epoch }
+
+// BlockResponse answers a Request for a block.
+type BlockResponse struct {
+	Block *protocol.RootBlock
+}
+
+// Kind implements host.Message.
+func (*BlockResponse) Kind() host.Kind { return KindBlockResponse }
+
+// Code implements codec.Value.
+func (m *BlockResponse) Code(c *codec.Codec) {
+	codec.Required(c, &m.Block)
+}
+
+func (m *BlockResponse) getEpoch() protocol.Epoch { return m.Block.Header.Epoch }
+
+// Query asks a member for its highest certificates after a start (S6).
+type Query struct {
+	Epoch protocol.Epoch
+	Nonce uint64
+}
+
+// Kind implements host.Message.
+func (*Query) Kind() host.Kind { return KindQuery }
+
+// Code implements codec.Value.
+func (m *Query) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Epoch)
+	codec.Uint(c, &m.Nonce)
+}
+
+func (m *Query) getEpoch() protocol.Epoch { return m.Epoch }
+
+// QueryResponse answers the Query with the same Nonce.
+type QueryResponse struct {
+	Epoch        protocol.Epoch
+	Nonce        uint64
+	State        MemberState
+	Certificates []*Certificate
+}
+
+// Kind implements host.Message.
+func (*QueryResponse) Kind() host.Kind { return KindQueryResponse }
+
+// Code implements codec.Value.
+func (m *QueryResponse) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Epoch)
+	codec.Uint(c, &m.Nonce)
+	codec.Enum(c, &m.State, MemberAbstaining)
+	codec.PointerList(c, &m.Certificates, maxHighestCertificates)
+}
+
+func (m *QueryResponse) getEpoch() protocol.Epoch { return m.Epoch }
+
+// RelayProbe lets an upcoming leader rank the relays by round trip. A relay returns it with IsReply set.
+type RelayProbe struct {
+	Epoch   protocol.Epoch
+	View    protocol.View // Of the leader, when it sent the probe.
+	IsReply bool
+}
+
+// Kind implements host.Message.
+func (*RelayProbe) Kind() host.Kind { return KindRelayProbe }
+
+// Code implements codec.Value.
+func (m *RelayProbe) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Epoch)
+	codec.Uint(c, &m.View)
+	c.Bool(&m.IsReply)
+}
+
+func (m *RelayProbe) getEpoch() protocol.Epoch { return m.Epoch }

@@ -1,0 +1,62 @@
+package simplex
+
+import (
+	"testing"
+
+	"github.com/salvora/salvora/internal/platform/codec/codectest"
+	"github.com/salvora/salvora/protocol"
+)
+
+func newSampleCertificates() []*Certificate {
+	votes := protocol.Certificate{Signers: protocol.NewBitmap(9)}
+	return []*Certificate{
+		{Statement{protocol.RootFinalize, 7, protocol.Hash{1}}, votes},
+		{Statement{Kind: protocol.RootNullify, View: 8}, votes},
+	}
+}
+
+func newSampleVote() *Vote { return &Vote{Epoch: 3, Statement: newSampleCertificates()[0].Statement} }
+
+func FuzzProposal(f *testing.F) {
+	codectest.Fuzz(f, &Proposal{Block: &protocol.RootBlock{}, Certificates: newSampleCertificates(), ForwardTo: []protocol.ValidatorID{5}})
+}
+
+func FuzzVote(f *testing.F) {
+	codectest.Fuzz(f, newSampleVote())
+}
+
+func FuzzCertificates(f *testing.F) {
+	codectest.Fuzz(f, &Certificates{Certificates: newSampleCertificates()})
+}
+
+func FuzzStatus(f *testing.F) {
+	codectest.Fuzz(f, &Status{Certificates: newSampleCertificates(), Votes: []*Vote{newSampleVote()}})
+}
+
+func FuzzResignation(f *testing.F) {
+	codectest.Fuzz(f, &Resignation{Epoch: 3, View: 9})
+}
+
+func FuzzRequest(f *testing.F) {
+	codectest.Fuzz(f, &Request{Epoch: 3, View: 9})
+}
+
+func FuzzBlockResponse(f *testing.F) {
+	codectest.Fuzz(f, &BlockResponse{Block: &protocol.RootBlock{}})
+}
+
+func FuzzQuery(f *testing.F) {
+	codectest.Fuzz(f, &Query{Epoch: 3, Nonce: 1 << 60})
+}
+
+func FuzzQueryResponse(f *testing.F) {
+	codectest.Fuzz(f, &QueryResponse{State: MemberAbstaining, Certificates: newSampleCertificates()})
+}
+
+func FuzzRelayProbe(f *testing.F) {
+	codectest.Fuzz(f, &RelayProbe{Epoch: 3, View: 9, IsReply: true})
+}
+
+func FuzzLogRecord(f *testing.F) {
+	codectest.Fuzz(f, &logRecord{Vote: &newSampleVote().Statement, Certificate: newSampleCertificates()[1], Block: &protocol.RootBlock{}})
+}

@@ -1,0 +1,108 @@
+package transport
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"math/big"
+	"net"
+	"syscall"
+	"time"
+
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/protocol"
+)
+
+// wireVersion covers the frame format and the encoding of every message.
+const wireVersion = 1
+
+// newCertificate returns a self-signed certificate that only carries the identity key.
+func newCertificate(identity *crypto.SigningKey) (tls.Certificate, error) {
+	key := identity.Standard()
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), NotBefore: time.Unix(0, 0), NotAfter: time.Unix(1<<32, 0)}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		return tls.Certificate{}, fmt.Errorf("create TLS certificate: %w", err)
+	}
+	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}, nil
+}
+
+// runHandshake authenticates conn and adds it to its peer, or closes it. dialed is the expected
+// peer, or nil for an accepted connection.
+func (t *Transport) runHandshake(ctx context.Context, conn net.Conn, dialed *peer) error {
+	s, err := t.newSocket(conn, dialed)
+	if err != nil {
+		return err
+	}
+	// The application protocol binds the wire version and the network without an extra round trip.
+	applicationProtocol := fmt.Sprintf("salvora/%d/%x", wireVersion, t.config.Network[:])
+	var remote *peer
+	config := &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		CurvePreferences:            []tls.CurveID{tls.X25519},
+		Certificates:                []tls.Certificate{t.certificate},
+		NextProtos:                  []string{applicationProtocol},
+		ClientAuth:                  tls.RequireAnyClientCert,
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+		// The registry replaces certificate chains. TLS still proves possession of the presented key.
+		InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) (err error) {
+			if state.NegotiatedProtocol != applicationProtocol {
+				return fmt.Errorf("application protocol is %q, expected %q", state.NegotiatedProtocol, applicationProtocol)
+			}
+			if remote, err = t.identifyPeer(state.PeerCertificates[0]); err == nil && dialed != nil && remote != dialed {
+				return fmt.Errorf("peer is validator %d, expected validator %d", remote.id, dialed.id)
+			}
+			return err
+		},
+	}
+	newStream := tls.Client
+	if dialed == nil {
+		newStream = tls.Server
+	}
+	stream := newStream(s, config)
+	timeout := t.timing.handshakeTimeout
+	if dialed == nil || dialed.hasSlowHandshake {
+		timeout *= slowHandshakeFactor
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if err := stream.HandshakeContext(ctx); err != nil {
+		_ = s.Close()
+		return err
+	}
+	remote.addConnection(s, stream)
+	return nil
+}
+
+func (t *Transport) identifyPeer(certificate *x509.Certificate) (*peer, error) {
+	key, ok := certificate.PublicKey.(ed25519.PublicKey)
+	if !ok {
+		return nil, fmt.Errorf("peer key has type %T, expected Ed25519", certificate.PublicKey)
+	}
+	if id, ok := t.registry.Load().ids[protocol.Address(key)]; ok && id != t.config.Self {
+		if p := t.getPeer(id); p != nil {
+			return p, nil
+		}
+	}
+	return nil, fmt.Errorf("peer key %s is not the identity of another registered validator", protocol.Address(key))
+}
+
+// logHandshakeError warns about failed authentication, which suggests a wrong configuration.
+// Unreachable peers are routine, and are logged at debug level.
+func (t *Transport) logHandshakeError(address string, err error) {
+	var errno syscall.Errno
+	var netErr net.Error
+	if errors.As(err, &errno) || errors.As(err, &netErr) && netErr.Timeout() ||
+		errors.Is(err, io.EOF) || errors.Is(err, context.Canceled) {
+		t.config.Logger.Debug("peer is unreachable", "address", address, "error", err)
+	} else {
+		t.logWarning("peer handshake failed", "address", address, "error", err)
+	}
+}

@@ -1,0 +1,195 @@
+package trie
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+	"sort"
+	"unsafe"
+
+	"github.com/salvora/salvora/internal/platform/crypto"
+)
+
+const (
+	updateGroupSize = 32
+	// maxPrefetchSize is the start of a run after which the processor's own prefetcher takes over.
+	maxPrefetchSize = 4 << 10
+)
+
+// partitionUpdate holds the sorted new records of a partition, whose node no other trie shares.
+type partitionUpdate struct {
+	*node
+	records []byte
+}
+
+// Put returns the trie with records, concatenated in any order. Of several with one key, the last stays.
+func (t *Trie) Put(records []byte) Trie {
+	result, w := *t, newNodeWriter(t.layout)
+	w.addRecords(&result.root, 0, w.sortRecords(records))
+	for group := range slices.Chunk(w.updates, updateGroupSize) {
+		w.updatePartitions(group)
+	}
+	clear(w.updates)
+	w.updates = w.updates[:0]
+	w.finishNodes()
+	return result
+}
+
+// DeleteFunc returns the trie without the records that have the prefix and satisfy shouldDelete. Each
+// partition that loses a record is merged into one run. shouldDelete must not retain its argument.
+func (t *Trie) DeleteFunc(prefix Prefix, shouldDelete func(record string) bool) Trie {
+	w := newNodeWriter(t.layout)
+	result := Trie{layout: t.layout, root: w.deleteRecords(&t.root, 0, prefix, shouldDelete)}
+	w.writeUnhashedNodes(&result.root, 0)
+	w.finishNodes()
+	return result
+}
+
+// sortRecords returns the last record of each key, in key order.
+func (w *nodeWriter) sortRecords(records []byte) []byte {
+	l := &w.Layout
+	order, indexMask := l.sortIndices(records)
+	getRecord := func(entry uint64) []byte { return records[int(entry&indexMask)*l.RecordSize:][:l.RecordSize] }
+	compareKeys := func(a, b uint64) int { return bytes.Compare(getRecord(a)[:l.KeySize], getRecord(b)[:l.KeySize]) }
+	w.sorted = slices.Grow(w.sorted[:0], len(records))
+	sorted := w.sorted
+	for len(order) > 0 {
+		tieCount := 1
+		for tieCount < len(order) && (order[tieCount]^order[0])&^indexMask == 0 {
+			tieCount++
+		}
+		if tieCount > 1 {
+			slices.SortStableFunc(order[:tieCount], compareKeys)
+		}
+		for index, entry := range order[:tieCount] {
+			if index+1 == tieCount || compareKeys(entry, order[index+1]) != 0 {
+				sorted = append(sorted, getRecord(entry)...)
+			}
+		}
+		order = order[tieCount:]
+	}
+	return sorted
+}
+
+// sortIndices returns, in ascending order, one integer for each record: the first bits of its key, then its
+// index in the bits of indexMask. Sorting integers is several times faster than comparing keys.
+func (l *Layout) sortIndices(records []byte) (order []uint64, indexMask uint64) {
+	order = make([]uint64, len(records)/l.RecordSize)
+	indexMask = uint64(1)<<bits.Len(uint(len(order))) - 1
+	keyMask := l.getKeyMask() &^ indexMask
+	for index := range order {
+		order[index] = binary.BigEndian.Uint64(records[index*l.RecordSize:])&keyMask | uint64(index)
+	}
+	slices.Sort(order)
+	return order, indexMask
+}
+
+// addRecords overwrites n, which no other trie shares. The sorted records are on the path of n. It
+// leaves the partitions to updatePartitions.
+func (w *nodeWriter) addRecords(n *node, depth int, records []byte) {
+	count := len(records) / w.RecordSize
+	if count == 0 {
+		return
+	}
+	getBits := func(index int) uint64 { return binary.BigEndian.Uint64(records[index*w.RecordSize:]) }
+	if partition := w.getPartition(getBits(0)); partition == w.getPartition(getBits(count-1)) && n.canHold(partition) {
+		w.updates = append(w.updates, partitionUpdate{n, records})
+		return
+	}
+	children := w.copyChildren(n, depth)
+	split := w.RecordSize * sort.Search(count, func(index int) bool { return getBit(getBits(index), depth) == 1 })
+	w.addRecords(&children[0], depth+1, records[:split])
+	w.addRecords(&children[1], depth+1, records[split:])
+	w.writeBranch(n, depth, children)
+}
+
+// updatePartitions adds a run to each partition, after prefetching the runs that merge and the roots of the others.
+func (w *nodeWriter) updatePartitions(updates []partitionUpdate) {
+	var p prefetcher
+	for _, update := range updates {
+		p.addRunList(update.node)
+	}
+	p.loadAddresses()
+	var mergedCounts [updateGroupSize]int
+	for index, update := range updates {
+		mergedCounts[index] = w.countMergedRuns(update.node, len(update.records)/w.RecordSize)
+		for runIndex := range update.runs {
+			if r := &update.runs[runIndex]; runIndex < mergedCounts[index] {
+				p.addBytes(r.data[:min(r.getTagOffset(), maxPrefetchSize)])
+			} else {
+				p.addBytes(r.data[r.getTreeOffset():][:crypto.HashSize])
+			}
+		}
+	}
+	p.loadAddresses()
+	for index, update := range updates {
+		merged, kept := update.runs[:mergedCounts[index]], update.runs[mergedCounts[index]:]
+		runs := append(make([]run, 1, 1+len(kept)), kept...)
+		w.writeRun(&runs[0], w.mergeRuns(update.records, merged))
+		w.writePartition(update.node, w.getPartition(binary.BigEndian.Uint64(update.records)), runs)
+	}
+}
+
+// canHold reports whether n is empty or is the given partition.
+func (n *node) canHold(partition uint16) bool {
+	return n.count == 0 || n.runs != nil && n.partition == partition
+}
+
+// deleteRecords leaves the hashes of new nodes zero, because a collapsing parent may still move them.
+func (w *nodeWriter) deleteRecords(n *node, depth int, prefix Prefix, shouldDelete func(string) bool) node {
+	if n.children == nil {
+		return w.filterPartition(n, prefix, shouldDelete)
+	}
+	children := *n.children
+	for side := range children {
+		if depth >= prefix.BitCount || side == getBit(padBits(prefix.Key), depth) {
+			children[side] = w.deleteRecords(&n.children[side], depth+1, prefix, shouldDelete)
+		}
+	}
+	switch left, right := children[0], children[1]; {
+	case left.count+right.count == n.count:
+		return *n
+	case left.count == 0 && right.children == nil:
+		return right
+	case right.count == 0 && left.children == nil:
+		return left
+	default:
+		return node{children: &[2]node{left, right}, count: left.count + right.count}
+	}
+}
+
+func (w *nodeWriter) filterPartition(n *node, prefix Prefix, shouldDelete func(string) bool) node {
+	if n.runs == nil || !w.matchesPartition(prefix, n.partition) {
+		return *n
+	}
+	current := w.mergeRuns(nil, n.runs)
+	kept := slices.Grow(w.sorted[:0], len(current))
+	for records := unsafe.String(&current[0], len(current)); records != ""; records = records[w.RecordSize:] {
+		if record := records[:w.RecordSize]; !prefix.matchesBits(loadBits(record), 64) || !shouldDelete(record) {
+			kept = append(kept, record...)
+		}
+	}
+	switch w.sorted = kept; len(kept) {
+	case len(current):
+		return *n
+	case 0:
+		return node{}
+	}
+	runs := make([]run, 1)
+	w.writeRun(&runs[0], kept)
+	return node{partition: n.partition, runs: runs, count: runs[0].count}
+}
+
+// writeUnhashedNodes writes the new nodes of deleteRecords, now that they have their final addresses.
+func (w *nodeWriter) writeUnhashedNodes(n *node, depth int) {
+	switch {
+	case n.count == 0 || n.hash != crypto.Hash{}:
+	case n.children == nil:
+		w.writePartition(n, n.partition, n.runs)
+	default:
+		w.writeUnhashedNodes(&n.children[0], depth+1)
+		w.writeUnhashedNodes(&n.children[1], depth+1)
+		w.writeBranch(n, depth, n.children)
+	}
+}

@@ -1,0 +1,126 @@
+// Package apitest owns a test network with real API servers on loopback. Behind them, a querytest
+// network runs in real time.
+package apitest
+
+import (
+	"cmp"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/service/api"
+	"github.com/salvora/salvora/internal/service/query/querytest"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	defaultRound = 50 * time.Millisecond
+	// stepInterval is the period at which the simulated clock catches up with the real one.
+	stepInterval = 2 * time.Millisecond
+)
+
+// Options configures a Network.
+type Options struct {
+	querytest.Options // The default Round is 50 ms. StartTime, BLS and GetAPIURL are ignored.
+	// WrapHandler may put a fault in front of a validator's API.
+	WrapHandler func(protocol.ValidatorID, http.Handler) http.Handler
+}
+
+// Network is a running test network. It is safe for concurrent use.
+type Network struct {
+	Genesis *protocol.Genesis
+
+	servers    []*httptest.Server
+	mutex      sync.Mutex
+	simulation *querytest.Network
+}
+
+// NewNetwork returns a ready network, which stops when the test ends.
+func NewNetwork(t testing.TB, options Options) *Network {
+	t.Helper()
+	n := new(Network)
+	options.Round, options.BLS = cmp.Or(options.Round, defaultRound), crypto.NewBLS()
+	startTime := time.Now().Add(-options.Round)
+	options.StartTime = protocol.NewTimestamp(startTime)
+	options.GetAPIURL = func(protocol.ValidatorID) string {
+		server := httptest.NewUnstartedServer(nil)
+		n.servers = append(n.servers, server)
+		return "http://" + server.Listener.Addr().String()
+	}
+	n.simulation = querytest.NewNetwork(t, options.Options)
+	n.Genesis = n.simulation.Chain.Genesis
+	n.simulation.RunRounds(1)
+
+	for _, node := range n.simulation.Nodes {
+		handler := api.NewHandler(api.Config{
+			QueryLoop: lockedLoop{n, node}, Query: node.Service, Genesis: n.Genesis, GetTransitions: n.getTransitions,
+		})
+		if options.WrapHandler != nil {
+			handler = options.WrapHandler(node.ID(), handler)
+		}
+		server := n.servers[node.ID()]
+		server.Config.Handler, server.Config.Protocols = handler, new(http.Protocols)
+		server.Config.Protocols.SetHTTP1(true)
+		server.Config.Protocols.SetUnencryptedHTTP2(true)
+		server.Start()
+		t.Cleanup(func() { n.StopServer(node.ID()) })
+	}
+
+	var clock sync.WaitGroup
+	ctx := t.Context()
+	clock.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(stepInterval) {
+			n.Do(func(simulation *querytest.Network) {
+				simulation.World.RunFor(min(time.Since(startTime)-simulation.World.Elapsed(), options.Round))
+			})
+		}
+	})
+	t.Cleanup(clock.Wait)
+	return n
+}
+
+// Do runs action with exclusive access to the simulation.
+func (n *Network) Do(action func(*querytest.Network)) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	action(n.simulation)
+}
+
+// GetAccount returns the key of the development account at index among those of shard.
+func (n *Network) GetAccount(shard protocol.ShardID, index int) (key *protocol.SigningKey) {
+	n.Do(func(simulation *querytest.Network) { key = simulation.GetAccount(shard, index) })
+	return key
+}
+
+// NewTransfer is querytest.Network.NewTransfer.
+func (n *Network) NewTransfer(payer, payee *protocol.SigningKey, amount protocol.Amount, edits ...func(*protocol.Transfer)) (transfer *protocol.Transfer) {
+	n.Do(func(simulation *querytest.Network) { transfer = simulation.NewTransfer(payer, payee, amount, edits...) })
+	return transfer
+}
+
+// GetURL returns the API URL of a validator.
+func (n *Network) GetURL(id protocol.ValidatorID) string { return n.Genesis.Validators[id].APIURL }
+
+// StopServer closes a validator's API and its connections. The validator still answers its peers.
+func (n *Network) StopServer(id protocol.ValidatorID) {
+	_ = n.servers[id].Config.Close() // Fails only if the listener is already closed.
+}
+
+func (n *Network) getTransitions(from protocol.Epoch, limit int) (transitions []*protocol.EpochTransition) {
+	n.Do(func(simulation *querytest.Network) {
+		transitions = simulation.Transitions[min(from, protocol.Epoch(len(simulation.Transitions))):]
+	})
+	return transitions[:min(limit, len(transitions))]
+}
+
+type lockedLoop struct {
+	network *Network
+	node    *querytest.Node
+}
+
+func (l lockedLoop) Post(callback func()) {
+	l.network.Do(func(*querytest.Network) { l.node.Loop.Post(callback) })
+}

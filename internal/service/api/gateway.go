@@ -1,0 +1,30 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+
+	"connectrpc.com/connect"
+
+	"github.com/salvora/salvora/internal/service/query"
+	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
+)
+
+// maxFeeds bounds the concurrent WatchPayments calls.
+const maxFeeds = 256
+
+// NewGatewayMux returns the routes of a gateway's two services. ledger gets each call of LedgerService that
+// is within a validator's limits.
+func NewGatewayMux(gateway salvorav1connect.GatewayServiceHandler, ledger http.Handler) *http.ServeMux {
+	path, handler := salvorav1connect.NewGatewayServiceHandler(gateway, newHandlerOptions())
+	mux := newLedgerMux(ledger)
+	mux.Handle(path, limitConcurrency(limitUnaryCall(handler, maxRequestBytes), "gateway reads", maxBulkReads))
+	mux.Handle(salvorav1connect.GatewayServiceWatchPaymentsProcedure, limitConcurrency(limitWriteTime(handler), "feeds", maxFeeds))
+	return mux
+}
+
+// WriteUnavailable answers a call with the code unavailable, in the caller's protocol.
+func WriteUnavailable(writer http.ResponseWriter, request *http.Request, cause error) {
+	err := convertError(fmt.Errorf("%w: %w", query.ErrUnavailable, cause))
+	_ = connect.NewErrorWriter().Write(writer, request, err) // Fails only if the client has gone.
+}

@@ -1,0 +1,179 @@
+// Package api owns a validator's public HTTP interface: the Connect service and GET /ready. It parses
+// and bounds requests, and leaves every decision to the query loop. docs/api.md is its reference.
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
+
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/service/query"
+	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// maxRequestBytes bounds a unary request, and maxStreamMessageBytes one message of a stream or of PinState.
+	maxRequestBytes       = 128 << 10
+	maxStreamMessageBytes = 1 << 20
+
+	// Concurrent calls are bounded by class, so that no class can starve another.
+	// One client gets at most half of a class.
+	maxStreams   = 256
+	maxSubmits   = 4096
+	maxReads     = 4096
+	maxBulkReads = 64
+	maxPins      = 16
+
+	// ioTimeout is the time in which a client must send a request, or read a message.
+	ioTimeout = 10 * time.Second
+)
+
+// Loop runs callbacks on the event loop of a query.Service.
+type Loop interface {
+	Post(callback func())
+}
+
+// Config holds the dependencies of the API.
+type Config struct {
+	QueryLoop Loop
+	Query     *query.Service
+	Genesis   *protocol.Genesis
+	// GetTransitions returns the transitions that close consecutive epochs. It must be thread-safe.
+	GetTransitions func(from protocol.Epoch, limit int) []*protocol.EpochTransition
+	// SubmitAction sends an action to the root chain as this validator's operation. It runs on RootLoop.
+	SubmitAction func(rootchain.Action) error
+	RootLoop     Loop
+}
+
+// service implements salvorav1connect.LedgerServiceHandler.
+type service struct {
+	Config
+	network        protocol.NetworkID
+	refusals       *refusalLimiter
+	getGenesisJSON func() ([]byte, error)
+
+	membershipLimiter *rate.Limiter
+}
+
+// NewHandler returns the handler of all public endpoints.
+func NewHandler(config Config) http.Handler {
+	s := &service{Config: config, refusals: newRefusalLimiter(), network: config.Genesis.NetworkID(), getGenesisJSON: sync.OnceValues(config.Genesis.Marshal)}
+	s.membershipLimiter = rate.NewLimiter(maxMembershipRate, maxMembershipRate)
+	_, handler := salvorav1connect.NewLedgerServiceHandler(s, newHandlerOptions())
+	mux := newLedgerMux(handler)
+	mux.HandleFunc("GET /ready", s.serveReady)
+	return mux
+}
+
+func newHandlerOptions() connect.HandlerOption {
+	return connect.WithHandlerOptions(
+		connect.WithReadMaxBytes(maxStreamMessageBytes),
+		connect.WithCodec(jsonCodec("json")),
+		connect.WithCodec(jsonCodec("json; charset=utf-8")),
+		connect.WithCompression("gzip", nil, nil), // Hashes and signatures do not compress.
+	)
+}
+
+// newLedgerMux passes the calls of LedgerService to handler, within the limits of their classes.
+func newLedgerMux(handler http.Handler) *http.ServeMux {
+	unary := limitUnaryCall(handler, maxRequestBytes)
+	bulk := limitConcurrency(unary, "bulk reads", maxBulkReads)
+
+	mux := http.NewServeMux()
+	mux.Handle("/"+salvorav1connect.LedgerServiceName+"/", limitConcurrency(unary, "reads", maxReads))
+	mux.Handle(salvorav1connect.LedgerServiceSubmitProcedure, limitConcurrency(unary, "submissions", maxSubmits))
+	mux.Handle(salvorav1connect.LedgerServiceSubmitStreamProcedure, limitConcurrency(limitWriteTime(handler), "streams", maxStreams))
+	mux.Handle(salvorav1connect.LedgerServiceGetGenesisProcedure, bulk)
+	mux.Handle(salvorav1connect.LedgerServiceGetEpochStateProcedure, bulk)
+	mux.Handle(salvorav1connect.LedgerServiceGetStateChunkProcedure, bulk)
+	mux.Handle(salvorav1connect.LedgerServiceGetFinalBlocksProcedure, bulk)
+	mux.Handle(salvorav1connect.LedgerServiceGetEpochTransitionsProcedure, limitConcurrency(unary, "transition reads", maxStreams))
+	mux.Handle(salvorav1connect.LedgerServicePinStateProcedure, limitConcurrency(limitUnaryCall(handler, maxStreamMessageBytes), "pins", maxPins))
+	return mux
+}
+
+// limitConcurrency refuses a call at once if its client has used up its share of limit.
+func limitConcurrency(next http.Handler, class string, limit int) http.Handler {
+	slots, errorWriter := newClientSlots(limit), connect.NewErrorWriter()
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		release := slots.acquireSlot(request.RemoteAddr)
+		if release == nil {
+			err := fmt.Errorf("%w: the client has used up its share of the limit of %d concurrent %s", query.ErrBusy, limit, class)
+			_ = errorWriter.Write(writer, request, convertError(err)) // Fails only if the client has gone.
+			return
+		}
+		defer release()
+		next.ServeHTTP(writer, request)
+	})
+}
+
+// limitUnaryCall bounds the size of the request, and the time for which a slow client holds a slot.
+func limitUnaryCall(next http.Handler, maxBytes int64) http.Handler {
+	next = http.MaxBytesHandler(limitWriteTime(next), maxBytes)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// An expired read deadline cancels an HTTP/1 request, so it must cover the longest wait.
+		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(query.MaxTimeout + ioTimeout))
+		next.ServeHTTP(writer, request)
+	})
+}
+
+// limitWriteTime aborts the call of a client that stops reading.
+func limitWriteTime(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		next.ServeHTTP(deadlineWriter{writer, http.NewResponseController(writer)}, request)
+	})
+}
+
+// deadlineWriter sets a deadline only during a write, because an expired one also resets an idle stream.
+// Errors of the controller mean that the connection is closed, which the next Write reports.
+type deadlineWriter struct {
+	http.ResponseWriter
+	controller *http.ResponseController
+}
+
+func (w deadlineWriter) Write(data []byte) (count int, err error) {
+	w.runWithDeadline(func() { count, err = w.ResponseWriter.Write(data) })
+	return count, err
+}
+
+func (w deadlineWriter) Flush() { w.runWithDeadline(func() { _ = w.controller.Flush() }) }
+
+func (w deadlineWriter) runWithDeadline(write func()) {
+	_ = w.controller.SetWriteDeadline(time.Now().Add(ioTimeout))
+	write()
+	_ = w.controller.SetWriteDeadline(time.Time{})
+}
+
+// callLoop runs start on loop, and waits until it calls done or ctx ends. Only the first call counts.
+func callLoop[T any](ctx context.Context, loop Loop, start func(done func(T, error))) (T, error) {
+	type result struct {
+		value T
+		err   error
+	}
+	results := make(chan result, 1)
+	loop.Post(func() {
+		if ctx.Err() != nil {
+			return
+		}
+		start(func(value T, err error) {
+			select {
+			case results <- result{value, err}:
+			default:
+			}
+		})
+	})
+	var received result
+	select {
+	case received = <-results:
+	case <-ctx.Done():
+		received.err = ctx.Err()
+	}
+	return received.value, convertError(received.err)
+}

@@ -1,0 +1,53 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/service/query"
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+)
+
+// maxMembershipRate bounds the membership requests per second whose signatures the root loop verifies.
+const maxMembershipRate = 4
+
+func (s *service) SubmitMembership(ctx context.Context, request *salvorav1.SubmitMembershipRequest) (*salvorav1.SubmitMembershipResponse, error) {
+	action := new(rootchain.MembershipAction)
+	if err := codec.Decode(request.GetRequest(), action); err != nil {
+		return nil, newInvalidArgument(err)
+	}
+	// These checks are cheap, and only a registered validator or a depositor passes both.
+	if err := action.VerifyIdentity(s.network); err != nil {
+		return nil, newInvalidArgument(err)
+	}
+	health, err := s.FetchHealth(ctx)
+	if err != nil {
+		return nil, err
+	}
+	switch err := health.Root.CheckMembershipRequest(&action.MembershipRequest); {
+	case errors.Is(err, rootchain.ErrRequestRecorded):
+		return &salvorav1.SubmitMembershipResponse{}, nil
+	case !health.IsCaughtUp:
+		return nil, convertError(fmt.Errorf("%w: validator %d is catching up", query.ErrUnavailable, health.Self))
+	case errors.Is(err, rootchain.ErrNoDeposit):
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	case errors.Is(err, rootchain.ErrRequestTooEarly):
+		return nil, connect.NewError(connect.CodeResourceExhausted, err)
+	case err != nil:
+		return nil, newInvalidArgument(err)
+	case !s.membershipLimiter.Allow():
+		return nil, convertError(fmt.Errorf("%w: the node takes %d membership requests a second", query.ErrBusy, maxMembershipRate))
+	}
+	return callLoop(ctx, s.RootLoop, func(done func(*salvorav1.SubmitMembershipResponse, error)) {
+		if err := s.SubmitAction(action); err != nil {
+			done(nil, newInvalidArgument(err))
+			return
+		}
+		done(&salvorav1.SubmitMembershipResponse{}, nil)
+	})
+}

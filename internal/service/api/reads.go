@@ -1,0 +1,124 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/service/query"
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/protocol"
+)
+
+// maxTransitions keeps a page of the largest root committees below protocol.MaxMessageSize.
+const maxTransitions = 16
+
+// headsTimeout bounds the wait for min_root_height.
+const headsTimeout = time.Second
+
+func (s *service) GetBalance(ctx context.Context, request *salvorav1.GetBalanceRequest) (*salvorav1.GetBalanceResponse, error) {
+	address, addressErr := protocol.ParseAddress(request.GetAddress())
+	after, tokenErr := parseTokens(request.GetAfter(), len(s.Genesis.Shards))
+	timeout, timeoutErr := parseTimeout(request.GetTimeoutMs())
+	if err := cmp.Or(addressErr, tokenErr, timeoutErr); err != nil {
+		return nil, newInvalidArgument(err)
+	}
+	balance, err := callLoop(ctx, s.QueryLoop, func(done func(*query.ProvenBalance, error)) {
+		s.Query.GetBalance(address, after, timeout, done)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &salvorav1.GetBalanceResponse{
+		Balance:    balance.Amount.String(),
+		Exists:     balance.Exists,
+		Shard:      uint32(balance.Shard),
+		Height:     uint64(balance.Height),
+		RootHeight: uint64(balance.RootHeight),
+		Token:      balance.GetToken().String(),
+		Proof:      encodeOptional(balance.Proof),
+	}, nil
+}
+
+func (s *service) GetGenesis(context.Context, *salvorav1.GetGenesisRequest) (*salvorav1.GetGenesisResponse, error) {
+	data, err := s.getGenesisJSON()
+	return &salvorav1.GetGenesisResponse{NetworkId: s.network.String(), GenesisJson: string(data)}, err
+}
+
+func (s *service) GetEpochTransitions(_ context.Context, request *salvorav1.GetEpochTransitionsRequest) (*salvorav1.GetEpochTransitionsResponse, error) {
+	response := new(salvorav1.GetEpochTransitionsResponse)
+	for _, transition := range s.GetTransitions(protocol.Epoch(request.GetFromEpoch()), maxTransitions) {
+		response.Transitions = append(response.Transitions, encodeOptional(transition))
+	}
+	return response, nil
+}
+
+func (s *service) GetEpochState(ctx context.Context, request *salvorav1.GetEpochStateRequest) (*salvorav1.GetEpochStateResponse, error) {
+	if request.GetEpoch() == 0 {
+		return nil, newInvalidArgument(errors.New("epoch is 0, expected at least 1: the state of epoch 0 follows from the genesis"))
+	}
+	opening, err := callLoop(ctx, s.QueryLoop, func(done func(*rootchain.State, error)) {
+		done(s.Query.GetEpochOpening(protocol.Epoch(request.GetEpoch())))
+	})
+	if err != nil {
+		return nil, err
+	}
+	seed := opening.GetSeedSignature()
+	return &salvorav1.GetEpochStateResponse{State: opening.Encode(), Seed: seed[:]}, nil
+}
+
+func (s *service) GetHeads(ctx context.Context, request *salvorav1.GetHeadsRequest) (*salvorav1.GetHeadsResponse, error) {
+	for timeout := time.After(headsTimeout); ; {
+		var rootSignal <-chan struct{}
+		heads, err := callLoop(ctx, s.QueryLoop, func(done func([]*protocol.HeaderProof, error)) {
+			rootSignal = s.Query.GetRootSignal()
+			done(s.Query.GetHeads())
+		})
+		if err != nil {
+			return nil, err
+		}
+		height := uint64(heads[0].Root.Header.Height)
+		if height >= request.GetMinRootHeight() {
+			return &salvorav1.GetHeadsResponse{RootHeight: height, Heads: encodeHeads(heads)}, nil
+		}
+		select {
+		case <-rootSignal:
+		case <-timeout:
+			return nil, convertError(fmt.Errorf("%w: root height is %d, and min_root_height is %d", receipt.ErrBehind, height, request.GetMinRootHeight()))
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (s *service) GetStateChunk(ctx context.Context, request *salvorav1.GetStateChunkRequest) (*salvorav1.GetStateChunkResponse, error) {
+	shard, err := parseShard(request.GetShard(), len(s.Genesis.Shards))
+	if err != nil {
+		return nil, newInvalidArgument(err)
+	}
+	chunk, err := callLoop(ctx, s.QueryLoop, func(done func([]byte, error)) {
+		s.Query.GetStateChunk(shard, protocol.Height(request.GetHeight()), request.GetIndex(), done)
+	})
+	return &salvorav1.GetStateChunkResponse{Chunk: chunk}, err
+}
+
+func (s *service) GetFinalBlocks(ctx context.Context, request *salvorav1.GetFinalBlocksRequest) (*salvorav1.GetFinalBlocksResponse, error) {
+	shard, err := parseShard(request.GetShard(), len(s.Genesis.Shards))
+	if request.GetFromHeight() == 0 {
+		err = errors.New("from_height is 0, expected at least 1: the genesis header has no block")
+	}
+	if err != nil {
+		return nil, newInvalidArgument(err)
+	}
+	page, err := callLoop(ctx, s.QueryLoop, func(done func(*query.BlockPage, error)) {
+		s.Query.GetFinalBlocks(shard, protocol.Height(request.GetFromHeight()), done)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &salvorav1.GetFinalBlocksResponse{Blocks: page.Blocks, Head: encodeHead(page.Head)}, nil
+}

@@ -1,0 +1,177 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/service/query"
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/protocol"
+)
+
+// A stream whose client leaves more than this unread is closed.
+const (
+	maxQueuedReports = 4096
+	maxQueuedEvents  = 1 << 16
+)
+
+// streamIdleTimeout frees the slot of a stream that gets no message. All of its transfers have ended by then.
+const streamIdleTimeout = 2 * query.MaxTimeout
+
+// typicalProofSize is the size of a TransferProof whose path has two siblings.
+const typicalProofSize = 160
+
+type submitStream = connect.BidiStream[salvorav1.SubmitStreamRequest, salvorav1.SubmitStreamResponse]
+
+// reportQueue passes reports from the query loop, which must never block, to a stream's writer.
+type reportQueue struct {
+	reports    chan *query.Report // Closed after the last report.
+	eventCount atomic.Int64
+	cancel     context.CancelCauseFunc
+}
+
+func (q *reportQueue) push(report *query.Report) {
+	if q.eventCount.Add(countEvents(report)) <= maxQueuedEvents {
+		select {
+		case q.reports <- report:
+			return
+		default:
+		}
+	}
+	q.cancel(fmt.Errorf("%w: the client has left over %d messages or %d events unread", query.ErrBusy, maxQueuedReports, maxQueuedEvents))
+}
+
+func countEvents(report *query.Report) int64 { return int64(len(report.Events) + len(report.Heads)) }
+
+func (s *service) SubmitStream(ctx context.Context, stream *submitStream) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	queue := &reportQueue{reports: make(chan *query.Report, maxQueuedReports), cancel: cancel}
+	go func() {
+		// Receive fails once the handler has returned, which ends this goroutine.
+		if err := s.receiveBatches(ctx, stream, queue); err != nil {
+			cancel(err)
+		}
+	}()
+	for {
+		select {
+		case report, isOpen := <-queue.reports:
+			if !isOpen {
+				return convertError(context.Cause(ctx))
+			}
+			queue.eventCount.Add(-countEvents(report))
+			if err := stream.Send(encodeReport(report)); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return convertError(context.Cause(ctx))
+		}
+	}
+}
+
+// receiveBatches reads a message only after the loop has taken the previous one.
+func (s *service) receiveBatches(ctx context.Context, stream *submitStream, queue *reportQueue) error {
+	idleTimer := time.AfterFunc(streamIdleTimeout, func() {
+		queue.cancel(fmt.Errorf("%w: the stream got no message for %v", context.DeadlineExceeded, streamIdleTimeout))
+	})
+	defer idleTimer.Stop()
+	var follower *query.Stream
+	for ; ; idleTimer.Reset(streamIdleTimeout) {
+		request, err := stream.Receive()
+		isEnd := errors.Is(err, io.EOF)
+		if err != nil && !isEnd {
+			return err
+		}
+		if follower == nil {
+			if follower, err = s.openFollower(ctx, queue, request.GetEndAtCommit()); err != nil {
+				return err
+			}
+		}
+		if isEnd {
+			s.QueryLoop.Post(func() { follower.NotifyWhenIdle(func() { close(queue.reports) }) })
+			return nil
+		}
+		if err := s.submitBatch(ctx, follower, request); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *service) openFollower(ctx context.Context, queue *reportQueue, endAtCommit bool) (*query.Stream, error) {
+	options := query.StreamOptions{Client: getClient(ctx), Timeout: query.MaxTimeout, EndAtCommit: endAtCommit}
+	options.OnReport = func(report *query.Report) {
+		s.refusals.chargeReport(options.Client, report)
+		if ctx.Err() == nil {
+			queue.push(report)
+		}
+	}
+	return callLoop(ctx, s.QueryLoop, func(done func(*query.Stream, error)) { done(s.Query.OpenStream(options), nil) })
+}
+
+func (s *service) submitBatch(ctx context.Context, follower *query.Stream, request *salvorav1.SubmitStreamRequest) error {
+	if err := s.refusals.checkClient(getClient(ctx)); err != nil {
+		return err
+	}
+	if count := len(request.GetTransfers()); count > query.MaxBatchTransfers {
+		return newInvalidArgument(fmt.Errorf("%d transfers in one message exceed the limit of %d", count, query.MaxBatchTransfers))
+	}
+	after, err := parseTokens(request.GetAfter(), len(s.Genesis.Shards))
+	if err != nil {
+		return newInvalidArgument(err)
+	}
+	transfers := make([]*protocol.Transfer, len(request.GetTransfers()))
+	for index, data := range request.GetTransfers() {
+		transfers[index] = new(protocol.Transfer)
+		if err := codec.Decode(data, transfers[index]); err != nil {
+			return newInvalidArgument(fmt.Errorf("transfer %d: %w", index, err))
+		}
+	}
+	_, err = callLoop(ctx, s.QueryLoop, func(done func(struct{}, error)) {
+		follower.Add(transfers, after)
+		done(struct{}{}, nil)
+	})
+	return err
+}
+
+func encodeReport(report *query.Report) *salvorav1.SubmitStreamResponse {
+	response := &salvorav1.SubmitStreamResponse{
+		Events:      make([]*salvorav1.TransferEvent, len(report.Events)),
+		HeaderProof: encodeOptional(report.Final),
+		Heads:       encodeHeads(report.Heads),
+	}
+	// All events share two allocations.
+	events := make([]salvorav1.TransferEvent, len(report.Events))
+	proofs := make([]byte, 0, len(report.Events)*typicalProofSize)
+	var previous *receipt.TransferProof // The latest one with an outcome path.
+	var proof receipt.TransferProof
+	for index := range report.Events {
+		event, encoded := &report.Events[index], &events[index]
+		response.Events[index] = encoded
+		encoded.BodyHash, encoded.Status = event.BodyHash[:], salvorav1.Status(event.Status)
+		encoded.Reason, encoded.RetryAfterMs = event.Reason, uint32(event.RetryAfter.Milliseconds())
+		if event.Proof == nil {
+			continue
+		}
+		if proof = *event.Proof; proof.State == nil {
+			if previous != nil {
+				proof.Path = proof.Path.TruncateAfter(previous.Path.Index)
+			}
+			previous = event.Proof
+			if proof.Outcome.BodyHash == event.BodyHash {
+				encoded.BodyHash = nil
+			}
+		}
+		start := len(proofs)
+		proofs = codec.Append(proofs, &proof)
+		encoded.TransferProof = proofs[start:]
+	}
+	return response
+}

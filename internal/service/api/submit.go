@@ -1,0 +1,102 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/service/query"
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/protocol"
+)
+
+func (s *service) Submit(ctx context.Context, request *salvorav1.SubmitRequest) (*salvorav1.SubmitResponse, error) {
+	if err := s.refusals.checkClient(getClient(ctx)); err != nil {
+		return nil, convertError(err)
+	}
+	result, err := s.followTransfer(ctx, request, request.GetAfter(), false)
+	return &salvorav1.SubmitResponse{Result: result}, err
+}
+
+func (s *service) AwaitStatus(ctx context.Context, request *salvorav1.AwaitStatusRequest) (*salvorav1.AwaitStatusResponse, error) {
+	result, err := s.followTransfer(ctx, request, nil, true)
+	if result.GetStatus() == salvorav1.Status_STATUS_PENDING {
+		// A member that only watches cannot tell whether anyone has submitted the transfer.
+		result.Status, result.Reason = salvorav1.Status_STATUS_UNKNOWN, "the final state has no outcome for the transfer yet"
+	}
+	return &salvorav1.AwaitStatusResponse{Result: result}, err
+}
+
+// followTransfer returns the transfer's status once it reaches wait_for, ends or times out.
+func (s *service) followTransfer(ctx context.Context, request transferRequest, after []string, watchOnly bool) (*salvorav1.TransferStatus, error) {
+	transfer, transferErr := parseTransfer(request)
+	tokens, tokenErr := parseTokens(after, len(s.Genesis.Shards))
+	waitFor, waitErr := parseWaitFor(request.GetWaitFor())
+	timeout, timeoutErr := parseTimeout(request.GetTimeoutMs())
+	if err := cmp.Or(transferErr, tokenErr, waitErr, timeoutErr); err != nil {
+		return nil, newInvalidArgument(err)
+	}
+	// A submission outlives its call, so that a pending transfer is still forwarded.
+	options := query.StreamOptions{Client: getClient(ctx), Timeout: query.MaxTimeout, WatchOnly: watchOnly, ReportPending: true}
+	if watchOnly {
+		options.Timeout = timeout
+	}
+	result, err := callLoop(ctx, s.QueryLoop, func(done func(progress, error)) {
+		latest := progress{event: query.Event{Result: receipt.Result{
+			Status: receipt.StatusUnknown, Reason: "no member of the payer's committee has accepted the request yet",
+		}}}
+		timer := time.AfterFunc(timeout, func() { s.QueryLoop.Post(func() { done(latest, nil) }) })
+		options.OnReport = func(report *query.Report) {
+			s.refusals.chargeReport(options.Client, report)
+			if latest.applyReport(report, waitFor) {
+				timer.Stop()
+				done(latest, nil)
+			}
+		}
+		s.Query.OpenStream(options).Add([]*protocol.Transfer{transfer}, tokens)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if result.event.Status == receipt.StatusInvalid {
+		return nil, newInvalidArgument(errors.New(result.event.Reason))
+	}
+	return result.encodeStatus(), nil
+}
+
+// progress accumulates the reports about one transfer.
+type progress struct {
+	event query.Event
+	final *protocol.HeaderProof
+	heads []*protocol.HeaderProof
+}
+
+// applyReport reports whether the wait is over.
+func (p *progress) applyReport(report *query.Report, waitFor receipt.Status) bool {
+	event := report.Events[0]
+	switch {
+	case event.Status == receipt.StatusSettled:
+		p.event.Status, p.heads = event.Status, report.Heads
+	case !p.event.Status.IsProven(): // A timeout must not hide that the transfer is committed.
+		p.event, p.final = event, report.Final
+	}
+	isIntermediate := event.Status == receipt.StatusPending || event.Status == receipt.StatusCommitted
+	return !isIntermediate || event.Status >= waitFor
+}
+
+func (p *progress) encodeStatus() *salvorav1.TransferStatus {
+	status := &salvorav1.TransferStatus{
+		Status:        salvorav1.Status(p.event.Status),
+		Reason:        p.event.Reason,
+		RetryAfterMs:  uint32(p.event.RetryAfter.Milliseconds()),
+		HeaderProof:   encodeOptional(p.final),
+		TransferProof: encodeOptional(p.event.Proof),
+		Heads:         encodeHeads(p.heads),
+	}
+	for _, token := range p.event.Tokens {
+		status.Tokens = append(status.Tokens, token.String())
+	}
+	return status
+}

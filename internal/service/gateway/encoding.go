@@ -1,0 +1,97 @@
+package gateway
+
+import (
+	"cmp"
+	"encoding/hex"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	"github.com/salvora/salvora/internal/service/paymentstore"
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	defaultPageEvents = 100
+	maxPageEvents     = 1000
+)
+
+func parseHistoryRequest(request *salvorav1.GetHistoryRequest, shardCount int) (query *paymentstore.Query, err error) {
+	if request.GetLimit() > maxPageEvents {
+		return nil, fmt.Errorf("limit is %d, expected at most %d", request.GetLimit(), maxPageEvents)
+	}
+	query = &paymentstore.Query{IsDescending: true, Limit: cmp.Or(int(request.GetLimit()), defaultPageEvents), OmitProofs: request.GetOmitProofs()}
+	if id := request.GetTransferId(); id != "" {
+		query.TransferID = new(protocol.TransferID)
+		err = query.TransferID.UnmarshalText([]byte(id))
+	} else {
+		query.Address, err = protocol.ParseAddress(request.GetAddress())
+	}
+	if err == nil && request.GetCursor() != "" {
+		query.Cursor, err = protocol.ParseFeedCursor(request.GetCursor(), shardCount)
+	}
+	return query, err
+}
+
+func parseWatchRequest(request *salvorav1.WatchPaymentsRequest, shardCount int) (query *paymentstore.Query, err error) {
+	query = &paymentstore.Query{Cursor: protocol.NewGenesisCursor(shardCount), Limit: maxPageEvents, OmitProofs: request.GetOmitProofs()}
+	if query.Address, err = protocol.ParseAddress(request.GetAddress()); err == nil && request.GetCursor() != "" {
+		query.Cursor, err = protocol.ParseFeedCursor(request.GetCursor(), shardCount)
+	}
+	return query, err
+}
+
+// newPrunedError names the first gap of page, which must have a ResumeCursor.
+func newPrunedError(page *paymentstore.Page) error {
+	shard := 0
+	for page.Cursor[shard] == page.ResumeCursor[shard] {
+		shard++
+	}
+	start := min(page.Cursor[shard], page.ResumeCursor[shard])
+	end := max(page.Cursor[shard], page.ResumeCursor[shard])
+	detail, err := connect.NewErrorDetail(&salvorav1.Gap{ResumeCursor: page.ResumeCursor.String()})
+	if err != nil {
+		return err
+	}
+	pruned := connect.NewError(connect.CodeNotFound,
+		fmt.Errorf("pruned: the gateway lacks heights %d to %d of shard %d", start.GetHeight(), (end-1).GetHeight(), shard))
+	pruned.AddDetail(detail)
+	return pruned
+}
+
+func encodeEvents(events []paymentstore.Event) []*salvorav1.PaymentEvent {
+	messages := make([]*salvorav1.PaymentEvent, len(events))
+	for index, event := range events {
+		status := salvorav1.Status_STATUS_REJECTED
+		if event.Result == protocol.ResultCommitted {
+			status = salvorav1.Status_STATUS_COMMITTED
+		}
+		messages[index] = &salvorav1.PaymentEvent{
+			Transfer:      encodeTransfer(event.Transfer),
+			Status:        status,
+			Shard:         uint32(event.Shard),
+			Height:        uint64(event.Offset.GetHeight()),
+			Index:         uint32(event.Offset.GetIndex()),
+			TimestampMs:   uint64(event.Timestamp),
+			BlockProof:    event.BlockProof,
+			TransferProof: event.TransferProof,
+		}
+	}
+	return messages
+}
+
+func encodeTransfer(transfer *protocol.Transfer) *salvorav1.Transfer {
+	message := &salvorav1.Transfer{
+		NetworkId:    transfer.Network.String(),
+		Payer:        transfer.Payer.String(),
+		Id:           transfer.ID.String(),
+		ValidUntilMs: uint64(transfer.ValidUntil),
+		Reference:    transfer.Reference,
+		Signature:    hex.EncodeToString(transfer.Signature[:]),
+	}
+	for _, payment := range transfer.Payments {
+		message.Payments = append(message.Payments, &salvorav1.Payment{Payee: payment.Payee.String(), Amount: payment.Amount.String()})
+	}
+	return message
+}

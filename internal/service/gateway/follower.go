@@ -1,0 +1,123 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/platform/realtime"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// downloadTimeout bounds the download of a shard's backlog, after which the failure is logged.
+	downloadTimeout = 2 * time.Minute
+	// prunedConfirmations is the number of consecutive downloads, each from several nodes, that must find
+	// a block pruned before it becomes a permanent gap.
+	prunedConfirmations = 3
+	// maxQueuedBytes bounds the payloads of all shards that wait for the store, and maxQueuedDownloads the
+	// downloads of one shard.
+	maxQueuedBytes     = 1 << 30
+	maxQueuedDownloads = 1024
+)
+
+// download is a run of verified blocks that ends at head.
+type download struct {
+	blocks []*protocol.ShardBlock
+	head   *protocol.HeaderProof
+}
+
+// computeWeight returns the download's share of maxQueuedBytes.
+func (d download) computeWeight() (byteCount int64) {
+	for _, block := range d.blocks {
+		byteCount += int64(block.Header.PayloadSize)
+	}
+	return min(byteCount, maxQueuedBytes)
+}
+
+// follower downloads one shard's final blocks. Validators soon prune them, so it waits neither for another
+// shard nor, within the bounds of its queue, for the store.
+type follower struct {
+	config      *Config
+	ledger      *client.Client
+	queuedBytes *semaphore.Weighted // Of maxQueuedBytes, shared by all followers.
+	shard       protocol.ShardID
+
+	nextHeight  protocol.Height
+	prunedCount int // Of the downloads since the last successful one.
+}
+
+// followBlocks passes each download to write, in order. It returns the error of write or of ctx.
+func (f *follower) followBlocks(ctx context.Context, write func(download) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	queue := make(chan download, maxQueuedDownloads)
+	group.Go(func() error { return f.fillQueue(ctx, queue) })
+	group.Go(func() error {
+		for {
+			select {
+			case next := <-queue:
+				if err := write(next); err != nil {
+					return err
+				}
+				f.queuedBytes.Release(next.computeWeight())
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	})
+	return group.Wait()
+}
+
+// fillQueue retries every failed download until ctx ends.
+func (f *follower) fillQueue(ctx context.Context, queue chan<- download) error {
+	for ctx.Err() == nil {
+		if next := f.downloadBlocks(ctx); len(next.blocks) > 0 && f.queuedBytes.Acquire(ctx, next.computeWeight()) == nil {
+			select {
+			case queue <- next:
+				f.nextHeight = next.head.Header.Height + 1
+			case <-ctx.Done():
+			}
+		}
+		realtime.Sleep(ctx, f.config.Genesis.Parameters.RootInterval/2)
+	}
+	return ctx.Err()
+}
+
+func (f *follower) downloadBlocks(ctx context.Context) download {
+	downloadCtx, cancel := context.WithTimeout(ctx, downloadTimeout)
+	defer cancel()
+	blocks, head, err := f.ledger.GetProvenBlocks(downloadCtx, f.shard, f.nextHeight)
+	switch {
+	case err == nil:
+		f.prunedCount = 0
+	case errors.Is(err, client.ErrPruned):
+		err = f.skipPrunedBlocks(downloadCtx)
+	}
+	if err != nil && ctx.Err() == nil {
+		f.config.Logger.Warn("download failed", "shard", f.shard, "error", err)
+	}
+	return download{blocks, head}
+}
+
+// skipPrunedBlocks moves a quarter of the way to the head, because no node reports its oldest block.
+func (f *follower) skipPrunedBlocks(ctx context.Context) error {
+	f.prunedCount++
+	if f.prunedCount < prunedConfirmations {
+		return nil
+	}
+	if f.prunedCount == prunedConfirmations {
+		f.config.Logger.Warn("validators have pruned the next block; history will have a gap", "shard", f.shard, "height", f.nextHeight)
+	}
+	heads, err := f.ledger.GetHeads(ctx)
+	if err != nil {
+		return err
+	}
+	if head := heads.Headers[f.shard].Height; head > f.nextHeight {
+		f.nextHeight += (head - f.nextHeight + 3) / 4
+	}
+	return nil
+}

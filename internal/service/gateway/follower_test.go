@@ -1,0 +1,44 @@
+package gateway
+
+import (
+	"errors"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/service/api/apitest"
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestFeedGapDownloadsContinueWhileTheStoreIsBlocked(t *testing.T) {
+	t.Parallel()
+	genesis := apitest.NewNetwork(t, apitest.Options{}).Genesis
+	ledger := apitest.NewClient(t, client.Options{Genesis: genesis})
+	config := &Config{Genesis: genesis, Logger: slog.New(slog.DiscardHandler)}
+	f := &follower{config: config, ledger: ledger, queuedBytes: semaphore.NewWeighted(maxQueuedBytes), nextHeight: 1}
+
+	errDiskFull, expectedHeight, writeCount := errors.New("the disk is full"), protocol.Height(1), 0
+	err := f.followBlocks(t.Context(), func(current download) error {
+		assert.Equal(t, expectedHeight, current.blocks[0].Header.Height)
+		expectedHeight = current.head.Header.Height + 1
+		assert.Eventually(t, func() bool {
+			remainingBytes := maxQueuedBytes - current.computeWeight()
+			isQueueEmpty := f.queuedBytes.TryAcquire(remainingBytes)
+			if isQueueEmpty {
+				f.queuedBytes.Release(remainingBytes)
+			}
+			return !isQueueEmpty
+		}, time.Minute, time.Millisecond)
+		writeCount++
+		if writeCount == 3 {
+			return errDiskFull
+		}
+		return nil
+	})
+	require.ErrorIs(t, err, errDiskFull)
+}

@@ -1,0 +1,86 @@
+package gateway_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/service/api/apitest"
+	"github.com/salvora/salvora/internal/service/query/querytest"
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestS10RetiredProofsCountOnlyFromTheGenesis(t *testing.T) {
+	f := newFixture(t, apitest.Options{})
+	f.startGateway()
+	f.network.Do(func(simulation *querytest.Network) { simulation.IsReshuffling = true })
+	var expected []protocol.TransferID
+	for f.ledger.GetCheckpoint().Epoch < 7 {
+		expected = append([]protocol.TransferID{f.payMerchant(1)}, expected...)
+	}
+	history, err := f.readHistory(f.getCursor())
+	require.NoError(t, err)
+	require.Equal(t, expected, history)
+
+	f.ledger = f.newClient(client.Options{Checkpoint: new(f.ledger.GetCheckpoint())})
+	_, err = f.readHistory(f.getCursor())
+	require.ErrorIs(t, err, receipt.ErrRetiredEpoch)
+	cursor := f.getCursor()
+	f.requireFeed(f.url, cursor, f.payMerchant(0))
+}
+
+func TestGatewayWorksAfterMostValidatorAPIsStop(t *testing.T) {
+	f := newFixture(t, apitest.Options{})
+	f.startGateway()
+	f.ledger = f.newClient(client.Options{URLs: []string{f.url}, DisableDirect: true})
+	first := f.payMerchant(0)
+	for id := range protocol.ValidatorID(len(f.network.Genesis.Validators) - 2) {
+		f.network.StopServer(id)
+	}
+	f.requireFeed(f.url, protocol.NewGenesisCursor(shardCount), first, f.payMerchant(1))
+}
+
+func TestCursorFromTheFutureIsBehind(t *testing.T) {
+	f := newFixture(t, apitest.Options{})
+	f.startGateway()
+	_, err := f.fetchFirstMessage(&salvorav1.WatchPaymentsRequest{Address: f.merchant.String(), Cursor: "c1.1-0.999999-0"})
+	require.ErrorContains(t, err, "unavailable: behind")
+}
+
+func TestInvalidRequestNamesTheCause(t *testing.T) {
+	f := newFixture(t, apitest.Options{})
+	f.startGateway()
+	for body, expectedError := range map[string]string{
+		`{}`:                   "invalid address",
+		`{"transfer_id":"12"}`: "transfer id",
+		`{"limit":1001}`:       "limit is 1001",
+		`{"cursor":"c1.1-0","address":"` + f.merchant.String() + `"}`: "each of 2 shards",
+	} {
+		var request salvorav1.GetHistoryRequest
+		require.NoError(t, protojson.Unmarshal([]byte(body), &request))
+		_, err := f.service.GetHistory(f.ctx, &request)
+		require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err))
+		require.ErrorContains(t, err, expectedError)
+	}
+}
+
+func TestClientReportsMissingGateway(t *testing.T) {
+	f := newFixture(t, apitest.Options{})
+	_, err := f.readFeed(f.network.GetURL(0), protocol.NewGenesisCursor(shardCount))
+	require.ErrorContains(t, err, "is not a gateway")
+
+	listener, url := f.openListener()
+	defer listener.Close()
+	reader, err := f.ledger.NewGateway(url, 100*time.Millisecond)
+	require.NoError(t, err)
+	_, err = reader.GetHistory(f.ctx, f.merchant, f.getCursor(), 1)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.ErrorContains(t, err, "no answer for 100ms")
+}

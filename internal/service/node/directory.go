@@ -1,0 +1,114 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/internal/platform/transport"
+	"github.com/salvora/salvora/protocol"
+)
+
+// peerFileName is the file in the data directory that holds the result of the first lookup.
+const peerFileName = "peers"
+
+// peerDirectory is the identity and peer address of every validator at one root height.
+type peerDirectory struct {
+	height    protocol.RootHeight
+	endpoints []transport.Endpoint // By validator ID.
+}
+
+// Code implements codec.Value.
+func (d *peerDirectory) Code(c *codec.Codec) {
+	c.Version("peer directory", 1)
+	codec.Uint(c, &d.height)
+	codec.ListFunc(c, &d.endpoints, protocol.MaxValidators, func(c *codec.Codec, endpoint *transport.Endpoint) {
+		endpoint.Identity.Code(c)
+		c.Text(&endpoint.Address, protocol.MaxEndpointSize)
+	})
+}
+
+func getEndpoint(info *protocol.ValidatorInfo) transport.Endpoint {
+	return transport.Endpoint{Identity: info.Identity, Address: info.PeerAddress}
+}
+
+// updateFrom replaces endpoints, and reports true, if state is newer and its registry differs.
+func (d *peerDirectory) updateFrom(state *rootchain.State) bool {
+	registry := state.Validators
+	getEntry := func(id int) transport.Endpoint {
+		endpoint := getEndpoint(&registry[id].ValidatorInfo)
+		endpoint.IsRevoked = rootchain.IsRevoked(state, protocol.ValidatorID(id))
+		return endpoint
+	}
+	isCurrent := len(registry) == len(d.endpoints)
+	for id := 0; isCurrent && id < len(registry); id++ {
+		isCurrent = d.endpoints[id] == getEntry(id)
+	}
+	if isCurrent || state.Height < d.height {
+		return false
+	}
+	d.height, d.endpoints = state.Height, make([]transport.Endpoint, len(registry))
+	for id := range registry {
+		d.endpoints[id] = getEntry(id)
+	}
+	return true
+}
+
+// assignID sets identity.ID, and reports false if the directory does not list identity.
+func (d *peerDirectory) assignID(identity *Identity) bool {
+	address := identity.Keys.Identity.Public()
+	index := slices.IndexFunc(d.endpoints, func(endpoint transport.Endpoint) bool { return endpoint.Identity == address })
+	identity.ID = protocol.ValidatorID(max(index, 0))
+	return index >= 0
+}
+
+// loadPeerDirectory returns a directory that lists identity, and sets identity.ID. Peers accept only
+// registered validators, so one that is not in the genesis finds its ID as a light client (S10).
+func loadPeerDirectory(ctx context.Context, config *Config, identity *Identity, data storage.FS, logger *slog.Logger) (*peerDirectory, error) {
+	peers := new(peerDirectory)
+	for _, info := range identity.Genesis.Validators {
+		peers.endpoints = append(peers.endpoints, getEndpoint(&info))
+	}
+	if peers.assignID(identity) {
+		return peers, identity.checkRegistration(config, identity.Genesis.Validators[identity.ID])
+	}
+	stored, err := storage.ReadFile(data, peerFileName)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, storage.ErrCorrupt) {
+		return nil, err
+	}
+	if peers = new(peerDirectory); err == nil && codec.Decode(stored, peers) == nil && peers.assignID(identity) {
+		return peers, nil
+	}
+	state, err := awaitRegistration(ctx, config, identity, logger)
+	if err != nil {
+		return nil, fmt.Errorf("key_file: no validator in %s has the keys in %s, and the lookup failed: %w", config.GenesisFile, config.KeyFile, err)
+	}
+	peers = new(peerDirectory)
+	peers.updateFrom(state)
+	peers.assignID(identity)
+	if err := identity.checkRegistration(config, state.Validators[identity.ID].ValidatorInfo); err != nil {
+		return nil, err
+	}
+	return peers, storage.WriteFile(data, peerFileName, codec.Encode(peers))
+}
+
+func awaitRegistration(ctx context.Context, config *Config, identity *Identity, logger *slog.Logger) (*rootchain.State, error) {
+	ledgerClient, err := config.NewClient(identity.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	defer ledgerClient.Close()
+	address := protocol.Address(identity.Keys.Identity.Public())
+	logger.Info(`waiting for the registry to list this validator; "salvora validator join" registers it`, "identity", address)
+	return ledgerClient.AwaitEpochState(ctx, func(state *client.EpochState) (bool, error) {
+		_, isRegistered := state.FindIdentity(address)
+		return isRegistered, nil
+	})
+}

@@ -1,0 +1,42 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/salvora/salvora/internal/platform/keys"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Identity is the network, registry index and secret keys of a running validator.
+type Identity struct {
+	Genesis *protocol.Genesis
+	Network protocol.NetworkID
+	ID      protocol.ValidatorID
+	Keys    *keys.Validator
+}
+
+// loadIdentity reads the genesis and key files. It leaves ID to loadPeerDirectory.
+func loadIdentity(config *Config) (*Identity, error) {
+	genesis, err := protocol.ReadGenesis(config.GenesisFile)
+	// A development network has one owner, so there is no rogue key to find (S2), and checking costs
+	// a pairing for each pair of validators.
+	if err == nil && !genesis.Parameters.Development {
+		err = genesis.VerifyKeys()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("genesis_file: %w", err)
+	}
+	secrets, err := keys.ReadValidator(config.KeyFile)
+	if err != nil {
+		return nil, fmt.Errorf("key_file: %w", err)
+	}
+	return &Identity{Genesis: genesis, Network: genesis.NetworkID(), Keys: secrets}, nil
+}
+
+// checkRegistration checks that the keys and config agree with the registry entry.
+func (i *Identity) checkRegistration(config *Config, entry protocol.ValidatorInfo) error {
+	if entry.VotingKey != i.Keys.Voting.Public() {
+		return fmt.Errorf("key_file: validator %d is registered with another voting key than the one in %s", i.ID, config.KeyFile)
+	}
+	return config.CheckPeerAddress(config.GetAddresses().ApplyTo(entry).PeerAddress)
+}

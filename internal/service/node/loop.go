@@ -1,0 +1,181 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/hardware"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/transport"
+	"github.com/salvora/salvora/internal/service/metrics"
+	"github.com/salvora/salvora/protocol"
+)
+
+// A loop handles peer messages for messageTimeSlice before it runs timers and posted calls. The slice doubles,
+// up to maxMessageTimeSlice, while messages remain: long calls would otherwise starve them.
+const (
+	messageTimeSlice    = 5 * time.Millisecond
+	maxMessageTimeSlice = 40 * time.Millisecond
+)
+
+// rootCPUShare is the share of an emulated CPU that the root loop gets while the process is busy: what the
+// Go scheduler gives it on a real machine, beside one long computation.
+const rootCPUShare = 0.5
+
+// loopGroup is what the event loops of one validator share.
+type loopGroup struct {
+	ctx        context.Context // canceled by Fail or by shutdown
+	cancel     context.CancelCauseFunc
+	transport  *transport.Transport
+	traffic    *metrics.Peers
+	limiter    *hardware.Limiter
+	logger     *slog.Logger
+	startTime  time.Time
+	loops      []*loop
+	goroutines sync.WaitGroup // the loops and their background work
+}
+
+func newLoopGroup(peers *transport.Transport, traffic *metrics.Peers, limiter *hardware.Limiter, logger *slog.Logger) *loopGroup {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	return &loopGroup{ctx: ctx, cancel: cancel, transport: peers, traffic: traffic, limiter: limiter, logger: logger, startTime: time.Now()}
+}
+
+// addLoop returns a loop that runs from start onwards. cpuShare applies only to an emulated CPU.
+func (g *loopGroup) addLoop(policy transport.OverflowPolicy, cpuShare float64) *loop {
+	l := &loop{group: g, random: rand.New(rand.NewChaCha8(crypto.GenerateSeed())), wakeup: make(chan struct{}, 1)}
+	l.inbox, l.task = transport.NewInbox(policy, l.wake), g.limiter.NewTask(cpuShare)
+	g.loops = append(g.loops, l)
+	return l
+}
+
+func (g *loopGroup) start() {
+	for _, l := range g.loops {
+		g.goroutines.Go(l.run)
+	}
+}
+
+// stop returns when no callback or background work runs, so nothing writes to disk afterwards.
+func (g *loopGroup) stop() {
+	g.cancel(nil)
+	g.goroutines.Wait()
+}
+
+// loop implements host.Host with one goroutine, the system clock and the peer transport.
+type loop struct {
+	group  *loopGroup
+	inbox  *transport.Inbox
+	task   *hardware.Task
+	random *rand.Rand
+	wakeup chan struct{}
+
+	mutex  sync.Mutex
+	posted []func() // bounded by its callers: timers, other loops and the API's request limits
+}
+
+var _ host.Host = (*loop)(nil)
+
+// run handles messages before timers, so that a timeout that expired during a long callback does
+// not overtake the queued message that would have canceled it.
+func (l *loop) run() {
+	var callbacks []func()
+	slice := messageTimeSlice
+	for {
+		select {
+		case <-l.wakeup:
+		case <-l.group.ctx.Done():
+			return
+		}
+		l.task.Resume()
+		sliceEnd, nextSlice := l.Elapsed()+slice, min(2*slice, maxMessageTimeSlice)
+		slice = messageTimeSlice
+		for l.isRunning() && l.group.transport.Dispatch(l.inbox) {
+			if l.Elapsed() > sliceEnd {
+				slice = nextSlice
+				l.wake()
+				break
+			}
+		}
+
+		l.mutex.Lock()
+		callbacks, l.posted = l.posted, callbacks[:0]
+		l.mutex.Unlock()
+		for _, callback := range callbacks {
+			if l.isRunning() {
+				callback()
+			}
+		}
+		clear(callbacks)
+		l.task.Pause()
+	}
+}
+
+func (l *loop) isRunning() bool { return l.group.ctx.Err() == nil }
+
+func (l *loop) wake() {
+	select {
+	case l.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+func (l *loop) Now() protocol.Timestamp { return protocol.NewTimestamp(time.Now()) }
+
+func (l *loop) Elapsed() time.Duration { return time.Since(l.group.startTime) }
+
+func (l *loop) After(delay time.Duration, callback func()) (cancel func()) {
+	isCanceled := false // The timer may have posted its call already.
+	timer := time.AfterFunc(delay, func() {
+		l.Post(func() {
+			if !isCanceled {
+				callback()
+			}
+		})
+	})
+	return func() {
+		isCanceled = true
+		timer.Stop()
+	}
+}
+
+func (l *loop) Post(callback func()) {
+	l.mutex.Lock()
+	l.posted = append(l.posted, callback)
+	l.mutex.Unlock()
+	l.wake()
+}
+
+func (l *loop) RunBackground(work, done func()) {
+	l.group.goroutines.Go(func() {
+		if l.isRunning() {
+			work()
+			l.Post(done)
+		}
+	})
+}
+
+func (l *loop) Send(message host.Message, peers ...protocol.ValidatorID) {
+	// A peer sees a result only when an emulated CPU would have computed it.
+	l.task.Pause()
+	l.task.Resume()
+	if l.isRunning() {
+		l.group.transport.Send(message, peers...)
+	}
+}
+
+func (l *loop) Register(kind host.Kind, handler host.Handler) {
+	l.group.transport.Register(kind, l.inbox, l.group.traffic.WrapHandler(kind, handler))
+}
+
+func (l *loop) KeepConnected(group string, peers []protocol.ValidatorID) {
+	l.group.transport.KeepConnected(group, peers)
+}
+
+func (l *loop) Random() *rand.Rand { return l.random }
+
+func (l *loop) Logger() *slog.Logger { return l.group.logger }
+
+func (l *loop) Fail(err error) { l.group.cancel(err) }

@@ -1,0 +1,315 @@
+// Package node runs one validator as a process: it owns the configuration file, the data directory,
+// the event loops behind host.Host, and the peer, API and admin listeners.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/hardware"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/internal/platform/transport"
+	"github.com/salvora/salvora/internal/service/api"
+	"github.com/salvora/salvora/internal/service/metrics"
+	"github.com/salvora/salvora/internal/service/probe"
+	"github.com/salvora/salvora/internal/service/query"
+	"github.com/salvora/salvora/internal/service/validator"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// releaseTimeout is how long a killed predecessor may take to release the data directory and ports.
+	releaseTimeout      = 2 * time.Second
+	releasePollInterval = 50 * time.Millisecond
+	// networkFileName is the file in the data directory that holds the network ID.
+	networkFileName = "network"
+)
+
+// LoopName identifies one of a validator's event loops.
+type LoopName string
+
+// The event loops of a validator.
+const (
+	RootLoop  LoopName = "root"
+	ShardLoop LoopName = "shard"
+	QueryLoop LoopName = "query"
+)
+
+// Options holds optional hooks through which fault injection wraps an honest validator.
+type Options struct {
+	// Configure is called once the identity is known, and may set the other hooks.
+	Configure   func(identity *Identity, hooks *Options) error
+	WrapHost    func(identity *Identity, name LoopName, loop host.Host) host.Host
+	WrapHandler func(handler http.Handler) http.Handler
+	WrapConn    transport.ConnWrapper
+	OnUpdate    func(*rootchain.Update) // called on the root loop
+}
+
+type node struct {
+	config    *Config
+	options   Options
+	identity  *Identity
+	logger    *slog.Logger
+	limiter   *hardware.Limiter
+	registry  *prometheus.Registry
+	traffic   *metrics.Peers
+	transport *transport.Transport
+	peers     *peerDirectory
+	loops     *loopGroup
+	cleanups  []func() // run in reverse order at shutdown
+}
+
+// Run runs a validator, and logs to config.LogFile or else to logOutput. It returns nil after ctx is
+// canceled, or the cause of a local failure.
+func Run(ctx context.Context, config *Config, logOutput io.Writer, options Options) error {
+	level, err := config.parseLogLevel()
+	if err != nil {
+		return err
+	}
+	identity, err := loadIdentity(config)
+	if err != nil {
+		return err
+	}
+	if config.LogFile != "" {
+		file, err := openLogFile(config.LogFile)
+		if err != nil {
+			return fmt.Errorf("log_file: %w", err)
+		}
+		defer file.Close()
+		logOutput = file
+	}
+	defer tuneGC()()
+	logger := slog.New(slog.NewTextHandler(logOutput, &slog.HandlerOptions{Level: level}))
+	n := &node{config: config, options: options, identity: identity, logger: logger}
+	defer func() {
+		for _, cleanup := range slices.Backward(n.cleanups) {
+			cleanup()
+		}
+	}()
+	if err := n.start(ctx); err != nil {
+		return err
+	}
+	n.logger.Info("validator started", "peer_address", config.PeerListenAddress, "api_address", config.APIListenAddress)
+	select {
+	case <-ctx.Done():
+		n.logger.Info("validator is stopping")
+		return nil
+	case <-n.loops.ctx.Done():
+		return fmt.Errorf("validator %d failed: %w", identity.ID, context.Cause(n.loops.ctx))
+	}
+}
+
+func (n *node) start(ctx context.Context) error {
+	access, err := NewAccess(n.identity.Genesis, n.config.TLSCertificateFile, n.config.TLSKeyFile, n.config.APIRateLimit)
+	if err != nil {
+		return fmt.Errorf("tls_certificate_file and tls_key_file: %w", err)
+	}
+	directory, err := n.openDataDirectory()
+	if err != nil {
+		return fmt.Errorf("data_directory: %w", err)
+	}
+	if n.peers, err = loadPeerDirectory(ctx, n.config, n.identity, directory, n.logger); err != nil {
+		return err
+	}
+	n.logger, n.limiter = n.logger.With("validator", n.identity.ID), hardware.NewLimiter(n.identity.ID)
+	if n.options.Configure != nil {
+		if err := n.options.Configure(n.identity, &n.options); err != nil {
+			return err
+		}
+	}
+	if n.config.CPUTimeFile != "" {
+		stop, err := recordCPUTime(n.config.CPUTimeFile)
+		if err != nil {
+			return fmt.Errorf("cpu_time_file: %w", err)
+		}
+		n.cleanups = append(n.cleanups, stop)
+	}
+	n.registry = metrics.NewRegistry()
+	n.traffic = metrics.NewPeers(n.registry)
+	if err := n.openTransport(ctx); err != nil {
+		return err
+	}
+	n.loops = newLoopGroup(n.transport, n.traffic, n.limiter, n.logger)
+	n.cleanups = append(n.cleanups, n.loops.stop)
+	handler, err := n.buildValidator(directory)
+	if err != nil {
+		return err
+	}
+	if err := n.startServer(ctx, n.config.APIListenAddress, handler, access); err != nil {
+		return fmt.Errorf("api_listen_address: %w", err)
+	}
+	if err := n.startServer(ctx, n.config.AdminListenAddress, newAdminHandler(metrics.NewHandler(n.registry)), Access{}); err != nil {
+		return fmt.Errorf("admin_listen_address: %w", err)
+	}
+	if n.config.LimitsFile != "" {
+		// Last, so that the limits slow down neither the start nor the shutdown.
+		stop, err := n.limiter.WatchFile(n.config.LimitsFile, n.logger)
+		if err != nil {
+			return fmt.Errorf("limits_file: %w", err)
+		}
+		n.cleanups = append(n.cleanups, stop)
+	}
+	n.loops.start()
+	n.transport.Start()
+	return nil
+}
+
+// openDataDirectory locks the data directory, and refuses one that holds another network's data.
+func (n *node) openDataDirectory() (storage.FS, error) {
+	directory, err := retryWhile(storage.ErrLocked, func() (*storage.Directory, error) {
+		return storage.OpenDirectory(n.config.DataDirectory)
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.cleanups = append(n.cleanups, func() { _ = directory.Close() })
+	network := n.identity.Network[:]
+	stored, err := storage.ReadFile(directory, networkFileName)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, storage.ErrCorrupt) {
+		return directory, storage.WriteFile(directory, networkFileName, network)
+	}
+	if err == nil && !slices.Equal(stored, network) {
+		err = fmt.Errorf("%s holds data of network %x, but genesis_file describes network %x", n.config.DataDirectory, stored, network)
+	}
+	return directory, err
+}
+
+func (n *node) openTransport(ctx context.Context) (err error) {
+	config := transport.Config{
+		Network:  n.identity.Network,
+		Self:     n.identity.ID,
+		Identity: n.identity.Keys.Identity,
+		Logger:   n.logger,
+		WrapConn: n.wrapConn,
+	}
+	if n.config.PeerListenAddress != "" {
+		if config.Listener, err = listen(ctx, n.config.PeerListenAddress); err != nil {
+			return fmt.Errorf("peer_listen_address: %w", err)
+		}
+		n.cleanups = append(n.cleanups, func() { _ = config.Listener.Close() })
+	}
+	if n.transport, err = transport.New(config); err != nil {
+		return err
+	}
+	n.cleanups = append(n.cleanups, n.transport.Close)
+	n.transport.SetEndpoints(n.peers.endpoints)
+	return nil
+}
+
+func (n *node) wrapConn(conn net.Conn, getPeer func() (protocol.ValidatorID, bool)) net.Conn {
+	conn = n.traffic.WrapConn(conn)
+	if n.options.WrapConn != nil {
+		conn = n.options.WrapConn(conn, getPeer)
+	}
+	if n.config.LimitsFile != "" {
+		conn = n.limiter.WrapConn(conn, getPeer)
+	}
+	return conn
+}
+
+// buildValidator creates the protocol cores on new loops, and returns their API handler.
+func (n *node) buildValidator(directory storage.FS) (http.Handler, error) {
+	config := validator.Config{
+		RootLoop:  n.addLoop(RootLoop, transport.BlockOnOverflow, rootCPUShare),
+		ShardLoop: n.addLoop(ShardLoop, transport.BlockOnOverflow, 0),
+		// Backpressure on routed reads would also stall the consensus messages on their connection.
+		QueryLoop: n.addLoop(QueryLoop, transport.DropOnOverflow, 0),
+		FS:        directory,
+		KeyFS:     storage.NewUnlockedDirectory(filepath.Dir(n.config.KeyFile)),
+		Genesis:   n.identity.Genesis,
+		ID:        n.identity.ID,
+		Keys:      n.identity.Keys,
+		Addresses: n.config.GetAddresses(),
+		BLS:       crypto.NewBLS(),
+		LoadGenesis: func(shard protocol.ShardID) (*ledger.State, error) {
+			return genesis.ReadState(n.config.GenesisStateDirectory, n.identity.Genesis, shard)
+		},
+		ProbeDifficulty: probe.Difficulty,
+		OnUpdate:        n.observeRoot,
+	}
+	cores, err := validator.New(config)
+	if err != nil {
+		return nil, err
+	}
+	apiConfig := api.Config{
+		QueryLoop:      config.QueryLoop,
+		Query:          cores.Query,
+		Genesis:        n.identity.Genesis,
+		RootLoop:       config.RootLoop,
+		SubmitAction:   cores.Root.SubmitAction,
+		GetTransitions: cores.Root.GetTransitions,
+	}
+	n.registry.MustRegister(metrics.NewNetworkCollector(func() (*query.Health, error) { return apiConfig.FetchHealth(n.loops.ctx) }))
+	handler := api.NewHandler(apiConfig)
+	if n.options.WrapHandler != nil {
+		handler = n.options.WrapHandler(handler)
+	}
+	if n.identity.Genesis.Parameters.Development {
+		handler = metrics.AddUsageRoute(handler, n.registry)
+	}
+	return handler, nil
+}
+
+func (n *node) addLoop(name LoopName, policy transport.OverflowPolicy, cpuShare float64) host.Host {
+	l := n.loops.addLoop(policy, cpuShare)
+	if n.options.WrapHost != nil {
+		return n.options.WrapHost(n.identity, name, l)
+	}
+	return l
+}
+
+// observeRoot keeps the peer directory equal to the registry.
+func (n *node) observeRoot(update *rootchain.Update) {
+	if n.peers.updateFrom(update.State) {
+		n.transport.SetEndpoints(n.peers.endpoints)
+	}
+	if n.options.OnUpdate != nil {
+		n.options.OnUpdate(update)
+	}
+}
+
+// startServer serves handler on address, unless address is empty.
+func (n *node) startServer(ctx context.Context, address string, handler http.Handler, access Access) error {
+	if address == "" {
+		return nil
+	}
+	listener, err := listen(ctx, address)
+	if err != nil {
+		return err
+	}
+	if n.config.LimitsFile != "" {
+		listener = n.limiter.WrapListener(listener)
+	}
+	n.cleanups = append(n.cleanups, ServeHTTP(listener, handler, access, n.logger, n.loops.cancel))
+	return nil
+}
+
+func listen(ctx context.Context, address string) (net.Listener, error) {
+	return retryWhile(syscall.EADDRINUSE, func() (net.Listener, error) { return transport.Listen(ctx, address) })
+}
+
+// retryWhile repeats acquire while it fails with busyErr, for up to releaseTimeout.
+func retryWhile[T any](busyErr error, acquire func() (T, error)) (T, error) {
+	for deadline := time.Now().Add(releaseTimeout); ; time.Sleep(releasePollInterval) {
+		if resource, err := acquire(); !errors.Is(err, busyErr) || time.Now().After(deadline) {
+			return resource, err
+		}
+	}
+}

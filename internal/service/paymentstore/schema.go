@@ -1,0 +1,138 @@
+package paymentstore
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/protocol"
+)
+
+// table is the first byte of a key. The shard and a big-endian number follow.
+type table byte
+
+const (
+	tableCoverage table = 'c' // The number is 0.
+	tableBlocks   table = 'b' // By height: a blockRecord.
+	tableLeaves   table = 'l' // By height: payloadLeaves.
+	tableGroups   table = 'g' // By height, and then group index: a TransferGroup without its path.
+	tableIndex    table = 'i' // By segment, and then term and offset in the segment: no value.
+)
+
+const (
+	// segmentBits makes a segment of the index 8,192 blocks long. Only the newest segment takes writes, so
+	// compaction does not slow down as history grows, and retention deletes a segment with one tombstone.
+	segmentBits = 29
+	// maxRanges bounds the gaps of one shard. Beyond it, the oldest range counts as pruned.
+	maxRanges = 1024
+)
+
+func newKey(t table, shard protocol.ShardID, number uint64) []byte {
+	const maxKeySize = 23
+	key := append(make([]byte, 0, maxKeySize), byte(t))
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(key, uint16(shard)), number)
+}
+
+func newGroupKey(shard protocol.ShardID, height protocol.Height, groupIndex int) []byte {
+	return binary.BigEndian.AppendUint16(newKey(tableGroups, shard, uint64(height)), uint16(groupIndex))
+}
+
+func getSegment(offset protocol.TransferOffset) uint64 { return uint64(offset >> segmentBits) }
+
+// newIndexKey shortens term, an address or a transfer id, to a hash. Reads discard its collisions.
+func newIndexKey(shard protocol.ShardID, term []byte, offset protocol.TransferOffset) []byte {
+	key := binary.BigEndian.AppendUint64(newKey(tableIndex, shard, getSegment(offset)), xxhash.Sum64(term))
+	return binary.BigEndian.AppendUint32(key, uint32(offset%(1<<segmentBits)))
+}
+
+// parseIndexKey returns the offset of key, unless its term or segment is not that of sought.
+func parseIndexKey(key, sought []byte, segment uint64) (protocol.TransferOffset, bool) {
+	prefixSize := len(sought) - 4
+	if len(key) != len(sought) || !slices.Equal(key[:prefixSize], sought[:prefixSize]) {
+		return 0, false
+	}
+	return protocol.TransferOffset(segment<<segmentBits | uint64(binary.BigEndian.Uint32(key[prefixSize:]))), true
+}
+
+// heightRange is a run of stored blocks, whose last one has a proof.
+type heightRange struct{ first, last protocol.Height }
+
+func (r heightRange) getStart() protocol.TransferOffset {
+	return protocol.NewTransferOffset(r.first, 0)
+}
+
+func (r heightRange) getEnd() protocol.TransferOffset { return protocol.NewTransferOffset(r.last+1, 0) }
+
+// coverage lists the stored blocks of one shard. Reads ignore every key outside its ranges.
+type coverage struct {
+	network  protocol.NetworkID
+	ranges   []heightRange // Ascending, with a gap between neighbors.
+	headTime protocol.Timestamp
+}
+
+// Code implements codec.Value.
+func (v *coverage) Code(c *codec.Codec) {
+	c.Version("gateway store", 1)
+	v.network.Code(c)
+	codec.ListFunc(c, &v.ranges, maxRanges, func(c *codec.Codec, r *heightRange) {
+		codec.Uint(c, &r.first)
+		codec.Uint(c, &r.last)
+	})
+	codec.Uint(c, &v.headTime)
+}
+
+func (v *coverage) getHeight() protocol.Height {
+	if len(v.ranges) == 0 {
+		return 0
+	}
+	return v.ranges[len(v.ranges)-1].last
+}
+
+// blockRecord is a final header.
+type blockRecord struct {
+	header protocol.ShardHeader
+	proof  *protocol.HeaderProof // Nil if a descendant proves the header.
+}
+
+// Code implements codec.Value.
+func (r *blockRecord) Code(c *codec.Codec) {
+	codec.Optional(c, &r.proof)
+	if r.proof != nil {
+		r.header = r.proof.Header
+	} else {
+		r.header.Code(c)
+	}
+}
+
+// payloadLeaves lets a read prove one group of a block without decoding the others.
+type payloadLeaves []protocol.Hash
+
+// Code implements codec.Value.
+func (l *payloadLeaves) Code(c *codec.Codec) {
+	codec.List(c, l, 1+protocol.MaxBlockPayments/protocol.TransferGroupSize)
+}
+
+func readValue[T any, P codec.Pointer[T]](reader pebble.Reader, key []byte) (*T, error) {
+	value := new(T)
+	data, closer, err := reader.Get(key)
+	if err == nil {
+		defer closer.Close()
+		err = codec.Decode(slices.Clone(data), P(value))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read key %x: %w", key, err)
+	}
+	return value, nil
+}
+
+func readCoverage(reader pebble.Reader, shard protocol.ShardID) (*coverage, error) {
+	return readValue[coverage](reader, newKey(tableCoverage, shard, 0))
+}
+
+func readBlock(reader pebble.Reader, shard protocol.ShardID, height protocol.Height) (*blockRecord, error) {
+	return readValue[blockRecord](reader, newKey(tableBlocks, shard, uint64(height)))
+}

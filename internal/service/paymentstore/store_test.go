@@ -1,0 +1,209 @@
+package paymentstore
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/codec/codectest"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	shardCount   = 3
+	accountCount = 5
+)
+
+type blockID struct {
+	shard  protocol.ShardID
+	height protocol.Height
+}
+
+type eventID struct {
+	blockID
+	index int
+}
+
+// fixture keeps a model of the store: the blocks that it must hold.
+type fixture struct {
+	t      *testing.T
+	random *rand.Rand
+	store  *Store
+	heads  [shardCount]protocol.ShardHeader
+	blocks map[blockID]*protocol.ShardBlock
+}
+
+func openStore(directory string, network protocol.NetworkID) (*Store, error) {
+	return Open(directory, network, shardCount, slog.New(slog.DiscardHandler))
+}
+
+func newFixture(t *testing.T, seed uint64) *fixture {
+	store, err := openStore(t.TempDir(), protocol.NetworkID{})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, store.Close()) })
+	return &fixture{t: t, random: rand.New(rand.NewPCG(seed, 0)), store: store, blocks: make(map[blockID]*protocol.ShardBlock)}
+}
+
+func (f *fixture) drawAddress() protocol.Address {
+	return protocol.Address{byte(f.random.IntN(accountCount))}
+}
+
+// appendBlocks stores blockCount blocks after a gap of gapSize. Block time equals height.
+func (f *fixture) appendBlocks(shard protocol.ShardID, gapSize protocol.Height, blockCount int) (blocks []*protocol.ShardBlock) {
+	head := &f.heads[shard]
+	head.Height += gapSize
+	for range blockCount {
+		var body protocol.ShardBody
+		for index := range f.random.IntN(20) {
+			body.Transfers = append(body.Transfers, &protocol.Transfer{
+				Payer: f.drawAddress(), ID: protocol.TransferID{byte(index)},
+				Payments: []protocol.Payment{{Payee: f.drawAddress(), Amount: 1}, {Payee: f.drawAddress(), Amount: 2}},
+			})
+			body.Results = append(body.Results, protocol.Result(f.random.IntN(2)))
+		}
+		*head = protocol.ShardHeader{
+			Shard: shard, Height: head.Height + 1, Timestamp: protocol.Timestamp(head.Height + 1), Parent: head.Hash(), PayloadRoot: body.Hash(),
+		}
+		block := &protocol.ShardBlock{Header: *head, Body: body}
+		blocks, f.blocks[blockID{shard, head.Height}] = append(blocks, block), block
+	}
+	require.NoError(f.t, f.store.AppendBlocks(blocks, &protocol.HeaderProof{Header: *head}))
+	return blocks
+}
+
+func (f *fixture) pruneBlocks(shard protocol.ShardID, cutoff protocol.Height) {
+	require.NoError(f.t, f.store.PruneBlocks(shard, protocol.Timestamp(cutoff)))
+	for id := range f.blocks {
+		if id.shard == shard && id.height < min(cutoff, f.heads[shard].Height) {
+			delete(f.blocks, id)
+			_, err := readBlock(f.store.db, shard, id.height)
+			require.Error(f.t, err)
+		}
+	}
+}
+
+func (f *fixture) listExpected(query Query) (ids []eventID) {
+	for id, block := range f.blocks {
+		for index, transfer := range block.Body.Transfers {
+			if query.matchesEvent(&Event{Transfer: transfer, Result: block.Body.Results[index]}) {
+				ids = append(ids, eventID{id, index})
+			}
+		}
+	}
+	return ids
+}
+
+// readAll follows the cursors through every gap. It returns the proved events and the number of skipped blocks.
+func (f *fixture) readAll(query Query) (ids []eventID, skippedCount protocol.Height) {
+	for {
+		query.Limit = 1 + f.random.IntN(40)
+		page, err := f.store.ReadPage(&query)
+		require.NoError(f.t, err)
+		require.LessOrEqual(f.t, len(page.Events), query.Limit)
+		ids, query.Cursor = append(ids, f.verifyEvents(page.Events)...), page.Cursor
+		if page.IsLast && page.ResumeCursor == nil {
+			return ids, skippedCount
+		}
+		for shard, offset := range page.ResumeCursor {
+			skippedCount += (max(offset, page.Cursor[shard]) - min(offset, page.Cursor[shard])).GetHeight()
+			query.Cursor = page.ResumeCursor
+		}
+	}
+}
+
+func (f *fixture) verifyEvents(events []Event) (ids []eventID) {
+	var proof *protocol.BlockProof
+	for _, event := range events {
+		if event.BlockProof != nil {
+			proof = new(protocol.BlockProof)
+			require.NoError(f.t, codec.Decode(event.BlockProof, proof))
+		}
+		header, err := proof.VerifyAncestry()
+		require.NoError(f.t, err)
+		var group protocol.TransferGroup
+		require.NoError(f.t, codec.Decode(event.TransferProof, &group))
+		transfer, result, err := group.VerifyTransfer(header, event.Offset.GetIndex())
+		require.NoError(f.t, err)
+		require.Equal(f.t, transfer, event.Transfer)
+		require.Equal(f.t, result, event.Result)
+		ids = append(ids, eventID{blockID{header.Shard, header.Height}, event.Offset.GetIndex()})
+	}
+	return ids
+}
+
+func TestFeedGapEveryBlockIsReadOrReportedMissing(t *testing.T) {
+	const segmentBlocks = 8192
+	gapSizes := []protocol.Height{0, 0, 0, 1, segmentBlocks - 4}
+	for seed := range uint64(8) {
+		f := newFixture(t, seed)
+		f.appendBlocks(0, segmentBlocks-3, 6)
+		for range 24 {
+			shard := protocol.ShardID(f.random.IntN(shardCount))
+			if height := f.heads[shard].Height; f.random.IntN(8) == 0 {
+				f.pruneBlocks(shard, height+2-min(height, protocol.Height(f.random.IntN(12))))
+			} else {
+				f.appendBlocks(shard, gapSizes[f.random.IntN(len(gapSizes))], 1+f.random.IntN(4))
+			}
+		}
+		progress, err := f.store.GetProgress()
+		require.NoError(t, err)
+		missingCount := f.heads[0].Height + f.heads[1].Height + f.heads[2].Height - protocol.Height(len(f.blocks))
+		for _, query := range []Query{{Address: f.drawAddress()}, {Address: protocol.Address{accountCount}}, {TransferID: &protocol.TransferID{9}}} {
+			query.Cursor = protocol.NewGenesisCursor(shardCount)
+			feed, skippedCount := f.readAll(query)
+			require.ElementsMatch(t, f.listExpected(query), feed, "seed %d", seed)
+			require.Equal(t, missingCount, skippedCount, "seed %d", seed)
+
+			query.Cursor, query.IsDescending = progress.Cursor, true
+			history, skippedCount := f.readAll(query)
+			require.ElementsMatch(t, feed, history, "seed %d", seed)
+			require.Equal(t, missingCount, skippedCount, "seed %d", seed)
+		}
+	}
+}
+
+func TestShardsAreMergedByBlockTime(t *testing.T) {
+	f := newFixture(t, 1)
+	for shard := range protocol.ShardID(shardCount) {
+		f.appendBlocks(shard, 0, 6-int(shard))
+	}
+	progress, err := f.store.GetProgress()
+	require.NoError(t, err)
+	require.EqualValues(t, 4, progress.HeadTime)
+	feed, _ := f.readAll(Query{Cursor: protocol.NewGenesisCursor(shardCount)})
+	require.True(t, slices.IsSortedFunc(feed, func(a, b eventID) int { return int(a.height) - int(b.height) }))
+	history, _ := f.readAll(Query{Cursor: progress.Cursor, IsDescending: true})
+	slices.Reverse(history)
+	require.Equal(t, feed, history)
+}
+
+func TestStoredHeightIsRefused(t *testing.T) {
+	f := newFixture(t, 1)
+	blocks := f.appendBlocks(0, 0, 2)
+	require.ErrorContains(t, f.store.AppendBlocks(blocks[1:], &protocol.HeaderProof{Header: f.heads[0]}), "expected one above 2")
+}
+
+func TestOpenRefusesDirectoryInUseOrOfAnotherNetwork(t *testing.T) {
+	directory := t.TempDir()
+	store, err := openStore(directory, protocol.NetworkID{1})
+	require.NoError(t, err)
+	_, err = openStore(directory, protocol.NetworkID{1})
+	require.ErrorContains(t, err, "no other gateway may be using")
+	require.NoError(t, store.Close())
+	_, err = openStore(directory, protocol.NetworkID{2})
+	require.ErrorIs(t, err, protocol.ErrWrongNetwork)
+}
+
+func FuzzCoverage(f *testing.F) {
+	codectest.Fuzz(f, &coverage{ranges: []heightRange{{1, 5}, {9, 9}}, headTime: 7})
+}
+
+func FuzzBlockRecord(f *testing.F) {
+	codectest.Fuzz(f, new(blockRecord), &blockRecord{proof: new(protocol.HeaderProof)})
+}
+
+func FuzzPayloadLeaves(f *testing.F) { codectest.Fuzz(f, &payloadLeaves{{1}, {2}}) }

@@ -1,0 +1,67 @@
+package query
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/protocol"
+)
+
+// stalledRootTimeouts is the time without a root block, in RootTimeouts, after which the root is stalled.
+const stalledRootTimeouts = 4
+
+// Health is this node's view of the network.
+type Health struct {
+	Self       protocol.ValidatorID
+	Shard      protocol.ShardID // That Self serves in the current epoch.
+	Root       *rootchain.State
+	RootLeader protocol.ValidatorID    // Scheduled for the view after the newest final one.
+	IsCaughtUp bool                    // With the root chain and with Shard.
+	Ranking    []rootchain.ShardHealth // Of every committee, worst first.
+	// Problems names each reason why some payment would not work. It is empty if the node is ready.
+	Problems []string
+}
+
+// GetHealth returns the current Health. Its only error is ErrUnavailable.
+func (s *Service) GetHealth() (*Health, error) {
+	if err := s.checkStarted(); err != nil {
+		return nil, err
+	}
+	update := s.roots.getLatest()
+	root := update.State
+	health := &Health{Self: s.config.Self, Root: root, RootLeader: getRootLeader(update), Ranking: rootchain.RankShards(root)}
+	addProblem := func(format string, arguments ...any) {
+		health.Problems = append(health.Problems, fmt.Sprintf(format, arguments...))
+	}
+
+	var isMember bool
+	switch health.Shard, isMember = root.Assignment.FindShard(health.Self); {
+	case !s.roots.isSynced():
+		addProblem("validator %d is catching up with the root chain from root height %d", health.Self, root.Height)
+	case isMember && !s.server.isCurrent(health.Shard):
+		addProblem("validator %d is catching up with height %d of shard %d", health.Self, root.GetHead(health.Shard).Height, health.Shard)
+	default:
+		health.IsCaughtUp = true
+	}
+	if age := s.config.Loop.Elapsed() - s.rootTime; age >= stalledRootTimeouts*root.Parameters.RootTimeout {
+		addProblem("the root chain is stalled or unreachable: no block for %v after root height %d", age.Round(time.Second), root.Height)
+	}
+	for _, committee := range health.Ranking {
+		if committee.Condition == rootchain.ConditionStalled {
+			addProblem("%v", &committee)
+		} else if root.GetHead(committee.Shard).Height == s.initialHeights[committee.Shard] {
+			// IsStalled does not count the time during which the whole network was stopped.
+			addProblem("committee %d has not finalized a block since this validator started", committee.Shard)
+		}
+	}
+	return health, nil
+}
+
+func getRootLeader(update *rootchain.Update) protocol.ValidatorID {
+	view := protocol.View(1)
+	if update.Proof != nil && update.Proof.Header.Epoch == update.State.Epoch {
+		view += update.Proof.Header.View
+	}
+	return update.State.Assignment.GetRootLeader(view.GetRun())
+}

@@ -1,0 +1,143 @@
+package querytest
+
+import (
+	"time"
+
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/service/mempool"
+	"github.com/salvora/salvora/internal/service/query"
+	"github.com/salvora/salvora/protocol"
+)
+
+// pageBlocks is small, so that short chains exercise paging.
+const pageBlocks = 4
+
+// Node is one validator. A test may change its faults at any time.
+type Node struct {
+	*hosttest.Node
+	Loop    host.Host
+	Service *query.Service
+
+	RootDelay     time.Duration // Of each root block.
+	IsRootFrozen  bool          // The node gets no root block; afterwards it jumps to the newest.
+	IsShardFrozen bool          // The node gets no shard block; afterwards it loads the newest state.
+	IsUnsynced    bool          // Root blocks arrive with SyncedHeight 0.
+	IsShardFirst  bool          // Shard blocks overtake their root block.
+	// EditMessage may replace each message that the service sends, or drop it by returning nil.
+	EditMessage func(host.Message) host.Message
+
+	network *Network
+	heights map[protocol.ShardID]protocol.Height // Of the open shards.
+}
+
+// editingHost applies Node.EditMessage.
+type editingHost struct {
+	host.Host
+	node *Node
+}
+
+func (h editingHost) Send(message host.Message, peers ...protocol.ValidatorID) {
+	if h.node.EditMessage != nil {
+		message = h.node.EditMessage(message)
+	}
+	if message != nil {
+		h.Host.Send(message, peers...)
+	}
+}
+
+func newNode(network *Network, id protocol.ValidatorID) *Node {
+	n := &Node{Node: network.World.StartNode(id), network: network, heights: make(map[protocol.ShardID]protocol.Height)}
+	root := network.Chain.State
+	n.SetClockOffset(root.Timestamp.Sub(hosttest.StartTime))
+	n.Loop = n.NewLoop()
+	n.Service = query.New(query.Config{
+		FindState: n.findState,
+		OnOverdue: func(protocol.ShardID, *protocol.Transfer) {},
+		Loop:      editingHost{n.Loop, n}, Self: id, Network: root.Network, Parameters: root.Parameters, ReadFinalBlocks: n.readFinalBlocks,
+	})
+	host.Handle(n.Loop, n.handleForward)
+	n.observeRoot(network.Chain.Updates[0])
+	return n
+}
+
+func (n *Node) observeRoot(update *rootchain.Update) {
+	if n.IsRootFrozen {
+		return
+	}
+	if n.IsUnsynced {
+		update = &rootchain.Update{State: update.State, Block: update.Block, Proof: update.Proof}
+	}
+	if n.IsShardFirst {
+		n.observeShards(update.State)
+	}
+	n.Service.ObserveRoot(update)
+	n.observeShards(update.State)
+}
+
+func (n *Node) observeShards(root *rootchain.State) {
+	for _, record := range root.Shards {
+		shard, head := record.Head.Shard, record.Head.Height
+		height, isOpen := n.heights[shard]
+		execution := n.network.Shards[shard].Executions[head]
+		switch {
+		case !root.IsSeated(n.ID(), shard):
+			delete(n.heights, shard)
+			if isOpen {
+				n.Service.ObserveClose(shard)
+			}
+			continue
+		case n.IsShardFrozen || isOpen && height == head:
+			continue
+		case !isOpen || height+1 < head:
+			execution = &ledger.Execution{State: execution.State}
+		}
+		n.heights[shard] = head
+		n.Service.ObserveFinal(execution)
+	}
+}
+
+func (n *Node) handleForward(from protocol.ValidatorID, message *mempool.Forward) error {
+	shard, record := n.network.Shards[message.Shard], n.network.Chain.State.Shards[message.Shard]
+	if record.Term.Leader != n.ID() && (record.Successor == nil || record.Successor.Leader != n.ID()) {
+		return nil
+	}
+	var reply mempool.Refuse
+	for _, transfer := range message.Transfers {
+		err := shard.Refusal
+		if err == nil {
+			err = shard.QueueTransfer(transfer)
+		}
+		if err != nil {
+			reply.Refusals = append(reply.Refusals, mempool.Refusal{Key: transfer.Key(), Reason: mempool.GetRefusalReason(err)})
+		}
+	}
+	if len(reply.Refusals) > 0 {
+		n.Loop.Send(&reply, from)
+	}
+	return nil
+}
+
+func (n *Node) readFinalBlocks(shard protocol.ShardID, from protocol.Height, _ int, done func([]*protocol.ShardBlock)) {
+	var blocks []*protocol.ShardBlock
+	for height := from; height > 0 && height <= n.heights[shard] && len(blocks) < pageBlocks; height++ {
+		blocks = append(blocks, n.network.Shards[shard].Executions[height].Block)
+	}
+	done(blocks)
+}
+
+// findState also finds the block after the node's final state, as if the node had voted for it.
+func (n *Node) findState(shard protocol.ShardID, hash protocol.Hash, done func(*ledger.State)) {
+	if height, isOpen := n.heights[shard]; isOpen {
+		executions := n.network.Shards[shard].Executions[height:]
+		for _, execution := range executions[:min(len(executions), 2)] {
+			if execution.State.HeaderHash() == hash {
+				done(execution.State)
+				return
+			}
+		}
+	}
+	done(nil)
+}

@@ -1,0 +1,108 @@
+package query
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/protocol"
+)
+
+// bulkReadTimeout bounds the wait for a chunk or a page of blocks.
+const bulkReadTimeout = 10 * time.Second
+
+// GetBalance reads address from a final state that reflects after, which must pass
+// receipt.ValidateTokens, and every block that this node knows to be final.
+func (s *Service) GetBalance(address protocol.Address, after []protocol.Token, timeout time.Duration, done func(*ProvenBalance, error)) {
+	if err := s.checkStarted(); err != nil {
+		done(nil, err)
+		return
+	}
+	shard := s.roots.getState().Slots.GetOwner(address)
+	c := &call{Request: Request{Operation: OperationBalance, Shard: shard, Timeout: timeout, After: after, Address: address}}
+	c.onFailure = func(err error) { done(nil, err) }
+	c.onSlotChange = func(slots *protocol.SlotMap) {
+		if c.hasMoved(slots, address) {
+			s.router.finishCall(c)
+			s.GetBalance(address, after, s.router.getRemainingTime(c), done)
+		}
+	}
+	c.onResponse = func(response *Response) error {
+		if response.Balance == nil {
+			return errors.New("response has no balance")
+		}
+		balance, err := response.Balance.Verify(address, append(c.After, receipt.NewHeightToken(0, shard, c.MinHeight)))
+		if err == nil {
+			done(&ProvenBalance{Balance: balance, Proof: response.Balance}, nil)
+		}
+		return err
+	}
+	s.router.startCall(c)
+}
+
+// ProvenBalance is the result of GetBalance.
+type ProvenBalance struct {
+	receipt.Balance
+	Proof *receipt.BalanceProof
+}
+
+// GetHeads proves the head of every shard at this node's root height.
+func (s *Service) GetHeads() ([]*protocol.HeaderProof, error) {
+	update := s.roots.getLatest()
+	if !s.roots.isSynced() || update.Proof == nil {
+		return nil, fmt.Errorf("%w: validator %d has not caught up with the root chain", ErrUnavailable, s.config.Self)
+	}
+	heads := make([]*protocol.HeaderProof, len(update.State.Shards))
+	for shard, record := range update.State.Shards {
+		heads[shard], _ = update.ProveHeader(record.Head.Shard, record.Head.Height)
+	}
+	return heads, nil
+}
+
+// GetStateChunk reads a chunk of the state of shard, which must exist, at height. The caller verifies it
+// with ledger.DecodeChunk.
+func (s *Service) GetStateChunk(shard protocol.ShardID, height protocol.Height, index uint32, done func([]byte, error)) {
+	request := Request{Operation: OperationChunk, Shard: shard, MinHeight: height, Height: height, Index: index}
+	s.startBulkRead(request, func(data [][]byte) { done(data[0], nil) }, func(err error) {
+		done(nil, fmt.Errorf("%w (chunk %d of the state at height %d)", err, index, height))
+	})
+}
+
+// BlockPage is the result of GetFinalBlocks.
+type BlockPage struct {
+	Blocks [][]byte // Encoded and consecutive, up to Head at most. The caller verifies their hash chain.
+	Head   *protocol.HeaderProof
+}
+
+// GetFinalBlocks reads one page of the final blocks of shard, which must exist, starting at from.
+func (s *Service) GetFinalBlocks(shard protocol.ShardID, from protocol.Height, done func(*BlockPage, error)) {
+	heads, err := s.GetHeads()
+	if err != nil {
+		done(nil, err)
+		return
+	}
+	head := heads[shard]
+	if from > head.Header.Height {
+		done(&BlockPage{Head: head}, nil)
+		return
+	}
+	s.startBulkRead(Request{Operation: OperationBlocks, Shard: shard, Height: from}, func(data [][]byte) {
+		done(&BlockPage{Blocks: data[:min(protocol.Height(len(data)), head.Header.Height-from+1)], Head: head}, nil)
+	}, func(err error) { done(nil, fmt.Errorf("%w (blocks from height %d)", err, from)) })
+}
+
+func (s *Service) startBulkRead(request Request, onData func([][]byte), onFailure func(error)) {
+	if err := s.checkStarted(); err != nil {
+		onFailure(err)
+		return
+	}
+	request.Timeout = bulkReadTimeout
+	s.router.startCall(&call{Request: request, onFailure: onFailure, onResponse: func(response *Response) error {
+		if len(response.Data) == 0 {
+			return errors.New("response has no data")
+		}
+		onData(response.Data)
+		return nil
+	}})
+}

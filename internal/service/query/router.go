@@ -1,0 +1,323 @@
+package query
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// acceptTimeoutRounds is the wait, in root intervals, for a member to accept a request.
+	acceptTimeoutRounds = 2
+	// resultTimeoutRounds is the wait for the result of an accepted request. It doubles with each
+	// member that accepts, up to maxTimeoutDoublings times.
+	resultTimeoutRounds = 6
+	maxTimeoutDoublings = 2
+	// balanceTimeoutRounds replaces both for a balance, which is cheap to request again.
+	balanceTimeoutRounds = 4
+	// maxRefusals is the number of members that must refuse a call before it fails. It is also the
+	// number of attempts that are made without delay.
+	maxRefusals = 4
+	// maxDeferredBytes bounds the answers that wait for their root block.
+	maxDeferredBytes = 16 << 20
+)
+
+// router sends this node's calls to members of the owning committees, this node included, and tries
+// another member after silence, a refusal or an invalid answer.
+type router struct {
+	Config
+	roots  *rootHistory
+	server *server
+
+	budget budget[flow]
+	routes []route // By shard.
+	calls  []*call // In arrival order.
+	byID   map[uint64]*call
+	timer  scanTimer
+
+	deferred      []deferredAnswer
+	deferredBytes int
+}
+
+// flow is the router's unit of fair sharing, so that neither a stalled shard nor one client takes all.
+type flow struct {
+	shard  protocol.ShardID
+	client string
+}
+
+// String implements fmt.Stringer.
+func (f flow) String() string { return fmt.Sprintf("%q of shard %d", f.client, f.shard) }
+
+// call is a client's request in progress.
+type call struct {
+	Request
+	// listTransfers returns the transfers that still need a member. It is nil for a read.
+	listTransfers func() []*protocol.Transfer
+	// onResponse takes the result of a read, or returns why it is invalid.
+	onResponse func(*Response) error
+	onFailure  func(error)
+	// onSlotChange, if set, moves the work for accounts that have left Shard to new calls.
+	onSlotChange func(*protocol.SlotMap)
+
+	release           func()
+	deadline, dueTime time.Duration
+	member            protocol.ValidatorID
+	seat              int
+	isAccepted        bool // By member.
+	isDone            bool
+
+	attemptCount, acceptCount, refusalCount int
+}
+
+// deferredAnswer is a peer's message whose root block has not arrived here.
+type deferredAnswer struct {
+	rootHeight protocol.RootHeight
+	size       int
+	retry      func()
+}
+
+func newRouter(config Config, roots *rootHistory, server *server) *router {
+	r := &router{
+		Config: config, roots: roots, server: server,
+		budget: newBudget[flow]("client"),
+		routes: make([]route, config.Parameters.ShardCount),
+		byID:   make(map[uint64]*call),
+	}
+	r.timer = scanTimer{loop: config.Loop, scan: r.scanCalls}
+	return r
+}
+
+// startCall routes c for at most c.Timeout. It may call c.onFailure before it returns.
+func (r *router) startCall(c *call) {
+	c.After, c.SlotVersion = receipt.SelectTokens(c.After, c.Shard), r.roots.getState().Slots.Version
+	var err error
+	if c.release, err = r.budget.reserve(flow{c.Shard, c.client}, &c.Request); err != nil {
+		c.isDone = true
+		c.onFailure(err)
+		return
+	}
+	c.ID, c.deadline, c.seat = r.Loop.Random().Uint64(), r.Loop.Elapsed()+min(c.Timeout, MaxTimeout), r.getRoute(c.Shard).seat
+	if c.Operation.isBulkRead() {
+		// Only the client can verify bulk data, so a repeated read must be able to reach another member.
+		c.seat = r.Loop.Random().IntN(protocol.MaxCommitteeSize)
+	}
+	if c.Operation != OperationSubmit {
+		c.MinHeight = max(c.MinHeight, r.roots.getState().GetHead(c.Shard).Height)
+	}
+	r.calls, r.byID[c.ID] = append(r.calls, c), c
+	r.timer.schedule()
+	r.sendCall(c)
+}
+
+func (r *router) finishCall(c *call) {
+	if !c.isDone {
+		c.isDone = true
+		c.release()
+		delete(r.byID, c.ID)
+	}
+}
+
+func (r *router) failCall(c *call, err error) {
+	r.finishCall(c)
+	c.onFailure(err)
+}
+
+func (r *router) getRemainingTime(c *call) time.Duration { return max(c.deadline-r.Loop.Elapsed(), 0) }
+
+func (r *router) sendCall(c *call) {
+	now := r.Loop.Elapsed()
+	request := c.Request
+	request.Timeout = r.getRemainingTime(c)
+	if c.listTransfers != nil {
+		if request.Transfers = c.listTransfers(); len(request.Transfers) == 0 {
+			c.dueTime = c.deadline
+			return
+		}
+	}
+	c.member, c.isAccepted = r.selectMember(c), false
+	c.dueTime = now + acceptTimeoutRounds*r.Parameters.RootInterval
+	c.attemptCount++
+	if c.member != r.Self {
+		r.Loop.Send(&request, c.member)
+	} else if err := r.server.handleRequest(r.Self, &request); err != nil {
+		panic(fmt.Sprintf("query: the caller did not validate its request: %v", err))
+	}
+}
+
+// selectMember falls back on this node, whose server refuses what it cannot serve.
+func (r *router) selectMember(c *call) protocol.ValidatorID {
+	state, known := r.roots.getState(), r.getRoute(c.Shard)
+	members := known.members
+	isUntried := func(id protocol.ValidatorID) bool { return c.attemptCount == 0 || c.member != id }
+	if c.Operation == OperationChunk && known.hasLeaseHolder && known.leaseHeight == c.Height && isUntried(known.leaseHolder) {
+		return known.leaseHolder
+	}
+	if isUntried(r.Self) && c.refusalCount == 0 && r.server.canServe(&c.Request) &&
+		(c.Operation == OperationChunk || slices.Contains(members, r.Self)) {
+		return r.Self
+	}
+	for range members {
+		if member := members[c.seat%len(members)]; member != r.Self && state.Validators[member].PeerAddress != "" {
+			return member
+		}
+		c.seat++
+	}
+	return r.Self
+}
+
+// retryCall sends c to the next member, and moves the shard's later calls away from the current one.
+func (r *router) retryCall(c *call) {
+	if c.member != r.Self {
+		c.seat++
+	}
+	if known := &r.routes[c.Shard]; !c.Operation.isBulkRead() {
+		known.seat = max(known.seat, c.seat)
+		c.seat = known.seat
+	}
+	r.sendCall(c)
+}
+
+func (r *router) scanCalls() (hasCalls bool) {
+	now := r.Loop.Elapsed()
+	for _, c := range r.calls { // A callback may append to r.calls.
+		switch {
+		case c.isDone:
+		case now >= c.deadline:
+			r.failCall(c, c.newTimeoutError())
+		case now >= c.dueTime:
+			r.retryCall(c)
+		}
+	}
+	r.calls = slices.DeleteFunc(r.calls, func(c *call) bool { return c.isDone })
+	if len(r.calls) == 0 {
+		r.deferred, r.deferredBytes = nil, 0
+	}
+	return len(r.calls) > 0
+}
+
+func (c *call) getResultTimeout(round time.Duration) time.Duration {
+	if c.Operation == OperationBalance {
+		return balanceTimeoutRounds * round
+	}
+	return resultTimeoutRounds * round << min(c.acceptCount, maxTimeoutDoublings)
+}
+
+func (c *call) newTimeoutError() error {
+	if c.acceptCount > 0 && c.Operation == OperationBalance {
+		return fmt.Errorf("%w: shard %d did not reflect height %d and the %d `after` tokens within %v",
+			receipt.ErrBehind, c.Shard, c.MinHeight, len(c.After), c.Timeout)
+	}
+	return fmt.Errorf("%w: no result from the committee of shard %d within %v", ErrUnavailable, c.Shard, c.Timeout)
+}
+
+func (r *router) handleResponse(from protocol.ValidatorID, response *Response) error {
+	c := r.byID[response.ID]
+	switch {
+	case c == nil:
+	case response.Result == ResultDone:
+		return r.handleResult(from, c, response)
+	case from != c.member:
+	case response.Result != ResultAccepted:
+		r.handleRefusal(c, response.Result)
+	case !c.isAccepted:
+		c.isAccepted, c.dueTime = true, c.deadline // The local server is neither silent nor faulty.
+		if from != r.Self {
+			c.dueTime = r.Loop.Elapsed() + c.getResultTimeout(r.Parameters.RootInterval)
+		}
+		c.acceptCount++
+	}
+	return nil
+}
+
+func (r *router) handleRefusal(c *call, result Result) {
+	if result != ResultNotServing {
+		c.refusalCount++
+	}
+	switch {
+	case c.refusalCount >= maxRefusals:
+		r.failCall(c, fmt.Errorf("%w: the committee of shard %d refused the request %d times", result.getError(), c.Shard, c.refusalCount))
+	case c.attemptCount < maxRefusals:
+		r.retryCall(c)
+	default:
+		c.isAccepted, c.dueTime = true, 0 // A reordered acceptance must not postpone the retry.
+	}
+}
+
+// handleResult takes the result of a read from any member that was asked.
+func (r *router) handleResult(from protocol.ValidatorID, c *call, response *Response) error {
+	if c.onResponse == nil {
+		return errors.New("result for a request with transfers")
+	}
+	var final *protocol.HeaderProof
+	if response.Balance != nil {
+		final = &response.Balance.Final
+	}
+	err := r.processAnswer(from, response, final, func() error {
+		if c.isDone {
+			return nil
+		}
+		if err := c.onResponse(response); err != nil {
+			return err
+		}
+		if known := &r.routes[c.Shard]; c.Operation == OperationChunk {
+			known.leaseHolder, known.leaseHeight, known.hasLeaseHolder = from, c.Height, true
+		}
+		r.finishCall(c)
+		return nil
+	})
+	if err != nil && from == c.member {
+		r.handleRefusal(c, ResultNotServing)
+	}
+	return err
+}
+
+// processAnswer calls process once final, which is nil or a part of message, is known to be final (S4).
+// If the peer is ahead, that is after a later root block; an invalid answer then counts as silence.
+func (r *router) processAnswer(from protocol.ValidatorID, message host.Message, final *protocol.HeaderProof, process func() error) error {
+	if final == nil || from == r.Self {
+		return process()
+	}
+	switch err := r.roots.adoptProof(final); {
+	case err == nil:
+		return process()
+	case errors.Is(err, errFutureRoot):
+		answer := deferredAnswer{rootHeight: final.Root.Header.Height, retry: func() {
+			if err := r.processAnswer(from, message, final, process); err != nil {
+				r.Loop.Logger().Debug("invalid deferred answer", "peer", from, "error", err)
+			}
+		}}
+		answer.size = codec.MeasureSize(message)
+		r.deferAnswer(answer)
+	case !errors.Is(err, errMissingRoot):
+		return err
+	}
+	return nil
+}
+
+// deferAnswer keeps the answers sorted by root height and evicts the highest, so that invented heights
+// cannot displace true ones.
+func (r *router) deferAnswer(answer deferredAnswer) {
+	index, _ := slices.BinarySearchFunc(r.deferred, answer.rootHeight, func(other deferredAnswer, height protocol.RootHeight) int {
+		return cmp.Or(cmp.Compare(other.rootHeight, height), -1)
+	})
+	r.deferred, r.deferredBytes = slices.Insert(r.deferred, index, answer), r.deferredBytes+answer.size
+	for last := len(r.deferred) - 1; r.deferredBytes > maxDeferredBytes; last-- {
+		r.deferredBytes -= r.deferred[last].size
+		r.deferred = slices.Delete(r.deferred, last, last+1)
+	}
+}
+
+func (r *router) observeRoot() {
+	for len(r.deferred) > 0 && r.deferred[0].rootHeight <= r.roots.getState().Height {
+		answer := r.deferred[0]
+		r.deferred[0], r.deferred, r.deferredBytes = deferredAnswer{}, r.deferred[1:], r.deferredBytes-answer.size
+		answer.retry()
+	}
+}

@@ -1,0 +1,95 @@
+package rootnode
+
+import (
+	"fmt"
+	"maps"
+
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/service/beacon"
+	"github.com/salvora/salvora/protocol"
+)
+
+// application implements simplex.Application on the root state machine.
+type application struct {
+	loop     host.Host
+	store    *store
+	pool     *pool
+	headers  *headerCache
+	beacon   *beacon.Beacon
+	follower *follower
+	// commitBlock returns false after Host.Fail.
+	commitBlock func(finalState) bool
+	conflicts   conflictQueue
+	// states holds, by block hash, the final state and those of the non-final blocks that the engine
+	// has built or verified: at most two per view since the last final block.
+	states map[protocol.Hash]*rootchain.State
+}
+
+// BuildBlock implements simplex.Application.
+func (a *application) BuildBlock(parentHash protocol.Hash, view, parentView protocol.View) *protocol.RootBlock {
+	parent := a.getState(parentHash)
+	candidates := a.pool.collectCandidates(parent)
+	candidates.Seed = a.beacon.PollSeed(parent)
+	block, state := parent.Build(view, parentView, a.loop.Now(), candidates)
+	a.states[state.BlockHash] = state
+	return block
+}
+
+// VerifyBlock implements simplex.Application.
+func (a *application) VerifyBlock(block *protocol.RootBlock) error {
+	state, err := a.getState(block.Header.Parent).Apply(block)
+	if err == nil {
+		a.states[state.BlockHash] = state
+	}
+	return err
+}
+
+// VerifySignatures implements simplex.Application.
+func (a *application) VerifySignatures(block *protocol.RootBlock) error {
+	return a.headers.verifyBody(a.getState(block.Header.Parent), block.Body)
+}
+
+// Finalize implements simplex.Application.
+func (a *application) Finalize(block *protocol.RootBlock, proof *protocol.RootProof) {
+	if a.commitBlock(finalState{a.getState(block.Header.Hash()), &FinalBlock{Proof: proof, Body: block.Body}}) {
+		a.follower.observeConsensusBlock()
+	}
+}
+
+// SyncFinalBlocks implements simplex.Application.
+func (a *application) SyncFinalBlocks() bool { return checkDisk(a.loop, a.store.blocks.Sync()) }
+
+// IsPenalized implements simplex.Application.
+func (a *application) IsPenalized(member protocol.ValidatorID) bool {
+	final := a.store.head.state
+	return final.Validators[member].Penalty.IsActive(final.Epoch)
+}
+
+// ReportLag implements simplex.Application.
+func (a *application) ReportLag(peer protocol.ValidatorID) { a.follower.observeLagHint(peer) }
+
+// ReportConflict implements simplex.Application.
+func (a *application) ReportConflict(signer protocol.ValidatorID, epoch protocol.Epoch, first, second *simplex.SignedStatement) {
+	a.conflicts.addConflict(&rootchain.RootConflict{
+		Offender: signer, Kind: first.Statement.Kind, Epoch: epoch, View: first.Statement.View,
+		Hashes:     [2]protocol.Hash{first.Statement.Hash, second.Statement.Hash},
+		Signatures: [2][]byte{first.Signature, second.Signature},
+	})
+}
+
+func (a *application) getState(blockHash protocol.Hash) *rootchain.State {
+	state := a.states[blockHash]
+	if state == nil {
+		panic(fmt.Sprintf("root block %s is neither final nor verified", blockHash))
+	}
+	return state
+}
+
+func (a *application) observeFinal(final *rootchain.State) {
+	maps.DeleteFunc(a.states, func(_ protocol.Hash, state *rootchain.State) bool { return state.Height <= final.Height })
+	a.states[final.BlockHash] = final
+	a.pool.observeFinal(final)
+	a.headers.observeFinal(final)
+}

@@ -1,0 +1,213 @@
+package rootnode
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/platform/storage/storagetest"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	testValidatorCount = 12
+	testRootSize       = 7
+	testEpochDuration  = 8 * time.Second
+	testRound          = 250 * time.Millisecond
+)
+
+func newTestNetwork(seed uint64) *rootchaintest.Network {
+	parameters := protocol.DefaultParameters(testValidatorCount, 2, testEpochDuration)
+	parameters.RootSize = testRootSize
+	return rootchaintest.NewNetwork(seed, testValidatorCount, parameters)
+}
+
+// cluster runs real nodes on a simulated network, and checks the invariants of every Update.
+type cluster struct {
+	*rootchaintest.Network
+	t          *testing.T
+	world      *hosttest.World
+	validators []*testValidator
+	// updates and finalTimes hold the first announcement of each height.
+	updates     map[protocol.RootHeight]*rootchain.Update
+	finalTimes  map[protocol.RootHeight]time.Duration
+	head        *rootchain.State
+	submitTimes map[protocol.Hash]protocol.Timestamp
+}
+
+type testValidator struct {
+	id      protocol.ValidatorID
+	fs      *storagetest.MemoryFS
+	keyFS   *storagetest.MemoryFS
+	process *hosttest.Node
+	node    *Node
+	last    *rootchain.Update
+	// lags holds, for each update, the time since any validator first announced that height.
+	lags []time.Duration
+	// interceptResponse, if set, replaces the sending of each SyncResponse. It receives a deep copy.
+	interceptResponse func(response *SyncResponse, send func())
+}
+
+type interceptingHost struct {
+	host.Host
+	validator *testValidator
+}
+
+func (h interceptingHost) Send(message host.Message, peers ...protocol.ValidatorID) {
+	response, isResponse := message.(*SyncResponse)
+	if !isResponse || h.validator.interceptResponse == nil {
+		h.Host.Send(message, peers...)
+		return
+	}
+	response = codec.Clone(response)
+	h.validator.interceptResponse(response, func() { h.Host.Send(response, peers...) })
+}
+
+// startCluster returns once every validator has caught up.
+func startCluster(t *testing.T, seed uint64) *cluster {
+	c := &cluster{
+		Network: newTestNetwork(seed), t: t, world: hosttest.NewWorld(seed),
+		updates:     map[protocol.RootHeight]*rootchain.Update{},
+		finalTimes:  map[protocol.RootHeight]time.Duration{},
+		submitTimes: map[protocol.Hash]protocol.Timestamp{},
+	}
+	c.head = rootchain.NewGenesisState(c.Genesis)
+	for id := range protocol.ValidatorID(testValidatorCount) {
+		c.validators = append(c.validators, &testValidator{id: id, fs: storagetest.NewMemoryFS(), keyFS: storagetest.NewMemoryFS()})
+	}
+	c.startValidators(c.validators...)
+	c.waitUntilSynced(10 * time.Second)
+	return c
+}
+
+func (c *cluster) startValidators(validators ...*testValidator) {
+	for _, v := range validators {
+		v.process, v.last = c.world.StartNode(v.id), nil
+		loop, startHeight := interceptingHost{v.process.NewLoop(), v}, c.head.Height
+		shards := &shardDriver{cluster: c, validator: v, loop: loop, proposed: map[protocol.BlockReference]bool{}}
+		var err error
+		v.node, err = New(Config{
+			Loop: loop, FS: v.fs, KeyFS: v.keyFS, Genesis: rootchain.NewGenesisState(c.Genesis), Identity: c.IdentityKeys[v.id],
+			Signer: voting.NewSigner(c.BLS, v.id, c.VotingKeys[v.id]),
+			OnUpdate: func(update *rootchain.Update) {
+				c.checkUpdate(v, update, startHeight)
+				shards.observeState(update.State)
+			},
+		})
+		require.NoError(c.t, err)
+		loop.Post(v.node.Start)
+	}
+}
+
+func (c *cluster) crashValidators(validators ...*testValidator) {
+	for _, v := range validators {
+		v.process.Crash()
+		v.fs.Crash(c.world.Random())
+	}
+}
+
+func (c *cluster) checkUpdate(v *testValidator, update *rootchain.Update, startHeight protocol.RootHeight) {
+	state := update.State
+	if c.updates[state.Height] == nil {
+		c.updates[state.Height], c.finalTimes[state.Height], c.head = update, c.world.Elapsed(), state
+	}
+	expected := c.updates[state.Height].State
+	require.Equal(c.t, expected.BlockHash, state.BlockHash, "validator %d forks at height %d", v.id, state.Height)
+	require.Equal(c.t, expected.Assignment.Hash(), state.Assignment.Hash(), "P5")
+	if state.Height > 0 {
+		require.Equal(c.t, state.BlockHash, update.Proof.Header.Hash())
+		require.Equal(c.t, update.Proof.Header.BodyHash, update.Block.Body.Hash())
+		require.NoError(c.t, update.Proof.Verify(c.BLS, state.Network, c.updates[state.Height-1].State.Assignment.Root))
+	}
+	if update.SyncedHeight != 0 {
+		require.Greater(c.t, update.SyncedHeight, startHeight, "S6: validator %d", v.id)
+	}
+	if v.last != nil {
+		require.Greater(c.t, state.Height, v.last.State.Height)
+		require.Contains(c.t, []protocol.RootHeight{0, update.SyncedHeight}, v.last.SyncedHeight)
+	}
+	v.last, v.lags = update, append(v.lags, c.world.Elapsed()-c.finalTimes[state.Height])
+}
+
+func (c *cluster) waitUntil(description string, timeout time.Duration, condition func() bool) {
+	c.t.Helper()
+	isMet := c.world.RunUntil(condition, timeout)
+	for _, v := range c.validators {
+		require.NoError(c.t, v.process.Err())
+		if !isMet && v.process.IsRunning() {
+			c.t.Logf("validator %d: height %d, synced height %d", v.id, v.last.State.Height, v.last.SyncedHeight)
+		}
+	}
+	require.True(c.t, isMet, "timeout of %s for: %s", timeout, description)
+}
+
+// waitUntilSynced waits until every running validator has caught up and has passed the current head.
+func (c *cluster) waitUntilSynced(timeout time.Duration) {
+	c.t.Helper()
+	height := c.head.Height
+	c.waitUntil("all validators are synced", timeout, func() bool {
+		return !slices.ContainsFunc(c.validators, func(v *testValidator) bool {
+			return v.process.IsRunning() && (v.last == nil || v.last.SyncedHeight == 0 || v.last.State.Height <= height)
+		})
+	})
+}
+
+func (c *cluster) runEpochs(count int) {
+	c.t.Helper()
+	epoch := c.head.Epoch + protocol.Epoch(count)
+	c.waitUntil("the epochs close", time.Duration(count)*3*testEpochDuration, func() bool { return c.head.Epoch >= epoch })
+}
+
+func (c *cluster) findValidator(isMember bool) *testValidator {
+	return c.validators[slices.IndexFunc(c.validators, func(v *testValidator) bool { return c.head.Assignment.Root.HasMember(v.id) == isMember })]
+}
+
+func (c *cluster) blockPackets(isBlocked func(hosttest.Packet) bool) {
+	c.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+		if isBlocked(packet) {
+			return hosttest.BlockedLink()
+		}
+		return hosttest.DefaultLink()
+	})
+}
+
+// shardDriver stands in for one validator's shard loop. As a leader it submits each header exactly
+// once, at a random point of the round, and as a mover it reports readiness once.
+type shardDriver struct {
+	cluster    *cluster
+	validator  *testValidator
+	loop       host.Host
+	proposed   map[protocol.BlockReference]bool
+	readyEpoch protocol.Epoch
+}
+
+func (d *shardDriver) observeState(state *rootchain.State) {
+	c, v := d.cluster, d.validator
+	chain := &rootchaintest.Chain{Network: c.Network, State: state}
+	for _, record := range state.Shards {
+		parent := protocol.BlockReference{Term: record.Term.Number, Hash: record.HeadHash}
+		if record.Term.Leader != v.id || d.proposed[parent] {
+			continue
+		}
+		d.proposed[parent] = true
+		header := chain.NewHeader(record.Head)
+		header.Closing = record.Successor != nil
+		d.loop.After(time.Duration(d.loop.Random().Int64N(int64(testRound))), func() {
+			c.submitTimes[header.Hash()] = c.world.Now()
+			v.node.Submit(&protocol.RootBody{Headers: []*protocol.CertifiedHeader{chain.Certify(header)}})
+		})
+	}
+	if next := state.NextAssignment; next != nil && next.Epoch > d.readyEpoch {
+		d.readyEpoch = next.Epoch
+		shard, _ := next.FindShard(v.id)
+		v.node.Submit(&protocol.RootBody{Ready: []*protocol.ReadyCertificate{chain.SignReady(shard, v.id)}})
+	}
+}

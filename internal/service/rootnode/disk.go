@@ -1,0 +1,52 @@
+package rootnode
+
+import (
+	"fmt"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	blockDirectory      = "root/blocks"      // FinalBlock records by height.
+	transitionDirectory = "root/transitions" // transitionRecord records by epoch.
+	checkpointFile      = "root/checkpoint"  // The Checkpoints of up to two epochs, oldest first.
+
+	diskFormatVersion uint8 = 1
+)
+
+// diskRecord prefixes a value with the version of this package's disk format.
+type diskRecord struct{ value codec.Value }
+
+// Code implements codec.Value.
+func (r diskRecord) Code(c *codec.Codec) {
+	c.Version("root store", diskFormatVersion)
+	r.value.Code(c)
+}
+
+// readRecord decodes the record at location into value and returns its size in bytes.
+func readRecord(log *storage.Log, location storage.Location, value codec.Value) (int, error) {
+	data, err := log.Read(location)
+	if err != nil {
+		return 0, err
+	}
+	return len(data), codec.Decode(data, diskRecord{value})
+}
+
+// checkNetwork refuses the data directory of another network, which recovery would discard as damaged.
+func checkNetwork(stored *protocol.RootProof, expected protocol.NetworkID) error {
+	if actual := stored.Header.Network; actual != expected {
+		return fmt.Errorf("%w: the data directory belongs to network %s, expected %s", protocol.ErrWrongNetwork, actual, expected)
+	}
+	return nil
+}
+
+// checkDisk stops the validator after a storage error, and reports whether the caller may continue.
+func checkDisk(loop host.Host, err error) bool {
+	if err != nil {
+		loop.Fail(err)
+	}
+	return err == nil
+}

@@ -1,0 +1,171 @@
+package rootnode
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/platform/storage/storagetest"
+	"github.com/salvora/salvora/protocol"
+)
+
+// maxPushLag is the simulated time of a few hops. A block that needs a poll takes at least a round.
+const maxPushLag = 50 * time.Millisecond
+
+func TestFollowersReceivePushesAcrossEpochs(t *testing.T) {
+	c := startCluster(t, 1)
+	for _, v := range c.validators {
+		v.lags = nil
+	}
+	c.runEpochs(5)
+	for _, v := range c.validators {
+		require.Less(t, slices.Max(v.lags), maxPushLag, "validator %d", v.id)
+		received := c.world.GetTraffic(v.id, kindSyncResponse).ReceivedMessages
+		require.LessOrEqual(t, received, int(c.head.Height)*11/10, "validator %d receives duplicates", v.id)
+	}
+}
+
+func TestFollowerDoesNotSyncEachBlock(t *testing.T) {
+	c := startCluster(t, 1)
+	v := c.findValidator(false)
+	syncCount, height := v.fs.GetUsage().SyncCount, v.last.State.Height
+	c.waitUntil("10 blocks", testEpochDuration, func() bool { return v.last.State.Height == height+10 })
+	require.Equal(t, syncCount, v.fs.GetUsage().SyncCount)
+}
+
+func TestFollowerReplacesAFaultySource(t *testing.T) {
+	delayResponses := func(c *cluster, _, source *testValidator) {
+		var delay time.Duration // It grows too slowly to cause a timeout.
+		source.interceptResponse = func(_ *SyncResponse, send func()) {
+			delay += testRound / 2
+			c.world.After(delay, send)
+		}
+	}
+	faults := map[string]func(c *cluster, follower, source *testValidator){
+		"crashed": func(c *cluster, _, source *testValidator) { c.crashValidators(source) },
+		"silent":  func(_ *cluster, _, source *testValidator) { source.interceptResponse = func(*SyncResponse, func()) {} },
+		"late":    delayResponses,
+		"late, with the local clock behind": func(c *cluster, follower, source *testValidator) {
+			follower.process.SetClockOffset(-time.Hour)
+			delayResponses(c, follower, source)
+		},
+	}
+	for name, injectFault := range faults {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 2)
+			v := c.findValidator(false)
+			source := v.node.follower.sources[0]
+			injectFault(c, v, c.validators[source])
+			c.waitUntil("another source", 2*renewalBlocks*testRound, func() bool { return !v.node.follower.isSource(source) })
+			v.lags = nil
+			c.world.RunFor(2 * time.Second)
+			require.Less(t, slices.Max(v.lags), maxPushLag)
+			require.Zero(t, c.head.Epoch, "the epoch switch, not the fault, changed the source")
+		})
+	}
+}
+
+func TestSyncTrappedOneHonestPeerIsEnough(t *testing.T) {
+	editBlocks := func(edit func(*FinalBlock)) func(*SyncResponse) {
+		return func(response *SyncResponse) {
+			for _, block := range response.Blocks {
+				edit(block)
+			}
+			if response.Checkpoint != nil {
+				edit(response.Checkpoint.Closing)
+			}
+		}
+	}
+	lies := map[string]func(*SyncResponse){
+		"empty responses":    func(response *SyncResponse) { *response = SyncResponse{HasMore: true} },
+		"invented heights":   editBlocks(func(block *FinalBlock) { block.Proof.Header.Height += 1000 }),
+		"forged certificate": editBlocks(func(block *FinalBlock) { block.Proof.Certificate.Signature[0]++ }),
+		"altered body":       editBlocks(func(block *FinalBlock) { block.Body.Ready = append(block.Body.Ready, &protocol.ReadyCertificate{}) }),
+		"altered state": func(response *SyncResponse) {
+			if response.Checkpoint != nil {
+				response.Checkpoint.State[100]++
+			}
+		},
+		"altered committee": func(response *SyncResponse) {
+			for _, transition := range response.Transitions {
+				slices.Reverse(transition.Next.Keys)
+			}
+		},
+		"one item at a time": func(response *SyncResponse) {
+			*response = SyncResponse{
+				Transitions: response.Transitions[:min(1, len(response.Transitions))],
+				Blocks:      response.Blocks[:min(1, len(response.Blocks))],
+			}
+		},
+	}
+	for name, editResponse := range lies {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 3)
+			c.runEpochs(3)
+			v := c.findValidator(false)
+			c.crashValidators(v)
+			v.fs = storagetest.NewMemoryFS()
+			genesis := c.updates[0].State
+			honest := newSourceList(genesis, v.id).peers[testValidatorCount-2]
+			c.editResponses(v.id, honest, editResponse)
+			c.startValidators(v)
+			c.waitUntilSynced(30 * time.Second)
+			c.checkTransitions(v)
+			for _, refusal := range c.world.GetHandlerErrors() {
+				require.NotEqual(t, honest, refusal.From)
+			}
+		})
+	}
+}
+
+// editResponses alters each SyncResponse to recipient, except those from honest.
+func (c *cluster) editResponses(recipient, honest protocol.ValidatorID, edit func(*SyncResponse)) {
+	isEdited := false
+	c.blockPackets(func(packet hosttest.Packet) bool {
+		if isEdited || packet.Kind != kindSyncResponse || packet.To != recipient || packet.From == honest {
+			return false
+		}
+		var response SyncResponse
+		require.NoError(c.t, codec.Decode(packet.Payload, &response))
+		edit(&response)
+		packet.Payload, isEdited = codec.Encode(&response), true
+		c.world.SendPacket(packet)
+		isEdited = false
+		return true
+	})
+}
+
+func TestServerLimitsTheBytesSentToOnePeer(t *testing.T) {
+	c := startCluster(t, 4)
+	c.runEpochs(1)
+	requester, source := c.findValidator(false), c.findValidator(true)
+	c.crashValidators(requester)
+	before := c.world.GetTraffic(source.id, kindSyncResponse).SentBytes
+	for range 2000 {
+		c.world.SendMessage(requester.id, source.id, &SyncRequest{})
+	}
+	c.world.RunFor(testRound)
+	sent := c.world.GetTraffic(source.id, kindSyncResponse).SentBytes - before
+	require.InDelta(t, peerBytesPerSecond*int(peerBurst/time.Second), sent, targetResponseSize)
+}
+
+func TestServerAcceptsExtremeRequests(t *testing.T) {
+	c := startCluster(t, 5)
+	c.runEpochs(3)
+	values := []uint64{0, 1, 1 << 63, 1<<64 - 1}
+	for _, height := range values {
+		for _, epoch := range values {
+			for _, count := range values {
+				request := SyncRequest{Height: protocol.RootHeight(height), Epoch: protocol.Epoch(epoch), TransitionCount: protocol.Epoch(count)}
+				response, err := c.validators[0].node.server.buildResponse(&request)
+				require.NoError(t, err)
+				require.NoError(t, codec.Decode(codec.Encode(response), new(SyncResponse)))
+			}
+		}
+	}
+}

@@ -1,0 +1,66 @@
+package rootnode
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/protocol"
+)
+
+// maxCachedHeadersPerShard, times the shard count, bounds a headerCache.
+const maxCachedHeadersPerShard = 4 * rootchain.MaxHeadersPerShard
+
+// headerCache remembers the non-final headers whose certificate is valid, so that a header costs one
+// pairing check however many submissions and proposals carry it.
+//
+// An entry holds on every fork. Either its term is final, or Apply has matched the header's epoch with
+// the term's, and an epoch has one committee per shard.
+type headerCache struct {
+	bls      crypto.BLS
+	verified map[protocol.BlockReference]*protocol.CertifiedHeader
+}
+
+func newHeaderCache(bls crypto.BLS) *headerCache {
+	return &headerCache{bls: bls, verified: make(map[protocol.BlockReference]*protocol.CertifiedHeader)}
+}
+
+// verifyBody checks the signatures of a body that passed parent.Apply, except cached certificates.
+func (c *headerCache) verifyBody(parent *rootchain.State, body protocol.RootBody) error {
+	body.Headers = slices.DeleteFunc(slices.Clone(body.Headers), func(certified *protocol.CertifiedHeader) bool {
+		cached := c.verified[certified.Header.Reference()]
+		return cached != nil && cached.Certificate.Signature == certified.Certificate.Signature &&
+			bytes.Equal(cached.Certificate.Signers, certified.Certificate.Signers)
+	})
+	return c.verifyAndStore(parent, rootchain.SelectSignedItems(body))
+}
+
+// verifyHeader returns the header with a valid certificate: the cached one, or else its own. Signers
+// can form many valid certificates for one header, and only the first costs a check.
+func (c *headerCache) verifyHeader(final *rootchain.State, certified *protocol.CertifiedHeader) (*protocol.CertifiedHeader, error) {
+	if cached := c.verified[certified.Header.Reference()]; cached != nil {
+		return cached, nil
+	}
+	return certified, c.verifyAndStore(final, &protocol.RootBody{Headers: []*protocol.CertifiedHeader{certified}})
+}
+
+func (c *headerCache) verifyAndStore(state *rootchain.State, body *protocol.RootBody) error {
+	if err := state.VerifySignatures(c.bls, body); err != nil {
+		return err
+	}
+	for _, certified := range body.Headers {
+		if len(c.verified) < maxCachedHeadersPerShard*len(state.Shards) {
+			c.verified[certified.Header.Reference()] = certified
+		}
+	}
+	return nil
+}
+
+func (c *headerCache) observeFinal(final *rootchain.State) {
+	maps.DeleteFunc(c.verified, func(block protocol.BlockReference, _ *protocol.CertifiedHeader) bool {
+		record := final.Shards[block.Shard]
+		return block.Height <= record.Head.Height || block.Term < record.Term.Number
+	})
+}

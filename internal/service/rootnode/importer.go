@@ -1,0 +1,125 @@
+package rootnode
+
+import (
+	"fmt"
+
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/protocol"
+)
+
+// importer verifies sync responses and commits what continues the local chain. Data that does not
+// continue it is skipped without an error, because honest responses race with each other.
+type importer struct {
+	loop     host.Host
+	bls      crypto.BLS
+	store    *store
+	follower *follower
+	// commitBlock returns false after Host.Fail.
+	commitBlock      func(finalState) bool
+	commitCheckpoint func(finalState)
+	isStarted        bool
+}
+
+func (i *importer) handleResponse(from protocol.ValidatorID, response *SyncResponse) error {
+	if !i.isStarted {
+		return nil // A push for the previous process can arrive before Node.Start.
+	}
+	before := i.store.getProgress()
+	err := i.importResponse(response)
+	switch {
+	case i.store.getProgress() != before:
+		i.follower.observeDelivery(from, response.HasMore)
+	case len(response.Blocks) > 0 && response.Blocks[0].Proof.Header.Height > before.Height+1:
+		i.follower.observeLagHint(from) // An earlier push was lost.
+	}
+	return err
+}
+
+func (i *importer) importResponse(response *SyncResponse) error {
+	for _, transition := range response.Transitions {
+		if canContinue, err := i.importTransition(transition); !canContinue {
+			return err
+		}
+	}
+	if response.Checkpoint != nil {
+		return i.importCheckpoint(response.Checkpoint)
+	}
+	return i.importBlocks(response.Blocks)
+}
+
+func (i *importer) importTransition(transition *protocol.EpochTransition) (canContinue bool, err error) {
+	log := i.store.transitions
+	if transition.Proof.Header.Epoch != log.getCount() {
+		return true, nil
+	}
+	if err := transition.Verify(i.bls, i.store.head.state.Network, log.getNextCommittee()); err != nil {
+		return false, fmt.Errorf("transition of epoch %d: %w", log.getCount(), err)
+	}
+	return checkDisk(i.loop, log.appendTransition(transition)), nil
+}
+
+// importCheckpoint accepts only the closing header of a transition that was verified before.
+func (i *importer) importCheckpoint(checkpoint *Checkpoint) error {
+	header := &checkpoint.Closing.Proof.Header
+	if header.Height <= i.store.head.state.Height {
+		return nil
+	}
+	transition, err := i.store.transitions.readTransition(header.Epoch)
+	if !checkDisk(i.loop, err) || transition == nil {
+		return nil
+	}
+	if *header != transition.Proof.Header {
+		return fmt.Errorf("%w: checkpoint of epoch %d has closing block %s, expected %s",
+			protocol.ErrInvalidProof, header.Epoch, header.Hash(), transition.Proof.Header.Hash())
+	}
+	checkpoint.Closing.Proof = &transition.Proof
+	opening, err := decodeCheckpoint(checkpoint)
+	if err == nil {
+		i.commitCheckpoint(opening)
+	}
+	return err
+}
+
+// importBlocks commits the blocks that continue the chain. It verifies each block's own proof, because
+// clients and other peers receive it unchanged, in one batch for each epoch.
+func (i *importer) importBlocks(blocks []*FinalBlock) error {
+	for {
+		head := i.store.head.state
+		children := selectChildren(head, blocks)
+		if len(children) == 0 {
+			return nil
+		}
+		if err := crypto.BatchVerifications(i.bls, func(bls crypto.BLS) error { return verifyProofs(bls, head, children) }); err != nil {
+			return err
+		}
+		for _, block := range children {
+			if next, err := i.store.head.applyBlock(block); err != nil || !i.commitBlock(next) {
+				return err
+			}
+		}
+	}
+}
+
+// selectChildren returns the blocks with the heights that follow head, up to the first closing block.
+func selectChildren(head *rootchain.State, blocks []*FinalBlock) (children []*FinalBlock) {
+	for _, block := range blocks {
+		if header := &block.Proof.Header; header.Height == head.Height+1+protocol.RootHeight(len(children)) {
+			children = append(children, block)
+			if header.Kind == protocol.RootClosing {
+				break
+			}
+		}
+	}
+	return children
+}
+
+func verifyProofs(bls crypto.BLS, head *rootchain.State, blocks []*FinalBlock) error {
+	for _, block := range blocks {
+		if err := block.Proof.Verify(bls, head.Network, head.Assignment.Root); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,115 @@
+package rootnode
+
+import (
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	kindSubmission = host.KindBaseRoot + iota
+	kindSyncRequest
+	kindSyncResponse
+	kindUnsubscribe
+)
+
+const (
+	// maxSenderItems bounds each list of a Submission, and of a sender's entries in the pool. A
+	// validator that changes shard can lead two terms in each of two shards.
+	maxSenderItems = 4 * protocol.MaxPipelineDepth
+	// maxResponseItems bounds each list of a SyncResponse, and so the pairing checks of one event.
+	maxResponseItems = 32
+)
+
+// Submission carries a validator's pending items to a root leader. Timeouts, Ready and the
+// single-signer Reports without Delays count only as the sender's own vote.
+type Submission struct {
+	Items protocol.RootBody // Seed is not sent: each leader recovers it from beacon shares.
+}
+
+// Kind implements host.Message.
+func (*Submission) Kind() host.Kind { return kindSubmission }
+
+// Code implements codec.Value.
+func (s *Submission) Code(c *codec.Codec) {
+	codec.PointerList(c, &s.Items.Headers, maxSenderItems)
+	codec.PointerList(c, &s.Items.Timeouts, maxSenderItems)
+	codec.PointerList(c, &s.Items.Reports, maxSenderItems)
+	codec.PointerList(c, &s.Items.Ready, maxSenderItems)
+	codec.PointerList(c, &s.Items.Operations, protocol.MaxBlockOperations)
+}
+
+// SyncRequest states what the sender has. The receiver answers only if it has more.
+type SyncRequest struct {
+	Height          protocol.RootHeight // Of the last applied block.
+	Epoch           protocol.Epoch      // Of the next block.
+	TransitionCount protocol.Epoch      // The first epoch whose transition the sender lacks.
+	Subscribe       bool                // Also push the next subscriptionBlocks blocks as they become final.
+}
+
+// Kind implements host.Message.
+func (*SyncRequest) Kind() host.Kind { return kindSyncRequest }
+
+// Code implements codec.Value.
+func (r *SyncRequest) Code(c *codec.Codec) {
+	codec.Uint(c, &r.Height)
+	codec.Uint(c, &r.Epoch)
+	codec.Uint(c, &r.TransitionCount)
+	c.Bool(&r.Subscribe)
+}
+
+// SyncResponse answers a SyncRequest, or pushes a block to a subscriber. All but HasMore is proved.
+type SyncResponse struct {
+	Transitions []*protocol.EpochTransition
+	Checkpoint  *Checkpoint
+	Blocks      []*FinalBlock
+	HasMore     bool
+}
+
+// Kind implements host.Message.
+func (*SyncResponse) Kind() host.Kind { return kindSyncResponse }
+
+// Code implements codec.Value.
+func (r *SyncResponse) Code(c *codec.Codec) {
+	codec.PointerList(c, &r.Transitions, maxResponseItems)
+	codec.Optional(c, &r.Checkpoint)
+	codec.PointerList(c, &r.Blocks, maxResponseItems)
+	c.Bool(&r.HasMore)
+}
+
+// Unsubscribe ends the sender's subscription before it expires.
+type Unsubscribe struct{}
+
+// Kind implements host.Message.
+func (*Unsubscribe) Kind() host.Kind { return kindUnsubscribe }
+
+// Code implements codec.Value.
+func (*Unsubscribe) Code(*codec.Codec) {}
+
+// FinalBlock is a root block with its finality proof, which contains the block's header.
+type FinalBlock struct {
+	Proof *protocol.RootProof
+	Body  protocol.RootBody
+}
+
+// Code implements codec.Value.
+func (b *FinalBlock) Code(c *codec.Codec) {
+	codec.Required(c, &b.Proof)
+	b.Body.Code(c)
+}
+
+func (b *FinalBlock) getBlock() *protocol.RootBlock {
+	return &protocol.RootBlock{Header: b.Proof.Header, Body: b.Body}
+}
+
+// Checkpoint is a closing block and the encoded state that opens the next epoch.
+type Checkpoint struct {
+	Closing *FinalBlock
+	State   []byte
+}
+
+// Code implements codec.Value.
+func (p *Checkpoint) Code(c *codec.Codec) {
+	codec.Required(c, &p.Closing)
+	c.Bytes(&p.State, protocol.MaxMessageSize)
+}

@@ -1,0 +1,35 @@
+package rootnode
+
+import (
+	"testing"
+
+	"github.com/salvora/salvora/internal/platform/codec/codectest"
+	"github.com/salvora/salvora/protocol"
+)
+
+func newTestCheckpoint() *Checkpoint {
+	return &Checkpoint{Closing: &FinalBlock{Proof: &protocol.RootProof{}, Body: *newHeaderBody(&protocol.CertifiedHeader{})}, State: []byte{1}}
+}
+
+func FuzzFinalBlock(f *testing.F) { codectest.Fuzz(f, newTestCheckpoint().Closing) }
+
+func FuzzCheckpoint(f *testing.F) { codectest.Fuzz(f, newTestCheckpoint()) }
+
+func FuzzTransitionRecord(f *testing.F) {
+	codectest.Fuzz(f, &transitionRecord{Members: []protocol.ValidatorID{1, 2}})
+}
+
+func FuzzSubmission(f *testing.F) {
+	codectest.Fuzz(f, &Submission{Items: newTestCheckpoint().Closing.Body})
+}
+
+func FuzzSyncRequest(f *testing.F) {
+	codectest.Fuzz(f, &SyncRequest{Height: 300, Epoch: 2, Subscribe: true})
+}
+
+func FuzzSyncResponse(f *testing.F) {
+	checkpoint := newTestCheckpoint()
+	codectest.Fuzz(f, &SyncResponse{
+		Transitions: []*protocol.EpochTransition{{}}, Checkpoint: checkpoint, Blocks: []*FinalBlock{checkpoint.Closing},
+	})
+}

@@ -1,0 +1,221 @@
+// Package rootnode runs the root chain on one validator, whether or not it is a root member. It
+// connects consensus to the root state machine, stores the final chain, distributes it to other
+// validators, catches up from them, and carries local items to the root leaders.
+//
+// Items flow from the submitter to a leader's pool, and from there into the application's blocks.
+// Final blocks come from the application or, through a peer's server, the follower's requests and the
+// importer. Node commits them to the store and announces them. docs/consensus.md has the protocol.
+package rootnode
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/internal/service/beacon"
+	"github.com/salvora/salvora/protocol"
+)
+
+// verificationsPerRound bounds the batches in which a leader checks arriving items.
+const verificationsPerRound = 4
+
+// Config holds the dependencies of a Node.
+type Config struct {
+	Loop     host.Host
+	FS       storage.FS
+	KeyFS    storage.FS       // The directory of the key file, which outlives FS.
+	Genesis  *rootchain.State // At height 0.
+	Signer   *voting.Signer
+	Identity *crypto.SigningKey
+	// OnUpdate receives the recovered state and then each final block, on Loop. Heights jump after a
+	// checkpoint sync. A restart may repeat the newest blocks, because they are announced before fsync.
+	OnUpdate func(*rootchain.Update)
+}
+
+// Node is the root chain of one validator. All methods but GetTransitions must run on Config.Loop.
+type Node struct {
+	loop     host.Host
+	self     protocol.ValidatorID
+	identity *crypto.SigningKey
+	onUpdate func(*rootchain.Update)
+
+	store       *store
+	marker      *epochMarker
+	server      *server
+	follower    *follower
+	importer    *importer
+	submitter   *submitter
+	beacon      *beacon.Beacon
+	application *application
+	engine      *simplex.Engine
+
+	syncedHeight            protocol.RootHeight
+	isVerificationScheduled bool
+}
+
+// New recovers the stored chain and registers the message handlers. The node is idle until Start.
+func New(config Config) (*Node, error) {
+	loop, self, bls := config.Loop, config.Signer.ID(), config.Signer.BLS()
+	store, err := openStore(config.FS, config.Genesis, loop.Logger())
+	if err != nil {
+		return nil, fmt.Errorf("recover the root chain: %w", err)
+	}
+	state, headers := store.head.state, newHeaderCache(bls)
+	n := &Node{
+		loop: loop, self: self, identity: config.Identity, onUpdate: config.OnUpdate, store: store,
+		marker:   loadEpochMarker(&config),
+		server:   newServer(loop, self, store),
+		follower: newFollower(loop, self, store),
+	}
+	n.beacon = beacon.New(beacon.Config{Loop: loop, Network: state.Network, Signer: config.Signer, SubmitAction: n.SubmitAction})
+	n.application = &application{
+		loop: loop, store: store, pool: newPool(bls, state, headers), headers: headers, beacon: n.beacon, follower: n.follower,
+		commitBlock: n.commitBlock, conflicts: conflictQueue{loop: loop, submitAction: n.SubmitAction},
+		states: make(map[protocol.Hash]*rootchain.State),
+	}
+	if n.engine, err = simplex.New(loop, config.FS, config.Signer, config.Identity, state.Network, state.Parameters, n.application); err != nil {
+		return nil, fmt.Errorf("recover root consensus: %w", err)
+	}
+	n.submitter = &submitter{loop: loop, self: self, getUpcomingLeaders: n.engine.GetUpcomingLeaders, state: state, cancelTimer: func() {}}
+	n.importer = &importer{
+		loop: loop, bls: bls, store: store, follower: n.follower,
+		commitBlock: n.commitBlock, commitCheckpoint: n.commitCheckpoint,
+	}
+	host.Handle(loop, n.importer.handleResponse)
+	host.Handle(loop, n.handleSubmission)
+	return n, nil
+}
+
+// Start announces the recovered state, and begins to follow the chain.
+func (n *Node) Start() {
+	n.announceState(n.store.head)
+	n.startEpoch()
+	n.observeHead()
+	n.follower.observeProgress()
+	n.importer.isStarted = true
+}
+
+// Submit sends items to the root leaders until a final block includes them or makes them obsolete.
+// Timeouts and readiness must carry only this validator's signature, and so must the reports on terms
+// that it did not lead. The items must not change afterwards.
+func (n *Node) Submit(items *protocol.RootBody) { n.submitter.addItems(items) }
+
+// SubmitAction signs and submits action, unless it is invalid or does not apply to the final state.
+// At most protocol.MaxBlockOperations actions can be pending.
+func (n *Node) SubmitAction(action rootchain.Action) error {
+	state := n.store.head.state
+	items := wrapOperation(state.SignOperation(action, n.self, n.identity))
+	if err := state.VerifySignatures(n.importer.bls, items); err != nil {
+		return err
+	}
+	n.Submit(items)
+	return nil
+}
+
+// GetTransitions returns up to limit consecutive transitions, starting with the one that closes epoch
+// from. It is safe for concurrent use.
+func (n *Node) GetTransitions(from protocol.Epoch, limit int) []*protocol.EpochTransition {
+	transitions, err := n.store.transitions.readRange(from, limit)
+	if err != nil {
+		n.loop.Post(func() { n.loop.Logger().Warn("cannot serve epoch transitions", "error", err) })
+	}
+	return transitions
+}
+
+func (n *Node) handleSubmission(from protocol.ValidatorID, submission *Submission) error {
+	n.application.pool.addItems(from, &submission.Items)
+	// The current and the next leader verify in a few batches per round, so that no proposal waits for many checks.
+	if !n.isVerificationScheduled && slices.Contains(n.engine.GetUpcomingLeaders(2), n.self) {
+		n.isVerificationScheduled = true
+		n.loop.After(n.store.head.state.Parameters.RootInterval/verificationsPerRound, func() {
+			n.isVerificationScheduled = false
+			n.application.pool.verifyInboxes(n.store.head.state)
+		})
+	}
+	return nil
+}
+
+// commitBlock announces a block before it is durable here, since a quorum's votes already are (S5).
+// A member of either epoch must fsync a closing block, because the next instance prunes the vote log.
+func (n *Node) commitBlock(next finalState) bool {
+	n.server.pushBlock(next.block)
+	n.announceState(next)
+	parent := n.store.head.state
+	mustSync := next.state.Epoch != parent.Epoch && (parent.Assignment.Root.HasMember(n.self) || next.state.Assignment.Root.HasMember(n.self))
+	if !checkDisk(n.loop, n.store.appendBlock(next, mustSync)) {
+		return false
+	}
+	if next.state.Epoch != parent.Epoch {
+		n.startEpoch()
+		// The random delay keeps the validators from all writing at the epoch switch.
+		delay := time.Duration(n.loop.Random().Int64N(int64(parent.Parameters.EpochDuration))) / 2
+		n.loop.After(delay, n.saveCheckpoint)
+	}
+	n.observeHead()
+	return true
+}
+
+func (n *Node) saveCheckpoint() {
+	if checkDisk(n.loop, n.store.saveCheckpoint()) {
+		n.marker.raiseEpoch(n.store.opening.state.Epoch)
+	}
+}
+
+func (n *Node) commitCheckpoint(opening finalState) {
+	if checkDisk(n.loop, n.store.installCheckpoint(opening)) {
+		n.loop.Logger().Info("installed a root checkpoint", "epoch", opening.state.Epoch, "height", opening.state.Height)
+		n.announceState(opening)
+		n.startEpoch()
+		n.observeHead()
+	}
+}
+
+func (n *Node) announceState(final finalState) {
+	if n.syncedHeight == 0 && n.engine.IsCaughtUp() {
+		n.syncedHeight = final.state.Height
+		n.loop.Logger().Info("caught up with the root chain", "epoch", final.state.Epoch, "height", n.syncedHeight)
+	}
+	update := &rootchain.Update{State: final.state, SyncedHeight: n.syncedHeight}
+	for _, opening := range n.store.listOpenings() {
+		update.Openings = append(update.Openings, opening.state)
+	}
+	if final.block != nil {
+		update.Block, update.Proof = final.block.getBlock(), final.block.Proof
+	}
+	n.onUpdate(update)
+}
+
+// startEpoch derives the consensus instance from the epoch-opening state, on which all validators agree.
+func (n *Node) startEpoch() {
+	opening := n.store.opening.state
+	n.loop.KeepConnected("root relays", listConnectedRelays(opening.Assignment, n.self))
+	hasEnded := opening.Epoch < n.marker.epoch
+	if hasEnded {
+		n.loop.Logger().Warn("data_directory is empty or old; waiting for a peer with a later epoch", "epoch", opening.Epoch, "required_epoch", n.marker.epoch)
+	}
+	n.engine.StartEpoch(simplex.EpochConfig{
+		HasEnded: hasEnded,
+		Epoch:    opening.Epoch, Committee: opening.Assignment.Root, Leaders: opening.Assignment.RootLeaders, Relays: opening.Assignment.RootRelays,
+		GetIdentity: func(id protocol.ValidatorID) protocol.Address { return opening.Validators[id].Identity },
+		Anchor:      simplex.Anchor{Hash: opening.BlockHash, Height: opening.Height, Timestamp: opening.Timestamp},
+	})
+}
+
+// observeHead passes the stored head to the components that depend on it.
+func (n *Node) observeHead() {
+	state := n.store.head.state
+	if block := n.store.head.block; block != nil {
+		n.engine.ObserveFinal(block.Proof)
+	}
+	n.application.observeFinal(state)
+	n.submitter.observeFinal(state)
+	n.application.conflicts.submitConflicts(state, protocol.MaxBlockOperations-1-len(n.submitter.pending.Operations))
+	n.loop.KeepConnected("next root", listNextEpochPeers(state, n.self))
+	n.beacon.ObserveFinal(state, n.engine.GetUpcomingLeaders(recipientCount))
+}

@@ -1,0 +1,93 @@
+package rootnode
+
+import (
+	"slices"
+
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/service/mempool"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// maxPooledOperationBytes bounds an operationPool.
+	maxPooledOperationBytes = 8 << 20
+	// operationOverheadBytes is charged for each operation, which bounds their number too.
+	operationOverheadBytes = 2048
+	// minLargeOperationBytes is the size from which an operation noticeably delays its block.
+	minLargeOperationBytes = 4096
+)
+
+// operationPool holds operations in arrival order, and verifies only those of the next proposal.
+type operationPool struct {
+	bls     crypto.BLS
+	quota   *mempool.Quota[protocol.ValidatorID]
+	pending []*protocol.Operation
+}
+
+func newOperationPool(bls crypto.BLS) *operationPool {
+	return &operationPool{bls: bls, quota: mempool.NewQuota[protocol.ValidatorID]("peer", maxPooledOperationBytes)}
+}
+
+// addOperation takes only the sender's own operations, at most one block's worth.
+func (p *operationPool) addOperation(from protocol.ValidatorID, operation *protocol.Operation) {
+	heldCount := 0
+	for _, held := range p.pending {
+		if held.Sender == from {
+			heldCount++
+			if held.Signature == operation.Signature || heldCount == protocol.MaxBlockOperations {
+				return
+			}
+		}
+	}
+	if operation.Sender == from && p.quota.Reserve(from, len(operation.Payload)+operationOverheadBytes) == nil {
+		p.pending = append(p.pending, operation)
+	}
+}
+
+func (p *operationPool) removeOperations(isRemoved func(*protocol.Operation) bool) {
+	p.pending = slices.DeleteFunc(p.pending, func(operation *protocol.Operation) bool {
+		if !isRemoved(operation) {
+			return false
+		}
+		p.quota.Release(operation.Sender, len(operation.Payload)+operationOverheadBytes)
+		return true
+	})
+}
+
+func (p *operationPool) pruneOperations(final *rootchain.State) {
+	p.removeOperations(func(operation *protocol.Operation) bool {
+		return len(final.Filter(wrapOperation(operation)).Operations) == 0
+	})
+}
+
+// collectOperations returns the oldest valid operations that apply to parent, and adds the senders of
+// invalid ones to blocked.
+func (p *operationPool) collectOperations(parent *rootchain.State, blocked map[protocol.ValidatorID]bool) (verified []*protocol.Operation) {
+	largeCount := 0
+	for _, operation := range parent.SelectOperations(p.pending) {
+		if len(operation.Payload) >= minLargeOperationBytes {
+			largeCount++
+			if largeCount > getMaxLargeOperations(parent) {
+				continue
+			}
+		}
+		if parent.VerifySignatures(p.bls, wrapOperation(operation)) == nil {
+			verified = append(verified, operation)
+		} else {
+			blocked[operation.Sender] = true
+		}
+	}
+	p.removeOperations(func(operation *protocol.Operation) bool { return blocked[operation.Sender] })
+	return verified
+}
+
+// getMaxLargeOperations returns the limit for one block, which spreads the dealings of a key generation over
+// about half of an epoch.
+func getMaxLargeOperations(state *rootchain.State) int {
+	return 1 + state.Parameters.BeaconSize/max(int(rootchain.GetEpochDuration(state)/state.Parameters.RootInterval), 1)
+}
+
+func wrapOperation(operation *protocol.Operation) *protocol.RootBody {
+	return &protocol.RootBody{Operations: []*protocol.Operation{operation}}
+}

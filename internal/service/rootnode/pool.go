@@ -1,0 +1,168 @@
+package rootnode
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/protocol"
+)
+
+// pool holds the items for this validator's next proposals. Each sender has its own bounded inbox, so
+// none can displace another's items. Signatures are checked only when the validator is about to
+// propose: the other upcoming leaders just store an item until it is final.
+type pool struct {
+	bls        crypto.BLS
+	final      *rootchain.State
+	headers    *headerCache
+	votes      *votePool
+	operations *operationPool
+	inboxes    map[protocol.ValidatorID]*inbox
+	// blocked holds the senders of an invalid signature in this epoch. Each costs one pairing check.
+	blocked map[protocol.ValidatorID]bool
+}
+
+// inbox holds one sender's headers, and the aggregate reports of the terms that it led.
+type inbox struct {
+	items           protocol.RootBody
+	verifiedReports []*protocol.VoteReport
+}
+
+func newPool(bls crypto.BLS, final *rootchain.State, headers *headerCache) *pool {
+	return &pool{
+		bls: bls, final: final, headers: headers, votes: newVotePool(bls), operations: newOperationPool(bls),
+		inboxes: make(map[protocol.ValidatorID]*inbox), blocked: make(map[protocol.ValidatorID]bool),
+	}
+}
+
+func (p *pool) addItems(from protocol.ValidatorID, items *protocol.RootBody) {
+	if p.blocked[from] {
+		return
+	}
+	items = p.final.Filter(items)
+	for _, timeout := range items.Timeouts {
+		p.votes.addVote(p.final, from, newTimeoutSubject(timeout.Shard, timeout.Term), timeout.Certificate.Signature)
+	}
+	for _, ready := range items.Ready {
+		p.votes.addVote(p.final, from, newReadySubject(ready.Shard, ready.Epoch), ready.Certificate.Signature)
+	}
+	for _, operation := range items.Operations {
+		p.operations.addOperation(from, operation)
+	}
+	var aggregates []*protocol.VoteReport
+	for _, report := range items.Reports {
+		if len(report.Delays) == 0 && report.Votes.Signers.Count() == 1 {
+			p.votes.addVote(p.final, from, subject{subjectSample, report.Block}, report.Votes.Signature)
+		} else if _, leader, err := p.final.FindVoters(report.Block); err == nil && leader == from {
+			aggregates = append(aggregates, report)
+		}
+	}
+	if len(items.Headers) == 0 && len(aggregates) == 0 {
+		return
+	}
+	if p.inboxes[from] == nil {
+		p.inboxes[from] = new(inbox)
+	}
+	held := &p.inboxes[from].items
+	held.Headers = mergeItems(held.Headers, items.Headers, func(h *protocol.CertifiedHeader) protocol.Hash { return h.Header.Hash() })
+	held.Reports = mergeItems(held.Reports, aggregates, func(r *protocol.VoteReport) protocol.Hash { return r.Block.Hash })
+}
+
+// mergeItems appends the items whose keys list lacks, up to a length of maxSenderItems.
+func mergeItems[T any, K comparable](list, items []T, getKey func(T) K) []T {
+	if len(items) == 0 {
+		return list
+	}
+	var merged []T
+	isListed := make(map[K]bool)
+	for _, item := range slices.Concat(list, items) {
+		if key := getKey(item); !isListed[key] && len(merged) < maxSenderItems {
+			isListed[key], merged = true, append(merged, item)
+		}
+	}
+	return merged
+}
+
+func (p *pool) observeFinal(final *rootchain.State) {
+	if final.Epoch != p.final.Epoch {
+		clear(p.blocked)
+	}
+	p.final = final
+	p.votes.pruneSubjects(final)
+	p.operations.pruneOperations(final)
+	maps.DeleteFunc(p.inboxes, func(_ protocol.ValidatorID, held *inbox) bool {
+		held.items = *final.Filter(&held.items)
+		return len(held.items.Headers) == 0 && len(held.items.Reports) == 0
+	})
+}
+
+// collectCandidates returns the verified items that parent does not include.
+func (p *pool) collectCandidates(parent *rootchain.State) *protocol.RootBody {
+	candidates := p.verifyInboxes(parent)
+	p.votes.appendCertificates(parent, candidates)
+	candidates.Operations = p.operations.collectOperations(parent, p.blocked)
+	return candidates
+}
+
+// verifyInboxes returns the valid headers and reports that parent does not include.
+func (p *pool) verifyInboxes(parent *rootchain.State) *protocol.RootBody {
+	senders := slices.Sorted(maps.Keys(p.inboxes))
+	// Only the leaders' own headers share a batch, so that no other validator can make it fail.
+	var batch protocol.RootBody
+	for _, sender := range senders {
+		for _, certified := range p.inboxes[sender].items.Headers {
+			block := certified.Header.Reference()
+			if _, leader, err := p.final.FindVoters(block); err == nil && leader == sender && p.headers.verified[block] == nil {
+				batch.Headers = append(batch.Headers, certified)
+			}
+		}
+	}
+	_ = p.headers.verifyAndStore(p.final, &batch) // After a failure, verifyInbox finds the sender.
+	verified := new(protocol.RootBody)
+	for _, sender := range senders {
+		headers, reports := p.verifyInbox(parent, sender)
+		verified.Headers, verified.Reports = append(verified.Headers, headers...), append(verified.Reports, reports...)
+	}
+	return verified
+}
+
+// verifyInbox returns the valid items of sender that parent does not include. It keeps the items of a
+// term that is not yet final here, and blocks the sender at any other error.
+func (p *pool) verifyInbox(parent *rootchain.State, sender protocol.ValidatorID) ([]*protocol.CertifiedHeader, []*protocol.VoteReport) {
+	held := p.inboxes[sender]
+	if held == nil {
+		return nil, nil
+	}
+	items := parent.Filter(&held.items)
+	headers, isValid := selectVerified(items.Headers, func(header *protocol.CertifiedHeader) (*protocol.CertifiedHeader, error) {
+		return p.headers.verifyHeader(p.final, header)
+	})
+	if isValid {
+		held.verifiedReports, isValid = selectVerified(items.Reports, func(report *protocol.VoteReport) (*protocol.VoteReport, error) {
+			if slices.Contains(held.verifiedReports, report) {
+				return report, nil
+			}
+			return report, p.final.VerifySignatures(p.bls, &protocol.RootBody{Reports: []*protocol.VoteReport{report}})
+		})
+	}
+	if !isValid {
+		p.blocked[sender] = true
+		delete(p.inboxes, sender)
+		return nil, nil
+	}
+	return headers, held.verifiedReports
+}
+
+// selectVerified stops at the first invalid item.
+func selectVerified[T any](items []T, verify func(T) (T, error)) (verified []T, isValid bool) {
+	for _, item := range items {
+		if item, err := verify(item); err == nil {
+			verified = append(verified, item)
+		} else if !errors.Is(err, rootchain.ErrUnknownCommittee) {
+			return nil, false
+		}
+	}
+	return verified, true
+}

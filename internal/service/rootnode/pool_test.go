@@ -1,0 +1,189 @@
+package rootnode
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
+	"github.com/salvora/salvora/protocol"
+)
+
+type poolFixture struct {
+	*rootchaintest.Chain
+	pool    *pool
+	counter *cryptotest.CountingBLS
+	leader  protocol.ValidatorID   // Of shard 0.
+	others  []protocol.ValidatorID // The other members of shard 0.
+}
+
+func newPoolFixture() *poolFixture {
+	f := &poolFixture{Chain: rootchaintest.NewChain(newTestNetwork(1))}
+	f.counter = &cryptotest.CountingBLS{BLS: f.BLS}
+	f.pool = newPool(f.counter, f.State, newHeaderCache(f.counter))
+	term := f.State.Shards[0].Term
+	f.leader = term.Leader
+	f.others = slices.DeleteFunc(slices.Clone(term.Committee.Members), func(id protocol.ValidatorID) bool { return id == f.leader })
+	return f
+}
+
+func newHeaderBody(headers ...*protocol.CertifiedHeader) *protocol.RootBody {
+	return &protocol.RootBody{Headers: headers}
+}
+
+// commitCandidates finalizes a block of the pool's candidates, all of which must be valid.
+func (f *poolFixture) commitCandidates(t *testing.T) protocol.RootBody {
+	t.Helper()
+	candidates := f.pool.collectCandidates(f.State)
+	require.NoError(t, f.State.VerifySignatures(f.BLS, candidates))
+	update := f.Commit(candidates)
+	f.pool.observeFinal(f.State)
+	f.pool.headers.observeFinal(f.State)
+	return update.Block.Body
+}
+
+func TestPoolVerifiesAHeaderOnceAndOnlyForAProposal(t *testing.T) {
+	f := newPoolFixture()
+	header := f.NewHeader(f.State.GetHead(0))
+	f.pool.addItems(f.leader, newHeaderBody(f.Certify(header)))
+	for _, id := range f.others {
+		f.pool.addItems(id, newHeaderBody(f.Certify(header, f.others...)))
+	}
+	require.Zero(t, f.counter.VerifyCount)
+	f.pool.collectCandidates(f.State)
+	require.Len(t, f.commitCandidates(t).Headers, 1)
+	require.Equal(t, 1, f.counter.VerifyCount)
+	require.Empty(t, f.pool.inboxes)
+	require.Empty(t, f.pool.headers.verified)
+}
+
+func TestPoolCannotBePoisonedOrFilledByOneSender(t *testing.T) {
+	edits := map[string]func(forged *protocol.CertifiedHeader, index int){
+		"invalid certificate": func(forged *protocol.CertifiedHeader, _ int) { forged.Certificate.Signature[0]++ },
+		"invented heights":    func(forged *protocol.CertifiedHeader, index int) { forged.Header.Height += protocol.Height(index + 1) },
+		"invented terms": func(forged *protocol.CertifiedHeader, index int) {
+			forged.Header.Term += protocol.TermNumber(index + 1)
+		},
+	}
+	for name, edit := range edits {
+		t.Run(name, func(t *testing.T) {
+			f := newPoolFixture()
+			valid := f.Certify(f.NewHeader(f.State.GetHead(0)))
+			for index := range 1000 {
+				forged := codec.Clone(valid)
+				edit(forged, index)
+				f.pool.addItems(0, newHeaderBody(forged))
+				if held := f.pool.inboxes[0]; held != nil && index%100 == 99 {
+					require.LessOrEqual(t, len(held.items.Headers), maxSenderItems)
+					require.Empty(t, f.pool.collectCandidates(f.State).Headers)
+				}
+			}
+			f.pool.addItems(1, newHeaderBody(valid))
+			require.Equal(t, *newHeaderBody(valid), f.commitCandidates(t))
+			require.LessOrEqual(t, f.counter.VerifyCount, 2)
+		})
+	}
+}
+
+func TestPoolKeepsAHeaderOfATermThatIsNotFinalYet(t *testing.T) {
+	f := newPoolFixture()
+	f.Commit(&protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{f.SignTimeout(0)}})
+	f.pool.addItems(0, newHeaderBody(f.Certify(f.NewHeader(f.State.GetHead(0)))))
+	require.Empty(t, f.pool.collectCandidates(f.State).Headers)
+	f.pool.observeFinal(f.State)
+	require.Len(t, f.commitCandidates(t).Headers, 1)
+}
+
+func TestPoolAggregatesTimeoutVotes(t *testing.T) {
+	quorum := protocol.TimeoutQuorum(testValidatorCount / 2)
+	for name, test := range map[string]struct {
+		voterCount                         int
+		isResignationValid, expectsTermEnd bool
+	}{
+		"one vote short": {quorum - 1, false, false},
+		"quorum":         {quorum, false, true},
+		"resignation":    {0, true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newPoolFixture()
+			addVote := func(sender, signer protocol.ValidatorID) {
+				f.pool.addItems(sender, &protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{f.SignTimeout(0, signer)}})
+			}
+			if test.isResignationValid {
+				addVote(f.leader, f.leader)
+			} else {
+				addVote(f.leader, f.others[0])
+			}
+			for _, id := range f.others[:test.voterCount] {
+				addVote(id, id)
+			}
+			require.Equal(t, test.expectsTermEnd, len(f.commitCandidates(t).Timeouts) == 1)
+			require.Equal(t, test.expectsTermEnd, len(f.pool.votes.collectors) == 0)
+		})
+	}
+}
+
+func TestUnfairScoreOmittedVotesAreAggregated(t *testing.T) {
+	f := newPoolFixture()
+	f.Advance(f.State.Parameters.SampleInterval)
+	voters, omitted := append([]protocol.ValidatorID{f.leader}, f.others[2:]...), f.others[:2]
+	f.Commit(newHeaderBody(f.Certify(f.NewHeader(f.State.GetHead(0)), voters...)))
+	f.pool.observeFinal(f.State)
+	sample := &f.State.Shards[0].Samples[0]
+	leaderReport := f.SignReport(sample, slices.Repeat([]uint16{5}, sample.Committee.Size()), voters...)
+	f.pool.addItems(f.leader, &protocol.RootBody{Reports: []*protocol.VoteReport{leaderReport}})
+	for _, id := range omitted {
+		f.pool.addItems(id, &protocol.RootBody{Reports: []*protocol.VoteReport{leaderReport, f.SignReport(sample, nil, id)}})
+	}
+	f.pool.collectCandidates(f.State)
+	require.Len(t, f.commitCandidates(t).Reports, 2)
+	sample = &f.State.Shards[0].Samples[0]
+	require.True(t, sample.HasDelays)
+	require.Equal(t, sample.Committee.Size(), sample.Voted.Count())
+	require.Equal(t, 3, f.counter.VerifyCount, "expected checks of the delays, the leader's votes and the omitted votes")
+}
+
+func TestHollowCertificateOfACachedHeaderIsRefused(t *testing.T) {
+	f := newPoolFixture()
+	voter := &application{headers: f.pool.headers, states: map[protocol.Hash]*rootchain.State{f.State.BlockHash: f.State}}
+	verifyProposal := func(view protocol.View, certified *protocol.CertifiedHeader) error {
+		block, _ := f.State.Build(view, 0, f.State.Timestamp+1, newHeaderBody(certified))
+		return voter.VerifySignatures(block)
+	}
+	valid := f.Certify(f.NewHeader(f.State.GetHead(0)))
+	require.NoError(t, verifyProposal(1, valid))
+	require.NoError(t, verifyProposal(2, codec.Clone(valid)))
+	require.Equal(t, 1, f.counter.VerifyCount)
+
+	wrongSignature, wrongSigners := codec.Clone(valid), codec.Clone(valid)
+	wrongSignature.Certificate.Signature[0]++
+	wrongSigners.Certificate.Signers[0] ^= 1
+	require.ErrorIs(t, verifyProposal(3, wrongSignature), protocol.ErrInvalidCertificate)
+	require.ErrorIs(t, verifyProposal(4, wrongSigners), protocol.ErrInvalidCertificate)
+}
+
+func TestReadinessOfManyShardsIsSpreadOverARun(t *testing.T) {
+	const shardCount = 2 * shardsPerTurn
+	chain := rootchaintest.NewChain(rootchaintest.NewNetwork(1, shardCount, protocol.DefaultParameters(shardCount, shardCount, time.Minute)))
+	chain.Commit(&protocol.RootBody{Seed: chain.SignSeed(1)})
+	votes := newVotePool(chain.BLS)
+	for shard := range protocol.ShardID(shardCount) {
+		committee := chain.State.NextAssignment.Shards[shard]
+		vote := chain.Sign(committee, chain.State.Network.ReadyMessage(1, shard))
+		votes.addVote(chain.State, committee.Members[0], newReadySubject(shard, 1), vote.Signature)
+	}
+	isIncluded := map[protocol.ShardID]bool{}
+	for turn := 1; turn <= 2; turn++ {
+		var body protocol.RootBody
+		votes.appendCertificates(chain.Commit(new(protocol.RootBody)).State, &body)
+		for _, ready := range body.Ready {
+			isIncluded[ready.Shard] = true
+		}
+		require.Len(t, isIncluded, turn*shardsPerTurn)
+	}
+}

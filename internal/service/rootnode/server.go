@@ -1,0 +1,130 @@
+package rootnode
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// subscriptionBlocks is the lifetime of a subscription. It counts blocks, so a stall ends none.
+	subscriptionBlocks = 16
+	// spareSubscriberCount, plus the validators per root member, bounds the subscribers outside the
+	// server's relay group. Those inside are always accepted, so no other peer can displace them.
+	spareSubscriberCount = 16
+	// targetResponseSize is the size at which a response stops growing: about one round of a 5 Mbit/s link.
+	targetResponseSize = 128 << 10
+	// peerBytesPerSecond and peerBurst limit the responses to one peer. Requests over the limit are dropped.
+	peerBytesPerSecond = 1 << 20
+	peerBurst          = 2 * time.Second
+)
+
+type subscription struct {
+	peer       protocol.ValidatorID
+	lastHeight protocol.RootHeight
+	isForeign  bool
+}
+
+// server answers sync requests from the store and pushes final blocks to subscribers.
+type server struct {
+	loop          host.Host
+	self          protocol.ValidatorID
+	store         *store
+	subscriptions []subscription
+	// refillTimes holds, for each validator at most, when its byte allowance is full again.
+	refillTimes map[protocol.ValidatorID]time.Duration
+}
+
+func newServer(loop host.Host, self protocol.ValidatorID, store *store) *server {
+	s := &server{loop: loop, self: self, store: store, refillTimes: make(map[protocol.ValidatorID]time.Duration)}
+	host.Handle(loop, s.handleRequest)
+	host.Handle(loop, func(from protocol.ValidatorID, _ *Unsubscribe) error {
+		s.removeSubscription(from)
+		return nil
+	})
+	return s
+}
+
+// pushBlock sends a block that has just become final to the subscribers.
+func (s *server) pushBlock(block *FinalBlock) {
+	s.subscriptions = slices.DeleteFunc(s.subscriptions, func(entry subscription) bool {
+		return entry.lastHeight < block.Proof.Header.Height
+	})
+	if len(s.subscriptions) == 0 {
+		return
+	}
+	peers := make([]protocol.ValidatorID, len(s.subscriptions))
+	for index, entry := range s.subscriptions {
+		peers[index] = entry.peer
+	}
+	s.loop.Send(&SyncResponse{Blocks: []*FinalBlock{block}}, peers...)
+}
+
+func (s *server) handleRequest(from protocol.ValidatorID, request *SyncRequest) error {
+	if request.Subscribe {
+		s.addSubscription(from, min(request.Height, s.store.head.state.Height)+subscriptionBlocks)
+	}
+	now := s.loop.Elapsed()
+	if s.refillTimes[from] > now+peerBurst {
+		return nil
+	}
+	response, err := s.buildResponse(request)
+	if err != nil {
+		s.loop.Logger().Warn("cannot serve stored root data", "peer", from, "error", err)
+	}
+	if len(response.Transitions) == 0 && response.Checkpoint == nil && len(response.Blocks) == 0 {
+		return nil
+	}
+	s.refillTimes[from] = max(s.refillTimes[from], now) + time.Duration(codec.MeasureSize(response))*time.Second/peerBytesPerSecond
+	s.loop.Send(response, from)
+	return nil
+}
+
+// buildResponse returns the blocks that the requester lacks. If they are pruned, it returns the
+// transitions up to the current epoch, and once the requester has those, the checkpoint that they prove.
+func (s *server) buildResponse(request *SyncRequest) (*SyncResponse, error) {
+	response := new(SyncResponse)
+	head, opening := s.store.head.state, s.store.opening
+	isPruned := request.Height < s.store.getFirstHeight()-1
+	var transitionErr, blockErr error
+	if isPruned || request.TransitionCount < request.Epoch {
+		transitionSize := head.Assignment.Root.Size() * len(crypto.BLSPublicKey{})
+		limit := min(targetResponseSize/transitionSize+1, maxResponseItems)
+		response.Transitions, transitionErr = s.store.transitions.readRange(request.TransitionCount, limit)
+	}
+	switch {
+	case isPruned && request.TransitionCount >= opening.state.Epoch && request.Height < opening.state.Height:
+		response.Checkpoint = opening.encodeCheckpoint()
+	case !isPruned && request.Height < head.Height:
+		response.Blocks, blockErr = s.store.readBlocks(request.Height + 1)
+	}
+	response.HasMore = len(response.Transitions) > 0 || request.Height < head.Height-protocol.RootHeight(len(response.Blocks))
+	return response, errors.Join(transitionErr, blockErr)
+}
+
+func (s *server) addSubscription(peer protocol.ValidatorID, lastHeight protocol.RootHeight) {
+	s.removeSubscription(peer)
+	foreignCount := 0
+	for _, entry := range s.subscriptions {
+		if entry.isForeign {
+			foreignCount++
+		}
+	}
+	state := s.store.head.state
+	isForeign := !slices.Contains(state.Assignment.GetRootRelays(peer), s.self)
+	if isForeign && state.NextAssignment != nil { // The peer may have seen the closing block first.
+		isForeign = !slices.Contains(state.NextAssignment.GetRootRelays(peer), s.self)
+	}
+	if !isForeign || foreignCount < spareSubscriberCount+len(state.Validators)/state.Assignment.Root.Size() {
+		s.subscriptions = append(s.subscriptions, subscription{peer, lastHeight, isForeign})
+	}
+}
+
+func (s *server) removeSubscription(peer protocol.ValidatorID) {
+	s.subscriptions = slices.DeleteFunc(s.subscriptions, func(entry subscription) bool { return entry.peer == peer })
+}

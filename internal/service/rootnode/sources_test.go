@@ -1,0 +1,22 @@
+package rootnode
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestNextRootConnectsOnlyToTheLeadersThatItsEpochReaches(t *testing.T) {
+	const validatorCount = 100
+	state := rootchain.NewGenesisState(rootchaintest.NewNetwork(1, validatorCount, protocol.DefaultParameters(validatorCount, 1, 10*time.Second)).Genesis)
+	state.NextAssignment = state.Assignment
+	peers := listNextEpochPeers(state, 0)
+	require.Subset(t, peers, state.Assignment.RootLeaders[:10])
+	require.Subset(t, peers, state.Assignment.GetRootRelays(0))
+	require.Less(t, len(peers), validatorCount/4)
+}

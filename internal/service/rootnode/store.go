@@ -1,0 +1,198 @@
+package rootnode
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
+
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/protocol"
+)
+
+// store holds the final root chain: the newest state, the state that opened its epoch, the blocks of
+// that epoch and the previous one, and all transitions.
+type store struct {
+	fs          storage.FS
+	transitions *transitionLog
+	head        finalState
+	opening     finalState // The state that opened head's epoch.
+	previous    finalState // The one before it. Its block is nil if there is none.
+	blocks      *storage.Log
+	locations   []storage.Location // Of consecutive blocks, the last of which is head's.
+}
+
+// openStore recovers the newest state that the checkpoint and the blocks after it yield. Damaged data
+// is discarded: it is all final, so peers have it too.
+func openStore(filesystem storage.FS, genesis *rootchain.State, logger *slog.Logger) (*store, error) {
+	s := &store{fs: filesystem, head: finalState{state: genesis}}
+	var err error
+	if s.transitions, err = openTransitionLog(filesystem, genesis); err != nil {
+		return nil, fmt.Errorf("open %s: %w", transitionDirectory, err)
+	}
+	if err = s.loadCheckpoint(); errors.Is(err, storage.ErrCorrupt) {
+		logger.Warn("ignoring a damaged root checkpoint", "error", err)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("load %s: %w", checkpointFile, err)
+	}
+	s.opening = s.head
+	if s.blocks, err = storage.OpenLog(filesystem, blockDirectory); err != nil {
+		return nil, fmt.Errorf("open %s: %w", blockDirectory, err)
+	}
+	if err = s.replayBlocks(); err != nil {
+		return nil, fmt.Errorf("replay %s: %w", blockDirectory, err)
+	}
+	return s, nil
+}
+
+func (s *store) loadCheckpoint() error {
+	file, err := storage.OpenChunkFile(s.fs, checkpointFile)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for index := range file.Count() {
+		data, err := file.Read(index)
+		if err != nil {
+			return err
+		}
+		var checkpoint Checkpoint
+		if err := codec.Decode(data, diskRecord{&checkpoint}); err != nil {
+			return err
+		}
+		if err := checkNetwork(checkpoint.Closing.Proof, s.head.state.Network); err != nil {
+			return err
+		}
+		s.previous = s.head
+		if s.head, err = decodeCheckpoint(&checkpoint); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listOpenings returns the known states that a closing block opened, oldest first. A client needs two
+// to verify an assignment.
+func (s *store) listOpenings() []finalState {
+	return slices.DeleteFunc([]finalState{s.previous, s.opening}, func(opening finalState) bool { return opening.block == nil })
+}
+
+func (s *store) replayBlocks() error {
+	var lastHeight protocol.RootHeight
+	err := s.blocks.Replay(func(key uint64, location storage.Location, data []byte) error {
+		height := protocol.RootHeight(key)
+		if height != lastHeight+1 {
+			s.locations = nil
+		}
+		lastHeight, s.locations = height, append(s.locations, location)
+		if height != s.head.state.Height+1 {
+			return nil
+		}
+		return s.replayBlock(data)
+	})
+	if err != nil || lastHeight == s.head.state.Height {
+		return err
+	}
+	return s.discardBlocks()
+}
+
+func (s *store) replayBlock(data []byte) error {
+	block := new(FinalBlock)
+	if err := codec.Decode(data, diskRecord{block}); err != nil {
+		return err
+	}
+	if err := checkNetwork(block.Proof, s.head.state.Network); err != nil {
+		return err
+	}
+	next, err := s.head.applyBlock(block)
+	if err != nil {
+		return err
+	}
+	return s.advanceHead(next)
+}
+
+// discardBlocks empties a block log that does not end at head.
+func (s *store) discardBlocks() error {
+	s.locations = nil
+	return s.blocks.Reset()
+}
+
+func (s *store) advanceHead(next finalState) error {
+	s.head = next
+	if next.block.Proof.Header.Kind != protocol.RootClosing {
+		return nil
+	}
+	s.previous, s.opening = s.opening, next
+	return s.transitions.appendTransition(&protocol.EpochTransition{Proof: *next.block.Proof, Next: *next.state.Assignment.Root})
+}
+
+// appendBlock makes head's child the new head. Without mustSync a crash may lose it.
+func (s *store) appendBlock(next finalState, mustSync bool) error {
+	location, err := s.blocks.Append(uint64(next.state.Height), codec.Encode(diskRecord{next.block}))
+	if err == nil && mustSync {
+		err = s.blocks.Sync()
+	}
+	if err != nil {
+		return fmt.Errorf("store root block %d: %w", next.state.Height, err)
+	}
+	s.locations = append(s.locations, location)
+	return s.advanceHead(next)
+}
+
+// installCheckpoint durably replaces head with a later epoch-opening state.
+func (s *store) installCheckpoint(opening finalState) error {
+	s.head, s.opening, s.previous, s.locations = opening, opening, finalState{}, nil
+	if err := s.saveCheckpoint(); err != nil {
+		return err
+	}
+	return s.discardBlocks()
+}
+
+// saveCheckpoint makes the epoch-opening state durable and prunes the blocks before the previous
+// epoch. Until then, recovery derives that state and its transition from the blocks.
+func (s *store) saveCheckpoint() error {
+	if err := s.transitions.syncLog(); err != nil {
+		return fmt.Errorf("sync %s: %w", transitionDirectory, err)
+	}
+	openings := s.listOpenings()
+	encodeOpening := func(index int) []byte { return codec.Encode(diskRecord{openings[index].encodeCheckpoint()}) }
+	if err := storage.WriteChunkFile(s.fs, checkpointFile, len(openings), encodeOpening); err != nil {
+		return fmt.Errorf("write %s: %w", checkpointFile, err)
+	}
+	if s.previous.block == nil {
+		return nil
+	}
+	pruneHeight := s.previous.state.Height
+	if keptCount := int(s.head.state.Height - pruneHeight); keptCount < len(s.locations) {
+		s.locations = slices.Clone(s.locations[len(s.locations)-keptCount:])
+	}
+	return s.blocks.Prune(uint64(pruneHeight) + 1)
+}
+
+// getFirstHeight returns the height of the oldest stored block, or of head's child if there is none.
+func (s *store) getFirstHeight() protocol.RootHeight {
+	return s.head.state.Height + 1 - protocol.RootHeight(len(s.locations))
+}
+
+// readBlocks returns one response's worth of blocks, from a height of at least getFirstHeight. With
+// an error it returns the blocks before it.
+func (s *store) readBlocks(from protocol.RootHeight) (blocks []*FinalBlock, err error) {
+	totalSize := 0
+	for height := from; height <= s.head.state.Height && len(blocks) < maxResponseItems && totalSize < targetResponseSize; height++ {
+		block := new(FinalBlock)
+		size, err := readRecord(s.blocks, s.locations[height-s.getFirstHeight()], block)
+		if err != nil {
+			return blocks, fmt.Errorf("read root block %d: %w", height, err)
+		}
+		blocks, totalSize = append(blocks, block), totalSize+size
+	}
+	return blocks, nil
+}
+
+// getProgress returns the request for whatever follows the stored data.
+func (s *store) getProgress() SyncRequest {
+	return SyncRequest{Height: s.head.state.Height, Epoch: s.head.state.Epoch, TransitionCount: s.transitions.getCount()}
+}

@@ -1,0 +1,103 @@
+package rootnode
+
+import (
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// recipientCount is the number of upcoming leaders that receive each item: the current one, the
+	// next one, and one more in case the next is unavailable.
+	recipientCount = 3
+	// headerRecipientCount also allows for a leader change that is not yet final, since payments wait for headers.
+	headerRecipientCount = recipientCount + 1
+	// connectedLeaderCount is the number of upcoming leaders that a shard leader stays connected to.
+	connectedLeaderCount = headerRecipientCount + 2
+	// closingRounds before the earliest end of an epoch, the next one's first leaders become recipients.
+	closingRounds = 8
+	// resendRounds is the longest time for which pending items are not sent again.
+	resendRounds = 3
+)
+
+// submitter sends this validator's items to the upcoming root leaders until the final state includes
+// them or makes them obsolete. Each message holds all pending items, so a header never arrives
+// without its predecessors.
+type submitter struct {
+	loop               host.Host
+	self               protocol.ValidatorID
+	getUpcomingLeaders func(count int) []protocol.ValidatorID
+	state              *rootchain.State
+
+	pending     protocol.RootBody
+	informed    []protocol.ValidatorID // The leaders that were sent all of pending.
+	resendTime  time.Duration
+	cancelTimer func()
+}
+
+func (s *submitter) addItems(items *protocol.RootBody) {
+	s.pending = *s.state.Filter(&protocol.RootBody{
+		Headers:    mergeItems(s.pending.Headers, items.Headers, encodeItem),
+		Timeouts:   mergeItems(s.pending.Timeouts, items.Timeouts, encodeItem),
+		Reports:    mergeItems(s.pending.Reports, items.Reports, encodeItem),
+		Ready:      mergeItems(s.pending.Ready, items.Ready, encodeItem),
+		Operations: mergeItems(s.pending.Operations, items.Operations, encodeItem),
+	})
+	s.pending.Operations = s.pending.Operations[:min(len(s.pending.Operations), protocol.MaxBlockOperations)]
+	s.resendTime = 0
+	s.sendPending()
+}
+
+func encodeItem[P codec.Value](item P) string { return string(codec.Encode(item)) }
+
+func (s *submitter) observeFinal(state *rootchain.State) {
+	s.state, s.pending = state, *state.Filter(&s.pending)
+	var leaders []protocol.ValidatorID
+	if slices.ContainsFunc(state.Shards, s.isShardLeader) {
+		leaders = s.listLeaders(connectedLeaderCount)
+	}
+	s.loop.KeepConnected("root recipients", leaders)
+	s.sendPending()
+}
+
+func (s *submitter) isShardLeader(record *rootchain.ShardRecord) bool {
+	return record.Term.Leader == s.self || (record.Successor != nil && record.Successor.Leader == s.self)
+}
+
+// sendPending also runs on a timer, because the upcoming leaders change while no block becomes final.
+func (s *submitter) sendPending() {
+	s.cancelTimer()
+	if len(s.pending.Headers)+len(s.pending.Timeouts)+len(s.pending.Reports)+len(s.pending.Ready)+len(s.pending.Operations) == 0 {
+		return
+	}
+	round := s.state.Parameters.RootInterval
+	if now := s.loop.Elapsed(); now >= s.resendTime {
+		s.informed, s.resendTime = nil, now+resendRounds*round
+	}
+	informedCount, leaderCount := len(s.informed), recipientCount
+	if len(s.pending.Headers) > 0 {
+		leaderCount = headerRecipientCount
+	}
+	for _, leader := range s.listLeaders(leaderCount) {
+		if !slices.Contains(s.informed, leader) {
+			s.informed = append(s.informed, leader)
+		}
+	}
+	if len(s.informed) > informedCount {
+		s.loop.Send(&Submission{Items: s.pending}, s.informed[informedCount:]...)
+	}
+	s.cancelTimer = s.loop.After(round, s.sendPending)
+}
+
+// listLeaders returns count upcoming leaders and, near the end of the epoch, the next epoch's first.
+func (s *submitter) listLeaders(count int) []protocol.ValidatorID {
+	leaders, next, parameters := s.getUpcomingLeaders(count), s.state.NextAssignment, &s.state.Parameters
+	if next == nil || s.state.Timestamp.Sub(s.state.EpochStart) < rootchain.GetEpochDuration(s.state)-closingRounds*parameters.RootInterval {
+		return leaders
+	}
+	return slices.Concat(leaders, next.RootLeaders[:min(count-1, len(next.RootLeaders))])
+}

@@ -1,0 +1,141 @@
+package rootnode
+
+import (
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/protocol"
+)
+
+// shardsPerTurn is the number of shards whose readiness and omitted votes share a block.
+const shardsPerTurn = 10
+
+type subjectKind uint8
+
+const (
+	subjectTimeout subjectKind = iota
+	subjectSample
+	subjectReady
+)
+
+// subject identifies what a vote is about. A timeout uses only Shard and Term, and readiness only
+// Shard and Epoch.
+type subject struct {
+	kind subjectKind
+	protocol.BlockReference
+}
+
+func newTimeoutSubject(shard protocol.ShardID, term protocol.TermNumber) subject {
+	return subject{subjectTimeout, protocol.BlockReference{Shard: shard, Term: term}}
+}
+
+func newReadySubject(shard protocol.ShardID, epoch protocol.Epoch) subject {
+	return subject{subjectReady, protocol.BlockReference{Shard: shard, Epoch: epoch}}
+}
+
+func (s subject) getMessage(network protocol.NetworkID) []byte {
+	switch s.kind {
+	case subjectTimeout:
+		return network.TimeoutMessage(s.Shard, s.Term)
+	case subjectSample:
+		return network.ShardVoteMessage(s.BlockReference)
+	default:
+		return network.ReadyMessage(s.Epoch, s.Shard)
+	}
+}
+
+// openSubject is a subject on which a root state accepts votes.
+type openSubject struct {
+	subject
+	committee *protocol.Committee
+	leader    protocol.ValidatorID // Timeouts only.
+}
+
+func listOpenSubjects(state *rootchain.State, shard protocol.ShardID) []openSubject {
+	if int(shard) >= len(state.Shards) {
+		return nil
+	}
+	record := state.Shards[shard]
+	subjects := []openSubject{{newTimeoutSubject(shard, record.Term.Number), record.Term.Committee, record.Term.Leader}}
+	for _, sample := range record.Samples {
+		subjects = append(subjects, openSubject{subject: subject{subjectSample, sample.Block}, committee: sample.Committee})
+	}
+	if next := state.NextAssignment; next != nil {
+		subjects = append(subjects, openSubject{subject: newReadySubject(shard, next.Epoch), committee: next.Shards[shard]})
+	}
+	return subjects
+}
+
+// votePool aggregates the votes that validators submit singly. It holds at most one vote per seat for
+// each open subject of the final state, and a sender can fill only its own seat.
+type votePool struct {
+	bls        crypto.BLS
+	collectors map[subject]*voting.Collector
+}
+
+func newVotePool(bls crypto.BLS) *votePool {
+	return &votePool{bls: bls, collectors: make(map[subject]*voting.Collector)}
+}
+
+// addVote ignores a subject that final does not know yet: the sender resends.
+func (p *votePool) addVote(final *rootchain.State, from protocol.ValidatorID, target subject, signature crypto.BLSSignature) {
+	for _, open := range listOpenSubjects(final, target.Shard) {
+		if open.subject != target {
+			continue
+		}
+		if p.collectors[target] == nil {
+			p.collectors[target] = voting.NewCollector(p.bls, open.committee, target.getMessage(final.Network))
+		}
+		p.collectors[target].Add(from, signature)
+	}
+}
+
+// visitCollectors visits the collectors of the open subjects, in the order of state.
+func (p *votePool) visitCollectors(state *rootchain.State, visit func(openSubject, *voting.Collector)) {
+	if len(p.collectors) == 0 {
+		return
+	}
+	for shard := range state.Shards {
+		for _, open := range listOpenSubjects(state, protocol.ShardID(shard)) {
+			if collector := p.collectors[open.subject]; collector != nil {
+				visit(open, collector)
+			}
+		}
+	}
+}
+
+func (p *votePool) pruneSubjects(final *rootchain.State) {
+	kept := make(map[subject]*voting.Collector)
+	p.visitCollectors(final, func(open openSubject, collector *voting.Collector) { kept[open.subject] = collector })
+	p.collectors = kept
+}
+
+// appendCertificates adds one verified aggregate to body for each subject that has enough votes.
+func (p *votePool) appendCertificates(parent *rootchain.State, body *protocol.RootBody) {
+	// Only timeouts are urgent. For the rest, shards take turns within a run, so that no block has a burst of checks.
+	turnCount := protocol.RootHeight(min((len(parent.Shards)+shardsPerTurn-1)/shardsPerTurn, protocol.RootRunLength))
+	p.visitCollectors(parent, func(open openSubject, collector *voting.Collector) {
+		if open.kind != subjectTimeout && (parent.Height+protocol.RootHeight(open.Shard))%turnCount != 0 {
+			return
+		}
+		quorum := 1
+		if open.kind == subjectTimeout {
+			if collector.Has(open.leader) {
+				collector.Certify(1) // Discards the resignation if its signature is invalid.
+			}
+			if !collector.Has(open.leader) {
+				quorum = protocol.TimeoutQuorum(open.committee.Size())
+			}
+		}
+		certificate, isCertified := collector.Certify(quorum)
+		switch {
+		case !isCertified:
+		case open.kind == subjectTimeout:
+			body.Timeouts = append(body.Timeouts, &protocol.TimeoutCertificate{Shard: open.Shard, Term: open.Term, Certificate: *certificate})
+		case open.kind == subjectSample:
+			body.Reports = append(body.Reports, &protocol.VoteReport{Block: open.BlockReference, Votes: *certificate})
+		default:
+			body.Ready = append(body.Ready, &protocol.ReadyCertificate{Epoch: open.Epoch, Shard: open.Shard, Certificate: *certificate})
+		}
+	})
+}

@@ -1,0 +1,121 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/protocol"
+)
+
+// certifier collects the votes on this validator's proposals. It outlives terms and replicas,
+// because late votes on a sample block are evidence too.
+type certifier struct {
+	*environment
+	tallies map[protocol.BlockReference]*tally // By reference with a zero Hash.
+	// reportedTerms holds the term of each voter's latest reported conflict. A report costs pairing checks.
+	reportedTerms map[protocol.ValidatorID]protocol.TermNumber
+}
+
+// tally holds the votes on one block.
+type tally struct {
+	block       protocol.BlockReference
+	committee   *protocol.Committee
+	votes       *voting.Collector
+	firstVotes  map[protocol.ValidatorID]*Vote
+	proposed    time.Duration
+	onCertified func(*protocol.Certificate) // Nil once called.
+}
+
+func (t *tally) isCertified() bool { return t.onCertified == nil }
+
+func (t *tally) listMissingVoters() []protocol.ValidatorID {
+	return slices.DeleteFunc(slices.Clone(t.committee.Members), t.votes.Has)
+}
+
+// getReportDelay returns how long a leader collects the votes on a sample block.
+func getReportDelay(parameters *protocol.Parameters) time.Duration { return parameters.LeaderTimeout }
+
+func newCertifier(env *environment) *certifier {
+	return &certifier{
+		environment:   env,
+		tallies:       make(map[protocol.BlockReference]*tally),
+		reportedTerms: make(map[protocol.ValidatorID]protocol.TermNumber),
+	}
+}
+
+func (c *certifier) openTally(
+	block protocol.BlockReference, committee *protocol.Committee, isSample bool, onCertified func(*protocol.Certificate),
+) *tally {
+	t := &tally{
+		block:       block,
+		committee:   committee,
+		votes:       voting.NewCollector(c.Signer.BLS(), committee, c.network.ShardVoteMessage(block)),
+		firstVotes:  make(map[protocol.ValidatorID]*Vote),
+		proposed:    c.Loop.Elapsed(),
+		onCertified: onCertified,
+	}
+	c.tallies[getTallyKey(block)] = t
+	c.Loop.After(getReportDelay(c.parameters), func() { c.closeTally(t, isSample) })
+	return t
+}
+
+// closeTally waits until the block is certified or its term has ended.
+func (c *certifier) closeTally(t *tally, isSample bool) {
+	if _, isOpen := c.root.Shards[t.block.Shard].FindTerm(t.block.Term); isOpen && !t.isCertified() {
+		c.Loop.After(getReportDelay(c.parameters), func() { c.closeTally(t, isSample) })
+		return
+	}
+	delete(c.tallies, getTallyKey(t.block))
+	if !isSample || !t.isCertified() {
+		return
+	}
+	if votes, ok := t.votes.Certify(1); ok {
+		c.FetchProbeDelays(t.committee, func(delays []uint16) {
+			signature := c.Signer.Sign(c.network.DelayReportMessage(t.block, delays))
+			c.SubmitToRoot(&protocol.RootBody{Reports: []*protocol.VoteReport{
+				{Block: t.block, Votes: *votes, Delays: delays, LeaderSignature: signature},
+			}})
+		})
+	}
+}
+
+func (c *certifier) handleVote(from protocol.ValidatorID, vote *Vote) error {
+	t := c.tallies[getTallyKey(vote.Block)]
+	if t == nil || !t.committee.HasMember(from) {
+		return nil
+	}
+	c.checkConflict(t, from, vote)
+	if vote.Block != t.block || !t.votes.Add(from, vote.Signature) {
+		return nil
+	}
+	if t.isCertified() {
+		return nil
+	}
+	if certificate, ok := t.votes.Certify(protocol.ShardQuorum(t.committee.Size())); ok {
+		onCertified := t.onCertified
+		t.onCertified = nil
+		onCertified(certificate)
+	}
+	return nil
+}
+
+func (c *certifier) checkConflict(t *tally, from protocol.ValidatorID, vote *Vote) {
+	switch first := t.firstVotes[from]; {
+	case first == nil:
+		t.firstVotes[from] = vote
+	case first.Block != vote.Block && c.reportedTerms[from] != t.block.Term:
+		c.reportedTerms[from] = t.block.Term
+		c.SubmitAction(&rootchain.ShardConflict{
+			Offender: from,
+			First:    rootchain.SignedBlock{Block: first.Block, Signature: first.Signature[:]},
+			Second:   rootchain.SignedBlock{Block: vote.Block, Signature: vote.Signature[:]},
+		})
+	}
+}
+
+func getTallyKey(block protocol.BlockReference) protocol.BlockReference {
+	block.Hash = protocol.Hash{}
+	return block
+}

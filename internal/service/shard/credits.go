@@ -1,0 +1,175 @@
+package shard
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/platform/bounded"
+	"github.com/salvora/salvora/internal/service/mempool"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// maxBufferedCredits bounds the deliveries pushed to a leader, in units of one credit or hash.
+	maxBufferedCredits = 8 * protocol.MaxBlockCredits
+	// deliveryOverhead is charged for each delivery, which bounds their number too.
+	deliveryOverhead = 64
+	// pullPeerCount is the number of source members that one pull asks.
+	pullPeerCount = 2
+	// maxOpenPulls is the number of recent pulls of one stream whose answers are accepted.
+	maxOpenPulls = 8 * pullPeerCount
+	// maxAnswerWeight fits what pushCredits sends: its credits, and the batches of a full outbox.
+	maxAnswerWeight = 2 * protocol.MaxBlockPayments
+)
+
+// pushCredits completes push with the credits from position start of its stream and sends it. It reports
+// whether state has any.
+func pushCredits(env *environment, state *ledger.State, push CreditPush, start protocol.Position, peers ...protocol.ValidatorID) (found bool) {
+	if push.Delivery, found = state.GetDelivery(push.Destination, start, protocol.MaxBlockPayments); found {
+		env.Loop.Send(&push, peers...)
+	}
+	return found
+}
+
+// pullLimiter holds the time of the latest answer to each peer that had one recently. A pull has a few
+// bytes and its answer up to 500 kB, so unlimited pulls would fill a member's uplink and delay its votes.
+type pullLimiter map[protocol.ValidatorID]time.Duration
+
+// isLimited allows twice the rate at which an honest leader pulls.
+func (l pullLimiter) isLimited(env *environment, peer protocol.ValidatorID) bool {
+	maps.DeleteFunc(l, func(_ protocol.ValidatorID, answered time.Duration) bool {
+		return env.Loop.Elapsed()-answered >= env.parameters.BlockInterval/2
+	})
+	_, isRecent := l[peer]
+	return isRecent
+}
+
+// creditBuffer holds a leader's inbound deliveries. They arrive before they are final, so they are
+// verified only when a block is built (S9).
+type creditBuffer struct {
+	*environment
+	shard   protocol.ShardID
+	quota   *mempool.Quota[protocol.ValidatorID]
+	streams []inboundStream // By source.
+	early   earlySources
+}
+
+type inboundStream struct {
+	deliveries []bufferedDelivery // Ascending by Start.
+	pulls      []openPull         // Oldest first.
+	nextPull   time.Duration
+}
+
+// openPull is a CreditPull that peer has not answered.
+type openPull struct {
+	peer  protocol.ValidatorID
+	start protocol.Position
+}
+
+type bufferedDelivery struct {
+	*protocol.Delivery
+	from     protocol.ValidatorID
+	deadline time.Duration
+	isAnswer bool
+}
+
+func (d bufferedDelivery) getWeight() int {
+	return int(d.End()-d.Start) + len(d.Batches) + len(d.LaterBatches) + deliveryOverhead
+}
+
+func newCreditBuffer(env *environment, shard protocol.ShardID) *creditBuffer {
+	return &creditBuffer{
+		environment: env,
+		shard:       shard,
+		early:       earlySources{environment: env},
+		quota:       mempool.NewQuota[protocol.ValidatorID]("peer", maxBufferedCredits),
+		streams:     make([]inboundStream, env.parameters.ShardCount),
+	}
+}
+
+// addDelivery reports whether delivery answers a pull or comes from a leader of the source. An answer
+// bypasses the quota, which colluding peers can exhaust. Answers are bounded regardless: a stream sends
+// no further pull while it holds one, and the next block consumes it.
+func (b *creditBuffer) addDelivery(from protocol.ValidatorID, delivery *protocol.Delivery) bool {
+	stream := &b.streams[delivery.Source]
+	buffered := bufferedDelivery{Delivery: delivery, from: from, deadline: b.Loop.Elapsed() + 2*b.parameters.LeaderTimeout}
+	pullIndex := slices.Index(stream.pulls, openPull{from, delivery.Start})
+	switch {
+	case pullIndex >= 0 && b.isFinal(buffered) && delivery.End() > delivery.Start && buffered.getWeight() <= maxAnswerWeight:
+		stream.pulls, buffered.isAnswer = slices.Delete(stream.pulls, pullIndex, pullIndex+1), true
+	case !slices.Contains(listLeaders(b.root.Shards[delivery.Source]), from):
+		return false
+	case b.quota.Reserve(from, buffered.getWeight()) != nil:
+		return true
+	}
+	index, _ := slices.BinarySearchFunc(stream.deliveries, delivery.Start, func(d bufferedDelivery, start protocol.Position) int {
+		return cmp.Compare(d.Start, start)
+	})
+	stream.deliveries = slices.Insert(stream.deliveries, index, buffered)
+	return true
+}
+
+func (b *creditBuffer) isFinal(d bufferedDelivery) bool {
+	return d.Height <= b.root.GetHead(d.Source).Height
+}
+
+// isProvable reports whether a block can hold d now.
+func (b *creditBuffer) isProvable(d bufferedDelivery) bool {
+	return b.isFinal(d) || b.early.hasSource(d.Source, d.Height)
+}
+
+// pullMissing asks for the final credits after cursors that no delivery holds, and reports whether a
+// delivery holds any.
+func (b *creditBuffer) pullMissing(cursors []protocol.Position) (hasCredits bool) {
+	for source, cursor := range cursors {
+		stream, record := &b.streams[source], b.root.Shards[source]
+		continuesStream := func(d bufferedDelivery) bool { return b.isProvable(d) && d.Start <= cursor && cursor < d.End() }
+		switch {
+		case slices.ContainsFunc(stream.deliveries, continuesStream):
+			hasCredits = true
+		case record.Head.Sent[b.shard] <= cursor:
+		case b.Loop.Elapsed() >= stream.nextPull:
+			peers := b.drawMembers(protocol.ShardID(source), pullPeerCount)
+			b.Loop.Send(&CreditPull{Source: protocol.ShardID(source), Destination: b.shard, Start: cursor}, peers...)
+			for _, peer := range peers {
+				stream.pulls = bounded.Append(stream.pulls, openPull{peer, cursor}, maxOpenPulls)
+			}
+			stream.nextPull = b.Loop.Elapsed() + b.parameters.BlockInterval
+		}
+	}
+	return hasCredits
+}
+
+// listProvableDeliveries rotates the first source with height, so that full blocks starve no stream.
+func (b *creditBuffer) listProvableDeliveries(height protocol.Height) []*protocol.Delivery {
+	var deliveries []*protocol.Delivery
+	for offset := range b.streams {
+		for _, d := range b.streams[(int(height)+offset)%len(b.streams)].deliveries {
+			if b.isProvable(d) {
+				deliveries = append(deliveries, d.Delivery)
+			}
+		}
+	}
+	return deliveries
+}
+
+// pruneDeliveries drops, after a block with cursors, the deliveries that it applied or refused. If the
+// block has advanced a stream, it may only have lacked capacity for the rest.
+func (b *creditBuffer) pruneDeliveries(parentCursors, cursors []protocol.Position) {
+	for source, cursor := range cursors {
+		stream := &b.streams[source]
+		stream.deliveries = slices.DeleteFunc(stream.deliveries, func(d bufferedDelivery) bool {
+			isDeferred := cursor > parentCursors[source] && cursor < d.End()
+			isObsolete := b.isFinal(d) && d.Start <= cursor && !isDeferred || b.Loop.Elapsed() >= d.deadline
+			if isObsolete && !d.isAnswer {
+				b.quota.Release(d.from, d.getWeight())
+			}
+			return isObsolete
+		})
+	}
+	// A stream without progress holds no forged delivery at this instant, so a flood cannot suppress its pull.
+	b.pullMissing(cursors)
+}

@@ -1,0 +1,81 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/protocol"
+)
+
+// feederDivisor selects the members that pass proposals on to incoming members: the strongest fifth.
+const feederDivisor = 5
+
+// listIncomingMembers returns the movers that are about to join the committee of term. A mover that
+// followed only final blocks would lack the parent of its epoch's first block, and so vote a root round late.
+func listIncomingMembers(view *rootchain.State, shard protocol.ShardID, term *rootchain.Term) (incoming []protocol.ValidatorID) {
+	next, hasSwitched := view.Assignment, term.Epoch < view.Epoch
+	if !hasSwitched {
+		next = view.NextAssignment
+		if next == nil || view.Timestamp.Sub(view.EpochStart) < rootchain.GetEpochDuration(view)-view.Parameters.LeaderTimeout {
+			return nil
+		}
+	}
+	for seat, member := range next.Shards[shard].Members {
+		if !term.Committee.HasMember(member) && (hasSwitched || view.Shards[shard].Ready.Has(seat)) {
+			incoming = append(incoming, member)
+		}
+	}
+	return incoming
+}
+
+// listFeedTargets returns the incoming members to which self sends a proposal of term. One whose feeder
+// fails still fetches the block once it is final.
+func listFeedTargets(view *rootchain.State, shard protocol.ShardID, term *rootchain.Term, self protocol.ValidatorID) (targets []protocol.ValidatorID) {
+	incoming := listIncomingMembers(view, shard, term)
+	if len(incoming) == 0 || term.Committee.Size() == 1 {
+		return nil
+	}
+	feeders := slices.DeleteFunc(rootchain.RankByCapacity(view, term.Committee), func(id protocol.ValidatorID) bool { return id == term.Leader })
+	for index, member := range incoming {
+		if feeders[index%max(len(feeders)/feederDivisor, 1)] == self {
+			targets = append(targets, member)
+		}
+	}
+	return targets
+}
+
+// findClosingState returns the validated state after the closing block of term, or nil. A successor builds
+// on it without waiting for its certificate, which would pause the shard at every term change. If the root
+// records anything else, the successor's blocks extend no final head and are dropped (S3).
+func findClosingState(p *pipeline, term protocol.TermNumber) *ledger.State {
+	for _, e := range p.entries {
+		if e.reference.Term == term && e.state != nil && e.state.Header().Closing {
+			return e.state
+		}
+	}
+	return nil
+}
+
+// listShardPeers returns the connections that self opens ahead of use, because a handshake would add three
+// round trips to a term's first block: any member can be its relay, and leaders exchange credits.
+func listShardPeers(root *rootchain.State, shard protocol.ShardID, self protocol.ValidatorID) []protocol.ValidatorID {
+	record := root.Shards[shard]
+	peers := slices.Concat(record.Term.Committee.Members, root.Assignment.Shards[shard].Members)
+	if next := root.NextAssignment; next != nil && next.Shards[shard].HasMember(self) {
+		// The handshakes are spread over the first three quarters of the epoch, each pair at its own time.
+		const stepCount = 16
+		dueSteps := int(root.Timestamp.Sub(root.EpochStart) * stepCount / rootchain.GetEpochDuration(root))
+		for _, member := range next.Shards[shard].Members {
+			if int(self+member)%(stepCount*3/4) < dueSteps {
+				peers = append(peers, member)
+			}
+		}
+	}
+	if slices.Contains(listLeaders(record), self) {
+		for _, other := range root.Shards {
+			peers = append(peers, listLeaders(other)...)
+		}
+	}
+	return peers
+}

@@ -1,0 +1,165 @@
+// Package shard owns the certification of shard blocks: proposing, relaying, voting, timing out
+// leaders and moving credits between committees. The root chain alone makes a block final (S3).
+//
+// A validator runs one replica for each shard that it serves or is about to serve, all on the shard
+// loop. docs/consensus.md describes the protocol.
+package shard
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/internal/service/mempool"
+	"github.com/salvora/salvora/internal/service/statesync"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Config holds the dependencies of a Manager. Every callback but LoadGenesis runs on Loop.
+type Config struct {
+	Loop         host.Host
+	FS           storage.FS
+	Ledger       *ledger.Config
+	Signer       *voting.Signer
+	Identity     *crypto.SigningKey
+	LoadGenesis  func(protocol.ShardID) (*ledger.State, error)
+	SubmitToRoot func(*protocol.RootBody)
+	// FetchProbeDelays calls done on Loop, with the Delays of a leader's VoteReport.
+	FetchProbeDelays func(committee *protocol.Committee, done func([]uint16))
+	// SubmitAction takes an unverified proof of misbehavior.
+	SubmitAction func(rootchain.Action)
+	// OnFinal receives each durable final state of an open shard. Block is nil after a snapshot.
+	OnFinal func(*ledger.Execution)
+	// OnClose reports that the validator has left a shard.
+	OnClose func(protocol.ShardID)
+}
+
+// Manager opens and closes replicas as the assignment changes, and routes messages to them.
+type Manager struct {
+	env       *environment
+	store     *statesync.Service
+	inbox     *deferringHost
+	certifier *certifier
+	replicas  []*replica // By shard; nil where closed.
+	voters    []voter    // By shard. A leaver must still report the votes that its last leaders omit.
+	peers     []protocol.ValidatorID
+}
+
+// New recovers the validator's shard data. The Manager is idle until ObserveRoot is called.
+func New(config Config) (*Manager, error) {
+	env := &environment{Config: config, self: config.Signer.ID(), network: config.Ledger.Network, parameters: &config.Ledger.Parameters}
+	store, err := statesync.NewService(config.Loop, config.FS, env.self, config.Ledger, config.LoadGenesis)
+	if err != nil {
+		return nil, fmt.Errorf("recover shard data: %w", err)
+	}
+	m := &Manager{
+		env:       env,
+		store:     store,
+		inbox:     newDeferringHost(config.Loop, env.parameters.RootTimeout),
+		certifier: newCertifier(env),
+		replicas:  make([]*replica, env.parameters.ShardCount),
+	}
+	env.prioritizeVotes = m.prioritizeVotes
+	for range env.parameters.ShardCount {
+		m.voters = append(m.voters, voter{environment: env})
+	}
+	routeMessages(m, func(p *Proposal) protocol.ShardID { return p.Block.Header.Shard }, (*replica).handleProposal)
+	host.HandleShared(m.inbox, newRouter(m, func(f *Fragment) protocol.ShardID { return f.Manifest.Block.Shard }, (*replica).handleFragment))
+	routeMessages(m, func(f *Manifest) protocol.ShardID { return f.Block.Shard }, (*replica).handleManifest)
+	routeMessages(m, func(r *FragmentRequest) protocol.ShardID { return r.Block.Shard }, (*replica).handleFragmentRequest)
+	routeMessages(m, func(p *RelayPause) protocol.ShardID { return p.Shard }, (*replica).handleRelayPause)
+	routeMessages(m, func(p *CreditPush) protocol.ShardID { return p.Destination }, (*replica).handleCreditPush)
+	routeMessages(m, func(p *CreditPull) protocol.ShardID { return p.Source }, (*replica).handleCreditPull)
+	routeMessages(m, func(f *mempool.Forward) protocol.ShardID { return f.Shard }, (*replica).handleForward)
+	routeMessages(m, func(c *Comparison) protocol.ShardID { return c.Shard }, (*replica).handleComparison)
+	routeMessages(m, func(e *Escalation) protocol.ShardID { return e.Shard }, (*replica).handleEscalation)
+	routeMessages(m, func(r *InclusionRequest) protocol.ShardID { return r.Shard }, (*replica).handleInclusionRequest)
+	routeMessages(m, func(p *SlotPush) protocol.ShardID { return p.Destination }, (*replica).handleSlotPush)
+	routeMessages(m, func(o *OmittedHeader) protocol.ShardID { return o.Certified.Header.Shard }, handleOmittedHeader)
+	host.Handle(config.Loop, m.certifier.handleVote)
+	return m, nil
+}
+
+// routeMessages passes each message of type T to the replica of the shard that it names.
+func routeMessages[T any, P interface {
+	*T
+	host.Message
+}](m *Manager, getShard func(P) protocol.ShardID, handle func(*replica, protocol.ValidatorID, P) error) {
+	host.Handle(m.inbox, newRouter(m, getShard, handle))
+}
+
+func newRouter[P any](m *Manager, getShard func(P) protocol.ShardID, handle func(*replica, protocol.ValidatorID, P) error) func(protocol.ValidatorID, P) error {
+	return func(from protocol.ValidatorID, message P) error {
+		shard := getShard(message)
+		if err := m.env.checkShard(shard); err != nil {
+			return err
+		}
+		if m.replicas[shard] == nil {
+			return errEarly
+		}
+		return handle(m.replicas[shard], from, message)
+	}
+}
+
+// ObserveRoot takes each final root state, in order.
+func (m *Manager) ObserveRoot(update *rootchain.Update) {
+	m.env.observeRoot(update)
+	m.store.ObserveRoot(update.State)
+	var peers []protocol.ValidatorID
+	for index, r := range m.replicas {
+		shard := protocol.ShardID(index)
+		switch {
+		case update.State.IsAssigned(m.env.self, shard):
+			if r == nil {
+				r = openReplica(m.env, m.store, m.certifier, &m.voters[shard], shard)
+				m.replicas[shard] = r
+			}
+			r.observeRoot()
+			peers = append(peers, listShardPeers(update.State, shard, m.env.self)...)
+		case r != nil:
+			r.close()
+			m.replicas[shard] = nil
+		}
+		m.voters[shard].reportOmittedVotes(update.State.Shards[shard])
+	}
+	if !slices.Equal(peers, m.peers) {
+		m.peers = peers
+		m.env.Loop.KeepConnected("shard", peers)
+	}
+	m.inbox.retryMessages()
+}
+
+// prioritizeVotes lets a mover sync its next shard only between the blocks of its current one.
+func (m *Manager) prioritizeVotes() {
+	voting := slices.IndexFunc(m.replicas, func(r *replica) bool { return r != nil && r.hasVoteDue() })
+	for shard, r := range m.replicas {
+		if r != nil {
+			r.pipeline.chain.SetYielding(voting >= 0 && voting != shard)
+		}
+	}
+}
+
+// ReportOverdue takes a verified transfer that the leader of its shard has ignored or refused.
+func (m *Manager) ReportOverdue(shard protocol.ShardID, transfer *protocol.Transfer) {
+	if r := m.replicas[shard]; r != nil && r.censorship != nil {
+		r.censorship.reportOverdue(transfer)
+	}
+}
+
+// ReadFinalBlocks returns stored final blocks, as statesync.Service.ReadFinalBlocks does.
+func (m *Manager) ReadFinalBlocks(shard protocol.ShardID, from protocol.Height, maxBytes int) []*protocol.ShardBlock {
+	return m.store.ReadFinalBlocks(shard, from, maxBytes)
+}
+
+// FindState returns the final state or the validated non-final state of shard whose header has hash, or nil.
+func (m *Manager) FindState(shard protocol.ShardID, hash protocol.Hash) *ledger.State {
+	if m.env.checkShard(shard) != nil || m.replicas[shard] == nil {
+		return nil
+	}
+	return m.replicas[shard].pipeline.findState(hash)
+}

@@ -1,0 +1,140 @@
+package shard_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/platform/storage/storagetest"
+	"github.com/salvora/salvora/internal/service/mempool"
+	"github.com/salvora/salvora/internal/service/validator"
+	"github.com/salvora/salvora/internal/service/validator/validatortest"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	validatorCount = 24
+	accountCount   = 64
+	longEpoch      = time.Minute
+)
+
+// network runs whole validators in two committees, and submits transfers directly to their leaders.
+type network struct {
+	*genesis.Network
+	t     *testing.T
+	world *hosttest.World
+	nodes []*hosttest.Node
+	disks []*storagetest.MemoryFS
+
+	root          *rootchain.State // The newest at any validator, like final.
+	final         []*ledger.State
+	transferCount uint64
+}
+
+func startNetwork(t *testing.T, epochDuration time.Duration, adjustments ...func(*protocol.Parameters)) *network {
+	t.Helper()
+	parameters := protocol.DefaultParameters(validatorCount, 2, epochDuration)
+	parameters.BeaconSize = 5
+	for _, adjustParameters := range adjustments {
+		adjustParameters(&parameters)
+	}
+	development, err := genesis.NewDevelopment(genesis.Options{
+		Seed: 1, ValidatorCount: validatorCount, AccountCount: accountCount, Timestamp: hosttest.StartTime,
+		Parameters: parameters,
+	})
+	require.NoError(t, err)
+	n := &network{
+		Network: development, t: t, world: hosttest.NewWorld(1), nodes: make([]*hosttest.Node, validatorCount),
+		root: rootchain.NewGenesisState(development.Genesis), final: append([]*ledger.State(nil), development.States...),
+	}
+	for id := range protocol.ValidatorID(validatorCount) {
+		n.disks = append(n.disks, storagetest.NewMemoryFS())
+		n.startValidator(id)
+	}
+	n.runUntil(func() bool { return n.root.GetHead(0).Height > 1 && n.root.GetHead(1).Height > 1 }, 10*time.Second)
+	return n
+}
+
+func (n *network) startValidator(id protocol.ValidatorID) {
+	node := n.world.StartNode(id)
+	n.nodes[id] = node
+	n.disks[id].Crash(nil)
+	config := validatortest.NewConfig(n.Network, id, n.disks[id])
+	config.RootLoop, config.ShardLoop, config.QueryLoop = node.NewLoop(), node.NewLoop(), node.NewLoop()
+	config.OnUpdate = func(update *rootchain.Update) {
+		if update.State.Height > n.root.Height {
+			n.root = update.State
+		}
+	}
+	config.OnFinal = func(execution *ledger.Execution) {
+		if header := execution.State.Header(); header.Height > n.final[header.Shard].Header().Height {
+			n.final[header.Shard] = execution.State
+		}
+	}
+	_, err := validator.New(config)
+	require.NoError(n.t, err)
+}
+
+func (n *network) runUntil(condition func() bool, timeout time.Duration) {
+	n.t.Helper()
+	require.True(n.t, n.world.RunUntil(condition, timeout), "condition is false after %v", timeout)
+}
+
+// getTerm returns the current term of shard 0.
+func (n *network) getTerm() rootchain.Term { return n.root.Shards[0].Term }
+
+func (n *network) getFollower() protocol.ValidatorID {
+	term := n.getTerm()
+	if term.Committee.Members[0] == term.Leader {
+		return term.Committee.Members[1]
+	}
+	return term.Committee.Members[0]
+}
+
+func (n *network) findAccount(shard protocol.ShardID) *protocol.SigningKey {
+	return ledgertest.FindAccount(n.root.Slots.SlotTable, shard, 0)
+}
+
+// newTransfer returns a payment of 1 from shard 0 to shard 1.
+func (n *network) newTransfer() *protocol.Transfer {
+	n.transferCount++
+	payment := protocol.Payment{Payee: n.findAccount(1).Public(), Amount: 1}
+	return ledgertest.SignTransfer(n.root.Network, n.findAccount(0), n.transferCount, n.world.Now().Add(time.Minute), payment)
+}
+
+func (n *network) forwardTransfer(transfer *protocol.Transfer) {
+	leader := n.getTerm().Leader
+	if successor := n.root.Shards[0].Successor; successor != nil {
+		leader = successor.Leader
+	}
+	n.world.SendMessage(n.getFollower(), leader, &mempool.Forward{Transfers: []*protocol.Transfer{transfer}})
+}
+
+// isSettled reports whether shard 1 has applied one credit for each transfer created so far.
+func (n *network) isSettled() bool {
+	return uint64(n.final[1].Header().Cursors[0]) == n.transferCount
+}
+
+// filterMessages drops the messages of type T for which isDropped is true.
+func filterMessages[T any, P interface {
+	*T
+	host.Message
+}](n *network, isDropped func(hosttest.Packet, P) bool) {
+	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+		if message := P(new(T)); packet.Kind == message.Kind() {
+			require.NoError(n.t, codec.Decode(packet.Payload, message))
+			if isDropped(packet, message) {
+				return hosttest.BlockedLink()
+			}
+		}
+		return hosttest.DefaultLink()
+	})
+}

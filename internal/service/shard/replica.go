@@ -1,0 +1,289 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/service/mempool"
+	"github.com/salvora/salvora/internal/service/statesync"
+	"github.com/salvora/salvora/protocol"
+)
+
+// replica joins the roles that a validator has in one shard. A learner's roles are all idle.
+type replica struct {
+	*environment
+	shard      protocol.ShardID
+	certifier  *certifier
+	pipeline   *pipeline
+	fragments  *reassembler
+	voter      *voter
+	detector   *detector
+	watchdog   watchdog
+	omissions  omissionTracker
+	answers    pullLimiter
+	exporter   slotExporter
+	censorship *censorshipDetector // nil without a seat in the current term, and once a successor takes the transfers.
+	leaders    []*leader           // For the current term and its successor, where this validator leads them.
+
+	readyEpoch  protocol.Epoch // The latest epoch for which readiness was reported.
+	isScheduled bool
+	isClosed    bool
+}
+
+func openReplica(env *environment, store *statesync.Service, certifier *certifier, voter *voter, shard protocol.ShardID) *replica {
+	r := &replica{environment: env, shard: shard, certifier: certifier, voter: voter, answers: pullLimiter{}}
+	r.detector = &detector{environment: env, shard: shard}
+	r.pipeline = &pipeline{environment: env, shard: shard, chain: store.Open(shard, r.observeFinal), voter: r.voter, detector: r.detector}
+	r.fragments = newReassembler(r.pipeline)
+	return r
+}
+
+func (r *replica) close() {
+	r.isClosed = true
+	r.pipeline.chain.Close()
+	for _, l := range r.leaders {
+		l.stop()
+	}
+	r.OnClose(r.shard)
+}
+
+func (r *replica) getRecord() *rootchain.ShardRecord { return r.root.Shards[r.shard] }
+
+func (r *replica) observeRoot() {
+	if r.pipeline.pruneEntries() {
+		r.detector.sendComparison()
+	}
+	r.fragments.observeRoot()
+	if r.syncedRoot == nil {
+		return
+	}
+	r.updateLeaders()
+	r.checkCensorship()
+	isLeaderDue := r.pipeline.hasRecentState() && !r.omissions.isWaitingForRoot(r.getRecord())
+	r.watchdog.checkProgress(r.pipeline, r.getRecord(), isLeaderDue, r.mustResign() || r.censorship != nil && r.censorship.isCensoring)
+	r.omissions.observeRoot(r.environment, r.getRecord(), &r.watchdog)
+	r.reportReadiness()
+	for _, l := range r.leaders {
+		l.frozen.requeueUnfrozen(r.environment, r.shard, l.queue.pool)
+		l.frozen.forwardToDestinations(r.environment, r.shard)
+	}
+	r.scheduleWork()
+}
+
+func (r *replica) observeFinal(execution *ledger.Execution) {
+	r.OnFinal(execution)
+	if execution.Block != nil {
+		r.detector.observeFinal(execution.Block.Header.Reference())
+		r.voter.voteOnFinalSample(r.getRecord(), execution.Block)
+		if r.censorship != nil {
+			r.censorship.observeBlock(execution)
+		}
+	}
+	r.scheduleWork()
+}
+
+// scheduleWork executes one block for each event, so that relaying and votes do not wait for a backlog.
+func (r *replica) scheduleWork() {
+	if r.isScheduled {
+		return
+	}
+	r.isScheduled = true
+	r.prioritizeVotes() // Callbacks that were posted earlier would otherwise start more sync work first.
+	r.Loop.Post(func() {
+		r.isScheduled = false
+		if r.isClosed {
+			return
+		}
+		if r.pipeline.executeNext() {
+			r.scheduleWork()
+		}
+		for _, l := range r.leaders {
+			l.proposeIfDue()
+		}
+		r.exporter.pushSlots(r.pipeline)
+		r.prioritizeVotes()
+	})
+}
+
+// hasVoteDue reports whether a block of the validator's current committee is arriving or can be executed.
+func (r *replica) hasVoteDue() bool {
+	return r.getRecord().Term.Committee.HasMember(r.self) && r.pipeline.hasRecentState() && (r.fragments.isReceiving() || r.pipeline.findExecutable() != nil)
+}
+
+func (r *replica) updateLeaders() {
+	record := r.getRecord()
+	r.leaders = slices.DeleteFunc(r.leaders, func(l *leader) bool {
+		l.credits.early.pruneDecided()
+		_, isOpen := record.FindTerm(l.term.Number)
+		if !isOpen {
+			l.stop()
+		}
+		return !isOpen
+	})
+	for _, term := range listTerms(record) {
+		if term.Leader == r.self && r.isFreshTerm(r.shard, term.Number) && r.findLeader(term) == nil {
+			r.leaders = append(r.leaders, startLeader(r.pipeline, r.certifier, &r.omissions, term))
+		}
+	}
+}
+
+func (r *replica) checkCensorship() {
+	record, final := r.getRecord(), r.pipeline.chain.GetFinalState()
+	switch {
+	case record.Successor != nil || final == nil || !record.Term.Committee.HasMember(r.self):
+		r.censorship = nil
+	case r.censorship == nil || r.censorship.term.Number != record.Term.Number:
+		r.censorship = &censorshipDetector{environment: r.environment, shard: r.shard, term: &record.Term}
+	default:
+		r.censorship.sendRequest(final)
+	}
+}
+
+func (r *replica) findLeader(term *rootchain.Term) *leader {
+	for _, l := range r.leaders {
+		if l.term.Number == term.Number {
+			return l
+		}
+	}
+	return nil
+}
+
+// mustResign reports whether this validator is the current term's leader and can add no block to it.
+func (r *replica) mustResign() bool {
+	term := &r.getRecord().Term
+	l := r.findLeader(term) // Nil for a term that is not fresh (S6).
+	return term.Leader == r.self && (l == nil || l.isOrphaned())
+}
+
+// reportReadiness tells the root once that this mover holds the state of its next shard.
+func (r *replica) reportReadiness() {
+	next := r.root.NextAssignment
+	if next == nil || next.Epoch == r.readyEpoch || !r.pipeline.hasRecentState() || r.root.Assignment.Shards[r.shard].HasMember(r.self) {
+		return
+	}
+	r.readyEpoch = next.Epoch
+	if certificate, ok := r.Signer.SignAlone(next.Shards[r.shard], r.network.ReadyMessage(next.Epoch, r.shard)); ok {
+		r.SubmitToRoot(&protocol.RootBody{Ready: []*protocol.ReadyCertificate{{Epoch: next.Epoch, Shard: r.shard, Certificate: certificate}}})
+	}
+}
+
+func (r *replica) handleProposal(from protocol.ValidatorID, proposal *Proposal) error {
+	e, err := r.pipeline.addProposal(from, proposal)
+	if e == nil {
+		return err
+	}
+	targets := listFeedTargets(e.view, r.shard, e.term, r.self)
+	if !proposal.IsDirect || from != e.term.Leader {
+		targets = slices.Concat(newRelayTree(e.view, e.term).getChildren(r.self), targets)
+	}
+	if len(targets) > 0 {
+		r.Loop.Send(proposal, targets...)
+	}
+	r.scheduleWork()
+	return nil
+}
+
+func (r *replica) handleFragment(from protocol.ValidatorID, fragment *Fragment) error {
+	defer r.scheduleWork()
+	return r.fragments.handleFragment(from, fragment)
+}
+
+func (r *replica) handleManifest(from protocol.ValidatorID, manifest *Manifest) error {
+	return r.fragments.handleManifest(from, manifest)
+}
+
+func (r *replica) handleRelayPause(from protocol.ValidatorID, _ *RelayPause) error {
+	r.fragments.pauseRelaying(from)
+	return nil
+}
+
+func (r *replica) handleFragmentRequest(from protocol.ValidatorID, request *FragmentRequest) error {
+	for _, l := range r.leaders {
+		for _, own := range l.uncertified {
+			if own.manifest != nil && own.manifest.Block == request.Block && l.term.Committee.HasMember(from) {
+				l.distributor.handleRequest(own.transmission, from, request.Held)
+			}
+		}
+	}
+	return nil
+}
+
+func (r *replica) handleComparison(_ protocol.ValidatorID, comparison *Comparison) error {
+	return r.detector.compareProposals(comparison.Proposals...)
+}
+
+func (r *replica) handleForward(from protocol.ValidatorID, forward *mempool.Forward) error {
+	l := r.findLeader(r.getRecord().GetNewestTerm())
+	if l == nil {
+		return errEarly
+	}
+	l.queue.countRefusals(int(forward.RefusedCount))
+	return l.admission.addTransfers(from, forward.Transfers)
+}
+
+func (r *replica) handleCreditPush(from protocol.ValidatorID, push *CreditPush) error {
+	if err := r.checkShard(push.Delivery.Source); err != nil {
+		return err
+	}
+	err := errEarly
+	for _, l := range r.leaders {
+		if l.credits.addDelivery(from, push.Delivery) {
+			err = nil
+			if push.Source != nil && push.Source.Header.Shard == push.Delivery.Source {
+				err = l.credits.early.addSource(from, push.Source)
+			}
+			r.scheduleWork()
+		}
+	}
+	return err
+}
+
+func (r *replica) handleCreditPull(from protocol.ValidatorID, pull *CreditPull) error {
+	if err := r.checkShard(pull.Destination); err != nil || r.answers.isLimited(r.environment, from) {
+		return err
+	}
+	final := r.pipeline.chain.GetFinalState()
+	if final == nil || !slices.Contains(listLeaders(r.root.Shards[pull.Destination]), from) ||
+		!pushCredits(r.environment, final, CreditPush{Destination: pull.Destination}, pull.Start, from) {
+		return errEarly
+	}
+	r.answers[from] = r.Loop.Elapsed()
+	return nil
+}
+
+func (r *replica) handleSlotPush(_ protocol.ValidatorID, push *SlotPush) error {
+	for _, l := range r.leaders {
+		if err := l.importer.addCopy(push); err != nil {
+			return err
+		}
+	}
+	r.scheduleWork()
+	return nil
+}
+
+// isCurrentEscalation reports whether escalation names the current term and comes from a member.
+func (r *replica) isCurrentEscalation(from protocol.ValidatorID, escalation *Escalation) (bool, error) {
+	term := &r.getRecord().Term
+	if escalation.Term != term.Number || !term.Committee.HasMember(from) {
+		return false, nil
+	}
+	err := checkEscalatedTransfer(r.network, term.Committee, escalation.Transfer)
+	return err == nil, err
+}
+
+func (r *replica) handleEscalation(from protocol.ValidatorID, escalation *Escalation) error {
+	isCurrent, err := r.isCurrentEscalation(from, escalation)
+	if isCurrent && r.censorship != nil {
+		r.censorship.addCandidate(from, escalation.Transfer)
+	}
+	return err
+}
+
+func (r *replica) handleInclusionRequest(from protocol.ValidatorID, request *InclusionRequest) error {
+	isCurrent, err := r.isCurrentEscalation(from, &request.Escalation)
+	if l := r.findLeader(&r.getRecord().Term); isCurrent && l != nil {
+		return l.lane.addRequest(from, request.Transfer)
+	}
+	return err
+}

@@ -1,0 +1,198 @@
+package statesync
+
+import (
+	"fmt"
+
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/protocol"
+)
+
+// startCatchUp starts the work that brings a chain that is behind closer to the head.
+func (c *Chain) startCatchUp() {
+	record := c.getRecord()
+	if c.isYielding || c.imported != nil || c.getNextHeight() > record.Head.Height || c.policy.isSuspended(c.loop.Elapsed(), c.service.root, c.store.shard) {
+		return
+	}
+	if !c.hasPollTimer {
+		c.hasPollTimer = true
+		c.loop.After(pollInterval, func() {
+			c.hasPollTimer = false
+			c.advanceState()
+		})
+	}
+	if c.state == nil {
+		c.acquireFirstState(record)
+		return
+	}
+	finalHeight := c.state.Header().Height
+	isWithinReach := record.Head.Height-finalHeight <= maxBlockLag
+	if isWithinReach {
+		c.store.blocks.addFinalHeader(record.Head, record.HeadHash)
+	}
+	next := c.store.blocks.findFinalBlock(finalHeight + 1)
+	if next != nil && !c.hasBackgroundTask && c.loop.Elapsed() >= c.nextReplayTime {
+		c.executeStoredBlock(next)
+	}
+	if c.download != nil || c.policy.needsSnapshot(c.loop.Elapsed(), record, finalHeight, next != nil) {
+		c.continueDownload(record)
+	}
+	if isWithinReach && c.imported == nil && (c.download == nil || c.download.isStalled) {
+		window := protocol.Height(fetchWindow)
+		if getReplayTime(c.service.root, c.service.self, c.state.Header()) > 0 {
+			window = maxActiveRequests
+		}
+		c.fetcher.requestBlocks(finalHeight, c.fetchHeight, window)
+	}
+}
+
+// acquireFirstState loads the newest local snapshot, or else downloads one.
+func (c *Chain) acquireFirstState(record *rootchain.ShardRecord) {
+	local := c.store.getNewestSnapshot()
+	// Just after an epoch change a checkpoint is imminent, which saves replaying a whole epoch.
+	awaitsCheckpoint := record.Head.Epoch < c.service.root.Epoch && c.loop.Elapsed() < c.checkpointDeadline
+	switch {
+	case c.hasBackgroundTask:
+	case local == nil && !awaitsCheckpoint:
+		c.continueDownload(record)
+	case local != nil && local.isDurable() && local.header.Height <= record.Head.Height:
+		// A snapshot above the head waits for the root chain, so no state is reported before its proof exists.
+		c.loadSnapshot(local)
+	}
+}
+
+// runTask runs work off the loop, so that the validator keeps voting in its other shard, then finish on it.
+func (c *Chain) runTask(work func() error, finish func(error)) {
+	c.hasBackgroundTask = true
+	var err error
+	c.loop.RunBackground(func() { err = work() }, func() {
+		c.hasBackgroundTask = false
+		if c.isRunning() {
+			finish(err)
+			c.advanceState()
+		}
+	})
+}
+
+func (c *Chain) loadSnapshot(local *snapshot) {
+	var state *ledger.State
+	c.runTask(func() (err error) {
+		state, err = ReadSnapshot(c.store.fs, c.store.getSnapshotName(local.header.Height), c.service.config)
+		return err
+	}, func(err error) {
+		if c.store.checkRead(err) {
+			c.importState(state)
+		} else {
+			c.store.removeSnapshot(local)
+		}
+	})
+}
+
+func (c *Chain) loadGenesis(header *protocol.ShardHeader) {
+	c.hasTriedGenesis, c.download = true, nil
+	var state *ledger.State
+	c.runTask(func() (err error) {
+		if state, err = c.service.loadGenesis(header.Shard); err == nil && state.HeaderHash() != header.Hash() {
+			return fmt.Errorf("genesis state has header hash %s, expected %s", state.HeaderHash(), header.Hash())
+		}
+		return err
+	}, func(err error) {
+		if err == nil {
+			c.importState(state)
+			return
+		}
+		c.loop.Logger().Info("no local genesis state", "shard", header.Shard, "error", err)
+		c.startDownload(header)
+	})
+}
+
+// executeStoredBlock executes a final block without checking payer signatures, which a quorum has done.
+func (c *Chain) executeStoredBlock(entry *blockEntry) {
+	block, err := c.store.blocks.readBlock(entry)
+	if !c.store.checkRead(err) {
+		return
+	}
+	parent := c.state
+	if interval := getReplayInterval(c.service.root, c.service.self, parent.Header(), &block.Header); interval > 0 {
+		c.nextReplayTime = c.loop.Elapsed() + interval
+		c.loop.After(interval, c.advanceState)
+	}
+	var execution *ledger.Execution
+	c.runTask(func() (err error) {
+		execution, err = parent.Execute(block)
+		return err
+	}, func(err error) {
+		if err != nil {
+			c.store.stopValidator(fmt.Errorf("execute final block: %w", err))
+		} else if c.state == parent {
+			c.staged, c.isStaging = append(c.staged, execution), false
+		}
+	})
+}
+
+// importState takes a state that was not downloaded.
+func (c *Chain) importState(state *ledger.State) {
+	c.imported, c.download = state, nil
+	c.requester.cancelRequests()
+	c.store.writer.saveSnapshot(state, 0)
+}
+
+func (c *Chain) continueDownload(record *rootchain.ShardRecord) {
+	current := c.download
+	if current != nil && !current.isStarted() {
+		return
+	}
+	if current != nil && current.importer.IsComplete() {
+		c.finishDownload()
+		return
+	}
+	if duration := c.policy.suspendIfTooSlow(c.loop.Elapsed(), c.service.root, c.store.shard, current); duration > 0 {
+		c.loop.Logger().Warn("suspending the sync of a shard, because this machine is too slow for its load", "shard", c.store.shard, "duration", duration)
+		c.discardDownload()
+		return
+	}
+	switch checkpoint := c.policy.selectCheckpoint(c.loop.Elapsed(), record, current, c.getNextHeight()); {
+	case current != nil && current.header.Height == checkpoint.Height:
+		current.requestChunks()
+	case checkpoint.Height == 0 && !c.hasTriedGenesis:
+		c.loadGenesis(checkpoint)
+	default:
+		c.startDownload(checkpoint)
+	}
+}
+
+func (c *Chain) startDownload(checkpoint *protocol.ShardHeader) {
+	c.requester.cancelRequests()
+	started := &download{header: checkpoint, file: &c.store.partial, requester: c.requester, streamSizes: map[int]int{}}
+	started.isStalled = c.download != nil && c.download.isStalled
+	c.download = started
+	c.store.partial.openCheckpoint(c.service.config, checkpoint, func(importer *ledger.Importer) {
+		if c.download == started {
+			storedCount, _ := importer.CountChunks()
+			c.loop.Logger().Info(LogDownloadStarted, "shard", checkpoint.Shard, "height", checkpoint.Height, "stored_chunks", storedCount)
+			started.startImport(importer, drawDownloadPace(c.loop, c.service.root, c.service.self, checkpoint.Shard))
+			c.advanceState()
+		}
+	})
+}
+
+func (c *Chain) finishDownload() {
+	finished := c.download
+	state, err := finished.importer.Finish()
+	if err != nil {
+		c.store.stopValidator(fmt.Errorf("import final checkpoint: %w", err))
+		return
+	}
+	c.loop.Logger().Info(LogDownloadFinished, "shard", c.store.shard, "height", finished.header.Height,
+		"chunks", state.ChunkCount(), "invalid_chunks", finished.invalidCount, "lost_sources", c.requester.lostSources,
+		"duration", c.loop.Elapsed()-finished.startTime)
+	c.policy.recordDownload()
+	c.imported, c.download = state, nil
+	c.requester.cancelRequests()
+	c.store.partial.commitSnapshot(finished.header)
+}
+
+func (c *Chain) discardDownload() {
+	c.download = nil
+	c.store.partial.removeFile()
+}

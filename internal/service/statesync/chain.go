@@ -1,0 +1,247 @@
+package statesync
+
+import (
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/bounded"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// maxStagedExecutions bounds the executions kept in memory. An evicted one is repeated from the log.
+	maxStagedExecutions = 4 * protocol.MaxPipelineDepth
+	// pollInterval is how often a chain that is behind checks its deadlines when no event occurs.
+	pollInterval = 250 * time.Millisecond
+)
+
+// Messages in the log that describe a handover. Scenarios count them.
+const (
+	LogDownloadStarted  = "downloading snapshot"
+	LogDownloadFinished = "downloaded snapshot"
+	LogCaughtUp         = "caught up after a download"
+	LogLateMover        = "the epoch began before the download of its shard finished"
+)
+
+// Chain owns the durable final state of one shard, and drives it to the head that the root chain records.
+type Chain struct {
+	service *Service
+	loop    host.Host
+	replica *replica
+	store   *store
+	onFinal func(*ledger.Execution)
+
+	state *ledger.State
+	// imported is a downloaded or genesis state that replaces state once its snapshot is durable.
+	imported *ledger.State
+	staged   []*ledger.Execution
+
+	requester *requester
+	fetcher   fetcher
+	download  *download
+	policy    syncPolicy
+	// fetchHeight is the newest head whose grace period has passed.
+	fetchHeight protocol.Height
+	// nextReplayTime is the earliest start of the next stored block.
+	nextReplayTime time.Duration
+	// checkpointDeadline ends the wait of a new chain for the first checkpoint of the current epoch.
+	checkpointDeadline time.Duration
+	// lastSyncTime is when the chain was opened or last at the head.
+	lastSyncTime time.Duration
+	// epoch is that of the latest root state.
+	epoch protocol.Epoch
+
+	isYielding        bool // see SetYielding
+	isStaging         bool // the latest blocks came from Stage
+	hasBackgroundTask bool // a state is being loaded or a block executed
+	hasTriedGenesis   bool
+	hasPollTimer      bool
+	isAdvancing       bool
+	isClosed          bool
+}
+
+func newChain(service *Service, opened *replica, onFinal func(*ledger.Execution)) *Chain {
+	loop := service.loop
+	c := &Chain{
+		service:            service,
+		loop:               loop,
+		replica:            opened,
+		store:              opened.store,
+		onFinal:            onFinal,
+		lastSyncTime:       loop.Elapsed(),
+		checkpointDeadline: loop.Elapsed() + service.config.Parameters.LeaderTimeout,
+	}
+	c.requester = &requester{loop: loop, onExpiry: c.advanceState, sources: &sourceSelector{
+		random:       loop.Random(),
+		listHolders:  func() [][]protocol.ValidatorID { return listHolders(service.root, service.self, opened) },
+		listRegistry: func() [][]protocol.ValidatorID { return listRegistry(service.root, service.self) },
+	}}
+	c.fetcher = fetcher{store: c.store, requester: c.requester}
+	return c
+}
+
+// GetFinalState returns the state that onFinal last reported, or nil before the first report.
+func (c *Chain) GetFinalState() *ledger.State { return c.state }
+
+// Stage makes an executed block durable (S1) and keeps its execution, so that finality costs no second
+// execution or write. It returns false if the chain is closed or the write failed; the caller must not vote.
+func (c *Chain) Stage(execution *ledger.Execution) bool {
+	block, isStored := execution.Block, false
+	if !c.isClosed {
+		codec.WithEncoding(block.Body.Code, func(body []byte) {
+			isStored = c.store.addBlock(&block.Header, execution.State.HeaderHash(), body)
+		})
+	}
+	if !isStored || !c.store.syncBlocks() {
+		return false
+	}
+	c.staged = bounded.Append(c.staged, execution, maxStagedExecutions)
+	c.isStaging = true
+	c.advanceState()
+	return true
+}
+
+// SetYielding keeps the chain from starting catch-up work while the validator has a vote to cast in another
+// shard. A mover's vote is often part of that shard's quorum.
+func (c *Chain) SetYielding(isYielding bool) {
+	wasYielding := c.isYielding
+	c.isYielding = isYielding
+	if wasYielding && !isYielding {
+		c.advanceState()
+	}
+}
+
+// Close stops the chain; onFinal is not called again. The data is served until S16 allows its deletion.
+func (c *Chain) Close() {
+	if !c.isClosed {
+		c.isClosed, c.imported, c.staged = true, nil, nil
+		c.discardDownload()
+		c.requester.cancelRequests()
+		c.replica.chain, c.replica.isRebuilding = nil, false
+		c.store.writer.removePace() // A closed shard keeps no state in memory.
+	}
+}
+
+func (c *Chain) isRunning() bool { return !c.isClosed && !c.store.hasFailed && c.service.root != nil }
+
+func (c *Chain) getRecord() *rootchain.ShardRecord { return c.service.root.Shards[c.store.shard] }
+
+// getNextHeight returns the lowest height of a state that would advance the chain.
+func (c *Chain) getNextHeight() protocol.Height {
+	if c.state == nil {
+		return 0
+	}
+	return c.state.Header().Height + 1
+}
+
+// observeHead reacts to a new root state. A voter that lacks only the newest blocks fetches them after
+// a grace period, because their proposals are normally in transit.
+func (c *Chain) observeHead() {
+	if !c.isRunning() {
+		return
+	}
+	c.staged = slices.DeleteFunc(c.staged, func(staged *ledger.Execution) bool {
+		return c.store.blocks.findEntry(staged.Block.Header.Height, staged.State.HeaderHash()) == nil
+	})
+	if c.store.isDamaged && c.state != nil {
+		c.store.writer.saveSnapshot(c.state, 0)
+	}
+	if root := c.service.root; root.Epoch != c.epoch {
+		if c.state == nil && c.epoch > 0 && root.Assignment.Shards[c.store.shard].HasMember(c.service.self) {
+			c.loop.Logger().Warn(LogLateMover, "shard", c.store.shard, "epoch", root.Epoch)
+		}
+		c.epoch = root.Epoch
+	}
+	if c.download != nil { // The root shortens an epoch in which a committee is stalled or slow.
+		c.download.pace.duration = min(c.download.pace.duration, getSpreadDuration(c.service.root))
+	}
+	headHeight := c.getRecord().Head.Height
+	if !c.isStaging || headHeight >= c.getNextHeight()+protocol.MaxPipelineDepth {
+		c.fetchHeight = headHeight
+	}
+	c.advanceState()
+	if c.fetchHeight < headHeight && c.getNextHeight() <= headHeight {
+		c.loop.After(c.service.config.Parameters.BlockInterval, func() {
+			c.fetchHeight = max(c.fetchHeight, headHeight)
+			c.advanceState()
+		})
+	}
+}
+
+func (c *Chain) handleBlocks(from protocol.ValidatorID, response *BlockResponse) error {
+	if c.state == nil {
+		return nil
+	}
+	defer c.advanceState()
+	return c.fetcher.handleResponse(from, response, c.state.Header().Height)
+}
+
+func (c *Chain) handleChunk(from protocol.ValidatorID, response *ChunkResponse) error {
+	if c.download == nil || !c.download.isStarted() {
+		return nil
+	}
+	defer c.advanceState()
+	return c.download.handleResponse(from, response)
+}
+
+// advanceState runs after every event. It applies what is available locally, then requests what is missing.
+func (c *Chain) advanceState() {
+	if c.isAdvancing {
+		return
+	}
+	c.isAdvancing = true
+	defer func() { c.isAdvancing = false }()
+	for c.isRunning() {
+		execution := c.takeNextExecution()
+		if execution == nil {
+			c.startCatchUp()
+			return
+		}
+		c.reportFinal(execution)
+	}
+}
+
+// takeNextExecution returns the next final state if it is in memory and durable.
+func (c *Chain) takeNextExecution() *ledger.Execution {
+	if imported := c.imported; imported != nil {
+		if newest := c.store.getNewestSnapshot(); newest == nil || !newest.isDurable() || newest.header.Height < imported.Header().Height {
+			return nil
+		}
+		c.imported, c.isStaging = nil, false
+		return &ledger.Execution{State: imported}
+	}
+	entry := c.store.blocks.findFinalBlock(c.getNextHeight())
+	for _, execution := range c.staged {
+		// The sync costs nothing after Stage, and once for all blocks that were fetched together.
+		if entry != nil && execution.State.HeaderHash() == entry.hash && c.store.syncBlocks() {
+			return execution
+		}
+	}
+	return nil
+}
+
+func (c *Chain) reportFinal(execution *ledger.Execution) {
+	header := execution.State.Header()
+	if execution.Block != nil && protocol.IsCheckpoint(c.state.Header(), header) && !canSkipSnapshot(c.service.root, c.service.self, c.store) {
+		c.store.writer.saveSnapshot(execution.State, drawWriteDuration(c.loop, c.service.root))
+	}
+	c.state = execution.State
+	c.store.blocks.markFinal(header.Height, c.state.HeaderHash())
+	c.staged = slices.DeleteFunc(c.staged, func(staged *ledger.Execution) bool {
+		return staged.Block.Header.Height <= header.Height
+	})
+	if c.download != nil && c.download.header.Height <= header.Height || getNewestCheckpoint(c.getRecord()).Height <= header.Height {
+		c.discardDownload()
+	}
+	if header.Height+protocol.MaxPipelineDepth >= c.getRecord().Head.Height {
+		if c.policy.recordCatchUp() {
+			c.loop.Logger().Info(LogCaughtUp, "shard", header.Shard, "height", header.Height, "duration", c.loop.Elapsed()-c.lastSyncTime)
+		}
+		c.lastSyncTime = c.loop.Elapsed()
+	}
+	c.onFinal(execution)
+}

@@ -1,0 +1,117 @@
+package statesync
+
+import (
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// A chain below the newest checkpoint must cut its lag by 1/minLagReductionDivisor in each lagWindow.
+	lagWindow              = 8 * time.Second
+	minLagReductionDivisor = 32
+	// maxIneffectiveDownloads is the number of consecutive downloads without reaching the head that suspends a sync.
+	maxIneffectiveDownloads = 2
+	// From minLoadRate, a shard is under load even if its head holds only credits.
+	minLoadRate = 100 * rootchain.RateScale
+)
+
+// syncPolicy decides when a chain downloads a snapshot instead of fetching blocks, and of which checkpoint.
+type syncPolicy struct {
+	// hasDownloaded is set from the end of a download until the chain reaches the newest checkpoint.
+	// Its sources hold a lease on the following blocks, however old the downloaded checkpoint is.
+	hasDownloaded bool
+	// windowLag is the lag at the start of the current window; 0 if there is no window.
+	windowLag protocol.Height
+	windowEnd time.Duration
+	// newestHeight is the newest checkpoint that selectCheckpoint has seen.
+	newestHeight protocol.Height
+	// triedHeight is the newest checkpoint that was found unavailable.
+	triedHeight protocol.Height
+
+	// downloadCount and suspensionCount restart whenever the chain reaches the head.
+	downloadCount, suspensionCount int
+	suspensionEnd                  time.Duration
+}
+
+// needsSnapshot reports whether a chain at finalHeight should give up on blocks. Measuring the lag covers
+// every cause alike: pruned blocks, peers that serve them too slowly, and slow execution.
+func (p *syncPolicy) needsSnapshot(now time.Duration, record *rootchain.ShardRecord, finalHeight protocol.Height, hasNextBlock bool) bool {
+	if finalHeight >= getNewestCheckpoint(record).Height {
+		p.hasDownloaded, p.windowLag = false, 0
+		return false
+	}
+	if finalHeight+1 < getPreviousCheckpoint(record).Height && !p.hasDownloaded && !hasNextBlock {
+		return true // Peers prune the blocks below the previous checkpoint.
+	}
+	if p.windowLag > 0 && now < p.windowEnd {
+		return false
+	}
+	lag := record.Head.Height - finalHeight
+	isTooSlow := p.windowLag > 0 && lag >= p.windowLag-p.windowLag/minLagReductionDivisor
+	p.windowLag, p.windowEnd = lag, now+lagWindow
+	return isTooSlow
+}
+
+func (p *syncPolicy) recordDownload() {
+	p.hasDownloaded, p.windowLag = true, 0
+	p.downloadCount++
+}
+
+// recordCatchUp notes that the chain is at the head, and reports whether that took a download.
+func (p *syncPolicy) recordCatchUp() (hasDownloaded bool) {
+	hasDownloaded = p.downloadCount > 0
+	p.downloadCount, p.suspensionCount, p.suspensionEnd = 0, 0, 0
+	return hasDownloaded
+}
+
+// isUnderLoad reports whether shard is committing transfers. Only then do slow validators hold back, so
+// a shard that needs their votes or their data gets them.
+func isUnderLoad(root *rootchain.State, shard protocol.ShardID) bool {
+	return !root.IsStalled(shard) && (root.GetHead(shard).TransferCount > 0 || root.GetShardRate(shard) >= minLoadRate)
+}
+
+func (p *syncPolicy) isSuspended(now time.Duration, root *rootchain.State, shard protocol.ShardID) bool {
+	return now < p.suspensionEnd && isUnderLoad(root, shard)
+}
+
+// suspendIfTooSlow suspends a sync that only uses up its sources' bandwidth, and returns for how long:
+// the current download would outlast a seat, or there is none and the previous ones were ineffective. Each
+// suspension lasts one epoch more, up to a rotation.
+func (p *syncPolicy) suspendIfTooSlow(now time.Duration, root *rootchain.State, shard protocol.ShardID, current *download) time.Duration {
+	epoch, cohortCount := root.Parameters.EpochDuration, root.Parameters.CohortCount
+	isTooSlow := p.downloadCount >= maxIneffectiveDownloads
+	if current != nil {
+		isTooSlow = current.estimateRemainingTime() > epoch*time.Duration(cohortCount)
+	}
+	if !isTooSlow || !isUnderLoad(root, shard) {
+		return 0
+	}
+	p.downloadCount, p.suspensionCount = min(p.downloadCount, maxIneffectiveDownloads-1), min(p.suspensionCount+1, cohortCount)
+	p.suspensionEnd = now + epoch*time.Duration(p.suspensionCount)
+	return p.suspensionEnd - now
+}
+
+// selectCheckpoint returns the checkpoint to download, given the current download or nil. A download
+// that has chunks continues while it is served. Otherwise the checkpoints from the newest
+// down to minHeight are tried in turn: most members hold only one of them.
+func (p *syncPolicy) selectCheckpoint(now time.Duration, record *rootchain.ShardRecord, current *download, minHeight protocol.Height) *protocol.ShardHeader {
+	newest := getNewestCheckpoint(record)
+	isNew := newest.Height > p.newestHeight
+	p.newestHeight = newest.Height
+	switch {
+	case current == nil, isNew && !current.hasChunks():
+		return newest
+	case !current.detectUnavailability(now), current.header.Height == newest.Height && current.hasChunks() && !current.isAbandoned():
+		return current.header
+	}
+	p.triedHeight = max(p.triedHeight, current.header.Height)
+	for _, older := range slices.Backward(record.Checkpoints) {
+		if p.triedHeight == newest.Height && minHeight <= older.Height && older.Height < current.header.Height {
+			return older
+		}
+	}
+	return newest
+}

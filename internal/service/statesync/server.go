@@ -1,0 +1,109 @@
+package statesync
+
+import (
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	peerBytesPerSecond = 8 << 20
+	// totalBytesPerSecond is shared equally by the active peers, so no group of them can starve another.
+	totalBytesPerSecond = 32 << 20
+	// burstDuration is how far a peer may run ahead of its rate.
+	burstDuration = 125 * time.Millisecond
+	// requestCost is charged in bytes for each response on top of its contents, which bounds the request rate.
+	requestCost = 16 << 10
+	// headerCost is charged in bytes for each header.
+	headerCost = 1 << 10
+	// maxTableChunkSize covers a chunk of replay entries with its proof. A larger chunk costs an allocation.
+	maxTableChunkSize = 144 << 10
+)
+
+// server answers requests from the stores, within a rate limit for each peer.
+type server struct {
+	loop        host.Host
+	stores      []*store // by shard
+	chunkBuffer []byte
+	// refillTimes holds, for each active peer, the monotonic time at which its allowance is full again.
+	refillTimes map[protocol.ValidatorID]time.Duration
+}
+
+// startServer answers Busy to the chunk requests for each shard for which isExempt holds.
+func startServer(loop host.Host, stores []*store, isExempt func(protocol.ShardID) bool) {
+	s := &server{loop: loop, stores: stores, chunkBuffer: make([]byte, maxTableChunkSize), refillTimes: map[protocol.ValidatorID]time.Duration{}}
+	host.Handle(loop, func(from protocol.ValidatorID, request *BlockRequest) error {
+		response := &BlockResponse{Shard: request.Shard, Height: request.Height, Busy: true}
+		return s.sendResponse(from, request.Shard, response, func(source *store) int {
+			response.Busy = false
+			return fillBlockResponse(source, request, response)
+		})
+	})
+	host.Handle(loop, func(from protocol.ValidatorID, request *ChunkRequest) error {
+		response := &ChunkResponse{Request: *request, Busy: true}
+		return s.sendResponse(from, request.Shard, response, func(source *store) int {
+			if !isExempt(request.Shard) {
+				response.Busy, response.Data = false, s.readRequestedChunk(source, request)
+			}
+			return len(response.Data)
+		})
+	})
+}
+
+// sendResponse sends response to peer. If peer is within its rate, fill first completes the response
+// and returns its size in bytes.
+func (s *server) sendResponse(peer protocol.ValidatorID, shard protocol.ShardID, response host.Message, fill func(*store) int) error {
+	if int(shard) >= len(s.stores) {
+		return fmt.Errorf("request names shard %d of a network with %d shards", shard, len(s.stores))
+	}
+	if now := s.loop.Elapsed(); s.refillTimes[peer] <= now+burstDuration {
+		maps.DeleteFunc(s.refillTimes, func(_ protocol.ValidatorID, refillTime time.Duration) bool {
+			return refillTime+burstDuration < now
+		})
+		s.refillTimes[peer] = max(s.refillTimes[peer], now)
+		bytesPerSecond := min(peerBytesPerSecond, totalBytesPerSecond/len(s.refillTimes))
+		s.refillTimes[peer] += time.Duration(requestCost+fill(s.stores[shard])) * time.Second / time.Duration(bytesPerSecond)
+	}
+	s.loop.Send(response, peer)
+	return nil
+}
+
+// fillBlockResponse adds the requested blocks that source has, and returns the response's size.
+func fillBlockResponse(source *store, request *BlockRequest, response *BlockResponse) int {
+	bodySize, addsBodies := 0, request.Count <= maxResponseBodies
+	entry := source.blocks.findEntry(request.Height, request.Hash)
+	for entry != nil && len(response.Headers) < request.Count {
+		header := &entry.header
+		response.Headers = append(response.Headers, header)
+		if base := source.findBaseSnapshot(header.Height); base != nil && base != source.getNewestSnapshot() {
+			source.renewLease(base) // A peer that follows the head needs no lease.
+		}
+		fits := len(response.Bodies) == 0 || bodySize+int(header.PayloadSize) <= targetResponseSize
+		if addsBodies = addsBodies && entry.isStored && fits; addsBodies {
+			body, err := source.blocks.readBody(entry)
+			if addsBodies = source.checkRead(err); addsBodies {
+				response.Bodies = append(response.Bodies, body)
+				bodySize += len(body)
+			}
+		}
+		entry = source.blocks.findEntry(header.Height-1, header.Parent)
+	}
+	return bodySize + headerCost*len(response.Headers)
+}
+
+// readRequestedChunk returns data that is valid until its next call.
+func (s *server) readRequestedChunk(source *store, request *ChunkRequest) []byte {
+	requested := source.findSnapshot(request.Height)
+	if requested == nil {
+		return nil
+	}
+	source.renewLease(requested)
+	data, err := requested.readChunk(request.Index, s.chunkBuffer)
+	if !source.checkRead(err) {
+		source.removeSnapshot(requested)
+	}
+	return data
+}

@@ -1,0 +1,95 @@
+package validator
+
+import (
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// kindHeartbeat is the last kind with the root's priority.
+	kindHeartbeat = host.KindBaseShard - 1
+	// heartbeatsPerEpoch is the rate of attempts while a heartbeat may be due.
+	heartbeatsPerEpoch = 4
+	// maxSponsorCount is the number of peers that receive each heartbeat. Each attempt replaces one.
+	maxSponsorCount = 3
+	// sponsorIntervalBlocks keeps heartbeats from displacing a sponsor's own pending operations.
+	sponsorIntervalBlocks = 4
+)
+
+type heartbeatMessage struct{ protocol.Heartbeat }
+
+// Kind implements host.Message.
+func (*heartbeatMessage) Kind() host.Kind { return kindHeartbeat }
+
+// heartbeatService keeps a validator seated that is too slow to vote (S15). Such a validator knows
+// neither the current epoch nor the root leaders, so peers submit its heartbeats. It runs on the root loop.
+type heartbeatService struct {
+	loop         host.Host
+	self         protocol.ValidatorID
+	identity     *crypto.SigningKey
+	submitAction func(rootchain.Action) error
+
+	root              *rootchain.State // Nil until the root node has started.
+	sponsors          []protocol.ValidatorID
+	nextSponsorHeight protocol.RootHeight
+}
+
+func startHeartbeatService(config *Config, submitAction func(rootchain.Action) error) *heartbeatService {
+	s := &heartbeatService{loop: config.RootLoop, self: config.ID, identity: config.Keys.Identity, submitAction: submitAction}
+	host.Handle(s.loop, s.handleHeartbeat)
+	host.Repeat(s.loop, config.Genesis.Parameters.EpochDuration/heartbeatsPerEpoch, s.sendHeartbeat)
+	return s
+}
+
+// isSponsor holds in both directions. It divides the registry into fixed groups of a committee's size,
+// so that attackers cannot use up every sponsor's sponsorIntervalBlocks.
+func (s *heartbeatService) isSponsor(peer protocol.ValidatorID) bool {
+	return peer != s.self && (int(peer)-int(s.self))%len(s.root.Shards) == 0
+}
+
+// sendHeartbeat assumes that a heartbeat is due if the root state is too old to tell.
+func (s *heartbeatService) sendHeartbeat() {
+	root, now := s.root, s.loop.Now()
+	if root == nil || int(s.self) >= len(root.Validators) {
+		return
+	}
+	if rootchain.IsHeartbeatDue(root, s.self) || now.Sub(root.Timestamp) > root.Parameters.EpochDuration/2 {
+		s.replaceOldestSponsor()
+		heartbeat := protocol.Heartbeat{Validator: s.self, Timestamp: max(now, root.Validators[s.self].Membership.HeartbeatTime+1)}
+		heartbeat.Sign(root.Network, s.identity)
+		s.loop.Send(&heartbeatMessage{heartbeat}, s.sponsors...)
+	} else {
+		s.sponsors = nil
+	}
+	s.loop.KeepConnected("sponsors", s.sponsors)
+}
+
+// replaceOldestSponsor keeps the others, because a slow machine may need several attempts to connect.
+func (s *heartbeatService) replaceOldestSponsor() {
+	var candidates []protocol.ValidatorID
+	for id := range protocol.ValidatorID(len(s.root.Validators)) {
+		if entry := &s.root.Validators[id]; s.isSponsor(id) && entry.Membership.Status == rootchain.Seated && entry.PeerAddress != "" {
+			candidates = append(candidates, id)
+		}
+	}
+	if len(candidates) > 0 {
+		s.sponsors = append(s.sponsors[max(len(s.sponsors)+1-maxSponsorCount, 0):], candidates[s.loop.Random().IntN(len(candidates))])
+	}
+}
+
+func (s *heartbeatService) handleHeartbeat(from protocol.ValidatorID, message *heartbeatMessage) error {
+	root := s.root
+	if root == nil || root.Height < s.nextSponsorHeight || message.Validator != from || !s.isSponsor(from) || !rootchain.IsHeartbeatDue(root, from) {
+		return nil
+	}
+	if err := message.Verify(root.Network, root.Validators[from].Identity); err != nil {
+		return err
+	}
+	// The root node refuses a heartbeat that is older than the recorded one.
+	if s.submitAction(&rootchain.HeartbeatAction{Heartbeat: message.Heartbeat}) == nil {
+		s.nextSponsorHeight = root.Height + sponsorIntervalBlocks
+	}
+	return nil
+}

@@ -1,0 +1,145 @@
+// Package validator wires the protocol cores into one validator, for a process or for the simulator.
+package validator
+
+import (
+	"fmt"
+
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/keys"
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/internal/service/probe"
+	"github.com/salvora/salvora/internal/service/query"
+	"github.com/salvora/salvora/internal/service/rootnode"
+	"github.com/salvora/salvora/internal/service/shard"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Config holds the dependencies of a Validator.
+type Config struct {
+	// Separate loops keep block execution from delaying root votes, and reads from delaying either.
+	RootLoop, ShardLoop, QueryLoop host.Host
+
+	FS          storage.FS
+	KeyFS       storage.FS // rootnode.Config.KeyFS
+	Genesis     *protocol.Genesis
+	ID          protocol.ValidatorID
+	Keys        *keys.Validator
+	Addresses   Addresses
+	BLS         crypto.BLS
+	LoadGenesis func(protocol.ShardID) (*ledger.State, error)
+	// RootGenesis, if set, replaces the root state that New derives from Genesis.
+	RootGenesis *rootchain.State
+	// ProbeDifficulty is probe.Config.Difficulty.
+	ProbeDifficulty int
+	// OnUpdate, if set, receives each final root state on RootLoop.
+	OnUpdate func(*rootchain.Update)
+	// OnFinal, if set, receives each final shard state on ShardLoop.
+	OnFinal func(*ledger.Execution)
+}
+
+// Validator holds the cores. Each may be used only on its own loop.
+type Validator struct {
+	Root   *rootnode.Node
+	Shards *shard.Manager
+	Query  *query.Service
+}
+
+// New recovers a validator from config.FS. Call it before the loops run; it starts when they do.
+func New(config Config) (*Validator, error) {
+	v := &Validator{}
+	signer := voting.NewSigner(config.BLS, config.ID, config.Keys.Voting)
+	ledgerConfig := ledger.NewConfig(config.Genesis)
+	v.Query = query.New(v.buildQueryConfig(&config, ledgerConfig))
+	// On the shard loop, a probe would wait for blocks, and measure the load instead of the machine.
+	probes := probe.NewService(probe.Config{
+		Loop: config.RootLoop, Self: config.ID, Parameters: ledgerConfig.Parameters, Difficulty: config.ProbeDifficulty,
+	})
+	var err error
+	v.Shards, err = shard.New(v.buildShardConfig(&config, ledgerConfig, signer, probes))
+	if err != nil {
+		return nil, err
+	}
+	if config.RootGenesis == nil {
+		config.RootGenesis = rootchain.NewGenesisState(config.Genesis)
+	}
+	heartbeats := startHeartbeatService(&config, func(action rootchain.Action) error { return v.Root.SubmitAction(action) })
+	v.Root, err = rootnode.New(rootnode.Config{
+		Loop:     config.RootLoop,
+		FS:       config.FS,
+		KeyFS:    config.KeyFS,
+		Genesis:  config.RootGenesis,
+		Signer:   signer,
+		Identity: config.Keys.Identity,
+		OnUpdate: func(update *rootchain.Update) {
+			config.QueryLoop.Post(func() { v.Query.ObserveRoot(update) })
+			config.ShardLoop.Post(func() { v.Shards.ObserveRoot(update) })
+			probes.ObserveRoot(update.State)
+			heartbeats.root = update.State
+			v.maintainRegistration(&config, update)
+			if config.OnUpdate != nil {
+				config.OnUpdate(update)
+			}
+		},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("recover the root chain: %w", err)
+	}
+	config.RootLoop.Post(v.Root.Start)
+	return v, nil
+}
+
+// buildQueryConfig posts each call of the query service to the shard loop.
+func (v *Validator) buildQueryConfig(config *Config, ledgerConfig *ledger.Config) query.Config {
+	return query.Config{
+		Loop:       config.QueryLoop,
+		Self:       config.ID,
+		Network:    ledgerConfig.Network,
+		Parameters: ledgerConfig.Parameters,
+		ReadFinalBlocks: func(id protocol.ShardID, from protocol.Height, maxBytes int, done func([]*protocol.ShardBlock)) {
+			config.ShardLoop.Post(func() { done(v.Shards.ReadFinalBlocks(id, from, maxBytes)) })
+		},
+		FindState: func(id protocol.ShardID, hash protocol.Hash, done func(*ledger.State)) {
+			config.ShardLoop.Post(func() { done(v.Shards.FindState(id, hash)) })
+		},
+		OnOverdue: func(id protocol.ShardID, transfer *protocol.Transfer) {
+			config.ShardLoop.Post(func() { v.Shards.ReportOverdue(id, transfer) })
+		},
+	}
+}
+
+// buildShardConfig posts each call of the shard manager to the root loop or the query loop.
+func (v *Validator) buildShardConfig(config *Config, ledgerConfig *ledger.Config, signer *voting.Signer, probes *probe.Service) shard.Config {
+	return shard.Config{
+		Loop:         config.ShardLoop,
+		FS:           config.FS,
+		Ledger:       ledgerConfig,
+		Signer:       signer,
+		Identity:     config.Keys.Identity,
+		LoadGenesis:  config.LoadGenesis,
+		SubmitToRoot: func(items *protocol.RootBody) { config.RootLoop.Post(func() { v.Root.Submit(items) }) },
+		FetchProbeDelays: func(committee *protocol.Committee, done func([]uint16)) {
+			config.RootLoop.Post(func() {
+				delays := probes.GetDelays(committee)
+				config.ShardLoop.Post(func() { done(delays) })
+			})
+		},
+		SubmitAction: func(action rootchain.Action) {
+			config.RootLoop.Post(func() {
+				if err := v.Root.SubmitAction(action); err != nil {
+					config.RootLoop.Logger().Debug("dropped a proof of misbehavior", "error", err)
+				}
+			})
+		},
+		OnFinal: func(execution *ledger.Execution) {
+			config.QueryLoop.Post(func() { v.Query.ObserveFinal(execution) })
+			if config.OnFinal != nil {
+				config.OnFinal(execution)
+			}
+		},
+		OnClose: func(id protocol.ShardID) { config.QueryLoop.Post(func() { v.Query.ObserveClose(id) }) },
+	}
+}
