@@ -10,6 +10,7 @@ import (
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/service/compute"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -198,7 +199,7 @@ func (s *server) verifySignatures(t *task, done func()) {
 	shedLoad(s, t)
 	transfers := t.Transfers
 	var invalidIndices []int
-	s.Loop.RunBackground(func() { invalidIndices = protocol.VerifySignatures(transfers) }, func() {
+	s.Loop.RunBackground(func() { invalidIndices = compute.GetEngine(s.Loop).VerifyTransfers(transfers) }, func() {
 		s.chargePeer(s.signatureAllowance, t, time.Duration(len(invalidIndices))*invalidSignatureCost)
 		if !t.isDone {
 			s.watcher.refuseSignatures(t, invalidIndices)

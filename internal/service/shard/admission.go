@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/service/compute"
 	"github.com/salvora/salvora/internal/service/mempool"
 	"github.com/salvora/salvora/protocol"
 )
@@ -90,7 +91,7 @@ func (q *admissionQueue) verifyNextBatch() {
 	q.isBusy = true
 	batch, senders := q.takeBatch()
 	var invalidIndices []int
-	q.Loop.RunBackground(func() { invalidIndices = protocol.VerifySignatures(batch) }, func() {
+	q.Loop.RunBackground(func() { invalidIndices = compute.GetEngine(q.Loop).VerifyTransfers(batch) }, func() {
 		q.admitBatch(batch, senders, invalidIndices)
 		q.isBusy = false
 		q.verifyNextBatch()
@@ -102,7 +103,7 @@ func (q *admissionQueue) verifyNextBatch() {
 func (q *admissionQueue) verifyRemainder() {
 	if !q.isBusy && q.transferCount > 0 {
 		batch, senders := q.takeBatch()
-		q.admitBatch(batch, senders, protocol.VerifySignatures(batch))
+		q.admitBatch(batch, senders, compute.GetEngine(q.Loop).VerifyTransfers(batch))
 	}
 }
 

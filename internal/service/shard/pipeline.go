@@ -6,6 +6,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/service/compute"
 	"github.com/salvora/salvora/internal/service/statesync"
 	"github.com/salvora/salvora/protocol"
 )
@@ -160,7 +161,7 @@ func (p *pipeline) executeEntry(parent *ledger.State, e *entry) error {
 			return err
 		}
 	}
-	execution, err := parent.ExecuteChecked(e.block)
+	execution, err := compute.GetEngine(p.Loop).ExecuteBlock(parent, e.block)
 	if err != nil {
 		return err
 	}
@@ -195,7 +196,7 @@ func (p *pipeline) validateBlock(parent *ledger.State, e *entry) error {
 		return err
 	}
 	block := e.block
-	if invalid := block.VerifySignatures(); len(invalid) > 0 {
+	if invalid := compute.GetEngine(p.Loop).VerifyBlock(block); len(invalid) > 0 {
 		p.SubmitAction(&rootchain.Forgery{
 			Offender: e.term.Leader, Header: block.Header, Signature: e.signature[:], Transfers: block.Body.ProveTransfer(invalid[0]),
 		})

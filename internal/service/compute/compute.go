@@ -1,0 +1,47 @@
+// Package compute is the entry to the work whose CPU time grows with the payment load: signature
+// verification, block building and block execution. A simulated host implements Engine, so that it
+// can charge that time and share one result among all simulated validators.
+package compute
+
+import (
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Engine returns the same results as Direct.
+type Engine interface {
+	VerifyTransfers(transfers []*protocol.Transfer) (invalidIndices []int)
+	VerifyBlock(block *protocol.CheckedBlock) (invalidIndices []int)
+	BuildBlock(parent *ledger.State, view ledger.RootView, draft ledger.Draft) (*ledger.Execution, []ledger.Exclusion)
+	ExecuteBlock(parent *ledger.State, block *protocol.CheckedBlock) (*ledger.Execution, error)
+}
+
+// GetEngine returns loop if it is an Engine, and otherwise Direct.
+func GetEngine(loop host.Host) Engine {
+	if engine, isEngine := loop.(Engine); isEngine {
+		return engine
+	}
+	return Direct{}
+}
+
+// Direct is the Engine of a validator process.
+type Direct struct{}
+
+// VerifyTransfers calls protocol.VerifySignatures.
+func (Direct) VerifyTransfers(transfers []*protocol.Transfer) []int {
+	return protocol.VerifySignatures(transfers)
+}
+
+// VerifyBlock calls block.VerifySignatures.
+func (Direct) VerifyBlock(block *protocol.CheckedBlock) []int { return block.VerifySignatures() }
+
+// BuildBlock calls parent.Build.
+func (Direct) BuildBlock(parent *ledger.State, view ledger.RootView, draft ledger.Draft) (*ledger.Execution, []ledger.Exclusion) {
+	return parent.Build(view, draft)
+}
+
+// ExecuteBlock calls parent.ExecuteChecked.
+func (Direct) ExecuteBlock(parent *ledger.State, block *protocol.CheckedBlock) (*ledger.Execution, error) {
+	return parent.ExecuteChecked(block)
+}
