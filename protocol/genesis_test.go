@@ -67,7 +67,6 @@ func TestGenesisValidationNamesCause(t *testing.T) {
 			g.Validators[0].PeerAddress, g.Validators[1].PeerAddress, g.Validators[2].PeerAddress = "", "", "a:1"
 		},
 		"validator 1 exceeds 512 bytes": func(g *protocol.Genesis) { g.Validators[1].APIURL = strings.Repeat("a", 513) },
-		"early credits are set":         func(g *protocol.Genesis) { g.Parameters.Development, g.Parameters.EarlyCredits = false, true },
 		"has 5 development accounts":    func(g *protocol.Genesis) { g.Parameters.Development = false },
 		"committees are too small":      func(g *protocol.Genesis) { g.Parameters.Development, g.DevelopmentAccountCount = false, 0 },
 	} {

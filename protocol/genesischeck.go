@@ -34,9 +34,6 @@ func (g *Genesis) Validate() error {
 	if err != nil || parameters.Development {
 		return err
 	}
-	if parameters.EarlyCredits {
-		return errors.New("early credits are set, but the network is not a development network")
-	}
 	if g.DevelopmentAccountCount > 0 {
 		return fmt.Errorf("production network has %d development accounts, whose keys are public", g.DevelopmentAccountCount)
 	}

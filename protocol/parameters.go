@@ -34,10 +34,6 @@ type Parameters struct {
 	// block through the relay tree, which saves a fifth of the bytes but needs a leader with ten times the
 	// uplink. Use it only if all validators have fast links (journal/block-dissemination.md).
 	MinCodedBlockSize int `json:"min_coded_block_size"`
-	// EarlyCredits lets a shard apply the credits of a certified block before that block is final, which settles
-	// payments about a round earlier. It is off because one faulty leader can then end the terms of all shards.
-	// Only a development network, whose validators are all trusted, may set it (journal/early-credits.md).
-	EarlyCredits bool `json:"early_credits,omitzero"`
 	// UniformAssignment deals cohorts at random, without strata. It is the control in journal/slow-committees.md and
 	// gains nothing: some committees then get too many slow members. Only a development network may set it.
 	UniformAssignment bool `json:"uniform_assignment,omitzero"`
@@ -97,7 +93,6 @@ func (p *Parameters) Code(c *codec.Codec) {
 	codec.Uint(c, &p.Bond)
 	codec.Uint(c, &p.MaxCreditBacklog)
 	codec.Uint(c, &p.MinCodedBlockSize)
-	c.Bool(&p.EarlyCredits)
 	codec.Uint(c, &p.MaxEpochMoves)
 	codec.Uint(c, &p.MinHotRate)
 	for _, duration := range p.listDurations() {
@@ -177,14 +172,6 @@ func checkRange[T cmp.Ordered](name string, value, minimum, maximum T) error {
 func (p Parameters) GetNextRoundStart(timestamp Timestamp) Timestamp {
 	interval := Timestamp(p.RootInterval.Milliseconds())
 	return (timestamp/interval + 1) * interval
-}
-
-// GetEarlySourceLimit returns the largest length of ShardHeader.EarlySources.
-func (p Parameters) GetEarlySourceLimit() int {
-	if !p.EarlyCredits {
-		return 0
-	}
-	return MaxEarlySourcesPerShard * p.ShardCount
 }
 
 // IsSample reports whether header is the first block of its SampleInterval. Votes for sample blocks

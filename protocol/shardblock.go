@@ -32,7 +32,6 @@ type ShardHeader struct {
 	Treasury      TreasuryFlow
 	Slots         SlotReport
 	Load          ShardLoad
-	EarlySources  []CreditSource // Empty unless Parameters.EarlyCredits is set.
 }
 
 // Code implements codec.Value.
@@ -58,7 +57,6 @@ func (h *ShardHeader) Code(c *codec.Codec) {
 	h.Treasury.Code(c)
 	h.Slots.Code(c)
 	h.Load.Code(c)
-	codec.List(c, &h.EarlySources, MaxEarlySourcesPerShard*MaxShards)
 }
 
 // Hash returns the block hash.

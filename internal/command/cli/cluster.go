@@ -51,7 +51,7 @@ func newClusterUpCommand() *cobra.Command {
 			options.CommitteeCount, options.EpochDuration = network.CommitteeCount, network.EpochDuration
 			options.RootSize, options.RootInterval, options.GenesisTime = network.RootSize, network.RootInterval, network.genesisTime
 			options.Fee, options.Bond = network.Fee, network.Bond
-			options.IsTreeOnly, options.EarlyCredits = network.IsTreeOnly, network.EarlyCredits
+			options.IsTreeOnly = network.IsTreeOnly
 			options.Progress = command.ErrOrStderr()
 			c, err := openOrCreateCluster(command.Context(), directory, options)
 			if err != nil {

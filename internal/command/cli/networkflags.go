@@ -24,7 +24,6 @@ func (f *networkFlags) addFlags(command *cobra.Command) {
 	flags.IntVar(&f.RootSize, "root-size", 0, "seats of the root committee (default: every validator up to 400, then up to 600)")
 	flags.DurationVar(&f.RootInterval, "round", 0, "time between root blocks; timeouts scale with it (default 250ms, or 500ms above 400 validators)")
 	flags.BoolVar(&f.IsTreeOnly, "tree-only", false, "send large blocks through the relay tree too, not erasure-coded; needs fast uplinks")
-	flags.BoolVar(&f.EarlyCredits, "early-credits", false, "apply credits before their source block is final; only for trusted validators")
 	flags.TextVar(&f.Fee, "fee", f.Fee, "`amount` charged for each payee, and paid to the validators")
 	flags.TextVar(&f.Bond, "bond", f.Bond, "`amount` that a seat costs; the first validators' bonds are added to the supply")
 	flags.Func("genesis-time", "genesis `time`, in Unix seconds or RFC 3339 (default: now)", func(text string) (err error) {

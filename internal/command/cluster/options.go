@@ -28,7 +28,6 @@ type Options struct {
 	GenesisTime    time.Time        // default: now
 	Profile        hardware.Profile // default: no limits
 	IsTreeOnly     bool
-	EarlyCredits   bool
 	// UniformAssignment sets the parameter of that name.
 	UniformAssignment bool
 
@@ -46,7 +45,7 @@ type Options struct {
 func (o Options) getGenesisOptions() genesis.Options {
 	shape := genesis.Shape{
 		CommitteeCount: o.CommitteeCount, EpochDuration: o.EpochDuration, RootSize: o.RootSize, RootInterval: o.RootInterval, Fee: o.Fee, Bond: o.Bond,
-		IsTreeOnly: o.IsTreeOnly, EarlyCredits: o.EarlyCredits,
+		IsTreeOnly: o.IsTreeOnly,
 	}
 	parameters := shape.GetParameters(o.ValidatorCount)
 	parameters.Development, parameters.UniformAssignment = true, o.UniformAssignment
@@ -95,7 +94,6 @@ func (c *Cluster) CheckOptions(options Options) error {
 		compareOption("root size", options.RootSize, parameters.RootSize),
 		compareOption("round interval", options.RootInterval, parameters.RootInterval),
 		compareOption("tree-only setting", options.IsTreeOnly, parameters.MinCodedBlockSize == 0),
-		compareOption("early-credits setting", options.EarlyCredits, parameters.EarlyCredits),
 		compareOption("fee", options.Fee, parameters.Fee),
 		compareOption("bond", options.Bond, parameters.Bond),
 		compareOption("genesis time", options.GenesisTime.Truncate(time.Millisecond).UTC(), c.Genesis.Timestamp.Time().UTC()),

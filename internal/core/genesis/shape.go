@@ -19,8 +19,7 @@ type Shape struct {
 	RootInterval   time.Duration
 	Fee, Bond      protocol.Amount
 	// IsTreeOnly clears protocol.Parameters.MinCodedBlockSize.
-	IsTreeOnly   bool
-	EarlyCredits bool
+	IsTreeOnly bool
 }
 
 // GetParameters returns the default parameters adjusted to the shape. Block intervals and timeouts
@@ -28,7 +27,7 @@ type Shape struct {
 func (s Shape) GetParameters(validatorCount int) protocol.Parameters {
 	p := protocol.DefaultParameters(validatorCount, s.CommitteeCount, cmp.Or(s.EpochDuration, DefaultEpochDuration))
 	p.RootSize = cmp.Or(s.RootSize, p.RootSize)
-	p.Fee, p.Bond, p.EarlyCredits = s.Fee, s.Bond, s.EarlyCredits
+	p.Fee, p.Bond = s.Fee, s.Bond
 	if s.IsTreeOnly {
 		p.MinCodedBlockSize = 0
 	}

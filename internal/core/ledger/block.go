@@ -17,8 +17,6 @@ type Draft struct {
 	Transfers   []*protocol.Transfer
 	SlotRecords *SlotRecords // Of the move to the shard; may be nil.
 	Load        protocol.ShardLoad
-	// EarlySources are the non-final blocks against which Deliveries may be proved.
-	EarlySources []protocol.CreditSource
 	// CreditLimit, if positive, is the number of credits after which a stream adds at most its first batch.
 	CreditLimit int
 }
@@ -49,14 +47,12 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 	defer e.releaseBuffers()
 	body.Payouts = getDuePayouts(s, view)
 	e.applyPayouts(body.Payouts)
-	sources := draft.EarlySources[:min(len(draft.EarlySources), getEarlySourceLimit(s, view))]
 	for _, delivery := range draft.Deliveries {
 		trimmed := e.inbox.trimDelivery(delivery, s.header.Cursors, cmp.Or(draft.CreditLimit, math.MaxInt))
-		if e.applyDelivery(earlyView{view, sources}, trimmed) == nil {
+		if e.applyDelivery(view, trimmed) == nil {
 			body.Deliveries = append(body.Deliveries, trimmed)
 		}
 	}
-	block.Header.EarlySources = selectUsedSources(sources, body.Deliveries)
 	unfrozen, frozen := excludeFrozen(slots, draft.Transfers)
 	var exclusions []Exclusion
 	body.Transfers, exclusions = e.transfers.applyTransfers(newCreditBudget(view, s.header), unfrozen, protocol.ComputeBodyHashes(unfrozen))
@@ -77,14 +73,13 @@ func (s *State) Validate(view RootView, block *protocol.ShardBlock) error {
 		compareField("timestamp", block.Header.Timestamp, view.GetTimestamp()),
 		compareList("acknowledged", block.Body.Acknowledged, s.getFinalCursors(view)),
 		compareList("payouts", block.Body.Payouts, getDuePayouts(s, view)),
-		checkEarlySources(s, view, &block.Header),
 		s.validateSlotFields(view.GetSlotMap(), &block.Body),
 	); err != nil {
 		return wrapBlockError(block, err)
 	}
 	in := newInbox(s)
 	for index, delivery := range block.Body.Deliveries {
-		if err := in.acceptDelivery(earlyView{view, block.Header.EarlySources}, delivery); err != nil {
+		if err := in.acceptDelivery(view, delivery); err != nil {
 			return wrapDeliveryError(block, index, err)
 		}
 	}

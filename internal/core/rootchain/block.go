@@ -84,7 +84,7 @@ func (s *State) Build(view, parentView protocol.View, now protocol.Timestamp, ca
 	var body protocol.RootBody
 	remainingSize := maxBuiltBodySize
 	// Signers change the state, so the headers are selected on a copy, and applied as the block holds them.
-	headers = selectHeaders(newTransition(s, view, t.state.Timestamp), headers, new(maxBuiltBodySize))
+	headers = selectItems(newTransition(s, view, t.state.Timestamp), headers, applyHeader, new(maxBuiltBodySize))
 	body.Headers = selectItems(t, omitImpliedCertificates(s, headers), applyHeader, &remainingSize)
 	body.Reports = selectItems(t, candidates.Reports, applyReport, &remainingSize)
 	body.Timeouts = selectItems(t, candidates.Timeouts, applyTimeout, &remainingSize)

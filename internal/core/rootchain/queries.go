@@ -26,12 +26,6 @@ func (s *State) FindOutboxRoot(shard protocol.ShardID, height protocol.Height) (
 	return record.outboxRoots.find(uint64(record.Head.Height - height))
 }
 
-// HasRecorded reports whether source is one of the recent headers of its shard.
-func (s *State) HasRecorded(source protocol.CreditSource) bool {
-	root, isFound := s.FindOutboxRoot(source.Shard, source.Height)
-	return isFound && root == source.OutboxRoot
-}
-
 // IsStalled reports whether the root has run for 3 LeaderTimeouts without a header of shard.
 func (s *State) IsStalled(shard protocol.ShardID) bool {
 	return s.hasTimedOut(s.Shards[shard].progressed, stalledShardTimeouts)

@@ -126,8 +126,7 @@ func checkHeader(t *transition, certified *protocol.CertifiedHeader) error {
 	return errors.Join(
 		checkHeaderSigners(t.state, record, certified),
 		checkRootPosition(t.parent, record, header),
-		checkStreams(t.getCreditState(), head, header),
-		checkEarlySources(t.state, header),
+		checkStreams(t.parent, head, header),
 		checkSlotVersion(t.parent, head, header),
 		checkTreasuryFlow(t.state, record, header),
 	)

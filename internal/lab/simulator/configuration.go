@@ -102,7 +102,6 @@ func (c *configuration) buildGenesis(seed uint64) (*genesis.Network, error) {
 	parameters := genesis.Shape{CommitteeCount: c.shardCount, EpochDuration: c.epochDuration, RootSize: c.rootSize}.GetParameters(c.validatorCount)
 	parameters.Fee, parameters.MaxCreditBacklog = c.fee, c.creditBacklog
 	parameters.Bond = 1000 * c.fee
-	parameters.EarlyCredits = seed%4 == 0
 	parameters.MinCodedBlockSize = int(seed%3) * smallBlockSize / 2
 	parameters.MaxEpochMoves = 0
 	if c.loadWindow > 0 {

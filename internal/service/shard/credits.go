@@ -54,7 +54,6 @@ type creditBuffer struct {
 	shard   protocol.ShardID
 	quota   *mempool.Quota[protocol.ValidatorID]
 	streams []inboundStream // By source.
-	early   earlySources
 }
 
 type inboundStream struct {
@@ -84,7 +83,6 @@ func newCreditBuffer(env *environment, shard protocol.ShardID) *creditBuffer {
 	return &creditBuffer{
 		environment: env,
 		shard:       shard,
-		early:       earlySources{environment: env},
 		quota:       mempool.NewQuota[protocol.ValidatorID]("peer", maxBufferedCredits),
 		streams:     make([]inboundStream, env.parameters.ShardCount),
 	}
@@ -116,17 +114,12 @@ func (b *creditBuffer) isFinal(d bufferedDelivery) bool {
 	return d.Height <= b.root.GetHead(d.Source).Height
 }
 
-// isProvable reports whether a block can hold d now.
-func (b *creditBuffer) isProvable(d bufferedDelivery) bool {
-	return b.isFinal(d) || b.early.hasSource(d.Source, d.Height)
-}
-
 // pullMissing asks for the final credits after cursors that no delivery holds, and reports whether a
 // delivery holds any.
 func (b *creditBuffer) pullMissing(cursors []protocol.Position) (hasCredits bool) {
 	for source, cursor := range cursors {
 		stream, record := &b.streams[source], b.root.Shards[source]
-		continuesStream := func(d bufferedDelivery) bool { return b.isProvable(d) && d.Start <= cursor && cursor < d.End() }
+		continuesStream := func(d bufferedDelivery) bool { return b.isFinal(d) && d.Start <= cursor && cursor < d.End() }
 		switch {
 		case slices.ContainsFunc(stream.deliveries, continuesStream):
 			hasCredits = true
@@ -148,7 +141,7 @@ func (b *creditBuffer) listProvableDeliveries(height protocol.Height) []*protoco
 	var deliveries []*protocol.Delivery
 	for offset := range b.streams {
 		for _, d := range b.streams[(int(height)+offset)%len(b.streams)].deliveries {
-			if b.isProvable(d) {
+			if b.isFinal(d) {
 				deliveries = append(deliveries, d.Delivery)
 			}
 		}

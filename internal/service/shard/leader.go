@@ -96,10 +96,10 @@ func (l *leader) findParent() *ledger.State {
 }
 
 // isOrphaned reports, for the current term, whether its blocks extend a closing block other than the one
-// that the root recorded, or depend on a dropped source. Proposing again at their heights would be equivocation.
+// that the root recorded. Proposing again at their heights would be equivocation.
 func (l *leader) isOrphaned() bool {
 	record := l.getRecord()
-	return l.tip != nil && record.Head.Term != l.term.Number && record.HeadHash != l.firstParent || l.credits.early.isLost
+	return l.tip != nil && record.Head.Term != l.term.Number && record.HeadHash != l.firstParent
 }
 
 // getNewestState returns the newest known ancestor of the next block, or nil.
@@ -165,20 +165,18 @@ func (l *leader) buildBlock(parent *ledger.State, kind blockKind, isClosing bool
 		paymentLimit = min(paymentLimit, minBlockSize)
 	}
 	draft := ledger.Draft{
-		Epoch:        l.term.Epoch,
-		Term:         l.term.Number,
-		Closing:      isClosing,
-		Deliveries:   l.credits.listProvableDeliveries(previous.Height),
-		EarlySources: l.credits.early.listSources(),
-		Transfers:    append(requested, l.queue.takeTransfers(previous.Height+1, paymentLimit)...),
-		SlotRecords:  l.importer.getRecords(),
-		Load:         l.queue.reportLoad(),
-		CreditLimit:  creditLimit,
+		Epoch:       l.term.Epoch,
+		Term:        l.term.Number,
+		Closing:     isClosing,
+		Deliveries:  l.credits.listProvableDeliveries(previous.Height),
+		Transfers:   append(requested, l.queue.takeTransfers(previous.Height+1, paymentLimit)...),
+		SlotRecords: l.importer.getRecords(),
+		Load:        l.queue.reportLoad(),
+		CreditLimit: creditLimit,
 	}
 	execution, exclusions := parent.Build(l.root, draft)
 	clear(l.admission.reservedCredits)
 	l.frozen.addExclusions(exclusions) // Its forwarder resends any other excluded transfer.
-	l.credits.early.markUsed(&execution.Block.Header)
 	l.credits.pruneDeliveries(previous.Cursors, execution.Block.Header.Cursors)
 	return execution
 }
@@ -210,9 +208,6 @@ func (l *leader) publishCertificate(own *ownBlock, certificate *protocol.Certifi
 	l.SubmitToRoot(&protocol.RootBody{Headers: []*protocol.CertifiedHeader{certified}})
 	for destination, start := range own.parent.Sent {
 		push := CreditPush{Destination: protocol.ShardID(destination)}
-		if l.parameters.EarlyCredits {
-			push.Source = certified
-		}
 		pushCredits(l.environment, own.state, push, start, listLeaders(l.root.Shards[destination])...)
 	}
 	if own.kind == fullBlock {

@@ -64,7 +64,6 @@ func (v *Vote) Code(c *codec.Codec) {
 type CreditPush struct {
 	Destination protocol.ShardID
 	Delivery    *protocol.Delivery
-	Source      *protocol.CertifiedHeader // The block that proves Delivery; set only with Parameters.EarlyCredits.
 }
 
 // Kind implements host.Message.
@@ -74,7 +73,6 @@ func (*CreditPush) Kind() host.Kind { return KindCreditPush }
 func (p *CreditPush) Code(c *codec.Codec) {
 	codec.Uint(c, &p.Destination)
 	codec.Required(c, &p.Delivery)
-	codec.Optional(c, &p.Source)
 }
 
 // CreditPull asks a member of Source for the final credits from position Start of a stream.

@@ -114,7 +114,6 @@ func (r *replica) hasVoteDue() bool {
 func (r *replica) updateLeaders() {
 	record := r.getRecord()
 	r.leaders = slices.DeleteFunc(r.leaders, func(l *leader) bool {
-		l.credits.early.pruneDecided()
 		_, isOpen := record.FindTerm(l.term.Number)
 		if !isOpen {
 			l.stop()
@@ -230,9 +229,6 @@ func (r *replica) handleCreditPush(from protocol.ValidatorID, push *CreditPush) 
 	for _, l := range r.leaders {
 		if l.credits.addDelivery(from, push.Delivery) {
 			err = nil
-			if push.Source != nil && push.Source.Header.Shard == push.Delivery.Source {
-				err = l.credits.early.addSource(from, push.Source)
-			}
 			r.scheduleWork()
 		}
 	}

@@ -55,7 +55,6 @@ function skipValidatorFields(reader: Reader): void {
   reader.readList(() => [reader.readUint(), reader.readHash()]); // exports
   reader.readList(() => reader.skipUints(3)); // slot_loads
   reader.skipUints(6); // block_limit to commit_p99_ms
-  reader.readList(() => [reader.skipUints(2), reader.readHash()]); // early_sources
 }
 
 function readRootHeader(reader: Reader) {

@@ -124,8 +124,7 @@ func (l *Ledger) takeExecutableBlock() *ledger.Execution {
 }
 
 func (l *Ledger) hasExecutedSources(header *protocol.ShardHeader) bool {
-	isPending := func(source protocol.CreditSource) bool { return source.Height > l.getHeight(source.Shard) }
-	return l.HasExecuted(header.RootHeight) && !slices.ContainsFunc(header.EarlySources, isPending)
+	return l.HasExecuted(header.RootHeight)
 }
 
 func (l *Ledger) executeBlock(execution *ledger.Execution) error {
@@ -166,7 +165,7 @@ func (l *Ledger) executeBlock(execution *ledger.Execution) error {
 // applyCredits applies the model's own batches up to the header's cursors, whatever the block delivers.
 func (l *Ledger) applyCredits(header *protocol.ShardHeader) error {
 	for source, cursor := range header.Cursors {
-		if sent := l.chain.states[header.RootHeight].Shards[source].Head.Sent[header.Shard]; cursor > sent && !l.genesis.Parameters.EarlyCredits {
+		if sent := l.chain.states[header.RootHeight].Shards[source].Head.Sent[header.Shard]; cursor > sent {
 			return fmt.Errorf("S9: cursor %d exceeds the %d final credits of shard %d", cursor, sent, source)
 		}
 		outbox := &l.shards[source].outboxes[header.Shard]
