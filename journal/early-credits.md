@@ -56,3 +56,6 @@ shard that has applied its credits then stops until that is known, loses its non
 A cheating leader causes it at will and leaves no proof: it pushes the credits and withholds the header. Destinations could
 submit the header themselves, but 10 members that vote twice can certify two blocks. With 40 leaders, of which a fifth
 cheat, the whole network would stall almost continuously. That gives up the independence of streams that S9 promises.
+
+The option has left the product, and [staged credits](staged-credits.md) replace it. [`early-credits.patch`](early-credits.patch) restores it on
+the commit "Remove early credits"; `v0.1.0` has it too.

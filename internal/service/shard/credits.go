@@ -166,3 +166,49 @@ func (b *creditBuffer) pruneDeliveries(parentCursors, cursors []protocol.Positio
 	// A stream without progress holds no forged delivery at this instant, so a flood cannot suppress its pull.
 	b.pullMissing(cursors)
 }
+
+// isBlockNeeded reports whether the block after parent has credits to process. It pulls those that are missing.
+func (b *creditBuffer) isBlockNeeded(parent *ledger.State) bool {
+	return b.pullMissing(parent.Header().Cursors)
+}
+
+// fillDraft adds the inbound credits for the block after parent to draft.
+func (b *creditBuffer) fillDraft(parent *ledger.State, draft *ledger.Draft) {
+	draft.Deliveries = b.listProvableDeliveries(parent.Header().Height)
+}
+
+// observeBlock takes each block that the leader has built, and pushes its batches to their destinations.
+func (b *creditBuffer) observeBlock(parent *ledger.State, execution *ledger.Execution) {
+	b.pruneDeliveries(parent.Header().Cursors, execution.Block.Header.Cursors)
+	for destination, start := range parent.Header().Sent {
+		push := CreditPush{Destination: protocol.ShardID(destination)}
+		pushCredits(b.environment, execution.State, push, start, listLeaders(b.root.Shards[destination])...)
+	}
+}
+
+func (r *replica) handleCreditPush(from protocol.ValidatorID, push *CreditPush) error {
+	if err := r.checkShard(push.Delivery.Source); err != nil {
+		return err
+	}
+	err := errEarly
+	for _, l := range r.leaders {
+		if l.credits.addDelivery(from, push.Delivery) {
+			err = nil
+			r.scheduleWork()
+		}
+	}
+	return err
+}
+
+func (r *replica) handleCreditPull(from protocol.ValidatorID, pull *CreditPull) error {
+	if err := r.checkShard(pull.Destination); err != nil || r.answers.isLimited(r.environment, from) {
+		return err
+	}
+	final := r.pipeline.chain.GetFinalState()
+	if final == nil || !slices.Contains(listLeaders(r.root.Shards[pull.Destination]), from) ||
+		!pushCredits(r.environment, final, CreditPush{Destination: pull.Destination}, pull.Start, from) {
+		return errEarly
+	}
+	r.answers[from] = r.Loop.Elapsed()
+	return nil
+}

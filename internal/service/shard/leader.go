@@ -123,7 +123,7 @@ func (l *leader) proposeIfDue() {
 		return
 	}
 	previous := parent.Header()
-	hasCredits := l.credits.pullMissing(previous.Cursors)
+	hasCredits := l.credits.isBlockNeeded(parent)
 	isClosing := l.getRecord().GetNewestTerm().Number != l.term.Number
 	kind := l.cadence.getDueBlock(l.queue.pool.CountPayments()+l.admission.transferCount, hasCredits || l.importer.isBlockNeeded(previous))
 	if l.tip == nil || isClosing {
@@ -168,16 +168,16 @@ func (l *leader) buildBlock(parent *ledger.State, kind blockKind, isClosing bool
 		Epoch:       l.term.Epoch,
 		Term:        l.term.Number,
 		Closing:     isClosing,
-		Deliveries:  l.credits.listProvableDeliveries(previous.Height),
 		Transfers:   append(requested, l.queue.takeTransfers(previous.Height+1, paymentLimit)...),
 		SlotRecords: l.importer.getRecords(),
 		Load:        l.queue.reportLoad(),
 		CreditLimit: creditLimit,
 	}
+	l.credits.fillDraft(parent, &draft)
 	execution, exclusions := parent.Build(l.root, draft)
 	clear(l.admission.reservedCredits)
 	l.frozen.addExclusions(exclusions) // Its forwarder resends any other excluded transfer.
-	l.credits.pruneDeliveries(previous.Cursors, execution.Block.Header.Cursors)
+	l.credits.observeBlock(parent, execution)
 	return execution
 }
 
@@ -206,10 +206,6 @@ func (l *leader) publishCertificate(own *ownBlock, certificate *protocol.Certifi
 	certified := &protocol.CertifiedHeader{Header: own.proposal.Block.Header, Certificate: *certificate}
 	l.omissions.ownHeaders = append(l.omissions.ownHeaders, certified)
 	l.SubmitToRoot(&protocol.RootBody{Headers: []*protocol.CertifiedHeader{certified}})
-	for destination, start := range own.parent.Sent {
-		push := CreditPush{Destination: protocol.ShardID(destination)}
-		pushCredits(l.environment, own.state, push, start, listLeaders(l.root.Shards[destination])...)
-	}
 	if own.kind == fullBlock {
 		l.queue.observeCertificate(own.size, l.Loop.Elapsed()-own.tally.proposed)
 	}

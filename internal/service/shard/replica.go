@@ -221,33 +221,6 @@ func (r *replica) handleForward(from protocol.ValidatorID, forward *mempool.Forw
 	return l.admission.addTransfers(from, forward.Transfers)
 }
 
-func (r *replica) handleCreditPush(from protocol.ValidatorID, push *CreditPush) error {
-	if err := r.checkShard(push.Delivery.Source); err != nil {
-		return err
-	}
-	err := errEarly
-	for _, l := range r.leaders {
-		if l.credits.addDelivery(from, push.Delivery) {
-			err = nil
-			r.scheduleWork()
-		}
-	}
-	return err
-}
-
-func (r *replica) handleCreditPull(from protocol.ValidatorID, pull *CreditPull) error {
-	if err := r.checkShard(pull.Destination); err != nil || r.answers.isLimited(r.environment, from) {
-		return err
-	}
-	final := r.pipeline.chain.GetFinalState()
-	if final == nil || !slices.Contains(listLeaders(r.root.Shards[pull.Destination]), from) ||
-		!pushCredits(r.environment, final, CreditPush{Destination: pull.Destination}, pull.Start, from) {
-		return errEarly
-	}
-	r.answers[from] = r.Loop.Elapsed()
-	return nil
-}
-
 func (r *replica) handleSlotPush(_ protocol.ValidatorID, push *SlotPush) error {
 	for _, l := range r.leaders {
 		if err := l.importer.addCopy(push); err != nil {
