@@ -11,7 +11,7 @@ import (
 
 // requireSenderRefused uses a request that any other sender could submit.
 func (d membershipDriver) requireSenderRefused(sender protocol.ValidatorID) {
-	operation := d.State.SignOperation(&rootchain.MembershipAction{MembershipRequest: d.newRequest(0, nil)}, sender, newOperatorKeys(int(sender)).identity)
+	operation := signOperation(d.State, &rootchain.MembershipAction{MembershipRequest: d.newRequest(0, nil)}, sender, newOperatorKeys(int(sender)).identity)
 	d.requireRefused(&protocol.RootBody{Operations: []*protocol.Operation{operation}}, "is banned or has exited")
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/protocol"
@@ -23,7 +24,7 @@ func newOffenderChain() offenderChain {
 
 // submitAction returns the error with which a root member refuses action, or commits it.
 func (c offenderChain) submitAction(action rootchain.Action) error {
-	body := &protocol.RootBody{Operations: []*protocol.Operation{c.State.SignOperation(action, 0, c.IdentityKeys[0])}}
+	body := &protocol.RootBody{Operations: []*protocol.Operation{signOperation(c.State, action, 0, c.IdentityKeys[0])}}
 	err := c.State.VerifySignatures(c.BLS, body)
 	if err == nil {
 		c.Commit(body)
@@ -152,7 +153,7 @@ func TestHonestValidatorCannotBeFramed(t *testing.T) {
 	} {
 		require.Error(t, c.submitAction(proof), name)
 	}
-	operation := c.State.SignOperation(c.newShardConflict(true), 1, c.IdentityKeys[0])
+	operation := signOperation(c.State, c.newShardConflict(true), 1, c.IdentityKeys[0])
 	require.ErrorIs(t, c.State.VerifySignatures(c.BLS, &protocol.RootBody{Operations: []*protocol.Operation{operation}}), protocol.ErrInvalidSignature)
 }
 
@@ -164,3 +165,7 @@ func FuzzKeyDealing(f *testing.F) {
 }
 func FuzzKeyComplaint(f *testing.F)    { codectest.Fuzz(f, &rootchain.KeyComplaint{}) }
 func FuzzKeyConfirmation(f *testing.F) { codectest.Fuzz(f, &rootchain.KeyConfirmation{}) }
+
+func signOperation(state *rootchain.State, action rootchain.Action, sender protocol.ValidatorID, key *crypto.SigningKey) *protocol.Operation {
+	return voting.NewSigner(nil, state.Network, sender, key, nil).SignOperation(state.NewOperation(action))
+}

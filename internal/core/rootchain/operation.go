@@ -54,11 +54,9 @@ func newAction(kind protocol.OperationKind) (Action, error) {
 	return nil, fmt.Errorf("operation kind %d is unknown", kind)
 }
 
-// SignOperation returns action as an operation of sender, whose identity key is key.
-func (s *State) SignOperation(action Action, sender protocol.ValidatorID, key *crypto.SigningKey) *protocol.Operation {
-	operation := &protocol.Operation{Sender: sender, Epoch: s.Epoch, Kind: action.getKind(), Payload: codec.Encode(action)}
-	operation.Signature = key.Sign(s.Network.OperationMessage(operation))
-	return operation
+// NewOperation returns action as an unsigned operation of the current epoch.
+func (s *State) NewOperation(action Action) *protocol.Operation {
+	return &protocol.Operation{Epoch: s.Epoch, Kind: action.getKind(), Payload: codec.Encode(action)}
 }
 
 func findValidator(s *State, id protocol.ValidatorID) (*Validator, error) {

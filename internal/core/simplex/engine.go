@@ -9,7 +9,6 @@ import (
 
 	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/codec"
-	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
@@ -64,7 +63,6 @@ type EpochConfig struct {
 type environment struct {
 	loop        host.Host
 	signer      *voting.Signer
-	identity    *crypto.SigningKey
 	network     protocol.NetworkID
 	parameters  protocol.Parameters
 	application Application
@@ -83,7 +81,7 @@ type Engine struct {
 
 // New opens the vote log in fs and registers the message handlers. The engine is idle until
 // StartEpoch.
-func New(loop host.Host, fs storage.FS, signer *voting.Signer, identity *crypto.SigningKey, network protocol.NetworkID,
+func New(loop host.Host, fs storage.FS, signer *voting.Signer, network protocol.NetworkID,
 	parameters protocol.Parameters, application Application,
 ) (*Engine, error) {
 	log, err := openVoteLog(fs, loop.Fail)
@@ -91,7 +89,7 @@ func New(loop host.Host, fs storage.FS, signer *voting.Signer, identity *crypto.
 		return nil, err
 	}
 	e := &Engine{environment: environment{
-		loop: loop, signer: signer, identity: identity, network: network, parameters: parameters,
+		loop: loop, signer: signer, network: network, parameters: parameters,
 		application: application, log: log, backoff: newBackoff(parameters.RootTimeout), fitness: newFitness(),
 	}}
 	registerHandler(e, (*instance).handleProposal)

@@ -68,7 +68,7 @@ type pendingVote struct {
 func startInstance(shared *environment, config EpochConfig) *instance {
 	i := &instance{
 		environment: shared, EpochConfig: config, self: shared.signer.ID(),
-		voter:           &voter{signer: shared.signer, log: shared.log, network: shared.network, epoch: config.Epoch},
+		voter:           &voter{signer: shared.signer, log: shared.log, epoch: config.Epoch},
 		certificates:    newCertificateStore(),
 		blocks:          newBlockTree(shared.network, shared.application, config.Anchor),
 		schedule:        newSchedule(&config, shared.application.IsPenalized),

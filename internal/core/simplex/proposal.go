@@ -88,7 +88,7 @@ func (i *instance) proposeBlock() {
 	} else {
 		i.earlyProposals[view] = node
 	}
-	proposal := Proposal{Block: node.RootBlock, Signature: i.identity.Sign(statement.GetMessage(i.network, i.Epoch))}
+	proposal := Proposal{Block: node.RootBlock, Signature: i.signer.SignRootProposal(i.Epoch, statement.View, statement.Hash)}
 	proposal.Certificates, _ = i.certificates.getJustification(view, parent.Header.View)
 	i.disseminator.broadcastProposal(proposal, i.peers)
 	i.scheduleRetry(&proposal, Statement{protocol.RootNotarize, view, node.hash}, true)

@@ -56,7 +56,7 @@ func (v *testValidator) start() {
 func (v *testValidator) startEngine() {
 	c := v.cluster
 	parameters := protocol.Parameters{RootInterval: testInterval, RootTimeout: testTimeout}
-	engine, err := New(v, v.fs, voting.NewSigner(c.bls, v.id, v.key), v.identity, c.network, parameters, v)
+	engine, err := New(v, v.fs, voting.NewSigner(c.bls, c.network, v.id, v.identity, v.key), c.network, parameters, v)
 	require.NoError(c.t, err)
 	v.engine, v.verified = engine, map[protocol.Hash]protocol.RootHeader{}
 	v.reportHeight()

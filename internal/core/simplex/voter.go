@@ -12,10 +12,9 @@ const unknownHorizon = protocol.View(math.MaxUint64)
 
 // voter holds the voting rules of one epoch (S5, S6). Every root signature follows logStatement.
 type voter struct {
-	signer  *voting.Signer
-	log     *voteLog
-	network protocol.NetworkID
-	epoch   protocol.Epoch
+	signer *voting.Signer
+	log    *voteLog
+	epoch  protocol.Epoch
 
 	// The highest view with a signature of each kind.
 	proposedView, notarizedView, nullifiedView, finalizedView protocol.View
@@ -66,7 +65,7 @@ func (v *voter) signVote(statement Statement) *Vote {
 	if !v.logStatement(statement) {
 		return nil
 	}
-	return &Vote{Epoch: v.epoch, Statement: statement, Signature: v.signer.Sign(statement.GetMessage(v.network, v.epoch))}
+	return &Vote{Epoch: v.epoch, Statement: statement, Signature: v.signer.SignRootVote(statement.Kind, v.epoch, statement.View, statement.Hash)}
 }
 
 // recordVote accounts for a vote that is in the log.

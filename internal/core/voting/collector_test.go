@@ -24,10 +24,9 @@ func newFixture(bls crypto.BLS, seatCount int) *fixture {
 	f := &fixture{bls: &cryptotest.CountingBLS{BLS: bls}}
 	for seat := range seatCount {
 		key := crypto.NewBLSSecretKey([32]byte{byte(seat)})
-		signer := voting.NewSigner(bls, protocol.ValidatorID(1000-seat), key)
-		f.committee.Members = append(f.committee.Members, signer.ID())
+		f.committee.Members = append(f.committee.Members, protocol.ValidatorID(1000-seat))
 		f.committee.Keys = append(f.committee.Keys, key.Public())
-		f.votes = append(f.votes, signer.Sign([]byte(message)))
+		f.votes = append(f.votes, bls.Sign(key, []byte(message)))
 	}
 	f.Collector = voting.NewCollector(f.bls, &f.committee, []byte(message))
 	return f

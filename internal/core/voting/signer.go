@@ -1,46 +1,114 @@
-// Package voting owns what shard and root consensus share: signing votes, collecting them into
+// Package voting owns what shard and root consensus share: the validator's keys, collecting votes into
 // certificates, and the shape of the relay tree.
 package voting
 
 import (
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/protocol"
 )
 
-// Signer holds a validator's voting key. It is safe for concurrent use. The caller enforces the rules
-// on what may be signed (S1, S5).
+// Signer is the only holder of a running validator's keys. Each method signs one message type for one
+// network, so no caller can sign arbitrary bytes. It is safe for concurrent use. Packages shardvote and
+// simplex enforce the rules on which votes and proposals may be signed (S1, S5).
 type Signer struct {
-	bls crypto.BLS
-	id  protocol.ValidatorID
-	key *crypto.BLSSecretKey
+	bls         crypto.BLS
+	network     protocol.NetworkID
+	id          protocol.ValidatorID
+	identityKey *crypto.SigningKey
+	votingKey   *crypto.BLSSecretKey
 }
 
 // NewSigner returns the signer of validator id.
-func NewSigner(bls crypto.BLS, id protocol.ValidatorID, key *crypto.BLSSecretKey) *Signer {
-	return &Signer{bls: bls, id: id, key: key}
+func NewSigner(
+	bls crypto.BLS, network protocol.NetworkID, id protocol.ValidatorID, identityKey *crypto.SigningKey, votingKey *crypto.BLSSecretKey,
+) *Signer {
+	return &Signer{bls: bls, network: network, id: id, identityKey: identityKey, votingKey: votingKey}
 }
 
-// ID returns the validator that owns the key.
+// ID returns the validator that owns the keys.
 func (s *Signer) ID() protocol.ValidatorID { return s.id }
 
-// BLS returns the scheme that verifies the signer's signatures.
+// BLS returns the scheme that verifies the signer's votes.
 func (s *Signer) BLS() crypto.BLS { return s.bls }
 
-// Sign returns the signature of message.
-func (s *Signer) Sign(message []byte) crypto.BLSSignature { return s.bls.Sign(s.key, message) }
+// SignRootProposal signs the proposal of a root block.
+func (s *Signer) SignRootProposal(epoch protocol.Epoch, view protocol.View, blockHash protocol.Hash) [64]byte {
+	return s.identityKey.Sign(s.network.RootMessage(protocol.RootPropose, epoch, view, blockHash))
+}
 
-// SignAlone returns the certificate of this validator's own signature, if it has a seat in committee.
-func (s *Signer) SignAlone(committee *protocol.Committee, message []byte) (protocol.Certificate, bool) {
-	seat, isMember := committee.FindSeat(s.id)
+// SignRootVote signs a vote to notarize, nullify or finalize view.
+func (s *Signer) SignRootVote(kind protocol.RootVoteKind, epoch protocol.Epoch, view protocol.View, blockHash protocol.Hash) crypto.BLSSignature {
+	return s.signVote(s.network.RootMessage(kind, epoch, view, blockHash))
+}
+
+// SignShardProposal signs the proposal of a shard block.
+func (s *Signer) SignShardProposal(block protocol.BlockReference) [64]byte {
+	return s.identityKey.Sign(s.network.ShardProposalMessage(block))
+}
+
+// SignManifest signs the commitment to the fragments of a shard block.
+func (s *Signer) SignManifest(block protocol.BlockReference, commitment codec.Value) [64]byte {
+	return s.identityKey.Sign(s.network.ManifestMessage(block, commitment))
+}
+
+// SignShardVote signs the vote for a shard block.
+func (s *Signer) SignShardVote(block protocol.BlockReference) crypto.BLSSignature {
+	return s.signVote(s.network.ShardVoteMessage(block))
+}
+
+// SignDelayReport signs the probe delays that the leader of a sample block reports.
+func (s *Signer) SignDelayReport(block protocol.BlockReference, delays []uint16) crypto.BLSSignature {
+	return s.signVote(s.network.DelayReportMessage(block, delays))
+}
+
+// SignTimeout returns the vote to end a term, if the validator has a seat in committee.
+func (s *Signer) SignTimeout(committee *protocol.Committee, shard protocol.ShardID, term protocol.TermNumber) (*protocol.TimeoutCertificate, bool) {
+	certificate, isMember := NewSingleCertificate(committee, s.id, s.signVote(s.network.TimeoutMessage(shard, term)))
+	return &protocol.TimeoutCertificate{Shard: shard, Term: term, Certificate: certificate}, isMember
+}
+
+// SignReadiness returns the vote that the validator holds the state of shard, if it has a seat in committee.
+func (s *Signer) SignReadiness(committee *protocol.Committee, epoch protocol.Epoch, shard protocol.ShardID) (*protocol.ReadyCertificate, bool) {
+	certificate, isMember := NewSingleCertificate(committee, s.id, s.signVote(s.network.ReadyMessage(epoch, shard)))
+	return &protocol.ReadyCertificate{Epoch: epoch, Shard: shard, Certificate: certificate}, isMember
+}
+
+// SignOperation sets the sender and the signature of operation, and returns it.
+func (s *Signer) SignOperation(operation *protocol.Operation) *protocol.Operation {
+	operation.Sender = s.id
+	operation.Signature = s.identityKey.Sign(s.network.OperationMessage(operation))
+	return operation
+}
+
+// SignHeartbeat returns the validator's proof of presence at timestamp.
+func (s *Signer) SignHeartbeat(timestamp protocol.Timestamp) protocol.Heartbeat {
+	heartbeat := protocol.Heartbeat{Validator: s.id, Timestamp: timestamp}
+	heartbeat.Sign(s.network, s.identityKey)
+	return heartbeat
+}
+
+// SignMembershipRequest sets both signatures of request.
+func (s *Signer) SignMembershipRequest(request *protocol.MembershipRequest) {
+	request.Sign(s.network, s.identityKey, s.votingKey)
+}
+
+// OpenShare returns this validator's share of a beacon key dealing, as crypto.Dealing.OpenShare does.
+func (s *Signer) OpenShare(dealing *crypto.Dealing, context []byte, seat int) (*crypto.BLSSecretKey, crypto.BLSPublicKey) {
+	return dealing.OpenShare(context, seat, s.votingKey)
+}
+
+func (s *Signer) signVote(message []byte) crypto.BLSSignature {
+	return s.bls.Sign(s.votingKey, message)
+}
+
+// NewSingleCertificate returns the certificate of one vote, if voter has a seat in committee.
+func NewSingleCertificate(committee *protocol.Committee, voter protocol.ValidatorID, signature crypto.BLSSignature) (protocol.Certificate, bool) {
+	seat, isMember := committee.FindSeat(voter)
 	if !isMember {
 		return protocol.Certificate{}, false
 	}
 	signers := protocol.NewBitmap(committee.Size())
 	signers.Set(seat)
-	return protocol.Certificate{Signers: signers, Signature: s.Sign(message)}, true
-}
-
-// OpenShare returns this validator's share of a beacon key dealing, as crypto.Dealing.OpenShare does.
-func (s *Signer) OpenShare(dealing *crypto.Dealing, context []byte, seat int) (*crypto.BLSSecretKey, crypto.BLSPublicKey) {
-	return dealing.OpenShare(context, seat, s.key)
+	return protocol.Certificate{Signers: signers, Signature: signature}, true
 }

@@ -75,7 +75,7 @@ func New(config Config) (*Adversary, error) {
 		behaviors:  slices.DeleteFunc(available, func(b behavior) bool { return !slices.Contains(config.Behaviors, b.name) }),
 		network:    config.Genesis.NetworkID(),
 		parameters: &config.Genesis.Parameters,
-		signer:     voting.NewSigner(config.BLS, config.ID, config.Keys.Voting),
+		signer:     voting.NewSigner(config.BLS, config.Genesis.NetworkID(), config.ID, config.Keys.Identity, config.Keys.Voting),
 	}, nil
 }
 

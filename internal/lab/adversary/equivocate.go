@@ -46,7 +46,7 @@ func signConflictingRootVotes(i *interceptor) {
 			{Kind: protocol.RootFinalize, View: header.View, Hash: header.Hash()},
 			{Kind: protocol.RootNullify, View: header.View},
 		} {
-			signature := i.signer.Sign(statement.GetMessage(i.network, header.Epoch))
+			signature := i.signer.SignRootVote(statement.Kind, header.Epoch, statement.View, statement.Hash)
 			i.transmitMessage(&simplex.Vote{Epoch: header.Epoch, Statement: statement, Signature: signature}, i.listRootLeaders()...)
 		}
 		return true

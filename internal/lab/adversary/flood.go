@@ -130,7 +130,7 @@ func (i *interceptor) listInvalidRequests(record *rootchain.ShardRecord) []host.
 	root := i.getRoot()
 	statement := simplex.Statement{Kind: protocol.RootFinalize, View: inventedHeightOffset}
 	votes := protocol.Certificate{
-		Signers: newFullBitmap(root.Assignment.Root), Signature: i.signer.Sign(statement.GetMessage(i.network, root.Epoch)),
+		Signers: newFullBitmap(root.Assignment.Root), Signature: i.signer.SignRootVote(statement.Kind, root.Epoch, statement.View, statement.Hash),
 	}
 	return []host.Message{
 		&simplex.Certificates{Epoch: root.Epoch, Certificates: []*simplex.Certificate{{Statement: statement, Votes: votes}}},

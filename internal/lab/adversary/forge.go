@@ -62,7 +62,7 @@ func forgeCertificates(i *interceptor) {
 		forged.RootHeight, forged.Timestamp = root.Height, root.Timestamp
 		forgeState(&forged)
 		certificate := protocol.Certificate{
-			Signers: newFullBitmap(record.Term.Committee), Signature: i.signer.Sign(i.network.ShardVoteMessage(forged.Reference())),
+			Signers: newFullBitmap(record.Term.Committee), Signature: i.signer.SignShardVote(forged.Reference()),
 		}
 		body := &protocol.RootBody{Headers: []*protocol.CertifiedHeader{{Header: forged, Certificate: certificate}}}
 		block, _ := root.Build(header.View, header.ParentView, header.Timestamp, body)

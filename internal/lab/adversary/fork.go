@@ -48,7 +48,7 @@ func (f *shardFork) install() {
 }
 
 func (f *shardFork) sendVote(block protocol.BlockReference, leader protocol.ValidatorID) {
-	f.transmitMessage(&shard.Vote{Block: block, Signature: f.signer.Sign(f.network.ShardVoteMessage(block))}, leader)
+	f.transmitMessage(&shard.Vote{Block: block, Signature: f.signer.SignShardVote(block)}, leader)
 }
 
 func (f *shardFork) sendProposal(original *shard.Proposal, peers []protocol.ValidatorID) {

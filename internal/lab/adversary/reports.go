@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/protocol"
 )
@@ -29,7 +30,7 @@ func alterReports(i *interceptor, alter func(*protocol.VoteReport, *rootchain.Sa
 // omitReportedVotes reports no vote but its own.
 func omitReportedVotes(i *interceptor) {
 	alterReports(i, func(report *protocol.VoteReport, sample *rootchain.Sample) {
-		report.Votes, _ = i.signer.SignAlone(sample.Committee, i.network.ShardVoteMessage(sample.Block))
+		report.Votes, _ = voting.NewSingleCertificate(sample.Committee, i.signer.ID(), i.signer.SignShardVote(sample.Block))
 	})
 }
 
@@ -45,6 +46,6 @@ func falsifyDelays(i *interceptor) {
 				report.Delays[seat] = colluderDelay
 			}
 		}
-		report.LeaderSignature = i.signer.Sign(i.network.DelayReportMessage(report.Block, report.Delays))
+		report.LeaderSignature = i.signer.SignDelayReport(report.Block, report.Delays)
 	})
 }

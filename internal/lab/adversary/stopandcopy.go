@@ -72,8 +72,8 @@ func (b *copyBarrier) claimReadiness() {
 	id, _ := root.NextAssignment.FindShard(b.config.ID)
 	committee := root.NextAssignment.Shards[id]
 	if seat, isMember := committee.FindSeat(b.config.ID); isMember && !root.Shards[id].Ready.Has(seat) {
-		vote, _ := b.signer.SignAlone(committee, b.network.ReadyMessage(epoch, id))
-		b.submitToRoot(protocol.RootBody{Ready: []*protocol.ReadyCertificate{{Epoch: epoch, Shard: id, Certificate: vote}}})
+		vote, _ := b.signer.SignReadiness(committee, epoch, id)
+		b.submitToRoot(protocol.RootBody{Ready: []*protocol.ReadyCertificate{vote}})
 	}
 }
 

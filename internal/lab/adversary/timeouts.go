@@ -21,8 +21,8 @@ func (i *interceptor) repeatTimeoutVotes(isTarget func(*rootchain.Term) bool) {
 			if !isTarget(term) {
 				continue
 			}
-			if vote, isMember := i.signer.SignAlone(term.Committee, i.network.TimeoutMessage(id, term.Number)); isMember {
-				i.submitToRoot(protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{{Shard: id, Term: term.Number, Certificate: vote}}})
+			if vote, isMember := i.signer.SignTimeout(term.Committee, id, term.Number); isMember {
+				i.submitToRoot(protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{vote}})
 			}
 		}
 	})

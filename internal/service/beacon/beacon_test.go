@@ -9,7 +9,6 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
-	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
@@ -52,10 +51,10 @@ func (f *fixture) restartAll() {
 	for id := range leaderID + 1 {
 		sender := id % validatorCount
 		f.beacons[id] = beacon.New(beacon.Config{
-			Loop: f.world.StartNode(id).NewLoop(), Network: f.State.Network, Signer: voting.NewSigner(f.BLS, id, f.VotingKeys[sender]),
+			Loop: f.world.StartNode(id).NewLoop(), Network: f.State.Network, Signer: f.NewSigner(sender),
 			SubmitAction: func(action rootchain.Action) error {
 				f.alterAction(sender, action)
-				f.operations = append(f.operations, f.State.SignOperation(action, sender, f.IdentityKeys[sender]))
+				f.operations = append(f.operations, f.NewSigner(sender).SignOperation(f.State.NewOperation(action)))
 				return nil
 			},
 		})
@@ -179,7 +178,7 @@ func TestFalseComplaintAndConfirmationAreRefused(t *testing.T) {
 			DealingCount: len(key.Dealings), Signature: f.VotingKeys[0].Sign(f.State.Network.KeyConfirmationMessage(0)),
 		},
 	} {
-		body := &protocol.RootBody{Operations: []*protocol.Operation{f.State.SignOperation(action, sender, f.IdentityKeys[sender])}}
+		body := &protocol.RootBody{Operations: []*protocol.Operation{f.NewSigner(sender).SignOperation(f.State.NewOperation(action))}}
 		require.ErrorContains(t, f.State.VerifySignatures(f.BLS, body), expected)
 	}
 }

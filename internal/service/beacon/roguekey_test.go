@@ -14,7 +14,7 @@ import (
 const signFlag = 0x20
 
 func (f *fixture) signAction(sender protocol.ValidatorID, action rootchain.Action) *protocol.RootBody {
-	return &protocol.RootBody{Operations: []*protocol.Operation{f.State.SignOperation(action, sender, f.IdentityKeys[sender])}}
+	return &protocol.RootBody{Operations: []*protocol.Operation{f.NewSigner(sender).SignOperation(f.State.NewOperation(action))}}
 }
 
 // commitAction returns the error with which a root member refuses action, or commits it.

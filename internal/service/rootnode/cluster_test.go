@@ -9,7 +9,6 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
-	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
@@ -95,8 +94,8 @@ func (c *cluster) startValidators(validators ...*testValidator) {
 		shards := &shardDriver{cluster: c, validator: v, loop: loop, proposed: map[protocol.BlockReference]bool{}}
 		var err error
 		v.node, err = New(Config{
-			Loop: loop, FS: v.fs, KeyFS: v.keyFS, Genesis: rootchain.NewGenesisState(c.Genesis), Identity: c.IdentityKeys[v.id],
-			Signer: voting.NewSigner(c.BLS, v.id, c.VotingKeys[v.id]),
+			Loop: loop, FS: v.fs, KeyFS: v.keyFS, Genesis: rootchain.NewGenesisState(c.Genesis),
+			Signer: c.NewSigner(v.id),
 			OnUpdate: func(update *rootchain.Update) {
 				c.checkUpdate(v, update, startHeight)
 				shards.observeState(update.State)

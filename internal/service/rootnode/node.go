@@ -15,7 +15,6 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/core/voting"
-	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/internal/service/beacon"
@@ -27,12 +26,11 @@ const verificationsPerRound = 4
 
 // Config holds the dependencies of a Node.
 type Config struct {
-	Loop     host.Host
-	FS       storage.FS
-	KeyFS    storage.FS       // The directory of the key file, which outlives FS.
-	Genesis  *rootchain.State // At height 0.
-	Signer   *voting.Signer
-	Identity *crypto.SigningKey
+	Loop    host.Host
+	FS      storage.FS
+	KeyFS   storage.FS       // The directory of the key file, which outlives FS.
+	Genesis *rootchain.State // At height 0.
+	Signer  *voting.Signer
 	// OnUpdate receives the recovered state and then each final block, on Loop. Heights jump after a
 	// checkpoint sync. A restart may repeat the newest blocks, because they are announced before fsync.
 	OnUpdate func(*rootchain.Update)
@@ -42,7 +40,7 @@ type Config struct {
 type Node struct {
 	loop     host.Host
 	self     protocol.ValidatorID
-	identity *crypto.SigningKey
+	signer   *voting.Signer
 	onUpdate func(*rootchain.Update)
 
 	store       *store
@@ -68,7 +66,7 @@ func New(config Config) (*Node, error) {
 	}
 	state, headers := store.head.state, newHeaderCache(bls)
 	n := &Node{
-		loop: loop, self: self, identity: config.Identity, onUpdate: config.OnUpdate, store: store,
+		loop: loop, self: self, signer: config.Signer, onUpdate: config.OnUpdate, store: store,
 		marker:   loadEpochMarker(&config),
 		server:   newServer(loop, self, store),
 		follower: newFollower(loop, self, store),
@@ -79,7 +77,7 @@ func New(config Config) (*Node, error) {
 		commitBlock: n.commitBlock, conflicts: conflictQueue{loop: loop, submitAction: n.SubmitAction},
 		states: make(map[protocol.Hash]*rootchain.State),
 	}
-	if n.engine, err = simplex.New(loop, config.FS, config.Signer, config.Identity, state.Network, state.Parameters, n.application); err != nil {
+	if n.engine, err = simplex.New(loop, config.FS, config.Signer, state.Network, state.Parameters, n.application); err != nil {
 		return nil, fmt.Errorf("recover root consensus: %w", err)
 	}
 	n.submitter = &submitter{loop: loop, self: self, getUpcomingLeaders: n.engine.GetUpcomingLeaders, state: state, cancelTimer: func() {}}
@@ -110,7 +108,7 @@ func (n *Node) Submit(items *protocol.RootBody) { n.submitter.addItems(items) }
 // At most protocol.MaxBlockOperations actions can be pending.
 func (n *Node) SubmitAction(action rootchain.Action) error {
 	state := n.store.head.state
-	items := wrapOperation(state.SignOperation(action, n.self, n.identity))
+	items := wrapOperation(n.signer.SignOperation(state.NewOperation(action)))
 	if err := state.VerifySignatures(n.importer.bls, items); err != nil {
 		return err
 	}

@@ -73,7 +73,7 @@ func (c *certifier) closeTally(t *tally, isSample bool) {
 	}
 	if votes, ok := t.votes.Certify(1); ok {
 		c.FetchProbeDelays(t.committee, func(delays []uint16) {
-			signature := c.Signer.Sign(c.network.DelayReportMessage(t.block, delays))
+			signature := c.Signer.SignDelayReport(t.block, delays)
 			c.SubmitToRoot(&protocol.RootBody{Reports: []*protocol.VoteReport{
 				{Block: t.block, Votes: *votes, Delays: delays, LeaderSignature: signature},
 			}})

@@ -95,7 +95,7 @@ func (d *distributor) sendCoded(t *transmission) bool {
 	}
 	t.manifest, t.held = &Manifest{Block: t.tally.block}, make(map[protocol.ValidatorID]erasure.IndexSet)
 	t.manifest.Commitment, t.fragments = erasure.Encode(codec.Encode(t.proposal), groupCount)
-	t.manifest.Signature = d.Identity.Sign(t.manifest.getSignedMessage(d.network))
+	t.manifest.Signature = d.Signer.SignManifest(t.manifest.Block, &t.manifest.Commitment)
 	t.relays = relays[:len(t.fragments)]
 	for index, relay := range t.relays {
 		d.Loop.Send(&Fragment{Manifest: *t.manifest, Part: t.fragments[index], IsForRelay: true}, relay)

@@ -193,7 +193,7 @@ func (l *leader) proposeBlock(own *ownBlock, execution *ledger.Execution) {
 	votes := l.certifier.openTally(reference, l.term.Committee, l.parameters.IsSample(own.parent, header),
 		func(certificate *protocol.Certificate) { l.publishCertificate(own, certificate) })
 	own.transmission = l.distributor.sendProposal(
-		&Proposal{Block: execution.Block, Signature: l.Identity.Sign(l.network.ShardProposalMessage(reference))}, votes)
+		&Proposal{Block: execution.Block, Signature: l.Signer.SignShardProposal(reference)}, votes)
 	own.size = blockSize{own: measureBlockSize(&execution.Block.Body), ahead: l.sumUncertifiedSizes()}
 	l.uncertified = append(l.uncertified, own)
 	l.pipeline.addOwnBlock(l.term, execution)

@@ -12,7 +12,6 @@ import (
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/voting"
-	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/internal/service/mempool"
@@ -26,7 +25,6 @@ type Config struct {
 	FS           storage.FS
 	Ledger       *ledger.Config
 	Signer       *voting.Signer
-	Identity     *crypto.SigningKey
 	LoadGenesis  func(protocol.ShardID) (*ledger.State, error)
 	SubmitToRoot func(*protocol.RootBody)
 	// FetchProbeDelays calls done on Loop, with the Delays of a leader's VoteReport.

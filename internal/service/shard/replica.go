@@ -162,8 +162,8 @@ func (r *replica) reportReadiness() {
 		return
 	}
 	r.readyEpoch = next.Epoch
-	if certificate, ok := r.Signer.SignAlone(next.Shards[r.shard], r.network.ReadyMessage(next.Epoch, r.shard)); ok {
-		r.SubmitToRoot(&protocol.RootBody{Ready: []*protocol.ReadyCertificate{{Epoch: next.Epoch, Shard: r.shard, Certificate: certificate}}})
+	if certificate, ok := r.Signer.SignReadiness(next.Shards[r.shard], next.Epoch, r.shard); ok {
+		r.SubmitToRoot(&protocol.RootBody{Ready: []*protocol.ReadyCertificate{certificate}})
 	}
 }
 

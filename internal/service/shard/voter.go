@@ -31,7 +31,7 @@ func (v *voter) canVote(block protocol.BlockReference, committee *protocol.Commi
 // castVote votes for a block that is validated, executed and durable (S1).
 func (v *voter) castVote(block protocol.BlockReference, committee *protocol.Committee, leader protocol.ValidatorID) {
 	if v.canVote(block, committee) {
-		vote := &castVote{Vote: Vote{Block: block, Signature: v.Signer.Sign(v.network.ShardVoteMessage(block))}}
+		vote := &castVote{Vote: Vote{Block: block, Signature: v.Signer.SignShardVote(block)}}
 		v.votes = append(v.votes, vote)
 		v.Loop.Send(&vote.Vote, leader)
 	}

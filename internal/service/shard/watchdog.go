@@ -59,9 +59,9 @@ func (w *watchdog) checkProgress(p *pipeline, record *rootchain.ShardRecord, isL
 		return
 	}
 	w.hasVoted = true
-	if certificate, ok := env.Signer.SignAlone(term.Committee, env.network.TimeoutMessage(shard, term.Number)); ok {
+	if certificate, ok := env.Signer.SignTimeout(term.Committee, shard, term.Number); ok {
 		env.Loop.Logger().Info("voted to end a term", "shard", shard, "term", term.Number, "leader", term.Leader, "lag", w.lag)
-		env.SubmitToRoot(&protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{{Shard: shard, Term: term.Number, Certificate: certificate}}})
+		env.SubmitToRoot(&protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{certificate}})
 	}
 }
 

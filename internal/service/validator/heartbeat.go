@@ -2,7 +2,7 @@ package validator
 
 import (
 	"github.com/salvora/salvora/internal/core/rootchain"
-	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/protocol"
 )
@@ -28,7 +28,7 @@ func (*heartbeatMessage) Kind() host.Kind { return kindHeartbeat }
 type heartbeatService struct {
 	loop         host.Host
 	self         protocol.ValidatorID
-	identity     *crypto.SigningKey
+	signer       *voting.Signer
 	submitAction func(rootchain.Action) error
 
 	root              *rootchain.State // Nil until the root node has started.
@@ -36,8 +36,8 @@ type heartbeatService struct {
 	nextSponsorHeight protocol.RootHeight
 }
 
-func startHeartbeatService(config *Config, submitAction func(rootchain.Action) error) *heartbeatService {
-	s := &heartbeatService{loop: config.RootLoop, self: config.ID, identity: config.Keys.Identity, submitAction: submitAction}
+func startHeartbeatService(config *Config, signer *voting.Signer, submitAction func(rootchain.Action) error) *heartbeatService {
+	s := &heartbeatService{loop: config.RootLoop, self: config.ID, signer: signer, submitAction: submitAction}
 	host.Handle(s.loop, s.handleHeartbeat)
 	host.Repeat(s.loop, config.Genesis.Parameters.EpochDuration/heartbeatsPerEpoch, s.sendHeartbeat)
 	return s
@@ -57,8 +57,7 @@ func (s *heartbeatService) sendHeartbeat() {
 	}
 	if rootchain.IsHeartbeatDue(root, s.self) || now.Sub(root.Timestamp) > root.Parameters.EpochDuration/2 {
 		s.replaceOldestSponsor()
-		heartbeat := protocol.Heartbeat{Validator: s.self, Timestamp: max(now, root.Validators[s.self].Membership.HeartbeatTime+1)}
-		heartbeat.Sign(root.Network, s.identity)
+		heartbeat := s.signer.SignHeartbeat(max(now, root.Validators[s.self].Membership.HeartbeatTime+1))
 		s.loop.Send(&heartbeatMessage{heartbeat}, s.sponsors...)
 	} else {
 		s.sponsors = nil

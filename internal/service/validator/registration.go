@@ -2,6 +2,7 @@ package validator
 
 import (
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -24,7 +25,7 @@ func (a Addresses) ApplyTo(info protocol.ValidatorInfo) protocol.ValidatorInfo {
 
 // maintainRegistration sends a membership request if the validator's addresses have changed.
 // It runs on the root loop.
-func (v *Validator) maintainRegistration(config *Config, update *rootchain.Update) {
+func (v *Validator) maintainRegistration(config *Config, signer *voting.Signer, update *rootchain.Update) {
 	state := update.State
 	if update.SyncedHeight == 0 || state.Height%registrationCheckBlocks != 0 || int(config.ID) >= len(state.Validators) {
 		return
@@ -34,7 +35,7 @@ func (v *Validator) maintainRegistration(config *Config, update *rootchain.Updat
 	if request.Info == entry.ValidatorInfo || state.CheckMembershipRequest(&request) != nil {
 		return
 	}
-	request.Sign(state.Network, config.Keys.Identity, config.Keys.Voting)
+	signer.SignMembershipRequest(&request)
 	// The root node stores state only after it has announced it.
 	config.RootLoop.Post(func() {
 		err := v.Root.SubmitAction(&rootchain.MembershipAction{MembershipRequest: request})

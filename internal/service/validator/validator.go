@@ -51,8 +51,9 @@ type Validator struct {
 // New recovers a validator from config.FS. Call it before the loops run; it starts when they do.
 func New(config Config) (*Validator, error) {
 	v := &Validator{}
-	signer := voting.NewSigner(config.BLS, config.ID, config.Keys.Voting)
 	ledgerConfig := ledger.NewConfig(config.Genesis)
+	signer := voting.NewSigner(config.BLS, ledgerConfig.Network, config.ID, config.Keys.Identity, config.Keys.Voting)
+	config.Keys = nil // Only signer keeps them.
 	v.Query = query.New(v.buildQueryConfig(&config, ledgerConfig))
 	// On the shard loop, a probe would wait for blocks, and measure the load instead of the machine.
 	probes := probe.NewService(probe.Config{
@@ -66,20 +67,19 @@ func New(config Config) (*Validator, error) {
 	if config.RootGenesis == nil {
 		config.RootGenesis = rootchain.NewGenesisState(config.Genesis)
 	}
-	heartbeats := startHeartbeatService(&config, func(action rootchain.Action) error { return v.Root.SubmitAction(action) })
+	heartbeats := startHeartbeatService(&config, signer, func(action rootchain.Action) error { return v.Root.SubmitAction(action) })
 	v.Root, err = rootnode.New(rootnode.Config{
-		Loop:     config.RootLoop,
-		FS:       config.FS,
-		KeyFS:    config.KeyFS,
-		Genesis:  config.RootGenesis,
-		Signer:   signer,
-		Identity: config.Keys.Identity,
+		Loop:    config.RootLoop,
+		FS:      config.FS,
+		KeyFS:   config.KeyFS,
+		Genesis: config.RootGenesis,
+		Signer:  signer,
 		OnUpdate: func(update *rootchain.Update) {
 			config.QueryLoop.Post(func() { v.Query.ObserveRoot(update) })
 			config.ShardLoop.Post(func() { v.Shards.ObserveRoot(update) })
 			probes.ObserveRoot(update.State)
 			heartbeats.root = update.State
-			v.maintainRegistration(&config, update)
+			v.maintainRegistration(&config, signer, update)
 			if config.OnUpdate != nil {
 				config.OnUpdate(update)
 			}
@@ -118,7 +118,6 @@ func (v *Validator) buildShardConfig(config *Config, ledgerConfig *ledger.Config
 		FS:           config.FS,
 		Ledger:       ledgerConfig,
 		Signer:       signer,
-		Identity:     config.Keys.Identity,
 		LoadGenesis:  config.LoadGenesis,
 		SubmitToRoot: func(items *protocol.RootBody) { config.RootLoop.Post(func() { v.Root.Submit(items) }) },
 		FetchProbeDelays: func(committee *protocol.Committee, done func([]uint16)) {

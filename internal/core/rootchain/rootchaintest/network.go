@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
@@ -86,4 +87,9 @@ func panicOnError(err error) {
 	if err != nil {
 		panic(err)
 	}
+}
+
+// NewSigner returns the signer of validator id.
+func (n *Network) NewSigner(id protocol.ValidatorID) *voting.Signer {
+	return voting.NewSigner(n.BLS, n.Genesis.NetworkID(), id, n.IdentityKeys[id], n.VotingKeys[id])
 }
