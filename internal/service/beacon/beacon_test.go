@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
@@ -51,7 +52,7 @@ func (f *fixture) restartAll() {
 	for id := range leaderID + 1 {
 		sender := id % validatorCount
 		f.beacons[id] = beacon.New(beacon.Config{
-			Loop: f.world.StartNode(id).NewLoop(), Network: f.State.Network, Signer: f.NewSigner(sender),
+			Loop: f.world.StartNode(id).NewLoop(), Network: f.State.Network, Signer: voting.NewSigner(f.BLS, f.State.Network, id, f.IdentityKeys[sender], f.VotingKeys[sender]),
 			SubmitAction: func(action rootchain.Action) error {
 				f.alterAction(sender, action)
 				f.operations = append(f.operations, f.NewSigner(sender).SignOperation(f.State.NewOperation(action)))
