@@ -77,7 +77,8 @@ func deriveScalar(seed [32]byte) (scalar fr.Element) {
 
 func newKeyFromScalar(element fr.Element) *BLSSecretKey {
 	scalar := element.BigInt(new(big.Int))
-	return &BLSSecretKey{scalar: scalar, public: new(bls12381.G2Affine).ScalarMultiplicationBase(scalar).Bytes()}
+	_, _, _, generator := bls12381.Generators()
+	return &BLSSecretKey{scalar: scalar, public: multiplyBySecret(&generator, scalar).Bytes()}
 }
 
 // Bytes returns the secret scalar as 32 big-endian bytes.
@@ -96,7 +97,7 @@ func (k *BLSSecretKey) ProvePossession() BLSSignature {
 
 func (k *BLSSecretKey) signWithTag(message []byte, tag string) BLSSignature {
 	point := hashToCurve(message, tag)
-	return point.ScalarMultiplication(&point, k.scalar).Bytes()
+	return multiplyBySecret(&point, k.scalar).Bytes()
 }
 
 // VerifyPossession checks that key is a non-identity subgroup element and that proof comes from

@@ -202,7 +202,7 @@ func (p PublicPolynomial) GetShareKey(index int) BLSPublicKey {
 }
 
 func (k *BLSSecretKey) multiplyPoint(point *bls12381.G2Affine) BLSPublicKey {
-	return new(bls12381.G2Affine).ScalarMultiplication(point, k.scalar).Bytes()
+	return multiplyBySecret(point, k.scalar).Bytes()
 }
 
 func deriveMask(sharedPoint BLSPublicKey) fr.Element {
