@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 
@@ -11,7 +12,7 @@ import (
 
 const (
 	// GenesisVersion is the version of the genesis file and of the rules of the network that it starts.
-	GenesisVersion = 1
+	GenesisVersion = 2
 	// MaxEndpointSize bounds ValidatorInfo.PeerAddress and APIURL, in bytes.
 	MaxEndpointSize = 512
 )
@@ -56,6 +57,9 @@ type Genesis struct {
 	Supply                  Amount          `json:"supply"`
 	DevelopmentAccountCount uint64          `json:"development_account_count"`
 	Shards                  []GenesisShard  `json:"shards"`
+	// Predecessors are the networks that this one continues, oldest first.
+	Predecessors []Predecessor `json:"predecessors,omitempty"`
+	RewardPool   Amount        `json:"reward_pool,omitzero"` // The fees that the last predecessor had not paid out.
 }
 
 // ReadGenesis returns ParseGenesis of the file at path.
@@ -73,6 +77,11 @@ func ReadGenesis(path string) (*Genesis, error) {
 
 // ParseGenesis decodes a genesis file and calls Validate, but not VerifyKeys.
 func ParseGenesis(data []byte) (*Genesis, error) {
+	// The version comes first, because another one has other fields.
+	var versioned struct{ Version int }
+	if json.Unmarshal(data, &versioned) == nil && versioned.Version > 0 && versioned.Version != GenesisVersion {
+		return nil, checkGenesisVersion(versioned.Version)
+	}
 	genesis := new(Genesis)
 	if err := jsonfile.Decode(data, genesis); err != nil {
 		return nil, fmt.Errorf("decode genesis JSON: %w", err)
@@ -95,6 +104,8 @@ func (g *Genesis) Code(c *codec.Codec) {
 	codec.Uint(c, &g.Supply)
 	codec.Uint(c, &g.DevelopmentAccountCount)
 	codec.List(c, &g.Shards, MaxShards)
+	codec.List(c, &g.Predecessors, maxPredecessors)
+	codec.Uint(c, &g.RewardPool)
 }
 
 // Hash returns the hash of the binary encoding, so it does not depend on JSON formatting.

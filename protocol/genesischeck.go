@@ -15,8 +15,8 @@ var ErrUnsafeCommittees = errors.New("committees are too small for a production 
 
 // Validate checks everything but the proofs of possession.
 func (g *Genesis) Validate() error {
-	if g.Version != GenesisVersion {
-		return fmt.Errorf("genesis version is %d, expected %d", g.Version, GenesisVersion)
+	if err := checkGenesisVersion(g.Version); err != nil {
+		return err
 	}
 	parameters, validatorCount := g.Parameters, len(g.Validators)
 	if err := parameters.ValidateFor(validatorCount); err != nil {
@@ -28,7 +28,8 @@ func (g *Genesis) Validate() error {
 	err := errors.Join(
 		checkRange("development account count", g.DevelopmentAccountCount, 0, uint64(g.Supply/DevelopmentBalance)),
 		checkRange("timestamp", g.Timestamp, 0, maxGenesisTimestamp),
-		checkRange("sum of the bonds", g.ComputeTreasury(nil), 0, g.Supply),
+		checkRange("sum of the bonds", g.ComputeTreasury(nil), g.RewardPool, g.Supply),
+		checkRange("predecessor count", len(g.Predecessors), 0, maxPredecessors),
 		checkValidators(g.Validators),
 	)
 	if err != nil || parameters.Development {

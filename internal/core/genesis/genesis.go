@@ -5,6 +5,7 @@ package genesis
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/platform/crypto"
@@ -20,6 +21,11 @@ type Specification struct {
 	Validators              []protocol.ValidatorInfo
 	Accounts                []protocol.Payment // initial balances
 	DevelopmentAccountCount uint64             // how many of Accounts are development accounts
+
+	// The other fields continue a ledger.
+	Predecessors   []protocol.Predecessor
+	RewardPool     protocol.Amount
+	AccountRecords [][]byte // by slot, the concatenated records of protocol.TableAccounts
 }
 
 // Network is a genesis and the data that its validators need.
@@ -40,6 +46,8 @@ func Build(ctx context.Context, specification Specification) (*Network, error) {
 		Parameters:              specification.Parameters,
 		Validators:              specification.Validators,
 		DevelopmentAccountCount: specification.DevelopmentAccountCount,
+		Predecessors:            specification.Predecessors,
+		RewardPool:              specification.RewardPool,
 		Shards:                  make([]protocol.GenesisShard, specification.Parameters.ShardCount),
 	}
 	genesis.Supply = genesis.ComputeTreasury(nil)
@@ -53,11 +61,20 @@ func Build(ctx context.Context, specification Specification) (*Network, error) {
 		}
 		genesis.Supply += account.Amount
 	}
+	for slot, records := range specification.AccountRecords {
+		for record := range slices.Chunk(records, protocol.TableAccounts.GetLayout().RecordSize) {
+			key, balance := protocol.ParseAccountRecord(record)
+			if int(key.Slot()) != slot || balance > protocol.MaxAmount-genesis.Supply {
+				return nil, fmt.Errorf("account record %x is not of slot %d, or overflows the supply", record, slot)
+			}
+			genesis.Supply += balance
+		}
+	}
 	network := &Network{Genesis: genesis}
 	if err := genesis.Validate(); err != nil {
 		return nil, err
 	}
-	if err := network.buildStates(ctx, specification.Accounts); err != nil {
+	if err := network.buildStates(ctx, specification.Accounts, specification.AccountRecords); err != nil {
 		return nil, err
 	}
 	return network, nil
@@ -72,7 +89,7 @@ func checkShape(validatorCount int, parameters protocol.Parameters) error {
 	return parameters.Validate()
 }
 
-func (n *Network) buildStates(ctx context.Context, accounts []protocol.Payment) error {
+func (n *Network) buildStates(ctx context.Context, accounts []protocol.Payment, recordsBySlot [][]byte) error {
 	parameters := n.Genesis.Parameters
 	slots := protocol.NewSlotTable(parameters.ShardCount)
 	owners := make([]protocol.ShardID, len(accounts))
@@ -91,7 +108,13 @@ func (n *Network) buildStates(ctx context.Context, accounts []protocol.Payment) 
 				owned = append(owned, accounts[index])
 			}
 		}
-		if n.States[shard], err = ledger.NewGenesisState(parameters, protocol.ShardID(shard), owned); err == nil {
+		var ownedRecords [][]byte
+		for slot, records := range recordsBySlot {
+			if int(slots[slot]) == shard {
+				ownedRecords = append(ownedRecords, records)
+			}
+		}
+		if n.States[shard], err = ledger.ImportGenesisState(parameters, protocol.ShardID(shard), owned, slices.Concat(ownedRecords...)); err == nil {
 			n.Genesis.Shards[shard] = n.States[shard].Roots()
 		}
 		return err

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/salvora/salvora/internal/platform/trie"
 	"github.com/salvora/salvora/protocol"
@@ -10,6 +11,12 @@ import (
 // NewGenesisState returns the initial state of shard with the given accounts, which must be distinct
 // and belong to it. The network id depends on the roots, so the header names only the shard until BindGenesis.
 func NewGenesisState(parameters protocol.Parameters, shard protocol.ShardID, accounts []protocol.Payment) (*State, error) {
+	return ImportGenesisState(parameters, shard, accounts, nil)
+}
+
+// ImportGenesisState is NewGenesisState with further accounts of shard, as concatenated records of
+// protocol.TableAccounts. It may append to accountRecords.
+func ImportGenesisState(parameters protocol.Parameters, shard protocol.ShardID, accounts []protocol.Payment, accountRecords []byte) (*State, error) {
 	if int(shard) >= parameters.ShardCount || parameters.ShardCount > protocol.MaxShards {
 		return nil, fmt.Errorf("shard %d and shard count %d must satisfy shard < count <= %d", shard, parameters.ShardCount, protocol.MaxShards)
 	}
@@ -20,7 +27,9 @@ func NewGenesisState(parameters protocol.Parameters, shard protocol.ShardID, acc
 			slotRecords = protocol.AppendSlotRecord(slotRecords, protocol.SlotRecord{Slot: protocol.Slot(slot), Owner: owner})
 		}
 	}
-	accountRecords := make([]byte, 0, len(accounts)*protocol.TableAccounts.GetLayout().RecordSize)
+	recordSize := protocol.TableAccounts.GetLayout().RecordSize
+	accountCount := len(accounts) + len(accountRecords)/recordSize
+	accountRecords = slices.Grow(accountRecords, len(accounts)*recordSize)
 	var balanceSum protocol.Amount
 	for _, account := range accounts {
 		key := account.Payee.AccountKey()
@@ -38,8 +47,8 @@ func NewGenesisState(parameters protocol.Parameters, shard protocol.ShardID, acc
 	state.header, state.owners = &protocol.ShardHeader{Shard: shard}, owners
 	state.putRecords(protocol.TableSlots, slotRecords)
 	state.putRecords(protocol.TableAccounts, accountRecords)
-	if count := state.CountRecords(protocol.TableAccounts); count != len(accounts) {
-		return nil, fmt.Errorf("shard %d has %d duplicate addresses among %d accounts", shard, len(accounts)-count, len(accounts))
+	if count := state.CountRecords(protocol.TableAccounts); count != accountCount {
+		return nil, fmt.Errorf("shard %d has %d duplicate addresses among %d accounts", shard, accountCount-count, accountCount)
 	}
 	state.computeRoots()
 	return state, nil

@@ -176,7 +176,7 @@ func TestAssignmentDivergesNotAfterReplayOrCheckpoint(t *testing.T) {
 	require.Len(t, d.State.GetAssignmentHashes(), 6)
 	require.Equal(t, d.State.GetAssignmentHashes(), replayed.GetAssignmentHashes())
 	require.Equal(t, d.State.GetAssignmentHashes(), restored.GetAssignmentHashes())
-	require.Equal(t, "2e5cd7e06b020b825d4b594111f5337e1f862bdf81faea6d74674f8d01036ae9", d.State.GetAssignmentHashes()[0].Hash.String())
+	require.Equal(t, "8e1bba8179e3ee1317b00a7b6b1e368e82d4ac5340921727ca9417c3f272482d", d.State.GetAssignmentHashes()[0].Hash.String())
 	require.Equal(t, "9c8c005d1c7452d3264c704c87826a65661e655059f0136dfcbe9c9169cc1cbe", d.State.Assignment.Hash().String())
 }
 

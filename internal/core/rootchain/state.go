@@ -79,6 +79,7 @@ func NewGenesisState(genesis *protocol.Genesis) *State {
 		Parameters: parameters,
 		Slots:      protocol.SlotMap{SlotTable: protocol.NewSlotTable(parameters.ShardCount)},
 		EpochStart: genesis.Timestamp,
+		RewardPool: genesis.RewardPool,
 		Timestamp:  genesis.Timestamp,
 		Validators: make([]Validator, len(genesis.Validators)),
 		Shards:     make([]*ShardRecord, parameters.ShardCount),

@@ -1,0 +1,83 @@
+package genesis
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sort"
+
+	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/protocol"
+)
+
+// outcomeKeySize is the length of a body hash.
+const outcomeKeySize = len(protocol.Hash{})
+
+// OutcomeRecord is an entry of an outcomes file: the body hash, and 1 if the transfer paid.
+type OutcomeRecord [outcomeKeySize + 1]byte
+
+// NewOutcomeRecord returns the record of an executed transfer.
+func NewOutcomeRecord(bodyHash protocol.Hash, isCommitted bool) (record OutcomeRecord) {
+	copy(record[:], bodyHash[:])
+	if isCommitted {
+		record[outcomeKeySize] = 1
+	}
+	return record
+}
+
+// EncodeOutcomes sorts records, and returns the contents of their file.
+func EncodeOutcomes(records []OutcomeRecord) []byte {
+	slices.SortFunc(records, func(a, b OutcomeRecord) int { return bytes.Compare(a[:], b[:]) })
+	data := make([]byte, 0, len(records)*len(OutcomeRecord{}))
+	for _, record := range records {
+		data = append(data, record[:]...)
+	}
+	return data
+}
+
+// HashOutcomes returns the protocol.Predecessor.OutcomesHash of a file's contents.
+func HashOutcomes(data []byte) protocol.Hash { return sha256.Sum256(data) }
+
+// Outcomes answers for the transfers that were in flight when a predecessor stopped.
+type Outcomes struct {
+	Data      []byte // The contents of the file.
+	watermark protocol.Timestamp
+}
+
+// GetOutcomesFileName returns the name of a predecessor's outcomes file, which lies beside the genesis file.
+func GetOutcomesFileName(network protocol.NetworkID) string { return network.String() + ".outcomes" }
+
+// ReadOutcomes loads the outcomes of predecessor from directory, and verifies them against it.
+func ReadOutcomes(directory string, predecessor *protocol.Predecessor) (*Outcomes, error) {
+	path := filepath.Join(directory, GetOutcomesFileName(predecessor.Network))
+	data, err := os.ReadFile(path)
+	if hash := HashOutcomes(data); err == nil && hash != predecessor.OutcomesHash {
+		err = fmt.Errorf("%s has hash %s, expected %s", path, hash, predecessor.OutcomesHash)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the outcomes from before the migration: %w; that file is published with the genesis file", err)
+	}
+	return &Outcomes{Data: data, watermark: predecessor.Watermark}, nil
+}
+
+// GetStatus returns the final status of a transfer of the predecessor: committed (and then also settled),
+// rejected, expired if it never executed, or pruned if the predecessor had already forgotten it.
+func (o *Outcomes) GetStatus(transfer *protocol.Transfer) receipt.Status {
+	const size = len(OutcomeRecord{})
+	hash := transfer.BodyHash()
+	index, found := sort.Find(len(o.Data)/size, func(index int) int {
+		return bytes.Compare(hash[:], o.Data[index*size:][:outcomeKeySize])
+	})
+	switch {
+	case found && o.Data[index*size+outcomeKeySize] == 1:
+		return receipt.StatusCommitted
+	case found:
+		return receipt.StatusRejected
+	case transfer.ValidUntil <= o.watermark:
+		return receipt.StatusPruned
+	}
+	return receipt.StatusExpired
+}
