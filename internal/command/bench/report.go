@@ -34,33 +34,45 @@ type Summary struct {
 	SettleMaxMillis float64 `json:"settle_max_ms"`
 }
 
-// Report is the result of a run.
-type Report struct {
+// Latencies holds the figures that follow from the outcomes of a schedule.
+type Latencies struct {
 	Summary
 	// ElapsedSeconds runs from offset 0 to the last settlement, or to the last scheduled send if that is later.
 	ElapsedSeconds   float64 `json:"elapsed_seconds"`
 	SettledPerSecond float64 `json:"settled_per_second"`
 	// WorstCommitteeSettleP99Millis is the maximum over ByPayerCommittee and ByPayeeCommittee.
 	WorstCommitteeSettleP99Millis float64 `json:"worst_committee_settle_p99_ms"`
-	ReshuffleCount                int     `json:"reshuffle_count"`
 
 	ReshuffleImpact ReshuffleImpact `json:"reshuffle_impact"`
-
-	Usage
 
 	ByPayerCommittee []Summary `json:"by_payer_committee"`
 	ByPayeeCommittee []Summary `json:"by_payee_committee"`
 	Windows          []Summary `json:"windows"`
 	Outcomes         []Outcome `json:"-"` // By row.
+}
+
+// Report is the result of a run.
+type Report struct {
+	Latencies
+	ReshuffleCount int `json:"reshuffle_count"`
+
+	Usage
 
 	Audit      *audit.Report `json:"audit"` // After the load; nil if that audit could not finish.
 	Violations []string      `json:"violations"`
 	Passed     bool          `json:"passed"`
 }
 
+// SummarizeOutcomes returns the figures of a run whose epochs switched at the ascending switchOffsets.
+func SummarizeOutcomes(schedule Schedule, outcomes []Outcome, shardCount int, switchOffsets []time.Duration) Latencies {
+	report := buildReport(schedule, outcomes, shardCount)
+	report.measureReshuffles(schedule, switchOffsets)
+	return report.Latencies
+}
+
 func buildReport(schedule Schedule, outcomes []Outcome, shardCount int) *Report {
 	elapsed := schedule.getDuration()
-	report := &Report{Outcomes: outcomes, Violations: []string{}, Passed: true}
+	report := &Report{Latencies: Latencies{Outcomes: outcomes}, Violations: []string{}, Passed: true}
 	var groupings sync.WaitGroup
 	groupings.Go(func() { report.Summary = summarizeGroups(outcomes, 1, func(int) int { return 0 })[0] })
 	groupings.Go(func() {

@@ -15,7 +15,7 @@ func TestUsageOmitsRemoteValidatorsThatStoppedOrRestarted(t *testing.T) {
 		{CPUSeconds: 2, SentBytes: 100, ReceivedBytes: 900}, {CPUSeconds: 2, SentBytes: 700, ReceivedBytes: 100}, {CPUSeconds: 3, ReceivedBytes: 200},
 		{StartUnixSeconds: 1, CPUSeconds: 50, SentBytes: 9000}, nil, {CPUSeconds: 50},
 	}}
-	report := Report{Summary: Summary{Submitted: 200, Settled: 200}, ByPayerCommittee: make([]Summary, 2)}
+	report := Report{Latencies: Latencies{Summary: Summary{Submitted: 200, Settled: 200}, ByPayerCommittee: make([]Summary, 2)}}
 	report.measureUsage(start, end)
 	expected := Usage{MeasuredValidators: 3, ValidatorCPUSeconds: 6, MemberCPUMicros: 20_000, MedianReceivedBytes: 2, MaxSentBytes: 7, GeneratorCPUMicros: 5}
 	require.Equal(t, expected, report.Usage)

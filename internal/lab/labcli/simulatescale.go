@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/salvora/salvora/internal/command/bench"
 	"github.com/salvora/salvora/internal/command/cli"
 	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/lab/simulator/scale"
@@ -13,14 +14,25 @@ import (
 
 func newSimulateScaleCommand() *cobra.Command {
 	var options scale.Options
-	var asJSON bool
+	var asJSON, isInternet, isLogging bool
 	command := &cobra.Command{
-		Use:     "simulate-scale",
-		Short:   "Simulate a full-size network under wan delay, and report root traffic per validator and payment latency",
-		Example: "  salvora-lab simulate-scale --validators 4000 --committees 40 --root-size 600 --hardware mixed",
-		Args:    cobra.NoArgs,
+		Use:   "simulate-scale",
+		Short: "Simulate a full-size network under load and faults, and report payment latency and the use of CPU and links",
+		Example: "  salvora-lab simulate-scale --validators 4000 --committees 40 --root-size 600 --hardware mixed --rate 60000\n" +
+			"  salvora-lab simulate-scale --validators 100 --committees 4 --hardware mixed --rate 6000 --fault kill:root-leader+10%@10s",
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			options.OnProgress = func(elapsed time.Duration) { command.PrintErrf("simulated %v\n", elapsed) }
+			options.OnProgress = func(elapsed time.Duration) {
+				if elapsed%bench.WindowDuration == 0 {
+					command.PrintErrf("simulated %v\n", elapsed)
+				}
+			}
+			if isInternet {
+				options.RoundTrip, options.LossPercent = 105*time.Millisecond, 0.5
+			}
+			if isLogging {
+				options.Log = command.ErrOrStderr()
+			}
 			report, err := scale.Run(command.Context(), options)
 			if err != nil {
 				return err
@@ -40,6 +52,22 @@ func newSimulateScaleCommand() *cobra.Command {
 	flags.StringVar(&options.Hardware, "hardware", "", "limit each validator's CPU and bandwidth by a `profile`: mixed")
 	flags.IntVar(&options.Rate, "rate", 200, "transfers per second")
 	flags.DurationVar(&options.Duration, "duration", genesis.DefaultEpochDuration, "simulated time under load")
+	flags.StringVar(&options.Workload, "workload", bench.WorkloadRetail, "distribution of payers and payees: retail or uniform")
+	flags.Uint64Var(&options.AccountCount, "accounts", 0, "number of accounts (default: 1000 for each committee)")
+	flags.IntVar(&options.BurstRate, "burst-rate", 0, "transfers per second that one more payer sends from 5 s to 15 s")
+	flags.DurationVar(&options.WarmUp, "warm-up", time.Minute, "simulated time between genesis and the load")
+	flags.DurationVar(&options.DrainTimeout, "drain-timeout", 10*time.Second, "simulated time to wait for open transfers after the load")
+	flags.StringArrayVar(&options.Faults, "fault", nil, "repeatable; times count from the start of the load: "+scale.FaultSyntax)
+	flags.Float64Var(&options.AttackerShare, "attackers", 0, "share of the validators that run --behaviors")
+	flags.StringSliceVar(&options.Behaviors, "behaviors", nil, "comma-separated adversary behaviors")
+	flags.DurationVar(&options.RoundTrip, "round-trip", 0, "round trip between all validators (default: the profile wan)")
+	flags.BoolVar(&options.HasCongestionControl, "cubic", false, "limit each connection by CUBIC, with slow start after idle")
+	flags.Float64Var(&options.LossPercent, "loss", 0, "`percent` of the packets that are lost and retransmitted; implies --cubic")
+	flags.BoolVar(&isInternet, "internet", false, "short for --round-trip 105ms --loss 0.5")
+	flags.BoolVar(&isLogging, "log", false, "write the validators' logs to stderr, with simulated times")
+	command.MarkFlagsRequiredTogether("attackers", "behaviors")
+	command.MarkFlagsMutuallyExclusive("internet", "round-trip")
+	command.MarkFlagsMutuallyExclusive("internet", "loss")
 	flags.Uint64Var(&options.Seed, "seed", 1, "random seed")
 	cli.AddJSONFlag(command, &asJSON)
 	return command

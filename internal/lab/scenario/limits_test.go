@@ -16,7 +16,7 @@ import (
 func newOutageReport() (*Report, bench.Schedule) {
 	const shardCount = 3
 	report := &Report{
-		Report: &bench.Report{ByPayerCommittee: make([]bench.Summary, shardCount), ReshuffleCount: 2, Passed: true},
+		Report: &bench.Report{Latencies: bench.Latencies{ByPayerCommittee: make([]bench.Summary, shardCount)}, ReshuffleCount: 2, Passed: true},
 		Faults: []FaultResult{{Action: ActionPartition, StartMillis: 10_000}, {Action: ActionHeal, StartMillis: 20_000}},
 	}
 	var schedule bench.Schedule

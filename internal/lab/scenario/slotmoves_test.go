@@ -16,12 +16,12 @@ import (
 func TestSlotMoveLimitsReportEachExcess(t *testing.T) {
 	slots := []int{int(protocol.Address(protocol.DeriveDevelopmentKey(0).Public()).Slot())}
 	schedule := bench.Schedule{{Payer: 1, Payee: 0}, {Payer: 1, Payee: 2}, {Payer: 1, Payee: 2}, {Payer: 2, Payee: 1}}
-	report := &Report{Report: &bench.Report{ByPayerCommittee: make([]bench.Summary, 2), Outcomes: []bench.Outcome{
+	report := &Report{Report: &bench.Report{Latencies: bench.Latencies{ByPayerCommittee: make([]bench.Summary, 2), Outcomes: []bench.Outcome{
 		{Status: client.StatusSettled, EndLatency: 5 * time.Second},
 		{Status: client.StatusSettled, EndLatency: 9 * time.Second},
 		{Status: client.StatusSettled},
 		{Status: client.StatusSettled, PayerShard: 1},
-	}}}
+	}}}}
 	report.SettleP50Millis = 1000
 	report.SlotMoves = SlotMoveReport{loadStart: time.UnixMilli(1000), Audits: []*audit.Report{{BalanceSum: 2, Supply: 1}}}
 	report.SlotMoves.addMoves([]checker.Block{

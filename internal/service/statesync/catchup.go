@@ -5,6 +5,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/service/compute"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -118,8 +119,11 @@ func (c *Chain) executeStoredBlock(entry *blockEntry) {
 		c.loop.After(interval, c.advanceState)
 	}
 	var execution *ledger.Execution
-	c.runTask(func() (err error) {
-		execution, err = parent.Execute(block)
+	c.runTask(func() error {
+		checked, err := protocol.NewCheckedBlock(block)
+		if err == nil {
+			execution, err = compute.GetEngine(c.loop).ExecuteBlock(parent, checked)
+		}
 		return err
 	}, func(err error) {
 		if err != nil {

@@ -1,94 +1,149 @@
 package scale
 
 import (
+	"context"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"time"
 
-	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/command/bench"
 	"github.com/salvora/salvora/internal/core/receipt"
-	"github.com/salvora/salvora/internal/core/rootchain"
-	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/platform/parallel"
 	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/protocol"
 )
 
 const (
-	transferValidity = time.Minute
+	signingBatchSize = 512
 	// minEntryMbps excludes slow validators as entry nodes, as package client does by their response times.
 	minEntryMbps = 50
-	// retryDelay is the time after which a client resends a transfer that was refused or timed out.
+	// retryDelay is the time after which a client resends a transfer that was refused.
 	retryDelay = 250 * time.Millisecond
+	// silenceTimeout is the time after which a client leaves a dead or silent entry node.
+	silenceTimeout = 500 * time.Millisecond
+	sendInterval   = 20 * time.Millisecond
 )
 
-// payment is one transfer of the load.
+// payment is one open transfer of the load.
 type payment struct {
-	transfer *protocol.Transfer
-	sendTime time.Duration
-	tokens   []protocol.Token // Set when the transfer is committed.
+	row                 int
+	entry               *machine
+	sendTime, retryTime time.Duration
 }
 
-// client submits transfers to the validator on its machine, and trusts that validator's answers.
-type client struct {
-	loop  host.Host
-	query *query.Service
-	root  *rootchain.State
-
-	unsettled                        []payment // Committed ones only.
-	commitLatencies, settleLatencies []time.Duration
+// generator sends an open-loop load between the steps of the network. It has no network delay, and
+// trusts the answers of entry nodes.
+type generator struct {
+	network   *network
+	random    *rand.Rand
+	startTime time.Duration
+	schedule  bench.Schedule
+	transfers []*protocol.Transfer // By row.
+	outcomes  []bench.Outcome      // By row.
+	sentCount int
+	open      []*payment
+	byHash    map[protocol.Hash]*payment
+	busyCount int
 }
 
-// scheduleTransfers spreads an open-loop load over random machines, and returns its transfer count.
-func scheduleTransfers(machines []*machine, genesis *protocol.Genesis, options Options) int {
-	machines = slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return m.uplink.mbps > 0 && m.uplink.mbps < minEntryMbps })
-	keys, _ := ledgertest.DeriveAccounts(genesis.DevelopmentAccountCount)
-	random, network := rand.New(rand.NewPCG(options.Seed, 0)), genesis.NetworkID()
-	count := int(options.Duration.Seconds() * float64(options.Rate))
-	for index := range count {
-		c := &machines[random.IntN(len(machines))].client
-		payer := keys[random.IntN(len(keys))]
-		payee := keys[random.IntN(len(keys))]
-		c.loop.After(time.Duration(index)*time.Second/time.Duration(options.Rate), func() {
-			order := protocol.Payment{Payee: payee.Public(), Amount: 1}
-			transfer := ledgertest.SignTransfer(network, payer, uint64(index)+1, c.loop.Now().Add(transferValidity), order)
-			c.submitPayment(payment{transfer: transfer, sendTime: c.loop.Elapsed()})
-		})
+func newGenerator(ctx context.Context, n *network, genesis *protocol.Genesis, schedule bench.Schedule) (*generator, error) {
+	g := &generator{
+		network: n, random: rand.New(rand.NewPCG(n.options.Seed, 0)), startTime: n.elapsed, schedule: schedule, byHash: map[protocol.Hash]*payment{},
+		transfers: make([]*protocol.Transfer, len(schedule)), outcomes: make([]bench.Outcome, len(schedule)),
 	}
-	return count
-}
-
-func (c *client) submitPayment(p payment) {
-	stream := c.query.OpenStream(query.StreamOptions{Timeout: drainTimeout, OnReport: func(report *query.Report) {
-		for _, event := range report.Events {
-			switch event.Status {
-			case receipt.StatusCommitted:
-				p.tokens = event.Tokens
-				c.commitLatencies, c.unsettled = append(c.commitLatencies, c.loop.Elapsed()-p.sendTime), append(c.unsettled, p)
-				c.observeRoot(c.root)
-			case receipt.StatusBusy, receipt.StatusUnknown:
-				if p.tokens == nil {
-					c.loop.After(retryDelay, func() { c.submitPayment(p) })
-				}
+	addresses := make([]protocol.Address, genesis.DevelopmentAccountCount)
+	if err := protocol.DeriveDevelopmentAddresses(ctx, len(addresses), func(index int, address protocol.Address) { addresses[index] = address }); err != nil {
+		return nil, err
+	}
+	networkID, slots := genesis.NetworkID(), n.getNewestRoot().State.Slots
+	return g, parallel.RunBatches(ctx, len(schedule), signingBatchSize, func(start, end int) {
+		var payers []uint64
+		for row := start; row < end; row++ {
+			entry := schedule[row]
+			payer, payee := addresses[entry.Payer], addresses[entry.Payee]
+			g.transfers[row] = &protocol.Transfer{
+				Network: networkID, Payer: payer, ValidUntil: hosttest.StartTime.Add(g.startTime + entry.Offset + client.DefaultValidity),
+				Payments: []protocol.Payment{{Payee: payee, Amount: entry.Amount}},
 			}
+			binary.BigEndian.PutUint64(g.transfers[row].ID[:], uint64(row))
+			g.outcomes[row] = bench.Outcome{PayerShard: slots.GetOwner(payer), PayeeShard: slots.GetOwner(payee)}
+			payers = append(payers, uint64(entry.Payer))
 		}
-	}})
-	stream.Add([]*protocol.Transfer{p.transfer}, nil)
-}
-
-func (c *client) observeRoot(root *rootchain.State) {
-	c.root = root
-	c.unsettled = slices.DeleteFunc(c.unsettled, func(p payment) bool {
-		_, isUnsettled := receipt.FindUnsettled(p.tokens, root.GetHead)
-		if !isUnsettled {
-			c.settleLatencies = append(c.settleLatencies, c.loop.Elapsed()-p.sendTime)
-		}
-		return !isUnsettled
+		protocol.SignDevelopmentTransfers(g.transfers[start:end], payers)
 	})
 }
 
-func countSettled(machines []*machine) (count int) {
-	for _, m := range machines {
-		count += len(m.client.settleLatencies)
+func (g *generator) isDone() bool { return g.sentCount == len(g.schedule) && len(g.byHash) == 0 }
+
+func (g *generator) runStep() {
+	n := g.network
+	for _, m := range n.machines {
+		for _, report := range m.reports {
+			for index := range report.Events {
+				g.applyEvent(&report.Events[index])
+			}
+		}
+		m.reports = nil
 	}
-	return count
+	if n.elapsed%sendInterval != 0 {
+		return
+	}
+	for ; g.sentCount < len(g.schedule) && g.startTime+g.schedule[g.sentCount].Offset <= n.elapsed; g.sentCount++ {
+		p := &payment{row: g.sentCount, retryTime: n.elapsed}
+		g.open, g.byHash[g.transfers[p.row].BodyHash()] = append(g.open, p), p
+	}
+	root := n.getNewestRoot().State
+	batches := make([][]*payment, len(root.Shards))
+	g.open = slices.DeleteFunc(g.open, func(p *payment) bool {
+		outcome := &g.outcomes[p.row]
+		if outcome.Status > receipt.StatusCommitted {
+			return true
+		}
+		if p.retryTime > 0 && p.retryTime <= n.elapsed || !p.entry.isReachable() && n.elapsed >= p.sendTime+silenceTimeout {
+			batches[outcome.PayerShard] = append(batches[outcome.PayerShard], p)
+		}
+		return false
+	})
+	for shard, payments := range batches {
+		for batch := range slices.Chunk(payments, query.MaxBatchTransfers) {
+			g.sendBatch(root.Shards[shard].Term.Committee.Members, batch)
+		}
+	}
+}
+
+func (g *generator) sendBatch(members []protocol.ValidatorID, batch []*payment) {
+	var entry *machine
+	for _, index := range g.random.Perm(len(members)) {
+		if entry = g.network.machines[members[index]]; entry.isReachable() && !entry.isAttacker && (entry.uplink.mbps == 0 || entry.uplink.mbps >= minEntryMbps) {
+			break
+		}
+	}
+	transfers := make([]*protocol.Transfer, len(batch))
+	for index, p := range batch {
+		transfers[index], p.entry, p.sendTime, p.retryTime = g.transfers[p.row], entry, g.network.elapsed, 0
+	}
+	entry.submitTransfers(transfers)
+}
+
+func (g *generator) applyEvent(event *query.Event) {
+	p, now := g.byHash[event.BodyHash], g.network.elapsed
+	if p == nil {
+		return
+	}
+	outcome, latency := &g.outcomes[p.row], now-g.startTime-g.schedule[p.row].Offset
+	switch {
+	case event.Status == receipt.StatusBusy || event.Status == receipt.StatusUnknown:
+		p.retryTime = now + retryDelay
+		g.busyCount++
+	case event.Status.IsProven():
+		if !outcome.Status.IsProven() {
+			outcome.CommitLatency = latency
+		}
+		if outcome.Status, outcome.EndLatency = event.Status, latency; event.Status != receipt.StatusCommitted {
+			delete(g.byHash, event.BodyHash)
+		}
+	}
 }

@@ -1,10 +1,12 @@
 package scale
 
 import (
+	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/lab/adversary"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
 	"github.com/salvora/salvora/internal/platform/hardware"
@@ -12,6 +14,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/internal/service/probe"
+	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/internal/service/validator"
 	"github.com/salvora/salvora/internal/service/validator/validatortest"
 	"github.com/salvora/salvora/protocol"
@@ -27,6 +30,7 @@ const (
 	counterOtherBytesSent
 	counterOtherMessagesSent
 	counterVerifications
+	counterCPUMillis
 	counterCount
 )
 
@@ -36,15 +40,28 @@ type usage struct {
 	counters [counterCount]int
 }
 
-// machine is one validator with its links, its client and its counters.
+// frameOverhead is the size of the frame, TLS, TCP and IP headers of one message.
+const frameOverhead = 80
+
+// machine is one validator with its links, its CPU and its counters.
 type machine struct {
 	id               protocol.ValidatorID
+	class            string
+	options          *Options
 	world            *hosttest.World
 	node             *hosttest.Node
 	uplink, downlink *link
+	connections      map[protocol.ValidatorID]*tcpSender
 	processor        *processor
 	bls              cryptotest.CountingBLS
-	client           client
+	root             *rootchain.Update
+	refusal          error // The first error of a message handler.
+
+	isAttacker, isSilent bool
+
+	queryLoop host.Host
+	stream    *query.Stream
+	reports   []*query.Report // That the generator has not read.
 
 	isMeasuring, isRootMember bool
 	total                     usage // At the last recordUsage.
@@ -52,42 +69,97 @@ type machine struct {
 	memberUsage, followerUsage usage
 }
 
-func newMachine(id protocol.ValidatorID, world *hosttest.World, limits hardware.Limits) *machine {
-	cpu := &processor{BLS: cryptotest.NewFastBLS(), world: world, cores: limits.CPUCores}
+func newMachine(id protocol.ValidatorID, options *Options, world *hosttest.World, limits hardware.Limits) *machine {
+	cpu := &processor{world: world, cores: limits.CPUCores}
 	return &machine{
-		id: id, world: world, node: world.StartNode(id), processor: cpu, bls: cryptotest.CountingBLS{BLS: cpu},
-		uplink: newLink(world, limits.UploadMbps), downlink: newLink(world, limits.DownloadMbps),
+		id: id, class: limits.Class, options: options, world: world, node: world.StartNode(id), processor: cpu,
+		bls:    cryptotest.CountingBLS{BLS: &timedBLS{BLS: cryptotest.NewFastBLS(), processor: cpu}},
+		uplink: newLink(world, limits.UploadMbps), downlink: newLink(world, limits.DownloadMbps), connections: map[protocol.ValidatorID]*tcpSender{},
 	}
 }
 
-func (m *machine) startValidator(initial *genesis.Network, root *rootchain.State, blobs *blobTable) error {
-	m.client.loop = m.node.NewLoop()
-	config := validatortest.NewConfig(initial, m.id, deduplicatedFS{storagetest.NewMemoryFS(), blobs})
-	config.RootLoop, config.ShardLoop, config.QueryLoop = timedHost{m.node.NewLoop(), m.processor}, m.node.NewLoop(), m.client.loop
-	config.BLS, config.RootGenesis, config.OnUpdate = &m.bls, root, m.observeRoot
+// sharedInputs is what all validators of a run start from.
+type sharedInputs struct {
+	genesis   *genesis.Network
+	root      *rootchain.State
+	blobs     *blobTable
+	cache     *stateCache
+	attackers []protocol.ValidatorID
+}
+
+func (m *machine) startValidator(inputs *sharedInputs) error {
+	config := validatortest.NewConfig(inputs.genesis, m.id, deduplicatedFS{storagetest.NewMemoryFS(), inputs.blobs})
+	config.BLS, config.RootGenesis, config.OnUpdate = &m.bls, inputs.root, m.observeRoot
+	m.root, m.isAttacker = &rootchain.Update{State: inputs.root}, slices.Contains(inputs.attackers, m.id)
+	wrapLoop := func(loop host.Host) host.Host { return loop }
+	if m.isAttacker {
+		attacker, err := adversary.New(adversary.Config{
+			Behaviors: m.options.Behaviors, Colluders: inputs.attackers, Genesis: config.Genesis, ID: m.id, Keys: config.Keys, BLS: config.BLS,
+		})
+		if err != nil {
+			return err
+		}
+		wrapLoop = attacker.WrapHost
+		config.OnUpdate = func(update *rootchain.Update) {
+			m.observeRoot(update)
+			attacker.ObserveRoot(update)
+		}
+	}
+	newLoop := func() host.Host { return timedEngine{wrapLoop(newTimedLoop(m)), m.processor, inputs.cache} }
+	config.RootLoop, config.ShardLoop, config.QueryLoop = newLoop(), newLoop(), newLoop()
 	cores, err := validator.New(config)
 	if err == nil {
-		m.client.query = cores.Query
+		m.queryLoop, m.stream = config.QueryLoop, cores.Query.OpenStream(query.StreamOptions{Timeout: query.MaxTimeout, OnReport: m.sendReport})
 	}
 	return err
 }
 
-func (m *machine) receivePacket(packet hosttest.Packet) {
-	m.downlink.transmitMessage(packet.From, len(packet.Payload), func() {
-		m.processor.runWork(receiveCost+receivedByteCost*time.Duration(len(packet.Payload)), func() { m.world.DeliverPacket(packet) })
+func (m *machine) isReachable() bool { return m.node.IsRunning() && !m.isSilent }
+
+func (m *machine) submitTransfers(transfers []*protocol.Transfer) {
+	if m.isReachable() {
+		m.queryLoop.Post(func() {
+			m.processor.addWork(receiveCost + entryCost*time.Duration(len(transfers)))
+			m.stream.Add(transfers, nil)
+		})
+	}
+}
+
+func (m *machine) sendReport(report *query.Report) {
+	m.processor.runAfterWork(sendCost, func() {
+		if m.isReachable() {
+			m.reports = append(m.reports, report)
+		}
 	})
 }
 
-// sendPacket calls onSent when the last byte of packet has left the machine.
-func (m *machine) sendPacket(packet hosttest.Packet, onSent func()) {
+func (m *machine) receivePacket(packet hosttest.Packet) {
+	if m.isReachable() {
+		m.downlink.transmitMessage(packet.From, len(packet.Payload)+frameOverhead, func() { m.world.DeliverPacket(packet) })
+	}
+}
+
+// sendPacket calls onSent one propagation delay before the last byte of packet reaches the recipient's downlink.
+func (m *machine) sendPacket(packet hosttest.Packet, roundTrip time.Duration, onSent func()) {
 	if packet.Kind == new(probe.Response).Kind() && len(packet.Payload) > crypto.HashSize {
 		m.processor.addWork(challengeCost)
 	}
-	m.processor.runWork(sendCost, func() { m.uplink.transmitMessage(packet.To, len(packet.Payload), onSent) })
+	m.processor.runAfterWork(sendCost, func() {
+		switch size := len(packet.Payload) + frameOverhead; {
+		case !m.isReachable():
+		case !m.options.HasCongestionControl && m.options.LossPercent == 0:
+			m.uplink.transmitMessage(packet.To, size, onSent)
+		default:
+			if m.connections[packet.To] == nil {
+				m.connections[packet.To] = newTCPSender(m.uplink, packet.To, roundTrip, m.options.LossPercent/100)
+			}
+			m.connections[packet.To].sendMessage(size, onSent)
+		}
+	})
 }
 
 func (m *machine) observeRoot(update *rootchain.Update) {
-	m.client.observeRoot(update.State)
+	m.root = update
 	if isMember := update.State.Assignment.Root.HasMember(m.id); isMember != m.isRootMember {
 		m.recordUsage()
 		m.isRootMember = isMember
@@ -102,7 +174,7 @@ func (m *machine) recordUsage() {
 	}
 	root, all, previous := m.world.GetTraffic(m.id, rootKinds...), m.world.GetTraffic(m.id), m.total
 	m.total = usage{m.world.Elapsed(), [...]int{
-		counterRootBlocks:           int(m.client.root.Height),
+		counterRootBlocks:           int(m.root.State.Height),
 		counterRootBytesSent:        root.SentBytes,
 		counterRootBytesReceived:    root.ReceivedBytes,
 		counterRootMessagesSent:     root.SentMessages,
@@ -110,6 +182,7 @@ func (m *machine) recordUsage() {
 		counterOtherBytesSent:       all.SentBytes - root.SentBytes,
 		counterOtherMessagesSent:    all.SentMessages - root.SentMessages,
 		counterVerifications:        m.bls.VerifyCount,
+		counterCPUMillis:            int(m.processor.usedTime.Milliseconds()),
 	}}
 	if !m.isMeasuring {
 		return

@@ -3,6 +3,8 @@ package scale
 import (
 	"context"
 	"fmt"
+	"log/slog"
+	"math/rand/v2"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/genesis"
@@ -39,35 +41,44 @@ type network struct {
 	groups   []*group
 	machines []*machine // By validator ID.
 	elapsed  time.Duration
+	onStep   func() // Optional. It runs between the steps.
 }
 
 func newNetwork(options Options, limits []hardware.Limits) *network {
 	n := &network{options: options}
-	for index := range uint64(groupCount) {
+	for index := range uint64(min(groupCount, len(limits))) {
 		g := &group{world: hosttest.NewWorld(options.Seed*groupCount + index)}
 		g.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
-			n.machines[packet.From].sendPacket(packet, func() {
-				delay := hardware.ComputeRoundTrip(options.Seed, packet.From, packet.To) / 2
-				g.outbox = append(g.outbox, timedPacket{packet, g.world.Elapsed() + delay})
+			roundTrip := options.RoundTrip
+			if roundTrip == 0 {
+				roundTrip = hardware.ComputeRoundTrip(options.Seed, packet.From, packet.To)
+			}
+			n.machines[packet.From].sendPacket(packet, roundTrip, func() {
+				g.outbox = append(g.outbox, timedPacket{packet, g.world.Elapsed() + roundTrip/2})
 			})
 			return hosttest.BlockedLink() // The recipient may be in another world.
 		})
+		if options.Log != nil {
+			g.world.SetLogger(slog.New(slog.NewTextHandler(options.Log, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: g.replaceLogTime})))
+		}
 		n.groups = append(n.groups, g)
 	}
 	for id := range limits {
 		g := n.groups[id%groupCount]
-		m := newMachine(protocol.ValidatorID(id), g.world, limits[id])
+		m := newMachine(protocol.ValidatorID(id), &n.options, g.world, limits[id])
 		n.machines, g.machines = append(n.machines, m), append(g.machines, m)
 	}
 	return n
 }
 
 func (n *network) startValidators(ctx context.Context, initial *genesis.Network) error {
-	root := rootchain.NewGenesisState(initial.Genesis).WithApplyHook(new(stateCache).applyOnce)
-	blobs := &blobTable{indices: map[string]int{}}
+	attackers := drawValidators(rand.New(rand.NewPCG(n.options.Seed, 1)), nil, len(n.machines), n.options.AttackerShare)
+	cache := &stateCache{hasAttackers: len(attackers) > 0}
+	root := rootchain.NewGenesisState(initial.Genesis).WithApplyHook(cache.applyOnce)
+	inputs := &sharedInputs{initial, root, &blobTable{indices: map[string]int{}}, cache, attackers}
 	return parallel.Run(ctx, len(n.groups), func(index int) error {
 		for _, m := range n.groups[index].machines {
-			if err := m.startValidator(initial, root, blobs); err != nil {
+			if err := m.startValidator(inputs); err != nil {
 				return fmt.Errorf("start validator %d: %w", m.id, err)
 			}
 		}
@@ -75,11 +86,14 @@ func (n *network) startValidators(ctx context.Context, initial *genesis.Network)
 	})
 }
 
-func (n *network) getEpoch() (epoch protocol.Epoch) {
+func (n *network) getNewestRoot() *rootchain.Update {
+	newest := n.machines[0].root
 	for _, m := range n.machines {
-		epoch = max(epoch, m.client.root.Epoch)
+		if m.root.State.Height > newest.State.Height {
+			newest = m.root
+		}
 	}
-	return epoch
+	return newest
 }
 
 func (n *network) setMeasuring(isMeasuring bool) {
@@ -96,6 +110,9 @@ func (n *network) runFor(ctx context.Context, duration time.Duration) error {
 // runUntil runs steps until condition holds or timeout passes.
 func (n *network) runUntil(ctx context.Context, condition func() bool, timeout time.Duration) error {
 	for deadline := n.elapsed + timeout; n.elapsed < deadline && !condition(); {
+		if n.onStep != nil {
+			n.onStep()
+		}
 		if err := parallel.Run(ctx, len(n.groups), func(index int) error { return n.groups[index].runStep() }); err != nil {
 			return fmt.Errorf("at %v: %w", n.elapsed, err)
 		}
@@ -114,13 +131,25 @@ func (n *network) runUntil(ctx context.Context, condition func() bool, timeout t
 	return nil
 }
 
-// runStep fails if a validator stops or refuses a message, since nothing here is faulty.
+// replaceLogTime makes log records show the simulated time.
+func (g *group) replaceLogTime(_ []string, attribute slog.Attr) slog.Attr {
+	if attribute.Key == slog.TimeKey {
+		return slog.String(slog.TimeKey, fmt.Sprintf("%08.3f", g.world.Elapsed().Seconds()))
+	}
+	return attribute
+}
+
+// runStep fails if a validator stops itself, or refuses a message in a network without attackers.
 func (g *group) runStep() error {
 	g.world.RunFor(lookahead)
-	if refusals := g.world.GetHandlerErrors(); len(refusals) > 0 {
-		return refusals[0]
-	}
 	for _, m := range g.machines {
+		if m.options.AttackerShare == 0 {
+			if oversized := g.world.GetHandlerErrors(); len(oversized) > 0 {
+				return oversized[0]
+			} else if m.refusal != nil {
+				return m.refusal
+			}
+		}
 		if err := m.node.Err(); err != nil {
 			return fmt.Errorf("validator %d failed: %w", m.id, err)
 		}

@@ -1,94 +1,118 @@
 package scale
 
 import (
+	"math"
 	"time"
 
-	"github.com/salvora/salvora/internal/platform/crypto"
-	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
-	"github.com/salvora/salvora/protocol"
 )
 
-// CPU times on one core, from journal/root-fixed-cost.md and journal/bls-verification.md.
-const (
-	sendCost         = 20 * time.Microsecond
-	receiveCost      = 20 * time.Microsecond
-	receivedByteCost = 20 * time.Nanosecond
-	signCost         = 650 * time.Microsecond // With the fsync before it.
-	aggregateCost    = 7 * time.Microsecond   // For each signature.
-	challengeCost    = 2 * time.Millisecond   // Of a capacity probe.
-	verifyCost       = 220 * time.Microsecond
-	// batchCost is paid once by all verifications of one instant.
-	batchCost = 800 * time.Microsecond
-	// maxBacklog stands in for the work that a real validator skips when it is behind.
-	maxBacklog = time.Second
-)
+// timeSlice is the CPU time that one thread gets before the next ready thread's turn.
+const timeSlice = 500 * time.Microsecond
 
-// processor is a machine's CPU. Handlers run in no time, but packets wait until the work before them is paid for.
+// processor is a machine's CPU, which its threads share in round-robin order. A callback runs in no
+// time, but each of its effects, and the thread's next callback, waits for the CPU time charged before it.
 type processor struct {
-	crypto.BLS
-	world     *hosttest.World
-	cores     float64 // 0 means unlimited.
-	idleTime  time.Duration
-	batchTime time.Duration
+	world        *hosttest.World
+	cores        float64 // 0 means unlimited.
+	current      *thread // Whose callback is running, or nil.
+	readyThreads []*thread
+	busyCount    int // Of the cores.
+	usedTime     time.Duration
 }
 
-// addWork returns the time until the processor has done cost and all earlier work.
-func (p *processor) addWork(cost time.Duration) time.Duration {
-	if p.cores == 0 {
+// thread is an event loop or one background task.
+type thread struct {
+	processor  *processor
+	callbacks  []func()
+	steps      []step
+	unpaidTime time.Duration // The sum of the costs of steps.
+	isBusy     bool
+}
+
+// step is CPU time, and the optional effect that follows it.
+type step struct {
+	cost   time.Duration
+	effect func()
+}
+
+// addWork charges cost to the running callback.
+func (p *processor) addWork(cost time.Duration) { p.runAfterWork(cost, nil) }
+
+// runAfterWork calls effect once the running callback's earlier work and cost are paid for.
+func (p *processor) runAfterWork(cost time.Duration, effect func()) {
+	p.usedTime += cost
+	t := p.current
+	if t == nil || p.cores == 0 || cost == 0 && len(t.steps) == 0 {
+		if effect != nil {
+			effect()
+		}
+		return
+	}
+	t.unpaidTime += cost
+	if last := len(t.steps) - 1; last >= 0 && t.steps[last].effect == nil {
+		t.steps[last] = step{t.steps[last].cost + cost, effect}
+	} else {
+		t.steps = append(t.steps, step{cost, effect})
+	}
+}
+
+// scaleTime returns the time in which one thread alone gets cpuTime.
+func (p *processor) scaleTime(cpuTime time.Duration) time.Duration {
+	if cpuTime == 0 {
 		return 0
 	}
-	now := p.world.Elapsed()
-	p.idleTime = min(max(p.idleTime, now)+time.Duration(float64(cost)/min(p.cores, 1)), now+maxBacklog)
-	return p.idleTime - now
+	return time.Duration(float64(cpuTime) / min(p.cores, 1))
 }
 
-// runWork calls onDone once cost is paid for.
-func (p *processor) runWork(cost time.Duration, onDone func()) {
-	if delay := p.addWork(cost); delay > 0 {
-		p.world.After(delay, onDone)
+func (p *processor) startSlices() {
+	for len(p.readyThreads) > 0 && p.busyCount < int(math.Ceil(p.cores)) {
+		t := popFront(&p.readyThreads)
+		cost := min(t.steps[0].cost, timeSlice)
+		p.busyCount++
+		p.world.After(p.scaleTime(cost), func() {
+			p.busyCount--
+			t.steps[0].cost, t.unpaidTime = t.steps[0].cost-cost, t.unpaidTime-cost
+			t.continueWork()
+		})
+	}
+}
+
+// runCallback runs callback after the thread's earlier ones. It must not be called from a callback.
+func (t *thread) runCallback(callback func()) {
+	if t.callbacks = append(t.callbacks, callback); !t.isBusy {
+		t.continueWork()
+	}
+}
+
+// continueWork runs effects and callbacks until the thread is idle or needs CPU time.
+func (t *thread) continueWork() {
+	p := t.processor
+	t.isBusy = true
+	for len(t.steps) > 0 && t.steps[0].cost == 0 {
+		if effect := popFront(&t.steps).effect; effect != nil {
+			effect()
+		}
+	}
+	for len(t.steps) == 0 && len(t.callbacks) > 0 {
+		p.current = t
+		popFront(&t.callbacks)()
+		p.current = nil
+	}
+	if t.isBusy = len(t.steps) > 0; t.isBusy {
+		p.readyThreads = append(p.readyThreads, t)
+	}
+	p.startSlices()
+}
+
+// popFront removes the first element of a non-empty queue. An emptied queue keeps its capacity.
+func popFront[T any](queue *[]T) T {
+	first := (*queue)[0]
+	clear((*queue)[:1])
+	if len(*queue) == 1 {
+		*queue = (*queue)[:0]
 	} else {
-		onDone()
+		*queue = (*queue)[1:]
 	}
-}
-
-// Sign implements crypto.BLS.
-func (p *processor) Sign(key *crypto.BLSSecretKey, message []byte) crypto.BLSSignature {
-	p.addWork(signCost)
-	return p.BLS.Sign(key, message)
-}
-
-// Aggregate implements crypto.BLS.
-func (p *processor) Aggregate(signatures []crypto.BLSSignature) (crypto.BLSSignature, error) {
-	p.addWork(aggregateCost * time.Duration(len(signatures)))
-	return p.BLS.Aggregate(signatures)
-}
-
-// Verify implements crypto.BLS.
-func (p *processor) Verify(keys []crypto.BLSPublicKey, message []byte, signature crypto.BLSSignature) error {
-	if now := p.world.Elapsed(); now != p.batchTime {
-		p.batchTime = now
-		p.addWork(batchCost)
-	}
-	p.addWork(verifyCost)
-	return p.BLS.Verify(keys, message, signature)
-}
-
-// timedHost advances a loop's clocks by the unpaid work, so that a root member can measure its own speed.
-type timedHost struct {
-	host.Host
-	processor *processor
-}
-
-// Now implements host.Host.
-func (h timedHost) Now() protocol.Timestamp {
-	return hosttest.StartTime.Add(h.processor.world.Elapsed() + h.processor.addWork(0))
-}
-
-// Elapsed implements host.Host.
-func (h timedHost) Elapsed() time.Duration { return h.Host.Elapsed() + h.processor.addWork(0) }
-
-// After implements host.Host.
-func (h timedHost) After(delay time.Duration, callback func()) (cancel func()) {
-	return h.Host.After(delay+h.processor.addWork(0), callback)
+	return first
 }

@@ -8,6 +8,8 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/salvora/salvora/internal/command/bench"
+	"github.com/salvora/salvora/internal/platform/hardware"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -44,6 +46,7 @@ type Rates struct {
 	OtherBytesSent       Distribution `json:"other_bytes_sent"`
 	OtherMessagesSent    Distribution `json:"other_messages_sent"`
 	BLSVerifications     Distribution `json:"bls_verifications"`
+	CPUMillis            Distribution `json:"cpu_ms"`
 }
 
 // ratesRow names a field of Rates.
@@ -62,6 +65,7 @@ func (r *Rates) listRows() [counterCount]ratesRow {
 		counterOtherBytesSent:       {"other bytes sent", &r.OtherBytesSent},
 		counterOtherMessagesSent:    {"other messages sent", &r.OtherMessagesSent},
 		counterVerifications:        {"BLS verifications", &r.BLSVerifications},
+		counterCPUMillis:            {"CPU ms", &r.CPUMillis},
 	}
 }
 
@@ -80,32 +84,37 @@ type Report struct {
 	CommitteeCount int   `json:"committees"`
 	RootSize       int   `json:"root_size"`
 	RoundMS        int64 `json:"round_ms"`
-	ReshuffleCount int   `json:"reshuffle_count"`
 
-	Submitted int          `json:"submitted"`
-	Settled   int          `json:"settled"`
-	CommitMS  Distribution `json:"commit_ms"`
-	SettleMS  Distribution `json:"settle_ms"` // Of the settled transfers.
+	bench.Latencies
+	// Burst describes the transfers of Options.BurstRate, which the other figures exclude.
+	Burst          bench.Summary `json:"burst,omitzero"`
+	ReshuffleCount int           `json:"reshuffle_count"`
+	RefusalCount   int           `json:"refusal_count"` // Of the answers busy and unknown.
+	// CPUMillisByClass is per second and validator.
+	CPUMillisByClass map[string]Distribution `json:"cpu_ms_by_class"`
 
 	RootMembers Rates `json:"root_members"`
 	Followers   Rates `json:"followers"` // The validators outside the root committee.
 }
 
 func buildReport(options Options, parameters protocol.Parameters, machines []*machine) *Report {
-	var commits, settlements []time.Duration
 	var members, followers []usage
+	cpuMillis := map[string][]float64{}
 	for _, m := range machines {
-		commits, settlements = append(commits, m.client.commitLatencies...), append(settlements, m.client.settleLatencies...)
 		members, followers = append(members, m.memberUsage), append(followers, m.followerUsage)
+		total := m.memberUsage.counters[counterCPUMillis] + m.followerUsage.counters[counterCPUMillis]
+		cpuMillis[m.class] = append(cpuMillis[m.class], float64(total)/options.Duration.Seconds())
 	}
-	convertToMilliseconds := func(latency time.Duration) float64 { return float64(latency.Milliseconds()) }
 	minDuration := min(options.Duration, parameters.EpochDuration) / 2
-	return &Report{
+	report := &Report{
 		ValidatorCount: len(machines), CommitteeCount: parameters.ShardCount, RootSize: parameters.RootSize,
-		RoundMS: parameters.RootInterval.Milliseconds(), Settled: len(settlements),
-		CommitMS: summarizeValues(commits, convertToMilliseconds), SettleMS: summarizeValues(settlements, convertToMilliseconds),
+		RoundMS: parameters.RootInterval.Milliseconds(), CPUMillisByClass: map[string]Distribution{},
 		RootMembers: computeRates(members, minDuration), Followers: computeRates(followers, minDuration),
 	}
+	for _, class := range hardware.ListClasses() {
+		report.CPUMillisByClass[class.Limits.Class] = summarizeValues(cpuMillis[class.Limits.Class], func(value float64) float64 { return value })
+	}
+	return report
 }
 
 // WriteText writes the report as a table.
@@ -114,11 +123,25 @@ func (r *Report) WriteText(output io.Writer) error {
 	writeRow := func(label string, d Distribution) {
 		fmt.Fprintf(table, "%s\t%.1f\t%.1f\t%.1f\t%.1f\n", label, d.Mean, d.P50, d.P99, d.Max)
 	}
-	fmt.Fprintf(table, "Simulated %d validators, %d committees, a root of %d and %d ms rounds; stand-in BLS, no block execution time\n",
+	fmt.Fprintf(table, "Simulated %d validators, %d committees, a root of %d and %d ms rounds; stand-in BLS\n",
 		r.ValidatorCount, r.CommitteeCount, r.RootSize, r.RoundMS)
-	fmt.Fprintf(table, "Settled %d of %d transfers; reshuffles: %d\n\tMean\tp50\tp99\tMax\n", r.Settled, r.Submitted, r.ReshuffleCount)
-	writeRow("Committed after, ms", r.CommitMS)
-	writeRow("Settled after, ms", r.SettleMS)
+	fmt.Fprintf(table, "Settled %d of %d transfers; expired %d, rejected %d, unresolved %d; refusals %d; reshuffles at %v s\n",
+		r.Settled, r.Submitted, r.Expired, r.Rejected, r.Unresolved, r.RefusalCount, r.ReshuffleImpact.SwitchSeconds)
+	fmt.Fprintf(table, "Committed after, ms: p50 %.0f, p99 %.0f\n", r.CommitP50Millis, r.CommitP99Millis)
+	fmt.Fprintf(table, "Settled after, ms: p50 %.0f, p99 %.0f, max %.0f; worst committee's p99 %.0f\n",
+		r.SettleP50Millis, r.SettleP99Millis, r.SettleMaxMillis, r.WorstCommitteeSettleP99Millis)
+	if b := r.Burst; b.Submitted > 0 {
+		fmt.Fprintf(table, "Burst: settled %d of %d, expired %d; p99 %.0f ms\n", b.Settled, b.Submitted, b.Expired, b.SettleP99Millis)
+	}
+	fmt.Fprintf(table, "p99 by %v window, ms:", bench.WindowDuration)
+	for _, window := range r.Windows {
+		fmt.Fprintf(table, " %.0f", window.SettleP99Millis)
+	}
+	fmt.Fprintf(table, "\np99 by second, ms: %.0f\nSettled by second: %.0f\n\tMean\tp50\tp99\tMax\n",
+		r.ReshuffleImpact.SettleP99MillisBySecond, r.ReshuffleImpact.SettledBySecond)
+	for _, class := range hardware.ListClasses() {
+		writeRow("Class "+class.Limits.Class+": CPU ms/s", r.CPUMillisByClass[class.Limits.Class])
+	}
 	for _, row := range r.RootMembers.listRows() {
 		writeRow("Root member: "+row.label+"/s", *row.distribution)
 	}

@@ -1,0 +1,118 @@
+package scale
+
+import (
+	"time"
+
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/service/compute"
+	"github.com/salvora/salvora/protocol"
+)
+
+// CPU times on one core with AVX-512, from journal/root-fixed-cost.md and journal/bls-verification.md.
+// The costs of one transfer, with its credit and its bytes, add up to the measured 22 us per member.
+const (
+	sendCost         = 20 * time.Microsecond
+	receiveCost      = 20 * time.Microsecond
+	receivedByteCost = 20 * time.Nanosecond
+	signCost         = 650 * time.Microsecond // With the fsync before it.
+	aggregateCost    = 7 * time.Microsecond   // For each signature.
+	challengeCost    = 2 * time.Millisecond   // Of a capacity probe.
+	verifyCost       = 220 * time.Microsecond
+	// batchCost is paid once by all verifications of one instant.
+	batchCost = 800 * time.Microsecond
+
+	payerSignatureCost      = 7 * time.Microsecond
+	payerSignatureBatchCost = 40 * time.Microsecond
+	blockCost               = 500 * time.Microsecond
+	debitCost               = 8 * time.Microsecond
+	creditCost              = 3 * time.Microsecond
+	// entryCost is what a transfer of a client's stream costs outside the cores: TLS, HTTP and protobuf.
+	entryCost = 20 * time.Microsecond
+)
+
+// timedBLS charges the CPU time of real BLS operations.
+type timedBLS struct {
+	crypto.BLS
+	processor *processor
+	batchTime time.Duration
+}
+
+// Sign implements crypto.BLS.
+func (b *timedBLS) Sign(key *crypto.BLSSecretKey, message []byte) crypto.BLSSignature {
+	b.processor.addWork(signCost)
+	return b.BLS.Sign(key, message)
+}
+
+// Aggregate implements crypto.BLS.
+func (b *timedBLS) Aggregate(signatures []crypto.BLSSignature) (crypto.BLSSignature, error) {
+	b.processor.addWork(aggregateCost * time.Duration(len(signatures)))
+	return b.BLS.Aggregate(signatures)
+}
+
+// Verify implements crypto.BLS.
+func (b *timedBLS) Verify(keys []crypto.BLSPublicKey, message []byte, signature crypto.BLSSignature) error {
+	if now := b.processor.world.Elapsed(); now != b.batchTime {
+		b.batchTime = now
+		b.processor.addWork(batchCost)
+	}
+	b.processor.addWork(verifyCost)
+	return b.BLS.Verify(keys, message, signature)
+}
+
+// timedEngine is a host that charges the CPU time of the payment load, and takes results from a cache.
+type timedEngine struct {
+	host.Host
+	processor *processor
+	cache     *stateCache
+}
+
+var _ compute.Engine = timedEngine{}
+
+// VerifyTransfers implements compute.Engine.
+func (e timedEngine) VerifyTransfers(transfers []*protocol.Transfer) []int {
+	e.chargeSignatures(len(transfers))
+	if !e.cache.hasAttackers {
+		return nil
+	}
+	return compute.Direct{}.VerifyTransfers(transfers)
+}
+
+// VerifyBlock implements compute.Engine.
+func (e timedEngine) VerifyBlock(block *protocol.CheckedBlock) []int {
+	e.chargeSignatures(len(block.Body.Transfers))
+	if !e.cache.hasAttackers {
+		return nil
+	}
+	return e.cache.verifyOnce(block)
+}
+
+// BuildBlock implements compute.Engine.
+func (e timedEngine) BuildBlock(parent *ledger.State, view ledger.RootView, draft ledger.Draft) (*ledger.Execution, []ledger.Exclusion) {
+	execution, exclusions := compute.Direct{}.BuildBlock(parent, view, draft)
+	e.chargeExecution(parent, execution)
+	return execution, exclusions
+}
+
+// ExecuteBlock implements compute.Engine.
+func (e timedEngine) ExecuteBlock(parent *ledger.State, block *protocol.CheckedBlock) (*ledger.Execution, error) {
+	execution, err := e.cache.executeOnce(parent, block)
+	if err == nil {
+		e.chargeExecution(parent, execution)
+	}
+	return execution, err
+}
+
+func (e timedEngine) chargeSignatures(count int) {
+	e.processor.addWork(payerSignatureBatchCost + payerSignatureCost*time.Duration(count))
+}
+
+func (e timedEngine) chargeExecution(parent *ledger.State, execution *ledger.Execution) {
+	header := &execution.Block.Header
+	cost := blockCost + debitCost*time.Duration(header.TransferCount)
+	for source, cursor := range header.Cursors {
+		cost += creditCost * time.Duration(cursor-parent.Header().Cursors[source])
+	}
+	e.processor.addWork(cost)
+}
