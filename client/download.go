@@ -111,7 +111,7 @@ func (d *stateDownload) run(ctx context.Context) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return d.visit(groupCtx, first) })
 	for index := 1; index < first.Count && groupCtx.Err() == nil; index++ {
-		isReplayChunk := index >= first.ReplayStart && index < first.Count-len(d.header.Sent)
+		isReplayChunk := index >= first.ReplayStart && index < first.ReplayEnd
 		if index >= first.SlotChunkCount && isReplayChunk != d.isReplayRead {
 			continue
 		}

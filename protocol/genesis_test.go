@@ -43,7 +43,7 @@ func TestParseGenesisNamesCause(t *testing.T) {
 		`unknown field "fees"`:              strings.Replace(text, `"fee"`, `"fees"`, 1),
 		`amount "0.5"`:                      strings.Replace(text, `"fee": "0"`, `"fee": "0.5"`, 1),
 		"BLS public key has 193 characters": strings.Replace(text, `"voting_key": "`, `"voting_key": "0`, 1),
-		"genesis version is 0, expected 1":  "{}",
+		"genesis version is 0, expected 2":  "{}",
 	} {
 		_, err := protocol.ParseGenesis([]byte(contents))
 		require.ErrorContains(t, err, expected)
@@ -101,7 +101,7 @@ func TestComputeEpochRisk(t *testing.T) {
 	} {
 		parameters := protocol.DefaultParameters(test.validatorCount, test.shardCount, time.Minute)
 		require.NoError(t, parameters.Validate())
-		require.Equal(t, test.expectedRootSize, parameters.RootSize)
+		require.Equal(t, test.expectedRootSize, parameters.GetRootSize(test.validatorCount))
 		require.InEpsilon(t, test.expectedRisk, parameters.ComputeEpochRisk(test.validatorCount), 0.001)
 	}
 }

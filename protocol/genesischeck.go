@@ -38,12 +38,16 @@ func (g *Genesis) Validate() error {
 	if g.DevelopmentAccountCount > 0 {
 		return fmt.Errorf("production network has %d development accounts, whose keys are public", g.DevelopmentAccountCount)
 	}
+	if validatorCount < MinProductionValidators {
+		return fmt.Errorf("%w: %d validators, expected at least %d; add validators or mark the network as a development network",
+			ErrUnsafeCommittees, validatorCount, MinProductionValidators)
+	}
 	if risk := parameters.ComputeEpochRisk(validatorCount); risk > MaxEpochRisk {
 		return fmt.Errorf("%w: %d validators in %d committees with a root of %d have a forgery or fork risk of %.1e "+
 			"per epoch, above the limit of %.0e; enlarge the committees or mark the network as a development network",
-			ErrUnsafeCommittees, validatorCount, parameters.ShardCount, parameters.RootSize, risk, MaxEpochRisk)
+			ErrUnsafeCommittees, validatorCount, parameters.ShardCount, parameters.GetRootSize(validatorCount), risk, MaxEpochRisk)
 	}
-	if risk := parameters.computeBeaconRisk(); risk > MaxEpochRisk {
+	if risk := parameters.computeBeaconRisk(validatorCount); risk > MaxEpochRisk {
 		return fmt.Errorf("%w: attackers capture a beacon of %d holders with probability %.1e, above the limit of %.0e",
 			ErrUnsafeCommittees, parameters.BeaconSize, risk, MaxEpochRisk)
 	}

@@ -22,12 +22,13 @@ const (
 // Parameters are the constants of one network, fixed at genesis.
 type Parameters struct {
 	ShardCount       int      `json:"shard_count"`
-	RootSize         int      `json:"root_size"`          // Seats of the root committee.
+	RootSize         int      `json:"root_size"`          // Least seats of the root committee; see GetRootSize.
 	BeaconSize       int      `json:"beacon_size"`        // Holders of the beacon key, drawn from the root committee.
 	CohortCount      int      `json:"cohort_count"`       // One cohort is reassigned each epoch.
 	WindowEpochs     int      `json:"window_epochs"`      // Epochs of evidence in a score.
 	Development      bool     `json:"development"`        // Permits unsafe committee sizes and development accounts.
 	Fee              Amount   `json:"fee"`                // For each payee.
+	AccountPrice     Amount   `json:"account_price"`      // Locked in each account, or paid for a new payee.
 	Bond             Amount   `json:"bond"`               // The price of a seat (S13).
 	MaxCreditBacklog Position `json:"max_credit_backlog"` // Unapplied credits above which a destination is busy.
 	// MinCodedBlockSize is the payload size from which a block is sent as erasure-coded fragments. 0 sends every
@@ -40,43 +41,45 @@ type Parameters struct {
 	MaxEpochMoves     int  `json:"max_epoch_moves"` // Slot moves that may start in one epoch.
 	MinHotRate        int  `json:"min_hot_rate"`    // Transfers per second below which a shard keeps its slots.
 
-	EpochDuration     time.Duration `json:"epoch_duration_ns"`
-	TermDuration      time.Duration `json:"term_duration_ns"`
-	SampleInterval    time.Duration `json:"sample_interval_ns"`     // Between blocks whose votes are evidence.
-	RootInterval      time.Duration `json:"root_interval_ns"`       // Between root blocks.
-	RootTimeout       time.Duration `json:"root_timeout_ns"`        // Until root members nullify a view.
-	BlockInterval     time.Duration `json:"block_interval_ns"`      // Between blocks of a shard under load.
-	IdleBlockInterval time.Duration `json:"idle_block_interval_ns"` // Between empty blocks of a shard.
-	LeaderTimeout     time.Duration `json:"leader_timeout_ns"`      // Until members time out a shard leader.
-	LoadWindow        time.Duration `json:"load_window_ns"`         // Over which the planner of slot moves measures load.
+	EpochDuration time.Duration `json:"epoch_duration_ns"`
+	// ShortEpochDuration is the length of the first WindowEpochs epochs, which must balance the committees soon.
+	// Repair epochs and the deadlines of movers and key generations scale with it, not with EpochDuration.
+	ShortEpochDuration time.Duration `json:"short_epoch_duration_ns"`
+	TermDuration       time.Duration `json:"term_duration_ns"`
+	SampleInterval     time.Duration `json:"sample_interval_ns"`     // Between blocks whose votes are evidence.
+	RootInterval       time.Duration `json:"root_interval_ns"`       // Between root blocks.
+	RootTimeout        time.Duration `json:"root_timeout_ns"`        // Until root members nullify a view.
+	BlockInterval      time.Duration `json:"block_interval_ns"`      // Between blocks of a shard under load.
+	IdleBlockInterval  time.Duration `json:"idle_block_interval_ns"` // Between empty blocks of a shard.
+	LeaderTimeout      time.Duration `json:"leader_timeout_ns"`      // Until members time out a shard leader.
+	LoadWindow         time.Duration `json:"load_window_ns"`         // Over which the planner of slot moves measures load.
 }
 
-// DefaultParameters returns the parameters of a production network without fees or bonds. The root
-// committee has every validator up to 400, then 400 of 1,000, rising to 600 of 4,000.
+// DefaultParameters returns the parameters of a production network without fees or bonds.
 func DefaultParameters(validatorCount, shardCount int, epochDuration time.Duration) Parameters {
 	round := 250 * time.Millisecond
 	if validatorCount > 400 {
 		round *= 2
 	}
 	return Parameters{
-		ShardCount:        shardCount,
-		RootSize:          min(validatorCount, 400+max(validatorCount-1000, 0)/15, 600),
-		BeaconSize:        min(max(validatorCount/max(shardCount, 1), 1), 100),
-		CohortCount:       4,
-		WindowEpochs:      8,
-		MaxCreditBacklog:  4 * MaxBlockCredits,
-		MaxEpochMoves:     8,
-		MinHotRate:        200,
-		MinCodedBlockSize: 32 << 10,
-		EpochDuration:     epochDuration,
-		TermDuration:      min(max(epochDuration/3, 3*time.Second), 20*time.Second).Truncate(time.Millisecond),
-		SampleInterval:    (epochDuration / 8).Truncate(time.Millisecond),
-		RootInterval:      round,
-		RootTimeout:       4 * round,
-		BlockInterval:     round,
-		IdleBlockInterval: 3 * round,
-		LeaderTimeout:     8 * round,
-		LoadWindow:        16 * round,
+		ShardCount:         shardCount,
+		BeaconSize:         min(max(validatorCount/max(shardCount, 1), 1), 100),
+		CohortCount:        4,
+		WindowEpochs:       8,
+		MaxCreditBacklog:   4 * MaxBlockCredits,
+		MaxEpochMoves:      8,
+		MinHotRate:         200,
+		MinCodedBlockSize:  32 << 10,
+		EpochDuration:      epochDuration,
+		ShortEpochDuration: epochDuration,
+		TermDuration:       min(max(epochDuration/3, 3*time.Second), 20*time.Second).Truncate(time.Millisecond),
+		SampleInterval:     (epochDuration / 8).Truncate(time.Millisecond),
+		RootInterval:       round,
+		RootTimeout:        4 * round,
+		BlockInterval:      round,
+		IdleBlockInterval:  3 * round,
+		LeaderTimeout:      8 * round,
+		LoadWindow:         16 * round,
 	}
 }
 
@@ -90,6 +93,7 @@ func (p *Parameters) Code(c *codec.Codec) {
 	c.Bool(&p.Development)
 	c.Bool(&p.UniformAssignment)
 	codec.Uint(c, &p.Fee)
+	codec.Uint(c, &p.AccountPrice)
 	codec.Uint(c, &p.Bond)
 	codec.Uint(c, &p.MaxCreditBacklog)
 	codec.Uint(c, &p.MinCodedBlockSize)
@@ -109,6 +113,7 @@ type namedDuration struct {
 func (p *Parameters) listDurations() []namedDuration {
 	return []namedDuration{
 		{"epoch duration", &p.EpochDuration},
+		{"short epoch duration", &p.ShortEpochDuration},
 		{"term duration", &p.TermDuration},
 		{"sample interval", &p.SampleInterval},
 		{"root interval", &p.RootInterval},
@@ -124,11 +129,12 @@ func (p *Parameters) listDurations() []namedDuration {
 func (p Parameters) Validate() error {
 	errs := []error{
 		checkRange("shard count", p.ShardCount, 1, MaxShards),
-		checkRange("root size", p.RootSize, 1, MaxCommitteeSize),
+		checkRange("root size", p.RootSize, 0, MaxCommitteeSize),
 		checkRange("beacon size", p.BeaconSize, 1, crypto.MaxShareCount),
 		checkRange("cohort count", p.CohortCount, 1, maxCohorts),
 		checkRange("window epochs", p.WindowEpochs, 1, MaxWindowEpochs),
 		checkRange("fee", p.Fee, 0, MaxAmount/MaxBlockPayments),
+		checkRange("account price", p.AccountPrice, 0, MaxAmount/MaxBlockPayments),
 		checkRange("bond", p.Bond, 0, MaxAmount/MaxValidators),
 		checkRange("min coded block size", p.MinCodedBlockSize, 0, MaxPayloadSize),
 		checkRange("max credit backlog", p.MaxCreditBacklog, 1, maxCreditBacklog),
@@ -157,7 +163,7 @@ func (p Parameters) ValidateFor(validatorCount int) error {
 		checkRange("validator count", validatorCount, 1, MaxValidators),
 		p.Validate(),
 		checkRange("validator count", validatorCount, p.ShardCount, p.ShardCount*MaxCommitteeSize),
-		checkRange("root size", p.RootSize, 1, validatorCount),
+		checkRange("root size", p.RootSize, 0, validatorCount),
 	)
 }
 
@@ -166,6 +172,11 @@ func checkRange[T cmp.Ordered](name string, value, minimum, maximum T) error {
 		return fmt.Errorf("%s %v is outside the range [%v, %v]", name, value, minimum, maximum)
 	}
 	return nil
+}
+
+// GetSpendableAmount returns the part of an account's balance that payments and their fees may take.
+func (p *Parameters) GetSpendableAmount(balance Amount) Amount {
+	return balance - min(balance, p.AccountPrice)
 }
 
 // GetNextRoundStart returns the first time after timestamp at which a root leader proposes, if it can.

@@ -6,8 +6,12 @@ import (
 	"github.com/salvora/salvora/internal/platform/merkle"
 )
 
-// CheckpointInterval is the largest distance between two checkpoints of a shard, in blocks.
-const CheckpointInterval = 1024
+const (
+	// CheckpointLogSize is the ShardHeader.LogSize after which the next block is a checkpoint.
+	CheckpointLogSize = 64 << 20
+	// MinLoggedBlockSize is what an empty block adds to ShardHeader.LogSize, for its fixed cost in a replay.
+	MinLoggedBlockSize = 4 << 10
+)
 
 // ShardHeader commits to a shard block's body and to the state after it.
 type ShardHeader struct {
@@ -27,6 +31,8 @@ type ShardHeader struct {
 	StateRoot     Hash       // Commits to the slots that the shard owns.
 	OutboxRoot    Hash       // The list tree of the stream digests, by destination.
 	Fees          Amount     // Paid to the treasury since genesis.
+	TransferBurst uint32     // Transfers beyond the rate limit of a shard, as of this block.
+	LogSize       uint32     // See ComputeLogSize.
 	Sent          []Position // Credits appended since genesis, by destination; 0 at index Shard.
 	Cursors       []Position // Credits applied since genesis, by source; 0 at index Shard.
 	Treasury      TreasuryFlow
@@ -52,6 +58,8 @@ func (h *ShardHeader) Code(c *codec.Codec) {
 	h.StateRoot.Code(c)
 	h.OutboxRoot.Code(c)
 	codec.Uint(c, &h.Fees)
+	codec.Uint(c, &h.TransferBurst)
+	codec.Uint(c, &h.LogSize)
 	codec.UintList(c, &h.Sent, MaxShards)
 	codec.UintList(c, &h.Cursors, MaxShards)
 	h.Treasury.Code(c)
@@ -67,10 +75,19 @@ func (h *ShardHeader) Reference() BlockReference {
 	return BlockReference{Shard: h.Shard, Epoch: h.Epoch, Term: h.Term, Height: h.Height, Hash: h.Hash()}
 }
 
-// IsCheckpoint reports whether members keep a snapshot of the state after header: at the first block
-// of each epoch and at each multiple of CheckpointInterval. parent may be nil at height 0.
+// IsCheckpoint reports whether members keep a snapshot of the state after header: at the first block of each
+// epoch, and when a restart would otherwise replay over CheckpointLogSize. parent may be nil at height 0.
 func IsCheckpoint(parent, header *ShardHeader) bool {
-	return header.Height%CheckpointInterval == 0 || header.Epoch != parent.Epoch
+	return header.Height == 0 || header.Epoch != parent.Epoch || parent.LogSize >= CheckpointLogSize
+}
+
+// ComputeLogSize returns header.LogSize: the bytes of the blocks from the latest checkpoint through header.
+func ComputeLogSize(parent, header *ShardHeader) uint32 {
+	size := MinLoggedBlockSize + header.PayloadSize
+	if IsCheckpoint(parent, header) {
+		return size
+	}
+	return parent.LogSize + size
 }
 
 // BlockReference identifies a shard block. Two signed references show a conflict without the headers.
@@ -133,6 +150,8 @@ type ShardBody struct {
 	SlotChanges  []SlotChange // Those that the root chain has made since the parent's RootHeight.
 	SlotExports  []SlotExport // Of the moves from the shard that are frozen at RootHeight.
 	SlotImport   *SlotImport  // May be nil.
+	// AccountCharges has the index of a transfer for each new payee that cost it Parameters.AccountPrice.
+	AccountCharges []uint32
 }
 
 // Code implements codec.Value.
@@ -145,6 +164,7 @@ func (b *ShardBody) Code(c *codec.Codec) {
 	codec.List(c, &b.SlotChanges, MaxConcurrentMoves)
 	codec.List(c, &b.SlotExports, MaxConcurrentMoves)
 	codec.Optional(c, &b.SlotImport)
+	codec.UintList(c, &b.AccountCharges, MaxBlockPayments)
 }
 
 // ShardBlock is a block of one shard's chain.

@@ -37,7 +37,7 @@ func TestDeliveryEndCountsCredits(t *testing.T) {
 func TestIsCheckpoint(t *testing.T) {
 	parent := &protocol.ShardHeader{Epoch: 3}
 	require.True(t, protocol.IsCheckpoint(nil, &protocol.ShardHeader{}))
-	require.True(t, protocol.IsCheckpoint(parent, &protocol.ShardHeader{Epoch: 3, Height: 2048}))
+	require.True(t, protocol.IsCheckpoint(&protocol.ShardHeader{Epoch: 3, LogSize: protocol.CheckpointLogSize}, &protocol.ShardHeader{Epoch: 3, Height: 5}))
 	require.True(t, protocol.IsCheckpoint(parent, &protocol.ShardHeader{Epoch: 4, Height: 5}))
 	require.False(t, protocol.IsCheckpoint(parent, &protocol.ShardHeader{Epoch: 3, Height: 5}))
 }

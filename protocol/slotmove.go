@@ -170,7 +170,7 @@ type SlotImport struct {
 	StartHeight RootHeight // Of the move.
 	Stage       ImportStage
 	Slots       []Slot
-	Records     [TableCount][]byte // Concatenated in key order.
+	Records     [SlotTableCount][]byte // Concatenated in key order.
 }
 
 // Code implements codec.Value.

@@ -26,11 +26,11 @@ func drawSpecifiedRoot(genesis *protocol.Genesis) []protocol.ValidatorID {
 	for id := range genesis.Validators {
 		ids = append(ids, protocol.ValidatorID(id))
 	}
-	for index := range genesis.Parameters.RootSize {
+	for index := range genesis.Parameters.GetRootSize(len(ids)) {
 		offset, _ := bits.Mul64(random.Uint64(), uint64(len(ids)-index))
 		ids[index], ids[index+int(offset)] = ids[index+int(offset)], ids[index]
 	}
-	return slices.Sorted(slices.Values(ids[:genesis.Parameters.RootSize]))
+	return slices.Sorted(slices.Values(ids[:genesis.Parameters.GetRootSize(len(ids))]))
 }
 
 func TestS10FirstRootCommitteeMatchesSpecification(t *testing.T) {

@@ -19,8 +19,12 @@ const (
 	TableAccounts
 	// TableReplay maps a ReplayKey to the other fields of the Outcome.
 	TableReplay
+	// TablePayees is the set of AccountKeys in other shards for which this shard has charged the account price.
+	TablePayees
 	// TableCount is the number of tables.
 	TableCount
+	// SlotTableCount is the number of tables, from the first, whose records move with their slot.
+	SlotTableCount = TablePayees
 )
 
 const (
@@ -35,6 +39,7 @@ func (t Table) GetLayout() trie.Layout {
 	return [TableCount]trie.Layout{
 		TableAccounts: {KeySize: accountKeySize, RecordSize: accountKeySize + 8, PartitionBits: SlotBits, LeafCapacity: 20},
 		TableReplay:   {KeySize: replayKeySize, RecordSize: replayKeySize + crypto.HashSize + 8 + 8, PartitionBits: SlotBits, LeafCapacity: 12, IsInsertOnly: true},
+		TablePayees:   {KeySize: accountKeySize, RecordSize: accountKeySize, PartitionBits: 7, LeafCapacity: 28, IsInsertOnly: true},
 		TableSlots:    {KeySize: slotKeySize, RecordSize: slotKeySize + 8 + 8 + 4 + 2, PartitionBits: 7, LeafCapacity: 32},
 	}[t]
 }

@@ -50,7 +50,7 @@ func newClusterUpCommand() *cobra.Command {
 			}
 			options.CommitteeCount, options.EpochDuration = network.CommitteeCount, network.EpochDuration
 			options.RootSize, options.RootInterval, options.GenesisTime = network.RootSize, network.RootInterval, network.genesisTime
-			options.Fee, options.Bond = network.Fee, network.Bond
+			options.Fee, options.Bond, options.AccountPrice = network.Fee, network.Bond, network.AccountPrice
 			options.IsTreeOnly = network.IsTreeOnly
 			options.Progress = command.ErrOrStderr()
 			c, err := openOrCreateCluster(command.Context(), directory, options)
@@ -71,6 +71,7 @@ func newClusterUpCommand() *cobra.Command {
 		})
 	network.addFlags(command)
 	flags := command.Flags()
+	flags.BoolVar(&options.HasProductionDefaults, "production-defaults", false, "use the epoch lengths and the account price of a production network")
 	flags.IntVar(&options.ValidatorCount, "validators", 0, "number of validators, one process each")
 	flags.Uint64Var(&options.AccountCount, "accounts", 0, "number of development accounts, with 1,000,000 units each")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the validator keys, and of --hardware and --network")

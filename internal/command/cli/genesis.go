@@ -32,6 +32,7 @@ func newGenesisCommand() *cobra.Command {
 			if err := checkPositiveFlags(command, "committees", "epoch", "root-size", "round"); err != nil {
 				return err
 			}
+			network.HasProductionDefaults = !isDevelopment
 			specification := genesis.Specification{
 				Timestamp:  protocol.NewTimestamp(cmp.Or(network.genesisTime, time.Now())),
 				Parameters: network.GetParameters(len(paths)),

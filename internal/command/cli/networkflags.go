@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/protocol"
 )
 
 // networkFlags are the flags of every command that creates a network.
@@ -20,12 +21,16 @@ type networkFlags struct {
 func (f *networkFlags) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.IntVar(&f.CommitteeCount, "committees", 0, "number of committees, one for each shard")
-	flags.DurationVar(&f.EpochDuration, "epoch", 0, fmt.Sprintf("time between reshuffles (default %v)", genesis.DefaultEpochDuration))
-	flags.IntVar(&f.RootSize, "root-size", 0, "seats of the root committee (default: every validator up to 400, then up to 600)")
+	flags.DurationVar(&f.EpochDuration, "epoch", 0, fmt.Sprintf("time between reshuffles (default %v; %v on a development network)", genesis.ProductionEpochDuration, genesis.DefaultEpochDuration))
+	flags.IntVar(&f.RootSize, "root-size", 0, "least seats of the root committee; exact on a development network (default 400, and more as safety needs)")
 	flags.DurationVar(&f.RootInterval, "round", 0, "time between root blocks; timeouts scale with it (default 250ms, or 500ms above 400 validators)")
 	flags.BoolVar(&f.IsTreeOnly, "tree-only", false, "send large blocks through the relay tree too, not erasure-coded; needs fast uplinks")
 	flags.TextVar(&f.Fee, "fee", f.Fee, "`amount` charged for each payee, and paid to the validators")
 	flags.TextVar(&f.Bond, "bond", f.Bond, "`amount` that a seat costs; the first validators' bonds are added to the supply")
+	flags.Func("account-price", fmt.Sprintf("`amount` that stays in each account, and that a smaller payment to a new payee costs (default %d fees; 0 on a development network)", genesis.FeesPerAccount), func(text string) error {
+		f.AccountPrice = new(protocol.Amount)
+		return f.AccountPrice.UnmarshalText([]byte(text))
+	})
 	flags.Func("genesis-time", "genesis `time`, in Unix seconds or RFC 3339 (default: now)", func(text string) (err error) {
 		if seconds, err := strconv.ParseUint(text, 10, 33); err == nil {
 			f.genesisTime = time.Unix(int64(seconds), 0)

@@ -55,7 +55,8 @@ func (r *riskResult) computeRisk() error {
 	if err := parameters.ValidateFor(r.ValidatorCount); err != nil {
 		return err
 	}
-	r.RootSize, r.Risk = parameters.RootSize, parameters.ComputeRisk(r.ValidatorCount, r.AttackerShare)
+	parameters.Development = true // Takes --root-size as exact.
+	r.RootSize, r.Risk = parameters.GetRootSize(r.ValidatorCount), parameters.ComputeRisk(r.ValidatorCount, r.AttackerShare)
 	r.IsProductionSafe = parameters.ComputeEpochRisk(r.ValidatorCount) <= protocol.MaxEpochRisk
 	return nil
 }

@@ -17,17 +17,19 @@ const maxGenesisLead = time.Minute
 
 // Options describes a new cluster. Zero selects the default of each field after AccountCount.
 type Options struct {
-	ValidatorCount int
-	CommitteeCount int
-	AccountCount   uint64
-	EpochDuration  time.Duration
-	RootSize       int
-	RootInterval   time.Duration
-	Fee, Bond      protocol.Amount
-	Seed           uint64           // determines the validator keys, and their classes and positions in Profile
-	GenesisTime    time.Time        // default: now
-	Profile        hardware.Profile // default: no limits
-	IsTreeOnly     bool
+	ValidatorCount        int
+	CommitteeCount        int
+	AccountCount          uint64
+	EpochDuration         time.Duration
+	RootSize              int
+	RootInterval          time.Duration
+	Fee, Bond             protocol.Amount
+	AccountPrice          *protocol.Amount
+	HasProductionDefaults bool
+	Seed                  uint64           // determines the validator keys, and their classes and positions in Profile
+	GenesisTime           time.Time        // default: now
+	Profile               hardware.Profile // default: no limits
+	IsTreeOnly            bool
 	// UniformAssignment sets the parameter of that name.
 	UniformAssignment bool
 
@@ -45,6 +47,7 @@ type Options struct {
 func (o Options) getGenesisOptions() genesis.Options {
 	shape := genesis.Shape{
 		CommitteeCount: o.CommitteeCount, EpochDuration: o.EpochDuration, RootSize: o.RootSize, RootInterval: o.RootInterval, Fee: o.Fee, Bond: o.Bond,
+		AccountPrice: o.AccountPrice, HasProductionDefaults: o.HasProductionDefaults,
 		IsTreeOnly: o.IsTreeOnly,
 	}
 	parameters := shape.GetParameters(o.ValidatorCount)
@@ -91,10 +94,11 @@ func (c *Cluster) CheckOptions(options Options) error {
 		compareOption("committee count", options.CommitteeCount, parameters.ShardCount),
 		compareOption("account count", options.AccountCount, c.Genesis.DevelopmentAccountCount),
 		compareOption("epoch duration", options.EpochDuration, parameters.EpochDuration),
-		compareOption("root size", options.RootSize, parameters.RootSize),
+		compareOption("root size", options.RootSize, parameters.GetRootSize(len(c.Validators))),
 		compareOption("round interval", options.RootInterval, parameters.RootInterval),
 		compareOption("tree-only setting", options.IsTreeOnly, parameters.MinCodedBlockSize == 0),
 		compareOption("fee", options.Fee, parameters.Fee),
+		compareOption("account price", *cmp.Or(options.AccountPrice, &parameters.AccountPrice), parameters.AccountPrice),
 		compareOption("bond", options.Bond, parameters.Bond),
 		compareOption("genesis time", options.GenesisTime.Truncate(time.Millisecond).UTC(), c.Genesis.Timestamp.Time().UTC()),
 	}

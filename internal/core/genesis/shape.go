@@ -7,8 +7,14 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// DefaultEpochDuration applies when Shape.EpochDuration is zero.
-const DefaultEpochDuration = 30 * time.Second
+const (
+	// DefaultEpochDuration is the epoch of a development network, and the short epoch of a production network.
+	DefaultEpochDuration = 30 * time.Second
+	// ProductionEpochDuration keeps snapshots and epoch proofs rare.
+	ProductionEpochDuration = 30 * time.Minute
+	// FeesPerAccount is the default account price of a production network, in fees.
+	FeesPerAccount = 1000
+)
 
 // Shape holds the parameters that an operator chooses. Zero selects the default of each field after
 // CommitteeCount.
@@ -18,6 +24,9 @@ type Shape struct {
 	RootSize       int
 	RootInterval   time.Duration
 	Fee, Bond      protocol.Amount
+	AccountPrice   *protocol.Amount
+	// HasProductionDefaults selects long epochs after the first ones, and an account price.
+	HasProductionDefaults bool
 	// IsTreeOnly clears protocol.Parameters.MinCodedBlockSize.
 	IsTreeOnly bool
 }
@@ -25,9 +34,13 @@ type Shape struct {
 // GetParameters returns the default parameters adjusted to the shape. Block intervals and timeouts
 // stay the same multiples of the root interval.
 func (s Shape) GetParameters(validatorCount int) protocol.Parameters {
-	p := protocol.DefaultParameters(validatorCount, s.CommitteeCount, cmp.Or(s.EpochDuration, DefaultEpochDuration))
-	p.RootSize = cmp.Or(s.RootSize, p.RootSize)
-	p.Fee, p.Bond = s.Fee, s.Bond
+	epochDuration := cmp.Or(s.EpochDuration, DefaultEpochDuration)
+	p := protocol.DefaultParameters(validatorCount, s.CommitteeCount, epochDuration)
+	if s.HasProductionDefaults {
+		p = protocol.DefaultParameters(validatorCount, s.CommitteeCount, min(epochDuration, DefaultEpochDuration))
+		p.EpochDuration, p.AccountPrice = cmp.Or(s.EpochDuration, ProductionEpochDuration), FeesPerAccount*s.Fee
+	}
+	p.RootSize, p.Fee, p.Bond, p.AccountPrice = s.RootSize, s.Fee, s.Bond, *cmp.Or(s.AccountPrice, &p.AccountPrice)
 	if s.IsTreeOnly {
 		p.MinCodedBlockSize = 0
 	}

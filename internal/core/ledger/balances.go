@@ -31,6 +31,7 @@ type account struct {
 	owner      protocol.ShardID
 	isStored   bool
 	isModified bool
+	isPaidFor  bool // known to be covered by an account price
 }
 
 // resetChanges prepares b, which may be the zero value, for the block after parent.

@@ -57,6 +57,7 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 	var exclusions []Exclusion
 	body.Transfers, exclusions = e.transfers.applyTransfers(newCreditBudget(view, s.header), unfrozen, protocol.ComputeBodyHashes(unfrozen))
 	body.Results, body.Acknowledged = e.getResults(), s.getFinalCursors(view)
+	body.AccountCharges = e.transfers.accountCharges
 	block.Header.PayloadRoot, block.Header.PayloadSize = body.DeriveHashAndSize(e.getBodyHashes())
 	block.Header.TransferCount = uint32(len(body.Transfers))
 
@@ -129,6 +130,8 @@ func (s *State) ExecuteChecked(checked *protocol.CheckedBlock) (*Execution, erro
 		compareField("shard", header.Shard, derived.Shard),
 		compareField("height", header.Height, derived.Height),
 		compareField("fees", header.Fees, derived.Fees),
+		compareList("account charges", body.AccountCharges, e.transfers.accountCharges),
+		compareField("transfer burst", header.TransferBurst, derived.TransferBurst),
 		header.Treasury.CheckMatch(derived.Treasury),
 		compareList("sent", header.Sent, derived.Sent),
 		compareList("cursors", header.Cursors, derived.Cursors),
@@ -139,6 +142,7 @@ func (s *State) ExecuteChecked(checked *protocol.CheckedBlock) (*Execution, erro
 		compareField("outcome root", header.OutcomeRoot, derived.OutcomeRoot),
 		compareField("outbox root", header.OutboxRoot, derived.OutboxRoot),
 		compareField("state root", header.StateRoot, derived.StateRoot),
+		compareField("log size", header.LogSize, derived.LogSize),
 	); err != nil {
 		return nil, wrapBlockError(block, err)
 	}

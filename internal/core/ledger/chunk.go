@@ -25,8 +25,8 @@ type Chunk struct {
 	Index, Count int
 	// SlotChunkCount is the number of chunks, from index 0, that hold the slots table.
 	SlotChunkCount int
-	// ReplayStart is the index of the replay table's first chunk. The streams follow its last.
-	ReplayStart int
+	// ReplayStart and ReplayEnd bound the indices of the replay table's chunks.
+	ReplayStart, ReplayEnd int
 
 	stateRoot protocol.Hash
 	location  chunkLocation
@@ -167,6 +167,7 @@ func (c *Chunk) decodeContents(header *protocol.ShardHeader, data []byte) (err e
 	c.Index, c.Count, c.location = encoded.Index, countChunks(summary, len(header.Sent)), locateChunk(summary, encoded.Index)
 	c.SlotChunkCount = countTableChunks(summary.Tables[protocol.TableSlots])
 	c.ReplayStart = c.SlotChunkCount + countTableChunks(summary.Tables[protocol.TableAccounts])
+	c.ReplayEnd = c.ReplayStart + countTableChunks(summary.Tables[protocol.TableReplay])
 	switch table, offset := c.location.table, c.location.offset; {
 	case c.Index >= c.Count:
 		return fmt.Errorf("index %d is out of range for %d chunks", c.Index, c.Count)

@@ -10,7 +10,6 @@ var (
 	ErrUnknownPayer    = errors.New("payer account does not exist")
 	ErrFeeNotCovered   = errors.New("payer balance does not cover the fee")
 	ErrInvalidDeposit  = errors.New("a deposit must be one payment of exactly the bond")
-	ErrReplayTableFull = errors.New("replay table is full")
 	ErrDestinationBusy = errors.New("payee's shard is not accepting credits")
 	ErrBlockFull       = errors.New("block is full")
 	ErrSlotFrozen      = errors.New("slot of the payer or of a payee is moving to another shard")
@@ -24,5 +23,5 @@ var (
 
 // IsBusy reports whether err is backpressure: the same transfer can be admitted once load drops.
 func IsBusy(err error) bool {
-	return errors.Is(err, ErrReplayTableFull) || errors.Is(err, ErrDestinationBusy) || errors.Is(err, ErrBlockFull) || errors.Is(err, ErrSlotFrozen)
+	return errors.Is(err, ErrDestinationBusy) || errors.Is(err, ErrBlockFull) || errors.Is(err, ErrSlotFrozen)
 }

@@ -79,6 +79,8 @@ func (e *executor) finishBlock(header protocol.ShardHeader, acknowledged []proto
 	header.Network, header.Shard = parent.header.Network, parent.header.Shard
 	header.Height, header.Parent = parent.header.Height+1, parent.headerHash
 	header.Fees = parent.header.Fees + e.transfers.fees
+	header.TransferBurst = uint32(MaxTransferBurst - e.transfers.allowance + len(e.transfers.outcomes))
+	header.LogSize = protocol.ComputeLogSize(parent.header, &header)
 	header.Treasury = parent.header.Treasury.AddBlock(e.transfers.depositors, parent.config.Parameters.Bond, e.payouts)
 	header.Sent, header.Cursors = slices.Clone(parent.header.Sent), e.inbox.cursors
 
@@ -87,6 +89,7 @@ func (e *executor) finishBlock(header protocol.ShardHeader, acknowledged []proto
 	accountRecords, credits := e.balances.splitChanges()
 	state.putRecords(protocol.TableAccounts, accountRecords)
 	state.putRecords(protocol.TableReplay, e.transfers.replayRecords)
+	state.putRecords(protocol.TablePayees, e.transfers.payeeRecords)
 	header.Slots = state.finishSlots(header.Height, header.Timestamp)
 	for peer := range state.streams {
 		next := parent.streams[peer].pruneBatches(acknowledged[peer])

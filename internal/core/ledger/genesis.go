@@ -68,8 +68,7 @@ func (s *State) BindGenesis(genesis *protocol.Genesis) *State {
 
 func newEmptyState(shardCount int) *State {
 	state := &State{
-		replayLimits: replayLimits{tableEntries: MaxReplayEntries, slotEntries: MaxSlotReplayEntries},
-		streams:      make([]stream, shardCount),
+		streams: make([]stream, shardCount),
 	}
 	for table := range protocol.TableCount {
 		state.tables[table] = trie.New(table.GetLayout())

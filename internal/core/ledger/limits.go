@@ -4,11 +4,12 @@ import "github.com/salvora/salvora/protocol"
 
 // These limits decide which blocks are valid, so all validators must agree on them.
 const (
-	// MaxReplayEntries is the size of the replay table at which a shard admits no transfer. It is
-	// compared with the parent state, so one block's entries may exceed it.
-	MaxReplayEntries = 1 << 22
-	// MaxSlotReplayEntries is the same limit for one slot. It keeps one payer from filling the table.
-	MaxSlotReplayEntries = MaxReplayEntries / 4
+	// MaxTransferRate is the transfers per second of block time that a shard admits. A replay entry lives for at
+	// most MaxValidity, ReplayGraceTime and a sweep, so the table stays below about 6.5 million entries.
+	MaxTransferRate = 1 << 15
+	// MaxTransferBurst is how far a shard may run ahead of MaxTransferRate. It exceeds a pipeline of full
+	// blocks, which share one block time while the root stalls.
+	MaxTransferBurst = 4 * MaxTransferRate
 	// MaxOutboxCredits bounds the unacknowledged credits of one stream, so that its snapshot chunk
 	// fits in protocol.MaxMessageSize.
 	MaxOutboxCredits = 16 * protocol.MaxBlockPayments
@@ -21,9 +22,3 @@ const (
 	// still fits in protocol.MaxPayloadSize.
 	MaxBlockDeliveries = 2 * protocol.MaxShards
 )
-
-// replayLimits holds MaxReplayEntries and MaxSlotReplayEntries in a State, where tests can lower them.
-type replayLimits struct {
-	tableEntries int
-	slotEntries  int
-}

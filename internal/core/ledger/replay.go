@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/salvora/salvora/internal/platform/trie"
@@ -45,15 +44,9 @@ func (s *State) sweepReplayTable(height protocol.Height, now protocol.Timestamp)
 	})
 }
 
-// checkReplayCapacity returns an error unless the table can take a new entry in the slot (S7).
-func (s *State) checkReplayCapacity(payerSlot protocol.Slot) error {
-	table := &s.tables[protocol.TableReplay]
-	if table.Len() < s.replayLimits.slotEntries {
-		return nil
-	}
-	slotCount := table.CountRecords(getSlotPrefix(payerSlot))
-	if table.Len() >= s.replayLimits.tableEntries || slotCount >= s.replayLimits.slotEntries {
-		return fmt.Errorf("%w: %d entries, %d of them in slot %d", ErrReplayTableFull, table.Len(), slotCount, payerSlot)
-	}
-	return nil
+// GetTransferAllowance returns how many transfers the block after s may hold at the block time now. It is a
+// token bucket of MaxTransferRate, which bounds the replay table without a state in which it is full (S7).
+func (s *State) GetTransferAllowance(now protocol.Timestamp) int {
+	elapsed := min(max(now.Sub(s.header.Timestamp), 0), MaxTransferBurst/MaxTransferRate*time.Second)
+	return MaxTransferBurst - max(int(s.header.TransferBurst)-int(elapsed*MaxTransferRate/time.Second), 0)
 }

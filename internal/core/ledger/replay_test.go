@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -78,19 +79,24 @@ func TestS7ClockJumpKeepsOutcomesForBothGracePeriods(t *testing.T) {
 	}
 }
 
-func TestS7FullReplayTableIsBusyAndEvictsNothing(t *testing.T) {
-	n := ledgertest.NewNetwork(1, 3, 0)
-	n.States[0].SetReplayLimits(3, 2)
-	newTransfer := func(payer int) *protocol.Transfer { return n.NewTransfer(n.Accounts[0][payer], newAddress(1), 1) }
-
-	n.CommitBlock(0, newTransfer(0), newTransfer(0))
-	requireInadmissible(t, n, newTransfer(0), ledger.ErrReplayTableFull)
-	n.CommitBlock(0, newTransfer(1))
-	requireInadmissible(t, n, newTransfer(2), ledger.ErrReplayTableFull)
-	require.Equal(t, 3, n.CommitBlock(0).State.CountRecords(protocol.TableReplay))
-
-	for range 4 * ledger.ReplayGraceBlocks {
-		n.CommitBlock(0)
+func TestS7RateLimitBoundsTheReplayTableAndEvictsNothing(t *testing.T) {
+	n := ledgertest.NewNetwork(1, 1, 0)
+	template := n.NewTransfer(n.Accounts[0][0], newAddress(1), 1)
+	for range ledger.MaxTransferBurst / protocol.MaxBlockPayments {
+		transfers := make([]*protocol.Transfer, protocol.MaxBlockPayments)
+		for index := range transfers {
+			binary.BigEndian.PutUint64(template.ID[8:], binary.BigEndian.Uint64(template.ID[8:])+1)
+			transfers[index] = new(*template)
+		}
+		n.States[0] = n.BuildBlock(0, transfers...).State
 	}
-	require.NoError(t, n.States[0].CheckAdmission(n.Root, newTransfer(0)))
+	next := n.NewTransfer(n.Accounts[0][0], newAddress(1), 1)
+	requireInadmissible(t, n, next, ledger.ErrBlockFull)
+	require.Equal(t, ledger.MaxTransferBurst, n.States[0].CountRecords(protocol.TableReplay))
+
+	// The same slot is served again as soon as block time advances, long before an entry expires.
+	n.Root.AddBlock(time.Second / 4)
+	require.Equal(t, ledger.MaxTransferRate/4, n.States[0].GetTransferAllowance(n.Root.Timestamp))
+	require.Equal(t, ledger.MaxTransferBurst, n.States[0].GetTransferAllowance(n.Root.Timestamp.Add(1000*time.Hour)))
+	require.NoError(t, n.States[0].CheckAdmission(n.Root, next))
 }

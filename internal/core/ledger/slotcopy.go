@@ -21,14 +21,14 @@ type SlotCopy struct {
 func (s *SlotCopy) Code(c *codec.Codec) {
 	s.Header.Code(c)
 	s.Summary.Code(c)
-	codec.List(c, &s.Proofs, protocol.MaxMoveSlots*int(protocol.TableCount))
+	codec.List(c, &s.Proofs, protocol.MaxMoveSlots*int(protocol.SlotTableCount))
 }
 
 // SlotRecords is a verified SlotCopy. Blocks of the destination import what they lack of it.
 type SlotRecords struct {
 	StartHeight protocol.RootHeight // Of the move.
 	Header      protocol.ShardHeader
-	records     [protocol.TableCount][]byte // In key order.
+	records     [protocol.SlotTableCount][]byte // In key order.
 }
 
 // CopySlots returns the records of slots with their proofs, or false if they exceed protocol.MaxMoveSize.
@@ -39,7 +39,7 @@ func (s *State) CopySlots(slots []protocol.Slot) (*SlotCopy, bool) {
 		if size > protocol.MaxMoveSize {
 			return nil, false
 		}
-		for table := range s.tables {
+		for table := range protocol.SlotTableCount {
 			slotCopy.Proofs = append(slotCopy.Proofs, s.tables[table].ProvePrefix(getSlotPrefix(slot)))
 		}
 	}
@@ -48,7 +48,7 @@ func (s *State) CopySlots(slots []protocol.Slot) (*SlotCopy, bool) {
 
 // Verify checks that the copy holds every record of the move's slots. The caller authenticates Header.
 func (s *SlotCopy) Verify(move *protocol.SlotMove) (*SlotRecords, error) {
-	const tableCount = int(protocol.TableCount)
+	const tableCount = int(protocol.SlotTableCount)
 	if err := cmp.Or(
 		compareField("shard", s.Header.Shard, move.Source),
 		compareField("proof count", len(s.Proofs), len(move.Slots)*tableCount),
@@ -73,7 +73,7 @@ func (s *SlotCopy) Verify(move *protocol.SlotMove) (*SlotRecords, error) {
 func (s *State) hashSlots(slots []protocol.Slot) protocol.Hash {
 	var digests, records []byte
 	for _, slot := range slots {
-		for table := range s.tables {
+		for table := range protocol.SlotTableCount {
 			records = records[:0]
 			for record := range s.tables[table].Records(getSlotPrefix(slot)) {
 				records = append(records, record...)

@@ -34,7 +34,7 @@ func buildImport(s *State, move *protocol.SlotMove, target *SlotRecords) *protoc
 // It reports whether those are all.
 func selectMissingRecords(s *State, target *SlotRecords, next *protocol.SlotImport, maxSize int) bool {
 	clear(next.Records[:])
-	for table := range protocol.TableCount {
+	for table := range protocol.SlotTableCount {
 		layout := table.GetLayout()
 		for record := range slices.Chunk(target.records[table], layout.RecordSize) {
 			if stored, _ := s.tables[table].Get(record[:layout.KeySize]); stored == string(record) {
@@ -69,7 +69,7 @@ func applyImport(s *State, next *protocol.SlotImport) error {
 	if size := next.GetSize(); size > protocol.MaxImportSize {
 		return fmt.Errorf("import of %d bytes exceeds the limit of %d", size, protocol.MaxImportSize)
 	}
-	for table := range protocol.TableCount {
+	for table := range protocol.SlotTableCount {
 		if err := checkImportedRecords(s, table, next); err != nil {
 			return fmt.Errorf("import into table %d: %w", table, err)
 		}

@@ -56,7 +56,7 @@ func countReplayEntries(s *State, slot protocol.Slot) uint32 {
 
 // getSlotSize returns the bytes of the slot's records in all tables.
 func getSlotSize(s *State, slot protocol.Slot) (size int) {
-	for table := range protocol.TableCount {
+	for table := range protocol.SlotTableCount {
 		size += s.tables[table].CountRecords(getSlotPrefix(slot)) * table.GetLayout().RecordSize
 	}
 	return size

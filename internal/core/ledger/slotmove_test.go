@@ -172,7 +172,7 @@ func TestImportConvergesInSmallBlocksWhileTheSourcePrunes(t *testing.T) {
 }
 
 func TestS17AlteredRecordsGiveAnotherDigest(t *testing.T) {
-	for table := range protocol.TableCount {
+	for table := range protocol.SlotTableCount {
 		f := newMoveFixture(t)
 		block := f.buildImport().Block
 		records := &block.Body.SlotImport.Records[table]

@@ -49,10 +49,9 @@ type RootView interface {
 
 // State is one shard's state after one block.
 type State struct {
-	config       *Config
-	replayLimits replayLimits
-	header       *protocol.ShardHeader
-	headerHash   protocol.Hash
+	config     *Config
+	header     *protocol.ShardHeader
+	headerHash protocol.Hash
 
 	tables  [protocol.TableCount]trie.Trie
 	streams []stream              // by peer shard; the entry of the shard itself stays zero

@@ -16,13 +16,16 @@ type transferSet struct {
 	now      protocol.Timestamp
 	balances *balanceChanges
 
-	keys          map[protocol.ReplayKey]struct{}
-	outcomes      []protocol.Outcome
-	replayRecords []byte
-	paymentCount  int
-	fees          protocol.Amount
-	depositors    []protocol.Address
-	addresses     []protocol.Address // the payer and payees of each transfer of one group
+	keys           map[protocol.ReplayKey]struct{}
+	outcomes       []protocol.Outcome
+	replayRecords  []byte
+	payeeRecords   []byte
+	accountCharges []uint32
+	allowance      int // transfers that the block may hold
+	paymentCount   int
+	fees           protocol.Amount
+	depositors     []protocol.Address
+	addresses      []protocol.Address // the payer and payees of each transfer of one group
 }
 
 // loadedTransfer is a transfer with its hashes and with what the parent state holds for it.
@@ -48,6 +51,7 @@ func (t *transferSet) resetTransfers(balances *balanceChanges, now protocol.Time
 		parent:        balances.parent,
 		now:           now,
 		balances:      balances,
+		allowance:     balances.parent.GetTransferAllowance(now),
 		keys:          t.keys,
 		outcomes:      outcomes,
 		replayRecords: slices.Grow(t.replayRecords[:0], sizeHint*protocol.TableReplay.GetLayout().RecordSize),
@@ -111,16 +115,16 @@ func (t *transferSet) loadTransfers(loaded []loadedTransfer, transfers []*protoc
 func (t *transferSet) applyTransfer(budget *creditBudget, loaded *loadedTransfer) error {
 	transfer, payer := loaded.Transfer, loaded.payer
 	payerSlot := payer.key.Slot()
-	if err := t.checkTransfer(loaded, payerSlot); err != nil {
+	if err := t.checkTransfer(loaded); err != nil {
 		return err
 	}
-	balance, exists := t.balances.getBalance(payer)
+	balance, exists := t.getSpendableBalance(payer)
 	payeeCount, feePerPayee := protocol.Amount(len(transfer.Payments)), t.parent.config.Parameters.Fee
 	if !exists {
 		return fmt.Errorf("%w: %s in shard %d", ErrUnknownPayer, transfer.Payer, t.parent.header.Shard)
 	}
 	if balance/payeeCount < feePerPayee { // The product could overflow.
-		return fmt.Errorf("%w: balance is %d, fee is %d for each of %d payees", ErrFeeNotCovered, balance, feePerPayee, payeeCount)
+		return fmt.Errorf("%w: spendable balance is %d, fee is %d for each of %d payees", ErrFeeNotCovered, balance, feePerPayee, payeeCount)
 	}
 	if err := t.checkPayees(budget, loaded); err != nil {
 		return err
@@ -134,8 +138,10 @@ func (t *transferSet) applyTransfer(budget *creditBudget, loaded *loadedTransfer
 		ValidUntil: transfer.ValidUntil,
 	}
 	t.balances.addDelta(payer, -fee)
-	if transfer.Total() <= balance-fee {
+	newPayees, total := t.listNewPayees(loaded), transfer.Total()
+	if total <= balance-fee && protocol.Amount(len(newPayees))*t.parent.config.Parameters.AccountPrice <= balance-fee-total {
 		outcome.Result = protocol.ResultCommitted
+		t.chargeNewPayees(payer, newPayees)
 		for index, payee := range loaded.payees {
 			t.balances.addDelta(payer, -transfer.Payments[index].Amount)
 			if transfer.Payments[index].IsDeposit() {
@@ -157,15 +163,12 @@ func (t *transferSet) applyTransfer(budget *creditBudget, loaded *loadedTransfer
 }
 
 // checkTransfer applies the rules that depend on no balance and no payee.
-func (t *transferSet) checkTransfer(transfer *loadedTransfer, payerSlot protocol.Slot) error {
+func (t *transferSet) checkTransfer(transfer *loadedTransfer) error {
 	if err := transfer.Validate(t.parent.config.Network); err != nil {
 		return err
 	}
 	if transfer.hasOutcome {
 		return ErrDuplicate
-	}
-	if err := t.parent.checkReplayCapacity(payerSlot); err != nil {
-		return err
 	}
 	_, isInBlock := t.keys[transfer.replayKey]
 	switch {
@@ -176,6 +179,8 @@ func (t *transferSet) checkTransfer(transfer *loadedTransfer, payerSlot protocol
 	case transfer.ValidUntil > t.now.Add(protocol.MaxValidity):
 		return fmt.Errorf("%w: valid_until %d is over %s after block time %d",
 			ErrValidityTooLong, transfer.ValidUntil, protocol.MaxValidity, t.now)
+	case len(t.outcomes) >= t.allowance:
+		return fmt.Errorf("%w: a shard admits %d transfers per second", ErrBlockFull, MaxTransferRate)
 	case t.paymentCount+len(transfer.Payments) > protocol.MaxBlockPayments:
 		return fmt.Errorf("%w: the limit is %d payments", ErrBlockFull, protocol.MaxBlockPayments)
 	}

@@ -118,7 +118,7 @@ func newAssignment(s *State, epoch protocol.Epoch, seed assignment.Seed, shardBy
 		shard := shardByValidator[id]
 		membersByShard[shard] = append(membersByShard[shard], id)
 	}
-	rootSize := min(s.Parameters.RootSize, len(registry))
+	rootSize := s.Parameters.GetRootSize(len(registry))
 	rootMembers := assignment.SampleRoot(seed.Derive(labelRoot), listCandidates(s, registry), rootSize, countAbsentees(s))
 	result := &Assignment{Epoch: epoch, Seed: seed, Root: newCommittee(s.Validators, rootMembers)}
 	for _, members := range membersByShard {

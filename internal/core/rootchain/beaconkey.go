@@ -12,7 +12,7 @@ import (
 const (
 	// keyRenewalEpochs is the age at which a key's replacement starts, so that it is in use within 5 (S14).
 	keyRenewalEpochs = 3
-	// overdueEpochs, in EpochDurations, is the time after which a seed or a key generation has failed.
+	// overdueEpochs, in ShortEpochDurations, is the time after which a seed or a key generation has failed.
 	overdueEpochs = 2
 )
 
@@ -49,13 +49,13 @@ func (k *BeaconKey) ComputeGroupKey() (crypto.BLSPublicKey, error) {
 // IsKeyConfirmationDue reports whether the time for complaints about NextBeacon has passed.
 func IsKeyConfirmationDue(s *State) bool {
 	next := s.NextBeacon
-	return next != nil && next.IsDealt && !next.IsConfirmed && s.getElapsed(next.changed) >= s.Parameters.EpochDuration/8
+	return next != nil && next.IsDealt && !next.IsConfirmed && s.getElapsed(next.changed) >= s.Parameters.ShortEpochDuration/8
 }
 
 // advanceBeacon starts, restarts and completes key generations. The key for a seed is fixed when its
 // scores are frozen, and is replaced within the epoch only when that seed is long overdue (S14).
 func advanceBeacon(s *State) {
-	timeout := overdueEpochs * max(s.Parameters.EpochDuration, 2*s.Parameters.LeaderTimeout)
+	timeout := overdueEpochs * max(s.Parameters.ShortEpochDuration, 2*s.Parameters.LeaderTimeout)
 	isSeedOverdue := s.Beacon == nil ||
 		s.NextAssignment == nil && min(s.getElapsed(s.epochOpened), s.getElapsed(s.Beacon.changed)) >= timeout
 	switch next := s.NextBeacon; {

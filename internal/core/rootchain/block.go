@@ -183,7 +183,7 @@ func (t *transition) finish(body *protocol.RootBody, parentView protocol.View) p
 			closeOldestSample(s, t.editRecord(shard))
 		}
 	}
-	if isEpochComplete(s) {
+	if advanceEpoch(s) {
 		header.Kind = protocol.RootClosing
 		closeEpoch(t)
 	}

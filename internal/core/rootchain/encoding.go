@@ -70,7 +70,7 @@ func (d *stateCoder) Code(c *codec.Codec) {
 	codec.ListFunc(c, &s.Shards, protocol.MaxShards, d.codeRecord)
 	codeOptional(c, &s.Beacon, d.codeBeaconKey)
 	codeOptional(c, &s.NextBeacon, d.codeBeaconKey)
-	codeInstants(c, &s.now, &s.epochOpened, &s.seedRecorded)
+	codeInstants(c, &s.now, &s.epochOpened, &s.epochDue)
 	s.seedKey.Code(c)
 	s.seedSignature.Code(c)
 	codec.Uint(c, &s.lastView)

@@ -31,7 +31,7 @@ func applySeed(t *transition, signature *crypto.BLSSignature) error {
 		return fmt.Errorf("repeated seed in epoch %d", s.Epoch)
 	}
 	s.seedKey, s.seedSignature = s.Beacon.GroupKey, *signature
-	s.NextAssignment, s.seedRecorded = dealNextAssignment(s, deriveSeed(signature[:])), s.now
+	s.NextAssignment, s.epochDue = dealNextAssignment(s, deriveSeed(signature[:])), s.now
 	s.NextAssignment.RootLeaders = slices.Clone(drawRootLeaders(s, s.NextAssignment)[:announcedRootLeaders])
 	s.NextAssignment.RootRelays = drawRootRelays(s, s.NextAssignment)
 	for shard, next := range s.NextAssignment.Shards {
@@ -68,22 +68,38 @@ func applyReady(t *transition, ready *protocol.ReadyCertificate) error {
 	return nil
 }
 
-// isEpochComplete is never true without a seed (S14). It also waits for every term of the previous
-// epoch to end, so that a validator has duties in at most two committees.
-func isEpochComplete(s *State) bool {
-	elapsed, duration := s.getElapsed(s.epochOpened), s.Parameters.EpochDuration
+// advanceEpoch reports whether the block closes the epoch, which needs a seed (S14). It also waits for every
+// term of the previous epoch to end, so that a validator has duties in at most two committees.
+func advanceEpoch(s *State) (isComplete bool) {
+	elapsed, duration := s.getElapsed(s.epochOpened), s.Parameters.ShortEpochDuration
 	if s.NextAssignment == nil || elapsed < GetEpochDuration(s) {
+		s.epochDue = s.now
 		return false
 	}
-	// Movers cannot start to download before the seed, so a late seed extends the deadline. A short
-	// epoch keeps the full deadline: unready movers would spread one committee's slowdown to the others.
-	isPastDeadline := elapsed >= duration+duration/2 && s.getElapsed(s.seedRecorded) >= duration/2
+	// A repair epoch keeps the full deadline: unready movers would spread one committee's slowdown to the others.
+	isPastDeadline := elapsed >= duration+duration/2 && s.getElapsed(s.epochDue) >= duration/2
 	for shard, record := range s.Shards {
-		if record.Term.Epoch != s.Epoch || !isPastDeadline && !isCommitteeReady(s, s.NextAssignment.Shards[shard], record.Ready, elapsed >= duration) {
+		next := s.NextAssignment.Shards[shard]
+		if record.Term.Epoch != s.Epoch || !isPastDeadline && !isCommitteeReady(s, next, record.Ready, elapsed >= duration) ||
+			wouldLoseQuorum(s, record, next) {
 			return false
 		}
 	}
 	return true
+}
+
+// wouldLoseQuorum reports whether a shard that its committee serves would have too few holders of its state
+// in next. No deadline overrides that. Members that stay count by their votes, so attackers cannot both keep
+// the shard running and pose as unready.
+func wouldLoseQuorum(s *State, record *ShardRecord, next *protocol.Committee) bool {
+	current := record.Term.Committee
+	isActive, holderCount := matchSeats(current, record.activity.getActiveSeats(current)), 0
+	for seat, member := range next.Members {
+		if record.Ready.Has(seat) && (isActive(member) || !current.HasMember(member)) {
+			holderCount++
+		}
+	}
+	return holderCount < protocol.ShardQuorum(next.Size()) && !s.IsStalled(record.Head.Shard)
 }
 
 // isCommitteeReady reports whether enough of the next committee holds its shard. After a full epoch, slow

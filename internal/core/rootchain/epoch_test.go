@@ -94,8 +94,7 @@ func TestS14NoSeedNoRotation(t *testing.T) {
 	d := newDriver(t, newNetwork(8, 2))
 	genesis := d.State
 	d.isSeedWithheld = true
-	// The checkpoint list is the last bounded list to fill.
-	d.runUntil(func() bool { return len(d.State.Shards[0].Checkpoints) == 2 })
+	d.runFor(16 * epochDuration) // Fills the bounded lists.
 	size := len(d.State.Encode())
 	d.runFor(10 * epochDuration)
 	require.InEpsilon(t, size, len(d.State.Encode()), 0.02, "the state must stop growing")
@@ -176,8 +175,8 @@ func TestAssignmentDivergesNotAfterReplayOrCheckpoint(t *testing.T) {
 	require.Len(t, d.State.GetAssignmentHashes(), 6)
 	require.Equal(t, d.State.GetAssignmentHashes(), replayed.GetAssignmentHashes())
 	require.Equal(t, d.State.GetAssignmentHashes(), restored.GetAssignmentHashes())
-	require.Equal(t, "8e1bba8179e3ee1317b00a7b6b1e368e82d4ac5340921727ca9417c3f272482d", d.State.GetAssignmentHashes()[0].Hash.String())
-	require.Equal(t, "9c8c005d1c7452d3264c704c87826a65661e655059f0136dfcbe9c9169cc1cbe", d.State.Assignment.Hash().String())
+	require.Equal(t, "c3a9a6c711dac59e867c17ddbe61401c9effde0b66fcb2fd5b7aab7a9e845814", d.State.GetAssignmentHashes()[0].Hash.String())
+	require.Equal(t, "574e713091cbe6e907686b4274e3dce1a5b6c10e257b308359de891a9275c22b", d.State.Assignment.Hash().String())
 }
 
 func TestDecodeStateRefusesOtherData(t *testing.T) {

@@ -89,8 +89,8 @@ func RankShards(s *State) []ShardHealth {
 
 // DescribeRepairs names what the network of s is doing about slow and hot committees.
 func DescribeRepairs(s *State) (repairs []string) {
-	if duration := GetEpochDuration(s); duration < s.Parameters.EpochDuration {
-		repairs = append(repairs, fmt.Sprintf("epoch %d is shortened from %v to %v", s.Epoch, s.Parameters.EpochDuration, duration.Round(time.Millisecond)))
+	if duration := GetEpochDuration(s); duration < getFullEpochDuration(s) {
+		repairs = append(repairs, fmt.Sprintf("epoch %d is shortened from %v to %v", s.Epoch, getFullEpochDuration(s), duration.Round(time.Millisecond)))
 	}
 	for _, move := range s.Slots.Moves {
 		repairs = append(repairs, fmt.Sprintf("%d slots are moving from committee %d to committee %d", len(move.Slots), move.Source, move.Destination))

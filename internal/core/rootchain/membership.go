@@ -48,6 +48,7 @@ type Membership struct {
 	// it. It is 0 until the first such change.
 	SeatEpoch       protocol.Epoch
 	IsExitRequested bool
+	ExitTime        protocol.Timestamp // When Status last became Released or Exited.
 	Bond            protocol.Amount
 	Owed            protocol.Amount // Rewards and the returned bond, until they are queued as a payout.
 
@@ -63,6 +64,7 @@ func (m *Membership) Code(c *codec.Codec) {
 	codec.Enum(c, &m.Status, Exited)
 	codec.Uint(c, &m.SeatEpoch)
 	c.Bool(&m.IsExitRequested)
+	codec.Uint(c, &m.ExitTime)
 	codec.Uint(c, &m.Bond)
 	codec.Uint(c, &m.Owed)
 	codec.Uint(c, &m.RequestCount)
@@ -71,10 +73,17 @@ func (m *Membership) Code(c *codec.Codec) {
 	codec.Uint(c, &m.HeartbeatTime)
 }
 
-// GetUnlockEpoch returns the epoch at whose start an Exited validator gets its bond back. The lock
+// GetUnlockEpoch returns the first epoch at whose start an Exited validator can get its bond back. The lock
 // outlasts a rotation plus the window (S13), and so every proof of misbehavior.
 func (m *Membership) GetUnlockEpoch(parameters *protocol.Parameters) protocol.Epoch {
 	return m.SeatEpoch + protocol.Epoch(parameters.CohortCount+parameters.WindowEpochs+1)
+}
+
+// isBondUnlocked reports whether an exited validator's bond is free when epoch opens. The lock also lasts a
+// rotation and an epoch of full length, which repair epochs cannot shorten.
+func isBondUnlocked(s *State, m *Membership, epoch protocol.Epoch) bool {
+	p := &s.Parameters
+	return m.Status == Exited && epoch >= m.GetUnlockEpoch(p) && s.Timestamp.Sub(m.ExitTime) >= time.Duration(p.CohortCount+1)*p.EpochDuration
 }
 
 // FindIdentity returns the ID of the validator with identity.

@@ -33,14 +33,27 @@ func GetEpochDuration(s *State) time.Duration {
 	}
 	// Rotation helps only if another committee has better members.
 	if degradedCount > 0 && degradedCount < len(s.Shards) && s.shortEpochDebt < s.Parameters.CohortCount {
-		return s.Parameters.EpochDuration / shortEpochDivisor
+		return s.Parameters.ShortEpochDuration / shortEpochDivisor
+	}
+	return getFullEpochDuration(s)
+}
+
+// getFullEpochDuration returns the least duration of the current epoch without a repair.
+func getFullEpochDuration(s *State) time.Duration {
+	if s.Epoch < protocol.Epoch(s.Parameters.WindowEpochs) {
+		return s.Parameters.ShortEpochDuration
 	}
 	return s.Parameters.EpochDuration
 }
 
+// GetHandoverDuration returns the start of the current epoch, over which validators spread its downloads and dealings.
+func GetHandoverDuration(s *State) time.Duration {
+	return min(GetEpochDuration(s), 2*s.Parameters.ShortEpochDuration)
+}
+
 // updateShortEpochDebt accounts for the epoch that is closing.
 func updateShortEpochDebt(s *State) {
-	if s.getElapsed(s.epochOpened) < s.Parameters.EpochDuration {
+	if s.getElapsed(s.epochOpened) < getFullEpochDuration(s) {
 		s.shortEpochDebt++
 	} else {
 		s.shortEpochDebt = max(s.shortEpochDebt-1, 0)

@@ -6,8 +6,7 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// minSeatPercent is the share of the genesis seats at which exits and releases wait for joiners. The
-// genesis is checked against the risk bound, and smaller committees are easier to capture.
+// minSeatPercent is the share of the genesis seats at which exits and releases wait for joiners.
 const minSeatPercent = 75
 
 // newEpochTally returns an empty tally for s.Epoch, in which validators without a seat gain no tenure.
@@ -64,8 +63,16 @@ func newCohortChange(s *State) *cohortChange {
 	return c
 }
 
+// countSpareSeats returns how many more members may leave. A production network keeps its forgery bound.
 func (c *cohortChange) countSpareSeats() int {
-	return c.seatCount - c.removedCount - c.state.minSeatCount
+	parameters, seatCount := &c.state.Parameters, c.seatCount-c.removedCount
+	spareCount := min(seatCount-c.state.minSeatCount, len(c.members))
+	for count := 0; count < spareCount && !parameters.Development; count++ {
+		if parameters.ComputeCommitteeRisk(seatCount-count-1, protocol.AssumedAttackerShare, protocol.ShardQuorum) > protocol.MaxEpochRisk {
+			return count
+		}
+	}
+	return spareCount
 }
 
 // removeMembers gives status to at most limit members, lowest ID first. It leaves no committee empty.
@@ -73,7 +80,7 @@ func (c *cohortChange) removeMembers(status MembershipStatus, limit int, isRemov
 	maxRemovedCount := min(c.removedCount+limit, len(c.members)-c.minCohortSize)
 	for _, id := range c.members {
 		if m := &c.state.Validators[id].Membership; c.removedCount < maxRemovedCount && m.Status == Seated && isRemoved(id) {
-			m.Status, m.SeatEpoch = status, c.epoch
+			m.Status, m.SeatEpoch, m.ExitTime = status, c.epoch, c.state.Timestamp
 			c.removedCount++
 		}
 	}
@@ -88,7 +95,7 @@ func (c *cohortChange) admitMembers() {
 		switch m := &validator.Membership; {
 		case m.Status == Seated || m.Status == Exited:
 		case m.IsExitRequested || validator.Penalty.IsBanned:
-			m.Status, m.SeatEpoch = Exited, max(m.SeatEpoch, c.state.Epoch)
+			m.Status, m.SeatEpoch, m.ExitTime = Exited, max(m.SeatEpoch, c.state.Epoch), c.state.Timestamp
 		case m.Status == Waiting:
 			waiting = append(waiting, validator)
 		}

@@ -56,7 +56,7 @@ type State struct {
 	shortEpochDebt   int // Short epochs that no full one has made up for.
 	now              instant
 	epochOpened      instant
-	seedRecorded     instant
+	epochDue         instant             // The latest block at which the epoch lacked its seed or its duration.
 	seedKey          crypto.BLSPublicKey // Signed the latest seed. Beacon may have changed since.
 	seedSignature    crypto.BLSSignature // The latest seed.
 	lastView         protocol.View       // 0 at the start of an epoch.

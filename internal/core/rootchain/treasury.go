@@ -101,7 +101,7 @@ func settleBond(s *State, validator *Validator) {
 	switch m := &validator.Membership; {
 	case validator.Penalty.IsBanned:
 		s.RewardPool, m.Bond = s.RewardPool+m.Bond, 0
-	case m.Status == Exited && s.Epoch+1 >= m.GetUnlockEpoch(&s.Parameters):
+	case isBondUnlocked(s, m, s.Epoch+1):
 		m.Owed, m.Bond = m.Owed+m.Bond, 0
 	}
 }

@@ -22,5 +22,5 @@ func TestRegistryIsReadWhileValidatorsDoNotAnswer(t *testing.T) {
 	scores, err := r.fetchScores(t.Context())
 	require.NoError(t, err)
 	require.Len(t, scores.Validators, len(remote.Validators))
-	require.Len(t, r.monitor.fetchTopology(t.Context()).rootMembers, network.Genesis.Parameters.RootSize)
+	require.Len(t, r.monitor.fetchTopology(t.Context()).rootMembers, len(network.Genesis.Validators))
 }

@@ -36,9 +36,9 @@ func (h *holder) observeKey(state *rootchain.State, key *rootchain.BeaconKey) {
 }
 
 // isDealingDue spreads the turns of a renewal, which starts at an epoch switch, from an eighth to seven
-// eighths of the epoch. The last holders then usually need not deal at all.
+// eighths of the handover. The last holders then usually need not deal at all.
 func isDealingDue(state *rootchain.State, key *rootchain.BeaconKey, seat int) bool {
-	duration := rootchain.GetEpochDuration(state)
+	duration := rootchain.GetHandoverDuration(state)
 	return state.Beacon == nil ||
 		state.Timestamp.Sub(state.EpochStart) >= duration/8+duration*3/4/time.Duration(key.Holders.Size())*time.Duration(seat)
 }

@@ -111,7 +111,7 @@ func TestRefusalReasons(t *testing.T) {
 		}
 		require.Equal(t, expected, mempool.GetRefusalReason(fmt.Errorf("wrapped: %w", reason.Err())))
 	}
-	for _, err := range []error{ledger.ErrReplayTableFull, ledger.ErrDestinationBusy, ledger.ErrBlockFull} {
+	for _, err := range []error{ledger.ErrDestinationBusy, ledger.ErrBlockFull} {
 		require.Equal(t, mempool.ReasonBusy, mempool.GetRefusalReason(err))
 	}
 	require.Equal(t, mempool.ReasonInvalid, mempool.GetRefusalReason(protocol.ErrZeroAmount))

@@ -14,6 +14,7 @@ import (
 func (n *testNetwork) enableLoadPolicy(epochDuration time.Duration) {
 	n.publishRoot(func(root *rootchain.State, _ *rootchain.ShardRecord) {
 		root.Parameters.EpochDuration, root.Parameters.CohortCount, root.Parameters.LeaderTimeout = epochDuration, 4, time.Second
+		root.Parameters.ShortEpochDuration = epochDuration
 	})
 }
 

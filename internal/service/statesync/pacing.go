@@ -18,17 +18,17 @@ const (
 // getSpreadDuration returns the start of an epoch over which its downloads and deletions are
 // spread. All of them become possible at the switch, and together they would delay payments.
 func getSpreadDuration(root *rootchain.State) time.Duration {
-	return min(rootchain.GetEpochDuration(root)*2/3, maxSpreadDuration)
+	return min(rootchain.GetHandoverDuration(root)*2/3, maxSpreadDuration)
 }
 
 func drawSpreadPart(loop host.Host, root *rootchain.State) time.Duration {
 	return time.Duration(loop.Random().Int64N(int64(getSpreadDuration(root)) + 1))
 }
 
-// drawWriteDuration returns a third to a half of the epoch. A shorter write of a large state delays a slow
+// drawWriteDuration returns a third to a half of the handover. A shorter write of a large state delays a slow
 // member's votes. A longer one retains more replaced records, and leaves a restart more blocks to replay.
 func drawWriteDuration(loop host.Host, root *rootchain.State) time.Duration {
-	return rootchain.GetEpochDuration(root)/2 - drawSpreadPart(loop, root)/4
+	return rootchain.GetHandoverDuration(root)/2 - drawSpreadPart(loop, root)/4
 }
 
 // drawDeletionTime keeps a whole committee from waiting for its disks at once.
@@ -73,7 +73,7 @@ func getReplayTime(root *rootchain.State, self protocol.ValidatorID, header *pro
 	if root.IsSeated(self, header.Shard) || !isUnderLoad(root, header.Shard) || root.Timestamp.Sub(header.Timestamp) < root.Parameters.LeaderTimeout {
 		return 0
 	}
-	return max(rootchain.GetEpochDuration(root)*3/4-root.Timestamp.Sub(root.EpochStart), 0)
+	return max(rootchain.GetHandoverDuration(root)*3/4-root.Timestamp.Sub(root.EpochStart), 0)
 }
 
 // getReplayInterval returns the time between the starts of the block with header and of the next one. At

@@ -14,6 +14,7 @@ import (
 func (n *testNetwork) enablePacing() {
 	n.publishRoot(func(root *rootchain.State, _ *rootchain.ShardRecord) {
 		root.Parameters.EpochDuration, root.EpochStart = 2*maxSpreadDuration, root.Timestamp
+		root.Parameters.ShortEpochDuration = root.Parameters.EpochDuration
 	})
 }
 

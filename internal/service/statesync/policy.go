@@ -79,7 +79,7 @@ func (p *syncPolicy) isSuspended(now time.Duration, root *rootchain.State, shard
 
 // suspendIfTooSlow suspends a sync that only uses up its sources' bandwidth, and returns for how long:
 // the current download would outlast a seat, or there is none and the previous ones were ineffective. Each
-// suspension lasts one epoch more, up to a rotation.
+// suspension lasts one short epoch more, up to a rotation.
 func (p *syncPolicy) suspendIfTooSlow(now time.Duration, root *rootchain.State, shard protocol.ShardID, current *download) time.Duration {
 	epoch, cohortCount := root.Parameters.EpochDuration, root.Parameters.CohortCount
 	isTooSlow := p.downloadCount >= maxIneffectiveDownloads
@@ -90,7 +90,7 @@ func (p *syncPolicy) suspendIfTooSlow(now time.Duration, root *rootchain.State, 
 		return 0
 	}
 	p.downloadCount, p.suspensionCount = min(p.downloadCount, maxIneffectiveDownloads-1), min(p.suspensionCount+1, cohortCount)
-	p.suspensionEnd = now + epoch*time.Duration(p.suspensionCount)
+	p.suspensionEnd = now + root.Parameters.ShortEpochDuration*time.Duration(p.suspensionCount)
 	return p.suspensionEnd - now
 }
 

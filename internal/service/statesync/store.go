@@ -22,7 +22,7 @@ const (
 	leaseDuration = 20 * time.Second
 	// maxLeaseEpochs and maxBlockLag bound the age of a leased snapshot, and so the disk that peers can pin.
 	maxLeaseEpochs = 8
-	maxBlockLag    = maxLeaseEpochs * protocol.CheckpointInterval
+	maxBlockLag    = 2 * protocol.CheckpointLogSize / protocol.MinLoggedBlockSize
 )
 
 // store holds one shard's snapshots and blocks. Invariant: each state that was reported as final can be

@@ -45,7 +45,7 @@ export function readShardHeader(reader: Reader) {
 /** Skips the fields of a ShardHeader after state_root. */
 function skipValidatorFields(reader: Reader): void {
   reader.readHash(); // outbox_root
-  reader.readUint(); // fees
+  reader.skipUints(3); // fees, transfer_burst, log_size
   reader.readList(() => reader.readUint()); // sent
   reader.readList(() => reader.readUint()); // cursors
   reader.readList(() => reader.readHash()); // depositors

@@ -49,6 +49,7 @@ function verifyState(reader: Reader, header: ShardHeader, transfer: Transfer): P
     slots: readRoot(reader),
     accounts: readRoot(reader),
     replay: readRoot(reader),
+    payees: readRoot(reader),
     streamsRoot: reader.readHash(),
   }));
   assertEqualBytes(summary.hash, header.stateRoot, "the state root");

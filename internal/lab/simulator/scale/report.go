@@ -107,7 +107,7 @@ func buildReport(options Options, parameters protocol.Parameters, machines []*ma
 	}
 	minDuration := min(options.Duration, parameters.EpochDuration) / 2
 	report := &Report{
-		ValidatorCount: len(machines), CommitteeCount: parameters.ShardCount, RootSize: parameters.RootSize,
+		ValidatorCount: len(machines), CommitteeCount: parameters.ShardCount, RootSize: parameters.GetRootSize(len(machines)),
 		RoundMS: parameters.RootInterval.Milliseconds(), CPUMillisByClass: map[string]Distribution{},
 		RootMembers: computeRates(members, minDuration), Followers: computeRates(followers, minDuration),
 	}

@@ -1,0 +1,54 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/salvora/salvora/protocol"
+)
+
+// Every record that a payer can add to a state costs Parameters.AccountPrice, paid or locked for good:
+//
+//   - No debit leaves less than the price in an account, so a payment of at least the price covers the
+//     account that it may create.
+//   - A smaller payment to a new payee costs its payer the price, which goes to the treasury. A payee is new
+//     unless it has an account in the payer's shard, or that shard has already charged for it.
+//
+// Credits arrive whole either way (S8).
+
+// getSpendableBalance returns the part of the payer's balance that debits may take, and whether the account exists.
+func (t *transferSet) getSpendableBalance(payer *account) (protocol.Amount, bool) {
+	balance, exists := t.balances.getBalance(payer)
+	return t.parent.config.Parameters.GetSpendableAmount(balance), exists
+}
+
+// listNewPayees returns the distinct payees for which transfer must pay the account price.
+func (t *transferSet) listNewPayees(transfer *loadedTransfer) (payees []*account) {
+	for index, payee := range transfer.payees {
+		if payment := &transfer.Payments[index]; payment.Amount < t.parent.config.Parameters.AccountPrice &&
+			!payment.IsDeposit() && !t.isKnownPayee(payee) && !slices.Contains(payees, payee) {
+			payees = append(payees, payee)
+		}
+	}
+	return payees
+}
+
+func (t *transferSet) isKnownPayee(payee *account) bool {
+	if _, exists := t.balances.getBalance(payee); exists || payee.isPaidFor {
+		return true
+	}
+	_, payee.isPaidFor = t.parent.tables[protocol.TablePayees].Get(payee.key[:])
+	return payee.isPaidFor
+}
+
+// chargeNewPayees takes the account price of each of payees from the payer of the transfer being applied.
+func (t *transferSet) chargeNewPayees(payer *account, payees []*account) {
+	price := t.parent.config.Parameters.AccountPrice
+	for _, payee := range payees {
+		t.balances.addDelta(payer, -price)
+		t.fees += price
+		t.accountCharges = append(t.accountCharges, uint32(len(t.outcomes)))
+		if payee.isPaidFor = true; payee.owner != payer.owner {
+			t.payeeRecords = append(t.payeeRecords, payee.key[:]...)
+		}
+	}
+}
