@@ -1,55 +1,68 @@
 package client
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"sync"
+	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/salvora/salvora/internal/core/receipt"
-	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/codec"
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 	"github.com/salvora/salvora/protocol"
 )
 
-// archiveInterval is the number of epochs between two checkpoints of an archiveVerifier.
-const archiveInterval = 64
+// segmentTimeout is the first wait for a node that searches the holders of a segment.
+const segmentTimeout = 8 * time.Second
 
-// archiveVerifier verifies proofs of any epoch since the genesis. Like every start from the genesis, it
-// assumes that retired keys are not compromised. It is safe for concurrent use.
-type archiveVerifier struct {
-	bls crypto.BLS
-
-	mutex       sync.Mutex
-	checkpoints []Checkpoint // Of the multiples of archiveInterval, from the genesis.
-	light       *receipt.LightClient
+// GetSegmentBefore returns verified blocks that include the parent of child, which must be final and above
+// height 1. They come from the validators' archive of the last 24 hours, or from the store of a gateway among
+// Options.URLs. If neither has them, the error is ErrPruned.
+func (c *Client) GetSegmentBefore(ctx context.Context, child *protocol.ShardHeader) (*protocol.Segment, error) {
+	return c.fetchSegment(ctx, newParentRequest(child))
 }
 
-func newArchiveVerifier(genesis Checkpoint) *archiveVerifier {
-	bls := crypto.NewBLS()
-	return &archiveVerifier{bls: bls, checkpoints: []Checkpoint{genesis}, light: receipt.NewLightClient(bls, genesis)}
+// segmentRequest selects a segment.
+type segmentRequest struct {
+	protocol.SegmentQuery
+	hash protocol.Hash // Of the block at Height, unless that is 0.
 }
 
-// verifyHeader checks that proof.Header is final. node, which sent the proof, must also show its epoch.
-func (v *archiveVerifier) verifyHeader(ctx context.Context, node *endpoint, proof *protocol.HeaderProof) error {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	err := v.light.VerifyHeader(proof)
-	if !errors.Is(err, receipt.ErrFutureEpoch) && !errors.Is(err, receipt.ErrRetiredEpoch) {
-		return err
-	}
-	target := proof.Root.Header.Epoch
-	nearest := v.checkpoints[min(target/archiveInterval, protocol.Epoch(len(v.checkpoints)-1))]
-	if epoch := v.light.GetEpoch(); epoch < nearest.Epoch || epoch > target {
-		v.light = receipt.NewLightClient(v.bls, nearest)
-	}
-	for v.light.GetEpoch() < target {
-		nextCheckpoint := protocol.Epoch(len(v.checkpoints)) * archiveInterval
-		if _, err := fetchTransitions(ctx, node, v.light, v.light.GetEpoch(), min(target, nextCheckpoint)); err != nil {
-			return fmt.Errorf("follow epochs to %d: %w", target, err)
+func newParentRequest(child *protocol.ShardHeader) segmentRequest {
+	return segmentRequest{protocol.SegmentQuery{Shard: child.Shard, Height: child.Height - 1}, child.Parent}
+}
+
+func (r segmentRequest) matchesSegment(segment *protocol.Segment) bool {
+	heights := segment.GetRange()
+	return r.MatchesRange(heights) && (r.Height == 0 || segment.Blocks[r.Height-heights.FirstHeight].Header.Hash() == r.hash)
+}
+
+func (c *Client) fetchSegment(ctx context.Context, request segmentRequest) (segment *protocol.Segment, err error) {
+	message := &salvorav1.GetSegmentRequest{Shard: uint32(request.Shard), Height: uint64(request.Height), TimestampMs: uint64(request.Timestamp)}
+	r := c.directory.newEntryRead(func(ctx context.Context, node *endpoint) error {
+		service := salvorav1connect.NewArchiveServiceClient(c.directory.httpClient, node.url, connect.WithReadMaxBytes(2*protocol.MaxMessageSize))
+		response, err := service.GetSegment(ctx, message)
+		if err != nil {
+			return err
 		}
-		if v.light.GetEpoch() == nextCheckpoint {
-			v.checkpoints = append(v.checkpoints, v.light.GetCheckpoint())
+		segment = new(protocol.Segment)
+		if err = codec.Decode(response.GetSegment(), segment); err == nil {
+			err = cmp.Or(segment.VerifyBlocks(), c.pastVerifier.verifyHeader(ctx, node, &segment.Proof.Final))
 		}
+		if err == nil && !request.matchesSegment(segment) {
+			err = fmt.Errorf("%w: the segment has other blocks", protocol.ErrInvalidProof)
+		}
+		if err != nil { // The node passes on what a holder sent, so it gets no penalty.
+			return fmt.Errorf("%w: %w", receipt.ErrBehind, err)
+		}
+		return nil
+	})
+	r.timeout = segmentTimeout
+	if err := c.directory.runRead(ctx, r); err != nil {
+		return nil, fmt.Errorf("read %s from the archive: %w", request.SegmentQuery, err)
 	}
-	return v.light.VerifyHeader(proof)
+	return segment, nil
 }

@@ -32,7 +32,8 @@ type Checkpoint = receipt.Checkpoint
 // Options configures a Client.
 type Options struct {
 	Genesis *protocol.Genesis
-	// Checkpoint replaces Genesis as the root of trust. It should be less than 5 epochs old.
+	// Checkpoint replaces Genesis as the root of trust. It should be less than 24 hours old, and older than
+	// every transfer that the client looks up.
 	Checkpoint *Checkpoint
 	// URLs lists the entry nodes. The default is every API URL in Genesis.
 	URLs []string
@@ -49,11 +50,13 @@ type Client struct {
 	genesis           *protocol.Genesis
 	initialCheckpoint Checkpoint
 
-	session   *receipt.Session
-	verifier  *verifier
-	directory *directory
-	tracker   *tracker
-	cancel    context.CancelFunc
+	session      *receipt.Session
+	verifier     *verifier
+	directory    *directory
+	tracker      *tracker
+	pastVerifier *pastVerifier
+	segments     *segmentCache
+	cancel       context.CancelFunc
 }
 
 // New returns a Client without waiting for the network. The caller must Close it.
@@ -88,6 +91,7 @@ func New(options Options) (*Client, error) {
 		session: receipt.NewSession(shardCount), directory: nodes, cancel: cancel,
 		verifier: newVerifier(receipt.NewLightClient(crypto.NewBLS(), *checkpoint), nodes.observeEpoch),
 	}
+	c.pastVerifier, c.segments = newPastVerifier(c.verifier, *checkpoint), newSegmentCache(c)
 	c.tracker = startTracker(ctx, c, options.MaxPending)
 	return c, nil
 }

@@ -87,7 +87,7 @@ func (v *pageVerifier) verifyBlock(ctx context.Context, data []byte) (*protocol.
 	if err := codec.Decode(data, &proof); err != nil {
 		return nil, err
 	}
-	if err := v.gateway.verifyHeader(ctx, v.gateway.node, &proof.Final); err != nil {
+	if err := v.gateway.client.pastVerifier.verifyHeader(ctx, v.gateway.node, &proof.Final); err != nil {
 		return nil, err
 	}
 	return proof.VerifyAncestry()

@@ -32,28 +32,23 @@ func (e *GapError) Unwrap() error { return ErrPruned }
 // Gateway reads histories and feeds from one gateway. It verifies each event, so the gateway cannot invent,
 // alter or repeat one. It can omit one. Gateway is safe for concurrent use.
 type Gateway struct {
-	client       *Client
-	node         *endpoint
-	service      salvorav1connect.GatewayServiceClient
-	timeout      time.Duration
-	verifyHeader func(context.Context, *endpoint, *protocol.HeaderProof) error
+	client  *Client
+	node    *endpoint
+	service salvorav1connect.GatewayServiceClient
+	timeout time.Duration
 }
 
 // NewGateway returns access to the gateway at url. Its calls retry until they have had no answer for timeout.
-// A Client with Options.Checkpoint does not trust retired keys, so it refuses events whose proofs are older
-// than the checkpoint or than 4 epochs.
+// A Client with Options.Checkpoint refuses events from before the checkpoint, and those that are over
+// 24 hours older than the newest epoch that it has verified.
 func (c *Client) NewGateway(url string, timeout time.Duration) (*Gateway, error) {
 	if err := validateURL(url); err != nil {
 		return nil, err
 	}
-	g := &Gateway{
-		client: c, node: newEndpoint(c.directory.httpClient, url), timeout: timeout, verifyHeader: c.verifier.verifyHeader,
+	return &Gateway{
+		client: c, node: newEndpoint(c.directory.httpClient, url), timeout: timeout,
 		service: salvorav1connect.NewGatewayServiceClient(c.directory.httpClient, url, connect.WithReadMaxBytes(2*protocol.MaxMessageSize)),
-	}
-	if c.initialCheckpoint.Epoch == 0 {
-		g.verifyHeader = newArchiveVerifier(c.initialCheckpoint).verifyHeader
-	}
-	return g, nil
+	}, nil
 }
 
 // GetFeedCursor returns the cursor after the blocks of GetHeads: a feed from it holds every later transfer.

@@ -21,7 +21,8 @@ type PaymentProof = receipt.PaymentProof
 type provenStatus struct {
 	receipt.Result
 	final *protocol.HeaderProof
-	proof receipt.TransferProof
+	// provePayment returns the proof, without transitions, of StatusCommitted.
+	provePayment func() *PaymentProof
 }
 
 // AwaitOutcome is SubmitAndWait until StatusCommitted, except that it never sends transfer.
@@ -39,7 +40,7 @@ func (c *Client) AwaitOutcome(ctx context.Context, transfer *protocol.Transfer) 
 }
 
 // ProvePayment returns a proof of a committed transfer for anyone who trusts this client's Options.Checkpoint,
-// or else the genesis. Validators can prove a transfer for at least 60 s after its ValidUntil.
+// or else the genesis. Validators can prove a transfer for 24 hours after its ValidUntil.
 func (c *Client) ProvePayment(ctx context.Context, transfer *protocol.Transfer) (*PaymentProof, error) {
 	status, err := c.fetchProvenStatus(ctx, transfer)
 	if err != nil {
@@ -48,7 +49,7 @@ func (c *Client) ProvePayment(ctx context.Context, transfer *protocol.Transfer) 
 	if status.Status != StatusCommitted {
 		return nil, fmt.Errorf("transfer %s is %s: %s", transfer.ID, status.Status, status.Reason)
 	}
-	proof := receipt.NewPaymentProof(transfer, status.final, &status.proof)
+	proof := status.provePayment()
 	proof.Transitions, err = c.collectTransitions(ctx, status.final.Root.Header.Epoch)
 	return proof, err
 }
@@ -79,14 +80,20 @@ func (c *Client) fetchProvenStatus(ctx context.Context, transfer *protocol.Trans
 		if status.final, err = c.verifier.decodeHeader(ctx, node, claim.GetHeaderProof()); err != nil {
 			return err
 		}
-		if err := codec.Decode(claim.GetTransferProof(), &status.proof); err != nil {
+		proof := new(receipt.TransferProof)
+		if err := codec.Decode(claim.GetTransferProof(), proof); err != nil {
 			return err
 		}
-		status.Result, err = status.proof.Verify(status.final, new(receipt.NewSubject(transfer)))
+		status.provePayment = func() *PaymentProof { return receipt.NewPaymentProof(transfer, status.final, proof) }
+		status.Result, err = proof.Verify(status.final, new(receipt.NewSubject(transfer)))
 		return err
 	}))
 	if err != nil {
 		return nil, fmt.Errorf("read the status of transfer %s: %w", transfer.ID, err)
+	}
+	if status.Status == StatusPruned {
+		archived := c.searchArchive(ctx, new(receipt.NewSubject(transfer)), status.final)
+		status = &provenStatus{archived.Result, archived.Final, archived.ProvePayment}
 	}
 	c.session.AddTokens(status.Tokens)
 	return status, nil
@@ -97,6 +104,9 @@ func (c *Client) collectTransitions(ctx context.Context, epoch protocol.Epoch) (
 	recorder := &transitionRecorder{light: receipt.NewLightClient(crypto.NewBLS(), c.initialCheckpoint)}
 	for recorder.light.GetEpoch() < epoch {
 		r := c.directory.newEntryRead(func(ctx context.Context, node *endpoint) error {
+			if known := c.verifier.light.FindTransition(recorder.light.GetEpoch()); known != nil {
+				return recorder.ApplyTransition(known)
+			}
 			_, err := fetchTransitions(ctx, node, recorder, recorder.light.GetEpoch(), epoch)
 			return err
 		})

@@ -52,7 +52,7 @@ func TestS10PaymentProofShowsOnlyItsCommittedTransfer(t *testing.T) {
 	require.ErrorContains(t, err, "the transfer is rejected")
 	proof.Version++
 	_, _, err = client.VerifyPayment(proof, checkpoint)
-	require.ErrorContains(t, err, "payment_proof_version is 2, expected 1")
+	require.ErrorContains(t, err, "payment_proof_version is 3, expected 2")
 }
 
 func TestAwaitOutcomeDoesNotSendTheTransfer(t *testing.T) {

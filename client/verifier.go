@@ -43,7 +43,12 @@ func (v *verifier) decodeHeader(ctx context.Context, node *endpoint, data []byte
 
 // verifyHeader checks that proof.Header is final. node, which sent the proof, must also show its epoch.
 func (v *verifier) verifyHeader(ctx context.Context, node *endpoint, proof *protocol.HeaderProof) error {
-	if err := v.light.VerifyHeader(proof); !errors.Is(err, receipt.ErrFutureEpoch) {
+	return v.verifyWith(ctx, node, proof, v.light.VerifyHeader)
+}
+
+// verifyWith calls verify, a method of the light client, once that knows the epoch of proof.
+func (v *verifier) verifyWith(ctx context.Context, node *endpoint, proof *protocol.HeaderProof, verify func(*protocol.HeaderProof) error) error {
+	if err := verify(proof); !errors.Is(err, receipt.ErrFutureEpoch) {
 		return err
 	}
 	select {
@@ -57,7 +62,7 @@ func (v *verifier) verifyHeader(ctx context.Context, node *endpoint, proof *prot
 		}
 		v.onEpoch(v.light.GetEpoch())
 	}
-	return v.light.VerifyHeader(proof)
+	return verify(proof)
 }
 
 // transitionApplier is a light client, or a wrapper of one.

@@ -3,6 +3,7 @@ package receipt
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -12,8 +13,8 @@ import (
 )
 
 const (
-	// retainedEpochs bounds the root committees whose certificates count. The security assumption
-	// covers a committee for 5 epochs; after that its keys may be corrupted.
+	// retainedEpochs bounds the root committees whose certificates prove the present: a balance, a head or
+	// a pending transfer's status. The security assumption covers a committee for 5 epochs.
 	retainedEpochs = 4
 	// rootCacheSize is the number of verified root blocks that are remembered.
 	rootCacheSize = 1024
@@ -59,6 +60,7 @@ type LightClient struct {
 	mutex         sync.Mutex // Held during a certificate check, so that concurrent callers do not repeat it.
 	epoch         protocol.Epoch
 	committees    map[protocol.Epoch]*protocol.Committee
+	transitions   []*protocol.EpochTransition  // That close the epochs of committees before epoch.
 	verifiedRoots [rootCacheSize]protocol.Hash // Indexed by root height modulo rootCacheSize.
 }
 
@@ -106,12 +108,45 @@ func (l *LightClient) ApplyTransition(transition *protocol.EpochTransition) erro
 	l.verifiedRoots[header.Height%rootCacheSize] = header.Hash()
 	l.epoch++
 	l.committees[l.epoch] = &transition.Next
-	delete(l.committees, l.epoch-retainedEpochs)
+	l.transitions = append(l.transitions, transition)
+	for len(l.transitions) >= retainedEpochs && header.Timestamp.Sub(l.transitions[0].Proof.Header.Timestamp) > protocol.HistoryRetention {
+		delete(l.committees, l.transitions[0].Proof.Header.Epoch)
+		l.transitions = l.transitions[1:]
+	}
 	return nil
+}
+
+// FindTransition returns the verified transition that closes epoch, or nil if it is not retained.
+func (l *LightClient) FindTransition(epoch protocol.Epoch) *protocol.EpochTransition {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.findTransition(epoch)
+}
+
+func (l *LightClient) findTransition(epoch protocol.Epoch) *protocol.EpochTransition {
+	if epoch >= l.epoch || l.committees[epoch] == nil {
+		return nil
+	}
+	return l.transitions[len(l.transitions)-int(l.epoch-epoch)]
 }
 
 // VerifyHeader checks that proof.Header is final. It verifies one certificate for each root block.
 func (l *LightClient) VerifyHeader(proof *protocol.HeaderProof) error {
+	return l.verifyHeader(proof, retainedEpochs)
+}
+
+// VerifyPastHeader is VerifyHeader for a block of the history. It also accepts a committee that retired within
+// protocol.HistoryRetention, for root blocks up to the one that closed its epoch.
+//
+// A client whose checkpoint is of that age trusts these committees already, because each could have forged the
+// transition to its successor. A client that followed them while they served makes the same assumption here:
+// that no root quorum's keys are taken over within protocol.HistoryRetention of its retirement. If it fails,
+// the client's view of the present stays sound, because no retired committee can change the chain of transitions.
+func (l *LightClient) VerifyPastHeader(proof *protocol.HeaderProof) error {
+	return l.verifyHeader(proof, math.MaxUint64)
+}
+
+func (l *LightClient) verifyHeader(proof *protocol.HeaderProof, epochCount protocol.Epoch) error {
 	if err := proof.VerifyInclusion(); err != nil {
 		return err
 	}
@@ -120,17 +155,22 @@ func (l *LightClient) VerifyHeader(proof *protocol.HeaderProof) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	cached, committee := &l.verifiedRoots[root.Height%rootCacheSize], l.committees[root.Epoch]
+	closing := l.findTransition(root.Epoch)
 	switch {
-	case *cached == hash:
-		return nil
 	case root.Epoch > l.epoch:
 		return fmt.Errorf("%w: proof is of epoch %d, after epoch %d", ErrFutureEpoch, root.Epoch, l.epoch)
-	case committee == nil:
+	case *cached == hash:
+		return nil
+	case committee == nil || l.epoch-root.Epoch >= epochCount:
 		return fmt.Errorf("%w: proof is of epoch %d, and epoch %d has begun", ErrRetiredEpoch, root.Epoch, l.epoch)
+	case closing != nil && (root.Height > closing.Proof.Header.Height || root.Timestamp > closing.Proof.Header.Timestamp):
+		return fmt.Errorf("%w: root height %d at time %d is after the end of epoch %d", protocol.ErrInvalidProof, root.Height, root.Timestamp, root.Epoch)
 	}
 	if err := proof.Root.Verify(l.bls, l.network, committee); err != nil {
 		return err
 	}
-	*cached = hash
+	if l.epoch-root.Epoch < retainedEpochs {
+		*cached = hash
+	}
 	return nil
 }

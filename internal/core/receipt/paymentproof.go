@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
@@ -12,7 +13,7 @@ import (
 )
 
 const (
-	paymentProofVersion = 1
+	paymentProofVersion = 2
 	// MaxPaymentProofBytes bounds the JSON text of a PaymentProof.
 	MaxPaymentProofBytes = 64 << 20
 )
@@ -22,8 +23,11 @@ const (
 type PaymentProof struct {
 	Version       int    `json:"payment_proof_version"`
 	Transfer      []byte `json:"transfer"`
-	HeaderProof   []byte `json:"header_proof"`
-	TransferProof []byte `json:"transfer_proof"`
+	HeaderProof   []byte `json:"header_proof,omitempty"`
+	TransferProof []byte `json:"transfer_proof,omitempty"`
+	// BlockProof and TransferGroup replace HeaderProof and TransferProof in a proof from the archive.
+	BlockProof    []byte `json:"block_proof,omitempty"`
+	TransferGroup []byte `json:"transfer_group,omitempty"`
 	// Transitions are consecutive, and lead to the epoch of HeaderProof.
 	Transitions [][]byte `json:"transitions,omitempty"`
 }
@@ -57,24 +61,56 @@ func (p *PaymentProof) Verify(bls crypto.BLS, checkpoint Checkpoint) (*protocol.
 	if p.Version != paymentProofVersion {
 		return nil, nil, fmt.Errorf("payment_proof_version is %d, expected %d", p.Version, paymentProofVersion)
 	}
-	transfer, final, status := new(protocol.Transfer), new(protocol.HeaderProof), new(TransferProof)
-	if err := cmp.Or(codec.Decode(p.Transfer, transfer), codec.Decode(p.HeaderProof, final), codec.Decode(p.TransferProof, status)); err != nil {
+	transfer := new(protocol.Transfer)
+	if err := codec.Decode(p.Transfer, transfer); err != nil {
 		return nil, nil, err
 	}
 	if err := cmp.Or(transfer.Validate(checkpoint.Network), transfer.VerifySignature()); err != nil {
 		return nil, nil, err
 	}
-	if err := VerifyFinality(bls, checkpoint, p.Transitions, final); err != nil {
+	verifyStatus := p.verifyOutcome
+	if len(p.BlockProof) > 0 {
+		verifyStatus = p.verifyGroup
+	}
+	final, result, err := verifyStatus(new(NewSubject(transfer)))
+	if err != nil {
 		return nil, nil, err
 	}
-	result, err := status.Verify(final, new(NewSubject(transfer)))
-	if err != nil {
+	if err := VerifyFinality(bls, checkpoint, p.Transitions, final); err != nil {
 		return nil, nil, err
 	}
 	if result.Status != StatusCommitted {
 		return nil, nil, fmt.Errorf("%w: the transfer is %s: %s", protocol.ErrInvalidProof, result.Status, result.Reason)
 	}
 	return transfer, &final.Root.Header, nil
+}
+
+// verifyOutcome returns the status of subject if the returned header is final.
+func (p *PaymentProof) verifyOutcome(subject *Subject) (*protocol.HeaderProof, Result, error) {
+	final, status := new(protocol.HeaderProof), new(TransferProof)
+	if err := cmp.Or(codec.Decode(p.HeaderProof, final), codec.Decode(p.TransferProof, status)); err != nil {
+		return nil, Result{}, err
+	}
+	result, err := status.Verify(final, subject)
+	return final, result, err
+}
+
+// verifyGroup is verifyOutcome for a proof from the archive.
+func (p *PaymentProof) verifyGroup(subject *Subject) (*protocol.HeaderProof, Result, error) {
+	proof, group := new(protocol.BlockProof), new(protocol.TransferGroup)
+	if err := cmp.Or(codec.Decode(p.BlockProof, proof), codec.Decode(p.TransferGroup, group)); err != nil {
+		return nil, Result{}, err
+	}
+	header, err := proof.VerifyAncestry()
+	if err != nil {
+		return nil, Result{}, err
+	}
+	offset := slices.Index(protocol.ComputeBodyHashes(group.Transfers), subject.BodyHash)
+	transfer, executed, err := group.VerifyTransfer(header, (group.Path.Index-1)*protocol.TransferGroupSize+offset)
+	if err != nil {
+		return nil, Result{}, err
+	}
+	return &proof.Final, subject.classifyExecuted(&proof.Final, transfer, executed), nil
 }
 
 // VerifyFinality checks that proof.Header is final, after following the encoded transitions from checkpoint.

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/service/archive"
 	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 	"github.com/salvora/salvora/protocol"
@@ -44,6 +45,7 @@ type Loop interface {
 type Config struct {
 	QueryLoop Loop
 	Query     *query.Service
+	Archive   *archive.Service // Runs on QueryLoop.
 	Genesis   *protocol.Genesis
 	// GetTransitions returns the transitions that close consecutive epochs. It must be thread-safe.
 	GetTransitions func(from protocol.Epoch, limit int) []*protocol.EpochTransition
@@ -68,6 +70,7 @@ func NewHandler(config Config) http.Handler {
 	s.membershipLimiter = rate.NewLimiter(maxMembershipRate, maxMembershipRate)
 	_, handler := salvorav1connect.NewLedgerServiceHandler(s, newHandlerOptions())
 	mux := newLedgerMux(handler)
+	AddArchiveRoute(mux, len(config.Genesis.Shards), s.fetchSegment)
 	mux.HandleFunc("GET /ready", s.serveReady)
 	return mux
 }

@@ -25,6 +25,7 @@ type Config struct {
 	GenesisStateDirectory string   `toml:"genesis_state_directory,omitempty"`
 	KeyFile               string   `toml:"key_file"`
 	DataDirectory         string   `toml:"data_directory"`
+	MaxArchiveMiB         uint32   `toml:"max_archive_mib,omitempty"`
 	CPUTimeFile           string   `toml:"cpu_time_file,omitempty"`
 	LimitsFile            string   `toml:"limits_file,omitempty"`
 	PeerListenAddress     string   `toml:"peer_listen_address,omitempty"`

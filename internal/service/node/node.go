@@ -242,6 +242,7 @@ func (n *node) buildValidator(directory storage.FS) (http.Handler, error) {
 			return genesis.ReadState(n.config.GenesisStateDirectory, n.identity.Genesis, shard)
 		},
 		ProbeDifficulty: probe.Difficulty,
+		MaxArchiveBytes: uint64(n.config.MaxArchiveMiB) << 20,
 		OnUpdate:        n.observeRoot,
 	}
 	cores, err := validator.New(config)

@@ -11,6 +11,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/keys"
 	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/internal/service/archive"
 	"github.com/salvora/salvora/internal/service/probe"
 	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/internal/service/rootnode"
@@ -35,6 +36,8 @@ type Config struct {
 	RootGenesis *rootchain.State
 	// ProbeDifficulty is probe.Config.Difficulty.
 	ProbeDifficulty int
+	// MaxArchiveBytes is archive.Config.MaxBytes.
+	MaxArchiveBytes uint64
 	// OnUpdate, if set, receives each final root state on RootLoop.
 	OnUpdate func(*rootchain.Update)
 	// OnFinal, if set, receives each final shard state on ShardLoop.
@@ -43,9 +46,10 @@ type Config struct {
 
 // Validator holds the cores. Each may be used only on its own loop.
 type Validator struct {
-	Root   *rootnode.Node
-	Shards *shard.Manager
-	Query  *query.Service
+	Root    *rootnode.Node
+	Shards  *shard.Manager
+	Query   *query.Service
+	Archive *archive.Service // Runs on the query loop.
 }
 
 // New recovers a validator from config.FS. Call it before the loops run; it starts when they do.
@@ -54,12 +58,20 @@ func New(config Config) (*Validator, error) {
 	ledgerConfig := ledger.NewConfig(config.Genesis)
 	signer := voting.NewSigner(config.BLS, ledgerConfig.Network, config.ID, config.Keys.Identity, config.Keys.Voting)
 	config.Keys = nil // Only signer keeps them.
-	v.Query = query.New(v.buildQueryConfig(&config, ledgerConfig))
+	queryConfig := v.buildQueryConfig(&config, ledgerConfig)
+	v.Query = query.New(queryConfig)
 	// On the shard loop, a probe would wait for blocks, and measure the load instead of the machine.
 	probes := probe.NewService(probe.Config{
 		Loop: config.RootLoop, Self: config.ID, Parameters: ledgerConfig.Parameters, Difficulty: config.ProbeDifficulty,
 	})
 	var err error
+	v.Archive, err = archive.New(archive.Config{
+		Loop: config.QueryLoop, FS: config.FS, Self: config.ID, Parameters: ledgerConfig.Parameters,
+		MaxBytes: config.MaxArchiveBytes, ReadFinalBlocks: queryConfig.ReadFinalBlocks,
+	})
+	if err != nil {
+		return nil, err
+	}
 	v.Shards, err = shard.New(v.buildShardConfig(&config, ledgerConfig, signer, probes))
 	if err != nil {
 		return nil, err
@@ -75,7 +87,10 @@ func New(config Config) (*Validator, error) {
 		Genesis: config.RootGenesis,
 		Signer:  signer,
 		OnUpdate: func(update *rootchain.Update) {
-			config.QueryLoop.Post(func() { v.Query.ObserveRoot(update) })
+			config.QueryLoop.Post(func() {
+				v.Query.ObserveRoot(update)
+				v.Archive.ObserveRoot(update)
+			})
 			config.ShardLoop.Post(func() { v.Shards.ObserveRoot(update) })
 			probes.ObserveRoot(update.State)
 			heartbeats.root = update.State
@@ -134,7 +149,10 @@ func (v *Validator) buildShardConfig(config *Config, ledgerConfig *ledger.Config
 			})
 		},
 		OnFinal: func(execution *ledger.Execution) {
-			config.QueryLoop.Post(func() { v.Query.ObserveFinal(execution) })
+			config.QueryLoop.Post(func() {
+				v.Query.ObserveFinal(execution)
+				v.Archive.ObserveBlock(execution.Block)
+			})
 			if config.OnFinal != nil {
 				config.OnFinal(execution)
 			}

@@ -6,7 +6,7 @@ import { LightClient, type Checkpoint } from "./lightclient.js";
 import { verifyStatus } from "./status.js";
 import { decodeTransfer, encodeTransfer, type Transfer } from "./transfer.js";
 
-const PAYMENT_PROOF_VERSION = 1;
+const PAYMENT_PROOF_VERSION = 2;
 
 /** The JSON that `salvora pay --proof` writes and `salvora verify` reads. Strings are base64. */
 export interface PaymentProof {

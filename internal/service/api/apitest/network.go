@@ -25,6 +25,9 @@ const (
 // Options configures a Network.
 type Options struct {
 	querytest.Options // The default Round is 50 ms. StartTime, BLS and GetAPIURL are ignored.
+	// Age is the time for which the network has run before the test. RunPast, if set, runs the first part of it.
+	Age     time.Duration
+	RunPast func(*querytest.Network)
 	// WrapHandler may put a fault in front of a validator's API.
 	WrapHandler func(protocol.ValidatorID, http.Handler) http.Handler
 }
@@ -43,7 +46,7 @@ func NewNetwork(t testing.TB, options Options) *Network {
 	t.Helper()
 	n := new(Network)
 	options.Round, options.BLS = cmp.Or(options.Round, defaultRound), crypto.NewBLS()
-	startTime := time.Now().Add(-options.Round)
+	startTime := time.Now().Add(-options.Round - options.Age)
 	options.StartTime = protocol.NewTimestamp(startTime)
 	options.GetAPIURL = func(protocol.ValidatorID) string {
 		server := httptest.NewUnstartedServer(nil)
@@ -53,10 +56,14 @@ func NewNetwork(t testing.TB, options Options) *Network {
 	n.simulation = querytest.NewNetwork(t, options.Options)
 	n.Genesis = n.simulation.Chain.Genesis
 	n.simulation.RunRounds(1)
+	if options.RunPast != nil {
+		options.RunPast(n.simulation)
+	}
+	n.simulation.World.RunFor(max(options.Age-n.simulation.World.Elapsed(), 0))
 
 	for _, node := range n.simulation.Nodes {
 		handler := api.NewHandler(api.Config{
-			QueryLoop: lockedLoop{n, node}, Query: node.Service, Genesis: n.Genesis, GetTransitions: n.getTransitions,
+			QueryLoop: lockedLoop{n, node}, Query: node.Service, Archive: node.Archive, Genesis: n.Genesis, GetTransitions: n.getTransitions,
 		})
 		if options.WrapHandler != nil {
 			handler = options.WrapHandler(node.ID(), handler)

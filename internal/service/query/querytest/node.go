@@ -7,6 +7,8 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/platform/storage/storagetest"
+	"github.com/salvora/salvora/internal/service/archive"
 	"github.com/salvora/salvora/internal/service/mempool"
 	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/protocol"
@@ -20,6 +22,8 @@ type Node struct {
 	*hosttest.Node
 	Loop    host.Host
 	Service *query.Service
+	Archive *archive.Service
+	FS      *storagetest.MemoryFS // Of Archive.
 
 	RootDelay     time.Duration // Of each root block.
 	IsRootFrozen  bool          // The node gets no root block; afterwards it jumps to the newest.
@@ -58,6 +62,10 @@ func newNode(network *Network, id protocol.ValidatorID) *Node {
 		OnOverdue: func(protocol.ShardID, *protocol.Transfer) {},
 		Loop:      editingHost{n.Loop, n}, Self: id, Network: root.Network, Parameters: root.Parameters, ReadFinalBlocks: n.readFinalBlocks,
 	})
+	n.FS = storagetest.NewMemoryFS()
+	n.Archive, _ = archive.New(archive.Config{ // It cannot fail on an empty FS.
+		Loop: editingHost{n.Loop, n}, FS: n.FS, Self: id, Parameters: root.Parameters, ReadFinalBlocks: n.readFinalBlocks,
+	})
 	host.Handle(n.Loop, n.handleForward)
 	n.observeRoot(network.Chain.Updates[0])
 	return n
@@ -74,6 +82,7 @@ func (n *Node) observeRoot(update *rootchain.Update) {
 		n.observeShards(update.State)
 	}
 	n.Service.ObserveRoot(update)
+	n.Archive.ObserveRoot(update)
 	n.observeShards(update.State)
 }
 
@@ -96,6 +105,7 @@ func (n *Node) observeShards(root *rootchain.State) {
 		}
 		n.heights[shard] = head
 		n.Service.ObserveFinal(execution)
+		n.Archive.ObserveBlock(execution.Block)
 	}
 }
 

@@ -1,0 +1,120 @@
+package client_test
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/service/api/apitest"
+	"github.com/salvora/salvora/internal/service/query/querytest"
+	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
+	"github.com/salvora/salvora/protocol"
+)
+
+// lateTransfers were decided so long ago that the replay table has pruned them.
+type lateTransfers struct{ paid, rejected, unsent, conflicting *protocol.Transfer }
+
+// prunedAge exceeds the grace time and two sweeps of the replay table, at rounds of lateRound.
+const (
+	lateRound = 250 * time.Millisecond
+	prunedAge = 110 * time.Second
+)
+
+func runLateTransfers(t *testing.T, simulation *querytest.Network, payer *protocol.SigningKey) (late lateTransfers) {
+	payee := simulation.GetAccount(1, 0)
+	shorten := func(transfer *protocol.Transfer) {
+		transfer.ValidUntil = simulation.Chain.State.Timestamp.Add(time.Second)
+	}
+	late.paid, late.unsent = simulation.NewTransfer(payer, payee, 5, shorten), simulation.NewTransfer(payer, payee, 6, shorten)
+	late.rejected = simulation.NewTransfer(payer, payee, 2*initialBalance, shorten)
+	late.conflicting = simulation.NewTransfer(payer, payee, 7, shorten, func(transfer *protocol.Transfer) { transfer.ID = late.paid.ID })
+	require.NoError(t, errors.Join(simulation.Shards[0].QueueTransfer(late.paid), simulation.Shards[0].QueueTransfer(late.rejected)))
+	simulation.RunRounds(2)
+	return late
+}
+
+func requireLateOutcomes(t *testing.T, c *client.Client, late lateTransfers) {
+	t.Helper()
+	for transfer, expected := range map[*protocol.Transfer]error{
+		late.paid: nil, late.rejected: client.ErrRejected, late.unsent: client.ErrExpired, late.conflicting: client.ErrConflict,
+	} {
+		_, err := c.AwaitOutcome(t.Context(), transfer)
+		require.ErrorIs(t, err, expected)
+	}
+}
+
+func TestPrunedTransfersGetOutcomesAndProofsFromTheArchive(t *testing.T) {
+	t.Parallel()
+	var late lateTransfers
+	var requestCount, refusedFrom atomic.Int64
+	network := apitest.NewNetwork(t, apitest.Options{
+		Options: querytest.Options{Round: lateRound}, Age: prunedAge + 20*time.Second,
+		RunPast: func(simulation *querytest.Network) {
+			simulation.IsReshuffling = true
+			simulation.RunRounds(80)
+			late = runLateTransfers(t, simulation, simulation.GetAccount(0, 0))
+		},
+		WrapHandler: func(_ protocol.ValidatorID, next http.Handler) http.Handler {
+			return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				isSegment := request.URL.Path == salvorav1connect.ArchiveServiceGetSegmentProcedure
+				if isSegment && requestCount.Add(1) >= cmp.Or(refusedFrom.Load(), math.MaxInt64) {
+					_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeNotFound, errors.New("pruned")))
+					return
+				}
+				next.ServeHTTP(writer, request)
+			})
+		},
+	})
+	c := apitest.NewClient(t, client.Options{Genesis: network.Genesis})
+	genesis := c.GetCheckpoint()
+	requireLateOutcomes(t, c, late)
+	downloadCount := requestCount.Load()
+	require.Greater(t, downloadCount, int64(1))
+
+	proof, err := c.ProvePayment(t.Context(), late.paid)
+	require.NoError(t, err)
+	require.Equal(t, downloadCount, requestCount.Load(), "look-ups share their segments")
+	transfer, _, err := client.VerifyPayment(proof, genesis)
+	require.NoError(t, err)
+	require.Equal(t, late.paid, transfer)
+	for _, unpaid := range []*protocol.Transfer{late.rejected, late.unsent, late.conflicting} {
+		proof.Transfer = codec.Encode(unpaid)
+		_, _, err = client.VerifyPayment(proof, genesis)
+		require.ErrorIs(t, err, protocol.ErrInvalidProof)
+	}
+
+	refusedFrom.Store(downloadCount + 2) // Only the newest segment of the validity period is left.
+	result, err := apitest.NewClient(t, client.Options{Genesis: network.Genesis}).AwaitOutcome(t.Context(), late.unsent)
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	require.Equal(t, client.StatusPruned, result.Status)
+}
+
+func TestPrunedTransfersAreFoundInThePayersFormerShard(t *testing.T) {
+	t.Parallel()
+	var late lateTransfers
+	network := apitest.NewNetwork(t, apitest.Options{
+		Options: querytest.Options{Round: lateRound, MovesSlots: true}, Age: prunedAge,
+		RunPast: func(simulation *querytest.Network) {
+			byPayer := make(map[protocol.Address]lateTransfers)
+			for index := range 4 {
+				payer := simulation.GetAccount(0, index)
+				byPayer[payer.Public()] = runLateTransfers(t, simulation, payer)
+			}
+			late = byPayer[simulation.StartMove().Public()]
+		},
+	})
+	c := apitest.NewClient(t, client.Options{Genesis: network.Genesis})
+	balance, err := c.GetBalance(t.Context(), late.paid.Payer)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, balance.Shard)
+	requireLateOutcomes(t, c, late)
+}

@@ -1,0 +1,147 @@
+package receipt
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/protocol"
+)
+
+// IndexedSegment is a verified segment with an index of its transfers.
+type IndexedSegment struct {
+	*protocol.Segment
+	locations map[protocol.TransferKey][]transferLocation
+	// ownedSlots holds the slots of the payers: a shard executes only the transfers of a slot that it owns.
+	ownedSlots map[versionedSlot]bool
+}
+
+type transferLocation struct{ blockIndex, index int }
+
+type versionedSlot struct {
+	slot    protocol.Slot
+	version protocol.SlotVersion
+}
+
+// NewIndexedSegment indexes segment, which the caller must have verified.
+func NewIndexedSegment(segment *protocol.Segment) *IndexedSegment {
+	s := &IndexedSegment{segment, make(map[protocol.TransferKey][]transferLocation), make(map[versionedSlot]bool)}
+	for blockIndex, block := range segment.Blocks {
+		for index, transfer := range block.Body.Transfers {
+			key := transfer.Key()
+			s.locations[key] = append(s.locations[key], transferLocation{blockIndex, index})
+			s.ownedSlots[versionedSlot{transfer.Payer.Slot(), block.Header.Slots.Version}] = true
+		}
+	}
+	return s
+}
+
+// SegmentReader supplies verified segments.
+type SegmentReader interface {
+	// ReadAfter returns a segment of shard that ends soon after timestamp.
+	ReadAfter(shard protocol.ShardID, timestamp protocol.Timestamp) (*IndexedSegment, error)
+	// ReadParent returns a segment with the parent of child.
+	ReadParent(child *protocol.ShardHeader) (*IndexedSegment, error)
+}
+
+// ArchivedStatus is what the blocks of a transfer's validity period show.
+type ArchivedStatus struct {
+	Result
+	// Final is the proving header. An executed transfer is in its block or in an ancestor.
+	Final    *protocol.HeaderProof
+	segment  *protocol.Segment
+	location transferLocation
+}
+
+// ProvePayment returns the proof, without transitions, of a transfer with StatusCommitted.
+func (s *ArchivedStatus) ProvePayment() *PaymentProof {
+	body, index := &s.segment.Blocks[s.location.blockIndex].Body, s.location.index
+	return &PaymentProof{
+		Version: paymentProofVersion, Transfer: codec.Encode(body.Transfers[index]),
+		BlockProof: codec.Encode(new(s.segment.ProveBlock(s.location.blockIndex))), TransferGroup: codec.Encode(new(body.ProveTransfer(index))),
+	}
+}
+
+// SearchArchive decides a subject for which a state proof against pruned has shown StatusPruned.
+//
+// A transfer executes only at a block time within protocol.MaxValidity before its ValidUntil, and only in the
+// shard that then owns its payer (S7). So it has expired if it is in none of those blocks. The state proof names
+// the owner at one slot version. Unless the period's blocks show that the same shard was the owner then, the
+// search covers every shard. A block that cannot be read leaves the status at StatusPruned.
+func SearchArchive(reader SegmentReader, subject *Subject, pruned *protocol.HeaderProof) ArchivedStatus {
+	s := archiveSearch{reader: reader, subject: subject, slot: subject.Payer.Slot(), owner: &pruned.Header}
+	isDecided, err := s.searchShard(s.owner.Shard)
+	for shard := range protocol.ShardID(len(s.owner.Sent)) {
+		if !isDecided && s.mayHaveMoved && shard != s.owner.Shard {
+			var shardErr error
+			isDecided, shardErr = s.searchShard(shard)
+			err = cmp.Or(err, shardErr)
+		}
+	}
+	switch {
+	case !isDecided && err != nil:
+		return ArchivedStatus{Result: Result{Status: StatusPruned, Reason: fmt.Sprintf("the state has pruned the outcome: %v", err)}, Final: pruned}
+	case s.found != nil:
+		return *s.found
+	}
+	reason := fmt.Sprintf("no block up to valid_until %d holds the transfer", subject.ValidUntil)
+	return ArchivedStatus{Result: Result{Status: StatusExpired, Reason: reason}, Final: pruned}
+}
+
+type archiveSearch struct {
+	reader  SegmentReader
+	subject *Subject
+	slot    protocol.Slot         // Of the payer.
+	owner   *protocol.ShardHeader // Its shard owns slot at its slot version.
+
+	found        *ArchivedStatus // The subject's execution, or else a conflict.
+	mayHaveMoved bool
+}
+
+// searchShard reads backwards from a block after the validity period to one before it. It reports whether it
+// found the subject, or else that shard owned the payer throughout.
+func (s *archiveSearch) searchShard(shard protocol.ShardID) (isDecided bool, err error) {
+	isOwner := map[protocol.SlotVersion]bool{} // At each version of the blocks so far.
+	segment, err := s.reader.ReadAfter(shard, s.subject.ValidUntil)
+	for err == nil {
+		if s.searchSegment(segment) {
+			return true, nil
+		}
+		for _, block := range segment.Blocks {
+			if version := block.Header.Slots.Version; !isOwner[version] {
+				isOwner[version] = shard == s.owner.Shard && version == s.owner.Slots.Version || segment.ownedSlots[versionedSlot{s.slot, version}]
+			}
+		}
+		first := &segment.Blocks[0].Header
+		if first.Height == 1 || first.Timestamp.Add(protocol.MaxValidity) < s.subject.ValidUntil {
+			isDecided = !slices.Contains(slices.Collect(maps.Values(isOwner)), false)
+			s.mayHaveMoved = !isDecided
+			return isDecided, nil
+		}
+		segment, err = s.reader.ReadParent(first)
+	}
+	return false, err
+}
+
+// searchSegment reports whether segment holds the subject itself.
+func (s *archiveSearch) searchSegment(segment *IndexedSegment) bool {
+	for _, location := range segment.locations[s.subject.Key] {
+		body, final := &segment.Blocks[location.blockIndex].Body, &segment.Proof.Final
+		result := s.subject.classifyExecuted(final, body.Transfers[location.index], body.Results[location.index])
+		if s.found = (&ArchivedStatus{result, final, segment.Segment, location}); result.Status != StatusConflict {
+			return true
+		}
+	}
+	return false
+}
+
+// classifyExecuted returns the subject's status from a transfer with its key. The caller must have verified that
+// the transfer has result in the block of final or in an ancestor. A block does not name the shards that a
+// transfer credits, so the tokens cover all of them.
+func (s *Subject) classifyExecuted(final *protocol.HeaderProof, transfer *protocol.Transfer, result protocol.Result) Result {
+	outcome := protocol.Outcome{Key: s.Key, BodyHash: transfer.BodyHash(), Result: result, DestinationMask: math.MaxUint64}
+	return classifyOutcome(final, s, &outcome)
+}

@@ -1,0 +1,72 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"connectrpc.com/connect"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/service/archive"
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
+	"github.com/salvora/salvora/protocol"
+)
+
+// SegmentSource returns an encoded protocol.Segment, or an error that wraps archive.ErrNotFound.
+type SegmentSource func(context.Context, protocol.SegmentQuery) ([]byte, error)
+
+// archiveService implements salvorav1connect.ArchiveServiceHandler.
+type archiveService struct {
+	shardCount   int
+	fetchSegment SegmentSource
+}
+
+// AddArchiveRoute serves ArchiveService from source.
+func AddArchiveRoute(mux *http.ServeMux, shardCount int, source SegmentSource) {
+	path, handler := salvorav1connect.NewArchiveServiceHandler(archiveService{shardCount, source}, newHandlerOptions())
+	mux.Handle(path, limitConcurrency(limitUnaryCall(handler, maxRequestBytes), "segment reads", maxBulkReads))
+}
+
+func (s *service) fetchSegment(ctx context.Context, query protocol.SegmentQuery) ([]byte, error) {
+	return callLoop(ctx, s.QueryLoop, func(done func([]byte, error)) { s.Archive.FetchSegment(query, done) })
+}
+
+func (s archiveService) GetSegment(ctx context.Context, request *salvorav1.GetSegmentRequest) (*salvorav1.GetSegmentResponse, error) {
+	shard, err := parseShard(request.GetShard(), s.shardCount)
+	if err != nil {
+		return nil, newInvalidArgument(err)
+	}
+	data, err := s.fetchSegment(ctx, protocol.SegmentQuery{
+		Shard: shard, Height: protocol.Height(request.GetHeight()), Timestamp: protocol.Timestamp(request.GetTimestampMs()),
+	})
+	switch {
+	case errors.Is(err, archive.ErrNotFound):
+		return nil, connect.NewError(connect.CodeNotFound, err)
+	case err != nil:
+		return nil, err
+	case request.GetTransfersOnly():
+		return extractTransfers(data)
+	}
+	return &salvorav1.GetSegmentResponse{Segment: data}, nil
+}
+
+func extractTransfers(encodedSegment []byte) (*salvorav1.GetSegmentResponse, error) {
+	var segment protocol.Segment
+	if err := codec.Decode(encodedSegment, &segment); err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err) // A holder has lied.
+	}
+	response := &salvorav1.GetSegmentResponse{BlockProof: codec.Encode(&segment.Proof)}
+	for _, block := range segment.Blocks {
+		message := &salvorav1.BlockTransfers{Header: codec.Encode(&block.Header), FirstLeaf: block.Body.ComputePayloadLeaves()[0][:]}
+		for _, transfer := range block.Body.Transfers {
+			message.Transfers = append(message.Transfers, codec.Encode(transfer))
+		}
+		for _, result := range block.Body.Results {
+			message.Results = append(message.Results, byte(result))
+		}
+		response.Blocks = append(response.Blocks, message)
+	}
+	return response, nil
+}

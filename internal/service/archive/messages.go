@@ -1,0 +1,71 @@
+package archive
+
+import (
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/protocol"
+)
+
+// The kinds are in the upper half of state sync's range, whose low priority they share.
+const (
+	kindRequest = host.KindBaseStateSync + 0x10 + iota
+	kindResponse
+)
+
+// Envelope identifies one attempt of a fetch. A recipient that is neither of its ends is a relay.
+type Envelope struct {
+	ID                uint64 // Random, so that only a recipient can answer.
+	Requester, Holder protocol.ValidatorID
+}
+
+// Code implements codec.Value.
+func (e *Envelope) Code(c *codec.Codec) {
+	codec.Uint(c, &e.ID)
+	codec.Uint(c, &e.Requester)
+	codec.Uint(c, &e.Holder)
+}
+
+// Request asks for a segment, or else for its holders.
+type Request struct {
+	Envelope Envelope
+	Query    protocol.SegmentQuery
+}
+
+// Kind implements host.Message.
+func (*Request) Kind() host.Kind { return kindRequest }
+
+// Code implements codec.Value.
+func (r *Request) Code(c *codec.Codec) {
+	r.Envelope.Code(c)
+	r.Query.Code(c)
+}
+
+// Result is the meaning of a Response.
+type Result uint8
+
+// The results. ResultSending announces a ResultSegment, which may take seconds on a slow link.
+const (
+	ResultMissing Result = iota
+	ResultBusy
+	ResultSending
+	ResultSegment
+)
+
+// Response answers the Request with the same Envelope.
+type Response struct {
+	Envelope Envelope
+	Result   Result
+	Holders  []protocol.ValidatorID // With ResultMissing.
+	Segment  []byte                 // With ResultSegment.
+}
+
+// Kind implements host.Message.
+func (*Response) Kind() host.Kind { return kindResponse }
+
+// Code implements codec.Value.
+func (r *Response) Code(c *codec.Codec) {
+	r.Envelope.Code(c)
+	codec.Enum(c, &r.Result, ResultSegment)
+	codec.UintList(c, &r.Holders, 2*holderCount)
+	c.Bytes(&r.Segment, protocol.MaxMessageSize)
+}

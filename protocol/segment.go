@@ -1,0 +1,108 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+)
+
+const (
+	// HistoryRetention is the root time for which validators keep final blocks, and light clients the committees
+	// that prove them: 24 hours, and a margin for a transfer's validity period and for the download.
+	HistoryRetention = 25 * time.Hour
+	// MaxSegmentBlocks bounds the blocks of a Segment.
+	MaxSegmentBlocks = 64
+	// MaxSegmentPayload bounds the payload bytes of a Segment with several blocks.
+	MaxSegmentPayload = 1 << 20
+)
+
+// Segment is a run of one shard's final blocks: the unit in which history is stored and downloaded.
+type Segment struct {
+	Blocks []*ShardBlock // Consecutive and not empty.
+	Proof  BlockProof    // Of the last block.
+}
+
+// Code implements codec.Value.
+func (s *Segment) Code(c *codec.Codec) {
+	c.Version("segment", 1)
+	codec.PointerList(c, &s.Blocks, MaxSegmentBlocks)
+	s.Proof.Code(c)
+}
+
+// VerifyBlocks checks that Proof.Final.Header commits to every block. It does not verify Proof.Final.
+func (s *Segment) VerifyBlocks() error {
+	if len(s.Blocks) == 0 {
+		return fmt.Errorf("%w: the segment has no block", ErrInvalidProof)
+	}
+	last, err := s.Proof.VerifyAncestry()
+	if err != nil {
+		return err
+	}
+	expected := last.Hash()
+	for _, block := range slices.Backward(s.Blocks) {
+		if hash := block.Header.Hash(); hash != expected {
+			return fmt.Errorf("%w: block has hash %s, expected %s", ErrInvalidProof, hash, expected)
+		}
+		if err := block.CheckPayload(); err != nil {
+			return err
+		}
+		expected = block.Header.Parent
+	}
+	return nil
+}
+
+// ProveBlock returns the proof of the block at index.
+func (s *Segment) ProveBlock(index int) BlockProof {
+	proof := BlockProof{Final: s.Proof.Final}
+	for _, block := range s.Blocks[index : len(s.Blocks)-1] {
+		proof.Ancestors = append(proof.Ancestors, block.Header)
+	}
+	proof.Ancestors = append(proof.Ancestors, s.Proof.Ancestors...)
+	return proof
+}
+
+// GetRange returns the heights and block times of Blocks.
+func (s *Segment) GetRange() SegmentRange {
+	first, last := &s.Blocks[0].Header, &s.Blocks[len(s.Blocks)-1].Header
+	return SegmentRange{first.Shard, first.Height, last.Height, first.Timestamp, last.Timestamp}
+}
+
+// SegmentRange describes the first and the last block of a Segment.
+type SegmentRange struct {
+	Shard                   ShardID
+	FirstHeight, LastHeight Height
+	FirstTime, LastTime     Timestamp
+}
+
+// SegmentQuery selects a Segment with the block at Height. If Height is 0, it selects one with the first
+// block after Timestamp, and with the parent that shows it to be the first.
+type SegmentQuery struct {
+	Shard     ShardID
+	Height    Height
+	Timestamp Timestamp
+}
+
+// Code implements codec.Value.
+func (q *SegmentQuery) Code(c *codec.Codec) {
+	codec.Uint(c, &q.Shard)
+	codec.Uint(c, &q.Height)
+	codec.Uint(c, &q.Timestamp)
+}
+
+// MatchesRange reports whether a segment with the range r answers q.
+func (q SegmentQuery) MatchesRange(r SegmentRange) bool {
+	if q.Height > 0 {
+		return r.Shard == q.Shard && r.FirstHeight <= q.Height && q.Height <= r.LastHeight
+	}
+	return r.Shard == q.Shard && (r.FirstTime <= q.Timestamp || r.FirstHeight == 1) && q.Timestamp < r.LastTime
+}
+
+// String implements fmt.Stringer.
+func (q SegmentQuery) String() string {
+	if q.Height > 0 {
+		return fmt.Sprintf("height %d of shard %d", q.Height, q.Shard)
+	}
+	return fmt.Sprintf("block time %d of shard %d", q.Timestamp, q.Shard)
+}
