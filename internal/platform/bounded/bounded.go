@@ -1,4 +1,4 @@
-// Package bounded keeps lists of recent values within a length limit.
+// Package bounded limits lists in length, and divides bounded resources fairly among their users.
 package bounded
 
 import "slices"

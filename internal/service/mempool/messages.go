@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/protocol"
@@ -16,7 +17,7 @@ const MaxForwardTransfers = 1024
 
 // Refusals that do not come from the ledger's admission rules.
 var (
-	ErrBusy      = errors.New("queue is full")
+	ErrBusy      = bounded.ErrFull
 	ErrNotLeader = errors.New("validator does not lead the payer's shard")
 	ErrInvalid   = errors.New("transfer is invalid")
 

@@ -24,7 +24,7 @@ func TestBlockSizeGrowsOnlyAfterLargeBlocks(t *testing.T) {
 		}
 		return false
 	})
-	for range 4 {
+	for range 8 {
 		var backlog mempool.Forward
 		for range mempool.MaxForwardTransfers {
 			backlog.Transfers = append(backlog.Transfers, n.newTransfer())
@@ -32,7 +32,7 @@ func TestBlockSizeGrowsOnlyAfterLargeBlocks(t *testing.T) {
 		n.world.SendMessage(n.getFollower(), n.getTerm().Leader, &backlog)
 	}
 	n.world.RunFor(2 * time.Second)
-	require.LessOrEqual(t, firstSize, uint32(1024))
+	require.LessOrEqual(t, firstSize, uint32(512))
 	require.Greater(t, maxSize, uint32(1024))
 }
 

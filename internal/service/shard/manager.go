@@ -14,7 +14,6 @@ import (
 	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/storage"
-	"github.com/salvora/salvora/internal/service/mempool"
 	"github.com/salvora/salvora/internal/service/statesync"
 	"github.com/salvora/salvora/protocol"
 )
@@ -33,6 +32,8 @@ type Config struct {
 	SubmitAction func(rootchain.Action)
 	// OnFinal receives each durable final state of an open shard. Block is nil after a snapshot.
 	OnFinal func(*ledger.Execution)
+	// OnProposed, if set, receives the newest executed state of an open shard, final or not, whenever it changes.
+	OnProposed func(*ledger.State)
 	// OnClose reports that the validator has left a shard.
 	OnClose func(protocol.ShardID)
 }
@@ -73,7 +74,7 @@ func New(config Config) (*Manager, error) {
 	routeMessages(m, func(p *RelayPause) protocol.ShardID { return p.Shard }, (*replica).handleRelayPause)
 	routeMessages(m, func(p *CreditPush) protocol.ShardID { return p.Destination }, (*replica).handleCreditPush)
 	routeMessages(m, func(p *CreditPull) protocol.ShardID { return p.Source }, (*replica).handleCreditPull)
-	routeMessages(m, func(f *mempool.Forward) protocol.ShardID { return f.Shard }, (*replica).handleForward)
+	routeForwards(m)
 	routeMessages(m, func(c *Comparison) protocol.ShardID { return c.Shard }, (*replica).handleComparison)
 	routeMessages(m, func(e *Escalation) protocol.ShardID { return e.Shard }, (*replica).handleEscalation)
 	routeMessages(m, func(r *InclusionRequest) protocol.ShardID { return r.Shard }, (*replica).handleInclusionRequest)

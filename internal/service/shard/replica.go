@@ -5,7 +5,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
-	"github.com/salvora/salvora/internal/service/mempool"
+	"github.com/salvora/salvora/internal/service/proposer"
 	"github.com/salvora/salvora/internal/service/statesync"
 	"github.com/salvora/salvora/protocol"
 )
@@ -23,6 +23,8 @@ type replica struct {
 	omissions  omissionTracker
 	answers    pullLimiter
 	exporter   slotExporter
+	history    proposer.History
+	proposed   *ledger.State       // The latest argument of OnProposed.
 	censorship *censorshipDetector // nil without a seat in the current term, and once a successor takes the transfers.
 	leaders    []*leader           // For the current term and its successor, where this validator leads them.
 
@@ -64,16 +66,13 @@ func (r *replica) observeRoot() {
 	r.watchdog.checkProgress(r.pipeline, r.getRecord(), isLeaderDue, r.mustResign() || r.censorship != nil && r.censorship.isCensoring)
 	r.omissions.observeRoot(r.environment, r.getRecord(), &r.watchdog)
 	r.reportReadiness()
-	for _, l := range r.leaders {
-		l.frozen.requeueUnfrozen(r.environment, r.shard, l.queue.pool)
-		l.frozen.forwardToDestinations(r.environment, r.shard)
-	}
 	r.scheduleWork()
 }
 
 func (r *replica) observeFinal(execution *ledger.Execution) {
 	r.OnFinal(execution)
 	if execution.Block != nil {
+		r.history.AddBlock(execution.Block, r.Loop.Elapsed())
 		r.detector.observeFinal(execution.Block.Header.Reference())
 		r.voter.voteOnFinalSample(r.getRecord(), execution.Block)
 		if r.censorship != nil {
@@ -101,6 +100,7 @@ func (r *replica) scheduleWork() {
 		for _, l := range r.leaders {
 			l.proposeIfDue()
 		}
+		r.reportProposed()
 		r.exporter.pushSlots(r.pipeline)
 		r.prioritizeVotes()
 	})
@@ -122,7 +122,7 @@ func (r *replica) updateLeaders() {
 	})
 	for _, term := range listTerms(record) {
 		if term.Leader == r.self && r.isFreshTerm(r.shard, term.Number) && r.findLeader(term) == nil {
-			r.leaders = append(r.leaders, startLeader(r.pipeline, r.certifier, &r.omissions, term))
+			r.leaders = append(r.leaders, startLeader(r.pipeline, r.certifier, &r.omissions, &r.history, term))
 		}
 	}
 }
@@ -210,15 +210,6 @@ func (r *replica) handleFragmentRequest(from protocol.ValidatorID, request *Frag
 
 func (r *replica) handleComparison(_ protocol.ValidatorID, comparison *Comparison) error {
 	return r.detector.compareProposals(comparison.Proposals...)
-}
-
-func (r *replica) handleForward(from protocol.ValidatorID, forward *mempool.Forward) error {
-	l := r.findLeader(r.getRecord().GetNewestTerm())
-	if l == nil {
-		return errEarly
-	}
-	l.queue.countRefusals(int(forward.RefusedCount))
-	return l.admission.addTransfers(from, forward.Transfers)
 }
 
 func (r *replica) handleSlotPush(_ protocol.ValidatorID, push *SlotPush) error {

@@ -109,6 +109,70 @@ func (Status) EnumDescriptor() ([]byte, []int) {
 	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{0}
 }
 
+// BusyReason tells a client which transfers to slow down after STATUS_BUSY. It is one node's claim.
+type BusyReason int32
+
+const (
+	BusyReason_BUSY_REASON_UNSPECIFIED BusyReason = 0
+	// The payer's committee gets more transfers than it can execute.
+	BusyReason_BUSY_REASON_COMMITTEE_OVERLOADED BusyReason = 1
+	// This payer has its share of the committee's queue. Other payers are served.
+	BusyReason_BUSY_REASON_PAYER_OVER_SHARE BusyReason = 2
+	// A payee's committee is stalled, or over its credit backlog.
+	BusyReason_BUSY_REASON_DESTINATION BusyReason = 3
+	// The node has reached a limit for this client. Another node may have capacity.
+	BusyReason_BUSY_REASON_NODE_FULL BusyReason = 4
+	// The leader could not execute the transfer in time, for example because it spends a credit that is not final.
+	BusyReason_BUSY_REASON_NOT_EXECUTABLE BusyReason = 5
+)
+
+// Enum value maps for BusyReason.
+var (
+	BusyReason_name = map[int32]string{
+		0: "BUSY_REASON_UNSPECIFIED",
+		1: "BUSY_REASON_COMMITTEE_OVERLOADED",
+		2: "BUSY_REASON_PAYER_OVER_SHARE",
+		3: "BUSY_REASON_DESTINATION",
+		4: "BUSY_REASON_NODE_FULL",
+		5: "BUSY_REASON_NOT_EXECUTABLE",
+	}
+	BusyReason_value = map[string]int32{
+		"BUSY_REASON_UNSPECIFIED":          0,
+		"BUSY_REASON_COMMITTEE_OVERLOADED": 1,
+		"BUSY_REASON_PAYER_OVER_SHARE":     2,
+		"BUSY_REASON_DESTINATION":          3,
+		"BUSY_REASON_NODE_FULL":            4,
+		"BUSY_REASON_NOT_EXECUTABLE":       5,
+	}
+)
+
+func (x BusyReason) Enum() *BusyReason {
+	p := new(BusyReason)
+	*p = x
+	return p
+}
+
+func (x BusyReason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (BusyReason) Descriptor() protoreflect.EnumDescriptor {
+	return file_salvora_v1_ledger_proto_enumTypes[1].Descriptor()
+}
+
+func (BusyReason) Type() protoreflect.EnumType {
+	return &file_salvora_v1_ledger_proto_enumTypes[1]
+}
+
+func (x BusyReason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use BusyReason.Descriptor instead.
+func (BusyReason) EnumDescriptor() ([]byte, []int) {
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{1}
+}
+
 type Payment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A bech32m address.
@@ -339,6 +403,7 @@ type TransferStatus struct {
 	TransferProof []byte `protobuf:"bytes,6,opt,name=transfer_proof,json=transferProof,proto3" json:"transfer_proof,omitempty"`
 	// With STATUS_SETTLED, the head of each credited shard other than the payer's.
 	Heads         []*ShardHead `protobuf:"bytes,7,rep,name=heads,proto3" json:"heads,omitempty"`
+	BusyReason    BusyReason   `protobuf:"varint,8,opt,name=busy_reason,json=busyReason,proto3,enum=salvora.v1.BusyReason" json:"busy_reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,6 +485,13 @@ func (x *TransferStatus) GetHeads() []*ShardHead {
 		return x.Heads
 	}
 	return nil
+}
+
+func (x *TransferStatus) GetBusyReason() BusyReason {
+	if x != nil {
+		return x.BusyReason
+	}
+	return BusyReason_BUSY_REASON_UNSPECIFIED
 }
 
 type SubmitRequest struct {
@@ -730,7 +802,9 @@ type SubmitStreamRequest struct {
 	After []string `protobuf:"bytes,2,rep,name=after,proto3" json:"after,omitempty"`
 	// In the stream's first message: makes STATUS_COMMITTED a transfer's last event. The caller can then
 	// derive settlement from GetHeads, once for all of its streams.
-	EndAtCommit   bool `protobuf:"varint,3,opt,name=end_at_commit,json=endAtCommit,proto3" json:"end_at_commit,omitempty"`
+	EndAtCommit bool `protobuf:"varint,3,opt,name=end_at_commit,json=endAtCommit,proto3" json:"end_at_commit,omitempty"`
+	// In the stream's first message: adds STATUS_PENDING once a member of the payer's committee has admitted a transfer.
+	ReportPending bool `protobuf:"varint,4,opt,name=report_pending,json=reportPending,proto3" json:"report_pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -786,7 +860,14 @@ func (x *SubmitStreamRequest) GetEndAtCommit() bool {
 	return false
 }
 
-// TransferEvent is a change of one transfer's status. Only STATUS_COMMITTED is followed by another.
+func (x *SubmitStreamRequest) GetReportPending() bool {
+	if x != nil {
+		return x.ReportPending
+	}
+	return false
+}
+
+// TransferEvent is a change of one transfer's status. Only STATUS_PENDING and STATUS_COMMITTED are followed by another.
 type TransferEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Identifies the transfer: the 32 bytes that its payer signed. Empty if transfer_proof holds an outcome
@@ -797,7 +878,8 @@ type TransferEvent struct {
 	RetryAfterMs uint32 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// A TransferProof against the message's header_proof. STATUS_SETTLED is proved by heads instead.
 	// An outcome's path omits the siblings that the message's previous outcome path determines.
-	TransferProof []byte `protobuf:"bytes,5,opt,name=transfer_proof,json=transferProof,proto3" json:"transfer_proof,omitempty"`
+	TransferProof []byte     `protobuf:"bytes,5,opt,name=transfer_proof,json=transferProof,proto3" json:"transfer_proof,omitempty"`
+	BusyReason    BusyReason `protobuf:"varint,6,opt,name=busy_reason,json=busyReason,proto3,enum=salvora.v1.BusyReason" json:"busy_reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -865,6 +947,13 @@ func (x *TransferEvent) GetTransferProof() []byte {
 		return x.TransferProof
 	}
 	return nil
+}
+
+func (x *TransferEvent) GetBusyReason() BusyReason {
+	if x != nil {
+		return x.BusyReason
+	}
+	return BusyReason_BUSY_REASON_UNSPECIFIED
 }
 
 type SubmitStreamResponse struct {
@@ -2542,7 +2631,7 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\tShardHead\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
-	"\x05proof\x18\x03 \x01(\fR\x05proof\"\x89\x02\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof\"\xc2\x02\n" +
 	"\x0eTransferStatus\x12*\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x12.salvora.v1.StatusR\x06status\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12$\n" +
@@ -2550,7 +2639,9 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\x06tokens\x18\x04 \x03(\tR\x06tokens\x12!\n" +
 	"\fheader_proof\x18\x05 \x01(\fR\vheaderProof\x12%\n" +
 	"\x0etransfer_proof\x18\x06 \x01(\fR\rtransferProof\x12+\n" +
-	"\x05heads\x18\a \x03(\v2\x15.salvora.v1.ShardHeadR\x05heads\"\xdc\x01\n" +
+	"\x05heads\x18\a \x03(\v2\x15.salvora.v1.ShardHeadR\x05heads\x127\n" +
+	"\vbusy_reason\x18\b \x01(\x0e2\x16.salvora.v1.BusyReasonR\n" +
+	"busyReason\"\xdc\x01\n" +
 	"\rSubmitRequest\x122\n" +
 	"\btransfer\x18\x01 \x01(\v2\x14.salvora.v1.TransferH\x00R\btransfer\x12+\n" +
 	"\x10encoded_transfer\x18\x02 \x01(\fH\x00R\x0fencodedTransfer\x12-\n" +
@@ -2569,17 +2660,20 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMsB\x06\n" +
 	"\x04form\"I\n" +
 	"\x13AwaitStatusResponse\x122\n" +
-	"\x06result\x18\x01 \x01(\v2\x1a.salvora.v1.TransferStatusR\x06result\"m\n" +
+	"\x06result\x18\x01 \x01(\v2\x1a.salvora.v1.TransferStatusR\x06result\"\x94\x01\n" +
 	"\x13SubmitStreamRequest\x12\x1c\n" +
 	"\ttransfers\x18\x01 \x03(\fR\ttransfers\x12\x14\n" +
 	"\x05after\x18\x02 \x03(\tR\x05after\x12\"\n" +
-	"\rend_at_commit\x18\x03 \x01(\bR\vendAtCommit\"\xbd\x01\n" +
+	"\rend_at_commit\x18\x03 \x01(\bR\vendAtCommit\x12%\n" +
+	"\x0ereport_pending\x18\x04 \x01(\bR\rreportPending\"\xf6\x01\n" +
 	"\rTransferEvent\x12\x1b\n" +
 	"\tbody_hash\x18\x01 \x01(\fR\bbodyHash\x12*\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x12.salvora.v1.StatusR\x06status\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12$\n" +
 	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12%\n" +
-	"\x0etransfer_proof\x18\x05 \x01(\fR\rtransferProof\"\x99\x01\n" +
+	"\x0etransfer_proof\x18\x05 \x01(\fR\rtransferProof\x127\n" +
+	"\vbusy_reason\x18\x06 \x01(\x0e2\x16.salvora.v1.BusyReasonR\n" +
+	"busyReason\"\x99\x01\n" +
 	"\x14SubmitStreamResponse\x121\n" +
 	"\x06events\x18\x01 \x03(\v2\x19.salvora.v1.TransferEventR\x06events\x12!\n" +
 	"\fheader_proof\x18\x02 \x01(\fR\vheaderProof\x12+\n" +
@@ -2719,7 +2813,15 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\x0eSTATUS_EXPIRED\x10\t\x12\x13\n" +
 	"\x0fSTATUS_CONFLICT\x10\n" +
 	"\x12\x11\n" +
-	"\rSTATUS_PRUNED\x10\v2\x86\t\n" +
+	"\rSTATUS_PRUNED\x10\v*\xc9\x01\n" +
+	"\n" +
+	"BusyReason\x12\x1b\n" +
+	"\x17BUSY_REASON_UNSPECIFIED\x10\x00\x12$\n" +
+	" BUSY_REASON_COMMITTEE_OVERLOADED\x10\x01\x12 \n" +
+	"\x1cBUSY_REASON_PAYER_OVER_SHARE\x10\x02\x12\x1b\n" +
+	"\x17BUSY_REASON_DESTINATION\x10\x03\x12\x19\n" +
+	"\x15BUSY_REASON_NODE_FULL\x10\x04\x12\x1e\n" +
+	"\x1aBUSY_REASON_NOT_EXECUTABLE\x10\x052\x86\t\n" +
 	"\rLedgerService\x12D\n" +
 	"\x06Submit\x12\x19.salvora.v1.SubmitRequest\x1a\x1a.salvora.v1.SubmitResponse\"\x03\x90\x02\x02\x12U\n" +
 	"\fSubmitStream\x12\x1f.salvora.v1.SubmitStreamRequest\x1a .salvora.v1.SubmitStreamResponse(\x010\x01\x12b\n" +
@@ -2749,98 +2851,101 @@ func file_salvora_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_salvora_v1_ledger_proto_rawDescData
 }
 
-var file_salvora_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_salvora_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_salvora_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_salvora_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                         // 0: salvora.v1.Status
-	(*Payment)(nil),                     // 1: salvora.v1.Payment
-	(*Transfer)(nil),                    // 2: salvora.v1.Transfer
-	(*ShardHead)(nil),                   // 3: salvora.v1.ShardHead
-	(*TransferStatus)(nil),              // 4: salvora.v1.TransferStatus
-	(*SubmitRequest)(nil),               // 5: salvora.v1.SubmitRequest
-	(*SubmitResponse)(nil),              // 6: salvora.v1.SubmitResponse
-	(*AwaitStatusRequest)(nil),          // 7: salvora.v1.AwaitStatusRequest
-	(*AwaitStatusResponse)(nil),         // 8: salvora.v1.AwaitStatusResponse
-	(*SubmitStreamRequest)(nil),         // 9: salvora.v1.SubmitStreamRequest
-	(*TransferEvent)(nil),               // 10: salvora.v1.TransferEvent
-	(*SubmitStreamResponse)(nil),        // 11: salvora.v1.SubmitStreamResponse
-	(*GetBalanceRequest)(nil),           // 12: salvora.v1.GetBalanceRequest
-	(*GetBalanceResponse)(nil),          // 13: salvora.v1.GetBalanceResponse
-	(*GetNetworkStatusRequest)(nil),     // 14: salvora.v1.GetNetworkStatusRequest
-	(*AssignmentHash)(nil),              // 15: salvora.v1.AssignmentHash
-	(*ShardStatus)(nil),                 // 16: salvora.v1.ShardStatus
-	(*CommitteeHealth)(nil),             // 17: salvora.v1.CommitteeHealth
-	(*HotSlot)(nil),                     // 18: salvora.v1.HotSlot
-	(*ValidatorStatus)(nil),             // 19: salvora.v1.ValidatorStatus
-	(*GetNetworkStatusResponse)(nil),    // 20: salvora.v1.GetNetworkStatusResponse
-	(*SubmitMembershipRequest)(nil),     // 21: salvora.v1.SubmitMembershipRequest
-	(*SubmitMembershipResponse)(nil),    // 22: salvora.v1.SubmitMembershipResponse
-	(*GetGenesisRequest)(nil),           // 23: salvora.v1.GetGenesisRequest
-	(*GetGenesisResponse)(nil),          // 24: salvora.v1.GetGenesisResponse
-	(*GetEpochTransitionsRequest)(nil),  // 25: salvora.v1.GetEpochTransitionsRequest
-	(*GetEpochTransitionsResponse)(nil), // 26: salvora.v1.GetEpochTransitionsResponse
-	(*GetEpochStateRequest)(nil),        // 27: salvora.v1.GetEpochStateRequest
-	(*GetEpochStateResponse)(nil),       // 28: salvora.v1.GetEpochStateResponse
-	(*GetHeadsRequest)(nil),             // 29: salvora.v1.GetHeadsRequest
-	(*GetHeadsResponse)(nil),            // 30: salvora.v1.GetHeadsResponse
-	(*GetStateChunkRequest)(nil),        // 31: salvora.v1.GetStateChunkRequest
-	(*GetStateChunkResponse)(nil),       // 32: salvora.v1.GetStateChunkResponse
-	(*PinStateRequest)(nil),             // 33: salvora.v1.PinStateRequest
-	(*PinStateResponse)(nil),            // 34: salvora.v1.PinStateResponse
-	(*GetFinalBlocksRequest)(nil),       // 35: salvora.v1.GetFinalBlocksRequest
-	(*GetFinalBlocksResponse)(nil),      // 36: salvora.v1.GetFinalBlocksResponse
+	(BusyReason)(0),                     // 1: salvora.v1.BusyReason
+	(*Payment)(nil),                     // 2: salvora.v1.Payment
+	(*Transfer)(nil),                    // 3: salvora.v1.Transfer
+	(*ShardHead)(nil),                   // 4: salvora.v1.ShardHead
+	(*TransferStatus)(nil),              // 5: salvora.v1.TransferStatus
+	(*SubmitRequest)(nil),               // 6: salvora.v1.SubmitRequest
+	(*SubmitResponse)(nil),              // 7: salvora.v1.SubmitResponse
+	(*AwaitStatusRequest)(nil),          // 8: salvora.v1.AwaitStatusRequest
+	(*AwaitStatusResponse)(nil),         // 9: salvora.v1.AwaitStatusResponse
+	(*SubmitStreamRequest)(nil),         // 10: salvora.v1.SubmitStreamRequest
+	(*TransferEvent)(nil),               // 11: salvora.v1.TransferEvent
+	(*SubmitStreamResponse)(nil),        // 12: salvora.v1.SubmitStreamResponse
+	(*GetBalanceRequest)(nil),           // 13: salvora.v1.GetBalanceRequest
+	(*GetBalanceResponse)(nil),          // 14: salvora.v1.GetBalanceResponse
+	(*GetNetworkStatusRequest)(nil),     // 15: salvora.v1.GetNetworkStatusRequest
+	(*AssignmentHash)(nil),              // 16: salvora.v1.AssignmentHash
+	(*ShardStatus)(nil),                 // 17: salvora.v1.ShardStatus
+	(*CommitteeHealth)(nil),             // 18: salvora.v1.CommitteeHealth
+	(*HotSlot)(nil),                     // 19: salvora.v1.HotSlot
+	(*ValidatorStatus)(nil),             // 20: salvora.v1.ValidatorStatus
+	(*GetNetworkStatusResponse)(nil),    // 21: salvora.v1.GetNetworkStatusResponse
+	(*SubmitMembershipRequest)(nil),     // 22: salvora.v1.SubmitMembershipRequest
+	(*SubmitMembershipResponse)(nil),    // 23: salvora.v1.SubmitMembershipResponse
+	(*GetGenesisRequest)(nil),           // 24: salvora.v1.GetGenesisRequest
+	(*GetGenesisResponse)(nil),          // 25: salvora.v1.GetGenesisResponse
+	(*GetEpochTransitionsRequest)(nil),  // 26: salvora.v1.GetEpochTransitionsRequest
+	(*GetEpochTransitionsResponse)(nil), // 27: salvora.v1.GetEpochTransitionsResponse
+	(*GetEpochStateRequest)(nil),        // 28: salvora.v1.GetEpochStateRequest
+	(*GetEpochStateResponse)(nil),       // 29: salvora.v1.GetEpochStateResponse
+	(*GetHeadsRequest)(nil),             // 30: salvora.v1.GetHeadsRequest
+	(*GetHeadsResponse)(nil),            // 31: salvora.v1.GetHeadsResponse
+	(*GetStateChunkRequest)(nil),        // 32: salvora.v1.GetStateChunkRequest
+	(*GetStateChunkResponse)(nil),       // 33: salvora.v1.GetStateChunkResponse
+	(*PinStateRequest)(nil),             // 34: salvora.v1.PinStateRequest
+	(*PinStateResponse)(nil),            // 35: salvora.v1.PinStateResponse
+	(*GetFinalBlocksRequest)(nil),       // 36: salvora.v1.GetFinalBlocksRequest
+	(*GetFinalBlocksResponse)(nil),      // 37: salvora.v1.GetFinalBlocksResponse
 }
 var file_salvora_v1_ledger_proto_depIdxs = []int32{
-	1,  // 0: salvora.v1.Transfer.payments:type_name -> salvora.v1.Payment
+	2,  // 0: salvora.v1.Transfer.payments:type_name -> salvora.v1.Payment
 	0,  // 1: salvora.v1.TransferStatus.status:type_name -> salvora.v1.Status
-	3,  // 2: salvora.v1.TransferStatus.heads:type_name -> salvora.v1.ShardHead
-	2,  // 3: salvora.v1.SubmitRequest.transfer:type_name -> salvora.v1.Transfer
-	0,  // 4: salvora.v1.SubmitRequest.wait_for:type_name -> salvora.v1.Status
-	4,  // 5: salvora.v1.SubmitResponse.result:type_name -> salvora.v1.TransferStatus
-	2,  // 6: salvora.v1.AwaitStatusRequest.transfer:type_name -> salvora.v1.Transfer
-	0,  // 7: salvora.v1.AwaitStatusRequest.wait_for:type_name -> salvora.v1.Status
-	4,  // 8: salvora.v1.AwaitStatusResponse.result:type_name -> salvora.v1.TransferStatus
-	0,  // 9: salvora.v1.TransferEvent.status:type_name -> salvora.v1.Status
-	10, // 10: salvora.v1.SubmitStreamResponse.events:type_name -> salvora.v1.TransferEvent
-	3,  // 11: salvora.v1.SubmitStreamResponse.heads:type_name -> salvora.v1.ShardHead
-	18, // 12: salvora.v1.CommitteeHealth.hot_slots:type_name -> salvora.v1.HotSlot
-	15, // 13: salvora.v1.GetNetworkStatusResponse.assignment_hashes:type_name -> salvora.v1.AssignmentHash
-	16, // 14: salvora.v1.GetNetworkStatusResponse.shards:type_name -> salvora.v1.ShardStatus
-	19, // 15: salvora.v1.GetNetworkStatusResponse.validators:type_name -> salvora.v1.ValidatorStatus
-	17, // 16: salvora.v1.GetNetworkStatusResponse.health:type_name -> salvora.v1.CommitteeHealth
-	3,  // 17: salvora.v1.GetHeadsResponse.heads:type_name -> salvora.v1.ShardHead
-	3,  // 18: salvora.v1.GetFinalBlocksResponse.head:type_name -> salvora.v1.ShardHead
-	5,  // 19: salvora.v1.LedgerService.Submit:input_type -> salvora.v1.SubmitRequest
-	9,  // 20: salvora.v1.LedgerService.SubmitStream:input_type -> salvora.v1.SubmitStreamRequest
-	21, // 21: salvora.v1.LedgerService.SubmitMembership:input_type -> salvora.v1.SubmitMembershipRequest
-	7,  // 22: salvora.v1.LedgerService.AwaitStatus:input_type -> salvora.v1.AwaitStatusRequest
-	12, // 23: salvora.v1.LedgerService.GetBalance:input_type -> salvora.v1.GetBalanceRequest
-	14, // 24: salvora.v1.LedgerService.GetNetworkStatus:input_type -> salvora.v1.GetNetworkStatusRequest
-	23, // 25: salvora.v1.LedgerService.GetGenesis:input_type -> salvora.v1.GetGenesisRequest
-	25, // 26: salvora.v1.LedgerService.GetEpochTransitions:input_type -> salvora.v1.GetEpochTransitionsRequest
-	27, // 27: salvora.v1.LedgerService.GetEpochState:input_type -> salvora.v1.GetEpochStateRequest
-	29, // 28: salvora.v1.LedgerService.GetHeads:input_type -> salvora.v1.GetHeadsRequest
-	31, // 29: salvora.v1.LedgerService.GetStateChunk:input_type -> salvora.v1.GetStateChunkRequest
-	33, // 30: salvora.v1.LedgerService.PinState:input_type -> salvora.v1.PinStateRequest
-	35, // 31: salvora.v1.LedgerService.GetFinalBlocks:input_type -> salvora.v1.GetFinalBlocksRequest
-	6,  // 32: salvora.v1.LedgerService.Submit:output_type -> salvora.v1.SubmitResponse
-	11, // 33: salvora.v1.LedgerService.SubmitStream:output_type -> salvora.v1.SubmitStreamResponse
-	22, // 34: salvora.v1.LedgerService.SubmitMembership:output_type -> salvora.v1.SubmitMembershipResponse
-	8,  // 35: salvora.v1.LedgerService.AwaitStatus:output_type -> salvora.v1.AwaitStatusResponse
-	13, // 36: salvora.v1.LedgerService.GetBalance:output_type -> salvora.v1.GetBalanceResponse
-	20, // 37: salvora.v1.LedgerService.GetNetworkStatus:output_type -> salvora.v1.GetNetworkStatusResponse
-	24, // 38: salvora.v1.LedgerService.GetGenesis:output_type -> salvora.v1.GetGenesisResponse
-	26, // 39: salvora.v1.LedgerService.GetEpochTransitions:output_type -> salvora.v1.GetEpochTransitionsResponse
-	28, // 40: salvora.v1.LedgerService.GetEpochState:output_type -> salvora.v1.GetEpochStateResponse
-	30, // 41: salvora.v1.LedgerService.GetHeads:output_type -> salvora.v1.GetHeadsResponse
-	32, // 42: salvora.v1.LedgerService.GetStateChunk:output_type -> salvora.v1.GetStateChunkResponse
-	34, // 43: salvora.v1.LedgerService.PinState:output_type -> salvora.v1.PinStateResponse
-	36, // 44: salvora.v1.LedgerService.GetFinalBlocks:output_type -> salvora.v1.GetFinalBlocksResponse
-	32, // [32:45] is the sub-list for method output_type
-	19, // [19:32] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	4,  // 2: salvora.v1.TransferStatus.heads:type_name -> salvora.v1.ShardHead
+	1,  // 3: salvora.v1.TransferStatus.busy_reason:type_name -> salvora.v1.BusyReason
+	3,  // 4: salvora.v1.SubmitRequest.transfer:type_name -> salvora.v1.Transfer
+	0,  // 5: salvora.v1.SubmitRequest.wait_for:type_name -> salvora.v1.Status
+	5,  // 6: salvora.v1.SubmitResponse.result:type_name -> salvora.v1.TransferStatus
+	3,  // 7: salvora.v1.AwaitStatusRequest.transfer:type_name -> salvora.v1.Transfer
+	0,  // 8: salvora.v1.AwaitStatusRequest.wait_for:type_name -> salvora.v1.Status
+	5,  // 9: salvora.v1.AwaitStatusResponse.result:type_name -> salvora.v1.TransferStatus
+	0,  // 10: salvora.v1.TransferEvent.status:type_name -> salvora.v1.Status
+	1,  // 11: salvora.v1.TransferEvent.busy_reason:type_name -> salvora.v1.BusyReason
+	11, // 12: salvora.v1.SubmitStreamResponse.events:type_name -> salvora.v1.TransferEvent
+	4,  // 13: salvora.v1.SubmitStreamResponse.heads:type_name -> salvora.v1.ShardHead
+	19, // 14: salvora.v1.CommitteeHealth.hot_slots:type_name -> salvora.v1.HotSlot
+	16, // 15: salvora.v1.GetNetworkStatusResponse.assignment_hashes:type_name -> salvora.v1.AssignmentHash
+	17, // 16: salvora.v1.GetNetworkStatusResponse.shards:type_name -> salvora.v1.ShardStatus
+	20, // 17: salvora.v1.GetNetworkStatusResponse.validators:type_name -> salvora.v1.ValidatorStatus
+	18, // 18: salvora.v1.GetNetworkStatusResponse.health:type_name -> salvora.v1.CommitteeHealth
+	4,  // 19: salvora.v1.GetHeadsResponse.heads:type_name -> salvora.v1.ShardHead
+	4,  // 20: salvora.v1.GetFinalBlocksResponse.head:type_name -> salvora.v1.ShardHead
+	6,  // 21: salvora.v1.LedgerService.Submit:input_type -> salvora.v1.SubmitRequest
+	10, // 22: salvora.v1.LedgerService.SubmitStream:input_type -> salvora.v1.SubmitStreamRequest
+	22, // 23: salvora.v1.LedgerService.SubmitMembership:input_type -> salvora.v1.SubmitMembershipRequest
+	8,  // 24: salvora.v1.LedgerService.AwaitStatus:input_type -> salvora.v1.AwaitStatusRequest
+	13, // 25: salvora.v1.LedgerService.GetBalance:input_type -> salvora.v1.GetBalanceRequest
+	15, // 26: salvora.v1.LedgerService.GetNetworkStatus:input_type -> salvora.v1.GetNetworkStatusRequest
+	24, // 27: salvora.v1.LedgerService.GetGenesis:input_type -> salvora.v1.GetGenesisRequest
+	26, // 28: salvora.v1.LedgerService.GetEpochTransitions:input_type -> salvora.v1.GetEpochTransitionsRequest
+	28, // 29: salvora.v1.LedgerService.GetEpochState:input_type -> salvora.v1.GetEpochStateRequest
+	30, // 30: salvora.v1.LedgerService.GetHeads:input_type -> salvora.v1.GetHeadsRequest
+	32, // 31: salvora.v1.LedgerService.GetStateChunk:input_type -> salvora.v1.GetStateChunkRequest
+	34, // 32: salvora.v1.LedgerService.PinState:input_type -> salvora.v1.PinStateRequest
+	36, // 33: salvora.v1.LedgerService.GetFinalBlocks:input_type -> salvora.v1.GetFinalBlocksRequest
+	7,  // 34: salvora.v1.LedgerService.Submit:output_type -> salvora.v1.SubmitResponse
+	12, // 35: salvora.v1.LedgerService.SubmitStream:output_type -> salvora.v1.SubmitStreamResponse
+	23, // 36: salvora.v1.LedgerService.SubmitMembership:output_type -> salvora.v1.SubmitMembershipResponse
+	9,  // 37: salvora.v1.LedgerService.AwaitStatus:output_type -> salvora.v1.AwaitStatusResponse
+	14, // 38: salvora.v1.LedgerService.GetBalance:output_type -> salvora.v1.GetBalanceResponse
+	21, // 39: salvora.v1.LedgerService.GetNetworkStatus:output_type -> salvora.v1.GetNetworkStatusResponse
+	25, // 40: salvora.v1.LedgerService.GetGenesis:output_type -> salvora.v1.GetGenesisResponse
+	27, // 41: salvora.v1.LedgerService.GetEpochTransitions:output_type -> salvora.v1.GetEpochTransitionsResponse
+	29, // 42: salvora.v1.LedgerService.GetEpochState:output_type -> salvora.v1.GetEpochStateResponse
+	31, // 43: salvora.v1.LedgerService.GetHeads:output_type -> salvora.v1.GetHeadsResponse
+	33, // 44: salvora.v1.LedgerService.GetStateChunk:output_type -> salvora.v1.GetStateChunkResponse
+	35, // 45: salvora.v1.LedgerService.PinState:output_type -> salvora.v1.PinStateResponse
+	37, // 46: salvora.v1.LedgerService.GetFinalBlocks:output_type -> salvora.v1.GetFinalBlocksResponse
+	34, // [34:47] is the sub-list for method output_type
+	21, // [21:34] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_salvora_v1_ledger_proto_init() }
@@ -2861,7 +2966,7 @@ func file_salvora_v1_ledger_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_salvora_v1_ledger_proto_rawDesc), len(file_salvora_v1_ledger_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
