@@ -50,6 +50,7 @@ func newLyingHandler(a *Adversary, honest http.Handler) http.Handler {
 	mux.Handle("/", honest)
 	for _, procedure := range []string{
 		salvorav1connect.LedgerServiceSubmitStreamProcedure,
+		salvorav1connect.LedgerServiceSubmitBatchProcedure,
 		salvorav1connect.LedgerServiceGetBalanceProcedure,
 		salvorav1connect.LedgerServiceGetHeadsProcedure,
 		salvorav1connect.LedgerServiceGetEpochTransitionsProcedure,
@@ -70,16 +71,28 @@ func (s *lyingService) SubmitStream(
 		if err != nil {
 			return err
 		}
-		for _, encoding := range request.GetTransfers() {
-			var transfer protocol.Transfer
-			if err := codec.Decode(encoding, &transfer); err != nil {
-				return err
-			}
-			if err := stream.Send(inventOutcome(s.update.Load(), &transfer)); err != nil {
-				return err
-			}
+		if err := s.sendInventedOutcomes(request, stream.Send); err != nil {
+			return err
 		}
 	}
+}
+
+// SubmitBatch lies like SubmitStream.
+func (s *lyingService) SubmitBatch(_ context.Context, request *salvorav1.SubmitStreamRequest, stream *connect.ServerStream[salvorav1.SubmitStreamResponse]) error {
+	return s.sendInventedOutcomes(request, stream.Send)
+}
+
+func (s *lyingService) sendInventedOutcomes(request *salvorav1.SubmitStreamRequest, send func(*salvorav1.SubmitStreamResponse) error) error {
+	for _, encoding := range request.GetTransfers() {
+		var transfer protocol.Transfer
+		if err := codec.Decode(encoding, &transfer); err != nil {
+			return err
+		}
+		if err := send(inventOutcome(s.update.Load(), &transfer)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // inventOutcome pairs a true proof of the shard's head with an outcome that is not in that block.

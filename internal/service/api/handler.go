@@ -93,6 +93,7 @@ func newLedgerMux(handler http.Handler) *http.ServeMux {
 	mux.Handle("/"+salvorav1connect.LedgerServiceName+"/", limitConcurrency(unary, "reads", maxReads))
 	mux.Handle(salvorav1connect.LedgerServiceSubmitProcedure, limitConcurrency(unary, "submissions", maxSubmits))
 	mux.Handle(salvorav1connect.LedgerServiceSubmitStreamProcedure, limitConcurrency(limitWriteTime(handler), "streams", maxStreams))
+	mux.Handle(salvorav1connect.LedgerServiceSubmitBatchProcedure, limitConcurrency(unary, "batches", maxSubmits))
 	mux.Handle(salvorav1connect.LedgerServiceGetGenesisProcedure, bulk)
 	mux.Handle(salvorav1connect.LedgerServiceGetEpochStateProcedure, bulk)
 	mux.Handle(salvorav1connect.LedgerServiceGetStateChunkProcedure, bulk)

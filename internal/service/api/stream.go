@@ -51,13 +51,32 @@ func (q *reportQueue) push(report *query.Report) {
 
 func countEvents(report *query.Report) int64 { return int64(len(report.Events) + len(report.Heads)) }
 
+// requestSource returns the next message of a call, or io.EOF.
+type requestSource func() (*salvorav1.SubmitStreamRequest, error)
+
 func (s *service) SubmitStream(ctx context.Context, stream *submitStream) error {
+	return s.serveBatches(ctx, stream.Receive, stream.Send)
+}
+
+func (s *service) SubmitBatch(ctx context.Context, request *salvorav1.SubmitStreamRequest, stream *connect.ServerStream[salvorav1.SubmitStreamResponse]) error {
+	stream.ResponseHeader().Set("X-Accel-Buffering", "no") // nginx would otherwise hold the events until the last one.
+	isTaken := false
+	return s.serveBatches(ctx, func() (*salvorav1.SubmitStreamRequest, error) {
+		if isTaken {
+			return nil, io.EOF
+		}
+		isTaken = true
+		return request, nil
+	}, stream.Send)
+}
+
+func (s *service) serveBatches(ctx context.Context, receive requestSource, send func(*salvorav1.SubmitStreamResponse) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	queue := &reportQueue{reports: make(chan *query.Report, maxQueuedReports), cancel: cancel}
 	go func() {
 		// Receive fails once the handler has returned, which ends this goroutine.
-		if err := s.receiveBatches(ctx, stream, queue); err != nil {
+		if err := s.receiveBatches(ctx, receive, queue); err != nil {
 			cancel(err)
 		}
 	}()
@@ -68,7 +87,7 @@ func (s *service) SubmitStream(ctx context.Context, stream *submitStream) error 
 				return convertError(context.Cause(ctx))
 			}
 			queue.eventCount.Add(-countEvents(report))
-			if err := stream.Send(encodeReport(report)); err != nil {
+			if err := send(encodeReport(report)); err != nil {
 				return err
 			}
 		case <-ctx.Done():
@@ -78,14 +97,14 @@ func (s *service) SubmitStream(ctx context.Context, stream *submitStream) error 
 }
 
 // receiveBatches reads a message only after the loop has taken the previous one.
-func (s *service) receiveBatches(ctx context.Context, stream *submitStream, queue *reportQueue) error {
+func (s *service) receiveBatches(ctx context.Context, receive requestSource, queue *reportQueue) error {
 	idleTimer := time.AfterFunc(streamIdleTimeout, func() {
 		queue.cancel(fmt.Errorf("%w: the stream got no message for %v", context.DeadlineExceeded, streamIdleTimeout))
 	})
 	defer idleTimer.Stop()
 	var follower *query.Stream
 	for ; ; idleTimer.Reset(streamIdleTimeout) {
-		request, err := stream.Receive()
+		request, err := receive()
 		isEnd := errors.Is(err, io.EOF)
 		if err != nil && !isEnd {
 			return err

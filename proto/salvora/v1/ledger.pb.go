@@ -2821,10 +2821,11 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\x1cBUSY_REASON_PAYER_OVER_SHARE\x10\x02\x12\x1b\n" +
 	"\x17BUSY_REASON_DESTINATION\x10\x03\x12\x19\n" +
 	"\x15BUSY_REASON_NODE_FULL\x10\x04\x12\x1e\n" +
-	"\x1aBUSY_REASON_NOT_EXECUTABLE\x10\x052\x86\t\n" +
+	"\x1aBUSY_REASON_NOT_EXECUTABLE\x10\x052\xdf\t\n" +
 	"\rLedgerService\x12D\n" +
 	"\x06Submit\x12\x19.salvora.v1.SubmitRequest\x1a\x1a.salvora.v1.SubmitResponse\"\x03\x90\x02\x02\x12U\n" +
-	"\fSubmitStream\x12\x1f.salvora.v1.SubmitStreamRequest\x1a .salvora.v1.SubmitStreamResponse(\x010\x01\x12b\n" +
+	"\fSubmitStream\x12\x1f.salvora.v1.SubmitStreamRequest\x1a .salvora.v1.SubmitStreamResponse(\x010\x01\x12W\n" +
+	"\vSubmitBatch\x12\x1f.salvora.v1.SubmitStreamRequest\x1a .salvora.v1.SubmitStreamResponse\"\x03\x90\x02\x020\x01\x12b\n" +
 	"\x10SubmitMembership\x12#.salvora.v1.SubmitMembershipRequest\x1a$.salvora.v1.SubmitMembershipResponse\"\x03\x90\x02\x02\x12S\n" +
 	"\vAwaitStatus\x12\x1e.salvora.v1.AwaitStatusRequest\x1a\x1f.salvora.v1.AwaitStatusResponse\"\x03\x90\x02\x01\x12P\n" +
 	"\n" +
@@ -2917,32 +2918,34 @@ var file_salvora_v1_ledger_proto_depIdxs = []int32{
 	4,  // 20: salvora.v1.GetFinalBlocksResponse.head:type_name -> salvora.v1.ShardHead
 	6,  // 21: salvora.v1.LedgerService.Submit:input_type -> salvora.v1.SubmitRequest
 	10, // 22: salvora.v1.LedgerService.SubmitStream:input_type -> salvora.v1.SubmitStreamRequest
-	22, // 23: salvora.v1.LedgerService.SubmitMembership:input_type -> salvora.v1.SubmitMembershipRequest
-	8,  // 24: salvora.v1.LedgerService.AwaitStatus:input_type -> salvora.v1.AwaitStatusRequest
-	13, // 25: salvora.v1.LedgerService.GetBalance:input_type -> salvora.v1.GetBalanceRequest
-	15, // 26: salvora.v1.LedgerService.GetNetworkStatus:input_type -> salvora.v1.GetNetworkStatusRequest
-	24, // 27: salvora.v1.LedgerService.GetGenesis:input_type -> salvora.v1.GetGenesisRequest
-	26, // 28: salvora.v1.LedgerService.GetEpochTransitions:input_type -> salvora.v1.GetEpochTransitionsRequest
-	28, // 29: salvora.v1.LedgerService.GetEpochState:input_type -> salvora.v1.GetEpochStateRequest
-	30, // 30: salvora.v1.LedgerService.GetHeads:input_type -> salvora.v1.GetHeadsRequest
-	32, // 31: salvora.v1.LedgerService.GetStateChunk:input_type -> salvora.v1.GetStateChunkRequest
-	34, // 32: salvora.v1.LedgerService.PinState:input_type -> salvora.v1.PinStateRequest
-	36, // 33: salvora.v1.LedgerService.GetFinalBlocks:input_type -> salvora.v1.GetFinalBlocksRequest
-	7,  // 34: salvora.v1.LedgerService.Submit:output_type -> salvora.v1.SubmitResponse
-	12, // 35: salvora.v1.LedgerService.SubmitStream:output_type -> salvora.v1.SubmitStreamResponse
-	23, // 36: salvora.v1.LedgerService.SubmitMembership:output_type -> salvora.v1.SubmitMembershipResponse
-	9,  // 37: salvora.v1.LedgerService.AwaitStatus:output_type -> salvora.v1.AwaitStatusResponse
-	14, // 38: salvora.v1.LedgerService.GetBalance:output_type -> salvora.v1.GetBalanceResponse
-	21, // 39: salvora.v1.LedgerService.GetNetworkStatus:output_type -> salvora.v1.GetNetworkStatusResponse
-	25, // 40: salvora.v1.LedgerService.GetGenesis:output_type -> salvora.v1.GetGenesisResponse
-	27, // 41: salvora.v1.LedgerService.GetEpochTransitions:output_type -> salvora.v1.GetEpochTransitionsResponse
-	29, // 42: salvora.v1.LedgerService.GetEpochState:output_type -> salvora.v1.GetEpochStateResponse
-	31, // 43: salvora.v1.LedgerService.GetHeads:output_type -> salvora.v1.GetHeadsResponse
-	33, // 44: salvora.v1.LedgerService.GetStateChunk:output_type -> salvora.v1.GetStateChunkResponse
-	35, // 45: salvora.v1.LedgerService.PinState:output_type -> salvora.v1.PinStateResponse
-	37, // 46: salvora.v1.LedgerService.GetFinalBlocks:output_type -> salvora.v1.GetFinalBlocksResponse
-	34, // [34:47] is the sub-list for method output_type
-	21, // [21:34] is the sub-list for method input_type
+	10, // 23: salvora.v1.LedgerService.SubmitBatch:input_type -> salvora.v1.SubmitStreamRequest
+	22, // 24: salvora.v1.LedgerService.SubmitMembership:input_type -> salvora.v1.SubmitMembershipRequest
+	8,  // 25: salvora.v1.LedgerService.AwaitStatus:input_type -> salvora.v1.AwaitStatusRequest
+	13, // 26: salvora.v1.LedgerService.GetBalance:input_type -> salvora.v1.GetBalanceRequest
+	15, // 27: salvora.v1.LedgerService.GetNetworkStatus:input_type -> salvora.v1.GetNetworkStatusRequest
+	24, // 28: salvora.v1.LedgerService.GetGenesis:input_type -> salvora.v1.GetGenesisRequest
+	26, // 29: salvora.v1.LedgerService.GetEpochTransitions:input_type -> salvora.v1.GetEpochTransitionsRequest
+	28, // 30: salvora.v1.LedgerService.GetEpochState:input_type -> salvora.v1.GetEpochStateRequest
+	30, // 31: salvora.v1.LedgerService.GetHeads:input_type -> salvora.v1.GetHeadsRequest
+	32, // 32: salvora.v1.LedgerService.GetStateChunk:input_type -> salvora.v1.GetStateChunkRequest
+	34, // 33: salvora.v1.LedgerService.PinState:input_type -> salvora.v1.PinStateRequest
+	36, // 34: salvora.v1.LedgerService.GetFinalBlocks:input_type -> salvora.v1.GetFinalBlocksRequest
+	7,  // 35: salvora.v1.LedgerService.Submit:output_type -> salvora.v1.SubmitResponse
+	12, // 36: salvora.v1.LedgerService.SubmitStream:output_type -> salvora.v1.SubmitStreamResponse
+	12, // 37: salvora.v1.LedgerService.SubmitBatch:output_type -> salvora.v1.SubmitStreamResponse
+	23, // 38: salvora.v1.LedgerService.SubmitMembership:output_type -> salvora.v1.SubmitMembershipResponse
+	9,  // 39: salvora.v1.LedgerService.AwaitStatus:output_type -> salvora.v1.AwaitStatusResponse
+	14, // 40: salvora.v1.LedgerService.GetBalance:output_type -> salvora.v1.GetBalanceResponse
+	21, // 41: salvora.v1.LedgerService.GetNetworkStatus:output_type -> salvora.v1.GetNetworkStatusResponse
+	25, // 42: salvora.v1.LedgerService.GetGenesis:output_type -> salvora.v1.GetGenesisResponse
+	27, // 43: salvora.v1.LedgerService.GetEpochTransitions:output_type -> salvora.v1.GetEpochTransitionsResponse
+	29, // 44: salvora.v1.LedgerService.GetEpochState:output_type -> salvora.v1.GetEpochStateResponse
+	31, // 45: salvora.v1.LedgerService.GetHeads:output_type -> salvora.v1.GetHeadsResponse
+	33, // 46: salvora.v1.LedgerService.GetStateChunk:output_type -> salvora.v1.GetStateChunkResponse
+	35, // 47: salvora.v1.LedgerService.PinState:output_type -> salvora.v1.PinStateResponse
+	37, // 48: salvora.v1.LedgerService.GetFinalBlocks:output_type -> salvora.v1.GetFinalBlocksResponse
+	35, // [35:49] is the sub-list for method output_type
+	21, // [21:35] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
 	21, // [21:21] is the sub-list for extension extendee
 	0,  // [0:21] is the sub-list for field type_name

@@ -38,6 +38,9 @@ const (
 	// LedgerServiceSubmitStreamProcedure is the fully-qualified name of the LedgerService's
 	// SubmitStream RPC.
 	LedgerServiceSubmitStreamProcedure = "/salvora.v1.LedgerService/SubmitStream"
+	// LedgerServiceSubmitBatchProcedure is the fully-qualified name of the LedgerService's SubmitBatch
+	// RPC.
+	LedgerServiceSubmitBatchProcedure = "/salvora.v1.LedgerService/SubmitBatch"
 	// LedgerServiceSubmitMembershipProcedure is the fully-qualified name of the LedgerService's
 	// SubmitMembership RPC.
 	LedgerServiceSubmitMembershipProcedure = "/salvora.v1.LedgerService/SubmitMembership"
@@ -77,6 +80,10 @@ type LedgerServiceClient interface {
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// SubmitStream takes batches of transfers and returns batches of status events. It needs HTTP/2.
 	SubmitStream(context.Context) (*connect.BidiStreamForClientSimple[v1.SubmitStreamRequest, v1.SubmitStreamResponse], error)
+	// SubmitBatch is SubmitStream with a single request message of at most 128 KiB. It also works over HTTP/1.1 and through proxies.
+	// buf:lint:ignore RPC_REQUEST_STANDARD_NAME
+	// buf:lint:ignore RPC_RESPONSE_STANDARD_NAME
+	SubmitBatch(context.Context, *v1.SubmitStreamRequest) (*connect.ServerStreamForClient[v1.SubmitStreamResponse], error)
 	// SubmitMembership asks the node to carry a validator's join, address change or exit to the root
 	// chain. It fails with failed_precondition if a join lacks only its deposit.
 	SubmitMembership(context.Context, *v1.SubmitMembershipRequest) (*v1.SubmitMembershipResponse, error)
@@ -125,6 +132,13 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceSubmitStreamProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("SubmitStream")),
+			connect.WithClientOptions(opts...),
+		),
+		submitBatch: connect.NewClient[v1.SubmitStreamRequest, v1.SubmitStreamResponse](
+			httpClient,
+			baseURL+LedgerServiceSubmitBatchProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("SubmitBatch")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
 		submitMembership: connect.NewClient[v1.SubmitMembershipRequest, v1.SubmitMembershipResponse](
@@ -211,6 +225,7 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 type ledgerServiceClient struct {
 	submit              *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
 	submitStream        *connect.Client[v1.SubmitStreamRequest, v1.SubmitStreamResponse]
+	submitBatch         *connect.Client[v1.SubmitStreamRequest, v1.SubmitStreamResponse]
 	submitMembership    *connect.Client[v1.SubmitMembershipRequest, v1.SubmitMembershipResponse]
 	awaitStatus         *connect.Client[v1.AwaitStatusRequest, v1.AwaitStatusResponse]
 	getBalance          *connect.Client[v1.GetBalanceRequest, v1.GetBalanceResponse]
@@ -236,6 +251,11 @@ func (c *ledgerServiceClient) Submit(ctx context.Context, req *v1.SubmitRequest)
 // SubmitStream calls salvora.v1.LedgerService.SubmitStream.
 func (c *ledgerServiceClient) SubmitStream(ctx context.Context) (*connect.BidiStreamForClientSimple[v1.SubmitStreamRequest, v1.SubmitStreamResponse], error) {
 	return c.submitStream.CallBidiStreamSimple(ctx)
+}
+
+// SubmitBatch calls salvora.v1.LedgerService.SubmitBatch.
+func (c *ledgerServiceClient) SubmitBatch(ctx context.Context, req *v1.SubmitStreamRequest) (*connect.ServerStreamForClient[v1.SubmitStreamResponse], error) {
+	return c.submitBatch.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // SubmitMembership calls salvora.v1.LedgerService.SubmitMembership.
@@ -343,6 +363,10 @@ type LedgerServiceHandler interface {
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// SubmitStream takes batches of transfers and returns batches of status events. It needs HTTP/2.
 	SubmitStream(context.Context, *connect.BidiStream[v1.SubmitStreamRequest, v1.SubmitStreamResponse]) error
+	// SubmitBatch is SubmitStream with a single request message of at most 128 KiB. It also works over HTTP/1.1 and through proxies.
+	// buf:lint:ignore RPC_REQUEST_STANDARD_NAME
+	// buf:lint:ignore RPC_RESPONSE_STANDARD_NAME
+	SubmitBatch(context.Context, *v1.SubmitStreamRequest, *connect.ServerStream[v1.SubmitStreamResponse]) error
 	// SubmitMembership asks the node to carry a validator's join, address change or exit to the root
 	// chain. It fails with failed_precondition if a join lacks only its deposit.
 	SubmitMembership(context.Context, *v1.SubmitMembershipRequest) (*v1.SubmitMembershipResponse, error)
@@ -387,6 +411,13 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceSubmitStreamProcedure,
 		svc.SubmitStream,
 		connect.WithSchema(ledgerServiceMethods.ByName("SubmitStream")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceSubmitBatchHandler := connect.NewServerStreamHandlerSimple(
+		LedgerServiceSubmitBatchProcedure,
+		svc.SubmitBatch,
+		connect.WithSchema(ledgerServiceMethods.ByName("SubmitBatch")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceSubmitMembershipHandler := connect.NewUnaryHandlerSimple(
@@ -472,6 +503,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceSubmitHandler.ServeHTTP(w, r)
 		case LedgerServiceSubmitStreamProcedure:
 			ledgerServiceSubmitStreamHandler.ServeHTTP(w, r)
+		case LedgerServiceSubmitBatchProcedure:
+			ledgerServiceSubmitBatchHandler.ServeHTTP(w, r)
 		case LedgerServiceSubmitMembershipProcedure:
 			ledgerServiceSubmitMembershipHandler.ServeHTTP(w, r)
 		case LedgerServiceAwaitStatusProcedure:
@@ -509,6 +542,10 @@ func (UnimplementedLedgerServiceHandler) Submit(context.Context, *v1.SubmitReque
 
 func (UnimplementedLedgerServiceHandler) SubmitStream(context.Context, *connect.BidiStream[v1.SubmitStreamRequest, v1.SubmitStreamResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("salvora.v1.LedgerService.SubmitStream is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) SubmitBatch(context.Context, *v1.SubmitStreamRequest, *connect.ServerStream[v1.SubmitStreamResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("salvora.v1.LedgerService.SubmitBatch is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) SubmitMembership(context.Context, *v1.SubmitMembershipRequest) (*v1.SubmitMembershipResponse, error) {
