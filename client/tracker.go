@@ -68,6 +68,7 @@ type tracker struct {
 	uncommitted    map[protocol.Hash][]*submission // By body hash.
 	unsettled      [][]*submission                 // By the destination that they wait for.
 	overShareTimes map[protocol.Address]time.Time  // Of each payer's latest such refusal, for maxFIFOAge.
+	settled        receipt.SettledPositions
 	poller         headPoller
 	sweeper        sweeper
 }
@@ -199,7 +200,7 @@ func (t *tracker) handleMessage(message *streamMessage, now time.Time) {
 	err, node := message.err, message.stream.node
 	node.load.lastMessageTime = now
 	if message.final != nil {
-		t.applyHead(&message.final.Header, now)
+		t.applyHead(message.final, now)
 		t.sender.recordReport(node, &message.final.Header, now)
 	}
 	for index := 0; index < len(message.events) && err == nil; index++ {
@@ -221,7 +222,7 @@ func (t *tracker) handleMessage(message *streamMessage, now time.Time) {
 
 func (t *tracker) handleHeads(heads *Heads, now time.Time) {
 	if t.poller.recordResult(heads) {
-		for _, head := range heads.Headers {
+		for _, head := range heads.proofs {
 			t.applyHead(head, now)
 		}
 	}
@@ -298,8 +299,10 @@ func (s *submission) scheduleRetry(now time.Time) {
 	s.dueTime = now.Add(computeRetryDelay(s.attemptCount))
 }
 
-func (t *tracker) applyHead(head *protocol.ShardHeader, now time.Time) {
-	if !t.sender.shards[head.Shard].recordHead(head, now) {
+func (t *tracker) applyHead(proof *protocol.HeaderProof, now time.Time) {
+	head := &proof.Header
+	t.sender.shards[head.Shard].recordHead(head, now)
+	if !t.settled.AddProof(proof) {
 		return
 	}
 	waiting := t.unsettled[head.Shard]
@@ -310,8 +313,7 @@ func (t *tracker) applyHead(head *protocol.ShardHeader, now time.Time) {
 }
 
 func (t *tracker) checkSettlement(s *submission) {
-	getHead := func(shard protocol.ShardID) *protocol.ShardHeader { return t.sender.shards[shard].head }
-	if destination, isUnsettled := receipt.FindUnsettled(s.receipt.Tokens, getHead); isUnsettled {
+	if destination, isUnsettled := receipt.FindUnsettled(s.receipt.Tokens, t.settled.Get); isUnsettled {
 		t.unsettled[destination] = append(t.unsettled[destination], s)
 		return
 	}

@@ -82,20 +82,22 @@ func (t *EpochTransition) Verify(bls crypto.BLS, network NetworkID, current *Com
 // they are separate so that a client verifies each root block once, for all of its headers.
 type HeaderProof struct {
 	Header ShardHeader
-	Path   merkle.Path // From Header.Hash to Root.Header.HeadersRoot.
+	Status HeadStatus
+	Path   merkle.Path // From Status.HashLeaf to Root.Header.HeadersRoot.
 	Root   RootProof
 }
 
 // Code implements codec.Value.
 func (p *HeaderProof) Code(c *codec.Codec) {
 	p.Header.Code(c)
+	p.Status.Code(c)
 	p.Path.Code(c)
 	p.Root.Code(c)
 }
 
 // VerifyInclusion checks that Root.Header commits to Header. It does not verify Root.
 func (p *HeaderProof) VerifyInclusion() error {
-	if err := p.Path.Verify(p.Header.Hash(), p.Root.Header.HeadersRoot); err != nil {
+	if err := p.Path.Verify(p.Status.HashLeaf(p.Header.Hash()), p.Root.Header.HeadersRoot); err != nil {
 		return fmt.Errorf("%w of shard %d height %d: %w", ErrInvalidProof, p.Header.Shard, p.Header.Height, err)
 	}
 	return nil

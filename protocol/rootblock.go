@@ -35,7 +35,7 @@ type RootHeader struct {
 	Timestamp  Timestamp
 	Kind       RootBlockKind
 	BodyHash   Hash
-	// HeadersRoot is the list tree of each shard's head hash after this block, by shard, followed by
+	// HeadersRoot is the list tree of each head's HeadStatus.HashLeaf after this block, by shard, followed by
 	// the hashes of the body's other headers in body order.
 	HeadersRoot   Hash
 	NextCommittee Hash // Closing blocks only: Committee.Hash of the next epoch's root committee.
@@ -99,6 +99,7 @@ func (b *RootBlock) Code(c *codec.Codec) {
 // CertifiedHeader is a shard header with a ShardQuorum's signature of its ShardVoteMessage (S3).
 type CertifiedHeader struct {
 	Header      ShardHeader
+	Claims      CreditClaims
 	Certificate Certificate // In a RootBody, it may be empty if the header's child of the same term comes next.
 }
 
@@ -108,6 +109,7 @@ func (h *CertifiedHeader) HasCertificate() bool { return len(h.Certificate.Signe
 // Code implements codec.Value.
 func (h *CertifiedHeader) Code(c *codec.Codec) {
 	h.Header.Code(c)
+	h.Claims.Code(c)
 	if h.Certificate.Signers.Code(c); h.HasCertificate() {
 		h.Certificate.Signature.Code(c)
 	}

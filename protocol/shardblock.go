@@ -30,6 +30,7 @@ type ShardHeader struct {
 	OutcomeRoot   Hash       // The list tree of Outcome.Hash, in transfer order.
 	StateRoot     Hash       // Commits to the slots that the shard owns.
 	OutboxRoot    Hash       // The list tree of the stream digests, by destination.
+	ClaimsHash    Hash       // HashClaims of ShardBody.ListClaims.
 	Fees          Amount     // Paid to the treasury since genesis.
 	TransferBurst uint32     // Transfers beyond the rate limit of a shard, as of this block.
 	LogSize       uint32     // See ComputeLogSize.
@@ -57,6 +58,7 @@ func (h *ShardHeader) Code(c *codec.Codec) {
 	h.OutcomeRoot.Code(c)
 	h.StateRoot.Code(c)
 	h.OutboxRoot.Code(c)
+	h.ClaimsHash.Code(c)
 	codec.Uint(c, &h.Fees)
 	codec.Uint(c, &h.TransferBurst)
 	codec.Uint(c, &h.LogSize)
@@ -142,7 +144,9 @@ func (d *Delivery) End() Position {
 
 // ShardBody is the input of a shard block. With the parent state, it determines the next state.
 type ShardBody struct {
+	Resolutions  []InboxResolution // By source; empty if the root state at RootHeight decides no staged batch.
 	Deliveries   []*Delivery
+	Staged       []*StagedDelivery
 	Transfers    []*Transfer
 	Results      []Result     // One for each transfer.
 	Acknowledged []Position   // Each destination's final cursor at RootHeight, which prunes the outbox (S9).
@@ -156,7 +160,9 @@ type ShardBody struct {
 
 // Code implements codec.Value.
 func (b *ShardBody) Code(c *codec.Codec) {
+	codec.List(c, &b.Resolutions, MaxShards)
 	codec.PointerList(c, &b.Deliveries, MaxBlockCredits)
+	codec.PointerList(c, &b.Staged, MaxBlockCredits)
 	codeBlockTransfers(c, &b.Transfers)
 	codec.List(c, &b.Results, MaxBlockPayments)
 	codec.UintList(c, &b.Acknowledged, MaxShards)

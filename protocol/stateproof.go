@@ -16,6 +16,7 @@ var ErrSlotNotOwned = errors.New("shard does not own the slot")
 type StateSummary struct {
 	Tables      [TableCount]trie.Root
 	StreamsRoot Hash // list tree of the credit stream states, by peer shard
+	InboxRoot   Hash // list tree of the hashes of the InboxBuckets
 }
 
 // Code implements codec.Value.
@@ -24,6 +25,7 @@ func (s *StateSummary) Code(c *codec.Codec) {
 		s.Tables[table].Code(c)
 	}
 	s.StreamsRoot.Code(c)
+	s.InboxRoot.Code(c)
 }
 
 // Hash returns the state root.

@@ -61,7 +61,7 @@ func (s *readSampler) readBalance(row int, account uint32, tokens []protocol.Tok
 	s.history.writeRecord(&Record{
 		Type: RecordRead, StartMicros: s.history.getMicros(startTime), Row: row, Tokens: tokens,
 		Account: uint64(account), Shard: balance.Shard, Error: formatError(err),
-		Balance: balance.Amount, Height: balance.Height, RootHeight: balance.RootHeight,
+		Balance: balance.Amount, Height: balance.Height, RootHeight: balance.RootHeight, Confirmed: balance.Confirmed,
 	})
 }
 

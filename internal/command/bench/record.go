@@ -64,6 +64,7 @@ type Record struct {
 	Height      protocol.Height     `json:"height,omitzero"`
 	RootHeight  protocol.RootHeight `json:"root_height,omitzero"`
 	Tokens      []protocol.Token    `json:"tokens,omitempty"`
+	Confirmed   []protocol.Position `json:"confirmed,omitempty"`
 
 	InitialBalance protocol.Amount `json:"initial_balance,omitzero"`
 	Balance        protocol.Amount `json:"balance,omitzero"`

@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"fmt"
-	"math"
 
 	"github.com/salvora/salvora/protocol"
 )
@@ -14,6 +13,7 @@ type Draft struct {
 	Term        protocol.TermNumber
 	Closing     bool
 	Deliveries  []*protocol.Delivery
+	Staged      []*protocol.StagedDelivery
 	Transfers   []*protocol.Transfer
 	SlotRecords *SlotRecords // Of the move to the shard; may be nil.
 	Load        protocol.ShardLoad
@@ -47,12 +47,9 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 	defer e.releaseBuffers()
 	body.Payouts = getDuePayouts(s, view)
 	e.applyPayouts(body.Payouts)
-	for _, delivery := range draft.Deliveries {
-		trimmed := e.inbox.trimDelivery(delivery, s.header.Cursors, cmp.Or(draft.CreditLimit, math.MaxInt))
-		if e.applyDelivery(view, trimmed) == nil {
-			body.Deliveries = append(body.Deliveries, trimmed)
-		}
-	}
+	e.inbox.buildCredits(view, &draft, body)
+	e.finishCredits()
+	block.Header.ClaimsHash = protocol.HashClaims(body.ListClaims())
 	unfrozen, frozen := excludeFrozen(slots, draft.Transfers)
 	var exclusions []Exclusion
 	body.Transfers, exclusions = e.transfers.applyTransfers(newCreditBudget(view, s.header), unfrozen, protocol.ComputeBodyHashes(unfrozen))
@@ -74,15 +71,10 @@ func (s *State) Validate(view RootView, block *protocol.ShardBlock) error {
 		compareField("timestamp", block.Header.Timestamp, view.GetTimestamp()),
 		compareList("acknowledged", block.Body.Acknowledged, s.getFinalCursors(view)),
 		compareList("payouts", block.Body.Payouts, getDuePayouts(s, view)),
+		newInbox(s).applyCredits(view, &block.Body),
 		s.validateSlotFields(view.GetSlotMap(), &block.Body),
 	); err != nil {
 		return wrapBlockError(block, err)
-	}
-	in := newInbox(s)
-	for index, delivery := range block.Body.Deliveries {
-		if err := in.acceptDelivery(view, delivery); err != nil {
-			return wrapDeliveryError(block, index, err)
-		}
 	}
 	return validateCreditWindows(view, s.header, block)
 }
@@ -114,11 +106,10 @@ func (s *State) ExecuteChecked(checked *protocol.CheckedBlock) (*Execution, erro
 	e := newExecutor(base, header.Timestamp, len(body.Transfers))
 	defer e.releaseBuffers()
 	e.applyPayouts(body.Payouts)
-	for index, delivery := range body.Deliveries {
-		if err := e.applyDelivery(nil, delivery); err != nil {
-			return nil, wrapDeliveryError(block, index, err)
-		}
+	if err := e.inbox.applyCredits(nil, body); err != nil {
+		return nil, wrapBlockError(block, err)
 	}
+	e.finishCredits()
 	if _, exclusions := e.transfers.applyTransfers(nil, body.Transfers, checked.GetBodyHashes()); len(exclusions) > 0 {
 		return nil, wrapTransferError(block, exclusions[0].Transfer, exclusions[0].Err)
 	}
@@ -126,6 +117,7 @@ func (s *State) ExecuteChecked(checked *protocol.CheckedBlock) (*Execution, erro
 	derived := execution.State.header
 	if err := cmp.Or(
 		compareList("results", body.Results, e.getResults()),
+		compareField("claims hash", header.ClaimsHash, protocol.HashClaims(body.ListClaims())),
 		compareField("network", header.Network, derived.Network),
 		compareField("shard", header.Shard, derived.Shard),
 		compareField("height", header.Height, derived.Height),
@@ -170,10 +162,6 @@ func (s *State) getFinalCursors(view RootView) []protocol.Position {
 
 func wrapBlockError(block *protocol.ShardBlock, err error) error {
 	return fmt.Errorf("%w: shard %d, height %d: %w", ErrInvalidBlock, block.Header.Shard, block.Header.Height, err)
-}
-
-func wrapDeliveryError(block *protocol.ShardBlock, index int, err error) error {
-	return wrapBlockError(block, fmt.Errorf("delivery %d: %w", index, err))
 }
 
 func wrapTransferError(block *protocol.ShardBlock, transfer *protocol.Transfer, err error) error {

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	chunkVersion = 1
+	chunkVersion = 2
 	// chunkRecords is the number of records in a table chunk, rounded to leaves. Chunks are ranges of record indices, not
 	// slots, so their size is bounded however the records are distributed over slots.
 	chunkRecords = 2048
@@ -67,6 +67,7 @@ func (e *encodedChunk) Code(c *codec.Codec) {
 
 type encodedStream struct {
 	InboundDigest protocol.Hash
+	Staged        []*inboxEntry
 	PrunedDigest  protocol.Hash
 	Batches       [][]protocol.Payment
 	Path          merkle.Path
@@ -74,6 +75,7 @@ type encodedStream struct {
 
 func (e *encodedStream) Code(c *codec.Codec) {
 	e.InboundDigest.Code(c)
+	codec.PointerList(c, &e.Staged, MaxStagedBatches)
 	e.PrunedDigest.Code(c)
 	codec.ListFunc(c, &e.Batches, MaxOutboxBatches, codeBatch)
 	e.Path.Code(c)
@@ -83,7 +85,7 @@ func (e *encodedStream) Code(c *codec.Codec) {
 func (s *State) ChunkCount() int { return countChunks(&s.summary, len(s.streams)) }
 
 // EncodeChunk returns the chunk at index, which must be below ChunkCount, with its proof against the
-// state root. The result leaves over 2 MiB of protocol.MaxMessageSize free.
+// state root. The result leaves over 1 MiB of protocol.MaxMessageSize free.
 func (s *State) EncodeChunk(index int) []byte { return s.AppendChunk(nil, index) }
 
 // AppendChunk appends the result of EncodeChunk to buffer.
@@ -113,7 +115,8 @@ func (s *State) buildChunk(index int) *encodedChunk {
 	}
 	source := &s.streams[location.offset]
 	encoded.Stream = &encodedStream{
-		InboundDigest: source.inboundDigest,
+		InboundDigest: source.inbound.digest,
+		Staged:        source.inbound.entries,
 		PrunedDigest:  source.prunedDigest,
 		Path:          s.streamsTree.Prove(location.offset),
 	}
@@ -184,7 +187,10 @@ func (c *Chunk) decodeContents(header *protocol.ShardHeader, data []byte) (err e
 
 // rebuildStream returns the stream whose last batch ends at position end.
 func (e *encodedStream) rebuildStream(end protocol.Position) stream {
-	rebuilt := stream{inboundDigest: e.InboundDigest, prunedDigest: e.PrunedDigest, outboundDigest: e.PrunedDigest}
+	rebuilt := stream{inbound: inboundStream{digest: e.InboundDigest}, prunedDigest: e.PrunedDigest, outboundDigest: e.PrunedDigest}
+	for _, entry := range e.Staged {
+		rebuilt.inbound.appendEntry(entry.claim, entry.credits)
+	}
 	position := end
 	for _, credits := range e.Batches {
 		position -= protocol.Position(len(credits))

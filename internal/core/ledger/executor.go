@@ -19,13 +19,14 @@ type Execution struct {
 }
 
 // executor derives one block's state and header. Build and Execute both use it, so a leader and its
-// voters cannot disagree. Deliveries go first, so a transfer can spend a credit of the same block.
+// voters cannot disagree. Credits go first, so a transfer can spend a credit of the same block.
 type executor struct {
 	parent    *State
 	inbox     *inbox
 	balances  balanceChanges
 	transfers transferSet
 	payouts   []protocol.Payment
+	credits   []protocol.Payment // buffer of finishCredits
 	useCount  int
 }
 
@@ -55,15 +56,15 @@ func (e *executor) releaseBuffers() {
 	}
 }
 
-// applyDelivery credits the payees of delivery. A credit cannot fail, and creates its account (S8).
-func (e *executor) applyDelivery(view RootView, delivery *protocol.Delivery) error {
-	if err := e.inbox.acceptDelivery(view, delivery); err != nil {
-		return err
+// finishCredits credits the payees of the batches that the inbox has applied. A credit cannot fail, and creates its
+// account (S8).
+func (e *executor) finishCredits() {
+	e.credits = e.credits[:0]
+	for _, credits := range e.inbox.applied {
+		e.credits = append(e.credits, credits...) // Lookups are faster in large groups.
 	}
-	for _, credits := range delivery.Batches {
-		e.applyCredits(credits)
-	}
-	return nil
+	e.applyCredits(e.credits)
+	e.transfers.staged = newStagedIndex(e.inbox.cursors, e.inbox.streams)
 }
 
 func (e *executor) applyCredits(credits []protocol.Payment) {
@@ -85,7 +86,7 @@ func (e *executor) finishBlock(header protocol.ShardHeader, acknowledged []proto
 	header.Sent, header.Cursors = slices.Clone(parent.header.Sent), e.inbox.cursors
 
 	state := new(*parent)
-	state.streams = make([]stream, len(parent.streams))
+	state.streams, state.staged = make([]stream, len(parent.streams)), e.transfers.staged
 	accountRecords, credits := e.balances.splitChanges()
 	state.putRecords(protocol.TableAccounts, accountRecords)
 	state.putRecords(protocol.TableReplay, e.transfers.replayRecords)
@@ -93,7 +94,7 @@ func (e *executor) finishBlock(header protocol.ShardHeader, acknowledged []proto
 	header.Slots = state.finishSlots(header.Height, header.Timestamp)
 	for peer := range state.streams {
 		next := parent.streams[peer].pruneBatches(acknowledged[peer])
-		next.inboundDigest = e.inbox.digests[peer]
+		next.inbound = e.inbox.streams[peer]
 		if len(credits[peer]) > 0 {
 			header.Sent[peer] = next.appendBatch(header.Sent[peer], credits[peer])
 		}

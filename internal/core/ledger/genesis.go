@@ -69,6 +69,7 @@ func (s *State) BindGenesis(genesis *protocol.Genesis) *State {
 func newEmptyState(shardCount int) *State {
 	state := &State{
 		streams: make([]stream, shardCount),
+		staged:  newStagedIndex(nil, nil),
 	}
 	for table := range protocol.TableCount {
 		state.tables[table] = trie.New(table.GetLayout())

@@ -60,6 +60,8 @@ func (i *Importer) Finish() (*State, error) {
 	if !i.IsComplete() {
 		return nil, fmt.Errorf("snapshot of shard %d at height %d is incomplete after %d chunks", header.Shard, header.Height, len(i.added))
 	}
+	in := newInbox(&state)
+	state.staged = newStagedIndex(in.cursors, in.streams)
 	state.computeRoots()
 	expected := protocol.GenesisShard{StateRoot: header.StateRoot, OutboxRoot: header.OutboxRoot}
 	if err := compareField("pair of state and outbox roots", state.Roots(), expected); err != nil {

@@ -1,6 +1,11 @@
 // Package ledger owns a shard's state and the rules that change it: balances, fees, the replay table
 // (S7) and the credit streams between shards (S8, S9).
 //
+// A destination stages a batch in its inbox before the source block is final, and its header claims that block. The
+// root chain confirms the claim once it has recorded both headers: the credits are then settled, and part of every
+// proven balance. A later block moves them to the accounts. A batch that was not staged arrives in a Delivery,
+// proved against a final header. Both kinds advance one cursor, and undecided credits are never spent.
+//
 // A State is immutable. Executing a block returns a new State that shares all unchanged memory with
 // its parent, so undoing a block means keeping the parent, and reads, proofs and snapshots are safe
 // from any goroutine. docs/ledger.md states the rules and limits.
@@ -41,6 +46,12 @@ type RootView interface {
 	FindOutboxRoot(shard protocol.ShardID, height protocol.Height) (protocol.Hash, bool)
 	// GetCreditWindow returns how far each other shard's Sent may run ahead of the final cursor of shard.
 	GetCreditWindow(shard protocol.ShardID) protocol.Position
+	// HasRecorded reports whether claim names a recent final header.
+	HasRecorded(claim protocol.CreditClaim) bool
+	// CanRecord reports whether claim names a header that can still become final.
+	CanRecord(claim protocol.CreditClaim) bool
+	// GetSettledPosition returns how many credits of source the head of destination has applied or holds as confirmed.
+	GetSettledPosition(destination, source protocol.ShardID) protocol.Position
 	// GetPayouts returns the treasury's queued payouts to the accounts of shard, from position start.
 	GetPayouts(shard protocol.ShardID, start protocol.Position) []protocol.Payment
 	// GetSlotMap returns the owners of the slots and the moves in progress.
@@ -55,6 +66,7 @@ type State struct {
 
 	tables  [protocol.TableCount]trie.Trie
 	streams []stream              // by peer shard; the entry of the shard itself stays zero
+	staged  *stagedIndex          // of the inbound streams
 	owners  *protocol.SlotTable   // the genesis table, changed by the Owner of each record of TableSlots
 	exports []protocol.SlotExport // of the block under construction
 
@@ -143,7 +155,7 @@ func (s *State) computeRoots() {
 		streamHashes[peer], outboundDigests[peer] = s.streams[peer].computeHash(), s.streams[peer].outboundDigest
 	}
 	s.streamsTree, s.outboxTree = merkle.NewTree(streamHashes), merkle.NewTree(outboundDigests)
-	s.summary.StreamsRoot = s.streamsTree.Root()
+	s.summary.StreamsRoot, s.summary.InboxRoot = s.streamsTree.Root(), s.staged.tree.Root()
 	for table := range s.tables {
 		s.summary.Tables[table] = s.tables[table].Root()
 	}

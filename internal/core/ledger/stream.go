@@ -13,7 +13,7 @@ import (
 // stream is a shard's end of the two credit streams between it and one peer shard. A stream is a hash
 // chain of batches that starts at the zero digest. The positions are in the header.
 type stream struct {
-	inboundDigest  protocol.Hash // after the last batch applied from the peer
+	inbound        inboundStream
 	prunedDigest   protocol.Hash // after the last outbound batch that the peer acknowledged
 	outboundDigest protocol.Hash // after the last outbound batch
 	batches        []*batch      // the outbox: the chain from prunedDigest to outboundDigest
@@ -41,7 +41,8 @@ func extendDigest(digest, batchHash protocol.Hash) protocol.Hash {
 }
 
 func (s *stream) computeHash() protocol.Hash {
-	return crypto.Sum(crypto.DomainStreamState, s.inboundDigest[:], s.prunedDigest[:], s.outboundDigest[:])
+	inboundHash := s.inbound.computeHash()
+	return crypto.Sum(crypto.DomainStreamState, inboundHash[:], s.prunedDigest[:], s.outboundDigest[:])
 }
 
 // appendBatch writes to spare capacity of s.batches, which no other State may share.

@@ -14,6 +14,7 @@ import (
 type transferSet struct {
 	parent   *State
 	now      protocol.Timestamp
+	staged   *stagedIndex
 	balances *balanceChanges
 
 	keys           map[protocol.ReplayKey]struct{}
@@ -49,6 +50,7 @@ func (t *transferSet) resetTransfers(balances *balanceChanges, now protocol.Time
 	clear(t.keys)
 	*t = transferSet{
 		parent:        balances.parent,
+		staged:        balances.parent.staged,
 		now:           now,
 		balances:      balances,
 		allowance:     balances.parent.GetTransferAllowance(now),
@@ -121,16 +123,22 @@ func (t *transferSet) applyTransfer(budget *creditBudget, loaded *loadedTransfer
 	balance, exists := t.getSpendableBalance(payer)
 	payeeCount, feePerPayee := protocol.Amount(len(transfer.Payments)), t.parent.config.Parameters.Fee
 	if !exists {
-		return fmt.Errorf("%w: %s in shard %d", ErrUnknownPayer, transfer.Payer, t.parent.header.Shard)
+		return cmp.Or(t.checkStagedFunds(loaded), fmt.Errorf("%w: %s in shard %d", ErrUnknownPayer, transfer.Payer, t.parent.header.Shard))
 	}
 	if balance/payeeCount < feePerPayee { // The product could overflow.
-		return fmt.Errorf("%w: spendable balance is %d, fee is %d for each of %d payees", ErrFeeNotCovered, balance, feePerPayee, payeeCount)
+		return cmp.Or(t.checkStagedFunds(loaded),
+			fmt.Errorf("%w: spendable balance is %d, fee is %d for each of %d payees", ErrFeeNotCovered, balance, feePerPayee, payeeCount))
+	}
+	fee := feePerPayee * payeeCount
+	newPayees, total := t.listNewPayees(loaded), transfer.Total()
+	isFunded := total <= balance-fee && protocol.Amount(len(newPayees))*t.parent.config.Parameters.AccountPrice <= balance-fee-total
+	if !isFunded && t.checkStagedFunds(loaded) != nil {
+		return ErrCreditUndecided
 	}
 	if err := t.checkPayees(budget, loaded); err != nil {
 		return err
 	}
 
-	fee := feePerPayee * payeeCount
 	outcome := protocol.Outcome{
 		Key:        loaded.key,
 		BodyHash:   loaded.bodyHash,
@@ -138,8 +146,7 @@ func (t *transferSet) applyTransfer(budget *creditBudget, loaded *loadedTransfer
 		ValidUntil: transfer.ValidUntil,
 	}
 	t.balances.addDelta(payer, -fee)
-	newPayees, total := t.listNewPayees(loaded), transfer.Total()
-	if total <= balance-fee && protocol.Amount(len(newPayees))*t.parent.config.Parameters.AccountPrice <= balance-fee-total {
+	if isFunded {
 		outcome.Result = protocol.ResultCommitted
 		t.chargeNewPayees(payer, newPayees)
 		for index, payee := range loaded.payees {

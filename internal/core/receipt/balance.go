@@ -4,13 +4,15 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/protocol"
 )
 
 const (
-	balanceProofVersion = 1
+	balanceProofVersion = 2
 	// MaxTokens bounds the `after` tokens of one request. One for each source shard is always enough.
 	MaxTokens = protocol.MaxShards
 )
@@ -24,9 +26,10 @@ type Balance struct {
 	Exists      bool
 	Shard       protocol.ShardID
 	Height      protocol.Height      // Of the shard block after which the account was read.
-	RootHeight  protocol.RootHeight  // At which that block is final.
+	RootHeight  protocol.RootHeight  // At which that block is its shard's head.
 	Timestamp   protocol.Timestamp   // Of that root block.
 	SlotVersion protocol.SlotVersion // By which Shard owns the account.
+	Confirmed   []protocol.Position  // The staged credits after that block that count, by source; may be empty.
 }
 
 // GetToken returns the token that keeps a later read from being older than b.
@@ -41,10 +44,22 @@ func NewHeightToken(rootHeight protocol.RootHeight, shard protocol.ShardID, heig
 	return protocol.Token{RootHeight: rootHeight, Source: shard, Destination: shard, Position: protocol.Position(height)}
 }
 
-// BalanceProof proves one account's balance.
+// BalanceProof proves one account's balance at a root height: its record after the head of its owner, plus its
+// confirmed staged credits (S22).
 type BalanceProof struct {
 	Final protocol.HeaderProof
 	State protocol.StateProof
+	Inbox protocol.InboxProof
+}
+
+// NewBalanceProof proves the balance of address in state, whose header final proves as a head. Its only error is
+// protocol.ErrSlotNotOwned.
+func NewBalanceProof(final *protocol.HeaderProof, state *ledger.State, address protocol.Address) (*BalanceProof, error) {
+	record, err := state.ProveBalance(address)
+	if err != nil {
+		return nil, err
+	}
+	return &BalanceProof{Final: *final, State: *record, Inbox: *state.ProveStaged(address)}, nil
 }
 
 // Code implements codec.Value.
@@ -52,6 +67,7 @@ func (p *BalanceProof) Code(c *codec.Codec) {
 	c.Version("balance proof", balanceProofVersion)
 	p.Final.Code(c)
 	p.State.Code(c)
+	p.Inbox.Code(c)
 }
 
 // Verify returns the balance of address, if the state reflects after. The caller must have verified Final.
@@ -59,16 +75,31 @@ func (p *BalanceProof) Verify(address protocol.Address, after []protocol.Token) 
 	header, root := &p.Final.Header, &p.Final.Root.Header
 	// The state proof also shows that header is of the account's shard, whose tokens are the ones that count.
 	amount, exists, err := p.State.VerifyBalance(header, address)
-	if err := cmp.Or(err, checkSlotVersion(header, after), CheckReflected(header, after)); err != nil {
+	confirmed, hasConfirmed, inboxErr := p.Inbox.SumConfirmed(&p.Final, &p.State.Summary, address)
+	if err := cmp.Or(err, inboxErr, CheckReadable(&p.Final, address, after)); err != nil {
 		return Balance{}, err
 	}
 	return Balance{
-		Amount: amount, Exists: exists, Shard: header.Shard, Height: header.Height,
-		RootHeight: root.Height, Timestamp: root.Timestamp, SlotVersion: header.Slots.Version,
+		Amount: amount + confirmed, Exists: exists || hasConfirmed, Shard: header.Shard, Height: header.Height,
+		RootHeight: root.Height, Timestamp: root.Timestamp, SlotVersion: header.Slots.Version, Confirmed: p.Final.Status.Confirmed,
 	}, nil
 }
 
-// CheckReflected returns ErrBehind unless the state after header reflects all tokens.
+// CheckReadable returns ErrBehind unless final can prove a balance of address at its root height that reflects tokens.
+func CheckReadable(final *protocol.HeaderProof, address protocol.Address, tokens []protocol.Token) error {
+	header, rootHeight := &final.Header, final.Root.Header.Height
+	if !final.IsHead() || slices.Contains(final.Status.MovedSlots, address.Slot()) {
+		return fmt.Errorf("%w: shard %d at height %d is not the head of the account's owner at root height %d", ErrBehind, header.Shard, header.Height, rootHeight)
+	}
+	for _, token := range tokens {
+		if !final.Reflects(token) {
+			return fmt.Errorf("%w: shard %d at root height %d does not reflect token %s", ErrBehind, header.Shard, rootHeight, token)
+		}
+	}
+	return checkSlotVersion(header, tokens)
+}
+
+// CheckReflected returns ErrBehind unless the account records after header reflect all tokens.
 func CheckReflected(header *protocol.ShardHeader, tokens []protocol.Token) error {
 	for _, token := range tokens {
 		if !header.Reflects(token) {

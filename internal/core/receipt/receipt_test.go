@@ -54,9 +54,9 @@ func (f *fixture) proveLookup(shard protocol.ShardID, height protocol.Height, pa
 }
 
 func (f *fixture) provePayeeBalance(height protocol.Height) *receipt.BalanceProof {
-	proof, err := f.Shards[1].Executions[height].State.ProveBalance(f.payee.Public())
+	proof, err := receipt.NewBalanceProof(f.proveHeader(1, height), f.Shards[1].Executions[height].State, f.payee.Public())
 	require.NoError(f.t, err)
-	return &receipt.BalanceProof{Final: *f.proveHeader(1, height), State: *proof}
+	return proof
 }
 
 func (f *fixture) newLightClient() *receipt.LightClient {
@@ -180,13 +180,13 @@ func TestS11OmittedCreditIsDetected(t *testing.T) {
 
 func TestStateRunsBackwardsBetweenConcurrentReads(t *testing.T) {
 	session := receipt.NewSession(2)
-	require.NoError(t, session.AcceptRead(protocol.Address{}, receipt.Balance{Shard: 1, Height: 4}))
-	require.ErrorIs(t, session.AcceptRead(protocol.Address{}, receipt.Balance{Shard: 1, Height: 3}), receipt.ErrBehind)
+	require.NoError(t, session.AcceptRead(protocol.Address{}, receipt.Balance{Shard: 1, Height: 4, RootHeight: 7}))
+	require.ErrorIs(t, session.AcceptRead(protocol.Address{}, receipt.Balance{Shard: 1, Height: 4, RootHeight: 6}), receipt.ErrBehind)
 	require.NoError(t, session.AcceptRead(protocol.Address{}, receipt.Balance{Shard: 0, Height: 3}))
 
 	credit := protocol.Token{Source: 0, Destination: 1, Position: 9}
 	tokens := session.GetTokens(1, credit, receipt.NewHeightToken(0, 1, 2), receipt.NewHeightToken(0, 0, 50))
-	require.Equal(t, []protocol.Token{credit, receipt.NewHeightToken(0, 1, 4)}, tokens)
+	require.Equal(t, []protocol.Token{credit, receipt.NewHeightToken(7, 1, 4)}, tokens)
 	require.Len(t, session.GetTokens(1), 1, "an unverified token entered the session")
 }
 

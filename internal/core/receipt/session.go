@@ -1,6 +1,7 @@
 package receipt
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 
@@ -11,16 +12,16 @@ import (
 // one token for each pair of shards, and is safe for concurrent use.
 type Session struct {
 	mutex       sync.Mutex
-	tokens      [][]protocol.Token   // By destination, then source; nil until a destination has a token.
-	readHeights []protocol.Height    // Of the newest accepted read, by shard.
-	slotVersion protocol.SlotVersion // The highest of any token.
+	tokens      [][]protocol.Token    // By destination, then source; nil until a destination has a token.
+	readHeights []protocol.RootHeight // Of the newest accepted read, by shard.
+	slotVersion protocol.SlotVersion  // The highest of any token.
 	owners      *ownerCache
 }
 
 // NewSession returns a Session without tokens.
 func NewSession(shardCount int) *Session {
 	return &Session{
-		tokens: make([][]protocol.Token, shardCount), readHeights: make([]protocol.Height, shardCount), owners: newOwnerCache(shardCount),
+		tokens: make([][]protocol.Token, shardCount), readHeights: make([]protocol.RootHeight, shardCount), owners: newOwnerCache(shardCount),
 	}
 }
 
@@ -85,13 +86,13 @@ func (s *Session) GetHeightTokens() (tokens []protocol.Token) {
 func (s *Session) AcceptRead(address protocol.Address, balance Balance) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if newest := s.readHeights[balance.Shard]; balance.Height < newest {
-		return fmt.Errorf("%w: read of shard %d at height %d follows one at height %d", ErrBehind, balance.Shard, balance.Height, newest)
+	if newest := s.readHeights[balance.Shard]; balance.RootHeight < newest {
+		return fmt.Errorf("%w: read of shard %d at root height %d follows one at root height %d", ErrBehind, balance.Shard, balance.RootHeight, newest)
 	}
 	if !s.owners.recordOwner(address.Slot(), balance.Shard, balance.SlotVersion) {
 		return fmt.Errorf("%w: read of shard %d at slot version %d follows a newer proof about its slot", ErrBehind, balance.Shard, balance.SlotVersion)
 	}
-	s.readHeights[balance.Shard] = balance.Height
+	s.readHeights[balance.Shard] = balance.RootHeight
 	s.addToken(balance.GetToken())
 	return nil
 }
@@ -105,7 +106,7 @@ func (s *Session) addToken(token protocol.Token) {
 }
 
 func mergeToken(bySource []protocol.Token, token protocol.Token) {
-	if token.Position > bySource[token.Source].Position {
+	if known := bySource[token.Source]; cmp.Or(cmp.Compare(token.Position, known.Position), cmp.Compare(token.RootHeight, known.RootHeight)) > 0 {
 		bySource[token.Source] = token
 	}
 }

@@ -125,17 +125,3 @@ func classifyOutcome(final *protocol.HeaderProof, subject *Subject, outcome *pro
 	}
 	return result
 }
-
-// FindUnsettled returns the first destination of tokens whose head does not reflect its token. If there
-// is none, the transfer is settled. getHead returns a final header of a shard, or nil.
-func FindUnsettled(tokens []protocol.Token, getHead func(protocol.ShardID) *protocol.ShardHeader) (protocol.ShardID, bool) {
-	for _, token := range tokens {
-		if token.Destination == token.Source {
-			continue // The header that proved the outcome reflects it.
-		}
-		if head := getHead(token.Destination); head == nil || !head.Reflects(token) {
-			return token.Destination, true
-		}
-	}
-	return 0, false
-}

@@ -56,6 +56,7 @@ func applyBlock(s *State, block *protocol.RootBlock) (*State, error) {
 	err := cmp.Or(
 		applyItems(t, "header", body.Headers, applyHeader),
 		checkImpliedCertificates(body.Headers),
+		applyClaims(t, body.Headers),
 		applyItems(t, "report", body.Reports, applyReport),
 		applyItems(t, "timeout", body.Timeouts, applyTimeout),
 		applyItems(t, "ready certificate", body.Ready, applyReady),
@@ -77,7 +78,7 @@ func applyBlock(s *State, block *protocol.RootBlock) (*State, error) {
 // candidate must have passed VerifySignatures on a final state.
 func (s *State) Build(view, parentView protocol.View, now protocol.Timestamp, candidates *protocol.RootBody) (*protocol.RootBlock, *State) {
 	t := newTransition(s, view, max(now, s.Timestamp+1))
-	headers := slices.Clone(candidates.Headers)
+	headers := filterItems(s, candidates.Headers, hasListedClaims)
 	slices.SortStableFunc(headers, func(a, b *protocol.CertifiedHeader) int {
 		return cmp.Or(cmp.Compare(a.Header.Shard, b.Header.Shard), cmp.Compare(a.Header.Height, b.Header.Height))
 	})
@@ -86,6 +87,10 @@ func (s *State) Build(view, parentView protocol.View, now protocol.Timestamp, ca
 	// Signers change the state, so the headers are selected on a copy, and applied as the block holds them.
 	headers = selectItems(newTransition(s, view, t.state.Timestamp), headers, applyHeader, new(maxBuiltBodySize))
 	body.Headers = selectItems(t, omitImpliedCertificates(s, headers), applyHeader, &remainingSize)
+	compressClaims(t.state, body.Headers)
+	if err := applyClaims(t, body.Headers); err != nil {
+		panic(fmt.Sprintf("rootchain: compressed claims do not apply: %v", err))
+	}
 	body.Reports = selectItems(t, candidates.Reports, applyReport, &remainingSize)
 	body.Timeouts = selectItems(t, candidates.Timeouts, applyTimeout, &remainingSize)
 	body.Ready = selectItems(t, candidates.Ready, applyReady, &remainingSize)
@@ -173,7 +178,7 @@ func (t *transition) finish(body *protocol.RootBody, parentView protocol.View) p
 	header := protocol.RootHeader{
 		Network: s.Network, Epoch: s.Epoch, View: s.lastView, Height: s.Height, Timestamp: s.Timestamp,
 		Parent: t.parent.BlockHash, ParentView: parentView,
-		BodyHash: body.Hash(), HeadersRoot: newHeaderTree(s, body).tree.Root(),
+		BodyHash: body.Hash(),
 	}
 	shardCount := protocol.ShardID(len(s.Shards))
 	for shard := range shardCount {
@@ -197,6 +202,7 @@ func (t *transition) finish(body *protocol.RootBody, parentView protocol.View) p
 			announceSuccessor(s, t.editRecord(shard))
 		}
 	}
+	header.HeadersRoot = newHeaderTree(s, body).tree.Root()
 	if header.Kind == protocol.RootClosing {
 		header.NextCommittee, header.StateHash = s.Assignment.Root.Hash(), s.Hash()
 	}

@@ -124,7 +124,8 @@ func (d *stateCoder) codeRecord(c *codec.Codec, pointer **ShardRecord) {
 	codec.PointerList(c, &r.Checkpoints, retainedCheckpoints)
 	codec.ListFunc(c, &r.Samples, maxOpenSamples, d.codeSample)
 	codeInstants(c, &r.progressed, &r.termStarted, &r.successorAnnounced)
-	codeHashHistory(c, &r.outboxRoots)
+	r.outboxes.Code(c)
+	r.inbox.Code(c)
 	r.funds.Code(c)
 	r.traffic.Code(c)
 	r.backlog.Code(c)
@@ -181,22 +182,6 @@ func codeInstants(c *codec.Codec, instants ...*instant) {
 	for _, value := range instants {
 		codec.Uint(c, &value.uptime)
 		codec.Uint(c, &value.runCount)
-	}
-}
-
-// codeHashHistory codes the visible hashes, newest first, so the generations do not affect the encoding.
-func codeHashHistory(c *codec.Codec, history *hashHistory) {
-	var hashes []protocol.Hash
-	for age := range uint64(RetainedOutboxRoots) {
-		if hash, exists := history.find(age); exists {
-			hashes = append(hashes, hash)
-		}
-	}
-	codec.List(c, &hashes, RetainedOutboxRoots)
-	if c.IsDecoding() {
-		for _, hash := range slices.Backward(hashes) {
-			history.add(hash)
-		}
 	}
 }
 

@@ -53,7 +53,7 @@ func omitImpliedCertificates(parent *State, headers []*protocol.CertifiedHeader)
 	for index, certified := range headers {
 		header := &certified.Header
 		if isFollowedByChild(headers, index) && !parent.Parameters.IsSample(heads[header.Shard], header) {
-			headers[index] = &protocol.CertifiedHeader{Header: *header}
+			headers[index] = &protocol.CertifiedHeader{Header: *header, Claims: certified.Claims}
 		}
 		heads[header.Shard] = header
 	}

@@ -16,16 +16,6 @@ func (s *State) GetTimestamp() protocol.Timestamp { return s.Timestamp }
 // GetHead returns the newest final header of shard, which must exist.
 func (s *State) GetHead(shard protocol.ShardID) *protocol.ShardHeader { return s.Shards[shard].Head }
 
-// FindOutboxRoot returns the outbox root of shard at height, if it is one of the last
-// RetainedOutboxRoots final heights.
-func (s *State) FindOutboxRoot(shard protocol.ShardID, height protocol.Height) (protocol.Hash, bool) {
-	record, err := findRecord(s, shard)
-	if err != nil || height > record.Head.Height {
-		return protocol.Hash{}, false
-	}
-	return record.outboxRoots.find(uint64(record.Head.Height - height))
-}
-
 // IsStalled reports whether the root has run for 3 LeaderTimeouts without a header of shard.
 func (s *State) IsStalled(shard protocol.ShardID) bool {
 	return s.hasTimedOut(s.Shards[shard].progressed, stalledShardTimeouts)

@@ -27,14 +27,15 @@ type ShardRecord struct {
 
 	progressed, termStarted, successorAnnounced instant
 
-	outboxRoots hashHistory
-	activity    activity
-	evidence    epochEvidence
-	funds       shardFunds
-	traffic     traffic
-	backlog     creditBacklog
-	capacity    quorumCapacity
-	lag         time.Duration
+	outboxes outboxHistory
+	inbox    inboxRecord
+	activity activity
+	evidence epochEvidence
+	funds    shardFunds
+	traffic  traffic
+	backlog  creditBacklog
+	capacity quorumCapacity
+	lag      time.Duration
 }
 
 func newShardRecord(genesis *protocol.ShardHeader, committee *protocol.Committee) *ShardRecord {
@@ -45,7 +46,7 @@ func newShardRecord(genesis *protocol.ShardHeader, committee *protocol.Committee
 		Term:         Term{Committee: committee},
 		Checkpoints:  []*protocol.ShardHeader{genesis},
 	}
-	record.outboxRoots.add(genesis.OutboxRoot)
+	record.outboxes.add(newOutboxRecord(genesis))
 	return record
 }
 
@@ -77,7 +78,7 @@ func applyHeader(t *transition, certified *protocol.CertifiedHeader) error {
 	parent := record.Head
 	record.Head, record.HeadHash = header, header.Hash()
 	record.ProgressTime, record.progressed, record.FailedTerms = s.Timestamp, s.now, 0
-	record.outboxRoots.add(header.OutboxRoot)
+	record.outboxes.add(newOutboxRecord(header))
 	record.evidence.confirmFailure()
 	recordTreasuryFlow(s, record, parent)
 	record.traffic.addHeader(header)

@@ -35,7 +35,11 @@ func (u *Update) ProveHeader(shard protocol.ShardID, height protocol.Height) (*p
 	if index < 0 {
 		return nil, false
 	}
-	return &protocol.HeaderProof{Header: *u.headers.leaves[index], Path: u.headers.tree.Prove(index), Root: *u.Proof}, true
+	proof := &protocol.HeaderProof{Header: *u.headers.leaves[index], Path: u.headers.tree.Prove(index), Root: *u.Proof}
+	if proof.IsHead() {
+		proof.Status = getHeadStatus(u.State, shard)
+	}
+	return proof, true
 }
 
 // headerTree is the list tree of RootHeader.HeadersRoot.
@@ -49,7 +53,7 @@ func newHeaderTree(s *State, body *protocol.RootBody) headerTree {
 	leaves := make([]*protocol.ShardHeader, len(s.Shards))
 	hashes := make([]protocol.Hash, len(s.Shards))
 	for shard, record := range s.Shards {
-		leaves[shard], hashes[shard] = record.Head, record.HeadHash
+		leaves[shard], hashes[shard] = record.Head, new(getHeadStatus(s, record.Head.Shard)).HashLeaf(record.HeadHash)
 	}
 	for _, certified := range body.Headers {
 		if header := &certified.Header; header.Height != s.GetHead(header.Shard).Height {

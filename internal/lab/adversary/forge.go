@@ -58,7 +58,7 @@ func forgeCertificates(i *interceptor) {
 		record := root.Shards[int(header.View)%len(root.Shards)]
 		forged := *record.Head
 		forged.Epoch, forged.Term, forged.Closing = record.Term.Epoch, record.Term.Number, false
-		forged.Height, forged.Parent = forged.Height+1, record.HeadHash
+		forged.Height, forged.Parent, forged.ClaimsHash = forged.Height+1, record.HeadHash, protocol.Hash{}
 		forged.RootHeight, forged.Timestamp = root.Height, root.Timestamp
 		forgeState(&forged)
 		certificate := protocol.Certificate{

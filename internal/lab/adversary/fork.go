@@ -112,7 +112,7 @@ func (f *shardFork) collectVote(from protocol.ValidatorID, vote *shard.Vote) boo
 		return true
 	}
 	if certificate, ok := v.votes.Certify(1); ok {
-		header := &protocol.CertifiedHeader{Header: v.proposal.Block.Header, Certificate: *certificate}
+		header := v.proposal.Block.Certify(certificate)
 		if !hasQuorum {
 			header.Certificate.Signers = newFullBitmap(v.committee)
 		}

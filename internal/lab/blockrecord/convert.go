@@ -22,11 +22,16 @@ func ConvertBlock(block *protocol.ShardBlock) checker.Block {
 		record.SlotChanges = append(record.SlotChanges, checker.SlotChange{Slots: ConvertIntegers[int](change.Slots), Owner: int(change.Owner)})
 	}
 	for _, delivery := range block.Body.Deliveries {
-		converted := checker.Delivery{Source: int(delivery.Source), SourceHeight: uint64(delivery.Height), Start: uint64(delivery.Start)}
-		for _, batch := range delivery.Batches {
-			converted.Batches = append(converted.Batches, convertPayments(batch))
+		record.Deliveries = append(record.Deliveries, convertDelivery(delivery))
+	}
+	for _, staged := range block.Body.Staged {
+		record.Staged = append(record.Staged, convertDelivery(&staged.Delivery))
+	}
+	record.DroppedCounts = map[int]int{}
+	for source, resolution := range block.Body.Resolutions {
+		if resolution.DroppedCount > 0 {
+			record.DroppedCounts[source] = resolution.DroppedCount
 		}
-		record.Deliveries = append(record.Deliveries, converted)
 	}
 	for index, transfer := range block.Body.Transfers {
 		record.Transfers = append(record.Transfers, checker.Transfer{
@@ -35,6 +40,14 @@ func ConvertBlock(block *protocol.ShardBlock) checker.Block {
 		})
 	}
 	return record
+}
+
+func convertDelivery(delivery *protocol.Delivery) checker.Delivery {
+	converted := checker.Delivery{Source: int(delivery.Source), SourceHeight: uint64(delivery.Height), Start: uint64(delivery.Start)}
+	for _, batch := range delivery.Batches {
+		converted.Batches = append(converted.Batches, convertPayments(batch))
+	}
+	return converted
 }
 
 func convertPayments(payments []protocol.Payment) []checker.Payment {

@@ -71,7 +71,7 @@ func validateBlock(block *Block, shardCount int) error {
 			}
 		}
 	}
-	for _, delivery := range block.Deliveries {
+	for _, delivery := range slices.Concat(block.Deliveries, block.Staged) {
 		if delivery.Source < 0 || delivery.Source >= shardCount {
 			return fmt.Errorf("delivery source is %d, expected 0 to %d", delivery.Source, shardCount-1)
 		}

@@ -37,6 +37,9 @@ type Block struct {
 	Payouts    []Payment // From the treasury.
 	Deliveries []Delivery
 	Transfers  []Transfer
+	// Staged enters the inbox. A block applies staged batches by advancing its cursor over them, before its Deliveries.
+	Staged        []Delivery
+	DroppedCounts map[int]int // Of the newest staged batches, by source.
 	// SlotVersion counts the SlotChanges since genesis, those of this block included.
 	SlotVersion uint64
 	SlotChanges []SlotChange
@@ -51,7 +54,7 @@ type SlotChange struct {
 // String identifies the block in messages.
 func (b *Block) String() string { return fmt.Sprintf("block %d of shard %d", b.Height, b.Shard) }
 
-// Delivery is a run of credit batches that a block applied, before its transfers.
+// Delivery is a run of credit batches that a block applies before its transfers, or stages.
 type Delivery struct {
 	Source       int
 	SourceHeight uint64 // The source block that proved the batches.

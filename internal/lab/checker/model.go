@@ -74,7 +74,8 @@ type model struct {
 	owners           *ownership
 	accountByIndex   map[uint64]*account
 	accountByAddress map[Address]*account
-	streams          [][]stream // By source, then destination.
+	streams          [][]stream             // By source, then destination.
+	creditsByBlock   map[*Block][][]Payment // The batches that each block applies.
 
 	// executionByBody has an entry for each sent transfer, which is nil until the transfer executes.
 	executionByBody map[transferBody]*execution
@@ -84,7 +85,7 @@ type model struct {
 func newModel(h *history, chains []chain) *model {
 	m := &model{
 		chains: chains, accountByIndex: map[uint64]*account{}, accountByAddress: map[Address]*account{},
-		executionByBody: map[transferBody]*execution{}, executionByKey: map[transferKey]*execution{},
+		executionByBody: map[transferBody]*execution{}, executionByKey: map[transferKey]*execution{}, creditsByBlock: map[*Block][][]Payment{},
 	}
 	for range chains {
 		m.streams = append(m.streams, make([]stream, len(chains)))

@@ -1,6 +1,9 @@
 package checker
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // readScope selects one client's reads of one shard or of one slot.
 type readScope struct{ client, index int }
@@ -18,9 +21,10 @@ func (t readTimelines) getTimeline(client, index int) *heightTimeline {
 // checkReads requires that each read returns the balance that the committed order gives at its height,
 // includes the write that the reader knew of, and is no older than that reader's earlier reads (P3).
 func checkReads(h *history, m *model, report *Report) {
-	heights, slotVersions := readTimelines{}, readTimelines{}
+	heights, rootHeights, slotVersions := readTimelines{}, readTimelines{}, readTimelines{}
 	for _, read := range h.reads {
 		heights.getTimeline(read.Client, read.Shard).addHeight(read.TimeMicros, read.Height)
+		rootHeights.getTimeline(read.Client, read.Shard).addHeight(read.TimeMicros, read.RootHeight)
 		if block := findReadBlock(m, read); block != nil {
 			slotVersions.getTimeline(read.Client, m.loadAccount(read.Account).slot).addHeight(read.TimeMicros, block.SlotVersion)
 		}
@@ -31,6 +35,8 @@ func checkReads(h *history, m *model, report *Report) {
 		earlierVersion := slotVersions.getTimeline(read.Client, holder.slot).getHeightBefore(read.StartMicros)
 		if err := checkRead(m, read, m.findExecution(h.submissionByRow[read.Row]), earlierHeight, earlierVersion); err != nil {
 			report.addViolation(Ordering, "the read of %v at height %d of shard %d %v", holder, read.Height, read.Shard, err)
+		} else if earlier := rootHeights.getTimeline(read.Client, read.Shard).getHeightBefore(read.StartMicros); read.RootHeight < earlier {
+			report.addViolation(Ordering, "the read of %v at root height %d started after the same client had read root height %d", holder, read.RootHeight, earlier)
 		}
 	}
 }
@@ -43,30 +49,54 @@ func findReadBlock(m *model, read *Record) *Block {
 
 func checkRead(m *model, read *Record, write *execution, earlierHeight, earlierVersion uint64) error {
 	holder, block := m.loadAccount(read.Account), findReadBlock(m, read)
-	switch {
-	case block == nil:
+	if block == nil {
 		return fmt.Errorf("is above the last final block, at height %d", m.chains[read.Shard].getHead().Height)
+	}
+	confirmed, err := listConfirmedBatches(m, read, block)
+	expected := holder.getBalance(block)
+	for _, batch := range confirmed {
+		expected = addSaturating(expected, batch.amounts[holder.address])
+	}
+	switch {
+	case err != nil:
+		return err
 	case m.owners.getOwner(holder, block) != read.Shard:
 		return fmt.Errorf("is of an account that belongs to shard %d", m.owners.getOwner(holder, block))
-	case !isWriteVisible(m, write, holder, block):
+	case !isWriteVisible(m, write, holder, block, confirmed):
 		return fmt.Errorf("does not reflect row %d, which was committed before it started", read.Row)
 	case read.Height < earlierHeight:
 		return fmt.Errorf("started after the same client had read height %d", earlierHeight)
 	case block.SlotVersion < earlierVersion:
 		return fmt.Errorf("started after the same client had read its slot at slot version %d", earlierVersion)
-	case read.Balance != holder.getBalance(block):
-		return fmt.Errorf("returned %d, expected %d", read.Balance, holder.getBalance(block))
+	case read.Balance != expected:
+		return fmt.Errorf("returned %d, expected %d", read.Balance, expected)
 	}
 	return nil
 }
 
-// isWriteVisible reports whether the state after block includes the part of write that concerns holder.
-func isWriteVisible(m *model, write *execution, holder *account, block *Block) bool {
+// isWriteVisible reports whether the state after block, with confirmed, includes the part of write that concerns holder.
+func isWriteVisible(m *model, write *execution, holder *account, block *Block, confirmed []*creditBatch) bool {
 	switch {
 	case write == nil:
 		return false
 	case m.owners.getOwner(holder, write.block) == write.block.Shard:
 		return write.block.isAtOrBefore(block)
 	}
-	return write.batch != nil && write.batch.creditBlock != nil && write.batch.creditBlock.isAtOrBefore(block)
+	return slices.Contains(confirmed, write.batch) || write.batch != nil && write.batch.creditBlock != nil && write.batch.creditBlock.isAtOrBefore(block)
+}
+
+// listConfirmedBatches returns the batches that a read counts beyond the cursors of block. Each must come from a
+// final debit, and be staged in or before block (S22).
+func listConfirmedBatches(m *model, read *Record, block *Block) (batches []*creditBatch, err error) {
+	for source, count := range read.Confirmed[:min(len(read.Confirmed), len(m.chains))] {
+		start, end := max(block.Cursors[source], m.chains[source].getBase().Sent[block.Shard]), block.Cursors[source]+count
+		for start < end {
+			batch := m.streams[source][block.Shard].findBatch(start)
+			if batch == nil || batch.holdingBlock == nil || batch.holdingBlock.Height > block.Height {
+				return nil, fmt.Errorf("counts credit %d of shard %d, which is not staged", start, source)
+			}
+			batches, start = append(batches, batch), start+uint64(len(batch.amounts))
+		}
+	}
+	return batches, nil
 }

@@ -61,6 +61,8 @@ type Record struct {
 	Account        uint64 `json:"account,omitzero"`
 	InitialBalance uint64 `json:"initial_balance,string,omitzero"`
 	Balance        uint64 `json:"balance,string,omitzero"`
+	// Confirmed counts, by source, the credits after the cursors at Height that a read includes.
+	Confirmed []uint64 `json:"confirmed,omitempty"`
 
 	Epoch      uint64 `json:"epoch,omitzero"`
 	Hash       string `json:"hash,omitzero"`

@@ -38,12 +38,8 @@ func (r *replayer) applyBlock(parent *Block) {
 	for _, payout := range r.block.Payouts {
 		r.applyCredit(payout)
 	}
-	for _, delivery := range r.block.Deliveries {
-		for _, credits := range delivery.Batches {
-			for _, credit := range credits {
-				r.applyCredit(credit)
-			}
-		}
+	for _, credit := range slices.Concat(r.creditsByBlock[r.block]...) {
+		r.applyCredit(credit)
 	}
 	for index := range r.block.Transfers {
 		if r.applyDeposit(&r.block.Transfers[index]) {

@@ -42,10 +42,10 @@ func collectCreditHeights(h *history, m *model) []heightTimeline {
 	timelines := make([]heightTimeline, len(m.chains))
 	for _, sent := range h.submissions {
 		executed := m.findExecution(sent)
-		if executed == nil || executed.batch == nil || executed.batch.creditBlock == nil {
+		if executed == nil || executed.batch == nil || executed.batch.holdingBlock == nil {
 			continue
 		}
-		block := executed.batch.creditBlock
+		block := executed.batch.holdingBlock
 		for _, status := range sent.statuses {
 			if status.Status == statusSettled {
 				timelines[block.Shard].addHeight(status.TimeMicros, block.Height)
@@ -71,8 +71,8 @@ func findContradiction(m *model, sent *submission, status provenStatus) (Promise
 		if contradiction := compareOutcome(executed, true, provingBlock); contradiction != "" {
 			return Durability, contradiction
 		}
-		if status.Status == statusSettled && executed.batch != nil && executed.batch.creditBlock == nil {
-			return Atomicity, "no final block applies its credit"
+		if status.Status == statusSettled && executed.batch != nil && executed.batch.holdingBlock == nil {
+			return Atomicity, "no final block applies its credit or stages it"
 		}
 		return "", ""
 	case statusRejected:

@@ -8,10 +8,11 @@ import (
 
 // creditBatch is what one block's debits owe to one destination, netted by payee (S8).
 type creditBatch struct {
-	start       uint64
-	amounts     map[Address]uint64
-	debitBlock  *Block
-	creditBlock *Block // Nil while the batch is pending.
+	start        uint64
+	amounts      map[Address]uint64
+	debitBlock   *Block
+	creditBlock  *Block // Nil while the batch is pending.
+	holdingBlock *Block // From which on the destination has the batch, staged or applied; nil if it has not.
 }
 
 // isAppliedBy reports whether the destination's state at height includes the batch.
@@ -27,17 +28,19 @@ func (b *creditBatch) hasCredits(credits []Payment) bool {
 	return len(amounts) == len(credits) && maps.Equal(amounts, b.amounts)
 }
 
-// appliedBatch is a batch as the destination's block lists it.
-type appliedBatch struct {
+// receivedBatch is a batch as the destination's blocks list it.
+type receivedBatch struct {
 	start, sourceHeight uint64
 	credits             []Payment
-	block               *Block
+	holdingBlock        *Block // Staged or delivered it.
+	block               *Block // Applied it.
 }
 
 // stream holds both ends of the credits from one shard to another.
 type stream struct {
 	sent    []*creditBatch
-	applied []appliedBatch
+	applied []*receivedBatch
+	staged  inbox
 }
 
 // recordDeliveries collects the batches that one shard applied, and requires that each continues its
@@ -45,15 +48,20 @@ type stream struct {
 func recordDeliveries(m *model, blocks chain, report *Report) {
 	for index, block := range blocks[1:] {
 		cursors := slices.Clone(blocks[index].Cursors)
-		for _, delivery := range block.Deliveries {
-			if delivery.Start != cursors[delivery.Source] {
-				report.addViolation(Atomicity, "%v applies credits of shard %d from position %d, expected the cursor %d",
-					block, delivery.Source, delivery.Start, cursors[delivery.Source])
+		for source := range cursors {
+			applied := m.streams[source][block.Shard].staged.applyBlock(block, source)
+			// Credits that were pending at the first audit may have been staged in a block before the run.
+			unlistedEnd := min(block.Cursors[source], m.chains[source].getBase().Sent[block.Shard])
+			if len(applied) > 0 {
+				unlistedEnd = min(unlistedEnd, applied[0].start)
 			}
-			cursors[delivery.Source] = delivery.Start
-			for _, credits := range delivery.Batches {
-				recordBatch(m, delivery.Source, appliedBatch{cursors[delivery.Source], delivery.SourceHeight, credits, block})
-				cursors[delivery.Source] += uint64(len(credits))
+			cursors[source] = max(cursors[source], unlistedEnd)
+			for _, batch := range applied {
+				if batch.start != cursors[source] {
+					report.addViolation(Atomicity, "%v applies credits of shard %d from position %d, expected the cursor %d", block, source, batch.start, cursors[source])
+				}
+				batch.block, cursors[source] = block, batch.start+uint64(len(batch.credits))
+				recordBatch(m, source, batch)
 			}
 		}
 		if !slices.Equal(block.Cursors, cursors) {
@@ -62,8 +70,9 @@ func recordDeliveries(m *model, blocks chain, report *Report) {
 	}
 }
 
-func recordBatch(m *model, source int, applied appliedBatch) {
+func recordBatch(m *model, source int, applied *receivedBatch) {
 	destination := applied.block.Shard
+	m.creditsByBlock[applied.block] = append(m.creditsByBlock[applied.block], applied.credits)
 	if applied.start >= m.chains[source].getBase().Sent[destination] {
 		inbound := &m.streams[source][destination]
 		inbound.applied = append(inbound.applied, applied)
@@ -84,20 +93,24 @@ func checkStreams(m *model, report *Report) {
 			for _, applied := range s.applied {
 				s.matchBatch(applied, m.chains[source].getHead(), report)
 			}
+			for _, staged := range s.staged {
+				if batch := s.findBatch(staged.start); batch != nil && batch.hasCredits(staged.credits) {
+					batch.holdingBlock = staged.holdingBlock
+				}
+			}
 		}
 	}
 }
 
-func (s stream) matchBatch(applied appliedBatch, sourceHead *Block, report *Report) {
-	index, isFound := slices.BinarySearchFunc(s.sent, applied.start, func(batch *creditBatch, start uint64) int { return cmp.Compare(batch.start, start) })
-	if !isFound {
+func (s stream) matchBatch(applied *receivedBatch, sourceHead *Block, report *Report) {
+	batch := s.findBatch(applied.start)
+	if batch == nil {
 		// The shards' records end at different times. checkAudits bounds what can hide past a source's end.
 		if applied.sourceHeight <= sourceHead.Height {
 			report.addViolation(Conservation, "%v applies credits of shard %d at position %d without a debit", applied.block, sourceHead.Shard, applied.start)
 		}
 		return
 	}
-	batch := s.sent[index]
 	switch {
 	case batch.creditBlock != nil:
 		report.addViolation(Conservation, "the credits of %v are applied twice: in %v and in %v", batch.debitBlock, batch.creditBlock, applied.block)
@@ -107,5 +120,13 @@ func (s stream) matchBatch(applied appliedBatch, sourceHead *Block, report *Repo
 	case applied.sourceHeight < batch.debitBlock.Height:
 		report.addViolation(Atomicity, "%v applies the credits of %v with a proof from the earlier height %d", applied.block, batch.debitBlock, applied.sourceHeight)
 	}
-	batch.creditBlock = applied.block
+	batch.creditBlock, batch.holdingBlock = applied.block, applied.holdingBlock
+}
+
+// findBatch returns the sent batch that begins at start, or nil.
+func (s stream) findBatch(start uint64) *creditBatch {
+	if index, isFound := slices.BinarySearchFunc(s.sent, start, func(batch *creditBatch, start uint64) int { return cmp.Compare(batch.start, start) }); isFound {
+		return s.sent[index]
+	}
+	return nil
 }

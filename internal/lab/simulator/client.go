@@ -47,8 +47,8 @@ type client struct {
 	light      *receipt.LightClient
 	session    *receipt.Session
 
-	heads         map[protocol.ShardID]*protocol.ShardHeader // The highest verified ones.
-	writes        []*submission                              // Seen committed; append-only.
+	settled       receipt.SettledPositions
+	writes        []*submission // Seen committed; append-only.
 	openReadCount int
 	// oldProofs holds the last accepted proof of each account, which attackers replay.
 	oldProofs map[*account]*receipt.BalanceProof
@@ -57,8 +57,8 @@ type client struct {
 func newClient(s *simulation, history *history, index int) *client {
 	return &client{
 		simulation: s, history: history, index: index, session: receipt.NewSession(s.shardCount),
-		light: receipt.NewLightClient(cryptotest.NewFastBLS(), receipt.NewGenesisCheckpoint(s.genesis.Genesis)),
-		heads: map[protocol.ShardID]*protocol.ShardHeader{}, oldProofs: map[*account]*receipt.BalanceProof{},
+		light:     receipt.NewLightClient(cryptotest.NewFastBLS(), receipt.NewGenesisCheckpoint(s.genesis.Genesis)),
+		oldProofs: map[*account]*receipt.BalanceProof{},
 	}
 }
 
@@ -132,7 +132,7 @@ func (c *client) verifyReport(node attempt, pending *submission, report *query.R
 		}
 		c.acceptResult(pending, result, &report.Final.Header)
 	}
-	_, isUnsettled := receipt.FindUnsettled(pending.Tokens, func(shard protocol.ShardID) *protocol.ShardHeader { return c.heads[shard] })
+	_, isUnsettled := receipt.FindUnsettled(pending.Tokens, c.settled.Get)
 	if pending.Status == receipt.StatusCommitted && !isUnsettled {
 		pending.Status, pending.settledHeight = receipt.StatusSettled, c.simulation.chain.GetLatest().Height
 		c.history.recordStatus(pending, pending.Status, pending.provingHeader)
@@ -200,8 +200,6 @@ func (c *client) verifyHeader(node attempt, proof *protocol.HeaderProof) error {
 	}
 	header := &proof.Header
 	c.simulation.recordViolation(c.simulation.chain.CheckFinal(header))
-	if head := c.heads[header.Shard]; head == nil || head.Height < header.Height {
-		c.heads[header.Shard] = header
-	}
+	c.settled.AddProof(proof)
 	return nil
 }

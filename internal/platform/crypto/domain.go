@@ -37,4 +37,8 @@ const (
 	DomainFragment
 	DomainSlotRecords
 	DomainSlotDigest
+	DomainCreditClaims
+	DomainHeadStatus
+	DomainInboxBucket
+	DomainInboxEntries
 )

@@ -142,6 +142,9 @@ func measureSize(block *protocol.ShardBlock) int {
 	for _, delivery := range block.Body.Deliveries {
 		creditCount += delivery.End() - delivery.Start
 	}
+	for _, staged := range block.Body.Staged {
+		creditCount += staged.End() - staged.Start
+	}
 	return CountPayments(block.Body.Transfers) + int(creditCount)/creditsPerPayment
 }
 

@@ -61,7 +61,7 @@ type recorder struct {
 	*query.Stream
 	f        *fixture
 	subjects map[protocol.Hash]receipt.Subject
-	heads    map[protocol.ShardID]*protocol.ShardHeader
+	settled  receipt.SettledPositions
 	reports  []*query.Report
 	events   map[protocol.Hash][]query.Event
 }
@@ -69,7 +69,7 @@ type recorder struct {
 func (f *fixture) openStream(node *querytest.Node, options query.StreamOptions) *recorder {
 	r := &recorder{
 		f: f, subjects: make(map[protocol.Hash]receipt.Subject),
-		heads: make(map[protocol.ShardID]*protocol.ShardHeader), events: make(map[protocol.Hash][]query.Event),
+		events: make(map[protocol.Hash][]query.Event),
 	}
 	options.OnReport, options.Timeout = r.recordReport, query.MaxTimeout
 	r.Stream = node.Service.OpenStream(options)
@@ -81,12 +81,12 @@ func (r *recorder) recordReport(report *query.Report) {
 	r.reports = append(r.reports, report)
 	for _, head := range report.Heads {
 		r.f.verifyHeader(head)
-		r.heads[head.Header.Shard] = &head.Header
+		r.settled.AddProof(head)
 	}
 	for _, event := range report.Events {
 		r.events[event.BodyHash] = append(r.events[event.BodyHash], event)
 		if event.Status == receipt.StatusSettled {
-			_, isUnsettled := receipt.FindUnsettled(event.Tokens, func(shard protocol.ShardID) *protocol.ShardHeader { return r.heads[shard] })
+			_, isUnsettled := receipt.FindUnsettled(event.Tokens, r.settled.Get)
 			require.False(t, isUnsettled, "settled event without heads that prove it")
 		} else if event.Status.IsProven() {
 			r.f.verifyHeader(report.Final)

@@ -56,7 +56,7 @@ func (r *Request) Code(c *codec.Codec) {
 	codec.Enum(c, &r.Operation, OperationBlocks)
 	codec.Uint(c, &r.Shard)
 	codec.Enum(c, &r.Timeout, MaxTimeout)
-	codec.List(c, &r.After, receipt.MaxTokens)
+	codec.List(c, &r.After, receipt.MaxTokens+1) // GetBalance adds one.
 	codec.Uint(c, &r.MinHeight)
 	codec.Uint(c, &r.SlotVersion)
 	switch {

@@ -20,7 +20,8 @@ func (s *Service) GetBalance(address protocol.Address, after []protocol.Token, t
 		return
 	}
 	shard := s.roots.getState().Slots.GetOwner(address)
-	c := &call{Request: Request{Operation: OperationBalance, Shard: shard, Timeout: timeout, After: after, Address: address}}
+	known := receipt.NewHeightToken(s.roots.getState().Height, shard, s.roots.getState().GetHead(shard).Height)
+	c := &call{Request: Request{Operation: OperationBalance, Shard: shard, Timeout: timeout, After: append([]protocol.Token{known}, after...), Address: address}}
 	c.onFailure = func(err error) { done(nil, err) }
 	c.onSlotChange = func(slots *protocol.SlotMap) {
 		if c.hasMoved(slots, address) {

@@ -247,6 +247,9 @@ func (s *server) isReady(t *task) bool {
 	if t.Operation == OperationSubmit && !slices.ContainsFunc(t.Transfers, isValid) {
 		return true // A token that is never reflected must not hide a final status.
 	}
+	if t.Operation == OperationBalance {
+		return header.Height >= t.MinHeight // proveBalance checks the tokens.
+	}
 	isAhead := func(token protocol.Token) bool { return !header.Reflects(token) }
 	return header.Height >= t.MinHeight && header.Slots.Version >= receipt.GetSlotVersion(t.After) && !slices.ContainsFunc(t.After, isAhead)
 }
@@ -262,11 +265,10 @@ func (s *server) startIfReady(t *task) {
 	case t.Operation.isBulkRead():
 		s.bulkQueue.push(t)
 	default:
-		response := Response{Result: ResultNotServing}
-		if proof, err := r.getState().ProveBalance(t.Address); err == nil {
-			response = Response{Result: ResultDone, Balance: &receipt.BalanceProof{Final: *r.final, State: *proof}}
+		response := r.proveBalance(s.roots, &t.Request)
+		if t.isWaiting = response == nil; !t.isWaiting {
+			s.completeTask(t, *response)
 		}
-		s.completeTask(t, response)
 	}
 }
 

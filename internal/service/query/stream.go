@@ -46,7 +46,7 @@ type Stream struct {
 	weight      int                           // Of the batches in progress.
 	uncommitted map[protocol.Hash]*streamItem // By body hash.
 	unsettled   []*streamItem
-	sentHeights map[protocol.ShardID]protocol.Height // Of the newest head in a report.
+	sentHeights map[protocol.ShardID]protocol.RootHeight // Of the newest head in a report.
 	onIdle      func()
 }
 
@@ -69,7 +69,7 @@ type streamItem struct {
 func (s *Service) OpenStream(options StreamOptions) *Stream {
 	return &Stream{
 		options: options, service: s, id: s.config.Loop.Random().Uint64(),
-		uncommitted: make(map[protocol.Hash]*streamItem), sentHeights: make(map[protocol.ShardID]protocol.Height),
+		uncommitted: make(map[protocol.Hash]*streamItem), sentHeights: make(map[protocol.ShardID]protocol.RootHeight),
 	}
 }
 
@@ -228,12 +228,12 @@ func (s *Stream) reportSettled(firstIndex int) {
 	update := s.service.roots.getLatest()
 	var report Report
 	remaining := slices.DeleteFunc(s.unsettled[firstIndex:], func(item *streamItem) bool {
-		if _, isUnsettled := receipt.FindUnsettled(item.tokens, update.State.GetHead); isUnsettled || item.isDone {
+		if _, isUnsettled := receipt.FindUnsettled(item.tokens, update.State.GetSettledPosition); isUnsettled || item.isDone {
 			return item.isDone
 		}
 		for _, token := range item.tokens[1:] {
-			if height := update.State.GetHead(token.Destination).Height; height > s.sentHeights[token.Destination] {
-				head, _ := update.ProveHeader(token.Destination, height) // Every root block proves each head.
+			if height := update.State.Height; height > s.sentHeights[token.Destination] {
+				head, _ := update.ProveHeader(token.Destination, update.State.GetHead(token.Destination).Height) // Every root block proves each head.
 				report.Heads, s.sentHeights[token.Destination] = append(report.Heads, head), height
 			}
 		}

@@ -41,7 +41,7 @@ func (c *headerCache) verifyBody(parent *rootchain.State, body protocol.RootBody
 // can form many valid certificates for one header, and only the first costs a check.
 func (c *headerCache) verifyHeader(final *rootchain.State, certified *protocol.CertifiedHeader) (*protocol.CertifiedHeader, error) {
 	if cached := c.verified[certified.Header.Reference()]; cached != nil {
-		return cached, nil
+		return &protocol.CertifiedHeader{Header: certified.Header, Claims: certified.Claims, Certificate: cached.Certificate}, nil
 	}
 	return certified, c.verifyAndStore(final, &protocol.RootBody{Headers: []*protocol.CertifiedHeader{certified}})
 }

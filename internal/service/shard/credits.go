@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/service/mempool"
 	"github.com/salvora/salvora/protocol"
@@ -17,22 +18,13 @@ const (
 	maxBufferedCredits = 8 * protocol.MaxBlockCredits
 	// deliveryOverhead is charged for each delivery, which bounds their number too.
 	deliveryOverhead = 64
-	// pullPeerCount is the number of source members that one pull asks.
-	pullPeerCount = 2
+	// pullPeerCount is the number of source members that one pull asks, the leader included.
+	pullPeerCount = 3
 	// maxOpenPulls is the number of recent pulls of one stream whose answers are accepted.
 	maxOpenPulls = 8 * pullPeerCount
-	// maxAnswerWeight fits what pushCredits sends: its credits, and the batches of a full outbox.
+	// maxAnswerWeight fits a result of newCreditPush: its credits, and the batches of a full outbox.
 	maxAnswerWeight = 2 * protocol.MaxBlockPayments
 )
-
-// pushCredits completes push with the credits from position start of its stream and sends it. It reports
-// whether state has any.
-func pushCredits(env *environment, state *ledger.State, push CreditPush, start protocol.Position, peers ...protocol.ValidatorID) (found bool) {
-	if push.Delivery, found = state.GetDelivery(push.Destination, start, protocol.MaxBlockPayments); found {
-		env.Loop.Send(&push, peers...)
-	}
-	return found
-}
 
 // pullLimiter holds the time of the latest answer to each peer that had one recently. A pull has a few
 // bytes and its answer up to 500 kB, so unlimited pulls would fill a member's uplink and delay its votes.
@@ -41,25 +33,33 @@ type pullLimiter map[protocol.ValidatorID]time.Duration
 // isLimited allows twice the rate at which an honest leader pulls.
 func (l pullLimiter) isLimited(env *environment, peer protocol.ValidatorID) bool {
 	maps.DeleteFunc(l, func(_ protocol.ValidatorID, answered time.Duration) bool {
-		return env.Loop.Elapsed()-answered >= env.parameters.BlockInterval/2
+		return env.Loop.Elapsed()-answered >= env.parameters.RootInterval/2
 	})
 	_, isRecent := l[peer]
 	return isRecent
 }
 
-// creditBuffer holds a leader's inbound deliveries. They arrive before they are final, so they are
-// verified only when a block is built (S9).
+// creditBuffer is a leader's end of all credit streams. It pushes each block's batches when the block is built, so
+// that their destinations stage them before they are final. Inbound ones are verified only when a block takes them.
 type creditBuffer struct {
 	*environment
-	shard   protocol.ShardID
-	quota   *mempool.Quota[protocol.ValidatorID]
-	streams []inboundStream // By source.
+	shard    protocol.ShardID
+	quota    *mempool.Quota[protocol.ValidatorID]
+	streams  []inboundStream  // By source.
+	outbound []outboundStream // By destination.
+
+	// cursors and hasResolutions cache checkedParent.GetResolvedCursors(checkedRoot), because each push causes a check.
+	checkedParent  *ledger.State
+	checkedRoot    *rootchain.State
+	cursors        []protocol.Position
+	hasResolutions bool
 }
 
 type inboundStream struct {
 	deliveries []bufferedDelivery // Ascending by Start.
 	pulls      []openPull         // Oldest first.
 	nextPull   time.Duration
+	hasNewPush bool // Since the leader's last block.
 }
 
 // openPull is a CreditPull that peer has not answered.
@@ -69,7 +69,7 @@ type openPull struct {
 }
 
 type bufferedDelivery struct {
-	*protocol.Delivery
+	*protocol.StagedDelivery
 	from     protocol.ValidatorID
 	deadline time.Duration
 	isAnswer bool
@@ -85,15 +85,17 @@ func newCreditBuffer(env *environment, shard protocol.ShardID) *creditBuffer {
 		shard:       shard,
 		quota:       mempool.NewQuota[protocol.ValidatorID]("peer", maxBufferedCredits),
 		streams:     make([]inboundStream, env.parameters.ShardCount),
+		outbound:    make([]outboundStream, env.parameters.ShardCount),
 	}
 }
 
-// addDelivery reports whether delivery answers a pull or comes from a leader of the source. An answer
+// addDelivery reports whether push answers a pull or comes from a leader of the source. An answer
 // bypasses the quota, which colluding peers can exhaust. Answers are bounded regardless: a stream sends
 // no further pull while it holds one, and the next block consumes it.
-func (b *creditBuffer) addDelivery(from protocol.ValidatorID, delivery *protocol.Delivery) bool {
+func (b *creditBuffer) addDelivery(from protocol.ValidatorID, push *CreditPush) bool {
+	delivery := &protocol.StagedDelivery{Delivery: *push.Delivery, Term: push.Term, OutboxRoot: push.OutboxRoot}
 	stream := &b.streams[delivery.Source]
-	buffered := bufferedDelivery{Delivery: delivery, from: from, deadline: b.Loop.Elapsed() + 2*b.parameters.LeaderTimeout}
+	buffered := bufferedDelivery{StagedDelivery: delivery, from: from, deadline: b.Loop.Elapsed() + 2*b.parameters.LeaderTimeout}
 	pullIndex := slices.Index(stream.pulls, openPull{from, delivery.Start})
 	switch {
 	case pullIndex >= 0 && b.isFinal(buffered) && delivery.End() > delivery.Start && buffered.getWeight() <= maxAnswerWeight:
@@ -106,7 +108,7 @@ func (b *creditBuffer) addDelivery(from protocol.ValidatorID, delivery *protocol
 	index, _ := slices.BinarySearchFunc(stream.deliveries, delivery.Start, func(d bufferedDelivery, start protocol.Position) int {
 		return cmp.Compare(d.Start, start)
 	})
-	stream.deliveries = slices.Insert(stream.deliveries, index, buffered)
+	stream.deliveries, stream.hasNewPush = slices.Insert(stream.deliveries, index, buffered), true
 	return true
 }
 
@@ -125,28 +127,24 @@ func (b *creditBuffer) pullMissing(cursors []protocol.Position) (hasCredits bool
 			hasCredits = true
 		case record.Head.Sent[b.shard] <= cursor:
 		case b.Loop.Elapsed() >= stream.nextPull:
-			peers := b.drawMembers(protocol.ShardID(source), pullPeerCount)
+			peers := b.drawPullPeers(&record.Term)
 			b.Loop.Send(&CreditPull{Source: protocol.ShardID(source), Destination: b.shard, Start: cursor}, peers...)
 			for _, peer := range peers {
 				stream.pulls = bounded.Append(stream.pulls, openPull{peer, cursor}, maxOpenPulls)
 			}
-			stream.nextPull = b.Loop.Elapsed() + b.parameters.BlockInterval
+			stream.nextPull = b.Loop.Elapsed() + b.parameters.RootInterval
 		}
 	}
 	return hasCredits
 }
 
-// listProvableDeliveries rotates the first source with height, so that full blocks starve no stream.
-func (b *creditBuffer) listProvableDeliveries(height protocol.Height) []*protocol.Delivery {
-	var deliveries []*protocol.Delivery
-	for offset := range b.streams {
-		for _, d := range b.streams[(int(height)+offset)%len(b.streams)].deliveries {
-			if b.isFinal(d) {
-				deliveries = append(deliveries, d.Delivery)
-			}
-		}
-	}
-	return deliveries
+// drawPullPeers returns the leader of term, and random members that accept connections (L7, L8).
+func (b *creditBuffer) drawPullPeers(term *rootchain.Term) []protocol.ValidatorID {
+	peers := slices.DeleteFunc(slices.Clone(term.Committee.Members), func(id protocol.ValidatorID) bool {
+		return id == term.Leader || b.root.Validators[id].PeerAddress == ""
+	})
+	b.Loop.Random().Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	return append(peers[:min(len(peers), pullPeerCount-1)], term.Leader)
 }
 
 // pruneDeliveries drops, after a block with cursors, the deliveries that it applied or refused. If the
@@ -167,22 +165,47 @@ func (b *creditBuffer) pruneDeliveries(parentCursors, cursors []protocol.Positio
 	b.pullMissing(cursors)
 }
 
-// isBlockNeeded reports whether the block after parent has credits to process. It pulls those that are missing.
+// isBlockNeeded reports whether the block after parent has credits to stage or apply. It pulls those that are
+// missing, and pushes its own again to new leaders.
 func (b *creditBuffer) isBlockNeeded(parent *ledger.State) bool {
-	return b.pullMissing(parent.Header().Cursors)
+	if b.checkedParent != parent || b.checkedRoot != b.root {
+		b.checkedParent, b.checkedRoot = parent, b.root
+		b.cursors, b.hasResolutions = parent.GetResolvedCursors(b.root)
+		b.followLeaders()
+	}
+	return b.pullMissing(b.cursors) || b.hasResolutions || slices.ContainsFunc(b.streams, func(s inboundStream) bool { return s.hasNewPush })
 }
 
-// fillDraft adds the inbound credits for the block after parent to draft.
+func (b *creditBuffer) followLeaders() {
+	for destination := range b.outbound {
+		b.outbound[destination].followLeader(b.environment, protocol.ShardID(destination))
+	}
+}
+
+// fillDraft adds the inbound credits for the block after parent to draft. It rotates the first source with the
+// height, so that full blocks starve no stream.
 func (b *creditBuffer) fillDraft(parent *ledger.State, draft *ledger.Draft) {
-	draft.Deliveries = b.listProvableDeliveries(parent.Header().Height)
+	for offset := range b.streams {
+		stream := &b.streams[(int(parent.Header().Height)+offset)%len(b.streams)]
+		stream.hasNewPush = false
+		for _, d := range stream.deliveries {
+			if b.isFinal(d) {
+				draft.Deliveries = append(draft.Deliveries, &d.Delivery)
+			} else {
+				draft.Staged = append(draft.Staged, d.StagedDelivery)
+			}
+		}
+	}
 }
 
 // observeBlock takes each block that the leader has built, and pushes its batches to their destinations.
 func (b *creditBuffer) observeBlock(parent *ledger.State, execution *ledger.Execution) {
 	b.pruneDeliveries(parent.Header().Cursors, execution.Block.Header.Cursors)
+	b.followLeaders()
 	for destination, start := range parent.Header().Sent {
-		push := CreditPush{Destination: protocol.ShardID(destination)}
-		pushCredits(b.environment, execution.State, push, start, listLeaders(b.root.Shards[destination])...)
+		if push := newCreditPush(execution.State, protocol.ShardID(destination), start); push != nil {
+			b.outbound[destination].sendPush(b.environment, push)
+		}
 	}
 }
 
@@ -192,7 +215,7 @@ func (r *replica) handleCreditPush(from protocol.ValidatorID, push *CreditPush) 
 	}
 	err := errEarly
 	for _, l := range r.leaders {
-		if l.credits.addDelivery(from, push.Delivery) {
+		if l.credits.addDelivery(from, push) {
 			err = nil
 			r.scheduleWork()
 		}
@@ -205,10 +228,14 @@ func (r *replica) handleCreditPull(from protocol.ValidatorID, pull *CreditPull) 
 		return err
 	}
 	final := r.pipeline.chain.GetFinalState()
-	if final == nil || !slices.Contains(listLeaders(r.root.Shards[pull.Destination]), from) ||
-		!pushCredits(r.environment, final, CreditPush{Destination: pull.Destination}, pull.Start, from) {
+	if final == nil || !slices.Contains(listLeaders(r.root.Shards[pull.Destination]), from) {
 		return errEarly
 	}
+	push := newCreditPush(final, pull.Destination, pull.Start)
+	if push == nil {
+		return errEarly
+	}
+	r.Loop.Send(push, from)
 	r.answers[from] = r.Loop.Elapsed()
 	return nil
 }

@@ -152,7 +152,7 @@ func (l *leader) publishCertificate(own *ownBlock, certificate *protocol.Certifi
 	l.uncertified = slices.DeleteFunc(l.uncertified, func(other *ownBlock) bool { return other == own })
 	l.distributor.observeCertificate(own.transmission)
 	l.controller.ObserveCertificate(own.state.Header().Height, l.Loop.Elapsed())
-	certified := &protocol.CertifiedHeader{Header: own.proposal.Block.Header, Certificate: *certificate}
+	certified := own.proposal.Block.Certify(certificate)
 	l.omissions.ownHeaders = append(l.omissions.ownHeaders, certified)
 	l.SubmitToRoot(&protocol.RootBody{Headers: []*protocol.CertifiedHeader{certified}})
 }

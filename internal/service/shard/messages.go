@@ -60,21 +60,6 @@ func (v *Vote) Code(c *codec.Codec) {
 	v.Signature.Code(c)
 }
 
-// CreditPush carries credits to the leader of Destination, unasked or in answer to a CreditPull.
-type CreditPush struct {
-	Destination protocol.ShardID
-	Delivery    *protocol.Delivery
-}
-
-// Kind implements host.Message.
-func (*CreditPush) Kind() host.Kind { return KindCreditPush }
-
-// Code implements codec.Value.
-func (p *CreditPush) Code(c *codec.Codec) {
-	codec.Uint(c, &p.Destination)
-	codec.Required(c, &p.Delivery)
-}
-
 // CreditPull asks a member of Source for the final credits from position Start of a stream.
 type CreditPull struct {
 	Source, Destination protocol.ShardID

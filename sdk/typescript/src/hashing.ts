@@ -19,6 +19,7 @@ export enum Domain {
   ShardState = 17,
   TransferGroup = 27,
   TriePartition = 29,
+  HeadStatus = 34,
 }
 
 export function computeHash(domain: Domain, ...fields: Uint8Array[]): Uint8Array {

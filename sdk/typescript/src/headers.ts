@@ -45,6 +45,7 @@ export function readShardHeader(reader: Reader) {
 /** Skips the fields of a ShardHeader after state_root. */
 function skipValidatorFields(reader: Reader): void {
   reader.readHash(); // outbox_root
+  reader.readHash(); // claims_hash
   reader.skipUints(3); // fees, transfer_burst, log_size
   reader.readList(() => reader.readUint()); // sent
   reader.readList(() => reader.readUint()); // cursors
@@ -84,7 +85,13 @@ function readRootProof(reader: Reader) {
 }
 
 export function readHeaderProof(reader: Reader) {
-  return { header: readShardHeader(reader), path: readPath(reader), root: readRootProof(reader) };
+  const header = readShardHeader(reader);
+  const [{ confirmed, movedSlots }, status] = reader.readWithEncoding(() => ({
+    confirmed: reader.readList(() => reader.readUint()),
+    movedSlots: reader.readList(() => reader.readNumber()),
+  }));
+  const leaf = confirmed.length + movedSlots.length === 0 ? header.hash : computeHash(Domain.HeadStatus, header.hash, status);
+  return { header, confirmed, leaf, path: readPath(reader), root: readRootProof(reader) };
 }
 
 export function readCommittee(reader: Reader) {

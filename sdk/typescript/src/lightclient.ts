@@ -55,7 +55,7 @@ export class LightClient {
 
   /** Checks that proof.header is final. */
   verifyHeader(proof: HeaderProof): void {
-    verifyPath(proof.path, proof.header.hash, proof.root.header.headersRoot);
+    verifyPath(proof.path, proof.leaf, proof.root.header.headersRoot);
     this.verifyRoot(proof.root);
   }
 

@@ -51,6 +51,7 @@ function verifyState(reader: Reader, header: ShardHeader, transfer: Transfer): P
     replay: readRoot(reader),
     payees: readRoot(reader),
     streamsRoot: reader.readHash(),
+    inboxRoot: reader.readHash(),
   }));
   assertEqualBytes(summary.hash, header.stateRoot, "the state root");
 

@@ -17,6 +17,7 @@ type RootView struct {
 	Busy      map[protocol.ShardID]bool               // shards that accept no credits
 	Payouts   map[protocol.ShardID][]protocol.Payment // since genesis
 	Slots     protocol.SlotMap
+	Term      protocol.TermNumber // of every shard
 	// CreditWindow applies to every shard that is not Busy; 0 sets no limit.
 	CreditWindow protocol.Position
 }
@@ -64,6 +65,22 @@ func (v *RootView) GetCreditWindow(shard protocol.ShardID) protocol.Position {
 		return 0
 	}
 	return cmp.Or(v.CreditWindow, math.MaxInt32)
+}
+
+// HasRecorded implements ledger.RootView.
+func (v *RootView) HasRecorded(claim protocol.CreditClaim) bool {
+	outboxRoot, found := v.FindOutboxRoot(claim.Source, claim.Height)
+	return found && outboxRoot == claim.OutboxRoot && v.Headers[claim.Source][claim.Height].Term == claim.Term
+}
+
+// CanRecord implements ledger.RootView.
+func (v *RootView) CanRecord(claim protocol.CreditClaim) bool {
+	return claim.Term >= v.Term && claim.Height > v.GetHead(claim.Source).Height
+}
+
+// GetSettledPosition implements ledger.RootView. The view forgets no header, so it need not confirm claims.
+func (v *RootView) GetSettledPosition(destination, source protocol.ShardID) protocol.Position {
+	return v.GetHead(destination).Cursors[source]
 }
 
 // GetPayouts implements ledger.RootView.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
@@ -14,6 +15,9 @@ func (l *Ledger) auditNewHeights() error {
 	for ; l.nextAuditHeight <= l.chain.GetLatest().Height && l.HasExecuted(l.nextAuditHeight); l.nextAuditHeight++ {
 		if sum := l.sumFunds(l.nextAuditHeight); sum != l.genesis.Supply {
 			return fmt.Errorf("P2: balances at root height %d sum to %d, expected %d", l.nextAuditHeight, sum, l.genesis.Supply)
+		}
+		if err := l.checkConfirmedCredits(l.nextAuditHeight); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -45,12 +49,46 @@ func (l *Ledger) sumFunds(rootHeight protocol.RootHeight) (sum protocol.Amount) 
 	return sum
 }
 
-// CheckSettled returns an error unless the payee's shard had applied the credit of transfer in a
-// block that was final at rootHeight. HasExecuted(rootHeight) must hold.
+// CheckSettled returns an error unless, at rootHeight, the debit of transfer was final and the head of the payee's
+// shard had applied its credit or counted it as confirmed. HasExecuted(rootHeight) must hold.
 func (l *Ledger) CheckSettled(transfer *protocol.Transfer, rootHeight protocol.RootHeight) error {
-	root := l.chain.states[rootHeight]
-	if executed := l.outcomes[transfer.Key()]; executed == nil || executed.creditHeight == 0 || executed.creditHeight > root.GetHead(executed.creditShard).Height {
-		return fmt.Errorf("S4: transfer %s was reported as settled at root height %d, before its credit was applied", transfer.ID, rootHeight)
+	root, executed := l.chain.states[rootHeight], l.outcomes[transfer.Key()]
+	isApplied := executed != nil && executed.creditHeight > 0 && executed.creditHeight <= root.GetHead(executed.creditShard).Height
+	if !isApplied && (executed == nil || !l.isConfirmed(root, executed)) {
+		return fmt.Errorf("S4: transfer %s was reported as settled at root height %d, before its credit was applied or confirmed", transfer.ID, rootHeight)
+	}
+	return nil
+}
+
+// isConfirmed relies on checkConfirmedCredits.
+func (l *Ledger) isConfirmed(root *rootchain.State, executed *outcome) bool {
+	debit := executed.debit
+	destination := l.getSlotMap(debit).GetOwner(executed.transfer.Payments[0].Payee)
+	return executed.result == protocol.ResultCommitted && debit.Height <= root.GetHead(debit.Shard).Height &&
+		debit.Sent[destination] <= root.GetSettledPosition(destination, debit.Shard)
+}
+
+// checkConfirmedCredits requires that the inbox of each head holds the final credits up to the settled position,
+// and that this position never decreases (S19).
+func (l *Ledger) checkConfirmedCredits(rootHeight protocol.RootHeight) error {
+	root, parent := l.chain.states[rootHeight], l.chain.states[max(rootHeight, 1)-1]
+	getState := func(shard protocol.ShardID) *ledger.State { return l.shards[shard].states[root.GetHead(shard).Height] }
+	for pair := range len(l.shards) * len(l.shards) {
+		source, destination := protocol.ShardID(pair/len(l.shards)), protocol.ShardID(pair%len(l.shards))
+		cursor, settled := root.GetHead(destination).Cursors[source], root.GetSettledPosition(destination, source)
+		var sent []protocol.Payment
+		if delivery, found := getState(source).GetDelivery(destination, cursor, protocol.MaxBlockCredits); found {
+			sent = slices.Concat(delivery.Batches...)
+		}
+		if settled < parent.GetSettledPosition(destination, source) || int(settled-cursor) > len(sent) {
+			return fmt.Errorf("S19: settled position %d from shard %d to shard %d decreases or is not final at root height %d", settled, source, destination, rootHeight)
+		}
+		for index, payment := range sent[:settled-cursor] {
+			credit := protocol.StagedCredit{Source: source, Position: cursor + protocol.Position(index), Payment: payment}
+			if !slices.Contains(getState(destination).ProveStaged(payment.Payee).Bucket, credit) {
+				return fmt.Errorf("S19: shard %d lacks confirmed credit %d of shard %d at root height %d", destination, credit.Position, source, rootHeight)
+			}
+		}
 	}
 	return nil
 }

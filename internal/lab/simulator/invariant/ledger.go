@@ -44,6 +44,7 @@ type outcome struct {
 	result       protocol.Result
 	creditShard  protocol.ShardID
 	creditHeight protocol.Height // In creditShard; 0 until the credit is applied.
+	debit        *protocol.ShardHeader
 }
 
 // NewLedger returns the model of a development network with the given accounts and genesis states.
@@ -203,7 +204,7 @@ func (l *Ledger) debitPayer(header *protocol.ShardHeader, transfer *protocol.Tra
 	case balance < fee:
 		return nil, fmt.Errorf("P2: transfer %s takes fee %d from balance %d", transfer.ID, fee, balance)
 	}
-	executed := &outcome{transfer: transfer, result: protocol.ResultInsufficientFunds}
+	executed := &outcome{transfer: transfer, debit: header, result: protocol.ResultInsufficientFunds}
 	balance -= fee
 	if amount := transfer.Payments[0].Amount; balance >= amount {
 		balance, executed.result = balance-amount, protocol.ResultCommitted

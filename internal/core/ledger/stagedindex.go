@@ -1,0 +1,112 @@
+package ledger
+
+import (
+	"errors"
+	"iter"
+	"sync"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/merkle"
+	"github.com/salvora/salvora/protocol"
+)
+
+// meanBucketCredits trades the size of an InboxProof against the hashes of each block.
+const meanBucketCredits = 16
+
+// ErrCreditUndecided excludes a transfer from a block that could otherwise only reject it (S23). A settled credit
+// may still be undecided at the block's root height.
+var ErrCreditUndecided = errors.New("the payer's balance covers the transfer only with credits that are not yet final")
+
+// stagedIndex groups the staged credits of a State by payee. It is safe for concurrent use.
+type stagedIndex struct {
+	cursors []protocol.Position
+	streams []inboundStream
+	tree    *merkle.Tree // of the buckets, of which there is at least one
+
+	bucketCount int
+	computeSums sync.Once // Only an unfunded transfer needs sums.
+	sums        map[protocol.Address]protocol.Amount
+}
+
+// bucketBuffers recycles the buckets that newStagedIndex hashes. It carries no state from one use to the next.
+var bucketBuffers = sync.Pool{New: func() any { return new([]protocol.InboxBucket) }}
+
+// newStagedIndex retains its arguments, which must not change afterwards.
+func newStagedIndex(cursors []protocol.Position, streams []inboundStream) *stagedIndex {
+	creditCount := 0
+	for source := range streams {
+		creditCount += streams[source].countStaged()
+	}
+	index := &stagedIndex{cursors: cursors, streams: streams, bucketCount: creditCount/meanBucketCredits + 1}
+	buffer := bucketBuffers.Get().(*[]protocol.InboxBucket)
+	defer bucketBuffers.Put(buffer)
+	*buffer = append(*buffer, make([]protocol.InboxBucket, max(index.bucketCount-len(*buffer), 0))...)
+	buckets := (*buffer)[:index.bucketCount]
+	for bucket := range buckets {
+		buckets[bucket] = buckets[bucket][:0]
+		if cap(buckets[bucket]) > 4*meanBucketCredits { // Payers can fill each bucket in turn.
+			buckets[bucket] = nil
+		}
+	}
+	for credit := range index.iterateCredits() {
+		bucket := protocol.GetBucketIndex(&credit.Payee, len(buckets))
+		buckets[bucket] = append(buckets[bucket], credit)
+	}
+	hashes := make([]protocol.Hash, len(buckets))
+	crypto.SumEncodings(crypto.DomainInboxBucket, hashes, func(c *codec.Codec, bucket int) { buckets[bucket].Code(c) })
+	index.tree = merkle.NewTree(hashes)
+	return index
+}
+
+func (i *stagedIndex) iterateCredits() iter.Seq[protocol.StagedCredit] {
+	return func(yield func(protocol.StagedCredit) bool) {
+		for source, position := range i.cursors {
+			for _, entry := range i.streams[source].entries {
+				for _, payment := range entry.credits {
+					if !yield(protocol.StagedCredit{Source: protocol.ShardID(source), Position: position, Payment: payment}) {
+						return
+					}
+					position++
+				}
+			}
+		}
+	}
+}
+
+// addStaged returns balance plus all staged credits of payee, and whether there is one. The sum saturates, because
+// the amounts of an undecided entry may be invented.
+func (i *stagedIndex) addStaged(balance protocol.Amount, payee protocol.Address) (protocol.Amount, bool) {
+	i.computeSums.Do(func() {
+		i.sums = make(map[protocol.Address]protocol.Amount)
+		for credit := range i.iterateCredits() {
+			i.sums[credit.Payee] = addSaturating(i.sums[credit.Payee], credit.Amount)
+		}
+	})
+	sum, found := i.sums[payee]
+	return addSaturating(balance, sum), found
+}
+
+func addSaturating(a, b protocol.Amount) protocol.Amount { return a + min(b, protocol.MaxAmount-a) }
+
+// ProveStaged proves the staged credits of payee against the state summary.
+func (s *State) ProveStaged(payee protocol.Address) *protocol.InboxProof {
+	bucket := protocol.GetBucketIndex(&payee, s.staged.bucketCount)
+	proof := &protocol.InboxProof{Path: s.staged.tree.Prove(bucket)}
+	for credit := range s.staged.iterateCredits() {
+		if protocol.GetBucketIndex(&credit.Payee, s.staged.bucketCount) == bucket {
+			proof.Bucket = append(proof.Bucket, credit)
+		}
+	}
+	return proof
+}
+
+// checkStagedFunds returns ErrCreditUndecided if the payer's staged credits could fund transfer, which its balance does not.
+// It ignores fees, and so may defer a rejection until the credits are decided.
+func (t *transferSet) checkStagedFunds(transfer *loadedTransfer) error {
+	balance, _ := t.balances.getBalance(transfer.payer)
+	if funds, found := t.staged.addStaged(balance, transfer.Payer); found && funds >= transfer.Total() {
+		return ErrCreditUndecided
+	}
+	return nil
+}
