@@ -8,6 +8,7 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/schedule"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
 )
@@ -22,7 +23,7 @@ type EpochState = rootchain.State
 // again from Options.Checkpoint, or from the genesis.
 func (c *Client) GetEpochState(ctx context.Context, epoch protocol.Epoch) (state *EpochState, err error) {
 	if epoch == 0 {
-		return rootchain.NewGenesisState(c.genesis), nil
+		return schedule.NewGenesisState(c.genesis), nil
 	}
 	if epoch <= c.initialCheckpoint.Epoch {
 		return nil, fmt.Errorf("epoch is %d, expected one after the checkpoint's epoch %d", epoch, c.initialCheckpoint.Epoch)
@@ -37,7 +38,7 @@ func (c *Client) GetEpochState(ctx context.Context, epoch protocol.Epoch) (state
 		if err != nil {
 			return err
 		}
-		if state, err = rootchain.DecodeState(response.GetState(), closing); err != nil {
+		if state, err = schedule.DecodeState(response.GetState(), closing); err != nil {
 			return err
 		}
 		var seed crypto.BLSSignature

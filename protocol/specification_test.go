@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -41,6 +41,6 @@ func TestS10FirstRootCommitteeMatchesSpecification(t *testing.T) {
 			Validators: make([]protocol.ValidatorInfo, validatorCount),
 			Shards:     make([]protocol.GenesisShard, shardCount),
 		}
-		require.Equal(t, drawSpecifiedRoot(genesis), rootchain.NewGenesisState(genesis).Assignment.Root.Members)
+		require.Equal(t, drawSpecifiedRoot(genesis), schedule.NewGenesisState(genesis).Assignment.Root.Members)
 	}
 }

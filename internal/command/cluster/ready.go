@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/realtime"
+	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -50,7 +50,7 @@ func (c *Cluster) Up(ctx context.Context) error {
 // start, and paces the handshakes only with peers that refused its first dial. The first epoch then also
 // begins with all other validators running.
 func (c *Cluster) sortRootLast(indices []int) []int {
-	root := rootchain.NewGenesisState(c.Genesis).Assignment.Root
+	root := schedule.NewGenesisState(c.Genesis).Assignment.Root
 	var members, others []int
 	for _, index := range indices {
 		if root.HasMember(protocol.ValidatorID(index)) {

@@ -2,7 +2,6 @@ package assignment
 
 import (
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -29,7 +28,7 @@ func TestAssignmentDivergesFixedVectors(t *testing.T) {
 	seed, candidates := newSeed(1), newCandidates(11)
 	require.Equal(t, "[0 2 0 3 1 2 3 3 0 1 2]", fmt.Sprint(DealCohort(seed, candidates, 4, 2)))
 	require.Equal(t, "[5 8 9 10]", fmt.Sprint(SampleRoot(seed, candidates, 4, 0)))
-	require.Equal(t, "[7 5 10 5 6 10 7 6]", fmt.Sprint(DrawLeaders(seed, candidates, 8)))
+	require.Equal(t, "[3 2 7 4 5 1 0 6]", fmt.Sprint(ShuffleMembers(seed, []protocol.ValidatorID{0, 1, 2, 3, 4, 5, 6, 7})))
 	require.Equal(t, "[10 9 6 8 7 5 4 2 3 1 0]", fmt.Sprint(OrderRelays(seed, candidates)))
 }
 
@@ -147,54 +146,6 @@ func TestS15CapacityDoesNotAffectTheRoot(t *testing.T) {
 		registry[id].Capacity = reputation.Capacity(1000 - id)
 	}
 	require.Equal(t, expected, SampleRoot(newSeed(1), registry, 40, 0))
-}
-
-func TestFastestFifthLeadsAtMostFortyPercent(t *testing.T) {
-	const drawCount = 100000
-	candidates := newCandidates(100)
-	for id := 80; id < 100; id++ {
-		candidates[id].Capacity = math.MaxUint32
-	}
-	var countByFifth [5]float64
-	leaders := DrawLeaders(newSeed(1), candidates, drawCount)
-	for _, id := range leaders {
-		countByFifth[id/20]++
-	}
-	require.InDelta(t, 0.4, countByFifth[4]/drawCount, 0.01)
-	require.IsIncreasing(t, countByFifth[:])
-	require.Len(t, slices.Compact(leaders), drawCount, "consecutive leaders must differ")
-}
-
-func TestSlowValidatorsRarelyLead(t *testing.T) {
-	const drawCount, slowCount = 10000, 40
-	candidates := newCandidates(100)
-	for id := range candidates {
-		candidates[id].Capacity = 2000
-		if id < slowCount {
-			candidates[id].Capacity = 500
-		}
-	}
-	slowLeaders := slices.DeleteFunc(DrawLeaders(newSeed(1), candidates, drawCount), func(id protocol.ValidatorID) bool { return id >= slowCount })
-	require.Less(t, len(slowLeaders), drawCount/100)
-}
-
-func TestCappedWeightsAreWithinTwiceTheMean(t *testing.T) {
-	random := rand.New(rand.NewPCG(2, 2))
-	for round := range 2000 {
-		candidates := newCandidates(1 + random.IntN(30))
-		for index := range candidates {
-			candidates[index].Trust >>= random.IntN(15)
-			candidates[index].Capacity = reputation.Capacity(random.Uint32() >> random.IntN(33))
-		}
-		weights := computeCappedWeights(candidates)
-		var sum uint64
-		for _, weight := range weights {
-			sum += weight
-		}
-		require.Positive(t, slices.Min(weights))
-		require.LessOrEqual(t, slices.Max(weights)*uint64(len(weights)), maxWeightToMean*sum)
-		require.Len(t, DrawLeaders(newSeed(round), candidates, 3), 3)
-	}
 }
 
 func TestOrderRelaysVariesOnlyAmongSimilarWeights(t *testing.T) {

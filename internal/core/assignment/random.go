@@ -1,5 +1,5 @@
 // Package assignment owns the seeded rules that give validators their roles: the cohort deal, the
-// root sample, the leader draw and the relay order. Each is a pure integer function of a seed and of
+// root sample and the order of a committee. Each is a pure integer function of a seed and of
 // scores that were frozen before the seed was known (S12).
 package assignment
 
@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/internal/platform/crypto"
@@ -33,7 +34,7 @@ func (s Seed) Derive(label uint64) Seed {
 const (
 	labelCohortDeal = iota
 	labelRootSample
-	labelLeaderDraw
+	labelMemberOrder
 	labelRelayOrder
 	labelDealShuffle
 )
@@ -50,6 +51,13 @@ func newGenerator(seed Seed, label uint64) generator {
 func (g generator) drawBelow(limit uint64) uint64 {
 	high, _ := bits.Mul64(g.stream.Uint64(), limit)
 	return high
+}
+
+// ShuffleMembers returns a copy of members in uniform order.
+func ShuffleMembers(seed Seed, members []protocol.ValidatorID) []protocol.ValidatorID {
+	order := slices.Clone(members)
+	shufflePrefix(newGenerator(seed, labelMemberOrder), order, len(order))
+	return order
 }
 
 // shufflePrefix moves a uniform sample of count values, in uniform order, to the start of values.

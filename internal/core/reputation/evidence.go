@@ -17,7 +17,17 @@ type Counts struct {
 	Samples     uint32 `json:"samples"`      // Sample blocks on which it could vote.
 	Votes       uint32 `json:"votes"`        // Those for which the root chain holds its vote, however late.
 	LedTerms    uint32 `json:"led_terms"`    // Terms that it led to a closing block.
-	FailedTerms uint32 `json:"failed_terms"` // Terms that it lost by timeout while its committee was available.
+	FailedTerms uint32 `json:"failed_terms"` // Terms in which a quorum saw it withhold work.
+	// InterruptedTerms had a forced end: a timeout or a resignation. They cost no trust, because a network fault causes them too.
+	InterruptedTerms uint32 `json:"interrupted_terms"`
+}
+
+func (c *Counts) addCounts(added Counts) {
+	c.Samples += added.Samples
+	c.Votes += added.Votes
+	c.LedTerms += added.LedTerms
+	c.FailedTerms += added.FailedTerms
+	c.InterruptedTerms += added.InterruptedTerms
 }
 
 // Measurement is the latest rate at which a validator answered the probes of one leader.
@@ -40,6 +50,7 @@ func (r *record) Code(c *codec.Codec) {
 	codec.Enum(c, &r.Votes, r.Samples)
 	codec.Uint(c, &r.LedTerms)
 	codec.Uint(c, &r.FailedTerms)
+	codec.Uint(c, &r.InterruptedTerms)
 	c.Bool(&r.isUnseated)
 	codec.Enum(c, &r.measurementCount, maxEpochMeasurements)
 	for index := range min(r.measurementCount, maxEpochMeasurements) {
@@ -48,25 +59,18 @@ func (r *record) Code(c *codec.Codec) {
 	}
 }
 
-// mergeMeasurement keeps one entry for each of at most limit leaders. A leader that reports
-// again only replaces its own entry.
-func mergeMeasurement(measurements []Measurement, added Measurement, limit int) []Measurement {
-	index := slices.IndexFunc(measurements, func(m Measurement) bool { return m.Leader == added.Leader })
-	switch {
-	case index >= 0:
-		measurements[index] = added
-	case len(measurements) < limit:
-		measurements = append(measurements, added)
-	}
-	return measurements
+func (r *record) addMeasurement(added Measurement) {
+	r.measurementCount = uint8(len(mergeMeasurement(r.measurements[:r.measurementCount], added, maxEpochMeasurements)))
 }
 
-// Sample is the outcome of the vote on one sample block.
-type Sample struct {
-	Members []protocol.ValidatorID // By seat.
-	Leader  protocol.ValidatorID
-	Voted   protocol.Bitmap
-	Delays  []uint16 // By seat; see EncodeDelay. Empty if the leader sent no report.
+// mergeMeasurement keeps, in place, one entry for each of the latest limit leaders. A leader that reports
+// again only replaces its own entry.
+func mergeMeasurement(measurements []Measurement, added Measurement, limit int) []Measurement {
+	measurements = slices.DeleteFunc(measurements, func(m Measurement) bool { return m.Leader == added.Leader })
+	if len(measurements) == limit {
+		measurements = slices.Delete(measurements, 0, 1)
+	}
+	return append(measurements, added)
 }
 
 // Tally collects the evidence of one epoch. It must not change after Window.Advance takes it.
@@ -78,29 +82,13 @@ func NewTally(validatorCount int) *Tally { return &Tally{make([]record, validato
 // Code implements codec.Value.
 func (t *Tally) Code(c *codec.Codec) { codec.List(c, &t.records, protocol.MaxValidators) }
 
-// AddSample counts the votes and delays of sample. Delays never affect trust (S15), and a leader
-// does not measure itself.
-func (t *Tally) AddSample(sample Sample) {
-	for seat, id := range sample.Members {
-		r := &t.records[id]
-		r.Samples++
-		if sample.Voted.Has(seat) {
-			r.Votes++
+// AddShard adds the evidence of one shard.
+func (t *Tally) AddShard(shard ShardTally) {
+	for _, added := range shard.records {
+		t.records[added.id].addCounts(added.Counts)
+		for _, measurement := range added.measurements[:added.measurementCount] {
+			t.records[added.id].addMeasurement(measurement)
 		}
-		if len(sample.Delays) > 0 && sample.Delays[seat] != NoDelay && id != sample.Leader {
-			added := Measurement{sample.Leader, ComputeRate(sample.Delays[seat])}
-			merged := mergeMeasurement(r.measurements[:r.measurementCount], added, maxEpochMeasurements)
-			r.measurementCount = uint8(len(merged))
-		}
-	}
-}
-
-// AddTerm counts a term of leader.
-func (t *Tally) AddTerm(leader protocol.ValidatorID, hasFailed bool) {
-	if hasFailed {
-		t.records[leader].FailedTerms++
-	} else {
-		t.records[leader].LedTerms++
 	}
 }
 

@@ -10,21 +10,31 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// newSample returns a sample on which the validators with IDs below len(delays) all voted.
-func newSample(leader int, delays ...uint16) Sample {
-	sample := Sample{Leader: protocol.ValidatorID(leader), Voted: protocol.NewBitmap(len(delays)), Delays: delays}
+// newSample returns the evidence of a sample on which the validators with IDs below len(delays) all voted.
+func newSample(leader int, delays ...uint16) (sample ShardTally) {
+	members, voted := make([]protocol.ValidatorID, len(delays)), protocol.NewBitmap(len(delays))
 	for seat := range delays {
-		sample.Members = append(sample.Members, protocol.ValidatorID(seat))
-		sample.Voted.Set(seat)
+		members[seat] = protocol.ValidatorID(seat)
+		voted.Set(seat)
 	}
+	sample.AddVotes(members, voted)
+	sample.AddDelays(protocol.ValidatorID(leader), members, delays)
 	return sample
 }
 
+func newTermTally(counts Counts) *Tally {
+	var shard ShardTally
+	shard.AddCounts(0, counts)
+	tally := NewTally(1)
+	tally.AddShard(shard)
+	return tally
+}
+
 // newWindow returns a window of at most 8 epochs, with one of samples in each.
-func newWindow(samples ...Sample) (window Window) {
+func newWindow(samples ...ShardTally) (window Window) {
 	for _, sample := range samples {
-		tally := NewTally(len(sample.Members))
-		tally.AddSample(sample)
+		tally := NewTally(len(sample.records))
+		tally.AddShard(sample)
 		window = window.Advance(tally, 8)
 	}
 	return window
@@ -49,13 +59,11 @@ func TestComputeTrust(t *testing.T) {
 }
 
 func TestEvidenceLeavesTheWindow(t *testing.T) {
-	failure := NewTally(1)
-	failure.AddTerm(0, true)
+	failure := newTermTally(Counts{FailedTerms: 1})
 	first := Window{}.Advance(failure, 3)
 	window := first
 	for _, expected := range []Trust{2000, 3333, MaxTrust} {
-		tally := NewTally(1)
-		tally.AddTerm(0, false)
+		tally := newTermTally(Counts{LedTerms: 1, InterruptedTerms: 1})
 		window = window.Advance(tally, 3)
 		require.Equal(t, expected, window.ComputeScores(1)[0].Trust)
 	}
@@ -69,7 +77,7 @@ func TestS15DelayAffectsOnlyCapacity(t *testing.T) {
 }
 
 func TestUnfairScoreLyingLeaderDoesNotMoveTheMedian(t *testing.T) {
-	samples := []Sample{newSample(10, 20, 200), newSample(11, 20, 200)}
+	samples := []ShardTally{newSample(10, 20, 200), newSample(11, 20, 200)}
 	for range 6 {
 		samples = append(samples, newSample(12, MaxDelay, 1))
 	}
@@ -77,27 +85,27 @@ func TestUnfairScoreLyingLeaderDoesNotMoveTheMedian(t *testing.T) {
 }
 
 func TestUnmeasuredValidatorGetsTheNetworkMedian(t *testing.T) {
-	// Validator 0 cannot measure itself, which leaves it with two leaders.
-	window := newWindow(newSample(0, 1, 10, 20, 40), newSample(10, 1, 10, 20, 40), newSample(11, 1, 10, 20, 40))
+	// Validator 0 cannot measure itself, which leaves it with one leader.
+	window := newWindow(newSample(0, 1, 10, 20, 40), newSample(10, 1, 10, 20, 40))
 	require.Equal(t, Capacity(8192), window.ComputeScores(4)[0].Capacity)
 }
 
-func TestFirstEpochNeedsOnlyOneMeasuringLeader(t *testing.T) {
+func TestOneLyingLeaderLowersNoCapacityInTheFirstEpoch(t *testing.T) {
 	tally := NewTally(2)
-	tally.AddSample(newSample(10, 20, 200))
-	first := Window{}.Advance(tally, 8)
-	require.Equal(t, []Score{{MaxTrust, 8192}, {MaxTrust, 819}}, first.ComputeScores(2))
-	require.Equal(t, []Score{{MaxTrust, 0}, {MaxTrust, 0}}, first.Advance(NewTally(2), 8).ComputeScores(2))
+	tally.AddShard(newSample(10, MaxDelay, 200))
+	require.Equal(t, []Score{{MaxTrust, 0}, {MaxTrust, 0}}, Window{}.Advance(tally, 8).ComputeScores(2))
+	tally.AddShard(newSample(11, 20, 200))
+	require.Equal(t, []Score{{MaxTrust, 8192}, {MaxTrust, 819}}, Window{}.Advance(tally, 8).ComputeScores(2))
 }
 
 func TestTallyKeepsTheLatestRateOfBoundedLeaders(t *testing.T) {
 	tally := NewTally(1)
 	for _, delay := range []uint16{50, 100, NoDelay} {
 		for leader := 1; leader <= 6; leader++ {
-			tally.AddSample(newSample(leader, delay))
+			tally.AddShard(newSample(leader, delay))
 		}
 	}
-	expected := []Measurement{{1, 1638}, {2, 1638}, {3, 1638}, {4, 1638}}
+	expected := []Measurement{{3, 1638}, {4, 1638}, {5, 1638}, {6, 1638}}
 	require.Equal(t, expected, Window{}.Advance(tally, 1).GetEvidence(0).Measurements)
 }
 
@@ -115,7 +123,7 @@ func BenchmarkComputeScores(b *testing.B) {
 			for seat := range delays {
 				delays[seat] = uint16(1 + (seat+1)*(leader+7919)%251)
 			}
-			tally.AddSample(newSample(leader, delays...))
+			tally.AddShard(newSample(leader, delays...))
 		}
 		window = window.Advance(tally, 8)
 	}

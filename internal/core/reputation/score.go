@@ -16,8 +16,9 @@ const (
 
 	// FailedTermWeight is the number of missed votes that one failed term equals.
 	FailedTermWeight = 4
-	// minMeasuringLeaders is the smallest count whose median one leader cannot set.
-	minMeasuringLeaders = 3
+	// minMeasuringLeaders is the smallest count whose upper median one leader cannot lower. A raised capacity only
+	// passes the same filter as the network's median, which an unmeasured validator gets (L2).
+	minMeasuringLeaders = 2
 )
 
 // Trust is the share of its duties that a validator performed, in basis points.
@@ -63,21 +64,20 @@ func (e *Evidence) ComputeTrust() Trust {
 	return Trust(trust)
 }
 
-// ComputeCapacity returns the median rate, or false if too few leaders measured the validator. After a
-// network's first epoch, which rarely has enough leaders, any is sufficient: without scores, slow machines lead.
+// ComputeCapacity returns the median rate, or false if too few leaders measured the validator.
 func (e *Evidence) ComputeCapacity() (Capacity, bool) {
-	if count := len(e.Measurements); count == 0 || count < minMeasuringLeaders && e.WindowEpochs > 1 {
+	if len(e.Measurements) < minMeasuringLeaders {
 		return 0, false
 	}
 	rates := make([]Capacity, len(e.Measurements))
 	for index, measurement := range e.Measurements {
 		rates[index] = measurement.Rate
 	}
-	return computeMedian(rates), true
+	return ComputeMedian(rates), true
 }
 
-// computeMedian sorts values and returns their upper median, or 0 if there are none.
-func computeMedian(values []Capacity) Capacity {
+// ComputeMedian sorts values and returns their upper median, or 0 if there are none.
+func ComputeMedian(values []Capacity) Capacity {
 	if len(values) == 0 {
 		return 0
 	}
@@ -111,10 +111,7 @@ func (w Window) GetEvidence(id protocol.ValidatorID) Evidence {
 		if !r.isUnseated {
 			evidence.RegisteredEpochs++
 		}
-		evidence.Samples += r.Samples
-		evidence.Votes += r.Votes
-		evidence.LedTerms += r.LedTerms
-		evidence.FailedTerms += r.FailedTerms
+		evidence.addCounts(r.Counts)
 		for _, measurement := range r.measurements[:r.measurementCount] {
 			evidence.Measurements = mergeMeasurement(evidence.Measurements, measurement, math.MaxInt)
 		}
@@ -150,7 +147,7 @@ func (w Window) ComputeScores(validatorCount int) []Score {
 			unmeasuredIDs = append(unmeasuredIDs, id)
 		}
 	}
-	median := computeMedian(capacities)
+	median := ComputeMedian(capacities)
 	for _, id := range unmeasuredIDs {
 		scores[id].Capacity = median
 	}

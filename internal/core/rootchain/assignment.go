@@ -1,8 +1,6 @@
 package rootchain
 
 import (
-	"slices"
-
 	"github.com/salvora/salvora/internal/core/assignment"
 	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/codec"
@@ -10,18 +8,12 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// Bounds of the length of Assignment.RootLeaders. The minimum lets a small root follow the weights too.
-const (
-	minRootLeaderRuns = 128
-	maxRootLeaderRuns = 3 * protocol.MaxCommitteeSize
-)
-
 // Labels of the seeds that are derived from Assignment.Seed. The values are part of the protocol.
 const (
 	labelCohorts = iota
-	labelRoot
-	labelTerms
-	labelRelays
+	LabelRoot
+	LabelTerms
+	LabelRelays
 	labelBeacon
 )
 
@@ -31,13 +23,10 @@ type Assignment struct {
 	Seed   assignment.Seed
 	Shards []*protocol.Committee
 	Root   *protocol.Committee
-	// RootLeaders is the leader of each run of views, and repeats. It depends on who is active when the
-	// epoch opens. State.NextAssignment lists only the first leaders, so that headers reach them before
-	// the switch; they keep their runs if they are still active then.
-	RootLeaders []protocol.ValidatorID
-	// RootRelays are the root members that pass root blocks on, strongest first. They are fixed with the
-	// seed, so that validators connect to them before the switch.
-	RootRelays []protocol.ValidatorID
+	// RootLeaders is the leader of each run of views, and repeats. RootRelays are the root members that may pass root
+	// blocks on. Both are drawn with the seed, so that validators connect to them before the switch, and again
+	// when the epoch opens, because the candidates may have changed.
+	RootLeaders, RootRelays []protocol.ValidatorID
 }
 
 // AssignmentHash is the Assignment.Hash of an epoch.
@@ -49,6 +38,11 @@ type AssignmentHash struct {
 // Hash commits to all but RootLeaders and RootRelays, so it does not change when the epoch opens (P5).
 func (a *Assignment) Hash() protocol.Hash {
 	return crypto.SumEncoding(crypto.DomainAssignment, func(c *codec.Codec) { new(stateCoder).codeCommittees(c, a) })
+}
+
+// GetRootLeader returns the leader of run, which counts from 1.
+func (a *Assignment) GetRootLeader(run uint64) protocol.ValidatorID {
+	return a.RootLeaders[(run-1)%uint64(len(a.RootLeaders))]
 }
 
 // FindShard returns the shard whose committee includes id.
@@ -119,7 +113,7 @@ func newAssignment(s *State, epoch protocol.Epoch, seed assignment.Seed, shardBy
 		membersByShard[shard] = append(membersByShard[shard], id)
 	}
 	rootSize := s.Parameters.GetRootSize(len(registry))
-	rootMembers := assignment.SampleRoot(seed.Derive(labelRoot), listCandidates(s, registry), rootSize, countAbsentees(s))
+	rootMembers := assignment.SampleRoot(seed.Derive(LabelRoot), listCandidates(s, registry), rootSize, countAbsentees(s))
 	result := &Assignment{Epoch: epoch, Seed: seed, Root: newCommittee(s.Validators, rootMembers)}
 	for _, members := range membersByShard {
 		result.Shards = append(result.Shards, newCommittee(s.Validators, members))
@@ -135,30 +129,21 @@ func newCommittee(registry []Validator, members []protocol.ValidatorID) *protoco
 	return committee
 }
 
-func drawRootRelays(s *State, next *Assignment) []protocol.ValidatorID {
-	count := voting.GetRelayCount(next.Root.Size())
-	relays := assignment.OrderRelays(next.Seed.Derive(labelRelays), selectLeaderCandidates(s, next.Root, count, []preference{matchActive(s)}))
-	return slices.Clone(relays[:min(count, len(relays))])
-}
-
 // GetRootRelays returns the root members that pass root blocks to the validator id.
 func (a *Assignment) GetRootRelays(id protocol.ValidatorID) []protocol.ValidatorID {
 	return voting.NewRelayGroups(a.RootRelays).GetRelays(id)
 }
 
-// drawRootLeaders prefers active members that are not suspended. The schedule cannot change until one
-// of its leaders closes the epoch, so it is extended until every root quorum includes one of them.
-func drawRootLeaders(s *State, next *Assignment) []protocol.ValidatorID {
-	seatCount := next.Root.Size()
-	minCount := seatCount - protocol.RootQuorum(seatCount) + 1
-	candidates := selectLeaderCandidates(s, next.Root, minCount, []preference{matchActive(s), negate(matchSuspended(s))})
-	leaders := assignment.DrawLeaders(next.Seed.Derive(labelRoot), candidates, max(2*seatCount, minRootLeaderRuns))
-	distinctCount := len(slices.Compact(slices.Sorted(slices.Values(leaders))))
-	for _, candidate := range candidates {
-		if distinctCount < minCount && !slices.Contains(leaders, candidate.ID) {
-			leaders = append(leaders, candidate.ID)
-			distinctCount++
-		}
+// withRootRoles returns a copy of next whose root leaders and relays are drawn from the candidates of s.
+func withRootRoles(s *State, next Assignment) *Assignment {
+	next.RootLeaders, next.RootRelays = s.schedule.DrawRootLeaders(s, &next), s.schedule.DrawRootRelays(s, &next)
+	return &next
+}
+
+func listCandidates(s *State, ids []protocol.ValidatorID) []assignment.Candidate {
+	candidates := make([]assignment.Candidate, len(ids))
+	for index, id := range ids {
+		candidates[index] = assignment.Candidate{ID: id, Score: s.Validators[id].Score}
 	}
-	return leaders
+	return candidates
 }

@@ -150,9 +150,6 @@ func newTransition(parent *State, view protocol.View, timestamp protocol.Timesta
 	if view.GetRun() != parent.lastView.GetRun() {
 		s.now.runCount++
 	}
-	if parent.Height > 0 { // Every member abstains in the first views after genesis (S6).
-		suspendFailedLeaders(&s, parent.lastView, view)
-	}
 	return &transition{parent: parent, state: &s}
 }
 
@@ -197,7 +194,7 @@ func (t *transition) finish(body *protocol.RootBody, parentView protocol.View) p
 	closeLoadWindow(t)
 	for shard := range shardCount {
 		if isTermOverdue(s, s.Shards[shard]) || isLeaderPenalized(s, &s.Shards[shard].Term) {
-			forceTermEnd(s, t.editRecord(shard), false)
+			forceTermEnd(s, t.editRecord(shard), nil)
 		} else if isSuccessorDue(s, s.Shards[shard]) {
 			announceSuccessor(s, t.editRecord(shard))
 		}

@@ -20,7 +20,7 @@ func (s *State) Hash() protocol.Hash { return crypto.Sum(crypto.DomainRootState,
 
 // DecodeState returns the state that opens the epoch after closing, whose finality the caller has
 // verified. It checks the hash before it parses data.
-func DecodeState(data []byte, closing *protocol.RootHeader) (*State, error) {
+func DecodeState(data []byte, closing *protocol.RootHeader, schedule Schedule) (*State, error) {
 	if closing.Kind != protocol.RootClosing {
 		return nil, fmt.Errorf("root block at height %d does not close an epoch", closing.Height)
 	}
@@ -32,7 +32,7 @@ func DecodeState(data []byte, closing *protocol.RootHeader) (*State, error) {
 		return nil, err
 	}
 	coder.state.BlockHash = closing.Hash()
-	return coder.state, nil
+	return coder.state.WithSchedule(schedule), nil
 }
 
 // stateCoder codes a State. It writes a committee as its member IDs, and restores the keys from the
@@ -75,7 +75,7 @@ func (d *stateCoder) Code(c *codec.Codec) {
 	s.seedSignature.Code(c)
 	codec.Uint(c, &s.lastView)
 	codec.ListFunc(c, &s.assignmentHashes, retainedAssignmentHashes, codeAssignmentHash)
-	codec.List(c, &s.suspensions, protocol.MaxValidators)
+	codec.List(c, &s.exclusions, protocol.MaxValidators)
 }
 
 func (d *stateCoder) codeCommittee(c *codec.Codec, committee **protocol.Committee) {
@@ -106,7 +106,7 @@ func (d *stateCoder) codeCommittees(c *codec.Codec, a *Assignment) {
 
 func (d *stateCoder) codeAssignment(c *codec.Codec, a *Assignment) {
 	d.codeCommittees(c, a)
-	codec.UintList(c, &a.RootLeaders, maxRootLeaderRuns)
+	codec.UintList(c, &a.RootLeaders, protocol.MaxCommitteeSize)
 	codec.UintList(c, &a.RootRelays, protocol.MaxCommitteeSize)
 }
 
@@ -131,12 +131,9 @@ func (d *stateCoder) codeRecord(c *codec.Codec, pointer **ShardRecord) {
 	r.backlog.Code(c)
 	r.capacity.Code(c)
 	codec.Uint(c, &r.lag)
-	for _, seats := range append(r.activity.listSignerSets(), &r.activity.failed, &r.Ready) {
-		seats.Code(c)
-	}
-	codec.ListFunc(c, &r.evidence.samples, maxEpochEvidence, d.codeSample)
-	codec.ListFunc(c, &r.evidence.terms, maxEpochEvidence, codeTermResult)
-	codeTermResult(c, &r.evidence.suspect)
+	r.Ready.Code(c)
+	codec.UintList(c, &r.Absent, protocol.MaxCommitteeSize)
+	r.evidence.Code(c)
 }
 
 func (d *stateCoder) codeTerm(c *codec.Codec, term *Term) {
@@ -154,7 +151,6 @@ func (d *stateCoder) codeSample(c *codec.Codec, sample *Sample) {
 	codec.Uint(c, &sample.Leader)
 	sample.Voted.Code(c)
 	c.Bool(&sample.HasDelays)
-	codec.UintList(c, &sample.Delays, protocol.MaxCommitteeSize)
 	codec.Uint(c, &sample.FinalTime)
 	codeInstants(c, &sample.opened)
 }
@@ -171,11 +167,6 @@ func codeValidator(c *codec.Codec, validator *Validator) {
 func codeAssignmentHash(c *codec.Codec, entry *AssignmentHash) {
 	codec.Uint(c, &entry.Epoch)
 	entry.Hash.Code(c)
-}
-
-func codeTermResult(c *codec.Codec, result *termResult) {
-	codec.Uint(c, &result.leader)
-	c.Bool(&result.hasFailed)
 }
 
 func codeInstants(c *codec.Codec, instants ...*instant) {

@@ -13,8 +13,6 @@ import (
 const (
 	// maxUnreadyPercent is the share of a committee's seats for which the epoch does not wait.
 	maxUnreadyPercent = 10
-	// announcedRootLeaders is the length of NextAssignment.RootLeaders.
-	announcedRootLeaders = 5
 	// retainedAssignmentHashes bounds State.GetAssignmentHashes.
 	retainedAssignmentHashes = 64
 )
@@ -31,9 +29,7 @@ func applySeed(t *transition, signature *crypto.BLSSignature) error {
 		return fmt.Errorf("repeated seed in epoch %d", s.Epoch)
 	}
 	s.seedKey, s.seedSignature = s.Beacon.GroupKey, *signature
-	s.NextAssignment, s.epochDue = dealNextAssignment(s, deriveSeed(signature[:])), s.now
-	s.NextAssignment.RootLeaders = slices.Clone(drawRootLeaders(s, s.NextAssignment)[:announcedRootLeaders])
-	s.NextAssignment.RootRelays = drawRootRelays(s, s.NextAssignment)
+	s.NextAssignment, s.epochDue = withRootRoles(s, *dealNextAssignment(s, deriveSeed(signature[:]))), s.now
 	for shard, next := range s.NextAssignment.Shards {
 		t.editRecord(protocol.ShardID(shard)).Ready = selectSeats(next, s.Assignment.Shards[shard].HasMember)
 	}
@@ -92,10 +88,9 @@ func advanceEpoch(s *State) (isComplete bool) {
 // in next. No deadline overrides that. Members that stay count by their votes, so attackers cannot both keep
 // the shard running and pose as unready.
 func wouldLoseQuorum(s *State, record *ShardRecord, next *protocol.Committee) bool {
-	current := record.Term.Committee
-	isActive, holderCount := matchSeats(current, record.activity.getActiveSeats(current)), 0
+	holderCount := 0
 	for seat, member := range next.Members {
-		if record.Ready.Has(seat) && (isActive(member) || !current.HasMember(member)) {
+		if record.Ready.Has(seat) && !slices.Contains(record.Absent, member) {
 			holderCount++
 		}
 	}
@@ -127,8 +122,8 @@ func closeEpoch(t *transition) {
 	tally := newEpochTally(s)
 	for shard := range s.Shards {
 		record := t.editRecord(protocol.ShardID(shard))
-		record.evidence.moveTo(tally)
-		record.Ready = nil
+		tally.AddShard(record.evidence)
+		record.evidence, record.Ready = reputation.ShardTally{}, nil
 	}
 	s.Evidence = s.Evidence.Advance(tally, s.Parameters.WindowEpochs)
 	s.Validators = slices.Clone(s.Validators)
@@ -164,13 +159,8 @@ func isStratumScoreDue(epoch protocol.Epoch, cohort, cohortCount int) bool {
 }
 
 func openEpoch(s *State, next *Assignment) {
-	current := *next
-	announced := slices.DeleteFunc(slices.Clone(next.RootLeaders), negate(matchActive(s)))
-	announced = slices.DeleteFunc(announced, matchSuspended(s))
-	// The draw starts with the announced leaders if nothing has changed, so its start moves to the end.
-	drawn := drawRootLeaders(s, next)
-	current.RootLeaders = slices.Compact(slices.Concat(announced, drawn[len(announced):], drawn[:len(announced)]))
-	s.Assignment, s.NextAssignment = &current, nil
+	current := withRootRoles(s, *next)
+	s.Assignment, s.NextAssignment = current, nil
 	s.Epoch, s.EpochStart, s.epochOpened, s.lastView = current.Epoch, s.Timestamp, s.now, 0
 	s.assignmentHashes = appendBounded(s.assignmentHashes, AssignmentHash{s.Epoch, current.Hash()}, retainedAssignmentHashes)
 }

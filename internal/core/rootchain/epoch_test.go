@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -167,7 +167,7 @@ func TestAssignmentDivergesNotAfterReplayOrCheckpoint(t *testing.T) {
 		restored, err = restored.Apply(update.Block)
 		require.NoError(t, err)
 		if header := &update.Block.Header; header.Kind == protocol.RootClosing {
-			restored, err = rootchain.DecodeState(restored.Encode(), header)
+			restored, err = schedule.DecodeState(restored.Encode(), header)
 			require.NoError(t, err)
 			require.EqualExportedValues(t, update.State, restored)
 		}
@@ -176,17 +176,17 @@ func TestAssignmentDivergesNotAfterReplayOrCheckpoint(t *testing.T) {
 	require.Equal(t, d.State.GetAssignmentHashes(), replayed.GetAssignmentHashes())
 	require.Equal(t, d.State.GetAssignmentHashes(), restored.GetAssignmentHashes())
 	require.Equal(t, "c3a9a6c711dac59e867c17ddbe61401c9effde0b66fcb2fd5b7aab7a9e845814", d.State.GetAssignmentHashes()[0].Hash.String())
-	require.Equal(t, "574e713091cbe6e907686b4274e3dce1a5b6c10e257b308359de891a9275c22b", d.State.Assignment.Hash().String())
+	require.Equal(t, "71878e421a2f5ed2d32df74d4e52a742fcebf324625ac50a657f247a897d5d7e", d.State.Assignment.Hash().String())
 }
 
 func TestDecodeStateRefusesOtherData(t *testing.T) {
 	d := newDriver(t, newNetwork(4, 1))
 	d.runEpochs(1)
 	data, closing := d.State.Encode(), &d.Updates[d.State.Height].Block.Header
-	_, err := rootchain.DecodeState(data, &d.Updates[1].Block.Header)
+	_, err := schedule.DecodeState(data, &d.Updates[1].Block.Header)
 	require.ErrorContains(t, err, "does not close an epoch")
 	data[len(data)/2]++
-	_, err = rootchain.DecodeState(data, closing)
+	_, err = schedule.DecodeState(data, closing)
 	require.ErrorContains(t, err, "has hash")
 }
 
@@ -198,7 +198,7 @@ func FuzzDecodeState(f *testing.F) {
 	f.Add(data[:len(data)*3/4])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		closing := &protocol.RootHeader{Kind: protocol.RootClosing, StateHash: crypto.Sum(crypto.DomainRootState, data)}
-		if state, err := rootchain.DecodeState(data, closing); err != nil {
+		if state, err := schedule.DecodeState(data, closing); err != nil {
 			require.ErrorIs(t, err, codec.ErrMalformed)
 		} else {
 			require.Equal(t, data, state.Encode())

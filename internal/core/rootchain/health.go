@@ -72,7 +72,7 @@ func RankShards(s *State) []ShardHealth {
 		switch {
 		case s.IsStalled(shard):
 			health.Condition = ConditionStalled
-		case isSlow(s, shard):
+		case s.IsSlow(shard):
 			health.Condition = ConditionSlow
 		case isLagging(s, shard):
 			health.Condition = ConditionLagging

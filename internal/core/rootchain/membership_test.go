@@ -12,6 +12,7 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -143,7 +144,7 @@ func (d membershipDriver) closeEpoch() map[protocol.Address]protocol.Amount {
 			require.EqualValues(d.t, s.Epoch%4, s.Validators[id].Cohort, "validator %d changed seats outside its cohort's move", id)
 		}
 	}
-	decoded, err := rootchain.DecodeState(s.Encode(), &d.Updates[s.Height].Block.Header)
+	decoded, err := schedule.DecodeState(s.Encode(), &d.Updates[s.Height].Block.Header)
 	require.NoError(d.t, err)
 	d.State = decoded // Whatever the encoding omits is then missing in the next epoch.
 	return payouts

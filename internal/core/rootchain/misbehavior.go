@@ -33,10 +33,6 @@ func (p *Penalty) Code(c *codec.Codec) {
 // IsActive reports whether the validator has no trust and is passed over as a leader in epoch.
 func (p *Penalty) IsActive(epoch protocol.Epoch) bool { return p.IsBanned || epoch < p.EndEpoch }
 
-func matchUnpenalized(s *State) preference {
-	return func(id protocol.ValidatorID) bool { return !s.Validators[id].Penalty.IsActive(s.Epoch) }
-}
-
 // offense is what a proof of misbehavior establishes.
 type offense struct {
 	offender  protocol.ValidatorID

@@ -1,7 +1,6 @@
 package rootchain
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/salvora/salvora/internal/platform/codec"
@@ -19,8 +18,6 @@ const (
 	// retryWindows that after an aborted one.
 	cooldownWindows = 64
 	retryWindows    = 8
-	// targetMoveKiB bounds the reported size of a move. It leaves capacity for growth below protocol.MaxMoveSize.
-	targetMoveKiB = protocol.MaxMoveSize / 2 >> 10
 	// backlogBlocks is the number of root blocks after a move in which the transfers that it delayed become final.
 	backlogBlocks = 8
 	// maxCooldowns follows from one batch of moves in each window.
@@ -84,26 +81,21 @@ func closeLoadWindow(t *transition) {
 		p.epoch, p.epochMoveCount = s.Epoch, 0
 	}
 	p.cooldowns = slices.DeleteFunc(slices.Clone(p.cooldowns), func(entry cooldown) bool { return entry.window <= p.window })
-	plan := movePlan{state: s}
 	for shard := range s.Shards {
 		load := &t.editRecord(protocol.ShardID(shard)).traffic
 		load.rate, load.transferCount = computeRate(load.transferCount, elapsed), 0
-		plan.rates, plan.meanRate = append(plan.rates, load.rate), plan.meanRate+load.rate
 	}
-	plan.meanRate /= Rate(len(s.Shards))
 	if isDistorted {
 		return
 	}
+	meanRate := s.GetMeanRate()
 	for _, record := range s.Shards {
-		record.traffic.classifyWindow(plan.meanRate, Rate(s.Parameters.MinHotRate)*RateScale)
+		record.traffic.classifyWindow(meanRate, Rate(s.Parameters.MinHotRate)*RateScale)
 	}
-	plan.conditions = make([]Condition, len(s.Shards))
-	for _, health := range RankShards(s) {
-		plan.conditions[health.Shard] = health.Condition
-	}
-	if plan.canStartMoves() {
+	if canStartMoves(s) {
 		s.Slots.Changes = nil
-		plan.startMoves()
+		moves := s.schedule.PlanSlotMoves(s, min(protocol.MaxConcurrentMoves-len(s.Slots.Moves), s.Parameters.MaxEpochMoves-p.epochMoveCount))
+		s.Slots.Moves, p.epochMoveCount = slices.Concat(s.Slots.Moves, moves), p.epochMoveCount+len(moves)
 	}
 }
 
@@ -121,77 +113,32 @@ func (t *traffic) classifyWindow(meanRate, minHotRate Rate) {
 	}
 }
 
-// movePlan selects one batch of moves.
-type movePlan struct {
-	state      *State
-	rates      []Rate // By shard, as predicted after the moves selected so far.
-	meanRate   Rate
-	conditions []Condition // By shard.
-}
-
 // canStartMoves requires that every shard has applied the previous moves. A lagging shard would
 // not drain its streams in time, so a move would only freeze its slots until the timeout.
-func (p *movePlan) canStartMoves() bool {
-	isOutdated := func(record *ShardRecord) bool { return record.Head.Slots.Version != p.state.Slots.Version }
-	return slices.Max(p.conditions) < ConditionLagging && !slices.ContainsFunc(p.state.Shards, isOutdated)
+func canStartMoves(s *State) bool {
+	isOutdated := func(record *ShardRecord) bool { return record.Head.Slots.Version != s.Slots.Version }
+	return RankShards(s)[0].Condition < ConditionLagging && !slices.ContainsFunc(s.Shards, isOutdated)
 }
 
-// startMoves gives each shard below the mean, lightest first, one move from the busiest hot shard that has one.
-func (p *movePlan) startMoves() {
-	s := p.state
-	for _, destination := range p.sortShards() {
-		if p.rates[destination] >= p.meanRate || len(s.Slots.Moves) == protocol.MaxConcurrentMoves || s.planner.epochMoveCount >= s.Parameters.MaxEpochMoves {
-			return
-		}
-		for _, source := range slices.Backward(p.sortShards()) {
-			if slots := p.selectSlots(source, destination); len(slots) > 0 {
-				s.Slots.Moves = append(s.Slots.Moves, protocol.SlotMove{Source: source, Destination: destination, Slots: slots, StartHeight: s.Height})
-				s.planner.epochMoveCount++
-				break
-			}
-		}
+// GetMeanRate returns the mean of GetShardRate.
+func (s *State) GetMeanRate() (sum Rate) {
+	for _, record := range s.Shards {
+		sum += record.traffic.rate
 	}
+	return sum / Rate(len(s.Shards))
 }
 
-// sortShards returns the shards in ascending order of predicted rate.
-func (p *movePlan) sortShards() []protocol.ShardID {
-	shards := make([]protocol.ShardID, len(p.rates))
-	for shard := range shards {
-		shards[shard] = protocol.ShardID(shard)
-	}
-	slices.SortStableFunc(shards, func(a, b protocol.ShardID) int { return cmp.Compare(p.rates[a], p.rates[b]) })
-	return shards
-}
+// IsHot reports whether the load of shard has stayed far above the mean.
+func (s *State) IsHot(shard protocol.ShardID) bool { return s.Shards[shard].traffic.isHot() }
 
-// selectSlots takes the hottest slots of a hot source that fit, and updates the predicted rates.
-//
-// No slot makes the destination busier than the source, so each lowers the sum of the squared rates, and
-// steady load cannot cause a cycle. A slot that dominates its shard therefore stays, and the others leave.
-// Only the first slot may take the destination above the mean.
-func (p *movePlan) selectSlots(source, destination protocol.ShardID) (slots []protocol.Slot) {
-	record := p.state.Shards[source]
-	if !record.traffic.isHot() || p.conditions[destination] != ConditionHealthy {
-		return nil
+// ListPinnedSlots returns slots that may not leave shard: they await the treasury, have just moved, or are moving (S17).
+func (s *State) ListPinnedSlots(shard protocol.ShardID) []protocol.Slot {
+	slots := s.Shards[shard].funds.listSlots()
+	for _, entry := range s.planner.cooldowns {
+		slots = append(slots, entry.slots...)
 	}
-	excluded, sizeKiB := record.funds.listSlots(), uint64(0)
-	for _, entry := range p.state.planner.cooldowns {
-		excluded = append(excluded, entry.slots...)
+	for _, move := range s.Slots.Moves {
+		slots = append(slots, move.Slots...)
 	}
-	for _, move := range p.state.Slots.Moves { // A slot has one move at a time (S17).
-		excluded = append(excluded, move.Slots...)
-	}
-	for _, hot := range p.state.ListHotSlots(source) {
-		if len(slots) == protocol.MaxMoveSlots || p.rates[source] <= p.meanRate {
-			break
-		}
-		raised := p.rates[destination] + hot.Rate
-		if raised+hot.Rate > p.rates[source] || len(slots) > 0 && raised > p.meanRate ||
-			sizeKiB+uint64(hot.SizeKiB) > targetMoveKiB || slices.Contains(excluded, hot.Slot) {
-			continue
-		}
-		slots, excluded, sizeKiB = append(slots, hot.Slot), append(excluded, hot.Slot), sizeKiB+uint64(hot.SizeKiB)
-		p.rates[source], p.rates[destination] = p.rates[source]-hot.Rate, raised
-	}
-	slices.Sort(slots)
 	return slots
 }

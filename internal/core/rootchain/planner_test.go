@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -71,7 +72,7 @@ func (d *loadDriver) runLoadUntil(condition func() bool) {
 			body.Headers[index] = d.Certify(&certified.Header)
 		}
 		if header := &d.commit(body).Block.Header; header.Kind == protocol.RootClosing {
-			decoded, err := rootchain.DecodeState(d.State.Encode(), header)
+			decoded, err := schedule.DecodeState(d.State.Encode(), header)
 			require.NoError(d.t, err)
 			d.State, epochMoveCount = decoded, 0
 		}
@@ -139,16 +140,20 @@ func TestPlannerStartsNoMove(t *testing.T) {
 			}
 		},
 		"beside a stalled shard": func(d *loadDriver) { d.setLoad(0, 16, 20); d.isDisconnected[3] = true },
-		"to overloaded shards": func(d *loadDriver) {
-			d.setLoad(0, 16, 20)
-			d.editHeader = func(header *protocol.ShardHeader) { header.Load.RefusalRate = 1 }
-		},
 	} {
 		d := newLoadDriver(t, 8)
 		prepare(d)
 		d.runLoadFor(2 * epochDuration)
 		require.Empty(t, d.moveCounts, name)
 	}
+}
+
+func TestL1ReportedRefusalsBlockNoMove(t *testing.T) {
+	d := newLoadDriver(t, 8)
+	d.setLoad(0, 16, 20)
+	d.editHeader = func(header *protocol.ShardHeader) { header.Load.RefusalRate = 1 }
+	d.runLoadFor(2 * epochDuration)
+	require.NotEmpty(t, d.moveCounts)
 }
 
 func TestShiftingHotSpotCausesNoOscillation(t *testing.T) {

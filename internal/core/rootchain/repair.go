@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// shortEpochDivisor shortens an epoch while a committee needs other members.
-	shortEpochDivisor = 3
 	// slowCapacityDivisor, applied to the median of the other committees, gives the quorum capacity below
 	// which a committee is slow.
 	slowCapacityDivisor = 4
@@ -19,23 +17,9 @@ const (
 	slowLagTimeouts = 3
 )
 
-// GetEpochDuration returns the least duration of the current epoch. It is shorter while a committee is
-// stalled or slow, so that ordinary rotation repairs it; who moves where does not change (S12).
-//
-// A few faulty leaders can make their committee look slow, and each epoch is another draw for the attackers.
-// So at most one full rotation is short in a row, and each further short epoch needs a full one before it.
+// GetEpochDuration returns the least duration of the current epoch.
 func GetEpochDuration(s *State) time.Duration {
-	degradedCount := 0
-	for shard := range protocol.ShardID(len(s.Shards)) {
-		if s.IsStalled(shard) || isSlow(s, shard) {
-			degradedCount++
-		}
-	}
-	// Rotation helps only if another committee has better members.
-	if degradedCount > 0 && degradedCount < len(s.Shards) && s.shortEpochDebt < s.Parameters.CohortCount {
-		return s.Parameters.ShortEpochDuration / shortEpochDivisor
-	}
-	return getFullEpochDuration(s)
+	return s.schedule.GetEpochDuration(s, getFullEpochDuration(s), s.shortEpochDebt)
 }
 
 // getFullEpochDuration returns the least duration of the current epoch without a repair.
@@ -82,7 +66,8 @@ func updateLag(t *transition, shard protocol.ShardID) {
 	}
 }
 
-func isSlow(s *State, shard protocol.ShardID) bool {
+// IsSlow reports whether shard lags persistently, or its quorum capacity is far below the other committees'.
+func (s *State) IsSlow(shard protocol.ShardID) bool {
 	return s.Shards[shard].lag >= slowLagTimeouts*s.Parameters.LeaderTimeout || hasLowCapacity(s, shard)
 }
 

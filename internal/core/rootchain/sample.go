@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -13,9 +12,6 @@ const (
 	sampleTimeouts = 3
 	// maxOpenSamples bounds ShardRecord.Samples. A sample block beyond it is not evidence.
 	maxOpenSamples = 32
-	// maxEpochEvidence bounds a shard's closed samples, and its term results, in one epoch. An epoch
-	// without a seed has no end (S14), and keeps the latest.
-	maxEpochEvidence = 64
 )
 
 // Sample is a final block whose votes are evidence of trust and capacity.
@@ -24,8 +20,7 @@ type Sample struct {
 	Committee *protocol.Committee
 	Leader    protocol.ValidatorID
 	Voted     protocol.Bitmap
-	HasDelays bool
-	Delays    []uint16 // From the leader's first report.
+	HasDelays bool // Only the leader's first delays count.
 	FinalTime protocol.Timestamp
 
 	opened instant
@@ -46,7 +41,6 @@ func openSample(s *State, record *ShardRecord, signers protocol.Bitmap) {
 	if len(record.Samples) == maxOpenSamples {
 		return
 	}
-	record.activity.previous, record.activity.current = record.activity.current, nil
 	record.Samples = append(slices.Clip(record.Samples), Sample{
 		Block:     record.Head.Reference(),
 		Committee: record.Term.Committee,
@@ -78,15 +72,12 @@ func applyReport(t *transition, report *protocol.VoteReport) error {
 	sample.Voted = mergeSeats(sample.Voted, signers)
 	record = t.editRecord(block.Shard)
 	if len(report.Delays) > 0 && !sample.HasDelays {
-		sample.Delays, sample.HasDelays = report.Delays, true
+		sample.HasDelays = true
+		record.evidence.AddDelays(sample.Leader, sample.Committee.Members, report.Delays)
 		record.capacity.addReport(sample.Leader, report.Delays)
 	}
 	record.Samples = slices.Clone(record.Samples)
 	record.Samples[index] = sample
-	if block.Epoch != record.Term.Epoch {
-		signers = selectSeats(record.Term.Committee, matchSeats(sample.Committee, signers))
-	}
-	record.activity.addSigners(signers)
 	return nil
 }
 
@@ -98,51 +89,16 @@ func hasExpiredSample(s *State, record *ShardRecord) bool {
 // may also have blocked the reports of members that were online.
 func closeOldestSample(s *State, record *ShardRecord) {
 	if !s.hasTimedOut(record.progressed, 1) {
-		record.evidence.samples = appendBounded(record.evidence.samples, record.Samples[0], maxEpochEvidence)
+		sample := &record.Samples[0]
+		record.evidence.AddVotes(sample.Committee.Members, sample.Voted)
+		record.Absent = nil
+		for seat, id := range sample.Committee.Members {
+			if !sample.Voted.Has(seat) {
+				record.Absent = append(record.Absent, id)
+			}
+		}
 	}
 	if record.Samples = record.Samples[1:]; len(record.Samples) == 0 {
-		record.Samples, record.activity.previous = nil, nil
+		record.Samples = nil
 	}
-}
-
-// epochEvidence is what one shard contributes to the scores at the end of the epoch.
-type epochEvidence struct {
-	samples []Sample
-	terms   []termResult
-	// suspect is the result of the last forced end. A failure counts only if the very next term
-	// produces a block, which shows that the committee itself was able to.
-	suspect termResult
-}
-
-type termResult struct {
-	leader    protocol.ValidatorID
-	hasFailed bool
-}
-
-func (e *epochEvidence) addTerm(leader protocol.ValidatorID, hasFailed bool) {
-	e.terms = appendBounded(e.terms, termResult{leader, hasFailed}, maxEpochEvidence)
-}
-
-func (e *epochEvidence) setSuspect(leader protocol.ValidatorID, hasFailed bool) {
-	e.suspect = termResult{leader, hasFailed}
-}
-
-func (e *epochEvidence) confirmFailure() {
-	if e.suspect.hasFailed {
-		e.addTerm(e.suspect.leader, true)
-	}
-	e.suspect = termResult{}
-}
-
-// moveTo adds the closed samples and terms to tally, and removes them.
-func (e *epochEvidence) moveTo(tally *reputation.Tally) {
-	for _, sample := range e.samples {
-		tally.AddSample(reputation.Sample{
-			Members: sample.Committee.Members, Leader: sample.Leader, Voted: sample.Voted, Delays: sample.Delays,
-		})
-	}
-	for _, term := range e.terms {
-		tally.AddTerm(term.leader, term.hasFailed)
-	}
-	e.samples, e.terms = nil, nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -24,13 +25,14 @@ type ShardRecord struct {
 	Samples      []Sample                // Those that still accept reports, oldest first.
 	// Ready holds the seats of the next epoch's committee that stay or have reported that they are ready.
 	Ready protocol.Bitmap
+	// Absent holds the members whose votes the latest closed sample lacks.
+	Absent []protocol.ValidatorID
 
 	progressed, termStarted, successorAnnounced instant
 
 	outboxes outboxHistory
 	inbox    inboxRecord
-	activity activity
-	evidence epochEvidence
+	evidence reputation.ShardTally
 	funds    shardFunds
 	traffic  traffic
 	backlog  creditBacklog
@@ -79,7 +81,6 @@ func applyHeader(t *transition, certified *protocol.CertifiedHeader) error {
 	record.Head, record.HeadHash = header, header.Hash()
 	record.ProgressTime, record.progressed, record.FailedTerms = s.Timestamp, s.now, 0
 	record.outboxes.add(newOutboxRecord(header))
-	record.evidence.confirmFailure()
 	recordTreasuryFlow(s, record, parent)
 	record.traffic.addHeader(header)
 	recordUnfrozenCredits(s, header)
@@ -89,11 +90,8 @@ func applyHeader(t *transition, certified *protocol.CertifiedHeader) error {
 	if s.Parameters.IsSample(parent, header) {
 		openSample(s, record, signers)
 	}
-	if certified.HasCertificate() {
-		record.activity.addQuorum(signers)
-	}
 	if header.Closing {
-		record.evidence.addTerm(record.Term.Leader, false)
+		record.evidence.AddCounts(record.Term.Leader, reputation.Counts{LedTerms: 1})
 		record.startTerm(*record.Successor, s.now)
 	}
 	return nil

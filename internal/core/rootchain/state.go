@@ -49,7 +49,9 @@ type State struct {
 	RewardPool protocol.Amount // Fees and forfeited bonds that the next closing block distributes.
 	MoveCounts MoveCounts
 
-	applyHook ApplyHook // Not part of the encoding.
+	// Neither of these is part of the encoding.
+	schedule  Schedule
+	applyHook ApplyHook
 
 	minSeatCount     int
 	planner          planner
@@ -61,7 +63,7 @@ type State struct {
 	seedSignature    crypto.BLSSignature // The latest seed.
 	lastView         protocol.View       // 0 at the start of an epoch.
 	assignmentHashes []AssignmentHash
-	suspensions      []suspension // Oldest first.
+	exclusions       []exclusion // Oldest first.
 }
 
 // instant is a reading of the clock by which every deadline is measured. The clock stands still
@@ -72,7 +74,7 @@ type instant struct {
 }
 
 // NewGenesisState returns the state at height 0 of the network that genesis, which must be valid, defines.
-func NewGenesisState(genesis *protocol.Genesis) *State {
+func NewGenesisState(genesis *protocol.Genesis, schedule Schedule) *State {
 	parameters := genesis.Parameters
 	s := &State{
 		Network:    genesis.NetworkID(),
@@ -83,6 +85,7 @@ func NewGenesisState(genesis *protocol.Genesis) *State {
 		Timestamp:  genesis.Timestamp,
 		Validators: make([]Validator, len(genesis.Validators)),
 		Shards:     make([]*ShardRecord, parameters.ShardCount),
+		schedule:   schedule,
 	}
 	for id, score := range s.Evidence.ComputeScores(len(s.Validators)) {
 		s.Validators[id] = Validator{ValidatorInfo: genesis.Validators[id], Score: score, StratumScore: score, Cohort: id % parameters.CohortCount}
@@ -93,10 +96,9 @@ func NewGenesisState(genesis *protocol.Genesis) *State {
 	for shard := range s.Shards {
 		s.Shards[shard] = newShardRecord(genesis.GetShardHeader(protocol.ShardID(shard)), first.Shards[shard])
 	}
-	first.RootRelays = drawRootRelays(s, first)
 	openEpoch(s, first)
 	for _, record := range s.Shards {
-		record.startTerm(planTerm(s, record), s.now)
+		record.startTerm(planTerm(s, record, s.schedule.DrawSuccessor(s, record.Head.Shard, 0)), s.now)
 	}
 	s.BlockHash = s.Hash()
 	return s

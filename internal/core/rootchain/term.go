@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/salvora/salvora/internal/core/assignment"
+	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -30,20 +30,11 @@ type Term struct {
 }
 
 // planTerm returns a term of the current assignment with an unused number.
-func planTerm(s *State, record *ShardRecord, preferences ...preference) Term {
-	number := record.GetNewestTerm().Number + 1
-	shard := record.Head.Shard
-	committee := s.Assignment.Shards[shard]
-	seed := s.Assignment.Seed.Derive(labelTerms).Derive(uint64(shard)).Derive(uint64(number))
-	preferences = append(preferences, listCapacityPreferences(s, record, committee)...)
-	leaders := assignment.DrawLeaders(seed, selectLeaderCandidates(s, committee, 1, preferences), 1)
-	return Term{number, s.Epoch, leaders[0], committee, s.Height, s.Timestamp}
+func planTerm(s *State, record *ShardRecord, leader protocol.ValidatorID) Term {
+	return Term{record.GetNewestTerm().Number + 1, s.Epoch, leader, s.Assignment.Shards[record.Head.Shard], s.Height, s.Timestamp}
 }
 
 func (r *ShardRecord) startTerm(term Term, now instant) {
-	if term.Epoch != r.Term.Epoch {
-		r.activity.changeCommittee(r.Term.Committee, term.Committee)
-	}
 	r.Term, r.Successor, r.termStarted = term, nil, now
 }
 
@@ -54,21 +45,12 @@ func isSuccessorDue(s *State, record *ShardRecord) bool {
 	if record.Successor != nil {
 		return false
 	}
-	hasExpired := s.getElapsed(record.termStarted) >= s.Parameters.TermDuration || isLeaderOutgrown(s, record)
+	hasExpired := s.getElapsed(record.termStarted) >= s.Parameters.TermDuration
 	return record.hasBlockInTerm() && hasExpired || record.Term.Epoch != s.Epoch
 }
 
-// announceSuccessor prefers a member of the current committee, which receives the closing
-// block and can build on it before it is final.
 func announceSuccessor(s *State, record *ShardRecord) {
-	committee := record.Term.Committee
-	successor := planTerm(s, record,
-		committee.HasMember,
-		matchSeats(committee, record.activity.getActiveSeats(committee)),
-		negate(matchValidator(record.Term.Leader)),
-		negate(matchSeats(committee, record.activity.failed)),
-	)
-	record.Successor, record.successorAnnounced = &successor, s.now
+	record.Successor, record.successorAnnounced = new(planTerm(s, record, s.schedule.DrawSuccessor(s, record.Head.Shard, 0))), s.now
 }
 
 func isTermOverdue(s *State, record *ShardRecord) bool {
@@ -88,30 +70,19 @@ func isLeaderPenalized(s *State, term *Term) bool {
 	return s.Validators[term.Leader].Penalty.Timestamp > term.OpenTime
 }
 
-// forceTermEnd replaces Term without a closing block. The new number is also above Successor's,
-// whose early blocks extend a closing block that can no longer become final (S3).
-func forceTermEnd(s *State, record *ShardRecord, isLeaderSuspected bool) {
+// forceTermEnd replaces Term without a closing block, and prefers one of liveSeats as the next leader. The new
+// number is also above Successor's, whose early blocks extend a closing block that can no longer become final (S3).
+func forceTermEnd(s *State, record *ShardRecord, liveSeats protocol.Bitmap) {
 	term := record.Term
-	// A term that inherits a stall says nothing about its leader.
-	isFirstFailure := record.hasBlockInTerm() || record.Head.Closing && record.FailedTerms == 0
-	record.evidence.setSuspect(term.Leader, isLeaderSuspected && isFirstFailure)
-	isSmallSetTrusted := record.FailedTerms%2 == 0
 	if !record.hasBlockInTerm() {
 		record.FailedTerms++
 	}
-	record.activity.markFailed(term.Committee, term.Leader)
-	quorum, active := record.activity.getPreferredSeats(term.Committee, isSmallSetTrusted)
-	preferences := []preference{
-		negate(matchValidator(term.Leader)),
-		matchSeats(term.Committee, quorum),
-		matchSeats(term.Committee, active),
-		negate(matchSeats(term.Committee, record.activity.failed)),
+	if term.OpenHeight > 0 { // The leaders that the genesis names always resign (S6).
+		excludeLeader(s, term.Leader)
+		record.evidence.AddCounts(term.Leader, reputation.Counts{InterruptedTerms: 1})
 	}
-	if record.Successor != nil {
-		// Its leader already holds the forwarded transfers.
-		preferences = append(preferences, matchValidator(record.Successor.Leader))
-	}
-	record.startTerm(planTerm(s, record, preferences...), s.now)
+	leader := s.schedule.DrawReplacement(s, record.Head.Shard, matchSeats(term.Committee, liveSeats))
+	record.startTerm(planTerm(s, record, leader), s.now)
 }
 
 // applyTimeout ends a term on the votes of a TimeoutQuorum, or on its leader's resignation.
@@ -135,14 +106,7 @@ func applyTimeout(t *transition, timeout *protocol.TimeoutCertificate) error {
 		return fmt.Errorf("%d timeout votes for term %d of shard %d are below the quorum of %d",
 			signerCount, timeout.Term, timeout.Shard, quorum)
 	}
-	record = t.editRecord(timeout.Shard)
-	if signerCount >= quorum {
-		record.activity.addQuorum(signers)
-	} else {
-		record.activity.addSigners(signers)
-	}
-	// Only a ShardQuorum of signers shows that enough members were online to certify a block.
-	forceTermEnd(t.state, record, !hasResigned && signerCount >= protocol.ShardQuorum(seatCount))
+	forceTermEnd(t.state, t.editRecord(timeout.Shard), signers)
 	return nil
 }
 

@@ -74,16 +74,29 @@ func TestTimeoutNeedsAQuorumOrTheLeader(t *testing.T) {
 	require.Zero(t, d.State.Shards[0].FailedTerms)
 }
 
-func TestResignationsReachEveryMemberBeforeAnyRepeats(t *testing.T) {
+func TestL4ResignationsReachHalfOfTheSeatsBeforeAnyRepeats(t *testing.T) {
 	d := newDriver(t, newNetwork(20, 1))
-	d.runFor(time.Second)
 	var leaders []protocol.ValidatorID
-	for range 20 {
+	for range 60 {
+		d.commit(newTimeoutBody(d.SignTimeout(0, d.State.Shards[0].Term.Leader)))
 		leader := d.State.Shards[0].Term.Leader
+		require.NotContains(t, leaders[max(len(leaders)-10, 0):], leader)
 		leaders = append(leaders, leader)
-		d.commit(newTimeoutBody(d.SignTimeout(0, leader)))
 	}
-	require.ElementsMatch(t, d.State.Assignment.Shards[0].Members, leaders)
+}
+
+func TestL4ExclusionDoublesOnRepeats(t *testing.T) {
+	network := newNetwork(1, 1)
+	network.Genesis.Parameters.RootTimeout, network.Genesis.Parameters.LeaderTimeout = time.Hour, 24*time.Hour
+	d := newDriver(t, network)
+	d.commit(newTimeoutBody(d.SignTimeout(0)))
+	for _, expected := range []time.Duration{15 * time.Minute, 30 * time.Minute, time.Hour} {
+		start := d.commit(newTimeoutBody(d.SignTimeout(0))).State.Timestamp
+		for len(d.State.ListExcluded()) > 0 {
+			d.CommitAt(d.State.Timestamp.Add(time.Minute), &protocol.RootBody{})
+		}
+		require.Equal(t, expected, d.State.Timestamp.Sub(start))
+	}
 }
 
 func TestColludersThatSignFirstDoNotKeepTheLeadership(t *testing.T) {

@@ -85,15 +85,6 @@ func TestEscalationsDoNotDeposeAnHonestLeader(t *testing.T) {
 	}
 }
 
-func TestRootLeadersThatNeverProposeLeaveTheSchedule(t *testing.T) {
-	t.Parallel()
-	n := startNetwork(t, options{behaviors: []string{"never-propose"}})
-	isScheduled := func() bool { return slices.ContainsFunc(n.getRoot().Assignment.RootLeaders, n.isColluder) }
-	require.True(t, isScheduled())
-	n.runUntil(func() bool { return !isScheduled() }, time.Minute)
-	require.Less(t, n.runPayments(10*time.Second), n.Genesis.Parameters.RootTimeout)
-}
-
 func TestUnfairScoreOmittedVotesCostNoTrust(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, options{behaviors: []string{"omit-votes", "false-delays", "false-timeouts"}, validatorCount: 32, colluderCount: 7})

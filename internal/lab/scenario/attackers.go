@@ -10,6 +10,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/lab/adversary"
+	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -47,7 +48,7 @@ func (a *Attackers) selectValidators(genesis *protocol.Genesis, random *rand.Ran
 	}
 	candidates := random.Perm(len(genesis.Validators))
 	if a.Committee != nil {
-		state := rootchain.NewGenesisState(genesis)
+		state := schedule.NewGenesisState(genesis)
 		candidates = slices.DeleteFunc(candidates, func(index int) bool {
 			shard, _ := state.Assignment.FindShard(protocol.ValidatorID(index))
 			return int(shard) != *a.Committee || getFirstMoveEpoch(state, index) <= a.StartEpoch

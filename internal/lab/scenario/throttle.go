@@ -7,9 +7,9 @@ import (
 	"math/rand/v2"
 
 	"github.com/salvora/salvora/internal/command/cluster"
-	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/lab/blockrecord"
 	"github.com/salvora/salvora/internal/platform/hardware"
+	"github.com/salvora/salvora/internal/schedule"
 )
 
 // Throttle is a change of emulated hardware. An absent key keeps its limit, and 0 removes it. The other
@@ -81,7 +81,7 @@ func validateThrottles(shape *Cluster) (err error) {
 }
 
 func (t *GenesisThrottle) applyLimits(network *cluster.Cluster, random *rand.Rand) error {
-	root := rootchain.NewGenesisState(network.Genesis)
+	root := schedule.NewGenesisState(network.Genesis)
 	duties := &topology{
 		validatorCount: len(root.Validators),
 		rootMembers:    blockrecord.ConvertIntegers[int](root.Assignment.Root.Members),

@@ -13,6 +13,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/internal/service/beacon"
 	"github.com/salvora/salvora/protocol"
 )
@@ -42,7 +43,7 @@ func newFixture(t *testing.T) *fixture {
 		world: hosttest.NewWorld(1), beacons: make([]*beacon.Beacon, validatorCount+1),
 		alterAction: func(protocol.ValidatorID, rootchain.Action) {},
 	}
-	f.State = rootchain.NewGenesisState(f.Genesis)
+	f.State = schedule.NewGenesisState(f.Genesis)
 	f.restartAll()
 	return f
 }
@@ -135,7 +136,7 @@ func TestS14OverdueSeedStartsANewKey(t *testing.T) {
 func TestHoldersRecoverSharesFromTheRootState(t *testing.T) {
 	f := newFixture(t)
 	require.True(t, f.runUntil(func() bool { return f.State.Epoch == 1 }, 3*epochDuration))
-	restored, err := rootchain.DecodeState(f.State.Encode(), &f.Updates[len(f.Updates)-1].Block.Header)
+	restored, err := schedule.DecodeState(f.State.Encode(), &f.Updates[len(f.Updates)-1].Block.Header)
 	require.NoError(t, err)
 	f.State = restored
 	f.restartAll()

@@ -13,6 +13,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
+	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -78,7 +79,7 @@ func startCluster(t *testing.T, seed uint64) *cluster {
 		finalTimes:  map[protocol.RootHeight]time.Duration{},
 		submitTimes: map[protocol.Hash]protocol.Timestamp{},
 	}
-	c.head = rootchain.NewGenesisState(c.Genesis)
+	c.head = schedule.NewGenesisState(c.Genesis)
 	for id := range protocol.ValidatorID(testValidatorCount) {
 		c.validators = append(c.validators, &testValidator{id: id, fs: storagetest.NewMemoryFS(), keyFS: storagetest.NewMemoryFS()})
 	}
@@ -94,7 +95,7 @@ func (c *cluster) startValidators(validators ...*testValidator) {
 		shards := &shardDriver{cluster: c, validator: v, loop: loop, proposed: map[protocol.BlockReference]bool{}}
 		var err error
 		v.node, err = New(Config{
-			Loop: loop, FS: v.fs, KeyFS: v.keyFS, Genesis: rootchain.NewGenesisState(c.Genesis),
+			Loop: loop, FS: v.fs, KeyFS: v.keyFS, Genesis: schedule.NewGenesisState(c.Genesis),
 			Signer: c.NewSigner(v.id),
 			OnUpdate: func(update *rootchain.Update) {
 				c.checkUpdate(v, update, startHeight)

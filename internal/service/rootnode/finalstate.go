@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/schedule"
 )
 
 // finalState is a state of the final chain and the block that produced it, which is nil at genesis.
@@ -34,7 +35,7 @@ func decodeCheckpoint(checkpoint *Checkpoint) (finalState, error) {
 		return finalState{}, fmt.Errorf("checkpoint at root height %d has body hash %s, expected %s",
 			header.Height, hash, header.BodyHash)
 	}
-	state, err := rootchain.DecodeState(checkpoint.State, header)
+	state, err := schedule.DecodeState(checkpoint.State, header)
 	if err != nil {
 		return finalState{}, fmt.Errorf("checkpoint at root height %d: %w", header.Height, err)
 	}

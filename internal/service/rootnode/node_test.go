@@ -10,12 +10,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
+	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/internal/service/beacon"
 	"github.com/salvora/salvora/protocol"
 )
@@ -123,7 +123,7 @@ func TestS5FinalBlocksAreDurableBeforeTheirVotesArePruned(t *testing.T) {
 	require.Zero(t, member.last.State.Epoch, "a closing block has its own fsync")
 	member.process.Crash()
 	member.fs.Crash(nil)
-	recovered, err := openStore(member.fs, rootchain.NewGenesisState(c.Genesis), slog.New(slog.DiscardHandler))
+	recovered, err := openStore(member.fs, schedule.NewGenesisState(c.Genesis), slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, recovered.head.state.Height+maxUnsyncedBlocks, member.last.State.Height)
 }

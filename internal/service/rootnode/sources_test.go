@@ -6,14 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
 )
 
 func TestNextRootConnectsOnlyToTheLeadersThatItsEpochReaches(t *testing.T) {
 	const validatorCount = 100
-	state := rootchain.NewGenesisState(rootchaintest.NewNetwork(1, validatorCount, protocol.DefaultParameters(validatorCount, 1, 10*time.Second)).Genesis)
+	state := schedule.NewGenesisState(rootchaintest.NewNetwork(1, validatorCount, protocol.DefaultParameters(validatorCount, 1, 10*time.Second)).Genesis)
 	state.NextAssignment = state.Assignment
 	peers := listNextEpochPeers(state, 0)
 	require.Subset(t, peers, state.Assignment.RootLeaders[:10])

@@ -11,6 +11,7 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
+	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -102,7 +103,7 @@ func TestStoreRefusesTheDataOfAnotherNetwork(t *testing.T) {
 	chain, fs := buildChain(1), storagetest.NewMemoryFS()
 	_, err := storeChain(openTestStore(t, fs, chain), chain)
 	require.NoError(t, err)
-	_, err = openStore(fs, rootchain.NewGenesisState(newTestNetwork(2).Genesis), slog.New(slog.DiscardHandler))
+	_, err = openStore(fs, schedule.NewGenesisState(newTestNetwork(2).Genesis), slog.New(slog.DiscardHandler))
 	require.ErrorIs(t, err, protocol.ErrWrongNetwork)
 	require.Equal(t, chain.State.Height, openTestStore(t, fs, chain).head.state.Height)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
+	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/internal/service/mempool"
 	"github.com/salvora/salvora/internal/service/validator"
 	"github.com/salvora/salvora/internal/service/validator/validatortest"
@@ -53,7 +54,7 @@ func startNetwork(t *testing.T, epochDuration time.Duration, adjustments ...func
 	require.NoError(t, err)
 	n := &network{
 		Network: development, t: t, world: hosttest.NewWorld(1), nodes: make([]*hosttest.Node, validatorCount),
-		root: rootchain.NewGenesisState(development.Genesis), final: append([]*ledger.State(nil), development.States...),
+		root: schedule.NewGenesisState(development.Genesis), final: append([]*ledger.State(nil), development.States...),
 	}
 	for id := range protocol.ValidatorID(validatorCount) {
 		n.disks = append(n.disks, storagetest.NewMemoryFS())

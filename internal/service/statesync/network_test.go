@@ -13,6 +13,7 @@ import (
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
@@ -60,7 +61,8 @@ type testValidator struct {
 func newTestNetwork(t testing.TB, seed uint64, validatorCount, memberCount, extraAccountCount int) *testNetwork {
 	n := &testNetwork{t: t, world: hosttest.NewWorld(seed), ledger: newTestLedger(t, extraAccountCount)}
 	n.genesisState, n.tip = n.ledger.States[0], n.ledger.States[0]
-	n.root = &rootchain.State{Assignment: &rootchain.Assignment{Shards: []*protocol.Committee{{}, {}}}}
+	n.root = rootchaintest.NewEmptyState()
+	n.root.Assignment = &rootchain.Assignment{Shards: []*protocol.Committee{{}, {}}}
 	for shard, state := range n.ledger.States {
 		n.root.Shards = append(n.root.Shards, &rootchain.ShardRecord{
 			Head:        state.Header(),

@@ -11,6 +11,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/keys"
 	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/internal/service/archive"
 	"github.com/salvora/salvora/internal/service/probe"
 	"github.com/salvora/salvora/internal/service/query"
@@ -77,7 +78,7 @@ func New(config Config) (*Validator, error) {
 		return nil, err
 	}
 	if config.RootGenesis == nil {
-		config.RootGenesis = rootchain.NewGenesisState(config.Genesis)
+		config.RootGenesis = schedule.NewGenesisState(config.Genesis)
 	}
 	heartbeats := startHeartbeatService(&config, signer, func(action rootchain.Action) error { return v.Root.SubmitAction(action) })
 	v.Root, err = rootnode.New(rootnode.Config{

@@ -11,6 +11,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -73,7 +74,7 @@ func (n *Network) Sign(committee *protocol.Committee, message []byte, signers ..
 // NewGenesisState returns the genesis state with a beacon key installed, so that a test needs no key
 // generation before its first seed.
 func (n *Network) NewGenesisState() *rootchain.State {
-	state := rootchain.NewGenesisState(n.Genesis)
+	state := schedule.NewGenesisState(n.Genesis)
 	state.Beacon = &rootchain.BeaconKey{Holders: state.Assignment.Root, IsConfirmed: true, GroupKey: n.VotingKeys[0].Public()}
 	return state
 }
@@ -93,3 +94,6 @@ func panicOnError(err error) {
 func (n *Network) NewSigner(id protocol.ValidatorID) *voting.Signer {
 	return voting.NewSigner(n.BLS, n.Genesis.NetworkID(), id, n.IdentityKeys[id], n.VotingKeys[id])
 }
+
+// NewEmptyState returns a state that has only its schedule, for a test that sets the fields it needs.
+func NewEmptyState() *rootchain.State { return new(rootchain.State).WithSchedule(schedule.Rules{}) }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -20,7 +21,7 @@ type RootChain struct {
 
 // NewRootChain returns the chain that holds only genesis.
 func NewRootChain(genesis *protocol.Genesis) *RootChain {
-	state := rootchain.NewGenesisState(genesis)
+	state := schedule.NewGenesisState(genesis)
 	c := &RootChain{states: []*rootchain.State{state}, assignments: []*rootchain.Assignment{state.Assignment}}
 	for _, record := range state.Shards {
 		c.headers = append(c.headers, []*protocol.ShardHeader{record.Head})

@@ -12,6 +12,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/hardware"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/parallel"
+	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -74,7 +75,7 @@ func newNetwork(options Options, limits []hardware.Limits) *network {
 func (n *network) startValidators(ctx context.Context, initial *genesis.Network) error {
 	attackers := drawValidators(rand.New(rand.NewPCG(n.options.Seed, 1)), nil, len(n.machines), n.options.AttackerShare)
 	cache := &stateCache{hasAttackers: len(attackers) > 0}
-	root := rootchain.NewGenesisState(initial.Genesis).WithApplyHook(cache.applyOnce)
+	root := schedule.NewGenesisState(initial.Genesis).WithApplyHook(cache.applyOnce)
 	inputs := &sharedInputs{initial, root, &blobTable{indices: map[string]int{}}, cache, attackers}
 	return parallel.Run(ctx, len(n.groups), func(index int) error {
 		for _, m := range n.groups[index].machines {

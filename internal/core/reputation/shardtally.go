@@ -1,0 +1,63 @@
+package reputation
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/protocol"
+)
+
+// ShardTally is the evidence that one shard has collected in the current epoch. Its size does not grow with the
+// epoch's length. Every method replaces the records, so copies of a ShardTally are independent.
+type ShardTally struct{ records []memberRecord } // Sorted by ID.
+
+type memberRecord struct {
+	id protocol.ValidatorID
+	record
+}
+
+// Code implements codec.Value.
+func (r *memberRecord) Code(c *codec.Codec) {
+	codec.Uint(c, &r.id)
+	r.record.Code(c)
+}
+
+// Code implements codec.Value.
+func (t *ShardTally) Code(c *codec.Codec) { codec.List(c, &t.records, protocol.MaxValidators) }
+
+// AddVotes counts one sample block. voted holds seats of members.
+func (t *ShardTally) AddVotes(members []protocol.ValidatorID, voted protocol.Bitmap) {
+	t.editRecords(members, func(seat int, r *record) {
+		r.Samples++
+		if voted.Has(seat) {
+			r.Votes++
+		}
+	})
+}
+
+// AddDelays takes the result of EncodeDelay for each of members. Delays never affect trust (S15), and a leader
+// does not measure itself.
+func (t *ShardTally) AddDelays(leader protocol.ValidatorID, members []protocol.ValidatorID, delays []uint16) {
+	t.editRecords(members, func(seat int, r *record) {
+		if delays[seat] != NoDelay && members[seat] != leader {
+			r.addMeasurement(Measurement{leader, ComputeRate(delays[seat])})
+		}
+	})
+}
+
+// AddCounts adds counts to the evidence of validator id.
+func (t *ShardTally) AddCounts(id protocol.ValidatorID, counts Counts) {
+	t.editRecords([]protocol.ValidatorID{id}, func(_ int, r *record) { r.addCounts(counts) })
+}
+
+func (t *ShardTally) editRecords(members []protocol.ValidatorID, edit func(seat int, r *record)) {
+	t.records = slices.Clone(t.records)
+	for seat, id := range members {
+		index, exists := slices.BinarySearchFunc(t.records, id, func(r memberRecord, id protocol.ValidatorID) int { return cmp.Compare(r.id, id) })
+		if !exists {
+			t.records = slices.Insert(t.records, index, memberRecord{id: id})
+		}
+		edit(seat, &t.records[index].record)
+	}
+}

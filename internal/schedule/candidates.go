@@ -1,0 +1,111 @@
+package schedule
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/salvora/salvora/internal/core/assignment"
+	"github.com/salvora/salvora/internal/core/reputation"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/protocol"
+)
+
+// filter is a reason to pass over a member. A higher value is a stronger reason.
+type filter uint8
+
+const (
+	filterNone filter = iota
+	filterExcluded
+	filterSlow
+	filterAbsent
+	// The remaining filters apply however few candidates they leave, because their members cannot serve.
+	filterPenalized
+	filterUnreachable
+)
+
+// rankedMember orders members by filter, and within one filter by rank.
+type rankedMember struct {
+	id     protocol.ValidatorID
+	filter filter
+	rank   int
+}
+
+// SelectCandidates returns, sorted by ID, the members of committee that may lead, relay, collect or route (L2).
+//
+// It passes over members that are absent, below half of the network's median capacity, or excluded after a
+// failed term. Attackers can avoid each of these filters, so together with reachability they leave half of the
+// seats: a fifth of the seats is then at most 40% of the candidates. If too few remain, the oldest exclusion
+// lapses first, and then the fastest slow member returns. The result is never empty.
+func SelectCandidates(s *rootchain.State, committee *protocol.Committee) []protocol.ValidatorID {
+	members := rankMembers(s, committee)
+	maxFilter := max(filterAbsent, members[0].filter)
+	var candidates []protocol.ValidatorID
+	for index, member := range members {
+		if member.filter == filterNone || 2*index < len(members) && member.filter <= maxFilter {
+			candidates = append(candidates, member.id)
+		}
+	}
+	slices.Sort(candidates)
+	return candidates
+}
+
+// OrderCandidates returns SelectCandidates in a uniform order that depends on the epoch's seed and on salt.
+// A change of the candidates leaves the others in the same order.
+func OrderCandidates(s *rootchain.State, committee *protocol.Committee, salt uint64) []protocol.ValidatorID {
+	return shuffleCandidates(s, committee, s.Assignment.Seed.Derive(rootchain.LabelRelays).Derive(salt))
+}
+
+func shuffleCandidates(s *rootchain.State, committee *protocol.Committee, seed assignment.Seed) []protocol.ValidatorID {
+	candidates := SelectCandidates(s, committee)
+	return slices.DeleteFunc(assignment.ShuffleMembers(seed, committee.Members), func(id protocol.ValidatorID) bool {
+		_, isCandidate := slices.BinarySearch(candidates, id)
+		return !isCandidate
+	})
+}
+
+// rankMembers returns the members of committee, the most suitable first.
+func rankMembers(s *rootchain.State, committee *protocol.Committee) []rankedMember {
+	members := make([]rankedMember, committee.Size())
+	applyFilter := func(id protocol.ValidatorID, reason filter, rank int) {
+		if seat, isMember := committee.FindSeat(id); isMember && reason >= members[seat].filter {
+			members[seat] = rankedMember{id, reason, rank}
+		}
+	}
+	minCapacity := computeMedianCapacity(s) / 2
+	for seat, id := range committee.Members {
+		member := rankedMember{id: id}
+		switch validator := &s.Validators[id]; {
+		case validator.PeerAddress == "":
+			member.filter = filterUnreachable
+		case validator.Penalty.IsActive(s.Epoch):
+			member.filter = filterPenalized
+		case validator.Capacity < minCapacity:
+			member.filter, member.rank = filterSlow, -int(validator.Capacity)
+		}
+		members[seat] = member
+	}
+	for index, id := range s.ListExcluded() {
+		applyFilter(id, filterExcluded, index)
+	}
+	for _, record := range s.Shards {
+		for _, id := range record.Absent {
+			applyFilter(id, filterAbsent, 0)
+		}
+	}
+	slices.SortFunc(members, func(a, b rankedMember) int {
+		return cmp.Or(cmp.Compare(a.filter, b.filter), cmp.Compare(a.rank, b.rank), cmp.Compare(a.id, b.id))
+	})
+	return members
+}
+
+// computeMedianCapacity covers all seats: the median of a small committee is often a slow member, and a
+// higher quantile can be a faked one.
+func computeMedianCapacity(s *rootchain.State) reputation.Capacity {
+	capacities := make([]reputation.Capacity, 0, len(s.Validators))
+	for id := range s.Validators {
+		if validator := &s.Validators[id]; validator.Membership.Status == rootchain.Seated {
+			capacities = append(capacities, validator.Capacity)
+		}
+	}
+	return reputation.ComputeMedian(capacities)
+}

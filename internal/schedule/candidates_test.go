@@ -1,0 +1,86 @@
+package schedule_test
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/reputation"
+	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/schedule"
+	"github.com/salvora/salvora/protocol"
+)
+
+// newMixedChain returns one committee of 20: validators 0-11 are fast, 12-17 slow and 18-19 very slow.
+func newMixedChain() *rootchaintest.Chain {
+	c := rootchaintest.NewChain(rootchaintest.NewNetwork(1, 20, protocol.DefaultParameters(20, 1, time.Minute)))
+	for id := range c.State.Validators {
+		c.State.Validators[id].Capacity = []reputation.Capacity{8000, 8000, 2000, 2000, 2000, 2000, 500, 490, 480, 80}[id/2]
+	}
+	return c
+}
+
+func listIDs(start, end protocol.ValidatorID) (ids []protocol.ValidatorID) {
+	for id := start; id < end; id++ {
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+func selectCandidates(c *rootchaintest.Chain) []protocol.ValidatorID {
+	return schedule.SelectCandidates(c.State, c.State.Assignment.Shards[0])
+}
+
+func TestL2FakedCapacityRemovesNoFastMember(t *testing.T) {
+	c := newMixedChain()
+	require.Equal(t, listIDs(0, 12), selectCandidates(c))
+	for id := 12; id < 16; id++ {
+		c.State.Validators[id].Capacity = math.MaxUint32
+	}
+	require.Equal(t, listIDs(0, 16), selectCandidates(c))
+}
+
+func TestL2FastestSlowMembersReplaceAbsentOnes(t *testing.T) {
+	c := newMixedChain()
+	c.State.Shards[0].Absent = listIDs(0, 4)
+	require.Equal(t, listIDs(4, 14), selectCandidates(c))
+}
+
+func TestL2OldestExclusionLapsesFirst(t *testing.T) {
+	c := newMixedChain()
+	var leaders []protocol.ValidatorID
+	for range 7 {
+		leaders = append(leaders, c.State.Shards[0].Term.Leader)
+		c.Commit(&protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{c.SignTimeout(0)}})
+	}
+	require.ElementsMatch(t, listIDs(0, 12), slices.Concat(selectCandidates(c), leaders[5:]))
+}
+
+func TestL8UnreachableAndBannedMembersAreNoCandidates(t *testing.T) {
+	c := newMixedChain()
+	c.State.Validators[19].Penalty.IsBanned = true
+	for id := range 12 {
+		c.State.Validators[id].PeerAddress = ""
+	}
+	require.Equal(t, listIDs(12, 19), selectCandidates(c))
+	for id := range c.State.Validators {
+		c.State.Validators[id].PeerAddress = ""
+	}
+	require.NotEmpty(t, selectCandidates(c))
+}
+
+func TestL2OrderIsUniformAndStable(t *testing.T) {
+	const drawCount = 12000
+	s, firstCounts := newMixedChain().State, make([]float64, 12)
+	committee := s.Assignment.Shards[0]
+	for salt := range uint64(drawCount) {
+		firstCounts[schedule.OrderCandidates(s, committee, salt)[0]]++
+	}
+	require.InEpsilonSlice(t, slices.Repeat([]float64{drawCount / 12}, 12), firstCounts, 0.15)
+	order := schedule.OrderCandidates(s, committee, 0)
+	s.Shards[0].Absent = order[:1]
+	require.Equal(t, order[1:], schedule.OrderCandidates(s, committee, 0))
+}

@@ -1,0 +1,57 @@
+package schedule
+
+import (
+	"slices"
+
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/protocol"
+)
+
+// maxLeaderDraws bounds the draws in which a live leader is sought. Colluders that sign a timeout first can
+// be nearly all of its signers, and must not lead every term.
+const maxLeaderDraws = 3
+
+// DrawSuccessor implements rootchain.Schedule. Members of the current term's committee come first: they receive
+// the closing block, and can build on it before it is final.
+func (Rules) DrawSuccessor(s *rootchain.State, shard protocol.ShardID, attempt int) protocol.ValidatorID {
+	var stayers, movers []protocol.ValidatorID
+	for _, id := range orderNextLeaders(s, shard) {
+		if s.Shards[shard].Term.Committee.HasMember(id) {
+			stayers = append(stayers, id)
+		} else {
+			movers = append(movers, id)
+		}
+	}
+	order := slices.Concat(stayers, movers)
+	return order[attempt%len(order)]
+}
+
+// DrawReplacement implements rootchain.Schedule.
+func (Rules) DrawReplacement(s *rootchain.State, shard protocol.ShardID, isLive func(protocol.ValidatorID) bool) protocol.ValidatorID {
+	order := orderNextLeaders(s, shard)
+	return order[max(slices.IndexFunc(order[:min(len(order)-1, maxLeaderDraws)], isLive), 0)]
+}
+
+// orderNextLeaders returns the candidates for the next term of shard. The current leader comes last.
+func orderNextLeaders(s *rootchain.State, shard protocol.ShardID) []protocol.ValidatorID {
+	term := &s.Shards[shard].Term
+	seed := s.Assignment.Seed.Derive(rootchain.LabelTerms).Derive(uint64(shard)).Derive(uint64(term.Number))
+	order := shuffleCandidates(s, s.Assignment.Shards[shard], seed)
+	if index := slices.Index(order, term.Leader); index >= 0 {
+		order = append(slices.Delete(order, index, index+1), term.Leader)
+	}
+	return order
+}
+
+// DrawRootLeaders implements rootchain.Schedule. While half of the root is reachable, every root quorum
+// includes one of the leaders.
+func (Rules) DrawRootLeaders(s *rootchain.State, next *rootchain.Assignment) []protocol.ValidatorID {
+	return shuffleCandidates(s, next.Root, next.Seed.Derive(rootchain.LabelRoot))
+}
+
+// DrawRootRelays implements rootchain.Schedule.
+func (Rules) DrawRootRelays(s *rootchain.State, next *rootchain.Assignment) []protocol.ValidatorID {
+	relays := shuffleCandidates(s, next.Root, next.Seed.Derive(rootchain.LabelRelays))
+	return relays[:min(len(relays), voting.GetRelayCount(next.Root.Size()))]
+}

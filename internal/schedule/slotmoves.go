@@ -1,0 +1,80 @@
+package schedule
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/protocol"
+)
+
+// targetMoveKiB bounds the reported size of a move. It leaves capacity for growth below protocol.MaxMoveSize.
+const targetMoveKiB = protocol.MaxMoveSize / 2 >> 10
+
+// movePlan selects one batch of moves.
+type movePlan struct {
+	state    *rootchain.State
+	rates    []rootchain.Rate // By shard, as predicted after moves.
+	meanRate rootchain.Rate
+	moves    []protocol.SlotMove
+}
+
+// PlanSlotMoves implements rootchain.Schedule.
+// It gives each shard below the mean, lightest first, one move from the busiest hot shard that has one.
+func (Rules) PlanSlotMoves(s *rootchain.State, maxCount int) []protocol.SlotMove {
+	p := movePlan{state: s, meanRate: s.GetMeanRate()}
+	for shard := range protocol.ShardID(len(s.Shards)) {
+		p.rates = append(p.rates, s.GetShardRate(shard))
+	}
+	for _, destination := range p.sortShards() {
+		if p.rates[destination] >= p.meanRate || len(p.moves) >= maxCount {
+			break
+		}
+		for _, source := range slices.Backward(p.sortShards()) {
+			if slots := p.selectSlots(source, destination); len(slots) > 0 {
+				p.moves = append(p.moves, protocol.SlotMove{Source: source, Destination: destination, Slots: slots, StartHeight: s.Height})
+				break
+			}
+		}
+	}
+	return p.moves
+}
+
+// sortShards returns the shards in ascending order of predicted rate.
+func (p *movePlan) sortShards() []protocol.ShardID {
+	shards := make([]protocol.ShardID, len(p.rates))
+	for shard := range shards {
+		shards[shard] = protocol.ShardID(shard)
+	}
+	slices.SortStableFunc(shards, func(a, b protocol.ShardID) int { return cmp.Compare(p.rates[a], p.rates[b]) })
+	return shards
+}
+
+// selectSlots takes the hottest slots of a hot source that fit, and updates the predicted rates.
+//
+// No slot makes the destination busier than the source, so each lowers the sum of the squared rates, and
+// steady load cannot cause a cycle. A slot that dominates its shard therefore stays, and the others leave.
+// Only the first slot may take the destination above the mean.
+func (p *movePlan) selectSlots(source, destination protocol.ShardID) (slots []protocol.Slot) {
+	if !p.state.IsHot(source) {
+		return nil
+	}
+	excluded, sizeKiB := p.state.ListPinnedSlots(source), uint64(0)
+	for _, move := range p.moves {
+		excluded = append(excluded, move.Slots...)
+	}
+	for _, hot := range p.state.ListHotSlots(source) {
+		if len(slots) == protocol.MaxMoveSlots || p.rates[source] <= p.meanRate {
+			break
+		}
+		raised := p.rates[destination] + hot.Rate
+		if raised+hot.Rate > p.rates[source] || len(slots) > 0 && raised > p.meanRate ||
+			sizeKiB+uint64(hot.SizeKiB) > targetMoveKiB || slices.Contains(excluded, hot.Slot) {
+			continue
+		}
+		slots, excluded, sizeKiB = append(slots, hot.Slot), append(excluded, hot.Slot), sizeKiB+uint64(hot.SizeKiB)
+		p.rates[source], p.rates[destination] = p.rates[source]-hot.Rate, raised
+	}
+	slices.Sort(slots)
+	return slots
+}
