@@ -30,6 +30,7 @@ func TestBlockSizeGrowsOnlyAfterLargeBlocks(t *testing.T) {
 			backlog.Transfers = append(backlog.Transfers, n.newTransfer())
 		}
 		n.world.SendMessage(n.getFollower(), n.getTerm().Leader, &backlog)
+		n.world.RunFor(100 * time.Millisecond)
 	}
 	n.world.RunFor(2 * time.Second)
 	require.LessOrEqual(t, firstSize, uint32(512))
