@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/salvora/internal/command/cluster"
+	"github.com/salvora/salvora/protocol"
 )
 
 func newClusterCommand() *cobra.Command {
@@ -113,7 +114,12 @@ func newClusterDownCommand() *cobra.Command {
 	return newClusterSubcommand("down --dir D", "Stop the cluster's processes on this machine, and keep their data",
 		func(command *cobra.Command, directory string, asJSON bool) error {
 			c, err := cluster.Open(directory)
-			if err != nil {
+			if errors.Is(err, protocol.ErrOldFormat) {
+				if err := cluster.StopAnyFormat(directory); err != nil {
+					return err
+				}
+				return printFields(command, map[string]any{"needs_migration": true}, fmt.Sprintf("Cluster %s is stopped, and needs \"salvora migrate\"", directory), asJSON)
+			} else if err != nil {
 				return err
 			}
 			if err := c.Down(); err != nil {

@@ -19,11 +19,12 @@ func newGenesisCommand() *cobra.Command {
 	var (
 		network               networkFlags
 		accounts              []protocol.Payment
+		accountsPath          string
 		outputDirectory       string
 		isDevelopment, asJSON bool
 	)
 	command := &cobra.Command{
-		Use:   "genesis --out DIR --committees M --account ADDRESS=AMOUNT REGISTRATION...",
+		Use:   "genesis --out DIR --committees M (--account ADDRESS=AMOUNT | --accounts CSV) REGISTRATION...",
 		Short: "Assemble a network from its validators' public registrations",
 		Long: "Assemble a network from the registration files that \"salvora key validator\" prints, in validator order.\n" +
 			"The command needs no secret, and equal arguments with --genesis-time give equal files.",
@@ -33,6 +34,11 @@ func newGenesisCommand() *cobra.Command {
 				return err
 			}
 			network.HasProductionDefaults = !isDevelopment
+			if command.Flags().Changed("accounts") {
+				if accounts, err = parseFile(accountsPath, genesis.ReadAccounts); err != nil {
+					return err
+				}
+			}
 			specification := genesis.Specification{
 				Timestamp:  protocol.NewTimestamp(cmp.Or(network.genesisTime, time.Now())),
 				Parameters: network.GetParameters(len(paths)),
@@ -42,12 +48,17 @@ func newGenesisCommand() *cobra.Command {
 			if specification.Validators, err = genesis.ReadRegistrations(paths); err != nil {
 				return err
 			}
-			created, err := createNetwork(command.Context(), specification, outputDirectory)
+			created, err := genesis.Build(command.Context(), specification)
 			if err != nil {
 				return err
 			}
-			text := fmt.Sprintf("Wrote network %s with a supply of %s to %s", created.NetworkID(), created.Supply, outputDirectory)
-			return printFields(command, map[string]any{"network": created.NetworkID(), "supply": created.Supply}, text, asJSON)
+			if !isDevelopment && !command.Flags().Changed("bond") {
+				return errors.New("a production network needs --bond, the price of a seat; with --bond 0, no validator can ever join")
+			}
+			if err := writeNetwork(command.Context(), created, outputDirectory); err != nil {
+				return err
+			}
+			return printNetwork(command, created.Genesis, outputDirectory, asJSON)
 		},
 	}
 	network.addFlags(command)
@@ -60,21 +71,25 @@ func newGenesisCommand() *cobra.Command {
 		accounts = append(accounts, account)
 		return err
 	})
+	flags.StringVar(&accountsPath, "accounts", "", "CSV `file` of initial balances, with the columns address and balance")
+	command.MarkFlagsOneRequired("account", "accounts")
+	command.MarkFlagsMutuallyExclusive("account", "accounts")
 	AddJSONFlag(command, &asJSON)
-	RequireFlags(command, "out", "committees", "account")
+	RequireFlags(command, "out", "committees")
 	return command
 }
 
-func createNetwork(ctx context.Context, specification genesis.Specification, directory string) (*protocol.Genesis, error) {
-	network, err := genesis.Build(ctx, specification)
-	if err != nil {
-		return nil, err
-	}
+func printNetwork(command *cobra.Command, created *protocol.Genesis, directory string, asJSON bool) error {
+	text := fmt.Sprintf("Wrote network %s with a supply of %s to %s", created.NetworkID(), created.Supply, directory)
+	return printFields(command, map[string]any{"network": created.NetworkID(), "supply": created.Supply}, text, asJSON)
+}
+
+func writeNetwork(ctx context.Context, network *genesis.Network, directory string) error {
 	if err := os.Mkdir(directory, 0o755); err != nil {
-		return nil, fmt.Errorf("--out: %w", err)
+		return fmt.Errorf("--out: %w", err)
 	}
 	if err := network.WriteFiles(ctx, directory); err != nil {
-		return nil, errors.Join(err, os.RemoveAll(directory))
+		return errors.Join(err, os.RemoveAll(directory))
 	}
-	return network.Genesis, nil
+	return nil
 }

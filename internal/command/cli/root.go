@@ -21,7 +21,7 @@ const exitCodeOutcomeUnknown = 3
 func NewRootCommand() *cobra.Command {
 	return NewCommandGroup(
 		"salvora", "A sharded payments ledger with reputation-balanced committees",
-		newClusterCommand(), newGenesisCommand(), newKeyCommand(), newValidatorGroup(),
+		newClusterCommand(), newGenesisCommand(), newKeyCommand(), newValidatorGroup(), newMigrateCommand(), newLedgerCommand(),
 		newGatewayCommand(), newHistoryCommand(), newWatchCommand(),
 		newCheckpointCommand(), newVerifyCommand(), newVersionCommand(),
 		newAssignmentCommand(), newReputationCommand(), newRiskCommand(),

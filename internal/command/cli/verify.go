@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/legacy"
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -42,15 +45,11 @@ func newVerifyCommand() *cobra.Command {
 }
 
 func (f *verifyFlags) runVerify(command *cobra.Command, arguments []string) error {
-	checkpoint, err := f.loadCheckpoint()
-	if err != nil {
-		return err
-	}
 	proof, err := parseFile(arguments[0], receipt.ReadPaymentProof)
 	if err != nil {
 		return err
 	}
-	transfer, root, err := client.VerifyPayment(proof, *checkpoint)
+	transfer, root, err := f.verifyProof(proof)
 	if err == nil {
 		err = f.checkExpectations(command, transfer)
 	}
@@ -67,15 +66,43 @@ func (f *verifyFlags) runVerify(command *cobra.Command, arguments []string) erro
 	return PrintResult(command, &result, f.asJSON)
 }
 
-func (f *verifyFlags) loadCheckpoint() (*client.Checkpoint, error) {
+// verifyProof accepts a proof of any released format.
+func (f *verifyFlags) verifyProof(proof *client.PaymentProof) (*protocol.Transfer, *protocol.RootHeader, error) {
+	transfer, root := new(protocol.Transfer), new(protocol.RootHeader)
+	if err := codec.Decode(proof.Transfer, transfer); err != nil {
+		return nil, nil, err
+	}
+	checkpoint, err := f.loadCheckpoint(transfer.Network)
+	if err != nil {
+		return nil, nil, err
+	}
+	if proof.Version != legacy.Version {
+		return client.VerifyPayment(proof, *checkpoint)
+	}
+	old := legacy.PaymentProof{Transfer: transfer, HeaderProof: proof.HeaderProof, TransferProof: proof.TransferProof, Transitions: proof.Transitions}
+	root.Height, root.Timestamp, err = old.Verify(checkpoint.Network, checkpoint.Epoch, checkpoint.Committee)
+	return transfer, root, err
+}
+
+// loadCheckpoint returns the root of trust for a proof of network, which a trusted genesis may continue.
+func (f *verifyFlags) loadCheckpoint(network protocol.NetworkID) (*client.Checkpoint, error) {
 	if f.checkpointPath != "" {
 		return parseFile(f.checkpointPath, readCheckpoint)
 	}
-	network, err := protocol.ReadGenesis(f.getGenesisPath())
-	if err != nil {
+	trusted, err := protocol.ReadGenesis(f.getGenesisPath())
+	if errors.Is(err, protocol.ErrOldFormat) {
+		old, err := legacy.ReadGenesis(f.getGenesisPath())
+		if err != nil {
+			return nil, err
+		}
+		return &client.Checkpoint{Network: old.Network, Committee: old.DrawFirstRoot()}, nil
+	} else if err != nil {
 		return nil, err
 	}
-	return new(receipt.NewGenesisCheckpoint(network)), nil
+	if predecessor := trusted.FindPredecessor(network); predecessor != nil {
+		return &client.Checkpoint{Network: network, Committee: predecessor.FirstRoot}, nil
+	}
+	return new(receipt.NewGenesisCheckpoint(trusted)), nil
 }
 
 // checkExpectations treats an empty flag as given, so that an unset shell variable disables no check.

@@ -4,6 +4,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -23,6 +24,7 @@ const (
 
 	configFileName    = "config.toml"
 	keysDirectoryName = "keys"
+	keyFileName       = "validator.json"
 	dataDirectoryName = "data"
 	limitsFileName    = "limits.json"
 	logFileName       = "log"
@@ -62,15 +64,14 @@ func (v *Validator) getPath(name string) string { return filepath.Join(v.Directo
 
 // Open opens the cluster in directory. The error wraps fs.ErrNotExist if there is none.
 func Open(directory string) (*Cluster, error) {
+	if isReplacementInterrupted(directory) {
+		return nil, fmt.Errorf("the migration of cluster %s is incomplete; repeat \"salvora migrate\"", directory)
+	}
 	networkGenesis, err := protocol.ReadGenesis(filepath.Join(directory, genesis.FileName))
 	if err != nil {
 		return nil, fmt.Errorf("open cluster %s: %w", directory, err)
 	}
-	// Processes are identified by the path of their configuration, so that path must be canonical.
-	if directory, err = filepath.Abs(directory); err != nil {
-		return nil, err
-	}
-	if directory, err = filepath.EvalSymlinks(directory); err != nil {
+	if directory, err = getCanonicalPath(directory); err != nil {
 		return nil, err
 	}
 	c := &Cluster{Directory: directory, Genesis: networkGenesis, network: networkGenesis.NetworkID()}
@@ -81,6 +82,29 @@ func Open(directory string) (*Cluster, error) {
 		c.Validators = append(c.Validators, validator)
 	}
 	return c, nil
+}
+
+// getCanonicalPath gives a cluster one path, because that of its configuration identifies a process.
+func getCanonicalPath(directory string) (string, error) {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(directory)
+}
+
+// StopAnyFormat is Down for a cluster whose genesis this release need not be able to read.
+func StopAnyFormat(directory string) error {
+	directory, err := getCanonicalPath(directory)
+	if err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(filepath.Join(directory, validatorsDirectoryName))
+	c := &Cluster{Directory: directory}
+	for index, entry := range entries {
+		c.Validators = append(c.Validators, Validator{Index: index, Local: true, Directory: filepath.Join(directory, validatorsDirectoryName, entry.Name())})
+	}
+	return errors.Join(err, c.Down())
 }
 
 func getValidatorDirectory(clusterDirectory string, index int) string {

@@ -110,7 +110,7 @@ func writeValidator(directory string, secrets *keys.Validator, address validator
 	config := node.Config{
 		GenesisFile:           filepath.Join("..", "..", genesis.FileName),
 		GenesisStateDirectory: filepath.Join("..", "..", genesis.StateDirectoryName),
-		KeyFile:               filepath.Join(keysDirectoryName, "validator.json"),
+		KeyFile:               filepath.Join(keysDirectoryName, keyFileName),
 		DataDirectory:         dataDirectoryName,
 		CPUTimeFile:           cpuTimeFileName,
 		LogFile:               logFileName,

@@ -30,7 +30,7 @@ type Directory struct {
 
 // OpenDirectory creates path if needed and locks it until Close or the end of the process.
 func OpenDirectory(path string) (*Directory, error) {
-	if err := createDirectory(filepath.Clean(path)); err != nil {
+	if err := CreateDirectory(filepath.Clean(path)); err != nil {
 		return nil, fmt.Errorf("create data directory %s: %w", path, err)
 	}
 	lock := flock.New(filepath.Join(path, lockFileName))
@@ -53,7 +53,7 @@ func (d *Directory) Close() error { return d.lock.Unlock() }
 // Create implements FS.
 func (d *Directory) Create(name string) (File, error) {
 	d.creationMutex.Lock()
-	err := createDirectory(filepath.Dir(d.resolvePath(name)))
+	err := CreateDirectory(filepath.Dir(d.resolvePath(name)))
 	d.creationMutex.Unlock()
 	if err != nil {
 		return nil, err
@@ -110,19 +110,30 @@ func (f systemFile) Size() (int64, error) {
 	return info.Size(), nil
 }
 
-// createDirectory differs from os.MkdirAll in that it syncs the parent of each new directory.
-func createDirectory(path string) error {
+// CreateDirectory differs from os.MkdirAll in that it syncs the parent of each new directory.
+func CreateDirectory(path string) error {
 	parent := filepath.Dir(path)
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
 		return err
 	}
-	if err := createDirectory(parent); err != nil {
+	if err := CreateDirectory(parent); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(path, directoryMode); err != nil {
 		return err
 	}
 	return syncPath(parent)
+}
+
+// MovePath durably renames a file or a directory. It creates the missing parents of destination.
+func MovePath(source, destination string) error {
+	if err := CreateDirectory(filepath.Dir(destination)); err != nil {
+		return err
+	}
+	if err := os.Rename(source, destination); err != nil {
+		return err
+	}
+	return errors.Join(syncPath(filepath.Dir(destination)), syncPath(filepath.Dir(source)))
 }
 
 func syncPath(path string) error {

@@ -115,19 +115,27 @@ func (t *transitionLog) readTransition(epoch protocol.Epoch) (*protocol.EpochTra
 	if epoch >= t.getCount() {
 		return nil, nil
 	}
-	var record transitionRecord
-	if _, err := readRecord(t.log, t.locations[epoch], &record); err != nil {
+	data, err := t.log.Read(t.locations[epoch])
+	if err != nil {
 		return nil, fmt.Errorf("read the transition of epoch %d: %w", epoch, err)
+	}
+	return decodeTransition(data, t.genesis)
+}
+
+func decodeTransition(data []byte, genesis *rootchain.State) (*protocol.EpochTransition, error) {
+	var record transitionRecord
+	if err := codec.Decode(data, diskRecord{&record}); err != nil {
+		return nil, fmt.Errorf("decode an epoch transition: %w", err)
 	}
 	keys := make([]crypto.BLSPublicKey, len(record.Members))
 	for seat, id := range record.Members {
 		switch {
-		case int(id) < len(t.genesis.Validators):
-			keys[seat] = t.genesis.Validators[id].VotingKey
+		case int(id) < len(genesis.Validators):
+			keys[seat] = genesis.Validators[id].VotingKey
 		case len(record.OtherKeys) > 0:
 			keys[seat], record.OtherKeys = record.OtherKeys[0], record.OtherKeys[1:]
 		default:
-			return nil, fmt.Errorf("the transition of epoch %d lacks the key of validator %d", epoch, id)
+			return nil, fmt.Errorf("the transition of epoch %d lacks the key of validator %d", record.Proof.Header.Epoch, id)
 		}
 	}
 	return &protocol.EpochTransition{Proof: record.Proof, Next: protocol.Committee{Members: record.Members, Keys: keys}}, nil

@@ -46,8 +46,10 @@ type store struct {
 	hasFailed bool
 }
 
+func getShardDirectory(shard protocol.ShardID) string { return fmt.Sprintf("shards/%d", shard) }
+
 func openStore(loop host.Host, filesystem storage.FS, network protocol.NetworkID, shard protocol.ShardID) (*store, error) {
-	s := &store{loop: loop, fs: filesystem, network: network, shard: shard, directory: fmt.Sprintf("shards/%d", shard)}
+	s := &store{loop: loop, fs: filesystem, network: network, shard: shard, directory: getShardDirectory(shard)}
 	if err := storage.RemoveTemporaryFiles(filesystem, s.directory); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,120 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/command/cli/clitest"
+	"github.com/salvora/salvora/internal/command/cluster"
+	"github.com/salvora/salvora/internal/command/migrate"
+	"github.com/salvora/salvora/internal/legacy/legacytest"
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/protocol"
+)
+
+// fixture is an extracted directory of format 1.
+type fixture string
+
+func (f fixture) getPath(name string) string { return filepath.Join(string(f), name) }
+
+func (f fixture) listDataDirectories() []string { return cluster.ListDataDirectories(f.getPath("cluster"), 6) }
+
+func getFixturePayee() string { return protocol.Address(protocol.DeriveDevelopmentKey(1).Public()).String() }
+
+// migrateToFreePorts migrates the fixture's cluster, whose own ports may be in use, and starts it.
+func (f fixture) migrateToFreePorts(t *testing.T) *cluster.Cluster {
+	directory, ports := f.getPath("cluster"), createCluster(t, 6) // Both have the keys of seed 0.
+	exported, err := migrate.Export(t.Context(), f.getPath("cluster/genesis.json"), f.listDataDirectories())
+	require.NoError(t, err)
+	exported.Validators = ports.Genesis.Validators
+	exported.Timestamp = protocol.NewTimestamp(time.Now().AddDate(-1, 0, 0))
+	require.NoError(t, exported.WriteFile(storage.NewUnlockedDirectory(string(f)), "ledger.export"))
+	for index, validator := range ports.Validators {
+		require.NoError(t, os.Rename(filepath.Join(validator.Directory, "config.toml"), filepath.Join(directory, "validators", strconv.Itoa(index), "config.toml")))
+	}
+	clitest.RunCommand(t, "migrate", "--dir", directory, "--from", f.getPath("ledger.export"))
+	c, err := cluster.Open(directory)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, c.Kill(c.ListLocal()...)) })
+	clitest.RunCommand(t, "cluster", "up", "--dir", directory)
+	return c
+}
+
+func auditBalances(t *testing.T, directory string) string {
+	path := filepath.Join(t.TempDir(), "balances.csv")
+	clitest.RunCommand(t, "audit", "--dir", directory, "--balances", path)
+	balances, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return string(balances)
+}
+
+func TestMigratedClusterContinuesAndMovesToAnotherGenesis(t *testing.T) {
+	t.Parallel()
+	f := fixture(legacytest.Extract(t, "load"))
+	c := f.migrateToFreePorts(t)
+	clitest.RunCommand(t, "bench", "--dir", c.Directory, "--workload", "uniform", "--rate", "100", "--duration", "5s", "--seed", "1")
+	clitest.RunCommand(t, "pay", "--dir", c.Directory, "--key", f.getPath("payer.json"), "--to", getFixturePayee(), "--amount", "3", "--proof", f.getPath("new-proof.json"))
+	expected := auditBalances(t, c.Directory)
+	require.Equal(t, false, clitest.RunJSONCommand[map[string]any](t, "migrate", "--dir", c.Directory)["migrated"])
+	arguments := []string{"migrate", "--dir", c.Directory, "--committees", "1", "--fee", "0"}
+	clitest.RequireFailure(t, "stop the network first", arguments...)
+
+	require.NoError(t, c.Kill(c.ListLocal()...))
+	require.Equal(t, true, clitest.RunJSONCommand[map[string]any](t, arguments...)["migrated"])
+	clitest.RunCommand(t, "cluster", "up", "--dir", c.Directory, "--committees", "1")
+	require.Equal(t, expected, auditBalances(t, c.Directory))
+	for _, name := range []string{"proof.json", "new-proof.json"} {
+		clitest.RunCommand(t, "verify", f.getPath(name), "--dir", c.Directory)
+	}
+}
+
+func TestOldFormatIsRefusedWithItsUpgradeStep(t *testing.T) {
+	t.Parallel()
+	f := fixture(legacytest.Extract(t, "load"))
+	expected := legacytest.HashFiles(t, string(f))
+	for _, arguments := range [][]string{
+		{"cluster", "up", "--dir", f.getPath("cluster")},
+		{"validator", "--config", f.getPath("cluster/validators/0/config.toml")},
+		{"gateway", "--dir", f.getPath("cluster"), "--listen", "127.0.0.1:0"},
+		{"status", "--genesis", f.getPath("cluster/genesis.json")},
+	} {
+		clitest.RequireFailure(t, `genesis version is 1, expected 2. Convert a cluster with "salvora migrate --dir D"`, arguments...)
+	}
+	clitest.RunCommand(t, "cluster", "down", "--dir", f.getPath("cluster"))
+	require.Equal(t, expected, legacytest.HashFiles(t, string(f)))
+}
+
+func TestOperatorsDeriveTheSameNetworkAsMigrate(t *testing.T) {
+	t.Parallel()
+	f := fixture(legacytest.Extract(t, "move"))
+	export := []string{"ledger", "export", "--genesis", f.getPath("cluster/genesis.json"), "--out", f.getPath("ledger.export")}
+	clitest.RequireFailure(t, "pass --root-height", slices.Concat(export, f.listDataDirectories()[1:])...)
+	export = slices.Concat(export, f.listDataDirectories())
+	clitest.RequireFailure(t, "expected at least 1000", append(export, "--root-height", "1000")...)
+	clitest.RunCommand(t, export...)
+	imported := clitest.RunJSONCommand[map[string]any](t, "ledger", "import", f.getPath("ledger.export"), "--out", f.getPath("network"))
+	require.Equal(t, imported["network"], clitest.RunJSONCommand[map[string]any](t, "migrate", "--dir", f.getPath("cluster"))["network"])
+}
+
+func TestProofAndHistoryOfFormat1StayReadable(t *testing.T) {
+	t.Parallel()
+	f := fixture(legacytest.Extract(t, "load"))
+	verify := []string{"verify", f.getPath("proof.json"), "--to", getFixturePayee(), "--amount", "7", "--reference", "invoice-1"}
+	clitest.RunCommand(t, append(verify, "--genesis", f.getPath("cluster/genesis.json"))...)
+	clitest.RunCommand(t, append(verify, "--checkpoint", f.getPath("checkpoint.json"))...)
+	clitest.RequireFailure(t, "wrong network", append(verify, "--dir", createCluster(t, 1).Directory)...)
+	clitest.RunCommand(t, "migrate", "--dir", f.getPath("cluster"))
+	clitest.RunCommand(t, append(verify, "--dir", f.getPath("cluster"))...)
+
+	stores, err := filepath.Glob(f.getPath("cluster/predecessors/*/gateway"))
+	require.NoError(t, err)
+	type event struct{ Status, Received, Reference string }
+	history := clitest.RunJSONCommand[struct{ Events []event }](t, "ledger", "history", "--data", stores[0], getFixturePayee())
+	require.Subset(t, history.Events, []event{{"committed", "7", "invoice-1"}, {"committed", "10", "paid-2"}})
+}

@@ -1,0 +1,145 @@
+package cli
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/command/migrate"
+	"github.com/salvora/salvora/internal/legacy"
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/protocol"
+)
+
+func newLedgerCommand() *cobra.Command {
+	return NewCommandGroup("ledger", "Move a stopped network's ledger to a new genesis",
+		newExportCommand(), newImportCommand(), newStoredHistoryCommand())
+}
+
+func newExportCommand() *cobra.Command {
+	var (
+		genesisPath, outputPath string
+		minRootHeight           uint64
+		asJSON                  bool
+	)
+	command := &cobra.Command{
+		Use:   "export --genesis FILE --out FILE DATA_DIRECTORY...",
+		Short: "Verify a stopped network of any released format, and write its whole ledger to a file",
+		Long: `Verify a stopped network of any released format, and write its whole ledger to a file.
+
+Pass the data directories of its validators, or copies of them. One validator holds one
+shard, so they must include an up-to-date member of each committee. The newest root block
+is sure to be among them if they include over a third of the root committee. With fewer
+than all directories, --root-height is required.`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, dataDirectories []string) error {
+			if _, err := os.Lstat(outputPath); err == nil {
+				return fmt.Errorf("--out: %s: %w", outputPath, fs.ErrExist)
+			}
+			ledger, err := migrate.Export(command.Context(), genesisPath, dataDirectories)
+			if err != nil {
+				return err
+			}
+			source := ledger.GetSource()
+			if len(dataDirectories) < len(ledger.Validators) && !command.Flags().Changed("root-height") {
+				return fmt.Errorf("these %d of the %d data directories end at root height %d; pass --root-height with the highest one that any validator has reported",
+					len(dataDirectories), len(ledger.Validators), source.RootHeight)
+			}
+			if uint64(source.RootHeight) < minRootHeight {
+				return fmt.Errorf("the data directories end at root height %d, expected at least %d; add those of other validators", source.RootHeight, minRootHeight)
+			}
+			if err := ledger.WriteFile(storage.NewUnlockedDirectory(filepath.Dir(outputPath)), filepath.Base(outputPath)); err != nil {
+				return err
+			}
+			text := fmt.Sprintf("Exported %d accounts and %d validators at root height %d to %s", ledger.CountAccounts(), len(ledger.Validators), source.RootHeight, outputPath)
+			return printFields(command, map[string]any{
+				"network": source.Network, "root_height": source.RootHeight, "account_count": ledger.CountAccounts(), "supply": ledger.Supply,
+			}, text, asJSON)
+		},
+	}
+	command.Flags().StringVar(&genesisPath, "genesis", "", "genesis `file` of the stopped network")
+	command.Flags().StringVar(&outputPath, "out", "", "`file` to create")
+	command.Flags().Uint64Var(&minRootHeight, "root-height", 0, "fail unless the ledger reaches this root `height`")
+	AddJSONFlag(command, &asJSON)
+	RequireFlags(command, "genesis", "out")
+	return command
+}
+
+func newImportCommand() *cobra.Command {
+	var (
+		outputDirectory string
+		changes         migrate.Changes
+		asJSON          bool
+	)
+	command := &cobra.Command{
+		Use:   "import FILE --out DIR",
+		Short: "Write the genesis that continues an exported ledger; equal arguments give equal files",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			ledger, err := readExport(arguments[0])
+			if err != nil {
+				return err
+			}
+			created, err := migrate.Import(command.Context(), ledger, changes, outputDirectory)
+			if err != nil {
+				return err
+			}
+			return printNetwork(command, created, outputDirectory, asJSON)
+		},
+	}
+	command.Flags().StringVar(&outputDirectory, "out", "", "`directory` to create")
+	addChangeFlags(command, &changes)
+	AddJSONFlag(command, &asJSON)
+	RequireFlags(command, "out")
+	return command
+}
+
+func newStoredHistoryCommand() *cobra.Command {
+	var (
+		directory string
+		asJSON    bool
+	)
+	command := &cobra.Command{
+		Use:   "history --data DIR ADDRESS",
+		Short: "Print an account's transfers from the store of a gateway of format 1, newest first",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			address, err := protocol.ParseAddress(arguments[0])
+			if err != nil {
+				return err
+			}
+			page, err := readStoredHistory(directory, address)
+			if err != nil {
+				return err
+			}
+			return PrintResult(command, newPageResult(address, page), asJSON)
+		},
+	}
+	command.Flags().StringVar(&directory, "data", "", "the gateway's `directory`, such as D/predecessors/NETWORK/gateway")
+	AddJSONFlag(command, &asJSON)
+	RequireFlags(command, "data")
+	return command
+}
+
+func readStoredHistory(directory string, address protocol.Address) (*client.PaymentPage, error) {
+	stored, err := legacy.ReadHistory(directory, address)
+	page := new(client.PaymentPage)
+	for _, entry := range stored {
+		event := client.PaymentEvent{
+			Transfer: entry.Transfer, Status: client.StatusRejected, Timestamp: entry.Timestamp,
+			Shard: entry.Shard, Offset: protocol.NewTransferOffset(entry.Height, entry.Index),
+		}
+		if entry.IsCommitted {
+			event.Status, event.Received = client.StatusCommitted, entry.Transfer.SumPaymentsTo(address)
+			if entry.Transfer.Payer == address {
+				event.Sent = entry.Transfer.Total()
+			}
+		}
+		page.Events = append(page.Events, event)
+	}
+	return page, err
+}

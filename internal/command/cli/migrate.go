@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/salvora/salvora/internal/command/cluster"
+	"github.com/salvora/salvora/internal/command/migrate"
+	"github.com/salvora/salvora/internal/core/export"
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/protocol"
+)
+
+func addChangeFlags(command *cobra.Command, changes *migrate.Changes) {
+	command.Flags().IntVar(&changes.CommitteeCount, "committees", 0, "new number of committees (default: unchanged)")
+	command.Flags().DurationVar(&changes.EpochDuration, "epoch", 0, "new time between reshuffles (default: unchanged)")
+	addAmountFlag := func(name, usage string, amount **protocol.Amount) {
+		command.Flags().Func(name, usage, func(text string) error {
+			*amount = new(protocol.Amount)
+			return (*amount).UnmarshalText([]byte(text))
+		})
+	}
+	addAmountFlag("fee", "new `amount` charged for each payee (default: unchanged)", &changes.Fee)
+	addAmountFlag("account-price", "new `amount` that an account costs (default: unchanged)", &changes.AccountPrice)
+	command.PreRunE = func(*cobra.Command, []string) error { return checkPositiveFlags(command, "committees", "epoch") }
+}
+
+func readExport(path string) (*export.Ledger, error) {
+	return export.ReadFile(storage.NewReadOnlyDirectory(""), path)
+}
+
+func newMigrateCommand() *cobra.Command {
+	var (
+		directory, exportPath string
+		changes               migrate.Changes
+		asJSON                bool
+	)
+	command := &cobra.Command{
+		Use:   "migrate --dir D",
+		Short: "Convert a stopped cluster of any released format, so that \"cluster up\" continues it",
+		Long: `Convert a stopped cluster of any released format, so that "cluster up" continues it.
+
+The ledger continues under a new genesis and network id, and the old cluster moves to
+D/predecessors. A cluster of the current format changes only if a flag sets a new
+parameter. After an interruption, repeat the command.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			var exported *export.Ledger
+			if command.Flags().Changed("from") {
+				if exported, err = readExport(exportPath); err != nil {
+					return err
+				}
+			}
+			isMigrated, err := migrate.ConvertCluster(command.Context(), directory, exported, changes)
+			if err != nil {
+				return err
+			}
+			c, err := cluster.Open(directory)
+			if err != nil {
+				return err
+			}
+			text := fmt.Sprintf("Cluster %s has the current format; nothing was changed", directory)
+			if isMigrated {
+				old := c.Genesis.Predecessors[len(c.Genesis.Predecessors)-1]
+				text = fmt.Sprintf("Migrated cluster %s at root height %d to network %s. Its old files are in %s",
+					directory, old.RootHeight, c.Genesis.NetworkID(), cluster.GetPredecessorDirectory(directory, old.Network))
+			}
+			return printFields(command, map[string]any{"migrated": isMigrated, "network": c.Genesis.NetworkID(), "supply": c.Genesis.Supply}, text, asJSON)
+		},
+	}
+	command.Flags().StringVar(&directory, "dir", "", "cluster `directory`")
+	command.Flags().StringVar(&exportPath, "from", "", "`file` from \"salvora ledger export\", for a cluster on several machines")
+	addChangeFlags(command, &changes)
+	AddJSONFlag(command, &asJSON)
+	RequireFlags(command, "dir")
+	return command
+}

@@ -1,0 +1,84 @@
+package migrate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"reflect"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/salvora/salvora/internal/command/cluster"
+	"github.com/salvora/salvora/internal/core/export"
+	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/protocol"
+)
+
+// ConvertCluster makes the stopped cluster in directory one of the current format with changes, and reports
+// whether that needed a new network. exported is nil, or the ledger of a cluster that spans several machines.
+// After a crash, repeat the call.
+func ConvertCluster(ctx context.Context, directory string, exported *export.Ledger, changes Changes) (isReplaced bool, err error) {
+	replacement, err := cluster.BeginReplacement(ctx, directory)
+	if err != nil {
+		return false, err
+	}
+	defer replacement.Close()
+	old, err := openNetwork(filepath.Join(directory, genesis.FileName))
+	if err != nil || old.isUpToDate(exported, changes) {
+		return replacement.WasInterrupted, err
+	}
+	dataDirectories := cluster.ListDataDirectories(directory, len(old.founders))
+	unlock, err := lockDirectories(dataDirectories)
+	defer unlock()
+	if err != nil {
+		return false, err
+	}
+	if lock, err := pebble.LockDirectory(filepath.Join(directory, cluster.GatewayDirectoryName), vfs.Default); err == nil {
+		defer lock.Close()
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return false, fmt.Errorf("lock the gateway's store: %w; stop the gateway first", err)
+	}
+	switch {
+	case exported != nil:
+		err = old.checkExport(exported.GetSource(), dataDirectories)
+	case len(dataDirectories) < len(old.founders):
+		err = fmt.Errorf("%s holds only %d of the %d validators; run \"salvora ledger export\" on copies of all their data directories, "+
+			"and pass its file as --from on each machine", directory, len(dataDirectories), len(old.founders))
+	default:
+		exported, err = old.exportLedger(ctx, dataDirectories)
+	}
+	if err != nil {
+		return false, err
+	}
+	// A validator marks each later epoch beside its keys, so lost data directories cannot pass for a new network.
+	if markers, _ := fs.Glob(os.DirFS(directory), "validators/*/keys/*.epoch"); len(markers) > 0 && exported.GetSource().RootHeight == 0 {
+		return false, fmt.Errorf("no data directory holds a root block, but %s shows that the network has run; restore them", markers[0])
+	}
+	return true, replacement.ReplaceNetwork(old.founders, func(staging string) (*protocol.Genesis, error) {
+		return writeNetwork(ctx, exported, changes, staging)
+	})
+}
+
+func (n *network) isUpToDate(exported *export.Ledger, changes Changes) bool {
+	if n.current == nil || exported != nil && n.current.FindPredecessor(exported.GetSource().Network) == nil {
+		return false
+	}
+	shape := getShape(n.current.Parameters)
+	return reflect.DeepEqual(changes.applyTo(shape), shape)
+}
+
+// checkExport refuses the export of another network, or one after which this network has run.
+func (n *network) checkExport(source *protocol.Predecessor, dataDirectories []string) error {
+	if source.Network != n.id {
+		return fmt.Errorf("%w: the export is of network %s, expected %s", protocol.ErrWrongNetwork, source.Network, n.id)
+	}
+	height, err := n.ReadRootHeight(dataDirectories)
+	if err == nil && height > source.RootHeight {
+		err = fmt.Errorf("the export ends at root height %d, but this machine holds root height %d; export again", source.RootHeight, height)
+	}
+	return err
+}

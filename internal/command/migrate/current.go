@@ -1,0 +1,145 @@
+package migrate
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/salvora/salvora/internal/core/export"
+	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/parallel"
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/internal/schedule"
+	"github.com/salvora/salvora/internal/service/rootnode"
+	"github.com/salvora/salvora/internal/service/statesync"
+	"github.com/salvora/salvora/protocol"
+)
+
+// currentReader is the ledgerReader of the current format.
+type currentReader struct {
+	genesis   *protocol.Genesis
+	directory string // Holds the outcomes of the predecessors.
+}
+
+func openReadOnly(paths []string) (directories []storage.FS) {
+	for _, path := range paths {
+		directories = append(directories, storage.NewReadOnlyDirectory(path))
+	}
+	return directories
+}
+
+func (r currentReader) readRootState(dataDirectories []string) (*rootchain.State, error) {
+	root, err := rootnode.ReadLastState(schedule.NewGenesisState(r.genesis), openReadOnly(dataDirectories))
+	if err != nil {
+		return nil, fmt.Errorf("read the root chain: %w", err)
+	}
+	return root, nil
+}
+
+// ReadRootHeight implements ledgerReader.
+func (r currentReader) ReadRootHeight(dataDirectories []string) (protocol.RootHeight, error) {
+	root, err := r.readRootState(dataDirectories)
+	if err != nil {
+		return 0, err
+	}
+	return root.Height, nil
+}
+
+// ReadLedger implements ledgerReader.
+func (r currentReader) ReadLedger(ctx context.Context, stateDirectory string, dataDirectories []string) (*export.Source, error) {
+	root, err := r.readRootState(dataDirectories)
+	if err != nil {
+		return nil, err
+	}
+	source := &export.Source{
+		Manifest: r.buildManifest(root), Registry: listRegistry(root), Payouts: root.ListPendingPayouts(), Shards: make([]*export.Shard, len(root.Shards)),
+	}
+	for index := range r.genesis.Predecessors {
+		outcomes, err := genesis.ReadOutcomes(r.directory, &r.genesis.Predecessors[index])
+		if err != nil {
+			return nil, err
+		}
+		source.EarlierOutcomes = append(source.EarlierOutcomes, outcomes.Data)
+	}
+	return source, parallel.Run(ctx, len(root.Shards), func(index int) error {
+		shard := protocol.ShardID(index)
+		state, err := statesync.ReadState(ledger.NewConfig(r.genesis), root.GetHead(shard), openReadOnly(dataDirectories),
+			func() (*ledger.State, error) { return genesis.ReadState(stateDirectory, r.genesis, shard) })
+		if err == nil {
+			source.Shards[shard], err = exportShard(root, state)
+		}
+		if err != nil {
+			return fmt.Errorf("read shard %d: %w", shard, err)
+		}
+		return nil
+	})
+}
+
+func (r currentReader) buildManifest(root *rootchain.State) export.Manifest {
+	g, p := r.genesis, r.genesis.Parameters
+	return export.Manifest{
+		Timestamp:     root.Timestamp,
+		Shape:         getShape(p),
+		IsDevelopment: p.Development, DevelopmentAccountCount: g.DevelopmentAccountCount, Supply: g.Supply, RewardPool: root.RewardPool,
+		Predecessors: append(g.Predecessors, protocol.Predecessor{
+			Version: g.Version, Network: root.Network, RootHeight: root.Height, RootHash: root.BlockHash, FirstRoot: receipt.NewGenesisCheckpoint(g).Committee,
+		}),
+	}
+}
+
+func getShape(p protocol.Parameters) genesis.Shape {
+	return genesis.Shape{
+		CommitteeCount: p.ShardCount, EpochDuration: p.EpochDuration, RootInterval: p.RootInterval, Fee: p.Fee, Bond: p.Bond,
+		RootSize: p.RootSize, AccountPrice: &p.AccountPrice, HasProductionDefaults: p.ShortEpochDuration < p.EpochDuration,
+	}
+}
+
+func listRegistry(root *rootchain.State) (registry []export.Validator) {
+	for _, v := range root.Validators {
+		m := v.Membership
+		registry = append(registry, export.Validator{
+			ValidatorInfo: v.ValidatorInfo, Bond: m.Bond, Owed: m.Owed, IsBanned: v.Penalty.IsBanned,
+			IsAdmitted: m.Status != rootchain.Waiting || m.SeatEpoch > 0, IsLeaving: m.IsExitRequested || m.Status == rootchain.Exited,
+		})
+	}
+	return registry
+}
+
+func exportShard(root *rootchain.State, state *ledger.State) (*export.Shard, error) {
+	header := state.Header()
+	shard := &export.Shard{SlotVersion: uint64(header.Slots.Version)}
+	for slot, owner := range protocol.NewSlotTable(len(root.Shards)) {
+		shard.Slots[slot].Owner = owner
+	}
+	var reader ledger.ChunkReader
+	for index := range state.ChunkCount() {
+		chunk, err := ledger.DecodeChunk(header, state.EncodeChunk(index))
+		if err != nil {
+			return nil, err
+		}
+		addRecords(shard, &reader, chunk)
+		for credit := range chunk.Credits() {
+			if credit.Position >= root.GetHead(credit.Destination).Cursors[header.Shard] {
+				shard.Credits = append(shard.Credits, credit.Payment)
+			}
+		}
+	}
+	return shard, nil
+}
+
+func addRecords(shard *export.Shard, reader *ledger.ChunkReader, chunk *ledger.Chunk) {
+	for record := range reader.ReadRecords(chunk, protocol.TableSlots) {
+		parsed := protocol.ParseSlotRecord(record)
+		shard.Slots[parsed.Slot].Owner, shard.Slots[parsed.Slot].Watermark = parsed.Owner, parsed.Watermark
+	}
+	for record := range reader.ReadRecords(chunk, protocol.TableAccounts) {
+		slot := &shard.Slots[protocol.GetRecordSlot(record)]
+		slot.Accounts = append(slot.Accounts, record...)
+	}
+	for record := range reader.ReadRecords(chunk, protocol.TableReplay) {
+		slot, outcome := &shard.Slots[protocol.GetRecordSlot(record)], protocol.ParseReplayRecord(protocol.TransferKey{}, record)
+		slot.Outcomes = append(slot.Outcomes, genesis.NewOutcomeRecord(outcome.BodyHash, outcome.Result == protocol.ResultCommitted))
+	}
+}

@@ -1,0 +1,102 @@
+// Package migrate owns the move of a stopped network to a new genesis: the export of its ledger from any
+// released format, the import as the current format, and both together for a cluster.
+//
+// The new network has another id, so no old transfer or vote is valid on it. Its genesis lists the old
+// network as a protocol.Predecessor, from which old proofs verify and old transfers get their outcomes.
+// Export and import are deterministic, so operators can compare the network ids that they derive.
+package migrate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/salvora/salvora/internal/core/export"
+	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/legacy"
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/internal/service/node"
+	"github.com/salvora/salvora/protocol"
+)
+
+// ledgerReader reads the data directories of one format.
+type ledgerReader interface {
+	ReadRootHeight(dataDirectories []string) (protocol.RootHeight, error)
+	ReadLedger(ctx context.Context, stateDirectory string, dataDirectories []string) (*export.Source, error)
+}
+
+// network is a genesis of any released format.
+type network struct {
+	ledgerReader
+	id        protocol.NetworkID
+	founders  []protocol.ValidatorInfo
+	directory string            // Of the genesis file.
+	current   *protocol.Genesis // Nil for an old format.
+}
+
+func openNetwork(genesisPath string) (*network, error) {
+	directory := filepath.Dir(genesisPath)
+	current, err := protocol.ReadGenesis(genesisPath)
+	if err == nil {
+		return &network{currentReader{current, directory}, current.NetworkID(), current.Validators, directory, current}, nil
+	} else if !errors.Is(err, protocol.ErrOldFormat) {
+		return nil, err
+	}
+	old, err := legacy.ReadGenesis(genesisPath)
+	if err != nil {
+		return nil, err
+	}
+	return &network{old, old.Network, old.Validators, directory, nil}, nil
+}
+
+func (n *network) exportLedger(ctx context.Context, dataDirectories []string) (*export.Ledger, error) {
+	source, err := n.ReadLedger(ctx, filepath.Join(n.directory, genesis.StateDirectoryName), dataDirectories)
+	if err != nil {
+		return nil, err
+	}
+	return export.Build(source)
+}
+
+// Export returns the verified ledger of a stopped network from the data directories of its validators. It
+// holds every acknowledged transfer if they include those of over a third of the root committee.
+func Export(ctx context.Context, genesisPath string, dataDirectories []string) (*export.Ledger, error) {
+	source, err := openNetwork(genesisPath)
+	if err != nil {
+		return nil, err
+	}
+	for _, directory := range dataDirectories {
+		if _, err := os.Stat(filepath.Join(directory, "root")); err != nil {
+			return nil, fmt.Errorf("%s is not the data directory of a validator: %w", directory, err)
+		}
+	}
+	unlock, err := lockDirectories(dataDirectories)
+	defer unlock()
+	if err != nil {
+		return nil, err
+	}
+	return source.exportLedger(ctx, dataDirectories)
+}
+
+// lockDirectories keeps validators from running on those of paths that exist. Call unlock after an error too.
+func lockDirectories(paths []string) (unlock func(), err error) {
+	var locked []*storage.Directory
+	unlock = func() {
+		for _, directory := range locked {
+			_ = directory.Close() // The end of the process also releases it.
+		}
+	}
+	for _, path := range paths {
+		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		directory, err := node.LockDataDirectory(path)
+		if err != nil {
+			return unlock, fmt.Errorf("%w; stop the network first", err)
+		}
+		locked = append(locked, directory)
+	}
+	return unlock, nil
+}

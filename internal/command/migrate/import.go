@@ -1,0 +1,93 @@
+package migrate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/salvora/salvora/internal/core/export"
+	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Changes holds the parameters that an import replaces. The zero value keeps them all.
+type Changes struct {
+	CommitteeCount    int
+	EpochDuration     time.Duration
+	Fee, AccountPrice *protocol.Amount
+}
+
+func (c Changes) applyTo(shape genesis.Shape) genesis.Shape {
+	shape.CommitteeCount, shape.Fee = cmp.Or(c.CommitteeCount, shape.CommitteeCount), *cmp.Or(c.Fee, &shape.Fee)
+	shape.EpochDuration, shape.AccountPrice = cmp.Or(c.EpochDuration, shape.EpochDuration), cmp.Or(c.AccountPrice, shape.AccountPrice)
+	return shape
+}
+
+// Import creates directory with the public files of the network that continues source. The directory appears
+// only once its contents are durable and verified.
+func Import(ctx context.Context, source *export.Ledger, changes Changes, directory string) (*protocol.Genesis, error) {
+	if _, err := os.Lstat(directory); err == nil {
+		return nil, fmt.Errorf("%s: %w", directory, fs.ErrExist)
+	}
+	directory = filepath.Clean(directory)
+	staging, err := os.MkdirTemp(filepath.Dir(directory), filepath.Base(directory)+".*"+storage.TemporarySuffix)
+	if err != nil {
+		return nil, err
+	}
+	imported, err := writeNetwork(ctx, source, changes, staging)
+	if err == nil {
+		err = errors.Join(os.Chmod(staging, 0o755), storage.MovePath(staging, directory))
+	}
+	return imported, errors.Join(err, os.RemoveAll(staging))
+}
+
+func writeNetwork(ctx context.Context, source *export.Ledger, changes Changes, directory string) (*protocol.Genesis, error) {
+	shape := changes.applyTo(source.Shape)
+	shape.RootSize = min(shape.RootSize, len(source.Validators))
+	parameters := shape.GetParameters(len(source.Validators))
+	parameters.Development = source.IsDevelopment
+	built, err := genesis.Build(ctx, genesis.Specification{
+		Timestamp: source.Timestamp, Parameters: parameters, Validators: source.Validators, DevelopmentAccountCount: source.DevelopmentAccountCount,
+		Predecessors: source.Predecessors, RewardPool: source.RewardPool, AccountRecords: source.Accounts,
+	})
+	if err != nil {
+		return nil, err
+	}
+	for index, predecessor := range source.Predecessors {
+		if err := storage.WritePlainFile(filepath.Join(directory, genesis.GetOutcomesFileName(predecessor.Network)), source.Outcomes[index]); err != nil {
+			return nil, err
+		}
+	}
+	if err := built.WriteFiles(ctx, directory); err != nil {
+		return nil, err
+	}
+	return verifyNetwork(directory, source.Supply)
+}
+
+// verifyNetwork reads the written files back, as validators and clients will.
+func verifyNetwork(directory string, expectedSupply protocol.Amount) (*protocol.Genesis, error) {
+	written, err := protocol.ReadGenesis(filepath.Join(directory, genesis.FileName))
+	if err != nil {
+		return nil, err
+	}
+	if written.Supply != expectedSupply {
+		return nil, fmt.Errorf("the imported supply is %d, expected %d", written.Supply, expectedSupply)
+	}
+	for index := range written.Predecessors {
+		if _, err := genesis.ReadOutcomes(directory, &written.Predecessors[index]); err != nil {
+			return nil, err
+		}
+	}
+	for shard := range written.Shards {
+		if _, err := genesis.ReadState(filepath.Join(directory, genesis.StateDirectoryName), written, protocol.ShardID(shard)); err != nil {
+			return nil, err
+		}
+	}
+	return written, nil
+}

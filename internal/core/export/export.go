@@ -1,0 +1,151 @@
+// Package export owns the description of a stopped ledger that depends on no format of blocks or states: the
+// rules that settle everything in flight, the file that holds the result, and the genesis that continues it.
+package export
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Manifest is everything but the accounts and the outcomes.
+type Manifest struct {
+	Timestamp               protocol.Timestamp // Of the last root block.
+	Shape                   genesis.Shape
+	IsDevelopment           bool
+	DevelopmentAccountCount uint64
+	Supply, RewardPool      protocol.Amount
+	Validators              []protocol.ValidatorInfo // Each has one bond in the treasury.
+	Predecessors            []protocol.Predecessor   // The last one is the exported network.
+}
+
+// GetSource returns the exported network.
+func (m *Manifest) GetSource() *protocol.Predecessor { return &m.Predecessors[len(m.Predecessors)-1] }
+
+// Ledger is a stopped network in which every credit and payout has reached its account.
+type Ledger struct {
+	Manifest
+	Accounts [][]byte // By slot, the records of protocol.TableAccounts.
+	Outcomes [][]byte // By predecessor, the contents of its outcomes file.
+}
+
+// Validator is an entry of a stopped network's registry.
+type Validator struct {
+	protocol.ValidatorInfo
+	Bond, Owed protocol.Amount
+	// IsAdmitted is false while it waits for its first seat. A migration must not bypass that limit (S13).
+	IsAdmitted, IsLeaving, IsBanned bool
+}
+
+// Slot is what one shard holds of a slot. During a move, a shard that is not the owner may hold a copy.
+type Slot struct {
+	Owner     protocol.ShardID
+	Watermark protocol.Timestamp
+	Accounts  []byte
+	Outcomes  []genesis.OutcomeRecord
+}
+
+// Shard is the verified state after a shard's last block.
+type Shard struct {
+	SlotVersion uint64
+	Slots       [protocol.SlotCount]Slot
+	Credits     []protocol.Payment // Those of its outboxes that their destinations have not applied.
+}
+
+// Source is a stopped network at one root height.
+type Source struct {
+	Manifest        // Without Validators, and without the outcome fields of the last predecessor.
+	Registry        []Validator
+	Payouts         []protocol.Payment // Queued ones, and refunds of the unclaimed deposits.
+	Shards          []*Shard
+	EarlierOutcomes [][]byte
+}
+
+// Build settles source, which it consumes, and checks that the result holds exactly the supply.
+func Build(source *Source) (*Ledger, error) {
+	l := &Ledger{Manifest: source.Manifest, Accounts: make([][]byte, protocol.SlotCount)}
+	credits := append(l.settleRegistry(source.Registry), source.Payouts...)
+	authority := source.Shards[0]
+	for _, shard := range source.Shards {
+		if credits = append(credits, shard.Credits...); shard.SlotVersion > authority.SlotVersion {
+			authority = shard
+		}
+	}
+	var outcomes []genesis.OutcomeRecord
+	predecessor := l.GetSource()
+	for slot := range l.Accounts {
+		owned := &source.Shards[authority.Slots[slot].Owner].Slots[slot]
+		l.Accounts[slot], outcomes = owned.Accounts, append(outcomes, owned.Outcomes...)
+		predecessor.Watermark = max(predecessor.Watermark, owned.Watermark)
+	}
+	l.applyCredits(credits)
+	data := genesis.EncodeOutcomes(outcomes)
+	l.Outcomes, predecessor.OutcomesHash = append(source.EarlierOutcomes, data), genesis.HashOutcomes(data)
+	return l, l.checkSupply()
+}
+
+// settleRegistry selects the validators that continue, and returns the payouts of what the treasury owes.
+func (l *Ledger) settleRegistry(registry []Validator) (payouts []protocol.Payment) {
+	for _, v := range registry {
+		switch {
+		case v.IsBanned:
+			l.RewardPool += v.Bond
+		case v.IsLeaving || !v.IsAdmitted:
+			v.Owed += v.Bond
+		default:
+			l.Validators = append(l.Validators, v.ValidatorInfo)
+		}
+		if v.Owed > 0 {
+			payouts = append(payouts, protocol.Payment{Payee: v.Identity, Amount: v.Owed})
+		}
+	}
+	return payouts
+}
+
+func getRecordSize() int { return protocol.TableAccounts.GetLayout().RecordSize }
+
+func (l *Ledger) applyCredits(credits []protocol.Payment) {
+	sums := make(map[protocol.AccountKey]protocol.Amount)
+	for _, credit := range credits {
+		sums[credit.Payee.AccountKey()] += credit.Amount
+	}
+	for _, records := range l.Accounts {
+		for record := range slices.Chunk(records, getRecordSize()) {
+			if key, balance := protocol.ParseAccountRecord(record); sums[key] > 0 {
+				protocol.AppendAccountRecord(record[:0], key, balance+sums[key])
+				delete(sums, key)
+			}
+		}
+	}
+	for _, credit := range credits { // The others create their accounts.
+		if key := credit.Payee.AccountKey(); sums[key] > 0 {
+			l.Accounts[key.Slot()] = protocol.AppendAccountRecord(l.Accounts[key.Slot()], key, sums[key])
+			delete(sums, key)
+		}
+	}
+}
+
+// checkSupply leaves overflows to genesis.Build.
+func (l *Ledger) checkSupply() error {
+	sum := protocol.Amount(len(l.Validators))*l.Shape.Bond + l.RewardPool
+	for _, records := range l.Accounts {
+		for record := range slices.Chunk(records, getRecordSize()) {
+			_, balance := protocol.ParseAccountRecord(record)
+			sum += balance
+		}
+	}
+	if sum != l.Supply {
+		return fmt.Errorf("accounts, bonds and fees sum to %d, expected the supply of %d", sum, l.Supply)
+	}
+	return nil
+}
+
+// CountAccounts returns the number of accounts.
+func (l *Ledger) CountAccounts() (count int) {
+	for _, records := range l.Accounts {
+		count += len(records) / getRecordSize()
+	}
+	return count
+}

@@ -1,0 +1,188 @@
+package legacy
+
+import (
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	blsKeySize       = 96
+	blsSignatureSize = 48
+	networkIDSize    = 16
+)
+
+// Kinds of root block.
+const (
+	kindClosing = 1
+	kindFiller  = 2
+)
+
+type shardHeader struct {
+	hash, parent, outcomeRoot, stateRoot protocol.Hash
+	shard, height, timestamp             uint64
+	payoutCursor, slotVersion            uint64
+	fees                                 protocol.Amount
+	sent, cursors                        []uint64
+	depositors                           []protocol.Address
+}
+
+func readShardHeader(r *reader) *shardHeader {
+	h, start := new(shardHeader), r.data
+	r.readFixed(networkIDSize)
+	h.shard = r.readUint()
+	r.skipFields("uu") // Epoch and term.
+	h.height, h.parent = r.readUint(), r.readHash()
+	r.skipFields("u") // Root height.
+	h.timestamp = r.readUint()
+	r.skipFields("u huu") // Closing flag and payload.
+	h.outcomeRoot, h.stateRoot = r.readHash(), r.readHash()
+	r.skipFields("h") // Outbox root.
+	h.fees, h.sent, h.cursors = r.readAmount(), readList(r, (*reader).readUint), readList(r, (*reader).readUint)
+	h.depositors = readList(r, (*reader).readAddress)
+	r.skipFields("uu") // Sums of deposits and payouts.
+	h.payoutCursor, h.slotVersion = r.readUint(), r.readUint()
+	const importSealed = 2
+	if r.skipFields("u"); r.readUint() == importSealed {
+		r.skipFields("h")
+	}
+	r.skipFields("[uh] [uuu] uuuuuu [uuh]") // Exports, slot loads, load report and early sources.
+	h.hash = crypto.Sum(crypto.DomainShardHeader, r.getConsumed(start))
+	return h
+}
+
+// batch is the credits of one block for one destination.
+type batch struct {
+	credits []protocol.Payment
+	hash    protocol.Hash
+}
+
+func readBatch(r *reader) batch {
+	start := r.data
+	credits := readList(r, readPayment)
+	return batch{credits, crypto.Sum(crypto.DomainCreditBatch, r.getConsumed(start))}
+}
+
+func readPayment(r *reader) protocol.Payment {
+	return protocol.Payment{Payee: r.readAddress(), Amount: r.readAmount()}
+}
+
+func readTransfer(r *reader) *protocol.Transfer {
+	r.readVersion()
+	return readTransferFields(r, protocol.NetworkID(r.readFixed(networkIDSize)))
+}
+
+func readTransferFields(r *reader, network protocol.NetworkID) *protocol.Transfer {
+	return &protocol.Transfer{
+		Network: network, Payer: r.readAddress(), ID: protocol.TransferID(r.readFixed(16)), ValidUntil: protocol.Timestamp(r.readUint()),
+		Reference: r.readBytes(), Payments: readList(r, readPayment), Signature: [64]byte(r.readFixed(64)),
+	}
+}
+
+type delivery struct {
+	source  int
+	batches []batch
+}
+
+type slotChange struct {
+	slots []int
+	owner uint64
+}
+
+type shardBody struct {
+	deliveries   []delivery
+	transfers    []*protocol.Transfer
+	results      []uint64
+	acknowledged []uint64
+	payouts      []protocol.Payment
+	slotChanges  []slotChange
+	frozenSlots  []int
+	imported     [tableCount][]byte
+}
+
+func readSlot(r *reader) int { return r.readIndex(slotCount) }
+
+func readShardBody(r *reader, shardCount int) *shardBody {
+	b := new(shardBody)
+	for range r.readElements() {
+		source := r.readIndex(shardCount)
+		r.skipFields("uu") // Height and start.
+		b.deliveries = append(b.deliveries, delivery{source, readList(r, readBatch)})
+		r.skipFields("[h] uu[h]") // Proof.
+	}
+	for index := range r.readElements() {
+		if index == 0 {
+			b.transfers = append(b.transfers, readTransfer(r))
+		} else {
+			b.transfers = append(b.transfers, readTransferFields(r, b.transfers[0].Network))
+		}
+	}
+	b.results, b.acknowledged, b.payouts = readList(r, (*reader).readUint), readList(r, (*reader).readUint), readList(r, readPayment)
+	if len(b.results) != len(b.transfers) || len(b.acknowledged) != shardCount {
+		r.failf("a block has %d transfers, %d results and %d acknowledgments", len(b.transfers), len(b.results), len(b.acknowledged))
+	}
+	for range r.readElements() {
+		slots := readList(r, readSlot)
+		r.skipFields("u") // Destination.
+		b.slotChanges = append(b.slotChanges, slotChange{slots, uint64(r.readIndex(shardCount))})
+	}
+	for range r.readElements() {
+		b.frozenSlots = append(b.frozenSlots, readList(r, readSlot)...)
+		r.skipFields("u") // Destination.
+	}
+	for range r.readElements() {
+		r.skipFields("uu[u]") // The move.
+		for table := range b.imported {
+			if b.imported[table] = r.readBytes(); len(b.imported[table])%getLayout(table).RecordSize != 0 {
+				r.failf("an import into table %d has a partial record", table)
+			}
+		}
+	}
+	return b
+}
+
+type rootHeader struct {
+	hash, parent, bodyHash, headersRoot, nextCommittee, stateHash protocol.Hash
+	epoch, view, height, timestamp, kind                          uint64
+}
+
+func readRootHeader(r *reader) (h rootHeader) {
+	start := r.data
+	r.readFixed(networkIDSize)
+	h.epoch, h.view, h.height, h.parent = r.readUint(), r.readUint(), r.readUint(), r.readHash()
+	r.skipFields("u") // Parent view.
+	h.timestamp, h.kind = r.readUint(), r.readUint()
+	h.bodyHash, h.headersRoot, h.nextCommittee, h.stateHash = r.readHash(), r.readHash(), r.readHash(), r.readHash()
+	h.hash = crypto.Sum(crypto.DomainRootHeader, r.getConsumed(start))
+	return h
+}
+
+type operation struct {
+	kind    uint64
+	payload []byte
+}
+
+type rootBlock struct {
+	rootHeader
+	headers    []*shardHeader
+	operations []operation
+}
+
+func readRootBody(r *reader, header rootHeader) *rootBlock {
+	b, start := &rootBlock{rootHeader: header}, r.data
+	for range r.readElements() {
+		b.headers = append(b.headers, readShardHeader(r))
+		if signers := r.readBytes(); len(signers) > 0 {
+			r.skipFields("s")
+		}
+	}
+	r.skipFields("[uubs] [uuuuh bs [u] s] [uubs] [s]") // Timeouts, vote reports, ready certificates and seed.
+	for range r.readElements() {
+		r.skipFields("uu") // Sender and epoch.
+		b.operations = append(b.operations, operation{r.readUint(), r.readBytes()})
+		r.skipFields("hh") // Signature.
+	}
+	if hash := crypto.Sum(crypto.DomainRootBody, r.getConsumed(start)); hash != header.bodyHash && header.kind != kindFiller {
+		r.failf("root block %d has body hash %s, expected %s", header.height, hash, header.bodyHash)
+	}
+	return b
+}

@@ -1,0 +1,77 @@
+// Package legacytest holds directories that release v0.1.0 wrote. testdata/generate describes their contents.
+// In both, cluster is a network of 6 validators in 2 committees that was killed under load:
+//
+//   - "load" has fees, bonds and several epochs. It also holds a gateway store, a proof, a checkpoint, and the
+//     records of finished and interrupted payments and payouts from account 0 to account 1.
+//   - "move" is in epoch 0 and in the middle of a slot move.
+package legacytest
+
+import (
+	"archive/tar"
+	"crypto/sha256"
+	"embed"
+	"encoding/json"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/protocol"
+)
+
+//go:embed testdata/*.tar.zst
+var archives embed.FS
+
+// Extract returns a temporary directory with the contents of the named fixture.
+func Extract(t testing.TB, name string) string {
+	t.Helper()
+	file, err := archives.Open("testdata/" + name + ".tar.zst")
+	require.NoError(t, err)
+	decompressed, err := zstd.NewReader(file)
+	require.NoError(t, err)
+	defer decompressed.Close()
+	directory, archive := t.TempDir(), tar.NewReader(decompressed)
+	for entry, err := archive.Next(); err != io.EOF; entry, err = archive.Next() {
+		require.NoError(t, err)
+		path := filepath.Join(directory, entry.Name)
+		if entry.Typeflag == tar.TypeDir {
+			require.NoError(t, os.MkdirAll(path, 0o700))
+			continue
+		}
+		data, err := io.ReadAll(archive)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, data, 0o600))
+	}
+	return directory
+}
+
+// SentTransfer is a transfer of the load, without its signature.
+type SentTransfer struct {
+	Transfer       *protocol.Transfer
+	IsAcknowledged bool // Its client saw it committed.
+}
+
+// ReadTransfers returns the load of the fixture in directory. It uses neither account 0 nor account 1.
+func ReadTransfers(t testing.TB, directory string) (sent []SentTransfer) {
+	t.Helper()
+	data, err := os.ReadFile(filepath.Join(directory, "transfers.json"))
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(data, &sent))
+	return sent
+}
+
+// HashFiles returns the hash of each file under directory. It omits empty files, which are locks and markers.
+func HashFiles(t testing.TB, directory string) map[string]protocol.Hash {
+	hashes := map[string]protocol.Hash{}
+	require.NoError(t, fs.WalkDir(os.DirFS(directory), ".", func(path string, _ fs.DirEntry, err error) error {
+		if data, _ := os.ReadFile(filepath.Join(directory, path)); len(data) > 0 {
+			hashes[path] = sha256.Sum256(data)
+		}
+		return err
+	}))
+	return hashes
+}

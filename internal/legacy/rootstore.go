@@ -1,0 +1,172 @@
+package legacy
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/protocol"
+)
+
+// rootStore is the union of what some validators hold of the root chain.
+type rootStore struct {
+	genesis      *Genesis
+	light        *lightClient
+	blocks       map[protocol.Hash]*rootBlock
+	states       map[protocol.Hash][]byte // The encoded states that open epochs, by their own hash.
+	certificates map[certificate]string   // Unverified, each with a directory that holds it.
+	directory    string                   // The one that is being read.
+	readErr      error                    // As in shardStore.
+}
+
+// readRootState returns the state after the notarized root block of the highest view. A validator announced a
+// final block before it stored it, so only the vote logs are sure to hold every acknowledged block. Each
+// notarized block extends all final blocks of earlier views, and holds only headers that a shard quorum stored.
+func readRootState(genesis *Genesis, dataDirectories []string) (*rootState, error) {
+	s := &rootStore{
+		genesis: genesis, light: newLightClient(genesis.Network, 0, genesis.DrawFirstRoot()),
+		blocks: map[protocol.Hash]*rootBlock{}, states: map[protocol.Hash][]byte{}, certificates: map[certificate]string{},
+	}
+	for _, directory := range dataDirectories {
+		filesystem := storage.NewReadOnlyDirectory(directory)
+		s.directory = directory
+		if err := cmp.Or(
+			storage.ScanLog(filesystem, "root/transitions", s.addTransition), s.addCheckpoints(directory),
+			storage.ScanLog(filesystem, "root/blocks", decodeEach(s.readFinalBlock)), storage.ScanLog(filesystem, "simplex", s.addVoteRecord),
+		); err != nil {
+			s.readErr = cmp.Or(s.readErr, fmt.Errorf("%s: %w", directory, err))
+		}
+	}
+	result, err := s.replayChain()
+	if err != nil || result.last.height == 0 {
+		return result, errors.Join(err, s.readErr)
+	}
+	return result, nil
+}
+
+func decodeEach(read func(*reader) *rootBlock) func(uint64, []byte) error {
+	return func(_ uint64, data []byte) error {
+		_, err := decodeVersioned(data, read)
+		return err
+	}
+}
+
+func (s *rootStore) addTransition(epoch uint64, data []byte) error {
+	if epoch != s.light.epoch {
+		return nil
+	}
+	stored, err := decodeVersioned(data, readTransition)
+	// Members ascend, and the record omits the keys that the genesis lists.
+	var keys []crypto.BLSPublicKey
+	for _, id := range stored.next.Members {
+		if int(id) < len(s.genesis.Validators) {
+			keys = append(keys, s.genesis.Validators[id].VotingKey)
+		}
+	}
+	stored.next.Keys, s.certificates[stored.certificate] = append(keys, stored.next.Keys...), s.directory
+	if err != nil {
+		return err
+	}
+	return s.light.applyTransition(stored)
+}
+
+func (s *rootStore) readBlock(r *reader, header rootHeader) *rootBlock {
+	block := readRootBody(r, header)
+	if r.err == nil {
+		s.blocks[header.hash] = block
+	}
+	return block
+}
+
+func (s *rootStore) readFinalBlock(r *reader) *rootBlock {
+	proof := readRootProof(r)
+	s.certificates[proof.certificate] = s.directory
+	return s.readBlock(r, proof.header)
+}
+
+func (s *rootStore) addCheckpoints(directory string) error {
+	file, err := openChunkFile(filepath.Join(directory, "root", "checkpoint"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	for index := range file.Count() {
+		data, readErr := file.Read(index)
+		encoded, decodeErr := decodeVersioned(data, func(r *reader) []byte {
+			s.readFinalBlock(r)
+			return r.readBytes()
+		})
+		s.states[crypto.Sum(crypto.DomainRootState, encoded)], err = encoded, cmp.Or(err, readErr, decodeErr)
+	}
+	return err
+}
+
+func (s *rootStore) addVoteRecord(key uint64, data []byte) error {
+	const viewBits = 32
+	readVote := func(r *reader) certificate {
+		vote := certificate{epoch: key >> viewBits, kind: r.readUint(), view: r.readUint()}
+		if vote.kind != voteNullify {
+			vote.blockHash = r.readHash()
+		}
+		return vote
+	}
+	_, err := decodeVersioned(data, func(r *reader) []*rootBlock {
+		readList(r, readVote)
+		for range r.readElements() {
+			vote := readVote(r)
+			if vote.readSignature(r); vote.kind == voteNotarize || vote.kind == voteFinalize {
+				s.certificates[vote] = s.directory
+			}
+		}
+		return readList(r, func(r *reader) *rootBlock { return s.readBlock(r, readRootHeader(r)) })
+	})
+	return err
+}
+
+func (s *rootStore) replayChain() (*rootState, error) {
+	if len(s.certificates) == 0 {
+		return newRootState(s.genesis), nil
+	}
+	highest := slices.MaxFunc(slices.Collect(maps.Keys(s.certificates)), func(a, b certificate) int {
+		return cmp.Or(cmp.Compare(a.epoch, b.epoch), cmp.Compare(a.view, b.view))
+	})
+	// Falling back to a lower certificate could drop acknowledged transfers.
+	if err := s.light.verifyCertificate(highest); err != nil {
+		return nil, fmt.Errorf("%s: %w; omit that directory if it is forged, or else let release v0.1.0 run for a few seconds", s.certificates[highest], err)
+	}
+	return s.replayTo(highest.blockHash)
+}
+
+// replayTo starts from the newest stored state that an ancestor commits to, or else from the genesis.
+func (s *rootStore) replayTo(hash protocol.Hash) (result *rootState, err error) {
+	var descendants []*rootBlock
+	for result == nil {
+		block := s.blocks[hash]
+		switch {
+		case block == nil:
+			return nil, fmt.Errorf("no data directory holds root block %s", hash)
+		case block.kind == kindClosing && s.states[block.stateHash] != nil:
+			result, err = decodeVersioned(s.states[block.stateHash], func(r *reader) *rootState { return readOpeningState(r, s.genesis) })
+			result.last = block.rootHeader
+		case block.kind != kindFiller:
+			if descendants = append(descendants, block); block.height == 1 {
+				result = newRootState(s.genesis)
+			}
+		}
+		hash = block.parent
+	}
+	for _, block := range slices.Backward(descendants) {
+		if err == nil {
+			err = result.applyBlock(block)
+		}
+	}
+	return result, err
+}

@@ -1,0 +1,142 @@
+package rootnode
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/protocol"
+)
+
+// offlineChain is the union of what some stopped validators hold of the root chain.
+type offlineChain struct {
+	genesis    *rootchain.State
+	committees []*protocol.Committee // Verified, by epoch.
+	blocks     map[protocol.Hash]*protocol.RootBlock
+	states     map[protocol.Hash]*rootchain.State // By block hash.
+
+	highestEpoch       protocol.Epoch
+	highestCertificate *simplex.Certificate // Unverified.
+}
+
+// ReadLastState returns the state after the notarized block of the highest view in the data directories of a
+// stopped network, verified from genesis. It writes nothing.
+//
+// A final block is announced before it is stored, so only the vote logs are sure to hold every acknowledged
+// one. A notarized block extends all final blocks of earlier views (S5).
+func ReadLastState(genesis *rootchain.State, directories []storage.FS) (*rootchain.State, error) {
+	c := &offlineChain{
+		genesis: genesis, committees: []*protocol.Committee{genesis.Assignment.Root},
+		blocks: map[protocol.Hash]*protocol.RootBlock{}, states: map[protocol.Hash]*rootchain.State{genesis.BlockHash: genesis},
+	}
+	var readErr error // An unreadable file matters only if no other copy replaces it.
+	for _, directory := range directories {
+		readErr = cmp.Or(readErr,
+			storage.ScanLog(directory, transitionDirectory, c.addTransition), c.addCheckpoints(directory),
+			storage.ScanLog(directory, blockDirectory, c.addFinalBlock), simplex.ScanVoteLog(directory, c.addBlock, c.addCertificate))
+	}
+	if c.highestCertificate == nil {
+		return genesis, readErr
+	}
+	state, err := c.replayChain()
+	if err != nil {
+		return nil, errors.Join(err, readErr)
+	}
+	return state, nil
+}
+
+func (c *offlineChain) addCertificate(epoch protocol.Epoch, certificate *simplex.Certificate) {
+	if c.highestCertificate == nil || cmp.Or(cmp.Compare(epoch, c.highestEpoch), cmp.Compare(certificate.Statement.View, c.highestCertificate.Statement.View)) > 0 {
+		c.highestEpoch, c.highestCertificate = epoch, certificate
+	}
+}
+
+func (c *offlineChain) addProof(proof *protocol.RootProof) {
+	last := proof.Header
+	if count := len(proof.Descendants); count > 0 {
+		last = proof.Descendants[count-1]
+	}
+	statement := simplex.Statement{Kind: protocol.RootFinalize, View: last.View, Hash: last.Hash()}
+	c.addCertificate(last.Epoch, &simplex.Certificate{Statement: statement, Votes: proof.Certificate})
+}
+
+func (c *offlineChain) addBlock(block *protocol.RootBlock) {
+	if block.Header.Kind == protocol.RootFiller || block.Body.Hash() == block.Header.BodyHash {
+		c.blocks[block.Header.Hash()] = block
+	}
+}
+
+func (c *offlineChain) addFinalBlock(_ uint64, data []byte) error {
+	var block FinalBlock
+	if err := codec.Decode(data, diskRecord{&block}); err != nil {
+		return err
+	}
+	c.addBlock(block.getBlock())
+	c.addProof(block.Proof)
+	return nil
+}
+
+func (c *offlineChain) addTransition(epoch uint64, data []byte) error {
+	if epoch != uint64(len(c.committees)-1) {
+		return nil
+	}
+	transition, err := decodeTransition(data, c.genesis)
+	if err == nil {
+		err = transition.Verify(crypto.NewBLS(), c.genesis.Network, c.committees[epoch])
+	}
+	if err == nil {
+		c.committees = append(c.committees, &transition.Next)
+		c.addProof(&transition.Proof)
+	}
+	return err
+}
+
+func (c *offlineChain) addCheckpoints(directory storage.FS) error {
+	stored := &store{fs: directory, head: finalState{state: c.genesis}}
+	err := stored.loadCheckpoint()
+	for _, opening := range []finalState{stored.previous, stored.head} {
+		if opening.block != nil {
+			c.states[opening.state.BlockHash] = opening.state
+			c.addProof(opening.block.Proof)
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func (c *offlineChain) replayChain() (state *rootchain.State, err error) {
+	if int(c.highestEpoch) >= len(c.committees) {
+		return nil, fmt.Errorf("no data directory proves the root committee of epoch %d", c.highestEpoch)
+	}
+	committee, statement := c.committees[c.highestEpoch], c.highestCertificate.Statement
+	message := statement.GetMessage(c.genesis.Network, c.highestEpoch)
+	// Falling back to a lower certificate could drop acknowledged transfers.
+	if err := committee.VerifyCertificate(crypto.NewBLS(), message, &c.highestCertificate.Votes, protocol.RootQuorum(committee.Size())); err != nil {
+		return nil, fmt.Errorf("epoch %d, view %d: %w", c.highestEpoch, statement.View, err)
+	}
+	var descendants []*protocol.RootBlock
+	hash := statement.Hash
+	for ; c.states[hash] == nil; hash = c.blocks[hash].Header.Parent {
+		if block := c.blocks[hash]; block == nil {
+			return nil, fmt.Errorf("no data directory holds root block %s", hash)
+		} else if block.Header.Kind != protocol.RootFiller {
+			descendants = append(descendants, block)
+		}
+	}
+	state = c.states[hash]
+	for _, block := range slices.Backward(descendants) {
+		if state, err = state.Apply(block); err != nil {
+			return nil, err
+		}
+	}
+	return state, nil
+}
