@@ -25,10 +25,15 @@ func (c *Client) GetSegmentBefore(ctx context.Context, child *protocol.ShardHead
 	return c.fetchSegment(ctx, newParentRequest(child))
 }
 
+// GetSegment is GetSegmentBefore for any query.
+func (c *Client) GetSegment(ctx context.Context, query protocol.SegmentQuery) (*protocol.Segment, error) {
+	return c.fetchSegment(ctx, segmentRequest{SegmentQuery: query})
+}
+
 // segmentRequest selects a segment.
 type segmentRequest struct {
 	protocol.SegmentQuery
-	hash protocol.Hash // Of the block at Height, unless that is 0.
+	hash protocol.Hash // Of the block at Height; zero if it is unknown.
 }
 
 func newParentRequest(child *protocol.ShardHeader) segmentRequest {
@@ -37,7 +42,7 @@ func newParentRequest(child *protocol.ShardHeader) segmentRequest {
 
 func (r segmentRequest) matchesSegment(segment *protocol.Segment) bool {
 	heights := segment.GetRange()
-	return r.MatchesRange(heights) && (r.Height == 0 || segment.Blocks[r.Height-heights.FirstHeight].Header.Hash() == r.hash)
+	return r.MatchesRange(heights) && (r.hash == protocol.Hash{} || segment.Blocks[r.Height-heights.FirstHeight].Header.Hash() == r.hash)
 }
 
 func (c *Client) fetchSegment(ctx context.Context, request segmentRequest) (segment *protocol.Segment, err error) {

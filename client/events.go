@@ -19,16 +19,30 @@ type PaymentEvent struct {
 	Status Status
 	// Received and Sent are the account's credit and debit, without fees. Both are 0 for a rejection.
 	Received, Sent protocol.Amount
+	// Fee and AccountPrice are what the account also paid, if it is the payer. A rejection costs the fee.
+	Fee, AccountPrice protocol.Amount
 	// Shard and Offset identify the event.
 	Shard     protocol.ShardID
 	Offset    protocol.TransferOffset
 	Timestamp protocol.Timestamp // Block time.
 }
 
-// PaymentPage is a part of a history or feed.
+// PayoutEvent is a verified credit from the treasury: a validator's reward, or a returned bond.
+type PayoutEvent struct {
+	Amount protocol.Amount
+	// Shard and Offset identify the event.
+	Shard     protocol.ShardID
+	Offset    protocol.TransferOffset
+	Timestamp protocol.Timestamp // Block time.
+}
+
+// PaymentPage is a part of a history or feed. The pages of a whole history hold every change of the balance.
 type PaymentPage struct {
-	Events []PaymentEvent
-	Cursor protocol.FeedCursor // Continues beyond Events. It must not be modified.
+	Events  []PaymentEvent
+	Payouts []PayoutEvent
+	// OpeningBalance is the balance at genesis. It is set on the last page of a history, if the gateway has the genesis state.
+	OpeningBalance *protocol.Amount
+	Cursor         protocol.FeedCursor // Continues beyond Events. It must not be modified.
 }
 
 // pageVerifier checks one page. It takes only an event's index from outside the proofs.
@@ -45,18 +59,19 @@ func newPageVerifier(gateway *Gateway, address protocol.Address, cursor protocol
 	return &pageVerifier{gateway: gateway, address: address, isDescending: isDescending, cursor: slices.Clone(cursor)}
 }
 
-func (v *pageVerifier) verifyPage(ctx context.Context, messages []*salvorav1.PaymentEvent, nextCursor string) (_ *PaymentPage, err error) {
-	page := &PaymentPage{Events: make([]PaymentEvent, len(messages))}
-	for index, message := range messages {
-		if index == 0 || len(message.GetBlockProof()) > 0 {
-			v.header, err = v.verifyBlock(ctx, message.GetBlockProof())
-		}
-		if err == nil {
-			page.Events[index], err = v.verifyEvent(message)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("event %d: %w", index, err)
-		}
+// pageMessage is the common part of GetHistoryResponse and WatchPaymentsResponse.
+type pageMessage interface {
+	GetEvents() []*salvorav1.PaymentEvent
+	GetPayouts() []*salvorav1.PayoutEvent
+}
+
+func (v *pageVerifier) verifyPage(ctx context.Context, response pageMessage, nextCursor string) (_ *PaymentPage, err error) {
+	page, payouts := new(PaymentPage), newPageVerifier(v.gateway, v.address, v.cursor, v.isDescending)
+	if page.Events, err = verifyEach(ctx, v, response.GetEvents(), v.verifyEvent); err != nil {
+		return nil, err
+	}
+	if page.Payouts, err = verifyEach(ctx, payouts, response.GetPayouts(), payouts.verifyPayout); err != nil {
+		return nil, err
 	}
 	if v.isDescending && nextCursor == "" {
 		return page, nil
@@ -64,7 +79,25 @@ func (v *pageVerifier) verifyPage(ctx context.Context, messages []*salvorav1.Pay
 	if page.Cursor, err = protocol.ParseFeedCursor(nextCursor, len(v.cursor)); err != nil {
 		return nil, err
 	}
-	return page, v.checkNextCursor(page.Cursor)
+	return page, cmp.Or(v.checkNextCursor(page.Cursor), payouts.checkNextCursor(page.Cursor))
+}
+
+func verifyEach[Message interface{ GetBlockProof() []byte }, Event any](
+	ctx context.Context, v *pageVerifier, messages []Message, verify func(Message) (Event, error),
+) (_ []Event, err error) {
+	events := make([]Event, len(messages))
+	for index, message := range messages {
+		if index == 0 || len(message.GetBlockProof()) > 0 {
+			v.header, err = v.verifyBlock(ctx, message.GetBlockProof())
+		}
+		if err == nil {
+			events[index], err = verify(message)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("event %d: %w", index, err)
+		}
+	}
+	return events, nil
 }
 
 func (v *pageVerifier) checkNextCursor(next protocol.FeedCursor) error {
@@ -116,16 +149,60 @@ func (v *pageVerifier) verifyEvent(message *salvorav1.PaymentEvent) (PaymentEven
 			event.Sent = transfer.Total()
 		}
 	}
-	return event, v.advanceCursor(&event)
+	if parameters := &v.gateway.client.genesis.Parameters; transfer.Payer == v.address {
+		event.Fee = parameters.Fee * protocol.Amount(len(transfer.Payments))
+		if len(message.GetBodyProof()) > 0 {
+			body, err := v.verifyBody(message.GetBodyProof())
+			if err != nil {
+				return PaymentEvent{}, err
+			}
+			event.AccountPrice = parameters.AccountPrice * protocol.Amount(body.CountNewPayees(index))
+		}
+	}
+	return event, v.advanceCursor(event.Offset)
+}
+
+func (v *pageVerifier) verifyPayout(message *salvorav1.PayoutEvent) (PayoutEvent, error) {
+	body, err := v.verifyBody(message.GetBodyProof())
+	if err != nil {
+		return PayoutEvent{}, err
+	}
+	index := message.GetIndex()
+	if index >= uint32(len(body.Payouts)) || body.Payouts[index].Payee != v.address {
+		return PayoutEvent{}, fmt.Errorf("%w: payout %d is not an event of the account", protocol.ErrInvalidProof, index)
+	}
+	offset := protocol.NewTransferOffset(v.header.Height, protocol.FirstPayoutIndex+int(index))
+	return PayoutEvent{body.Payouts[index].Amount, v.header.Shard, offset, v.header.Timestamp}, v.advanceCursor(offset)
+}
+
+func (v *pageVerifier) verifyBody(data []byte) (*protocol.ShardBody, error) {
+	var proof protocol.BodyProof
+	if err := codec.Decode(data, &proof); err != nil {
+		return nil, err
+	}
+	return &proof.Body, proof.VerifyInclusion(v.header)
+}
+
+// verifyOpeningBalance returns the balance of address at genesis, or nil without a proof.
+func verifyOpeningBalance(genesis *protocol.Genesis, address protocol.Address, data []byte) (*protocol.Amount, error) {
+	var proof protocol.StateProof
+	if len(data) == 0 {
+		return nil, nil
+	}
+	if err := codec.Decode(data, &proof); err != nil {
+		return nil, err
+	}
+	balance, _, err := proof.VerifyBalance(genesis.GetShardHeader(protocol.NewSlotTable(len(genesis.Shards)).GetOwner(address)), address)
+	return &balance, err
 }
 
 // advanceCursor refuses an event that the cursor has passed: a merchant would credit it twice.
-func (v *pageVerifier) advanceCursor(event *PaymentEvent) error {
-	offset := &v.cursor[event.Shard]
-	if (event.Offset < *offset) != v.isDescending {
-		return fmt.Errorf("%w: transfer %s is repeated or out of order", protocol.ErrInvalidProof, event.Transfer.ID)
+func (v *pageVerifier) advanceCursor(eventOffset protocol.TransferOffset) error {
+	offset := &v.cursor[v.header.Shard]
+	if (eventOffset < *offset) != v.isDescending {
+		return fmt.Errorf("%w: index %d at height %d is repeated or out of order", protocol.ErrInvalidProof, eventOffset.GetIndex(), v.header.Height)
 	}
-	*offset = event.Offset
+	*offset = eventOffset
 	if !v.isDescending {
 		*offset++
 	}

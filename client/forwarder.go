@@ -9,24 +9,45 @@ import (
 )
 
 // NewForwarder returns a transport for a proxy of LedgerService. It sends each request to a node of the
-// client's choice, once, and does not verify the answer.
+// client's choice, and does not verify the answer. A request with GetBody moves on to other nodes while they
+// fail or refuse it for load, so that the proxy's callers are not confined to one node's limits.
 func (c *Client) NewForwarder() http.RoundTripper { return forwarder{c.directory} }
+
+// maxForwardAttempts bounds the nodes that one request is sent to.
+const maxForwardAttempts = 4
 
 type forwarder struct{ directory *directory }
 
 // RoundTrip implements http.RoundTripper.
 func (f forwarder) RoundTrip(request *http.Request) (*http.Response, error) {
-	selectNode := f.directory.selectAny
 	if request.URL.Path == salvorav1connect.LedgerServiceGetStateChunkProcedure {
-		selectNode = f.directory.selectEntry // Only the node that served the first chunk has pinned the state.
+		return f.sendRequest(f.directory.selectEntry(nil, time.Now()), request) // Only the node that served the first chunk has pinned the state.
 	}
-	node := selectNode(nil, time.Now())
+	var node *endpoint
+	for attempt := 1; ; attempt++ {
+		node = f.directory.selectAny(node, time.Now())
+		response, err := f.sendRequest(node, request)
+		if request.GetBody == nil || attempt == maxForwardAttempts || err == nil && response.StatusCode != http.StatusTooManyRequests {
+			return response, err
+		}
+		if err == nil {
+			_ = response.Body.Close()
+		}
+	}
+}
+
+func (f forwarder) sendRequest(node *endpoint, request *http.Request) (*http.Response, error) {
 	target, err := url.Parse(node.url + request.URL.RequestURI())
 	if err != nil {
 		return nil, err
 	}
 	forwarded := request.Clone(request.Context())
 	forwarded.URL, forwarded.Host = target, target.Host
+	if request.GetBody != nil {
+		if forwarded.Body, err = request.GetBody(); err != nil {
+			return nil, err
+		}
+	}
 	response, err := f.directory.httpClient.Transport.RoundTrip(forwarded)
 	if err != nil && request.Context().Err() == nil {
 		f.directory.penalize(node, conditionSlow, time.Now()) // The caller's request body may be the cause.

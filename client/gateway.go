@@ -73,7 +73,10 @@ func (g *Gateway) GetHistory(ctx context.Context, address protocol.Address, curs
 	err = g.retryCall(ctx, func(ctx context.Context, _ *time.Timer) error {
 		response, err := g.service.GetHistory(ctx, request)
 		if err == nil {
-			page, err = newPageVerifier(g, address, cursor, true).verifyPage(ctx, response.GetEvents(), response.GetNextCursor())
+			page, err = newPageVerifier(g, address, cursor, true).verifyPage(ctx, response, response.GetNextCursor())
+		}
+		if err == nil && page.Cursor == nil {
+			page.OpeningBalance, err = verifyOpeningBalance(g.client.genesis, address, response.GetOpeningProof())
 		}
 		return err
 	})
@@ -99,7 +102,7 @@ func (g *Gateway) WatchPayments(ctx context.Context, address protocol.Address, c
 			return err
 		}
 		for stream.Receive() {
-			page, err := newPageVerifier(g, address, cursor, false).verifyPage(ctx, stream.Msg().GetEvents(), stream.Msg().GetCursor())
+			page, err := newPageVerifier(g, address, cursor, false).verifyPage(ctx, stream.Msg(), stream.Msg().GetCursor())
 			if err != nil {
 				return err
 			}

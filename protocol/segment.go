@@ -9,9 +9,11 @@ import (
 )
 
 const (
+	// HistoryDuration is the age up to which every block can be downloaded and every outcome proved.
+	HistoryDuration = 24 * time.Hour
 	// HistoryRetention is the root time for which validators keep final blocks, and light clients the committees
-	// that prove them: 24 hours, and a margin for a transfer's validity period and for the download.
-	HistoryRetention = 25 * time.Hour
+	// that prove them. It has a margin for a transfer's validity period and for the download.
+	HistoryRetention = HistoryDuration + time.Hour
 	// MaxSegmentBlocks bounds the blocks of a Segment.
 	MaxSegmentBlocks = 64
 	// MaxSegmentPayload bounds the payload bytes of a Segment with several blocks.

@@ -222,7 +222,8 @@ func TestHistoryAndWatchPrintReferenceAsText(t *testing.T) {
 	after := "--after=" + rejection.Tokens[0].String()
 
 	output := string(clitest.RunCommand(t, addFlags("history", after, payee.String())...))
-	require.Equal(t, fmt.Sprintf("  received 25 from %s  id %s  reference \"%s\"\n", payer, transfer.ID, escaped), output[len("2006-01-02T15:04:05Z"):])
+	require.Equal(t, fmt.Sprintf("  received 25 from %s  id %s  reference \"%s\"\nOpening balance: %d\n", payer, transfer.ID, escaped, protocol.DevelopmentBalance),
+		output[len("2006-01-02T15:04:05Z"):])
 	type page struct {
 		Events []struct{ Status, Sent, Received, Payer, Reference string }
 		Cursor string

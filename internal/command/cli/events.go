@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/salvora/salvora/client"
@@ -12,24 +13,36 @@ import (
 
 // pageResult is the output of the history and watch commands.
 type pageResult struct {
-	Events []eventResult       `json:"events"`
-	Cursor protocol.FeedCursor `json:"cursor"`
+	Events         []eventResult          `json:"events"`
+	Payouts        []treasuryPayoutResult `json:"payouts"`
+	OpeningBalance *protocol.Amount       `json:"opening_balance,omitempty"`
+	Cursor         protocol.FeedCursor    `json:"cursor"`
 
 	address protocol.Address
 }
 
 type eventResult struct {
-	Time     time.Time           `json:"time"`
-	Status   string              `json:"status"`
-	Received protocol.Amount     `json:"received"`
-	Sent     protocol.Amount     `json:"sent"`
-	Payer    protocol.Address    `json:"payer"`
-	Payees   []protocol.Address  `json:"payees"`
-	ID       protocol.TransferID `json:"id"`
+	Time         time.Time           `json:"time"`
+	Status       string              `json:"status"`
+	Received     protocol.Amount     `json:"received"`
+	Sent         protocol.Amount     `json:"sent"`
+	Fee          protocol.Amount     `json:"fee"`
+	AccountPrice protocol.Amount     `json:"account_price"`
+	Payer        protocol.Address    `json:"payer"`
+	Payees       []protocol.Address  `json:"payees"`
+	ID           protocol.TransferID `json:"id"`
 	referenceResult
 	Shard  protocol.ShardID `json:"shard"`
 	Height protocol.Height  `json:"height"`
 	Index  int              `json:"index"`
+}
+
+type treasuryPayoutResult struct {
+	Time     time.Time        `json:"time"`
+	Received protocol.Amount  `json:"received"`
+	Shard    protocol.ShardID `json:"shard"`
+	Height   protocol.Height  `json:"height"`
+	Index    int              `json:"index"`
 }
 
 type referenceResult struct {
@@ -49,6 +62,7 @@ func newPageResult(address protocol.Address, page *client.PaymentPage) *pageResu
 		transfer := event.Transfer
 		result.Events[index] = eventResult{
 			Time: event.Timestamp.Time(), Status: event.Status.String(), Received: event.Received, Sent: event.Sent,
+			Fee: event.Fee, AccountPrice: event.AccountPrice,
 			Payer: transfer.Payer, ID: transfer.ID, referenceResult: newReferenceResult(transfer.Reference),
 			Shard: event.Shard, Height: event.Offset.GetHeight(), Index: event.Offset.GetIndex(),
 		}
@@ -56,24 +70,42 @@ func newPageResult(address protocol.Address, page *client.PaymentPage) *pageResu
 			result.Events[index].Payees = append(result.Events[index].Payees, payment.Payee)
 		}
 	}
+	result.Payouts, result.OpeningBalance = make([]treasuryPayoutResult, len(page.Payouts)), page.OpeningBalance
+	for index, payout := range page.Payouts {
+		result.Payouts[index] = treasuryPayoutResult{
+			payout.Timestamp.Time(), payout.Amount, payout.Shard, payout.Offset.GetHeight(), payout.Offset.GetIndex() - protocol.FirstPayoutIndex,
+		}
+	}
 	return result
 }
 
 func (r *pageResult) WriteText(writer io.Writer) error {
+	var text strings.Builder
 	for _, event := range r.Events {
-		_, err := fmt.Fprintf(writer, "%s  %s  id %s  reference \"%s\"\n",
-			event.Time.Format(time.RFC3339), event.describeEffect(r.address), event.ID, event.Reference)
-		if err != nil {
-			return err
-		}
+		fmt.Fprintf(&text, "%s  %s  id %s  reference \"%s\"\n", event.Time.Format(time.RFC3339), event.describeEffect(r.address), event.ID, event.Reference)
 	}
-	return nil
+	for _, payout := range r.Payouts {
+		fmt.Fprintf(&text, "%s  received %d from the treasury as a reward or a returned bond\n", payout.Time.Format(time.RFC3339), payout.Received)
+	}
+	if r.OpeningBalance != nil {
+		fmt.Fprintf(&text, "Opening balance: %d\n", *r.OpeningBalance)
+	}
+	_, err := io.WriteString(writer, text.String())
+	return err
 }
 
 func (e *eventResult) describeEffect(address protocol.Address) string {
 	payees := fmt.Sprintf("%d payees", len(e.Payees))
 	if len(e.Payees) == 1 {
-		payees = e.Payees[0].String()
+		if payees = e.Payees[0].String(); e.Payees[0] == protocol.GetBondAddress() {
+			payees = "the treasury as a bond"
+		}
+	}
+	if e.Fee > 0 {
+		payees += fmt.Sprintf("  fee %d", e.Fee)
+	}
+	if e.AccountPrice > 0 {
+		payees += fmt.Sprintf("  account price %d", e.AccountPrice)
 	}
 	switch {
 	case e.Payer != address:

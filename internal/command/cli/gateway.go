@@ -11,6 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/service/gateway"
 	"github.com/salvora/salvora/internal/service/node"
 	"github.com/salvora/salvora/protocol"
@@ -24,7 +26,7 @@ const (
 func newGatewayCommand() *cobra.Command {
 	var config gateway.Config
 	var source networkSource
-	var address, certificatePath, keyPath string
+	var address, certificatePath, keyPath, stateDirectory string
 	rateLimit := new(uint32)
 	command := &cobra.Command{
 		Use:   "gateway (--dir D | --genesis FILE --data DIRECTORY)",
@@ -55,6 +57,10 @@ func newGatewayCommand() *cobra.Command {
 			}
 			defer listener.Close()
 			config.URLs = source.urls
+			stateDirectory = cmp.Or(stateDirectory, filepath.Join(filepath.Dir(source.getGenesisPath()), genesis.StateDirectoryName))
+			config.LoadGenesisState = func(shard protocol.ShardID) (*ledger.State, error) {
+				return genesis.ReadState(stateDirectory, config.Genesis, shard)
+			}
 			config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 			return gateway.Run(command.Context(), config, listener)
 		},
@@ -66,6 +72,8 @@ func newGatewayCommand() *cobra.Command {
 	flags.StringVar(&certificatePath, "tls-certificate", "", "PEM `file` with the certificate chain, to serve HTTPS")
 	flags.StringVar(&keyPath, "tls-key", "", "PEM `file` with the certificate's private key")
 	flags.Uint32Var(rateLimit, "rate-limit", 0, "`requests` per second from one client, or 0 for no limit (default: 500, or 0 on a development network)")
+	flags.StringArrayVar(&config.PeerURLs, "peer", nil, "`URL` of another gateway, for history that validators no longer have; repeatable")
+	flags.StringVar(&stateDirectory, "genesis-state", "", "`directory` of the genesis state, for opening balances (default: genesis-state beside the genesis file)")
 	flags.DurationVar(&config.Retention, "retention", defaultRetention, "time for which transfers are kept")
 	return command
 }

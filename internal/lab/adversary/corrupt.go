@@ -1,6 +1,7 @@
 package adversary
 
 import (
+	"github.com/salvora/salvora/internal/service/archive"
 	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/internal/service/statesync"
@@ -20,6 +21,11 @@ func corruptBytes(data []byte) {
 // corruptSyncResponses serves syncing peers altered snapshots and blocks, and invented root heights.
 func corruptSyncResponses(i *interceptor) {
 	alterSends(i, func(response *statesync.ChunkResponse) { corruptBytes(response.Data) })
+	alterSends(i, func(response *archive.Response) {
+		if response.Holders = nil; len(response.Segment) > 0 {
+			corruptBytes(response.Segment)
+		}
+	})
 	alterSends(i, func(response *statesync.BlockResponse) {
 		if count := len(response.Headers); count > 1 {
 			forgeState(response.Headers[count-1])

@@ -122,6 +122,10 @@ func limitConcurrency(next http.Handler, class string, limit int) http.Handler {
 func limitUnaryCall(next http.Handler, maxBytes int64) http.Handler {
 	next = http.MaxBytesHandler(limitWriteTime(next), maxBytes)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.ContentLength > maxBytes {
+			writeOversized(writer, request, maxBytes)
+			return
+		}
 		// An expired read deadline cancels an HTTP/1 request, so it must cover the longest wait.
 		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(query.MaxTimeout + ioTimeout))
 		next.ServeHTTP(writer, request)

@@ -151,7 +151,7 @@ func TestBadInputNamesTheCauseAndChangesNothing(t *testing.T) {
 		require.Equal(t, "invalid_argument", response.Code, test.cause)
 	}
 	oversized := postJSON(t, network, "Submit", object{"encoded_transfer": make([]byte, 128<<10)})
-	require.Equal(t, "resource_exhausted", oversized.Code)
+	require.Equal(t, "invalid_argument", oversized.Code)
 	require.Contains(t, oversized.Message, "131072")
 
 	// Any accepted variant would have used the id or the funds before the original.

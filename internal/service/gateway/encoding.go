@@ -60,14 +60,21 @@ func newPrunedError(page *paymentstore.Page) error {
 	return pruned
 }
 
-func encodeEvents(events []paymentstore.Event) []*salvorav1.PaymentEvent {
-	messages := make([]*salvorav1.PaymentEvent, len(events))
-	for index, event := range events {
+func encodeEvents(events []paymentstore.Event, parameters *protocol.Parameters) (transfers []*salvorav1.PaymentEvent, payouts []*salvorav1.PayoutEvent) {
+	for _, event := range events {
+		if event.Transfer == nil {
+			payouts = append(payouts, &salvorav1.PayoutEvent{
+				Amount: event.Payout.Amount.String(), Shard: uint32(event.Shard), Height: uint64(event.Offset.GetHeight()),
+				Index: uint32(event.Offset.GetIndex() - protocol.FirstPayoutIndex), TimestampMs: uint64(event.Timestamp),
+				BlockProof: event.BlockProof, BodyProof: event.BodyProof,
+			})
+			continue
+		}
 		status := salvorav1.Status_STATUS_REJECTED
 		if event.Result == protocol.ResultCommitted {
 			status = salvorav1.Status_STATUS_COMMITTED
 		}
-		messages[index] = &salvorav1.PaymentEvent{
+		transfers = append(transfers, &salvorav1.PaymentEvent{
 			Transfer:      encodeTransfer(event.Transfer),
 			Status:        status,
 			Shard:         uint32(event.Shard),
@@ -76,9 +83,12 @@ func encodeEvents(events []paymentstore.Event) []*salvorav1.PaymentEvent {
 			TimestampMs:   uint64(event.Timestamp),
 			BlockProof:    event.BlockProof,
 			TransferProof: event.TransferProof,
-		}
+			BodyProof:     event.BodyProof,
+			Fee:           (parameters.Fee * protocol.Amount(len(event.Transfer.Payments))).String(),
+			AccountPrice:  (parameters.AccountPrice * protocol.Amount(event.NewPayeeCount)).String(),
+		})
 	}
-	return messages
+	return transfers, payouts
 }
 
 func encodeTransfer(transfer *protocol.Transfer) *salvorav1.Transfer {

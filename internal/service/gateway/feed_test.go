@@ -1,16 +1,12 @@
 package gateway_test
 
 import (
-	"bytes"
-	"errors"
-	"io"
 	"net/http"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -45,28 +41,16 @@ func TestFeedGapStreamCutBeforeItsFirstEvent(t *testing.T) {
 	require.Subset(t, history, expected)
 }
 
-func TestFeedGapBlocksMissedWhileStoppedAreReported(t *testing.T) {
-	var floors [shardCount]atomic.Uint64
-	f := newFixture(t, apitest.Options{WrapHandler: func(_ protocol.ValidatorID, next http.Handler) http.Handler {
-		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if request.URL.Path == salvorav1connect.LedgerServiceGetFinalBlocksProcedure {
-				var message salvorav1.GetFinalBlocksRequest
-				body, err := io.ReadAll(request.Body)
-				if errors.Join(err, proto.Unmarshal(body, &message)) != nil || message.GetFromHeight() < floors[message.GetShard()].Load() {
-					_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeNotFound, errors.New("pruned")))
-					return
-				}
-				request.Body = io.NopCloser(bytes.NewReader(body))
-			}
-			next.ServeHTTP(writer, request)
-		})
-	}})
+func TestFeedGapBlocksThatNobodyHasAreReported(t *testing.T) {
+	var faults historyFaults
+	f := newFixture(t, apitest.Options{WrapHandler: faults.wrapHandler})
+	faults.isArchiveLost.Store(true)
 	f.startGateway()
 	before := f.payMerchant(1)
 	f.requireFeed(f.url, protocol.NewGenesisCursor(shardCount), before)
 	f.stopGateway()
 	f.payMerchant(1)
-	floors[1].Store(uint64(f.getCursor()[1].GetHeight()))
+	faults.floors[1].Store(uint64(f.getCursor()[1].GetHeight()))
 	retained := f.payMerchant(0)
 	f.startGateway()
 

@@ -16,10 +16,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/service/api"
 	"github.com/salvora/salvora/internal/service/api/apitest"
 	"github.com/salvora/salvora/internal/service/gateway"
 	"github.com/salvora/salvora/internal/service/node"
+	"github.com/salvora/salvora/internal/service/query/querytest"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 	"github.com/salvora/salvora/protocol"
@@ -40,6 +42,7 @@ type fixture struct {
 	merchant  protocol.Address
 	directory string
 	retention time.Duration
+	peerURLs  []string
 
 	// Of the latest gateway.
 	url         string
@@ -71,6 +74,10 @@ func (f *fixture) startGateway() {
 	listener, url := f.openListener()
 	config := gateway.Config{
 		Genesis: f.network.Genesis, DataDirectory: f.directory, Retention: cmp.Or(f.retention, time.Hour), Logger: slog.New(slog.DiscardHandler),
+		PeerURLs: f.peerURLs, LoadGenesisState: func(shard protocol.ShardID) (state *ledger.State, _ error) {
+			f.network.Do(func(simulation *querytest.Network) { state = simulation.Shards[shard].Executions[0].State })
+			return state, nil
+		},
 	}
 	ctx, cancel := context.WithCancel(f.ctx)
 	result := make(chan error)

@@ -16,9 +16,9 @@ import (
 const (
 	// downloadTimeout bounds the download of a shard's backlog, after which the failure is logged.
 	downloadTimeout = 2 * time.Minute
-	// prunedConfirmations is the number of consecutive downloads, each from several nodes, that must find
-	// a block pruned before it becomes a permanent gap.
-	prunedConfirmations = 3
+	// maxBacklogBlocks bounds a download, and so the headers in the proof of its first block. The archive has
+	// all older blocks.
+	maxBacklogBlocks = protocol.MaxSegmentBlocks
 	// maxQueuedBytes bounds the payloads of all shards that wait for the store, and maxQueuedDownloads the
 	// downloads of one shard.
 	maxQueuedBytes     = 1 << 30
@@ -48,7 +48,8 @@ type follower struct {
 	shard       protocol.ShardID
 
 	nextHeight  protocol.Height
-	prunedCount int // Of the downloads since the last successful one.
+	successTime time.Time // When the latest successful download began.
+	isPruned    bool      // The committee lacks the block at nextHeight.
 }
 
 // followBlocks passes each download to write, in order. It returns the error of write or of ctx.
@@ -90,34 +91,34 @@ func (f *follower) fillQueue(ctx context.Context, queue chan<- download) error {
 func (f *follower) downloadBlocks(ctx context.Context) download {
 	downloadCtx, cancel := context.WithTimeout(ctx, downloadTimeout)
 	defer cancel()
-	blocks, head, err := f.ledger.GetProvenBlocks(downloadCtx, f.shard, f.nextHeight)
-	switch {
-	case err == nil:
-		f.prunedCount = 0
-	case errors.Is(err, client.ErrPruned):
-		err = f.skipPrunedBlocks(downloadCtx)
+	var next download
+	startTime := time.Now()
+	err := f.skipBacklog(downloadCtx)
+	if err == nil {
+		next.blocks, next.head, err = f.ledger.GetProvenBlocks(downloadCtx, f.shard, f.nextHeight)
 	}
-	if err != nil && ctx.Err() == nil {
+	if f.isPruned = errors.Is(err, client.ErrPruned); err == nil {
+		f.successTime = startTime
+	} else if !f.isPruned && ctx.Err() == nil {
 		f.config.Logger.Warn("download failed", "shard", f.shard, "error", err)
 	}
-	return download{blocks, head}
+	return next
 }
 
-// skipPrunedBlocks moves a quarter of the way to the head, because no node reports its oldest block.
-func (f *follower) skipPrunedBlocks(ctx context.Context) error {
-	f.prunedCount++
-	if f.prunedCount < prunedConfirmations {
+// skipBacklog leaves old blocks to the backfiller.
+func (f *follower) skipBacklog(ctx context.Context) error {
+	if !f.isPruned && time.Since(f.successTime) < maxReadyLag {
 		return nil
-	}
-	if f.prunedCount == prunedConfirmations {
-		f.config.Logger.Warn("validators have pruned the next block; history will have a gap", "shard", f.shard, "height", f.nextHeight)
 	}
 	heads, err := f.ledger.GetHeads(ctx)
 	if err != nil {
 		return err
 	}
-	if head := heads.Headers[f.shard].Height; head > f.nextHeight {
-		f.nextHeight += (head - f.nextHeight + 3) / 4
+	head := heads.Headers[f.shard].Height
+	backlog := min(head-min(head, f.nextHeight), maxBacklogBlocks)
+	if f.isPruned {
+		backlog /= 2
 	}
+	f.nextHeight = max(f.nextHeight, head-backlog)
 	return nil
 }

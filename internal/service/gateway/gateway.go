@@ -1,6 +1,10 @@
 // Package gateway runs a non-voting node. It follows every shard's final blocks as a light client of the
 // public API, so it needs no seat and no key. It answers history and feed requests from its own store, and
-// forwards the ledger API to validators. docs/gateway.md is its reference.
+// forwards the ledger API to validators.
+//
+// A follower stays at each shard's head and skips a long backlog. A backfiller downloads what is missing, from the
+// newest block backwards, so each block is proved by the hash in its stored child. The same path repairs an
+// outage, an empty store and a damaged one.
 package gateway
 
 import (
@@ -11,12 +15,15 @@ import (
 	"net"
 	"net/http"
 	"net/http/httputil"
+	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/service/api"
 	"github.com/salvora/salvora/internal/service/dashboard"
 	"github.com/salvora/salvora/internal/service/node"
@@ -28,8 +35,12 @@ import (
 type Config struct {
 	Genesis *protocol.Genesis
 	// URLs lists the only nodes to contact. The default is every API URL in Genesis.
-	URLs          []string
+	URLs []string
+	// PeerURLs lists other gateways, for the blocks that validators no longer have.
+	PeerURLs      []string
 	DataDirectory string
+	// LoadGenesisState, if set, supplies the opening balances of histories.
+	LoadGenesisState func(protocol.ShardID) (*ledger.State, error)
 	// Retention is the block time for which transfers are kept.
 	Retention time.Duration
 	Access    node.Access
@@ -37,53 +48,116 @@ type Config struct {
 }
 
 // Run serves on listener. It returns nil after ctx is canceled, or the cause of a local failure.
-func Run(ctx context.Context, config Config, listener net.Listener) (err error) {
-	ledger, err := client.New(client.Options{Genesis: config.Genesis, URLs: config.URLs, DisableDirect: len(config.URLs) > 0})
+func Run(ctx context.Context, config Config, listener net.Listener) error {
+	g := &gateway{Config: config}
+	sourceURLs := append([][]string{config.URLs}, slices.Collect(slices.Chunk(config.PeerURLs, 1))...)
+	for _, urls := range sourceURLs {
+		source, err := client.New(client.Options{Genesis: config.Genesis, URLs: urls, DisableDirect: len(urls) > 0})
+		if err != nil {
+			return err
+		}
+		defer source.Close()
+		g.sources = append(g.sources, source)
+	}
+	store, damage, err := g.openStore(nil)
 	if err != nil {
 		return err
 	}
-	defer ledger.Close()
-	store, err := paymentstore.Open(config.DataDirectory, ledger.GetNetworkID(), config.Genesis.Parameters.ShardCount, config.Logger)
-	if err != nil {
-		return err
+	runCtx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	stopServer := func() {}
+	defer func() { stopServer() }()
+	startServer := sync.OnceFunc(func() {
+		stopServer = node.ServeHTTP(listener, &g.handler, config.Access, config.Logger, stop)
+		config.Logger.Info("gateway started", "url", config.Access.GetScheme()+"://"+listener.Addr().String(), "retention", config.Retention)
+	})
+	for err == nil {
+		if err = g.serveStore(runCtx, store, damage, startServer); errors.Is(err, paymentstore.ErrDamaged) {
+			store, damage, err = g.openStore(err)
+		}
 	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return fmt.Errorf("gateway failed: %w", err)
+}
+
+// gateway holds what outlives the replacement of a damaged store.
+type gateway struct {
+	Config
+	sources []*client.Client // Of the validators, and then of each peer.
+	handler drainingHandler
+}
+
+// openStore first sets the database aside if cause is not nil, or if it is damaged. The channel reports later damage.
+func (g *gateway) openStore(cause error) (*paymentstore.Store, <-chan error, error) {
+	if cause != nil {
+		g.Logger.Error("setting the database aside and repairing it", "error", cause)
+		if err := paymentstore.SetAside(g.DataDirectory); err != nil {
+			return nil, nil, err
+		}
+	}
+	damage := make(chan error, 1)
+	store, err := paymentstore.Open(paymentstore.Config{
+		Directory: g.DataDirectory, Network: g.Genesis.NetworkID(), ShardCount: len(g.Genesis.Shards), Logger: g.Logger,
+		OnDamage: func(err error) {
+			select {
+			case damage <- err:
+			default:
+			}
+		},
+	})
+	if cause == nil && errors.Is(err, paymentstore.ErrDamaged) {
+		return g.openStore(err)
+	}
+	return store, damage, err
+}
+
+// serveStore fills and serves store, and closes it after the first error, which it returns.
+func (g *gateway) serveStore(ctx context.Context, store *paymentstore.Store, damage <-chan error, onServing func()) (err error) {
 	defer func() { err = errors.Join(err, store.Close()) }()
 	progress, err := store.GetProgress()
 	if err != nil {
 		return err
 	}
-
-	runCtx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	s := &service{genesis: config.Genesis, ledger: ledger, store: store, timeline: newTimeline(len(progress.Cursor))}
-	var followers sync.WaitGroup
-	queuedBytes := semaphore.NewWeighted(maxQueuedBytes)
-	for shard, offset := range progress.Cursor {
-		f := &follower{config: &config, ledger: ledger, queuedBytes: queuedBytes, shard: protocol.ShardID(shard), nextHeight: offset.GetHeight()}
-		w := &writer{store: store, timeline: s.timeline, retention: config.Retention}
-		followers.Go(func() { stop(f.followBlocks(runCtx, w.writeDownload)) })
+	s := &service{
+		Config: &g.Config, ledger: g.sources[0], store: store, timeline: newTimeline(len(progress.Cursor)), openings: newOpeningBalances(&g.Config),
 	}
-	mux := api.NewGatewayMux(s, newLedgerProxy(ledger, config.Logger))
+	for shard := range protocol.ShardID(len(progress.Cursor)) {
+		s.backfillers = append(s.backfillers, &backfiller{config: &g.Config, sources: g.sources, store: store, shard: shard})
+	}
+	workers, ctx := errgroup.WithContext(ctx)
+	mux := api.NewGatewayMux(s, newLedgerProxy(s.ledger, g.Logger))
+	api.AddArchiveRoute(mux, len(progress.Cursor), s.fetchSegment)
 	mux.HandleFunc("GET /ready", s.serveReady)
 	mux.Handle("/", dashboard.NewHandler())
-	handler := &drainingHandler{next: mux}
-	stopServer := node.ServeHTTP(listener, handler, config.Access, config.Logger, stop)
-	config.Logger.Info("gateway started", "url", config.Access.GetScheme()+"://"+listener.Addr().String(), "retention", config.Retention)
+	defer g.handler.serveUntil(ctx, mux)()
+	onServing()
 
-	<-runCtx.Done()
-	stopServer()
-	handler.drainRequests()
-	followers.Wait()
-	if ctx.Err() != nil {
-		return nil
+	queuedBytes := semaphore.NewWeighted(maxQueuedBytes)
+	for shard, offset := range progress.Cursor {
+		f := &follower{config: &g.Config, ledger: s.ledger, queuedBytes: queuedBytes, shard: protocol.ShardID(shard), nextHeight: offset.GetHeight()}
+		w := &writer{store: store, timeline: s.timeline, retention: g.Retention}
+		workers.Go(func() error { return f.followBlocks(ctx, w.writeDownload) })
+		workers.Go(func() error { return s.backfillers[shard].fillGaps(ctx) })
 	}
-	return fmt.Errorf("gateway failed: %w", context.Cause(runCtx))
+	workers.Go(func() error { return store.SalvageBlocks(ctx) })
+	workers.Go(func() error {
+		select {
+		case err := <-damage:
+			return err
+		case <-ctx.Done():
+			return nil
+		}
+	})
+	_ = workers.Wait()
+	return context.Cause(ctx)
 }
 
 // newLedgerProxy forwards calls unchanged. Their callers verify the answers, as they would a validator's.
 func newLedgerProxy(ledger *client.Client, logger *slog.Logger) http.Handler {
 	return &httputil.ReverseProxy{
-		Rewrite:       func(*httputil.ProxyRequest) {}, // The transport selects the node.
+		Rewrite:       (*httputil.ProxyRequest).SetXForwarded, // The transport selects the node.
 		Transport:     ledger.NewForwarder(),
 		FlushInterval: -1,
 		ErrorLog:      slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
@@ -98,18 +172,29 @@ func newLedgerProxy(ledger *client.Client, logger *slog.Logger) http.Handler {
 
 // drainingHandler keeps the store open while a handler runs: a closed http.Server does not wait for its handlers.
 type drainingHandler struct {
-	next  http.Handler
 	mutex sync.RWMutex
+	ctx   context.Context
+	next  http.Handler
 }
 
 func (h *drainingHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	if !h.mutex.TryRLock() {
-		api.WriteUnavailable(writer, request, errors.New("the gateway is stopping"))
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	if h.next == nil {
+		api.WriteUnavailable(writer, request, errors.New("the gateway's database is closed"))
 		return
 	}
-	defer h.mutex.RUnlock()
-	h.next.ServeHTTP(writer, request)
+	ctx, cancel := context.WithCancel(request.Context())
+	defer cancel()
+	defer context.AfterFunc(h.ctx, cancel)()
+	h.next.ServeHTTP(writer, request.WithContext(ctx))
 }
 
-// drainRequests waits for the requests in progress, and refuses all later ones.
-func (h *drainingHandler) drainRequests() { h.mutex.Lock() }
+// serveUntil passes requests to next, and cancels them when ctx ends. drain waits for the requests in
+// progress, and refuses later ones.
+func (h *drainingHandler) serveUntil(ctx context.Context, next http.Handler) (drain func()) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.ctx, h.next = ctx, next
+	return func() { h.serveUntil(ctx, nil) }
+}

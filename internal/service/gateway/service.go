@@ -1,16 +1,21 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/realtime"
+	"github.com/salvora/salvora/internal/service/archive"
 	"github.com/salvora/salvora/internal/service/paymentstore"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
@@ -30,14 +35,16 @@ const (
 
 // service implements salvorav1connect.GatewayServiceHandler.
 type service struct {
-	genesis  *protocol.Genesis
-	ledger   *client.Client
-	store    *paymentstore.Store
-	timeline *timeline
+	*Config
+	backfillers []*backfiller // By shard.
+	openings    *openingBalances
+	ledger      *client.Client
+	store       *paymentstore.Store
+	timeline    *timeline
 }
 
 func (s *service) GetHistory(ctx context.Context, request *salvorav1.GetHistoryRequest) (*salvorav1.GetHistoryResponse, error) {
-	query, err := parseHistoryRequest(request, s.genesis.Parameters.ShardCount)
+	query, err := parseHistoryRequest(request, s.Genesis.Parameters.ShardCount)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
@@ -57,11 +64,17 @@ func (s *service) GetHistory(ctx context.Context, request *salvorav1.GetHistoryR
 		return nil, err
 	}
 	if page.ResumeCursor != nil && len(page.Events) == 0 {
+		if s.isFilling(page) {
+			return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("%w: the gateway is downloading older blocks", receipt.ErrBehind))
+		}
 		return nil, newPrunedError(page)
 	}
-	response := &salvorav1.GetHistoryResponse{Events: encodeEvents(page.Events)}
+	response := new(salvorav1.GetHistoryResponse)
+	response.Events, response.Payouts = encodeEvents(page.Events, &s.Genesis.Parameters)
 	if !page.IsLast || page.ResumeCursor != nil {
 		response.NextCursor = page.Cursor.String()
+	} else if query.TransferID == nil {
+		response.OpeningBalance, response.OpeningProof = s.openings.proveBalance(query.Address)
 	}
 	return response, nil
 }
@@ -69,7 +82,7 @@ func (s *service) GetHistory(ctx context.Context, request *salvorav1.GetHistoryR
 func (s *service) WatchPayments(
 	ctx context.Context, request *salvorav1.WatchPaymentsRequest, stream *connect.ServerStream[salvorav1.WatchPaymentsResponse],
 ) error {
-	query, err := parseWatchRequest(request, s.genesis.Parameters.ShardCount)
+	query, err := parseWatchRequest(request, s.Genesis.Parameters.ShardCount)
 	if err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
@@ -83,12 +96,14 @@ func (s *service) WatchPayments(
 		}
 		query.Cursor = page.Cursor
 		if len(page.Events) > 0 || time.Since(sendTime) >= heartbeatInterval {
-			if err := stream.Send(&salvorav1.WatchPaymentsResponse{Events: encodeEvents(page.Events), Cursor: page.Cursor.String()}); err != nil {
+			response := &salvorav1.WatchPaymentsResponse{Cursor: page.Cursor.String()}
+			response.Events, response.Payouts = encodeEvents(page.Events, &s.Genesis.Parameters)
+			if err := stream.Send(response); err != nil {
 				return err
 			}
 			sendTime = time.Now()
 		}
-		if page.ResumeCursor != nil {
+		if page.ResumeCursor != nil && !s.isFilling(page) {
 			return newPrunedError(page)
 		}
 		if page.IsLast {
@@ -96,6 +111,26 @@ func (s *service) WatchPayments(
 		}
 	}
 	return ctx.Err()
+}
+
+// isFilling reports whether page ends at a gap that may yet be filled. A caller must not be invited to skip it.
+func (s *service) isFilling(page *paymentstore.Page) bool {
+	return slices.ContainsFunc(page.Gaps, func(gap paymentstore.Gap) bool { return !s.backfillers[gap.Shard].isUnavailable(gap.LastHeight) })
+}
+
+// fetchSegment implements api.SegmentSource.
+func (s *service) fetchSegment(ctx context.Context, query protocol.SegmentQuery) ([]byte, error) {
+	segment, err := s.store.ReadSegment(query.Shard, query.Height)
+	if err == nil && segment == nil {
+		segment, err = s.ledger.GetSegment(ctx, query)
+	}
+	if errors.Is(err, client.ErrPruned) {
+		return nil, fmt.Errorf("%w: neither the gateway nor a holder has %s", archive.ErrNotFound, query)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return codec.Encode(segment), nil
 }
 
 // waitForCursor waits until the store has passed cursor. Otherwise a cursor from the future would yield a
@@ -128,13 +163,16 @@ func (s *service) GetGatewayStatus(context.Context, *salvorav1.GetGatewayStatusR
 }
 
 func (s *service) computeLag(progress paymentstore.Progress) time.Duration {
-	return max(protocol.NewTimestamp(time.Now()).Sub(max(progress.HeadTime, s.genesis.Timestamp)), 0)
+	return max(protocol.NewTimestamp(time.Now()).Sub(max(progress.HeadTime, s.Genesis.Timestamp)), 0)
 }
 
 func (s *service) serveReady(writer http.ResponseWriter, _ *http.Request) {
 	progress, err := s.store.GetProgress()
 	if lag := s.computeLag(progress); err == nil && lag >= maxReadyLag {
 		err = fmt.Errorf("a shard's newest stored block is %v old, expected under %v", lag, maxReadyLag)
+	}
+	for _, b := range s.backfillers {
+		err = cmp.Or(err, b.checkComplete(progress.HeadTime))
 	}
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)

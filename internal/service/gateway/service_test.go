@@ -2,6 +2,10 @@ package gateway_test
 
 import (
 	"context"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +18,7 @@ import (
 	"github.com/salvora/salvora/internal/service/api/apitest"
 	"github.com/salvora/salvora/internal/service/query/querytest"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -83,4 +88,48 @@ func TestClientReportsMissingGateway(t *testing.T) {
 	_, err = reader.GetHistory(f.ctx, f.merchant, f.getCursor(), 1)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	require.ErrorContains(t, err, "no answer for 100ms")
+}
+
+func TestFeedResumesFromACheckpointOfManyEpochsAgo(t *testing.T) {
+	f := newFixture(t, apitest.Options{})
+	f.startGateway()
+	f.network.Do(func(simulation *querytest.Network) { simulation.IsReshuffling = true })
+	for f.ledger.GetCheckpoint().Epoch == 0 {
+		f.payMerchant(0)
+	}
+	checkpoint, cursor := f.ledger.GetCheckpoint(), f.getCursor()
+	var expected []protocol.TransferID
+	for f.ledger.GetCheckpoint().Epoch < checkpoint.Epoch+7 {
+		expected = append(expected, f.payMerchant(1))
+	}
+	f.ledger = f.newClient(client.Options{Checkpoint: &checkpoint})
+	f.requireFeed(f.url, cursor, expected...)
+}
+
+func TestOversizedRequestIsRefusedAsInvalid(t *testing.T) {
+	f := newFixture(t, apitest.Options{})
+	f.startGateway()
+	body := strings.Repeat(" ", 129<<10)
+	for _, reader := range []io.Reader{strings.NewReader(body), io.MultiReader(strings.NewReader(body))} { // With and without a length.
+		code, text := f.sendRequest(http.MethodPost, salvorav1connect.LedgerServiceSubmitProcedure, reader)
+		require.Equal(t, http.StatusBadRequest, code)
+		require.Contains(t, text, "exceeds the limit of 131072 bytes")
+	}
+}
+
+func TestForwardedCallNamesItsCallerAndMovesOnFromARateLimit(t *testing.T) {
+	var limitedID atomic.Pointer[protocol.ValidatorID]
+	f := newFixture(t, apitest.Options{WrapHandler: func(id protocol.ValidatorID, next http.Handler) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.Header.Get("X-Forwarded-For") == "127.0.0.1" && (limitedID.CompareAndSwap(nil, &id) || *limitedID.Load() == id) {
+				writer.WriteHeader(http.StatusTooManyRequests)
+				return
+			}
+			next.ServeHTTP(writer, request)
+		})
+	}})
+	f.startGateway()
+	code, _ := f.sendRequest(http.MethodPost, salvorav1connect.LedgerServiceGetBalanceProcedure, strings.NewReader(`{"address":"`+f.merchant.String()+`"}`))
+	require.Equal(t, http.StatusOK, code)
+	require.NotNil(t, limitedID.Load())
 }

@@ -19,7 +19,7 @@ type writer struct {
 }
 
 func (w *writer) writeDownload(d download) error {
-	if err := w.store.AppendBlocks(d.blocks, d.head); err != nil {
+	if err := w.store.AddSegment(&protocol.Segment{Blocks: d.blocks, Proof: protocol.BlockProof{Final: *d.head}}); err != nil {
 		return err
 	}
 	for _, block := range d.blocks {

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"net/netip"
 	"os"
 
 	"github.com/salvora/salvora/internal/platform/keys"
@@ -15,6 +16,9 @@ const defaultRateLimit = 500
 
 // Access holds the protections of a public HTTP server. The zero value has none.
 type Access struct {
+	// TrustedProxies holds the addresses of gateways and reverse proxies whose callers get limits of their own.
+	TrustedProxies []netip.Prefix
+
 	tlsConfig *tls.Config
 	rateLimit uint32
 }

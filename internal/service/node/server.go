@@ -32,7 +32,7 @@ func ServeHTTP(listener net.Listener, handler http.Handler, access Access, logge
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	server := &http.Server{
-		Handler:           api.LimitRate(handler, access.rateLimit),
+		Handler:           api.TrustProxies(api.LimitRate(handler, access.rateLimit), access.TrustedProxies),
 		Protocols:         &protocols,
 		MaxHeaderBytes:    maxHTTPHeaderBytes,
 		ReadHeaderTimeout: httpHeaderTimeout,

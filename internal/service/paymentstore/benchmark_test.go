@@ -20,7 +20,7 @@ const (
 
 // BenchmarkAppendBlocks stores b.N blocks of each shard, with random accounts. An index segment takes 8192x.
 func BenchmarkAppendBlocks(b *testing.B) {
-	store, err := Open(b.TempDir(), protocol.NetworkID{}, benchmarkShardCount, slog.New(slog.DiscardHandler))
+	store, err := Open(Config{b.TempDir(), protocol.NetworkID{}, benchmarkShardCount, slog.New(slog.DiscardHandler), func(error) {}})
 	require.NoError(b, err)
 	defer store.Close()
 	var writers errgroup.Group
@@ -47,7 +47,7 @@ func appendRandomBlocks(store *Store, shard protocol.ShardID, lastHeight protoco
 			}
 		}
 		block.Header = protocol.ShardHeader{Shard: shard, Height: height, Timestamp: protocol.Timestamp(height)}
-		err = store.AppendBlocks([]*protocol.ShardBlock{block}, &protocol.HeaderProof{Header: block.Header})
+		err = store.AddSegment(newSegment(block))
 		if err == nil && height%benchmarkPruneInterval == 0 && height > benchmarkRetainedBlocks {
 			err = store.PruneBlocks(shard, block.Header.Timestamp-benchmarkRetainedBlocks)
 		}

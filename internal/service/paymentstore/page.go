@@ -1,6 +1,7 @@
 package paymentstore
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -31,21 +32,27 @@ func (q *Query) getTerm() []byte {
 }
 
 func (q *Query) matchesEvent(event *Event) bool {
+	if event.Transfer == nil {
+		return q.TransferID == nil && event.Payout.Payee == q.Address
+	}
 	if q.TransferID != nil {
 		return event.Transfer.ID == *q.TransferID
 	}
 	return event.Transfer.IsEventOf(q.Address, event.Result)
 }
 
-// Event is a transfer in a final block.
+// Event is a transfer or a payout from the treasury in a final block.
 type Event struct {
-	Transfer      *protocol.Transfer
+	Transfer      *protocol.Transfer // Nil for a payout.
+	Payout        protocol.Payment
+	NewPayeeCount int // The payees for which the payer paid the account price.
 	Result        protocol.Result
 	Shard         protocol.ShardID
 	Offset        protocol.TransferOffset
 	Timestamp     protocol.Timestamp
-	BlockProof    []byte // Nil if the page's previous event is in the same block.
+	BlockProof    []byte // Nil if the page's previous event is of the same kind and in the same block.
 	TransferProof []byte
+	BodyProof     []byte // Of Payout, or of a NewPayeeCount above 0.
 }
 
 // Page holds every event between the cursor of its Query and Cursor. Shards are merged by block time.
@@ -56,6 +63,8 @@ type Page struct {
 	IsLast bool
 	// ResumeCursor is set with IsLast if blocks are missing at Cursor. It is the cursor beyond them.
 	ResumeCursor protocol.FeedCursor
+	// Gaps are those of the missing blocks that are within the retention time.
+	Gaps []Gap
 }
 
 // pageReader builds one Page from a snapshot, so that pruning cannot remove an event unnoticed.
@@ -69,7 +78,8 @@ type pageReader struct {
 }
 
 // ReadPage returns the events that follow query.Cursor, or with IsDescending those that precede it.
-func (s *Store) ReadPage(query *Query) (*Page, error) {
+func (s *Store) ReadPage(query *Query) (_ *Page, err error) {
+	defer func() { err = s.reportDamage(err) }()
 	r := &pageReader{snapshot: s.db.NewSnapshot(), query: query}
 	defer r.snapshot.Close()
 	index, err := r.snapshot.NewIter(&pebble.IterOptions{LowerBound: []byte{byte(tableIndex)}, UpperBound: []byte{byte(tableIndex + 1)}})
@@ -96,6 +106,9 @@ func (s *Store) ReadPage(query *Query) (*Page, error) {
 	for _, scan := range r.scans {
 		near, _ := scan.findStored()
 		r.page.Cursor, resumeCursor = append(r.page.Cursor, scan.cursor), append(resumeCursor, near)
+		if gap := (Gap{scan.shard, (max(near, scan.cursor) - 1).GetHeight()}); near != scan.cursor && gap.LastHeight > scan.prunedHeight {
+			r.page.Gaps = append(r.page.Gaps, gap)
+		}
 	}
 	if r.page.IsLast = next == nil; r.page.IsLast && !slices.Equal(resumeCursor, r.page.Cursor) {
 		r.page.ResumeCursor = resumeCursor
@@ -110,7 +123,7 @@ func (r *pageReader) openScans(index *pebble.Iterator) error {
 		if err != nil {
 			return err
 		}
-		scan.ranges, r.scans = stored.ranges, append(r.scans, scan)
+		scan.coverage, r.scans = stored, append(r.scans, scan)
 		if err := r.seekEntry(scan); err != nil {
 			return err
 		}
@@ -127,7 +140,7 @@ func (r *pageReader) seekEntry(scan *shardScan) error {
 		if err != nil {
 			return err
 		}
-		scan.entryHeight, scan.entryTime = height, block.header.Timestamp
+		scan.entryHeight, scan.entryTime, scan.entryBody = height, block.header.Timestamp, nil
 	}
 	return nil
 }
@@ -142,50 +155,59 @@ func (r *pageReader) selectScan() (next *shardScan) {
 	return next
 }
 
-func (r *pageReader) addEvent(scan *shardScan) error {
-	offset := scan.getEntry()
-	groupIndex := offset.GetIndex() / protocol.TransferGroupSize
-	index := offset.GetIndex() % protocol.TransferGroupSize
-	group, err := readValue[protocol.TransferGroup](r.snapshot, newGroupKey(scan.shard, offset.GetHeight(), groupIndex))
-	if err != nil {
-		return err
+func (r *pageReader) addEvent(scan *shardScan) (err error) {
+	event := Event{Shard: scan.shard, Offset: scan.getEntry(), Timestamp: scan.entryTime}
+	height, index := event.Offset.GetHeight(), event.Offset.GetIndex()
+	if scan.entryBody == nil {
+		if scan.entryBody, err = readBody(r.snapshot, scan.shard, height); err != nil {
+			return err
+		}
 	}
-	event := Event{Transfer: group.Transfers[index], Result: group.Results[index], Shard: scan.shard, Offset: offset, Timestamp: scan.entryTime}
+	var group *protocol.TransferGroup
+	if index >= protocol.FirstPayoutIndex {
+		event.Payout = scan.entryBody.Payouts[index-protocol.FirstPayoutIndex]
+	} else {
+		if group, err = readValue[protocol.TransferGroup](r.snapshot, newGroupKey(scan.shard, height, index/protocol.TransferGroupSize)); err != nil {
+			return err
+		}
+		event.Transfer, event.Result = group.Transfers[index%protocol.TransferGroupSize], group.Results[index%protocol.TransferGroupSize]
+		event.NewPayeeCount = scan.entryBody.CountNewPayees(index)
+	}
 	if !r.query.matchesEvent(&event) {
 		return nil
 	}
 	if !r.query.OmitProofs {
-		if event.BlockProof, err = r.enterBlock(scan.shard, offset.GetHeight()); err != nil {
+		if err := r.proveBlock(&event); err != nil {
 			return err
 		}
-		group.Path = r.tree.Prove(1 + groupIndex)
-		event.TransferProof = codec.Encode(group)
+		if group != nil {
+			group.Path = r.tree.Prove(1 + index/protocol.TransferGroupSize)
+			event.TransferProof = codec.Encode(group)
+		}
+		if group == nil || event.NewPayeeCount > 0 {
+			event.BodyProof = codec.Encode(&protocol.BodyProof{Body: *scan.entryBody, Path: r.tree.Prove(0)})
+		}
 	}
-	r.byteCount += codec.MeasureSize(event.Transfer) + len(event.BlockProof) + len(event.TransferProof)
+	if r.byteCount += len(event.BlockProof) + len(event.TransferProof) + len(event.BodyProof); group != nil {
+		r.byteCount += codec.MeasureSize(event.Transfer)
+	}
 	r.page.Events = append(r.page.Events, event)
 	return nil
 }
 
-// enterBlock sets tree and returns the block's encoded proof, unless the last event is in that block.
-func (r *pageReader) enterBlock(shard protocol.ShardID, height protocol.Height) ([]byte, error) {
-	if count := len(r.page.Events); count > 0 && r.page.Events[count-1].Shard == shard && r.page.Events[count-1].Offset.GetHeight() == height {
-		return nil, nil
-	}
-	leaves, err := readValue[payloadLeaves](r.snapshot, newKey(tableLeaves, shard, uint64(height)))
-	if err != nil {
-		return nil, err
-	}
-	r.tree = merkle.NewTree(*leaves)
-	var proof protocol.BlockProof
-	for ; ; height++ {
-		block, err := readBlock(r.snapshot, shard, height)
-		if err != nil {
-			return nil, err
+// proveBlock sets tree and event.BlockProof, unless the page's last event has done so.
+func (r *pageReader) proveBlock(event *Event) error {
+	height := event.Offset.GetHeight()
+	if count := len(r.page.Events); count > 0 {
+		if last := &r.page.Events[count-1]; last.Shard == event.Shard && last.Offset.GetHeight() == height && (last.Transfer == nil) == (event.Transfer == nil) {
+			return nil
 		}
-		if block.proof != nil {
-			proof.Final = *block.proof
-			return codec.Encode(&proof), nil
-		}
-		proof.Ancestors = append(proof.Ancestors, block.header)
 	}
+	leaves, leavesErr := readValue[payloadLeaves](r.snapshot, newKey(tableLeaves, event.Shard, uint64(height)))
+	proof, proofErr := readBlockProof(r.snapshot, event.Shard, height)
+	if err := cmp.Or(leavesErr, proofErr); err != nil {
+		return err
+	}
+	r.tree, event.BlockProof = merkle.NewTree(*leaves), codec.Encode(proof)
+	return nil
 }

@@ -10,9 +10,9 @@ import (
 
 // shardScan walks the index entries of one term in one shard, and stops at the first gap.
 type shardScan struct {
-	index        *pebble.Iterator // Shared with the scans of the other shards.
-	shard        protocol.ShardID
-	ranges       []heightRange
+	index *pebble.Iterator // Shared with the scans of the other shards.
+	shard protocol.ShardID
+	*coverage
 	term         []byte
 	isDescending bool
 
@@ -20,7 +20,8 @@ type shardScan struct {
 	cursor      protocol.TransferOffset
 	hasEntry    bool
 	entryHeight protocol.Height
-	entryTime   protocol.Timestamp // Of the block at entryHeight.
+	entryTime   protocol.Timestamp  // Of the block at entryHeight.
+	entryBody   *protocol.ShardBody // Of the same block; nil until it is needed.
 }
 
 func (s *shardScan) getEntry() protocol.TransferOffset {

@@ -1,6 +1,7 @@
 package paymentstore
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -19,6 +20,7 @@ const (
 	tableCoverage table = 'c' // The number is 0.
 	tableBlocks   table = 'b' // By height: a blockRecord.
 	tableLeaves   table = 'l' // By height: payloadLeaves.
+	tableBodies   table = 'r' // By height: the ShardBody without its transfers.
 	tableGroups   table = 'g' // By height, and then group index: a TransferGroup without its path.
 	tableIndex    table = 'i' // By segment, and then term and offset in the segment: no value.
 )
@@ -69,20 +71,22 @@ func (r heightRange) getEnd() protocol.TransferOffset { return protocol.NewTrans
 
 // coverage lists the stored blocks of one shard. Reads ignore every key outside its ranges.
 type coverage struct {
-	network  protocol.NetworkID
-	ranges   []heightRange // Ascending, with a gap between neighbors.
-	headTime protocol.Timestamp
+	network      protocol.NetworkID
+	ranges       []heightRange // Ascending, with a gap between neighbors.
+	headTime     protocol.Timestamp
+	prunedHeight protocol.Height // Blocks up to it are beyond the retention time, and are no gap.
 }
 
 // Code implements codec.Value.
 func (v *coverage) Code(c *codec.Codec) {
-	c.Version("gateway store", 1)
+	c.Version("gateway store", 2)
 	v.network.Code(c)
 	codec.ListFunc(c, &v.ranges, maxRanges, func(c *codec.Codec, r *heightRange) {
 		codec.Uint(c, &r.first)
 		codec.Uint(c, &r.last)
 	})
 	codec.Uint(c, &v.headTime)
+	codec.Uint(c, &v.prunedHeight)
 }
 
 func (v *coverage) getHeight() protocol.Height {
@@ -92,19 +96,42 @@ func (v *coverage) getHeight() protocol.Height {
 	return v.ranges[len(v.ranges)-1].last
 }
 
+// isMissing reports whether the block at height is neither stored nor pruned.
+func (v *coverage) isMissing(height protocol.Height) bool {
+	return height > v.prunedHeight && !slices.ContainsFunc(v.ranges, func(r heightRange) bool { return r.first <= height && height <= r.last })
+}
+
+// addHeight takes a missing height.
+func (v *coverage) addHeight(height protocol.Height) {
+	index, _ := slices.BinarySearchFunc(v.ranges, height, func(r heightRange, height protocol.Height) int { return cmp.Compare(r.first, height) })
+	merged, end := heightRange{height, height}, index
+	if end < len(v.ranges) && v.ranges[end].first == height+1 {
+		merged.last, end = v.ranges[end].last, end+1
+	}
+	if index > 0 && v.ranges[index-1].last == height-1 {
+		merged.first, index = v.ranges[index-1].first, index-1
+	}
+	if v.ranges = slices.Replace(v.ranges, index, end, merged); len(v.ranges) > maxRanges {
+		v.prunedHeight, v.ranges = v.ranges[0].last, v.ranges[1:]
+	}
+}
+
 // blockRecord is a final header.
 type blockRecord struct {
 	header protocol.ShardHeader
-	proof  *protocol.HeaderProof // Nil if a descendant proves the header.
+	proof  *protocol.BlockProof // Nil if a stored descendant has one.
 }
 
 // Code implements codec.Value.
 func (r *blockRecord) Code(c *codec.Codec) {
 	codec.Optional(c, &r.proof)
-	if r.proof != nil {
-		r.header = r.proof.Header
-	} else {
+	switch {
+	case r.proof == nil:
 		r.header.Code(c)
+	case len(r.proof.Ancestors) > 0:
+		r.header = r.proof.Ancestors[0]
+	default:
+		r.header = r.proof.Final.Header
 	}
 }
 
@@ -120,8 +147,9 @@ func readValue[T any, P codec.Pointer[T]](reader pebble.Reader, key []byte) (*T,
 	value := new(T)
 	data, closer, err := reader.Get(key)
 	if err == nil {
-		defer closer.Close()
-		err = codec.Decode(slices.Clone(data), P(value))
+		data = slices.Clone(data)
+		// If a blob file is damaged, Get returns no data, and only Close returns the error.
+		err = cmp.Or(closer.Close(), codec.Decode(data, P(value)))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read key %x: %w", key, err)
@@ -135,4 +163,22 @@ func readCoverage(reader pebble.Reader, shard protocol.ShardID) (*coverage, erro
 
 func readBlock(reader pebble.Reader, shard protocol.ShardID, height protocol.Height) (*blockRecord, error) {
 	return readValue[blockRecord](reader, newKey(tableBlocks, shard, uint64(height)))
+}
+
+// readBlockProof proves a stored block by the first proof at or above its height.
+func readBlockProof(reader pebble.Reader, shard protocol.ShardID, height protocol.Height) (*protocol.BlockProof, error) {
+	for ancestors := []protocol.ShardHeader(nil); ; height++ {
+		block, err := readBlock(reader, shard, height)
+		if err != nil {
+			return nil, err
+		}
+		if block.proof != nil {
+			return &protocol.BlockProof{Ancestors: append(ancestors, block.proof.Ancestors...), Final: block.proof.Final}, nil
+		}
+		ancestors = append(ancestors, block.header)
+	}
+}
+
+func readBody(reader pebble.Reader, shard protocol.ShardID, height protocol.Height) (*protocol.ShardBody, error) {
+	return readValue[protocol.ShardBody](reader, newKey(tableBodies, shard, uint64(height)))
 }

@@ -6,72 +6,20 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"log/slog"
-	"runtime"
 	"sort"
-	"time"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/protocol"
 )
 
-const (
-	memTableBytes = 64 << 20
-	cacheBytes    = 256 << 20 // Includes the memtables.
-
-	minBlobValueBytes   = 512
-	maxBlobDepth        = 100
-	maxBlobGarbageRatio = 0.2
-)
-
-// Store is safe for concurrent use, provided that each shard has one writer.
+// Store is safe for concurrent use.
 type Store struct {
-	db         *pebble.DB
-	shardCount int
-}
-
-// Open opens or creates the store in directory. It refuses one of another network.
-func Open(directory string, network protocol.NetworkID, shardCount int, logger *slog.Logger) (*Store, error) {
-	options := &pebble.Options{
-		FormatMajorVersion:         pebble.FormatValueSeparation,
-		Logger:                     pebbleLogger{logger},
-		CacheSize:                  cacheBytes,
-		MemTableSize:               memTableBytes,
-		CompactionConcurrencyRange: func() (int, int) { return 1, max(runtime.GOMAXPROCS(0)/2, 1) },
-	}
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone }) // Keys and signatures do not compress.
-	// Transfer groups go to blob files, which compaction does not rewrite (journal/gateway.md).
-	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{
-			Enabled: true, MinimumSize: minBlobValueBytes, MaxBlobReferenceDepth: maxBlobDepth,
-			TargetGarbageRatio: maxBlobGarbageRatio, RewriteMinimumAge: time.Minute,
-		}
-	}
-	db, err := pebble.Open(directory, options)
-	if err != nil {
-		return nil, fmt.Errorf("open %s, which no other gateway may be using: %w", directory, err)
-	}
-	s := &Store{db: db, shardCount: shardCount}
-	for shard := range protocol.ShardID(shardCount) {
-		if err := s.initializeShard(shard, network); err != nil {
-			return nil, errors.Join(fmt.Errorf("open %s: %w", directory, err), db.Close())
-		}
-	}
-	return s, nil
-}
-
-func (s *Store) initializeShard(shard protocol.ShardID, network protocol.NetworkID) error {
-	stored, err := readCoverage(s.db, shard)
-	switch {
-	case errors.Is(err, pebble.ErrNotFound):
-		return s.db.Set(newKey(tableCoverage, shard, 0), codec.Encode(&coverage{network: network}), pebble.Sync)
-	case err == nil && stored.network != network:
-		return fmt.Errorf("%w: the data is of network %s, expected %s", protocol.ErrWrongNetwork, stored.network, network)
-	}
-	return err
+	Config
+	db           *pebble.DB
+	writeMutexes []sync.Mutex // By shard.
 }
 
 // Close closes the store. No other call may be in progress, or follow.
@@ -88,10 +36,10 @@ type Progress struct {
 
 // GetProgress returns the current Progress.
 func (s *Store) GetProgress() (progress Progress, err error) {
-	for shard := range protocol.ShardID(s.shardCount) {
+	for shard := range protocol.ShardID(s.ShardCount) {
 		stored, err := readCoverage(s.db, shard)
 		if err != nil {
-			return Progress{}, err
+			return Progress{}, s.reportDamage(err)
 		}
 		if shard == 0 || stored.headTime < progress.HeadTime {
 			progress.HeadTime = stored.headTime
@@ -101,43 +49,44 @@ func (s *Store) GetProgress() (progress Progress, err error) {
 	return progress, nil
 }
 
-// AppendBlocks stores verified, consecutive blocks of one shard, which end at head and lie above the stored
-// ones. Heights in between become a gap. A read, also after a crash, sees all of the blocks or none.
-func (s *Store) AppendBlocks(blocks []*protocol.ShardBlock, head *protocol.HeaderProof) error {
-	shard, added := head.Header.Shard, heightRange{blocks[0].Header.Height, head.Header.Height}
+// AddSegment stores the missing blocks of a verified segment of any length. A read, also after a crash, sees
+// all of them or none.
+func (s *Store) AddSegment(segment *protocol.Segment) error {
+	shard := segment.GetRange().Shard
+	s.writeMutexes[shard].Lock()
+	defer s.writeMutexes[shard].Unlock()
 	stored, err := readCoverage(s.db, shard)
 	if err != nil {
 		return err
 	}
-	switch height := stored.getHeight(); {
-	case added.first <= height:
-		return fmt.Errorf("shard %d: first height is %d, expected one above %d", shard, added.first, height)
-	case added.first == height+1 && height > 0:
-		stored.ranges[len(stored.ranges)-1].last = added.last
-	default:
-		stored.ranges = bounded.Append(stored.ranges, added, maxRanges)
-	}
-	for _, block := range blocks {
-		if err := s.writeBlock(block, head); err != nil {
-			return fmt.Errorf("write height %d of shard %d: %w", block.Header.Height, shard, err)
+	for index, block := range segment.Blocks {
+		record, height := blockRecord{header: block.Header}, block.Header.Height
+		if !stored.isMissing(height) {
+			continue
 		}
+		if index == len(segment.Blocks)-1 || !stored.isMissing(height+1) {
+			record.proof = new(segment.ProveBlock(index))
+		}
+		if err := s.writeBlock(block, &record); err != nil {
+			return fmt.Errorf("write height %d of shard %d: %w", height, shard, err)
+		}
+		stored.addHeight(height)
+		stored.headTime = max(stored.headTime, block.Header.Timestamp)
 	}
 	// Pebble recovers a prefix of its log, so the coverage never survives without its blocks.
-	stored.headTime = head.Header.Timestamp
 	return s.db.Set(newKey(tableCoverage, shard, 0), codec.Encode(stored), pebble.Sync)
 }
 
-func (s *Store) writeBlock(block *protocol.ShardBlock, head *protocol.HeaderProof) (err error) {
+func (s *Store) writeBlock(block *protocol.ShardBlock, record *blockRecord) (err error) {
 	shard, height := block.Header.Shard, block.Header.Height
 	batch := s.db.NewBatch()
 	defer batch.Close()
 	setValue := func(key, value []byte) { err = cmp.Or(err, batch.Set(key, value, nil)) }
 
-	record := blockRecord{header: block.Header}
-	if height == head.Header.Height {
-		record.proof = head
-	}
-	setValue(newKey(tableBlocks, shard, uint64(height)), codec.Encode(&record))
+	setValue(newKey(tableBlocks, shard, uint64(height)), codec.Encode(record))
+	remainder := block.Body
+	remainder.Transfers = nil
+	setValue(newKey(tableBodies, shard, uint64(height)), codec.Encode(&remainder))
 	setValue(newKey(tableLeaves, shard, uint64(height)), codec.Encode(new(payloadLeaves(block.Body.ComputePayloadLeaves()))))
 	var encoding []byte
 	for index, transfer := range block.Body.Transfers {
@@ -154,6 +103,9 @@ func (s *Store) writeBlock(block *protocol.ShardBlock, head *protocol.HeaderProo
 			}
 		}
 	}
+	for index, payout := range block.Body.Payouts {
+		setValue(newIndexKey(shard, payout.Payee[:], protocol.NewTransferOffset(height, protocol.FirstPayoutIndex+index)), nil)
+	}
 	if err != nil {
 		return err
 	}
@@ -162,6 +114,8 @@ func (s *Store) writeBlock(block *protocol.ShardBlock, head *protocol.HeaderProo
 
 // PruneBlocks deletes the blocks of shard whose block time is before cutoff, except the newest block.
 func (s *Store) PruneBlocks(shard protocol.ShardID, cutoff protocol.Timestamp) error {
+	s.writeMutexes[shard].Lock()
+	defer s.writeMutexes[shard].Unlock()
 	stored, err := readCoverage(s.db, shard)
 	if err != nil || len(stored.ranges) == 0 {
 		return err
@@ -169,8 +123,12 @@ func (s *Store) PruneBlocks(shard protocol.ShardID, cutoff protocol.Timestamp) e
 	cutoff, previousFloor := min(cutoff, stored.headTime), stored.ranges[0].first
 	for {
 		oldest := &stored.ranges[0]
+		first := oldest.first
 		if oldest.first, err = s.findHeight(shard, *oldest, cutoff); err != nil || oldest.first == previousFloor {
 			return err
+		}
+		if oldest.first > first {
+			stored.prunedHeight = oldest.first - 1
 		}
 		if oldest.first <= oldest.last {
 			return s.deleteUncovered(shard, stored)
@@ -202,6 +160,7 @@ func (s *Store) deleteUncovered(shard protocol.ShardID, retained *coverage) erro
 	if err := errors.Join(
 		deleteBelow(tableBlocks, uint64(oldest.first)),
 		deleteBelow(tableLeaves, uint64(oldest.first)),
+		deleteBelow(tableBodies, uint64(oldest.first)),
 		deleteBelow(tableGroups, uint64(oldest.first)),
 		deleteBelow(tableIndex, getSegment(oldest.getStart())),
 		batch.Set(newKey(tableCoverage, shard, 0), codec.Encode(retained), nil),
@@ -210,17 +169,3 @@ func (s *Store) deleteUncovered(shard protocol.ShardID, retained *coverage) erro
 	}
 	return batch.Commit(pebble.NoSync)
 }
-
-// pebbleLogger implements pebble.Logger.
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, arguments ...any) {
-	l.logger.Debug(fmt.Sprintf(format, arguments...))
-}
-
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.logger.Error(fmt.Sprintf(format, arguments...))
-}
-
-// Fatalf must not return. Pebble calls it when it cannot write its log or manifest.
-func (pebbleLogger) Fatalf(format string, arguments ...any) { panic(fmt.Sprintf(format, arguments...)) }

@@ -3,6 +3,7 @@ package paymentstore
 import (
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -38,7 +39,11 @@ type fixture struct {
 }
 
 func openStore(directory string, network protocol.NetworkID) (*Store, error) {
-	return Open(directory, network, shardCount, slog.New(slog.DiscardHandler))
+	return Open(Config{directory, network, shardCount, slog.New(slog.DiscardHandler), func(error) {}})
+}
+
+func newSegment(blocks ...*protocol.ShardBlock) *protocol.Segment {
+	return &protocol.Segment{Blocks: blocks, Proof: protocol.BlockProof{Final: protocol.HeaderProof{Header: blocks[len(blocks)-1].Header}}}
 }
 
 func newFixture(t *testing.T, seed uint64) *fixture {
@@ -66,12 +71,13 @@ func (f *fixture) appendBlocks(shard protocol.ShardID, gapSize protocol.Height, 
 			body.Results = append(body.Results, protocol.Result(f.random.IntN(2)))
 		}
 		*head = protocol.ShardHeader{
-			Shard: shard, Height: head.Height + 1, Timestamp: protocol.Timestamp(head.Height + 1), Parent: head.Hash(), PayloadRoot: body.Hash(),
+			Shard: shard, Height: head.Height + 1, Timestamp: protocol.Timestamp(head.Height + 1), Parent: head.Hash(), TransferCount: uint32(len(body.Transfers)),
 		}
+		head.PayloadRoot, head.PayloadSize = body.ComputeHashAndSize()
 		block := &protocol.ShardBlock{Header: *head, Body: body}
 		blocks, f.blocks[blockID{shard, head.Height}] = append(blocks, block), block
 	}
-	require.NoError(f.t, f.store.AppendBlocks(blocks, &protocol.HeaderProof{Header: *head}))
+	require.NoError(f.t, f.store.AddSegment(newSegment(blocks...)))
 	return blocks
 }
 
@@ -181,10 +187,22 @@ func TestShardsAreMergedByBlockTime(t *testing.T) {
 	require.Equal(t, feed, history)
 }
 
-func TestStoredHeightIsRefused(t *testing.T) {
-	f := newFixture(t, 1)
-	blocks := f.appendBlocks(0, 0, 2)
-	require.ErrorContains(t, f.store.AppendBlocks(blocks[1:], &protocol.HeaderProof{Header: f.heads[0]}), "expected one above 2")
+func TestOverlappingSegmentsInAnyOrderGiveEachEventOnce(t *testing.T) {
+	source, f := newFixture(t, 1), newFixture(t, 2)
+	blocks := source.appendBlocks(0, 0, 40)
+	for _, index := range f.random.Perm(len(blocks)) {
+		require.NoError(t, f.store.AddSegment(newSegment(blocks[index:min(index+3, len(blocks))]...)))
+	}
+	query := Query{Cursor: protocol.NewGenesisCursor(shardCount)}
+	feed, skippedCount := f.readAll(query)
+	require.ElementsMatch(t, source.listExpected(query), feed)
+	require.Zero(t, skippedCount)
+}
+
+func TestFormat1DirectoryIsRefusedByName(t *testing.T) {
+	_, err := openStore(filepath.Join(newFixture(t, 1).store.Directory, databaseName), protocol.NetworkID{})
+	require.ErrorContains(t, err, "format 1")
+	require.NotErrorIs(t, err, ErrDamaged)
 }
 
 func TestOpenRefusesDirectoryInUseOrOfAnotherNetwork(t *testing.T) {
@@ -193,9 +211,11 @@ func TestOpenRefusesDirectoryInUseOrOfAnotherNetwork(t *testing.T) {
 	require.NoError(t, err)
 	_, err = openStore(directory, protocol.NetworkID{1})
 	require.ErrorContains(t, err, "no other gateway may be using")
+	require.NotErrorIs(t, err, ErrDamaged)
 	require.NoError(t, store.Close())
 	_, err = openStore(directory, protocol.NetworkID{2})
 	require.ErrorIs(t, err, protocol.ErrWrongNetwork)
+	require.NotErrorIs(t, err, ErrDamaged)
 }
 
 func FuzzCoverage(f *testing.F) {
@@ -203,7 +223,7 @@ func FuzzCoverage(f *testing.F) {
 }
 
 func FuzzBlockRecord(f *testing.F) {
-	codectest.Fuzz(f, new(blockRecord), &blockRecord{proof: new(protocol.HeaderProof)})
+	codectest.Fuzz(f, new(blockRecord), &blockRecord{proof: new(protocol.BlockProof)})
 }
 
 func FuzzPayloadLeaves(f *testing.F) { codectest.Fuzz(f, &payloadLeaves{{1}, {2}}) }

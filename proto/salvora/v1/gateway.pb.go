@@ -37,6 +37,11 @@ type PaymentEvent struct {
 	BlockProof []byte `protobuf:"bytes,7,opt,name=block_proof,json=blockProof,proto3" json:"block_proof,omitempty"`
 	// The TransferGroup that holds the transfer and its result.
 	TransferProof []byte `protobuf:"bytes,8,opt,name=transfer_proof,json=transferProof,proto3" json:"transfer_proof,omitempty"`
+	// What the payer paid to the treasury, as decimal integers: the fee, and the account price of new payees.
+	Fee          string `protobuf:"bytes,9,opt,name=fee,proto3" json:"fee,omitempty"`
+	AccountPrice string `protobuf:"bytes,10,opt,name=account_price,json=accountPrice,proto3" json:"account_price,omitempty"`
+	// A BodyProof, if the payer paid for a new payee.
+	BodyProof     []byte `protobuf:"bytes,11,opt,name=body_proof,json=bodyProof,proto3" json:"body_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +132,125 @@ func (x *PaymentEvent) GetTransferProof() []byte {
 	return nil
 }
 
+func (x *PaymentEvent) GetFee() string {
+	if x != nil {
+		return x.Fee
+	}
+	return ""
+}
+
+func (x *PaymentEvent) GetAccountPrice() string {
+	if x != nil {
+		return x.AccountPrice
+	}
+	return ""
+}
+
+func (x *PaymentEvent) GetBodyProof() []byte {
+	if x != nil {
+		return x.BodyProof
+	}
+	return nil
+}
+
+// PayoutEvent is a credit from the treasury in a final block: a validator's reward, or a returned bond.
+type PayoutEvent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A decimal integer.
+	Amount string `protobuf:"bytes,1,opt,name=amount,proto3" json:"amount,omitempty"`
+	Shard  uint32 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Height uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	// Among the block's payouts.
+	Index uint32 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	// Block time.
+	TimestampMs uint64 `protobuf:"varint,5,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
+	// A BlockProof. Empty if the message's previous payout is in the same block.
+	BlockProof []byte `protobuf:"bytes,6,opt,name=block_proof,json=blockProof,proto3" json:"block_proof,omitempty"`
+	// A BodyProof.
+	BodyProof     []byte `protobuf:"bytes,7,opt,name=body_proof,json=bodyProof,proto3" json:"body_proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PayoutEvent) Reset() {
+	*x = PayoutEvent{}
+	mi := &file_salvora_v1_gateway_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PayoutEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PayoutEvent) ProtoMessage() {}
+
+func (x *PayoutEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_salvora_v1_gateway_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PayoutEvent.ProtoReflect.Descriptor instead.
+func (*PayoutEvent) Descriptor() ([]byte, []int) {
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PayoutEvent) GetAmount() string {
+	if x != nil {
+		return x.Amount
+	}
+	return ""
+}
+
+func (x *PayoutEvent) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *PayoutEvent) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *PayoutEvent) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *PayoutEvent) GetTimestampMs() uint64 {
+	if x != nil {
+		return x.TimestampMs
+	}
+	return 0
+}
+
+func (x *PayoutEvent) GetBlockProof() []byte {
+	if x != nil {
+		return x.BlockProof
+	}
+	return nil
+}
+
+func (x *PayoutEvent) GetBodyProof() []byte {
+	if x != nil {
+		return x.BodyProof
+	}
+	return nil
+}
+
 // Gap is the detail of a `pruned` error.
 type Gap struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -138,7 +262,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_salvora_v1_gateway_proto_msgTypes[1]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -150,7 +274,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_gateway_proto_msgTypes[1]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -163,7 +287,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{1}
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Gap) GetResumeCursor() string {
@@ -191,7 +315,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_salvora_v1_gateway_proto_msgTypes[2]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -203,7 +327,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_gateway_proto_msgTypes[2]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -216,7 +340,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{2}
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetHistoryRequest) GetSubject() isGetHistoryRequest_Subject {
@@ -288,14 +412,20 @@ type GetHistoryResponse struct {
 	// May be fewer than limit before the last page.
 	Events []*PaymentEvent `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	// Empty once the history has reached the genesis.
-	NextCursor    string `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextCursor string `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	// They count toward limit.
+	Payouts []*PayoutEvent `protobuf:"bytes,3,rep,name=payouts,proto3" json:"payouts,omitempty"`
+	// On an account's last page, if the gateway has the genesis state: the balance at genesis as a decimal
+	// integer, and its StateProof.
+	OpeningBalance string `protobuf:"bytes,4,opt,name=opening_balance,json=openingBalance,proto3" json:"opening_balance,omitempty"`
+	OpeningProof   []byte `protobuf:"bytes,5,opt,name=opening_proof,json=openingProof,proto3" json:"opening_proof,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_salvora_v1_gateway_proto_msgTypes[3]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +437,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_gateway_proto_msgTypes[3]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -320,7 +450,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{3}
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetHistoryResponse) GetEvents() []*PaymentEvent {
@@ -337,6 +467,27 @@ func (x *GetHistoryResponse) GetNextCursor() string {
 	return ""
 }
 
+func (x *GetHistoryResponse) GetPayouts() []*PayoutEvent {
+	if x != nil {
+		return x.Payouts
+	}
+	return nil
+}
+
+func (x *GetHistoryResponse) GetOpeningBalance() string {
+	if x != nil {
+		return x.OpeningBalance
+	}
+	return ""
+}
+
+func (x *GetHistoryResponse) GetOpeningProof() []byte {
+	if x != nil {
+		return x.OpeningProof
+	}
+	return nil
+}
+
 type WatchPaymentsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A bech32m address.
@@ -350,7 +501,7 @@ type WatchPaymentsRequest struct {
 
 func (x *WatchPaymentsRequest) Reset() {
 	*x = WatchPaymentsRequest{}
-	mi := &file_salvora_v1_gateway_proto_msgTypes[4]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +513,7 @@ func (x *WatchPaymentsRequest) String() string {
 func (*WatchPaymentsRequest) ProtoMessage() {}
 
 func (x *WatchPaymentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_gateway_proto_msgTypes[4]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +526,7 @@ func (x *WatchPaymentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPaymentsRequest.ProtoReflect.Descriptor instead.
 func (*WatchPaymentsRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{4}
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WatchPaymentsRequest) GetAddress() string {
@@ -404,14 +555,15 @@ type WatchPaymentsResponse struct {
 	// An idle feed gets a message without events each second.
 	Events []*PaymentEvent `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	// Resumes the feed after this message, at any gateway.
-	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor        string         `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Payouts       []*PayoutEvent `protobuf:"bytes,3,rep,name=payouts,proto3" json:"payouts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchPaymentsResponse) Reset() {
 	*x = WatchPaymentsResponse{}
-	mi := &file_salvora_v1_gateway_proto_msgTypes[5]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +575,7 @@ func (x *WatchPaymentsResponse) String() string {
 func (*WatchPaymentsResponse) ProtoMessage() {}
 
 func (x *WatchPaymentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_gateway_proto_msgTypes[5]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +588,7 @@ func (x *WatchPaymentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPaymentsResponse.ProtoReflect.Descriptor instead.
 func (*WatchPaymentsResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{5}
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WatchPaymentsResponse) GetEvents() []*PaymentEvent {
@@ -453,6 +605,13 @@ func (x *WatchPaymentsResponse) GetCursor() string {
 	return ""
 }
 
+func (x *WatchPaymentsResponse) GetPayouts() []*PayoutEvent {
+	if x != nil {
+		return x.Payouts
+	}
+	return nil
+}
+
 type GetGatewayStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -461,7 +620,7 @@ type GetGatewayStatusRequest struct {
 
 func (x *GetGatewayStatusRequest) Reset() {
 	*x = GetGatewayStatusRequest{}
-	mi := &file_salvora_v1_gateway_proto_msgTypes[6]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +632,7 @@ func (x *GetGatewayStatusRequest) String() string {
 func (*GetGatewayStatusRequest) ProtoMessage() {}
 
 func (x *GetGatewayStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_gateway_proto_msgTypes[6]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +645,7 @@ func (x *GetGatewayStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGatewayStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetGatewayStatusRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{6}
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{7}
 }
 
 // LoadSample summarizes the final blocks of one interval of block time.
@@ -503,7 +662,7 @@ type LoadSample struct {
 
 func (x *LoadSample) Reset() {
 	*x = LoadSample{}
-	mi := &file_salvora_v1_gateway_proto_msgTypes[7]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +674,7 @@ func (x *LoadSample) String() string {
 func (*LoadSample) ProtoMessage() {}
 
 func (x *LoadSample) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_gateway_proto_msgTypes[7]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +687,7 @@ func (x *LoadSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadSample.ProtoReflect.Descriptor instead.
 func (*LoadSample) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{7}
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LoadSample) GetStartMs() uint64 {
@@ -574,7 +733,7 @@ type GetGatewayStatusResponse struct {
 
 func (x *GetGatewayStatusResponse) Reset() {
 	*x = GetGatewayStatusResponse{}
-	mi := &file_salvora_v1_gateway_proto_msgTypes[8]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +745,7 @@ func (x *GetGatewayStatusResponse) String() string {
 func (*GetGatewayStatusResponse) ProtoMessage() {}
 
 func (x *GetGatewayStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_gateway_proto_msgTypes[8]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +758,7 @@ func (x *GetGatewayStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGatewayStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetGatewayStatusResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{8}
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetGatewayStatusResponse) GetCursor() string {
@@ -635,7 +794,7 @@ var File_salvora_v1_gateway_proto protoreflect.FileDescriptor
 const file_salvora_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"\x18salvora/v1/gateway.proto\x12\n" +
-	"salvora.v1\x1a\x17salvora/v1/ledger.proto\"\x9b\x02\n" +
+	"salvora.v1\x1a\x17salvora/v1/ledger.proto\"\xf1\x02\n" +
 	"\fPaymentEvent\x120\n" +
 	"\btransfer\x18\x01 \x01(\v2\x14.salvora.v1.TransferR\btransfer\x12*\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x12.salvora.v1.StatusR\x06status\x12\x14\n" +
@@ -645,7 +804,22 @@ const file_salvora_v1_gateway_proto_rawDesc = "" +
 	"\ftimestamp_ms\x18\x06 \x01(\x04R\vtimestampMs\x12\x1f\n" +
 	"\vblock_proof\x18\a \x01(\fR\n" +
 	"blockProof\x12%\n" +
-	"\x0etransfer_proof\x18\b \x01(\fR\rtransferProof\"*\n" +
+	"\x0etransfer_proof\x18\b \x01(\fR\rtransferProof\x12\x10\n" +
+	"\x03fee\x18\t \x01(\tR\x03fee\x12#\n" +
+	"\raccount_price\x18\n" +
+	" \x01(\tR\faccountPrice\x12\x1d\n" +
+	"\n" +
+	"body_proof\x18\v \x01(\fR\tbodyProof\"\xcc\x01\n" +
+	"\vPayoutEvent\x12\x16\n" +
+	"\x06amount\x18\x01 \x01(\tR\x06amount\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\rR\x05index\x12!\n" +
+	"\ftimestamp_ms\x18\x05 \x01(\x04R\vtimestampMs\x12\x1f\n" +
+	"\vblock_proof\x18\x06 \x01(\fR\n" +
+	"blockProof\x12\x1d\n" +
+	"\n" +
+	"body_proof\x18\a \x01(\fR\tbodyProof\"*\n" +
 	"\x03Gap\x12#\n" +
 	"\rresume_cursor\x18\x01 \x01(\tR\fresumeCursor\"\xac\x01\n" +
 	"\x11GetHistoryRequest\x12\x1a\n" +
@@ -656,19 +830,23 @@ const file_salvora_v1_gateway_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x1f\n" +
 	"\vomit_proofs\x18\x05 \x01(\bR\n" +
 	"omitProofsB\t\n" +
-	"\asubject\"g\n" +
+	"\asubject\"\xe8\x01\n" +
 	"\x12GetHistoryResponse\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.salvora.v1.PaymentEventR\x06events\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
-	"nextCursor\"i\n" +
+	"nextCursor\x121\n" +
+	"\apayouts\x18\x03 \x03(\v2\x17.salvora.v1.PayoutEventR\apayouts\x12'\n" +
+	"\x0fopening_balance\x18\x04 \x01(\tR\x0eopeningBalance\x12#\n" +
+	"\ropening_proof\x18\x05 \x01(\fR\fopeningProof\"i\n" +
 	"\x14WatchPaymentsRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1f\n" +
 	"\vomit_proofs\x18\x03 \x01(\bR\n" +
-	"omitProofs\"a\n" +
+	"omitProofs\"\x94\x01\n" +
 	"\x15WatchPaymentsResponse\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.salvora.v1.PaymentEventR\x06events\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\x19\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x121\n" +
+	"\apayouts\x18\x03 \x03(\v2\x17.salvora.v1.PayoutEventR\apayouts\"\x19\n" +
 	"\x17GetGatewayStatusRequest\"\x93\x01\n" +
 	"\n" +
 	"LoadSample\x12\x19\n" +
@@ -700,37 +878,40 @@ func file_salvora_v1_gateway_proto_rawDescGZIP() []byte {
 	return file_salvora_v1_gateway_proto_rawDescData
 }
 
-var file_salvora_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_salvora_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_salvora_v1_gateway_proto_goTypes = []any{
 	(*PaymentEvent)(nil),             // 0: salvora.v1.PaymentEvent
-	(*Gap)(nil),                      // 1: salvora.v1.Gap
-	(*GetHistoryRequest)(nil),        // 2: salvora.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),       // 3: salvora.v1.GetHistoryResponse
-	(*WatchPaymentsRequest)(nil),     // 4: salvora.v1.WatchPaymentsRequest
-	(*WatchPaymentsResponse)(nil),    // 5: salvora.v1.WatchPaymentsResponse
-	(*GetGatewayStatusRequest)(nil),  // 6: salvora.v1.GetGatewayStatusRequest
-	(*LoadSample)(nil),               // 7: salvora.v1.LoadSample
-	(*GetGatewayStatusResponse)(nil), // 8: salvora.v1.GetGatewayStatusResponse
-	(*Transfer)(nil),                 // 9: salvora.v1.Transfer
-	(Status)(0),                      // 10: salvora.v1.Status
+	(*PayoutEvent)(nil),              // 1: salvora.v1.PayoutEvent
+	(*Gap)(nil),                      // 2: salvora.v1.Gap
+	(*GetHistoryRequest)(nil),        // 3: salvora.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),       // 4: salvora.v1.GetHistoryResponse
+	(*WatchPaymentsRequest)(nil),     // 5: salvora.v1.WatchPaymentsRequest
+	(*WatchPaymentsResponse)(nil),    // 6: salvora.v1.WatchPaymentsResponse
+	(*GetGatewayStatusRequest)(nil),  // 7: salvora.v1.GetGatewayStatusRequest
+	(*LoadSample)(nil),               // 8: salvora.v1.LoadSample
+	(*GetGatewayStatusResponse)(nil), // 9: salvora.v1.GetGatewayStatusResponse
+	(*Transfer)(nil),                 // 10: salvora.v1.Transfer
+	(Status)(0),                      // 11: salvora.v1.Status
 }
 var file_salvora_v1_gateway_proto_depIdxs = []int32{
-	9,  // 0: salvora.v1.PaymentEvent.transfer:type_name -> salvora.v1.Transfer
-	10, // 1: salvora.v1.PaymentEvent.status:type_name -> salvora.v1.Status
+	10, // 0: salvora.v1.PaymentEvent.transfer:type_name -> salvora.v1.Transfer
+	11, // 1: salvora.v1.PaymentEvent.status:type_name -> salvora.v1.Status
 	0,  // 2: salvora.v1.GetHistoryResponse.events:type_name -> salvora.v1.PaymentEvent
-	0,  // 3: salvora.v1.WatchPaymentsResponse.events:type_name -> salvora.v1.PaymentEvent
-	7,  // 4: salvora.v1.GetGatewayStatusResponse.samples:type_name -> salvora.v1.LoadSample
-	2,  // 5: salvora.v1.GatewayService.GetHistory:input_type -> salvora.v1.GetHistoryRequest
-	4,  // 6: salvora.v1.GatewayService.WatchPayments:input_type -> salvora.v1.WatchPaymentsRequest
-	6,  // 7: salvora.v1.GatewayService.GetGatewayStatus:input_type -> salvora.v1.GetGatewayStatusRequest
-	3,  // 8: salvora.v1.GatewayService.GetHistory:output_type -> salvora.v1.GetHistoryResponse
-	5,  // 9: salvora.v1.GatewayService.WatchPayments:output_type -> salvora.v1.WatchPaymentsResponse
-	8,  // 10: salvora.v1.GatewayService.GetGatewayStatus:output_type -> salvora.v1.GetGatewayStatusResponse
-	8,  // [8:11] is the sub-list for method output_type
-	5,  // [5:8] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	1,  // 3: salvora.v1.GetHistoryResponse.payouts:type_name -> salvora.v1.PayoutEvent
+	0,  // 4: salvora.v1.WatchPaymentsResponse.events:type_name -> salvora.v1.PaymentEvent
+	1,  // 5: salvora.v1.WatchPaymentsResponse.payouts:type_name -> salvora.v1.PayoutEvent
+	8,  // 6: salvora.v1.GetGatewayStatusResponse.samples:type_name -> salvora.v1.LoadSample
+	3,  // 7: salvora.v1.GatewayService.GetHistory:input_type -> salvora.v1.GetHistoryRequest
+	5,  // 8: salvora.v1.GatewayService.WatchPayments:input_type -> salvora.v1.WatchPaymentsRequest
+	7,  // 9: salvora.v1.GatewayService.GetGatewayStatus:input_type -> salvora.v1.GetGatewayStatusRequest
+	4,  // 10: salvora.v1.GatewayService.GetHistory:output_type -> salvora.v1.GetHistoryResponse
+	6,  // 11: salvora.v1.GatewayService.WatchPayments:output_type -> salvora.v1.WatchPaymentsResponse
+	9,  // 12: salvora.v1.GatewayService.GetGatewayStatus:output_type -> salvora.v1.GetGatewayStatusResponse
+	10, // [10:13] is the sub-list for method output_type
+	7,  // [7:10] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_salvora_v1_gateway_proto_init() }
@@ -739,7 +920,7 @@ func file_salvora_v1_gateway_proto_init() {
 		return
 	}
 	file_salvora_v1_ledger_proto_init()
-	file_salvora_v1_gateway_proto_msgTypes[2].OneofWrappers = []any{
+	file_salvora_v1_gateway_proto_msgTypes[3].OneofWrappers = []any{
 		(*GetHistoryRequest_Address)(nil),
 		(*GetHistoryRequest_TransferId)(nil),
 	}
@@ -749,7 +930,7 @@ func file_salvora_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_salvora_v1_gateway_proto_rawDesc), len(file_salvora_v1_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,145 @@
+package gateway_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/service/api/apitest"
+	"github.com/salvora/salvora/internal/service/query/querytest"
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
+	"github.com/salvora/salvora/protocol"
+)
+
+// historyFaults makes the validators deny blocks.
+type historyFaults struct {
+	floors        [shardCount]atomic.Uint64 // Below which the committees' block stores are pruned.
+	isArchiveLost atomic.Bool
+}
+
+func (h *historyFaults) wrapHandler(_ protocol.ValidatorID, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		isPruned := request.URL.Path == salvorav1connect.ArchiveServiceGetSegmentProcedure && h.isArchiveLost.Load()
+		if request.URL.Path == salvorav1connect.LedgerServiceGetFinalBlocksProcedure {
+			var message salvorav1.GetFinalBlocksRequest
+			body, err := io.ReadAll(request.Body)
+			isPruned = errors.Join(err, proto.Unmarshal(body, &message)) != nil || message.GetFromHeight() < h.floors[message.GetShard()].Load()
+			request.Body = io.NopCloser(bytes.NewReader(body))
+		}
+		if isPruned {
+			_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeNotFound, errors.New("pruned")))
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
+
+func (h *historyFaults) pruneBlockStores(cursor protocol.FeedCursor) {
+	for shard, offset := range cursor {
+		h.floors[shard].Store(uint64(offset.GetHeight()))
+	}
+}
+
+func (f *fixture) sendRequest(method, path string, body io.Reader) (statusCode int, text string) {
+	request, err := http.NewRequestWithContext(f.ctx, method, f.url+path, body)
+	require.NoError(f.t, err)
+	request.Header.Set("Content-Type", "application/json")
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(f.t, err)
+	defer response.Body.Close()
+	data, err := io.ReadAll(response.Body)
+	require.NoError(f.t, err)
+	return response.StatusCode, string(data)
+}
+
+func (f *fixture) waitForReadiness(expectedCode int, expectedText string) {
+	for ; ; time.Sleep(20 * time.Millisecond) {
+		if code, text := f.sendRequest(http.MethodGet, "/ready", nil); code == expectedCode && strings.Contains(text, expectedText) {
+			return
+		}
+	}
+}
+
+func TestFeedGapOutageAndEmptyStoreAreFilledFromTheArchive(t *testing.T) {
+	var faults historyFaults
+	f := newFixture(t, apitest.Options{WrapHandler: faults.wrapHandler})
+	f.network.Do(func(simulation *querytest.Network) { simulation.IsReshuffling = true })
+	f.startGateway()
+	expected := []protocol.TransferID{f.payMerchant(1)}
+	f.requireFeed(f.url, protocol.NewGenesisCursor(shardCount), expected...)
+	for _, directory := range []string{f.directory, t.TempDir()} {
+		f.stopGateway()
+		expected = append(expected, f.payMerchant(0), f.payMerchant(1))
+		faults.pruneBlockStores(f.getCursor())
+		f.directory = directory
+		f.startGateway()
+		f.requireFeed(f.url, protocol.NewGenesisCursor(shardCount), expected...)
+		f.waitForReadiness(http.StatusOK, "ready")
+	}
+}
+
+func TestFeedGapFailsReadinessUntilAPeerFillsIt(t *testing.T) {
+	var faults historyFaults
+	f := newFixture(t, apitest.Options{WrapHandler: faults.wrapHandler})
+	f.startGateway()
+	peerURL, paid := f.url, f.payMerchant(1)
+	cursor := f.getCursor()
+	f.requireFeed(peerURL, protocol.NewGenesisCursor(shardCount), paid)
+	faults.pruneBlockStores(cursor)
+	faults.isArchiveLost.Store(true)
+
+	f.directory = t.TempDir()
+	f.startGateway()
+	f.waitForReadiness(http.StatusServiceUnavailable, "has a gap before height")
+	f.stopGateway()
+	f.peerURLs = []string{peerURL}
+	f.startGateway()
+	f.waitForReadiness(http.StatusOK, "ready")
+	f.requireFeed(f.url, protocol.NewGenesisCursor(shardCount), paid)
+}
+
+func TestDamagedDatabaseIsSetAsideAndRepaired(t *testing.T) {
+	f := newFixture(t, apitest.Options{})
+	f.startGateway()
+	// A large transfer goes to a blob file, which only a read of that transfer checks.
+	transfer, err := f.ledger.NewTransfer(f.network.GetAccount(1, 0), nil, slices.Repeat([]protocol.Payment{{Payee: f.merchant, Amount: 1}}, 64)...)
+	require.NoError(t, err)
+	_, err = f.ledger.SubmitAndWait(f.ctx, transfer, client.StatusSettled)
+	require.NoError(t, err)
+	f.requireFeed(f.url, protocol.NewGenesisCursor(shardCount), transfer.ID)
+	f.stopGateway()
+	f.startGateway() // Flushes the log.
+	f.requireFeed(f.url, protocol.NewGenesisCursor(shardCount), transfer.ID)
+	f.stopGateway()
+
+	paths, err := filepath.Glob(filepath.Join(f.directory, "store", "*"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		if index := bytes.Index(data, transfer.Signature[:]); index >= 0 {
+			data[index] ^= 1
+			require.NoError(t, os.WriteFile(path, data, 0o600))
+		}
+	}
+	f.startGateway()
+	f.requireFeed(f.url, protocol.NewGenesisCursor(shardCount), transfer.ID)
+	f.waitForReadiness(http.StatusOK, "ready")
+	entries, err := os.ReadDir(f.directory)
+	require.NoError(t, err)
+	require.Len(t, entries, 2, "the new database and the damaged one")
+}

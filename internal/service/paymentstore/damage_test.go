@@ -1,0 +1,72 @@
+package paymentstore
+
+import (
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestFlippedBitInAnyFileIsHarmlessOrReportedAndSalvaged(t *testing.T) {
+	f := newFixture(t, 1)
+	const flushCount, flushBlocks = 3, 60
+	for range flushCount {
+		for range flushBlocks / 4 {
+			f.appendBlocks(0, 0, 4)
+		}
+		require.NoError(t, f.store.db.Flush())
+	}
+	f.appendBlocks(0, 0, 1)
+	intact := t.TempDir()
+	require.NoError(t, f.store.db.Checkpoint(filepath.Join(intact, databaseName), pebble.WithFlushedWAL()))
+	query := Query{Cursor: protocol.NewGenesisCursor(shardCount), Limit: math.MaxInt, OmitProofs: true}
+	entries, err := os.ReadDir(filepath.Join(intact, databaseName))
+	require.NoError(t, err)
+
+	var salvagedCount int
+	for _, entry := range entries {
+		for _, percent := range []int{10, 50, 90} {
+			directory := t.TempDir()
+			require.NoError(t, os.CopyFS(directory, os.DirFS(intact)))
+			path := filepath.Join(directory, databaseName, entry.Name())
+			data, err := os.ReadFile(path)
+			require.NoError(t, err)
+			if len(data) == 0 {
+				continue
+			}
+			data[len(data)*percent/100] ^= 1
+			require.NoError(t, os.WriteFile(path, data, 0o600))
+
+			var page *Page
+			store, err := openStore(directory, protocol.NetworkID{})
+			if err == nil {
+				page, err = store.ReadPage(&query)
+				require.NoError(t, store.Close())
+			}
+			if err == nil { // The log may have lost its end, as in a crash. The follower downloads that again.
+				expected := slices.DeleteFunc(f.listExpected(query), func(id eventID) bool { return id.height >= page.Cursor[0].GetHeight() })
+				require.Len(t, page.Events, len(expected), "%s at %d%%", entry.Name(), percent)
+				require.Greater(t, int(page.Cursor[0].GetHeight()), flushCount*flushBlocks)
+				continue
+			}
+			require.ErrorIs(t, err, ErrDamaged, "%s at %d%%", entry.Name(), percent)
+			require.NoError(t, SetAside(directory))
+			repaired := *f
+			repaired.store, err = openStore(directory, protocol.NetworkID{})
+			require.NoError(t, err)
+			require.NoError(t, repaired.store.SalvageBlocks(t.Context()))
+			feed, _ := repaired.readAll(Query{Cursor: query.Cursor})
+			require.Subset(t, f.listExpected(query), feed)
+			t.Logf("%s at %d%%: salvaged %d events", entry.Name(), percent, len(feed))
+			salvagedCount = max(salvagedCount, len(feed))
+			require.NoError(t, repaired.store.Close())
+		}
+	}
+	require.Greater(t, salvagedCount, len(f.listExpected(query))*9/10)
+}

@@ -1,0 +1,147 @@
+package paymentstore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	memTableBytes = 64 << 20
+	cacheBytes    = 256 << 20 // Includes the memtables.
+
+	minBlobValueBytes   = 512
+	maxBlobDepth        = 100
+	maxBlobGarbageRatio = 0.2
+)
+
+// databaseName is the entry of Config.Directory that holds the database in use.
+const databaseName = "store"
+
+// Config holds the settings of a Store.
+type Config struct {
+	Directory  string
+	Network    protocol.NetworkID
+	ShardCount int
+	Logger     *slog.Logger
+	// OnDamage gets an error that wraps ErrDamaged when a read or a compaction finds damage. It must not block.
+	OnDamage func(error)
+}
+
+// Open opens or creates the store. It refuses one of another network or format, and leaves it as it is. After
+// ErrDamaged, the caller can continue with SetAside.
+func Open(config Config) (*Store, error) {
+	path := filepath.Join(config.Directory, databaseName)
+	if old, err := pebble.Peek(config.Directory, vfs.Default); err == nil && old.Exists {
+		return nil, fmt.Errorf("%s holds a gateway database of format 1, which belongs to the network before `salvora migrate`; use another directory", config.Directory)
+	}
+	// Pebble takes a damaged manifest for a truncated one, and a writable database would delete the later files.
+	s, err := openDatabase(config, path, true)
+	if err == nil {
+		err = errors.Join(s.checkCoverage(), s.Close())
+	} else if _, statErr := os.Stat(path); errors.Is(statErr, fs.ErrNotExist) {
+		err = nil
+	}
+	if err == nil {
+		s, err = openDatabase(config, path, false)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open %s, which no other gateway may be using: %w", path, err)
+	}
+	for shard := range protocol.ShardID(config.ShardCount) {
+		_, err := readCoverage(s.db, shard)
+		if errors.Is(err, pebble.ErrNotFound) {
+			err = s.db.Set(newKey(tableCoverage, shard, 0), codec.Encode(&coverage{network: config.Network}), pebble.Sync)
+		}
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("open %s: %w", path, s.reportDamage(err)), s.Close())
+		}
+	}
+	return s, nil
+}
+
+func openDatabase(config Config, path string, isReadOnly bool) (*Store, error) {
+	s := &Store{Config: config, writeMutexes: make([]sync.Mutex, config.ShardCount)}
+	options := &pebble.Options{
+		FormatMajorVersion:         pebble.FormatValueSeparation,
+		Logger:                     pebbleLogger{config.Logger},
+		ReadOnly:                   isReadOnly,
+		EventListener:              &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { _ = s.reportDamage(info.Details) }},
+		CacheSize:                  cacheBytes,
+		MemTableSize:               memTableBytes,
+		CompactionConcurrencyRange: func() (int, int) { return 1, max(runtime.GOMAXPROCS(0)/2, 1) },
+	}
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone }) // Keys and signatures do not compress.
+	// Transfer groups go to blob files, which compaction does not rewrite (journal/gateway.md).
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled: true, MinimumSize: minBlobValueBytes, MaxBlobReferenceDepth: maxBlobDepth,
+			TargetGarbageRatio: maxBlobGarbageRatio, RewriteMinimumAge: time.Minute,
+		}
+	}
+	var err error
+	s.db, err = pebble.Open(path, options)
+	// Pebble does not mark every parse error as corruption. A failed system call is no damage, unless a file is missing.
+	if errno, isSystemError := errors.AsType[syscall.Errno](err); err != nil && (!isSystemError || errno == syscall.ENOENT) && !isLocked(path) {
+		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return s, err
+}
+
+func isLocked(path string) bool {
+	lock, err := pebble.LockDirectory(path, vfs.Default)
+	return err != nil || lock.Close() != nil
+}
+
+// checkCoverage checks the network, and that the first shard has its blocks. All shards share the database's files.
+func (s *Store) checkCoverage() error {
+	stored, err := readCoverage(s.db, 0)
+	if err != nil {
+		return s.reportDamage(err)
+	}
+	if stored.network != s.Network {
+		return fmt.Errorf("%w: the data is of network %s, expected %s", protocol.ErrWrongNetwork, stored.network, s.Network)
+	}
+	keys, err := s.db.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	defer keys.Close()
+	for _, heights := range stored.ranges {
+		for height := heights.first; height <= heights.last; height++ {
+			if key := newKey(tableBlocks, 0, uint64(height)); !keys.SeekGE(key) || !slices.Equal(keys.Key(), key) {
+				return s.reportDamage(fmt.Errorf("height %d of shard 0: %w", height, cmp.Or(keys.Error(), pebble.ErrNotFound)))
+			}
+		}
+	}
+	return nil
+}
+
+// pebbleLogger implements pebble.Logger.
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug(fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error(fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return. Pebble calls it when it cannot write its log or manifest.
+func (pebbleLogger) Fatalf(format string, arguments ...any) { panic(fmt.Sprintf(format, arguments...)) }

@@ -1,0 +1,81 @@
+package paymentstore
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/salvora/salvora/protocol"
+)
+
+// Gap is a run of blocks that are neither stored nor pruned. The block after it is stored.
+type Gap struct {
+	Shard      protocol.ShardID
+	LastHeight protocol.Height
+}
+
+// ListGapEnds returns the header after each Gap of shard, lowest first. isFirstOpen reports that no block is
+// stored before the first gap.
+func (s *Store) ListGapEnds(shard protocol.ShardID) (headers []*protocol.ShardHeader, isFirstOpen bool, err error) {
+	snapshot := s.db.NewSnapshot()
+	defer snapshot.Close()
+	stored, err := readCoverage(snapshot, shard)
+	if err != nil {
+		return nil, false, s.reportDamage(err)
+	}
+	for index, heights := range stored.ranges {
+		if stored.isMissing(heights.first - 1) {
+			block, err := readBlock(snapshot, shard, heights.first)
+			if err != nil {
+				return nil, false, s.reportDamage(err)
+			}
+			headers, isFirstOpen = append(headers, &block.header), isFirstOpen || index == 0
+		}
+	}
+	return headers, isFirstOpen, nil
+}
+
+// ReadSegment returns the longest segment that ends at height, or nil if that block is not stored.
+func (s *Store) ReadSegment(shard protocol.ShardID, height protocol.Height) (_ *protocol.Segment, err error) {
+	defer func() { err = s.reportDamage(err) }()
+	snapshot := s.db.NewSnapshot()
+	defer snapshot.Close()
+	stored, err := readCoverage(snapshot, shard)
+	isStored := func() bool { return height > stored.prunedHeight && !stored.isMissing(height) }
+	if err != nil || !isStored() {
+		return nil, err
+	}
+	proof, err := readBlockProof(snapshot, shard, height)
+	if err != nil {
+		return nil, err
+	}
+	segment := &protocol.Segment{Proof: *proof}
+	for byteCount := uint32(0); isStored() && len(segment.Blocks) < protocol.MaxSegmentBlocks; height-- {
+		block, err := assembleBlock(snapshot, shard, height)
+		if len(segment.Blocks) > 0 && (err != nil || byteCount+block.Header.PayloadSize > protocol.MaxSegmentPayload) {
+			break
+		}
+		if err != nil {
+			return nil, err
+		}
+		segment.Blocks, byteCount = slices.Insert(segment.Blocks, 0, block), byteCount+block.Header.PayloadSize
+	}
+	return segment, nil
+}
+
+func assembleBlock(reader pebble.Reader, shard protocol.ShardID, height protocol.Height) (*protocol.ShardBlock, error) {
+	record, recordErr := readBlock(reader, shard, height)
+	body, bodyErr := readBody(reader, shard, height)
+	if err := cmp.Or(recordErr, bodyErr); err != nil {
+		return nil, err
+	}
+	for groupIndex := 0; len(body.Transfers) < len(body.Results); groupIndex++ {
+		group, err := readValue[protocol.TransferGroup](reader, newGroupKey(shard, height, groupIndex))
+		if err != nil {
+			return nil, err
+		}
+		body.Transfers = append(body.Transfers, group.Transfers...)
+	}
+	return &protocol.ShardBlock{Header: record.header, Body: *body}, nil
+}
