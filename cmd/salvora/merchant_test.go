@@ -21,6 +21,8 @@ import (
 func TestMerchantCommands(t *testing.T) {
 	c := startCluster(t)
 	t.Run("S7 killed payouts pay each row once", func(t *testing.T) { testKilledPayouts(t, c) })
+	t.Run("ambiguous payouts stop", func(t *testing.T) { testAmbiguousPayouts(t, c) })
+	t.Run("a killed payment gets its proof", func(t *testing.T) { testResumedProof(t, c) })
 	t.Run("S10 a proof verifies offline", func(t *testing.T) { testOfflineProof(t, c) })
 }
 
@@ -77,6 +79,42 @@ func testKilledPayouts(t *testing.T, c *cluster.Cluster) {
 	for payee, amount := range expected {
 		requireBalance(t, c, payee, strconv.Itoa(amount))
 	}
+}
+
+func testAmbiguousPayouts(t *testing.T, c *cluster.Cluster) {
+	payee, _ := preparePayment(t, c)
+	t.Setenv("HOME", t.TempDir())
+	t.Setenv("XDG_CONFIG_HOME", "")
+	directory, err := os.Getwd()
+	require.NoError(t, err)
+	path, text := filepath.Join(directory, "salaries.csv"), "to,amount\n"+payee+",100\n"
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+	arguments := []string{"pay", "--dir", c.Directory, "--key", filepath.Join(directory, "payer.json"), "--file", path}
+	clitest.RunCommand(t, append(arguments, "--record", "2027-03")...)
+	t.Chdir(t.TempDir())
+	clitest.RequireFailure(t, "pass --new", append(arguments, "--record", "2027-03")...)
+	clitest.RequireFailure(t, "pass --new", arguments...)
+	requireBalance(t, c, payee, "100")
+
+	clitest.RunCommand(t, append(arguments, "--record", "2027-04")...)
+	clitest.RunCommand(t, append(arguments, "--new")...)
+	require.NoError(t, os.WriteFile(path, []byte(text+payee+",7\n"), 0o600))
+	clitest.RequireFailure(t, "pass --resume", arguments...)
+	clitest.RunCommand(t, append(arguments, "--resume")...)
+	requireBalance(t, c, payee, "307")
+}
+
+func testResumedProof(t *testing.T, c *cluster.Cluster) {
+	payee, arguments := preparePayment(t, c)
+	arguments = slices.Clip(append(arguments, "--record", "record.json"))
+	require.NoError(t, os.WriteFile("record.json", nil, 0o600))
+	clitest.RunCommand(t, arguments...)
+	require.EqualError(t, clitest.NewCommand(t, append(arguments, "--proof", "missing/proof.json")...).Run(), "exit status 4")
+	for range 2 {
+		clitest.RunCommand(t, append(arguments, "--proof", "proof.json")...)
+	}
+	require.FileExists(t, "proof.json")
+	requireBalance(t, c, payee, "250")
 }
 
 func testOfflineProof(t *testing.T, c *cluster.Cluster) {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/command/wallet"
+	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/jsonfile"
 	"github.com/salvora/salvora/internal/platform/keys"
 	"github.com/salvora/salvora/internal/platform/storage"
@@ -22,12 +25,15 @@ import (
 // defaultPayTimeout outlasts a transfer's validity, so a working network always proves an outcome in time.
 const defaultPayTimeout = 2 * client.DefaultValidity
 
+var errNoProof = errors.New("paid, but no proof was written")
+
 type payFlags struct {
 	connection
 	keyPath, payee, amount, reference, recordPath, proofPath string
 	filePath, outcomesPath, gatewayURL                       string
 
-	hasRecord bool // recordPath existed before this command.
+	isResume, isNew bool
+	hasRecord       bool // recordPath existed before this command.
 }
 
 func newPayCommand() *cobra.Command {
@@ -38,10 +44,11 @@ func newPayCommand() *cobra.Command {
 
 Exit code 0 means paid, and 1 means not paid. Exit code %d means that the outcome
 is unknown: repeat the command with the --record that it names, which cannot pay twice.
+Exit code %d means paid, but --proof was not written: repeat the command likewise.
 
 With --file, those codes mean that every row is paid, that a row is not, and that
 a row's outcome is unknown. Repeating the command pays only the unpaid rows, and
---timeout applies to each wait for the network.`, exitCodeOutcomeUnknown)
+--timeout applies to each wait for the network.`, exitCodeOutcomeUnknown, exitCodeNoProof)
 	connectAndPay := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		_, err := os.Stat(f.recordPath)
@@ -94,7 +101,8 @@ func (f *payFlags) payAccount(ctx context.Context, command *cobra.Command) error
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
 	}
-	payment, err := wallet.OpenPayment(recordPath, transfer)
+	ledger := f.newLedger()
+	payment, err := wallet.OpenPayment(recordPath, transfer, ledger.Networks...)
 	if err != nil {
 		return err
 	}
@@ -104,22 +112,27 @@ func (f *payFlags) payAccount(ctx context.Context, command *cobra.Command) error
 		command.PrintErrf("Paying %d to %s; if interrupted, repeat the command with --record %q\n", order.Amount, order.Payee, recordPath)
 	}
 
-	// From here on only the outcome sets the exit code: a failure could cause a second payment.
-	result, recordErr := payment.Complete(ctx, f.client, tokens...)
+	// From here on only the outcome may give exit code 1, which could cause a second payment.
+	result, recordErr := payment.Complete(ctx, ledger, tokens...)
 	outputErr := PrintResult(command, result, f.asJSON)
+	var proofErr error
 	if f.proofPath != "" && result.CheckPaid() == nil {
 		if err := f.writeProof(command.Context(), payment.GetTransfer()); err != nil {
-			outputErr = errors.Join(outputErr, fmt.Errorf("paid, but no proof was written: %w", err))
+			proofErr = fmt.Errorf("%w: %w. Do not pay again; repeat the command with --record %q", errNoProof, err, recordPath)
 		}
 	}
-	if result.IsFinal && f.recordPath == "" && outputErr == nil {
+	if result.IsFinal && f.recordPath == "" && outputErr == nil && proofErr == nil {
 		recordErr = os.Remove(recordPath)
 	}
 	printWarning(command, errors.Join(recordErr, outputErr))
 	if !result.IsFinal {
 		return fmt.Errorf("%w: it may be paid already, or later. Do not pay again; repeat the command with --record %q", result.CheckPaid(), recordPath)
 	}
-	return result.CheckPaid()
+	return cmp.Or(result.CheckPaid(), proofErr)
+}
+
+func (f *payFlags) newLedger() *wallet.Ledger {
+	return wallet.NewLedger(f.client, f.genesis, filepath.Dir(f.getGenesisPath()))
 }
 
 // checkPayer fails at once for a payer without an account. No block admits its transfer, so the only final
@@ -147,6 +160,9 @@ func (f *payFlags) checkProofPath() error {
 }
 
 func (f *payFlags) writeProof(ctx context.Context, transfer *protocol.Transfer) error {
+	if stored, err := parseFile(f.proofPath, receipt.ReadPaymentProof); err == nil && bytes.Equal(stored.Transfer, codec.Encode(transfer)) {
+		return nil
+	}
 	if err := f.checkProofPath(); err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/command/payout"
@@ -24,10 +25,12 @@ func (f *payFlags) addFileFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.filePath, "file", "", "CSV `file` of payments with the columns to, amount and optionally reference")
 	flags.StringVar(&f.outcomesPath, "outcomes", "", "with --file: CSV `file` to write, with the status of each row")
-	flags.StringVar(&f.gatewayURL, "gateway", "", "with --file: `URL` of a gateway that proves outcomes which validators have pruned")
+	flags.StringVar(&f.gatewayURL, "gateway", "", "with --file: `URL` of a gateway that proves outcomes older than the validators' archive")
+	flags.BoolVar(&f.isResume, "resume", false, "with --file: the changed file continues the recorded payout, so pay only its unpaid rows")
+	flags.BoolVar(&f.isNew, "new", false, "with --file: pay even the rows that equal payments in the payer's other records")
 	command.MarkFlagsOneRequired("to", "file")
 	command.MarkFlagsRequiredTogether("to", "amount")
-	for _, names := range [][]string{{"file", "to"}, {"file", "reference"}, {"file", "proof"}, {"to", "outcomes"}, {"to", "gateway"}} {
+	for _, names := range [][]string{{"file", "to"}, {"file", "reference"}, {"file", "proof"}, {"to", "outcomes"}, {"to", "gateway"}, {"to", "resume", "new"}} {
 		command.MarkFlagsMutuallyExclusive(names...)
 	}
 }
@@ -50,6 +53,9 @@ func (f *payFlags) payFile(ctx context.Context, command *cobra.Command) error {
 		return fmt.Errorf("--record: %w", err)
 	}
 	defer record.Close()
+	if options.OtherRecords, err = f.listOtherRecords(recordPath, options.Key.Public()); err != nil {
+		return fmt.Errorf("find the payer's other records: %w\nIf this is a new payout, pass --new", err)
+	}
 	outputs := outputFiles{usedPaths: []string{f.filePath, f.keyPath, f.getGenesisPath(), f.checkpointPath}}
 	outcomes, err := outputs.createFile("outcomes", f.outcomesPath)
 	if err != nil {
@@ -58,19 +64,22 @@ func (f *payFlags) payFile(ctx context.Context, command *cobra.Command) error {
 
 	command.PrintErrf("Paying %d rows with the record %q; if interrupted, repeat the command\n", len(rows), recordPath)
 	bar := progressbar.NewOptions(len(rows), progressbar.OptionSetWriter(command.ErrOrStderr()),
-		progressbar.OptionShowCount(), progressbar.OptionThrottle(progressInterval))
+		progressbar.OptionShowCount(), progressbar.OptionThrottle(progressInterval), progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))))
 	options.Record, options.OnProgress = record, func(paidCount int) { _ = bar.Set(paidCount) } // Payments outlive a closed terminal.
 	report, err := payout.Run(command.Context(), rows, options)
 	command.PrintErrln()
 	var outputErr error
 	if report != nil {
 		outputErr = PrintResult(command, report, f.asJSON)
+		if report.EarlierCount == report.RowCount && err == nil {
+			command.PrintErrln("Earlier runs paid every row. To pay them again, name a new directory with --record")
+		}
 		if outcomes != nil {
 			outputErr = errors.Join(outputErr, report.WriteOutcomes(outcomes))
 		}
 	}
 	printWarning(command, errors.Join(outputErr, outputs.closeFiles()))
-	return addPayoutAdvice(err, recordPath)
+	return addPayoutAdvice(err)
 }
 
 func (f *payFlags) locatePayoutRecord(payer protocol.Address) (string, error) {
@@ -81,11 +90,26 @@ func (f *payFlags) locatePayoutRecord(payer protocol.Address) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return payout.LocateRecord(configDirectory, f.keyPath, f.client.GetNetworkID(), payer)
+	return payout.LocateRecord(configDirectory, f.keyPath, f.newLedger().Networks, payer)
+}
+
+func (f *payFlags) listOtherRecords(recordPath string, payer protocol.Address) (others []payout.OtherRecord, err error) {
+	configDirectory, err := os.UserConfigDir()
+	if err == nil {
+		others, err = payout.ListOtherRecords(configDirectory, f.keyPath, recordPath, f.recordPath != "", payer)
+	}
+	if f.isNew {
+		return nil, nil
+	}
+	return others, err
 }
 
 func (f *payFlags) buildPayoutOptions(ctx context.Context) (options payout.Options, err error) {
-	options = payout.Options{Ledger: f.client, Fee: f.genesis.Parameters.Fee, Timeout: f.timeout, AllowOtherFiles: f.recordPath != ""}
+	ledger := f.newLedger()
+	options = payout.Options{
+		Ledger: ledger, Networks: ledger.Networks, Parameters: f.genesis.Parameters, Timeout: f.timeout,
+		AllowOtherFiles: f.recordPath != "" || f.isResume, AllowChangedFile: f.isResume,
+	}
 	if options.Key, err = keys.ReadAccount(f.keyPath); err != nil {
 		return options, err
 	}
@@ -99,11 +123,15 @@ func (f *payFlags) buildPayoutOptions(ctx context.Context) (options payout.Optio
 	return options, err
 }
 
-func addPayoutAdvice(err error, recordPath string) error {
+func addPayoutAdvice(err error) error {
 	const newPaymentsAdvice = "If all of its rows are new payments, name a new directory with --record"
 	switch {
 	case errors.Is(err, payout.ErrOtherFile):
-		return fmt.Errorf("%w\nIf the file is a renamed copy, pass --record %q. %s", err, recordPath, newPaymentsAdvice)
+		return fmt.Errorf("%w\nIf the file is a renamed copy, pass --resume. %s", err, newPaymentsAdvice)
+	case errors.Is(err, payout.ErrChangedFile):
+		return fmt.Errorf("%w\nTo pay only the rows that are not yet paid, pass --resume. %s", err, newPaymentsAdvice)
+	case errors.Is(err, payout.ErrOtherRecord):
+		return fmt.Errorf("%w\nTo continue that payout, pass its directory as --record. To pay the rows again, pass --new", err)
 	case errors.Is(err, payout.ErrChangedRow):
 		return fmt.Errorf("%w\nIf the file was edited, restore that transfer's row. %s", err, newPaymentsAdvice)
 	}

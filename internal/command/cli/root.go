@@ -14,8 +14,11 @@ import (
 	"github.com/salvora/salvora/client"
 )
 
-// exitCodeOutcomeUnknown lets a script tell a payment that may still commit from one that failed.
-const exitCodeOutcomeUnknown = 3
+// These let a script tell a payment that is or may be committed from one that failed.
+const (
+	exitCodeOutcomeUnknown = 3
+	exitCodeNoProof        = 4
+)
 
 // NewRootCommand returns the salvora command with all its subcommands.
 func NewRootCommand() *cobra.Command {
@@ -39,6 +42,8 @@ func Execute(command *cobra.Command) int {
 	ctx, stop := signal.NotifyContext(context.Background(), signals...)
 	defer stop()
 	switch err := command.ExecuteContext(ctx); {
+	case errors.Is(err, errNoProof):
+		return exitCodeNoProof
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return exitCodeOutcomeUnknown
 	case err != nil:

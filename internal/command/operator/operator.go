@@ -122,9 +122,9 @@ func (o *Operator) payBond(ctx context.Context, parameters *protocol.Parameters)
 	if err != nil {
 		return err
 	}
-	if balance.Amount < parameters.Bond+parameters.Fee {
-		return fmt.Errorf("nothing was sent: account %s holds %d, expected at least the bond of %d plus the fee of %d",
-			address, balance.Amount, parameters.Bond, parameters.Fee)
+	if spendable := parameters.GetSpendableAmount(balance.Amount); spendable < parameters.Bond+parameters.Fee {
+		return fmt.Errorf("nothing was sent: account %s holds %d, expected at least the bond of %d plus the fee of %d and the account price of %d",
+			address, balance.Amount, parameters.Bond, parameters.Fee, parameters.AccountPrice)
 	}
 	fmt.Fprintf(o.progress, "Depositing the bond of %d; it is refunded unless a join claims it\n", parameters.Bond)
 	if _, err := o.client.Pay(ctx, o.keys.Identity, protocol.GetBondAddress(), parameters.Bond); err != nil {

@@ -26,8 +26,6 @@ type fakeLedger struct {
 	dropsAnswers        bool
 }
 
-func (*fakeLedger) GetNetworkID() protocol.NetworkID { return protocol.NetworkID{1} }
-
 func (*fakeLedger) GetBalance(context.Context, protocol.Address, ...protocol.Token) (client.Balance, error) {
 	return client.Balance{Amount: protocol.DevelopmentBalance, Exists: true}, nil
 }
@@ -105,7 +103,7 @@ func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, ledger: &fakeLedger{statuses: make(map[protocol.TransferID]client.Status)}, filesystem: storagetest.NewMemoryFS()}
 	f.Options = Options{
 		Ledger: f.ledger, Record: f.filesystem, Key: protocol.DeriveDevelopmentKey(0), FileName: "march.csv",
-		Timeout: time.Minute, OnProgress: func(int) {},
+		Networks: []protocol.NetworkID{{1}}, Timeout: time.Minute, OnProgress: func(int) {},
 	}
 	return f
 }

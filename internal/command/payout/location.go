@@ -16,19 +16,26 @@ const recordSuffix = ".payouts"
 
 // LocateRecord returns the directory of payer's default record, and creates it on first use. It lies beside the
 // first key file that was used, so it survives a change of the home directory. A pointer file under
-// configDirectory leads every copy of that key file to it.
-func LocateRecord(configDirectory, keyPath string, network protocol.NetworkID, payer protocol.Address) (string, error) {
-	adjacentPath, err := getAdjacentPath(keyPath)
+// configDirectory leads every copy of that key file to it. networks is Options.Networks.
+func LocateRecord(configDirectory, keyPath string, networks []protocol.NetworkID, payer protocol.Address) (string, error) {
+	keyPath, err := resolvePath(keyPath)
 	if err != nil {
 		return "", err
 	}
-	pointerPath := filepath.Join(configDirectory, "salvora", "payouts", payer.String(), network.String())
-	lock, err := storage.OpenDirectory(filepath.Dir(pointerPath))
+	adjacentPath, directory := keyPath+recordSuffix, getPayerDirectory(configDirectory, payer)
+	lock, err := storage.OpenDirectory(directory)
 	if err != nil {
 		return "", err
 	}
 	defer lock.Close()
-	recordPath, err := os.ReadFile(pointerPath)
+	var pointerPath string
+	var recordPath []byte
+	for _, network := range networks {
+		pointerPath = filepath.Join(directory, network.String())
+		if recordPath, err = os.ReadFile(pointerPath); !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return adjacentPath, createDefaultRecord(adjacentPath, pointerPath)
 	} else if err != nil {
@@ -40,17 +47,20 @@ func LocateRecord(configDirectory, keyPath string, network protocol.NetworkID, p
 	return string(recordPath), nil
 }
 
-// getAdjacentPath returns the absolute path of the record beside the file to which keyPath resolves.
-func getAdjacentPath(keyPath string) (string, error) {
+func getPayerDirectory(configDirectory string, payer protocol.Address) string {
+	return filepath.Join(configDirectory, "salvora", "payouts", payer.String())
+}
+
+// resolvePath returns the absolute path, without symbolic links, of an existing file.
+func resolvePath(path string) (string, error) {
 	directory, err := os.Getwd()
 	if err != nil {
 		return "", err
 	}
-	if !filepath.IsAbs(keyPath) {
-		keyPath = directory + string(filepath.Separator) + keyPath // filepath.Abs would remove ".." before links are resolved.
+	if !filepath.IsAbs(path) {
+		path = directory + string(filepath.Separator) + path // filepath.Abs would remove ".." before links are resolved.
 	}
-	keyPath, err = filepath.EvalSymlinks(keyPath)
-	return keyPath + recordSuffix, err
+	return filepath.EvalSymlinks(path)
 }
 
 // createDefaultRecord creates the directory first, so that a pointer without one proves a move or a deletion.

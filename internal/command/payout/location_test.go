@@ -33,11 +33,11 @@ func TestS7EveryCopyOfAKeyUsesOneRecord(t *testing.T) {
 			t.Chdir(directory)
 			source, target := filepath.Join(directory, "first", "key.json"), filepath.Join("second", "key.json")
 			require.NoError(t, errors.Join(os.Mkdir("first", 0o700), os.Mkdir("second", 0o700), os.WriteFile(source, nil, 0o600)))
-			expected, err := LocateRecord("alice", source, protocol.NetworkID{1}, protocol.Address{2})
+			expected, err := LocateRecord("alice", source, []protocol.NetworkID{{1}}, protocol.Address{2})
 			require.NoError(t, err)
 
 			require.NoError(t, test.createKey(source, target))
-			actual, err := LocateRecord(test.configDirectory, target, protocol.NetworkID{1}, protocol.Address{2})
+			actual, err := LocateRecord(test.configDirectory, target, []protocol.NetworkID{{1}, {2}}, protocol.Address{2})
 			if test.expectedError != "" {
 				require.ErrorContains(t, err, test.expectedError)
 				return

@@ -1,17 +1,20 @@
 package payout
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/salvora/salvora/protocol"
 )
 
 // Errors of a file that the record leaves ambiguous.
 var (
-	ErrChangedRow = errors.New("the row may be an edit of an earlier payment")
-	ErrOtherFile  = errors.New("the row equals a payment of another file")
+	ErrChangedRow  = errors.New("the row may be an edit of an earlier payment")
+	ErrChangedFile = errors.New("the file's rows have changed since this row was paid")
+	ErrOtherFile   = errors.New("the row equals a payment of another file")
 )
 
 // matching pairs rows with the attempts that have not failed. It compares only orders, so it survives a
@@ -82,4 +85,41 @@ func (m *matching) checkEdits() error {
 		}
 	}
 	return nil
+}
+
+// hashOrders returns a digest of the orders of rows that does not depend on their sequence.
+func hashOrders(rows []Row) protocol.Hash {
+	lines := make([]string, len(rows))
+	for index, row := range rows {
+		lines[index] = fmt.Sprintf("%x %d %q\n", row.Payee[:], row.Amount, row.Reference)
+	}
+	slices.Sort(lines)
+	return sha256.Sum256([]byte(strings.Join(lines, "")))
+}
+
+// checkRowsHash refuses a file with paid rows that differs from the one of their latest run: it may be a
+// correction, or the next period's payout to the same people.
+func (m *matching) checkRowsHash(recorded []*attempt, rowsHash protocol.Hash) error {
+	paidIndex := slices.IndexFunc(m.attempts, func(a *attempt) bool { return a != nil && a.isPaid() })
+	if paidIndex < 0 {
+		return nil
+	}
+	orders := make(map[Order]bool)
+	for _, row := range m.rows {
+		orders[row.Order] = true
+	}
+	var latest *group
+	for _, a := range recorded {
+		if orders[a.getOrder()] {
+			latest = a.group
+		}
+	}
+	isUnchanged := latest.rowsHash == rowsHash
+	if latest.version < groupVersion { // Only a complete payout ends with a partial group that is paid.
+		isUnchanged = len(m.listOpenRows()) == 0 || len(latest.attempts) == groupSize || !latest.isPaid()
+	}
+	if isUnchanged {
+		return nil
+	}
+	return fmt.Errorf("line %d: %w", m.rows[paidIndex].LineNumber, ErrChangedFile)
 }

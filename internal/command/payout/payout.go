@@ -4,6 +4,7 @@
 package payout
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +19,6 @@ import (
 
 // Ledger is the part of client.Client that Run uses.
 type Ledger interface {
-	GetNetworkID() protocol.NetworkID
 	GetBalance(ctx context.Context, address protocol.Address, after ...protocol.Token) (client.Balance, error)
 	NewTransfer(key *protocol.SigningKey, reference []byte, payments ...protocol.Payment) (*protocol.Transfer, error)
 	SubmitAndWait(ctx context.Context, transfer *protocol.Transfer, until client.Status, after ...protocol.Token) (client.Receipt, error)
@@ -35,9 +35,11 @@ type History interface {
 type Options struct {
 	Ledger Ledger
 	// History proves outcomes that the validators have pruned. It may be nil.
-	History History
-	Key     *protocol.SigningKey
-	Fee     protocol.Amount
+	History    History
+	Key        *protocol.SigningKey
+	Parameters protocol.Parameters
+	// Networks lists the predecessors of the network, and then the network itself.
+	Networks []protocol.NetworkID
 	// After holds the tokens of the credits that the payer spends.
 	After []protocol.Token
 	// Record holds the transfers of all runs. The caller must lock it.
@@ -45,6 +47,9 @@ type Options struct {
 	// FileName is the payout file's. Unless AllowOtherFiles is set, a row may match only its payments.
 	FileName        string
 	AllowOtherFiles bool
+	// AllowChangedFile takes a file with added or removed rows for a correction of the recorded payout.
+	AllowChangedFile bool
+	OtherRecords     []OtherRecord
 	// Timeout bounds each wait for the network.
 	Timeout time.Duration
 	// OnProgress gets the number of rows that are paid.
@@ -55,16 +60,17 @@ type run struct {
 	Options
 	record   *record
 	matching *matching
+	rowsHash protocol.Hash
 }
 
 // Run pays the rows that the record does not show as paid. It returns nil only if every row is paid, and
 // wraps client.ErrOutcomeUnknown if a row may or may not be. The report is nil only if the record is unreadable.
 func Run(ctx context.Context, rows []Row, options Options) (*Report, error) {
-	stored, err := openRecord(options.Record, options.Ledger.GetNetworkID(), options.Key.Public())
+	stored, err := openRecord(options.Record, options.Networks, options.Key.Public())
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)
 	}
-	r := &run{Options: options, record: stored, matching: matchRows(rows, stored.attempts)}
+	r := &run{Options: options, record: stored, matching: matchRows(rows, stored.attempts), rowsHash: hashOrders(rows)}
 	if err = r.resumeAttempts(ctx); err == nil && r.matching.checkOutcomes() == nil {
 		err = r.payOpenRows(ctx)
 	}
@@ -84,13 +90,19 @@ func (r *run) resumeAttempts(ctx context.Context) error {
 		return err
 	}
 	r.matching = matchRows(r.matching.rows, r.record.attempts)
-	return r.matching.checkEdits()
+	if err := r.matching.checkEdits(); err != nil || r.AllowChangedFile {
+		return err
+	}
+	return r.matching.checkRowsHash(r.record.attempts, r.rowsHash)
 }
 
 // payOpenRows stops after the first group in which a transfer is not committed.
 func (r *run) payOpenRows(ctx context.Context) error {
 	openRows := r.matching.listOpenRows()
-	if err := r.checkBalance(ctx, openRows); err != nil {
+	if len(openRows) == 0 {
+		return nil
+	}
+	if err := cmp.Or(r.checkOtherRecords(openRows), r.checkBalance(ctx, openRows)); err != nil {
 		return err
 	}
 	paidCount := len(r.matching.rows) - len(openRows)
@@ -103,7 +115,7 @@ func (r *run) payOpenRows(ctx context.Context) error {
 		if err == nil {
 			err = r.resolveAttempts(ctx, g.attempts)
 		}
-		if err != nil || slices.ContainsFunc(g.attempts, func(a *attempt) bool { return !a.isPaid() }) {
+		if err != nil || !g.isPaid() {
 			return err
 		}
 		paidCount += len(indices)
@@ -113,9 +125,6 @@ func (r *run) payOpenRows(ctx context.Context) error {
 }
 
 func (r *run) checkBalance(ctx context.Context, openRows []int) error {
-	if len(openRows) == 0 {
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
 	balance, err := r.Ledger.GetBalance(ctx, r.Key.Public(), r.After...)
@@ -125,17 +134,17 @@ func (r *run) checkBalance(ctx context.Context, openRows []int) error {
 	convertAmount := func(amount protocol.Amount) *big.Int { return new(big.Int).SetUint64(uint64(amount)) }
 	cost := new(big.Int)
 	for _, index := range openRows {
-		cost.Add(cost, convertAmount(r.matching.rows[index].Amount)).Add(cost, convertAmount(r.Fee))
+		cost.Add(cost, convertAmount(r.matching.rows[index].Amount)).Add(cost, convertAmount(r.Parameters.Fee))
 	}
-	if cost.Cmp(convertAmount(balance.Amount)) > 0 {
-		return fmt.Errorf("insufficient funds: %d unpaid rows cost %d with fees, and the payer has %d", len(openRows), cost, balance.Amount)
+	if spendable := r.Parameters.GetSpendableAmount(balance.Amount); cost.Cmp(convertAmount(spendable)) > 0 {
+		return fmt.Errorf("insufficient funds: %d unpaid rows cost %d with fees, and the payer can spend %d", len(openRows), cost, spendable)
 	}
 	return nil
 }
 
 // signGroup returns the durable attempts of the rows at indices.
 func (r *run) signGroup(indices []int) (*group, error) {
-	g := &group{fileName: []byte(r.FileName)}
+	g := &group{version: groupVersion, rowsHash: r.rowsHash, fileName: []byte(r.FileName)}
 	for _, index := range indices {
 		row := r.matching.rows[index]
 		transfer, err := r.Ledger.NewTransfer(r.Key, []byte(row.Reference), row.Payment)

@@ -58,6 +58,7 @@ func TestEditedFilePaysNobodyTwice(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			require.NoError(t, f.payRows(first, second))
+			f.AllowChangedFile = true
 			if err := f.payRows(test.rows...); test.expectedError == "" {
 				require.NoError(t, err)
 			} else {
@@ -68,13 +69,45 @@ func TestEditedFilePaysNobodyTwice(t *testing.T) {
 	}
 }
 
+func TestOverwrittenFileNeedsAnExplicitChoice(t *testing.T) {
+	f, rows := newFixture(t), buildRows(4)
+	require.NoError(t, f.payRows(rows[:3]...))
+	require.ErrorIs(t, f.payRows(rows...), ErrChangedFile)
+	require.ErrorIs(t, f.payRows(rows[:2]...), ErrChangedFile)
+	f.requirePayments(rows[:3]...)
+	for _, f.AllowChangedFile = range []bool{true, false} {
+		require.NoError(t, f.payRows(rows...))
+		f.requirePayments(rows...)
+	}
+}
+
+func TestRecordOutlivesAMigration(t *testing.T) {
+	f, rows := newFixture(t), buildRows(groupSize+1)
+	f.ledger.dropsAnswers = true
+	require.ErrorIs(t, f.payRows(rows...), client.ErrOutcomeUnknown)
+	f.ledger.dropsAnswers, f.Networks = false, append(f.Networks, protocol.NetworkID{2})
+	for range 2 {
+		require.NoError(t, f.payRows(rows...))
+		f.requirePayments(rows...)
+	}
+}
+
+func TestInterruptedPayoutIsNotRepeatedUnderAnotherName(t *testing.T) {
+	f, rows := newFixture(t), buildRows(2)
+	f.ledger.dropsAnswers = true
+	require.ErrorIs(t, f.payRows(rows...), client.ErrOutcomeUnknown)
+	f.Record, f.OtherRecords = newFixture(t).Record, []OtherRecord{{FS: f.Record, IsDistinct: true}}
+	require.ErrorIs(t, f.payRows(rows...), ErrOtherRecord)
+	f.requirePayments(rows...)
+}
+
 func TestRenamedFileNeedsAnExplicitRecord(t *testing.T) {
 	f, rows := newFixture(t), buildRows(2)
 	require.NoError(t, f.payRows(rows[0]))
 	f.FileName = "copy.csv"
 	require.ErrorIs(t, f.payRows(rows...), ErrOtherFile)
 	f.requirePayments(rows[0])
-	f.AllowOtherFiles = true
+	f.AllowOtherFiles, f.AllowChangedFile = true, true
 	require.NoError(t, f.payRows(rows...))
 	f.requirePayments(rows...)
 }
@@ -142,7 +175,7 @@ func TestDamagedRecordStopsTheRun(t *testing.T) {
 
 func TestNothingIsSignedWithoutFundsOrAfterCancellation(t *testing.T) {
 	f := newFixture(t)
-	f.Fee = 1
+	f.Parameters.Fee = 1
 	require.ErrorContains(t, f.payRows(newRow(2, 1, 1, ""), newRow(3, 1, 999_998, "")), "cost 1000001 with fees")
 	require.ErrorContains(t, f.payRows(newRow(2, 1, protocol.MaxAmount, "")), "cost 18446744073709551616")
 	ctx, cancel := context.WithCancel(t.Context())
@@ -168,5 +201,5 @@ func TestReferenceStaysTextInOutcomes(t *testing.T) {
 }
 
 func FuzzGroup(f *testing.F) {
-	codectest.Fuzz(f, &group{fileName: []byte("a.csv"), attempts: []*attempt{{transfer: new(protocol.Transfer), status: client.StatusCommitted}}})
+	codectest.Fuzz(f, &group{version: groupVersion, fileName: []byte("a.csv"), attempts: []*attempt{{transfer: new(protocol.Transfer), status: client.StatusCommitted}}})
 }

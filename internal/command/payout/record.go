@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/platform/codec"
@@ -12,7 +13,8 @@ import (
 )
 
 const (
-	groupVersion = 1
+	// groupVersion 1 lacks rowsHash.
+	groupVersion = 2
 	groupSuffix  = ".payouts"
 	// groupSize bounds the transfers in flight, and so the outcomes that a crash leaves unrecorded.
 	groupSize       = 128
@@ -51,20 +53,28 @@ func (a *attempt) isResolved() bool { return a.isPaid() || a.hasFailed() }
 
 // group is the attempts that are sent together. It is one file of the record.
 type group struct {
-	number   uint64
-	fileName []byte // Of the payout file.
+	path     string // In the record.
+	version  uint8
+	rowsHash protocol.Hash // Of the payout file when the group was signed.
+	fileName []byte        // Of the payout file.
 	attempts []*attempt
 }
 
 // Code implements codec.Value.
 func (g *group) Code(c *codec.Codec) {
-	c.Version("payout record", groupVersion)
+	if codec.Enum(c, &g.version, groupVersion); g.version == groupVersion {
+		g.rowsHash.Code(c)
+	}
 	c.Bytes(&g.fileName, maxFileNameSize)
 	codec.PointerList(c, &g.attempts, groupSize)
 }
 
-// record holds every attempt of one payer on one network. It is a set of atomically replaced files and not a
-// log, because the recovery of a log takes damage for a torn write, and a lost attempt is paid twice.
+func (g *group) isPaid() bool {
+	return !slices.ContainsFunc(g.attempts, func(a *attempt) bool { return !a.isPaid() })
+}
+
+// record holds every attempt of one payer on a network and its predecessors. It is a set of atomically
+// replaced files and not a log, because the recovery of a log takes damage for a torn write, and a lost attempt is paid twice.
 type record struct {
 	filesystem storage.FS
 	directory  string
@@ -73,20 +83,31 @@ type record struct {
 	changed    map[*group]bool
 }
 
-func openRecord(filesystem storage.FS, network protocol.NetworkID, payer protocol.Address) (*record, error) {
-	r := &record{filesystem: filesystem, directory: network.String(), changed: make(map[*group]bool)}
-	numbers, err := storage.ListNumberedFiles(filesystem, r.directory, groupSuffix)
+// openRecord reads the groups of each of networks. New groups belong to the last.
+func openRecord(filesystem storage.FS, networks []protocol.NetworkID, payer protocol.Address) (*record, error) {
+	r := &record{filesystem: filesystem, changed: make(map[*group]bool)}
+	for _, network := range networks {
+		r.directory, r.groupCount = network.String(), 0
+		if err := r.loadGroups(payer); err != nil {
+			return nil, err
+		}
+	}
+	return r, nil
+}
+
+func (r *record) loadGroups(payer protocol.Address) error {
+	numbers, err := storage.ListNumberedFiles(r.filesystem, r.directory, groupSuffix)
 	if err != nil || len(numbers) == 0 {
-		return r, err
+		return err
 	}
 	for range numbers { // A gap in the numbers fails as a missing file.
 		name := r.getFileName(r.groupCount)
 		if err := r.loadGroup(name, payer); err != nil {
-			return nil, fmt.Errorf("record file %s: %w", name, err)
+			return fmt.Errorf("record file %s: %w", name, err)
 		}
 	}
 	// A killed run may have renamed a file without syncing, and this run may send its transfers.
-	return r, filesystem.SyncDirectory(r.directory)
+	return r.filesystem.SyncDirectory(r.directory)
 }
 
 func (r *record) loadGroup(name string, payer protocol.Address) error {
@@ -122,7 +143,7 @@ func (r *record) addGroup(g *group) {
 	for _, a := range g.attempts {
 		a.group = g
 	}
-	g.number, r.attempts = r.groupCount, append(r.attempts, g.attempts...)
+	g.path, r.attempts = r.getFileName(r.groupCount), append(r.attempts, g.attempts...)
 	r.groupCount++
 }
 
@@ -130,7 +151,7 @@ func (r *record) markChanged(a *attempt) { r.changed[a.group] = true }
 
 func (r *record) flushChanges() error {
 	for g := range r.changed {
-		if err := storage.WriteFile(r.filesystem, r.getFileName(g.number), codec.Encode(g)); err != nil {
+		if err := storage.WriteFile(r.filesystem, g.path, codec.Encode(g)); err != nil {
 			return fmt.Errorf("write the record: %w", err)
 		}
 		delete(r.changed, g)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"unicode/utf8"
 
@@ -15,6 +16,8 @@ const (
 	maxRows      = 100_000
 	maxFileBytes = 64 << 20
 )
+
+var referenceSynonyms = regexp.MustCompile(`(^|_)(r[eé]f(\b|_|s|[eé]?r)|memo|message|purpose|description)`)
 
 // Order is what a row asks for. Rows with equal orders are separate payments.
 type Order struct {
@@ -30,7 +33,9 @@ type Row struct {
 
 // ReadRows parses CSV with the columns to, amount and optionally reference, and validates every row.
 func ReadRows(reader io.Reader) (rows []Row, err error) {
-	schema := csvtable.Schema{Columns: []string{"to", "amount", "reference"}, OptionalCount: 1, IsRow: containsAddress, MaxBytes: maxFileBytes}
+	schema := csvtable.Schema{
+		Columns: []string{"to", "amount", "reference"}, OptionalCount: 1, Synonyms: referenceSynonyms, IsRow: containsAddress, MaxBytes: maxFileBytes,
+	}
 	err = schema.ReadRows(reader, func(lineNumber int, cells []string) error {
 		if len(rows) == maxRows {
 			return fmt.Errorf("the file exceeds the limit of %d payments", maxRows)

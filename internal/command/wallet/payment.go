@@ -25,8 +25,8 @@ type Payment struct {
 }
 
 // OpenPayment stores transfer in a new record file at path. If the file exists, it returns the payment
-// in it instead, which may differ from transfer only in id, validity and signature.
-func OpenPayment(path string, transfer *protocol.Transfer) (*Payment, error) {
+// in it instead, which may differ from transfer only in id, validity, signature, and in being for one of networks.
+func OpenPayment(path string, transfer *protocol.Transfer, networks ...protocol.NetworkID) (*Payment, error) {
 	payment := &Payment{path: path, transfer: transfer}
 	err := payment.createRecord()
 	if payment.IsResumed = errors.Is(err, fs.ErrExist); payment.IsResumed {
@@ -36,7 +36,7 @@ func OpenPayment(path string, transfer *protocol.Transfer) (*Payment, error) {
 		return nil, fmt.Errorf("payment record %s: %w", path, err)
 	}
 	stored := payment.transfer
-	if stored.Network != transfer.Network || stored.Payer != transfer.Payer ||
+	if stored.Network != transfer.Network && !slices.Contains(networks, stored.Network) || stored.Payer != transfer.Payer ||
 		!slices.Equal(stored.Payments, transfer.Payments) || !bytes.Equal(stored.Reference, transfer.Reference) {
 		return nil, fmt.Errorf("%w: payment record %s holds a transfer with another network, payer, payee, amount or reference", ErrNotPaid, path)
 	}
@@ -48,11 +48,11 @@ func (p *Payment) GetTransfer() *protocol.Transfer { return p.transfer }
 
 // Complete sends the transfer until it is settled, has failed, or ctx ends, unless the record has a final
 // result already. Check the Result even if there is an error, which only means that it was not recorded.
-func (p *Payment) Complete(ctx context.Context, ledgerClient *client.Client, after ...protocol.Token) (*Result, error) {
+func (p *Payment) Complete(ctx context.Context, ledger *Ledger, after ...protocol.Token) (*Result, error) {
 	if p.result != nil {
 		return p.result, nil
 	}
-	receipt, err := ledgerClient.SubmitAndWait(ctx, p.transfer, client.StatusSettled, after...)
+	receipt, err := ledger.SubmitAndWait(ctx, p.transfer, client.StatusSettled, after...)
 	result := newResult(receipt, err)
 	if !result.IsFinal {
 		return result, nil

@@ -75,6 +75,11 @@ func FuzzExistingRecordIsNeverReplaced(f *testing.F) {
 		path := filepath.Join(t.TempDir(), "payment.json")
 		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 		payment, err := OpenPayment(path, newTransfer(1))
+		if content == "" {
+			require.NoError(t, err)
+			require.False(t, payment.IsResumed)
+			return
+		}
 		require.True(t, err != nil || payment.IsResumed)
 		actual, err := os.ReadFile(path)
 		require.NoError(t, err)

@@ -1,11 +1,14 @@
 package wallet
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 
+	"github.com/gofrs/flock"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/jsonfile"
 	"github.com/salvora/salvora/internal/platform/storage"
@@ -24,15 +27,17 @@ type record struct {
 	Result   *Result `json:"result,omitempty"`
 }
 
-// createRecord fails with fs.ErrExist if the file exists, so only one of two concurrent programs gets
-// to send its own transfer.
+// createRecord fails with fs.ErrExist if the file has a record, so only one of two concurrent programs gets
+// to send its own transfer. An empty file has none: its creator was killed before it sent anything.
 func (p *Payment) createRecord() error {
-	file, err := os.OpenFile(p.path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
+	lock := flock.New(p.path)
+	if err := lock.Lock(); err != nil {
 		return err
 	}
-	if err := file.Close(); err != nil {
-		return err
+	defer lock.Close()
+	// The locked file may have been replaced, so the size is that of the file now at the path.
+	if info, err := os.Stat(p.path); err != nil || info.Size() > 0 || !info.Mode().IsRegular() {
+		return cmp.Or(err, fs.ErrExist)
 	}
 	return p.writeRecord()
 }
@@ -53,7 +58,7 @@ func (p *Payment) readRecord() error {
 	defer file.Close()
 	var content record
 	if err := json.NewDecoder(io.LimitReader(file, maxRecordBytes)).Decode(&content); err != nil {
-		return fmt.Errorf("the file exists, but is empty, damaged or being written: %w", err)
+		return fmt.Errorf("the file exists, but is no payment record: %w", err)
 	}
 	if content.Version != recordVersion {
 		return fmt.Errorf("payment_version is %d, expected %d", content.Version, recordVersion)

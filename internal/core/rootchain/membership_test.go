@@ -337,3 +337,21 @@ func TestS13InvalidMembershipRequestsAreRefused(t *testing.T) {
 		require.ErrorContains(t, d.State.VerifySignatures(d.BLS, body), cause)
 	}
 }
+
+func TestRootGrowsWhenValidatorsJoin(t *testing.T) {
+	d := newMembershipDriver(t, 8, 2)
+	id := d.joinValidator()
+	d.closeEpochsUntil(func() bool { return d.hasSeat(id) })
+	require.Len(t, d.State.Assignment.Root.Members, 9)
+}
+
+func TestS13ExitsWaitAtTheCommitteeBound(t *testing.T) {
+	// After an exit, a committee of 10 would need 6 votes, and 31 validators include 6 attackers.
+	d := newMembershipDriver(t, 32, 3)
+	d.State.Parameters.Development = false
+	d.commitRequest(1, setExit)
+	for range 6 {
+		d.closeEpoch()
+	}
+	require.True(t, d.hasSeat(1))
+}

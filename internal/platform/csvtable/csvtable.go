@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,9 +28,11 @@ const (
 
 // Schema describes one kind of file, whose rows are payments.
 type Schema struct {
-	// Columns holds the normalized names. The last OptionalCount of them may be absent.
+	// Columns holds the normalized names. The last OptionalCount of them may be absent, and the amount precedes those.
 	Columns       []string
 	OptionalCount int
+	// Synonyms, if set, matches the names that are refused, not ignored, in a file without the last column.
+	Synonyms *regexp.Regexp
 	// IsHeaderOptional accepts a file that holds only rows, with the columns in their order.
 	IsHeaderOptional bool
 	// IsRow tells a payment from a title, so that no payment above the header is skipped.
@@ -48,7 +52,7 @@ type layout struct {
 	indices   []int    // Into header, by column of the schema; -1 for an absent one.
 }
 
-// ReadRows passes each row to visit, and stops at the first error.
+// ReadRows passes each row to visit, and stops at the first error, which may concern a row already visited.
 func (s *Schema) ReadRows(reader io.Reader, visit RowVisitor) error {
 	text, err := io.ReadAll(io.LimitReader(transform.NewReader(reader, unicode.BOMOverride(transform.Nop)), int64(s.MaxBytes)+1))
 	if err != nil {
@@ -130,12 +134,25 @@ func normalizeNames(fields []string) []string {
 	return names
 }
 
-func (l *layout) parseRows(text []byte, skippedLineCount int, visit RowVisitor) error {
+func (l *layout) checkHeader() error {
 	for column, index := range l.indices {
 		if slices.Contains(l.header[index+1:], l.Columns[column]) {
-			return fmt.Errorf("line %d: the header has two columns named %s", skippedLineCount+1, l.Columns[column])
+			return fmt.Errorf("the header has two columns named %s", l.Columns[column])
 		}
 	}
+	if last := len(l.Columns) - 1; l.Synonyms != nil && l.indices[last] < 0 {
+		if index := slices.IndexFunc(l.header, l.Synonyms.MatchString); index >= 0 {
+			return fmt.Errorf("column %.40q may be meant as %[2]s; name it %[2]s to use it, or note to ignore it", l.header[index], l.Columns[last])
+		}
+	}
+	return nil
+}
+
+func (l *layout) parseRows(text []byte, skippedLineCount int, visit RowVisitor) error {
+	if err := l.checkHeader(); err != nil {
+		return fmt.Errorf("line %d: %w", skippedLineCount+1, err)
+	}
+	checker := rowChecker{layout: l, minFieldCount: math.MaxInt}
 	cells := make([]string, len(l.Columns))
 	for reader := newReader(text, l.delimiter); ; {
 		fields, err := reader.Read()
@@ -144,11 +161,14 @@ func (l *layout) parseRows(text []byte, skippedLineCount int, visit RowVisitor) 
 		} else if err != nil { // A bytes.Reader has no error but io.EOF.
 			return nil
 		}
+		lineNumber, _ := reader.FieldPos(0)
+		lineNumber += skippedLineCount
+		if err := checker.checkRow(lineNumber, fields); err != nil {
+			return err
+		}
 		if fields = trimFields(fields); l.isIgnored(fields) {
 			continue
 		}
-		lineNumber, _ := reader.FieldPos(0)
-		lineNumber += skippedLineCount
 		if err = l.selectCells(cells, fields); err == nil {
 			err = visit(lineNumber, cells)
 		}
