@@ -44,3 +44,16 @@ amount that made the user kill the command. A transfer whose row is gone is ther
 `TestS7PowerLossAtEachOperationPaysEveryRowOnce` cuts the power at each disk operation of a simulated filesystem.
 `TestMerchantCommands` sends SIGKILL to the real command 12 times, 0 to 484 ms after it records a group, and shuffles and
 reformats the 3,000 rows before each run.
+
+## Ambiguous intent
+
+At b4ee068, a relative `--record` from another directory, or none, started an empty record and paid every row again. A paid file that
+was overwritten with the next month's rows and one more paid only the added row.
+
+One central record with named payouts would resume by itself, but a `--record` directory must stay portable. So each record is entered
+in an index of the payer, and a run compares its open rows with the other records. A different name is the documented way to pay again,
+and still is; the same name elsewhere, no name, or an interrupted payout under any name stops. Each group stores a hash of the
+file's orders, and a changed file with paid rows needs `--resume`. A file with equal orders cannot be told from a retry, even by its
+modification time, since scripts regenerate files; that run says that it paid nothing.
+
+`ADDRESS,1,250` under three columns is also a valid amount and reference. It is refused only when its row has more fields than another.
