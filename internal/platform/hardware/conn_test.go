@@ -139,7 +139,7 @@ func BenchmarkWriteWithoutLimits(b *testing.B) {
 	limiter := NewLimiter(0)
 	conn, data := limiter.WrapConn(discardConn{}, getTestPeer), make([]byte, 200)
 	for b.Loop() {
-		limiter.NewTask(0).Resume()
+		limiter.NewTask().Resume()
 		_, _ = conn.Write(data)
 	}
 }

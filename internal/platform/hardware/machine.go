@@ -1,6 +1,7 @@
 package hardware
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/salvora/salvora/protocol"
@@ -20,6 +21,7 @@ type machine struct {
 	replaced         chan struct{} // closed when other limits apply, which ends every wait
 	download, upload link
 	cpu              processor
+	waiterCount      atomic.Int64 // goroutines that are runnable on the emulated CPU
 }
 
 func newMachine(limits Limits) *machine {
@@ -34,6 +36,8 @@ func newMachine(limits Limits) *machine {
 
 func (m *machine) waitForCPU(canceled <-chan struct{}) {
 	if resumed := m.cpu.getSuspension(); resumed != nil {
+		m.waiterCount.Add(1)
+		defer m.waiterCount.Add(-1)
 		select {
 		case <-resumed:
 		case <-m.replaced:

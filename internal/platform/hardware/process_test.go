@@ -33,9 +33,9 @@ func runBusyProcess(path string) {
 		fmt.Println(err)
 		return
 	}
-	for _, share := range []float64{0, 0.5} {
+	for range 2 {
 		go func() {
-			for task := limiter.NewTask(share); ; task.Pause() {
+			for task := limiter.NewTask(); ; task.Pause() {
 				task.Resume()
 				sha256.Sum256(make([]byte, 256<<10))
 			}

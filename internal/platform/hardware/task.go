@@ -4,18 +4,18 @@ import "time"
 
 // Task paces one event loop on the emulated CPU. The host runs a long computation at full speed, and the
 // process pays for it afterwards. A slow machine would instead preempt it for other runnable goroutines,
-// so a task with a reserved share of the CPU waits only for its own work. It is not thread-safe.
+// so a task waits only for its own work, at an equal share with every goroutine that waits for the CPU and
+// with one more for background work. No task has priority. It is not thread-safe.
 type Task struct {
 	limiter *Limiter
-	share   float64
 
 	cpuTime   time.Duration // of the process, at resumedAt
 	resumedAt time.Time
-	busyUntil time.Time // when the reserved share has paid for the task's work
+	busyUntil time.Time // when its share has paid for the task's work
 }
 
-// NewTask returns a task for which share of the CPU, in [0, 1), is reserved.
-func (l *Limiter) NewTask(share float64) *Task { return &Task{limiter: l, share: share} }
+// NewTask returns the task of one event loop.
+func (l *Limiter) NewTask() *Task { return &Task{limiter: l} }
 
 // Resume sleeps until the emulated machine could run the task again.
 func (t *Task) Resume() {
@@ -23,13 +23,11 @@ func (t *Task) Resume() {
 	if m == nil || m.cpu.cores == 0 {
 		return
 	}
-	if t.share == 0 {
-		m.waitForCPU(nil)
-		return
-	}
 	if resumed := m.cpu.getSuspension(); resumed != nil {
+		m.waiterCount.Add(1)
 		m.sleepUntil(t.busyUntil, resumed)
 		m.waitForCPULead(nil)
+		m.waiterCount.Add(-1)
 	}
 	end, cpuTime := m.cpu.getBusyUntil(clockInterval)
 	if end.Before(t.busyUntil) {
@@ -46,7 +44,7 @@ func (t *Task) Pause() {
 		if t.busyUntil.Before(t.resumedAt) {
 			t.busyUntil = t.resumedAt
 		}
-		t.busyUntil = t.busyUntil.Add(time.Duration(float64(cost) / t.share))
+		t.busyUntil = t.busyUntil.Add(cost * time.Duration(m.waiterCount.Load()+2))
 	}
 	t.resumedAt = time.Time{}
 }

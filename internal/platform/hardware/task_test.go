@@ -8,23 +8,25 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestTaskWithReservedShareSkipsTheBacklogOfOthers(t *testing.T) {
+func TestTaskSkipsTheBacklogOfOthers(t *testing.T) {
 	limiter := NewLimiter(0)
 	limiter.setLimits(Limits{CPUCores: 0.1})
 	cpu := &limiter.machine.Load().cpu
 	cpu.schedule.reserve(time.Now(), maxLeadDuration/2)
-
-	resumedShares := make(chan float64)
-	for _, share := range []float64{0, 0.5} {
-		go func() {
-			limiter.NewTask(share).Resume()
-			resumedShares <- share
-		}()
-	}
-	require.Positive(t, <-resumedShares)
+	limiter.NewTask().Resume()
 	require.NotNil(t, cpu.getSuspension())
-	limiter.setLimits(Limits{})
-	require.Zero(t, <-resumedShares)
+}
+
+func TestTaskGetsNoMoreThanAnEqualShare(t *testing.T) {
+	const waiterCount, work = 8, time.Second
+	limiter := NewLimiter(0)
+	limiter.setLimits(Limits{CPUCores: 1})
+	limiter.machine.Load().waiterCount.Add(waiterCount)
+	task, start := limiter.NewTask(), time.Now()
+	task.Resume()
+	task.cpuTime -= work
+	task.Pause()
+	require.GreaterOrEqual(t, task.busyUntil.Sub(start), (waiterCount+1)*work)
 }
 
 func TestListenerAcceptsNothingBeyondTheCPULead(t *testing.T) {

@@ -22,10 +22,6 @@ const (
 	maxMessageTimeSlice = 40 * time.Millisecond
 )
 
-// rootCPUShare is the share of an emulated CPU that the root loop gets while the process is busy: what the
-// Go scheduler gives it on a real machine, beside one long computation.
-const rootCPUShare = 0.5
-
 // loopGroup is what the event loops of one validator share.
 type loopGroup struct {
 	ctx        context.Context // canceled by Fail or by shutdown
@@ -44,10 +40,10 @@ func newLoopGroup(peers *transport.Transport, traffic *metrics.Peers, limiter *h
 	return &loopGroup{ctx: ctx, cancel: cancel, transport: peers, traffic: traffic, limiter: limiter, logger: logger, startTime: time.Now()}
 }
 
-// addLoop returns a loop that runs from start onwards. cpuShare applies only to an emulated CPU.
-func (g *loopGroup) addLoop(policy transport.OverflowPolicy, cpuShare float64) *loop {
+// addLoop returns a loop that runs from start onwards.
+func (g *loopGroup) addLoop(policy transport.OverflowPolicy) *loop {
 	l := &loop{group: g, random: rand.New(rand.NewChaCha8(crypto.GenerateSeed())), wakeup: make(chan struct{}, 1)}
-	l.inbox, l.task = transport.NewInbox(policy, l.wake), g.limiter.NewTask(cpuShare)
+	l.inbox, l.task = transport.NewInbox(policy, l.wake), g.limiter.NewTask()
 	g.loops = append(g.loops, l)
 	return l
 }

@@ -36,8 +36,8 @@ func runLoops(t *testing.T, setUp func(first, second host.Host, record func(even
 		peers.SetEndpoints(make([]transport.Endpoint, 1))
 		group := newLoopGroup(peers, metrics.NewPeers(metrics.NewRegistry()), hardware.NewLimiter(0), logger)
 		defer group.stop()
-		first := group.addLoop(transport.BlockOnOverflow, rootCPUShare)
-		second := group.addLoop(transport.BlockOnOverflow, 0)
+		first := group.addLoop(transport.BlockOnOverflow)
+		second := group.addLoop(transport.BlockOnOverflow)
 		first.Post(func() {
 			setUp(first, second, func(event string) func() { return func() { events = append(events, event) } })
 		})

@@ -227,10 +227,10 @@ func (n *node) wrapConn(conn net.Conn, getPeer func() (protocol.ValidatorID, boo
 // buildValidator creates the protocol cores on new loops, and returns their API handler.
 func (n *node) buildValidator(directory storage.FS) (http.Handler, error) {
 	config := validator.Config{
-		RootLoop:  n.addLoop(RootLoop, transport.BlockOnOverflow, rootCPUShare),
-		ShardLoop: n.addLoop(ShardLoop, transport.BlockOnOverflow, 0),
+		RootLoop:  n.addLoop(RootLoop, transport.BlockOnOverflow),
+		ShardLoop: n.addLoop(ShardLoop, transport.BlockOnOverflow),
 		// Backpressure on routed reads would also stall the consensus messages on their connection.
-		QueryLoop: n.addLoop(QueryLoop, transport.DropOnOverflow, 0),
+		QueryLoop: n.addLoop(QueryLoop, transport.DropOnOverflow),
 		FS:        directory,
 		KeyFS:     storage.NewUnlockedDirectory(filepath.Dir(n.config.KeyFile)),
 		Genesis:   n.identity.Genesis,
@@ -268,8 +268,8 @@ func (n *node) buildValidator(directory storage.FS) (http.Handler, error) {
 	return handler, nil
 }
 
-func (n *node) addLoop(name LoopName, policy transport.OverflowPolicy, cpuShare float64) host.Host {
-	l := n.loops.addLoop(policy, cpuShare)
+func (n *node) addLoop(name LoopName, policy transport.OverflowPolicy) host.Host {
+	l := n.loops.addLoop(policy)
 	if n.options.WrapHost != nil {
 		return n.options.WrapHost(n.identity, name, l)
 	}
