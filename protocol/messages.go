@@ -51,11 +51,8 @@ func (n NetworkID) ShardProposalMessage(block BlockReference) []byte {
 }
 
 // ManifestMessage returns what a leader signs to commit to the fragments of a proposed block.
-func (n NetworkID) ManifestMessage(block BlockReference, commitment codec.Value) []byte {
-	return n.encodeMessage(messageManifest, func(c *codec.Codec) {
-		block.Code(c)
-		commitment.Code(c)
-	})
+func (n NetworkID) ManifestMessage(manifest []byte) []byte {
+	return n.encodeMessage(messageManifest, func(c *codec.Codec) { c.Fixed(manifest) })
 }
 
 // ShardVoteMessage returns what a member signs once it has validated, executed and fsynced block (S1).

@@ -31,10 +31,9 @@ type Parameters struct {
 	AccountPrice     Amount   `json:"account_price"`      // Locked in each account, or paid for a new payee.
 	Bond             Amount   `json:"bond"`               // The price of a seat (S13).
 	MaxCreditBacklog Position `json:"max_credit_backlog"` // Unapplied credits above which a destination is busy.
-	// MinCodedBlockSize is the payload size from which a block is sent as erasure-coded fragments. 0 sends every
-	// block through the relay tree, which saves a fifth of the bytes but needs a leader with ten times the
-	// uplink. Use it only if all validators have fast links (journal/block-dissemination.md).
-	MinCodedBlockSize int `json:"min_coded_block_size"`
+	// FragmentSize is the share of one block that a connection carries. The default fits in TCP's initial
+	// window, so it needs no second round trip (journal/block-dissemination.md).
+	FragmentSize int `json:"fragment_size"`
 	// UniformAssignment deals cohorts at random, without strata. It is the control in journal/slow-committees.md and
 	// gains nothing: some committees then get too many slow members. Only a development network may set it.
 	UniformAssignment bool `json:"uniform_assignment,omitzero"`
@@ -69,7 +68,7 @@ func DefaultParameters(validatorCount, shardCount int, epochDuration time.Durati
 		MaxCreditBacklog:   4 * MaxBlockCredits,
 		MaxEpochMoves:      8,
 		MinHotRate:         200,
-		MinCodedBlockSize:  32 << 10,
+		FragmentSize:       10 << 10,
 		EpochDuration:      epochDuration,
 		ShortEpochDuration: epochDuration,
 		TermDuration:       min(max(epochDuration/3, 3*time.Second), 20*time.Second).Truncate(time.Millisecond),
@@ -96,7 +95,7 @@ func (p *Parameters) Code(c *codec.Codec) {
 	codec.Uint(c, &p.AccountPrice)
 	codec.Uint(c, &p.Bond)
 	codec.Uint(c, &p.MaxCreditBacklog)
-	codec.Uint(c, &p.MinCodedBlockSize)
+	codec.Uint(c, &p.FragmentSize)
 	codec.Uint(c, &p.MaxEpochMoves)
 	codec.Uint(c, &p.MinHotRate)
 	for _, duration := range p.listDurations() {
@@ -136,7 +135,7 @@ func (p Parameters) Validate() error {
 		checkRange("fee", p.Fee, 0, MaxAmount/MaxBlockPayments),
 		checkRange("account price", p.AccountPrice, 0, MaxAmount/MaxBlockPayments),
 		checkRange("bond", p.Bond, 0, MaxAmount/MaxValidators),
-		checkRange("min coded block size", p.MinCodedBlockSize, 0, MaxPayloadSize),
+		checkRange("fragment size", p.FragmentSize, 1, MaxPayloadSize),
 		checkRange("max credit backlog", p.MaxCreditBacklog, 1, maxCreditBacklog),
 		checkRange("max epoch moves", p.MaxEpochMoves, 0, maxEpochMoves),
 		checkRange("min hot rate", p.MinHotRate, 0, maxHotRate),

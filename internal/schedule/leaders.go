@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
-	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -52,6 +51,5 @@ func (Rules) DrawRootLeaders(s *rootchain.State, next *rootchain.Assignment) []p
 
 // DrawRootRelays implements rootchain.Schedule.
 func (Rules) DrawRootRelays(s *rootchain.State, next *rootchain.Assignment) []protocol.ValidatorID {
-	relays := shuffleCandidates(s, next.Root, next.Seed.Derive(rootchain.LabelRelays))
-	return relays[:min(len(relays), voting.GetRelayCount(next.Root.Size()))]
+	return shuffleCandidates(s, next.Root, next.Seed.Derive(rootchain.LabelRelays))
 }

@@ -96,7 +96,6 @@ func (c *Cluster) CheckOptions(options Options) error {
 		compareOption("epoch duration", options.EpochDuration, parameters.EpochDuration),
 		compareOption("root size", options.RootSize, parameters.GetRootSize(len(c.Validators))),
 		compareOption("round interval", options.RootInterval, parameters.RootInterval),
-		compareOption("tree-only setting", options.IsTreeOnly, parameters.MinCodedBlockSize == 0),
 		compareOption("fee", options.Fee, parameters.Fee),
 		compareOption("account price", *cmp.Or(options.AccountPrice, &parameters.AccountPrice), parameters.AccountPrice),
 		compareOption("bond", options.Bond, parameters.Bond),

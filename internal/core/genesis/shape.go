@@ -24,11 +24,10 @@ type Shape struct {
 	RootSize       int
 	RootInterval   time.Duration
 	Fee, Bond      protocol.Amount
+	IsTreeOnly     bool
 	AccountPrice   *protocol.Amount
 	// HasProductionDefaults selects long epochs after the first ones, and an account price.
 	HasProductionDefaults bool
-	// IsTreeOnly clears protocol.Parameters.MinCodedBlockSize.
-	IsTreeOnly bool
 }
 
 // GetParameters returns the default parameters adjusted to the shape. Block intervals and timeouts
@@ -41,9 +40,6 @@ func (s Shape) GetParameters(validatorCount int) protocol.Parameters {
 		p.EpochDuration, p.AccountPrice = cmp.Or(s.EpochDuration, ProductionEpochDuration), FeesPerAccount*s.Fee
 	}
 	p.RootSize, p.Fee, p.Bond, p.AccountPrice = s.RootSize, s.Fee, s.Bond, *cmp.Or(s.AccountPrice, &p.AccountPrice)
-	if s.IsTreeOnly {
-		p.MinCodedBlockSize = 0
-	}
 	defaultInterval := p.RootInterval
 	for _, duration := range []*time.Duration{&p.RootInterval, &p.RootTimeout, &p.BlockInterval, &p.IdleBlockInterval, &p.LeaderTimeout} {
 		*duration = time.Duration(float64(*duration) / float64(defaultInterval) * float64(cmp.Or(s.RootInterval, defaultInterval)))

@@ -175,7 +175,7 @@ func TestAssignmentDivergesNotAfterReplayOrCheckpoint(t *testing.T) {
 	require.Len(t, d.State.GetAssignmentHashes(), 6)
 	require.Equal(t, d.State.GetAssignmentHashes(), replayed.GetAssignmentHashes())
 	require.Equal(t, d.State.GetAssignmentHashes(), restored.GetAssignmentHashes())
-	require.Equal(t, "c3a9a6c711dac59e867c17ddbe61401c9effde0b66fcb2fd5b7aab7a9e845814", d.State.GetAssignmentHashes()[0].Hash.String())
+	require.Equal(t, "86ea7a4156c8fd203c10e155ce480903d20a952d1ea1cb382b764d903882ce04", d.State.GetAssignmentHashes()[0].Hash.String())
 	require.Equal(t, "71878e421a2f5ed2d32df74d4e52a742fcebf324625ac50a657f247a897d5d7e", d.State.Assignment.Hash().String())
 }
 

@@ -43,7 +43,6 @@ func (i *instance) checkVotedProposal() {
 		current.isRejected, current.isTimedOut = true, true
 	}
 	checkDuration := i.loop.Elapsed() - startTime
-	i.disseminator.recordVote(min(current.voteDuration+checkDuration, i.parameters.RootInterval))
 	checkDuration = checkDuration * referenceHeaderCount / time.Duration(max(len(current.proposal.Body.Headers), referenceHeaderCount))
 	i.fitness.recordVote(current.voteDuration+checkDuration, i.parameters.RootInterval, i.Committee.Size())
 }

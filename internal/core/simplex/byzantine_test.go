@@ -89,8 +89,6 @@ func TestInvalidMessageIsRefused(t *testing.T) {
 		{wrapCertificate(nullify, protocol.Certificate{Signers: oneSigner, Signature: sender.signStatement(0, nullify).Signature}), "root certificate"},
 		{wrapCertificate(Statement{valid.Kind, view, valid.Hash}, valid.Votes), "root certificate"},
 		{sender.alterProposal(&Proposal{Block: block}, func(*protocol.RootHeader) {}), "leader signature"},
-		{&Proposal{Block: block, ForwardTo: []protocol.ValidatorID{99}}, "non-member"},
-		{&Proposal{Block: block, ForwardTo: []protocol.ValidatorID{2, 3, 2}}, "repeats a member"},
 		{&Proposal{Block: &protocol.RootBlock{}}, "parent view"},
 		{&Resignation{View: target.current.view}, "resigned"},
 		{sender.signStatement(0, Statement{Kind: protocol.RootPropose, View: view}), "root vote"},

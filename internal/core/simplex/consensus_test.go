@@ -63,21 +63,6 @@ func TestKilledLeaderCostsOneTimeout(t *testing.T) {
 	})
 }
 
-func TestSilentRelaysCostOneRetry(t *testing.T) {
-	c := startCluster(t, clusterOptions{memberCount: 40, headerCount: 40})
-	c.requireProgress(6*protocol.RootRunLength, 7*time.Second)
-	for _, relay := range c.validators[:6] {
-		relay.node.Crash()
-	}
-	height := c.getHeight()
-	c.requireProgress(3*protocol.RootRunLength, 5*time.Second)
-	require.Less(t, c.getLongestGap(height), testInterval+testTimeout/2)
-
-	c.requireProgress(1, time.Second)
-	last := c.getHeight() - 1
-	require.Less(t, c.finalTimes[last].Sub(c.chain[last].Header.Timestamp), testInterval/2, "relays were not replaced")
-}
-
 func TestBackupCollectorsFinalizeForLeader(t *testing.T) {
 	c := startCluster(t, clusterOptions{memberCount: 7})
 	for _, v := range c.validators {

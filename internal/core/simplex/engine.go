@@ -52,7 +52,7 @@ type EpochConfig struct {
 	GetIdentity func(member protocol.ValidatorID) protocol.Address
 	// Leaders is a non-empty list of members, cycled by run.
 	Leaders []protocol.ValidatorID
-	// Relays is a non-empty list of members, for voting.NewRelayGroups.
+	// Relays are the members that receive each certificate first, because followers wait for them.
 	Relays []protocol.ValidatorID
 	Anchor Anchor
 	// HasEnded is true if this validator reached a later epoch before it lost data. It then never votes.
@@ -101,10 +101,6 @@ func New(loop host.Host, fs storage.FS, signer *voting.Signer, network protocol.
 	registerHandler(e, (*instance).handleBlockResponse)
 	registerHandler(e, (*instance).handleQuery)
 	registerHandler(e, (*instance).handleQueryResponse)
-	registerHandler(e, func(i *instance, from protocol.ValidatorID, probe *RelayProbe) error {
-		i.disseminator.handleProbe(from, probe)
-		return nil
-	})
 	return e, nil
 }
 

@@ -36,7 +36,6 @@ type instance struct {
 	blocks       *blockTree
 	schedule     *schedule
 	fetcher      *fetcher
-	disseminator *disseminator
 	// recovery is nil if this validator had caught up before the epoch began.
 	recovery *recovery
 
@@ -72,7 +71,6 @@ func startInstance(shared *environment, config EpochConfig) *instance {
 		certificates:    newCertificateStore(),
 		blocks:          newBlockTree(shared.network, shared.application, config.Anchor),
 		schedule:        newSchedule(&config, shared.application.IsPenalized),
-		disseminator:    newDisseminator(shared.loop, shared.signer.ID(), &config),
 		current:         viewState{entryTime: shared.loop.Elapsed()},
 		appliedTime:     shared.loop.Elapsed(),
 		collectors:      map[Statement]*voting.Collector{},

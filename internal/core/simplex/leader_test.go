@@ -111,34 +111,6 @@ func TestLeaderUsesTheNearestRelay(t *testing.T) {
 	}
 }
 
-func TestRelaysThatOnlyAnswerProbesCostNoRun(t *testing.T) {
-	c := startCluster(t, clusterOptions{memberCount: 40, headerCount: 40})
-	for _, relay := range c.validators[:13] {
-		relay.dropMessages(func(message host.Message) bool {
-			proposal, isProposal := message.(*Proposal)
-			return isProposal && relay.engine.instance.getLeader(proposal.Block.Header.View) != relay.id
-		})
-	}
-	first := c.chain[c.getHeight()-1].Header
-	c.requireProgress(24, 12*time.Second)
-	last := c.chain[c.getHeight()-1].Header
-	require.EqualValues(t, last.Height-first.Height, last.View-first.View)
-}
-
-func TestLeaderSendsALargeProposalOnlyToItsHubs(t *testing.T) {
-	c := startCluster(t, clusterOptions{memberCount: 40, headerCount: 200})
-	leader := c.validators[25] // The first 20 are relays.
-	require.True(t, c.RunUntil(func() bool { return c.getLeader(0) == leader }, time.Minute))
-	c.validators[leader.engine.instance.disseminator.hubs[0]].dropMessages(func(message host.Message) bool {
-		proposal, isProposal := message.(*Proposal)
-		return isProposal && proposal.Route == RouteFromHub
-	})
-	height := c.getHeight()
-	c.requireProgress(2*protocol.RootRunLength, 3*time.Second)
-	require.Equal(t, protocol.RootRunLength, c.countBlocksBy(leader, height))
-	require.Equal(t, hubCount*protocol.RootRunLength, c.GetTraffic(leader.id, KindProposal).SentMessages)
-}
-
 func TestViewsLongerThanARoundDelayNoProposalOfTheRun(t *testing.T) {
 	c := startCluster(t, clusterOptions{memberCount: 10})
 	c.getLink = func(packet hosttest.Packet) hosttest.Link {
@@ -153,19 +125,4 @@ func TestViewsLongerThanARoundDelayNoProposalOfTheRun(t *testing.T) {
 			require.LessOrEqual(t, header.Timestamp.Sub(hosttest.StartTime)%testInterval, time.Millisecond, "view %d", header.View)
 		}
 	}
-}
-
-func TestLeaderAvoidsANearRelayThatVotesSlowly(t *testing.T) {
-	c := startCluster(t, clusterOptions{memberCount: 40, headerCount: 40})
-	slow := c.validators[0]
-	c.getLink = func(packet hosttest.Packet) hosttest.Link {
-		if slow.engine.instance.disseminator.voteDuration = 30 * time.Millisecond; packet.From == slow.id || packet.To == slow.id {
-			return hosttest.Link{Delay: time.Millisecond}
-		}
-		return hosttest.DefaultLink()
-	}
-	c.requireProgress(3*protocol.RootRunLength, 4*time.Second)
-	sentCount := c.GetTraffic(slow.id, KindProposal).SentMessages
-	c.requireProgress(2*protocol.RootRunLength, 3*time.Second)
-	require.Equal(t, sentCount, c.GetTraffic(slow.id, KindProposal).SentMessages)
 }

@@ -20,7 +20,6 @@ const (
 	KindBlockResponse
 	KindQuery
 	KindQueryResponse
-	KindRelayProbe
 )
 
 const (
@@ -89,20 +88,7 @@ type Proposal struct {
 	// Signature is by the leader's identity key: it is never aggregated, so it needs no pairing check.
 	Signature    [ed25519.SignatureSize]byte
 	Certificates []*Certificate
-	// ForwardTo lists the members to which the recipient relays the proposal. Only the leader sets it.
-	ForwardTo []protocol.ValidatorID
-	Route     Route
 }
-
-// Route is the hop of a proposal that goes through a hub.
-type Route uint8
-
-// Routes.
-const (
-	RouteWithoutHub Route = iota
-	RouteToHub            // ForwardTo lists one relay of each group.
-	RouteFromHub          // The recipient relays the proposal to its whole group.
-)
 
 // Kind implements host.Message.
 func (*Proposal) Kind() host.Kind { return KindProposal }
@@ -112,8 +98,6 @@ func (m *Proposal) Code(c *codec.Codec) {
 	codec.Required(c, &m.Block)
 	c.Fixed(m.Signature[:])
 	codec.PointerList(c, &m.Certificates, maxMessageCertificates)
-	codec.UintList(c, &m.ForwardTo, protocol.MaxCommitteeSize)
-	codec.Enum(c, &m.Route, RouteFromHub)
 }
 
 func (m *Proposal) getEpoch() protocol.Epoch { return m.Block.Header.Epoch }
@@ -263,22 +247,3 @@ func (m *QueryResponse) Code(c *codec.Codec) {
 }
 
 func (m *QueryResponse) getEpoch() protocol.Epoch { return m.Epoch }
-
-// RelayProbe lets an upcoming leader rank the relays by round trip. A relay returns it with IsReply set.
-type RelayProbe struct {
-	Epoch   protocol.Epoch
-	View    protocol.View // Of the leader, when it sent the probe.
-	IsReply bool
-}
-
-// Kind implements host.Message.
-func (*RelayProbe) Kind() host.Kind { return KindRelayProbe }
-
-// Code implements codec.Value.
-func (m *RelayProbe) Code(c *codec.Codec) {
-	codec.Uint(c, &m.Epoch)
-	codec.Uint(c, &m.View)
-	c.Bool(&m.IsReply)
-}
-
-func (m *RelayProbe) getEpoch() protocol.Epoch { return m.Epoch }

@@ -18,7 +18,7 @@ func newSampleCertificates() []*Certificate {
 func newSampleVote() *Vote { return &Vote{Epoch: 3, Statement: newSampleCertificates()[0].Statement} }
 
 func FuzzProposal(f *testing.F) {
-	codectest.Fuzz(f, &Proposal{Block: &protocol.RootBlock{}, Certificates: newSampleCertificates(), ForwardTo: []protocol.ValidatorID{5}})
+	codectest.Fuzz(f, &Proposal{Block: &protocol.RootBlock{}, Certificates: newSampleCertificates()})
 }
 
 func FuzzVote(f *testing.F) {
@@ -51,10 +51,6 @@ func FuzzQuery(f *testing.F) {
 
 func FuzzQueryResponse(f *testing.F) {
 	codectest.Fuzz(f, &QueryResponse{State: MemberAbstaining, Certificates: newSampleCertificates()})
-}
-
-func FuzzRelayProbe(f *testing.F) {
-	codectest.Fuzz(f, &RelayProbe{Epoch: 3, View: 9, IsReply: true})
 }
 
 func FuzzLogRecord(f *testing.F) {

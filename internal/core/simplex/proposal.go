@@ -3,7 +3,6 @@ package simplex
 import (
 	"fmt"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/platform/crypto"
@@ -90,13 +89,12 @@ func (i *instance) proposeBlock() {
 	}
 	proposal := Proposal{Block: node.RootBlock, Signature: i.signer.SignRootProposal(i.Epoch, statement.View, statement.Hash)}
 	proposal.Certificates, _ = i.certificates.getJustification(view, parent.Header.View)
-	i.disseminator.broadcastProposal(proposal, i.peers)
-	i.scheduleRetry(&proposal, Statement{protocol.RootNotarize, view, node.hash}, true)
+	i.loop.Send(&proposal, i.peers...)
+	i.scheduleRetry(&proposal, Statement{protocol.RootNotarize, view, node.hash})
 }
 
-// scheduleRetry resends proposal to the members that have not voted, until its view ends: alternately
-// through other relays and directly.
-func (i *instance) scheduleRetry(proposal *Proposal, statement Statement, usesRelays bool) {
+// scheduleRetry resends proposal to the members that have not voted, until its view ends.
+func (i *instance) scheduleRetry(proposal *Proposal, statement Statement) {
 	delay := min(i.backoff.timeout/3, i.getStatusInterval())
 	i.startTimer(delay, func() {
 		if statement.View < i.current.view {
@@ -104,19 +102,14 @@ func (i *instance) scheduleRetry(proposal *Proposal, statement Statement, usesRe
 		}
 		// No member could vote for an early proposal before the notarization of its parent.
 		if statement.View > i.current.view || i.loop.Elapsed()-i.current.entryTime < delay/2 {
-			i.scheduleRetry(proposal, statement, usesRelays)
+			i.scheduleRetry(proposal, statement)
 			return
 		}
 		proposal.Certificates, _ = i.certificates.getJustification(statement.View, proposal.Block.Header.ParentView)
 		collector := i.collectors[statement]
 		missing := i.schedule.selectMembers(func(id protocol.ValidatorID) bool { return collector == nil || !collector.Has(id) })
-		if usesRelays {
-			i.disseminator.replaceRelays(i.Committee.Members, missing)
-			i.disseminator.sendProposal(*proposal, missing)
-		} else {
-			i.disseminator.sendDirectly(proposal, missing, i.schedule.isResponsive)
-		}
-		i.scheduleRetry(proposal, statement, !usesRelays)
+		i.loop.Send(proposal, missing...)
+		i.scheduleRetry(proposal, statement)
 	})
 }
 
@@ -136,18 +129,12 @@ func (i *instance) handleProposal(from protocol.ValidatorID, proposal *Proposal)
 	isEarly := view > i.current.view
 	node, isFromLeader := newTreeNode(proposal.Block), from == i.getLeader(view)
 	isFirst := view == i.current.view && i.current.proposal == nil || isEarly && i.earlyProposals[view] == nil
-	mustForward := i.disseminator.mustForward(proposal, from, isFromLeader)
-	if isFirst || mustForward {
+	if isFirst {
 		if err := i.checkProposal(proposal, node); err != nil {
 			return err
 		}
 	}
 	i.checkConflict(from, i.getLeader(view), &SignedStatement{Statement{protocol.RootPropose, view, node.hash}, proposal.Signature[:]})
-	if mustForward {
-		// The leader's copies of known certificates are unverified, so the relay attaches its own.
-		justification, _ := i.certificates.getJustification(view, parentView)
-		i.disseminator.forwardProposal(proposal, justification, i.peers)
-	}
 	switch {
 	case view < i.current.view || isEarly && view <= i.certificates.getHighestView() || i.certificates.held[view] != nil:
 		return i.importNotarizedBlock(from, node)
@@ -172,15 +159,6 @@ func (i *instance) setProposal(node *treeNode) {
 
 func (i *instance) checkProposal(proposal *Proposal, node *treeNode) error {
 	view := node.Header.View
-	if slices.ContainsFunc(proposal.ForwardTo, func(id protocol.ValidatorID) bool {
-		return !i.schedule.isMember(id) || !i.disseminator.isForwardTarget(id, proposal.Route)
-	}) {
-		return fmt.Errorf("root proposal of view %d lists a non-member of the relay group in ForwardTo %v", view, proposal.ForwardTo)
-	}
-	// Each repetition would cost this relay another copy of the block, at the highest priority.
-	if count := len(proposal.ForwardTo); len(slices.Compact(slices.Sorted(slices.Values(proposal.ForwardTo)))) < count {
-		return fmt.Errorf("root proposal of view %d repeats a member among the %d in ForwardTo", view, count)
-	}
 	if err := node.checkBodyHash(); err != nil {
 		return err
 	}

@@ -81,7 +81,6 @@ func (v *testValidator) reportHeight() {
 		offset := int(config.Epoch) % len(members)
 		config.Leaders = slices.Concat(members[offset:], members[:offset])
 		config.GetIdentity = func(id protocol.ValidatorID) protocol.Address { return c.validators[id].identity.Public() }
-		config.Relays = members[:voting.GetRelayCount(len(members))]
 		v.engine.StartEpoch(config)
 	}
 	if v.height > 0 {

@@ -81,9 +81,6 @@ func (i *instance) updateView() {
 		i.schedule.enterRun(run, now)
 		maps.DeleteFunc(i.earlyProposals, func(old protocol.View, _ *treeNode) bool { return old < view })
 		i.loop.KeepConnected(leaderConnectionGroup, i.schedule.listLeaders(run, lookaheadRuns+1))
-		if i.schedule.getLeader(run+1) == i.self || previous.view == 0 && i.getLeader(view) == i.self {
-			i.disseminator.probeRelays(view)
-		}
 	}
 	// A run that continues after a resignation shows that some members missed it.
 	if i.schedule.window[i.schedule.run].hasResigned || i.voter.isAbstaining(view) || i.fitness.isTooSlow() {

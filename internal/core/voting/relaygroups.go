@@ -2,14 +2,14 @@ package voting
 
 import "github.com/salvora/salvora/protocol"
 
-// RelaysPerGroup is the number of root members that can each pass root blocks to one group of validators.
-const RelaysPerGroup = 4
+// RelaysPerGroup is the number of root members that can each pass a fragment of a proposal to one group of members.
+const RelaysPerGroup = 8
 
-// GetRelayCount returns the number of relays for a root of seatCount members. A leader sends one copy of a
-// proposal to each group, and is weaker than a relay on average, so there are fewer groups than members in each.
+// GetRelayCount returns the number of relays for a root of seatCount members. A leader uses about three
+// quarters of them for a proposal, and so uploads as many fragments as each of those.
 func GetRelayCount(seatCount int) int {
 	groupCount := 1
-	for 3*(groupCount+1)*(groupCount+1) <= 2*seatCount {
+	for 3*RelaysPerGroup*(groupCount+1)*(groupCount+1) <= 4*seatCount {
 		groupCount++
 	}
 	return min(groupCount*RelaysPerGroup, seatCount)
@@ -19,7 +19,7 @@ func GetRelayCount(seatCount int) int {
 // block never waits for a connection.
 type RelayGroups [][]protocol.ValidatorID
 
-// NewRelayGroups deals relays, strongest first, to the groups.
+// NewRelayGroups deals relays to the groups.
 func NewRelayGroups(relays []protocol.ValidatorID) RelayGroups {
 	groups := make(RelayGroups, max(len(relays)/RelaysPerGroup, 1))
 	for index, relay := range relays {

@@ -11,7 +11,7 @@ import (
 )
 
 func TestEachRelayServesOneGroup(t *testing.T) {
-	for seatCount, expectedGroupCount := range map[int]int{1: 1, 3: 1, 7: 1, 16: 3, 400: 16, 600: 20} {
+	for seatCount, expectedGroupCount := range map[int]int{1: 1, 3: 1, 7: 1, 24: 2, 400: 8, 600: 10} {
 		var relays []protocol.ValidatorID
 		for id := range protocol.ValidatorID(voting.GetRelayCount(seatCount)) {
 			relays = append(relays, id)

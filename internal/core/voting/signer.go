@@ -3,7 +3,6 @@
 package voting
 
 import (
-	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/protocol"
 )
@@ -47,9 +46,9 @@ func (s *Signer) SignShardProposal(block protocol.BlockReference) [64]byte {
 	return s.identityKey.Sign(s.network.ShardProposalMessage(block))
 }
 
-// SignManifest signs the commitment to the fragments of a shard block.
-func (s *Signer) SignManifest(block protocol.BlockReference, commitment codec.Value) [64]byte {
-	return s.identityKey.Sign(s.network.ManifestMessage(block, commitment))
+// SignManifest signs the encoded commitment to the fragments of a proposal.
+func (s *Signer) SignManifest(manifest []byte) [64]byte {
+	return s.identityKey.Sign(s.network.ManifestMessage(manifest))
 }
 
 // SignShardVote signs the vote for a shard block.

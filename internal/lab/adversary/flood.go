@@ -113,7 +113,7 @@ func (i *interceptor) listValidRequests(record *rootchain.ShardRecord) []host.Me
 		return &request
 	}
 	return []host.Message{
-		&rootnode.SyncRequest{Subscribe: true},
+		&rootnode.SyncRequest{},
 		&simplex.Query{Epoch: root.Epoch},
 		&simplex.Request{Epoch: root.Epoch, Hash: root.BlockHash},
 		&statesync.BlockRequest{Shard: head.Shard, Height: head.Height, Hash: record.HeadHash, Count: floodBatchSize},

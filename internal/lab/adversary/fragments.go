@@ -1,8 +1,9 @@
 package adversary
 
 import (
-	"github.com/salvora/salvora/internal/platform/codec"
-	"github.com/salvora/salvora/internal/platform/erasure"
+	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/service/broadcast"
+	"github.com/salvora/salvora/internal/service/broadcast/broadcasttest"
 	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/protocol"
 )
@@ -10,29 +11,31 @@ import (
 // applyProposalHookToFragments makes a behavior that alters or withholds its own proposals do so at every
 // block size: it decodes the fragments that the honest core sends, and passes the proposal to the hook.
 func applyProposalHookToFragments(i *interceptor) {
-	proposalHook, relayHook := i.sendHooks[shard.KindProposal], i.sendHooks[shard.KindFragment]
+	applyHookToFragments(i, func(proposal *shard.Proposal) []protocol.ValidatorID {
+		if term, isOpen := i.findTerm(proposal.Block.Header.Shard, proposal.Block.Header.Term); isOpen {
+			return term.Committee.Members
+		}
+		return nil
+	})
+	applyHookToFragments(i, func(*simplex.Proposal) []protocol.ValidatorID { return i.getRoot().Assignment.Root.Members })
+}
+
+func applyHookToFragments[T any, P messagePointer[T]](i *interceptor, listRecipients func(P) []protocol.ValidatorID) {
+	proposalHook, relayHook := i.sendHooks[P(nil).Kind()], i.sendHooks[new(broadcast.Fragment[P]).Kind()]
 	if proposalHook == nil {
 		return
 	}
-	var decoder *erasure.Decoder
-	var newest protocol.BlockReference
-	dropSends[shard.Manifest](i)
-	interceptSends(i, func(fragment *shard.Fragment, peers []protocol.ValidatorID) {
-		block := fragment.Manifest.Block
-		term, isOpen := i.findTerm(block.Shard, block.Term)
-		if !isOpen || term.Leader != i.config.ID {
-			if relayHook != nil {
-				relayHook(fragment, peers)
-			} else {
-				i.transmitMessage(fragment, peers...)
-			}
-			return
-		}
-		if block.Shard != newest.Shard || block.Term != newest.Term || block.Height > newest.Height {
-			newest, decoder = block, erasure.NewDecoder(fragment.Manifest.Commitment)
-		}
-		if proposal := new(shard.Proposal); block == newest && codec.Decode(decoder.AddFragment(&fragment.Part, nil), proposal) == nil {
-			proposalHook(proposal, term.Committee.Members)
+	var observer broadcasttest.Observer[T, P]
+	dropSends[broadcast.Reminder[P]](i)
+	interceptSends(i, func(fragment *broadcast.Fragment[P], peers []protocol.ValidatorID) {
+		switch proposal := observer.ObserveSend(fragment); {
+		case proposal != nil:
+			proposalHook(proposal, listRecipients(proposal))
+		case len(fragment.ForwardTo) > 0:
+		case relayHook != nil:
+			relayHook(fragment, peers)
+		default:
+			i.transmitMessage(fragment, peers...)
 		}
 	})
 }

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/realtime"
+	"github.com/salvora/salvora/internal/service/broadcast"
 	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/internal/service/shard"
@@ -42,13 +42,13 @@ func withholdBlocks(i *interceptor) {
 		if !isOwn {
 			return
 		}
-		// The last members of the relay order have no children.
-		colluders, honest := i.splitPeers(rootchain.GetRelayOrder(i.getRoot(), term.Committee, term.Leader, uint64(term.Number)))
+		colluders, honest := i.splitPeers(term.Committee.Members)
 		honestCount := max(protocol.ShardQuorum(term.Committee.Size())-1-len(colluders), 0)
 		i.transmitMessage(proposal, append(colluders, honest[len(honest)-honestCount:]...)...)
 	})
-	filterSends(i, func(proposal *simplex.Proposal) bool { return i.isRootLeader(&proposal.Block.Header) })
-	dropSends[shard.Fragment](i)
+	filterSends(i, func(fragment *broadcast.Fragment[*simplex.Proposal]) bool { return len(fragment.ForwardTo) > 0 })
+	dropSends[broadcast.Fragment[*shard.Proposal]](i)
+	dropSends[rootnode.BlockShare](i)
 	dropSends[simplex.BlockResponse](i)
 	dropSends[rootnode.SyncResponse](i)
 	dropSends[statesync.BlockResponse](i)

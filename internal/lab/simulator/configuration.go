@@ -14,8 +14,8 @@ import (
 const (
 	// accountCount is small, so that transfers and reads contend for the same accounts.
 	accountCount = 12
-	// smallBlockSize is that of about one transfer, so that runs mix coded and whole proposals.
-	smallBlockSize = 200
+	// smallFragmentSize is about that of an empty block, so that runs mix coded and whole proposals.
+	smallFragmentSize = 300
 	// maxAttackerPercent is the share of validators that the protocol assumes attackers to hold at most.
 	maxAttackerPercent = 20
 	// maxBehaviorCount is small, because a behavior that drops messages hides those that alter them.
@@ -102,7 +102,9 @@ func (c *configuration) buildGenesis(seed uint64) (*genesis.Network, error) {
 	parameters := genesis.Shape{CommitteeCount: c.shardCount, EpochDuration: c.epochDuration, RootSize: c.rootSize}.GetParameters(c.validatorCount)
 	parameters.Fee, parameters.MaxCreditBacklog = c.fee, c.creditBacklog
 	parameters.Bond = 1000 * c.fee
-	parameters.MinCodedBlockSize = int(seed%3) * smallBlockSize / 2
+	if seed%3 > 0 {
+		parameters.FragmentSize = int(seed%3) * smallFragmentSize
+	}
 	parameters.MaxEpochMoves = 0
 	if c.loadWindow > 0 {
 		parameters.MaxEpochMoves, parameters.MinHotRate, parameters.LoadWindow = protocol.MaxConcurrentMoves, 0, c.loadWindow

@@ -101,7 +101,7 @@ func (m *machine) startProcess() {
 
 func (m *machine) newValidatorConfig() validator.Config {
 	s := m.simulation
-	newLoop := func() host.Host { return routedHost{m.process.NewLoop(), m} }
+	newLoop := func() host.Host { return &routedHost{Host: m.process.NewLoop(), machine: m} }
 	config := validatortest.NewConfig(s.genesis, m.id, m.disk)
 	config.RootLoop, config.ShardLoop, config.QueryLoop = newLoop(), newLoop(), newLoop()
 	config.KeyFS, config.BLS = m.keyDisk, observedBLS{config.BLS, m}

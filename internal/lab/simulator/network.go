@@ -8,6 +8,7 @@ import (
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/service/broadcast/broadcasttest"
 	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/protocol"
 )
@@ -52,15 +53,17 @@ func (n *network) getLink(packet hosttest.Packet) hosttest.Link {
 // tell their messages apart.
 type routedHost struct {
 	host.Host
-	machine *machine
+	machine        *machine
+	shardProposals broadcasttest.Observer[shard.Proposal, *shard.Proposal]
+	rootProposals  broadcasttest.Observer[simplex.Proposal, *simplex.Proposal]
 }
 
 // Send implements host.Host. A message to the sender's own validator does not reach its twin.
-func (h routedHost) Send(message host.Message, peers ...protocol.ValidatorID) {
-	if proposal, isProposal := message.(*shard.Proposal); isProposal && h.machine.isHonest() {
+func (h *routedHost) Send(message host.Message, peers ...protocol.ValidatorID) {
+	if proposal := h.shardProposals.ObserveSend(message); proposal != nil && h.machine.isHonest() {
 		h.machine.recordViolation(h.machine.signer.ObserveProposal(&proposal.Block.Header))
 	}
-	if proposal, isProposal := message.(*simplex.Proposal); isProposal && h.machine.isHonest() {
+	if proposal := h.rootProposals.ObserveSend(message); proposal != nil && h.machine.isHonest() {
 		h.machine.recordViolation(h.machine.signer.ObserveRootProposal(&proposal.Block.Header, h.machine.disk))
 	}
 	var recipients []endpoint
@@ -75,7 +78,7 @@ func (h routedHost) Send(message host.Message, peers ...protocol.ValidatorID) {
 
 // Register implements host.Host. A handler error makes a real host throttle the sender, so it must
 // never report an honest one.
-func (h routedHost) Register(kind host.Kind, handler host.Handler) {
+func (h *routedHost) Register(kind host.Kind, handler host.Handler) {
 	h.Host.Register(kind, func(from endpoint, payload []byte) error {
 		sender := h.machine.simulation.machines[from]
 		err := handler(sender.id, payload)

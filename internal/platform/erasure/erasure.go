@@ -4,7 +4,7 @@ package erasure
 
 import (
 	"fmt"
-	"slices"
+	"math/bits"
 
 	"github.com/klauspost/reedsolomon"
 
@@ -14,10 +14,8 @@ import (
 )
 
 const (
-	// GroupSize fragments carry the data of all but one, so a code expands its payload by a quarter.
-	GroupSize = 5
-	// MaxGroups keeps a set of fragment indices within an IndexSet.
-	MaxGroups = 12
+	// MaxFragments keeps a set of fragment indices within an IndexSet.
+	MaxFragments = 64
 	// MaxPayloadSize bounds Commitment.Size.
 	MaxPayloadSize = 8 << 20
 )
@@ -28,36 +26,38 @@ type IndexSet uint64
 // Has reports whether index is in the set.
 func (s IndexSet) Has(index int) bool { return s>>index&1 == 1 }
 
+// Count returns the number of indices in the set.
+func (s IndexSet) Count() int { return bits.OnesCount64(uint64(s)) }
+
+// Shape describes a code: any RequiredCount of its FragmentCount fragments decode the payload.
+type Shape struct {
+	RequiredCount, FragmentCount int
+}
+
 // Commitment binds the fragments of one payload. It does not prove that they form a valid code, so
 // different subsets may decode differently, and the payload must authenticate itself.
 type Commitment struct {
-	Root       crypto.Hash
-	Size       int // of the payload
-	GroupCount int
+	Root crypto.Hash
+	Size int // of the payload
+	Shape
 }
 
 // Code implements codec.Value.
 func (m *Commitment) Code(c *codec.Codec) {
 	m.Root.Code(c)
 	codec.Enum(c, &m.Size, MaxPayloadSize)
-	codec.Enum(c, &m.GroupCount, MaxGroups)
-	if m.Size == 0 || m.GroupCount == 0 {
-		c.Failf("payload size %d and group count %d must be positive", m.Size, m.GroupCount)
+	codec.Enum(c, &m.RequiredCount, MaxFragments)
+	codec.Enum(c, &m.FragmentCount, MaxFragments)
+	if m.Size == 0 || m.RequiredCount == 0 || m.RequiredCount >= m.FragmentCount {
+		c.Failf("payload size %d and required count %d must be positive, and fragment count %d higher", m.Size, m.RequiredCount, m.FragmentCount)
 	}
 }
 
-// CountFragments returns the number of all fragments.
-func (m Commitment) CountFragments() int { return m.GroupCount * GroupSize }
+func (m Commitment) getFragmentSize() int { return (m.Size + m.RequiredCount - 1) / m.RequiredCount }
 
-// CountRequired returns the number of fragments from which the payload decodes.
-func (m Commitment) CountRequired() int { return m.GroupCount * (GroupSize - 1) }
-
-func (m Commitment) getFragmentSize() int {
-	return (m.Size + m.CountRequired() - 1) / m.CountRequired()
-}
-
-func (m Commitment) newCoder() reedsolomon.Encoder {
-	coder, err := reedsolomon.New(m.CountRequired(), m.GroupCount, reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false))
+func (s Shape) newCoder() reedsolomon.Encoder {
+	coder, err := reedsolomon.New(s.RequiredCount, s.FragmentCount-s.RequiredCount,
+		reedsolomon.WithCauchyMatrix(), reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false))
 	requireSuccess(err)
 	return coder
 }
@@ -78,13 +78,13 @@ type Fragment struct {
 // Code implements codec.Value.
 func (f *Fragment) Code(c *codec.Codec) {
 	f.Path.Code(c)
-	c.Bytes(&f.Data, MaxPayloadSize/(GroupSize-1))
+	c.Bytes(&f.Data, MaxPayloadSize)
 }
 
-// Encode splits a non-empty payload into groupCount groups of fragments. It may overwrite the spare
+// Encode splits a non-empty payload into fragments. It may overwrite the spare
 // capacity of payload, and the fragments alias it.
-func Encode(payload []byte, groupCount int) (Commitment, []Fragment) {
-	commitment := Commitment{Size: len(payload), GroupCount: groupCount}
+func Encode(payload []byte, shape Shape) (Commitment, []Fragment) {
+	commitment := Commitment{Size: len(payload), Shape: shape}
 	coder := commitment.newCoder()
 	parts, err := coder.Split(payload)
 	requireSuccess(err)
@@ -103,9 +103,9 @@ func Encode(payload []byte, groupCount int) (Commitment, []Fragment) {
 
 // Verify checks that fragment belongs to the commitment.
 func (m Commitment) Verify(fragment *Fragment) error {
-	if fragment.Path.Count != m.CountFragments() || len(fragment.Data) != m.getFragmentSize() {
+	if fragment.Path.Count != m.FragmentCount || len(fragment.Data) != m.getFragmentSize() {
 		return fmt.Errorf("fragment is one of %d with %d bytes, expected one of %d with %d",
-			fragment.Path.Count, len(fragment.Data), m.CountFragments(), m.getFragmentSize())
+			fragment.Path.Count, len(fragment.Data), m.FragmentCount, m.getFragmentSize())
 	}
 	return fragment.Path.Verify(crypto.Sum(crypto.DomainFragment, fragment.Data), m.Root)
 }
@@ -113,38 +113,49 @@ func (m Commitment) Verify(fragment *Fragment) error {
 // Decoder collects the fragments of one commitment.
 type Decoder struct {
 	commitment Commitment
-	parts      [][]byte // by index; nil once the payload is decoded
-	added      IndexSet
-	addedCount int
+	fragments  []*Fragment // by index
+	held       IndexSet
 }
 
 // NewDecoder returns a Decoder without fragments.
 func NewDecoder(commitment Commitment) *Decoder {
-	return &Decoder{commitment: commitment, parts: make([][]byte, commitment.CountFragments())}
+	return &Decoder{commitment: commitment, fragments: make([]*Fragment, commitment.FragmentCount)}
 }
 
-// GetAdded returns the indices of the fragments that the decoder has used.
-func (d *Decoder) GetAdded() IndexSet { return d.added }
+// AddFragment verifies and retains fragment, and reports whether it was the last one that Decode needs.
+func (d *Decoder) AddFragment(fragment *Fragment) (hasCompleted bool, err error) {
+	if err := d.commitment.Verify(fragment); err != nil {
+		return false, err
+	}
+	wasComplete := d.IsComplete()
+	d.fragments[fragment.Path.Index] = fragment
+	d.held |= 1 << fragment.Path.Index
+	return d.IsComplete() && !wasComplete, nil
+}
 
-// IsComplete reports whether AddFragment has returned the payload.
-func (d *Decoder) IsComplete() bool { return d.parts == nil }
+// GetHeld returns the indices of the added fragments.
+func (d *Decoder) GetHeld() IndexSet { return d.held }
 
-// AddFragment takes a fragment that has passed Verify. If this one completes the payload, it returns the
-// payload, which overwrites buffer if it fits.
-func (d *Decoder) AddFragment(fragment *Fragment, buffer []byte) (payload []byte) {
-	index := fragment.Path.Index
-	if d.IsComplete() || d.added.Has(index) {
-		return nil
+// GetFragment returns the fragment at index, or nil.
+func (d *Decoder) GetFragment(index int) *Fragment { return d.fragments[index] }
+
+// IsComplete reports whether the fragments suffice for Decode.
+func (d *Decoder) IsComplete() bool { return d.held.Count() >= d.commitment.RequiredCount }
+
+// Decode returns a new copy of the payload. The decoder must be complete.
+func (d *Decoder) Decode() []byte {
+	size := d.commitment.getFragmentSize()
+	payload, parts := make([]byte, size*d.commitment.RequiredCount), make([][]byte, len(d.fragments))
+	for index, fragment := range d.fragments {
+		if index < d.commitment.RequiredCount {
+			parts[index] = payload[index*size:][:0:size] // The coder reconstructs a missing part in place.
+			if fragment != nil {
+				parts[index] = append(parts[index], fragment.Data...)
+			}
+		} else if fragment != nil {
+			parts[index] = fragment.Data
+		}
 	}
-	d.parts[index], d.added, d.addedCount = fragment.Data, d.added|1<<index, d.addedCount+1
-	if d.addedCount < d.commitment.CountRequired() {
-		return nil
-	}
-	requireSuccess(d.commitment.newCoder().ReconstructData(d.parts))
-	payload = slices.Grow(buffer[:0], d.addedCount*len(fragment.Data))
-	for _, part := range d.parts[:d.addedCount] {
-		payload = append(payload, part...)
-	}
-	d.parts = nil
+	requireSuccess(d.commitment.newCoder().ReconstructData(parts))
 	return payload[:d.commitment.Size]
 }

@@ -15,16 +15,19 @@ import (
 func TestAnyRequiredSubsetDecodes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		payload := rapid.SliceOfN(rapid.Byte(), 1, 500).Draw(t, "payload")
-		commitment, fragments := erasure.Encode(slices.Clone(payload), rapid.IntRange(1, erasure.MaxGroups).Draw(t, "groupCount"))
+		shape := erasure.Shape{FragmentCount: rapid.IntRange(2, erasure.MaxFragments).Draw(t, "fragmentCount")}
+		shape.RequiredCount = rapid.IntRange(1, shape.FragmentCount-1).Draw(t, "requiredCount")
+		commitment, fragments := erasure.Encode(slices.Clone(payload), shape)
 		decoder := erasure.NewDecoder(commitment)
 		for index, fragment := range rapid.Permutation(fragments).Draw(t, "fragments") {
-			require.NoError(t, commitment.Verify(&fragment))
-			var expected []byte
-			if index+1 == commitment.CountRequired() {
-				expected = payload
+			for _, expectsCompletion := range []bool{index+1 == shape.RequiredCount, false} {
+				hasCompleted, err := decoder.AddFragment(&fragment)
+				require.NoError(t, err)
+				require.Equal(t, expectsCompletion, hasCompleted)
 			}
-			require.Equal(t, expected, decoder.AddFragment(&fragment, nil))
-			require.Nil(t, decoder.AddFragment(&fragment, nil))
+			if index+1 >= shape.RequiredCount {
+				require.Equal(t, payload, decoder.Decode())
+			}
 		}
 	})
 }
@@ -32,7 +35,7 @@ func TestAnyRequiredSubsetDecodes(t *testing.T) {
 func TestAlteredFragmentIsRefused(t *testing.T) {
 	payload := make([]byte, 1000)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(payload)
-	commitment, fragments := erasure.Encode(payload, 2)
+	commitment, fragments := erasure.Encode(payload, erasure.Shape{RequiredCount: 8, FragmentCount: 10})
 	for name, alter := range map[string]func(*erasure.Fragment){
 		"data":  func(f *erasure.Fragment) { f.Data[0]++ },
 		"size":  func(f *erasure.Fragment) { f.Data = f.Data[1:] },

@@ -9,7 +9,6 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
-	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
@@ -20,13 +19,14 @@ import (
 const (
 	testValidatorCount = 12
 	testRootSize       = 7
+	testFragmentSize   = 400 // Blocks with shard headers take several fragments.
 	testEpochDuration  = 8 * time.Second
 	testRound          = 250 * time.Millisecond
 )
 
 func newTestNetwork(seed uint64) *rootchaintest.Network {
 	parameters := protocol.DefaultParameters(testValidatorCount, 2, testEpochDuration)
-	parameters.RootSize = testRootSize
+	parameters.RootSize, parameters.FragmentSize = testRootSize, testFragmentSize
 	return rootchaintest.NewNetwork(seed, testValidatorCount, parameters)
 }
 
@@ -52,8 +52,8 @@ type testValidator struct {
 	last    *rootchain.Update
 	// lags holds, for each update, the time since any validator first announced that height.
 	lags []time.Duration
-	// interceptResponse, if set, replaces the sending of each SyncResponse. It receives a deep copy.
-	interceptResponse func(response *SyncResponse, send func())
+	// interceptResponse, if set, replaces the sending of each SyncResponse and BlockShare.
+	interceptResponse func(send func())
 }
 
 type interceptingHost struct {
@@ -62,13 +62,11 @@ type interceptingHost struct {
 }
 
 func (h interceptingHost) Send(message host.Message, peers ...protocol.ValidatorID) {
-	response, isResponse := message.(*SyncResponse)
-	if !isResponse || h.validator.interceptResponse == nil {
+	if kind := message.Kind(); kind != kindSyncResponse && kind != kindBlockShare || h.validator.interceptResponse == nil {
 		h.Host.Send(message, peers...)
 		return
 	}
-	response = codec.Clone(response)
-	h.validator.interceptResponse(response, func() { h.Host.Send(response, peers...) })
+	h.validator.interceptResponse(func() { h.Host.Send(message, peers...) })
 }
 
 // startCluster returns once every validator has caught up.

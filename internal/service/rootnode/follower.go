@@ -1,7 +1,6 @@
 package rootnode
 
 import (
-	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/platform/host"
@@ -19,10 +18,10 @@ const (
 	checkpointRounds = 4
 )
 
-// renewalBlocks is the interval of subscription renewals.
-const renewalBlocks = subscriptionBlocks / 2
+// firstPollIndex is that of the standby: the first peer that has an open connection and has not just failed to push.
+const firstPollIndex = preferredSourceCount - 1
 
-// follower decides whom to ask for final blocks. It trusts no claim: a peer becomes the source only
+// follower decides whom to ask for final blocks. It trusts no claim: a peer becomes the first source
 // by being the first to deliver proved data, and other peers are polled in turn for as long as blocks
 // are missing or late. So one honest peer is enough.
 type follower struct {
@@ -31,35 +30,34 @@ type follower struct {
 	store *store
 	round time.Duration
 
-	candidates    *sourceList
-	pollIndex     int
-	pollHeight    protocol.RootHeight    // The head's height at the last pollNextPeer.
-	sources       []protocol.ValidatorID // Empty while consensus delivers the blocks.
-	renewalHeight protocol.RootHeight
+	subscriber *subscriber
+	pollIndex  int
+	pollHeight protocol.RootHeight // The head's height at the last pollNextPeer.
 
 	cancelTimeout               func()
 	nextHintTime, nextStaleTime time.Duration
 }
 
 func newFollower(loop host.Host, self protocol.ValidatorID, store *store) *follower {
-	return &follower{loop: loop, self: self, store: store, round: store.head.state.Parameters.RootInterval, cancelTimeout: func() {}}
+	return &follower{loop: loop, self: self, store: store, subscriber: &subscriber{loop: loop}, round: store.head.state.Parameters.RootInterval, cancelTimeout: func() {}}
 }
 
 // observeConsensusBlock notes a block that this validator finalized itself.
 func (f *follower) observeConsensusBlock() {
-	f.setSources(nil)
+	f.subscriber.cancelSubscriptions()
 	f.observeProgress()
 }
 
 // observeDelivery notes that peer was the first to deliver some data.
 func (f *follower) observeDelivery(peer protocol.ValidatorID, hasMore bool) {
 	if hasMore {
-		f.sendRequest(false, peer)
+		f.sendRequest(peer)
 		f.checkFreshness()
 		return
 	}
+	f.subscriber.updateCandidates(f.store.head.state, f.self)
 	if f.store.head.state.Assignment.Root.HasMember(peer) {
-		f.setSources([]protocol.ValidatorID{peer})
+		f.subscriber.promoteSource(peer)
 	}
 	f.observeProgress()
 }
@@ -68,22 +66,19 @@ func (f *follower) observeDelivery(peer protocol.ValidatorID, hasMore bool) {
 func (f *follower) observeLagHint(peer protocol.ValidatorID) {
 	if now := f.loop.Elapsed(); now >= f.nextHintTime {
 		f.nextHintTime = now + f.getPollInterval(1)
-		f.sendRequest(false, peer)
+		f.sendRequest(peer)
 	}
 }
 
 // observeProgress maintains the subscription at start and after each new head.
 func (f *follower) observeProgress() {
 	state := f.store.head.state
-	isNewEpoch := f.candidates == nil || f.candidates.epoch != state.Epoch
-	if isNewEpoch {
-		f.candidates = newSourceList(state, f.self)
-	}
-	if (isNewEpoch || len(f.sources) == 0) && !state.Assignment.Root.HasMember(f.self) {
-		f.setSources(f.candidates.getPreferred(initialSourceCount))
-	}
-	if len(f.sources) > 0 && state.Height >= f.renewalHeight {
-		f.renewSubscription()
+	f.subscriber.updateCandidates(state, f.self)
+	if len(f.subscriber.sources) > 0 || !state.Assignment.Root.HasMember(f.self) {
+		if f.subscriber.maintainSubscriptions(state.Height) {
+			// A standby peer replaces sources that are all steadily slower than it, whatever the local clock says.
+			f.sendRequest(f.subscriber.drawStandby())
+		}
 	}
 	f.checkFreshness()
 }
@@ -102,47 +97,18 @@ func (f *follower) checkFreshness() {
 	f.restartTimeout()
 }
 
-// renewSubscription also polls one standby peer, which replaces a source that is steadily slower
-// than it, whatever the local clock says.
-func (f *follower) renewSubscription() {
-	f.renewalHeight = f.store.head.state.Height + renewalBlocks
-	f.sendRequest(true, f.sources...)
-	standby := slices.DeleteFunc(f.candidates.getPreferred(standbyCount), f.isSource)
-	if len(standby) > 0 {
-		f.sendRequest(false, standby[f.loop.Random().IntN(len(standby))])
-	}
-}
-
-func (f *follower) isSource(peer protocol.ValidatorID) bool { return slices.Contains(f.sources, peer) }
-
-// setSources unsubscribes from the former sources, and makes a subscription at new ones due.
-func (f *follower) setSources(sources []protocol.ValidatorID) {
-	for _, peer := range sources {
-		if !f.isSource(peer) {
-			f.renewalHeight = 0
-		}
-	}
-	for _, peer := range f.sources {
-		if !slices.Contains(sources, peer) {
-			f.loop.Send(&Unsubscribe{}, peer)
-		}
-	}
-	f.sources = sources
-}
-
 func (f *follower) restartTimeout() {
 	f.cancelTimeout()
 	f.cancelTimeout = f.loop.After(f.getPollInterval(silenceRounds), f.handleTimeout)
 }
 
-// handleTimeout asks another peer before the source, so that a source which answers requests but
-// pushes nothing is replaced.
+// handleTimeout also renews one subscription, which its source loses in a restart.
 func (f *follower) handleTimeout() {
 	f.pollNextPeer()
-	f.cancelTimeout = f.loop.After(f.getPollInterval(1), func() {
-		f.sendRequest(true, f.sources...)
-		f.handleTimeout()
-	})
+	if count := len(f.subscriber.sources); count > 0 {
+		f.subscriber.sendSubscription(f.pollIndex % count)
+	}
+	f.cancelTimeout = f.loop.After(f.getPollInterval(1), f.handleTimeout)
 }
 
 func (f *follower) getPollInterval(roundCount time.Duration) time.Duration {
@@ -152,21 +118,15 @@ func (f *follower) getPollInterval(roundCount time.Duration) time.Duration {
 	return roundCount * f.round
 }
 
-// pollNextPeer polls the next candidate that is not a source.
 func (f *follower) pollNextPeer() {
-	f.pollHeight = f.store.head.state.Height
-	for range f.candidates.peers {
-		peer := f.candidates.peers[f.pollIndex%len(f.candidates.peers)]
+	if peers := f.subscriber.candidates.peers; len(peers) > 0 {
+		f.pollHeight = f.store.head.state.Height
+		f.sendRequest(peers[(firstPollIndex+f.pollIndex)%len(peers)])
 		f.pollIndex++
-		if !f.isSource(peer) {
-			f.sendRequest(false, peer)
-			return
-		}
 	}
 }
 
-func (f *follower) sendRequest(subscribe bool, peers ...protocol.ValidatorID) {
+func (f *follower) sendRequest(peer protocol.ValidatorID) {
 	request := f.store.getProgress()
-	request.Subscribe = subscribe
-	f.loop.Send(&request, peers...)
+	f.loop.Send(&request, peer)
 }

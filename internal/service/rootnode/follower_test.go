@@ -7,9 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
+	"github.com/salvora/salvora/internal/service/broadcast"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -24,8 +26,9 @@ func TestFollowersReceivePushesAcrossEpochs(t *testing.T) {
 	c.runEpochs(5)
 	for _, v := range c.validators {
 		require.Less(t, slices.Max(v.lags), maxPushLag, "validator %d", v.id)
+		require.LessOrEqual(t, c.world.GetTraffic(v.id, kindBlockShare).ReceivedMessages, int(c.head.Height)*broadcast.MaxShares)
 		received := c.world.GetTraffic(v.id, kindSyncResponse).ReceivedMessages
-		require.LessOrEqual(t, received, int(c.head.Height)*11/10, "validator %d receives duplicates", v.id)
+		require.LessOrEqual(t, received, int(c.head.Height)/10, "validator %d receives duplicates", v.id)
 	}
 }
 
@@ -40,14 +43,14 @@ func TestFollowerDoesNotSyncEachBlock(t *testing.T) {
 func TestFollowerReplacesAFaultySource(t *testing.T) {
 	delayResponses := func(c *cluster, _, source *testValidator) {
 		var delay time.Duration // It grows too slowly to cause a timeout.
-		source.interceptResponse = func(_ *SyncResponse, send func()) {
+		source.interceptResponse = func(send func()) {
 			delay += testRound / 2
 			c.world.After(delay, send)
 		}
 	}
 	faults := map[string]func(c *cluster, follower, source *testValidator){
 		"crashed": func(c *cluster, _, source *testValidator) { c.crashValidators(source) },
-		"silent":  func(_ *cluster, _, source *testValidator) { source.interceptResponse = func(*SyncResponse, func()) {} },
+		"silent":  func(_ *cluster, _, source *testValidator) { source.interceptResponse = func(func()) {} },
 		"late":    delayResponses,
 		"late, with the local clock behind": func(c *cluster, follower, source *testValidator) {
 			follower.process.SetClockOffset(-time.Hour)
@@ -58,14 +61,49 @@ func TestFollowerReplacesAFaultySource(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 2)
 			v := c.findValidator(false)
-			source := v.node.follower.sources[0]
+			source := v.node.follower.subscriber.sources[0].id
 			injectFault(c, v, c.validators[source])
-			c.waitUntil("another source", 2*renewalBlocks*testRound, func() bool { return !v.node.follower.isSource(source) })
 			v.lags = nil
+			c.waitUntil("another source", 16*testRound, func() bool { return v.node.follower.subscriber.findSource(source) < 0 })
 			c.world.RunFor(2 * time.Second)
 			require.Less(t, slices.Max(v.lags), maxPushLag)
 			require.Zero(t, c.head.Epoch, "the epoch switch, not the fault, changed the source")
 		})
+	}
+}
+
+func TestFollowerFindsTheOnlyTimelySource(t *testing.T) {
+	c := startCluster(t, 2)
+	v := c.findValidator(false)
+	v.process.SetClockOffset(-time.Hour)
+	for _, entry := range v.node.follower.subscriber.sources {
+		c.validators[entry.id].interceptResponse = func(func()) {}
+	}
+	c.world.RunFor(2 * time.Second)
+	v.lags = nil
+	c.world.RunFor(2 * time.Second)
+	require.Less(t, slices.Max(v.lags), 2*testRound)
+}
+
+func TestSilentRelaysCostNoView(t *testing.T) {
+	for silentCount, maxLag := range map[int]time.Duration{2: testRound / 2, testRootSize: 4 * testRound} {
+		c := startCluster(t, 1)
+		silent, first, fragmentCount := c.head.Assignment.Root.Members[:silentCount], c.updates[c.head.Height].Block.Header, 0
+		c.blockPackets(func(packet hosttest.Packet) bool {
+			fragment := new(broadcast.Fragment[*simplex.Proposal])
+			if packet.Kind != fragment.Kind() {
+				return false
+			}
+			require.NoError(t, codec.Decode(packet.Payload, fragment))
+			fragmentCount++
+			leader, _ := c.validators[packet.From].node.engine.FindRecentLeader(protocol.View(fragment.Manifest.Slot.Sequence))
+			return packet.From != leader && slices.Contains(silent, packet.From)
+		})
+		c.waitUntil("8 blocks", testEpochDuration, func() bool { return c.head.Height == first.Height+8 })
+		last := c.updates[c.head.Height].Block.Header
+		require.Positive(t, fragmentCount)
+		require.Equal(t, first.View+8, last.View)
+		require.Less(t, c.world.Now().Sub(last.Timestamp), maxLag)
 	}
 }
 

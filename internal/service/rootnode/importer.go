@@ -24,7 +24,7 @@ type importer struct {
 
 func (i *importer) handleResponse(from protocol.ValidatorID, response *SyncResponse) error {
 	if !i.isStarted {
-		return nil // A push for the previous process can arrive before Node.Start.
+		return nil // A response for the previous process can arrive before Node.Start.
 	}
 	before := i.store.getProgress()
 	err := i.importResponse(response)

@@ -3,6 +3,7 @@ package rootnode
 import (
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/service/broadcast"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -11,6 +12,8 @@ const (
 	kindSyncRequest
 	kindSyncResponse
 	kindUnsubscribe
+	kindSubscribe
+	kindBlockShare
 )
 
 const (
@@ -44,7 +47,6 @@ type SyncRequest struct {
 	Height          protocol.RootHeight // Of the last applied block.
 	Epoch           protocol.Epoch      // Of the next block.
 	TransitionCount protocol.Epoch      // The first epoch whose transition the sender lacks.
-	Subscribe       bool                // Also push the next subscriptionBlocks blocks as they become final.
 }
 
 // Kind implements host.Message.
@@ -55,10 +57,9 @@ func (r *SyncRequest) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Height)
 	codec.Uint(c, &r.Epoch)
 	codec.Uint(c, &r.TransitionCount)
-	c.Bool(&r.Subscribe)
 }
 
-// SyncResponse answers a SyncRequest, or pushes a block to a subscriber. All but HasMore is proved.
+// SyncResponse answers a SyncRequest. All but HasMore is proved.
 type SyncResponse struct {
 	Transitions []*protocol.EpochTransition
 	Checkpoint  *Checkpoint
@@ -75,6 +76,36 @@ func (r *SyncResponse) Code(c *codec.Codec) {
 	codec.Optional(c, &r.Checkpoint)
 	codec.PointerList(c, &r.Blocks, maxResponseItems)
 	c.Bool(&r.HasMore)
+}
+
+// Subscribe asks for a BlockShare of each of the next subscriptionBlocks final blocks of Epoch.
+type Subscribe struct {
+	Epoch      protocol.Epoch
+	ShareIndex int
+}
+
+// Kind implements host.Message.
+func (*Subscribe) Kind() host.Kind { return kindSubscribe }
+
+// Code implements codec.Value.
+func (s *Subscribe) Code(c *codec.Codec) {
+	codec.Uint(c, &s.Epoch)
+	codec.Enum(c, &s.ShareIndex, broadcast.MaxShares-1)
+}
+
+// BlockShare carries the proof of a final block and a share of its encoded body.
+type BlockShare struct {
+	Proof *protocol.RootProof
+	Share broadcast.Share
+}
+
+// Kind implements host.Message.
+func (*BlockShare) Kind() host.Kind { return kindBlockShare }
+
+// Code implements codec.Value.
+func (s *BlockShare) Code(c *codec.Codec) {
+	codec.Required(c, &s.Proof)
+	s.Share.Code(c)
 }
 
 // Unsubscribe ends the sender's subscription before it expires.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
+	"github.com/salvora/salvora/internal/service/broadcast"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -24,7 +25,11 @@ func FuzzSubmission(f *testing.F) {
 }
 
 func FuzzSyncRequest(f *testing.F) {
-	codectest.Fuzz(f, &SyncRequest{Height: 300, Epoch: 2, Subscribe: true})
+	codectest.Fuzz(f, &SyncRequest{Height: 300, Epoch: 2})
+}
+
+func FuzzBlockShare(f *testing.F) {
+	codectest.Fuzz(f, &BlockShare{Proof: newTestCheckpoint().Closing.Proof, Share: broadcast.EncodeShares([]byte("body"), 2)[0]})
 }
 
 func FuzzSyncResponse(f *testing.F) {

@@ -77,7 +77,7 @@ func New(config Config) (*Node, error) {
 		commitBlock: n.commitBlock, conflicts: conflictQueue{loop: loop, submitAction: n.SubmitAction},
 		states: make(map[protocol.Hash]*rootchain.State),
 	}
-	if n.engine, err = simplex.New(loop, config.FS, config.Signer, state.Network, state.Parameters, n.application); err != nil {
+	if n.engine, err = simplex.New(n.newProposalChannel(&config), config.FS, config.Signer, state.Network, state.Parameters, n.application); err != nil {
 		return nil, fmt.Errorf("recover root consensus: %w", err)
 	}
 	n.submitter = &submitter{loop: loop, self: self, getUpcomingLeaders: n.engine.GetUpcomingLeaders, state: state, cancelTimer: func() {}}
@@ -85,7 +85,9 @@ func New(config Config) (*Node, error) {
 		loop: loop, bls: bls, store: store, follower: n.follower,
 		commitBlock: n.commitBlock, commitCheckpoint: n.commitCheckpoint,
 	}
-	host.Handle(loop, n.importer.handleResponse)
+	assembler := newAssembler(n.importer)
+	host.Handle(loop, assembler.handleResponse)
+	host.HandleShared(loop, assembler.handleShare)
 	host.Handle(loop, n.handleSubmission)
 	return n, nil
 }

@@ -8,14 +8,15 @@ import (
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/service/broadcast"
 	"github.com/salvora/salvora/protocol"
 )
 
 const (
 	// subscriptionBlocks is the lifetime of a subscription. It counts blocks, so a stall ends none.
-	subscriptionBlocks = 16
-	// spareSubscriberCount, plus the validators per root member, bounds the subscribers outside the
-	// server's relay group. Those inside are always accepted, so no other peer can displace them.
+	subscriptionBlocks = 32
+	// spareSubscriberCount, plus the validators per root member, bounds the subscribers that do not
+	// prefer this server. Those that do are always accepted, so no other peer can displace them.
 	spareSubscriberCount = 16
 	// targetResponseSize is the size at which a response stops growing: about one round of a 5 Mbit/s link.
 	targetResponseSize = 128 << 10
@@ -27,7 +28,8 @@ const (
 type subscription struct {
 	peer       protocol.ValidatorID
 	lastHeight protocol.RootHeight
-	isForeign  bool
+	Subscribe
+	isForeign bool
 }
 
 // server answers sync requests from the store and pushes final blocks to subscribers.
@@ -43,6 +45,7 @@ type server struct {
 func newServer(loop host.Host, self protocol.ValidatorID, store *store) *server {
 	s := &server{loop: loop, self: self, store: store, refillTimes: make(map[protocol.ValidatorID]time.Duration)}
 	host.Handle(loop, s.handleRequest)
+	host.Handle(loop, s.handleSubscribe)
 	host.Handle(loop, func(from protocol.ValidatorID, _ *Unsubscribe) error {
 		s.removeSubscription(from)
 		return nil
@@ -50,25 +53,26 @@ func newServer(loop host.Host, self protocol.ValidatorID, store *store) *server 
 	return s
 }
 
-// pushBlock sends a block that has just become final to the subscribers.
+// pushBlock sends each subscriber its share of a block that has just become final.
 func (s *server) pushBlock(block *FinalBlock) {
 	s.subscriptions = slices.DeleteFunc(s.subscriptions, func(entry subscription) bool {
-		return entry.lastHeight < block.Proof.Header.Height
+		return entry.lastHeight < block.Proof.Header.Height || entry.Epoch < block.Proof.Header.Epoch
 	})
 	if len(s.subscriptions) == 0 {
 		return
 	}
-	peers := make([]protocol.ValidatorID, len(s.subscriptions))
-	for index, entry := range s.subscriptions {
-		peers[index] = entry.peer
+	for index, share := range broadcast.EncodeShares(codec.Encode(&block.Body), s.store.head.state.Parameters.FragmentSize) {
+		var peers []protocol.ValidatorID
+		for _, entry := range s.subscriptions {
+			if entry.Subscribe == (Subscribe{block.Proof.Header.Epoch, index}) {
+				peers = append(peers, entry.peer)
+			}
+		}
+		s.loop.Send(&BlockShare{Proof: block.Proof, Share: share}, peers...)
 	}
-	s.loop.Send(&SyncResponse{Blocks: []*FinalBlock{block}}, peers...)
 }
 
 func (s *server) handleRequest(from protocol.ValidatorID, request *SyncRequest) error {
-	if request.Subscribe {
-		s.addSubscription(from, min(request.Height, s.store.head.state.Height)+subscriptionBlocks)
-	}
 	now := s.loop.Elapsed()
 	if s.refillTimes[from] > now+peerBurst {
 		return nil
@@ -107,7 +111,7 @@ func (s *server) buildResponse(request *SyncRequest) (*SyncResponse, error) {
 	return response, errors.Join(transitionErr, blockErr)
 }
 
-func (s *server) addSubscription(peer protocol.ValidatorID, lastHeight protocol.RootHeight) {
+func (s *server) handleSubscribe(peer protocol.ValidatorID, request *Subscribe) error {
 	s.removeSubscription(peer)
 	foreignCount := 0
 	for _, entry := range s.subscriptions {
@@ -116,13 +120,14 @@ func (s *server) addSubscription(peer protocol.ValidatorID, lastHeight protocol.
 		}
 	}
 	state := s.store.head.state
-	isForeign := !slices.Contains(state.Assignment.GetRootRelays(peer), s.self)
+	isForeign := !slices.Contains(listPreferredSources(state.Assignment, peer), s.self)
 	if isForeign && state.NextAssignment != nil { // The peer may have seen the closing block first.
-		isForeign = !slices.Contains(state.NextAssignment.GetRootRelays(peer), s.self)
+		isForeign = !slices.Contains(listPreferredSources(state.NextAssignment, peer), s.self)
 	}
 	if !isForeign || foreignCount < spareSubscriberCount+len(state.Validators)/state.Assignment.Root.Size() {
-		s.subscriptions = append(s.subscriptions, subscription{peer, lastHeight, isForeign})
+		s.subscriptions = append(s.subscriptions, subscription{peer, state.Height + subscriptionBlocks, *request, isForeign})
 	}
+	return nil
 }
 
 func (s *server) removeSubscription(peer protocol.ValidatorID) {

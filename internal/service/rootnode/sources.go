@@ -6,29 +6,28 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/internal/service/broadcast"
 	"github.com/salvora/salvora/protocol"
 )
 
 const (
-	// standbyCount is the number of preferred sources: the validator's relays, to which connections are open.
-	standbyCount = voting.RelaysPerGroup
+	// preferredSourceCount is the number of sources to which connections are open: one for each share, and a standby.
+	preferredSourceCount = broadcast.MaxShares + 1
 	// connectionSteps is the number of times in an epoch at which validators connect for the next one.
 	connectionSteps = 61
 	// spareLeaderCount is the number of skipped runs in an epoch that the early connections allow for.
 	spareLeaderCount = 6
 	// maxPreconnectedLeaders bounds the early connections for a long epoch.
 	maxPreconnectedLeaders = 48
-	// initialSourceCount is the number of subscriptions that a follower starts with, so that one
-	// unavailable source delays no block.
-	initialSourceCount = 2
 )
 
 // sourceList holds the validators that one validator can ask for final blocks in one epoch.
 type sourceList struct {
 	epoch protocol.Epoch
-	// peers lists the validator's relays, then the other root members, then everyone else.
+	// peers lists the validator's preferred sources, then the other root members, then everyone else.
 	// Each validator has its own order, which spreads the load.
-	peers []protocol.ValidatorID
+	peers       []protocol.ValidatorID
+	memberCount int // The number of root members in peers.
 }
 
 func newSourceList(state *rootchain.State, self protocol.ValidatorID) *sourceList {
@@ -40,32 +39,46 @@ func newSourceList(state *rootchain.State, self protocol.ValidatorID) *sourceLis
 			isListed[id], list.peers = true, append(list.peers, id)
 		}
 	}
-	// The origin is first in every validator's order, so it is moved last.
-	origin := assignment.RootLeaders[0]
-	order := rootchain.GetRelayOrder(state, assignment.Root, origin, uint64(self))[1:]
-	order = append(order, origin)
-	relays := assignment.GetRootRelays(self)
-	first := int(self) / len(assignment.RootRelays) % len(relays)
-	for _, id := range slices.Concat(relays[first:], relays[:first], order) {
+	for _, id := range slices.Concat(rotateFor(self, listSourcePool(assignment)), rotateFor(self, assignment.Root.Members)) {
 		addPeer(id)
 	}
+	list.memberCount = len(list.peers)
 	for offset := range state.Validators {
 		addPeer(protocol.ValidatorID((int(self) + offset) % len(state.Validators)))
 	}
 	return list
 }
 
-// getPreferred returns a copy of the first count peers.
-func (l *sourceList) getPreferred(count int) []protocol.ValidatorID {
-	return slices.Clone(l.peers[:min(count, len(l.peers))])
+// rotateFor returns a copy of the non-empty list ids that starts at an index specific to self.
+func rotateFor(self protocol.ValidatorID, ids []protocol.ValidatorID) []protocol.ValidatorID {
+	first := int(self) % len(ids)
+	return slices.Concat(ids[first:], ids[:first])
 }
 
-// listConnectedRelays returns the relays of self's group, or all relays if self is one and so may be a hub.
-func listConnectedRelays(assignment *rootchain.Assignment, self protocol.ValidatorID) []protocol.ValidatorID {
-	if slices.Contains(assignment.RootRelays, self) {
-		return assignment.RootRelays
+// listProposalRelays returns the candidates that relay root proposals.
+func listProposalRelays(assignment *rootchain.Assignment) []protocol.ValidatorID {
+	return assignment.RootRelays[:min(voting.GetRelayCount(assignment.Root.Size()), len(assignment.RootRelays))]
+}
+
+// listSourcePool returns the candidates that serve followers. It spares the proposal relays if they are a minority.
+func listSourcePool(assignment *rootchain.Assignment) []protocol.ValidatorID {
+	if relayCount := len(listProposalRelays(assignment)); 2*relayCount < len(assignment.RootRelays) {
+		return assignment.RootRelays[relayCount:]
 	}
-	return assignment.GetRootRelays(self)
+	return assignment.RootRelays
+}
+
+func listPreferredSources(assignment *rootchain.Assignment, follower protocol.ValidatorID) []protocol.ValidatorID {
+	sources := rotateFor(follower, listSourcePool(assignment))
+	return sources[:min(preferredSourceCount, len(sources))]
+}
+
+// listConnectedRelays returns the peers that pass root blocks to self.
+func listConnectedRelays(assignment *rootchain.Assignment, self protocol.ValidatorID) []protocol.ValidatorID {
+	if assignment.Root.HasMember(self) {
+		return voting.NewRelayGroups(listProposalRelays(assignment)).GetRelays(self)
+	}
+	return listPreferredSources(assignment, self)
 }
 
 // listNextEpochPeers returns the relays and root leaders that self needs when the next epoch opens.
@@ -81,5 +94,5 @@ func listNextEpochPeers(state *rootchain.State, self protocol.ValidatorID) []pro
 		runCount := spareLeaderCount + int(rootchain.GetEpochDuration(state)/(protocol.RootRunLength*state.Parameters.RootInterval))
 		return slices.Concat(listConnectedRelays(next, self), next.RootLeaders[:min(runCount, maxPreconnectedLeaders, len(next.RootLeaders))])
 	}
-	return next.GetRootRelays(self)
+	return listConnectedRelays(next, self)
 }

@@ -17,6 +17,6 @@ func TestNextRootConnectsOnlyToTheLeadersThatItsEpochReaches(t *testing.T) {
 	state.NextAssignment = state.Assignment
 	peers := listNextEpochPeers(state, 0)
 	require.Subset(t, peers, state.Assignment.RootLeaders[:10])
-	require.Subset(t, peers, state.Assignment.GetRootRelays(0))
+	require.Subset(t, peers, listConnectedRelays(state.Assignment, 0))
 	require.Less(t, len(peers), validatorCount/4)
 }

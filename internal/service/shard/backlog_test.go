@@ -15,7 +15,7 @@ import (
 )
 
 func TestBlockSizeGrowsOnlyAfterLargeBlocks(t *testing.T) {
-	n := startNetwork(t, longEpoch, func(parameters *protocol.Parameters) { parameters.MinCodedBlockSize = 0 })
+	n := startNetwork(t, longEpoch, func(parameters *protocol.Parameters) { parameters.FragmentSize = protocol.MaxPayloadSize })
 	var firstSize, maxSize uint32
 	filterMessages(n, func(_ hosttest.Packet, proposal *shard.Proposal) bool {
 		maxSize = max(maxSize, proposal.Block.Header.TransferCount)

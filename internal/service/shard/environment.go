@@ -6,6 +6,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/bounded"
+	"github.com/salvora/salvora/internal/service/broadcast"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -18,6 +19,7 @@ type environment struct {
 	self       protocol.ValidatorID
 	network    protocol.NetworkID
 	parameters *protocol.Parameters
+	proposals  *broadcast.Channel[*Proposal]
 
 	root        *rootchain.State
 	recentRoots []*rootchain.State // Ascending by height, ending with root.

@@ -8,9 +8,6 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// feederDivisor selects the members that pass proposals on to incoming members: the strongest fifth.
-const feederDivisor = 5
-
 // listIncomingMembers returns the movers that are about to join the committee of term. A mover that
 // followed only final blocks would lack the parent of its epoch's first block, and so vote a root round late.
 func listIncomingMembers(view *rootchain.State, shard protocol.ShardID, term *rootchain.Term) (incoming []protocol.ValidatorID) {
@@ -27,22 +24,6 @@ func listIncomingMembers(view *rootchain.State, shard protocol.ShardID, term *ro
 		}
 	}
 	return incoming
-}
-
-// listFeedTargets returns the incoming members to which self sends a proposal of term. One whose feeder
-// fails still fetches the block once it is final.
-func listFeedTargets(view *rootchain.State, shard protocol.ShardID, term *rootchain.Term, self protocol.ValidatorID) (targets []protocol.ValidatorID) {
-	incoming := listIncomingMembers(view, shard, term)
-	if len(incoming) == 0 || term.Committee.Size() == 1 {
-		return nil
-	}
-	feeders := slices.DeleteFunc(rootchain.RankByCapacity(view, term.Committee), func(id protocol.ValidatorID) bool { return id == term.Leader })
-	for index, member := range incoming {
-		if feeders[index%max(len(feeders)/feederDivisor, 1)] == self {
-			targets = append(targets, member)
-		}
-	}
-	return targets
 }
 
 // findClosingState returns the validated state after the closing block of term, or nil. A successor builds

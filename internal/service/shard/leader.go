@@ -150,7 +150,6 @@ func (l *leader) proposeBlock(own *ownBlock, execution *ledger.Execution) {
 
 func (l *leader) publishCertificate(own *ownBlock, certificate *protocol.Certificate) {
 	l.uncertified = slices.DeleteFunc(l.uncertified, func(other *ownBlock) bool { return other == own })
-	l.distributor.observeCertificate(own.transmission)
 	l.controller.ObserveCertificate(own.state.Header().Height, l.Loop.Elapsed())
 	certified := own.proposal.Block.Certify(certificate)
 	l.omissions.ownHeaders = append(l.omissions.ownHeaders, certified)

@@ -40,13 +40,14 @@ type Config struct {
 
 // Manager opens and closes replicas as the assignment changes, and routes messages to them.
 type Manager struct {
-	env       *environment
-	store     *statesync.Service
-	inbox     *deferringHost
-	certifier *certifier
-	replicas  []*replica // By shard; nil where closed.
-	voters    []voter    // By shard. A leaver must still report the votes that its last leaders omit.
-	peers     []protocol.ValidatorID
+	env           *environment
+	store         *statesync.Service
+	inbox         *deferringHost
+	fragmentInbox *deferringHost
+	certifier     *certifier
+	replicas      []*replica // By shard; nil where closed.
+	voters        []voter    // By shard. A leaver must still report the votes that its last leaders omit.
+	peers         []protocol.ValidatorID
 }
 
 // New recovers the validator's shard data. The Manager is idle until ObserveRoot is called.
@@ -59,19 +60,17 @@ func New(config Config) (*Manager, error) {
 	m := &Manager{
 		env:       env,
 		store:     store,
-		inbox:     newDeferringHost(config.Loop, env.parameters.RootTimeout),
 		certifier: newCertifier(env),
 		replicas:  make([]*replica, env.parameters.ShardCount),
 	}
+	m.fragmentInbox = newDeferringHost(config.Loop, env.parameters.RootTimeout)
+	env.proposals = m.newProposalChannel(m.fragmentInbox)
+	m.inbox = newDeferringHost(env.proposals, env.parameters.RootTimeout)
 	env.prioritizeVotes = m.prioritizeVotes
 	for range env.parameters.ShardCount {
 		m.voters = append(m.voters, voter{environment: env})
 	}
 	routeMessages(m, func(p *Proposal) protocol.ShardID { return p.Block.Header.Shard }, (*replica).handleProposal)
-	host.HandleShared(m.inbox, newRouter(m, func(f *Fragment) protocol.ShardID { return f.Manifest.Block.Shard }, (*replica).handleFragment))
-	routeMessages(m, func(f *Manifest) protocol.ShardID { return f.Block.Shard }, (*replica).handleManifest)
-	routeMessages(m, func(r *FragmentRequest) protocol.ShardID { return r.Block.Shard }, (*replica).handleFragmentRequest)
-	routeMessages(m, func(p *RelayPause) protocol.ShardID { return p.Shard }, (*replica).handleRelayPause)
 	routeMessages(m, func(p *CreditPush) protocol.ShardID { return p.Destination }, (*replica).handleCreditPush)
 	routeMessages(m, func(p *CreditPull) protocol.ShardID { return p.Source }, (*replica).handleCreditPull)
 	routeForwards(m)
@@ -130,6 +129,7 @@ func (m *Manager) ObserveRoot(update *rootchain.Update) {
 		m.peers = peers
 		m.env.Loop.KeepConnected("shard", peers)
 	}
+	m.fragmentInbox.retryMessages()
 	m.inbox.retryMessages()
 }
 

@@ -19,20 +19,14 @@ const (
 	KindInclusionRequest
 	KindSlotPush
 	KindOmittedHeader
-	KindManifest
-	KindFragment
-	KindFragmentRequest
-	KindRelayPause
 )
 
-// Proposal carries a block, down the relay tree or inside Fragments.
+// Proposal carries a block. Package broadcast sends a large one as fragments.
 type Proposal struct {
 	Block *protocol.ShardBlock
 	// Signature is the leader's, on ShardProposalMessage. It uses the identity key, because every
 	// member checks it and an Ed25519 check costs a small fraction of a pairing.
 	Signature [64]byte
-	// IsDirect is set if the leader sends a copy to every member. It is not signed, so it counts only from the leader.
-	IsDirect bool
 }
 
 // Kind implements host.Message.
@@ -42,7 +36,6 @@ func (*Proposal) Kind() host.Kind { return KindProposal }
 func (p *Proposal) Code(c *codec.Codec) {
 	codec.Required(c, &p.Block)
 	c.Fixed(p.Signature[:])
-	c.Bool(&p.IsDirect)
 }
 
 // Vote is a member's signature on ShardVoteMessage, sent to the block's leader.

@@ -16,7 +16,6 @@ type replica struct {
 	shard      protocol.ShardID
 	certifier  *certifier
 	pipeline   *pipeline
-	fragments  *reassembler
 	voter      *voter
 	detector   *detector
 	watchdog   watchdog
@@ -37,7 +36,6 @@ func openReplica(env *environment, store *statesync.Service, certifier *certifie
 	r := &replica{environment: env, shard: shard, certifier: certifier, voter: voter, answers: pullLimiter{}}
 	r.detector = &detector{environment: env, shard: shard}
 	r.pipeline = &pipeline{environment: env, shard: shard, chain: store.Open(shard, r.observeFinal), voter: r.voter, detector: r.detector}
-	r.fragments = newReassembler(r.pipeline)
 	return r
 }
 
@@ -56,7 +54,6 @@ func (r *replica) observeRoot() {
 	if r.pipeline.pruneEntries() {
 		r.detector.sendComparison()
 	}
-	r.fragments.observeRoot()
 	if r.syncedRoot == nil {
 		return
 	}
@@ -108,7 +105,7 @@ func (r *replica) scheduleWork() {
 
 // hasVoteDue reports whether a block of the validator's current committee is arriving or can be executed.
 func (r *replica) hasVoteDue() bool {
-	return r.getRecord().Term.Committee.HasMember(r.self) && r.pipeline.hasRecentState() && (r.fragments.isReceiving() || r.pipeline.findExecutable() != nil)
+	return r.getRecord().Term.Committee.HasMember(r.self) && r.pipeline.hasRecentState() && (r.proposals.IsReceiving(uint16(r.shard)) || r.pipeline.findExecutable() != nil)
 }
 
 func (r *replica) updateLeaders() {
@@ -172,39 +169,7 @@ func (r *replica) handleProposal(from protocol.ValidatorID, proposal *Proposal) 
 	if e == nil {
 		return err
 	}
-	targets := listFeedTargets(e.view, r.shard, e.term, r.self)
-	if !proposal.IsDirect || from != e.term.Leader {
-		targets = slices.Concat(newRelayTree(e.view, e.term).getChildren(r.self), targets)
-	}
-	if len(targets) > 0 {
-		r.Loop.Send(proposal, targets...)
-	}
 	r.scheduleWork()
-	return nil
-}
-
-func (r *replica) handleFragment(from protocol.ValidatorID, fragment *Fragment) error {
-	defer r.scheduleWork()
-	return r.fragments.handleFragment(from, fragment)
-}
-
-func (r *replica) handleManifest(from protocol.ValidatorID, manifest *Manifest) error {
-	return r.fragments.handleManifest(from, manifest)
-}
-
-func (r *replica) handleRelayPause(from protocol.ValidatorID, _ *RelayPause) error {
-	r.fragments.pauseRelaying(from)
-	return nil
-}
-
-func (r *replica) handleFragmentRequest(from protocol.ValidatorID, request *FragmentRequest) error {
-	for _, l := range r.leaders {
-		for _, own := range l.uncertified {
-			if own.manifest != nil && own.manifest.Block == request.Block && l.term.Committee.HasMember(from) {
-				l.distributor.handleRequest(own.transmission, from, request.Held)
-			}
-		}
-	}
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -66,8 +67,8 @@ func isCopySender(env *environment, move *protocol.SlotMove) bool {
 		}
 		turn /= copyPeriod
 	}
-	tree := newRelayTree(env.root, &env.root.Shards[move.Source].Term)
-	return tree.order[(1+(turn+int(move.Destination))%tree.fanout)%len(tree.order)] == env.self
+	relays := schedule.SelectCandidates(env.root, env.root.Shards[move.Source].Term.Committee)
+	return relays[(turn+int(move.Destination))%len(relays)] == env.self
 }
 
 // selectCopiedState returns the final state or, once move is fenced, any state with the slots' final records,

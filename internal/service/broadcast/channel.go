@@ -1,0 +1,98 @@
+// Package broadcast owns the dissemination of blocks: shard proposals, root proposals and final root blocks.
+//
+// On the internet one TCP connection delivers about 14 kB per round trip, and a lost packet stalls it for
+// several more. So a large payload is split into erasure-coded fragments of at most Parameters.FragmentSize,
+// and a recipient gets each from another peer. It decodes from the first ones, so a lost packet and a slow,
+// dead or cheating peer delay nothing.
+//
+// A Channel does this for proposals. The origin signs a Manifest, divides the recipients into sections, and
+// sends each section's fragments through that section's own relays (sender.go). A sample of the recipients
+// reports which fragments arrived first, and the origin replaces the other relays (ranking.go). A recipient
+// that stays short of fragments requests them from other relays (receiver.go).
+//
+// A final block needs no origin, because every root member holds it. Each of a follower's sources sends it
+// one Share, and a Collector decodes them (share.go).
+package broadcast
+
+import (
+	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Audience is the local view of who takes part in the broadcast of one Slot.
+type Audience struct {
+	Origin    protocol.ValidatorID
+	OriginKey protocol.Address
+	// IsOriginTentative excuses a manifest with another signer: its relay may know that Origin was replaced.
+	IsOriginTentative bool
+	// GetRelays returns the relay candidates. A Channel does not modify them.
+	GetRelays func() voting.RelayGroups
+	// HasRecipient bounds the validators that a relay serves.
+	HasRecipient func(protocol.ValidatorID) bool
+	// IsCurrent must hold for only a bounded number of slots. The fragments of others are discarded.
+	IsCurrent bool
+	// IsLagging asks the origin to omit this validator for a while: it is too far behind to use new blocks,
+	// which would only take its link from the root chain and from catching up.
+	IsLagging bool
+}
+
+// Config holds the dependencies of a Channel.
+type Config[M host.Message] struct {
+	Loop         host.Host
+	Signer       *voting.Signer
+	Network      protocol.NetworkID
+	FragmentSize int
+	GetSlot      func(M) Slot
+	// FindAudience returns nil if slot has no origin. Its error becomes that of the message handler.
+	FindAudience func(slot Slot) (*Audience, error)
+}
+
+// Channel is a host.Host that spreads the messages of type M over relays. The handler for M receives
+// each as if its origin had sent it directly.
+type Channel[M host.Message] struct {
+	host.Host
+	sender   *sender[M]
+	receiver *receiver[M]
+}
+
+// NewChannel registers the handlers for the messages of this package.
+func NewChannel[M host.Message](config Config[M]) *Channel[M] {
+	c := &Channel[M]{Host: config.Loop, sender: newSender(&config), receiver: &receiver[M]{Config: &config}}
+	host.HandleShared(config.Loop, c.receiver.handleFragment)
+	host.Handle(config.Loop, c.receiver.handleReminder)
+	host.Handle(config.Loop, c.sender.handleReceipt)
+	host.Handle(config.Loop, c.sender.handlePause)
+	host.Handle(config.Loop, func(from protocol.ValidatorID, request *Request[M]) error {
+		c.sender.handleRequest(from, request)
+		c.receiver.handleRequest(from, request)
+		return nil
+	})
+	return c
+}
+
+// Register implements host.Host.
+func (c *Channel[M]) Register(kind host.Kind, handler host.Handler) {
+	if kind == getKind[M]() {
+		c.receiver.handlePayload = handler
+	}
+	c.Host.Register(kind, handler)
+}
+
+// Send implements host.Host. If a message of the same slot was sent as fragments, peers receive that one
+// again, at the cost of only the fragments that they lack.
+func (c *Channel[M]) Send(message host.Message, peers ...protocol.ValidatorID) {
+	if payload, isPayload := message.(M); isPayload {
+		c.sender.sendMessage(payload, peers)
+	} else {
+		c.Host.Send(message, peers...)
+	}
+}
+
+// IsReceiving reports whether the remaining fragments of a message of stream are likely to arrive soon.
+func (c *Channel[M]) IsReceiving(stream uint16) bool { return c.receiver.isReceiving(stream) }
+
+func (c *Config[M]) isCurrent(slot Slot) bool {
+	audience, _ := c.FindAudience(slot)
+	return audience != nil && audience.IsCurrent
+}

@@ -1,0 +1,306 @@
+package broadcast_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/codec/codectest"
+	"github.com/salvora/salvora/internal/platform/erasure"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/schedule"
+	"github.com/salvora/salvora/internal/service/broadcast"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	origin       protocol.ValidatorID = 0
+	memberCount                       = 100
+	fragmentSize                      = 10 << 10
+	hopDelay                          = 50 * time.Millisecond
+	interval                          = 125 * time.Millisecond
+)
+
+type block struct {
+	Height uint64
+	Data   []byte
+}
+
+func (*block) Kind() host.Kind { return host.KindBaseShard }
+
+func (b *block) Code(c *codec.Codec) {
+	codec.Uint(c, &b.Height)
+	c.Bytes(&b.Data, erasure.MaxPayloadSize)
+}
+
+type fragment = broadcast.Fragment[*block]
+
+// committee has one origin, and the members with an even ID as relay candidates.
+type committee struct {
+	*hosttest.World
+	t          *testing.T
+	nodes      []*hosttest.Node
+	channels   []*broadcast.Channel[*block]
+	recipients []protocol.ValidatorID
+	relays     voting.RelayGroups
+	lagging    protocol.ValidatorID
+	isDropped  func(hosttest.Packet, *fragment) bool
+
+	blocks     []*block
+	sendTimes  []time.Duration
+	deliveries []map[protocol.ValidatorID][]time.Duration // By height, the delay of each delivery.
+}
+
+func newCommittee(t *testing.T, seed uint64) *committee {
+	keys := rootchaintest.NewNetwork(1, memberCount, protocol.DefaultParameters(memberCount, 1, time.Minute))
+	state := schedule.NewGenesisState(keys.Genesis)
+	c := &committee{World: hosttest.NewWorld(seed), t: t, relays: voting.RelayGroups{nil}}
+	for id := range protocol.ValidatorID(memberCount) {
+		node := c.StartNode(id)
+		channel := broadcast.NewChannel(broadcast.Config[*block]{
+			Loop: node.NewLoop(), Signer: keys.NewSigner(id), Network: state.Network, FragmentSize: fragmentSize,
+			GetSlot: func(b *block) broadcast.Slot { return broadcast.Slot{Sequence: b.Height} },
+			FindAudience: func(slot broadcast.Slot) (*broadcast.Audience, error) {
+				return &broadcast.Audience{
+					Origin: origin, OriginKey: state.Validators[origin].Identity, GetRelays: func() voting.RelayGroups { return c.relays },
+					HasRecipient: func(id protocol.ValidatorID) bool { return slices.Contains(c.recipients, id) },
+					IsCurrent:    int(slot.Sequence)+protocol.MaxPipelineDepth >= len(c.blocks), IsLagging: id == c.lagging,
+				}, nil
+			},
+		})
+		host.Handle(channel, func(from protocol.ValidatorID, b *block) error {
+			require.Equal(t, origin, from)
+			require.Equal(t, c.blocks[b.Height].Data, b.Data)
+			c.deliveries[b.Height][id] = append(c.deliveries[b.Height][id], c.Elapsed()-c.sendTimes[b.Height])
+			return nil
+		})
+		c.nodes, c.channels = append(c.nodes, node), append(c.channels, channel)
+		if id != origin {
+			c.recipients = append(c.recipients, id)
+		}
+		if id%2 == 0 {
+			c.relays[0] = append(c.relays[0], id)
+		}
+	}
+	c.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+		if f := new(fragment); c.isDropped != nil && packet.Kind == f.Kind() && codec.DecodeShared(packet.Payload, f) == nil && c.isDropped(packet, f) {
+			return hosttest.BlockedLink()
+		}
+		return hosttest.Link{Delay: hopDelay}
+	})
+	return c
+}
+
+func (c *committee) sendBlocks(count, size int) {
+	for range count {
+		b := &block{Height: uint64(len(c.blocks)), Data: make([]byte, size)}
+		_, _ = rand.NewChaCha8([32]byte{byte(b.Height)}).Read(b.Data)
+		c.blocks, c.sendTimes = append(c.blocks, b), append(c.sendTimes, c.Elapsed())
+		c.deliveries = append(c.deliveries, map[protocol.ValidatorID][]time.Duration{})
+		c.channels[origin].Send(b, c.recipients...)
+		c.RunFor(interval)
+	}
+}
+
+func (c *committee) countDeliveries(height int, maxDelay time.Duration) (count int) {
+	for _, delays := range c.deliveries[height] {
+		if delays[0] <= maxDelay {
+			count++
+		}
+	}
+	return count
+}
+
+func TestSmallMessageTakesOneHop(t *testing.T) {
+	c := newCommittee(t, 1)
+	c.sendBlocks(1, 1000)
+	require.Equal(t, len(c.recipients), c.countDeliveries(0, hopDelay))
+}
+
+func TestNoConnectionCarriesMoreThanOneInitialWindow(t *testing.T) {
+	const initialWindow, desktopUplinkPerBlock = 14_000, 50e6 / 8 / 8
+	for _, size := range []int{3000, 30_000, 120_000} {
+		c := newCommittee(t, 1)
+		sizes := map[[2]protocol.ValidatorID]int{}
+		c.isDropped = func(packet hosttest.Packet, _ *fragment) bool {
+			sizes[[2]protocol.ValidatorID{packet.From, packet.To}] += len(packet.Payload)
+			return false
+		}
+		c.sendBlocks(1, size)
+		require.Equal(t, len(c.recipients), c.countDeliveries(0, 2*hopDelay))
+		for connection, sent := range sizes {
+			require.Less(t, sent, initialWindow)
+			require.Less(t, c.GetTraffic(connection[0]).SentBytes, int(desktopUplinkPerBlock*3/4+0.5))
+		}
+	}
+}
+
+func TestAFifthOfSilentRelaysDelaysFewQuorums(t *testing.T) {
+	const blockCount = 40
+	for seed := range uint64(3) {
+		c := newCommittee(t, seed)
+		c.isDropped = func(packet hosttest.Packet, _ *fragment) bool { return packet.From%10 == 2 }
+		c.sendBlocks(blockCount, 35_000)
+		c.RunFor(time.Second)
+		delayedCount := 0
+		for height := range blockCount {
+			require.GreaterOrEqual(t, c.countDeliveries(height, time.Second), memberCount*9/10)
+			if c.countDeliveries(height, 2*hopDelay) < memberCount*7/10 {
+				delayedCount++
+			}
+		}
+		require.LessOrEqual(t, delayedCount, blockCount/10, "seed %d", seed)
+	}
+}
+
+func TestOriginReplacesRelaysThatNoReceiptNames(t *testing.T) {
+	c := newCommittee(t, 1)
+	silent := map[protocol.ValidatorID]bool{}
+	c.isDropped = func(packet hosttest.Packet, f *fragment) bool {
+		if packet.From == origin && f.Manifest.Slot.Sequence == 0 {
+			silent[packet.To] = true
+		}
+		return silent[packet.From]
+	}
+	c.sendBlocks(6, 35_000)
+	require.Zero(t, c.countDeliveries(0, 2*hopDelay))
+	require.Equal(t, len(c.recipients), c.countDeliveries(5, 2*hopDelay))
+}
+
+func TestOtherRelaysRepairASection(t *testing.T) {
+	c := newCommittee(t, 1)
+	silent := map[protocol.ValidatorID]bool{}
+	c.isDropped = func(packet hosttest.Packet, f *fragment) bool {
+		if slices.Contains(f.ForwardTo, 1) && len(silent) < 3 {
+			silent[packet.To] = true
+		}
+		return silent[packet.From]
+	}
+	c.sendBlocks(1, 35_000)
+	require.Empty(t, c.deliveries[0][1])
+	c.RunFor(time.Second)
+	require.Equal(t, len(c.recipients), c.countDeliveries(0, 10*hopDelay))
+}
+
+func TestRetransmissionNeedsNoRelayAndRepeatsTheDelivery(t *testing.T) {
+	c := newCommittee(t, 1)
+	c.isDropped = func(packet hosttest.Packet, _ *fragment) bool { return packet.From != origin }
+	c.sendBlocks(1, 35_000)
+	for count := range 2 {
+		c.channels[origin].Send(c.blocks[0], 1, 2)
+		c.RunFor(time.Second)
+		require.Len(t, c.deliveries[0], 2)
+		require.Len(t, c.deliveries[0][1], count+1)
+	}
+}
+
+func TestRequestsAreAnsweredWithinAQuota(t *testing.T) {
+	const requester, relay, nonCandidate = 1, 2, 3
+	c := newCommittee(t, 1)
+	c.sendBlocks(1, 35_000)
+	answerCounts := map[protocol.ValidatorID]int{}
+	c.isDropped = func(packet hosttest.Packet, _ *fragment) bool {
+		answerCounts[packet.From]++
+		return false
+	}
+	for _, server := range slices.Repeat([]protocol.ValidatorID{origin, relay, nonCandidate}, 5) {
+		c.SendMessage(requester, server, &broadcast.Request[*block]{})
+	}
+	c.RunFor(time.Second)
+	require.Equal(t, map[protocol.ValidatorID]int{relay: 1}, answerCounts)
+}
+
+func TestAlteredFragmentsAreBlamedOnTheirRelay(t *testing.T) {
+	for name, alterFragment := range map[string]func(*fragment){
+		"data": func(f *fragment) { f.Part.Data[0]++ },
+		"slot": func(f *fragment) { f.Manifest.Slot.Sequence++ },
+	} {
+		c := newCommittee(t, 1)
+		c.isDropped = func(_ hosttest.Packet, f *fragment) bool {
+			c.isDropped, f = nil, codec.Clone(f)
+			alterFragment(f)
+			c.SendMessage(2, 1, f)
+			return false
+		}
+		c.sendBlocks(2, 35_000)
+		require.Len(t, c.GetHandlerErrors(), 1, name)
+		require.EqualValues(t, 2, c.GetHandlerErrors()[0].From)
+		require.Equal(t, 2*len(c.recipients), c.countDeliveries(0, 2*hopDelay)+c.countDeliveries(1, 2*hopDelay))
+	}
+}
+
+func TestOriginCannotAmplifyThroughARelay(t *testing.T) {
+	const relay, nonCandidate = 2, 3
+	c := newCommittee(t, 1)
+	var captured *fragment
+	c.isDropped = func(_ hosttest.Packet, f *fragment) bool {
+		captured = f
+		return true
+	}
+	c.sendBlocks(1, 35_000)
+	var forwarded []hosttest.Packet
+	c.isDropped = func(packet hosttest.Packet, _ *fragment) bool {
+		if packet.From != origin {
+			forwarded = append(forwarded, hosttest.Packet{From: packet.From, To: packet.To})
+		}
+		return false
+	}
+	captured.ForwardTo = []protocol.ValidatorID{7, origin, 7, memberCount}
+	for _, recipient := range []protocol.ValidatorID{relay, relay, nonCandidate} {
+		c.SendMessage(origin, recipient, captured)
+	}
+	c.RunFor(2 * hopDelay)
+	require.Equal(t, []hosttest.Packet{{From: relay, To: 7}}, forwarded)
+}
+
+func TestRelaysServeOnlyTheirGroup(t *testing.T) {
+	c := newCommittee(t, 1)
+	c.relays = voting.NewRelayGroups(c.relays[0][:voting.GetRelayCount(memberCount)])
+	c.isDropped = func(packet hosttest.Packet, _ *fragment) bool {
+		require.True(t, packet.From == origin || slices.Contains(c.relays.GetRelays(packet.To), packet.From))
+		return false
+	}
+	c.sendBlocks(1, 27_000)
+	require.Equal(t, len(c.recipients), c.countDeliveries(0, 2*hopDelay))
+}
+
+func TestLaggingRecipientIsOmittedUntilItRecovers(t *testing.T) {
+	c := newCommittee(t, 1)
+	c.lagging = 1
+	c.sendBlocks(8, 5000)
+	require.Empty(t, c.deliveries[7][1])
+	c.lagging = origin
+	c.sendBlocks(12, 5000)
+	require.NotEmpty(t, c.deliveries[19][1])
+}
+
+func TestFalseSharesDoNotSpoilTheOthers(t *testing.T) {
+	payload := slices.Repeat([]byte("payload"), 4000)
+	shares, collector := broadcast.EncodeShares(slices.Clone(payload), fragmentSize), broadcast.NewCollector()
+	falseShares := broadcast.EncodeShares(make([]byte, len(payload)), fragmentSize)
+	var decoded []byte
+	for source, share := range slices.Concat(falseShares[:2], shares[2:]) {
+		require.Nil(t, decoded)
+		var err error
+		decoded, err = collector.AddShare(protocol.ValidatorID(source), &share)
+		require.NoError(t, err)
+		require.Equal(t, source >= 2, collector.HasShare(protocol.ValidatorID(source), shares[0].Commitment))
+	}
+	require.Equal(t, payload, decoded)
+}
+
+func FuzzFragment(f *testing.F) {
+	share := broadcast.EncodeShares([]byte("payload"), 4)[0]
+	codectest.Fuzz(f, &fragment{Manifest: broadcast.Manifest[*block]{Commitment: share.Commitment}, Part: share.Part, ForwardTo: []protocol.ValidatorID{5}})
+}
+
+func FuzzRequest(f *testing.F) {
+	codectest.Fuzz(f, &broadcast.Request[*block]{Inventory: broadcast.Inventory{Held: 5}})
+}

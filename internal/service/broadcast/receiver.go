@@ -1,0 +1,195 @@
+package broadcast
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/erasure"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// repairInterval is the time without a new fragment after which a recipient requests the missing ones.
+	repairInterval = 150 * time.Millisecond
+	// maxRepairRounds bounds the requests to relays for one message.
+	maxRepairRounds = 2
+)
+
+// receiver is the side of a Channel that relays and decodes. It accepts one manifest for each slot.
+type receiver[M host.Message] struct {
+	*Config[M]
+	handlePayload host.Handler
+	receptions    []*reception[M]
+	nextPauseTime time.Duration
+}
+
+// reception is a message whose manifest is authenticated.
+type reception[M host.Message] struct {
+	Manifest[M]
+	*Audience
+	decoder     *erasure.Decoder
+	relayed     erasure.IndexSet // The fragments that relays sent before any request.
+	served      []protocol.ValidatorID
+	hasRelayed  bool
+	isReminded  bool
+	repairRound int
+	cancelTimer func()
+}
+
+func (r *receiver[M]) findReception(slot Slot) *reception[M] {
+	if index := slices.IndexFunc(r.receptions, func(e *reception[M]) bool { return e.Slot == slot }); index >= 0 {
+		return r.receptions[index]
+	}
+	return nil
+}
+
+// openReception returns nil if this validator does not need the message of manifest.
+func (r *receiver[M]) openReception(manifest *Manifest[M]) (*reception[M], error) {
+	if e := r.findReception(manifest.Slot); e != nil {
+		if e.Manifest != *manifest {
+			return nil, nil // The origin may have equivocated, which is not the sender's fault.
+		}
+		return e, nil
+	}
+	audience, err := r.FindAudience(manifest.Slot)
+	mustPause := audience != nil && audience.IsLagging && r.Loop.Elapsed() >= r.nextPauseTime
+	if audience == nil || !audience.IsCurrent && !mustPause {
+		return nil, err
+	}
+	if !crypto.VerifySignature(audience.OriginKey, r.Network.ManifestMessage(manifest.encodeStatement()), manifest.Signature) {
+		if audience.IsOriginTentative {
+			return nil, nil
+		}
+		return nil, fmt.Errorf("manifest of slot %v is not signed by validator %d", manifest.Slot, audience.Origin)
+	}
+	if mustPause {
+		r.nextPauseTime = r.Loop.Elapsed() + pauseDuration/2
+		r.Loop.Send(&Pause[M]{}, audience.Origin)
+	}
+	if !audience.IsCurrent {
+		return nil, err
+	}
+	e := &reception[M]{Manifest: *manifest, Audience: audience, decoder: erasure.NewDecoder(manifest.Commitment), cancelTimer: func() {}}
+	r.receptions = append(slices.DeleteFunc(r.receptions, func(old *reception[M]) bool { return !r.isCurrent(old.Slot) }), e)
+	r.scheduleRepair(e, 1)
+	return e, nil
+}
+
+func (r *receiver[M]) handleFragment(from protocol.ValidatorID, fragment *Fragment[M]) error {
+	e, err := r.openReception(&fragment.Manifest)
+	if e == nil {
+		return err
+	}
+	mustRelay := from == e.Origin && len(fragment.ForwardTo) > 0 && !e.hasRelayed
+	if e.decoder.IsComplete() && !mustRelay {
+		return nil
+	}
+	hasCompleted, err := e.decoder.AddFragment(&fragment.Part)
+	if err != nil {
+		return fmt.Errorf("fragment of slot %v: %w", e.Slot, err)
+	}
+	if mustRelay {
+		r.relayFragment(e, fragment)
+	}
+	if e.repairRound == 0 && from != e.Origin {
+		e.relayed |= 1 << fragment.Part.Path.Index
+	}
+	if hasCompleted {
+		e.cancelTimer()
+		if isSampled(&e.Commitment, r.Signer.ID()) {
+			r.Loop.Send(&Receipt[M]{Inventory{e.Slot, e.relayed}}, e.Origin)
+		}
+		r.deliverMessage(e)
+	}
+	return nil
+}
+
+// relayFragment bounds what an origin can make this validator upload: nothing unless it is a candidate, and
+// otherwise one fragment for each recipient, of at most twice the size that it would have chosen itself.
+func (r *receiver[M]) relayFragment(e *reception[M], fragment *Fragment[M]) {
+	e.hasRelayed = true
+	self, groups := r.Signer.ID(), e.GetRelays()
+	group := slices.IndexFunc(groups, func(relays []protocol.ValidatorID) bool { return slices.Contains(relays, self) })
+	if group < 0 || 2*e.Commitment.RequiredCount < selectShape(e.Commitment.Size, r.FragmentSize, max(len(groups[group]), minPeerCount)).RequiredCount {
+		return
+	}
+	slices.Sort(fragment.ForwardTo)
+	recipients := slices.DeleteFunc(slices.Compact(fragment.ForwardTo), func(id protocol.ValidatorID) bool {
+		return id == self || groups.GetIndex(id) != group || !e.HasRecipient(id)
+	})
+	r.Loop.Send(&Fragment[M]{Manifest: e.Manifest, Part: fragment.Part}, recipients...)
+}
+
+// deliverMessage only logs an error, which is the origin's fault and never a relay's.
+func (r *receiver[M]) deliverMessage(e *reception[M]) {
+	if err := r.handlePayload(e.Origin, e.decoder.Decode()); err != nil {
+		r.Loop.Logger().Warn("refused an invalid block", "leader", e.Origin, "error", err)
+	}
+}
+
+func (r *receiver[M]) handleReminder(from protocol.ValidatorID, reminder *Reminder[M]) error {
+	e, err := r.openReception(&reminder.Manifest)
+	switch {
+	case e == nil || from != e.Origin:
+	case e.decoder.IsComplete():
+		r.deliverMessage(e)
+	default:
+		e.isReminded = true
+		if e.repairRound > maxRepairRounds {
+			r.requestFragments(e)
+		}
+	}
+	return err
+}
+
+// scheduleRepair waits for as long as fragments arrive: requests would add to the queue of a slow link.
+func (r *receiver[M]) scheduleRepair(e *reception[M], heldCount int) {
+	e.cancelTimer = r.Loop.After(repairInterval, func() {
+		if count := e.decoder.GetHeld().Count(); count > heldCount && count+minSpareCount < e.Commitment.RequiredCount {
+			r.scheduleRepair(e, count)
+		} else if r.isCurrent(e.Slot) {
+			r.requestFragments(e)
+		}
+	})
+}
+
+// requestFragments asks one random relay for each missing fragment and one more, and finally the origin.
+func (r *receiver[M]) requestFragments(e *reception[M]) {
+	held := e.decoder.GetHeld()
+	if e.repairRound++; e.repairRound > maxRepairRounds {
+		if e.isReminded {
+			r.Loop.Send(&Request[M]{Inventory{e.Slot, held}}, e.Origin)
+		}
+		return
+	}
+	relays := slices.DeleteFunc(slices.Clone(e.GetRelays().GetRelays(r.Signer.ID())), func(id protocol.ValidatorID) bool {
+		return id == r.Signer.ID() || id == e.Origin
+	})
+	for _, index := range r.Loop.Random().Perm(len(relays))[:min(e.Commitment.RequiredCount-held.Count()+1, len(relays))] {
+		r.Loop.Send(&Request[M]{Inventory{e.Slot, held}}, relays[index])
+		held |= held + 1 // Sets the lowest clear bit, so that the next relay picks another fragment.
+	}
+	r.scheduleRepair(e, e.decoder.GetHeld().Count())
+}
+
+// handleRequest gives each recipient at most one fragment of a message.
+func (r *receiver[M]) handleRequest(from protocol.ValidatorID, request *Request[M]) {
+	e := r.findReception(request.Slot)
+	if e == nil || slices.Contains(e.served, from) || !e.HasRecipient(from) || !slices.Contains(e.GetRelays().GetRelays(from), r.Signer.ID()) {
+		return
+	}
+	if missing := e.decoder.GetHeld() &^ request.Held; missing != 0 {
+		e.served = append(e.served, from)
+		r.Loop.Send(&Fragment[M]{Manifest: e.Manifest, Part: *e.decoder.GetFragment(bits.TrailingZeros64(uint64(missing)))}, from)
+	}
+}
+
+func (r *receiver[M]) isReceiving(stream uint16) bool {
+	return slices.ContainsFunc(r.receptions, func(e *reception[M]) bool {
+		return e.Slot.Stream == stream && e.repairRound == 0 && !e.decoder.IsComplete()
+	})
+}

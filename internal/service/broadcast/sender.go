@@ -1,0 +1,147 @@
+package broadcast
+
+import (
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/erasure"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// maxDirectFragments bounds, in units of FragmentSize, the copies of a small message that an origin sends
+	// itself. By default they take 40 ms at 50 Mbit/s, less than the hop that they save.
+	maxDirectFragments = 24
+	// pauseDuration is the lifetime of a Pause.
+	pauseDuration = 2 * time.Second
+)
+
+// sender is the origin's side of a Channel.
+type sender[M host.Message] struct {
+	*Config[M]
+	ranking       ranking
+	transmissions []*transmission[M]
+	pausedUntil   map[protocol.ValidatorID]time.Duration
+}
+
+// transmission is a message that was sent as fragments.
+type transmission[M host.Message] struct {
+	Manifest[M]
+	fragments []erasure.Fragment
+	// reminded may each request fragments once. Answers to all requests could fill the origin's uplink.
+	reminded []protocol.ValidatorID
+}
+
+func newSender[M host.Message](config *Config[M]) *sender[M] {
+	return &sender[M]{
+		Config:      config,
+		ranking:     ranking{loop: config.Loop, ranks: make(map[protocol.ValidatorID]int64)},
+		pausedUntil: make(map[protocol.ValidatorID]time.Duration),
+	}
+}
+
+func (s *sender[M]) findTransmission(slot Slot) *transmission[M] {
+	if index := slices.IndexFunc(s.transmissions, func(t *transmission[M]) bool { return t.Slot == slot }); index >= 0 {
+		return s.transmissions[index]
+	}
+	return nil
+}
+
+func (s *sender[M]) sendMessage(message M, peers []protocol.ValidatorID) {
+	slot := s.GetSlot(message)
+	if t := s.findTransmission(slot); t != nil {
+		t.reminded = slices.Clone(peers)
+		s.Loop.Send(&Reminder[M]{t.Manifest}, peers...)
+		return
+	}
+	s.transmissions = slices.DeleteFunc(s.transmissions, func(t *transmission[M]) bool { return !s.isCurrent(t.Slot) })
+	payload := codec.Encode(message)
+	isSmall := len(payload) <= s.FragmentSize && len(payload)*len(peers) <= maxDirectFragments*s.FragmentSize
+	if isSmall || !s.sendFragments(slot, payload, s.selectAvailable(peers)) {
+		s.Loop.Send(message, peers...)
+	}
+}
+
+func (s *sender[M]) selectAvailable(ids []protocol.ValidatorID) []protocol.ValidatorID {
+	now := s.Loop.Elapsed()
+	return slices.DeleteFunc(slices.Clone(ids), func(id protocol.ValidatorID) bool { return id == s.Signer.ID() || now < s.pausedUntil[id] })
+}
+
+// sendFragments reports false if a group has too few relays.
+func (s *sender[M]) sendFragments(slot Slot, payload []byte, recipients []protocol.ValidatorID) bool {
+	audience, _ := s.FindAudience(slot)
+	if audience == nil {
+		return false
+	}
+	var groups voting.RelayGroups
+	relayCount := erasure.MaxFragments
+	for _, candidates := range audience.GetRelays() {
+		relays := s.selectAvailable(candidates)
+		s.ranking.sortRelays(relays)
+		groups, relayCount = append(groups, relays), min(relayCount, len(relays))
+	}
+	if relayCount < minPeerCount {
+		return false
+	}
+	t, shape := &transmission[M]{Manifest: Manifest[M]{Slot: slot}}, selectShape(len(payload), s.FragmentSize, relayCount)
+	t.Commitment, t.fragments = erasure.Encode(payload, shape)
+	t.Signature = s.Signer.SignManifest(t.encodeStatement())
+	s.transmissions = append(s.transmissions, t)
+
+	sections := planSections(slot, groups, recipients, shape.FragmentCount)
+	for index, part := range t.fragments { // The spare fragments of all sections leave last.
+		for _, section := range sections {
+			s.Loop.Send(&Fragment[M]{Manifest: t.Manifest, Part: part, ForwardTo: section.recipients}, section.relays[index])
+		}
+	}
+	for _, section := range sections {
+		s.ranking.awaitReceipts(&t.Commitment, section)
+	}
+	return true
+}
+
+// planSections divides each group's recipients among the first of its relays, so that none has two fragments.
+func planSections(slot Slot, groups voting.RelayGroups, recipients []protocol.ValidatorID, fragmentCount int) (sections []*section) {
+	sectionsPerGroup := max(countSections(len(recipients), fragmentCount)/len(groups), 1)
+	for group, relays := range groups {
+		members := slices.DeleteFunc(slices.Clone(recipients), func(id protocol.ValidatorID) bool { return groups.GetIndex(id) != group })
+		count := min(sectionsPerGroup, len(relays)/fragmentCount, len(members))
+		for index := range count {
+			next := &section{slot: slot, recipients: members[len(members)*index/count : len(members)*(index+1)/count]}
+			for rank := range fragmentCount { // Each section gets an equal share of the proven relays.
+				next.relays = append(next.relays, relays[rank*count+index])
+			}
+			sections = append(sections, next)
+		}
+	}
+	return sections
+}
+
+func (s *sender[M]) handleReceipt(from protocol.ValidatorID, receipt *Receipt[M]) error {
+	if t := s.findTransmission(receipt.Slot); t != nil && isSampled(&t.Commitment, from) {
+		s.ranking.addReceipt(from, receipt.Inventory)
+	}
+	return nil
+}
+
+func (s *sender[M]) handlePause(from protocol.ValidatorID, _ *Pause[M]) error {
+	s.pausedUntil[from] = s.Loop.Elapsed() + pauseDuration
+	return nil
+}
+
+func (s *sender[M]) handleRequest(from protocol.ValidatorID, request *Request[M]) {
+	t := s.findTransmission(request.Slot)
+	if t == nil || !slices.Contains(t.reminded, from) {
+		return
+	}
+	t.reminded = slices.DeleteFunc(t.reminded, func(id protocol.ValidatorID) bool { return id == from })
+	for index, held := 0, request.Held; held.Count() < t.Commitment.RequiredCount; index++ {
+		if !held.Has(index) {
+			held |= 1 << index
+			s.Loop.Send(&Fragment[M]{Manifest: t.Manifest, Part: t.fragments[index]}, from)
+		}
+	}
+}

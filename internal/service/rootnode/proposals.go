@@ -1,0 +1,43 @@
+package rootnode
+
+import (
+	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/service/broadcast"
+	"github.com/salvora/salvora/protocol"
+)
+
+// newProposalChannel returns the host of the consensus engine, which sends large proposals through relays.
+func (n *Node) newProposalChannel(config *Config) host.Host {
+	return broadcast.NewChannel(broadcast.Config[*simplex.Proposal]{
+		Loop: config.Loop, Signer: config.Signer, Network: config.Genesis.Network, FragmentSize: config.Genesis.Parameters.FragmentSize,
+		GetSlot: func(proposal *simplex.Proposal) broadcast.Slot {
+			return broadcast.Slot{Term: uint64(proposal.Block.Header.Epoch), Sequence: uint64(proposal.Block.Header.View)}
+		},
+		FindAudience: func(slot broadcast.Slot) (*broadcast.Audience, error) { return n.findProposalAudience(slot), nil },
+	})
+}
+
+// findProposalAudience also admits the first run of the next epoch, whose leader may see the closing block first.
+func (n *Node) findProposalAudience(slot broadcast.Slot) *broadcast.Audience {
+	state, view := n.store.head.state, protocol.View(slot.Sequence)
+	assignment := state.Assignment
+	var leader protocol.ValidatorID
+	var isCurrent bool
+	switch next := state.NextAssignment; {
+	case slot.Stream != 0 || view == 0:
+	case slot.Term == uint64(state.Epoch):
+		leader, isCurrent = n.engine.FindRecentLeader(view)
+	case next != nil && slot.Term == uint64(next.Epoch) && view <= protocol.RootRunLength && len(next.RootLeaders) > 0:
+		assignment, leader, isCurrent = next, next.RootLeaders[0], true
+	}
+	if !isCurrent || !assignment.Root.HasMember(n.self) {
+		return nil
+	}
+	return &broadcast.Audience{
+		Origin: leader, OriginKey: state.Validators[leader].Identity, HasRecipient: assignment.Root.HasMember, IsCurrent: true,
+		IsOriginTentative: assignment != state.Assignment,
+		GetRelays:         func() voting.RelayGroups { return voting.NewRelayGroups(listProposalRelays(assignment)) },
+	}
+}
