@@ -1,12 +1,11 @@
 package shard
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/shardvote"
 	"github.com/salvora/salvora/internal/platform/bounded"
-	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -30,13 +29,6 @@ type recentProposal struct {
 	leader protocol.ValidatorID
 }
 
-func (e *environment) verifyProposalSignature(leader protocol.ValidatorID, proposal SignedProposal) error {
-	if !crypto.VerifySignature(e.root.Validators[leader].Identity, e.network.ShardProposalMessage(proposal.Block), proposal.Signature) {
-		return fmt.Errorf("signature is not from leader %d", leader)
-	}
-	return nil
-}
-
 // addProposal takes a proposal whose signature is verified.
 func (d *detector) addProposal(leader protocol.ValidatorID, proposal SignedProposal) {
 	d.recent = bounded.Append(d.recent, recentProposal{proposal, leader}, maxRecentProposals)
@@ -50,7 +42,7 @@ func (d *detector) compareProposals(proposals ...SignedProposal) error {
 			if !conflict.First.ConflictsWith(&conflict.Second) {
 				continue
 			}
-			err := d.verifyProposalSignature(known.leader, proposal)
+			err := shardvote.VerifyProposalSignature(d.root, known.leader, proposal.Block, proposal.Signature)
 			if err == nil {
 				d.SubmitAction(&conflict)
 			}
@@ -62,7 +54,7 @@ func (d *detector) compareProposals(proposals ...SignedProposal) error {
 
 func (d *detector) observeFinal(final protocol.BlockReference) {
 	if slices.ContainsFunc(d.recent, func(known recentProposal) bool {
-		return hasSameTermAndHeight(known.Block, final) && known.Block != final
+		return shardvote.HasSameTermAndHeight(known.Block, final) && known.Block != final
 	}) {
 		d.sendComparison()
 	}

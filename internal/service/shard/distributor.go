@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/shardvote"
 	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/schedule"
@@ -56,7 +57,7 @@ func (m *Manager) findAudience(slot broadcast.Slot) (*broadcast.Audience, error)
 		IsLagging: block.Height+maxProposalSkew < headHeight || block.Height > headHeight+protocol.MaxPipelineDepth+maxProposalSkew ||
 			!p.isWithinLag(maxRelayedLag),
 	}
-	if !isWithinPipeline(root, p.shard, block.Height) {
+	if !shardvote.IsWithinPipeline(root, p.shard, block.Height) {
 		return audience, errEarly
 	}
 	audience.IsCurrent = !p.isObsolete(block)

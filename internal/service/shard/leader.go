@@ -5,6 +5,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/shardvote"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/service/proposer"
 	"github.com/salvora/salvora/protocol"
@@ -102,7 +103,7 @@ func (l *leader) proposeIfDue() {
 	isClosing := l.getRecord().GetNewestTerm().Number != l.term.Number
 	now := l.Loop.Elapsed()
 	isDue := l.tip == nil || isClosing || now >= l.controller.GetDueTime(hasWork)
-	if isDue && l.controller.CanPropose() && isWithinPipeline(l.root, previous.Shard, previous.Height+1) {
+	if isDue && l.controller.CanPropose() && shardvote.IsWithinPipeline(l.root, previous.Shard, previous.Height+1) {
 		l.cancelBlockTimer()
 		l.cancelBlockTimer = l.Loop.After(l.parameters.BlockInterval, l.proposeIfDue)
 		execution := l.buildBlock(parent, isClosing)
@@ -143,7 +144,7 @@ func (l *leader) proposeBlock(own *ownBlock, execution *ledger.Execution) {
 	votes := l.certifier.openTally(reference, l.term.Committee, l.parameters.IsSample(own.parent, header),
 		func(certificate *protocol.Certificate) { l.publishCertificate(own, certificate) })
 	own.transmission = l.distributor.sendProposal(
-		&Proposal{Block: execution.Block, Signature: l.Signer.SignShardProposal(reference)}, votes)
+		&Proposal{Block: execution.Block, Signature: l.pipeline.voter.SignProposal(l.term, reference)}, votes)
 	l.uncertified = append(l.uncertified, own)
 	l.pipeline.addOwnBlock(l.term, execution)
 }

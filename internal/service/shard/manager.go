@@ -46,7 +46,7 @@ type Manager struct {
 	fragmentInbox *deferringHost
 	certifier     *certifier
 	replicas      []*replica // By shard; nil where closed.
-	voters        []voter    // By shard. A leaver must still report the votes that its last leaders omit.
+	voters        []*voter   // By shard. A leaver must still report the votes that its last leaders omit.
 	peers         []protocol.ValidatorID
 }
 
@@ -68,7 +68,7 @@ func New(config Config) (*Manager, error) {
 	m.inbox = newDeferringHost(env.proposals, env.parameters.RootTimeout)
 	env.prioritizeVotes = m.prioritizeVotes
 	for range env.parameters.ShardCount {
-		m.voters = append(m.voters, voter{environment: env})
+		m.voters = append(m.voters, newVoter(env))
 	}
 	routeMessages(m, func(p *Proposal) protocol.ShardID { return p.Block.Header.Shard }, (*replica).handleProposal)
 	routeMessages(m, func(p *CreditPush) protocol.ShardID { return p.Destination }, (*replica).handleCreditPush)
@@ -114,7 +114,7 @@ func (m *Manager) ObserveRoot(update *rootchain.Update) {
 		switch {
 		case update.State.IsAssigned(m.env.self, shard):
 			if r == nil {
-				r = openReplica(m.env, m.store, m.certifier, &m.voters[shard], shard)
+				r = openReplica(m.env, m.store, m.certifier, m.voters[shard], shard)
 				m.replicas[shard] = r
 			}
 			r.observeRoot()

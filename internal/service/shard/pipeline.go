@@ -1,11 +1,13 @@
 package shard
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/shardvote"
 	"github.com/salvora/salvora/internal/service/compute"
 	"github.com/salvora/salvora/internal/service/statesync"
 	"github.com/salvora/salvora/protocol"
@@ -24,7 +26,7 @@ type pipeline struct {
 
 // entry is an authenticated proposal.
 type entry struct {
-	block     *protocol.CheckedBlock // Nil once processed.
+	proposal  *shardvote.Proposal // Nil once processed.
 	reference protocol.BlockReference
 	signature [64]byte
 	view      *rootchain.State // At the block's RootHeight.
@@ -49,41 +51,27 @@ func (p *pipeline) addProposal(from protocol.ValidatorID, proposal *Proposal) (*
 	if !isOpen {
 		return nil, fmt.Errorf("term %d of shard %d is not open at root height %d", header.Term, p.shard, view.Height)
 	}
-	if slices.ContainsFunc(p.entries, func(e *entry) bool { return hasSameTermAndHeight(e.reference, reference) }) {
+	if slices.ContainsFunc(p.entries, func(e *entry) bool { return shardvote.HasSameTermAndHeight(e.reference, reference) }) {
 		if from == term.Leader {
 			p.voter.resendVote(reference, from)
 		}
 		return nil, p.detector.compareProposals(signed)
 	}
-	e := &entry{reference: reference, signature: proposal.Signature, view: view, term: term}
-	if err := p.checkProposal(e, proposal.Block); err != nil {
+	authenticated, err := shardvote.AuthenticateProposal(view, proposal.Block, proposal.Signature)
+	if err != nil {
 		return nil, fmt.Errorf("proposal for shard %d, height %d: %w", p.shard, header.Height, err)
 	}
+	e := &entry{proposal: authenticated, reference: reference, signature: proposal.Signature, view: view, term: term}
 	p.entries = append(p.entries, e)
 	p.detector.addProposal(term.Leader, signed)
 	return e, nil
-}
-
-// checkProposal checks all that needs no ledger state, so that a relay cannot substitute a body.
-func (p *pipeline) checkProposal(e *entry, block *protocol.ShardBlock) (err error) {
-	if err := p.verifyProposalSignature(e.term.Leader, SignedProposal{e.reference, e.signature}); err != nil {
-		return err
-	}
-	switch header := &block.Header; {
-	case header.Epoch != e.term.Epoch:
-		return fmt.Errorf("epoch is %d, expected %d", header.Epoch, e.term.Epoch)
-	case !isWithinPipeline(e.view, p.shard, header.Height):
-		return fmt.Errorf("height is more than %d above the final head", protocol.MaxPipelineDepth)
-	}
-	e.block, err = protocol.NewCheckedBlock(block)
-	return err
 }
 
 // isObsolete reports whether a block can never become final, or is far enough behind to be fetched.
 func (p *pipeline) isObsolete(block protocol.BlockReference) bool {
 	record := p.root.Shards[p.shard]
 	if block.Height > record.Head.Height {
-		return isAbandoned(record, block)
+		return shardvote.IsAbandoned(record, block)
 	}
 	final := p.chain.GetFinalState()
 	return block.Height+protocol.MaxPipelineDepth <= record.Head.Height ||
@@ -136,71 +124,42 @@ func (p *pipeline) executeNext() bool {
 	if e == nil {
 		return false
 	}
-	if err := p.executeEntry(p.findState(e.block.Header.Parent), e); err != nil {
+	if err := p.executeEntry(p.findState(e.proposal.GetBlock().Header.Parent), e); err != nil {
 		p.Loop.Logger().Warn("refused an invalid block", "leader", e.term.Leader, "error", err)
 	}
-	e.block = nil
+	e.proposal = nil
 	return true
 }
 
 func (p *pipeline) findExecutable() *entry {
 	for _, e := range p.entries {
-		if e.block != nil && !p.isObsolete(e.reference) && p.findState(e.block.Header.Parent) != nil {
+		if e.proposal != nil && !p.isObsolete(e.reference) && p.findState(e.proposal.GetBlock().Header.Parent) != nil {
 			return e
 		}
 	}
 	return nil
 }
 
-func (p *pipeline) executeEntry(parent *ledger.State, e *entry) error {
-	// A decided height needs no vote, so a lagging member skips validation. The chain adopts a
-	// staged block only if it is the final one.
-	isDecided := e.reference.Height <= p.root.GetHead(p.shard).Height
-	if !isDecided {
-		if err := p.validateBlock(parent, e); err != nil {
-			return err
+func (p *pipeline) executeEntry(parent *ledger.State, e *entry) (err error) {
+	if e.reference.Height > p.root.GetHead(p.shard).Height {
+		e.state, err = p.voter.VoteOnProposal(parent, e.proposal, p.chain)
+		if forgery, isForgery := errors.AsType[*shardvote.ForgeryError](err); isForgery {
+			p.SubmitAction(forgery.Proof)
 		}
-	}
-	execution, err := compute.GetEngine(p.Loop).ExecuteBlock(parent, e.block)
-	if err != nil {
 		return err
 	}
-	if isDecided {
+	// A decided height needs no vote, so a lagging member skips validation. The chain adopts a
+	// staged block only if it is the final one.
+	execution, err := compute.GetEngine(p.Loop).ExecuteBlock(parent, e.proposal.GetBlock())
+	if err == nil {
 		p.chain.Stage(execution)
-	} else {
-		p.persistAndVote(e, execution)
 	}
-	return nil
+	return err
 }
 
 // addOwnBlock takes a block that this validator built from verified transfers.
 func (p *pipeline) addOwnBlock(term *rootchain.Term, execution *ledger.Execution) {
 	e := &entry{reference: execution.Block.Header.Reference(), view: p.root, term: term}
 	p.entries = append(p.entries, e)
-	p.persistAndVote(e, execution)
-}
-
-// persistAndVote votes only after the fsync (S1).
-func (p *pipeline) persistAndVote(e *entry, execution *ledger.Execution) {
-	if p.chain.Stage(execution) {
-		e.state = execution.State
-		p.voter.castVote(e.reference, e.term.Committee, e.term.Leader)
-	}
-}
-
-func (p *pipeline) validateBlock(parent *ledger.State, e *entry) error {
-	if previous := parent.Header(); previous.Term > e.reference.Term || previous.Closing && previous.Term == e.reference.Term {
-		return fmt.Errorf("term %d ended before height %d", e.reference.Term, e.reference.Height)
-	}
-	if err := parent.Validate(e.view, e.block.ShardBlock); err != nil {
-		return err
-	}
-	block := e.block
-	if invalid := compute.GetEngine(p.Loop).VerifyBlock(block); len(invalid) > 0 {
-		p.SubmitAction(&rootchain.Forgery{
-			Offender: e.term.Leader, Header: block.Header, Signature: e.signature[:], Transfers: block.Body.ProveTransfer(invalid[0]),
-		})
-		return fmt.Errorf("transfer %d at height %d: %w", invalid[0], block.Header.Height, protocol.ErrInvalidSignature)
-	}
-	return nil
+	e.state = p.voter.VoteOnOwnBlock(term, execution, p.chain)
 }

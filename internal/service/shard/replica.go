@@ -54,7 +54,7 @@ func (r *replica) observeRoot() {
 	if r.pipeline.pruneEntries() {
 		r.detector.sendComparison()
 	}
-	if r.syncedRoot == nil {
+	if !r.barrier.IsSynced() {
 		return
 	}
 	r.updateLeaders()
@@ -71,7 +71,7 @@ func (r *replica) observeFinal(execution *ledger.Execution) {
 	if execution.Block != nil {
 		r.history.AddBlock(execution.Block, r.Loop.Elapsed())
 		r.detector.observeFinal(execution.Block.Header.Reference())
-		r.voter.voteOnFinalSample(r.getRecord(), execution.Block)
+		r.voter.VoteOnFinalSample(r.getRecord(), execution.Block)
 		if r.censorship != nil {
 			r.censorship.observeBlock(execution)
 		}
@@ -118,7 +118,7 @@ func (r *replica) updateLeaders() {
 		return !isOpen
 	})
 	for _, term := range listTerms(record) {
-		if term.Leader == r.self && r.isFreshTerm(r.shard, term.Number) && r.findLeader(term) == nil {
+		if term.Leader == r.self && r.barrier.IsFreshTerm(r.shard, term.Number) && r.findLeader(term) == nil {
 			r.leaders = append(r.leaders, startLeader(r.pipeline, r.certifier, &r.omissions, &r.history, term))
 		}
 	}

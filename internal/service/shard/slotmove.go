@@ -5,6 +5,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/shardvote"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/schedule"
@@ -106,7 +107,7 @@ func (i *slotImporter) addCopy(push *SlotPush) error {
 	reference := header.Reference()
 	if !slices.ContainsFunc(i.recentRoots, func(root *rootchain.State) bool { return root.Shards[move.Source].HeadHash == reference.Hash }) {
 		term, isOpen := i.root.Shards[move.Source].FindTerm(header.Term)
-		if !isOpen || !move.IsCompleteAfter(header) || i.verifyProposalSignature(term.Leader, SignedProposal{reference, push.Signature}) != nil {
+		if !isOpen || !move.IsCompleteAfter(header) || shardvote.VerifyProposalSignature(i.root, term.Leader, reference, push.Signature) != nil {
 			return errEarly
 		}
 	}
