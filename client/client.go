@@ -116,19 +116,19 @@ func (c *Client) GetShard(address protocol.Address) protocol.ShardID {
 	return c.session.GetOwner(address)
 }
 
-// NewTransfer returns a signed transfer with a random id, valid for DefaultValidity by the local clock.
-// To survive a crash without paying twice, store it before submitting it.
+// NewTransfer returns a signed transfer with a random id, valid for DefaultValidity. To survive a crash
+// without paying twice, store it before submitting it. Until the client has verified a recent block, the call
+// waits a few seconds for one: it corrects a local clock that is behind, and fails with ErrClockAhead if it is ahead.
 func (c *Client) NewTransfer(key *protocol.SigningKey, reference []byte, payments ...protocol.Payment) (*protocol.Transfer, error) {
-	transfer := &protocol.Transfer{
-		Network:    c.network,
-		Payer:      key.Public(),
-		ValidUntil: protocol.NewTimestamp(time.Now()).Add(DefaultValidity),
-		Reference:  reference,
-		Payments:   payments,
-	}
+	transfer := &protocol.Transfer{Network: c.network, Payer: key.Public(), Reference: reference, Payments: payments}
 	if err := transfer.Validate(c.network); err != nil {
 		return nil, err
 	}
+	now, err := c.getSigningTime()
+	if err != nil {
+		return nil, err
+	}
+	transfer.ValidUntil = now.Add(DefaultValidity)
 	rand.Read(transfer.ID[:])
 	transfer.Sign(key)
 	return transfer, nil

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/salvora/salvora/internal/retry"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -19,6 +20,7 @@ type directory struct {
 	ctx           context.Context // Ends at Close.
 	httpClient    *http.Client
 	answerTimeout time.Duration
+	endpoints     []*endpoint // All entry nodes and validators.
 	validators    []*endpoint // By ValidatorID; nil without an API URL. Empty with DisableDirect.
 
 	mutex        sync.Mutex
@@ -26,6 +28,7 @@ type directory struct {
 	routes       []route // By shard.
 	epoch        protocol.Epoch
 	refreshTime  time.Time
+	newMembers   [][]retry.Member // By shard, until the tracker takes them.
 	isRefreshing bool
 	isStale      bool // The latest download of the committees was of an old epoch.
 }
@@ -65,6 +68,7 @@ func newDirectory(ctx context.Context, options Options) (*directory, error) {
 	getEndpoint := func(address string) *endpoint {
 		if address = strings.TrimRight(address, "/"); byURL[address] == nil {
 			byURL[address] = newEndpoint(d.httpClient, address)
+			byURL[address].id, d.endpoints = retry.NodeID(len(d.endpoints)), append(d.endpoints, byURL[address])
 		}
 		return byURL[address]
 	}

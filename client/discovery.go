@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/platform/realtime"
+	"github.com/salvora/salvora/internal/retry"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
 )
@@ -22,12 +23,25 @@ const (
 	steadyProbeInterval = time.Second
 )
 
-// startDiscovery starts the download of the committees and the probes of shard that are due.
-func (d *directory) startDiscovery(shard protocol.ShardID, now time.Time) {
+// takeNewMembers returns the committees, if they were downloaded since the previous call.
+func (d *directory) takeNewMembers(now time.Time) (committees [][]retry.Member) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.refreshIfDue(now)
+	committees, d.newMembers = d.newMembers, nil
+	return committees
+}
+
+func (d *directory) refreshIfDue(now time.Time) {
 	if len(d.validators) > 0 && !d.isRefreshing && now.After(d.refreshTime) {
 		d.isRefreshing = true
 		go d.refreshMembers(d.isStale)
 	}
+}
+
+// startDiscovery starts the download of the committees and the probes of shard that are due.
+func (d *directory) startDiscovery(shard protocol.ShardID, now time.Time) {
+	d.refreshIfDue(now)
 	r, interval := &d.routes[shard], steadyProbeInterval
 	if len(r.active) < routeWidth {
 		interval = probeInterval
@@ -62,8 +76,12 @@ func (d *directory) refreshMembers(isRetry bool) {
 		return
 	}
 	d.refreshTime = time.Now().Add(membershipLifetime)
+	d.newMembers = make([][]retry.Member, len(d.routes))
 	for shard, members := range d.groupMembers(status.GetValidators()) {
 		d.routes[shard].members, d.routes[shard].rankTime = members, time.Time{}
+		for _, m := range members {
+			d.newMembers[shard] = append(d.newMembers[shard], retry.Member{Node: m.id, Capacity: m.capacity, IsLeaving: m.isLeaving})
+		}
 	}
 }
 

@@ -3,7 +3,6 @@ package client
 import (
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"net/url"
 	"sync"
@@ -12,15 +11,12 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/retry"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 	"github.com/salvora/salvora/protocol"
 )
 
 const (
-	// connectionTimeout bounds a dial, a TLS handshake, and the silence before and after a ping.
-	connectionTimeout = 5 * time.Second
-	// idleTimeout closes a stream or a connection that is not used.
-	idleTimeout = 30 * time.Second
 	// penaltyDuration is the time for which a node is avoided after a timeout or a failure.
 	penaltyDuration = 5 * time.Second
 
@@ -33,6 +29,7 @@ const (
 
 // endpoint is one node's API.
 type endpoint struct {
+	id         retry.NodeID // The index in directory.endpoints.
 	url        string
 	getService func() salvorav1connect.LedgerServiceClient
 
@@ -42,8 +39,6 @@ type endpoint struct {
 	isProbing      bool
 	confirmedRoute *route        // That the node serves according to a probe since its last failure, or nil.
 	responseTime   time.Duration // Of the fastest probe.
-
-	load nodeLoad // Owned by the tracker.
 }
 
 // condition ranks an endpoint by its recent behavior, best first.
@@ -80,24 +75,6 @@ func validateURL(address string) error {
 		return fmt.Errorf("node URL %q is not of the form http://HOST:PORT or https://HOST:PORT", address)
 	}
 	return nil
-}
-
-// newHTTPClient returns a client that uses HTTP/2, which streams need, with or without TLS.
-func newHTTPClient() *http.Client {
-	var protocols http.Protocols
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true)
-	return &http.Client{
-		// A node must not be able to send the client to another host.
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		Transport: &http.Transport{
-			Protocols:           &protocols,
-			DialContext:         (&net.Dialer{Timeout: connectionTimeout}).DialContext,
-			TLSHandshakeTimeout: connectionTimeout,
-			IdleConnTimeout:     idleTimeout,
-			HTTP2:               &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout},
-		},
-	}
 }
 
 // computeRetryDelay returns a randomized, exponentially growing delay after attemptCount attempts.

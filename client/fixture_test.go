@@ -28,7 +28,7 @@ type fixture struct {
 	payer, payee *protocol.SigningKey
 
 	overrides     sync.Map // From procedure to the http.Handler that replaces it at validator 0.
-	streamedNodes sync.Map // The validators that have received a SubmitStream call.
+	streamedNodes sync.Map // The validators that have received a SubmitBatch call.
 	chunkNodes    sync.Map // Those that have received a GetStateChunk call.
 }
 
@@ -39,7 +39,7 @@ func newFixture(t *testing.T, options querytest.Options) *fixture {
 	f := &fixture{t: t, ctx: ctx}
 	f.Network = apitest.NewNetwork(t, apitest.Options{Options: options, WrapHandler: func(id protocol.ValidatorID, next http.Handler) http.Handler {
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if request.URL.Path == salvorav1connect.LedgerServiceSubmitStreamProcedure {
+			if request.URL.Path == salvorav1connect.LedgerServiceSubmitBatchProcedure {
 				f.streamedNodes.Store(id, true)
 			}
 			if request.URL.Path == salvorav1connect.LedgerServiceGetStateChunkProcedure {
@@ -100,16 +100,14 @@ func overrideUnary[Request, Response any](f *fixture, procedure string, answer f
 	f.overrides.Store(procedure, connect.NewUnaryHandlerSimple(procedure, answer))
 }
 
-// overrideStream makes validator 0 answer each stream message with response, or not at all if it is nil.
+// overrideStream makes validator 0 answer each batch with response, or not at all if it is nil.
 func (f *fixture) overrideStream(response *salvorav1.SubmitStreamResponse) {
-	const procedure = salvorav1connect.LedgerServiceSubmitStreamProcedure
-	f.overrides.Store(procedure, connect.NewBidiStreamHandler(procedure,
-		func(_ context.Context, stream *connect.BidiStream[salvorav1.SubmitStreamRequest, salvorav1.SubmitStreamResponse]) (err error) {
-			for err == nil {
-				if _, err = stream.Receive(); err == nil && response != nil {
-					err = stream.Send(response)
-				}
+	const procedure = salvorav1connect.LedgerServiceSubmitBatchProcedure
+	f.overrides.Store(procedure, connect.NewServerStreamHandlerSimple(procedure,
+		func(_ context.Context, _ *salvorav1.SubmitStreamRequest, stream *connect.ServerStream[salvorav1.SubmitStreamResponse]) error {
+			if response == nil {
+				return nil
 			}
-			return err
+			return stream.Send(response)
 		}))
 }

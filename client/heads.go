@@ -5,9 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/salvora/salvora/internal/core/receipt"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
@@ -79,63 +76,4 @@ func (c *Client) fetchHeads(ctx context.Context, node *endpoint, minHeight proto
 		return nil, fmt.Errorf("heads are of root height %d, expected at least %d", height, minHeight)
 	}
 	return c.verifyHeads(ctx, node, response, required)
-}
-
-// pollHeads asks node for the heads at minHeight or later. It returns nil after a failure.
-func (c *Client) pollHeads(ctx context.Context, node *endpoint, minHeight protocol.RootHeight) *Heads {
-	pollCtx, cancel := context.WithTimeout(ctx, 2*c.directory.answerTimeout)
-	defer cancel()
-	heads, err := c.fetchHeads(pollCtx, node, minHeight, nil)
-	if err != nil {
-		penalty := conditionFailed
-		if connect.IsWireError(err) {
-			penalty = conditionSlow // The root may be stalled.
-		}
-		c.directory.penalize(node, penalty, time.Now())
-	}
-	return heads
-}
-
-const (
-	// pollsPerHeight nodes are asked for each root height, and as many more after each 1.5 rounds without it.
-	pollsPerHeight = 2
-	maxPolls       = 8
-)
-
-// headPoller follows the heads for the tracker, on whose goroutine it runs.
-type headPoller struct {
-	results    chan *Heads // Has capacity for maxPolls.
-	pollCount  int         // Of the calls of pollHeads in progress.
-	rootHeight protocol.RootHeight
-	dueTime    time.Time
-	// fastest was the first to report rootHeight, and gets one poll for the next height. Nodes learn of a root
-	// block over 100 ms apart, so random ones would delay every settlement.
-	fastest *endpoint
-}
-
-func (p *headPoller) startPolls(ctx context.Context, c *Client, now time.Time) {
-	if now.Before(p.dueTime) {
-		return
-	}
-	minHeight := p.rootHeight + 1
-	for range min(pollsPerHeight, maxPolls-p.pollCount) {
-		p.pollCount, p.dueTime = p.pollCount+1, now.Add(c.directory.getRound()*3/2)
-		node := p.selectNode(c.directory.selectAny(nil, now))
-		go func() { p.results <- c.pollHeads(ctx, node, minHeight) }()
-	}
-}
-
-func (p *headPoller) selectNode(random *endpoint) (node *endpoint) {
-	node, p.fastest = cmp.Or(p.fastest, random), nil
-	return node
-}
-
-// recordResult takes a value from results, and reports whether it is newer than all earlier ones.
-func (p *headPoller) recordResult(heads *Heads) bool {
-	p.pollCount--
-	if heads == nil || heads.RootHeight <= p.rootHeight {
-		return false
-	}
-	p.rootHeight, p.dueTime, p.fastest = heads.RootHeight, time.Time{}, heads.source
-	return true
 }

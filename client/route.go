@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// routeWidth is the most members of a committee that share this client's requests, and minRouteWidth
+	// routeWidth is the most members of a committee that share this client's reads, and minRouteWidth
 	// the fewest, so that one member's failure shows in a comparison with another.
 	routeWidth    = 4
 	minRouteWidth = 2
@@ -18,7 +18,7 @@ const (
 	// A member's cost is its response time plus the following terms.
 	capacityCost = 10 * time.Millisecond  // For half of the committee's highest capacity.
 	slowCost     = 100 * time.Millisecond // Finite, so that a stalled committee does not move the load to weak members.
-	leavingCost  = 50 * time.Millisecond  // Transfers in flight at a member that moves away need a second attempt.
+	leavingCost  = 50 * time.Millisecond  // Reads in flight at a member that moves away need a second attempt.
 )
 
 // member is a directly reachable member of a committee.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/retry"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -73,9 +74,10 @@ func (c *Client) Submit(ctx context.Context, transfer *protocol.Transfer, onRece
 		return err
 	}
 	s := &submission{
-		Subject: receipt.NewSubject(transfer), ctx: ctx, onReceipt: onReceipt, after: formatTokens(after),
-		receipt: Receipt{Transfer: transfer, Status: StatusUnknown, Shard: c.GetShard(transfer.Payer)},
+		Transfer: retry.Transfer{Subject: receipt.NewSubject(transfer), Signed: transfer, Shard: c.GetShard(transfer.Payer)},
+		ctx:      ctx, onReceipt: onReceipt, after: formatTokens(after),
 	}
+	s.Owner = s
 	codec.WithEncoding(transfer.Code, func(encoding []byte) { s.encoding = append(s.encoding, encoding...) })
 	return c.tracker.enqueue(s)
 }

@@ -51,7 +51,7 @@ func TestUnsuccessfulTransferHasTypedError(t *testing.T) {
 		{f.payer, func(transfer *protocol.Transfer) { transfer.Payments[0].Amount = 0 }, protocol.ErrZeroAmount, "payment 0"},
 		{f.payer, func(transfer *protocol.Transfer) { transfer.Payments[0].Payee = protocol.Address{} }, protocol.ErrSmallOrderPayee, "payment 0"},
 		{f.payer, func(transfer *protocol.Transfer) { transfer.ID = paid.ID }, client.ErrConflict, "a different transfer"},
-		{f.payer, func(transfer *protocol.Transfer) { transfer.ValidUntil = 0 }, client.ErrOutcomeUnknown, "pruned"},
+		{f.payer, func(transfer *protocol.Transfer) { transfer.ValidUntil = 0 }, client.ErrExpired, "no block up to valid_until 0"},
 		{f.payee, func(transfer *protocol.Transfer) { transfer.Payer = paid.Payer }, protocol.ErrInvalidSignature, "is not signed by"},
 		{f.GetAccount(0, 100), func(transfer *protocol.Transfer) { transfer.ValidUntil -= 58_000 }, client.ErrExpired, "payer account does not exist"},
 	} {
@@ -134,17 +134,16 @@ func forgeLaterHeader(final *protocol.HeaderProof) *protocol.RootHeader {
 	return &final.Root.Header
 }
 
-func TestBusyHintDelaysTheRetry(t *testing.T) {
+func TestRefusalIsReportedAndAnotherNodeIsAsked(t *testing.T) {
 	f := newFixture(t, querytest.Options{})
 	transfer := f.NewTransfer(f.payer, f.payee, 1)
 	f.overrideStream(&salvorav1.SubmitStreamResponse{Events: []*salvorav1.TransferEvent{{
 		BodyHash: new(transfer.BodyHash())[:], Status: salvorav1.Status_STATUS_BUSY, RetryAfterMs: 1500, Reason: "full\n",
 	}}})
-	receipts, start := make(chan client.Receipt, 16), time.Now()
+	receipts := make(chan client.Receipt, 16)
 	require.NoError(t, f.newEntryClient(0, 1).Submit(f.ctx, transfer, func(latest client.Receipt) { receipts <- latest }))
 	require.Equal(t, client.Receipt{Transfer: transfer, Status: client.StatusBusy, Reason: "full"}, <-receipts)
 	require.Equal(t, client.StatusCommitted, (<-receipts).Status)
-	require.Greater(t, time.Since(start), 1500*time.Millisecond)
 }
 
 func TestParallelSendsBounceThroughReshufflesAndFailures(t *testing.T) {

@@ -3,361 +3,251 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"slices"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
-	"github.com/salvora/salvora/internal/core/receipt"
-	"github.com/salvora/salvora/internal/service/mempool"
-	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/internal/retry"
 	"github.com/salvora/salvora/protocol"
 )
 
-const (
-	// flushInterval is the shortest time between two batches of new transfers, so that they share messages
-	// and signature batches under load. An idle client sends at once.
-	flushInterval = 20 * time.Millisecond
-	// scanInterval is the resolution of timeouts, retries and cancellation.
-	scanInterval = 100 * time.Millisecond
-	// The pause after a slow scan is scanPauseFactor times its duration, up to maxScanPause. Back-to-back
-	// scans of a large backlog would leave no time for the responses that shrink it.
-	scanPauseFactor = 8
-	maxScanPause    = 2 * time.Second
-	// maxRetryHint bounds the delay that a node can impose.
-	maxRetryHint = 5 * time.Second
-	// maxQueuedMessages bounds the responses that wait for the tracker.
-	maxQueuedMessages = 256
-)
+// maxQueuedTasks bounds the responses that wait for the tracker.
+const maxQueuedTasks = 1024
 
-// submission is one Submit call. Streams read only encoding and after; the tracker owns the rest.
+// submission is one Submit call. Other goroutines read only Subject, Signed, encoding and after.
 type submission struct {
-	receipt.Subject
+	retry.Transfer
 	encoding []byte
 	after    []string
 
 	ctx       context.Context
 	onReceipt func(Receipt)
-	receipt   Receipt
 
-	startTime time.Time
-	isLapsed  bool // The shard's head has passed ValidUntil, so the status can no longer change.
-	isParked  bool // Left unsent in the backlog of an overload, which only a full scan visits.
-	wasSwept  bool // A sweep left the status open, because the payer has moved.
-	attempt
+	group       *contextGroup // Nil after the last Receipt.
+	groupIndex  int
+	wasSearched bool // In the archive.
 }
 
-// tracker follows all submissions on one goroutine. A proof counts from whichever node it comes.
-type tracker struct {
-	ctx        context.Context // Ends at Close.
-	client     *Client
-	maxPending int
-	slots      *semaphore.Weighted
-	inbox      *mailbox
-	messages   chan *streamMessage
-	stopped    chan struct{}
+// contextGroup is the open submissions whose contexts end together.
+type contextGroup struct {
+	submissions []*submission
+	stopWaiting func() bool
+}
 
-	sender         *sender
-	resends        resendBudget
-	submissions    []*submission                   // In order of arrival, until a scan finds them committed or done.
-	unparked       []*submission                   // The part of submissions that every scan visits.
-	parkedGroups   map[resendGroup]bool            // Those with parked submissions.
-	fullScanTime   time.Time                       // When the next full scan is due.
-	uncommitted    map[protocol.Hash][]*submission // By body hash.
-	unsettled      [][]*submission                 // By the destination that they wait for.
-	overShareTimes map[protocol.Address]time.Time  // Of each payer's latest such refusal, for maxFIFOAge.
-	settled        receipt.SettledPositions
-	poller         headPoller
-	sweeper        sweeper
+// tracker runs a retry.Tracker on one goroutine, and does its I/O on others.
+type tracker struct {
+	ctx       context.Context // Ends at Close.
+	client    *Client
+	startTime time.Time
+	tasks     chan func()
+	stopped   chan struct{}
+
+	maxPending   int
+	pendingCount atomic.Int64
+	inboxMutex   sync.Mutex
+	inbox        []*submission
+	inboxSignal  chan struct{}
+
+	core   *retry.Tracker
+	unsent map[retry.NodeID][]*submission
+	groups map[<-chan struct{}]*contextGroup // By the Done channel.
 }
 
 func startTracker(ctx context.Context, c *Client, maxPending int) *tracker {
-	maxPending = cmp.Or(maxPending, DefaultMaxPending)
 	t := &tracker{
-		ctx: ctx, client: c, maxPending: maxPending, slots: semaphore.NewWeighted(int64(maxPending)),
-		inbox: newMailbox(maxPending), messages: make(chan *streamMessage, maxQueuedMessages), stopped: make(chan struct{}),
-		resends: make(resendBudget), uncommitted: make(map[protocol.Hash][]*submission),
-		overShareTimes: make(map[protocol.Address]time.Time), parkedGroups: make(map[resendGroup]bool),
-		unsettled: make([][]*submission, c.shardCount), poller: headPoller{results: make(chan *Heads, maxPolls)},
+		ctx: ctx, client: c, startTime: time.Now(), tasks: make(chan func(), maxQueuedTasks), stopped: make(chan struct{}),
+		maxPending: cmp.Or(maxPending, DefaultMaxPending), inboxSignal: make(chan struct{}, 1),
+		unsent: make(map[retry.NodeID][]*submission), groups: make(map[<-chan struct{}]*contextGroup),
 	}
-	t.sender, t.sweeper = newSender(ctx, c, t.messages), newSweeper(c.shardCount)
+	config := retry.Config{
+		ShardCount: c.shardCount, RootInterval: c.genesis.Parameters.RootInterval, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		SendTransfers: t.queueTransfers, PollHeads: t.pollHeads, LookUpExpired: t.lookUpExpired,
+		OnUpdate: func(transfer *retry.Transfer) { t.handleUpdate(transfer.Owner.(*submission)) },
+	}
+	for _, entry := range c.directory.entries.endpoints {
+		config.Entries = append(config.Entries, entry.id)
+	}
+	t.core = retry.NewTracker(config)
 	go t.run()
 	return t
 }
 
-// enqueue is the only method that other goroutines call.
+// enqueue may be called from any goroutine.
 func (t *tracker) enqueue(s *submission) error {
-	if !t.slots.TryAcquire(1) {
-		return fmt.Errorf("%w: MaxPending is %d", ErrTooManyPending, t.maxPending)
-	}
-	if !t.inbox.put(s) {
-		t.slots.Release(1)
+	t.inboxMutex.Lock()
+	defer t.inboxMutex.Unlock()
+	if t.ctx.Err() != nil {
 		return ErrClosed
 	}
+	if t.pendingCount.Load() >= int64(t.maxPending) {
+		return fmt.Errorf("%w: MaxPending is %d", ErrTooManyPending, t.maxPending)
+	}
+	t.pendingCount.Add(1)
+	t.inbox = append(t.inbox, s)
+	t.requestFlush()
 	return nil
 }
 
+func (t *tracker) requestFlush() {
+	select {
+	case t.inboxSignal <- struct{}{}:
+	default:
+	}
+}
+
+// postTask runs task on the tracker's goroutine, unless the client closes first.
+func (t *tracker) postTask(task func()) {
+	select {
+	case t.tasks <- task:
+	case <-t.ctx.Done():
+	}
+}
+
+func (t *tracker) getElapsed() time.Duration { return time.Since(t.startTime) }
+
+// run flushes at once when the client is idle, and otherwise once in each retry.FlushInterval.
 func (t *tracker) run() {
 	defer close(t.stopped)
-	scanTimer := time.NewTimer(scanInterval)
-	defer scanTimer.Stop()
-	// Exactly one of these channels is not nil.
-	var ready <-chan struct{} = t.inbox.ready
-	var pause <-chan time.Time
-	for ; ; t.sendRequests() {
+	timer := time.NewTimer(0)
+	for signal := t.inboxSignal; ; {
 		select {
-		case <-ready:
-			ready, pause = nil, time.After(flushInterval)
-			t.startSubmissions(t.inbox.takeAll(), time.Now())
-		case <-pause:
-			ready, pause = t.inbox.ready, nil
-		case heads := <-t.poller.results:
-			t.handleHeads(heads, time.Now())
-		case result := <-t.sweeper.results:
-			t.handleSweep(result, time.Now())
-		case message := <-t.messages:
-			t.handleMessage(message, time.Now())
-		case <-scanTimer.C:
-			scanTimer.Reset(t.runScan())
+		case task := <-t.tasks:
+			task()
+			continue
+		case <-signal:
+		case <-timer.C:
 		case <-t.ctx.Done():
-			t.inbox.close()
-			for _, s := range slices.Concat(t.submissions, slices.Concat(t.unsettled...), t.inbox.takeAll()) {
-				t.finishSubmission(s, ErrClosed)
+			t.startSubmissions()
+			for _, group := range t.groups {
+				t.cancelGroup(group)
 			}
 			return
 		}
-	}
-}
-
-// runScan returns the time until the next scan. A large backlog makes only the full scans rare, so it does not
-// delay the timeouts and retries of other transfers.
-func (t *tracker) runScan() time.Duration {
-	start := time.Now()
-	isFinished := func(s *submission) bool { return s.receipt.Status == StatusCommitted || t.finishIfCanceled(s) }
-	isFull := len(t.parkedGroups) == 0 || !start.Before(t.fullScanTime)
-	if isFull {
-		t.submissions = slices.DeleteFunc(t.submissions, isFinished)
-		clear(t.unparked)
-		t.unparked = append(t.unparked[:0], t.submissions...)
-		clear(t.parkedGroups)
-	} else {
-		t.unparked = slices.DeleteFunc(t.unparked, isFinished)
-	}
-	t.scanSubmissions(start)
-	pause := min(max(scanInterval, scanPauseFactor*time.Since(start)), maxScanPause)
-	if isFull && len(t.parkedGroups) > 0 {
-		t.fullScanTime = time.Now().Add(pause)
-		return scanInterval
-	}
-	return pause
-}
-
-func (t *tracker) scanSubmissions(now time.Time) {
-	for shard, waiting := range t.unsettled {
-		t.unsettled[shard] = slices.DeleteFunc(waiting, t.finishIfCanceled)
-	}
-	for group := range t.resends {
-		t.resends.refundResends(group, resendsPerScan)
-	}
-	if t.sendBacklog(now) {
-		t.poller.startPolls(t.ctx, t.client, now) // The heads tell which transfers have lapsed.
-	}
-	t.sender.scanStreams(now)
-}
-
-// handleSweep applies one batch of w, and queues the rest behind the other events.
-func (t *tracker) handleSweep(w *sweep, now time.Time) {
-	for _, s := range t.sweeper.takeBatch(w, now) {
-		s.wasSwept = w.err == nil
-		if result, err := w.classifySubject(&s.Subject); err == nil && !s.receipt.Done && !s.receipt.Status.IsProven() {
-			t.applyResult(s, result, w.final)
+		for range len(t.tasks) { // An answer that has arrived must not count as overdue.
+			(<-t.tasks)()
+		}
+		t.flushSubmissions()
+		if signal = t.inboxSignal; t.core.CountOpen() > 0 {
+			signal = nil
+			timer.Reset(retry.FlushInterval)
 		}
 	}
 }
 
-func (t *tracker) startSubmissions(submissions []*submission, now time.Time) {
-	submissions = slices.DeleteFunc(submissions, t.finishIfCanceled)
+func (t *tracker) flushSubmissions() {
+	if t.startSubmissions(); t.core.CountOpen() == 0 {
+		return
+	}
+	for shard, members := range t.client.directory.takeNewMembers(time.Now()) {
+		t.core.SetMembers(protocol.ShardID(shard), members)
+	}
+	t.core.Flush(t.getElapsed())
+	for id, submissions := range t.unsent {
+		for len(submissions) > 0 {
+			request := buildRequest(submissions)
+			submissions = submissions[len(request.GetTransfers()):]
+			go t.runBatch(t.client.directory.endpoints[id], request)
+		}
+	}
+	clear(t.unsent)
+}
+
+func (t *tracker) startSubmissions() {
+	t.inboxMutex.Lock()
+	submissions := t.inbox
+	t.inbox = make([]*submission, 0, len(submissions))
+	t.inboxMutex.Unlock()
+	now := t.getElapsed()
 	for _, s := range submissions {
-		t.uncommitted[s.BodyHash] = append(t.uncommitted[s.BodyHash], s)
-		s.startTime = now
-		t.sender.shards[s.receipt.Shard].arrivalCount++
-	}
-	t.submissions, t.unparked = append(t.submissions, submissions...), append(t.unparked, submissions...)
-	t.sender.sendBatch(slices.DeleteFunc(submissions, func(s *submission) bool { return t.sender.shards[s.receipt.Shard].hasQueue }), now)
-}
-
-// finishIfCanceled reports whether s is done.
-func (t *tracker) finishIfCanceled(s *submission) bool {
-	if s.ctx.Err() != nil {
-		t.finishSubmission(s, context.Cause(s.ctx))
-	}
-	return s.receipt.Done
-}
-
-func (t *tracker) handleMessage(message *streamMessage, now time.Time) {
-	err, node := message.err, message.stream.node
-	node.load.lastMessageTime = now
-	if message.final != nil {
-		t.applyHead(message.final, now)
-		t.sender.recordReport(node, &message.final.Header, now)
-	}
-	for index := 0; index < len(message.events) && err == nil; index++ {
-		event := &message.events[index]
-		for _, s := range t.uncommitted[event.bodyHash] {
-			if event.claim == nil {
-				if err = t.applyProof(s, event, message.final); err == nil {
-					t.sender.recordAnswer(s, node, now)
-				}
-			} else if s.isInFlight && s.node == node {
-				err = t.applyClaim(s, event.claim, now)
-			}
+		group := t.groups[s.ctx.Done()]
+		if group == nil {
+			group = new(contextGroup)
+			group.stopWaiting = context.AfterFunc(s.ctx, func() { t.postTask(func() { t.cancelGroup(group) }) })
+			t.groups[s.ctx.Done()] = group
 		}
-	}
-	if err != nil {
-		t.failStream(message.stream, err, now)
-	}
-}
-
-func (t *tracker) handleHeads(heads *Heads, now time.Time) {
-	if t.poller.recordResult(heads) {
-		for _, head := range heads.proofs {
-			t.applyHead(head, now)
+		s.group, s.groupIndex, group.submissions = group, len(group.submissions), append(group.submissions, s)
+		if t.core.AddTransfer(&s.Transfer, now); s.ctx.Err() != nil {
+			t.cancelGroup(group)
 		}
 	}
 }
 
-// sendRequests sends the queued attempts, and follows the heads while a committed transfer is unsettled.
-func (t *tracker) sendRequests() {
-	t.sender.flushStreams()
-	if slices.ContainsFunc(t.unsettled, func(waiting []*submission) bool { return len(waiting) > 0 }) {
-		t.poller.startPolls(t.ctx, t.client, time.Now())
+func (t *tracker) cancelGroup(group *contextGroup) {
+	for len(group.submissions) > 0 {
+		s := group.submissions[0]
+		t.core.CancelTransfer(&s.Transfer)
+		t.finishSubmission(s, cmp.Or(context.Cause(s.ctx), ErrClosed))
 	}
 }
 
-func (t *tracker) applyProof(s *submission, event *streamEvent, final *protocol.HeaderProof) error {
-	result, err := event.verifyStatus(final, &s.Subject)
-	if err != nil {
-		return err
+func (t *tracker) queueTransfers(node retry.NodeID, transfers []*retry.Transfer) {
+	queued := t.unsent[node]
+	for _, transfer := range transfers {
+		queued = append(queued, transfer.Owner.(*submission))
 	}
-	t.resends.recordProof(s.getResendGroup())
-	t.applyResult(s, result, final)
-	return nil
+	t.unsent[node] = queued
 }
 
-func (t *tracker) applyResult(s *submission, result receipt.Result, final *protocol.HeaderProof) {
-	t.removeUncommitted(s)
-	t.client.session.AddTokens(result.Tokens)
-	if result.Status == StatusExpired && s.receipt.Reason != "" {
-		result.Reason = fmt.Sprintf("%s (last refusal: %s)", result.Reason, s.receipt.Reason)
+func (t *tracker) pollHeads(node retry.NodeID, minHeight protocol.RootHeight) {
+	go func() {
+		ctx, cancel := context.WithTimeout(t.ctx, 2*t.client.directory.answerTimeout)
+		defer cancel()
+		if heads, err := t.client.fetchHeads(ctx, t.client.directory.endpoints[node], minHeight, nil); err == nil {
+			t.postTask(func() { t.core.HandleHeads(node, heads.proofs, t.getElapsed()) })
+		}
+	}()
+}
+
+func (t *tracker) handleUpdate(s *submission) {
+	if s.Status.IsProven() && s.Status != StatusSettled {
+		t.client.session.AddTokens(s.Tokens)
+		if s.Final.Header.Shard != s.Shard {
+			t.client.session.RecordOwner(s.Payer, &s.Final.Header)
+		}
 	}
-	s.receipt.Status, s.receipt.Reason, s.receipt.Tokens = result.Status, result.Reason, result.Tokens
-	if final.Header.Shard != s.receipt.Shard {
-		s.receipt.Shard = final.Header.Shard
-		t.client.session.RecordOwner(s.Payer, &final.Header)
-	}
-	s.receipt.Height, s.receipt.RootHeight = final.Header.Height, final.Root.Header.Height
-	if result.Status != StatusCommitted {
+	switch {
+	case s.Status == StatusPruned && !s.wasSearched:
+		s.wasSearched = true
+		go t.searchArchive(s, s.Final)
+	case s.Status == StatusInvalid:
+		t.finishSubmission(s, s.Signed.VerifySignature())
+	case s.IsDone:
 		t.finishSubmission(s, nil)
-		return
-	}
-	s.onReceipt(s.receipt)
-	t.checkSettlement(s)
-}
-
-// applyClaim schedules the next attempt after an unproven status. It returns an error for a provable lie.
-func (t *tracker) applyClaim(s *submission, claim *salvorav1.TransferEvent, now time.Time) error {
-	switch claim.GetStatus() {
-	case salvorav1.Status_STATUS_INVALID:
-		// Submit has checked everything else that can make a transfer invalid.
-		if err := s.receipt.Transfer.VerifySignature(); err != nil {
-			s.receipt.Status, s.receipt.Reason = StatusInvalid, err.Error()
-			t.finishSubmission(s, err)
-			return nil
-		}
-		return errors.New("the node called a valid transfer invalid: " + claim.GetReason())
-	case salvorav1.Status_STATUS_BUSY, salvorav1.Status_STATUS_REFUSED:
-		s.receipt.Status, s.receipt.Reason = Status(claim.GetStatus()), receipt.SanitizeReason(claim.GetReason())
-		s.onReceipt(s.receipt)
-	}
-	s.node.load.refusalCount++
-	s.scheduleRetry(now)
-	if hint := time.Duration(claim.GetRetryAfterMs()) * time.Millisecond; hint > 0 {
-		s.dueTime = now.Add(min(hint, maxRetryHint))
-		if s.isQueued = claim.GetReason() == mempool.ReasonOverloaded.String(); s.isQueued {
-			s.node.load.resumeTime = s.dueTime
-		} else if claim.GetReason() == mempool.ReasonPayerOverShare.String() {
-			t.overShareTimes[s.Payer] = now
-		}
-	}
-	return nil
-}
-
-func (s *submission) scheduleRetry(now time.Time) {
-	s.endAttempt()
-	s.dueTime = now.Add(computeRetryDelay(s.attemptCount))
-}
-
-func (t *tracker) applyHead(proof *protocol.HeaderProof, now time.Time) {
-	head := &proof.Header
-	t.sender.shards[head.Shard].recordHead(head, now)
-	if !t.settled.AddProof(proof) {
-		return
-	}
-	waiting := t.unsettled[head.Shard]
-	t.unsettled[head.Shard] = nil
-	for _, s := range waiting {
-		t.checkSettlement(s)
-	}
-}
-
-func (t *tracker) checkSettlement(s *submission) {
-	if destination, isUnsettled := receipt.FindUnsettled(s.receipt.Tokens, t.settled.Get); isUnsettled {
-		t.unsettled[destination] = append(t.unsettled[destination], s)
-		return
-	}
-	s.receipt.Status = StatusSettled
-	t.finishSubmission(s, nil)
-}
-
-// failStream moves the submissions of a broken or lying stream to other nodes.
-func (t *tracker) failStream(failed *stream, err error, now time.Time) {
-	if !t.sender.closeStream(failed) {
-		return
-	}
-	t.client.directory.penalize(failed.node, conditionFailed, now)
-	reason := failed.node.describeError(err)
-	for _, s := range t.submissions {
-		if s.node == failed.node && s.isInFlight {
-			s.scheduleRetry(now)
-			if s.receipt.Status == StatusUnknown {
-				s.receipt.Reason = reason
-			}
-		}
-	}
-}
-
-// removeUncommitted does not modify the list in place, because handleMessage may be iterating over it.
-func (t *tracker) removeUncommitted(s *submission) {
-	s.endAttempt()
-	switch list := t.uncommitted[s.BodyHash]; {
-	case !slices.Contains(list, s):
-	case len(list) == 1:
-		delete(t.uncommitted, s.BodyHash)
 	default:
-		t.uncommitted[s.BodyHash] = slices.DeleteFunc(slices.Clone(list), func(other *submission) bool { return other == s })
+		s.sendReceipt(nil)
 	}
+}
+
+func (t *tracker) searchArchive(s *submission, pruned *protocol.HeaderProof) {
+	archived := t.client.searchArchive(s.ctx, &s.Subject, pruned)
+	t.postTask(func() {
+		if s.group != nil {
+			t.core.ReplaceResult(&s.Transfer, archived.Result, cmp.Or(archived.Final, pruned))
+			t.requestFlush()
+		}
+	})
 }
 
 func (t *tracker) finishSubmission(s *submission, err error) {
-	if s.receipt.Done {
-		return
+	group := s.group
+	lastIndex := len(group.submissions) - 1
+	last := group.submissions[lastIndex]
+	group.submissions[s.groupIndex], last.groupIndex = last, s.groupIndex
+	group.submissions[lastIndex], s.group = nil, nil
+	if group.submissions = group.submissions[:lastIndex]; lastIndex == 0 {
+		group.stopWaiting()
+		delete(t.groups, s.ctx.Done())
 	}
-	if !s.receipt.Status.IsProven() {
-		t.removeUncommitted(s)
+	t.pendingCount.Add(-1)
+	s.sendReceipt(err)
+}
+
+func (s *submission) sendReceipt(err error) {
+	latest := Receipt{Transfer: s.Signed, Status: s.Status, Reason: s.Reason, Done: s.group == nil, Err: err, Shard: s.Shard, Tokens: s.Tokens}
+	if final := s.Final; final != nil {
+		latest.Shard, latest.Height, latest.RootHeight = final.Header.Shard, final.Header.Height, final.Root.Header.Height
 	}
-	t.slots.Release(1)
-	s.receipt.Done, s.receipt.Err = true, err
-	s.onReceipt(s.receipt)
+	s.onReceipt(latest)
 }

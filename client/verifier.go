@@ -23,6 +23,7 @@ const (
 // verifier supplies the light client with the epoch transitions that a proof needs.
 type verifier struct {
 	light   *receipt.LightClient
+	clock   networkClock
 	onEpoch func(protocol.Epoch)
 	// downloadLock keeps all streams from fetching the same transition at the start of an epoch.
 	downloadLock chan struct{}
@@ -43,7 +44,11 @@ func (v *verifier) decodeHeader(ctx context.Context, node *endpoint, data []byte
 
 // verifyHeader checks that proof.Header is final. node, which sent the proof, must also show its epoch.
 func (v *verifier) verifyHeader(ctx context.Context, node *endpoint, proof *protocol.HeaderProof) error {
-	return v.verifyWith(ctx, node, proof, v.light.VerifyHeader)
+	err := v.verifyWith(ctx, node, proof, v.light.VerifyHeader)
+	if err == nil {
+		v.clock.observeBlock(proof.Root.Header.Timestamp)
+	}
+	return err
 }
 
 // verifyWith calls verify, a method of the light client, once that knows the epoch of proof.

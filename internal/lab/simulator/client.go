@@ -3,16 +3,19 @@ package simulator
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/lab/simulator/clientapi"
 	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
+	"github.com/salvora/salvora/internal/retry"
 	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/protocol"
 )
 
 const (
-	// retryInterval is the time after which a client repeats an unanswered request at a random node.
+	// retryInterval is the time after which a client repeats an unanswered read at a random node.
 	retryInterval = 1500 * time.Millisecond
 	// requestTimeout exceeds retryInterval, so that several nodes handle one request at a time.
 	requestTimeout = 10 * time.Second
@@ -38,16 +41,16 @@ func (s *submission) describeStatus() error {
 		s.row, s.payer.shard, s.payee.shard, s.Status, s.lastClaim.Reason)
 }
 
-// client sends each attempt to a random machine, attackers and lagging ones included, and accepts only
-// what it verifies from genesis (S10, S11).
+// client sends transfers through the product's retry.Tracker, and each read to a random machine, attackers
+// and lagging ones included. It accepts only what it verifies from genesis (S10, S11).
 type client struct {
 	simulation *simulation
 	index      int
 	history    *history
 	light      *receipt.LightClient
 	session    *receipt.Session
+	tracker    *retry.Tracker
 
-	settled       receipt.SettledPositions
 	writes        []*submission // Seen committed; append-only.
 	openReadCount int
 	// oldProofs holds the last accepted proof of each account, which attackers replay.
@@ -55,11 +58,29 @@ type client struct {
 }
 
 func newClient(s *simulation, history *history, index int) *client {
-	return &client{
+	c := &client{
 		simulation: s, history: history, index: index, session: receipt.NewSession(s.shardCount),
 		light:     receipt.NewLightClient(cryptotest.NewFastBLS(), receipt.NewGenesisCheckpoint(s.genesis.Genesis)),
 		oldProofs: map[*account]*receipt.BalanceProof{},
 	}
+	config := retry.Config{
+		ShardCount: s.shardCount, RootInterval: s.genesis.Genesis.Parameters.RootInterval, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
+		SendTransfers: c.sendTransfers, PollHeads: c.pollHeads, OnUpdate: c.recordUpdate,
+	}
+	for _, id := range s.random.Perm(len(s.machines)) {
+		config.Entries = append(config.Entries, retry.NodeID(id))
+	}
+	c.tracker = retry.NewTracker(config)
+	if index == 0 { // The other clients use only entry nodes, which must route their transfers.
+		c.repeatForever(clientapi.MembershipInterval, func() { clientapi.SetMembers(c.tracker, s.chain.GetLatest()) })
+	}
+	c.repeatForever(retry.FlushInterval, func() { c.tracker.Flush(s.world.Elapsed()) })
+	return c
+}
+
+func (c *client) repeatForever(interval time.Duration, callback func()) {
+	callback()
+	c.simulation.world.After(interval, func() { c.repeatForever(interval, callback) })
 }
 
 // attempt is one request to one validator process.
@@ -91,53 +112,70 @@ func (c *client) retryUntil(isDone func() bool, send func()) {
 	}
 }
 
-// sendRequest runs request on the query loop of a random machine, unless that machine is stopped.
-func (c *client) sendRequest(request func(attempt)) {
-	entry := drawElement(c.simulation.random, c.simulation.machines)
+// sendRequest runs request on the query loop of entry, unless that machine is stopped.
+func (c *client) sendRequest(entry *machine, request func(attempt)) {
 	node := attempt{entry.process, entry}
 	node.queryLoop.After(c.simulation.linkDelay, func() { request(node) })
 }
 
 func (c *client) submitTransfer(pending *submission) {
 	pending.after = c.session.GetTokens(c.session.GetOwner(pending.Payer))
-	c.retryUntil(pending.isDone, func() { c.sendTransfer(pending) })
+	c.sendTransfer(pending)
 }
 
+// sendTransfer follows pending to its end, even if it has had one before.
 func (c *client) sendTransfer(pending *submission) {
-	c.sendRequest(func(node attempt) {
-		stream := node.Query.OpenStream(query.StreamOptions{Timeout: requestTimeout, OnReport: func(report *query.Report) {
-			node.deliverAnswer(func() error { return c.verifyReport(node, pending, report) })
-		}})
-		stream.Add([]*protocol.Transfer{pending.transfer}, pending.after)
+	transfer := &retry.Transfer{Subject: pending.Subject, Signed: pending.transfer, Shard: c.session.GetOwner(pending.Payer), Owner: pending}
+	c.tracker.AddTransfer(transfer, c.simulation.world.Elapsed())
+}
+
+// sendTransfers makes one call for each transfer, since each has its own tokens.
+func (c *client) sendTransfers(id retry.NodeID, batch []*retry.Transfer) {
+	c.sendRequest(c.simulation.machines[id], func(node attempt) {
+		for index, transfer := range batch {
+			clientapi.SubmitBatch(node.Validator, batch[index:index+1], transfer.Owner.(*submission).after, func(final *protocol.HeaderProof, events []retry.Event) {
+				node.deliverAnswer(func() error {
+					if final != nil {
+						if err := c.verifyHeader(node, final); err != nil {
+							return err
+						}
+					}
+					return c.tracker.HandleReport(id, final, events, c.simulation.world.Elapsed())
+				})
+			})
+		}
 	})
 }
 
-func (c *client) verifyReport(node attempt, pending *submission, report *query.Report) error {
-	for _, head := range report.Heads {
-		if err := c.verifyHeader(node, head); err != nil {
-			return err
+// pollHeads gets the heads that the node has when the request arrives.
+func (c *client) pollHeads(id retry.NodeID, minHeight protocol.RootHeight) {
+	c.sendRequest(c.simulation.machines[id], func(node attempt) {
+		heads, err := node.Query.GetHeads()
+		if err != nil || heads[0].Root.Header.Height < minHeight {
+			return
 		}
-	}
-	for _, event := range report.Events {
-		if event.Proof == nil {
-			pending.lastClaim = event.Result
-			continue
-		}
-		if err := c.verifyHeader(node, report.Final); err != nil {
-			return err
-		}
-		result, err := event.Proof.Verify(report.Final, &pending.Subject)
-		if err != nil {
-			return err
-		}
-		c.acceptResult(pending, result, &report.Final.Header)
-	}
-	_, isUnsettled := receipt.FindUnsettled(pending.Tokens, c.settled.Get)
-	if pending.Status == receipt.StatusCommitted && !isUnsettled {
+		node.deliverAnswer(func() error {
+			for _, head := range heads {
+				if err := c.verifyHeader(node, head); err != nil {
+					return err
+				}
+			}
+			c.tracker.HandleHeads(id, heads, c.simulation.world.Elapsed())
+			return nil
+		})
+	})
+}
+
+func (c *client) recordUpdate(transfer *retry.Transfer) {
+	switch pending := transfer.Owner.(*submission); {
+	case !transfer.Status.IsProven():
+		pending.lastClaim = transfer.Result
+	case transfer.Status != receipt.StatusSettled:
+		c.acceptResult(pending, transfer.Result, &transfer.Final.Header)
+	case pending.Status == receipt.StatusCommitted:
 		pending.Status, pending.settledHeight = receipt.StatusSettled, c.simulation.chain.GetLatest().Height
 		c.history.recordStatus(pending, pending.Status, pending.provingHeader)
 	}
-	return nil
 }
 
 // acceptResult keeps a transfer's first proven result, and reads back a committed one at once.
@@ -183,7 +221,7 @@ func (c *client) readBalance(holder *account) {
 		})
 	}
 	c.openReadCount++
-	c.retryUntil(func() bool { return isDone }, func() { c.sendRequest(request) })
+	c.retryUntil(func() bool { return isDone }, func() { c.sendRequest(drawElement(c.simulation.random, c.simulation.machines), request) })
 }
 
 // verifyHeader follows the node's epoch transitions up to the proof, and verifies the proof.
@@ -200,6 +238,5 @@ func (c *client) verifyHeader(node attempt, proof *protocol.HeaderProof) error {
 	}
 	header := &proof.Header
 	c.simulation.recordViolation(c.simulation.chain.CheckFinal(header))
-	c.settled.AddProof(proof)
 	return nil
 }

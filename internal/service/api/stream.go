@@ -110,7 +110,7 @@ func (s *service) receiveBatches(ctx context.Context, receive requestSource, que
 			return err
 		}
 		if follower == nil {
-			if follower, err = s.openFollower(ctx, queue, request.GetEndAtCommit()); err != nil {
+			if follower, err = s.openFollower(ctx, queue, request); err != nil {
 				return err
 			}
 		}
@@ -124,8 +124,8 @@ func (s *service) receiveBatches(ctx context.Context, receive requestSource, que
 	}
 }
 
-func (s *service) openFollower(ctx context.Context, queue *reportQueue, endAtCommit bool) (*query.Stream, error) {
-	options := query.StreamOptions{Client: getClient(ctx), Timeout: query.MaxTimeout, EndAtCommit: endAtCommit}
+func (s *service) openFollower(ctx context.Context, queue *reportQueue, first *salvorav1.SubmitStreamRequest) (*query.Stream, error) {
+	options := query.StreamOptions{Client: getClient(ctx), Timeout: query.MaxTimeout, EndAtCommit: first.GetEndAtCommit(), ReportPending: first.GetReportPending()}
 	options.OnReport = func(report *query.Report) {
 		s.refusals.chargeReport(options.Client, report)
 		if ctx.Err() == nil {

@@ -4,56 +4,52 @@ import (
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/command/bench"
 	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/lab/simulator/clientapi"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/parallel"
-	"github.com/salvora/salvora/internal/service/query"
+	"github.com/salvora/salvora/internal/retry"
 	"github.com/salvora/salvora/protocol"
 )
 
-const (
-	signingBatchSize = 512
-	// minEntryMbps excludes slow validators as entry nodes, as package client does by their response times.
-	minEntryMbps = 50
-	// retryDelay is the time after which a client resends a transfer that was refused.
-	retryDelay = 250 * time.Millisecond
-	// silenceTimeout is the time after which a client leaves a dead or silent entry node.
-	silenceTimeout = 500 * time.Millisecond
-	sendInterval   = 20 * time.Millisecond
-)
+const signingBatchSize = 512
 
-// payment is one open transfer of the load.
-type payment struct {
-	row                 int
-	entry               *machine
-	sendTime, retryTime time.Duration
-}
-
-// generator sends an open-loop load between the steps of the network. It has no network delay, and
-// trusts the answers of entry nodes.
+// generator sends an open-loop load through the client's retry.Tracker, between the steps of the network.
+// Like the load generator of a cluster, it has no network delay. It checks no certificate and no Merkle path.
 type generator struct {
 	network   *network
-	random    *rand.Rand
+	tracker   *retry.Tracker
 	startTime time.Duration
 	schedule  bench.Schedule
 	transfers []*protocol.Transfer // By row.
 	outcomes  []bench.Outcome      // By row.
 	sentCount int
-	open      []*payment
-	byHash    map[protocol.Hash]*payment
-	busyCount int
+	// transmissionCount includes hedges, retries and copies for untested members.
+	transmissionCount, refusalCount int
 }
 
 func newGenerator(ctx context.Context, n *network, genesis *protocol.Genesis, schedule bench.Schedule) (*generator, error) {
 	g := &generator{
-		network: n, random: rand.New(rand.NewPCG(n.options.Seed, 0)), startTime: n.elapsed, schedule: schedule, byHash: map[protocol.Hash]*payment{},
+		network: n, startTime: n.elapsed, schedule: schedule,
 		transfers: make([]*protocol.Transfer, len(schedule)), outcomes: make([]bench.Outcome, len(schedule)),
 	}
+	config := retry.Config{
+		ShardCount: genesis.Parameters.ShardCount, RootInterval: genesis.Parameters.RootInterval,
+		Random: rand.New(rand.NewPCG(n.options.Seed, 0)), OnUpdate: g.recordUpdate,
+		SendTransfers: func(node retry.NodeID, batch []*retry.Transfer) {
+			g.transmissionCount += len(batch)
+			n.machines[node].api.submitBatch(batch)
+		},
+		PollHeads: func(node retry.NodeID, minHeight protocol.RootHeight) { n.machines[node].api.pollHeads(minHeight) },
+	}
+	for _, id := range config.Random.Perm(len(n.machines)) {
+		config.Entries = append(config.Entries, retry.NodeID(id))
+	}
+	g.tracker = retry.NewTracker(config)
 	addresses := make([]protocol.Address, genesis.DevelopmentAccountCount)
 	if err := protocol.DeriveDevelopmentAddresses(ctx, len(addresses), func(index int, address protocol.Address) { addresses[index] = address }); err != nil {
 		return nil, err
@@ -76,74 +72,41 @@ func newGenerator(ctx context.Context, n *network, genesis *protocol.Genesis, sc
 	})
 }
 
-func (g *generator) isDone() bool { return g.sentCount == len(g.schedule) && len(g.byHash) == 0 }
+func (g *generator) isDone() bool {
+	return g.sentCount == len(g.schedule) && g.tracker.CountOpen() == 0
+}
 
 func (g *generator) runStep() {
-	n := g.network
-	for _, m := range n.machines {
-		for _, report := range m.reports {
-			for index := range report.Events {
-				g.applyEvent(&report.Events[index])
-			}
+	now := g.network.elapsed - g.startTime
+	for id, m := range g.network.machines {
+		answers := m.api.answers
+		m.api.answers = nil
+		for _, applyAnswer := range answers {
+			applyAnswer(g.tracker, retry.NodeID(id), now)
 		}
-		m.reports = nil
 	}
-	if n.elapsed%sendInterval != 0 {
+	if now%clientapi.MembershipInterval == 0 {
+		clientapi.SetMembers(g.tracker, g.network.getNewestRoot().State)
+	}
+	if now%retry.FlushInterval != 0 {
 		return
 	}
-	for ; g.sentCount < len(g.schedule) && g.startTime+g.schedule[g.sentCount].Offset <= n.elapsed; g.sentCount++ {
-		p := &payment{row: g.sentCount, retryTime: n.elapsed}
-		g.open, g.byHash[g.transfers[p.row].BodyHash()] = append(g.open, p), p
+	for ; g.sentCount < len(g.schedule) && g.schedule[g.sentCount].Offset <= now; g.sentCount++ {
+		row, signed := g.sentCount, g.transfers[g.sentCount]
+		g.tracker.AddTransfer(&retry.Transfer{Subject: receipt.NewSubject(signed), Signed: signed, Shard: g.outcomes[row].PayerShard, Owner: row}, now)
 	}
-	root := n.getNewestRoot().State
-	batches := make([][]*payment, len(root.Shards))
-	g.open = slices.DeleteFunc(g.open, func(p *payment) bool {
-		outcome := &g.outcomes[p.row]
-		if outcome.Status > receipt.StatusCommitted {
-			return true
-		}
-		if p.retryTime > 0 && p.retryTime <= n.elapsed || !p.entry.isReachable() && n.elapsed >= p.sendTime+silenceTimeout {
-			batches[outcome.PayerShard] = append(batches[outcome.PayerShard], p)
-		}
-		return false
-	})
-	for shard, payments := range batches {
-		for batch := range slices.Chunk(payments, query.MaxBatchTransfers) {
-			g.sendBatch(root.Shards[shard].Term.Committee.Members, batch)
-		}
-	}
+	g.tracker.Flush(now)
 }
 
-func (g *generator) sendBatch(members []protocol.ValidatorID, batch []*payment) {
-	var entry *machine
-	for _, index := range g.random.Perm(len(members)) {
-		if entry = g.network.machines[members[index]]; entry.isReachable() && !entry.isAttacker && (entry.uplink.mbps == 0 || entry.uplink.mbps >= minEntryMbps) {
-			break
-		}
-	}
-	transfers := make([]*protocol.Transfer, len(batch))
-	for index, p := range batch {
-		transfers[index], p.entry, p.sendTime, p.retryTime = g.transfers[p.row], entry, g.network.elapsed, 0
-	}
-	entry.submitTransfers(transfers)
-}
-
-func (g *generator) applyEvent(event *query.Event) {
-	p, now := g.byHash[event.BodyHash], g.network.elapsed
-	if p == nil {
+func (g *generator) recordUpdate(transfer *retry.Transfer) {
+	if !transfer.Status.IsProven() {
+		g.refusalCount++
 		return
 	}
-	outcome, latency := &g.outcomes[p.row], now-g.startTime-g.schedule[p.row].Offset
-	switch {
-	case event.Status == receipt.StatusBusy || event.Status == receipt.StatusUnknown:
-		p.retryTime = now + retryDelay
-		g.busyCount++
-	case event.Status.IsProven():
-		if !outcome.Status.IsProven() {
-			outcome.CommitLatency = latency
-		}
-		if outcome.Status, outcome.EndLatency = event.Status, latency; event.Status != receipt.StatusCommitted {
-			delete(g.byHash, event.BodyHash)
-		}
+	row := transfer.Owner.(int)
+	outcome, latency := &g.outcomes[row], g.network.elapsed-g.startTime-g.schedule[row].Offset
+	if !outcome.Status.IsProven() {
+		outcome.CommitLatency = latency
 	}
+	outcome.Status, outcome.EndLatency = transfer.Status, latency
 }

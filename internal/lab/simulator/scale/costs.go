@@ -28,7 +28,8 @@ const (
 	blockCost               = 500 * time.Microsecond
 	debitCost               = 8 * time.Microsecond
 	creditCost              = 3 * time.Microsecond
-	// entryCost is what a transfer of a client's stream costs outside the cores: TLS, HTTP and protobuf.
+	// callCost and entryCost are what a call, and each of its transfers, cost outside the cores: HTTP and protobuf.
+	callCost  = 150 * time.Microsecond
 	entryCost = 20 * time.Microsecond
 )
 

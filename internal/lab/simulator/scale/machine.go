@@ -14,7 +14,6 @@ import (
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/internal/service/probe"
-	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/internal/service/validator"
 	"github.com/salvora/salvora/internal/service/validator/validatortest"
 	"github.com/salvora/salvora/protocol"
@@ -58,10 +57,7 @@ type machine struct {
 	refusal          error // The first error of a message handler.
 
 	isAttacker, isSilent bool
-
-	queryLoop host.Host
-	stream    *query.Stream
-	reports   []*query.Report // That the generator has not read.
+	api                  apiServer
 
 	isMeasuring, isRootMember bool
 	total                     usage // At the last recordUsage.
@@ -108,30 +104,11 @@ func (m *machine) startValidator(inputs *sharedInputs) error {
 	newLoop := func() host.Host { return timedEngine{wrapLoop(newTimedLoop(m)), m.processor, inputs.cache} }
 	config.RootLoop, config.ShardLoop, config.QueryLoop = newLoop(), newLoop(), newLoop()
 	cores, err := validator.New(config)
-	if err == nil {
-		m.queryLoop, m.stream = config.QueryLoop, cores.Query.OpenStream(query.StreamOptions{Timeout: query.MaxTimeout, OnReport: m.sendReport})
-	}
+	m.api = apiServer{machine: m, loop: config.QueryLoop, cores: cores}
 	return err
 }
 
 func (m *machine) isReachable() bool { return m.node.IsRunning() && !m.isSilent }
-
-func (m *machine) submitTransfers(transfers []*protocol.Transfer) {
-	if m.isReachable() {
-		m.queryLoop.Post(func() {
-			m.processor.addWork(receiveCost + entryCost*time.Duration(len(transfers)))
-			m.stream.Add(transfers, nil)
-		})
-	}
-}
-
-func (m *machine) sendReport(report *query.Report) {
-	m.processor.runAfterWork(sendCost, func() {
-		if m.isReachable() {
-			m.reports = append(m.reports, report)
-		}
-	})
-}
 
 func (m *machine) receivePacket(packet hosttest.Packet) {
 	if m.isReachable() {
@@ -160,6 +137,7 @@ func (m *machine) sendPacket(packet hosttest.Packet, roundTrip time.Duration, on
 
 func (m *machine) observeRoot(update *rootchain.Update) {
 	m.root = update
+	m.api.answerPolls()
 	if isMember := update.State.Assignment.Root.HasMember(m.id); isMember != m.isRootMember {
 		m.recordUsage()
 		m.isRootMember = isMember

@@ -1,0 +1,109 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/merkle"
+	"github.com/salvora/salvora/internal/retry"
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// maxBatchBytes keeps a request within the API's limits of 128 KiB and 1,024 transfers.
+	maxBatchBytes = 96 << 10
+	// batchTimeout outlasts the time for which a node follows a transfer.
+	batchTimeout = 40 * time.Second
+)
+
+// runBatch passes the answers of one SubmitBatch call to the tracker.
+func (t *tracker) runBatch(node *endpoint, request *salvorav1.SubmitStreamRequest) {
+	if err := t.receiveReports(node, request); err != nil {
+		t.client.directory.penalize(node, conditionFailed, time.Now())
+		t.postTask(func() { t.core.HandleFailure(node.id, node.describeError(err), t.getElapsed()) })
+	}
+}
+
+// receiveReports verifies headers and outcome paths on the caller's goroutine.
+func (t *tracker) receiveReports(node *endpoint, request *salvorav1.SubmitStreamRequest) error {
+	ctx, cancel := context.WithTimeout(t.ctx, batchTimeout)
+	defer cancel()
+	call, err := node.getService().SubmitBatch(ctx, request)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		cancel() // Close would otherwise wait for the node.
+		_ = call.Close()
+	}()
+	for call.Receive() {
+		var final *protocol.HeaderProof
+		var paths *merkle.SequenceVerifier
+		if data := call.Msg().GetHeaderProof(); len(data) > 0 {
+			if final, err = t.client.verifier.decodeHeader(ctx, node, data); err != nil {
+				return err
+			}
+			paths = &merkle.SequenceVerifier{Root: final.Header.OutcomeRoot}
+		}
+		events := make([]retry.Event, len(call.Msg().GetEvents()))
+		for index, claim := range call.Msg().GetEvents() {
+			if events[index], err = decodeEvent(claim, paths); err != nil {
+				return err
+			}
+		}
+		t.postTask(func() {
+			if t.core.HandleReport(node.id, final, events, t.getElapsed()) != nil {
+				t.client.directory.penalize(node, conditionFailed, time.Now())
+			}
+		})
+	}
+	return call.Err()
+}
+
+// buildRequest takes the longest prefix of queued that fits in a message and has the same tokens.
+func buildRequest(queued []*submission) *salvorav1.SubmitStreamRequest {
+	request, size := &salvorav1.SubmitStreamRequest{After: queued[0].after, EndAtCommit: true, ReportPending: true}, 0
+	for _, s := range queued {
+		size += len(s.encoding)
+		if size > maxBatchBytes || !slices.Equal(s.after, request.GetAfter()) {
+			break
+		}
+		request.Transfers = append(request.Transfers, s.encoding)
+	}
+	return request
+}
+
+// decodeEvent verifies an outcome path with paths, which is nil if the message has no header proof.
+func decodeEvent(claim *salvorav1.TransferEvent, paths *merkle.SequenceVerifier) (event retry.Event, err error) {
+	bodyHash := claim.GetBodyHash()
+	switch {
+	case claim.GetStatus() < salvorav1.Status_STATUS_COMMITTED:
+		event.Status, event.Reason, event.BusyReason = Status(claim.GetStatus()), claim.GetReason(), claim.GetBusyReason()
+		event.RetryAfter = time.Duration(claim.GetRetryAfterMs()) * time.Millisecond
+	case paths == nil:
+		return event, fmt.Errorf("%w: %s without a header proof", protocol.ErrInvalidProof, claim.GetStatus())
+	default:
+		event.Proof = new(receipt.TransferProof)
+		if err := codec.Decode(claim.GetTransferProof(), event.Proof); err != nil {
+			return event, err
+		}
+	}
+	if proof := event.Proof; proof != nil && proof.State == nil {
+		if err := paths.VerifyPath(proof.Path, proof.Outcome.Hash()); err != nil {
+			return event, fmt.Errorf("%w of outcome %s: %w", protocol.ErrInvalidProof, proof.Outcome.Key, err)
+		}
+		if event.IsPathVerified = true; len(bodyHash) == 0 {
+			bodyHash = proof.Outcome.BodyHash[:]
+		}
+	}
+	if len(bodyHash) != len(event.BodyHash) {
+		return event, fmt.Errorf("event's body hash has %d bytes, expected %d", len(bodyHash), len(event.BodyHash))
+	}
+	event.BodyHash = protocol.Hash(bodyHash)
+	return event, nil
+}

@@ -1,0 +1,73 @@
+package client
+
+import (
+	"net"
+	"net/http"
+	"sync"
+	"time"
+)
+
+const (
+	// connectionTimeout bounds a dial, a TLS handshake, and the silence before and after a ping.
+	connectionTimeout = 5 * time.Second
+	// idleTimeout closes a connection that is not used.
+	idleTimeout = 30 * time.Second
+	// maxHostConnections bounds the concurrent HTTP/1.1 calls to one node.
+	maxHostConnections = 256
+)
+
+// transport prefers HTTP/2, which carries all calls to a node on one connection. TLS negotiates the
+// version. Without TLS nothing does, so a host that answers only HTTP/1.1, such as a reverse proxy, is remembered for
+// idleTimeout.
+type transport struct {
+	negotiated, unencryptedHTTP2 *http.Transport
+	http1Hosts                   sync.Map // To the time.Time of the fallback.
+}
+
+func newHTTPClient() *http.Client {
+	negotiated := &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		DialContext:         (&net.Dialer{Timeout: connectionTimeout, KeepAlive: connectionTimeout}).DialContext,
+		ForceAttemptHTTP2:   true,
+		TLSHandshakeTimeout: connectionTimeout,
+		IdleConnTimeout:     idleTimeout,
+		MaxConnsPerHost:     maxHostConnections,
+		MaxIdleConnsPerHost: maxHostConnections,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout},
+	}
+	unencrypted := negotiated.Clone()
+	unencrypted.Protocols = new(http.Protocols)
+	unencrypted.Protocols.SetUnencryptedHTTP2(true)
+	return &http.Client{
+		// A node must not be able to send the client to another host.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		Transport:     &transport{negotiated: negotiated, unencryptedHTTP2: unencrypted},
+	}
+}
+
+// RoundTrip implements http.RoundTripper. It may send request twice, which every call of the API allows.
+func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
+	fallbackTime, needsHTTP1 := t.http1Hosts.Load(request.URL.Host)
+	needsHTTP1 = needsHTTP1 && time.Since(fallbackTime.(time.Time)) < idleTimeout
+	if proxy, err := t.negotiated.Proxy(request); needsHTTP1 || request.URL.Scheme != "http" || proxy != nil || err != nil {
+		return t.negotiated.RoundTrip(request)
+	}
+	response, err := t.unencryptedHTTP2.RoundTrip(request)
+	if err == nil || request.Context().Err() != nil || request.GetBody == nil {
+		return response, err
+	}
+	repeated := request.Clone(request.Context())
+	if repeated.Body, err = request.GetBody(); err != nil {
+		return nil, err
+	}
+	if response, err = t.negotiated.RoundTrip(repeated); err == nil {
+		t.http1Hosts.Store(request.URL.Host, time.Now())
+	}
+	return response, err
+}
+
+// CloseIdleConnections serves http.Client.CloseIdleConnections.
+func (t *transport) CloseIdleConnections() {
+	t.negotiated.CloseIdleConnections()
+	t.unencryptedHTTP2.CloseIdleConnections()
+}

@@ -1,0 +1,158 @@
+package retry
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// The window is fully open until a committee refuses transfers, so a stall does not slow the drain after it (L6).
+	minWindow, maxWindow = 1 << 10, 1 << 15
+	// windowGrowth is added for each proof, and 1 is subtracted for each refusal. It is therefore also the
+	// ratio of refusals to proofs in a lasting overload.
+	windowGrowth = 0.5
+	// maxTimeoutDoublings bounds how often the timeouts of one transfer double.
+	maxTimeoutDoublings = 3
+
+	// The following times count hedge delays.
+
+	// commitTimeout is the wait for a proof when no later transfer has one either.
+	commitTimeout = 3
+	// backlogAge is the age from which a transfer yields to newer ones. In one FIFO queue, every
+	// transfer of an overload would wait for its whole validity, and new ones for long after its end.
+	backlogAge = 4
+)
+
+// flow is the transfers that share a queue and a window: those of one shard, or of one payer that is over its share.
+type flow struct {
+	payer           protocol.Address
+	hedgeDelay      time.Duration
+	recent, backlog queue // Each in order of submission.
+	window          float64
+	inFlightCount   int
+
+	attempts []*attempt // In order of sending.
+	// provedSendTime is the latest send time of an attempt that got a proof.
+	provedSendTime, hedgeTime, refusalTime time.Duration
+}
+
+// attempt is one batch at one node.
+type attempt struct {
+	flow      *flow
+	node      *node
+	transfers []*Transfer // Includes those that have left the attempt.
+	openCount int
+	// timeout is the hedge delay, doubled for each earlier timeout of the first transfer.
+	timeout                 time.Duration
+	sendTime, overtakenTime time.Duration
+	isAcknowledged          bool
+	isOvertaken             bool
+}
+
+func newFlow(hedgeDelay time.Duration) *flow {
+	return &flow{hedgeDelay: hedgeDelay, window: maxWindow, provedSendTime: never, hedgeTime: never}
+}
+
+func (f *flow) countQueued() int { return len(f.recent) + len(f.backlog) }
+
+// shrinkWindow keeps room for twice the present load, so that a false refusal delays no transfer.
+func (f *flow) shrinkWindow(inFlightCount int, now time.Duration) {
+	f.refusalTime = now
+	f.window = max(min(f.window, float64(2*inFlightCount))-1, minWindow)
+}
+
+func (f *flow) startAttempt(target *node, transfers []*Transfer, now time.Duration) {
+	a := &attempt{
+		flow: f, node: target, transfers: transfers, openCount: len(transfers), sendTime: now,
+		timeout: f.hedgeDelay << min(transfers[0].timeoutCount, maxTimeoutDoublings),
+	}
+	for _, transfer := range transfers {
+		transfer.attempt, transfer.lastNode = a, target
+	}
+	f.attempts, f.inFlightCount = append(f.attempts, a), f.inFlightCount+len(transfers)
+	target.sendTime, target.inFlightCount = now, target.inFlightCount+len(transfers)
+}
+
+// iterateTransfers yields the transfers in flight at target.
+func (f *flow) iterateTransfers(target *node) iter.Seq[*Transfer] {
+	return func(yield func(*Transfer) bool) {
+		for _, a := range f.attempts {
+			for index := 0; a.node == target && index < len(a.transfers); index++ {
+				if a.transfers[index].attempt == a && !yield(a.transfers[index]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// takeOverdue ends the attempts that make no progress, and returns their transfers. The first node's
+// proofs still count. An attempt is overdue if
+//   - the node has not acknowledged it, or has been silent since a later one, for a hedge delay;
+//   - a later attempt got a proof a hedge delay ago. A fair queue also reorders, so each call ends only one; or
+//   - it is older than commitTimeout. The committee is then probably stalled, so one ends in each hedge delay.
+func (f *flow) takeOverdue(now time.Duration) (overdue []*Transfer) {
+	f.attempts = slices.DeleteFunc(f.attempts, func(a *attempt) bool {
+		if a.openCount > 0 && a.checkOverdue(now) {
+			for _, transfer := range a.transfers {
+				if transfer.attempt == a {
+					transfer.leaveAttempt()
+					transfer.timeoutCount++
+					overdue = append(overdue, transfer)
+				}
+			}
+		}
+		return a.openCount == 0
+	})
+	return overdue
+}
+
+func (a *attempt) checkOverdue(now time.Duration) bool {
+	f, target := a.flow, a.node
+	if !a.isOvertaken && a.sendTime <= f.provedSendTime {
+		a.isOvertaken, a.overtakenTime = true, now
+	}
+	switch {
+	case a.sendTime < target.silenceTime:
+	case !a.isAcknowledged && now-max(a.sendTime, target.acknowledgmentTime) >= a.timeout:
+		if target.reportTime <= a.sendTime {
+			target.silenceTime = now
+		}
+	case a.isOvertaken && now-a.overtakenTime >= a.timeout && now > f.hedgeTime:
+		f.hedgeTime = now
+	case now-a.sendTime >= (commitTimeout-1)*f.hedgeDelay+a.timeout && now-f.hedgeTime >= f.hedgeDelay:
+		if f.hedgeTime = now; now-target.proofTime < f.hedgeDelay {
+			return true // The node works, and the committee's queue is long.
+		}
+	default:
+		return false
+	}
+	target.markSuspect(now)
+	return true
+}
+
+func (a *attempt) recordAnswer(now time.Duration) {
+	if !a.isAcknowledged {
+		a.isAcknowledged, a.node.acknowledgmentTime = true, now
+	}
+}
+
+func (a *attempt) recordProof(now time.Duration) {
+	a.recordAnswer(now)
+	f := a.flow
+	f.window = min(f.window+windowGrowth, maxWindow)
+	// A transfer that had already committed gets its proof at once, which says nothing about recent attempts.
+	f.provedSendTime = max(f.provedSendTime, min(a.sendTime, now-commitTimeout*f.hedgeDelay/2))
+}
+
+func (t *Transfer) leaveAttempt() {
+	if a := t.attempt; a != nil {
+		t.attempt = nil
+		a.openCount--
+		a.flow.inFlightCount--
+		a.node.inFlightCount--
+	}
+}

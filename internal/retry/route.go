@@ -1,0 +1,138 @@
+package retry
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	// minRouteWidth is the fewest active members, so that one's failure shows in a comparison with the others.
+	minRouteWidth = 3
+	// transfersPerMember in flight add one active member. That is about 300 transfers/s, or 6 kB in
+	// each round trip of 100 ms, which a lossy TCP connection carries (L9).
+	transfersPerMember = 256
+	// avoidanceCost is added to the transfers in flight at a member that is avoided. It is finite, so that
+	// a stalled or overloaded committee does not move its whole load to the last unsuspected member.
+	avoidanceCost = 4 * transfersPerMember
+)
+
+// Member is a directly reachable member of a committee.
+type Member struct {
+	Node      NodeID
+	Capacity  uint64 // From the root state, in any unit.
+	IsLeaving bool
+}
+
+// route chooses the nodes for one shard. A member becomes active by accepting a copy of a transfer, so no
+// payment waits for an untested one. An active member stays until it is suspected, leaves or lags.
+type route struct {
+	nodes      *nodeTable
+	random     *rand.Rand
+	hedgeDelay time.Duration
+
+	candidates     []*node        // The faster half. Capacity can be faked, so it does not rank them (L2).
+	isRetained     map[*node]bool // Includes slightly slower members, so that noise replaces none.
+	active, trials []*node
+}
+
+func (r *route) setMembers(members []Member) {
+	members = slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return m.IsLeaving })
+	slices.SortStableFunc(members, func(a, b Member) int { return cmp.Compare(b.Capacity, a.Capacity) })
+	r.candidates, r.isRetained = nil, make(map[*node]bool)
+	for _, member := range members {
+		n, median := r.nodes.getNode(member.Node), members[min(max(len(members)/2, minRouteWidth), len(members))-1].Capacity
+		if r.isRetained[n] = member.Capacity >= median/2; member.Capacity >= median {
+			r.candidates = append(r.candidates, n)
+		}
+	}
+}
+
+func (r *route) isAvoided(member *node, now time.Duration) bool {
+	return member.isSuspect(now) || !r.isRetained[member]
+}
+
+// updateActive returns the members that need a copy of a transfer, for a load of transferCount.
+func (r *route) updateActive(transferCount int, now time.Duration) (newTrials []*node) {
+	r.suspectLagging(now)
+	r.trials = slices.DeleteFunc(r.trials, func(member *node) bool {
+		if member.hasAccepted {
+			r.active = append(r.active, member)
+		} else if now-member.sendTime > 2*r.hedgeDelay {
+			member.markSuspect(now)
+		}
+		return member.hasAccepted || member.isSuspect(now)
+	})
+	width := minRouteWidth + transferCount/transfersPerMember
+	missingCount, surplusCount := width-len(r.trials), len(r.active)-width
+	r.active = slices.DeleteFunc(r.active, func(member *node) bool {
+		if !r.isAvoided(member, now) {
+			missingCount--
+			return false
+		}
+		surplusCount-- // One that still answers stays until it is replaced.
+		return surplusCount >= 0 || now-member.reportTime > r.hedgeDelay
+	})
+	if missingCount <= 0 || len(r.candidates) == 0 {
+		return nil
+	}
+	for _, index := range r.random.Perm(len(r.candidates)) {
+		member := r.candidates[index]
+		if len(newTrials) < missingCount && !member.isSuspect(now) && !slices.Contains(r.active, member) && !slices.Contains(r.trials, member) {
+			member.hasAccepted, member.sendTime = false, now
+			r.trials, newTrials = append(r.trials, member), append(newTrials, member)
+		}
+	}
+	return newTrials
+}
+
+// suspectLagging compares the members that have proved a transfer recently.
+func (r *route) suspectLagging(now time.Duration) {
+	minLag := -never
+	for _, member := range r.active {
+		if now-member.proofTime < r.hedgeDelay {
+			minLag = min(minLag, member.lag)
+		}
+	}
+	for _, member := range r.active {
+		if now-member.proofTime < r.hedgeDelay && member.lag > minLag+r.hedgeDelay/4 {
+			member.markSuspect(now)
+		}
+	}
+}
+
+// selectNode returns the least loaded active member, and avoids previous, which may be nil.
+func (r *route) selectNode(previous *node, now time.Duration) *node {
+	members := r.active
+	if len(members) == 0 {
+		// While no node is tested, a member is a better guess than an entry node, which would get the load of all shards.
+		if entry := r.nodes.selectEntry(previous); previous != nil || entry.hasAccepted && entry.inFlightCount < transfersPerMember || len(r.trials) == 0 {
+			return entry
+		}
+		members = r.trials
+	}
+	computeCost := func(member *node) int {
+		cost := member.inFlightCount
+		if r.isAvoided(member, now) || now-member.refusalTime < r.hedgeDelay/2 {
+			cost += avoidanceCost
+		}
+		if member == previous {
+			cost += 2 * avoidanceCost
+		}
+		return cost
+	}
+	return slices.MinFunc(members, func(a, b *node) int {
+		return cmp.Or(computeCost(a)-computeCost(b), cmp.Compare(a.sendTime, b.sendTime))
+	})
+}
+
+// drawActive returns a random active member, or nil if that is excluded or suspected.
+func (r *route) drawActive(excluded *node, now time.Duration) *node {
+	if len(r.active) > 0 {
+		if member := r.active[r.random.IntN(len(r.active))]; member != excluded && !member.isSuspect(now) {
+			return member
+		}
+	}
+	return nil
+}

@@ -1,0 +1,148 @@
+package retry
+
+import (
+	"slices"
+	"time"
+
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// maxBatchPayments keeps a batch within TCP's initial window of 14 kB (L9).
+	maxBatchPayments = 64
+	// entryAttemptPeriod makes every third attempt of a transfer eligible for an entry node, so that the
+	// supposed members cannot block it even together.
+	entryAttemptPeriod = 3
+)
+
+// shard sends the transfers of one shard's payers.
+type shard struct {
+	config     *Config
+	route      route
+	flows      []*flow // The first is shared by all payers without a flow of their own.
+	payerFlows map[protocol.Address]*flow
+	expired    expiredSet
+	entryTime  time.Duration // Of the latest attempt by entryAttemptPeriod.
+}
+
+func newShard(config *Config, nodes *nodeTable, hedgeDelay time.Duration) *shard {
+	return &shard{
+		config: config, route: route{nodes: nodes, random: config.Random, hedgeDelay: hedgeDelay},
+		flows: []*flow{newFlow(hedgeDelay)}, payerFlows: make(map[protocol.Address]*flow),
+		expired: expiredSet{lookUp: config.LookUpExpired, dueTime: never}, entryTime: never,
+	}
+}
+
+func (s *shard) getFlow(transfer *Transfer) *flow {
+	if own := s.payerFlows[transfer.Payer]; own != nil {
+		return own
+	}
+	return s.flows[0]
+}
+
+func (s *shard) queueTransfer(transfer *Transfer) {
+	if transfer.needsOutcome() && !s.expired.addIfExpired(transfer) {
+		s.getFlow(transfer).recent.pushTransfer(transfer.sequence, transfer)
+	}
+}
+
+// recordRefusal takes any unproven status that ends the attempt of transfer.
+func (s *shard) recordRefusal(transfer *Transfer, event *Event, now time.Duration) {
+	source := transfer.attempt.node
+	switch event.BusyReason {
+	case salvorav1.BusyReason_BUSY_REASON_PAYER_OVER_SHARE:
+		if s.payerFlows[transfer.Payer] == nil {
+			own := newFlow(s.route.hedgeDelay)
+			own.payer, own.window = transfer.Payer, float64(max(transfer.attempt.flow.inFlightCount, minWindow))
+			s.payerFlows[transfer.Payer], s.flows = own, append(s.flows, own)
+		}
+		fallthrough
+	case salvorav1.BusyReason_BUSY_REASON_COMMITTEE_OVERLOADED:
+		s.getFlow(transfer).shrinkWindow(transfer.attempt.flow.inFlightCount, now)
+	}
+	if source.refusalTime = now; now-source.proofTime > suspicionDuration {
+		source.markSuspect(now)
+	}
+}
+
+// flushTransfers reports whether a transfer is overdue or has to wait.
+func (s *shard) flushTransfers(now time.Duration) (isBacklogged bool) {
+	load := 0
+	for _, f := range s.flows {
+		for _, transfer := range f.takeOverdue(now) {
+			isBacklogged = true
+			s.queueTransfer(transfer)
+		}
+		for len(f.recent) > 0 && now-f.recent[0].transfer.startTime > backlogAge*f.hedgeDelay {
+			transfer := f.recent.popTransfer()
+			f.backlog.pushTransfer(transfer.sequence, transfer)
+		}
+		for len(f.backlog) > 0 && (!f.backlog[0].transfer.needsOutcome() || s.expired.addIfExpired(f.backlog[0].transfer)) {
+			f.backlog.popTransfer()
+		}
+		load += f.inFlightCount + f.countQueued()
+	}
+	for _, transfer := range s.expired.takeUndecidable(now) {
+		s.queueTransfer(transfer)
+	}
+	for _, f := range s.flows {
+		s.sendQueued(f, load, now)
+		isBacklogged = isBacklogged || f.countQueued() > 0
+	}
+	s.flows = slices.DeleteFunc(s.flows, func(f *flow) bool {
+		isIdle := f != s.flows[0] && f.inFlightCount+f.countQueued() == 0 && now-f.refusalTime > maxRetryDelay
+		if isIdle {
+			delete(s.payerFlows, f.payer)
+		}
+		return isIdle
+	})
+	return isBacklogged
+}
+
+func (s *shard) sendQueued(f *flow, load int, now time.Duration) {
+	for batchIndex := 0; ; batchIndex++ {
+		batch := s.takeBatch(f)
+		if len(batch) == 0 {
+			return
+		}
+		var trials []*node
+		if batchIndex == 0 {
+			trials = s.route.updateActive(load, now)
+		}
+		first, target := batch[0], s.route.selectNode(batch[0].lastNode, now)
+		for _, member := range trials {
+			if member != target {
+				s.config.SendTransfers(member.id, batch[:1])
+			}
+		}
+		// An entry node may be a weak machine, so it gets one transfer in each Flush.
+		if (first.refusalCount+first.timeoutCount+1)%entryAttemptPeriod == 0 && now > s.entryTime {
+			s.sendBatch(f, s.route.nodes.selectEntry(first.lastNode), batch[:1], now)
+			s.entryTime, batch = now, batch[1:]
+		}
+		if len(batch) > 0 {
+			s.sendBatch(f, target, batch, now)
+		}
+	}
+}
+
+func (s *shard) sendBatch(f *flow, target *node, batch []*Transfer, now time.Duration) {
+	f.startAttempt(target, batch, now)
+	s.config.SendTransfers(target.id, batch)
+}
+
+func (s *shard) takeBatch(f *flow) (batch []*Transfer) {
+	for paymentCount := 0; paymentCount < maxBatchPayments && f.countQueued() > 0 && f.inFlightCount+len(batch) < int(f.window); {
+		source := &f.recent
+		if len(f.recent) == 0 {
+			source = &f.backlog
+		}
+		if transfer := source.popTransfer(); transfer.needsOutcome() && s.getFlow(transfer) == f {
+			batch, paymentCount = append(batch, transfer), paymentCount+len(transfer.Signed.Payments)
+		} else {
+			s.queueTransfer(transfer)
+		}
+	}
+	return batch
+}
