@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -22,6 +23,7 @@ const (
 
 // Segment is a run of one shard's final blocks: the unit in which history is stored and downloaded.
 type Segment struct {
+	Parent *ShardHeader  // Of the first block; may be nil. With it, no block time falls between two segments.
 	Blocks []*ShardBlock // Consecutive and not empty.
 	Proof  BlockProof    // Of the last block.
 }
@@ -29,6 +31,7 @@ type Segment struct {
 // Code implements codec.Value.
 func (s *Segment) Code(c *codec.Codec) {
 	c.Version("segment", 1)
+	codec.Optional(c, &s.Parent)
 	codec.PointerList(c, &s.Blocks, MaxSegmentBlocks)
 	s.Proof.Code(c)
 }
@@ -52,6 +55,9 @@ func (s *Segment) VerifyBlocks() error {
 		}
 		expected = block.Header.Parent
 	}
+	if s.Parent != nil && s.Parent.Hash() != expected {
+		return fmt.Errorf("%w: the segment's parent has hash %s, expected %s", ErrInvalidProof, s.Parent.Hash(), expected)
+	}
 	return nil
 }
 
@@ -68,10 +74,10 @@ func (s *Segment) ProveBlock(index int) BlockProof {
 // GetRange returns the heights and block times of Blocks.
 func (s *Segment) GetRange() SegmentRange {
 	first, last := &s.Blocks[0].Header, &s.Blocks[len(s.Blocks)-1].Header
-	return SegmentRange{first.Shard, first.Height, last.Height, first.Timestamp, last.Timestamp}
+	return SegmentRange{first.Shard, first.Height, last.Height, cmp.Or(s.Parent, first).Timestamp, last.Timestamp}
 }
 
-// SegmentRange describes the first and the last block of a Segment.
+// SegmentRange describes the first and the last block of a Segment. FirstTime is that of its Parent, if it has one.
 type SegmentRange struct {
 	Shard                   ShardID
 	FirstHeight, LastHeight Height

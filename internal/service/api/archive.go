@@ -57,7 +57,7 @@ func extractTransfers(encodedSegment []byte) (*salvorav1.GetSegmentResponse, err
 	if err := codec.Decode(encodedSegment, &segment); err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err) // A holder has lied.
 	}
-	response := &salvorav1.GetSegmentResponse{BlockProof: codec.Encode(&segment.Proof)}
+	response := &salvorav1.GetSegmentResponse{BlockProof: codec.Encode(&segment.Proof), Parent: encodeOptional(segment.Parent)}
 	for _, block := range segment.Blocks {
 		message := &salvorav1.BlockTransfers{Header: codec.Encode(&block.Header), FirstLeaf: block.Body.ComputePayloadLeaves()[0][:]}
 		for _, transfer := range block.Body.Transfers {

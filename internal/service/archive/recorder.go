@@ -31,6 +31,7 @@ type recorder struct {
 
 type blockBuffer struct {
 	blocks    []*protocol.ShardBlock // Consecutive.
+	written   *protocol.ShardHeader  // The last one of the latest write, or nil.
 	isWriting bool
 }
 
@@ -73,6 +74,7 @@ func (r *recorder) flushIfDue(shard protocol.ShardID, buffer *blockBuffer) {
 	for _, update := range slices.Backward(r.updates) {
 		if final, found := update.ProveHeader(shard, buffer.blocks[count-1].Header.Height); found {
 			run := &protocol.Segment{Blocks: slices.Clone(buffer.blocks[:count]), Proof: protocol.BlockProof{Final: *final}}
+			run.Parent, buffer.written = buffer.written, &final.Header
 			buffer.blocks, buffer.isWriting = slices.Delete(buffer.blocks, 0, count), true
 			r.writeRun(run, func() { buffer.isWriting = false })
 			return
@@ -93,6 +95,9 @@ func (r *recorder) writeRun(run *protocol.Segment, done func()) {
 	}
 	for from > stored+1 && heights.FirstHeight-from < maxBufferedBlocks && r.directory.isHolder(heights.Shard, from-1) {
 		from--
+	}
+	if run.Parent == nil || run.Parent.Height+1 != heights.FirstHeight || from < heights.FirstHeight {
+		run.Parent, from = nil, max(from-1, 1) // A repeated block also joins the block times of two segments.
 	}
 	r.recoverBlocks(heights.Shard, from, heights.FirstHeight, nil, func(recovered []*protocol.ShardBlock) {
 		run.Blocks = slices.Concat(recovered, run.Blocks)
@@ -119,13 +124,13 @@ func (r *recorder) recoverBlocks(shard protocol.ShardID, from, end protocol.Heig
 
 // splitRun divides run into segments within the limits.
 func splitRun(run *protocol.Segment) (segments []*protocol.Segment) {
-	start, byteCount := 0, uint32(0)
+	parent, start, byteCount := run.Parent, 0, uint32(0)
 	for index, block := range run.Blocks {
 		byteCount += block.Header.PayloadSize
 		end := index + 1
 		if end == len(run.Blocks) || end-start == protocol.MaxSegmentBlocks || byteCount+run.Blocks[end].Header.PayloadSize > protocol.MaxSegmentPayload {
-			segments = append(segments, &protocol.Segment{Blocks: run.Blocks[start:end], Proof: run.ProveBlock(index)})
-			start, byteCount = end, 0
+			segments = append(segments, &protocol.Segment{Parent: parent, Blocks: run.Blocks[start:end], Proof: run.ProveBlock(index)})
+			parent, start, byteCount = &block.Header, end, 0
 		}
 	}
 	return segments

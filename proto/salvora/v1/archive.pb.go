@@ -28,7 +28,7 @@ type GetSegmentRequest struct {
 	Height uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	// If height is 0, selects a segment with the first block after this block time, and with its parent.
 	TimestampMs uint64 `protobuf:"varint,3,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
-	// Returns blocks and block_proof instead of segment, for a client that cannot decode a block body.
+	// Returns the other fields instead of segment, for a client that cannot decode a block body.
 	TransfersOnly bool `protobuf:"varint,4,opt,name=transfers_only,json=transfersOnly,proto3" json:"transfers_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -171,7 +171,9 @@ type GetSegmentResponse struct {
 	Segment []byte            `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
 	Blocks  []*BlockTransfers `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	// A BlockProof of the last of blocks.
-	BlockProof    []byte `protobuf:"bytes,3,opt,name=block_proof,json=blockProof,proto3" json:"block_proof,omitempty"`
+	BlockProof []byte `protobuf:"bytes,3,opt,name=block_proof,json=blockProof,proto3" json:"block_proof,omitempty"`
+	// The ShardHeader before blocks. It may be empty.
+	Parent        []byte `protobuf:"bytes,4,opt,name=parent,proto3" json:"parent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +229,13 @@ func (x *GetSegmentResponse) GetBlockProof() []byte {
 	return nil
 }
 
+func (x *GetSegmentResponse) GetParent() []byte {
+	if x != nil {
+		return x.Parent
+	}
+	return nil
+}
+
 var File_salvora_v1_archive_proto protoreflect.FileDescriptor
 
 const file_salvora_v1_archive_proto_rawDesc = "" +
@@ -243,12 +252,13 @@ const file_salvora_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"first_leaf\x18\x02 \x01(\fR\tfirstLeaf\x12\x1c\n" +
 	"\ttransfers\x18\x03 \x03(\fR\ttransfers\x12\x18\n" +
-	"\aresults\x18\x04 \x01(\fR\aresults\"\x83\x01\n" +
+	"\aresults\x18\x04 \x01(\fR\aresults\"\x9b\x01\n" +
 	"\x12GetSegmentResponse\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\fR\asegment\x122\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x1a.salvora.v1.BlockTransfersR\x06blocks\x12\x1f\n" +
 	"\vblock_proof\x18\x03 \x01(\fR\n" +
-	"blockProof2b\n" +
+	"blockProof\x12\x16\n" +
+	"\x06parent\x18\x04 \x01(\fR\x06parent2b\n" +
 	"\x0eArchiveService\x12P\n" +
 	"\n" +
 	"GetSegment\x12\x1d.salvora.v1.GetSegmentRequest\x1a\x1e.salvora.v1.GetSegmentResponse\"\x03\x90\x02\x01B7Z5github.com/salvora/salvora/proto/salvora/v1;salvorav1b\x06proto3"

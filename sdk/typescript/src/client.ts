@@ -1,25 +1,24 @@
 import { base64 } from "@scure/base";
 
+import { searchArchive, verifySegment, type Segment, type SegmentQuery } from "./archive.js";
 import { Connection, waitBeforeRetry } from "./connection.js";
-import { decodeValue } from "./encoding.js";
+import { assertValid, decodeValue } from "./encoding.js";
 import { Status } from "./generated/salvora/v1/ledger_pb.js";
 import { readHeaderProof } from "./headers.js";
 import { LightClient, type Checkpoint } from "./lightclient.js";
-import { buildPaymentProof, verifyInclusion, type PaymentProof } from "./paymentproof.js";
+import { buildPaymentProof, verifyInclusion, type PaymentProof, type Receipt } from "./paymentproof.js";
 import { verifyStatus } from "./status.js";
 import { DEFAULT_VALIDITY_MS, encodeTransfer, SIGNATURE_SIZE, type Transfer } from "./transfer.js";
 
 /** It outlasts a transfer's validity, so a working network always proves an outcome in time. */
 const DEFAULT_TIMEOUT_MS = 2 * DEFAULT_VALIDITY_MS;
 const NODE_WAIT_MS = 4_000;
+const SEGMENT_TIMEOUT_MS = 20_000;
 
 export interface CallOptions {
-  /** The default aborts after 60 s. */
+  /** The default aborts after 60 s without progress. */
   signal?: AbortSignal;
 }
-
-/** A proven outcome. `committed` is irrevocable; after the other two, a new transfer cannot pay twice. */
-export type Receipt = { status: "committed"; proof: PaymentProof } | { status: "rejected" | "expired" };
 
 /** The transfer may be paid already, or later. Submit the same transfer again: a new one could pay twice. */
 export class OutcomeUnknownError extends Error {
@@ -61,10 +60,10 @@ export class Client {
     return this.resolveTransfer("awaitStatus", transfer, options);
   }
 
-  /** Is the offline verifyPayment, except that it downloads the epoch transitions. It refuses a proof that is 4 epochs old. */
+  /** Is the offline verifyPayment, except that it downloads the epoch transitions. It throws RetiredProofError after 24 hours. */
   async verifyPayment(proof: unknown, { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) }: CallOptions = {}): Promise<Transfer> {
     const { transfer, final } = verifyInclusion(proof);
-    await this.tryEachNode((connection) => connection.verifyHeader(this.light, final, signal));
+    await this.tryEachNode((connection) => connection.verifyPastHeader(this.light, final, signal));
     return transfer;
   }
 
@@ -73,37 +72,56 @@ export class Client {
     const { final } = verifyInclusion(proof);
     const light = new LightClient(this.initialCheckpoint);
     const transitions: string[] = [];
-    await this.tryEachNode((connection) => connection.verifyHeader(light, final, signal, (data) => transitions.push(base64.encode(data))));
+    await this.tryEachNode((connection) => connection.verifyPastHeader(light, final, signal, (data) => transitions.push(base64.encode(data))));
     return { ...proof, transitions };
   }
 
   private async resolveTransfer(
     method: "submit" | "awaitStatus",
     transfer: Transfer,
-    { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) }: CallOptions,
+    options: CallOptions,
   ): Promise<Receipt> {
+    const { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) } = options;
     const value = encodeTransfer(method === "submit" ? transfer : { ...transfer, signature: new Uint8Array(SIGNATURE_SIZE) });
     const request = { form: { case: "encodedTransfer", value }, waitFor: Status.COMMITTED, timeoutMs: NODE_WAIT_MS } as const;
     const fetchStatus = async (connection: Connection) => {
       const { result } = await connection.ledger[method](request, { signal, timeoutMs: 2 * NODE_WAIT_MS });
       if (!result?.headerProof.length) throw new Error(result?.reason || "the node knows no outcome");
       const final = decodeValue(result.headerProof, readHeaderProof);
-      await connection.verifyHeader(this.light, final, signal);
+      await connection.verifyPastHeader(this.light, final, signal);
+      assertValid(final.root.header.epoch >= this.getCheckpoint().epoch, `the status is of retired epoch ${final.root.header.epoch}`);
       const status = verifyStatus(result.transferProof, final.header, transfer);
-      return { status, proof: buildPaymentProof(transfer, result.headerProof, result.transferProof) };
+      return { status, final, proof: buildPaymentProof(transfer, result.headerProof, result.transferProof) };
     };
+    try {
+      const { status, final, proof } = await this.retryCall(fetchStatus, signal);
+      if (status === "pruned") return await searchArchive(transfer, final.header, (query) => this.fetchSegment(query, options.signal));
+      return status === "committed" ? { status, proof } : { status };
+    } catch (error) {
+      throw new OutcomeUnknownError(transfer, error);
+    }
+  }
+
+  private fetchSegment(query: SegmentQuery, signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS)): Promise<Segment> {
+    const request = { shard: query.shard, height: (query.child?.height ?? 1n) - 1n, timestampMs: query.timestampMs, transfersOnly: true };
+    return this.retryCall(async (connection) => {
+      const segment = verifySegment(await connection.archive.getSegment(request, { signal, timeoutMs: SEGMENT_TIMEOUT_MS }), query);
+      await connection.verifyPastHeader(this.light, segment.final, signal);
+      return segment;
+    }, signal);
+  }
+
+  /** Repeats tryEachNode until signal aborts. */
+  private async retryCall<T>(call: (connection: Connection) => Promise<T>, signal: AbortSignal): Promise<T> {
     let failure: unknown;
     for (let failureCount = 0; !signal.aborted; await waitBeforeRetry(failureCount++)) {
       try {
-        const { status, proof } = await this.tryEachNode(fetchStatus);
-        if (status !== "pruned") return status === "committed" ? { status, proof } : { status };
-        failure = "the validators have pruned it";
-        break;
+        return await this.tryEachNode(call);
       } catch (error) {
         if (!signal.aborted) failure = error;
       }
     }
-    throw new OutcomeUnknownError(transfer, failure ?? signal.reason);
+    throw failure ?? signal.reason;
   }
 
   /** Returns the first result, or throws the last error. A node that fails moves behind the others. */

@@ -1,17 +1,16 @@
 import { Code, ConnectError } from "@connectrpc/connect";
 
+import { TRANSFER_GROUP_SIZE, verifyAncestry, verifyGroup } from "./blocks.js";
 import { Connection, waitBeforeRetry } from "./connection.js";
 import { FeedCursor } from "./cursor.js";
-import { assertEqualBytes, assertValid, decodeValue, encodeBytes, type Reader } from "./encoding.js";
+import { assertValid } from "./encoding.js";
 import { GapSchema, type PaymentEvent as EventMessage, type WatchPaymentsResponse } from "./generated/salvora/v1/gateway_pb.js";
-import { computeHash, Domain, readPath, verifyPath } from "./hashing.js";
-import { readHeaderProof, readShardHeader, type ShardHeader } from "./headers.js";
+import type { ShardHeader } from "./headers.js";
 import { normalizeAddress } from "./keys.js";
 import { LightClient, type Checkpoint } from "./lightclient.js";
 import { convertResult, type ExecutionStatus } from "./status.js";
-import { computeBodyHash, readTransfer, sumPaymentsTo, type Transfer } from "./transfer.js";
+import { sumPaymentsTo, type Transfer } from "./transfer.js";
 
-const TRANSFER_GROUP_SIZE = 8;
 /** An idle feed has a message each second. */
 const SILENCE_TIMEOUT_MS = 15_000;
 
@@ -120,7 +119,7 @@ class Feed {
     }
     cursor.checkSuccessor(response.cursor);
     this.cursor = response.cursor;
-    return { events, cursor: this.cursor, checkpoint: this.light.getCheckpoint() };
+    return { events, cursor: this.cursor, checkpoint: this.light.getOldestCheckpoint() };
   }
 
   assertTransient(error: unknown): void {
@@ -132,27 +131,14 @@ class Feed {
   }
 
   private async verifyBlock(data: Uint8Array): Promise<ShardHeader> {
-    const { ancestors, final } = decodeValue(data, readBlockProof);
-    await this.connection.verifyHeader(this.light, final, this.signal);
-    return ancestors.reduceRight((child, parent) => {
-      assertEqualBytes(parent.hash, child.parent, `the parent of height ${child.height}`);
-      return parent;
-    }, final.header);
+    const { header, final } = verifyAncestry(data);
+    await this.connection.verifyPastHeader(this.light, final, this.signal);
+    return header;
   }
 }
 
-function readBlockProof(reader: Reader) {
-  return { ancestors: reader.readList(readShardHeader), final: readHeaderProof(reader) };
-}
-
-function readTransferGroup(reader: Reader) {
-  return { transfers: reader.readList(readTransfer, TRANSFER_GROUP_SIZE), results: reader.readBytes(), path: readPath(reader) };
-}
-
 function verifyEvent({ transferProof, index }: EventMessage, header: ShardHeader, address: string): PaymentEvent {
-  const { transfers, results, path } = decodeValue(transferProof, readTransferGroup);
-  const signedHashes = transfers.flatMap((transfer) => [computeBodyHash(transfer), transfer.signature]);
-  verifyPath(path, computeHash(Domain.TransferGroup, encodeBytes(results), ...signedHashes), header.payloadRoot);
+  const { transfers, results, path } = verifyGroup(transferProof, header);
   const offset = index - (path.index - 1) * TRANSFER_GROUP_SIZE;
   const transfer = transfers[offset];
   assertValid(transfer, `payload leaf ${path.index} does not hold transfer ${index}`);

@@ -45,14 +45,24 @@ export function computeListRoot(path: Path, leaves: Uint8Array[]): Uint8Array {
     const end = start + level.length;
     if (start % 2 === 1) level.unshift(takeFirst(siblings));
     if (end % 2 === 1 && end < width) level.push(takeFirst(siblings));
-    level = level.flatMap((left, index, nodes) => {
-      const right = nodes[index + 1];
-      if (index % 2 === 1) return [];
-      return [right ? computeHash(Domain.MerkleNode, left, right) : left];
-    });
+    level = hashPairs(level);
   }
   assertValid(siblings.length === 0, `${siblings.length} unused siblings`);
   return computeHash(Domain.MerkleRoot, numberToBytesBE(path.count, 8), takeFirst(level));
+}
+
+/** Returns the siblings in the path of the leaf at index. */
+export function listSiblings(leaves: Uint8Array[], index: number): Uint8Array[] {
+  if (leaves.length === 1) return [];
+  return [...leaves.slice(index ^ 1, (index ^ 1) + 1), ...listSiblings(hashPairs(leaves), index >> 1)];
+}
+
+function hashPairs(level: Uint8Array[]): Uint8Array[] {
+  return level.flatMap((left, index) => {
+    const right = level[index + 1];
+    if (index % 2 === 1) return [];
+    return [right ? computeHash(Domain.MerkleNode, left, right) : left];
+  });
 }
 
 function takeFirst(nodes: Uint8Array[]): Uint8Array {

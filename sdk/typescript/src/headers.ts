@@ -37,25 +37,26 @@ export function readShardHeader(reader: Reader) {
       outcomeRoot: reader.readHash(),
       stateRoot: reader.readHash(),
     };
-    skipValidatorFields(reader);
-    return header;
+    return { ...header, ...readValidatorFields(reader) };
   });
 }
 
-/** Skips the fields of a ShardHeader after state_root. */
-function skipValidatorFields(reader: Reader): void {
+/** Reads the fields of a ShardHeader after state_root. */
+function readValidatorFields(reader: Reader) {
   reader.readHash(); // outbox_root
   reader.readHash(); // claims_hash
   reader.skipUints(3); // fees, transfer_burst, log_size
-  reader.readList(() => reader.readUint()); // sent
+  const shardCount = reader.readList(() => reader.readUint()).length; // sent
   reader.readList(() => reader.readUint()); // cursors
   reader.readList(() => reader.readHash()); // depositors
   reader.skipUints(3); // deposited, paid_out, payout_cursor
-  reader.skipUints(2); // slot_version, and the import's start_height
+  const slotVersion = reader.readUint();
+  reader.readUint(); // the import's start_height
   if (reader.readEnum(IMPORT_SEALED) === IMPORT_SEALED) reader.readHash();
   reader.readList(() => [reader.readUint(), reader.readHash()]); // exports
   reader.readList(() => reader.skipUints(3)); // slot_loads
   reader.skipUints(6); // block_limit to commit_p99_ms
+  return { shardCount, slotVersion };
 }
 
 function readRootHeader(reader: Reader) {

@@ -6,8 +6,10 @@ import { assertEqualBytes, assertValid, decodeValue, encodeUint, InvalidProofErr
 import { verifyPath } from "./hashing.js";
 import { readTransition, RootKind, type HeaderProof, type RootProof } from "./headers.js";
 
-/** The security assumption covers a committee for 5 epochs; after that its keys may be corrupted. */
-const RETAINED_EPOCHS = 4;
+/** The security assumption covers a committee for 5 epochs; after that it proves only past blocks. */
+const RECENT_EPOCHS = 4;
+/** The root time for which it does so. No root quorum's keys may be taken over within this time of its retirement. */
+const HISTORY_RETENTION_MS = 25n * 3_600_000n;
 const SIGNATURE_TAG = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 /** The message type of a root vote, and the vote kind. */
 const FINALIZE_VOTE = Uint8Array.of(7, 3);
@@ -19,18 +21,23 @@ export interface Checkpoint {
   root_committee: { members: number[]; keys: string[] };
 }
 
+/** The proof may be genuine, but is over a day old, or older than the checkpoint. */
+export class RetiredProofError extends InvalidProofError {
+  override name = "RetiredProofError";
+}
+
 type VotingKey = typeof bls12_381.G2.Point.BASE;
 
 /** Verifies finality by following the root committees from a checkpoint (S10). */
 export class LightClient {
   private newest: Checkpoint;
-  private retained: Checkpoint[];
+  /** The earlier committees, oldest first, with the headers that closed their epochs. */
+  private retired: { checkpoint: Checkpoint; closing: RootProof["header"] }[] = [];
   /** Holds only keys of verified committees, so the validator registry bounds it. */
   private readonly parsedKeys = new Map<string, VotingKey>();
 
   constructor(checkpoint: Checkpoint) {
     this.newest = checkpoint;
-    this.retained = [checkpoint];
   }
 
   getEpoch(): number {
@@ -38,8 +45,13 @@ export class LightClient {
   }
 
   /** Returns the oldest trusted committee, from which another client accepts every proof that this one does. */
+  getOldestCheckpoint(): Checkpoint {
+    return this.retired[0]?.checkpoint ?? this.newest;
+  }
+
+  /** Returns the oldest committee that may prove the present. */
   getCheckpoint(): Checkpoint {
-    return this.retained[0] ?? this.newest;
+    return this.retired.at(1 - RECENT_EPOCHS)?.checkpoint ?? this.getOldestCheckpoint();
   }
 
   /** Ignores a transition of an earlier epoch, which a concurrent caller may have applied. */
@@ -49,8 +61,9 @@ export class LightClient {
     assertValid(proof.header.kind === RootKind.closing, `root height ${proof.header.height} does not close an epoch`);
     assertEqualBytes(next.hash, proof.header.nextCommittee, "the next committee");
     this.verifyRoot(proof);
+    this.retired = this.retired.filter(({ closing }) => proof.header.timestampMs - closing.timestampMs <= HISTORY_RETENTION_MS);
+    this.retired.push({ checkpoint: this.newest, closing: proof.header });
     this.newest = { ...this.newest, epoch: proof.header.epoch + 1, root_committee: { members: next.members, keys: next.keys } };
-    this.retained = [...this.retained, this.newest].slice(-RETAINED_EPOCHS);
   }
 
   /** Checks that proof.header is final. */
@@ -63,8 +76,10 @@ export class LightClient {
     let last = proof.header;
     assertEqualBytes(last.networkId, hex.decode(this.newest.network_id), "the network id");
     assertValid(last.kind !== RootKind.filler, `root height ${last.height} is a filler`);
-    const checkpoint = this.retained.find(({ epoch }) => epoch === last.epoch);
-    assertValid(checkpoint, `the proof is of epoch ${last.epoch}, expected ${this.getCheckpoint().epoch} to ${this.newest.epoch}`);
+    assertValid(last.epoch <= this.newest.epoch, `the proof is of epoch ${last.epoch}, expected at most ${this.newest.epoch}`);
+    const { checkpoint = this.newest, closing = last } = this.retired.find((entry) => entry.checkpoint.epoch === last.epoch) ?? {};
+    if (checkpoint.epoch !== last.epoch) throw new RetiredProofError(`the proof is of epoch ${last.epoch}, expected at least ${this.getOldestCheckpoint().epoch}`);
+    assertValid(last.height <= closing.height && last.timestampMs <= closing.timestampMs, `root height ${last.height} is after the end of its epoch`);
     for (const child of proof.descendants) {
       assertValid(child.epoch === last.epoch, `a descendant is of epoch ${child.epoch}, expected ${last.epoch}`);
       assertEqualBytes(child.parent, last.hash, "a descendant's parent");

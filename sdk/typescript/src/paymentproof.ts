@@ -1,10 +1,12 @@
+import { equalBytes } from "@noble/curves/utils.js";
 import { base64 } from "@scure/base";
 
+import { verifyAncestry, verifyGroup } from "./blocks.js";
 import { assertValid, decodeValue, InvalidProofError } from "./encoding.js";
 import { readHeaderProof, type HeaderProof } from "./headers.js";
 import { LightClient, type Checkpoint } from "./lightclient.js";
-import { verifyStatus } from "./status.js";
-import { decodeTransfer, encodeTransfer, type Transfer } from "./transfer.js";
+import { convertResult, verifyStatus } from "./status.js";
+import { computeBodyHash, decodeTransfer, encodeTransfer, type Transfer } from "./transfer.js";
 
 const PAYMENT_PROOF_VERSION = 2;
 
@@ -12,9 +14,26 @@ const PAYMENT_PROOF_VERSION = 2;
 export interface PaymentProof {
   payment_proof_version: number;
   transfer: string;
-  header_proof: string;
-  transfer_proof: string;
+  header_proof?: string;
+  transfer_proof?: string;
+  /** With transfer_group, it replaces the two fields above in a proof from the archive. */
+  block_proof?: string;
+  transfer_group?: string;
   transitions?: string[];
+}
+
+/** A proven outcome. `committed` is irrevocable; after the other two, a new transfer cannot pay twice. */
+export type Receipt = { status: "committed"; proof: PaymentProof } | { status: "rejected" | "expired" };
+
+type ProofFields = Record<keyof PaymentProof, unknown>;
+
+export function buildArchivedPaymentProof(transfer: Transfer, blockProof: Uint8Array, group: Uint8Array): PaymentProof {
+  return {
+    payment_proof_version: PAYMENT_PROOF_VERSION,
+    transfer: base64.encode(encodeTransfer(transfer)),
+    block_proof: base64.encode(blockProof),
+    transfer_group: base64.encode(group),
+  };
 }
 
 export function buildPaymentProof(transfer: Transfer, headerProof: Uint8Array, transferProof: Uint8Array): PaymentProof {
@@ -40,15 +59,27 @@ export function verifyPayment(proof: unknown, checkpoint: Checkpoint): Transfer 
 
 /** Checks that the transfer is committed under final.header. The caller must verify that the header is final. */
 export function verifyInclusion(proof: unknown): { transfer: Transfer; final: HeaderProof; transitions: Uint8Array[] } {
-  const fields = Object(proof) as Record<keyof PaymentProof, unknown>;
+  const fields = Object(proof) as ProofFields;
   const { payment_proof_version: version, transitions = [] } = fields;
   assertValid(version === PAYMENT_PROOF_VERSION, `payment_proof_version is ${JSON.stringify(version)}, expected ${PAYMENT_PROOF_VERSION}`);
   assertValid(Array.isArray(transitions), "transitions is not an array");
   const transfer = decodeTransfer(decodeField(fields.transfer, "transfer"));
-  const final = decodeValue(decodeField(fields.header_proof, "header_proof"), readHeaderProof);
-  const status = verifyStatus(decodeField(fields.transfer_proof, "transfer_proof"), final.header, transfer);
+  const { final, status } = (fields.block_proof ? verifyArchivedFields : verifyOutcomeFields)(fields, transfer);
   assertValid(status === "committed", `the transfer is ${status}`);
   return { transfer, final, transitions: transitions.map((transition) => decodeField(transition, "a transition")) };
+}
+
+function verifyOutcomeFields(fields: ProofFields, transfer: Transfer) {
+  const final = decodeValue(decodeField(fields.header_proof, "header_proof"), readHeaderProof);
+  return { final, status: verifyStatus(decodeField(fields.transfer_proof, "transfer_proof"), final.header, transfer) };
+}
+
+function verifyArchivedFields(fields: ProofFields, transfer: Transfer) {
+  const { header, final } = verifyAncestry(decodeField(fields.block_proof, "block_proof"));
+  const { transfers, results } = verifyGroup(decodeField(fields.transfer_group, "transfer_group"), header);
+  const offset = transfers.findIndex((other) => equalBytes(computeBodyHash(other), computeBodyHash(transfer)));
+  assertValid(offset >= 0, "transfer_group does not hold the transfer");
+  return { final, status: convertResult(results[offset]) };
 }
 
 function decodeField(value: unknown, name: string): Uint8Array {

@@ -23,6 +23,10 @@ export function convertResult(result: number | undefined): ExecutionStatus {
   return result === 0 ? "committed" : "rejected";
 }
 
+export function computeSlotKey(address: string): Uint8Array {
+  return numberToBytesBE(bytesToNumberBE(computeHash(Domain.Address, parseAddress(address)).subarray(0, 2)) & SLOT_KEY_MASK, 2);
+}
+
 /** Returns the status that an encoded TransferProof shows. The caller must have verified that header is final. */
 export function verifyStatus(data: Uint8Array, header: ShardHeader, transfer: Transfer): ProvenStatus {
   return decodeValue(data, (reader) => {
@@ -56,7 +60,7 @@ function verifyState(reader: Reader, header: ShardHeader, transfer: Transfer): P
   assertEqualBytes(summary.hash, header.stateRoot, "the state root");
 
   const payer = parseAddress(transfer.payer);
-  const slotKey = numberToBytesBE(bytesToNumberBE(computeHash(Domain.Address, payer).subarray(0, 2)) & SLOT_KEY_MASK, 2);
+  const slotKey = computeSlotKey(transfer.payer);
   const slot = readProvenRecord(reader, SLOTS, summary.slots, slotKey);
   // Any other shard could prove the outcome absent.
   assertValid(slot && bytesToNumberBE(slot.subarray(...SLOTS.owner)) === BigInt(header.shard), `shard ${header.shard} does not own the payer's slot`);

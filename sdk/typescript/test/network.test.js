@@ -8,11 +8,12 @@ import { createServer } from "node:http";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
 import { create, toBinary } from "@bufbuild/protobuf";
-import { Client, InvalidProofError, OutcomeUnknownError, SigningKey, signTransfer, verifyPayment, watchPayments } from "salvora";
+import { Client, encodeTransfer, InvalidProofError, OutcomeUnknownError, RetiredProofError, SigningKey, signTransfer, verifyPayment, watchPayments } from "salvora";
 
 import { startNetwork } from "../../../internal/service/dashboard/testnetwork.js";
 import { Status, SubmitResponseSchema } from "../dist/generated/salvora/v1/ledger_pb.js";
@@ -40,6 +41,12 @@ async function commitTransfer(transfer) {
   assert(receipt.status === "committed", receipt.status);
   return receipt.proof;
 }
+
+// The other tests run while the state prunes these transfers.
+const shortValidity = { validUntilMs: BigInt(Date.now() + 15_000) };
+const early = { paid: createTransfer(2n, shortValidity), rejected: createTransfer(2n ** 60n, shortValidity), unsent: createTransfer(2n, shortValidity) };
+const neighbors = Array.from({ length: 20 }, () => createTransfer(1n));
+const [earlyProof] = await Promise.all([commitTransfer(early.paid), client.submitTransfer(early.rejected), ...neighbors.map(commitTransfer)]);
 
 test("awaitOutcome proves the expiry of a transfer that was never sent, across an epoch", async () => {
   const transfer = createTransfer(1n, { validUntilMs: BigInt(Date.now() + 7_000) });
@@ -87,7 +94,7 @@ test("a resumed feed has each transfer once, and 2^53 + 1 stays exact", async ()
 
 test("S10: a node's false `expired` leaves the outcome unknown", async (context) => {
   const other = await commitTransfer(createTransfer(1n));
-  const result = { status: Status.EXPIRED, headerProof: Buffer.from(other.header_proof, "base64"), transferProof: Buffer.from(other.transfer_proof, "base64") };
+  const result = { status: Status.EXPIRED, headerProof: Buffer.from(String(other.header_proof), "base64"), transferProof: Buffer.from(String(other.transfer_proof), "base64") };
   const body = toBinary(SubmitResponseSchema, create(SubmitResponseSchema, { result }));
   const faultyNode = createServer((_, response) => response.writeHead(200, { "Content-Type": "application/proto" }).end(body));
   await once(faultyNode.listen(0, "127.0.0.1"), "listening");
@@ -126,4 +133,18 @@ test("the pay-per-request example accepts each payment once, also after a restar
   server.child.kill("SIGKILL");
   server = await startServer();
   assert.match(await postProof(proof), /already spent/);
+});
+
+test("pruned transfers get outcomes and proofs from the archive, and an old proof stays valid", { timeout: 300_000 }, async () => {
+  let proof;
+  while (!(proof = await commitTransfer(early.paid)).block_proof) await setTimeout(1_000);
+  assert.deepEqual(await client.awaitOutcome(early.rejected), { status: "rejected" });
+  assert.deepEqual(await client.submitTransfer(early.unsent), { status: "expired" });
+
+  assert(client.getCheckpoint().epoch > checkpoint.epoch + 2);
+  for (const oldProof of [earlyProof, proof]) assert.deepEqual(await client.verifyPayment(oldProof), early.paid);
+  await assert.rejects(client.verifyPayment({ ...proof, transfer: Buffer.from(encodeTransfer(early.unsent)).toString("base64") }), InvalidProofError);
+  await assert.rejects(new Client({ urls: [gatewayURL], checkpoint: client.getCheckpoint() }).verifyPayment(earlyProof), RetiredProofError);
+  writeFileSync(join(directory, "archived.json"), JSON.stringify(await client.addTransitions(proof)));
+  runCommand("verify", "archived.json", "--checkpoint", "checkpoint.json", "--to", payee, "--amount", "2");
 });

@@ -5,7 +5,7 @@ import { createServer } from "node:http";
 import { join } from "node:path";
 import { json } from "node:stream/consumers";
 
-import { computeBodyHash, InvalidProofError, sumPaymentsTo } from "salvora";
+import { computeBodyHash, InvalidProofError, RetiredProofError, sumPaymentsTo } from "salvora";
 
 import { parseCommandLine } from "./arguments.js";
 
@@ -53,6 +53,7 @@ async function handleRequest(request) {
 
 /** @param {unknown} error */
 function handleError(error) {
+  if (error instanceof RetiredProofError) return { status: 410, body: { error: `the proof is too old to verify here; do not pay again: ${error.message}` } };
   if (error instanceof InvalidProofError || error instanceof SyntaxError) return requestPayment(`invalid proof: ${error.message}`);
   console.error(error);
   return { status: 503, body: { error: "unavailable; repeat the request with the same proof" } };

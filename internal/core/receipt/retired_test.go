@@ -1,0 +1,53 @@
+package receipt_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestS10RetiredCommitteeProvesOnlyItsOwnEpochForADay(t *testing.T) {
+	f := newFixture(t)
+	f.IsReshuffling = true
+	light, old := f.newLightClient(), f.proveHeader(0, 1)
+	followEpochs := func() {
+		f.RunRounds(100)
+		for _, transition := range f.Transitions {
+			require.NoError(t, light.ApplyTransition(transition))
+		}
+	}
+	followEpochs()
+	require.NoError(t, light.VerifyPastHeader(old))
+	require.ErrorIs(t, light.VerifyHeader(old), receipt.ErrRetiredEpoch)
+
+	fork := newFixture(t) // The same keys continue epoch 0.
+	fork.RunRounds(100)
+	require.ErrorContains(t, light.VerifyPastHeader(fork.proveHeader(0, 100)), "after the end of epoch 0")
+
+	f.Chain.Genesis.Timestamp = f.Chain.Genesis.Timestamp.Add(protocol.HistoryDuration) // The script's clock.
+	followEpochs()
+	require.NoError(t, light.VerifyPastHeader(old))
+	f.Chain.Genesis.Timestamp = f.Chain.Genesis.Timestamp.Add(time.Hour)
+	followEpochs()
+	require.ErrorIs(t, light.VerifyPastHeader(old), receipt.ErrRetiredEpoch)
+}
+
+func TestTransitionsOfAProductionDayTakeUnder5MB(t *testing.T) {
+	const validatorCount, epochDuration = 4000, 30 * time.Minute
+	f := newFixture(t)
+	f.IsReshuffling = true
+	f.RunRounds(30)
+	parameters := protocol.DefaultParameters(validatorCount, 40, epochDuration)
+	transition, seatCount := *f.Transitions[0], parameters.GetRootSize(validatorCount)
+	transition.Next = protocol.Committee{Members: slices.Repeat([]protocol.ValidatorID{validatorCount}, seatCount), Keys: make([]crypto.BLSPublicKey, seatCount)}
+	byteCount := (codec.MeasureSize(&transition) + seatCount/8) * int(24*time.Hour/epochDuration)
+	t.Logf("%d seats, %d bytes", seatCount, byteCount)
+	require.Less(t, byteCount, 5_000_000)
+}

@@ -1,0 +1,276 @@
+package archive
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/codec/codectest"
+	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/platform/storage/storagetest"
+	"github.com/salvora/salvora/protocol"
+)
+
+const shardCount = 2
+
+// fixture runs archives on a scripted root chain, with one empty block of each shard in each round.
+type fixture struct {
+	t      *testing.T
+	world  *hosttest.World
+	chain  *rootchaintest.Chain
+	blocks [shardCount][]*protocol.ShardBlock // By height - 1.
+	nodes  []*testNode
+}
+
+type testNode struct {
+	*hosttest.Node
+	loop     host.Host
+	service  *Service
+	fs       *storagetest.MemoryFS
+	maxBytes uint64
+	isLying  bool
+}
+
+// lyingHost denies segments with false referrals, or sends garbage.
+type lyingHost struct {
+	host.Host
+	node *testNode
+}
+
+func (h lyingHost) Send(message host.Message, peers ...protocol.ValidatorID) {
+	if response, isResponse := message.(*Response); isResponse && h.node.isLying {
+		result := Result(h.Random().IntN(int(ResultSegment) + 1))
+		message = &Response{Envelope: response.Envelope, Result: result, Holders: []protocol.ValidatorID{0, 60000}, Segment: []byte{1}}
+	}
+	h.Host.Send(message, peers...)
+}
+
+// newFixture gives the validators with odd IDs no peer address. Peers reach them only as their relays.
+func newFixture(t *testing.T, validatorCount int) *fixture {
+	t.Parallel()
+	development, err := genesis.NewDevelopment(genesis.Options{
+		ValidatorCount: validatorCount, AccountCount: 1, Timestamp: hosttest.StartTime,
+		Parameters: protocol.DefaultParameters(validatorCount, shardCount, 20*time.Second),
+		GetAddresses: func(id protocol.ValidatorID) (peerAddress, apiURL string) {
+			return []string{genesis.FormatSimulatedAddress(id), ""}[id%2], ""
+		},
+	})
+	require.NoError(t, err)
+	signers := &rootchaintest.Network{Genesis: development.Genesis, BLS: cryptotest.NewFastBLS()}
+	f := &fixture{t: t, world: hosttest.NewWorld(1)}
+	for _, secrets := range development.Keys {
+		signers.VotingKeys, f.nodes = append(signers.VotingKeys, secrets.Voting), append(f.nodes, &testNode{fs: storagetest.NewMemoryFS()})
+	}
+	f.chain = rootchaintest.NewChain(signers)
+	f.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+		if packet.To%2 == 1 && !slices.Contains(selectRelays(f.chain.State, packet.To), packet.From) {
+			return hosttest.BlockedLink()
+		}
+		return hosttest.DefaultLink()
+	})
+	for id := range f.nodes {
+		f.startNode(id)
+	}
+	return f
+}
+
+func (f *fixture) startNode(id int) {
+	node := f.nodes[id]
+	node.Node = f.world.StartNode(protocol.ValidatorID(id))
+	node.loop = lyingHost{node.NewLoop(), node}
+	var err error
+	node.service, err = New(Config{
+		Loop: node.loop, FS: node.fs, Self: node.ID(), Parameters: f.chain.State.Parameters, MaxBytes: node.maxBytes,
+		ReadFinalBlocks: func(shard protocol.ShardID, from protocol.Height, _ int, done func([]*protocol.ShardBlock)) {
+			done(f.blocks[shard][from-1:][:2])
+		},
+	})
+	require.NoError(f.t, err)
+}
+
+func (f *fixture) cutPower(id int) {
+	f.nodes[id].Crash()
+	f.nodes[id].fs.Crash(f.world.Random())
+	f.startNode(id)
+}
+
+func (f *fixture) runRounds(count int) {
+	for range count {
+		f.runRound(f.chain.State.Parameters.RootInterval)
+	}
+}
+
+func (f *fixture) runRound(rootTimeStep time.Duration) {
+	root := f.chain.State
+	var body protocol.RootBody
+	for shard, record := range root.Shards {
+		block := &protocol.ShardBlock{Header: *record.Head}
+		header := &block.Header
+		header.Epoch, header.Term, header.Closing = record.Term.Epoch, record.Term.Number, record.Successor != nil
+		header.Height, header.Parent, header.RootHeight, header.Timestamp = header.Height+1, record.HeadHash, root.Height, root.Timestamp
+		header.PayloadRoot, header.PayloadSize = block.Body.ComputeHashAndSize()
+		f.blocks[shard], body.Headers = append(f.blocks[shard], block), append(body.Headers, f.chain.Certify(header))
+		if root.NextAssignment != nil {
+			body.Ready = append(body.Ready, f.chain.SignReady(header.Shard))
+		}
+	}
+	if root.NextAssignment == nil {
+		body.Seed = f.chain.SignSeed(root.Epoch + 1)
+	}
+	update := f.chain.CommitAt(root.Timestamp.Add(rootTimeStep), &body)
+	require.Len(f.t, update.Block.Body.Headers, shardCount)
+	for _, node := range f.nodes {
+		node.loop.Post(func() {
+			node.service.ObserveRoot(update)
+			for shard, blocks := range f.blocks {
+				if root.Shards[shard].Term.Committee.HasMember(node.ID()) {
+					node.service.ObserveBlock(blocks[len(blocks)-1])
+				}
+			}
+		})
+	}
+	f.world.RunFor(root.Parameters.RootInterval)
+}
+
+// fetchSegment asks validator 0 as a client does: again after an invalid answer. It returns nil after ErrNotFound.
+func (f *fixture) fetchSegment(query protocol.SegmentQuery) *protocol.Segment {
+	for range 32 {
+		var isDone bool
+		var err error
+		segment := new(protocol.Segment)
+		f.nodes[0].loop.Post(func() {
+			f.nodes[0].service.FetchSegment(query, func(data []byte, fetchErr error) { isDone, err = true, cmp.Or(fetchErr, codec.Decode(data, segment)) })
+		})
+		require.True(f.t, f.world.RunUntil(func() bool { return isDone }, time.Minute))
+		require.Empty(f.t, f.nodes[0].service.fetcher.attempts)
+		if errors.Is(err, ErrNotFound) {
+			return nil
+		}
+		if err == nil {
+			require.NoError(f.t, cmp.Or(segment.VerifyBlocks(), segment.Proof.Final.VerifyInclusion()))
+			require.True(f.t, query.MatchesRange(segment.GetRange()))
+			return segment
+		}
+	}
+	return nil
+}
+
+// requireHistory checks every block but the newest, which the committees' block stores hold.
+func (f *fixture) requireHistory() {
+	for _, blocks := range f.blocks {
+		for _, block := range blocks[:len(blocks)-overlapBlocks] {
+			header := &block.Header
+			for _, query := range []protocol.SegmentQuery{{Shard: header.Shard, Height: header.Height}, {Shard: header.Shard, Timestamp: header.Timestamp}} {
+				require.NotNil(f.t, f.fetchSegment(query), query.String())
+			}
+		}
+	}
+}
+
+func TestHistorySurvivesReshufflesWithHalfUnreachableAndAFifthFaulty(t *testing.T) {
+	for _, validatorCount := range []int{10, 20, 100} {
+		t.Run(strconv.Itoa(validatorCount), func(t *testing.T) {
+			f := newFixture(t, validatorCount)
+			f.runRounds(600)
+			require.Greater(t, int(f.chain.State.Epoch), 5)
+			for index := range validatorCount / 5 { // All of them accept connections.
+				if node := f.nodes[2+2*index]; index%2 == 0 {
+					node.isLying = true
+				} else {
+					node.Crash()
+				}
+			}
+			f.requireHistory()
+		})
+	}
+}
+
+func TestHolderWithoutAnAddressIsReachedThroughRelaysAndReferrals(t *testing.T) {
+	f := newFixture(t, 20)
+	f.runRounds(300)
+	for id := 0; id < len(f.nodes); id += 2 {
+		require.NoError(t, f.nodes[id].fs.Remove(segmentDirectory))
+		require.NoError(t, f.nodes[id].fs.SyncDirectory("archive"))
+		f.cutPower(id)
+	}
+	f.nodes[0].fs = storagetest.NewMemoryFS()
+	f.cutPower(0)
+	f.runRounds(1)
+	f.requireHistory()
+}
+
+func TestPowerLossOfAllHoldersLosesNoBlock(t *testing.T) {
+	f := newFixture(t, 80)
+	for range 24 {
+		f.runRounds(1 + f.world.Random().IntN(2*writeBlocks))
+		for id := range f.nodes {
+			f.cutPower(id)
+		}
+	}
+	f.runRounds(overlapBlocks)
+	f.requireHistory()
+}
+
+func TestDamagedSegmentIsFetchedFromAnotherHolder(t *testing.T) {
+	f := newFixture(t, 10)
+	f.runRounds(100)
+	for _, name := range f.nodes[0].fs.ListFiles() {
+		f.nodes[0].fs.FlipBit(name, 8*50)
+	}
+	f.cutPower(0)
+	f.runRounds(1)
+	f.requireHistory()
+}
+
+func TestDiskUseIsBoundedByBytesAndByRootTime(t *testing.T) {
+	f := newFixture(t, 10)
+	f.nodes[1].maxBytes = 40 << 10
+	f.cutPower(1)
+	f.runRounds(400)
+	countSegments := func(id int) int {
+		names, err := f.nodes[id].fs.List(segmentDirectory)
+		require.NoError(t, err)
+		return len(names)
+	}
+	require.Less(t, countSegments(1), countSegments(0)/2)
+	require.Less(t, countSegments(0), 2*400/writeBlocks)
+
+	oldest := protocol.SegmentQuery{Height: 1}
+	f.runRound(protocol.HistoryDuration)
+	require.NotNil(t, f.fetchSegment(oldest))
+	f.runRound(time.Hour)
+	require.Nil(t, f.fetchSegment(oldest))
+}
+
+func TestLargeRunIsSplitIntoVerifiableSegments(t *testing.T) {
+	run := new(protocol.Segment)
+	for height := range protocol.Height(9) {
+		block := &protocol.ShardBlock{Header: protocol.ShardHeader{Height: height + 1, Parent: run.Proof.Final.Header.Hash(), TransferCount: 3000}}
+		block.Body.Transfers, block.Body.Results = slices.Repeat([]*protocol.Transfer{{}}, 3000), make([]protocol.Result, 3000)
+		block.Header.PayloadRoot, block.Header.PayloadSize = block.Body.ComputeHashAndSize()
+		run.Blocks, run.Proof.Final.Header = append(run.Blocks, block), block.Header
+	}
+	var blocks []*protocol.ShardBlock
+	for _, segment := range splitRun(run) {
+		require.NoError(t, segment.VerifyBlocks())
+		require.Less(t, codec.MeasureSize(segment), protocol.MaxSegmentPayload)
+		blocks = append(blocks, segment.Blocks...)
+	}
+	require.True(t, slices.Equal(run.Blocks, blocks))
+}
+
+func FuzzRequest(f *testing.F) { codectest.Fuzz(f, &Request{Query: protocol.SegmentQuery{Height: 1}}) }
+
+func FuzzResponse(f *testing.F) {
+	codectest.Fuzz(f, &Response{Result: ResultSegment, Holders: []protocol.ValidatorID{1}, Segment: []byte{1}})
+}

@@ -1,0 +1,101 @@
+// Outcomes that the state has pruned, from the blocks that validators keep for 24 hours.
+import { concatBytes, equalBytes } from "@noble/curves/utils.js";
+
+import { hashGroup, TRANSFER_GROUP_SIZE, verifyAncestry } from "./blocks.js";
+import { assertEqualBytes, assertValid, decodeValue, encodeBytes, encodeUint, Reader } from "./encoding.js";
+import type { BlockTransfers, GetSegmentResponse } from "./generated/salvora/v1/archive_pb.js";
+import { computeListRoot, listSiblings } from "./hashing.js";
+import { readShardHeader, type HeaderProof, type ShardHeader } from "./headers.js";
+import { buildArchivedPaymentProof, type Receipt } from "./paymentproof.js";
+import { computeSlotKey, convertResult } from "./status.js";
+import { computeBodyHash, decodeTransfer, type Transfer } from "./transfer.js";
+
+const MAX_VALIDITY_MS = 120_000n;
+
+/** Selects the segment with the parent of child, or else the one with the first block after timestampMs. */
+export interface SegmentQuery {
+  shard: number;
+  timestampMs: bigint;
+  child?: ShardHeader;
+}
+
+type Block = ReturnType<typeof verifyBlock>;
+
+export interface Segment {
+  blocks: Block[];
+  first: ShardHeader;
+  final: HeaderProof;
+  blockProof: Uint8Array;
+}
+
+/** Checks that response answers query. The caller must verify the result's final. */
+export function verifySegment({ blocks: messages, blockProof, parent }: GetSegmentResponse, { shard, timestampMs, child }: SegmentQuery): Segment {
+  const { header: last, final } = verifyAncestry(blockProof);
+  const blocks = messages.map(verifyBlock);
+  blocks.reduceRight((expectedHash, { header }) => {
+    assertEqualBytes(header.hash, expectedHash, `the block at height ${header.height}`);
+    return header.parent;
+  }, last.hash);
+  const first = blocks[0]?.header;
+  assertValid(first?.shard === shard, `the segment has no block of shard ${shard}`);
+  const oldest = parent.length > 0 ? decodeValue(parent, readShardHeader) : first;
+  if (oldest !== first) assertEqualBytes(oldest.hash, first.parent, "the segment's parent");
+  const hasTime = (oldest.timestampMs <= timestampMs || first.height === 1n) && timestampMs < last.timestampMs;
+  assertValid(child ? blocks.some(({ header }) => equalBytes(header.hash, child.parent)) : hasTime, "the segment has other blocks");
+  return { blocks, first, final, blockProof };
+}
+
+function verifyBlock(message: BlockTransfers) {
+  const header = decodeValue(message.header, readShardHeader);
+  const transfers = message.transfers.map(decodeTransfer);
+  const leaves = [decodeValue(message.firstLeaf, (reader) => reader.readHash())];
+  for (let start = 0; start < transfers.length; start += TRANSFER_GROUP_SIZE) {
+    leaves.push(hashGroup(transfers.slice(start, start + TRANSFER_GROUP_SIZE), message.results.subarray(start, start + TRANSFER_GROUP_SIZE)));
+  }
+  assertEqualBytes(computeListRoot({ index: 0, count: leaves.length, siblings: [] }, leaves), header.payloadRoot, "the payload root");
+  return { header, transfers, leaves, message };
+}
+
+/**
+ * Decides a transfer whose outcome the state of owner has pruned. It can have executed only in its validity period,
+ * in the shard that then owned its payer (S7). Unless the blocks show that to be the shard of owner, all are searched.
+ */
+export async function searchArchive(transfer: Transfer, owner: ShardHeader, fetchSegment: (query: SegmentQuery) => Promise<Segment>): Promise<Receipt> {
+  const [bodyHash, slotKey] = [computeBodyHash(transfer), computeSlotKey(transfer.payer)];
+  for (let offset = 0; offset < owner.shardCount; offset++) {
+    const query: SegmentQuery = { shard: (owner.shard + offset) % owner.shardCount, timestampMs: transfer.validUntilMs };
+    const isOwnerByVersion = new Map(offset === 0 ? [[owner.slotVersion, true]] : []);
+    while (!query.child || (query.child.height > 1n && query.child.timestampMs + MAX_VALIDITY_MS >= transfer.validUntilMs)) {
+      const segment = await fetchSegment(query);
+      for (const block of segment.blocks) {
+        const index = block.transfers.findIndex((other) => equalBytes(computeBodyHash(other), bodyHash));
+        if (index >= 0) return buildReceipt(segment, block, index);
+        const version = block.header.slotVersion;
+        isOwnerByVersion.set(version, isOwnerByVersion.get(version) === true || block.transfers.some(({ payer }) => equalBytes(computeSlotKey(payer), slotKey)));
+      }
+      query.child = segment.first;
+    }
+    if ([...isOwnerByVersion.values()].every(Boolean)) break;
+  }
+  return { status: "expired" };
+}
+
+function buildReceipt({ blocks, blockProof }: Segment, block: Block, index: number): Receipt {
+  const { transfers, results } = block.message;
+  const transfer = block.transfers[index];
+  if (!transfer || convertResult(results[index]) === "rejected") return { status: "rejected" };
+
+  const ancestors = blocks.slice(blocks.indexOf(block), -1).map(({ message }) => message.header);
+  const [laterCount, prefix] = new Reader(blockProof).readWithEncoding((reader) => reader.readNumber());
+  const ancestry = concatBytes(encodeUint(ancestors.length + laterCount), ...ancestors, blockProof.subarray(prefix.length));
+
+  const start = index - (index % TRANSFER_GROUP_SIZE);
+  const [end, leafIndex] = [start + TRANSFER_GROUP_SIZE, 1 + start / TRANSFER_GROUP_SIZE];
+  const path = [encodeUint(leafIndex), encodeUint(block.leaves.length), encodeList(listSiblings(block.leaves, leafIndex))];
+  const group = concatBytes(encodeList(transfers.slice(start, end)), encodeBytes(results.subarray(start, end)), ...path);
+  return { status: "committed", proof: buildArchivedPaymentProof(transfer, ancestry, group) };
+}
+
+function encodeList(encodings: Uint8Array[]): Uint8Array {
+  return concatBytes(encodeUint(encodings.length), ...encodings);
+}
