@@ -120,6 +120,14 @@ func (c *Client) Pay(ctx context.Context, key *protocol.SigningKey, payee protoc
 	return c.SubmitAndWait(ctx, transfer, StatusSettled, c.session.GetTokens(c.GetShard(transfer.Payer))...)
 }
 
+// setResult takes the header that has proved result, or nil.
+func (r *Receipt) setResult(result receipt.Result, final *protocol.HeaderProof) {
+	r.Status, r.Reason, r.Tokens = result.Status, result.Reason, result.Tokens
+	if final != nil {
+		r.Shard, r.Height, r.RootHeight = final.Header.Shard, final.Header.Height, final.Root.Header.Height
+	}
+}
+
 func (r *Receipt) getError(until Status) error {
 	switch r.Status {
 	case until:

@@ -245,9 +245,7 @@ func (t *tracker) finishSubmission(s *submission, err error) {
 }
 
 func (s *submission) sendReceipt(err error) {
-	latest := Receipt{Transfer: s.Signed, Status: s.Status, Reason: s.Reason, Done: s.group == nil, Err: err, Shard: s.Shard, Tokens: s.Tokens}
-	if final := s.Final; final != nil {
-		latest.Shard, latest.Height, latest.RootHeight = final.Header.Shard, final.Header.Height, final.Root.Header.Height
-	}
+	latest := Receipt{Transfer: s.Signed, Done: s.group == nil, Err: err, Shard: s.Shard}
+	latest.setResult(s.Result, s.Final)
 	s.onReceipt(latest)
 }

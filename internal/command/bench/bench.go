@@ -12,13 +12,15 @@ import (
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/command/audit"
+	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/platform/realtime"
 )
 
 // runner holds what the phases of one run share.
 type runner struct {
 	options  *Options
-	client   *client.Client
+	clients  []*client.Client // That share the load.
+	client   *client.Client   // The first of them, which also audits.
 	accounts *audit.AccountIndex
 	history  *historyWriter
 }
@@ -31,10 +33,15 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 		return nil, err
 	}
 	r, genesis := &runner{options: &options}, options.Cluster.Genesis
-	if r.client, err = client.New(client.Options{Genesis: genesis}); err != nil {
-		return nil, err
+	rate := float64(len(options.Schedule)) / max(options.Schedule.getDuration(), time.Second).Seconds()
+	r.clients = make([]*client.Client, min(1+int(rate/ratePerClient), genesis.Parameters.ShardCount))
+	for index := range r.clients {
+		if r.clients[index], err = client.New(client.Options{Genesis: genesis}); err != nil {
+			return nil, err
+		}
+		defer r.clients[index].Close()
 	}
-	defer r.client.Close()
+	r.client = r.clients[0]
 	fmt.Fprintf(options.Progress, "Deriving %d development accounts\n", genesis.DevelopmentAccountCount)
 	if r.accounts, err = audit.NewAccountIndex(ctx, genesis.DevelopmentAccountCount); err != nil {
 		return nil, err
@@ -78,7 +85,17 @@ func (r *runner) runAudit(ctx context.Context, phase string) (*audit.Report, err
 	fmt.Fprintf(r.options.Progress, "Auditing the ledger %s the load\n", phase)
 	ctx, cancel := context.WithTimeoutCause(ctx, r.options.AuditTimeout, fmt.Errorf("audit timeout of %v expired", r.options.AuditTimeout))
 	defer cancel()
-	result, err := audit.Run(ctx, r.client, r.options.Cluster.Genesis, r.accounts, r.options.Cluster.GetRecentTokens(ctx)...)
+	tokens := r.options.Cluster.GetRecentTokens(ctx)
+	for _, other := range r.clients[1:] { // The audit must reflect the transfers that they have seen.
+		heads, err := other.GetHeads(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("audit %s the load: %w", phase, err)
+		}
+		for _, head := range heads.Headers {
+			tokens = append(tokens, receipt.NewHeightToken(0, head.Shard, head.Height))
+		}
+	}
+	result, err := audit.Run(ctx, r.client, r.options.Cluster.Genesis, r.accounts, tokens...)
 	if err != nil {
 		return nil, fmt.Errorf("audit %s the load: %w", phase, err)
 	}
@@ -96,8 +113,13 @@ func (r *runner) warmUpClient(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, r.options.AuditTimeout)
 	defer cancel()
 	for {
-		if _, err := r.client.GetHeads(ctx); err != nil || time.Until(r.options.StartTime) < warmUpLead/2 {
-			return err
+		for _, sender := range r.clients {
+			if _, err := sender.GetHeads(ctx); err != nil {
+				return err
+			}
+		}
+		if time.Until(r.options.StartTime) < warmUpLead/2 {
+			return nil
 		}
 		realtime.Sleep(ctx, warmUpInterval)
 	}
@@ -124,7 +146,7 @@ func (r *runner) measureLoad(ctx context.Context) (*Report, []Outcome, error) {
 	})
 	firstEpoch := r.client.GetCheckpoint().Epoch
 	fmt.Fprintf(r.options.Progress, "Sending %d transfers over %v\n", len(r.options.Schedule), r.options.Schedule.getDuration().Round(time.Millisecond))
-	sender := &load{runner: r, reads: reads}
+	sender := &load{runner: r, reads: reads, calls: callCounter{byURL: make(map[string]int)}}
 	if err := sender.run(ctx); err != nil {
 		return nil, nil, err
 	}
@@ -135,7 +157,7 @@ func (r *runner) measureLoad(ctx context.Context) (*Report, []Outcome, error) {
 	report := buildReport(r.options.Schedule, sender.outcomes, c.Genesis.Parameters.ShardCount)
 	report.ReshuffleCount = int(r.client.GetCheckpoint().Epoch - firstEpoch)
 	report.measureReshuffles(r.options.Schedule, sender.switchOffsets)
-	report.measureUsage(startUsage, endUsage)
+	report.measureUsage(startUsage, endUsage, sender.calls.byURL)
 	return report, sender.outcomes, nil
 }
 

@@ -127,3 +127,14 @@ func TestRunReportsBadOptionsAndWriteErrors(t *testing.T) {
 		require.ErrorContains(t, err, expectedError)
 	}
 }
+
+func TestWalletModeSettlesEachPaymentByItsOwnCall(t *testing.T) {
+	_, c := startNetwork(t)
+	schedule, err := GenerateSchedule(Workload{Name: WorkloadUniform, Rate: 100, Duration: time.Second}, c.Genesis.DevelopmentAccountCount)
+	require.NoError(t, err)
+	schedule[0].Amount = 2 * protocol.DevelopmentBalance
+	report, err := Run(t.Context(), Options{Cluster: c, Schedule: schedule, Mode: ModeWallet})
+	require.NoError(t, err)
+	require.Empty(t, report.Violations)
+	require.Equal(t, []int{99, 1}, []int{report.Settled, report.Rejected})
+}

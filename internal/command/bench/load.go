@@ -49,6 +49,7 @@ func (o *Outcome) isResolved() bool {
 type load struct {
 	*runner
 	reads *readSampler
+	calls callCounter
 
 	startTime time.Time
 	runID     protocol.TransferID // Random, so that two runs of one schedule make distinct payments.
@@ -149,11 +150,16 @@ func (l *load) sendTransfer(ctx context.Context, row int, transfer *protocol.Tra
 	}
 	l.sentCount.Add(1)
 	l.pending.Add(1)
+	if l.options.Mode == ModeWallet {
+		go l.payAsWallet(ctx, row, transfer)
+		return nil
+	}
+	sender := l.selectClient(row)
 	onReceipt := func(receipt client.Receipt) { l.recordReceipt(row, receipt) }
-	err := l.client.Submit(ctx, transfer, onReceipt)
+	err := sender.Submit(ctx, transfer, onReceipt)
 	for errors.Is(err, client.ErrTooManyPending) { // Ends with ctx at the latest, which frees every slot.
 		time.Sleep(minSendInterval)
-		err = l.client.Submit(ctx, transfer, onReceipt)
+		err = sender.Submit(ctx, transfer, onReceipt)
 	}
 	if err != nil {
 		l.pending.Done()
@@ -162,13 +168,19 @@ func (l *load) sendTransfer(ctx context.Context, row int, transfer *protocol.Tra
 	return nil
 }
 
+// selectClient keeps each shard's transfers on one client, so that they share batches.
+func (l *load) selectClient(row int) *client.Client {
+	return l.clients[int(l.outcomes[row].PayerShard)%len(l.clients)]
+}
+
 func (l *load) recordReceipt(row int, receipt client.Receipt) {
 	result := &l.outcomes[row]
+	wasPaid := result.isPaid()
 	result.Status, result.EndLatency = receipt.Status, time.Since(l.getScheduledTime(row))
-	if receipt.Status == client.StatusCommitted || receipt.Status == client.StatusRejected {
+	if result.isExecuted() {
 		result.CommitLatency = cmp.Or(result.CommitLatency, result.EndLatency)
 	}
-	if receipt.Status == client.StatusCommitted { // Either account may have moved to another shard.
+	if result.isPaid() { // Either account may have moved to another shard.
 		result.PayerShard, result.PayeeShard = receipt.Shard, receipt.Tokens[len(receipt.Tokens)-1].Destination
 	}
 	if l.history.isEnabled() {
@@ -178,11 +190,12 @@ func (l *load) recordReceipt(row int, receipt client.Receipt) {
 			Shard: receipt.Shard, Height: receipt.Height, RootHeight: receipt.RootHeight, Tokens: receipt.Tokens,
 		})
 	}
+	if result.isPaid() && !wasPaid {
+		l.reads.offerTransfer(row, l.options.Schedule[row], receipt.Tokens)
+	}
 	if receipt.Done {
 		l.endedCount.Add(1)
 		l.pending.Done()
-	} else if receipt.Status == client.StatusCommitted {
-		l.reads.offerTransfer(row, l.options.Schedule[row], receipt.Tokens)
 	}
 }
 

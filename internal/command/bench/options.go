@@ -18,15 +18,26 @@ const (
 	// DefaultDrainMargin is what the default of Options.DrainTimeout adds to Validity.
 	DefaultDrainMargin = time.Minute
 	maxReadRate        = 100_000
-	warmUpLead         = 10 * time.Second
-	warmUpInterval     = 500 * time.Millisecond
-	progressInterval   = 5 * time.Second
+	// ratePerClient is in transfers per second. A client follows its transfers on one goroutine.
+	ratePerClient    = 100_000
+	warmUpLead       = 10 * time.Second
+	warmUpInterval   = 500 * time.Millisecond
+	progressInterval = 5 * time.Second
+)
+
+// Values of Options.Mode.
+const (
+	// ModeBatch sends through client.Submit, so transfers share calls and proofs.
+	ModeBatch = "batch"
+	// ModeWallet makes one call for each payment, whose answer holds that payment's own proof.
+	ModeWallet = "wallet"
 )
 
 // Options configures Run. Only Cluster and Schedule are required.
 type Options struct {
 	Cluster  *cluster.Cluster
 	Schedule Schedule
+	Mode     string // The default is ModeBatch.
 
 	History  io.Writer // Receives one Record on each line.
 	Outcomes io.Writer // Receives CSV with the header row,status.
@@ -63,6 +74,8 @@ func (o *Options) setDefaults() {
 // Validate checks the options without contacting the cluster.
 func (o *Options) Validate() error {
 	switch {
+	case o.Mode != "" && o.Mode != ModeBatch && o.Mode != ModeWallet:
+		return fmt.Errorf("mode is %.40q, expected %s or %s", o.Mode, ModeBatch, ModeWallet)
 	case o.Validity < 0 || o.Validity > protocol.MaxValidity:
 		return fmt.Errorf("validity is %v, expected a positive value up to %v", o.Validity, protocol.MaxValidity)
 	case o.DrainTimeout < 0 || o.DrainTimeout > MaxDuration:

@@ -27,6 +27,10 @@ func (r *Report) WriteText(writer io.Writer) error {
 		r.SettledPerSecond, r.WorstCommitteeSettleP99Millis, r.ReshuffleCount)
 	fmt.Fprintf(table, "Validator CPU: %.1f s, or %.0f us per transfer per committee member\n", r.ValidatorCPUSeconds, r.MemberCPUMicros)
 	fmt.Fprintf(table, "Peer bytes per transfer: the median member received %.0f, and none sent over %.0f\n", r.MedianReceivedBytes, r.MaxSentBytes)
+	if r.EntryCPUMicros != 0 {
+		fmt.Fprintf(table, "Entry node CPU: about %.0f us per payment\n", r.EntryCPUMicros)
+	}
+	fmt.Fprintf(table, "Reshuffles invisible: %t; %s\n", r.ReshuffleImpact.IsInvisible, r.ReshuffleImpact.FormatFigures())
 	if r.Audit != nil {
 		if err := r.Audit.WriteText(table); err != nil {
 			return err

@@ -15,16 +15,13 @@ const (
 	// A transfer is around a switch if it is scheduled from switchLead before it until switchLag after it.
 	switchLead = 3 * time.Second
 	switchLag  = 5 * time.Second
-	// throughputWindow is the span of settlement times over which throughput is compared with the load.
-	throughputWindow = 5 * time.Second
 )
 
 // ReshuffleImpact describes what payers could notice of the epoch switches during a run.
 type ReshuffleImpact struct {
 	// SwitchSeconds holds the offsets at which the client first verified a block of each new epoch.
 	SwitchSeconds []float64 `json:"switch_seconds"`
-	// MinSettledShare is the lowest ratio of settled to offered transfers in a complete throughputWindow.
-	MinSettledShare         float64   `json:"min_settled_share"`
+	Invisibility
 	SwitchSettleP99Millis   float64   `json:"switch_settle_p99_ms"`
 	SteadySettleP99Millis   float64   `json:"steady_settle_p99_ms"`
 	SettleP99MillisBySecond []float64 `json:"settle_p99_ms_by_second"`
@@ -51,10 +48,9 @@ func (r *Report) measureReshuffles(schedule Schedule, switchOffsets []time.Durat
 		}
 		return steadyGroup
 	})
-	medianLatency := time.Duration(r.SettleP50Millis * float64(time.Millisecond))
 	impact := ReshuffleImpact{
 		SwitchSeconds:         []float64{},
-		MinSettledShare:       computeMinSettledShare(schedule, r.Outcomes, medianLatency),
+		Invisibility:          measureInvisibility(schedule, r.Outcomes),
 		SwitchSettleP99Millis: phases[switchGroup].SettleP99Millis,
 		SteadySettleP99Millis: phases[steadyGroup].SettleP99Millis,
 	}
@@ -72,25 +68,4 @@ func (r *Report) measureReshuffles(schedule Schedule, switchOffsets []time.Durat
 		}
 	}
 	r.ReshuffleImpact = impact
-}
-
-// computeMinSettledShare compares the settlements in each window with the transfers that were scheduled
-// medianLatency earlier, so a constant latency gives 1.
-func computeMinSettledShare(schedule Schedule, outcomes []Outcome, medianLatency time.Duration) float64 {
-	offeredCounts, settledCounts := map[int]int{}, map[int]int{}
-	for row, result := range outcomes {
-		offset := schedule[row].Offset
-		offeredCounts[int(offset/throughputWindow)]++
-		if result.Status == client.StatusSettled {
-			settledCounts[int((offset+result.EndLatency-medianLatency)/throughputWindow)]++
-		}
-	}
-	share := 1.0
-	// Window 0 is skipped: it loses its slow transfers to the next window, and gains none.
-	for window := 1; window < int(schedule.getDuration()/throughputWindow); window++ {
-		if offeredCount := offeredCounts[window]; offeredCount > 0 {
-			share = min(share, float64(settledCounts[window])/float64(offeredCount))
-		}
-	}
-	return roundFigure(share)
 }

@@ -22,11 +22,14 @@ type Usage struct {
 	MedianReceivedBytes float64 `json:"median_received_bytes_per_transfer"`
 	MaxSentBytes        float64 `json:"max_sent_bytes_per_transfer"`
 	GeneratorCPUMicros  float64 `json:"generator_cpu_us_per_transfer"`
+	// EntryCPUMicros is an estimate, made only in ModeWallet, that needs validators of equal speed.
+	EntryCPUMicros float64 `json:"entry_cpu_us_per_payment,omitzero"`
 }
 
 // usageSample holds the totals at one instant.
 type usageSample struct {
 	validators []*metrics.Usage
+	urls       map[int]string // Of the APIs of validators, by index.
 	// localCPUSeconds includes processes that were killed. It is set only if isLocal.
 	localCPUSeconds  float64
 	isLocal          bool
@@ -34,7 +37,10 @@ type usageSample struct {
 }
 
 func sampleUsage(ctx context.Context, c *cluster.Cluster) (sample usageSample, err error) {
-	sample.validators = c.QueryUsage(ctx)
+	sample.validators, sample.urls = c.QueryUsage(ctx), make(map[int]string)
+	for index := range c.Validators {
+		sample.urls[index] = c.Validators[index].APIURL
+	}
 	sample.generatorCPUTime = hardware.GetProcessCPUTime()
 	if sample.isLocal = len(c.ListLocal()) == len(c.Validators); sample.isLocal {
 		sample.localCPUSeconds, err = c.GetCPUSeconds()
@@ -43,16 +49,18 @@ func sampleUsage(ctx context.Context, c *cluster.Cluster) (sample usageSample, e
 }
 
 // measureUsage sets Usage from the samples around the load.
-func (r *Report) measureUsage(start, end usageSample) {
+func (r *Report) measureUsage(start, end usageSample, callsByURL map[string]int) {
 	var cpuSeconds float64
-	var sentBytes, receivedBytes []float64
+	var sentBytes, receivedBytes, validatorSeconds []float64
+	var callCounts []int
 	for index, first := range start.validators {
 		if last := end.validators[index]; first != nil && last != nil && first.StartUnixSeconds == last.StartUnixSeconds {
 			cpuSeconds += last.CPUSeconds - first.CPUSeconds
+			validatorSeconds, callCounts = append(validatorSeconds, last.CPUSeconds-first.CPUSeconds), append(callCounts, callsByURL[end.urls[index]])
 			sentBytes, receivedBytes = append(sentBytes, last.SentBytes-first.SentBytes), append(receivedBytes, last.ReceivedBytes-first.ReceivedBytes)
 		}
 	}
-	r.MeasuredValidators = len(sentBytes)
+	r.MeasuredValidators, r.EntryCPUMicros = len(sentBytes), estimateEntryCPUMicros(validatorSeconds, callCounts)
 	if end.isLocal {
 		cpuSeconds, r.MeasuredValidators = max(end.localCPUSeconds-start.localCPUSeconds, 0), len(end.validators)
 	}

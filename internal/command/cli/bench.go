@@ -30,6 +30,7 @@ func newBenchCommand() *cobra.Command {
 		"Send payments at scheduled times, measure their latency, and check the ledger", f.runBench)
 	flags := command.Flags()
 	flags.StringVar(&f.workload.Name, "workload", bench.WorkloadRetail, "generated traffic: retail or uniform")
+	flags.StringVar(&f.options.Mode, "mode", bench.ModeBatch, "batch, or wallet for one call and one proof for each payment")
 	flags.Float64Var(&f.workload.Rate, "rate", 0, "transfers per second")
 	flags.DurationVar(&f.workload.Duration, "duration", 30*time.Second, "time over which the transfers are sent")
 	flags.Uint64Var(&f.workload.Seed, "seed", 0, "seed of the payers, payees and amounts")

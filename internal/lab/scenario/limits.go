@@ -26,7 +26,7 @@ type Limits struct {
 	MinTrust               int            `toml:"min_trust"`
 	MaxMemoryMiB           int            `toml:"max_memory_mib"`
 	MinCapacityCorrelation float64        `toml:"min_capacity_correlation"`
-	MinSettledShare        float64        `toml:"min_settled_share"`
+	InvisibleReshuffles    bool           `toml:"invisible_reshuffles"`
 	MaxSwitchP99Ratio      float64        `toml:"max_switch_p99_ratio"`
 	MaxGrowth              float64        `toml:"max_growth"`
 	Handover               HandoverLimits `toml:"handover"`
@@ -51,7 +51,6 @@ func (l *Limits) validate(s *Scenario) error {
 		checkRange("limits.min_penalized", l.MinPenalized, 0, math.MaxInt32),
 		checkRange("limits.min_trust", l.MinTrust, 0, int(reputation.MaxTrust)),
 		checkRange("limits.min_capacity_correlation", l.MinCapacityCorrelation, 0, 1),
-		checkRange("limits.min_settled_share", l.MinSettledShare, 0, 1),
 		checkRange("limits.max_switch_p99_ratio", l.MaxSwitchP99Ratio, 0, math.MaxInt32),
 		l.Health.validate(s),
 		checkRange("limits.max_growth", l.MaxGrowth, 0, math.MaxInt32),
@@ -138,8 +137,8 @@ func (l *Limits) checkWindows(report *Report) {
 
 func (l *Limits) checkReshuffleImpact(report *Report) {
 	impact := &report.ReshuffleImpact
-	if impact.MinSettledShare < l.MinSettledShare {
-		report.addViolation("limits.min_settled_share is %v, but a window settled %v of its load", l.MinSettledShare, impact.MinSettledShare)
+	if l.InvisibleReshuffles && !impact.IsInvisible {
+		report.addViolation("limits.invisible_reshuffles is true, but %s", impact.FormatFigures())
 	}
 	if l.MaxSwitchP99Ratio > 0 && impact.SwitchSettleP99Millis > l.MaxSwitchP99Ratio*impact.SteadySettleP99Millis {
 		report.addViolation("limits.max_switch_p99_ratio is %v, but p99 was %v ms around switches and %v ms otherwise",

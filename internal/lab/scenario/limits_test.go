@@ -35,13 +35,13 @@ func newOutageReport() (*Report, bench.Schedule) {
 func TestLimitsDetectViolations(t *testing.T) {
 	for limits, expectedViolation := range map[string]string{
 		`resume_time = "4s", min_reshuffles = 2, max_expired = 1`: "",
-		`min_settled_share = 0.9, max_switch_p99_ratio = 1.5`:     "",
+		`max_switch_p99_ratio = 1.5`:                              "",
 		`latency = [{ settle_p99 = "1s", avoid_committee = 0 }]`:  "",
 		`latency = [{ settle_p99 = "1s", until = "10s" }]`:        "",
 		`latency = [{ settle_p99 = "1s", from = "23s" }]`:         "",
 
 		`resume_time = "3.9s"`:               "after faults[1] it was 4s",
-		`min_settled_share = 0.95`:           "a window settled 0.9",
+		`invisible_reshuffles = true`:        "a p99 of up to 3100 ms",
 		`max_switch_p99_ratio = 1.25`:        "1300 ms around switches",
 		`min_reshuffles = 3`:                 "the load spanned 2",
 		`max_expired = 0`:                    "1 transfers expired",
@@ -51,7 +51,7 @@ func TestLimitsDetectViolations(t *testing.T) {
 		require.NoError(t, err)
 		report, schedule := newOutageReport()
 		report.Expired = 1
-		report.ReshuffleImpact = bench.ReshuffleImpact{MinSettledShare: 0.9, SwitchSettleP99Millis: 1300, SteadySettleP99Millis: 1000}
+		report.ReshuffleImpact = bench.ReshuffleImpact{Invisibility: bench.Invisibility{MaxP99Millis: 3100}, SwitchSettleP99Millis: 1300, SteadySettleP99Millis: 1000}
 		s.Limits.checkReport(report, schedule)
 		require.Equal(t, expectedViolation == "", report.Passed, "%s: %q", limits, report.Violations)
 		if !report.Passed {

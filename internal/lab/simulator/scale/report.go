@@ -134,6 +134,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	if b := r.Burst; b.Submitted > 0 {
 		fmt.Fprintf(table, "Burst: settled %d of %d, expired %d; p99 %.0f ms\n", b.Settled, b.Submitted, b.Expired, b.SettleP99Millis)
 	}
+	fmt.Fprintf(table, "Reshuffles invisible: %t; %s\n", r.ReshuffleImpact.IsInvisible, r.ReshuffleImpact.FormatFigures())
 	fmt.Fprintf(table, "p99 by %v window, ms:", bench.WindowDuration)
 	for _, window := range r.Windows {
 		fmt.Fprintf(table, " %.0f", window.SettleP99Millis)
