@@ -9,7 +9,6 @@ import (
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
-	"github.com/salvora/salvora/internal/service/mempool"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -119,14 +118,8 @@ func TestParallelSendsBounceEachDeliveredOneAppliesOnce(t *testing.T) {
 	for _, index := range rand.New(rand.NewPCG(3, 4)).Perm(sentCount) {
 		transfers[index] = newTransferBetween(n, 0, 1, 7)
 	}
-	pool := mempool.NewPool()
 	for arrivals := range slices.Chunk(slices.Concat(transfers[:500], transfers[:deliveredCount], transfers[:3000]), 2000) {
-		for _, transfer := range arrivals {
-			require.NoError(t, pool.Reserve(transfer))
-			pool.Add(transfer, 0, 0)
-		}
-		taken, _ := pool.Take(protocol.MaxBlockPayments)
-		execution, exclusions := n.States[0].Build(n.Root, ledger.Draft{Transfers: taken})
+		execution, exclusions := n.States[0].Build(n.Root, ledger.Draft{Transfers: arrivals})
 		for _, exclusion := range exclusions {
 			require.ErrorIs(t, exclusion.Err, ledger.ErrDuplicate)
 		}

@@ -14,7 +14,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
-	"github.com/salvora/salvora/internal/service/mempool"
+	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/internal/service/shard"
@@ -129,8 +129,8 @@ func listDetectors() map[string]detector {
 		"equivocate-root": detectConflict(func(vote *simplex.Vote) (any, protocol.Hash) {
 			return [3]any{vote.Epoch, vote.Statement.View, vote.Statement.Kind}, vote.Statement.Hash
 		}),
-		"censor": detectMessage(func(_ *network, _ hosttest.Packet, refuse *mempool.Refuse) bool {
-			return refuse.Refusals[0].Reason == mempool.ReasonBusy
+		"censor": detectMessage(func(_ *network, _ hosttest.Packet, refuse *ingress.Acknowledgement) bool {
+			return len(refuse.Refusals) > 0
 		}),
 		"censor-headers": detectAbsence(detectMessage(func(n *network, _ hosttest.Packet, proposal *simplex.Proposal) bool {
 			return slices.ContainsFunc(proposal.Block.Body.Headers, func(h *protocol.CertifiedHeader) bool {
@@ -149,7 +149,7 @@ func listDetectors() map[string]detector {
 		"lie-to-peers": detectMessage(func(_ *network, _ hosttest.Packet, response *statesync.BlockResponse) bool {
 			return len(response.Headers) == 2 && response.Headers[0].Parent != response.Headers[1].Hash()
 		}),
-		"lie-to-clients": detectMessage(func(_ *network, _ hosttest.Packet, notification *query.Notification) bool {
+		"lie-to-clients": detectMessage(func(_ *network, _ hosttest.Packet, notification *ingress.Notification) bool {
 			proof := notification.Events[0].Proof
 			return proof != nil && proof.Outcome.Result == protocol.ResultInsufficientFunds
 		}),
@@ -174,7 +174,8 @@ func runDetectors(t *testing.T, o options, detectors map[string]detector) (detec
 		n.world.SendMessage(n.honest[0], id, &statesync.BlockRequest{Shard: served, Height: record.Head.Height, Hash: record.HeadHash, Count: 2})
 	}
 	for _, payer := range n.accounts[:8] {
-		request := &query.Request{Shard: n.getRoot().Slots.GetOwner(payer.Public()), Timeout: query.MaxTimeout, Transfers: []*protocol.Transfer{n.newTransfer(payer)}}
+		request := &ingress.Submit{Timeout: query.MaxTimeout, Transfers: []*protocol.Transfer{n.newTransfer(payer)}}
+		request.Shard = n.getRoot().Slots.GetOwner(payer.Public())
 		n.world.SendMessage(n.honest[0], n.colluders[0], request)
 	}
 	n.runPayments(6 * time.Second)
@@ -246,19 +247,22 @@ func TestNewRefusesInvalidConfig(t *testing.T) {
 func TestPeerThatFloodsInvalidSignaturesIsAnsweredBusy(t *testing.T) {
 	n := startNetwork(t, options{})
 	n.world.RunFor(startupDuration)
-	forged := n.newTransfer(n.accounts[0])
-	forged.Signature[0]++
-	sender, busyCount := n.honest[0], 0
-	observeMessages(n, func(_ hosttest.Packet, response *query.Response) {
-		if response.Result == query.ResultBusy {
-			busyCount++
+	transfers := make([]*protocol.Transfer, ingress.MaxBatchTransfers)
+	for index := range transfers {
+		transfers[index] = n.newTransfer(n.accounts[0])
+		transfers[index].Signature[0]++
+	}
+	sender, busyStreams := n.honest[0], make(map[uint64]bool)
+	observeMessages(n, func(_ hosttest.Packet, notification *ingress.Notification) {
+		if notification.Events[0].BusyReason == ingress.BusyNodeFull {
+			busyStreams[notification.Stream] = true
 		}
 	})
-	for range 10 {
-		transfers := slices.Repeat([]*protocol.Transfer{forged}, query.MaxBatchTransfers)
-		n.world.SendMessage(sender, n.getTerm().Leader, &query.Request{Timeout: query.MaxTimeout, Transfers: transfers})
+	for stream := range uint64(10) {
+		submit := &ingress.Submit{RequestOptions: ingress.RequestOptions{Stream: stream}, Timeout: query.MaxTimeout, Transfers: transfers}
+		n.world.SendMessage(sender, n.getTerm().Leader, submit)
 	}
 	n.world.RunFor(time.Second)
-	require.Equal(t, 9, busyCount, "the first request exceeds the burst")
+	require.Len(t, busyStreams, 9, "the first request exceeds the burst")
 	n.runPayments(time.Second)
 }

@@ -3,7 +3,7 @@ package adversary
 import (
 	"slices"
 
-	"github.com/salvora/salvora/internal/service/mempool"
+	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/protocol"
@@ -23,16 +23,16 @@ func censorTransfers(i *interceptor) {
 	filterReceives(i, func(_ protocol.ValidatorID, request *shard.InclusionRequest) bool {
 		return !isCensored(request.Transfer)
 	})
-	filterReceives(i, func(from protocol.ValidatorID, forward *mempool.Forward) bool {
-		var response mempool.Refuse
+	filterReceives(i, func(_ protocol.ValidatorID, forward *ingress.Forward) bool {
+		response := ingress.Acknowledgement{Shard: forward.Shard}
 		forward.Transfers = slices.DeleteFunc(forward.Transfers, func(transfer *protocol.Transfer) bool {
 			if transfer.Payer[0]%payerClassCount == payerRefused {
-				response.Refusals = append(response.Refusals, mempool.Refusal{Key: transfer.Key(), Reason: mempool.ReasonBusy})
+				response.Refusals = append(response.Refusals, ingress.Refusal{Key: transfer.Key(), Reason: ingress.BusyOverloaded})
 			}
 			return isCensored(transfer)
 		})
 		if len(response.Refusals) > 0 {
-			i.transmitMessage(&response, from)
+			i.transmitMessage(&response, forward.Origin)
 		}
 		return true
 	})

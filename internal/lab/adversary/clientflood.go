@@ -14,6 +14,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/query"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
@@ -79,7 +80,7 @@ func FloodAPI(ctx context.Context, genesis *protocol.Genesis, id protocol.Valida
 func listFloodCalls(genesis *protocol.Genesis, service salvorav1connect.LedgerServiceClient) []floodCall {
 	random, network := rand.New(rand.NewPCG(0, 0)), genesis.NetworkID()
 	batch := new(salvorav1.SubmitStreamRequest)
-	for range query.MaxBatchTransfers {
+	for range ingress.MaxBatchTransfers {
 		transfer := newForgedTransfer(genesis, network, protocol.NewTimestamp(time.Now()), random)
 		batch.Transfers = append(batch.Transfers, codec.Encode(transfer))
 	}

@@ -2,6 +2,7 @@ package adversary
 
 import (
 	"github.com/salvora/salvora/internal/service/archive"
+	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/internal/service/statesync"
@@ -54,7 +55,7 @@ func corruptSyncResponses(i *interceptor) {
 // corruptQueryAnswers lies to the peers that route their clients' requests to this validator: it
 // reports each outcome as a rejection, and proves balances against a forged header.
 func corruptQueryAnswers(i *interceptor) {
-	alterSends(i, func(notification *query.Notification) {
+	alterSends(i, func(notification *ingress.Notification) {
 		for _, event := range notification.Events {
 			if event.Proof != nil {
 				event.Proof.Outcome.Result = protocol.ResultInsufficientFunds

@@ -10,7 +10,7 @@ import (
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
-	"github.com/salvora/salvora/internal/service/mempool"
+	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/internal/service/shard"
@@ -121,7 +121,9 @@ func (i *interceptor) listValidRequests(record *rootchain.ShardRecord) []host.Me
 		newQuery(query.Request{Operation: query.OperationChunk, Height: head.Height}),
 		newQuery(query.Request{Operation: query.OperationBlocks, Height: record.Checkpoints[0].Height + 1}),
 		newQuery(query.Request{Operation: query.OperationBalance, MinHeight: head.Height + inventedHeightOffset}),
-		newQuery(query.Request{Operation: query.OperationSubmit, Transfers: i.listForgedTransfers()}),
+		&ingress.Submit{
+			RequestOptions: ingress.RequestOptions{Stream: i.Random().Uint64(), Shard: head.Shard}, Timeout: query.MaxTimeout, Transfers: i.listForgedTransfers(),
+		},
 	}
 }
 
@@ -134,7 +136,7 @@ func (i *interceptor) listInvalidRequests(record *rootchain.ShardRecord) []host.
 	}
 	return []host.Message{
 		&simplex.Certificates{Epoch: root.Epoch, Certificates: []*simplex.Certificate{{Statement: statement, Votes: votes}}},
-		&mempool.Forward{Shard: record.Head.Shard, Transfers: i.listForgedTransfers()},
+		&ingress.Forward{Shard: record.Head.Shard, Term: record.Term.Number, Transfers: i.listForgedTransfers()},
 	}
 }
 
@@ -169,7 +171,7 @@ func sendOversizedMessages(i *interceptor) {
 		messages := []host.Message{
 			rawMessage{requests[i.Random().IntN(len(requests))].Kind(), getPadding()},
 			&shard.Proposal{Block: early},
-			&mempool.Forward{Shard: record.Head.Shard, Transfers: slices.Repeat(i.listForgedTransfers(), mempool.MaxForwardTransfers)},
+			&ingress.Forward{Shard: record.Head.Shard, Term: record.Term.Number, Transfers: slices.Repeat(i.listForgedTransfers(), ingress.MaxBatchTransfers)},
 		}
 		i.transmitMessage(messages[sentCount%len(messages)], targets...)
 		sentCount++

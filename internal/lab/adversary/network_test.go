@@ -20,6 +20,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
+	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/internal/service/validator"
 	"github.com/salvora/salvora/internal/service/validator/validatortest"
@@ -158,8 +159,8 @@ func (n *network) submitPayment(payer *crypto.SigningKey) {
 	n.transferCount++
 	var sendTransfer func()
 	sendTransfer = func() {
-		service := n.validators[n.honest[n.world.Random().IntN(len(n.honest))]].Query
-		service.OpenStream(query.StreamOptions{Timeout: query.MaxTimeout, OnReport: func(report *query.Report) {
+		service := n.validators[n.honest[n.world.Random().IntN(len(n.honest))]].Ingress
+		service.OpenStream(ingress.StreamOptions{Timeout: query.MaxTimeout, OnReport: func(report *ingress.Report) {
 			switch status := report.Events[0].Status; {
 			case status == receipt.StatusSettled:
 				n.latencies = append(n.latencies, n.world.Elapsed()-startTime)

@@ -8,7 +8,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
-	"github.com/salvora/salvora/internal/service/mempool"
+	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/internal/service/statesync"
 	"github.com/salvora/salvora/protocol"
@@ -54,7 +54,7 @@ func installStopAndCopy(i *interceptor) {
 	interceptSends(i, b.holdForward)
 	// The loop that forwards transfers is the one that handles their refusals.
 	i.onRegister = func(kind host.Kind) {
-		if kind == new(mempool.Refuse).Kind() {
+		if kind == new(ingress.Acknowledgement).Kind() {
 			host.Handle(i.Host, b.handleCopyDone)
 			host.Repeat(i.Host, i.parameters.RootInterval/4, b.releaseForwards)
 		}
@@ -94,7 +94,7 @@ func (b *copyBarrier) handleCopyDone(from protocol.ValidatorID, done *copyDone) 
 	return nil
 }
 
-func (b *copyBarrier) holdForward(forward *mempool.Forward, peers []protocol.ValidatorID) {
+func (b *copyBarrier) holdForward(forward *ingress.Forward, peers []protocol.ValidatorID) {
 	if !b.isStopped() {
 		b.transmitMessage(forward, peers...)
 		return

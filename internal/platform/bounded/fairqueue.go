@@ -38,20 +38,14 @@ func (q *FairQueue[Owner, Item]) Push(owner Owner, item Item, weight int) {
 	q.totalWeight += weight
 }
 
-// Pop removes the next item. It reports false if the queue is empty or that item weighs more than maxWeight.
-func (q *FairQueue[Owner, Item]) Pop(maxWeight int) (item Item, found bool) {
-	if len(q.order) == 0 {
-		return item, false
-	}
+// Pop removes the next item. The queue must not be empty.
+func (q *FairQueue[Owner, Item]) Pop() Item {
 	queue := q.order[0]
 	for ; len(q.order) > 1 && queue.turnCount+1 < queue.items[0].weight; queue = q.order[0] {
 		queue.turnCount++
 		q.order = append(q.order[1:], queue)
 	}
 	next := queue.items[0]
-	if next.weight > maxWeight {
-		return item, false
-	}
 	clear(queue.items[:1])
 	queue.items, queue.turnCount, q.order = queue.items[1:], 0, q.order[1:]
 	queue.weight -= next.weight
@@ -61,7 +55,7 @@ func (q *FairQueue[Owner, Item]) Pop(maxWeight int) (item Item, found bool) {
 	} else {
 		delete(q.queues, queue.owner)
 	}
-	return next.item, true
+	return next.item
 }
 
 // GetTotalWeight returns the weight of all items.

@@ -23,7 +23,7 @@ const (
 	KindBaseRoot      Kind = 0x20
 	KindBaseShard     Kind = 0x40
 	KindBaseBeacon    Kind = 0x60
-	KindBaseMempool   Kind = 0x80
+	KindBaseIngress   Kind = 0x80
 	KindBaseQuery     Kind = 0xa0
 	KindBaseStateSync Kind = 0xc0
 	KindBaseProbe     Kind = 0xe0

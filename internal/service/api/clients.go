@@ -12,7 +12,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/salvora/salvora/internal/core/receipt"
-	"github.com/salvora/salvora/internal/service/mempool"
+	"github.com/salvora/salvora/internal/platform/bounded"
+	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/query"
 )
 
@@ -24,7 +25,7 @@ const (
 	// transfer costs a signature check and pays no fee.
 	refusalCost = time.Millisecond
 	// maxRefusalDebt is the sum of refusalCost from which a client's submissions are refused unread.
-	maxRefusalDebt = 4 * query.MaxBatchTransfers * refusalCost
+	maxRefusalDebt = 4 * ingress.MaxBatchTransfers * refusalCost
 	// debtBucketCount bounds a refusalLimiter. Clients whose hashes collide share a bucket.
 	debtBucketCount = 4096
 )
@@ -49,11 +50,11 @@ func getClient(ctx context.Context) string {
 // the others leave free. It is safe for concurrent use.
 type clientSlots struct {
 	mutex sync.Mutex
-	quota *mempool.Quota[string]
+	quota *bounded.Quota[string]
 }
 
 func newClientSlots(count int) *clientSlots {
-	return &clientSlots{quota: mempool.NewQuota[string]("client", count)}
+	return &clientSlots{quota: bounded.NewQuota[string]("client", count)}
 }
 
 // acquireSlot returns nil if the client at remoteAddress has used up its share.
@@ -130,7 +131,7 @@ func (l *refusalLimiter) addDebt(client string, cost time.Duration) time.Duratio
 	return *end - now
 }
 
-func (l *refusalLimiter) chargeReport(client string, report *query.Report) {
+func (l *refusalLimiter) chargeReport(client string, report *ingress.Report) {
 	for index := range report.Events {
 		if status := report.Events[index].Status; status == receipt.StatusInvalid || status == receipt.StatusRefused {
 			l.addDebt(client, refusalCost)

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/receipt"
-	"github.com/salvora/salvora/internal/service/query"
+	"github.com/salvora/salvora/internal/service/ingress"
 )
 
 func TestIdentifyClient(t *testing.T) {
@@ -63,7 +63,7 @@ func TestInvalidTransfersSuspendOnlyTheirClient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiter := newRefusalLimiter()
 		chargeEvents := func(status receipt.Status) {
-			limiter.chargeReport("a", &query.Report{Events: slices.Repeat([]query.Event{{Result: receipt.Result{Status: status}}}, 5096)})
+			limiter.chargeReport("a", &ingress.Report{Events: slices.Repeat([]ingress.Event{{Result: receipt.Result{Status: status}}}, 5096)})
 		}
 		chargeEvents(receipt.StatusBusy)
 		require.NoError(t, limiter.checkClient("a"))

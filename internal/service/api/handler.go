@@ -14,6 +14,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/service/archive"
+	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 	"github.com/salvora/salvora/protocol"
@@ -45,6 +46,7 @@ type Loop interface {
 type Config struct {
 	QueryLoop Loop
 	Query     *query.Service
+	Ingress   *ingress.Service
 	Archive   *archive.Service // Runs on QueryLoop.
 	Genesis   *protocol.Genesis
 	// GetTransitions returns the transitions that close consecutive epochs. It must be thread-safe.

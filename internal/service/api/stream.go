@@ -12,6 +12,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/query"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
@@ -33,12 +34,12 @@ type submitStream = connect.BidiStream[salvorav1.SubmitStreamRequest, salvorav1.
 
 // reportQueue passes reports from the query loop, which must never block, to a stream's writer.
 type reportQueue struct {
-	reports    chan *query.Report // Closed after the last report.
+	reports    chan *ingress.Report // Closed after the last report.
 	eventCount atomic.Int64
 	cancel     context.CancelCauseFunc
 }
 
-func (q *reportQueue) push(report *query.Report) {
+func (q *reportQueue) push(report *ingress.Report) {
 	if q.eventCount.Add(countEvents(report)) <= maxQueuedEvents {
 		select {
 		case q.reports <- report:
@@ -49,7 +50,7 @@ func (q *reportQueue) push(report *query.Report) {
 	q.cancel(fmt.Errorf("%w: the client has left over %d messages or %d events unread", query.ErrBusy, maxQueuedReports, maxQueuedEvents))
 }
 
-func countEvents(report *query.Report) int64 { return int64(len(report.Events) + len(report.Heads)) }
+func countEvents(report *ingress.Report) int64 { return int64(len(report.Events) + len(report.Heads)) }
 
 // requestSource returns the next message of a call, or io.EOF.
 type requestSource func() (*salvorav1.SubmitStreamRequest, error)
@@ -73,7 +74,7 @@ func (s *service) SubmitBatch(ctx context.Context, request *salvorav1.SubmitStre
 func (s *service) serveBatches(ctx context.Context, receive requestSource, send func(*salvorav1.SubmitStreamResponse) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	queue := &reportQueue{reports: make(chan *query.Report, maxQueuedReports), cancel: cancel}
+	queue := &reportQueue{reports: make(chan *ingress.Report, maxQueuedReports), cancel: cancel}
 	go func() {
 		// Receive fails once the handler has returned, which ends this goroutine.
 		if err := s.receiveBatches(ctx, receive, queue); err != nil {
@@ -102,7 +103,7 @@ func (s *service) receiveBatches(ctx context.Context, receive requestSource, que
 		queue.cancel(fmt.Errorf("%w: the stream got no message for %v", context.DeadlineExceeded, streamIdleTimeout))
 	})
 	defer idleTimer.Stop()
-	var follower *query.Stream
+	var follower *ingress.Stream
 	for ; ; idleTimer.Reset(streamIdleTimeout) {
 		request, err := receive()
 		isEnd := errors.Is(err, io.EOF)
@@ -124,23 +125,23 @@ func (s *service) receiveBatches(ctx context.Context, receive requestSource, que
 	}
 }
 
-func (s *service) openFollower(ctx context.Context, queue *reportQueue, first *salvorav1.SubmitStreamRequest) (*query.Stream, error) {
-	options := query.StreamOptions{Client: getClient(ctx), Timeout: query.MaxTimeout, EndAtCommit: first.GetEndAtCommit(), ReportPending: first.GetReportPending()}
-	options.OnReport = func(report *query.Report) {
+func (s *service) openFollower(ctx context.Context, queue *reportQueue, first *salvorav1.SubmitStreamRequest) (*ingress.Stream, error) {
+	options := ingress.StreamOptions{Client: getClient(ctx), Timeout: query.MaxTimeout, EndAtCommit: first.GetEndAtCommit(), ReportPending: first.GetReportPending()}
+	options.OnReport = func(report *ingress.Report) {
 		s.refusals.chargeReport(options.Client, report)
 		if ctx.Err() == nil {
 			queue.push(report)
 		}
 	}
-	return callLoop(ctx, s.QueryLoop, func(done func(*query.Stream, error)) { done(s.Query.OpenStream(options), nil) })
+	return callLoop(ctx, s.QueryLoop, func(done func(*ingress.Stream, error)) { done(s.Ingress.OpenStream(options), nil) })
 }
 
-func (s *service) submitBatch(ctx context.Context, follower *query.Stream, request *salvorav1.SubmitStreamRequest) error {
+func (s *service) submitBatch(ctx context.Context, follower *ingress.Stream, request *salvorav1.SubmitStreamRequest) error {
 	if err := s.refusals.checkClient(getClient(ctx)); err != nil {
 		return err
 	}
-	if count := len(request.GetTransfers()); count > query.MaxBatchTransfers {
-		return newInvalidArgument(fmt.Errorf("%d transfers in one message exceed the limit of %d", count, query.MaxBatchTransfers))
+	if count := len(request.GetTransfers()); count > ingress.MaxBatchTransfers {
+		return newInvalidArgument(fmt.Errorf("%d transfers in one message exceed the limit of %d", count, ingress.MaxBatchTransfers))
 	}
 	after, err := parseTokens(request.GetAfter(), len(s.Genesis.Shards))
 	if err != nil {
@@ -160,7 +161,7 @@ func (s *service) submitBatch(ctx context.Context, follower *query.Stream, reque
 	return err
 }
 
-func encodeReport(report *query.Report) *salvorav1.SubmitStreamResponse {
+func encodeReport(report *ingress.Report) *salvorav1.SubmitStreamResponse {
 	response := &salvorav1.SubmitStreamResponse{
 		Events:      make([]*salvorav1.TransferEvent, len(report.Events)),
 		HeaderProof: encodeOptional(report.Final),
@@ -176,7 +177,7 @@ func encodeReport(report *query.Report) *salvorav1.SubmitStreamResponse {
 		response.Events[index] = encoded
 		encoded.BodyHash, encoded.Status = event.BodyHash[:], salvorav1.Status(event.Status)
 		encoded.Reason, encoded.RetryAfterMs = event.Reason, uint32(event.RetryAfter.Milliseconds())
-		if event.Proof == nil {
+		if encoded.BusyReason = salvorav1.BusyReason(event.BusyReason); event.Proof == nil {
 			continue
 		}
 		if proof = *event.Proof; proof.State == nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/query"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
@@ -39,23 +40,23 @@ func (s *service) followTransfer(ctx context.Context, request transferRequest, a
 		return nil, newInvalidArgument(err)
 	}
 	// A submission outlives its call, so that a pending transfer is still forwarded.
-	options := query.StreamOptions{Client: getClient(ctx), Timeout: query.MaxTimeout, WatchOnly: watchOnly, ReportPending: true}
+	options := ingress.StreamOptions{Client: getClient(ctx), Timeout: query.MaxTimeout, WatchOnly: watchOnly, ReportPending: true}
 	if watchOnly {
 		options.Timeout = timeout
 	}
 	result, err := callLoop(ctx, s.QueryLoop, func(done func(progress, error)) {
-		latest := progress{event: query.Event{Result: receipt.Result{
+		latest := progress{event: ingress.Event{Result: receipt.Result{
 			Status: receipt.StatusUnknown, Reason: "no member of the payer's committee has accepted the request yet",
 		}}}
 		timer := time.AfterFunc(timeout, func() { s.QueryLoop.Post(func() { done(latest, nil) }) })
-		options.OnReport = func(report *query.Report) {
+		options.OnReport = func(report *ingress.Report) {
 			s.refusals.chargeReport(options.Client, report)
 			if latest.applyReport(report, waitFor) {
 				timer.Stop()
 				done(latest, nil)
 			}
 		}
-		s.Query.OpenStream(options).Add([]*protocol.Transfer{transfer}, tokens)
+		s.Ingress.OpenStream(options).Add([]*protocol.Transfer{transfer}, tokens)
 	})
 	if err != nil {
 		return nil, err
@@ -68,13 +69,13 @@ func (s *service) followTransfer(ctx context.Context, request transferRequest, a
 
 // progress accumulates the reports about one transfer.
 type progress struct {
-	event query.Event
+	event ingress.Event
 	final *protocol.HeaderProof
 	heads []*protocol.HeaderProof
 }
 
 // applyReport reports whether the wait is over.
-func (p *progress) applyReport(report *query.Report, waitFor receipt.Status) bool {
+func (p *progress) applyReport(report *ingress.Report, waitFor receipt.Status) bool {
 	event := report.Events[0]
 	switch {
 	case event.Status == receipt.StatusSettled:
@@ -90,6 +91,7 @@ func (p *progress) encodeStatus() *salvorav1.TransferStatus {
 	status := &salvorav1.TransferStatus{
 		Status:        salvorav1.Status(p.event.Status),
 		Reason:        p.event.Reason,
+		BusyReason:    salvorav1.BusyReason(p.event.BusyReason),
 		RetryAfterMs:  uint32(p.event.RetryAfter.Milliseconds()),
 		HeaderProof:   encodeOptional(p.final),
 		TransferProof: encodeOptional(p.event.Proof),

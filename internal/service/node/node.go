@@ -252,6 +252,7 @@ func (n *node) buildValidator(directory storage.FS) (http.Handler, error) {
 	apiConfig := api.Config{
 		QueryLoop:      config.QueryLoop,
 		Query:          cores.Query,
+		Ingress:        cores.Ingress,
 		Genesis:        n.identity.Genesis,
 		RootLoop:       config.RootLoop,
 		SubmitAction:   cores.Root.SubmitAction,

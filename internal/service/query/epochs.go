@@ -41,7 +41,7 @@ func countRetainedEpochs(state *rootchain.State) int {
 
 // GetEpochOpening returns the opening of a recent epoch.
 func (s *Service) GetEpochOpening(epoch protocol.Epoch) (*rootchain.State, error) {
-	if err := s.checkStarted(); err != nil {
+	if err := s.CheckStarted(); err != nil {
 		return nil, err
 	}
 	for _, opening := range s.epochs.openings {

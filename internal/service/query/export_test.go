@@ -2,6 +2,5 @@ package query
 
 // CountEntries returns the size of all tables that hold requests.
 func (s *Service) CountEntries() int {
-	return len(s.streams) + len(s.settling) + len(s.router.calls) + len(s.router.byID) + len(s.router.deferred) +
-		len(s.server.tasks) + len(s.server.watcher.watches) + s.server.watcher.forwarder.Len() + len(s.server.leases.leases)
+	return len(s.router.calls) + len(s.router.byID) + len(s.router.deferred) + len(s.server.tasks) + len(s.server.leases.leases)
 }

@@ -25,7 +25,7 @@ type Health struct {
 
 // GetHealth returns the current Health. Its only error is ErrUnavailable.
 func (s *Service) GetHealth() (*Health, error) {
-	if err := s.checkStarted(); err != nil {
+	if err := s.CheckStarted(); err != nil {
 		return nil, err
 	}
 	update := s.roots.getLatest()

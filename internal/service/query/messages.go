@@ -13,20 +13,16 @@ import (
 // Operation selects what a Request asks for.
 type Operation uint8
 
-// The operations. OperationSubmit and OperationWatch are answered by Notifications.
+// The operations.
 const (
-	OperationSubmit Operation = iota
-	OperationWatch
-	OperationBalance
+	OperationBalance Operation = iota
 	OperationChunk
 	OperationBlocks
 )
 
-func (o Operation) hasTransfers() bool { return o <= OperationWatch }
-
 func (o Operation) isBulkRead() bool { return o >= OperationChunk }
 
-// Request asks a member of Shard's committee to act for the sender's client.
+// Request asks a member of Shard's committee to read for the sender's client.
 type Request struct {
 	ID          uint64 // Random, so that only a recipient can answer.
 	Operation   Operation
@@ -36,15 +32,9 @@ type Request struct {
 	MinHeight   protocol.Height      // The member also waits until its final state has this height.
 	SlotVersion protocol.SlotVersion // Of the slot table by which the sender selected Shard.
 
-	Stream        uint64 // Names the Notifications for Transfers.
-	ReportPending bool   // Asks for an event for each transfer that the member starts to watch.
-	Transfers     []*protocol.Transfer
-
 	Address protocol.Address // Of OperationBalance.
 	Height  protocol.Height  // The state of OperationChunk, or the first block of OperationBlocks.
 	Index   uint32           // Of OperationChunk.
-
-	client string // StreamOptions.Client. It is not transmitted: a peer's clients share that peer's quota.
 }
 
 // Kind implements host.Message.
@@ -59,17 +49,17 @@ func (r *Request) Code(c *codec.Codec) {
 	codec.List(c, &r.After, receipt.MaxTokens+1) // GetBalance adds one.
 	codec.Uint(c, &r.MinHeight)
 	codec.Uint(c, &r.SlotVersion)
-	switch {
-	case r.Operation.hasTransfers():
-		codec.Uint(c, &r.Stream)
-		c.Bool(&r.ReportPending)
-		codec.PointerList(c, &r.Transfers, MaxBatchTransfers)
-	case r.Operation.isBulkRead():
+	if r.Operation.isBulkRead() {
 		codec.Uint(c, &r.Height)
 		codec.Uint(c, &r.Index)
-	default:
+	} else {
 		r.Address.Code(c)
 	}
+}
+
+// hasMoved reports whether the account has left the request's shard since the sender routed the request.
+func (r *Request) hasMoved(slots *protocol.SlotMap, address protocol.Address) bool {
+	return slots.Version > r.SlotVersion && slots.GetOwner(address) != r.Shard
 }
 
 // The errors of a read, besides receipt.ErrBehind.
@@ -116,54 +106,4 @@ func (r *Response) Code(c *codec.Codec) {
 	codec.Enum(c, &r.Result, ResultOutOfRange)
 	codec.Optional(c, &r.Balance)
 	codec.ListFunc(c, &r.Data, maxPageBlocks, func(c *codec.Codec, data *[]byte) { c.Bytes(data, protocol.MaxMessageSize) })
-}
-
-// Event is a change of one transfer's status.
-type Event struct {
-	BodyHash protocol.Hash
-	// Result is a member's claim if Proof is nil. Otherwise it is not transmitted: the receiver derives it.
-	receipt.Result
-	RetryAfter time.Duration
-	Proof      *receipt.TransferProof // Against Report.Final.
-}
-
-// NewUnprovenEvent returns the event of a status without proof, such as a refusal.
-func NewUnprovenEvent(bodyHash protocol.Hash, status receipt.Status, cause error) Event {
-	event := Event{BodyHash: bodyHash, Result: receipt.Result{Status: status, Reason: receipt.SanitizeReason(cause.Error())}}
-	if status == receipt.StatusBusy {
-		event.RetryAfter = getRetryHint(cause)
-	}
-	return event
-}
-
-// Code implements codec.Value.
-func (e *Event) Code(c *codec.Codec) {
-	e.BodyHash.Code(c)
-	codec.Optional(c, &e.Proof)
-	if e.Proof != nil {
-		return
-	}
-	codec.Enum(c, &e.Status, receipt.StatusInvalid)
-	if e.Status < receipt.StatusUnknown {
-		c.Failf("event has neither a status nor a proof")
-	}
-	c.Text(&e.Reason, receipt.MaxReasonSize)
-	codec.Enum(c, &e.RetryAfter, MaxTimeout)
-}
-
-// Notification carries a member's events for one of the recipient's streams.
-type Notification struct {
-	Stream uint64
-	Final  *protocol.HeaderProof // Shared by the events that have a proof.
-	Events []Event
-}
-
-// Kind implements host.Message.
-func (*Notification) Kind() host.Kind { return host.KindBaseQuery + 2 }
-
-// Code implements codec.Value.
-func (n *Notification) Code(c *codec.Codec) {
-	codec.Uint(c, &n.Stream)
-	codec.Optional(c, &n.Final)
-	codec.List(c, &n.Events, maxReportEvents)
 }

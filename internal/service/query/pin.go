@@ -17,7 +17,7 @@ type HeldState struct {
 
 // FindState looks for the state after header on this node alone.
 func (s *Service) FindState(header *protocol.ShardHeader, done func(*HeldState, error)) {
-	if err := s.checkStarted(); err != nil {
+	if err := s.CheckStarted(); err != nil {
 		done(nil, err)
 		return
 	}

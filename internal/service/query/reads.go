@@ -15,7 +15,7 @@ const bulkReadTimeout = 10 * time.Second
 // GetBalance reads address from a final state that reflects after, which must pass
 // receipt.ValidateTokens, and every block that this node knows to be final.
 func (s *Service) GetBalance(address protocol.Address, after []protocol.Token, timeout time.Duration, done func(*ProvenBalance, error)) {
-	if err := s.checkStarted(); err != nil {
+	if err := s.CheckStarted(); err != nil {
 		done(nil, err)
 		return
 	}
@@ -94,7 +94,7 @@ func (s *Service) GetFinalBlocks(shard protocol.ShardID, from protocol.Height, d
 }
 
 func (s *Service) startBulkRead(request Request, onData func([][]byte), onFailure func(error)) {
-	if err := s.checkStarted(); err != nil {
+	if err := s.CheckStarted(); err != nil {
 		onFailure(err)
 		return
 	}

@@ -15,17 +15,19 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+const initialBalance = protocol.DevelopmentBalance
+
 func TestS11ReadWaitsForCreditOrFailsAsBehind(t *testing.T) {
-	runOnBothNodes(t, func(t *testing.T, f *fixture, node *querytest.Node) {
+	querytest.RunOnBothNodes(t, func(t *testing.T, f *querytest.Fixture, node *querytest.Node) {
 		f.Shards[1].IsFrozen = true
-		transfer := f.NewTransfer(f.payer, f.payee, 3)
-		tokens := f.submitTransfers(node, transfer).requireStatuses(transfer, receipt.StatusCommitted).Tokens
-		f.requireBalance(node, f.payer, initialBalance-3, tokens...)
-		_, err := f.readBalance(node, f.payee, tokens...)
+		transfer := f.NewTransfer(f.Payer, f.Payee, 3)
+		tokens := f.SubmitTransfers(node, transfer).RequireStatuses(transfer, receipt.StatusCommitted).Tokens
+		f.RequireBalance(node, f.Payer, initialBalance-3, tokens...)
+		_, err := f.ReadBalance(node, f.Payee, tokens...)
 		require.ErrorIs(t, err, receipt.ErrBehind)
 
 		f.World.After(time.Second, func() { f.Shards[1].IsFrozen = false })
-		f.requireBalance(node, f.payee, initialBalance+3, tokens...)
+		f.RequireBalance(node, f.Payee, initialBalance+3, tokens...)
 	})
 }
 
@@ -35,17 +37,17 @@ func TestS6NodeThatIsNotCaughtUpDoesNotAnswerFromItsState(t *testing.T) {
 		"shard behind": func(node *querytest.Node) { node.IsShardFrozen = true },
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, querytest.Options{})
-			injectFault(f.member)
-			require.NoError(t, f.Shards[0].QueueTransfer(f.NewTransfer(f.payer, f.payee, 4)))
+			f := querytest.NewFixture(t, querytest.Options{})
+			injectFault(f.Member)
+			require.NoError(t, f.Shards[0].QueueTransfer(f.NewTransfer(f.Payer, f.Payee, 4)))
 			f.RunRounds(1)
-			f.requireBalance(f.member, f.payer, initialBalance-4)
+			f.RequireBalance(f.Member, f.Payer, initialBalance-4)
 
 			for _, other := range f.GetMembers(0)[1:] {
 				other.Crash()
 			}
-			for _, node := range []*querytest.Node{f.member, f.nonMember} {
-				_, err := f.readBalance(node, f.payer)
+			for _, node := range []*querytest.Node{f.Member, f.NonMember} {
+				_, err := f.ReadBalance(node, f.Payer)
 				require.ErrorIs(t, err, query.ErrUnavailable)
 			}
 		})
@@ -67,18 +69,18 @@ func TestRouterFindsTheOnlyWorkingMember(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			for working := range 4 {
-				f := newFixture(t, querytest.Options{})
+				f := querytest.NewFixture(t, querytest.Options{})
 				for index, member := range f.GetMembers(0) {
 					if index != working {
 						injectFault(member)
 					}
 				}
-				require.NoError(t, f.Shards[0].QueueTransfer(f.NewTransfer(f.payer, f.payee, 4)))
+				require.NoError(t, f.Shards[0].QueueTransfer(f.NewTransfer(f.Payer, f.Payee, 4)))
 				f.RunRounds(1)
-				f.requireBalance(f.nonMember, f.payer, initialBalance-4)
+				f.RequireBalance(f.NonMember, f.Payer, initialBalance-4)
 
 				start := f.World.Elapsed()
-				f.requireBalance(f.nonMember, f.payer, initialBalance-4)
+				f.RequireBalance(f.NonMember, f.Payer, initialBalance-4)
 				require.Less(t, f.World.Elapsed()-start, 25*time.Millisecond, "the second read took more than one round trip")
 			}
 		})
@@ -86,21 +88,21 @@ func TestRouterFindsTheOnlyWorkingMember(t *testing.T) {
 }
 
 func TestReadsDoNotStarvePayments(t *testing.T) {
-	f := newFixture(t, querytest.Options{})
+	f := querytest.NewFixture(t, querytest.Options{})
 	var err error
 	for err == nil {
-		f.member.Service.GetBalance(f.payer.Public(), []protocol.Token{{Position: 1 << 40}}, query.MaxTimeout,
+		f.Member.Service.GetBalance(f.Payer.Public(), []protocol.Token{{Position: 1 << 40}}, query.MaxTimeout,
 			func(_ *query.ProvenBalance, readErr error) { err = readErr })
 	}
 	require.ErrorIs(t, err, query.ErrBusy)
-	transfer := f.NewTransfer(f.payer, f.payee, 1)
-	f.submitTransfers(f.member, transfer).requireSettled(transfer)
+	transfer := f.NewTransfer(f.Payer, f.Payee, 1)
+	f.SubmitTransfers(f.Member, transfer).RequireSettled(transfer)
 }
 
 func TestStateLeasesAreBoundedAndExpire(t *testing.T) {
-	runOnBothNodes(t, func(t *testing.T, f *fixture, node *querytest.Node) {
+	querytest.RunOnBothNodes(t, func(t *testing.T, f *querytest.Fixture, node *querytest.Node) {
 		readChunk := func(height protocol.Height, index uint32) error {
-			data, err := awaitResult(f, func(done func([]byte, error)) { node.Service.GetStateChunk(0, height, index, done) })
+			data, err := querytest.AwaitResult(f, func(done func([]byte, error)) { node.Service.GetStateChunk(0, height, index, done) })
 			if err == nil {
 				_, err = ledger.DecodeChunk(f.Shards[0].Executions[height].State.Header(), data)
 			}
@@ -135,21 +137,21 @@ func getProblems(t *testing.T, node *querytest.Node) string {
 }
 
 func TestFalseHealth(t *testing.T) {
-	for problem, setFault := range map[string]func(f *fixture, isActive bool){
-		"committee 1 is stalled":          func(f *fixture, isActive bool) { f.Shards[1].IsFrozen = isActive },
-		"the root chain is stalled":       func(f *fixture, isActive bool) { f.member.IsRootFrozen = isActive },
-		"catching up with the root chain": func(f *fixture, isActive bool) { f.member.IsUnsynced = isActive },
-		"of shard 0":                      func(f *fixture, isActive bool) { f.member.IsShardFrozen = isActive },
+	for problem, setFault := range map[string]func(f *querytest.Fixture, isActive bool){
+		"committee 1 is stalled":          func(f *querytest.Fixture, isActive bool) { f.Shards[1].IsFrozen = isActive },
+		"the root chain is stalled":       func(f *querytest.Fixture, isActive bool) { f.Member.IsRootFrozen = isActive },
+		"catching up with the root chain": func(f *querytest.Fixture, isActive bool) { f.Member.IsUnsynced = isActive },
+		"of shard 0":                      func(f *querytest.Fixture, isActive bool) { f.Member.IsShardFrozen = isActive },
 	} {
 		t.Run(problem, func(t *testing.T) {
-			f := newFixture(t, querytest.Options{})
-			require.Empty(t, getProblems(t, f.member))
+			f := querytest.NewFixture(t, querytest.Options{})
+			require.Empty(t, getProblems(t, f.Member))
 			setFault(f, true)
 			f.RunRounds(25)
-			require.Contains(t, getProblems(t, f.member), problem)
+			require.Contains(t, getProblems(t, f.Member), problem)
 			setFault(f, false)
 			f.RunRounds(1)
-			require.Empty(t, getProblems(t, f.member))
+			require.Empty(t, getProblems(t, f.Member))
 		})
 	}
 }

@@ -31,8 +31,7 @@ type replica struct {
 	// early holds the executions that overtook their root block on the way to this loop. That block is
 	// already in the loop's queue, so the list stays short.
 	early  []*ledger.Execution
-	states []*ledger.State // Final, oldest first.
-	recent recentBlocks
+	states []*ledger.State       // Final, oldest first.
 	final  *protocol.HeaderProof // Of the newest state; nil if its root block is not retained.
 	// extensionEnd is the height below which maxRetainedStates applies.
 	extensionEnd protocol.Height

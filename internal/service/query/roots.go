@@ -61,7 +61,7 @@ func (h *rootHistory) proveHeader(header *protocol.ShardHeader) *protocol.Header
 // It replaces the peer's unverified certificate with the local one.
 func (h *rootHistory) adoptProof(proof *protocol.HeaderProof) error {
 	height := proof.Root.Header.Height
-	if height > h.getState().Height {
+	if height > h.getState().Height && height <= h.getState().Height+retainedRoots {
 		return errFutureRoot
 	}
 	for _, update := range slices.Backward(h.updates) {

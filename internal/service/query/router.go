@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/protocol"
@@ -36,30 +37,19 @@ type router struct {
 	roots  *rootHistory
 	server *server
 
-	budget budget[flow]
-	routes []route // By shard.
-	calls  []*call // In arrival order.
+	quota  *bounded.Quota[protocol.ShardID] // Keeps a stalled shard from taking all memory.
+	routes []route                          // By shard.
+	calls  []*call                          // In arrival order.
 	byID   map[uint64]*call
-	timer  scanTimer
+	timer  ScanTimer
 
 	deferred      []deferredAnswer
 	deferredBytes int
 }
 
-// flow is the router's unit of fair sharing, so that neither a stalled shard nor one client takes all.
-type flow struct {
-	shard  protocol.ShardID
-	client string
-}
-
-// String implements fmt.Stringer.
-func (f flow) String() string { return fmt.Sprintf("%q of shard %d", f.client, f.shard) }
-
 // call is a client's request in progress.
 type call struct {
 	Request
-	// listTransfers returns the transfers that still need a member. It is nil for a read.
-	listTransfers func() []*protocol.Transfer
 	// onResponse takes the result of a read, or returns why it is invalid.
 	onResponse func(*Response) error
 	onFailure  func(error)
@@ -86,11 +76,11 @@ type deferredAnswer struct {
 func newRouter(config Config, roots *rootHistory, server *server) *router {
 	r := &router{
 		Config: config, roots: roots, server: server,
-		budget: newBudget[flow]("client"),
+		quota:  bounded.NewQuota[protocol.ShardID]("shard", maxReadWeight),
 		routes: make([]route, config.Parameters.ShardCount),
 		byID:   make(map[uint64]*call),
 	}
-	r.timer = scanTimer{loop: config.Loop, scan: r.scanCalls}
+	r.timer = ScanTimer{Loop: config.Loop, Scan: r.scanCalls}
 	return r
 }
 
@@ -98,7 +88,7 @@ func newRouter(config Config, roots *rootHistory, server *server) *router {
 func (r *router) startCall(c *call) {
 	c.After, c.SlotVersion = receipt.SelectTokens(c.After, c.Shard), r.roots.getState().Slots.Version
 	var err error
-	if c.release, err = r.budget.reserve(flow{c.Shard, c.client}, &c.Request); err != nil {
+	if c.release, err = reserveWeight(r.quota, c.Shard, &c.Request); err != nil {
 		c.isDone = true
 		c.onFailure(err)
 		return
@@ -108,11 +98,9 @@ func (r *router) startCall(c *call) {
 		// Only the client can verify bulk data, so a repeated read must be able to reach another member.
 		c.seat = r.Loop.Random().IntN(protocol.MaxCommitteeSize)
 	}
-	if c.Operation != OperationSubmit {
-		c.MinHeight = max(c.MinHeight, r.roots.getState().GetHead(c.Shard).Height)
-	}
+	c.MinHeight = max(c.MinHeight, r.roots.getState().GetHead(c.Shard).Height)
 	r.calls, r.byID[c.ID] = append(r.calls, c), c
-	r.timer.schedule()
+	r.timer.Schedule()
 	r.sendCall(c)
 }
 
@@ -135,12 +123,6 @@ func (r *router) sendCall(c *call) {
 	now := r.Loop.Elapsed()
 	request := c.Request
 	request.Timeout = r.getRemainingTime(c)
-	if c.listTransfers != nil {
-		if request.Transfers = c.listTransfers(); len(request.Transfers) == 0 {
-			c.dueTime = c.deadline
-			return
-		}
-	}
 	c.member, c.isAccepted = r.selectMember(c), false
 	c.dueTime = now + acceptTimeoutRounds*r.Parameters.RootInterval
 	c.attemptCount++
@@ -196,9 +178,6 @@ func (r *router) scanCalls() (hasCalls bool) {
 		}
 	}
 	r.calls = slices.DeleteFunc(r.calls, func(c *call) bool { return c.isDone })
-	if len(r.calls) == 0 {
-		r.deferred, r.deferredBytes = nil, 0
-	}
 	return len(r.calls) > 0
 }
 
@@ -252,9 +231,6 @@ func (r *router) handleRefusal(c *call, result Result) {
 
 // handleResult takes the result of a read from any member that was asked.
 func (r *router) handleResult(from protocol.ValidatorID, c *call, response *Response) error {
-	if c.onResponse == nil {
-		return errors.New("result for a request with transfers")
-	}
 	var final *protocol.HeaderProof
 	if response.Balance != nil {
 		final = &response.Balance.Final

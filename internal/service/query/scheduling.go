@@ -1,68 +1,52 @@
 package query
 
 import (
-	"cmp"
-	"slices"
-
+	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/protocol"
 )
 
-// scanTimer calls scan every scanInterval while there is work, so an idle node sets no timer.
-type scanTimer struct {
-	loop        host.Host
-	scan        func() (hasWork bool)
+// ScanTimer calls Scan every scanInterval while there is work, so an idle node sets no timer.
+type ScanTimer struct {
+	Loop        host.Host
+	Scan        func() (hasWork bool)
 	isScheduled bool
 }
 
-func (t *scanTimer) schedule() {
+// Schedule starts the timer unless it is running.
+func (t *ScanTimer) Schedule() {
 	if t.isScheduled {
 		return
 	}
 	t.isScheduled = true
-	t.loop.After(scanInterval, func() {
+	t.Loop.After(scanInterval, func() {
 		t.isScheduled = false
-		if t.scan() {
-			t.schedule()
+		if t.Scan() {
+			t.Schedule()
 		}
 	})
 }
 
-// taskQueue runs one task's background work at a time, which limits that kind of work to one core. It
-// shares that core equally among requesters, by self-clocked fair queueing on the tasks' weights.
+// taskQueue runs one task's background work at a time, which limits that work to one core. It shares that core
+// equally among peers.
 type taskQueue struct {
-	run        func(t *task, done func()) // Must call done later, on the loop.
-	tasks      []queuedTask               // Ascending by finishTag.
-	finishTags map[requester]int          // Of each requester's last queued task.
-	servedTag  int
-	isRunning  bool
-}
-
-type queuedTask struct {
-	*task
-	finishTag int
+	run       func(t *task, done func()) // Must call done later, on the loop.
+	tasks     bounded.FairQueue[protocol.ValidatorID, *task]
+	isRunning bool
 }
 
 func (q *taskQueue) push(t *task) {
-	if q.finishTags == nil {
-		q.finishTags = make(map[requester]int)
-	}
-	tag := max(q.finishTags[t.getRequester()], q.servedTag) + t.getWeight()
-	index, _ := slices.BinarySearchFunc(q.tasks, tag, func(other queuedTask, tag int) int { return cmp.Or(cmp.Compare(other.finishTag, tag), -1) })
-	q.finishTags[t.getRequester()], q.tasks = tag, slices.Insert(q.tasks, index, queuedTask{t, tag})
+	q.tasks.Push(t.peer, t, 1)
 	if !q.isRunning {
 		q.runNext()
 	}
 }
 
 func (q *taskQueue) runNext() {
-	for q.isRunning = false; !q.isRunning && len(q.tasks) > 0; {
-		next := q.tasks[0]
-		q.tasks[0], q.tasks, q.servedTag = queuedTask{}, q.tasks[1:], next.finishTag
-		if q.finishTags[next.getRequester()] == next.finishTag {
-			delete(q.finishTags, next.getRequester())
-		}
+	for q.isRunning = false; !q.isRunning && q.tasks.GetTotalWeight() > 0; {
+		next := q.tasks.Pop()
 		if q.isRunning = !next.isDone; q.isRunning {
-			q.run(next.task, q.runNext)
+			q.run(next, q.runNext)
 		}
 	}
 }

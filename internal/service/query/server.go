@@ -1,39 +1,38 @@
 package query
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/ledger"
-	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/codec"
-	"github.com/salvora/salvora/internal/platform/host"
-	"github.com/salvora/salvora/internal/service/compute"
 	"github.com/salvora/salvora/protocol"
 )
 
 // maxReplicaLag is the number of root blocks by which a replica may trail and still serve requests.
 const maxReplicaLag = 4
 
+// blockByteCost allows a peer 1 MB of blocks per second, which the shard loop reads. Chunks have no such
+// limit: they are encoded in the background, and no other member may hold their state.
+const blockByteCost = time.Microsecond
+
 // server answers Requests from this node's final state, for peers and for the local router.
 type server struct {
 	Config
 	roots *rootHistory
-	reply func(peer protocol.ValidatorID, message host.Message)
+	reply func(peer protocol.ValidatorID, response *Response)
 
 	replicas []*replica // By shard; nil for a shard that is not open.
 	leases   leaseTable
-	watcher  *watcher
+	observer Observer
 
-	budget         budget[requester]
-	tasks          []*task // In arrival order.
-	timer          scanTimer
-	signatureQueue taskQueue
-	bulkQueue      taskQueue
-
-	signatureAllowance, blockAllowance allowance
+	quota        *bounded.Quota[protocol.ValidatorID]
+	tasks        []*task // In arrival order.
+	timer        ScanTimer
+	bulkQueue    taskQueue
+	blockLimiter bounded.CostLimiter[protocol.ValidatorID]
 }
 
 // task is a Request in progress.
@@ -45,18 +44,7 @@ type task struct {
 
 	isWaiting bool // For a state that reflects After and MinHeight.
 	isDone    bool
-
-	watches    []watch
-	watchCount int // Of the watches that are still open.
 }
-
-// requester is the unit of fair sharing: a peer, or one of this node's own clients.
-type requester struct {
-	peer   protocol.ValidatorID
-	client string
-}
-
-func (t *task) getRequester() requester { return requester{t.peer, t.client} }
 
 func (t *task) finish() {
 	if !t.isDone {
@@ -65,16 +53,13 @@ func (t *task) finish() {
 	}
 }
 
-func newServer(config Config, roots *rootHistory, reply func(protocol.ValidatorID, host.Message)) *server {
+func newServer(config Config, roots *rootHistory, reply func(protocol.ValidatorID, *Response)) *server {
 	s := &server{
 		Config: config, roots: roots, reply: reply,
 		replicas: make([]*replica, config.Parameters.ShardCount),
-		watcher:  newWatcher(config, roots, reply),
-		budget:   newBudget[requester]("requester"),
+		quota:    bounded.NewQuota[protocol.ValidatorID]("peer", maxReadWeight),
 	}
-	s.timer = scanTimer{loop: config.Loop, scan: s.scanTasks}
-	s.signatureAllowance, s.blockAllowance = allowance{}, allowance{}
-	s.signatureQueue.run, s.bulkQueue.run = s.verifySignatures, s.serveBulkRead
+	s.timer, s.bulkQueue.run = ScanTimer{Loop: config.Loop, Scan: s.scanTasks}, s.serveBulkRead
 	return s
 }
 
@@ -84,6 +69,7 @@ func (s *server) observeRoot() {
 	}
 	s.leases.expireLeases(s.Loop.Elapsed())
 	s.scanTasks()
+	s.observer.OnChange()
 }
 
 func (s *server) observeFinal(execution *ledger.Execution) {
@@ -94,11 +80,14 @@ func (s *server) observeFinal(execution *ledger.Execution) {
 	s.replicas[shard].early = append(s.replicas[shard].early, execution)
 	s.advanceReplica(shard)
 	s.scanTasks()
+	s.observer.OnChange()
 }
 
 func (s *server) observeClose(shard protocol.ShardID) {
 	s.replicas[shard] = nil
+	s.observer.OnClose(shard)
 	s.scanTasks()
+	s.observer.OnChange()
 }
 
 // advanceReplica publishes the executions whose root block has arrived (S4).
@@ -117,17 +106,9 @@ func (s *server) advanceReplica(shard protocol.ShardID) {
 		if r.final == nil {
 			continue
 		}
-		r.recent.addBlock(execution, r.final)
-		s.watcher.reportOutcomes(execution, r.final)
 		hasGap := parent == nil || execution.Block == nil || parent.Header.Height+1 != header.Height || parent.Header.Slots.Version != header.Slots.Version
-		for _, t := range s.tasks {
-			if t.Shard == shard {
-				s.watcher.reportFromState(t, r, hasGap)
-			}
-		}
+		s.observer.OnBlock(execution, r.final, hasGap)
 	}
-	term := record.GetNewestTerm()
-	s.watcher.forwarder.SetLeader(shard, term.Number, term.Leader)
 }
 
 // isCurrent reports whether this node may answer from its state of shard (S6).
@@ -148,66 +129,29 @@ func (s *server) renewLease(request *Request) *ledger.State {
 	return s.leases.renewLease(request.Shard, request.Height, s.Loop.Elapsed())
 }
 
-func (s *server) validateRequest(request *Request) error {
+func (s *server) handleRequest(from protocol.ValidatorID, request *Request) error {
 	if int(request.Shard) >= len(s.replicas) {
 		return fmt.Errorf("request for shard %d of %d", request.Shard, len(s.replicas))
-	}
-	if request.Operation.hasTransfers() && len(request.Transfers) == 0 {
-		return errors.New("request has no transfers")
-	}
-	for _, transfer := range request.Transfers {
-		if err := transfer.Validate(s.Network); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *server) handleRequest(from protocol.ValidatorID, request *Request) error {
-	if err := s.validateRequest(request); err != nil {
-		return err
 	}
 	if !s.canServe(request) {
 		s.reply(from, &Response{ID: request.ID, Result: ResultNotServing})
 		return nil
 	}
-	release, err := s.budget.reserve(requester{from, request.client}, request)
+	release, err := reserveWeight(s.quota, from, request)
 	if err != nil {
 		s.reply(from, &Response{ID: request.ID, Result: ResultBusy})
 		return nil
 	}
 	t := &task{Request: *request, peer: from, deadline: s.Loop.Elapsed() + request.Timeout, release: release}
-	if t.Operation == OperationSubmit {
-		s.signatureQueue.push(t)
-	} else {
-		// A read reflects every block that this node knew to be final when the read arrived.
-		t.MinHeight, t.isWaiting = max(t.MinHeight, s.roots.getState().GetHead(t.Shard).Height), true
-		s.startIfReady(t)
-	}
+	// A read reflects every block that this node knew to be final when the read arrived.
+	t.MinHeight, t.isWaiting = max(t.MinHeight, s.roots.getState().GetHead(t.Shard).Height), true
+	s.startIfReady(t)
 	if !t.isDone {
 		s.tasks = append(s.tasks, t)
-		s.timer.schedule()
+		s.timer.Schedule()
 		s.reply(from, &Response{ID: t.ID, Result: ResultAccepted})
 	}
 	return nil
-}
-
-func (s *server) verifySignatures(t *task, done func()) {
-	if s.refuseIfOverLimit(s.signatureAllowance, t, done) {
-		return
-	}
-	shedLoad(s, t)
-	transfers := t.Transfers
-	var invalidIndices []int
-	s.Loop.RunBackground(func() { invalidIndices = compute.GetEngine(s.Loop).VerifyTransfers(transfers) }, func() {
-		s.chargePeer(s.signatureAllowance, t, time.Duration(len(invalidIndices))*invalidSignatureCost)
-		if !t.isDone {
-			s.watcher.refuseSignatures(t, invalidIndices)
-			t.isWaiting = true
-			s.startIfReady(t)
-		}
-		done()
-	})
 }
 
 func (s *server) scanTasks() (hasTasks bool) {
@@ -216,7 +160,7 @@ func (s *server) scanTasks() (hasTasks bool) {
 		switch {
 		case t.isDone:
 		case now >= t.deadline:
-			s.watcher.cancelTask(t) // The requester has a deadline of its own.
+			t.finish() // The requester has a deadline of its own.
 		case !s.canServe(&t.Request):
 			s.completeTask(t, Response{Result: ResultNotServing})
 		case t.isWaiting:
@@ -229,7 +173,7 @@ func (s *server) scanTasks() (hasTasks bool) {
 
 func (s *server) completeTask(t *task, response Response) {
 	if !t.isDone {
-		s.watcher.cancelTask(t)
+		t.finish()
 		response.ID = t.ID
 		s.reply(t.peer, &response)
 	}
@@ -239,19 +183,13 @@ func (s *server) isReady(t *task) bool {
 	if s.renewLease(&t.Request) != nil {
 		return true
 	}
-	if root := s.roots.getState(); !s.isCurrent(t.Shard) || !s.replicas[t.Shard].hasSlots(&t.Request, &root.Slots, root.GetHead(t.Shard)) {
+	slots := &s.roots.getState().Slots
+	if !s.isCurrent(t.Shard) || slots.Version < t.SlotVersion {
 		return false
 	}
-	header := &s.replicas[t.Shard].final.Header
-	isValid := func(transfer *protocol.Transfer) bool { return transfer.ValidUntil >= header.Timestamp }
-	if t.Operation == OperationSubmit && !slices.ContainsFunc(t.Transfers, isValid) {
-		return true // A token that is never reflected must not hide a final status.
-	}
-	if t.Operation == OperationBalance {
-		return header.Height >= t.MinHeight // proveBalance checks the tokens.
-	}
-	isAhead := func(token protocol.Token) bool { return !header.Reflects(token) }
-	return header.Height >= t.MinHeight && header.Slots.Version >= receipt.GetSlotVersion(t.After) && !slices.ContainsFunc(t.After, isAhead)
+	// A balance also needs the block that gives the account's slot to the shard. proveBalance checks the tokens.
+	state := s.replicas[t.Shard].getState()
+	return state.Header().Height >= t.MinHeight && (t.Operation.isBulkRead() || state.IsOwner(t.Address) || slots.GetOwner(t.Address) != t.Shard)
 }
 
 func (s *server) startIfReady(t *task) {
@@ -259,16 +197,13 @@ func (s *server) startIfReady(t *task) {
 		return
 	}
 	t.isWaiting = false
-	switch r := s.replicas[t.Shard]; {
-	case t.Operation.hasTransfers():
-		s.watcher.admitTransfers(t, r, s.roots.getState())
-	case t.Operation.isBulkRead():
+	if t.Operation.isBulkRead() {
 		s.bulkQueue.push(t)
-	default:
-		response := r.proveBalance(s.roots, &t.Request)
-		if t.isWaiting = response == nil; !t.isWaiting {
-			s.completeTask(t, *response)
-		}
+		return
+	}
+	response := s.replicas[t.Shard].proveBalance(s.roots, &t.Request)
+	if t.isWaiting = response == nil; !t.isWaiting {
+		s.completeTask(t, *response)
 	}
 }
 
@@ -278,7 +213,9 @@ func (s *server) serveBulkRead(t *task, done func()) {
 		s.Loop.Post(done)
 	}
 	if t.Operation == OperationBlocks {
-		if !s.refuseIfOverLimit(s.blockAllowance, t, done) {
+		if t.peer != s.Self && s.blockLimiter.IsExceeded(t.peer, s.Loop.Elapsed()) { // The API limits this node's own clients.
+			complete(ResultBusy, nil)
+		} else {
 			s.readBlocks(t, complete)
 		}
 		return
@@ -313,7 +250,7 @@ func (s *server) readBlocks(t *task, complete func(Result, [][]byte)) {
 				return
 			}
 			for _, block := range blocks {
-				s.chargePeer(s.blockAllowance, t, time.Duration(block.Header.PayloadSize)*blockByteCost)
+				s.blockLimiter.AddCost(t.peer, time.Duration(block.Header.PayloadSize)*blockByteCost, s.Loop.Elapsed())
 			}
 			data := make([][]byte, min(len(blocks), maxPageBlocks))
 			s.Loop.RunBackground(func() {

@@ -1,5 +1,4 @@
-// Package query owns a validator's handling of client requests: admission of transfers, their status,
-// reads, and the proofs of both.
+// Package query owns a validator's reads and their proofs, and its view of the final states, which package ingress shares.
 //
 // Each node has two roles. Its router takes requests for any shard, sends them to a member of the
 // owning committee and verifies the answers. Its server answers from the final state of the shards
@@ -9,7 +8,6 @@ package query
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/ledger"
@@ -28,8 +26,6 @@ type Config struct {
 	ReadFinalBlocks func(shard protocol.ShardID, from protocol.Height, maxBytes int, done func([]*protocol.ShardBlock))
 	// FindState finds the executed state whose header has hash, and calls done once, on any loop, with it or nil.
 	FindState func(shard protocol.ShardID, hash protocol.Hash, done func(*ledger.State))
-	// OnOverdue receives a sample of the transfers that their leader ignores or refuses.
-	OnOverdue func(protocol.ShardID, *protocol.Transfer)
 }
 
 // Service is the deterministic core behind the API. All methods and callbacks run on Config.Loop, and a
@@ -41,9 +37,6 @@ type Service struct {
 	server *server
 	router *router
 
-	streams  map[uint64]*Stream // Those with transfers in progress.
-	settling []*Stream          // Those with unsettled transfers.
-
 	rootSignal     chan struct{}     // Closed and replaced at each root block.
 	rootTime       time.Duration     // When the latest root block arrived.
 	initialHeights []protocol.Height // Of each shard's head in the recovered root state.
@@ -51,12 +44,11 @@ type Service struct {
 
 // New returns a Service, and registers its message handlers on config.Loop.
 func New(config Config) *Service {
-	s := &Service{config: config, roots: new(rootHistory), streams: make(map[uint64]*Stream), rootSignal: make(chan struct{})}
+	s := &Service{config: config, roots: new(rootHistory), rootSignal: make(chan struct{})}
 	s.server = newServer(config, s.roots, s.sendReply)
 	s.router = newRouter(config, s.roots, s.server)
 	host.Handle(config.Loop, s.server.handleRequest)
 	host.Handle(config.Loop, s.router.handleResponse)
-	host.Handle(config.Loop, s.handleNotification)
 	return s
 }
 
@@ -71,12 +63,11 @@ func (s *Service) ObserveRoot(update *rootchain.Update) {
 	s.roots.add(update)
 	s.epochs.observeRoot(update)
 	s.rootTime = s.config.Loop.Elapsed()
-	s.settling = slices.DeleteFunc(s.settling, func(stream *Stream) bool {
-		stream.reportSettled(0)
-		return len(stream.unsettled) == 0
-	})
-	if hasSlotChanges {
-		followSlotChanges(&update.State.Slots, s.server, s.router)
+	s.server.observer.OnRoot(hasSlotChanges)
+	for _, c := range s.router.calls { // A callback may append to the calls.
+		if hasSlotChanges && !c.isDone && c.onSlotChange != nil {
+			c.onSlotChange(&update.State.Slots)
+		}
 	}
 	s.server.observeRoot()
 	s.router.observeRoot()
@@ -95,36 +86,20 @@ func (s *Service) ObserveFinal(execution *ledger.Execution) { s.server.observeFi
 func (s *Service) ObserveClose(shard protocol.ShardID) { s.server.observeClose(shard) }
 
 // sendReply passes the server's message to a router. The local router gets it without encoding.
-func (s *Service) sendReply(peer protocol.ValidatorID, message host.Message) {
+func (s *Service) sendReply(peer protocol.ValidatorID, response *Response) {
 	if peer != s.config.Self {
-		s.config.Loop.Send(message, peer)
+		s.config.Loop.Send(response, peer)
 		return
 	}
 	s.config.Loop.Post(func() {
-		var err error
-		switch message := message.(type) {
-		case *Response:
-			err = s.router.handleResponse(peer, message)
-		case *Notification:
-			err = s.handleNotification(peer, message)
-		}
-		if err != nil {
+		if err := s.router.handleResponse(peer, response); err != nil {
 			panic(fmt.Sprintf("query: the local server's answer is invalid: %v", err))
 		}
 	})
 }
 
-func (s *Service) handleNotification(from protocol.ValidatorID, notification *Notification) error {
-	stream := s.streams[notification.Stream]
-	if stream == nil {
-		return nil
-	}
-	return s.router.processAnswer(from, notification, notification.Final, func() error {
-		return stream.applyNotification(from, notification)
-	})
-}
-
-func (s *Service) checkStarted() error {
+// CheckStarted returns ErrUnavailable until the node has recovered its root state.
+func (s *Service) CheckStarted() error {
 	if s.roots.getLatest() == nil {
 		return fmt.Errorf("%w: validator %d is recovering its root state", ErrUnavailable, s.config.Self)
 	}

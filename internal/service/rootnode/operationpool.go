@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/crypto"
-	"github.com/salvora/salvora/internal/service/mempool"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -21,12 +21,12 @@ const (
 // operationPool holds operations in arrival order, and verifies only those of the next proposal.
 type operationPool struct {
 	bls     crypto.BLS
-	quota   *mempool.Quota[protocol.ValidatorID]
+	quota   *bounded.Quota[protocol.ValidatorID]
 	pending []*protocol.Operation
 }
 
 func newOperationPool(bls crypto.BLS) *operationPool {
-	return &operationPool{bls: bls, quota: mempool.NewQuota[protocol.ValidatorID]("peer", maxPooledOperationBytes)}
+	return &operationPool{bls: bls, quota: bounded.NewQuota[protocol.ValidatorID]("peer", maxPooledOperationBytes)}
 }
 
 // addOperation takes only the sender's own operations, at most one block's worth.

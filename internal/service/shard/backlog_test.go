@@ -1,15 +1,13 @@
 package shard_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
-	"github.com/salvora/salvora/internal/service/mempool"
+	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/protocol"
 )
@@ -25,11 +23,11 @@ func TestBlockSizeGrowsOnlyAfterLargeBlocks(t *testing.T) {
 		return false
 	})
 	for range 8 {
-		var backlog mempool.Forward
-		for range mempool.MaxForwardTransfers {
+		var backlog ingress.Forward
+		for range ingress.MaxBatchTransfers {
 			backlog.Transfers = append(backlog.Transfers, n.newTransfer())
 		}
-		n.world.SendMessage(n.getFollower(), n.getTerm().Leader, &backlog)
+		n.forwardTransfer(backlog.Transfers...)
 		n.world.RunFor(100 * time.Millisecond)
 	}
 	n.world.RunFor(2 * time.Second)
@@ -37,27 +35,20 @@ func TestBlockSizeGrowsOnlyAfterLargeBlocks(t *testing.T) {
 	require.Greater(t, maxSize, uint32(1024))
 }
 
-func TestRefusedTransfersDoNotFillTheCreditWindow(t *testing.T) {
+func TestForwardThatOvertakesTheStartOfItsTermIsKept(t *testing.T) {
 	n := startNetwork(t, longEpoch)
-	reasons := make(map[mempool.Reason]int)
-	filterMessages(n, func(_ hosttest.Packet, message *mempool.Refuse) bool {
-		for _, refusal := range message.Refusals {
-			reasons[refusal.Reason]++
+	// The forced end of a term gives its announced successor a fresh term number.
+	n.runUntil(func() bool { return n.root.Shards[0].Successor != nil }, longEpoch)
+	successor := *n.root.Shards[0].Successor
+	n.nodes[n.getTerm().Leader].Crash()
+	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+		if packet.Kind == ingress.KindForward {
+			return hosttest.Link{}
 		}
-		return false
+		return hosttest.DefaultLink()
 	})
-	payer := n.findAccount(0)
-	payments := slices.Repeat([]protocol.Payment{{Payee: n.findAccount(1).Public(), Amount: 1}}, protocol.MaxPayees)
-	for n.transferCount*protocol.MaxPayees < 8*uint64(n.root.GetCreditWindow(1)) {
-		var flood mempool.Forward
-		for range 128 {
-			n.transferCount++
-			flood.Transfers = append(flood.Transfers, ledgertest.SignTransfer(n.root.Network, payer, n.transferCount, n.world.Now().Add(time.Minute), payments...))
-		}
-		n.world.SendMessage(protocol.ValidatorID(n.world.Random().IntN(validatorCount)), n.getTerm().Leader, &flood)
-		n.world.RunFor(10 * time.Millisecond)
-	}
-	n.world.RunFor(100 * time.Millisecond)
-	require.Positive(t, reasons[mempool.ReasonPayerOverShare])
-	require.Zero(t, reasons[mempool.ReasonBusy])
+	n.runUntil(func() bool { return n.getTerm().Number >= successor.Number }, 10*time.Second)
+	require.Greater(t, n.getTerm().Number, successor.Number)
+	n.forwardFrom(n.getTerm().Leader, n.newTransfer())
+	n.runUntil(n.isSettled, 2*time.Second)
 }

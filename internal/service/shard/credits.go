@@ -9,7 +9,6 @@ import (
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/bounded"
-	"github.com/salvora/salvora/internal/service/mempool"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -44,7 +43,7 @@ func (l pullLimiter) isLimited(env *environment, peer protocol.ValidatorID) bool
 type creditBuffer struct {
 	*environment
 	shard    protocol.ShardID
-	quota    *mempool.Quota[protocol.ValidatorID]
+	quota    *bounded.Quota[protocol.ValidatorID]
 	streams  []inboundStream  // By source.
 	outbound []outboundStream // By destination.
 
@@ -83,7 +82,7 @@ func newCreditBuffer(env *environment, shard protocol.ShardID) *creditBuffer {
 	return &creditBuffer{
 		environment: env,
 		shard:       shard,
-		quota:       mempool.NewQuota[protocol.ValidatorID]("peer", maxBufferedCredits),
+		quota:       bounded.NewQuota[protocol.ValidatorID]("peer", maxBufferedCredits),
 		streams:     make([]inboundStream, env.parameters.ShardCount),
 		outbound:    make([]outboundStream, env.parameters.ShardCount),
 	}

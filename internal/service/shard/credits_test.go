@@ -9,7 +9,6 @@ import (
 
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
-	"github.com/salvora/salvora/internal/service/mempool"
 	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/protocol"
@@ -41,6 +40,6 @@ func TestS9CreditOfDroppedBlockIsNeverFinal(t *testing.T) {
 	require.Equal(t, destination.Number, n.root.Shards[1].Term.Number, "the destination's term has ended")
 
 	// The former leader is still cut off, so it must not be the sender.
-	n.world.SendMessage(destination.Leader, n.getTerm().Leader, &mempool.Forward{Transfers: []*protocol.Transfer{transfer}})
+	n.forwardFrom(destination.Leader, transfer)
 	n.runUntil(n.isSettled, 5*time.Second)
 }

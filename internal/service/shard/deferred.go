@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/host"
-	"github.com/salvora/salvora/internal/service/mempool"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -24,7 +24,7 @@ var errEarly = errors.New("message depends on an unknown root block")
 type deferringHost struct {
 	host.Host
 	timeout  time.Duration
-	quota    *mempool.Quota[protocol.ValidatorID]
+	quota    *bounded.Quota[protocol.ValidatorID]
 	messages []deferredMessage
 }
 
@@ -36,7 +36,7 @@ type deferredMessage struct {
 }
 
 func newDeferringHost(loop host.Host, timeout time.Duration) *deferringHost {
-	return &deferringHost{Host: loop, timeout: timeout, quota: mempool.NewQuota[protocol.ValidatorID]("peer", maxDeferredBytes)}
+	return &deferringHost{Host: loop, timeout: timeout, quota: bounded.NewQuota[protocol.ValidatorID]("peer", maxDeferredBytes)}
 }
 
 // Register implements host.Host.

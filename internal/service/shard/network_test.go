@@ -15,7 +15,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/internal/schedule"
-	"github.com/salvora/salvora/internal/service/mempool"
+	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/validator"
 	"github.com/salvora/salvora/internal/service/validator/validatortest"
 	"github.com/salvora/salvora/protocol"
@@ -111,12 +111,14 @@ func (n *network) newTransfer() *protocol.Transfer {
 	return ledgertest.SignTransfer(n.root.Network, n.findAccount(0), n.transferCount, n.world.Now().Add(time.Minute), payment)
 }
 
-func (n *network) forwardTransfer(transfer *protocol.Transfer) {
-	leader := n.getTerm().Leader
-	if successor := n.root.Shards[0].Successor; successor != nil {
-		leader = successor.Leader
-	}
-	n.world.SendMessage(n.getFollower(), leader, &mempool.Forward{Transfers: []*protocol.Transfer{transfer}})
+// forwardTransfer sends transfers to the newest leader of shard 0.
+func (n *network) forwardTransfer(transfers ...*protocol.Transfer) {
+	n.forwardFrom(n.getFollower(), transfers...)
+}
+
+func (n *network) forwardFrom(origin protocol.ValidatorID, transfers ...*protocol.Transfer) {
+	term := n.root.Shards[0].GetNewestTerm()
+	n.world.SendMessage(origin, term.Leader, &ingress.Forward{Origin: origin, Term: term.Number, Transfers: transfers})
 }
 
 // isSettled reports whether shard 1 has applied one credit for each transfer created so far.

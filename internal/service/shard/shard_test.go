@@ -17,7 +17,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/internal/service/beacon"
-	"github.com/salvora/salvora/internal/service/mempool"
+	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/protocol"
 )
@@ -200,17 +200,17 @@ func TestForgedForwardIsRefused(t *testing.T) {
 
 func TestBacklogFromEveryMemberAppliesOnce(t *testing.T) {
 	n := startNetwork(t, longEpoch)
-	var backlog mempool.Forward
-	for range mempool.MaxForwardTransfers {
+	var backlog ingress.Forward
+	for range ingress.MaxBatchTransfers {
 		backlog.Transfers = append(backlog.Transfers, n.newTransfer())
 	}
 	term := n.getTerm()
 	for _, member := range term.Committee.Members {
-		n.world.SendMessage(member, term.Leader, &backlog)
+		n.forwardFrom(member, backlog.Transfers...)
 	}
 	n.world.RunFor(2 * time.Second)
 	balance, _ := n.final[1].GetBalance(backlog.Transfers[0].Payments[0].Payee)
-	require.EqualValues(t, protocol.DevelopmentBalance+mempool.MaxForwardTransfers, balance)
+	require.EqualValues(t, protocol.DevelopmentBalance+ingress.MaxBatchTransfers, balance)
 	require.Equal(t, term.Number, n.getTerm().Number)
 }
 

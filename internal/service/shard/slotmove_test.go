@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/shard"
@@ -43,14 +44,19 @@ func startMove(t *testing.T) (*network, *protocol.SigningKey) {
 	})]
 }
 
-func TestFrozenTransferExecutesInTheNewOwnersFirstBlock(t *testing.T) {
+func TestPaymentToAFrozenSlotExecutesInTheFirstBlockAfterTheMove(t *testing.T) {
 	n, moved := startMove(t)
 	n.runUntil(func() bool { return n.root.Slots.GetFreezeHeight() > 0 }, 10*time.Second)
 	n.world.RunFor(n.root.Parameters.RootInterval / 10)
-	transfer := n.newTransferFrom(moved)
-	n.forwardTransfer(transfer) // Only to the source, and only once.
-	n.runUntil(func() bool { return n.final[1].IsOwner(transfer.Payer) }, 3*time.Second)
-	_, isExecuted := n.final[1].GetOutcome(transfer.Payer, transfer.Key())
+	index := 0
+	for n.root.Slots.IsFrozen(protocol.Address(ledgertest.FindAccount(n.root.Slots.SlotTable, 0, index).Public()).Slot()) {
+		index++
+	}
+	payer, payment := ledgertest.FindAccount(n.root.Slots.SlotTable, 0, index), protocol.Payment{Payee: moved.Public(), Amount: 1}
+	transfer := ledgertest.SignTransfer(n.root.Network, payer, 0, n.world.Now().Add(time.Minute), payment)
+	n.forwardTransfer(transfer) // Only once.
+	n.runUntil(func() bool { return n.final[0].Header().Slots.Version > 0 }, 3*time.Second)
+	_, isExecuted := n.final[0].GetOutcome(transfer.Payer, transfer.Key())
 	require.True(t, isExecuted)
 }
 

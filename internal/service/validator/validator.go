@@ -13,6 +13,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/internal/service/archive"
+	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/probe"
 	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/internal/service/rootnode"
@@ -50,6 +51,7 @@ type Validator struct {
 	Root    *rootnode.Node
 	Shards  *shard.Manager
 	Query   *query.Service
+	Ingress *ingress.Service // Runs on the query loop.
 	Archive *archive.Service // Runs on the query loop.
 }
 
@@ -61,6 +63,7 @@ func New(config Config) (*Validator, error) {
 	config.Keys = nil // Only signer keeps them.
 	queryConfig := v.buildQueryConfig(&config, ledgerConfig)
 	v.Query = query.New(queryConfig)
+	v.Ingress = ingress.New(v.buildIngressConfig(&config, ledgerConfig))
 	// On the shard loop, a probe would wait for blocks, and measure the load instead of the machine.
 	probes := probe.NewService(probe.Config{
 		Loop: config.RootLoop, Self: config.ID, Parameters: ledgerConfig.Parameters, Difficulty: config.ProbeDifficulty,
@@ -121,6 +124,12 @@ func (v *Validator) buildQueryConfig(config *Config, ledgerConfig *ledger.Config
 		FindState: func(id protocol.ShardID, hash protocol.Hash, done func(*ledger.State)) {
 			config.ShardLoop.Post(func() { done(v.Shards.FindState(id, hash)) })
 		},
+	}
+}
+
+func (v *Validator) buildIngressConfig(config *Config, ledgerConfig *ledger.Config) ingress.Config {
+	return ingress.Config{
+		Loop: config.QueryLoop, Self: config.ID, Network: ledgerConfig.Network, Parameters: ledgerConfig.Parameters, View: v.Query,
 		OnOverdue: func(id protocol.ShardID, transfer *protocol.Transfer) {
 			config.ShardLoop.Post(func() { v.Shards.ReportOverdue(id, transfer) })
 		},
@@ -158,6 +167,7 @@ func (v *Validator) buildShardConfig(config *Config, ledgerConfig *ledger.Config
 				config.OnFinal(execution)
 			}
 		},
-		OnClose: func(id protocol.ShardID) { config.QueryLoop.Post(func() { v.Query.ObserveClose(id) }) },
+		OnProposed: func(state *ledger.State) { config.QueryLoop.Post(func() { v.Ingress.ObserveProposed(state) }) },
+		OnClose:    func(id protocol.ShardID) { config.QueryLoop.Post(func() { v.Query.ObserveClose(id) }) },
 	}
 }

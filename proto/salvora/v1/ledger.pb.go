@@ -803,7 +803,8 @@ type SubmitStreamRequest struct {
 	// In the stream's first message: makes STATUS_COMMITTED a transfer's last event. The caller can then
 	// derive settlement from GetHeads, once for all of its streams.
 	EndAtCommit bool `protobuf:"varint,3,opt,name=end_at_commit,json=endAtCommit,proto3" json:"end_at_commit,omitempty"`
-	// In the stream's first message: adds STATUS_PENDING once a member of the payer's committee has admitted a transfer.
+	// In the stream's first message: adds STATUS_PENDING for at least one of the transfers of each message that a
+	// member of the payer's committee has admitted.
 	ReportPending bool `protobuf:"varint,4,opt,name=report_pending,json=reportPending,proto3" json:"report_pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -6,8 +6,10 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/retry"
+	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/internal/service/validator"
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -32,12 +34,13 @@ func SubmitBatch(node *validator.Validator, batch []*retry.Transfer, after []pro
 	for index, transfer := range batch {
 		transfers[index] = transfer.Signed
 	}
-	options := query.StreamOptions{Timeout: query.MaxTimeout, ReportPending: true, EndAtCommit: true, OnReport: func(report *query.Report) {
+	options := ingress.StreamOptions{Timeout: query.MaxTimeout, ReportPending: true, EndAtCommit: true, OnReport: func(report *ingress.Report) {
 		events := make([]retry.Event, len(report.Events))
 		for index, event := range report.Events {
 			events[index] = retry.Event{BodyHash: event.BodyHash, Result: event.Result, RetryAfter: event.RetryAfter, Proof: event.Proof}
+			events[index].BusyReason = salvorav1.BusyReason(event.BusyReason)
 		}
 		onReport(report.Final, events)
 	}}
-	node.Query.OpenStream(options).Add(transfers, after)
+	node.Ingress.OpenStream(options).Add(transfers, after)
 }

@@ -18,7 +18,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
-	"github.com/salvora/salvora/internal/service/mempool"
+	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -32,6 +32,7 @@ type Options struct {
 	StartTime      protocol.Timestamp // Default hosttest.StartTime.
 	BLS            crypto.BLS         // Default cryptotest.NewFastBLS.
 	MovesSlots     bool               // Lets StartMove cause one slot move in each epoch.
+	IsOutboundOnly func(protocol.ValidatorID) bool
 	GetAPIURL      func(protocol.ValidatorID) string
 }
 
@@ -50,10 +51,10 @@ type Network struct {
 
 // Shard is the script's chain of one shard.
 type Shard struct {
-	Executions []*ledger.Execution // Final, by height.
-	Pool       *mempool.Pool       // Shared by the shard's leaders.
-	IsFrozen   bool                // The shard produces no block.
-	Refusal    error               // If set, leaders refuse every transfer with it.
+	Executions []*ledger.Execution  // Final, by height.
+	Queue      []*protocol.Transfer // Shared by the shard's leaders.
+	IsFrozen   bool                 // The shard produces no block.
+	Refusal    ingress.BusyReason   // If set, leaders refuse every transfer with it.
 }
 
 // GetState returns the newest final state.
@@ -77,6 +78,9 @@ func NewNetwork(t testing.TB, options Options) *Network {
 			if options.GetAPIURL != nil {
 				apiURL = options.GetAPIURL(id)
 			}
+			if options.IsOutboundOnly != nil && options.IsOutboundOnly(id) {
+				return "", apiURL
+			}
 			return genesis.FormatSimulatedAddress(id), apiURL
 		},
 	})
@@ -91,7 +95,7 @@ func NewNetwork(t testing.TB, options Options) *Network {
 	}
 	n := &Network{World: hosttest.NewWorld(options.Seed), Chain: rootchaintest.NewChain(signers)}
 	for _, state := range development.States {
-		n.Shards = append(n.Shards, &Shard{Executions: []*ledger.Execution{{State: state}}, Pool: mempool.NewPool()})
+		n.Shards = append(n.Shards, &Shard{Executions: []*ledger.Execution{{State: state}}})
 	}
 	for id := range protocol.ValidatorID(validatorCount) {
 		n.Nodes = append(n.Nodes, newNode(n, id))
@@ -129,11 +133,11 @@ func (n *Network) runRound() {
 	n.World.After(root.Parameters.RootInterval, n.runRound)
 }
 
-// QueueTransfer adds transfer to the shard's next block.
+// QueueTransfer adds transfer to the shard's next block, unless it is malformed.
 func (s *Shard) QueueTransfer(transfer *protocol.Transfer) error {
-	err := s.Pool.Reserve(transfer)
+	err := transfer.Validate(s.GetState().Header().Network)
 	if err == nil {
-		s.Pool.Add(transfer, 0, 0)
+		s.Queue = append(s.Queue, transfer)
 	}
 	return err
 }
@@ -142,7 +146,7 @@ func (n *Network) buildBlock(id protocol.ShardID) *ledger.Execution {
 	root, shard := n.Chain.State, n.Shards[id]
 	record := root.Shards[id]
 	draft := ledger.Draft{Epoch: record.Term.Epoch, Term: record.Term.Number, Closing: record.Successor != nil}
-	draft.Transfers, _ = shard.Pool.Take(protocol.MaxBlockPayments)
+	draft.Transfers, shard.Queue = shard.Queue, nil
 	for source, cursor := range record.Head.Cursors {
 		head := root.Shards[source].Head
 		if cursor < head.Sent[id] {
@@ -157,7 +161,7 @@ func (n *Network) buildBlock(id protocol.ShardID) *ledger.Execution {
 	execution, exclusions := shard.GetState().Build(root, draft)
 	for _, exclusion := range exclusions {
 		if errors.Is(exclusion.Err, ledger.ErrSlotFrozen) {
-			_ = shard.QueueTransfer(exclusion.Transfer) // It has just left the pool.
+			shard.Queue = append(shard.Queue, exclusion.Transfer)
 		}
 	}
 	return execution
@@ -180,7 +184,7 @@ func (n *Network) StartMove() *protocol.SigningKey {
 		}
 		for index := range payerCount {
 			payer := n.GetAccount(0, index)
-			_ = n.Shards[0].QueueTransfer(n.NewTransfer(payer, payer, 1)) // Each round empties the pool.
+			n.Shards[0].Queue = append(n.Shards[0].Queue, n.NewTransfer(payer, payer, 1))
 		}
 		n.RunRounds(1)
 	}

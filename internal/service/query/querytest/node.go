@@ -9,7 +9,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/internal/service/archive"
-	"github.com/salvora/salvora/internal/service/mempool"
+	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/protocol"
 )
@@ -22,6 +22,8 @@ type Node struct {
 	*hosttest.Node
 	Loop    host.Host
 	Service *query.Service
+	Ingress *ingress.Service
+	Overdue []*protocol.Transfer // The arguments of OnOverdue.
 	Archive *archive.Service
 	FS      *storagetest.MemoryFS // Of Archive.
 
@@ -59,8 +61,11 @@ func newNode(network *Network, id protocol.ValidatorID) *Node {
 	n.Loop = n.NewLoop()
 	n.Service = query.New(query.Config{
 		FindState: n.findState,
-		OnOverdue: func(protocol.ShardID, *protocol.Transfer) {},
 		Loop:      editingHost{n.Loop, n}, Self: id, Network: root.Network, Parameters: root.Parameters, ReadFinalBlocks: n.readFinalBlocks,
+	})
+	n.Ingress = ingress.New(ingress.Config{
+		Loop: editingHost{n.Loop, n}, Self: id, Network: root.Network, Parameters: root.Parameters, View: n.Service,
+		OnOverdue: func(_ protocol.ShardID, transfer *protocol.Transfer) { n.Overdue = append(n.Overdue, transfer) },
 	})
 	n.FS = storagetest.NewMemoryFS()
 	n.Archive, _ = archive.New(archive.Config{ // It cannot fail on an empty FS.
@@ -109,24 +114,20 @@ func (n *Node) observeShards(root *rootchain.State) {
 	}
 }
 
-func (n *Node) handleForward(from protocol.ValidatorID, message *mempool.Forward) error {
+func (n *Node) handleForward(_ protocol.ValidatorID, message *ingress.Forward) error {
 	shard, record := n.network.Shards[message.Shard], n.network.Chain.State.Shards[message.Shard]
 	if record.Term.Leader != n.ID() && (record.Successor == nil || record.Successor.Leader != n.ID()) {
 		return nil
 	}
-	var reply mempool.Refuse
+	reply := &ingress.Acknowledgement{Shard: message.Shard, IDs: []uint64{message.ID}}
 	for _, transfer := range message.Transfers {
-		err := shard.Refusal
-		if err == nil {
-			err = shard.QueueTransfer(transfer)
-		}
-		if err != nil {
-			reply.Refusals = append(reply.Refusals, mempool.Refusal{Key: transfer.Key(), Reason: mempool.GetRefusalReason(err)})
+		if shard.Refusal == ingress.NotBusy {
+			shard.QueueTransfer(transfer)
+		} else {
+			reply.Refusals = append(reply.Refusals, ingress.Refusal{Key: transfer.Key(), Reason: shard.Refusal})
 		}
 	}
-	if len(reply.Refusals) > 0 {
-		n.Loop.Send(&reply, from)
-	}
+	n.Loop.Send(reply, message.Origin)
 	return nil
 }
 

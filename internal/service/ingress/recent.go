@@ -1,9 +1,8 @@
-package query
+package ingress
 
 import (
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/receipt"
@@ -11,17 +10,10 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// A state proof takes about 4 kB. Thousands for one resend would fill a member's uplink and delay its votes,
-// so a request with at least minBulkTransfers gets paths into recent blocks, and few state proofs.
 const (
-	minBulkTransfers = 8
-	// stateProofCost allows those requests of one peer, or of all local clients, 250 state proofs a second.
-	stateProofCost = 4 * time.Millisecond
-
 	maxRecentOutcomes = 1 << 16
-	// maxRecentAge is in root blocks. A peer checks a proof against its own retainedRoots.
-	maxRecentAge     = 64
-	maxPeerRecentAge = retainedRoots - 2*maxReplicaLag
+	// maxRecentAge is in root blocks.
+	maxRecentAge = 64
 )
 
 // recentBlock holds the leaves of a final block's outcome tree. The replay table has the outcomes.

@@ -1,0 +1,196 @@
+package ingress
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/platform/bounded"
+	"github.com/salvora/salvora/internal/service/proposer"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// batchInterval is the shortest time between two small batches, each with one signature check and one Forward.
+	batchInterval = 20 * time.Millisecond
+	// invalidSignatureCost allows a peer 100 invalid signatures per second. An honest one routes its
+	// clients' transfers unverified, so they are no proof of a fault.
+	invalidSignatureCost = 10 * time.Millisecond
+)
+
+var errKeyPending = errors.New("a different transfer with this payer and id is pending")
+
+// admitter takes the requests for the shards that this node serves from stageVerifying to stageAdmitted.
+type admitter struct {
+	*table
+	prover     *prover
+	forwarders []*forwarder // By shard; nil unless this node holds it.
+
+	verifier         verifier
+	signatureLimiter bounded.CostLimiter[protocol.ValidatorID]
+	nextBatchTime    time.Duration
+	isScheduled      bool
+}
+
+func (a *admitter) getForwarder(shard protocol.ShardID) *forwarder {
+	if a.forwarders[shard] == nil {
+		a.forwarders[shard] = &forwarder{table: a.table, shard: shard}
+		a.forwarders[shard].followTerm()
+	}
+	return a.forwarders[shard]
+}
+
+func (a *admitter) serveRequest(r *request) {
+	if r.WatchOnly {
+		r.stage = stageWaiting
+		a.admitIfReady(r)
+		return
+	}
+	r.stage = stageVerifying
+	var entries []*entry
+	a.addJob(r.requester, len(r.entries), verificationJob{
+		listTransfers: func() []*protocol.Transfer {
+			a.shedLoad(r)
+			entries = slices.Collect(r.listOpenEntries())
+			return listTransfers(entries)
+		},
+		finish: func(invalidIndices []int) {
+			for _, index := range invalidIndices {
+				if e := entries[index]; e.isOpen {
+					a.reportFailure(e, receipt.StatusInvalid, fmt.Errorf("%w for transfer %s", protocol.ErrInvalidSignature, e.transfer.ID))
+				}
+			}
+			if r.stage == stageVerifying {
+				r.stage = stageWaiting
+				a.admitIfReady(r)
+			}
+		},
+	})
+}
+
+// handleRelay verifies what it relays, because the leader holds the sender of a Forward responsible for it.
+func (a *admitter) handleRelay(from protocol.ValidatorID, relay *Relay) error {
+	forward, owner := &relay.Forward, flow{requester{peer: from}, relay.Forward.Shard}
+	if err := a.validateMessage(forward.Shard, forward.Transfers); err != nil {
+		return err
+	}
+	weight := proposer.CountPayments(forward.Transfers)
+	isAssigned := func(id protocol.ValidatorID) bool { return a.getRoot().IsAssigned(id, forward.Shard) }
+	if a.View.GetUpdate() != nil && isAssigned(from) && isAssigned(relay.Leader) && a.quota.Reserve(owner, weight) == nil {
+		a.addJob(owner.requester, len(forward.Transfers), verificationJob{
+			listTransfers: func() []*protocol.Transfer {
+				if a.isLimited(from) {
+					forward.Transfers = nil
+				}
+				return forward.Transfers
+			},
+			finish: func(invalidIndices []int) {
+				a.quota.Release(owner, weight)
+				if forward.Origin = from; len(invalidIndices) == 0 && len(forward.Transfers) > 0 {
+					a.Loop.Send(forward, relay.Leader)
+				}
+			},
+		})
+	}
+	return nil
+}
+
+// isLimited reports whether peer has sent too many invalid signatures. The API limits this node's own clients.
+func (a *admitter) isLimited(peer protocol.ValidatorID) bool {
+	return peer != a.Self && a.signatureLimiter.IsExceeded(peer, a.Loop.Elapsed())
+}
+
+func (a *admitter) addJob(owner requester, transferCount int, job verificationJob) {
+	a.verifier.addJob(owner, transferCount, verificationJob{job.listTransfers, func(invalidIndices []int) {
+		a.signatureLimiter.AddCost(owner.peer, time.Duration(len(invalidIndices))*invalidSignatureCost, a.Loop.Elapsed())
+		job.finish(invalidIndices)
+	}})
+	if a.isScheduled {
+		return
+	}
+	a.isScheduled = true
+	a.Loop.After(max(a.nextBatchTime-a.Loop.Elapsed(), 0), func() {
+		a.isScheduled, a.nextBatchTime = false, a.Loop.Elapsed()+batchInterval
+		a.verifier.verifyRemainder()
+	})
+}
+
+// shedLoad answers the transfers of r that are certain to be busy. It runs before the signature check, which is
+// most of the cost of a submission.
+func (a *admitter) shedLoad(r *request) {
+	state, final := a.View.GetCurrentState(r.Shard)
+	if state == nil {
+		return
+	}
+	root, forwarder, hasBusyDestination := a.getRoot(), a.getForwarder(r.Shard), false
+	for destination := range protocol.ShardID(len(root.Shards)) {
+		hasBusyDestination = hasBusyDestination || destination != r.Shard && !root.IsAcceptingCredits(destination)
+	}
+	for e := range r.listOpenEntries() {
+		switch reason := forwarder.getBackoffReason(e.Payer); {
+		case a.isLimited(r.peer):
+			a.reportBusy(e, BusyNodeFull)
+		case reason != NotBusy:
+			if _, hasOutcome := state.GetOutcome(e.Payer, e.Key); !hasOutcome && e.ValidUntil >= final.Header.Timestamp {
+				forwarder.refusedCount++
+				a.reportBusy(e, reason)
+			}
+		case hasBusyDestination && errors.Is(state.CheckAdmission(root, e.transfer), ledger.ErrDestinationBusy):
+			a.reportBusy(e, BusyDestination)
+		}
+	}
+}
+
+// admitIfReady answers, refuses or forwards each transfer of r once this node's state reflects r.After.
+func (a *admitter) admitIfReady(r *request) {
+	state, final := a.View.GetCurrentState(r.Shard)
+	if state == nil || a.getRoot().Slots.Version < r.SlotVersion || !isReflected(r, final) {
+		return
+	}
+	forwarder, entries := a.getForwarder(r.Shard), slices.Collect(r.listOpenEntries())
+	r.stage, r.admissionTime = stageAdmitted, a.Loop.Elapsed()
+	isPendingDue := r.ReportPending
+	for index := range state.PrefetchTransfers(listTransfers(entries)) {
+		switch e := entries[index]; {
+		case r.stream == nil && a.getRoot().Slots.GetOwner(e.Payer) != r.Shard:
+			a.finishEntry(e) // The requester learns of the slot move from the root.
+		case a.prover.reportIfProvable(e, state, final):
+		case !r.WatchOnly && !a.admitTransfer(e, state):
+		case isPendingDue:
+			isPendingDue = false
+			a.reportEvent(e, nil, Event{Result: receipt.Result{Status: receipt.StatusPending}})
+		}
+	}
+	forwarder.addEntries(entries)
+}
+
+func isReflected(r *request, final *protocol.HeaderProof) bool {
+	header, after := &final.Header, receipt.SelectTokens(r.After, r.Shard)
+	isAhead := func(token protocol.Token) bool { return !final.Reflects(token) }
+	// A token that is never reflected must not hide a final status.
+	isValid := func(e *entry) bool { return e.ValidUntil >= header.Timestamp }
+	return header.Slots.Version >= receipt.GetSlotVersion(after) && !slices.ContainsFunc(after, isAhead) || !slices.ContainsFunc(r.entries, isValid)
+}
+
+// admitTransfer reports whether e stays open. Only the head, with the payer's slot, can show that a transfer is
+// inadmissible. An older state may lack the account, so the leader then decides.
+func (a *admitter) admitTransfer(e *entry, state *ledger.State) bool {
+	root := a.getRoot()
+	switch err := state.CheckAdmission(root, e.transfer); {
+	case slices.ContainsFunc(a.entries[e.Key], func(other *entry) bool { return other.isForwarded && other.BodyHash != e.BodyHash }):
+		a.reportFailure(e, receipt.StatusRefused, errKeyPending)
+	case errors.Is(err, ledger.ErrExpired): // The shard's next blocks prove whether the transfer executed in time.
+	case errors.Is(err, ledger.ErrDestinationBusy):
+		a.reportBusy(e, BusyDestination)
+	case ledger.IsBusy(err) || errors.Is(err, ledger.ErrCreditUndecided):
+		e.isForwarded = true
+	case err != nil && state.Header().Height == root.GetHead(e.request.Shard).Height && state.IsOwner(e.Payer):
+		a.reportFailure(e, receipt.StatusRefused, err)
+	default:
+		e.isForwarded = true
+	}
+	return e.isOpen
+}

@@ -1,0 +1,15 @@
+package ingress
+
+// CountEntries returns the size of all tables that hold transfers.
+func (s *Service) CountEntries() int {
+	count := len(s.entries) + len(s.requests) + len(s.settlement.unsettled)
+	for shard, known := range s.router.routes {
+		if known.route != nil {
+			count += len(known.byID) + len(known.unsent)
+		}
+		if f := s.admitter.forwarders[shard]; f != nil {
+			count += len(f.route.byID) + len(f.route.unsent)
+		}
+	}
+	return count
+}

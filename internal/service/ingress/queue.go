@@ -1,0 +1,268 @@
+package ingress
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/bounded"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/service/proposer"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// delayTargetRounds is the work, in RootIntervals, that a Queue admits, and the time for which it keeps a
+	// transfer that no block can hold.
+	delayTargetRounds = 4
+	// maxQueuedPayments bounds the verified payments in a Queue, and also the unverified ones.
+	maxQueuedPayments = 16 * protocol.MaxBlockPayments
+)
+
+// QueueConfig holds the dependencies of a Queue.
+type QueueConfig struct {
+	Loop       host.Host
+	Shard      protocol.ShardID
+	Controller *proposer.Controller
+	GetRoot    func() *rootchain.State
+	// GetState returns the newest executed state, or nil while the leader catches up.
+	GetState func() *ledger.State
+}
+
+// Queue holds a shard leader's transfers for one term. It serves payers in turn, and each payer in arrival order.
+type Queue struct {
+	config QueueConfig
+
+	verifier        verifier
+	unverifiedQuota *bounded.Quota[protocol.ValidatorID]
+	// faults holds the senders of an invalid signature, which an honest validator never forwards.
+	faults  map[protocol.ValidatorID]error
+	replies map[protocol.ValidatorID]*Acknowledgement // Until the next Flush.
+
+	ready bounded.FairQueue[protocol.Address, queuedTransfer]
+	// held lists the transfers that no block can hold yet. They take no turn, so they block nothing (S23).
+	held      []queuedTransfer
+	heldQuota *bounded.Quota[protocol.ValidatorID]
+	keys      map[protocol.TransferKey]bool // Of ready and held.
+	taken     []queuedTransfer              // For the block that is being built.
+
+	load     loadMeter
+	isClosed bool
+}
+
+type queuedTransfer struct {
+	*protocol.Transfer
+	key            protocol.TransferKey
+	sender, origin protocol.ValidatorID
+	arrivalTime    time.Duration
+}
+
+// NewQueue returns an empty Queue, whose methods run on config.Loop.
+func NewQueue(config QueueConfig) *Queue {
+	return &Queue{
+		config: config, verifier: verifier{loop: config.Loop},
+		unverifiedQuota: bounded.NewQuota[protocol.ValidatorID]("peer", maxQueuedPayments),
+		heldQuota:       bounded.NewQuota[protocol.ValidatorID]("peer", protocol.MaxBlockPayments),
+		faults:          make(map[protocol.ValidatorID]error),
+		replies:         make(map[protocol.ValidatorID]*Acknowledgement),
+		keys:            make(map[protocol.TransferKey]bool),
+	}
+}
+
+// AddForward takes a Forward for the queue's term. It does not acknowledge one that exceeds the sender's quota.
+func (q *Queue) AddForward(sender protocol.ValidatorID, forward *Forward) error {
+	root, weight := q.config.GetRoot(), 1+proposer.CountPayments(forward.Transfers)
+	if int(forward.Origin) >= len(root.Validators) {
+		return fmt.Errorf("origin %d is not one of the %d validators", forward.Origin, len(root.Validators))
+	}
+	if err := cmp.Or(q.faults[sender], validateTransfers(root.Network, forward.Transfers)); err != nil {
+		return err
+	}
+	if q.unverifiedQuota.Reserve(sender, weight) == nil {
+		reply := q.getReply(forward.Origin)
+		reply.IDs = append(reply.IDs, forward.ID)
+		q.load.refusals.addEvents(q.config.Loop.Elapsed(), int(forward.RefusedCount))
+		q.verifier.addJob(requester{peer: sender}, len(forward.Transfers), q.newVerificationJob(sender, forward, weight))
+	}
+	return nil
+}
+
+func (q *Queue) newVerificationJob(sender protocol.ValidatorID, forward *Forward, weight int) verificationJob {
+	var items []queuedTransfer
+	var admissionErrors []error
+	return verificationJob{
+		listTransfers: func() (transfers []*protocol.Transfer) {
+			if q.isClosed || q.faults[sender] != nil {
+				return nil
+			}
+			state := q.config.GetState()
+			for _, transfer := range state.PrefetchTransfers(forward.Transfers) {
+				item := queuedTransfer{transfer, transfer.Key(), sender, forward.Origin, q.config.Loop.Elapsed()}
+				if err := q.checkAdmission(state, transfer); !isDecided(err) && q.admitOrRefuse(item) {
+					items, admissionErrors, transfers = append(items, item), append(admissionErrors, err), append(transfers, transfer)
+				}
+			}
+			return transfers
+		},
+		finish: func(invalidIndices []int) {
+			q.unverifiedQuota.Release(sender, weight)
+			if len(invalidIndices) > 0 {
+				q.faults[sender] = fmt.Errorf("forwarded transfer %s: %w", items[invalidIndices[0]].ID, protocol.ErrInvalidSignature)
+				return
+			}
+			for index, item := range items {
+				if q.admitOrRefuse(item) {
+					q.addTransfer(item, admissionErrors[index])
+				}
+			}
+		},
+	}
+}
+
+// checkAdmission returns why the block after state cannot hold transfer. Without a state, Build decides.
+func (q *Queue) checkAdmission(state *ledger.State, transfer *protocol.Transfer) error {
+	if state == nil {
+		return nil
+	}
+	root := q.config.GetRoot()
+	return cmp.Or(state.CheckAdmission(root, transfer), ledger.CheckFrozen(&root.Slots, transfer))
+}
+
+// isDecided reports whether the transfer's origin will get a proof of its status without the leader's help.
+func isDecided(err error) bool {
+	return errors.Is(err, ledger.ErrDuplicate) || errors.Is(err, ledger.ErrExpired)
+}
+
+// admitOrRefuse reports whether item is new and within the delay target. As in a bounded.Quota, a payer may hold
+// no more than remains free, so one payer gets half of the capacity. A payer's first transfer waits for only
+// one payment of each other payer.
+func (q *Queue) admitOrRefuse(item queuedTransfer) bool {
+	capacity := min(q.config.Controller.EstimateCapacity(q.config.Loop.Elapsed()+q.getDelayTarget()), maxQueuedPayments)
+	switch own, total := q.ready.GetWeight(item.Payer), q.ready.GetTotalWeight(); {
+	case q.keys[item.key]:
+	case own+total < capacity, own == 0 && q.ready.CountOwners() < capacity && total < maxQueuedPayments:
+		return true
+	case own > 0:
+		q.refuseTransfer(item, BusyPayerOverShare)
+	default:
+		q.refuseTransfer(item, BusyOverloaded)
+	}
+	return false
+}
+
+func (q *Queue) getDelayTarget() time.Duration {
+	return delayTargetRounds * q.config.GetRoot().Parameters.RootInterval
+}
+
+// addTransfer queues item, or holds it if no block can take it for the reason err. The leader's state is not
+// final and may lag, so it never passes err on: the origin judges the client's next attempt by its final state.
+func (q *Queue) addTransfer(item queuedTransfer, err error) {
+	if errors.Is(err, ledger.ErrSlotFrozen) {
+		item.arrivalTime = q.config.Loop.Elapsed() // The root bounds a freeze.
+	}
+	switch {
+	case err == nil:
+		q.ready.Push(item.Payer, item, len(item.Payments))
+		q.keys[item.key] = true
+	case isDecided(err):
+	case errors.Is(err, ledger.ErrDestinationBusy):
+		q.refuseTransfer(item, BusyDestination)
+	case q.config.Loop.Elapsed()-item.arrivalTime < q.getDelayTarget() && q.heldQuota.Reserve(item.sender, len(item.Payments)) == nil:
+		q.held, q.keys[item.key] = append(q.held, item), true
+	default:
+		q.refuseTransfer(item, BusyNotExecutable)
+	}
+}
+
+func (q *Queue) refuseTransfer(item queuedTransfer, reason BusyReason) {
+	reply := q.getReply(item.origin)
+	reply.Refusals = append(reply.Refusals, Refusal{item.key, reason})
+	if reason == BusyOverloaded || reason == BusyPayerOverShare {
+		q.load.refusals.addEvents(q.config.Loop.Elapsed(), 1)
+	}
+}
+
+// getReply returns the unsent message for origin, which has capacity for one more ID and refusal.
+func (q *Queue) getReply(origin protocol.ValidatorID) *Acknowledgement {
+	reply := q.replies[origin]
+	if reply != nil && max(len(reply.IDs), len(reply.Refusals)) < MaxBatchTransfers {
+		return reply
+	}
+	if reply != nil {
+		q.config.Loop.Send(reply, origin)
+	}
+	q.replies[origin] = &Acknowledgement{Shard: q.config.Shard}
+	return q.replies[origin]
+}
+
+// Flush verifies the waiting transfers and sends each origin one Acknowledgement. The leader calls it at each tick.
+func (q *Queue) Flush() {
+	q.verifier.verifyRemainder()
+	for _, origin := range slices.Sorted(maps.Keys(q.replies)) {
+		q.config.Loop.Send(q.replies[origin], origin)
+	}
+	clear(q.replies)
+	q.load.observeHead(q.config.GetRoot().GetHead(q.config.Shard).Height, q.config.Loop.Elapsed())
+}
+
+// HasTransfers reports whether any transfer waits for a block.
+func (q *Queue) HasTransfers() bool { return len(q.keys) > 0 || q.verifier.hasJobs() }
+
+// TakeTransfers returns the transfers for the block after parent: up to maxPayments from the payers' queues, and
+// up to as many of the held ones. ReturnExclusions must follow.
+func (q *Queue) TakeTransfers(parent *ledger.State, maxPayments int) (transfers []*protocol.Transfer) {
+	q.Flush()
+	held := q.held
+	q.held = nil
+	takeTransfer := func(item queuedTransfer, err error) (paymentCount int) {
+		delete(q.keys, item.key)
+		if err != nil {
+			q.addTransfer(item, err)
+			return 0
+		}
+		q.taken, transfers = append(q.taken, item), append(transfers, item.Transfer)
+		return len(item.Payments)
+	}
+	checkedState := parent
+	if q.ready.GetTotalWeight() <= maxPayments {
+		checkedState = nil // A transfer that Build excludes displaces no other.
+	}
+	// The last transfer may exceed the limit, so that a block that leaves transfers behind is full (L3).
+	for free := maxPayments; free > 0 && q.ready.GetTotalWeight() > 0; {
+		item := q.ready.Pop()
+		free -= takeTransfer(item, q.checkAdmission(checkedState, item.Transfer))
+	}
+	free := maxPayments
+	for _, item := range held {
+		q.heldQuota.Release(item.sender, len(item.Payments))
+		err := ledger.ErrBlockFull
+		if free > 0 {
+			err = q.checkAdmission(parent, item.Transfer)
+		}
+		free -= takeTransfer(item, err)
+	}
+	q.load.observeBlock(parent.Header().Height+1, q.taken)
+	return transfers
+}
+
+// ReturnExclusions takes the transfers that Build has left out of the block.
+func (q *Queue) ReturnExclusions(exclusions []ledger.Exclusion) {
+	reasons := make(map[*protocol.Transfer]error, len(exclusions))
+	for _, exclusion := range exclusions {
+		reasons[exclusion.Transfer] = exclusion.Err
+	}
+	for _, item := range q.taken {
+		if err := reasons[item.Transfer]; err != nil {
+			q.addTransfer(item, err)
+		}
+	}
+	q.taken = slices.Delete(q.taken, 0, len(q.taken))
+}
+
+// Close ends the queue's work when its term has ended.
+func (q *Queue) Close() { q.isClosed = true }

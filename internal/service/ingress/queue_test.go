@@ -1,0 +1,126 @@
+package ingress_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/service/ingress"
+	"github.com/salvora/salvora/internal/service/proposer"
+	"github.com/salvora/salvora/internal/service/query/querytest"
+	"github.com/salvora/salvora/protocol"
+)
+
+// queueFixture is the Queue of shard 0, on the state before the first block.
+type queueFixture struct {
+	*querytest.Fixture
+	host.Host
+	queue    *ingress.Queue
+	history  proposer.History
+	state    *ledger.State
+	capacity int
+	refusals map[protocol.TransferKey]ingress.BusyReason
+}
+
+func newQueueFixture(t *testing.T) *queueFixture {
+	f := &queueFixture{Fixture: querytest.NewFixture(t, querytest.Options{AccountCount: 4096}), refusals: make(map[protocol.TransferKey]ingress.BusyReason)}
+	f.Host, f.state = f.Member.Loop, f.Shards[0].GetState()
+	f.history.AddBlock(new(protocol.ShardBlock), f.Elapsed())
+	controller := proposer.NewController(&f.Chain.State.Parameters, &f.history, 0)
+	f.capacity = controller.EstimateCapacity(f.Elapsed() + time.Second)
+	f.queue = ingress.NewQueue(ingress.QueueConfig{
+		Loop: f, Controller: controller, GetRoot: func() *rootchain.State { return f.Chain.State }, GetState: func() *ledger.State { return f.state },
+	})
+	return f
+}
+
+func (f *queueFixture) Send(message host.Message, _ ...protocol.ValidatorID) {
+	if acknowledgement, matches := message.(*ingress.Acknowledgement); matches {
+		for _, refusal := range acknowledgement.Refusals {
+			f.refusals[refusal.Key] = refusal.Reason
+		}
+	}
+}
+
+func (*queueFixture) RunBackground(work, done func()) {
+	work()
+	done()
+}
+
+// forwardTransfers forwards one transfer of each payer.
+func (f *queueFixture) forwardTransfers(payers ...*protocol.SigningKey) (transfers []*protocol.Transfer) {
+	for _, payer := range payers {
+		transfers = append(transfers, f.NewTransfer(payer, f.Payee, 1))
+	}
+	for batch := range slices.Chunk(transfers, ingress.MaxBatchTransfers) {
+		require.NoError(f.T, f.queue.AddForward(1, &ingress.Forward{Transfers: batch}))
+	}
+	f.queue.Flush()
+	return transfers
+}
+
+func (f *queueFixture) buildBlock(maxPayments int) []*protocol.Transfer {
+	execution, exclusions := f.state.Build(f.Chain.State, ledger.Draft{Transfers: f.queue.TakeTransfers(f.state, maxPayments)})
+	f.queue.ReturnExclusions(exclusions)
+	f.queue.Flush()
+	f.state = execution.State
+	return execution.Block.Body.Transfers
+}
+
+func (f *queueFixture) listPayers(count int) (payers []*protocol.SigningKey) {
+	for index := uint64(0); len(payers) < count; index++ {
+		if key := protocol.DeriveDevelopmentKey(index); f.state.IsOwner(key.Public()) {
+			payers = append(payers, key)
+		}
+	}
+	return payers
+}
+
+func TestFloodingPayerDelaysNoOtherPayer(t *testing.T) {
+	f := newQueueFixture(t)
+	payers := f.listPayers(100)
+	flood := f.forwardTransfers(slices.Repeat(payers[:1], f.capacity)...)
+	others := f.forwardTransfers(slices.Repeat(payers[1:], 2)...)
+	require.Len(t, f.refusals, f.capacity/2)
+	require.Equal(t, ingress.BusyPayerOverShare, f.refusals[flood[f.capacity/2].Key()])
+	require.ElementsMatch(t, slices.Concat(others, flood[:256-len(others)]), f.buildBlock(256))
+}
+
+func TestQueueRefusesWorkBeyondItsDelayTarget(t *testing.T) {
+	f := newQueueFixture(t)
+	transfers := f.forwardTransfers(f.listPayers(f.capacity + 1)...)
+	require.Equal(t, map[protocol.TransferKey]ingress.BusyReason{transfers[f.capacity].Key(): ingress.BusyOverloaded}, f.refusals)
+}
+
+func TestL6BacklogOfAStallIsAdmittedAndServedOldestFirst(t *testing.T) {
+	f := newQueueFixture(t)
+	f.World.RunFor(20 * time.Second)
+	backlog := f.forwardTransfers(slices.Repeat(f.listPayers(64), 3*f.capacity/64)...)
+	require.Empty(t, f.refusals)
+	for expected := range slices.Chunk(backlog, 1024) {
+		require.Equal(t, expected, f.buildBlock(1024))
+	}
+}
+
+func TestS23InadmissibleTransferBlocksNothingAndIsBusyAfterOneSecond(t *testing.T) {
+	f := newQueueFixture(t)
+	funded, unfunded := f.GetAccount(0, 3000), f.GetAccount(0, 3001)
+	transfers := f.forwardTransfers(unfunded, funded, f.Payer)
+	require.Equal(t, transfers[2:], f.buildBlock(1))
+
+	require.NoError(t, f.queue.AddForward(1, &ingress.Forward{Transfers: []*protocol.Transfer{f.NewTransfer(f.Payer, funded, 5)}}))
+	f.World.RunFor(900 * time.Millisecond)
+	require.Len(t, f.buildBlock(1), 1)
+	require.Equal(t, transfers[1:2], f.buildBlock(1))
+	require.Empty(t, f.refusals)
+
+	f.World.RunFor(100 * time.Millisecond)
+	require.Empty(t, f.buildBlock(1))
+	require.Equal(t, map[protocol.TransferKey]ingress.BusyReason{transfers[0].Key(): ingress.BusyNotExecutable}, f.refusals)
+	require.False(t, f.queue.HasTransfers())
+}

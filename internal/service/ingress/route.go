@@ -1,0 +1,162 @@
+package ingress
+
+import (
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// initialWindow is what an idle TCP connection sends in one round trip (L9).
+	initialWindow = 14_000
+	// maxWindow keeps a message within protocol.MaxMessageSize.
+	maxWindow = 1 << 20
+	// maxParallelPaths bounds what a route sends to peers that do not answer.
+	maxParallelPaths = 16
+	// hedgeRounds is the wait for an Acknowledgement, in RootIntervals, before another peer is tried (L7).
+	hedgeRounds = 2
+	// resendRounds is the wait for the result of an acknowledged message. It exceeds the usual time to finality, and
+	// grows with the request's age up to maxResendRounds, so that a stall multiplies no work.
+	resendRounds    = 6
+	maxResendRounds = 4 * resendRounds
+)
+
+// route sends entries to any of several equivalent peers, until they need no more sending. It fills each peer's
+// window before it uses the next, so a fast link carries large batches and a slow one is never the bottleneck.
+type route struct {
+	*environment
+	paths []*path // By preference.
+	// isNeeded reports whether an entry still needs this route.
+	isNeeded    func(*entry) bool
+	sendMessage func(peer protocol.ValidatorID, id uint64, entries []*entry)
+	// isPerRequest keeps the entries of different requests in different messages.
+	isPerRequest bool
+
+	unsent        []*entry        // Oldest first.
+	transmissions []*transmission // Oldest first.
+	byID          map[uint64]*transmission
+}
+
+// path is a route's use of one peer.
+type path struct {
+	peer protocol.ValidatorID
+	// window bounds flightSize, the unacknowledged bytes. It doubles while acknowledgements are prompt.
+	window, flightSize int
+	// A direct path saves a hop. After a failure it keeps its preference, and is only skipped until resumeTime.
+	isDirect   bool
+	resumeTime time.Duration
+}
+
+// transmission is a message with entries that may need another.
+type transmission struct {
+	id                uint64
+	path              *path
+	entries           []*entry
+	size              int // 0 once acknowledged.
+	flightSize        int // Of path, with this message.
+	sendTime, dueTime time.Duration
+}
+
+func newRoute(env *environment, peers []protocol.ValidatorID) *route {
+	r := &route{environment: env, byID: make(map[uint64]*transmission)}
+	for _, peer := range peers {
+		r.paths = append(r.paths, &path{peer: peer, window: initialWindow})
+	}
+	return r
+}
+
+// sendUnsent sends as many entries as the windows allow.
+func (r *route) sendUnsent() {
+	for _, p := range r.paths[:min(len(r.paths), maxParallelPaths)] {
+		for len(r.unsent) > 0 && p.flightSize < p.window && r.Loop.Elapsed() >= p.resumeTime {
+			r.sendNext(p)
+		}
+	}
+}
+
+func (r *route) sendNext(p *path) {
+	now := r.Loop.Elapsed()
+	t := &transmission{path: p, sendTime: now, dueTime: now + hedgeRounds*r.Parameters.RootInterval}
+	for ; len(r.unsent) > 0 && len(t.entries) < MaxBatchTransfers && p.flightSize+t.size < p.window; r.unsent = r.unsent[1:] {
+		e := r.unsent[0]
+		if r.isPerRequest && len(t.entries) > 0 && e.request != t.entries[0].request {
+			break
+		}
+		if r.unsent[0] = nil; r.isNeeded(e) {
+			t.entries, t.size = append(t.entries, e), t.size+codec.MeasureSize(e.transfer)
+		}
+	}
+	if len(t.entries) > 0 {
+		p.flightSize += t.size
+		t.id, t.flightSize, r.transmissions = r.Loop.Random().Uint64(), p.flightSize, append(r.transmissions, t)
+		r.byID[t.id] = t
+		r.sendMessage(p.peer, t.id, t.entries)
+	}
+}
+
+func (r *route) applyAcknowledgement(acknowledgement *Acknowledgement) {
+	now, round := r.Loop.Elapsed(), r.Parameters.RootInterval
+	for _, id := range acknowledgement.IDs {
+		switch t := r.byID[id]; {
+		case t == nil:
+		case acknowledgement.IsDropped:
+			t.dueTime = 0
+			r.demotePeer(t.path.peer)
+		case t.size > 0 && t.dueTime > 0:
+			t.path.window = min(max(t.path.window, 2*t.flightSize), maxWindow)
+			if now-t.sendTime > hedgeRounds*round*2/3 {
+				t.path.window = initialWindow
+			}
+			t.path.flightSize -= t.size
+			t.size, t.dueTime = 0, t.sendTime+min(max(now-t.entries[0].request.startTime, resendRounds*round), maxResendRounds*round)
+		}
+	}
+	r.sendUnsent()
+}
+
+// demotePeer moves later messages away from peer.
+func (r *route) demotePeer(peer protocol.ValidatorID) {
+	index := slices.IndexFunc(r.paths, func(p *path) bool { return p.peer == peer })
+	if index < 0 {
+		return
+	}
+	p := r.paths[index]
+	if p.window = initialWindow; p.isDirect {
+		p.resumeTime = r.Loop.Elapsed() + hedgeRounds*r.Parameters.RootInterval
+	} else {
+		r.paths = append(slices.Delete(r.paths, index, index+1), p)
+	}
+}
+
+// resendOverdue tries other peers for the messages without a timely acknowledgement or result.
+func (r *route) resendOverdue() {
+	var overdue []*entry
+	r.transmissions = slices.DeleteFunc(r.transmissions, func(t *transmission) bool {
+		isNeeded := slices.ContainsFunc(t.entries, r.isNeeded)
+		if r.Loop.Elapsed() < t.dueTime && (isNeeded || t.size > 0) {
+			return false
+		}
+		// Only a leader acknowledges a Forward, so an acknowledged one is not the fault of its path.
+		if t.size > 0 || isNeeded && r.isPerRequest {
+			r.demotePeer(t.path.peer)
+		}
+		if isNeeded {
+			overdue = append(overdue, t.entries...)
+		}
+		t.path.flightSize -= t.size
+		delete(r.byID, t.id)
+		return true
+	})
+	r.unsent = slices.DeleteFunc(slices.Insert(r.unsent, 0, overdue...), func(e *entry) bool { return !r.isNeeded(e) })
+	r.sendUnsent()
+}
+
+func listTransfers(entries []*entry) []*protocol.Transfer {
+	transfers := make([]*protocol.Transfer, len(entries))
+	for index, e := range entries {
+		transfers[index] = e.transfer
+	}
+	return transfers
+}

@@ -1,0 +1,202 @@
+package ingress
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/platform/bounded"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// maxOpenPayments bounds the weight of all requests.
+	maxOpenPayments = 1 << 18
+	// maxKeyEntries bounds the entries with one key, whose list is searched linearly.
+	maxKeyEntries = 256
+)
+
+// stage is the progress of a request. A node that cannot serve the shard has only stageRouted.
+type stage uint8
+
+const (
+	stageRouted stage = iota
+	stageVerifying
+	stageWaiting // For a state that reflects After.
+	stageAdmitted
+)
+
+// request holds the transfers for one shard from one Stream.Add call or Submit message.
+type request struct {
+	RequestOptions
+	requester
+	stream    *Stream // Nil for a Submit message.
+	messageID uint64
+
+	startTime, deadline time.Duration
+	admissionTime       time.Duration
+	stage               stage
+	entries             []*entry
+	weight              int
+	unfinishedCount     int
+}
+
+// entry is one requester's interest in one transfer.
+type entry struct {
+	receipt.Subject
+	transfer *protocol.Transfer
+	request  *request
+
+	isOpen         bool                 // In the table: it has no outcome yet.
+	isFinished     bool                 // It has had its last event.
+	isForwarded    bool                 // It is verified and admissible.
+	isProposed     bool                 // This node has executed a non-final block with it.
+	checkedVersion uint32               // The forwarder's proposedVersion when isProposed was last computed.
+	member         protocol.ValidatorID // Whose claims count while the request is routed.
+}
+
+// listOpenEntries yields the entries that are open when their turn comes.
+func (r *request) listOpenEntries() iter.Seq[*entry] {
+	return func(yield func(*entry) bool) {
+		for _, e := range r.entries {
+			if e.isOpen && !yield(e) {
+				return
+			}
+		}
+	}
+}
+
+// flow is the unit by which the table is shared, so that neither a stalled shard nor one requester takes all.
+type flow struct {
+	requester
+	shard protocol.ShardID
+}
+
+// String implements fmt.Stringer.
+func (f flow) String() string {
+	return fmt.Sprintf("%q of validator %d in shard %d", f.client, f.peer, f.shard)
+}
+
+// table holds the open transfers of this node's clients and peers, and sends their events.
+type table struct {
+	*environment
+	entries  map[protocol.TransferKey][]*entry
+	requests []*request // In arrival order. A finished one stays until the next scan.
+	quota    *bounded.Quota[flow]
+	outbox   outbox
+}
+
+func newTable(env *environment) *table {
+	return &table{
+		environment: env, entries: make(map[protocol.TransferKey][]*entry), quota: bounded.NewQuota[flow]("client", maxOpenPayments),
+		outbox: outbox{loop: env.Loop, pending: make(map[outboxKey]*Notification)},
+	}
+}
+
+// addRequest opens an entry for each transfer that r's stream does not already wait for, or answers busy.
+func (t *table) addRequest(r *request, transfers []*protocol.Transfer) {
+	r.weight = 1 + len(r.After)
+	storage := make([]entry, len(transfers))
+	for index, transfer := range transfers {
+		e := &storage[index]
+		*e = entry{Subject: receipt.NewSubject(transfer), transfer: transfer, request: r}
+		if other := t.findEntry(r.stream != nil, r.peer, r.Stream, e.Key, e.BodyHash); other == nil || other.request.Shard != r.Shard {
+			e.isOpen, t.entries[e.Key], r.entries = true, append(t.entries[e.Key], e), append(r.entries, e)
+			r.weight += len(transfer.Payments)
+		}
+	}
+	r.unfinishedCount = len(r.entries)
+	if r.stream != nil {
+		r.stream.unfinishedCount += len(r.entries)
+	}
+	isFull := len(r.entries) == 0 || r.stream != nil && r.stream.unfinishedCount > MaxStreamTransfers || t.quota.Reserve(flow{r.requester, r.Shard}, r.weight) != nil
+	if isFull {
+		r.weight = 0
+	} else {
+		t.requests = append(t.requests, r)
+	}
+	for _, e := range r.entries {
+		if isFull || len(t.entries[e.Key]) > maxKeyEntries {
+			t.reportBusy(e, BusyNodeFull)
+		}
+	}
+}
+
+func (t *table) listAdmittedRequests(shard protocol.ShardID) []*request {
+	return slices.DeleteFunc(slices.Clone(t.requests), func(r *request) bool { return r.Shard != shard || r.stage != stageAdmitted })
+}
+
+// findEntry returns the open entry of a peer's stream, or nil. isLocal selects the streams of this node's clients.
+func (t *table) findEntry(isLocal bool, peer protocol.ValidatorID, stream uint64, key protocol.TransferKey, bodyHash protocol.Hash) *entry {
+	for _, e := range t.entries[key] {
+		if r := e.request; e.BodyHash == bodyHash && r.Stream == stream && r.peer == peer && (r.stream != nil) == isLocal {
+			return e
+		}
+	}
+	return nil
+}
+
+// closeEntry removes e from the table. A committed transfer then waits for its settlement.
+func (t *table) closeEntry(e *entry) {
+	if !e.isOpen {
+		return
+	}
+	e.isOpen = false
+	if others := slices.DeleteFunc(t.entries[e.Key], func(other *entry) bool { return other == e }); len(others) > 0 {
+		t.entries[e.Key] = others
+	} else {
+		delete(t.entries, e.Key)
+	}
+}
+
+func (t *table) finishEntry(e *entry) {
+	t.closeEntry(e)
+	r := e.request
+	e.isFinished = true
+	if r.stream != nil {
+		r.stream.unfinishedCount--
+	}
+	if r.unfinishedCount--; r.unfinishedCount == 0 {
+		t.quota.Release(flow{r.requester, r.Shard}, r.weight)
+	}
+}
+
+// reportEvent sends event, whose Result must be set for a local stream, to the requester of e.
+func (t *table) reportEvent(e *entry, final *protocol.HeaderProof, event Event) {
+	event.Key, event.BodyHash = e.Key, e.BodyHash
+	if event.Status == receipt.StatusBusy {
+		event.RetryAfter = t.getRetryDelay(event.BusyReason)
+	}
+	t.outbox.addEvent(e.request, final, event)
+	switch stream := e.request.stream; {
+	case event.Status == receipt.StatusPending:
+	case event.Status == receipt.StatusCommitted && !stream.options.EndAtCommit:
+		t.closeEntry(e)
+		stream.service.settlement.addEntry(e, event.Tokens)
+	default:
+		t.finishEntry(e)
+	}
+}
+
+// getRetryDelay returns the time in which the leader's queue frees a quarter of its capacity, or in which a
+// block of the payee's committee becomes final.
+func (env *environment) getRetryDelay(reason BusyReason) time.Duration {
+	if reason == BusyDestination {
+		return delayTargetRounds * env.Parameters.RootInterval
+	}
+	return env.Parameters.RootInterval
+}
+
+func (t *table) reportBusy(e *entry, reason BusyReason) {
+	t.reportEvent(e, nil, Event{Result: receipt.Result{Status: receipt.StatusBusy, Reason: reason.String()}, BusyReason: reason})
+}
+
+func (t *table) reportFailure(e *entry, status receipt.Status, cause error) {
+	t.reportEvent(e, nil, newFailureEvent(status, cause))
+}
+
+func newFailureEvent(status receipt.Status, cause error) Event {
+	return Event{Result: receipt.Result{Status: status, Reason: receipt.SanitizeReason(cause.Error())}}
+}

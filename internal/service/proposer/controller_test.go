@@ -1,0 +1,118 @@
+package proposer_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/service/proposer"
+	"github.com/salvora/salvora/protocol"
+)
+
+const baseLatency = 150 * time.Millisecond
+
+// quorumModel is a leader with an unlimited backlog, and a quorum that processes one block at a time.
+type quorumModel struct {
+	parameters protocol.Parameters
+	history    proposer.History
+	controller *proposer.Controller
+
+	now, busyUntil time.Duration
+	term           protocol.TermNumber
+	height         protocol.Height
+	uncertified    []modelBlock
+}
+
+type modelBlock struct {
+	*protocol.ShardBlock
+	certificateTime time.Duration
+}
+
+func newQuorumModel() *quorumModel {
+	m := &quorumModel{parameters: protocol.Parameters{BlockInterval: 125 * time.Millisecond}}
+	m.startTerm(0)
+	return m
+}
+
+func (m *quorumModel) startTerm(failedTermCount int) {
+	m.term++
+	m.controller, m.uncertified, m.busyUntil = proposer.NewController(&m.parameters, &m.history, failedTermCount), nil, m.now
+}
+
+// measureRate returns the certified payments per second, at a quorum that can process capacity.
+func (m *quorumModel) measureRate(duration time.Duration, capacity int) int {
+	paymentCount := 0
+	for endTime := m.now + duration; m.now < endTime; m.now += time.Millisecond {
+		for ; len(m.uncertified) > 0 && m.uncertified[0].certificateTime <= m.now; m.uncertified = m.uncertified[1:] {
+			block := m.uncertified[0].ShardBlock
+			m.controller.ObserveCertificate(block.Header.Height, m.now)
+			m.history.AddBlock(block, m.now)
+			paymentCount += len(block.Body.Transfers)
+		}
+		if m.controller.CanPropose() && m.now >= m.controller.GetDueTime(true) {
+			size, _ := m.controller.GetBlockLimits(0)
+			m.height++
+			block := &protocol.ShardBlock{Header: protocol.ShardHeader{Term: m.term, Height: m.height, Timestamp: protocol.Timestamp(0).Add(m.now)}}
+			block.Body.Transfers = slices.Repeat([]*protocol.Transfer{{Payments: make([]protocol.Payment, 1)}}, size)
+			m.controller.ObserveProposal(block, m.now)
+			m.busyUntil = max(m.busyUntil, m.now) + time.Duration(size)*time.Second/time.Duration(capacity)
+			m.uncertified = append(m.uncertified, modelBlock{block, m.busyUntil + baseLatency})
+		}
+	}
+	return int(time.Duration(paymentCount) * time.Second / duration)
+}
+
+func TestLimitFollowsTheCapacityOfTheQuorum(t *testing.T) {
+	m := newQuorumModel()
+	for _, capacity := range []int{20_000, 6000, 2000, 40_000} {
+		m.measureRate(10*time.Second, capacity)
+		require.InEpsilon(t, capacity, m.measureRate(10*time.Second, capacity), 0.05)
+		require.Less(t, m.controller.GetLatency(), 750*time.Millisecond)
+	}
+}
+
+func TestL6StallsDoNotLowerTheLimit(t *testing.T) {
+	m := newQuorumModel()
+	m.measureRate(5*time.Second, 20_000)
+	limit := m.controller.GetSizeLimit()
+	for range 4 {
+		m.busyUntil += 21 * time.Second
+		for range 220 {
+			m.measureRate(100*time.Millisecond, 20_000)
+			require.Greater(t, m.controller.GetSizeLimit(), limit*9/10)
+		}
+		m.measureRate(time.Second, 20_000)
+	}
+}
+
+func TestL6NewLeaderResumesAtTheProvenRate(t *testing.T) {
+	for failedTermCount := range 3 {
+		m := newQuorumModel()
+		m.measureRate(10*time.Second, 20_000)
+		m.now += 21 * time.Second
+		m.startTerm(failedTermCount)
+		m.measureRate(2*baseLatency, 20_000)
+		require.Greater(t, m.measureRate(time.Second, 20_000), 18_000)
+	}
+}
+
+func TestTermsOfAMuchSlowerQuorumMakeProgressAndForgetTheRate(t *testing.T) {
+	m := newQuorumModel()
+	m.measureRate(10*time.Second, 40_000)
+	for range 2 {
+		m.startTerm(1)
+		require.Positive(t, m.measureRate(time.Second, 500))
+	}
+	m.startTerm(0)
+	require.Equal(t, 512, m.controller.GetSizeLimit())
+}
+
+func TestCreditsLeaveCapacityForPayments(t *testing.T) {
+	m := newQuorumModel()
+	m.measureRate(5*time.Second, 20_000)
+	paymentLimit, creditLimit := m.controller.GetBlockLimits(1 << 20)
+	require.InDelta(t, m.controller.GetSizeLimit()/4, paymentLimit, 1)
+	require.Equal(t, 3*m.controller.GetSizeLimit(), creditLimit)
+}
