@@ -20,6 +20,8 @@ const (
 	messageMembership
 	messageHeartbeat
 	messageManifest
+	messageRootPoll
+	messageLease
 )
 
 // RootVoteKind is the statement that a root member signs.
@@ -112,5 +114,16 @@ func (n NetworkID) RootMessage(kind RootVoteKind, epoch Epoch, view View, blockH
 		codec.Uint(c, &epoch)
 		codec.Uint(c, &view)
 		blockHash.Code(c)
+	})
+}
+
+// RootPollMessage returns what a root member signs to attest, to the restarted validators whose nonces are under
+// nonceRoot, that it holds no certificate above view (S6).
+func (n NetworkID) RootPollMessage(epoch Epoch, view View, nonceRoot Hash, isBlocked bool) []byte {
+	return n.encodeMessage(messageRootPoll, func(c *codec.Codec) {
+		codec.Uint(c, &epoch)
+		codec.Uint(c, &view)
+		nonceRoot.Code(c)
+		c.Bool(&isBlocked)
 	})
 }

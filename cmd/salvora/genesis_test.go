@@ -38,6 +38,7 @@ func TestOperatorAssemblesAndRunsANetwork(t *testing.T) {
 		data_directory = "data"
 		peer_listen_address = %q
 		api_listen_address = %q`, addresses.PeerAddress, strings.TrimPrefix(addresses.APIURL, "http://")), 0o600))
+	clitest.RunCommand(t, "validator", "first-start", "--config", getPath("config.toml"))
 	validator := clitest.NewCommand(t, "validator", "--config", getPath("config.toml"))
 	require.NoError(t, validator.Start())
 	t.Cleanup(func() { _ = validator.Process.Kill() })

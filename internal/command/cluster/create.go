@@ -125,6 +125,9 @@ func writeValidator(directory string, secrets *keys.Validator, address validator
 	if err := keys.WriteValidator(filepath.Join(directory, config.KeyFile), secrets); err != nil {
 		return err
 	}
+	if err := node.PermitFirstStart(filepath.Join(directory, dataDirectoryName)); err != nil {
+		return err
+	}
 	if limits != (hardware.Limits{}) {
 		if err := limits.WriteFile(filepath.Join(directory, limitsFileName)); err != nil {
 			return err

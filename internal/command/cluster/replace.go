@@ -12,6 +12,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/internal/service/node"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -103,7 +104,7 @@ func (r *Replacement) copyValidator(oldIndex, index int) error {
 	if err != nil || !pathExists(source) {
 		return err
 	}
-	return storage.WritePlainFile(filepath.Join(destination, dataDirectoryName, "first-start"), nil)
+	return node.PermitFirstStart(filepath.Join(destination, dataDirectoryName))
 }
 
 func copyIfPresent(source, destination string) error {

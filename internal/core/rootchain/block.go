@@ -101,6 +101,11 @@ func (s *State) Build(view, parentView protocol.View, now protocol.Timestamp, ca
 	return &protocol.RootBlock{Header: t.finish(&body, parentView), Body: body}, t.state
 }
 
+// CanRecordHeader reports whether a block that extends s could start with certified. It checks no signature.
+func CanRecordHeader(s *State, certified *protocol.CertifiedHeader) bool {
+	return checkHeader(&transition{parent: s, state: s}, certified) == nil
+}
+
 func applyItems[T any](t *transition, name string, items []T, apply func(*transition, T) error) error {
 	return checkItems(t.parent, name, items, func(item T) error { return apply(t, item) })
 }

@@ -11,6 +11,15 @@ import (
 // retainedFinalViews is how long a block is still served after a later one was applied.
 const retainedFinalViews = 4 * protocol.RootRunLength
 
+// bodyStatus is the result of checking the signatures in a block's body.
+type bodyStatus uint8
+
+const (
+	bodyUnchecked bodyStatus = iota
+	bodyValid
+	bodyInvalid // Also set if the block breaks any other rule.
+)
+
 // treeNode is a block with its hash.
 type treeNode struct {
 	*protocol.RootBlock

@@ -7,50 +7,66 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// certificateStore holds the verified certificates from the highest finalization on. Only a quorum
+// GetRunEnd returns the last view of the run that holds view.
+func GetRunEnd(view protocol.View) protocol.View {
+	return protocol.View(view.GetRun()) * protocol.RootRunLength
+}
+
+// CertificateStore holds the verified certificates from the highest finalization on. Only a quorum
 // can add an entry, and each finalization removes the earlier ones.
-type certificateStore struct {
+type CertificateStore struct {
 	// notarizations also holds the highest finalization, which implies a notarization.
 	notarizations map[protocol.View]*Certificate
 	// nullifications holds, for each run, the nullification that covers the most views.
-	nullifications map[runNumber]*Certificate
+	nullifications map[uint64]*Certificate
 	// held holds the notarizations whose blocks are not known to have valid bodies. They count for no progress.
 	held map[protocol.View]*Certificate
-	progress
+	Progress
 }
 
-// progress summarizes a set of certificates.
-type progress struct {
-	finalizedView protocol.View
-	notarizedView protocol.View
-	// certifiedView is the highest view that any certificate covers.
-	certifiedView protocol.View
+// Progress summarizes a set of certificates.
+type Progress struct {
+	FinalizedView protocol.View
+	NotarizedView protocol.View
+	// CertifiedView is the highest view that any certificate covers.
+	CertifiedView protocol.View
 }
 
-func (p *progress) includeCertificate(certificate *Certificate) {
+// SummarizeCertificates returns the progress that certificates claim.
+func SummarizeCertificates(certificates []*Certificate) (progress Progress) {
+	for _, certificate := range certificates {
+		progress.includeCertificate(certificate)
+	}
+	return progress
+}
+
+// GetView returns the current view: the first one that no certificate covers.
+func (p *Progress) GetView() protocol.View { return p.CertifiedView + 1 }
+
+func (p *Progress) includeCertificate(certificate *Certificate) {
 	if certificate.Kind == protocol.RootNullify {
-		p.certifiedView = max(p.certifiedView, getRunEnd(certificate.View))
+		p.CertifiedView = max(p.CertifiedView, GetRunEnd(certificate.View))
 		return
 	}
-	p.certifiedView = max(p.certifiedView, certificate.View)
-	p.notarizedView = max(p.notarizedView, certificate.View)
+	p.CertifiedView = max(p.CertifiedView, certificate.View)
+	p.NotarizedView = max(p.NotarizedView, certificate.View)
 	if certificate.Kind == protocol.RootFinalize {
-		p.finalizedView = max(p.finalizedView, certificate.View)
+		p.FinalizedView = max(p.FinalizedView, certificate.View)
 	}
 }
 
-func newCertificateStore() *certificateStore {
-	return &certificateStore{
+func newCertificateStore() *CertificateStore {
+	return &CertificateStore{
 		notarizations:  map[protocol.View]*Certificate{},
-		nullifications: map[runNumber]*Certificate{},
+		nullifications: map[uint64]*Certificate{},
 		held:           map[protocol.View]*Certificate{},
 	}
 }
 
 // isNew reports whether a certificate for statement would add information.
-func (s *certificateStore) isNew(statement Statement) bool {
+func (s *CertificateStore) isNew(statement Statement) bool {
 	switch {
-	case statement.View <= s.finalizedView:
+	case statement.View <= s.FinalizedView:
 		return false
 	case statement.Kind == protocol.RootNotarize:
 		return s.notarizations[statement.View] == nil && s.held[statement.View] == nil
@@ -62,51 +78,51 @@ func (s *certificateStore) isNew(statement Statement) bool {
 }
 
 // add stores a certificate for which isNew holds.
-func (s *certificateStore) add(certificate *Certificate) {
+func (s *CertificateStore) add(certificate *Certificate) {
 	s.includeCertificate(certificate)
 	if certificate.Kind == protocol.RootNullify {
-		s.nullifications[getRun(certificate.View)] = certificate
+		s.nullifications[certificate.View.GetRun()] = certificate
 		return
 	}
 	s.notarizations[certificate.View] = certificate
 	if certificate.Kind == protocol.RootFinalize {
-		maps.DeleteFunc(s.notarizations, func(view protocol.View, _ *Certificate) bool { return view < s.finalizedView })
-		maps.DeleteFunc(s.nullifications, func(_ runNumber, old *Certificate) bool { return old.View < s.finalizedView })
-		maps.DeleteFunc(s.held, func(view protocol.View, _ *Certificate) bool { return view <= s.finalizedView })
+		maps.DeleteFunc(s.notarizations, func(view protocol.View, _ *Certificate) bool { return view < s.FinalizedView })
+		maps.DeleteFunc(s.nullifications, func(_ uint64, old *Certificate) bool { return old.View < s.FinalizedView })
+		maps.DeleteFunc(s.held, func(view protocol.View, _ *Certificate) bool { return view <= s.FinalizedView })
 	}
 }
 
-// getHighestView returns the highest view that a certificate covers, held ones included.
-func (s *certificateStore) getHighestView() protocol.View {
-	return slices.Max(slices.AppendSeq([]protocol.View{s.certifiedView}, maps.Keys(s.held)))
+// GetHighestView returns the highest view that a certificate covers, held ones included.
+func (s *CertificateStore) GetHighestView() protocol.View {
+	return slices.Max(slices.AppendSeq([]protocol.View{s.CertifiedView}, maps.Keys(s.held)))
 }
 
 // isNotarized reports whether the block with hash is known to be notarized in view.
-func (s *certificateStore) isNotarized(view protocol.View, hash protocol.Hash) bool {
+func (s *CertificateStore) isNotarized(view protocol.View, hash protocol.Hash) bool {
 	notarization := s.notarizations[view]
 	return notarization != nil && notarization.Hash == hash
 }
 
 // findNullification returns a nullification that covers view, or nil.
-func (s *certificateStore) findNullification(view protocol.View) *Certificate {
-	if nullification := s.nullifications[getRun(view)]; nullification != nil && nullification.View <= view {
+func (s *CertificateStore) findNullification(view protocol.View) *Certificate {
+	if nullification := s.nullifications[view.GetRun()]; nullification != nil && nullification.View <= view {
 		return nullification
 	}
 	return nil
 }
 
-// getHighest returns the certificates that prove the store's progress.
-func (s *certificateStore) getHighest() []*Certificate {
+// GetHighest returns the certificates that prove the store's progress.
+func (s *CertificateStore) GetHighest() []*Certificate {
 	highest := []*Certificate{
-		s.notarizations[s.finalizedView], s.notarizations[s.notarizedView], s.findNullification(s.certifiedView),
+		s.notarizations[s.FinalizedView], s.notarizations[s.NotarizedView], s.findNullification(s.CertifiedView),
 	}
 	return slices.DeleteFunc(slices.Compact(highest), func(certificate *Certificate) bool { return certificate == nil })
 }
 
-// getJustification returns the certificates that allow a block of view to extend parentView: the
+// GetJustification returns the certificates that allow a block of view to extend parentView: the
 // nullifications of all views between them, and the parent's notarization. It returns the newest
 // that fit in a message, and the highest view whose certificate is missing, or 0.
-func (s *certificateStore) getJustification(view, parentView protocol.View) (certificates []*Certificate, missingView protocol.View) {
+func (s *CertificateStore) GetJustification(view, parentView protocol.View) (certificates []*Certificate, missingView protocol.View) {
 	for next := view - 1; next >= max(parentView, 1); {
 		certificate := s.notarizations[parentView]
 		if next > parentView {
@@ -127,11 +143,11 @@ func (s *certificateStore) getJustification(view, parentView protocol.View) (cer
 	return certificates, 0
 }
 
-// getHistory returns the contiguous certificates at and below view that fit in a message, or the
+// GetHistory returns the contiguous certificates at and below view that fit in a message, or the
 // finalization that makes them obsolete.
-func (s *certificateStore) getHistory(view protocol.View) []*Certificate {
-	if view <= s.finalizedView {
-		return s.getHighest()
+func (s *CertificateStore) GetHistory(view protocol.View) []*Certificate {
+	if view <= s.FinalizedView {
+		return s.GetHighest()
 	}
 	var history []*Certificate
 	for ; len(history)+2 <= maxMessageCertificates; view-- {

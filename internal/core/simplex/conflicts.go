@@ -18,6 +18,7 @@ type SignedStatement struct {
 // conflictDetector finds members that sign one kind of statement for two blocks of a view. It checks no
 // signature, so each peer can cause one report in an epoch.
 type conflictDetector struct {
+	view       protocol.View
 	firstVotes map[conflictKey]*SignedStatement
 	reporters  map[protocol.ValidatorID]bool
 }
@@ -29,15 +30,19 @@ type conflictKey struct {
 }
 
 func newConflictDetector() *conflictDetector {
-	return &conflictDetector{make(map[conflictKey]*SignedStatement), make(map[protocol.ValidatorID]bool)}
+	return &conflictDetector{firstVotes: make(map[conflictKey]*SignedStatement), reporters: make(map[protocol.ValidatorID]bool)}
 }
 
 func (d *conflictDetector) enterView(view protocol.View) {
-	maps.DeleteFunc(d.firstVotes, func(key conflictKey, _ *SignedStatement) bool { return key.view+conflictViews <= view })
+	if view != d.view {
+		d.view = view
+		maps.DeleteFunc(d.firstVotes, func(key conflictKey, _ *SignedStatement) bool { return key.view+conflictViews <= view })
+	}
 }
 
 // findConflict records a vote of signer that arrived from a peer, and returns an earlier conflicting one.
 func (d *conflictDetector) findConflict(currentView protocol.View, from, signer protocol.ValidatorID, vote *SignedStatement) (*SignedStatement, bool) {
+	d.enterView(currentView)
 	key := conflictKey{signer, vote.Statement.Kind, vote.Statement.View}
 	first := d.firstVotes[key]
 	// handleProposal bounds the view of an early proposal.

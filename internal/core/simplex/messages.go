@@ -19,29 +19,18 @@ const (
 	KindRequest
 	KindBlockResponse
 	KindQuery
-	KindQueryResponse
+	KindPoll
+	KindPollVote
+	KindPollResult
+	KindOmission
 )
 
 const (
 	maxMessageCertificates = 16
 	// maxHighestCertificates allows one finalization, one notarization and one nullification.
 	maxHighestCertificates = 3
-)
-
-// epochMessage is a message that belongs to one consensus instance.
-type epochMessage interface {
-	host.Message
-	getEpoch() protocol.Epoch
-}
-
-// MemberState tells a restarted validator whether a member is making progress.
-type MemberState uint8
-
-// Member states.
-const (
-	MemberRunning MemberState = iota
-	MemberTimedOut
-	MemberAbstaining
+	// MaxPendingFinalizeVotes bounds the finalize votes in a Status.
+	MaxPendingFinalizeVotes = protocol.RootRunLength
 )
 
 // Statement is what a root signature asserts within an epoch. Hash is zero for a nullify vote.
@@ -100,7 +89,8 @@ func (m *Proposal) Code(c *codec.Codec) {
 	codec.PointerList(c, &m.Certificates, maxMessageCertificates)
 }
 
-func (m *Proposal) getEpoch() protocol.Epoch { return m.Block.Header.Epoch }
+// GetEpoch returns the epoch of the consensus instance.
+func (m *Proposal) GetEpoch() protocol.Epoch { return m.Block.Header.Epoch }
 
 // Vote is one member's signature on a statement, sent to a collector.
 type Vote struct {
@@ -119,7 +109,8 @@ func (m *Vote) Code(c *codec.Codec) {
 	m.Signature.Code(c)
 }
 
-func (m *Vote) getEpoch() protocol.Epoch { return m.Epoch }
+// GetEpoch returns the epoch of the consensus instance.
+func (m *Vote) GetEpoch() protocol.Epoch { return m.Epoch }
 
 // Certificates carries certificates and needs no reply. An empty one is a heartbeat.
 type Certificates struct {
@@ -136,7 +127,8 @@ func (m *Certificates) Code(c *codec.Codec) {
 	codec.PointerList(c, &m.Certificates, maxMessageCertificates)
 }
 
-func (m *Certificates) getEpoch() protocol.Epoch { return m.Epoch }
+// GetEpoch returns the epoch of the consensus instance.
+func (m *Certificates) GetEpoch() protocol.Epoch { return m.Epoch }
 
 // Status carries the highest certificates and the uncertified votes of a member that sees no
 // progress. The recipient collects the votes, and replies if it has higher certificates.
@@ -153,10 +145,11 @@ func (*Status) Kind() host.Kind { return KindStatus }
 func (m *Status) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Epoch)
 	codec.PointerList(c, &m.Certificates, maxHighestCertificates)
-	codec.PointerList(c, &m.Votes, maxPendingFinalizeVotes+1)
+	codec.PointerList(c, &m.Votes, MaxPendingFinalizeVotes+1)
 }
 
-func (m *Status) getEpoch() protocol.Epoch { return m.Epoch }
+// GetEpoch returns the epoch of the consensus instance.
+func (m *Status) GetEpoch() protocol.Epoch { return m.Epoch }
 
 // Resignation is sent by the leader of View to end its run without a timeout.
 type Resignation struct {
@@ -173,7 +166,8 @@ func (m *Resignation) Code(c *codec.Codec) {
 	codec.Uint(c, &m.View)
 }
 
-func (m *Resignation) getEpoch() protocol.Epoch { return m.Epoch }
+// GetEpoch returns the epoch of the consensus instance.
+func (m *Resignation) GetEpoch() protocol.Epoch { return m.Epoch }
 
 // Request asks for the certificates of View and earlier views or, if View is 0, for the block
 // with the given Hash.
@@ -193,11 +187,13 @@ func (m *Request) Code(c *codec.Codec) {
 	m.Hash.Code(c)
 }
 
-func (m *Request) getEpoch() protocol.Epoch { return m.Epoch }
+// GetEpoch returns the epoch of the consensus instance.
+func (m *Request) GetEpoch() protocol.Epoch { return m.Epoch }
 
-// BlockResponse answers a Request for a block.
+// BlockResponse carries a block that was requested, or that Certificates show to be notarized.
 type BlockResponse struct {
-	Block *protocol.RootBlock
+	Block        *protocol.RootBlock
+	Certificates []*Certificate
 }
 
 // Kind implements host.Message.
@@ -206,44 +202,28 @@ func (*BlockResponse) Kind() host.Kind { return KindBlockResponse }
 // Code implements codec.Value.
 func (m *BlockResponse) Code(c *codec.Codec) {
 	codec.Required(c, &m.Block)
-}
-
-func (m *BlockResponse) getEpoch() protocol.Epoch { return m.Block.Header.Epoch }
-
-// Query asks a member for its highest certificates after a start (S6).
-type Query struct {
-	Epoch protocol.Epoch
-	Nonce uint64
-}
-
-// Kind implements host.Message.
-func (*Query) Kind() host.Kind { return KindQuery }
-
-// Code implements codec.Value.
-func (m *Query) Code(c *codec.Codec) {
-	codec.Uint(c, &m.Epoch)
-	codec.Uint(c, &m.Nonce)
-}
-
-func (m *Query) getEpoch() protocol.Epoch { return m.Epoch }
-
-// QueryResponse answers the Query with the same Nonce.
-type QueryResponse struct {
-	Epoch        protocol.Epoch
-	Nonce        uint64
-	State        MemberState
-	Certificates []*Certificate
-}
-
-// Kind implements host.Message.
-func (*QueryResponse) Kind() host.Kind { return KindQueryResponse }
-
-// Code implements codec.Value.
-func (m *QueryResponse) Code(c *codec.Codec) {
-	codec.Uint(c, &m.Epoch)
-	codec.Uint(c, &m.Nonce)
-	codec.Enum(c, &m.State, MemberAbstaining)
 	codec.PointerList(c, &m.Certificates, maxHighestCertificates)
 }
 
-func (m *QueryResponse) getEpoch() protocol.Epoch { return m.Epoch }
+// GetEpoch returns the epoch of the consensus instance.
+func (m *BlockResponse) GetEpoch() protocol.Epoch { return m.Block.Header.Epoch }
+
+// Omission is an upcoming leader's claim that the block of View omits an overdue header.
+type Omission struct {
+	Epoch  protocol.Epoch
+	View   protocol.View
+	Header protocol.CertifiedHeader
+}
+
+// Kind implements host.Message.
+func (*Omission) Kind() host.Kind { return KindOmission }
+
+// Code implements codec.Value.
+func (m *Omission) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Epoch)
+	codec.Uint(c, &m.View)
+	m.Header.Code(c)
+}
+
+// GetEpoch returns the epoch of the consensus instance.
+func (m *Omission) GetEpoch() protocol.Epoch { return m.Epoch }

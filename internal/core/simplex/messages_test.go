@@ -46,11 +46,23 @@ func FuzzBlockResponse(f *testing.F) {
 }
 
 func FuzzQuery(f *testing.F) {
-	codectest.Fuzz(f, &Query{Epoch: 3, Nonce: 1 << 60})
+	codectest.Fuzz(f, &Query{Epoch: 3, Nonce: protocol.Hash{1}})
 }
 
-func FuzzQueryResponse(f *testing.F) {
-	codectest.Fuzz(f, &QueryResponse{State: MemberAbstaining, Certificates: newSampleCertificates()})
+func FuzzPoll(f *testing.F) {
+	codectest.Fuzz(f, &Poll{Certificates: newSampleCertificates()})
+}
+
+func FuzzPollVote(f *testing.F) {
+	codectest.Fuzz(f, &PollVote{Subject: PollSubject{Epoch: 3, View: 9}, IsBlocked: true})
+}
+
+func FuzzPollResult(f *testing.F) {
+	codectest.Fuzz(f, &PollResult{Votes: newSampleCertificates()[0].Votes})
+}
+
+func FuzzOmission(f *testing.F) {
+	codectest.Fuzz(f, &Omission{Epoch: 3, View: 9})
 }
 
 func FuzzLogRecord(f *testing.F) {

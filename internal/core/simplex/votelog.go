@@ -30,9 +30,9 @@ func (r *logRecord) Code(c *codec.Codec) {
 	codec.Optional(c, &r.Block)
 }
 
-// voteLog is the write-ahead log. The fsync of a vote also covers the certificates and the block
+// VoteLog is the write-ahead log. The fsync of a vote also covers the certificates and the block
 // that led to it, so the logs of a certificate's signers suffice to continue from it.
-type voteLog struct {
+type VoteLog struct {
 	log *storage.Log
 	// recoveredEpoch is the highest epoch that the log held when it was opened.
 	recoveredEpoch protocol.Epoch
@@ -40,12 +40,13 @@ type voteLog struct {
 	hasFailed      bool
 }
 
-func openVoteLog(fs storage.FS, onFailure func(error)) (*voteLog, error) {
+// OpenVoteLog opens the log in fs. onFailure receives the first storage error; nothing is signed afterwards.
+func OpenVoteLog(fs storage.FS, onFailure func(error)) (*VoteLog, error) {
 	log, err := storage.OpenLog(fs, logDirectory)
 	if err != nil {
 		return nil, fmt.Errorf("open root vote log: %w", err)
 	}
-	l := &voteLog{log: log, onFailure: onFailure}
+	l := &VoteLog{log: log, onFailure: onFailure}
 	err = log.Replay(func(key uint64, _ storage.Location, _ []byte) error {
 		l.recoveredEpoch = max(l.recoveredEpoch, protocol.Epoch(key>>logViewBits))
 		return nil
@@ -61,7 +62,7 @@ func getLogKey(epoch protocol.Epoch, view protocol.View) uint64 {
 }
 
 // replayEpoch visits the records of epoch that an earlier process wrote.
-func (l *voteLog) replayEpoch(epoch protocol.Epoch, visit func(*logRecord)) {
+func (l *VoteLog) replayEpoch(epoch protocol.Epoch, visit func(*logRecord)) {
 	if epoch != l.recoveredEpoch {
 		return
 	}
@@ -78,23 +79,23 @@ func (l *voteLog) replayEpoch(epoch protocol.Epoch, visit func(*logRecord)) {
 	}))
 }
 
-func (l *voteLog) appendRecord(epoch protocol.Epoch, view protocol.View, record *logRecord) {
+func (l *VoteLog) appendRecord(epoch protocol.Epoch, view protocol.View, record *logRecord) {
 	_, err := l.log.Append(getLogKey(epoch, view), codec.Encode(record))
 	l.checkError(err)
 }
 
 // sync reports whether every record appended so far is durable.
-func (l *voteLog) sync() bool {
+func (l *VoteLog) sync() bool {
 	l.checkError(l.log.Sync())
 	return !l.hasFailed
 }
 
 // pruneBelow releases the records of earlier epochs and views.
-func (l *voteLog) pruneBelow(epoch protocol.Epoch, view protocol.View) {
+func (l *VoteLog) pruneBelow(epoch protocol.Epoch, view protocol.View) {
 	l.checkError(l.log.Prune(getLogKey(epoch, view)))
 }
 
-func (l *voteLog) checkError(err error) {
+func (l *VoteLog) checkError(err error) {
 	if err != nil && !l.hasFailed {
 		l.hasFailed = true
 		l.onFailure(fmt.Errorf("root vote log: %w", err))

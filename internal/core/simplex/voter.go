@@ -1,23 +1,26 @@
 package simplex
 
 import (
-	"math"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/protocol"
 )
 
-// unknownHorizon is the abstention horizon until the start-up query is answered.
-const unknownHorizon = protocol.View(math.MaxUint64)
+// MaxTimestampLead is how far a block may be ahead of the local clock and get a vote (S5).
+const MaxTimestampLead = 2 * time.Second
 
-// voter holds the voting rules of one epoch (S5, S6). Every root signature follows logStatement.
-type voter struct {
+// Voter holds the voting rules of one epoch (S5). It signs a statement only after the statement is durable.
+// Each method returns nil if the rules forbid the signature, or the log has failed.
+type Voter struct {
+	chain  *Chain
 	signer *voting.Signer
-	log    *voteLog
-	epoch  protocol.Epoch
+	log    *VoteLog
 
-	// The highest view with a signature of each kind.
-	proposedView, notarizedView, nullifiedView, finalizedView protocol.View
+	// signedViews holds, by kind, the highest view with a logged statement.
+	signedViews [protocol.RootFinalize + 1]protocol.View
+	// unsyncedFinalizes and syncedFinalizes are the logged finalize votes that have no signature yet.
+	unsyncedFinalizes, syncedFinalizes []Statement
 
 	// horizon is the highest view that a vote missing from the log could cover (S6).
 	horizon protocol.View
@@ -25,74 +28,142 @@ type voter struct {
 	isResumed bool
 }
 
-// permitsVote reports whether a signature of the given kind in view is consistent with all earlier ones.
-func (v *voter) permitsVote(kind protocol.RootVoteKind, view protocol.View) bool {
+// PermitsVote reports whether a signature of the given kind in view is consistent with all earlier ones.
+func (v *Voter) PermitsVote(kind protocol.RootVoteKind, view protocol.View) bool {
 	// The log may have pruned this epoch's votes once it holds a later epoch.
-	if v.epoch < v.log.recoveredEpoch {
+	if v.chain.Epoch < v.log.recoveredEpoch {
 		return false
 	}
-	if v.isAbstaining(view) && (kind != protocol.RootNullify || !v.isResumed) {
+	if v.IsAbstaining(view) && (kind != protocol.RootNullify || !v.isResumed) {
 		return false
 	}
 	switch kind {
-	case protocol.RootPropose:
-		return view > v.proposedView
-	case protocol.RootNotarize:
-		return view > v.notarizedView
 	case protocol.RootNullify:
-		return view > v.finalizedView
+		return view > v.signedViews[protocol.RootFinalize]
+	case protocol.RootFinalize:
+		return view > v.signedViews[kind] && !v.hasNullified(view)
 	default:
-		return view > v.finalizedView && !v.hasNullified(view)
-	}
-}
-
-// logStatement makes statement durable. It reports false, and statement must not be signed, if the
-// rules forbid it or the log has failed.
-func (v *voter) logStatement(statement Statement) bool {
-	if !v.permitsVote(statement.Kind, statement.View) {
-		return false
-	}
-	v.log.appendRecord(v.epoch, statement.View, &logRecord{Vote: &statement})
-	if !v.log.sync() {
-		return false
-	}
-	v.recordVote(statement)
-	return true
-}
-
-// signVote returns the vote for statement, or nil if logStatement refuses it.
-func (v *voter) signVote(statement Statement) *Vote {
-	if !v.logStatement(statement) {
-		return nil
-	}
-	return &Vote{Epoch: v.epoch, Statement: statement, Signature: v.signer.SignRootVote(statement.Kind, v.epoch, statement.View, statement.Hash)}
-}
-
-// recordVote accounts for a vote that is in the log.
-func (v *voter) recordVote(statement Statement) {
-	switch statement.Kind {
-	case protocol.RootPropose:
-		v.proposedView = max(v.proposedView, statement.View)
-	case protocol.RootNotarize:
-		v.notarizedView = max(v.notarizedView, statement.View)
-	case protocol.RootNullify:
-		v.nullifiedView = max(v.nullifiedView, statement.View)
-	default:
-		v.finalizedView = max(v.finalizedView, statement.View)
+		return view > v.signedViews[kind]
 	}
 }
 
 // hasNullified reports whether a nullify vote may cover view. A nullify vote covers its own view
 // and the rest of that run.
-func (v *voter) hasNullified(view protocol.View) bool { return view <= getRunEnd(v.nullifiedView) }
+func (v *Voter) hasNullified(view protocol.View) bool {
+	return view <= GetRunEnd(v.signedViews[protocol.RootNullify])
+}
 
-func (v *voter) isAbstaining(view protocol.View) bool { return view <= v.horizon }
+// IsAbstaining reports whether a vote that is missing from the log could cover view (S6).
+func (v *Voter) IsAbstaining(view protocol.View) bool { return view <= v.horizon }
 
-// setHorizon derives the horizon from the highest certified view that a quorum reported (S6).
-//
-// No honest responder had voted above reportedView+1, so no certificate was formed above that view.
-// Such a certificate leads at most to the first view of the next run, and a nullify vote there
-// covers that whole run.
-func (v *voter) setHorizon(reportedView protocol.View) {
-	v.horizon = getRunEnd(reportedView+1) + protocol.RootRunLength
+// Propose signs a new block for the current view, on the highest notarized block. If the member has
+// proposed in that view, the block is for the next view of its run and extends that proposal.
+func (v *Voter) Propose() *Proposal {
+	chain := v.chain
+	view := chain.GetView()
+	parent := chain.findParent(chain.NotarizedView)
+	if own := chain.proposals[view]; own != nil && own.body == bodyValid && view < GetRunEnd(view) {
+		view, parent = view+1, own
+	}
+	if parent == nil || chain.GetLeader(view.GetRun()) != v.signer.ID() || !v.PermitsVote(protocol.RootPropose, view) {
+		return nil
+	}
+	node := chain.blocks.buildBlock(parent, view)
+	if !v.logStatement(Statement{protocol.RootPropose, view, node.hash}) || !v.syncLog() {
+		return nil
+	}
+	chain.addProposal(node)
+	justification, _ := chain.GetJustification(view, parent.Header.View)
+	return &Proposal{Block: node.RootBlock, Signature: v.signer.SignRootProposal(chain.Epoch, view, node.hash), Certificates: justification}
+}
+
+// Notarize votes for the current view's proposal once it is justified, valid but for the signatures in
+// its body, and at most MaxTimestampLead ahead of now.
+func (v *Voter) Notarize(now protocol.Timestamp) *Vote {
+	chain, view := v.chain, v.chain.GetView()
+	node := chain.proposals[view]
+	if node == nil || node.body == bodyInvalid || !v.PermitsVote(protocol.RootNotarize, view) {
+		return nil
+	}
+	parent := chain.findParent(node.Header.ParentView)
+	if parent == nil || node.Header.Timestamp > now.Add(MaxTimestampLead) {
+		return nil
+	}
+	if err := chain.blocks.verifyBlock(parent, node); err != nil {
+		chain.rejectBlock(node, err)
+		return nil
+	}
+	chain.blocks.add(node)
+	v.log.appendRecord(chain.Epoch, view, &logRecord{Block: node.RootBlock})
+	return v.castVote(Statement{protocol.RootNotarize, view, node.hash})
+}
+
+// CheckVotedBody checks the signatures in the body of the block that the member voted for in the current view.
+func (v *Voter) CheckVotedBody() {
+	if node := v.chain.proposals[v.chain.GetView()]; node != nil && node.isVerified {
+		v.chain.checkBody(node)
+	}
+}
+
+// Nullify votes to end the current view and the rest of its run.
+func (v *Voter) Nullify() *Vote {
+	return v.castVote(Statement{Kind: protocol.RootNullify, View: v.chain.GetView()})
+}
+
+// LogFinalize logs a finalize vote for the highest notarized block, if the rules permit one. Unless mustSync
+// is set, the vote shares the fsync of the member's next statement.
+func (v *Voter) LogFinalize(mustSync bool) {
+	statement := Statement{protocol.RootFinalize, v.chain.NotarizedView, v.chain.GetNotarizedHash()}
+	if statement.View == v.chain.FinalizedView || !v.logStatement(statement) {
+		return
+	}
+	v.unsyncedFinalizes = append(v.unsyncedFinalizes, statement)
+	if mustSync {
+		v.syncLog()
+	}
+}
+
+// TakeFinalizeVotes signs the logged finalize votes that have become durable, and that no finalization covers.
+func (v *Voter) TakeFinalizeVotes() (votes []*Vote) {
+	for _, statement := range v.syncedFinalizes {
+		if statement.View > v.chain.FinalizedView {
+			votes = append(votes, v.signStatement(statement))
+		}
+	}
+	v.syncedFinalizes = nil
+	return votes
+}
+
+func (v *Voter) castVote(statement Statement) *Vote {
+	if !v.logStatement(statement) || !v.syncLog() {
+		return nil
+	}
+	return v.signStatement(statement)
+}
+
+// logStatement appends statement to the log, unless the rules forbid it.
+func (v *Voter) logStatement(statement Statement) bool {
+	if !v.PermitsVote(statement.Kind, statement.View) {
+		return false
+	}
+	v.log.appendRecord(v.chain.Epoch, statement.View, &logRecord{Vote: &statement})
+	v.recordVote(statement)
+	return true
+}
+
+func (v *Voter) recordVote(statement Statement) {
+	v.signedViews[statement.Kind] = max(v.signedViews[statement.Kind], statement.View)
+}
+
+func (v *Voter) syncLog() bool {
+	if !v.log.sync() {
+		return false
+	}
+	v.syncedFinalizes, v.unsyncedFinalizes = append(v.syncedFinalizes, v.unsyncedFinalizes...), nil
+	return true
+}
+
+func (v *Voter) signStatement(statement Statement) *Vote {
+	epoch := v.chain.Epoch
+	return &Vote{Epoch: epoch, Statement: statement, Signature: v.signer.SignRootVote(statement.Kind, epoch, statement.View, statement.Hash)}
 }

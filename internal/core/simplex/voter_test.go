@@ -5,16 +5,39 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
+	"github.com/salvora/salvora/internal/platform/merkle"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/protocol"
 )
 
-// restartVoter drops unsynced writes, and returns the recovered voter without its S6 horizon.
-func (v *testValidator) restartVoter() *voter {
-	v.fs.Crash(nil)
-	v.start()
-	v.engine.instance.voter.horizon = 0
-	return v.engine.instance.voter
+// testMember is the only member of a committee, so its vote is a certificate.
+type testMember struct {
+	t   *testing.T
+	fs  *storagetest.MemoryFS
+	err error
+}
+
+func newTestMember(t *testing.T) *testMember { return &testMember{t: t, fs: storagetest.NewMemoryFS()} }
+
+// restartVoter drops unsynced writes, and returns the recovered voter without an S6 horizon.
+func (m *testMember) restartVoter() *Voter {
+	m.fs.Crash(nil)
+	log, err := OpenVoteLog(m.fs, func(err error) { m.err = err })
+	require.NoError(m.t, err)
+	key := crypto.NewBLSSecretKey([32]byte{})
+	signer := voting.NewSigner(cryptotest.NewFastBLS(), protocol.NetworkID{}, 0, crypto.NewSigningKey([32]byte{}), key)
+	committee := &protocol.Committee{Members: []protocol.ValidatorID{0}, Keys: []crypto.BLSPublicKey{key.Public()}}
+	_, voter := NewInstance(&Config{Signer: signer, Log: log}, &EpochConfig{Committee: committee, Leaders: committee.Members})
+	return voter
+}
+
+func signPollResult(voter *Voter, view protocol.View, nonce protocol.Hash, isBlocked bool) *PollResult {
+	tree := merkle.NewTree([]protocol.Hash{nonce})
+	votes, _ := voting.NewSingleCertificate(voter.chain.Committee, 0, voter.signer.SignRootPoll(0, view, tree.Root(), isBlocked))
+	return &PollResult{Subject: PollSubject{View: view, NonceRoot: tree.Root()}, IsBlocked: isBlocked, Votes: votes, Path: tree.Prove(0)}
 }
 
 func TestS5VotingRulesSurvivePowerLoss(t *testing.T) {
@@ -39,11 +62,11 @@ func TestS5VotingRulesSurvivePowerLoss(t *testing.T) {
 		"nullify after notarize":         {notarize, 2, nullify, 2, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			v := newCluster(t, clusterOptions{memberCount: 4}).validators[0]
+			v := newTestMember(t)
 			first := v.restartVoter()
-			require.NotNil(t, first.signVote(Statement{Kind: test.firstKind, View: test.firstView}))
-			require.Equal(t, test.isPermitted, first.permitsVote(test.secondKind, test.secondView))
-			require.Equal(t, test.isPermitted, v.restartVoter().signVote(Statement{Kind: test.secondKind, View: test.secondView}) != nil)
+			require.NotNil(t, first.castVote(Statement{Kind: test.firstKind, View: test.firstView}))
+			require.Equal(t, test.isPermitted, first.PermitsVote(test.secondKind, test.secondView))
+			require.Equal(t, test.isPermitted, v.restartVoter().castVote(Statement{Kind: test.secondKind, View: test.secondView}) != nil)
 		})
 	}
 }
@@ -51,25 +74,56 @@ func TestS5VotingRulesSurvivePowerLoss(t *testing.T) {
 func TestS5NoSignatureAfterDiskFailure(t *testing.T) {
 	// The first vote creates a segment, syncs the directory, writes and syncs.
 	for operation := 1; operation <= 4; operation++ {
-		v := newCluster(t, clusterOptions{memberCount: 4}).validators[0]
+		v := newTestMember(t)
 		failing := v.restartVoter()
 		v.fs.FailOperation(operation)
-		require.Nil(t, failing.signVote(Statement{Kind: protocol.RootNullify, View: 1}))
-		require.Nil(t, failing.signVote(Statement{Kind: protocol.RootNullify, View: 2}))
-		require.ErrorIs(t, v.node.Err(), storagetest.ErrInjected)
+		require.Nil(t, failing.castVote(Statement{Kind: protocol.RootNullify, View: 1}))
+		require.Nil(t, failing.castVote(Statement{Kind: protocol.RootNullify, View: 2}))
+		require.ErrorIs(t, v.err, storagetest.ErrInjected)
 	}
 }
 
+func TestS5FinalizeVoteIsSignedOnlyOnceDurable(t *testing.T) {
+	member := newTestMember(t)
+	voter := member.restartVoter()
+	voter.chain.addCertificate(&Certificate{Statement: Statement{Kind: protocol.RootNotarize, View: 1}})
+	voter.LogFinalize(false)
+	require.Empty(t, voter.TakeFinalizeVotes())
+	require.NotNil(t, voter.Nullify())
+	require.Len(t, voter.TakeFinalizeVotes(), 1)
+	require.False(t, member.restartVoter().PermitsVote(protocol.RootNullify, 1))
+}
+
 func TestS6HorizonCoversEveryLostVote(t *testing.T) {
-	abstaining := newCluster(t, clusterOptions{memberCount: 4}).validators[0].restartVoter()
-	for reportedView, horizon := range map[protocol.View]protocol.View{0: 8, 3: 8, 4: 12, 7: 12} {
-		abstaining.setHorizon(reportedView)
-		for _, kind := range []protocol.RootVoteKind{protocol.RootPropose, protocol.RootNotarize, protocol.RootNullify, protocol.RootFinalize} {
-			abstaining.isResumed = false
-			require.False(t, abstaining.permitsVote(kind, horizon))
-			require.True(t, abstaining.permitsVote(kind, horizon+1))
-			abstaining.isResumed = true
-			require.Equal(t, kind == protocol.RootNullify, abstaining.permitsVote(kind, horizon))
+	abstaining, nonce := newTestMember(t).restartVoter(), protocol.Hash{1}
+	for polledView, horizon := range map[protocol.View]protocol.View{0: 8, 3: 8, 4: 12, 7: 12} {
+		restart := NewRestart(abstaining, nonce)
+		for _, isBlocked := range []bool{false, true} {
+			require.NoError(t, restart.ImportResult(signPollResult(abstaining, polledView, nonce, isBlocked)))
+			for kind := range protocol.RootFinalize + 1 {
+				require.Equal(t, isBlocked && kind == protocol.RootNullify, abstaining.PermitsVote(kind, horizon))
+				require.True(t, abstaining.PermitsVote(kind, horizon+1))
+			}
 		}
+	}
+}
+
+func TestS6PollResultMustBeFreshAndSigned(t *testing.T) {
+	voter, nonce := newTestMember(t).restartVoter(), protocol.Hash{1}
+	restart := NewRestart(voter, nonce)
+	require.NoError(t, restart.ImportResult(signPollResult(voter, 2, protocol.Hash{2}, true)))
+	for _, alter := range []func(*PollResult){func(r *PollResult) { r.Subject.View-- }, func(r *PollResult) { r.IsBlocked = true }} {
+		result := signPollResult(voter, 2, nonce, false)
+		alter(result)
+		require.Error(t, restart.ImportResult(result))
+	}
+	require.False(t, restart.HasHorizon())
+}
+
+func TestS6PollViewMustBeNearTheHighestCertificate(t *testing.T) {
+	voter := newTestMember(t).restartVoter()
+	voter.chain.addCertificate(&Certificate{Statement: Statement{Kind: protocol.RootNotarize, View: 5}})
+	for view, isSigned := range map[protocol.View]bool{4: false, 5: true, 5 + PollViews: true, 6 + PollViews: false} {
+		require.Equal(t, isSigned, voter.SignPoll(PollSubject{View: view}, false) != nil, "view %d", view)
 	}
 }

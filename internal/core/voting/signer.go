@@ -28,6 +28,9 @@ func NewSigner(
 // ID returns the validator that owns the keys.
 func (s *Signer) ID() protocol.ValidatorID { return s.id }
 
+// GetIdentity returns the public identity key.
+func (s *Signer) GetIdentity() protocol.Address { return s.identityKey.Public() }
+
 // BLS returns the scheme that verifies the signer's votes.
 func (s *Signer) BLS() crypto.BLS { return s.bls }
 
@@ -39,6 +42,16 @@ func (s *Signer) SignRootProposal(epoch protocol.Epoch, view protocol.View, bloc
 // SignRootVote signs a vote to notarize, nullify or finalize view.
 func (s *Signer) SignRootVote(kind protocol.RootVoteKind, epoch protocol.Epoch, view protocol.View, blockHash protocol.Hash) crypto.BLSSignature {
 	return s.signVote(s.network.RootMessage(kind, epoch, view, blockHash))
+}
+
+// SignRootPoll signs the answer to a poll for restarted validators.
+func (s *Signer) SignRootPoll(epoch protocol.Epoch, view protocol.View, nonceRoot protocol.Hash, isBlocked bool) crypto.BLSSignature {
+	return s.signVote(s.network.RootPollMessage(epoch, view, nonceRoot, isBlocked))
+}
+
+// SignLease sets the signature of lease.
+func (s *Signer) SignLease(lease *protocol.Lease) {
+	lease.Signature = s.identityKey.Sign(s.network.LeaseMessage(lease))
 }
 
 // SignShardProposal signs the proposal of a shard block.

@@ -139,7 +139,8 @@ func (r *receiver[M]) handleReminder(from protocol.ValidatorID, reminder *Remind
 		r.deliverMessage(e)
 	default:
 		e.isReminded = true
-		if e.repairRound > maxRepairRounds {
+		if e.repairRound > maxRepairRounds || e.repairRound == 0 && e.decoder.GetHeld() == 0 {
+			e.cancelTimer()
 			r.requestFragments(e)
 		}
 	}
@@ -160,7 +161,7 @@ func (r *receiver[M]) scheduleRepair(e *reception[M], heldCount int) {
 // requestFragments asks one random relay for each missing fragment and one more, and finally the origin.
 func (r *receiver[M]) requestFragments(e *reception[M]) {
 	held := e.decoder.GetHeld()
-	if e.repairRound++; e.repairRound > maxRepairRounds {
+	if e.repairRound++; e.repairRound > maxRepairRounds || e.isReminded && e.repairRound > 1 {
 		if e.isReminded {
 			r.Loop.Send(&Request[M]{Inventory{e.Slot, held}}, e.Origin)
 		}

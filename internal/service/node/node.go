@@ -172,7 +172,7 @@ func (n *node) start(ctx context.Context) error {
 }
 
 // openDataDirectory locks the data directory, and refuses one that holds another network's data.
-func (n *node) openDataDirectory() (storage.FS, error) {
+func (n *node) openDataDirectory() (*storage.Directory, error) {
 	directory, err := retryWhile(storage.ErrLocked, func() (*storage.Directory, error) {
 		return storage.OpenDirectory(n.config.DataDirectory)
 	})
@@ -225,7 +225,7 @@ func (n *node) wrapConn(conn net.Conn, getPeer func() (protocol.ValidatorID, boo
 }
 
 // buildValidator creates the protocol cores on new loops, and returns their API handler.
-func (n *node) buildValidator(directory storage.FS) (http.Handler, error) {
+func (n *node) buildValidator(directory *storage.Directory) (http.Handler, error) {
 	config := validator.Config{
 		RootLoop:  n.addLoop(RootLoop, transport.BlockOnOverflow),
 		ShardLoop: n.addLoop(ShardLoop, transport.BlockOnOverflow),
@@ -245,6 +245,7 @@ func (n *node) buildValidator(directory storage.FS) (http.Handler, error) {
 		MaxArchiveBytes: uint64(n.config.MaxArchiveMiB) << 20,
 		OnUpdate:        n.observeRoot,
 	}
+	config.IsFirstStartPermitted, config.LockID = isFirstStartPermitted(n.config.DataDirectory), directory.GetLockID()
 	cores, err := validator.New(config)
 	if err != nil {
 		return nil, err
@@ -281,6 +282,12 @@ func (n *node) addLoop(name LoopName, policy transport.OverflowPolicy) host.Host
 func (n *node) observeRoot(update *rootchain.Update) {
 	if n.peers.updateFrom(update.State) {
 		n.transport.SetEndpoints(n.peers.endpoints)
+	}
+	// A validator that has caught up in epoch 0 holds the chain, and may help to resume it after a restart.
+	if update.State.Epoch == 0 && update.SyncedHeight > 0 && update.SyncedHeight == update.State.Height {
+		if err := PermitFirstStart(n.config.DataDirectory); err != nil {
+			n.loops.cancel(err)
+		}
 	}
 	if n.options.OnUpdate != nil {
 		n.options.OnUpdate(update)

@@ -47,6 +47,9 @@ func (s *Service) GetHealth() (*Health, error) {
 	if age := s.config.Loop.Elapsed() - s.rootTime; age >= stalledRootTimeouts*root.Parameters.RootTimeout {
 		addProblem("the root chain is stalled or unreachable: no block for %v after root height %d", age.Round(time.Second), root.Height)
 	}
+	if s.rootWait != "" && len(health.Problems) > 0 {
+		addProblem("root consensus on validator %d waits for %s", health.Self, s.rootWait)
+	}
 	for _, committee := range health.Ranking {
 		if committee.Condition == rootchain.ConditionStalled {
 			addProblem("%v", &committee)
@@ -57,6 +60,9 @@ func (s *Service) GetHealth() (*Health, error) {
 	}
 	return health, nil
 }
+
+// ObserveRootWait sets what root consensus waits for, or "" while it advances.
+func (s *Service) ObserveRootWait(description string) { s.rootWait = description }
 
 func getRootLeader(update *rootchain.Update) protocol.ValidatorID {
 	view := protocol.View(1)

@@ -39,6 +39,7 @@ type Service struct {
 
 	rootSignal     chan struct{}     // Closed and replaced at each root block.
 	rootTime       time.Duration     // When the latest root block arrived.
+	rootWait       string            // What root consensus waits for.
 	initialHeights []protocol.Height // Of each shard's head in the recovered root state.
 }
 

@@ -3,6 +3,7 @@ package rootnode
 import (
 	"fmt"
 	"maps"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/simplex"
@@ -11,8 +12,12 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// application implements simplex.Application on the root state machine.
+// idleDelay is the time without a payment after which blocks are idle.
+const idleDelay = 10 * time.Second
+
+// application implements rootengine.Application on the root state machine.
 type application struct {
+	*duplicateDetector
 	loop     host.Host
 	store    *store
 	pool     *pool
@@ -22,12 +27,14 @@ type application struct {
 	// commitBlock returns false after Host.Fail.
 	commitBlock func(finalState) bool
 	conflicts   conflictQueue
+	// paymentTime is when a block last moved funds.
+	paymentTime time.Duration
 	// states holds, by block hash, the final state and those of the non-final blocks that the engine
 	// has built or verified: at most two per view since the last final block.
 	states map[protocol.Hash]*rootchain.State
 }
 
-// BuildBlock implements simplex.Application.
+// BuildBlock implements rootengine.Application.
 func (a *application) BuildBlock(parentHash protocol.Hash, view, parentView protocol.View) *protocol.RootBlock {
 	parent := a.getState(parentHash)
 	candidates := a.pool.collectCandidates(parent)
@@ -37,7 +44,7 @@ func (a *application) BuildBlock(parentHash protocol.Hash, view, parentView prot
 	return block
 }
 
-// VerifyBlock implements simplex.Application.
+// VerifyBlock implements rootengine.Application.
 func (a *application) VerifyBlock(block *protocol.RootBlock) error {
 	state, err := a.getState(block.Header.Parent).Apply(block)
 	if err == nil {
@@ -46,31 +53,42 @@ func (a *application) VerifyBlock(block *protocol.RootBlock) error {
 	return err
 }
 
-// VerifySignatures implements simplex.Application.
+// VerifySignatures implements rootengine.Application.
 func (a *application) VerifySignatures(block *protocol.RootBlock) error {
 	return a.headers.verifyBody(a.getState(block.Header.Parent), block.Body)
 }
 
-// Finalize implements simplex.Application.
+// Finalize implements rootengine.Application.
 func (a *application) Finalize(block *protocol.RootBlock, proof *protocol.RootProof) {
 	if a.commitBlock(finalState{a.getState(block.Header.Hash()), &FinalBlock{Proof: proof, Body: block.Body}}) {
 		a.follower.observeConsensusBlock()
 	}
 }
 
-// SyncFinalBlocks implements simplex.Application.
+// SyncFinalBlocks implements rootengine.Application.
 func (a *application) SyncFinalBlocks() bool { return checkDisk(a.loop, a.store.blocks.Sync()) }
 
-// IsPenalized implements simplex.Application.
+// IsPenalized implements rootengine.Application.
 func (a *application) IsPenalized(member protocol.ValidatorID) bool {
 	final := a.store.head.state
 	return final.Validators[member].Penalty.IsActive(final.Epoch)
 }
 
-// ReportLag implements simplex.Application.
+// IsIdle implements rootengine.Application.
+func (a *application) IsIdle(block *protocol.RootBlock) bool {
+	for _, certified := range block.Body.Headers {
+		// Only empty bodies are equal.
+		if header := &certified.Header; header.PayloadRoot != a.store.head.state.GetHead(header.Shard).PayloadRoot {
+			a.paymentTime = a.loop.Elapsed()
+		}
+	}
+	return a.loop.Elapsed()-a.paymentTime > idleDelay
+}
+
+// ReportLag implements rootengine.Application.
 func (a *application) ReportLag(peer protocol.ValidatorID) { a.follower.observeLagHint(peer) }
 
-// ReportConflict implements simplex.Application.
+// ReportConflict implements rootengine.Application.
 func (a *application) ReportConflict(signer protocol.ValidatorID, epoch protocol.Epoch, first, second *simplex.SignedStatement) {
 	a.conflicts.addConflict(&rootchain.RootConflict{
 		Offender: signer, Kind: first.Statement.Kind, Epoch: epoch, View: first.Statement.View,

@@ -44,12 +44,15 @@ type cluster struct {
 }
 
 type testValidator struct {
-	id      protocol.ValidatorID
-	fs      *storagetest.MemoryFS
-	keyFS   *storagetest.MemoryFS
-	process *hosttest.Node
-	node    *Node
-	last    *rootchain.Update
+	id         protocol.ValidatorID
+	fs         *storagetest.MemoryFS
+	keyFS      *storagetest.MemoryFS
+	process    *hosttest.Node
+	node       *Node
+	last       *rootchain.Update
+	wait       string
+	isRestored bool // The validator has no permission for a first start.
+	lockID     uint64
 	// lags holds, for each update, the time since any validator first announced that height.
 	lags []time.Duration
 	// interceptResponse, if set, replaces the sending of each SyncResponse and BlockShare.
@@ -94,7 +97,10 @@ func (c *cluster) startValidators(validators ...*testValidator) {
 		var err error
 		v.node, err = New(Config{
 			Loop: loop, FS: v.fs, KeyFS: v.keyFS, Genesis: schedule.NewGenesisState(c.Genesis),
-			Signer: c.NewSigner(v.id),
+			Signer:                c.NewSigner(v.id),
+			IsFirstStartPermitted: !v.isRestored,
+			LockID:                v.lockID,
+			OnWait:                func(description string) { v.wait = description },
 			OnUpdate: func(update *rootchain.Update) {
 				c.checkUpdate(v, update, startHeight)
 				shards.observeState(update.State)

@@ -20,6 +20,8 @@ type epochMarker struct {
 	name     string
 	epoch    protocol.Epoch
 	isSaving bool
+	// isFirstStartPermitted distinguishes a new network from a loss of both the data and the marker.
+	isFirstStartPermitted bool
 }
 
 type epochRecord struct{ Epoch protocol.Epoch }
@@ -29,7 +31,7 @@ func (r *epochRecord) Code(c *codec.Codec) { codec.Uint(c, &r.Epoch) }
 
 func loadEpochMarker(config *Config) *epochMarker {
 	name := fmt.Sprintf("%x-%d.epoch", config.Genesis.Network[:8], config.Signer.ID())
-	m := &epochMarker{loop: config.Loop, fs: config.KeyFS, name: name}
+	m := &epochMarker{loop: config.Loop, fs: config.KeyFS, name: name, isFirstStartPermitted: config.IsFirstStartPermitted}
 	var record epochRecord
 	data, err := storage.ReadFile(m.fs, name)
 	if err == nil {

@@ -32,3 +32,46 @@ func TestS6QuorumWithEmptyDisksWaitsForASurvivor(t *testing.T) {
 	c.startValidators(survivor)
 	c.waitUntilSynced(30 * time.Second)
 }
+
+func TestS6QuorumWithOnlyItsKeysStartsNoSecondChain(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.runEpochs(2)
+	survivor := c.validators[slices.IndexFunc(c.validators, func(v *testValidator) bool { return v.last.State == c.head })]
+	survivor.process.Crash()
+	restored := slices.DeleteFunc(slices.Clone(c.validators), func(v *testValidator) bool { return v == survivor })
+	for _, v := range restored {
+		v.fs, v.keyFS, v.isRestored = storagetest.NewMemoryFS(), storagetest.NewMemoryFS(), true
+	}
+	c.startValidators(restored...)
+	c.world.RunFor(time.Minute)
+	for _, v := range restored {
+		require.Zero(t, v.last.State.Height)
+		require.Contains(t, v.wait, "salvora validator first-start")
+	}
+
+	c.startValidators(survivor)
+	c.waitUntilSynced(30 * time.Second)
+}
+
+func TestS6EmptyDiskJoinsARunningFirstEpochWithoutPermission(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	v := c.findValidator(true)
+	v.fs, v.isRestored = storagetest.NewMemoryFS(), true
+	c.startValidators(v)
+	c.waitUntilSynced(5 * time.Second)
+	require.Zero(t, c.head.Epoch)
+}
+
+func TestHaltedValidatorNamesTheMissingQuorum(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	v := c.findValidator(true)
+	c.crashValidators(slices.DeleteFunc(slices.Clone(c.validators), func(other *testValidator) bool { return other == v })...)
+	c.world.RunFor(2 * stallCheckInterval)
+	require.Contains(t, v.wait, "5 of the 7 root members of epoch 0 to vote in view")
+	c.startValidators(v)
+	c.world.RunFor(2 * stallCheckInterval)
+	require.Contains(t, v.wait, "5 of the 7 root members of epoch 0 to confirm this start")
+}

@@ -102,7 +102,13 @@ func TestSilentRelaysCostNoView(t *testing.T) {
 		c.waitUntil("8 blocks", testEpochDuration, func() bool { return c.head.Height == first.Height+8 })
 		last := c.updates[c.head.Height].Block.Header
 		require.Positive(t, fragmentCount)
-		require.Equal(t, first.View+8, last.View)
+		// Without any relay, each block needs a repair, so a run reaches its time limit before its last view (L4).
+		require.True(t, silentCount == testRootSize || last.View == first.View+8)
+		for height := first.Height + 1; height <= last.Height; height++ {
+			header := c.updates[height].Block.Header
+			require.LessOrEqual(t, header.View.GetRun(), header.ParentView.GetRun()+1, "a run has no block")
+			require.Less(t, header.Timestamp.Sub(c.updates[height-1].State.Timestamp), maxLag+testRound)
+		}
 		require.Less(t, c.world.Now().Sub(last.Timestamp), maxLag)
 	}
 }

@@ -13,11 +13,11 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
-	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/internal/service/beacon"
+	"github.com/salvora/salvora/internal/service/rootengine"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -34,6 +34,12 @@ type Config struct {
 	// OnUpdate receives the recovered state and then each final block, on Loop. Heights jump after a
 	// checkpoint sync. A restart may repeat the newest blocks, because they are announced before fsync.
 	OnUpdate func(*rootchain.Update)
+	// OnWait regularly receives what root consensus waits for, or "" while it advances.
+	OnWait func(description string)
+	// IsFirstStartPermitted lets the validator help to start the chain from genesis (S6).
+	IsFirstStartPermitted bool
+	// LockID is equal only for processes that cannot run at the same time.
+	LockID uint64
 }
 
 // Node is the root chain of one validator. All methods but GetTransitions must run on Config.Loop.
@@ -51,7 +57,8 @@ type Node struct {
 	submitter   *submitter
 	beacon      *beacon.Beacon
 	application *application
-	engine      *simplex.Engine
+	engine      *rootengine.Engine
+	stalls      *stallReporter
 
 	syncedHeight            protocol.RootHeight
 	isVerificationScheduled bool
@@ -75,12 +82,13 @@ func New(config Config) (*Node, error) {
 	n.application = &application{
 		loop: loop, store: store, pool: newPool(bls, state, headers), headers: headers, beacon: n.beacon, follower: n.follower,
 		commitBlock: n.commitBlock, conflicts: conflictQueue{loop: loop, submitAction: n.SubmitAction},
-		states: make(map[protocol.Hash]*rootchain.State),
+		states: make(map[protocol.Hash]*rootchain.State), duplicateDetector: newDuplicateDetector(&config, store),
 	}
-	if n.engine, err = simplex.New(n.newProposalChannel(&config), config.FS, config.Signer, state.Network, state.Parameters, n.application); err != nil {
+	if n.engine, err = rootengine.New(n.newProposalChannel(&config), config.FS, config.Signer, state.Network, state.Parameters, n.application); err != nil {
 		return nil, fmt.Errorf("recover root consensus: %w", err)
 	}
 	n.submitter = &submitter{loop: loop, self: self, getUpcomingLeaders: n.engine.GetUpcomingLeaders, state: state, cancelTimer: func() {}}
+	n.stalls = &stallReporter{loop: loop, store: store, engine: n.engine, onWait: config.OnWait}
 	n.importer = &importer{
 		loop: loop, bls: bls, store: store, follower: n.follower,
 		commitBlock: n.commitBlock, commitCheckpoint: n.commitCheckpoint,
@@ -99,6 +107,8 @@ func (n *Node) Start() {
 	n.observeHead()
 	n.follower.observeProgress()
 	n.importer.isStarted = true
+	host.Repeat(n.loop, leaseInterval, n.application.renewLease)
+	host.Repeat(n.loop, stallCheckInterval, n.stalls.checkProgress)
 }
 
 // Submit sends items to the root leaders until a final block includes them or makes them obsolete.
@@ -130,6 +140,7 @@ func (n *Node) GetTransitions(from protocol.Epoch, limit int) []*protocol.EpochT
 
 func (n *Node) handleSubmission(from protocol.ValidatorID, submission *Submission) error {
 	n.application.pool.addItems(from, &submission.Items)
+	n.application.pool.recordArrivals(from, n.loop.Elapsed())
 	// The current and the next leader verify in a few batches per round, so that no proposal waits for many checks.
 	if !n.isVerificationScheduled && slices.Contains(n.engine.GetUpcomingLeaders(2), n.self) {
 		n.isVerificationScheduled = true
@@ -195,16 +206,8 @@ func (n *Node) announceState(final finalState) {
 func (n *Node) startEpoch() {
 	opening := n.store.opening.state
 	n.loop.KeepConnected("root relays", listConnectedRelays(opening.Assignment, n.self))
-	hasEnded := opening.Epoch < n.marker.epoch
-	if hasEnded {
-		n.loop.Logger().Warn("data_directory is empty or old; waiting for a peer with a later epoch", "epoch", opening.Epoch, "required_epoch", n.marker.epoch)
-	}
-	n.engine.StartEpoch(simplex.EpochConfig{
-		HasEnded: hasEnded,
-		Epoch:    opening.Epoch, Committee: opening.Assignment.Root, Leaders: opening.Assignment.RootLeaders, Relays: opening.Assignment.RootRelays,
-		GetIdentity: func(id protocol.ValidatorID) protocol.Address { return opening.Validators[id].Identity },
-		Anchor:      simplex.Anchor{Hash: opening.BlockHash, Height: opening.Height, Timestamp: opening.Timestamp},
-	})
+	n.application.renewLease()
+	n.engine.StartEpoch(buildEpochConfig(opening, n.self, n.marker))
 }
 
 // observeHead passes the stored head to the components that depend on it.

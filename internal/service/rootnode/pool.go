@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/crypto"
@@ -28,6 +29,7 @@ type pool struct {
 type inbox struct {
 	items           protocol.RootBody
 	verifiedReports []*protocol.VoteReport
+	arrivalTimes    map[*protocol.CertifiedHeader]time.Duration
 }
 
 func newPool(bls crypto.BLS, final *rootchain.State, headers *headerCache) *pool {

@@ -34,6 +34,9 @@ type Config struct {
 	Addresses   Addresses
 	BLS         crypto.BLS
 	LoadGenesis func(protocol.ShardID) (*ledger.State, error)
+	// IsFirstStartPermitted and LockID are those of rootnode.Config.
+	IsFirstStartPermitted bool
+	LockID                uint64
 	// RootGenesis, if set, replaces the root state that New derives from Genesis.
 	RootGenesis *rootchain.State
 	// ProbeDifficulty is probe.Config.Difficulty.
@@ -85,11 +88,14 @@ func New(config Config) (*Validator, error) {
 	}
 	heartbeats := startHeartbeatService(&config, signer, func(action rootchain.Action) error { return v.Root.SubmitAction(action) })
 	v.Root, err = rootnode.New(rootnode.Config{
-		Loop:    config.RootLoop,
-		FS:      config.FS,
-		KeyFS:   config.KeyFS,
-		Genesis: config.RootGenesis,
-		Signer:  signer,
+		Loop:                  config.RootLoop,
+		FS:                    config.FS,
+		KeyFS:                 config.KeyFS,
+		Genesis:               config.RootGenesis,
+		Signer:                signer,
+		IsFirstStartPermitted: config.IsFirstStartPermitted,
+		LockID:                config.LockID,
+		OnWait:                func(description string) { config.QueryLoop.Post(func() { v.Query.ObserveRootWait(description) }) },
 		OnUpdate: func(update *rootchain.Update) {
 			config.QueryLoop.Post(func() {
 				v.Query.ObserveRoot(update)

@@ -102,6 +102,9 @@ func (w *World) SendPacket(packet Packet) {
 		w.DeliverPacket(packet)
 		return
 	}
+	if !w.openConnection(packet.From, packet.To) {
+		return
+	}
 	sent := &w.getCounters(packet.From)[packet.Kind]
 	sent.SentMessages++
 	sent.SentBytes += len(packet.Payload)

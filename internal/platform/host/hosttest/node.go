@@ -13,6 +13,7 @@ import (
 
 // Node is one incarnation of a validator process.
 type Node struct {
+	connections
 	world          *World
 	id             protocol.ValidatorID
 	startTime      time.Duration
@@ -31,11 +32,12 @@ func (w *World) StartNode(id protocol.ValidatorID) *Node {
 		previous.Crash()
 	}
 	w.nodes[id] = &Node{
-		world:     w,
-		id:        id,
-		startTime: w.elapsed,
-		logger:    w.logger.With("validator", id),
-		handlers:  map[host.Kind]host.Handler{},
+		world:       w,
+		id:          id,
+		startTime:   w.elapsed,
+		logger:      w.logger.With("validator", id),
+		connections: connections{map[string][]protocol.ValidatorID{}, map[*Node]time.Duration{}},
+		handlers:    map[host.Kind]host.Handler{},
 	}
 	return w.nodes[id]
 }
@@ -89,9 +91,6 @@ func (l *loop) Elapsed() time.Duration { return l.world.elapsed - l.node.startTi
 func (l *loop) Random() *rand.Rand     { return l.random }
 func (l *loop) Logger() *slog.Logger   { return l.node.logger }
 func (l *loop) Post(callback func())   { l.world.schedule(l.node, 0, callback) }
-
-// KeepConnected has no effect, because simulated links need no connection.
-func (l *loop) KeepConnected(string, []protocol.ValidatorID) {}
 
 func (l *loop) After(delay time.Duration, callback func()) (cancel func()) {
 	timer := l.world.schedule(l.node, delay, callback)

@@ -20,6 +20,7 @@ const StartTime protocol.Timestamp = 1_800_000_000_000
 
 // World holds the clock, the event queue and the network of one simulation. It is not thread-safe.
 type World struct {
+	outboundOnly    []protocol.ValidatorID
 	random          *rand.Rand
 	elapsed         time.Duration
 	events          eventQueue

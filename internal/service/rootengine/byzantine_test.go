@@ -1,12 +1,14 @@
-package simplex
+package rootengine
 
 import (
 	"math"
+	"reflect"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
@@ -32,17 +34,17 @@ func TestS5InvalidProposalGetsNoVote(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, clusterOptions{memberCount: 4})
 			c.withholdFinalizeVotes()
-			leader, firstView := c.getLeader(1), getRunEnd(c.validators[0].engine.instance.current.view)+1
+			leader, firstView := c.getLeader(1), simplex.GetRunEnd(c.validators[0].engine.instance.chain.GetView())+1
 			leader.isFaulty = true
 			leader.interceptSend = func(message host.Message, peers []protocol.ValidatorID) {
-				if proposal, isProposal := message.(*Proposal); isProposal {
+				if proposal, isProposal := message.(*simplex.Proposal); isProposal {
 					message = leader.alterProposal(proposal, func(header *protocol.RootHeader) { alter(c, header) })
 				}
 				leader.Host.Send(message, peers...)
 			}
 			c.RunFor(3 * time.Second)
-			require.Equal(t, firstView, leader.engine.instance.voter.proposedView)
-			require.Equal(t, firstView-1, c.validators[0].engine.instance.voter.notarizedView)
+			require.Equal(t, firstView, leader.getSignedView(protocol.RootPropose))
+			require.Equal(t, firstView-1, c.validators[0].getSignedView(protocol.RootNotarize))
 		})
 	}
 }
@@ -54,7 +56,7 @@ func TestS5EquivocatingLeaderCannotFork(t *testing.T) {
 			v.isFaulty = true
 			v.interceptSend = func(message host.Message, peers []protocol.ValidatorID) {
 				for _, peer := range peers {
-					if proposal, isProposal := message.(*Proposal); isProposal && c.Random().IntN(2) == 0 {
+					if proposal, isProposal := message.(*simplex.Proposal); isProposal && c.Random().IntN(2) == 0 {
 						v.Host.Send(v.alterProposal(proposal, func(header *protocol.RootHeader) { header.Timestamp++ }), peer)
 					}
 					if c.Random().IntN(4) > 0 {
@@ -73,13 +75,13 @@ func TestInvalidMessageIsRefused(t *testing.T) {
 	sender, target := c.validators[0], c.validators[1].engine.instance
 	sender.isFaulty = true
 	c.isBlocked = func(packet hosttest.Packet) bool { return packet.From != sender.id }
-	valid := target.certificates.getHighest()[0]
-	wrapCertificate := func(statement Statement, votes protocol.Certificate) host.Message {
-		return &Certificates{Certificates: []*Certificate{{statement, votes}}}
+	valid := target.chain.GetHighest()[0]
+	wrapCertificate := func(statement simplex.Statement, votes protocol.Certificate) host.Message {
+		return &simplex.Certificates{Certificates: []*simplex.Certificate{{Statement: statement, Votes: votes}}}
 	}
-	nullify, oneSigner := Statement{Kind: protocol.RootNullify, View: view}, protocol.NewBitmap(4)
+	nullify, oneSigner := simplex.Statement{Kind: protocol.RootNullify, View: view}, protocol.NewBitmap(4)
 	oneSigner.Set(0)
-	block := &protocol.RootBlock{Header: protocol.RootHeader{View: target.current.view}}
+	block := &protocol.RootBlock{Header: protocol.RootHeader{View: target.chain.GetView()}}
 	block.Header.BodyHash = block.Body.Hash()
 	for index, test := range []struct {
 		message       host.Message
@@ -87,20 +89,20 @@ func TestInvalidMessageIsRefused(t *testing.T) {
 	}{
 		{wrapCertificate(nullify, protocol.Certificate{Signers: protocol.NewBitmap(4)}), "root certificate"},
 		{wrapCertificate(nullify, protocol.Certificate{Signers: oneSigner, Signature: sender.signStatement(0, nullify).Signature}), "root certificate"},
-		{wrapCertificate(Statement{valid.Kind, view, valid.Hash}, valid.Votes), "root certificate"},
-		{sender.alterProposal(&Proposal{Block: block}, func(*protocol.RootHeader) {}), "leader signature"},
-		{&Proposal{Block: &protocol.RootBlock{}}, "parent view"},
-		{&Resignation{View: target.current.view}, "resigned"},
-		{sender.signStatement(0, Statement{Kind: protocol.RootPropose, View: view}), "root vote"},
-		{&Status{Votes: []*Vote{sender.signStatement(1, nullify)}}, "root vote"},
+		{wrapCertificate(simplex.Statement{Kind: valid.Kind, View: view, Hash: valid.Hash}, valid.Votes), "root certificate"},
+		{sender.alterProposal(&simplex.Proposal{Block: block}, func(*protocol.RootHeader) {}), "leader signature"},
+		{&simplex.Proposal{Block: &protocol.RootBlock{}}, "parent view"},
+		{&simplex.Resignation{View: target.chain.GetView()}, "resigned"},
+		{sender.signStatement(0, simplex.Statement{Kind: protocol.RootPropose, View: view}), "root vote"},
+		{&simplex.Status{Votes: []*simplex.Vote{sender.signStatement(1, nullify)}}, "root vote"},
 	} {
-		before := target.certificates.progress
+		before := target.chain.Progress
 		sender.Host.Send(test.message, 1)
 		c.RunFor(20 * time.Millisecond)
 		require.Len(t, c.GetHandlerErrors(), index+1)
 		require.ErrorContains(t, c.GetHandlerErrors()[index], test.expectedError)
-		require.Equal(t, before, target.certificates.progress)
-		require.Nil(t, target.current.proposal)
+		require.Equal(t, before, target.chain.Progress)
+		require.Nil(t, target.chain.GetProposal())
 	}
 }
 
@@ -110,17 +112,17 @@ func TestUnboundedGrowthUnderFlood(t *testing.T) {
 	sender.isFaulty = true
 	for range 300 {
 		i := target.engine.instance
-		for _, view := range []protocol.View{i.current.view, i.current.view + 9, math.MaxUint64} {
+		for _, view := range []protocol.View{i.chain.GetView(), i.chain.GetView() + 9, math.MaxUint64} {
 			for epoch := range protocol.Epoch(3) {
 				hash := protocol.Hash{byte(c.Random().Uint32())}
 				block := &protocol.RootBlock{Header: protocol.RootHeader{Epoch: epoch, View: view, Parent: hash}}
 				block.Header.BodyHash = block.Body.Hash()
 				for _, message := range []host.Message{
-					&Vote{Epoch: epoch, Statement: Statement{protocol.RootNotarize, view, hash}},
-					&Vote{Epoch: epoch, Statement: Statement{protocol.RootFinalize, view, hash}},
-					&Vote{Epoch: epoch, Statement: Statement{Kind: protocol.RootNullify, View: view}},
-					&Proposal{Block: block}, &BlockResponse{Block: block},
-					&Request{Epoch: epoch, View: view}, &Resignation{Epoch: epoch, View: view},
+					&simplex.Vote{Epoch: epoch, Statement: simplex.Statement{Kind: protocol.RootNotarize, View: view, Hash: hash}},
+					&simplex.Vote{Epoch: epoch, Statement: simplex.Statement{Kind: protocol.RootFinalize, View: view, Hash: hash}},
+					&simplex.Vote{Epoch: epoch, Statement: simplex.Statement{Kind: protocol.RootNullify, View: view}},
+					&simplex.Proposal{Block: block}, &simplex.BlockResponse{Block: block},
+					&simplex.Request{Epoch: epoch, View: view}, &simplex.Resignation{Epoch: epoch, View: view},
 				} {
 					sender.Host.Send(message, target.id)
 				}
@@ -128,8 +130,9 @@ func TestUnboundedGrowthUnderFlood(t *testing.T) {
 		}
 		c.requireProgress(1, 3*time.Second)
 		require.LessOrEqual(t, len(target.engine.early.deliveries), maxEarlyMessagesPerPeer)
-		require.LessOrEqual(t, len(i.collectors)+len(i.certificates.notarizations)+len(i.certificates.nullifications), 10)
-		require.LessOrEqual(t, len(i.blocks.nodes), retainedFinalViews+protocol.RootRunLength)
+		require.LessOrEqual(t, countEntries(i.tally, "collectors")+countEntries(i.chain, "notarizations")+countEntries(i.chain, "nullifications"), 10)
+		require.LessOrEqual(t, countEntries(i.chain, "proposals"), 3)
+		require.LessOrEqual(t, countEntries(i.chain, "blocks", "nodes"), 5*protocol.RootRunLength)
 		require.Less(t, target.fs.GetUsage().ByteCount, 200<<10)
 	}
 }
@@ -141,19 +144,55 @@ func TestS3NotarizedBlockWithAForgedBodyIsNeitherFinalizedNorExtended(t *testing
 		leader.isFaulty, leader.forgedSeed = true, new(crypto.BLSSignature)
 		// The next leader learns of the block only from its notarization.
 		c.isBlocked = func(packet hosttest.Packet) bool {
-			return packet.Kind == KindProposal && packet.From == leader.id && packet.To == omitted.id || packet.Kind == KindStatus
+			return packet.Kind == simplex.KindProposal && packet.From == leader.id && packet.To == omitted.id || packet.Kind == simplex.KindStatus
 		}
-		store := omitted.engine.instance.certificates
-		require.True(t, c.RunUntil(func() bool { return store.held[leader.engine.instance.voter.proposedView] != nil }, 2*time.Second))
-		view := store.getHighestView()
+		chain := omitted.engine.instance.chain
+		require.True(t, c.RunUntil(func() bool { return chain.GetHighestView() == leader.getSignedView(protocol.RootPropose) }, 2*time.Second))
+		view := chain.GetHighestView()
 		c.RunFor(2 * testTimeout)
 		for _, v := range c.validators {
 			if i := v.engine.instance; v != leader {
-				require.Equal(t, []protocol.View{view, view, view - 1}, []protocol.View{i.current.view, i.voter.nullifiedView, i.voter.finalizedView})
+				require.Equal(t, []protocol.View{view, view, view - 1}, []protocol.View{i.chain.GetView(), v.getSignedView(protocol.RootNullify), v.getSignedView(protocol.RootFinalize)})
 			}
 		}
 		c.healNetwork()
 		c.requireProgress(8, 5*time.Second)
 		require.Zero(t, c.countBlocksBy(leader, height))
 	})
+}
+
+// countEntries returns the length of the unexported map that fieldNames lead to.
+func countEntries(pointer any, fieldNames ...string) int {
+	value := reflect.ValueOf(pointer)
+	for _, name := range fieldNames {
+		value = value.Elem().FieldByName(name)
+	}
+	return value.Len()
+}
+
+// getSignedView returns the highest view for which the validator has sent a statement of kind.
+func (v *testValidator) getSignedView(kind protocol.RootVoteKind) (view protocol.View) {
+	for _, statements := range v.votes {
+		for _, statement := range statements {
+			if statement.Kind == kind {
+				view = max(view, statement.View)
+			}
+		}
+	}
+	return view
+}
+
+func TestS5ConflictingEarlyProposalsAreReported(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 4})
+	leader, target := c.getLeader(1), c.getLeader(2)
+	i := target.engine.instance
+	require.True(t, c.RunUntil(func() bool { return i.getLeader() == leader.id }, 2*time.Second))
+	leader.isFaulty = true
+	block := &protocol.RootBlock{Header: protocol.RootHeader{View: i.chain.GetView() + 1}}
+	block.Header.BodyHash = block.Body.Hash()
+	for timestamp := range protocol.Timestamp(2) {
+		proposal := leader.alterProposal(&simplex.Proposal{Block: block}, func(header *protocol.RootHeader) { header.Timestamp = timestamp })
+		require.NoError(t, i.handleProposal(leader.id, proposal))
+	}
+	require.Equal(t, []protocol.ValidatorID{leader.id}, target.conflictSigners)
 }

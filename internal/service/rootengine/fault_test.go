@@ -1,4 +1,4 @@
-package simplex
+package rootengine
 
 import (
 	"flag"
@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/protocol"
@@ -124,7 +125,7 @@ func TestS6DoubleSigningByAccident(t *testing.T) {
 					c.requireProgress(20, 10*time.Second)
 					require.True(t, v.engine.IsCaughtUp())
 					require.True(t, c.RunUntil(func() bool {
-						return v.engine.instance.current.notarizeVote != nil
+						return v.engine.instance.votes.notarizeVote != nil
 					}, 2*time.Second), "validator %d does not vote again", v.id)
 				}
 			})
@@ -152,8 +153,7 @@ func TestS6NotarizedBlocksSurviveRestartOfAll(t *testing.T) {
 	c := startCluster(t, clusterOptions{memberCount: 7})
 	c.withholdFinalizeVotes()
 	c.RunFor(3 * time.Second)
-	store := c.validators[0].engine.instance.certificates
-	notarized := c.validators[0].verified[store.notarizations[store.notarizedView].Hash]
+	notarized := c.validators[0].verified[c.validators[0].engine.instance.chain.GetNotarizedHash()]
 	require.Greater(t, notarized.Height, c.getHeight()+8)
 	for _, v := range c.validators {
 		v.interceptSend = nil
@@ -189,7 +189,8 @@ func TestS6IsolatedValidatorNeitherVotesNorCatchesUp(t *testing.T) {
 	for name, id := range map[string]protocol.ValidatorID{"member": 0, "non-member": 7} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, clusterOptions{memberCount: 7, spareCount: 1})
-			c.isBlocked = func(packet hosttest.Packet) bool { return packet.Kind == KindQueryResponse && packet.From > 3 }
+			// With its own vote, a collector is one short of a quorum.
+			c.isBlocked = func(packet hosttest.Packet) bool { return packet.Kind == simplex.KindPollVote && packet.From > 2 }
 			v := c.validators[id]
 			clear(v.votes)
 			v.start()
@@ -211,7 +212,7 @@ func TestClockJumpOfMinority(t *testing.T) {
 		c.requireProgress(80, 30*time.Second)
 		for index, proof := range c.chain[1:] {
 			require.Greater(t, proof.Header.Timestamp, c.chain[index].Header.Timestamp)
-			require.LessOrEqual(t, proof.Header.Timestamp, c.finalTimes[index+1].Add(maxTimestampLead))
+			require.LessOrEqual(t, proof.Header.Timestamp, c.finalTimes[index+1].Add(simplex.MaxTimestampLead))
 		}
 	})
 }

@@ -1,4 +1,4 @@
-package simplex
+package rootengine
 
 import (
 	"slices"
@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
@@ -16,8 +17,8 @@ import (
 func (c *cluster) withholdFinalizeVotes() {
 	for _, v := range c.validators {
 		v.dropMessages(func(message host.Message) bool {
-			vote, isVote := message.(*Vote)
-			return message.Kind() == KindStatus || (isVote && vote.Statement.Kind == protocol.RootFinalize)
+			vote, isVote := message.(*simplex.Vote)
+			return message.Kind() == simplex.KindStatus || (isVote && vote.Statement.Kind == protocol.RootFinalize)
 		})
 	}
 }
@@ -37,14 +38,14 @@ func TestTrafficIsLinearAndPaced(t *testing.T) {
 		messageCount, syncCount, start := c.countMessages(), c.validators[0].fs.GetUsage().SyncCount, c.Elapsed()
 		c.requireProgress(blockCount, (blockCount+1)*testInterval)
 		require.Greater(t, c.Elapsed()-start, (blockCount-1)*testInterval)
-		require.LessOrEqual(t, c.countMessages()-messageCount, memberCount*(5*blockCount+blockCount/protocol.RootRunLength))
+		require.LessOrEqual(t, c.countMessages()-messageCount, memberCount*(5*blockCount+successorCount*blockCount/protocol.RootRunLength)+forwarderCount*blockCount)
 		require.LessOrEqual(t, c.validators[0].fs.GetUsage().SyncCount-syncCount, 2*blockCount+protocol.RootRunLength+2)
 	}
 }
 
 func TestAbsentLeadersAreSkippedWithoutTimeout(t *testing.T) {
 	c := startCluster(t, clusterOptions{memberCount: 16})
-	for offset := range runNumber(3) {
+	for offset := range uint64(3) {
 		c.getLeader(lookaheadRuns + 2 + offset).node.Crash()
 	}
 	height := c.getHeight()
@@ -56,10 +57,10 @@ func TestKilledLeaderCostsOneTimeout(t *testing.T) {
 	runSeeds(t, 20, func(t *testing.T, seed uint64) {
 		c := startCluster(t, clusterOptions{seed: seed, memberCount: 7})
 		c.runRandomTime(2 * time.Second)
-		c.getLeader(runNumber(seed % 2)).node.Crash()
+		c.getLeader(uint64(seed % 2)).node.Crash()
 		height := c.getHeight()
 		c.requireProgress(12, 5*time.Second)
-		require.Less(t, c.getLongestGap(height), testTimeout+testInterval)
+		require.Less(t, c.getLongestGap(height), testTimeout/2+2*testInterval)
 	})
 }
 
@@ -67,7 +68,7 @@ func TestBackupCollectorsFinalizeForLeader(t *testing.T) {
 	c := startCluster(t, clusterOptions{memberCount: 7})
 	for _, v := range c.validators {
 		v.dropMessages(func(message host.Message) bool {
-			vote, isVote := message.(*Vote)
+			vote, isVote := message.(*simplex.Vote)
 			return isVote && vote.Statement.Kind == protocol.RootFinalize
 		})
 	}
@@ -79,10 +80,10 @@ func TestTimeoutBacksOffAndRecovers(t *testing.T) {
 		c := startCluster(t, clusterOptions{seed: seed, memberCount: 7})
 		c.setLink(hosttest.Link{Delay: 2 * time.Second, Jitter: time.Second})
 		c.requireProgress(10, 2*time.Minute)
-		require.Greater(t, c.validators[0].engine.backoff.timeout, 4*testTimeout)
+		require.Greater(t, c.validators[0].engine.timeout.current, 4*testTimeout)
 		c.healNetwork()
 		c.requireProgress(30, 15*time.Second)
-		require.Equal(t, testTimeout, c.validators[0].engine.backoff.timeout)
+		require.Equal(t, testTimeout/2, c.validators[0].engine.timeout.current)
 	})
 }
 
@@ -90,7 +91,7 @@ func TestLostAtTheBoundaryEarlyMessagesCostNoRetry(t *testing.T) {
 	c := startCluster(t, clusterOptions{memberCount: 7, epochBlocks: 6})
 	// The closing block's collector leads the next epoch, so its proposal overtakes the finalization.
 	c.getLink = func(packet hosttest.Packet) hosttest.Link {
-		if packet.Kind == KindCertificates {
+		if packet.Kind == simplex.KindCertificates {
 			return hosttest.Link{Delay: 60 * time.Millisecond}
 		}
 		return hosttest.DefaultLink()

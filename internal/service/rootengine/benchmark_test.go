@@ -1,10 +1,11 @@
-package simplex
+package rootengine
 
 import (
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/protocol"
 )
@@ -21,7 +22,7 @@ func BenchmarkSimulatedLatency(b *testing.B) {
 		{"healthy", func(*testValidator) {}},
 		{"silent", func(v *testValidator) { v.node.Crash() }},
 		{"voting-without-proposing", func(v *testValidator) {
-			v.dropMessages(func(message host.Message) bool { return message.Kind() == KindProposal })
+			v.dropMessages(func(message host.Message) bool { return message.Kind() == simplex.KindProposal })
 		}},
 	} {
 		b.Run(scenario.name, func(b *testing.B) {

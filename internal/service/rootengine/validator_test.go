@@ -1,12 +1,14 @@
-package simplex
+package rootengine
 
 import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/host"
@@ -27,11 +29,14 @@ type testValidator struct {
 	disk
 	verified map[protocol.Hash]protocol.RootHeader
 	// votes holds every statement sent, across restarts.
-	votes map[epochRun][]Statement
+	votes map[epochRun][]simplex.Statement
 	// isFaulty exempts the validator's messages from all checks.
-	isFaulty    bool
-	forgedSeed  *crypto.BLSSignature // Goes into each block that the validator builds.
-	isPenalized bool
+	isFaulty     bool
+	forgedSeed   *crypto.BLSSignature // Goes into each block that the validator builds.
+	isPenalized  bool
+	omitsHeaders bool
+	// conflictSigners holds the signers that ReportConflict received.
+	conflictSigners []protocol.ValidatorID
 	// interceptSend replaces Host.Send, and wrapHandler decorates Host.Register.
 	interceptSend func(message host.Message, peers []protocol.ValidatorID)
 	wrapHandler   func(host.Kind, host.Handler) host.Handler
@@ -62,7 +67,7 @@ func (v *testValidator) startEngine() {
 	v.reportHeight()
 	// Members synchronize only on ReportLag. Non-members poll, in place of block dissemination.
 	host.Repeat(v, testInterval/2, func() {
-		if !v.engine.instance.isMember {
+		if !v.engine.instance.chain.IsMember {
 			v.ReportLag(protocol.ValidatorID(c.Random().IntN(len(c.validators))))
 		}
 	})
@@ -73,13 +78,14 @@ func (v *testValidator) reportHeight() {
 	c, config := v.cluster, EpochConfig{}
 	if c.epochBlocks > 0 && v.height >= c.epochBlocks {
 		closing := c.chain[v.height-v.height%c.epochBlocks-1].Header
-		config = EpochConfig{Epoch: closing.Epoch + 1, Anchor: Anchor{closing.Hash(), closing.Height, closing.Timestamp}}
+		config.Epoch, config.Anchor = closing.Epoch+1, simplex.Anchor{Hash: closing.Hash(), Height: closing.Height, Timestamp: closing.Timestamp}
 	}
-	if v.engine.instance == nil || v.engine.instance.Epoch < config.Epoch {
+	if v.engine.instance == nil || v.engine.instance.chain.Epoch < config.Epoch {
 		config.Committee = c.getCommittee(config.Epoch)
 		members := config.Committee.Members
 		offset := int(config.Epoch) % len(members)
 		config.Leaders = slices.Concat(members[offset:], members[:offset])
+		config.Leaders = slices.DeleteFunc(config.Leaders, func(id protocol.ValidatorID) bool { return slices.Contains(c.outboundOnly, id) })
 		config.GetIdentity = func(id protocol.ValidatorID) protocol.Address { return c.validators[id].identity.Public() }
 		v.engine.StartEpoch(config)
 	}
@@ -111,7 +117,7 @@ func (v *testValidator) getKind(height protocol.RootHeight) protocol.RootBlockKi
 func (v *testValidator) BuildBlock(parentHash protocol.Hash, view, parentView protocol.View) *protocol.RootBlock {
 	parent := v.getParent(parentHash)
 	block := &protocol.RootBlock{Header: protocol.RootHeader{
-		Network: v.cluster.network, Epoch: v.engine.instance.Epoch, View: view, Height: parent.Height + 1, Parent: parentHash,
+		Network: v.cluster.network, Epoch: v.engine.instance.chain.Epoch, View: view, Height: parent.Height + 1, Parent: parentHash,
 		ParentView: parentView, Timestamp: max(v.Now(), parent.Timestamp+1), Kind: v.getKind(parent.Height + 1),
 	}}
 	binary.BigEndian.PutUint64(block.Header.HeadersRoot[:], v.Random().Uint64())
@@ -119,6 +125,9 @@ func (v *testValidator) BuildBlock(parentHash protocol.Hash, view, parentView pr
 		block.Body.Headers = append(block.Body.Headers, &protocol.CertifiedHeader{})
 	}
 	block.Body.Seed = v.forgedSeed
+	if !v.omitsHeaders {
+		v.cluster.pendingHeader = nil
+	}
 	block.Header.BodyHash = block.Body.Hash()
 	v.verified[block.Header.Hash()] = block.Header
 	return block
@@ -163,8 +172,24 @@ func (v *testValidator) IsPenalized(id protocol.ValidatorID) bool {
 	return v.cluster.validators[id].isPenalized
 }
 
-func (*testValidator) ReportConflict(protocol.ValidatorID, protocol.Epoch, *SignedStatement, *SignedStatement) {
+func (v *testValidator) ReportConflict(signer protocol.ValidatorID, _ protocol.Epoch, _, _ *simplex.SignedStatement) {
+	v.conflictSigners = append(v.conflictSigners, signer)
 }
+
+func (v *testValidator) FindOverdueHeader(_ protocol.Hash, minAge time.Duration) *protocol.CertifiedHeader {
+	if c := v.cluster; c.Elapsed()-c.pendingTime >= minAge {
+		return c.pendingHeader
+	}
+	return nil
+}
+
+func (v *testValidator) IsOmitted(_ protocol.Hash, header *protocol.CertifiedHeader) bool {
+	return header.HasCertificate()
+}
+
+func (v *testValidator) IsIdle(*protocol.RootBlock) bool { return v.cluster.isIdle }
+
+func (*testValidator) HasDuplicate() bool { return false }
 
 // ReportLag copies the peer's height after one round trip, if both directions are open.
 func (v *testValidator) ReportLag(peer protocol.ValidatorID) {
@@ -190,15 +215,15 @@ func (v *testValidator) Register(kind host.Kind, handler host.Handler) {
 
 func (v *testValidator) Send(message host.Message, peers ...protocol.ValidatorID) {
 	switch m := message.(type) {
-	case *Vote:
+	case *simplex.Vote:
 		v.checkVote(m.Epoch, m.Statement)
-	case *Status:
+	case *simplex.Status:
 		for _, vote := range m.Votes {
 			v.checkVote(m.Epoch, vote.Statement)
 		}
-	case *Proposal:
-		if header, i := &m.Block.Header, v.engine.instance; header.Epoch == i.Epoch && i.getLeader(header.View) == v.id {
-			v.checkVote(header.Epoch, Statement{protocol.RootPropose, header.View, header.Hash()})
+	case *simplex.Proposal:
+		if header, i := &m.Block.Header, v.engine.instance; header.Epoch == i.chain.Epoch && i.chain.GetLeader(header.View.GetRun()) == v.id {
+			v.checkVote(header.Epoch, simplex.Statement{Kind: protocol.RootPropose, View: header.View, Hash: header.Hash()})
 		}
 	}
 	if v.interceptSend != nil {
@@ -209,11 +234,11 @@ func (v *testValidator) Send(message host.Message, peers ...protocol.ValidatorID
 }
 
 // checkVote fails the test if statement conflicts with one that the validator sent before.
-func (v *testValidator) checkVote(epoch protocol.Epoch, statement Statement) {
-	coversFinalize := func(a, b Statement) bool {
+func (v *testValidator) checkVote(epoch protocol.Epoch, statement simplex.Statement) {
+	coversFinalize := func(a, b simplex.Statement) bool {
 		return a.Kind == protocol.RootNullify && b.Kind == protocol.RootFinalize && a.View <= b.View
 	}
-	key := epochRun{epoch, getRun(statement.View)}
+	key := epochRun{epoch, statement.View.GetRun()}
 	for _, earlier := range v.votes[key] {
 		isEquivocation := earlier.Kind == statement.Kind && earlier.View == statement.View && earlier.Hash != statement.Hash
 		if !v.isFaulty && (isEquivocation || coversFinalize(earlier, statement) || coversFinalize(statement, earlier)) {
@@ -224,12 +249,12 @@ func (v *testValidator) checkVote(epoch protocol.Epoch, statement Statement) {
 }
 
 // signStatement signs without the voting rules.
-func (v *testValidator) signStatement(epoch protocol.Epoch, statement Statement) *Vote {
-	return &Vote{epoch, statement, v.cluster.bls.Sign(v.key, statement.GetMessage(v.cluster.network, epoch))}
+func (v *testValidator) signStatement(epoch protocol.Epoch, statement simplex.Statement) *simplex.Vote {
+	return &simplex.Vote{Epoch: epoch, Statement: statement, Signature: v.cluster.bls.Sign(v.key, statement.GetMessage(v.cluster.network, epoch))}
 }
 
 // alterProposal returns a copy of proposal with an altered header and a valid signature.
-func (v *testValidator) alterProposal(proposal *Proposal, alter func(*protocol.RootHeader)) *Proposal {
+func (v *testValidator) alterProposal(proposal *simplex.Proposal, alter func(*protocol.RootHeader)) *simplex.Proposal {
 	altered, block := *proposal, *proposal.Block
 	alter(&block.Header)
 	altered.Block = &block
@@ -267,6 +292,6 @@ func (v *testValidator) startTwins() {
 }
 
 func hasCertificate(message host.Message, kind protocol.RootVoteKind) bool {
-	certificates, isCertificates := message.(*Certificates)
-	return isCertificates && slices.ContainsFunc(certificates.Certificates, func(c *Certificate) bool { return c.Kind == kind })
+	certificates, isCertificates := message.(*simplex.Certificates)
+	return isCertificates && slices.ContainsFunc(certificates.Certificates, func(c *simplex.Certificate) bool { return c.Kind == kind })
 }

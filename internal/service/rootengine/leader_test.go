@@ -1,4 +1,4 @@
-package simplex
+package rootengine
 
 import (
 	"testing"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
@@ -14,7 +15,7 @@ import (
 // countBlocksBy returns the number of final blocks above height that leader proposed in the only epoch.
 func (c *cluster) countBlocksBy(leader *testValidator, height protocol.RootHeight) (count int) {
 	for _, proof := range c.chain[height:] {
-		if leader.engine.instance.getLeader(proof.Header.View) == leader.id {
+		if leader.engine.instance.chain.GetLeader(proof.Header.View.GetRun()) == leader.id {
 			count++
 		}
 	}
@@ -52,41 +53,25 @@ func TestLeaderThatProposesJustBeforeTheTimeoutLosesItsRun(t *testing.T) {
 	c := startCluster(t, clusterOptions{memberCount: 7})
 	leader, height := c.getLeader(1), c.getHeight()
 	leader.interceptSend = func(message host.Message, peers []protocol.ValidatorID) {
-		if message.Kind() != KindProposal {
+		if message.Kind() != simplex.KindProposal {
 			leader.Host.Send(message, peers...)
 			return
 		}
 		leader.After(testTimeout*85/100-testInterval, func() { leader.Host.Send(message, peers...) })
 	}
 	c.requireProgress(12, 6*time.Second)
-	require.Equal(t, 1, c.countBlocksBy(leader, height))
-	require.Equal(t, testTimeout, c.validators[0].engine.backoff.timeout)
-}
-
-func TestLeaderIsTooSlowOnlyWithBothSignals(t *testing.T) {
-	for name, test := range map[string]struct {
-		hasSigned    bool
-		voteDuration time.Duration
-		isTooSlow    bool
-	}{
-		"fast":                     {true, time.Millisecond, false},
-		"omitted by collectors":    {false, time.Millisecond, false},
-		"as slow as the committee": {true, testInterval, false},
-		"slower than the quorum":   {false, testInterval, true},
-	} {
-		f := newFitness()
-		for range 16 {
-			f.recordCertificate(test.hasSigned)
-			f.recordVote(test.voteDuration, testInterval, 400)
-		}
-		require.Equal(t, test.isTooSlow, f.isTooSlow(), name)
-	}
+	require.Zero(t, c.countBlocksBy(leader, height))
+	require.Equal(t, testTimeout/2, c.validators[0].engine.timeout.current)
 }
 
 func TestOverloadedMemberVotesOnlyWhenTheQuorumNeedsIt(t *testing.T) {
 	c := startCluster(t, clusterOptions{memberCount: 4})
 	v := c.validators[3]
-	v.engine.fitness = fitness{lateCertificateCount: maxLateCertificates + 1}
+	v.engine.instance.config.IsAmongSlowest = true
+	require.True(t, c.RunUntil(v.engine.IsCaughtUp, time.Second))
+	for range sampleCount {
+		v.engine.overload.recordVote(testInterval, v.Elapsed())
+	}
 	host.Repeat(v, testInterval/2, func() { v.ReportLag(0) })
 	sentCount := c.GetTraffic(v.id).SentMessages
 	c.requireProgress(20, 7*time.Second)
@@ -96,25 +81,10 @@ func TestOverloadedMemberVotesOnlyWhenTheQuorumNeedsIt(t *testing.T) {
 	c.requireProgress(2, 4*time.Second)
 }
 
-func TestLeaderUsesTheNearestRelay(t *testing.T) {
-	const distantCount = 5 // The first relay of each group.
-	c := startCluster(t, clusterOptions{memberCount: 40, headerCount: 40})
-	c.getLink = func(packet hosttest.Packet) hosttest.Link {
-		if packet.From < distantCount || packet.To < distantCount {
-			return hosttest.Link{Delay: 80 * time.Millisecond}
-		}
-		return hosttest.DefaultLink()
-	}
-	c.requireProgress(8*protocol.RootRunLength, 10*time.Second)
-	for index := c.getHeight() - 2*protocol.RootRunLength; index < c.getHeight(); index++ {
-		require.Less(t, c.finalTimes[index].Sub(c.chain[index].Header.Timestamp), 80*time.Millisecond)
-	}
-}
-
 func TestViewsLongerThanARoundDelayNoProposalOfTheRun(t *testing.T) {
 	c := startCluster(t, clusterOptions{memberCount: 10})
 	c.getLink = func(packet hosttest.Packet) hosttest.Link {
-		if packet.Kind == KindProposal && packet.To%2 == 0 {
+		if packet.Kind == simplex.KindProposal && packet.To%2 == 0 {
 			return hosttest.Link{Delay: testInterval * 6 / 5}
 		}
 		return hosttest.DefaultLink()

@@ -1,4 +1,4 @@
-package simplex
+package rootengine
 
 import (
 	"encoding/binary"
@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
@@ -29,21 +30,28 @@ type clusterOptions struct {
 	epochBlocks protocol.RootHeight
 	// headerCount is the number of shard headers in each block.
 	headerCount int
+	// isHalfOutboundOnly makes the validators with odd IDs refuse connections.
+	isHalfOutboundOnly bool
 }
 
 // cluster runs engines on a simulated network and checks the safety invariants at every event.
 type cluster struct {
 	clusterOptions
 	*hosttest.World
-	t          testing.TB
-	bls        crypto.BLS
-	network    protocol.NetworkID
-	validators []*testValidator
-	committees map[protocol.Epoch]*protocol.Committee
+	t            testing.TB
+	bls          crypto.BLS
+	network      protocol.NetworkID
+	validators   []*testValidator
+	outboundOnly []protocol.ValidatorID
+	committees   map[protocol.Epoch]*protocol.Committee
 
 	// chain holds the first proof of each height, from height 1; finalTimes holds its time.
 	chain      []*protocol.RootProof
 	finalTimes []protocol.Timestamp
+	// pendingHeader waits for a block since pendingTime, or is nil.
+	pendingHeader *protocol.CertifiedHeader
+	pendingTime   time.Duration
+	isIdle        bool
 	// isBlocked and getLink define the network.
 	isBlocked func(hosttest.Packet) bool
 	getLink   func(hosttest.Packet) hosttest.Link
@@ -57,7 +65,7 @@ type disk struct {
 
 type epochRun struct {
 	epoch protocol.Epoch
-	run   runNumber
+	run   uint64
 }
 
 func newCluster(t testing.TB, options clusterOptions) *cluster {
@@ -77,9 +85,13 @@ func newCluster(t testing.TB, options clusterOptions) *cluster {
 		binary.BigEndian.PutUint32(seed[:], uint32(id))
 		c.validators = append(c.validators, &testValidator{
 			cluster: c, id: id, key: crypto.NewBLSSecretKey(seed), identity: crypto.NewSigningKey(seed),
-			disk: disk{fs: storagetest.NewMemoryFS()}, votes: map[epochRun][]Statement{},
+			disk: disk{fs: storagetest.NewMemoryFS()}, votes: map[epochRun][]simplex.Statement{},
 		})
+		if options.isHalfOutboundOnly && id%2 == 1 {
+			c.outboundOnly = append(c.outboundOnly, id)
+		}
 	}
+	c.SetOutboundOnly(c.outboundOnly)
 	t.Cleanup(func() {
 		for _, refused := range c.GetHandlerErrors() {
 			require.True(t, c.validators[refused.From].isFaulty, "honest message refused: %v", refused)
@@ -140,8 +152,8 @@ func (c *cluster) requireProgress(blockCount protocol.RootHeight, timeout time.D
 	for _, v := range c.validators[:min(len(c.validators), 12)] {
 		if v.isRunning() {
 			i := v.engine.instance
-			c.t.Logf("validator %d: height %d, epoch %d, %+v, horizon %d, timeout %v",
-				v.id, v.height, i.Epoch, i.certificates.progress, i.voter.horizon, i.backoff.timeout)
+			c.t.Logf("validator %d: height %d, epoch %d, %+v, waiting for %s, timeout %v",
+				v.id, v.height, i.chain.Epoch, i.chain.Progress, v.engine.DescribeWait(), i.timeout.current)
 		}
 	}
 	c.t.Fatalf("seed %d: height %d not reached within %v", c.seed, target, timeout)
@@ -169,7 +181,7 @@ func (c *cluster) getCommittee(epoch protocol.Epoch) *protocol.Committee {
 }
 
 // getLeader returns the leader of the run that is runOffset after that of validator 0.
-func (c *cluster) getLeader(runOffset runNumber) *testValidator {
-	schedule := c.validators[0].engine.instance.schedule
-	return c.validators[schedule.getLeader(schedule.run+runOffset)]
+func (c *cluster) getLeader(runOffset uint64) *testValidator {
+	i := c.validators[0].engine.instance
+	return c.validators[i.chain.GetLeader(i.getRun()+runOffset)]
 }

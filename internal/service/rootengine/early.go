@@ -1,4 +1,4 @@
-package simplex
+package rootengine
 
 import "github.com/salvora/salvora/protocol"
 

@@ -1,0 +1,84 @@
+package simplex
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// unknownView is the horizon and the polled view until a poll has a result.
+	unknownView = protocol.View(math.MaxUint64)
+	// PollViews is how far a poll's view may exceed a signer's highest certificate. It lets a poll complete
+	// while views advance, and bounds the abstention that a faulty collector can cause.
+	PollViews = 2
+)
+
+// Restart holds the rules for a validator that may have lost signed votes (S6).
+//
+// The validator draws a nonce. A collector asks the committee to sign a PollSubject that covers the nonce,
+// and returns a quorum's signature. Each member talks only to the collector, so no member has to accept
+// connections (L8).
+//
+// When it signed, no honest member had voted above the subject's view plus 1, so no certificate above that
+// view existed before the nonce. Such a certificate leads at most to the first view of the next run, and a
+// nullify vote there covers that whole run. The end of that run is the voter's horizon.
+type Restart struct {
+	voter      *Voter
+	nonce      protocol.Hash
+	polledView protocol.View
+}
+
+// NewRestart makes voter abstain until a poll covers nonce, which must be unpredictable.
+func NewRestart(voter *Voter, nonce protocol.Hash) *Restart {
+	voter.horizon, voter.isResumed = unknownView, false
+	return &Restart{voter: voter, nonce: nonce, polledView: unknownView}
+}
+
+// GetQuery returns the request for a poll.
+func (r *Restart) GetQuery() *Query { return &Query{Epoch: r.voter.chain.Epoch, Nonce: r.nonce} }
+
+// HasHorizon reports whether a poll has had a result.
+func (r *Restart) HasHorizon() bool { return r.polledView != unknownView }
+
+// IsFinished reports whether no further poll is needed.
+func (r *Restart) IsFinished() bool {
+	return r.HasHorizon() && (!r.voter.chain.IsMember || r.voter.isResumed || !r.voter.IsAbstaining(r.voter.chain.GetView()))
+}
+
+// IsCaughtUp reports whether an applied block was not final when the nonce was drawn. A quorum holds the
+// notarization of each final block, so this holds for any block above the polled view. No later epoch had begun then.
+func (r *Restart) IsCaughtUp() bool { return r.voter.chain.GetAppliedView() > r.polledView }
+
+// ImportResult sets the horizon from the first result that covers the nonce.
+//
+// If a quorum is blocked, the other members cannot pass the horizon, so the voter resumes from its log. A
+// disk that has lost a finalize vote then counts as faulty.
+func (r *Restart) ImportResult(result *PollResult) error {
+	voter, chain, subject := r.voter, r.voter.chain, &result.Subject
+	if r.IsFinished() || r.HasHorizon() && !result.IsBlocked {
+		return nil
+	}
+	if isCovered := result.Path.Verify(r.nonce, subject.NonceRoot) == nil; !isCovered {
+		return nil // The result is for an earlier process.
+	}
+	if err := chain.verifyQuorum(subject.GetMessage(chain.config.Network, result.IsBlocked), &result.Votes); err != nil {
+		return fmt.Errorf("root poll of view %d: %w", subject.View, err)
+	}
+	if !r.HasHorizon() {
+		r.polledView, voter.horizon = subject.View, GetRunEnd(subject.View+1)+protocol.RootRunLength
+	}
+	voter.isResumed = result.IsBlocked
+	return nil
+}
+
+// SignPoll attests that the member holds no certificate above the view of subject. With isBlocked, it also
+// attests that the member abstains or sees no progress.
+func (v *Voter) SignPoll(subject PollSubject, isBlocked bool) *PollVote {
+	highestView := v.chain.GetHighestView()
+	if v.chain.Epoch < v.log.recoveredEpoch || subject.Epoch != v.chain.Epoch || subject.View < highestView || subject.View > highestView+PollViews {
+		return nil
+	}
+	return &PollVote{Subject: subject, IsBlocked: isBlocked, Signature: v.signer.SignRootPoll(subject.Epoch, subject.View, subject.NonceRoot, isBlocked)}
+}

@@ -1,0 +1,69 @@
+package simplex
+
+import (
+	"fmt"
+	"maps"
+
+	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Tally turns votes into certificates, and adds those to its chain.
+type Tally struct {
+	chain      *Chain
+	collectors map[Statement]*voting.Collector
+}
+
+// NewTally returns a tally without votes.
+func NewTally(chain *Chain) *Tally {
+	return &Tally{chain: chain, collectors: map[Statement]*voting.Collector{}}
+}
+
+// isCollectable limits the collectors to statements that this member knows to be current, so a
+// peer cannot create one.
+func (t *Tally) isCollectable(statement Statement) bool {
+	switch proposal := t.chain.proposals[statement.View]; {
+	case !t.chain.isNew(statement):
+		return false
+	case statement.Kind == protocol.RootFinalize:
+		return t.chain.isNotarized(statement.View, statement.Hash)
+	default:
+		return statement.View == t.chain.GetView() && (statement.Kind == protocol.RootNullify || proposal != nil && proposal.hash == statement.Hash)
+	}
+}
+
+// AddVote collects the vote of the member from. It returns the number of votes for the statement, or 0 if
+// the vote does not count, and the certificate that the vote completes, or nil.
+func (t *Tally) AddVote(from protocol.ValidatorID, vote *Vote) (voteCount int, certificate *Certificate, err error) {
+	chain, statement := t.chain, vote.Statement
+	if vote.Epoch != chain.Epoch || statement.Kind == protocol.RootPropose {
+		return 0, nil, fmt.Errorf("root vote of kind %d and epoch %d is invalid in epoch %d", statement.Kind, vote.Epoch, chain.Epoch)
+	}
+	chain.checkConflict(from, from, &SignedStatement{statement, vote.Signature[:]})
+	if !t.isCollectable(statement) {
+		return 0, nil, nil
+	}
+	collector := t.collectors[statement]
+	if collector == nil {
+		maps.DeleteFunc(t.collectors, func(old Statement, _ *voting.Collector) bool { return !t.isCollectable(old) })
+		collector = voting.NewCollector(chain.config.Signer.BLS(), chain.Committee, statement.GetMessage(chain.config.Network, chain.Epoch))
+		t.collectors[statement] = collector
+	}
+	if !collector.Add(from, vote.Signature) {
+		return 0, nil, nil
+	}
+	if votes, isCertified := collector.Certify(chain.GetQuorum()); isCertified {
+		certificate = &Certificate{statement, *votes}
+		chain.admitCertificate(certificate)
+	}
+	return collector.Count(), certificate, nil
+}
+
+// FindNotarizeVotes returns the votes for the proposal of the current view, or nil if there are none.
+func (t *Tally) FindNotarizeVotes() *voting.Collector {
+	view := t.chain.GetView()
+	if proposal := t.chain.proposals[view]; proposal != nil {
+		return t.collectors[Statement{protocol.RootNotarize, view, proposal.hash}]
+	}
+	return nil
+}

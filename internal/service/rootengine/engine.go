@@ -1,0 +1,243 @@
+// Package rootengine owns the progress of root consensus: when to propose, when to suspect a leader, and
+// whom to send what. Package simplex decides what is valid and what may be signed, so no rule here
+// affects safety.
+//
+// A member votes to nullify the rest of a run when one of these holds (L3). Times are for rounds of 250 ms.
+//
+//   - The proposal is 500 ms late. A run's proposals are due one round apart, so lateness adds up.
+//   - The notarization has not arrived 500 ms after the proposal.
+//   - The leader has owed a heartbeat for 250 ms. The next two leaders owe one whenever a run starts or
+//     a view times out, so an absent leader costs one round trip and no timeout.
+//   - One of those two leaders shows a certified header that the run's second or third block omits.
+//   - The leader has resigned, is penalized, or has proposed an invalid block.
+//   - Over a third of the members have voted to nullify.
+//
+// No leader is excluded from later runs, so none can have another excluded (L4). The times grow only while
+// nearly all leaders are slow (L5). journal/root-failure-handling.md has the reasons.
+package rootengine
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Application is the replicated state machine, and the validator around it.
+type Application interface {
+	simplex.Application
+	// IsPenalized reports whether the final state holds a proof of member's misbehavior.
+	IsPenalized(member protocol.ValidatorID) bool
+	// ReportLag is an unverified hint that peer has final blocks that this validator lacks.
+	ReportLag(peer protocol.ValidatorID)
+	// FindOverdueHeader returns a header that has waited for minAge and that IsOmitted accepts, or nil.
+	FindOverdueHeader(block protocol.Hash, minAge time.Duration) *protocol.CertifiedHeader
+	// IsOmitted reports whether header is certified and could directly follow the headers of block.
+	IsOmitted(block protocol.Hash, header *protocol.CertifiedHeader) bool
+	// IsIdle reports whether no payment waits for the finality of block. It receives the notarized blocks in order.
+	IsIdle(block *protocol.RootBlock) bool
+	// HasDuplicate reports whether another process may be running with this validator's keys.
+	HasDuplicate() bool
+}
+
+// EpochConfig describes one consensus instance, and this validator's part in it.
+type EpochConfig struct {
+	simplex.EpochConfig
+	// Relays are the members that receive each certificate first, because followers wait for them.
+	Relays []protocol.ValidatorID
+	// HasEnded is true if this validator reached a later epoch before it lost data. It then never votes.
+	HasEnded bool
+	// MayHaveEnded is true if this validator has no record of the epoch. It then signs nothing until a
+	// quorum of other members has shown that the epoch is current.
+	MayHaveEnded bool
+	// IsAmongSlowest lets this member stop voting while it is overloaded. It must hold for well under
+	// a third of the members.
+	IsAmongSlowest bool
+}
+
+// environment is the part of an Engine that its instances share.
+type environment struct {
+	loop        host.Host
+	core        simplex.Config
+	self        protocol.ValidatorID
+	parameters  protocol.Parameters
+	application Application
+	timeout     timeoutEstimator
+	overload    overloadDetector
+}
+
+// getRetryInterval returns the retransmission interval. It does not back off, which bounds the time to
+// resume after a partition.
+func (e *environment) getRetryInterval() time.Duration { return e.parameters.RootTimeout / 2 }
+
+// epochMessage is a message that belongs to one consensus instance.
+type epochMessage interface {
+	host.Message
+	GetEpoch() protocol.Epoch
+}
+
+// Engine runs root consensus on one event loop. Every validator has one, member or not.
+type Engine struct {
+	environment
+	instance *instance
+	early    earlyMessages
+	// laterEpochPeers are the validators with a scheduled lag report.
+	laterEpochPeers map[protocol.ValidatorID]bool
+}
+
+// New opens the vote log in fs and registers the message handlers. The engine is idle until
+// StartEpoch.
+func New(loop host.Host, fs storage.FS, signer *voting.Signer, network protocol.NetworkID,
+	parameters protocol.Parameters, application Application,
+) (*Engine, error) {
+	log, err := simplex.OpenVoteLog(fs, loop.Fail)
+	if err != nil {
+		return nil, err
+	}
+	e := &Engine{environment: environment{
+		loop: loop, self: signer.ID(), parameters: parameters, application: application,
+		core:     simplex.Config{Signer: signer, Network: network, Application: application, Log: log, Logger: loop.Logger(), Fail: loop.Fail},
+		timeout:  timeoutEstimator{minimum: parameters.RootTimeout / 2, current: parameters.RootTimeout / 2},
+		overload: overloadDetector{maxVoteDuration: parameters.RootInterval / 2, stallTimeout: parameters.RootTimeout},
+	}}
+	registerHandler(e, (*instance).handleProposal)
+	registerHandler(e, (*instance).handleVote)
+	registerHandler(e, (*instance).handleStatus)
+	registerHandler(e, (*instance).handleResignation)
+	registerHandler(e, (*instance).handleOmission)
+	registerHandler(e, (*instance).handleBlockResponse)
+	registerHandler(e, (*instance).handlePoll)
+	registerHandler(e, (*instance).handlePollResult)
+	registerHandler(e, func(i *instance, _ protocol.ValidatorID, message *simplex.Certificates) error {
+		return i.importCertificates(message.Certificates)
+	})
+	registerHandler(e, func(i *instance, from protocol.ValidatorID, request *simplex.Request) error {
+		i.fetcher.handleRequest(from, request)
+		return nil
+	})
+	registerHandler(e, func(i *instance, from protocol.ValidatorID, query *simplex.Query) error {
+		i.poller.handleQuery(from, query)
+		return nil
+	})
+	registerHandler(e, func(i *instance, from protocol.ValidatorID, vote *simplex.PollVote) error {
+		i.poller.handleVote(from, vote)
+		return nil
+	})
+	return e, nil
+}
+
+// StartEpoch replaces the running instance with that of a later epoch. On a member of either, the
+// anchor must be durable.
+func (e *Engine) StartEpoch(config EpochConfig) {
+	if e.instance != nil {
+		if config.Epoch <= e.instance.chain.Epoch {
+			panic(fmt.Sprintf("StartEpoch: epoch %d does not follow epoch %d", config.Epoch, e.instance.chain.Epoch))
+		}
+		e.instance.isReplaced = true
+	}
+	e.instance, e.laterEpochPeers = startInstance(&e.environment, &config, e.IsCaughtUp()), map[protocol.ValidatorID]bool{}
+	for _, redeliver := range e.early.takeAll() {
+		e.loop.Post(redeliver)
+	}
+}
+
+// ObserveFinal reports each block that the caller has applied, after verifying proof. Heights may jump;
+// blocks of other epochs are ignored.
+func (e *Engine) ObserveFinal(proof *protocol.RootProof) {
+	if proof.Header.Height > e.overload.finalHeight {
+		e.overload.finalHeight, e.overload.finalTime = proof.Header.Height, e.loop.Elapsed()
+	}
+	if i := e.instance; i != nil && proof.Header.Epoch == i.chain.Epoch && proof.Header.View > i.chain.GetAppliedView() {
+		i.chain.ObserveFinal(proof)
+		i.postAdvance()
+	}
+}
+
+// GetUpcomingLeaders returns at most count distinct leaders, the current one first. A voting member omits
+// leaders that it will skip. Any other validator estimates the run from final views and elapsed time.
+func (e *Engine) GetUpcomingLeaders(count int) []protocol.ValidatorID {
+	i := e.instance
+	if i == nil {
+		return nil
+	}
+	run := i.getRun()
+	if i.isVoting() {
+		return i.heartbeats.selectLeaders(run, count)
+	}
+	if e.overload.isStalled(e.loop.Elapsed()) {
+		run++
+	}
+	return i.listLeaders(run, count)
+}
+
+// FindRecentLeader returns the leader of a view of the current epoch, if its run is the previous one, the
+// current one or one of the next lookaheadRuns.
+func (e *Engine) FindRecentLeader(view protocol.View) (leader protocol.ValidatorID, isFound bool) {
+	if e.instance == nil || view == 0 {
+		return 0, false
+	}
+	run, current := view.GetRun(), (e.instance.chain.GetHighestView() + 1).GetRun()
+	return e.instance.chain.GetLeader(run), run+1 >= current && run <= current+lookaheadRuns
+}
+
+// IsCaughtUp reports whether this validator has applied a block that was not final when it started
+// (S6). Once true, it stays true.
+func (e *Engine) IsCaughtUp() bool { return e.instance != nil && e.instance.recovery.isCaughtUp() }
+
+// DescribeWait names what this validator needs before it can apply another block. Call it after StartEpoch.
+func (e *Engine) DescribeWait() string { return e.instance.recovery.describeWait() }
+
+// registerHandler routes the messages of type T to the instance of their epoch.
+func registerHandler[T any, P interface {
+	*T
+	epochMessage
+}](e *Engine, handle func(*instance, protocol.ValidatorID, P) error) {
+	e.loop.Register(P(new(T)).Kind(), func(from protocol.ValidatorID, payload []byte) error {
+		message := P(new(T))
+		if err := codec.Decode(payload, message); err != nil {
+			return err
+		}
+		return e.routeMessage(from, message, len(payload), func(i *instance) error { return handle(i, from, message) })
+	})
+}
+
+func (e *Engine) routeMessage(from protocol.ValidatorID, message epochMessage, size int, handle func(*instance) error) error {
+	current, epoch, kind := e.instance, message.GetEpoch(), message.Kind()
+	switch {
+	case current == nil:
+	case epoch < current.chain.Epoch:
+		// An empty message of this epoch makes the sender's application synchronize.
+		if kind == simplex.KindStatus || kind == simplex.KindRequest || kind == simplex.KindQuery || kind == simplex.KindPoll {
+			e.loop.Send(&simplex.Certificates{Epoch: current.chain.Epoch}, from)
+		}
+	case epoch > current.chain.Epoch:
+		e.scheduleLagReport(from)
+		if epoch == current.chain.Epoch+1 {
+			e.early.add(from, size, func() {
+				if err := e.routeMessage(from, message, size, handle); err != nil {
+					e.loop.Logger().Debug("buffered root message is invalid", "peer", from, "error", err)
+				}
+			})
+		}
+	case current.acceptsMessage(from, kind):
+		return handle(current)
+	}
+	return nil
+}
+
+// scheduleLagReport reports a peer that is in a later epoch, unless this one ends shortly.
+func (e *Engine) scheduleLagReport(peer protocol.ValidatorID) {
+	if e.laterEpochPeers[peer] {
+		return
+	}
+	e.laterEpochPeers[peer] = true
+	e.instance.startTimer(e.parameters.RootInterval/2, func() {
+		delete(e.laterEpochPeers, peer)
+		e.application.ReportLag(peer)
+	})
+}

@@ -1,0 +1,132 @@
+package rootengine
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestL8AnySubsetRestartsWithHalfOutboundOnly(t *testing.T) {
+	runSeeds(t, 12, func(t *testing.T, seed uint64) {
+		c := startCluster(t, clusterOptions{
+			seed: seed, memberCount: 10 + 2*int(seed), spareCount: 2, epochBlocks: protocol.RootHeight(seed % 2 * 30), isHalfOutboundOnly: true,
+		})
+		for _, count := range []int{1, 3, c.memberCount / 2, len(c.validators)} {
+			for _, index := range c.Random().Perm(len(c.validators))[:count] {
+				c.validators[index].start()
+			}
+			c.requireProgress(20, 10*time.Second)
+			for _, v := range c.validators {
+				require.True(t, v.engine.IsCaughtUp(), "validator %d after %d restarts", v.id, count)
+			}
+		}
+	})
+}
+
+func TestL3LeadersThatDieTogetherCostOneTimeout(t *testing.T) {
+	runSeeds(t, 10, func(t *testing.T, seed uint64) {
+		c := startCluster(t, clusterOptions{seed: seed, memberCount: 16})
+		c.runRandomTime(2 * time.Second)
+		for _, leader := range []*testValidator{c.getLeader(0), c.getLeader(1), c.getLeader(2)} {
+			leader.node.Crash()
+		}
+		height := c.getHeight()
+		c.requireProgress(12, 5*time.Second)
+		require.Less(t, c.getLongestGap(height), testTimeout+testInterval/2)
+	})
+}
+
+func TestL3LeaderThatOmitsHeadersIsReplaced(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 10})
+	leader := c.getLeader(1)
+	leader.omitsHeaders = true
+	require.True(t, c.RunUntil(func() bool { return leader.getSignedView(protocol.RootPropose) > 0 }, 2*time.Second))
+	c.pendingHeader = &protocol.CertifiedHeader{Certificate: protocol.Certificate{Signers: protocol.NewBitmap(1)}}
+	c.pendingTime = c.Elapsed() - testInterval // It just missed the previous leader's last block.
+	require.True(t, c.RunUntil(func() bool { return c.pendingHeader == nil }, 600*time.Millisecond))
+}
+
+func TestL3FalseOmissionOnlyShortensARun(t *testing.T) {
+	for name, test := range map[string]struct {
+		runOffset          uint64
+		signers            protocol.Bitmap
+		expectedBlockCount int
+	}{
+		"successor":          {2, protocol.NewBitmap(1), minRunViews},
+		"uncertified header": {2, nil, protocol.RootRunLength},
+		"other member":       {7, protocol.NewBitmap(1), protocol.RootRunLength},
+	} {
+		c := startCluster(t, clusterOptions{memberCount: 10})
+		leader, sender, height := c.getLeader(1), c.getLeader(test.runOffset), c.getHeight()
+		host.Repeat(sender, testInterval/5, func() {
+			header := protocol.CertifiedHeader{Certificate: protocol.Certificate{Signers: test.signers}}
+			sender.Send(&simplex.Omission{View: sender.engine.instance.chain.GetView(), Header: header}, c.getCommittee(0).Members...)
+		})
+		c.requireProgress(10, 3*time.Second)
+		require.Equal(t, test.expectedBlockCount, c.countBlocksBy(leader, height), name)
+		require.Less(t, c.getLongestGap(height), testInterval*3/2, name)
+	}
+}
+
+func TestL5SlowMinorityThatIsolatesItsSuccessorsGainsNothing(t *testing.T) {
+	runSeeds(t, 3, func(t *testing.T, seed uint64) {
+		c := startCluster(t, clusterOptions{seed: seed, memberCount: 25})
+		for _, index := range c.Random().Perm(c.memberCount)[:8] {
+			v := c.validators[index]
+			v.isFaulty = true
+			v.interceptSend = func(message host.Message, peers []protocol.ValidatorID) {
+				i, delay := v.engine.instance, time.Duration(0)
+				if message.Kind() == simplex.KindProposal {
+					delay = i.timeout.current * 47 / 100
+				}
+				if i.getLeader() == v.id {
+					peers = slices.DeleteFunc(slices.Clone(peers), i.isSuccessor)
+				}
+				v.After(delay, func() { v.Host.Send(message, peers...) })
+			}
+		}
+		honest := slices.DeleteFunc(slices.Clone(c.validators), func(v *testValidator) bool { return v.isFaulty })
+		for range 200 {
+			c.requireProgress(1, 3*time.Second)
+			for _, v := range honest {
+				require.Equal(t, testTimeout/2, v.engine.timeout.current)
+			}
+		}
+		for _, proof := range c.chain[1:] {
+			for view := proof.Header.ParentView + 1; view < proof.Header.View; view++ {
+				require.True(t, c.validators[honest[0].engine.instance.chain.GetLeader(view.GetRun())].isFaulty, "view %d is nullified", view)
+			}
+		}
+	})
+}
+
+func TestL5SlowProposalsOfAllLeadersRaiseTheTimeout(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 10})
+	for _, id := range []int{1, 4, 7} {
+		c.validators[id].node.Crash() // Skipping them takes no time.
+	}
+	c.getLink = func(packet hosttest.Packet) hosttest.Link {
+		if packet.Kind == simplex.KindProposal {
+			return hosttest.Link{Delay: 3 * testTimeout / 2}
+		}
+		return hosttest.DefaultLink()
+	}
+	c.requireProgress(20, time.Minute)
+}
+
+func TestIdleBlocksCostOneFsync(t *testing.T) {
+	const blockCount = 16
+	c := startCluster(t, clusterOptions{memberCount: 10})
+	c.isIdle = true
+	c.requireProgress(2, time.Second)
+	syncCount := c.validators[0].fs.GetUsage().SyncCount
+	c.requireProgress(blockCount, (blockCount+1)*testInterval)
+	require.Equal(t, blockCount, c.validators[0].fs.GetUsage().SyncCount-syncCount)
+}

@@ -1,0 +1,119 @@
+package rootengine
+
+import (
+	"slices"
+
+	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/protocol"
+)
+
+// acceptsMessage filters a message by membership, and counts it as a heartbeat of its sender.
+func (i *instance) acceptsMessage(from protocol.ValidatorID, kind host.Kind) bool {
+	if !i.chain.Committee.HasMember(from) {
+		return kind == simplex.KindQuery && i.isVoting()
+	}
+	if !i.isVoting() {
+		return kind == simplex.KindPoll && i.chain.IsMember ||
+			(kind == simplex.KindPollResult || kind == simplex.KindCertificates) && !i.recovery.hasHorizon()
+	}
+	i.heartbeats.messageTimes[from] = i.loop.Elapsed()
+	return true
+}
+
+func (i *instance) importCertificates(certificates []*simplex.Certificate) error {
+	hasNew, err := i.chain.ImportCertificates(certificates)
+	if hasNew {
+		i.postAdvance()
+	}
+	return err
+}
+
+func (i *instance) handleProposal(from protocol.ValidatorID, proposal *simplex.Proposal) error {
+	if err := i.importCertificates(proposal.Certificates); err != nil {
+		return err
+	}
+	view := proposal.Block.Header.View
+	if vote := i.votes.notarizeVote; vote != nil && vote.Statement.View == view && from == i.chain.GetLeader(view.GetRun()) {
+		i.loop.Send(vote, from) // The leader repeats its proposal because it lacks the vote.
+	}
+	i.postAdvance()
+	return i.chain.ImportProposal(from, proposal)
+}
+
+// handleVote collects a vote, and broadcasts the certificate that it completes.
+func (i *instance) handleVote(from protocol.ValidatorID, vote *simplex.Vote) error {
+	voteCount, certificate, err := i.tally.AddVote(from, vote)
+	switch {
+	case certificate != nil:
+		i.loop.Send(&simplex.Certificates{Epoch: i.chain.Epoch, Certificates: []*simplex.Certificate{certificate}}, i.peers...)
+	case voteCount != i.getBlockingCount():
+		return err
+	case vote.Statement.Kind == protocol.RootNullify:
+		// The remaining members are too few to finalize any later view of this run.
+		i.updateView()
+		i.pacemaker.resignRun()
+		i.pacemaker.expireView()
+	}
+	i.advance()
+	return nil
+}
+
+func (i *instance) handleStatus(from protocol.ValidatorID, status *simplex.Status) error {
+	if err := i.importCertificates(status.Certificates); err != nil {
+		return err
+	}
+	if simplex.SummarizeCertificates(status.Certificates) != i.chain.Progress {
+		i.sendHighestCertificates(from)
+	}
+	for _, vote := range status.Votes {
+		if err := i.handleVote(from, vote); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (i *instance) handleResignation(from protocol.ValidatorID, resignation *simplex.Resignation) error {
+	i.postAdvance()
+	return i.pacemaker.recordResignation(from, resignation.View)
+}
+
+func (i *instance) handleOmission(from protocol.ValidatorID, report *simplex.Omission) error {
+	i.omissions.addReport(from, report)
+	i.postAdvance()
+	return nil
+}
+
+// handleBlockResponse asks the same peer for the block's parent, if that is missing too.
+func (i *instance) handleBlockResponse(from protocol.ValidatorID, response *simplex.BlockResponse) error {
+	if err := i.importCertificates(response.Certificates); err != nil {
+		return err
+	}
+	if err := i.chain.ImportBlock(response.Block); err != nil {
+		return err
+	}
+	i.advance()
+	if parent := (simplex.Request{Epoch: i.chain.Epoch, Hash: response.Block.Header.Parent}); slices.Contains(i.chain.ListMissing(), parent) {
+		i.loop.Send(&parent, from)
+	}
+	return nil
+}
+
+// handlePoll answers two polls of a collector per tick. While views advance, it answers only recent and upcoming leaders.
+func (i *instance) handlePoll(from protocol.ValidatorID, request *simplex.Poll) error {
+	if err := i.importCertificates(request.Certificates); err != nil || !i.fetcher.consumeQuota(from, maxResponsesPerTick/2) {
+		return err
+	}
+	if request.Subject.View < i.chain.GetHighestView() {
+		i.sendHighestCertificates(from)
+	} else if i.pacemaker.isBlocked() || slices.Contains(i.listLeaders(max(i.getRun()-1, 1), successorCount+2), from) {
+		i.recovery.answerPoll(from, request.Subject)
+	}
+	return nil
+}
+
+func (i *instance) handlePollResult(_ protocol.ValidatorID, result *simplex.PollResult) error {
+	i.postAdvance()
+	return i.recovery.importResult(result)
+}

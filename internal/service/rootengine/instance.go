@@ -1,0 +1,164 @@
+package rootengine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	leaderConnectionGroup = "root leaders"
+	// forwarderCount is the mean number of members that send each notarized block to the next leader. A leader
+	// could otherwise make its successor time out by sending it nothing.
+	forwarderCount = 6
+)
+
+// instance drives the consensus of one epoch. Handlers record what they learn and call advance, which
+// takes every step that has become possible.
+type instance struct {
+	*epochState
+	heartbeats *heartbeatMonitor
+	pacemaker  *pacemaker
+	proposer   *proposer
+	votes      *voteSender
+	omissions  *omissionDetector
+	fetcher    *fetcher
+	recovery   *recovery
+	poller     *poller
+
+	isAdvancePending bool
+}
+
+func startInstance(shared *environment, config *EpochConfig, isCaughtUp bool) *instance {
+	state := &epochState{environment: shared, config: config}
+	state.chain, state.voter = simplex.NewInstance(&shared.core, &config.EpochConfig)
+	state.tally = simplex.NewTally(state.chain)
+	members := appendDistinct(slices.Clone(config.Relays), config.Committee.Members...)
+	state.peers = slices.DeleteFunc(members, func(id protocol.ValidatorID) bool { return id == shared.self })
+
+	i := &instance{epochState: state, heartbeats: newHeartbeatMonitor(state), votes: &voteSender{epochState: state}}
+	timer := deadlineTimer{state: state, onExpiry: i.advance}
+	i.pacemaker = &pacemaker{epochState: state, heartbeats: i.heartbeats, timer: timer, resignedRuns: map[uint64]bool{}}
+	i.proposer = &proposer{epochState: state, pacemaker: i.pacemaker, timer: timer}
+	i.omissions = &omissionDetector{epochState: state, reportRuns: map[protocol.ValidatorID]uint64{}}
+	i.fetcher = &fetcher{epochState: state, heartbeats: i.heartbeats, responseCounts: map[protocol.ValidatorID]int{}}
+	i.recovery = &recovery{epochState: state, pacemaker: i.pacemaker}
+	i.poller = &poller{epochState: state, pacemaker: i.pacemaker, nonces: map[protocol.ValidatorID]protocol.Hash{}, startTime: -i.parameters.RootTimeout}
+
+	// An immediate first proposal would miss the headers that the shards are building on the anchor.
+	i.pacemaker.scheduleRoundAfter(config.Anchor.Timestamp)
+	if !isCaughtUp {
+		i.recovery.resetRestart()
+	}
+	if !i.chain.IsMember {
+		i.loop.KeepConnected(leaderConnectionGroup, nil)
+	}
+	i.startTimer(0, i.runTick)
+	return i
+}
+
+// isVoting reports whether this validator takes part in consensus. Otherwise it only follows the final chain.
+func (i *instance) isVoting() bool {
+	return i.chain.IsMember && (!i.config.IsAmongSlowest || !i.overload.isPassive(i.loop.Elapsed()))
+}
+
+// runTick does the periodic work: retransmissions, and the retry of a proposal whose timestamp was too far ahead.
+func (i *instance) runTick() {
+	if i.chain.IsMember || !i.recovery.isCaughtUp() {
+		i.startTimer(i.parameters.RootInterval, i.runTick)
+	}
+	i.recovery.sendQuery()
+	clear(i.fetcher.responseCounts)
+	i.advance()
+	if i.isVoting() && !i.isStopped() {
+		i.poller.updatePoll()
+		i.votes.retransmitStatus(i.pacemaker.isTimedOut)
+	}
+}
+
+// postAdvance advances after the messages that are already queued. A member that is behind then does not
+// check and vote for what a quorum has certified meanwhile.
+func (i *instance) postAdvance() {
+	if i.chain.IsMember && !i.isAdvancePending {
+		i.isAdvancePending = true
+		i.loop.Post(func() {
+			i.isAdvancePending = false
+			i.advance()
+		})
+	}
+}
+
+func (i *instance) advance() {
+	if i.isStopped() || !i.isVoting() {
+		return
+	}
+	i.chain.ReleaseNotarizations()
+	// The finalize vote precedes the next view, where a nullify vote could forbid it.
+	i.voteToFinalize()
+	i.updateView()
+	i.chain.DeliverFinalBlocks()
+	if i.isStopped() {
+		return
+	}
+	i.proposer.proposeBlock()
+	i.voteToNotarize()
+	if i.omissions.checkReports() {
+		i.pacemaker.expireView()
+	}
+	if i.pacemaker.checkTimeout() {
+		i.votes.voteToNullify()
+	}
+	i.fetcher.scheduleRequests()
+}
+
+// voteToFinalize saves an idle block's fsync: its vote is sent with the member's next one.
+func (i *instance) voteToFinalize() {
+	if i.voter.PermitsVote(protocol.RootFinalize, i.chain.NotarizedView) {
+		block := i.chain.FindBlock(i.chain.GetNotarizedHash())
+		i.voter.LogFinalize(block == nil || block.Header.Kind != protocol.RootOrdinary || !i.application.IsIdle(block))
+		i.votes.sendFinalizeVotes()
+	}
+}
+
+func (i *instance) updateView() {
+	previousView := i.pacemaker.view
+	if i.chain.GetView() == previousView {
+		return
+	}
+	i.pacemaker.enterView()
+	i.votes.notarizeVote, i.votes.nullifyVote = nil, nil
+	block := i.chain.FindBlock(i.chain.GetNotarizedHash())
+	if block != nil && block.Header.View >= previousView && i.loop.Random().IntN(i.chain.Committee.Size()) < forwarderCount {
+		if next := i.heartbeats.selectLeaders(block.Header.View.GetRun()+1, 1); !slices.Contains(next, i.self) {
+			i.loop.Send(&simplex.BlockResponse{Block: block, Certificates: i.chain.GetHighest()}, next...)
+		}
+	}
+}
+
+// voteToNotarize checks the proposal's body after the vote, and after the messages that are already queued.
+func (i *instance) voteToNotarize() {
+	if i.application.IsPenalized(i.getLeader()) {
+		return
+	}
+	startTime := i.loop.Elapsed()
+	if vote := i.voter.Notarize(i.loop.Now()); vote != nil {
+		i.votes.notarizeVote = vote
+		i.votes.sendFinalizeVotes()
+		i.loop.Send(vote, i.getLeader())
+		i.omissions.reportOmission(vote.Statement)
+		i.loop.Post(func() { i.checkVotedBody(startTime) })
+	}
+}
+
+func (i *instance) checkVotedBody(voteTime time.Duration) {
+	if i.isStopped() {
+		return
+	}
+	i.voter.CheckVotedBody()
+	i.overload.recordVote(i.loop.Elapsed()-voteTime, i.loop.Elapsed())
+	if i.chain.IsProposalInvalid() {
+		i.advance()
+	}
+}

@@ -1,0 +1,55 @@
+package rootengine
+
+import (
+	"slices"
+
+	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/protocol"
+)
+
+// minRunViews is the number of views that a leader keeps whatever its successors report.
+const minRunViews = 2
+
+// omissionDetector ends the run of a leader that omits headers (L3). Only upcoming leaders receive headers, so
+// a successor shows the members one that it has held for a timeout. They check that it is certified and still
+// omitted, but cannot check its age. A false report therefore shortens a run to minRunViews, and has no other effect.
+type omissionDetector struct {
+	*epochState
+	// reportRuns holds the run of each member's latest report.
+	reportRuns map[protocol.ValidatorID]uint64
+	reports    []*simplex.Omission
+}
+
+// reportOmission examines the verified block that statement names.
+func (d *omissionDetector) reportOmission(statement simplex.Statement) {
+	viewCount := statement.View % protocol.RootRunLength // 0 for the last view, which ends the run anyway.
+	if viewCount < minRunViews || d.reportRuns[d.self] == d.getRun() || d.getLeader() == d.self || !d.isSuccessor(d.self) {
+		return
+	}
+	if header := d.application.FindOverdueHeader(statement.Hash, d.timeout.current); header != nil {
+		report := &simplex.Omission{Epoch: d.chain.Epoch, View: statement.View, Header: *header}
+		d.addReport(d.self, report)
+		d.loop.Send(report, d.peers...)
+	}
+}
+
+// addReport accepts one report from each successor in each run.
+func (d *omissionDetector) addReport(from protocol.ValidatorID, report *simplex.Omission) {
+	if run := d.getRun(); report.View.GetRun() == run && d.reportRuns[from] != run && d.isSuccessor(from) {
+		d.reportRuns[from], d.reports = run, append(d.reports, report)
+	}
+}
+
+// checkReports reports whether the highest notarized block of the current run omits a reported header.
+func (d *omissionDetector) checkReports() (isOmitted bool) {
+	view := d.chain.NotarizedView
+	d.reports = slices.DeleteFunc(d.reports, func(report *simplex.Omission) bool {
+		if report.View.GetRun() != d.getRun() {
+			return true
+		}
+		isDue := view >= report.View && view%protocol.RootRunLength >= minRunViews
+		isOmitted = isOmitted || isDue && d.application.IsOmitted(d.chain.GetNotarizedHash(), &report.Header)
+		return isDue
+	})
+	return isOmitted
+}

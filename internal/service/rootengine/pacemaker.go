@@ -1,0 +1,127 @@
+package rootengine
+
+import (
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/protocol"
+)
+
+// pacemaker decides by the local clock when a view has timed out (L3).
+type pacemaker struct {
+	*epochState
+	heartbeats *heartbeatMonitor
+	timer      deadlineTimer
+	// nextRoundTime is the start of the round after the latest proposal.
+	nextRoundTime time.Duration
+	// resignedRuns holds the current and upcoming runs whose leaders have resigned.
+	resignedRuns map[uint64]bool
+	viewTiming
+}
+
+// viewTiming is the state of a pacemaker in one view.
+type viewTiming struct {
+	view                  protocol.View
+	dueTime, proposalTime time.Duration
+	hasProposal           bool
+	isTimedOut            bool
+	// isSkipped means that the view timed out without a wait for its proposal or notarization.
+	isSkipped          bool
+	hasSentResignation bool
+}
+
+// scheduleRoundAfter sets nextRoundTime to the first multiple of RootInterval after timestamp, so that
+// delays and leader changes do not accumulate. A wrong clock moves it by at most one interval.
+func (p *pacemaker) scheduleRoundAfter(timestamp protocol.Timestamp) {
+	delay := p.parameters.GetNextRoundStart(timestamp).Sub(p.loop.Now())
+	p.nextRoundTime = p.loop.Elapsed() + min(max(delay, 0), p.parameters.RootInterval)
+}
+
+// enterView starts the chain's current view, which must be above p.view.
+func (p *pacemaker) enterView() {
+	previous, now, run := p.viewTiming, p.loop.Elapsed(), p.getRun()
+	if previous.view%protocol.RootRunLength == 1 {
+		p.timeout.recordRun(max(now-previous.dueTime, 0), previous.isSkipped)
+	}
+	p.viewTiming = viewTiming{view: p.chain.GetView(), dueTime: max(now, p.nextRoundTime)}
+	if run == previous.view.GetRun() {
+		// Half of the least timeout is a round. The due times do not depend on when the leader ends its views.
+		p.dueTime = previous.dueTime + time.Duration(p.view-previous.view)*p.timeout.current/2
+	} else {
+		maps.DeleteFunc(p.resignedRuns, func(old uint64, _ bool) bool { return old < run })
+		p.loop.KeepConnected(leaderConnectionGroup, p.listCollectors(false))
+		p.heartbeats.exchangeHeartbeats()
+	}
+	// A run that continues after a resignation shows that some members missed it.
+	if p.resignedRuns[run] || p.voter.IsAbstaining(p.view) {
+		p.resignRun()
+	}
+}
+
+// resignRun makes the members nullify the current run at once, if this member leads it.
+func (p *pacemaker) resignRun() {
+	if p.getLeader() == p.self && !p.hasSentResignation {
+		p.resignedRuns[p.getRun()], p.hasSentResignation = true, true
+		p.loop.Send(&simplex.Resignation{Epoch: p.chain.Epoch, View: p.chain.GetView()}, p.peers...)
+	}
+}
+
+func (p *pacemaker) recordResignation(from protocol.ValidatorID, view protocol.View) error {
+	run := view.GetRun()
+	if leader := p.chain.GetLeader(run); from != leader {
+		return fmt.Errorf("validator %d resigned view %d, whose leader is %d", from, view, leader)
+	}
+	if run >= p.getRun() && run <= p.getRun()+lookaheadRuns {
+		p.resignedRuns[run] = true
+	}
+	return nil
+}
+
+// checkTimeout reports whether the view has timed out, and sets its timer otherwise.
+func (p *pacemaker) checkTimeout() bool {
+	if block := p.chain.GetProposal(); block != nil && !p.hasProposal {
+		p.hasProposal, p.proposalTime = true, p.loop.Elapsed()
+		p.scheduleRoundAfter(block.Header.Timestamp)
+	}
+	heartbeatDeadline, isHeartbeatOwed := p.heartbeats.findDeadline(p.getRun())
+	switch {
+	case p.isTimedOut:
+	case p.isRunFutile():
+		p.isTimedOut, p.isSkipped = true, true
+	case p.hasProposal:
+		if p.chain.IsProposalInvalid() || p.timer.hasPassed(p.proposalTime+p.timeout.current) {
+			p.expireView()
+		}
+	case isHeartbeatOwed && p.view%protocol.RootRunLength == 1:
+		p.isTimedOut = p.timer.hasPassed(heartbeatDeadline)
+		p.isSkipped = p.isTimedOut
+	case p.timer.hasPassed(p.dueTime + p.timeout.current):
+		p.expireView()
+	}
+	return p.isTimedOut
+}
+
+// isRunFutile reports whether this member will send no finalize vote in the current run, however long it waits.
+func (p *pacemaker) isRunFutile() bool {
+	canOnlyNullify := p.voter.PermitsVote(protocol.RootNullify, p.view) && !p.voter.PermitsVote(protocol.RootFinalize, p.view)
+	return canOnlyNullify || p.resignedRuns[p.getRun()] || p.application.IsPenalized(p.getLeader())
+}
+
+// expireView times out the view. Whatever stopped the leader may have stopped its successors too.
+func (p *pacemaker) expireView() {
+	if !p.isTimedOut {
+		p.isTimedOut = true
+		p.heartbeats.exchangeHeartbeats()
+	}
+}
+
+// getStallDuration returns the time after which a view that has not ended shows that no quorum can vote.
+func (p *pacemaker) getStallDuration() time.Duration { return p.parameters.RootTimeout * 3 / 2 }
+
+// isBlocked reports whether this member abstains or sees no progress (S6).
+func (p *pacemaker) isBlocked() bool {
+	view := p.chain.GetView()
+	return p.voter.IsAbstaining(view) || view == p.view && p.isTimedOut && p.loop.Elapsed()-p.dueTime >= p.getStallDuration()
+}

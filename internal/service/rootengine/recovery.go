@@ -1,0 +1,99 @@
+package rootengine
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/protocol"
+)
+
+// recovery requests polls for this validator after its start, and answers the polls of collectors (S6).
+type recovery struct {
+	*epochState
+	pacemaker *pacemaker
+	// restart is nil if this validator had caught up before the epoch began.
+	restart                  *simplex.Restart
+	startTime, nextQueryTime time.Duration
+	// queryView is the current view at the latest attempt.
+	queryView protocol.View
+}
+
+// resetRestart makes the voter abstain until a poll covers a new nonce.
+func (r *recovery) resetRestart() {
+	var nonce protocol.Hash
+	for index := range nonce {
+		nonce[index] = byte(r.loop.Random().Uint32())
+	}
+	r.restart, r.startTime = simplex.NewRestart(r.voter, nonce), r.loop.Elapsed()
+}
+
+func (r *recovery) isCaughtUp() bool { return r.restart == nil || r.restart.IsCaughtUp() }
+
+func (r *recovery) hasHorizon() bool { return r.restart == nil || r.restart.HasHorizon() }
+
+// checkSuspended reports whether this validator must sign nothing. A nonce bounds the votes of another
+// process only if it is drawn after that process has stopped.
+func (r *recovery) checkSuspended() bool {
+	if !r.isCaughtUp() && r.application.HasDuplicate() {
+		r.resetRestart()
+		return true
+	}
+	return r.config.HasEnded
+}
+
+// sendQuery asks the successors for a poll while views advance, and all collectors otherwise.
+func (r *recovery) sendQuery() {
+	if r.restart == nil || r.checkSuspended() || r.restart.IsFinished() || r.loop.Elapsed() < r.nextQueryTime {
+		return
+	}
+	if r.queryView == r.chain.GetView() {
+		r.loop.Send(r.restart.GetQuery(), r.listCollectors(true)...)
+	} else if !r.hasHorizon() {
+		r.loop.Send(r.restart.GetQuery(), r.listLeaders(r.getRun()+1, successorCount)...)
+	}
+	r.queryView, r.nextQueryTime = r.chain.GetView(), r.loop.Elapsed()+r.getRetryInterval()
+}
+
+func (r *recovery) importResult(result *simplex.PollResult) error {
+	if r.restart == nil || r.checkSuspended() {
+		return nil
+	}
+	return r.restart.ImportResult(result)
+}
+
+// answerPoll signs subject. A member without a horizon may have an old log, so it first signs only as blocked:
+// on a running chain, its horizon then comes from a quorum without it.
+func (r *recovery) answerPoll(collector protocol.ValidatorID, subject simplex.PollSubject) {
+	if r.checkSuspended() || r.config.MayHaveEnded && !r.hasHorizon() {
+		return
+	}
+	sendVote := func(isBlocked bool) {
+		if vote := r.voter.SignPoll(subject, isBlocked); vote != nil {
+			r.loop.Send(vote, collector)
+		}
+	}
+	if r.pacemaker.isBlocked() {
+		sendVote(true)
+	}
+	if r.hasHorizon() || r.loop.Elapsed()-r.startTime >= r.pacemaker.getStallDuration() {
+		sendVote(false)
+	}
+}
+
+func (r *recovery) describeWait() string {
+	quorum := fmt.Sprintf("%d of the %d root members of epoch %d", r.chain.GetQuorum(), r.chain.Committee.Size(), r.chain.Epoch)
+	collectors := r.listCollectors(false)
+	switch {
+	case !r.isCaughtUp() && r.application.HasDuplicate():
+		return "another process with this validator's keys to stop"
+	case r.config.HasEnded:
+		return fmt.Sprintf("a peer with an epoch after %d, because data_directory is empty or old", r.chain.Epoch)
+	case r.config.MayHaveEnded && !r.hasHorizon():
+		return `a peer of a running network, because data_directory is empty; if the network has never run, each founder must run "salvora validator first-start"`
+	case !r.hasHorizon():
+		return fmt.Sprintf("%s to confirm this start through one of validators %v", quorum, collectors)
+	default:
+		return fmt.Sprintf("%s to vote in view %d through one of validators %v", quorum, r.chain.GetView(), collectors)
+	}
+}

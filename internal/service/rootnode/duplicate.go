@@ -1,0 +1,130 @@
+package rootnode
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/internal/platform/bounded"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/protocol"
+)
+
+// ErrDuplicateProcess stops a validator whose keys an older process is using.
+var ErrDuplicateProcess = errors.New("another process is running with the keys in key_file")
+
+// Kinds of the messages that carry leases.
+const (
+	KindLeaseRenewal = host.KindBaseShard - 2 - iota
+	KindLeaseReport
+)
+
+const (
+	leaseInterval = time.Second
+	leaseDuration = 2 * leaseInterval
+	// maxLeaseWait bounds the effect of replayed leases that were signed while the clock was ahead.
+	maxLeaseWait = time.Minute
+	// storedLeaseCount is the number of processes that a witness remembers for one validator.
+	storedLeaseCount = 2
+)
+
+type leaseRenewal struct{ protocol.Lease }
+
+// Kind implements host.Message.
+func (*leaseRenewal) Kind() host.Kind { return KindLeaseRenewal }
+
+// leaseReport returns the leases of several processes to their validator.
+type leaseReport struct{ Leases []protocol.Lease }
+
+// Kind implements host.Message.
+func (*leaseReport) Kind() host.Kind { return KindLeaseReport }
+
+// Code implements codec.Value.
+func (r *leaseReport) Code(c *codec.Codec) { codec.List(c, &r.Leases, storedLeaseCount) }
+
+// duplicateDetector finds another process with this validator's keys, on any machine.
+//
+// Each process renews a signed lease at its witnesses, the root relays of its group. A witness that sees two
+// processes of one validator reports both leases. A new process signs nothing while another lease is current,
+// which needs clocks within leaseInterval of each other. It exits once an older process has signed its ID, which
+// proves that both run, whatever the clocks say. No peer can forge a lease, so the wait ends
+// leaseDuration after the last renewal. A restart under the same lock needs no wait.
+type duplicateDetector struct {
+	loop   host.Host
+	signer *voting.Signer
+	store  *store
+
+	own protocol.Lease
+	// otherTime is the timestamp of the newest lease of another process, which first arrived at detectionTime.
+	otherTime     protocol.Timestamp
+	detectionTime time.Duration
+	// witnessed holds the recent leases of each validator at most.
+	witnessed map[protocol.ValidatorID][]witnessedLease
+}
+
+type witnessedLease struct {
+	protocol.Lease
+	expiryTime time.Duration
+}
+
+func newDuplicateDetector(config *Config, store *store) *duplicateDetector {
+	loop := config.Loop
+	d := &duplicateDetector{
+		loop: loop, signer: config.Signer, store: store, witnessed: map[protocol.ValidatorID][]witnessedLease{},
+		own: protocol.Lease{ProcessID: loop.Random().Uint64(), LockID: config.LockID, StartTime: loop.Now()},
+	}
+	host.Handle(loop, d.handleRenewal)
+	host.Handle(loop, d.handleReport)
+	return d
+}
+
+func (d *duplicateDetector) renewLease() {
+	d.own.Timestamp = d.loop.Now()
+	d.signer.SignLease(&d.own)
+	d.loop.Send(&leaseRenewal{d.own}, d.store.head.state.Assignment.GetRootRelays(d.signer.ID())...)
+}
+
+func (d *duplicateDetector) handleRenewal(from protocol.ValidatorID, renewal *leaseRenewal) error {
+	now := d.loop.Elapsed()
+	others := slices.DeleteFunc(d.witnessed[from], func(old witnessedLease) bool { return old.LockID == renewal.LockID || now > old.expiryTime })
+	// Either process may hold the connection that carries the report.
+	if len(others) > 0 {
+		d.loop.Send(&leaseReport{[]protocol.Lease{others[len(others)-1].Lease, renewal.Lease}}, from)
+	}
+	d.witnessed[from] = bounded.Append(others, witnessedLease{renewal.Lease, now + leaseDuration}, storedLeaseCount)
+	return nil
+}
+
+func (d *duplicateDetector) handleReport(_ protocol.ValidatorID, report *leaseReport) error {
+	for _, other := range report.Leases {
+		if other.LockID == d.own.LockID {
+			continue
+		}
+		if !crypto.VerifySignature(d.signer.GetIdentity(), d.store.head.state.Network.LeaseMessage(&other), other.Signature) {
+			return fmt.Errorf("lease of process %x: %w", other.ProcessID, protocol.ErrInvalidSignature)
+		}
+		isOlder := cmp.Or(cmp.Compare(other.StartTime, d.own.StartTime), cmp.Compare(other.ProcessID, d.own.ProcessID)) < 0
+		if isOlder && other.ObservedID == d.own.ProcessID {
+			d.loop.Fail(fmt.Errorf("%w since %s; stop it first, because conflicting votes would forfeit the bond",
+				ErrDuplicateProcess, other.StartTime.Time().Format(time.RFC3339)))
+			return nil
+		}
+		if d.otherTime == 0 {
+			d.detectionTime = d.loop.Elapsed()
+		}
+		if other.Timestamp > d.otherTime {
+			d.own.ObservedID, d.otherTime = other.ProcessID, other.Timestamp
+		}
+	}
+	return nil
+}
+
+// HasDuplicate implements rootengine.Application.
+func (d *duplicateDetector) HasDuplicate() bool {
+	return d.loop.Now().Sub(d.otherTime).Abs() < leaseDuration && d.loop.Elapsed()-d.detectionTime < maxLeaseWait
+}

@@ -1,0 +1,35 @@
+package rootnode
+
+import (
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/service/rootengine"
+	"github.com/salvora/salvora/protocol"
+)
+
+// slowestPercent is the share of the root that may stop voting while overloaded. With a fifth of the
+// members silent, the rest are still a quorum.
+const slowestPercent = 12
+
+func buildEpochConfig(opening *rootchain.State, self protocol.ValidatorID, marker *epochMarker) rootengine.EpochConfig {
+	return rootengine.EpochConfig{
+		EpochConfig: simplex.EpochConfig{
+			Epoch: opening.Epoch, Committee: opening.Assignment.Root, Leaders: opening.Assignment.RootLeaders,
+			GetIdentity: func(id protocol.ValidatorID) protocol.Address { return opening.Validators[id].Identity },
+			Anchor:      simplex.Anchor{Hash: opening.BlockHash, Height: opening.Height, Timestamp: opening.Timestamp},
+		},
+		HasEnded:       opening.Epoch < marker.epoch,
+		MayHaveEnded:   opening.Epoch == 0 && !marker.isFirstStartPermitted,
+		IsAmongSlowest: opening.Assignment.Root.HasMember(self) && isAmongSlowest(opening, self),
+	}
+}
+
+func isAmongSlowest(state *rootchain.State, self protocol.ValidatorID) bool {
+	slowCount := 0
+	for _, member := range state.Assignment.Root.Members {
+		if state.Validators[member].Capacity <= state.Validators[self].Capacity {
+			slowCount++
+		}
+	}
+	return slowCount*100 <= state.Assignment.Root.Size()*slowestPercent
+}
