@@ -1,8 +1,8 @@
 package client
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -15,12 +15,17 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// segmentTimeout is the first wait for a node that searches the holders of a segment.
-const segmentTimeout = 8 * time.Second
+const (
+	// segmentTimeout is the first wait for a node that searches the holders of a segment.
+	segmentTimeout = 8 * time.Second
+	// maxInvalidSegments is the number of invalid answers from which no honest holder is assumed to be left. If 40%
+	// of the holders lie, that is wrong with probability 0.4^16 = 4e-7.
+	maxInvalidSegments = 16
+)
 
 // GetSegmentBefore returns verified blocks that include the parent of child, which must be final and above
 // height 1. They come from the validators' archive of the last 24 hours, or from the store of a gateway among
-// Options.URLs. If neither has them, the error is ErrPruned.
+// Options.URLs. If neither has them, the error is ErrPruned. A segment from before Options.Checkpoint has no root proof.
 func (c *Client) GetSegmentBefore(ctx context.Context, child *protocol.ShardHeader) (*protocol.Segment, error) {
 	return c.fetchSegment(ctx, newParentRequest(child))
 }
@@ -47,27 +52,48 @@ func (r segmentRequest) matchesSegment(segment *protocol.Segment) bool {
 
 func (c *Client) fetchSegment(ctx context.Context, request segmentRequest) (segment *protocol.Segment, err error) {
 	message := &salvorav1.GetSegmentRequest{Shard: uint32(request.Shard), Height: uint64(request.Height), TimestampMs: uint64(request.Timestamp)}
+	var invalidCount int
 	r := c.directory.newEntryRead(func(ctx context.Context, node *endpoint) error {
 		service := salvorav1connect.NewArchiveServiceClient(c.directory.httpClient, node.url, connect.WithReadMaxBytes(2*protocol.MaxMessageSize))
 		response, err := service.GetSegment(ctx, message)
 		if err != nil {
 			return err
 		}
-		segment = new(protocol.Segment)
-		if err = codec.Decode(response.GetSegment(), segment); err == nil {
-			err = cmp.Or(segment.VerifyBlocks(), c.pastVerifier.verifyHeader(ctx, node, &segment.Proof.Final))
+		if segment, err = c.verifySegment(ctx, node, request, response.GetSegment()); err == nil {
+			return nil
 		}
-		if err == nil && !request.matchesSegment(segment) {
-			err = fmt.Errorf("%w: the segment has other blocks", protocol.ErrInvalidProof)
+		if invalidCount++; invalidCount >= maxInvalidSegments {
+			err = connect.NewError(connect.CodeNotFound, err)
 		}
-		if err != nil { // The node passes on what a holder sent, so it gets no penalty.
-			return fmt.Errorf("%w: %w", receipt.ErrBehind, err)
-		}
-		return nil
+		return fmt.Errorf("%w: %w", receipt.ErrBehind, err) // The node passes on what a holder sent, so it gets no penalty.
 	})
 	r.timeout = segmentTimeout
 	if err := c.directory.runRead(ctx, r); err != nil {
 		return nil, fmt.Errorf("read %s from the archive: %w", request.SegmentQuery, err)
 	}
 	return segment, nil
+}
+
+func (c *Client) verifySegment(ctx context.Context, node *endpoint, request segmentRequest, data []byte) (*protocol.Segment, error) {
+	segment := new(protocol.Segment)
+	if err := codec.Decode(data, segment); err != nil {
+		return nil, err
+	}
+	if err := segment.VerifyBlocks(); err != nil {
+		return nil, err
+	}
+	if !request.matchesSegment(segment) {
+		return nil, fmt.Errorf("%w: the segment has other blocks", protocol.ErrInvalidProof)
+	}
+	err := c.pastVerifier.verifyHeader(ctx, node, &segment.Proof.Final)
+	if !errors.Is(err, receipt.ErrRetiredEpoch) || request.hash == (protocol.Hash{}) {
+		return segment, err
+	}
+	// A validity period may begin before the checkpoint. The child's hash proves those blocks without a committee.
+	linked := segment.Blocks[:request.Height-segment.Blocks[0].Header.Height+1]
+	last := linked[len(linked)-1].Header
+	if last.Epoch > c.initialCheckpoint.Epoch {
+		return nil, err
+	}
+	return &protocol.Segment{Blocks: linked, Proof: protocol.BlockProof{Final: protocol.HeaderProof{Header: last}}}, nil
 }

@@ -32,8 +32,8 @@ type Checkpoint = receipt.Checkpoint
 // Options configures a Client.
 type Options struct {
 	Genesis *protocol.Genesis
-	// Checkpoint replaces Genesis as the root of trust. It should be less than 24 hours old, and older than
-	// every transfer that the client looks up.
+	// Checkpoint replaces Genesis as the root of trust. It should be less than 24 hours old, and not from after
+	// the ValidUntil of a transfer that the client looks up.
 	Checkpoint *Checkpoint
 	// URLs lists the entry nodes. The default is every API URL in Genesis.
 	URLs []string

@@ -49,12 +49,15 @@ func requireLateOutcomes(t *testing.T, c *client.Client, late lateTransfers) {
 	} {
 		_, err := c.AwaitOutcome(t.Context(), transfer)
 		require.ErrorIs(t, err, expected)
+		_, err = c.SubmitAndWait(t.Context(), transfer, client.StatusSettled)
+		require.ErrorIs(t, err, expected)
 	}
 }
 
 func TestPrunedTransfersGetOutcomesAndProofsFromTheArchive(t *testing.T) {
 	t.Parallel()
 	var late lateTransfers
+	var checkpoint client.Checkpoint
 	var requestCount, refusedFrom atomic.Int64
 	network := apitest.NewNetwork(t, apitest.Options{
 		Options: querytest.Options{Round: lateRound}, Age: prunedAge + 20*time.Second,
@@ -62,6 +65,8 @@ func TestPrunedTransfersGetOutcomesAndProofsFromTheArchive(t *testing.T) {
 			simulation.IsReshuffling = true
 			simulation.RunRounds(80)
 			late = runLateTransfers(t, simulation, simulation.GetAccount(0, 0))
+			root := simulation.Chain.State
+			checkpoint = client.Checkpoint{Network: root.Network, Epoch: root.Epoch, Committee: *root.Assignment.Root}
 		},
 		WrapHandler: func(_ protocol.ValidatorID, next http.Handler) http.Handler {
 			return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -92,7 +97,9 @@ func TestPrunedTransfersGetOutcomesAndProofsFromTheArchive(t *testing.T) {
 		require.ErrorIs(t, err, protocol.ErrInvalidProof)
 	}
 
-	refusedFrom.Store(downloadCount + 2) // Only the newest segment of the validity period is left.
+	requireLateOutcomes(t, apitest.NewClient(t, client.Options{Genesis: network.Genesis, Checkpoint: &checkpoint}), late)
+
+	refusedFrom.Store(requestCount.Load() + 2) // Only the newest segment of the validity period is left.
 	result, err := apitest.NewClient(t, client.Options{Genesis: network.Genesis}).AwaitOutcome(t.Context(), late.unsent)
 	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
 	require.Equal(t, client.StatusPruned, result.Status)

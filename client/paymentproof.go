@@ -49,6 +49,9 @@ func (c *Client) ProvePayment(ctx context.Context, transfer *protocol.Transfer) 
 	if status.Status != StatusCommitted {
 		return nil, fmt.Errorf("transfer %s is %s: %s", transfer.ID, status.Status, status.Reason)
 	}
+	if epoch := c.initialCheckpoint.Epoch; status.final.Root.Header.Epoch < epoch {
+		return nil, fmt.Errorf("transfer %s committed before the checkpoint's epoch %d; prove it from an older checkpoint or the genesis", transfer.ID, epoch)
+	}
 	proof := status.provePayment()
 	proof.Transitions, err = c.collectTransitions(ctx, status.final.Root.Header.Epoch)
 	return proof, err

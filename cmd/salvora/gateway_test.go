@@ -36,11 +36,12 @@ type gatewayFixture struct {
 	reader    *client.Gateway
 }
 
-func newGatewayFixture(t *testing.T) *gatewayFixture {
+func newGatewayFixture(t *testing.T, clusterFlags ...string) *gatewayFixture {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
 	f := &gatewayFixture{t: t, ctx: ctx, directory: newClusterDirectory(t), address: "127.0.0.1:0"}
-	clitest.RunCommand(t, "cluster", "up", "--dir", f.directory, "--validators", "8", "--committees", "2", "--accounts", "100", "--epoch", "10s")
+	arguments := []string{"cluster", "up", "--dir", f.directory, "--validators", "8", "--committees", "2", "--accounts", "100", "--epoch", "10s"}
+	clitest.RunCommand(t, append(arguments, clusterFlags...)...)
 	c, err := cluster.Open(f.directory)
 	require.NoError(t, err)
 	f.ledger = apitest.NewClient(t, client.Options{Genesis: c.Genesis})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"path/filepath"
 	"time"
 
@@ -27,6 +28,7 @@ func newGatewayCommand() *cobra.Command {
 	var config gateway.Config
 	var source networkSource
 	var address, certificatePath, keyPath, stateDirectory string
+	var trustedProxies []netip.Prefix
 	rateLimit := new(uint32)
 	command := &cobra.Command{
 		Use:   "gateway (--dir D | --genesis FILE --data DIRECTORY)",
@@ -56,7 +58,7 @@ func newGatewayCommand() *cobra.Command {
 				return fmt.Errorf("--listen: %w", err)
 			}
 			defer listener.Close()
-			config.URLs = source.urls
+			config.URLs, config.Access.TrustedProxies = source.urls, trustedProxies
 			stateDirectory = cmp.Or(stateDirectory, filepath.Join(filepath.Dir(source.getGenesisPath()), genesis.StateDirectoryName))
 			config.LoadGenesisState = func(shard protocol.ShardID) (*ledger.State, error) {
 				return genesis.ReadState(stateDirectory, config.Genesis, shard)
@@ -74,6 +76,11 @@ func newGatewayCommand() *cobra.Command {
 	flags.Uint32Var(rateLimit, "rate-limit", 0, "`requests` per second from one client, or 0 for no limit (default: 500, or 0 on a development network)")
 	flags.StringArrayVar(&config.PeerURLs, "peer", nil, "`URL` of another gateway, for history that validators no longer have; repeatable")
 	flags.StringVar(&stateDirectory, "genesis-state", "", "`directory` of the genesis state, for opening balances (default: genesis-state beside the genesis file)")
+	flags.Func("trusted-proxy", "address `prefix` of a reverse proxy that sets X-Forwarded-For; repeatable", func(text string) error {
+		prefix, err := netip.ParsePrefix(text)
+		trustedProxies = append(trustedProxies, prefix)
+		return err
+	})
 	flags.DurationVar(&config.Retention, "retention", defaultRetention, "time for which transfers are kept")
 	return command
 }
