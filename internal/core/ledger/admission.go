@@ -21,12 +21,6 @@ var admissionChecks = sync.Pool{New: func() any { return new(admissionCheck) }}
 // the signature. Insufficient funds are no error: they lead to a recorded rejection. Neither is a
 // frozen slot: the transfer waits at the leader until the move ends.
 func (s *State) CheckAdmission(view RootView, transfer *protocol.Transfer) error {
-	return s.ReserveAdmission(view, transfer, nil)
-}
-
-// ReserveAdmission is CheckAdmission for a block that already holds the payments in reserved, to which it adds
-// those of an admissible transfer.
-func (s *State) ReserveAdmission(view RootView, transfer *protocol.Transfer, reserved CreditCounts) error {
 	check := admissionChecks.Get().(*admissionCheck)
 	defer admissionChecks.Put(check)
 	t := &check.transfers
@@ -34,5 +28,5 @@ func (s *State) ReserveAdmission(view RootView, transfer *protocol.Transfer, res
 	check.balances.resetChanges(s.adoptOwners(view.GetSlotMap(), transfer.Payer), 1+len(transfer.Payments))
 	t.resetTransfers(&check.balances, view.GetTimestamp(), check.outcomes[:0])
 	t.loadTransfers(check.loaded[:], []*protocol.Transfer{transfer})
-	return t.applyTransfer(&creditBudget{view, s.header, reserved}, &check.loaded[0])
+	return t.applyTransfer(view, &check.loaded[0])
 }

@@ -52,7 +52,7 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 	block.Header.ClaimsHash = protocol.HashClaims(body.ListClaims())
 	unfrozen, frozen := excludeFrozen(slots, draft.Transfers)
 	var exclusions []Exclusion
-	body.Transfers, exclusions = e.transfers.applyTransfers(newCreditBudget(view, s.header), unfrozen, protocol.ComputeBodyHashes(unfrozen))
+	body.Transfers, exclusions = e.transfers.applyTransfers(view, unfrozen, protocol.ComputeBodyHashes(unfrozen))
 	body.Results, body.Acknowledged = e.getResults(), s.getFinalCursors(view)
 	body.AccountCharges = e.transfers.accountCharges
 	block.Header.PayloadRoot, block.Header.PayloadSize = body.DeriveHashAndSize(e.getBodyHashes())
@@ -76,7 +76,7 @@ func (s *State) Validate(view RootView, block *protocol.ShardBlock) error {
 	); err != nil {
 		return wrapBlockError(block, err)
 	}
-	return validateCreditWindows(view, s.header, block)
+	return s.validateDestinations(view, block)
 }
 
 // Execute applies block to s, and checks its payload, the admissibility and results of its transfers

@@ -44,8 +44,8 @@ type RootView interface {
 	GetHead(shard protocol.ShardID) *protocol.ShardHeader
 	// FindOutboxRoot returns the OutboxRoot of a recent final header.
 	FindOutboxRoot(shard protocol.ShardID, height protocol.Height) (protocol.Hash, bool)
-	// GetCreditWindow returns how far each other shard's Sent may run ahead of the final cursor of shard.
-	GetCreditWindow(shard protocol.ShardID) protocol.Position
+	// IsAcceptingCredits reports whether other shards may debit payments to shard.
+	IsAcceptingCredits(shard protocol.ShardID) bool
 	// HasRecorded reports whether claim names a recent final header.
 	HasRecorded(claim protocol.CreditClaim) bool
 	// CanRecord reports whether claim names a header that can still become final.

@@ -66,14 +66,14 @@ func (t *transferSet) releaseState() { t.parent, t.balances.parent, t.outcomes =
 
 // applyTransfers calls applyTransfer for each transfer, and splits them by its result.
 func (t *transferSet) applyTransfers(
-	budget *creditBudget, transfers []*protocol.Transfer, bodyHashes []protocol.Hash,
+	view RootView, transfers []*protocol.Transfer, bodyHashes []protocol.Hash,
 ) (applied []*protocol.Transfer, exclusions []Exclusion) {
 	loaded := make([]loadedTransfer, min(len(transfers), trie.MaxLookupKeys))
 	for group := range slices.Chunk(transfers, trie.MaxLookupKeys) {
 		t.loadTransfers(loaded, group)
 		for index, transfer := range group {
 			loaded[index].bodyHash, bodyHashes = bodyHashes[0], bodyHashes[1:]
-			if err := t.applyTransfer(budget, &loaded[index]); err != nil {
+			if err := t.applyTransfer(view, &loaded[index]); err != nil {
 				exclusions = append(exclusions, Exclusion{Transfer: transfer, Err: err})
 			} else {
 				applied = append(slices.Grow(applied, 1+len(bodyHashes)), transfer)
@@ -113,8 +113,8 @@ func (t *transferSet) loadTransfers(loaded []loadedTransfer, transfers []*protoc
 }
 
 // applyTransfer records an outcome for transfer, or returns why it is inadmissible and changes
-// nothing. budget is nil for a block that Validate has accepted or that is final.
-func (t *transferSet) applyTransfer(budget *creditBudget, loaded *loadedTransfer) error {
+// nothing. view is nil for a block that Validate has accepted or that is final.
+func (t *transferSet) applyTransfer(view RootView, loaded *loadedTransfer) error {
 	transfer, payer := loaded.Transfer, loaded.payer
 	payerSlot := payer.key.Slot()
 	if err := t.checkTransfer(loaded); err != nil {
@@ -135,7 +135,7 @@ func (t *transferSet) applyTransfer(budget *creditBudget, loaded *loadedTransfer
 	if !isFunded && t.checkStagedFunds(loaded) != nil {
 		return ErrCreditUndecided
 	}
-	if err := t.checkPayees(budget, loaded); err != nil {
+	if err := t.checkPayees(view, loaded); err != nil {
 		return err
 	}
 
@@ -194,8 +194,8 @@ func (t *transferSet) checkTransfer(transfer *loadedTransfer) error {
 	return nil
 }
 
-// checkPayees checks that every destination can take a credit (S8), and then charges budget.
-func (t *transferSet) checkPayees(budget *creditBudget, transfer *loadedTransfer) error {
+// checkPayees checks that every destination can take a credit (S8).
+func (t *transferSet) checkPayees(view RootView, transfer *loadedTransfer) error {
 	for index, payment := range transfer.Payments {
 		if payment.IsDeposit() {
 			if err := t.checkDeposit(transfer.Transfer); err != nil {
@@ -203,12 +203,9 @@ func (t *transferSet) checkPayees(budget *creditBudget, transfer *loadedTransfer
 			}
 		}
 		payee := transfer.payees[index]
-		if err := cmp.Or(t.parent.checkOutbox(payee.owner), budget.checkDestination(payee.owner)); err != nil {
+		if err := cmp.Or(t.parent.checkOutbox(payee.owner), checkDestination(view, t.parent.header.Shard, payee.owner)); err != nil {
 			return err
 		}
-	}
-	for _, payee := range transfer.payees {
-		budget.addPayment(payee.owner)
 	}
 	return nil
 }

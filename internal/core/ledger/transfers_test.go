@@ -44,33 +44,6 @@ func TestS8InadmissibleTransferChangesNothing(t *testing.T) {
 	}
 }
 
-func TestCreditWindowBoundsAStream(t *testing.T) {
-	n := ledgertest.NewNetwork(3, 1, 0)
-	n.Root.CreditWindow = 3
-	payer := n.Accounts[0][0]
-	var transfers []*protocol.Transfer
-	for payments := range slices.Chunk(newPayments(n, 1, 6, 1), 2) {
-		transfers = append(transfers, n.NewBatch(payer, payments...))
-	}
-	excess, other := transfers[2], newTransferBetween(n, 0, 2, 1)
-
-	reserved := ledger.CreditCounts{}
-	require.NoError(t, n.States[0].ReserveAdmission(n.Root, transfers[0], reserved))
-	require.NoError(t, n.States[0].ReserveAdmission(n.Root, transfers[1], reserved))
-	require.ErrorIs(t, n.States[0].ReserveAdmission(n.Root, excess, reserved), ledger.ErrDestinationBusy)
-
-	execution, _ := n.States[0].Build(n.Root, ledger.Draft{Transfers: append(transfers, other)})
-	require.Equal(t, []*protocol.Transfer{transfers[0], transfers[1], other}, execution.Block.Body.Transfers)
-	require.NoError(t, n.States[0].Validate(n.Root, execution.Block))
-	n.Root.CreditWindow = 2
-	require.ErrorIs(t, n.States[0].Validate(n.Root, execution.Block), ledger.ErrDestinationBusy)
-
-	n.FinalizeBlock(execution)
-	requireInadmissible(t, n, excess, ledger.ErrDestinationBusy)
-	n.CommitBlock(1)
-	require.NoError(t, n.States[0].CheckAdmission(n.Root, excess))
-}
-
 func TestOverflowingFeeIsNotCovered(t *testing.T) {
 	n := ledgertest.NewNetwork(1, 1, 1<<63)
 	requireInadmissible(t, n, n.NewBatch(n.Accounts[0][0], newPayments(n, 0, 2, 1)...), ledger.ErrFeeNotCovered)

@@ -104,6 +104,9 @@ func (d *driver) commitCredits(sentCount, appliedCount protocol.Position, silent
 			headers = append(headers, header)
 		}
 	}
+	if slices.Contains(silent, 0) {
+		headers = headers[1:]
+	}
 	body := new(protocol.RootBody)
 	for _, header := range headers {
 		header.Closing = d.State.Shards[header.Shard].Successor != nil
@@ -127,40 +130,28 @@ func TestUnboundedGrowthEveryonePaysOneSlowCommittee(t *testing.T) {
 	require.Greater(t, int(d.State.GetHead(0).Cursors[1]), roundCount*appliedCount*9/10, "backpressure left the destination idle")
 }
 
-// fillCreditWindows is commitCredits for sources that send as much as shard 0 admits.
-func (d *driver) fillCreditWindows(appliedCount protocol.Position) {
-	window, backlog := d.State.GetCreditWindow(0), d.State.GetCreditBacklog(0)/2
-	d.commitCredits(min(window-min(window, backlog), protocol.MaxBlockPayments), appliedCount)
-}
-
-func TestCreditWindowFollowsTheDestination(t *testing.T) {
-	const appliedCount, overdueRounds = 100, 16
+func TestL6ReplacedLeaderCausesNoBackpressure(t *testing.T) {
 	d := newDriver(t, newNetwork(12, 3))
-	fullWindow := d.State.GetCreditWindow(0)
-	for d.State.IsAcceptingCredits(0) {
-		d.commitCredits(10, 0)
+	d.commitCredits(100, 100)
+	for term := d.State.Shards[0].Term.Number; d.State.Shards[0].Term.Number == term; {
+		d.commitCredits(100, 0, 0)
 	}
-	for range 200 {
-		d.fillCreditWindows(appliedCount)
-		require.Less(t, int(d.State.GetCreditBacklog(0)), 2*appliedCount*overdueRounds)
+	for !d.State.IsStalled(0) {
+		require.True(t, d.State.IsAcceptingCredits(0))
+		d.commitCredits(100, 0, 0)
 	}
-	require.Greater(t, int(d.State.GetHead(0).Cursors[1]), 190*appliedCount, "the window left the destination idle")
-
-	for range 8 {
-		d.fillCreditWindows(protocol.MaxBlockPayments)
+	require.False(t, d.State.IsAcceptingCredits(0), "a dead destination must be busy before the debit")
+	for range 20 {
+		d.commitCredits(100, 500)
+		require.True(t, d.State.IsAcceptingCredits(0))
 	}
-	require.Greater(t, int(d.State.GetCreditWindow(0)), 2*protocol.MaxBlockPayments)
-	for range 40 {
-		d.commitCredits(0, protocol.MaxBlockPayments)
-	}
-	require.Equal(t, fullWindow, d.State.GetCreditWindow(0))
 }
 
 func TestFastCommitteeAcceptsALargeBacklog(t *testing.T) {
 	d := newDriver(t, newNetwork(12, 3))
 	for range 40 {
 		d.commitCredits(protocol.MaxBlockPayments, protocol.MaxBlockPayments)
-		require.Greater(t, int(d.State.GetCreditWindow(0)), protocol.MaxPipelineDepth*protocol.MaxBlockPayments)
+		require.True(t, d.State.IsAcceptingCredits(0))
 	}
 }
 

@@ -165,7 +165,7 @@ func (c *Chain) observeHead() {
 	}
 	c.advanceState()
 	if c.fetchHeight < headHeight && c.getNextHeight() <= headHeight {
-		c.loop.After(c.service.config.Parameters.BlockInterval, func() {
+		c.loop.After(c.service.config.Parameters.RootInterval, func() {
 			c.fetchHeight = max(c.fetchHeight, headHeight)
 			c.advanceState()
 		})

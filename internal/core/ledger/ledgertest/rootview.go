@@ -1,8 +1,6 @@
 package ledgertest
 
 import (
-	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -18,8 +16,6 @@ type RootView struct {
 	Payouts   map[protocol.ShardID][]protocol.Payment // since genesis
 	Slots     protocol.SlotMap
 	Term      protocol.TermNumber // of every shard
-	// CreditWindow applies to every shard that is not Busy; 0 sets no limit.
-	CreditWindow protocol.Position
 }
 
 // NewRootView returns the view at genesis.
@@ -59,13 +55,8 @@ func (v *RootView) FindOutboxRoot(shard protocol.ShardID, height protocol.Height
 	return v.Headers[shard][height].OutboxRoot, true
 }
 
-// GetCreditWindow implements ledger.RootView.
-func (v *RootView) GetCreditWindow(shard protocol.ShardID) protocol.Position {
-	if v.Busy[shard] {
-		return 0
-	}
-	return cmp.Or(v.CreditWindow, math.MaxInt32)
-}
+// IsAcceptingCredits implements ledger.RootView.
+func (v *RootView) IsAcceptingCredits(shard protocol.ShardID) bool { return !v.Busy[shard] }
 
 // HasRecorded implements ledger.RootView.
 func (v *RootView) HasRecorded(claim protocol.CreditClaim) bool {
