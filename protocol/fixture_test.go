@@ -57,7 +57,7 @@ func newExampleRootBlock() *protocol.RootBlock {
 	certificate := protocol.Certificate{Signers: protocol.Bitmap{0b0111}, Signature: crypto.BLSSignature{1}}
 	body := protocol.RootBody{
 		Headers:  []*protocol.CertifiedHeader{{Header: header, Certificate: certificate}},
-		Timeouts: []*protocol.TimeoutCertificate{{Shard: 2, Term: 3, Certificate: certificate}},
+		Timeouts: []*protocol.TimeoutCertificate{{Timeout: protocol.Timeout{Shard: 2, Term: 3, Reason: protocol.TimeoutSlow, Expiry: 4000}, Certificate: certificate}},
 		Reports: []*protocol.VoteReport{{
 			Block: header.Reference(), Votes: certificate, Delays: []uint16{1, 20, 300, 0}, LeaderSignature: crypto.BLSSignature{4},
 		}},

@@ -62,12 +62,9 @@ func (n NetworkID) ShardVoteMessage(block BlockReference) []byte {
 	return n.encodeMessage(messageShardVote, block.Code)
 }
 
-// TimeoutMessage returns what a member signs to end a term, or its leader to resign.
-func (n NetworkID) TimeoutMessage(shard ShardID, term TermNumber) []byte {
-	return n.encodeMessage(messageTimeout, func(c *codec.Codec) {
-		codec.Uint(c, &shard)
-		codec.Uint(c, &term)
-	})
+// TimeoutMessage returns what a validator signs to end a term.
+func (n NetworkID) TimeoutMessage(timeout Timeout) []byte {
+	return n.encodeMessage(messageTimeout, timeout.Code)
 }
 
 // DelayReportMessage returns what a leader signs to report each seat's probe delay with the votes for block.

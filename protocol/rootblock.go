@@ -115,21 +115,6 @@ func (h *CertifiedHeader) Code(c *codec.Codec) {
 	}
 }
 
-// TimeoutCertificate holds signatures of a TimeoutMessage. It ends the term if a TimeoutQuorum or the
-// term's own leader signed.
-type TimeoutCertificate struct {
-	Shard       ShardID
-	Term        TermNumber
-	Certificate Certificate
-}
-
-// Code implements codec.Value.
-func (t *TimeoutCertificate) Code(c *codec.Codec) {
-	codec.Uint(c, &t.Shard)
-	codec.Uint(c, &t.Term)
-	t.Certificate.Code(c)
-}
-
 // VoteReport is evidence of who voted for a sample block. A member whose vote the leader omitted
 // sends a report of its own, without Delays.
 type VoteReport struct {

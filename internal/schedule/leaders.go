@@ -29,6 +29,9 @@ func (Rules) DrawSuccessor(s *rootchain.State, shard protocol.ShardID, attempt i
 // DrawReplacement implements rootchain.Schedule.
 func (Rules) DrawReplacement(s *rootchain.State, shard protocol.ShardID, isLive func(protocol.ValidatorID) bool) protocol.ValidatorID {
 	order := orderNextLeaders(s, shard)
+	if successor := s.Shards[shard].Successor; successor != nil && isLive(successor.Leader) && slices.Contains(order[:len(order)-1], successor.Leader) {
+		return successor.Leader // It already holds the forwarded transfers.
+	}
 	return order[max(slices.IndexFunc(order[:min(len(order)-1, maxLeaderDraws)], isLive), 0)]
 }
 

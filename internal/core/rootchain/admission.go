@@ -64,14 +64,6 @@ func (v verifier) verifyHeader(certified *protocol.CertifiedHeader) error {
 	return term.Committee.VerifyCertificate(v.bls, message, &certified.Certificate, protocol.ShardQuorum(term.Committee.Size()))
 }
 
-func (v verifier) verifyTimeout(timeout *protocol.TimeoutCertificate) error {
-	term, err := findTerm(v.state, timeout.Shard, timeout.Term)
-	if err != nil {
-		return err
-	}
-	return term.Committee.VerifyCertificate(v.bls, v.state.Network.TimeoutMessage(timeout.Shard, timeout.Term), &timeout.Certificate, 1)
-}
-
 // FindVoters returns the committee and the leader of block. It uses the block's sample, which can
 // outlive its term, or else the term, since a report can arrive before its block is final.
 func (s *State) FindVoters(block protocol.BlockReference) (committee *protocol.Committee, leader protocol.ValidatorID, err error) {
@@ -156,11 +148,6 @@ func isHeaderPending(s *State, certified *protocol.CertifiedHeader) bool {
 	record, err := findRecord(s, header.Shard)
 	return err == nil && canBecomeFinal(record, header.Term, header.Height) &&
 		(header.Height > record.Head.Height+1 || header.Parent == record.HeadHash)
-}
-
-func isTimeoutPending(s *State, timeout *protocol.TimeoutCertificate) bool {
-	record, err := findRecord(s, timeout.Shard)
-	return err == nil && timeout.Term >= record.Term.Number
 }
 
 func isReportPending(s *State, report *protocol.VoteReport) bool {

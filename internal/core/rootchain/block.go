@@ -198,11 +198,7 @@ func (t *transition) finish(body *protocol.RootBody, parentView protocol.View) p
 	advanceMoves(s)
 	closeLoadWindow(t)
 	for shard := range shardCount {
-		if isTermOverdue(s, s.Shards[shard]) || isLeaderPenalized(s, &s.Shards[shard].Term) {
-			forceTermEnd(s, t.editRecord(shard), nil)
-		} else if isSuccessorDue(s, s.Shards[shard]) {
-			announceSuccessor(s, t.editRecord(shard))
-		}
+		advanceTerm(t, shard)
 	}
 	header.HeadersRoot = newHeaderTree(s, body).tree.Root()
 	if header.Kind == protocol.RootClosing {

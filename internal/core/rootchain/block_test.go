@@ -119,7 +119,7 @@ func TestItemsOfAnUnknownShardAreRefused(t *testing.T) {
 	d.runFor(time.Second)
 	for _, body := range []*protocol.RootBody{
 		newHeaderBody(&protocol.CertifiedHeader{Header: protocol.ShardHeader{Shard: 1}}),
-		newTimeoutBody(&protocol.TimeoutCertificate{Shard: 1}),
+		newTimeoutBody(&protocol.TimeoutCertificate{Timeout: protocol.Timeout{Shard: 1}}),
 		{Reports: []*protocol.VoteReport{{Block: protocol.BlockReference{Shard: 1}}}},
 		{Ready: []*protocol.ReadyCertificate{{Epoch: 1, Shard: 1}}},
 	} {

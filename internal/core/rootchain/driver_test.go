@@ -24,7 +24,6 @@ type driver struct {
 	*rootchaintest.Chain
 	t testing.TB
 
-	isDown         map[protocol.ValidatorID]bool
 	isDisconnected map[protocol.ShardID]bool
 	isSeedWithheld bool
 	// getDelay returns the delay that leader reports for voter. 0 omits the vote.
@@ -39,8 +38,8 @@ func newDriver(t testing.TB, network *rootchaintest.Network) *driver {
 	require.NoError(t, network.Genesis.Validate())
 	return &driver{
 		Chain: rootchaintest.NewChain(network), t: t,
-		isDown: map[protocol.ValidatorID]bool{}, isDisconnected: map[protocol.ShardID]bool{},
-		getDelay: func(_, _ protocol.ValidatorID) uint16 { return 10 },
+		isDisconnected: map[protocol.ShardID]bool{},
+		getDelay:       func(_, _ protocol.ValidatorID) uint16 { return 10 },
 	}
 }
 
@@ -84,7 +83,7 @@ func (d *driver) newNextHeader(shard protocol.ShardID) *protocol.ShardHeader {
 }
 
 func (d *driver) listOnlineMembers(committee *protocol.Committee) []protocol.ValidatorID {
-	return slices.DeleteFunc(slices.Clone(committee.Members), func(id protocol.ValidatorID) bool { return d.isDown[id] })
+	return slices.DeleteFunc(slices.Clone(committee.Members), func(id protocol.ValidatorID) bool { return d.IsDown[id] })
 }
 
 // listFollowers returns the members of shard 0 other than its leader.
@@ -116,7 +115,7 @@ func (d *driver) collectCandidates() *protocol.RootBody {
 
 func (d *driver) addHeaderOrTimeout(body *protocol.RootBody, record *rootchain.ShardRecord) {
 	term, online := record.Term, d.listOnlineMembers(record.Term.Committee)
-	if quorum := protocol.ShardQuorum(term.Committee.Size()); !d.isDown[term.Leader] && len(online) >= quorum {
+	if quorum := protocol.ShardQuorum(term.Committee.Size()); !d.IsDown[term.Leader] && len(online) >= quorum {
 		header := d.NewHeader(record.Head)
 		header.Closing = record.Successor != nil
 		body.Headers = append(body.Headers, d.Certify(header, online[:quorum]...))
@@ -129,10 +128,10 @@ func (d *driver) addHeaderOrTimeout(body *protocol.RootBody, record *rootchain.S
 func (d *driver) addReport(body *protocol.RootBody, sample *rootchain.Sample) {
 	voters := d.listOnlineMembers(sample.Committee)
 	var delays []uint16
-	if !sample.HasDelays && !d.isDown[sample.Leader] {
+	if !sample.HasDelays && !d.IsDown[sample.Leader] {
 		voters, delays = nil, make([]uint16, sample.Committee.Size())
 		for seat, id := range sample.Committee.Members {
-			if delay := d.getDelay(sample.Leader, id); delay > 0 && !d.isDown[id] {
+			if delay := d.getDelay(sample.Leader, id); delay > 0 && !d.IsDown[id] {
 				voters, delays[seat] = append(voters, id), delay
 			}
 		}

@@ -20,6 +20,7 @@ func TestLostAtTheBoundaryReshuffleDropsNoBlock(t *testing.T) {
 			d := newDriver(t, newNetwork(validatorCount, shardCount))
 			for range 4 {
 				d.runEpochs(1)
+				d.commit(d.collectCandidates()) // With the nominees' votes.
 				for shard, record := range d.State.Shards {
 					require.EqualValues(t, d.State.Height, record.Head.Height, "one header in each root block")
 					require.Equal(t, d.State.Epoch-1, record.Checkpoints[len(record.Checkpoints)-1].Epoch)
@@ -68,7 +69,7 @@ func TestS12EventsAfterTheFreezeDoNotChangeTheAssignment(t *testing.T) {
 	control, perturbed := newDriver(t, network), newDriver(t, network)
 	control.runEpochs(3)
 	perturbed.runEpochs(2)
-	perturbed.isSeedWithheld, perturbed.isDown[3], perturbed.isDisconnected[1] = true, true, true
+	perturbed.isSeedWithheld, perturbed.IsDown[3], perturbed.isDisconnected[1] = true, true, true
 	perturbed.getDelay = func(_, voter protocol.ValidatorID) uint16 { return 500 - uint16(voter) }
 	perturbed.runFor(2 * epochDuration)
 	perturbed.isSeedWithheld = false
@@ -84,7 +85,7 @@ func TestS12StrataAreFixedBeforeTheStayersAreKnown(t *testing.T) {
 	control.runEpochs(9)
 	perturbed.runEpochs(4)                                                                        // The seed of epoch 5 is released during epoch 4.
 	perturbed.getDelay = func(_, voter protocol.ValidatorID) uint16 { return 39 - uint16(voter) } // Too close to shorten an epoch.
-	perturbed.isDown[28], perturbed.isDown[29] = true, true
+	perturbed.IsDown[28], perturbed.IsDown[29] = true, true
 	perturbed.runEpochs(5)
 	require.Equal(t, control.State.GetAssignmentHashes()[:9], perturbed.State.GetAssignmentHashes()[:9])
 	require.NotEqual(t, control.State.Assignment.Shards, perturbed.State.Assignment.Shards)
@@ -153,7 +154,7 @@ func TestAssignmentDivergesNotAfterReplayOrCheckpoint(t *testing.T) {
 	network.Genesis.Parameters.RootSize = 20
 	d := newDriver(t, network)
 	d.getDelay = func(leader, voter protocol.ValidatorID) uint16 { return uint16(1 + (7*voter+leader)%50) }
-	d.isDown[d.State.Shards[0].Term.Leader] = true
+	d.IsDown[d.State.Shards[0].Term.Leader] = true
 	d.runEpochs(2)
 	d.isDisconnected[2] = true
 	d.runEpochs(3)
@@ -175,8 +176,8 @@ func TestAssignmentDivergesNotAfterReplayOrCheckpoint(t *testing.T) {
 	require.Len(t, d.State.GetAssignmentHashes(), 6)
 	require.Equal(t, d.State.GetAssignmentHashes(), replayed.GetAssignmentHashes())
 	require.Equal(t, d.State.GetAssignmentHashes(), restored.GetAssignmentHashes())
-	require.Equal(t, "86ea7a4156c8fd203c10e155ce480903d20a952d1ea1cb382b764d903882ce04", d.State.GetAssignmentHashes()[0].Hash.String())
-	require.Equal(t, "71878e421a2f5ed2d32df74d4e52a742fcebf324625ac50a657f247a897d5d7e", d.State.Assignment.Hash().String())
+	require.Equal(t, "7f75d903db3e00d5f07ed4aaf0cfdc68a4455e1dc5158ca2e10b629aa7ddf3d9", d.State.GetAssignmentHashes()[0].Hash.String())
+	require.Equal(t, "3f875af6dca77ba22b41e22225fde77e95a6f49738ff6cc0f19b29636bc8c3c1", d.State.Assignment.Hash().String())
 }
 
 func TestDecodeStateRefusesOtherData(t *testing.T) {

@@ -19,13 +19,13 @@ func TestRotationNeverLeavesAServedShardWithoutAQuorumOfHolders(t *testing.T) {
 		// No download ends, so a validator cannot vote outside its first shard.
 		for shard, committee := range d.State.Assignment.Shards {
 			for _, id := range committee.Members {
-				d.isDown[id] = d.isDown[id] || !first.Shards[shard].HasMember(id)
+				d.IsDown[id] = d.IsDown[id] || !first.Shards[shard].HasMember(id)
 			}
 			require.GreaterOrEqual(t, len(d.listOnlineMembers(committee)), protocol.ShardQuorum(committee.Size()))
 		}
 	}
 	require.Positive(t, d.State.Epoch)
-	clear(d.isDown)
+	clear(d.IsDown)
 	d.runEpochs(2)
 }
 

@@ -252,7 +252,7 @@ func TestS13ChurnKeepsCommitteeSizesAndTheTreasury(t *testing.T) {
 
 func TestS15AbsenteesAreReleasedWithinTenPercentAndMayReturn(t *testing.T) {
 	d := newMembershipDriver(t, 20, 1)
-	d.isDown[1], d.isDown[2], d.isDown[3] = true, true, true
+	d.IsDown[1], d.IsDown[2], d.IsDown[3] = true, true, true
 	d.closeEpochsUntil(func() bool { return !d.hasSeat(1) })
 	require.Greater(t, int(d.State.Epoch), d.State.Parameters.WindowEpochs)
 	for range 6 {
@@ -261,7 +261,7 @@ func TestS15AbsenteesAreReleasedWithinTenPercentAndMayReturn(t *testing.T) {
 	require.Equal(t, rootchain.Released, d.getMembership(2).Status)
 	require.True(t, d.hasSeat(3), "a third absentee would exceed 10% of the registry")
 
-	d.isDown[1] = false
+	d.IsDown[1] = false
 	d.commitAction(d.newHeartbeat(1))
 	d.closeEpochsUntil(func() bool { return d.hasSeat(1) && !d.hasSeat(3) })
 	require.Equal(t, testBond, d.getMembership(1).Bond)
@@ -270,7 +270,7 @@ func TestS15AbsenteesAreReleasedWithinTenPercentAndMayReturn(t *testing.T) {
 func TestS15SlownessAndStallsCostNoSeat(t *testing.T) {
 	d := newMembershipDriver(t, 20, 2)
 	for epoch := range 24 {
-		d.isDown[1] = epoch >= 3 // Every vote is too late, but heartbeats arrive.
+		d.IsDown[1] = epoch >= 3 // Every vote is too late, but heartbeats arrive.
 		d.isDisconnected[0], d.isDisconnected[1] = epoch >= 16, epoch >= 16
 		if rootchain.IsHeartbeatDue(d.State, 1) {
 			d.commitAction(d.newHeartbeat(1))
@@ -283,7 +283,7 @@ func TestS15SlownessAndStallsCostNoSeat(t *testing.T) {
 func TestS15InvalidHeartbeatsAreRefused(t *testing.T) {
 	d := newMembershipDriver(t, 10, 1)
 	d.runEpochs(3)
-	d.isDown[1] = true
+	d.IsDown[1] = true
 	isDue := func() bool { return rootchain.IsHeartbeatDue(d.State, 1) }
 	d.closeEpochsUntil(isDue)
 	replayed := d.newHeartbeat(1)

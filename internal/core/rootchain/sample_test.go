@@ -62,14 +62,14 @@ func TestValidatorDownForAnEpochHasLowerTrustForOneWindow(t *testing.T) {
 	const absentee = protocol.ValidatorID(3)
 	d := newDriver(t, newNetwork(20, 2))
 	d.runEpochs(1)
-	d.isDown[absentee] = true
+	d.IsDown[absentee] = true
 	d.runEpochs(1)
 	require.Equal(t, []protocol.ValidatorID{absentee}, d.listPenalizedValidators())
 	evidence := d.State.Evidence.GetEvidence(absentee)
 	require.Less(t, evidence.Votes, evidence.Samples)
 	require.Equal(t, d.State.Validators[absentee].Trust, evidence.ComputeTrust())
 
-	clear(d.isDown)
+	clear(d.IsDown)
 	d.runEpochs(protocol.Epoch(d.State.Parameters.WindowEpochs) - 1)
 	require.Equal(t, []protocol.ValidatorID{absentee}, d.listPenalizedValidators())
 	d.runEpochs(1)
@@ -96,13 +96,24 @@ func TestUnfairScoreDistanceAndOmissionCostNoTrust(t *testing.T) {
 	}
 }
 
-func TestUnfairScoreOnlyAnIsolatedLeaderFailureCostsTrust(t *testing.T) {
+func TestUnfairScoreOnlyWithholdingCostsALeaderTrust(t *testing.T) {
 	timeOutLeader := func(d *driver) { d.commit(newTimeoutBody(d.SignTimeout(0, d.listFollowers()...))) }
 	for _, test := range []struct {
 		name              string
 		injectFault       func(*driver)
 		isLeaderPenalized bool
 	}{
+		{"withholding", func(d *driver) { d.commit(newTimeoutBody(d.SignTimeoutFor(protocol.TimeoutWithholding, 0))) }, true},
+		{"resignation before the withholding votes arrive", func(d *driver) {
+			votes := newTimeoutBody(d.SignTimeoutFor(protocol.TimeoutWithholding, 0))
+			d.commit(newTimeoutBody(d.SignTimeout(0, d.State.Shards[0].Term.Leader)))
+			d.commit(votes)
+			d.requireRefused(votes, "is not open")
+		}, true},
+		{"withholding votes below a shard quorum", func(d *driver) {
+			voters := d.listFollowers()[:protocol.ShardQuorum(20)-1]
+			d.requireRefused(newTimeoutBody(d.SignTimeoutFor(protocol.TimeoutWithholding, 0, voters...)), "10 timeout votes")
+		}, false},
 		{"silent leader", timeOutLeader, false},
 		{"resignation", func(d *driver) { d.commit(newTimeoutBody(d.SignTimeout(0, d.State.Shards[0].Term.Leader))) }, false},
 		{"leader signs the timeout", func(d *driver) { d.commit(newTimeoutBody(d.SignTimeout(0))) }, false},
@@ -137,7 +148,7 @@ func TestS15AbsenteesKeepShardSeatsAndAtMostTenPercentLoseTheRoot(t *testing.T) 
 	network.Genesis.Parameters.RootSize = 35
 	d := newDriver(t, network)
 	for id := range protocol.ValidatorID(absenteeCount) {
-		d.isDown[id] = true
+		d.IsDown[id] = true
 	}
 	d.runEpochs(2)
 	for range 4 {

@@ -19,6 +19,7 @@ type ShardRecord struct {
 	HeadHash     protocol.Hash
 	ProgressTime protocol.Timestamp // Of the root block that recorded Head.
 	Term         Term
+	Nominee      *Nominee                // Drawn to lead next, but not yet known to be live.
 	Successor    *Term                   // Announced, and becomes Term when a closing block is recorded.
 	FailedTerms  int                     // Consecutive terms that ended without a block.
 	Checkpoints  []*protocol.ShardHeader // Newest last.
@@ -29,6 +30,9 @@ type ShardRecord struct {
 	Absent []protocol.ValidatorID
 
 	progressed, termStarted, successorAnnounced instant
+
+	previousTerm Term
+	blamedTerm   protocol.TermNumber // The latest with a TimeoutWithholding certificate.
 
 	outboxes outboxHistory
 	inbox    inboxRecord

@@ -2,9 +2,9 @@ package rootchain
 
 import (
 	"cmp"
-	"fmt"
 
 	"github.com/salvora/salvora/internal/core/reputation"
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -17,6 +17,8 @@ const (
 	maxBackoffTimeouts = 4
 	// progressRootRuns keeps one root leader from ending terms by omitting their headers.
 	progressRootRuns = 2
+	// maxNominations, of one LeaderTimeout each, bounds the time by which a term exceeds TermDuration (L4).
+	maxNominations = 3
 )
 
 // Term is one leader's tenure of a shard. A shard's term numbers increase and are never reused.
@@ -29,28 +31,60 @@ type Term struct {
 	OpenTime   protocol.Timestamp  // Of the same block.
 }
 
+// Nominee is the validator that becomes the successor by a TimeoutHandover vote. The root checks its liveness,
+// and not the current leader, which could otherwise choose its successor (L4).
+type Nominee struct {
+	ID        protocol.ValidatorID
+	attempt   int
+	nominated instant
+}
+
+// Code implements codec.Value.
+func (n *Nominee) Code(c *codec.Codec) {
+	codec.Uint(c, &n.ID)
+	codec.Uint(c, &n.attempt)
+	codeInstants(c, &n.nominated)
+}
+
 // planTerm returns a term of the current assignment with an unused number.
 func planTerm(s *State, record *ShardRecord, leader protocol.ValidatorID) Term {
 	return Term{record.GetNewestTerm().Number + 1, s.Epoch, leader, s.Assignment.Shards[record.Head.Shard], s.Height, s.Timestamp}
 }
 
 func (r *ShardRecord) startTerm(term Term, now instant) {
-	r.Term, r.Successor, r.termStarted = term, nil, now
+	r.previousTerm, r.Term, r.Successor, r.Nominee, r.termStarted = r.Term, term, nil, nil, now
 }
 
 func (r *ShardRecord) hasBlockInTerm() bool { return r.Head.Term == r.Term.Number }
 
-// isSuccessorDue leaves a term without a block to the progress deadline, which has a backoff.
-func isSuccessorDue(s *State, record *ShardRecord) bool {
-	if record.Successor != nil {
-		return false
+// advanceTerm applies the rules of a shard's terms that depend on time.
+func advanceTerm(t *transition, shard protocol.ShardID) {
+	s, record := t.state, t.state.Shards[shard]
+	switch nominee := record.Nominee; {
+	case isTermOverdue(s, record) || isLeaderPenalized(s, &record.Term):
+		forceTermEnd(s, t.editRecord(shard), nil)
+	case record.Successor != nil:
+	case nominee == nil:
+		// A term without a block is left to the progress deadline, which has a backoff.
+		if record.hasBlockInTerm() && s.getElapsed(record.termStarted) >= s.Parameters.TermDuration || record.Term.Epoch != s.Epoch {
+			nominateSuccessor(s, t.editRecord(shard), 0)
+		}
+	case !s.Assignment.Shards[shard].HasMember(nominee.ID):
+		nominateSuccessor(s, t.editRecord(shard), nominee.attempt)
+	case !s.hasTimedOut(nominee.nominated, 1):
+	case nominee.attempt+1 < maxNominations:
+		nominateSuccessor(s, t.editRecord(shard), nominee.attempt+1)
+	default: // The leader is not at fault, but its term may not last longer.
+		announceSuccessor(s, t.editRecord(shard), s.schedule.DrawSuccessor(s, shard, maxNominations))
 	}
-	hasExpired := s.getElapsed(record.termStarted) >= s.Parameters.TermDuration
-	return record.hasBlockInTerm() && hasExpired || record.Term.Epoch != s.Epoch
 }
 
-func announceSuccessor(s *State, record *ShardRecord) {
-	record.Successor, record.successorAnnounced = new(planTerm(s, record, s.schedule.DrawSuccessor(s, record.Head.Shard, 0))), s.now
+func nominateSuccessor(s *State, record *ShardRecord, attempt int) {
+	record.Nominee = &Nominee{s.schedule.DrawSuccessor(s, record.Head.Shard, attempt), attempt, s.now}
+}
+
+func announceSuccessor(s *State, record *ShardRecord, leader protocol.ValidatorID) {
+	record.Successor, record.successorAnnounced, record.Nominee = new(planTerm(s, record, leader)), s.now, nil
 }
 
 func isTermOverdue(s *State, record *ShardRecord) bool {
@@ -83,31 +117,6 @@ func forceTermEnd(s *State, record *ShardRecord, liveSeats protocol.Bitmap) {
 	}
 	leader := s.schedule.DrawReplacement(s, record.Head.Shard, matchSeats(term.Committee, liveSeats))
 	record.startTerm(planTerm(s, record, leader), s.now)
-}
-
-// applyTimeout ends a term on the votes of a TimeoutQuorum, or on its leader's resignation.
-func applyTimeout(t *transition, timeout *protocol.TimeoutCertificate) error {
-	record, err := findRecord(t.state, timeout.Shard)
-	if err != nil {
-		return err
-	}
-	term, signers := &record.Term, timeout.Certificate.Signers
-	// Voters verify signatures on the parent state, which lacks the terms that this block opens.
-	if timeout.Term != term.Number || term.OpenHeight > t.parent.Height {
-		return fmt.Errorf("term %d of shard %d is not open", timeout.Term, timeout.Shard)
-	}
-	seatCount := term.Committee.Size()
-	quorum, hasResigned := protocol.TimeoutQuorum(seatCount), matchSeats(term.Committee, signers)(term.Leader)
-	if err := term.Committee.CheckSigners(signers, 1); err != nil {
-		return err
-	}
-	signerCount := signers.Count()
-	if signerCount < quorum && !hasResigned {
-		return fmt.Errorf("%d timeout votes for term %d of shard %d are below the quorum of %d",
-			signerCount, timeout.Term, timeout.Shard, quorum)
-	}
-	forceTermEnd(t.state, t.editRecord(timeout.Shard), signers)
-	return nil
 }
 
 // GetNewestTerm returns Successor if one is announced, and otherwise Term.

@@ -74,6 +74,33 @@ func TestTimeoutNeedsAQuorumOrTheLeader(t *testing.T) {
 	require.Zero(t, d.State.Shards[0].FailedTerms)
 }
 
+func TestL4TimeoutVotesExpire(t *testing.T) {
+	d := newDriver(t, newNetwork(20, 1))
+	votes := newTimeoutBody(d.SignTimeout(0))
+	d.runFor(d.State.Parameters.LeaderTimeout)
+	require.Empty(t, d.State.Filter(votes))
+	d.requireRefused(votes, "is not open")
+}
+
+func TestL4DeadNomineeIsNeverAnnounced(t *testing.T) {
+	d := newDriver(t, newNetwork(20, 1))
+	d.runUntil(func() bool { return d.State.Shards[0].Nominee != nil })
+	term, nominee := d.State.Shards[0].Term, d.State.Shards[0].Nominee.ID
+	d.IsDown[nominee] = true
+	require.NotEqual(t, nominee, d.runUntilSuccessor().Leader)
+	require.Equal(t, term, d.State.Shards[0].Term)
+	require.Empty(t, d.State.ListExcluded())
+}
+
+func TestL3SlowLeaderHandsOverWithoutAnExclusion(t *testing.T) {
+	d := newDriver(t, newNetwork(20, 1))
+	d.commit(newTimeoutBody(d.SignTimeout(0)))
+	d.commit(newTimeoutBody(d.SignTimeoutFor(protocol.TimeoutSlow, 0)))
+	d.runFor(2 * d.State.Parameters.RootInterval)
+	require.True(t, d.State.GetHead(0).Closing)
+	require.Empty(t, d.State.ListExcluded())
+}
+
 func TestL4ResignationsReachHalfOfTheSeatsBeforeAnyRepeats(t *testing.T) {
 	d := newDriver(t, newNetwork(20, 1))
 	var leaders []protocol.ValidatorID
@@ -139,7 +166,7 @@ func TestRootStallExpiresNothing(t *testing.T) {
 	before := d.State.Shards[0]
 	require.NotEmpty(t, before.Samples)
 	d.CommitAt(d.State.Timestamp.Add(time.Hour), &protocol.RootBody{})
-	d.Advance((protocol.RootRunLength + 1) * d.State.Parameters.RootInterval)
+	d.Advance(protocol.RootRunLength * d.State.Parameters.RootInterval)
 	require.Same(t, before, d.State.Shards[0])
 	require.True(t, d.State.IsAcceptingCredits(0))
 	require.Zero(t, d.State.Epoch)
@@ -154,7 +181,7 @@ func TestDownAndOutboundOnlyValidatorsNeitherLeadNorRelay(t *testing.T) {
 	d := newDriver(t, network)
 	d.runFor(epochDuration / 2)
 	for id := protocol.ValidatorID(outboundOnlyCount); id < excludedCount; id++ {
-		d.isDown[id] = true
+		d.IsDown[id] = true
 	}
 	d.runFor(2 * d.State.Parameters.SampleInterval)
 	detectionHeight := d.State.Height

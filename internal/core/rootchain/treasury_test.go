@@ -13,7 +13,7 @@ func TestFeesArePaidOutByTrust(t *testing.T) {
 	const fees = protocol.Amount(1) << 62
 	d := newMembershipDriver(t, 8, 1)
 	d.runEpochs(4)
-	d.isDown[1] = true
+	d.IsDown[1] = true
 	d.runEpochs(2)
 	header := d.newNextHeader(0)
 	header.Fees = fees

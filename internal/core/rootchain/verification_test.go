@@ -9,7 +9,7 @@ import (
 
 func TestAssignmentDivergesIsDetectedFromOpeningStates(t *testing.T) {
 	d := newDriver(t, newNetwork(16, 2))
-	d.isDown[14] = true
+	d.IsDown[14] = true
 	d.runEpochs(1)
 	previous := d.State
 	d.runEpochs(1)

@@ -75,9 +75,9 @@ func (s *Signer) SignDelayReport(block protocol.BlockReference, delays []uint16)
 }
 
 // SignTimeout returns the vote to end a term, if the validator has a seat in committee.
-func (s *Signer) SignTimeout(committee *protocol.Committee, shard protocol.ShardID, term protocol.TermNumber) (*protocol.TimeoutCertificate, bool) {
-	certificate, isMember := NewSingleCertificate(committee, s.id, s.signVote(s.network.TimeoutMessage(shard, term)))
-	return &protocol.TimeoutCertificate{Shard: shard, Term: term, Certificate: certificate}, isMember
+func (s *Signer) SignTimeout(committee *protocol.Committee, timeout protocol.Timeout) (*protocol.TimeoutCertificate, bool) {
+	certificate, isMember := NewSingleCertificate(committee, s.id, s.signVote(s.network.TimeoutMessage(timeout)))
+	return &protocol.TimeoutCertificate{Timeout: timeout, Certificate: certificate}, isMember
 }
 
 // SignReadiness returns the vote that the validator holds the state of shard, if it has a seat in committee.

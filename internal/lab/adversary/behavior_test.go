@@ -81,6 +81,13 @@ func detectReport(matches func(*protocol.VoteReport) bool) detector {
 	})
 }
 
+// hasFaultVote ignores the first term, which its leader resigns (S6).
+func hasFaultVote(submission *rootnode.Submission) bool {
+	return slices.ContainsFunc(submission.Items.Timeouts, func(vote *protocol.TimeoutCertificate) bool {
+		return vote.Term > 1 && vote.Reason == protocol.TimeoutFault
+	})
+}
+
 func listDetectors() map[string]detector {
 	return map[string]detector{
 		"silent": func(n *network) func() bool {
@@ -139,10 +146,10 @@ func listDetectors() map[string]detector {
 			})
 		})),
 		"resign-in-turn": detectMessage(func(n *network, packet hosttest.Packet, submission *rootnode.Submission) bool {
-			return len(submission.Items.Timeouts) > 0 && submission.Items.Timeouts[0].Term > 1 && n.getTerm().Leader == packet.From
+			return hasFaultVote(submission) && n.getTerm().Leader == packet.From
 		}),
 		"false-timeouts": detectMessage(func(n *network, _ hosttest.Packet, submission *rootnode.Submission) bool {
-			return len(submission.Items.Timeouts) > 0 && submission.Items.Timeouts[0].Term > 1 && !n.isColluder(n.getTerm().Leader)
+			return hasFaultVote(submission) && !n.isColluder(n.getTerm().Leader)
 		}),
 		"omit-votes":   detectReport(func(report *protocol.VoteReport) bool { return report.Votes.Signers.Count() == 1 }),
 		"false-delays": detectReport(func(report *protocol.VoteReport) bool { return slices.Contains(report.Delays, 65534) }),

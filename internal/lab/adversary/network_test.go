@@ -99,7 +99,7 @@ func startNetwork(t *testing.T, o options) *network {
 // selectColluders predicts the second term of shard 0: its first leader has just started, and resigns (S6).
 func selectColluders(state *rootchain.State, count int) []protocol.ValidatorID {
 	first := state.Shards[0].Term
-	resignation := &protocol.TimeoutCertificate{Term: first.Number, Certificate: protocol.Certificate{Signers: protocol.NewBitmap(first.Committee.Size())}}
+	resignation := &protocol.TimeoutCertificate{Timeout: protocol.Timeout{Term: first.Number, Expiry: state.Timestamp.Add(time.Second)}, Certificate: protocol.Certificate{Signers: protocol.NewBitmap(first.Committee.Size())}}
 	resignation.Certificate.Signers.Set(slices.Index(first.Committee.Members, first.Leader))
 	_, state = state.Build(1, 0, state.Timestamp, &protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{resignation}})
 	leader := state.Shards[0].Term.Leader

@@ -1,6 +1,8 @@
 package adversary
 
 import (
+	"slices"
+
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/internal/service/shard"
@@ -9,7 +11,9 @@ import (
 
 // sendFalseTimeouts votes to end every honest leader's term at once, and never a colluder's.
 func sendFalseTimeouts(i *interceptor) {
-	alterSends(i, func(submission *rootnode.Submission) { submission.Items.Timeouts = nil })
+	alterSends(i, func(submission *rootnode.Submission) {
+		submission.Items.Timeouts = slices.DeleteFunc(submission.Items.Timeouts, func(vote *protocol.TimeoutCertificate) bool { return vote.Reason != protocol.TimeoutHandover })
+	})
 	i.repeatTimeoutVotes(func(term *rootchain.Term) bool { return !i.isColluder(term.Leader) })
 }
 
@@ -21,7 +25,8 @@ func (i *interceptor) repeatTimeoutVotes(isTarget func(*rootchain.Term) bool) {
 			if !isTarget(term) {
 				continue
 			}
-			if vote, isMember := i.signer.SignTimeout(term.Committee, id, term.Number); isMember {
+			timeout := protocol.Timeout{Shard: id, Term: term.Number, Expiry: i.parameters.GetTimeoutExpiry(i.getRoot().Timestamp)}
+			if vote, isMember := i.signer.SignTimeout(term.Committee, timeout); isMember {
 				i.submitToRoot(protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{vote}})
 			}
 		}

@@ -28,9 +28,9 @@ const (
 	sampleCount = 2 * MaxUncertifiedBlocks
 	// maxGrowth bounds the limit by a multiple of a certified block: a small block says little about a large one.
 	maxGrowth = 4
-	// Below minBlockSize, the fixed cost of a block dominates, and members would not count it as full (L3).
-	minBlockSize = 256
-	maxBlockSize = protocol.MaxBlockPayments + protocol.MaxBlockCredits/creditsPerPayment
+	// FullBlockPayments is the lowest size limit. Below it, the fixed cost of a block dominates, and members would not count it as full (L3).
+	FullBlockPayments = 256
+	maxBlockSize      = protocol.MaxBlockPayments + protocol.MaxBlockCredits/creditsPerPayment
 	// creditsPerPayment is the number of credits that cost a member as much as one payment: a credit has a
 	// quarter of the bytes, and no signature or replay entry.
 	creditsPerPayment = 4
@@ -62,7 +62,7 @@ type uncertifiedBlock struct {
 // failedTermCount terms without a block.
 func NewController(parameters *protocol.Parameters, history *History, failedTermCount int) *Controller {
 	c := &Controller{parameters: parameters, history: history, isProbing: failedTermCount > 0}
-	c.samples = []int{max(c.scaleToLimit(history.getProvenRate(parameters), time.Second), 2*minBlockSize)}
+	c.samples = []int{max(c.scaleToLimit(history.getProvenRate(parameters), time.Second), 2*FullBlockPayments)}
 	return c
 }
 
@@ -79,7 +79,7 @@ func (c *Controller) CanPropose() bool { return len(c.uncertified) < MaxUncertif
 
 // GetSizeLimit returns the size of a full block.
 func (c *Controller) GetSizeLimit() int {
-	return min(max(slices.Max(c.samples), minBlockSize), maxBlockSize)
+	return min(max(slices.Max(c.samples), FullBlockPayments), maxBlockSize)
 }
 
 // GetBlockLimits divides the next block between payments and credits, when creditCount credits wait. They may
@@ -87,10 +87,10 @@ func (c *Controller) GetSizeLimit() int {
 func (c *Controller) GetBlockLimits(creditCount int) (paymentLimit, creditLimit int) {
 	size := c.GetSizeLimit()
 	if c.isProbing {
-		size = minBlockSize
+		size = FullBlockPayments
 	}
 	creditLimit = size * creditsPerPayment * 3 / 4
-	return min(max(size-min(creditCount, creditLimit)/creditsPerPayment, minBlockSize), protocol.MaxBlockPayments), creditLimit
+	return min(max(size-min(creditCount, creditLimit)/creditsPerPayment, FullBlockPayments), protocol.MaxBlockPayments), creditLimit
 }
 
 // EstimateCapacity returns the payments that full blocks would carry from the shard's last progress until deadline.

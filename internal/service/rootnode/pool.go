@@ -19,6 +19,7 @@ type pool struct {
 	final      *rootchain.State
 	headers    *headerCache
 	votes      *votePool
+	timeouts   timeoutPool
 	operations *operationPool
 	inboxes    map[protocol.ValidatorID]*inbox
 	// blocked holds the senders of an invalid signature in this epoch. Each costs one pairing check.
@@ -34,7 +35,7 @@ type inbox struct {
 
 func newPool(bls crypto.BLS, final *rootchain.State, headers *headerCache) *pool {
 	return &pool{
-		bls: bls, final: final, headers: headers, votes: newVotePool(bls), operations: newOperationPool(bls),
+		bls: bls, final: final, headers: headers, votes: newVotePool(bls), timeouts: timeoutPool{bls: bls}, operations: newOperationPool(bls),
 		inboxes: make(map[protocol.ValidatorID]*inbox), blocked: make(map[protocol.ValidatorID]bool),
 	}
 }
@@ -45,7 +46,7 @@ func (p *pool) addItems(from protocol.ValidatorID, items *protocol.RootBody) {
 	}
 	items = p.final.Filter(items)
 	for _, timeout := range items.Timeouts {
-		p.votes.addVote(p.final, from, newTimeoutSubject(timeout.Shard, timeout.Term), timeout.Certificate.Signature)
+		p.timeouts.addVote(p.final, from, timeout)
 	}
 	for _, ready := range items.Ready {
 		p.votes.addVote(p.final, from, newReadySubject(ready.Shard, ready.Epoch), ready.Certificate.Signature)
@@ -93,6 +94,7 @@ func (p *pool) observeFinal(final *rootchain.State) {
 	}
 	p.final = final
 	p.votes.pruneSubjects(final)
+	p.timeouts.pruneEntries(final)
 	p.operations.pruneOperations(final)
 	maps.DeleteFunc(p.inboxes, func(_ protocol.ValidatorID, held *inbox) bool {
 		held.items = *final.Filter(&held.items)
@@ -104,6 +106,7 @@ func (p *pool) observeFinal(final *rootchain.State) {
 func (p *pool) collectCandidates(parent *rootchain.State) *protocol.RootBody {
 	candidates := p.verifyInboxes(parent)
 	p.votes.appendCertificates(parent, candidates)
+	candidates.Timeouts = p.timeouts.collectCertificates(parent)
 	candidates.Operations = p.operations.collectOperations(parent, p.blocked)
 	return candidates
 }

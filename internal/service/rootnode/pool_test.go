@@ -123,7 +123,7 @@ func TestPoolAggregatesTimeoutVotes(t *testing.T) {
 				addVote(id, id)
 			}
 			require.Equal(t, test.expectsTermEnd, len(f.commitCandidates(t).Timeouts) == 1)
-			require.Equal(t, test.expectsTermEnd, len(f.pool.votes.collectors) == 0)
+			require.Equal(t, test.expectsTermEnd, len(f.pool.timeouts.entries) == 0)
 		})
 	}
 }

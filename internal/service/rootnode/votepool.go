@@ -13,20 +13,14 @@ const shardsPerTurn = 10
 type subjectKind uint8
 
 const (
-	subjectTimeout subjectKind = iota
-	subjectSample
+	subjectSample subjectKind = iota
 	subjectReady
 )
 
-// subject identifies what a vote is about. A timeout uses only Shard and Term, and readiness only
-// Shard and Epoch.
+// subject identifies what a vote is about. Readiness uses only Shard and Epoch.
 type subject struct {
 	kind subjectKind
 	protocol.BlockReference
-}
-
-func newTimeoutSubject(shard protocol.ShardID, term protocol.TermNumber) subject {
-	return subject{subjectTimeout, protocol.BlockReference{Shard: shard, Term: term}}
 }
 
 func newReadySubject(shard protocol.ShardID, epoch protocol.Epoch) subject {
@@ -34,21 +28,16 @@ func newReadySubject(shard protocol.ShardID, epoch protocol.Epoch) subject {
 }
 
 func (s subject) getMessage(network protocol.NetworkID) []byte {
-	switch s.kind {
-	case subjectTimeout:
-		return network.TimeoutMessage(s.Shard, s.Term)
-	case subjectSample:
+	if s.kind == subjectSample {
 		return network.ShardVoteMessage(s.BlockReference)
-	default:
-		return network.ReadyMessage(s.Epoch, s.Shard)
 	}
+	return network.ReadyMessage(s.Epoch, s.Shard)
 }
 
 // openSubject is a subject on which a root state accepts votes.
 type openSubject struct {
 	subject
 	committee *protocol.Committee
-	leader    protocol.ValidatorID // Timeouts only.
 }
 
 func listOpenSubjects(state *rootchain.State, shard protocol.ShardID) []openSubject {
@@ -56,7 +45,7 @@ func listOpenSubjects(state *rootchain.State, shard protocol.ShardID) []openSubj
 		return nil
 	}
 	record := state.Shards[shard]
-	subjects := []openSubject{{newTimeoutSubject(shard, record.Term.Number), record.Term.Committee, record.Term.Leader}}
+	var subjects []openSubject
 	for _, sample := range record.Samples {
 		subjects = append(subjects, openSubject{subject: subject{subjectSample, sample.Block}, committee: sample.Committee})
 	}
@@ -110,28 +99,17 @@ func (p *votePool) pruneSubjects(final *rootchain.State) {
 	p.collectors = kept
 }
 
-// appendCertificates adds one verified aggregate to body for each subject that has enough votes.
+// appendCertificates adds one verified aggregate to body for each subject that has a vote.
 func (p *votePool) appendCertificates(parent *rootchain.State, body *protocol.RootBody) {
-	// Only timeouts are urgent. For the rest, shards take turns within a run, so that no block has a burst of checks.
+	// Shards take turns within a run, so that no block has a burst of checks.
 	turnCount := protocol.RootHeight(min((len(parent.Shards)+shardsPerTurn-1)/shardsPerTurn, protocol.RootRunLength))
 	p.visitCollectors(parent, func(open openSubject, collector *voting.Collector) {
-		if open.kind != subjectTimeout && (parent.Height+protocol.RootHeight(open.Shard))%turnCount != 0 {
+		if (parent.Height+protocol.RootHeight(open.Shard))%turnCount != 0 {
 			return
 		}
-		quorum := 1
-		if open.kind == subjectTimeout {
-			if collector.Has(open.leader) {
-				collector.Certify(1) // Discards the resignation if its signature is invalid.
-			}
-			if !collector.Has(open.leader) {
-				quorum = protocol.TimeoutQuorum(open.committee.Size())
-			}
-		}
-		certificate, isCertified := collector.Certify(quorum)
+		certificate, isCertified := collector.Certify(1)
 		switch {
 		case !isCertified:
-		case open.kind == subjectTimeout:
-			body.Timeouts = append(body.Timeouts, &protocol.TimeoutCertificate{Shard: open.Shard, Term: open.Term, Certificate: *certificate})
 		case open.kind == subjectSample:
 			body.Reports = append(body.Reports, &protocol.VoteReport{Block: open.BlockReference, Votes: *certificate})
 		default:

@@ -54,7 +54,7 @@ func TestS9FullCreditBufferAdmitsPulledCredits(t *testing.T) {
 		batch.Sign(n.findAccount(0))
 		n.forwardTransfer(batch)
 	}
-	n.world.RunFor(3 * time.Second)
+	n.runUntil(func() bool { return n.root.GetHead(0).TransferCount > 0 && n.root.GetHead(0).Load.QueuedPayments == 0 }, 3*time.Second)
 	// Each asked member first answers with non-final deliveries of every size, which exhaust a shared quota.
 	filterMessages(n, func(_ hosttest.Packet, push *shard.CreditPush) bool { return push.Delivery.Path.Count > 0 })
 	for _, member := range n.getTerm().Committee.Members {
@@ -100,13 +100,12 @@ func TestS3SuccessorOfAnotherClosingBlockResigns(t *testing.T) {
 	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
 		var proposal shard.Proposal
 		switch {
-		case packet.From == term.Leader && packet.Kind == new(rootnode.Submission).Kind():
+		case packet.From == term.Leader && (packet.Kind == new(rootnode.Submission).Kind() || packet.Kind == shard.KindOmittedHeader):
 			return hosttest.BlockedLink()
 		case packet.From == term.Leader && packet.Kind == shard.KindProposal:
 			require.NoError(t, codec.Decode(packet.Payload, &proposal))
 			if proposal.Block.Header.Closing {
 				other = proposal.Block.Header
-				n.world.After(20*time.Millisecond, n.nodes[term.Leader].Crash)
 			}
 		case packet.From == successor.Leader && packet.Kind == shard.KindProposal:
 			require.NoError(t, codec.Decode(packet.Payload, &proposal))

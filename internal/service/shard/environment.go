@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/shardvote"
@@ -23,6 +24,7 @@ type environment struct {
 	proposals  *broadcast.Channel[*Proposal]
 
 	root        *rootchain.State
+	rootArrival time.Duration
 	recentRoots []*rootchain.State // Ascending by height, ending with root.
 	barrier     shardvote.RestartBarrier
 	// prioritizeVotes runs before and after each scheduled step of a replica.
@@ -30,7 +32,7 @@ type environment struct {
 }
 
 func (e *environment) observeRoot(update *rootchain.Update) {
-	e.root = update.State
+	e.root, e.rootArrival = update.State, e.Loop.Elapsed()
 	e.recentRoots = bounded.Append(e.recentRoots, e.root, maxRootStates)
 	e.barrier.ObserveRoot(update)
 }

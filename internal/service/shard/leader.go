@@ -7,6 +7,7 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/shardvote"
 	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/service/compute"
 	"github.com/salvora/salvora/internal/service/proposer"
 	"github.com/salvora/salvora/protocol"
 )
@@ -21,6 +22,7 @@ type leader struct {
 	certifier   *certifier
 	distributor *distributor
 	omissions   *omissionTracker
+	heartbeats  *heartbeatSender
 	term        *rootchain.Term
 	queue       *transferQueue
 	lane        inclusionLane
@@ -49,6 +51,7 @@ func startLeader(pipeline *pipeline, certifier *certifier, omissions *omissionTr
 		pipeline:    pipeline,
 		certifier:   certifier,
 		omissions:   omissions,
+		heartbeats:  startHeartbeats(env, pipeline.shard, term),
 		distributor: newDistributor(env, term),
 		term:        term,
 		credits:     newCreditBuffer(env, pipeline.shard),
@@ -68,6 +71,7 @@ func startLeader(pipeline *pipeline, certifier *certifier, omissions *omissionTr
 
 func (l *leader) stop() {
 	l.stopTimer()
+	l.heartbeats.isStopped.Store(true)
 	l.cancelBlockTimer()
 	l.queue.Close()
 }
@@ -126,7 +130,7 @@ func (l *leader) buildBlock(parent *ledger.State, isClosing bool) *ledger.Execut
 		CreditLimit: creditLimit,
 	}
 	l.credits.fillDraft(parent, &draft)
-	execution, exclusions := parent.Build(l.root, draft)
+	execution, exclusions := compute.GetEngine(l.Loop).BuildBlock(parent, l.root, draft)
 	l.queue.ReturnExclusions(exclusions)
 	l.credits.observeBlock(parent, execution)
 	return execution
@@ -153,6 +157,7 @@ func (l *leader) publishCertificate(own *ownBlock, certificate *protocol.Certifi
 	l.uncertified = slices.DeleteFunc(l.uncertified, func(other *ownBlock) bool { return other == own })
 	l.controller.ObserveCertificate(own.state.Header().Height, l.Loop.Elapsed())
 	certified := own.proposal.Block.Certify(certificate)
-	l.omissions.ownHeaders = append(l.omissions.ownHeaders, certified)
+	l.omissions.headers = append(l.omissions.headers, ownHeader{certified, own.tally.proposed})
+	l.heartbeats.hasNewCertificate.Store(true)
 	l.SubmitToRoot(&protocol.RootBody{Headers: []*protocol.CertifiedHeader{certified}})
 }

@@ -20,12 +20,14 @@ import (
 
 // Config holds the dependencies of a Manager. Every callback but LoadGenesis runs on Loop.
 type Config struct {
-	Loop         host.Host
-	FS           storage.FS
-	Ledger       *ledger.Config
-	Signer       *voting.Signer
-	LoadGenesis  func(protocol.ShardID) (*ledger.State, error)
-	SubmitToRoot func(*protocol.RootBody)
+	Loop host.Host
+	// HeartbeatLoop is a loop that executes no blocks.
+	HeartbeatLoop host.Host
+	FS            storage.FS
+	Ledger        *ledger.Config
+	Signer        *voting.Signer
+	LoadGenesis   func(protocol.ShardID) (*ledger.State, error)
+	SubmitToRoot  func(*protocol.RootBody)
 	// FetchProbeDelays calls done on Loop, with the Delays of a leader's VoteReport.
 	FetchProbeDelays func(committee *protocol.Committee, done func([]uint16))
 	// SubmitAction takes an unverified proof of misbehavior.
@@ -79,7 +81,15 @@ func New(config Config) (*Manager, error) {
 	routeMessages(m, func(r *InclusionRequest) protocol.ShardID { return r.Shard }, (*replica).handleInclusionRequest)
 	routeMessages(m, func(p *SlotPush) protocol.ShardID { return p.Destination }, (*replica).handleSlotPush)
 	routeMessages(m, func(o *OmittedHeader) protocol.ShardID { return o.Certified.Header.Shard }, handleOmittedHeader)
+	routeMessages(m, func(h *Heartbeat) protocol.ShardID { return h.Shard }, handleHeartbeat)
 	host.Handle(config.Loop, m.certifier.handleVote)
+	host.Repeat(config.Loop, env.getTickInterval(), func() {
+		for _, r := range m.replicas {
+			if r != nil {
+				r.observeTick()
+			}
+		}
+	})
 	return m, nil
 }
 
@@ -145,8 +155,8 @@ func (m *Manager) prioritizeVotes() {
 
 // ReportOverdue takes a verified transfer that the leader of its shard has ignored or refused.
 func (m *Manager) ReportOverdue(shard protocol.ShardID, transfer *protocol.Transfer) {
-	if r := m.replicas[shard]; r != nil && r.censorship != nil {
-		r.censorship.reportOverdue(transfer)
+	if r := m.replicas[shard]; r != nil {
+		r.watchdog.censorship.reportOverdue(transfer)
 	}
 }
 

@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/codec"
@@ -14,7 +15,7 @@ import (
 // case the leader withholds it from the root.
 const omittedHeaderSubmitters = 8
 
-// OmittedHeader shows a committee that the child of its final head is certified, so that the root, and not
+// OmittedHeader shows a committee that a block is certified, so that the root, and not
 // the leader, delays the shard.
 type OmittedHeader struct {
 	Certified protocol.CertifiedHeader
@@ -29,42 +30,42 @@ func (m *OmittedHeader) Code(c *codec.Codec) { m.Certified.Code(c) }
 // omissionTracker keeps root leaders that omit headers from ending the terms of honest shard leaders. The
 // root's own progress deadline still applies.
 type omissionTracker struct {
-	// ownHeaders holds this leader's certified headers until they are final or sent: at most one pipeline
+	// headers holds this leader's certified headers until they are final or sent: at most one pipeline
 	// for each of two terms.
-	ownHeaders []*protocol.CertifiedHeader
-	// omitted is the latest header with a verified OmittedHeader, or nil.
-	omitted *protocol.ShardHeader
+	headers []ownHeader
 }
 
-func isChildOfHead(record *rootchain.ShardRecord, header *protocol.ShardHeader) bool {
-	return header != nil && header.Term == record.Term.Number && header.Parent == record.HeadHash
+type ownHeader struct {
+	certified *protocol.CertifiedHeader
+	proposed  time.Duration
 }
 
-func (t *omissionTracker) isWaitingForRoot(record *rootchain.ShardRecord) bool {
-	return isChildOfHead(record, t.omitted)
-}
-
-// observeRoot sends the committee this leader's next header, if the members are about to time it out.
-func (t *omissionTracker) observeRoot(env *environment, record *rootchain.ShardRecord, w *watchdog) {
-	t.ownHeaders = env.root.Filter(&protocol.RootBody{Headers: t.ownHeaders}).Headers
-	index := slices.IndexFunc(t.ownHeaders, func(own *protocol.CertifiedHeader) bool { return isChildOfHead(record, &own.Header) })
-	if index >= 0 && w.lag >= env.parameters.LeaderTimeout*5/8 {
-		env.Loop.Send(&OmittedHeader{Certified: *t.ownHeaders[index]}, record.Term.Committee.Members...)
-		t.ownHeaders = slices.Delete(t.ownHeaders, index, index+1)
-	}
+// observeTick sends the committee the headers for which its members are about to time this leader out.
+func (t *omissionTracker) observeTick(env *environment, record *rootchain.ShardRecord) {
+	t.headers = slices.DeleteFunc(t.headers, func(own ownHeader) bool {
+		header := &own.certified.Header
+		if header.Height <= record.Head.Height || header.Term < record.Term.Number {
+			return true
+		}
+		isDue := header.Term == record.Term.Number && env.Loop.Elapsed()-own.proposed >= (progressTicks-responseTicks)*env.getTickInterval()
+		if isDue {
+			env.Loop.Send(&OmittedHeader{Certified: *own.certified}, record.Term.Committee.Members...)
+		}
+		return isDue
+	})
 }
 
 func handleOmittedHeader(r *replica, from protocol.ValidatorID, message *OmittedHeader) error {
-	record, certified := r.getRecord(), &message.Certified
-	if from != record.Term.Leader || !isChildOfHead(record, &certified.Header) || r.omissions.isWaitingForRoot(record) {
+	term, header := &r.getRecord().Term, &message.Certified.Header
+	if from != term.Leader || header.Term != term.Number || !r.watchdog.progress.isPending(header.Height) {
 		return nil
 	}
-	items := &protocol.RootBody{Headers: []*protocol.CertifiedHeader{certified}}
+	items := &protocol.RootBody{Headers: []*protocol.CertifiedHeader{&message.Certified}}
 	if err := r.root.VerifySignatures(r.Signer.BLS(), items); err != nil {
-		return fmt.Errorf("omitted header at height %d: %w", certified.Header.Height, err)
+		return fmt.Errorf("omitted header at height %d: %w", header.Height, err)
 	}
-	r.omissions.omitted = &certified.Header
-	if r.Loop.Random().IntN(record.Term.Committee.Size()) < omittedHeaderSubmitters {
+	r.watchdog.progress.observeCertificate(header.Height)
+	if r.Loop.Random().IntN(term.Committee.Size()) < omittedHeaderSubmitters {
 		r.SubmitToRoot(items)
 	}
 	return nil

@@ -44,9 +44,10 @@ func TestLeaderThatStopsWithABlockInFlightIsReplacedEarly(t *testing.T) {
 
 func TestOmittedHeaderNeedsAValidCertificate(t *testing.T) {
 	n := startNetwork(t, longEpoch)
-	n.world.RunFor(n.root.Parameters.RootInterval / 2)
+	filterMessages(n, func(hosttest.Packet, *shard.Vote) bool { return true })
+	n.world.RunFor(n.root.Parameters.LeaderTimeout / 2)
 	term := n.getTerm()
-	header := protocol.ShardHeader{Term: term.Number, Parent: n.root.Shards[0].HeadHash}
+	header := protocol.ShardHeader{Term: term.Number, Height: n.root.GetHead(0).Height + 1, Parent: n.root.Shards[0].HeadHash}
 	n.world.SendMessage(term.Leader, n.getFollower(), &shard.OmittedHeader{Certified: protocol.CertifiedHeader{Header: header}})
 	n.runUntil(func() bool { return len(n.world.GetHandlerErrors()) > 0 }, time.Second)
 	require.ErrorContains(t, n.world.GetHandlerErrors()[0], "omitted header")

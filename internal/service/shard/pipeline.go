@@ -21,6 +21,7 @@ type pipeline struct {
 	chain    *statesync.Chain
 	voter    *voter
 	detector *detector
+	watchdog *watchdog
 	entries  []*entry
 }
 
@@ -64,6 +65,7 @@ func (p *pipeline) addProposal(from protocol.ValidatorID, proposal *Proposal) (*
 	e := &entry{proposal: authenticated, reference: reference, signature: proposal.Signature, view: view, term: term}
 	p.entries = append(p.entries, e)
 	p.detector.addProposal(term.Leader, signed)
+	p.watchdog.observeProposal(term.Leader, proposal.Block)
 	return e, nil
 }
 
@@ -145,6 +147,8 @@ func (p *pipeline) executeEntry(parent *ledger.State, e *entry) (err error) {
 		e.state, err = p.voter.VoteOnProposal(parent, e.proposal, p.chain)
 		if forgery, isForgery := errors.AsType[*shardvote.ForgeryError](err); isForgery {
 			p.SubmitAction(forgery.Proof)
+		} else if e.state != nil {
+			p.watchdog.observeValidBlock(e.view, e.proposal.GetBlock().ShardBlock, e.state)
 		}
 		return err
 	}

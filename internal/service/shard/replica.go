@@ -13,19 +13,18 @@ import (
 // replica joins the roles that a validator has in one shard. A learner's roles are all idle.
 type replica struct {
 	*environment
-	shard      protocol.ShardID
-	certifier  *certifier
-	pipeline   *pipeline
-	voter      *voter
-	detector   *detector
-	watchdog   watchdog
-	omissions  omissionTracker
-	answers    pullLimiter
-	exporter   slotExporter
-	history    proposer.History
-	proposed   *ledger.State       // The latest argument of OnProposed.
-	censorship *censorshipDetector // nil without a seat in the current term, and once a successor takes the transfers.
-	leaders    []*leader           // For the current term and its successor, where this validator leads them.
+	shard     protocol.ShardID
+	certifier *certifier
+	pipeline  *pipeline
+	voter     *voter
+	detector  *detector
+	watchdog  *watchdog
+	omissions omissionTracker
+	answers   pullLimiter
+	exporter  slotExporter
+	history   proposer.History
+	proposed  *ledger.State // The latest argument of OnProposed.
+	leaders   []*leader     // For the current term and its successor, where this validator leads them.
 
 	readyEpoch  protocol.Epoch // The latest epoch for which readiness was reported.
 	isScheduled bool
@@ -36,6 +35,8 @@ func openReplica(env *environment, store *statesync.Service, certifier *certifie
 	r := &replica{environment: env, shard: shard, certifier: certifier, voter: voter, answers: pullLimiter{}}
 	r.detector = &detector{environment: env, shard: shard}
 	r.pipeline = &pipeline{environment: env, shard: shard, chain: store.Open(shard, r.observeFinal), voter: r.voter, detector: r.detector}
+	r.watchdog = &watchdog{environment: env, pipeline: r.pipeline}
+	r.pipeline.watchdog = r.watchdog
 	return r
 }
 
@@ -54,14 +55,14 @@ func (r *replica) observeRoot() {
 	if r.pipeline.pruneEntries() {
 		r.detector.sendComparison()
 	}
+	r.watchdog.observeRoot()
 	if !r.barrier.IsSynced() {
 		return
 	}
 	r.updateLeaders()
-	r.checkCensorship()
-	isLeaderDue := r.pipeline.hasRecentState() && !r.omissions.isWaitingForRoot(r.getRecord())
-	r.watchdog.checkProgress(r.pipeline, r.getRecord(), isLeaderDue, r.mustResign() || r.censorship != nil && r.censorship.isCensoring)
-	r.omissions.observeRoot(r.environment, r.getRecord(), &r.watchdog)
+	if r.mustResign() {
+		r.watchdog.raiseVerdict(verdict{protocol.TimeoutFault, "this leader can add no block"})
+	}
 	r.reportReadiness()
 	r.scheduleWork()
 }
@@ -72,9 +73,6 @@ func (r *replica) observeFinal(execution *ledger.Execution) {
 		r.history.AddBlock(execution.Block, r.Loop.Elapsed())
 		r.detector.observeFinal(execution.Block.Header.Reference())
 		r.voter.VoteOnFinalSample(r.getRecord(), execution.Block)
-		if r.censorship != nil {
-			r.censorship.observeBlock(execution)
-		}
 	}
 	r.scheduleWork()
 }
@@ -124,16 +122,9 @@ func (r *replica) updateLeaders() {
 	}
 }
 
-func (r *replica) checkCensorship() {
-	record, final := r.getRecord(), r.pipeline.chain.GetFinalState()
-	switch {
-	case record.Successor != nil || final == nil || !record.Term.Committee.HasMember(r.self):
-		r.censorship = nil
-	case r.censorship == nil || r.censorship.term.Number != record.Term.Number:
-		r.censorship = &censorshipDetector{environment: r.environment, shard: r.shard, term: &record.Term}
-	default:
-		r.censorship.sendRequest(final)
-	}
+func (r *replica) observeTick() {
+	r.watchdog.observeTick()
+	r.omissions.observeTick(r.environment, r.getRecord())
 }
 
 func (r *replica) findLeader(term *rootchain.Term) *leader {
@@ -199,8 +190,8 @@ func (r *replica) isCurrentEscalation(from protocol.ValidatorID, escalation *Esc
 
 func (r *replica) handleEscalation(from protocol.ValidatorID, escalation *Escalation) error {
 	isCurrent, err := r.isCurrentEscalation(from, escalation)
-	if isCurrent && r.censorship != nil {
-		r.censorship.addCandidate(from, escalation.Transfer)
+	if isCurrent {
+		r.watchdog.censorship.addCandidate(from, escalation.Transfer, findNewestState(r.pipeline))
 	}
 	return err
 }

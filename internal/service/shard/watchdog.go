@@ -4,103 +4,171 @@ import (
 	"slices"
 	"time"
 
+	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
 
+// A member judges its leader in ticks of half a round. It counts only the ticks that its own loop runs, so a
+// starved member waits longer instead of blaming the leader. journal/leader-judgment.md has the measurements.
 const (
-	// maxBackoffSteps bounds the quarters of LeaderTimeout that failed terms add to it.
-	maxBackoffSteps = 2
-	// staleTimeouts is the age, in LeaderTimeouts, at which a block's root height or an unapplied
-	// credit counts against the leader.
-	staleTimeouts = 2
+	// responseTicks is the time for a heartbeat to arrive, and for a block to include a transfer (L3).
+	responseTicks = 4
+	// progressTicks is the time for a step that also depends on a quorum, another committee or the root.
+	progressTicks = 12
+	// maxBackoffFactor bounds the growth of both in a shard whose terms keep ending without a block.
+	maxBackoffFactor = 4
 )
 
-// watchdog votes to end the term of a leader that is silent, slow, stale or censoring, or that leaves
-// credits unapplied.
-//
-// Each root block adds its duration to a lag, and each useful shard block subtracts a little more than
-// the idle interval. So a root stall blames no leader, and proposing just under the timeout does not
-// keep a term. A member that is catching up adds no lag: after a restart or a partition of many members,
-// the leader is catching up too, and another one would be no faster.
+func (e *environment) getTickInterval() time.Duration { return e.parameters.RootInterval / 2 }
+
+// watchdog casts a validator's votes to end the terms of one shard. It detects silence itself, and leaves
+// the leader's work to a progressMonitor and a censorshipDetector.
 type watchdog struct {
-	term     protocol.TermNumber
-	head     *protocol.ShardHeader
-	observed protocol.Timestamp
-	started  time.Duration
-	lag      time.Duration
-	hasVoted bool
-	// newestHeight is the highest proposed or final height, and silence the root time since it last grew.
-	newestHeight protocol.Height
-	silence      time.Duration
-	newestTime   time.Duration // Bounds silence while old root blocks are replayed.
+	*environment
+	pipeline *pipeline
+
+	silences   []*silenceTimer // For the current term, then for its successor.
+	progress   *progressMonitor
+	censorship *censorshipDetector
+	// A vote is renewed for as many ticks as remain of its reason, because it counts only with others of equal expiry.
+	remainingTicks [protocol.TimeoutHandover + 1]int
+	latestVotes    [protocol.TimeoutHandover + 1]protocol.Timeout
 }
 
-func (w *watchdog) checkProgress(p *pipeline, record *rootchain.ShardRecord, isLeaderDue, mustEndTerm bool) {
-	env := p.environment
-	parameters, term, shard := env.parameters, &record.Term, record.Head.Shard
-	if w.term != term.Number {
-		*w = watchdog{term: term.Number, head: record.Head, observed: env.root.Timestamp, started: env.Loop.Elapsed()}
-	}
-	if isLeaderDue {
-		// The second bound applies while old root blocks are replayed.
-		elapsed := min(env.root.Timestamp.Sub(w.observed), parameters.RootInterval*3/2)
-		w.lag, w.silence = w.lag+elapsed, w.silence+elapsed
-		w.lag = min(w.lag, env.Loop.Elapsed()-w.started+parameters.RootInterval)
-	}
-	if record.Head.Height > w.head.Height && isUsefulProgress(env, w.head, record.Head) {
-		w.lag = max(w.lag-parameters.IdleBlockInterval-2*parameters.RootInterval, 0)
-	}
-	w.head, w.observed = record.Head, env.root.Timestamp
+// silenceTimer counts the ticks since the latest heartbeat or proposal of a term's leader.
+type silenceTimer struct {
+	term      protocol.TermNumber
+	tickCount int
+	limit     int
+	isDoubled bool
+}
 
-	timeout := parameters.LeaderTimeout + parameters.LeaderTimeout/4*time.Duration(min(record.FailedTerms, maxBackoffSteps))
-	// The leader's own vote is a resignation, which ends the term at once.
-	if w.hasVoted || w.lag < timeout && !mustEndTerm && !w.detectSilence(p, record) {
+// observeLeader doubles the limit once after a false suspicion (L5).
+func (t *silenceTimer) observeLeader() {
+	if t.tickCount >= t.limit && !t.isDoubled {
+		t.limit, t.isDoubled = 2*t.limit, true
+	}
+	t.tickCount = 0
+}
+
+func (w *watchdog) getRecord() *rootchain.ShardRecord { return w.root.Shards[w.pipeline.shard] }
+
+func (w *watchdog) findSilenceTimer(term protocol.TermNumber) *silenceTimer {
+	if index := slices.IndexFunc(w.silences, func(t *silenceTimer) bool { return t.term == term }); index >= 0 {
+		return w.silences[index]
+	}
+	return nil
+}
+
+func (w *watchdog) observeRoot() {
+	record := w.getRecord()
+	backoffFactor := min(max(record.FailedTerms, 1), maxBackoffFactor)
+	if len(w.silences) == 0 || w.silences[0].term != record.Term.Number {
+		w.progress = newProgressMonitor(w.environment, w.pipeline.shard, backoffFactor*progressTicks)
+		w.censorship = newCensorshipDetector(w.environment, w.pipeline.shard)
+		clear(w.remainingTicks[:])
+	}
+	var silences []*silenceTimer
+	for _, term := range listTerms(record) {
+		timer := w.findSilenceTimer(term.Number)
+		if timer == nil { // The leader may learn of its term later than this member.
+			timer = &silenceTimer{term: term.Number, tickCount: -responseTicks, limit: backoffFactor * responseTicks}
+		}
+		silences = append(silences, timer)
+	}
+	w.silences = silences
+	w.progress.observeRoot()
+	if record.Nominee != nil && record.Nominee.ID == w.self && w.pipeline.hasRecentState() {
+		w.raiseVerdict(verdict{protocol.TimeoutHandover, "this validator is ready to lead"})
+	}
+}
+
+// observeTick judges nothing while the member is catching up: after a restart or a partition of many members,
+// the leader is catching up too, and another one would be no faster.
+func (w *watchdog) observeTick() {
+	if !w.pipeline.hasRecentState() {
 		return
 	}
-	w.hasVoted = true
-	if certificate, ok := env.Signer.SignTimeout(term.Committee, shard, term.Number); ok {
-		env.Loop.Logger().Info("voted to end a term", "shard", shard, "term", term.Number, "leader", term.Leader, "lag", w.lag)
-		env.SubmitToRoot(&protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{certificate}})
+	for _, timer := range w.silences {
+		timer.tickCount++
+	}
+	if timer := w.silences[0]; timer.tickCount >= timer.limit {
+		w.judgeLeader(verdict{protocol.TimeoutFault, "the leader is silent"})
+	}
+	w.judgeLeader(w.progress.observeTick())
+	w.judgeLeader(w.censorship.observeTick())
+	for reason, tickCount := range w.remainingTicks {
+		if tickCount > 0 {
+			w.remainingTicks[reason]--
+			w.castVote(protocol.TimeoutReason(reason))
+		}
 	}
 }
 
-// detectSilence reports a leader that has proposed nothing for two idle intervals, although it waits for no
-// certificate. The lag would show that later, because it counts from the finality of the last block. A term
-// that follows a forced end is exempt until its first block: its leader had no time to prepare.
-func (w *watchdog) detectSilence(p *pipeline, record *rootchain.ShardRecord) bool {
-	height, now, hasClosed := record.Head.Height, p.Loop.Elapsed(), false
-	for _, e := range p.entries {
-		height = max(height, e.reference.Height)
-		hasClosed = hasClosed || record.Successor != nil && (e.state == nil || e.state.Header().Closing)
+func (w *watchdog) observeHeartbeat(from protocol.ValidatorID, number protocol.TermNumber) {
+	if term, isOpen := w.getRecord().FindTerm(number); isOpen && term.Leader == from {
+		w.findSilenceTimer(number).observeLeader()
 	}
-	if height > w.newestHeight {
-		w.newestHeight, w.silence, w.newestTime = height, 0, now
-	}
-	isPrepared := record.Head.Term == w.term || record.Head.Closing && record.Term.OpenHeight <= record.Head.RootHeight
-	canPropose := height < record.Head.Height+maxUncertifiedBlocks && !hasClosed
-	return isPrepared && canPropose && min(w.silence, now-w.newestTime) >= 2*p.parameters.IdleBlockInterval-p.parameters.RootInterval/2
 }
 
-// isUsefulProgress reports whether head is recent and advances every stream that has old credits. A
-// source without recent progress may be unreachable, so its stream is exempt (S9).
-func isUsefulProgress(env *environment, previous, head *protocol.ShardHeader) bool {
-	now, timeout := env.root.Timestamp, env.parameters.LeaderTimeout
-	isStale := func(timestamp protocol.Timestamp) bool { return now.Sub(timestamp) > staleTimeouts*timeout }
-	if isStale(head.Timestamp) {
-		return false
+// observeProposal takes each authenticated block when it arrives.
+func (w *watchdog) observeProposal(leader protocol.ValidatorID, block *protocol.ShardBlock) {
+	w.observeHeartbeat(leader, block.Header.Term)
+	if block.Header.Term == w.getRecord().Term.Number {
+		w.judgeLeader(w.progress.observeProposal(block))
 	}
-	for _, old := range slices.Backward(env.recentRoots) {
-		if !isStale(old.Timestamp) {
-			continue
-		}
-		for source, cursor := range head.Cursors {
-			if cursor == previous.Cursors[source] && cursor < old.Shards[source].Head.Sent[head.Shard] &&
-				now.Sub(env.root.Shards[source].ProgressTime) < timeout {
-				return false
-			}
-		}
-		break
+}
+
+// observeValidBlock takes each block that this validator has validated against view, with the state after it.
+func (w *watchdog) observeValidBlock(view *rootchain.State, block *protocol.ShardBlock, state *ledger.State) {
+	if block.Header.Term == w.getRecord().Term.Number {
+		w.judgeLeader(w.censorship.observeBlock(view, block, state))
 	}
-	return true
+}
+
+// verdict is a reason to end the current term. The zero value stands for none.
+type verdict struct {
+	reason protocol.TimeoutReason
+	cause  string
+}
+
+// judgeLeader ignores a verdict on this validator itself, whose vote would be a resignation.
+func (w *watchdog) judgeLeader(v verdict) {
+	if term := &w.getRecord().Term; v.cause == "" || term.Leader == w.self || !term.Committee.HasMember(w.self) {
+		return
+	}
+	if w.raiseVerdict(v); v.reason == protocol.TimeoutWithholding {
+		w.raiseVerdict(verdict{protocol.TimeoutFault, v.cause})
+	}
+}
+
+func (w *watchdog) raiseVerdict(v verdict) {
+	if !w.barrier.IsSynced() {
+		return
+	}
+	if term := &w.getRecord().Term; w.latestVotes[v.reason].Term != term.Number {
+		w.Loop.Logger().Info("voted to end a term", "shard", w.pipeline.shard, "term", term.Number, "leader", term.Leader, "reason", v.reason, "cause", v.cause)
+	}
+	w.remainingTicks[v.reason] = responseTicks
+	w.castVote(v.reason)
+}
+
+// castVote dates the vote by the root's clock, on which members agree even if their own clocks differ.
+func (w *watchdog) castVote(reason protocol.TimeoutReason) {
+	now := w.root.Timestamp.Add(min(w.Loop.Elapsed()-w.rootArrival, w.parameters.LeaderTimeout))
+	timeout := protocol.Timeout{Shard: w.pipeline.shard, Term: w.getRecord().Term.Number, Reason: reason, Expiry: w.parameters.GetTimeoutExpiry(now)}
+	voters, err := w.root.FindTimeoutVoters(timeout)
+	if err != nil || w.latestVotes[reason] == timeout {
+		return
+	}
+	w.latestVotes[reason] = timeout
+	if vote, isVoter := w.Signer.SignTimeout(voters.Committee, timeout); isVoter {
+		w.SubmitToRoot(&protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{vote}})
+	}
+}
+
+func handleHeartbeat(r *replica, from protocol.ValidatorID, heartbeat *Heartbeat) error {
+	r.watchdog.observeHeartbeat(from, heartbeat.Term)
+	return nil
 }

@@ -145,12 +145,13 @@ func (v *Validator) buildIngressConfig(config *Config, ledgerConfig *ledger.Conf
 // buildShardConfig posts each call of the shard manager to the root loop or the query loop.
 func (v *Validator) buildShardConfig(config *Config, ledgerConfig *ledger.Config, signer *voting.Signer, probes *probe.Service) shard.Config {
 	return shard.Config{
-		Loop:         config.ShardLoop,
-		FS:           config.FS,
-		Ledger:       ledgerConfig,
-		Signer:       signer,
-		LoadGenesis:  config.LoadGenesis,
-		SubmitToRoot: func(items *protocol.RootBody) { config.RootLoop.Post(func() { v.Root.Submit(items) }) },
+		Loop:          config.ShardLoop,
+		HeartbeatLoop: config.RootLoop,
+		FS:            config.FS,
+		Ledger:        ledgerConfig,
+		Signer:        signer,
+		LoadGenesis:   config.LoadGenesis,
+		SubmitToRoot:  func(items *protocol.RootBody) { config.RootLoop.Post(func() { v.Root.Submit(items) }) },
 		FetchProbeDelays: func(committee *protocol.Committee, done func([]uint16)) {
 			config.RootLoop.Post(func() {
 				delays := probes.GetDelays(committee)

@@ -16,6 +16,8 @@ type Chain struct {
 	Updates []*rootchain.Update // Indexed by root height.
 	// SyncedHeight is copied to each new Update. It starts at 1.
 	SyncedHeight protocol.RootHeight
+	// IsDown holds the validators that do not answer their nomination as a successor.
+	IsDown map[protocol.ValidatorID]bool
 
 	view protocol.View
 }
@@ -23,7 +25,7 @@ type Chain struct {
 // NewChain returns the chain of network at genesis.
 func NewChain(network *Network) *Chain {
 	state := network.NewGenesisState()
-	return &Chain{Network: network, State: state, Updates: []*rootchain.Update{{State: state}}, SyncedHeight: 1}
+	return &Chain{Network: network, State: state, Updates: []*rootchain.Update{{State: state}}, SyncedHeight: 1, IsDown: map[protocol.ValidatorID]bool{}}
 }
 
 // Commit calls CommitAt with a time that is one RootInterval after the last block.
@@ -33,7 +35,7 @@ func (c *Chain) Commit(candidates *protocol.RootBody) *rootchain.Update {
 
 // CommitAt finalizes a block with those of candidates that apply.
 func (c *Chain) CommitAt(now protocol.Timestamp, candidates *protocol.RootBody) *rootchain.Update {
-	block, state := c.State.Build(c.view+1, c.view, now, candidates)
+	block, state := c.State.Build(c.view+1, c.view, now, c.withHandoverVotes(*candidates))
 	header := block.Header
 	message := state.Network.RootMessage(protocol.RootFinalize, header.Epoch, header.View, state.BlockHash)
 	proof := &protocol.RootProof{Header: header, Certificate: c.Sign(c.State.Assignment.Root, message)}
@@ -106,11 +108,29 @@ func (c *Chain) Certify(header *protocol.ShardHeader, signers ...protocol.Valida
 	return &protocol.CertifiedHeader{Header: *header, Certificate: c.Sign(term.Committee, message, signers...)}
 }
 
-// SignTimeout returns the timeout votes of signers, or else of all members, for the current term of shard.
+// SignTimeout is SignTimeoutFor with protocol.TimeoutFault.
 func (c *Chain) SignTimeout(shard protocol.ShardID, signers ...protocol.ValidatorID) *protocol.TimeoutCertificate {
-	term := c.State.Shards[shard].Term
-	certificate := c.Sign(term.Committee, c.State.Network.TimeoutMessage(shard, term.Number), signers...)
-	return &protocol.TimeoutCertificate{Shard: shard, Term: term.Number, Certificate: certificate}
+	return c.SignTimeoutFor(protocol.TimeoutFault, shard, signers...)
+}
+
+// SignTimeoutFor returns the votes of signers, or else of all voters, to end the current term of shard.
+func (c *Chain) SignTimeoutFor(reason protocol.TimeoutReason, shard protocol.ShardID, signers ...protocol.ValidatorID) *protocol.TimeoutCertificate {
+	s := c.State
+	timeout := protocol.Timeout{Shard: shard, Term: s.Shards[shard].Term.Number, Reason: reason, Expiry: s.Parameters.GetTimeoutExpiry(s.Timestamp)}
+	voters, err := s.FindTimeoutVoters(timeout)
+	panicOnError(err)
+	return &protocol.TimeoutCertificate{Timeout: timeout, Certificate: c.Sign(voters.Committee, s.Network.TimeoutMessage(timeout), signers...)}
+}
+
+// withHandoverVotes returns candidates with the vote of the nominee of each shard that has a header in them.
+func (c *Chain) withHandoverVotes(candidates protocol.RootBody) *protocol.RootBody {
+	for _, certified := range candidates.Headers {
+		shard := certified.Header.Shard
+		if int(shard) < len(c.State.Shards) && c.State.Shards[shard].Nominee != nil && !c.IsDown[c.State.Shards[shard].Nominee.ID] {
+			candidates.Timeouts = append(slices.Clip(candidates.Timeouts), c.SignTimeoutFor(protocol.TimeoutHandover, shard))
+		}
+	}
+	return &candidates
 }
 
 // SignReport returns the votes of signers, or else of all members, for sample. delays may be nil.

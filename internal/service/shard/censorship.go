@@ -1,0 +1,144 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/bounded"
+	"github.com/salvora/salvora/internal/service/proposer"
+	"github.com/salvora/salvora/protocol"
+)
+
+// maxOverdueTransfers bounds the own transfers that a member checks against one block.
+const maxOverdueTransfers = 4
+
+// censorshipDetector checks, for one term, that the leader includes transfers. It never believes a refusal, but
+// only what blocks show (L3):
+//
+//   - Blocks that are not full must include this member's forwards.
+//   - Every block must include this member's InclusionRequest. An Escalation is no evidence: each member sends
+//     the transfer to the leader itself, so faulty members cannot turn honest ones against an honest leader.
+//   - While transfers wait, the blocks must carry most of the rate that the shard had before the term.
+type censorshipDetector struct {
+	*environment
+	shard protocol.ShardID
+	term  *rootchain.Term
+	now   int // In ticks, like every time below.
+
+	overdue        []*protocol.Transfer // This validator's own forwards, until the next block.
+	nextEscalation int
+	// Every block from omissionStart had spare capacity, and the one at latestOmission passed over a forward.
+	omissionStart, latestOmission int
+
+	candidates []escalatedTransfer // In arrival order, at most one from each member.
+	request    *openRequest
+
+	minTransferCount, transferCount int // In each period of progressTicks.
+	hasBacklog                      bool
+}
+
+// openRequest is overdue only by both deadlines. The second shows that a block was built after the request arrived.
+type openRequest struct {
+	InclusionRequest
+	deadline           int
+	deadlineRootHeight protocol.RootHeight
+}
+
+func newCensorshipDetector(env *environment, shard protocol.ShardID) *censorshipDetector {
+	provenCount := time.Duration(env.root.GetShardRate(shard)/rootchain.RateScale) * progressTicks * env.getTickInterval() / time.Second
+	return &censorshipDetector{environment: env, shard: shard, term: &env.root.Shards[shard].Term, minTransferCount: int(provenCount) * 2 / 3}
+}
+
+func (d *censorshipDetector) reportOverdue(transfer *protocol.Transfer) {
+	d.overdue = bounded.Append(d.overdue, transfer, maxOverdueTransfers)
+}
+
+func (d *censorshipDetector) addCandidate(member protocol.ValidatorID, transfer *protocol.Transfer, state *ledger.State) {
+	if findMemberEntry(d.candidates, member) < 0 && state != nil {
+		d.candidates = append(d.candidates, escalatedTransfer{transfer, member})
+		d.openNextRequest(state)
+	}
+}
+
+func (d *censorshipDetector) observeTick() (result verdict) {
+	if d.now++; d.now%progressTicks != 0 {
+		return verdict{}
+	}
+	if d.hasBacklog && d.transferCount < d.minTransferCount {
+		result = verdict{protocol.TimeoutSlow, "transfers wait, and blocks carry fewer than before the term"}
+	}
+	d.transferCount, d.hasBacklog = 0, false
+	return result
+}
+
+// observeBlock takes a valid block of the term, with its root state and the state after it.
+func (d *censorshipDetector) observeBlock(view *rootchain.State, block *protocol.ShardBlock, state *ledger.State) (result verdict) {
+	transfers := block.Body.Transfers
+	isPassedOver := func(transfer *protocol.Transfer) bool {
+		// Another transfer of the payer may have spent the fee, so any of them is sufficient.
+		return d.isAdmissible(view, state, transfer) && d.isAdmissible(d.root, state, transfer) &&
+			!slices.ContainsFunc(transfers, func(included *protocol.Transfer) bool { return included.Payer == transfer.Payer })
+	}
+	d.transferCount += len(transfers)
+	if proposer.CountPayments(transfers) >= proposer.FullBlockPayments || d.now-d.latestOmission > 2*responseTicks {
+		d.omissionStart = d.now
+	}
+	if index := slices.IndexFunc(d.overdue, isPassedOver); index >= 0 {
+		result = d.observeOmission(d.overdue[index])
+	}
+	d.overdue = nil
+	switch request := d.request; {
+	case request == nil:
+	case !isPassedOver(request.Transfer):
+		d.request = nil
+		d.openNextRequest(state)
+	default:
+		d.Loop.Send(&request.InclusionRequest, d.term.Leader)
+		if d.now >= request.deadline && view.Height >= request.deadlineRootHeight {
+			result = verdict{protocol.TimeoutWithholding, "the leader passes over an inclusion request"}
+		}
+	}
+	return result
+}
+
+// observeOmission takes an own forward that a block has passed over. One omission is no fault, because the leader
+// may have refused the transfer on a different root state.
+func (d *censorshipDetector) observeOmission(transfer *protocol.Transfer) verdict {
+	if d.latestOmission == 0 {
+		d.omissionStart = d.now
+	}
+	d.latestOmission, d.hasBacklog = d.now, true
+	if d.now >= d.nextEscalation && checkEscalatedTransfer(d.network, d.term.Committee, transfer) == nil {
+		d.nextEscalation = d.now + progressTicks
+		// Under overload every member has overdue transfers, and the draw keeps most from broadcasting.
+		if d.Loop.Random().IntN(1+len(d.candidates)*len(d.candidates)) == 0 {
+			d.Loop.Send(&Escalation{Shard: d.shard, Term: d.term.Number, Transfer: transfer}, d.term.Committee.Members...)
+		}
+	}
+	if d.now-d.omissionStart < responseTicks {
+		return verdict{}
+	}
+	return verdict{protocol.TimeoutWithholding, "blocks with spare capacity pass over forwarded transfers"}
+}
+
+// isAdmissible is false for a transfer that awaits undecided credits (S23), the replay table or a slot move.
+func (d *censorshipDetector) isAdmissible(view *rootchain.State, state *ledger.State, transfer *protocol.Transfer) bool {
+	return view.Slots.GetOwner(transfer.Payer) == d.shard && ledger.CheckFrozen(&view.Slots, transfer) == nil &&
+		state.GetTransferAllowance(view.Timestamp) > 0 && state.CheckAdmission(view, transfer) == nil
+}
+
+func (d *censorshipDetector) openNextRequest(state *ledger.State) {
+	for ; d.request == nil && len(d.candidates) > 0; d.candidates = d.candidates[1:] {
+		if transfer := d.candidates[0].Transfer; d.isAdmissible(d.root, state, transfer) && transfer.VerifySignature() == nil {
+			d.request = &openRequest{
+				InclusionRequest:   InclusionRequest{Escalation{Shard: d.shard, Term: d.term.Number, Transfer: transfer}},
+				deadline:           d.now + responseTicks,
+				deadlineRootHeight: d.root.Height + responseTicks/2 + 1,
+			}
+			d.hasBacklog = true
+			d.Loop.Send(&d.request.InclusionRequest, d.term.Leader)
+		}
+	}
+}

@@ -1,0 +1,123 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/salvora/salvora/internal/platform/bounded"
+	"github.com/salvora/salvora/internal/service/proposer"
+	"github.com/salvora/salvora/protocol"
+)
+
+// progressMonitor checks, for one term, that the leader proposes, has its blocks certified, follows the root
+// and applies credits (L3). Its clock stops while the root is stalled, because no leader can progress then.
+type progressMonitor struct {
+	*environment
+	shard protocol.ShardID
+	limit int // In ticks, like every time below.
+
+	now         int
+	rootHeights []protocol.RootHeight // The final height at each of the last limit ticks.
+	newest      *protocol.ShardHeader // Proposed or final.
+	newestTime  int
+	pending     []pendingBlock
+	streams     []creditWait // By source.
+}
+
+// pendingBlock is a proposal that is neither final nor known to be certified.
+type pendingBlock struct {
+	height   protocol.Height
+	deadline int
+}
+
+// creditWait holds the position up to which a stream's credits were final at start.
+type creditWait struct {
+	position protocol.Position
+	start    int
+}
+
+func newProgressMonitor(env *environment, shard protocol.ShardID, limit int) *progressMonitor {
+	return &progressMonitor{environment: env, shard: shard, limit: limit, newest: env.root.GetHead(shard), streams: make([]creditWait, len(env.root.Shards))}
+}
+
+func (m *progressMonitor) observeRoot() {
+	head := m.root.GetHead(m.shard)
+	if head.Height > m.newest.Height {
+		m.newest, m.newestTime = head, m.now
+	}
+	m.pending = slices.DeleteFunc(m.pending, func(block pendingBlock) bool { return block.height <= head.Height })
+}
+
+func (m *progressMonitor) isPending(height protocol.Height) bool {
+	return slices.ContainsFunc(m.pending, func(block pendingBlock) bool { return block.height == height })
+}
+
+func (m *progressMonitor) observeCertificate(height protocol.Height) {
+	m.pending = slices.DeleteFunc(m.pending, func(block pendingBlock) bool { return block.height == height })
+}
+
+func (m *progressMonitor) observeTick() verdict {
+	if m.Loop.Elapsed()-m.rootArrival > m.parameters.RootInterval*3/2 {
+		return verdict{}
+	}
+	m.now++
+	m.rootHeights = bounded.Append(m.rootHeights, m.root.Height, m.limit)
+	switch {
+	case len(m.pending) > 0:
+		if m.now >= m.pending[0].deadline {
+			return verdict{protocol.TimeoutFault, "a block has no certificate"}
+		}
+	case m.newest.Height >= m.root.GetHead(m.shard).Height+protocol.MaxPipelineDepth: // Certified headers fill the pipeline.
+		m.newestTime = m.now
+	case m.now-m.newestTime >= m.limit:
+		return verdict{protocol.TimeoutFault, "the leader proposes no block"}
+	}
+	return verdict{}
+}
+
+// observeProposal ignores a block that arrives after a higher one or its own finality: this member is the late one.
+func (m *progressMonitor) observeProposal(block *protocol.ShardBlock) verdict {
+	header, previous := new(block.Header), m.newest
+	if header.Height <= previous.Height {
+		return verdict{}
+	}
+	// A large block gives the slowest voter of its quorum more time.
+	extraTicks := min(2*proposer.CountPayments(block.Body.Transfers)/proposer.FullBlockPayments, progressTicks)
+	for height := previous.Height + 1; height <= header.Height; height++ {
+		m.pending = append(m.pending, pendingBlock{height, m.now + m.limit + extraTicks})
+	}
+	m.newest, m.newestTime = header, m.now
+	if len(m.rootHeights) == m.limit && header.RootHeight < m.rootHeights[0] {
+		return verdict{protocol.TimeoutFault, "a block has a stale root height"}
+	}
+	// One source can withhold its credits from an honest leader, but not most of them at once.
+	switch overdueCount := m.countOverdueStreams(previous.Cursors, header.Cursors); {
+	case 2*overdueCount > len(m.streams):
+		return verdict{protocol.TimeoutWithholding, "the leader passes over the credits of most sources"}
+	case overdueCount > 0:
+		return verdict{protocol.TimeoutFault, "the leader passes over final credits"}
+	}
+	return verdict{}
+}
+
+// countOverdueStreams exempts a stream that advances in a block full of credits, and a source without a recent
+// header, which may be unreachable (S9). The cursors are not yet validated.
+func (m *progressMonitor) countOverdueStreams(previous, cursors []protocol.Position) (count int) {
+	if len(previous) != len(m.streams) || len(cursors) != len(m.streams) {
+		return 0
+	}
+	var appliedCount protocol.Position
+	for source, cursor := range cursors {
+		appliedCount += cursor - previous[source]
+	}
+	for source, cursor := range cursors {
+		wait, record := &m.streams[source], m.root.Shards[source]
+		isServed := cursor >= wait.position || appliedCount >= protocol.MaxBlockCredits/2 ||
+			appliedCount >= proposer.FullBlockPayments && cursor > previous[source]
+		if isServed || m.root.Timestamp.Sub(record.ProgressTime) > m.parameters.IdleBlockInterval+m.parameters.RootInterval {
+			*wait = creditWait{record.Head.Sent[m.shard], m.now}
+		} else if m.now-wait.start >= m.limit {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,59 @@
+package protocol
+
+import "github.com/salvora/salvora/internal/platform/codec"
+
+// TimeoutReason is why a validator votes to end a term.
+type TimeoutReason uint8
+
+// The values are part of the protocol.
+const (
+	// TimeoutFault ends the term at once, on the votes of a TimeoutQuorum or of its own leader.
+	TimeoutFault TimeoutReason = iota
+	// TimeoutWithholding also costs the leader trust. It needs a ShardQuorum, and may follow the end of the term.
+	TimeoutWithholding
+	// TimeoutSlow starts an early handover without a penalty, on the votes of a TimeoutQuorum.
+	TimeoutSlow
+	// TimeoutHandover is the vote of the nominated successor, which proves that it is live.
+	TimeoutHandover
+)
+
+// String returns the name of r in lower case.
+func (r TimeoutReason) String() string {
+	return [...]string{"fault", "withholding", "slow", "handover"}[r]
+}
+
+// Timeout is the statement that a term should end.
+type Timeout struct {
+	Shard  ShardID
+	Term   TermNumber
+	Reason TimeoutReason
+	// Expiry is the timestamp from which root blocks refuse the votes, so that unrelated suspicions do not add up (L4).
+	Expiry Timestamp
+}
+
+// Code implements codec.Value.
+func (t *Timeout) Code(c *codec.Codec) {
+	codec.Uint(c, &t.Shard)
+	codec.Uint(c, &t.Term)
+	codec.Enum(c, &t.Reason, TimeoutHandover)
+	codec.Uint(c, &t.Expiry)
+}
+
+// GetTimeoutExpiry returns Timeout.Expiry for a vote at root time now: a LeaderTimeout later, rounded to half of
+// one, so that the votes of different members aggregate.
+func (p Parameters) GetTimeoutExpiry(now Timestamp) Timestamp {
+	period := max(Timestamp(p.LeaderTimeout.Milliseconds()/2), 1)
+	return (now.Add(p.LeaderTimeout) + period/2) / period * period
+}
+
+// TimeoutCertificate holds signatures of a TimeoutMessage.
+type TimeoutCertificate struct {
+	Timeout
+	Certificate Certificate
+}
+
+// Code implements codec.Value.
+func (t *TimeoutCertificate) Code(c *codec.Codec) {
+	t.Timeout.Code(c)
+	t.Certificate.Code(c)
+}
