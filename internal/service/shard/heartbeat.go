@@ -10,7 +10,7 @@ import (
 )
 
 // KindHeartbeat has the root's priority, so that a heartbeat waits for no shard block.
-const KindHeartbeat = host.KindBaseShard - 2
+const KindHeartbeat = host.KindBaseRoot + 0x14
 
 // Heartbeat tells a member that the leader of Term is live.
 type Heartbeat struct {
