@@ -89,6 +89,11 @@ func (c *Channel[M]) Send(message host.Message, peers ...protocol.ValidatorID) {
 	}
 }
 
+// ObserveQuorum takes the signers of a verified certificate, as evidence that they are live and fast.
+func (c *Channel[M]) ObserveQuorum(committee *protocol.Committee, signers protocol.Bitmap) {
+	c.sender.ranking.addQuorum(quorum{committee, signers})
+}
+
 // IsReceiving reports whether the remaining fragments of a message of stream are likely to arrive soon.
 func (c *Channel[M]) IsReceiving(stream uint16) bool { return c.receiver.isReceiving(stream) }
 

@@ -174,6 +174,20 @@ func TestOriginReplacesRelaysThatNoReceiptNames(t *testing.T) {
 	require.Equal(t, len(c.recipients), c.countDeliveries(5, 2*hopDelay))
 }
 
+func TestFirstMessageAvoidsTheRelaysOutsideRecentQuorums(t *testing.T) {
+	c := newCommittee(t, 1)
+	signers := protocol.NewBitmap(len(c.recipients))
+	for seat := range len(c.recipients) * 55 / 100 {
+		signers.Set(seat)
+	}
+	c.channels[origin].ObserveQuorum(&protocol.Committee{Members: c.recipients}, signers)
+	c.isDropped = func(packet hosttest.Packet, _ *fragment) bool {
+		return packet.From != origin && !signers.Has(int(packet.From)-1)
+	}
+	c.sendBlocks(1, 35_000)
+	require.Equal(t, len(c.recipients), c.countDeliveries(0, 2*hopDelay))
+}
+
 func TestOtherRelaysRepairASection(t *testing.T) {
 	c := newCommittee(t, 1)
 	silent := map[protocol.ValidatorID]bool{}

@@ -79,8 +79,7 @@ func (s *sender[M]) sendFragments(slot Slot, payload []byte, recipients []protoc
 	var groups voting.RelayGroups
 	relayCount := erasure.MaxFragments
 	for _, candidates := range audience.GetRelays() {
-		relays := s.selectAvailable(candidates)
-		s.ranking.sortRelays(relays)
+		relays := s.ranking.orderRelays(s.selectAvailable(candidates))
 		groups, relayCount = append(groups, relays), min(relayCount, len(relays))
 	}
 	if relayCount < minPeerCount {

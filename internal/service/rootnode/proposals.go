@@ -1,6 +1,7 @@
 package rootnode
 
 import (
+	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/host"
@@ -10,13 +11,21 @@ import (
 
 // newProposalChannel returns the host of the consensus engine, which sends large proposals through relays.
 func (n *Node) newProposalChannel(config *Config) host.Host {
-	return broadcast.NewChannel(broadcast.Config[*simplex.Proposal]{
+	channel := broadcast.NewChannel(broadcast.Config[*simplex.Proposal]{
 		Loop: config.Loop, Signer: config.Signer, Network: config.Genesis.Network, FragmentSize: config.Genesis.Parameters.FragmentSize,
 		GetSlot: func(proposal *simplex.Proposal) broadcast.Slot {
 			return broadcast.Slot{Term: uint64(proposal.Block.Header.Epoch), Sequence: uint64(proposal.Block.Header.View)}
 		},
 		FindAudience: func(slot broadcast.Slot) (*broadcast.Audience, error) { return n.findProposalAudience(slot), nil },
 	})
+	onUpdate := n.onUpdate
+	n.onUpdate = func(update *rootchain.Update) {
+		if update.Proof != nil && update.Proof.Header.Epoch == update.State.Epoch {
+			channel.ObserveQuorum(update.State.Assignment.Root, update.Proof.Certificate.Signers)
+		}
+		onUpdate(update)
+	}
+	return channel
 }
 
 // findProposalAudience also admits the first run of the next epoch, whose leader may see the closing block first.

@@ -64,6 +64,18 @@ func (m *Manager) findAudience(slot broadcast.Slot) (*broadcast.Audience, error)
 	return audience, nil
 }
 
+// observeQuorums passes on the certificates of this validator's committee in a final root block.
+func (m *Manager) observeQuorums(update *rootchain.Update) {
+	if update.Block == nil {
+		return
+	}
+	for _, certified := range update.Block.Body.Headers {
+		if term, isOpen := update.State.Shards[certified.Header.Shard].FindTerm(certified.Header.Term); isOpen && term.Committee.HasMember(m.env.self) {
+			m.env.proposals.ObserveQuorum(term.Committee, certified.Certificate.Signers)
+		}
+	}
+}
+
 // distributor gets one leader's proposals to the members, and to the movers that are about to join them.
 type distributor struct {
 	*environment

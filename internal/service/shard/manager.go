@@ -117,6 +117,7 @@ func newRouter[P any](m *Manager, getShard func(P) protocol.ShardID, handle func
 // ObserveRoot takes each final root state, in order.
 func (m *Manager) ObserveRoot(update *rootchain.Update) {
 	m.env.observeRoot(update)
+	m.observeQuorums(update)
 	m.store.ObserveRoot(update.State)
 	var peers []protocol.ValidatorID
 	for index, r := range m.replicas {
