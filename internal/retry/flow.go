@@ -58,10 +58,12 @@ func newFlow(hedgeDelay time.Duration) *flow {
 
 func (f *flow) countQueued() int { return len(f.recent) + len(f.backlog) }
 
+func (f *flow) growWindow() { f.window = min(f.window+windowGrowth, maxWindow) }
+
 // shrinkWindow keeps room for twice the present load, so that a false refusal delays no transfer.
-func (f *flow) shrinkWindow(inFlightCount int, now time.Duration) {
+func (f *flow) shrinkWindow(now time.Duration) {
 	f.refusalTime = now
-	f.window = max(min(f.window, float64(2*inFlightCount))-1, minWindow)
+	f.window = max(min(f.window, float64(2*f.inFlightCount))-1, minWindow)
 }
 
 func (f *flow) startAttempt(target *node, transfers []*Transfer, now time.Duration) {
@@ -70,17 +72,17 @@ func (f *flow) startAttempt(target *node, transfers []*Transfer, now time.Durati
 		timeout: f.hedgeDelay << min(transfers[0].timeoutCount, maxTimeoutDoublings),
 	}
 	for _, transfer := range transfers {
-		transfer.attempt, transfer.lastNode = a, target
+		transfer.attempt, transfer.flow, transfer.lastNode = a, f, target
 	}
 	f.attempts, f.inFlightCount = append(f.attempts, a), f.inFlightCount+len(transfers)
 	target.sendTime, target.inFlightCount = now, target.inFlightCount+len(transfers)
 }
 
-// iterateTransfers yields the transfers in flight at target.
+// iterateTransfers yields the transfers in flight at target, or at any node if that is nil.
 func (f *flow) iterateTransfers(target *node) iter.Seq[*Transfer] {
 	return func(yield func(*Transfer) bool) {
 		for _, a := range f.attempts {
-			for index := 0; a.node == target && index < len(a.transfers); index++ {
+			for index := 0; (a.node == target || target == nil) && index < len(a.transfers); index++ {
 				if a.transfers[index].attempt == a && !yield(a.transfers[index]) {
 					return
 				}
@@ -143,7 +145,6 @@ func (a *attempt) recordAnswer(now time.Duration) {
 func (a *attempt) recordProof(now time.Duration) {
 	a.recordAnswer(now)
 	f := a.flow
-	f.window = min(f.window+windowGrowth, maxWindow)
 	// A transfer that had already committed gets its proof at once, which says nothing about recent attempts.
 	f.provedSendTime = max(f.provedSendTime, min(a.sendTime, now-commitTimeout*f.hedgeDelay/2))
 }
@@ -152,7 +153,7 @@ func (t *Transfer) leaveAttempt() {
 	if a := t.attempt; a != nil {
 		t.attempt = nil
 		a.openCount--
-		a.flow.inFlightCount--
+		t.flow.inFlightCount--
 		a.node.inFlightCount--
 	}
 }

@@ -28,6 +28,8 @@ type node struct {
 
 func (n *node) isSuspect(now time.Duration) bool { return now-n.suspicionTime < suspicionDuration }
 
+func (n *node) hasRecentProof(now time.Duration) bool { return now-n.proofTime < suspicionDuration }
+
 func (n *node) markSuspect(now time.Duration) { n.suspicionTime, n.hasAccepted = now, false }
 
 func (n *node) addLagSample(lag time.Duration) { n.lag += (lag - n.lag) / smoothingDivisor }

@@ -104,6 +104,11 @@ func (r *route) suspectLagging(now time.Duration) {
 
 // selectNode returns the least loaded active member, and avoids previous, which may be nil.
 func (r *route) selectNode(previous *node, now time.Duration) *node {
+	if previous != nil && !r.hasRecentProof(now) {
+		if entry := r.nodes.selectEntry(previous); entry.hasRecentProof(now) && entry != previous {
+			return entry
+		}
+	}
 	members := r.active
 	if len(members) == 0 {
 		// While no node is tested, a member is a better guess than an entry node, which would get the load of all shards.
@@ -125,6 +130,10 @@ func (r *route) selectNode(previous *node, now time.Duration) *node {
 	return slices.MinFunc(members, func(a, b *node) int {
 		return cmp.Or(computeCost(a)-computeCost(b), cmp.Compare(a.sendTime, b.sendTime))
 	})
+}
+
+func (r *route) hasRecentProof(now time.Duration) bool {
+	return slices.ContainsFunc(r.active, func(member *node) bool { return member.hasRecentProof(now) })
 }
 
 // drawActive returns a random active member, or nil if that is excluded or suspected.

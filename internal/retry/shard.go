@@ -8,13 +8,8 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-const (
-	// maxBatchPayments keeps a batch within TCP's initial window of 14 kB (L9).
-	maxBatchPayments = 64
-	// entryAttemptPeriod makes every third attempt of a transfer eligible for an entry node, so that the
-	// supposed members cannot block it even together.
-	entryAttemptPeriod = 3
-)
+// maxBatchPayments keeps a batch within TCP's initial window of 14 kB (L9).
+const maxBatchPayments = 64
 
 // shard sends the transfers of one shard's payers.
 type shard struct {
@@ -23,7 +18,7 @@ type shard struct {
 	flows      []*flow // The first is shared by all payers without a flow of their own.
 	payerFlows map[protocol.Address]*flow
 	expired    expiredSet
-	entryTime  time.Duration // Of the latest attempt by entryAttemptPeriod.
+	entryTime  time.Duration // Of the latest retry that tested an entry node.
 }
 
 func newShard(config *Config, nodes *nodeTable, hedgeDelay time.Duration) *shard {
@@ -53,16 +48,26 @@ func (s *shard) recordRefusal(transfer *Transfer, event *Event, now time.Duratio
 	switch event.BusyReason {
 	case salvorav1.BusyReason_BUSY_REASON_PAYER_OVER_SHARE:
 		if s.payerFlows[transfer.Payer] == nil {
-			own := newFlow(s.route.hedgeDelay)
-			own.payer, own.window = transfer.Payer, float64(max(transfer.attempt.flow.inFlightCount, minWindow))
-			s.payerFlows[transfer.Payer], s.flows = own, append(s.flows, own)
+			s.addPayerFlow(transfer.Payer)
 		}
 		fallthrough
 	case salvorav1.BusyReason_BUSY_REASON_COMMITTEE_OVERLOADED:
-		s.getFlow(transfer).shrinkWindow(transfer.attempt.flow.inFlightCount, now)
+		s.getFlow(transfer).shrinkWindow(now)
 	}
-	if source.refusalTime = now; now-source.proofTime > suspicionDuration {
+	if source.refusalTime = now; now-source.proofTime > commitTimeout*s.route.hedgeDelay {
 		source.markSuspect(now)
+	}
+}
+
+func (s *shard) addPayerFlow(payer protocol.Address) {
+	own, shared := newFlow(s.route.hedgeDelay), s.flows[0]
+	own.payer, s.payerFlows[payer], s.flows = payer, own, append(s.flows, own)
+	for transfer := range shared.iterateTransfers(nil) {
+		if transfer.Payer == payer {
+			transfer.flow.inFlightCount--
+			transfer.flow = own
+			own.inFlightCount++
+		}
 	}
 }
 
@@ -116,8 +121,8 @@ func (s *shard) sendQueued(f *flow, load int, now time.Duration) {
 				s.config.SendTransfers(member.id, batch[:1])
 			}
 		}
-		// An entry node may be a weak machine, so it gets one transfer in each Flush.
-		if (first.refusalCount+first.timeoutCount+1)%entryAttemptPeriod == 0 && now > s.entryTime {
+		// Not even all supposed members together can block a transfer. An entry node may be a weak machine, so it gets few.
+		if s.route.isRetained[first.lastNode] && now-s.entryTime >= s.route.hedgeDelay && ((first.refusalCount+first.timeoutCount)%2 == 0 || !s.route.hasRecentProof(now)) {
 			s.sendBatch(f, s.route.nodes.selectEntry(first.lastNode), batch[:1], now)
 			s.entryTime, batch = now, batch[1:]
 		}

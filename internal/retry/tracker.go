@@ -64,6 +64,7 @@ type Transfer struct {
 	startTime                  time.Duration
 	duplicate                  *Transfer // The next open transfer with this body hash.
 	attempt                    *attempt  // Nil unless the transfer is in flight.
+	flow                       *flow     // Whose window the attempt occupies.
 	lastNode                   *node
 	refusalCount, timeoutCount int
 	needsOwnProof              bool // It has expired, and no lookup decides it.
@@ -249,6 +250,7 @@ func (t *Tracker) applyProof(transfer *Transfer, source *node, event *Event, fin
 	source.proofTime = now
 	if a := transfer.attempt; a != nil && a.node == source {
 		a.recordProof(now)
+		transfer.flow.growWindow()
 	}
 	t.ApplyResult(transfer, result, final)
 	return nil

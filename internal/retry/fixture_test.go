@@ -1,0 +1,143 @@
+package retry
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	round       = 250 * time.Millisecond
+	memberCount = 24
+	// normalLatency bounds the time to a proof without faults: a flush, a block interval and finality.
+	normalLatency = FlushInterval + 4*round
+)
+
+// fixture is a Tracker and a model of one committee, whose members are the nodes from 1. Node 0 is the entry node.
+type fixture struct {
+	*Tracker
+	*hosttest.World
+	t *testing.T
+
+	blockLimit int
+	// getBusyReason is the committee's admission rule, and intercept lets a node answer a batch in its own way.
+	getBusyReason func(*Transfer) salvorav1.BusyReason
+	intercept     func(NodeID, []*Transfer) bool
+
+	height   protocol.RootHeight
+	queue    []*Transfer
+	watchers map[*Transfer][]NodeID
+	isFinal  map[*Transfer]bool
+
+	sentCounts            map[NodeID]int
+	addedCount, sentCount int
+	maxLatencies          map[string]time.Duration // By Transfer.Owner.
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{
+		World: hosttest.NewWorld(1), t: t, blockLimit: 2000, watchers: map[*Transfer][]NodeID{}, isFinal: map[*Transfer]bool{},
+		sentCounts: map[NodeID]int{}, maxLatencies: map[string]time.Duration{},
+	}
+	f.Tracker = NewTracker(Config{
+		ShardCount: 1, RootInterval: round, Entries: []NodeID{0}, Random: rand.New(rand.NewPCG(1, 1)),
+		PollHeads: func(NodeID, protocol.RootHeight) {},
+		SendTransfers: func(node NodeID, batch []*Transfer) {
+			f.sentCounts[node], f.sentCount = f.sentCounts[node]+len(batch), f.sentCount+len(batch)
+			f.After(0, func() { f.receiveBatch(node, batch) })
+		},
+		OnUpdate: func(transfer *Transfer) {
+			if label := transfer.Owner.(string); transfer.IsDone {
+				f.maxLatencies[label] = max(f.maxLatencies[label], f.Elapsed()-transfer.startTime)
+			}
+		},
+	})
+	members := make([]Member, memberCount)
+	for index := range members {
+		members[index] = Member{Node: NodeID(1 + index), Capacity: uint64(1 + index%2*100)}
+	}
+	f.SetMembers(0, members)
+	f.repeatCallback(FlushInterval, func() { f.Flush(f.Elapsed()) })
+	f.repeatCallback(round, f.buildBlock)
+	return f
+}
+
+func (f *fixture) repeatCallback(interval time.Duration, callback func()) {
+	f.After(interval, func() {
+		callback()
+		f.repeatCallback(interval, callback)
+	})
+}
+
+// addLoad schedules the transfers of the payer named label.
+func (f *fixture) addLoad(label string, rate int, start, duration time.Duration) {
+	for offset := time.Duration(0); offset < duration; offset += time.Second / time.Duration(rate) {
+		f.addedCount++
+		transfer := &Transfer{Signed: &protocol.Transfer{Payments: make([]protocol.Payment, 1)}, Owner: label}
+		copy(transfer.Payer[:], label)
+		binary.BigEndian.PutUint64(transfer.BodyHash[:], uint64(f.addedCount))
+		f.After(start+offset, func() { f.AddTransfer(transfer, f.Elapsed()) })
+	}
+}
+
+func (f *fixture) runUntilDone() {
+	require.True(f.t, f.RunUntil(func() bool { return int(f.lastSequence) == f.addedCount && f.CountOpen() == 0 }, 2*time.Minute))
+	require.Empty(f.t, f.undecided)
+	for _, n := range f.nodes.byID {
+		require.Zero(f.t, n.inFlightCount)
+	}
+}
+
+func (f *fixture) sendClaim(node NodeID, transfer *Transfer, status receipt.Status, reason salvorav1.BusyReason) {
+	event := Event{BodyHash: transfer.BodyHash, Result: receipt.Result{Status: status}, BusyReason: reason, RetryAfter: round}
+	require.NoError(f.t, f.HandleReport(node, nil, []Event{event}, f.Elapsed()))
+}
+
+func (f *fixture) sendProof(node NodeID, transfer *Transfer) {
+	final := new(protocol.HeaderProof)
+	final.Root.Header.Height = f.height
+	proof := &receipt.TransferProof{Outcome: protocol.Outcome{BodyHash: transfer.BodyHash, Result: protocol.ResultCommitted}}
+	require.NoError(f.t, f.HandleReport(node, final, []Event{{BodyHash: transfer.BodyHash, Proof: proof, IsPathVerified: true}}, f.Elapsed()))
+}
+
+func (f *fixture) receiveBatch(node NodeID, batch []*Transfer) {
+	if f.intercept != nil && f.intercept(node, batch) {
+		return
+	}
+	for _, transfer := range batch {
+		switch {
+		case f.isFinal[transfer]:
+			f.sendProof(node, transfer)
+		case f.watchers[transfer] == nil && f.getBusyReason != nil && f.getBusyReason(transfer) != 0:
+			f.sendClaim(node, transfer, receipt.StatusBusy, f.getBusyReason(transfer))
+		default:
+			if f.watchers[transfer] == nil {
+				f.queue = append(f.queue, transfer)
+			}
+			f.watchers[transfer] = append(f.watchers[transfer], node)
+			f.sendClaim(node, transfer, receipt.StatusPending, 0)
+		}
+	}
+}
+
+func (f *fixture) buildBlock() {
+	block := f.queue[:min(len(f.queue), f.blockLimit)]
+	f.queue = f.queue[len(block):]
+	f.After(3*round, func() {
+		f.height++
+		for _, transfer := range block {
+			f.isFinal[transfer] = true
+			for _, node := range f.watchers[transfer] {
+				f.sendProof(node, transfer)
+			}
+		}
+	})
+}

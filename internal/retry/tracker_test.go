@@ -1,0 +1,135 @@
+package retry
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/receipt"
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestL9LoadIsSpreadOverFastMembersWithoutHedges(t *testing.T) {
+	f := newFixture(t)
+	f.addLoad("payer", 2000, 0, 10*time.Second)
+	f.runUntilDone()
+	require.LessOrEqual(t, f.maxLatencies["payer"], normalLatency)
+	require.LessOrEqual(t, f.sentCount, f.addedCount+memberCount/2)
+	for node, count := range f.sentCounts {
+		require.True(t, node > 0 && node%2 == 0, "node %d is not a fast member", node)
+		require.Less(t, count, 10*300)
+	}
+}
+
+func TestL7FaultyMembersDelayATransferOnce(t *testing.T) {
+	for name, test := range map[string]struct {
+		answer   func(*fixture, NodeID, *Transfer)
+		maxDelay time.Duration
+	}{
+		"silent": {func(*fixture, NodeID, *Transfer) {}, minHedgeDelay},
+		"dead":   {func(f *fixture, node NodeID, _ *Transfer) { f.HandleFailure(node, "reset", f.Elapsed()) }, FlushInterval},
+		"busy": {func(f *fixture, node NodeID, transfer *Transfer) {
+			f.sendClaim(node, transfer, receipt.StatusBusy, salvorav1.BusyReason_BUSY_REASON_COMMITTEE_OVERLOADED)
+		}, FlushInterval},
+		"drops after acknowledging": {func(f *fixture, node NodeID, transfer *Transfer) {
+			f.sendClaim(node, transfer, receipt.StatusPending, 0)
+		}, normalLatency + minHedgeDelay},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.addLoad("payer", 1000, 0, 10*time.Second)
+			f.After(3*time.Second, func() {
+				faulty := f.shards[0].route.active[0].id
+				f.intercept = func(node NodeID, batch []*Transfer) bool {
+					for index := 0; node == faulty && index < len(batch); index++ {
+						test.answer(f, node, batch[index])
+					}
+					return node == faulty
+				}
+			})
+			f.runUntilDone()
+			require.LessOrEqual(t, f.maxLatencies["payer"], normalLatency+test.maxDelay)
+			require.Less(t, f.sentCount, f.addedCount*103/100)
+		})
+	}
+}
+
+func TestL7FalseMemberListCannotBlockATransfer(t *testing.T) {
+	for _, status := range []receipt.Status{receipt.StatusPending, receipt.StatusBusy, receipt.StatusRefused} {
+		f := newFixture(t)
+		f.intercept = func(node NodeID, batch []*Transfer) bool {
+			for index := 0; node > 0 && index < len(batch); index++ {
+				f.sendClaim(node, batch[index], receipt.StatusPending, 0)
+				f.sendClaim(node, batch[index], status, 0)
+			}
+			return node > 0
+		}
+		f.addLoad("payer", 1000, 0, time.Second)
+		f.runUntilDone()
+		require.Less(t, f.maxLatencies["payer"], 15*time.Second, "status %s", status)
+	}
+}
+
+func TestL6BacklogOfAStallDrainsAtThePeakRate(t *testing.T) {
+	const stallDuration, peakRate = 20 * time.Second, 8000
+	f := newFixture(t)
+	f.addLoad("payer", 1250, 0, stallDuration)
+	f.blockLimit = 0
+	f.After(stallDuration, func() { f.blockLimit = peakRate / int(time.Second/round) })
+	f.runUntilDone()
+	require.LessOrEqual(t, f.Elapsed(), stallDuration+time.Duration(f.addedCount)*time.Second/peakRate+normalLatency)
+	require.Less(t, f.sentCount, f.addedCount*120/100)
+}
+
+func TestBurstOfOnePayerDelaysNoOther(t *testing.T) {
+	f := newFixture(t)
+	f.getBusyReason = func(transfer *Transfer) salvorav1.BusyReason {
+		if transfer.Owner == "heavy" && len(f.queue) >= 2*f.blockLimit {
+			return salvorav1.BusyReason_BUSY_REASON_PAYER_OVER_SHARE
+		}
+		return 0
+	}
+	f.addLoad("heavy", 25_000, time.Second, 4*time.Second)
+	f.addLoad("other", 100, 0, 15*time.Second)
+	f.runUntilDone()
+	require.LessOrEqual(t, f.maxLatencies["other"], normalLatency+2*round)
+	require.Less(t, f.Elapsed(), 16*time.Second, "the committee needs 12.7 s at its full rate")
+	require.Less(t, f.sentCount, 5*f.addedCount/2)
+}
+
+func TestNewTransfersDoNotWaitForTheBacklogOfAnOverload(t *testing.T) {
+	f := newFixture(t)
+	f.blockLimit = 250
+	f.getBusyReason = func(*Transfer) salvorav1.BusyReason {
+		if len(f.queue) >= 4*f.blockLimit {
+			return salvorav1.BusyReason_BUSY_REASON_COMMITTEE_OVERLOADED
+		}
+		return 0
+	}
+	f.addLoad("overload", 2500, 0, 10*time.Second)
+	f.addLoad("later", 500, 13*time.Second, 10*time.Second)
+	f.runUntilDone()
+	require.Less(t, f.maxLatencies["later"], 3*time.Second)
+	require.Less(t, f.Elapsed(), 32*time.Second, "the committee needs 30 s at its full rate")
+	require.Less(t, f.sentCount, 2*f.addedCount)
+}
+
+func TestFailedLookupLeavesSomeExpiredTransfersToSingleProofs(t *testing.T) {
+	var lookupSizes []int
+	set := expiredSet{head: &protocol.ShardHeader{Timestamp: 1}}
+	var started []*Transfer
+	set.lookUp = func(_ *protocol.ShardHeader, transfers []*Transfer) {
+		started, lookupSizes = transfers, append(lookupSizes, len(transfers))
+	}
+	for range 2*minLookupTransfers + 1 {
+		require.True(t, set.addIfExpired(new(Transfer)))
+	}
+	for step, expectedCount := range []int{0, minLookupTransfers, minLookupTransfers + 1} {
+		now := time.Duration(step) * collectionTime
+		require.Len(t, set.takeUndecidable(now), expectedCount)
+		set.finishLookup(started, false, now)
+	}
+	require.Equal(t, []int{2*minLookupTransfers + 1, minLookupTransfers + 1}, lookupSizes)
+}
