@@ -36,7 +36,10 @@ type flow struct {
 
 	attempts []*attempt // In order of sending.
 	// provedSendTime is the latest send time of an attempt that got a proof.
-	provedSendTime, hedgeTime, refusalTime time.Duration
+	provedSendTime, hedgeTime, refusalTime, answerTime, resumeTime time.Duration
+	// isSilent tells that an attempt has failed while no node was answering. The flow then sends only one batch
+	// in each round, until the first answer: more copies would all arrive when the committee resumes.
+	isSilent bool
 }
 
 // attempt is one batch at one node.
@@ -53,10 +56,12 @@ type attempt struct {
 }
 
 func newFlow(hedgeDelay time.Duration) *flow {
-	return &flow{hedgeDelay: hedgeDelay, window: maxWindow, provedSendTime: never, hedgeTime: never}
+	return &flow{hedgeDelay: hedgeDelay, window: maxWindow, provedSendTime: never, hedgeTime: never, answerTime: never}
 }
 
 func (f *flow) countQueued() int { return len(f.recent) + len(f.backlog) }
+
+func (f *flow) recordFailure(now time.Duration) { f.isSilent = now-f.answerTime >= f.hedgeDelay }
 
 func (f *flow) growWindow() { f.window = min(f.window+windowGrowth, maxWindow) }
 
@@ -75,6 +80,9 @@ func (f *flow) startAttempt(target *node, transfers []*Transfer, now time.Durati
 		transfer.attempt, transfer.flow, transfer.lastNode = a, f, target
 	}
 	f.attempts, f.inFlightCount = append(f.attempts, a), f.inFlightCount+len(transfers)
+	if f.isSilent {
+		f.resumeTime = now + f.hedgeDelay/2
+	}
 	target.sendTime, target.inFlightCount = now, target.inFlightCount+len(transfers)
 }
 
@@ -120,6 +128,7 @@ func (a *attempt) checkOverdue(now time.Duration) bool {
 	switch {
 	case a.sendTime < target.silenceTime:
 	case !a.isAcknowledged && now-max(a.sendTime, target.acknowledgmentTime) >= a.timeout:
+		f.recordFailure(now)
 		if target.reportTime <= a.sendTime {
 			target.silenceTime = now
 		}
@@ -137,6 +146,7 @@ func (a *attempt) checkOverdue(now time.Duration) bool {
 }
 
 func (a *attempt) recordAnswer(now time.Duration) {
+	a.flow.answerTime, a.flow.isSilent = now, false
 	if !a.isAcknowledged {
 		a.isAcknowledged, a.node.acknowledgmentTime = true, now
 	}

@@ -106,7 +106,7 @@ func (s *shard) flushTransfers(now time.Duration) (isBacklogged bool) {
 }
 
 func (s *shard) sendQueued(f *flow, load int, now time.Duration) {
-	for batchIndex := 0; ; batchIndex++ {
+	for batchIndex := 0; !f.isSilent || now >= f.resumeTime; batchIndex++ {
 		batch := s.takeBatch(f)
 		if len(batch) == 0 {
 			return

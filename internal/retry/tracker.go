@@ -188,6 +188,7 @@ func (t *Tracker) HandleFailure(id NodeID, reason string, now time.Duration) {
 				if transfer.Status == receipt.StatusUnknown {
 					transfer.Reason = reason
 				}
+				f.recordFailure(now)
 				t.scheduleRetry(transfer, 0, now)
 			}
 		}

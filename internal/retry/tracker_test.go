@@ -83,6 +83,17 @@ func TestL6BacklogOfAStallDrainsAtThePeakRate(t *testing.T) {
 	require.Less(t, f.sentCount, f.addedCount*120/100)
 }
 
+func TestL6SilentCommitteeGetsFewCopiesAndItsBacklogAtOnce(t *testing.T) {
+	const stallDuration = 20 * time.Second
+	f := newFixture(t)
+	f.intercept = func(NodeID, []*Transfer) bool { return f.Elapsed() > time.Second && f.Elapsed() < stallDuration }
+	f.addLoad("payer", 1250, 0, stallDuration)
+	f.RunFor(stallDuration + 2*round)
+	require.Len(t, f.watchers, f.addedCount)
+	f.runUntilDone()
+	require.Less(t, f.sentCount, f.addedCount*130/100)
+}
+
 func TestBurstOfOnePayerDelaysNoOther(t *testing.T) {
 	f := newFixture(t)
 	f.getBusyReason = func(transfer *Transfer) salvorav1.BusyReason {
@@ -95,7 +106,7 @@ func TestBurstOfOnePayerDelaysNoOther(t *testing.T) {
 	f.addLoad("other", 100, 0, 15*time.Second)
 	f.runUntilDone()
 	require.LessOrEqual(t, f.maxLatencies["other"], normalLatency+2*round)
-	require.Less(t, f.Elapsed(), 16*time.Second, "the committee needs 12.7 s at its full rate")
+	require.Less(t, f.Elapsed(), 17*time.Second, "at 85% of the committee's rate, the last proof arrives at 17 s")
 	require.Less(t, f.sentCount, 5*f.addedCount/2)
 }
 
