@@ -41,6 +41,10 @@ func (e *expiredSet) addIfExpired(transfer *Transfer) bool {
 	return isAdded
 }
 
+func (e *expiredSet) isLookupDue(now time.Duration) bool {
+	return now >= e.dueTime && len(e.transfers) >= minLookupTransfers
+}
+
 // takeUndecidable starts a lookup that is due, and returns the transfers that need proofs of their own.
 func (e *expiredSet) takeUndecidable(now time.Duration) (transfers []*Transfer) {
 	transfers, e.undecided = e.undecided, nil
@@ -48,7 +52,7 @@ func (e *expiredSet) takeUndecidable(now time.Duration) (transfers []*Transfer) 
 	case len(e.transfers) == 0:
 		e.dueTime = max(e.dueTime, now+collectionTime)
 	case now < e.dueTime:
-	case len(e.transfers) >= minLookupTransfers:
+	case e.isLookupDue(now):
 		e.lookUp(e.head, e.transfers)
 		e.transfers, e.dueTime = nil, -never
 	default:

@@ -37,7 +37,7 @@ type flow struct {
 	attempts []*attempt // In order of sending.
 	// provedSendTime is the latest send time of an attempt that got a proof.
 	provedSendTime, hedgeTime, refusalTime, answerTime, resumeTime time.Duration
-	// isSilent tells that an attempt has failed while no node was answering. The flow then sends only one batch
+	// isSilent tells that an attempt has failed while no node was answering. The flow then sends only one transfer
 	// in each round, until the first answer: more copies would all arrive when the committee resumes.
 	isSilent bool
 }
@@ -61,6 +61,13 @@ func newFlow(hedgeDelay time.Duration) *flow {
 
 func (f *flow) countQueued() int { return len(f.recent) + len(f.backlog) }
 
+func (f *flow) getNextQueue() *queue {
+	if len(f.recent) > 0 {
+		return &f.recent
+	}
+	return &f.backlog
+}
+
 func (f *flow) recordFailure(now time.Duration) { f.isSilent = now-f.answerTime >= f.hedgeDelay }
 
 func (f *flow) growWindow() { f.window = min(f.window+windowGrowth, maxWindow) }
@@ -80,6 +87,7 @@ func (f *flow) startAttempt(target *node, transfers []*Transfer, now time.Durati
 		transfer.attempt, transfer.flow, transfer.lastNode = a, f, target
 	}
 	f.attempts, f.inFlightCount = append(f.attempts, a), f.inFlightCount+len(transfers)
+	target.unacknowledgedCount += len(transfers)
 	if f.isSilent {
 		f.resumeTime = now + f.hedgeDelay/2
 	}
@@ -102,7 +110,7 @@ func (f *flow) iterateTransfers(target *node) iter.Seq[*Transfer] {
 // takeOverdue ends the attempts that make no progress, and returns their transfers. The first node's
 // proofs still count. An attempt is overdue if
 //   - the node has not acknowledged it, or has been silent since a later one, for a hedge delay;
-//   - a later attempt got a proof a hedge delay ago. A fair queue also reorders, so each call ends only one; or
+//   - a later attempt got a proof a hedge delay ago. A fair queue also reorders, so few end at nodes that send proofs; or
 //   - it is older than commitTimeout. The committee is then probably stalled, so one ends in each hedge delay.
 func (f *flow) takeOverdue(now time.Duration) (overdue []*Transfer) {
 	f.attempts = slices.DeleteFunc(f.attempts, func(a *attempt) bool {
@@ -122,20 +130,20 @@ func (f *flow) takeOverdue(now time.Duration) (overdue []*Transfer) {
 
 func (a *attempt) checkOverdue(now time.Duration) bool {
 	f, target := a.flow, a.node
-	if !a.isOvertaken && a.sendTime <= f.provedSendTime {
+	if !a.isOvertaken && a.sendTime < f.provedSendTime {
 		a.isOvertaken, a.overtakenTime = true, now
 	}
-	switch {
+	switch isProving := now-target.proofTime < f.hedgeDelay; {
 	case a.sendTime < target.silenceTime:
 	case !a.isAcknowledged && now-max(a.sendTime, target.acknowledgmentTime) >= a.timeout:
 		f.recordFailure(now)
 		if target.reportTime <= a.sendTime {
 			target.silenceTime = now
 		}
-	case a.isOvertaken && now-a.overtakenTime >= a.timeout && now > f.hedgeTime:
+	case a.isOvertaken && now-a.overtakenTime >= a.timeout && (!isProving || now-f.hedgeTime >= f.hedgeDelay/4):
 		f.hedgeTime = now
 	case now-a.sendTime >= (commitTimeout-1)*f.hedgeDelay+a.timeout && now-f.hedgeTime >= f.hedgeDelay:
-		if f.hedgeTime = now; now-target.proofTime < f.hedgeDelay {
+		if f.hedgeTime = now; isProving {
 			return true // The node works, and the committee's queue is long.
 		}
 	default:
@@ -149,6 +157,7 @@ func (a *attempt) recordAnswer(now time.Duration) {
 	a.flow.answerTime, a.flow.isSilent = now, false
 	if !a.isAcknowledged {
 		a.isAcknowledged, a.node.acknowledgmentTime = true, now
+		a.node.unacknowledgedCount -= a.openCount
 	}
 }
 
@@ -165,5 +174,8 @@ func (t *Transfer) leaveAttempt() {
 		a.openCount--
 		t.flow.inFlightCount--
 		a.node.inFlightCount--
+		if !a.isAcknowledged {
+			a.node.unacknowledgedCount--
+		}
 	}
 }

@@ -10,21 +10,25 @@ const (
 	suspicionDuration = 5 * time.Second
 	// smoothingDivisor is the inverse of a new sample's weight in a moving average.
 	smoothingDivisor = 4
+	// maxUnacknowledged paces the transfers to a node by its own answers, so that a backlog cannot overload a slow machine.
+	maxUnacknowledged = 512
 	// never is a time before all others, whose distance to them does not overflow.
 	never = time.Duration(math.MinInt64 / 2)
 )
 
 // node is what a Tracker has seen of one node.
 type node struct {
-	id            NodeID
-	inFlightCount int
-	hasAccepted   bool // A transfer, since the node was last suspected or tested.
+	id                                 NodeID
+	inFlightCount, unacknowledgedCount int
+	hasAccepted                        bool // A transfer, since the node was last suspected or tested.
 	// lag is a moving average of the time from a root block's first report by any node to this node's.
 	lag time.Duration
 
 	// The times of the latest events of each kind.
 	sendTime, reportTime, acknowledgmentTime, proofTime, refusalTime, suspicionTime, silenceTime time.Duration
 }
+
+func (n *node) isFull() bool { return n.unacknowledgedCount >= maxUnacknowledged }
 
 func (n *node) isSuspect(now time.Duration) bool { return now-n.suspicionTime < suspicionDuration }
 

@@ -2,6 +2,7 @@ package retry
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -53,16 +54,19 @@ func (r *route) isAvoided(member *node, now time.Duration) bool {
 	return member.isSuspect(now) || !r.isRetained[member]
 }
 
+func (r *route) getTrialTimeout() time.Duration { return 2 * r.hedgeDelay }
+
 // updateActive returns the members that need a copy of a transfer, for a load of transferCount.
 func (r *route) updateActive(transferCount int, now time.Duration) (newTrials []*node) {
 	r.suspectLagging(now)
 	r.trials = slices.DeleteFunc(r.trials, func(member *node) bool {
-		if member.hasAccepted {
+		switch {
+		case member.hasAccepted:
 			r.active = append(r.active, member)
-		} else if now-member.sendTime > 2*r.hedgeDelay {
+		case now-member.sendTime > r.getTrialTimeout():
 			member.markSuspect(now)
 		}
-		return member.hasAccepted || member.isSuspect(now)
+		return member.hasAccepted || member.suspicionTime > member.sendTime
 	})
 	width := minRouteWidth + transferCount/transfersPerMember
 	missingCount, surplusCount := width-len(r.trials), len(r.active)-width
@@ -77,13 +81,16 @@ func (r *route) updateActive(transferCount int, now time.Duration) (newTrials []
 	if missingCount <= 0 || len(r.candidates) == 0 {
 		return nil
 	}
-	for _, index := range r.random.Perm(len(r.candidates)) {
-		member := r.candidates[index]
-		if len(newTrials) < missingCount && !member.isSuspect(now) && !slices.Contains(r.active, member) && !slices.Contains(r.trials, member) {
-			member.hasAccepted, member.sendTime = false, now
-			r.trials, newTrials = append(r.trials, member), append(newTrials, member)
-		}
+	unused := slices.DeleteFunc(slices.Clone(r.candidates), func(member *node) bool {
+		return member.isSuspect(now) && now-member.sendTime < r.getTrialTimeout() || slices.Contains(r.active, member) || slices.Contains(r.trials, member)
+	})
+	r.random.Shuffle(len(unused), func(a, b int) { unused[a], unused[b] = unused[b], unused[a] })
+	slices.SortStableFunc(unused, func(a, b *node) int { return cmp.Compare(a.suspicionTime, b.suspicionTime) })
+	newTrials = unused[:min(len(unused), missingCount)]
+	for _, member := range newTrials {
+		member.hasAccepted, member.sendTime = false, now
 	}
+	r.trials = append(r.trials, newTrials...)
 	return newTrials
 }
 
@@ -121,6 +128,9 @@ func (r *route) selectNode(previous *node, now time.Duration) *node {
 		cost := member.inFlightCount
 		if r.isAvoided(member, now) || now-member.refusalTime < r.hedgeDelay/2 {
 			cost += avoidanceCost
+		}
+		if member.isFull() {
+			return math.MaxInt32
 		}
 		if member == previous {
 			cost += 2 * avoidanceCost

@@ -83,8 +83,17 @@ func (s *shard) flushTransfers(now time.Duration) (isBacklogged bool) {
 			transfer := f.recent.popTransfer()
 			f.backlog.pushTransfer(transfer.sequence, transfer)
 		}
-		for len(f.backlog) > 0 && (!f.backlog[0].transfer.needsOutcome() || s.expired.addIfExpired(f.backlog[0].transfer)) {
-			f.backlog.popTransfer()
+		for _, waiting := range []*queue{&f.recent, &f.backlog} {
+			for len(*waiting) > 0 && (!(*waiting)[0].transfer.needsOutcome() || s.expired.addIfExpired((*waiting)[0].transfer)) {
+				waiting.popTransfer()
+			}
+		}
+		if s.expired.isLookupDue(now) {
+			for transfer := range f.iterateTransfers(nil) {
+				if s.expired.addIfExpired(transfer) {
+					transfer.leaveAttempt()
+				}
+			}
 		}
 		load += f.inFlightCount + f.countQueued()
 	}
@@ -106,20 +115,22 @@ func (s *shard) flushTransfers(now time.Duration) (isBacklogged bool) {
 }
 
 func (s *shard) sendQueued(f *flow, load int, now time.Duration) {
-	for batchIndex := 0; !f.isSilent || now >= f.resumeTime; batchIndex++ {
-		batch := s.takeBatch(f)
-		if len(batch) == 0 {
-			return
-		}
+	for batchIndex := 0; f.countQueued() > 0 && (!f.isSilent || now >= f.resumeTime); batchIndex++ {
+		first := (*f.getNextQueue())[0].transfer
 		var trials []*node
 		if batchIndex == 0 {
 			trials = s.route.updateActive(load, now)
 		}
-		first, target := batch[0], s.route.selectNode(batch[0].lastNode, now)
 		for _, member := range trials {
-			if member != target {
-				s.config.SendTransfers(member.id, batch[:1])
-			}
+			s.config.SendTransfers(member.id, []*Transfer{first})
+		}
+		target := s.route.selectNode(first.lastNode, now)
+		if target.isFull() {
+			return
+		}
+		batch := s.takeBatch(f)
+		if len(batch) == 0 {
+			return
 		}
 		// Not even all supposed members together can block a transfer. An entry node may be a weak machine, so it gets few.
 		if s.route.isRetained[first.lastNode] && now-s.entryTime >= s.route.hedgeDelay && ((first.refusalCount+first.timeoutCount)%2 == 0 || !s.route.hasRecentProof(now)) {
@@ -138,12 +149,12 @@ func (s *shard) sendBatch(f *flow, target *node, batch []*Transfer, now time.Dur
 }
 
 func (s *shard) takeBatch(f *flow) (batch []*Transfer) {
-	for paymentCount := 0; paymentCount < maxBatchPayments && f.countQueued() > 0 && f.inFlightCount+len(batch) < int(f.window); {
-		source := &f.recent
-		if len(f.recent) == 0 {
-			source = &f.backlog
-		}
-		if transfer := source.popTransfer(); transfer.needsOutcome() && s.getFlow(transfer) == f {
+	limit := maxBatchPayments
+	if f.isSilent {
+		limit = 1
+	}
+	for paymentCount := 0; paymentCount < limit && f.countQueued() > 0 && f.inFlightCount+len(batch) < int(f.window); {
+		if transfer := f.getNextQueue().popTransfer(); transfer.needsOutcome() && s.getFlow(transfer) == f {
 			batch, paymentCount = append(batch, transfer), paymentCount+len(transfer.Signed.Payments)
 		} else {
 			s.queueTransfer(transfer)

@@ -92,10 +92,10 @@ type Tracker struct {
 	shards     []*shard
 	settlement settlement
 
-	undecided    map[protocol.Hash]*Transfer // By body hash.
-	delayed      queue                       // By the time of the next attempt.
-	lastSequence int64
-	openCount    int
+	undecided             map[protocol.Hash]*Transfer // By body hash.
+	delayed               queue                       // By the time of the next attempt.
+	lastSequence          int64
+	openCount, flushCount int
 }
 
 // NewTracker returns a Tracker that knows no members.
@@ -144,8 +144,9 @@ func (t *Tracker) Flush(now time.Duration) {
 		t.shards[transfer.Shard].queueTransfer(transfer)
 	}
 	isBacklogged := len(t.delayed) > 0
-	for _, s := range t.shards {
-		isBacklogged = s.flushTransfers(now) || isBacklogged
+	t.flushCount++
+	for offset := range t.shards { // Shards that share an entry node take turns to be first.
+		isBacklogged = t.shards[(t.flushCount+offset)%len(t.shards)].flushTransfers(now) || isBacklogged
 	}
 	if isBacklogged || t.settlement.hasWaiting() { // The heads also tell which transfers have expired.
 		t.pollHeads(now)

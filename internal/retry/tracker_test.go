@@ -80,7 +80,7 @@ func TestL6BacklogOfAStallDrainsAtThePeakRate(t *testing.T) {
 	f.After(stallDuration, func() { f.blockLimit = peakRate / int(time.Second/round) })
 	f.runUntilDone()
 	require.LessOrEqual(t, f.Elapsed(), stallDuration+time.Duration(f.addedCount)*time.Second/peakRate+normalLatency)
-	require.Less(t, f.sentCount, f.addedCount*120/100)
+	require.Less(t, f.sentCount, f.addedCount*115/100)
 }
 
 func TestL6SilentCommitteeGetsFewCopiesAndItsBacklogAtOnce(t *testing.T) {
@@ -91,7 +91,7 @@ func TestL6SilentCommitteeGetsFewCopiesAndItsBacklogAtOnce(t *testing.T) {
 	f.RunFor(stallDuration + 2*round)
 	require.Len(t, f.watchers, f.addedCount)
 	f.runUntilDone()
-	require.Less(t, f.sentCount, f.addedCount*130/100)
+	require.Less(t, f.sentCount, f.addedCount*115/100)
 }
 
 func TestBurstOfOnePayerDelaysNoOther(t *testing.T) {

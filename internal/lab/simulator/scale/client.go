@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
+	"regexp"
 	"time"
 
 	"github.com/salvora/salvora/client"
@@ -18,6 +19,8 @@ import (
 
 const signingBatchSize = 512
 
+var numberPattern = regexp.MustCompile(`\w*\d[\w.]*`)
+
 // generator sends an open-loop load through the client's retry.Tracker, between the steps of the network.
 // Like the load generator of a cluster, it has no network delay. It checks no certificate and no Merkle path.
 type generator struct {
@@ -29,12 +32,13 @@ type generator struct {
 	outcomes  []bench.Outcome      // By row.
 	sentCount int
 	// transmissionCount includes hedges, retries and copies for untested members.
-	transmissionCount, refusalCount int
+	transmissionCount int
+	refusalCounts     map[string]int
 }
 
 func newGenerator(ctx context.Context, n *network, genesis *protocol.Genesis, schedule bench.Schedule) (*generator, error) {
 	g := &generator{
-		network: n, startTime: n.elapsed, schedule: schedule,
+		network: n, startTime: n.elapsed, schedule: schedule, refusalCounts: map[string]int{},
 		transfers: make([]*protocol.Transfer, len(schedule)), outcomes: make([]bench.Outcome, len(schedule)),
 	}
 	config := retry.Config{
@@ -100,7 +104,7 @@ func (g *generator) runStep() {
 
 func (g *generator) recordUpdate(transfer *retry.Transfer) {
 	if !transfer.Status.IsProven() {
-		g.refusalCount++
+		g.refusalCounts[numberPattern.ReplaceAllString(transfer.Reason, "N")]++
 		return
 	}
 	row := transfer.Owner.(int)

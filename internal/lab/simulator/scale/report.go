@@ -3,6 +3,7 @@ package scale
 import (
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
 	"text/tabwriter"
@@ -87,10 +88,10 @@ type Report struct {
 
 	bench.Latencies
 	// Burst describes the transfers of Options.BurstRate, which the other figures exclude.
-	Burst          bench.Summary `json:"burst,omitzero"`
-	ReshuffleCount int           `json:"reshuffle_count"`
-	RefusalCount   int           `json:"refusal_count"`
-	ResendCount    int           `json:"resend_count"`
+	Burst          bench.Summary  `json:"burst,omitzero"`
+	ReshuffleCount int            `json:"reshuffle_count"`
+	RefusalCounts  map[string]int `json:"refusals_by_reason"`
+	ResendCount    int            `json:"resend_count"`
 	// CPUMillisByClass is per second and validator.
 	CPUMillisByClass map[string]Distribution `json:"cpu_ms_by_class"`
 
@@ -126,8 +127,11 @@ func (r *Report) WriteText(output io.Writer) error {
 	}
 	fmt.Fprintf(table, "Simulated %d validators, %d committees, a root of %d and %d ms rounds; stand-in BLS\n",
 		r.ValidatorCount, r.CommitteeCount, r.RootSize, r.RoundMS)
-	fmt.Fprintf(table, "Settled %d of %d transfers; expired %d, rejected %d, unresolved %d; refusals %d, resends %d; reshuffles at %v s\n",
-		r.Settled, r.Submitted, r.Expired, r.Rejected, r.Unresolved, r.RefusalCount, r.ResendCount, r.ReshuffleImpact.SwitchSeconds)
+	fmt.Fprintf(table, "Settled %d of %d transfers; expired %d, rejected %d, unresolved %d; resends %d; reshuffles at %v s\n",
+		r.Settled, r.Submitted, r.Expired, r.Rejected, r.Unresolved, r.ResendCount, r.ReshuffleImpact.SwitchSeconds)
+	for _, reason := range slices.Sorted(maps.Keys(r.RefusalCounts)) {
+		fmt.Fprintf(table, "Refused %d times: %s\n", r.RefusalCounts[reason], reason)
+	}
 	fmt.Fprintf(table, "Committed after, ms: p50 %.0f, p99 %.0f\n", r.CommitP50Millis, r.CommitP99Millis)
 	fmt.Fprintf(table, "Settled after, ms: p50 %.0f, p99 %.0f, max %.0f; worst committee's p99 %.0f\n",
 		r.SettleP50Millis, r.SettleP99Millis, r.SettleMaxMillis, r.WorstCommitteeSettleP99Millis)

@@ -164,7 +164,7 @@ func runLoad(ctx context.Context, n *network, initial *protocol.Genesis, schedul
 	}
 	report := buildReport(n.options, initial.Parameters, n.machines)
 	report.Latencies, report.Burst = summarizeFlow(0), summarizeFlow(burstFlow).Summary
-	report.ReshuffleCount, report.RefusalCount = len(switchOffsets), load.refusalCount
+	report.ReshuffleCount, report.RefusalCounts = len(switchOffsets), load.refusalCounts
 	report.ResendCount = max(load.transmissionCount-len(schedule), 0)
 	return report, nil
 }

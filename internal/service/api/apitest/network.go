@@ -28,6 +28,8 @@ type Options struct {
 	// Age is the time for which the network has run before the test. RunPast, if set, runs the first part of it.
 	Age     time.Duration
 	RunPast func(*querytest.Network)
+	// ClockOffset is how far block time is ahead of the real clock.
+	ClockOffset time.Duration
 	// WrapHandler may put a fault in front of a validator's API.
 	WrapHandler func(protocol.ValidatorID, http.Handler) http.Handler
 }
@@ -47,7 +49,7 @@ func NewNetwork(t testing.TB, options Options) *Network {
 	n := new(Network)
 	options.Round, options.BLS = cmp.Or(options.Round, defaultRound), crypto.NewBLS()
 	startTime := time.Now().Add(-options.Round - options.Age)
-	options.StartTime = protocol.NewTimestamp(startTime)
+	options.StartTime = protocol.NewTimestamp(startTime.Add(options.ClockOffset))
 	options.GetAPIURL = func(protocol.ValidatorID) string {
 		server := httptest.NewUnstartedServer(nil)
 		n.servers = append(n.servers, server)

@@ -1,0 +1,45 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/service/api/apitest"
+	"github.com/salvora/salvora/internal/service/query/querytest"
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestPayerWithAWrongClockPaysOrSignsNothing(t *testing.T) {
+	t.Parallel()
+	for offset, expected := range map[time.Duration]error{time.Hour: nil, 45 * time.Second: nil, -time.Hour: client.ErrClockAhead} {
+		network := apitest.NewNetwork(t, apitest.Options{ClockOffset: offset})
+		c := apitest.NewClient(t, client.Options{Genesis: network.Genesis})
+		result, err := c.Pay(t.Context(), network.GetAccount(0, 0), network.GetAccount(1, 0).Public(), 1)
+		require.ErrorIs(t, err, expected, "network clock offset %v", offset)
+		require.Equal(t, expected == nil, result.Transfer != nil)
+	}
+}
+
+func TestLyingNodeCannotPostdateATransfer(t *testing.T) {
+	f := newFixture(t, querytest.Options{})
+	overrideUnary(f, salvorav1connect.LedgerServiceGetHeadsProcedure, func(ctx context.Context, request *salvorav1.GetHeadsRequest) (*salvorav1.GetHeadsResponse, error) {
+		response, err := f.newHonestService().GetHeads(ctx, request)
+		for _, head := range response.GetHeads() {
+			var proof protocol.HeaderProof
+			err = codec.Decode(head.GetProof(), &proof)
+			proof.Root.Header.Timestamp = proof.Root.Header.Timestamp.Add(time.Hour)
+			head.Proof = codec.Encode(&proof)
+		}
+		return response, err
+	})
+	transfer, err := f.newEntryClient(0, 1).NewTransfer(f.payer, nil, protocol.Payment{Payee: f.payee.Public(), Amount: 1})
+	require.NoError(t, err)
+	require.Less(t, transfer.ValidUntil, protocol.NewTimestamp(time.Now()).Add(2*client.DefaultValidity))
+}
