@@ -1,8 +1,10 @@
 package main
 
 import (
+	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -68,4 +70,31 @@ func TestHistoryWithFeesRewardsBondsAndAccountPricesSumsToTheBalance(t *testing.
 	f.waitUntil("a validator's sum with a reward", func() bool {
 		return slices.ContainsFunc(state.Validators, func(v rootchain.Validator) bool { return isBalanced(v.Identity) && totals.payouts > 0 })
 	})
+}
+
+func TestArchiveSurvivesAKillOfAllValidators(t *testing.T) {
+	t.Parallel()
+	n := startOpenNetwork(t, 8)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	key := protocol.DeriveDevelopmentKey(0)
+	paid, err := n.client.Pay(ctx, key, key.Public(), 1)
+	for latest := paid; err == nil && latest.Height < paid.Height+protocol.MaxSegmentBlocks; {
+		latest, err = n.client.Pay(ctx, key, key.Public(), 1)
+	}
+	require.NoError(t, err)
+	for id := range n.Validators {
+		require.NoError(t, n.Kill(id))
+	}
+	clitest.RunCommand(t, "cluster", "up", "--dir", n.Directory)
+	var transfers []*protocol.Transfer
+	for height := paid.Height; height > 0; {
+		segment, err := n.client.GetSegment(ctx, protocol.SegmentQuery{Shard: paid.Shard, Height: height})
+		require.NoError(t, err)
+		for _, block := range segment.Blocks {
+			transfers = append(transfers, block.Body.Transfers...)
+		}
+		height = segment.GetRange().FirstHeight - 1
+	}
+	require.Contains(t, transfers, paid.Transfer)
 }

@@ -121,6 +121,7 @@ func (n *node) start(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("tls_certificate_file and tls_key_file: %w", err)
 	}
+	access.TrustedProxies = n.config.TrustedProxies
 	directory, err := n.openDataDirectory()
 	if err != nil {
 		return fmt.Errorf("data_directory: %w", err)
@@ -253,6 +254,7 @@ func (n *node) buildValidator(directory *storage.Directory) (http.Handler, error
 	apiConfig := api.Config{
 		QueryLoop:      config.QueryLoop,
 		Query:          cores.Query,
+		Archive:        cores.Archive,
 		Ingress:        cores.Ingress,
 		Genesis:        n.identity.Genesis,
 		RootLoop:       config.RootLoop,
