@@ -166,3 +166,21 @@ func (s *State) GetResolvedCursors(view RootView) (cursors []protocol.Position, 
 	_ = in.applyResolutions(resolutions) // They are in range.
 	return in.cursors, resolutions != nil
 }
+
+// StreamEnd is the point of a credit stream that its next batch continues.
+type StreamEnd struct {
+	Position protocol.Position
+	Digest   protocol.Hash
+}
+
+// GetStreamEnds returns the end of the credits from peer, staged ones included, and the end of those to peer.
+func (s *State) GetStreamEnds(peer protocol.ShardID) (inbound, outbound StreamEnd) {
+	ends := &s.streams[peer]
+	return StreamEnd{s.header.Cursors[peer] + protocol.Position(ends.inbound.countStaged()), ends.inbound.getStagedDigest()},
+		StreamEnd{s.header.Sent[peer], ends.outboundDigest}
+}
+
+// AppendBatch returns the end of the stream after credits.
+func (e StreamEnd) AppendBatch(credits []protocol.Payment) StreamEnd {
+	return StreamEnd{e.Position + protocol.Position(len(credits)), extendDigest(e.Digest, hashBatch(credits))}
+}

@@ -1,0 +1,79 @@
+package adversary
+
+import (
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/service/compute"
+	"github.com/salvora/salvora/internal/service/shard"
+	"github.com/salvora/salvora/protocol"
+)
+
+// falseCreditPeriod is the distance between the blocks with invented credits, so that true ones precede and follow them.
+const falseCreditPeriod = 3
+
+// draftHook runs before a leader builds the block after parent, and may modify draft.
+type draftHook func(parent *ledger.State, view ledger.RootView, draft *ledger.Draft)
+
+// draftingHost is the compute.Engine of a faulty validator's loop.
+type draftingHost struct {
+	host.Host
+	compute.Direct
+	interceptors []*interceptor
+}
+
+// BuildBlock implements compute.Engine.
+func (h draftingHost) BuildBlock(parent *ledger.State, view ledger.RootView, draft ledger.Draft) (*ledger.Execution, []ledger.Exclusion) {
+	for _, i := range h.interceptors {
+		if i.onDraft != nil && i.isActive() {
+			i.onDraft(parent, view, &draft)
+		}
+	}
+	return parent.Build(view, draft)
+}
+
+// pushFalseCredits makes a source leader push batches that their destination can stage, but whose claims the root
+// never confirms. By height, it invents an amount, names a twin of its block, or names the next term.
+func pushFalseCredits(i *interceptor) {
+	var parent *ledger.State
+	i.onDraft = func(state *ledger.State, _ ledger.RootView, _ *ledger.Draft) { parent = state }
+	alterSends(i, func(push *shard.CreditPush) {
+		delivery := push.Delivery
+		if parent == nil || delivery.Height != parent.Header().Height+1 {
+			return
+		}
+		switch delivery.Height % falseCreditPeriod {
+		case 0:
+			delivery.Batches[0][0].Amount = protocol.MaxAmount
+		case 1:
+			push.Term++
+			return
+		}
+		_, start := parent.GetStreamEnds(push.Destination)
+		forged := ledgertest.ForgeStagedDelivery(protocol.CreditClaim{}, push.Destination, start, delivery.Batches...)
+		delivery.Path, push.OutboxRoot = forged.Path, forged.OutboxRoot
+	})
+}
+
+// stageFalseCredits makes a destination leader stage credits that no source has sent, under claims that stay
+// undecided for as long as possible. They pay the leader and a payer of its block.
+func stageFalseCredits(i *interceptor) {
+	i.onDraft = func(parent *ledger.State, view ledger.RootView, draft *ledger.Draft) {
+		header := parent.Header()
+		if header.Height%falseCreditPeriod != 0 {
+			return
+		}
+		credits := []protocol.Payment{{Payee: i.config.Keys.Identity.Public(), Amount: protocol.MaxAmount}}
+		if len(draft.Transfers) > 0 {
+			credits = append(credits, protocol.Payment{Payee: draft.Transfers[0].Payer, Amount: protocol.MaxAmount})
+		}
+		var forged []*protocol.StagedDelivery
+		for source := range protocol.ShardID(len(header.Cursors)) {
+			head := view.GetHead(source)
+			start, _ := parent.GetStreamEnds(source)
+			claim := protocol.CreditClaim{Source: source, Term: head.Term + 1, Height: head.Height + ledger.MaxStagedBatches}
+			forged = append(forged, ledgertest.ForgeStagedDelivery(claim, header.Shard, start, credits))
+		}
+		draft.Staged = append(forged, draft.Staged...)
+	}
+}
