@@ -94,13 +94,14 @@ func ValidateBehaviors(names []string) error {
 func (a *Adversary) WrapHost(loop host.Host) host.Host {
 	isFirstLoop := !a.hasLoop.Swap(true)
 	loop = recordingHost{loop, a}
+	var interceptors []*interceptor
 	for _, b := range a.behaviors {
 		wrapper := newInterceptor(a, loop, isFirstLoop)
 		b.install(wrapper)
 		applyProposalHookToFragments(wrapper)
-		loop = wrapper
+		loop, interceptors = wrapper, append(interceptors, wrapper)
 	}
-	return loop
+	return draftingHost{Host: loop, interceptors: interceptors}
 }
 
 // WrapHandler returns the validator's API handler with the behaviors applied.

@@ -17,6 +17,7 @@ type interceptor struct {
 	*Adversary
 	isFirstLoop  bool
 	onRegister   func(host.Kind) // optional
+	onDraft      draftHook       // optional
 	sendHooks    map[host.Kind]func(host.Message, []protocol.ValidatorID)
 	receiveHooks map[host.Kind]func(from protocol.ValidatorID, payload []byte, handler host.Handler) error
 }

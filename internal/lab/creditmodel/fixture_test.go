@@ -95,6 +95,10 @@ func (f *fixture) forgeCredit(claim protocol.CreditClaim, amount protocol.Amount
 	return ledgertest.ForgeStagedDelivery(claim, destination, start, []protocol.Payment{{Payee: f.payee.Address, Amount: amount}})
 }
 
+func (f *fixture) certifyBlock(block *protocol.ShardBlock) *protocol.CertifiedHeader {
+	return block.Certify(&f.chain.Certify(&block.Header).Certificate)
+}
+
 // recordBlocks adds a root block with the oldest pending blocks, counted by shard, and applies it as a follower does.
 func (f *fixture) recordBlocks(counts ...int) *rootchain.Update {
 	var body protocol.RootBody
