@@ -7,6 +7,7 @@ import { Status } from "./generated/salvora/v1/ledger_pb.js";
 import { readHeaderProof } from "./headers.js";
 import { LightClient, type Checkpoint } from "./lightclient.js";
 import { buildPaymentProof, verifyInclusion, type PaymentProof, type Receipt } from "./paymentproof.js";
+import { isSettled } from "./settlement.js";
 import { verifyStatus } from "./status.js";
 import { DEFAULT_VALIDITY_MS, encodeTransfer, SIGNATURE_SIZE, type Transfer } from "./transfer.js";
 
@@ -15,10 +16,19 @@ const DEFAULT_TIMEOUT_MS = 2 * DEFAULT_VALIDITY_MS;
 const NODE_WAIT_MS = 4_000;
 const SEGMENT_TIMEOUT_MS = 20_000;
 
+interface StatusQuery {
+  method: "submit" | "awaitStatus";
+  transfer: Transfer;
+  waitFor: Status;
+}
+
 export interface CallOptions {
   /** The default aborts after 60 s without progress. */
   signal?: AbortSignal;
 }
+
+/** After `settled`, every balance that a payee proves includes the payment, and the payee can spend it. */
+export type SettlementReceipt = Receipt | { status: "settled"; proof: PaymentProof };
 
 /** The transfer may be paid already, or later. Submit the same transfer again: a new one could pay twice. */
 export class OutcomeUnknownError extends Error {
@@ -55,6 +65,28 @@ export class Client {
     return this.resolveTransfer("submit", transfer, options);
   }
 
+  /**
+   * Is submitTransfer, except that it waits for `settled`. It returns `committed` if signal aborts between the two, or if
+   * only the archive still has the transfer.
+   */
+  async settleTransfer(transfer: Transfer, options: CallOptions = {}): Promise<SettlementReceipt> {
+    const { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) } = options;
+    let committed: Receipt | undefined;
+    const fetchReceipt = async (connection: Connection): Promise<SettlementReceipt | undefined> => {
+      const result = await this.fetchStatus(connection, { method: "submit", transfer, waitFor: Status.SETTLED }, signal);
+      const { status, proof } = result;
+      if (status !== "committed") return status === "pruned" ? undefined : { status };
+      committed = { status, proof };
+      if (!isSettled(result.final.header, result.destinationMask, result.heads)) throw new Error("the transfer is not yet settled");
+      return { status: "settled", proof };
+    };
+    const receipt = await this.retryCall(fetchReceipt, signal).catch((error: unknown) => {
+      if (!committed) throw new OutcomeUnknownError(transfer, error);
+      return committed;
+    });
+    return receipt ?? this.awaitOutcome(transfer, options);
+  }
+
   /** Is submitTransfer, except that it never sends the transfer's signature. */
   awaitOutcome(transfer: Transfer, options: CallOptions = {}): Promise<Receipt> {
     return this.resolveTransfer("awaitStatus", transfer, options);
@@ -77,29 +109,34 @@ export class Client {
   }
 
   private async resolveTransfer(
-    method: "submit" | "awaitStatus",
+    method: StatusQuery["method"],
     transfer: Transfer,
     options: CallOptions,
   ): Promise<Receipt> {
     const { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) } = options;
-    const value = encodeTransfer(method === "submit" ? transfer : { ...transfer, signature: new Uint8Array(SIGNATURE_SIZE) });
-    const request = { form: { case: "encodedTransfer", value }, waitFor: Status.COMMITTED, timeoutMs: NODE_WAIT_MS } as const;
-    const fetchStatus = async (connection: Connection) => {
-      const { result } = await connection.ledger[method](request, { signal, timeoutMs: 2 * NODE_WAIT_MS });
-      if (!result?.headerProof.length) throw new Error(result?.reason || "the node knows no outcome");
-      const final = decodeValue(result.headerProof, readHeaderProof);
-      await connection.verifyPastHeader(this.light, final, signal);
-      assertValid(final.root.header.epoch >= this.getCheckpoint().epoch, `the status is of retired epoch ${final.root.header.epoch}`);
-      const status = verifyStatus(result.transferProof, final.header, transfer);
-      return { status, final, proof: buildPaymentProof(transfer, result.headerProof, result.transferProof) };
-    };
     try {
-      const { status, final, proof } = await this.retryCall(fetchStatus, signal);
+      const query = { method, transfer, waitFor: Status.COMMITTED };
+      const { status, final, proof } = await this.retryCall((connection) => this.fetchStatus(connection, query, signal), signal);
       if (status === "pruned") return await searchArchive(transfer, final.header, (query) => this.fetchSegment(query, options.signal));
       return status === "committed" ? { status, proof } : { status };
     } catch (error) {
       throw new OutcomeUnknownError(transfer, error);
     }
+  }
+
+  private async fetchStatus(connection: Connection, { method, transfer, waitFor }: StatusQuery, signal: AbortSignal) {
+    const value = encodeTransfer(method === "submit" ? transfer : { ...transfer, signature: new Uint8Array(SIGNATURE_SIZE) });
+    const request = { form: { case: "encodedTransfer", value }, waitFor, timeoutMs: NODE_WAIT_MS } as const;
+    const { result } = await connection.ledger[method](request, { signal, timeoutMs: 2 * NODE_WAIT_MS });
+    if (!result?.headerProof.length) throw new Error(result?.reason || "the node knows no outcome");
+    const final = decodeValue(result.headerProof, readHeaderProof);
+    const heads = result.heads.map((head) => decodeValue(head.proof, readHeaderProof));
+    for (const proof of [final, ...heads]) {
+      await connection.verifyPastHeader(this.light, proof, signal);
+      assertValid(proof.root.header.epoch >= this.getCheckpoint().epoch, `the status is of retired epoch ${proof.root.header.epoch}`);
+    }
+    const proof = buildPaymentProof(transfer, result.headerProof, result.transferProof);
+    return { ...verifyStatus(result.transferProof, final.header, transfer), final, heads, proof };
   }
 
   private fetchSegment(query: SegmentQuery, signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS)): Promise<Segment> {

@@ -46,8 +46,8 @@ function readValidatorFields(reader: Reader) {
   reader.readHash(); // outbox_root
   reader.readHash(); // claims_hash
   reader.skipUints(3); // fees, transfer_burst, log_size
-  const shardCount = reader.readList(() => reader.readUint()).length; // sent
-  reader.readList(() => reader.readUint()); // cursors
+  const sent = reader.readList(() => reader.readUint());
+  const cursors = reader.readList(() => reader.readUint());
   reader.readList(() => reader.readHash()); // depositors
   reader.skipUints(3); // deposited, paid_out, payout_cursor
   const slotVersion = reader.readUint();
@@ -56,7 +56,7 @@ function readValidatorFields(reader: Reader) {
   reader.readList(() => [reader.readUint(), reader.readHash()]); // exports
   reader.readList(() => reader.skipUints(3)); // slot_loads
   reader.skipUints(6); // block_limit to commit_p99_ms
-  return { shardCount, slotVersion };
+  return { shardCount: sent.length, sent, cursors, slotVersion };
 }
 
 function readRootHeader(reader: Reader) {

@@ -1,4 +1,4 @@
-export { Client, OutcomeUnknownError, type CallOptions } from "./client.js";
+export { Client, OutcomeUnknownError, type CallOptions, type SettlementReceipt } from "./client.js";
 export { InvalidProofError } from "./encoding.js";
 export { GapError, watchPayments, type FeedOptions, type PaymentEvent, type PaymentPage } from "./feed.js";
 export { formatAddress, parseAddress, SigningKey } from "./keys.js";

@@ -71,7 +71,7 @@ export function verifyInclusion(proof: unknown): { transfer: Transfer; final: He
 
 function verifyOutcomeFields(fields: ProofFields, transfer: Transfer) {
   const final = decodeValue(decodeField(fields.header_proof, "header_proof"), readHeaderProof);
-  return { final, status: verifyStatus(decodeField(fields.transfer_proof, "transfer_proof"), final.header, transfer) };
+  return { final, status: verifyStatus(decodeField(fields.transfer_proof, "transfer_proof"), final.header, transfer).status };
 }
 
 function verifyArchivedFields(fields: ProofFields, transfer: Transfer) {

@@ -14,10 +14,16 @@ const SLOT_KEY_MASK = 0xfff0n;
 
 // The layouts of two state tables, with the byte ranges of the fields in use.
 const SLOTS = { recordSize: 24, partitionBits: 7, leafCapacity: 32, watermark: [2, 10], owner: [22, 24] } as const;
-const REPLAY = { recordSize: 64, partitionBits: 12, leafCapacity: 12, key: [0, 16], bodyHash: [16, 48], result: 48 } as const;
+const REPLAY = { recordSize: 64, partitionBits: 12, leafCapacity: 12, key: [0, 16], bodyHash: [16, 48], result: 48, destinationMask: [56, 64] } as const;
 
 export type ExecutionStatus = "committed" | "rejected";
 export type ProvenStatus = ExecutionStatus | "expired" | "pruned";
+
+interface TransferResult {
+  status: ProvenStatus;
+  /** Of the transfer's outcome, or 0 without one. */
+  destinationMask: bigint;
+}
 
 export function convertResult(result: number | undefined): ExecutionStatus {
   return result === 0 ? "committed" : "rejected";
@@ -28,14 +34,14 @@ export function computeSlotKey(address: string): Uint8Array {
 }
 
 /** Returns the status that an encoded TransferProof shows. The caller must have verified that header is final. */
-export function verifyStatus(data: Uint8Array, header: ShardHeader, transfer: Transfer): ProvenStatus {
+export function verifyStatus(data: Uint8Array, header: ShardHeader, transfer: Transfer): TransferResult {
   return decodeValue(data, (reader) => {
     reader.readVersion("transfer proof", TRANSFER_PROOF_VERSION);
     return (reader.readEnum(1) === 0 ? verifyOutcome : verifyState)(reader, header, transfer);
   });
 }
 
-function verifyOutcome(reader: Reader, header: ShardHeader, transfer: Transfer): ProvenStatus {
+function verifyOutcome(reader: Reader, header: ShardHeader, transfer: Transfer): TransferResult {
   const outcome = readHashed(reader, Domain.Outcome, () => ({
     key: reader.readHash(),
     bodyHash: reader.readHash(),
@@ -45,10 +51,10 @@ function verifyOutcome(reader: Reader, header: ShardHeader, transfer: Transfer):
   }));
   verifyPath(readPath(reader), outcome.hash, header.outcomeRoot);
   assertEqualBytes(outcome.bodyHash, computeBodyHash(transfer), "the outcome's body hash");
-  return convertResult(outcome.result);
+  return { status: convertResult(outcome.result), destinationMask: outcome.destinationMask };
 }
 
-function verifyState(reader: Reader, header: ShardHeader, transfer: Transfer): ProvenStatus {
+function verifyState(reader: Reader, header: ShardHeader, transfer: Transfer): TransferResult {
   const summary = readHashed(reader, Domain.ShardState, () => ({
     slots: readRoot(reader),
     accounts: readRoot(reader),
@@ -67,9 +73,11 @@ function verifyState(reader: Reader, header: ShardHeader, transfer: Transfer): P
 
   const replayKey = concatBytes(slotKey, computeHash(Domain.TransferKey, payer, hex.decode(transfer.id))).subarray(...REPLAY.key);
   const outcome = readProvenRecord(reader, REPLAY, summary.replay, replayKey);
-  if (outcome && equalBytes(outcome.subarray(...REPLAY.bodyHash), computeBodyHash(transfer))) return convertResult(outcome[REPLAY.result]);
+  if (outcome && equalBytes(outcome.subarray(...REPLAY.bodyHash), computeBodyHash(transfer))) {
+    return { status: convertResult(outcome[REPLAY.result]), destinationMask: bytesToNumberBE(outcome.subarray(...REPLAY.destinationMask)) };
+  }
   // Absence proves expiry only if watermark < valid_until < block time (S7).
-  if (transfer.validUntilMs <= bytesToNumberBE(slot.subarray(...SLOTS.watermark))) return "pruned";
+  if (transfer.validUntilMs <= bytesToNumberBE(slot.subarray(...SLOTS.watermark))) return { status: "pruned", destinationMask: 0n };
   assertValid(transfer.validUntilMs < header.timestampMs, `absence at block time ${header.timestampMs} is not final for valid_until ${transfer.validUntilMs}`);
-  return "expired";
+  return { status: "expired", destinationMask: 0n };
 }

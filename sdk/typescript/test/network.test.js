@@ -53,6 +53,14 @@ test("awaitOutcome proves the expiry of a transfer that was never sent, across a
   assert.deepEqual(await client.awaitOutcome(transfer), { status: "expired" });
 });
 
+test("settleTransfer proves that every payee's shard holds its credit", async () => {
+  const payments = Array.from({ length: 32 }, () => ({ payee: new SigningKey(randomBytes(32)).address, amount: 1n }));
+  runCommand("key", "development", "--index", "5", "--out", "batch-payer.json");
+  const key = SigningKey.fromKeyFile(readFileSync(join(directory, "batch-payer.json"), "utf8"));
+  const receipt = await client.settleTransfer(signTransfer(key, { networkId: checkpoint.network_id, payments }));
+  assert.equal(receipt.status, "settled");
+});
+
 test("the Go and TypeScript clients verify each other's proofs", async () => {
   const transfer = createTransfer(25n, { reference: "order 1" });
   const proof = await client.addTransitions(await commitTransfer(transfer));

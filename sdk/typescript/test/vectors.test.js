@@ -10,6 +10,7 @@ import { FeedCursor } from "../dist/cursor.js";
 import { decodeValue } from "../dist/encoding.js";
 import { readCommittee, readHeaderProof, readShardHeader } from "../dist/headers.js";
 import { LightClient } from "../dist/lightclient.js";
+import { isSettled } from "../dist/settlement.js";
 import { verifyStatus } from "../dist/status.js";
 
 /** @param {string} fileName */
@@ -100,12 +101,20 @@ test("S7: a state proof commits only its own transfer", () => {
   const header = decodeValue(getStateVector("header"), readShardHeader);
   const transfer = decodeTransfer(getStateVector("transfer"));
   const proof = Uint8Array.of(1, 1, ...getStateVector("outcome_proof"));
-  assert.equal(verifyStatus(proof, header, transfer), "committed");
+  assert.equal(verifyStatus(proof, header, transfer).status, "committed");
   assertChangesAreRefused(proof, (data) => verifyStatus(data, header, transfer));
   assert.throws(() => verifyStatus(proof, { ...header, shard: header.shard + 1 }, transfer), /does not own/);
   assert.throws(() => verifyStatus(proof, header, { ...transfer, validUntilMs: header.timestampMs }), /is not final/);
-  assert.equal(verifyStatus(proof, header, { ...transfer, validUntilMs: header.timestampMs - 1n }), "expired");
-  assert.equal(verifyStatus(proof, header, { ...transfer, validUntilMs: 0n }), "pruned");
+  assert.equal(verifyStatus(proof, header, { ...transfer, validUntilMs: header.timestampMs - 1n }).status, "expired");
+  assert.equal(verifyStatus(proof, header, { ...transfer, validUntilMs: 0n }).status, "pruned");
+
+  // The transfer is the first credit from shard 0 to shard 1.
+  const { destinationMask } = verifyStatus(proof, header, transfer);
+  const createHead = (/** @type {number} */ shard, /** @type {bigint[]} */ cursors, /** @type {bigint[]} */ confirmed) =>
+    /** @type {import("../dist/headers.js").HeaderProof} */ ({ header: { ...header, shard, cursors }, confirmed });
+  assert(isSettled(header, destinationMask, [createHead(1, [1n, 0n], [])]));
+  assert(isSettled(header, destinationMask, [createHead(1, [0n, 0n], [1n, 0n])]));
+  assert(!isSettled(header, destinationMask, [createHead(1, [0n, 1n], [0n, 1n]), createHead(0, [1n, 1n], [])]));
 });
 
 test("a feed cursor refuses a repeated event", () => {
