@@ -130,6 +130,8 @@ func listDetectors() map[string]detector {
 		"forge-credits": detectMessage(func(_ *network, _ hosttest.Packet, push *shard.CreditPush) bool {
 			return push.Delivery.Batches[0][0].Amount > 1000
 		}),
+		"push-false-credits":  detectFalseClaim(false),
+		"stage-false-credits": detectFalseClaim(true),
 		"equivocate-shard": detectConflict(func(vote *shard.Vote) (any, protocol.Hash) {
 			return [3]any{vote.Block.Shard, vote.Block.Term, vote.Block.Height}, vote.Block.Hash
 		}),

@@ -29,6 +29,8 @@ func getCatalog() []behavior {
 		{name: "forge-signatures", install: forgeSignatures},
 		{name: "forge-certificates", install: forgeCertificates},
 		{name: "forge-credits", install: forgeCredits},
+		{name: "push-false-credits", install: pushFalseCredits},
+		{name: "stage-false-credits", install: stageFalseCredits},
 		{name: "equivocate-shard", install: equivocateInShard},
 		{name: "equivocate-root", install: equivocateInRoot},
 		{name: "censor", install: censorTransfers},

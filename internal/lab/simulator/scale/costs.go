@@ -91,7 +91,7 @@ func (e timedEngine) VerifyBlock(block *protocol.CheckedBlock) []int {
 
 // BuildBlock implements compute.Engine.
 func (e timedEngine) BuildBlock(parent *ledger.State, view ledger.RootView, draft ledger.Draft) (*ledger.Execution, []ledger.Exclusion) {
-	execution, exclusions := compute.Direct{}.BuildBlock(parent, view, draft)
+	execution, exclusions := compute.GetEngine(e.Host).BuildBlock(parent, view, draft)
 	e.chargeExecution(parent, execution)
 	return execution, exclusions
 }
