@@ -17,7 +17,8 @@ type Draft struct {
 	Transfers   []*protocol.Transfer
 	SlotRecords *SlotRecords // Of the move to the shard; may be nil.
 	Load        protocol.ShardLoad
-	// CreditLimit, if positive, is the number of credits after which a stream adds at most its first batch.
+	// CreditLimit, if positive, is the number of credits in the body after which a stream stages nothing, and
+	// delivers at most its first batch.
 	CreditLimit int
 }
 

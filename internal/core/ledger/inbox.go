@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/salvora/salvora/protocol"
@@ -41,20 +43,19 @@ func (in *inbox) buildCredits(view RootView, draft *Draft, body *protocol.ShardB
 	parentCursors := slices.Clone(in.cursors)
 	body.Resolutions = in.computeResolutions(view)
 	_ = in.applyResolutions(body.Resolutions) // They are in range.
+	creditLimit := in.creditCount + cmp.Or(draft.CreditLimit, math.MaxInt32)
 	for _, delivery := range draft.Deliveries {
 		if int(delivery.Source) >= len(in.cursors) {
 			continue
 		}
 		trimmed := trimDelivery(*delivery, in.cursors[delivery.Source])
-		if draft.CreditLimit > 0 {
-			deferBatches(&trimmed, draft.CreditLimit-in.creditCount, trimmed.Start == parentCursors[trimmed.Source])
-		}
+		deferBatches(&trimmed, creditLimit-in.creditCount, trimmed.Start == parentCursors[trimmed.Source])
 		if in.acceptDelivery(view, &trimmed) == nil {
 			body.Deliveries = append(body.Deliveries, &trimmed)
 		}
 	}
 	for _, staged := range draft.Staged {
-		if int(staged.Source) >= len(in.cursors) || staged.End() <= in.getStagedEnd(staged.Source) {
+		if in.creditCount >= creditLimit || int(staged.Source) >= len(in.cursors) || staged.End() <= in.getStagedEnd(staged.Source) {
 			continue
 		}
 		trimmed := *staged

@@ -258,3 +258,11 @@ func TestS23UndecidedCreditDefersOnlyARejection(t *testing.T) {
 	block.Header.PayloadRoot, block.Header.PayloadSize = block.Body.ComputeHashAndSize()
 	require.ErrorIs(t, f.verifyBlock(block), ledger.ErrCreditUndecided)
 }
+
+func TestCreditLimitDefersStaging(t *testing.T) {
+	f := newFixture(t)
+	draft := ledger.Draft{Staged: []*protocol.StagedDelivery{f.proposePayment(5), f.proposePayment(7)}, CreditLimit: 1}
+	for index := range draft.Staged {
+		require.Equal(t, draft.Staged[index:index+1], f.proposeCredits(f.chain.State, draft).Body.Staged)
+	}
+}
