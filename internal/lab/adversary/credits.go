@@ -33,7 +33,7 @@ func (h draftingHost) BuildBlock(parent *ledger.State, view ledger.RootView, dra
 }
 
 // pushFalseCredits makes a source leader push batches that their destination can stage, but whose claims the root
-// never confirms. By height, it invents an amount, names a twin of its block, or names the next term.
+// never confirms. At random, it invents an amount, names a twin of its block, or names the next term.
 func pushFalseCredits(i *interceptor) {
 	var parent *ledger.State
 	i.onDraft = func(state *ledger.State, _ ledger.RootView, _ *ledger.Draft) { parent = state }
@@ -42,7 +42,7 @@ func pushFalseCredits(i *interceptor) {
 		if parent == nil || delivery.Height != parent.Header().Height+1 {
 			return
 		}
-		switch delivery.Height % falseCreditPeriod {
+		switch i.Random().IntN(3) {
 		case 0:
 			delivery.Batches[0][0].Amount = protocol.MaxAmount
 		case 1:

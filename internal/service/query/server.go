@@ -109,6 +109,9 @@ func (s *server) advanceReplica(shard protocol.ShardID) {
 		hasGap := parent == nil || execution.Block == nil || parent.Header.Height+1 != header.Height || parent.Header.Slots.Version != header.Slots.Version
 		s.observer.OnBlock(execution, r.final, hasGap)
 	}
+	if r.final != nil && r.final.Header.Height == record.Head.Height && r.final.Root.Header.Height < s.roots.getState().Height {
+		r.final = s.roots.proveHeader(record.Head) // The new root block may confirm staged credits.
+	}
 }
 
 // isCurrent reports whether this node may answer from its state of shard (S6).
@@ -201,7 +204,7 @@ func (s *server) startIfReady(t *task) {
 		s.bulkQueue.push(t)
 		return
 	}
-	response := s.replicas[t.Shard].proveBalance(s.roots, &t.Request)
+	response := s.replicas[t.Shard].proveBalance(&t.Request)
 	if t.isWaiting = response == nil; !t.isWaiting {
 		s.completeTask(t, *response)
 	}
