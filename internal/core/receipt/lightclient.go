@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/crypto"
-	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -36,8 +36,7 @@ type Checkpoint struct {
 
 // NewGenesisCheckpoint returns the Checkpoint of epoch 0. genesis must be valid.
 func NewGenesisCheckpoint(genesis *protocol.Genesis) Checkpoint {
-	state := schedule.NewGenesisState(genesis)
-	return Checkpoint{Network: state.Network, Committee: *state.Assignment.Root}
+	return Checkpoint{Network: genesis.NetworkID(), Committee: *rootchain.DrawGenesisRoot(genesis)}
 }
 
 // Validate checks that the checkpoint is well-formed and belongs to network.

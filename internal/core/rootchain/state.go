@@ -73,8 +73,8 @@ type instant struct {
 	runCount uint64        // The runs of root leaders that have produced a block.
 }
 
-// NewGenesisState returns the state at height 0 of the network that genesis, which must be valid, defines.
-func NewGenesisState(genesis *protocol.Genesis, schedule Schedule) *State {
+// newGenesisRegistry returns the part of the genesis state that precedes the first assignment.
+func newGenesisRegistry(genesis *protocol.Genesis) *State {
 	parameters := genesis.Parameters
 	s := &State{
 		Network:    genesis.NetworkID(),
@@ -85,13 +85,23 @@ func NewGenesisState(genesis *protocol.Genesis, schedule Schedule) *State {
 		Timestamp:  genesis.Timestamp,
 		Validators: make([]Validator, len(genesis.Validators)),
 		Shards:     make([]*ShardRecord, parameters.ShardCount),
-		schedule:   schedule,
 	}
 	for id, score := range s.Evidence.ComputeScores(len(s.Validators)) {
 		s.Validators[id] = Validator{ValidatorInfo: genesis.Validators[id], Score: score, StratumScore: score, Cohort: id % parameters.CohortCount}
 		s.Validators[id].Membership.Bond = parameters.Bond
 	}
 	s.minSeatCount = len(s.Validators) - len(s.Validators)*(100-minSeatPercent)/100
+	return s
+}
+
+// DrawGenesisRoot returns the root committee of epoch 0. genesis must be valid.
+func DrawGenesisRoot(genesis *protocol.Genesis) *protocol.Committee {
+	return dealGenesisAssignment(newGenesisRegistry(genesis)).Root
+}
+
+// NewGenesisState returns the state at height 0 of the network that genesis, which must be valid, defines.
+func NewGenesisState(genesis *protocol.Genesis, schedule Schedule) *State {
+	s := newGenesisRegistry(genesis).WithSchedule(schedule)
 	first := dealGenesisAssignment(s)
 	for shard := range s.Shards {
 		s.Shards[shard] = newShardRecord(genesis.GetShardHeader(protocol.ShardID(shard)), first.Shards[shard])
