@@ -8,8 +8,9 @@ import (
 // A delay is the time that a member needs to compute and upload a probe of ProbeSize bytes, without
 // the round trip. Vote reports carry it in multiples of delayUnit.
 const (
-	// ProbeSize is the size of the proof that answers a leader's challenge, in bytes.
-	ProbeSize = 16 << 10
+	// ProbeSize is the size of the proof that answers a leader's challenge, in bytes. It fits a TCP window
+	// that one loss has reduced; a larger proof would need a second round trip, and measure distance (L9).
+	ProbeSize = 8 << 10
 	// NoDelay stands for a member that the leader has not measured. It is not evidence.
 	NoDelay uint16 = 0
 	// MaxDelay stands for a member that gave no answer or a wrong one.

@@ -73,7 +73,7 @@ func TestEvidenceLeavesTheWindow(t *testing.T) {
 
 func TestS15DelayAffectsOnlyCapacity(t *testing.T) {
 	window := newWindow(newSample(10, 1, 310, MaxDelay), newSample(11, 1, 310, MaxDelay), newSample(12, 1, 310, MaxDelay))
-	require.Equal(t, []Score{{MaxTrust, 16384}, {MaxTrust, 528}, {MaxTrust, 2}}, window.ComputeScores(3))
+	require.Equal(t, []Score{{MaxTrust, 8192}, {MaxTrust, 264}, {MaxTrust, 1}}, window.ComputeScores(3))
 }
 
 func TestUnfairScoreLyingLeaderDoesNotMoveTheMedian(t *testing.T) {
@@ -81,13 +81,13 @@ func TestUnfairScoreLyingLeaderDoesNotMoveTheMedian(t *testing.T) {
 	for range 6 {
 		samples = append(samples, newSample(12, MaxDelay, 1))
 	}
-	require.Equal(t, []Score{{MaxTrust, 8192}, {MaxTrust, 819}}, newWindow(samples...).ComputeScores(2))
+	require.Equal(t, []Score{{MaxTrust, 4096}, {MaxTrust, 409}}, newWindow(samples...).ComputeScores(2))
 }
 
 func TestUnmeasuredValidatorGetsTheNetworkMedian(t *testing.T) {
 	// Validator 0 cannot measure itself, which leaves it with one leader.
 	window := newWindow(newSample(0, 1, 10, 20, 40), newSample(10, 1, 10, 20, 40))
-	require.Equal(t, Capacity(8192), window.ComputeScores(4)[0].Capacity)
+	require.Equal(t, Capacity(4096), window.ComputeScores(4)[0].Capacity)
 }
 
 func TestOneLyingLeaderLowersNoCapacityInTheFirstEpoch(t *testing.T) {
@@ -95,7 +95,7 @@ func TestOneLyingLeaderLowersNoCapacityInTheFirstEpoch(t *testing.T) {
 	tally.AddShard(newSample(10, MaxDelay, 200))
 	require.Equal(t, []Score{{MaxTrust, 0}, {MaxTrust, 0}}, Window{}.Advance(tally, 8).ComputeScores(2))
 	tally.AddShard(newSample(11, 20, 200))
-	require.Equal(t, []Score{{MaxTrust, 8192}, {MaxTrust, 819}}, Window{}.Advance(tally, 8).ComputeScores(2))
+	require.Equal(t, []Score{{MaxTrust, 4096}, {MaxTrust, 409}}, Window{}.Advance(tally, 8).ComputeScores(2))
 }
 
 func TestTallyKeepsTheLatestRateOfBoundedLeaders(t *testing.T) {
@@ -105,7 +105,7 @@ func TestTallyKeepsTheLatestRateOfBoundedLeaders(t *testing.T) {
 			tally.AddShard(newSample(leader, delay))
 		}
 	}
-	expected := []Measurement{{3, 1638}, {4, 1638}, {5, 1638}, {6, 1638}}
+	expected := []Measurement{{3, 819}, {4, 819}, {5, 819}, {6, 819}}
 	require.Equal(t, expected, Window{}.Advance(tally, 1).GetEvidence(0).Measurements)
 }
 

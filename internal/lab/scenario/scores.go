@@ -3,10 +3,10 @@ package scenario
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 
+	"github.com/salvora/salvora/internal/lab/scorereport"
 	"github.com/salvora/salvora/internal/platform/hardware"
 )
 
@@ -88,33 +88,7 @@ func (s *Scores) computeCapacityCorrelation() float64 {
 			speeds, capacities = append(speeds, class.Limits.CPUCores), append(capacities, capacity)
 		}
 	}
-	return computeRankCorrelation(speeds, capacities)
-}
-
-// computeRankCorrelation returns Spearman's coefficient, or 0 if either series is constant.
-func computeRankCorrelation(x, y []float64) float64 {
-	xRanks, yRanks := computeCenteredRanks(x), computeCenteredRanks(y)
-	var covariance, xVariance, yVariance float64
-	for index, xRank := range xRanks {
-		covariance += xRank * yRanks[index]
-		xVariance += xRank * xRank
-		yVariance += yRanks[index] * yRanks[index]
-	}
-	if covariance == 0 {
-		return 0
-	}
-	return covariance / math.Sqrt(xVariance*yVariance)
-}
-
-// computeCenteredRanks returns ranks with a mean of zero. Equal values share their mean rank.
-func computeCenteredRanks(values []float64) []float64 {
-	sorted, ranks := slices.Sorted(slices.Values(values)), make([]float64, len(values))
-	for index, value := range values {
-		start, _ := slices.BinarySearch(sorted, value)
-		end, _ := slices.BinarySearch(sorted, math.Nextafter(value, math.Inf(1)))
-		ranks[index] = float64(start+end-len(values)) / 2
-	}
-	return ranks
+	return scorereport.ComputeRankCorrelation(speeds, capacities)
 }
 
 // String returns the correlation, and one line for each class.

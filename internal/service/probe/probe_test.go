@@ -145,7 +145,7 @@ func TestOnlyTheLeaderCanDemandWorkAndAtABoundedRate(t *testing.T) {
 func TestVerifyProof(t *testing.T) {
 	random, proof := rand.New(rand.NewPCG(1, 1)), computeProof(7, Difficulty)
 	require.NoError(t, verifyProof(7, proof, Difficulty, random))
-	require.ErrorContains(t, verifyProof(7, proof[1:], Difficulty, random), "511 segments")
+	require.ErrorContains(t, verifyProof(7, proof[1:], Difficulty, random), "255 segments")
 	require.ErrorContains(t, verifyProof(8, proof, Difficulty, random), "is wrong", "the proof for another nonce")
 }
 

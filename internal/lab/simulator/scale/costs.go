@@ -18,7 +18,7 @@ const (
 	receivedByteCost = 20 * time.Nanosecond
 	signCost         = 650 * time.Microsecond // With the fsync before it.
 	aggregateCost    = 7 * time.Microsecond   // For each signature.
-	challengeCost    = 2 * time.Millisecond   // Of a capacity probe.
+	challengeCost    = time.Millisecond       // Of a capacity probe.
 	verifyCost       = 220 * time.Microsecond
 	// batchCost is paid once by all verifications of one instant.
 	batchCost = 800 * time.Microsecond

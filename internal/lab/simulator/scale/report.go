@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/command/bench"
+	"github.com/salvora/salvora/internal/lab/scorereport"
 	"github.com/salvora/salvora/internal/platform/hardware"
 	"github.com/salvora/salvora/protocol"
 )
@@ -94,6 +95,7 @@ type Report struct {
 	ResendCount    int            `json:"resend_count"`
 	// CPUMillisByClass is per second and validator.
 	CPUMillisByClass map[string]Distribution `json:"cpu_ms_by_class"`
+	Scores           *scorereport.Report     `json:"scores"`
 
 	RootMembers Rates `json:"root_members"`
 	Followers   Rates `json:"followers"` // The validators outside the root committee.
@@ -139,6 +141,7 @@ func (r *Report) WriteText(output io.Writer) error {
 		fmt.Fprintf(table, "Burst: settled %d of %d, expired %d; p99 %.0f ms\n", b.Settled, b.Submitted, b.Expired, b.SettleP99Millis)
 	}
 	fmt.Fprintf(table, "Reshuffles invisible: %t; %s\n", r.ReshuffleImpact.IsInvisible, r.ReshuffleImpact.FormatFigures())
+	fmt.Fprintln(table, r.Scores)
 	fmt.Fprintf(table, "p99 by %v window, ms:", bench.WindowDuration)
 	for _, window := range r.Windows {
 		fmt.Fprintf(table, " %.0f", window.SettleP99Millis)

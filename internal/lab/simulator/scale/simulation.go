@@ -14,6 +14,7 @@ import (
 
 	"github.com/salvora/salvora/internal/command/bench"
 	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/lab/scorereport"
 	"github.com/salvora/salvora/internal/platform/hardware"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
@@ -163,6 +164,12 @@ func runLoad(ctx context.Context, n *network, initial *protocol.Genesis, schedul
 		return bench.SummarizeOutcomes(entries, outcomes, initial.Parameters.ShardCount, switchOffsets)
 	}
 	report := buildReport(n.options, initial.Parameters, n.machines)
+	report.Scores = scorereport.New(n.getNewestRoot().State, func(id protocol.ValidatorID) string {
+		if n.machines[id].isAttacker {
+			return scorereport.AttackerGroup
+		}
+		return n.machines[id].class
+	})
 	report.Latencies, report.Burst = summarizeFlow(0), summarizeFlow(burstFlow).Summary
 	report.ReshuffleCount, report.RefusalCounts = len(switchOffsets), load.refusalCounts
 	report.ResendCount = max(load.transmissionCount-len(schedule), 0)
