@@ -52,7 +52,6 @@ func newClusterUpCommand() *cobra.Command {
 			options.CommitteeCount, options.EpochDuration = network.CommitteeCount, network.EpochDuration
 			options.RootSize, options.RootInterval, options.GenesisTime = network.RootSize, network.RootInterval, network.genesisTime
 			options.Fee, options.Bond, options.AccountPrice = network.Fee, network.Bond, network.AccountPrice
-			options.IsTreeOnly = network.IsTreeOnly
 			options.Progress = command.ErrOrStderr()
 			c, err := openOrCreateCluster(command.Context(), directory, options)
 			if err != nil {
@@ -74,6 +73,7 @@ func newClusterUpCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.BoolVar(&options.HasProductionDefaults, "production-defaults", false, "use the epoch lengths and the account price of a production network")
 	flags.IntVar(&options.ValidatorCount, "validators", 0, "number of validators, one process each")
+	flags.IntVar(&options.OutboundOnlyCount, "outbound-only", 0, "number of validators that accept no peer connections, at most half")
 	flags.Uint64Var(&options.AccountCount, "accounts", 0, "number of development accounts, with 1,000,000 units each")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the validator keys, and of --hardware and --network")
 	flags.StringVar(&options.Profile.Hardware, "hardware", "", "limit each validator's CPU and bandwidth by a `profile`: mixed")

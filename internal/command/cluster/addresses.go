@@ -36,11 +36,17 @@ const (
 )
 
 type validatorAddress struct {
-	host  string
-	ports [portsPerValidator]int
+	host           string
+	ports          [portsPerValidator]int
+	isOutboundOnly bool
 }
 
-func (a validatorAddress) getPeerAddress() string { return joinHostPort(a.host, a.ports[peerPort]) }
+func (a validatorAddress) getPeerAddress() string {
+	if a.isOutboundOnly {
+		return ""
+	}
+	return joinHostPort(a.host, a.ports[peerPort])
+}
 
 func (a validatorAddress) getAPIURL() string {
 	return "http://" + joinHostPort(a.host, a.ports[apiPort])
@@ -48,6 +54,9 @@ func (a validatorAddress) getAPIURL() string {
 
 // getListenAddress returns a loopback address unless other machines must reach the port.
 func (a validatorAddress) getListenAddress(portIndex int) string {
+	if a.isOutboundOnly && portIndex == peerPort {
+		return ""
+	}
 	listenHost := ""
 	if node.IsLoopback(a.host) {
 		listenHost = a.host

@@ -40,6 +40,9 @@ func Create(ctx context.Context, directory string, options Options) (*Cluster, e
 	if err != nil {
 		return nil, err
 	}
+	for index := len(addresses) - options.OutboundOnlyCount; index < len(addresses); index++ {
+		addresses[index].isOutboundOnly = true
+	}
 
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return nil, fmt.Errorf("create cluster directory: %w", err)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/genesis"
@@ -29,7 +30,8 @@ type Options struct {
 	Seed                  uint64           // determines the validator keys, and their classes and positions in Profile
 	GenesisTime           time.Time        // default: now
 	Profile               hardware.Profile // default: no limits
-	IsTreeOnly            bool
+	// OutboundOnlyCount is the number of validators, from the highest index, that accept no peer connections.
+	OutboundOnlyCount int
 	// UniformAssignment sets the parameter of that name.
 	UniformAssignment bool
 
@@ -48,7 +50,6 @@ func (o Options) getGenesisOptions() genesis.Options {
 	shape := genesis.Shape{
 		CommitteeCount: o.CommitteeCount, EpochDuration: o.EpochDuration, RootSize: o.RootSize, RootInterval: o.RootInterval, Fee: o.Fee, Bond: o.Bond,
 		AccountPrice: o.AccountPrice, HasProductionDefaults: o.HasProductionDefaults,
-		IsTreeOnly: o.IsTreeOnly,
 	}
 	parameters := shape.GetParameters(o.ValidatorCount)
 	parameters.Development, parameters.UniformAssignment = true, o.UniformAssignment
@@ -65,6 +66,8 @@ func (o Options) validate() error {
 	switch err := errors.Join(o.getGenesisOptions().Validate(), o.Profile.Validate()); {
 	case err != nil:
 		return err
+	case o.OutboundOnlyCount < 0 || 2*o.OutboundOnlyCount > o.ValidatorCount:
+		return fmt.Errorf("outbound-only count %d is outside the range [0, %d]", o.OutboundOnlyCount, o.ValidatorCount/2)
 	case o.AccountCount == 0:
 		return errors.New("account count is 0, expected at least 1")
 	case time.Until(o.GenesisTime) > maxGenesisLead:
@@ -88,6 +91,7 @@ func (o Options) isLocal(index int) bool {
 // CheckOptions reports each nonzero option that differs from what the cluster was created with.
 func (c *Cluster) CheckOptions(options Options) error {
 	parameters := c.Genesis.Parameters
+	outboundOnly := slices.DeleteFunc(slices.Clone(c.Genesis.Validators), func(info protocol.ValidatorInfo) bool { return info.PeerAddress != "" })
 	errs := []error{
 		c.checkProfile(options.Profile),
 		compareOption("validator count", options.ValidatorCount, len(c.Validators)),
@@ -96,6 +100,7 @@ func (c *Cluster) CheckOptions(options Options) error {
 		compareOption("epoch duration", options.EpochDuration, parameters.EpochDuration),
 		compareOption("root size", options.RootSize, parameters.GetRootSize(len(c.Validators))),
 		compareOption("round interval", options.RootInterval, parameters.RootInterval),
+		compareOption("outbound-only count", options.OutboundOnlyCount, len(outboundOnly)),
 		compareOption("fee", options.Fee, parameters.Fee),
 		compareOption("account price", *cmp.Or(options.AccountPrice, &parameters.AccountPrice), parameters.AccountPrice),
 		compareOption("bond", options.Bond, parameters.Bond),

@@ -24,7 +24,6 @@ type Shape struct {
 	RootSize       int
 	RootInterval   time.Duration
 	Fee, Bond      protocol.Amount
-	IsTreeOnly     bool
 	AccountPrice   *protocol.Amount
 	// HasProductionDefaults selects long epochs after the first ones, and an account price.
 	HasProductionDefaults bool

@@ -117,6 +117,7 @@ func (r *runner) startCluster(ctx context.Context, directory string, progress io
 		GetArguments:   r.getArguments,
 		Progress:       progress,
 
+		OutboundOnlyCount: shape.OutboundOnlyCount,
 		UniformAssignment: shape.UniformAssignment,
 	})
 	if err != nil {

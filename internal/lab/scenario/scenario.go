@@ -54,6 +54,7 @@ type Cluster struct {
 	Hardware       string   `toml:"hardware"`
 	Network        string   `toml:"network"`
 
+	OutboundOnlyCount int               `toml:"outbound_only"`
 	UniformAssignment bool              `toml:"uniform_assignment"`
 	Throttles         []GenesisThrottle `toml:"throttles"`
 	Handover          string            `toml:"handover"` // default: the product's

@@ -93,7 +93,9 @@ func drawConfiguration(random *rand.Rand) configuration {
 		c.behaviors, c.attackEpoch = drawSubset(random, adversary.ListBehaviors(), maxBehaviorCount), protocol.Epoch(random.IntN(2))
 	}
 	if random.IntN(4) == 0 {
-		c.outboundOnly = ids[attackerCount : attackerCount+1]
+		// Up to half (L8), but each of these small committees must keep an honest member that accepts connections.
+		seatCount := min(c.rootSize, c.validatorCount/c.shardCount-c.exitCount)
+		c.outboundOnly = ids[attackerCount:][:min(c.validatorCount/2, seatCount-attackerCount-1)]
 	}
 	return c
 }
