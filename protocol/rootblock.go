@@ -39,7 +39,7 @@ type RootHeader struct {
 	// the hashes of the body's other headers in body order.
 	HeadersRoot   Hash
 	NextCommittee Hash // Closing blocks only: Committee.Hash of the next epoch's root committee.
-	StateHash     Hash // Closing blocks only: the hash of the root state that opens the next epoch.
+	StateHash     Hash // Closing blocks and every 256th height only: the hash of the root state after this block.
 }
 
 // Code implements codec.Value.

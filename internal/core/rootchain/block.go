@@ -10,6 +10,8 @@ import (
 )
 
 const (
+	// SnapshotInterval is the number of blocks between two headers with a StateHash, from which a validator can catch up.
+	SnapshotInterval = 256
 	// MaxHeadersPerShard bounds one shard's headers in a root block: the full pipelines of a term and
 	// of its successor.
 	MaxHeadersPerShard = 2 * protocol.MaxPipelineDepth
@@ -84,9 +86,8 @@ func (s *State) Build(view, parentView protocol.View, now protocol.Timestamp, ca
 	})
 	var body protocol.RootBody
 	remainingSize := maxBuiltBodySize
-	// Signers change the state, so the headers are selected on a copy, and applied as the block holds them.
-	headers = selectItems(newTransition(s, view, t.state.Timestamp), headers, applyHeader, new(maxBuiltBodySize))
-	body.Headers = selectItems(t, omitImpliedCertificates(s, headers), applyHeader, &remainingSize)
+	// An implied certificate has no effect on the state.
+	body.Headers = omitImpliedCertificates(s, selectItems(t, headers, applyHeader, &remainingSize))
 	compressClaims(t.state, body.Headers)
 	if err := applyClaims(t, body.Headers); err != nil {
 		panic(fmt.Sprintf("rootchain: compressed claims do not apply: %v", err))
@@ -202,7 +203,10 @@ func (t *transition) finish(body *protocol.RootBody, parentView protocol.View) p
 	}
 	header.HeadersRoot = newHeaderTree(s, body).tree.Root()
 	if header.Kind == protocol.RootClosing {
-		header.NextCommittee, header.StateHash = s.Assignment.Root.Hash(), s.Hash()
+		header.NextCommittee = s.Assignment.Root.Hash()
+	}
+	if header.Kind == protocol.RootClosing || s.Height%SnapshotInterval == 0 {
+		header.StateHash = s.Hash()
 	}
 	s.BlockHash = header.Hash()
 	return header

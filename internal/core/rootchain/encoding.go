@@ -18,20 +18,17 @@ func (s *State) Encode() []byte { return codec.Encode(&stateCoder{state: s}) }
 // Hash returns the hash of Encode.
 func (s *State) Hash() protocol.Hash { return crypto.Sum(crypto.DomainRootState, s.Encode()) }
 
-// DecodeState returns the state that opens the epoch after closing, whose finality the caller has
+// DecodeState returns the state after header, whose finality the caller has
 // verified. It checks the hash before it parses data.
-func DecodeState(data []byte, closing *protocol.RootHeader, schedule Schedule) (*State, error) {
-	if closing.Kind != protocol.RootClosing {
-		return nil, fmt.Errorf("root block at height %d does not close an epoch", closing.Height)
-	}
-	if hash := crypto.Sum(crypto.DomainRootState, data); hash != closing.StateHash {
-		return nil, fmt.Errorf("root state at height %d has hash %s, expected %s", closing.Height, hash, closing.StateHash)
+func DecodeState(data []byte, header *protocol.RootHeader, schedule Schedule) (*State, error) {
+	if hash := crypto.Sum(crypto.DomainRootState, data); hash != header.StateHash {
+		return nil, fmt.Errorf("root state at height %d has hash %s, expected %s", header.Height, hash, header.StateHash)
 	}
 	var coder stateCoder
 	if err := codec.Decode(data, &coder); err != nil {
 		return nil, err
 	}
-	coder.state.BlockHash = closing.Hash()
+	coder.state.BlockHash = header.Hash()
 	return coder.state.WithSchedule(schedule), nil
 }
 

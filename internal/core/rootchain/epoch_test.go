@@ -185,7 +185,7 @@ func TestDecodeStateRefusesOtherData(t *testing.T) {
 	d.runEpochs(1)
 	data, closing := d.State.Encode(), &d.Updates[d.State.Height].Block.Header
 	_, err := schedule.DecodeState(data, &d.Updates[1].Block.Header)
-	require.ErrorContains(t, err, "does not close an epoch")
+	require.ErrorContains(t, err, "has hash")
 	data[len(data)/2]++
 	_, err = schedule.DecodeState(data, closing)
 	require.ErrorContains(t, err, "has hash")

@@ -13,6 +13,7 @@ const (
 	blockDirectory      = "root/blocks"      // FinalBlock records by height.
 	transitionDirectory = "root/transitions" // transitionRecord records by epoch.
 	checkpointFile      = "root/checkpoint"  // The Checkpoints of up to two epochs, oldest first.
+	snapshotFile        = "root/snapshot"    // One Checkpoint from within an epoch.
 
 	diskFormatVersion uint8 = 1
 )

@@ -22,16 +22,16 @@ func (f finalState) applyBlock(block *FinalBlock) (finalState, error) {
 	return finalState{state, block}, nil
 }
 
-// encodeCheckpoint returns the checkpoint of an epoch-opening state.
+// encodeCheckpoint returns the checkpoint of a state whose header has a StateHash.
 func (f finalState) encodeCheckpoint() *Checkpoint {
-	return &Checkpoint{Closing: f.block, State: f.state.Encode()}
+	return &Checkpoint{Block: f.block, State: f.state.Encode()}
 }
 
-// decodeCheckpoint checks the body and the state against the closing header. It does not verify the
+// decodeCheckpoint checks the body and the state against the header. It does not verify the
 // header's proof.
 func decodeCheckpoint(checkpoint *Checkpoint) (finalState, error) {
-	header := &checkpoint.Closing.Proof.Header
-	if hash := checkpoint.Closing.Body.Hash(); hash != header.BodyHash {
+	header := &checkpoint.Block.Proof.Header
+	if hash := checkpoint.Block.Body.Hash(); hash != header.BodyHash {
 		return finalState{}, fmt.Errorf("checkpoint at root height %d has body hash %s, expected %s",
 			header.Height, hash, header.BodyHash)
 	}
@@ -39,5 +39,5 @@ func decodeCheckpoint(checkpoint *Checkpoint) (finalState, error) {
 	if err != nil {
 		return finalState{}, fmt.Errorf("checkpoint at root height %d: %w", header.Height, err)
 	}
-	return finalState{state, checkpoint.Closing}, nil
+	return finalState{state, checkpoint.Block}, nil
 }

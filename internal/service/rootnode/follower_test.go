@@ -120,7 +120,7 @@ func TestSyncTrappedOneHonestPeerIsEnough(t *testing.T) {
 				edit(block)
 			}
 			if response.Checkpoint != nil {
-				edit(response.Checkpoint.Closing)
+				edit(response.Checkpoint.Block)
 			}
 		}
 	}

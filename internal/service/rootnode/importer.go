@@ -60,11 +60,20 @@ func (i *importer) importTransition(transition *protocol.EpochTransition) (canCo
 	return checkDisk(i.loop, log.appendTransition(transition)), nil
 }
 
-// importCheckpoint accepts only the closing header of a transition that was verified before.
+// importCheckpoint accepts a snapshot of the current epoch, or the closing block of a verified transition.
 func (i *importer) importCheckpoint(checkpoint *Checkpoint) error {
-	header := &checkpoint.Closing.Proof.Header
+	header := &checkpoint.Block.Proof.Header
 	if header.Height <= i.store.head.state.Height {
 		return nil
+	}
+	if head := i.store.head.state; header.Kind != protocol.RootClosing {
+		if header.Epoch != head.Epoch {
+			return nil
+		}
+		if err := verifyProofs(i.bls, head, []*FinalBlock{checkpoint.Block}); err != nil {
+			return err
+		}
+		return i.installCheckpoint(checkpoint)
 	}
 	transition, err := i.store.transitions.readTransition(header.Epoch)
 	if !checkDisk(i.loop, err) || transition == nil {
@@ -74,10 +83,14 @@ func (i *importer) importCheckpoint(checkpoint *Checkpoint) error {
 		return fmt.Errorf("%w: checkpoint of epoch %d has closing block %s, expected %s",
 			protocol.ErrInvalidProof, header.Epoch, header.Hash(), transition.Proof.Header.Hash())
 	}
-	checkpoint.Closing.Proof = &transition.Proof
-	opening, err := decodeCheckpoint(checkpoint)
+	checkpoint.Block.Proof = &transition.Proof
+	return i.installCheckpoint(checkpoint)
+}
+
+func (i *importer) installCheckpoint(checkpoint *Checkpoint) error {
+	state, err := decodeCheckpoint(checkpoint)
 	if err == nil {
-		i.commitCheckpoint(opening)
+		i.commitCheckpoint(state)
 	}
 	return err
 }

@@ -133,14 +133,14 @@ func (b *FinalBlock) getBlock() *protocol.RootBlock {
 	return &protocol.RootBlock{Header: b.Proof.Header, Body: b.Body}
 }
 
-// Checkpoint is a closing block and the encoded state that opens the next epoch.
+// Checkpoint is a block with a StateHash, and the encoded state after it.
 type Checkpoint struct {
-	Closing *FinalBlock
-	State   []byte
+	Block *FinalBlock
+	State []byte
 }
 
 // Code implements codec.Value.
 func (p *Checkpoint) Code(c *codec.Codec) {
-	codec.Required(c, &p.Closing)
+	codec.Required(c, &p.Block)
 	c.Bytes(&p.State, protocol.MaxMessageSize)
 }

@@ -9,10 +9,10 @@ import (
 )
 
 func newTestCheckpoint() *Checkpoint {
-	return &Checkpoint{Closing: &FinalBlock{Proof: &protocol.RootProof{}, Body: *newHeaderBody(&protocol.CertifiedHeader{})}, State: []byte{1}}
+	return &Checkpoint{Block: &FinalBlock{Proof: &protocol.RootProof{}, Body: *newHeaderBody(&protocol.CertifiedHeader{})}, State: []byte{1}}
 }
 
-func FuzzFinalBlock(f *testing.F) { codectest.Fuzz(f, newTestCheckpoint().Closing) }
+func FuzzFinalBlock(f *testing.F) { codectest.Fuzz(f, newTestCheckpoint().Block) }
 
 func FuzzCheckpoint(f *testing.F) { codectest.Fuzz(f, newTestCheckpoint()) }
 
@@ -21,7 +21,7 @@ func FuzzTransitionRecord(f *testing.F) {
 }
 
 func FuzzSubmission(f *testing.F) {
-	codectest.Fuzz(f, &Submission{Items: newTestCheckpoint().Closing.Body})
+	codectest.Fuzz(f, &Submission{Items: newTestCheckpoint().Block.Body})
 }
 
 func FuzzSyncRequest(f *testing.F) {
@@ -29,12 +29,12 @@ func FuzzSyncRequest(f *testing.F) {
 }
 
 func FuzzBlockShare(f *testing.F) {
-	codectest.Fuzz(f, &BlockShare{Proof: newTestCheckpoint().Closing.Proof, Share: broadcast.EncodeShares([]byte("body"), 2)[0]})
+	codectest.Fuzz(f, &BlockShare{Proof: newTestCheckpoint().Block.Proof, Share: broadcast.EncodeShares([]byte("body"), 2)[0]})
 }
 
 func FuzzSyncResponse(f *testing.F) {
 	checkpoint := newTestCheckpoint()
 	codectest.Fuzz(f, &SyncResponse{
-		Transitions: []*protocol.EpochTransition{{}}, Checkpoint: checkpoint, Blocks: []*FinalBlock{checkpoint.Closing},
+		Transitions: []*protocol.EpochTransition{{}}, Checkpoint: checkpoint, Blocks: []*FinalBlock{checkpoint.Block},
 	})
 }

@@ -10,7 +10,6 @@ package rootnode
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/voting"
@@ -49,16 +48,17 @@ type Node struct {
 	signer   *voting.Signer
 	onUpdate func(*rootchain.Update)
 
-	store       *store
-	marker      *epochMarker
-	server      *server
-	follower    *follower
-	importer    *importer
-	submitter   *submitter
-	beacon      *beacon.Beacon
-	application *application
-	engine      *rootengine.Engine
-	stalls      *stallReporter
+	store        *store
+	marker       *epochMarker
+	checkpointer *checkpointer
+	server       *server
+	follower     *follower
+	importer     *importer
+	submitter    *submitter
+	beacon       *beacon.Beacon
+	application  *application
+	engine       *rootengine.Engine
+	stalls       *stallReporter
 
 	syncedHeight            protocol.RootHeight
 	isVerificationScheduled bool
@@ -78,6 +78,7 @@ func New(config Config) (*Node, error) {
 		server:   newServer(loop, self, store),
 		follower: newFollower(loop, self, store),
 	}
+	n.checkpointer = newCheckpointer(loop, store, n.marker)
 	n.beacon = beacon.New(beacon.Config{Loop: loop, Network: state.Network, Signer: config.Signer, SubmitAction: n.SubmitAction})
 	n.application = &application{
 		loop: loop, store: store, pool: newPool(bls, state, headers), headers: headers, beacon: n.beacon, follower: n.follower,
@@ -164,27 +165,24 @@ func (n *Node) commitBlock(next finalState) bool {
 	}
 	if next.state.Epoch != parent.Epoch {
 		n.startEpoch()
-		// The random delay keeps the validators from all writing at the epoch switch.
-		delay := time.Duration(n.loop.Random().Int64N(int64(parent.Parameters.EpochDuration))) / 2
-		n.loop.After(delay, n.saveCheckpoint)
 	}
+	n.checkpointer.observeHead()
 	n.observeHead()
 	return true
 }
 
-func (n *Node) saveCheckpoint() {
-	if checkDisk(n.loop, n.store.saveCheckpoint()) {
-		n.marker.raiseEpoch(n.store.opening.state.Epoch)
+func (n *Node) commitCheckpoint(next finalState) {
+	isNewEpoch := next.state.Epoch != n.store.head.state.Epoch
+	n.store.replaceHead(next)
+	if !checkDisk(n.loop, n.checkpointer.saveNow()) || !checkDisk(n.loop, n.store.discardBlocks()) {
+		return
 	}
-}
-
-func (n *Node) commitCheckpoint(opening finalState) {
-	if checkDisk(n.loop, n.store.installCheckpoint(opening)) {
-		n.loop.Logger().Info("installed a root checkpoint", "epoch", opening.state.Epoch, "height", opening.state.Height)
-		n.announceState(opening)
+	n.loop.Logger().Info("installed a root checkpoint", "epoch", next.state.Epoch, "height", next.state.Height)
+	n.announceState(next)
+	if isNewEpoch {
 		n.startEpoch()
-		n.observeHead()
 	}
+	n.observeHead()
 }
 
 func (n *Node) announceState(final finalState) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
@@ -101,14 +100,11 @@ func (c *offlineChain) addTransition(epoch uint64, data []byte) error {
 func (c *offlineChain) addCheckpoints(directory storage.FS) error {
 	stored := &store{fs: directory, head: finalState{state: c.genesis}}
 	err := stored.loadCheckpoint()
-	for _, opening := range []finalState{stored.previous, stored.head} {
+	for _, opening := range []finalState{stored.previous, stored.opening, stored.head} {
 		if opening.block != nil {
 			c.states[opening.state.BlockHash] = opening.state
 			c.addProof(opening.block.Proof)
 		}
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/host"
@@ -89,22 +90,24 @@ func (s *server) handleRequest(from protocol.ValidatorID, request *SyncRequest) 
 	return nil
 }
 
-// buildResponse returns the blocks that the requester lacks. If they are pruned, it returns the
-// transitions up to the current epoch, and once the requester has those, the checkpoint that they prove.
+// buildResponse returns the blocks that the requester lacks. If they are pruned or too many, it returns the
+// transitions up to the current epoch, then the opening state that they prove, and then the newest snapshot.
 func (s *server) buildResponse(request *SyncRequest) (*SyncResponse, error) {
 	response := new(SyncResponse)
-	head, opening := s.store.head.state, s.store.opening
-	isPruned := request.Height < s.store.getFirstHeight()-1
+	head, opening, snapshot := s.store.head.state, s.store.opening, s.store.snapshot
+	needsState := request.Height < s.store.getFirstHeight()-1 || request.Height+2*rootchain.SnapshotInterval < snapshot.state.Height
 	var transitionErr, blockErr error
-	if isPruned || request.TransitionCount < request.Epoch {
+	if needsState || request.TransitionCount < request.Epoch {
 		transitionSize := head.Assignment.Root.Size() * len(crypto.BLSPublicKey{})
 		limit := min(targetResponseSize/transitionSize+1, maxResponseItems)
 		response.Transitions, transitionErr = s.store.transitions.readRange(request.TransitionCount, limit)
 	}
 	switch {
-	case isPruned && request.TransitionCount >= opening.state.Epoch && request.Height < opening.state.Height:
+	case needsState && request.TransitionCount >= opening.state.Epoch && request.Height < opening.state.Height:
 		response.Checkpoint = opening.encodeCheckpoint()
-	case !isPruned && request.Height < head.Height:
+	case needsState && request.Epoch == head.Epoch && request.Height < snapshot.state.Height:
+		response.Checkpoint = snapshot.encodeCheckpoint()
+	case !needsState && request.Height < head.Height:
 		response.Blocks, blockErr = s.store.readBlocks(request.Height + 1)
 	}
 	response.HasMore = len(response.Transitions) > 0 || request.Height < head.Height-protocol.RootHeight(len(response.Blocks))

@@ -13,32 +13,37 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// store holds the final root chain: the newest state, the state that opened its epoch, the blocks of
-// that epoch and the previous one, and all transitions.
+// store holds the final root chain: the newest state, the states that peers can verify, recent
+// blocks, and all transitions.
 type store struct {
 	fs          storage.FS
 	transitions *transitionLog
 	head        finalState
 	opening     finalState // The state that opened head's epoch.
 	previous    finalState // The one before it. Its block is nil if there is none.
+	snapshot    finalState // The newest state whose header has a StateHash, or genesis.
 	blocks      *storage.Log
 	locations   []storage.Location // Of consecutive blocks, the last of which is head's.
+	replaySize  int                // Of the blocks since the last save.
+	// The position of the newest state that was loaded from a file.
+	recoveredEpoch  protocol.Epoch
+	recoveredHeight protocol.RootHeight
 }
 
 // openStore recovers the newest state that the checkpoint and the blocks after it yield. Damaged data
 // is discarded: it is all final, so peers have it too.
 func openStore(filesystem storage.FS, genesis *rootchain.State, logger *slog.Logger) (*store, error) {
-	s := &store{fs: filesystem, head: finalState{state: genesis}}
+	s := &store{fs: filesystem, head: finalState{state: genesis}, opening: finalState{state: genesis}}
 	var err error
 	if s.transitions, err = openTransitionLog(filesystem, genesis); err != nil {
 		return nil, fmt.Errorf("open %s: %w", transitionDirectory, err)
 	}
 	if err = s.loadCheckpoint(); errors.Is(err, storage.ErrCorrupt) {
 		logger.Warn("ignoring a damaged root checkpoint", "error", err)
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	} else if err != nil {
 		return nil, fmt.Errorf("load %s: %w", checkpointFile, err)
 	}
-	s.opening = s.head
+	s.snapshot, s.recoveredEpoch, s.recoveredHeight = s.head, s.head.state.Epoch, s.head.state.Height
 	if s.blocks, err = storage.OpenLog(filesystem, blockDirectory); err != nil {
 		return nil, fmt.Errorf("open %s: %w", blockDirectory, err)
 	}
@@ -48,9 +53,25 @@ func openStore(filesystem storage.FS, genesis *rootchain.State, logger *slog.Log
 	return s, nil
 }
 
+// loadCheckpoint sets head to the newest saved state. With an error, it keeps the states before that error.
 func (s *store) loadCheckpoint() error {
-	file, err := storage.OpenChunkFile(s.fs, checkpointFile)
+	err := s.readStates(checkpointFile, func(opening finalState) { s.previous, s.opening, s.head = s.opening, opening, opening })
 	if err != nil {
+		return err
+	}
+	return s.readStates(snapshotFile, func(snapshot finalState) {
+		if snapshot.state.Epoch == s.head.state.Epoch {
+			s.head = snapshot
+		}
+	})
+}
+
+// readStates visits the states in the file name, if it exists.
+func (s *store) readStates(name string, visit func(finalState)) error {
+	file, err := storage.OpenChunkFile(s.fs, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer file.Close()
@@ -63,13 +84,14 @@ func (s *store) loadCheckpoint() error {
 		if err := codec.Decode(data, diskRecord{&checkpoint}); err != nil {
 			return err
 		}
-		if err := checkNetwork(checkpoint.Closing.Proof, s.head.state.Network); err != nil {
+		if err := checkNetwork(checkpoint.Block.Proof, s.head.state.Network); err != nil {
 			return err
 		}
-		s.previous = s.head
-		if s.head, err = decodeCheckpoint(&checkpoint); err != nil {
+		state, err := decodeCheckpoint(&checkpoint)
+		if err != nil {
 			return err
 		}
+		visit(state)
 	}
 	return nil
 }
@@ -91,6 +113,7 @@ func (s *store) replayBlocks() error {
 		if height != s.head.state.Height+1 {
 			return nil
 		}
+		s.replaySize += len(data)
 		return s.replayBlock(data)
 	})
 	if err != nil || lastHeight == s.head.state.Height {
@@ -122,6 +145,9 @@ func (s *store) discardBlocks() error {
 
 func (s *store) advanceHead(next finalState) error {
 	s.head = next
+	if next.block.Proof.Header.StateHash != (protocol.Hash{}) {
+		s.snapshot = next
+	}
 	if next.block.Proof.Header.Kind != protocol.RootClosing {
 		return nil
 	}
@@ -131,7 +157,9 @@ func (s *store) advanceHead(next finalState) error {
 
 // appendBlock makes head's child the new head. Without mustSync a crash may lose it.
 func (s *store) appendBlock(next finalState, mustSync bool) error {
-	location, err := s.blocks.Append(uint64(next.state.Height), codec.Encode(diskRecord{next.block}))
+	data := codec.Encode(diskRecord{next.block})
+	s.replaySize += len(data)
+	location, err := s.blocks.Append(uint64(next.state.Height), data)
 	if err == nil && mustSync {
 		err = s.blocks.Sync()
 	}
@@ -142,34 +170,20 @@ func (s *store) appendBlock(next finalState, mustSync bool) error {
 	return s.advanceHead(next)
 }
 
-// installCheckpoint durably replaces head with a later epoch-opening state.
-func (s *store) installCheckpoint(opening finalState) error {
-	s.head, s.opening, s.previous, s.locations = opening, opening, finalState{}, nil
-	if err := s.saveCheckpoint(); err != nil {
-		return err
+// replaceHead jumps to a later epoch's opening state, or to a later snapshot of head's epoch.
+func (s *store) replaceHead(next finalState) {
+	if next.state.Epoch != s.head.state.Epoch {
+		s.opening, s.previous = next, finalState{}
 	}
-	return s.discardBlocks()
+	s.head, s.snapshot, s.locations = next, next, nil
 }
 
-// saveCheckpoint makes the epoch-opening state durable and prunes the blocks before the previous
-// epoch. Until then, recovery derives that state and its transition from the blocks.
-func (s *store) saveCheckpoint() error {
-	if err := s.transitions.syncLog(); err != nil {
-		return fmt.Errorf("sync %s: %w", transitionDirectory, err)
-	}
-	openings := s.listOpenings()
-	encodeOpening := func(index int) []byte { return codec.Encode(diskRecord{openings[index].encodeCheckpoint()}) }
-	if err := storage.WriteChunkFile(s.fs, checkpointFile, len(openings), encodeOpening); err != nil {
-		return fmt.Errorf("write %s: %w", checkpointFile, err)
-	}
-	if s.previous.block == nil {
-		return nil
-	}
-	pruneHeight := s.previous.state.Height
-	if keptCount := int(s.head.state.Height - pruneHeight); keptCount < len(s.locations) {
+// pruneBlocks releases the blocks up to height.
+func (s *store) pruneBlocks(height protocol.RootHeight) error {
+	if keptCount := int(s.head.state.Height - height); keptCount < len(s.locations) {
 		s.locations = slices.Clone(s.locations[len(s.locations)-keptCount:])
 	}
-	return s.blocks.Prune(uint64(pruneHeight) + 1)
+	return s.blocks.Prune(uint64(height) + 1)
 }
 
 // getFirstHeight returns the height of the oldest stored block, or of head's child if there is none.

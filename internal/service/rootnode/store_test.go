@@ -40,13 +40,14 @@ func getFinalState(update *rootchain.Update) finalState {
 
 // storeChain stores the blocks after the head as a member does, and returns the last durable height.
 func storeChain(s *store, chain *rootchaintest.Chain) (durableHeight protocol.RootHeight, err error) {
+	checkpoints := newCheckpointer(nil, s, nil)
 	for _, update := range chain.Updates[s.head.state.Height+1:] {
 		if err := s.appendBlock(getFinalState(update), true); err != nil {
 			return durableHeight, err
 		}
 		durableHeight = update.State.Height
 		if update.Block.Header.Kind == protocol.RootClosing {
-			if err := s.saveCheckpoint(); err != nil {
+			if err := checkpoints.saveNow(); err != nil {
 				return durableHeight, err
 			}
 		}

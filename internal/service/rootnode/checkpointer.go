@@ -1,0 +1,105 @@
+package rootnode
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/protocol"
+)
+
+// maxReplaySize is the size of the blocks after which a snapshot is saved. It bounds the replay at a restart,
+// and twice that size bounds the block log, however long an epoch is.
+const maxReplaySize = 32 << 20
+
+// checkpointer saves states off the root loop, and then prunes the blocks that recovery no longer needs.
+type checkpointer struct {
+	loop   host.Host
+	store  *store
+	marker *epochMarker
+
+	savedEpoch  protocol.Epoch
+	savedHeight protocol.RootHeight
+	isScheduled bool
+
+	mutex sync.Mutex // Serializes writes, and guards fileHeights.
+	// fileHeights holds the height of the newest state that this process wrote to each file.
+	fileHeights map[string]protocol.RootHeight
+}
+
+func newCheckpointer(loop host.Host, store *store, marker *epochMarker) *checkpointer {
+	return &checkpointer{
+		loop: loop, store: store, marker: marker, savedEpoch: store.recoveredEpoch, savedHeight: store.recoveredHeight,
+		fileHeights: map[string]protocol.RootHeight{},
+	}
+}
+
+// observeHead schedules a save if one is due. The random delay keeps the validators from all writing at once.
+func (c *checkpointer) observeHead() {
+	c.marker.raiseEpoch(c.savedEpoch)
+	newest := c.store.snapshot.state
+	if c.isScheduled || newest.Height == c.savedHeight || newest.Epoch == c.savedEpoch && c.store.replaySize < maxReplaySize {
+		return
+	}
+	c.isScheduled = true
+	maxDelay := min(newest.Parameters.EpochDuration, newest.Parameters.ShortEpochDuration) / 2
+	c.loop.After(time.Duration(c.loop.Random().Int64N(int64(maxDelay))), func() {
+		write, finish := c.prepareSave()
+		c.loop.RunBackground(write, func() {
+			c.isScheduled = false
+			if checkDisk(c.loop, finish()) {
+				c.observeHead()
+			}
+		})
+	})
+}
+
+// saveNow makes the store's newest states durable.
+func (c *checkpointer) saveNow() error {
+	write, finish := c.prepareSave()
+	write()
+	return finish()
+}
+
+// prepareSave captures the store's newest states. write may run off the loop. finish keeps the blocks since
+// the previous save, for peers that lag.
+func (c *checkpointer) prepareSave() (write func(), finish func() error) {
+	openings, snapshot := c.store.listOpenings(), c.store.snapshot
+	c.store.replaySize = 0
+	var err error
+	return func() { err = c.writeStates(openings, snapshot) }, func() error {
+		if err != nil {
+			return err
+		}
+		previousHeight := c.savedHeight
+		c.savedEpoch, c.savedHeight = max(c.savedEpoch, snapshot.state.Epoch), max(c.savedHeight, snapshot.state.Height)
+		return c.store.pruneBlocks(previousHeight)
+	}
+}
+
+func (c *checkpointer) writeStates(openings []finalState, snapshot finalState) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := c.store.transitions.syncLog(); err != nil {
+		return fmt.Errorf("sync %s: %w", transitionDirectory, err)
+	}
+	if err := c.writeFile(checkpointFile, openings); err != nil || snapshot.block.Proof.Header.Kind == protocol.RootClosing {
+		return err
+	}
+	return c.writeFile(snapshotFile, []finalState{snapshot})
+}
+
+func (c *checkpointer) writeFile(name string, states []finalState) error {
+	if len(states) == 0 || states[len(states)-1].state.Height <= c.fileHeights[name] {
+		return nil
+	}
+	encodeState := func(index int) []byte { return codec.Encode(diskRecord{states[index].encodeCheckpoint()}) }
+	if err := storage.WriteChunkFile(c.store.fs, name, len(states), encodeState); err != nil {
+		return fmt.Errorf("write %s: %w", name, err)
+	}
+	c.fileHeights[name] = states[len(states)-1].state.Height
+	return nil
+}
