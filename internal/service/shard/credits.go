@@ -9,6 +9,7 @@ import (
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/bounded"
+	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -17,10 +18,11 @@ const (
 	maxBufferedCredits = 8 * protocol.MaxBlockCredits
 	// deliveryOverhead is charged for each delivery, which bounds their number too.
 	deliveryOverhead = 64
-	// pullPeerCount is the number of source members that one pull asks, the leader included.
-	pullPeerCount = 3
+	// A pull asks between minPullPeers and maxPullPeers source members. A faulty source leader can force a pull in
+	// every round, and two that fail in a row would cost the destination's leader its term.
+	minPullPeers, maxPullPeers = 2, 6
 	// maxOpenPulls is the number of recent pulls of one stream whose answers are accepted.
-	maxOpenPulls = 8 * pullPeerCount
+	maxOpenPulls = 8 * maxPullPeers
 	// maxAnswerWeight fits a result of newCreditPush: its credits, and the batches of a full outbox.
 	maxAnswerWeight = 2 * protocol.MaxBlockPayments
 )
@@ -126,7 +128,7 @@ func (b *creditBuffer) pullMissing(cursors []protocol.Position) (hasCredits bool
 			hasCredits = true
 		case record.Head.Sent[b.shard] <= cursor:
 		case b.Loop.Elapsed() >= stream.nextPull:
-			peers := b.drawPullPeers(&record.Term)
+			peers := b.drawPullPeers(record.Term.Committee, record.Head.Sent[b.shard]-cursor)
 			b.Loop.Send(&CreditPull{Source: protocol.ShardID(source), Destination: b.shard, Start: cursor}, peers...)
 			for _, peer := range peers {
 				stream.pulls = bounded.Append(stream.pulls, openPull{peer, cursor}, maxOpenPulls)
@@ -137,13 +139,11 @@ func (b *creditBuffer) pullMissing(cursors []protocol.Position) (hasCredits bool
 	return hasCredits
 }
 
-// drawPullPeers returns the leader of term, and random members that accept connections (L7, L8).
-func (b *creditBuffer) drawPullPeers(term *rootchain.Term) []protocol.ValidatorID {
-	peers := slices.DeleteFunc(slices.Clone(term.Committee.Members), func(id protocol.ValidatorID) bool {
-		return id == term.Leader || b.root.Validators[id].PeerAddress == ""
-	})
+// drawPullPeers returns random reachable members (L7, L8): fewer as their answers grow with missingCount.
+func (b *creditBuffer) drawPullPeers(committee *protocol.Committee, missingCount protocol.Position) []protocol.ValidatorID {
+	peers := slices.Clone(schedule.SelectCandidates(b.root, committee))
 	b.Loop.Random().Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	return append(peers[:min(len(peers), pullPeerCount-1)], term.Leader)
+	return peers[:min(len(peers), max(int(protocol.MaxBlockPayments/missingCount), minPullPeers), maxPullPeers)]
 }
 
 // pruneDeliveries drops, after a block with cursors, the deliveries that it applied or refused. If the
