@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -23,9 +24,13 @@ type fixture string
 
 func (f fixture) getPath(name string) string { return filepath.Join(string(f), name) }
 
-func (f fixture) listDataDirectories() []string { return cluster.ListDataDirectories(f.getPath("cluster"), 6) }
+func (f fixture) listDataDirectories() []string {
+	return cluster.ListDataDirectories(f.getPath("cluster"), 6)
+}
 
-func getFixturePayee() string { return protocol.Address(protocol.DeriveDevelopmentKey(1).Public()).String() }
+func getFixturePayee() string {
+	return protocol.Address(protocol.DeriveDevelopmentKey(1).Public()).String()
+}
 
 // migrateToFreePorts migrates the fixture's cluster, whose own ports may be in use, and starts it.
 func (f fixture) migrateToFreePorts(t *testing.T) *cluster.Cluster {
@@ -61,6 +66,7 @@ func TestMigratedClusterContinuesAndMovesToAnotherGenesis(t *testing.T) {
 	clitest.RunCommand(t, "bench", "--dir", c.Directory, "--workload", "uniform", "--rate", "100", "--duration", "5s", "--seed", "1")
 	clitest.RunCommand(t, "pay", "--dir", c.Directory, "--key", f.getPath("payer.json"), "--to", getFixturePayee(), "--amount", "3", "--proof", f.getPath("new-proof.json"))
 	expected := auditBalances(t, c.Directory)
+	clitest.RequireFailure(t, "is from before a migration", "checkpoint", "--dir", c.Directory, "--checkpoint", f.getPath("checkpoint.json"))
 	require.Equal(t, false, clitest.RunJSONCommand[map[string]any](t, "migrate", "--dir", c.Directory)["migrated"])
 	arguments := []string{"migrate", "--dir", c.Directory, "--committees", "1", "--fee", "0"}
 	clitest.RequireFailure(t, "stop the network first", arguments...)
@@ -72,6 +78,22 @@ func TestMigratedClusterContinuesAndMovesToAnotherGenesis(t *testing.T) {
 	for _, name := range []string{"proof.json", "new-proof.json"} {
 		clitest.RunCommand(t, "verify", f.getPath(name), "--dir", c.Directory)
 	}
+}
+
+func TestPaymentsInterruptedBeforeAMigrationPayOnce(t *testing.T) {
+	t.Setenv("HOME", t.TempDir())
+	t.Setenv("XDG_CONFIG_HOME", "")
+	f := fixture(legacytest.Extract(t, "load"))
+	c := f.migrateToFreePorts(t)
+	for _, arguments := range slices.Repeat([][]string{
+		{"--file", f.getPath("paid.csv"), "--record", f.getPath("paid-payout")},
+		{"--file", f.getPath("interrupted.csv"), "--record", f.getPath("interrupted-payout")},
+		{"--to", getFixturePayee(), "--amount", "7", "--reference", "invoice-1", "--record", f.getPath("paid-payment.json")},
+		{"--to", getFixturePayee(), "--amount", "5", "--record", f.getPath("interrupted-payment.json")},
+	}, 2) {
+		clitest.RunCommand(t, append([]string{"pay", "--dir", c.Directory, "--key", f.getPath("payer.json")}, arguments...)...)
+	}
+	require.Contains(t, auditBalances(t, c.Directory), fmt.Sprintf("\n1,%d\n", protocol.DevelopmentBalance+(3+150)*10+7+5))
 }
 
 func TestOldFormatIsRefusedWithItsUpgradeStep(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 
 func TestProofFailsAfterAnyByteChanges(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"load"} {
+	for _, name := range []string{"load", "move"} {
 		directory := legacytest.Extract(t, name)
 		genesis, err := ReadGenesis(filepath.Join(directory, "cluster", "genesis.json"))
 		require.NoError(t, err)

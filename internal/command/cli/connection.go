@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"time"
 
@@ -75,6 +76,9 @@ func (c *connection) openClient() (err error) {
 	var checkpoint *client.Checkpoint
 	if err == nil && c.checkpointPath != "" {
 		checkpoint, err = parseFile(c.checkpointPath, readCheckpoint)
+	}
+	if err == nil && checkpoint != nil && c.genesis.FindPredecessor(checkpoint.Network) != nil {
+		err = fmt.Errorf("--checkpoint: %s is from before a migration; replace it with the output of \"salvora checkpoint\"", c.checkpointPath)
 	}
 	if err == nil {
 		c.client, err = client.New(client.Options{Genesis: c.genesis, Checkpoint: checkpoint, URLs: c.urls, DisableDirect: len(c.urls) > 0})

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -69,9 +70,7 @@ func (f *verifyFlags) runVerify(command *cobra.Command, arguments []string) erro
 // verifyProof accepts a proof of any released format.
 func (f *verifyFlags) verifyProof(proof *client.PaymentProof) (*protocol.Transfer, *protocol.RootHeader, error) {
 	transfer, root := new(protocol.Transfer), new(protocol.RootHeader)
-	if err := codec.Decode(proof.Transfer, transfer); err != nil {
-		return nil, nil, err
-	}
+	decodeErr := codec.Decode(proof.Transfer, transfer)
 	checkpoint, err := f.loadCheckpoint(transfer.Network)
 	if err != nil {
 		return nil, nil, err
@@ -81,7 +80,7 @@ func (f *verifyFlags) verifyProof(proof *client.PaymentProof) (*protocol.Transfe
 	}
 	old := legacy.PaymentProof{Transfer: transfer, HeaderProof: proof.HeaderProof, TransferProof: proof.TransferProof, Transitions: proof.Transitions}
 	root.Height, root.Timestamp, err = old.Verify(checkpoint.Network, checkpoint.Epoch, checkpoint.Committee)
-	return transfer, root, err
+	return transfer, root, cmp.Or(decodeErr, err)
 }
 
 // loadCheckpoint returns the root of trust for a proof of network, which a trusted genesis may continue.

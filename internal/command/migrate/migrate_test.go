@@ -1,10 +1,12 @@
 package migrate_test
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,6 +16,7 @@ import (
 	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/legacy/legacytest"
+	"github.com/salvora/salvora/internal/platform/keys"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
 )
@@ -32,6 +35,14 @@ func listPaths(t *testing.T, directory, pattern string) []string {
 func removePaths(t *testing.T, directory, pattern string) {
 	for _, path := range listPaths(t, directory, pattern) {
 		require.NoError(t, os.RemoveAll(path))
+	}
+}
+
+func truncateRootBlocks(t *testing.T, directory string, removedSize int64) {
+	for _, path := range listPaths(t, directory, "validators/*/data/root/blocks/*.log") {
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		require.NoError(t, os.Truncate(path, max(info.Size()-removedSize, 0)))
 	}
 }
 
@@ -141,11 +152,7 @@ func TestExportNeedsOneIntactCopyOfEachPart(t *testing.T) {
 	require.NoError(t, err)
 
 	// Final root blocks are not synced, so a power loss may leave the newest ones only in the vote logs.
-	for _, path := range listPaths(t, directory, "validators/*/data/root/blocks/*.log") {
-		info, err := os.Stat(path)
-		require.NoError(t, err)
-		require.NoError(t, os.Truncate(path, max(info.Size()-4000, 0)))
-	}
+	truncateRootBlocks(t, directory, 4000)
 	for _, path := range listPaths(t, directory, "validators/0/data/shards/*/*") {
 		require.NoError(t, os.Truncate(path, 3000))
 	}
@@ -206,4 +213,76 @@ func TestImportRefusesALedgerThatMissesTheSupply(t *testing.T) {
 	_, err = migrate.Import(t.Context(), exported, migrate.Changes{}, filepath.Join(parent, "network"))
 	require.ErrorContains(t, err, "the imported supply is")
 	require.Empty(t, legacytest.HashFiles(t, parent))
+}
+
+func TestMigrationCarriesTheRegistryAndTheTreasury(t *testing.T) {
+	t.Parallel()
+	const bond, fee, joinerFunds = 1000, 100, 1500
+	for _, name := range []string{"membership", "first-epoch"} {
+		directory := extractCluster(t, name)
+		network := convertCluster(t, directory, migrate.Changes{})
+		var expected, actual []protocol.Address
+		for _, path := range append(listPaths(t, directory, "validators/*/keys/validator.json"), filepath.Join(directory, "../joiner/validator.json")) {
+			secrets, err := keys.ReadValidator(path)
+			require.NoError(t, err)
+			expected = append(expected, secrets.Identity.Public())
+		}
+		for _, validator := range network.Validators {
+			actual = append(actual, validator.Identity)
+		}
+		balances := readBalances(t, directory, network)
+		if joiner := expected[8]; name == "first-epoch" { // It is still waiting for a seat, so its bond is refunded.
+			require.EqualValues(t, joinerFunds-fee, balances[joiner.AccountKey()])
+			expected = expected[:8]
+		}
+		require.Equal(t, expected, actual)
+		exited, banned := protocol.Address(genesis.DeriveValidatorKeys(0, 1).Identity.Public()), protocol.Address(genesis.DeriveValidatorKeys(0, 2).Identity.Public())
+		require.NotContains(t, actual, exited)
+		require.NotContains(t, actual, banned)
+		require.EqualValues(t, 1, balances[exited.AccountKey()]/bond, "its bond, and smaller rewards")
+		require.Less(t, balances[banned.AccountKey()], protocol.Amount(bond))
+		require.EqualValues(t, protocol.DevelopmentBalance-joinerFunds-2*fee, balances[getAccountKey(0)], "its deposit is refunded")
+
+		outcomes, err := genesis.ReadOutcomes(directory, &network.Predecessors[0])
+		require.NoError(t, err)
+		require.Equal(t, receipt.StatusPruned, outcomes.GetStatus(&protocol.Transfer{ValidUntil: network.Timestamp.Add(-150 * time.Second)}))
+		require.Equal(t, receipt.StatusExpired, outcomes.GetStatus(&protocol.Transfer{ValidUntil: network.Timestamp.Add(-59 * time.Second)}))
+	}
+}
+
+func TestExportBeforeAnyValidatorHasStoredTheNewEpoch(t *testing.T) {
+	t.Parallel()
+	directory := extractCluster(t, "load")
+	expected, err := exportCluster(t, directory)
+	require.NoError(t, err)
+	for _, path := range listPaths(t, directory, "validators/*/data/root") {
+		oldest, err := storage.ReadFile(storage.NewUnlockedDirectory(path), "checkpoint")
+		require.NoError(t, err)
+		require.NoError(t, storage.WriteFile(storage.NewUnlockedDirectory(path), "checkpoint", oldest))
+	}
+	actual, err := exportCluster(t, directory)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
+
+func TestClusterThatNeverRanMigrates(t *testing.T) {
+	t.Parallel()
+	directory := extractCluster(t, "move")
+	removePaths(t, directory, "validators/*/data")
+	balances := readBalances(t, directory, convertCluster(t, directory, migrate.Changes{}))
+	require.Equal(t, slices.Repeat([]protocol.Amount{protocol.DevelopmentBalance}, 200), slices.Collect(maps.Values(balances)))
+}
+
+func TestExportHoldsTheSupplyAtEachStepOfASlotMove(t *testing.T) {
+	t.Parallel()
+	directory := extractCluster(t, "move")
+	removePaths(t, directory, "validators/*/data/simplex")
+	heights := map[protocol.RootHeight]bool{}
+	for len(heights) < 16 { // The move takes about 10 root blocks.
+		exported, err := exportCluster(t, directory)
+		require.NoError(t, err)
+		require.Equal(t, 200, exported.CountAccounts())
+		heights[exported.GetSource().RootHeight] = true
+		truncateRootBlocks(t, directory, 1000)
+	}
 }

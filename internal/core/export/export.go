@@ -82,7 +82,7 @@ func Build(source *Source) (*Ledger, error) {
 	}
 	l.applyCredits(credits)
 	data := genesis.EncodeOutcomes(outcomes)
-	l.Outcomes, predecessor.OutcomesHash = append(source.EarlierOutcomes, data), genesis.HashOutcomes(data)
+	l.Outcomes, predecessor.OutcomesHash = append(slices.Clip(source.EarlierOutcomes), data), genesis.HashOutcomes(data)
 	return l, l.checkSupply()
 }
 

@@ -62,16 +62,20 @@ type simulation struct {
 	violation error
 }
 
+func newSimulation(seed uint64, trace io.Writer) *simulation {
+	world := hosttest.NewWorld(seed)
+	return &simulation{configuration: drawConfiguration(world.Random()), world: world, random: world.Random(), logger: newLogger(world, trace)}
+}
+
 // RunSeed simulates one seed. If trace is not nil, it receives the faults, root blocks and validator logs.
 func RunSeed(seed uint64, trace io.Writer) (result Result) {
-	world := hosttest.NewWorld(seed)
-	s := &simulation{configuration: drawConfiguration(world.Random()), world: world, random: world.Random(), logger: newLogger(world, trace)}
+	s := newSimulation(seed, trace)
 	defer func() {
 		// The cores panic when one of their own invariants breaks.
 		if cause := recover(); cause != nil {
 			s.recordViolation(fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
 		}
-		result.Seed, result.TraceHash, result.Violation, result.SimulatedTime = seed, world.GetTraceHash(), s.violation, world.Elapsed()
+		result.Seed, result.TraceHash, result.Violation, result.SimulatedTime = seed, s.world.GetTraceHash(), s.violation, s.world.Elapsed()
 	}()
 	s.recordViolation(s.startNetwork(seed))
 	if s.violation != nil {

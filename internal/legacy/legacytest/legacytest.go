@@ -1,9 +1,11 @@
 // Package legacytest holds directories that release v0.1.0 wrote. testdata/generate describes their contents.
-// In both, cluster is a network of 6 validators in 2 committees that was killed under load:
+// In the first two, cluster is a network of 6 validators in 2 committees that was killed under load:
 //
 //   - "load" has fees, bonds and several epochs. It also holds a gateway store, a proof, a checkpoint, and the
 //     records of finished and interrupted payments and payouts from account 0 to account 1.
-//   - "move" is in epoch 0 and in the middle of a slot move.
+//   - "move" is in epoch 0 and in the last step of a slot move. It also holds a proof.
+//   - "membership" has run for 3 minutes, with a join, an exit, a ban and an unclaimed deposit.
+//   - "first-epoch" has the same events within epoch 0.
 package legacytest
 
 import (

@@ -119,7 +119,7 @@ func (f *ChunkFile) Append(index int, data []byte) error {
 func (f *ChunkFile) writeRecords(records ...record) error {
 	if f.unsyncedSize >= maxUnsyncedSize {
 		f.unsyncedSize = 0
-		if err := f.file.Sync(); err != nil {
+		if err := syncProvisionalFile(f.fs, f.file, f.name); err != nil {
 			return err
 		}
 	}
@@ -159,9 +159,17 @@ func (f *ChunkFile) Commit(name string) error {
 	return nil
 }
 
+// syncProvisionalFile removes the file after a failure: a later process would read pages that never reach the disk.
+func syncProvisionalFile(filesystem FS, file File, name string) error {
+	if err := file.Sync(); err != nil {
+		return errors.Join(err, filesystem.Remove(name))
+	}
+	return nil
+}
+
 // publishFile makes file, which is open as oldName, durable as newName.
 func publishFile(filesystem FS, file File, oldName, newName string) error {
-	if err := file.Sync(); err != nil {
+	if err := syncProvisionalFile(filesystem, file, oldName); err != nil {
 		return err
 	}
 	if err := filesystem.Rename(oldName, newName); err != nil {

@@ -138,3 +138,14 @@ func TestProvisionalFileResumesAfterACutAtEachByte(t *testing.T) {
 		}
 	}
 }
+
+func TestProvisionalFileDoesNotResumeAfterAFailedSync(t *testing.T) {
+	filesystem := storagetest.NewMemoryFS()
+	file, err := storage.CreateChunkFile(filesystem, "provisional")
+	require.NoError(t, err)
+	require.NoError(t, file.Append(0, []byte("chunk")))
+	filesystem.FailOperation(2) // Commit writes, and then syncs.
+	require.ErrorIs(t, file.Commit("final"), storagetest.ErrInjected)
+	_, err = storage.ResumeChunkFile(filesystem, "provisional")
+	require.ErrorIs(t, err, fs.ErrNotExist)
+}

@@ -43,17 +43,20 @@ func (s *segment) addRecord(offset int64, added record) {
 // Log is an append-only sequence of keyed records. Keys need not be unique or ordered: they serve
 // only Prune. A Log is not thread-safe.
 type Log struct {
-	fs          FS
-	directory   string
-	segments    []*segment
-	nextSegment uint64
-	active      File // the last segment; nil if there is none
-	dirty       bool
+	fs        FS
+	directory string
+	segments  []*segment
+	// damagedSegments are the ascending numbers of the files that were set aside. Each is obsolete once a
+	// segment that was started after it is pruned.
+	damagedSegments []uint64
+	nextSegment     uint64
+	active          File // the last segment; nil if there is none
+	dirty           bool
 	// err is the first write failure. The file's contents are unknown after it, so every later write fails.
 	err error
 }
 
-// OpenLog opens or creates the log in directory, and truncates it at the first damaged record.
+// OpenLog opens or creates the log in directory, and sets aside everything from its first damaged record.
 // Every record that remains is durable, including those that a killed process had not synced.
 func OpenLog(filesystem FS, directory string) (*Log, error) {
 	return openLog(filesystem, directory, false)
@@ -71,64 +74,6 @@ func openLog(filesystem FS, directory string, allowsGaps bool) (*Log, error) {
 		return nil, errors.Join(fmt.Errorf("open log %s: %w", directory, err), log.Close())
 	}
 	return log, nil
-}
-
-func (l *Log) recoverSegments(allowsGaps bool) error {
-	numbers, err := ListNumberedFiles(l.fs, l.directory, segmentSuffix)
-	if err != nil || len(numbers) == 0 {
-		return err
-	}
-	l.nextSegment = numbers[len(numbers)-1] + 1
-	for index, number := range numbers {
-		switch err = l.loadSegment(number); {
-		case errors.Is(err, ErrCorrupt) && allowsGaps:
-			err = l.truncateActive(nil)
-		case errors.Is(err, ErrCorrupt):
-			return l.truncateActive(numbers[index+1:])
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return errors.Join(l.fs.SyncDirectory(l.directory), l.active.Sync())
-}
-
-// truncateActive removes laterSegments and the damaged tail of the active segment. The removals become
-// durable before the truncation hides the damage, so a crash leaves no gap.
-func (l *Log) truncateActive(laterSegments []uint64) error {
-	for _, number := range laterSegments {
-		if err := l.fs.Remove(l.getSegmentName(number)); err != nil {
-			return err
-		}
-	}
-	if err := l.fs.SyncDirectory(l.directory); err != nil {
-		return err
-	}
-	return errors.Join(l.active.Truncate(l.getLastSegment().size), l.active.Sync())
-}
-
-// loadSegment makes segment number the active one, and measures its intact prefix.
-func (l *Log) loadSegment(number uint64) (err error) {
-	if err := l.closeActive(); err != nil {
-		return err
-	}
-	if l.active, err = l.fs.Open(l.getSegmentName(number)); err != nil {
-		return err
-	}
-	size, err := l.active.Size()
-	if err != nil {
-		return err
-	}
-	loaded := newSegment(number)
-	l.segments = append(l.segments, loaded)
-	err = scanRecords(l.active, size, logFormat, func(offset int64, scanned record) error {
-		loaded.addRecord(offset, scanned)
-		return nil
-	})
-	if err == nil && loaded.size == 0 { // Append writes the file header and the first record together.
-		return fmt.Errorf("%w: segment ends after its file header", ErrCorrupt)
-	}
-	return err
 }
 
 // Append adds a record, which is readable at once and durable after Sync.
@@ -286,9 +231,14 @@ func (l *Log) runWrite(operation string, write func() error) error {
 }
 
 func (l *Log) removeOldestSegment() error {
-	name := l.getSegmentName(l.segments[0].number)
+	number := l.segments[0].number
+	for ; len(l.damagedSegments) > 0 && l.damagedSegments[0] < number; l.damagedSegments = l.damagedSegments[1:] {
+		if err := l.fs.Remove(l.getSegmentName(l.damagedSegments[0]) + DamagedSuffix); err != nil {
+			return err
+		}
+	}
 	l.segments = l.segments[1:]
-	return l.fs.Remove(name)
+	return l.fs.Remove(l.getSegmentName(number))
 }
 
 func (l *Log) closeActive() error {

@@ -215,3 +215,34 @@ func BenchmarkAppendAndSync(b *testing.B) {
 		appendRecords(b, log, size, key)
 	}
 }
+
+func TestOpenLogRewritesRecordsAfterAFailedSync(t *testing.T) {
+	filesystem := storagetest.NewMemoryFS()
+	log := openLog(t, filesystem)
+	appendRecords(t, log, 1, 0)
+	_, err := log.Append(1, newRecord(1, 1))
+	require.NoError(t, err)
+	filesystem.FailOperation(1)
+	require.ErrorIs(t, log.Sync(), storagetest.ErrInjected)
+
+	appendRecords(t, openLog(t, filesystem), 1, 2) // The process restarts, and the page cache survives.
+	filesystem.Crash(nil)
+	require.Equal(t, []uint64{0, 1, 2}, replayKeys(t, openLog(t, filesystem), 1))
+}
+
+func TestDamagedSegmentIsKeptUntilALaterOneIsPruned(t *testing.T) {
+	filesystem := storagetest.NewMemoryFS()
+	appendRecords(t, openLog(t, filesystem), sealingRecordSize, 0, 1)
+	filesystem.FlipBit(filesystem.ListFiles()[0], 0)
+	expected := readRawFile(t, filesystem, filesystem.ListFiles()[0])
+	require.Empty(t, replayKeys(t, openLog(t, filesystem), sealingRecordSize))
+	name := filesystem.ListFiles()[1]
+	for key := uint64(0); key < 6; key += 2 {
+		require.Equal(t, expected, readRawFile(t, filesystem, name))
+		log := openLog(t, filesystem)
+		require.NoError(t, log.Prune(key))
+		appendRecords(t, log, sealingRecordSize, key, key+1)
+		require.NoError(t, log.Prune(key))
+	}
+	require.NotContains(t, filesystem.ListFiles(), name)
+}

@@ -50,7 +50,10 @@ func ReadFile(filesystem FS, name string) ([]byte, error) {
 // WritePlainFile atomically and durably replaces the file at path with exactly data, without the
 // checksummed records of WriteFile.
 func WritePlainFile(path string, data []byte) error {
-	filesystem, name := NewUnlockedDirectory(filepath.Dir(path)), filepath.Base(path)
+	return replaceFile(NewUnlockedDirectory(filepath.Dir(path)), filepath.Base(path), data)
+}
+
+func replaceFile(filesystem FS, name string, data []byte) error {
 	file, err := filesystem.Create(name + TemporarySuffix)
 	if err == nil {
 		if _, err = file.Write(data); err == nil {

@@ -18,9 +18,6 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// wireVersion covers the frame format and the encoding of every message.
-const wireVersion = 1
-
 // newCertificate returns a self-signed certificate that only carries the identity key.
 func newCertificate(identity *crypto.SigningKey) (tls.Certificate, error) {
 	key := identity.Standard()
@@ -39,9 +36,10 @@ func (t *Transport) runHandshake(ctx context.Context, conn net.Conn, dialed *pee
 	if err != nil {
 		return err
 	}
-	// The application protocol binds the wire version and the network without an extra round trip.
-	applicationProtocol := fmt.Sprintf("salvora/%d/%x", wireVersion, t.config.Network[:])
+	// The application protocol binds the protocol version and the network without an extra round trip.
+	applicationProtocol := getApplicationProtocol(t.config.Network)
 	var remote *peer
+	var offeredProtocols []string
 	config := &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		CurvePreferences:            []tls.CurveID{tls.X25519},
@@ -50,6 +48,10 @@ func (t *Transport) runHandshake(ctx context.Context, conn net.Conn, dialed *pee
 		ClientAuth:                  tls.RequireAnyClientCert,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			offeredProtocols = hello.SupportedProtos
+			return nil, nil
+		},
 		// The registry replaces certificate chains. TLS still proves possession of the presented key.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) (err error) {
@@ -75,7 +77,7 @@ func (t *Transport) runHandshake(ctx context.Context, conn net.Conn, dialed *pee
 	defer cancel()
 	if err := stream.HandshakeContext(ctx); err != nil {
 		_ = s.Close()
-		return err
+		return explainRefusal(err, t.config.Network, offeredProtocols)
 	}
 	remote.addConnection(s, stream)
 	return nil

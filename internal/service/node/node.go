@@ -174,9 +174,7 @@ func (n *node) start(ctx context.Context) error {
 
 // openDataDirectory locks the data directory, and refuses one that holds another network's data.
 func (n *node) openDataDirectory() (*storage.Directory, error) {
-	directory, err := retryWhile(storage.ErrLocked, func() (*storage.Directory, error) {
-		return storage.OpenDirectory(n.config.DataDirectory)
-	})
+	directory, err := LockDataDirectory(n.config.DataDirectory)
 	if err != nil {
 		return nil, err
 	}
@@ -187,7 +185,7 @@ func (n *node) openDataDirectory() (*storage.Directory, error) {
 		return directory, storage.WriteFile(directory, networkFileName, network)
 	}
 	if err == nil && !slices.Equal(stored, network) {
-		err = fmt.Errorf("%s holds data of network %x, but genesis_file describes network %x", n.config.DataDirectory, stored, network)
+		err = fmt.Errorf("%s holds data of network %x, but genesis_file describes network %x; after a migration, name an empty directory", n.config.DataDirectory, stored, network)
 	}
 	return directory, err
 }

@@ -101,5 +101,5 @@ func (c *checkpointer) writeFile(name string, states []finalState) error {
 		return fmt.Errorf("write %s: %w", name, err)
 	}
 	c.fileHeights[name] = states[len(states)-1].state.Height
-	return nil
+	return c.store.fs.Remove(name + storage.DamagedSuffix)
 }

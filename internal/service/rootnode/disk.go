@@ -15,7 +15,7 @@ const (
 	checkpointFile      = "root/checkpoint"  // The Checkpoints of up to two epochs, oldest first.
 	snapshotFile        = "root/snapshot"    // One Checkpoint from within an epoch.
 
-	diskFormatVersion uint8 = 1
+	diskFormatVersion uint8 = protocol.GenesisVersion
 )
 
 // diskRecord prefixes a value with the version of this package's disk format.

@@ -52,7 +52,7 @@ func ReadLastState(genesis *rootchain.State, directories []storage.FS) (*rootcha
 }
 
 func (c *offlineChain) addCertificate(epoch protocol.Epoch, certificate *simplex.Certificate) {
-	if c.highestCertificate == nil || cmp.Or(cmp.Compare(epoch, c.highestEpoch), cmp.Compare(certificate.Statement.View, c.highestCertificate.Statement.View)) > 0 {
+	if c.highestCertificate == nil || cmp.Or(cmp.Compare(epoch, c.highestEpoch), cmp.Compare(certificate.View, c.highestCertificate.View)) > 0 {
 		c.highestEpoch, c.highestCertificate = epoch, certificate
 	}
 }
@@ -99,7 +99,7 @@ func (c *offlineChain) addTransition(epoch uint64, data []byte) error {
 
 func (c *offlineChain) addCheckpoints(directory storage.FS) error {
 	stored := &store{fs: directory, head: finalState{state: c.genesis}}
-	err := stored.loadCheckpoint()
+	_, err := stored.loadCheckpoint()
 	for _, opening := range []finalState{stored.previous, stored.opening, stored.head} {
 		if opening.block != nil {
 			c.states[opening.state.BlockHash] = opening.state

@@ -31,17 +31,20 @@ type store struct {
 }
 
 // openStore recovers the newest state that the checkpoint and the blocks after it yield. Damaged data
-// is discarded: it is all final, so peers have it too.
+// is set aside: it is all final, so peers have it too.
 func openStore(filesystem storage.FS, genesis *rootchain.State, logger *slog.Logger) (*store, error) {
 	s := &store{fs: filesystem, head: finalState{state: genesis}, opening: finalState{state: genesis}}
 	var err error
 	if s.transitions, err = openTransitionLog(filesystem, genesis); err != nil {
 		return nil, fmt.Errorf("open %s: %w", transitionDirectory, err)
 	}
-	if err = s.loadCheckpoint(); errors.Is(err, storage.ErrCorrupt) {
-		logger.Warn("ignoring a damaged root checkpoint", "error", err)
-	} else if err != nil {
-		return nil, fmt.Errorf("load %s: %w", checkpointFile, err)
+	name, err := s.loadCheckpoint()
+	if errors.Is(err, storage.ErrCorrupt) {
+		logger.Warn("setting a damaged root checkpoint aside", "error", err)
+		err = storage.SetAside(filesystem, name)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load %s: %w", name, err)
 	}
 	s.snapshot, s.recoveredEpoch, s.recoveredHeight = s.head, s.head.state.Epoch, s.head.state.Height
 	if s.blocks, err = storage.OpenLog(filesystem, blockDirectory); err != nil {
@@ -54,12 +57,12 @@ func openStore(filesystem storage.FS, genesis *rootchain.State, logger *slog.Log
 }
 
 // loadCheckpoint sets head to the newest saved state. With an error, it keeps the states before that error.
-func (s *store) loadCheckpoint() error {
-	err := s.readStates(checkpointFile, func(opening finalState) { s.previous, s.opening, s.head = s.opening, opening, opening })
+func (s *store) loadCheckpoint() (lastFileName string, err error) {
+	err = s.readStates(checkpointFile, func(opening finalState) { s.previous, s.opening, s.head = s.opening, opening, opening })
 	if err != nil {
-		return err
+		return checkpointFile, err
 	}
-	return s.readStates(snapshotFile, func(snapshot finalState) {
+	return snapshotFile, s.readStates(snapshotFile, func(snapshot finalState) {
 		if snapshot.state.Epoch == s.head.state.Epoch {
 			s.head = snapshot
 		}
@@ -119,7 +122,8 @@ func (s *store) replayBlocks() error {
 	if err != nil || lastHeight == s.head.state.Height {
 		return err
 	}
-	return s.discardBlocks()
+	s.locations = nil
+	return s.blocks.SetAside() // The log does not end at head.
 }
 
 func (s *store) replayBlock(data []byte) error {
@@ -135,12 +139,6 @@ func (s *store) replayBlock(data []byte) error {
 		return err
 	}
 	return s.advanceHead(next)
-}
-
-// discardBlocks empties a block log that does not end at head.
-func (s *store) discardBlocks() error {
-	s.locations = nil
-	return s.blocks.Reset()
 }
 
 func (s *store) advanceHead(next finalState) error {
@@ -177,6 +175,9 @@ func (s *store) replaceHead(next finalState) {
 	}
 	s.head, s.snapshot, s.locations = next, next, nil
 }
+
+// discardBlocks empties the block log, once the state from replaceHead is durable.
+func (s *store) discardBlocks() error { return s.blocks.Reset() }
 
 // pruneBlocks releases the blocks up to height.
 func (s *store) pruneBlocks(height protocol.RootHeight) error {

@@ -84,7 +84,7 @@ func (c *Chain) loadSnapshot(local *snapshot) {
 		if c.store.checkRead(err) {
 			c.importState(state)
 		} else {
-			c.store.removeSnapshot(local)
+			c.store.removeSnapshot(local, c.store.setSnapshotAside)
 		}
 	})
 }

@@ -103,7 +103,7 @@ func (s *server) readRequestedChunk(source *store, request *ChunkRequest) []byte
 	source.renewLease(requested)
 	data, err := requested.readChunk(request.Index, s.chunkBuffer)
 	if !source.checkRead(err) {
-		source.removeSnapshot(requested)
+		source.removeSnapshot(requested, source.setSnapshotAside)
 	}
 	return data
 }

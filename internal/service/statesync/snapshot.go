@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	snapshotVersion = 1
+	snapshotVersion = protocol.GenesisVersion
 	// firstStateChunk is the index in a snapshot file of the state's chunk 0.
 	firstStateChunk = 1
 )

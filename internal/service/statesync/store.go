@@ -35,8 +35,10 @@ type store struct {
 	directory string
 	blocks    *blockStore
 	snapshots []*snapshot // by ascending height; at most two are not durable
-	writer    snapshotWriter
-	partial   partialFile
+	// damagedHeights are those of the snapshots that were set aside.
+	damagedHeights []uint64
+	writer         snapshotWriter
+	partial        partialFile
 	// onDurable runs after each snapshot write.
 	onDurable func()
 
@@ -62,8 +64,11 @@ func openStore(loop host.Host, filesystem storage.FS, network protocol.NetworkID
 	if err != nil {
 		return nil, err
 	}
+	if s.damagedHeights, err = storage.ListNumberedFiles(filesystem, s.directory, snapshotSuffix+storage.DamagedSuffix); err != nil {
+		return nil, err
+	}
 	for _, height := range heights {
-		if err := s.recoverSnapshot(s.getSnapshotName(protocol.Height(height))); err != nil {
+		if err := s.recoverSnapshot(protocol.Height(height)); err != nil {
 			return nil, err
 		}
 	}
@@ -76,12 +81,12 @@ func openStore(loop host.Host, filesystem storage.FS, network protocol.NetworkID
 	return s, err
 }
 
-func (s *store) recoverSnapshot(name string) error {
-	stored, err := openSnapshot(s.fs, name)
+func (s *store) recoverSnapshot(height protocol.Height) error {
+	stored, err := openSnapshot(s.fs, s.getSnapshotName(height))
 	switch {
 	case isDamage(err):
 		s.checkRead(err)
-		return s.fs.Remove(name)
+		return s.setSnapshotAside(height)
 	case err != nil:
 		return err
 	}
@@ -108,7 +113,7 @@ func (s *store) checkRead(err error) bool {
 	if !isDamage(err) {
 		return s.checkWrite(err)
 	}
-	s.loop.Logger().Warn("discarding damaged shard data", "shard", s.shard, "error", err)
+	s.loop.Logger().Warn("replacing damaged shard data", "shard", s.shard, "error", err)
 	s.isDamaged = true
 	return false
 }
@@ -189,14 +194,34 @@ func (s *store) addDownloadedSnapshot(added *snapshot) {
 	} else if !s.checkWrite(added.file.Close()) { // The shard was reopened, and found that state locally.
 		return
 	}
-	s.onDurable()
+	s.observeDurable(added)
 }
 
-// removeSnapshot deletes a snapshot, unless it is already gone or not yet durable.
-func (s *store) removeSnapshot(removed *snapshot) {
+func (s *store) deleteSnapshot(height protocol.Height) error {
+	return s.fs.Remove(s.getSnapshotName(height))
+}
+
+func (s *store) setSnapshotAside(height protocol.Height) error {
+	s.damagedHeights = append(s.damagedHeights, uint64(height))
+	return storage.SetAside(s.fs, s.getSnapshotName(height))
+}
+
+// observeDurable follows the write of a verified snapshot, which replaces the damaged ones up to its height.
+func (s *store) observeDurable(written *snapshot) {
+	s.damagedHeights = slices.DeleteFunc(s.damagedHeights, func(number uint64) bool {
+		height := protocol.Height(number)
+		return height <= written.header.Height && s.checkWrite(s.fs.Remove(s.getSnapshotName(height)+storage.DamagedSuffix))
+	})
+	if !s.hasFailed {
+		s.onDurable()
+	}
+}
+
+// removeSnapshot passes a snapshot's height to removeFile, unless it is already gone or not yet durable.
+func (s *store) removeSnapshot(removed *snapshot, removeFile func(protocol.Height) error) {
 	if index := slices.Index(s.snapshots, removed); index >= 0 && removed.isDurable() && !s.hasFailed {
 		s.snapshots = slices.Delete(s.snapshots, index, index+1)
-		s.checkWrite(errors.Join(removed.file.Close(), s.fs.Remove(s.getSnapshotName(removed.header.Height))))
+		s.checkWrite(errors.Join(removed.file.Close(), removeFile(removed.header.Height)))
 	}
 }
 
@@ -214,7 +239,7 @@ func (s *store) pruneData(root *rootchain.State) {
 		isLeased := s.loop.Elapsed() < candidate.leaseExpiry &&
 			head.Epoch < header.Epoch+maxLeaseEpochs && head.Height < header.Height+maxBlockLag
 		if hasNewerDurable && !isLeased && candidate.isOutdated {
-			s.removeSnapshot(candidate)
+			s.removeSnapshot(candidate, s.deleteSnapshot)
 		}
 		hasNewerDurable = hasNewerDurable || candidate.isDurable()
 	}
@@ -229,8 +254,10 @@ func (s *store) pruneData(root *rootchain.State) {
 // files, so a crash here is harmless.
 func (s *store) removeAll() {
 	for _, removed := range slices.Clone(s.snapshots) {
-		s.removeSnapshot(removed)
+		s.removeSnapshot(removed, s.deleteSnapshot)
 	}
 	s.partial.exists = false
-	s.checkWrite(cmp.Or(s.blocks.removeAll(), s.fs.Remove(s.directory)))
+	if s.checkWrite(s.blocks.removeAll()) && len(s.damagedHeights) == 0 { // The epoch of a damaged snapshot is unknown.
+		s.checkWrite(s.fs.Remove(s.directory))
+	}
 }

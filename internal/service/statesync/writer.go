@@ -72,7 +72,7 @@ func (w *snapshotWriter) writeDueChunks() {
 		case isComplete:
 			target.file, target.state, w.buffer = file, nil, nil
 			w.startNextWrite()
-			s.onDurable()
+			s.observeDurable(target)
 		default:
 			target.file, target.state, target.writtenCount = file, state.OmitChunksBefore(end), end
 			s.loop.After(writeInterval, w.writeDueChunks)

@@ -15,6 +15,7 @@ import (
 // validators must report.
 type RootChain struct {
 	states      []*rootchain.State        // By root height.
+	blocks      []*protocol.RootBlock     // From height 1.
 	assignments []*rootchain.Assignment   // By epoch, from the time when its seed is final.
 	headers     [][]*protocol.ShardHeader // By shard, then height.
 }
@@ -29,6 +30,9 @@ func NewRootChain(genesis *protocol.Genesis) *RootChain {
 	return c
 }
 
+// ListBlocks returns the final blocks in order.
+func (c *RootChain) ListBlocks() []*protocol.RootBlock { return c.blocks }
+
 // GetLatest returns the state after the highest block that is final on any validator.
 func (c *RootChain) GetLatest() *rootchain.State { return c.states[len(c.states)-1] }
 
@@ -41,6 +45,7 @@ func (c *RootChain) ObserveUpdate(update *rootchain.Update) error {
 		}
 	}
 	if state.Height > c.GetLatest().Height {
+		c.blocks = append(c.blocks, update.Block)
 		return c.appendBlock(update)
 	}
 	if expected := c.states[state.Height].BlockHash; state.BlockHash != expected {

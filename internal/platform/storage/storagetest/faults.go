@@ -122,7 +122,7 @@ func (n *inode) drawSurvivingData(random *rand.Rand) []byte {
 		return n.syncedData
 	}
 	if len(n.data) == n.stableSize || random.IntN(3) == 0 {
-		return n.data
+		return n.clearLostRanges(n.data)
 	}
 	data := slices.Clone(n.data[:n.stableSize+1+random.IntN(len(n.data)-n.stableSize)])
 	if tail := data[n.stableSize:]; random.IntN(2) == 0 {
@@ -130,7 +130,7 @@ func (n *inode) drawSurvivingData(random *rand.Rand) []byte {
 		start := random.IntN(len(tail))
 		clear(tail[start : start+1+random.IntN(len(tail)-start)])
 	}
-	return data
+	return n.clearLostRanges(data)
 }
 
 // Clone returns an independent, fully synced copy of the current contents, as a backup would hold them.

@@ -3,6 +3,7 @@
 package storagetest
 
 import (
+	"errors"
 	"io"
 	"io/fs"
 	"maps"
@@ -20,6 +21,8 @@ type inode struct {
 	syncedData []byte
 	// stableSize is the length of the prefix of data that has not changed since the last sync.
 	stableSize int
+	// lostRanges are the byte ranges that a failed sync has dropped. They stay readable until a crash.
+	lostRanges [][2]int
 }
 
 func newSyncedInode(data []byte) *inode {
@@ -29,6 +32,9 @@ func newSyncedInode(data []byte) *inode {
 func (n *inode) truncate(size int) {
 	n.data = slices.Clip(n.data[:min(size, len(n.data))])
 	n.stableSize = min(n.stableSize, size)
+	for index, lost := range n.lostRanges {
+		n.lostRanges[index] = [2]int{min(lost[0], size), min(lost[1], size)}
+	}
 }
 
 // entryChange is one atomic directory update: a creation, a removal, or both for a rename.
@@ -212,12 +218,28 @@ func (f *memoryFile) Truncate(size int64) error {
 	})
 }
 
+// Sync fails as on Linux: the unwritten bytes then count as written, so no later call makes them durable.
 func (f *memoryFile) Sync() error {
-	return f.runOperation("sync", func() error {
+	n := f.node
+	err := f.runOperation("sync", func() error {
 		f.fs.syncCount++
-		f.node.syncedData, f.node.stableSize = f.node.data, len(f.node.data)
+		n.syncedData, n.stableSize = n.clearLostRanges(n.data), len(n.data)
 		return nil
 	})
+	f.fs.mutex.Lock()
+	defer f.fs.mutex.Unlock()
+	if errors.Is(err, ErrInjected) && !f.isClosed() && !f.fs.failsPermanently {
+		n.lostRanges, n.stableSize = append(n.lostRanges, [2]int{n.stableSize, len(n.data)}), len(n.data)
+	}
+	return err
+}
+
+func (n *inode) clearLostRanges(data []byte) []byte {
+	for _, lost := range n.lostRanges {
+		data = slices.Clone(data)
+		clear(data[lost[0]:lost[1]])
+	}
+	return data
 }
 
 func (f *memoryFile) Close() error {

@@ -103,7 +103,11 @@ func main() {
 			}
 			entry := &sentTransfer{Transfer: must(ledger.NewTransfer(payer, nil, payment))}
 			mutex.Lock()
-			sent = append(sent, entry)
+			if sent = append(sent, entry); isMove && len(sent) == 1 {
+				go func() { // A proof that is requested before the commit refers to the block, not to the state.
+					must(0, os.WriteFile("proof.json", must(json.Marshal(must(ledger.ProvePayment(context.Background(), entry.Transfer)))), 0o644))
+				}()
+			}
 			mutex.Unlock()
 			go func() {
 				_, err := ledger.SubmitAndWait(context.Background(), entry.Transfer, client.StatusCommitted)
@@ -114,10 +118,11 @@ func main() {
 		}
 	}()
 	if isMove {
-		for !slices.ContainsFunc(must(ledger.GetHeads(context.Background())).Headers, func(head *protocol.ShardHeader) bool { return len(head.Slots.Exports) > 0 }) {
+		for !slices.ContainsFunc(must(ledger.GetHeads(context.Background())).Headers, func(head *protocol.ShardHeader) bool {
+			return head.Slots.Version > 0
+		}) {
 			time.Sleep(20 * time.Millisecond)
 		}
-		time.Sleep(rand.N(time.Second))
 	} else {
 		gateway := newCommand("gateway --dir cluster --listen 127.0.0.1:0")
 		must(0, gateway.Start())
