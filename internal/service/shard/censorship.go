@@ -7,25 +7,33 @@ import (
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/bounded"
+	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/proposer"
 	"github.com/salvora/salvora/protocol"
 )
 
-// maxOverdueTransfers bounds the own transfers that a member checks against one block.
-const maxOverdueTransfers = 4
+const (
+	// maxOverdueTransfers bounds the own transfers that a member checks against one block.
+	maxOverdueTransfers = 4
+	// backlogTicks is the period over which a member compares the leader's rate with the proven one.
+	backlogTicks = 2 * responseTicks
+)
 
 // censorshipDetector checks, for one term, that the leader includes transfers. It never believes a refusal, but
 // only what blocks show (L3):
 //
 //   - Blocks that are not full must include this member's forwards.
-//   - Every block must include this member's InclusionRequest. An Escalation is no evidence: each member sends
-//     the transfer to the leader itself, so faulty members cannot turn honest ones against an honest leader.
+//   - Full blocks must include this member's InclusionRequest.
 //   - While transfers wait, the blocks must carry most of the rate that the shard had before the term.
+//
+// A member whose forward is passed over escalates it to the committee. That is no evidence: each member sends the
+// transfer to the leader itself, so faulty members cannot turn honest ones against an honest leader.
 type censorshipDetector struct {
 	*environment
-	shard protocol.ShardID
-	term  *rootchain.Term
-	now   int // In ticks, like every time below.
+	shard  protocol.ShardID
+	term   *rootchain.Term
+	now    int  // In ticks, like every time below.
+	isFull bool // Of the latest block.
 
 	overdue        []*protocol.Transfer // This validator's own forwards, until the next block.
 	nextEscalation int
@@ -35,19 +43,20 @@ type censorshipDetector struct {
 	candidates []escalatedTransfer // In arrival order, at most one from each member.
 	request    *openRequest
 
-	minTransferCount, transferCount int // In each period of progressTicks.
-	hasBacklog                      bool
+	// A backlog starts a period that ends at backlogEnd, in which blocks must carry minTransferCount.
+	backlogEnd, minTransferCount, transferCount int
 }
 
 // openRequest is overdue only by both deadlines. The second shows that a block was built after the request arrived.
 type openRequest struct {
-	InclusionRequest
+	transfer           *protocol.Transfer
+	isForLane          bool // Otherwise it is an ordinary forward, so that serving only the lane is a fault too.
 	deadline           int
 	deadlineRootHeight protocol.RootHeight
 }
 
 func newCensorshipDetector(env *environment, shard protocol.ShardID) *censorshipDetector {
-	provenCount := time.Duration(env.root.GetShardRate(shard)/rootchain.RateScale) * progressTicks * env.getTickInterval() / time.Second
+	provenCount := time.Duration(env.root.GetShardRate(shard)/rootchain.RateScale) * backlogTicks * env.getTickInterval() / time.Second
 	return &censorshipDetector{environment: env, shard: shard, term: &env.root.Shards[shard].Term, minTransferCount: int(provenCount) * 2 / 3}
 }
 
@@ -62,15 +71,17 @@ func (d *censorshipDetector) addCandidate(member protocol.ValidatorID, transfer 
 	}
 }
 
-func (d *censorshipDetector) observeTick() (result verdict) {
-	if d.now++; d.now%progressTicks != 0 {
-		return verdict{}
+func (d *censorshipDetector) observeTick() verdict {
+	if d.now++; d.now == d.backlogEnd && d.transferCount < d.minTransferCount {
+		return verdict{protocol.TimeoutSlow, "transfers wait, and blocks carry fewer than before the term"}
 	}
-	if d.hasBacklog && d.transferCount < d.minTransferCount {
-		result = verdict{protocol.TimeoutSlow, "transfers wait, and blocks carry fewer than before the term"}
+	return verdict{}
+}
+
+func (d *censorshipDetector) observeBacklog() {
+	if d.now >= d.backlogEnd {
+		d.backlogEnd, d.transferCount = d.now+backlogTicks, 0
 	}
-	d.transferCount, d.hasBacklog = 0, false
-	return result
 }
 
 // observeBlock takes a valid block of the term, with its root state and the state after it.
@@ -82,7 +93,8 @@ func (d *censorshipDetector) observeBlock(view *rootchain.State, block *protocol
 			!slices.ContainsFunc(transfers, func(included *protocol.Transfer) bool { return included.Payer == transfer.Payer })
 	}
 	d.transferCount += len(transfers)
-	if proposer.CountPayments(transfers) >= proposer.FullBlockPayments || d.now-d.latestOmission > 2*responseTicks {
+	d.isFull = proposer.CountPayments(transfers) >= proposer.FullBlockPayments
+	if d.isFull || d.now-d.latestOmission > backlogTicks {
 		d.omissionStart = d.now
 	}
 	if index := slices.IndexFunc(d.overdue, isPassedOver); index >= 0 {
@@ -91,11 +103,13 @@ func (d *censorshipDetector) observeBlock(view *rootchain.State, block *protocol
 	d.overdue = nil
 	switch request := d.request; {
 	case request == nil:
-	case !isPassedOver(request.Transfer):
+	case !isPassedOver(request.transfer):
 		d.request = nil
 		d.openNextRequest(state)
+	case d.isFull && !request.isForLane:
+		d.startRequest(request.transfer)
 	default:
-		d.Loop.Send(&request.InclusionRequest, d.term.Leader)
+		d.sendRequest()
 		if d.now >= request.deadline && view.Height >= request.deadlineRootHeight {
 			result = verdict{protocol.TimeoutWithholding, "the leader passes over an inclusion request"}
 		}
@@ -109,7 +123,8 @@ func (d *censorshipDetector) observeOmission(transfer *protocol.Transfer) verdic
 	if d.latestOmission == 0 {
 		d.omissionStart = d.now
 	}
-	d.latestOmission, d.hasBacklog = d.now, true
+	d.latestOmission = d.now
+	d.observeBacklog()
 	if d.now >= d.nextEscalation && checkEscalatedTransfer(d.network, d.term.Committee, transfer) == nil {
 		d.nextEscalation = d.now + progressTicks
 		// Under overload every member has overdue transfers, and the draw keeps most from broadcasting.
@@ -132,13 +147,21 @@ func (d *censorshipDetector) isAdmissible(view *rootchain.State, state *ledger.S
 func (d *censorshipDetector) openNextRequest(state *ledger.State) {
 	for ; d.request == nil && len(d.candidates) > 0; d.candidates = d.candidates[1:] {
 		if transfer := d.candidates[0].Transfer; d.isAdmissible(d.root, state, transfer) && transfer.VerifySignature() == nil {
-			d.request = &openRequest{
-				InclusionRequest:   InclusionRequest{Escalation{Shard: d.shard, Term: d.term.Number, Transfer: transfer}},
-				deadline:           d.now + responseTicks,
-				deadlineRootHeight: d.root.Height + responseTicks/2 + 1,
-			}
-			d.hasBacklog = true
-			d.Loop.Send(&d.request.InclusionRequest, d.term.Leader)
+			d.startRequest(transfer)
+			d.observeBacklog()
 		}
+	}
+}
+
+func (d *censorshipDetector) startRequest(transfer *protocol.Transfer) {
+	d.request = &openRequest{transfer, d.isFull, d.now + responseTicks, d.root.Height + responseTicks/2 + 1}
+	d.sendRequest()
+}
+
+func (d *censorshipDetector) sendRequest() {
+	if transfer := d.request.transfer; d.request.isForLane {
+		d.Loop.Send(&InclusionRequest{Escalation{Shard: d.shard, Term: d.term.Number, Transfer: transfer}}, d.term.Leader)
+	} else {
+		d.Loop.Send(&ingress.Forward{Origin: d.self, Shard: d.shard, Term: d.term.Number, Transfers: []*protocol.Transfer{transfer}}, d.term.Leader)
 	}
 }

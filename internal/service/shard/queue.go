@@ -6,11 +6,8 @@ import (
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/service/ingress"
-	"github.com/salvora/salvora/internal/service/proposer"
 	"github.com/salvora/salvora/protocol"
 )
-
-const maxUncertifiedBlocks = proposer.MaxUncertifiedBlocks
 
 type transferQueue = ingress.Queue
 

@@ -1,0 +1,103 @@
+package shard_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/platform/codec/codectest"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/schedule"
+	"github.com/salvora/salvora/internal/service/shard"
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestL3DeadLeaderIsReplacedWithinOneSecond(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	for range 4 {
+		n.runUntil(func() bool { return n.root.GetHead(0).Term == n.getTerm().Number }, time.Second)
+		term := n.getTerm()
+		// Only its shard messages are lost, so that the root needs no new leader too.
+		n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+			if packet.From == term.Leader && (packet.Kind == shard.KindHeartbeat || packet.Kind == shard.KindProposal) {
+				return hosttest.BlockedLink()
+			}
+			return hosttest.DefaultLink()
+		})
+		n.runUntil(func() bool { return n.getTerm().Number > term.Number }, time.Second)
+	}
+}
+
+func TestL4DeadNomineeInterruptsNoTerm(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	term, dead := n.getTerm(), schedule.Rules{}.DrawSuccessor(n.root, 0, 0)
+	n.nodes[dead].Crash()
+	n.runUntil(func() bool { return n.getTerm().Number > term.Number }, longEpoch)
+	require.NotEqual(t, dead, n.getTerm().Leader)
+	require.Empty(t, n.root.ListExcluded())
+}
+
+// Each member in turn hears nothing from its leader for 750 ms, so that all of them vote within one term.
+func TestL4SuspicionsAtDifferentTimesEndNoTerm(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	term := n.getTerm()
+	for _, member := range term.Committee.Members {
+		n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+			if packet.From == term.Leader && packet.To == member {
+				return hosttest.Link{Delay: 750 * time.Millisecond}
+			}
+			return hosttest.DefaultLink()
+		})
+		n.world.RunFor(750 * time.Millisecond)
+	}
+	require.Equal(t, term.Number, n.getTerm().Number)
+}
+
+func TestL5NetworkWithLongAndUnevenDelaysKeepsPaying(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	n.world.SetLinkHook(func(hosttest.Packet) hosttest.Link {
+		return hosttest.Link{Delay: 300 * time.Millisecond, Jitter: time.Second}
+	})
+	firstTerm := n.getTerm().Number
+	n.world.RunFor(20 * time.Second)
+	height := n.root.GetHead(0).Height
+	n.world.RunFor(30 * time.Second)
+	require.Greater(t, n.root.GetHead(0).Height, height+15)
+	require.LessOrEqual(t, n.getTerm().Number, firstTerm+4)
+}
+
+func TestL3EscalationOfAnImportedPayerEndsNoTerm(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	var payers []*protocol.SigningKey
+	for index := range uint64(accountCount) {
+		if key := protocol.DeriveDevelopmentKey(index); n.root.Slots.GetOwner(key.Public()) == 0 {
+			payers = append(payers, key)
+		}
+	}
+	for !n.world.RunUntil(func() bool { return len(n.root.Slots.Moves) > 0 }, 100*time.Millisecond) {
+		require.Less(t, n.world.Elapsed(), longEpoch)
+		for _, payer := range payers {
+			n.forwardTransfer(n.newTransferFrom(payer))
+		}
+	}
+	payer := payers[slices.IndexFunc(payers, func(key *protocol.SigningKey) bool {
+		return slices.Contains(n.root.Slots.Moves[0].Slots, protocol.Address(key.Public()).Slot())
+	})]
+	n.runUntil(func() bool { _, exists := n.final[1].GetBalance(payer.Public()); return exists }, 5*time.Second)
+	n.world.RunFor(50 * time.Millisecond)
+	require.Zero(t, n.root.Slots.GetOwner(payer.Public()))
+	filterMessages(n, func(hosttest.Packet, *shard.InclusionRequest) bool {
+		t.Error("a member requested a transfer that its shard may not debit")
+		return false
+	})
+	term := n.root.Shards[1].Term
+	for _, member := range term.Committee.Members {
+		n.world.SendMessage(term.Committee.Members[0], member, &shard.Escalation{Shard: 1, Term: term.Number, Transfer: n.newTransferFrom(payer)})
+	}
+	n.world.RunFor(3 * time.Second)
+	require.Empty(t, n.root.ListExcluded())
+}
+
+func FuzzHeartbeat(f *testing.F) { codectest.Fuzz(f, &shard.Heartbeat{Shard: 1, Term: 2}) }
