@@ -62,6 +62,9 @@ func newClusterUpCommand() *cobra.Command {
 			if err := c.Up(ctx); err != nil {
 				return err
 			}
+			if err := c.WaitForCapacityScores(ctx); err != nil {
+				return err
+			}
 			if asJSON {
 				return printClusterStatus(command, c, true)
 			}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/core/reputation"
+	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -23,6 +24,7 @@ type reputationResult struct {
 	Committee    protocol.ShardID     `json:"committee"`
 	HasSeat      bool                 `json:"has_seat"` // Without one, Committee means nothing.
 	Cohort       int                  `json:"cohort"`
+	IsCandidate  bool                 `json:"candidate"`
 	IsRootMember bool                 `json:"root_member"`
 	IsBanned     bool                 `json:"banned"`
 	// PenaltyEndEpoch is the first epoch in which conflicting votes no longer set trust to 0.
@@ -69,6 +71,7 @@ func describeReputation(state *client.EpochState, id protocol.ValidatorID) *repu
 		Score: validator.Score, StratumScore: validator.StratumScore, Evidence: state.Evidence.GetEvidence(id),
 	}
 	result.Committee, result.HasSeat = state.Assignment.FindShard(id)
+	result.IsCandidate = slices.Contains(schedule.SelectCandidates(state, state.Assignment.Shards[result.Committee]), id)
 	_, result.IsRootMember = state.Assignment.Root.FindSeat(id)
 	slices.SortStableFunc(result.Evidence.Measurements, func(a, b reputation.Measurement) int { return cmp.Compare(a.Rate, b.Rate) })
 	return result
@@ -81,8 +84,10 @@ func (r *reputationResult) WriteText(output io.Writer) error {
 	fmt.Fprintf(table, "Epoch\t%d: committee %s, cohort %d, root member: %t\n", r.Epoch, formatCommittee(uint32(r.Committee), r.HasSeat), r.Cohort, r.IsRootMember)
 	fmt.Fprintf(table, "Trust\t%d of %d (tier %d): %s\n", r.Trust, reputation.MaxTrust, r.Trust.GetTier(), r.explainTrust())
 	fmt.Fprintf(table, "  votes\t%d on %d sample blocks\n", evidence.Votes, evidence.Samples)
-	fmt.Fprintf(table, "  terms\t%d led, %d failed; a failure counts as %d missed votes\n", evidence.LedTerms, evidence.FailedTerms, reputation.FailedTermWeight)
+	fmt.Fprintf(table, "  terms\t%d led on time, %d failed by withholding work; a failure counts as %d missed votes\n",
+		evidence.LedTerms, evidence.FailedTerms, reputation.FailedTermWeight)
 	fmt.Fprintf(table, "  seated\tfor %d of the window's %d epochs\n", evidence.RegisteredEpochs, evidence.WindowEpochs)
+	fmt.Fprintf(table, "Leadership\tcandidate: %t; %d terms ended by a timeout or a resignation, which costs no trust\n", r.IsCandidate, evidence.InterruptedTerms)
 	source := "the network's median, because too few leaders have measured it"
 	if _, isMeasured := evidence.ComputeCapacity(); isMeasured {
 		source = fmt.Sprintf("the median of %d leaders' measurements", len(evidence.Measurements))
