@@ -68,6 +68,7 @@ func New(config Config) (*Adversary, error) {
 	if config.FloodRate < 0 || config.FloodRate > maxFloodRate {
 		return nil, fmt.Errorf("flood rate %d is outside the range [0, %d]", config.FloodRate, maxFloodRate)
 	}
+	config.Behaviors = resolveLeaderFault(config.Behaviors, config.ID)
 	config.FloodRate = cmp.Or(config.FloodRate, defaultFloodRate)
 	available := append(getCatalog(), behavior{name: StopAndCopy, install: installStopAndCopy})
 	return &Adversary{
@@ -83,7 +84,7 @@ func New(config Config) (*Adversary, error) {
 func ValidateBehaviors(names []string) error {
 	known := ListBehaviors()
 	for _, name := range names {
-		if !slices.Contains(known, name) && name != StopAndCopy {
+		if !slices.Contains(known, name) && name != StopAndCopy && name != AnyLeaderFault {
 			return fmt.Errorf("behavior %q is unknown, expected one of %s", name, strings.Join(known, ", "))
 		}
 	}

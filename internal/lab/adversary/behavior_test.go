@@ -15,6 +15,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/ingress"
+	"github.com/salvora/salvora/internal/service/probe"
 	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/internal/service/shard"
@@ -147,6 +148,22 @@ func listDetectors() map[string]detector {
 				return err == nil && !n.isColluder(leader)
 			})
 		})),
+		"withhold-proposals": detectAbsence(detectMessage(func(*network, hosttest.Packet, *shard.Proposal) bool { return true })),
+		"drop-forwards": func(n *network) func() bool {
+			isEscalated := false
+			observeMessages(n, func(hosttest.Packet, *shard.Escalation) { isEscalated = true })
+			return func() bool { return isEscalated }
+		},
+		"false-load": detectMessage(func(_ *network, _ hosttest.Packet, proposal *shard.Proposal) bool {
+			return proposal.Block.Header.Load.RefusalRate > 0
+		}),
+		"fake-capacity": func(n *network) func() bool {
+			requestTimes := make(map[uint64]time.Duration)
+			observeMessages(n, func(_ hosttest.Packet, request *probe.Request) { requestTimes[request.Nonce] = n.world.Elapsed() })
+			return detectMessage(func(_ *network, _ hosttest.Packet, response *probe.Response) bool {
+				return n.world.Elapsed()-requestTimes[response.Nonce] > 100*time.Millisecond
+			})(n)
+		},
 		"resign-in-turn": detectMessage(func(n *network, packet hosttest.Packet, submission *rootnode.Submission) bool {
 			return hasFaultVote(submission) && n.getTerm().Leader == packet.From
 		}),

@@ -5,7 +5,6 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/service/rootnode"
-	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -36,10 +35,7 @@ func (i *interceptor) repeatTimeoutVotes(isTarget func(*rootchain.Term) bool) {
 // resignInTurn tries to pass a shard's leadership from one colluder to the next. The leader proposes
 // nothing and resigns before honest members time it out, so the root learns of no new honest signer.
 func resignInTurn(i *interceptor) {
-	filterSends(i, func(proposal *shard.Proposal) bool {
-		_, isOwn := i.findOwnTerm(&proposal.Block.Header)
-		return !isOwn
-	})
+	withholdShardProposals(i)
 	i.repeatTimeoutVotes(func(term *rootchain.Term) bool {
 		return term.Leader == i.config.ID && i.Now().Sub(term.OpenTime) >= i.parameters.LeaderTimeout/2
 	})

@@ -26,6 +26,7 @@ type Limits struct {
 	MinTrust               int            `toml:"min_trust"`
 	MaxMemoryMiB           int            `toml:"max_memory_mib"`
 	MinCapacityCorrelation float64        `toml:"min_capacity_correlation"`
+	MaxAttackerTermShare   float64        `toml:"max_attacker_term_share"`
 	InvisibleReshuffles    bool           `toml:"invisible_reshuffles"`
 	MaxSwitchP99Ratio      float64        `toml:"max_switch_p99_ratio"`
 	MaxGrowth              float64        `toml:"max_growth"`
@@ -49,6 +50,7 @@ func (l *Limits) validate(s *Scenario) error {
 		checkRange("limits.min_reshuffles", l.MinReshuffles, 0, math.MaxInt32),
 		checkRange("limits.max_memory_mib", l.MaxMemoryMiB, 0, math.MaxInt32),
 		checkRange("limits.min_penalized", l.MinPenalized, 0, math.MaxInt32),
+		checkRange("limits.max_attacker_term_share", l.MaxAttackerTermShare, 0, 1),
 		checkRange("limits.min_trust", l.MinTrust, 0, int(reputation.MaxTrust)),
 		checkRange("limits.min_capacity_correlation", l.MinCapacityCorrelation, 0, 1),
 		checkRange("limits.max_switch_p99_ratio", l.MaxSwitchP99Ratio, 0, math.MaxInt32),

@@ -10,19 +10,21 @@ import (
 	"github.com/salvora/salvora/internal/command/bench"
 	"github.com/salvora/salvora/internal/lab/adversary"
 	"github.com/salvora/salvora/internal/lab/checker"
+	"github.com/salvora/salvora/internal/lab/scorereport"
 )
 
 // Report is the result of a scenario. Its times are milliseconds since the start of the load.
 type Report struct {
 	*bench.Report
-	Faults    []FaultResult   `json:"faults"`
-	Latency   []LatencyResult `json:"latency_limits,omitempty"`
-	Scores    *Scores         `json:"scores,omitempty"`
-	Health    *Health         `json:"health,omitempty"`
-	SlotMoves SlotMoveReport  `json:"slot_moves"`
-	Checker   *checker.Report `json:"checker"` // nil if its input was incomplete
-	Attackers []int           `json:"attackers,omitempty"`
-	Penalized []int           `json:"penalized,omitempty"`
+	Faults     []FaultResult       `json:"faults"`
+	Latency    []LatencyResult     `json:"latency_limits,omitempty"`
+	Scores     *Scores             `json:"scores,omitempty"`
+	Leadership *scorereport.Report `json:"leadership,omitempty"`
+	Health     *Health             `json:"health,omitempty"`
+	SlotMoves  SlotMoveReport      `json:"slot_moves"`
+	Checker    *checker.Report     `json:"checker"` // nil if its input was incomplete
+	Attackers  []int               `json:"attackers,omitempty"`
+	Penalized  []int               `json:"penalized,omitempty"`
 	// Offenders are the attackers that sent honest validators a proof of their misbehavior.
 	Offenders             []int `json:"offenders,omitempty"`
 	MaxPenaltyDelayMillis int64 `json:"max_penalty_delay_ms,omitzero"`
@@ -60,6 +62,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	var text strings.Builder
 	for index := range r.Faults {
 		fmt.Fprintln(&text, &r.Faults[index])
+	}
+	if r.Leadership != nil {
+		fmt.Fprintln(&text, r.Leadership)
 	}
 	if r.Scores != nil && r.Scores.CapacityCorrelation != 0 {
 		fmt.Fprintln(&text, r.Scores)

@@ -85,6 +85,7 @@ func Run(ctx context.Context, s *Scenario, placement Placement, directory string
 		return nil, err
 	}
 	r.checkScores(ctx, report)
+	r.checkLeadership(ctx, observer, report)
 	r.checkHandovers(report)
 	r.checkPenalties(ctx, observer, report)
 	r.checkValidators(ctx, report)

@@ -1,0 +1,58 @@
+package adversary_test
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/reputation"
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestL3LeaderThatWithholdsWorkIsReplacedAndExcluded(t *testing.T) {
+	for behavior, expectedFailedTerms := range map[string]uint32{"drop-forwards": 1, "censor": 1, "withhold-proposals": 0, "withhold-credits": 0} {
+		t.Run(behavior, func(t *testing.T) {
+			t.Parallel()
+			n := startNetwork(t, options{behaviors: []string{behavior}, validatorCount: 26, epochDuration: 24 * time.Second})
+			n.runUntil(func() bool { return n.getTerm().Number > 1 }, 2*startupDuration)
+			term, deadline := n.getTerm(), n.world.Elapsed()+3*time.Second
+			require.True(t, n.isColluder(term.Leader))
+			for index := 0; n.getTerm().Number == term.Number; index++ {
+				require.Less(t, n.world.Elapsed(), deadline)
+				n.submitPayment(n.accounts[index%accountCount])
+				n.world.RunFor(10 * time.Millisecond)
+			}
+			require.Contains(t, n.getRoot().ListExcluded(), term.Leader)
+			n.runUntil(func() bool { return n.getRoot().Epoch == 1 }, time.Minute)
+			require.Equal(t, expectedFailedTerms, n.getRoot().Evidence.GetEvidence(term.Leader).FailedTerms)
+			require.Subset(t, n.colluders, n.getRoot().ListExcluded())
+		})
+	}
+}
+
+func TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
+			t.Parallel()
+			n := startNetwork(t, options{
+				behaviors: []string{"fake-capacity", "false-load", "false-delays"}, seed: seed, validatorCount: 20, colluderCount: 4,
+			})
+			n.runPayments(7 * n.Genesis.Parameters.EpochDuration)
+			countTerms := func(ids []protocol.ValidatorID) (count float64) {
+				for _, id := range ids {
+					count += float64(n.getRoot().Evidence.GetEvidence(id).LedTerms)
+				}
+				return count
+			}
+			require.LessOrEqual(t, countTerms(n.colluders), 0.45*(countTerms(n.colluders)+countTerms(n.honest)))
+			var capacities []reputation.Capacity
+			for _, id := range n.honest {
+				require.Equal(t, reputation.MaxTrust, n.getRoot().Validators[id].Trust, "validator %d", id)
+				capacities = append(capacities, n.getRoot().Validators[id].Capacity)
+			}
+			require.Greater(t, reputation.ComputeMedian(capacities), reputation.Capacity(500))
+		})
+	}
+}

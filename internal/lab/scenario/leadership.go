@@ -1,0 +1,43 @@
+package scenario
+
+import (
+	"context"
+	"slices"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/lab/scorereport"
+	"github.com/salvora/salvora/protocol"
+)
+
+// checkLeadership adds to report who led the shards and with which result, if MaxAttackerTermShare is set.
+func (r *runner) checkLeadership(ctx context.Context, observer *client.Client, report *Report) {
+	if r.scenario.Limits.MaxAttackerTermShare == 0 {
+		return
+	}
+	state, err := observer.GetEpochState(ctx, protocol.Epoch(r.monitor.pollValidators(ctx).GetEpoch()))
+	if err != nil {
+		report.addViolation("read the results of terms: %v", err)
+		return
+	}
+	honest := r.monitor.listHonest()
+	report.Leadership = scorereport.New(state, func(id protocol.ValidatorID) string {
+		if !slices.Contains(honest, int(id)) {
+			return scorereport.AttackerGroup
+		}
+		limits, _ := r.cluster.GetLimits(int(id)) // A validator without limits has no class.
+		return limits.Class
+	})
+	r.scenario.Limits.checkLeadership(report)
+}
+
+// checkLeadership also requires that attackers, and only they, have lost trust for withheld work.
+func (l *Limits) checkLeadership(report *Report) {
+	if actual := report.Leadership.AttackerTermShare; actual > l.MaxAttackerTermShare {
+		report.addViolation("limits.max_attacker_term_share is %v, but it was %.2f", l.MaxAttackerTermShare, actual)
+	}
+	for _, group := range report.Leadership.Groups {
+		if isAttacker := group.Name == scorereport.AttackerGroup; isAttacker != (group.FailedTerms > 0) {
+			report.addViolation("group %q lost trust for %d terms, expected losses for attackers only", group.Name, group.FailedTerms)
+		}
+	}
+}
