@@ -134,9 +134,7 @@ func TestProofAndHistoryOfFormat1StayReadable(t *testing.T) {
 	clitest.RunCommand(t, "migrate", "--dir", f.getPath("cluster"))
 	clitest.RunCommand(t, append(verify, "--dir", f.getPath("cluster"))...)
 
-	stores, err := filepath.Glob(f.getPath("cluster/predecessors/*/gateway"))
-	require.NoError(t, err)
 	type event struct{ Status, Received, Reference string }
-	history := clitest.RunJSONCommand[struct{ Events []event }](t, "ledger", "history", "--data", stores[0], getFixturePayee())
+	history := clitest.RunJSONCommand[struct{ Events []event }](t, "ledger", "history", "--dir", f.getPath("cluster"), getFixturePayee())
 	require.Subset(t, history.Events, []event{{"committed", "7", "invoice-1"}, {"committed", "10", "paid-2"}})
 }

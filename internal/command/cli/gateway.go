@@ -12,9 +12,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/salvora/salvora/internal/command/cluster"
 	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/service/gateway"
+	"github.com/salvora/salvora/internal/service/genesisfiles"
 	"github.com/salvora/salvora/internal/service/node"
 	"github.com/salvora/salvora/protocol"
 )
@@ -39,7 +41,7 @@ func newGatewayCommand() *cobra.Command {
 				return err
 			}
 			if source.directory != "" {
-				config.DataDirectory = cmp.Or(config.DataDirectory, filepath.Join(source.directory, "gateway"))
+				config.DataDirectory = cmp.Or(config.DataDirectory, filepath.Join(source.directory, cluster.GatewayDirectoryName))
 			}
 			if config.DataDirectory == "" {
 				return errors.New("--data is required without --dir")
@@ -61,7 +63,7 @@ func newGatewayCommand() *cobra.Command {
 			config.URLs, config.Access.TrustedProxies = source.urls, trustedProxies
 			stateDirectory = cmp.Or(stateDirectory, filepath.Join(filepath.Dir(source.getGenesisPath()), genesis.StateDirectoryName))
 			config.LoadGenesisState = func(shard protocol.ShardID) (*ledger.State, error) {
-				return genesis.ReadState(stateDirectory, config.Genesis, shard)
+				return genesisfiles.ReadState(stateDirectory, config.Genesis, shard)
 			}
 			config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 			return gateway.Run(command.Context(), config, listener)

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/service/genesisfiles"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -88,7 +89,7 @@ func writeNetwork(ctx context.Context, network *genesis.Network, directory strin
 	if err := os.Mkdir(directory, 0o755); err != nil {
 		return fmt.Errorf("--out: %w", err)
 	}
-	if err := network.WriteFiles(ctx, directory); err != nil {
+	if err := genesisfiles.WriteNetwork(ctx, network, directory); err != nil {
 		return errors.Join(err, os.RemoveAll(directory))
 	}
 	return nil

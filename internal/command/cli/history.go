@@ -72,6 +72,8 @@ func newHistoryCommand() *cobra.Command {
 			}
 			if page.Cursor != nil && !r.asJSON {
 				defer command.PrintErrf("For older transfers, add --cursor %s\n", page.Cursor)
+			} else if page.Cursor == nil && continuesFormat1(r.genesis) {
+				defer command.PrintErrln(`For the transfers before the migration, run "salvora ledger history"`)
 			}
 			return PrintResult(command, newPageResult(r.address, page), r.asJSON)
 		})

@@ -8,11 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/command/migrate"
-	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/internal/platform/storage"
-	"github.com/salvora/salvora/protocol"
 )
 
 func newLedgerCommand() *cobra.Command {
@@ -78,7 +75,13 @@ func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "import FILE --out DIR",
 		Short: "Write the genesis that continues an exported ledger; equal arguments give equal files",
-		Args:  cobra.ExactArgs(1),
+		Long: `Write the genesis that continues an exported ledger; equal arguments give equal files.
+
+Publish the whole directory. Each validator keeps its key file, and sets genesis_file,
+genesis_state_directory and an empty data_directory; then it runs "salvora validator
+first-start" and starts. A gateway needs an empty --data. A client needs genesis.json,
+with the .outcomes files beside it to finish a payment that the stop interrupted.`,
+		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			ledger, err := readExport(arguments[0])
 			if err != nil {
@@ -96,50 +99,4 @@ func newImportCommand() *cobra.Command {
 	AddJSONFlag(command, &asJSON)
 	RequireFlags(command, "out")
 	return command
-}
-
-func newStoredHistoryCommand() *cobra.Command {
-	var (
-		directory string
-		asJSON    bool
-	)
-	command := &cobra.Command{
-		Use:   "history --data DIR ADDRESS",
-		Short: "Print an account's transfers from the store of a gateway of format 1, newest first",
-		Args:  cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			address, err := protocol.ParseAddress(arguments[0])
-			if err != nil {
-				return err
-			}
-			page, err := readStoredHistory(directory, address)
-			if err != nil {
-				return err
-			}
-			return PrintResult(command, newPageResult(address, page), asJSON)
-		},
-	}
-	command.Flags().StringVar(&directory, "data", "", "the gateway's `directory`, such as D/predecessors/NETWORK/gateway")
-	AddJSONFlag(command, &asJSON)
-	RequireFlags(command, "data")
-	return command
-}
-
-func readStoredHistory(directory string, address protocol.Address) (*client.PaymentPage, error) {
-	stored, err := legacy.ReadHistory(directory, address)
-	page := new(client.PaymentPage)
-	for _, entry := range stored {
-		event := client.PaymentEvent{
-			Transfer: entry.Transfer, Status: client.StatusRejected, Timestamp: entry.Timestamp,
-			Shard: entry.Shard, Offset: protocol.NewTransferOffset(entry.Height, entry.Index),
-		}
-		if entry.IsCommitted {
-			event.Status, event.Received = client.StatusCommitted, entry.Transfer.SumPaymentsTo(address)
-			if entry.Transfer.Payer == address {
-				event.Sent = entry.Transfer.Total()
-			}
-		}
-		page.Events = append(page.Events, event)
-	}
-	return page, err
 }

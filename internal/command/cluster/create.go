@@ -15,6 +15,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/hardware"
 	"github.com/salvora/salvora/internal/platform/keys"
 	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/internal/service/genesisfiles"
 	"github.com/salvora/salvora/internal/service/node"
 	"github.com/salvora/salvora/protocol"
 )
@@ -106,7 +107,7 @@ func writeCluster(ctx context.Context, directory string, options Options, addres
 	if err := errors.Join(writes.Wait(), storage.NewUnlockedDirectory(directory).SyncDirectory(validatorsDirectoryName)); err != nil {
 		return err
 	}
-	return network.WriteFiles(ctx, directory)
+	return genesisfiles.WriteNetwork(ctx, network, directory)
 }
 
 func writeValidator(directory string, secrets *keys.Validator, address validatorAddress, limits hardware.Limits) error {

@@ -12,6 +12,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/parallel"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/internal/schedule"
+	"github.com/salvora/salvora/internal/service/genesisfiles"
 	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/internal/service/statesync"
 	"github.com/salvora/salvora/protocol"
@@ -66,7 +67,7 @@ func (r currentReader) ReadLedger(ctx context.Context, stateDirectory string, da
 	return source, parallel.Run(ctx, len(root.Shards), func(index int) error {
 		shard := protocol.ShardID(index)
 		state, err := statesync.ReadState(ledger.NewConfig(r.genesis), root.GetHead(shard), openReadOnly(dataDirectories),
-			func() (*ledger.State, error) { return genesis.ReadState(stateDirectory, r.genesis, shard) })
+			func() (*ledger.State, error) { return genesisfiles.ReadState(stateDirectory, r.genesis, shard) })
 		if err == nil {
 			source.Shards[shard], err = exportShard(root, state)
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/internal/service/genesisfiles"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -64,7 +65,7 @@ func writeNetwork(ctx context.Context, source *export.Ledger, changes Changes, d
 			return nil, err
 		}
 	}
-	if err := built.WriteFiles(ctx, directory); err != nil {
+	if err := genesisfiles.WriteNetwork(ctx, built, directory); err != nil {
 		return nil, err
 	}
 	return verifyNetwork(directory, source.Supply)
@@ -85,7 +86,7 @@ func verifyNetwork(directory string, expectedSupply protocol.Amount) (*protocol.
 		}
 	}
 	for shard := range written.Shards {
-		if _, err := genesis.ReadState(filepath.Join(directory, genesis.StateDirectoryName), written, protocol.ShardID(shard)); err != nil {
+		if _, err := genesisfiles.ReadState(filepath.Join(directory, genesis.StateDirectoryName), written, protocol.ShardID(shard)); err != nil {
 			return nil, err
 		}
 	}

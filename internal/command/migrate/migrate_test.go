@@ -18,6 +18,7 @@ import (
 	"github.com/salvora/salvora/internal/legacy/legacytest"
 	"github.com/salvora/salvora/internal/platform/keys"
 	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/internal/service/genesisfiles"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -62,7 +63,7 @@ func convertCluster(t *testing.T, directory string, changes migrate.Changes) *pr
 func readBalances(t *testing.T, directory string, network *protocol.Genesis) map[protocol.AccountKey]protocol.Amount {
 	balances := map[protocol.AccountKey]protocol.Amount{}
 	for shard := range network.Shards {
-		state, err := genesis.ReadState(filepath.Join(directory, genesis.StateDirectoryName), network, protocol.ShardID(shard))
+		state, err := genesisfiles.ReadState(filepath.Join(directory, genesis.StateDirectoryName), network, protocol.ShardID(shard))
 		require.NoError(t, err)
 		for key, balance := range state.Accounts() {
 			balances[key] = balance

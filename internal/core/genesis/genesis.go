@@ -1,5 +1,4 @@
-// Package genesis builds a network's genesis file and the initial state of each shard, and owns
-// the files in which those states reach the validators.
+// Package genesis builds a network's genesis file and the initial state of each shard.
 package genesis
 
 import (
@@ -12,6 +11,12 @@ import (
 	"github.com/salvora/salvora/internal/platform/keys"
 	"github.com/salvora/salvora/internal/platform/parallel"
 	"github.com/salvora/salvora/protocol"
+)
+
+// Names of the entries of a network's public directory.
+const (
+	FileName           = "genesis.json"
+	StateDirectoryName = "genesis-state"
 )
 
 // Specification lists what a new network starts with.

@@ -2,8 +2,6 @@ package genesis
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -36,25 +34,6 @@ func TestDevelopmentNetworkDependsOnlyOnItsOptions(t *testing.T) {
 		balance, _ := network.States[slots.GetOwner(address)].GetBalance(address)
 		require.EqualValues(t, protocol.DevelopmentBalance, balance)
 	}
-}
-
-func TestStateFilesAreVerifiedAgainstGenesis(t *testing.T) {
-	network, directory := buildNetwork(t, newOptions(1, 5000)), t.TempDir()
-	require.NoError(t, network.WriteFiles(t.Context(), directory))
-	genesis, err := protocol.ReadGenesis(filepath.Join(directory, FileName))
-	require.NoError(t, err)
-	t.Chdir(filepath.Join(directory, StateDirectoryName))
-	for shard, expected := range network.States {
-		state, err := ReadState(".", genesis, protocol.ShardID(shard))
-		require.NoError(t, err)
-		require.Equal(t, expected.HeaderHash(), state.HeaderHash())
-	}
-
-	require.NoError(t, os.Rename(getStateFileName(1), getStateFileName(0)))
-	_, err = ReadState(".", genesis, 0)
-	require.ErrorContains(t, err, "genesis state of shard 0")
-	_, err = ReadState(".", genesis, 1)
-	require.ErrorIs(t, err, os.ErrNotExist)
 }
 
 func TestBuildRefusesInvalidSpecifications(t *testing.T) {

@@ -18,7 +18,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/crypto"
@@ -27,6 +26,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/internal/platform/transport"
 	"github.com/salvora/salvora/internal/service/api"
+	"github.com/salvora/salvora/internal/service/genesisfiles"
 	"github.com/salvora/salvora/internal/service/metrics"
 	"github.com/salvora/salvora/internal/service/probe"
 	"github.com/salvora/salvora/internal/service/query"
@@ -238,7 +238,7 @@ func (n *node) buildValidator(directory *storage.Directory) (http.Handler, error
 		Addresses: n.config.GetAddresses(),
 		BLS:       crypto.NewBLS(),
 		LoadGenesis: func(shard protocol.ShardID) (*ledger.State, error) {
-			return genesis.ReadState(n.config.GenesisStateDirectory, n.identity.Genesis, shard)
+			return genesisfiles.ReadState(n.config.GenesisStateDirectory, n.identity.Genesis, shard)
 		},
 		ProbeDifficulty: probe.Difficulty,
 		MaxArchiveBytes: uint64(n.config.MaxArchiveMiB) << 20,

@@ -1,4 +1,5 @@
-package genesis
+// Package genesisfiles owns the files in which a genesis and its initial states reach the validators.
+package genesisfiles
 
 import (
 	"context"
@@ -6,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/platform/parallel"
 	"github.com/salvora/salvora/internal/platform/storage"
@@ -13,16 +15,10 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// Names of the entries that Network.WriteFiles creates.
-const (
-	FileName           = "genesis.json"
-	StateDirectoryName = "genesis-state"
-)
-
-// WriteFiles durably writes the network's public data to directory: the initial state of each shard
+// WriteNetwork durably writes the network's public data to directory: the initial state of each shard
 // as a snapshot, and the genesis file.
-func (n *Network) WriteFiles(ctx context.Context, directory string) error {
-	stateFS := storage.NewUnlockedDirectory(filepath.Join(directory, StateDirectoryName))
+func WriteNetwork(ctx context.Context, n *genesis.Network, directory string) error {
+	stateFS := storage.NewUnlockedDirectory(filepath.Join(directory, genesis.StateDirectoryName))
 	err := parallel.Run(ctx, len(n.States), func(shard int) error {
 		return statesync.WriteSnapshot(stateFS, getStateFileName(protocol.ShardID(shard)), n.States[shard])
 	})
@@ -33,7 +29,7 @@ func (n *Network) WriteFiles(ctx context.Context, directory string) error {
 	if err != nil {
 		return err
 	}
-	return storage.WritePlainFile(filepath.Join(directory, FileName), data)
+	return storage.WritePlainFile(filepath.Join(directory, genesis.FileName), data)
 }
 
 // ReadState loads the initial state of shard from stateDirectory, and verifies it against genesis.
