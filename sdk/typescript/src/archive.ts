@@ -24,6 +24,8 @@ type Block = ReturnType<typeof verifyBlock>;
 export interface Segment {
   blocks: Block[];
   first: ShardHeader;
+  /** The parent of the query's child, if it has one. */
+  linked?: ShardHeader;
   final: HeaderProof;
   blockProof: Uint8Array;
 }
@@ -41,8 +43,9 @@ export function verifySegment({ blocks: messages, blockProof, parent }: GetSegme
   const oldest = parent.length > 0 ? decodeValue(parent, readShardHeader) : first;
   if (oldest !== first) assertEqualBytes(oldest.hash, first.parent, "the segment's parent");
   const hasTime = (oldest.timestampMs <= timestampMs || first.height === 1n) && timestampMs < last.timestampMs;
-  assertValid(child ? blocks.some(({ header }) => equalBytes(header.hash, child.parent)) : hasTime, "the segment has other blocks");
-  return { blocks, first, final, blockProof };
+  const linked = blocks.find(({ header }) => child && equalBytes(header.hash, child.parent))?.header;
+  assertValid(child ? linked : hasTime, "the segment has other blocks");
+  return { blocks, first, linked, final, blockProof };
 }
 
 function verifyBlock(message: BlockTransfers) {
@@ -68,6 +71,7 @@ export async function searchArchive(transfer: Transfer, owner: ShardHeader, fetc
     while (!query.child || (query.child.height > 1n && query.child.timestampMs + MAX_VALIDITY_MS >= transfer.validUntilMs)) {
       const segment = await fetchSegment(query);
       for (const block of segment.blocks) {
+        if (segment.linked && equalBytes(block.header.parent, segment.linked.hash)) break; // Later blocks are searched, and may be unproven.
         const index = block.transfers.findIndex((other) => equalBytes(computeBodyHash(other), bodyHash));
         if (index >= 0) return buildReceipt(segment, block, index);
         const version = block.header.slotVersion;

@@ -5,7 +5,7 @@ import { Connection, waitBeforeRetry } from "./connection.js";
 import { assertValid, decodeValue } from "./encoding.js";
 import { Status } from "./generated/salvora/v1/ledger_pb.js";
 import { readHeaderProof } from "./headers.js";
-import { LightClient, type Checkpoint } from "./lightclient.js";
+import { LightClient, RetiredProofError, type Checkpoint } from "./lightclient.js";
 import { buildPaymentProof, verifyInclusion, type PaymentProof, type Receipt } from "./paymentproof.js";
 import { isSettled } from "./settlement.js";
 import { verifyStatus } from "./status.js";
@@ -143,7 +143,10 @@ export class Client {
     const request = { shard: query.shard, height: (query.child?.height ?? 1n) - 1n, timestampMs: query.timestampMs, transfersOnly: true };
     return this.retryCall(async (connection) => {
       const segment = verifySegment(await connection.archive.getSegment(request, { signal, timeoutMs: SEGMENT_TIMEOUT_MS }), query);
-      await connection.verifyPastHeader(this.light, segment.final, signal);
+      await connection.verifyPastHeader(this.light, segment.final, signal).catch((error: unknown) => {
+        // A validity period may begin before the checkpoint. The child's hash proves those blocks without a committee.
+        if (!(error instanceof RetiredProofError && segment.linked && segment.linked.epoch <= this.initialCheckpoint.epoch)) throw error;
+      });
       return segment;
     }, signal);
   }
