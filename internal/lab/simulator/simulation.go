@@ -112,6 +112,7 @@ func (s *simulation) startNetwork(seed uint64) (err error) {
 	}
 	s.chain, s.network = invariant.NewRootChain(s.genesis.Genesis), &network{baseDelay: s.linkDelay}
 	s.world.SetLogger(s.logger)
+	s.world.SetOutboundOnly(s.outboundOnly)
 	s.world.SetLinkHook(s.network.getLink)
 	s.world.SetBackgroundDelay(s.backgroundDelay)
 	for id := range protocol.ValidatorID(s.validatorCount) {
