@@ -5,10 +5,10 @@
 // A member votes to nullify the rest of a run when one of these holds (L3). Times are for rounds of 250 ms.
 //
 //   - The proposal is 500 ms late. A run's proposals are due one round apart, so lateness adds up.
-//   - The notarization has not arrived 500 ms after the proposal.
+//   - The notarization has not arrived 500 ms after the proposal, or 750 ms after that was due.
 //   - The leader has owed a heartbeat for 250 ms. The next two leaders owe one whenever a run starts or
 //     a view times out, so an absent leader costs one round trip and no timeout.
-//   - One of those two leaders shows a certified header that the run's second or third block omits.
+//   - One of those two leaders shows a certified header that the run omits after two blocks or 500 ms.
 //   - The leader has resigned, is penalized, or has proposed an invalid block.
 //   - Over a third of the members have voted to nullify.
 //

@@ -42,7 +42,7 @@ func startInstance(shared *environment, config *EpochConfig, isCaughtUp bool) *i
 	timer := deadlineTimer{state: state, onExpiry: i.advance}
 	i.pacemaker = &pacemaker{epochState: state, heartbeats: i.heartbeats, timer: timer, resignedRuns: map[uint64]bool{}}
 	i.proposer = &proposer{epochState: state, pacemaker: i.pacemaker, timer: timer}
-	i.omissions = &omissionDetector{epochState: state, reportRuns: map[protocol.ValidatorID]uint64{}}
+	i.omissions = &omissionDetector{epochState: state, pacemaker: i.pacemaker, reportRuns: map[protocol.ValidatorID]uint64{}}
 	i.fetcher = &fetcher{epochState: state, heartbeats: i.heartbeats, responseCounts: map[protocol.ValidatorID]int{}}
 	i.recovery = &recovery{epochState: state, pacemaker: i.pacemaker}
 	i.poller = &poller{epochState: state, pacemaker: i.pacemaker, nonces: map[protocol.ValidatorID]protocol.Hash{}, startTime: -i.parameters.RootTimeout}
@@ -128,6 +128,9 @@ func (i *instance) updateView() {
 		return
 	}
 	i.pacemaker.enterView()
+	if i.votes.notarizeVote == nil {
+		i.omissions.reportOmission(i.chain.NotarizedView, i.chain.GetNotarizedHash())
+	}
 	i.votes.notarizeVote, i.votes.nullifyVote = nil, nil
 	block := i.chain.FindBlock(i.chain.GetNotarizedHash())
 	if block != nil && block.Header.View >= previousView && i.loop.Random().IntN(i.chain.Committee.Size()) < forwarderCount {
@@ -147,7 +150,7 @@ func (i *instance) voteToNotarize() {
 		i.votes.notarizeVote = vote
 		i.votes.sendFinalizeVotes()
 		i.loop.Send(vote, i.getLeader())
-		i.omissions.reportOmission(vote.Statement)
+		i.omissions.reportOmission(vote.Statement.View, vote.Statement.Hash)
 		i.loop.Post(func() { i.checkVotedBody(startTime) })
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// minRunViews is the number of views that a leader keeps whatever its successors report.
+// minRunViews is the number of views that a timely leader keeps whatever its successors report.
 const minRunViews = 2
 
 // omissionDetector ends the run of a leader that omits headers (L3). Only upcoming leaders receive headers, so
@@ -15,19 +15,19 @@ const minRunViews = 2
 // omitted, but cannot check its age. A false report therefore shortens a run to minRunViews, and has no other effect.
 type omissionDetector struct {
 	*epochState
+	pacemaker *pacemaker
 	// reportRuns holds the run of each member's latest report.
 	reportRuns map[protocol.ValidatorID]uint64
 	reports    []*simplex.Omission
 }
 
-// reportOmission examines the verified block that statement names.
-func (d *omissionDetector) reportOmission(statement simplex.Statement) {
-	viewCount := statement.View % protocol.RootRunLength // 0 for the last view, which ends the run anyway.
-	if viewCount < minRunViews || d.reportRuns[d.self] == d.getRun() || d.getLeader() == d.self || !d.isSuccessor(d.self) {
+// reportOmission examines the verified block of view, unless its run ends anyway.
+func (d *omissionDetector) reportOmission(view protocol.View, block protocol.Hash) {
+	if view.GetRun() != d.getRun() || view == simplex.GetRunEnd(view) || d.reportRuns[d.self] == d.getRun() || d.getLeader() == d.self || !d.isSuccessor(d.self) {
 		return
 	}
-	if header := d.application.FindOverdueHeader(statement.Hash, d.timeout.current); header != nil {
-		report := &simplex.Omission{Epoch: d.chain.Epoch, View: statement.View, Header: *header}
+	if header := d.application.FindOverdueHeader(block, d.timeout.current); header != nil {
+		report := &simplex.Omission{Epoch: d.chain.Epoch, View: view, Header: *header}
 		d.addReport(d.self, report)
 		d.loop.Send(report, d.peers...)
 	}
@@ -47,7 +47,7 @@ func (d *omissionDetector) checkReports() (isOmitted bool) {
 		if report.View.GetRun() != d.getRun() {
 			return true
 		}
-		isDue := view >= report.View && view%protocol.RootRunLength >= minRunViews
+		isDue := view >= report.View && (view%protocol.RootRunLength >= minRunViews || d.loop.Elapsed() >= d.pacemaker.getNextDueTime())
 		isOmitted = isOmitted || isDue && d.application.IsOmitted(d.chain.GetNotarizedHash(), &report.Header)
 		return isDue
 	})

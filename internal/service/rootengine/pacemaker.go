@@ -91,7 +91,7 @@ func (p *pacemaker) checkTimeout() bool {
 	case p.isRunFutile():
 		p.isTimedOut, p.isSkipped = true, true
 	case p.hasProposal:
-		if p.chain.IsProposalInvalid() || p.timer.hasPassed(p.proposalTime+p.timeout.current) {
+		if p.chain.IsProposalInvalid() || p.timer.hasPassed(min(p.proposalTime, p.getNextDueTime())+p.timeout.current) {
 			p.expireView()
 		}
 	case isHeartbeatOwed && p.view%protocol.RootRunLength == 1:
@@ -102,6 +102,8 @@ func (p *pacemaker) checkTimeout() bool {
 	}
 	return p.isTimedOut
 }
+
+func (p *pacemaker) getNextDueTime() time.Duration { return p.dueTime + p.timeout.current/2 }
 
 // isRunFutile reports whether this member will send no finalize vote in the current run, however long it waits.
 func (p *pacemaker) isRunFutile() bool {

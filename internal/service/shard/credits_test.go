@@ -44,7 +44,6 @@ func TestS9CreditOfDroppedBlockIsNeverFinal(t *testing.T) {
 	n.runUntil(n.isSettled, 5*time.Second)
 }
 
-
 func TestPaymentSettlesInOnePassThroughTheRoot(t *testing.T) {
 	n := startNetwork(t, longEpoch)
 	n.forwardTransfer(n.newTransfer())
