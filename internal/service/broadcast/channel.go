@@ -8,7 +8,8 @@
 // A Channel does this for proposals. The origin signs a Manifest, divides the recipients into sections, and
 // sends each section's fragments through that section's own relays (sender.go). A sample of the recipients
 // reports which fragments arrived first, and the origin replaces the other relays (ranking.go). A recipient
-// that stays short of fragments requests them from other relays (receiver.go).
+// that stays short of fragments requests them from other relays (receiver.go), and one whose link cannot
+// carry the stream asks to be omitted (pauser.go).
 //
 // A final block needs no origin, because every root member holds it. Each of a follower's sources sends it
 // one Share, and a Collector decodes them (share.go).
@@ -58,7 +59,7 @@ type Channel[M host.Message] struct {
 
 // NewChannel registers the handlers for the messages of this package.
 func NewChannel[M host.Message](config Config[M]) *Channel[M] {
-	c := &Channel[M]{Host: config.Loop, sender: newSender(&config), receiver: &receiver[M]{Config: &config}}
+	c := &Channel[M]{Host: config.Loop, sender: newSender(&config), receiver: &receiver[M]{Config: &config, pauser: newPauser[M](config.Loop)}}
 	host.HandleShared(config.Loop, c.receiver.handleFragment)
 	host.Handle(config.Loop, c.receiver.handleReminder)
 	host.Handle(config.Loop, c.sender.handleReceipt)
@@ -93,6 +94,9 @@ func (c *Channel[M]) Send(message host.Message, peers ...protocol.ValidatorID) {
 func (c *Channel[M]) ObserveQuorum(committee *protocol.Committee, signers protocol.Bitmap) {
 	c.sender.ranking.addQuorum(quorum{committee, signers})
 }
+
+// Pause asks origin to omit this validator for a while, like Audience.IsLagging but before any fragment is sent.
+func (c *Channel[M]) Pause(origin protocol.ValidatorID) { c.receiver.pauser.sendPause(origin) }
 
 // IsReceiving reports whether the remaining fragments of a message of stream are likely to arrive soon.
 func (c *Channel[M]) IsReceiving(stream uint16) bool { return c.receiver.isReceiving(stream) }

@@ -51,6 +51,7 @@ type committee struct {
 	recipients []protocol.ValidatorID
 	relays     voting.RelayGroups
 	lagging    protocol.ValidatorID
+	queueDelay time.Duration // Of the downlink of validator 1.
 	isDropped  func(hosttest.Packet, *fragment) bool
 
 	blocks     []*block
@@ -92,6 +93,9 @@ func newCommittee(t *testing.T, seed uint64) *committee {
 	c.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
 		if f := new(fragment); c.isDropped != nil && packet.Kind == f.Kind() && codec.DecodeShared(packet.Payload, f) == nil && c.isDropped(packet, f) {
 			return hosttest.BlockedLink()
+		}
+		if packet.To == 1 {
+			return hosttest.Link{Delay: hopDelay + c.queueDelay}
 		}
 		return hosttest.Link{Delay: hopDelay}
 	})
@@ -293,6 +297,17 @@ func TestLaggingRecipientIsOmittedUntilItRecovers(t *testing.T) {
 	c.lagging = origin
 	c.sendBlocks(12, 5000)
 	require.NotEmpty(t, c.deliveries[19][1])
+}
+
+func TestRecipientWithAGrowingQueueIsOmitted(t *testing.T) {
+	c := newCommittee(t, 1)
+	for range 20 {
+		c.sendBlocks(1, 5000)
+		c.queueDelay += interval
+	}
+	c.RunFor(5 * time.Second)
+	require.NotEmpty(t, c.deliveries[6][1])
+	require.Equal(t, len(c.recipients)-1, len(c.deliveries[19]))
 }
 
 func TestFalseSharesDoNotSpoilTheOthers(t *testing.T) {

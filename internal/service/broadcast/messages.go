@@ -2,6 +2,7 @@ package broadcast
 
 import (
 	"crypto/ed25519"
+	"time"
 
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/erasure"
@@ -40,6 +41,7 @@ func (s *Slot) Code(c *codec.Codec) {
 type Manifest[M host.Message] struct {
 	Slot       Slot
 	Commitment erasure.Commitment
+	SendTime   time.Duration // On the origin's monotonic clock.
 	Signature  [ed25519.SignatureSize]byte
 }
 
@@ -47,11 +49,14 @@ type Manifest[M host.Message] struct {
 func (m *Manifest[M]) Code(c *codec.Codec) {
 	m.Slot.Code(c)
 	m.Commitment.Code(c)
+	codec.Uint(c, &m.SendTime)
 	c.Fixed(m.Signature[:])
 }
 
 func (m *Manifest[M]) encodeStatement() []byte {
-	return codec.Append(codec.Append([]byte{byte(getKind[M]())}, &m.Slot), &m.Commitment)
+	unsigned := *m
+	clear(unsigned.Signature[:])
+	return codec.Append([]byte{byte(getKind[M]())}, &unsigned)
 }
 
 // Fragment carries a part of a message.

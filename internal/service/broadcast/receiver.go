@@ -24,7 +24,7 @@ type receiver[M host.Message] struct {
 	*Config[M]
 	handlePayload host.Handler
 	receptions    []*reception[M]
-	nextPauseTime time.Duration
+	pauser        *pauser[M]
 }
 
 // reception is a message whose manifest is authenticated.
@@ -56,7 +56,7 @@ func (r *receiver[M]) openReception(manifest *Manifest[M]) (*reception[M], error
 		return e, nil
 	}
 	audience, err := r.FindAudience(manifest.Slot)
-	mustPause := audience != nil && audience.IsLagging && r.Loop.Elapsed() >= r.nextPauseTime
+	mustPause := audience != nil && audience.IsLagging && r.pauser.isDue(audience.Origin)
 	if audience == nil || !audience.IsCurrent && !mustPause {
 		return nil, err
 	}
@@ -67,14 +67,14 @@ func (r *receiver[M]) openReception(manifest *Manifest[M]) (*reception[M], error
 		return nil, fmt.Errorf("manifest of slot %v is not signed by validator %d", manifest.Slot, audience.Origin)
 	}
 	if mustPause {
-		r.nextPauseTime = r.Loop.Elapsed() + pauseDuration/2
-		r.Loop.Send(&Pause[M]{}, audience.Origin)
+		r.pauser.sendPause(audience.Origin)
 	}
 	if !audience.IsCurrent {
 		return nil, err
 	}
 	e := &reception[M]{Manifest: *manifest, Audience: audience, decoder: erasure.NewDecoder(manifest.Commitment), cancelTimer: func() {}}
 	r.receptions = append(slices.DeleteFunc(r.receptions, func(old *reception[M]) bool { return !r.isCurrent(old.Slot) }), e)
+	r.pauser.measureDelay(e)
 	r.scheduleRepair(e, 1)
 	return e, nil
 }
@@ -100,6 +100,7 @@ func (r *receiver[M]) handleFragment(from protocol.ValidatorID, fragment *Fragme
 	}
 	if hasCompleted {
 		e.cancelTimer()
+		r.pauser.recordCompletion(e)
 		if isSampled(&e.Commitment, r.Signer.ID()) {
 			r.Loop.Send(&Receipt[M]{Inventory{e.Slot, e.relayed}}, e.Origin)
 		}
@@ -141,6 +142,7 @@ func (r *receiver[M]) handleReminder(from protocol.ValidatorID, reminder *Remind
 		e.isReminded = true
 		if e.repairRound > maxRepairRounds || e.repairRound == 0 && e.decoder.GetHeld() == 0 {
 			e.cancelTimer()
+			r.pauser.recordCompletion(e)
 			r.requestFragments(e)
 		}
 	}

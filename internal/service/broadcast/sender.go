@@ -65,9 +65,12 @@ func (s *sender[M]) sendMessage(message M, peers []protocol.ValidatorID) {
 	}
 }
 
+// selectAvailable ignores the pauses of recent signers: if this origin's uplink is full, all recipients send one.
 func (s *sender[M]) selectAvailable(ids []protocol.ValidatorID) []protocol.ValidatorID {
 	now := s.Loop.Elapsed()
-	return slices.DeleteFunc(slices.Clone(ids), func(id protocol.ValidatorID) bool { return id == s.Signer.ID() || now < s.pausedUntil[id] })
+	return slices.DeleteFunc(slices.Clone(ids), func(id protocol.ValidatorID) bool {
+		return id == s.Signer.ID() || now < s.pausedUntil[id] && !s.ranking.hasSigned(id)
+	})
 }
 
 // sendFragments reports false if a group has too few relays.
@@ -85,7 +88,7 @@ func (s *sender[M]) sendFragments(slot Slot, payload []byte, recipients []protoc
 	if relayCount < minPeerCount {
 		return false
 	}
-	t, shape := &transmission[M]{Manifest: Manifest[M]{Slot: slot}}, selectShape(len(payload), s.FragmentSize, relayCount)
+	t, shape := &transmission[M]{Manifest: Manifest[M]{Slot: slot, SendTime: s.Loop.Elapsed()}}, selectShape(len(payload), s.FragmentSize, relayCount)
 	t.Commitment, t.fragments = erasure.Encode(payload, shape)
 	t.Signature = s.Signer.SignManifest(t.encodeStatement())
 	s.transmissions = append(s.transmissions, t)

@@ -14,14 +14,6 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-const (
-	// maxRelayedLag is the lag of its final state above which a member declines new blocks. A short stall stays below it.
-	maxRelayedLag = 3 * protocol.MaxPipelineDepth
-	// maxProposalSkew is the distance of a proposal from the non-final heights above which a member declines
-	// new blocks. On a link that is too slow, either the proposals or the root blocks fall behind.
-	maxProposalSkew = protocol.MaxPipelineDepth / 2
-)
-
 // newProposalChannel returns a host that sends large proposals through relays.
 func (m *Manager) newProposalChannel(loop host.Host) *broadcast.Channel[*Proposal] {
 	return broadcast.NewChannel(broadcast.Config[*Proposal]{
@@ -54,8 +46,7 @@ func (m *Manager) findAudience(slot broadcast.Slot) (*broadcast.Audience, error)
 		HasRecipient: func(id protocol.ValidatorID) bool {
 			return term.Committee.HasMember(id) || root.IsAssigned(id, p.shard)
 		},
-		IsLagging: block.Height+maxProposalSkew < headHeight || block.Height > headHeight+protocol.MaxPipelineDepth+maxProposalSkew ||
-			!p.isWithinLag(maxRelayedLag),
+		IsLagging: block.Height > headHeight+protocol.MaxPipelineDepth*3/2, // The root blocks arrive far too late.
 	}
 	if !shardvote.IsWithinPipeline(root, p.shard, block.Height) {
 		return audience, errEarly
@@ -66,12 +57,25 @@ func (m *Manager) findAudience(slot broadcast.Slot) (*broadcast.Audience, error)
 
 // observeQuorums passes on the certificates of this validator's committee in a final root block.
 func (m *Manager) observeQuorums(update *rootchain.Update) {
+	m.pauseUnusableProposals()
 	if update.Block == nil {
 		return
 	}
 	for _, certified := range update.Block.Body.Headers {
 		if term, isOpen := update.State.Shards[certified.Header.Shard].FindTerm(certified.Header.Term); isOpen && term.Committee.HasMember(m.env.self) {
 			m.env.proposals.ObserveQuorum(term.Committee, certified.Certificate.Signers)
+		}
+	}
+}
+
+// pauseUnusableProposals leaves the link of a validator that is too far behind to vote to the root chain and to catching up.
+func (m *Manager) pauseUnusableProposals() {
+	for _, r := range m.replicas {
+		if r == nil || r.pipeline.hasRecentState() {
+			continue
+		}
+		for _, leader := range listLeaders(r.getRecord()) {
+			m.env.proposals.Pause(leader)
 		}
 	}
 }
