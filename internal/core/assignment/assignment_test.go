@@ -29,7 +29,6 @@ func TestAssignmentDivergesFixedVectors(t *testing.T) {
 	require.Equal(t, "[0 2 0 3 1 2 3 3 0 1 2]", fmt.Sprint(DealCohort(seed, candidates, 4, 2)))
 	require.Equal(t, "[5 8 9 10]", fmt.Sprint(SampleRoot(seed, candidates, 4, 0)))
 	require.Equal(t, "[3 2 7 4 5 1 0 6]", fmt.Sprint(ShuffleMembers(seed, []protocol.ValidatorID{0, 1, 2, 3, 4, 5, 6, 7})))
-	require.Equal(t, "[10 9 6 8 7 5 4 2 3 1 0]", fmt.Sprint(OrderRelays(seed, candidates)))
 }
 
 func TestS12EachStratumCoversEveryShard(t *testing.T) {
@@ -146,18 +145,6 @@ func TestS15CapacityDoesNotAffectTheRoot(t *testing.T) {
 		registry[id].Capacity = reputation.Capacity(1000 - id)
 	}
 	require.Equal(t, expected, SampleRoot(newSeed(1), registry, 40, 0))
-}
-
-func TestOrderRelaysVariesOnlyAmongSimilarWeights(t *testing.T) {
-	candidates := newCandidates(20)
-	candidates[3].Capacity, candidates[7].Capacity = 1000, 1100
-	firstRelays := map[protocol.ValidatorID]bool{}
-	for round := range 50 {
-		order := OrderRelays(newSeed(round), candidates)
-		require.ElementsMatch(t, []protocol.ValidatorID{3, 7}, order[:2])
-		firstRelays[order[0]] = true
-	}
-	require.Len(t, firstRelays, 2)
 }
 
 // BenchmarkEpoch measures the deal and the root sample of one epoch of 4,000 validators.

@@ -35,7 +35,7 @@ const (
 	labelCohortDeal = iota
 	labelRootSample
 	labelMemberOrder
-	labelRelayOrder
+	_
 	labelDealShuffle
 )
 

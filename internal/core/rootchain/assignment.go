@@ -2,7 +2,6 @@ package rootchain
 
 import (
 	"github.com/salvora/salvora/internal/core/assignment"
-	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/protocol"
@@ -127,11 +126,6 @@ func newCommittee(registry []Validator, members []protocol.ValidatorID) *protoco
 		committee.Keys[seat] = registry[id].VotingKey
 	}
 	return committee
-}
-
-// GetRootRelays returns the root members that pass root blocks to the validator id.
-func (a *Assignment) GetRootRelays(id protocol.ValidatorID) []protocol.ValidatorID {
-	return voting.NewRelayGroups(a.RootRelays).GetRelays(id)
 }
 
 // withRootRoles returns a copy of next whose root leaders and relays are drawn from the candidates of s.

@@ -195,13 +195,6 @@ func TestDownAndOutboundOnlyValidatorsNeitherLeadNorRelay(t *testing.T) {
 			require.Subset(t, state.Assignment.Root.Members[excludedCount:], state.Assignment.RootLeaders)
 		}
 	}
-	root := d.State.Assignment.Root
-	order := rootchain.GetRelayOrder(d.State, root, 20, 1)
-	require.Equal(t, protocol.ValidatorID(20), order[0])
-	require.ElementsMatch(t, root.Members, order)
-	require.ElementsMatch(t, root.Members[:excludedCount], order[validatorCount-excludedCount:])
-	require.ElementsMatch(t, root.Members[:outboundOnlyCount], order[validatorCount-outboundOnlyCount:])
-	require.NotEqual(t, order, rootchain.GetRelayOrder(d.State, root, 20, 2))
 }
 
 // The term duration and the progress deadline apply only while no successor is announced, and the

@@ -86,7 +86,7 @@ func newDuplicateDetector(config *Config, store *store) *duplicateDetector {
 func (d *duplicateDetector) renewLease() {
 	d.own.Timestamp = d.loop.Now()
 	d.signer.SignLease(&d.own)
-	d.loop.Send(&leaseRenewal{d.own}, d.store.head.state.Assignment.GetRootRelays(d.signer.ID())...)
+	d.loop.Send(&leaseRenewal{d.own}, listConnectedRelays(d.store.head.state.Assignment, d.signer.ID())...)
 }
 
 func (d *duplicateDetector) handleRenewal(from protocol.ValidatorID, renewal *leaseRenewal) error {

@@ -23,7 +23,7 @@ func TestSecondProcessSignsNothingAndExits(t *testing.T) {
 	host.Repeat(loop, leaseInterval, func() {
 		first.Timestamp = loop.Now()
 		signer.SignLease(&first)
-		loop.Send(&leaseRenewal{first}, c.head.Assignment.GetRootRelays(v.id)...)
+		loop.Send(&leaseRenewal{first}, listConnectedRelays(c.head.Assignment, v.id)...)
 	})
 	c.runEpochs(2)
 	require.Zero(t, v.last.SyncedHeight)

@@ -12,10 +12,12 @@ import (
 	"slices"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/internal/service/beacon"
+	"github.com/salvora/salvora/internal/service/broadcast"
 	"github.com/salvora/salvora/internal/service/rootengine"
 	"github.com/salvora/salvora/protocol"
 )
@@ -57,6 +59,7 @@ type Node struct {
 	submitter    *submitter
 	beacon       *beacon.Beacon
 	application  *application
+	proposals    *broadcast.Channel[*simplex.Proposal]
 	engine       *rootengine.Engine
 	stalls       *stallReporter
 
@@ -85,7 +88,8 @@ func New(config Config) (*Node, error) {
 		commitBlock: n.commitBlock, conflicts: conflictQueue{loop: loop, submitAction: n.SubmitAction},
 		states: make(map[protocol.Hash]*rootchain.State), duplicateDetector: newDuplicateDetector(&config, store),
 	}
-	if n.engine, err = rootengine.New(n.newProposalChannel(&config), config.FS, config.Signer, state.Network, state.Parameters, n.application); err != nil {
+	n.proposals = n.newProposalChannel(&config)
+	if n.engine, err = rootengine.New(n.proposals, config.FS, config.Signer, state.Network, state.Parameters, n.application); err != nil {
 		return nil, fmt.Errorf("recover root consensus: %w", err)
 	}
 	n.submitter = &submitter{loop: loop, self: self, getUpcomingLeaders: n.engine.GetUpcomingLeaders, state: state, cancelTimer: func() {}}
@@ -213,6 +217,7 @@ func (n *Node) observeHead() {
 	state := n.store.head.state
 	if block := n.store.head.block; block != nil {
 		n.engine.ObserveFinal(block.Proof)
+		n.observeQuorum(block.Proof)
 	}
 	n.application.observeFinal(state)
 	n.submitter.observeFinal(state)

@@ -1,31 +1,27 @@
 package rootnode
 
 import (
-	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/core/voting"
-	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/service/broadcast"
 	"github.com/salvora/salvora/protocol"
 )
 
 // newProposalChannel returns the host of the consensus engine, which sends large proposals through relays.
-func (n *Node) newProposalChannel(config *Config) host.Host {
-	channel := broadcast.NewChannel(broadcast.Config[*simplex.Proposal]{
+func (n *Node) newProposalChannel(config *Config) *broadcast.Channel[*simplex.Proposal] {
+	return broadcast.NewChannel(broadcast.Config[*simplex.Proposal]{
 		Loop: config.Loop, Signer: config.Signer, Network: config.Genesis.Network, FragmentSize: config.Genesis.Parameters.FragmentSize,
 		GetSlot: func(proposal *simplex.Proposal) broadcast.Slot {
 			return broadcast.Slot{Term: uint64(proposal.Block.Header.Epoch), Sequence: uint64(proposal.Block.Header.View)}
 		},
 		FindAudience: func(slot broadcast.Slot) (*broadcast.Audience, error) { return n.findProposalAudience(slot), nil },
 	})
-	onUpdate := n.onUpdate
-	n.onUpdate = func(update *rootchain.Update) {
-		if update.Proof != nil && update.Proof.Header.Epoch == update.State.Epoch {
-			channel.ObserveQuorum(update.State.Assignment.Root, update.Proof.Certificate.Signers)
-		}
-		onUpdate(update)
+}
+
+func (n *Node) observeQuorum(proof *protocol.RootProof) {
+	if state := n.store.head.state; proof.Header.Epoch == state.Epoch {
+		n.proposals.ObserveQuorum(state.Assignment.Root, proof.Certificate.Signers)
 	}
-	return channel
 }
 
 // findProposalAudience also admits the first run of the next epoch, whose leader may see the closing block first.

@@ -57,7 +57,6 @@ func (m *Manager) findAudience(slot broadcast.Slot) (*broadcast.Audience, error)
 
 // observeQuorums passes on the certificates of this validator's committee in a final root block.
 func (m *Manager) observeQuorums(update *rootchain.Update) {
-	m.pauseUnusableProposals()
 	if update.Block == nil {
 		return
 	}

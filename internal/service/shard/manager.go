@@ -140,6 +140,7 @@ func (m *Manager) ObserveRoot(update *rootchain.Update) {
 		m.peers = peers
 		m.env.Loop.KeepConnected("shard", peers)
 	}
+	m.pauseUnusableProposals()
 	m.fragmentInbox.retryMessages()
 	m.inbox.retryMessages()
 }

@@ -81,11 +81,9 @@ func (p *pipeline) isObsolete(block protocol.BlockReference) bool {
 }
 
 // hasRecentState reports whether the final state is within MaxPipelineDepth of the root's head.
-func (p *pipeline) hasRecentState() bool { return p.isWithinLag(protocol.MaxPipelineDepth) }
-
-func (p *pipeline) isWithinLag(maxLag protocol.Height) bool {
+func (p *pipeline) hasRecentState() bool {
 	final := p.chain.GetFinalState()
-	return final != nil && final.Header().Height+maxLag >= p.root.GetHead(p.shard).Height
+	return final != nil && final.Header().Height+protocol.MaxPipelineDepth >= p.root.GetHead(p.shard).Height
 }
 
 // pruneEntries reports whether the forced end of a term has dropped a block.
