@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"hash/maphash"
@@ -90,7 +91,7 @@ func (l limitedListener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		if release := l.slots.acquireSlot(conn.RemoteAddr().String()); release != nil {
-			return &limitedConn{conn, release}, nil
+			return &limitedConn{conn, bufio.NewReader(conn), release}, nil
 		}
 		_ = conn.Close()
 	}
@@ -98,8 +99,12 @@ func (l limitedListener) Accept() (net.Conn, error) {
 
 type limitedConn struct {
 	net.Conn
+	reader  *bufio.Reader
 	release func()
 }
+
+// Read implements net.Conn. The HTTP/2 server would otherwise make two system calls for each frame.
+func (c *limitedConn) Read(data []byte) (int, error) { return c.reader.Read(data) }
 
 // Close implements net.Conn.
 func (c *limitedConn) Close() error {
