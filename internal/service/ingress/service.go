@@ -7,7 +7,7 @@
 // gets more unacknowledged bytes than it has shown to carry (L9), and a silent or refusing peer is replaced (L7).
 //
 // The leader's Queue is fair among payers, and admits one delay target of work at the rate that package proposer
-// measures. After a refusal, a member refuses in the leader's place for one round.
+// measures. After a refusal, a member refuses in the leader's place for one BlockInterval.
 package ingress
 
 import (

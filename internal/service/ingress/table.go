@@ -180,13 +180,12 @@ func (t *table) reportEvent(e *entry, final *protocol.HeaderProof, event Event) 
 	}
 }
 
-// getRetryDelay returns the time in which the leader's queue frees a quarter of its capacity, or in which a
-// block of the payee's committee becomes final.
+// getRetryDelay returns the time in which a block frees capacity, or in which one of the payee's committee becomes final.
 func (env *environment) getRetryDelay(reason BusyReason) time.Duration {
 	if reason == BusyDestination {
 		return delayTargetRounds * env.Parameters.RootInterval
 	}
-	return env.Parameters.RootInterval
+	return env.Parameters.BlockInterval
 }
 
 func (t *table) reportBusy(e *entry, reason BusyReason) {

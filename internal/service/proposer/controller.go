@@ -1,9 +1,9 @@
 // Package proposer owns the size and the timing of a shard leader's blocks. Nothing here affects validity.
 //
-// While work waits, a leader starts a block every BlockInterval, unaligned with the root's rounds, and keeps at most
-// MaxUncertifiedBlocks of them uncertified. Each certificate proves a rate: the work that was in flight, divided by
-// the certificate's latency. The size limit follows the highest recent rate. A crash, a pause or a partition delays
-// only the blocks in flight, so it cannot lower that maximum, whereas a slow quorum delays every block and does.
+// While work waits, a leader starts a block every BlockInterval, unaligned with the root's rounds. Each certificate
+// proves a rate: the work that was in flight, divided by the certificate's latency. A full block holds one
+// BlockInterval of that rate, and more or less in the ratio of the target latency to the measured one. So a saturated
+// committee has a short queue in its links and processors, which votes and root blocks must pass too.
 //
 // A new leader starts from its own History of final blocks, never from another leader's load report (L1, L6).
 // Sizes are counted in payments.
@@ -14,18 +14,16 @@ import (
 	"slices"
 	"time"
 
-	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/protocol"
 )
 
 const (
 	// MaxUncertifiedBlocks keeps a leader from running far ahead of its quorum.
-	MaxUncertifiedBlocks = 3
-	// queueingIntervals is the time, in BlockIntervals, that full blocks may add to the term's lowest latency. It
-	// exceeds MaxUncertifiedBlocks, so the limit grows until the quorum, and not the interval, sets the pace.
-	queueingIntervals = MaxUncertifiedBlocks + 1
-	// sampleCount covers the blocks that a stall has delayed, and as many before them.
-	sampleCount = 2 * MaxUncertifiedBlocks
+	MaxUncertifiedBlocks = 5
+	// queueingIntervals is the time, in BlockIntervals, that full blocks may add to the term's lowest latency.
+	queueingIntervals = 2
+	// maxBaseIntervals bounds that lowest latency, because a term's first blocks may wait behind its predecessor's.
+	maxBaseIntervals = 3
 	// maxGrowth bounds the limit by a multiple of a certified block: a small block says little about a large one.
 	maxGrowth = 4
 	// FullBlockPayments is the lowest size limit. Below it, the fixed cost of a block dominates, and members would not count it as full (L3).
@@ -38,16 +36,15 @@ const (
 
 // Controller sizes and times the blocks of one term. Its times are those of the monotonic clock.
 type Controller struct {
-	parameters *protocol.Parameters
-	history    *History
-	// samples holds the size limits that recent certificates support.
-	samples     []int
+	parameters  *protocol.Parameters
+	history     *History
+	limit       int
 	uncertified []uncertifiedBlock
 	// isProbing limits the first block after a term without any, whose first block may have been too large.
 	isProbing bool
 
-	lastStart           time.Duration
-	latency, minLatency time.Duration // 0 before the first certificate.
+	lastStart, stallEndTime time.Duration
+	latency, minLatency     time.Duration // 0 before the first certificate.
 }
 
 type uncertifiedBlock struct {
@@ -62,7 +59,7 @@ type uncertifiedBlock struct {
 // failedTermCount terms without a block.
 func NewController(parameters *protocol.Parameters, history *History, failedTermCount int) *Controller {
 	c := &Controller{parameters: parameters, history: history, isProbing: failedTermCount > 0}
-	c.samples = []int{max(c.scaleToLimit(history.getProvenRate(parameters), time.Second), 2*FullBlockPayments)}
+	c.setLimit(max(history.getProvenRate(parameters), 2*FullBlockPayments))
 	return c
 }
 
@@ -78,9 +75,9 @@ func (c *Controller) GetDueTime(hasWork bool) time.Duration {
 func (c *Controller) CanPropose() bool { return len(c.uncertified) < MaxUncertifiedBlocks }
 
 // GetSizeLimit returns the size of a full block.
-func (c *Controller) GetSizeLimit() int {
-	return min(max(slices.Max(c.samples), FullBlockPayments), maxBlockSize)
-}
+func (c *Controller) GetSizeLimit() int { return c.limit }
+
+func (c *Controller) setLimit(size int) { c.limit = min(max(size, FullBlockPayments), maxBlockSize) }
 
 // GetBlockLimits divides the next block between payments and credits, when creditCount credits wait. They may
 // take three quarters of it. The rest keeps the shard's payers served.
@@ -96,8 +93,7 @@ func (c *Controller) GetBlockLimits(creditCount int) (paymentLimit, creditLimit 
 // EstimateCapacity returns the payments that full blocks would carry from the shard's last progress until deadline.
 // It grows during a stall, so that the backlog of a stall is not taken for an overload (L6).
 func (c *Controller) EstimateCapacity(deadline time.Duration) int {
-	blockCount := MaxUncertifiedBlocks * float64(deadline-c.history.progressTime) / float64(c.getTargetLatency())
-	return int(blockCount * float64(min(c.GetSizeLimit(), protocol.MaxBlockPayments)))
+	return min(c.limit, protocol.MaxBlockPayments) * int((deadline-c.history.progressTime)/c.parameters.BlockInterval)
 }
 
 // GetLatency returns the time from the start of the latest certified block to its certificate.
@@ -111,7 +107,10 @@ func (c *Controller) ObserveProposal(block *protocol.ShardBlock, startTime time.
 		flightSize += earlier.size
 	}
 	c.uncertified = append(c.uncertified, uncertifiedBlock{block.Header.Height, startTime, size, flightSize})
-	c.lastStart, c.isProbing = startTime, false
+	if !c.isProbing { // A full block follows a probe at once.
+		c.lastStart = startTime
+	}
+	c.isProbing = false
 }
 
 // ObserveCertificate takes the certificate of the proposal at height.
@@ -119,22 +118,23 @@ func (c *Controller) ObserveCertificate(height protocol.Height, now time.Duratio
 	index := slices.IndexFunc(c.uncertified, func(block uncertifiedBlock) bool { return block.height == height })
 	block := c.uncertified[index]
 	c.uncertified = slices.Delete(c.uncertified, index, index+1)
-	c.latency = max(now-block.startTime, time.Millisecond)
-	c.minLatency = min(cmp.Or(c.minLatency, c.latency), c.latency)
-	sample := min(c.scaleToLimit(block.flightSize, c.latency), maxGrowth*block.size)
-	if c.latency <= c.getTargetLatency() { // A timely certificate for little work is no evidence against a higher limit.
-		c.samples = append(c.samples[:0], c.GetSizeLimit())
+	latency := max(now-block.startTime, time.Millisecond)
+	if timeout := c.parameters.LeaderTimeout; latency > timeout && c.latency <= timeout {
+		c.stallEndTime = now
 	}
-	c.samples = bounded.Append(c.samples, sample, sampleCount)
-}
-
-func (c *Controller) getTargetLatency() time.Duration {
-	return c.minLatency + queueingIntervals*c.parameters.BlockInterval
-}
-
-// scaleToLimit returns the block size at which a quorum that processes size in duration has the target latency.
-func (c *Controller) scaleToLimit(size int, duration time.Duration) int {
-	return int(time.Duration(size) * c.getTargetLatency() / (MaxUncertifiedBlocks * duration))
+	// A stall delays only the blocks that were in flight, and says nothing about the rate (L6).
+	if c.latency = latency; block.startTime < c.stallEndTime {
+		return
+	}
+	c.minLatency = min(cmp.Or(c.minLatency, latency), latency)
+	target := min(c.minLatency, maxBaseIntervals*c.parameters.BlockInterval) + queueingIntervals*c.parameters.BlockInterval
+	interval := max(c.parameters.BlockInterval, latency/MaxUncertifiedBlocks)
+	size := min(int(time.Duration(block.flightSize)*interval/latency*target/latency), maxGrowth*block.size)
+	minSize := c.limit * 3 / 4 // One certificate may be noise.
+	if latency <= target && block.size < minSize {
+		minSize = c.limit // A timely certificate for little work is no evidence against a higher limit.
+	}
+	c.setLimit(max(size, minSize))
 }
 
 func measureSize(block *protocol.ShardBlock) int {

@@ -31,7 +31,7 @@ type modelBlock struct {
 }
 
 func newQuorumModel() *quorumModel {
-	m := &quorumModel{parameters: protocol.Parameters{BlockInterval: 125 * time.Millisecond}}
+	m := &quorumModel{parameters: protocol.Parameters{BlockInterval: 125 * time.Millisecond, LeaderTimeout: 2 * time.Second}}
 	m.startTerm(0)
 	return m
 }
@@ -41,15 +41,14 @@ func (m *quorumModel) startTerm(failedTermCount int) {
 	m.controller, m.uncertified, m.busyUntil = proposer.NewController(&m.parameters, &m.history, failedTermCount), nil, m.now
 }
 
-// measureRate returns the certified payments per second, at a quorum that can process capacity.
+// measureRate returns the processed payments per second, at a quorum that can process capacity.
 func (m *quorumModel) measureRate(duration time.Duration, capacity int) int {
-	paymentCount := 0
+	var busyTime time.Duration
 	for endTime := m.now + duration; m.now < endTime; m.now += time.Millisecond {
 		for ; len(m.uncertified) > 0 && m.uncertified[0].certificateTime <= m.now; m.uncertified = m.uncertified[1:] {
 			block := m.uncertified[0].ShardBlock
 			m.controller.ObserveCertificate(block.Header.Height, m.now)
 			m.history.AddBlock(block, m.now)
-			paymentCount += len(block.Body.Transfers)
 		}
 		if m.controller.CanPropose() && m.now >= m.controller.GetDueTime(true) {
 			size, _ := m.controller.GetBlockLimits(0)
@@ -60,8 +59,9 @@ func (m *quorumModel) measureRate(duration time.Duration, capacity int) int {
 			m.busyUntil = max(m.busyUntil, m.now) + time.Duration(size)*time.Second/time.Duration(capacity)
 			m.uncertified = append(m.uncertified, modelBlock{block, m.busyUntil + baseLatency})
 		}
+		busyTime += min(max(m.busyUntil-m.now, 0), time.Millisecond)
 	}
-	return int(time.Duration(paymentCount) * time.Second / duration)
+	return int(time.Duration(capacity) * busyTime / duration)
 }
 
 func TestLimitFollowsTheCapacityOfTheQuorum(t *testing.T) {
@@ -73,17 +73,13 @@ func TestLimitFollowsTheCapacityOfTheQuorum(t *testing.T) {
 	}
 }
 
-func TestL6StallsDoNotLowerTheLimit(t *testing.T) {
+func TestL6StallsDoNotLowerTheRate(t *testing.T) {
 	m := newQuorumModel()
 	m.measureRate(5*time.Second, 20_000)
-	limit := m.controller.GetSizeLimit()
 	for range 4 {
 		m.busyUntil += 21 * time.Second
-		for range 220 {
-			m.measureRate(100*time.Millisecond, 20_000)
-			require.Greater(t, m.controller.GetSizeLimit(), limit*9/10)
-		}
-		m.measureRate(time.Second, 20_000)
+		m.measureRate(m.busyUntil-m.now+baseLatency, 20_000)
+		require.Greater(t, m.measureRate(time.Second, 20_000), 18_000)
 	}
 }
 
@@ -93,7 +89,6 @@ func TestL6NewLeaderResumesAtTheProvenRate(t *testing.T) {
 		m.measureRate(10*time.Second, 20_000)
 		m.now += 21 * time.Second
 		m.startTerm(failedTermCount)
-		m.measureRate(2*baseLatency, 20_000)
 		require.Greater(t, m.measureRate(time.Second, 20_000), 18_000)
 	}
 }
@@ -106,7 +101,7 @@ func TestTermsOfAMuchSlowerQuorumMakeProgressAndForgetTheRate(t *testing.T) {
 		require.Positive(t, m.measureRate(time.Second, 500))
 	}
 	m.startTerm(0)
-	require.Equal(t, 512, m.controller.GetSizeLimit())
+	require.Equal(t, 2*proposer.FullBlockPayments, m.controller.GetSizeLimit())
 }
 
 func TestCreditsLeaveCapacityForPayments(t *testing.T) {

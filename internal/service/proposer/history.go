@@ -36,7 +36,7 @@ func (h *History) AddBlock(block *protocol.ShardBlock, now time.Duration) {
 	h.blocks = bounded.Append(h.blocks, finalBlock{block.Header.Term, block.Header.Timestamp, measureSize(block)}, 4*rateBlockCount)
 }
 
-// getProvenRate returns the highest rate, in payments per second, of any rateBlockCount consecutive blocks.
+// getProvenRate returns the highest rate, in payments per BlockInterval, of any rateBlockCount consecutive blocks.
 func (h *History) getProvenRate(parameters *protocol.Parameters) (rate int) {
 	for end := rateBlockCount; end < len(h.blocks); end++ {
 		size := 0
@@ -44,7 +44,7 @@ func (h *History) getProvenRate(parameters *protocol.Parameters) (rate int) {
 			size += block.size
 		}
 		duration := max(h.blocks[end].timestamp.Sub(h.blocks[end-rateBlockCount].timestamp), rateBlockCount*parameters.BlockInterval)
-		rate = max(rate, int(time.Duration(size)*time.Second/duration))
+		rate = max(rate, int(time.Duration(size)*parameters.BlockInterval/duration))
 	}
 	return rate
 }
