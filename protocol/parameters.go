@@ -33,12 +33,9 @@ type Parameters struct {
 	MaxCreditBacklog Position `json:"max_credit_backlog"` // Unapplied credits above which a destination is busy.
 	// FragmentSize is the share of one block that a connection carries. The default fits in TCP's initial
 	// window, so it needs no second round trip (journal/block-dissemination.md).
-	FragmentSize int `json:"fragment_size"`
-	// UniformAssignment deals cohorts at random, without strata. It is the control in journal/slow-committees.md and
-	// gains nothing: some committees then get too many slow members. Only a development network may set it.
-	UniformAssignment bool `json:"uniform_assignment,omitzero"`
-	MaxEpochMoves     int  `json:"max_epoch_moves"` // Slot moves that may start in one epoch.
-	MinHotRate        int  `json:"min_hot_rate"`    // Transfers per second below which a shard keeps its slots.
+	FragmentSize  int `json:"fragment_size"`
+	MaxEpochMoves int `json:"max_epoch_moves"` // Slot moves that may start in one epoch.
+	MinHotRate    int `json:"min_hot_rate"`    // Transfers per second below which a shard keeps its slots.
 
 	EpochDuration time.Duration `json:"epoch_duration_ns"`
 	// ShortEpochDuration is the length of the first WindowEpochs epochs, which must balance the committees soon.
@@ -90,7 +87,6 @@ func (p *Parameters) Code(c *codec.Codec) {
 	codec.Uint(c, &p.CohortCount)
 	codec.Uint(c, &p.WindowEpochs)
 	c.Bool(&p.Development)
-	c.Bool(&p.UniformAssignment)
 	codec.Uint(c, &p.Fee)
 	codec.Uint(c, &p.AccountPrice)
 	codec.Uint(c, &p.Bond)
@@ -142,9 +138,6 @@ func (p Parameters) Validate() error {
 	}
 	for _, duration := range p.listDurations() {
 		errs = append(errs, checkRange(duration.name, *duration.value, time.Millisecond, maxParameterDuration))
-	}
-	if p.UniformAssignment && !p.Development {
-		errs = append(errs, errors.New("uniform assignment is set, but the network is not a development network"))
 	}
 	// A timeout that expires before a correct leader's next block would halt the network.
 	if p.RootTimeout <= p.RootInterval {

@@ -32,8 +32,6 @@ type Options struct {
 	Profile               hardware.Profile // default: no limits
 	// OutboundOnlyCount is the number of validators, from the highest index, that accept no peer connections.
 	OutboundOnlyCount int
-	// UniformAssignment sets the parameter of that name.
-	UniformAssignment bool
 
 	// Hosts names the machines of the cluster; each runs an equal range of validators. If it is
 	// empty, every validator runs on this machine and listens on free loopback ports.
@@ -52,7 +50,7 @@ func (o Options) getGenesisOptions() genesis.Options {
 		AccountPrice: o.AccountPrice, HasProductionDefaults: o.HasProductionDefaults,
 	}
 	parameters := shape.GetParameters(o.ValidatorCount)
-	parameters.Development, parameters.UniformAssignment = true, o.UniformAssignment
+	parameters.Development = true
 	return genesis.Options{
 		Seed:           o.Seed,
 		ValidatorCount: o.ValidatorCount,

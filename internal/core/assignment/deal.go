@@ -44,8 +44,3 @@ func DealCohort(seed Seed, cohort []Candidate, shardCount, seatOffset int) []pro
 	}
 	return shards
 }
-
-// ShuffleDeal turns shards, the result of DealCohort, into a uniform random deal with the same committee sizes.
-func ShuffleDeal(seed Seed, shards []protocol.ShardID) {
-	shufflePrefix(newGenerator(seed, labelDealShuffle), shards, len(shards))
-}

@@ -35,8 +35,6 @@ const (
 	labelCohortDeal = iota
 	labelRootSample
 	labelMemberOrder
-	_
-	labelDealShuffle
 )
 
 // generator reduces the ChaCha8Rand stream to indices. The stream has a specification and the

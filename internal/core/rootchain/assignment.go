@@ -95,9 +95,6 @@ func dealCohort(s *State, seed assignment.Seed, cohort int, stayerCounts []int, 
 	}
 	seed = seed.Derive(labelCohorts).Derive(uint64(cohort))
 	shards := assignment.DealCohort(seed, members, s.Parameters.ShardCount, seatOffset)
-	if s.Parameters.UniformAssignment {
-		assignment.ShuffleDeal(seed, shards)
-	}
 	assignment.BalanceSizes(shards, stayerCounts, seatOffset)
 	for index, shard := range shards {
 		shardByValidator[members[index].ID] = shard

@@ -176,8 +176,8 @@ func TestAssignmentDivergesNotAfterReplayOrCheckpoint(t *testing.T) {
 	require.Len(t, d.State.GetAssignmentHashes(), 6)
 	require.Equal(t, d.State.GetAssignmentHashes(), replayed.GetAssignmentHashes())
 	require.Equal(t, d.State.GetAssignmentHashes(), restored.GetAssignmentHashes())
-	require.Equal(t, "7f75d903db3e00d5f07ed4aaf0cfdc68a4455e1dc5158ca2e10b629aa7ddf3d9", d.State.GetAssignmentHashes()[0].Hash.String())
-	require.Equal(t, "3f875af6dca77ba22b41e22225fde77e95a6f49738ff6cc0f19b29636bc8c3c1", d.State.Assignment.Hash().String())
+	require.Equal(t, "ea1027d70c7ec9cce93542343358b045e5eeca67604d753e572815c44f29dfbf", d.State.GetAssignmentHashes()[0].Hash.String())
+	require.Equal(t, "568b126e843b0dc6b4678f8a1e4824735ab50101d23d04736be24c207bfc6dd9", d.State.Assignment.Hash().String())
 }
 
 func TestDecodeStateRefusesOtherData(t *testing.T) {

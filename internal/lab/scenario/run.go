@@ -119,7 +119,6 @@ func (r *runner) startCluster(ctx context.Context, directory string, progress io
 		Progress:       progress,
 
 		OutboundOnlyCount: shape.OutboundOnlyCount,
-		UniformAssignment: shape.UniformAssignment,
 	})
 	if err != nil {
 		return fmt.Errorf("cluster: %w", err)

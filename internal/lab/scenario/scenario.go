@@ -55,7 +55,6 @@ type Cluster struct {
 	Network        string   `toml:"network"`
 
 	OutboundOnlyCount int               `toml:"outbound_only"`
-	UniformAssignment bool              `toml:"uniform_assignment"`
 	Throttles         []GenesisThrottle `toml:"throttles"`
 	Handover          string            `toml:"handover"` // default: the product's
 }
