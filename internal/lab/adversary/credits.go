@@ -33,19 +33,20 @@ func (h draftingHost) BuildBlock(parent *ledger.State, view ledger.RootView, dra
 }
 
 // pushFalseCredits makes a source leader push batches that their destination can stage, but whose claims the root
-// never confirms. At random, it invents an amount, names a twin of its block, or names the next term.
+// never confirms. In turn, it invents an amount, names a twin of its block, or names the next term.
 func pushFalseCredits(i *interceptor) {
 	var parent *ledger.State
+	pushCount := 0
 	i.onDraft = func(state *ledger.State, _ ledger.RootView, _ *ledger.Draft) { parent = state }
 	alterSends(i, func(push *shard.CreditPush) {
 		delivery := push.Delivery
 		if parent == nil || delivery.Height != parent.Header().Height+1 {
 			return
 		}
-		switch i.Random().IntN(3) {
-		case 0:
-			delivery.Batches[0][0].Amount = protocol.MaxAmount
+		switch pushCount++; pushCount % 3 {
 		case 1:
+			delivery.Batches[0][0].Amount = protocol.MaxAmount
+		case 2:
 			push.Term++
 			return
 		}
