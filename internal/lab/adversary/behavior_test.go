@@ -108,7 +108,15 @@ func listDetectors() map[string]detector {
 		"slow-leader": detectMessage(func(n *network, _ hosttest.Packet, proposal *simplex.Proposal) bool {
 			return n.world.Now().Sub(proposal.Block.Header.Timestamp) > n.Genesis.Parameters.RootTimeout/2
 		}),
-		"never-propose": detectAbsence(detectMessage(func(*network, hosttest.Packet, *simplex.Proposal) bool { return true })),
+		"slow-root-leader": detectMessage(func(n *network, _ hosttest.Packet, proposal *simplex.Proposal) bool {
+			return n.world.Now().Sub(proposal.Block.Header.Timestamp) > n.Genesis.Parameters.RootInterval/2
+		}),
+		"isolate-root-leaders": detectAbsence(detectMessage(func(n *network, packet hosttest.Packet, proposal *simplex.Proposal) bool {
+			header := &proposal.Block.Header
+			return header.Epoch == n.getRoot().Epoch && packet.To == n.getRoot().Assignment.GetRootLeader(header.View.GetRun()+1) && !n.isColluder(packet.To)
+		})),
+		"false-omissions": detectMessage(func(*network, hosttest.Packet, *simplex.Omission) bool { return true }),
+		"never-propose":   detectAbsence(detectMessage(func(*network, hosttest.Packet, *simplex.Proposal) bool { return true })),
 		"withhold-certificates": detectAbsence(detectMessage(func(_ *network, _ hosttest.Packet, submission *rootnode.Submission) bool {
 			return len(submission.Items.Headers) > 0
 		})),
