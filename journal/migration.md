@@ -54,9 +54,10 @@ single entries through the API would spare a client the download, about 370 MB a
 ## A test that versions cover every change
 
 A hash of a simulated run changes with every timing change, and a hash of the source changes with every rename. Both would teach
-people to update it without thinking. Instead, one simulated run of each version is recorded (about 140 kB): its root and shard blocks, one
+people to update it without thinking. Instead, one simulated run of each version is recorded (about 350 kB): its root and shard blocks, one
 validator's disk and one message of each kind. The test replays it, so it fails only if an older validator's data is no longer accepted.
-It does not notice a rule that only becomes more permissive, or one that the run does not reach.
+It does not notice a rule that only becomes more permissive, or one that the run does not reach. Of five deliberate changes, it
+first missed a shorter retention of outcomes, so the run now lasts two minutes.
 
 ## Unreadable files and failed syncs
 

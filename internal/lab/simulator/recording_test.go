@@ -72,6 +72,7 @@ func recordSeed(t *testing.T, seed uint64) *recording {
 		return nil
 	}
 	r, states := &recording{Seed: seed, Packets: map[host.Kind]hosttest.Packet{}}, storagetest.NewMemoryFS()
+	s.faultDuration = 2 * ledger.ReplayGraceTime // Outcomes get pruned.
 	require.NoError(t, s.startNetwork(seed))
 	s.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
 		if len(packet.Payload) >= len(r.Packets[packet.Kind].Payload) {
