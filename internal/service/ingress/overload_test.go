@@ -32,3 +32,14 @@ func TestOverloadedCommitteeRefusesBeforeTheSignatureCheck(t *testing.T) {
 	f.World.RunFor(retryAfter)
 	f.SubmitTransfers(f.Member, forged).RequireStatuses(forged, receipt.StatusInvalid)
 }
+
+func TestWatchesOfATransferCannotBlockItsSubmission(t *testing.T) {
+	f := querytest.NewFixture(t, querytest.Options{})
+	transfer := f.NewTransfer(f.Payer, f.Payee, 1)
+	var watching *querytest.Recorder
+	for range 300 {
+		watching = f.OpenStream(f.Member, ingress.StreamOptions{WatchOnly: true}).AddTransfers(nil, transfer)
+	}
+	watching.RequireStatuses(transfer, receipt.StatusBusy)
+	f.SubmitTransfers(f.Member, transfer).RequireSettled(transfer)
+}

@@ -14,7 +14,7 @@ import (
 const (
 	// maxOpenPayments bounds the weight of all requests.
 	maxOpenPayments = 1 << 18
-	// maxKeyEntries bounds the entries with one key, whose list is searched linearly.
+	// maxKeyEntries bounds the entries of one class with one key, whose list is searched linearly.
 	maxKeyEntries = 256
 )
 
@@ -118,10 +118,21 @@ func (t *table) addRequest(r *request, transfers []*protocol.Transfer) {
 		t.requests = append(t.requests, r)
 	}
 	for _, e := range r.entries {
-		if isFull || len(t.entries[e.Key]) > maxKeyEntries {
+		if isFull || t.countSimilarEntries(e) > maxKeyEntries {
 			t.reportBusy(e, BusyNodeFull)
 		}
 	}
+}
+
+// countSimilarEntries separates peers from clients and watches from submissions, so that filling the list of a key
+// cannot keep a client from submitting its transfer.
+func (t *table) countSimilarEntries(e *entry) (count int) {
+	for _, other := range t.entries[e.Key] {
+		if other.request.WatchOnly == e.request.WatchOnly && (other.request.stream == nil) == (e.request.stream == nil) {
+			count++
+		}
+	}
+	return count
 }
 
 func (t *table) listAdmittedRequests(shard protocol.ShardID) []*request {

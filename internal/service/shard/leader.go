@@ -8,6 +8,7 @@ import (
 	"github.com/salvora/salvora/internal/core/shardvote"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/service/compute"
+	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/proposer"
 	"github.com/salvora/salvora/protocol"
 )
@@ -24,7 +25,7 @@ type leader struct {
 	omissions   *omissionTracker
 	heartbeats  *heartbeatSender
 	term        *rootchain.Term
-	queue       *transferQueue
+	queue       *ingress.Queue
 	lane        inclusionLane
 	credits     *creditBuffer
 	importer    slotImporter

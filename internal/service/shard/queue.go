@@ -9,8 +9,6 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-type transferQueue = ingress.Queue
-
 func newTransferQueue(l *leader) *ingress.Queue {
 	return ingress.NewQueue(ingress.QueueConfig{
 		Loop: l.Loop, Shard: l.pipeline.shard, Controller: l.controller,

@@ -122,7 +122,7 @@ func (n *Node) handleForward(_ protocol.ValidatorID, message *ingress.Forward) e
 	reply := &ingress.Acknowledgement{Shard: message.Shard, IDs: []uint64{message.ID}}
 	for _, transfer := range message.Transfers {
 		if shard.Refusal == ingress.NotBusy {
-			shard.QueueTransfer(transfer)
+			shard.Queue = append(shard.Queue, transfer)
 		} else {
 			reply.Refusals = append(reply.Refusals, ingress.Refusal{Key: transfer.Key(), Reason: shard.Refusal})
 		}
