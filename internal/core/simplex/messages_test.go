@@ -66,5 +66,5 @@ func FuzzOmission(f *testing.F) {
 }
 
 func FuzzLogRecord(f *testing.F) {
-	codectest.Fuzz(f, &logRecord{Vote: &newSampleVote().Statement, Certificate: newSampleCertificates()[1], Block: &protocol.RootBlock{}})
+	codectest.Fuzz(f, &logRecord{Vote: &newSampleVote().Statement, Certificate: newSampleCertificates()[1], BlockDelta: []byte{1}})
 }

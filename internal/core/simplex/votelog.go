@@ -10,7 +10,7 @@ import (
 
 const (
 	logDirectory     = "simplex"
-	logRecordVersion = 1
+	logRecordVersion = 2
 	// A log key is the epoch followed by logViewBits bits of the view.
 	logViewBits = 32
 )
@@ -19,7 +19,8 @@ const (
 type logRecord struct {
 	Vote        *Statement
 	Certificate *Certificate
-	Block       *protocol.RootBlock
+	Block       *protocol.RootBlock // Stored as BlockDelta.
+	BlockDelta  []byte
 }
 
 // Code implements codec.Value.
@@ -27,13 +28,27 @@ func (r *logRecord) Code(c *codec.Codec) {
 	c.Version("vote log record", logRecordVersion)
 	codec.Optional(c, &r.Vote)
 	codec.Optional(c, &r.Certificate)
-	codec.Optional(c, &r.Block)
+	c.Bytes(&r.BlockDelta, 2*protocol.MaxMessageSize)
+}
+
+// decodeRecord takes the records of a log in order. It leaves Block nil if the block's group is partly pruned.
+func decodeRecord(data []byte, blocks *storage.DeltaCoder) (*logRecord, error) {
+	record := new(logRecord)
+	if err := codec.Decode(data, record); err != nil {
+		return nil, err
+	}
+	if encoding, isDecoded := blocks.Decode(record.BlockDelta); isDecoded {
+		record.Block = new(protocol.RootBlock)
+		return record, codec.Decode(encoding, record.Block)
+	}
+	return record, nil
 }
 
 // VoteLog is the write-ahead log. The fsync of a vote also covers the certificates and the block
 // that led to it, so the logs of a certificate's signers suffice to continue from it.
 type VoteLog struct {
-	log *storage.Log
+	log    *storage.Log
+	blocks storage.DeltaCoder
 	// recoveredEpoch is the highest epoch that the log held when it was opened.
 	recoveredEpoch protocol.Epoch
 	onFailure      func(error)
@@ -66,21 +81,25 @@ func (l *VoteLog) replayEpoch(epoch protocol.Epoch, visit func(*logRecord)) {
 	if epoch != l.recoveredEpoch {
 		return
 	}
+	var blocks storage.DeltaCoder
 	l.checkError(l.log.Replay(func(key uint64, _ storage.Location, data []byte) error {
 		if protocol.Epoch(key>>logViewBits) != epoch {
 			return nil
 		}
-		var record logRecord
-		if err := codec.Decode(data, &record); err != nil {
-			return err
+		record, err := decodeRecord(data, &blocks)
+		if err == nil {
+			visit(record)
 		}
-		visit(&record)
-		return nil
+		return err
 	}))
 }
 
 func (l *VoteLog) appendRecord(epoch protocol.Epoch, view protocol.View, record *logRecord) {
-	_, err := l.log.Append(getLogKey(epoch, view), codec.Encode(record))
+	key := getLogKey(epoch, view)
+	if record.Block != nil {
+		record.BlockDelta = l.blocks.Encode(key, codec.Encode(record.Block))
+	}
+	_, err := l.log.Append(key, codec.Encode(record))
 	l.checkError(err)
 }
 
@@ -92,7 +111,7 @@ func (l *VoteLog) sync() bool {
 
 // pruneBelow releases the records of earlier epochs and views.
 func (l *VoteLog) pruneBelow(epoch protocol.Epoch, view protocol.View) {
-	l.checkError(l.log.Prune(getLogKey(epoch, view)))
+	l.checkError(l.log.Prune(storage.GetDeltaGroupStart(getLogKey(epoch, view))))
 }
 
 func (l *VoteLog) checkError(err error) {

@@ -57,7 +57,7 @@ func TestKilledLeaderCostsOneTimeout(t *testing.T) {
 	runSeeds(t, 20, func(t *testing.T, seed uint64) {
 		c := startCluster(t, clusterOptions{seed: seed, memberCount: 7})
 		c.runRandomTime(2 * time.Second)
-		c.getLeader(uint64(seed % 2)).node.Crash()
+		c.getLeader(seed % 2).node.Crash()
 		height := c.getHeight()
 		c.requireProgress(12, 5*time.Second)
 		require.Less(t, c.getLongestGap(height), testTimeout/2+2*testInterval)

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	blockDirectory      = "root/blocks"      // FinalBlock records by height.
+	blockDirectory      = "root/blocks"      // blockRecord records by height.
 	transitionDirectory = "root/transitions" // transitionRecord records by epoch.
 	checkpointFile      = "root/checkpoint"  // The Checkpoints of up to two epochs, oldest first.
 	snapshotFile        = "root/snapshot"    // One Checkpoint from within an epoch.
@@ -27,13 +27,18 @@ func (r diskRecord) Code(c *codec.Codec) {
 	r.value.Code(c)
 }
 
-// readRecord decodes the record at location into value and returns its size in bytes.
-func readRecord(log *storage.Log, location storage.Location, value codec.Value) (int, error) {
-	data, err := log.Read(location)
-	if err != nil {
-		return 0, err
-	}
-	return len(data), codec.Decode(data, diskRecord{value})
+// blockRecord is a FinalBlock, compressed against the blocks before it. Idle shards repeat most of each header.
+type blockRecord []byte
+
+// Code implements codec.Value.
+func (r *blockRecord) Code(c *codec.Codec) { c.Bytes((*[]byte)(r), 2*protocol.MaxMessageSize) }
+
+// expandBlock returns the encoded FinalBlock of the next record of the block log, or nil if its group is partly pruned.
+func expandBlock(data []byte, blocks *storage.DeltaCoder) ([]byte, error) {
+	var record blockRecord
+	err := codec.Decode(data, diskRecord{&record})
+	encoding, _ := blocks.Decode(record)
+	return encoding, err
 }
 
 // checkNetwork refuses the data directory of another network, which recovery would discard as damaged.

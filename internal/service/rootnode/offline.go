@@ -20,6 +20,7 @@ type offlineChain struct {
 	committees []*protocol.Committee // Verified, by epoch.
 	blocks     map[protocol.Hash]*protocol.RootBlock
 	states     map[protocol.Hash]*rootchain.State // By block hash.
+	decoder    storage.DeltaCoder
 
 	highestEpoch       protocol.Epoch
 	highestCertificate *simplex.Certificate // Unverified.
@@ -73,8 +74,12 @@ func (c *offlineChain) addBlock(block *protocol.RootBlock) {
 }
 
 func (c *offlineChain) addFinalBlock(_ uint64, data []byte) error {
+	encoding, err := expandBlock(data, &c.decoder)
+	if err != nil || encoding == nil {
+		return err
+	}
 	var block FinalBlock
-	if err := codec.Decode(data, diskRecord{&block}); err != nil {
+	if err := codec.Decode(encoding, &block); err != nil {
 		return err
 	}
 	c.addBlock(block.getBlock())

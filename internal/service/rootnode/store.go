@@ -23,6 +23,7 @@ type store struct {
 	previous    finalState // The one before it. Its block is nil if there is none.
 	snapshot    finalState // The newest state whose header has a StateHash, or genesis.
 	blocks      *storage.Log
+	encoder     storage.DeltaCoder
 	locations   []storage.Location // Of consecutive blocks, the last of which is head's.
 	replaySize  int                // Of the blocks since the last save.
 	// The position of the newest state that was loaded from a file.
@@ -107,7 +108,12 @@ func (s *store) listOpenings() []finalState {
 
 func (s *store) replayBlocks() error {
 	var lastHeight protocol.RootHeight
-	err := s.blocks.Replay(func(key uint64, location storage.Location, data []byte) error {
+	var decoder storage.DeltaCoder
+	err := s.blocks.Replay(func(key uint64, location storage.Location, record []byte) error {
+		data, err := expandBlock(record, &decoder)
+		if err != nil || data == nil {
+			return err
+		}
 		height := protocol.RootHeight(key)
 		if height != lastHeight+1 {
 			s.locations = nil
@@ -128,7 +134,7 @@ func (s *store) replayBlocks() error {
 
 func (s *store) replayBlock(data []byte) error {
 	block := new(FinalBlock)
-	if err := codec.Decode(data, diskRecord{block}); err != nil {
+	if err := codec.Decode(data, block); err != nil {
 		return err
 	}
 	if err := checkNetwork(block.Proof, s.head.state.Network); err != nil {
@@ -155,9 +161,9 @@ func (s *store) advanceHead(next finalState) error {
 
 // appendBlock makes head's child the new head. Without mustSync a crash may lose it.
 func (s *store) appendBlock(next finalState, mustSync bool) error {
-	data := codec.Encode(diskRecord{next.block})
+	key, data := uint64(next.state.Height), codec.Encode(next.block)
 	s.replaySize += len(data)
-	location, err := s.blocks.Append(uint64(next.state.Height), data)
+	location, err := s.blocks.Append(key, codec.Encode(diskRecord{new(blockRecord(s.encoder.Encode(key, data)))}))
 	if err == nil && mustSync {
 		err = s.blocks.Sync()
 	}
@@ -173,18 +179,19 @@ func (s *store) replaceHead(next finalState) {
 	if next.state.Epoch != s.head.state.Epoch {
 		s.opening, s.previous = next, finalState{}
 	}
-	s.head, s.snapshot, s.locations = next, next, nil
+	s.head, s.snapshot, s.locations, s.encoder = next, next, nil, storage.DeltaCoder{}
 }
 
 // discardBlocks empties the block log, once the state from replaceHead is durable.
 func (s *store) discardBlocks() error { return s.blocks.Reset() }
 
-// pruneBlocks releases the blocks up to height.
+// pruneBlocks releases the blocks that those after height do not depend on.
 func (s *store) pruneBlocks(height protocol.RootHeight) error {
-	if keptCount := int(s.head.state.Height - height); keptCount < len(s.locations) {
+	firstKey := storage.GetDeltaGroupStart(uint64(height) + 1)
+	if keptCount := int(uint64(s.head.state.Height) + 1 - firstKey); keptCount < len(s.locations) {
 		s.locations = slices.Clone(s.locations[len(s.locations)-keptCount:])
 	}
-	return s.blocks.Prune(uint64(height) + 1)
+	return s.blocks.Prune(firstKey)
 }
 
 // getFirstHeight returns the height of the oldest stored block, or of head's child if there is none.
@@ -195,14 +202,21 @@ func (s *store) getFirstHeight() protocol.RootHeight {
 // readBlocks returns one response's worth of blocks, from a height of at least getFirstHeight. With
 // an error it returns the blocks before it.
 func (s *store) readBlocks(from protocol.RootHeight) (blocks []*FinalBlock, err error) {
-	totalSize := 0
-	for height := from; height <= s.head.state.Height && len(blocks) < maxResponseItems && totalSize < targetResponseSize; height++ {
-		block := new(FinalBlock)
-		size, err := readRecord(s.blocks, s.locations[height-s.getFirstHeight()], block)
+	var decoder storage.DeltaCoder
+	totalSize, start := 0, max(protocol.RootHeight(storage.GetDeltaGroupStart(uint64(from))), s.getFirstHeight())
+	for height := start; height <= s.head.state.Height && len(blocks) < maxResponseItems && totalSize < targetResponseSize; height++ {
+		data, err := s.blocks.Read(s.locations[height-s.getFirstHeight()])
+		if err == nil {
+			data, err = expandBlock(data, &decoder)
+		}
+		if block := new(FinalBlock); err == nil && height >= from {
+			if err = codec.Decode(data, block); err == nil {
+				blocks, totalSize = append(blocks, block), totalSize+len(data)
+			}
+		}
 		if err != nil {
 			return blocks, fmt.Errorf("read root block %d: %w", height, err)
 		}
-		blocks, totalSize = append(blocks, block), totalSize+size
 	}
 	return blocks, nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
@@ -89,7 +90,8 @@ func TestUnboundedGrowthBlocksArePruned(t *testing.T) {
 	s := openTestStore(t, fs, chain)
 	_, err := storeChain(s, chain)
 	require.NoError(t, err)
-	require.Equal(t, protocol.Epoch(epochCount-1), chain.Updates[s.getFirstHeight()].Block.Header.Epoch)
+	require.Equal(t, protocol.Epoch(epochCount-1), s.previous.state.Epoch)
+	require.EqualValues(t, storage.GetDeltaGroupStart(uint64(s.previous.state.Height)+1), s.getFirstHeight())
 
 	s = openTestStore(t, fs, chain)
 	require.Equal(t, chain.State.Hash(), s.head.state.Hash())
