@@ -48,8 +48,10 @@ type Queue struct {
 	// held lists the transfers that no block can hold yet. They take no turn, so they block nothing (S23).
 	held      []queuedTransfer
 	heldQuota *bounded.Quota[protocol.ValidatorID]
-	keys      map[protocol.TransferKey]bool // Of ready and held.
-	taken     []queuedTransfer              // For the block that is being built.
+	// bodyHashes covers ready and held. By transfer key, a held transfer would block an executable one, which
+	// members would count against the leader (L3).
+	bodyHashes map[protocol.Hash]bool
+	taken      []queuedTransfer // For the block that is being built.
 
 	load     loadMeter
 	isClosed bool
@@ -57,7 +59,7 @@ type Queue struct {
 
 type queuedTransfer struct {
 	*protocol.Transfer
-	key            protocol.TransferKey
+	bodyHash       protocol.Hash
 	sender, origin protocol.ValidatorID
 	arrivalTime    time.Duration
 }
@@ -70,7 +72,7 @@ func NewQueue(config QueueConfig) *Queue {
 		heldQuota:       bounded.NewQuota[protocol.ValidatorID]("peer", protocol.MaxBlockPayments),
 		faults:          make(map[protocol.ValidatorID]error),
 		replies:         make(map[protocol.ValidatorID]*Acknowledgement),
-		keys:            make(map[protocol.TransferKey]bool),
+		bodyHashes:      make(map[protocol.Hash]bool),
 	}
 }
 
@@ -102,7 +104,7 @@ func (q *Queue) newVerificationJob(sender protocol.ValidatorID, forward *Forward
 			}
 			state := q.config.GetState()
 			for _, transfer := range state.PrefetchTransfers(forward.Transfers) {
-				item := queuedTransfer{transfer, transfer.Key(), sender, forward.Origin, q.config.Loop.Elapsed()}
+				item := queuedTransfer{transfer, transfer.BodyHash(), sender, forward.Origin, q.config.Loop.Elapsed()}
 				if err := q.checkAdmission(state, transfer); !isDecided(err) && q.admitOrRefuse(item) {
 					items, admissionErrors, transfers = append(items, item), append(admissionErrors, err), append(transfers, transfer)
 				}
@@ -144,7 +146,7 @@ func isDecided(err error) bool {
 func (q *Queue) admitOrRefuse(item queuedTransfer) bool {
 	capacity := min(q.config.Controller.EstimateCapacity(q.config.Loop.Elapsed()+q.getDelayTarget()), maxQueuedPayments)
 	switch own, total := q.ready.GetWeight(item.Payer), q.ready.GetTotalWeight(); {
-	case q.keys[item.key]:
+	case q.bodyHashes[item.bodyHash]:
 	case own+total < capacity, own == 0 && q.ready.CountOwners() < capacity && total < maxQueuedPayments:
 		return true
 	case own > 0:
@@ -168,12 +170,12 @@ func (q *Queue) addTransfer(item queuedTransfer, err error) {
 	switch {
 	case err == nil:
 		q.ready.Push(item.Payer, item, len(item.Payments))
-		q.keys[item.key] = true
+		q.bodyHashes[item.bodyHash] = true
 	case isDecided(err):
 	case errors.Is(err, ledger.ErrDestinationBusy):
 		q.refuseTransfer(item, BusyDestination)
 	case q.config.Loop.Elapsed()-item.arrivalTime < q.getDelayTarget() && q.heldQuota.Reserve(item.sender, len(item.Payments)) == nil:
-		q.held, q.keys[item.key] = append(q.held, item), true
+		q.held, q.bodyHashes[item.bodyHash] = append(q.held, item), true
 	default:
 		q.refuseTransfer(item, BusyNotExecutable)
 	}
@@ -181,7 +183,7 @@ func (q *Queue) addTransfer(item queuedTransfer, err error) {
 
 func (q *Queue) refuseTransfer(item queuedTransfer, reason BusyReason) {
 	reply := q.getReply(item.origin)
-	reply.Refusals = append(reply.Refusals, Refusal{item.key, reason})
+	reply.Refusals = append(reply.Refusals, Refusal{item.Key(), reason})
 	if reason == BusyOverloaded || reason == BusyPayerOverShare {
 		q.load.refusals.addEvents(q.config.Loop.Elapsed(), 1)
 	}
@@ -211,7 +213,7 @@ func (q *Queue) Flush() {
 }
 
 // HasTransfers reports whether any transfer waits for a block.
-func (q *Queue) HasTransfers() bool { return len(q.keys) > 0 || q.verifier.hasJobs() }
+func (q *Queue) HasTransfers() bool { return len(q.bodyHashes) > 0 || q.verifier.hasJobs() }
 
 // TakeTransfers returns the transfers for the block after parent: up to maxPayments from the payers' queues, and
 // up to as many of the held ones. ReturnExclusions must follow.
@@ -220,7 +222,7 @@ func (q *Queue) TakeTransfers(parent *ledger.State, maxPayments int) (transfers 
 	held := q.held
 	q.held = nil
 	takeTransfer := func(item queuedTransfer, err error) (paymentCount int) {
-		delete(q.keys, item.key)
+		delete(q.bodyHashes, item.bodyHash)
 		if err != nil {
 			q.addTransfer(item, err)
 			return 0

@@ -97,6 +97,18 @@ func TestQueueRefusesWorkBeyondItsDelayTarget(t *testing.T) {
 	require.Equal(t, map[protocol.TransferKey]ingress.BusyReason{transfers[f.capacity].Key(): ingress.BusyOverloaded}, f.refusals)
 }
 
+func TestL3HeldTransferDoesNotBlockAnotherWithItsID(t *testing.T) {
+	f := newQueueFixture(t)
+	payer := f.listPayers(1)[0]
+	executable := f.NewTransfer(payer, f.Payee, 1)
+	held := *executable
+	held.ValidUntil = held.ValidUntil.Add(time.Hour)
+	held.Sign(payer)
+	require.NoError(t, f.queue.AddForward(1, &ingress.Forward{Transfers: []*protocol.Transfer{&held, executable}}))
+	require.Equal(t, []*protocol.Transfer{executable}, f.buildBlock(256))
+	require.True(t, f.queue.HasTransfers())
+}
+
 func TestL6BacklogOfAStallIsAdmittedAndServedOldestFirst(t *testing.T) {
 	f := newQueueFixture(t)
 	f.World.RunFor(20 * time.Second)

@@ -60,8 +60,11 @@ func newCensorshipDetector(env *environment, shard protocol.ShardID) *censorship
 	return &censorshipDetector{environment: env, shard: shard, term: &env.root.Shards[shard].Term, minTransferCount: int(provenCount) * 2 / 3}
 }
 
+// reportOverdue ignores deposits, of which even a block with spare capacity holds only MaxBlockDeposits.
 func (d *censorshipDetector) reportOverdue(transfer *protocol.Transfer) {
-	d.overdue = bounded.Append(d.overdue, transfer, maxOverdueTransfers)
+	if !transfer.Payments[0].IsDeposit() {
+		d.overdue = bounded.Append(d.overdue, transfer, maxOverdueTransfers)
+	}
 }
 
 func (d *censorshipDetector) addCandidate(member protocol.ValidatorID, transfer *protocol.Transfer, state *ledger.State) {
@@ -111,7 +114,7 @@ func (d *censorshipDetector) observeBlock(view *rootchain.State, block *protocol
 	default:
 		d.sendRequest()
 		if d.now >= request.deadline && view.Height >= request.deadlineRootHeight {
-			result = verdict{protocol.TimeoutWithholding, "the leader passes over an inclusion request"}
+			result = verdict{protocol.TimeoutWithholding, "the leader passes over an escalated transfer"}
 		}
 	}
 	return result

@@ -1,0 +1,83 @@
+package shard
+
+import (
+	"cmp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestL3ProgressVerdicts(t *testing.T) {
+	for name, test := range map[string]struct {
+		editHeader      func(*protocol.ShardHeader)
+		isRootStalled   bool
+		areSourcesDead  bool
+		expectedVerdict verdict
+	}{
+		"honest leader": {editHeader: func(*protocol.ShardHeader) {}},
+		"stale root height": {
+			editHeader: func(h *protocol.ShardHeader) { h.RootHeight = 0 }, expectedVerdict: verdict{protocol.TimeoutFault, "a block has a stale root height"},
+		},
+		"one stream is passed over": {
+			editHeader: func(h *protocol.ShardHeader) { h.Cursors[1] = 0 }, expectedVerdict: verdict{protocol.TimeoutFault, "the leader passes over final credits"},
+		},
+		"one stream advances too slowly": {
+			editHeader: func(h *protocol.ShardHeader) { h.Cursors[1] /= 4 }, expectedVerdict: verdict{protocol.TimeoutFault, "the leader passes over final credits"},
+		},
+		"all streams are passed over": {
+			editHeader:      func(h *protocol.ShardHeader) { clear(h.Cursors) },
+			expectedVerdict: verdict{protocol.TimeoutWithholding, "the leader passes over the credits of most sources"},
+		},
+		"the sources are dead": {editHeader: func(h *protocol.ShardHeader) { clear(h.Cursors) }, areSourcesDead: true},
+		"the root is stalled":  {editHeader: func(h *protocol.ShardHeader) { clear(h.Cursors) }, isRootStalled: true},
+	} {
+		c := rootchaintest.NewChain(rootchaintest.NewNetwork(1, 4, protocol.DefaultParameters(4, 4, time.Minute)))
+		world := hosttest.NewWorld(1)
+		env := &environment{Config: Config{Loop: world.StartNode(0).NewLoop()}, parameters: &c.State.Parameters, root: c.State}
+		m := newProgressMonitor(env, 0, progressTicks)
+		var actual verdict
+		for height := protocol.Height(1); height < 4*progressTicks && actual == (verdict{}); height++ {
+			world.RunFor(env.getTickInterval())
+			if height == 1 || height%2 == 1 && !test.isRootStalled {
+				var sources []*protocol.ShardHeader
+				for source := protocol.ShardID(1); source < 4 && (height == 1 || !test.areSourcesDead); source++ {
+					sources = append(sources, c.NewHeader(c.State.GetHead(source)))
+					sources[source-1].Sent[0]++
+				}
+				env.observeRoot(c.CommitHeaders(sources...))
+			}
+			header := protocol.ShardHeader{Height: height, RootHeight: c.State.Height}
+			for _, record := range c.State.Shards {
+				header.Cursors = append(header.Cursors, record.Head.Sent[0])
+			}
+			test.editHeader(&header)
+			actual = cmp.Or(m.observeTick(), m.observeProposal(&protocol.ShardBlock{Header: header}))
+			m.observeCertificate(height)
+		}
+		require.Equal(t, test.expectedVerdict, actual, name)
+	}
+}
+
+func TestL3OnlyABacklogAtALowRateIsSlowness(t *testing.T) {
+	for _, test := range []struct {
+		hasBacklog    bool
+		transferCount int
+		isSlow        bool
+	}{{true, 99, true}, {true, 100, false}, {false, 0, false}} {
+		d := &censorshipDetector{minTransferCount: 100}
+		if test.hasBacklog {
+			d.observeBacklog()
+		}
+		d.transferCount = test.transferCount
+		var actual verdict
+		for range backlogTicks {
+			actual = d.observeTick()
+		}
+		require.Equal(t, test.isSlow, actual.reason == protocol.TimeoutSlow, "%+v", test)
+	}
+}
