@@ -32,7 +32,7 @@ type rankedMember struct {
 
 // SelectCandidates returns, sorted by ID, the members of committee that may lead, relay, collect or route (L2).
 //
-// It passes over members that are absent, below half of the network's median capacity, or excluded after a
+// It passes over members that are absent, below half of the network's reference capacity, or excluded after a
 // failed term. Attackers can avoid each of these filters, so together with reachability they leave half of the
 // seats: a fifth of the seats is then at most 40% of the candidates. If too few remain, the oldest exclusion
 // lapses first, and then the fastest slow member returns. The result is never empty.
@@ -71,7 +71,7 @@ func rankMembers(s *rootchain.State, committee *protocol.Committee) []rankedMemb
 			members[seat] = rankedMember{id, reason, rank}
 		}
 	}
-	minCapacity := computeMedianCapacity(s) / 2
+	minCapacity := computeReferenceCapacity(s) / 2
 	for seat, id := range committee.Members {
 		member := rankedMember{id: id}
 		switch validator := &s.Validators[id]; {
@@ -98,14 +98,15 @@ func rankMembers(s *rootchain.State, committee *protocol.Committee) []rankedMemb
 	return members
 }
 
-// computeMedianCapacity covers all seats: the median of a small committee is often a slow member, and a
-// higher quantile can be a faked one.
-func computeMedianCapacity(s *rootchain.State) reputation.Capacity {
+// computeReferenceCapacity returns the capacity that the fastest 40% of all seats reach. If 60% of the honest
+// validators are fast, a fifth that poses as slow cannot lower it to a slow machine's, as it could the median.
+func computeReferenceCapacity(s *rootchain.State) reputation.Capacity {
 	capacities := make([]reputation.Capacity, 0, len(s.Validators))
 	for id := range s.Validators {
 		if validator := &s.Validators[id]; validator.Membership.Status == rootchain.Seated {
 			capacities = append(capacities, validator.Capacity)
 		}
 	}
-	return reputation.ComputeMedian(capacities)
+	slices.Sort(capacities)
+	return capacities[len(capacities)*3/5]
 }

@@ -43,6 +43,14 @@ func TestL2FakedCapacityRemovesNoFastMember(t *testing.T) {
 	require.Equal(t, listIDs(0, 16), selectCandidates(c))
 }
 
+func TestL2MembersThatPoseAsSlowAdmitNoSlowMember(t *testing.T) {
+	c := newMixedChain()
+	for _, id := range []int{9, 10, 11, 19} {
+		c.State.Validators[id].Capacity = 1
+	}
+	require.Equal(t, append(listIDs(0, 9), 12), selectCandidates(c), "one slow member completes half of the seats")
+}
+
 func TestL2FastestSlowMembersReplaceAbsentOnes(t *testing.T) {
 	c := newMixedChain()
 	c.State.Shards[0].Absent = listIDs(0, 4)
