@@ -10,6 +10,10 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+// referencePercentile selects a mid-range machine if 40% of the honest validators are slow and 20% very fast, whatever
+// a fifth pretends: slow ones then reach at most the 52nd percentile, and very fast ones start at the 64th.
+const referencePercentile = 58
+
 // filter is a reason to pass over a member. A higher value is a stronger reason.
 type filter uint8
 
@@ -98,8 +102,7 @@ func rankMembers(s *rootchain.State, committee *protocol.Committee) []rankedMemb
 	return members
 }
 
-// computeReferenceCapacity returns the capacity that the fastest 40% of all seats reach. If 60% of the honest
-// validators are fast, a fifth that poses as slow cannot lower it to a slow machine's, as it could the median.
+// computeReferenceCapacity covers all seats, because a small committee can be mostly slow.
 func computeReferenceCapacity(s *rootchain.State) reputation.Capacity {
 	capacities := make([]reputation.Capacity, 0, len(s.Validators))
 	for id := range s.Validators {
@@ -108,5 +111,5 @@ func computeReferenceCapacity(s *rootchain.State) reputation.Capacity {
 		}
 	}
 	slices.Sort(capacities)
-	return capacities[len(capacities)*3/5]
+	return capacities[len(capacities)*referencePercentile/100]
 }
