@@ -183,6 +183,20 @@ func TestS19LaterClaimConfirmsTheEntryOfATwin(t *testing.T) {
 	require.EqualValues(t, 5+7, f.readBalance().Amount)
 }
 
+func TestS20DeliveryRemovesOnlyItsOwnEntry(t *testing.T) {
+	f := newFixture(t)
+	first := f.proposePayment(5)
+	f.stageCredits(f.forgeCredit(protocol.CreditClaim{Term: first.Term, Height: 2}, 5), f.proposePayment(7))
+	lagging := f.recordBlocks(1, 1).State
+	f.recordBlocks(1, 0)
+	require.Len(t, f.proposeCredits(lagging, ledger.Draft{Deliveries: []*protocol.Delivery{&first.Delivery}}).Body.Deliveries, 1)
+	f.stageCredits()
+	for cursor := range protocol.Position(2) {
+		require.Equal(t, cursor+1, f.recordBlocks(0, 1).State.GetHead(destination).Cursors[source])
+		require.EqualValues(t, 5+7, f.readBalance().Amount)
+	}
+}
+
 func TestS21ConfirmationOutlastsAStallOfTheDestination(t *testing.T) {
 	f := newFixture(t)
 	push := f.proposePayment(5)
