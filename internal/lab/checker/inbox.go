@@ -3,7 +3,8 @@ package checker
 import "slices"
 
 // inbox holds the batches of one source that a shard has staged, oldest first. It lacks those that were staged
-// before the run, which precede all others.
+// before the run, which precede all others. A delivery can refute one of those, and with it the listed ones, which
+// shows only when the cursor passes them or a block stages their positions again.
 type inbox []*receivedBatch
 
 // resolveBatches removes what block applies from the cursor up to end, and its dropped batches.
@@ -36,8 +37,11 @@ func splitDelivery(delivery Delivery, block *Block) (batches []*receivedBatch) {
 	return batches
 }
 
-// applyBlock returns the batches of source that block applies, and stages its new ones.
-func (in *inbox) applyBlock(block *Block, source int) (applied []*receivedBatch) {
+// applyBlock returns the batches of source that block applies from cursor on, and stages its new ones.
+func (in *inbox) applyBlock(block *Block, source int, cursor uint64) (applied []*receivedBatch) {
+	if len(*in) > 0 && (*in)[0].start < cursor {
+		*in = nil
+	}
 	var delivered []*receivedBatch
 	for _, delivery := range block.Deliveries {
 		if delivery.Source == source {
@@ -54,6 +58,9 @@ func (in *inbox) applyBlock(block *Block, source int) (applied []*receivedBatch)
 	}
 	for _, staged := range block.Staged {
 		if staged.Source == source {
+			*in = slices.DeleteFunc(*in, func(batch *receivedBatch) bool {
+				return batch.start >= staged.Start || batch.start < block.Cursors[source]
+			})
 			*in = append(*in, splitDelivery(staged, block)...)
 		}
 	}

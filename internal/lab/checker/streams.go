@@ -49,7 +49,7 @@ func recordDeliveries(m *model, blocks chain, report *Report) {
 	for index, block := range blocks[1:] {
 		cursors := slices.Clone(blocks[index].Cursors)
 		for source := range cursors {
-			applied := m.streams[source][block.Shard].staged.applyBlock(block, source)
+			applied := m.streams[source][block.Shard].staged.applyBlock(block, source, cursors[source])
 			// Credits that were pending at the first audit may have been staged in a block before the run.
 			unlistedEnd := min(block.Cursors[source], m.chains[source].getBase().Sent[block.Shard])
 			if len(applied) > 0 {

@@ -38,7 +38,7 @@ const (
 	Status_STATUS_INVALID Status = 5
 	// The debit and the credits are irrevocable.
 	Status_STATUS_COMMITTED Status = 6
-	// Each payee's shard has also applied its credit.
+	// Each payee's shard also holds its credit: proven balances include it, and the payee can spend it.
 	Status_STATUS_SETTLED Status = 7
 	// A final block records the transfer without paying any payee.
 	Status_STATUS_REJECTED Status = 8
