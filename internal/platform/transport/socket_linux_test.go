@@ -26,6 +26,20 @@ func setPacketLoss(t *testing.T, socket any, isDropping bool) {
 	}
 }
 
+func TestConnectionsUseTheRequestedCongestionControl(t *testing.T) {
+	t.Setenv(congestionControlVariable, "reno") // Linux allows it to every process.
+	nodes := startNodes(t, 2, nil)
+	nodes[0].Send(&testMessage{}, 1)
+	nodes[1].receiveMessage(t)
+	rawConn, err := nodes[0].listConnections(1)[0].socket.Conn.(syscall.Conn).SyscallConn()
+	require.NoError(t, err)
+	require.NoError(t, rawConn.Control(func(descriptor uintptr) {
+		algorithm, err := unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+		require.NoError(t, err)
+		require.Equal(t, "reno", algorithm)
+	}))
+}
+
 func TestPartitionIsDetectedWithoutProbes(t *testing.T) {
 	t.Parallel()
 	nodes := startNodes(t, 2, func(_ int, transport *Transport) { transport.timing.probeDelay = time.Hour })

@@ -278,6 +278,26 @@ func TestOriginCannotAmplifyThroughARelay(t *testing.T) {
 	require.Equal(t, []hosttest.Packet{{From: relay, To: 7}}, forwarded)
 }
 
+func TestRelaysRefuseToUploadWithoutBound(t *testing.T) {
+	c := newCommittee(t, 1)
+	c.relays[0] = c.relays[0][:8]
+	c.sendBlocks(1, 1<<20)
+	require.Positive(t, c.GetTraffic(origin, new(fragment).Kind()).SentMessages)
+	for _, relay := range c.relays[0][1:] {
+		require.Zero(t, c.GetTraffic(relay).SentBytes)
+	}
+}
+
+func TestRepeatedRemindersCauseOneDelivery(t *testing.T) {
+	c := newCommittee(t, 1)
+	c.sendBlocks(3, 35_000)
+	for range 10 {
+		c.channels[origin].Send(c.blocks[0], 1)
+	}
+	c.RunFor(time.Second)
+	require.Len(t, c.deliveries[0][1], 2)
+}
+
 func TestRelaysServeOnlyTheirGroup(t *testing.T) {
 	c := newCommittee(t, 1)
 	c.relays = voting.NewRelayGroups(c.relays[0][:voting.GetRelayCount(memberCount)])

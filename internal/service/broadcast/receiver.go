@@ -17,6 +17,8 @@ const (
 	repairInterval = 150 * time.Millisecond
 	// maxRepairRounds bounds the requests to relays for one message.
 	maxRepairRounds = 2
+	// maxRelayedBytes bounds a relay's upload for the current messages of one origin, which it cannot validate first.
+	maxRelayedBytes = 16 << 20
 )
 
 // receiver is the side of a Channel that relays and decodes. It accepts one manifest for each slot.
@@ -31,13 +33,15 @@ type receiver[M host.Message] struct {
 type reception[M host.Message] struct {
 	Manifest[M]
 	*Audience
-	decoder     *erasure.Decoder
-	relayed     erasure.IndexSet // The fragments that relays sent before any request.
-	served      []protocol.ValidatorID
-	hasRelayed  bool
-	isReminded  bool
-	repairRound int
-	cancelTimer func()
+	decoder          *erasure.Decoder
+	relayed          erasure.IndexSet // The fragments that relays sent before any request.
+	served           []protocol.ValidatorID
+	relayedBytes     int
+	nextDeliveryTime time.Duration // Keeps reminders from buying unbounded decoding.
+	hasRelayed       bool
+	isReminded       bool
+	repairRound      int
+	cancelTimer      func()
 }
 
 func (r *receiver[M]) findReception(slot Slot) *reception[M] {
@@ -109,24 +113,36 @@ func (r *receiver[M]) handleFragment(from protocol.ValidatorID, fragment *Fragme
 	return nil
 }
 
-// relayFragment bounds what an origin can make this validator upload: nothing unless it is a candidate, and
-// otherwise one fragment for each recipient, of at most twice the size that it would have chosen itself.
+// relayFragment uploads nothing unless this validator is a candidate, and otherwise one fragment for each recipient.
 func (r *receiver[M]) relayFragment(e *reception[M], fragment *Fragment[M]) {
 	e.hasRelayed = true
 	self, groups := r.Signer.ID(), e.GetRelays()
 	group := slices.IndexFunc(groups, func(relays []protocol.ValidatorID) bool { return slices.Contains(relays, self) })
-	if group < 0 || 2*e.Commitment.RequiredCount < selectShape(e.Commitment.Size, r.FragmentSize, max(len(groups[group]), minPeerCount)).RequiredCount {
+	if group < 0 {
 		return
 	}
 	slices.Sort(fragment.ForwardTo)
 	recipients := slices.DeleteFunc(slices.Compact(fragment.ForwardTo), func(id protocol.ValidatorID) bool {
 		return id == self || groups.GetIndex(id) != group || !e.HasRecipient(id)
 	})
-	r.Loop.Send(&Fragment[M]{Manifest: e.Manifest, Part: fragment.Part}, recipients...)
+	e.relayedBytes = len(fragment.Part.Data) * len(recipients)
+	totalBytes := 0
+	for _, other := range r.receptions {
+		if other.Origin == e.Origin {
+			totalBytes += other.relayedBytes
+		}
+	}
+	if totalBytes <= maxRelayedBytes {
+		r.Loop.Send(&Fragment[M]{Manifest: e.Manifest, Part: fragment.Part}, recipients...)
+	}
 }
 
 // deliverMessage only logs an error, which is the origin's fault and never a relay's.
 func (r *receiver[M]) deliverMessage(e *reception[M]) {
+	if r.Loop.Elapsed() < e.nextDeliveryTime {
+		return
+	}
+	e.nextDeliveryTime = r.Loop.Elapsed() + repairInterval
 	if err := r.handlePayload(e.Origin, e.decoder.Decode()); err != nil {
 		r.Loop.Logger().Warn("refused an invalid block", "leader", e.Origin, "error", err)
 	}
