@@ -58,4 +58,4 @@ submit the header themselves, but 10 members that vote twice can certify two blo
 cheat, the whole network would stall almost continuously. That gives up the independence of streams that S9 promises.
 
 The option has left the product, and [staged credits](staged-credits.md) replace it. [`early-credits.patch`](early-credits.patch) restores it on
-the commit "Remove early credits"; `v0.1.0` has it too.
+commit 44579ab; `v0.1.0` has it too.
