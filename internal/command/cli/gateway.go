@@ -40,6 +40,7 @@ func newGatewayCommand() *cobra.Command {
 			if err := checkPositiveFlags(command, "retention"); err != nil {
 				return err
 			}
+			prepareDaemon(command)
 			if source.directory != "" {
 				config.DataDirectory = cmp.Or(config.DataDirectory, filepath.Join(source.directory, cluster.GatewayDirectoryName))
 			}

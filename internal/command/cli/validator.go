@@ -15,6 +15,7 @@ func NewValidatorCommand(options *node.Options) *cobra.Command {
 		Short: "Run one validator in the foreground",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			prepareDaemon(command)
 			config, err := node.ReadConfig(configPath)
 			if err != nil {
 				return err

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/shirou/gopsutil/v4/disk"
 	"github.com/shirou/gopsutil/v4/mem"
 )
@@ -60,6 +61,9 @@ func checkResources(directory string, options Options) error {
 	var fileLimit syscall.Rlimit // The Go runtime has raised the soft limit as far as it can.
 	if err := errors.Join(memoryErr, diskErr, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit)); err != nil {
 		return fmt.Errorf("read the resources available for %s: %w", directory, err)
+	}
+	if containerLimit, err := memlimit.FromCgroup(); err == nil {
+		memory.Available = min(memory.Available, containerLimit)
 	}
 	return estimateResources(options).checkWithin(resources{memoryBytes: memory.Available, diskBytes: usage.Free, fileCount: fileLimit.Cur})
 }

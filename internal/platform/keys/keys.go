@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/jsonfile"
@@ -112,10 +113,20 @@ func ReadSecret(path string) ([]byte, error) {
 		return nil, fmt.Errorf("read key file: %w", err)
 	case !info.Mode().IsRegular() || info.Size() > maxFileSize:
 		return nil, fmt.Errorf("read key file %s: expected a regular file of at most %d bytes", path, maxFileSize)
-	case info.Mode().Perm()&0o077 != 0:
-		return nil, fmt.Errorf("read key file %s: mode %04o gives other users access, expected 0600", path, info.Mode().Perm())
+	case !isPrivate(info):
+		return nil, fmt.Errorf("read key file %s: mode %04o gives other users access, expected 0600 or 0440", path, info.Mode().Perm())
 	}
 	return os.ReadFile(path)
+}
+
+// isPrivate also accepts read access for the group of a file that is read-only or has another owner: that is how
+// systemd credentials, Kubernetes secrets and the ssl-cert group give a service its key.
+func isPrivate(info os.FileInfo) bool {
+	mode := info.Mode().Perm()
+	if status, hasOwner := info.Sys().(*syscall.Stat_t); mode&0o200 == 0 || hasOwner && int(status.Uid) != os.Geteuid() {
+		mode &^= 0o040
+	}
+	return mode&0o077 == 0
 }
 
 func readFile[Key any](path string, parseKey func(*keyFile) (*Key, error)) (key *Key, err error) {

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"context"
 	"io"
 	"net"
 	"testing"
@@ -58,7 +57,7 @@ func TestHandshakeRefusals(t *testing.T) {
 func TestIdleUnauthenticatedConnectionsDoNotLockOutPeers(t *testing.T) {
 	const limit = 4
 	nodes := startNodes(t, 2, func(_ int, transport *Transport) {
-		transport.handshakes.limit, transport.timing.handshakeTimeout = limit, time.Hour
+		transport.handshakeLimit, transport.timing.handshakeTimeout = limit, time.Hour
 	})
 	var conns []net.Conn
 	for range limit + len(nodes) {
@@ -95,17 +94,4 @@ func TestPeerThatAlwaysExceedsTheHandshakeTimeoutConnects(t *testing.T) {
 		}
 	})
 	sendUntilReceived(t, nodes[0], nodes[1], 1)
-}
-
-func TestHandshakeTableEvictsFromTheBusiestSource(t *testing.T) {
-	table := handshakeTable{limit: 1}
-	var contexts []context.Context
-	for _, source := range []string{"a", "b", "b", "c"} {
-		ctx, cancel := context.WithCancel(t.Context())
-		table.add(&pendingHandshake{source: source, cancel: cancel}, 2)
-		contexts = append(contexts, ctx)
-	}
-	for index, ctx := range contexts {
-		require.Equal(t, index == 1, ctx.Err() != nil, "handshake %d", index)
-	}
 }

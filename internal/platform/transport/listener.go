@@ -4,9 +4,8 @@ import (
 	"context"
 	"errors"
 	"net"
-	"slices"
-	"sync"
 
+	"github.com/salvora/salvora/internal/platform/connlimit"
 	"github.com/salvora/salvora/internal/platform/realtime"
 )
 
@@ -23,6 +22,7 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 }
 
 func (t *Transport) acceptConnections() {
+	budget := connlimit.ReadBudget()
 	for {
 		conn, err := t.config.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -33,55 +33,15 @@ func (t *Transport) acceptConnections() {
 			realtime.Sleep(t.ctx, t.timing.minBackoff)
 			continue
 		}
-		address := conn.RemoteAddr().String()
-		source, _, _ := net.SplitHostPort(address)
-		ctx, cancel := context.WithCancel(t.ctx)
-		pending := &pendingHandshake{source: source, cancel: cancel}
-		t.handshakes.add(pending, len(t.registry.Load().endpoints))
+		limit := min(t.handshakeLimit+len(t.registry.Load().endpoints), budget.Handshakes)
+		if evicted := t.handshakes.Add(conn, limit); evicted != nil {
+			_ = evicted.Close()
+		}
 		t.goroutines.Go(func() {
-			defer t.handshakes.remove(pending)
-			if err := t.runHandshake(ctx, conn, nil); err != nil {
-				t.logHandshakeError(address, err)
+			defer t.handshakes.Remove(conn)
+			if err := t.runHandshake(t.ctx, conn, nil); err != nil {
+				t.logHandshakeError(conn.RemoteAddr().String(), err)
 			}
 		})
 	}
-}
-
-type pendingHandshake struct {
-	source string // remote IP address
-	cancel context.CancelFunc
-}
-
-// handshakeTable bounds pending handshakes. When it is full, it cancels the oldest one from the
-// address that has the most, so that connections that send nothing cannot lock out validators.
-type handshakeTable struct {
-	limit int
-
-	mutex   sync.Mutex
-	pending []*pendingHandshake // oldest first
-}
-
-func (h *handshakeTable) add(handshake *pendingHandshake, validatorCount int) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.pending = append(h.pending, handshake)
-	if len(h.pending) <= h.limit+validatorCount {
-		return
-	}
-	counts := make(map[string]int)
-	for _, pending := range h.pending {
-		counts[pending.source]++
-	}
-	h.removeLocked(slices.MaxFunc(h.pending, func(x, y *pendingHandshake) int { return counts[x.source] - counts[y.source] }))
-}
-
-func (h *handshakeTable) remove(handshake *pendingHandshake) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.removeLocked(handshake)
-}
-
-func (h *handshakeTable) removeLocked(handshake *pendingHandshake) {
-	handshake.cancel()
-	h.pending = slices.DeleteFunc(h.pending, func(pending *pendingHandshake) bool { return pending == handshake })
 }

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/salvora/salvora/internal/platform/connlimit"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/realtime"
@@ -68,7 +69,8 @@ type Transport struct {
 	queuedBytes     atomic.Int64               // sum over all send queues
 	connectionCount atomic.Int64
 	receiving       receiveBudget
-	handshakes      handshakeTable
+	handshakes      connlimit.Table // accepted connections that are not authenticated yet
+	handshakeLimit  int
 	redials         *semaphore.Weighted // see maxRefusedRedials
 	warnings        *rate.Limiter
 	writeBuffers    sync.Pool
@@ -96,17 +98,17 @@ func New(config Config) (*Transport, error) {
 		return nil, err
 	}
 	t := &Transport{
-		config:       config,
-		timing:       newTiming(),
-		certificate:  certificate,
-		startTime:    time.Now(),
-		receiving:    receiveBudget{limit: maxReceivingBytes},
-		handshakes:   handshakeTable{limit: maxPendingHandshakes},
-		redials:      semaphore.NewWeighted(maxRefusedRedials),
-		warnings:     rate.NewLimiter(1, 20),
-		writeBuffers: sync.Pool{New: func() any { return new(writeBuffers) }},
-		peers:        make(map[protocol.ValidatorID]*peer),
-		groups:       make(map[string][]protocol.ValidatorID),
+		config:         config,
+		timing:         newTiming(),
+		certificate:    certificate,
+		startTime:      time.Now(),
+		receiving:      receiveBudget{limit: maxReceivingBytes},
+		handshakeLimit: maxPendingHandshakes,
+		redials:        semaphore.NewWeighted(maxRefusedRedials),
+		warnings:       rate.NewLimiter(1, 20),
+		writeBuffers:   sync.Pool{New: func() any { return new(writeBuffers) }},
+		peers:          make(map[protocol.ValidatorID]*peer),
+		groups:         make(map[string][]protocol.ValidatorID),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.registry.Store(&registry{})

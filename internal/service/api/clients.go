@@ -1,12 +1,9 @@
 package api
 
 import (
-	"bufio"
 	"context"
 	"fmt"
 	"hash/maphash"
-	"net"
-	"net/netip"
 	"sync"
 	"time"
 
@@ -14,14 +11,12 @@ import (
 
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/platform/bounded"
+	"github.com/salvora/salvora/internal/platform/connlimit"
 	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/query"
 )
 
 const (
-	// clientPrefixBits is the part of an IPv6 address that one subscriber usually holds.
-	clientPrefixBits = 64
-
 	// refusalCost is the time for which one invalid or refused transfer counts against its client. Such a
 	// transfer costs a signature check and pays no fee.
 	refusalCost = time.Millisecond
@@ -31,20 +26,10 @@ const (
 	debtBucketCount = 4096
 )
 
-// identifyClient returns the IPv4 address or IPv6 prefix of remoteAddress, which has a port.
-func identifyClient(remoteAddress string) string {
-	parsed, err := netip.ParseAddrPort(remoteAddress)
-	if err != nil {
-		return remoteAddress
-	}
-	address := parsed.Addr().Unmap()
-	return netip.PrefixFrom(address, min(address.BitLen(), clientPrefixBits)).Masked().String()
-}
-
 // getClient returns the client of a handler's context.
 func getClient(ctx context.Context) string {
 	call, _ := connect.CallInfoForHandlerContext(ctx)
-	return identifyClient(call.Peer().Addr)
+	return connlimit.IdentifyClient(call.Peer().Addr)
 }
 
 // clientSlots divides a number of concurrent uses among clients. One client gets at most half of what
@@ -60,7 +45,7 @@ func newClientSlots(count int) *clientSlots {
 
 // acquireSlot returns nil if the client at remoteAddress has used up its share.
 func (s *clientSlots) acquireSlot(remoteAddress string) (release func()) {
-	client := identifyClient(remoteAddress)
+	client := connlimit.IdentifyClient(remoteAddress)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.quota.Reserve(client, 1) != nil {
@@ -71,45 +56,6 @@ func (s *clientSlots) acquireSlot(remoteAddress string) (release func()) {
 		defer s.mutex.Unlock()
 		s.quota.Release(client, 1)
 	})
-}
-
-// LimitListener closes at once each connection that exceeds its client's share of limit.
-func LimitListener(listener net.Listener, limit int) net.Listener {
-	return limitedListener{listener, newClientSlots(limit)}
-}
-
-type limitedListener struct {
-	net.Listener
-	slots *clientSlots
-}
-
-// Accept implements net.Listener.
-func (l limitedListener) Accept() (net.Conn, error) {
-	for {
-		conn, err := l.Listener.Accept()
-		if err != nil {
-			return nil, err
-		}
-		if release := l.slots.acquireSlot(conn.RemoteAddr().String()); release != nil {
-			return &limitedConn{conn, bufio.NewReader(conn), release}, nil
-		}
-		_ = conn.Close()
-	}
-}
-
-type limitedConn struct {
-	net.Conn
-	reader  *bufio.Reader
-	release func()
-}
-
-// Read implements net.Conn. The HTTP/2 server would otherwise make two system calls for each frame.
-func (c *limitedConn) Read(data []byte) (int, error) { return c.reader.Read(data) }
-
-// Close implements net.Conn.
-func (c *limitedConn) Close() error {
-	defer c.release()
-	return c.Conn.Close()
 }
 
 // refusalLimiter bounds the rate at which a client submits transfers that no block can include. It is

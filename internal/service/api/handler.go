@@ -5,6 +5,7 @@ package api
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"sync"
 	"time"
@@ -33,8 +34,8 @@ const (
 	maxBulkReads = 64
 	maxPins      = 16
 
-	// ioTimeout is the time in which a client must send a request, or read a message.
-	ioTimeout = 10 * time.Second
+	// IOTimeout is the time in which a client must send a request, or read a message.
+	IOTimeout = 10 * time.Second
 )
 
 // Loop runs callbacks on the event loop of a query.Service.
@@ -95,7 +96,7 @@ func newLedgerMux(handler http.Handler) *http.ServeMux {
 	mux.Handle("/"+salvorav1connect.LedgerServiceName+"/", limitConcurrency(unary, "reads", maxReads))
 	// Each change of a deadline wakes the goroutine of an HTTP/2 connection, and this answer is small.
 	mux.Handle(salvorav1connect.LedgerServiceSubmitProcedure, limitConcurrency(limitUnaryCall(handler, maxRequestBytes), "submissions", maxSubmits))
-	mux.Handle(salvorav1connect.LedgerServiceSubmitStreamProcedure, limitConcurrency(limitWriteTime(handler), "streams", maxStreams))
+	mux.Handle(salvorav1connect.LedgerServiceSubmitStreamProcedure, limitConcurrency(extendReadTime(limitWriteTime(handler)), "streams", maxStreams))
 	mux.Handle(salvorav1connect.LedgerServiceSubmitBatchProcedure, limitConcurrency(unary, "batches", maxSubmits))
 	mux.Handle(salvorav1connect.LedgerServiceGetGenesisProcedure, bulk)
 	mux.Handle(salvorav1connect.LedgerServiceGetEpochStateProcedure, bulk)
@@ -108,12 +109,11 @@ func newLedgerMux(handler http.Handler) *http.ServeMux {
 
 // limitConcurrency refuses a call at once if its client has used up its share of limit.
 func limitConcurrency(next http.Handler, class string, limit int) http.Handler {
-	slots, errorWriter := newClientSlots(limit), connect.NewErrorWriter()
+	slots := newClientSlots(limit)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		release := slots.acquireSlot(request.RemoteAddr)
 		if release == nil {
-			err := fmt.Errorf("%w: the client has used up its share of the limit of %d concurrent %s", query.ErrBusy, limit, class)
-			_ = errorWriter.Write(writer, request, convertError(err)) // Fails only if the client has gone.
+			WriteBusy(writer, request, fmt.Errorf("the client has used up its share of the limit of %d concurrent %s", limit, class))
 			return
 		}
 		defer release()
@@ -130,12 +130,46 @@ func limitUnaryCall(next http.Handler, maxBytes int64) http.Handler {
 			return
 		}
 		// An expired deadline cancels the request, so it must cover the longest wait.
-		controller, deadline := http.NewResponseController(writer), time.Now().Add(query.MaxTimeout+ioTimeout)
-		if _ = controller.SetWriteDeadline(deadline); request.ProtoMajor == 1 { // In HTTP/2 that ends reads too.
-			_ = controller.SetReadDeadline(deadline)
+		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(query.MaxTimeout + IOTimeout))
+		next.ServeHTTP(writer, request)
+	})
+}
+
+// extendReadTime replaces the server's deadline for a whole request body by one that each message of a stream renews.
+func extendReadTime(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.ProtoMajor > 1 { // HTTP/1.1 has no bidirectional streams.
+			body := &deadlineReader{ReadCloser: request.Body, controller: http.NewResponseController(writer)}
+			defer body.detachController()
+			request = new(*request)
+			request.Body = body
 		}
 		next.ServeHTTP(writer, request)
 	})
+}
+
+// deadlineReader keeps the read deadline over streamIdleTimeout ahead of each Read.
+type deadlineReader struct {
+	io.ReadCloser
+	mutex      sync.Mutex
+	controller *http.ResponseController // Nil once the handler has returned, which a Read may outlast.
+	deadline   time.Time
+}
+
+func (r *deadlineReader) Read(data []byte) (int, error) {
+	r.mutex.Lock()
+	if r.controller != nil && time.Until(r.deadline) < streamIdleTimeout+IOTimeout {
+		r.deadline = time.Now().Add(streamIdleTimeout + 2*IOTimeout)
+		_ = r.controller.SetReadDeadline(r.deadline)
+	}
+	r.mutex.Unlock()
+	return r.ReadCloser.Read(data)
+}
+
+func (r *deadlineReader) detachController() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.controller = nil
 }
 
 // limitWriteTime aborts the call of a client that stops reading.
@@ -160,7 +194,7 @@ func (w deadlineWriter) Write(data []byte) (count int, err error) {
 func (w deadlineWriter) Flush() { w.runWithDeadline(func() { _ = w.controller.Flush() }) }
 
 func (w deadlineWriter) runWithDeadline(write func()) {
-	_ = w.controller.SetWriteDeadline(time.Now().Add(ioTimeout))
+	_ = w.controller.SetWriteDeadline(time.Now().Add(IOTimeout))
 	write()
 	_ = w.controller.SetWriteDeadline(time.Time{})
 }

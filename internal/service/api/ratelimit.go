@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/time/rate"
 
+	"github.com/salvora/salvora/internal/platform/connlimit"
 	"github.com/salvora/salvora/internal/service/query"
 )
 
@@ -25,18 +26,22 @@ func LimitRate(next http.Handler, requestsPerSecond uint32) http.Handler {
 		return next
 	}
 	seed := maphash.MakeSeed()
-	errorWriter := connect.NewErrorWriter()
 	buckets := make([]*rate.Limiter, rateBucketCount)
 	for index := range buckets {
 		buckets[index] = rate.NewLimiter(rate.Limit(requestsPerSecond), rateBurstSeconds*int(requestsPerSecond))
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		client := identifyClient(request.RemoteAddr)
+		client := connlimit.IdentifyClient(request.RemoteAddr)
 		if !buckets[maphash.String(seed, client)%rateBucketCount].Allow() {
-			err := fmt.Errorf("%w: client %s exceeds the limit of %d requests per second", query.ErrBusy, client, requestsPerSecond)
-			_ = errorWriter.Write(writer, request, convertError(err)) // Fails only if the client has gone.
+			WriteBusy(writer, request, fmt.Errorf("client %s exceeds the limit of %d requests per second", client, requestsPerSecond))
 			return
 		}
 		next.ServeHTTP(writer, request)
 	})
+}
+
+// WriteBusy refuses a call for load, in the caller's protocol.
+func WriteBusy(writer http.ResponseWriter, request *http.Request, cause error) {
+	err := convertError(fmt.Errorf("%w: %w", query.ErrBusy, cause))
+	_ = connect.NewErrorWriter().Write(writer, request, err) // Fails only if the client has gone.
 }

@@ -12,10 +12,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httputil"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -165,6 +167,8 @@ func newLedgerProxy(ledger *client.Client, logger *slog.Logger) http.Handler {
 		ModifyResponse: func(response *http.Response) error {
 			// A validator must not be able to serve a page from the dashboard's origin.
 			response.Header.Set("Content-Security-Policy", "sandbox; default-src 'none'")
+			// The gateway sets its own, and browsers refuse duplicates.
+			maps.DeleteFunc(response.Header, func(name string, _ []string) bool { return strings.HasPrefix(name, "Access-Control-") })
 			return nil
 		},
 	}

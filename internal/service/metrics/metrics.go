@@ -3,6 +3,7 @@ package metrics
 
 import (
 	"net/http"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -26,4 +27,10 @@ func NewHandler(registry *prometheus.Registry) http.Handler {
 		MaxRequestsInFlight: maxConcurrentScrapes,
 		DisableCompression:  true, // A gzip writer allocates far more than the size of the response.
 	})
+}
+
+// NewCertificateExpiry returns the metric of a server that has a TLS certificate.
+func NewCertificateExpiry(getExpiry func() time.Time) prometheus.Collector {
+	options := prometheus.GaugeOpts{Name: "salvora_tls_certificate_expiry_timestamp_seconds", Help: "When the certificate that the API serves expires."}
+	return prometheus.NewGaugeFunc(options, func() float64 { return float64(getExpiry().Unix()) })
 }

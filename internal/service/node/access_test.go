@@ -57,7 +57,7 @@ func TestOnlyDevelopmentNetworksHaveNoDefaultRateLimit(t *testing.T) {
 	for isDevelopment, expected := range map[bool]uint32{true: 0, false: defaultRateLimit} {
 		access, err := NewAccess(&protocol.Genesis{Parameters: protocol.Parameters{Development: isDevelopment}}, "", "", nil)
 		require.NoError(t, err)
-		require.Equal(t, Access{rateLimit: expected}, access)
+		require.Equal(t, expected, access.rateLimit)
 	}
 }
 
@@ -69,5 +69,14 @@ func TestNewAccessRefusesBadTLSFiles(t *testing.T) {
 	} {
 		_, err := NewAccess(new(protocol.Genesis), certificatePath, path, nil)
 		require.ErrorContains(t, err, expectedError)
+	}
+}
+
+func TestNewAccessAcceptsAReadOnlyKeyOfAGroup(t *testing.T) {
+	certificatePath, keyPath, _ := writeCertificate(t)
+	for mode, isAccepted := range map[os.FileMode]bool{0o400: true, 0o440: true, 0o444: false, 0o460: false} {
+		require.NoError(t, os.Chmod(keyPath, mode))
+		_, err := NewAccess(new(protocol.Genesis), certificatePath, keyPath, nil)
+		require.Equal(t, isAccepted, err == nil, "mode %v: %v", mode, err)
 	}
 }

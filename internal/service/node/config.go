@@ -25,6 +25,7 @@ type Config struct {
 	GenesisFile           string         `toml:"genesis_file"`
 	GenesisStateDirectory string         `toml:"genesis_state_directory,omitempty"`
 	KeyFile               string         `toml:"key_file"`
+	EpochMarkerDirectory  string         `toml:"epoch_marker_directory,omitempty"`
 	DataDirectory         string         `toml:"data_directory"`
 	MaxArchiveMiB         uint32         `toml:"max_archive_mib,omitempty"`
 	CPUTimeFile           string         `toml:"cpu_time_file,omitempty"`
@@ -87,6 +88,7 @@ func (c *Config) resolvePaths(directory string) error {
 		{"genesis_file", &c.GenesisFile, true},
 		{"genesis_state_directory", &c.GenesisStateDirectory, false},
 		{"key_file", &c.KeyFile, true},
+		{"epoch_marker_directory", &c.EpochMarkerDirectory, false},
 		{"data_directory", &c.DataDirectory, true},
 		{"cpu_time_file", &c.CPUTimeFile, false},
 		{"tls_certificate_file", &c.TLSCertificateFile, false},

@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/connlimit"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/hardware"
 	"github.com/salvora/salvora/internal/platform/host"
@@ -87,16 +89,23 @@ func Run(ctx context.Context, config *Config, logOutput io.Writer, options Optio
 	if err != nil {
 		return err
 	}
+	reopenLog := func() error { return nil }
 	if config.LogFile != "" {
 		file, err := openLogFile(config.LogFile)
 		if err != nil {
 			return fmt.Errorf("log_file: %w", err)
 		}
 		defer file.Close()
-		logOutput = file
+		logOutput, reopenLog = file, file.reopenPath
 	}
 	defer tuneGC()()
 	logger := slog.New(slog.NewTextHandler(logOutput, &slog.HandlerOptions{Level: level}))
+	defer runOnHangup(func() {
+		if err := reopenLog(); err != nil {
+			logger.Warn("cannot reopen log_file", "error", err)
+		}
+		logger.Info("SIGHUP reloads the TLS certificate and reopens log_file; other settings need a restart")
+	})()
 	n := &node{config: config, options: options, identity: identity, logger: logger}
 	defer func() {
 		for _, cleanup := range slices.Backward(n.cleanups) {
@@ -143,6 +152,9 @@ func (n *node) start(ctx context.Context) error {
 		n.cleanups = append(n.cleanups, stop)
 	}
 	n.registry = metrics.NewRegistry()
+	if access.certificate != nil {
+		n.registry.MustRegister(metrics.NewCertificateExpiry(access.certificate.getExpiry))
+	}
 	n.traffic = metrics.NewPeers(n.registry)
 	if err := n.openTransport(ctx); err != nil {
 		return err
@@ -208,8 +220,15 @@ func (n *node) openTransport(ctx context.Context) (err error) {
 		return err
 	}
 	n.cleanups = append(n.cleanups, n.transport.Close)
-	n.transport.SetEndpoints(n.peers.endpoints)
+	n.applyEndpoints()
 	return nil
+}
+
+func (n *node) applyEndpoints() {
+	n.transport.SetEndpoints(n.peers.endpoints)
+	if limit := connlimit.ReadBudget().PeerConnections; limit < len(n.peers.endpoints) {
+		n.logger.Warn("the open-file limit (ulimit -Hn) is too low for a connection to each validator", "connection_limit", limit, "validator_count", len(n.peers.endpoints))
+	}
 }
 
 func (n *node) wrapConn(conn net.Conn, getPeer func() (protocol.ValidatorID, bool)) net.Conn {
@@ -231,7 +250,7 @@ func (n *node) buildValidator(directory *storage.Directory) (http.Handler, error
 		// Backpressure on routed reads would also stall the consensus messages on their connection.
 		QueryLoop: n.addLoop(QueryLoop, transport.DropOnOverflow),
 		FS:        directory,
-		KeyFS:     storage.NewUnlockedDirectory(filepath.Dir(n.config.KeyFile)),
+		KeyFS:     storage.NewUnlockedDirectory(cmp.Or(n.config.EpochMarkerDirectory, filepath.Dir(n.config.KeyFile))),
 		Genesis:   n.identity.Genesis,
 		ID:        n.identity.ID,
 		Keys:      n.identity.Keys,
@@ -281,7 +300,7 @@ func (n *node) addLoop(name LoopName, policy transport.OverflowPolicy) host.Host
 // observeRoot keeps the peer directory equal to the registry.
 func (n *node) observeRoot(update *rootchain.Update) {
 	if n.peers.updateFrom(update.State) {
-		n.transport.SetEndpoints(n.peers.endpoints)
+		n.applyEndpoints()
 	}
 	// A validator that has caught up in epoch 0 holds the chain, and may help to resume it after a restart.
 	if update.State.Epoch == 0 && update.SyncedHeight > 0 && update.SyncedHeight == update.State.Height {

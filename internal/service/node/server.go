@@ -10,15 +10,14 @@ import (
 	"net/http/pprof"
 	"time"
 
+	"github.com/salvora/salvora/internal/platform/connlimit"
 	"github.com/salvora/salvora/internal/service/api"
 )
 
-// Limits of the HTTP servers. There is no timeout for a whole request, because streams are long-lived.
+// Limits of the HTTP servers. There is no timeout for a whole response, because streams are long-lived.
 const (
-	maxHTTPConnections   = 4096 // leaves file descriptors for peers and storage
 	maxHTTPStreams       = 1024 // on one HTTP/2 connection
 	maxHTTPHeaderBytes   = 32 << 10
-	httpHeaderTimeout    = 10 * time.Second
 	httpIdleTimeout      = 2 * time.Minute
 	httpStallTimeout     = 30 * time.Second // for an HTTP/2 peer that neither reads nor answers a ping
 	httpShutdownDeadline = time.Second
@@ -32,12 +31,15 @@ func ServeHTTP(listener net.Listener, handler http.Handler, access Access, logge
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	server := &http.Server{
-		Handler:           api.TrustProxies(api.LimitRate(handler, access.rateLimit), access.TrustedProxies),
-		Protocols:         &protocols,
-		MaxHeaderBytes:    maxHTTPHeaderBytes,
-		ReadHeaderTimeout: httpHeaderTimeout,
-		IdleTimeout:       httpIdleTimeout,
-		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		Handler: access.wrapHandler(handler),
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(ctx, connKey{}, conn)
+		},
+		Protocols:      &protocols,
+		MaxHeaderBytes: maxHTTPHeaderBytes,
+		ReadTimeout:    api.IOTimeout, // Also covers a body that the server discards after a refusal.
+		IdleTimeout:    httpIdleTimeout,
+		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: maxHTTPStreams,
 			SendPingTimeout:      httpStallTimeout,
@@ -46,17 +48,36 @@ func ServeHTTP(listener net.Listener, handler http.Handler, access Access, logge
 		},
 	}
 	go func() {
-		if err := server.Serve(access.wrapListener(api.LimitListener(listener, maxHTTPConnections))); !errors.Is(err, http.ErrServerClosed) {
+		if err := server.Serve(access.wrapListener(listener)); !errors.Is(err, http.ErrServerClosed) {
 			onFailure(fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err))
 		}
 	}()
+	stopWatching := func() {}
+	if access.certificate != nil {
+		stopWatching = access.certificate.watchFiles(logger)
+	}
 	return func() {
+		stopWatching()
 		ctx, cancel := context.WithTimeout(context.Background(), httpShutdownDeadline)
 		defer cancel()
 		if server.Shutdown(ctx) != nil {
 			_ = server.Close()
 		}
 	}
+}
+
+// connKey is the context key of a request's net.Conn.
+type connKey struct{}
+
+func refuseExcessConnections(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if connlimit.IsExcess(request.Context().Value(connKey{}).(net.Conn)) {
+			writer.Header().Set("Connection", "close")
+			api.WriteBusy(writer, request, errors.New("the client has used up its share of the server's connections"))
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
 }
 
 func newAdminHandler(metricsHandler http.Handler) http.Handler {

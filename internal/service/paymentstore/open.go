@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/connlimit"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -82,6 +83,7 @@ func openDatabase(config Config, path string, isReadOnly bool) (*Store, error) {
 		Logger:                     pebbleLogger{config.Logger},
 		ReadOnly:                   isReadOnly,
 		EventListener:              &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { _ = s.reportDamage(info.Details) }},
+		MaxOpenFiles:               connlimit.ReadBudget().StorageFiles,
 		CacheSize:                  cacheBytes,
 		MemTableSize:               memTableBytes,
 		CompactionConcurrencyRange: func() (int, int) { return 1, max(runtime.GOMAXPROCS(0)/2, 1) },
