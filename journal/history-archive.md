@@ -62,3 +62,17 @@ Two designs need no such assumption. Both were only computed:
 
 ## Results
 
+Each is one run, on a busy 32-core machine.
+
+| Run | Result |
+|---|---|
+| `history-outage.py` at 9c852dd: 40 processes, 2 committees, 100 transfers/s, 33 reshuffles. Four validators corrupt every segment, and four are killed before the download. | Measured: a gateway that was down for 15 minutes was ready after 26 s, and an empty one after 28 s. For 20 of the 200 accounts, all 20,566 entries equal those of a gateway that stayed up, and sum to the balances. |
+| 12 processes, all killed once. 20,000 pruned transfers are submitted again; a tenth had never been sent. | Measured: 18,000 settled and 2,000 expired, in 1.2 s. One look-up alone took 67 ms. |
+| An idle holder, with 2 shards | Measured: one file of 9.3 kB every 22 s. Extrapolated: 37 MB a day before filesystem overhead. |
+| A day of 30-minute epochs with 600 root seats | Computed from the encoding: 2.8 MB of transitions |
+
+## Open
+
+- A shard's segments are downloaded one after the other. At the measured pace, a day takes about 45 minutes (extrapolated), and longer under full load.
+- A holder sends at most 1 MB/s to peers, and half of that to one. Two faulty validators per holder can use that up. Look-ups through peers then
+  end `pruned`, and only a call to a holder's own API works.
