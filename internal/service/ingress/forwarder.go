@@ -101,7 +101,7 @@ func (f *forwarder) sendForward(peer protocol.ValidatorID, id uint64, entries []
 func (f *forwarder) applyAcknowledgement(acknowledgement *Acknowledgement) {
 	for _, refusal := range acknowledgement.Refusals {
 		for _, e := range slices.Clone(f.entries[refusal.Key]) {
-			if e.request.Shard == f.shard && f.isNeeded(e) {
+			if e.request.Shard == f.shard && f.isNeeded(e) && !f.checkProposed(e) {
 				f.applyRefusal(e, refusal.Reason)
 			}
 		}

@@ -97,16 +97,25 @@ func (q *Queue) AddForward(sender protocol.ValidatorID, forward *Forward) error 
 func (q *Queue) newVerificationJob(sender protocol.ValidatorID, forward *Forward, weight int) verificationJob {
 	var items []queuedTransfer
 	var admissionErrors []error
+	arrivalTime := q.config.Loop.Elapsed()
 	return verificationJob{
 		listTransfers: func() (transfers []*protocol.Transfer) {
 			if q.isClosed || q.faults[sender] != nil {
 				return nil
 			}
+			var admitted []queuedTransfer
 			state := q.config.GetState()
-			for _, transfer := range state.PrefetchTransfers(forward.Transfers) {
-				item := queuedTransfer{transfer, transfer.BodyHash(), sender, forward.Origin, q.config.Loop.Elapsed()}
-				if err := q.checkAdmission(state, transfer); !isDecided(err) && q.admitOrRefuse(item) {
-					items, admissionErrors, transfers = append(items, item), append(admissionErrors, err), append(transfers, transfer)
+			state.PrefetchTransfers(slices.DeleteFunc(slices.Clone(forward.Transfers), func(transfer *protocol.Transfer) bool {
+				item := queuedTransfer{transfer, transfer.BodyHash(), sender, forward.Origin, arrivalTime}
+				isAdmitted := q.admitOrRefuse(item, q.isTimely(item))
+				if isAdmitted {
+					admitted = append(admitted, item)
+				}
+				return !isAdmitted
+			}))
+			for _, item := range admitted {
+				if err := q.checkAdmission(state, item.Transfer); !isDecided(err) {
+					items, admissionErrors, transfers = append(items, item), append(admissionErrors, err), append(transfers, item.Transfer)
 				}
 			}
 			return transfers
@@ -118,7 +127,7 @@ func (q *Queue) newVerificationJob(sender protocol.ValidatorID, forward *Forward
 				return
 			}
 			for index, item := range items {
-				if q.admitOrRefuse(item) {
+				if q.admitOrRefuse(item, true) {
 					q.addTransfer(item, admissionErrors[index])
 				}
 			}
@@ -142,12 +151,12 @@ func isDecided(err error) bool {
 
 // admitOrRefuse reports whether item is new and within the delay target. As in a bounded.Quota, a payer may hold
 // no more than remains free, so one payer gets half of the capacity. A payer's first transfer waits for only
-// one payment of each other payer.
-func (q *Queue) admitOrRefuse(item queuedTransfer) bool {
+// one payment of each other payer. isTimely is false if the wait for verification has already used up the target.
+func (q *Queue) admitOrRefuse(item queuedTransfer, isTimely bool) bool {
 	capacity := min(q.config.Controller.EstimateCapacity(q.config.Loop.Elapsed()+q.getDelayTarget()), maxQueuedPayments)
 	switch own, total := q.ready.GetWeight(item.Payer), q.ready.GetTotalWeight(); {
 	case q.bodyHashes[item.bodyHash]:
-	case own+total < capacity, own == 0 && q.ready.CountOwners() < capacity && total < maxQueuedPayments:
+	case isTimely && (own+total < capacity || own == 0 && q.ready.CountOwners() < capacity && total < maxQueuedPayments):
 		return true
 	case own > 0:
 		q.refuseTransfer(item, BusyPayerOverShare)
@@ -155,6 +164,10 @@ func (q *Queue) admitOrRefuse(item queuedTransfer) bool {
 		q.refuseTransfer(item, BusyOverloaded)
 	}
 	return false
+}
+
+func (q *Queue) isTimely(item queuedTransfer) bool {
+	return q.config.Loop.Elapsed()-item.arrivalTime < q.getDelayTarget()
 }
 
 func (q *Queue) getDelayTarget() time.Duration {
@@ -174,7 +187,7 @@ func (q *Queue) addTransfer(item queuedTransfer, err error) {
 	case isDecided(err):
 	case errors.Is(err, ledger.ErrDestinationBusy):
 		q.refuseTransfer(item, BusyDestination)
-	case q.config.Loop.Elapsed()-item.arrivalTime < q.getDelayTarget() && q.heldQuota.Reserve(item.sender, len(item.Payments)) == nil:
+	case q.isTimely(item) && q.heldQuota.Reserve(item.sender, len(item.Payments)) == nil:
 		q.held, q.bodyHashes[item.bodyHash] = append(q.held, item), true
 	default:
 		q.refuseTransfer(item, BusyNotExecutable)
@@ -218,6 +231,9 @@ func (q *Queue) HasTransfers() bool { return len(q.bodyHashes) > 0 || q.verifier
 // TakeTransfers returns the transfers for the block after parent: up to maxPayments from the payers' queues, and
 // up to as many of the held ones. ReturnExclusions must follow.
 func (q *Queue) TakeTransfers(parent *ledger.State, maxPayments int) (transfers []*protocol.Transfer) {
+	if q.ready.GetTotalWeight() < proposer.FullBlockPayments {
+		q.verifier.verifyOnLoop() // Members would take a small block beside a backlog for censorship (L3).
+	}
 	q.Flush()
 	held := q.held
 	q.held = nil

@@ -25,6 +25,8 @@ type queueFixture struct {
 	state    *ledger.State
 	capacity int
 	refusals map[protocol.TransferKey]ingress.BusyReason
+
+	isBackgroundBlocked bool
 }
 
 func newQueueFixture(t *testing.T) *queueFixture {
@@ -47,9 +49,11 @@ func (f *queueFixture) Send(message host.Message, _ ...protocol.ValidatorID) {
 	}
 }
 
-func (*queueFixture) RunBackground(work, done func()) {
-	work()
-	done()
+func (f *queueFixture) RunBackground(work, done func()) {
+	if !f.isBackgroundBlocked {
+		work()
+		done()
+	}
 }
 
 // forwardTransfers forwards one transfer of each payer.
@@ -107,6 +111,18 @@ func TestL3HeldTransferDoesNotBlockAnotherWithItsID(t *testing.T) {
 	require.NoError(t, f.queue.AddForward(1, &ingress.Forward{Transfers: []*protocol.Transfer{&held, executable}}))
 	require.Equal(t, []*protocol.Transfer{executable}, f.buildBlock(256))
 	require.True(t, f.queue.HasTransfers())
+}
+
+func TestSlowVerificationFillsBlocksAndThenRefuses(t *testing.T) {
+	f := newQueueFixture(t)
+	f.isBackgroundBlocked = true
+	payers := f.listPayers(ingress.MaxBatchTransfers)
+	f.forwardTransfers(payers...)
+	waiting, late := f.forwardTransfers(payers...), f.forwardTransfers(payers[0])
+	require.Equal(t, waiting, f.buildBlock(len(waiting)))
+	f.World.RunFor(time.Second)
+	require.Empty(t, f.buildBlock(len(waiting)))
+	require.Equal(t, map[protocol.TransferKey]ingress.BusyReason{late[0].Key(): ingress.BusyOverloaded}, f.refusals)
 }
 
 func TestL6BacklogOfAStallIsAdmittedAndServedOldestFirst(t *testing.T) {

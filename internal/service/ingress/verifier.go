@@ -46,6 +46,13 @@ func (v *verifier) hasJobs() bool { return v.isRunning || v.jobs.GetTotalWeight(
 // running, they follow it.
 func (v *verifier) verifyRemainder() {
 	if v.isRemainderDue = v.jobs.GetTotalWeight() > 0; v.isRemainderDue && !v.isRunning {
+		v.verifyOnLoop()
+	}
+}
+
+// verifyOnLoop verifies the next batch before it returns.
+func (v *verifier) verifyOnLoop() {
+	if v.jobs.GetTotalWeight() > 0 {
 		batch, finishJobs := v.takeBatch()
 		finishJobs(compute.GetEngine(v.loop).VerifyTransfers(batch))
 	}
