@@ -96,9 +96,6 @@ func newDirectory(ctx context.Context, options Options) (*directory, error) {
 	return d, nil
 }
 
-// getRound returns the root interval, or more if that is too short to time a node by.
-func (d *directory) getRound() time.Duration { return d.answerTimeout / answerTimeoutRounds }
-
 // selectEntry returns an entry node, other than previous if there is a choice. It keeps to one node for
 // as long as that one works.
 func (d *directory) selectEntry(previous *endpoint, now time.Time) *endpoint {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/client"
@@ -15,6 +16,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/merkle"
 	"github.com/salvora/salvora/internal/service/query/querytest"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -51,7 +53,6 @@ func TestUnsuccessfulTransferHasTypedError(t *testing.T) {
 		{f.payer, func(transfer *protocol.Transfer) { transfer.Payments[0].Amount = 0 }, protocol.ErrZeroAmount, "payment 0"},
 		{f.payer, func(transfer *protocol.Transfer) { transfer.Payments[0].Payee = protocol.Address{} }, protocol.ErrSmallOrderPayee, "payment 0"},
 		{f.payer, func(transfer *protocol.Transfer) { transfer.ID = paid.ID }, client.ErrConflict, "a different transfer"},
-		{f.payer, func(transfer *protocol.Transfer) { transfer.ValidUntil = 0 }, client.ErrExpired, "no block up to valid_until 0"},
 		{f.payee, func(transfer *protocol.Transfer) { transfer.Payer = paid.Payer }, protocol.ErrInvalidSignature, "is not signed by"},
 		{f.GetAccount(0, 100), func(transfer *protocol.Transfer) { transfer.ValidUntil -= 58_000 }, client.ErrExpired, "payer account does not exist"},
 	} {
@@ -60,6 +61,17 @@ func TestUnsuccessfulTransferHasTypedError(t *testing.T) {
 		require.ErrorContains(t, err, test.cause)
 	}
 	f.requireBalance(c, f.payer, initialBalance-1)
+}
+
+func TestPrunedOutcomeWithoutAnArchiveIsUnknown(t *testing.T) {
+	f := newFixture(t, querytest.Options{})
+	overrideUnary(f, salvorav1connect.ArchiveServiceGetSegmentProcedure, func(context.Context, *salvorav1.GetSegmentRequest) (*salvorav1.GetSegmentResponse, error) {
+		return nil, connect.NewError(connect.CodeNotFound, nil)
+	})
+	transfer := f.NewTransfer(f.payer, f.payee, 1, func(transfer *protocol.Transfer) { transfer.ValidUntil = 0 })
+	_, err := f.newEntryClient(0).SubmitAndWait(f.ctx, transfer, client.StatusSettled)
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	require.ErrorContains(t, err, "pruned")
 }
 
 func TestUnknownReportedAsFailedAfterTimeout(t *testing.T) {

@@ -10,8 +10,8 @@ const (
 	suspicionDuration = 5 * time.Second
 	// smoothingDivisor is the inverse of a new sample's weight in a moving average.
 	smoothingDivisor = 4
-	// maxUnacknowledged paces the transfers to a node by its own answers, so that a backlog cannot overload a slow machine.
-	maxUnacknowledged = 512
+	// minUnacknowledged is the number of transfers that any node may have to acknowledge.
+	minUnacknowledged = 512
 	// never is a time before all others, whose distance to them does not overflow.
 	never = time.Duration(math.MinInt64 / 2)
 )
@@ -28,7 +28,9 @@ type node struct {
 	sendTime, reportTime, acknowledgmentTime, proofTime, refusalTime, suspicionTime, silenceTime time.Duration
 }
 
-func (n *node) isFull() bool { return n.unacknowledgedCount >= maxUnacknowledged }
+// isFull paces a node by its own answers, so that a backlog cannot overload a slow machine. The limit grows by each
+// acknowledged transfer in flight, so it does not bound the rate of a fast one.
+func (n *node) isFull() bool { return 2*n.unacknowledgedCount >= minUnacknowledged+n.inFlightCount }
 
 func (n *node) isSuspect(now time.Duration) bool { return now-n.suspicionTime < suspicionDuration }
 

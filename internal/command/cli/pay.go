@@ -90,17 +90,22 @@ func (f *payFlags) payAccount(ctx context.Context, command *cobra.Command) error
 	if err := errors.Join(keyErr, orderErr); err != nil {
 		return err
 	}
-	transfer, err := f.client.NewTransfer(key, []byte(f.reference), order)
+	unsigned := protocol.Transfer{Reference: []byte(f.reference), Payments: []protocol.Payment{order}}
+	if err := unsigned.Validate(unsigned.Network); err != nil {
+		return err
+	}
+	tokens := f.getTokens(ctx)
+	if !f.hasRecord {
+		if err := cmp.Or(f.checkProofPath(), f.checkPayer(ctx, key.Public(), tokens)); err != nil {
+			return fmt.Errorf("nothing was sent: %w", err)
+		}
+	}
+	// checkPayer has verified a recent block, with which NewTransfer checks the local clock.
+	transfer, err := f.client.NewTransfer(key, unsigned.Reference, order)
 	if err != nil {
 		return err
 	}
 	recordPath := cmp.Or(f.recordPath, filepath.Join(os.TempDir(), fmt.Sprintf("salvora-payment-%s.json", transfer.ID)))
-	tokens := f.getTokens(ctx)
-	if !f.hasRecord {
-		if err := cmp.Or(f.checkProofPath(), f.checkPayer(ctx, transfer.Payer, tokens)); err != nil {
-			return fmt.Errorf("nothing was sent: %w", err)
-		}
-	}
 	ledger := f.newLedger()
 	payment, err := wallet.OpenPayment(recordPath, transfer, ledger.Networks...)
 	if err != nil {

@@ -34,6 +34,16 @@ func TestRunSettlesEveryTransferAndIsRepeatable(t *testing.T) {
 	require.Equal(t, report, repeated)
 }
 
+func TestFaultDelaysPaymentsAndLosesNone(t *testing.T) {
+	const pauseDuration = 5 * time.Second
+	options := newOptions()
+	options.Hardware, options.LossPercent, options.Faults = "", 0.5, []string{"pause:committee-1@2s+" + pauseDuration.String(), "kill:leader-0@1s"}
+	report, err := Run(t.Context(), options)
+	require.NoError(t, err)
+	require.Equal(t, report.Submitted, report.Settled)
+	require.Greater(t, report.ByPayerCommittee[1].SettleMaxMillis, float64(pauseDuration.Milliseconds()))
+}
+
 func TestInvalidOptionsAreRefused(t *testing.T) {
 	for cause, edit := range map[string]func(*Options){
 		"duration is 0s":             func(o *Options) { o.Duration = 0 },
