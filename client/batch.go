@@ -22,15 +22,15 @@ const (
 )
 
 // runBatch passes the answers of one SubmitBatch call to the tracker.
-func (t *tracker) runBatch(node *endpoint, request *salvorav1.SubmitStreamRequest) {
-	if err := t.receiveReports(node, request); err != nil {
+func (t *tracker) runBatch(node *endpoint, request *salvorav1.SubmitStreamRequest, sent []*submission) {
+	if err := t.receiveReports(node, request, sent); err != nil {
 		t.client.directory.penalize(node, conditionFailed, time.Now())
 		t.postTask(func() { t.core.HandleFailure(node.id, node.describeError(err), t.getElapsed()) })
 	}
 }
 
 // receiveReports verifies headers and outcome paths on the caller's goroutine.
-func (t *tracker) receiveReports(node *endpoint, request *salvorav1.SubmitStreamRequest) error {
+func (t *tracker) receiveReports(node *endpoint, request *salvorav1.SubmitStreamRequest, sent []*submission) error {
 	ctx, cancel := context.WithTimeout(t.ctx, batchTimeout)
 	defer cancel()
 	call, err := node.getService().SubmitBatch(ctx, request)
@@ -56,8 +56,14 @@ func (t *tracker) receiveReports(node *endpoint, request *salvorav1.SubmitStream
 				return err
 			}
 		}
+		acknowledged := sent
+		sent = nil
 		t.postTask(func() {
-			if t.core.HandleReport(node.id, final, events, t.getElapsed()) != nil {
+			now := t.getElapsed()
+			for _, s := range acknowledged {
+				t.core.HandleAcknowledgment(node.id, &s.Transfer, now)
+			}
+			if t.core.HandleReport(node.id, final, events, now) != nil {
 				t.client.directory.penalize(node, conditionFailed, time.Now())
 			}
 		})

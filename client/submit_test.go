@@ -158,6 +158,33 @@ func TestRefusalIsReportedAndAnotherNodeIsAsked(t *testing.T) {
 	require.Equal(t, client.StatusCommitted, (<-receipts).Status)
 }
 
+func TestOnePendingEventAcknowledgesAWholeCall(t *testing.T) {
+	const transferCount = 20_000 // Without the acknowledgments, timeouts would resend the oldest few hundred for minutes.
+	const procedure = salvorav1connect.LedgerServiceSubmitBatchProcedure
+	f := newFixture(t, querytest.Options{})
+	hasLastArrived, markArrived := context.WithCancel(f.ctx)
+	defer markArrived()
+	f.overrides.Store(procedure, connect.NewServerStreamHandlerSimple(procedure,
+		func(_ context.Context, request *salvorav1.SubmitStreamRequest, stream *connect.ServerStream[salvorav1.SubmitStreamResponse]) error {
+			var transfer protocol.Transfer
+			for _, encoding := range slices.Backward(request.GetTransfers()) {
+				if codec.Decode(encoding, &transfer) == nil && transfer.Total() == transferCount {
+					markArrived()
+				}
+			}
+			event := &salvorav1.TransferEvent{BodyHash: new(transfer.BodyHash())[:], Status: salvorav1.Status_STATUS_PENDING}
+			return stream.Send(&salvorav1.SubmitStreamResponse{Events: []*salvorav1.TransferEvent{event}})
+		}))
+	c, template := f.newEntryClient(0), f.NewTransfer(f.payer, f.payee, 1)
+	for amount := range protocol.Amount(transferCount) {
+		transfer := *template
+		transfer.Payments = []protocol.Payment{{Payee: f.payee.Public(), Amount: amount + 1}}
+		require.NoError(t, c.Submit(f.ctx, &transfer, func(client.Receipt) {}))
+	}
+	<-hasLastArrived.Done()
+	require.NoError(t, f.ctx.Err())
+}
+
 func TestParallelSendsBounceThroughReshufflesAndFailures(t *testing.T) {
 	const transferCount = 10_000
 	f := newFixture(t, querytest.Options{ValidatorCount: 16, Round: 100 * time.Millisecond})

@@ -147,8 +147,9 @@ func (t *tracker) flushSubmissions() {
 	for id, submissions := range t.unsent {
 		for len(submissions) > 0 {
 			request := buildRequest(submissions)
-			submissions = submissions[len(request.GetTransfers()):]
-			go t.runBatch(t.client.directory.endpoints[id], request)
+			count := len(request.GetTransfers())
+			go t.runBatch(t.client.directory.endpoints[id], request, submissions[:count])
+			submissions = submissions[count:]
 		}
 	}
 	clear(t.unsent)

@@ -179,6 +179,14 @@ func (t *Tracker) HandleReport(id NodeID, final *protocol.HeaderProof, events []
 	return err
 }
 
+// HandleAcknowledgment takes a transfer that shared a call with one that the node has answered. A node sends only
+// one StatusPending for a call, in which the caller may have merged several batches.
+func (t *Tracker) HandleAcknowledgment(id NodeID, transfer *Transfer, now time.Duration) {
+	if a := transfer.attempt; a != nil && a.node.id == id {
+		a.recordAnswer(now)
+	}
+}
+
 // HandleFailure moves the attempts of a node that is unreachable or has lied to other nodes.
 func (t *Tracker) HandleFailure(id NodeID, reason string, now time.Duration) {
 	failed := t.nodes.getNode(id)
