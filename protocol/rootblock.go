@@ -73,7 +73,7 @@ type RootBody struct {
 
 // Code implements codec.Value.
 func (b *RootBody) Code(c *codec.Codec) {
-	codec.PointerList(c, &b.Headers, MaxRootBodyItems)
+	codeHeaderList(c, &b.Headers)
 	codec.PointerList(c, &b.Timeouts, MaxRootBodyItems)
 	codec.PointerList(c, &b.Reports, MaxRootBodyItems)
 	codec.PointerList(c, &b.Ready, MaxRootBodyItems)
@@ -110,6 +110,10 @@ func (h *CertifiedHeader) HasCertificate() bool { return len(h.Certificate.Signe
 func (h *CertifiedHeader) Code(c *codec.Codec) {
 	h.Header.Code(c)
 	h.Claims.Code(c)
+	h.codeCertificate(c)
+}
+
+func (h *CertifiedHeader) codeCertificate(c *codec.Codec) {
 	if h.Certificate.Signers.Code(c); h.HasCertificate() {
 		h.Certificate.Signature.Code(c)
 	}

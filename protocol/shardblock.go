@@ -44,21 +44,26 @@ type ShardHeader struct {
 // Code implements codec.Value.
 func (h *ShardHeader) Code(c *codec.Codec) {
 	h.Network.Code(c)
+	h.codeFields(c, nil)
+}
+
+// codeFields codes all fields but Network.
+func (h *ShardHeader) codeFields(c *codec.Codec, hashes *repeatTable[Hash]) {
 	codec.Uint(c, &h.Shard)
 	codec.Uint(c, &h.Epoch)
 	codec.Uint(c, &h.Term)
 	codec.Uint(c, &h.Height)
-	h.Parent.Code(c)
+	codeHash(c, &h.Parent, hashes)
 	codec.Uint(c, &h.RootHeight)
 	codec.Uint(c, &h.Timestamp)
 	c.Bool(&h.Closing)
-	h.PayloadRoot.Code(c)
+	codeHash(c, &h.PayloadRoot, hashes)
 	codec.Uint(c, &h.PayloadSize)
 	codec.Uint(c, &h.TransferCount)
-	h.OutcomeRoot.Code(c)
-	h.StateRoot.Code(c)
-	h.OutboxRoot.Code(c)
-	h.ClaimsHash.Code(c)
+	codeHash(c, &h.OutcomeRoot, hashes)
+	codeHash(c, &h.StateRoot, hashes)
+	codeHash(c, &h.OutboxRoot, hashes)
+	codeHash(c, &h.ClaimsHash, hashes)
 	codec.Uint(c, &h.Fees)
 	codec.Uint(c, &h.TransferBurst)
 	codec.Uint(c, &h.LogSize)

@@ -1,0 +1,118 @@
+package protocol
+
+import (
+	"slices"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+)
+
+// repeatTable codes a new value as 0 and its encoding, and a repeated one as its number, counted from 1.
+// A nil table codes each value plainly.
+type repeatTable[T comparable] struct {
+	values  []T
+	numbers map[T]int
+}
+
+// codeNumber reports whether value is new. The caller must then code it, and pass it to addValue.
+func (t *repeatTable[T]) codeNumber(c *codec.Codec, value *T) (isNew bool) {
+	if t == nil {
+		return true
+	}
+	number := t.numbers[*value]
+	if codec.Enum(c, &number, len(t.values)); number > 0 && number <= len(t.values) && c.IsDecoding() {
+		*value = t.values[number-1]
+	}
+	return number == 0
+}
+
+func (t *repeatTable[T]) addValue(c *codec.Codec, value T) {
+	if t != nil && !t.insertValue(value) {
+		c.Failf("repeated value %v is not coded as its number", value)
+	}
+}
+
+func (t *repeatTable[T]) insertValue(value T) (isNew bool) {
+	if isNew = t.numbers[value] == 0; isNew {
+		t.values = append(t.values, value)
+		t.numbers[value] = len(t.values)
+	}
+	return isNew
+}
+
+func codeHash(c *codec.Codec, hash *Hash, table *repeatTable[Hash]) {
+	if table.codeNumber(c, hash) {
+		hash.Code(c)
+		table.addValue(c, *hash)
+	}
+}
+
+// headerListCoder codes the headers of a root body without what they share. Every destination repeats the claims
+// of a source's block, and a header repeats most of its parent.
+type headerListCoder struct {
+	networks repeatTable[NetworkID]
+	hashes   repeatTable[Hash]
+	claims   repeatTable[CreditClaim]
+	previous *ShardHeader
+}
+
+func codeHeaderList(c *codec.Codec, headers *[]*CertifiedHeader) {
+	var coder headerListCoder
+	coder.networks.numbers, coder.hashes.numbers, coder.claims.numbers = map[NetworkID]int{}, map[Hash]int{}, map[CreditClaim]int{}
+	codec.ListFunc(c, headers, MaxRootBodyItems, coder.codeItem)
+}
+
+func (l *headerListCoder) codeItem(c *codec.Codec, pointer **CertifiedHeader) {
+	if c.IsDecoding() {
+		*pointer = new(CertifiedHeader)
+	}
+	item := *pointer
+	l.codeHeader(c, &item.Header)
+	codec.ListFunc(c, &item.Claims.Listed, MaxShards, func(c *codec.Codec, claim *CreditClaim) {
+		if l.claims.codeNumber(c, claim) {
+			claim.Code(c)
+			l.claims.addValue(c, *claim)
+		}
+	})
+	c.Bytes(&item.Claims.Recorded, MaxShards)
+	item.codeCertificate(c)
+}
+
+func (l *headerListCoder) codeHeader(c *codec.Codec, header *ShardHeader) {
+	if l.networks.codeNumber(c, &header.Network) {
+		header.Network.Code(c)
+		l.networks.addValue(c, header.Network)
+	}
+	parent := l.previous
+	l.previous = header
+	isChild := parent != nil && parent.Shard == header.Shard
+	c.Bool(&isChild)
+	if !isChild || parent == nil {
+		header.codeFields(c, &l.hashes)
+	} else {
+		l.hashes.insertValue(parent.Hash())
+		difference := xorCounters(*header, parent)
+		if difference.codeFields(c, &l.hashes); c.IsDecoding() {
+			*header = xorCounters(difference, parent)
+		}
+	}
+	if expected := parent != nil && parent.Shard == header.Shard; isChild != expected {
+		c.Failf("header of shard %d has child flag %t, expected %t", header.Shard, isChild, expected)
+	}
+}
+
+// xorCounters makes small numbers of the counters that change little since parent. It is its own inverse.
+func xorCounters(header ShardHeader, parent *ShardHeader) ShardHeader {
+	header.Height ^= parent.Height
+	header.RootHeight ^= parent.RootHeight
+	header.Timestamp ^= parent.Timestamp
+	header.Sent, header.Cursors = xorPositions(header.Sent, parent.Sent), xorPositions(header.Cursors, parent.Cursors)
+	return header
+}
+
+func xorPositions(positions, previous []Position) []Position {
+	positions = slices.Clone(positions)
+	for index := range min(len(positions), len(previous)) {
+		positions[index] ^= previous[index]
+	}
+	return positions
+}
