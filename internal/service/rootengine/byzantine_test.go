@@ -43,7 +43,7 @@ func TestS5InvalidProposalGetsNoVote(t *testing.T) {
 				leader.Host.Send(message, peers...)
 			}
 			c.RunFor(3 * time.Second)
-			require.Equal(t, firstView, leader.getSignedView(protocol.RootPropose))
+			require.Contains(t, []protocol.View{firstView, firstView + 1}, leader.getSignedView(protocol.RootPropose))
 			require.Equal(t, firstView-1, c.validators[0].getSignedView(protocol.RootNotarize))
 		})
 	}

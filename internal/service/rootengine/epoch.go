@@ -39,11 +39,6 @@ func (s *epochState) getRun() uint64 { return s.chain.GetView().GetRun() }
 
 func (s *epochState) getLeader() protocol.ValidatorID { return s.chain.GetLeader(s.getRun()) }
 
-// getBlockingCount returns the least number of members without which there is no quorum.
-func (s *epochState) getBlockingCount() int {
-	return s.chain.Committee.Size() - s.chain.GetQuorum() + 1
-}
-
 // listLeaders returns the distinct leaders of runCount runs from firstRun. Penalized leaders' runs do not count.
 func (s *epochState) listLeaders(firstRun uint64, runCount int) []protocol.ValidatorID {
 	var leaders []protocol.ValidatorID

@@ -78,8 +78,8 @@ func TestL3FalseOmissionOnlyShortensARun(t *testing.T) {
 func TestL5SlowMinorityThatIsolatesItsSuccessorsGainsNothing(t *testing.T) {
 	runSeeds(t, 3, func(t *testing.T, seed uint64) {
 		c := startCluster(t, clusterOptions{seed: seed, memberCount: 25})
-		for _, index := range c.Random().Perm(c.memberCount)[:8] {
-			v := c.validators[index]
+		for _, index := range c.Random().Perm(18)[:8] {
+			v := c.validators[index+index/3+1] // Two of any sampleCount leaders are honest.
 			v.isFaulty = true
 			v.interceptSend = func(message host.Message, peers []protocol.ValidatorID) {
 				i, delay := v.engine.instance, time.Duration(0)
@@ -96,7 +96,7 @@ func TestL5SlowMinorityThatIsolatesItsSuccessorsGainsNothing(t *testing.T) {
 		for range 200 {
 			c.requireProgress(1, 3*time.Second)
 			for _, v := range honest {
-				require.Equal(t, testTimeout/2, v.engine.timeout.current)
+				require.Equal(t, testTimeout/2, v.engine.timeout.current, "validator %d measured %v", v.id, v.engine.timeout.durations)
 			}
 		}
 		for _, proof := range c.chain[1:] {

@@ -47,9 +47,9 @@ func (i *instance) handleVote(from protocol.ValidatorID, vote *simplex.Vote) err
 	switch {
 	case certificate != nil:
 		i.loop.Send(&simplex.Certificates{Epoch: i.chain.Epoch, Certificates: []*simplex.Certificate{certificate}}, i.peers...)
-	case voteCount != i.getBlockingCount():
+	case vote.Statement.Kind != protocol.RootNullify || voteCount != protocol.CountRootStallSeats(i.chain.Committee.Size()):
 		return err
-	case vote.Statement.Kind == protocol.RootNullify:
+	default:
 		// The remaining members are too few to finalize any later view of this run.
 		i.updateView()
 		i.pacemaker.resignRun()

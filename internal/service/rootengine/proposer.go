@@ -14,13 +14,14 @@ type proposer struct {
 	timer     deadlineTimer
 }
 
-// proposeBlock proposes at the start of a round, or as soon as possible after it.
+// proposeBlock proposes at the start of a round, or as soon as possible after it. A leader extends its own block
+// without its notarization, so that a view which takes longer than a round delays no later one of the run.
 func (p *proposer) proposeBlock() {
 	// Every member resolves the parent, so that missing data is fetched before the proposal arrives.
 	if !p.chain.HasParent() || p.getLeader() != p.self || p.pacemaker.resignedRuns[p.getRun()] {
 		return
 	}
-	if !p.isPipelineOpen() || !p.timer.hasPassed(p.pacemaker.nextRoundTime) {
+	if own := p.chain.GetProposal(); own != nil && own.Header.Kind != protocol.RootOrdinary || !p.timer.hasPassed(p.pacemaker.nextRoundTime) {
 		return
 	}
 	if proposal := p.voter.Propose(); proposal != nil {
@@ -28,14 +29,6 @@ func (p *proposer) proposeBlock() {
 		p.loop.Send(proposal, p.peers...)
 		p.scheduleRetry(proposal)
 	}
-}
-
-// isPipelineOpen lets a leader extend its own block without the last votes, so that a view which takes longer
-// than a round delays no later one. With under a third of the votes, the block is still being transmitted,
-// and another one would slow it down.
-func (p *proposer) isPipelineOpen() bool {
-	own, votes := p.chain.GetProposal(), p.tally.FindNotarizeVotes()
-	return own == nil || own.Header.Kind == protocol.RootOrdinary && votes != nil && votes.Count() >= p.getBlockingCount()
 }
 
 // scheduleRetry resends proposal to the members that have not voted, until its view ends.
