@@ -98,6 +98,9 @@ func (c *Channel[M]) ObserveQuorum(committee *protocol.Committee, signers protoc
 // Pause asks origin to omit this validator for a while, like Audience.IsLagging but before any fragment is sent.
 func (c *Channel[M]) Pause(origin protocol.ValidatorID) { c.receiver.pauser.sendPause(origin) }
 
+// IsCongested reports whether this validator's link has lately been too slow for the messages.
+func (c *Channel[M]) IsCongested() bool { return c.receiver.pauser.isCongested() }
+
 // IsReceiving reports whether the remaining fragments of a message of stream are likely to arrive soon.
 func (c *Channel[M]) IsReceiving(stream uint16) bool { return c.receiver.isReceiving(stream) }
 

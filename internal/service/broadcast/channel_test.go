@@ -330,6 +330,16 @@ func TestRecipientWithAGrowingQueueIsOmitted(t *testing.T) {
 	require.Equal(t, len(c.recipients)-1, len(c.deliveries[19]))
 }
 
+func TestStalledRecipientIsNotOmitted(t *testing.T) {
+	c := newCommittee(t, 1)
+	c.sendBlocks(2, 5000)
+	c.nodes[1].Pause()
+	c.sendBlocks(10, 5000)
+	c.nodes[1].Resume()
+	c.sendBlocks(4, 5000)
+	require.Len(t, c.deliveries[15], len(c.recipients))
+}
+
 func TestFalseSharesDoNotSpoilTheOthers(t *testing.T) {
 	payload := slices.Repeat([]byte("payload"), 4000)
 	shares, collector := broadcast.EncodeShares(slices.Clone(payload), fragmentSize), broadcast.NewCollector()

@@ -107,11 +107,11 @@ type Receipt[M host.Message] struct{ Inventory }
 // Kind implements host.Message.
 func (*Receipt[M]) Kind() host.Kind { return getKind[M]() + offsetReceipt }
 
-// Pause asks an origin to omit the sender from first transmissions for pauseDuration.
-type Pause[M host.Message] struct{}
+// Pause asks an origin to omit the sender from first transmissions for Duration, at most maxPauseDuration.
+type Pause[M host.Message] struct{ Duration time.Duration }
 
 // Kind implements host.Message.
 func (*Pause[M]) Kind() host.Kind { return getKind[M]() + offsetPause }
 
 // Code implements codec.Value.
-func (*Pause[M]) Code(*codec.Codec) {}
+func (p *Pause[M]) Code(c *codec.Codec) { codec.Enum(c, &p.Duration, maxPauseDuration) }

@@ -7,15 +7,22 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// maxQueueDelay exceeds what a lost packet or a repair adds to a message.
-const maxQueueDelay = 500 * time.Millisecond
+const (
+	// maxQueueDelay exceeds what a lost packet or a repair adds to a message.
+	maxQueueDelay = 500 * time.Millisecond
+	// minPauseDuration applies to a validator that is catching up, which renews it.
+	minPauseDuration = 2 * time.Second
+	// maxPauseDuration applies to a link that is too slow. Each new attempt fills that link for about 2 s.
+	maxPauseDuration = 15 * time.Second
+)
 
 // pauser keeps a stream that this validator cannot use from filling its downlink, which root votes need.
 type pauser[M host.Message] struct {
-	loop      host.Host
-	baselines map[uint16]baseline // By stream.
-	nextTimes map[protocol.ValidatorID]time.Duration
-	wasLate   bool
+	loop                    host.Host
+	baselines               map[uint16]baseline // By stream.
+	nextTimes               map[protocol.ValidatorID]time.Duration
+	lastDelay, lastSendTime time.Duration
+	congestionEndTime       time.Duration
 }
 
 // baseline is the least difference between arrival time and Manifest.SendTime, since the origin last changed.
@@ -40,14 +47,19 @@ func (p *pauser[M]) measureDelay(e *reception[M]) time.Duration {
 	return 0
 }
 
-// recordCompletion sends a Pause after two late messages in a row.
+// recordCompletion sends a Pause if a late message is followed by a later one. After a stall of the process or
+// of the network, the delays shrink instead.
 func (p *pauser[M]) recordCompletion(e *reception[M]) {
-	isLate := p.measureDelay(e) > maxQueueDelay
-	if isLate && p.wasLate {
+	delay := p.measureDelay(e)
+	if p.lastDelay > maxQueueDelay && delay > p.lastDelay && e.SendTime > p.lastSendTime && !p.isCongested() {
+		p.congestionEndTime = p.loop.Elapsed() + maxPauseDuration
+		clear(p.nextTimes)
 		p.sendPause(e.Origin)
 	}
-	p.wasLate = isLate
+	p.lastDelay, p.lastSendTime = delay, e.SendTime
 }
+
+func (p *pauser[M]) isCongested() bool { return p.loop.Elapsed() < p.congestionEndTime }
 
 func (p *pauser[M]) isDue(origin protocol.ValidatorID) bool {
 	return p.loop.Elapsed() >= p.nextTimes[origin]
@@ -55,7 +67,8 @@ func (p *pauser[M]) isDue(origin protocol.ValidatorID) bool {
 
 func (p *pauser[M]) sendPause(origin protocol.ValidatorID) {
 	if p.isDue(origin) {
-		p.nextTimes[origin] = p.loop.Elapsed() + pauseDuration/2
-		p.loop.Send(&Pause[M]{}, origin)
+		duration := max(p.congestionEndTime-p.loop.Elapsed(), minPauseDuration)
+		p.nextTimes[origin] = p.loop.Elapsed() + duration - minPauseDuration/2
+		p.loop.Send(&Pause[M]{duration}, origin)
 	}
 }

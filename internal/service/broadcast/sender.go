@@ -11,13 +11,9 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-const (
-	// maxDirectFragments bounds, in units of FragmentSize, the copies of a small message that an origin sends
-	// itself. By default they take 40 ms at 50 Mbit/s, less than the hop that they save.
-	maxDirectFragments = 24
-	// pauseDuration is the lifetime of a Pause.
-	pauseDuration = 2 * time.Second
-)
+// maxDirectFragments bounds, in units of FragmentSize, the copies of a small message that an origin sends
+// itself. By default they take 40 ms at 50 Mbit/s, less than the hop that they save.
+const maxDirectFragments = 24
 
 // sender is the origin's side of a Channel.
 type sender[M host.Message] struct {
@@ -129,8 +125,8 @@ func (s *sender[M]) handleReceipt(from protocol.ValidatorID, receipt *Receipt[M]
 	return nil
 }
 
-func (s *sender[M]) handlePause(from protocol.ValidatorID, _ *Pause[M]) error {
-	s.pausedUntil[from] = s.Loop.Elapsed() + pauseDuration
+func (s *sender[M]) handlePause(from protocol.ValidatorID, pause *Pause[M]) error {
+	s.pausedUntil[from] = s.Loop.Elapsed() + pause.Duration
 	return nil
 }
 

@@ -67,10 +67,10 @@ func (m *Manager) observeQuorums(update *rootchain.Update) {
 	}
 }
 
-// pauseUnusableProposals leaves the link of a validator that is too far behind to vote to the root chain and to catching up.
+// pauseUnusableProposals leaves the link of a validator that is too slow or too far behind to vote to the root chain and to catching up.
 func (m *Manager) pauseUnusableProposals() {
 	for _, r := range m.replicas {
-		if r == nil || r.pipeline.hasRecentState() {
+		if r == nil || r.pipeline.hasRecentState() && !m.env.proposals.IsCongested() {
 			continue
 		}
 		for _, leader := range listLeaders(r.getRecord()) {
