@@ -3,13 +3,13 @@ package voting
 import "github.com/salvora/salvora/protocol"
 
 // RelaysPerGroup is the number of root members that can each pass a fragment of a proposal to one group of members.
-const RelaysPerGroup = 8
+const RelaysPerGroup = 12
 
-// GetRelayCount returns the number of relays for a root of seatCount members. A leader uses about three
-// quarters of them for a proposal, and so uploads as many fragments as each of those.
+// GetRelayCount returns the number of relays for a root of seatCount members. A leader uses about
+// half of them for a proposal, and so uploads as many fragments as each of those.
 func GetRelayCount(seatCount int) int {
 	groupCount := 1
-	for 3*RelaysPerGroup*(groupCount+1)*(groupCount+1) <= 4*seatCount {
+	for RelaysPerGroup*(groupCount+1)*(groupCount+1) <= 2*seatCount {
 		groupCount++
 	}
 	return min(groupCount*RelaysPerGroup, seatCount)

@@ -342,8 +342,8 @@ func TestStalledRecipientIsNotOmitted(t *testing.T) {
 
 func TestFalseSharesDoNotSpoilTheOthers(t *testing.T) {
 	payload := slices.Repeat([]byte("payload"), 4000)
-	shares, collector := broadcast.EncodeShares(slices.Clone(payload), fragmentSize), broadcast.NewCollector()
-	falseShares := broadcast.EncodeShares(make([]byte, len(payload)), fragmentSize)
+	shares, collector := broadcast.EncodeShares(slices.Clone(payload), fragmentSize, memberCount), broadcast.NewCollector()
+	falseShares := broadcast.EncodeShares(make([]byte, len(payload)), fragmentSize, memberCount)
 	var decoded []byte
 	for source, share := range slices.Concat(falseShares[:2], shares[2:]) {
 		require.Nil(t, decoded)
@@ -356,7 +356,7 @@ func TestFalseSharesDoNotSpoilTheOthers(t *testing.T) {
 }
 
 func FuzzFragment(f *testing.F) {
-	share := broadcast.EncodeShares([]byte("payload"), 4)[0]
+	share := broadcast.EncodeShares([]byte("payload"), 4, memberCount)[0]
 	codectest.Fuzz(f, &fragment{Manifest: broadcast.Manifest[*block]{Commitment: share.Commitment}, Part: share.Part, ForwardTo: []protocol.ValidatorID{5}})
 }
 

@@ -165,9 +165,14 @@ func (r *receiver[M]) handleReminder(from protocol.ValidatorID, reminder *Remind
 	return err
 }
 
+// GetRepairDelay returns how long to wait for further fragments. Oversized ones need further round trips.
+func GetRepairDelay(commitment erasure.Commitment, fragmentSize int) time.Duration {
+	return repairInterval * time.Duration(1+bits.Len(uint((commitment.Size-1)/commitment.RequiredCount/fragmentSize)))
+}
+
 // scheduleRepair waits for as long as fragments arrive: requests would add to the queue of a slow link.
 func (r *receiver[M]) scheduleRepair(e *reception[M], heldCount int) {
-	e.cancelTimer = r.Loop.After(repairInterval, func() {
+	e.cancelTimer = r.Loop.After(GetRepairDelay(e.Commitment, r.FragmentSize), func() {
 		if count := e.decoder.GetHeld().Count(); count > heldCount && count+minSpareCount < e.Commitment.RequiredCount {
 			r.scheduleRepair(e, count)
 		} else if r.isCurrent(e.Slot) {

@@ -7,7 +7,7 @@ import (
 )
 
 // MaxShares is the number of sources among which a payload is divided at most.
-const MaxShares = 6
+const MaxShares = 9
 
 // Share is one source's fragment of a payload that all sources hold. Nobody signs its commitment, so the
 // payload must authenticate itself.
@@ -22,9 +22,9 @@ func (s *Share) Code(c *codec.Codec) {
 	s.Part.Code(c)
 }
 
-// EncodeShares returns the same shares on every source. A small payload has fewer than MaxShares.
-func EncodeShares(payload []byte, fragmentSize int) (shares []Share) {
-	commitment, parts := erasure.Encode(payload, selectShape(len(payload), fragmentSize, MaxShares))
+// EncodeShares returns the same shares on each of sourceCount possible sources. A small payload has fewer than MaxShares.
+func EncodeShares(payload []byte, fragmentSize, sourceCount int) (shares []Share) {
+	commitment, parts := erasure.Encode(payload, selectShape(len(payload), fragmentSize, min(max(sourceCount, minSpareCount+1), MaxShares)))
 	for _, part := range parts {
 		shares = append(shares, Share{commitment, part})
 	}

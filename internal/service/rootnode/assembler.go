@@ -66,7 +66,9 @@ func (a *assembler) addShare(from protocol.ValidatorID, message *BlockShare) err
 	block := a.blocks[height]
 	if block == nil {
 		maps.DeleteFunc(a.blocks, func(old protocol.RootHeight, _ *partialBlock) bool { return old <= a.store.head.state.Height })
-		block = &partialBlock{collector: broadcast.NewCollector(), cancelTimer: a.loop.After(a.follower.round*3/4, func() {
+		a.follower.restartTimeout()
+		delay := broadcast.GetRepairDelay(message.Share.Commitment, a.store.head.state.Parameters.FragmentSize)
+		block = &partialBlock{collector: broadcast.NewCollector(), cancelTimer: a.loop.After(delay, func() {
 			if height > a.store.head.state.Height {
 				a.follower.observeLagHint(from)
 			}

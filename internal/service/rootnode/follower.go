@@ -14,12 +14,14 @@ const (
 	// staleRounds is the age at which an arriving block is late, and the interval of the polls that
 	// late blocks cause.
 	staleRounds = 4
-	// checkpointRounds is the polling interval while any response may be a whole checkpoint.
-	checkpointRounds = 4
+	// slowResponseRounds is the polling interval while responses may take long: any may be a whole checkpoint,
+	// or the last one was overtaken. More polls would only put more copies on a slow link.
+	slowResponseRounds = 4
 )
 
-// firstPollIndex is that of the standby: the first peer that has an open connection and has not just failed to push.
-const firstPollIndex = preferredSourceCount - 1
+// pollsPerHandshake is the number of polls of which one goes to a peer without an open connection. While the
+// root stalls, all validators poll, and their handshakes would slow its members down further.
+const pollsPerHandshake = 4
 
 // follower decides whom to ask for final blocks. It trusts no claim: a peer becomes the first source
 // by being the first to deliver proved data, and other peers are polled in turn for as long as blocks
@@ -30,12 +32,13 @@ type follower struct {
 	store *store
 	round time.Duration
 
-	subscriber *subscriber
-	pollIndex  int
-	pollHeight protocol.RootHeight // The head's height at the last pollNextPeer.
+	subscriber           *subscriber
+	pollIndex, walkIndex int
+	pollHeight           protocol.RootHeight // The head's height at the last pollNextPeer.
 
 	cancelTimeout               func()
 	nextHintTime, nextStaleTime time.Duration
+	wasResponseRedundant        bool
 }
 
 func newFollower(loop host.Host, self protocol.ValidatorID, store *store) *follower {
@@ -92,7 +95,7 @@ func (f *follower) checkFreshness() {
 		f.nextStaleTime = now + staleRounds*f.round
 		f.pollNextPeer()
 	} else if !isStale && state.Height >= f.pollHeight+renewalBlocks {
-		f.pollIndex = 0 // The source works, so the next poll may start at the connected peers again.
+		f.pollIndex, f.wasResponseRedundant = 0, false
 	}
 	f.restartTimeout()
 }
@@ -112,18 +115,29 @@ func (f *follower) handleTimeout() {
 }
 
 func (f *follower) getPollInterval(roundCount time.Duration) time.Duration {
-	if f.store.transitions.getCount() > f.store.head.state.Epoch {
-		return checkpointRounds * f.round
+	if f.wasResponseRedundant || f.store.transitions.getCount() > f.store.head.state.Epoch {
+		return slowResponseRounds * f.round
 	}
 	return roundCount * f.round
 }
 
 func (f *follower) pollNextPeer() {
-	if peers := f.subscriber.candidates.peers; len(peers) > 0 {
-		f.pollHeight = f.store.head.state.Height
-		f.sendRequest(peers[(firstPollIndex+f.pollIndex)%len(peers)])
-		f.pollIndex++
+	f.pollHeight = f.store.head.state.Height
+	f.pollIndex++
+	switch list := f.subscriber.candidates; {
+	case len(list.connected) > 0 && f.pollIndex%pollsPerHandshake != 0 && f.hasRecentHead():
+		// The last ones come first, because the first ones have just failed to push.
+		f.sendRequest(list.connected[len(list.connected)-1-(f.pollIndex-1)%len(list.connected)])
+	case len(list.peers) > 0:
+		f.sendRequest(list.peers[f.walkIndex%len(list.peers)])
+		f.walkIndex++
 	}
+}
+
+// hasRecentHead is false after a long absence, when the connected peers may have left the network.
+func (f *follower) hasRecentHead() bool {
+	state := f.store.head.state
+	return f.loop.Now().Sub(state.Timestamp) < state.Parameters.EpochDuration
 }
 
 func (f *follower) sendRequest(peer protocol.ValidatorID) {

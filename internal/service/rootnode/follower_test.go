@@ -64,7 +64,7 @@ func TestFollowerReplacesAFaultySource(t *testing.T) {
 			source := v.node.follower.subscriber.sources[0].id
 			injectFault(c, v, c.validators[source])
 			v.lags = nil
-			c.waitUntil("another source", 16*testRound, func() bool { return v.node.follower.subscriber.findSource(source) < 0 })
+			c.waitUntil("another source", 16*testRound, func() bool { return v.node.follower.subscriber.findSource(source) != 0 })
 			c.world.RunFor(2 * time.Second)
 			require.Less(t, slices.Max(v.lags), maxPushLag)
 			require.Zero(t, c.head.Epoch, "the epoch switch, not the fault, changed the source")
@@ -76,7 +76,7 @@ func TestFollowerFindsTheOnlyTimelySource(t *testing.T) {
 	c := startCluster(t, 2)
 	v := c.findValidator(false)
 	v.process.SetClockOffset(-time.Hour)
-	for _, entry := range v.node.follower.subscriber.sources {
+	for _, entry := range v.node.follower.subscriber.sources[:testRootSize-1] {
 		c.validators[entry.id].interceptResponse = func(func()) {}
 	}
 	c.world.RunFor(2 * time.Second)

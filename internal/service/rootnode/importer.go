@@ -28,6 +28,7 @@ func (i *importer) handleResponse(from protocol.ValidatorID, response *SyncRespo
 	}
 	before := i.store.getProgress()
 	err := i.importResponse(response)
+	i.follower.wasResponseRedundant = i.store.getProgress() == before
 	switch {
 	case i.store.getProgress() != before:
 		i.follower.observeDelivery(from, response.HasMore)

@@ -29,7 +29,7 @@ func FuzzSyncRequest(f *testing.F) {
 }
 
 func FuzzBlockShare(f *testing.F) {
-	codectest.Fuzz(f, &BlockShare{Proof: newTestCheckpoint().Block.Proof, Share: broadcast.EncodeShares([]byte("body"), 2)[0]})
+	codectest.Fuzz(f, &BlockShare{Proof: newTestCheckpoint().Block.Proof, Share: broadcast.EncodeShares([]byte("body"), 2, testRootSize)[0]})
 }
 
 func FuzzSyncResponse(f *testing.F) {

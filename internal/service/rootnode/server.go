@@ -62,7 +62,8 @@ func (s *server) pushBlock(block *FinalBlock) {
 	if len(s.subscriptions) == 0 {
 		return
 	}
-	for index, share := range broadcast.EncodeShares(codec.Encode(&block.Body), s.store.head.state.Parameters.FragmentSize) {
+	state := s.store.head.state
+	for index, share := range broadcast.EncodeShares(codec.Encode(&block.Body), state.Parameters.FragmentSize, len(state.Assignment.RootRelays)) {
 		var peers []protocol.ValidatorID
 		for _, entry := range s.subscriptions {
 			if entry.Subscribe == (Subscribe{block.Proof.Header.Epoch, index}) {

@@ -27,6 +27,7 @@ type sourceList struct {
 	// peers lists the validator's preferred sources, then the other root members, then everyone else.
 	// Each validator has its own order, which spreads the load.
 	peers       []protocol.ValidatorID
+	connected   []protocol.ValidatorID
 	memberCount int // The number of root members in peers.
 }
 
@@ -43,6 +44,7 @@ func newSourceList(state *rootchain.State, self protocol.ValidatorID) *sourceLis
 		addPeer(id)
 	}
 	list.memberCount = len(list.peers)
+	list.connected = slices.DeleteFunc(listConnectedRelays(assignment, self), func(id protocol.ValidatorID) bool { return id == self })
 	for offset := range state.Validators {
 		addPeer(protocol.ValidatorID((int(self) + offset) % len(state.Validators)))
 	}

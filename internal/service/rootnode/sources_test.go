@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
 )
@@ -18,5 +19,5 @@ func TestNextRootConnectsOnlyToTheLeadersThatItsEpochReaches(t *testing.T) {
 	peers := listNextEpochPeers(state, 0)
 	require.Subset(t, peers, state.Assignment.RootLeaders[:10])
 	require.Subset(t, peers, listConnectedRelays(state.Assignment, 0))
-	require.Less(t, len(peers), validatorCount/4)
+	require.LessOrEqual(t, len(peers), 10+spareLeaderCount+voting.RelaysPerGroup)
 }

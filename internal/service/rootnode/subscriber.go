@@ -101,6 +101,8 @@ func (s *subscriber) maintainSubscriptions(height protocol.RootHeight) (hasRenew
 			s.replaceSource(index, peer)
 		} else if isFound {
 			s.sources = append(s.sources, source{id: peer})
+		} else if index < len(s.sources) { // Every member is a source, but most blocks need only the first ones.
+			s.sources, s.renewalHeight = slices.Concat(s.sources[:index], s.sources[index+1:], []source{{id: s.sources[index].id}}), 0
 		}
 	}
 	if height < s.renewalHeight || s.candidates.memberCount == 0 {
