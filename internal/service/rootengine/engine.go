@@ -36,9 +36,9 @@ type Application interface {
 	// ReportLag is an unverified hint that peer has final blocks that this validator lacks.
 	ReportLag(peer protocol.ValidatorID)
 	// FindOverdueHeader returns a header that has waited for minAge and that IsOmitted accepts, or nil.
-	FindOverdueHeader(block protocol.Hash, minAge time.Duration) *protocol.CertifiedHeader
-	// IsOmitted reports whether header is certified and could directly follow the headers of block.
-	IsOmitted(block protocol.Hash, header *protocol.CertifiedHeader) bool
+	FindOverdueHeader(block *protocol.RootBlock, minAge time.Duration) *protocol.CertifiedHeader
+	// IsOmitted reports whether header is certified and had a place in block, directly after its headers.
+	IsOmitted(block *protocol.RootBlock, header *protocol.CertifiedHeader) bool
 	// IsIdle reports whether no payment waits for the finality of block. It receives the notarized blocks in order.
 	IsIdle(block *protocol.RootBlock) bool
 	// HasDuplicate reports whether another process may be running with this validator's keys.

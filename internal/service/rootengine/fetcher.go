@@ -10,6 +10,9 @@ import (
 // maxResponsesPerTick bounds the responses to one peer's requests in one RootInterval.
 const maxResponsesPerTick = 16
 
+// randomAttemptPeriod is the number of attempts of which one may open connections.
+const randomAttemptPeriod = 4
+
 // fetcher requests the blocks and certificates that the chain lacks, and answers such requests.
 type fetcher struct {
 	*epochState
@@ -24,26 +27,28 @@ type fetcher struct {
 // certificate can overtake its relayed block.
 func (f *fetcher) scheduleRequests() {
 	if isMissing := len(f.chain.ListMissing()) > 0; isMissing && f.cancelTimer == nil {
-		f.cancelTimer = f.startTimer(f.parameters.RootInterval/4, f.sendRequests)
+		f.cancelTimer = f.startTimer(f.timeout.current/8, f.sendRequests)
 	} else if !isMissing && f.cancelTimer != nil {
 		f.cancelTimer()
 		f.cancelTimer, f.attemptCount = nil, 0
 	}
 }
 
-// sendRequests asks an upcoming leader, to which a connection is open. Retries, and the leader itself, add two
-// random members: over a third of the committee is honest and has logged the missing item.
+// sendRequests asks one upcoming leader, to which a connection is open. Some attempts add two random members,
+// because over a third of the committee is honest and has logged the missing item. All attempts of a collector
+// do: it needs no new connection for that, and the others depend on it.
 func (f *fetcher) sendRequests() {
-	leaders := slices.DeleteFunc(f.heartbeats.selectLeaders(f.getRun(), successorCount+1), func(id protocol.ValidatorID) bool { return id == f.self })
-	recipients := f.appendRandom(nil, leaders)
-	if f.attemptCount > 0 || f.getLeader() == f.self {
+	leaders := f.heartbeats.selectLeaders(f.getRun(), successorCount+1)
+	isCollector := slices.Contains(leaders, f.self)
+	recipients := f.appendRandom(nil, slices.DeleteFunc(leaders, func(id protocol.ValidatorID) bool { return id == f.self }))
+	if isCollector || (f.attemptCount+1)%randomAttemptPeriod == 0 {
 		recipients = f.appendRandom(f.appendRandom(recipients, f.peers), f.peers)
 	}
 	for _, request := range f.chain.ListMissing() {
 		f.loop.Send(&request, recipients...)
 	}
 	f.attemptCount++
-	f.cancelTimer = f.startTimer(f.parameters.RootInterval, f.sendRequests)
+	f.cancelTimer = f.startTimer(f.timeout.current/2, f.sendRequests)
 	if f.chain.FinalizedView > f.chain.GetAppliedView() && f.attemptCount > 1 && len(recipients) > 0 {
 		f.application.ReportLag(recipients[len(recipients)-1])
 	}

@@ -74,7 +74,7 @@ func (i *instance) runTick() {
 	i.advance()
 	if i.isVoting() && !i.isStopped() {
 		i.poller.updatePoll()
-		i.votes.retransmitStatus(i.pacemaker.isTimedOut)
+		i.votes.retransmitStatus(i.pacemaker.isTimedOut, i.pacemaker.isBlocked())
 	}
 }
 

@@ -22,8 +22,9 @@ type omissionDetector struct {
 }
 
 // reportOmission examines the verified block of view, unless its run ends anyway.
-func (d *omissionDetector) reportOmission(view protocol.View, block protocol.Hash) {
-	if view.GetRun() != d.getRun() || view == simplex.GetRunEnd(view) || d.reportRuns[d.self] == d.getRun() || d.getLeader() == d.self || !d.isSuccessor(d.self) {
+func (d *omissionDetector) reportOmission(view protocol.View, hash protocol.Hash) {
+	block := d.chain.FindBlock(hash)
+	if block == nil || view.GetRun() != d.getRun() || view == simplex.GetRunEnd(view) || d.reportRuns[d.self] == d.getRun() || d.getLeader() == d.self || !d.isSuccessor(d.self) {
 		return
 	}
 	if header := d.application.FindOverdueHeader(block, d.timeout.current); header != nil {
@@ -42,13 +43,13 @@ func (d *omissionDetector) addReport(from protocol.ValidatorID, report *simplex.
 
 // checkReports reports whether the highest notarized block of the current run omits a reported header.
 func (d *omissionDetector) checkReports() (isOmitted bool) {
-	view := d.chain.NotarizedView
+	view, block := d.chain.NotarizedView, d.chain.FindBlock(d.chain.GetNotarizedHash())
 	d.reports = slices.DeleteFunc(d.reports, func(report *simplex.Omission) bool {
 		if report.View.GetRun() != d.getRun() {
 			return true
 		}
 		isDue := view >= report.View && (view%protocol.RootRunLength >= minRunViews || d.loop.Elapsed() >= d.pacemaker.getNextDueTime())
-		isOmitted = isOmitted || isDue && d.application.IsOmitted(d.chain.GetNotarizedHash(), &report.Header)
+		isOmitted = isOmitted || isDue && block != nil && d.application.IsOmitted(block, &report.Header)
 		return isDue
 	})
 	return isOmitted

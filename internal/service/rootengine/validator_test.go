@@ -176,14 +176,14 @@ func (v *testValidator) ReportConflict(signer protocol.ValidatorID, _ protocol.E
 	v.conflictSigners = append(v.conflictSigners, signer)
 }
 
-func (v *testValidator) FindOverdueHeader(_ protocol.Hash, minAge time.Duration) *protocol.CertifiedHeader {
+func (v *testValidator) FindOverdueHeader(_ *protocol.RootBlock, minAge time.Duration) *protocol.CertifiedHeader {
 	if c := v.cluster; c.Elapsed()-c.pendingTime >= minAge {
 		return c.pendingHeader
 	}
 	return nil
 }
 
-func (v *testValidator) IsOmitted(_ protocol.Hash, header *protocol.CertifiedHeader) bool {
+func (v *testValidator) IsOmitted(_ *protocol.RootBlock, header *protocol.CertifiedHeader) bool {
 	return header.HasCertificate()
 }
 

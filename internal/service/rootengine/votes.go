@@ -36,7 +36,7 @@ func (s *voteSender) voteToNullify() {
 	}
 	if s.nullifyVote = s.voter.Nullify(); s.nullifyVote != nil {
 		s.sendFinalizeVotes()
-		s.sendStatus(false)
+		s.sendStatus(false, false)
 	}
 }
 
@@ -48,17 +48,17 @@ func (s *voteSender) listUncertified() []pendingVote {
 }
 
 // retransmitStatus sends a Status while the view has timed out or a finalization is overdue.
-func (s *voteSender) retransmitStatus(isTimedOut bool) {
+func (s *voteSender) retransmitStatus(isTimedOut, isBlocked bool) {
 	now, uncertified := s.loop.Elapsed(), s.listUncertified()
 	isOverdue := len(uncertified) > 0 && now-uncertified[0].sendTime >= s.getRetryInterval()
 	if now >= s.nextStatusTime && (isTimedOut || isOverdue) {
-		s.sendStatus(isTimedOut)
+		s.sendStatus(isTimedOut, isBlocked)
 	}
 }
 
-// sendStatus sends the uncertified votes to the collectors. If isStalled, it adds a random member that may hold
-// a rare certificate, and an upcoming leader addresses all members. Total traffic stays linear.
-func (s *voteSender) sendStatus(isStalled bool) {
+// sendStatus sends the uncertified votes to the collectors. After a timeout, a collector addresses all
+// members, because one may hold a rare certificate. Total traffic stays linear.
+func (s *voteSender) sendStatus(isTimedOut, isBlocked bool) {
 	status := &simplex.Status{Epoch: s.chain.Epoch, Certificates: s.chain.GetHighest()}
 	for _, pending := range s.listUncertified() {
 		status.Votes = append(status.Votes, pending.vote)
@@ -66,11 +66,9 @@ func (s *voteSender) sendStatus(isStalled bool) {
 	if s.nullifyVote != nil {
 		status.Votes = append(status.Votes, s.nullifyVote)
 	}
-	recipients, members := s.listCollectors(isStalled), s.chain.Committee.Members
-	if isStalled && slices.Contains(s.listLeaders(s.getRun()+1, lookaheadRuns), s.self) {
-		recipients = members
-	} else if isStalled {
-		recipients = appendDistinct(recipients, members[s.loop.Random().IntN(len(members))])
+	recipients := s.listCollectors(isBlocked)
+	if isTimedOut && slices.Contains(recipients, s.self) {
+		recipients = s.chain.Committee.Members
 	}
 	s.loop.Send(status, recipients...)
 	s.nextStatusTime = s.loop.Elapsed() + s.getRetryInterval()

@@ -38,6 +38,7 @@ type application struct {
 func (a *application) BuildBlock(parentHash protocol.Hash, view, parentView protocol.View) *protocol.RootBlock {
 	parent := a.getState(parentHash)
 	candidates := a.pool.collectCandidates(parent)
+	candidates.Headers = limitHeaders(parent, candidates.Headers)
 	candidates.Seed = a.beacon.PollSeed(parent)
 	block, state := parent.Build(view, parentView, a.loop.Now(), candidates)
 	a.states[state.BlockHash] = state

@@ -18,6 +18,7 @@ func buildEpochConfig(opening *rootchain.State, self protocol.ValidatorID, marke
 			GetIdentity: func(id protocol.ValidatorID) protocol.Address { return opening.Validators[id].Identity },
 			Anchor:      simplex.Anchor{Hash: opening.BlockHash, Height: opening.Height, Timestamp: opening.Timestamp},
 		},
+		Relays:         listSourcePool(opening.Assignment),
 		HasEnded:       opening.Epoch < marker.epoch,
 		MayHaveEnded:   opening.Epoch == 0 && !marker.isFirstStartPermitted,
 		IsAmongSlowest: opening.Assignment.Root.HasMember(self) && isAmongSlowest(opening, self),

@@ -10,10 +10,36 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+// maxBuiltHeaders bounds a block at about 48 kB. After a stall, a block with the whole backlog would time out too.
+const maxBuiltHeaders = 120
+
+func getHeaderLimit(state *rootchain.State) int { return max(maxBuiltHeaders, 2*len(state.Shards)) }
+
+// limitHeaders keeps the next header of every shard before the second one of any, and so on.
+func limitHeaders(parent *rootchain.State, headers []*protocol.CertifiedHeader) []*protocol.CertifiedHeader {
+	isListed := make(map[*protocol.CertifiedHeader]bool, len(headers)) // The header cache yields one pointer for all senders.
+	headers = slices.DeleteFunc(headers, func(header *protocol.CertifiedHeader) (isRepeated bool) {
+		isRepeated, isListed[header] = isListed[header], true
+		return isRepeated
+	})
+	getDepth := func(h *protocol.CertifiedHeader) protocol.Height {
+		return h.Header.Height - parent.GetHead(h.Header.Shard).Height
+	}
+	slices.SortStableFunc(headers, func(a, b *protocol.CertifiedHeader) int { return cmp.Compare(getDepth(a), getDepth(b)) })
+	return headers[:min(len(headers), getHeaderLimit(parent))]
+}
+
+// hasPlace reports whether a leader that held header would have added it to block, whose result is state.
+func hasPlace(block *protocol.RootBlock, state *rootchain.State, header *protocol.CertifiedHeader) bool {
+	isSameShard := func(other *protocol.CertifiedHeader) bool { return other.Header.Shard == header.Header.Shard }
+	isDeferred := len(block.Body.Headers) >= getHeaderLimit(state) && slices.ContainsFunc(block.Body.Headers, isSameShard)
+	return !isDeferred && rootchain.CanRecordHeader(state, header)
+}
+
 // IsOmitted implements rootengine.Application.
-func (a *application) IsOmitted(block protocol.Hash, header *protocol.CertifiedHeader) bool {
-	state := a.states[block]
-	if state == nil || !rootchain.CanRecordHeader(state, header) {
+func (a *application) IsOmitted(block *protocol.RootBlock, header *protocol.CertifiedHeader) bool {
+	state := a.states[block.Header.Hash()]
+	if state == nil || !hasPlace(block, state, header) {
 		return false
 	}
 	_, err := a.headers.verifyHeader(a.store.head.state, header)
@@ -21,15 +47,15 @@ func (a *application) IsOmitted(block protocol.Hash, header *protocol.CertifiedH
 }
 
 // FindOverdueHeader implements rootengine.Application.
-func (a *application) FindOverdueHeader(block protocol.Hash, minAge time.Duration) *protocol.CertifiedHeader {
-	state := a.states[block]
+func (a *application) FindOverdueHeader(block *protocol.RootBlock, minAge time.Duration) *protocol.CertifiedHeader {
+	state := a.states[block.Header.Hash()]
 	if state == nil {
 		return nil // The block is a filler.
 	}
 	for _, sender := range slices.Sorted(maps.Keys(a.pool.inboxes)) {
 		held := a.pool.inboxes[sender]
 		isOverdue := func(header *protocol.CertifiedHeader) bool {
-			return a.loop.Elapsed()-held.arrivalTimes[header] >= minAge && rootchain.CanRecordHeader(state, header)
+			return a.loop.Elapsed()-held.arrivalTimes[header] >= minAge && hasPlace(block, state, header)
 		}
 		if index := slices.IndexFunc(held.items.Headers, isOverdue); index >= 0 {
 			a.pool.verifyInbox(state, sender) // Blocks the sender of an invalid header.
