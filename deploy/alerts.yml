@@ -26,3 +26,27 @@ groups:
         for: 2m
         labels: { severity: warning }
         annotations: { summary: "Committee {{ $labels.committee }} is overloaded, lagging, slow or stalled." }
+      - alert: SalvoraValidatorMissingVotes
+        expr: salvora_validator_missed_vote_ratio > 0.1
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "Over 10% of the validator's votes are missing, which lowers its trust and rewards." }
+      - alert: SalvoraValidatorTrustLow
+        # A new validator starts at 0.5.
+        expr: salvora_validator_trust_ratio < 0.45
+        for: 2m
+        labels: { severity: critical }
+        annotations: { summary: 'The validator has lost most of its trust. "salvora reputation" gives the reason.' }
+      - alert: SalvoraValidatorLostSeat
+        expr: salvora_validator_seated == 0 and max_over_time(salvora_validator_seated[1d]) == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations: { summary: The validator has lost its seat and earns nothing. }
+      - alert: SalvoraValidatorEarningsStopped
+        expr: increase(salvora_validator_payout_units_total[2h]) == 0 and increase(salvora_validator_payout_units_total[1d]) > 0
+        labels: { severity: warning }
+        annotations: { summary: The validator has had no reward for 2 hours. }
+      - alert: SalvoraCertificateExpiring
+        expr: salvora_tls_certificate_expiry_timestamp_seconds - time() < 2 * 86400
+        labels: { severity: critical }
+        annotations: { summary: "The API's TLS certificate has expired, or does so within 2 days." }

@@ -60,10 +60,10 @@ func (f operatorFixture) startValidator(t *testing.T) *os.Process {
 	return command.Process
 }
 
-func (f operatorFixture) requirePayment(t *testing.T, validatorIndex int) {
+func (f operatorFixture) requirePayment(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	ledger := apitest.NewClient(t, client.Options{Genesis: f.Genesis, URLs: []string{f.Validators[validatorIndex].APIURL}, DisableDirect: true})
+	ledger := apitest.NewClient(t, client.Options{Genesis: f.Genesis, URLs: []string{f.Validators[0].APIURL}, DisableDirect: true})
 	_, err := ledger.Pay(ctx, protocol.DeriveDevelopmentKey(0), protocol.DeriveDevelopmentKey(1).Public(), 1)
 	require.NoError(t, err)
 }
@@ -117,7 +117,7 @@ func TestValidatorVotesAndServesWithMoreConnectionsThanFileDescriptors(t *testin
 	for _, path := range []string{salvorav1connect.LedgerServiceGetBalanceProcedure, salvorav1connect.LedgerServiceSubmitStreamProcedure, "/ready"} {
 		openConnections(t, f.config.PeerListenAddress, "", connectionCount, 50)
 		conns = openConnections(t, address, "POST "+path+" HTTP/1.1\r\nHost: node\r\nContent-Type: application/json\r\nContent-Length: 9\r\n\r\n", connectionCount, 50)
-		f.requirePayment(t, 0)
+		f.requirePayment(t)
 	}
 	for _, conn := range conns {
 		_, err := io.Copy(io.Discard, conn)
@@ -167,4 +167,27 @@ func TestValidatorReportsAnExpiredCertificateAndReloadsAtHangup(t *testing.T) {
 	oldLog, err := os.ReadFile(f.config.LogFile + ".old")
 	require.NoError(t, err)
 	require.Contains(t, string(oldLog), "the TLS certificate expired")
+}
+
+func TestOperatorSeesEarningsAndNoStaleHealth(t *testing.T) {
+	t.Parallel()
+	f := newOperatorFixture(t, "--epoch", "4s", "--fee", "4000")
+	f.startValidator(t)
+	readyURL, metricsURL := f.Validators[0].APIURL+"/ready", "http://"+f.config.AdminListenAddress+"/metrics"
+	waitForResponse(t, readyURL, "^ready")
+	f.requirePayment(t)
+	ledger := apitest.NewClient(t, client.Options{Genesis: f.Genesis})
+	var balance client.Balance
+	require.Eventually(t, func() bool {
+		balance, _ = ledger.GetBalance(t.Context(), f.Genesis.Validators[0].Identity)
+		return balance.Amount > 0
+	}, time.Minute, 100*time.Millisecond)
+	waitForResponse(t, metricsURL, fmt.Sprintf(`salvora_validator_payout_units_total %d\n(?s:.*)salvora_validator_seated 1\n(?s:.*)salvora_validator_trust_ratio (1|0\.)`, balance.Amount))
+
+	require.NoError(t, f.Kill(2, 3))
+	waitForResponse(t, readyURL, "the root chain is stalled")
+	waitForResponse(t, metricsURL, "salvora_worst_committee_condition 5")
+	status := string(clitest.RunCommand(t, "status", "--dir", f.Directory, "--url", f.Validators[0].APIURL))
+	require.Regexp(t, "^Not current: .*the root chain is stalled", status)
+	require.NotContains(t, status, "healthy")
 }

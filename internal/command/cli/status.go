@@ -48,13 +48,18 @@ func (r statusResult) WriteText(writer io.Writer) error {
 		state = "not ready: " + strings.Join(r.GetProblems(), "; ")
 	}
 	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
-	if health := r.GetHealth(); len(health) > 0 {
+	if health := r.GetHealth(); r.GetStale() {
+		fmt.Fprintf(table, "Not current: %s\n", strings.Join(r.GetProblems(), "; "))
+		state = "not ready"
+	} else if len(health) > 0 {
 		fmt.Fprintf(table, "Worst committee: %d (%s)\n", health[0].GetCommittee(), health[0].GetCondition())
 	}
 	fmt.Fprintf(table, "Repair in progress: %s\n", cmp.Or(strings.Join(r.GetRepairs(), "; "), "none"))
 	fmt.Fprintf(table, "Network %s, according to validator %d (%s)\n", r.GetNetworkId(), r.GetValidator(), state)
 	fmt.Fprintf(table, "Epoch %d, root height %d, root leader %d\n", r.GetEpoch(), r.GetRootHeight(), r.GetRootLeader())
-	writeHealthTable(table, r.GetHealth())
+	if !r.GetStale() {
+		writeHealthTable(table, r.GetHealth())
+	}
 	fmt.Fprintln(table, "\nCOMMITTEE\tHEIGHT\tTERM\tLEADER\tMEMBERS")
 	for _, shard := range r.GetShards() {
 		fmt.Fprintf(table, "%d\t%d\t%d\t%d\t%d\n", shard.GetShard(), shard.GetHeight(), shard.GetTerm(), shard.GetLeader(), len(shard.GetMembers()))

@@ -23,11 +23,12 @@ const (
 	ConditionLagging              // Its head or its oldest credit is older than 1.5 LeaderTimeouts.
 	ConditionSlow                 // It lags persistently, or its quorum capacity is far below the other committees'.
 	ConditionStalled
+	ConditionUnknown // The observer's root state is not current. RankShards never returns it.
 )
 
 // String returns the name of c in lower case.
 func (c Condition) String() string {
-	return [...]string{"healthy", "overloaded", "lagging", "slow", "stalled"}[c]
+	return [...]string{"healthy", "overloaded", "lagging", "slow", "stalled", "unknown"}[c]
 }
 
 // ShardHealth describes one committee. It follows from the root state, so every node has all of them.

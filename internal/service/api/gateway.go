@@ -22,7 +22,7 @@ func NewGatewayMux(gateway salvorav1connect.GatewayServiceHandler, ledger http.H
 	path, handler := salvorav1connect.NewGatewayServiceHandler(gateway, newHandlerOptions())
 	mux := newLedgerMux(bufferUnaryRequests(ledger))
 	mux.Handle(path, limitConcurrency(limitUnaryCall(limitWriteTime(handler), maxRequestBytes), "gateway reads", maxBulkReads))
-	mux.Handle(salvorav1connect.GatewayServiceWatchPaymentsProcedure, limitConcurrency(limitWriteTime(handler), "feeds", maxFeeds))
+	mux.Handle(salvorav1connect.GatewayServiceWatchPaymentsProcedure, limitConcurrency(limitWriteTime(disableProxyBuffering(handler)), "feeds", maxFeeds))
 	return mux
 }
 

@@ -97,7 +97,7 @@ func newLedgerMux(handler http.Handler) *http.ServeMux {
 	// Each change of a deadline wakes the goroutine of an HTTP/2 connection, and this answer is small.
 	mux.Handle(salvorav1connect.LedgerServiceSubmitProcedure, limitConcurrency(limitUnaryCall(handler, maxRequestBytes), "submissions", maxSubmits))
 	mux.Handle(salvorav1connect.LedgerServiceSubmitStreamProcedure, limitConcurrency(extendReadTime(limitWriteTime(handler)), "streams", maxStreams))
-	mux.Handle(salvorav1connect.LedgerServiceSubmitBatchProcedure, limitConcurrency(unary, "batches", maxSubmits))
+	mux.Handle(salvorav1connect.LedgerServiceSubmitBatchProcedure, limitConcurrency(disableProxyBuffering(unary), "batches", maxSubmits))
 	mux.Handle(salvorav1connect.LedgerServiceGetGenesisProcedure, bulk)
 	mux.Handle(salvorav1connect.LedgerServiceGetEpochStateProcedure, bulk)
 	mux.Handle(salvorav1connect.LedgerServiceGetStateChunkProcedure, bulk)
@@ -170,6 +170,14 @@ func (r *deadlineReader) detachController() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.controller = nil
+}
+
+// disableProxyBuffering keeps nginx from holding a stream's messages until its buffer is full.
+func disableProxyBuffering(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("X-Accel-Buffering", "no")
+		next.ServeHTTP(writer, request)
+	})
 }
 
 // limitWriteTime aborts the call of a client that stops reading.

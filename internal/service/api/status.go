@@ -45,6 +45,8 @@ func (s *service) GetNetworkStatus(ctx context.Context, request *salvorav1.GetNe
 		Committee:       uint32(health.Shard),
 		CaughtUp:        health.IsCaughtUp,
 		Ready:           len(health.Problems) == 0,
+		Stale:           !health.IsCurrent,
+		Fee:             root.Parameters.Fee.String(),
 		Problems:        health.Problems,
 		Repairs:         rootchain.DescribeRepairs(root),
 		Epoch:           uint64(root.Epoch),
@@ -63,6 +65,9 @@ func (s *service) GetNetworkStatus(ctx context.Context, request *salvorav1.GetNe
 	}
 	if request.GetIncludeValidators() {
 		response.Validators = describeValidators(root)
+	}
+	if text := request.GetDescribeValidator(); text != "" {
+		response.ValidatorDetails = describeScore(root, text)
 	}
 	return response, nil
 }
@@ -131,4 +136,19 @@ func describeValidators(root *rootchain.State) []*salvorav1.ValidatorStatus {
 		statuses[member].RootMember = true
 	}
 	return statuses
+}
+
+// describeScore returns nil unless text is the index or address of a validator.
+func describeScore(root *rootchain.State, text string) *salvorav1.ValidatorDetails {
+	id, err := root.LookUpValidator(text)
+	if err != nil {
+		return nil
+	}
+	validator, evidence := &root.Validators[id], root.Evidence.GetEvidence(id)
+	return &salvorav1.ValidatorDetails{
+		Status: describeValidators(root)[id], Address: validator.Identity.String(), Bond: validator.Membership.Bond.String(),
+		TrustReason: root.ExplainTrust(id), CapacityReason: root.ExplainCapacity(id),
+		SampleCount: evidence.Samples, VoteCount: evidence.Votes, LedTermCount: evidence.LedTerms, FailedTermCount: evidence.FailedTerms,
+		SeatedEpochCount: uint32(evidence.RegisteredEpochs), WindowEpochCount: uint32(evidence.WindowEpochs),
+	}
 }

@@ -60,7 +60,6 @@ func (s *service) SubmitStream(ctx context.Context, stream *submitStream) error 
 }
 
 func (s *service) SubmitBatch(ctx context.Context, request *salvorav1.SubmitStreamRequest, stream *connect.ServerStream[salvorav1.SubmitStreamResponse]) error {
-	stream.ResponseHeader().Set("X-Accel-Buffering", "no") // nginx would otherwise hold the events until the last one.
 	isTaken := false
 	return s.serveBatches(ctx, func() (*salvorav1.SubmitStreamRequest, error) {
 		if isTaken {

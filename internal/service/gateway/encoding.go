@@ -70,13 +70,14 @@ func encodeEvents(events []paymentstore.Event, parameters *protocol.Parameters) 
 			})
 			continue
 		}
-		status := salvorav1.Status_STATUS_REJECTED
+		status, reason := salvorav1.Status_STATUS_REJECTED, event.Result.String()
 		if event.Result == protocol.ResultCommitted {
-			status = salvorav1.Status_STATUS_COMMITTED
+			status, reason = salvorav1.Status_STATUS_COMMITTED, ""
 		}
 		transfers = append(transfers, &salvorav1.PaymentEvent{
 			Transfer:      encodeTransfer(event.Transfer),
 			Status:        status,
+			Reason:        reason,
 			Shard:         uint32(event.Shard),
 			Height:        uint64(event.Offset.GetHeight()),
 			Index:         uint32(event.Offset.GetIndex()),

@@ -28,7 +28,7 @@ type networkCollector struct {
 // NewNetworkCollector returns a collector that calls fetchHealth at each scrape.
 func NewNetworkCollector(fetchHealth func() (*query.Health, error)) prometheus.Collector {
 	return &networkCollector{
-		fetchHealth: fetchHealth, nodeGauges: listNodeGauges(), committeeGauges: listCommitteeGauges(),
+		fetchHealth: fetchHealth, nodeGauges: append(listNodeGauges(), listValidatorGauges()...), committeeGauges: listCommitteeGauges(),
 		ready: prometheus.NewDesc("salvora_ready", "1 if GET /ready succeeds.", nil, nil),
 	}
 }
@@ -39,7 +39,7 @@ func listNodeGauges() (gauges []gauge[*query.Health]) {
 	}
 	addGauge("worst_committee", "The committee with the worst condition, then the longest delay.",
 		func(h *query.Health) float64 { return float64(h.Ranking[0].Shard) })
-	addGauge("worst_committee_condition", "Its salvora_committee_condition.",
+	addGauge("worst_committee_condition", "Its salvora_committee_condition, or 5 while the root state is stale.",
 		func(h *query.Health) float64 { return float64(h.Ranking[0].Condition) })
 	addGauge("epoch", "The current epoch.",
 		func(h *query.Health) float64 { return float64(h.Root.Epoch) })
@@ -94,6 +94,7 @@ func listCommitteeGauges() (gauges []gauge[*rootchain.ShardHealth]) {
 func (*networkCollector) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector. Without a root state, it reports only that the node is not ready.
+// With a stale one, it omits the committees.
 func (c *networkCollector) Collect(metrics chan<- prometheus.Metric) {
 	health, err := c.fetchHealth()
 	var readiness float64
@@ -106,6 +107,9 @@ func (c *networkCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	for _, g := range c.nodeGauges {
 		metrics <- prometheus.MustNewConstMetric(g.description, prometheus.GaugeValue, g.getValue(health))
+	}
+	if !health.IsCurrent {
+		return
 	}
 	for _, committee := range health.Ranking {
 		for _, g := range c.committeeGauges {

@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
@@ -36,4 +37,13 @@ func TestNodeWithoutRootStateIsNotReady(t *testing.T) {
 	text := scrapeNetwork(t, func() (*query.Health, error) { return nil, query.ErrUnavailable })
 	require.Contains(t, text, "\nsalvora_ready 0\n")
 	require.NotContains(t, text, "committee")
+}
+
+func TestStallIsNamedWithinSixSecondsAtTheRoundOfLargeNetworks(t *testing.T) {
+	network := querytest.NewNetwork(t, querytest.Options{Round: 500 * time.Millisecond})
+	service := network.GetMembers(0)[0].Service
+	network.RunRounds(2)
+	network.Shards[1].IsFrozen = true
+	network.RunRounds(12)
+	require.Contains(t, scrapeNetwork(t, service.GetHealth), "\nsalvora_worst_committee_condition 4\n", "a stall of 6 s")
 }

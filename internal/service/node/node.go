@@ -72,6 +72,7 @@ type node struct {
 	limiter   *hardware.Limiter
 	registry  *prometheus.Registry
 	traffic   *metrics.Peers
+	earnings  *metrics.Earnings
 	transport *transport.Transport
 	peers     *peerDirectory
 	loops     *loopGroup
@@ -155,6 +156,7 @@ func (n *node) start(ctx context.Context) error {
 	if access.certificate != nil {
 		n.registry.MustRegister(metrics.NewCertificateExpiry(access.certificate.getExpiry))
 	}
+	n.earnings = metrics.NewEarnings(n.registry, n.identity.Keys.Identity.Public())
 	n.traffic = metrics.NewPeers(n.registry)
 	if err := n.openTransport(ctx); err != nil {
 		return err
@@ -308,6 +310,7 @@ func (n *node) observeRoot(update *rootchain.Update) {
 			n.loops.cancel(err)
 		}
 	}
+	n.earnings.ObserveState(update.State)
 	if n.options.OnUpdate != nil {
 		n.options.OnUpdate(update)
 	}

@@ -1,15 +1,18 @@
 package query
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
 
-// stalledRootTimeouts is the time without a root block, in RootTimeouts, after which the root is stalled.
-const stalledRootTimeouts = 4
+// maxCurrentAge is the age up to which a block describes the present. It is in seconds and not in rounds, because it
+// bounds the time for which people and load balancers see a stalled network as healthy.
+const maxCurrentAge = 5 * time.Second
 
 // Health is this node's view of the network.
 type Health struct {
@@ -18,6 +21,7 @@ type Health struct {
 	Root       *rootchain.State
 	RootLeader protocol.ValidatorID    // Scheduled for the view after the newest final one.
 	IsCaughtUp bool                    // With the root chain and with Shard.
+	IsCurrent  bool                    // Whether Root is recent. If not, Ranking has only unknown conditions and no figures.
 	Ranking    []rootchain.ShardHealth // Of every committee, worst first.
 	// Problems names each reason why some payment would not work. It is empty if the node is ready.
 	Problems []string
@@ -44,21 +48,44 @@ func (s *Service) GetHealth() (*Health, error) {
 	default:
 		health.IsCaughtUp = true
 	}
-	if age := s.config.Loop.Elapsed() - s.rootTime; age >= stalledRootTimeouts*root.Parameters.RootTimeout {
-		addProblem("the root chain is stalled or unreachable: no block for %v after root height %d", age.Round(time.Second), root.Height)
+	// Rounds far above the default leave a committee at least the time to replace its leader.
+	maxAge := max(maxCurrentAge, root.Parameters.LeaderTimeout+2*root.Parameters.RootInterval)
+	silence := s.config.Loop.Elapsed() - s.rootTime
+	switch age := s.config.Loop.Now().Sub(root.Timestamp); {
+	case max(silence, age) >= maxAge && silence >= root.Parameters.RootTimeout:
+		addProblem("the root chain is stalled or unreachable: no block for %v after root height %d", silence.Round(time.Second), root.Height)
+	case age >= maxAge:
+		addProblem("validator %d is behind, or its clock is ahead: its newest root block is %v old", health.Self, age.Round(time.Second))
+	default:
+		health.IsCurrent = s.roots.isSynced()
 	}
+	health.removeStaleFigures(maxAge)
 	if s.rootWait != "" && len(health.Problems) > 0 {
 		addProblem("root consensus on validator %d waits for %s", health.Self, s.rootWait)
 	}
 	for _, committee := range health.Ranking {
 		if committee.Condition == rootchain.ConditionStalled {
 			addProblem("%v", &committee)
-		} else if root.GetHead(committee.Shard).Height == s.initialHeights[committee.Shard] {
+		} else if health.IsCurrent && root.GetHead(committee.Shard).Height == s.initialHeights[committee.Shard] {
 			// IsStalled does not count the time during which the whole network was stopped.
 			addProblem("committee %d has not finalized a block since this validator started", committee.Shard)
 		}
 	}
 	return health, nil
+}
+
+// removeStaleFigures clears what Ranking has from an old root state, or from a head that is maxAge older than Root.
+func (h *Health) removeStaleFigures(maxAge time.Duration) {
+	for index := range h.Ranking {
+		committee := &h.Ranking[index]
+		switch {
+		case !h.IsCurrent:
+			*committee = rootchain.ShardHealth{Shard: committee.Shard, Condition: rootchain.ConditionUnknown}
+		case committee.HeadAge >= maxAge || committee.Condition == rootchain.ConditionStalled:
+			committee.Condition, committee.Load, committee.Rate, committee.HotSlots = rootchain.ConditionStalled, protocol.ShardLoad{}, 0, nil
+		}
+	}
+	slices.SortStableFunc(h.Ranking, func(a, b rootchain.ShardHealth) int { return cmp.Compare(b.Condition, a.Condition) })
 }
 
 // ObserveRootWait sets what root consensus waits for, or "" while it advances.

@@ -1180,6 +1180,8 @@ func (x *GetBalanceResponse) GetProof() []byte {
 type GetNetworkStatusRequest struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	IncludeValidators bool                   `protobuf:"varint,1,opt,name=include_validators,json=includeValidators,proto3" json:"include_validators,omitempty"`
+	// The index or address of a validator to describe in validator_details.
+	DescribeValidator string `protobuf:"bytes,2,opt,name=describe_validator,json=describeValidator,proto3" json:"describe_validator,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1219,6 +1221,13 @@ func (x *GetNetworkStatusRequest) GetIncludeValidators() bool {
 		return x.IncludeValidators
 	}
 	return false
+}
+
+func (x *GetNetworkStatusRequest) GetDescribeValidator() string {
+	if x != nil {
+		return x.DescribeValidator
+	}
+	return ""
 }
 
 type AssignmentHash struct {
@@ -1373,7 +1382,7 @@ func (x *ShardStatus) GetIncomingReadyCount() uint32 {
 type CommitteeHealth struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Committee uint32                 `protobuf:"varint,1,opt,name=committee,proto3" json:"committee,omitempty"`
-	// "healthy", "overloaded", "lagging", "slow" or "stalled".
+	// "healthy", "overloaded", "lagging", "slow" or "stalled"; or "unknown", without figures, if the node is not current.
 	Condition string `protobuf:"bytes,2,opt,name=condition,proto3" json:"condition,omitempty"`
 	// The age of the newest final block.
 	HeadAgeMs      uint64 `protobuf:"varint,3,opt,name=head_age_ms,json=headAgeMs,proto3" json:"head_age_ms,omitempty"`
@@ -1687,6 +1696,136 @@ func (x *ValidatorStatus) GetRootMember() bool {
 	return false
 }
 
+// ValidatorDetails explains a validator's score. Its counts are of the scoring window.
+type ValidatorDetails struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Status *ValidatorStatus       `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	// The account that receives its rewards.
+	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// A decimal integer.
+	Bond           string `protobuf:"bytes,3,opt,name=bond,proto3" json:"bond,omitempty"`
+	TrustReason    string `protobuf:"bytes,4,opt,name=trust_reason,json=trustReason,proto3" json:"trust_reason,omitempty"`
+	CapacityReason string `protobuf:"bytes,5,opt,name=capacity_reason,json=capacityReason,proto3" json:"capacity_reason,omitempty"`
+	// The sample blocks on which it could vote, and its votes on them.
+	SampleCount  uint32 `protobuf:"varint,6,opt,name=sample_count,json=sampleCount,proto3" json:"sample_count,omitempty"`
+	VoteCount    uint32 `protobuf:"varint,7,opt,name=vote_count,json=voteCount,proto3" json:"vote_count,omitempty"`
+	LedTermCount uint32 `protobuf:"varint,8,opt,name=led_term_count,json=ledTermCount,proto3" json:"led_term_count,omitempty"`
+	// Terms in which a quorum saw it withhold work.
+	FailedTermCount uint32 `protobuf:"varint,9,opt,name=failed_term_count,json=failedTermCount,proto3" json:"failed_term_count,omitempty"`
+	// A validator gets full trust only if it was seated for the whole window.
+	SeatedEpochCount uint32 `protobuf:"varint,10,opt,name=seated_epoch_count,json=seatedEpochCount,proto3" json:"seated_epoch_count,omitempty"`
+	WindowEpochCount uint32 `protobuf:"varint,11,opt,name=window_epoch_count,json=windowEpochCount,proto3" json:"window_epoch_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ValidatorDetails) Reset() {
+	*x = ValidatorDetails{}
+	mi := &file_salvora_v1_ledger_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ValidatorDetails) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ValidatorDetails) ProtoMessage() {}
+
+func (x *ValidatorDetails) ProtoReflect() protoreflect.Message {
+	mi := &file_salvora_v1_ledger_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ValidatorDetails.ProtoReflect.Descriptor instead.
+func (*ValidatorDetails) Descriptor() ([]byte, []int) {
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ValidatorDetails) GetStatus() *ValidatorStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+func (x *ValidatorDetails) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *ValidatorDetails) GetBond() string {
+	if x != nil {
+		return x.Bond
+	}
+	return ""
+}
+
+func (x *ValidatorDetails) GetTrustReason() string {
+	if x != nil {
+		return x.TrustReason
+	}
+	return ""
+}
+
+func (x *ValidatorDetails) GetCapacityReason() string {
+	if x != nil {
+		return x.CapacityReason
+	}
+	return ""
+}
+
+func (x *ValidatorDetails) GetSampleCount() uint32 {
+	if x != nil {
+		return x.SampleCount
+	}
+	return 0
+}
+
+func (x *ValidatorDetails) GetVoteCount() uint32 {
+	if x != nil {
+		return x.VoteCount
+	}
+	return 0
+}
+
+func (x *ValidatorDetails) GetLedTermCount() uint32 {
+	if x != nil {
+		return x.LedTermCount
+	}
+	return 0
+}
+
+func (x *ValidatorDetails) GetFailedTermCount() uint32 {
+	if x != nil {
+		return x.FailedTermCount
+	}
+	return 0
+}
+
+func (x *ValidatorDetails) GetSeatedEpochCount() uint32 {
+	if x != nil {
+		return x.SeatedEpochCount
+	}
+	return 0
+}
+
+func (x *ValidatorDetails) GetWindowEpochCount() uint32 {
+	if x != nil {
+		return x.WindowEpochCount
+	}
+	return 0
+}
+
 type GetNetworkStatusResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	NetworkId string                 `protobuf:"bytes,1,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
@@ -1712,14 +1851,20 @@ type GetNetworkStatusResponse struct {
 	// Of every committee, worst first.
 	Health []*CommitteeHealth `protobuf:"bytes,20,rep,name=health,proto3" json:"health,omitempty"`
 	// What the network is doing about them.
-	Repairs       []string `protobuf:"bytes,21,rep,name=repairs,proto3" json:"repairs,omitempty"`
+	Repairs []string `protobuf:"bytes,21,rep,name=repairs,proto3" json:"repairs,omitempty"`
+	// Whether the node's root state is too old to tell any committee's condition. problems has the cause.
+	Stale bool `protobuf:"varint,22,opt,name=stale,proto3" json:"stale,omitempty"`
+	// Unset unless describe_validator names a registered validator.
+	ValidatorDetails *ValidatorDetails `protobuf:"bytes,23,opt,name=validator_details,json=validatorDetails,proto3" json:"validator_details,omitempty"`
+	// For each payee of a transfer, as a decimal integer.
+	Fee           string `protobuf:"bytes,24,opt,name=fee,proto3" json:"fee,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetNetworkStatusResponse) Reset() {
 	*x = GetNetworkStatusResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[19]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1876,7 @@ func (x *GetNetworkStatusResponse) String() string {
 func (*GetNetworkStatusResponse) ProtoMessage() {}
 
 func (x *GetNetworkStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[19]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1889,7 @@ func (x *GetNetworkStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetNetworkStatusResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetNetworkStatusResponse) GetNetworkId() string {
@@ -1852,6 +1997,27 @@ func (x *GetNetworkStatusResponse) GetRepairs() []string {
 	return nil
 }
 
+func (x *GetNetworkStatusResponse) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
+func (x *GetNetworkStatusResponse) GetValidatorDetails() *ValidatorDetails {
+	if x != nil {
+		return x.ValidatorDetails
+	}
+	return nil
+}
+
+func (x *GetNetworkStatusResponse) GetFee() string {
+	if x != nil {
+		return x.Fee
+	}
+	return ""
+}
+
 type SubmitMembershipRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded MembershipRequest.
@@ -1862,7 +2028,7 @@ type SubmitMembershipRequest struct {
 
 func (x *SubmitMembershipRequest) Reset() {
 	*x = SubmitMembershipRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[20]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +2040,7 @@ func (x *SubmitMembershipRequest) String() string {
 func (*SubmitMembershipRequest) ProtoMessage() {}
 
 func (x *SubmitMembershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[20]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +2053,7 @@ func (x *SubmitMembershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitMembershipRequest.ProtoReflect.Descriptor instead.
 func (*SubmitMembershipRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SubmitMembershipRequest) GetRequest() []byte {
@@ -1905,7 +2071,7 @@ type SubmitMembershipResponse struct {
 
 func (x *SubmitMembershipResponse) Reset() {
 	*x = SubmitMembershipResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[21]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1917,7 +2083,7 @@ func (x *SubmitMembershipResponse) String() string {
 func (*SubmitMembershipResponse) ProtoMessage() {}
 
 func (x *SubmitMembershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[21]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1930,7 +2096,7 @@ func (x *SubmitMembershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitMembershipResponse.ProtoReflect.Descriptor instead.
 func (*SubmitMembershipResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 type GetGenesisRequest struct {
@@ -1941,7 +2107,7 @@ type GetGenesisRequest struct {
 
 func (x *GetGenesisRequest) Reset() {
 	*x = GetGenesisRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[22]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2119,7 @@ func (x *GetGenesisRequest) String() string {
 func (*GetGenesisRequest) ProtoMessage() {}
 
 func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[22]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2132,7 @@ func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisRequest.ProtoReflect.Descriptor instead.
 func (*GetGenesisRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 type GetGenesisResponse struct {
@@ -1980,7 +2146,7 @@ type GetGenesisResponse struct {
 
 func (x *GetGenesisResponse) Reset() {
 	*x = GetGenesisResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[23]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2158,7 @@ func (x *GetGenesisResponse) String() string {
 func (*GetGenesisResponse) ProtoMessage() {}
 
 func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[23]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2171,7 @@ func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisResponse.ProtoReflect.Descriptor instead.
 func (*GetGenesisResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetGenesisResponse) GetNetworkId() string {
@@ -2031,7 +2197,7 @@ type GetEpochTransitionsRequest struct {
 
 func (x *GetEpochTransitionsRequest) Reset() {
 	*x = GetEpochTransitionsRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[24]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2209,7 @@ func (x *GetEpochTransitionsRequest) String() string {
 func (*GetEpochTransitionsRequest) ProtoMessage() {}
 
 func (x *GetEpochTransitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[24]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2222,7 @@ func (x *GetEpochTransitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochTransitionsRequest.ProtoReflect.Descriptor instead.
 func (*GetEpochTransitionsRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetEpochTransitionsRequest) GetFromEpoch() uint64 {
@@ -2076,7 +2242,7 @@ type GetEpochTransitionsResponse struct {
 
 func (x *GetEpochTransitionsResponse) Reset() {
 	*x = GetEpochTransitionsResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[25]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2254,7 @@ func (x *GetEpochTransitionsResponse) String() string {
 func (*GetEpochTransitionsResponse) ProtoMessage() {}
 
 func (x *GetEpochTransitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[25]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2267,7 @@ func (x *GetEpochTransitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochTransitionsResponse.ProtoReflect.Descriptor instead.
 func (*GetEpochTransitionsResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetEpochTransitionsResponse) GetTransitions() [][]byte {
@@ -2121,7 +2287,7 @@ type GetEpochStateRequest struct {
 
 func (x *GetEpochStateRequest) Reset() {
 	*x = GetEpochStateRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[26]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2299,7 @@ func (x *GetEpochStateRequest) String() string {
 func (*GetEpochStateRequest) ProtoMessage() {}
 
 func (x *GetEpochStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[26]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2312,7 @@ func (x *GetEpochStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochStateRequest.ProtoReflect.Descriptor instead.
 func (*GetEpochStateRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetEpochStateRequest) GetEpoch() uint64 {
@@ -2168,7 +2334,7 @@ type GetEpochStateResponse struct {
 
 func (x *GetEpochStateResponse) Reset() {
 	*x = GetEpochStateResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[27]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2346,7 @@ func (x *GetEpochStateResponse) String() string {
 func (*GetEpochStateResponse) ProtoMessage() {}
 
 func (x *GetEpochStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[27]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2359,7 @@ func (x *GetEpochStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochStateResponse.ProtoReflect.Descriptor instead.
 func (*GetEpochStateResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetEpochStateResponse) GetState() []byte {
@@ -2220,7 +2386,7 @@ type GetHeadsRequest struct {
 
 func (x *GetHeadsRequest) Reset() {
 	*x = GetHeadsRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[28]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2232,7 +2398,7 @@ func (x *GetHeadsRequest) String() string {
 func (*GetHeadsRequest) ProtoMessage() {}
 
 func (x *GetHeadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[28]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2245,7 +2411,7 @@ func (x *GetHeadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeadsRequest.ProtoReflect.Descriptor instead.
 func (*GetHeadsRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetHeadsRequest) GetMinRootHeight() uint64 {
@@ -2266,7 +2432,7 @@ type GetHeadsResponse struct {
 
 func (x *GetHeadsResponse) Reset() {
 	*x = GetHeadsResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[29]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2444,7 @@ func (x *GetHeadsResponse) String() string {
 func (*GetHeadsResponse) ProtoMessage() {}
 
 func (x *GetHeadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[29]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2457,7 @@ func (x *GetHeadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeadsResponse.ProtoReflect.Descriptor instead.
 func (*GetHeadsResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetHeadsResponse) GetRootHeight() uint64 {
@@ -2320,7 +2486,7 @@ type GetStateChunkRequest struct {
 
 func (x *GetStateChunkRequest) Reset() {
 	*x = GetStateChunkRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[30]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2498,7 @@ func (x *GetStateChunkRequest) String() string {
 func (*GetStateChunkRequest) ProtoMessage() {}
 
 func (x *GetStateChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[30]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2511,7 @@ func (x *GetStateChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateChunkRequest.ProtoReflect.Descriptor instead.
 func (*GetStateChunkRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetStateChunkRequest) GetShard() uint32 {
@@ -2379,7 +2545,7 @@ type GetStateChunkResponse struct {
 
 func (x *GetStateChunkResponse) Reset() {
 	*x = GetStateChunkResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[31]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2557,7 @@ func (x *GetStateChunkResponse) String() string {
 func (*GetStateChunkResponse) ProtoMessage() {}
 
 func (x *GetStateChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[31]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2570,7 @@ func (x *GetStateChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateChunkResponse.ProtoReflect.Descriptor instead.
 func (*GetStateChunkResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetStateChunkResponse) GetChunk() []byte {
@@ -2426,7 +2592,7 @@ type PinStateRequest struct {
 
 func (x *PinStateRequest) Reset() {
 	*x = PinStateRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[32]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2604,7 @@ func (x *PinStateRequest) String() string {
 func (*PinStateRequest) ProtoMessage() {}
 
 func (x *PinStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[32]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2617,7 @@ func (x *PinStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinStateRequest.ProtoReflect.Descriptor instead.
 func (*PinStateRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PinStateRequest) GetHeaderProof() []byte {
@@ -2476,7 +2642,7 @@ type PinStateResponse struct {
 
 func (x *PinStateResponse) Reset() {
 	*x = PinStateResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[33]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2488,7 +2654,7 @@ func (x *PinStateResponse) String() string {
 func (*PinStateResponse) ProtoMessage() {}
 
 func (x *PinStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[33]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2501,7 +2667,7 @@ func (x *PinStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinStateResponse.ProtoReflect.Descriptor instead.
 func (*PinStateResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 type GetFinalBlocksRequest struct {
@@ -2515,7 +2681,7 @@ type GetFinalBlocksRequest struct {
 
 func (x *GetFinalBlocksRequest) Reset() {
 	*x = GetFinalBlocksRequest{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[34]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +2693,7 @@ func (x *GetFinalBlocksRequest) String() string {
 func (*GetFinalBlocksRequest) ProtoMessage() {}
 
 func (x *GetFinalBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[34]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +2706,7 @@ func (x *GetFinalBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFinalBlocksRequest.ProtoReflect.Descriptor instead.
 func (*GetFinalBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetFinalBlocksRequest) GetShard() uint32 {
@@ -2569,7 +2735,7 @@ type GetFinalBlocksResponse struct {
 
 func (x *GetFinalBlocksResponse) Reset() {
 	*x = GetFinalBlocksResponse{}
-	mi := &file_salvora_v1_ledger_proto_msgTypes[35]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2581,7 +2747,7 @@ func (x *GetFinalBlocksResponse) String() string {
 func (*GetFinalBlocksResponse) ProtoMessage() {}
 
 func (x *GetFinalBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_ledger_proto_msgTypes[35]
+	mi := &file_salvora_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2594,7 +2760,7 @@ func (x *GetFinalBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFinalBlocksResponse.ProtoReflect.Descriptor instead.
 func (*GetFinalBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_salvora_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetFinalBlocksResponse) GetBlocks() [][]byte {
@@ -2692,9 +2858,10 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\vroot_height\x18\x05 \x01(\x04R\n" +
 	"rootHeight\x12\x14\n" +
 	"\x05token\x18\x06 \x01(\tR\x05token\x12\x14\n" +
-	"\x05proof\x18\a \x01(\fR\x05proof\"H\n" +
+	"\x05proof\x18\a \x01(\fR\x05proof\"w\n" +
 	"\x17GetNetworkStatusRequest\x12-\n" +
-	"\x12include_validators\x18\x01 \x01(\bR\x11includeValidators\":\n" +
+	"\x12include_validators\x18\x01 \x01(\bR\x11includeValidators\x12-\n" +
+	"\x12describe_validator\x18\x02 \x01(\tR\x11describeValidator\":\n" +
 	"\x0eAssignmentHash\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\tR\x04hash\"\xda\x01\n" +
@@ -2737,7 +2904,21 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\bunseated\x18\x0f \x01(\bR\bunseated\x12\x18\n" +
 	"\aleaving\x18\x0e \x01(\bR\aleaving\x12\x1f\n" +
 	"\vroot_member\x18\x06 \x01(\bR\n" +
-	"rootMember\"\xce\x04\n" +
+	"rootMember\"\xb1\x03\n" +
+	"\x10ValidatorDetails\x123\n" +
+	"\x06status\x18\x01 \x01(\v2\x1b.salvora.v1.ValidatorStatusR\x06status\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04bond\x18\x03 \x01(\tR\x04bond\x12!\n" +
+	"\ftrust_reason\x18\x04 \x01(\tR\vtrustReason\x12'\n" +
+	"\x0fcapacity_reason\x18\x05 \x01(\tR\x0ecapacityReason\x12!\n" +
+	"\fsample_count\x18\x06 \x01(\rR\vsampleCount\x12\x1d\n" +
+	"\n" +
+	"vote_count\x18\a \x01(\rR\tvoteCount\x12$\n" +
+	"\x0eled_term_count\x18\b \x01(\rR\fledTermCount\x12*\n" +
+	"\x11failed_term_count\x18\t \x01(\rR\x0ffailedTermCount\x12,\n" +
+	"\x12seated_epoch_count\x18\n" +
+	" \x01(\rR\x10seatedEpochCount\x12,\n" +
+	"\x12window_epoch_count\x18\v \x01(\rR\x10windowEpochCount\"\xc1\x05\n" +
 	"\x18GetNetworkStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12\x1c\n" +
@@ -2759,7 +2940,10 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"validators\x18\r \x03(\v2\x1b.salvora.v1.ValidatorStatusR\n" +
 	"validators\x123\n" +
 	"\x06health\x18\x14 \x03(\v2\x1b.salvora.v1.CommitteeHealthR\x06health\x12\x18\n" +
-	"\arepairs\x18\x15 \x03(\tR\arepairs\"3\n" +
+	"\arepairs\x18\x15 \x03(\tR\arepairs\x12\x14\n" +
+	"\x05stale\x18\x16 \x01(\bR\x05stale\x12I\n" +
+	"\x11validator_details\x18\x17 \x01(\v2\x1c.salvora.v1.ValidatorDetailsR\x10validatorDetails\x12\x10\n" +
+	"\x03fee\x18\x18 \x01(\tR\x03fee\"3\n" +
 	"\x17SubmitMembershipRequest\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\"\x1a\n" +
 	"\x18SubmitMembershipResponse\"\x13\n" +
@@ -2854,7 +3038,7 @@ func file_salvora_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_salvora_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_salvora_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_salvora_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_salvora_v1_ledger_proto_goTypes = []any{
 	(Status)(0),                         // 0: salvora.v1.Status
 	(BusyReason)(0),                     // 1: salvora.v1.BusyReason
@@ -2877,23 +3061,24 @@ var file_salvora_v1_ledger_proto_goTypes = []any{
 	(*CommitteeHealth)(nil),             // 18: salvora.v1.CommitteeHealth
 	(*HotSlot)(nil),                     // 19: salvora.v1.HotSlot
 	(*ValidatorStatus)(nil),             // 20: salvora.v1.ValidatorStatus
-	(*GetNetworkStatusResponse)(nil),    // 21: salvora.v1.GetNetworkStatusResponse
-	(*SubmitMembershipRequest)(nil),     // 22: salvora.v1.SubmitMembershipRequest
-	(*SubmitMembershipResponse)(nil),    // 23: salvora.v1.SubmitMembershipResponse
-	(*GetGenesisRequest)(nil),           // 24: salvora.v1.GetGenesisRequest
-	(*GetGenesisResponse)(nil),          // 25: salvora.v1.GetGenesisResponse
-	(*GetEpochTransitionsRequest)(nil),  // 26: salvora.v1.GetEpochTransitionsRequest
-	(*GetEpochTransitionsResponse)(nil), // 27: salvora.v1.GetEpochTransitionsResponse
-	(*GetEpochStateRequest)(nil),        // 28: salvora.v1.GetEpochStateRequest
-	(*GetEpochStateResponse)(nil),       // 29: salvora.v1.GetEpochStateResponse
-	(*GetHeadsRequest)(nil),             // 30: salvora.v1.GetHeadsRequest
-	(*GetHeadsResponse)(nil),            // 31: salvora.v1.GetHeadsResponse
-	(*GetStateChunkRequest)(nil),        // 32: salvora.v1.GetStateChunkRequest
-	(*GetStateChunkResponse)(nil),       // 33: salvora.v1.GetStateChunkResponse
-	(*PinStateRequest)(nil),             // 34: salvora.v1.PinStateRequest
-	(*PinStateResponse)(nil),            // 35: salvora.v1.PinStateResponse
-	(*GetFinalBlocksRequest)(nil),       // 36: salvora.v1.GetFinalBlocksRequest
-	(*GetFinalBlocksResponse)(nil),      // 37: salvora.v1.GetFinalBlocksResponse
+	(*ValidatorDetails)(nil),            // 21: salvora.v1.ValidatorDetails
+	(*GetNetworkStatusResponse)(nil),    // 22: salvora.v1.GetNetworkStatusResponse
+	(*SubmitMembershipRequest)(nil),     // 23: salvora.v1.SubmitMembershipRequest
+	(*SubmitMembershipResponse)(nil),    // 24: salvora.v1.SubmitMembershipResponse
+	(*GetGenesisRequest)(nil),           // 25: salvora.v1.GetGenesisRequest
+	(*GetGenesisResponse)(nil),          // 26: salvora.v1.GetGenesisResponse
+	(*GetEpochTransitionsRequest)(nil),  // 27: salvora.v1.GetEpochTransitionsRequest
+	(*GetEpochTransitionsResponse)(nil), // 28: salvora.v1.GetEpochTransitionsResponse
+	(*GetEpochStateRequest)(nil),        // 29: salvora.v1.GetEpochStateRequest
+	(*GetEpochStateResponse)(nil),       // 30: salvora.v1.GetEpochStateResponse
+	(*GetHeadsRequest)(nil),             // 31: salvora.v1.GetHeadsRequest
+	(*GetHeadsResponse)(nil),            // 32: salvora.v1.GetHeadsResponse
+	(*GetStateChunkRequest)(nil),        // 33: salvora.v1.GetStateChunkRequest
+	(*GetStateChunkResponse)(nil),       // 34: salvora.v1.GetStateChunkResponse
+	(*PinStateRequest)(nil),             // 35: salvora.v1.PinStateRequest
+	(*PinStateResponse)(nil),            // 36: salvora.v1.PinStateResponse
+	(*GetFinalBlocksRequest)(nil),       // 37: salvora.v1.GetFinalBlocksRequest
+	(*GetFinalBlocksResponse)(nil),      // 38: salvora.v1.GetFinalBlocksResponse
 }
 var file_salvora_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: salvora.v1.Transfer.payments:type_name -> salvora.v1.Payment
@@ -2911,45 +3096,47 @@ var file_salvora_v1_ledger_proto_depIdxs = []int32{
 	11, // 12: salvora.v1.SubmitStreamResponse.events:type_name -> salvora.v1.TransferEvent
 	4,  // 13: salvora.v1.SubmitStreamResponse.heads:type_name -> salvora.v1.ShardHead
 	19, // 14: salvora.v1.CommitteeHealth.hot_slots:type_name -> salvora.v1.HotSlot
-	16, // 15: salvora.v1.GetNetworkStatusResponse.assignment_hashes:type_name -> salvora.v1.AssignmentHash
-	17, // 16: salvora.v1.GetNetworkStatusResponse.shards:type_name -> salvora.v1.ShardStatus
-	20, // 17: salvora.v1.GetNetworkStatusResponse.validators:type_name -> salvora.v1.ValidatorStatus
-	18, // 18: salvora.v1.GetNetworkStatusResponse.health:type_name -> salvora.v1.CommitteeHealth
-	4,  // 19: salvora.v1.GetHeadsResponse.heads:type_name -> salvora.v1.ShardHead
-	4,  // 20: salvora.v1.GetFinalBlocksResponse.head:type_name -> salvora.v1.ShardHead
-	6,  // 21: salvora.v1.LedgerService.Submit:input_type -> salvora.v1.SubmitRequest
-	10, // 22: salvora.v1.LedgerService.SubmitStream:input_type -> salvora.v1.SubmitStreamRequest
-	10, // 23: salvora.v1.LedgerService.SubmitBatch:input_type -> salvora.v1.SubmitStreamRequest
-	22, // 24: salvora.v1.LedgerService.SubmitMembership:input_type -> salvora.v1.SubmitMembershipRequest
-	8,  // 25: salvora.v1.LedgerService.AwaitStatus:input_type -> salvora.v1.AwaitStatusRequest
-	13, // 26: salvora.v1.LedgerService.GetBalance:input_type -> salvora.v1.GetBalanceRequest
-	15, // 27: salvora.v1.LedgerService.GetNetworkStatus:input_type -> salvora.v1.GetNetworkStatusRequest
-	24, // 28: salvora.v1.LedgerService.GetGenesis:input_type -> salvora.v1.GetGenesisRequest
-	26, // 29: salvora.v1.LedgerService.GetEpochTransitions:input_type -> salvora.v1.GetEpochTransitionsRequest
-	28, // 30: salvora.v1.LedgerService.GetEpochState:input_type -> salvora.v1.GetEpochStateRequest
-	30, // 31: salvora.v1.LedgerService.GetHeads:input_type -> salvora.v1.GetHeadsRequest
-	32, // 32: salvora.v1.LedgerService.GetStateChunk:input_type -> salvora.v1.GetStateChunkRequest
-	34, // 33: salvora.v1.LedgerService.PinState:input_type -> salvora.v1.PinStateRequest
-	36, // 34: salvora.v1.LedgerService.GetFinalBlocks:input_type -> salvora.v1.GetFinalBlocksRequest
-	7,  // 35: salvora.v1.LedgerService.Submit:output_type -> salvora.v1.SubmitResponse
-	12, // 36: salvora.v1.LedgerService.SubmitStream:output_type -> salvora.v1.SubmitStreamResponse
-	12, // 37: salvora.v1.LedgerService.SubmitBatch:output_type -> salvora.v1.SubmitStreamResponse
-	23, // 38: salvora.v1.LedgerService.SubmitMembership:output_type -> salvora.v1.SubmitMembershipResponse
-	9,  // 39: salvora.v1.LedgerService.AwaitStatus:output_type -> salvora.v1.AwaitStatusResponse
-	14, // 40: salvora.v1.LedgerService.GetBalance:output_type -> salvora.v1.GetBalanceResponse
-	21, // 41: salvora.v1.LedgerService.GetNetworkStatus:output_type -> salvora.v1.GetNetworkStatusResponse
-	25, // 42: salvora.v1.LedgerService.GetGenesis:output_type -> salvora.v1.GetGenesisResponse
-	27, // 43: salvora.v1.LedgerService.GetEpochTransitions:output_type -> salvora.v1.GetEpochTransitionsResponse
-	29, // 44: salvora.v1.LedgerService.GetEpochState:output_type -> salvora.v1.GetEpochStateResponse
-	31, // 45: salvora.v1.LedgerService.GetHeads:output_type -> salvora.v1.GetHeadsResponse
-	33, // 46: salvora.v1.LedgerService.GetStateChunk:output_type -> salvora.v1.GetStateChunkResponse
-	35, // 47: salvora.v1.LedgerService.PinState:output_type -> salvora.v1.PinStateResponse
-	37, // 48: salvora.v1.LedgerService.GetFinalBlocks:output_type -> salvora.v1.GetFinalBlocksResponse
-	35, // [35:49] is the sub-list for method output_type
-	21, // [21:35] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	20, // 15: salvora.v1.ValidatorDetails.status:type_name -> salvora.v1.ValidatorStatus
+	16, // 16: salvora.v1.GetNetworkStatusResponse.assignment_hashes:type_name -> salvora.v1.AssignmentHash
+	17, // 17: salvora.v1.GetNetworkStatusResponse.shards:type_name -> salvora.v1.ShardStatus
+	20, // 18: salvora.v1.GetNetworkStatusResponse.validators:type_name -> salvora.v1.ValidatorStatus
+	18, // 19: salvora.v1.GetNetworkStatusResponse.health:type_name -> salvora.v1.CommitteeHealth
+	21, // 20: salvora.v1.GetNetworkStatusResponse.validator_details:type_name -> salvora.v1.ValidatorDetails
+	4,  // 21: salvora.v1.GetHeadsResponse.heads:type_name -> salvora.v1.ShardHead
+	4,  // 22: salvora.v1.GetFinalBlocksResponse.head:type_name -> salvora.v1.ShardHead
+	6,  // 23: salvora.v1.LedgerService.Submit:input_type -> salvora.v1.SubmitRequest
+	10, // 24: salvora.v1.LedgerService.SubmitStream:input_type -> salvora.v1.SubmitStreamRequest
+	10, // 25: salvora.v1.LedgerService.SubmitBatch:input_type -> salvora.v1.SubmitStreamRequest
+	23, // 26: salvora.v1.LedgerService.SubmitMembership:input_type -> salvora.v1.SubmitMembershipRequest
+	8,  // 27: salvora.v1.LedgerService.AwaitStatus:input_type -> salvora.v1.AwaitStatusRequest
+	13, // 28: salvora.v1.LedgerService.GetBalance:input_type -> salvora.v1.GetBalanceRequest
+	15, // 29: salvora.v1.LedgerService.GetNetworkStatus:input_type -> salvora.v1.GetNetworkStatusRequest
+	25, // 30: salvora.v1.LedgerService.GetGenesis:input_type -> salvora.v1.GetGenesisRequest
+	27, // 31: salvora.v1.LedgerService.GetEpochTransitions:input_type -> salvora.v1.GetEpochTransitionsRequest
+	29, // 32: salvora.v1.LedgerService.GetEpochState:input_type -> salvora.v1.GetEpochStateRequest
+	31, // 33: salvora.v1.LedgerService.GetHeads:input_type -> salvora.v1.GetHeadsRequest
+	33, // 34: salvora.v1.LedgerService.GetStateChunk:input_type -> salvora.v1.GetStateChunkRequest
+	35, // 35: salvora.v1.LedgerService.PinState:input_type -> salvora.v1.PinStateRequest
+	37, // 36: salvora.v1.LedgerService.GetFinalBlocks:input_type -> salvora.v1.GetFinalBlocksRequest
+	7,  // 37: salvora.v1.LedgerService.Submit:output_type -> salvora.v1.SubmitResponse
+	12, // 38: salvora.v1.LedgerService.SubmitStream:output_type -> salvora.v1.SubmitStreamResponse
+	12, // 39: salvora.v1.LedgerService.SubmitBatch:output_type -> salvora.v1.SubmitStreamResponse
+	24, // 40: salvora.v1.LedgerService.SubmitMembership:output_type -> salvora.v1.SubmitMembershipResponse
+	9,  // 41: salvora.v1.LedgerService.AwaitStatus:output_type -> salvora.v1.AwaitStatusResponse
+	14, // 42: salvora.v1.LedgerService.GetBalance:output_type -> salvora.v1.GetBalanceResponse
+	22, // 43: salvora.v1.LedgerService.GetNetworkStatus:output_type -> salvora.v1.GetNetworkStatusResponse
+	26, // 44: salvora.v1.LedgerService.GetGenesis:output_type -> salvora.v1.GetGenesisResponse
+	28, // 45: salvora.v1.LedgerService.GetEpochTransitions:output_type -> salvora.v1.GetEpochTransitionsResponse
+	30, // 46: salvora.v1.LedgerService.GetEpochState:output_type -> salvora.v1.GetEpochStateResponse
+	32, // 47: salvora.v1.LedgerService.GetHeads:output_type -> salvora.v1.GetHeadsResponse
+	34, // 48: salvora.v1.LedgerService.GetStateChunk:output_type -> salvora.v1.GetStateChunkResponse
+	36, // 49: salvora.v1.LedgerService.PinState:output_type -> salvora.v1.PinStateResponse
+	38, // 50: salvora.v1.LedgerService.GetFinalBlocks:output_type -> salvora.v1.GetFinalBlocksResponse
+	37, // [37:51] is the sub-list for method output_type
+	23, // [23:37] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_salvora_v1_ledger_proto_init() }
@@ -2971,7 +3158,7 @@ func file_salvora_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_salvora_v1_ledger_proto_rawDesc), len(file_salvora_v1_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
