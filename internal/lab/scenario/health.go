@@ -193,7 +193,8 @@ func (l *RepairLimit) checkStatusTime(report *Report) {
 	index := slices.IndexFunc(health.Samples, func(sample HealthSample) bool {
 		worst := sample.Committees[0]
 		return sample.Millis >= l.From.Milliseconds() &&
-			int(worst.GetCommittee()) == l.Committee && worst.GetCondition() != rootchain.ConditionHealthy.String()
+			int(worst.GetCommittee()) == l.Committee && worst.GetCondition() != rootchain.ConditionHealthy.String() &&
+			worst.GetCondition() != rootchain.ConditionUnknown.String()
 	})
 	if index < 0 {
 		report.addViolation("limits.health.repair.status_time is %v, but the status never named committee %d", l.StatusTime, l.Committee)

@@ -1,22 +1,19 @@
 // Drives the dashboard in Chromium, against a real cluster and gateway.
 import assert from "node:assert/strict";
-import { execSync } from "node:child_process";
-import { after, afterEach, beforeEach, test } from "node:test";
-import { chromium } from "playwright-core";
-import { startNetwork } from "./testnetwork.js";
+import { afterEach, beforeEach, test } from "node:test";
+import { launchBrowser, startNetwork } from "./testnetwork.js";
 
 const MARKUP_REFERENCE = "<img src=x onerror=alert(1)>\u202e";
 const UNSAFE_AMOUNT = String(2n ** 53n + 1n);
 
-const executablePath = process.env.CHROMIUM ?? execSync("command -v chromium", { encoding: "utf8" }).trim();
-const network = await startNetwork();
+const network = await startNetwork("--fee", "80");
 const payer = network.runCommand("key", "development", "--index", "0", "--out", "payer.json");
 const payee = network.runCommand("key", "generate", "--out", "payee.json");
 const payArguments = ["pay", "--dir", "net", "--key", "payer.json", "--to", payee, "--amount"];
 network.runCommand(...payArguments, "1250", "--reference", MARKUP_REFERENCE);
 assert.throws(() => network.runCommand(...payArguments, UNSAFE_AMOUNT), /insufficient funds/);
 
-const browser = await chromium.launch({ executablePath });
+const browser = await launchBrowser();
 const page = await browser.newPage();
 /** @type {Error[]} */
 const pageErrors = [];
@@ -29,7 +26,6 @@ afterEach(async () => {
   await page.unrouteAll({ behavior: "wait" });
   assert.deepEqual(pageErrors, []);
 });
-after(() => browser.close());
 
 /**
  * @param {string} query
@@ -56,7 +52,7 @@ async function overrideResponse(method, fields) {
 test("shows committees, handover progress and reshuffles", async () => {
   await committeeRows.getByText(/\d of \d ready|no movers/).first().waitFor();
   assert.equal(await committeeRows.count(), 2);
-  assert.match(await committeeRows.first().innerText(), /\d%/);
+  await committeeRows.first().getByText(/\d%/).waitFor();
   for (const chart of ["#throughput", "#latency"]) await page.locator(`${chart} .reshuffle`).first().waitFor({ state: "attached" });
 });
 
@@ -64,6 +60,7 @@ test("lists the worst committee first", async () => {
   const load = { transfers_per_second: 0, commit_p99_ms: 4200, queued_payments: 0, credit_backlog: "0", quorum_capacity: 1500 };
   const shard = { leader: 0, members: [0], incoming_count: 25, incoming_ready_count: 7 };
   await overrideResponse("GetNetworkStatus", {
+    stale: false,
     problems: ["committee 1 is <b>stalled</b>"],
     shards: [shard, shard],
     health: [
@@ -72,7 +69,8 @@ test("lists the worst committee first", async () => {
     ],
   });
   await page.getByText("committee 1 is <b>stalled</b>").waitFor();
-  assert.match(await committeeRows.first().innerText(), /^1\s+stalled.*4\.2 s.*1\.5 MB\/s\s+7 of 25 ready/s);
+  assert.match(await committeeRows.first().innerText(), /^1\s+stalled\s+0\s+unknown.*1\.5 MB\/s\s+7 of 25 ready/s);
+  assert.match(await committeeRows.last().innerText(), /^0\s+healthy\s+0\s+4\.2 s/);
 });
 
 test("shows a reference as text in an account and in a transfer", async () => {
@@ -107,6 +105,33 @@ test("looks up a validator, and explains each query without a result", async () 
   }
 });
 
+test("shows amounts on a phone, fees, and the reason for a rejection", async (context) => {
+  await page.setViewportSize({ width: 360, height: 700 });
+  context.after(() => page.setViewportSize({ width: 1280, height: 720 }));
+  await submitQuery(payer);
+  await result.getByRole("row", { name: /-1,250.* 80 / }).waitFor();
+  await result.getByRole("row", { name: /rejected insufficient funds/ }).waitFor();
+  const rightEdges = await result.locator("td").evaluateAll((cells) => cells.map((cell) => cell.getBoundingClientRect().right));
+  assert(Math.max(...rightEdges) <= 360, `cells end at ${rightEdges.join()}`);
+});
+
+test("explains a validator's score, and shows its rewards under its address", async () => {
+  await submitQuery("3");
+  await result.getByText(/the share of duties performed: \d+ votes on \d+ sample blocks/).waitFor();
+  await result.getByRole("link", { name: "sal1" }).click();
+  await result.getByRole("row", { name: "reward" }).first().waitFor();
+  assert.match(await result.innerText(), /Validator 3/);
+});
+
+test("keeps a look-up current", async () => {
+  const address = network.runCommand("key", "generate", "--out", "later.json");
+  await submitQuery(address);
+  await result.getByText("nothing received yet").waitFor();
+  network.runCommand("pay", "--dir", "net", "--key", "payer.json", "--to", address, "--amount", "77");
+  await result.getByRole("cell", { name: "+77" }).waitFor();
+  await result.getByText("nothing received yet").waitFor({ state: "hidden" });
+});
+
 test("feed gap: warns that a history beyond retention is incomplete", async () => {
   const url = await network.startGateway("--data", "short", "--retention", "1ms");
   await page.goto(`${url}/#query=${payee}`);
@@ -118,6 +143,14 @@ test("marks the figures as outdated while the gateway is unreachable", async () 
   await page.route("**/GetGatewayStatus", (route) => route.abort());
   await page.getByText("not current").waitFor();
   assert.equal(await committeeRows.count(), 2);
+  assert.equal(await page.locator(".healthy").count(), 0);
   await page.unrouteAll();
   await page.getByText("not current").waitFor({ state: "hidden" });
+});
+
+test("shows stored history after every validator has stopped", async () => {
+  network.runCommand("cluster", "down", "--dir", "net");
+  await submitQuery(payee);
+  await result.getByRole("cell", { name: "+1,250" }).waitFor();
+  assert.match(await result.innerText(), /Balance\s+unknown/);
 });

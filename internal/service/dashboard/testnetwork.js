@@ -1,24 +1,29 @@
-import { execFileSync, spawn } from "node:child_process";
+import { execFileSync, execSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { after } from "node:test";
+import { chromium } from "playwright-core";
+
+/** @typedef {{ pid: number, api_url: string, committee: number, root_member: boolean }} TestValidator */
 
 /**
  * @typedef {object} TestNetwork
  * @property {string} directory
  * @property {string} gatewayURL
+ * @property {() => TestValidator[]} listValidators
  * @property {(...commandArguments: string[]) => string} runCommand Runs salvora where the cluster's directory is "net".
  * @property {(...flags: string[]) => Promise<string>} startGateway Starts a further gateway, and returns its URL.
  */
 
 /**
  * Builds salvora, and starts a cluster and a gateway that stop with the test process.
+ * @param {...string} clusterFlags They override the default cluster's.
  * @returns {Promise<TestNetwork>}
  */
-export async function startNetwork() {
+export async function startNetwork(...clusterFlags) {
   const directory = mkdtempSync(join(tmpdir(), "salvora-"));
   const executable = join(directory, "salvora");
   const shutdown = new AbortController();
@@ -38,12 +43,26 @@ export async function startNetwork() {
     return url;
   };
 
+  const listValidators = () => {
+    /** @type {unknown[]} */
+    const outputs = [["cluster", "status"], ["status", "--validators"]].map((command) => /** @type {unknown} */ (JSON.parse(runCommand(...command, "--dir", "net", "--json"))));
+    const [processes, registry] = /** @type {[{ validators: TestValidator[] }, { validators: TestValidator[] }]} */ (outputs);
+    return registry.validators.map((validator, index) => ({ ...processes.validators[index], ...validator }));
+  };
+
   after(() => shutdown.abort());
   process.on("exit", () => {
     shutdown.abort();
     runCommand("cluster", "down", "--dir", "net");
     rmSync(directory, { recursive: true, force: true });
   });
-  runCommand("cluster", "up", "--dir", "net", "--validators", "8", "--committees", "2", "--accounts", "100", "--epoch", "6s");
-  return { directory, gatewayURL: await startGateway(), runCommand, startGateway };
+  runCommand("cluster", "up", "--dir", "net", "--validators", "8", "--committees", "2", "--accounts", "100", "--epoch", "6s", ...clusterFlags);
+  return { directory, gatewayURL: await startGateway(), runCommand, startGateway, listValidators };
+}
+
+/** Starts a Chromium that closes after the last test. */
+export async function launchBrowser() {
+  const browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? execSync("command -v chromium", { encoding: "utf8" }).trim() });
+  after(() => browser.close());
+  return browser;
 }

@@ -1,15 +1,19 @@
 import { base64 } from "@scure/base";
 
 import { searchArchive, verifySegment, type Segment, type SegmentQuery } from "./archive.js";
+import { verifyBalance, type Balance } from "./balance.js";
+import { NetworkClock } from "./clock.js";
 import { Connection, waitBeforeRetry } from "./connection.js";
 import { assertValid, decodeValue } from "./encoding.js";
 import { Status } from "./generated/salvora/v1/ledger_pb.js";
-import { readHeaderProof } from "./headers.js";
+import { readHeaderProof, type HeaderProof } from "./headers.js";
+import { normalizeAddress, type SigningKey } from "./keys.js";
 import { LightClient, RetiredProofError, type Checkpoint } from "./lightclient.js";
 import { buildPaymentProof, verifyInclusion, type PaymentProof, type Receipt } from "./paymentproof.js";
+import { Session } from "./session.js";
 import { isSettled } from "./settlement.js";
 import { verifyStatus } from "./status.js";
-import { DEFAULT_VALIDITY_MS, encodeTransfer, SIGNATURE_SIZE, type Transfer } from "./transfer.js";
+import { DEFAULT_VALIDITY_MS, encodeTransfer, SIGNATURE_SIZE, signTransfer, type Transfer, type TransferOptions } from "./transfer.js";
 
 /** It outlasts a transfer's validity, so a working network always proves an outcome in time. */
 const DEFAULT_TIMEOUT_MS = 2 * DEFAULT_VALIDITY_MS;
@@ -47,6 +51,8 @@ export class Client {
   private readonly connections: Connection[];
   private readonly initialCheckpoint: Checkpoint;
   private readonly light: LightClient;
+  private readonly session = new Session();
+  private readonly clock = new NetworkClock();
 
   constructor({ urls, checkpoint }: { urls: string[]; checkpoint: Checkpoint }) {
     if (urls.length === 0) throw new RangeError("urls is empty, expected at least one node");
@@ -58,6 +64,37 @@ export class Client {
   /** Returns a recent verified checkpoint, from which a later client can start. */
   getCheckpoint(): Checkpoint {
     return this.light.getCheckpoint();
+  }
+
+  /** Returns a verified balance that reflects every transfer that this client has seen committed, and every earlier read. */
+  async getBalance(address: string, { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) }: CallOptions = {}): Promise<Balance> {
+    const request = { address: normalizeAddress(address), timeoutMs: NODE_WAIT_MS };
+    const assertReflected = this.session.createCheck();
+    return this.retryCall(async (connection) => {
+      const { proof } = await connection.ledger.getBalance(request, { signal, timeoutMs: 2 * NODE_WAIT_MS });
+      const { balance, final } = verifyBalance(proof, address);
+      await this.verifyRecentHeader(connection, final, signal);
+      assertReflected(final);
+      this.session.recordProof(final);
+      return balance;
+    }, signal);
+  }
+
+  /** Is signTransfer, except that it corrects a local clock that is behind, and throws ClockAheadError for one that is ahead. */
+  async createTransfer(
+    key: SigningKey,
+    options: Pick<TransferOptions, "payments" | "reference">,
+    { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) }: CallOptions = {},
+  ): Promise<Transfer> {
+    const fetchTime = async (connection: Connection) => {
+      const { heads } = await connection.ledger.getHeads({}, { signal, timeoutMs: NODE_WAIT_MS });
+      assertValid(heads[0], "the node has no heads");
+      await this.verifyRecentHeader(connection, decodeValue(heads[0].proof, readHeaderProof), signal);
+    };
+    if (this.clock.isLocalClockAhead()) await this.retryCall(fetchTime, signal);
+    if (this.clock.isLocalClockAhead()) await Promise.allSettled(this.connections.map(fetchTime)); // The first node may be behind.
+    const validUntilMs = BigInt(this.clock.getSigningTime() + DEFAULT_VALIDITY_MS);
+    return signTransfer(key, { ...options, networkId: this.initialCheckpoint.network_id, validUntilMs });
   }
 
   /** Resends transfer until its outcome is proven, which cannot pay twice (S7). Throws only OutcomeUnknownError. */
@@ -131,12 +168,18 @@ export class Client {
     if (!result?.headerProof.length) throw new Error(result?.reason || "the node knows no outcome");
     const final = decodeValue(result.headerProof, readHeaderProof);
     const heads = result.heads.map((head) => decodeValue(head.proof, readHeaderProof));
-    for (const proof of [final, ...heads]) {
-      await connection.verifyPastHeader(this.light, proof, signal);
-      assertValid(proof.root.header.epoch >= this.getCheckpoint().epoch, `the status is of retired epoch ${proof.root.header.epoch}`);
-    }
-    const proof = buildPaymentProof(transfer, result.headerProof, result.transferProof);
-    return { ...verifyStatus(result.transferProof, final.header, transfer), final, heads, proof };
+    for (const proof of [final, ...heads]) await this.verifyRecentHeader(connection, proof, signal);
+    const outcome = verifyStatus(result.transferProof, final.header, transfer);
+    this.session.recordProof(final, outcome.destinationMask);
+    return { ...outcome, final, heads, proof: buildPaymentProof(transfer, result.headerProof, result.transferProof) };
+  }
+
+  /** Checks that proof.header is final, by a committee that may prove the present. */
+  private async verifyRecentHeader(connection: Connection, proof: HeaderProof, signal: AbortSignal): Promise<void> {
+    const { epoch, timestampMs } = proof.root.header;
+    await connection.verifyPastHeader(this.light, proof, signal);
+    assertValid(epoch >= this.getCheckpoint().epoch, `the answer is of retired epoch ${epoch}`);
+    this.clock.observeBlock(timestampMs);
   }
 
   private fetchSegment(query: SegmentQuery, signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS)): Promise<Segment> {

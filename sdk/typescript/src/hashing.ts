@@ -20,6 +20,7 @@ export enum Domain {
   TransferGroup = 27,
   TriePartition = 29,
   HeadStatus = 34,
+  InboxBucket = 35,
 }
 
 export function computeHash(domain: Domain, ...fields: Uint8Array[]): Uint8Array {

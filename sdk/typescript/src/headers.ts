@@ -92,7 +92,7 @@ export function readHeaderProof(reader: Reader) {
     movedSlots: reader.readList(() => reader.readNumber()),
   }));
   const leaf = confirmed.length + movedSlots.length === 0 ? header.hash : computeHash(Domain.HeadStatus, header.hash, status);
-  return { header, confirmed, leaf, path: readPath(reader), root: readRootProof(reader) };
+  return { header, confirmed, movedSlots, leaf, path: readPath(reader), root: readRootProof(reader) };
 }
 
 export function readCommittee(reader: Reader) {

@@ -1,4 +1,6 @@
+export type { Balance } from "./balance.js";
 export { Client, OutcomeUnknownError, type CallOptions, type SettlementReceipt } from "./client.js";
+export { ClockAheadError } from "./clock.js";
 export { InvalidProofError } from "./encoding.js";
 export { GapError, watchPayments, type FeedOptions, type PaymentEvent, type PaymentPage } from "./feed.js";
 export { formatAddress, parseAddress, SigningKey } from "./keys.js";

@@ -54,7 +54,8 @@ function verifyOutcome(reader: Reader, header: ShardHeader, transfer: Transfer):
   return { status: convertResult(outcome.result), destinationMask: outcome.destinationMask };
 }
 
-function verifyState(reader: Reader, header: ShardHeader, transfer: Transfer): TransferResult {
+/** Reads a StateProof up to its record, and checks that the shard of header owns the slot of address. */
+export function readSlotProof(reader: Reader, header: ShardHeader, address: string) {
   const summary = readHashed(reader, Domain.ShardState, () => ({
     slots: readRoot(reader),
     accounts: readRoot(reader),
@@ -65,12 +66,16 @@ function verifyState(reader: Reader, header: ShardHeader, transfer: Transfer): T
   }));
   assertEqualBytes(summary.hash, header.stateRoot, "the state root");
 
-  const payer = parseAddress(transfer.payer);
-  const slotKey = computeSlotKey(transfer.payer);
+  const slotKey = computeSlotKey(address);
   const slot = readProvenRecord(reader, SLOTS, summary.slots, slotKey);
-  // Any other shard could prove the outcome absent.
-  assertValid(slot && bytesToNumberBE(slot.subarray(...SLOTS.owner)) === BigInt(header.shard), `shard ${header.shard} does not own the payer's slot`);
+  // Any other shard could prove the record absent.
+  assertValid(slot && bytesToNumberBE(slot.subarray(...SLOTS.owner)) === BigInt(header.shard), `shard ${header.shard} does not own the account's slot`);
+  return { summary, slotKey, slot };
+}
 
+function verifyState(reader: Reader, header: ShardHeader, transfer: Transfer): TransferResult {
+  const { summary, slotKey, slot } = readSlotProof(reader, header, transfer.payer);
+  const payer = parseAddress(transfer.payer);
   const replayKey = concatBytes(slotKey, computeHash(Domain.TransferKey, payer, hex.decode(transfer.id))).subarray(...REPLAY.key);
   const outcome = readProvenRecord(reader, REPLAY, summary.replay, replayKey);
   if (outcome && equalBytes(outcome.subarray(...REPLAY.bodyHash), computeBodyHash(transfer))) {

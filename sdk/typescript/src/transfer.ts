@@ -38,7 +38,7 @@ export interface TransferOptions {
   payments: Payment[];
   /** At most 32 bytes. A string is encoded as UTF-8. */
   reference?: string | Uint8Array;
-  /** At most 120 s ahead. The default is 30 s ahead by the local clock. */
+  /** At most 120 s ahead. The default is 30 s ahead by the local clock, which only Client.createTransfer checks. */
   validUntilMs?: bigint;
 }
 

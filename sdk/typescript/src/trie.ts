@@ -13,7 +13,7 @@ export interface Layout {
   leafCapacity: number;
 }
 
-interface Root {
+export interface Root {
   hash: Uint8Array;
   count: number;
 }

@@ -6,10 +6,12 @@ import { test } from "node:test";
 
 import { computeBodyHash, decodeTransfer, encodeTransfer, formatAddress, InvalidProofError, SigningKey, signTransfer } from "salvora";
 
+import { verifyBalance } from "../dist/balance.js";
 import { FeedCursor } from "../dist/cursor.js";
 import { decodeValue } from "../dist/encoding.js";
 import { readCommittee, readHeaderProof, readShardHeader } from "../dist/headers.js";
 import { LightClient } from "../dist/lightclient.js";
+import { Session } from "../dist/session.js";
 import { isSettled } from "../dist/settlement.js";
 import { verifyStatus } from "../dist/status.js";
 
@@ -125,4 +127,18 @@ test("a feed cursor refuses a repeated event", () => {
   assert.throws(() => cursor.checkSuccessor("c1.9-0.7-2"), /would repeat/);
   assert.throws(() => cursor.checkSuccessor("c1.9-0"), /would repeat/);
   cursor.checkSuccessor("c1.5-0.7-3");
+});
+
+test("S22: a balance counts only confirmed staged credits, and a session refuses an older read", () => {
+  const getBalanceVector = loadVectors("balance_vectors.json");
+  const verifyVector = (/** @type {string} */ name) => verifyBalance(getBalanceVector(name), formatAddress(getBalanceVector("payee")));
+  const [unconfirmed, confirmed] = [verifyVector("unconfirmed_proof"), verifyVector("confirmed_proof")];
+  assert.deepEqual([unconfirmed.balance.amount, unconfirmed.balance.exists, confirmed.balance.amount, confirmed.balance.exists], [0n, false, 5n, true]);
+  assert.throws(() => verifyVector("ancestor_proof"), /not the head/);
+  assert.throws(() => verifyVector("other_bucket_proof"), /bucket's index/);
+
+  const session = new Session();
+  session.recordProof(confirmed.final);
+  session.createCheck()(confirmed.final);
+  assert.throws(() => session.createCheck()(unconfirmed.final), /behind/);
 });

@@ -6,14 +6,19 @@
  * @typedef {{ leader: number, members: number[], incoming_count: number, incoming_ready_count: number }} ShardStatus
  * @typedef {{ id: number, committee: number, trust: number, capacity: string, api_url: string, unseated: boolean,
  *   leaving: boolean }} ValidatorStatus
+ * @typedef {{ status: ValidatorStatus, address: string, bond: string, trust_reason: string, capacity_reason: string,
+ *   sample_count: number, vote_count: number, led_term_count: number, failed_term_count: number,
+ *   seated_epoch_count: number, window_epoch_count: number }} ValidatorDetails
  * @typedef {{ epoch: string, problems: string[], repairs: string[], health: CommitteeHealth[], shards: ShardStatus[],
- *   validators: ValidatorStatus[] }} NetworkStatus
+ *   validators: ValidatorStatus[], validator_details?: ValidatorDetails, stale: boolean, fee: string }} NetworkStatus
  * @typedef {{ start_ms: string, transfers_per_second: number, commit_p99_ms: number, epoch: string }} LoadSample
- * @typedef {{ lag_ms: string, disk_bytes: string, samples: LoadSample[] }} GatewayStatus
+ * @typedef {{ cursor: string, lag_ms: string, disk_bytes: string, samples: LoadSample[] }} GatewayStatus
  * @typedef {{ payee: string, amount: string }} Payment
  * @typedef {{ payer: string, id: string, reference: string, payments: Payment[] }} Transfer
- * @typedef {{ transfer: Transfer, status: string, shard: number, height: string, timestamp_ms: string }} PaymentEvent
- * @typedef {{ events: PaymentEvent[], next_cursor: string }} HistoryPage
+ * @typedef {{ transfer: Transfer, status: string, shard: number, height: string, timestamp_ms: string, fee: string,
+ *   account_price: string, reason: string }} PaymentEvent
+ * @typedef {{ amount: string, timestamp_ms: string }} PayoutEvent
+ * @typedef {{ events: PaymentEvent[], payouts: PayoutEvent[], next_cursor: string, opening_balance: string }} HistoryPage
  * @typedef {{ message: string, details?: { debug?: { resumeCursor?: string } }[] }} ErrorBody
  * @typedef {{
  *   "LedgerService/GetNetworkStatus": NetworkStatus,
@@ -24,6 +29,13 @@
  */
 
 const TIMEOUT_MS = 15_000;
+/** Bounds the calls whose answers describe the present. */
+export const STATUS_TIMEOUT_MS = 3000;
+/** From this lag on, the gateway's newest blocks do not describe the present. */
+export const MAX_GATEWAY_LAG_MS = 6000;
+const HEDGE_INTERVAL_MS = 200;
+/** Browsers open at most 6 HTTP/1.1 connections to a host. */
+const MAX_HEDGED_CALLS = 5;
 
 /** The gateway lacks the next blocks of a history. */
 export class GapError extends Error {
@@ -41,14 +53,15 @@ export class GapError extends Error {
  * @template {keyof Responses} Method
  * @param {Method} method
  * @param {object} request
+ * @param {AbortSignal} signal
  * @returns {Promise<Responses[Method]>}
  */
-export async function callMethod(method, request) {
+export async function callMethod(method, request, signal = AbortSignal.timeout(TIMEOUT_MS)) {
   const response = await fetch(`salvora.v1.${method}`, {
     method: "POST",
     headers: { "Content-Type": "application/json" },
     body: JSON.stringify(request),
-    signal: AbortSignal.timeout(TIMEOUT_MS),
+    signal,
   });
   /** @type {unknown} */
   const body = await response.json();
@@ -56,4 +69,21 @@ export async function callMethod(method, request) {
   const { message, details } = /** @type {ErrorBody} */ (body);
   const resumeCursor = details?.[0]?.debug?.resumeCursor;
   throw resumeCursor ? new GapError(message, resumeCursor) : new Error(message);
+}
+
+/**
+ * Is callMethod, except that it repeats a slow call: the gateway forwards each one to a random validator, which may hang.
+ * @template {keyof Responses} Method
+ * @param {Method} method
+ * @param {object} request
+ * @returns {Promise<Responses[Method]>}
+ */
+export function callValidators(method, request) {
+  const completion = new AbortController();
+  const signal = AbortSignal.any([completion.signal, AbortSignal.timeout(STATUS_TIMEOUT_MS)]);
+  const calls = Array.from({ length: MAX_HEDGED_CALLS }, async (_, index) => {
+    await new Promise((resolve) => setTimeout(resolve, index * HEDGE_INTERVAL_MS));
+    return callMethod(method, request, signal);
+  });
+  return Promise.race(calls).finally(() => completion.abort());
 }

@@ -36,12 +36,51 @@ export function createFields(fields) {
 }
 
 /**
+ * @param {[string, Content]} entry The column's heading, which narrow layouts show in the cell, and the content.
+ * @returns {HTMLElement}
+ */
+function createCell([heading, content]) {
+  const cell = createElement("td", {}, content);
+  cell.dataset.heading = heading;
+  return cell;
+}
+
+/**
+ * @param {Content} value
+ * @param {string} explanation
+ * @returns {HTMLElement}
+ */
+export function createExplained(value, explanation) {
+  return createElement("span", {}, value, " ", createElement("small", { className: "muted" }, explanation));
+}
+
+/**
+ * Leaves equal children in place, which keeps the selection and focus, and keeps screen readers from repeating them.
+ * @param {HTMLElement} container
+ * @param {HTMLElement[]} children
+ * @returns {void}
+ */
+export function updateChildren(container, children) {
+  const current = container.childNodes;
+  if (children.length !== current.length || children.some((child, index) => !child.isEqualNode(current.item(index)))) container.replaceChildren(...children);
+}
+
+/**
+ * @param {unknown} error
+ * @returns {string}
+ */
+export function describeError(error) {
+  if (!(error instanceof Error)) return String(error);
+  return error.name === "TimeoutError" ? "the request timed out" : error.message;
+}
+
+/**
  * @param {Record<string, Content>[]} rows Cells by column heading.
  * @returns {HTMLTableElement}
  */
 export function createTable(rows) {
   const headings = Object.keys(rows[0] ?? {}).map((heading) => createElement("th", {}, heading));
-  const body = rows.map((row) => createElement("tr", {}, ...Object.values(row).map((cell) => createElement("td", {}, cell))));
+  const body = rows.map((row) => createElement("tr", {}, ...Object.entries(row).map(createCell)));
   const head = createElement("thead", {}, createElement("tr", {}, ...headings));
   return createElement("table", {}, head, createElement("tbody", {}, ...body));
 }
@@ -59,7 +98,7 @@ export function createBadge(state) {
  * @returns {HTMLElement}
  */
 export function createErrorNotice(error) {
-  return createElement("p", { className: "notice failure" }, error instanceof Error ? error.message : String(error));
+  return createElement("p", { className: "notice failure" }, describeError(error));
 }
 
 /**

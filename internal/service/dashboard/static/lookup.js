@@ -1,10 +1,11 @@
-/** @import { HistoryPage, Payment, PaymentEvent } from "./api.js" */
+/** @import { HistoryPage, Payment, PaymentEvent, PayoutEvent } from "./api.js" */
 /** @import { Content } from "./elements.js" */
-import { GapError, callMethod } from "./api.js";
-import { createBadge, createElement, createErrorNotice, createFields, createLookupLink, createTable } from "./elements.js";
+import { GapError, MAX_GATEWAY_LAG_MS, STATUS_TIMEOUT_MS, callMethod, callValidators } from "./api.js";
+import { createBadge, createElement, createExplained, createFields, createLookupLink, createTable, describeError } from "./elements.js";
 import { formatCapacity, formatDateTime, formatInteger, formatReference, formatTrust } from "./format.js";
 
-const PAGE_SIZE = 20;
+export const PAGE_SIZE = 20;
+const MAX_REQUEST_ROWS = 1000;
 
 /**
  * @param {string} kind
@@ -28,10 +29,11 @@ function createScrollableTable(rows) {
  * @param {PaymentEvent} event
  * @returns {Record<string, Content>}
  */
-function describeEvent({ transfer, status, timestamp_ms }) {
+function describeEvent({ transfer, status, timestamp_ms, reason, fee, account_price }) {
   return {
     Time: formatDateTime(timestamp_ms),
-    Status: createBadge(status === "STATUS_COMMITTED" ? "committed" : "rejected"),
+    Status: status === "STATUS_COMMITTED" ? createBadge("committed") : createExplained(createBadge("rejected"), reason),
+    Fee: account_price === "0" ? formatInteger(fee) : createExplained(formatInteger(fee), `and ${formatInteger(account_price)} for new accounts`),
     Reference: createElement("span", { className: "reference" }, formatReference(transfer.reference)),
     Payer: createLookupLink(transfer.payer),
   };
@@ -55,84 +57,100 @@ function describeAccountEvent(event, address) {
   const received = sumPayments(payments.filter((payment) => payment.payee === address));
   const change = event.status === "STATUS_COMMITTED" ? received - (payer === address ? sumPayments(payments) : 0n) : 0n;
   return {
-    ...describeEvent(event),
-    Payee: payments.length === 1 && payments[0] ? createLookupLink(payments[0].payee) : `${payments.length} payees`,
     Amount: `${change > 0n ? "+" : ""}${formatInteger(change)}`,
+    ...describeEvent(event),
+    ...(payer === address ? {} : { Fee: "" }),
+    Payee: payments.length === 1 && payments[0] ? createLookupLink(payments[0].payee) : `${payments.length} payees`,
     Transfer: createLookupLink(id),
   };
 }
 
 /**
- * Returns an element that shows the first page of a history, and loads each further one on request.
- * @param {{ address: string } | { transfer_id: string }} subject
- * @param {(events: PaymentEvent[]) => HTMLElement[]} createContent
- * @returns {Promise<HTMLElement>}
+ * @param {PayoutEvent} payout
+ * @returns {Record<string, Content>} A row with the columns of describeAccountEvent.
  */
-async function createHistory(subject, createContent) {
-  const container = createElement("div", {});
-  /** @type {PaymentEvent[]} */
-  const events = [];
-  /** @type {string[]} */
-  const gaps = [];
-
-  /** @type {(cursor: string) => Promise<HistoryPage>} */
-  const fetchPage = (cursor) =>
-    callMethod("GatewayService/GetHistory", { ...subject, cursor, limit: PAGE_SIZE, omit_proofs: true }).catch((error) => {
-      if (!(error instanceof GapError)) throw error;
-      gaps.push(`This list may be incomplete (${error.message}).`);
-      return fetchPage(error.resumeCursor);
-    });
-
-  /** @type {(cursor: string) => Promise<void>} */
-  const showMore = async (cursor) => {
-    const expectedCount = events.length + PAGE_SIZE;
-    do {
-      const page = await fetchPage(cursor);
-      events.push(...page.events);
-      cursor = page.next_cursor;
-    } while (cursor && events.length < expectedCount);
-    const notes = events.length > 0 ? gaps : ["No final transfer was found.", ...gaps];
-    container.replaceChildren(...createContent(events), ...notes.map((note) => createElement("p", { className: "muted" }, note)));
-    if (!cursor) return;
-    const button = container.appendChild(createElement("button", {}, "Show older"));
-    button.addEventListener("click", () => {
-      button.remove();
-      showMore(cursor).catch((error) => container.append(createErrorNotice(error)));
-    });
-  };
-
-  await showMore("");
-  return container;
+function describePayout({ amount, timestamp_ms }) {
+  const status = createExplained(createBadge("payout"), "reward or returned bond");
+  return { Amount: `+${formatInteger(amount)}`, Time: formatDateTime(timestamp_ms), Status: status, Fee: "", Reference: "", Payer: "treasury", Payee: "", Transfer: "" };
 }
 
 /**
- * @param {string} id
+ * Shows the newest rowCount entries of a history, and a button if it may have older ones.
+ * @param {{ address: string } | { transfer_id: string }} subject
+ * @param {number} rowCount
+ * @param {(events: PaymentEvent[], payouts: PayoutEvent[]) => HTMLElement[]} createContent
  * @returns {Promise<HTMLElement[]>}
  */
-async function lookUpValidator(id) {
-  const { validators, shards } = await callMethod("LedgerService/GetNetworkStatus", { include_validators: true });
-  const validator = validators[Number(id)];
-  if (!validator) throw new Error(`validator ${id} is not registered, expected 0 to ${validators.length - 1}`);
+async function createHistory(subject, rowCount, createContent) {
+  /** @type {HistoryPage[]} */
+  const pages = [];
+  // The default cursor would need an answer from the validators.
+  const gateway = await callMethod("GatewayService/GetGatewayStatus", {});
+  const notes = Number(gateway.lag_ms) < MAX_GATEWAY_LAG_MS ? [] : ["The newest transfers may be missing: the gateway has no recent block of some committee."];
+  let remainingCount = rowCount;
+  let cursor = gateway.cursor;
+  do {
+    try {
+      const page = await callMethod("GatewayService/GetHistory", { ...subject, cursor, limit: Math.min(remainingCount, MAX_REQUEST_ROWS), omit_proofs: true });
+      pages.push(page);
+      remainingCount -= page.events.length + page.payouts.length;
+      cursor = page.next_cursor;
+      if (Number(page.opening_balance) > 0) notes.push(`Opening balance: ${formatInteger(page.opening_balance)}`);
+    } catch (error) {
+      if (!(error instanceof GapError)) throw error;
+      notes.push(`This list may be incomplete (${error.message}).`);
+      cursor = error.resumeCursor;
+    }
+  } while (cursor && remainingCount > 0);
+  if (remainingCount === rowCount) notes.unshift("No final transfer was found.");
+  return [
+    ...createContent(pages.flatMap((page) => page.events), pages.flatMap((page) => page.payouts)),
+    ...notes.map((note) => createElement("p", { className: "muted" }, note)),
+    ...(cursor ? [createElement("button", {}, "Show older")] : []),
+  ];
+}
+
+/**
+ * @param {string} query A validator's number or address.
+ * @returns {Promise<HTMLElement[]>}
+ */
+async function lookUpValidator(query) {
+  const { validator_details: details, shards } = await callValidators("LedgerService/GetNetworkStatus", { describe_validator: query });
+  if (!details) throw new Error(`validator ${query} is not registered`);
+  const validator = details.status;
   const role = shards[validator.committee]?.leader === validator.id ? "leader" : "member";
+  const evidence =
+    `${details.vote_count} votes on ${details.sample_count} sample blocks, ${details.led_term_count} terms led, ${details.failed_term_count} failed, ` +
+    `seated for ${details.seated_epoch_count} of ${details.window_epoch_count} epochs`;
   return createDetails(`Validator ${validator.id}`, validator.api_url || "No public API", {
     Committee: validator.unseated ? "no seat" : `${validator.committee} (${role})`,
-    Trust: formatTrust(validator.trust),
-    Capacity: formatCapacity(Number(validator.capacity)),
+    Trust: createExplained(formatTrust(validator.trust), `${details.trust_reason}: ${evidence}`),
+    Capacity: createExplained(formatCapacity(Number(validator.capacity)), details.capacity_reason),
     "Next reshuffle": validator.leaving ? "leaves the committee" : "no move scheduled",
+    Bond: formatInteger(details.bond),
+    "Reward account": createLookupLink(details.address),
   });
 }
 
 /**
  * @param {string} address
+ * @param {number} rowCount
  * @returns {Promise<HTMLElement[]>}
  */
-async function lookUpAccount(address) {
-  const [account, history] = await Promise.all([
-    callMethod("LedgerService/GetBalance", { address }),
-    createHistory({ address }, (events) => [createScrollableTable(events.map((event) => describeAccountEvent(event, address)))]),
+async function lookUpAccount(address, rowCount) {
+  // The history needs only the gateway, so it is shown whether or not validators answer.
+  const [fields, validator, history] = await Promise.all([
+    callMethod("LedgerService/GetBalance", { address }, AbortSignal.timeout(STATUS_TIMEOUT_MS)).then(
+      ({ exists, balance, shard }) => ({ Balance: exists ? formatInteger(balance) : createExplained("0", "nothing received yet"), Committee: String(shard) }),
+      (error) => ({ Balance: createExplained("unknown", describeError(error)) }),
+    ),
+    lookUpValidator(address).catch(() => []),
+    createHistory({ address }, rowCount, (events, payouts) => {
+      const entries = [...events, ...payouts].sort((first, second) => Number(second.timestamp_ms) - Number(first.timestamp_ms));
+      return [createScrollableTable(entries.map((entry) => ("transfer" in entry ? describeAccountEvent(entry, address) : describePayout(entry))))];
+    }),
   ]);
-  const fields = { Balance: account.exists ? formatInteger(account.balance) : "no account yet", Committee: String(account.shard) };
-  return [...createDetails("Account", address, fields), history];
+  return [...validator, ...createDetails("Account", address, fields), ...history];
 }
 
 /**
@@ -149,11 +167,12 @@ function createTransferDetails(event) {
 
 /**
  * @param {string} query In lower case.
+ * @param {number} rowCount The most entries of a history.
  * @returns {Promise<HTMLElement[]>}
  */
-export async function lookUpQuery(query) {
-  if (/^[0-9a-f]{32}$/.test(query)) return [await createHistory({ transfer_id: query }, (events) => events.flatMap(createTransferDetails))];
+export async function lookUpQuery(query, rowCount) {
+  if (/^[0-9a-f]{32}$/.test(query)) return createHistory({ transfer_id: query }, rowCount, (events) => events.flatMap(createTransferDetails));
   if (/^\d+$/.test(query)) return lookUpValidator(query);
-  if (query.startsWith("sal1")) return lookUpAccount(query);
+  if (query.startsWith("sal1")) return lookUpAccount(query, rowCount);
   throw new Error("expected a validator number, an address that starts with sal1, or a transfer id of 32 hexadecimal digits");
 }

@@ -1,28 +1,53 @@
-import { callMethod } from "./api.js";
-import { createErrorNotice, getElement } from "./elements.js";
-import { lookUpQuery } from "./lookup.js";
+/** @import { GatewayStatus, NetworkStatus } from "./api.js" */
+import { STATUS_TIMEOUT_MS, callMethod, callValidators } from "./api.js";
+import { createErrorNotice, describeError, getElement, updateChildren } from "./elements.js";
+import { PAGE_SIZE, lookUpQuery } from "./lookup.js";
 import { renderOverview } from "./overview.js";
 
-const REFRESH_INTERVAL_MS = 2000;
+const OVERVIEW_INTERVAL_MS = 750;
+const LOOKUP_INTERVAL_MS = 3000;
 
 const queryInput = /** @type {HTMLInputElement} */ (getElement("query"));
-let lookupCount = 0;
+const lookupResult = getElement("lookup");
+let lookup = { query: "", rowCount: PAGE_SIZE };
+/** @type {{ network: NetworkStatus, gateway: GatewayStatus } | undefined} */
+let latest;
+/** @type {Pick<NetworkStatus, "epoch" | "validators">} The registry is large, and its scores change once in an epoch. */
+const registry = { epoch: "", validators: [] };
+
+/**
+ * @param {string} epoch
+ * @returns {Promise<void>}
+ */
+async function refreshRegistry(epoch) {
+  registry.epoch = epoch;
+  const status = await callMethod("LedgerService/GetNetworkStatus", { include_validators: true }).catch(() => ({ ...registry, epoch: "" }));
+  [registry.epoch, registry.validators] = [status.epoch, status.validators];
+}
 
 /** @returns {Promise<void>} */
 async function refreshOverview() {
   try {
     const [network, gateway] = await Promise.all([
-      callMethod("LedgerService/GetNetworkStatus", { include_validators: true }),
-      callMethod("GatewayService/GetGatewayStatus", {}),
+      callValidators("LedgerService/GetNetworkStatus", {}),
+      callMethod("GatewayService/GetGatewayStatus", {}, AbortSignal.timeout(STATUS_TIMEOUT_MS)),
     ]);
-    renderOverview(network, gateway);
+    if (network.epoch !== registry.epoch) void refreshRegistry(network.epoch);
+    latest = { network: { ...network, validators: registry.validators }, gateway };
+    renderOverview(latest.network, gateway);
   } catch (error) {
-    const notice = createErrorNotice(error);
-    notice.prepend("The figures are not current: ");
-    getElement("notices").replaceChildren(notice);
+    const problem = `The figures are not current: ${describeError(error)}`;
+    if (latest) renderOverview({ ...latest.network, stale: true, problems: [problem], repairs: [] }, { ...latest.gateway, lag_ms: "" });
+    else updateChildren(getElement("notices"), [createErrorNotice(problem)]);
   }
-  // A hidden tab gets no animation frames, so it stops polling.
-  setTimeout(() => requestAnimationFrame(() => void refreshOverview()), REFRESH_INTERVAL_MS);
+}
+
+/** @returns {Promise<void>} */
+async function refreshLookup() {
+  const started = lookup;
+  if (!started.query) return;
+  const content = await lookUpQuery(started.query, started.rowCount).catch((error) => [createErrorNotice(error)]);
+  if (started === lookup) updateChildren(lookupResult, content);
 }
 
 /**
@@ -31,21 +56,34 @@ async function refreshOverview() {
  */
 async function showLookup() {
   const query = new URLSearchParams(location.hash.slice(1)).get("query")?.trim().toLowerCase() ?? "";
-  const lookupNumber = ++lookupCount;
-  const container = getElement("lookup");
+  lookup = { query, rowCount: PAGE_SIZE };
   queryInput.value = query;
-  container.textContent = query ? "Searching…" : "";
-  if (!query) return;
-  scrollTo(0, 0);
-  const content = await lookUpQuery(query).catch((error) => [createErrorNotice(error)]);
-  if (lookupNumber === lookupCount) container.replaceChildren(...content);
+  lookupResult.textContent = query ? "Searching…" : "";
+  if (query) scrollTo(0, 0);
+  await refreshLookup();
 }
 
+/**
+ * @param {() => Promise<void>} refresh
+ * @param {number} intervalMs
+ * @returns {void}
+ */
+function scheduleRefresh(refresh, intervalMs) {
+  // A hidden tab gets no animation frames, so it stops polling.
+  setTimeout(() => requestAnimationFrame(() => void refresh().finally(() => scheduleRefresh(refresh, intervalMs))), intervalMs);
+}
+
+lookupResult.addEventListener("click", ({ target }) => {
+  if (!(target instanceof HTMLButtonElement)) return;
+  target.disabled = true;
+  lookup = { ...lookup, rowCount: lookup.rowCount + PAGE_SIZE };
+  void refreshLookup();
+});
 getElement("search").addEventListener("submit", (event) => {
   event.preventDefault();
   history.pushState(null, "", `#${new URLSearchParams({ query: queryInput.value }).toString()}`);
   void showLookup();
 });
 addEventListener("hashchange", () => void showLookup());
-void showLookup();
-void refreshOverview();
+void showLookup().then(() => scheduleRefresh(refreshLookup, LOOKUP_INTERVAL_MS));
+void refreshOverview().then(() => scheduleRefresh(refreshOverview, OVERVIEW_INTERVAL_MS));

@@ -1,6 +1,8 @@
 /** @import { GatewayStatus, NetworkStatus, ShardStatus } from "./api.js" */
+/** @import { Content } from "./elements.js" */
+import { MAX_GATEWAY_LAG_MS } from "./api.js";
 import { renderChart } from "./chart.js";
-import { createBadge, createElement, createErrorNotice, createFields, createLookupLink, createTable, getElement } from "./elements.js";
+import { createBadge, createElement, createErrorNotice, createFields, createLookupLink, createTable, getElement, updateChildren } from "./elements.js";
 import { MAX_TRUST, formatBytes, formatCapacity, formatDuration, formatInteger, formatTrust } from "./format.js";
 
 /**
@@ -11,6 +13,15 @@ import { MAX_TRUST, formatBytes, formatCapacity, formatDuration, formatInteger, 
  */
 function createBar(value, max, label) {
   return createElement("label", {}, createElement("progress", { max, value }), label);
+}
+
+/**
+ * @param {boolean} isStale
+ * @param {Record<string, string>} figures
+ * @returns {Record<string, string>}
+ */
+function hideIfStale(isStale, figures) {
+  return isStale ? Object.fromEntries(Object.keys(figures).map((name) => [name, "unknown"])) : figures;
 }
 
 /**
@@ -28,6 +39,7 @@ function createHandover({ incoming_count: count, incoming_ready_count: readyCoun
  */
 function createCommitteeTable(network) {
   const maxCapacity = Math.max(1, ...network.health.map((health) => health.quorum_capacity));
+  /** @type {Record<string, Content>[]} */
   const rows = network.health.flatMap((health) => {
     const shard = network.shards[health.committee];
     if (!shard) return [];
@@ -35,14 +47,18 @@ function createCommitteeTable(network) {
     const meanTrust = trustSum / Math.max(shard.members.length, 1);
     return {
       Committee: String(health.committee),
-      Condition: createBadge(health.condition),
-      "Transfers/s": formatInteger(health.transfers_per_second),
-      "Commit p99": health.commit_p99_ms ? formatDuration(health.commit_p99_ms) : "no report",
-      Queued: formatInteger(health.queued_payments),
-      "Credit backlog": formatInteger(health.credit_backlog),
+      Condition: createBadge(network.stale ? "unknown" : health.condition),
+      ...hideIfStale(network.stale, {
+        "Transfers/s": formatInteger(health.transfers_per_second),
+        ...hideIfStale(health.condition === "stalled", {
+          "Commit p99": health.commit_p99_ms ? formatDuration(health.commit_p99_ms) : "no report",
+          Queued: formatInteger(health.queued_payments),
+        }),
+        "Credit backlog": formatInteger(health.credit_backlog),
+      }),
       Members: String(shard.members.length),
       Leader: createLookupLink(String(shard.leader)),
-      "Mean trust": createBar(meanTrust, MAX_TRUST, formatTrust(meanTrust)),
+      "Mean trust": network.validators.length > 0 ? createBar(meanTrust, MAX_TRUST, formatTrust(meanTrust)) : "unknown",
       Capacity: createBar(health.quorum_capacity, maxCapacity, formatCapacity(health.quorum_capacity)),
       Handover: createHandover(shard),
     };
@@ -58,22 +74,29 @@ function createCommitteeTable(network) {
 export function renderOverview(network, gateway) {
   const latest = gateway.samples.at(-1);
   const healthyCount = network.health.filter((health) => health.condition === "healthy").length;
-  getElement("notices").replaceChildren(
-    ...network.problems.map(createErrorNotice),
+  const lagMs = Number(gateway.lag_ms);
+  const isLagging = lagMs >= MAX_GATEWAY_LAG_MS;
+  const problems = isLagging && network.problems.length === 0 ? ["The gateway is behind: charts and histories lack the newest transfers."] : network.problems;
+  updateChildren(getElement("notices"), [
+    ...problems.map(createErrorNotice),
     ...network.repairs.map((repair) => createElement("p", { className: "notice" }, `Repair in progress: ${repair}`)),
-  );
-  getElement("summary").replaceChildren(
-    ...createFields({
-      "Transfers/s": formatInteger(latest?.transfers_per_second ?? 0),
-      "Commit p99": latest?.commit_p99_ms ? formatDuration(latest.commit_p99_ms) : "idle",
-      "Healthy committees": `${healthyCount} of ${network.health.length}`,
-      Validators: formatInteger(network.validators.filter((validator) => !validator.unseated).length),
+  ]);
+  updateChildren(
+    getElement("summary"),
+    createFields({
+      ...hideIfStale(network.stale || isLagging || !latest, {
+        "Transfers/s": formatInteger(latest?.transfers_per_second ?? 0),
+        "Commit p99": latest?.commit_p99_ms ? formatDuration(latest.commit_p99_ms) : "idle",
+      }),
+      ...hideIfStale(network.stale, { "Healthy committees": `${healthyCount} of ${network.health.length}` }),
+      Validators: formatInteger(network.shards.reduce((count, shard) => count + shard.members.length, 0)),
       Epoch: formatInteger(network.epoch),
-      "Gateway lag": formatDuration(Number(gateway.lag_ms)),
+      "Fee per payee": formatInteger(network.fee),
+      "Gateway lag": gateway.lag_ms ? formatDuration(lagMs) : "unknown",
       "History on disk": formatBytes(Number(gateway.disk_bytes)),
     }),
   );
   renderChart(getElement("throughput"), gateway.samples, "transfers_per_second", "transfers/s");
   renderChart(getElement("latency"), gateway.samples, "commit_p99_ms", "ms");
-  getElement("committees").replaceChildren(createCommitteeTable(network));
+  updateChildren(getElement("committees"), [createCommitteeTable(network)]);
 }

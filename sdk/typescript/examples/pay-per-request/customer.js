@@ -2,7 +2,7 @@
 import { createHash, randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
 
-import { SigningKey, signTransfer } from "salvora";
+import { SigningKey } from "salvora";
 
 import { parseCommandLine } from "./arguments.js";
 
@@ -15,8 +15,7 @@ const { payee, amount } = /** @type {{ payee: string, amount: string }} */ (offe
 if (BigInt(amount) > MAX_PRICE) throw new Error(`the price is ${amount}, expected at most ${MAX_PRICE}`);
 
 const secret = randomUUID();
-const transfer = signTransfer(SigningKey.fromKeyFile(readFileSync(flags.key, "utf8")), {
-  networkId: client.getCheckpoint().network_id,
+const transfer = await client.createTransfer(SigningKey.fromKeyFile(readFileSync(flags.key, "utf8")), {
   payments: [{ payee, amount: BigInt(amount) }],
   reference: createHash("sha256").update(secret).digest(),
 });

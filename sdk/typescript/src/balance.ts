@@ -1,0 +1,55 @@
+// BalanceProof: an account's record after its shard's head, plus its confirmed staged credits (S22).
+import { bytesToNumberBE, equalBytes } from "@noble/curves/utils.js";
+
+import { assertValid, decodeValue, type Reader } from "./encoding.js";
+import { computeHash, Domain, readPath, verifyPath } from "./hashing.js";
+import { readHashed, readHeaderProof, type HeaderProof } from "./headers.js";
+import { ADDRESS_SIZE, parseAddress } from "./keys.js";
+import { getSettledPosition } from "./settlement.js";
+import { computeSlotKey, readSlotProof } from "./status.js";
+import { readProvenRecord } from "./trie.js";
+
+const BALANCE_PROOF_VERSION = 2;
+const SLOT_KEY_SHIFT = 4n;
+const ACCOUNTS = { recordSize: 28, partitionBits: 12, leafCapacity: 20, key: [0, 20], balance: [20, 28] } as const;
+
+/** A verified read of one account. */
+export interface Balance {
+  amount: bigint;
+  exists: boolean;
+  shard: number;
+  /** The root block at which the account had this amount, and its time. */
+  rootHeight: bigint;
+  timestampMs: bigint;
+}
+
+/** Returns the balance that an encoded BalanceProof shows under final. The caller must verify final. */
+export function verifyBalance(data: Uint8Array, address: string): { balance: Balance; final: HeaderProof } {
+  return decodeValue(data, (reader) => {
+    reader.readVersion("balance proof", BALANCE_PROOF_VERSION);
+    const final = readHeaderProof(reader);
+    const { shard } = final.header;
+    const { height: rootHeight, timestampMs } = final.root.header;
+    const slot = Number(bytesToNumberBE(computeSlotKey(address)) >> SLOT_KEY_SHIFT);
+    assertValid(final.path.index === shard && !final.movedSlots.includes(slot), `the header is not the head of the account's owner at root height ${rootHeight}`);
+
+    const { summary } = readSlotProof(reader, final.header, address);
+    const publicKey = parseAddress(address);
+    const record = readProvenRecord(reader, ACCOUNTS, summary.accounts, computeHash(Domain.Address, publicKey).subarray(...ACCOUNTS.key));
+    const amounts = readConfirmedCredits(reader, final, summary.inboxRoot, publicKey);
+    if (record) amounts.push(bytesToNumberBE(record.subarray(...ACCOUNTS.balance)));
+    return { final, balance: { amount: amounts.reduce((sum, amount) => sum + amount, 0n), exists: amounts.length > 0, shard, rootHeight, timestampMs } };
+  });
+}
+
+/** Reads an InboxBucket and its path, and returns the amounts of payee's confirmed credits. */
+function readConfirmedCredits(reader: Reader, final: HeaderProof, inboxRoot: Uint8Array, payee: Uint8Array): bigint[] {
+  const { credits, hash } = readHashed(reader, Domain.InboxBucket, () => ({
+    credits: reader.readList(() => ({ source: reader.readNumber(), position: reader.readUint(), payee: reader.readFixed(ADDRESS_SIZE), amount: reader.readUint() })),
+  }));
+  const path = readPath(reader);
+  verifyPath(path, hash, inboxRoot);
+  const expectedIndex = Number(bytesToNumberBE(payee.subarray(0, 2))) % path.count;
+  assertValid(path.index === expectedIndex, `the inbox bucket's index is ${path.index}, expected ${expectedIndex}`);
+  return credits.filter((credit) => equalBytes(credit.payee, payee) && credit.position < getSettledPosition(final, credit.source)).map(({ amount }) => amount);
+}

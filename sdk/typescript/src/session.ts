@@ -1,0 +1,39 @@
+import { assertValid } from "./encoding.js";
+import type { HeaderProof } from "./headers.js";
+import { getSettledPosition, listCredited } from "./settlement.js";
+
+/** Remembers one client's verified reads and writes, so that its later reads reflect them (S11). */
+export class Session {
+  private rootHeight = 0n;
+  private slotVersion = 0n;
+  /** The stream position after the newest write, by destination and then by source. */
+  private readonly positions: bigint[][] = [];
+
+  /** destinationMask is that of an outcome under final. */
+  recordProof({ header, root }: HeaderProof, destinationMask = 0n): void {
+    this.rootHeight = selectLarger(this.rootHeight, root.header.height);
+    this.slotVersion = selectLarger(this.slotVersion, header.slotVersion);
+    for (const [destination, position] of listCredited(header, destinationMask)) {
+      const bySource = (this.positions[destination] ??= []);
+      bySource[header.shard] = selectLarger(bySource[header.shard] ?? 0n, position);
+    }
+  }
+
+  /** Returns a check that a head reflects all that has been recorded so far. */
+  createCheck(): (head: HeaderProof) => void {
+    const { rootHeight, slotVersion } = this;
+    const positions = structuredClone(this.positions);
+    return (head) => {
+      const { header, root } = head;
+      const hasCredits = positions[header.shard]?.every((position, source) => getSettledPosition(head, source) >= position) ?? true;
+      assertValid(
+        hasCredits && root.header.height >= rootHeight && header.slotVersion >= slotVersion,
+        `shard ${header.shard} at root height ${root.header.height} is behind this client's earlier reads or writes`,
+      );
+    };
+  }
+}
+
+function selectLarger(first: bigint, second: bigint): bigint {
+  return first > second ? first : second;
+}
