@@ -145,9 +145,6 @@ func measureSize(block *protocol.ShardBlock) int {
 	for _, staged := range block.Body.Staged {
 		creditCount += staged.End() - staged.Start
 	}
-	for _, staged := range block.Body.Staged {
-		creditCount += staged.End() - staged.Start
-	}
 	return CountPayments(block.Body.Transfers) + int(creditCount)/creditsPerPayment
 }
 

@@ -111,3 +111,13 @@ func TestCreditsLeaveCapacityForPayments(t *testing.T) {
 	require.InDelta(t, m.controller.GetSizeLimit()/4, paymentLimit, 1)
 	require.Equal(t, 3*m.controller.GetSizeLimit(), creditLimit)
 }
+
+func TestStagedAndDeliveredCreditsWeighAQuarterOfAPayment(t *testing.T) {
+	delivery := protocol.Delivery{Batches: [][]protocol.Payment{make([]protocol.Payment, 400)}}
+	m := newQuorumModel()
+	m.controller.ObserveProposal(&protocol.ShardBlock{Body: protocol.ShardBody{
+		Deliveries: []*protocol.Delivery{&delivery}, Staged: []*protocol.StagedDelivery{{Delivery: delivery}},
+	}}, 0)
+	m.controller.ObserveCertificate(0, time.Millisecond)
+	require.Equal(t, 800, m.controller.GetSizeLimit(), "a fast certificate allows four times the block's size")
+}
