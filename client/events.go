@@ -104,7 +104,7 @@ func (v *pageVerifier) checkNextCursor(next protocol.FeedCursor) error {
 	if v.isDescending && !v.cursor.Covers(next) || !v.isDescending && !next.Covers(v.cursor) {
 		return fmt.Errorf("%w: %s would repeat events up to %s", protocol.ErrInvalidCursor, next, v.cursor)
 	}
-	return nil
+	return next.CheckNetwork(v.gateway.client.network)
 }
 
 // verifyError returns err, unless it is a GapError whose cursor would repeat events.
@@ -198,7 +198,7 @@ func verifyOpeningBalance(genesis *protocol.Genesis, address protocol.Address, d
 
 // advanceCursor refuses an event that the cursor has passed: a merchant would credit it twice.
 func (v *pageVerifier) advanceCursor(eventOffset protocol.TransferOffset) error {
-	offset := &v.cursor[v.header.Shard]
+	offset := &v.cursor[v.header.Shard].TransferOffset
 	if (eventOffset < *offset) != v.isDescending {
 		return fmt.Errorf("%w: index %d at height %d is repeated or out of order", protocol.ErrInvalidProof, eventOffset.GetIndex(), v.header.Height)
 	}

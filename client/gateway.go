@@ -58,7 +58,7 @@ func (c *Client) GetFeedCursor(ctx context.Context, after ...protocol.Token) (cu
 		return nil, err
 	}
 	for _, header := range heads.Headers {
-		cursor = append(cursor, protocol.NewTransferOffset(header.Height+1, 0))
+		cursor = append(cursor, protocol.ShardCursor{Network: c.network, TransferOffset: protocol.NewTransferOffset(header.Height+1, 0)})
 	}
 	return cursor, nil
 }
@@ -122,7 +122,7 @@ func (g *Gateway) checkCursor(cursor protocol.FeedCursor) error {
 	if len(cursor) != g.client.shardCount {
 		return fmt.Errorf("%w: %d offsets, expected %d", protocol.ErrInvalidCursor, len(cursor), g.client.shardCount)
 	}
-	return nil
+	return cursor.CheckNetwork(g.client.network)
 }
 
 // retryCall repeats call after transient errors, until ctx ends or the silence timer expires.

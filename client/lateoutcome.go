@@ -10,6 +10,9 @@ import (
 // searchArchive decides a transfer that the header of pruned has proved StatusPruned. It blocks while it
 // downloads, and any number of calls may run at once. After a failure, the status stays StatusPruned.
 func (c *Client) searchArchive(ctx context.Context, subject *receipt.Subject, pruned *protocol.HeaderProof) receipt.ArchivedStatus {
+	if subject.ValidUntil < c.genesis.Timestamp {
+		return receipt.NewExpiredStatus(subject, pruned)
+	}
 	return receipt.SearchArchive(segmentReader{ctx, c.segments}, subject, pruned)
 }
 

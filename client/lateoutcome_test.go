@@ -100,7 +100,10 @@ func TestPrunedTransfersGetOutcomesAndProofsFromTheArchive(t *testing.T) {
 	requireLateOutcomes(t, apitest.NewClient(t, client.Options{Genesis: network.Genesis, Checkpoint: &checkpoint}), late)
 
 	refusedFrom.Store(requestCount.Load() + 2) // Only the newest segment of the validity period is left.
-	result, err := apitest.NewClient(t, client.Options{Genesis: network.Genesis}).AwaitOutcome(t.Context(), late.unsent)
+	c = apitest.NewClient(t, client.Options{Genesis: network.Genesis})
+	_, err = c.AwaitOutcome(t.Context(), late.unsent)
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	result, err := c.SubmitAndWait(t.Context(), late.unsent, client.StatusSettled)
 	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
 	require.Equal(t, client.StatusPruned, result.Status)
 }

@@ -63,15 +63,11 @@ func TestUnsuccessfulTransferHasTypedError(t *testing.T) {
 	f.requireBalance(c, f.payer, initialBalance-1)
 }
 
-func TestPrunedOutcomeWithoutAnArchiveIsUnknown(t *testing.T) {
+func TestTransferFromBeforeTheGenesisIsExpired(t *testing.T) {
 	f := newFixture(t, querytest.Options{})
-	overrideUnary(f, salvorav1connect.ArchiveServiceGetSegmentProcedure, func(context.Context, *salvorav1.GetSegmentRequest) (*salvorav1.GetSegmentResponse, error) {
-		return nil, connect.NewError(connect.CodeNotFound, nil)
-	})
-	transfer := f.NewTransfer(f.payer, f.payee, 1, func(transfer *protocol.Transfer) { transfer.ValidUntil = 0 })
-	_, err := f.newEntryClient(0).SubmitAndWait(f.ctx, transfer, client.StatusSettled)
-	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
-	require.ErrorContains(t, err, "pruned")
+	transfer := f.NewTransfer(f.payer, f.payee, 2, func(transfer *protocol.Transfer) { transfer.ValidUntil = 0 })
+	_, err := f.newClient(client.Options{}).SubmitAndWait(f.ctx, transfer, client.StatusSettled)
+	require.ErrorIs(t, err, client.ErrExpired)
 }
 
 func TestUnknownReportedAsFailedAfterTimeout(t *testing.T) {

@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	feedCursorPrefix = "c1."
-	offsetIndexBits  = 16
+	// A cursor's text starts with feedCursorPrefix and its network, or with unnamedCursorPrefix if it has none.
+	feedCursorPrefix    = "c2."
+	unnamedCursorPrefix = "c1."
+	offsetIndexBits     = 16
 	// offsetHeightBits leaves one bit spare, so that the successor of a parsed offset does not overflow.
 	offsetHeightBits = 63 - offsetIndexBits
 )
@@ -35,18 +37,29 @@ func (o TransferOffset) GetIndex() int { return int(o % (1 << offsetIndexBits)) 
 // FeedCursor divides all final transfers into earlier and later ones. It holds, by shard, the lowest offset
 // that is later. It depends only on the chains, so it is valid at every gateway, and a client can check
 // that no event repeats.
-type FeedCursor []TransferOffset
+type FeedCursor []ShardCursor
 
-// NewGenesisCursor returns the cursor before the first transfer.
+// ShardCursor is an offset in the chain of one shard. A migration starts new chains under a new Network.
+type ShardCursor struct {
+	Network NetworkID
+	TransferOffset
+}
+
+// NewGenesisCursor returns the cursor before the first transfer of any network.
 func NewGenesisCursor(shardCount int) FeedCursor {
-	return slices.Repeat(FeedCursor{NewTransferOffset(1, 0)}, shardCount)
+	return slices.Repeat(FeedCursor{{TransferOffset: NewTransferOffset(1, 0)}}, shardCount)
 }
 
 // ParseFeedCursor is the inverse of FeedCursor.String. It ignores surrounding whitespace.
 func ParseFeedCursor(text string, shardCount int) (FeedCursor, error) {
-	offsets, hasPrefix := strings.CutPrefix(strings.TrimSpace(text), feedCursorPrefix)
+	var network NetworkID
+	offsets, hasPrefix := strings.CutPrefix(strings.TrimSpace(text), unnamedCursorPrefix)
+	if named, isNamed := strings.CutPrefix(strings.TrimSpace(text), feedCursorPrefix); isNamed {
+		name, rest, _ := strings.Cut(named, ".")
+		offsets, hasPrefix = rest, network.UnmarshalText([]byte(name)) == nil
+	}
 	if !hasPrefix || strings.Count(offsets, ".")+1 != shardCount {
-		return nil, fmt.Errorf("%w %.80q: expected c1 and one .HEIGHT-INDEX for each of %d shards", ErrInvalidCursor, text, shardCount)
+		return nil, fmt.Errorf("%w %.80q: expected c2.NETWORK and one .HEIGHT-INDEX for each of %d shards", ErrInvalidCursor, text, shardCount)
 	}
 	var cursor FeedCursor
 	for offset := range strings.SplitSeq(offsets, ".") {
@@ -56,21 +69,35 @@ func ParseFeedCursor(text string, shardCount int) (FeedCursor, error) {
 		if heightErr != nil || indexErr != nil || height == 0 {
 			return nil, fmt.Errorf("%w: shard %d has offset %.40q, expected HEIGHT-INDEX with a height above 0", ErrInvalidCursor, len(cursor), offset)
 		}
-		cursor = append(cursor, NewTransferOffset(Height(height), int(index)))
+		cursor = append(cursor, ShardCursor{network, NewTransferOffset(Height(height), int(index))})
 	}
 	return cursor, nil
 }
 
 // String returns the text form, which is empty for a nil cursor.
 func (c FeedCursor) String() string {
-	if c == nil {
+	if len(c) == 0 {
 		return ""
 	}
 	offsets := make([]string, len(c))
 	for shard, offset := range c {
 		offsets[shard] = fmt.Sprintf("%d-%d", offset.GetHeight(), offset.GetIndex())
 	}
-	return feedCursorPrefix + strings.Join(offsets, ".")
+	if c[0].Network == (NetworkID{}) {
+		return unnamedCursorPrefix + strings.Join(offsets, ".")
+	}
+	return feedCursorPrefix + c[0].Network.String() + "." + strings.Join(offsets, ".")
+}
+
+// CheckNetwork refuses a cursor of another network or of format 1, whose heights would skip events of network.
+func (c FeedCursor) CheckNetwork(network NetworkID) error {
+	for _, offset := range c {
+		if offset.Network != network && offset != (ShardCursor{TransferOffset: NewTransferOffset(1, 0)}) {
+			return fmt.Errorf("%w: it is from before a migration or from another network than %s. Read the rest of that network with "+
+				"\"salvora ledger history\", and continue from the genesis cursor", ErrInvalidCursor, network)
+		}
+	}
+	return nil
 }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -78,5 +105,5 @@ func (c FeedCursor) MarshalText() ([]byte, error) { return []byte(c.String()), n
 
 // Covers reports whether c is at or after other, which has the same length, in every shard.
 func (c FeedCursor) Covers(other FeedCursor) bool {
-	return slices.EqualFunc(c, other, func(own, bound TransferOffset) bool { return own >= bound })
+	return slices.EqualFunc(c, other, func(own, bound ShardCursor) bool { return own.TransferOffset >= bound.TransferOffset })
 }

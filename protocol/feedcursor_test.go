@@ -12,11 +12,11 @@ import (
 func TestParseFeedCursor(t *testing.T) {
 	cursor, err := protocol.ParseFeedCursor(" c1.7-0.12-345\n", 2)
 	require.NoError(t, err)
-	require.Equal(t, protocol.FeedCursor{protocol.NewTransferOffset(7, 0), protocol.NewTransferOffset(12, 345)}, cursor)
+	require.Equal(t, protocol.FeedCursor{{TransferOffset: protocol.NewTransferOffset(7, 0)}, {TransferOffset: protocol.NewTransferOffset(12, 345)}}, cursor)
 	require.True(t, cursor.Covers(protocol.NewGenesisCursor(2)))
-	require.False(t, cursor.Covers(protocol.FeedCursor{cursor[0] - 1, cursor[1] + 1}))
+	require.False(t, cursor.Covers(protocol.FeedCursor{{TransferOffset: cursor[0].TransferOffset - 1}, {TransferOffset: cursor[1].TransferOffset + 1}}))
 
-	for _, text := range []string{"", "7-0.12-0", "c1.7-0", "c1.7-0.1-0.1-0", "c1.7.12", "c1.0-0.1-0", "c1.1-65536.1-0", "c1.1-0.140737488355328-0"} {
+	for _, text := range []string{"", "7-0.12-0", "c1.7-0", "c2.7-0.1-0", "c1.7-0.1-0.1-0", "c1.7.12", "c1.0-0.1-0", "c1.1-65536.1-0", "c1.1-0.140737488355328-0"} {
 		_, err := protocol.ParseFeedCursor(text, 2)
 		require.ErrorIs(t, err, protocol.ErrInvalidCursor, text)
 	}
@@ -24,6 +24,7 @@ func TestParseFeedCursor(t *testing.T) {
 
 func FuzzParseFeedCursor(f *testing.F) {
 	f.Add("c1.7-0.140737488355327-65535")
+	f.Add("c2.aa0000000000000000000000000000bb.7-0.8-1")
 	f.Fuzz(func(t *testing.T, text string) {
 		cursor, err := protocol.ParseFeedCursor(text, 2)
 		if err != nil {

@@ -1,11 +1,14 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -71,10 +74,18 @@ func TestMigratedClusterContinuesAndMovesToAnotherGenesis(t *testing.T) {
 	arguments := []string{"migrate", "--dir", c.Directory, "--committees", "1", "--fee", "0"}
 	clitest.RequireFailure(t, "stop the network first", arguments...)
 
+	g := &gatewayFixture{t: t, directory: c.Directory, address: "127.0.0.1:0"}
+	g.startGateway()
+	history := []string{"history", "--dir", c.Directory, "--gateway", "http://" + g.address, "--limit", "1000", getFixturePayee()}
+	g.waitUntil("a whole history", func() bool { return strings.Contains(string(clitest.RunCommand(t, history...)), "Opening balance") })
 	require.NoError(t, c.Kill(c.ListLocal()...))
+	clitest.RequireFailure(t, "stop the gateway first", arguments...)
+	require.NoError(t, errors.Join(g.process.Process.Signal(syscall.SIGTERM), g.process.Wait()))
 	require.Equal(t, true, clitest.RunJSONCommand[map[string]any](t, arguments...)["migrated"])
 	clitest.RunCommand(t, "cluster", "up", "--dir", c.Directory, "--committees", "1")
 	require.Equal(t, expected, auditBalances(t, c.Directory))
+	g.startGateway()
+	require.Regexp(t, `(?s)Before the migration:.*received 3 from.*received 7 from[^\n]*"invoice-1"`, string(clitest.RunCommand(t, history...)))
 	for _, name := range []string{"proof.json", "new-proof.json"} {
 		clitest.RunCommand(t, "verify", f.getPath(name), "--dir", c.Directory)
 	}

@@ -17,6 +17,8 @@ type pageResult struct {
 	Payouts        []treasuryPayoutResult `json:"payouts"`
 	OpeningBalance *protocol.Amount       `json:"opening_balance,omitempty"`
 	Cursor         protocol.FeedCursor    `json:"cursor"`
+	// BeforeMigration is set on the last page of a history. The opening balance includes its events.
+	BeforeMigration *pageResult `json:"before_migration,omitempty"`
 
 	address protocol.Address
 }
@@ -89,6 +91,10 @@ func (r *pageResult) WriteText(writer io.Writer) error {
 	}
 	if r.OpeningBalance != nil {
 		fmt.Fprintf(&text, "Opening balance: %d\n", *r.OpeningBalance)
+	}
+	if r.BeforeMigration != nil {
+		text.WriteString("Before the migration:\n")
+		_ = r.BeforeMigration.WriteText(&text) // A strings.Builder does not fail.
 	}
 	_, err := io.WriteString(writer, text.String())
 	return err

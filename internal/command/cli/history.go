@@ -72,14 +72,30 @@ func newHistoryCommand() *cobra.Command {
 			}
 			if page.Cursor != nil && !r.asJSON {
 				defer command.PrintErrf("For older transfers, add --cursor %s\n", page.Cursor)
-			} else if page.Cursor == nil && continuesFormat1(r.genesis) {
-				defer command.PrintErrln(`For the transfers before the migration, run "salvora ledger history"`)
 			}
-			return PrintResult(command, newPageResult(r.address, page), r.asJSON)
+			result := newPageResult(r.address, page)
+			if page.Cursor == nil && len(r.genesis.Predecessors) > 0 {
+				result.BeforeMigration = r.readEarlierPage(command)
+			}
+			return PrintResult(command, result, r.asJSON)
 		})
 	command.Flags().Uint32Var(&limit, "limit", 100, "most transfers in the page, up to 1,000")
 	r.addAfterFlag(command)
 	return command
+}
+
+// readEarlierPage returns the events from before the migrations. Without their stores, it says so and returns nil.
+func (r *accountReader) readEarlierPage(command *cobra.Command) *pageResult {
+	if r.directory == "" {
+		command.PrintErrln(`For the transfers before the migration, run "salvora ledger history" on the gateway's machine`)
+		return nil
+	}
+	page, err := readEarlierHistory(r.directory, r.address)
+	if err != nil {
+		command.PrintErrln("The transfers before the migration are not shown:", err)
+		return nil
+	}
+	return newPageResult(r.address, page)
 }
 
 func newWatchCommand() *cobra.Command {

@@ -15,6 +15,7 @@ import (
 	"github.com/salvora/salvora/internal/command/cluster"
 	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/service/paymentstore"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -37,10 +38,13 @@ func ConvertCluster(ctx context.Context, directory string, exported *export.Ledg
 	if err != nil {
 		return false, err
 	}
-	if lock, err := pebble.LockDirectory(filepath.Join(directory, cluster.GatewayDirectoryName), vfs.Default); err == nil {
-		defer lock.Close()
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return false, fmt.Errorf("lock the gateway's store: %w; stop the gateway first", err)
+	gatewayDirectory := filepath.Join(directory, cluster.GatewayDirectoryName)
+	for _, path := range []string{gatewayDirectory, paymentstore.GetDatabasePath(gatewayDirectory)} { // Of formats 1 and 2.
+		if lock, err := pebble.LockDirectory(path, vfs.Default); err == nil {
+			defer lock.Close()
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return false, fmt.Errorf("lock the gateway's store: %w; stop the gateway first", err)
+		}
 	}
 	switch {
 	case exported != nil:

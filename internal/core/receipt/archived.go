@@ -87,6 +87,11 @@ func SearchArchive(reader SegmentReader, subject *Subject, pruned *protocol.Head
 	case s.found != nil:
 		return *s.found
 	}
+	return NewExpiredStatus(subject, pruned)
+}
+
+// NewExpiredStatus returns the status of a subject that no block of its validity period holds.
+func NewExpiredStatus(subject *Subject, pruned *protocol.HeaderProof) ArchivedStatus {
 	reason := fmt.Sprintf("no block up to valid_until %d holds the transfer", subject.ValidUntil)
 	return ArchivedStatus{Result: Result{Status: StatusExpired, Reason: reason}, Final: pruned}
 }

@@ -48,8 +48,8 @@ func newPrunedError(page *paymentstore.Page) error {
 	for page.Cursor[shard] == page.ResumeCursor[shard] {
 		shard++
 	}
-	start := min(page.Cursor[shard], page.ResumeCursor[shard])
-	end := max(page.Cursor[shard], page.ResumeCursor[shard])
+	start := min(page.Cursor[shard].TransferOffset, page.ResumeCursor[shard].TransferOffset)
+	end := max(page.Cursor[shard].TransferOffset, page.ResumeCursor[shard].TransferOffset)
 	detail, err := connect.NewErrorDetail(&salvorav1.Gap{ResumeCursor: page.ResumeCursor.String()})
 	if err != nil {
 		return err

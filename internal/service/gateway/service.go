@@ -136,6 +136,9 @@ func (s *service) fetchSegment(ctx context.Context, query protocol.SegmentQuery)
 // waitForCursor waits until the store has passed cursor. Otherwise a cursor from the future would yield a
 // feed that omits payments without an error.
 func (s *service) waitForCursor(ctx context.Context, cursor protocol.FeedCursor) error {
+	if err := cursor.CheckNetwork(s.store.Network); err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	for {

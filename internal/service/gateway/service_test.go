@@ -55,7 +55,7 @@ func TestGatewayWorksAfterMostValidatorAPIsStop(t *testing.T) {
 func TestCursorFromTheFutureIsBehind(t *testing.T) {
 	f := newFixture(t, apitest.Options{})
 	f.startGateway()
-	_, err := f.fetchFirstMessage(&salvorav1.WatchPaymentsRequest{Address: f.merchant.String(), Cursor: "c1.1-0.999999-0"})
+	_, err := f.fetchFirstMessage(&salvorav1.WatchPaymentsRequest{Address: f.merchant.String(), Cursor: "c2." + f.ledger.GetNetworkID().String() + ".1-0.999999-0"})
 	require.ErrorContains(t, err, "unavailable: behind")
 }
 
@@ -65,7 +65,9 @@ func TestInvalidRequestNamesTheCause(t *testing.T) {
 	for body, expectedError := range map[string]string{
 		`{}`:                   "invalid address",
 		`{"transfer_id":"12"}`: "transfer id",
-		`{"limit":1001}`:       "limit is 1001",
+		`{"cursor":"c1.2-0.2-0","address":"` + f.merchant.String() + `"}`:                                        "from before a migration",
+		`{"cursor":"c2.` + protocol.NetworkID{1}.String() + `.2-0.2-0","address":"` + f.merchant.String() + `"}`: "from before a migration",
+		`{"limit":1001}`: "limit is 1001",
 		`{"cursor":"c1.1-0","address":"` + f.merchant.String() + `"}`: "each of 2 shards",
 	} {
 		var request salvorav1.GetHistoryRequest

@@ -47,7 +47,7 @@ type Config struct {
 // Open opens or creates the store. It refuses one of another network or format, and leaves it as it is. After
 // ErrDamaged, the caller can continue with SetAside.
 func Open(config Config) (*Store, error) {
-	path := filepath.Join(config.Directory, databaseName)
+	path := GetDatabasePath(config.Directory)
 	if old, err := pebble.Peek(config.Directory, vfs.Default); err == nil && old.Exists {
 		return nil, fmt.Errorf("%s holds a gateway database of format 1, which belongs to the network before `salvora migrate`; use another directory", config.Directory)
 	}
@@ -75,6 +75,9 @@ func Open(config Config) (*Store, error) {
 	}
 	return s, nil
 }
+
+// GetDatabasePath returns the directory whose lock a running gateway holds.
+func GetDatabasePath(directory string) string { return filepath.Join(directory, databaseName) }
 
 func openDatabase(config Config, path string, isReadOnly bool) (*Store, error) {
 	s := &Store{Config: config, writeMutexes: make([]sync.Mutex, config.ShardCount)}

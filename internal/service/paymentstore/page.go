@@ -105,7 +105,7 @@ func (s *Store) ReadPage(query *Query) (_ *Page, err error) {
 	var resumeCursor protocol.FeedCursor
 	for _, scan := range r.scans {
 		near, _ := scan.findStored()
-		r.page.Cursor, resumeCursor = append(r.page.Cursor, scan.cursor), append(resumeCursor, near)
+		r.page.Cursor, resumeCursor = append(r.page.Cursor, s.newCursor(scan.cursor)), append(resumeCursor, s.newCursor(near))
 		if gap := (Gap{scan.shard, (max(near, scan.cursor) - 1).GetHeight()}); near != scan.cursor && gap.LastHeight > scan.prunedHeight {
 			r.page.Gaps = append(r.page.Gaps, gap)
 		}
@@ -118,7 +118,7 @@ func (s *Store) ReadPage(query *Query) (_ *Page, err error) {
 
 func (r *pageReader) openScans(index *pebble.Iterator) error {
 	for shard, cursor := range r.query.Cursor {
-		scan := &shardScan{index: index, shard: protocol.ShardID(shard), term: r.query.getTerm(), isDescending: r.query.IsDescending, cursor: cursor}
+		scan := &shardScan{index: index, shard: protocol.ShardID(shard), term: r.query.getTerm(), isDescending: r.query.IsDescending, cursor: cursor.TransferOffset}
 		stored, err := readCoverage(r.snapshot, scan.shard)
 		if err != nil {
 			return err

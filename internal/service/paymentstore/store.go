@@ -34,6 +34,10 @@ type Progress struct {
 	HeadTime protocol.Timestamp  // The oldest block time among those blocks; 0 if a shard has none.
 }
 
+func (s *Store) newCursor(offset protocol.TransferOffset) protocol.ShardCursor {
+	return protocol.ShardCursor{Network: s.Network, TransferOffset: offset}
+}
+
 // GetProgress returns the current Progress.
 func (s *Store) GetProgress() (progress Progress, err error) {
 	for shard := range protocol.ShardID(s.ShardCount) {
@@ -44,7 +48,7 @@ func (s *Store) GetProgress() (progress Progress, err error) {
 		if shard == 0 || stored.headTime < progress.HeadTime {
 			progress.HeadTime = stored.headTime
 		}
-		progress.Cursor = append(progress.Cursor, protocol.NewTransferOffset(stored.getHeight()+1, 0))
+		progress.Cursor = append(progress.Cursor, s.newCursor(protocol.NewTransferOffset(stored.getHeight()+1, 0)))
 	}
 	return progress, nil
 }

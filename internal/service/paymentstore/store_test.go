@@ -115,7 +115,7 @@ func (f *fixture) readAll(query Query) (ids []eventID, skippedCount protocol.Hei
 			return ids, skippedCount
 		}
 		for shard, offset := range page.ResumeCursor {
-			skippedCount += (max(offset, page.Cursor[shard]) - min(offset, page.Cursor[shard])).GetHeight()
+			skippedCount += (max(offset.TransferOffset, page.Cursor[shard].TransferOffset) - min(offset.TransferOffset, page.Cursor[shard].TransferOffset)).GetHeight()
 			query.Cursor = page.ResumeCursor
 		}
 	}

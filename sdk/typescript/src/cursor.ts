@@ -7,7 +7,7 @@ function computeOffset(height: bigint | string, index: number | string): bigint 
 }
 
 function parseOffsets(text: string): bigint[] {
-  assertValid(/^c1(\.\d{1,15}-\d{1,5})+$/.test(text), `invalid cursor ${JSON.stringify(text.slice(0, 80))}`);
+  assertValid(/^(c1|c2\.[0-9a-f]{32})(\.\d{1,15}-\d{1,5})+$/.test(text), `invalid cursor ${JSON.stringify(text.slice(0, 80))}`);
   return [...text.matchAll(/\.(\d+)-(\d+)/g)].map(([, height = "", index = ""]) => computeOffset(height, index));
 }
 
