@@ -16,7 +16,7 @@ type progressMonitor struct {
 	limit int // In ticks, like every time below.
 
 	now         int
-	rootHeights []protocol.RootHeight // The final height at each of the last limit ticks.
+	rootHeights []protocol.RootHeight // The final height at each of the latest ticks.
 	newest      *protocol.ShardHeader // Proposed or final.
 	newestTime  int
 	pending     []pendingBlock
@@ -29,15 +29,20 @@ type pendingBlock struct {
 	deadline int
 }
 
-// creditWait holds the position up to which a stream's credits were final at start.
+// creditWait holds the position up to which a stream's credits were final at rootHeight, which the member knew at start.
 type creditWait struct {
-	position protocol.Position
-	start    int
+	position   protocol.Position
+	rootHeight protocol.RootHeight
+	start      int
 }
 
 func newProgressMonitor(env *environment, shard protocol.ShardID, limit int) *progressMonitor {
 	return &progressMonitor{environment: env, shard: shard, limit: limit, newest: env.root.GetHead(shard), streams: make([]creditWait, len(env.root.Shards))}
 }
+
+// getInputLimit returns the time in which blocks must reflect a final root block and its credits. It allows for a
+// pull over a new connection, or a source that withholds its pushes could have an honest leader excluded (L4).
+func (m *progressMonitor) getInputLimit() int { return m.limit - responseTicks }
 
 func (m *progressMonitor) observeRoot() {
 	head := m.root.GetHead(m.shard)
@@ -60,7 +65,7 @@ func (m *progressMonitor) observeTick() verdict {
 		return verdict{}
 	}
 	m.now++
-	m.rootHeights = bounded.Append(m.rootHeights, m.root.Height, m.limit)
+	m.rootHeights = bounded.Append(m.rootHeights, m.root.Height, m.getInputLimit()+1)
 	switch {
 	case len(m.pending) > 0:
 		if m.now >= m.pending[0].deadline {
@@ -86,11 +91,11 @@ func (m *progressMonitor) observeProposal(block *protocol.ShardBlock) verdict {
 		m.pending = append(m.pending, pendingBlock{height, m.now + m.limit + extraTicks})
 	}
 	m.newest, m.newestTime = header, m.now
-	if len(m.rootHeights) == m.limit && header.RootHeight < m.rootHeights[0] {
+	if len(m.rootHeights) > m.getInputLimit() && header.RootHeight < m.rootHeights[0] {
 		return verdict{protocol.TimeoutFault, "a block has a stale root height"}
 	}
 	// One source can withhold its credits from an honest leader, but not most of them at once.
-	switch overdueCount := m.countOverdueStreams(previous.Cursors, header.Cursors); {
+	switch overdueCount := m.countOverdueStreams(previous.Cursors, header); {
 	case 2*overdueCount > len(m.streams):
 		return verdict{protocol.TimeoutWithholding, "the leader passes over the credits of most sources"}
 	case overdueCount > 0:
@@ -100,8 +105,10 @@ func (m *progressMonitor) observeProposal(block *protocol.ShardBlock) verdict {
 }
 
 // countOverdueStreams exempts a stream that advances in a block full of credits, and a source without a recent
-// header, which may be unreachable (S9). The cursors are not yet validated.
-func (m *progressMonitor) countOverdueStreams(previous, cursors []protocol.Position) (count int) {
+// header, which may be unreachable (S9). header is not yet validated, and must show that the leader has known of
+// the credits for a round.
+func (m *progressMonitor) countOverdueStreams(previous []protocol.Position, header *protocol.ShardHeader) (count int) {
+	cursors := header.Cursors
 	if len(previous) != len(m.streams) || len(cursors) != len(m.streams) {
 		return 0
 	}
@@ -113,9 +120,9 @@ func (m *progressMonitor) countOverdueStreams(previous, cursors []protocol.Posit
 		wait, record := &m.streams[source], m.root.Shards[source]
 		isServed := cursor >= wait.position || appliedCount >= protocol.MaxBlockCredits/2 ||
 			appliedCount >= proposer.FullBlockPayments && cursor > previous[source]
-		if isServed || m.root.Timestamp.Sub(record.ProgressTime) > m.parameters.IdleBlockInterval+m.parameters.RootInterval {
-			*wait = creditWait{record.Head.Sent[m.shard], m.now}
-		} else if m.now-wait.start >= m.limit {
+		if isServed || m.root.Timestamp.Sub(record.ProgressTime) > m.parameters.IdleBlockInterval {
+			*wait = creditWait{record.Head.Sent[m.shard], m.root.Height, m.now}
+		} else if m.now-wait.start >= m.getInputLimit() && header.RootHeight > wait.rootHeight+1 {
 			count++
 		}
 	}
