@@ -67,6 +67,7 @@ Measured on one 32-core machine, in three alternating runs of 25 s:
 
 | Run | `settled` p50 before | After | `settled` p99 before | After |
 |---|---|---|---|---|
+| 10 x 10, 15,000/s | 1.89, 1.84, 1.82 | 1.17, 1.19, 1.22 | 2.32, 2.26, 2.37 | 1.54, 1.50, 1.57 |
 | 40 x 4, 20,000/s, which nearly saturates the machine | 3.63, 3.29, 3.05 | 1.96, 1.88, 1.90 | 6.95, 4.78, 5.35 | 2.69, 3.14, 2.86 |
 
 `settled` now follows `committed` by about 0.18 s: one hop, half a block interval, and the later of two headers. The rest is the first pass.
@@ -80,7 +81,7 @@ Measured on one 32-core machine, in three alternating runs of 25 s:
 | Applying a root block with 80 headers (measured, `BenchmarkApplyClaims`) | 0.44-0.47 ms | 0.89-0.95 ms |
 | Root bytes that the median follower receives (simulated) | 68 kB/s | 80 kB/s |
 
-That is about 0.004 cores per validator. Total CPU time in the measured runs did not change: 1,025-1,066 s before and 1,007-1,042 s after.
+That is about 0.004 cores per validator. Total CPU time in the measured runs at 40 x 4 did not change: 1,025-1,066 s before and 1,007-1,042 s after.
 
 ## Cheating leaders
 
