@@ -45,7 +45,9 @@ func (f *payFlags) payFile(ctx context.Context, command *cobra.Command) error {
 		return err
 	}
 	recordPath, err := f.locatePayoutRecord(options.Key.Public())
-	if err != nil {
+	if errors.Is(err, payout.ErrNoDefaultRecord) {
+		return fmt.Errorf("%w; this run sent nothing. Name a directory on persistent storage with --record", err)
+	} else if err != nil {
 		return fmt.Errorf("%w: find the default --record: %w", client.ErrOutcomeUnknown, err)
 	}
 	record, err := storage.OpenDirectory(recordPath)

@@ -14,6 +14,10 @@ import (
 // recordSuffix follows the key file's name. A record beside the payout file would not notice a copy of it.
 const recordSuffix = ".payouts"
 
+// ErrNoDefaultRecord reports a payer without a default record whose key file is in a read-only directory. No other
+// directory is chosen for it: a container loses its home directory, and the next run would pay every row again.
+var ErrNoDefaultRecord = errors.New("cannot create the default record beside the key file")
+
 // LocateRecord returns the directory of payer's default record, and creates it on first use. It lies beside the
 // first key file that was used, so it survives a change of the home directory. A pointer file under
 // configDirectory leads every copy of that key file to it. networks is Options.Networks.
@@ -66,6 +70,9 @@ func resolvePath(path string) (string, error) {
 // createDefaultRecord creates the directory first, so that a pointer without one proves a move or a deletion.
 func createDefaultRecord(recordPath, pointerPath string) error {
 	directory, err := storage.OpenDirectory(recordPath)
+	if _, statErr := os.Stat(recordPath); err != nil && statErr != nil {
+		return fmt.Errorf("%w: %w", ErrNoDefaultRecord, err)
+	}
 	if err != nil {
 		return err
 	}

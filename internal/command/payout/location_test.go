@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -46,4 +47,12 @@ func TestS7EveryCopyOfAKeyUsesOneRecord(t *testing.T) {
 			require.Equal(t, expected, actual)
 		})
 	}
+}
+
+func TestDefaultRecordThatCannotBeCreatedIsNamed(t *testing.T) {
+	// The record's name is too long, which stops a superuser too.
+	keyPath := filepath.Join(t.TempDir(), strings.Repeat("k", 255))
+	require.NoError(t, os.WriteFile(keyPath, nil, 0o400))
+	_, err := LocateRecord(t.TempDir(), keyPath, []protocol.NetworkID{{}}, protocol.Address{})
+	require.ErrorIs(t, err, ErrNoDefaultRecord)
 }

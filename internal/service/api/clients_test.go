@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -20,6 +21,19 @@ func TestOneClientCannotTakeAllSlots(t *testing.T) {
 	slots.acquireSlot("192.0.2.2:1")()
 	release()
 	require.NotNil(t, slots.acquireSlot("192.0.2.1:3"))
+}
+
+func TestAFewClientsCannotTakeAllSlots(t *testing.T) {
+	slots := newClientSlots(maxBulkReads)
+	for index := range 20 * maxBulkReads {
+		slots.acquireSlot(fmt.Sprintf("192.0.2.%d:1", index/maxBulkReads))
+	}
+	for range maxBulkReads {
+		release := slots.acquireSlot("198.51.100.1:1")
+		require.NotNil(t, release)
+		require.Nil(t, slots.acquireSlot("198.51.100.1:2"))
+		release()
+	}
 }
 
 func TestInvalidTransfersSuspendOnlyTheirClient(t *testing.T) {
