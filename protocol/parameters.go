@@ -19,6 +19,9 @@ const (
 	maxParameterDuration = 365 * 24 * time.Hour
 )
 
+// maxFastShards is the shard count above which a second header per shard delays a root block by more than it saves.
+const maxFastShards = 16
+
 // Parameters are the constants of one network, fixed at genesis.
 type Parameters struct {
 	ShardCount       int      `json:"shard_count"`
@@ -57,6 +60,10 @@ func DefaultParameters(validatorCount, shardCount int, epochDuration time.Durati
 	if validatorCount > 400 {
 		round *= 2
 	}
+	blockInterval := round / 2
+	if shardCount > maxFastShards {
+		blockInterval = round
+	}
 	return Parameters{
 		ShardCount:         shardCount,
 		BeaconSize:         min(max(validatorCount/max(shardCount, 1), 1), 100),
@@ -72,7 +79,7 @@ func DefaultParameters(validatorCount, shardCount int, epochDuration time.Durati
 		SampleInterval:     min(epochDuration/8, 8*time.Second).Truncate(time.Millisecond),
 		RootInterval:       round,
 		RootTimeout:        4 * round,
-		BlockInterval:      round / 2,
+		BlockInterval:      blockInterval,
 		IdleBlockInterval:  3 * round,
 		LeaderTimeout:      8 * round,
 		LoadWindow:         16 * round,

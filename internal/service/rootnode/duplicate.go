@@ -29,6 +29,7 @@ const (
 	leaseDuration = 2 * leaseInterval
 	// maxLeaseWait bounds the effect of replayed leases that were signed while the clock was ahead.
 	maxLeaseWait = time.Minute
+	witnessCount = 4
 	// storedLeaseCount is the number of processes that a witness remembers for one validator.
 	storedLeaseCount = 2
 )
@@ -49,7 +50,7 @@ func (r *leaseReport) Code(c *codec.Codec) { codec.List(c, &r.Leases, storedLeas
 
 // duplicateDetector finds another process with this validator's keys, on any machine.
 //
-// Each process renews a signed lease at its witnesses, the root relays of its group. A witness that sees two
+// Each process renews a signed lease at its witnesses, some root relays of its group. A witness that sees two
 // processes of one validator reports both leases. A new process signs nothing while another lease is current,
 // which needs clocks within leaseInterval of each other. It exits once an older process has signed its ID, which
 // proves that both run, whatever the clocks say. No peer can forge a lease, so the wait ends
@@ -86,7 +87,8 @@ func newDuplicateDetector(config *Config, store *store) *duplicateDetector {
 func (d *duplicateDetector) renewLease() {
 	d.own.Timestamp = d.loop.Now()
 	d.signer.SignLease(&d.own)
-	d.loop.Send(&leaseRenewal{d.own}, listConnectedRelays(d.store.head.state.Assignment, d.signer.ID())...)
+	relays := listConnectedRelays(d.store.head.state.Assignment, d.signer.ID())
+	d.loop.Send(&leaseRenewal{d.own}, relays[:min(len(relays), witnessCount)]...)
 }
 
 func (d *duplicateDetector) handleRenewal(from protocol.ValidatorID, renewal *leaseRenewal) error {
