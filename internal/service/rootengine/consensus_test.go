@@ -31,14 +31,14 @@ func (c *cluster) countMessages() (count int) {
 }
 
 func TestTrafficIsLinearAndPaced(t *testing.T) {
-	const blockCount = 12
+	const blockCount, messagesPerBlock = 12, 1 + 4*(1+successorCount)
 	for _, memberCount := range []int{4, 25, 150} {
 		c := startCluster(t, clusterOptions{memberCount: memberCount, headerCount: 10})
 		c.requireProgress(2, time.Second)
 		messageCount, syncCount, start := c.countMessages(), c.validators[0].fs.GetUsage().SyncCount, c.Elapsed()
 		c.requireProgress(blockCount, (blockCount+1)*testInterval)
 		require.Greater(t, c.Elapsed()-start, (blockCount-1)*testInterval)
-		require.LessOrEqual(t, c.countMessages()-messageCount, memberCount*(5*blockCount+successorCount*blockCount/protocol.RootRunLength)+forwarderCount*blockCount)
+		require.LessOrEqual(t, c.countMessages()-messageCount, memberCount*(messagesPerBlock*blockCount+successorCount*blockCount/protocol.RootRunLength)+forwarderCount*blockCount)
 		require.LessOrEqual(t, c.validators[0].fs.GetUsage().SyncCount-syncCount, 2*blockCount+protocol.RootRunLength+2)
 	}
 }

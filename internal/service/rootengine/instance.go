@@ -149,7 +149,7 @@ func (i *instance) voteToNotarize() {
 	if vote := i.voter.Notarize(i.loop.Now()); vote != nil {
 		i.votes.notarizeVote = vote
 		i.votes.sendFinalizeVotes()
-		i.loop.Send(vote, i.getLeader())
+		i.votes.sendVote(vote)
 		i.omissions.reportOmission(vote.Statement.View, vote.Statement.Hash)
 		i.loop.Post(func() { i.checkVotedBody(startTime) })
 	}

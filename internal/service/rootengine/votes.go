@@ -8,7 +8,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/bounded"
 )
 
-// voteSender sends this member's votes to the leader, and to other collectors while they stay uncertified.
+// voteSender sends this member's votes, and repeats them to more collectors while they stay uncertified.
 type voteSender struct {
 	*epochState
 	// notarizeVote and nullifyVote are the votes in the current view, or nil.
@@ -23,9 +23,14 @@ type pendingVote struct {
 	sendTime time.Duration
 }
 
+// sendVote addresses the leader and its successors. Each member uses the certificate that arrives first.
+func (s *voteSender) sendVote(vote *simplex.Vote) {
+	s.loop.Send(vote, s.listLeaders(vote.Statement.View.GetRun(), 1+successorCount)...)
+}
+
 func (s *voteSender) sendFinalizeVotes() {
 	for _, vote := range s.voter.TakeFinalizeVotes() {
-		s.loop.Send(vote, s.chain.GetLeader(vote.Statement.View.GetRun()))
+		s.sendVote(vote)
 		s.finalizeVotes = bounded.Append(s.finalizeVotes, pendingVote{vote, s.loop.Elapsed()}, simplex.MaxPendingFinalizeVotes)
 	}
 }
