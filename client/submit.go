@@ -27,7 +27,7 @@ const (
 // Statuses with a verified proof.
 const (
 	StatusCommitted = receipt.StatusCommitted // The debit and the credits are irrevocable.
-	StatusSettled   = receipt.StatusSettled   // Each payee's shard has also applied its credit.
+	StatusSettled   = receipt.StatusSettled   // Each payee's shard also holds its credit: balances include it, and the payee can spend it.
 	StatusRejected  = receipt.StatusRejected  // A final block records the transfer without paying.
 	StatusExpired   = receipt.StatusExpired   // The payer's shard passed ValidUntil without the transfer.
 	StatusConflict  = receipt.StatusConflict  // Another transfer with this payer and id has an outcome.
