@@ -72,6 +72,17 @@ func HashClaims(claims []CreditClaim) Hash {
 	return crypto.SumEncoding(crypto.DomainCreditClaims, func(c *codec.Codec) { codec.List(c, &claims, MaxShards) })
 }
 
+// HasListedClaims reports whether h lists exactly the claims of its header, as a candidate for a root block must.
+func (h *CertifiedHeader) HasListedClaims() bool {
+	claims := h.Claims.Listed
+	for index := 1; index < len(claims); index++ {
+		if claims[index].Source <= claims[index-1].Source {
+			return false
+		}
+	}
+	return len(h.Claims.Recorded) == 0 && HashClaims(claims) == h.Header.ClaimsHash
+}
+
 // ListClaims returns the claim of each source's last StagedDelivery, ascending by source.
 func (b *ShardBody) ListClaims() (claims []CreditClaim) {
 	claims = slices.Grow(claims, len(b.Staged))

@@ -6,6 +6,9 @@ import (
 	"github.com/salvora/salvora/internal/platform/codec"
 )
 
+// maxListedClaims exceeds what a message could hold in full. A repeated claim takes one byte, and 56 in memory.
+const maxListedClaims = MaxMessageSize / len(Hash{})
+
 // repeatTable codes a new value as 0 and its encoding, and a repeated one as its number, counted from 1.
 // A nil table codes each value plainly.
 type repeatTable[T comparable] struct {
@@ -53,6 +56,8 @@ type headerListCoder struct {
 	hashes   repeatTable[Hash]
 	claims   repeatTable[CreditClaim]
 	previous *ShardHeader
+
+	claimCount int
 }
 
 func codeHeaderList(c *codec.Codec, headers *[]*CertifiedHeader) {
@@ -73,6 +78,9 @@ func (l *headerListCoder) codeItem(c *codec.Codec, pointer **CertifiedHeader) {
 			l.claims.addValue(c, *claim)
 		}
 	})
+	if l.claimCount += len(item.Claims.Listed); c.IsDecoding() && l.claimCount > maxListedClaims {
+		c.Failf("%d listed claims exceed the limit of %d", l.claimCount, maxListedClaims)
+	}
 	c.Bytes(&item.Claims.Recorded, MaxShards)
 	item.codeCertificate(c)
 }

@@ -39,3 +39,9 @@ func TestRootBodyCodesSharedValuesOnce(t *testing.T) {
 }
 
 func FuzzRootBodyHeaders(f *testing.F) { codectest.Fuzz(f, newLoadedRootBody(2)) }
+
+func TestRepeatedClaimsExpandNoFurtherThanAPlainMessage(t *testing.T) {
+	header := &protocol.CertifiedHeader{Claims: protocol.CreditClaims{Listed: make([]protocol.CreditClaim, protocol.MaxShards)}}
+	data := codec.Encode(&protocol.RootBody{Headers: slices.Repeat([]*protocol.CertifiedHeader{header}, 300)})
+	require.ErrorContains(t, codec.Decode(data, new(protocol.RootBody)), "listed claims")
+}

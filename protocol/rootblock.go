@@ -106,11 +106,15 @@ type CertifiedHeader struct {
 // HasCertificate reports whether Certificate is not empty.
 func (h *CertifiedHeader) HasCertificate() bool { return len(h.Certificate.Signers) > 0 }
 
-// Code implements codec.Value.
+// Code implements codec.Value, outside a root block. The certificate does not cover Claims, and no root leader can
+// record a header with wrong ones, so such a header does not decode.
 func (h *CertifiedHeader) Code(c *codec.Codec) {
 	h.Header.Code(c)
 	h.Claims.Code(c)
 	h.codeCertificate(c)
+	if c.IsDecoding() && !h.HasListedClaims() {
+		c.Failf("claims of shard %d height %d are not the listed preimage of %s", h.Header.Shard, h.Header.Height, h.Header.ClaimsHash)
+	}
 }
 
 func (h *CertifiedHeader) codeCertificate(c *codec.Codec) {

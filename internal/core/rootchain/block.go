@@ -80,7 +80,7 @@ func applyBlock(s *State, block *protocol.RootBlock) (*State, error) {
 // candidate must have passed VerifySignatures on a final state.
 func (s *State) Build(view, parentView protocol.View, now protocol.Timestamp, candidates *protocol.RootBody) (*protocol.RootBlock, *State) {
 	t := newTransition(s, view, max(now, s.Timestamp+1))
-	headers := filterItems(s, candidates.Headers, hasListedClaims)
+	headers := filterItems(s, candidates.Headers, func(_ *State, h *protocol.CertifiedHeader) bool { return h.HasListedClaims() })
 	slices.SortStableFunc(headers, func(a, b *protocol.CertifiedHeader) int {
 		return cmp.Or(cmp.Compare(a.Header.Shard, b.Header.Shard), cmp.Compare(a.Header.Height, b.Header.Height))
 	})

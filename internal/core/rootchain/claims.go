@@ -101,17 +101,6 @@ func getHeadStatus(s *State, shard protocol.ShardID) (status protocol.HeadStatus
 	return status
 }
 
-// hasListedClaims reports whether certified has all of its claims in the form that a candidate needs.
-func hasListedClaims(_ *State, certified *protocol.CertifiedHeader) bool {
-	claims := certified.Claims.Listed
-	for index := 1; index < len(claims); index++ {
-		if claims[index].Source <= claims[index-1].Source {
-			return false
-		}
-	}
-	return len(certified.Claims.Recorded) == 0 && protocol.HashClaims(claims) == certified.Header.ClaimsHash
-}
-
 // compressClaims replaces the elements of headers that have claims. s has recorded all of headers.
 func compressClaims(s *State, headers []*protocol.CertifiedHeader) {
 	for index, certified := range headers {

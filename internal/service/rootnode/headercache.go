@@ -40,10 +40,19 @@ func (c *headerCache) verifyBody(parent *rootchain.State, body protocol.RootBody
 // verifyHeader returns the header with a valid certificate: the cached one, or else its own. Signers
 // can form many valid certificates for one header, and only the first costs a check.
 func (c *headerCache) verifyHeader(final *rootchain.State, certified *protocol.CertifiedHeader) (*protocol.CertifiedHeader, error) {
-	if cached := c.verified[certified.Header.Reference()]; cached != nil {
-		return &protocol.CertifiedHeader{Header: certified.Header, Claims: certified.Claims, Certificate: cached.Certificate}, nil
+	if verified := c.findVerified(certified); verified != nil {
+		return verified, nil
 	}
 	return certified, c.verifyAndStore(final, &protocol.RootBody{Headers: []*protocol.CertifiedHeader{certified}})
+}
+
+// findVerified returns certified with the cached certificate, or nil. The cached claims may be compressed.
+func (c *headerCache) findVerified(certified *protocol.CertifiedHeader) *protocol.CertifiedHeader {
+	cached := c.verified[certified.Header.Reference()]
+	if cached == nil {
+		return nil
+	}
+	return &protocol.CertifiedHeader{Header: certified.Header, Claims: certified.Claims, Certificate: cached.Certificate}
 }
 
 func (c *headerCache) verifyAndStore(state *rootchain.State, body *protocol.RootBody) error {

@@ -17,9 +17,10 @@ func getHeaderLimit(state *rootchain.State) int { return max(maxBuiltHeaders, 2*
 
 // limitHeaders keeps the next header of every shard before the second one of any, and so on.
 func limitHeaders(parent *rootchain.State, headers []*protocol.CertifiedHeader) []*protocol.CertifiedHeader {
-	isListed := make(map[*protocol.CertifiedHeader]bool, len(headers)) // The header cache yields one pointer for all senders.
+	isListed := make(map[protocol.BlockReference]bool, len(headers)) // Any validator can submit a copy.
 	headers = slices.DeleteFunc(headers, func(header *protocol.CertifiedHeader) (isRepeated bool) {
-		isRepeated, isListed[header] = isListed[header], true
+		block := header.Header.Reference()
+		isRepeated, isListed[block] = isListed[block], true
 		return isRepeated
 	})
 	getDepth := func(h *protocol.CertifiedHeader) protocol.Height {
@@ -59,7 +60,7 @@ func (a *application) FindOverdueHeader(block *protocol.RootBlock, minAge time.D
 		}
 		if index := slices.IndexFunc(held.items.Headers, isOverdue); index >= 0 {
 			a.pool.verifyInbox(state, sender) // Blocks the sender of an invalid header.
-			if verified := a.headers.verified[held.items.Headers[index].Header.Reference()]; verified != nil {
+			if verified := a.headers.findVerified(held.items.Headers[index]); verified != nil {
 				return verified
 			}
 		}
