@@ -97,6 +97,10 @@ func (p *HeaderProof) Code(c *codec.Codec) {
 
 // VerifyInclusion checks that Root.Header commits to Header. It does not verify Root.
 func (p *HeaderProof) VerifyInclusion() error {
+	// A light client bounds a retired committee's root times, and thereby the block times that prove an expiry (S10).
+	if rootTime := p.Root.Header.Timestamp; p.Header.Timestamp > rootTime {
+		return fmt.Errorf("%w: block time %d is after the time of its root block, %d", ErrInvalidProof, p.Header.Timestamp, rootTime)
+	}
 	if err := p.Path.Verify(p.Status.HashLeaf(p.Header.Hash()), p.Root.Header.HeadersRoot); err != nil {
 		return fmt.Errorf("%w of shard %d height %d: %w", ErrInvalidProof, p.Header.Shard, p.Header.Height, err)
 	}

@@ -45,6 +45,9 @@ func (s *Segment) VerifyBlocks() error {
 	if err != nil {
 		return err
 	}
+	if first := s.Blocks[0].Header.Height; last.Height-first != Height(len(s.Blocks)-1) {
+		return fmt.Errorf("%w: %d blocks span heights %d to %d", ErrInvalidProof, len(s.Blocks), first, last.Height)
+	}
 	expected := last.Hash()
 	for _, block := range slices.Backward(s.Blocks) {
 		if hash := block.Header.Hash(); hash != expected {

@@ -10,6 +10,7 @@ import (
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/merkle"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -50,4 +51,14 @@ func TestTransitionsOfAProductionDayTakeUnder5MB(t *testing.T) {
 	byteCount := (codec.MeasureSize(&transition) + seatCount/8) * int(24*time.Hour/epochDuration)
 	t.Logf("%d seats, %d bytes", seatCount, byteCount)
 	require.Less(t, byteCount, 5_000_000)
+}
+
+// Such a header, at the end of invented blocks, would prove that a paid transfer has expired.
+func TestS10RetiredCommitteeProvesNoBlockTimeAfterItsEpoch(t *testing.T) {
+	f := newFixture(t)
+	forged := f.proveHeader(0, 1)
+	forged.Header.Timestamp = forged.Root.Header.Timestamp.Add(time.Hour)
+	tree := merkle.NewTree([]protocol.Hash{forged.Status.HashLeaf(forged.Header.Hash())})
+	forged.Path, forged.Root.Header.HeadersRoot = tree.Prove(0), tree.Root()
+	require.ErrorContains(t, forged.VerifyInclusion(), "after the time of its root block")
 }

@@ -68,6 +68,7 @@ export class LightClient {
 
   /** Checks that proof.header is final. */
   verifyHeader(proof: HeaderProof): void {
+    assertValid(proof.header.timestampMs <= proof.root.header.timestampMs, `block time ${proof.header.timestampMs} is after the time of its root block`);
     verifyPath(proof.path, proof.leaf, proof.root.header.headersRoot);
     this.verifyRoot(proof.root);
   }
