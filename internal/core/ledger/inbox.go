@@ -89,6 +89,12 @@ func (in *inbox) applyCredits(view RootView, body *protocol.ShardBody) error {
 	return nil
 }
 
+// CanDeliver reports whether the block after s could apply credits of delivery at view.
+func (s *State) CanDeliver(view RootView, delivery *protocol.Delivery) bool {
+	in := newInbox(s)
+	return int(delivery.Source) < len(in.cursors) && in.acceptDelivery(view, new(trimDelivery(*delivery, in.cursors[delivery.Source]))) == nil
+}
+
 // trimDelivery returns delivery without the batches that start before position.
 func trimDelivery(delivery protocol.Delivery, position protocol.Position) protocol.Delivery {
 	for len(delivery.Batches) > 0 && delivery.Start < position {

@@ -61,6 +61,9 @@ type inboundStream struct {
 	pulls      []openPull         // Oldest first.
 	nextPull   time.Duration
 	hasNewPush bool // Since the leader's last block.
+	// minStagedTerm follows the newest source term with a refuted claim. Invented credits cost their sender nothing,
+	// and would displace those of other sources.
+	minStagedTerm protocol.TermNumber
 }
 
 // openPull is a CreditPull that peer has not answered.
@@ -90,7 +93,7 @@ func newCreditBuffer(env *environment, shard protocol.ShardID) *creditBuffer {
 	}
 }
 
-// addDelivery reports whether push answers a pull or comes from a leader of the source. An answer
+// addDelivery reports whether push answers a pull or comes from the leader of its term. An answer
 // bypasses the quota, which colluding peers can exhaust. Answers are bounded regardless: a stream sends
 // no further pull while it holds one, and the next block consumes it.
 func (b *creditBuffer) addDelivery(from protocol.ValidatorID, push *CreditPush) bool {
@@ -98,10 +101,10 @@ func (b *creditBuffer) addDelivery(from protocol.ValidatorID, push *CreditPush) 
 	stream := &b.streams[delivery.Source]
 	buffered := bufferedDelivery{StagedDelivery: delivery, from: from, deadline: b.Loop.Elapsed() + 2*b.parameters.LeaderTimeout}
 	pullIndex := slices.Index(stream.pulls, openPull{from, delivery.Start})
-	switch {
+	switch term, isOpen := b.root.Shards[delivery.Source].FindTerm(push.Term); {
 	case pullIndex >= 0 && b.isFinal(buffered) && delivery.End() > delivery.Start && buffered.getWeight() <= maxAnswerWeight:
 		stream.pulls, buffered.isAnswer = slices.Delete(stream.pulls, pullIndex, pullIndex+1), true
-	case !slices.Contains(listLeaders(b.root.Shards[delivery.Source]), from):
+	case !isOpen || term.Leader != from:
 		return false
 	case b.quota.Reserve(from, buffered.getWeight()) != nil:
 		return true
@@ -115,6 +118,12 @@ func (b *creditBuffer) addDelivery(from protocol.ValidatorID, push *CreditPush) 
 
 func (b *creditBuffer) isFinal(d bufferedDelivery) bool {
 	return d.Height <= b.root.GetHead(d.Source).Height
+}
+
+// isRefuted reports whether the root has recorded another block than the one that a leader's push claims.
+func (b *creditBuffer) isRefuted(d bufferedDelivery) bool {
+	_, isRetained := b.root.FindOutboxRoot(d.Source, d.Height)
+	return !d.isAnswer && isRetained && !b.root.HasRecorded(d.GetClaim())
 }
 
 // pullMissing asks for the final credits after cursors that no delivery holds, and reports whether a
@@ -146,21 +155,26 @@ func (b *creditBuffer) drawPullPeers(committee *protocol.Committee, missingCount
 	return peers[:min(len(peers), max(int(protocol.MaxBlockPayments/missingCount), minPullPeers), maxPullPeers)]
 }
 
-// pruneDeliveries drops, after a block with cursors, the deliveries that it applied or refused. If the
-// block has advanced a stream, it may only have lacked capacity for the rest.
-func (b *creditBuffer) pruneDeliveries(parentCursors, cursors []protocol.Position) {
+// pruneDeliveries drops, after the block that led to state, the deliveries that it applied or refused. If the
+// block has advanced a stream, it has only lacked capacity for those that still verify.
+func (b *creditBuffer) pruneDeliveries(parentCursors []protocol.Position, state *ledger.State) {
+	cursors := state.Header().Cursors
 	for source, cursor := range cursors {
 		stream := &b.streams[source]
 		stream.deliveries = slices.DeleteFunc(stream.deliveries, func(d bufferedDelivery) bool {
-			isDeferred := cursor > parentCursors[source] && cursor < d.End()
-			isObsolete := b.isFinal(d) && d.Start <= cursor && !isDeferred || b.Loop.Elapsed() >= d.deadline
+			if b.isRefuted(d) {
+				stream.minStagedTerm = max(stream.minStagedTerm, d.Term+1)
+			}
+			wasOffered := b.isFinal(d) && d.Start <= cursor
+			isDeferred := wasOffered && cursor > parentCursors[source] && cursor < d.End() && state.CanDeliver(b.root, &d.Delivery)
+			isObsolete := wasOffered && !isDeferred || b.Loop.Elapsed() >= d.deadline
 			if isObsolete && !d.isAnswer {
 				b.quota.Release(d.from, d.getWeight())
 			}
 			return isObsolete
 		})
 	}
-	// A stream without progress holds no forged delivery at this instant, so a flood cannot suppress its pull.
+	// No forged delivery continues a stream at this instant, so a flood cannot suppress a pull.
 	b.pullMissing(cursors)
 }
 
@@ -190,7 +204,7 @@ func (b *creditBuffer) fillDraft(parent *ledger.State, draft *ledger.Draft) {
 		for _, d := range stream.deliveries {
 			if b.isFinal(d) {
 				draft.Deliveries = append(draft.Deliveries, &d.Delivery)
-			} else {
+			} else if d.Term >= stream.minStagedTerm {
 				draft.Staged = append(draft.Staged, d.StagedDelivery)
 			}
 		}
@@ -199,7 +213,7 @@ func (b *creditBuffer) fillDraft(parent *ledger.State, draft *ledger.Draft) {
 
 // observeBlock takes each block that the leader has built, and pushes its batches to their destinations.
 func (b *creditBuffer) observeBlock(parent *ledger.State, execution *ledger.Execution) {
-	b.pruneDeliveries(parent.Header().Cursors, execution.Block.Header.Cursors)
+	b.pruneDeliveries(parent.Header().Cursors, execution.State)
 	b.followLeaders()
 	for destination, start := range parent.Header().Sent {
 		if push := newCreditPush(execution.State, protocol.ShardID(destination), start); push != nil {
