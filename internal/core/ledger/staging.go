@@ -54,13 +54,9 @@ func (s *inboundStream) appendEntry(claim protocol.CreditClaim, credits []protoc
 	s.entries = append(slices.Clip(s.entries), &inboxEntry{claim, credits, extendDigest(s.getStagedDigest(), hashBatch(credits))})
 }
 
-// computeHash commits to the digest and the entries. The last digest covers the credits of all entries.
-func (s *inboundStream) computeHash() protocol.Hash {
-	if len(s.entries) == 0 {
-		return s.digest
-	}
+// hashEntries needs at least one entry. The last digest covers the credits of all.
+func (s *inboundStream) hashEntries() protocol.Hash {
 	return crypto.SumEncoding(crypto.DomainInboxEntries, func(c *codec.Codec) {
-		s.digest.Code(c)
 		s.entries[len(s.entries)-1].digest.Code(c)
 		for _, entry := range s.entries {
 			entry.claim.Code(c)

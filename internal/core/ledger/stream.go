@@ -40,9 +40,13 @@ func extendDigest(digest, batchHash protocol.Hash) protocol.Hash {
 	return crypto.Sum(crypto.DomainStreamDigest, digest[:], batchHash[:])
 }
 
+// computeHash appends the hash of the inbox entries as a field of its own, so that it cannot pass for a digest.
 func (s *stream) computeHash() protocol.Hash {
-	inboundHash := s.inbound.computeHash()
-	return crypto.Sum(crypto.DomainStreamState, inboundHash[:], s.prunedDigest[:], s.outboundDigest[:])
+	var entriesHash []byte
+	if len(s.inbound.entries) > 0 {
+		entriesHash = new(s.inbound.hashEntries())[:]
+	}
+	return crypto.Sum(crypto.DomainStreamState, s.inbound.digest[:], s.prunedDigest[:], s.outboundDigest[:], entriesHash)
 }
 
 // appendBatch writes to spare capacity of s.batches, which no other State may share.
