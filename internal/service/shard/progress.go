@@ -73,6 +73,7 @@ func (m *progressMonitor) observeTick() verdict {
 		}
 	case m.newest.Height >= m.root.GetHead(m.shard).Height+protocol.MaxPipelineDepth: // Certified headers fill the pipeline.
 		m.newestTime = m.now
+	case m.newest.Closing && m.newest.Term == m.root.Shards[m.shard].Term.Number: // Only the root can end the term now.
 	case m.now-m.newestTime >= m.limit:
 		return verdict{protocol.TimeoutFault, "the leader proposes no block"}
 	}
