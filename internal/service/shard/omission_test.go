@@ -1,7 +1,6 @@
 package shard_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -56,19 +55,4 @@ func TestOmittedHeaderNeedsAValidCertificate(t *testing.T) {
 
 func FuzzOmittedHeader(f *testing.F) {
 	codectest.Fuzz(f, &shard.OmittedHeader{})
-}
-
-func TestL4OmittedClosingBlockExcludesNoLeader(t *testing.T) {
-	n := startNetwork(t, longEpoch)
-	isOmitting := true
-	filterMessages(n, func(_ hosttest.Packet, submission *rootnode.Submission) bool {
-		return isOmitting && slices.ContainsFunc(submission.Items.Headers, func(h *protocol.CertifiedHeader) bool { return h.Header.Closing })
-	})
-	n.runUntil(func() bool { return n.root.Shards[0].Successor != nil }, longEpoch)
-	successor := *n.root.Shards[0].Successor
-	n.world.RunFor(2500 * time.Millisecond)
-	isOmitting = false
-	n.runUntil(func() bool { return n.getTerm().Number >= successor.Number }, 2*time.Second)
-	require.Equal(t, successor.Number, n.getTerm().Number)
-	require.Empty(t, n.root.ListExcluded())
 }

@@ -12,6 +12,31 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+func newTestMonitor() (*progressMonitor, *rootchaintest.Chain, *hosttest.World) {
+	c := rootchaintest.NewChain(rootchaintest.NewNetwork(1, 4, protocol.DefaultParameters(4, 4, time.Minute)))
+	world := hosttest.NewWorld(1)
+	env := &environment{Config: Config{Loop: world.StartNode(0).NewLoop()}, parameters: &c.State.Parameters, root: c.State}
+	return newProgressMonitor(env, 0, progressTicks), c, world
+}
+
+func TestL4OnlyACertifiedClosingBlockEndsALeadersDuty(t *testing.T) {
+	for _, test := range []struct {
+		isClosing, isCertified bool
+		expectedCause          string
+	}{{true, true, ""}, {true, false, "a block has no certificate"}, {false, true, "the leader proposes no block"}} {
+		m, _, _ := newTestMonitor()
+		actual := m.observeProposal(&protocol.ShardBlock{Header: protocol.ShardHeader{Term: 1, Height: 1, Closing: test.isClosing}})
+		if test.isCertified {
+			m.observeCertificate(1)
+		}
+		for range progressTicks {
+			require.Zero(t, actual)
+			actual = m.observeTick()
+		}
+		require.Equal(t, test.expectedCause, actual.cause)
+	}
+}
+
 func TestL3ProgressVerdicts(t *testing.T) {
 	for name, test := range map[string]struct {
 		editHeader      func(*protocol.ShardHeader)
@@ -36,20 +61,17 @@ func TestL3ProgressVerdicts(t *testing.T) {
 		"the sources are dead": {editHeader: func(h *protocol.ShardHeader) { clear(h.Cursors) }, areSourcesDead: true},
 		"the root is stalled":  {editHeader: func(h *protocol.ShardHeader) { clear(h.Cursors) }, isRootStalled: true},
 	} {
-		c := rootchaintest.NewChain(rootchaintest.NewNetwork(1, 4, protocol.DefaultParameters(4, 4, time.Minute)))
-		world := hosttest.NewWorld(1)
-		env := &environment{Config: Config{Loop: world.StartNode(0).NewLoop()}, parameters: &c.State.Parameters, root: c.State}
-		m := newProgressMonitor(env, 0, progressTicks)
+		m, c, world := newTestMonitor()
 		var actual verdict
 		for height := protocol.Height(1); height < 4*progressTicks && actual == (verdict{}); height++ {
-			world.RunFor(env.getTickInterval())
+			world.RunFor(m.getTickInterval())
 			if height == 1 || height%2 == 1 && !test.isRootStalled {
 				var sources []*protocol.ShardHeader
 				for source := protocol.ShardID(1); source < 4 && (height == 1 || !test.areSourcesDead); source++ {
 					sources = append(sources, c.NewHeader(c.State.GetHead(source)))
 					sources[source-1].Sent[0]++
 				}
-				env.observeRoot(c.CommitHeaders(sources...))
+				m.environment.observeRoot(c.CommitHeaders(sources...))
 			}
 			header := protocol.ShardHeader{Height: height, RootHeight: c.State.Height}
 			for _, record := range c.State.Shards {
