@@ -1,7 +1,7 @@
 # Judging a shard leader
 
 Simulated figures are from `salvora-lab simulate-scale --hardware mixed` at 1,500 transfers/s per committee, with 250 ms
-rounds, unless stated. Real processes shared a 32-core machine whose load average was 45-80.
+rounds, unless stated. Real processes shared a 32-core machine whose load average was 45-130.
 
 ## Problem
 
@@ -77,6 +77,7 @@ They include the root's, the queue's and the credits' changes of the same time, 
 | Fault | Shape | Worst committee's p99 | Worst 10 s window |
 |---|---|---|---|
 | 10% killed, with a root and a shard leader | 8 x 25, simulated, 3 seeds | 2.65, 2.57, 2.60 s | 2.46, 2.31, 2.46 s |
+| A new network, then 10% killed with a shard leader | 8 x 25 at 8,000/s, measured twice | 2.70, 3.19 s | 1.69, 2.70 s before the kill; 2.41, 2.97 s with it |
 | 20% silent, with a shard leader | 3 x 100, simulated, 2 seeds | 1.84, 4.31 s | 1.89, 4.32 s |
 | A fifth attacks for 100 s | 2 x 20 at 500/s, measured | 3.95 s | 5.22 s |
 | A fifth attacks for 300 s | 2 x 100, simulated, 2 seeds | 5.14, 4.37 s | 6.15, 6.77 s |
