@@ -50,13 +50,21 @@ needs throttled members, so the run does not isolate the leaders.
 
 Those runs showed a fault: a slow leader had 30,000-58,000 unverified transfers, refused none, and built empty blocks. It now
 refuses before any state lookup, refuses what has waited a second for verification, and verifies a batch before a small block (e005b4c).
-With fast leaders that gains nothing (simulated: 349,000 against 359,000 settled under overload); the throttled runs were not repeated.
+With fast leaders that gains nothing (simulated: 349,000 against 359,000 settled under overload). The throttled overload then
+settled 4,200-4,900/s (0d0d34c, load average 90), and still failed both latency limits after its end, with 27-40 s. Members ended most terms
+early, and each gap let the next leader queue several seconds of work.
 
 Letting members keep refusing for 500 ms into a new term ([patch](admission-renewed-backoff.patch) for 010680a) cut resends
 by 16% and raised throughput by 1% (simulated overload). That did not justify another rule.
 
-**A single call misses 200 us.** `bench --mode wallet` on 16 validators estimated 519 us at 2,000/s and 276 us at 8,000/s
-(measured once at 81f4362, at a load average of 78). In an earlier profile at 250 calls/s for each node, a call took about 105 us in the HTTP
+**A single call misses 200 us.** These are the estimates of `bench --mode wallet` for the entry node, measured with 2 committees of 8 on
+an otherwise idle 32-core virtual machine, in three alternating runs of 7 s:
+
+| Build | 2,000/s | 8,000/s |
+|---|---|---|
+| f1b3147 | 484, 630, 504 us | 425, 316, 375 us |
+| With a read buffer, and fewer deadline changes for each call (f257ecf) | 591, 509, 537 us | 357, 366, 213 us |
+
+In an earlier profile at 250 calls/s for each node, a call took about 105 us in the HTTP
 handler, of which 22 us were ours, 65 us to read frames, 50 us in the connection's goroutine, and up to 42 us for signatures in batches of five.
-So the bottleneck is Go's HTTP/2 server and its wakeups. We added a read buffer and removed four deadline changes for each call;
-their gain was not measured by itself.
+So the bottleneck is Go's HTTP/2 server and its wakeups. The second row's gain is within the noise.
