@@ -32,6 +32,7 @@ Simulated: 100 validators, `mixed`, `wan`, 20% attackers, 100 s, one run each.
 | `never-propose` | 0.91 s | 2.41 s |
 | Delay, isolation, false reports and omission, first version | 1.14 s | 4.33 s |
 | The same, with each view bounded from its due time | 0.93 s | 2.71 s |
+| The same, with all changes below and another leader schedule | 0.86 s | 3.75 s |
 
 In the first version a pipelined proposal restarted the timeout in every view. The attacker's delay was 300 ms per step against that
 version, and 200 ms against the second, which ends a run at 300 ms.

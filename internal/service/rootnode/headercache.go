@@ -21,10 +21,24 @@ const maxCachedHeadersPerShard = 4 * rootchain.MaxHeadersPerShard
 type headerCache struct {
 	bls      crypto.BLS
 	verified map[protocol.BlockReference]*protocol.CertifiedHeader
+	// references saves hashing the pooled headers at each check between two final blocks.
+	references map[*protocol.CertifiedHeader]protocol.BlockReference
 }
 
 func newHeaderCache(bls crypto.BLS) *headerCache {
-	return &headerCache{bls: bls, verified: make(map[protocol.BlockReference]*protocol.CertifiedHeader)}
+	return &headerCache{
+		bls: bls, verified: make(map[protocol.BlockReference]*protocol.CertifiedHeader),
+		references: make(map[*protocol.CertifiedHeader]protocol.BlockReference),
+	}
+}
+
+func (c *headerCache) getReference(certified *protocol.CertifiedHeader) protocol.BlockReference {
+	reference, isKnown := c.references[certified]
+	if !isKnown {
+		reference = certified.Header.Reference()
+		c.references[certified] = reference
+	}
+	return reference
 }
 
 // verifyBody checks the signatures of a body that passed parent.Apply, except cached certificates.
@@ -48,7 +62,7 @@ func (c *headerCache) verifyHeader(final *rootchain.State, certified *protocol.C
 
 // findVerified returns certified with the cached certificate, or nil. The cached claims may be compressed.
 func (c *headerCache) findVerified(certified *protocol.CertifiedHeader) *protocol.CertifiedHeader {
-	cached := c.verified[certified.Header.Reference()]
+	cached := c.verified[c.getReference(certified)]
 	if cached == nil {
 		return nil
 	}
@@ -68,6 +82,7 @@ func (c *headerCache) verifyAndStore(state *rootchain.State, body *protocol.Root
 }
 
 func (c *headerCache) observeFinal(final *rootchain.State) {
+	clear(c.references)
 	maps.DeleteFunc(c.verified, func(block protocol.BlockReference, _ *protocol.CertifiedHeader) bool {
 		record := final.Shards[block.Shard]
 		return block.Height <= record.Head.Height || block.Term < record.Term.Number

@@ -14,7 +14,7 @@ func TestBacklogOfOneShardDisplacesNoOtherShard(t *testing.T) {
 	var headers []*protocol.CertifiedHeader
 	for height := protocol.Height(2 * maxBuiltHeaders); height > 0; height-- {
 		header := &protocol.CertifiedHeader{Header: protocol.ShardHeader{Height: height}}
-		headers = append(headers, header, header)
+		headers = append(headers, header, new(*header))
 	}
 	other := chain.Certify(chain.NewHeader(chain.State.GetHead(1)))
 	limited := limitHeaders(chain.State, append(headers, other))

@@ -69,7 +69,7 @@ func (p *pool) addItems(from protocol.ValidatorID, items *protocol.RootBody) {
 		p.inboxes[from] = new(inbox)
 	}
 	held := &p.inboxes[from].items
-	held.Headers = mergeItems(held.Headers, items.Headers, func(h *protocol.CertifiedHeader) protocol.Hash { return h.Header.Hash() })
+	held.Headers = mergeItems(held.Headers, items.Headers, func(h *protocol.CertifiedHeader) crypto.BLSSignature { return h.Certificate.Signature })
 	held.Reports = mergeItems(held.Reports, aggregates, func(r *protocol.VoteReport) protocol.Hash { return r.Block.Hash })
 }
 
@@ -118,7 +118,7 @@ func (p *pool) verifyInboxes(parent *rootchain.State) *protocol.RootBody {
 	var batch protocol.RootBody
 	for _, sender := range senders {
 		for _, certified := range p.inboxes[sender].items.Headers {
-			block := certified.Header.Reference()
+			block := p.headers.getReference(certified)
 			if _, leader, err := p.final.FindVoters(block); err == nil && leader == sender && p.headers.verified[block] == nil {
 				batch.Headers = append(batch.Headers, certified)
 			}
