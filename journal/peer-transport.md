@@ -103,3 +103,25 @@ Dials after a refusal now share 16 slots per process, and `cluster up` starts th
 headroom, the same start then took about 44 s (one run, with 45 s epochs). With 440 validators on 14 cores
 that gained nothing (25.5 s before, 27.0 s after). With 1,000 on 14 cores, open sockets fell from 1.1 to 0.63 million, but no
 variant was ready within 150 s. While the root stalls, followers and members keep dialing new peers.
+
+## QUIC for fragments, votes and heartbeats
+
+A lost TCP packet blocks every later message of its connection. [`peer-transport-quic.patch`](peer-transport-quic.patch), on f1b3147, sends each
+consensus message of up to 32 KiB on its own quic-go stream when `SALVORA_QUIC` is set. Bulk traffic stays on TCP.
+
+Measured with 3 x 100 at 4,500/s under the [internet conditions](block-dissemination.md#results). Each variant had its own 15 machines, and QUIC ran on two different sets.
+
+| Transport | Worst p99, slow machines barred from leading | The same, by measured capacity | Validator CPU per transfer per member | CPU of a 100-byte round trip on loopback |
+|---|---|---|---|---|
+| TCP, CUBIC | 2.77, 2.98 s | 5.8 s | 74-80 us | 32, 33, 37 us |
+| TCP, BBR | 2.99, 2.30 s | | 77-80 us | |
+| QUIC | 26.6 s; 35.7 s with 3% expired | 56 s with 20% expired | 101-134 us | 71, 72, 73 us |
+
+TCP stays. With spare fragments, and quorums that need no particular vote, head-of-line blocking costs little: BBR gained nothing clear either.
+QUIC doubles the CPU of a message and adds a second handshake. The likely cause of its collapse is that `home` members, which the root quorum
+needs, have no CPU to spare; that was not isolated, and the CPU figures of collapsed runs include their retries. The prototype was not tuned.
+
+Connections still ask for BBR, which costs one socket option. `SALVORA_TCP_CONGESTION=cubic` turns that off.
+
+In a profile of `desktop` validators at that load, reading took 6.5% of the CPU, writing 6.2%, handshakes 1.3%, and verifying and relaying fragments 1.6%.
+Over half of the reading and writing is system calls, so the transport was left as it is.
