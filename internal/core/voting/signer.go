@@ -1,5 +1,5 @@
-// Package voting owns what shard and root consensus share: the validator's keys, collecting votes into
-// certificates, and the shape of the relay tree.
+// Package voting owns what shard and root consensus share: the validator's keys, and collecting votes into
+// certificates.
 package voting
 
 import (

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
+	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/internal/service/shard"
@@ -40,6 +42,26 @@ func TestLeaderThatStopsWithABlockInFlightIsReplacedEarly(t *testing.T) {
 		n.world.RunFor(50 * time.Millisecond)
 	}
 	n.runUntil(func() bool { return n.getTerm().Number > term.Number }, n.root.Parameters.LeaderTimeout)
+}
+
+func TestMembersSubmitNoHeadersWhileTheRootStalls(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	term, omittedCount := n.getTerm(), 0
+	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+		switch submission := new(rootnode.Submission); {
+		case packet.Kind < host.KindBaseRoot:
+			return hosttest.BlockedLink()
+		case packet.Kind == shard.KindOmittedHeader && packet.From == term.Leader:
+			omittedCount++
+		case packet.Kind == submission.Kind() && packet.From != term.Leader && term.Committee.HasMember(packet.From):
+			require.NoError(t, codec.Decode(packet.Payload, submission))
+			require.Empty(t, submission.Items.Headers)
+		}
+		return hosttest.DefaultLink()
+	})
+	n.forwardTransfer(n.newTransfer())
+	n.world.RunFor(4 * time.Second)
+	require.Positive(t, omittedCount)
 }
 
 func TestOmittedHeaderNeedsAValidCertificate(t *testing.T) {
