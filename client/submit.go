@@ -59,6 +59,8 @@ type Receipt struct {
 	Shard      protocol.ShardID    // The payer's; with a proven Status, that of the proving header.
 	Height     protocol.Height     // Of the proving header; the transfer executed at or before it.
 	RootHeight protocol.RootHeight // At which that header is final.
+	// SettledRootHeight is set by Submit with StatusSettled. Every balance from that root height on includes the credits.
+	SettledRootHeight protocol.RootHeight
 	// Tokens make another client's read or submission reflect the transfer.
 	Tokens []protocol.Token
 }

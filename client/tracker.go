@@ -246,7 +246,7 @@ func (t *tracker) finishSubmission(s *submission, err error) {
 }
 
 func (s *submission) sendReceipt(err error) {
-	latest := Receipt{Transfer: s.Signed, Done: s.group == nil, Err: err, Shard: s.Shard}
+	latest := Receipt{Transfer: s.Signed, Done: s.group == nil, Err: err, Shard: s.Shard, SettledRootHeight: s.SettledRootHeight}
 	latest.setResult(s.Result, s.Final)
 	s.onReceipt(latest)
 }

@@ -13,8 +13,9 @@ const retainedHeights = 16
 
 // settlement holds the committed transfers, and what is known of the root chain's progress.
 type settlement struct {
-	positions receipt.SettledPositions
-	waiting   [][]*Transfer // By the destination that they wait for.
+	positions    receipt.SettledPositions
+	provenHeight protocol.RootHeight // Of the newest proof in positions.
+	waiting      [][]*Transfer       // By the destination that they wait for.
 
 	polledHeight protocol.RootHeight
 	fastest      *node // The first to report polledHeight, until the next poll.

@@ -59,6 +59,8 @@ type Transfer struct {
 	receipt.Result
 	Final  *protocol.HeaderProof // That proved the outcome.
 	IsDone bool
+	// SettledRootHeight is a root height at which the transfer is settled; 0 until it is.
+	SettledRootHeight protocol.RootHeight
 
 	sequence                   int64
 	startTime                  time.Duration
@@ -303,6 +305,7 @@ func (t *Tracker) scheduleRetry(transfer *Transfer, hint, now time.Duration) {
 func (t *Tracker) applyHead(head *protocol.HeaderProof, isPolled bool) {
 	shard := head.Header.Shard
 	t.shards[shard].expired.recordHead(&head.Header)
+	t.settlement.provenHeight = max(t.settlement.provenHeight, head.Root.Header.Height)
 	if t.settlement.positions.AddProof(head) || isPolled {
 		waiting := t.settlement.waiting[shard]
 		t.settlement.waiting[shard] = nil
@@ -314,7 +317,7 @@ func (t *Tracker) applyHead(head *protocol.HeaderProof, isPolled bool) {
 
 func (t *Tracker) checkSettlement(transfer *Transfer) {
 	if !transfer.IsDone && !t.settlement.waitIfUnsettled(transfer) {
-		transfer.Status = receipt.StatusSettled
+		transfer.Status, transfer.SettledRootHeight = receipt.StatusSettled, max(t.settlement.provenHeight, transfer.Final.Root.Header.Height)
 		t.finishTransfer(transfer)
 	}
 }
