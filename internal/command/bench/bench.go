@@ -23,6 +23,7 @@ type runner struct {
 	client   *client.Client   // The first of them, which also audits.
 	accounts *audit.AccountIndex
 	history  *historyWriter
+	chains   *spendChains
 }
 
 // Run audits the cluster, sends the schedule, and checks the result. An error means that the run could not
@@ -51,6 +52,7 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 	r.history.writeRecord(&Record{
 		Type: RecordStart, Version: HistoryVersion, Network: r.client.GetNetworkID(), StartUnixMicros: r.history.origin.UnixMicro(),
 		ShardCount: genesis.Parameters.ShardCount, AccountCount: genesis.DevelopmentAccountCount, Fee: genesis.Parameters.Fee, Supply: genesis.Supply,
+		AccountPrice: genesis.Parameters.AccountPrice,
 	})
 
 	before, err := r.runAudit(ctx, PhaseBefore)
@@ -66,7 +68,7 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 			return nil, fmt.Errorf("write the outcomes: %w", err)
 		}
 	}
-	report.addViolations(before.CheckSupply(), checkResolved(outcomes))
+	report.addViolations(before.CheckSupply(), checkResolved(outcomes), r.chains.err)
 	r.checkLedger(ctx, report, before, outcomes)
 	status, err := options.Cluster.GetStatus(ctx)
 	if err != nil {
@@ -135,6 +137,10 @@ func (r *runner) measureLoad(ctx context.Context) (*Report, []Outcome, error) {
 		return nil, nil, err
 	}
 	defer reads.close()
+	if r.chains, err = newSpendChains(r); err != nil {
+		return nil, nil, err
+	}
+	defer r.chains.reader.Close()
 	c := r.options.Cluster
 	// A slow validator's answer must not delay the load.
 	var startUsage usageSample
@@ -171,8 +177,11 @@ func (r *runner) checkLedger(ctx context.Context, report *Report, before *audit.
 	report.Audit = after
 	report.addViolations(after.CheckSupply())
 	if !r.options.SkipReplay {
-		fee := r.options.Cluster.Genesis.Parameters.Fee
-		report.addViolations(checkBalances(replayOutcomes(before.Balances, r.options.Schedule, outcomes, fee), after.Balances))
+		expected := replayOutcomes(before.Balances, r.options.Schedule, outcomes, &r.options.Cluster.Genesis.Parameters)
+		for funder, debit := range r.chains.funderDebits {
+			expected[funder].lowest -= debit
+		}
+		report.addViolations(checkBalances(expected, after.Balances))
 	}
 	if r.history.isEnabled() {
 		r.recordAccounts(before, after)
@@ -183,6 +192,9 @@ func (r *runner) recordAccounts(before, after *audit.Report) {
 	isUsed := make([]bool, len(before.Balances))
 	for _, entry := range r.options.Schedule {
 		isUsed[entry.Payer], isUsed[entry.Payee] = true, true
+	}
+	for funder := range r.chains.funderDebits {
+		isUsed[funder] = true
 	}
 	for index := range isUsed {
 		if isUsed[index] {

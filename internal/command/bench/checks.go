@@ -27,7 +27,7 @@ func checkResolved(outcomes []Outcome) error {
 }
 
 // balanceRange holds the balances from lowest to lowest+width. lowest is computed modulo 2^64, so the order
-// of the replay does not matter. Only a transfer with an unknown outcome adds width.
+// of the replay does not matter. Only a transfer with an unknown outcome or account charge adds width.
 type balanceRange struct{ lowest, width protocol.Amount }
 
 func (r *balanceRange) addWidth(amount protocol.Amount) {
@@ -35,14 +35,20 @@ func (r *balanceRange) addWidth(amount protocol.Amount) {
 }
 
 // replayOutcomes returns the possible balances of each account after the outcomes.
-func replayOutcomes(initial []protocol.Amount, schedule Schedule, outcomes []Outcome, fee protocol.Amount) []balanceRange {
-	ranges := make([]balanceRange, len(initial))
+func replayOutcomes(initial []protocol.Amount, schedule Schedule, outcomes []Outcome, parameters *protocol.Parameters) []balanceRange {
+	ranges, fee := make([]balanceRange, len(initial)), parameters.Fee
 	for index, balance := range initial {
 		ranges[index].lowest = balance
 	}
 	for row, entry := range schedule {
 		payer, payee := &ranges[entry.Payer], &ranges[entry.Payee]
-		switch result := &outcomes[row]; {
+		result := &outcomes[row]
+		// A receipt does not tell whether the payee was new. The history checker verifies the charges.
+		if entry.Amount < parameters.AccountPrice && result.Status != client.StatusRejected && result.Status != client.StatusExpired {
+			payer.lowest -= parameters.AccountPrice
+			payer.addWidth(parameters.AccountPrice)
+		}
+		switch {
 		case result.isPaid():
 			payer.lowest -= entry.Amount + fee
 			payee.lowest += entry.Amount

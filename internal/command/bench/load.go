@@ -65,13 +65,14 @@ type load struct {
 func (l *load) run(ctx context.Context) error {
 	rows := l.options.Schedule.sortRows()
 	l.outcomes = make([]Outcome, len(rows))
-	rand.Read(l.runID[:])
+	l.runID = newRandomID()
 	timeout := l.options.Schedule.getDuration() + l.options.DrainTimeout
 	if l.startTime = cmp.Or(l.options.StartTime, time.Now().Add(signingLead)); time.Now().After(l.startTime) {
 		return fmt.Errorf("the load was ready %v after its start time", time.Since(l.startTime).Round(time.Millisecond))
 	}
 
 	defer l.pending.Wait()
+	defer l.chains.tasks.Wait()
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -99,6 +100,7 @@ func (l *load) run(ctx context.Context) error {
 	if l.options.OnStart != nil {
 		l.options.OnStart()
 	}
+	l.chains.startChains(drainCtx, l.startTime.Add(l.options.Schedule.getDuration()))
 	for start := 0; start < len(rows); start += signingBatchSize {
 		select {
 		case transfers := <-signers[start/signingBatchSize%len(signers)]:
@@ -112,6 +114,7 @@ func (l *load) run(ctx context.Context) error {
 		}
 	}
 	l.pending.Wait()
+	l.chains.tasks.Wait()
 	return context.Cause(ctx)
 }
 
@@ -184,11 +187,7 @@ func (l *load) recordReceipt(row int, receipt client.Receipt) {
 		result.PayerShard, result.PayeeShard = receipt.Shard, receipt.Tokens[len(receipt.Tokens)-1].Destination
 	}
 	if l.history.isEnabled() {
-		l.history.writeRecord(&Record{
-			Type: RecordStatus, Row: row, Status: receipt.Status.String(), Reason: receipt.Reason,
-			Done: receipt.Done, Error: formatError(receipt.Err),
-			Shard: receipt.Shard, Height: receipt.Height, RootHeight: receipt.RootHeight, Tokens: receipt.Tokens,
-		})
+		l.history.writeRecord(newStatusRecord(row, receipt))
 	}
 	if result.isPaid() && !wasPaid {
 		l.reads.offerTransfer(row, l.options.Schedule[row], receipt.Tokens)
@@ -197,6 +196,19 @@ func (l *load) recordReceipt(row int, receipt client.Receipt) {
 		l.endedCount.Add(1)
 		l.pending.Done()
 	}
+}
+
+func newStatusRecord(row int, receipt client.Receipt) *Record {
+	return &Record{
+		Type: RecordStatus, Row: row, Status: receipt.Status.String(), Reason: receipt.Reason,
+		Done: receipt.Done, Error: formatError(receipt.Err), SettledRootHeight: receipt.SettledRootHeight,
+		Shard: receipt.Shard, Height: receipt.Height, RootHeight: receipt.RootHeight, Tokens: receipt.Tokens,
+	}
+}
+
+func newRandomID() (id protocol.TransferID) {
+	rand.Read(id[:])
+	return id
 }
 
 func (l *load) reportProgress(ctx context.Context) {

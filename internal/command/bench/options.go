@@ -51,6 +51,9 @@ type Options struct {
 	AuditTimeout time.Duration
 	// ReadRate is the most sampled balance reads per second.
 	ReadRate float64
+	// SpendChainCount is the number of chains of transfers, outside Schedule, that each spend a credit as soon as it is settled.
+	SpendChainCount int
+	OnSettled       SettlementHook
 
 	// StartTime is the time of offset 0 of the schedule; default: as soon as possible.
 	StartTime time.Time
@@ -82,6 +85,10 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("drain timeout is %v, expected a positive value up to %v", o.DrainTimeout, MaxDuration)
 	case math.IsNaN(o.ReadRate) || o.ReadRate < 0 || o.ReadRate > maxReadRate:
 		return fmt.Errorf("read rate is %v, expected 0 to %d", o.ReadRate, maxReadRate)
+	case o.SpendChainCount < 0 || o.SpendChainCount > MaxSpendChains:
+		return fmt.Errorf("spend chain count is %d, expected 0 to %d", o.SpendChainCount, MaxSpendChains)
+	case o.SpendChainCount > 0 && computeChainCost(&o.Cluster.Genesis.Parameters) >= chainFunds/4:
+		return fmt.Errorf("the fee and the account price are too high for spend chains, which start with %d units", chainFunds)
 	}
 	return o.Schedule.validate(o.Cluster.Genesis.DevelopmentAccountCount)
 }

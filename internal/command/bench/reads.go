@@ -56,13 +56,17 @@ func (s *readSampler) offerTransfer(row int, entry Entry, tokens []protocol.Toke
 func (s *readSampler) readBalance(row int, account uint32, tokens []protocol.Token) {
 	ctx, cancel := context.WithTimeout(s.ctx, readTimeout)
 	defer cancel()
-	address, startTime := s.accounts.GetAddress(account), time.Now()
-	balance, err := s.client.GetBalance(ctx, address, tokens...)
-	s.history.writeRecord(&Record{
-		Type: RecordRead, StartMicros: s.history.getMicros(startTime), Row: row, Tokens: tokens,
-		Account: uint64(account), Shard: balance.Shard, Error: formatError(err),
-		Balance: balance.Amount, Height: balance.Height, RootHeight: balance.RootHeight, Confirmed: balance.Confirmed,
-	})
+	_, _ = recordRead(ctx, s.client, s.history, s.accounts.GetAddress(account), &Record{Row: row, Tokens: tokens, Account: uint64(account)})
+}
+
+// recordRead reads address with the tokens of record, and writes record with the result.
+func recordRead(ctx context.Context, reader *client.Client, history *historyWriter, address protocol.Address, record *Record) (client.Balance, error) {
+	record.Type, record.StartMicros = RecordRead, history.getMicros(time.Now())
+	balance, err := reader.GetBalance(ctx, address, record.Tokens...)
+	record.Balance, record.Confirmed, record.Error = balance.Amount, balance.Confirmed, formatError(err)
+	record.Shard, record.Height, record.RootHeight = balance.Shard, balance.Height, balance.RootHeight
+	history.writeRecord(record)
+	return balance, err
 }
 
 // close waits for the reads in flight.

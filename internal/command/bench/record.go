@@ -26,6 +26,12 @@ const (
 	PhaseAfter  = "after"
 )
 
+// RecordPayment is one payment of a recorded transfer.
+type RecordPayment struct {
+	To     uint64          `json:"to"`
+	Amount protocol.Amount `json:"amount"`
+}
+
 // Record is one line of a history file. Type determines which fields are set.
 type Record struct {
 	Type       RecordType `json:"type"`
@@ -37,6 +43,7 @@ type Record struct {
 	ShardCount      int                `json:"shard_count,omitzero"`
 	AccountCount    uint64             `json:"account_count,omitzero"`
 	Fee             protocol.Amount    `json:"fee,omitzero"`
+	AccountPrice    protocol.Amount    `json:"account_price,omitzero"`
 	Supply          protocol.Amount    `json:"supply,omitzero"`
 
 	Phase      string                             `json:"phase,omitzero"`
@@ -53,6 +60,8 @@ type Record struct {
 	FromShard       protocol.ShardID    `json:"from_shard,omitzero"`
 	To              uint64              `json:"to,omitzero"`
 	ToShard         protocol.ShardID    `json:"to_shard,omitzero"`
+	MorePayments    []RecordPayment     `json:"more_payments,omitempty"`
+	SpendsCredit    bool                `json:"spends_credit,omitzero"`
 
 	Status      string              `json:"status,omitzero"`
 	Reason      string              `json:"reason,omitzero"`
@@ -65,6 +74,10 @@ type Record struct {
 	RootHeight  protocol.RootHeight `json:"root_height,omitzero"`
 	Tokens      []protocol.Token    `json:"tokens,omitempty"`
 	Confirmed   []protocol.Position `json:"confirmed,omitempty"`
+
+	SettledRootHeight protocol.RootHeight `json:"settled_root_height,omitzero"`
+	Client            int                 `json:"client,omitzero"`
+	WithoutTokens     bool                `json:"without_tokens,omitzero"`
 
 	InitialBalance protocol.Amount `json:"initial_balance,omitzero"`
 	Balance        protocol.Amount `json:"balance,omitzero"`

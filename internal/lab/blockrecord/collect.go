@@ -1,6 +1,7 @@
 package blockrecord
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
@@ -19,8 +20,9 @@ import (
 const tailPollInterval = 100 * time.Millisecond
 
 // CollectInput reads a history while a benchmark writes it, and downloads the final blocks between its
-// two audits. timeout bounds each wait for more of the history, and the wait for the last blocks.
-func CollectInput(ctx context.Context, observer *client.Client, history io.Reader, timeout time.Duration) (input checker.Input, err error) {
+// two audits. timeout bounds each wait for more of the history, and the wait for the last blocks. The result
+// reads history again, because its records would take most of the memory.
+func CollectInput(ctx context.Context, observer *client.Client, history io.ReadSeeker, timeout time.Duration) (input checker.Input, err error) {
 	var (
 		followers []*Follower
 		downloads sync.WaitGroup
@@ -29,16 +31,17 @@ func CollectInput(ctx context.Context, observer *client.Client, history io.Reade
 	followCtx, stopFollowing := context.WithCancel(ctx)
 	defer stopFollowing()
 
-	decoder := json.NewDecoder(tailReader{ctx, history, timeout})
-	for {
+	decoder := json.NewDecoder(bufio.NewReader(tailReader{ctx, history, timeout}))
+	for recordCount := 1; ; recordCount++ {
 		var record checker.Record
 		if err := decoder.Decode(&record); err != nil {
-			return input, fmt.Errorf("history record %d: %w", len(input.Records)+1, err)
+			return input, fmt.Errorf("history record %d: %w", recordCount, err)
 		}
-		input.Records = append(input.Records, record)
 		switch {
 		case record.Type == checker.TypeEnd:
-			return input, nil
+			_, err := history.Seek(0, io.SeekStart)
+			input.History = bufio.NewReader(history)
+			return input, err
 		case record.Phase == checker.PhaseBefore:
 			for shard, height := range record.Heights {
 				follower := &Follower{Client: observer, Shard: protocol.ShardID(shard), Height: protocol.Height(max(height, 1) - 1)}

@@ -67,7 +67,7 @@ func TestCollectedPaymentPassesTheChecker(t *testing.T) {
 	writeRecord(bench.Record{Type: bench.RecordAssignment})
 	writeRecord(bench.Record{Type: bench.RecordEnd})
 
-	input, err := blockrecord.CollectInput(ctx, observer, &history, testTimeout)
+	input, err := blockrecord.CollectInput(ctx, observer, bytes.NewReader(history.Bytes()), testTimeout)
 	require.NoError(t, err)
 	report, err := checker.Check(input)
 	require.NoError(t, err)

@@ -37,6 +37,7 @@ func ConvertBlock(block *protocol.ShardBlock) checker.Block {
 		record.Transfers = append(record.Transfers, checker.Transfer{
 			Payer: checker.Address(transfer.Payer), ID: hex.EncodeToString(transfer.ID[:]), ValidUntilMillis: uint64(transfer.ValidUntil),
 			Payments: convertPayments(transfer.Payments), IsCommitted: block.Body.Results[index] == protocol.ResultCommitted,
+			NewPayeeCount: uint64(block.Body.CountNewPayees(index)),
 		})
 	}
 	return record

@@ -20,6 +20,7 @@ const (
 	Ordering     Promise = "P3"
 	Atomicity    Promise = "P4"
 	Agreement    Promise = "P5"
+	Settlement   Promise = "settled"
 )
 
 // Violation is one observation that contradicts a promise.
@@ -39,12 +40,17 @@ type Report struct {
 	AuditCount    int `json:"audit_count"`
 	EpochCount    int `json:"epoch_count"`
 
+	BatchCount         int    `json:"batch_count"` // Executed transfers with several payees.
+	AccountChargeCount uint64 `json:"account_charge_count"`
+	SpendCount         int    `json:"spend_count"`        // Executed transfers that spent a credit as soon as it was settled.
+	SettledReadCount   int    `json:"settled_read_count"` // Reads without tokens that had to include their transfer.
+
 	ViolationCounts map[Promise]int `json:"violation_counts"`
 	Violations      []Violation     `json:"violations"` // The first MaxViolationsPerPromise of each promise.
 	Passed          bool            `json:"passed"`
 }
 
-// Check checks P1-P5. An error means that the input is malformed or incomplete, and proves nothing.
+// Check checks P1-P5 and the meaning of settled. An error means that the input is malformed or incomplete, and proves nothing.
 func Check(input Input) (*Report, error) {
 	h, err := indexHistory(input)
 	if err != nil {
@@ -61,6 +67,8 @@ func Check(input Input) (*Report, error) {
 	m := replayChains(h, chains, report)
 	checkStreams(m, report)
 	checkSubmissions(h, m, report)
+	indexSettlements(h, m)
+	checkRejections(h, m, report)
 	checkReads(h, m, report)
 	checkAudits(h, m, report)
 	checkAssignments(h.assignments, report)
@@ -104,7 +112,9 @@ func (r *Report) WriteText(writer io.Writer) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "Checked %d transfers, %d reads, %d blocks, %d audits and %d epochs\n",
 		r.TransferCount, r.ReadCount, r.BlockCount, r.AuditCount, r.EpochCount)
-	for _, promise := range []Promise{Durability, Conservation, Ordering, Atomicity, Agreement} {
+	fmt.Fprintf(&text, "Among them: %d batches, %d account charges, and %d spends and %d reads of a credit that was just settled\n",
+		r.BatchCount, r.AccountChargeCount, r.SpendCount, r.SettledReadCount)
+	for _, promise := range []Promise{Durability, Conservation, Ordering, Atomicity, Agreement, Settlement} {
 		fmt.Fprintf(&text, "%s: %d violations\n", promise, r.ViolationCounts[promise])
 		for _, violation := range r.Violations {
 			if violation.Promise == promise {

@@ -12,14 +12,16 @@ type submission struct {
 	TimeMicros                         int64
 	ID                                 string
 	ValidUntilMillis, Amount, From, To uint64
+	MorePayments                       []RecordPayment
+	SpendsCredit                       bool
 	statuses                           []provenStatus
 }
 
 type provenStatus struct {
-	Status     string
-	TimeMicros int64
-	Shard      int
-	Height     uint64
+	Status                    string
+	TimeMicros                int64
+	Shard                     int
+	Height, SettledRootHeight uint64
 }
 
 type accountBalances struct{ Account, InitialBalance, Balance uint64 }
@@ -95,6 +97,7 @@ func (h *history) addRecord(record *Record) error {
 		sent := &submission{
 			Row: record.Row, TimeMicros: record.TimeMicros, ID: record.ID,
 			ValidUntilMillis: record.ValidUntilMillis, Amount: record.Amount, From: record.From, To: record.To,
+			MorePayments: record.MorePayments, SpendsCredit: record.SpendsCredit,
 		}
 		h.submissions, h.submissionByRow[record.Row] = append(h.submissions, sent), sent
 	case TypeStatus, TypeRead:
@@ -130,7 +133,7 @@ func (h *history) addResponse(record *Record) error {
 	}
 	switch record.Status {
 	case statusCommitted, statusSettled, statusRejected, statusExpired, statusConflict:
-		sent.statuses = append(sent.statuses, provenStatus{record.Status, record.TimeMicros, record.Shard, record.Height})
+		sent.statuses = append(sent.statuses, provenStatus{record.Status, record.TimeMicros, record.Shard, record.Height, record.SettledRootHeight})
 	case "pruned", "unknown", "pending", "busy", "refused", "invalid":
 	default:
 		return fmt.Errorf("unknown status %.32q", record.Status)

@@ -1,5 +1,5 @@
-// Package checker owns the independent check of the promises P1-P5 in docs/guarantees.md. It replays
-// the final blocks on its own model of the ledger, and compares the model with what clients sent and
+// Package checker owns the independent check of the promises P1-P5 in docs/guarantees.md, and of what
+// the status settled promises. It replays the final blocks on its own model of the ledger, and compares the model with what clients sent and
 // received. It is written from the documents and imports only the standard library, so it cannot
 // inherit a bug from the product.
 package checker
@@ -68,7 +68,8 @@ type Transfer struct {
 	ID               string
 	ValidUntilMillis uint64
 	Payments         []Payment
-	IsCommitted      bool // False if it was rejected for insufficient funds.
+	IsCommitted      bool   // False if it was rejected for insufficient funds.
+	NewPayeeCount    uint64 // The account prices that the block charges for it.
 }
 
 // Payment is one payee's part of a transfer, or a credit.

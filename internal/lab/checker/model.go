@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"runtime"
@@ -20,6 +21,7 @@ type account struct {
 	index          uint64
 	address        Address
 	slot           int
+	isInGenesis    bool
 	initialBalance uint64 // In the state of its chain's base.
 	versions       []balanceVersion
 }
@@ -59,19 +61,34 @@ type transferBody struct {
 	transferKey
 	validUntilMillis uint64
 	payment          Payment
+	morePayments     string
+}
+
+func newTransferBody(transfer *Transfer) transferBody {
+	body := transferBody{transferKey: transferKey{transfer.Payer, transfer.ID}, validUntilMillis: transfer.ValidUntilMillis}
+	if len(transfer.Payments) > 0 {
+		body.payment = transfer.Payments[0]
+	}
+	if len(transfer.Payments) > 1 {
+		body.morePayments = fmt.Sprintf("%x", transfer.Payments[1:])
+	}
+	return body
 }
 
 // execution is a transfer's position in the committed order.
 type execution struct {
 	*Transfer
-	block *Block
-	batch *creditBatch // Nil unless the transfer committed and its payee is in another shard.
+	block     *Block
+	batches   []*creditBatch // That hold its credits for other shards.
+	shortfall uint64         // The further balance with which a rejected transfer would have committed.
 }
 
 // model is the ledger that results from applying the final blocks one transfer at a time.
 type model struct {
 	chains           []chain
 	owners           *ownership
+	accountCount     uint64 // Of the genesis.
+	knownPayees      map[knownPayee]bool
 	accountByIndex   map[uint64]*account
 	accountByAddress map[Address]*account
 	streams          [][]stream             // By source, then destination.
@@ -84,6 +101,7 @@ type model struct {
 
 func newModel(h *history, chains []chain) *model {
 	m := &model{
+		accountCount: cmp.Or(h.start.AccountCount, math.MaxUint64), knownPayees: map[knownPayee]bool{},
 		chains: chains, accountByIndex: map[uint64]*account{}, accountByAddress: map[Address]*account{},
 		executionByBody: map[transferBody]*execution{}, executionByKey: map[transferKey]*execution{}, creditsByBlock: map[*Block][][]Payment{},
 	}
@@ -102,9 +120,13 @@ func newModel(h *history, chains []chain) *model {
 	return m
 }
 
-func newAccount(index uint64) *account {
+func (m *model) newAccount(index uint64) *account {
 	address := deriveAddress(index)
-	return &account{index: index, address: address, slot: address.getSlot(), initialBalance: developmentBalance}
+	created := &account{index: index, address: address, slot: address.getSlot(), isInGenesis: index < m.accountCount}
+	if created.isInGenesis {
+		created.initialBalance = developmentBalance
+	}
+	return created
 }
 
 func (m *model) addAccount(created *account) {
@@ -114,7 +136,7 @@ func (m *model) addAccount(created *account) {
 // loadAccount returns the development account at index, and creates it on first use.
 func (m *model) loadAccount(index uint64) *account {
 	if m.accountByIndex[index] == nil {
-		m.addAccount(newAccount(index))
+		m.addAccount(m.newAccount(index))
 	}
 	return m.accountByIndex[index]
 }
@@ -124,6 +146,9 @@ func (m *model) loadAccounts(submissions []*submission) {
 	var indices []uint64
 	for _, sent := range submissions {
 		indices = append(indices, sent.From, sent.To)
+		for _, payment := range sent.MorePayments {
+			indices = append(indices, payment.To)
+		}
 	}
 	slices.Sort(indices)
 	indices = slices.Compact(indices)
@@ -132,7 +157,7 @@ func (m *model) loadAccounts(submissions []*submission) {
 	for worker := range workerCount {
 		workers.Go(func() {
 			for position := worker; position < len(indices); position += workerCount {
-				accounts[position] = newAccount(indices[position])
+				accounts[position] = m.newAccount(indices[position])
 			}
 		})
 	}
@@ -143,8 +168,11 @@ func (m *model) loadAccounts(submissions []*submission) {
 }
 
 func (m *model) getBody(sent *submission) transferBody {
-	key := transferKey{m.loadAccount(sent.From).address, sent.ID}
-	return transferBody{key, sent.ValidUntilMillis, Payment{m.loadAccount(sent.To).address, sent.Amount}}
+	payments := []Payment{{m.loadAccount(sent.To).address, sent.Amount}}
+	for _, payment := range sent.MorePayments {
+		payments = append(payments, Payment{m.loadAccount(payment.To).address, payment.Amount})
+	}
+	return newTransferBody(&Transfer{Payer: m.loadAccount(sent.From).address, ID: sent.ID, ValidUntilMillis: sent.ValidUntilMillis, Payments: payments})
 }
 
 // findExecution returns nil if no final block holds sent.

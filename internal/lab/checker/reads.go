@@ -33,7 +33,16 @@ func checkReads(h *history, m *model, report *Report) {
 		holder := m.loadAccount(read.Account)
 		earlierHeight := heights.getTimeline(read.Client, read.Shard).getHeightBefore(read.StartMicros)
 		earlierVersion := slotVersions.getTimeline(read.Client, holder.slot).getHeightBefore(read.StartMicros)
-		if err := checkRead(m, read, m.findExecution(h.submissionByRow[read.Row]), earlierHeight, earlierVersion); err != nil {
+		sent := h.submissionByRow[read.Row]
+		if read.WithoutTokens && sent.isSettledAt(read.RootHeight) {
+			report.SettledReadCount++
+		}
+		if block := findReadBlock(m, read); block != nil {
+			if err := checkSettledRead(m, read, block); err != nil {
+				report.addViolation(Settlement, "the read of %v after %v %v", holder, block, err)
+			}
+		}
+		if err := checkRead(m, read, sent, earlierHeight, earlierVersion); err != nil {
 			report.addViolation(Ordering, "the read of %v at height %d of shard %d %v", holder, read.Height, read.Shard, err)
 		} else if earlier := rootHeights.getTimeline(read.Client, read.Shard).getHeightBefore(read.StartMicros); read.RootHeight < earlier {
 			report.addViolation(Ordering, "the read of %v at root height %d started after the same client had read root height %d", holder, read.RootHeight, earlier)
@@ -47,7 +56,7 @@ func findReadBlock(m *model, read *Record) *Block {
 	return blocks.findBlock(max(read.Height, blocks.getBase().Height))
 }
 
-func checkRead(m *model, read *Record, write *execution, earlierHeight, earlierVersion uint64) error {
+func checkRead(m *model, read *Record, sent *submission, earlierHeight, earlierVersion uint64) error {
 	holder, block := m.loadAccount(read.Account), findReadBlock(m, read)
 	if block == nil {
 		return fmt.Errorf("is above the last final block, at height %d", m.chains[read.Shard].getHead().Height)
@@ -62,7 +71,7 @@ func checkRead(m *model, read *Record, write *execution, earlierHeight, earlierV
 		return err
 	case m.owners.getOwner(holder, block) != read.Shard:
 		return fmt.Errorf("is of an account that belongs to shard %d", m.owners.getOwner(holder, block))
-	case !isWriteVisible(m, write, holder, block, confirmed):
+	case (!read.WithoutTokens || sent.isSettledAt(read.RootHeight)) && !isWriteVisible(m, m.findExecution(sent), holder, block, confirmed):
 		return fmt.Errorf("does not reflect row %d, which was committed before it started", read.Row)
 	case read.Height < earlierHeight:
 		return fmt.Errorf("started after the same client had read height %d", earlierHeight)
@@ -82,12 +91,18 @@ func isWriteVisible(m *model, write *execution, holder *account, block *Block, c
 	case m.owners.getOwner(holder, write.block) == write.block.Shard:
 		return write.block.isAtOrBefore(block)
 	}
-	return slices.Contains(confirmed, write.batch) || write.batch != nil && write.batch.creditBlock != nil && write.batch.creditBlock.isAtOrBefore(block)
+	return slices.ContainsFunc(write.batches, func(batch *creditBatch) bool {
+		return batch.destination == m.owners.getOwner(holder, write.block) &&
+			(slices.Contains(confirmed, batch) || batch.creditBlock != nil && batch.creditBlock.isAtOrBefore(block))
+	})
 }
 
 // listConfirmedBatches returns the batches that a read counts beyond the cursors of block. Each must come from a
 // final debit, and be staged in or before block (S22).
 func listConfirmedBatches(m *model, read *Record, block *Block) (batches []*creditBatch, err error) {
+	if read.Height < block.Height { // A read from before the run counts none of its credits.
+		return nil, nil
+	}
 	for source, count := range read.Confirmed[:min(len(read.Confirmed), len(m.chains))] {
 		start, end := max(block.Cursors[source], m.chains[source].getBase().Sent[block.Shard]), block.Cursors[source]+count
 		for start < end {
@@ -95,7 +110,7 @@ func listConfirmedBatches(m *model, read *Record, block *Block) (batches []*cred
 			if batch == nil || batch.holdingBlock == nil || batch.holdingBlock.Height > block.Height {
 				return nil, fmt.Errorf("counts credit %d of shard %d, which is not staged", start, source)
 			}
-			batches, start = append(batches, batch), start+uint64(len(batch.amounts))
+			batches, start = append(batches, batch), batch.getEnd()
 		}
 	}
 	return batches, nil

@@ -28,6 +28,12 @@ const (
 	PhaseAfter  = "after"
 )
 
+// RecordPayment is a payment of a batch, after its first.
+type RecordPayment struct {
+	To     uint64 `json:"to"`
+	Amount uint64 `json:"amount,string"`
+}
+
 // Record is one line of a history file. docs/history.md lists the fields of each Type.
 type Record struct {
 	Type       string `json:"type"`
@@ -37,6 +43,9 @@ type Record struct {
 	ShardCount int    `json:"shard_count,omitzero"`
 	Fee        uint64 `json:"fee,string,omitzero"`
 	Supply     uint64 `json:"supply,string,omitzero"`
+	// AccountCount, if set, is the first account index that the genesis does not fund.
+	AccountCount uint64 `json:"account_count,omitzero"`
+	AccountPrice uint64 `json:"account_price,string,omitzero"`
 
 	Phase      string      `json:"phase,omitzero"`
 	RootHeight uint64      `json:"root_height,omitzero"`
@@ -50,6 +59,11 @@ type Record struct {
 	Amount           uint64 `json:"amount,string,omitzero"`
 	From             uint64 `json:"from,omitzero"`
 	To               uint64 `json:"to,omitzero"`
+
+	MorePayments      []RecordPayment `json:"more_payments,omitempty"`
+	SpendsCredit      bool            `json:"spends_credit,omitzero"`
+	SettledRootHeight uint64          `json:"settled_root_height,omitzero"`
+	WithoutTokens     bool            `json:"without_tokens,omitzero"`
 
 	Status string `json:"status,omitzero"`
 	Shard  int    `json:"shard,omitzero"`

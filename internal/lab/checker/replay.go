@@ -8,12 +8,13 @@ import (
 // replayer applies one block to the model, by the rules in docs/ledger.md.
 type replayer struct {
 	*model
-	report     *Report
-	fee        uint64
-	block      *Block
-	feeSum     uint64
-	depositSum uint64
-	batches    map[int]*creditBatch // The block's outbound credits, by destination.
+	report       *Report
+	fee          uint64
+	accountPrice uint64
+	block        *Block
+	feeSum       uint64
+	depositSum   uint64
+	batches      map[int]*creditBatch // The block's outbound credits, by destination.
 }
 
 // replayChains builds the model. Blocks list the credits that they apply, so the shards replay
@@ -28,7 +29,7 @@ func replayChains(h *history, chains []chain, report *Report) *model {
 	slices.SortStableFunc(ordered, func(a, b *Block) int { return cmp.Compare(a.SlotVersion, b.SlotVersion) })
 	m.owners = buildOwnership(h, chains, ordered, report)
 	for _, block := range ordered {
-		r := replayer{model: m, report: report, fee: h.start.Fee, block: block, batches: map[int]*creditBatch{}}
+		r := replayer{model: m, report: report, fee: h.start.Fee, accountPrice: h.start.AccountPrice, block: block, batches: map[int]*creditBatch{}}
 		r.applyBlock(chains[block.Shard].findBlock(block.Height - 1))
 	}
 	return m
@@ -78,10 +79,7 @@ func (r *replayer) applyCredit(credit Payment) {
 
 // admitTransfer checks that the block may hold transfer. It returns nil if the model cannot apply it.
 func (r *replayer) admitTransfer(transfer *Transfer) *execution {
-	body := transferBody{transferKey: transferKey{transfer.Payer, transfer.ID}, validUntilMillis: transfer.ValidUntilMillis}
-	if len(transfer.Payments) == 1 { // A history holds no batches.
-		body.payment = transfer.Payments[0]
-	}
+	body := newTransferBody(transfer)
 	if _, isSent := r.executionByBody[body]; !isSent {
 		r.report.addViolation(Conservation, "%v holds transfer %q of payer %x, which no client sent", r.block, transfer.ID, transfer.Payer[:])
 		return nil
@@ -106,30 +104,53 @@ func (r *replayer) admitTransfer(transfer *Transfer) *execution {
 
 // applyTransfer follows the block's result even where it is wrong, so that one fault is reported once.
 func (r *replayer) applyTransfer(executed *execution) {
-	payer, payment := r.accountByAddress[executed.Payer], executed.Payments[0]
-	balance, debit := payer.getBalance(r.block), r.fee
-	if total := addSaturating(payment.Amount, r.fee); executed.IsCommitted {
-		debit = total
-	} else if balance >= total {
-		r.report.addViolation(Ordering, "%v rejects transfer %q of %v for %d, but the committed order leaves a balance of %d",
-			r.block, executed.ID, payer, total, balance)
+	payer, newPayees := r.accountByAddress[executed.Payer], r.listNewPayees(executed.Transfer)
+	balance, fee := payer.getBalance(r.block), multiplySaturating(r.fee, uint64(len(executed.Payments)))
+	var total uint64
+	for _, payment := range executed.Payments {
+		total = addSaturating(total, payment.Amount)
 	}
-	if debit > balance {
-		r.report.addViolation(Conservation, "%v overdraws %v: transfer %q takes %d from a balance of %d", r.block, payer, executed.ID, debit, balance)
+	if !executed.IsCommitted {
+		// The payer must also keep one account price.
+		required := addSaturating(addSaturating(total, fee), multiplySaturating(r.accountPrice, uint64(1+len(newPayees))))
+		if executed.shortfall = required - min(balance, required); executed.shortfall == 0 {
+			r.report.addViolation(Ordering, "%v rejects transfer %q of %v for %d, but the committed order leaves a balance of %d",
+				r.block, executed.ID, payer, required, balance)
+		}
+		total, newPayees = 0, nil
+	}
+	r.chargeNewPayees(executed.Transfer, newPayees)
+	fee = addSaturating(fee, multiplySaturating(r.accountPrice, executed.NewPayeeCount))
+	debit := addSaturating(total, fee)
+	if spendable := balance - min(balance, r.accountPrice); debit > spendable {
+		r.report.addViolation(Conservation, "%v overdraws %v: transfer %q takes %d from a balance of %d, of which %d is spendable",
+			r.block, payer, executed.ID, debit, balance, spendable)
 	}
 	payer.setBalance(r.block, balance-min(debit, balance))
-	r.feeSum = addSaturating(r.feeSum, r.fee)
-	if !executed.IsCommitted {
-		return
+	r.feeSum = addSaturating(r.feeSum, fee)
+	r.report.AccountChargeCount += executed.NewPayeeCount
+	if len(executed.Payments) > 1 {
+		r.report.BatchCount++
 	}
+	if executed.IsCommitted {
+		for _, payment := range executed.Payments {
+			r.applyPayment(executed, payment)
+		}
+	}
+}
+
+func (r *replayer) applyPayment(executed *execution, payment Payment) {
 	destination := r.owners.getOwner(r.accountByAddress[payment.Payee], r.block)
 	if destination == r.block.Shard {
 		r.applyCredit(payment)
 		return
 	}
 	if r.batches[destination] == nil {
-		r.batches[destination] = &creditBatch{debitBlock: r.block, amounts: map[Address]uint64{}}
+		r.batches[destination] = &creditBatch{destination: destination, debitBlock: r.block, amounts: map[Address]uint64{}}
 	}
-	executed.batch = r.batches[destination]
-	executed.batch.amounts[payment.Payee] = addSaturating(executed.batch.amounts[payment.Payee], payment.Amount)
+	batch := r.batches[destination]
+	batch.amounts[payment.Payee] = addSaturating(batch.amounts[payment.Payee], payment.Amount)
+	if !slices.Contains(executed.batches, batch) {
+		executed.batches = append(executed.batches, batch)
+	}
 }

@@ -1,6 +1,9 @@
 package checker
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // The statuses that state a transfer's outcome, with a proof.
 const (
@@ -41,13 +44,12 @@ func checkSubmissions(h *history, m *model, report *Report) {
 func collectCreditHeights(h *history, m *model) []heightTimeline {
 	timelines := make([]heightTimeline, len(m.chains))
 	for _, sent := range h.submissions {
-		executed := m.findExecution(sent)
-		if executed == nil || executed.batch == nil || executed.batch.holdingBlock == nil {
+		executed, status := m.findExecution(sent), sent.findSettlement()
+		if executed == nil || status == nil {
 			continue
 		}
-		block := executed.batch.holdingBlock
-		for _, status := range sent.statuses {
-			if status.Status == statusSettled {
+		for _, batch := range executed.batches {
+			if block := batch.holdingBlock; block != nil {
 				timelines[block.Shard].addHeight(status.TimeMicros, block.Height)
 			}
 		}
@@ -71,7 +73,7 @@ func findContradiction(m *model, sent *submission, status provenStatus) (Promise
 		if contradiction := compareOutcome(executed, true, provingBlock); contradiction != "" {
 			return Durability, contradiction
 		}
-		if status.Status == statusSettled && executed.batch != nil && executed.batch.holdingBlock == nil {
+		if status.Status == statusSettled && slices.ContainsFunc(executed.batches, func(batch *creditBatch) bool { return batch.holdingBlock == nil }) {
 			return Atomicity, "no final block applies its credit or stages it"
 		}
 		return "", ""

@@ -8,12 +8,15 @@ import (
 
 // creditBatch is what one block's debits owe to one destination, netted by payee (S8).
 type creditBatch struct {
+	destination  int
 	start        uint64
 	amounts      map[Address]uint64
 	debitBlock   *Block
 	creditBlock  *Block // Nil while the batch is pending.
 	holdingBlock *Block // From which on the destination has the batch, staged or applied; nil if it has not.
 }
+
+func (b *creditBatch) getEnd() uint64 { return b.start + uint64(len(b.amounts)) }
 
 // isAppliedBy reports whether the destination's state at height includes the batch.
 func (b *creditBatch) isAppliedBy(height uint64) bool {
@@ -41,6 +44,8 @@ type stream struct {
 	sent    []*creditBatch
 	applied []*receivedBatch
 	staged  inbox
+
+	settledByTime, settledByRootHeight heightTimeline // The positions that clients had proved settled.
 }
 
 // recordDeliveries collects the batches that one shard applied, and requires that each continues its
@@ -102,7 +107,7 @@ func checkStreams(m *model, report *Report) {
 	}
 }
 
-func (s stream) matchBatch(applied *receivedBatch, sourceHead *Block, report *Report) {
+func (s *stream) matchBatch(applied *receivedBatch, sourceHead *Block, report *Report) {
 	batch := s.findBatch(applied.start)
 	if batch == nil {
 		// The shards' records end at different times. checkAudits bounds what can hide past a source's end.
@@ -124,9 +129,15 @@ func (s stream) matchBatch(applied *receivedBatch, sourceHead *Block, report *Re
 }
 
 // findBatch returns the sent batch that begins at start, or nil.
-func (s stream) findBatch(start uint64) *creditBatch {
-	if index, isFound := slices.BinarySearchFunc(s.sent, start, func(batch *creditBatch, start uint64) int { return cmp.Compare(batch.start, start) }); isFound {
-		return s.sent[index]
+func (s *stream) findBatch(start uint64) *creditBatch {
+	if batches := s.listBatchesFrom(start); len(batches) > 0 && batches[0].start == start {
+		return batches[0]
 	}
 	return nil
+}
+
+// listBatchesFrom returns the sent batches that begin at or after start.
+func (s *stream) listBatchesFrom(start uint64) []*creditBatch {
+	index, _ := slices.BinarySearchFunc(s.sent, start, func(batch *creditBatch, start uint64) int { return cmp.Compare(batch.start, start) })
+	return s.sent[index:]
 }

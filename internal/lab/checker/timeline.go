@@ -10,7 +10,8 @@ type timedHeight struct {
 	height     uint64
 }
 
-// heightTimeline tells the highest height of one shard that had been observed by a given time.
+// heightTimeline tells the highest height or stream position that had been observed by a given time. Root
+// heights can serve as times too.
 type heightTimeline struct {
 	observations []timedHeight
 	isIndexed    bool // observations is sorted by time, and holds the running maximum.

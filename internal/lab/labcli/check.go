@@ -43,7 +43,12 @@ func newCheckCommand() *cobra.Command {
 }
 
 func (f *checkFlags) runCheck(command *cobra.Command) error {
-	input, err := f.collectInput(command.Context())
+	history, err := os.Open(f.historyPath)
+	if err != nil {
+		return err
+	}
+	defer history.Close()
+	input, err := f.collectInput(command.Context(), history)
 	if err != nil {
 		return err
 	}
@@ -57,12 +62,7 @@ func (f *checkFlags) runCheck(command *cobra.Command) error {
 	return err
 }
 
-func (f *checkFlags) collectInput(ctx context.Context) (input checker.Input, err error) {
-	history, err := os.Open(f.historyPath)
-	if err != nil {
-		return input, err
-	}
-	defer history.Close()
+func (f *checkFlags) collectInput(ctx context.Context, history *os.File) (input checker.Input, err error) {
 	network, err := cluster.Open(f.directory)
 	if err == nil {
 		err = network.CheckRunning()

@@ -32,6 +32,8 @@ type Fault struct {
 	Targets  *Selector `toml:"targets"`
 	Peers    *Selector `toml:"peers"` // the other side of a partition; default: all other validators
 	Hardware *Throttle `toml:"hardware"`
+	// OnSettled delays the action until a spend chain has just proved a transfer from Targets.Committee settled.
+	OnSettled bool `toml:"on_settled"`
 }
 
 // isRecovery reports whether Limits.ResumeTime is measured from the action.
@@ -55,6 +57,9 @@ func validateFaults(s *Scenario) error {
 		previousTime = fault.At.Duration
 		if fault.Action == ActionRollback && !hasBackup {
 			errs = append(errs, fmt.Errorf("%s.action is %q, but no unused backup precedes it", key, fault.Action))
+		}
+		if fault.OnSettled && (fault.Targets == nil || fault.Targets.Committee == nil || s.Workload.SpendChainCount == 0) {
+			errs = append(errs, fmt.Errorf("%s.on_settled needs targets.committee and workload.spend_chains", key))
 		}
 		hasBackup = fault.Action == ActionBackup || hasBackup && fault.Action != ActionRollback
 	}

@@ -42,10 +42,12 @@ type runner struct {
 	injector  *injector
 	monitor   *monitor
 	followers []*blockrecord.Follower // by shard
+
+	settlements settlementTrigger
 }
 
 func newRunner(s *Scenario, placement Placement) *runner {
-	return &runner{scenario: s, placement: placement, random: rand.New(rand.NewPCG(s.Seed, 0))}
+	return &runner{scenario: s, placement: placement, random: rand.New(rand.NewPCG(s.Seed, 0)), settlements: newSettlementTrigger(s.Cluster.CommitteeCount)}
 }
 
 // Run creates a cluster in directory, runs s on it and stops it. Validators are started as
@@ -109,6 +111,8 @@ func (r *runner) startCluster(ctx context.Context, directory string, progress io
 		EpochDuration:  shape.EpochDuration.Duration,
 		RootSize:       shape.RootSize,
 		RootInterval:   shape.RootInterval.Duration,
+		Fee:            protocol.Amount(shape.Fee),
+		AccountPrice:   new(protocol.Amount(shape.AccountPrice)),
 		Profile:        hardware.Profile{Hardware: shape.Hardware, Network: shape.Network},
 		Seed:           r.scenario.Seed,
 		Hosts:          r.placement.Hosts,
@@ -204,6 +208,8 @@ func (r *runner) runLoad(ctx context.Context, observer *client.Client, history i
 		Progress:          r.cluster.Progress,
 		Validity:          r.scenario.Workload.Validity.Duration,
 		ReadRate:          float64(r.scenario.Workload.ReadRate),
+		SpendChainCount:   r.scenario.Workload.SpendChainCount,
+		OnSettled:         r.settlements.reportSettlement,
 		StartTime:         r.placement.LoadTime,
 		IgnoredValidators: r.attackers,
 		OnStart: func() {
@@ -225,7 +231,7 @@ func (r *runner) runLoad(ctx context.Context, observer *client.Client, history i
 func (r *runner) startLocalTasks(ctx context.Context, tasks *sync.WaitGroup, loadStart time.Time, report *Report) {
 	t := &timeline{
 		faults: r.scenario.Faults, loadStart: loadStart, loadEnd: loadStart.Add(r.scenario.Workload.Duration.Duration),
-		random: r.random, injector: r.injector, monitor: r.monitor,
+		random: r.random, injector: r.injector, monitor: r.monitor, settlements: r.settlements,
 		skipsAudits: r.placement.IsValidatorHost(),
 	}
 	tasks.Go(func() { report.Faults = t.runFaults(ctx) })

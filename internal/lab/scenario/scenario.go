@@ -13,6 +13,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2/unstable"
 
+	"github.com/salvora/salvora/internal/command/bench"
 	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/lab/adversary"
 	"github.com/salvora/salvora/internal/platform/tomlconfig"
@@ -54,6 +55,8 @@ type Cluster struct {
 	Hardware       string   `toml:"hardware"`
 	Network        string   `toml:"network"`
 
+	Fee               uint64            `toml:"fee"`
+	AccountPrice      uint64            `toml:"account_price"`
 	OutboundOnlyCount int               `toml:"outbound_only"`
 	Throttles         []GenesisThrottle `toml:"throttles"`
 	Handover          string            `toml:"handover"` // default: the product's
@@ -69,6 +72,8 @@ type Workload struct {
 	// StartEpoch delays the load, for example until every cohort has been dealt by measured capacity.
 	StartEpoch uint64 `toml:"start_epoch"`
 	Flows      []Flow `toml:"flows"`
+
+	SpendChainCount int `toml:"spend_chains"`
 }
 
 // Duration is a time.Duration written as text, such as "2.5s".
@@ -143,6 +148,7 @@ func (w *Workload) validate() error {
 		checkRange("workload.rate", w.Rate, 1, maxRate),
 		checkRange("workload.duration", w.Duration.Duration, time.Second, maxDuration),
 		checkRange("workload.read_rate", w.ReadRate, 0, maxRate),
+		checkRange("workload.spend_chains", w.SpendChainCount, 0, bench.MaxSpendChains),
 		checkRange("workload.start_epoch", w.StartEpoch, 0, maxStartEpoch),
 		checkRange("workload.validity", w.Validity.Duration, 0, protocol.MaxValidity),
 	)

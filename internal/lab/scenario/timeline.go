@@ -25,6 +25,7 @@ type timeline struct {
 	random             *rand.Rand
 	injector           *injector
 	monitor            *monitor
+	settlements        settlementTrigger
 	skipsAudits        bool // on a machine that does not run the load
 }
 
@@ -52,6 +53,8 @@ func (t *timeline) runFaults(ctx context.Context) []FaultResult {
 		switch {
 		case timingErr != nil:
 			t.finishResult(result, timingErr)
+		case fault.OnSettled:
+			t.finishResult(result, t.applyOnSettlement(ctx, index, result))
 		case fault.Action != ActionAudit:
 			t.finishResult(result, t.applyFault(ctx, &fault, result))
 		case !t.skipsAudits:
@@ -90,13 +93,18 @@ func (t *timeline) applyFault(ctx context.Context, fault *Fault, result *FaultRe
 	return t.injector.applyAction(ctx, fault.Action, result.Targets, peers)
 }
 
+// getTimeUntilRecovery returns auditTimeout if no recovery at a fixed time follows the fault at index.
+func (t *timeline) getTimeUntilRecovery(index int) time.Duration {
+	later := t.faults[index+1:]
+	if next := slices.IndexFunc(later, func(fault Fault) bool { return fault.Action.isRecovery() }); next >= 0 && later[next].Epoch == 0 {
+		return time.Until(t.loadStart.Add(later[next].At.Duration))
+	}
+	return auditTimeout
+}
+
 // runAudit must finish before the next recovery, or it would not show the state during the fault.
 func (t *timeline) runAudit(ctx context.Context, index int, result *FaultResult) error {
-	timeout, later := auditTimeout, t.faults[index+1:]
-	if next := slices.IndexFunc(later, func(fault Fault) bool { return fault.Action.isRecovery() }); next >= 0 && later[next].Epoch == 0 {
-		timeout = time.Until(t.loadStart.Add(later[next].At.Duration))
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, t.getTimeUntilRecovery(index))
 	defer cancel()
 	network := t.injector.cluster
 	auditor, err := client.New(client.Options{Genesis: network.Genesis}) // A new one, as in `salvora audit`.

@@ -1,0 +1,47 @@
+package checker
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+)
+
+// knownPayee is a payee of another shard for which shard has charged the account price.
+type knownPayee struct {
+	shard int
+	payee *account
+}
+
+// listNewPayees returns the distinct payees that get less than the account price from transfer, have no account in
+// the block's shard, and have not cost that shard's payers the price during the run.
+func (r *replayer) listNewPayees(transfer *Transfer) (payees []*account) {
+	for _, payment := range transfer.Payments {
+		payee := r.accountByAddress[payment.Payee]
+		hasAccount := r.owners.getOwner(payee, r.block) == r.block.Shard && (payee.isInGenesis || len(payee.versions) > 0)
+		if payment.Amount < r.accountPrice && !hasAccount && !r.knownPayees[knownPayee{r.block.Shard, payee}] && !slices.Contains(payees, payee) {
+			payees = append(payees, payee)
+		}
+	}
+	return payees
+}
+
+// chargeNewPayees requires one charge for each of payees. A shard that collected fees before the run may know some already.
+func (r *replayer) chargeNewPayees(transfer *Transfer, payees []*account) {
+	count := uint64(len(payees))
+	if transfer.NewPayeeCount > count || transfer.NewPayeeCount < count && r.chains[r.block.Shard].getBase().Fees == 0 {
+		r.report.addViolation(Conservation, "%v charges transfer %q for %d new payees, expected %d", r.block, transfer.ID, transfer.NewPayeeCount, count)
+	}
+	for _, payee := range payees {
+		if r.owners.getOwner(payee, r.block) != r.block.Shard {
+			r.knownPayees[knownPayee{r.block.Shard, payee}] = true
+		}
+	}
+}
+
+// multiplySaturating keeps an overflow from passing as a small amount.
+func multiplySaturating(a, b uint64) uint64 {
+	if high, low := bits.Mul64(a, b); high == 0 {
+		return low
+	}
+	return math.MaxUint64
+}
