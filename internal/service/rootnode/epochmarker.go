@@ -38,7 +38,7 @@ func loadEpochMarker(config *Config) *epochMarker {
 		err = codec.Decode(data, diskRecord{&record})
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		m.loop.Logger().Warn("cannot read the epoch marker beside key_file", "error", err)
+		m.loop.Logger().Warn("cannot read the epoch marker", "error", err)
 	}
 	m.epoch = record.Epoch
 	return m
@@ -54,7 +54,7 @@ func (m *epochMarker) raiseEpoch(epoch protocol.Epoch) {
 	m.loop.RunBackground(func() { err = storage.WriteFile(m.fs, m.name, codec.Encode(diskRecord{&epochRecord{epoch}})) }, func() {
 		m.isSaving = false
 		if err != nil {
-			m.loop.Logger().Warn("cannot write the epoch marker beside key_file", "error", err)
+			m.loop.Logger().Warn("cannot write the epoch marker; set epoch_marker_directory if key_file is in a read-only directory", "error", err)
 		}
 	})
 }
