@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/salvora/salvora/internal/platform/realtime"
 )
 
 // maxDelayedBytes bounds the bytes in flight on one connection, as a TCP window does.
@@ -21,6 +23,7 @@ type delayedWrite struct {
 // later, in order. As on a real network, a later deadline or Close does not cancel bytes in flight.
 type delayedConn struct {
 	net.Conn
+	timers *realtime.Timers
 	closed chan struct{}
 
 	mutex         sync.Mutex
@@ -68,7 +71,7 @@ func (c *delayedConn) deliverQueue() {
 	for len(c.queue) > 0 {
 		write := c.queue[0]
 		c.mutex.Unlock()
-		time.Sleep(time.Until(write.dueAt))
+		<-c.timers.After(time.Until(write.dueAt))
 		err := c.Conn.SetWriteDeadline(write.deadline)
 		if err == nil {
 			_, err = c.Write(write.data)

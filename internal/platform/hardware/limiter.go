@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/salvora/salvora/internal/platform/realtime"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -19,6 +20,7 @@ const ReloadSignal = syscall.SIGWINCH
 // Limiter enforces Limits on one process, by making goroutines sleep. Without limits, it has no
 // timer and makes no system call. It is safe for concurrent use.
 type Limiter struct {
+	Timers  *realtime.Timers // Optional; set before the first use.
 	self    protocol.ValidatorID
 	machine atomic.Pointer[machine] // nil without limits
 }
@@ -31,6 +33,7 @@ func (l *Limiter) setLimits(limits Limits) {
 	var next *machine
 	if limits != (Limits{}) {
 		next = newMachine(limits)
+		next.cpu.timers = l.Timers
 	}
 	if previous := l.machine.Swap(next); previous != nil {
 		close(previous.replaced)
@@ -76,7 +79,9 @@ func (l *Limiter) WatchFile(path string, logger *slog.Logger) (stop func(), err 
 // is unknown, and nothing is delayed until then.
 func (l *Limiter) WrapConn(conn net.Conn, getPeer func() (protocol.ValidatorID, bool)) net.Conn {
 	_, isDialed := getPeer()
-	return &limitedConn{delayedConn: newDelayedConn(conn), limiter: l, getPeer: getPeer, isConnecting: isDialed}
+	delayed := newDelayedConn(conn)
+	delayed.timers = l.Timers
+	return &limitedConn{delayedConn: delayed, limiter: l, getPeer: getPeer, isConnecting: isDialed}
 }
 
 // WrapListener applies the CPU and bandwidth limits, but no delay, to the connections of clients.

@@ -65,7 +65,7 @@ func (m *machine) waitForLink(l *link, size int, canceled <-chan struct{}) {
 func (m *machine) sleepUntil(end time.Time, canceled <-chan struct{}) {
 	if duration := time.Until(end); duration >= minSleep {
 		select {
-		case <-time.After(duration):
+		case <-m.cpu.timers.After(duration):
 		case <-m.replaced:
 		case <-canceled:
 		}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/salvora/salvora/internal/platform/realtime"
 )
 
 // cpuQuantum is the CPU time by which the process may run ahead of its limit. A sleep costs CPU time
@@ -32,6 +34,7 @@ const maxLeadDuration = 5 * time.Second
 type processor struct {
 	cores    float64 // 0 if unlimited
 	schedule pacer
+	timers   *realtime.Timers
 
 	mutex     sync.Mutex
 	cpuTime   time.Duration // of the process, at chargedAt
@@ -101,7 +104,7 @@ func (p *processor) chargeLocked() bool {
 	if backlog < max(p.scaleTime(cpuQuantum), minSleep) {
 		return false
 	}
-	time.AfterFunc(backlog, p.endSuspension)
+	p.timers.AfterFunc(backlog, p.endSuspension)
 	return true
 }
 

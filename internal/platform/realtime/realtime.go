@@ -1,4 +1,8 @@
 // Package realtime owns waiting on the real clock. Deterministic cores use the timers of host.Host instead.
+//
+// A validator wakes hundreds of times per second for microseconds of work. Each runtime timer and each ordinary system
+// call also wakes the runtime's monitor thread twice, which AfterFunc and WrapConn avoid on Linux. That thread preempts
+// goroutines, so their users call EnablePreemption before long work. journal/validator-cpu.md has the measurements.
 package realtime
 
 import (

@@ -10,6 +10,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/hardware"
 	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/realtime"
 	"github.com/salvora/salvora/internal/platform/transport"
 	"github.com/salvora/salvora/internal/service/metrics"
 	"github.com/salvora/salvora/protocol"
@@ -67,6 +68,8 @@ type loop struct {
 	task   *hardware.Task
 	random *rand.Rand
 	wakeup chan struct{}
+	// workTime is the duration of the loop's calls since it last enabled preemption, up to measuredAt.
+	workTime, measuredAt time.Duration
 
 	mutex  sync.Mutex
 	posted []func() // bounded by its callers: timers, other loops and the API's request limits
@@ -86,10 +89,11 @@ func (l *loop) run() {
 			return
 		}
 		l.task.Resume()
-		sliceEnd, nextSlice := l.Elapsed()+slice, min(2*slice, maxMessageTimeSlice)
+		l.measuredAt = l.Elapsed()
+		sliceEnd, nextSlice := l.measuredAt+slice, min(2*slice, maxMessageTimeSlice)
 		slice = messageTimeSlice
 		for l.isRunning() && l.group.transport.Dispatch(l.inbox) {
-			if l.Elapsed() > sliceEnd {
+			if l.measureWork(); l.measuredAt > sliceEnd {
 				slice = nextSlice
 				l.wake()
 				break
@@ -102,10 +106,21 @@ func (l *loop) run() {
 		for _, callback := range callbacks {
 			if l.isRunning() {
 				callback()
+				l.measureWork()
 			}
 		}
 		clear(callbacks)
 		l.task.Pause()
+	}
+}
+
+// measureWork enables preemption after each messageTimeSlice of work, so that a busy loop starves no goroutine.
+func (l *loop) measureWork() {
+	now := l.Elapsed()
+	l.workTime, l.measuredAt = l.workTime+now-l.measuredAt, now
+	if l.workTime >= messageTimeSlice {
+		l.workTime = 0
+		realtime.EnablePreemption()
 	}
 }
 
@@ -124,7 +139,7 @@ func (l *loop) Elapsed() time.Duration { return time.Since(l.group.startTime) }
 
 func (l *loop) After(delay time.Duration, callback func()) (cancel func()) {
 	isCanceled := false // The timer may have posted its call already.
-	timer := time.AfterFunc(delay, func() {
+	cancelTimer := l.group.limiter.Timers.AfterFunc(delay, func() {
 		l.Post(func() {
 			if !isCanceled {
 				callback()
@@ -133,7 +148,7 @@ func (l *loop) After(delay time.Duration, callback func()) (cancel func()) {
 	})
 	return func() {
 		isCanceled = true
-		timer.Stop()
+		cancelTimer()
 	}
 }
 
@@ -147,6 +162,7 @@ func (l *loop) Post(callback func()) {
 func (l *loop) RunBackground(work, done func()) {
 	l.group.goroutines.Go(func() {
 		if l.isRunning() {
+			realtime.EnablePreemption()
 			work()
 			l.Post(done)
 		}

@@ -25,6 +25,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/hardware"
 	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/realtime"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/internal/platform/transport"
 	"github.com/salvora/salvora/internal/service/api"
@@ -140,6 +141,7 @@ func (n *node) start(ctx context.Context) error {
 		return err
 	}
 	n.logger, n.limiter = n.logger.With("validator", n.identity.ID), hardware.NewLimiter(n.identity.ID)
+	n.limiter.Timers = realtime.GetProcessTimers()
 	if n.options.Configure != nil {
 		if err := n.options.Configure(n.identity, &n.options); err != nil {
 			return err
@@ -234,7 +236,7 @@ func (n *node) applyEndpoints() {
 }
 
 func (n *node) wrapConn(conn net.Conn, getPeer func() (protocol.ValidatorID, bool)) net.Conn {
-	conn = n.traffic.WrapConn(conn)
+	conn = n.traffic.WrapConn(realtime.WrapConn(conn))
 	if n.options.WrapConn != nil {
 		conn = n.options.WrapConn(conn, getPeer)
 	}
