@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// minVectorBatchSize is the smallest batch that edbatch verifies faster than the library.
+	// minVectorBatchSize is the smallest batch that edbatch.Verify checks faster than VerifyPortable.
 	minVectorBatchSize = 8
 	// maxBatchSize bounds the memory of one batch equation to 1 or 2 MiB.
 	maxBatchSize = 2048
@@ -97,11 +97,5 @@ func isBatchValid(entries []SignedHash) bool {
 	if edbatch.IsSupported() && len(entries) >= minVectorBatchSize {
 		return edbatch.Verify(entries)
 	}
-	// Precomputed tables help only when a key is reused, and most payers sign once per batch.
-	options, verifier := newVerifyOptions(), ed25519.NewBatchVerifierWithCapacity(len(entries)).ForceNoPublicKeyExpansion()
-	for index := range entries {
-		entry := &entries[index]
-		verifier.AddWithOptions(entry.PublicKey[:], entry.Message[:], entry.Signature[:], options)
-	}
-	return verifier.VerifyBatchOnly(nil)
+	return edbatch.VerifyPortable(entries)
 }

@@ -108,3 +108,19 @@ func BenchmarkVerifyBatch(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkVerifyFrequentPayer verifies 750 signatures, of which one key has made a given share.
+func BenchmarkVerifyFrequentPayer(b *testing.B) {
+	for _, percent := range []int{0, 67} {
+		b.Run(fmt.Sprintf("percent=%d", percent), func(b *testing.B) {
+			entries, key := newSignedHashes(750), crypto.NewSigningKey([32]byte{})
+			for index := range len(entries) * percent / 100 {
+				entries[index].PublicKey, entries[index].Signature = key.Public(), key.Sign(entries[index].Message[:])
+			}
+			for b.Loop() {
+				require.Empty(b, crypto.VerifyBatch(entries))
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(entries)), "ns/signature")
+		})
+	}
+}

@@ -3,8 +3,6 @@
 package edbatch
 
 import (
-	"encoding/binary"
-	"math/bits"
 	"slices"
 )
 
@@ -12,10 +10,7 @@ import (
 // the 8 additions of one step never write to the same bucket, whatever the scalars are.
 
 const (
-	scalarBytes   = 32
 	maxWindowBits = 8
-	// coefficientBytes is the length of a random batch coefficient.
-	coefficientBytes = 16
 	// Batch sizes from which wider windows save more additions than their buckets cost.
 	minMediumWindowBatchSize = 64
 	minWideWindowBatchSize   = 288
@@ -26,10 +21,6 @@ type bucket struct {
 	coordinates [4]limbs
 	_           [4]uint64
 }
-
-// biasedScalar is a little-endian integer in which a window of w bits with value v represents the
-// signed digit v - 2^(w-1). The padding allows an 8-byte load at every offset.
-type biasedScalar [scalarBytes + 8]byte
 
 // windowLayout lists the window width in bits of each group of 8 windows, least significant first. A
 // group of width w covers w bytes. The widths sum to scalarBytes, and a prefix to coefficientBytes.
@@ -57,17 +48,6 @@ func (l windowLayout) computeBias() (bias biasedScalar) {
 	}
 	return bias
 }
-
-// addBias converts an integer below 2^253 to its biased representation, which is below 2^256.
-func (s *biasedScalar) addBias(bias *biasedScalar) {
-	var sum, carry uint64
-	for offset := 0; offset < scalarBytes; offset += 8 {
-		sum, carry = bits.Add64(s.loadWord(offset), bias.loadWord(offset), carry)
-		binary.LittleEndian.PutUint64(s[offset:], sum)
-	}
-}
-
-func (s *biasedScalar) loadWord(offset int) uint64 { return binary.LittleEndian.Uint64(s[offset:]) }
 
 // termList represents the sum of scalars[i] times the point in lane i % 8 of points[i / 8]. Only the
 // digits in the first scalarLength bytes of each scalar count.

@@ -73,31 +73,36 @@ func verifyWithLibrary(entry Entry) bool {
 	return ed25519.VerifyWithOptions(entry.PublicKey[:], entry.Message[:], entry.Signature[:], options)
 }
 
+func verifyOnAllPaths(t *testing.T, entries []Entry) bool {
+	t.Helper()
+	isValid := VerifyPortable(entries)
+	require.Equal(t, isValid && IsSupported(), Verify(entries))
+	return isValid
+}
+
 func requireValidity(t *testing.T, expected bool, entry Entry) {
 	t.Helper()
 	require.Equal(t, expected, verifyWithLibrary(entry), "library, entry %x", entry)
-	require.Equal(t, expected, Verify([]Entry{entry}), "Verify, entry %x", entry)
+	require.Equal(t, expected, verifyOnAllPaths(t, []Entry{entry}), "Verify, entry %x", entry)
 }
 
 func TestVerifyAtLaneAndLayoutBoundaries(t *testing.T) {
-	skipIfUnsupported(t)
 	entries := newValidEntries(2048)
-	require.True(t, Verify(nil))
+	require.True(t, verifyOnAllPaths(t, nil))
 	for _, size := range []int{
 		1, 7, 8, 9, minMediumWindowBatchSize - 1, minMediumWindowBatchSize,
 		minWideWindowBatchSize - 1, minWideWindowBatchSize, 2048,
 	} {
-		require.True(t, Verify(entries[:size]), "size %d", size)
+		require.True(t, verifyOnAllPaths(t, entries[:size]), "size %d", size)
 		for index := size - 1; index >= 0; index -= 1 + size/16 {
 			entries[index].Message[0]++
-			require.False(t, Verify(entries[:size]), "size %d, invalid index %d", size, index)
+			require.False(t, verifyOnAllPaths(t, entries[:size]), "size %d, invalid index %d", size, index)
 			entries[index].Message[0]--
 		}
 	}
 }
 
 func TestZIP215AcceptsSmallOrderMixedOrderAndNonCanonicalPoints(t *testing.T) {
-	skipIfUnsupported(t)
 	random, encodings := newRandom(2), listSmallOrderEncodings()
 	require.Len(t, encodings, 14) // Their 196 pairs are the cases of the ZIP-215 test vectors.
 	logarithms := slices.Repeat([]*scalar.Scalar{scalar.New()}, len(encodings))
@@ -113,14 +118,13 @@ func TestZIP215AcceptsSmallOrderMixedOrderAndNonCanonicalPoints(t *testing.T) {
 			entries = append(entries, entry)
 		}
 	}
-	require.True(t, Verify(entries))
+	require.True(t, verifyOnAllPaths(t, entries))
 	for batch := range slices.Chunk(entries, minMediumWindowBatchSize) {
-		require.True(t, Verify(batch))
+		require.True(t, verifyOnAllPaths(t, batch))
 	}
 }
 
 func TestZIP215RejectsNonCanonicalScalars(t *testing.T) {
-	skipIfUnsupported(t)
 	random, zero, minusOne := newRandom(3), scalar.New(), scalar.New().Neg(scalar.One())
 	var order [32]byte
 	require.NoError(t, scalar.BASEPOINT_ORDER.ToBytes(order[:]))
@@ -136,27 +140,24 @@ func TestZIP215RejectsNonCanonicalScalars(t *testing.T) {
 }
 
 func TestZIP215RejectsPointsOffTheCurve(t *testing.T) {
-	skipIfUnsupported(t)
 	requireValidity(t, false, Entry{PublicKey: [32]byte{2}, Signature: [64]byte{1}})
 	requireValidity(t, false, Entry{PublicKey: [32]byte{1}, Signature: [64]byte{2}})
 }
 
 func TestVerifyRejectsErrorsThatCancelUnderEqualCoefficients(t *testing.T) {
-	skipIfUnsupported(t)
 	entries := slices.Repeat(newValidEntries(1), 64)
-	require.True(t, Verify(entries))
+	require.True(t, verifyOnAllPaths(t, entries))
 	response := decodeInteger(entries[0].Signature[32:])
 	for index := 1; index < len(entries); index++ {
 		batch := slices.Clone(entries)
 		*(*[32]byte)(batch[0].Signature[32:]) = encodeInteger(new(big.Int).Add(response, big.NewInt(1)))
 		*(*[32]byte)(batch[index].Signature[32:]) = encodeInteger(new(big.Int).Sub(response, big.NewInt(1)))
-		require.False(t, Verify(batch), "index %d", index)
+		require.False(t, verifyOnAllPaths(t, batch), "index %d", index)
 	}
 }
 
 // FuzzVerifyMatchesLibrary XORs mutation into one valid entry, which may have points of mixed order.
 func FuzzVerifyMatchesLibrary(f *testing.F) {
-	skipIfUnsupported(f)
 	validEntries := newValidEntries(minWideWindowBatchSize + 32)
 	f.Add(uint64(0), uint16(0), uint8(0), []byte{})
 	f.Add(uint64(1), uint16(64), uint8(31), []byte{0x80})
@@ -172,8 +173,26 @@ func FuzzVerifyMatchesLibrary(f *testing.F) {
 		entry = Entry{[32]byte(encoding), [32]byte(encoding[32:]), [64]byte(encoding[64:])}
 		entries := slices.Clone(validEntries[:1+int(size)%len(validEntries)])
 		entries[random.IntN(len(entries))] = entry
-		require.Equal(t, verifyWithLibrary(entry), Verify(entries))
+		require.Equal(t, verifyWithLibrary(entry), verifyOnAllPaths(t, entries))
 	})
+}
+
+func TestVerifyChecksEachSignatureOfARepeatedKey(t *testing.T) {
+	random := newRandom(4)
+	secrets := []*scalar.Scalar{scalar.One(), drawScalar(random), drawScalar(random)} // The first key is the base point.
+	entries := make([]Entry, 30)
+	for index := range entries {
+		keyIndex, nonce := index%len(secrets), drawScalar(random)
+		entries[index] = signEntry(random, encodePoint(secrets[keyIndex], keyIndex), encodePoint(nonce, 0), secrets[keyIndex], nonce)
+	}
+	require.True(t, verifyOnAllPaths(t, entries))
+	for index := range entries {
+		batch, otherIndex := slices.Clone(entries), (index+len(secrets))%len(entries)
+		batch[index].Message = entries[otherIndex].Message
+		require.False(t, verifyOnAllPaths(t, batch), "index %d", index)
+		batch[otherIndex].Message = entries[index].Message
+		require.False(t, verifyOnAllPaths(t, batch), "indices %d and %d", index, otherIndex)
+	}
 }
 
 func BenchmarkVerify(b *testing.B) {
