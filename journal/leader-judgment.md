@@ -52,6 +52,9 @@ A term ends on 46 votes, so the root accepts the 55 votes on withholding afterwa
 because clients use only some members. Now each member sends an escalated transfer as an ordinary forward while blocks
 have spare capacity: 5 of 5 such leaders under load lost trust, against none before (simulated).
 
+**A fault that the attack runs found.** The clock for the next block kept running after a certified closing block. Root
+leaders that omitted that block could thus get its leader excluded.
+
 ## Two changes to the rules
 
 **L3 allows 500 ms for credits and root heights. We allow 1 s.** If a source withholds its push, an honest leader must
@@ -81,8 +84,13 @@ They include the root's, the queue's and the credits' changes of the same time, 
 | 20% silent, with a shard leader | 3 x 100, simulated, 2 seeds | 1.84, 4.31 s | 1.89, 4.32 s |
 | A fifth attacks for 100 s | 2 x 20 at 500/s, measured | 3.95 s | 5.22 s |
 | A fifth attacks for 300 s | 2 x 100, simulated, 2 seeds | 5.14, 4.37 s | 6.15, 6.77 s |
+| Also with false staged credits, on a later build | The same | 5.66, 7.23 s | 9.46, 12.72 s |
+| Also with every root attack: `cheating-fifth` | The same | 5.63, 8.05 s | 6.89, 12.76 s |
 
-Attackers led 11-17% of the terms. The slowest payments had three parts: 0.6 s until a successor's term is current,
+The attack misses its goal of 5 s. No transfer expired, and attackers led 11-23% of the terms. Each of their terms cost
+2-3 s, and up to three followed each other. An exclusion cannot prevent a first offense, and 5 minutes hold about 30
+terms for a committee's 20 attackers. An outage had up to three parts:
+0.6 s until a successor's term is current,
 1.5 s for the verdict, and 1.3-3 s in which faulty root leaders omitted the votes. Starting the successor's clock at the
 closing block would save the first part. It would also let the old leader exclude its successor, by withholding that block.
 
