@@ -87,7 +87,7 @@ They include the root's, the queue's and the credits' changes of the same time, 
 | Also with false staged credits, on a later build | The same | 5.66, 7.23 s | 9.46, 12.72 s |
 | Also with every root attack: `cheating-fifth` | The same | 5.63, 8.05 s | 6.89, 12.76 s |
 
-The attack misses its goal of 5 s. No transfer expired, and attackers led 11-23% of the terms. Each of their terms cost
+The attack misses its goal of 5 s. No transfer expired, and attackers led 11-23% of the terms. Most of their terms cost
 2-3 s, and up to three followed each other. An exclusion cannot prevent a first offense, and 5 minutes hold about 30
 terms for a committee's 20 attackers. An outage had up to three parts:
 0.6 s until a successor's term is current,
@@ -98,3 +98,6 @@ closing block would save the first part. It would also let the old leader exclud
 
 - A leader that includes exactly the escalated transfers is only rotated. It loses no trust, and neither does a silent one.
 - A flood that fills an honest leader's verification queue could make it look like a censor. `flood-requests` did not.
+- In one attack run, a term with stale root heights lasted 12 s, although at least 30 members voted. The cause was not
+  isolated. The suspect is `withhold-blocks`: members judge only blocks that they receive, and a bare quorum holds too
+  few honest ones for a timeout. Judging final headers too would close that gap.
