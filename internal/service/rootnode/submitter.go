@@ -25,8 +25,8 @@ const (
 )
 
 // submitter sends this validator's items to the upcoming root leaders until the final state includes
-// them or makes them obsolete. Each message holds all pending items, so a header never arrives
-// without its predecessors.
+// them or makes them obsolete. A leader first gets all pending items, so that no header arrives without its
+// predecessors, and then only the new ones until the next resend.
 type submitter struct {
 	loop               host.Host
 	self               protocol.ValidatorID
@@ -48,8 +48,14 @@ func (s *submitter) addItems(items *protocol.RootBody) {
 		Operations: mergeItems(s.pending.Operations, items.Operations, encodeItem),
 	})
 	s.pending.Operations = s.pending.Operations[:min(len(s.pending.Operations), protocol.MaxBlockOperations)]
-	s.resendTime = 0
+	if added := s.state.Filter(items); hasItems(added) && s.loop.Elapsed() < s.resendTime {
+		s.loop.Send(&Submission{Items: *added}, s.informed...)
+	}
 	s.sendPending()
+}
+
+func hasItems(body *protocol.RootBody) bool {
+	return len(body.Headers)+len(body.Timeouts)+len(body.Reports)+len(body.Ready)+len(body.Operations) > 0
 }
 
 func encodeItem[P codec.Value](item P) string { return string(codec.Encode(item)) }
@@ -71,7 +77,7 @@ func (s *submitter) isShardLeader(record *rootchain.ShardRecord) bool {
 // sendPending also runs on a timer, because the upcoming leaders change while no block becomes final.
 func (s *submitter) sendPending() {
 	s.cancelTimer()
-	if len(s.pending.Headers)+len(s.pending.Timeouts)+len(s.pending.Reports)+len(s.pending.Ready)+len(s.pending.Operations) == 0 {
+	if !hasItems(&s.pending) {
 		return
 	}
 	round := s.state.Parameters.RootInterval

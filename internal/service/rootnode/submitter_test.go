@@ -1,0 +1,38 @@
+package rootnode
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestMemberSubmitsEachHeaderOnceAndNoneWhileBlocksAreFull(t *testing.T) {
+	c := startCluster(t, 1)
+	v := c.validators[slices.IndexFunc(c.validators, func(v *testValidator) bool {
+		return !slices.ContainsFunc(v.last.State.Shards, v.node.submitter.isShardLeader)
+	})]
+	var headerCounts []int
+	c.blockPackets(func(packet hosttest.Packet) bool {
+		var submission Submission
+		require.NoError(t, codec.Decode(packet.Payload, &submission))
+		headerCounts = append(headerCounts, len(submission.Items.Headers))
+		return true
+	})
+	chain, header := &rootchaintest.Chain{Network: c.Network, State: v.last.State}, v.last.State.GetHead(0)
+	submitNextHeader := func() []int {
+		header, headerCounts = chain.NewHeader(header), nil
+		v.node.Submit(&protocol.RootBody{Headers: []*protocol.CertifiedHeader{chain.Certify(header)}})
+		return slices.Compact(headerCounts)
+	}
+	for range 3 {
+		require.Equal(t, []int{1}, submitNextHeader())
+	}
+	v.node.store.head.block = &FinalBlock{Body: protocol.RootBody{Headers: make([]*protocol.CertifiedHeader, getHeaderLimit(v.last.State))}}
+	require.Empty(t, submitNextHeader())
+}
