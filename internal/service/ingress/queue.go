@@ -105,15 +105,16 @@ func (q *Queue) newVerificationJob(sender protocol.ValidatorID, forward *Forward
 			}
 			var admitted []queuedTransfer
 			state := q.config.GetState()
-			state.PrefetchTransfers(slices.DeleteFunc(slices.Clone(forward.Transfers), func(transfer *protocol.Transfer) bool {
+			candidates := slices.DeleteFunc(slices.Clone(forward.Transfers), func(transfer *protocol.Transfer) bool {
 				item := queuedTransfer{transfer, transfer.BodyHash(), sender, forward.Origin, arrivalTime}
 				isAdmitted := q.admitOrRefuse(item, q.isTimely(item))
 				if isAdmitted {
 					admitted = append(admitted, item)
 				}
 				return !isAdmitted
-			}))
-			for _, item := range admitted {
+			})
+			for index := range state.PrefetchTransfers(candidates) {
+				item := admitted[index]
 				if err := q.checkAdmission(state, item.Transfer); !isDecided(err) {
 					items, admissionErrors, transfers = append(items, item), append(admissionErrors, err), append(transfers, item.Transfer)
 				}
