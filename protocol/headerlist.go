@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/salvora/salvora/internal/platform/codec"
 )
@@ -16,12 +17,24 @@ type repeatTable[T comparable] struct {
 	numbers map[T]int
 }
 
+// reuseMemory returns an empty table in the memory of t, which may be the zero value.
+func (t *repeatTable[T]) reuseMemory() repeatTable[T] {
+	if t.numbers == nil {
+		t.numbers = make(map[T]int)
+	}
+	clear(t.numbers)
+	return repeatTable[T]{t.values[:0], t.numbers}
+}
+
 // codeNumber reports whether value is new. The caller must then code it, and pass it to addValue.
 func (t *repeatTable[T]) codeNumber(c *codec.Codec, value *T) (isNew bool) {
 	if t == nil {
 		return true
 	}
-	number := t.numbers[*value]
+	number := 0
+	if !c.IsDecoding() {
+		number = t.numbers[*value]
+	}
 	if codec.Enum(c, &number, len(t.values)); number > 0 && number <= len(t.values) && c.IsDecoding() {
 		*value = t.values[number-1]
 	}
@@ -60,10 +73,19 @@ type headerListCoder struct {
 	claimCount int
 }
 
+// maxRecycledValues keeps the tables of an oversized list, which are slow to clear, out of headerListCoders.
+const maxRecycledValues = 1 << 12
+
+// headerListCoders recycles tables. It carries no state from one use to the next.
+var headerListCoders = sync.Pool{New: func() any { return new(headerListCoder) }}
+
 func codeHeaderList(c *codec.Codec, headers *[]*CertifiedHeader) {
-	var coder headerListCoder
-	coder.networks.numbers, coder.hashes.numbers, coder.claims.numbers = map[NetworkID]int{}, map[Hash]int{}, map[CreditClaim]int{}
+	coder := headerListCoders.Get().(*headerListCoder)
+	*coder = headerListCoder{networks: coder.networks.reuseMemory(), hashes: coder.hashes.reuseMemory(), claims: coder.claims.reuseMemory()}
 	codec.ListFunc(c, headers, MaxRootBodyItems, coder.codeItem)
+	if len(coder.networks.values)+len(coder.hashes.values)+len(coder.claims.values) <= maxRecycledValues {
+		headerListCoders.Put(coder)
+	}
 }
 
 func (l *headerListCoder) codeItem(c *codec.Codec, pointer **CertifiedHeader) {

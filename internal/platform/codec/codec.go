@@ -234,7 +234,15 @@ func PointerList[T any, P Pointer[T]](c *Codec, list *[]*T, limit int) {
 
 // UintList codes at most limit integers.
 func UintList[S ~[]T, T Integer](c *Codec, list *S, limit int) {
-	ListFunc(c, list, limit, Uint[T])
+	if c.decoding {
+		ListFunc(c, list, limit, Uint[T])
+		return
+	}
+	buffer := binary.AppendUvarint(c.buffer, uint64(len(*list))) // A local slice stays in registers.
+	for _, value := range *list {
+		buffer = binary.AppendUvarint(buffer, uint64(value))
+	}
+	c.buffer = buffer
 }
 
 // Required codes a non-nil pointer as the value that it points to.
