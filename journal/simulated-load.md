@@ -43,3 +43,4 @@ The time since genesis decides the result, because capacities start unknown. Bef
 | 500 ms rounds, 33 s after genesis | 2f53c6e | 1.75 s | p99 of 7.3 s; `home` and `weak` machines had led 31 of 82 terms |
 | 250 ms rounds, 65 s after genesis | afc4eae | 9.9 s | p99 of 1.7 s for 3 s, then the root stalled. Its median member sent 1.6 MB/s of root traffic, above a `home` uplink. |
 | 500 ms rounds, 65 s after genesis | efbc8dd | 1.76 s | All 900,000 settled, with a worst p99 of 2.5 s. The 15 s of load had no reshuffle. |
+| 250 ms rounds, 65 s after genesis, with a pipelined root and smaller root blocks | 71ad15a | 1.43 s | All 720,000 settled in 12 s of load that began with a reshuffle. The worst p99 was 2.2 s, and the client sent 5.8% extra copies. |
