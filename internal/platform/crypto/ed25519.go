@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// minVectorBatchSize is the smallest batch that edbatch.Verify checks faster than VerifyPortable.
-	minVectorBatchSize = 8
 	// maxBatchSize bounds the memory of one batch equation to 1 or 2 MiB.
 	maxBatchSize = 2048
 	// retryBatchSize is the size of the batches into which a rejected batch is split.
@@ -94,7 +92,7 @@ func verifyInBatches(entries []SignedHash, firstIndex, batchSize int) (invalidIn
 
 // isBatchValid checks one batch equation over entries.
 func isBatchValid(entries []SignedHash) bool {
-	if edbatch.IsSupported() && len(entries) >= minVectorBatchSize {
+	if edbatch.IsFaster(len(entries)) {
 		return edbatch.Verify(entries)
 	}
 	return edbatch.VerifyPortable(entries)

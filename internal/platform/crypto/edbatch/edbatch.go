@@ -1,5 +1,5 @@
 // Package edbatch owns Ed25519 batch verification under the ZIP-215 rules, with kernels for
-// AVX-512 IFMA. It only accepts or rejects a whole batch; package crypto finds the invalid entries.
+// AVX2 and AVX-512 IFMA. It only accepts or rejects a whole batch; package crypto finds the invalid entries.
 // It runs in variable time and must never process a private key.
 package edbatch
 

@@ -10,7 +10,13 @@ import (
 )
 
 // IsSupported reports whether the processor and the operating system can run the kernels.
-func IsSupported() bool { return cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA }
+func IsSupported() bool { return cpu.X86.HasAVX2 }
+
+// IsFaster reports whether Verify is supported, and faster than VerifyPortable for entryCount entries.
+func IsFaster(entryCount int) bool {
+	const minIFMACount, minAVX2Count = 8, 64
+	return IsSupported() && (entryCount >= minAVX2Count || hasIFMA() && entryCount >= minIFMACount)
+}
 
 // Verify reports whether IsSupported is true and every entry is valid under ZIP-215. For public keys
 // A, signatures (R, s), challenges k and secret random coefficients z, it checks

@@ -14,12 +14,21 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/cpu"
 )
+
+// TestMain runs every test on both sets of kernels.
+func TestMain(m *testing.M) {
+	if m.Run() == 0 && hasIFMA() {
+		cpu.X86.HasAVX512IFMA = false
+		m.Run()
+	}
+}
 
 func skipIfUnsupported(tb testing.TB) {
 	tb.Helper()
 	if !IsSupported() {
-		tb.Skip("the processor does not support AVX-512 IFMA")
+		tb.Skip("the processor does not support AVX2")
 	}
 }
 
@@ -197,7 +206,7 @@ func TestVerifyChecksEachSignatureOfARepeatedKey(t *testing.T) {
 
 func BenchmarkVerify(b *testing.B) {
 	skipIfUnsupported(b)
-	for _, size := range []int{1, 2, 4, 8, 64, 512, 2000} {
+	for _, size := range []int{1, 2, 4, 8, 16, 32, 64, 512, 2000} {
 		b.Run(fmt.Sprintf("size=%d", size), func(b *testing.B) {
 			entries := newValidEntries(size)
 			for b.Loop() {

@@ -5,5 +5,8 @@ package edbatch
 // IsSupported reports false: this build has no assembly kernels.
 func IsSupported() bool { return false }
 
+// IsFaster reports false, like IsSupported.
+func IsFaster(int) bool { return false }
+
 // Verify accepts no batch in this build.
 func Verify([]Entry) bool { return false }

@@ -75,7 +75,7 @@ func scatterBuckets(buckets, point operand.Mem) {
 }
 
 func generateLoadBuckets() {
-	emit.BeginFunction("loadBuckets", "result, buckets")
+	emit.BeginFunction("loadBucketsIFMA", "result, buckets")
 	gatherBuckets(emit.LoadPointer("result"), emit.LoadPointer("buckets"))
 	emit.EndFunction()
 }
@@ -100,7 +100,7 @@ func selectBuckets(laneIndices operand.Mem) (buckets operand.Mem, negationMask r
 
 func generateAddToBuckets() {
 	laneIndices := emit.DeclareTable("laneIndices", func(lane int) uint64 { return uint64(lane) })
-	emit.BeginFunction("addToBuckets", "table, source, sourceLane, windows, width")
+	emit.BeginFunction("addToBucketsIFMA", "table, source, sourceLane, windows, width")
 	buckets, negationMask := selectBuckets(laneIndices)
 	source := emit.LoadPointer("source").Idx(emit.LoadParameter("sourceLane"), 8)
 	sum := emit.AllocateAligned(pointBytes)

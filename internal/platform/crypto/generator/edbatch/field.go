@@ -165,7 +165,7 @@ func generateBinaryKernel(name string, operation func(k *kernel, a, b element) e
 
 // generateSquarePair emits two independent chains, because one alone is bound by instruction latency.
 func generateSquarePair() {
-	emit.BeginFunction("squarePair", "result, a, count")
+	emit.BeginFunction("squarePairIFMA", "result, a, count")
 	k, source, count := newKernel(), emit.LoadPointer("a"), emit.LoadParameter("count")
 	values := []element{loadElement(source), loadElement(source.Offset(elementBytes))}
 	build.Label("loop")
@@ -202,7 +202,7 @@ func (k *kernel) reduceFully(value element) element {
 }
 
 func generateClassifyLanes() {
-	build.TEXT("classifyLanes", 0, "func(a uintptr) (zeroMask, oddMask uint64)")
+	build.TEXT("classifyLanesIFMA", 0, "func(a uintptr) (zeroMask, oddMask uint64)")
 	value := newKernel().reduceFully(loadElement(emit.LoadPointer("a")))
 	union := value[0]
 	for _, limb := range value[1:] {
@@ -219,7 +219,7 @@ func generateClassifyLanes() {
 }
 
 func generateCopyLanes() {
-	emit.BeginFunction("copyLanes", "result, a, laneMask")
+	emit.BeginFunction("copyLanesIFMA", "result, a, laneMask")
 	result, source, mask := emit.LoadPointer("result"), emit.LoadPointer("a"), build.K()
 	build.KMOVB(emit.LoadParameter("laneMask").(reg.GPVirtual).As32(), mask)
 	value := loadElement(result)

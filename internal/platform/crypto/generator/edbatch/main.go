@@ -1,4 +1,4 @@
-// Command edbatch writes the AVX-512 IFMA kernels of package edbatch. Run it with "go generate" there.
+// Command edbatch writes the AVX-512 IFMA and AVX2 kernels of package edbatch. Run it with "go generate" there.
 package main
 
 import (
@@ -7,14 +7,16 @@ import (
 
 func main() {
 	build.ConstraintExpr("!purego")
-	generateBinaryKernel("addElements", (*kernel).add)
-	generateBinaryKernel("subtractElements", (*kernel).subtract)
-	generateBinaryKernel("multiplyElements", (*kernel).multiply)
+	generateBinaryKernel("addElementsIFMA", (*kernel).add)
+	generateBinaryKernel("subtractElementsIFMA", (*kernel).subtract)
+	generateBinaryKernel("multiplyElementsIFMA", (*kernel).multiply)
 	generateSquarePair()
 	generateClassifyLanes()
 	generateCopyLanes()
 	generateAddPoints()
 	generateLoadBuckets()
 	generateAddToBuckets()
+	generateAVX2Kernels()
+	generateAVX2BucketKernels()
 	build.Generate()
 }

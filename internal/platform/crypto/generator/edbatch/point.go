@@ -79,7 +79,7 @@ func broadcastTwoD() (result element) {
 }
 
 func generateAddPoints() {
-	emit.BeginFunction("addPoints", "result, p, q")
+	emit.BeginFunction("addPointsIFMA", "result, p, q")
 	k, q := newKernel(), emit.LoadPointer("q")
 	k.emitAddition(emit.LoadPointer("result"), emit.LoadPointer("p"), addend{
 		yPlusX:      func() element { return k.computeYPlusX(q) },
