@@ -17,7 +17,7 @@ func NewRootCommand() *cobra.Command {
 		newSimulateCommand(),
 		newSimulateScaleCommand(),
 		newValidatorCommand(),
-		newFloodCommand(),
+		newFloodCommand(), newFloodStateCommand(),
 		newAssignmentCommand(),
 		newAssignmentPlotCommand(),
 	)
