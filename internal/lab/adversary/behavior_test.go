@@ -141,6 +141,10 @@ func listDetectors() map[string]detector {
 		}),
 		"push-false-credits":  detectFalseClaim(false),
 		"stage-false-credits": detectFalseClaim(true),
+		"stale-root-height": detectMessage(func(n *network, _ hosttest.Packet, proposal *shard.Proposal) bool {
+			header := &proposal.Block.Header
+			return header.TransferCount > 0 && header.RootHeight+2 < n.getRoot().Height
+		}),
 		"equivocate-shard": detectConflict(func(vote *shard.Vote) (any, protocol.Hash) {
 			return [3]any{vote.Block.Shard, vote.Block.Term, vote.Block.Height}, vote.Block.Hash
 		}),

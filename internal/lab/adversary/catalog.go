@@ -35,6 +35,7 @@ func getCatalog() []behavior {
 		{name: "forge-credits", install: forgeCredits},
 		{name: "push-false-credits", install: pushFalseCredits},
 		{name: "stage-false-credits", install: stageFalseCredits},
+		{name: "stale-root-height", install: buildOnStaleRoot},
 		{name: "equivocate-shard", install: equivocateInShard},
 		{name: "equivocate-root", install: equivocateInRoot},
 		{name: "censor", install: censorTransfers},

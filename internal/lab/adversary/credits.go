@@ -3,6 +3,8 @@ package adversary
 import (
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/shardvote"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/service/compute"
 	"github.com/salvora/salvora/internal/service/shard"
@@ -14,6 +16,9 @@ const falseCreditPeriod = 3
 
 // draftHook runs before a leader builds the block after parent, and may modify draft.
 type draftHook func(parent *ledger.State, view ledger.RootView, draft *ledger.Draft)
+
+// viewHook returns the root state on which a leader builds the block after parent, instead of newest.
+type viewHook func(parent *protocol.ShardHeader, newest *rootchain.State) *rootchain.State
 
 // draftingHost is the compute.Engine of a faulty validator's loop.
 type draftingHost struct {
@@ -28,8 +33,26 @@ func (h draftingHost) BuildBlock(parent *ledger.State, view ledger.RootView, dra
 		if i.onDraft != nil && i.isActive() {
 			i.onDraft(parent, view, &draft)
 		}
+		if root, isState := view.(*rootchain.State); isState && i.selectView != nil && i.isActive() {
+			view = i.selectView(parent.Header(), root)
+		}
 	}
 	return parent.Build(view, draft)
+}
+
+// buildOnStaleRoot makes a leader keep its parent's root height for as long as members tolerate it. Its blocks then
+// treat credits that clients have proved settled as undecided.
+func buildOnStaleRoot(i *interceptor) {
+	const maxLag = 3 // In root blocks.
+	var stale *rootchain.State
+	i.selectView = func(parent *protocol.ShardHeader, newest *rootchain.State) *rootchain.State {
+		if stale == nil || stale.Height < parent.RootHeight || stale.Height+maxLag < newest.Height ||
+			stale.Shards[parent.Shard].GetNewestTerm().Number != newest.Shards[parent.Shard].GetNewestTerm().Number ||
+			!shardvote.IsWithinPipeline(stale, parent.Shard, parent.Height+1) {
+			stale = newest
+		}
+		return stale
+	}
 }
 
 // pushFalseCredits makes a source leader push batches that their destination can stage, but whose claims the root

@@ -18,6 +18,7 @@ type interceptor struct {
 	isFirstLoop  bool
 	onRegister   func(host.Kind) // optional
 	onDraft      draftHook       // optional
+	selectView   viewHook        // optional
 	sendHooks    map[host.Kind]func(host.Message, []protocol.ValidatorID)
 	receiveHooks map[host.Kind]func(from protocol.ValidatorID, payload []byte, handler host.Handler) error
 }
