@@ -93,7 +93,7 @@ In `isolate-committee`, payments between the other committees had a p99 of 0.6 s
 
 ## Runs at 4970955
 
-[docs/scenarios.md](../docs/scenarios.md#measured-results) has the figures. Four clusters ran at once on 32 Zen 5 cores, with under 1% steal time.
+[format-1-results.md](format-1-results.md#fault-scenarios) has the figures. Four clusters ran at once on 32 Zen 5 cores, with under 1% steal time.
 `isolate-committee` **failed**: payments between the other committees had a p99 of 6.84 s, against 3 s. That was a scheduling
 error. One cluster of 400 validators stopped during the cut, with 66% system time, and another started. Those payments then took up to
 5.5 and 7.4 s, and under 1 s otherwise. `roll-back-disks` had 5.5 and 7.3 s in the same windows, in the first of them without any fault.

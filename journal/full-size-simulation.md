@@ -4,7 +4,7 @@
 
 Real runs stop at 1,000 processes, and the target is 4,000 with a root of 600. Root traffic and latency at that size
 must come from the product's own code, quickly enough to repeat after a change to the root.
-[docs/simulator.md](../docs/simulator.md#full-size-networks) has the command and the current figures.
+[format-1-results.md](format-1-results.md#simulated-full-size-networks) has the figures.
 
 ## Making it fit
 

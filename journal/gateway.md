@@ -30,7 +30,7 @@ seek per shard and segment: about 1,700 for 40 shards and a day (calculated, not
 
 ## Measurements
 
-The run in [docs/gateway.md](../docs/gateway.md#measured-performance) offered 39.6 million transfers. The store grew
+The run in [format-1-results.md](format-1-results.md#gateway) offered 39.6 million transfers. The store grew
 to 9.0 GB and wrote 55 GB. CPU at 60,000/s was flat at 1.8-2.1 cores from the second minute on. The run did not fill an index
 segment, which takes 34 minutes, so compaction will cost somewhat more than it did here. `salvora watch` verified the
 hot payee's 899,947 events, and their sum equaled the change of its verified balance.

@@ -62,7 +62,7 @@ total cost is unchanged, and a restart can have up to 1.5 epochs of blocks to re
 Ten times the accounts take 3 times as long and 7.5 times the memory. Another cluster started on the last row's machine
 10 s before its load ended.
 
-[docs/storage.md](../docs/storage.md#figures) has the same sizes at 7d9afaf. They ran at once on 32 Zen 5 cores, beside three simulations,
+[format-1-results.md](format-1-results.md#storage) has the same sizes at 7d9afaf. They ran at once on 32 Zen 5 cores, beside three simulations,
 with 2% steal time, and all passed. Ten times the accounts took 2.4 times as long and 4.5 times the memory. The largest peak fell by
 half. The three smaller catch-ups took 1 to 5 s longer than above; the [receive window](slow-committees.md#slow-links) and the shared
 machine were not separated as causes.
@@ -103,7 +103,7 @@ pays for each write, and the delay reaches payers only when most of a committee 
 
 ## Faults
 
-[docs/scenarios.md](../docs/scenarios.md#handovers) has the results. These runs failed on the way:
+[format-1-results.md](format-1-results.md#handovers) has the results. These runs failed on the way:
 
 - The first 2 x 100 run, at 4,000/s (d9688d5), fell behind from its first seconds, with leaders timed out in turn. It predates
   erasure-coded blocks, and its sampler read every validator's metrics as fast as it could. The two causes were not separated.

@@ -97,7 +97,7 @@ Two committees of 100 at 0.06 cores would need half the host, but they stalled e
 
 ## Results
 
-[docs/health.md](../docs/health.md#hot-accounts-and-overload) has the current figures. On five 8-core machines (3655754), 95 s each at
+[format-1-results.md](format-1-results.md#slow-committees-and-overload) has later figures. On five 8-core machines (3655754), 95 s each at
 7,000, 7,700 and 8,500/s gave a p99 of 7.9, 38.5 and 39.4 s, so the scenarios first used 7,000/s as the failing rate.
 
 These runs are at 7d9afaf, once each, with all 200 validators and the client on one 32-core Zen 5 virtual machine. A model that

@@ -100,7 +100,7 @@ by mistake, so its replay check failed. The gain of that step is therefore not m
 
 [handover-cost.md](handover-cost.md) continues with stop-and-copy, faults during downloads, larger states and the `wan` profile.
 
-[docs/performance.md](../docs/performance.md#reshuffles) has the result. The scenarios' rates are 80% of 15,000/s for `deep`,
+[format-1-results.md](format-1-results.md#reshuffles) has the result. The scenarios' rates are 80% of 15,000/s for `deep`,
 which missed 3 s by 0.16 s, and of 20,000/s for `wide`, which held. Neither sustained rate was searched further.
 The p99 ratio now holds. The 95% per window does not: in `deep`, the lowest windows lie near switches, but windows between
 switches also vary from 94% to 110%.

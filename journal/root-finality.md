@@ -24,7 +24,7 @@ lacks a quorum.
 The root runs Simplex because its view change is one certificate on one message. All three vote kinds aggregate into one
 BLS signature, and a voter's state is four view numbers. Broadcasting votes would take 2,400 sends and receives per member
 and block at 600 members (computed). Collecting them at the leader takes 5.24 messages (simulated) and two more one-way
-delays. [docs/consensus.md](../docs/consensus.md) describes the protocol.
+delays. [docs/architecture.md](../docs/architecture.md) describes the protocol.
 
 ## Silent leaders
 

@@ -76,7 +76,7 @@ Two later events show what the simulator does and does not cover:
 
 ## Second sweep
 
-The same seeds passed again with key generation and membership; docs/simulator.md has the figures. The slowest recovery,
+The same seeds passed again with key generation and membership. The slowest recovery,
 23 s, shows an open weakness: a censoring adversary led seven consecutive terms of a committee of three. One other member
 was outbound-only, and the third had resigned after a restart. The likely cause is that `announceSuccessor` ranks "has not
 failed" above "is not the current leader".

@@ -6,7 +6,7 @@ Scores are medians over 8 epochs, so they show a slowdown after about 4. By then
 it. Every validator also needs to name the worst committee, but only a leader knows its queue.
 
 Unless noted, figures are measured, one run each: 3 committees of 100 on five AMD EPYC virtual machines of 8 cores, with the
-client on a sixth and no added delay. [docs/health.md](../docs/health.md#measured-results) has the final runs.
+client on a sixth and no added delay. [format-1-results.md](format-1-results.md#slow-committees-and-overload) has the final runs.
 
 ## Signals for a short epoch
 
@@ -173,7 +173,7 @@ overall: the other two coincided with key generation and with another process sa
 
 ## With the original root, on separate machines
 
-Measured once each at da3086a, with the files as written. [docs/health.md](../docs/health.md#measured-results) has the figures.
+Measured once each at da3086a, with the files as written. [format-1-results.md](format-1-results.md#slow-committees-and-overload) has the figures.
 Both `slow-hot-committee` files passed with a root of 300, and the credit backlog stayed under 2,600.
 
 The genesis variant first tested nothing. Its committee was stalled even without load, so the runner waited for readiness until

@@ -4,7 +4,7 @@
 
 Each part was tuned on two to four committees. These runs put the parts together, to find what fails only at full size.
 All are measured, once each, with `retail`, `mixed`, `wan` and a root of 400, on virtual machines of 8 AMD EPYC cores.
-[docs/performance.md](../docs/performance.md) has the command and the later runs.
+[format-1-results.md](format-1-results.md#throughput-and-latency) has the command and the later runs.
 
 ## Runs that failed
 
@@ -32,7 +32,7 @@ The median hardly depended on the rate, so the margin had to come from the root:
 
 ## After them
 
-[docs/performance.md](../docs/performance.md) has the runs at 7d9afaf. `wide` now holds 60,000/s on 24 machines instead of 35.
+[format-1-results.md](format-1-results.md#throughput-and-latency) has the runs at 7d9afaf. `wide` now holds 60,000/s on 24 machines instead of 35.
 
 - **The margin is 27 ms.** A shorter run at 48,000/s on the same network missed, in one payer committee: that of the hot payer. Its p99
   was 3.06 s around switches and 2.54 s between them.
@@ -52,7 +52,7 @@ The median hardly depended on the rate, so the margin had to come from the root:
 | 64c9111 | 30 s | 120 s | Stopped after 45 s with 92% in flight. Garbage collection took about 30% of the CPU, and the disk 1.5 GB/s. |
 | With [less memory and disk use](memory-and-disk.md) | 45 s | 44 s | 1,300/s settled. Handovers wrote 500-700 MB/s even without load, and the root made 0.7 blocks/s. |
 
-Later runs on the otherwise idle machine, with a validity of 15 s, are in [docs/performance.md](../docs/performance.md#measured-on-one-machine).
+Later runs on the otherwise idle machine, with a validity of 15 s, are in [format-1-results.md](format-1-results.md#measured-on-one-machine).
 
 Downloads were spread over at most 20 s, whatever the epoch. The bound is now a minute, which was not timed alone. Polling fewer new
 peers during a root stall was tried against the handshakes in the profile, and dropped: finding one honest peer took too long.

@@ -6,7 +6,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/codec"
 )
 
-// Limits on slot moves. docs/slot-moves.md describes the protocol.
+// Limits on slot moves. The comment of package rootchain describes the protocol.
 const (
 	// MaxMoveSlots bounds the slots of one move.
 	MaxMoveSlots = 32

@@ -1,5 +1,3 @@
-// Package bench owns the load generator. It sends a schedule of payments through the public client in an
-// open loop, measures their latencies, and checks the ledger against the outcomes that it was told.
 package bench
 
 import (

@@ -2,7 +2,7 @@ package bench
 
 import "github.com/salvora/salvora/protocol"
 
-// HistoryVersion is the version of the history format, which docs/history.md describes.
+// HistoryVersion is the version of the history format, which the package comment describes.
 const HistoryVersion = 1
 
 // RecordType is the kind of a Record.

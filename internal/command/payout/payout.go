@@ -1,6 +1,6 @@
 // Package payout pays the rows of a CSV file, each at most once over any number of interrupted runs. A signed
 // transfer is durable in the record before it is sent, and its row gets another one only after a proof that it
-// failed (S7). docs/merchants.md is its reference.
+// failed (S7). docs/payers.md is its reference.
 package payout
 
 import (

@@ -1,6 +1,3 @@
-// Package assignment owns the seeded rules that give validators their roles: the cohort deal, the
-// root sample and the order of a committee. Each is a pure integer function of a seed and of
-// scores that were frozen before the seed was known (S12).
 package assignment
 
 import (

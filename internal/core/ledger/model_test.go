@@ -17,7 +17,7 @@ import (
 
 type shardPair struct{ source, destination protocol.ShardID }
 
-// ledgerModel runs a Network beside a plain map implementation of the rules in docs/ledger.md.
+// ledgerModel runs a Network beside a plain map implementation of the rules in the package comment.
 type ledgerModel struct {
 	network   *ledgertest.Network
 	addresses []protocol.Address

@@ -1,14 +1,3 @@
-// Package ledger owns a shard's state and the rules that change it: balances, fees, the replay table
-// (S7) and the credit streams between shards (S8, S9).
-//
-// A destination stages a batch in its inbox before the source block is final, and its header claims that block. The
-// root chain confirms the claim once it has recorded both headers: the credits are then settled, and part of every
-// proven balance. A later block moves them to the accounts. A batch that was not staged arrives in a Delivery,
-// proved against a final header. Both kinds advance one cursor, and undecided credits are never spent.
-//
-// A State is immutable. Executing a block returns a new State that shares all unchanged memory with
-// its parent, so undoing a block means keeping the parent, and reads, proofs and snapshots are safe
-// from any goroutine. docs/ledger.md states the rules and limits.
 package ledger
 
 import (

@@ -1,8 +1,3 @@
-// Package rootchain owns the state machine of the root chain: each shard's final head and terms, the
-// evidence behind scores, and the epochs with their assignments.
-//
-// A State is immutable. Applying a block returns a new State that shares every unchanged part, so
-// any goroutine may read one, and tables indexed by validator are copied only when they change.
 package rootchain
 
 import (

@@ -1,8 +1,3 @@
-// Package adversary owns the faulty validators with which the lab tests the ledger.
-//
-// An adversary is an honest validator behind wrappers that drop, alter and add messages, so product
-// code has no faulty branch. The wrappers use only the clock and random source of their host.Host, and
-// are therefore deterministic in the simulator. docs/adversaries.md describes each behavior.
 package adversary
 
 import (

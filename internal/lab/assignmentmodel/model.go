@@ -1,6 +1,3 @@
-// Package assignmentmodel owns the statistical model of committee assignment under attack. It runs the
-// product's score formulas, deal and admission rule on generated evidence, without consensus, so that
-// an epoch of 4,000 validators takes under a millisecond. docs/reputation.md has its results.
 package assignmentmodel
 
 import (

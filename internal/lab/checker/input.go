@@ -1,7 +1,3 @@
-// Package checker owns the independent check of the promises P1-P5 in docs/guarantees.md, and of what
-// the status settled promises. It replays the final blocks on its own model of the ledger, and compares the model with what clients sent and
-// received. It is written from the documents and imports only the standard library, so it cannot
-// inherit a bug from the product.
 package checker
 
 import (

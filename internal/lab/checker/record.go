@@ -7,7 +7,7 @@ import (
 	"io"
 )
 
-// HistoryVersion is the version of docs/history.md that this package reads.
+// HistoryVersion is the version of the history format that this package reads.
 const HistoryVersion = 1
 
 // Values of Record.Type.
@@ -34,7 +34,7 @@ type RecordPayment struct {
 	Amount uint64 `json:"amount,string"`
 }
 
-// Record is one line of a history file. docs/history.md lists the fields of each Type.
+// Record is one line of a history file. The comment of package bench lists the fields of each Type.
 type Record struct {
 	Type       string `json:"type"`
 	TimeMicros int64  `json:"time_us,omitzero"`

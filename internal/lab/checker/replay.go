@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// replayer applies one block to the model, by the rules in docs/ledger.md.
+// replayer applies one block to the model, by the rules in the comment of package ledger.
 type replayer struct {
 	*model
 	report       *Report

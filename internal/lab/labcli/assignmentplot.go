@@ -11,7 +11,7 @@ func newAssignmentPlotCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "assignment-plot",
 		Short:   "Print an SVG plot that compares the assignment rules under attack",
-		Example: "  salvora-lab assignment-plot --epochs 10000 > docs/assignment-rules.svg",
+		Example: "  salvora-lab assignment-plot --epochs 10000 > assignment-rules.svg",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			svg, err := assignmentmodel.RenderPlot(command.Context(), options)

@@ -1,6 +1,3 @@
-// Package scenario runs fault scenarios on real validator processes under load. It owns the scenario
-// file, the injection of faults, the collection of evidence for the checker, and the limits.
-// docs/scenarios.md describes each key of the file.
 package scenario
 
 import (

@@ -1,7 +1,3 @@
-// Package simulator owns the seeded simulation of whole networks. It runs production validators on a
-// simulated clock, network and disk, injects faults under client load, checks invariants at every
-// step, then removes the faults and requires progress. One seed always gives one trace.
-// docs/simulator.md lists the faults and checks.
 package simulator
 
 import (

@@ -1,6 +1,3 @@
-// Package hardware makes a validator process behave like a slower or more distant machine, for tests
-// and benchmarks. It owns the hardware and network profiles, and the limiter that enforces them from
-// inside the process, without privileges. Protocol code cannot import it, and only observes its effects.
 package hardware
 
 import (

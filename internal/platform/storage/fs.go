@@ -1,5 +1,3 @@
-// Package storage owns the durable file formats: an append-only log and immutable chunk files, both
-// made of checksummed records, on top of a filesystem interface that tests replace to inject faults.
 package storage
 
 import (

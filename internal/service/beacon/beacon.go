@@ -1,6 +1,3 @@
-// Package beacon owns a validator's part in the epoch seed: a threshold BLS signature of the epoch
-// number, which is unique and which nobody can compute before a threshold of key holders have released
-// their shares. The key comes from a distributed key generation over the root chain.
 package beacon
 
 import (

@@ -1,4 +1,4 @@
-// Package metrics owns a validator's Prometheus metrics. docs/metrics.md is their reference.
+// Package metrics owns a validator's Prometheus metrics. docs/operations.md summarizes them.
 package metrics
 
 import (

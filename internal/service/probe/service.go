@@ -1,6 +1,3 @@
-// Package probe owns the measurement of capacity. During its term, a shard leader times each member's
-// answers to a ping and to a challenge of fixed cost. The difference is free of distance, of relays
-// and of the current load, and the leader reports it to the root chain. docs/reputation.md describes it.
 package probe
 
 import (

@@ -1,10 +1,3 @@
-// Package rootnode runs the root chain on one validator, whether or not it is a root member. It
-// connects consensus to the root state machine, stores the final chain, distributes it to other
-// validators, catches up from them, and carries local items to the root leaders.
-//
-// Items flow from the submitter to a leader's pool, and from there into the application's blocks.
-// Final blocks come from the application or, through a peer's server, the follower's requests and the
-// importer. Node commits them to the store and announces them. docs/consensus.md has the protocol.
 package rootnode
 
 import (

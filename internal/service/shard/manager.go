@@ -1,8 +1,3 @@
-// Package shard owns the certification of shard blocks: proposing, relaying, voting, timing out
-// leaders and moving credits between committees. The root chain alone makes a block final (S3).
-//
-// A validator runs one replica for each shard that it serves or is about to serve, all on the shard
-// loop. docs/consensus.md describes the protocol.
 package shard
 
 import (

@@ -1,9 +1,3 @@
-// Package statesync owns a validator's durable shard data and its transfer between validators: the
-// block log, snapshots, crash recovery, pruning, catch-up and the handover at a reshuffle (S16).
-//
-// Peers are never trusted. The root chain names each shard's head and checkpoints; blocks are verified
-// backwards by hash from those headers, and snapshot chunks against their state roots. Everything runs
-// on the shard loop. docs/storage.md describes the formats and rules.
 package statesync
 
 import (

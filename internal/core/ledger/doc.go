@@ -1,0 +1,90 @@
+// Package ledger owns a shard's state and the rules that change it: balances, fees, the replay table
+// (S7) and the credit streams between shards (S8, S9).
+//
+// A destination stages a batch in its inbox before the source block is final, and its header claims that block. The
+// root chain confirms the claim once it has recorded both headers: the credits are then settled, and part of every
+// proven balance. A later block moves them to the accounts. A batch that was not staged arrives in a Delivery,
+// proved against a final header. Both kinds advance one cursor, and undecided credits are never spent.
+//
+// A State is immutable. Executing a block returns a new State that shares all unchanged memory with
+// its parent, so undoing a block means keeping the parent, and reads, proofs and snapshots are safe
+// from any goroutine.
+//
+// # State
+//
+// docs/protocol.md specifies the four tables and the streams. The state stores no addresses, and an account is never
+// deleted.
+//
+// Each slot of the accounts and of the replay table is a list of sorted runs, newest first, and a record supersedes
+// older ones with its key. A block adds one run to each slot that it changes. The merge rules determine the state
+// root:
+//
+//  1. In the accounts and slots tables, all runs of partition p merge if the records outside the oldest run, the new
+//     ones included, exceed (61 + p mod 61) / 488 of the oldest run. Superseded records thus add at most a quarter.
+//  2. Otherwise the new run absorbs the next older one while that has under 16 records, or a record count with no
+//     more bits than the sum of the counts merged so far.
+//  3. A deletion that removes a record merges all runs of its slot.
+//
+// # Executing a block
+//
+//  1. Apply the slot changes, the import of a slot move, the confirmed inbox entries and the deliveries, and stage
+//     the new batches. A credit cannot fail, and creates its account if needed.
+//  2. Apply the transfers in order. A payee in the same shard can spend the amount in the next transfer.
+//  3. Append one batch to the stream of each credited shard, with one credit per payee.
+//  4. Drop the outbox batches that the body's Acknowledged cursors cover.
+//  5. Measure the load of 256 slots, and sweep the replay entries of 32.
+//
+// Execute checks the parent, the payload, admission, the results and every derived header field. Validate checks
+// what needs the root chain: block time, delivery proofs, acknowledged cursors and backpressure. Build leaves out
+// what would fail either. The caller verifies payer signatures.
+//
+// # Transfers
+//
+// A transfer that fails admission is not recorded and pays nothing. A block that contains one is invalid.
+//
+//   - Wrong network, no payee, a small-order payee, a zero amount or an overflowing total: The errors of
+//     Transfer.Validate.
+//   - The payer and id have an outcome, in the replay table or earlier in the block: ErrDuplicate.
+//   - valid_until is before block time: ErrExpired.
+//   - valid_until is over 120 s after block time: ErrValidityTooLong.
+//   - The payer has no account in this shard: ErrUnknownPayer.
+//   - The balance is below the fee: ErrFeeNotCovered.
+//   - A payment to the bond address is part of a batch, or is not exactly the bond: ErrInvalidDeposit.
+//   - A payee's shard is stalled or backlogged, or its outbox is full: ErrDestinationBusy.
+//   - The payer or a payee is in a frozen slot: ErrSlotFrozen; the leader holds the transfer until the move ends.
+//   - The block or the shard's MaxTransferRate has no capacity left, or the block has 4 deposits: ErrBlockFull.
+//
+// An admitted transfer pays Parameters.Fee for each payee. A payment below Parameters.AccountPrice to a payee that
+// is new to the shard also costs that price, and no debit leaves less than it. If the balance covers the total, all
+// payments apply. Otherwise none does, and the result is insufficient funds. Both results enter the replay table. A
+// transfer that only undecided credits would fund is left out instead (S23).
+//
+// At every root height, account balances + the treasury + outbox credits beyond their destination's cursor = supply.
+//
+// # Replay table (S7)
+//
+// The block at height h sweeps the 32 slots from 32 * (h mod 128). For each one that the shard owns:
+//
+//	watermark  = min(sweep_time, block_time - 60 s)
+//	sweep_time = block_time
+//	delete the entries with valid_until <= watermark
+//
+// An entry therefore outlives its valid_until by at least 60 s and at least 128 blocks. MaxTransferRate bounds the
+// table, so nothing is evicted.
+//
+// The same signed bytes never execute twice. After its entry is pruned, the payer can sign a new transfer with the
+// same id and a later valid_until, and that is a separate payment.
+//
+// # Credit streams (S8, S9)
+//
+// Each ordered pair of shards has a stream, a hash chain with digest' = H(digest, H(batch)). A delivery holds whole
+// batches from the destination's cursor, the hashes of the later batches, and a path to the outbox root of a recent
+// final header of the source. The destination extends its own stored digest, so only the next batches can verify.
+// The source keeps a batch until the destination's cursor past it is final.
+//
+// # Snapshots
+//
+// A snapshot is each table in ranges of about 2,048 stored records, then one chunk per stream. A chunk verifies
+// alone against the state root, which also authenticates its index and the chunk count. Chunks can be imported in
+// any order.
+package ledger

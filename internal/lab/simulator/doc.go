@@ -1,0 +1,89 @@
+// Package simulator owns the seeded simulation of whole networks. It runs production validators on a
+// simulated clock, network and disk, injects faults under client load, checks invariants at every
+// step, then removes the faults and requires progress. One seed always gives one trace.
+//
+// # One seed
+//
+//  1. Configuration. 5 to 10 validators in 1 to 3 committees, epochs of 4 to 10 s, and one-way delays of 1 to 100
+//     ms. Seeds also vary the root size, the fee, the credit backlog limit, the delay of background work and whether
+//     a validator is outbound-only. One seed in 40 has 21 validators. In one seed in 4, a validator requests its
+//     exit, a new one joins if there is no bond, and the faults last for at least six epochs.
+//  2. Faults, under load, for 10 to 30 s. One seed in 40 runs for 150 s, which is long enough to prune replay
+//     entries.
+//  3. Healing. Every fault ends, but twins and adversaries stay active. Each of these must then happen within 60 s:
+//     - a new transfer between each pair of shards settles (the recovery time); - every earlier transfer and read
+//     has a proven result; - every honest validator is in a later epoch and reports that it is ready.
+//  4. History check. internal/lab/checker compares what the clients sent and accepted with the final blocks.
+//
+// Two clients send about three transfers a second among 12 accounts. These include overdrafts, validities shorter
+// than a commit, reused ids and replays of old transfers. A client reads the payer's or payee's balance as soon as a
+// transfer is committed. Transfers go through retry.Tracker, and each answer is verified from genesis with
+// internal/core/receipt. Most payers are in one shard, which changes about every 8 s. In three seeds of four, load
+// windows of at most 1 s turn that into slot moves.
+//
+// # Faults
+//
+// A seed enables a random subset of the kinds. A fault affects one validator, a shard's leader or successor, a
+// committee, a random set or everyone. It lasts up to 4 s, or up to three epochs if it affects at most half of the
+// validators. Faults overlap, and extra ones start just after term and epoch changes.
+//
+//   - packet-loss, duplication, reordering: Loses 2 to 60% of packets, repeats half, or delays them by up to 4 s.
+//   - message-kind-loss: Loses every message of about a quarter of the message types.
+//   - partition, one-way-partition: Separates the targets from the other validators.
+//   - pause: Defers timers and messages while the clock runs.
+//   - crash: Kills the process; unsynced writes survive.
+//   - power-loss: Also drops or tears unsynced writes, file creations and renames.
+//   - power-loss-during-write: The same, between two disk operations of one event.
+//   - io-error, full-disk: Fails one disk operation, or writes past a limit. A failed process restarts after up to
+//     250 ms.
+//   - clock-jump: Moves the wall clock by up to 6 hours in either direction.
+//   - empty-disk, old-disk, bit-flip: Restarts with only the keys, an earlier backup or damaged files.
+//   - crash-at-STEP, partition-at-STEP: Cuts the power or the links of the leader or the whole committee of a move's
+//     source or destination, at its step copy, freeze, seal or change.
+//   - twin: Two honest processes share one validator's keys, and each peer reaches one of them or both.
+//   - adversary: Colluders switch on 1 to 5 behaviors at epoch 0 or 1.
+//
+// Twins and adversaries also answer reads with old proofs.
+//
+// Faults stay within the security assumptions. Let f be the largest number below both a third of the root and half
+// of a committee, after any exit.
+//
+//   - Twins and adversaries are at most 20% of the validators.
+//   - They and the validators that have lost synced data total at most f. Such a validator counts until every shard
+//     has a final block of a later epoch.
+//   - At most f clocks are wrong by more than 200 ms.
+//
+// # Invariants
+//
+// These are checked on every root block, final shard state, signature and client answer, as it occurs.
+//
+//   - P1, S3: All validators finalize one root chain, and each header in it extends its shard's head.
+//   - P2, P3, S7-S9: Each final block's results and balances equal those of a reference model. Only signed,
+//     unexpired transfers execute, each once.
+//   - P2, P4: Balances, the treasury and unapplied credits sum to the supply at every root height.
+//   - P5: Live, restarted and resynchronized validators have one assignment hash for each epoch.
+//   - S1, S5: When an honest validator signs a vote, the shard block or root vote is in the synced part of its disk.
+//   - S2, S5: Each final certificate has a quorum. Root timestamps increase, and are at most 2.2 s ahead.
+//   - S4: Every state that a validator serves, and every header that a client accepts, is final. settled never
+//     precedes the credit.
+//   - S5, S6: An honest validator signs no conflicting votes or proposals and gets no penalty, even after it loses
+//     its disk. The one exception is a resumed member's nullify vote.
+//   - S10: An honest validator's answers verify.
+//   - S17: Only the owner debits an account, and no transfer touches a frozen slot. A slot changes owner only after
+//     every credit from or to its accounts, and arrives with the balances of the model.
+//   - No core panics, stops without an injected I/O error, or refuses an honest peer's message.
+//
+// # Limits
+//
+//   - Handlers take no simulated time, and links have no bandwidth limit, so overload is not simulated.
+//   - TCP, TLS and the HTTP API do not run. A validator's three event loops share one thread, so data races cannot
+//     occur. salvora-lab scenario runs all of these in real processes.
+//   - Votes use an insecure stand-in for BLS that detects a wrong message or signer set. Ed25519 and the beacon are
+//     real.
+//   - A joiner pays no bond, and a seed has at most one join and one exit.
+//   - Transfers have one payee, and a shard's accounts fit in one snapshot chunk.
+//
+// After a change to a format or consensus rule of an unreleased version, rewrite its recording:
+//
+//	go test ./internal/lab/simulator -run TestRecordingOfThisVersionReplays -record
+package simulator

@@ -1,0 +1,56 @@
+// Package rootnode runs the root chain on one validator, whether or not it is a root member. It
+// connects consensus to the root state machine, stores the final chain, distributes it to other
+// validators, catches up from them, and carries local items to the root leaders.
+//
+// Items flow from the submitter to a leader's pool, and from there into the application's blocks.
+// Final blocks come from the application or, through a peer's server, the follower's requests and the
+// importer. Node commits them to the store and announces them.
+//
+// # Submitting items
+//
+// An item is a certified shard header, a timeout vote, a vote report or a mover's readiness. A validator sends all
+// its pending items to the current root leader and the next two, or three if one is a header. It sends when it has a
+// new item, when those leaders change, and every 3 rounds, until the final state includes the items or makes them
+// obsolete. In the last 8 rounds of an epoch it also sends to the next epoch's first leaders, which are announced
+// with the seed. Shard leaders connect to all of them ahead.
+//
+// A leader checks signatures only during its own run and the one before. Until then it only stores the items.
+//
+// It takes headers from any validator, reports with delays or several signers from the term's leader, and other
+// votes only from their signer. It checks each header once, and votes as an aggregate, with bisection if that fails.
+//
+// With over 10 shards, they take turns within a run to have their readiness and single sample votes included.
+//
+// An invalid header or leader report excludes its sender from that pool for the epoch. An invalid vote uses up the
+// sender's seat for that subject. An item whose term is not yet final at the leader is not an error.
+//
+// # Distributing final blocks
+//
+// A follower is a validator outside the root committee. It subscribes at several root members, its sources, and each
+// pushes one share of every final block. It replaces a source whose shares are missing or late, and polls other
+// peers while no block arrives. Followers open the connections, so they need no public address. Claimed heights have
+// no effect.
+//
+// # Catching up
+//
+// A request states the sender's height, epoch and number of transitions. A transition is the proof of a closing
+// block with the next root committee. The response holds up to 32 entries or about 128 KiB:
+//
+//  1. The next blocks, if the peer still has them.
+//  2. Otherwise the next transitions, each verified against the committee that the previous one named.
+//  3. Once the requester has those, a checkpoint: the state that opened the peer's epoch, verified against the
+//     closing block.
+//
+// The requester continues with a peer for as long as it delivers, while the rules above poll the others. One honest
+// peer is therefore enough. Starting from genesis assumes that no quorum of an old root committee has given away its
+// keys.
+//
+// Update.SyncedHeight is 0 until the start-up poll (S6) has finished and a later block is final. It then stays at a
+// height above every one that the validator can have seen before it started.
+//
+// # Recovery
+//
+// disk.go lists the files. Recovery loads the newest saved state and applies the blocks after it. Members make final
+// blocks durable before they prune the vote log. Damaged data is set aside and fetched again. Transitions are never
+// pruned, because a client that starts from genesis needs all of them.
+package rootnode
