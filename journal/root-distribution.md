@@ -65,3 +65,23 @@ alternate forever. The rule now asks another peer first, and restarts only after
 `TestRandomFaultsEndInOneChain` applies 8 faults per seed to 12 validators with a root of 7, on a lossy network: partitions,
 pauses, power loss on one or all validators, and empty disks. The test suite runs 8 seeds. One run with 1,000 seeds had no
 fork and no failure to recover within 10 s of healing.
+
+## Forty shards on a real network
+
+Followers now get each final block as shares from several sources ([block dissemination](block-dissemination.md#one-mechanism-for-real-networks)).
+Under internet conditions they hold it 60-130 ms after the root members.
+
+**Shape `wide` does not sustain 60,000/s under those conditions.** Measured with trial builds that log timings, on 56-60 machines of 4 cores,
+with `mixed` and 250 ms rounds, one run for each row. The runs were stopped before their reports, so the figures come from the count of payments in flight. 180,000
+in flight is a mean latency of 3 s, and the generator stops at about a million.
+
+| Build; each includes the earlier changes | Result | Finding |
+|---|---|---|
+| f18dba9 | A million in flight after 30 s | After one missed view, root blocks of 150-172 kB missed every timeout. Polls and requests to random peers cost each `home` member 10 handshakes a second. |
+| At most 120 headers in a block, one shard block per round, polls of connected peers | The same after 25 s | Blocks were 20 kB, so their size had been only part of the cause. |
+| A least view timeout of 1 s | The same after 30 s | Members were timely: the proposal arrived after 205 ms, and a `home` member needed 30 ms to vote and 55 ms for the body. Reserving half of the emulated CPU for the root loop did not end the collapse. Upcoming leaders received up to 8,900 submissions, 24 MB and 700 handshakes in 10 s. |
+| Members resubmit a header only after a newer root block omits it; a timeout of 500 ms, then 1 s | The same after 45 s | Full blocks defer headers, which members took for omissions. Each new header also resent all pending ones. |
+| Only new items are sent, and members copy no headers while blocks are full; 1 s | 126,000-210,000 in flight for 40 s, then a million after 70 s | Not isolated. It began near an epoch switch. Before it, each change of root leader took 0.4-1.1 s. |
+| The same network with the product's timeout of 500 ms, for 40 s | 132,000-517,000 in flight | |
+
+Root leaders are the first suspect for the remainder. Every member sends its timeout votes to three of them, and opens a connection to each.
