@@ -26,7 +26,7 @@ BLOCK_VALUE = re.compile(r"^\t+\w[^=\n]*= (.+)", re.M)
 SINGLE_VALUE = re.compile(r"^\t*const \w[^=\n]*= (.+)", re.M)
 NON_NUMERIC_VALUE = re.compile(r'["`]|\b(iota|true|false)\b')
 TIMER_SITE = re.compile(
-    r"\b(?:[lL]oop|[tT]imers?)\.(?:After|AfterFunc|Schedule)\(|\bhost\.Repeat\("
+    r"\b[lL]oop\.After\(|\.startTimer\(|\bhost\.Repeat\("
     r"|\btime\.(?:After|AfterFunc|NewTimer|NewTicker|Tick|Sleep)\("
 )
 

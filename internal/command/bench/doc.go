@@ -15,20 +15,31 @@
 // The order is start, the first audit, then send, status and read as they happen, then the second audit, account,
 // assignment and end. A transfer's send precedes its statuses. A file without end is from an interrupted run.
 //
-//   - start: version, network, start_unix_us; Format version, network id and the origin of all times.
+// Type start:
+//
+//   - version, network, start_unix_us: Format version, network id and the origin of all times.
 //   - shard_count, account_count, fee, account_price, supply: From the genesis file.
-//   - audit: phase; before or after the load. after is absent if that audit could not finish.
+//
+// Type audit:
+//
+//   - phase: before or after the load. after is absent if that audit could not finish.
 //   - time_us, root_height, heights: When it ended, its root height and each shard's head there.
 //   - account_count, balance_sum, supply: As in salvora audit.
 //   - moved_slots: The owner of each slot that is not in its genesis shard.
-//   - send: row; Number of the transfer, from 0.
+//
+// Type send:
+//
+//   - row: Number of the transfer, from 0.
 //   - scheduled_us, time_us: When it was due, and a time just before its first transmission.
 //   - id, valid_until_ms, amount: Signed fields; valid_until_ms is Unix time.
 //   - from, from_shard, to, to_shard: Payer and payee, which can be the same account, and the shards that the client
 //     took for their owners.
 //   - more_payments: The further payments of a batch, each with to and amount.
 //   - spends_credit: The transfer spends a credit that was just settled.
-//   - status: row, time_us; The transfer, and when the client had verified the status.
+//
+// Type status:
+//
+//   - row, time_us: The transfer, and when the client had verified the status.
 //   - status, reason: With a verified proof: committed, settled, rejected, expired, conflict, pruned. Without:
 //     unknown, pending, busy, refused, invalid.
 //   - shard, height, root_height: The proving header of the payer's shard. The transfer executed at or before
@@ -37,7 +48,10 @@
 //   - settled_root_height: The root height at which the client proved settled.
 //   - done, error: done marks the transfer's last record. With error, the client stopped waiting, and status repeats
 //     the last one known.
-//   - read: start_us, time_us; When a verified balance read started and returned.
+//
+// Type read:
+//
+//   - start_us, time_us: When a verified balance read started and returned.
 //   - account, shard: The payer or payee of transfer row, which was committed before start_us, and the shard that
 //     answered.
 //   - row, tokens: That transfer, and its tokens, which the read had to reflect.
@@ -45,10 +59,19 @@
 //   - confirmed: By source, the staged credits after the block's cursors that the balance includes.
 //   - client, without_tokens: The reader, and whether it withheld the tokens of row.
 //   - error: Set if the read failed; then there is no balance.
-//   - account: account, shard; One record for each genesis account that the run pays or debits.
+//
+// Type account:
+//
+//   - account, shard: One record for each genesis account that the run pays or debits.
 //   - initial_balance, balance: Its balance in the first and second audit, with all final credits.
-//   - assignment: epoch, hash, validators; An assignment hash, and the validators that reported it after the run.
-//   - end: time_us; The run is complete.
+//
+// Type assignment:
+//
+//   - epoch, hash, validators: An assignment hash, and the validators that reported it after the run.
+//
+// Type end:
+//
+//   - time_us: The run is complete.
 //
 // No reader is the client that sends the transfers. Reads overlap in time. The transfers of --spend-chains have the
 // rows after the workload's, and use accounts from index account_count on, which start empty.

@@ -3,29 +3,30 @@
 //
 // # The file
 //
-// docs/testing.md has an example. In each entry of the first list, the default follows the last semicolon. An
-// unknown key or a value out of range is refused before anything starts. Durations are strings with a unit.
+// docs/testing.md has an example. An unknown key or a value out of range is refused before anything starts.
+// Durations are strings with a unit.
 //
-//   - seed: Seeds the keys, the workload and the selectors. Timing and assignments still vary; 1.
-//   - cluster.validators, .committees, .accounts: At most 1,000 validators; from shape.
+//   - seed: Seeds the keys, the workload and the selectors. Timing and assignments still vary (default: 1).
+//   - cluster.validators, .committees, .accounts: At most 1,000 validators (default: from shape).
 //   - cluster.shape: Validators, committees and accounts: small (100, 4, 1 million), deep (1,000, 10, 7.5 million)
 //     or wide (1,000, 40, 30 million).
-//   - cluster.epoch, .round, .root_size, .hardware, .network: The flags of salvora cluster up; as there.
-//   - cluster.handover: stop-and-copy selects the baseline handover; the product's.
-//   - [[cluster.throttles]]: targets and hardware, as in the fault throttle, applied before the first start; none.
-//   - cluster.fee, .account_price, .outbound_only: The flags of salvora cluster up; 0.
-//   - workload.spend_chains: Chains of batches that read and spend each credit once it is settled; 0.
-//   - attackers.flood_rate: Messages per second of each flooding behavior; 100.
+//   - cluster.epoch, .round, .root_size, .hardware, .network: The flags of salvora cluster up (default: as there).
+//   - cluster.handover: stop-and-copy selects the baseline handover (default: the product's).
+//   - [[cluster.throttles]]: targets and hardware, as in the fault throttle, applied before the first start
+//     (default: none).
+//   - cluster.fee, .account_price, .outbound_only: The flags of salvora cluster up (default: 0).
+//   - workload.spend_chains: Chains of batches that read and spend each credit once it is settled (default: 0).
+//   - attackers.flood_rate: Messages per second of each flooding behavior (default: 100).
 //   - client_flood.validators, .rate: The number of flooded APIs, from index 0, and the calls of each kind per
-//     second at each; none.
-//   - workload.name: retail or uniform; retail.
-//   - workload.rate, .duration: Payments per second, in an open loop; required.
-//   - workload.read_rate: Verified balance reads per second; 20.
-//   - workload.validity: Time until a transfer expires; "30s".
+//     second at each (default: none).
+//   - workload.name: retail or uniform (default: retail).
+//   - workload.rate, .duration: Payments per second, in an open loop (required).
+//   - workload.read_rate: Verified balance reads per second (default: 20).
+//   - workload.validity: Time until a transfer expires (default: "30s").
 //   - workload.start_epoch: The earliest epoch of the load. With hardware, committees are balanced only after each
-//     cohort was dealt by measured capacity; 0.
-//   - attackers.count, .behaviors, .start_epoch: Colluding validators, honest before that epoch; none.
-//   - attackers.committee: The committee that holds all of them in start_epoch; any.
+//     cohort was dealt by measured capacity (default: 0).
+//   - attackers.count, .behaviors, .start_epoch: Colluding validators, honest before that epoch (default: none).
+//   - attackers.committee: The committee that holds all of them in start_epoch (default: any).
 //
 // Attackers in one committee come from the members that have not moved since genesis: up to 75% of its seats in
 // epoch 1, 50% in epoch 2 and 25% in epoch 3. Package adversary lists the behaviors.

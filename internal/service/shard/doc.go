@@ -8,9 +8,9 @@
 //
 //  1. The leader builds a block when package proposer says so, signs it, and pushes its credits to the destinations'
 //     leaders, which stage them. Package broadcast carries the block to the members.
-//  3. A member checks every payer signature and credit proof, executes the block, fsyncs it and then votes (S1). It
+//  2. A member checks every payer signature and credit proof, executes the block, fsyncs it and then votes (S1). It
 //     votes once for each term and height, and at most 12 heights above the final head.
-//  4. The leader aggregates the votes and sends the certified header to the root. A leader that lacks final credits
+//  3. The leader aggregates the votes and sends the certified header to the root. A leader that lacks final credits
 //     pulls them from several members of the source. It pulls again after each block that leaves some unapplied, and
 //     answers need no buffer quota, so forged pushes cannot block a stream.
 //
