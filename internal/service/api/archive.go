@@ -26,7 +26,7 @@ type archiveService struct {
 // AddArchiveRoute serves ArchiveService from source.
 func AddArchiveRoute(mux *http.ServeMux, shardCount int, source SegmentSource) {
 	path, handler := salvorav1connect.NewArchiveServiceHandler(archiveService{shardCount, source}, newHandlerOptions())
-	mux.Handle(path, limitConcurrency(limitUnaryCall(limitWriteTime(handler), maxRequestBytes), "segment reads", maxBulkReads))
+	mux.Handle(path, limitConcurrency(limitUnaryCall(handler, maxRequestBytes), "segment reads", maxBulkReads))
 }
 
 func (s *service) fetchSegment(ctx context.Context, query protocol.SegmentQuery) ([]byte, error) {

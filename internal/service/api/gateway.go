@@ -21,7 +21,7 @@ const maxFeeds = 256
 func NewGatewayMux(gateway salvorav1connect.GatewayServiceHandler, ledger http.Handler) *http.ServeMux {
 	path, handler := salvorav1connect.NewGatewayServiceHandler(gateway, newHandlerOptions())
 	mux := newLedgerMux(bufferUnaryRequests(ledger))
-	mux.Handle(path, limitConcurrency(limitUnaryCall(limitWriteTime(handler), maxRequestBytes), "gateway reads", maxBulkReads))
+	mux.Handle(path, limitConcurrency(limitUnaryCall(handler, maxRequestBytes), "gateway reads", maxBulkReads))
 	mux.Handle(salvorav1connect.GatewayServiceWatchPaymentsProcedure, limitConcurrency(limitWriteTime(disableProxyBuffering(handler)), "feeds", maxFeeds))
 	return mux
 }

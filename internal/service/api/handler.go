@@ -89,13 +89,12 @@ func newHandlerOptions() connect.HandlerOption {
 
 // newLedgerMux passes the calls of LedgerService to handler, within the limits of their classes.
 func newLedgerMux(handler http.Handler) *http.ServeMux {
-	unary := limitUnaryCall(limitWriteTime(handler), maxRequestBytes)
+	unary := limitUnaryCall(handler, maxRequestBytes)
 	bulk := limitConcurrency(unary, "bulk reads", maxBulkReads)
 
 	mux := http.NewServeMux()
 	mux.Handle("/"+salvorav1connect.LedgerServiceName+"/", limitConcurrency(unary, "reads", maxReads))
-	// Each change of a deadline wakes the goroutine of an HTTP/2 connection, and this answer is small.
-	mux.Handle(salvorav1connect.LedgerServiceSubmitProcedure, limitConcurrency(limitUnaryCall(handler, maxRequestBytes), "submissions", maxSubmits))
+	mux.Handle(salvorav1connect.LedgerServiceSubmitProcedure, limitConcurrency(unary, "submissions", maxSubmits))
 	mux.Handle(salvorav1connect.LedgerServiceSubmitStreamProcedure, limitConcurrency(extendReadTime(limitWriteTime(handler)), "streams", maxStreams))
 	mux.Handle(salvorav1connect.LedgerServiceSubmitBatchProcedure, limitConcurrency(disableProxyBuffering(unary), "batches", maxSubmits))
 	mux.Handle(salvorav1connect.LedgerServiceGetGenesisProcedure, bulk)
@@ -103,7 +102,7 @@ func newLedgerMux(handler http.Handler) *http.ServeMux {
 	mux.Handle(salvorav1connect.LedgerServiceGetStateChunkProcedure, bulk)
 	mux.Handle(salvorav1connect.LedgerServiceGetFinalBlocksProcedure, bulk)
 	mux.Handle(salvorav1connect.LedgerServiceGetEpochTransitionsProcedure, limitConcurrency(unary, "transition reads", maxStreams))
-	mux.Handle(salvorav1connect.LedgerServicePinStateProcedure, limitConcurrency(limitUnaryCall(limitWriteTime(handler), maxStreamMessageBytes), "pins", maxPins))
+	mux.Handle(salvorav1connect.LedgerServicePinStateProcedure, limitConcurrency(limitUnaryCall(handler, maxStreamMessageBytes), "pins", maxPins))
 	return mux
 }
 
@@ -123,14 +122,12 @@ func limitConcurrency(next http.Handler, class string, limit int) http.Handler {
 
 // limitUnaryCall bounds the size of the request, and the time for which a slow client holds a slot.
 func limitUnaryCall(next http.Handler, maxBytes int64) http.Handler {
-	next = http.MaxBytesHandler(next, maxBytes)
+	next = http.MaxBytesHandler(limitWriteTime(next), maxBytes)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.ContentLength > maxBytes {
 			writeOversized(writer, request, maxBytes)
 			return
 		}
-		// An expired deadline cancels the request, so it must cover the longest wait.
-		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(query.MaxTimeout + IOTimeout))
 		next.ServeHTTP(writer, request)
 	})
 }
