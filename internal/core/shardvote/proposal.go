@@ -81,11 +81,24 @@ func (e *ForgeryError) Error() string {
 	return fmt.Sprintf("a transfer at height %d has an invalid signature", e.Proof.Header.Height)
 }
 
+// canFollow reports whether the root can record the block after parent (S3). Certificates for any other block
+// would let a leader stall its shard while the members blame the root.
+func (p *Proposal) canFollow(parent *ledger.State) bool {
+	switch previous, record := parent.Header(), p.view.Shards[p.reference.Shard]; p.term.Number {
+	case previous.Term:
+		return !previous.Closing
+	case record.Term.Number:
+		return parent.HeaderHash() == record.HeadHash
+	default:
+		return previous.Closing && previous.Term == record.Term.Number
+	}
+}
+
 // validateBlock checks the rules that execution does not: those that need the root state or a signature.
 func (p *Proposal) validateBlock(parent *ledger.State, executor Executor) error {
 	header := &p.block.Header
-	if previous := parent.Header(); previous.Term > header.Term || previous.Closing && previous.Term == header.Term {
-		return fmt.Errorf("term %d ended before height %d", header.Term, header.Height)
+	if !p.canFollow(parent) {
+		return fmt.Errorf("height %d of term %d cannot follow its parent of term %d", header.Height, header.Term, parent.Header().Term)
 	}
 	if err := parent.Validate(p.view, p.block.ShardBlock); err != nil {
 		return err

@@ -1,0 +1,97 @@
+package shardvote_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/shardvote"
+	"github.com/salvora/salvora/protocol"
+)
+
+func (f *fixture) announceSuccessor() *rootchain.Term {
+	for _, reason := range []protocol.TimeoutReason{protocol.TimeoutSlow, protocol.TimeoutHandover} {
+		f.Commit(&protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{f.SignTimeoutFor(reason, 0)}})
+	}
+	return f.State.Shards[0].Successor
+}
+
+// proposeChild has the leader of term propose an empty block on parent.
+func (f *fixture) proposeChild(parent *ledger.State, term rootchain.Term) (*ledger.State, error) {
+	execution, _ := parent.Build(f.State, ledger.Draft{Term: term.Number, Closing: term.Number < f.State.Shards[0].GetNewestTerm().Number})
+	signature := f.NewSigner(term.Leader).SignShardProposal(execution.Block.Header.Reference())
+	proposal, err := shardvote.AuthenticateProposal(f.State, execution.Block, signature)
+	if err != nil {
+		return nil, err
+	}
+	return f.voter.VoteOnProposal(parent, proposal, f)
+}
+
+func TestS1ProposalNeedsTheLeaderOfAnOpenTerm(t *testing.T) {
+	f := newFixture(t)
+	_, err := f.proposeChild(f.states[0], rootchain.Term{Number: f.getTerm().Number, Leader: f.getTerm().Leader ^ 1})
+	require.ErrorContains(t, err, "signature is not from leader")
+	_, err = f.proposeChild(f.states[0], rootchain.Term{Number: f.getTerm().Number + 1, Leader: f.getTerm().Leader})
+	require.ErrorContains(t, err, "is not open")
+	require.Empty(t, f.votes)
+}
+
+func TestS6VotesStayWithinThePipeline(t *testing.T) {
+	f := newFixture(t)
+	parent, err := f.proposeChild(f.states[0], *f.getTerm())
+	for range protocol.MaxPipelineDepth {
+		require.NoError(t, err)
+		parent, err = f.proposeChild(parent, *f.getTerm())
+	}
+	require.ErrorContains(t, err, "above the final head")
+}
+
+// The root can record none of the refused blocks, and their certificates would make members blame it for the stall.
+func TestS1TermStartsOnlyWhereItsPredecessorEnds(t *testing.T) {
+	f := newFixture(t)
+	requireVote := func(parent *ledger.State, term *rootchain.Term) *ledger.State {
+		state, err := f.proposeChild(parent, *term)
+		require.NoError(t, err)
+		return state
+	}
+	requireRefusal := func(parent *ledger.State, term *rootchain.Term) {
+		_, err := f.proposeChild(parent, *term)
+		require.ErrorContains(t, err, "cannot follow")
+	}
+	ordinary := requireVote(f.states[0], f.getTerm())
+	successor := f.announceSuccessor()
+	requireRefusal(f.states[0], successor)
+	requireRefusal(ordinary, successor)
+	closing := requireVote(ordinary, f.getTerm())
+	requireRefusal(closing, f.getTerm())
+	requireRefusal(requireVote(closing, successor), f.getTerm())
+
+	f.endTerm()
+	requireRefusal(closing, f.getTerm())
+	requireVote(f.states[0], f.getTerm())
+	requireRefusal(closing, f.announceSuccessor())
+}
+
+func TestS1LateSampleVoteNeedsASeatValidSignaturesAndNoEarlierVote(t *testing.T) {
+	f := newFixture(t)
+	voteOnSample := func(block *protocol.ShardBlock, committee *protocol.Committee) {
+		f.voter.VoteOnFinalSample(&rootchain.ShardRecord{Samples: []rootchain.Sample{{Block: block.Header.Reference(), Committee: committee}}}, block)
+	}
+	valid := f.buildBlock(f.State, 0, ledger.Draft{}).Block
+	forged := *valid.Body.Transfers[0]
+	forged.Signature[0]++
+	voteOnSample(f.buildBlock(f.State, 0, ledger.Draft{Transfers: []*protocol.Transfer{&forged}}).Block, f.getTerm().Committee)
+	voteOnSample(valid, f.State.Shards[1].Term.Committee)
+	require.Empty(t, f.votes)
+	for range 2 {
+		voteOnSample(valid, f.getTerm().Committee)
+		require.Len(t, f.votes, 1)
+	}
+}
+
+func TestS1OnlyAnOwnProposalSkipsValidation(t *testing.T) {
+	f := newFixture(t)
+	require.Panics(t, func() { f.voter.VoteOnOwnBlock(f.getTerm(), f.buildBlock(f.State, 0, ledger.Draft{}), f) })
+}
