@@ -82,7 +82,7 @@ func applyReport(t *transition, report *protocol.VoteReport) error {
 }
 
 func hasExpiredSample(s *State, record *ShardRecord) bool {
-	return len(record.Samples) > 0 && s.hasTimedOut(record.Samples[0].opened, sampleTimeouts)
+	return len(record.Samples) > 0 && hasMissedDeadline(s, record.Samples[0].opened, sampleTimeouts)
 }
 
 // closeOldestSample discards the sample if the shard has stopped, because whatever blocks its headers

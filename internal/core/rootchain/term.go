@@ -1,6 +1,8 @@
 package rootchain
 
 import (
+	"time"
+
 	"cmp"
 
 	"github.com/salvora/salvora/internal/core/reputation"
@@ -71,7 +73,7 @@ func advanceTerm(t *transition, shard protocol.ShardID) {
 		}
 	case !s.Assignment.Shards[shard].HasMember(nominee.ID):
 		nominateSuccessor(s, t.editRecord(shard), nominee.attempt)
-	case !s.hasTimedOut(nominee.nominated, 1):
+	case !hasMissedDeadline(s, nominee.nominated, 1):
 	case nominee.attempt+1 < maxNominations:
 		nominateSuccessor(s, t.editRecord(shard), nominee.attempt+1)
 	default: // The leader is not at fault, but its term may not last longer.
@@ -87,8 +89,15 @@ func announceSuccessor(s *State, record *ShardRecord, leader protocol.ValidatorI
 	record.Successor, record.successorAnnounced, record.Nominee = new(planTerm(s, record, leader)), s.now, nil
 }
 
+// hasMissedDeadline times an item that root leaders can omit. One of them can advance the clock by two
+// LeaderTimeouts, so a deadline also needs as many runs as usually fit in it.
+func hasMissedDeadline(s *State, since instant, leaderTimeoutCount int) bool {
+	minRunCount := time.Duration(leaderTimeoutCount) * s.Parameters.LeaderTimeout / (protocol.RootRunLength * s.Parameters.RootInterval)
+	return s.hasTimedOut(since, leaderTimeoutCount) && s.now.runCount-since.runCount >= uint64(minRunCount)
+}
+
 func isTermOverdue(s *State, record *ShardRecord) bool {
-	if record.Successor != nil && s.hasTimedOut(record.successorAnnounced, handoverTimeouts) {
+	if record.Successor != nil && hasMissedDeadline(s, record.successorAnnounced, handoverTimeouts) {
 		return true
 	}
 	since := record.termStarted
@@ -114,6 +123,9 @@ func forceTermEnd(s *State, record *ShardRecord, liveSeats protocol.Bitmap) {
 	if term.OpenHeight > 0 { // The leaders that the genesis names always resign (S6).
 		excludeLeader(s, term.Leader)
 		record.evidence.AddCounts(term.Leader, reputation.Counts{InterruptedTerms: 1})
+	}
+	if liveSeats.Count() < protocol.TimeoutQuorum(term.Committee.Size()) {
+		liveSeats = nil // All signers of a resignation may be the leader's colluders.
 	}
 	leader := s.schedule.DrawReplacement(s, record.Head.Shard, matchSeats(term.Committee, liveSeats))
 	record.startTerm(planTerm(s, record, leader), s.now)

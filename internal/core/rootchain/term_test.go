@@ -168,6 +168,8 @@ func TestRootStallExpiresNothing(t *testing.T) {
 	d.CommitAt(d.State.Timestamp.Add(time.Hour), &protocol.RootBody{})
 	d.Advance(protocol.RootRunLength * d.State.Parameters.RootInterval)
 	require.Same(t, before, d.State.Shards[0])
+	d.Advance(d.State.Parameters.RootInterval) // The shard starts to lag.
+	require.EqualExportedValues(t, before, d.State.Shards[0])
 	require.True(t, d.State.IsAcceptingCredits(0))
 	require.Zero(t, d.State.Epoch)
 }
