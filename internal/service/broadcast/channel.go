@@ -98,8 +98,10 @@ func (c *Channel[M]) ObserveQuorum(committee *protocol.Committee, signers protoc
 // Pause asks origin to omit this validator for a while, like Audience.IsLagging but before any fragment is sent.
 func (c *Channel[M]) Pause(origin protocol.ValidatorID) { c.receiver.pauser.sendPause(origin) }
 
-// IsCongested reports whether this validator's link has lately been too slow for the messages.
-func (c *Channel[M]) IsCongested() bool { return c.receiver.pauser.isCongested() }
+// IsCongested reports whether this validator's link has lately been too slow for the messages of origin.
+func (c *Channel[M]) IsCongested(origin protocol.ValidatorID) bool {
+	return c.receiver.pauser.isCongested(origin)
+}
 
 // IsReceiving reports whether the remaining fragments of a message of stream are likely to arrive soon.
 func (c *Channel[M]) IsReceiving(stream uint16) bool { return c.receiver.isReceiving(stream) }

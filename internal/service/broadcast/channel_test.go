@@ -328,6 +328,8 @@ func TestRecipientWithAGrowingQueueIsOmitted(t *testing.T) {
 	c.RunFor(5 * time.Second)
 	require.NotEmpty(t, c.deliveries[6][1])
 	require.Equal(t, len(c.recipients)-1, len(c.deliveries[19]))
+	require.True(t, c.channels[1].IsCongested(origin))
+	require.False(t, c.channels[1].IsCongested(origin+2), "false send times would cost the next leader its voters")
 }
 
 func TestStalledRecipientIsNotOmitted(t *testing.T) {

@@ -22,7 +22,9 @@ type pauser[M host.Message] struct {
 	baselines               map[uint16]baseline // By stream.
 	nextTimes               map[protocol.ValidatorID]time.Duration
 	lastDelay, lastSendTime time.Duration
-	congestionEndTime       time.Duration
+	// A congestion concerns one origin, because it is measured by that origin's unverifiable clock (L1).
+	congestedOrigin   protocol.ValidatorID
+	congestionEndTime time.Duration
 }
 
 // baseline is the least difference between arrival time and Manifest.SendTime, since the origin last changed.
@@ -51,15 +53,17 @@ func (p *pauser[M]) measureDelay(e *reception[M]) time.Duration {
 // of the network, the delays shrink instead.
 func (p *pauser[M]) recordCompletion(e *reception[M]) {
 	delay := p.measureDelay(e)
-	if p.lastDelay > maxQueueDelay && delay > p.lastDelay && e.SendTime > p.lastSendTime && !p.isCongested() {
-		p.congestionEndTime = p.loop.Elapsed() + maxPauseDuration
+	if p.lastDelay > maxQueueDelay && delay > p.lastDelay && e.SendTime > p.lastSendTime && !p.isCongested(e.Origin) {
+		p.congestedOrigin, p.congestionEndTime = e.Origin, p.loop.Elapsed()+maxPauseDuration
 		clear(p.nextTimes)
 		p.sendPause(e.Origin)
 	}
 	p.lastDelay, p.lastSendTime = delay, e.SendTime
 }
 
-func (p *pauser[M]) isCongested() bool { return p.loop.Elapsed() < p.congestionEndTime }
+func (p *pauser[M]) isCongested(origin protocol.ValidatorID) bool {
+	return origin == p.congestedOrigin && p.loop.Elapsed() < p.congestionEndTime
+}
 
 func (p *pauser[M]) isDue(origin protocol.ValidatorID) bool {
 	return p.loop.Elapsed() >= p.nextTimes[origin]
@@ -67,7 +71,10 @@ func (p *pauser[M]) isDue(origin protocol.ValidatorID) bool {
 
 func (p *pauser[M]) sendPause(origin protocol.ValidatorID) {
 	if p.isDue(origin) {
-		duration := max(p.congestionEndTime-p.loop.Elapsed(), minPauseDuration)
+		duration := minPauseDuration
+		if p.isCongested(origin) {
+			duration = max(p.congestionEndTime-p.loop.Elapsed(), duration)
+		}
 		p.nextTimes[origin] = p.loop.Elapsed() + duration - minPauseDuration/2
 		p.loop.Send(&Pause[M]{duration}, origin)
 	}

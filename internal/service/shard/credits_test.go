@@ -40,7 +40,7 @@ func TestS9CreditOfDroppedBlockIsNeverFinal(t *testing.T) {
 	require.Equal(t, destination.Number, n.root.Shards[1].Term.Number, "the destination's term has ended")
 
 	// The former leader is still cut off, so it must not be the sender.
-	n.forwardFrom(destination.Leader, transfer)
+	n.forwardFrom(n.getTerm().Leader, transfer)
 	n.runUntil(n.isSettled, 5*time.Second)
 }
 

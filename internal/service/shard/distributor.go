@@ -70,11 +70,13 @@ func (m *Manager) observeQuorums(update *rootchain.Update) {
 // pauseUnusableProposals leaves the link of a validator that is too slow or too far behind to vote to the root chain and to catching up.
 func (m *Manager) pauseUnusableProposals() {
 	for _, r := range m.replicas {
-		if r == nil || r.pipeline.hasRecentState() && !m.env.proposals.IsCongested() {
+		if r == nil {
 			continue
 		}
 		for _, leader := range listLeaders(r.getRecord()) {
-			m.env.proposals.Pause(leader)
+			if !r.pipeline.hasRecentState() || m.env.proposals.IsCongested(leader) {
+				m.env.proposals.Pause(leader)
+			}
 		}
 	}
 }

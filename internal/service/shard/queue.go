@@ -38,8 +38,12 @@ func routeForwards(m *Manager) {
 	routeMessages(m, func(f *ingress.Forward) protocol.ShardID { return f.Shard }, handleForward)
 }
 
-// handleForward defers a Forward whose sender has seen the start of the term first.
+// handleForward defers a Forward whose sender has seen the start of the term first. Only members share the
+// leader's signature checks: the faulty validators of other committees could otherwise make it seem to censor (L4).
 func handleForward(r *replica, from protocol.ValidatorID, forward *ingress.Forward) error {
+	if !r.root.IsAssigned(from, r.shard) {
+		return nil
+	}
 	for _, l := range r.leaders {
 		if l.term.Number == forward.Term {
 			return l.queue.AddForward(from, forward)
