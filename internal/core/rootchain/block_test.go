@@ -10,6 +10,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -47,6 +48,7 @@ func TestS3RefusesInvalidHeaders(t *testing.T) {
 		{"short sent vector", func(h *header) { h.Sent = h.Sent[:2] }, "expected 3 of each"},
 		{"no cursors", func(h *header) { h.Cursors = nil }, "expected 3 of each"},
 		{"stream to itself", func(h *header) { h.Sent[0] = 1 }, "shard itself"},
+		{"cursor for itself", func(h *header) { h.Cursors[0] = 1 }, "shard itself"},
 		{"decreasing sent count", func(h *header) { h.Sent[1]-- }, "sent count 4"},
 		{"overflowing sent count", func(h *header) { h.Sent[1] = math.MaxUint64 }, "sent count"},
 		{"too many credits in total", func(h *header) { h.Sent[1]++; h.Sent[2] = protocol.MaxBlockPayments }, "sent count"},
@@ -111,6 +113,40 @@ func TestApplyChecksEveryDerivedField(t *testing.T) {
 		mutate(&block.Header)
 		_, err := parent.Apply(&block)
 		require.Error(t, err, name)
+	}
+}
+
+func TestS5BlockMustFollowItsParent(t *testing.T) {
+	d := newDriver(t, newNetwork(4, 1))
+	for _, test := range []struct {
+		mutate func(*protocol.RootHeader)
+		cause  string
+	}{
+		{func(h *protocol.RootHeader) { h.Height++ }, "does not extend"},
+		{func(h *protocol.RootHeader) { h.Parent[0]++ }, "does not extend"},
+		{func(h *protocol.RootHeader) { h.Timestamp = d.State.Timestamp }, "does not exceed"},
+	} {
+		block, _ := d.State.Build(1, 0, 0, new(protocol.RootBody))
+		test.mutate(&block.Header)
+		_, err := d.State.Apply(block)
+		require.ErrorContains(t, err, test.cause)
+	}
+}
+
+func TestS2EachKindOfItemNeedsItsOwnSignature(t *testing.T) {
+	d := newDriver(t, newNetwork(8, 2))
+	seedBody := &protocol.RootBody{Seed: d.SignSeed(1)}
+	require.ErrorContains(t, schedule.NewGenesisState(d.Genesis).VerifySignatures(d.BLS, seedBody), "precedes the first beacon key")
+	d.runUntil(func() bool { return d.State.NextAssignment != nil && len(d.State.Shards[0].Samples) > 0 })
+	report, ready, timeout := d.SignReport(&d.State.Shards[0].Samples[0], nil), d.SignReady(0), d.SignTimeout(0)
+	for certificate, body := range map[*protocol.Certificate]*protocol.RootBody{
+		&report.Votes:        newReportBody(report),
+		&ready.Certificate:   {Ready: []*protocol.ReadyCertificate{ready}},
+		&timeout.Certificate: newTimeoutBody(timeout),
+	} {
+		require.NoError(t, d.State.VerifySignatures(d.BLS, body))
+		certificate.Signature = d.SignTimeout(1).Certificate.Signature
+		require.ErrorIs(t, d.State.VerifySignatures(d.BLS, body), protocol.ErrInvalidCertificate)
 	}
 }
 
