@@ -14,8 +14,8 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// defaultMembershipTimeout covers many epochs of the default length.
-const defaultMembershipTimeout = 10 * time.Minute
+// defaultMembershipTimeout exceeds a production epoch, at whose end a request becomes provable.
+const defaultMembershipTimeout = time.Hour
 
 // newValidatorGroup returns the validator command with the subcommands for its operator.
 func newValidatorGroup() *cobra.Command {
