@@ -26,7 +26,7 @@
 // or a restart of the whole network thus advances a deadline by at most one RootTimeout.
 //
 //   - The term has a block and TermDuration has passed, or the epoch has changed: The root nominates a successor,
-//     and announces its term after its own vote (L4).
+//     and announces the term after the nominee's vote (L4).
 //   - The leader's closing block is recorded: The successor starts; its headers may follow in the same root block.
 //   - Timeout votes from seats - quorum + 1 members, or from the leader: Forced end.
 //   - A first proof of the leader's misbehavior: Forced end.
