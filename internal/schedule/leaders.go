@@ -26,9 +26,14 @@ func (Rules) DrawSuccessor(s *rootchain.State, shard protocol.ShardID, attempt i
 	return order[attempt%len(order)]
 }
 
-// DrawReplacement implements rootchain.Schedule.
+// DrawReplacement implements rootchain.Schedule. Payments already wait, so it returns to the newest standby that is
+// still a candidate: a new draw would be faulty or slow as often as the last one. The next regular term is drawn again.
 func (Rules) DrawReplacement(s *rootchain.State, shard protocol.ShardID, isLive func(protocol.ValidatorID) bool) protocol.ValidatorID {
 	order := orderNextLeaders(s, shard)
+	standbys := slices.DeleteFunc(slices.Clone(s.Shards[shard].Standbys), func(id protocol.ValidatorID) bool { return !slices.Contains(order, id) })
+	if slices.Reverse(standbys); len(standbys) > 0 {
+		return standbys[max(slices.IndexFunc(standbys, isLive), 0)]
+	}
 	if successor := s.Shards[shard].Successor; successor != nil && isLive(successor.Leader) && slices.Contains(order[:len(order)-1], successor.Leader) {
 		return successor.Leader // It already holds the forwarded transfers.
 	}

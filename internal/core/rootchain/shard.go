@@ -28,6 +28,8 @@ type ShardRecord struct {
 	Ready protocol.Bitmap
 	// Absent holds the members whose votes the latest closed sample lacks.
 	Absent []protocol.ValidatorID
+	// Standbys holds the latest leaders that served a full TermDuration and have not failed since, newest last.
+	Standbys []protocol.ValidatorID
 
 	progressed, termStarted, successorAnnounced instant
 

@@ -68,7 +68,11 @@ func advanceTerm(t *transition, shard protocol.ShardID) {
 	case record.Successor != nil:
 	case nominee == nil:
 		// A term without a block is left to the progress deadline, which has a backoff.
-		if record.hasBlockInTerm() && s.getElapsed(record.termStarted) >= s.Parameters.TermDuration || record.Term.Epoch != s.Epoch {
+		isComplete := record.hasBlockInTerm() && s.getElapsed(record.termStarted) >= s.Parameters.TermDuration
+		if isComplete {
+			t.editRecord(shard).addStandby(record.Term.Leader)
+		}
+		if isComplete || record.Term.Epoch != s.Epoch {
 			nominateSuccessor(s, t.editRecord(shard), 0)
 		}
 	case !s.Assignment.Shards[shard].HasMember(nominee.ID):
@@ -117,6 +121,7 @@ func isLeaderPenalized(s *State, term *Term) bool {
 // number is also above Successor's, whose early blocks extend a closing block that can no longer become final (S3).
 func forceTermEnd(s *State, record *ShardRecord, liveSeats protocol.Bitmap) {
 	term := record.Term
+	record.removeStandby(term.Leader)
 	if !record.hasBlockInTerm() {
 		record.FailedTerms++
 	}

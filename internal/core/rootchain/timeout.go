@@ -75,6 +75,7 @@ func applyTimeout(t *transition, timeout *protocol.TimeoutCertificate) error {
 			forceTermEnd(s, record, signers)
 		}
 	case protocol.TimeoutSlow:
+		record.removeStandby(voters.Leader)
 		nominateSuccessor(s, record, 0)
 	case protocol.TimeoutHandover:
 		announceSuccessor(s, record, record.Nominee.ID)

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,10 +31,13 @@ const (
 // transfer to the leader itself, so faulty members cannot turn honest ones against an honest leader.
 type censorshipDetector struct {
 	*environment
-	shard  protocol.ShardID
-	term   *rootchain.Term
-	now    int  // In ticks, like every time below.
-	isFull bool // Of the latest block.
+	shard protocol.ShardID
+	term  *rootchain.Term
+	now   int // In ticks, like every time below.
+
+	height      protocol.Height // Of the latest block, like isFull.
+	isFull      bool
+	spareBlocks []*protocol.ShardBlock // The latest that were not full.
 
 	overdue        []*protocol.Transfer // This validator's own forwards, until the next block.
 	nextEscalation int
@@ -89,24 +93,39 @@ func (d *censorshipDetector) observeBacklog() {
 
 // observeBlock takes a valid block of the term, with its root state and the state after it.
 func (d *censorshipDetector) observeBlock(view *rootchain.State, block *protocol.ShardBlock, state *ledger.State) (result verdict) {
-	transfers := block.Body.Transfers
-	isPassedOver := func(transfer *protocol.Transfer) bool {
-		// Another transfer of the payer may have spent the fee, so any of them is sufficient.
-		return d.isAdmissible(view, state, transfer) && d.isAdmissible(d.root, state, transfer) &&
-			!slices.ContainsFunc(transfers, func(included *protocol.Transfer) bool { return included.Payer == transfer.Payer })
+	result = d.checkRequest(view, block, state)
+	isPassedOver := func(transfer *protocol.Transfer) bool { return d.isPassedOver(transfer, view, block, state) }
+	if index := slices.IndexFunc(d.overdue, isPassedOver); index >= 0 {
+		result = cmp.Or(result, d.observeOmission(d.overdue[index]))
 	}
-	d.transferCount += len(transfers)
-	d.isFull = proposer.CountPayments(transfers) >= proposer.FullBlockPayments
+	d.overdue = nil
+	return result
+}
+
+// isPassedOver accepts any transfer of the payer, because that one may have spent the fee.
+func (d *censorshipDetector) isPassedOver(transfer *protocol.Transfer, view *rootchain.State, block *protocol.ShardBlock, state *ledger.State) bool {
+	return d.isAdmissible(view, state, transfer) && d.isAdmissible(d.root, state, transfer) && !hasPayer(block, transfer.Payer)
+}
+
+func hasPayer(block *protocol.ShardBlock, payer protocol.Address) bool {
+	return slices.ContainsFunc(block.Body.Transfers, func(included *protocol.Transfer) bool { return included.Payer == payer })
+}
+
+// checkRequest takes each block of the term as a proposal or, if the leader has withheld that, once it is final.
+func (d *censorshipDetector) checkRequest(view *rootchain.State, block *protocol.ShardBlock, state *ledger.State) (result verdict) {
+	if block.Header.Height <= d.height {
+		return verdict{}
+	}
+	d.height, d.transferCount = block.Header.Height, d.transferCount+len(block.Body.Transfers)
+	if d.isFull = proposer.CountPayments(block.Body.Transfers) >= proposer.FullBlockPayments; !d.isFull {
+		d.spareBlocks = bounded.Append(d.spareBlocks, block, protocol.MaxPipelineDepth)
+	}
 	if d.isFull || d.now-d.latestOmission > backlogTicks {
 		d.omissionStart = d.now
 	}
-	if index := slices.IndexFunc(d.overdue, isPassedOver); index >= 0 {
-		result = d.observeOmission(d.overdue[index])
-	}
-	d.overdue = nil
 	switch request := d.request; {
 	case request == nil:
-	case !isPassedOver(request.transfer):
+	case !d.isPassedOver(request.transfer, view, block, state):
 		d.request = nil
 		d.openNextRequest(state)
 	case d.isFull && !request.isForLane:
@@ -135,7 +154,9 @@ func (d *censorshipDetector) observeOmission(transfer *protocol.Transfer) verdic
 			d.Loop.Send(&Escalation{Shard: d.shard, Term: d.term.Number, Transfer: transfer}, d.term.Committee.Members...)
 		}
 	}
-	if d.now-d.omissionStart < responseTicks {
+	// The leader refuses a payer that exceeds its share of the queue, and nobody offers that transfer again.
+	isPayerServed := slices.ContainsFunc(d.spareBlocks, func(block *protocol.ShardBlock) bool { return hasPayer(block, transfer.Payer) })
+	if isPayerServed || d.now-d.omissionStart < responseTicks {
 		return verdict{}
 	}
 	return verdict{protocol.TimeoutWithholding, "blocks with spare capacity pass over forwarded transfers"}

@@ -44,12 +44,15 @@ func newProgressMonitor(env *environment, shard protocol.ShardID, limit int) *pr
 // pull over a new connection, or a source that withholds its pushes could have an honest leader excluded (L4).
 func (m *progressMonitor) getInputLimit() int { return m.limit - responseTicks }
 
-func (m *progressMonitor) observeRoot() {
+// observeRoot judges a final header whose proposal has not arrived. Otherwise a leader could send its blocks to
+// only a quorum, whose honest members are too few for a timeout. Finality may take another input limit.
+func (m *progressMonitor) observeRoot() verdict {
 	head := m.root.GetHead(m.shard)
-	if head.Height > m.newest.Height {
-		m.newest, m.newestTime = head, m.now
-	}
 	m.pending = slices.DeleteFunc(m.pending, func(block pendingBlock) bool { return block.height <= head.Height })
+	if head.Height <= m.newest.Height {
+		return verdict{}
+	}
+	return m.observeHeader(head, m.getInputLimit())
 }
 
 func (m *progressMonitor) isPending(height protocol.Height) bool {
@@ -65,14 +68,17 @@ func (m *progressMonitor) observeTick() verdict {
 		return verdict{}
 	}
 	m.now++
-	m.rootHeights = bounded.Append(m.rootHeights, m.root.Height, m.getInputLimit()+1)
+	m.rootHeights = bounded.Append(m.rootHeights, m.root.Height, 2*m.getInputLimit()+1)
 	switch {
 	case len(m.pending) > 0:
 		if m.now >= m.pending[0].deadline {
 			return verdict{protocol.TimeoutFault, "a block has no certificate"}
 		}
+		if len(m.pending) < proposer.MaxUncertifiedBlocks && m.now-m.newestTime >= m.limit {
+			return verdict{protocol.TimeoutSlow, "no block follows a large one"}
+		}
 	case m.newest.Height >= m.root.GetHead(m.shard).Height+protocol.MaxPipelineDepth: // Certified headers fill the pipeline.
-		m.newestTime = m.now
+		m.newestTime = m.now - m.limit + m.getInputLimit()
 	case m.newest.Closing && m.newest.Term == m.root.Shards[m.shard].Term.Number: // Only the root can end the term now.
 	case m.now-m.newestTime >= m.limit:
 		return verdict{protocol.TimeoutFault, "the leader proposes no block"}
@@ -91,12 +97,18 @@ func (m *progressMonitor) observeProposal(block *protocol.ShardBlock) verdict {
 	for height := previous.Height + 1; height <= header.Height; height++ {
 		m.pending = append(m.pending, pendingBlock{height, m.now + m.limit + extraTicks})
 	}
+	return m.observeHeader(header, 0)
+}
+
+// observeHeader takes a header above newest, which may have been proposed delayTicks ago.
+func (m *progressMonitor) observeHeader(header *protocol.ShardHeader, delayTicks int) verdict {
+	previous, limit := m.newest, m.getInputLimit()+delayTicks
 	m.newest, m.newestTime = header, m.now
-	if len(m.rootHeights) > m.getInputLimit() && header.RootHeight < m.rootHeights[0] {
+	if index := len(m.rootHeights) - 1 - limit; index >= 0 && header.RootHeight < m.rootHeights[index] {
 		return verdict{protocol.TimeoutFault, "a block has a stale root height"}
 	}
 	// One source can withhold its credits from an honest leader, but not most of them at once.
-	switch overdueCount := m.countOverdueStreams(previous.Cursors, header); {
+	switch overdueCount := m.countOverdueStreams(previous.Cursors, header, limit); {
 	case 2*overdueCount > len(m.streams):
 		return verdict{protocol.TimeoutWithholding, "the leader passes over the credits of most sources"}
 	case overdueCount > 0:
@@ -108,7 +120,7 @@ func (m *progressMonitor) observeProposal(block *protocol.ShardBlock) verdict {
 // countOverdueStreams exempts a stream that advances in a block full of credits, and a source without a recent
 // header, which may be unreachable (S9). header is not yet validated, and must show that the leader has known of
 // the credits for a round.
-func (m *progressMonitor) countOverdueStreams(previous []protocol.Position, header *protocol.ShardHeader) (count int) {
+func (m *progressMonitor) countOverdueStreams(previous []protocol.Position, header *protocol.ShardHeader, limit int) (count int) {
 	cursors := header.Cursors
 	if len(previous) != len(m.streams) || len(cursors) != len(m.streams) {
 		return 0
@@ -123,7 +135,7 @@ func (m *progressMonitor) countOverdueStreams(previous []protocol.Position, head
 			appliedCount >= proposer.FullBlockPayments && cursor > previous[source]
 		if isServed || m.root.Timestamp.Sub(record.ProgressTime) > m.parameters.IdleBlockInterval {
 			*wait = creditWait{record.Head.Sent[m.shard], m.root.Height, m.now}
-		} else if m.now-wait.start >= m.getInputLimit() && header.RootHeight > wait.rootHeight+1 {
+		} else if m.now-wait.start >= limit && header.RootHeight > wait.rootHeight+1 {
 			count++
 		}
 	}

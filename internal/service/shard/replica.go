@@ -72,6 +72,7 @@ func (r *replica) observeFinal(execution *ledger.Execution) {
 	if execution.Block != nil {
 		r.history.AddBlock(execution.Block, r.Loop.Elapsed())
 		r.detector.observeFinal(execution.Block.Header.Reference())
+		r.watchdog.observeFinalBlock(execution.Block, execution.State)
 		r.voter.VoteOnFinalSample(r.getRecord(), execution.Block)
 	}
 	r.scheduleWork()

@@ -78,7 +78,7 @@ func (w *watchdog) observeRoot() {
 		silences = append(silences, timer)
 	}
 	w.silences = silences
-	w.progress.observeRoot()
+	w.judgeLeader(w.progress.observeRoot())
 	if record.Nominee != nil && record.Nominee.ID == w.self && w.pipeline.hasRecentState() {
 		w.raiseVerdict(verdict{protocol.TimeoutHandover, "this validator is ready to lead"})
 	}
@@ -124,6 +124,13 @@ func (w *watchdog) observeProposal(leader protocol.ValidatorID, block *protocol.
 func (w *watchdog) observeValidBlock(view *rootchain.State, block *protocol.ShardBlock, state *ledger.State) {
 	if block.Header.Term == w.getRecord().Term.Number {
 		w.judgeLeader(w.censorship.observeBlock(view, block, state))
+	}
+}
+
+// observeFinalBlock takes each final block, with the state after it.
+func (w *watchdog) observeFinalBlock(block *protocol.ShardBlock, state *ledger.State) {
+	if view, isRecent := w.findRoot(block.Header.RootHeight); isRecent && w.censorship != nil && block.Header.Term == w.censorship.term.Number && block.Header.Term == w.getRecord().Term.Number {
+		w.judgeLeader(w.censorship.checkRequest(view, block, state))
 	}
 }
 
