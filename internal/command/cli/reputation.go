@@ -29,6 +29,7 @@ type reputationResult struct {
 	// PenaltyEndEpoch is the first epoch in which conflicting votes no longer set trust to 0.
 	PenaltyEndEpoch protocol.Epoch `json:"penalty_end_epoch"`
 	reputation.Score
+	WorkShare    reputation.Trust    `json:"work_share"`
 	StratumScore reputation.Score    `json:"stratum_score"`
 	Evidence     reputation.Evidence `json:"evidence"`
 
@@ -55,7 +56,7 @@ func describeReputation(state *client.EpochState, id protocol.ValidatorID) *repu
 	result := &reputationResult{
 		Validator: id, Address: validator.Identity, Epoch: state.Epoch, Cohort: validator.Cohort,
 		IsBanned: validator.Penalty.IsBanned, PenaltyEndEpoch: validator.Penalty.EndEpoch,
-		Score: validator.Score, StratumScore: validator.StratumScore, Evidence: state.Evidence.GetEvidence(id),
+		Score: validator.Score, WorkShare: state.GetWorkShare(id), StratumScore: validator.StratumScore, Evidence: state.Evidence.GetEvidence(id),
 		trustReason: state.ExplainTrust(id), capacityReason: state.ExplainCapacity(id),
 	}
 	result.Committee, result.HasSeat = state.Assignment.FindShard(id)
@@ -71,10 +72,11 @@ func (r *reputationResult) WriteText(output io.Writer) error {
 	fmt.Fprintf(table, "Validator\t%d (%s)\n", r.Validator, r.Address)
 	fmt.Fprintf(table, "Epoch\t%d: committee %s, cohort %d, root member: %t\n", r.Epoch, formatCommittee(uint32(r.Committee), r.HasSeat), r.Cohort, r.IsRootMember)
 	fmt.Fprintf(table, "Trust\t%d of %d (tier %d): %s\n", r.Trust, reputation.MaxTrust, r.Trust.GetTier(), r.trustReason)
-	fmt.Fprintf(table, "  votes\t%d on %d sample blocks\n", evidence.Votes, evidence.Samples)
+	fmt.Fprintf(table, "  votes\t%d on %d sample blocks; %d missed while online, which costs no trust\n", evidence.Votes, evidence.Samples, evidence.ExcusedSamples)
 	fmt.Fprintf(table, "  terms\t%d led on time, %d failed by withholding work; a failure counts as %d missed votes\n",
 		evidence.LedTerms, evidence.FailedTerms, reputation.FailedTermWeight)
 	fmt.Fprintf(table, "  seated\tfor %d of the window's %d epochs\n", evidence.RegisteredEpochs, evidence.WindowEpochs)
+	fmt.Fprintf(table, "Timely work\t%d of %d: rewards and root seats follow it\n", r.WorkShare, reputation.MaxTrust)
 	fmt.Fprintf(table, "Leadership\tcandidate: %t; %d terms ended by a timeout or a resignation, which costs no trust\n", r.IsCandidate, evidence.InterruptedTerms)
 	fmt.Fprintf(table, "Capacity\t%d kB/s: %s\n", r.Capacity, r.capacityReason)
 	for _, measurement := range evidence.Measurements {

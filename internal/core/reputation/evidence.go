@@ -40,6 +40,7 @@ type Measurement struct {
 type record struct {
 	Counts
 	isUnseated       bool
+	isOnline         bool
 	measurementCount uint8
 	measurements     [maxEpochMeasurements]Measurement
 }
@@ -52,6 +53,7 @@ func (r *record) Code(c *codec.Codec) {
 	codec.Uint(c, &r.FailedTerms)
 	codec.Uint(c, &r.InterruptedTerms)
 	c.Bool(&r.isUnseated)
+	c.Bool(&r.isOnline)
 	codec.Enum(c, &r.measurementCount, maxEpochMeasurements)
 	for index := range min(r.measurementCount, maxEpochMeasurements) {
 		codec.Uint(c, &r.measurements[index].Leader)
@@ -86,6 +88,9 @@ func (t *Tally) Code(c *codec.Codec) { codec.List(c, &t.records, protocol.MaxVal
 func (t *Tally) AddShard(shard ShardTally) {
 	for _, added := range shard.records {
 		t.records[added.id].addCounts(added.Counts)
+		if added.isOnline {
+			t.MarkOnline(added.id)
+		}
 		for _, measurement := range added.measurements[:added.measurementCount] {
 			t.records[added.id].addMeasurement(measurement)
 		}
@@ -94,3 +99,6 @@ func (t *Tally) AddShard(shard ShardTally) {
 
 // MarkUnseated keeps the epoch from counting as one of the RegisteredEpochs of validator id.
 func (t *Tally) MarkUnseated(id protocol.ValidatorID) { t.records[id].isUnseated = true }
+
+// MarkOnline records that validator id was online in the epoch, which excuses its missed samples.
+func (t *Tally) MarkOnline(id protocol.ValidatorID) { t.records[id].isOnline = true }

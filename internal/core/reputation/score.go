@@ -45,18 +45,26 @@ func (s *Score) Code(c *codec.Codec) {
 // Evidence is everything in a Window about one validator.
 type Evidence struct {
 	Counts
+	// ExcusedSamples were missed in epochs with a vote or a heartbeat of the validator: it was slow, and not absent.
+	ExcusedSamples   uint32        `json:"excused_samples"`
 	WindowEpochs     int           `json:"window_epochs"`     // Epochs in the window.
 	RegisteredEpochs int           `json:"registered_epochs"` // Those during which the validator held a seat.
 	Measurements     []Measurement `json:"measurements"`      // One for each distinct leader.
 }
 
-// ComputeTrust returns the share of duties performed, scaled from one half for a new validator to one for
+// ComputeTrust is ComputeWorkShare with ExcusedSamples counted as votes, so that slowness costs no trust (S15).
+func (e *Evidence) ComputeTrust() Trust { return e.computeDutyShare(e.Votes + e.ExcusedSamples) }
+
+// ComputeWorkShare counts only timely work. A heartbeat costs nothing, so it must earn no reward.
+func (e *Evidence) ComputeWorkShare() Trust { return e.computeDutyShare(e.Votes) }
+
+// computeDutyShare returns the share of duties performed, scaled from one half for a new validator to one for
 // a validator seated throughout the window. It is a ratio, so a stalled committee, which has no
 // duties, loses nothing.
-func (e *Evidence) ComputeTrust() Trust {
+func (e *Evidence) computeDutyShare(voteCount uint32) Trust {
 	trust := uint64(MaxTrust)
 	if duties := uint64(e.Samples) + uint64(e.LedTerms) + FailedTermWeight*uint64(e.FailedTerms); duties > 0 {
-		trust = trust * (uint64(e.Votes) + uint64(e.LedTerms)) / duties
+		trust = trust * (uint64(voteCount) + uint64(e.LedTerms)) / duties
 	}
 	if e.RegisteredEpochs < e.WindowEpochs {
 		trust = trust * uint64(e.WindowEpochs+e.RegisteredEpochs) / uint64(2*e.WindowEpochs)
@@ -112,6 +120,9 @@ func (w Window) GetEvidence(id protocol.ValidatorID) Evidence {
 			evidence.RegisteredEpochs++
 		}
 		evidence.addCounts(r.Counts)
+		if r.isOnline {
+			evidence.ExcusedSamples += r.Samples - r.Votes
+		}
 		for _, measurement := range r.measurements[:r.measurementCount] {
 			evidence.Measurements = mergeMeasurement(evidence.Measurements, measurement, math.MaxInt)
 		}

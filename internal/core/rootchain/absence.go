@@ -2,6 +2,7 @@ package rootchain
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/protocol"
@@ -38,18 +39,22 @@ func isAbsent(s *State, id protocol.ValidatorID) bool {
 	return countAbsentEpochs(s, id) >= windowEpochs && int(s.Evidence.GetEvidence(id).Samples) >= windowEpochs
 }
 
-// IsHeartbeatDue reports whether validator id has been released, or is halfway to that. The root records
-// no other heartbeats, which bounds their rate.
+// IsHeartbeatDue reports whether validator id has been released, is halfway to that, or has missed the latest
+// sample without a heartbeat in this epoch. The root records no other heartbeats, which bounds their rate.
 func IsHeartbeatDue(s *State, id protocol.ValidatorID) bool {
 	validator, err := findValidator(s, id)
 	if err != nil || validator.Penalty.IsBanned {
 		return false
 	}
-	status := validator.Membership.Status
-	return status == Released || status == Seated && 2*countAbsentEpochs(s, id) >= s.Parameters.WindowEpochs
+	m := &validator.Membership
+	if m.Status != Seated || m.HeartbeatTime > 0 && m.HeartbeatEpoch == s.Epoch {
+		return m.Status == Released
+	}
+	return 2*countAbsentEpochs(s, id) >= s.Parameters.WindowEpochs ||
+		slices.ContainsFunc(s.Shards, func(record *ShardRecord) bool { return slices.Contains(record.Absent, id) })
 }
 
-// HeartbeatAction keeps the seat of a validator that is only slow, or queues a released one again (S15).
+// HeartbeatAction keeps the seat and the trust of a validator that is only slow, or queues a released one again (S15).
 type HeartbeatAction struct{ protocol.Heartbeat }
 
 func (*HeartbeatAction) getKind() protocol.OperationKind { return kindHeartbeat }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 
+	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -28,7 +29,13 @@ func (s *State) ExplainTrust(id protocol.ValidatorID) string {
 	case s.Epoch < penalty.EndEpoch:
 		return fmt.Sprintf("penalized for conflicting votes until epoch %d", penalty.EndEpoch)
 	}
-	return "the share of duties performed"
+	return "only absence for a whole epoch, withheld work and a new seat lower it"
+}
+
+// GetWorkShare returns the trust that validator id would have if its missed votes were not excused.
+func (s *State) GetWorkShare(id protocol.ValidatorID) reputation.Trust {
+	evidence := s.Evidence.GetEvidence(id)
+	return min(s.Validators[id].Trust, evidence.ComputeWorkShare())
 }
 
 // ExplainCapacity names the source of the capacity of validator id.

@@ -91,6 +91,9 @@ func closeOldestSample(s *State, record *ShardRecord) {
 	if !s.hasTimedOut(record.progressed, 1) {
 		sample := &record.Samples[0]
 		record.evidence.AddVotes(sample.Committee.Members, sample.Voted)
+		if sample.FinalTime > s.EpochStart { // The last samples of an epoch close in the next one.
+			record.evidence.MarkOnline(sample.Committee.Members, sample.Voted)
+		}
 		record.Absent = nil
 		for seat, id := range sample.Committee.Members {
 			if !sample.Voted.Has(seat) {

@@ -17,6 +17,9 @@ func newEpochTally(s *State) *reputation.Tally {
 		if hasSeat := (m.Status == Seated) == (s.Epoch >= m.SeatEpoch); !hasSeat {
 			tally.MarkUnseated(protocol.ValidatorID(id))
 		}
+		if m.HeartbeatTime > 0 && m.HeartbeatEpoch+1 >= s.Epoch { // A short epoch may have no time for a heartbeat of its own.
+			tally.MarkOnline(protocol.ValidatorID(id))
+		}
 	}
 	return tally
 }

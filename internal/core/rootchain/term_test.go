@@ -1,12 +1,14 @@
 package rootchain_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -209,4 +211,20 @@ func TestRootStallEndsNoTermWithoutSuccessor(t *testing.T) {
 	d.Advance((2*protocol.RootRunLength + 1) * d.State.Parameters.RootInterval)
 	require.Equal(t, term, d.State.Shards[0].Term)
 	require.Nil(t, d.State.Shards[0].Successor)
+}
+
+func TestL4FailedTermReturnsToTheNewestLiveStandby(t *testing.T) {
+	d := newDriver(t, rootchaintest.NewNetwork(1, 40, protocol.DefaultParameters(40, 1, time.Hour)))
+	d.runUntil(func() bool { return len(d.State.Shards[0].Standbys) == 3 })
+	standbys := d.State.Shards[0].Standbys
+	d.runUntil(func() bool { return d.State.Shards[0].Term.Leader != standbys[2] })
+	require.NotContains(t, standbys, d.State.Shards[0].Term.Leader)
+	for _, expected := range []protocol.ValidatorID{standbys[1], standbys[0]} {
+		signers := slices.DeleteFunc(d.listFollowers(), func(id protocol.ValidatorID) bool { return id == standbys[2] })
+		d.commit(newTimeoutBody(d.SignTimeout(0, signers...)))
+		require.Equal(t, expected, d.State.Shards[0].Term.Leader)
+	}
+	require.NotContains(t, d.State.Shards[0].Standbys, standbys[1], "its term has failed")
+	d.commit(newTimeoutBody(d.SignTimeoutFor(protocol.TimeoutSlow, 0)))
+	require.Equal(t, standbys[2:], d.State.Shards[0].Standbys, "a slow leader is no standby")
 }

@@ -106,23 +106,21 @@ func settleBond(s *State, validator *Validator) {
 	}
 }
 
-// distributeRewards divides the pool among the members of the closing epoch by trust. Capacity rests
+// distributeRewards divides the pool among the members of the closing epoch by GetWorkShare. Capacity rests
 // on leaders' reports, so paying for it would reward false ones. The remainder stays in the pool.
 func distributeRewards(s *State) {
-	var members []*Validator
-	var totalTrust uint64
+	shares, totalShare := make([]uint64, len(s.Validators)), uint64(0)
 	for _, committee := range s.Assignment.Shards {
 		for _, id := range committee.Members {
-			if member := &s.Validators[id]; member.Trust > 0 {
-				members, totalTrust = append(members, member), totalTrust+uint64(member.Trust)
-			}
+			shares[id] = uint64(s.GetWorkShare(id))
+			totalShare += shares[id]
 		}
 	}
 	pool := uint64(s.RewardPool)
-	for _, member := range members {
-		high, low := bits.Mul64(pool, uint64(member.Trust))
-		reward, _ := bits.Div64(high, low, totalTrust)
-		member.Membership.Owed += protocol.Amount(reward)
+	for id, share := range shares {
+		high, low := bits.Mul64(pool, share)
+		reward, _ := bits.Div64(high, low, max(totalShare, 1))
+		s.Validators[id].Membership.Owed += protocol.Amount(reward)
 		s.RewardPool -= protocol.Amount(reward)
 	}
 }

@@ -69,3 +69,23 @@ func TestS9PayoutsApplyExactlyOnce(t *testing.T) {
 	header.Treasury = protocol.TreasuryFlow{}
 	d.requireRefused(newHeaderBody(d.Certify(header)), "moves from 7 to 0")
 }
+
+func TestS15HeartbeatsKeepTrustButEarnNoReward(t *testing.T) {
+	const slow, absent = 1, 2
+	d := newMembershipDriver(t, 20, 1)
+	d.runEpochs(3)
+	d.IsDown[slow], d.IsDown[absent] = true, true
+	for range 3 {
+		d.runUntil(func() bool { return rootchain.IsHeartbeatDue(d.State, slow) })
+		d.commitAction(d.newHeartbeat(slow))
+		require.False(t, rootchain.IsHeartbeatDue(d.State, slow), "the root records one heartbeat in each epoch")
+		d.runEpochs(1)
+	}
+	header := d.newNextHeader(0)
+	header.Fees = 1 << 30
+	d.CommitHeaders(header)
+	payouts, validators := d.closeEpoch(), d.State.Validators
+	require.Equal(t, []protocol.ValidatorID{absent}, d.listPenalizedValidators())
+	require.Equal(t, payouts[validators[absent].Identity], payouts[validators[slow].Identity])
+	require.Less(t, payouts[validators[slow].Identity], payouts[validators[0].Identity]*2/3)
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/internal/lab/scorereport"
 	"github.com/salvora/salvora/protocol"
 )
@@ -38,6 +39,8 @@ func (l *Limits) checkLeadership(report *Report) {
 	for _, group := range report.Leadership.Groups {
 		if isAttacker := group.Name == scorereport.AttackerGroup; isAttacker != (group.FailedTerms > 0) {
 			report.addViolation("group %q lost trust for %d terms, expected losses for attackers only", group.Name, group.FailedTerms)
+		} else if !isAttacker && group.MinTrust < reputation.MaxTrust {
+			report.addViolation("the lowest trust of honest group %q is %d, expected %d", group.Name, group.MinTrust, reputation.MaxTrust)
 		}
 	}
 }

@@ -20,13 +20,14 @@ const AttackerGroup = "attacker"
 // Group describes the attackers, or the honest validators of one hardware class. Its term counts cover the
 // window of evidence.
 type Group struct {
-	Name             string `json:"name"`
-	ValidatorCount   int    `json:"validators"`
-	CandidateCount   int    `json:"candidates"`
-	LedTerms         uint32 `json:"led_terms"`
-	InterruptedTerms uint32 `json:"interrupted_terms"`
-	FailedTerms      uint32 `json:"failed_terms"`
-	MeanTrust        int    `json:"mean_trust"`
+	Name             string           `json:"name"`
+	ValidatorCount   int              `json:"validators"`
+	CandidateCount   int              `json:"candidates"`
+	LedTerms         uint32           `json:"led_terms"`
+	InterruptedTerms uint32           `json:"interrupted_terms"`
+	FailedTerms      uint32           `json:"failed_terms"`
+	MeanTrust        int              `json:"mean_trust"`
+	MinTrust         reputation.Trust `json:"min_trust"`
 
 	capacities []reputation.Capacity
 }
@@ -74,7 +75,7 @@ func (r *Report) getGroup(name string) *Group {
 	if index := slices.IndexFunc(r.Groups, func(g *Group) bool { return g.Name == name }); index >= 0 {
 		return r.Groups[index]
 	}
-	r.Groups = append(r.Groups, &Group{Name: name})
+	r.Groups = append(r.Groups, &Group{Name: name, MinTrust: reputation.MaxTrust})
 	return r.Groups[len(r.Groups)-1]
 }
 
@@ -85,6 +86,7 @@ func (g *Group) addValidator(score reputation.Score, counts reputation.Counts) {
 	g.InterruptedTerms += counts.InterruptedTerms
 	g.FailedTerms += counts.FailedTerms
 	g.MeanTrust += int(score.Trust)
+	g.MinTrust = min(g.MinTrust, score.Trust)
 	g.capacities = append(g.capacities, score.Capacity)
 }
 
@@ -92,9 +94,9 @@ func (g *Group) addValidator(score reputation.Score, counts reputation.Counts) {
 func (r *Report) String() string {
 	lines := []string{fmt.Sprintf("Capacity correlation %.3f; attackers led %.0f%% of the terms", r.CapacityCorrelation, 100*r.AttackerTermShare)}
 	for _, g := range r.Groups {
-		lines = append(lines, fmt.Sprintf("  %s: %d of %d are candidates; %d to %d kB/s, median %d; mean trust %d; terms: %d completed, %d interrupted, %d with withheld work",
+		lines = append(lines, fmt.Sprintf("  %s: %d of %d are candidates; %d to %d kB/s, median %d; mean trust %d, lowest %d; terms: %d completed, %d interrupted, %d with withheld work",
 			g.Name, g.CandidateCount, g.ValidatorCount, g.capacities[0], g.capacities[g.ValidatorCount-1], g.capacities[g.ValidatorCount/2],
-			g.MeanTrust, g.LedTerms, g.InterruptedTerms, g.FailedTerms))
+			g.MeanTrust, g.MinTrust, g.LedTerms, g.InterruptedTerms, g.FailedTerms))
 	}
 	return strings.Join(lines, "\n")
 }

@@ -10,7 +10,7 @@ import (
 const (
 	// kindHeartbeat is the last kind with the root's priority.
 	kindHeartbeat = host.KindBaseShard - 1
-	// heartbeatsPerEpoch is the rate of attempts while a heartbeat may be due.
+	// heartbeatsPerEpoch is the number of attempts in a short epoch while a heartbeat may be due.
 	heartbeatsPerEpoch = 4
 	// maxSponsorCount is the number of peers that receive each heartbeat. Each attempt replaces one.
 	maxSponsorCount = 3
@@ -23,7 +23,7 @@ type heartbeatMessage struct{ protocol.Heartbeat }
 // Kind implements host.Message.
 func (*heartbeatMessage) Kind() host.Kind { return kindHeartbeat }
 
-// heartbeatService keeps a validator seated that is too slow to vote (S15). Such a validator knows
+// heartbeatService keeps a validator seated and trusted that is too slow to vote (S15). Such a validator knows
 // neither the current epoch nor the root leaders, so peers submit its heartbeats. It runs on the root loop.
 type heartbeatService struct {
 	loop         host.Host
@@ -39,7 +39,7 @@ type heartbeatService struct {
 func startHeartbeatService(config *Config, signer *voting.Signer, submitAction func(rootchain.Action) error) *heartbeatService {
 	s := &heartbeatService{loop: config.RootLoop, self: config.ID, signer: signer, submitAction: submitAction}
 	host.Handle(s.loop, s.handleHeartbeat)
-	host.Repeat(s.loop, config.Genesis.Parameters.EpochDuration/heartbeatsPerEpoch, s.sendHeartbeat)
+	host.Repeat(s.loop, config.Genesis.Parameters.ShortEpochDuration/heartbeatsPerEpoch, s.sendHeartbeat)
 	return s
 }
 
@@ -55,7 +55,7 @@ func (s *heartbeatService) sendHeartbeat() {
 	if root == nil || int(s.self) >= len(root.Validators) {
 		return
 	}
-	if rootchain.IsHeartbeatDue(root, s.self) || now.Sub(root.Timestamp) > root.Parameters.EpochDuration/2 {
+	if rootchain.IsHeartbeatDue(root, s.self) || now.Sub(root.Timestamp) > root.Parameters.ShortEpochDuration/heartbeatsPerEpoch {
 		s.replaceOldestSponsor()
 		heartbeat := s.signer.SignHeartbeat(max(now, root.Validators[s.self].Membership.HeartbeatTime+1))
 		s.loop.Send(&heartbeatMessage{heartbeat}, s.sponsors...)
