@@ -35,7 +35,7 @@
 //     Forced end.
 //
 // A forced end drops the non-final blocks and opens a term of the current assignment, numbered above both the old
-// term and its successor.
+// term and its successor. Its leader is a standby if one remains: a recent leader that served a full term.
 //
 // A forced end excludes the leader from the draws for a time. The term counts as failed, which costs trust, only if
 // a shard quorum votes that the leader withheld work.
@@ -78,10 +78,10 @@
 //
 // A validator is absent if the root chain holds neither a vote nor a heartbeat from it for the whole window, while
 // its committee produced at least one sample block per epoch on average. A machine that is only too slow to vote
-// keeps its seat, but has no trust and earns nothing.
+// keeps its seat and its trust, but earns nothing: a vote or a heartbeat excuses the samples missed in its epoch.
 //
-// A running validator sends a heartbeat four times an epoch while it is released, has had no recorded vote or
-// heartbeat for half a window, or has a root state older than half an epoch. Up to three peers receive it and submit
+// A running validator sends a heartbeat four times in a short epoch while IsHeartbeatDue holds, or while its
+// root state is older than that interval. Up to three peers receive it and submit
 // it to the root, so the sender may lag by any number of epochs. A heartbeat puts a released validator back in the
 // queue.
 //
@@ -106,7 +106,7 @@
 //	  - Refund: A deposit that no join claims returns to its payer after 4 whole epochs, or earlier if its shard has
 //	    256 newer ones. A refused or repeated join therefore costs only the fee.
 //	  - Reward: Each closing block divides the fees and forfeited bonds among that epoch's committee members, in
-//	    proportion to trust. The remainder of the division carries over.
+//	    proportion to GetWorkShare. The remainder of the division carries over.
 //	  - Return: The bond returns 13 epochs after the seat ends: the cohort count, plus the window, plus one. The lock
 //	    also lasts 5 full epoch durations.
 //	  - Forfeit: A ban forfeits the bond, during that lock too.

@@ -83,6 +83,11 @@ func applyTimeout(t *transition, timeout *protocol.TimeoutCertificate) error {
 	return nil
 }
 
+// CanRecordTimeout reports whether a block that extends s could hold timeout. It checks no signature.
+func CanRecordTimeout(s *State, timeout *protocol.TimeoutCertificate) bool {
+	return applyTimeout(newTransition(s, s.lastView+1, s.Timestamp+1), timeout) == nil
+}
+
 func (v verifier) verifyTimeout(timeout *protocol.TimeoutCertificate) error {
 	voters, err := v.state.FindTimeoutVoters(timeout.Timeout)
 	if err != nil {

@@ -208,11 +208,17 @@ func (m *BlockResponse) Code(c *codec.Codec) {
 // GetEpoch returns the epoch of the consensus instance.
 func (m *BlockResponse) GetEpoch() protocol.Epoch { return m.Block.Header.Epoch }
 
-// Omission is an upcoming leader's claim that the block of View omits an overdue header.
+// OmittedItem is one of the two kinds of root block items for which payments wait.
+type OmittedItem struct {
+	Header  *protocol.CertifiedHeader
+	Timeout *protocol.TimeoutCertificate
+}
+
+// Omission is an upcoming leader's claim that the block of View omits an overdue item.
 type Omission struct {
-	Epoch  protocol.Epoch
-	View   protocol.View
-	Header protocol.CertifiedHeader
+	Epoch protocol.Epoch
+	View  protocol.View
+	Item  OmittedItem
 }
 
 // Kind implements host.Message.
@@ -222,7 +228,8 @@ func (*Omission) Kind() host.Kind { return KindOmission }
 func (m *Omission) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Epoch)
 	codec.Uint(c, &m.View)
-	m.Header.Code(c)
+	codec.Optional(c, &m.Item.Header)
+	codec.Optional(c, &m.Item.Timeout)
 }
 
 // GetEpoch returns the epoch of the consensus instance.

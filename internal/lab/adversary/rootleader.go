@@ -65,7 +65,7 @@ func reportFalseOmissions(i *interceptor) {
 		i.transmitMessage(vote, leaders...)
 		isSecondBlock := vote.Statement.Kind == protocol.RootNotarize && vote.Statement.View%protocol.RootRunLength == 2
 		if isSecondBlock && newest != nil && !slices.ContainsFunc(leaders, i.isColluder) {
-			i.transmitMessage(&simplex.Omission{Epoch: vote.Epoch, View: vote.Statement.View, Header: *newest}, i.getRoot().Assignment.Root.Members...)
+			i.transmitMessage(&simplex.Omission{Epoch: vote.Epoch, View: vote.Statement.View, Item: simplex.OmittedItem{Header: newest}}, i.getRoot().Assignment.Root.Members...)
 			newest = nil
 		}
 	})

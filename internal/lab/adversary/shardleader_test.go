@@ -8,6 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/reputation"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -55,4 +58,26 @@ func TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership(t *testing.T) {
 			require.Greater(t, reputation.ComputeMedian(capacities), reputation.Capacity(500))
 		})
 	}
+}
+
+// Only a member with clients of its own can see this fault, so all members get clients.
+func TestL3LeaderThatServesOnlyEscalatedTransfersLosesTrust(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, options{validatorCount: 26, epochDuration: 24 * time.Second})
+	n.runUntil(func() bool { return n.getTerm().Number > 1 }, 2*startupDuration)
+	term, deadline := n.getTerm(), n.world.Elapsed()+3*time.Second
+	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+		var forward ingress.Forward
+		if packet.Kind == forward.Kind() && packet.To == term.Leader && codec.Decode(packet.Payload, &forward) == nil && forward.ID != 0 {
+			return hosttest.BlockedLink()
+		}
+		return hosttest.DefaultLink()
+	})
+	for index := 0; n.getTerm().Number == term.Number; index++ {
+		require.Less(t, n.world.Elapsed(), deadline)
+		n.submitPayment(n.accounts[index%accountCount])
+		n.world.RunFor(5 * time.Millisecond)
+	}
+	n.runUntil(func() bool { return n.getRoot().Epoch == 1 }, time.Minute)
+	require.Less(t, n.getRoot().Validators[term.Leader].Trust, reputation.MaxTrust)
 }

@@ -238,8 +238,15 @@ func (q *Queue) TakeTransfers(parent *ledger.State, maxPayments int) (transfers 
 	q.Flush()
 	held := q.held
 	q.held = nil
+	depositCount := 0
 	takeTransfer := func(item queuedTransfer, err error) (paymentCount int) {
 		delete(q.bodyHashes, item.bodyHash)
+		if err == nil && item.Payments[0].IsDeposit() {
+			// Build would exclude the surplus, and members would take the spare capacity for censorship (L3).
+			if depositCount++; depositCount > protocol.MaxBlockDeposits {
+				err = ledger.ErrBlockFull
+			}
+		}
 		if err != nil {
 			q.addTransfer(item, err)
 			return 0

@@ -30,7 +30,7 @@ type queueFixture struct {
 }
 
 func newQueueFixture(t *testing.T) *queueFixture {
-	f := &queueFixture{Fixture: querytest.NewFixture(t, querytest.Options{AccountCount: 4096}), refusals: make(map[protocol.TransferKey]ingress.BusyReason)}
+	f := &queueFixture{Fixture: querytest.NewFixture(t, querytest.Options{AccountCount: 4096, Bond: 1}), refusals: make(map[protocol.TransferKey]ingress.BusyReason)}
 	f.Host, f.state = f.Member.Loop, f.Shards[0].GetState()
 	f.history.AddBlock(new(protocol.ShardBlock), f.Elapsed())
 	controller := proposer.NewController(&f.Chain.State.Parameters, &f.history, 0)

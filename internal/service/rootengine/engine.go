@@ -8,7 +8,7 @@
 //   - The notarization has not arrived 500 ms after the proposal, or 750 ms after that was due.
 //   - The leader has owed a heartbeat for 250 ms. The next two leaders owe one whenever a run starts or
 //     a view times out, so an absent leader costs one round trip and no timeout.
-//   - One of those two leaders shows a certified header that the run omits after two blocks or 500 ms.
+//   - One of those two leaders shows a certified header or timeout that the run omits after two blocks or 500 ms.
 //   - The leader has resigned, is penalized, or has proposed an invalid block.
 //   - Over a third of the members have voted to nullify.
 //
@@ -35,10 +35,10 @@ type Application interface {
 	IsPenalized(member protocol.ValidatorID) bool
 	// ReportLag is an unverified hint that peer has final blocks that this validator lacks.
 	ReportLag(peer protocol.ValidatorID)
-	// FindOverdueHeader returns a header that has waited for minAge and that IsOmitted accepts, or nil.
-	FindOverdueHeader(block *protocol.RootBlock, minAge time.Duration) *protocol.CertifiedHeader
-	// IsOmitted reports whether header is certified and had a place in block, directly after its headers.
-	IsOmitted(block *protocol.RootBlock, header *protocol.CertifiedHeader) bool
+	// FindOverdueItem returns an item that has waited for minAge and that IsOmitted accepts, or the zero value.
+	FindOverdueItem(block *protocol.RootBlock, minAge time.Duration) simplex.OmittedItem
+	// IsOmitted reports whether item is certified and could have been added to block.
+	IsOmitted(block *protocol.RootBlock, item simplex.OmittedItem) bool
 	// IsIdle reports whether no payment waits for the finality of block. It receives the notarized blocks in order.
 	IsIdle(block *protocol.RootBlock) bool
 	// HasDuplicate reports whether another process may be running with this validator's keys.

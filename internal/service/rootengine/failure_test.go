@@ -67,7 +67,7 @@ func TestL3FalseOmissionOnlyShortensARun(t *testing.T) {
 		leader, sender, height := c.getLeader(1), c.getLeader(test.runOffset), c.getHeight()
 		host.Repeat(sender, testInterval/5, func() {
 			header := protocol.CertifiedHeader{Certificate: protocol.Certificate{Signers: test.signers}}
-			sender.Send(&simplex.Omission{View: sender.engine.instance.chain.GetView(), Header: header}, c.getCommittee(0).Members...)
+			sender.Send(&simplex.Omission{View: sender.engine.instance.chain.GetView(), Item: simplex.OmittedItem{Header: &header}}, c.getCommittee(0).Members...)
 		})
 		c.requireProgress(10, 3*time.Second)
 		require.Equal(t, test.expectedBlockCount, c.countBlocksBy(leader, height), name)

@@ -10,7 +10,7 @@ import (
 // minRunViews is the number of views that a timely leader keeps whatever its successors report.
 const minRunViews = 2
 
-// omissionDetector ends the run of a leader that omits headers (L3). Only upcoming leaders receive headers, so
+// omissionDetector ends the run of a leader that omits headers or timeouts (L3). Only upcoming leaders receive them, so
 // a successor shows the members one that it has held for a timeout. They check that it is certified and still
 // omitted, but cannot check its age. A false report therefore shortens a run to minRunViews, and has no other effect.
 type omissionDetector struct {
@@ -27,8 +27,8 @@ func (d *omissionDetector) reportOmission(view protocol.View, hash protocol.Hash
 	if block == nil || view.GetRun() != d.getRun() || view == simplex.GetRunEnd(view) || d.reportRuns[d.self] == d.getRun() || d.getLeader() == d.self || !d.isSuccessor(d.self) {
 		return
 	}
-	if header := d.application.FindOverdueHeader(block, d.timeout.current); header != nil {
-		report := &simplex.Omission{Epoch: d.chain.Epoch, View: view, Header: *header}
+	if item := d.application.FindOverdueItem(block, d.timeout.current); item != (simplex.OmittedItem{}) {
+		report := &simplex.Omission{Epoch: d.chain.Epoch, View: view, Item: item}
 		d.addReport(d.self, report)
 		d.loop.Send(report, d.peers...)
 	}
@@ -41,7 +41,7 @@ func (d *omissionDetector) addReport(from protocol.ValidatorID, report *simplex.
 	}
 }
 
-// checkReports reports whether the highest notarized block of the current run omits a reported header.
+// checkReports reports whether the highest notarized block of the current run omits a reported item.
 func (d *omissionDetector) checkReports() (isOmitted bool) {
 	view, block := d.chain.NotarizedView, d.chain.FindBlock(d.chain.GetNotarizedHash())
 	d.reports = slices.DeleteFunc(d.reports, func(report *simplex.Omission) bool {
@@ -49,7 +49,7 @@ func (d *omissionDetector) checkReports() (isOmitted bool) {
 			return true
 		}
 		isDue := view >= report.View && (view%protocol.RootRunLength >= minRunViews || d.loop.Elapsed() >= d.pacemaker.getNextDueTime())
-		isOmitted = isOmitted || isDue && block != nil && d.application.IsOmitted(block, &report.Header)
+		isOmitted = isOmitted || isDue && block != nil && d.application.IsOmitted(block, report.Item)
 		return isDue
 	})
 	return isOmitted

@@ -176,15 +176,15 @@ func (v *testValidator) ReportConflict(signer protocol.ValidatorID, _ protocol.E
 	v.conflictSigners = append(v.conflictSigners, signer)
 }
 
-func (v *testValidator) FindOverdueHeader(_ *protocol.RootBlock, minAge time.Duration) *protocol.CertifiedHeader {
+func (v *testValidator) FindOverdueItem(_ *protocol.RootBlock, minAge time.Duration) (item simplex.OmittedItem) {
 	if c := v.cluster; c.Elapsed()-c.pendingTime >= minAge {
-		return c.pendingHeader
+		item.Header = c.pendingHeader
 	}
-	return nil
+	return item
 }
 
-func (v *testValidator) IsOmitted(_ *protocol.RootBlock, header *protocol.CertifiedHeader) bool {
-	return header.HasCertificate()
+func (v *testValidator) IsOmitted(_ *protocol.RootBlock, item simplex.OmittedItem) bool {
+	return item.Header.HasCertificate()
 }
 
 func (v *testValidator) IsIdle(*protocol.RootBlock) bool { return v.cluster.isIdle }

@@ -49,7 +49,7 @@ func TestOverdueHeaderFromAnAbandonedProposalKeepsItsListedClaims(t *testing.T) 
 		loop: hosttest.NewWorld(1).StartNode(0).NewLoop(), pool: f.pool, headers: f.pool.headers,
 		states: map[protocol.Hash]*rootchain.State{state.BlockHash: state},
 	}
-	require.Equal(t, certified, a.FindOverdueHeader(omitting, 0))
+	require.Equal(t, certified, a.FindOverdueItem(omitting, 0).Header)
 }
 
 func TestCopiesOfOneHeaderDisplaceNoOtherShard(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -38,20 +39,24 @@ func hasPlace(block *protocol.RootBlock, state *rootchain.State, header *protoco
 }
 
 // IsOmitted implements rootengine.Application.
-func (a *application) IsOmitted(block *protocol.RootBlock, header *protocol.CertifiedHeader) bool {
-	state := a.states[block.Header.Hash()]
-	if state == nil || !hasPlace(block, state, header) {
-		return false
+func (a *application) IsOmitted(block *protocol.RootBlock, item simplex.OmittedItem) bool {
+	switch state := a.states[block.Header.Hash()]; {
+	case state == nil:
+	case item.Timeout != nil:
+		body := &protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{item.Timeout}}
+		return rootchain.CanRecordTimeout(state, item.Timeout) && a.pool.final.VerifySignatures(a.pool.bls, body) == nil
+	case item.Header != nil && hasPlace(block, state, item.Header):
+		_, err := a.headers.verifyHeader(a.store.head.state, item.Header)
+		return err == nil
 	}
-	_, err := a.headers.verifyHeader(a.store.head.state, header)
-	return err == nil
+	return false
 }
 
-// FindOverdueHeader implements rootengine.Application.
-func (a *application) FindOverdueHeader(block *protocol.RootBlock, minAge time.Duration) *protocol.CertifiedHeader {
+// FindOverdueItem implements rootengine.Application.
+func (a *application) FindOverdueItem(block *protocol.RootBlock, minAge time.Duration) simplex.OmittedItem {
 	state := a.states[block.Header.Hash()]
 	if state == nil {
-		return nil // The block is a filler.
+		return simplex.OmittedItem{} // The block is a filler.
 	}
 	for _, sender := range slices.Sorted(maps.Keys(a.pool.inboxes)) {
 		held := a.pool.inboxes[sender]
@@ -61,15 +66,16 @@ func (a *application) FindOverdueHeader(block *protocol.RootBlock, minAge time.D
 		if index := slices.IndexFunc(held.items.Headers, isOverdue); index >= 0 {
 			a.pool.verifyInbox(state, sender) // Blocks the sender of an invalid header.
 			if verified := a.headers.findVerified(held.items.Headers[index]); verified != nil {
-				return verified
+				return simplex.OmittedItem{Header: verified}
 			}
 		}
 	}
-	return nil
+	return simplex.OmittedItem{Timeout: a.pool.timeouts.findOverdue(state, a.loop.Elapsed()-minAge)}
 }
 
-// recordArrivals sets the arrival time of the new headers of sender.
+// recordArrivals sets the arrival time of the new headers of sender, and of the timeout quorums that it has completed.
 func (p *pool) recordArrivals(sender protocol.ValidatorID, now time.Duration) {
+	p.timeouts.recordQuorums(now)
 	held := p.inboxes[sender]
 	if held == nil {
 		return

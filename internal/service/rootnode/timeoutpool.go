@@ -2,6 +2,7 @@ package rootnode
 
 import (
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/voting"
@@ -22,6 +23,8 @@ type timeoutEntry struct {
 	timeout protocol.Timeout
 	voters  rootchain.TimeoutVoters
 	votes   *voting.Collector
+	// quorumTime is when the votes, not yet verified, first reached the quorum.
+	quorumTime *time.Duration
 }
 
 // isOpen compares the voters too, because one statement serves each nominee of a term.
@@ -41,7 +44,7 @@ func (p *timeoutPool) addVote(final *rootchain.State, from protocol.ValidatorID,
 			return
 		}
 		votes := voting.NewCollector(p.bls, voters.Committee, final.Network.TimeoutMessage(vote.Timeout))
-		index, p.entries = len(p.entries), append(p.entries, timeoutEntry{vote.Timeout, voters, votes})
+		index, p.entries = len(p.entries), append(p.entries, timeoutEntry{timeout: vote.Timeout, voters: voters, votes: votes})
 	}
 	p.entries[index].votes.Add(from, vote.Certificate.Signature)
 }
@@ -53,15 +56,46 @@ func (p *timeoutPool) pruneEntries(final *rootchain.State) {
 // collectCertificates returns a verified aggregate for each statement that is open in parent and has a quorum.
 func (p *timeoutPool) collectCertificates(parent *rootchain.State) (certificates []*protocol.TimeoutCertificate) {
 	for _, e := range p.entries {
-		if !e.isOpen(parent) {
-			continue
-		}
-		if e.votes.Has(e.voters.Leader) {
-			e.votes.Certify(1) // Discards a resignation whose signature is invalid.
-		}
-		if certificate, isCertified := e.votes.Certify(e.voters.GetQuorum(e.votes.Has(e.voters.Leader))); isCertified {
-			certificates = append(certificates, &protocol.TimeoutCertificate{Timeout: e.timeout, Certificate: *certificate})
+		if certificate := e.buildCertificate(parent); certificate != nil {
+			certificates = append(certificates, certificate)
 		}
 	}
 	return certificates
+}
+
+// buildCertificate returns nil unless the statement is open in parent and has a quorum of valid votes.
+func (e timeoutEntry) buildCertificate(parent *rootchain.State) *protocol.TimeoutCertificate {
+	if !e.isOpen(parent) {
+		return nil
+	}
+	if e.votes.Has(e.voters.Leader) {
+		e.votes.Certify(1) // Discards a resignation whose signature is invalid.
+	}
+	if certificate, isCertified := e.votes.Certify(e.getQuorum()); isCertified {
+		return &protocol.TimeoutCertificate{Timeout: e.timeout, Certificate: *certificate}
+	}
+	return nil
+}
+
+func (e timeoutEntry) getQuorum() int { return e.voters.GetQuorum(e.votes.Has(e.voters.Leader)) }
+
+func (p *timeoutPool) recordQuorums(now time.Duration) {
+	for index, e := range p.entries {
+		if e.quorumTime == nil && e.votes.Count() >= e.getQuorum() {
+			p.entries[index].quorumTime = new(now)
+		}
+	}
+}
+
+// findOverdue returns a certificate that is open in state and had a quorum at maxQuorumTime, or nil.
+func (p *timeoutPool) findOverdue(state *rootchain.State, maxQuorumTime time.Duration) *protocol.TimeoutCertificate {
+	for _, e := range p.entries {
+		if e.quorumTime == nil || *e.quorumTime > maxQuorumTime {
+			continue
+		}
+		if certificate := e.buildCertificate(state); certificate != nil {
+			return certificate
+		}
+	}
+	return nil
 }

@@ -7,9 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
+	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/schedule"
+	"github.com/salvora/salvora/internal/service/ingress"
+	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/protocol"
 )
@@ -101,3 +105,30 @@ func TestL3EscalationOfAnImportedPayerEndsNoTerm(t *testing.T) {
 }
 
 func FuzzHeartbeat(f *testing.F) { codectest.Fuzz(f, &shard.Heartbeat{Shard: 1, Term: 2}) }
+
+// The leader sends its proposals to a bare quorum, of which a third collude and cast no timeout vote.
+func TestL3MembersJudgeTheFinalBlocksThatALeaderWithholds(t *testing.T) {
+	for name, ignoredKind := range map[string]host.Kind{"credits": shard.KindCreditPush, "transfers": ingress.KindForward} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, longEpoch)
+			term := n.root.Shards[1].Term
+			followers := slices.DeleteFunc(slices.Clone(term.Committee.Members), func(id protocol.ValidatorID) bool { return id == term.Leader })
+			recipients := followers[:protocol.ShardQuorum(term.Committee.Size())-1]
+			n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+				var submission rootnode.Submission
+				isTimeoutVote := packet.Kind == submission.Kind() && codec.Decode(packet.Payload, &submission) == nil && len(submission.Items.Timeouts) > 0
+				if packet.Kind == shard.KindProposal && slices.Contains(followers[len(recipients):], packet.To) ||
+					packet.Kind == ignoredKind && packet.To == term.Leader || isTimeoutVote && slices.Contains(recipients[:len(recipients)/3], packet.From) {
+					return hosttest.BlockedLink()
+				}
+				return hosttest.DefaultLink()
+			})
+			n.forwardTransfer(n.newTransfer())
+			escalation := &shard.Escalation{Shard: 1, Term: term.Number, Transfer: n.newTransferFrom(n.findAccount(1))}
+			for _, member := range followers {
+				n.world.SendMessage(followers[0], member, escalation)
+			}
+			n.runUntil(func() bool { return slices.Contains(n.root.ListExcluded(), term.Leader) }, 5*time.Second)
+		})
+	}
+}

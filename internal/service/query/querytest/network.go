@@ -25,6 +25,7 @@ import (
 // Options configures a Network. Each zero field has a default.
 type Options struct {
 	Seed           uint64
+	Bond           protocol.Amount
 	ValidatorCount int                // Default 8.
 	ShardCount     int                // Default 2.
 	AccountCount   uint64             // Default 64.
@@ -67,7 +68,7 @@ func NewNetwork(t testing.TB, options Options) *Network {
 	parameters := protocol.DefaultParameters(validatorCount, cmp.Or(options.ShardCount, 2), 16*round)
 	parameters.RootInterval, parameters.BlockInterval, parameters.IdleBlockInterval = round, round, round
 	parameters.RootTimeout, parameters.LeaderTimeout = 4*round, 8*round
-	parameters.MaxEpochMoves = 0
+	parameters.MaxEpochMoves, parameters.Bond = 0, options.Bond
 	if options.MovesSlots {
 		parameters.MaxEpochMoves, parameters.MinHotRate, parameters.LoadWindow = 1, 0, 8*round
 	}
