@@ -96,7 +96,8 @@ func listDetectors() map[string]detector {
 				return n.world.GetTraffic(n.colluders[0], simplex.KindVote, shard.KindVote).SentMessages == 0
 			}
 		},
-		"flood": detectRefusal(simplex.KindCertificates),
+		"flood":           detectRefusal(simplex.KindCertificates),
+		"mutate-messages": detectRefusal(shard.KindHeartbeat),
 		"flood-requests": func(n *network) func() bool {
 			return func() bool { return n.world.GetTraffic(n.colluders[0], statesync.KindChunkRequest).SentMessages > 100 }
 		},

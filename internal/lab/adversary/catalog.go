@@ -47,6 +47,7 @@ func getCatalog() []behavior {
 		{name: "false-delays", install: falsifyDelays},
 		{name: "fake-capacity", install: fakeCapacity},
 		{name: "false-load", install: reportFalseLoad},
+		{name: "mutate-messages", install: mutateMessages},
 		{name: "lie-to-peers", install: corruptSyncResponses},
 		{name: "lie-to-clients", install: corruptQueryAnswers, wrapHandler: newLyingHandler},
 	}

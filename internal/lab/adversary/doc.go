@@ -55,6 +55,7 @@
 //     wider set.
 //   - omit-votes: Reports only its own vote on sample blocks; Members report theirs.
 //   - false-delays: Reports colluders as fastest and all others as slowest; Capacity is a median over leaders.
+//   - mutate-messages: Sends copies of its messages, and signed blocks, with one altered field; No validator stops.
 //   - lie-to-peers: Serves altered snapshots, blocks and committees, and invented root heights; Verified against
 //     final hashes.
 //   - lie-to-clients: Invents outcomes, replays old balances and heads, corrupts chunks and blocks; The client
