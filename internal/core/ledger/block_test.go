@@ -47,9 +47,12 @@ func TestS1AlteredBlockIsRefusedWithFieldName(t *testing.T) {
 	}
 	require.NoError(t, verifyBlock(parent, n.Root, valid))
 
-	valid.Header.Timestamp = parent.Header().Timestamp - 1
-	_, err := parent.Execute(valid)
-	require.ErrorContains(t, err, "precedes the parent's")
+	earlier, lower := codec.Clone(valid), codec.Clone(valid)
+	earlier.Header.Timestamp, lower.Header.RootHeight = parent.Header().Timestamp-1, parent.Header().RootHeight-1
+	for _, block := range []*protocol.ShardBlock{earlier, lower} {
+		_, err := parent.Execute(block)
+		require.ErrorContains(t, err, "precedes the parent's")
+	}
 }
 
 func TestBodyAtEveryLimitFitsInPayload(t *testing.T) {

@@ -31,7 +31,7 @@ func (c *cluster) countMessages() (count int) {
 }
 
 func TestTrafficIsLinearAndPaced(t *testing.T) {
-	const blockCount, messagesPerBlock = 12, 1 + 4*(1+successorCount)
+	const blockCount, messagesPerBlock = 12, 13 // One proposal, and two votes and two certificates for each of three collectors.
 	for _, memberCount := range []int{4, 25, 150} {
 		c := startCluster(t, clusterOptions{memberCount: memberCount, headerCount: 10})
 		c.requireProgress(2, time.Second)

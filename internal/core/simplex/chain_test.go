@@ -1,0 +1,178 @@
+package simplex
+
+import (
+	"errors"
+	"log/slog"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/protocol"
+)
+
+// chainFixture is a testMember's voter, and its Application.
+type chainFixture struct {
+	Application
+	*Voter
+	t                               *testing.T
+	blockErr, signatureErr, failure error
+}
+
+func newChainFixture(t *testing.T) *chainFixture {
+	f := &chainFixture{Voter: newTestMember(t).restartVoter(), t: t}
+	config := &Config{Signer: f.signer, Log: f.log, Application: f, Logger: slog.New(slog.DiscardHandler), Fail: func(err error) { f.failure = err }}
+	f.chain.GetIdentity = func(protocol.ValidatorID) protocol.Address { return f.signer.GetIdentity() }
+	_, f.Voter = NewInstance(config, f.chain.EpochConfig)
+	return f
+}
+
+func (f *chainFixture) VerifyBlock(*protocol.RootBlock) error      { return f.blockErr }
+func (f *chainFixture) VerifySignatures(*protocol.RootBlock) error { return f.signatureErr }
+
+// buildChild returns an empty block of view. A nil parent stands for the anchor.
+func (f *chainFixture) buildChild(parent *protocol.RootBlock, view protocol.View) *protocol.RootBlock {
+	node := f.chain.blocks.applied
+	if parent != nil {
+		node = newTreeNode(parent)
+	}
+	block := buildFiller(node, view)
+	block.Header.Kind = protocol.RootOrdinary
+	return block
+}
+
+func (f *chainFixture) signProposal(block *protocol.RootBlock) *Proposal {
+	return &Proposal{Block: block, Signature: f.signer.SignRootProposal(0, block.Header.View, block.Header.Hash())}
+}
+
+func (f *chainFixture) signCertificate(statement Statement) []*Certificate {
+	votes, _ := voting.NewSingleCertificate(f.chain.Committee, 0, f.signStatement(statement).Signature)
+	return []*Certificate{{statement, votes}}
+}
+
+func (f *chainFixture) importCertificate(statement Statement) {
+	_, err := f.chain.ImportCertificates(f.signCertificate(statement))
+	require.NoError(f.t, err)
+}
+
+func (f *chainFixture) certifyBlock(kind protocol.RootVoteKind, block *protocol.RootBlock) *protocol.RootBlock {
+	f.importCertificate(Statement{kind, block.Header.View, block.Header.Hash()})
+	require.NoError(f.t, f.chain.ImportBlock(block))
+	f.chain.ReleaseNotarizations()
+	return block
+}
+
+func (f *chainFixture) requestVote(block *protocol.RootBlock) *Vote {
+	require.NoError(f.t, f.chain.ImportProposal(0, f.signProposal(block)))
+	require.Same(f.t, block, f.chain.GetProposal())
+	return f.Notarize(0)
+}
+
+func TestS5OnlyAValidChildGetsAVote(t *testing.T) {
+	type header = protocol.RootHeader
+	for name, alter := range map[string]func(*chainFixture, *header){
+		"valid":            func(*chainFixture, *header) {},
+		"parent":           func(_ *chainFixture, h *header) { h.Parent[0]++ },
+		"skipped view":     func(f *chainFixture, h *header) { *h = f.buildChild(nil, 2).Header },
+		"early filler":     func(_ *chainFixture, h *header) { h.Kind = protocol.RootFiller },
+		"network":          func(_ *chainFixture, h *header) { h.Network[0]++ },
+		"height":           func(_ *chainFixture, h *header) { h.Height++ },
+		"equal timestamp":  func(_ *chainFixture, h *header) { h.Timestamp-- },
+		"future timestamp": func(_ *chainFixture, h *header) { h.Timestamp = h.Timestamp.Add(MaxTimestampLead) },
+		"application":      func(f *chainFixture, _ *header) { f.blockErr = errors.New("invalid block") },
+	} {
+		f := newChainFixture(t)
+		child := f.buildChild(f.certifyBlock(protocol.RootNotarize, f.buildChild(nil, 1)), 2)
+		alter(f, &child.Header)
+		require.Equal(t, name == "valid", f.requestVote(child) != nil, name)
+		f.blockErr = nil
+		require.Nil(t, f.Notarize(0), name)
+	}
+}
+
+func TestS5OnlyAFillerFollowsTheClosingBlock(t *testing.T) {
+	for _, kind := range []protocol.RootBlockKind{protocol.RootOrdinary, protocol.RootFiller} {
+		f := newChainFixture(t)
+		closing := f.buildChild(nil, 1)
+		closing.Header.Kind = protocol.RootClosing
+		child := f.buildChild(f.certifyBlock(protocol.RootNotarize, closing), 2)
+		child.Header.Kind = kind
+		require.Equal(t, kind == protocol.RootFiller, f.requestVote(child) != nil)
+	}
+}
+
+// Only a faulty quorum can both nullify and finalize a view.
+func TestS5NoVoteSkipsAFinalBlock(t *testing.T) {
+	f := newChainFixture(t)
+	f.importCertificate(Statement{Kind: protocol.RootNullify, View: 1})
+	f.certifyBlock(protocol.RootFinalize, f.buildChild(nil, 1))
+	require.Nil(t, f.requestVote(f.buildChild(nil, f.chain.GetView())))
+}
+
+func TestS5NotarizationOfAnInvalidBlockStopsTheValidator(t *testing.T) {
+	for cause, alter := range map[string]func(*protocol.RootHeader){
+		"conflicts with final block": func(h *protocol.RootHeader) { h.Height = 0 },
+		"parent view 1":              func(h *protocol.RootHeader) { h.ParentView = 1 },
+	} {
+		f := newChainFixture(t)
+		block := f.buildChild(nil, 2)
+		alter(&block.Header)
+		f.certifyBlock(protocol.RootNotarize, block)
+		require.ErrorContains(t, f.failure, cause)
+	}
+}
+
+func TestS3NotarizationCountsOnlyWithValidSignaturesInTheBody(t *testing.T) {
+	for _, err := range []error{nil, protocol.ErrInvalidSignature} {
+		f := newChainFixture(t)
+		block := f.buildChild(nil, 1)
+		f.signatureErr = err
+		require.NotNil(t, f.requestVote(block))
+		f.certifyBlock(protocol.RootNotarize, block)
+		require.Equal(t, err == nil, f.chain.NotarizedView == 1)
+	}
+}
+
+func TestS5ForgedMessagesAreRefused(t *testing.T) {
+	f := newChainFixture(t)
+	for cause, alter := range map[string]func(*Proposal){
+		"leader signature": func(p *Proposal) { p.Signature[0]++ },
+		"body hash":        func(p *Proposal) { p.Block.Body.Seed = new(crypto.BLSSignature) },
+		"parent view":      func(p *Proposal) { p.Block.Header.ParentView = 1 },
+	} {
+		proposal := f.signProposal(f.buildChild(nil, 1))
+		alter(proposal)
+		require.ErrorContains(t, f.chain.ImportProposal(0, proposal), cause)
+	}
+	certificates := f.signCertificate(Statement{Kind: protocol.RootNotarize, View: 1})
+	certificates[0].Kind = protocol.RootFinalize
+	_, err := f.chain.ImportCertificates(certificates)
+	require.ErrorIs(t, err, protocol.ErrInvalidCertificate)
+
+	block := f.buildChild(nil, 1)
+	f.importCertificate(Statement{protocol.RootNotarize, 1, block.Header.Hash()})
+	block.Body.Seed = new(crypto.BLSSignature)
+	require.ErrorContains(t, f.chain.ImportBlock(block), "body hash")
+}
+
+func TestS6MemberSignsNothingForAnotherEpoch(t *testing.T) {
+	member := newTestMember(t)
+	voter := member.restartVoter()
+	require.Nil(t, voter.SignPoll(PollSubject{Epoch: 1}, false))
+	_, later := NewInstance(voter.chain.config, &EpochConfig{Epoch: 1, Committee: voter.chain.Committee})
+	require.NotNil(t, later.Nullify())
+	voter = member.restartVoter()
+	require.Nil(t, voter.Nullify())
+	require.Nil(t, voter.SignPoll(PollSubject{}, false))
+}
+
+func TestS6OnlyABlockAboveThePolledViewEndsTheCatchUp(t *testing.T) {
+	voter, nonce := newTestMember(t).restartVoter(), protocol.Hash{1}
+	restart := NewRestart(voter, nonce)
+	require.NoError(t, restart.ImportResult(signPollResult(voter, 1, nonce, false)))
+	for view := protocol.View(1); view <= 2; view++ {
+		voter.chain.ObserveFinal(&protocol.RootProof{Header: protocol.RootHeader{View: view, Height: protocol.RootHeight(view)}})
+		require.Equal(t, view == 2, restart.IsCaughtUp())
+	}
+}

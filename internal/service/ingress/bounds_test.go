@@ -1,0 +1,40 @@
+package ingress_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/service/ingress"
+	"github.com/salvora/salvora/internal/service/query"
+	"github.com/salvora/salvora/internal/service/query/querytest"
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestClockJumpDoesNotKeepTransfersForever(t *testing.T) {
+	f := querytest.NewFixture(t, querytest.Options{})
+	f.Shards[0].IsFrozen = true
+	f.SubmitTransfers(f.Member, f.NewTransfer(f.Payer, f.Payee, 1))
+	f.RunRounds(1)
+	require.Positive(t, f.Member.Ingress.CountEntries())
+	f.Member.SetClockOffset(-5 * time.Hour)
+	f.World.RunFor(query.MaxTimeout + time.Second)
+	require.Zero(t, f.Member.Ingress.CountEntries())
+}
+
+func TestStreamHoldsAtMostMaxStreamTransfers(t *testing.T) {
+	f := querytest.NewFixture(t, querytest.Options{})
+	stream, template := f.OpenStream(f.Member, ingress.StreamOptions{WatchOnly: true}), f.NewTransfer(f.Payer, f.Payee, 1)
+	for batchIndex := range byte(ingress.MaxStreamTransfers/ingress.MaxBatchTransfers + 1) {
+		require.Empty(t, stream.Reports)
+		batch := make([]*protocol.Transfer, ingress.MaxBatchTransfers)
+		for index := range batch {
+			batch[index] = new(*template)
+			batch[index].ID = protocol.TransferID{batchIndex, byte(index), byte(index >> 8)}
+		}
+		stream.AddTransfers(nil, batch...)
+		f.World.RunFor(time.Microsecond)
+	}
+	require.Equal(t, ingress.BusyNodeFull, stream.Reports[0].Events[0].BusyReason)
+}
