@@ -19,6 +19,7 @@ const (
 	signCost         = 650 * time.Microsecond // With the fsync before it.
 	aggregateCost    = 7 * time.Microsecond   // For each signature.
 	challengeCost    = time.Millisecond       // Of a capacity probe.
+	handshakeCost    = 700 * time.Microsecond // At each end of a TLS connection; an estimate.
 	verifyCost       = 220 * time.Microsecond
 	// batchCost is paid once by all verifications of one instant.
 	batchCost = 800 * time.Microsecond

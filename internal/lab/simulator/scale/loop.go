@@ -1,6 +1,7 @@
 package scale
 
 import (
+	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/platform/host"
@@ -78,6 +79,11 @@ func (l *timedLoop) RunBackground(work, done func()) {
 			l.Post(done)
 		})
 	})
+}
+
+// KeepConnected implements host.Host.
+func (l *timedLoop) KeepConnected(group string, peers []protocol.ValidatorID) {
+	l.machine.sessions.pinnedGroups[group] = slices.Clone(peers)
 }
 
 // Register implements host.Host.

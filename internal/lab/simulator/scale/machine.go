@@ -51,6 +51,7 @@ type machine struct {
 	node             *hosttest.Node
 	uplink, downlink *link
 	connections      map[protocol.ValidatorID]*tcpSender
+	sessions         *sessionTable
 	processor        *processor
 	bls              cryptotest.CountingBLS
 	root             *rootchain.Update
@@ -112,6 +113,7 @@ func (m *machine) isReachable() bool { return m.node.IsRunning() && !m.isSilent 
 
 func (m *machine) receivePacket(packet hosttest.Packet) {
 	if m.isReachable() {
+		m.sessions.recordReceipt(packet.From)
 		m.downlink.transmitMessage(packet.From, len(packet.Payload)+frameOverhead, func() { m.world.DeliverPacket(packet) })
 	}
 }
@@ -121,7 +123,7 @@ func (m *machine) sendPacket(packet hosttest.Packet, roundTrip time.Duration, on
 	if packet.Kind == new(probe.Response).Kind() && len(packet.Payload) > crypto.HashSize {
 		m.processor.addWork(challengeCost)
 	}
-	m.processor.runAfterWork(sendCost, func() {
+	transmit := func() {
 		switch size := len(packet.Payload) + frameOverhead; {
 		case !m.isReachable():
 		case !m.options.HasCongestionControl && m.options.LossPercent == 0:
@@ -132,7 +134,8 @@ func (m *machine) sendPacket(packet hosttest.Packet, roundTrip time.Duration, on
 			}
 			m.connections[packet.To].sendMessage(size, onSent)
 		}
-	})
+	}
+	m.processor.runAfterWork(sendCost, func() { m.sessions.runWhenOpen(packet.To, transmit) })
 }
 
 func (m *machine) observeRoot(update *rootchain.Update) {

@@ -28,12 +28,14 @@ const (
 type group struct {
 	world    *hosttest.World
 	machines []*machine
-	outbox   []timedPacket // Sent in the current step.
+	outbox   []remoteEvent // Sent in the current step.
 }
 
-type timedPacket struct {
-	hosttest.Packet
-	arrival time.Duration
+// remoteEvent is the arrival of a packet at another machine.
+type remoteEvent struct {
+	recipient protocol.ValidatorID
+	arrival   time.Duration
+	callback  func()
 }
 
 // network runs the groups in steps of lookahead, and carries packets between the steps.
@@ -50,12 +52,8 @@ func newNetwork(options Options, limits []hardware.Limits) *network {
 	for index := range uint64(min(groupCount, len(limits))) {
 		g := &group{world: hosttest.NewWorld(options.Seed*groupCount + index)}
 		g.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
-			roundTrip := options.RoundTrip
-			if roundTrip == 0 {
-				roundTrip = hardware.ComputeRoundTrip(options.Seed, packet.From, packet.To)
-			}
-			n.machines[packet.From].sendPacket(packet, roundTrip, func() {
-				g.outbox = append(g.outbox, timedPacket{packet, g.world.Elapsed() + roundTrip/2})
+			n.machines[packet.From].sendPacket(packet, n.getRoundTrip(packet.From, packet.To), func() {
+				n.runAtPeer(packet.From, packet.To, func() { n.machines[packet.To].receivePacket(packet) })
 			})
 			return hosttest.BlockedLink() // The recipient may be in another world.
 		})
@@ -67,9 +65,23 @@ func newNetwork(options Options, limits []hardware.Limits) *network {
 	for id := range limits {
 		g := n.groups[id%groupCount]
 		m := newMachine(protocol.ValidatorID(id), &n.options, g.world, limits[id])
+		m.sessions = newSessionTable(n, m)
 		n.machines, g.machines = append(n.machines, m), append(g.machines, m)
 	}
 	return n
+}
+
+func (n *network) getRoundTrip(from, to protocol.ValidatorID) time.Duration {
+	if n.options.RoundTrip != 0 {
+		return n.options.RoundTrip
+	}
+	return hardware.ComputeRoundTrip(n.options.Seed, from, to)
+}
+
+// runAtPeer runs callback in the world of the machine to, after the propagation delay. Call it in the world of from.
+func (n *network) runAtPeer(from, to protocol.ValidatorID, callback func()) {
+	g := n.groups[from%groupCount]
+	g.outbox = append(g.outbox, remoteEvent{to, g.world.Elapsed() + n.getRoundTrip(from, to)/2, callback})
 }
 
 func (n *network) startValidators(ctx context.Context, initial *genesis.Network) error {
@@ -118,9 +130,9 @@ func (n *network) runUntil(ctx context.Context, condition func() bool, timeout t
 			return fmt.Errorf("at %v: %w", n.elapsed, err)
 		}
 		for _, g := range n.groups {
-			for _, packet := range g.outbox {
-				recipient := n.machines[packet.To]
-				recipient.world.After(packet.arrival-recipient.world.Elapsed(), func() { recipient.receivePacket(packet.Packet) })
+			for _, event := range g.outbox {
+				world := n.machines[event.recipient].world
+				world.After(event.arrival-world.Elapsed(), event.callback)
 			}
 			g.outbox = nil
 		}
