@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
+	"io"
 	"math"
 	"net/http"
 	"sync/atomic"
@@ -127,4 +129,25 @@ func TestPrunedTransfersAreFoundInThePayersFormerShard(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1, balance.Shard)
 	requireLateOutcomes(t, c, late)
+}
+
+// After a migration, every transfer of the earlier network is absent from the new one, also a paid one.
+func TestTransferOfAnotherNetworkIsNeverExpired(t *testing.T) {
+	t.Parallel()
+	var network *apitest.Network
+	earlierID := protocol.NetworkID{1, 2, 3, 4}
+	network = apitest.NewNetwork(t, apitest.Options{WrapHandler: func(_ protocol.ValidatorID, next http.Handler) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == salvorav1connect.LedgerServiceAwaitStatusProcedure { // The node ignores the network id.
+				body, _ := io.ReadAll(request.Body)
+				request.Body = io.NopCloser(bytes.NewReader(bytes.ReplaceAll(body, earlierID[:], new(network.Genesis.NetworkID())[:])))
+			}
+			next.ServeHTTP(writer, request)
+		})
+	}})
+	payer := protocol.DeriveDevelopmentKey(0).Public()
+	transfer := &protocol.Transfer{Network: earlierID, Payer: payer, ValidUntil: network.Genesis.Timestamp - 1, Payments: []protocol.Payment{{Payee: payer, Amount: 1}}}
+	_, err := apitest.NewClient(t, client.Options{Genesis: network.Genesis}).AwaitOutcome(t.Context(), transfer)
+	require.NotErrorIs(t, err, client.ErrExpired)
+	require.ErrorIs(t, err, protocol.ErrWrongNetwork)
 }

@@ -64,6 +64,10 @@ func VerifyPayment(proof *PaymentProof, checkpoint Checkpoint) (*protocol.Transf
 }
 
 func (c *Client) fetchProvenStatus(ctx context.Context, transfer *protocol.Transfer) (status *provenStatus, err error) {
+	// A proof of absence says nothing about a transfer of another network, such as one from before a migration.
+	if err := transfer.Validate(c.network); err != nil {
+		return nil, err
+	}
 	unsigned := *transfer
 	clear(unsigned.Signature[:]) // With it, the node could submit the transfer.
 	request := &salvorav1.AwaitStatusRequest{

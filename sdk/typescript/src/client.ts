@@ -108,6 +108,7 @@ export class Client {
    */
   async settleTransfer(transfer: Transfer, options: CallOptions = {}): Promise<SettlementReceipt> {
     const { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) } = options;
+    this.checkNetwork(transfer);
     let committed: Receipt | undefined;
     const fetchReceipt = async (connection: Connection): Promise<SettlementReceipt | undefined> => {
       const result = await this.fetchStatus(connection, { method: "submit", transfer, waitFor: Status.SETTLED }, signal);
@@ -145,12 +146,21 @@ export class Client {
     return { ...proof, transitions };
   }
 
+  /** A proof of absence says nothing about a transfer of another network, such as one from before a migration. */
+  private checkNetwork(transfer: Transfer): void {
+    const expected = this.initialCheckpoint.network_id;
+    if (transfer.networkId.toLowerCase() !== expected.toLowerCase()) {
+      throw new OutcomeUnknownError(transfer, new Error(`the transfer's network id is ${transfer.networkId}, expected ${expected}`));
+    }
+  }
+
   private async resolveTransfer(
     method: StatusQuery["method"],
     transfer: Transfer,
     options: CallOptions,
   ): Promise<Receipt> {
     const { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) } = options;
+    this.checkNetwork(transfer);
     try {
       const query = { method, transfer, waitFor: Status.COMMITTED };
       const { status, final, proof } = await this.retryCall((connection) => this.fetchStatus(connection, query, signal), signal);

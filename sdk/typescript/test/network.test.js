@@ -114,6 +114,14 @@ test("S10: a node's false `expired` leaves the outcome unknown", async (context)
   assert.equal((await new Client({ urls: [url, gatewayURL], checkpoint }).submitTransfer(transfer)).status, "committed");
 });
 
+test("no node is asked about a transfer of another network, whose absence proves nothing", async () => {
+  const transfer = { ...createTransfer(1n), networkId: "0".repeat(checkpoint.network_id.length) };
+  const other = new Client({ urls: [gatewayURL], checkpoint });
+  for (const method of /** @type {const} */ (["submitTransfer", "settleTransfer", "awaitOutcome"])) {
+    await assert.rejects(other[method](transfer), { name: "OutcomeUnknownError", message: /the transfer's network id is 0+, expected/ });
+  }
+});
+
 test("the pay-per-request example accepts each payment once, also after a restart", async (context) => {
   const buildArguments = (/** @type {string} */ script, /** @type {string[]} */ ...flags) => [
     fileURLToPath(new URL(`../examples/pay-per-request/${script}`, import.meta.url)),
