@@ -85,7 +85,8 @@ That is about 0.004 cores per validator. Total CPU time in the measured runs at 
 
 ## Cheating leaders
 
-Members cannot see pushes, so a leader that pushes or stages false batches keeps its term. It only sends its own streams back to two passes.
+Members cannot see pushes, so a leader that pushes or stages false batches keeps its term. It only sends its own streams back to two passes,
+since the fixes of the [independent review](staged-credits-review.md).
 Simulated at 10 x 15 and 3,000/s with 20% attackers, p99 was 1.98 s with `push-false-credits` and 1.61 s with `stage-false-credits`.
 
 A source that withholds pushes forces a pull in every round, and members vote out a leader that leaves a final credit unapplied. With two
