@@ -45,7 +45,7 @@ type processor struct {
 // GetProcessCPUTime covers all threads, so it includes system calls and garbage collection.
 func GetProcessCPUTime() time.Duration {
 	var value unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &value); err != nil {
+	if err := realtime.ReadClock(unix.CLOCK_PROCESS_CPUTIME_ID, &value); err != nil {
 		panic(fmt.Sprintf("hardware: read the process CPU clock: %v", err))
 	}
 	return time.Duration(value.Nano())

@@ -37,3 +37,11 @@ func newAlarm(onExpiry func()) (setAlarm func(delay time.Duration)) {
 
 // EnablePreemption wakes the runtime's monitor thread, which stays awake until the process is idle.
 func EnablePreemption() { _, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0) }
+
+// ReadClock is unix.ClockGettime, but does not wake the runtime's monitor thread.
+func ReadClock(clockID int32, value *unix.Timespec) error {
+	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, uintptr(clockID), uintptr(unsafe.Pointer(value)), 0); errno != 0 {
+		return errno
+	}
+	return nil
+}
