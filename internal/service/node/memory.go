@@ -26,6 +26,11 @@ const (
 	lowPercent        = 14
 	criticalPercent   = 8
 	headroomStepBytes = 1 << 20
+
+	// From retentionPercent of available memory, the heap keeps its peak size and loses 1/retentionDecay of it in each
+	// gcTuningInterval. Pages that it returned after a shard move would fault again in the next one.
+	retentionPercent = 40
+	retentionDecay   = 256
 )
 
 // gcTuner sizes the headroom of the heap: the bytes that may be allocated between two collections. Most of
@@ -33,6 +38,7 @@ const (
 type gcTuner struct {
 	meanAllocatedBytes uint64 // per gcTuningInterval
 	headroomBytes      uint64
+	goalBytes          uint64 // the heap size at which to collect
 }
 
 // computeGCPercent takes the allocation since its last call, and the available share of the machine's memory.
@@ -48,7 +54,11 @@ func (t *gcTuner) computeGCPercent(allocatedBytes, liveBytes, availablePercent u
 		limit = t.headroomBytes + headroomStepBytes
 	}
 	t.headroomBytes = max(min(t.meanAllocatedBytes*uint64(targetGCInterval/gcTuningInterval), limit, liveBytes), minHeadroomBytes, liveBytes/10)
-	return int(100 * t.headroomBytes / max(liveBytes, minHeadroomBytes))
+	if t.goalBytes -= t.goalBytes / retentionDecay; availablePercent < retentionPercent {
+		t.goalBytes = 0
+	}
+	t.goalBytes = max(t.goalBytes, liveBytes+t.headroomBytes)
+	return int(100 * (t.goalBytes - liveBytes) / max(liveBytes, minHeadroomBytes))
 }
 
 // readAvailablePercent returns 100 if the operating system does not tell.
@@ -81,6 +91,7 @@ func tuneGC() (stop func()) {
 		}
 		// The runtime takes about an epoch to return the memory of a shard that the validator has left, and by
 		// then the next cohort has loaded its second shard.
+		goalBytes = max(goalBytes, tuner.goalBytes)
 		if samples[3].Value.Uint64()+samples[4].Value.Uint64() > goalBytes+max(maxExcessBytes, goalBytes/6) {
 			debug.FreeOSMemory()
 		}

@@ -40,6 +40,19 @@ func TestUnboundedGrowthOfLogFile(t *testing.T) {
 	require.True(t, strings.HasSuffix(written.String()+"panic", string(retained)))
 }
 
+func TestHeapKeepsItsPeakOnlyWhileMemoryIsAvailable(t *testing.T) {
+	const liveBytes = 100 << 20
+	var tuner gcTuner
+	require.Equal(t, 10, tuner.computeGCPercent(0, 2*liveBytes, 100))
+	require.Equal(t, 119, tuner.computeGCPercent(0, liveBytes, retentionPercent))
+	constrained := tuner
+	require.Equal(t, 10, constrained.computeGCPercent(0, liveBytes, retentionPercent-1))
+	for range retentionDecay {
+		tuner.computeGCPercent(0, liveBytes, 100)
+	}
+	require.Equal(t, 10, tuner.computeGCPercent(0, liveBytes, 100))
+}
+
 func TestGCPercentFollowsAllocationRateAndAvailableMemory(t *testing.T) {
 	const liveBytes = 50 << 20
 	var tuner gcTuner
@@ -55,7 +68,7 @@ func TestGCPercentFollowsAllocationRateAndAvailableMemory(t *testing.T) {
 		{"critical memory", 1 << 30, criticalPercent - 1, 20, 12},
 		{"low memory again", 1 << 30, lowPercent - 1, 50, 12},
 		{"stepwise growth", 1 << 30, lowPercent, 4, 20},
-		{"idle again", 0, 100, 50, 12},
+		{"idle again", 0, 100, retentionDecay, 12},
 	} {
 		var percent int
 		for range phase.intervalCount {
