@@ -71,7 +71,11 @@ func (f *fixture) commitBlock() {
 	}
 	f.world.RunFor(f.State.Parameters.RootInterval)
 	parent := f.State
-	update := f.Commit(&protocol.RootBody{Seed: f.beacons[leaderID].PollSeed(parent), Operations: f.operations})
+	body := &protocol.RootBody{Seed: f.beacons[leaderID].PollSeed(parent), Operations: f.operations}
+	if parent.Shards[0].Term.Epoch != parent.Epoch { // The epoch waits for the end of this term, and no shard runs here.
+		body.Timeouts = append(body.Timeouts, f.SignTimeout(0))
+	}
+	update := f.Commit(body)
 	require.NoError(f.t, parent.VerifySignatures(f.BLS, &update.Block.Body))
 	f.operations = f.State.Filter(&protocol.RootBody{Operations: f.operations}).Operations
 }
