@@ -30,6 +30,8 @@ type fixture struct {
 	overrides     sync.Map // From procedure to the http.Handler that replaces it at validator 0.
 	streamedNodes sync.Map // The validators that have received a SubmitBatch call.
 	chunkNodes    sync.Map // Those that have received a GetStateChunk call.
+
+	requestGate sync.WaitGroup // Each request without an override waits for it.
 }
 
 func newFixture(t *testing.T, options querytest.Options) *fixture {
@@ -48,6 +50,7 @@ func newFixture(t *testing.T, options querytest.Options) *fixture {
 			if override, found := f.overrides.Load(request.URL.Path); found && id == 0 {
 				override.(http.Handler).ServeHTTP(writer, request)
 			} else {
+				f.requestGate.Wait()
 				next.ServeHTTP(writer, request)
 			}
 		})

@@ -149,9 +149,14 @@ func TestRefusalIsReportedAndAnotherNodeIsAsked(t *testing.T) {
 		BodyHash: new(transfer.BodyHash())[:], Status: salvorav1.Status_STATUS_BUSY, RetryAfterMs: 1500, Reason: "full\n",
 	}}})
 	receipts := make(chan client.Receipt, 16)
+	f.requestGate.Add(1) // On a slow machine, a hedge could otherwise commit before the refusal arrives.
 	require.NoError(t, f.newEntryClient(0, 1).Submit(f.ctx, transfer, func(latest client.Receipt) { receipts <- latest }))
-	require.Equal(t, client.Receipt{Transfer: transfer, Status: client.StatusBusy, Reason: "full"}, <-receipts)
-	require.Equal(t, client.StatusCommitted, (<-receipts).Status)
+	latest := <-receipts
+	f.requestGate.Done()
+	require.Equal(t, client.StatusBusy, latest.Status)
+	for ; latest.Status != client.StatusCommitted; latest = <-receipts { // Each hedge to validator 0 repeats the refusal.
+		require.Equal(t, client.Receipt{Transfer: transfer, Status: client.StatusBusy, Reason: "full"}, latest)
+	}
 }
 
 func TestOnePendingEventAcknowledgesAWholeCall(t *testing.T) {
