@@ -35,6 +35,9 @@ Measured with `scenarios/outbound-only.toml`, 50 of 100 validators outbound-only
 The permission to vote from genesis is a file in the data directory, so it is lost with the data. Beside the key, a backup would restore
 it. As a flag, it would stay in a service file. A quorum that restores old data *and* an old epoch marker still cannot detect that.
 
+At first, a validator without that file signed no poll. Wiping one of 3 validators in epoch 0 then halted the root for good, although
+two held the chain. It now signs once it has applied a final block, and still collects no poll, so one survivor is needed and suffices.
+
 ## Duplicate processes
 
 Dialing the validator's own address misses outbound-only validators, and a peer's unsigned claim would let liars stop honest ones. So

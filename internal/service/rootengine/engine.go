@@ -52,8 +52,8 @@ type EpochConfig struct {
 	Relays []protocol.ValidatorID
 	// HasEnded is true if this validator reached a later epoch before it lost data. It then never votes.
 	HasEnded bool
-	// MayHaveEnded is true if this validator has no record of the epoch. It then signs nothing until a
-	// quorum of other members has shown that the epoch is current.
+	// MayHaveEnded is true if this validator has no record of the epoch. It then votes only after a poll
+	// that a validator with such a record has collected.
 	MayHaveEnded bool
 	// IsAmongSlowest lets this member stop voting while it is overloaded. It must hold for well under
 	// a third of the members.
@@ -121,7 +121,9 @@ func New(loop host.Host, fs storage.FS, signer *voting.Signer, network protocol.
 		return nil
 	})
 	registerHandler(e, func(i *instance, from protocol.ValidatorID, query *simplex.Query) error {
-		i.poller.handleQuery(from, query)
+		if !i.recovery.lacksRecord() {
+			i.poller.handleQuery(from, query)
+		}
 		return nil
 	})
 	registerHandler(e, func(i *instance, from protocol.ValidatorID, vote *simplex.PollVote) error {

@@ -1,6 +1,7 @@
 package rootnode
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -62,6 +63,21 @@ func TestS6EmptyDiskJoinsARunningFirstEpochWithoutPermission(t *testing.T) {
 	c.startValidators(v)
 	c.waitUntilSynced(5 * time.Second)
 	require.Zero(t, c.head.Epoch)
+}
+
+func TestS6EmptyDisksResumeAHaltedFirstEpochWithASurvivor(t *testing.T) {
+	t.Parallel()
+	for _, wipedCount := range []int{3, testRootSize - 1} {
+		c := startCluster(t, 1)
+		members := slices.DeleteFunc(slices.Clone(c.validators), func(v *testValidator) bool { return !c.head.Assignment.Root.HasMember(v.id) })
+		slices.SortStableFunc(members, func(a, b *testValidator) int { return cmp.Compare(a.last.State.Height, b.last.State.Height) })
+		for _, v := range members[:wipedCount] {
+			v.fs, v.isRestored = storagetest.NewMemoryFS(), true
+		}
+		require.Zero(t, c.head.Epoch)
+		c.startValidators(members[:wipedCount]...)
+		c.waitUntilSynced(30 * time.Second)
+	}
 }
 
 func TestHaltedValidatorNamesTheMissingQuorum(t *testing.T) {
