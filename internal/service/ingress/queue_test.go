@@ -30,10 +30,10 @@ type queueFixture struct {
 }
 
 func newQueueFixture(t *testing.T) *queueFixture {
-	f := &queueFixture{Fixture: querytest.NewFixture(t, querytest.Options{AccountCount: 4096, Bond: 1}), refusals: make(map[protocol.TransferKey]ingress.BusyReason)}
+	f := &queueFixture{Fixture: querytest.NewFixture(t, querytest.Options{AccountCount: 10_000, Bond: 1}), refusals: make(map[protocol.TransferKey]ingress.BusyReason)}
 	f.Host, f.state = f.Member.Loop, f.Shards[0].GetState()
 	f.history.AddBlock(new(protocol.ShardBlock), f.Elapsed())
-	controller := proposer.NewController(&f.Chain.State.Parameters, &f.history, 0)
+	controller := proposer.NewController(&f.Chain.State.Parameters, &f.history, 0, 0)
 	f.capacity = controller.EstimateCapacity(f.Elapsed() + time.Second)
 	f.queue = ingress.NewQueue(ingress.QueueConfig{
 		Loop: f, Controller: controller, GetRoot: func() *rootchain.State { return f.Chain.State }, GetState: func() *ledger.State { return f.state },
@@ -137,7 +137,7 @@ func TestL6BacklogOfAStallIsAdmittedAndServedOldestFirst(t *testing.T) {
 
 func TestS23InadmissibleTransferBlocksNothingAndIsBusyAfterOneSecond(t *testing.T) {
 	f := newQueueFixture(t)
-	funded, unfunded := f.GetAccount(0, 3000), f.GetAccount(0, 3001)
+	funded, unfunded := f.GetAccount(0, 6000), f.GetAccount(0, 6001)
 	transfers := f.forwardTransfers(unfunded, funded, f.Payer)
 	require.Equal(t, transfers[2:], f.buildBlock(1))
 

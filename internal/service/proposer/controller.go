@@ -1,16 +1,18 @@
 // Package proposer owns the size and the timing of a shard leader's blocks. Nothing here affects validity.
 //
-// While work waits, a leader starts a block every BlockInterval, unaligned with the root's rounds. Each certificate
-// proves a rate: the work that was in flight, divided by the certificate's latency. A full block holds one
-// BlockInterval of that rate, and more or less in the ratio of the target latency to the measured one. So a saturated
-// committee has a short queue in its links and processors, which votes and root blocks must pass too.
+// Sizes are counted in payments, and rates in payments per short interval, which is half a round. A leader starts a
+// block a BlockInterval after the previous one, or after a short interval if a large block's work waits. Blocks are
+// unaligned with the root's rounds. A full block holds the rate limit's work since the previous block.
 //
-// A new leader starts from its own History of final blocks, never from another leader's load report (L1, L6).
-// Sizes are counted in payments.
+// Each certificate proves a rate: the work that was in flight, divided by the certificate's latency. The limit is
+// that rate, times the ratio of the target latency to the measured one. So a saturated committee has a short queue in
+// its links and processors, which votes and root blocks must pass too.
+//
+// A new leader starts from its own History of final blocks, or from the committee's measured capacity if that is
+// higher. It never reads another leader's load report (L1, L6).
 package proposer
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -20,10 +22,10 @@ import (
 const (
 	// MaxUncertifiedBlocks keeps a leader from running far ahead of its quorum.
 	MaxUncertifiedBlocks = 5
-	// queueingIntervals is the time, in BlockIntervals, that full blocks may add to the term's lowest latency.
-	queueingIntervals = 2
-	// maxBaseIntervals bounds that lowest latency, because a term's first blocks may wait behind its predecessor's.
-	maxBaseIntervals = 3
+	// targetRounds, plus a BlockInterval, is the target latency of a certificate.
+	targetRounds = 2
+	// largeBlockPayments fill one fragment for each relay of a committee of 25 (L9).
+	largeBlockPayments = 2 * FullBlockPayments
 	// maxGrowth bounds the limit by a multiple of a certified block: a small block says little about a large one.
 	maxGrowth = 4
 	// FullBlockPayments is the lowest size limit. Below it, the fixed cost of a block dominates, and members would not count it as full (L3).
@@ -38,13 +40,13 @@ const (
 type Controller struct {
 	parameters  *protocol.Parameters
 	history     *History
-	limit       int
+	limit       int // Per short interval.
 	uncertified []uncertifiedBlock
 	// isProbing limits the first block after a term without any, whose first block may have been too large.
 	isProbing bool
 
 	lastStart, stallEndTime time.Duration
-	latency, minLatency     time.Duration // 0 before the first certificate.
+	latency                 time.Duration // 0 before the first certificate.
 }
 
 type uncertifiedBlock struct {
@@ -53,36 +55,58 @@ type uncertifiedBlock struct {
 	size      int
 	// flightSize adds the blocks that were uncertified when this one started.
 	flightSize int
+	isFull     bool // It has at least three quarters of its limit.
 }
 
 // NewController returns the Controller of a term that follows the final blocks in history, and then
-// failedTermCount terms without a block.
-func NewController(parameters *protocol.Parameters, history *History, failedTermCount int) *Controller {
+// failedTermCount terms without a block. capacity is the result of EstimateRate.
+func NewController(parameters *protocol.Parameters, history *History, failedTermCount, capacity int) *Controller {
 	c := &Controller{parameters: parameters, history: history, isProbing: failedTermCount > 0}
-	c.setLimit(max(history.getProvenRate(parameters), 2*FullBlockPayments))
+	c.setLimit(max(history.getProvenRate(GetShortInterval(parameters)), largeBlockPayments))
+	if !c.isProbing {
+		c.setLimit(max(c.limit, int(time.Duration(capacity)*GetShortInterval(parameters)/time.Second)))
+	}
 	return c
 }
 
-// GetDueTime returns the earliest start of the next block. Without work, a block only advances the shard's time.
-func (c *Controller) GetDueTime(hasWork bool) time.Duration {
-	if hasWork {
-		return c.lastStart + c.parameters.BlockInterval
+// GetShortInterval returns the least time between two regular blocks.
+func GetShortInterval(parameters *protocol.Parameters) time.Duration {
+	return min(parameters.BlockInterval, parameters.RootInterval/2)
+}
+
+// IsBlockDue reports whether to start a block, for which paymentCount payments are queued. Without any work, a
+// block only advances the shard's time.
+func (c *Controller) IsBlockDue(now time.Duration, hasWork bool, paymentCount int) bool {
+	elapsed, interval := now-c.lastStart, GetShortInterval(c.parameters)
+	if c.limit < largeBlockPayments && paymentCount >= c.limit {
+		return elapsed >= 2*interval // A slow, saturated committee saves the fixed cost of every second block.
 	}
-	return c.lastStart + c.parameters.IdleBlockInterval
+	hasHighRate := time.Duration(paymentCount)*interval >= largeBlockPayments*elapsed
+	return hasHighRate && elapsed >= interval || hasWork && elapsed >= c.parameters.BlockInterval || elapsed >= c.parameters.IdleBlockInterval
 }
 
 // CanPropose reports whether fewer than MaxUncertifiedBlocks blocks await their certificates.
 func (c *Controller) CanPropose() bool { return len(c.uncertified) < MaxUncertifiedBlocks }
 
-// GetSizeLimit returns the size of a full block.
+// GetSizeLimit returns the size of a full block after a short interval.
 func (c *Controller) GetSizeLimit() int { return c.limit }
 
-func (c *Controller) setLimit(size int) { c.limit = min(max(size, FullBlockPayments), maxBlockSize) }
+func (c *Controller) setLimit(size int) { c.limit = min(max(size, FullBlockPayments/2), maxBlockSize) }
 
-// GetBlockLimits divides the next block between payments and credits, when creditCount credits wait. They may
-// take three quarters of it. The rest keeps the shard's payers served.
-func (c *Controller) GetBlockLimits(creditCount int) (paymentLimit, creditLimit int) {
-	size := c.GetSizeLimit()
+// getFullSize counts at most two short intervals, so that a pause is not followed by one huge block.
+func (c *Controller) getFullSize(startTime time.Duration) int {
+	if c.lastStart == 0 {
+		return c.limit
+	}
+	interval := GetShortInterval(c.parameters)
+	size := int(time.Duration(c.limit) * min(max(startTime-c.lastStart, interval), 2*interval) / interval)
+	return min(max(size, FullBlockPayments), maxBlockSize)
+}
+
+// GetBlockLimits divides a block that starts now between payments and credits, when creditCount credits wait. They
+// may take three quarters of it. The rest keeps the shard's payers served.
+func (c *Controller) GetBlockLimits(now time.Duration, creditCount int) (paymentLimit, creditLimit int) {
+	size := c.getFullSize(now)
 	if c.isProbing {
 		size = FullBlockPayments
 	}
@@ -93,7 +117,7 @@ func (c *Controller) GetBlockLimits(creditCount int) (paymentLimit, creditLimit 
 // EstimateCapacity returns the payments that full blocks would carry from the shard's last progress until deadline.
 // It grows during a stall, so that the backlog of a stall is not taken for an overload (L6).
 func (c *Controller) EstimateCapacity(deadline time.Duration) int {
-	return min(c.limit, protocol.MaxBlockPayments) * int((deadline-c.history.progressTime)/c.parameters.BlockInterval)
+	return min(c.limit, protocol.MaxBlockPayments) * int((deadline-c.history.progressTime)/GetShortInterval(c.parameters))
 }
 
 // GetLatency returns the time from the start of the latest certified block to its certificate.
@@ -106,7 +130,7 @@ func (c *Controller) ObserveProposal(block *protocol.ShardBlock, startTime time.
 	for _, earlier := range c.uncertified {
 		flightSize += earlier.size
 	}
-	c.uncertified = append(c.uncertified, uncertifiedBlock{block.Header.Height, startTime, size, flightSize})
+	c.uncertified = append(c.uncertified, uncertifiedBlock{block.Header.Height, startTime, size, flightSize, size >= c.getFullSize(startTime)*3/4})
 	if !c.isProbing { // A full block follows a probe at once.
 		c.lastStart = startTime
 	}
@@ -126,12 +150,10 @@ func (c *Controller) ObserveCertificate(height protocol.Height, now time.Duratio
 	if c.latency = latency; block.startTime < c.stallEndTime {
 		return
 	}
-	c.minLatency = min(cmp.Or(c.minLatency, latency), latency)
-	target := min(c.minLatency, maxBaseIntervals*c.parameters.BlockInterval) + queueingIntervals*c.parameters.BlockInterval
-	interval := max(c.parameters.BlockInterval, latency/MaxUncertifiedBlocks)
+	target, interval := targetRounds*c.parameters.RootInterval+c.parameters.BlockInterval, GetShortInterval(c.parameters)
 	size := min(int(time.Duration(block.flightSize)*interval/latency*target/latency), maxGrowth*block.size)
 	minSize := c.limit * 3 / 4 // One certificate may be noise.
-	if latency <= target && block.size < minSize {
+	if latency <= target && !block.isFull {
 		minSize = c.limit // A timely certificate for little work is no evidence against a higher limit.
 	}
 	c.setLimit(max(size, minSize))

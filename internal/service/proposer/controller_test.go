@@ -22,6 +22,7 @@ type quorumModel struct {
 	now, busyUntil time.Duration
 	term           protocol.TermNumber
 	height         protocol.Height
+	estimatedRate  int
 	uncertified    []modelBlock
 }
 
@@ -31,14 +32,14 @@ type modelBlock struct {
 }
 
 func newQuorumModel() *quorumModel {
-	m := &quorumModel{parameters: protocol.Parameters{BlockInterval: 125 * time.Millisecond, LeaderTimeout: 2 * time.Second}}
+	m := &quorumModel{parameters: protocol.DefaultParameters(100, 4, time.Minute)}
 	m.startTerm(0)
 	return m
 }
 
 func (m *quorumModel) startTerm(failedTermCount int) {
 	m.term++
-	m.controller, m.uncertified, m.busyUntil = proposer.NewController(&m.parameters, &m.history, failedTermCount), nil, m.now
+	m.controller, m.uncertified, m.busyUntil = proposer.NewController(&m.parameters, &m.history, failedTermCount, m.estimatedRate), nil, m.now
 }
 
 // measureRate returns the processed payments per second, at a quorum that can process capacity.
@@ -50,8 +51,8 @@ func (m *quorumModel) measureRate(duration time.Duration, capacity int) int {
 			m.controller.ObserveCertificate(block.Header.Height, m.now)
 			m.history.AddBlock(block, m.now)
 		}
-		if m.controller.CanPropose() && m.now >= m.controller.GetDueTime(true) {
-			size, _ := m.controller.GetBlockLimits(0)
+		if m.controller.CanPropose() && m.controller.IsBlockDue(m.now, true, protocol.MaxBlockPayments) {
+			size, _ := m.controller.GetBlockLimits(m.now, 0)
 			m.height++
 			block := &protocol.ShardBlock{Header: protocol.ShardHeader{Term: m.term, Height: m.height, Timestamp: protocol.Timestamp(0).Add(m.now)}}
 			block.Body.Transfers = slices.Repeat([]*protocol.Transfer{{Payments: make([]protocol.Payment, 1)}}, size)
@@ -104,10 +105,39 @@ func TestTermsOfAMuchSlowerQuorumMakeProgressAndForgetTheRate(t *testing.T) {
 	require.Equal(t, 2*proposer.FullBlockPayments, m.controller.GetSizeLimit())
 }
 
+func TestFirstTermUnderLoadStartsAtTheEstimatedRate(t *testing.T) {
+	m := newQuorumModel()
+	m.estimatedRate, m.now = 20_000, time.Minute
+	m.startTerm(0)
+	require.Greater(t, m.measureRate(time.Second, 20_000), 18_000)
+
+	m.history = proposer.History{}
+	m.startTerm(1)
+	require.Equal(t, 2*proposer.FullBlockPayments, m.controller.GetSizeLimit(), "the estimate may have caused the failed term")
+}
+
+func TestOnlyAHighRateShortensTheBlockInterval(t *testing.T) {
+	m := newQuorumModel()
+	round := m.parameters.RootInterval
+	m.parameters.BlockInterval = round
+	m.controller.ObserveProposal(&protocol.ShardBlock{}, round)
+	for _, test := range []struct {
+		elapsed      time.Duration
+		paymentCount int
+		isDue        bool
+	}{{round / 4, 8000, false}, {round / 2, 600, true}, {round / 2, 400, false}, {round * 3 / 4, 600, false}, {round, 1, true}} {
+		require.Equal(t, test.isDue, m.controller.IsBlockDue(round+test.elapsed, true, test.paymentCount), "%+v", test)
+	}
+	for elapsed, factor := range map[time.Duration]int{round / 2: 1, round: 2, time.Minute: 2} {
+		paymentLimit, _ := m.controller.GetBlockLimits(round+elapsed, 0)
+		require.Equal(t, factor*m.controller.GetSizeLimit(), paymentLimit)
+	}
+}
+
 func TestCreditsLeaveCapacityForPayments(t *testing.T) {
 	m := newQuorumModel()
 	m.measureRate(5*time.Second, 20_000)
-	paymentLimit, creditLimit := m.controller.GetBlockLimits(1 << 20)
+	paymentLimit, creditLimit := m.controller.GetBlockLimits(0, 1<<20)
 	require.InDelta(t, m.controller.GetSizeLimit()/4, paymentLimit, 1)
 	require.Equal(t, 3*m.controller.GetSizeLimit(), creditLimit)
 }

@@ -36,15 +36,15 @@ func (h *History) AddBlock(block *protocol.ShardBlock, now time.Duration) {
 	h.blocks = bounded.Append(h.blocks, finalBlock{block.Header.Term, block.Header.Timestamp, measureSize(block)}, 4*rateBlockCount)
 }
 
-// getProvenRate returns the highest rate, in payments per BlockInterval, of any rateBlockCount consecutive blocks.
-func (h *History) getProvenRate(parameters *protocol.Parameters) (rate int) {
+// getProvenRate returns the highest rate, in payments per interval, of any rateBlockCount consecutive blocks.
+func (h *History) getProvenRate(interval time.Duration) (rate int) {
 	for end := rateBlockCount; end < len(h.blocks); end++ {
 		size := 0
 		for _, block := range h.blocks[end-rateBlockCount : end] {
 			size += block.size
 		}
-		duration := max(h.blocks[end].timestamp.Sub(h.blocks[end-rateBlockCount].timestamp), rateBlockCount*parameters.BlockInterval)
-		rate = max(rate, int(time.Duration(size)*parameters.BlockInterval/duration))
+		duration := max(h.blocks[end].timestamp.Sub(h.blocks[end-rateBlockCount].timestamp), rateBlockCount*interval)
+		rate = max(rate, int(time.Duration(size)*interval/duration))
 	}
 	return rate
 }

@@ -31,7 +31,7 @@ func TestBlockSizeGrowsOnlyAfterLargeBlocks(t *testing.T) {
 		n.world.RunFor(100 * time.Millisecond)
 	}
 	n.world.RunFor(2 * time.Second)
-	require.LessOrEqual(t, firstSize, uint32(512))
+	require.LessOrEqual(t, firstSize, uint32(1024), "one round of the initial rate")
 	require.Greater(t, maxSize, uint32(1024))
 }
 

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
@@ -13,7 +14,7 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// ticksPerBlock is the number of times in a BlockInterval that a leader checks its deadlines.
+// ticksPerBlock is the number of times in the shortest block interval that a leader checks its deadlines.
 const ticksPerBlock = 2
 
 // leader proposes the blocks of one term.
@@ -58,9 +59,10 @@ func startLeader(pipeline *pipeline, certifier *certifier, omissions *omissionTr
 		credits:     newCreditBuffer(env, pipeline.shard),
 		importer:    slotImporter{environment: env, shard: pipeline.shard},
 	}
-	l.controller, l.cancelBlockTimer = proposer.NewController(env.parameters, history, l.getRecord().FailedTerms), func() {}
+	l.controller = proposer.NewController(env.parameters, history, l.getRecord().FailedTerms, proposer.EstimateRate(env.root, term))
+	l.cancelBlockTimer = func() {}
 	l.queue = newTransferQueue(l)
-	l.stopTimer = host.Repeat(env.Loop, env.parameters.BlockInterval/ticksPerBlock, func() {
+	l.stopTimer = host.Repeat(env.Loop, proposer.GetShortInterval(env.parameters)/ticksPerBlock, func() {
 		for _, own := range l.uncertified {
 			l.distributor.retryIfOverdue(own.transmission)
 		}
@@ -107,19 +109,28 @@ func (l *leader) proposeIfDue() {
 	hasWork := l.credits.isBlockNeeded(parent) || l.importer.isBlockNeeded(previous) || l.queue.HasTransfers() || len(l.lane.entries) > 0
 	isClosing := l.getRecord().GetNewestTerm().Number != l.term.Number
 	now := l.Loop.Elapsed()
-	isDue := l.tip == nil || isClosing || now >= l.controller.GetDueTime(hasWork)
+	isDue := l.tip == nil || isClosing || l.controller.IsBlockDue(now, hasWork, l.queue.CountWaiting())
 	if isDue && l.controller.CanPropose() && shardvote.IsWithinPipeline(l.root, previous.Shard, previous.Height+1) {
-		l.cancelBlockTimer()
-		l.cancelBlockTimer = l.Loop.After(l.parameters.BlockInterval, l.proposeIfDue)
-		execution := l.buildBlock(parent, isClosing)
+		l.scheduleProposal()
+		execution := l.buildBlock(parent, isClosing, now)
 		l.controller.ObserveProposal(execution.Block, now)
 		l.proposeBlock(&ownBlock{parent: previous}, execution)
 	}
 }
 
-func (l *leader) buildBlock(parent *ledger.State, isClosing bool) *ledger.Execution {
+// scheduleProposal checks for the next block at the earliest time for a large one, and for any other.
+func (l *leader) scheduleProposal() {
+	l.cancelBlockTimer()
+	interval := proposer.GetShortInterval(l.parameters)
+	l.cancelBlockTimer = l.Loop.After(interval, func() {
+		l.cancelBlockTimer = l.Loop.After(l.parameters.BlockInterval-interval, l.proposeIfDue)
+		l.proposeIfDue()
+	})
+}
+
+func (l *leader) buildBlock(parent *ledger.State, isClosing bool, now time.Duration) *ledger.Execution {
 	requested := l.lane.takeTransfers()
-	paymentLimit, creditLimit := l.controller.GetBlockLimits(countWaitingCredits(l.root, parent.Header()))
+	paymentLimit, creditLimit := l.controller.GetBlockLimits(now, countWaitingCredits(l.root, parent.Header()))
 	paymentLimit = min(paymentLimit, protocol.MaxBlockPayments-proposer.CountPayments(requested))
 	draft := ledger.Draft{
 		Epoch:       l.term.Epoch,
