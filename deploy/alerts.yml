@@ -30,7 +30,7 @@ groups:
         expr: salvora_validator_missed_vote_ratio > 0.1
         for: 2m
         labels: { severity: warning }
-        annotations: { summary: "Over 10% of the validator's votes are missing, which lowers its trust and rewards." }
+        annotations: { summary: "Over 10% of the validator's votes are missing, which lowers its rewards." }
       - alert: SalvoraValidatorTrustLow
         # A new validator starts at 0.5.
         expr: salvora_validator_trust_ratio < 0.45
