@@ -1,9 +1,8 @@
 package rootchain
 
 import (
-	"time"
-
 	"cmp"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/internal/platform/codec"
@@ -75,6 +74,8 @@ func advanceTerm(t *transition, shard protocol.ShardID) {
 		if isComplete || record.Term.Epoch != s.Epoch {
 			nominateSuccessor(s, t.editRecord(shard), 0)
 		}
+	case record.Term.Epoch != s.Epoch && s.IsStalled(shard): // A handover would only delay the committee that can repair it.
+		forceTermEnd(s, t.editRecord(shard), nil)
 	case !s.Assignment.Shards[shard].HasMember(nominee.ID):
 		nominateSuccessor(s, t.editRecord(shard), nominee.attempt)
 	case !hasMissedDeadline(s, nominee.nominated, 1):
