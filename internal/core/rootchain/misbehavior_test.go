@@ -140,16 +140,22 @@ func TestHonestValidatorCannotBeFramed(t *testing.T) {
 	alteredGroup, otherKind := c.newForgery(0, true), c.newRootConflict(protocol.RootNotarize)
 	alteredGroup.Transfers.Transfers[0].Signature[0] ^= 1
 	otherKind.Signatures[1] = c.newRootConflict(protocol.RootFinalize).Signatures[1]
+	oneRootBlock, otherForger := c.newRootConflict(protocol.RootPropose), c.newForgery(9, true)
+	oneRootBlock.Hashes[1], oneRootBlock.Signatures[1] = oneRootBlock.Hashes[0], oneRootBlock.Signatures[0]
+	otherForger.Offender++
 	for name, proof := range map[string]rootchain.Action{
-		"one block twice":   alterConflict(func(p *rootchain.ShardConflict) { p.Second = p.First }),
-		"two heights":       alterConflict(func(p *rootchain.ShardConflict) { p.Second = c.signBlock(protocol.BlockReference{Height: 1}, true) }),
-		"proposal and vote": alterConflict(func(p *rootchain.ShardConflict) { p.Second = c.signBlock(p.Second.Block, false) }),
-		"unsigned block":    alterConflict(func(p *rootchain.ShardConflict) { p.First.Block.Hash[1]++ }),
-		"other signer":      alterConflict(func(p *rootchain.ShardConflict) { p.Offender++ }),
-		"unknown validator": alterConflict(func(p *rootchain.ShardConflict) { p.Offender = 99 }),
-		"two kinds":         otherKind,
-		"valid transfers":   c.newForgery(19, true),
-		"altered transfer":  alteredGroup,
+		"one root block twice":  oneRootBlock,
+		"other forger":          otherForger,
+		"unsigned second block": alterConflict(func(p *rootchain.ShardConflict) { p.Second.Block.Hash[1]++ }),
+		"one block twice":       alterConflict(func(p *rootchain.ShardConflict) { p.Second = p.First }),
+		"two heights":           alterConflict(func(p *rootchain.ShardConflict) { p.Second = c.signBlock(protocol.BlockReference{Height: 1}, true) }),
+		"proposal and vote":     alterConflict(func(p *rootchain.ShardConflict) { p.Second = c.signBlock(p.Second.Block, false) }),
+		"unsigned block":        alterConflict(func(p *rootchain.ShardConflict) { p.First.Block.Hash[1]++ }),
+		"other signer":          alterConflict(func(p *rootchain.ShardConflict) { p.Offender++ }),
+		"unknown validator":     alterConflict(func(p *rootchain.ShardConflict) { p.Offender = 99 }),
+		"two kinds":             otherKind,
+		"valid transfers":       c.newForgery(19, true),
+		"altered transfer":      alteredGroup,
 	} {
 		require.Error(t, c.submitAction(proof), name)
 	}

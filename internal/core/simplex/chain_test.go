@@ -28,8 +28,13 @@ func newChainFixture(t *testing.T) *chainFixture {
 	return f
 }
 
+func (*chainFixture) SyncFinalBlocks() bool                        { return false }
 func (f *chainFixture) VerifyBlock(*protocol.RootBlock) error      { return f.blockErr }
 func (f *chainFixture) VerifySignatures(*protocol.RootBlock) error { return f.signatureErr }
+
+func (f *chainFixture) BuildBlock(_ protocol.Hash, view, _ protocol.View) *protocol.RootBlock {
+	return f.buildChild(nil, view)
+}
 
 // buildChild returns an empty block of view. A nil parent stands for the anchor.
 func (f *chainFixture) buildChild(parent *protocol.RootBlock, view protocol.View) *protocol.RootBlock {
@@ -175,4 +180,20 @@ func TestS6OnlyABlockAboveThePolledViewEndsTheCatchUp(t *testing.T) {
 		voter.chain.ObserveFinal(&protocol.RootProof{Header: protocol.RootHeader{View: view, Height: protocol.RootHeight(view)}})
 		require.Equal(t, view == 2, restart.IsCaughtUp())
 	}
+}
+
+func TestS5ProposalIsDurableBeforeItIsSigned(t *testing.T) {
+	member := newTestMember(t)
+	voter := member.restartVoter()
+	voter.chain.blocks.application = newChainFixture(t)
+	require.NotNil(t, voter.Propose())
+	require.False(t, member.restartVoter().PermitsVote(protocol.RootPropose, 1))
+}
+
+func TestS5VotesOutliveFinalBlocksThatAreNotDurable(t *testing.T) {
+	f := newChainFixture(t)
+	for view := protocol.View(1); view <= 2*pruneIntervalViews; view++ {
+		f.chain.ObserveFinal(&protocol.RootProof{Header: protocol.RootHeader{View: view, Height: protocol.RootHeight(view)}})
+	}
+	require.Zero(t, f.chain.prunedView)
 }

@@ -47,7 +47,7 @@ func TestS16LeaverServesUntilLaterCommitteeCertifies(t *testing.T) {
 }
 
 func TestS16LeaverRebuildsUnwrittenCheckpoint(t *testing.T) {
-	for _, unwrittenCount := range []int{1, 2} {
+	for _, unwrittenCount := range []int{1, 2, 3} {
 		t.Run(fmt.Sprintf("%d unwritten", unwrittenCount), func(t *testing.T) {
 			n := newTestNetwork(t, 1, 2, 1, 0)
 			leaver, successor := n.validators[0], n.validators[1]

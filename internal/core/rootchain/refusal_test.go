@@ -1,0 +1,104 @@
+package rootchain_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/schedule"
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestS12EpochTakesOneSeed(t *testing.T) {
+	d := newDriver(t, newNetwork(8, 2))
+	body := &protocol.RootBody{Seed: d.SignSeed(1)}
+	d.commit(body)
+	d.requireRefused(body, "repeated seed")
+	d.runEpochs(1)
+	d.requireRefused(body, "repeated seed")
+}
+
+func TestS13JoinNeedsABondAndSpaceInTheRegistry(t *testing.T) {
+	type request = protocol.MembershipRequest
+	d, waiting := newMembershipDriver(t, 8, 1), rootchain.Validator{Membership: rootchain.Membership{Status: rootchain.Waiting}}
+	for expected, alter := range map[string]func(*rootchain.State, *request){
+		"no validator has identity": func(_ *rootchain.State, r *request) { r.Sequence++ },
+		"the network has no bond":   func(s *rootchain.State, _ *request) { s.Parameters.Bond, s.Parameters.Development = 0, false },
+		"the registry has reached": func(s *rootchain.State, _ *request) {
+			s.Validators = make([]rootchain.Validator, protocol.MaxCommitteeSize)
+		},
+		"that wait for a seat": func(s *rootchain.State, _ *request) {
+			s.Validators = slices.Repeat([]rootchain.Validator{waiting}, 256)
+		},
+	} {
+		state, join := *d.State, d.newRequest(8, nil)
+		alter(&state, &join)
+		require.ErrorContains(t, state.CheckMembershipRequest(&join), expected)
+	}
+}
+
+func TestS13ShortEpochsDoNotShortenTheBondLock(t *testing.T) {
+	for exitAge, expected := range map[time.Duration]protocol.Amount{0: testBond, time.Hour: 0} {
+		d := newMembershipDriver(t, 8, 1)
+		d.commitRequest(0, func(r *protocol.MembershipRequest) { r.IsExit = true })
+		d.runUntil(func() bool {
+			m := d.getMembership(0)
+			return m.Status == rootchain.Exited && d.State.Epoch+1 == m.GetUnlockEpoch(&d.State.Parameters)
+		})
+		d.State.Validators[0].Membership.ExitTime = d.State.Timestamp.Add(-exitAge)
+		d.runEpochs(1)
+		require.Equal(t, expected, d.getMembership(0).Bond)
+	}
+}
+
+func TestS14KeyGenerationRefusesInvalidActions(t *testing.T) {
+	c := newOffenderChain()
+	c.State = schedule.NewGenesisState(c.Genesis)
+	started := c.Commit(&protocol.RootBody{}).State
+	holders, context := started.NextBeacon.Holders, started.Network.DealingMessage(0, 0)
+	newDealing := func(context []byte, threshold int, keys []crypto.BLSPublicKey) *rootchain.KeyDealing {
+		dealing, err := crypto.NewDealing([32]byte{1}, context, threshold, keys)
+		require.NoError(t, err)
+		return &rootchain.KeyDealing{Dealing: dealing}
+	}
+	threshold := started.NextBeacon.GetThreshold()
+	valid := newDealing(context, threshold, holders.Keys)
+	require.NoError(t, c.submitAction(valid))
+	c.Advance(time.Second)
+	recorded := c.State
+	alterKey := func(s rootchain.State, alter func(*rootchain.BeaconKey)) *rootchain.State {
+		s.NextBeacon = new(*s.NextBeacon)
+		alter(s.NextBeacon)
+		return &s
+	}
+	markDealt := func(key *rootchain.BeaconKey) { key.IsDealt = true }
+	dealt, banned := alterKey(*recorded, markDealt), new(*started)
+	banned.Validators = slices.Clone(banned.Validators)
+	banned.Validators[0].Penalty.IsBanned = true
+	_, evidence := c.NewSigner(0).OpenShare(valid.Dealing, context, 0)
+	for _, test := range []struct {
+		state    *rootchain.State
+		action   rootchain.Action
+		expected string
+	}{
+		{alterKey(*started, markDealt), valid, "takes no dealing"},
+		{alterKey(*started, func(key *rootchain.BeaconKey) { key.Holders = new(protocol.Committee) }), valid, "takes no dealing"},
+		{recorded, valid, "takes no dealing"},
+		{banned, valid, "is banned"},
+		{started, newDealing(context, threshold-1, holders.Keys), "commitments"},
+		{started, newDealing(context, threshold, holders.Keys[1:]), "shares"},
+		{started, newDealing(nil, threshold, holders.Keys), ""},
+		{recorded, &rootchain.KeyComplaint{Dealer: 1, Evidence: evidence}, "has no share"},
+		{recorded, &rootchain.KeyComplaint{Evidence: evidence}, ""},
+		{recorded, &rootchain.KeyConfirmation{DealingCount: 1}, "still takes dealings"},
+		{dealt, &rootchain.KeyConfirmation{DealingCount: 2}, "covers 2 dealings"},
+		{dealt, &rootchain.KeyConfirmation{DealingCount: 1, Signature: *c.SignSeed(1)}, "signature"},
+	} {
+		c.State = test.state
+		require.ErrorContains(t, c.submitAction(test.action), test.expected)
+	}
+}
