@@ -50,6 +50,8 @@ type Config struct {
 	Application Application
 	Log         *VoteLog
 	Logger      *slog.Logger
+	// InvalidVoters outlives the epochs.
+	InvalidVoters voting.InvalidVoters
 	// Fail stops the validator.
 	Fail func(error)
 }

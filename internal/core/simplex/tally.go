@@ -46,7 +46,7 @@ func (t *Tally) AddVote(from protocol.ValidatorID, vote *Vote) (voteCount int, c
 	collector := t.collectors[statement]
 	if collector == nil {
 		maps.DeleteFunc(t.collectors, func(old Statement, _ *voting.Collector) bool { return !t.isCollectable(old) })
-		collector = voting.NewCollector(chain.config.Signer.BLS(), chain.Committee, statement.GetMessage(chain.config.Network, chain.Epoch))
+		collector = chain.config.InvalidVoters.NewCollector(chain.config.Signer.BLS(), chain.Committee, statement.GetMessage(chain.config.Network, chain.Epoch))
 		t.collectors[statement] = collector
 	}
 	if !collector.Add(from, vote.Signature) {

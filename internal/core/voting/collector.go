@@ -13,6 +13,7 @@ type Collector struct {
 	bls       crypto.BLS
 	committee *protocol.Committee
 	message   []byte
+	invalid   *InvalidVoters
 
 	received protocol.Bitmap // Includes the seats whose vote was invalid, which cannot vote again.
 
@@ -23,9 +24,25 @@ type Collector struct {
 	verifiedAggregates []crypto.BLSSignature // Their sum is the signature of the verified seats.
 }
 
-// NewCollector returns a collector without votes.
+// InvalidVoters holds the validators that have sent an invalid vote, which no honest one does. Finding one takes
+// several pairing checks, so the collectors that share the set ignore its later votes.
+type InvalidVoters struct{ ids map[protocol.ValidatorID]bool }
+
+// Count returns the number of invalid voters.
+func (v *InvalidVoters) Count() int { return len(v.ids) }
+
+// NewCollector returns a collector without votes that shares no InvalidVoters.
 func NewCollector(bls crypto.BLS, committee *protocol.Committee, message []byte) *Collector {
+	return new(InvalidVoters).NewCollector(bls, committee, message)
+}
+
+// NewCollector returns a collector without votes that shares v.
+func (v *InvalidVoters) NewCollector(bls crypto.BLS, committee *protocol.Committee, message []byte) *Collector {
+	if v.ids == nil {
+		v.ids = make(map[protocol.ValidatorID]bool)
+	}
 	return &Collector{
+		invalid:   v,
 		bls:       bls,
 		committee: committee,
 		message:   message,
@@ -38,7 +55,7 @@ func NewCollector(bls crypto.BLS, committee *protocol.Committee, message []byte)
 // authenticated sender: otherwise one peer could block another's seat with an invalid signature.
 func (c *Collector) Add(id protocol.ValidatorID, signature crypto.BLSSignature) bool {
 	seat, isMember := c.committee.FindSeat(id)
-	if !isMember || c.received.Has(seat) {
+	if !isMember || c.received.Has(seat) || c.invalid.ids[id] {
 		return false
 	}
 	c.received.Set(seat)
@@ -92,5 +109,7 @@ func (c *Collector) verifyVotes(seats []int, signatures []crypto.BLSSignature) {
 	} else if middle := len(seats) / 2; middle > 0 {
 		c.verifyVotes(seats[:middle], signatures[:middle])
 		c.verifyVotes(seats[middle:], signatures[middle:])
+	} else {
+		c.invalid.ids[c.committee.Members[seats[0]]] = true
 	}
 }

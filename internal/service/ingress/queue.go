@@ -230,7 +230,9 @@ func (q *Queue) Flush() {
 func (q *Queue) HasTransfers() bool { return len(q.bodyHashes) > 0 || q.verifier.hasJobs() }
 
 // CountWaiting returns the queued payments, plus the transfers that await verification.
-func (q *Queue) CountWaiting() int { return q.ready.GetTotalWeight() + q.verifier.jobs.GetTotalWeight() }
+func (q *Queue) CountWaiting() int {
+	return q.ready.GetTotalWeight() + q.verifier.jobs.GetTotalWeight()
+}
 
 // TakeTransfers returns the transfers for the block after parent: up to maxPayments from the payers' queues, and
 // up to as many of the held ones. ReturnExclusions must follow.

@@ -72,7 +72,7 @@ func (p *poller) newPoll() *poll {
 	open.tree = merkle.NewTree(nonces)
 	open.subject = simplex.PollSubject{Epoch: p.chain.Epoch, View: p.chain.CertifiedView + simplex.PollViews, NonceRoot: open.tree.Root()}
 	for _, isBlocked := range []bool{false, true} {
-		open.votes[isBlocked] = voting.NewCollector(p.core.Signer.BLS(), p.chain.Committee, open.subject.GetMessage(p.core.Network, isBlocked))
+		open.votes[isBlocked] = p.core.InvalidVoters.NewCollector(p.core.Signer.BLS(), p.chain.Committee, open.subject.GetMessage(p.core.Network, isBlocked))
 	}
 	return open
 }

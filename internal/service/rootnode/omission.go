@@ -2,7 +2,6 @@ package rootnode
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -58,7 +57,7 @@ func (a *application) FindOverdueItem(block *protocol.RootBlock, minAge time.Dur
 	if state == nil {
 		return simplex.OmittedItem{} // The block is a filler.
 	}
-	for _, sender := range slices.Sorted(maps.Keys(a.pool.inboxes)) {
+	for _, sender := range a.pool.listSenders() {
 		held := a.pool.inboxes[sender]
 		isOverdue := func(header *protocol.CertifiedHeader) bool {
 			return a.loop.Elapsed()-held.arrivalTimes[header] >= minAge && hasPlace(block, state, header)

@@ -1,6 +1,8 @@
 package rootnode
 
 import (
+	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
@@ -18,7 +20,7 @@ const (
 	minLargeOperationBytes = 4096
 )
 
-// operationPool holds operations in arrival order, and verifies only those of the next proposal.
+// operationPool holds each sender's operations in arrival order, and verifies only those of the next proposal.
 type operationPool struct {
 	bls     crypto.BLS
 	quota   *bounded.Quota[protocol.ValidatorID]
@@ -61,9 +63,11 @@ func (p *operationPool) pruneOperations(final *rootchain.State) {
 	})
 }
 
-// collectOperations returns the oldest valid operations that apply to parent, and adds the senders of
-// invalid ones to blocked.
+// collectOperations returns valid operations that apply to parent, and adds the senders of invalid ones to blocked.
+// Each block starts at another sender: in arrival order, invalid operations could take all checks of every leader.
 func (p *operationPool) collectOperations(parent *rootchain.State, blocked map[protocol.ValidatorID]bool) (verified []*protocol.Operation) {
+	firstSender := protocol.ValidatorID(binary.BigEndian.Uint64(parent.BlockHash[:]) % uint64(len(parent.Validators)))
+	slices.SortStableFunc(p.pending, func(a, b *protocol.Operation) int { return cmp.Compare(a.Sender-firstSender, b.Sender-firstSender) })
 	largeCount := 0
 	for _, operation := range parent.SelectOperations(p.pending) {
 		if len(operation.Payload) >= minLargeOperationBytes {

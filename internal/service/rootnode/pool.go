@@ -1,6 +1,7 @@
 package rootnode
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -10,6 +11,10 @@ import (
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/protocol"
 )
+
+// maxNewBlockedSenders bounds the failed checks between two final blocks, after which only shard leaders' items are
+// verified. It exceeds the expected faulty members of one committee.
+const maxNewBlockedSenders = 24
 
 // pool holds the items for this validator's next proposals. Each sender has its own bounded inbox, so
 // none can displace another's items. Signatures are checked only when the validator is about to
@@ -23,7 +28,8 @@ type pool struct {
 	operations *operationPool
 	inboxes    map[protocol.ValidatorID]*inbox
 	// blocked holds the senders of an invalid signature in this epoch. Each costs one pairing check.
-	blocked map[protocol.ValidatorID]bool
+	blocked           map[protocol.ValidatorID]bool
+	finalBlockedCount int // The length of blocked at the latest final block.
 }
 
 // inbox holds one sender's headers, and the aggregate reports of the terms that it led.
@@ -34,8 +40,9 @@ type inbox struct {
 }
 
 func newPool(bls crypto.BLS, final *rootchain.State, headers *headerCache) *pool {
+	verifier := &voteVerifier{bls: bls}
 	return &pool{
-		bls: bls, final: final, headers: headers, votes: newVotePool(bls), timeouts: timeoutPool{bls: bls}, operations: newOperationPool(bls),
+		bls: bls, final: final, headers: headers, votes: newVotePool(verifier), timeouts: timeoutPool{verifier: verifier}, operations: newOperationPool(bls),
 		inboxes: make(map[protocol.ValidatorID]*inbox), blocked: make(map[protocol.ValidatorID]bool),
 	}
 }
@@ -92,7 +99,7 @@ func (p *pool) observeFinal(final *rootchain.State) {
 	if final.Epoch != p.final.Epoch {
 		clear(p.blocked)
 	}
-	p.final = final
+	p.final, p.finalBlockedCount, p.votes.verifier.finalCount = final, len(p.blocked), p.votes.verifier.Count()
 	p.votes.pruneSubjects(final)
 	p.timeouts.pruneEntries(final)
 	p.operations.pruneOperations(final)
@@ -111,9 +118,26 @@ func (p *pool) collectCandidates(parent *rootchain.State) *protocol.RootBody {
 	return candidates
 }
 
+// listSenders starts with the members of the shard that has waited longest for a header, so that other committees
+// cannot use up its checks.
+func (p *pool) listSenders() []protocol.ValidatorID {
+	progressTimes := make(map[protocol.ValidatorID]protocol.Timestamp, len(p.inboxes))
+	for sender := range p.inboxes {
+		progressTimes[sender] = p.final.Timestamp
+		for _, record := range p.final.Shards {
+			if record.ProgressTime < progressTimes[sender] && record.Term.Committee.HasMember(sender) {
+				progressTimes[sender] = record.ProgressTime
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Keys(p.inboxes), func(a, b protocol.ValidatorID) int {
+		return cmp.Or(cmp.Compare(progressTimes[a], progressTimes[b]), cmp.Compare(a, b))
+	})
+}
+
 // verifyInboxes returns the valid headers and reports that parent does not include.
 func (p *pool) verifyInboxes(parent *rootchain.State) *protocol.RootBody {
-	senders := slices.Sorted(maps.Keys(p.inboxes))
+	senders := p.listSenders()
 	// Only the leaders' own headers share a batch, so that no other validator can make it fail.
 	var batch protocol.RootBody
 	for _, sender := range senders {
@@ -137,7 +161,10 @@ func (p *pool) verifyInboxes(parent *rootchain.State) *protocol.RootBody {
 // term that is not yet final here, and blocks the sender at any other error.
 func (p *pool) verifyInbox(parent *rootchain.State, sender protocol.ValidatorID) ([]*protocol.CertifiedHeader, []*protocol.VoteReport) {
 	held := p.inboxes[sender]
-	if held == nil {
+	isLedBySender := func(record *rootchain.ShardRecord) bool {
+		return record.Term.Leader == sender || record.GetNewestTerm().Leader == sender
+	}
+	if held == nil || len(p.blocked) >= p.finalBlockedCount+maxNewBlockedSenders && !slices.ContainsFunc(p.final.Shards, isLedBySender) {
 		return nil, nil
 	}
 	items := parent.Filter(&held.items)

@@ -171,7 +171,7 @@ func TestReadinessOfManyShardsIsSpreadOverARun(t *testing.T) {
 	const shardCount = 2 * shardsPerTurn
 	chain := rootchaintest.NewChain(rootchaintest.NewNetwork(1, shardCount, protocol.DefaultParameters(shardCount, shardCount, time.Minute)))
 	chain.Commit(&protocol.RootBody{Seed: chain.SignSeed(1)})
-	votes := newVotePool(chain.BLS)
+	votes := newVotePool(&voteVerifier{bls: chain.BLS})
 	for shard := range protocol.ShardID(shardCount) {
 		committee := chain.State.NextAssignment.Shards[shard]
 		vote := chain.Sign(committee, chain.State.Network.ReadyMessage(1, shard))

@@ -6,7 +6,6 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/voting"
-	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -15,8 +14,8 @@ const maxExpiryTimeouts = 3
 
 // timeoutPool aggregates the votes to end shard terms. A sender can fill only its own seat.
 type timeoutPool struct {
-	bls     crypto.BLS
-	entries []timeoutEntry
+	verifier *voteVerifier
+	entries  []timeoutEntry
 }
 
 type timeoutEntry struct {
@@ -43,7 +42,7 @@ func (p *timeoutPool) addVote(final *rootchain.State, from protocol.ValidatorID,
 			vote.Expiry != final.Parameters.GetTimeoutExpiry(vote.Expiry.Add(-lifetime)) {
 			return
 		}
-		votes := voting.NewCollector(p.bls, voters.Committee, final.Network.TimeoutMessage(vote.Timeout))
+		votes := p.verifier.NewCollector(p.verifier.bls, voters.Committee, final.Network.TimeoutMessage(vote.Timeout))
 		index, p.entries = len(p.entries), append(p.entries, timeoutEntry{timeout: vote.Timeout, voters: voters, votes: votes})
 	}
 	p.entries[index].votes.Add(from, vote.Certificate.Signature)
@@ -56,7 +55,7 @@ func (p *timeoutPool) pruneEntries(final *rootchain.State) {
 // collectCertificates returns a verified aggregate for each statement that is open in parent and has a quorum.
 func (p *timeoutPool) collectCertificates(parent *rootchain.State) (certificates []*protocol.TimeoutCertificate) {
 	for _, e := range p.entries {
-		if certificate := e.buildCertificate(parent); certificate != nil {
+		if certificate := p.buildCertificate(parent, e); certificate != nil {
 			certificates = append(certificates, certificate)
 		}
 	}
@@ -64,8 +63,9 @@ func (p *timeoutPool) collectCertificates(parent *rootchain.State) (certificates
 }
 
 // buildCertificate returns nil unless the statement is open in parent and has a quorum of valid votes.
-func (e timeoutEntry) buildCertificate(parent *rootchain.State) *protocol.TimeoutCertificate {
-	if !e.isOpen(parent) {
+func (p *timeoutPool) buildCertificate(parent *rootchain.State, e timeoutEntry) *protocol.TimeoutCertificate {
+	// Faulty members alone reach only the quorum of a resignation.
+	if !e.isOpen(parent) || !p.verifier.hasBudget() && e.votes.Count() < e.voters.GetQuorum(false) {
 		return nil
 	}
 	if e.votes.Has(e.voters.Leader) {
@@ -93,7 +93,7 @@ func (p *timeoutPool) findOverdue(state *rootchain.State, maxQuorumTime time.Dur
 		if e.quorumTime == nil || *e.quorumTime > maxQuorumTime {
 			continue
 		}
-		if certificate := e.buildCertificate(state); certificate != nil {
+		if certificate := p.buildCertificate(state, e); certificate != nil {
 			return certificate
 		}
 	}

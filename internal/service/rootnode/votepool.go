@@ -55,15 +55,25 @@ func listOpenSubjects(state *rootchain.State, shard protocol.ShardID) []openSubj
 	return subjects
 }
 
+// voteVerifier lets the pools search one committee for invalid votes between two final blocks. The faulty members
+// of all committees together would cost a leader its view.
+type voteVerifier struct {
+	voting.InvalidVoters
+	bls        crypto.BLS
+	finalCount int // Of InvalidVoters, at the latest final block.
+}
+
+func (v *voteVerifier) hasBudget() bool { return v.Count() == v.finalCount }
+
 // votePool aggregates the votes that validators submit singly. It holds at most one vote per seat for
 // each open subject of the final state, and a sender can fill only its own seat.
 type votePool struct {
-	bls        crypto.BLS
+	verifier   *voteVerifier
 	collectors map[subject]*voting.Collector
 }
 
-func newVotePool(bls crypto.BLS) *votePool {
-	return &votePool{bls: bls, collectors: make(map[subject]*voting.Collector)}
+func newVotePool(verifier *voteVerifier) *votePool {
+	return &votePool{verifier: verifier, collectors: make(map[subject]*voting.Collector)}
 }
 
 // addVote ignores a subject that final does not know yet: the sender resends.
@@ -73,7 +83,7 @@ func (p *votePool) addVote(final *rootchain.State, from protocol.ValidatorID, ta
 			continue
 		}
 		if p.collectors[target] == nil {
-			p.collectors[target] = voting.NewCollector(p.bls, open.committee, target.getMessage(final.Network))
+			p.collectors[target] = p.verifier.NewCollector(p.verifier.bls, open.committee, target.getMessage(final.Network))
 		}
 		p.collectors[target].Add(from, signature)
 	}
@@ -104,7 +114,7 @@ func (p *votePool) appendCertificates(parent *rootchain.State, body *protocol.Ro
 	// Shards take turns within a run, so that no block has a burst of checks.
 	turnCount := protocol.RootHeight(min((len(parent.Shards)+shardsPerTurn-1)/shardsPerTurn, protocol.RootRunLength))
 	p.visitCollectors(parent, func(open openSubject, collector *voting.Collector) {
-		if (parent.Height+protocol.RootHeight(open.Shard))%turnCount != 0 {
+		if (parent.Height+protocol.RootHeight(open.Shard))%turnCount != 0 || !p.verifier.hasBudget() {
 			return
 		}
 		certificate, isCertified := collector.Certify(1)

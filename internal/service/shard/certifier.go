@@ -16,6 +16,7 @@ type certifier struct {
 	tallies map[protocol.BlockReference]*tally // By reference with a zero Hash.
 	// reportedTerms holds the term of each voter's latest reported conflict. A report costs pairing checks.
 	reportedTerms map[protocol.ValidatorID]protocol.TermNumber
+	invalidVoters voting.InvalidVoters
 }
 
 // tally holds the votes on one block.
@@ -51,7 +52,7 @@ func (c *certifier) openTally(
 	t := &tally{
 		block:       block,
 		committee:   committee,
-		votes:       voting.NewCollector(c.Signer.BLS(), committee, c.network.ShardVoteMessage(block)),
+		votes:       c.invalidVoters.NewCollector(c.Signer.BLS(), committee, c.network.ShardVoteMessage(block)),
 		firstVotes:  make(map[protocol.ValidatorID]*Vote),
 		proposed:    c.Loop.Elapsed(),
 		onCertified: onCertified,

@@ -1,0 +1,103 @@
+package rootnode
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
+	"github.com/salvora/salvora/protocol"
+)
+
+// maxForgeryChecks bounds the pairing checks that a fifth of all validators can add to one root block.
+const maxForgeryChecks = 40
+
+// newForgeryFixture returns the pool of a network of 20 committees, and a fifth of its validators.
+func newForgeryFixture() (f *poolFixture, forgers []protocol.ValidatorID) {
+	const validatorCount = 600
+	f = &poolFixture{Chain: rootchaintest.NewChain(rootchaintest.NewNetwork(1, validatorCount, protocol.DefaultParameters(validatorCount, 20, time.Minute)))}
+	f.Commit(&protocol.RootBody{Seed: f.SignSeed(1)})
+	f.counter = &cryptotest.CountingBLS{BLS: f.BLS}
+	f.pool = newPool(f.counter, f.State, newHeaderCache(f.counter))
+	for id := protocol.ValidatorID(0); id < validatorCount; id += 5 {
+		forgers = append(forgers, id)
+	}
+	return f, forgers
+}
+
+// forgeSignature returns a well-formed signature of id on another message.
+func (f *poolFixture) forgeSignature(id protocol.ValidatorID) crypto.BLSSignature {
+	return f.BLS.Sign(f.VotingKeys[id], []byte("another message"))
+}
+
+func (f *poolFixture) commitWithFewChecks(t *testing.T) protocol.RootBody {
+	t.Helper()
+	f.counter.VerifyCount = 0
+	body := f.commitCandidates(t)
+	require.LessOrEqual(t, f.counter.VerifyCount, maxForgeryChecks)
+	return body
+}
+
+func TestL4ForgedHeadersNeitherDelayABlockNorHideAStalledShard(t *testing.T) {
+	f, forgers := newForgeryFixture()
+	var headers []*protocol.ShardHeader
+	for _, record := range f.State.Shards[1:] {
+		headers = append(headers, f.NewHeader(record.Head))
+	}
+	f.pool.observeFinal(f.CommitHeaders(headers...).State)
+	for _, id := range forgers {
+		forged := f.Certify(f.NewHeader(f.State.GetHead(0)))
+		forged.Header.Fees++
+		f.pool.addItems(id, newHeaderBody(forged))
+	}
+	term := f.State.Shards[0].Term
+	honest := slices.DeleteFunc(slices.Clone(term.Committee.Members), func(id protocol.ValidatorID) bool { return id == term.Leader || slices.Contains(forgers, id) })
+	f.pool.addItems(slices.Max(honest), newHeaderBody(f.Certify(f.NewHeader(f.State.GetHead(0)))))
+	require.Len(t, f.commitWithFewChecks(t).Headers, 1)
+}
+
+func TestL4ForgedVotesDelayNoBlock(t *testing.T) {
+	f, forgers := newForgeryFixture()
+	for _, id := range forgers {
+		shard, _ := f.State.NextAssignment.FindShard(id)
+		ready := f.SignReady(shard)
+		ready.Certificate.Signature = f.forgeSignature(id)
+		f.pool.addItems(id, &protocol.RootBody{Ready: []*protocol.ReadyCertificate{ready}})
+	}
+	for range 2 * len(f.State.Shards) {
+		f.commitWithFewChecks(t)
+	}
+	require.Zero(t, f.counter.VerifyCount)
+}
+
+// Each root leader starts with an empty list of blocked senders, so the forgers can always submit first.
+func TestS13ForgedProofsDoNotHideAValidOne(t *testing.T) {
+	f, forgers := newForgeryFixture()
+	submitConflict := func(sender protocol.ValidatorID, isForged bool) {
+		conflict := &rootchain.RootConflict{Offender: sender + 1, Kind: protocol.RootNotarize, Hashes: [2]protocol.Hash{{1}, {2}}}
+		for index, hash := range conflict.Hashes {
+			conflict.Signatures[index] = new(f.NewSigner(conflict.Offender).SignRootVote(conflict.Kind, 0, 0, hash))[:]
+		}
+		if isForged {
+			conflict.View++
+		}
+		f.pool.addItems(sender, wrapOperation(f.NewSigner(sender).SignOperation(f.State.NewOperation(conflict))))
+	}
+	const honestSender = 301
+	for range 20 {
+		f.pool = newPool(f.counter, f.State, newHeaderCache(f.counter))
+		for _, id := range forgers {
+			submitConflict(id, true)
+		}
+		submitConflict(honestSender, false)
+		for range protocol.RootRunLength {
+			f.commitWithFewChecks(t)
+		}
+	}
+	require.NotZero(t, f.State.Validators[honestSender+1].Penalty)
+}
