@@ -50,3 +50,10 @@ Detection needs one honest relay that both processes reach. If their clocks diff
 
 Only closing blocks committed to the root state, so an epoch of 30 minutes meant up to 7,200 blocks to replay or download. Every 256th
 header now has a state hash. Validators serve that state from memory, and save it after 32 MB of blocks, off the root loop.
+
+## A committee that needs its restarted members
+
+A restarted member abstains for 12 blocks of the current term. If the others are no quorum, that term is lost, but it ended only by a
+timeout, which failed terms had raised to 6 s. An abstaining member now votes to end the term. Such votes suffice exactly if no quorum
+is left, so the rule needs no timer. Simulated, 6 of 12 members returning after 35 s: the next block is final after 3.25 s, not 7.25 s.
+Measured once each, `cluster up` for a whole committee of 4: 3.5 s, not 5.2 s.

@@ -28,6 +28,11 @@ func (b *RestartBarrier) IsFreshTerm(shard protocol.ShardID, term protocol.TermN
 	return b.IsSynced() && term > b.synced.Shards[shard].GetNewestTerm().Number
 }
 
+// CanExtendHead reports whether this validator may vote for the block that follows the head of record in its current term.
+func (b *RestartBarrier) CanExtendHead(record *rootchain.ShardRecord) bool {
+	return b.isFreshBlock(protocol.BlockReference{Shard: record.Head.Shard, Term: record.Term.Number, Height: record.Head.Height + 1})
+}
+
 // isFreshBlock reports whether no earlier process can have voted at the term and height of block. Every
 // vote is within MaxPipelineDepth of a head that the voter knew.
 func (b *RestartBarrier) isFreshBlock(block protocol.BlockReference) bool {

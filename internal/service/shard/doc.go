@@ -29,4 +29,5 @@
 // Shard votes are not logged. A restarted validator first catches up with the root (S6). In a term that was
 // announced before then, it votes only above the head at that time plus 12, which no earlier process can have
 // reached, and it resigns instead of leading. An old or empty disk therefore causes no conflicting vote or proposal.
+// While it abstains it votes to end the term, so a committee that needs its votes does not wait for a timeout.
 package shard
