@@ -106,7 +106,20 @@ func (f *forwarder) applyAcknowledgement(acknowledgement *Acknowledgement) {
 			}
 		}
 	}
+	if len(acknowledgement.Refusals) > 0 {
+		f.refuseUnsent()
+	}
 	f.route.applyAcknowledgement(acknowledgement)
+}
+
+// refuseUnsent saves the leader from receiving transfers only to refuse them.
+func (f *forwarder) refuseUnsent() {
+	for _, e := range f.route.unsent {
+		if reason := f.getBackoffReason(e.Payer); reason != NotBusy && f.isNeeded(e) && !f.checkProposed(e) {
+			f.refusedCount++
+			f.reportBusy(e, reason)
+		}
+	}
 }
 
 func (f *forwarder) applyRefusal(e *entry, reason BusyReason) {

@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,8 +14,8 @@ const (
 	initialWindow = 14_000
 	// maxWindow keeps a message within protocol.MaxMessageSize.
 	maxWindow = 1 << 20
-	// maxParallelPaths bounds what a route sends to peers that do not answer.
-	maxParallelPaths = 16
+	// The range of route.width. minWidth leaves one other path while the direct one is skipped.
+	minWidth, initialWidth, maxWidth = 2, 6, 16
 	// hedgeRounds is the wait for an Acknowledgement, in RootIntervals, before another peer is tried (L7).
 	hedgeRounds = 2
 	// resendRounds is the wait for the result of an acknowledged message. It exceeds the usual time to finality, and
@@ -28,6 +29,11 @@ const (
 type route struct {
 	*environment
 	paths []*path // By preference.
+	// width is the number of paths in use. It grows with each timely acknowledgement, and halves with each timeout:
+	// all paths of a forwarder end at one leader, and copies would only add to its delay.
+	width int
+	// isSlow doubles the hedge delay, once the direct peer has answered a message after its timeout (L5).
+	isSlow bool
 	// isNeeded reports whether an entry still needs this route.
 	isNeeded    func(*entry) bool
 	sendMessage func(peer protocol.ValidatorID, id uint64, entries []*entry)
@@ -37,6 +43,7 @@ type route struct {
 	unsent        []*entry        // Oldest first.
 	transmissions []*transmission // Oldest first.
 	byID          map[uint64]*transmission
+	overdueID     uint64 // Of the first message that the direct peer did not acknowledge in time.
 }
 
 // path is a route's use of one peer.
@@ -60,16 +67,23 @@ type transmission struct {
 }
 
 func newRoute(env *environment, peers []protocol.ValidatorID) *route {
-	r := &route{environment: env, byID: make(map[uint64]*transmission)}
+	r := &route{environment: env, width: initialWidth, byID: make(map[uint64]*transmission)}
 	for _, peer := range peers {
 		r.paths = append(r.paths, &path{peer: peer, window: initialWindow})
 	}
 	return r
 }
 
+func (r *route) getHedgeDelay() time.Duration {
+	if r.isSlow {
+		return 2 * hedgeRounds * r.Parameters.RootInterval
+	}
+	return hedgeRounds * r.Parameters.RootInterval
+}
+
 // sendUnsent sends as many entries as the windows allow.
 func (r *route) sendUnsent() {
-	for _, p := range r.paths[:min(len(r.paths), maxParallelPaths)] {
+	for _, p := range r.paths[:min(len(r.paths), r.width)] {
 		for len(r.unsent) > 0 && p.flightSize < p.window && r.Loop.Elapsed() >= p.resumeTime {
 			r.sendNext(p)
 		}
@@ -78,7 +92,7 @@ func (r *route) sendUnsent() {
 
 func (r *route) sendNext(p *path) {
 	now := r.Loop.Elapsed()
-	t := &transmission{path: p, sendTime: now, dueTime: now + hedgeRounds*r.Parameters.RootInterval}
+	t := &transmission{path: p, sendTime: now, dueTime: now + r.getHedgeDelay()}
 	for ; len(r.unsent) > 0 && len(t.entries) < MaxBatchTransfers && p.flightSize+t.size < p.window; r.unsent = r.unsent[1:] {
 		e := r.unsent[0]
 		if r.isPerRequest && len(t.entries) > 0 && e.request != t.entries[0].request {
@@ -101,6 +115,7 @@ func (r *route) applyAcknowledgement(acknowledgement *Acknowledgement) {
 	for _, id := range acknowledgement.IDs {
 		switch t := r.byID[id]; {
 		case t == nil:
+			r.isSlow = r.isSlow || id == r.overdueID && id != 0
 		case acknowledgement.IsDropped:
 			t.dueTime = 0
 			r.demotePeer(t.path.peer)
@@ -108,6 +123,9 @@ func (r *route) applyAcknowledgement(acknowledgement *Acknowledgement) {
 			t.path.window = min(max(t.path.window, 2*t.flightSize), maxWindow)
 			if now-t.sendTime > hedgeRounds*round*2/3 {
 				t.path.window = initialWindow
+			}
+			if now-t.sendTime < hedgeRounds*round && len(r.unsent) > 0 {
+				r.width = min(r.width+1, maxWidth)
 			}
 			t.path.flightSize -= t.size
 			t.size, t.dueTime = 0, t.sendTime+min(max(now-t.entries[0].request.startTime, resendRounds*round), maxResendRounds*round)
@@ -141,6 +159,12 @@ func (r *route) resendOverdue() {
 		// Only a leader acknowledges a Forward, so an acknowledged one is not the fault of its path.
 		if t.size > 0 || isNeeded && r.isPerRequest {
 			r.demotePeer(t.path.peer)
+		}
+		if t.size > 0 {
+			r.width = max(r.width/2, minWidth)
+			if t.path.isDirect {
+				r.overdueID = cmp.Or(r.overdueID, t.id)
+			}
 		}
 		if isNeeded {
 			overdue = append(overdue, t.entries...)

@@ -109,6 +109,37 @@ func TestL9BurstIsSpreadOverConnections(t *testing.T) {
 	}
 }
 
+// countForwardedBytes submits 1,000 transfers to a member, and returns what it sends toward the leader in duration.
+func countForwardedBytes(f *querytest.Fixture, link hosttest.Link, duration time.Duration) (byteCount int) {
+	entry := findFollower(f)
+	f.World.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+		if packet.From != entry.ID() || packet.Kind != ingress.KindForward && packet.Kind != ingress.KindRelay {
+			return hosttest.DefaultLink()
+		}
+		byteCount += len(packet.Payload)
+		return link
+	})
+	transfers := make([]*protocol.Transfer, 1000)
+	for index := range transfers {
+		transfers[index] = f.NewTransfer(f.Payer, f.Payee, 1)
+	}
+	f.SubmitTransfers(entry, transfers...)
+	f.World.RunFor(duration)
+	return byteCount
+}
+
+func TestUnacknowledgedForwardsNarrowTheRoute(t *testing.T) {
+	f := querytest.NewFixture(t, querytest.Options{ValidatorCount: 24})
+	const windowCount = 6 + 2*10 // Six at first, and two in each hedge delay.
+	require.Less(t, countForwardedBytes(f, hosttest.BlockedLink(), 5*time.Second), windowCount*14_600)
+}
+
+func TestOverloadedLeaderIsNotSentTheBacklog(t *testing.T) {
+	f := querytest.NewFixture(t, querytest.Options{ValidatorCount: 24})
+	f.Shards[0].IsFrozen, f.Shards[0].Refusal = true, ingress.BusyOverloaded
+	require.Less(t, countForwardedBytes(f, hosttest.DefaultLink(), time.Second), 6*14_600)
+}
+
 func TestL3IgnoredAndRefusedTransfersAreOverdueAfterTwoRounds(t *testing.T) {
 	for _, refusal := range []ingress.BusyReason{ingress.NotBusy, ingress.BusyOverloaded} {
 		f := querytest.NewFixture(t, querytest.Options{})
