@@ -247,12 +247,16 @@ func (p *peer) maintain(isPinned bool) {
 	p.flushQueueLocked()
 }
 
-// addPenalty records an invalid message.
-func (p *peer) addPenalty() {
+// addPenalty records an invalid message, whose handler returned err.
+func (p *peer) addPenalty(err error) {
+	penalty := p.transport.timing.penalty
+	if errors.Is(err, protocol.ErrInvalidCertificate) {
+		penalty *= certificatePenaltyFactor
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	start := max(time.Duration(p.penaltyEnd.Load()), p.transport.getElapsed())
-	p.penaltyEnd.Store(int64(start + p.transport.timing.penalty))
+	p.penaltyEnd.Store(int64(start + penalty))
 }
 
 // getThrottleDelay returns how long the peer stays throttled; it is positive only during throttling.

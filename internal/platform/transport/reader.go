@@ -80,7 +80,7 @@ func (c *connection) readFrames() {
 		return
 	case errors.Is(err, errInvalidFrame):
 		c.peer.transport.logWarning("closing peer connection", "peer", c.peer.id, "error", err)
-		c.peer.addPenalty()
+		c.peer.addPenalty(err)
 	}
 	c.peer.closeConnection(c, err)
 }

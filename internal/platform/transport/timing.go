@@ -58,3 +58,7 @@ func newTiming() timing {
 		penaltyAllowance:  time.Second,
 	}
 }
+
+// certificatePenaltyFactor applies to a forged certificate, which costs a pairing check. At the ordinary penalty, a
+// fifth of the root could make each member check 800 per second.
+const certificatePenaltyFactor = 600

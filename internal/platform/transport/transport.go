@@ -169,7 +169,7 @@ func (t *Transport) Dispatch(inbox *Inbox) bool {
 	}
 	if err := t.routes[message.kind].Load().handler(message.sender.id, message.payload); err != nil {
 		t.logWarning("invalid peer message", "peer", message.sender.id, "kind", message.kind, "error", err)
-		message.sender.addPenalty()
+		message.sender.addPenalty(err)
 	}
 	return true
 }
