@@ -2,10 +2,10 @@ package cluster
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"net"
 	"os"
 	"strconv"
@@ -103,19 +103,24 @@ func countLoopbackPorts(requiredCount int) int {
 // portReservation holds free ports while a cluster is created, so that a concurrent creation skips them.
 type portReservation struct{ listeners []net.Listener }
 
-// assignLoopbackAddresses scans from a random port, which makes an overlap with the ports of a
-// stopped cluster unlikely.
-func (r *portReservation) assignLoopbackAddresses(options Options) ([]validatorAddress, error) {
+// assignAddresses takes further loopback ports from the cursor in place of those that are in use.
+func (r *portReservation) assignAddresses(ctx context.Context, options Options) ([]validatorAddress, error) {
+	if len(options.Hosts) > 0 {
+		return assignHostAddresses(options)
+	}
 	addresses := make([]validatorAddress, options.ValidatorCount)
 	portCount := portsPerValidator * len(addresses)
-	loopbackPortCount := countLoopbackPorts(portCount)
-	start := rand.N(loopbackPortCount)
-	for offset := range maxPortAttempts {
-		port := firstLoopbackPort + (start+offset)%loopbackPortCount
+	rangeSize := countLoopbackPorts(portCount)
+	var offset, endOffset int
+	for range maxPortAttempts {
+		if missingCount := portCount - len(r.listeners); offset == endOffset {
+			offset = advancePortCursor(ctx, missingCount, rangeSize)
+			endOffset = offset + missingCount
+		}
+		port := firstLoopbackPort + offset%rangeSize
+		offset++
 		listener, err := net.Listen("tcp", joinHostPort(loopbackHost, port))
 		if errors.Is(err, syscall.EADDRINUSE) {
-			// Scanning on would lead every concurrent creation to the end of the same used range.
-			start = rand.N(loopbackPortCount)
 			continue
 		}
 		if err != nil {

@@ -33,11 +33,7 @@ func Create(ctx context.Context, directory string, options Options) (*Cluster, e
 	}
 	var reservation portReservation
 	defer reservation.release()
-	assignAddresses := reservation.assignLoopbackAddresses
-	if len(options.Hosts) > 0 {
-		assignAddresses = assignHostAddresses
-	}
-	addresses, err := assignAddresses(options)
+	addresses, err := reservation.assignAddresses(ctx, options)
 	if err != nil {
 		return nil, err
 	}

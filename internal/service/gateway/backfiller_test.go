@@ -67,8 +67,11 @@ func (f *fixture) sendRequest(method, path string, body io.Reader) (statusCode i
 }
 
 func (f *fixture) waitForReadiness(expectedCode int, expectedText string) {
+	var code int
+	var text string
+	defer func() { f.t.Logf("the last answer of /ready was %d %q", code, text) }()
 	for ; ; time.Sleep(20 * time.Millisecond) {
-		if code, text := f.sendRequest(http.MethodGet, "/ready", nil); code == expectedCode && strings.Contains(text, expectedText) {
+		if code, text = f.sendRequest(http.MethodGet, "/ready", nil); code == expectedCode && strings.Contains(text, expectedText) {
 			return
 		}
 	}
