@@ -14,6 +14,9 @@ import (
 // a fifth pretends: slow ones then reach at most the 52nd percentile, and very fast ones start at the 64th.
 const referencePercentile = 58
 
+// maxAbsentDivisor limits the absent seats that SelectCandidates does not count to a fifth.
+const maxAbsentDivisor = 5
+
 // filter is a reason to pass over a member. A higher value is a stronger reason.
 type filter uint8
 
@@ -39,13 +42,24 @@ type rankedMember struct {
 // It passes over members that are absent, below half of the network's reference capacity, or excluded after a
 // failed term. Attackers can avoid each of these filters, so together with reachability they leave half of the
 // seats: a fifth of the seats is then at most 40% of the candidates. If too few remain, the oldest exclusion
-// lapses first, and then the fastest slow member returns. The result is never empty.
+// lapses first, and then the fastest slow member returns. For that last step absent seats do not count, because a
+// failure of fast machines is no reason to let slow ones lead. The result is never empty.
 func SelectCandidates(s *rootchain.State, committee *protocol.Committee) []protocol.ValidatorID {
 	members := rankMembers(s, committee)
 	maxFilter := max(filterAbsent, members[0].filter)
+	absentCount := 0
+	for _, member := range members {
+		if member.filter == filterAbsent {
+			absentCount++
+		}
+	}
 	var candidates []protocol.ValidatorID
 	for index, member := range members {
-		if member.filter == filterNone || 2*index < len(members) && member.filter <= maxFilter {
+		seatCount := len(members)
+		if member.filter >= filterSlow {
+			seatCount -= min(absentCount, seatCount/maxAbsentDivisor)
+		}
+		if member.filter == filterNone || 2*index < seatCount && member.filter <= maxFilter {
 			candidates = append(candidates, member.id)
 		}
 	}

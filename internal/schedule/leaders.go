@@ -26,18 +26,22 @@ func (Rules) DrawSuccessor(s *rootchain.State, shard protocol.ShardID, attempt i
 	return order[attempt%len(order)]
 }
 
-// DrawReplacement implements rootchain.Schedule. Payments already wait, so it returns to the newest standby that is
+// DrawReplacement implements rootchain.Schedule. Payments already wait, so it returns to the newest live standby that is
 // still a candidate: a new draw would be faulty or slow as often as the last one. The next regular term is drawn again.
 func (Rules) DrawReplacement(s *rootchain.State, shard protocol.ShardID, isLive func(protocol.ValidatorID) bool) protocol.ValidatorID {
 	order := orderNextLeaders(s, shard)
 	standbys := slices.DeleteFunc(slices.Clone(s.Shards[shard].Standbys), func(id protocol.ValidatorID) bool { return !slices.Contains(order, id) })
-	if slices.Reverse(standbys); len(standbys) > 0 {
-		return standbys[max(slices.IndexFunc(standbys, isLive), 0)]
+	slices.Reverse(standbys)
+	if index := slices.IndexFunc(standbys, isLive); index >= 0 {
+		return standbys[index]
 	}
 	if successor := s.Shards[shard].Successor; successor != nil && isLive(successor.Leader) && slices.Contains(order[:len(order)-1], successor.Leader) {
 		return successor.Leader // It already holds the forwarded transfers.
 	}
-	return order[max(slices.IndexFunc(order[:min(len(order)-1, maxLeaderDraws)], isLive), 0)]
+	if index := slices.IndexFunc(order[:min(len(order)-1, maxLeaderDraws)], isLive); index >= 0 {
+		return order[index]
+	}
+	return append(standbys, order...)[0] // A resignation shows no live member.
 }
 
 // orderNextLeaders returns the candidates for the next term of shard. The current leader comes last.
