@@ -51,10 +51,12 @@ func TestL2MembersThatPoseAsSlowAdmitNoSlowMember(t *testing.T) {
 	require.Equal(t, append(listIDs(0, 9), 12), selectCandidates(c), "one slow member completes half of the seats")
 }
 
-func TestL2FastestSlowMembersReplaceAbsentOnes(t *testing.T) {
+func TestL2FastestSlowMembersReplaceAbsentOnesBeyondAFifth(t *testing.T) {
 	c := newMixedChain()
 	c.State.Shards[0].Absent = listIDs(0, 4)
-	require.Equal(t, listIDs(4, 14), selectCandidates(c))
+	require.Equal(t, listIDs(4, 12), selectCandidates(c))
+	c.State.Shards[0].Absent = listIDs(0, 6)
+	require.Equal(t, listIDs(6, 14), selectCandidates(c))
 }
 
 func TestL2OldestExclusionLapsesFirst(t *testing.T) {

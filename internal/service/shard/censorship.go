@@ -85,6 +85,9 @@ func (d *censorshipDetector) observeTick() verdict {
 	return verdict{}
 }
 
+// discardBacklog ends a period in which the root, and not the leader, has limited the rate.
+func (d *censorshipDetector) discardBacklog() { d.backlogEnd = 0 }
+
 func (d *censorshipDetector) observeBacklog() {
 	if d.now >= d.backlogEnd {
 		d.backlogEnd, d.transferCount = d.now+backlogTicks, 0

@@ -55,6 +55,10 @@ func (m *progressMonitor) observeRoot() verdict {
 	return m.observeHeader(head, m.getInputLimit())
 }
 
+func (m *progressMonitor) isPipelineFull() bool {
+	return m.newest.Height >= m.root.GetHead(m.shard).Height+protocol.MaxPipelineDepth
+}
+
 func (m *progressMonitor) isPending(height protocol.Height) bool {
 	return slices.ContainsFunc(m.pending, func(block pendingBlock) bool { return block.height == height })
 }
@@ -77,7 +81,7 @@ func (m *progressMonitor) observeTick() verdict {
 		if len(m.pending) < proposer.MaxUncertifiedBlocks && m.now-m.newestTime >= m.limit {
 			return verdict{protocol.TimeoutSlow, "no block follows a large one"}
 		}
-	case m.newest.Height >= m.root.GetHead(m.shard).Height+protocol.MaxPipelineDepth: // Certified headers fill the pipeline.
+	case m.isPipelineFull(): // Of certified headers.
 		m.newestTime = m.now - m.limit + m.getInputLimit()
 	case m.newest.Closing && m.newest.Term == m.root.Shards[m.shard].Term.Number: // Only the root can end the term now.
 	case m.now-m.newestTime >= m.limit:

@@ -87,13 +87,16 @@ func TestL3ProgressVerdicts(t *testing.T) {
 
 func TestL3OnlyABacklogAtALowRateIsSlowness(t *testing.T) {
 	for _, test := range []struct {
-		hasBacklog    bool
-		transferCount int
-		isSlow        bool
-	}{{true, 99, true}, {true, 100, false}, {false, 0, false}} {
+		hasBacklog, isPipelineFull bool
+		transferCount              int
+		isSlow                     bool
+	}{{true, false, 99, true}, {true, false, 100, false}, {false, false, 0, false}, {true, true, 0, false}} {
 		d := &censorshipDetector{minTransferCount: 100}
 		if test.hasBacklog {
 			d.observeBacklog()
+		}
+		if test.isPipelineFull {
+			d.discardBacklog()
 		}
 		d.transferCount = test.transferCount
 		var actual verdict

@@ -97,6 +97,9 @@ func (w *watchdog) observeTick() {
 		w.judgeLeader(verdict{protocol.TimeoutFault, "the leader is silent"})
 	}
 	w.judgeLeader(w.progress.observeTick())
+	if w.progress.isPipelineFull() {
+		w.censorship.discardBacklog()
+	}
 	w.judgeLeader(w.censorship.observeTick())
 	for reason, tickCount := range w.remainingTicks {
 		if tickCount > 0 {
