@@ -76,8 +76,12 @@ func (p *pool) addItems(from protocol.ValidatorID, items *protocol.RootBody) {
 		p.inboxes[from] = new(inbox)
 	}
 	held := &p.inboxes[from].items
-	held.Headers = mergeItems(held.Headers, items.Headers, func(h *protocol.CertifiedHeader) crypto.BLSSignature { return h.Certificate.Signature })
+	held.Headers = mergeItems(held.Headers, items.Headers, getHeaderSignature)
 	held.Reports = mergeItems(held.Reports, aggregates, func(r *protocol.VoteReport) protocol.Hash { return r.Block.Hash })
+}
+
+func getHeaderSignature(h *protocol.CertifiedHeader) crypto.BLSSignature {
+	return h.Certificate.Signature
 }
 
 // mergeItems appends the items whose keys list lacks, up to a length of maxSenderItems.

@@ -2,7 +2,6 @@ package rootnode
 
 import (
 	"slices"
-	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/codec"
@@ -20,35 +19,39 @@ const (
 	connectedLeaderCount = headerRecipientCount + 2
 	// closingRounds before the earliest end of an epoch, the next one's first leaders become recipients.
 	closingRounds = 8
-	// resendRounds is the longest time for which pending items are not sent again.
-	resendRounds = 3
+	// resendBlocks is the interval of resends. It counts final blocks, so a stalled root causes none.
+	resendBlocks = 3
 )
 
 // submitter sends this validator's items to the upcoming root leaders until the final state includes
 // them or makes them obsolete. A leader first gets all pending items, so that no header arrives without its
-// predecessors, and then only the new ones until the next resend.
+// predecessors, and then only the new ones and those that final blocks pass over.
 type submitter struct {
 	loop               host.Host
 	self               protocol.ValidatorID
 	getUpcomingLeaders func(count int) []protocol.ValidatorID
 	state              *rootchain.State
 
-	pending     protocol.RootBody
-	informed    []protocol.ValidatorID // The leaders that were sent all of pending.
-	resendTime  time.Duration
-	cancelTimer func()
+	pending      protocol.RootBody
+	informed     []protocol.ValidatorID // The leaders that were sent all of pending.
+	resendHeight protocol.RootHeight
+	oldestHeader *protocol.CertifiedHeader // Of pending, at the latest resend.
+	cancelTimer  func()
 }
 
 func (s *submitter) addItems(items *protocol.RootBody) {
+	if !hasItems(&s.pending) {
+		s.informed, s.resendHeight = nil, s.state.Height+resendBlocks
+	}
 	s.pending = *s.state.Filter(&protocol.RootBody{
-		Headers:    mergeItems(s.pending.Headers, items.Headers, encodeItem),
+		Headers:    mergeItems(s.pending.Headers, items.Headers, getHeaderSignature),
 		Timeouts:   mergeItems(s.pending.Timeouts, items.Timeouts, encodeItem),
 		Reports:    mergeItems(s.pending.Reports, items.Reports, encodeItem),
 		Ready:      mergeItems(s.pending.Ready, items.Ready, encodeItem),
 		Operations: mergeItems(s.pending.Operations, items.Operations, encodeItem),
 	})
 	s.pending.Operations = s.pending.Operations[:min(len(s.pending.Operations), protocol.MaxBlockOperations)]
-	if added := s.state.Filter(items); hasItems(added) && s.loop.Elapsed() < s.resendTime {
+	if added := s.state.Filter(items); hasItems(added) {
 		s.loop.Send(&Submission{Items: *added}, s.informed...)
 	}
 	s.sendPending()
@@ -67,7 +70,21 @@ func (s *submitter) observeFinal(state *rootchain.State) {
 		leaders = s.listLeaders(connectedLeaderCount)
 	}
 	s.loop.KeepConnected("root recipients", leaders)
+	if state.Height >= s.resendHeight {
+		s.resendItems()
+	}
 	s.sendPending()
+}
+
+// resendItems leaves out the headers while the root records some of them: the others only wait their turn.
+func (s *submitter) resendItems() {
+	items := s.pending
+	if len(items.Headers) > 0 && items.Headers[0] != s.oldestHeader {
+		s.oldestHeader, items.Headers = items.Headers[0], nil
+	}
+	if s.resendHeight = s.state.Height + resendBlocks; hasItems(&items) {
+		s.loop.Send(&Submission{Items: items}, s.informed...)
+	}
 }
 
 func (s *submitter) isShardLeader(record *rootchain.ShardRecord) bool {
@@ -80,15 +97,14 @@ func (s *submitter) sendPending() {
 	if !hasItems(&s.pending) {
 		return
 	}
-	round := s.state.Parameters.RootInterval
-	if now := s.loop.Elapsed(); now >= s.resendTime {
-		s.informed, s.resendTime = nil, now+resendRounds*round
-	}
-	informedCount, leaderCount := len(s.informed), recipientCount
+	leaderCount := recipientCount
 	if len(s.pending.Headers) > 0 {
 		leaderCount = headerRecipientCount
 	}
-	for _, leader := range s.listLeaders(leaderCount) {
+	leaders := s.listLeaders(leaderCount)
+	s.informed = slices.DeleteFunc(s.informed, func(id protocol.ValidatorID) bool { return !slices.Contains(leaders, id) })
+	informedCount := len(s.informed)
+	for _, leader := range leaders {
 		if !slices.Contains(s.informed, leader) {
 			s.informed = append(s.informed, leader)
 		}
@@ -96,7 +112,7 @@ func (s *submitter) sendPending() {
 	if len(s.informed) > informedCount {
 		s.loop.Send(&Submission{Items: s.pending}, s.informed[informedCount:]...)
 	}
-	s.cancelTimer = s.loop.After(round, s.sendPending)
+	s.cancelTimer = s.loop.After(s.state.Parameters.RootInterval, s.sendPending)
 }
 
 // listLeaders returns count upcoming leaders and, near the end of the epoch, the next epoch's first.
