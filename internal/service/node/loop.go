@@ -13,6 +13,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/realtime"
 	"github.com/salvora/salvora/internal/platform/transport"
 	"github.com/salvora/salvora/internal/service/metrics"
+	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -22,6 +23,9 @@ const (
 	messageTimeSlice    = 5 * time.Millisecond
 	maxMessageTimeSlice = 40 * time.Millisecond
 )
+
+// yieldInterval is the time between two checks of the priorityGate.
+const yieldInterval = time.Millisecond
 
 // loopGroup is what the event loops of one validator share.
 type loopGroup struct {
@@ -33,6 +37,7 @@ type loopGroup struct {
 	logger     *slog.Logger
 	startTime  time.Time
 	loops      []*loop
+	gate       priorityGate
 	goroutines sync.WaitGroup // the loops and their background work
 }
 
@@ -70,6 +75,8 @@ type loop struct {
 	wakeup chan struct{}
 	// workTime is the duration of the loop's calls since it last enabled preemption, up to measuredAt.
 	workTime, measuredAt time.Duration
+	hasPriority          bool
+	nextYieldTime        time.Duration
 
 	mutex  sync.Mutex
 	posted []func() // bounded by its callers: timers, other loops and the API's request limits
@@ -88,7 +95,9 @@ func (l *loop) run() {
 		case <-l.group.ctx.Done():
 			return
 		}
+		holdsGate := l.hasPriority && l.group.gate.closeIfEnabled()
 		l.task.Resume()
+		l.yieldToPriority()
 		l.measuredAt = l.Elapsed()
 		sliceEnd, nextSlice := l.measuredAt+slice, min(2*slice, maxMessageTimeSlice)
 		slice = messageTimeSlice
@@ -111,7 +120,34 @@ func (l *loop) run() {
 		}
 		clear(callbacks)
 		l.task.Pause()
+		if holdsGate {
+			l.releaseGate()
+		}
 	}
+}
+
+// releaseGate opens the gate once an emulated CPU has finished this loop's work, unless more has arrived.
+func (l *loop) releaseGate() {
+	l.task.Resume()
+	l.task.Pause()
+	if len(l.wakeup) == 0 {
+		l.group.gate.open()
+	}
+}
+
+func (l *loop) yieldToPriority() {
+	gate := &l.group.gate
+	if l.hasPriority || !gate.isEnabled.Load() || l.Elapsed() < l.nextYieldTime {
+		return
+	}
+	l.task.Pause()
+	interval := yieldInterval
+	if !gate.waitUntilOpen(l.group.limiter.Timers, rootnode.MaxPriorityDelay) {
+		interval = rootnode.MaxPriorityDelay
+	}
+	l.task.Resume()
+	l.measuredAt = l.Elapsed()
+	l.nextYieldTime = l.measuredAt + interval
 }
 
 // measureWork enables preemption after each messageTimeSlice of work, so that a busy loop starves no goroutine.
@@ -122,6 +158,7 @@ func (l *loop) measureWork() {
 		l.workTime = 0
 		realtime.EnablePreemption()
 	}
+	l.yieldToPriority()
 }
 
 func (l *loop) isRunning() bool { return l.group.ctx.Err() == nil }

@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"syscall"
 	"time"
@@ -33,6 +34,7 @@ import (
 	"github.com/salvora/salvora/internal/service/metrics"
 	"github.com/salvora/salvora/internal/service/probe"
 	"github.com/salvora/salvora/internal/service/query"
+	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/internal/service/validator"
 	"github.com/salvora/salvora/protocol"
 )
@@ -295,6 +297,7 @@ func (n *node) buildValidator(directory *storage.Directory) (http.Handler, error
 
 func (n *node) addLoop(name LoopName, policy transport.OverflowPolicy) host.Host {
 	l := n.loops.addLoop(policy)
+	l.hasPriority = name == RootLoop
 	if n.options.WrapHost != nil {
 		return n.options.WrapHost(n.identity, name, l)
 	}
@@ -303,6 +306,7 @@ func (n *node) addLoop(name LoopName, policy transport.OverflowPolicy) host.Host
 
 // observeRoot keeps the peer directory equal to the registry.
 func (n *node) observeRoot(update *rootchain.Update) {
+	n.loops.gate.isEnabled.Store(runtime.GOMAXPROCS(0) == 1 && rootnode.NeedsPriority(update.State.Assignment, n.identity.ID))
 	if n.peers.updateFrom(update.State) {
 		n.applyEndpoints()
 	}

@@ -4,7 +4,7 @@
 //
 // A member votes to nullify the rest of a run when one of these holds (L3). Times are for rounds of 250 ms.
 //
-//   - The proposal is 500 ms late. A run's proposals are due one round apart, so lateness adds up.
+//   - The proposal is 500 ms late. It is due one round after the previous view began, so any two views take at most 1 s.
 //   - The notarization has not arrived 500 ms after the proposal, or 750 ms after that was due.
 //   - The leader has owed a heartbeat for 250 ms. The next two leaders owe one whenever a run starts or
 //     a view times out, so an absent leader costs one round trip and no timeout.

@@ -37,6 +37,9 @@ func (i *instance) handleProposal(from protocol.ValidatorID, proposal *simplex.P
 	if vote := i.votes.notarizeVote; vote != nil && vote.Statement.View == view && from == i.chain.GetLeader(view.GetRun()) {
 		i.loop.Send(vote, from) // The leader repeats its proposal because it lacks the vote.
 	}
+	if view > 0 && from == i.chain.GetLeader(view.GetRun()) {
+		i.omissions.recordArrival(view)
+	}
 	i.postAdvance()
 	return i.chain.ImportProposal(from, proposal)
 }

@@ -42,7 +42,9 @@ func startInstance(shared *environment, config *EpochConfig, isCaughtUp bool) *i
 	timer := deadlineTimer{state: state, onExpiry: i.advance}
 	i.pacemaker = &pacemaker{epochState: state, heartbeats: i.heartbeats, timer: timer, resignedRuns: map[uint64]bool{}}
 	i.proposer = &proposer{epochState: state, pacemaker: i.pacemaker, timer: timer}
-	i.omissions = &omissionDetector{epochState: state, pacemaker: i.pacemaker, reportRuns: map[protocol.ValidatorID]uint64{}}
+	i.omissions = &omissionDetector{
+		epochState: state, pacemaker: i.pacemaker, reportRuns: map[protocol.ValidatorID]uint64{}, arrivalTimes: map[protocol.View]time.Duration{},
+	}
 	i.fetcher = &fetcher{epochState: state, heartbeats: i.heartbeats, responseCounts: map[protocol.ValidatorID]int{}}
 	i.recovery = &recovery{epochState: state, pacemaker: i.pacemaker}
 	i.poller = &poller{epochState: state, pacemaker: i.pacemaker, nonces: map[protocol.ValidatorID]protocol.Hash{}, startTime: -i.parameters.RootTimeout}

@@ -1,7 +1,9 @@
 package rootengine
 
 import (
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/protocol"
@@ -19,6 +21,25 @@ type omissionDetector struct {
 	// reportRuns holds the run of each member's latest report.
 	reportRuns map[protocol.ValidatorID]uint64
 	reports    []*simplex.Omission
+	// arrivalTimes holds, by view, when the recent proposals first arrived.
+	arrivalTimes map[protocol.View]time.Duration
+}
+
+// recordArrival takes a proposal from the leader of view. A leader can be one view ahead of the open one.
+func (d *omissionDetector) recordArrival(view protocol.View) {
+	maps.DeleteFunc(d.arrivalTimes, func(old protocol.View, _ time.Duration) bool { return old < d.chain.NotarizedView })
+	if _, hasArrived := d.arrivalTimes[view]; !hasArrived && view <= d.chain.GetHighestView()+2 {
+		d.arrivalTimes[view] = d.loop.Elapsed()
+	}
+}
+
+// getMinAge returns the age at which the block of view must hold an item. It excludes the time for which that
+// block has waited here, or a slow root would lose the runs of honest leaders too.
+func (d *omissionDetector) getMinAge(view protocol.View) time.Duration {
+	if arrivalTime, hasArrived := d.arrivalTimes[view]; hasArrived {
+		return d.timeout.current + d.loop.Elapsed() - arrivalTime
+	}
+	return d.timeout.current
 }
 
 // reportOmission examines the verified block of view, unless its run ends anyway.
@@ -27,7 +48,7 @@ func (d *omissionDetector) reportOmission(view protocol.View, hash protocol.Hash
 	if block == nil || view.GetRun() != d.getRun() || view == simplex.GetRunEnd(view) || d.reportRuns[d.self] == d.getRun() || d.getLeader() == d.self || !d.isSuccessor(d.self) {
 		return
 	}
-	if item := d.application.FindOverdueItem(block, d.timeout.current); item != (simplex.OmittedItem{}) {
+	if item := d.application.FindOverdueItem(block, d.getMinAge(view)); item != (simplex.OmittedItem{}) {
 		report := &simplex.Omission{Epoch: d.chain.Epoch, View: view, Item: item}
 		d.addReport(d.self, report)
 		d.loop.Send(report, d.peers...)

@@ -23,10 +23,10 @@ type pacemaker struct {
 
 // viewTiming is the state of a pacemaker in one view.
 type viewTiming struct {
-	view                  protocol.View
-	dueTime, proposalTime time.Duration
-	hasProposal           bool
-	isTimedOut            bool
+	view                             protocol.View
+	entryTime, dueTime, proposalTime time.Duration
+	hasProposal                      bool
+	isTimedOut                       bool
 	// isSkipped means that the view timed out without a wait for its proposal or notarization.
 	isSkipped          bool
 	hasSentResignation bool
@@ -45,10 +45,11 @@ func (p *pacemaker) enterView() {
 	if previous.view%protocol.RootRunLength == 1 {
 		p.timeout.recordRun(max(now-previous.dueTime, 0), previous.isSkipped)
 	}
-	p.viewTiming = viewTiming{view: p.chain.GetView(), dueTime: max(now, p.nextRoundTime)}
+	p.viewTiming = viewTiming{view: p.chain.GetView(), entryTime: now, dueTime: max(now, p.nextRoundTime)}
 	if run == previous.view.GetRun() {
-		// Half of the least timeout is a round. The due times do not depend on when the leader ends its views.
-		p.dueTime = previous.dueTime + time.Duration(p.view-previous.view)*p.timeout.current/2
+		// Half of the least timeout is a round. The leader could have proposed from the start of the previous
+		// view. Earlier delays do not count against it, because they may be those of a busy quorum.
+		p.dueTime = max(previous.dueTime, previous.entryTime) + time.Duration(p.view-previous.view)*p.timeout.current/2
 	} else {
 		maps.DeleteFunc(p.resignedRuns, func(old uint64, _ bool) bool { return old < run })
 		p.loop.KeepConnected(leaderConnectionGroup, p.listCollectors(false))

@@ -21,8 +21,8 @@ const maxCachedHeadersPerShard = 4 * rootchain.MaxHeadersPerShard
 type headerCache struct {
 	bls      crypto.BLS
 	verified map[protocol.BlockReference]*protocol.CertifiedHeader
-	// references saves hashing the pooled headers at each check between two final blocks.
-	references map[*protocol.CertifiedHeader]protocol.BlockReference
+	// references saves hashing the pooled headers at each check. An entry ends if a whole final block passes without its use.
+	references, olderReferences map[*protocol.CertifiedHeader]protocol.BlockReference
 }
 
 func newHeaderCache(bls crypto.BLS) *headerCache {
@@ -35,7 +35,9 @@ func newHeaderCache(bls crypto.BLS) *headerCache {
 func (c *headerCache) getReference(certified *protocol.CertifiedHeader) protocol.BlockReference {
 	reference, isKnown := c.references[certified]
 	if !isKnown {
-		reference = certified.Header.Reference()
+		if reference, isKnown = c.olderReferences[certified]; !isKnown {
+			reference = certified.Header.Reference()
+		}
 		c.references[certified] = reference
 	}
 	return reference
@@ -44,7 +46,7 @@ func (c *headerCache) getReference(certified *protocol.CertifiedHeader) protocol
 // verifyBody checks the signatures of a body that passed parent.Apply, except cached certificates.
 func (c *headerCache) verifyBody(parent *rootchain.State, body protocol.RootBody) error {
 	body.Headers = slices.DeleteFunc(slices.Clone(body.Headers), func(certified *protocol.CertifiedHeader) bool {
-		cached := c.verified[certified.Header.Reference()]
+		cached := c.verified[c.getReference(certified)]
 		return cached != nil && cached.Certificate.Signature == certified.Certificate.Signature &&
 			bytes.Equal(cached.Certificate.Signers, certified.Certificate.Signers)
 	})
@@ -75,14 +77,14 @@ func (c *headerCache) verifyAndStore(state *rootchain.State, body *protocol.Root
 	}
 	for _, certified := range body.Headers {
 		if len(c.verified) < maxCachedHeadersPerShard*len(state.Shards) {
-			c.verified[certified.Header.Reference()] = certified
+			c.verified[c.getReference(certified)] = certified
 		}
 	}
 	return nil
 }
 
 func (c *headerCache) observeFinal(final *rootchain.State) {
-	clear(c.references)
+	c.olderReferences, c.references = c.references, make(map[*protocol.CertifiedHeader]protocol.BlockReference, len(c.references))
 	maps.DeleteFunc(c.verified, func(block protocol.BlockReference, _ *protocol.CertifiedHeader) bool {
 		record := final.Shards[block.Shard]
 		return block.Height <= record.Head.Height || block.Term < record.Term.Number

@@ -147,8 +147,9 @@ func (n *Node) GetTransitions(from protocol.Epoch, limit int) []*protocol.EpochT
 func (n *Node) handleSubmission(from protocol.ValidatorID, submission *Submission) error {
 	n.application.pool.addItems(from, &submission.Items)
 	n.application.pool.recordArrivals(from, n.loop.Elapsed())
-	// The current and the next leader verify in a few batches per round, so that no proposal waits for many checks.
-	if !n.isVerificationScheduled && slices.Contains(n.engine.GetUpcomingLeaders(2), n.self) {
+	// The current leader, the next one and the next epoch's first verify in a few batches per round, so that no proposal
+	// waits for many checks.
+	if !n.isVerificationScheduled && slices.Contains(n.submitter.listLeaders(2), n.self) {
 		n.isVerificationScheduled = true
 		n.loop.After(n.store.head.state.Parameters.RootInterval/verificationsPerRound, func() {
 			n.isVerificationScheduled = false

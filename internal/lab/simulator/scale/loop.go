@@ -21,7 +21,7 @@ type timedLoop struct {
 }
 
 func newTimedLoop(m *machine) *timedLoop {
-	return &timedLoop{Host: m.node.NewLoop(), machine: m, thread: thread{processor: m.processor}}
+	return &timedLoop{Host: m.node.NewLoop(), machine: m, thread: thread{processor: m.processor, isLoop: true}}
 }
 
 func (l *timedLoop) runCallback(callback func()) {

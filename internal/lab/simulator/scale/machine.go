@@ -14,6 +14,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/internal/service/probe"
+	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/internal/service/validator"
 	"github.com/salvora/salvora/internal/service/validator/validatortest"
 	"github.com/salvora/salvora/protocol"
@@ -53,6 +54,7 @@ type machine struct {
 	connections      map[protocol.ValidatorID]*tcpSender
 	sessions         *sessionTable
 	processor        *processor
+	rootLoop         *timedLoop
 	bls              cryptotest.CountingBLS
 	root             *rootchain.Update
 	refusal          error // The first error of a message handler.
@@ -102,8 +104,9 @@ func (m *machine) startValidator(inputs *sharedInputs) error {
 			attacker.ObserveRoot(update)
 		}
 	}
-	newLoop := func() host.Host { return timedEngine{wrapLoop(newTimedLoop(m)), m.processor, inputs.cache} }
-	config.RootLoop, config.ShardLoop, config.QueryLoop = newLoop(), newLoop(), newLoop()
+	newHost := func(loop *timedLoop) host.Host { return timedEngine{wrapLoop(loop), m.processor, inputs.cache} }
+	m.rootLoop = newTimedLoop(m)
+	config.RootLoop, config.ShardLoop, config.QueryLoop = newHost(m.rootLoop), newHost(newTimedLoop(m)), newHost(newTimedLoop(m))
 	cores, err := validator.New(config)
 	m.api = apiServer{machine: m, loop: config.QueryLoop, cores: cores}
 	return err
@@ -141,6 +144,9 @@ func (m *machine) sendPacket(packet hosttest.Packet, roundTrip time.Duration, on
 func (m *machine) observeRoot(update *rootchain.Update) {
 	m.root = update
 	m.api.answerPolls()
+	if m.processor.priorityThread = nil; m.processor.cores <= 1 && rootnode.NeedsPriority(update.State.Assignment, m.id) {
+		m.processor.priorityThread = &m.rootLoop.thread
+	}
 	if isMember := update.State.Assignment.Root.HasMember(m.id); isMember != m.isRootMember {
 		m.recordUsage()
 		m.isRootMember = isMember

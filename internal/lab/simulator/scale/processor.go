@@ -2,9 +2,11 @@ package scale
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/service/rootnode"
 )
 
 // timeSlice is the CPU time that one thread gets before the next ready thread's turn.
@@ -19,15 +21,21 @@ type processor struct {
 	readyThreads []*thread
 	busyCount    int // Of the cores.
 	usedTime     time.Duration
+	// While priorityThread, which may be nil, is busy, the other threads start no callback.
+	priorityThread *thread
+	yieldedThreads []*thread
 }
 
 // thread is an event loop or one background task.
 type thread struct {
-	processor  *processor
-	callbacks  []func()
-	steps      []step
-	unpaidTime time.Duration // The sum of the costs of steps.
-	isBusy     bool
+	processor     *processor
+	callbacks     []func()
+	steps         []step
+	unpaidTime    time.Duration // The sum of the costs of steps.
+	isBusy        bool
+	isLoop        bool
+	nextYieldTime time.Duration
+	yieldCount    int
 }
 
 // step is CPU time, and the optional effect that follows it.
@@ -95,6 +103,10 @@ func (t *thread) continueWork() {
 		}
 	}
 	for len(t.steps) == 0 && len(t.callbacks) > 0 {
+		if t.yieldToPriority() {
+			p.startSlices()
+			return
+		}
 		p.current = t
 		popFront(&t.callbacks)()
 		p.current = nil
@@ -102,7 +114,33 @@ func (t *thread) continueWork() {
 	if t.isBusy = len(t.steps) > 0; t.isBusy {
 		p.readyThreads = append(p.readyThreads, t)
 	}
+	for t == p.priorityThread && !t.isBusy && len(p.yieldedThreads) > 0 {
+		p.yieldedThreads[0].endYield()
+	}
 	p.startSlices()
+}
+
+// yieldToPriority models the priorityGate of package node, and reports whether the thread has to wait.
+func (t *thread) yieldToPriority() bool {
+	p := t.processor
+	if first := p.priorityThread; first == nil || first == t || !first.isBusy || !t.isLoop || p.world.Elapsed() < t.nextYieldTime {
+		return false
+	}
+	p.yieldedThreads = append(p.yieldedThreads, t)
+	yieldCount := t.yieldCount
+	p.world.After(rootnode.MaxPriorityDelay, func() {
+		if t.yieldCount == yieldCount {
+			t.nextYieldTime = p.world.Elapsed() + rootnode.MaxPriorityDelay
+			t.endYield()
+		}
+	})
+	return true
+}
+
+func (t *thread) endYield() {
+	t.yieldCount++
+	t.processor.yieldedThreads = slices.DeleteFunc(t.processor.yieldedThreads, func(other *thread) bool { return other == t })
+	t.continueWork()
 }
 
 // popFront removes the first element of a non-empty queue. An emptied queue keeps its capacity.
