@@ -22,13 +22,15 @@ func NewTally(chain *Chain) *Tally {
 // isCollectable limits the collectors to statements that this member knows to be current, so a
 // peer cannot create one.
 func (t *Tally) isCollectable(statement Statement) bool {
-	switch proposal := t.chain.proposals[statement.View]; {
+	proposal := t.chain.proposals[statement.View]
+	isProposed := proposal != nil && proposal.hash == statement.Hash
+	switch {
 	case !t.chain.isNew(statement):
 		return false
 	case statement.Kind == protocol.RootFinalize:
-		return t.chain.isNotarized(statement.View, statement.Hash)
+		return isProposed || t.chain.isNotarized(statement.View, statement.Hash) // Votes can overtake the notarization.
 	default:
-		return statement.View == t.chain.GetView() && (statement.Kind == protocol.RootNullify || proposal != nil && proposal.hash == statement.Hash)
+		return statement.View == t.chain.GetView() && (statement.Kind == protocol.RootNullify || isProposed)
 	}
 }
 
