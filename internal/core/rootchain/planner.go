@@ -14,6 +14,9 @@ const (
 	startPercent       = 150
 	stopPercent        = 115
 	hotWindowThreshold = 3
+	// A shard is not hot while one slot has over maxSlotPercent of its rate. That slot cannot move, and a freeze
+	// would delay the others by more than their departure saves.
+	maxSlotPercent = 75
 	// cooldownWindows is the number of load windows for which a slot stays after a move, and
 	// retryWindows that after an aborted one.
 	cooldownWindows = 64
@@ -89,8 +92,13 @@ func closeLoadWindow(t *transition) {
 		return
 	}
 	meanRate := s.GetMeanRate()
-	for _, record := range s.Shards {
-		record.traffic.classifyWindow(meanRate, Rate(s.Parameters.MinHotRate)*RateScale)
+	for shard, record := range s.Shards {
+		load := &record.traffic
+		load.classifyWindow(meanRate, Rate(s.Parameters.MinHotRate)*RateScale)
+		isDominant := func(slot HotSlot) bool { return slot.Rate*100 > load.rate*maxSlotPercent }
+		if load.hotWindowCount > 0 && slices.ContainsFunc(s.ListHotSlots(protocol.ShardID(shard)), isDominant) {
+			load.hotWindowCount = 0
+		}
 	}
 	if canStartMoves(s) {
 		s.Slots.Changes = nil

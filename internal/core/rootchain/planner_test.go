@@ -43,7 +43,8 @@ func (d *loadDriver) addLoad(header *protocol.ShardHeader) {
 		}
 		header.TransferCount += load
 		if slot/loadShardCount%protocol.LoadReportPeriod == int(header.Height%protocol.LoadReportPeriod) {
-			header.Slots.Loads = append(header.Slots.Loads, protocol.SlotLoad{Slot: protocol.Slot(slot), TransferCount: load * protocol.LoadReportPeriod, SizeKiB: 200})
+			transferCount := load * uint32(min(header.Height-1, protocol.LoadReportPeriod))
+			header.Slots.Loads = append(header.Slots.Loads, protocol.SlotLoad{Slot: protocol.Slot(slot), TransferCount: transferCount, SizeKiB: 200})
 		}
 	}
 	header.Slots.Loads = header.Slots.Loads[:min(len(header.Slots.Loads), protocol.MaxSlotLoads)]
@@ -123,7 +124,7 @@ func TestPlannerBalancesSteadyLoadAndStops(t *testing.T) {
 func TestPlannerMovesTheNeighborsOfADominantSlot(t *testing.T) {
 	t.Parallel()
 	d := newLoadDriver(t, 8)
-	d.setLoad(0, 7, 5)
+	d.setLoad(0, 7, 20)
 	d.loads[0] = 200
 	d.runLoadFor(3 * epochDuration)
 	require.Len(t, d.moveCounts, 6)
@@ -139,7 +140,8 @@ func TestPlannerStartsNoMove(t *testing.T) {
 				d.setLoad(shard, 16, load)
 			}
 		},
-		"beside a stalled shard": func(d *loadDriver) { d.setLoad(0, 16, 20); d.isDisconnected[3] = true },
+		"beside a slot with most of the load": func(d *loadDriver) { d.setLoad(0, 7, 5); d.loads[0] = 200 },
+		"beside a stalled shard":              func(d *loadDriver) { d.setLoad(0, 16, 20); d.isDisconnected[3] = true },
 	} {
 		d := newLoadDriver(t, 8)
 		prepare(d)
