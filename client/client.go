@@ -9,6 +9,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/receipt"
@@ -41,6 +42,8 @@ type Options struct {
 	DisableDirect bool
 	// MaxPending bounds the unresolved transfers.
 	MaxPending int
+	// LocalAddress is the source of all connections, as in net.Dialer. By default the system selects it.
+	LocalAddress net.Addr
 }
 
 // Client accesses one network. It is safe for concurrent use.

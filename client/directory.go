@@ -61,7 +61,7 @@ func (p *pool) findBest(excluded *endpoint, worst condition, now time.Time) (nod
 func newDirectory(ctx context.Context, options Options) (*directory, error) {
 	parameters := options.Genesis.Parameters
 	d := &directory{
-		ctx: ctx, httpClient: newHTTPClient(), routes: make([]route, parameters.ShardCount),
+		ctx: ctx, httpClient: newHTTPClient(options.LocalAddress), routes: make([]route, parameters.ShardCount),
 		answerTimeout: max(answerTimeoutRounds*parameters.RootInterval, time.Second),
 	}
 	byURL := make(map[string]*endpoint)

@@ -24,10 +24,10 @@ type transport struct {
 	http1Hosts                   sync.Map // To the time.Time of the fallback.
 }
 
-func newHTTPClient() *http.Client {
+func newHTTPClient(localAddress net.Addr) *http.Client {
 	negotiated := &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         (&net.Dialer{Timeout: connectionTimeout, KeepAlive: connectionTimeout}).DialContext,
+		DialContext:         (&net.Dialer{Timeout: connectionTimeout, KeepAlive: connectionTimeout, LocalAddr: localAddress}).DialContext,
 		ForceAttemptHTTP2:   true,
 		TLSHandshakeTimeout: connectionTimeout,
 		IdleConnTimeout:     idleTimeout,

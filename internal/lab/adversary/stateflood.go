@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +22,9 @@ type StateFlood struct {
 	// itself, which adds only a replay entry.
 	CreatesAccounts bool
 	Rate            int // Transfers per second.
+	// AddressCount spreads the payers over source addresses from 127.0.1.1, which exist by default only on Linux.
+	// With 0 they share 127.0.0.1 with the honest clients.
+	AddressCount uint8
 }
 
 // StateFloodResult counts the transfers of a StateFlood.
@@ -43,11 +47,19 @@ func (f StateFlood) Run(ctx context.Context, genesis *protocol.Genesis) (*StateF
 	if len(keys) == 0 {
 		return nil, fmt.Errorf("the upper half of the %d development accounts has none in slot 0", genesis.DevelopmentAccountCount)
 	}
-	ledger, err := client.New(client.Options{Genesis: genesis})
-	if err != nil {
-		return nil, err
+	ledgers := make([]*client.Client, max(f.AddressCount, 1))
+	for index := range ledgers {
+		options := client.Options{Genesis: genesis, LocalAddress: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}}
+		if f.AddressCount > 0 {
+			options.LocalAddress = &net.TCPAddr{IP: net.IPv4(127, 0, 1, byte(1+index))}
+		}
+		ledger, err := client.New(options)
+		if err != nil {
+			return nil, err
+		}
+		defer ledger.Close()
+		ledgers[index] = ledger
 	}
-	defer ledger.Close()
 	var group errgroup.Group
 	var sentCount, committedCount, cost atomic.Int64
 	limiter := rate.NewLimiter(rate.Limit(f.Rate), floodBatchSize)
@@ -56,7 +68,8 @@ func (f StateFlood) Run(ctx context.Context, genesis *protocol.Genesis) (*StateF
 			committedCount.Add(1)
 		}
 	}
-	for _, key := range keys {
+	for index, key := range keys {
+		ledger := ledgers[index%len(ledgers)]
 		group.Go(func() error {
 			before, err := ledger.GetBalance(ctx, key.Public())
 			for err == nil && limiter.Wait(ctx) == nil {
@@ -73,7 +86,7 @@ func (f StateFlood) Run(ctx context.Context, genesis *protocol.Genesis) (*StateF
 			return errors.Join(err, readErr)
 		})
 	}
-	err = group.Wait()
+	err := group.Wait()
 	return &StateFloodResult{len(keys), sentCount.Load(), committedCount.Load(), protocol.Amount(cost.Load())}, err
 }
 

@@ -36,6 +36,7 @@ func newFloodStateCommand() *cobra.Command {
 	command.Flags().StringVar(&directory, "dir", "", "cluster `directory`")
 	command.Flags().BoolVar(&flood.CreatesAccounts, "accounts", false, "send full batches to new addresses")
 	command.Flags().IntVar(&flood.Rate, "rate", 10_000, "transfers per second")
+	command.Flags().Uint8Var(&flood.AddressCount, "addresses", 1, "number of loopback source addresses; 0 shares that of the honest clients")
 	command.Flags().DurationVar(&duration, "duration", 5*time.Minute, "length of the flood")
 	cli.RequireFlags(command, "dir")
 	return command

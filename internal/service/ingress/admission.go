@@ -51,7 +51,7 @@ func (a *admitter) serveRequest(r *request) {
 	}
 	r.stage = stageVerifying
 	var entries []*entry
-	a.addJob(r.requester, len(r.entries), verificationJob{
+	a.addJob(r.requester, listTransfers(r.entries), verificationJob{
 		listTransfers: func() []*protocol.Transfer {
 			a.shedLoad(r)
 			entries = slices.Collect(r.listOpenEntries())
@@ -73,14 +73,14 @@ func (a *admitter) serveRequest(r *request) {
 
 // handleRelay verifies what it relays, because the leader holds the sender of a Forward responsible for it.
 func (a *admitter) handleRelay(from protocol.ValidatorID, relay *Relay) error {
-	forward, owner := &relay.Forward, flow{requester{peer: from}, relay.Forward.Shard}
+	forward, owner := &relay.Forward, flow{requester{peer: from}, relay.Forward.Shard, getSizeClass(relay.Forward.Transfers...)}
 	if err := a.validateMessage(forward.Shard, forward.Transfers); err != nil {
 		return err
 	}
 	weight := proposer.CountPayments(forward.Transfers)
 	isAssigned := func(id protocol.ValidatorID) bool { return a.getRoot().IsAssigned(id, forward.Shard) }
 	if a.View.GetUpdate() != nil && isAssigned(from) && isAssigned(relay.Leader) && a.quota.Reserve(owner, weight) == nil {
-		a.addJob(owner.requester, len(forward.Transfers), verificationJob{
+		a.addJob(owner.requester, forward.Transfers, verificationJob{
 			listTransfers: func() []*protocol.Transfer {
 				if a.isLimited(from) {
 					forward.Transfers = nil
@@ -103,8 +103,8 @@ func (a *admitter) isLimited(peer protocol.ValidatorID) bool {
 	return peer != a.Self && a.signatureLimiter.IsExceeded(peer, a.Loop.Elapsed())
 }
 
-func (a *admitter) addJob(owner requester, transferCount int, job verificationJob) {
-	a.verifier.addJob(owner, transferCount, verificationJob{job.listTransfers, func(invalidIndices []int) {
+func (a *admitter) addJob(owner requester, transfers []*protocol.Transfer, job verificationJob) {
+	a.verifier.addJob(owner, transfers, verificationJob{job.listTransfers, func(invalidIndices []int) {
 		a.signatureLimiter.AddCost(owner.peer, time.Duration(len(invalidIndices))*invalidSignatureCost, a.Loop.Elapsed())
 		job.finish(invalidIndices)
 	}})

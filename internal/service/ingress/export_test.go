@@ -5,10 +5,10 @@ func (s *Service) CountEntries() int {
 	count := len(s.entries) + len(s.requests) + len(s.settlement.unsettled)
 	for shard, known := range s.router.routes {
 		if known.route != nil {
-			count += len(known.byID) + len(known.unsent)
+			count += len(known.byID) + known.unsent.GetTotalWeight()
 		}
 		if f := s.admitter.forwarders[shard]; f != nil {
-			count += len(f.route.byID) + len(f.route.unsent)
+			count += len(f.route.byID) + f.route.unsent.GetTotalWeight()
 		}
 	}
 	return count

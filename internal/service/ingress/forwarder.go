@@ -50,9 +50,8 @@ func (f *forwarder) followTerm() {
 	f.route.isNeeded, f.route.sendMessage = f.isNeeded, f.sendForward
 	for _, r := range f.listAdmittedRequests(f.shard) {
 		for e := range r.listOpenEntries() {
-			if e.isProposed = !hasDroppedBlocks && f.checkProposed(e); f.isNeeded(e) {
-				f.route.unsent = append(f.route.unsent, e)
-			}
+			e.isProposed = !hasDroppedBlocks && f.checkProposed(e)
+			f.route.queueEntry(e)
 		}
 	}
 	f.route.sendUnsent()
@@ -60,10 +59,12 @@ func (f *forwarder) followTerm() {
 
 // addEntries sends entries after the current loop iteration, so that the requests of one batch share a Forward.
 func (f *forwarder) addEntries(entries []*entry) {
-	if len(f.route.unsent) == 0 {
+	if !f.route.hasUnsent() {
 		f.Loop.Post(func() { f.route.sendUnsent() })
 	}
-	f.route.unsent = append(f.route.unsent, entries...)
+	for _, e := range entries {
+		f.route.queueEntry(e)
+	}
 }
 
 // listPeers returns the leader, and then the members that can relay to it.
@@ -114,12 +115,13 @@ func (f *forwarder) applyAcknowledgement(acknowledgement *Acknowledgement) {
 
 // refuseUnsent saves the leader from receiving transfers only to refuse them.
 func (f *forwarder) refuseUnsent() {
-	for _, e := range f.route.unsent {
+	f.route.unsent.DeleteFunc(func(e *entry) bool {
 		if reason := f.getBackoffReason(e.Payer); reason != NotBusy && f.isNeeded(e) && !f.checkProposed(e) {
 			f.refusedCount++
 			f.reportBusy(e, reason)
 		}
-	}
+		return !f.isNeeded(e)
+	})
 }
 
 func (f *forwarder) applyRefusal(e *entry, reason BusyReason) {

@@ -78,23 +78,25 @@ func NewQueue(config QueueConfig) *Queue {
 
 // AddForward takes a Forward for the queue's term. It does not acknowledge one that exceeds the sender's quota.
 func (q *Queue) AddForward(sender protocol.ValidatorID, forward *Forward) error {
-	root, weight := q.config.GetRoot(), 1+proposer.CountPayments(forward.Transfers)
+	root := q.config.GetRoot()
 	if int(forward.Origin) >= len(root.Validators) {
 		return fmt.Errorf("origin %d is not one of the %d validators", forward.Origin, len(root.Validators))
 	}
 	if err := cmp.Or(q.faults[sender], validateTransfers(root.Network, forward.Transfers)); err != nil {
 		return err
 	}
-	if q.unverifiedQuota.Reserve(sender, weight) == nil {
+	if q.unverifiedQuota.Reserve(sender, proposer.CountPayments(forward.Transfers)) == nil {
 		reply := q.getReply(forward.Origin)
 		reply.IDs = append(reply.IDs, forward.ID)
 		q.load.refusals.addEvents(q.config.Loop.Elapsed(), int(forward.RefusedCount))
-		q.verifier.addJob(requester{peer: sender}, len(forward.Transfers), q.newVerificationJob(sender, forward, weight))
+		for _, group := range splitBySizeClass(forward.Transfers) {
+			q.verifier.addJob(requester{peer: sender}, group, q.newVerificationJob(sender, forward.Origin, group))
+		}
 	}
 	return nil
 }
 
-func (q *Queue) newVerificationJob(sender protocol.ValidatorID, forward *Forward, weight int) verificationJob {
+func (q *Queue) newVerificationJob(sender, origin protocol.ValidatorID, forwarded []*protocol.Transfer) verificationJob {
 	var items []queuedTransfer
 	var admissionErrors []error
 	arrivalTime := q.config.Loop.Elapsed()
@@ -105,8 +107,8 @@ func (q *Queue) newVerificationJob(sender protocol.ValidatorID, forward *Forward
 			}
 			var admitted []queuedTransfer
 			state := q.config.GetState()
-			candidates := slices.DeleteFunc(slices.Clone(forward.Transfers), func(transfer *protocol.Transfer) bool {
-				item := queuedTransfer{transfer, transfer.BodyHash(), sender, forward.Origin, arrivalTime}
+			candidates := slices.DeleteFunc(slices.Clone(forwarded), func(transfer *protocol.Transfer) bool {
+				item := queuedTransfer{transfer, transfer.BodyHash(), sender, origin, arrivalTime}
 				isAdmitted := q.admitOrRefuse(item, q.isTimely(item))
 				if isAdmitted {
 					admitted = append(admitted, item)
@@ -122,7 +124,7 @@ func (q *Queue) newVerificationJob(sender protocol.ValidatorID, forward *Forward
 			return transfers
 		},
 		finish: func(invalidIndices []int) {
-			q.unverifiedQuota.Release(sender, weight)
+			q.unverifiedQuota.Release(sender, proposer.CountPayments(forwarded))
 			if len(invalidIndices) > 0 {
 				q.faults[sender] = fmt.Errorf("forwarded transfer %s: %w", items[invalidIndices[0]].ID, protocol.ErrInvalidSignature)
 				return

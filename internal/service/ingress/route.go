@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/protocol"
 )
@@ -40,10 +41,17 @@ type route struct {
 	// isPerRequest keeps the entries of different requests in different messages.
 	isPerRequest bool
 
-	unsent        []*entry        // Oldest first.
-	transmissions []*transmission // Oldest first.
+	unsent        bounded.FairQueue[requesterPayer, *entry] // Weighted by payments.
+	transmissions []*transmission                           // Oldest first.
 	byID          map[uint64]*transmission
 	overdueID     uint64 // Of the first message that the direct peer did not acknowledge in time.
+}
+
+// requesterPayer is the unit by which a route is shared. It includes the requester because a routed transfer is
+// unverified, so a client could otherwise fill the queue of another client's payer.
+type requesterPayer struct {
+	requester
+	payer protocol.Address
 }
 
 // path is a route's use of one peer.
@@ -81,28 +89,41 @@ func (r *route) getHedgeDelay() time.Duration {
 	return hedgeRounds * r.Parameters.RootInterval
 }
 
+// queueEntry adds e, if it is needed, for the next sendUnsent.
+func (r *route) queueEntry(e *entry) {
+	if r.isNeeded(e) {
+		r.unsent.Push(requesterPayer{e.request.requester, e.Payer}, e, len(e.transfer.Payments))
+	}
+}
+
+func (r *route) hasUnsent() bool { return r.unsent.GetTotalWeight() > 0 }
+
 // sendUnsent sends as many entries as the windows allow.
 func (r *route) sendUnsent() {
 	for _, p := range r.paths[:min(len(r.paths), r.width)] {
-		for len(r.unsent) > 0 && p.flightSize < p.window && r.Loop.Elapsed() >= p.resumeTime {
+		for r.hasUnsent() && p.flightSize < p.window && r.Loop.Elapsed() >= p.resumeTime {
 			r.sendNext(p)
 		}
 	}
 }
 
+// sendNext sends up to MaxBatchTransfers entries within the window of p.
 func (r *route) sendNext(p *path) {
 	now := r.Loop.Elapsed()
-	t := &transmission{path: p, sendTime: now, dueTime: now + r.getHedgeDelay()}
-	for ; len(r.unsent) > 0 && len(t.entries) < MaxBatchTransfers && p.flightSize+t.size < p.window; r.unsent = r.unsent[1:] {
-		e := r.unsent[0]
-		if r.isPerRequest && len(t.entries) > 0 && e.request != t.entries[0].request {
-			break
+	var messages []*transmission
+	for size, count := p.flightSize, 0; r.hasUnsent() && count < MaxBatchTransfers && size < p.window; {
+		e := r.unsent.Pop()
+		if !r.isNeeded(e) {
+			continue
 		}
-		if r.unsent[0] = nil; r.isNeeded(e) {
-			t.entries, t.size = append(t.entries, e), t.size+codec.MeasureSize(e.transfer)
+		index := slices.IndexFunc(messages, func(t *transmission) bool { return !r.isPerRequest || t.entries[0].request == e.request })
+		if index < 0 {
+			index, messages = len(messages), append(messages, &transmission{path: p, sendTime: now, dueTime: now + r.getHedgeDelay()})
 		}
+		t, entrySize := messages[index], codec.MeasureSize(e.transfer)
+		t.entries, t.size, size, count = append(t.entries, e), t.size+entrySize, size+entrySize, count+1
 	}
-	if len(t.entries) > 0 {
+	for _, t := range messages {
 		p.flightSize += t.size
 		t.id, t.flightSize, r.transmissions = r.Loop.Random().Uint64(), p.flightSize, append(r.transmissions, t)
 		r.byID[t.id] = t
@@ -124,7 +145,7 @@ func (r *route) applyAcknowledgement(acknowledgement *Acknowledgement) {
 			if now-t.sendTime > hedgeRounds*round*2/3 {
 				t.path.window = initialWindow
 			}
-			if now-t.sendTime < hedgeRounds*round && len(r.unsent) > 0 {
+			if now-t.sendTime < hedgeRounds*round && r.hasUnsent() {
 				r.width = min(r.width+1, maxWidth)
 			}
 			t.path.flightSize -= t.size
@@ -150,7 +171,6 @@ func (r *route) demotePeer(peer protocol.ValidatorID) {
 
 // resendOverdue tries other peers for the messages without a timely acknowledgement or result.
 func (r *route) resendOverdue() {
-	var overdue []*entry
 	r.transmissions = slices.DeleteFunc(r.transmissions, func(t *transmission) bool {
 		isNeeded := slices.ContainsFunc(t.entries, r.isNeeded)
 		if r.Loop.Elapsed() < t.dueTime && (isNeeded || t.size > 0) {
@@ -166,14 +186,14 @@ func (r *route) resendOverdue() {
 				r.overdueID = cmp.Or(r.overdueID, t.id)
 			}
 		}
-		if isNeeded {
-			overdue = append(overdue, t.entries...)
+		for _, e := range t.entries {
+			r.queueEntry(e)
 		}
 		t.path.flightSize -= t.size
 		delete(r.byID, t.id)
 		return true
 	})
-	r.unsent = slices.DeleteFunc(slices.Insert(r.unsent, 0, overdue...), func(e *entry) bool { return !r.isNeeded(e) })
+	r.unsent.DeleteFunc(func(e *entry) bool { return !r.isNeeded(e) })
 	r.sendUnsent()
 }
 

@@ -24,7 +24,9 @@ type memberRoute struct {
 func (r *router) routeRequest(request *request) {
 	request.stage = stageRouted
 	known := r.getRoute(request.Shard)
-	known.unsent = slices.AppendSeq(known.unsent, request.listOpenEntries())
+	for e := range request.listOpenEntries() {
+		known.queueEntry(e)
+	}
 	known.sendUnsent()
 }
 

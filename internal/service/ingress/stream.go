@@ -78,7 +78,7 @@ func (s *Stream) Add(transfers []*protocol.Transfer, after []protocol.Token) {
 	s.sendReport(Report{Events: failures})
 }
 
-// startRequests starts one request for each shard that owns a payer of transfers.
+// startRequests starts one request for each size class in each shard that owns a payer of transfers.
 func (s *Stream) startRequests(transfers []*protocol.Transfer, after []protocol.Token, deadline time.Duration) {
 	if len(transfers) == 0 {
 		return
@@ -96,7 +96,9 @@ func (s *Stream) startRequests(transfers []*protocol.Transfer, after []protocol.
 			Stream: s.id, Shard: protocol.ShardID(shard), SlotVersion: slots.Version, After: after,
 			WatchOnly: s.options.WatchOnly, ReportPending: s.options.ReportPending,
 		}
-		s.service.startRequest(&request{RequestOptions: options, requester: requester{s.service.Self, s.options.Client}, stream: s, deadline: deadline}, group)
+		for _, group := range splitBySizeClass(group) {
+			s.service.startRequest(&request{RequestOptions: options, requester: requester{s.service.Self, s.options.Client}, stream: s, deadline: deadline}, group)
+		}
 	}
 }
 

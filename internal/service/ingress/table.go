@@ -28,7 +28,7 @@ const (
 	stageAdmitted
 )
 
-// request holds the transfers for one shard from one Stream.Add call or Submit message.
+// request holds the transfers for one shard and size class from one Stream.Add call or Submit message.
 type request struct {
 	RequestOptions
 	requester
@@ -39,6 +39,7 @@ type request struct {
 	admissionTime       time.Duration
 	stage               stage
 	entries             []*entry
+	class               sizeClass
 	weight              int
 	unfinishedCount     int
 }
@@ -72,6 +73,7 @@ func (r *request) listOpenEntries() iter.Seq[*entry] {
 type flow struct {
 	requester
 	shard protocol.ShardID
+	class sizeClass
 }
 
 // String implements fmt.Stringer.
@@ -97,7 +99,7 @@ func newTable(env *environment) *table {
 
 // addRequest opens an entry for each transfer that r's stream does not already wait for, or answers busy.
 func (t *table) addRequest(r *request, transfers []*protocol.Transfer) {
-	r.weight = 1 + len(r.After)
+	r.class, r.weight = getSizeClass(transfers...), 1+len(r.After)
 	storage := make([]entry, len(transfers))
 	for index, transfer := range transfers {
 		e := &storage[index]
@@ -111,7 +113,7 @@ func (t *table) addRequest(r *request, transfers []*protocol.Transfer) {
 	if r.stream != nil {
 		r.stream.unfinishedCount += len(r.entries)
 	}
-	isFull := len(r.entries) == 0 || r.stream != nil && r.stream.unfinishedCount > MaxStreamTransfers || t.quota.Reserve(flow{r.requester, r.Shard}, r.weight) != nil
+	isFull := len(r.entries) == 0 || r.stream != nil && r.stream.unfinishedCount > MaxStreamTransfers || t.quota.Reserve(flow{r.requester, r.Shard, r.class}, r.weight) != nil
 	if isFull {
 		r.weight = 0
 	} else {
@@ -170,7 +172,7 @@ func (t *table) finishEntry(e *entry) {
 		r.stream.unfinishedCount--
 	}
 	if r.unfinishedCount--; r.unfinishedCount == 0 {
-		t.quota.Release(flow{r.requester, r.Shard}, r.weight)
+		t.quota.Release(flow{r.requester, r.Shard, r.class}, r.weight)
 	}
 }
 

@@ -7,10 +7,11 @@ import (
 	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/service/compute"
+	"github.com/salvora/salvora/internal/service/proposer"
 	"github.com/salvora/salvora/protocol"
 )
 
-// minBackgroundBatch transfers cost half as much per signature as a single one. Fewer wait for verifyRemainder.
+// minBackgroundBatch transfers cost half as much per signature as a single one. Fewer payments wait for verifyRemainder.
 const minBackgroundBatch = 256
 
 // requester is the unit of fair sharing: a peer, or one of this node's own clients.
@@ -20,12 +21,17 @@ type requester struct {
 }
 
 // verifier checks payer signatures in batches, one at a time, which limits that work to one core. It shares
-// that core equally among requesters.
+// that core, and the checks against the state, equally by payments among the size classes of all requesters.
 type verifier struct {
 	loop           host.Host
-	jobs           bounded.FairQueue[requester, verificationJob]
+	jobs           bounded.FairQueue[jobOwner, verificationJob]
 	isRunning      bool
 	isRemainderDue bool
+}
+
+type jobOwner struct {
+	requester
+	class sizeClass
 }
 
 type verificationJob struct {
@@ -35,8 +41,8 @@ type verificationJob struct {
 	finish func(invalidIndices []int)
 }
 
-func (v *verifier) addJob(owner requester, transferCount int, job verificationJob) {
-	v.jobs.Push(owner, job, max(transferCount, 1))
+func (v *verifier) addJob(owner requester, transfers []*protocol.Transfer, job verificationJob) {
+	v.jobs.Push(jobOwner{owner, getSizeClass(transfers...)}, job, max(proposer.CountPayments(transfers), 1))
 	v.startBatch()
 }
 
@@ -76,9 +82,10 @@ func (v *verifier) takeBatch() (batch []*protocol.Transfer, finishJobs func(inva
 	v.isRemainderDue = false
 	var jobs []verificationJob
 	offsets := []int{0}
-	for len(batch) < MaxBatchTransfers && v.jobs.GetTotalWeight() > 0 {
+	for paymentCount := 0; paymentCount < MaxBatchTransfers && v.jobs.GetTotalWeight() > 0; {
 		job := v.jobs.Pop()
-		batch = append(batch, job.listTransfers()...)
+		transfers := job.listTransfers()
+		batch, paymentCount = append(batch, transfers...), paymentCount+proposer.CountPayments(transfers)
 		jobs, offsets = append(jobs, job), append(offsets, len(batch))
 	}
 	return batch, func(invalidIndices []int) {
