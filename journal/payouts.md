@@ -57,3 +57,11 @@ file's orders, and a changed file with paid rows needs `--resume`. A file with e
 modification time, since scripts regenerate files; that run says that it paid nothing.
 
 `ADDRESS,1,250` under three columns is also a valid amount and reference. It is refused only when its row has more fields than another.
+
+## Single payments without a named record
+
+A `pay --to` that was killed or ended `unknown`, and was repeated unchanged, paid twice: its default record was a temporary file that no
+later command read. Resuming an equal record automatically was rejected, because it would skip a second payment that was meant. So the
+rerun stops. A lock on a marker file separates abandoned records from those of running commands; the record itself cannot hold the lock,
+because each write replaces it. The check takes a shared lock, since two reruns with exclusive ones would take each other for the creator.
+The printed `--record` had a second fault: after a finished command had deleted that file, passing it started a new payment. That now stops too.

@@ -44,7 +44,12 @@ func postJSON(t *testing.T, apiURL, method string, request any) (answer map[stri
 // preparePayment creates payer.json and payee.json in a new working directory. It returns the payee's
 // address, and the arguments of a payment of 250 units to it.
 func preparePayment(t *testing.T, c *cluster.Cluster) (payee string, arguments []string) {
-	t.Chdir(t.TempDir())
+	directory := t.TempDir()
+	t.Chdir(directory)
+	require.NoError(t, os.Mkdir("tmp", 0o700))
+	t.Setenv("TMPDIR", filepath.Join(directory, "tmp"))
+	t.Setenv("HOME", filepath.Join(directory, "home"))
+	t.Setenv("XDG_CONFIG_HOME", "")
 	clitest.RunCommand(t, "key", "development", "--index", "0", "--out", "payer.json")
 	payee = strings.TrimSpace(string(clitest.RunCommand(t, "key", "generate", "--out", "payee.json")))
 	return payee, []string{"pay", "--dir", c.Directory, "--key", "payer.json", "--to", payee, "--amount", "250"}
@@ -60,6 +65,9 @@ func TestPayments(t *testing.T) {
 	for name, runTest := range map[string]func(*testing.T, *cluster.Cluster){
 		"every validator serves the balance": testPayAndRead,
 		"a retry pays once":                  testRetryPaysOnce,
+		"a rerun after a kill stops":         testRerunAfterKill,
+		"a rerun after unknown stops":        testRerunAfterUnknownOutcome,
+		"equal payments stay separate":       testEqualPaymentsStaySeparate,
 		"bad arguments change nothing":       testBadPayArguments,
 		"bad transfers change nothing":       testBadTransfers,
 	} {
@@ -84,9 +92,8 @@ func testPayAndRead(t *testing.T, c *cluster.Cluster) {
 	require.Len(t, status["validators"], len(c.Validators))
 }
 
-func testRetryPaysOnce(t *testing.T, c *cluster.Cluster) {
-	payee, arguments := preparePayment(t, c)
-	arguments = slices.Clip(append(arguments, "--record", "payment.json"))
+// startReadOnlyNode returns the URL of a proxy that aborts every submission.
+func startReadOnlyNode(t *testing.T, c *cluster.Cluster) string {
 	target, err := url.Parse(c.Validators[0].APIURL)
 	require.NoError(t, err)
 	proxy := httputil.NewSingleHostReverseProxy(target)
@@ -99,9 +106,14 @@ func testRetryPaysOnce(t *testing.T, c *cluster.Cluster) {
 	readOnlyNode.Config.Protocols = new(http.Protocols)
 	readOnlyNode.Config.Protocols.SetUnencryptedHTTP2(true)
 	readOnlyNode.Start()
-	defer readOnlyNode.Close()
+	t.Cleanup(readOnlyNode.Close)
+	return readOnlyNode.URL
+}
 
-	output, err := clitest.NewCommand(t, append(arguments, "--url", readOnlyNode.URL, "--timeout", "3s", "--json")...).Output()
+func testRetryPaysOnce(t *testing.T, c *cluster.Cluster) {
+	payee, arguments := preparePayment(t, c)
+	arguments = slices.Clip(append(arguments, "--record", "payment.json"))
+	output, err := clitest.NewCommand(t, append(arguments, "--url", startReadOnlyNode(t, c), "--timeout", "3s", "--json")...).Output()
 	require.EqualError(t, err, "exit status 3")
 	var first paymentResult
 	require.NoError(t, json.Unmarshal(output, &first))

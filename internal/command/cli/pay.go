@@ -45,6 +45,7 @@ func newPayCommand() *cobra.Command {
 Exit code 0 means paid, and 1 means not paid. Exit code %d means that the outcome
 is unknown: repeat the command with the --record that it names, which cannot pay twice.
 Exit code %d means paid, but --proof was not written: repeat the command likewise.
+Until then, an equal payment stops with exit code %[1]d, unless it has --new.
 
 With --file, those codes mean that every row is paid, that a row is not, and that
 a row's outcome is unknown. Repeating the command pays only the unpaid rows, and
@@ -90,9 +91,14 @@ func (f *payFlags) payAccount(ctx context.Context, command *cobra.Command) error
 	if err := errors.Join(keyErr, orderErr); err != nil {
 		return err
 	}
-	unsigned := protocol.Transfer{Reference: []byte(f.reference), Payments: []protocol.Payment{order}}
+	unsigned := protocol.Transfer{Payer: key.Public(), Reference: []byte(f.reference), Payments: []protocol.Payment{order}}
 	if err := unsigned.Validate(unsigned.Network); err != nil {
 		return err
+	}
+	ledger, store := f.newLedger(), wallet.NewStore(f.keyPath)
+	defer store.Close()
+	if err := f.checkEarlierPayments(store, &unsigned, ledger.Networks); err != nil {
+		return fmt.Errorf("%w: this command sent nothing, because %w", client.ErrOutcomeUnknown, err)
 	}
 	tokens := f.getTokens(ctx)
 	if !f.hasRecord {
@@ -105,12 +111,11 @@ func (f *payFlags) payAccount(ctx context.Context, command *cobra.Command) error
 	if err != nil {
 		return err
 	}
-	recordPath := cmp.Or(f.recordPath, filepath.Join(os.TempDir(), fmt.Sprintf("salvora-payment-%s.json", transfer.ID)))
-	ledger := f.newLedger()
-	payment, err := wallet.OpenPayment(recordPath, transfer, ledger.Networks...)
+	payment, err := f.openPayment(command, store, transfer, ledger.Networks)
 	if err != nil {
 		return err
 	}
+	recordPath := payment.GetPath()
 	if payment.IsResumed {
 		command.PrintErrf("Resuming the payment in %s; no new payment is made\n", recordPath)
 	} else {
@@ -126,14 +131,44 @@ func (f *payFlags) payAccount(ctx context.Context, command *cobra.Command) error
 			proofErr = fmt.Errorf("%w: %w. Do not pay again; repeat the command with --record %q", errNoProof, err, recordPath)
 		}
 	}
-	if result.IsFinal && f.recordPath == "" && outputErr == nil && proofErr == nil {
-		recordErr = os.Remove(recordPath)
+	if result.IsFinal && outputErr == nil && proofErr == nil {
+		recordErr = errors.Join(recordErr, store.MarkReported(payment.GetTransfer()))
 	}
 	printWarning(command, errors.Join(recordErr, outputErr))
 	if !result.IsFinal {
 		return fmt.Errorf("%w: it may be paid already, or later. Do not pay again; repeat the command with --record %q", result.CheckPaid(), recordPath)
 	}
 	return cmp.Or(result.CheckPaid(), proofErr)
+}
+
+// checkEarlierPayments fails if the user may have meant to resume a payment, but this command would start a new one.
+func (f *payFlags) checkEarlierPayments(store *wallet.Store, transfer *protocol.Transfer, networks []protocol.NetworkID) error {
+	if f.hasRecord || f.isNew {
+		return nil
+	}
+	switch path, err := store.FindAbandoned(transfer, networks); {
+	case err != nil:
+		return fmt.Errorf("it cannot search for interrupted payments: %w\nIf this is a new payment, pass --new", err)
+	case path != "":
+		return fmt.Errorf("an equal payment was interrupted, and may be paid\nTo resume that payment, pass --record %q. To pay again, pass --new", path)
+	case wallet.IsDefaultRecord(f.recordPath):
+		return fmt.Errorf("the default record %q no longer exists, and its payment may be paid\nTo pay again, pass --new", f.recordPath)
+	}
+	return nil
+}
+
+func (f *payFlags) openPayment(command *cobra.Command, store *wallet.Store, transfer *protocol.Transfer, networks []protocol.NetworkID) (*wallet.Payment, error) {
+	if f.recordPath != "" {
+		return wallet.OpenPayment(f.recordPath, transfer, networks...)
+	}
+	payment, isTemporary, err := store.CreatePayment(transfer)
+	if err != nil {
+		return nil, fmt.Errorf("nothing was sent: %w\nName a file on persistent storage with --record", err)
+	}
+	if isTemporary {
+		printWarning(command, errors.New("the key's directory and the home directory are not writable, so the record is in a temporary directory"))
+	}
+	return payment, nil
 }
 
 func (f *payFlags) newLedger() *wallet.Ledger {

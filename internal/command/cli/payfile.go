@@ -27,10 +27,10 @@ func (f *payFlags) addFileFlags(command *cobra.Command) {
 	flags.StringVar(&f.outcomesPath, "outcomes", "", "with --file: CSV `file` to write, with the status of each row")
 	flags.StringVar(&f.gatewayURL, "gateway", "", "with --file: `URL` of a gateway that proves outcomes older than the validators' archive")
 	flags.BoolVar(&f.isResume, "resume", false, "with --file: the changed file continues the recorded payout, so pay only its unpaid rows")
-	flags.BoolVar(&f.isNew, "new", false, "with --file: pay even the rows that equal payments in the payer's other records")
+	flags.BoolVar(&f.isNew, "new", false, "pay even if an equal payment was interrupted, or with --file, is in another record of the payer")
 	command.MarkFlagsOneRequired("to", "file")
 	command.MarkFlagsRequiredTogether("to", "amount")
-	for _, names := range [][]string{{"file", "to"}, {"file", "reference"}, {"file", "proof"}, {"to", "outcomes"}, {"to", "gateway"}, {"to", "resume", "new"}} {
+	for _, names := range [][]string{{"file", "to"}, {"file", "reference"}, {"file", "proof"}, {"to", "outcomes"}, {"to", "gateway"}, {"to", "resume"}, {"resume", "new"}} {
 		command.MarkFlagsMutuallyExclusive(names...)
 	}
 }

@@ -43,6 +43,9 @@ func OpenPayment(path string, transfer *protocol.Transfer, networks ...protocol.
 	return payment, nil
 }
 
+// GetPath returns the path of the record file.
+func (p *Payment) GetPath() string { return p.path }
+
 // GetTransfer returns the transfer in the record.
 func (p *Payment) GetTransfer() *protocol.Transfer { return p.transfer }
 
