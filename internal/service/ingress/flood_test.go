@@ -3,11 +3,15 @@ package ingress_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/proposer"
+	"github.com/salvora/salvora/internal/service/query/querytest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -41,4 +45,50 @@ func TestL3FloodOfUnusableTransfersDisplacesNoForward(t *testing.T) {
 			require.Subset(t, f.buildBlock(proposer.FullBlockPayments), forwarded)
 		})
 	}
+}
+
+// newBatches returns a transfer with protocol.MaxPayees payments for each of payers.
+func newBatches(f *querytest.Fixture, payers []*protocol.SigningKey) (batches []*protocol.Transfer) {
+	for _, payer := range payers {
+		batches = append(batches, f.NewTransfer(payer, payer, 1, func(transfer *protocol.Transfer) {
+			transfer.Payments = slices.Repeat(transfer.Payments, protocol.MaxPayees)
+		}))
+	}
+	return batches
+}
+
+func TestBatchesOfTheSameClientNeitherDelayNorDisplaceASingleTransfer(t *testing.T) {
+	for name, getEntry := range map[string]func(*querytest.Fixture) *querytest.Node{
+		"member":     findFollower,
+		"non-member": func(f *querytest.Fixture) *querytest.Node { return f.NonMember },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := querytest.NewFixture(t, querytest.Options{})
+			f.World.SetLinkHook(func(hosttest.Packet) hosttest.Link { return hosttest.Link{Delay: 100 * time.Millisecond} })
+			flood, batches := f.OpenStream(getEntry(f), ingress.StreamOptions{}), newBatches(f, slices.Repeat([]*protocol.SigningKey{f.Payer}, 520))
+			for _, batch := range batches {
+				flood.AddTransfers(nil, batch)
+			}
+			flood.RequireStatuses(batches[len(batches)-1], receipt.StatusBusy)
+			var singles []*protocol.Transfer
+			for range 10 {
+				singles = append(singles, f.NewTransfer(f.GetAccount(0, 1), f.Payee, 1))
+			}
+			stream, startTime := f.SubmitTransfers(getEntry(f), singles...), f.World.Elapsed()
+			stream.RequireStatuses(singles[len(singles)-1], receipt.StatusCommitted)
+			require.Less(t, f.World.Elapsed()-startTime, time.Second)
+		})
+	}
+}
+
+func TestLeaderVerifiesASingleTransferBeforeItsSendersBatches(t *testing.T) {
+	f := newQueueFixture(t)
+	payers := f.listPayers(170)
+	f.isBackgroundBlocked = true
+	for batches := range slices.Chunk(newBatches(f.Fixture, payers[1:]), 4) {
+		require.NoError(t, f.queue.AddForward(1, &ingress.Forward{Transfers: batches}))
+	}
+	forwarded := f.forwardTransfers(payers[0])
+	require.Subset(t, f.buildBlock(proposer.FullBlockPayments), forwarded)
+	require.LessOrEqual(t, int(f.queue.ReportLoad().QueuedPayments), 2*ingress.MaxBatchTransfers, "verified payments")
 }
