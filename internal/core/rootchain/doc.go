@@ -23,12 +23,14 @@
 // # Terms
 //
 // Deadlines count root uptime: each root block adds the time since its parent, up to one RootTimeout. A root stall
-// or a restart of the whole network thus advances a deadline by at most one RootTimeout.
+// or a restart of the whole network thus advances a deadline by at most one RootTimeout. The deadlines of nominees,
+// handovers and samples also count runs, so that no single root leader can make one pass.
 //
 //   - The term has a block and TermDuration has passed, or the epoch has changed: The root nominates a successor,
 //     and announces the term after the nominee's vote (L4).
 //   - The leader's closing block is recorded: The successor starts; its headers may follow in the same root block.
 //   - Timeout votes from seats - quorum + 1 members, or from the leader: Forced end.
+//   - The shard is stalled, and its term belongs to the previous epoch: Forced end.
 //   - A first proof of the leader's misbehavior: Forced end.
 //   - No closing block within 2 LeaderTimeouts of the announcement: Forced end.
 //   - No header for 4 LeaderTimeouts (one more for each consecutive empty term, up to 8), across two root leaders:

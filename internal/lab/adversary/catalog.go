@@ -16,6 +16,7 @@ type behavior struct {
 func getCatalog() []behavior {
 	return []behavior{
 		{name: "silent", install: dropAllMessages, wrapHandler: newSilentHandler},
+		{name: "mutate-messages", install: mutateMessages}, // The other hooks need well-formed messages.
 		{name: "flood", install: floodLeaders},
 		{name: "flood-requests", install: floodWithRequests},
 		{name: "oversized", install: sendOversizedMessages},
@@ -47,7 +48,6 @@ func getCatalog() []behavior {
 		{name: "false-delays", install: falsifyDelays},
 		{name: "fake-capacity", install: fakeCapacity},
 		{name: "false-load", install: reportFalseLoad},
-		{name: "mutate-messages", install: mutateMessages},
 		{name: "lie-to-peers", install: corruptSyncResponses},
 		{name: "lie-to-clients", install: corruptQueryAnswers, wrapHandler: newLyingHandler},
 	}

@@ -21,8 +21,9 @@
 //
 // With over 10 shards, they take turns within a run to have their readiness and single sample votes included.
 //
-// An invalid header or leader report excludes its sender from that pool for the epoch. An invalid vote uses up the
-// sender's seat for that subject. An item whose term is not yet final at the leader is not an error.
+// An invalid header or leader report excludes its sender from that pool for the epoch. After an invalid vote, the
+// pool ignores that sender's votes. Failed checks are limited between two final blocks. An item whose term is not
+// yet final at the leader is not an error.
 //
 // # Distributing final blocks
 //
