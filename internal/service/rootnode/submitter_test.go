@@ -3,6 +3,7 @@ package rootnode
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -35,4 +36,20 @@ func TestMemberSubmitsEachHeaderOnceAndNoneWhileBlocksAreFull(t *testing.T) {
 	}
 	v.node.store.head.block = &FinalBlock{Body: protocol.RootBody{Headers: make([]*protocol.CertifiedHeader, getHeaderLimit(v.last.State))}}
 	require.Empty(t, submitNextHeader())
+}
+
+func TestStalledRootReceivesNoRepeatedSubmission(t *testing.T) {
+	c := startCluster(t, 1)
+	submissionCount := 0
+	c.blockPackets(func(packet hosttest.Packet) bool {
+		if packet.Kind == kindSubmission {
+			submissionCount++
+		}
+		return packet.Kind != kindSubmission
+	})
+	c.world.RunFor(3 * time.Second)
+	require.True(t, slices.ContainsFunc(c.validators, func(v *testValidator) bool { return hasItems(&v.node.submitter.pending) }))
+	submissionCount = 0
+	c.world.RunFor(5 * time.Second)
+	require.Zero(t, submissionCount)
 }

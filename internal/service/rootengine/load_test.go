@@ -1,0 +1,78 @@
+package rootengine
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/protocol"
+)
+
+const largeRootSize = maxSharedCollectionSeats + 2
+
+// countSkippedViews counts the views without a block among the blocks above height.
+func (c *cluster) countSkippedViews(height protocol.RootHeight) (count int) {
+	for _, proof := range c.chain[height:] {
+		count += int(proof.Header.View - proof.Header.ParentView - 1)
+	}
+	return count
+}
+
+func TestL5BusyQuorumCostsNoView(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 10})
+	c.getLink = func(packet hosttest.Packet) hosttest.Link {
+		if packet.Kind == simplex.KindVote {
+			return hosttest.Link{Delay: 420 * time.Millisecond}
+		}
+		return hosttest.Link{Delay: 5 * time.Millisecond} // In order, as on a connection.
+	}
+	height := c.getHeight()
+	c.requireProgress(16, 10*time.Second)
+	require.Zero(t, c.countSkippedViews(height))
+}
+
+func TestNoMemberOfALargeRootCollectsBothVotesOfAView(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: largeRootSize})
+	voteCounts := map[protocol.ValidatorID]int{}
+	c.isBlocked = func(packet hosttest.Packet) bool {
+		if packet.Kind == simplex.KindVote {
+			voteCounts[packet.To]++
+		}
+		return false
+	}
+	for range 3 {
+		clear(voteCounts)
+		c.RunFor(protocol.RootRunLength * testInterval)
+		require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(voteCounts))), (protocol.RootRunLength+1)*largeRootSize)
+	}
+}
+
+func TestL3LargeRootSurvivesAnyPairOfSilentCollectors(t *testing.T) {
+	for _, runOffset := range []uint64{1, 3} {
+		c := startCluster(t, clusterOptions{memberCount: largeRootSize})
+		first, second, height := c.getLeader(runOffset+1), c.getLeader(runOffset+2), c.getHeight()
+		c.isBlocked = func(packet hosttest.Packet) bool {
+			v := c.validators[packet.To]
+			return packet.Kind == simplex.KindVote && (v == first || v == second) && v.engine.instance.getLeader() != v.id
+		}
+		c.requireProgress(16, 5*time.Second)
+		require.Zero(t, c.countSkippedViews(height))
+		require.Less(t, c.getLongestGap(height), testInterval*5/2)
+	}
+}
+
+func TestL4LeaderOfALargeRootCannotIsolateItsSuccessors(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: largeRootSize})
+	leader, height := c.getLeader(1), c.getHeight()
+	c.isBlocked = func(packet hosttest.Packet) bool {
+		i := leader.engine.instance
+		return packet.From == leader.id && i.getLeader() == leader.id && i.isSuccessor(packet.To)
+	}
+	c.requireProgress(16, 5*time.Second)
+	require.Zero(t, c.countSkippedViews(height))
+}
