@@ -81,14 +81,24 @@ func NewNetwork(t testing.TB, options Options) *Network {
 	var clock sync.WaitGroup
 	ctx := t.Context()
 	clock.Go(func() {
-		for ; ctx.Err() == nil; time.Sleep(stepInterval) {
-			n.Do(func(simulation *querytest.Network) {
-				simulation.World.RunFor(min(time.Since(startTime)-simulation.World.Elapsed(), options.Round))
-			})
+		for ctx.Err() == nil {
+			time.Sleep(max(n.advanceClock(startTime, options.Round), stepInterval))
 		}
 	})
 	t.Cleanup(clock.Wait)
 	return n
+}
+
+// advanceClock runs the simulation up to the real time, and returns how long that took. Like a real network, it
+// produces fewer blocks on a slow machine: only the latest round that is due has any.
+func (n *Network) advanceClock(startTime time.Time, round time.Duration) (duration time.Duration) {
+	n.Do(func(simulation *querytest.Network) {
+		elapsed := time.Since(startTime)
+		simulation.SkipUntil = elapsed - round
+		simulation.World.RunFor(elapsed - simulation.World.Elapsed())
+		duration = time.Since(startTime) - elapsed
+	})
+	return duration
 }
 
 // Do runs action with exclusive access to the simulation.

@@ -46,6 +46,8 @@ type Network struct {
 	Transitions []*protocol.EpochTransition // By epoch.
 	// IsReshuffling lets epochs end. While it is false, the script withholds the seed.
 	IsReshuffling bool
+	// SkipUntil is the elapsed time before which a round produces no block.
+	SkipUntil time.Duration
 
 	transferCount uint64
 }
@@ -107,6 +109,10 @@ func NewNetwork(t testing.TB, options Options) *Network {
 
 func (n *Network) runRound() {
 	root := n.Chain.State
+	defer n.World.After(root.Parameters.RootInterval, n.runRound)
+	if n.World.Elapsed() < n.SkipUntil {
+		return
+	}
 	var body protocol.RootBody
 	for id, shard := range n.Shards {
 		if !shard.IsFrozen {
@@ -131,7 +137,6 @@ func (n *Network) runRound() {
 	for _, node := range n.Nodes {
 		n.World.After(node.RootDelay, func() { node.Loop.Post(func() { node.observeRoot(update) }) })
 	}
-	n.World.After(root.Parameters.RootInterval, n.runRound)
 }
 
 // QueueTransfer adds transfer to the shard's next block, unless it is malformed.
