@@ -84,6 +84,7 @@ func BenchmarkBuildBlock(b *testing.B) {
 	}{
 		{"retail", distribution{0.6, 0.05}, distribution{0.9, 0.05}, 1500},
 		{"small", distribution{0.6, 0.05}, distribution{0.9, 0.05}, 750},
+		{"hot-payer", distribution{0.6, 0.67}, distribution{0.9, 0.05}, 1100},
 		{"uniform", distribution{}, distribution{}, 1500},
 	}
 	for _, workload := range workloads {

@@ -14,8 +14,12 @@ const (
 
 // Get returns the record with the given key.
 func (t *Trie) Get(key []byte) (record string, found bool) {
-	runs := t.findRuns(padBits(key))
+	keyBits := padBits(key)
+	runs := t.findRuns(keyBits)
 	for runIndex := range runs {
+		if !runs[runIndex].mayHold(keyBits) {
+			continue
+		}
 		if index, found := t.layout.searchRun(&runs[runIndex], key); found {
 			return t.layout.getRecord(runs[runIndex].data, index), true
 		}
@@ -62,7 +66,7 @@ func (l *Layout) filterRuns(p *prefetcher, partitions []*node, keyBits *[MaxLook
 	p.loadAddresses()
 	for index, partition := range partitions {
 		for runIndex := range partition.runs {
-			if r := &partition.runs[runIndex]; r.hasFilter() {
+			if r := &partition.runs[runIndex]; r.hasFilter {
 				offset, _ := r.locateFilterBit(keyBits[index])
 				p.addBytes(r.data[offset:][:1])
 			}

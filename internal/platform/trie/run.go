@@ -10,6 +10,7 @@ import (
 const (
 	tagSize = 2
 	// maxFilteredRecords bounds the runs with a filter. A larger one is usually the oldest, which holds most keys.
+	// An insert-only trie filters every run, because it is mostly searched for absent keys.
 	maxFilteredRecords = 1023
 )
 
@@ -19,7 +20,8 @@ type run struct {
 	// data holds the records, a tag for each, the filter and the Merkle tree. Only a nodeWriter writes to it.
 	data       string
 	count      uint32
-	recordSize uint32
+	recordSize uint16
+	hasFilter  bool
 }
 
 func (l *Layout) getTag(keyBits uint64) uint16 {
@@ -36,7 +38,8 @@ func (l *Layout) countLeaves(recordCount int) int {
 
 // newRun returns a run with a copy of records, and a zeroed tree.
 func (l *Layout) newRun(records []byte) run {
-	r := run{count: uint32(len(records) / l.RecordSize), recordSize: uint32(l.RecordSize)}
+	r := run{count: uint32(len(records) / l.RecordSize), recordSize: uint16(l.RecordSize)}
+	r.hasFilter = l.IsInsertOnly || r.count <= maxFilteredRecords
 	data := make([]byte, r.getTreeOffset()+crypto.HashSize*merkle.CountHashes(l.countLeaves(r.countRecords())))
 	copy(data, records)
 	r.data = unsafe.String(&data[0], len(data))
@@ -44,7 +47,7 @@ func (l *Layout) newRun(records []byte) run {
 	for index := range tags {
 		keyBits := loadBits(r.data[index*l.RecordSize:]) & mask
 		tags[index] = l.getTag(keyBits)
-		if r.hasFilter() {
+		if r.hasFilter {
 			offset, shift := r.locateFilterBit(keyBits)
 			data[offset] |= 1 << shift
 		}
@@ -54,14 +57,12 @@ func (l *Layout) newRun(records []byte) run {
 
 func (r *run) countRecords() int { return int(r.count) }
 
-func (r *run) hasFilter() bool { return r.count <= maxFilteredRecords }
-
 func (r *run) getTagOffset() int { return int(r.count) * int(r.recordSize) }
 
 func (r *run) getFilterOffset() int { return r.getTagOffset() + tagSize*int(r.count) }
 
 func (r *run) getTreeOffset() int {
-	if r.hasFilter() {
+	if r.hasFilter {
 		return r.getFilterOffset() + int(r.count)
 	}
 	return r.getFilterOffset()
@@ -92,7 +93,7 @@ func (r *run) locateFilterBit(keyBits uint64) (offset int, shift uint64) {
 
 func (r *run) mayHold(keyBits uint64) bool {
 	offset, shift := r.locateFilterBit(keyBits)
-	return !r.hasFilter() || r.data[offset]>>shift&1 == 1
+	return !r.hasFilter || r.data[offset]>>shift&1 == 1
 }
 
 // castSlice reinterprets data, which must be aligned for T.
