@@ -150,6 +150,15 @@ func TestS2EachKindOfItemNeedsItsOwnSignature(t *testing.T) {
 	}
 }
 
+func TestS12EpochTakesOneSeed(t *testing.T) {
+	d := newDriver(t, newNetwork(8, 2))
+	body := &protocol.RootBody{Seed: d.SignSeed(1)}
+	d.commit(body)
+	d.requireRefused(body, "repeated seed")
+	d.runEpochs(1)
+	d.requireRefused(body, "repeated seed")
+}
+
 func TestItemsOfAnUnknownShardAreRefused(t *testing.T) {
 	d := newDriver(t, newNetwork(4, 1))
 	d.runFor(time.Second)

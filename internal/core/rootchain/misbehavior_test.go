@@ -153,9 +153,13 @@ func TestHonestValidatorCannotBeFramed(t *testing.T) {
 		"unsigned block":        alterConflict(func(p *rootchain.ShardConflict) { p.First.Block.Hash[1]++ }),
 		"other signer":          alterConflict(func(p *rootchain.ShardConflict) { p.Offender++ }),
 		"unknown validator":     alterConflict(func(p *rootchain.ShardConflict) { p.Offender = 99 }),
-		"two kinds":             otherKind,
-		"valid transfers":       c.newForgery(19, true),
-		"altered transfer":      alteredGroup,
+		"future epoch": alterConflict(func(p *rootchain.ShardConflict) {
+			p.First.Block.Epoch, p.Second.Block.Epoch = ^protocol.Epoch(0), ^protocol.Epoch(0)
+			p.First, p.Second = c.signBlock(p.First.Block, true), c.signBlock(p.Second.Block, true)
+		}),
+		"two kinds":        otherKind,
+		"valid transfers":  c.newForgery(19, true),
+		"altered transfer": alteredGroup,
 	} {
 		require.Error(t, c.submitAction(proof), name)
 	}

@@ -13,15 +13,6 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-func TestS12EpochTakesOneSeed(t *testing.T) {
-	d := newDriver(t, newNetwork(8, 2))
-	body := &protocol.RootBody{Seed: d.SignSeed(1)}
-	d.commit(body)
-	d.requireRefused(body, "repeated seed")
-	d.runEpochs(1)
-	d.requireRefused(body, "repeated seed")
-}
-
 func TestS13JoinNeedsABondAndSpaceInTheRegistry(t *testing.T) {
 	type request = protocol.MembershipRequest
 	d, waiting := newMembershipDriver(t, 8, 1), rootchain.Validator{Membership: rootchain.Membership{Status: rootchain.Waiting}}
@@ -76,9 +67,7 @@ func TestS14KeyGenerationRefusesInvalidActions(t *testing.T) {
 		return &s
 	}
 	markDealt := func(key *rootchain.BeaconKey) { key.IsDealt = true }
-	dealt, banned := alterKey(*recorded, markDealt), new(*started)
-	banned.Validators = slices.Clone(banned.Validators)
-	banned.Validators[0].Penalty.IsBanned = true
+	dealt := alterKey(*recorded, markDealt)
 	_, evidence := c.NewSigner(0).OpenShare(valid.Dealing, context, 0)
 	for _, test := range []struct {
 		state    *rootchain.State
@@ -88,7 +77,6 @@ func TestS14KeyGenerationRefusesInvalidActions(t *testing.T) {
 		{alterKey(*started, markDealt), valid, "takes no dealing"},
 		{alterKey(*started, func(key *rootchain.BeaconKey) { key.Holders = new(protocol.Committee) }), valid, "takes no dealing"},
 		{recorded, valid, "takes no dealing"},
-		{banned, valid, "is banned"},
 		{started, newDealing(context, threshold-1, holders.Keys), "commitments"},
 		{started, newDealing(context, threshold, holders.Keys[1:]), "shares"},
 		{started, newDealing(nil, threshold, holders.Keys), ""},
@@ -101,4 +89,8 @@ func TestS14KeyGenerationRefusesInvalidActions(t *testing.T) {
 		c.State = test.state
 		require.ErrorContains(t, c.submitAction(test.action), test.expected)
 	}
+	ban := signOperation(started, c.newShardConflict(true), 0, c.IdentityKeys[0])
+	dealing := signOperation(started, valid, offenderID, c.IdentityKeys[offenderID])
+	require.Len(t, started.SelectOperations([]*protocol.Operation{dealing, ban}), 2)
+	require.Len(t, started.SelectOperations([]*protocol.Operation{ban, dealing}), 1)
 }
