@@ -160,17 +160,19 @@ func (w *nodeWriter) deleteRecords(n *node, depth int, prefix Prefix, shouldDele
 }
 
 func (w *nodeWriter) filterPartition(n *node, prefix Prefix, shouldDelete func(string) bool) node {
-	if n.runs == nil || !w.matchesPartition(prefix, n.partition) {
+	isDeleted := func(record string) bool { return prefix.matchesBits(loadBits(record), 64) && shouldDelete(record) }
+	if n.runs == nil || !w.matchesPartition(prefix, n.partition) || !w.containsRecord(n.runs, isDeleted) {
 		return *n
 	}
 	current := w.mergeRuns(nil, n.runs)
-	kept := slices.Grow(w.sorted[:0], len(current))
+	kept := current[:0] // In place: a record is read before it is overwritten.
+	w.isOversized = w.isOversized || len(current) > maxRecycledSize
 	for records := unsafe.String(&current[0], len(current)); records != ""; records = records[w.RecordSize:] {
-		if record := records[:w.RecordSize]; !prefix.matchesBits(loadBits(record), 64) || !shouldDelete(record) {
+		if record := records[:w.RecordSize]; !isDeleted(record) {
 			kept = append(kept, record...)
 		}
 	}
-	switch w.sorted = kept; len(kept) {
+	switch len(kept) {
 	case len(current):
 		return *n
 	case 0:
@@ -179,6 +181,18 @@ func (w *nodeWriter) filterPartition(n *node, prefix Prefix, shouldDelete func(s
 	runs := make([]run, 1)
 	w.writeRun(&runs[0], kept)
 	return node{partition: n.partition, runs: runs, count: runs[0].count}
+}
+
+// containsRecord reports whether any record of runs, superseded or not, satisfies isMatch. It starts with the oldest run.
+func (l *Layout) containsRecord(runs []run, isMatch func(record string) bool) bool {
+	for _, r := range slices.Backward(runs) {
+		for index := range r.countRecords() {
+			if isMatch(l.getRecord(r.data, index)) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // writeUnhashedNodes writes the new nodes of deleteRecords, now that they have their final addresses.

@@ -18,13 +18,14 @@ var nodeWriters = sync.Pool{New: func() any { return new(nodeWriter) }}
 // messages. Each must stay at its address, and its hash and count are not valid, until finishNodes.
 type nodeWriter struct {
 	merger
-	sorted     []byte // reused by sortRecords
-	trees      merkle.Builder
-	partitions []*node
-	updates    []partitionUpdate
-	runRoots   []Root                    // reused by finishNodes
-	branches   [maxPartitionBits][]*node // by depth
-	fields     []byte                    // reused for each hash input
+	sorted      []byte // reused by sortRecords
+	trees       merkle.Builder
+	partitions  []*node
+	updates     []partitionUpdate
+	runRoots    []Root                    // reused by finishNodes
+	branches    [maxPartitionBits][]*node // by depth
+	fields      []byte                    // reused for each hash input
+	isOversized bool                      // the merger's buffers have held a whole partition above maxRecycledSize
 }
 
 func newNodeWriter(layout Layout) *nodeWriter {
@@ -100,7 +101,7 @@ func (w *nodeWriter) finishNodes() {
 			w.trees.QueueSum(&n.hash, crypto.DomainTrieBranch, w.fields)
 		})
 	}
-	if cap(w.sorted) <= maxRecycledSize {
+	if cap(w.sorted) <= maxRecycledSize && !w.isOversized {
 		nodeWriters.Put(w)
 	}
 }
