@@ -44,7 +44,9 @@ type Config[M host.Message] struct {
 	Signer       *voting.Signer
 	Network      protocol.NetworkID
 	FragmentSize int
-	GetSlot      func(M) Slot
+	// OmitsReceipts suits origins that change before receipts could improve their choice of relays.
+	OmitsReceipts bool
+	GetSlot       func(M) Slot
 	// FindAudience returns nil if slot has no origin. Its error becomes that of the message handler.
 	FindAudience func(slot Slot) (*Audience, error)
 }

@@ -105,7 +105,7 @@ func (r *receiver[M]) handleFragment(from protocol.ValidatorID, fragment *Fragme
 	if hasCompleted {
 		e.cancelTimer()
 		r.pauser.recordCompletion(e)
-		if isSampled(&e.Commitment, r.Signer.ID()) {
+		if !r.OmitsReceipts && isSampled(&e.Commitment, r.Signer.ID()) {
 			r.Loop.Send(&Receipt[M]{Inventory{e.Slot, e.relayed}}, e.Origin)
 		}
 		r.deliverMessage(e)

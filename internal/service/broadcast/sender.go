@@ -96,7 +96,9 @@ func (s *sender[M]) sendFragments(slot Slot, payload []byte, recipients []protoc
 		}
 	}
 	for _, section := range sections {
-		s.ranking.awaitReceipts(&t.Commitment, section)
+		if !s.OmitsReceipts {
+			s.ranking.awaitReceipts(&t.Commitment, section)
+		}
 	}
 	return true
 }

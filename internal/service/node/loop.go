@@ -198,6 +198,9 @@ func (l *loop) Post(callback func()) {
 
 func (l *loop) RunBackground(work, done func()) {
 	l.group.goroutines.Go(func() {
+		if !l.hasPriority {
+			l.group.gate.waitUntilOpen(l.group.limiter.Timers, rootnode.MaxPriorityDelay)
+		}
 		if l.isRunning() {
 			realtime.EnablePreemption()
 			work()

@@ -306,7 +306,7 @@ func (n *node) addLoop(name LoopName, policy transport.OverflowPolicy) host.Host
 
 // observeRoot keeps the peer directory equal to the registry.
 func (n *node) observeRoot(update *rootchain.Update) {
-	n.loops.gate.isEnabled.Store(runtime.GOMAXPROCS(0) == 1 && rootnode.NeedsPriority(update.State.Assignment, n.identity.ID))
+	n.loops.gate.isEnabled.Store(runtime.GOMAXPROCS(0) == 1 && rootnode.NeedsPriority(update, n.identity.ID))
 	if n.peers.updateFrom(update.State) {
 		n.applyEndpoints()
 	}

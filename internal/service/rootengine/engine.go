@@ -113,9 +113,7 @@ func New(loop host.Host, fs storage.FS, signer *voting.Signer, network protocol.
 	registerHandler(e, (*instance).handleBlockResponse)
 	registerHandler(e, (*instance).handlePoll)
 	registerHandler(e, (*instance).handlePollResult)
-	registerHandler(e, func(i *instance, _ protocol.ValidatorID, message *simplex.Certificates) error {
-		return i.importCertificates(message.Certificates)
-	})
+	registerHandler(e, (*instance).handleCertificates)
 	registerHandler(e, func(i *instance, from protocol.ValidatorID, request *simplex.Request) error {
 		i.fetcher.handleRequest(from, request)
 		return nil

@@ -46,10 +46,13 @@ func (i *instance) handleProposal(from protocol.ValidatorID, proposal *simplex.P
 
 // handleVote collects a vote, and broadcasts the certificate that it completes.
 func (i *instance) handleVote(from protocol.ValidatorID, vote *simplex.Vote) error {
+	if i.collector.bufferIfEarly(receivedVote{from, vote}) {
+		return nil
+	}
 	voteCount, certificate, err := i.tally.AddVote(from, vote)
 	switch {
 	case certificate != nil:
-		i.loop.Send(&simplex.Certificates{Epoch: i.chain.Epoch, Certificates: []*simplex.Certificate{certificate}}, i.peers...)
+		i.collector.publishCertificate(certificate)
 	case vote.Statement.Kind != protocol.RootNullify || voteCount != protocol.CountRootStallSeats(i.chain.Committee.Size()):
 		return err
 	default:
@@ -60,6 +63,25 @@ func (i *instance) handleVote(from protocol.ValidatorID, vote *simplex.Vote) err
 	}
 	i.advance()
 	return nil
+}
+
+// postDueVotes handles the buffered votes whose proposal has arrived, after the current step.
+func (i *instance) postDueVotes() {
+	if due := i.collector.takeDueVotes(); len(due) > 0 {
+		i.loop.Post(func() {
+			for _, received := range due {
+				if !i.isStopped() {
+					_ = i.handleVote(received.from, received.vote) // A buffered vote's sender is not throttled.
+				}
+			}
+		})
+	}
+}
+
+func (i *instance) handleCertificates(from protocol.ValidatorID, message *simplex.Certificates) error {
+	err := i.importCertificates(message.Certificates)
+	i.collector.observeCertificates(from, message.Certificates)
+	return err
 }
 
 func (i *instance) handleStatus(from protocol.ValidatorID, status *simplex.Status) error {

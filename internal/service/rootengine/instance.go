@@ -23,6 +23,7 @@ type instance struct {
 	pacemaker  *pacemaker
 	proposer   *proposer
 	votes      *voteSender
+	collector  *collector
 	omissions  *omissionDetector
 	fetcher    *fetcher
 	recovery   *recovery
@@ -45,6 +46,7 @@ func startInstance(shared *environment, config *EpochConfig, isCaughtUp bool) *i
 	i.omissions = &omissionDetector{
 		epochState: state, pacemaker: i.pacemaker, reportRuns: map[protocol.ValidatorID]uint64{}, arrivalTimes: map[protocol.View]time.Duration{},
 	}
+	i.collector = &collector{epochState: state, isBuffered: map[voteSlot]bool{}}
 	i.fetcher = &fetcher{epochState: state, heartbeats: i.heartbeats, responseCounts: map[protocol.ValidatorID]int{}}
 	i.recovery = &recovery{epochState: state, pacemaker: i.pacemaker}
 	i.poller = &poller{epochState: state, pacemaker: i.pacemaker, nonces: map[protocol.ValidatorID]protocol.Hash{}, startTime: -i.parameters.RootTimeout}
@@ -106,6 +108,7 @@ func (i *instance) advance() {
 	}
 	i.proposer.proposeBlock()
 	i.voteToNotarize()
+	i.postDueVotes()
 	if i.omissions.checkReports() {
 		i.pacemaker.expireView()
 	}

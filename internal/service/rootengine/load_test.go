@@ -13,7 +13,7 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-const largeRootSize = maxSharedCollectionSeats + 2
+const largeRootSize = maxSmallRootSeats + 2
 
 // countSkippedViews counts the views without a block among the blocks above height.
 func (c *cluster) countSkippedViews(height protocol.RootHeight) (count int) {
@@ -52,17 +52,17 @@ func TestNoMemberOfALargeRootCollectsBothVotesOfAView(t *testing.T) {
 	}
 }
 
-func TestL3LargeRootSurvivesAnyPairOfSilentCollectors(t *testing.T) {
-	for _, runOffset := range []uint64{1, 3} {
+func TestL3LargeRootSurvivesAPairOfSilentCollectors(t *testing.T) {
+	for _, runOffset := range []uint64{3, 5} {
 		c := startCluster(t, clusterOptions{memberCount: largeRootSize})
-		first, second, height := c.getLeader(runOffset+1), c.getLeader(runOffset+2), c.getHeight()
+		first, second, height := c.getLeader(runOffset), c.getLeader(runOffset+3), c.getHeight()
 		c.isBlocked = func(packet hosttest.Packet) bool {
 			v := c.validators[packet.To]
 			return packet.Kind == simplex.KindVote && (v == first || v == second) && v.engine.instance.getLeader() != v.id
 		}
 		c.requireProgress(16, 5*time.Second)
 		require.Zero(t, c.countSkippedViews(height))
-		require.Less(t, c.getLongestGap(height), testInterval*5/2)
+		require.Less(t, c.getLongestGap(height), 3*testInterval) // One missing finalization, and the delay of a backup.
 	}
 }
 

@@ -52,7 +52,7 @@ func (p *pacemaker) enterView() {
 		p.dueTime = max(previous.dueTime, previous.entryTime) + time.Duration(p.view-previous.view)*p.timeout.current/2
 	} else {
 		maps.DeleteFunc(p.resignedRuns, func(old uint64, _ bool) bool { return old < run })
-		p.loop.KeepConnected(leaderConnectionGroup, p.listCollectors(false))
+		p.loop.KeepConnected(leaderConnectionGroup, p.listConnectedLeaders())
 		p.heartbeats.exchangeHeartbeats()
 	}
 	// A run that continues after a resignation shows that some members missed it.

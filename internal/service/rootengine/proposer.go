@@ -36,7 +36,12 @@ func (p *proposer) scheduleRetry(proposal *simplex.Proposal) {
 	header := &proposal.Block.Header
 	// No member can vote for a pipelined proposal before the notarization of its parent.
 	isPipelined := header.View > p.chain.GetView()
-	p.startTimer(min(p.timeout.current/2, p.getRetryInterval()), func() {
+	delay := min(p.timeout.current/2, p.getRetryInterval())
+	if p.isLargeRoot() {
+		// Members repair lost fragments themselves. An earlier retry would double the work of a leader that is merely slow.
+		delay = p.parameters.RootTimeout
+	}
+	p.startTimer(delay, func() {
 		if header.View < p.chain.GetView() {
 			return
 		}

@@ -6,12 +6,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/bounded"
-	"github.com/salvora/salvora/protocol"
 )
-
-// maxSharedCollectionSeats is the largest root in which the leader and both successors collect every vote. That costs each
-// four messages per seat and view: 2,000 a second, or about a tenth of a core.
-const maxSharedCollectionSeats = 128
 
 // voteSender sends this member's votes, and repeats them to more collectors while they stay uncertified.
 type voteSender struct {
@@ -29,28 +24,8 @@ type pendingVote struct {
 }
 
 func (s *voteSender) sendVote(vote *simplex.Vote) {
-	leaders := s.listLeaders(vote.Statement.View.GetRun(), 1+lookaheadRuns)
-	s.loop.Send(vote, selectCollectors(vote.Statement, leaders, s.chain.Committee.Size())...)
-}
-
-// selectCollectors takes the distinct leaders from the run of statement on. Each member uses the certificate that
-// arrives first.
-//
-// In a large root no member can collect every vote. The leader collects the notarizations, so that its run depends
-// on no one else, and its successor the last one, which it waits for. The upcoming leaders collect finalizations in
-// rotating pairs: if both fail, the next view's finalization covers the block.
-func selectCollectors(statement simplex.Statement, leaders []protocol.ValidatorID, seatCount int) []protocol.ValidatorID {
-	switch {
-	case seatCount <= maxSharedCollectionSeats || len(leaders) <= successorCount:
-		return leaders[:min(1+successorCount, len(leaders))]
-	case statement.Kind == protocol.RootFinalize:
-		upcoming, index := leaders[1:], 2*int(statement.View%protocol.RootRunLength+1)
-		return []protocol.ValidatorID{upcoming[index%len(upcoming)], upcoming[(index+1)%len(upcoming)]}
-	case statement.View == simplex.GetRunEnd(statement.View):
-		return leaders[:2]
-	default:
-		return leaders[:1]
-	}
+	primaries, backups := s.selectCollectors(vote.Statement)
+	s.loop.Send(vote, append(primaries, backups...)...)
 }
 
 func (s *voteSender) sendFinalizeVotes() {

@@ -11,6 +11,7 @@ import (
 func (n *Node) newProposalChannel(config *Config) *broadcast.Channel[*simplex.Proposal] {
 	return broadcast.NewChannel(broadcast.Config[*simplex.Proposal]{
 		Loop: config.Loop, Signer: config.Signer, Network: config.Genesis.Network, FragmentSize: config.Genesis.Parameters.FragmentSize,
+		OmitsReceipts: true,
 		GetSlot: func(proposal *simplex.Proposal) broadcast.Slot {
 			return broadcast.Slot{Term: uint64(proposal.Block.Header.Epoch), Sequence: uint64(proposal.Block.Header.View)}
 		},

@@ -144,7 +144,7 @@ func (m *machine) sendPacket(packet hosttest.Packet, roundTrip time.Duration, on
 func (m *machine) observeRoot(update *rootchain.Update) {
 	m.root = update
 	m.api.answerPolls()
-	if m.processor.priorityThread = nil; m.processor.cores <= 1 && rootnode.NeedsPriority(update.State.Assignment, m.id) {
+	if m.processor.priorityThread = nil; m.processor.cores <= 1 && rootnode.NeedsPriority(update, m.id) {
 		m.processor.priorityThread = &m.rootLoop.thread
 	}
 	if isMember := update.State.Assignment.Root.HasMember(m.id); isMember != m.isRootMember {

@@ -1,0 +1,124 @@
+package rootengine
+
+import (
+	"slices"
+
+	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// maxSmallRootSeats is the largest root in which the leader and both successors collect every vote. That costs
+	// each of them four messages per seat and view: 2,000 a second, or about a tenth of a core.
+	maxSmallRootSeats = 128
+	// collectorRuns is the number of runs whose leaders divide the votes of a larger root.
+	collectorRuns = 8
+	// connectedRuns lets a leader finish its handshakes before it collects.
+	connectedRuns = collectorRuns + 2
+	// maxEarlyViews bounds how far a buffered vote is ahead of its collector's view.
+	maxEarlyViews = 2
+)
+
+func (s *epochState) isLargeRoot() bool { return s.chain.Committee.Size() > maxSmallRootSeats }
+
+// selectCollectors returns the recipients of a notarize or finalize vote. Each primary broadcasts its certificate,
+// and members use the first. A backup does so only if no primary has.
+//
+// In a large root, proposing takes most of a leader's CPU, and so does one certificate in each view. Later leaders
+// therefore take turns as primaries. One pair notarizes a whole run, so a faulty pair can cost only that run. Pairs
+// alternate for finalizations, because the next one covers a missing one.
+func (s *epochState) selectCollectors(statement simplex.Statement) (primaries, backups []protocol.ValidatorID) {
+	leaders, view := s.listLeaders(statement.View.GetRun(), collectorRuns), statement.View
+	switch {
+	case !s.isLargeRoot() || len(leaders) < collectorRuns:
+		return s.listLeaders(view.GetRun(), 1+successorCount), nil
+	case statement.Kind == protocol.RootFinalize:
+		return []protocol.ValidatorID{leaders[3+view%2], leaders[6+view%2]}, nil
+	case view == simplex.GetRunEnd(view): // The next leader waits for this notarization.
+		return []protocol.ValidatorID{leaders[2], leaders[5]}, leaders[:2]
+	default:
+		return []protocol.ValidatorID{leaders[2], leaders[5]}, leaders[:1]
+	}
+}
+
+func (s *epochState) listConnectedLeaders() []protocol.ValidatorID {
+	if s.isLargeRoot() {
+		return s.listLeaders(s.getRun(), connectedRuns)
+	}
+	return s.listCollectors(false)
+}
+
+// collector buffers the votes that overtake their proposal, and broadcasts this member's certificates.
+type collector struct {
+	*epochState
+	earlyVotes []receivedVote
+	isBuffered map[voteSlot]bool
+	// announcedView is the latest view for which a primary has sent this member a notarization.
+	announcedView protocol.View
+}
+
+type receivedVote struct {
+	from protocol.ValidatorID
+	vote *simplex.Vote
+}
+
+type voteSlot struct {
+	from protocol.ValidatorID
+	kind protocol.RootVoteKind
+	view protocol.View
+}
+
+func (r receivedVote) getSlot() voteSlot {
+	return voteSlot{r.from, r.vote.Statement.Kind, r.vote.Statement.View}
+}
+
+func (c *collector) isEarly(statement simplex.Statement) bool {
+	view := c.chain.GetView()
+	return (statement.Kind == protocol.RootNotarize || statement.Kind == protocol.RootFinalize) &&
+		(statement.View > view && statement.View <= view+maxEarlyViews || statement.View == view && c.chain.GetProposal() == nil)
+}
+
+// bufferIfEarly keeps the first vote of each voteSlot.
+func (c *collector) bufferIfEarly(received receivedVote) (isEarly bool) {
+	if isEarly = c.isEarly(received.vote.Statement); isEarly && !c.isBuffered[received.getSlot()] {
+		c.isBuffered[received.getSlot()], c.earlyVotes = true, append(c.earlyVotes, received)
+	}
+	return isEarly
+}
+
+func (c *collector) takeDueVotes() (due []receivedVote) {
+	c.earlyVotes = slices.DeleteFunc(c.earlyVotes, func(received receivedVote) bool {
+		if c.isEarly(received.vote.Statement) {
+			return false
+		}
+		delete(c.isBuffered, received.getSlot())
+		due = append(due, received)
+		return true
+	})
+	return due
+}
+
+// observeCertificates takes a message whose certificates need not be verified: a primary can silence its backups anyway.
+func (c *collector) observeCertificates(from protocol.ValidatorID, certificates []*simplex.Certificate) {
+	if len(certificates) != 1 || certificates[0].Kind != protocol.RootNotarize {
+		return
+	}
+	if statement := certificates[0].Statement; statement.View > c.announcedView && statement.View <= c.chain.GetHighestView() {
+		if primaries, _ := c.selectCollectors(statement); slices.Contains(primaries, from) {
+			c.announcedView = statement.View
+		}
+	}
+}
+
+func (c *collector) publishCertificate(certificate *simplex.Certificate) {
+	message := &simplex.Certificates{Epoch: c.chain.Epoch, Certificates: []*simplex.Certificate{certificate}}
+	if _, backups := c.selectCollectors(certificate.Statement); certificate.Kind != protocol.RootNotarize || !slices.Contains(backups, c.self) {
+		c.loop.Send(message, c.peers...)
+		return
+	}
+	c.startTimer(c.parameters.RootInterval/2, func() {
+		if c.announcedView < certificate.View {
+			c.loop.Send(message, c.peers...)
+		}
+	})
+}
