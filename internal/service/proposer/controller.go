@@ -26,6 +26,8 @@ const (
 	targetRounds = 2
 	// largeBlockPayments fill one fragment for each relay of a committee of 25 (L9).
 	largeBlockPayments = 2 * FullBlockPayments
+	// peakCertificateCount is the number of certificates over which the peak of the limit decays.
+	peakCertificateCount = 64
 	// maxGrowth bounds the limit by a multiple of a certified block: a small block says little about a large one.
 	maxGrowth = 4
 	// FullBlockPayments is the lowest size limit. Below it, the fixed cost of a block dominates, and members would not count it as full (L3).
@@ -41,6 +43,7 @@ type Controller struct {
 	parameters  *protocol.Parameters
 	history     *History
 	limit       int // Per short interval.
+	peakLimit   int // The highest recent limit.
 	uncertified []uncertifiedBlock
 	// isProbing limits the first block after a term without any, whose first block may have been too large.
 	isProbing bool
@@ -74,14 +77,15 @@ func GetShortInterval(parameters *protocol.Parameters) time.Duration {
 	return min(parameters.BlockInterval, parameters.RootInterval/2)
 }
 
-// IsBlockDue reports whether to start a block, for which paymentCount payments are queued. Without any work, a
-// block only advances the shard's time.
-func (c *Controller) IsBlockDue(now time.Duration, hasWork bool, paymentCount int) bool {
+// IsBlockDue reports whether to start a block, for which paymentCount payments are queued, after depth non-final
+// ones. Short intervals use only half of the pipeline, which must also last through a pause of the root. Without any
+// work, a block only advances the shard's time.
+func (c *Controller) IsBlockDue(now time.Duration, hasWork bool, paymentCount int, depth protocol.Height) bool {
 	elapsed, interval := now-c.lastStart, GetShortInterval(c.parameters)
 	if c.limit < largeBlockPayments && paymentCount >= c.limit {
 		return elapsed >= 2*interval // A slow, saturated committee saves the fixed cost of every second block.
 	}
-	hasHighRate := time.Duration(paymentCount)*interval >= largeBlockPayments*elapsed
+	hasHighRate := time.Duration(paymentCount)*interval >= largeBlockPayments*elapsed && 2*depth <= protocol.MaxPipelineDepth
 	return hasHighRate && elapsed >= interval || hasWork && elapsed >= c.parameters.BlockInterval || elapsed >= c.parameters.IdleBlockInterval
 }
 
@@ -91,7 +95,10 @@ func (c *Controller) CanPropose() bool { return len(c.uncertified) < MaxUncertif
 // GetSizeLimit returns the size of a full block after a short interval.
 func (c *Controller) GetSizeLimit() int { return c.limit }
 
-func (c *Controller) setLimit(size int) { c.limit = min(max(size, FullBlockPayments/2), maxBlockSize) }
+func (c *Controller) setLimit(size int) {
+	c.limit = min(max(size, FullBlockPayments/2), maxBlockSize)
+	c.peakLimit = max(c.limit, c.peakLimit-c.peakLimit/peakCertificateCount)
+}
 
 // getFullSize counts at most two short intervals, so that a pause is not followed by one huge block.
 func (c *Controller) getFullSize(startTime time.Duration) int {
@@ -115,9 +122,9 @@ func (c *Controller) GetBlockLimits(now time.Duration, creditCount int) (payment
 }
 
 // EstimateCapacity returns the payments that full blocks would carry from the shard's last progress until deadline.
-// It grows during a stall, so that the backlog of a stall is not taken for an overload (L6).
+// It grows during a stall, and outlasts the late certificates after it, so that its backlog is not taken for an overload (L6).
 func (c *Controller) EstimateCapacity(deadline time.Duration) int {
-	return min(c.limit, protocol.MaxBlockPayments) * int((deadline-c.history.progressTime)/GetShortInterval(c.parameters))
+	return min(c.peakLimit, protocol.MaxBlockPayments) * int((deadline-c.history.progressTime)/GetShortInterval(c.parameters))
 }
 
 // GetLatency returns the time from the start of the latest certified block to its certificate.

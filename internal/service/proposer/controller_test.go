@@ -51,7 +51,7 @@ func (m *quorumModel) measureRate(duration time.Duration, capacity int) int {
 			m.controller.ObserveCertificate(block.Header.Height, m.now)
 			m.history.AddBlock(block, m.now)
 		}
-		if m.controller.CanPropose() && m.controller.IsBlockDue(m.now, true, protocol.MaxBlockPayments) {
+		if m.controller.CanPropose() && m.controller.IsBlockDue(m.now, true, protocol.MaxBlockPayments, 0) {
 			size, _ := m.controller.GetBlockLimits(m.now, 0)
 			m.height++
 			block := &protocol.ShardBlock{Header: protocol.ShardHeader{Term: m.term, Height: m.height, Timestamp: protocol.Timestamp(0).Add(m.now)}}
@@ -126,12 +126,25 @@ func TestOnlyAHighRateShortensTheBlockInterval(t *testing.T) {
 		paymentCount int
 		isDue        bool
 	}{{round / 4, 8000, false}, {round / 2, 600, true}, {round / 2, 400, false}, {round * 3 / 4, 600, false}, {round, 1, true}} {
-		require.Equal(t, test.isDue, m.controller.IsBlockDue(round+test.elapsed, true, test.paymentCount), "%+v", test)
+		require.Equal(t, test.isDue, m.controller.IsBlockDue(round+test.elapsed, true, test.paymentCount, 0), "%+v", test)
 	}
+	require.False(t, m.controller.IsBlockDue(round+round/2, true, 600, protocol.MaxPipelineDepth/2+1), "the root is slow")
 	for elapsed, factor := range map[time.Duration]int{round / 2: 1, round: 2, time.Minute: 2} {
 		paymentLimit, _ := m.controller.GetBlockLimits(round+elapsed, 0)
 		require.Equal(t, factor*m.controller.GetSizeLimit(), paymentLimit)
 	}
+}
+
+func TestL6LateCertificatesAfterAPauseKeepTheQueueCapacity(t *testing.T) {
+	m := newQuorumModel()
+	m.measureRate(5*time.Second, 20_000)
+	limit := m.controller.GetSizeLimit()
+	m.busyUntil += time.Second
+	for m.controller.GetSizeLimit() > limit/2 {
+		require.Less(t, m.now, 10*time.Second, "the limit did not fall")
+		m.measureRate(time.Millisecond, 20_000)
+	}
+	require.Greater(t, m.controller.EstimateCapacity(m.now+time.Second), 16_000)
 }
 
 func TestCreditsLeaveCapacityForPayments(t *testing.T) {
