@@ -5,9 +5,12 @@ import "time"
 // Task paces one event loop on the emulated CPU. The host runs a long computation at full speed, and the
 // process pays for it afterwards. A slow machine would instead preempt it for other runnable goroutines,
 // so a task waits only for its own work, at an equal share with every goroutine that waits for the CPU and
-// with one more for background work. No task has priority. It is not thread-safe.
+// with one more for background work. It is not thread-safe.
 type Task struct {
-	limiter *Limiter
+	// HasPriority must be set only if the other tasks start no work while this one runs. It then shares the CPU
+	// only with a computation that was already in progress.
+	HasPriority bool
+	limiter     *Limiter
 
 	cpuTime   time.Duration // of the process, at resumedAt
 	resumedAt time.Time
@@ -44,7 +47,11 @@ func (t *Task) Pause() {
 		if t.busyUntil.Before(t.resumedAt) {
 			t.busyUntil = t.resumedAt
 		}
-		t.busyUntil = t.busyUntil.Add(cost * time.Duration(m.waiterCount.Load()+2))
+		sharerCount := int64(2)
+		if !t.HasPriority {
+			sharerCount += m.waiterCount.Load()
+		}
+		t.busyUntil = t.busyUntil.Add(cost * time.Duration(sharerCount))
 	}
 	t.resumedAt = time.Time{}
 }

@@ -96,6 +96,7 @@ func (l *loop) run() {
 			return
 		}
 		holdsGate := l.hasPriority && l.group.gate.closeIfEnabled()
+		l.task.HasPriority = holdsGate
 		l.task.Resume()
 		l.yieldToPriority()
 		l.measuredAt = l.Elapsed()
