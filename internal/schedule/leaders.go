@@ -61,7 +61,20 @@ func (Rules) DrawRootLeaders(s *rootchain.State, next *rootchain.Assignment) []p
 	return shuffleCandidates(s, next.Root, next.Seed.Derive(rootchain.LabelRoot))
 }
 
-// DrawRootRelays implements rootchain.Schedule.
+// DrawRootRelays implements rootchain.Schedule. The second draw, when the epoch opens, keeps the indices of the first:
+// validators have connected to their relays by index.
 func (Rules) DrawRootRelays(s *rootchain.State, next *rootchain.Assignment) []protocol.ValidatorID {
-	return shuffleCandidates(s, next.Root, next.Seed.Derive(rootchain.LabelRelays))
+	return keepIndices(next.RootRelays, shuffleCandidates(s, next.Root, next.Seed.Derive(rootchain.LabelRelays)))
+}
+
+// keepIndices returns a permutation of ids in which each has its index in previous, where that is possible.
+func keepIndices(previous, ids []protocol.ValidatorID) []protocol.ValidatorID {
+	result := slices.Clone(previous[:min(len(previous), len(ids))])
+	unplaced := slices.DeleteFunc(slices.Clone(ids), func(id protocol.ValidatorID) bool { return slices.Contains(result, id) })
+	for index, id := range result {
+		if !slices.Contains(ids, id) {
+			result[index], unplaced = unplaced[0], unplaced[1:]
+		}
+	}
+	return append(result, unplaced...)
 }

@@ -36,10 +36,14 @@ func (d *omissionDetector) recordArrival(view protocol.View) {
 // getMinAge returns the age at which the block of view must hold an item. It excludes the time for which that
 // block has waited here, or a slow root would lose the runs of honest leaders too.
 func (d *omissionDetector) getMinAge(view protocol.View) time.Duration {
-	if arrivalTime, hasArrived := d.arrivalTimes[view]; hasArrived {
-		return d.timeout.current + d.loop.Elapsed() - arrivalTime
+	minAge := d.timeout.current
+	if d.isLargeRoot() {
+		minAge += d.parameters.RootInterval / 2 // The block's way through the relays.
 	}
-	return d.timeout.current
+	if arrivalTime, hasArrived := d.arrivalTimes[view]; hasArrived {
+		minAge += d.loop.Elapsed() - arrivalTime
+	}
+	return minAge
 }
 
 // reportOmission examines the verified block of view, unless its run ends anyway.
@@ -65,11 +69,12 @@ func (d *omissionDetector) addReport(from protocol.ValidatorID, report *simplex.
 // checkReports reports whether the highest notarized block of the current run omits a reported item.
 func (d *omissionDetector) checkReports() (isOmitted bool) {
 	view, block := d.chain.NotarizedView, d.chain.FindBlock(d.chain.GetNotarizedHash())
+	isProposalLate := d.chain.GetProposal() == nil && d.loop.Elapsed() >= d.pacemaker.getNextDueTime()
 	d.reports = slices.DeleteFunc(d.reports, func(report *simplex.Omission) bool {
 		if report.View.GetRun() != d.getRun() {
 			return true
 		}
-		isDue := view >= report.View && (view%protocol.RootRunLength >= minRunViews || d.loop.Elapsed() >= d.pacemaker.getNextDueTime())
+		isDue := view >= report.View && (view%protocol.RootRunLength >= minRunViews || isProposalLate)
 		isOmitted = isOmitted || isDue && block != nil && d.application.IsOmitted(block, report.Item)
 		return isDue
 	})

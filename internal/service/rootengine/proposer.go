@@ -2,6 +2,7 @@ package rootengine
 
 import (
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/protocol"
@@ -12,6 +13,9 @@ type proposer struct {
 	*epochState
 	pacemaker *pacemaker
 	timer     deadlineTimer
+	// pipelineTime is the earliest time to extend the latest proposal without its notarization. Members could not
+	// vote on an earlier block any sooner, and it would hold fewer headers.
+	pipelineTime time.Duration
 }
 
 // proposeBlock proposes at the start of a round, or as soon as possible after it. A leader extends its own block
@@ -21,11 +25,16 @@ func (p *proposer) proposeBlock() {
 	if !p.chain.HasParent() || p.getLeader() != p.self || p.pacemaker.resignedRuns[p.getRun()] {
 		return
 	}
-	if own := p.chain.GetProposal(); own != nil && own.Header.Kind != protocol.RootOrdinary || !p.timer.hasPassed(p.pacemaker.nextRoundTime) {
+	own, startTime := p.chain.GetProposal(), p.pacemaker.nextRoundTime
+	if own != nil {
+		startTime = max(startTime, p.pipelineTime)
+	}
+	if own != nil && own.Header.Kind != protocol.RootOrdinary || !p.timer.hasPassed(startTime) {
 		return
 	}
 	if proposal := p.voter.Propose(); proposal != nil {
 		p.pacemaker.scheduleRoundAfter(p.loop.Now())
+		p.pipelineTime = p.loop.Elapsed() + p.parameters.RootInterval*2/3
 		p.loop.Send(proposal, p.peers...)
 		p.scheduleRetry(proposal)
 	}

@@ -1,7 +1,6 @@
 package rootnode
 
 import (
-	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
@@ -12,18 +11,8 @@ import (
 // waiting, so that no root traffic can starve it.
 const MaxPriorityDelay = 150 * time.Millisecond
 
-// NeedsPriority reports whether the root loop of self should precede its other loops on one processor. All
-// shards wait for the root's leaders. Its quorum also waits for slow members, while shards have faster ones to lead,
-// relay and vote (journal/root-overload.md).
+// NeedsPriority reports whether the root loop of self should precede its other loops on one processor. Every shard
+// waits for the root's leaders, relays and collectors, and for the slowest voter of its quorum (journal/root-overload.md).
 func NeedsPriority(update *rootchain.Update, self protocol.ValidatorID) bool {
-	assignment, firstRun := update.State.Assignment, uint64(1)
-	if block := update.Block; block != nil && block.Header.Epoch == assignment.Epoch {
-		firstRun = (block.Header.View + 1).GetRun()
-	}
-	for run := range uint64(recipientCount) {
-		if assignment.GetRootLeader(firstRun+run) == self {
-			return true
-		}
-	}
-	return assignment.Root.HasMember(self) && !slices.Contains(assignment.RootRelays, self)
+	return update.State.Assignment.Root.HasMember(self)
 }

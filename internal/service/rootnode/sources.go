@@ -17,6 +17,8 @@ const (
 	connectionSteps = 61
 	// spareLeaderCount is the number of skipped runs in an epoch that the early connections allow for.
 	spareLeaderCount = 6
+	// goldenRatioFraction is 2^32 divided by the golden ratio.
+	goldenRatioFraction = 0x9e3779b9
 	// maxPreconnectedLeaders bounds the early connections for a long epoch.
 	maxPreconnectedLeaders = 48
 )
@@ -51,9 +53,10 @@ func newSourceList(state *rootchain.State, self protocol.ValidatorID) *sourceLis
 	return list
 }
 
-// rotateFor returns a copy of the non-empty list ids that starts at an index specific to self.
+// rotateFor returns a copy of the non-empty list ids that starts at an index specific to self. The index is a
+// fixed fraction of the length (Fibonacci hashing), so a few more or fewer ids barely move it.
 func rotateFor(self protocol.ValidatorID, ids []protocol.ValidatorID) []protocol.ValidatorID {
-	first := int(self) % len(ids)
+	first := uint64(uint32(self)*goldenRatioFraction) * uint64(len(ids)) >> 32
 	return slices.Concat(ids[first:], ids[:first])
 }
 

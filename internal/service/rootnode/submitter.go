@@ -66,7 +66,8 @@ func encodeItem[P codec.Value](item P) string { return string(codec.Encode(item)
 func (s *submitter) observeFinal(state *rootchain.State) {
 	s.state, s.pending = state, *state.Filter(&s.pending)
 	var leaders []protocol.ValidatorID
-	if slices.ContainsFunc(state.Shards, s.isShardLeader) {
+	isNominee := func(record *rootchain.ShardRecord) bool { return record.Nominee != nil && record.Nominee.ID == s.self }
+	if slices.ContainsFunc(state.Shards, s.isShardLeader) || slices.ContainsFunc(state.Shards, isNominee) {
 		leaders = s.listLeaders(connectedLeaderCount)
 	}
 	s.loop.KeepConnected("root recipients", leaders)

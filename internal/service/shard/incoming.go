@@ -53,10 +53,18 @@ func listShardPeers(root *rootchain.State, shard protocol.ShardID, self protocol
 			}
 		}
 	}
-	if slices.Contains(listLeaders(record), self) {
+	if slices.Contains(listLeadersWithNominee(record), self) {
 		for _, other := range root.Shards {
-			peers = append(peers, listLeaders(other)...)
+			peers = append(peers, listLeadersWithNominee(other)...)
 		}
 	}
 	return peers
+}
+
+// listLeadersWithNominee lets a nominee finish its handshakes before the first credits of its term.
+func listLeadersWithNominee(record *rootchain.ShardRecord) []protocol.ValidatorID {
+	if record.Nominee == nil {
+		return listLeaders(record)
+	}
+	return append(listLeaders(record), record.Nominee.ID)
 }
