@@ -92,3 +92,19 @@ func TestLeaderVerifiesASingleTransferBeforeItsSendersBatches(t *testing.T) {
 	require.Subset(t, f.buildBlock(proposer.FullBlockPayments), forwarded)
 	require.LessOrEqual(t, int(f.queue.ReportLoad().QueuedPayments), 2*ingress.MaxBatchTransfers, "verified payments")
 }
+
+func TestUnverifiedBacklogOfOnePayerNeitherDelaysNorRefusesOthers(t *testing.T) {
+	f := newQueueFixture(t)
+	payers := f.listPayers(2)
+	f.isBackgroundBlocked = true
+	f.forwardTransfers(slices.Repeat(payers[:1], 4*ingress.MaxBatchTransfers)...)
+	forwarded := f.forwardTransfers(payers[1])
+	require.Contains(t, f.buildBlock(ingress.MaxBatchTransfers), forwarded[0])
+
+	f.World.RunFor(time.Second)
+	f.buildBlock(ingress.MaxBatchTransfers)
+	require.NotEmpty(t, f.refusals)
+	for _, reason := range f.refusals {
+		require.Equal(t, ingress.BusyPayerOverShare, reason)
+	}
+}

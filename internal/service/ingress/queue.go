@@ -40,11 +40,13 @@ type Queue struct {
 
 	verifier        verifier
 	unverifiedQuota *bounded.Quota[protocol.ValidatorID]
+	// unverified holds the transfers of the verifier's jobs, so that each sender's share is fair among its payers.
+	unverified map[jobOwner]*payerQueue
 	// faults holds the senders of an invalid signature, which an honest validator never forwards.
 	faults  map[protocol.ValidatorID]error
 	replies map[protocol.ValidatorID]*Acknowledgement // Until the next Flush.
 
-	ready bounded.FairQueue[protocol.Address, queuedTransfer]
+	ready payerQueue
 	// held lists the transfers that no block can hold yet. They take no turn, so they block nothing (S23).
 	held      []queuedTransfer
 	heldQuota *bounded.Quota[protocol.ValidatorID]
@@ -57,11 +59,15 @@ type Queue struct {
 	isClosed bool
 }
 
+type payerQueue = bounded.FairQueue[protocol.Address, queuedTransfer]
+
 type queuedTransfer struct {
 	*protocol.Transfer
 	bodyHash       protocol.Hash
 	sender, origin protocol.ValidatorID
 	arrivalTime    time.Duration
+	// isBacklogged tells that it arrived behind an unverified transfer of its payer.
+	isBacklogged bool
 }
 
 // NewQueue returns an empty Queue, whose methods run on config.Loop.
@@ -69,6 +75,7 @@ func NewQueue(config QueueConfig) *Queue {
 	return &Queue{
 		config: config, verifier: verifier{loop: config.Loop},
 		unverifiedQuota: bounded.NewQuota[protocol.ValidatorID]("peer", maxQueuedPayments),
+		unverified:      make(map[jobOwner]*payerQueue),
 		heldQuota:       bounded.NewQuota[protocol.ValidatorID]("peer", protocol.MaxBlockPayments),
 		faults:          make(map[protocol.ValidatorID]error),
 		replies:         make(map[protocol.ValidatorID]*Acknowledgement),
@@ -90,31 +97,48 @@ func (q *Queue) AddForward(sender protocol.ValidatorID, forward *Forward) error 
 		reply.IDs = append(reply.IDs, forward.ID)
 		q.load.refusals.addEvents(q.config.Loop.Elapsed(), int(forward.RefusedCount))
 		for _, group := range splitBySizeClass(forward.Transfers) {
-			q.verifier.addJob(requester{peer: sender}, group, q.newVerificationJob(sender, forward.Origin, group))
+			q.addUnverified(sender, forward.Origin, group)
 		}
 	}
 	return nil
 }
 
-func (q *Queue) newVerificationJob(sender, origin protocol.ValidatorID, forwarded []*protocol.Transfer) verificationJob {
+// addUnverified takes transfers of one size class.
+func (q *Queue) addUnverified(sender, origin protocol.ValidatorID, transfers []*protocol.Transfer) {
+	owner, now := jobOwner{requester{peer: sender}, getSizeClass(transfers[0])}, q.config.Loop.Elapsed()
+	if q.unverified[owner] == nil {
+		q.unverified[owner] = new(payerQueue)
+	}
+	source := q.unverified[owner]
+	for _, transfer := range transfers {
+		item := queuedTransfer{Transfer: transfer, sender: sender, origin: origin, arrivalTime: now, isBacklogged: source.GetWeight(transfer.Payer) > 0}
+		source.Push(transfer.Payer, item, len(transfer.Payments))
+	}
+	q.verifier.addJob(owner.requester, transfers, q.newVerificationJob(sender, source, len(transfers)))
+}
+
+// newVerificationJob returns a job for the transferCount transfers that are first in source at the job's turn.
+func (q *Queue) newVerificationJob(sender protocol.ValidatorID, source *payerQueue, transferCount int) verificationJob {
 	var items []queuedTransfer
 	var admissionErrors []error
-	arrivalTime := q.config.Loop.Elapsed()
+	weight := 0
 	return verificationJob{
 		listTransfers: func() (transfers []*protocol.Transfer) {
-			if q.isClosed || q.faults[sender] != nil {
+			var admitted []queuedTransfer
+			var candidates []*protocol.Transfer
+			for range transferCount {
+				item := source.Pop()
+				if weight += len(item.Payments); q.isClosed || q.faults[sender] != nil {
+					continue
+				}
+				if item.bodyHash = item.BodyHash(); q.admitOrRefuse(item, q.isTimely(item)) {
+					admitted, candidates = append(admitted, item), append(candidates, item.Transfer)
+				}
+			}
+			if len(candidates) == 0 {
 				return nil
 			}
-			var admitted []queuedTransfer
 			state := q.config.GetState()
-			candidates := slices.DeleteFunc(slices.Clone(forwarded), func(transfer *protocol.Transfer) bool {
-				item := queuedTransfer{transfer, transfer.BodyHash(), sender, origin, arrivalTime}
-				isAdmitted := q.admitOrRefuse(item, q.isTimely(item))
-				if isAdmitted {
-					admitted = append(admitted, item)
-				}
-				return !isAdmitted
-			})
 			for index := range state.PrefetchTransfers(candidates) {
 				item := admitted[index]
 				if err := q.checkAdmission(state, item.Transfer); !isDecided(err) {
@@ -124,7 +148,7 @@ func (q *Queue) newVerificationJob(sender, origin protocol.ValidatorID, forwarde
 			return transfers
 		},
 		finish: func(invalidIndices []int) {
-			q.unverifiedQuota.Release(sender, proposer.CountPayments(forwarded))
+			q.unverifiedQuota.Release(sender, weight)
 			if len(invalidIndices) > 0 {
 				q.faults[sender] = fmt.Errorf("forwarded transfer %s: %w", items[invalidIndices[0]].ID, protocol.ErrInvalidSignature)
 				return
@@ -161,7 +185,7 @@ func (q *Queue) admitOrRefuse(item queuedTransfer, isTimely bool) bool {
 	case q.bodyHashes[item.bodyHash]:
 	case isTimely && (own+total < capacity || own == 0 && q.ready.CountOwners() < capacity && total < maxQueuedPayments):
 		return true
-	case own > 0:
+	case own > 0 || item.isBacklogged:
 		q.refuseTransfer(item, BusyPayerOverShare)
 	default:
 		q.refuseTransfer(item, BusyOverloaded)

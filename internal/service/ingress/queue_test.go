@@ -120,9 +120,10 @@ func TestSlowVerificationFillsBlocksAndThenRefuses(t *testing.T) {
 	f.forwardTransfers(payers...)
 	waiting, late := f.forwardTransfers(payers...), f.forwardTransfers(payers[0])
 	require.Equal(t, waiting, f.buildBlock(len(waiting)))
+	single := f.forwardTransfers(payers[1]) // Unlike late, it arrives behind no transfer of its payer.
 	f.World.RunFor(time.Second)
 	require.Empty(t, f.buildBlock(len(waiting)))
-	require.Equal(t, map[protocol.TransferKey]ingress.BusyReason{late[0].Key(): ingress.BusyOverloaded}, f.refusals)
+	require.Equal(t, map[protocol.TransferKey]ingress.BusyReason{late[0].Key(): ingress.BusyPayerOverShare, single[0].Key(): ingress.BusyOverloaded}, f.refusals)
 }
 
 func TestL6BacklogOfAStallIsAdmittedAndServedOldestFirst(t *testing.T) {

@@ -6,6 +6,9 @@
 // final state and forwards them to the leader. Both hops use the same route: every message is acknowledged, no peer
 // gets more unacknowledged bytes than it has shown to carry (L9), and a silent or refusing peer is replaced (L7).
 //
+// Shares are counted in payments. Routes and the leader's verification are fair among the payers of each requester.
+// The table and a member's verification are fair among requesters, with a separate share for each sizeClass.
+//
 // The leader's Queue is fair among payers, and admits one delay target of work at the rate that package proposer
 // measures. After a refusal, a member refuses in the leader's place for one BlockInterval.
 package ingress
