@@ -91,7 +91,8 @@ func TestL3OnlyABacklogAtALowRateIsSlowness(t *testing.T) {
 		transferCount              int
 		isSlow                     bool
 	}{{true, false, 99, true}, {true, false, 100, false}, {false, false, 0, false}, {true, true, 0, false}} {
-		d := &censorshipDetector{minTransferCount: 100}
+		m, _, _ := newTestMonitor()
+		d := &censorshipDetector{environment: m.environment, minTransferCount: 100}
 		if test.hasBacklog {
 			d.observeBacklog()
 		}
@@ -104,5 +105,20 @@ func TestL3OnlyABacklogAtALowRateIsSlowness(t *testing.T) {
 			actual = d.observeTick()
 		}
 		require.Equal(t, test.isSlow, actual.reason == protocol.TimeoutSlow, "%+v", test)
+	}
+}
+
+func TestL3LowRateIsAFaultOnlyWithoutANewBlock(t *testing.T) {
+	for blockRootHeight, expected := range []protocol.TimeoutReason{protocol.TimeoutFault, protocol.TimeoutSlow} {
+		m, c, _ := newTestMonitor()
+		m.environment.observeRoot(c.CommitHeaders())
+		d := &censorshipDetector{environment: m.environment, minTransferCount: 100, rootHeight: protocol.RootHeight(blockRootHeight)}
+		d.observeBacklog()
+		for range backlogTicks - 1 {
+			require.Zero(t, d.observeTick())
+		}
+		actual := d.observeTick()
+		require.NotZero(t, actual)
+		require.Equal(t, expected, actual.reason)
 	}
 }

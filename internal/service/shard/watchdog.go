@@ -97,7 +97,7 @@ func (w *watchdog) observeTick() {
 		w.judgeLeader(verdict{protocol.TimeoutFault, "the leader is silent"})
 	}
 	w.judgeLeader(w.progress.observeTick())
-	if w.progress.isPipelineFull() {
+	if w.progress.isPipelineFull() || w.progress.newest.Closing {
 		w.censorship.discardBacklog()
 	}
 	w.judgeLeader(w.censorship.observeTick())
