@@ -137,3 +137,10 @@ func TestEncodeDelayNeverReturnsNoDelay(t *testing.T) {
 		require.Equal(t, expected, EncodeDelay(delay))
 	}
 }
+
+func TestS15HeartbeatMayBeOneEpochLate(t *testing.T) {
+	late := newTermTally(Counts{Samples: 1})
+	late.MarkOnline(0)
+	window := Window{}.Advance(newTermTally(Counts{Samples: 4}), 8).Advance(newTermTally(Counts{Samples: 2}), 8).Advance(late, 8)
+	require.EqualValues(t, 3, window.GetEvidence(0).ExcusedSamples)
+}

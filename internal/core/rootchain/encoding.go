@@ -123,7 +123,7 @@ func (d *stateCoder) codeRecord(c *codec.Codec, pointer **ShardRecord) {
 	codec.Uint(c, &r.FailedTerms)
 	codec.PointerList(c, &r.Checkpoints, retainedCheckpoints)
 	codec.ListFunc(c, &r.Samples, maxOpenSamples, d.codeSample)
-	codeInstants(c, &r.progressed, &r.termStarted, &r.successorAnnounced)
+	codeInstants(c, &r.progressed, &r.termStarted, &r.successorAnnounced, &r.drawnTermStarted)
 	r.outboxes.Code(c)
 	r.inbox.Code(c)
 	r.funds.Code(c)

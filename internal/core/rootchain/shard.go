@@ -32,6 +32,9 @@ type ShardRecord struct {
 	Standbys []protocol.ValidatorID
 
 	progressed, termStarted, successorAnnounced instant
+	// drawnTermStarted excludes the terms of standbys. They only complete the TermDuration of a failed term, or a
+	// leader could serve nearly all of its own and then resign in favor of a colluder.
+	drawnTermStarted instant
 
 	previousTerm Term
 	blamedTerm   protocol.TermNumber // The latest with a TimeoutWithholding certificate.
@@ -99,6 +102,7 @@ func applyHeader(t *transition, certified *protocol.CertifiedHeader) error {
 	if header.Closing {
 		record.evidence.AddCounts(record.Term.Leader, reputation.Counts{LedTerms: 1})
 		record.startTerm(*record.Successor, s.now)
+		record.drawnTermStarted = s.now
 	}
 	return nil
 }

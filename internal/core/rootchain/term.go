@@ -2,6 +2,7 @@ package rootchain
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/reputation"
@@ -67,7 +68,7 @@ func advanceTerm(t *transition, shard protocol.ShardID) {
 	case record.Successor != nil:
 	case nominee == nil:
 		// A term without a block is left to the progress deadline, which has a backoff.
-		isComplete := record.hasBlockInTerm() && s.getElapsed(record.termStarted) >= s.Parameters.TermDuration
+		isComplete := record.hasBlockInTerm() && s.getElapsed(record.drawnTermStarted) >= s.Parameters.TermDuration
 		if isComplete {
 			t.editRecord(shard).addStandby(record.Term.Leader)
 		}
@@ -135,6 +136,9 @@ func forceTermEnd(s *State, record *ShardRecord, liveSeats protocol.Bitmap) {
 	}
 	leader := s.schedule.DrawReplacement(s, record.Head.Shard, matchSeats(term.Committee, liveSeats))
 	record.startTerm(planTerm(s, record, leader), s.now)
+	if !slices.Contains(record.Standbys, leader) {
+		record.drawnTermStarted = s.now
+	}
 }
 
 // GetNewestTerm returns Successor if one is announced, and otherwise Term.

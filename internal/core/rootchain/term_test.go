@@ -228,3 +228,14 @@ func TestL4FailedTermReturnsToTheNewestLiveStandby(t *testing.T) {
 	d.commit(newTimeoutBody(d.SignTimeoutFor(protocol.TimeoutSlow, 0)))
 	require.Equal(t, standbys[2:], d.State.Shards[0].Standbys, "a slow leader is no standby")
 }
+
+func TestL2StandbyOnlyCompletesTheFailedTerm(t *testing.T) {
+	d := newDriver(t, rootchaintest.NewNetwork(1, 40, protocol.DefaultParameters(40, 1, time.Hour)))
+	successor, duration := d.runUntilSuccessor(), d.State.Parameters.TermDuration
+	d.runUntil(func() bool { return d.State.Shards[0].Term.Number == successor.Number })
+	d.runFor(duration * 3 / 4)
+	d.commit(newTimeoutBody(d.SignTimeout(0, successor.Leader)))
+	term := d.State.Shards[0].Term
+	require.Contains(t, d.State.Shards[0].Standbys, term.Leader)
+	require.Less(t, d.runUntilSuccessor().OpenTime.Sub(term.OpenTime), duration/2)
+}
