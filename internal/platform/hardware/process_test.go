@@ -4,15 +4,14 @@ import (
 	"bufio"
 	"crypto/sha256"
 	"fmt"
-	"io"
 	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
-	"github.com/shirou/gopsutil/v4/process"
 	"github.com/stretchr/testify/require"
 )
 
@@ -26,22 +25,31 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// runBusyProcess keeps two threads busy under the limits at path, until standard input closes.
+// runBusyProcess keeps two threads busy under the limits at path, until standard input closes. It answers
+// each input line with its CPU time, which another process can read only in steps of 10 ms.
 func runBusyProcess(path string) {
 	limiter := NewLimiter(0)
 	if _, err := limiter.WatchFile(path, slog.New(slog.NewTextHandler(os.Stdout, nil))); err != nil {
 		fmt.Println(err)
 		return
 	}
+	// No task is charged for its wakeups, which only maxCPULead bounds. They must be cheap beside the work.
+	data := make([]byte, 1<<20)
 	for range 2 {
 		go func() {
 			for task := limiter.NewTask(); ; task.Pause() {
 				task.Resume()
-				sha256.Sum256(make([]byte, 256<<10))
+				sha256.Sum256(data)
 			}
 		}()
 	}
-	_, _ = io.Copy(io.Discard, os.Stdin)
+	for requests := bufio.NewScanner(os.Stdin); requests.Scan(); {
+		var usage syscall.Rusage
+		if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+			return
+		}
+		fmt.Println(time.Duration(usage.Utime.Nano() + usage.Stime.Nano()))
+	}
 }
 
 // The kernel's accounting of another process is the reference. A busy machine can only lower that
@@ -51,7 +59,7 @@ func TestCPULimitHoldsAndChangesWhileTheProcessRuns(t *testing.T) {
 	require.NoError(t, Limits{CPUCores: 0.1}.WriteFile(path))
 	command := exec.CommandContext(t.Context(), os.Args[0])
 	command.Env = append(os.Environ(), limitsFileVariable+"="+path)
-	_, err := command.StdinPipe()
+	input, err := command.StdinPipe()
 	require.NoError(t, err)
 	output, err := command.StdoutPipe()
 	require.NoError(t, err)
@@ -69,15 +77,18 @@ func TestCPULimitHoldsAndChangesWhileTheProcessRuns(t *testing.T) {
 		requireLogLine(expectedLog)
 	}
 	getCPUSeconds := func() float64 {
-		times, err := (&process.Process{Pid: int32(command.Process.Pid)}).Times()
+		_, err := fmt.Fprintln(input)
 		require.NoError(t, err)
-		return times.User + times.System
+		require.True(t, logLines.Scan())
+		cpuTime, err := time.ParseDuration(logLines.Text())
+		require.NoError(t, err)
+		return cpuTime.Seconds()
 	}
 	requireAtMost := func(cores float64) {
-		const accountingError = 0.03 // The kernel reports user and system time in steps of 10 ms.
+		const maxLeadSeconds = 0.03 // The process pays for its work afterwards.
 		start, startSeconds := time.Now(), getCPUSeconds()
 		time.Sleep(time.Second)
-		require.LessOrEqual(t, getCPUSeconds()-startSeconds, cores*time.Since(start).Seconds()+accountingError)
+		require.LessOrEqual(t, getCPUSeconds()-startSeconds, cores*time.Since(start).Seconds()+maxLeadSeconds)
 	}
 	waitForCPUSeconds := func(seconds float64) {
 		target := getCPUSeconds() + seconds
