@@ -67,4 +67,4 @@ an otherwise idle 32-core virtual machine, in three alternating runs of 7 s:
 
 In an earlier profile at 250 calls/s for each node, a call took about 105 us in the HTTP
 handler, of which 22 us were ours, 65 us to read frames, 50 us in the connection's goroutine, and up to 42 us for signatures in batches of five.
-So the bottleneck is Go's HTTP/2 server and its wakeups. The second row's gain is within the noise.
+So the bottleneck is Go's HTTP/2 server and its wakeups. The second row's gain is within the noise. We reverted it: a client that stopped reading held a slot for 40 s.

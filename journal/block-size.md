@@ -54,3 +54,5 @@ stall of 10 s began settled after about 11 s.
 
 Empty blocks keep their interval of three rounds. Eight idle validators with production defaults wrote 3.6-4.5 GB a day
 each (extrapolated from 40 s of `write_bytes`).
+
+[committee-peak.md](committee-peak.md) has the later changes to the block interval, the target and the first rate.
