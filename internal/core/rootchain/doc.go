@@ -169,7 +169,8 @@
 // The planner runs in the root state at the end of each load window.
 //
 //   - A shard becomes hot: After 3 consecutive windows above 1.5 times the mean rate.
-//   - It stops being hot: After one window at or below 1.15 times the mean, or below min_hot_rate.
+//   - It stops being hot: After one window at or below 1.15 times the mean, below min_hot_rate, or with over
+//     three quarters of its rate in one slot.
 //   - A window is ignored: If it overlaps a move or the 8 root blocks after one.
 //   - Destinations: Healthy shards below the mean, lightest first; one move each, and at most 4 at a time.
 //   - Slots of a move: The hottest first, up to 32 slots and 1 MiB, until the source is down to the mean.
