@@ -12,6 +12,8 @@
 //   - The leader has resigned, is penalized, or has proposed an invalid block.
 //   - Over a third of the members have voted to nullify.
 //
+// collector.go decides who turns votes into certificates.
+//
 // No leader is excluded from later runs, so none can have another excluded (L4). The times grow only while
 // nearly all leaders are slow (L5). journal/root-failure-handling.md has the reasons.
 package rootengine

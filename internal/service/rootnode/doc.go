@@ -9,10 +9,10 @@
 // # Submitting items
 //
 // An item is a certified shard header, a timeout vote, a vote report or a mover's readiness. A validator sends all
-// its pending items to the current root leader and the next two, or three if one is a header. It sends when it has a
-// new item, when those leaders change, and every 3 rounds, until the final state includes the items or makes them
-// obsolete. In the last 8 rounds of an epoch it also sends to the next epoch's first leaders, which are announced
-// with the seed. Shard leaders connect to all of them ahead.
+// its pending items to the current root leader and the next two, or three if one is a header. Each leader gets an
+// item once, and again after every 3 final blocks that pass over it. A stalled root therefore receives no
+// repeats. In the last 8 rounds of an epoch it also sends to the next epoch's first leaders, which are announced
+// with the seed. Shard leaders and nominees connect to all of them ahead.
 //
 // A leader checks signatures only during its own run and the one before. Until then it only stores the items.
 //
