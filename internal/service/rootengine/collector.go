@@ -26,18 +26,18 @@ func (s *epochState) isLargeRoot() bool { return s.chain.Committee.Size() > maxS
 //
 // In a large root, proposing takes most of a leader's CPU, and so does one certificate in each view. Later leaders
 // therefore take turns as primaries. One pair notarizes a whole run, so a faulty pair can cost only that run. Pairs
-// alternate for finalizations, because the next one covers a missing one.
+// alternate for finalizations, because the next one covers a missing one. The load falls as a member's own run nears.
 func (s *epochState) selectCollectors(statement simplex.Statement) (primaries, backups []protocol.ValidatorID) {
 	leaders, view := s.listLeaders(statement.View.GetRun(), collectorRuns), statement.View
 	switch {
 	case !s.isLargeRoot() || len(leaders) < collectorRuns:
 		return s.listLeaders(view.GetRun(), 1+successorCount), nil
 	case statement.Kind == protocol.RootFinalize:
-		return []protocol.ValidatorID{leaders[3+view%2], leaders[6+view%2]}, nil
+		return []protocol.ValidatorID{leaders[2+view%2], leaders[5+view%2]}, nil
 	case view == simplex.GetRunEnd(view): // The next leader waits for this notarization.
-		return []protocol.ValidatorID{leaders[2], leaders[5]}, leaders[:2]
+		return []protocol.ValidatorID{leaders[4], leaders[7]}, leaders[:2]
 	default:
-		return []protocol.ValidatorID{leaders[2], leaders[5]}, leaders[:1]
+		return []protocol.ValidatorID{leaders[4], leaders[7]}, leaders[:1]
 	}
 }
 

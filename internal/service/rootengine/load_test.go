@@ -53,7 +53,7 @@ func TestNoMemberOfALargeRootCollectsBothVotesOfAView(t *testing.T) {
 }
 
 func TestL3LargeRootSurvivesAPairOfSilentCollectors(t *testing.T) {
-	for _, runOffset := range []uint64{3, 5} {
+	for _, runOffset := range []uint64{3, 5, 6} {
 		c := startCluster(t, clusterOptions{memberCount: largeRootSize})
 		first, second, height := c.getLeader(runOffset), c.getLeader(runOffset+3), c.getHeight()
 		c.isBlocked = func(packet hosttest.Packet) bool {
