@@ -70,4 +70,7 @@
 // salvora-lab flood --dir D [--validators 1] [--rate 500] [--duration 30s] runs the same client flood against a
 // local cluster. It connects from 127.0.0.2, so that validators can tell it from the honest load. That address
 // exists by default on Linux only.
+//
+// salvora-lab flood-state --dir D [--accounts] [--rate 10000] [--addresses 1] sends valid transfers that enlarge one
+// shard's replay table or accounts, from 127.0.1.1 and the following addresses, and prints their cost.
 package adversary
