@@ -94,10 +94,6 @@ terms for a committee's 20 attackers. An outage had up to three parts:
 1.5 s for the verdict, and 1.3-3 s in which faulty root leaders omitted the votes. Starting the successor's clock at the
 closing block would save the first part. It would also let the old leader exclude its successor, by withholding that block.
 
-## What remains wrong
+## Later work
 
-- A leader that includes exactly the escalated transfers is only rotated. It loses no trust, and neither does a silent one.
-- A flood that fills an honest leader's verification queue could make it look like a censor. `flood-requests` did not.
-- In one attack run, a term with stale root heights lasted 12 s, although at least 30 members voted. The cause was not
-  isolated. The suspect is `withhold-blocks`: members judge only blocks that they receive, and a bare quorum holds too
-  few honest ones for a timeout. Judging final headers too would close that gap.
+[Recovery from faulty leaders](leader-recovery.md) has the later rules and runs, and what remains wrong.
