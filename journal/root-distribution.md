@@ -84,4 +84,4 @@ in flight is a mean latency of 3 s, and the generator stops at about a million.
 | Only new items are sent, and members copy no headers while blocks are full; 1 s | 126,000-210,000 in flight for 40 s, then a million after 70 s | Not isolated. It began near an epoch switch. Before it, each change of root leader took 0.4-1.1 s. |
 | The same network with the product's timeout of 500 ms, for 40 s | 132,000-517,000 in flight | |
 
-Root leaders are the first suspect for the remainder. Every member sends its timeout votes to three of them, and opens a connection to each.
+Timeout votes were the first suspect for the remainder. [The root under load](root-overload.md) has the causes that were found.

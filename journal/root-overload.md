@@ -37,6 +37,10 @@ Measured on 24 machines of 8 cores under `wan`, one run each. The machines were 
 
 In the run of 18.7 s, the hottest committee lost a term and had no certificate for 4.3 s. Reshuffles were not invisible in either of the last two runs.
 
+Under internet conditions, on 64 machines with 350 ms rounds, cee83f9 sustained 60,000/s for 100 s (measured, one run). The median was 1.63 s and the
+committees' p99 2.2 s, except for one payee committee with 5.4 s in the last window. One run of a root leader was nullified. Neither 250 ms rounds nor recovery
+from a stall was measured there.
+
 Simulated: 1,000 validators, preset scores, 11-12 s with one reshuffle, one run each. "Stress" is internet conditions, CPU costs of 1.4 times the
 usual and a root leader that pauses for 2 s.
 
