@@ -53,16 +53,16 @@ func TestNoMemberOfALargeRootCollectsBothVotesOfAView(t *testing.T) {
 }
 
 func TestL3LargeRootSurvivesAPairOfSilentCollectors(t *testing.T) {
-	for _, runOffset := range []uint64{3, 5, 6} {
+	for _, runOffsets := range [][2]uint64{{2, 3}, {4, 5}, {3, 6}, {5, 8}, {6, 9}} {
 		c := startCluster(t, clusterOptions{memberCount: largeRootSize})
-		first, second, height := c.getLeader(runOffset), c.getLeader(runOffset+3), c.getHeight()
+		first, second, height := c.getLeader(runOffsets[0]), c.getLeader(runOffsets[1]), c.getHeight()
 		c.isBlocked = func(packet hosttest.Packet) bool {
 			v := c.validators[packet.To]
 			return packet.Kind == simplex.KindVote && (v == first || v == second) && v.engine.instance.getLeader() != v.id
 		}
 		c.requireProgress(16, 5*time.Second)
 		require.Zero(t, c.countSkippedViews(height))
-		require.Less(t, c.getLongestGap(height), 3*testInterval) // One missing finalization, and the delay of a backup.
+		require.Less(t, c.getLongestGap(height), testInterval*5/2) // One missing finalization, and the delay of a backup.
 	}
 }
 
