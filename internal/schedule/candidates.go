@@ -42,8 +42,8 @@ type rankedMember struct {
 // It passes over members that are absent, below half of the network's reference capacity, or excluded after a
 // failed term. Attackers can avoid each of these filters, so together with reachability they leave half of the
 // seats: a fifth of the seats is then at most 40% of the candidates. If too few remain, the oldest exclusion
-// lapses first, and then the fastest slow member returns. For that last step absent seats do not count, because a
-// failure of fast machines is no reason to let slow ones lead. The result is never empty.
+// expires first, and then the fastest slow member returns. For that last step up to a fifth of the seats do not
+// count if they are absent, because a failure of fast machines is no reason to let slow ones lead. The result is never empty.
 func SelectCandidates(s *rootchain.State, committee *protocol.Committee) []protocol.ValidatorID {
 	members := rankMembers(s, committee)
 	maxFilter := max(filterAbsent, members[0].filter)

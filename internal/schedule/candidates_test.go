@@ -59,7 +59,7 @@ func TestL2FastestSlowMembersReplaceAbsentOnesBeyondAFifth(t *testing.T) {
 	require.Equal(t, listIDs(6, 14), selectCandidates(c))
 }
 
-func TestL2OldestExclusionLapsesFirst(t *testing.T) {
+func TestL2OldestExclusionExpiresFirst(t *testing.T) {
 	c := newMixedChain()
 	var leaders []protocol.ValidatorID
 	for range 7 {

@@ -15,7 +15,7 @@ const shortEpochDivisor = 3
 //
 // A few faulty leaders can make their committee look slow, and each epoch is another draw for the attackers.
 // So at most one full rotation is short in a row, and each further short epoch needs a full one before it.
-func (Rules) GetEpochDuration(s *rootchain.State, fullDuration time.Duration, shortEpochDebt int) time.Duration {
+func (Rules) GetEpochDuration(s *rootchain.State, fullDuration time.Duration, excessShortEpochs int) time.Duration {
 	degradedCount := 0
 	for shard := range protocol.ShardID(len(s.Shards)) {
 		if s.IsStalled(shard) || s.IsSlow(shard) {
@@ -23,7 +23,7 @@ func (Rules) GetEpochDuration(s *rootchain.State, fullDuration time.Duration, sh
 		}
 	}
 	// Rotation helps only if another committee has better members.
-	if degradedCount > 0 && degradedCount < len(s.Shards) && shortEpochDebt < s.Parameters.CohortCount {
+	if degradedCount > 0 && degradedCount < len(s.Shards) && excessShortEpochs < s.Parameters.CohortCount {
 		return s.Parameters.ShortEpochDuration / shortEpochDivisor
 	}
 	return fullDuration

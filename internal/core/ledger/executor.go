@@ -80,7 +80,7 @@ func (e *executor) finishBlock(header protocol.ShardHeader, acknowledged []proto
 	header.Network, header.Shard = parent.header.Network, parent.header.Shard
 	header.Height, header.Parent = parent.header.Height+1, parent.headerHash
 	header.Fees = parent.header.Fees + e.transfers.fees
-	header.TransferBurst = uint32(MaxTransferBurst - e.transfers.allowance + len(e.transfers.outcomes))
+	header.TransferBurst = uint32(MaxTransferBurst - e.transfers.rateLimit + len(e.transfers.outcomes))
 	header.LogSize = protocol.ComputeLogSize(parent.header, &header)
 	header.Treasury = parent.header.Treasury.AddBlock(e.transfers.depositors, parent.config.Parameters.Bond, e.payouts)
 	header.Sent, header.Cursors = slices.Clone(parent.header.Sent), e.inbox.cursors

@@ -44,9 +44,9 @@ func (s *State) sweepReplayTable(height protocol.Height, now protocol.Timestamp)
 	})
 }
 
-// GetTransferAllowance returns how many transfers the block after s may hold at the block time now. It is a
+// GetTransferLimit returns how many transfers the block after s may hold at the block time now. It is a
 // token bucket of MaxTransferRate, which bounds the replay table without a state in which it is full (S7).
-func (s *State) GetTransferAllowance(now protocol.Timestamp) int {
+func (s *State) GetTransferLimit(now protocol.Timestamp) int {
 	elapsed := min(max(now.Sub(s.header.Timestamp), 0), MaxTransferBurst/MaxTransferRate*time.Second)
 	return MaxTransferBurst - max(int(s.header.TransferBurst)-int(elapsed*MaxTransferRate/time.Second), 0)
 }

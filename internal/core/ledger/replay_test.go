@@ -96,7 +96,7 @@ func TestS7RateLimitBoundsTheReplayTableAndEvictsNothing(t *testing.T) {
 
 	// The same slot is served again as soon as block time advances, long before an entry expires.
 	n.Root.AddBlock(time.Second / 4)
-	require.Equal(t, ledger.MaxTransferRate/4, n.States[0].GetTransferAllowance(n.Root.Timestamp))
-	require.Equal(t, ledger.MaxTransferBurst, n.States[0].GetTransferAllowance(n.Root.Timestamp.Add(1000*time.Hour)))
+	require.Equal(t, ledger.MaxTransferRate/4, n.States[0].GetTransferLimit(n.Root.Timestamp))
+	require.Equal(t, ledger.MaxTransferBurst, n.States[0].GetTransferLimit(n.Root.Timestamp.Add(1000*time.Hour)))
 	require.NoError(t, n.States[0].CheckAdmission(n.Root, next))
 }

@@ -22,7 +22,7 @@ type transferSet struct {
 	replayRecords  []byte
 	payeeRecords   []byte
 	accountCharges []uint32
-	allowance      int // transfers that the block may hold
+	rateLimit      int // transfers that the block may hold
 	paymentCount   int
 	fees           protocol.Amount
 	depositors     []protocol.Address
@@ -53,7 +53,7 @@ func (t *transferSet) resetTransfers(balances *balanceChanges, now protocol.Time
 		staged:        balances.parent.staged,
 		now:           now,
 		balances:      balances,
-		allowance:     balances.parent.GetTransferAllowance(now),
+		rateLimit:     balances.parent.GetTransferLimit(now),
 		keys:          t.keys,
 		outcomes:      outcomes,
 		replayRecords: slices.Grow(t.replayRecords[:0], sizeHint*protocol.TableReplay.GetLayout().RecordSize),
@@ -186,7 +186,7 @@ func (t *transferSet) checkTransfer(transfer *loadedTransfer) error {
 	case transfer.ValidUntil > t.now.Add(protocol.MaxValidity):
 		return fmt.Errorf("%w: valid_until %d is over %s after block time %d",
 			ErrValidityTooLong, transfer.ValidUntil, protocol.MaxValidity, t.now)
-	case len(t.outcomes) >= t.allowance:
+	case len(t.outcomes) >= t.rateLimit:
 		return fmt.Errorf("%w: a shard admits %d transfers per second", ErrBlockFull, MaxTransferRate)
 	case t.paymentCount+len(transfer.Payments) > protocol.MaxBlockPayments:
 		return fmt.Errorf("%w: the limit is %d payments", ErrBlockFull, protocol.MaxBlockPayments)

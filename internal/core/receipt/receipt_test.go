@@ -10,7 +10,7 @@ import (
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
-	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
 	"github.com/salvora/salvora/internal/service/query/querytest"
 	"github.com/salvora/salvora/protocol"
 )
@@ -118,23 +118,13 @@ func TestS10NoAlteredProofVerifies(t *testing.T) {
 	})
 }
 
-type countingBLS struct {
-	crypto.BLS
-	verifyCount int
-}
-
-func (c *countingBLS) Verify(keys []crypto.BLSPublicKey, message []byte, signature crypto.BLSSignature) error {
-	c.verifyCount++
-	return c.BLS.Verify(keys, message, signature)
-}
-
 func TestS10EachRootCertificateIsVerifiedOnce(t *testing.T) {
 	f := newFixture(t)
-	bls := &countingBLS{BLS: f.Chain.BLS}
+	bls := &cryptotest.CountingBLS{BLS: f.Chain.BLS}
 	light := receipt.NewLightClient(bls, receipt.NewGenesisCheckpoint(f.Chain.Genesis))
 	require.NoError(t, light.VerifyHeader(f.proveHeader(0, 2)))
 	require.NoError(t, light.VerifyHeader(f.proveHeader(1, 2)))
-	require.Equal(t, 1, bls.verifyCount)
+	require.Equal(t, 1, bls.VerifyCount)
 
 	forged := f.proveHeader(0, 2)
 	forged.Root.Header.Timestamp++

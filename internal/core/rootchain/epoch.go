@@ -135,7 +135,7 @@ func closeEpoch(t *transition) {
 		}
 	}
 	settleTreasury(s)
-	updateShortEpochDebt(s)
+	updateExcessShortEpochs(s)
 	openEpoch(s, s.NextAssignment)
 	changeSeats(s)
 }

@@ -19,7 +19,7 @@ const (
 
 // GetEpochDuration returns the least duration of the current epoch.
 func GetEpochDuration(s *State) time.Duration {
-	return s.schedule.GetEpochDuration(s, getFullEpochDuration(s), s.shortEpochDebt)
+	return s.schedule.GetEpochDuration(s, getFullEpochDuration(s), s.excessShortEpochs)
 }
 
 // getFullEpochDuration returns the least duration of the current epoch without a repair.
@@ -35,12 +35,12 @@ func GetHandoverDuration(s *State) time.Duration {
 	return min(GetEpochDuration(s), 2*s.Parameters.ShortEpochDuration)
 }
 
-// updateShortEpochDebt accounts for the epoch that is closing.
-func updateShortEpochDebt(s *State) {
+// updateExcessShortEpochs accounts for the epoch that is closing.
+func updateExcessShortEpochs(s *State) {
 	if s.getElapsed(s.epochOpened) < getFullEpochDuration(s) {
-		s.shortEpochDebt++
+		s.excessShortEpochs++
 	} else {
-		s.shortEpochDebt = max(s.shortEpochDebt-1, 0)
+		s.excessShortEpochs = max(s.excessShortEpochs-1, 0)
 	}
 }
 

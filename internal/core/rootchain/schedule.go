@@ -21,7 +21,7 @@ type Schedule interface {
 	// PlanSlotMoves returns at most maxCount moves of distinct slots, none of which is in ListPinnedSlots.
 	PlanSlotMoves(s *State, maxCount int) []protocol.SlotMove
 	// GetEpochDuration returns the least duration of the current epoch, which is at most fullDuration.
-	GetEpochDuration(s *State, fullDuration time.Duration, shortEpochDebt int) time.Duration
+	GetEpochDuration(s *State, fullDuration time.Duration, excessShortEpochs int) time.Duration
 }
 
 // WithSchedule returns a copy of s that follows schedule, as do its descendants.

@@ -48,17 +48,17 @@ type State struct {
 	schedule  Schedule
 	applyHook ApplyHook
 
-	minSeatCount     int
-	planner          planner
-	shortEpochDebt   int // Short epochs that no full one has made up for.
-	now              instant
-	epochOpened      instant
-	epochDue         instant             // The latest block at which the epoch lacked its seed or its duration.
-	seedKey          crypto.BLSPublicKey // Signed the latest seed. Beacon may have changed since.
-	seedSignature    crypto.BLSSignature // The latest seed.
-	lastView         protocol.View       // 0 at the start of an epoch.
-	assignmentHashes []AssignmentHash
-	exclusions       []exclusion // Oldest first.
+	minSeatCount      int
+	planner           planner
+	excessShortEpochs int // Short epochs that no full one has made up for.
+	now               instant
+	epochOpened       instant
+	epochDue          instant             // The latest block at which the epoch lacked its seed or its duration.
+	seedKey           crypto.BLSPublicKey // Signed the latest seed. Beacon may have changed since.
+	seedSignature     crypto.BLSSignature // The latest seed.
+	lastView          protocol.View       // 0 at the start of an epoch.
+	assignmentHashes  []AssignmentHash
+	exclusions        []exclusion // Oldest first.
 }
 
 // instant is a reading of the clock by which every deadline is measured. The clock stands still

@@ -34,7 +34,7 @@ func (s *State) FindTimeoutVoters(timeout protocol.Timeout) (TimeoutVoters, erro
 	term, isOpen := &record.Term, true
 	switch timeout.Reason {
 	case protocol.TimeoutWithholding:
-		if isOpen = timeout.Term > record.blamedTerm; timeout.Term != term.Number {
+		if isOpen = timeout.Term > record.lastWithholdingTerm; timeout.Term != term.Number {
 			term = &record.previousTerm
 		}
 	case protocol.TimeoutSlow:
@@ -71,7 +71,7 @@ func applyTimeout(t *transition, timeout *protocol.TimeoutCertificate) error {
 		forceTermEnd(s, record, signers)
 	case protocol.TimeoutWithholding:
 		record.evidence.AddCounts(voters.Leader, reputation.Counts{FailedTerms: 1})
-		if record.blamedTerm = timeout.Term; record.Term.Number == timeout.Term {
+		if record.lastWithholdingTerm = timeout.Term; record.Term.Number == timeout.Term {
 			forceTermEnd(s, record, signers)
 		}
 	case protocol.TimeoutSlow:

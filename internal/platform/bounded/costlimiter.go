@@ -1,14 +1,17 @@
 package bounded
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
-// maxBurstCost is the cost that an idle owner may cause at once.
-const maxBurstCost = 4 * time.Second
+const defaultBurstCost = 4 * time.Second
 
 // CostLimiter limits each owner to one second of cost per second of a monotonic clock. The caller bounds the
 // number of owners. The zero value is ready for use.
 type CostLimiter[Owner comparable] struct {
-	endTimes map[Owner]time.Duration // When each owner's cost has elapsed.
+	BurstCost time.Duration           // What an idle owner may cause at once; 0 selects 4 s.
+	endTimes  map[Owner]time.Duration // When each owner's cost has elapsed.
 }
 
 // AddCost charges owner at the time now.
@@ -21,5 +24,10 @@ func (l *CostLimiter[Owner]) AddCost(owner Owner, cost, now time.Duration) {
 
 // IsExceeded reports whether owner is over its limit at the time now.
 func (l *CostLimiter[Owner]) IsExceeded(owner Owner, now time.Duration) bool {
-	return l.endTimes[owner] > now+maxBurstCost
+	return l.GetRetryDelay(owner, now) > 0
+}
+
+// GetRetryDelay returns the time from now until owner is within its limit, or 0 if it already is.
+func (l *CostLimiter[Owner]) GetRetryDelay(owner Owner, now time.Duration) time.Duration {
+	return max(l.endTimes[owner]-now-cmp.Or(l.BurstCost, defaultBurstCost), 0)
 }

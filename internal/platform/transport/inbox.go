@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/protocol"
 )
@@ -122,8 +123,8 @@ func (b *Inbox) pop() (inboundMessage, bool) {
 	if len(b.order) == 0 {
 		return inboundMessage{}, false
 	}
-	f := popFront(&b.order)
-	message := popFront(&f.messages)
+	f := bounded.PopFront(&b.order)
+	message := bounded.PopFront(&f.messages)
 	f.bytes -= message.getCost()
 	if message.isShared {
 		b.sharedBytes.Release(int64(message.getCost()))

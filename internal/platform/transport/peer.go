@@ -265,5 +265,5 @@ func (p *peer) getThrottleDelay() time.Duration {
 	if penaltyEnd == 0 {
 		return 0
 	}
-	return penaltyEnd - p.transport.timing.penaltyAllowance - p.transport.getElapsed()
+	return penaltyEnd - p.transport.timing.penaltyThreshold - p.transport.getElapsed()
 }

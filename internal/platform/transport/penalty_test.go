@@ -12,7 +12,7 @@ import (
 
 func TestOneForgedCertificateThrottlesItsSender(t *testing.T) {
 	nodes := startNodes(t, 2, func(_ int, transport *Transport) {
-		transport.timing.penalty, transport.timing.penaltyAllowance = time.Hour, 10*time.Hour
+		transport.timing.penalty, transport.timing.penaltyThreshold = time.Hour, 10*time.Hour
 	})
 	nodes[0].Register(testKind, nodes[0].inbox, func(protocol.ValidatorID, []byte) error {
 		return fmt.Errorf("view 1: %w", protocol.ErrInvalidCertificate)

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -68,7 +69,7 @@ func (q *sendQueue) dropBefore(cutoff time.Duration) {
 func (q *sendQueue) isEmpty() bool { return q.bytes == 0 }
 
 func (q *sendQueue) removeOldest(priority int) []byte {
-	frame := popFront(&q.frames[priority]).frame
+	frame := bounded.PopFront(&q.frames[priority]).frame
 	q.addBytes(-len(frame) - messageOverhead)
 	return frame
 }
@@ -76,16 +77,4 @@ func (q *sendQueue) removeOldest(priority int) []byte {
 func (q *sendQueue) addBytes(delta int) {
 	q.bytes += delta
 	q.totalBytes.Add(int64(delta))
-}
-
-// popFront removes the first element of a non-empty FIFO, and releases its reference.
-func popFront[T any](queue *[]T) T {
-	first := (*queue)[0]
-	clear((*queue)[:1])
-	if len(*queue) == 1 {
-		*queue = (*queue)[:0] // Keeps the capacity: most queues hold one element at a time.
-	} else {
-		*queue = (*queue)[1:]
-	}
-	return first
 }

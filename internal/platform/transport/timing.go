@@ -33,7 +33,7 @@ type timing struct {
 	keepAlive         time.Duration // idle time before a pinned connection is probed
 	natKeepAlive      time.Duration // the same for an outbound-only validator, which no peer can redial
 	penalty           time.Duration // throttling for each invalid message
-	penaltyAllowance  time.Duration // accumulated penalty at which throttling starts
+	penaltyThreshold  time.Duration // accumulated penalty at which throttling starts
 }
 
 func newTiming() timing {
@@ -55,7 +55,7 @@ func newTiming() timing {
 		keepAlive:         100 * time.Second,
 		natKeepAlive:      5 * time.Second,
 		penalty:           100 * time.Millisecond,
-		penaltyAllowance:  time.Second,
+		penaltyThreshold:  time.Second,
 	}
 }
 

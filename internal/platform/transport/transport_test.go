@@ -290,7 +290,7 @@ func TestIncompleteMessageCannotHoldTheReceiveBudget(t *testing.T) {
 
 func TestInvalidMessagesThrottleOnlyTheirSender(t *testing.T) {
 	nodes := startNodes(t, 3, func(_ int, transport *Transport) {
-		transport.timing.penalty, transport.timing.penaltyAllowance = time.Hour, 10*time.Hour
+		transport.timing.penalty, transport.timing.penaltyThreshold = time.Hour, 10*time.Hour
 	})
 	var handledCounts [3]int
 	nodes[0].Register(testKind, nodes[0].inbox, func(from protocol.ValidatorID, _ []byte) error {

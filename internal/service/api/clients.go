@@ -2,28 +2,12 @@ package api
 
 import (
 	"context"
-	"fmt"
-	"hash/maphash"
 	"sync"
-	"time"
 
 	"connectrpc.com/connect"
 
-	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/connlimit"
-	"github.com/salvora/salvora/internal/service/ingress"
-	"github.com/salvora/salvora/internal/service/query"
-)
-
-const (
-	// refusalCost is the time for which one invalid or refused transfer counts against its client. Such a
-	// transfer costs a signature check and pays no fee.
-	refusalCost = time.Millisecond
-	// maxRefusalDebt is the sum of refusalCost from which a client's submissions are refused unread.
-	maxRefusalDebt = 4 * ingress.MaxBatchTransfers * refusalCost
-	// debtBucketCount bounds a refusalLimiter. Clients whose hashes collide share a bucket.
-	debtBucketCount = 4096
 )
 
 // getClient returns the client of a handler's context.
@@ -71,44 +55,4 @@ func (s *clientSlots) acquireSlot(remoteAddress string) (release func()) {
 			s.quota.Release(client, 1)
 		}
 	})
-}
-
-// refusalLimiter bounds the rate at which a client submits transfers that no block can include. It is
-// safe for concurrent use.
-type refusalLimiter struct {
-	seed      maphash.Seed
-	startTime time.Time
-
-	mutex sync.Mutex
-	// debtEnds holds the time since startTime at which each bucket's debt has been repaid.
-	debtEnds [debtBucketCount]time.Duration
-}
-
-func newRefusalLimiter() *refusalLimiter {
-	return &refusalLimiter{seed: maphash.MakeSeed(), startTime: time.Now()}
-}
-
-// addDebt returns the client's debt, including cost.
-func (l *refusalLimiter) addDebt(client string, cost time.Duration) time.Duration {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	now, end := time.Since(l.startTime), &l.debtEnds[maphash.String(l.seed, client)%debtBucketCount]
-	*end = max(*end, now) + cost
-	return *end - now
-}
-
-func (l *refusalLimiter) chargeReport(client string, report *ingress.Report) {
-	for index := range report.Events {
-		if status := report.Events[index].Status; status == receipt.StatusInvalid || status == receipt.StatusRefused {
-			l.addDebt(client, refusalCost)
-		}
-	}
-}
-
-func (l *refusalLimiter) checkClient(client string) error {
-	if debt := l.addDebt(client, 0); debt > maxRefusalDebt {
-		return fmt.Errorf("%w: client %s has sent over %d invalid or refused transfers per second; retry in %v",
-			query.ErrBusy, client, time.Second/refusalCost, (debt - maxRefusalDebt).Round(time.Millisecond))
-	}
-	return nil
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// certificateCost is what each certificate of a PinState call adds to its client's debt in the refusalLimiter.
+// certificateCost is what each certificate of a PinState call adds to its client's cost in the refusalLimiter.
 const certificateCost = 100 * time.Millisecond
 
 func (s *service) PinState(ctx context.Context, request *salvorav1.PinStateRequest) (*salvorav1.PinStateResponse, error) {
@@ -31,7 +31,7 @@ func (s *service) PinState(ctx context.Context, request *salvorav1.PinStateReque
 	if err != nil {
 		return nil, err
 	}
-	s.refusals.addDebt(getClient(ctx), time.Duration(1+len(transitions))*certificateCost)
+	s.refusals.addCost(getClient(ctx), time.Duration(1+len(transitions))*certificateCost)
 	if err := receipt.VerifyFinality(crypto.NewBLS(), held.Checkpoint, transitions, proof); err != nil {
 		return nil, newInvalidArgument(err)
 	}

@@ -56,7 +56,7 @@ func (r *fetcher) startFetch(query protocol.SegmentQuery, done func([]byte, erro
 			r.addCandidates(f, r.directory.listHolders(query))
 			r.addCandidates(f, drawPeers(r.root, r.Loop.Random(), referrerCount))
 		}
-		r.askNext(f)
+		r.requestFromNextHolder(f)
 	}
 	file := r.store.findFile(query)
 	if file == nil {
@@ -104,7 +104,7 @@ func (f *fetch) takeCandidate() (candidate, bool) {
 	return candidate{}, false
 }
 
-func (r *fetcher) askNext(f *fetch) {
+func (r *fetcher) requestFromNextHolder(f *fetch) {
 	now := r.Loop.Elapsed()
 	switch next, found := f.takeCandidate(); {
 	case now >= f.deadline || !found && now >= f.answerTime:
@@ -121,7 +121,7 @@ func (r *fetcher) askNext(f *fetch) {
 
 func (r *fetcher) scheduleNext(f *fetch, delay time.Duration) {
 	f.cancelTimer()
-	f.cancelTimer = r.Loop.After(delay, func() { r.askNext(f) })
+	f.cancelTimer = r.Loop.After(delay, func() { r.requestFromNextHolder(f) })
 }
 
 func (r *fetcher) handleResponse(response *Response) {
@@ -143,7 +143,7 @@ func (r *fetcher) handleResponse(response *Response) {
 	case ResultMissing:
 		delete(r.attempts, response.Envelope)
 		r.addCandidates(a.fetch, response.Holders)
-		r.askNext(a.fetch)
+		r.requestFromNextHolder(a.fetch)
 	}
 }
 

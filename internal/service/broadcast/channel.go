@@ -21,8 +21,8 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// Audience is the local view of who takes part in the broadcast of one Slot.
-type Audience struct {
+// Participants is the local view of who takes part in the broadcast of one Slot.
+type Participants struct {
 	Origin    protocol.ValidatorID
 	OriginKey protocol.Address
 	// IsOriginTentative excuses a manifest with another signer: its relay may know that Origin was replaced.
@@ -47,8 +47,8 @@ type Config[M host.Message] struct {
 	// OmitsReceipts suits origins that change before receipts could improve their choice of relays.
 	OmitsReceipts bool
 	GetSlot       func(M) Slot
-	// FindAudience returns nil if slot has no origin. Its error becomes that of the message handler.
-	FindAudience func(slot Slot) (*Audience, error)
+	// FindParticipants returns nil if slot has no origin. Its error becomes that of the message handler.
+	FindParticipants func(slot Slot) (*Participants, error)
 }
 
 // Channel is a host.Host that spreads the messages of type M over relays. The handler for M receives
@@ -97,7 +97,7 @@ func (c *Channel[M]) ObserveQuorum(committee *protocol.Committee, signers protoc
 	c.sender.ranking.addQuorum(quorum{committee, signers})
 }
 
-// Pause asks origin to omit this validator for a while, like Audience.IsLagging but before any fragment is sent.
+// Pause asks origin to omit this validator for a while, like Participants.IsLagging but before any fragment is sent.
 func (c *Channel[M]) Pause(origin protocol.ValidatorID) { c.receiver.pauser.sendPause(origin) }
 
 // IsCongested reports whether this validator's link has lately been too slow for the messages of origin.
@@ -109,6 +109,6 @@ func (c *Channel[M]) IsCongested(origin protocol.ValidatorID) bool {
 func (c *Channel[M]) IsReceiving(stream uint16) bool { return c.receiver.isReceiving(stream) }
 
 func (c *Config[M]) isCurrent(slot Slot) bool {
-	audience, _ := c.FindAudience(slot)
-	return audience != nil && audience.IsCurrent
+	participants, _ := c.FindParticipants(slot)
+	return participants != nil && participants.IsCurrent
 }

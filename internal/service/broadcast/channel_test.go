@@ -68,8 +68,8 @@ func newCommittee(t *testing.T, seed uint64) *committee {
 		channel := broadcast.NewChannel(broadcast.Config[*block]{
 			Loop: node.NewLoop(), Signer: keys.NewSigner(id), Network: state.Network, FragmentSize: fragmentSize,
 			GetSlot: func(b *block) broadcast.Slot { return broadcast.Slot{Sequence: b.Height} },
-			FindAudience: func(slot broadcast.Slot) (*broadcast.Audience, error) {
-				return &broadcast.Audience{
+			FindParticipants: func(slot broadcast.Slot) (*broadcast.Participants, error) {
+				return &broadcast.Participants{
 					Origin: origin, OriginKey: state.Validators[origin].Identity, GetRelays: func() voting.RelayGroups { return c.relays },
 					HasRecipient: func(id protocol.ValidatorID) bool { return slices.Contains(c.recipients, id) },
 					IsCurrent:    int(slot.Sequence)+protocol.MaxPipelineDepth >= len(c.blocks), IsLagging: id == c.lagging,

@@ -32,7 +32,7 @@ type receiver[M host.Message] struct {
 // reception is a message whose manifest is authenticated.
 type reception[M host.Message] struct {
 	Manifest[M]
-	*Audience
+	*Participants
 	decoder          *erasure.Decoder
 	relayed          erasure.IndexSet // The fragments that relays sent before any request.
 	served           []protocol.ValidatorID
@@ -59,24 +59,24 @@ func (r *receiver[M]) openReception(manifest *Manifest[M]) (*reception[M], error
 		}
 		return e, nil
 	}
-	audience, err := r.FindAudience(manifest.Slot)
-	mustPause := audience != nil && audience.IsLagging && r.pauser.isDue(audience.Origin)
-	if audience == nil || !audience.IsCurrent && !mustPause {
+	participants, err := r.FindParticipants(manifest.Slot)
+	mustPause := participants != nil && participants.IsLagging && r.pauser.isDue(participants.Origin)
+	if participants == nil || !participants.IsCurrent && !mustPause {
 		return nil, err
 	}
-	if !crypto.VerifySignature(audience.OriginKey, r.Network.ManifestMessage(manifest.encodeStatement()), manifest.Signature) {
-		if audience.IsOriginTentative {
+	if !crypto.VerifySignature(participants.OriginKey, r.Network.ManifestMessage(manifest.encodeStatement()), manifest.Signature) {
+		if participants.IsOriginTentative {
 			return nil, nil
 		}
-		return nil, fmt.Errorf("manifest of slot %v is not signed by validator %d", manifest.Slot, audience.Origin)
+		return nil, fmt.Errorf("manifest of slot %v is not signed by validator %d", manifest.Slot, participants.Origin)
 	}
 	if mustPause {
-		r.pauser.sendPause(audience.Origin)
+		r.pauser.sendPause(participants.Origin)
 	}
-	if !audience.IsCurrent {
+	if !participants.IsCurrent {
 		return nil, err
 	}
-	e := &reception[M]{Manifest: *manifest, Audience: audience, decoder: erasure.NewDecoder(manifest.Commitment), cancelTimer: func() {}}
+	e := &reception[M]{Manifest: *manifest, Participants: participants, decoder: erasure.NewDecoder(manifest.Commitment), cancelTimer: func() {}}
 	r.receptions = append(slices.DeleteFunc(r.receptions, func(old *reception[M]) bool { return !r.isCurrent(old.Slot) }), e)
 	r.pauser.measureDelay(e)
 	r.scheduleRepair(e, 1)

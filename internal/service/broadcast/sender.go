@@ -71,13 +71,13 @@ func (s *sender[M]) selectAvailable(ids []protocol.ValidatorID) []protocol.Valid
 
 // sendFragments reports false if a group has too few relays.
 func (s *sender[M]) sendFragments(slot Slot, payload []byte, recipients []protocol.ValidatorID) bool {
-	audience, _ := s.FindAudience(slot)
-	if audience == nil {
+	participants, _ := s.FindParticipants(slot)
+	if participants == nil {
 		return false
 	}
 	var groups voting.RelayGroups
 	relayCount := erasure.MaxFragments
-	for _, candidates := range audience.GetRelays() {
+	for _, candidates := range participants.GetRelays() {
 		relays := s.ranking.orderRelays(s.selectAvailable(candidates))
 		groups, relayCount = append(groups, relays), min(relayCount, len(relays))
 	}

@@ -89,7 +89,7 @@ func (p *pacemaker) checkTimeout() bool {
 	heartbeatDeadline, isHeartbeatOwed := p.heartbeats.findDeadline(p.getRun())
 	switch {
 	case p.isTimedOut:
-	case p.isRunFutile():
+	case p.isRunUnfinalizable():
 		p.isTimedOut, p.isSkipped = true, true
 	case p.hasProposal:
 		if p.chain.IsProposalInvalid() || p.timer.hasPassed(min(p.proposalTime, p.getNextDueTime())+p.timeout.current) {
@@ -106,8 +106,8 @@ func (p *pacemaker) checkTimeout() bool {
 
 func (p *pacemaker) getNextDueTime() time.Duration { return p.dueTime + p.timeout.current/2 }
 
-// isRunFutile reports whether this member will send no finalize vote in the current run, however long it waits.
-func (p *pacemaker) isRunFutile() bool {
+// isRunUnfinalizable reports whether this member will send no finalize vote in the current run, however long it waits.
+func (p *pacemaker) isRunUnfinalizable() bool {
 	canOnlyNullify := p.voter.PermitsVote(protocol.RootNullify, p.view) && !p.voter.PermitsVote(protocol.RootFinalize, p.view)
 	return canOnlyNullify || p.resignedRuns[p.getRun()] || p.application.IsPenalized(p.getLeader())
 }

@@ -37,7 +37,7 @@ func TestSecondProcessSignsNothingAndExits(t *testing.T) {
 func TestReplayedAndForgedLeasesDoNotStopARestartedValidator(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	v, liar := c.findValidator(true), c.findValidator(false)
+	v, faultyPeer := c.findValidator(true), c.findValidator(false)
 	var leases []protocol.Lease
 	c.blockPackets(func(packet hosttest.Packet) bool {
 		var renewal leaseRenewal
@@ -50,7 +50,7 @@ func TestReplayedAndForgedLeasesDoNotStopARestartedValidator(t *testing.T) {
 	c.crashValidators(v)
 	v.lockID++
 	c.startValidators(v)
-	loop := liar.process.NewLoop()
+	loop := faultyPeer.process.NewLoop()
 	host.Repeat(loop, testRound, func() {
 		forged := leases[0]
 		forged.Timestamp, forged.ObservedID = loop.Now(), v.node.application.own.ProcessID

@@ -15,7 +15,9 @@ func (n *Node) newProposalChannel(config *Config) *broadcast.Channel[*simplex.Pr
 		GetSlot: func(proposal *simplex.Proposal) broadcast.Slot {
 			return broadcast.Slot{Term: uint64(proposal.Block.Header.Epoch), Sequence: uint64(proposal.Block.Header.View)}
 		},
-		FindAudience: func(slot broadcast.Slot) (*broadcast.Audience, error) { return n.findProposalAudience(slot), nil },
+		FindParticipants: func(slot broadcast.Slot) (*broadcast.Participants, error) {
+			return n.findProposalParticipants(slot), nil
+		},
 	})
 }
 
@@ -25,8 +27,8 @@ func (n *Node) observeQuorum(proof *protocol.RootProof) {
 	}
 }
 
-// findProposalAudience also admits the first run of the next epoch, whose leader may see the closing block first.
-func (n *Node) findProposalAudience(slot broadcast.Slot) *broadcast.Audience {
+// findProposalParticipants also admits the first run of the next epoch, whose leader may see the closing block first.
+func (n *Node) findProposalParticipants(slot broadcast.Slot) *broadcast.Participants {
 	state, view := n.store.head.state, protocol.View(slot.Sequence)
 	assignment := state.Assignment
 	var leader protocol.ValidatorID
@@ -41,7 +43,7 @@ func (n *Node) findProposalAudience(slot broadcast.Slot) *broadcast.Audience {
 	if !isCurrent || !assignment.Root.HasMember(n.self) {
 		return nil
 	}
-	return &broadcast.Audience{
+	return &broadcast.Participants{
 		Origin: leader, OriginKey: state.Validators[leader].Identity, HasRecipient: assignment.Root.HasMember, IsCurrent: true,
 		IsOriginTentative: assignment != state.Assignment,
 		GetRelays:         func() voting.RelayGroups { return voting.NewRelayGroups(listProposalRelays(assignment)) },

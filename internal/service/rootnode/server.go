@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/host"
@@ -35,16 +36,15 @@ type subscription struct {
 
 // server answers sync requests from the store and pushes final blocks to subscribers.
 type server struct {
-	loop          host.Host
-	self          protocol.ValidatorID
-	store         *store
-	subscriptions []subscription
-	// refillTimes holds, for each validator at most, when its byte allowance is full again.
-	refillTimes map[protocol.ValidatorID]time.Duration
+	loop            host.Host
+	self            protocol.ValidatorID
+	store           *store
+	subscriptions   []subscription
+	responseLimiter bounded.CostLimiter[protocol.ValidatorID]
 }
 
 func newServer(loop host.Host, self protocol.ValidatorID, store *store) *server {
-	s := &server{loop: loop, self: self, store: store, refillTimes: make(map[protocol.ValidatorID]time.Duration)}
+	s := &server{loop: loop, self: self, store: store, responseLimiter: bounded.CostLimiter[protocol.ValidatorID]{BurstCost: peerBurst}}
 	host.Handle(loop, s.handleRequest)
 	host.Handle(loop, s.handleSubscribe)
 	host.Handle(loop, func(from protocol.ValidatorID, _ *Unsubscribe) error {
@@ -76,7 +76,7 @@ func (s *server) pushBlock(block *FinalBlock) {
 
 func (s *server) handleRequest(from protocol.ValidatorID, request *SyncRequest) error {
 	now := s.loop.Elapsed()
-	if s.refillTimes[from] > now+peerBurst {
+	if s.responseLimiter.IsExceeded(from, now) {
 		return nil
 	}
 	response, err := s.buildResponse(request)
@@ -86,7 +86,7 @@ func (s *server) handleRequest(from protocol.ValidatorID, request *SyncRequest) 
 	if len(response.Transitions) == 0 && response.Checkpoint == nil && len(response.Blocks) == 0 {
 		return nil
 	}
-	s.refillTimes[from] = max(s.refillTimes[from], now) + time.Duration(codec.MeasureSize(response))*time.Second/peerBytesPerSecond
+	s.responseLimiter.AddCost(from, time.Duration(codec.MeasureSize(response))*time.Second/peerBytesPerSecond, now)
 	s.loop.Send(response, from)
 	return nil
 }

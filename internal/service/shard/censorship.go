@@ -173,7 +173,7 @@ func (d *censorshipDetector) observeOmission(transfer *protocol.Transfer) verdic
 // isAdmissible is false for a transfer that awaits undecided credits (S23), the replay table or a slot move.
 func (d *censorshipDetector) isAdmissible(view *rootchain.State, state *ledger.State, transfer *protocol.Transfer) bool {
 	return view.Slots.GetOwner(transfer.Payer) == d.shard && ledger.CheckFrozen(&view.Slots, transfer) == nil &&
-		state.GetTransferAllowance(view.Timestamp) > 0 && state.CheckAdmission(view, transfer) == nil
+		state.GetTransferLimit(view.Timestamp) > 0 && state.CheckAdmission(view, transfer) == nil
 }
 
 func (d *censorshipDetector) openNextRequest(state *ledger.State) {

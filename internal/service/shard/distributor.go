@@ -22,11 +22,11 @@ func (m *Manager) newProposalChannel(loop host.Host) *broadcast.Channel[*Proposa
 			header := &proposal.Block.Header
 			return broadcast.Slot{Stream: uint16(header.Shard), Term: uint64(header.Term), Sequence: uint64(header.Height)}
 		},
-		FindAudience: m.findAudience,
+		FindParticipants: m.findParticipants,
 	})
 }
 
-func (m *Manager) findAudience(slot broadcast.Slot) (*broadcast.Audience, error) {
+func (m *Manager) findParticipants(slot broadcast.Slot) (*broadcast.Participants, error) {
 	block := protocol.BlockReference{Shard: protocol.ShardID(slot.Stream), Term: protocol.TermNumber(slot.Term), Height: protocol.Height(slot.Sequence)}
 	if err := m.env.checkShard(block.Shard); err != nil {
 		return nil, err
@@ -40,7 +40,7 @@ func (m *Manager) findAudience(slot broadcast.Slot) (*broadcast.Audience, error)
 	if !isOpen {
 		return nil, nil
 	}
-	audience := &broadcast.Audience{
+	participants := &broadcast.Participants{
 		Origin: term.Leader, OriginKey: root.Validators[term.Leader].Identity,
 		GetRelays: sync.OnceValue(func() voting.RelayGroups { return voting.RelayGroups{schedule.SelectCandidates(root, term.Committee)} }),
 		HasRecipient: func(id protocol.ValidatorID) bool {
@@ -49,10 +49,10 @@ func (m *Manager) findAudience(slot broadcast.Slot) (*broadcast.Audience, error)
 		IsLagging: block.Height > headHeight+protocol.MaxPipelineDepth*3/2, // The root blocks arrive far too late.
 	}
 	if !shardvote.IsWithinPipeline(root, p.shard, block.Height) {
-		return audience, errEarly
+		return participants, errEarly
 	}
-	audience.IsCurrent = !p.isObsolete(block)
-	return audience, nil
+	participants.IsCurrent = !p.isObsolete(block)
+	return participants, nil
 }
 
 // observeQuorums passes on the certificates of this validator's committee in a final root block.

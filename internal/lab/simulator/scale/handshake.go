@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -72,7 +73,7 @@ func (t *sessionTable) completeHandshake(peer protocol.ValidatorID, onDone func(
 			s := t.sessions[peer]
 			s.isOpen, s.useTime = true, t.machine.world.Elapsed()
 			for len(s.queuedSends) > 0 {
-				popFront(&s.queuedSends)()
+				bounded.PopFront(&s.queuedSends)()
 			}
 			onDone()
 		})

@@ -3,6 +3,7 @@ package scale
 import (
 	"time"
 
+	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
 )
@@ -48,7 +49,7 @@ func (f *flow) takeSegment() (size int, callbacks []func()) {
 		part := min(f.queue[0].remainingSize, segmentSize-size)
 		size += part
 		if f.queue[0].remainingSize -= part; f.queue[0].remainingSize == 0 {
-			callbacks = append(callbacks, popFront(&f.queue).onDone)
+			callbacks = append(callbacks, bounded.PopFront(&f.queue).onDone)
 		}
 	}
 	f.queuedBytes -= size
@@ -82,7 +83,7 @@ func (l *link) transmitSegment() {
 		for _, onDone := range callbacks {
 			onDone()
 		}
-		if f := popFront(&l.activeFlows); len(f.queue) == 0 {
+		if f := bounded.PopFront(&l.activeFlows); len(f.queue) == 0 {
 			delete(l.flows, f.peer)
 		} else {
 			l.activeFlows = append(l.activeFlows, f)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/rootnode"
 )
@@ -75,7 +76,7 @@ func (p *processor) scaleTime(cpuTime time.Duration) time.Duration {
 
 func (p *processor) startSlices() {
 	for len(p.readyThreads) > 0 && p.busyCount < int(math.Ceil(p.cores)) {
-		t := popFront(&p.readyThreads)
+		t := bounded.PopFront(&p.readyThreads)
 		cost := min(t.steps[0].cost, timeSlice)
 		p.busyCount++
 		p.world.After(p.scaleTime(cost), func() {
@@ -98,7 +99,7 @@ func (t *thread) continueWork() {
 	p := t.processor
 	t.isBusy = true
 	for len(t.steps) > 0 && t.steps[0].cost == 0 {
-		if effect := popFront(&t.steps).effect; effect != nil {
+		if effect := bounded.PopFront(&t.steps).effect; effect != nil {
 			effect()
 		}
 	}
@@ -108,7 +109,7 @@ func (t *thread) continueWork() {
 			return
 		}
 		p.current = t
-		popFront(&t.callbacks)()
+		bounded.PopFront(&t.callbacks)()
 		p.current = nil
 	}
 	if t.isBusy = len(t.steps) > 0; t.isBusy {
@@ -141,16 +142,4 @@ func (t *thread) endYield() {
 	t.yieldCount++
 	t.processor.yieldedThreads = slices.DeleteFunc(t.processor.yieldedThreads, func(other *thread) bool { return other == t })
 	t.continueWork()
-}
-
-// popFront removes the first element of a non-empty queue. An emptied queue keeps its capacity.
-func popFront[T any](queue *[]T) T {
-	first := (*queue)[0]
-	clear((*queue)[:1])
-	if len(*queue) == 1 {
-		*queue = (*queue)[:0]
-	} else {
-		*queue = (*queue)[1:]
-	}
-	return first
 }

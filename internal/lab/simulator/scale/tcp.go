@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -92,7 +93,7 @@ func (c *tcpSender) transmitSegment(s *segment) {
 		c.undetectedLosses, s.hasArrived = nil, true
 		world.After(c.roundTrip, func() { c.acknowledgeSegment(s) })
 		for len(c.undelivered) > 0 && c.undelivered[0].hasArrived {
-			for _, onSent := range popFront(&c.undelivered).callbacks {
+			for _, onSent := range bounded.PopFront(&c.undelivered).callbacks {
 				onSent()
 			}
 		}
