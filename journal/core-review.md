@@ -37,8 +37,8 @@ collector until the collector restarts.
 - While 800 validators forge operations, a valid one waits about 25 s (computed). That exceeds the window for key
   complaints, so a key generation can fail and repeat.
 - Two faulty root leaders in a row can still skip a nominee.
-- A faulty leader can resign in favor of a faulty standby. If attackers are 40% of the candidates and their exclusions
-  lapse, they lead about 52% of the time; at 29% it is 37% (computed).
+- A faulty leader can resign in favor of a faulty standby. With whole terms for standbys, attackers that are 40% of the
+  candidates led about 52% of the time, and 29% led 37% (computed). A standby now [only completes the failed term](leader-recovery.md#standbys-changes-l2).
 - A quorum that has lost both data and epoch markers signs a poll of epoch 0 for any collector, so a faulty one can
   start a second chain. Such a quorum is outside the assumptions.
 

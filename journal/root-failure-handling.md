@@ -19,7 +19,8 @@ validators suspended and none of their own (simulated). One struct with 53 metho
   `TestL5SlowMinorityThatIsolatesItsSuccessorsGainsNothing` checks that no honest leader loses a view.
 - **Omitted headers (L3).** Members cannot afford to receive every header, so the next two leaders report an overdue one. A false
   report cuts a run from four blocks to two. A report sent before the block was rejected on paper: the leader would include only that header.
-- **Run length.** Four proposals are due within 1 s. A leader that uses all its lateness keeps a run for 1.5 s.
+- **Run length.** Four proposals are due within 1 s. A leader that uses all its lateness keeps a run for 1.5 s,
+  and [now for 2 s](root-overload.md#changes-to-l3-and-l5).
 
 ## Attacks and kills
 

@@ -37,7 +37,8 @@
 //     Forced end.
 //
 // A forced end drops the non-final blocks and opens a term of the current assignment, numbered above both the old
-// term and its successor. Its leader is a standby if one remains: a recent leader that served a full term.
+// term and its successor. Its leader is a standby if one remains: a recent leader that served a full term. A standby
+// only completes the failed term's duration (L2).
 //
 // A forced end excludes the leader from the draws for a time. The term counts as failed, which costs trust, only if
 // a shard quorum votes that the leader withheld work.

@@ -50,7 +50,7 @@ func newFetcher(env *environment) *fetcher {
 }
 
 func (r *fetcher) startFetch(query protocol.SegmentQuery, done func([]byte, error)) {
-	askPeers := func() {
+	requestFromPeers := func() {
 		f := &fetch{query: query, done: done, asked: make(map[candidate]bool), deadline: r.Loop.Elapsed() + fetchTimeout, cancelTimer: func() {}}
 		if r.root != nil && (query.Height > 0 || !isExpired(query.Timestamp, r.root.Timestamp)) {
 			r.addCandidates(f, r.directory.listHolders(query))
@@ -60,12 +60,12 @@ func (r *fetcher) startFetch(query protocol.SegmentQuery, done func([]byte, erro
 	}
 	file := r.store.findFile(query)
 	if file == nil {
-		askPeers()
+		requestFromPeers()
 		return
 	}
 	r.store.readFile(file, func(data []byte) {
 		if data == nil {
-			askPeers()
+			requestFromPeers()
 		} else {
 			done(data, nil)
 		}
