@@ -29,8 +29,8 @@ func runHealingPhase(s *simulation) (recoveryTime time.Duration) {
 	s.injector.undoFaults()
 	startTime, startEpoch := s.world.Elapsed(), s.chain.GetLatest().Epoch
 
-	probes := s.workload.submitProbes()
-	requireProgress(func() error { return checkSettled(probes) })
+	canaries := s.workload.submitCanaries()
+	requireProgress(func() error { return checkSettled(canaries) })
 	recoveryTime = s.world.Elapsed() - startTime
 
 	requireProgress(s.workload.checkFinished)

@@ -32,10 +32,10 @@ type workload struct {
 	history    *history
 	clients    []*client
 	accounts   []*account
-	// probePayers, one in each shard, pay only after healing, so they cannot run out of funds.
-	probePayers, payers []*account
-	submissions         []*submission
-	hotShard            protocol.ShardID // Has most of the payers of new transfers.
+	// canaryPayers, one in each shard, pay only after healing, so they cannot run out of funds.
+	canaryPayers, payers []*account
+	submissions          []*submission
+	hotShard             protocol.ShardID // Has most of the payers of new transfers.
 }
 
 func startWorkload(s *simulation) *workload {
@@ -44,10 +44,10 @@ func startWorkload(s *simulation) *workload {
 		key := protocol.DeriveDevelopmentKey(index)
 		next := &account{index, key, key.Public(), s.chain.GetLatest().Slots.GetOwner(key.Public())}
 		w.accounts = append(w.accounts, next)
-		if slices.ContainsFunc(w.probePayers, func(other *account) bool { return other.shard == next.shard }) {
+		if slices.ContainsFunc(w.canaryPayers, func(other *account) bool { return other.shard == next.shard }) {
 			w.payers = append(w.payers, next)
 		} else {
-			w.probePayers = append(w.probePayers, next)
+			w.canaryPayers = append(w.canaryPayers, next)
 		}
 	}
 	for index := range clientCount {
@@ -101,14 +101,14 @@ func (w *workload) replayRandomTransfer() {
 	}
 }
 
-// submitProbes submits a transfer for each ordered pair of shards.
-func (w *workload) submitProbes() (probes []*submission) {
-	for _, payer := range w.probePayers {
-		for _, payee := range w.probePayers {
-			probes = append(probes, w.submitTransfer(len(w.submissions), payer, payee, 1, recoveryTimeout))
+// submitCanaries submits a transfer for each ordered pair of shards.
+func (w *workload) submitCanaries() (canaries []*submission) {
+	for _, payer := range w.canaryPayers {
+		for _, payee := range w.canaryPayers {
+			canaries = append(canaries, w.submitTransfer(len(w.submissions), payer, payee, 1, recoveryTimeout))
 		}
 	}
-	return probes
+	return canaries
 }
 
 func (w *workload) submitTransfer(id int, payer, payee *account, amount protocol.Amount, validity time.Duration) *submission {

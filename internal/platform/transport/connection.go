@@ -25,7 +25,7 @@ type connection struct {
 	ctx          context.Context // canceled when the connection closes
 	cancel       context.CancelFunc
 	headerBuffer [frameHeaderSize]byte
-	// isReaderBlocked is set while backpressure or throttling may keep the reader from a probe reply.
+	// isReaderBlocked is set while backpressure or throttling may keep the reader from a ping reply.
 	isReaderBlocked atomic.Bool
 
 	// The peer's mutex guards the remaining fields.
@@ -34,10 +34,10 @@ type connection struct {
 	lastWriteAt     time.Duration
 	writeStartedAt  time.Duration // zero unless a write is in progress
 	unansweredSince time.Duration // the first write after the last read; outdated once a read follows it
-	probedAt        time.Duration // outdated in the same way
+	pingedAt        time.Duration // outdated in the same way
 	retiredAt       time.Duration // nonzero once the connection takes no more messages
-	needsProbe      bool
-	needsProbeReply bool
+	needsPing       bool
+	needsPingReply  bool
 	isWriting       bool // the writer goroutine exists
 	isWriteClosed   bool
 	isReadClosed    bool
@@ -51,7 +51,7 @@ type writeBuffers struct {
 
 func (c *connection) getLastReadAt() time.Duration { return time.Duration(c.socket.lastReadAt.Load()) }
 
-func (c *connection) isProbeOutstanding() bool { return c.probedAt > c.getLastReadAt() }
+func (c *connection) isPingOutstanding() bool { return c.pingedAt > c.getLastReadAt() }
 
 // startWriterLocked makes sure that the writer goroutine runs.
 func (c *connection) startWriterLocked() {
@@ -116,7 +116,7 @@ func (c *connection) takeBatch(buffers *writeBuffers, writeSize int) (hasBatch, 
 	if c.retiredAt != 0 {
 		return len(buffers.plaintext) > 0, len(buffers.plaintext) == 0
 	}
-	if len(buffers.plaintext) == 0 && !c.needsProbe && !c.needsProbeReply {
+	if len(buffers.plaintext) == 0 && !c.needsPing && !c.needsPingReply {
 		c.isWriting, c.writeStartedAt = false, 0
 		return false, false
 	}
@@ -124,16 +124,16 @@ func (c *connection) takeBatch(buffers *writeBuffers, writeSize int) (hasBatch, 
 	if c.unansweredSince <= c.getLastReadAt() {
 		c.unansweredSince = now
 	}
-	// The kernel cannot detect a dead link behind a proxy that acknowledges bytes. A probe does, and
+	// The kernel cannot detect a dead link behind a proxy that acknowledges bytes. A ping does, and
 	// costs no packet when it accompanies messages.
-	if (c.needsProbe || now-c.unansweredSince >= t.timing.probeDelay) && !c.isProbeOutstanding() {
-		c.probedAt = now
-		buffers.plaintext = frameHeader{frameType: frameProbe}.appendTo(buffers.plaintext)
+	if (c.needsPing || now-c.unansweredSince >= t.timing.pingDelay) && !c.isPingOutstanding() {
+		c.pingedAt = now
+		buffers.plaintext = frameHeader{frameType: framePing}.appendTo(buffers.plaintext)
 	}
-	if c.needsProbeReply {
-		buffers.plaintext = frameHeader{frameType: frameProbeReply}.appendTo(buffers.plaintext)
+	if c.needsPingReply {
+		buffers.plaintext = frameHeader{frameType: framePingReply}.appendTo(buffers.plaintext)
 	}
-	c.needsProbe, c.needsProbeReply = false, false
+	c.needsPing, c.needsPingReply = false, false
 	return true, false
 }
 

@@ -33,7 +33,7 @@ func (c *stalledConn) Close() error {
 func TestWriteTimeoutClosesOnlyABlockedConnection(t *testing.T) {
 	var isStalled atomic.Bool
 	nodes := startNodes(t, 2, func(_ int, transport *Transport) {
-		transport.timing.writeTimeout, transport.timing.probeDelay = time.Second, time.Hour
+		transport.timing.writeTimeout, transport.timing.pingDelay = time.Second, time.Hour
 		transport.config.WrapConn = func(conn net.Conn, _ func() (protocol.ValidatorID, bool)) net.Conn {
 			return &stalledConn{conn, &isStalled, make(chan struct{})}
 		}

@@ -19,10 +19,10 @@ const messageOverhead = 256
 type frameType uint8
 
 const (
-	frameMessage    frameType = iota
-	frameProbe                // requests any frame in return
-	frameProbeReply           // answers a probe
-	frameFragment             // continues a message; see fragmenter
+	frameMessage   frameType = iota
+	framePing                // requests any frame in return
+	framePingReply           // answers a ping
+	frameFragment            // continues a message; see fragmenter
 )
 
 var errInvalidFrame = errors.New("invalid frame")

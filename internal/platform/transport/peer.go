@@ -19,7 +19,7 @@ import (
 const maxPeerConnections = 3
 
 var (
-	errProbeTimeout = errors.New("probe was not answered")
+	errPingTimeout  = errors.New("ping was not answered")
 	errWriteTimeout = errors.New("remote side did not read")
 	errDrainTimeout = errors.New("remote side did not close")
 	errSuperseded   = errors.New("superseded by newer connections")
@@ -188,10 +188,10 @@ func (p *peer) closeConnectionLocked(c *connection, cause error) {
 	p.flushQueueLocked()
 }
 
-func (p *peer) answerProbe(c *connection) {
+func (p *peer) answerPing(c *connection) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	c.needsProbeReply = true
+	c.needsPingReply = true
 	c.startWriterLocked()
 }
 
@@ -224,18 +224,18 @@ func (p *peer) maintain(isPinned bool) {
 			if now-max(c.retiredAt, c.getLastReadAt()) > t.timing.drainTimeout {
 				p.closeConnectionLocked(c, errDrainTimeout)
 			}
-		case c.isProbeOutstanding():
+		case c.isPingOutstanding():
 			if c.isReaderBlocked.Load() {
-				c.probedAt = now
-			} else if now-c.probedAt > t.timing.probeTimeout {
-				p.closeConnectionLocked(c, errProbeTimeout)
+				c.pingedAt = now
+			} else if now-c.pingedAt > t.timing.pingTimeout {
+				p.closeConnectionLocked(c, errPingTimeout)
 			}
 		case c != active:
 			if now-active.establishedAt > duplicateTimeout {
 				c.retireLocked(now)
 			}
 		case isPinned && idleTime > keepAlive:
-			c.needsProbe = true
+			c.needsPing = true
 			c.startWriterLocked()
 		case idleTime > t.timing.idleTimeout:
 			c.retireLocked(now)

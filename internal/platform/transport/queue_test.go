@@ -124,7 +124,7 @@ func TestInboxOverflow(t *testing.T) {
 
 func FuzzParseFrameHeader(f *testing.F) {
 	f.Add(newFrame(host.KindBaseShard, 0, 1))
-	f.Add(frameHeader{frameType: frameProbe}.appendTo(nil))
+	f.Add(frameHeader{frameType: framePing}.appendTo(nil))
 	f.Add([]byte{0, 0, 0xff, 0xff, 0xff, 0xff})
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var data [frameHeaderSize]byte

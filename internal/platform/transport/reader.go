@@ -96,8 +96,8 @@ func (c *connection) readUntilFragment(priorityLimit int) error {
 		switch {
 		case err != nil || header.frameType == frameFragment:
 			return err
-		case header.frameType == frameProbe:
-			c.peer.answerProbe(c)
+		case header.frameType == framePing:
+			c.peer.answerPing(c)
 		case header.frameType != frameMessage:
 		case getPriority(header.kind) >= priorityLimit:
 			return fmt.Errorf("%w: kind %d interrupts a message of priority %d", errInvalidFrame, header.kind, priorityLimit)

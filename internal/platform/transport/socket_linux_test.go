@@ -40,9 +40,9 @@ func TestConnectionsUseTheRequestedCongestionControl(t *testing.T) {
 	}))
 }
 
-func TestPartitionIsDetectedWithoutProbes(t *testing.T) {
+func TestPartitionIsDetectedWithoutPings(t *testing.T) {
 	t.Parallel()
-	nodes := startNodes(t, 2, func(_ int, transport *Transport) { transport.timing.probeDelay = time.Hour })
+	nodes := startNodes(t, 2, func(_ int, transport *Transport) { transport.timing.pingDelay = time.Hour })
 	sendUntilReceived(t, nodes[0], nodes[1], 1)
 	setPacketLoss(t, nodes[1].config.Listener, true)
 	setPacketLoss(t, nodes[1].listConnections(0)[0].socket.Conn, true)

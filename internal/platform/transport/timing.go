@@ -25,12 +25,12 @@ type timing struct {
 	maxRefusalAge     time.Duration // after which a dial no longer waits behind the redials of stopped peers
 	maxMessageAge     time.Duration // in a send queue
 	writeTimeout      time.Duration // for one write of about maxWriteSize bytes
-	probeDelay        time.Duration // sends unanswered for this long add a probe to the next write
-	probeTimeout      time.Duration // a probe unanswered for this long closes the connection
+	pingDelay         time.Duration // sends unanswered for this long add a ping to the next write
+	pingTimeout       time.Duration // a ping unanswered for this long closes the connection
 	drainTimeout      time.Duration // for the remote side to close after a local half-close
 	idleTimeout       time.Duration // closes the connection of a peer that is not pinned
 	excessIdleTimeout time.Duration // the same above excessConnectionCount
-	keepAlive         time.Duration // idle time before a pinned connection is probed
+	keepAlive         time.Duration // idle time before a pinned connection is pinged
 	natKeepAlive      time.Duration // the same for an outbound-only validator, which no peer can redial
 	penalty           time.Duration // throttling for each invalid message
 	penaltyThreshold  time.Duration // accumulated penalty at which throttling starts
@@ -47,8 +47,8 @@ func newTiming() timing {
 		maxRefusalAge:     10 * time.Second,
 		maxMessageAge:     5 * time.Second,
 		writeTimeout:      20 * time.Second,
-		probeDelay:        3 * time.Second,
-		probeTimeout:      5 * time.Second,
+		pingDelay:         3 * time.Second,
+		pingTimeout:       5 * time.Second,
 		drainTimeout:      20 * time.Second,
 		idleTimeout:       120 * time.Second,
 		excessIdleTimeout: 15 * time.Second,

@@ -195,7 +195,7 @@ func (c *lossyConn) Close() error {
 }
 
 func configureLossyLinks(transport *Transport, generation *atomic.Int64) {
-	transport.timing.probeDelay, transport.timing.probeTimeout = 20*time.Millisecond, 300*time.Millisecond
+	transport.timing.pingDelay, transport.timing.pingTimeout = 20*time.Millisecond, 300*time.Millisecond
 	transport.config.WrapConn = func(conn net.Conn, _ func() (protocol.ValidatorID, bool)) net.Conn {
 		return &lossyConn{Conn: conn, generation: generation.Load(), currentGeneration: generation}
 	}
