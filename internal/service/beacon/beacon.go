@@ -117,8 +117,9 @@ func (b *Beacon) PollSeed(parent *rootchain.State) *crypto.BLSSignature {
 			b.config.submit(&rootchain.KeyConfirmation{Number: r.key.Number, DealingCount: r.subject.DealingCount, Signature: *r.signature})
 		})
 	}
+	// A leader that has imported final blocks can still be in an earlier view, whose parent may precede the first key.
 	r := b.seed
-	if r == nil || parent.NextAssignment != nil || parent.Epoch+1 != r.subject.Epoch || parent.Beacon.Number != r.subject.Key {
+	if r == nil || parent.Beacon == nil || parent.NextAssignment != nil || parent.Epoch+1 != r.subject.Epoch || parent.Beacon.Number != r.subject.Key {
 		return nil
 	}
 	r.startRecovery(b.config.Loop, func() {})
