@@ -37,6 +37,8 @@ it. As a flag, it would stay in a service file. A quorum that restores old data 
 
 At first, a validator without that file signed no poll. Wiping one of 3 validators in epoch 0 then halted the root for good, although
 two held the chain. It now signs once it has applied a final block, and still collects no poll, so one survivor is needed and suffices.
+That let one faulty member pose as the survivor of a long-ended epoch 0, for a quorum with only its keys. So a founder now writes its
+marker in epoch 0 too, and a validator without a marker still signs nothing.
 
 ## Duplicate processes
 

@@ -57,6 +57,8 @@ type EpochConfig struct {
 	// MayHaveEnded is true if this validator has no record of the epoch. It then votes only after a poll
 	// that a validator with such a record has collected.
 	MayHaveEnded bool
+	// HasMarker is true if this validator has kept the file that would show a later epoch.
+	HasMarker bool
 	// IsAmongSlowest lets this member stop voting while it is overloaded. It must hold for well under
 	// a third of the members.
 	IsAmongSlowest bool

@@ -33,7 +33,7 @@ func (r *recovery) isCaughtUp() bool { return r.restart == nil || r.restart.IsCa
 func (r *recovery) hasHorizon() bool { return r.restart == nil || r.restart.HasHorizon() }
 
 // lacksRecord reports whether nothing has shown this validator that the epoch is current. It then collects no poll, and
-// signs one only after it has applied a final block. A result therefore needs a collector that has kept its data.
+// signs one only with its marker and a final block: a faulty collector can replay the blocks of an epoch that has ended.
 func (r *recovery) lacksRecord() bool { return r.config.MayHaveEnded && !r.hasHorizon() }
 
 // checkSuspended reports whether this validator must sign nothing. A nonce bounds the votes of another
@@ -69,7 +69,7 @@ func (r *recovery) importResult(result *simplex.PollResult) error {
 // answerPoll signs subject. A member without a horizon may have an old log, so it first signs only as blocked:
 // on a running chain, its horizon then comes from a quorum without it.
 func (r *recovery) answerPoll(collector protocol.ValidatorID, subject simplex.PollSubject) {
-	if r.checkSuspended() || r.lacksRecord() && r.chain.GetAppliedView() == 0 {
+	if r.checkSuspended() || r.lacksRecord() && (r.chain.GetAppliedView() == 0 || !r.config.HasMarker) {
 		return
 	}
 	sendVote := func(isBlocked bool) {

@@ -21,6 +21,7 @@ func buildEpochConfig(opening *rootchain.State, self protocol.ValidatorID, marke
 		Relays:         listSourcePool(opening.Assignment),
 		HasEnded:       opening.Epoch < marker.epoch,
 		MayHaveEnded:   opening.Epoch == 0 && !marker.isFirstStartPermitted,
+		HasMarker:      marker.exists,
 		IsAmongSlowest: opening.Assignment.Root.HasMember(self) && isAmongSlowest(opening, self),
 	}
 }

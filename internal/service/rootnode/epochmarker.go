@@ -19,6 +19,7 @@ type epochMarker struct {
 	fs       storage.FS
 	name     string
 	epoch    protocol.Epoch
+	exists   bool // At the start of this process.
 	isSaving bool
 	// isFirstStartPermitted distinguishes a new network from a loss of both the data and the marker.
 	isFirstStartPermitted bool
@@ -40,7 +41,10 @@ func loadEpochMarker(config *Config) *epochMarker {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		m.loop.Logger().Warn("cannot read the epoch marker", "error", err)
 	}
-	m.epoch = record.Epoch
+	m.epoch, m.exists = record.Epoch, err == nil
+	if errors.Is(err, fs.ErrNotExist) && m.isFirstStartPermitted {
+		m.reportWrite(m.writeEpoch(0))
+	}
 	return m
 }
 
@@ -51,10 +55,18 @@ func (m *epochMarker) raiseEpoch(epoch protocol.Epoch) {
 	}
 	m.epoch, m.isSaving = epoch, true
 	var err error
-	m.loop.RunBackground(func() { err = storage.WriteFile(m.fs, m.name, codec.Encode(diskRecord{&epochRecord{epoch}})) }, func() {
+	m.loop.RunBackground(func() { err = m.writeEpoch(epoch) }, func() {
 		m.isSaving = false
-		if err != nil {
-			m.loop.Logger().Warn("cannot write the epoch marker; set epoch_marker_directory if key_file is in a read-only directory", "error", err)
-		}
+		m.reportWrite(err)
 	})
+}
+
+func (m *epochMarker) writeEpoch(epoch protocol.Epoch) error {
+	return storage.WriteFile(m.fs, m.name, codec.Encode(diskRecord{&epochRecord{epoch}}))
+}
+
+func (m *epochMarker) reportWrite(err error) {
+	if err != nil {
+		m.loop.Logger().Warn("cannot write the epoch marker; set epoch_marker_directory if key_file is in a read-only directory", "error", err)
+	}
 }

@@ -80,6 +80,22 @@ func TestS6EmptyDisksResumeAHaltedFirstEpochWithASurvivor(t *testing.T) {
 	}
 }
 
+// A faulty member that has kept its data of epoch 0 looks exactly like this survivor.
+func TestS6OneMemberCannotResumeTheFirstEpochWithRestoredKeys(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	survivor := c.findValidator(true)
+	restored := slices.DeleteFunc(slices.Clone(c.validators), func(v *testValidator) bool { return v == survivor })
+	for _, v := range restored {
+		v.fs, v.keyFS, v.isRestored = storagetest.NewMemoryFS(), storagetest.NewMemoryFS(), true
+	}
+	c.startValidators(restored...)
+	c.world.RunFor(30 * time.Second)
+	for _, v := range restored {
+		require.Zero(t, v.last.SyncedHeight)
+	}
+}
+
 func TestHaltedValidatorNamesTheMissingQuorum(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
