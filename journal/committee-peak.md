@@ -39,6 +39,8 @@ We reproduced it with doubled CPU costs, root updates that are 400 ms late and p
 | **Half-round blocks use only half of the pipeline** | 3.4 / 3.3 / 3.4 s, like the other payers, and no refusal |
 | The client's window grows faster once refusals end ([patch](committee-peak-window-recovery.patch)) | Identical; rejected |
 
+[hot-committee.md](hot-committee.md) examines the episodes that remained.
+
 ## Slot moves during a burst
 
 A move relieved the shard of a bursting payer by a few percent, and froze the moved accounts for 2.1 s even after the burst.

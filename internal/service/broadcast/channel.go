@@ -100,6 +100,11 @@ func (c *Channel[M]) ObserveQuorum(committee *protocol.Committee, signers protoc
 // Pause asks origin to omit this validator for a while, like Participants.IsLagging but before any fragment is sent.
 func (c *Channel[M]) Pause(origin protocol.ValidatorID) { c.receiver.pauser.sendPause(origin) }
 
+// EndCongestion cancels the pause that a congestion has requested from origin, if any.
+func (c *Channel[M]) EndCongestion(origin protocol.ValidatorID) {
+	c.receiver.pauser.endCongestion(origin)
+}
+
 // IsCongested reports whether this validator's link has lately been too slow for the messages of origin.
 func (c *Channel[M]) IsCongested(origin protocol.ValidatorID) bool {
 	return c.receiver.pauser.isCongested(origin)

@@ -65,6 +65,14 @@ func (p *pauser[M]) isCongested(origin protocol.ValidatorID) bool {
 	return origin == p.congestedOrigin && p.loop.Elapsed() < p.congestionEndTime
 }
 
+func (p *pauser[M]) endCongestion(origin protocol.ValidatorID) {
+	if p.isCongested(origin) {
+		p.congestionEndTime, p.lastDelay = 0, 0
+		delete(p.nextTimes, origin)
+		p.loop.Send(&Pause[M]{Duration: 0}, origin)
+	}
+}
+
 func (p *pauser[M]) isDue(origin protocol.ValidatorID) bool {
 	return p.loop.Elapsed() >= p.nextTimes[origin]
 }

@@ -74,6 +74,9 @@ func (m *Manager) pauseUnusableProposals() {
 			continue
 		}
 		for _, leader := range listLeaders(r.getRecord()) {
+			if slices.Contains(listLeadersWithNominee(r.getRecord()), m.env.self) {
+				m.env.proposals.EndCongestion(leader) // The next term cannot start without the closing block.
+			}
 			if !r.pipeline.hasRecentState() || m.env.proposals.IsCongested(leader) {
 				m.env.proposals.Pause(leader)
 			}

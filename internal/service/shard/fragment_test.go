@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/broadcast"
@@ -83,4 +84,37 @@ func TestMemberWithoutRootBlocksDeclinesProposals(t *testing.T) {
 		return hosttest.DefaultLink()
 	})
 	n.runUntil(func() bool { return countPauses() > 0 }, 10*time.Second)
+}
+
+func TestPausedNomineeReceivesTheClosingBlock(t *testing.T) {
+	startFastNetwork := func() *network {
+		return startNetwork(t, 30*time.Second, codeAllBlocks, func(parameters *protocol.Parameters) { parameters.IdleBlockInterval = parameters.BlockInterval })
+	}
+	// An identical network reveals the successor before its nomination.
+	reference, n := startFastNetwork(), startFastNetwork()
+	term := n.getTerm()
+	reference.runUntil(func() bool { return reference.getTerm().Number > term.Number }, time.Minute)
+	successor, startTime := reference.getTerm().Leader, n.world.Elapsed()
+	var closingTime, firstBlockTime time.Duration
+	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+		link := hosttest.DefaultLink()
+		if packet.From == successor && packet.Kind == new(shard.Vote).Kind() {
+			return hosttest.BlockedLink() // A leader ignores the pauses of its signers.
+		}
+		if f := new(fragment); packet.Kind == f.Kind() && codec.Decode(packet.Payload, f) == nil && f.Manifest.Slot.Stream == 0 && len(f.ForwardTo) > 0 {
+			if f.Manifest.Slot.Term == uint64(term.Number) {
+				closingTime = n.world.Elapsed()
+			} else if firstBlockTime == 0 {
+				firstBlockTime = n.world.Elapsed()
+			}
+		}
+		if elapsed := n.world.Elapsed() - startTime; packet.To == successor && elapsed < 2*time.Second {
+			link.Delay += elapsed / 2
+		}
+		return link
+	})
+	n.runUntil(func() bool { return firstBlockTime > 0 }, time.Minute)
+	require.Positive(t, n.world.GetTraffic(successor, new(broadcast.Pause[*shard.Proposal]).Kind()).SentBytes)
+	require.Equal(t, successor, n.root.Shards[0].GetNewestTerm().Leader)
+	require.Less(t, firstBlockTime-closingTime, n.root.Parameters.RootInterval)
 }
