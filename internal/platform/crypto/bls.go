@@ -166,7 +166,7 @@ func newPairingEquation(entry blsbatch.Entry, tag string) (*pairingEquation, err
 
 // verifyEntry fails only if the library rejects entry: blsbatch can only accept.
 func verifyEntry(entry blsbatch.Entry, tag string) error {
-	if blsbatch.Verify([]blsbatch.Entry{entry}, tag) {
+	if blsbatch.IsFaster(1) && blsbatch.Verify([]blsbatch.Entry{entry}, tag) {
 		return nil
 	}
 	equation, err := newPairingEquation(entry, tag)

@@ -41,7 +41,7 @@ func checkEntries(entries []blsbatch.Entry) bool {
 	if len(entries) == 0 {
 		return true
 	}
-	if blsbatch.IsSupported() {
+	if blsbatch.IsFaster(len(entries)) {
 		return blsbatch.Verify(entries, signatureTag)
 	}
 	return checkEntriesWithLibrary(entries)

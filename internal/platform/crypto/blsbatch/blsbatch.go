@@ -1,4 +1,4 @@
-// Package blsbatch owns the AVX-512 IFMA implementation of BLS12-381 signature verification and
+// Package blsbatch owns the AVX-512 IFMA and AVX2 implementation of BLS12-381 signature verification and
 // aggregation. Its functions either succeed with the result that gnark-crypto would give, or report
 // false; package crypto then repeats the operation with gnark-crypto, which alone rejects input.
 // It runs in variable time and must never process a private key.

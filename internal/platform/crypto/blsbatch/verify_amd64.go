@@ -21,7 +21,13 @@ var getScaledGenerator = sync.OnceValue(func() *bls12381.G2Affine {
 })
 
 // IsSupported reports whether the processor and the operating system can run the kernels.
-func IsSupported() bool { return cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA }
+func IsSupported() bool { return cpu.X86.HasAVX2 && cpu.X86.HasFMA }
+
+// IsFaster reports whether Verify is supported, and faster than gnark-crypto for entryCount entries.
+func IsFaster(entryCount int) bool {
+	const minAVX2Count = 4
+	return IsSupported() && (hasIFMA() || entryCount >= minAVX2Count)
+}
 
 // SumSignatures decompresses and adds signatures without a subgroup check. It reports false if IsSupported
 // does, or if a signature is malformed or the identity.

@@ -13,14 +13,18 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/platform/crypto/kerneltest"
 )
 
 const testTag = "blsbatch test"
 
+func TestMain(m *testing.M) { kerneltest.RunWithEachKernelSet(m) }
+
 func skipIfUnsupported(t testing.TB) {
 	t.Helper()
 	if !IsSupported() {
-		t.Skip("the processor has no AVX-512 IFMA")
+		t.Skip("the processor lacks AVX2 or FMA")
 	}
 }
 

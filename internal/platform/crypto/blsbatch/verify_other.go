@@ -15,3 +15,6 @@ func SumSignatures[S ~Signature]([]S) (sum bls12381.G1Jac, isValid bool) { retur
 
 // DecompressTwistPoints reports false in this build.
 func DecompressTwistPoints[K ~Key]([]K) (points []bls12381.G2Affine, isValid bool) { return nil, false }
+
+// IsFaster reports false, like IsSupported.
+func IsFaster(int) bool { return false }

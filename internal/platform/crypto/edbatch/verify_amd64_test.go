@@ -14,16 +14,11 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/cpu"
+
+	"github.com/salvora/salvora/internal/platform/crypto/kerneltest"
 )
 
-// TestMain runs every test on both sets of kernels.
-func TestMain(m *testing.M) {
-	if m.Run() == 0 && hasIFMA() {
-		cpu.X86.HasAVX512IFMA = false
-		m.Run()
-	}
-}
+func TestMain(m *testing.M) { kerneltest.RunWithEachKernelSet(m) }
 
 func skipIfUnsupported(tb testing.TB) {
 	tb.Helper()

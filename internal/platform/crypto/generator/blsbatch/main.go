@@ -1,4 +1,4 @@
-// Command blsbatch writes the AVX-512 IFMA kernels of package blsbatch. Run it with "go generate" there.
+// Command blsbatch writes the AVX-512 IFMA and AVX2 kernels of package blsbatch. Run it with "go generate" there.
 package main
 
 import (
@@ -40,20 +40,29 @@ func main() {
 	f.generateSumFp2Products()
 	f.generateSquareElement()
 	digitShifts := emit.DeclareTable("digitShifts", func(lane int) uint64 { return uint64(4 * (laneCount - 1 - lane)) })
-	for index, suffix := range []string{"Elements", "Fp2"} {
+	for index, suffix := range []string{"ElementsIFMA", "Fp2IFMA"} {
 		componentCount := index + 1
 		f.generateCombination("combine"+suffix, componentCount, "a", "b")
 		f.generateCombination("scale"+suffix, componentCount, "a")
 		generateShuffle("shuffle"+suffix, componentCount, digitShifts)
 	}
+	generateAVX2Kernels(modulus)
 	build.Generate()
 }
 
 func declareLimbs(name string, value *big.Int) operand.Mem {
-	return emit.DeclareTable(name, func(limb int) uint64 {
-		shifted := new(big.Int).Rsh(value, uint(limb*limbBits))
-		return shifted.And(shifted, big.NewInt(limbMask)).Uint64()
-	})
+	return emit.DeclareTable(name, func(limb int) uint64 { return extractLimb(value, limb) })
+}
+
+func extractLimb(value *big.Int, limb int) uint64 {
+	shifted := new(big.Int).Rsh(value, uint(limb*limbBits))
+	return shifted.And(shifted, big.NewInt(limbMask)).Uint64()
+}
+
+// computeReciprocal returns the fixed-point factor that estimates a value's quotient by modulus from its top limb.
+func computeReciprocal(modulus *big.Int, fractionBits uint) uint64 {
+	reciprocal := new(big.Int).Lsh(big.NewInt(1), topLimb*limbBits+fractionBits)
+	return reciprocal.Div(reciprocal, modulus).Uint64()
 }
 
 func getLimb(base operand.Mem, limb int) operand.Mem { return base.Offset(limb * vectorBytes) }
@@ -88,13 +97,17 @@ func normalizeLimbs(limbs []reg.VecVirtual) []reg.VecVirtual {
 	return limbs
 }
 
-// generateCombination emits a function that sums the named operands, each times a small integer.
-func (f field) generateCombination(name string, componentCount int, operandNames ...string) {
+func beginCombination(name string, operandNames []string) {
 	parameters := "result"
 	for _, operandName := range operandNames {
 		parameters += ", " + operandName + "Factor, " + operandName
 	}
 	emit.BeginFunction(name, parameters)
+}
+
+// generateCombination emits a function that sums the named operands, each times a small integer.
+func (f field) generateCombination(name string, componentCount int, operandNames ...string) {
+	beginCombination(name, operandNames)
 	sums := make([]reg.VecVirtual, componentCount*limbCount)
 	for _, operandName := range operandNames {
 		source := emit.LoadPointer(operandName)
@@ -119,8 +132,7 @@ func (f field) generateCombination(name string, componentCount int, operandNames
 // |q| <= 257, so no limb exceeds 2^61 in magnitude.
 func (f field) subtractModulusMultiple(limbs []reg.VecVirtual) {
 	const fractionBits = 48
-	reciprocal := new(big.Int).Lsh(big.NewInt(1), topLimb*limbBits+fractionBits)
-	quotient := emit.Vector(build.VPMULLQ, limbs[topLimb], emit.BroadcastConstant(reciprocal.Div(reciprocal, f.modulus).Uint64()))
+	quotient := emit.Vector(build.VPMULLQ, limbs[topLimb], emit.BroadcastConstant(computeReciprocal(f.modulus, fractionBits)))
 	build.VPSUBQ(emit.BroadcastConstant(1<<(fractionBits-1)), quotient, quotient)
 	build.VPSRAQ(operand.U8(fractionBits), quotient, quotient)
 	for limb, value := range limbs {

@@ -34,11 +34,18 @@ func (c columns) addRow(firstColumn int, limbs []reg.VecVirtual, multiplier reg.
 	}
 }
 
+// computeNegatedInverse returns -1/modulus modulo 2^52.
+func computeNegatedInverse(modulus *big.Int) uint64 {
+	return 1<<limbBits - new(big.Int).ModInverse(modulus, big.NewInt(1<<limbBits)).Uint64()
+}
+
+// computeRealBias returns 2^390 * p. It exceeds 16 products of 4p^2 each, so it makes the real part of a sum positive.
+func computeRealBias(modulus *big.Int) *big.Int { return new(big.Int).Lsh(modulus, 390) }
+
 // reduceColumns returns value / 2^416 modulo p by Montgomery reduction. For a value in [0, 2^391 * p),
 // the result is below (1 + 2^-25) * p. Single columns may be negative.
 func (f field) reduceColumns(value columns) []reg.VecVirtual {
-	radix := big.NewInt(1 << limbBits)
-	negatedInverse := emit.BroadcastConstant(1<<limbBits - new(big.Int).ModInverse(f.modulus, radix).Uint64())
+	negatedInverse := emit.BroadcastConstant(computeNegatedInverse(f.modulus))
 	for row := range limbCount {
 		multiplier := emit.ZeroVector()
 		build.VPMADD52LUQ(negatedInverse, value[row], multiplier)
@@ -70,32 +77,39 @@ func loadComponentSumLimb(factor operand.Mem, limb int, previous reg.VecVirtual)
 	return sum
 }
 
-// accumulateProducts emits a loop that sums the products of consecutive pairs of the factors parameter.
-func accumulateProducts(label string, loadLimb limbLoader) columns {
+// emitPairLoop repeats the code of emitBody for consecutive pairs of the factors parameter.
+func emitPairLoop(label string, emitBody func(a, b operand.Mem)) {
 	pair, remainingCount := emit.LoadPointer("factors_base"), emit.LoadParameter("factors_len")
-	sum := newColumns()
 	build.Label(label)
 	a, b := operand.Mem{Base: build.GP64()}, operand.Mem{Base: build.GP64()}
 	build.MOVQ(pair, a.Base)
 	build.MOVQ(pair.Offset(8), b.Base)
-	var multiplicand element
-	var current reg.VecVirtual
-	for limb := range limbCount {
-		current = loadLimb(a, limb, current)
-		multiplicand[limb] = current
-	}
-	for limb := range limbCount {
-		current = loadLimb(b, limb, current)
-		sum.addRow(limb, multiplicand[:], current)
-	}
+	emitBody(a, b)
 	build.ADDQ(operand.U8(16), pair.Base)
 	build.SUBQ(operand.U8(2), remainingCount)
 	build.JG(operand.LabelRef(label))
+}
+
+// accumulateProducts sums the products of consecutive pairs of the factors parameter.
+func accumulateProducts(label string, loadLimb limbLoader) columns {
+	sum := newColumns()
+	emitPairLoop(label, func(a, b operand.Mem) {
+		var multiplicand element
+		var current reg.VecVirtual
+		for limb := range limbCount {
+			current = loadLimb(a, limb, current)
+			multiplicand[limb] = current
+		}
+		for limb := range limbCount {
+			current = loadLimb(b, limb, current)
+			sum.addRow(limb, multiplicand[:], current)
+		}
+	})
 	return sum
 }
 
 func (f field) generateSumProducts() {
-	emit.BeginFunction("sumProducts", sumParameters)
+	emit.BeginFunction("sumProductsIFMA", sumParameters)
 	storeLimbs(emit.LoadPointer("result"), f.reduceColumns(accumulateProducts("loop", loadRealLimb)))
 	emit.EndFunction()
 }
@@ -103,9 +117,8 @@ func (f field) generateSumProducts() {
 // generateSumFp2Products applies Karatsuba's method to whole sums, so n products in Fp2 take 3n
 // multiplications and 2 reductions.
 func (f field) generateSumFp2Products() {
-	// The bias 2^390 * p exceeds 16 products of 4p^2 each, so the real part is positive.
-	bias := declareLimbs("biasLimbs", new(big.Int).Lsh(f.modulus, 390-topLimb*limbBits))
-	emit.BeginFunction("sumFp2Products", sumParameters)
+	bias := declareLimbs("biasLimbs", new(big.Int).Rsh(computeRealBias(f.modulus), topLimb*limbBits))
+	emit.BeginFunction("sumFp2ProductsIFMA", sumParameters)
 	crossColumns, realColumns := emit.AllocateAligned(2*elementBytes), emit.AllocateAligned(2*elementBytes)
 	sum := accumulateProducts("componentSums", loadComponentSumLimb)
 	storeLimbs(crossColumns, sum[:])
@@ -131,7 +144,7 @@ func (f field) generateSumFp2Products() {
 }
 
 func (f field) generateSquareElement() {
-	emit.BeginFunction("squareElement", "result, a")
+	emit.BeginFunction("squareElementIFMA", "result, a")
 	value, square := loadElement(emit.LoadPointer("a")), newColumns()
 	for limb := range topLimb {
 		square.addRow(2*limb+1, value[limb+1:], value[limb])
