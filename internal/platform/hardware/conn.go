@@ -14,8 +14,9 @@ const connectDelayCount = 4
 // limitedConn passes its bytes through the emulated CPU and link.
 type limitedConn struct {
 	*delayedConn
-	limiter *Limiter
-	getPeer func() (protocol.ValidatorID, bool)
+	limiter  *Limiter
+	getPeer  func() (protocol.ValidatorID, bool)
+	isClient bool
 
 	writeMutex   sync.Mutex // keeps the segments of one write together
 	isConnecting bool
@@ -53,10 +54,13 @@ func (c *limitedConn) Write(data []byte) (written int, err error) {
 // waitForCPU holds back clients and accepted handshakes until the emulated machine has computed their
 // results. Peer messages wait in the Task of their event loop instead, since all loops share a connection.
 func (c *limitedConn) waitForCPU(m *machine) {
-	if _, isPeer := c.getPeer(); isPeer {
+	switch _, isPeer := c.getPeer(); {
+	case isPeer:
 		m.waitForCPULead(c.closed)
-	} else {
-		m.waitForCPU(c.closed)
+	case c.isClient:
+		m.waitForCPU(&m.waiterCount, c.closed)
+	default:
+		m.waitForCPU(&m.handshakeCount, c.closed)
 	}
 }
 

@@ -2,8 +2,8 @@ package hardware
 
 import (
 	"errors"
+	"math/bits"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,8 +13,14 @@ import (
 // maxDelayedBytes bounds the bytes in flight on one connection, as a TCP window does.
 const maxDelayedBytes = 4 << 20
 
+// delayBuffers recycles the copies of delayed bytes, by the bit length of their size. It carries no state from one
+// use to the next.
+var delayBuffers [bits.UintSize]sync.Pool
+
+func getDelayBuffers(data []byte) *sync.Pool { return &delayBuffers[bits.Len(uint(len(data)))] }
+
 type delayedWrite struct {
-	data     []byte
+	data     *[]byte
 	dueAt    time.Time
 	deadline time.Time
 }
@@ -54,7 +60,12 @@ func (c *delayedConn) writeAfter(delay time.Duration, data []byte) (int, error) 
 	if c.err != nil {
 		return 0, c.err
 	}
-	write := delayedWrite{data: slices.Clone(data), dueAt: time.Now().Add(delay)}
+	buffer, isRecycled := getDelayBuffers(data).Get().(*[]byte)
+	if !isRecycled {
+		buffer = new([]byte)
+	}
+	*buffer = append((*buffer)[:0], data...)
+	write := delayedWrite{data: buffer, dueAt: time.Now().Add(delay)}
 	if !c.writeDeadline.IsZero() {
 		write.deadline = c.writeDeadline.Add(delay)
 	}
@@ -74,11 +85,12 @@ func (c *delayedConn) deliverQueue() {
 		<-c.timers.After(time.Until(write.dueAt))
 		err := c.Conn.SetWriteDeadline(write.deadline)
 		if err == nil {
-			_, err = c.Write(write.data)
+			_, err = c.Write(*write.data)
 		}
 		c.mutex.Lock()
 		c.queue[0] = delayedWrite{}
-		c.queue, c.queuedBytes = c.queue[1:], c.queuedBytes-len(write.data)
+		c.queue, c.queuedBytes = c.queue[1:], c.queuedBytes-len(*write.data)
+		getDelayBuffers(*write.data).Put(write.data)
 		if err != nil {
 			c.queue, c.queuedBytes, c.err = nil, 0, err
 		}

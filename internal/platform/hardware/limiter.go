@@ -78,6 +78,10 @@ func (l *Limiter) WatchFile(path string, logger *slog.Logger) (stop func(), err 
 // WrapConn applies the limits to a peer connection. getPeer reports false while the remote validator
 // is unknown, and nothing is delayed until then.
 func (l *Limiter) WrapConn(conn net.Conn, getPeer func() (protocol.ValidatorID, bool)) net.Conn {
+	return l.newConn(conn, getPeer)
+}
+
+func (l *Limiter) newConn(conn net.Conn, getPeer func() (protocol.ValidatorID, bool)) *limitedConn {
 	_, isDialed := getPeer()
 	delayed := newDelayedConn(conn)
 	delayed.timers = l.Timers
@@ -103,5 +107,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return l.limiter.WrapConn(conn, func() (protocol.ValidatorID, bool) { return 0, false }), nil
+	limited := l.limiter.newConn(conn, func() (protocol.ValidatorID, bool) { return 0, false })
+	limited.isClient = true
+	return limited, nil
 }

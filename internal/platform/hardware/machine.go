@@ -21,7 +21,8 @@ type machine struct {
 	replaced         chan struct{} // closed when other limits apply, which ends every wait
 	download, upload link
 	cpu              processor
-	waiterCount      atomic.Int64 // goroutines that are runnable on the emulated CPU
+	// The goroutines that are runnable on the emulated CPU: those of tasks and clients, and peers' handshakes.
+	waiterCount, handshakeCount atomic.Int64
 }
 
 func newMachine(limits Limits) *machine {
@@ -34,10 +35,11 @@ func newMachine(limits Limits) *machine {
 	}
 }
 
-func (m *machine) waitForCPU(canceled <-chan struct{}) {
+// waitForCPU increments runnableCount for the duration of the wait.
+func (m *machine) waitForCPU(runnableCount *atomic.Int64, canceled <-chan struct{}) {
 	if resumed := m.cpu.getSuspension(); resumed != nil {
-		m.waiterCount.Add(1)
-		defer m.waiterCount.Add(-1)
+		runnableCount.Add(1)
+		defer runnableCount.Add(-1)
 		select {
 		case <-resumed:
 		case <-m.replaced:
@@ -64,8 +66,10 @@ func (m *machine) waitForLink(l *link, size int, canceled <-chan struct{}) {
 
 func (m *machine) sleepUntil(end time.Time, canceled <-chan struct{}) {
 	if duration := time.Until(end); duration >= minSleep {
+		expired := make(chan struct{})
+		defer m.cpu.timers.AfterFunc(duration, func() { close(expired) })()
 		select {
-		case <-m.cpu.timers.After(duration):
+		case <-expired:
 		case <-m.replaced:
 		case <-canceled:
 		}

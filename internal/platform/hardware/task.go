@@ -7,8 +7,8 @@ import "time"
 // so a task waits only for its own work, at an equal share with every goroutine that waits for the CPU and
 // with one more for background work. It is not thread-safe.
 type Task struct {
-	// HasPriority must be set only if the other tasks start no work while this one runs. It then shares the CPU
-	// only with a computation that was already in progress.
+	// HasPriority must be set only if the other tasks and the connections of WrapListener start no work while this
+	// one runs. It then shares the CPU only with peers' handshakes and with a computation that was already in progress.
 	HasPriority bool
 	limiter     *Limiter
 
@@ -26,12 +26,14 @@ func (t *Task) Resume() {
 	if m == nil || m.cpu.cores == 0 {
 		return
 	}
-	if resumed := m.cpu.getSuspension(); resumed != nil {
-		m.waiterCount.Add(1)
-		m.sleepUntil(t.busyUntil, resumed)
-		m.waitForCPULead(nil)
-		m.waiterCount.Add(-1)
+	m.waiterCount.Add(1)
+	if time.Until(t.busyUntil) >= minSleep { // A suspension costs a wakeup even if nothing waits for it.
+		if resumed := m.cpu.getSuspension(); resumed != nil {
+			m.sleepUntil(t.busyUntil, resumed)
+		}
 	}
+	m.waitForCPULead(nil)
+	m.waiterCount.Add(-1)
 	end, cpuTime := m.cpu.getBusyUntil(clockInterval)
 	if end.Before(t.busyUntil) {
 		t.busyUntil = end // An otherwise idle machine gives the task its whole CPU.
@@ -47,7 +49,7 @@ func (t *Task) Pause() {
 		if t.busyUntil.Before(t.resumedAt) {
 			t.busyUntil = t.resumedAt
 		}
-		sharerCount := int64(2)
+		sharerCount := 2 + m.handshakeCount.Load()
 		if !t.HasPriority {
 			sharerCount += m.waiterCount.Load()
 		}

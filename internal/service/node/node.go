@@ -334,6 +334,7 @@ func (n *node) startServer(ctx context.Context, address string, handler http.Han
 	if n.config.LimitsFile != "" {
 		listener = n.limiter.WrapListener(listener)
 	}
+	listener = &gatedListener{Listener: listener, gate: &n.loops.gate, timers: n.limiter.Timers}
 	n.cleanups = append(n.cleanups, ServeHTTP(listener, handler, access, n.logger, n.loops.cancel))
 	return nil
 }

@@ -1,14 +1,16 @@
 package node
 
 import (
+	"net"
 	"sync/atomic"
 	"time"
 
 	"github.com/salvora/salvora/internal/platform/realtime"
+	"github.com/salvora/salvora/internal/service/rootnode"
 )
 
-// priorityGate makes the other loops of a single-threaded process wait while the root loop has work.
-// Go schedules goroutines without priorities, so they check it between their events.
+// priorityGate makes the other loops and the client connections of a single-threaded process wait while the root loop
+// has work. Go schedules goroutines without priorities, so they check it between their events.
 type priorityGate struct {
 	isEnabled atomic.Bool
 	// reopened is nil while the gate is open. Only the root loop writes it.
@@ -40,5 +42,47 @@ func (g *priorityGate) waitUntilOpen(timers *realtime.Timers, timeout time.Durat
 		return true
 	case <-expired:
 		return false
+	}
+}
+
+// gatedListener accepts connections whose reads and writes yield to the root loop.
+type gatedListener struct {
+	net.Listener
+	gate   *priorityGate
+	timers *realtime.Timers
+}
+
+func (l *gatedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &gatedConn{Conn: conn, listener: l}, nil
+}
+
+// gatedConn waits after each system call, because TLS, parsing and the request handler run when it returns.
+type gatedConn struct {
+	net.Conn
+	listener *gatedListener
+	// timedOutAt is when a wait last reached rootnode.MaxPriorityDelay, or nil.
+	timedOutAt atomic.Pointer[time.Time]
+}
+
+func (c *gatedConn) Read(buffer []byte) (int, error) {
+	defer c.yieldToPriority()
+	return c.Conn.Read(buffer)
+}
+
+func (c *gatedConn) Write(data []byte) (int, error) {
+	defer c.yieldToPriority()
+	return c.Conn.Write(data)
+}
+
+func (c *gatedConn) yieldToPriority() {
+	if timedOutAt := c.timedOutAt.Load(); timedOutAt != nil && time.Since(*timedOutAt) < rootnode.MaxPriorityDelay {
+		return
+	}
+	if !c.listener.gate.waitUntilOpen(c.listener.timers, rootnode.MaxPriorityDelay) {
+		c.timedOutAt.Store(new(time.Now()))
 	}
 }
