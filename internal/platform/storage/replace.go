@@ -31,8 +31,12 @@ func WriteChunkFile(filesystem FS, name string, chunkCount int, getChunk func(in
 	return nil
 }
 
-// WriteFile atomically and durably replaces name with a chunk file whose only chunk is data.
+// WriteFile atomically and durably replaces name with a chunk file whose only chunk is data. Such files are
+// rarely read, so it releases their cached pages for the next write.
 func WriteFile(filesystem FS, name string, data []byte) error {
+	if directory, isCached := filesystem.(*Directory); isCached {
+		defer evictPages(directory.resolvePath(name))
+	}
 	return WriteChunkFile(filesystem, name, 1, func(int) []byte { return data })
 }
 

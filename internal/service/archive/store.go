@@ -65,9 +65,12 @@ func (s *store) writeSegments(segments []*protocol.Segment, done func()) {
 	var err error
 	s.Loop.RunBackground(func() {
 		for _, segment := range segments {
-			data := codec.Encode(segment)
-			file := &segmentFile{SegmentRange: segment.GetRange(), size: uint64(len(data))}
-			if err = storage.WriteFile(s.FS, file.getPath(), data); err != nil {
+			file := &segmentFile{SegmentRange: segment.GetRange()}
+			codec.WithEncoding(segment.Code, func(data []byte) {
+				file.size = uint64(len(data))
+				err = storage.WriteFile(s.FS, file.getPath(), data)
+			})
+			if err != nil {
 				return
 			}
 			written = append(written, file)
