@@ -80,6 +80,12 @@ func (t *Trie) CountRecords(prefix Prefix) int {
 	return end - start
 }
 
+// GetSubtreeRoot returns a commitment to the records that have the prefix, and possibly to others.
+func (t *Trie) GetSubtreeRoot(prefix Prefix) Root {
+	subtree, _ := t.root.findSubtree(prefix)
+	return subtree.getRoot()
+}
+
 // Records iterates in key order over the current records whose keys have the prefix.
 func (t *Trie) Records(prefix Prefix) iter.Seq[string] {
 	return func(yield func(string) bool) {
