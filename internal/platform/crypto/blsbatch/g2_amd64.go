@@ -82,13 +82,50 @@ func (p *g2Point) doublePoint(tangent *line, scratch *scratchSpace) {
 	sumFp2Products(&p.z, yy, yz)
 }
 
-// setKeySum sets lane 0 to the sum of keys. It reports false if keys is empty, or if two partial sums are
-// equal or opposite, which requires repeated keys or signers who chose related keys. It overwrites addend.
-func (p *g2Point) setKeySum(keys []*bls12381.G2Affine, addend *g2Point, scratch *scratchSpace) bool {
-	addLanes := func(count int) {
-		addend.addPoint(p, nil, scratch)
-		shuffleG2(p, p, addend, newBlendPattern(func(lane int) bool { return lane < count }))
+// addSelectedLanes overwrites addend.
+func (p *g2Point) addSelectedLanes(addend *g2Point, isSelected func(lane int) bool, scratch *scratchSpace) {
+	addend.addPoint(p, nil, scratch)
+	shuffleG2(p, p, addend, newBlendPattern(isSelected))
+}
+
+// setKeySums sets one lane to the key sum of each of up to 8 entries. It reports false if an entry has no keys, or if
+// two partial sums are equal or opposite, which requires repeated keys or signers who chose related keys.
+func (p *g2Point) setKeySums(entries []Entry, temporaries *[2]g2Point, scratch *scratchSpace) bool {
+	const mergeAdditionCount = 3 // of the lanes in setKeySum
+	maxKeyCount, separateAdditionCount := 0, 0
+	for lane, entry := range entries {
+		if len(entry.Keys) == 0 {
+			return false
+		}
+		p.setLane(lane, entry.Keys[0])
+		maxKeyCount = max(maxKeyCount, len(entry.Keys))
+		separateAdditionCount += len(entry.Keys)/laneCount + mergeAdditionCount
 	}
+	sum, addend := &temporaries[0], &temporaries[1]
+	if maxKeyCount <= separateAdditionCount {
+		for index := 1; index < maxKeyCount; index++ {
+			for lane, entry := range entries {
+				addend.setLane(lane, entry.Keys[min(index, len(entry.Keys)-1)])
+			}
+			p.addSelectedLanes(addend, func(lane int) bool { return lane < len(entries) && index < len(entries[lane].Keys) }, scratch)
+		}
+	} else {
+		for lane, entry := range entries {
+			sum.setKeySum(entry.Keys, addend, scratch)
+			shuffleG2(p, p, sum, identityPattern.replaceLane(lane, 0))
+		}
+	}
+	for lane := range entries {
+		if p.z.getLane(lane) == (bls12381.E2{}) {
+			return false
+		}
+	}
+	return true
+}
+
+// setKeySum spreads keys over all lanes, and leaves their sum in lane 0. It overwrites addend.
+func (p *g2Point) setKeySum(keys []*bls12381.G2Affine, addend *g2Point, scratch *scratchSpace) {
+	addLanes := func(count int) { p.addSelectedLanes(addend, func(lane int) bool { return lane < count }, scratch) }
 	sumCount := min(len(keys), laneCount)
 	for lane, key := range keys[:sumCount] {
 		p.setLane(lane, key)
@@ -105,5 +142,4 @@ func (p *g2Point) setKeySum(keys []*bls12381.G2Affine, addend *g2Point, scratch 
 		shuffleG2(addend, p, p, newShiftPattern(sumCount))
 		addLanes(mergedCount)
 	}
-	return len(keys) > 0 && p.z.getLane(0) != bls12381.E2{}
 }

@@ -76,7 +76,7 @@ func Verify(entries []Entry, tag string) bool {
 type equation struct {
 	entries []Entry
 	pairs   []pairVector
-	keys    *[2]g2Point // The sum and the addend of setKeySum.
+	keys    *[2]g2Point // The temporaries of setKeySums.
 	scratch *scratchSpace
 }
 
@@ -113,13 +113,11 @@ func (e *equation) loadSignatures() bool {
 }
 
 func (e *equation) loadKeys() bool {
-	sum := &e.keys[0]
-	for index, entry := range e.entries {
-		if !sum.setKeySum(entry.Keys, &e.keys[1], e.scratch) {
+	for start := 0; start < len(e.entries); start += laneCount {
+		chunk, sums := e.entries[start:min(start+laneCount, len(e.entries))], &e.pairs[start/laneCount].q
+		if !sums.setKeySums(chunk, e.keys, e.scratch) {
 			return false
 		}
-		vector, lane := e.locatePair(index)
-		shuffleG2(&vector.q, &vector.q, sum, identityPattern.replaceLane(lane, 0))
 	}
 	vector, lane := e.locatePair(len(e.entries))
 	vector.q.setLane(lane, getScaledGenerator())

@@ -84,6 +84,22 @@ func TestVerifyAcceptsEveryBatchAndKeyCount(t *testing.T) {
 	}
 }
 
+func TestVerifySumsExactlyTheKeysOfEntriesWithUnequalKeyCounts(t *testing.T) {
+	skipIfUnsupported(t)
+	var valid []Entry
+	for _, keyCount := range []int{9, 1, 17, 2, 8, 16, 3, 17, 1, 60, 2} {
+		valid = append(valid, newValidEntries(t, 1, keyCount)...)
+	}
+	require.True(t, Verify(valid, testTag))
+	for index, entry := range valid {
+		for _, keys := range [][]*bls12381.G2Affine{entry.Keys[:len(entry.Keys)-1], append(slices.Clone(entry.Keys), getScaledGenerator())} {
+			entries := slices.Clone(valid)
+			entries[index].Keys = keys
+			require.False(t, Verify(entries, testTag), "entry %d with %d keys", index, len(keys))
+		}
+	}
+}
+
 func TestVerifyRejectsAnInvalidEntryAtEveryIndex(t *testing.T) {
 	skipIfUnsupported(t)
 	valid := newValidEntries(t, 17, 3)
