@@ -9,14 +9,19 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 	"github.com/shirou/gopsutil/v4/process"
 
+	"github.com/salvora/salvora/internal/service/archive"
 	"github.com/salvora/salvora/internal/service/metrics"
 	"github.com/salvora/salvora/internal/service/node"
 )
+
+// ArchiveUsageName is the key of MeasureUsage for the block archive, which disk_mib does not include.
+const ArchiveUsageName = "archive_mib"
 
 // ReadLog returns the retained log of a local validator, oldest line first.
 func (v *Validator) ReadLog() ([]byte, error) {
@@ -34,12 +39,14 @@ func (v *Validator) MeasureUsage(ctx context.Context) (map[string]float64, error
 	if err != nil {
 		return nil, fmt.Errorf("read the metrics of validator %d: %w", v.Index, err)
 	}
+	otherBytes, archiveBytes := v.measureDiskUsage()
 	return map[string]float64{
-		"resident_mib": v.MeasureResidentMiB(),
-		"disk_mib":     float64(v.measureDiskUsage()) / (1 << 20),
-		"goroutines":   gauges["go_goroutines"],
-		"open_files":   gauges["process_open_fds"],
-		"peer_sockets": gauges["salvora_peer_connections"],
+		"resident_mib":   v.MeasureResidentMiB(),
+		"disk_mib":       float64(otherBytes) / (1 << 20),
+		ArchiveUsageName: float64(archiveBytes) / (1 << 20),
+		"goroutines":     gauges["go_goroutines"],
+		"open_files":     gauges["process_open_fds"],
+		"peer_sockets":   gauges["salvora_peer_connections"],
 	}, nil
 }
 
@@ -54,14 +61,17 @@ func (v *Validator) MeasureResidentMiB() float64 {
 }
 
 // measureDiskUsage skips the files that the validator deletes meanwhile.
-func (v *Validator) measureDiskUsage() (byteCount int64) {
-	_ = filepath.Walk(v.GetDataDirectory(), func(_ string, info fs.FileInfo, err error) error {
-		if err == nil {
-			byteCount += info.Size()
+func (v *Validator) measureDiskUsage() (otherBytes, archiveBytes int64) {
+	archivePath := filepath.Join(v.GetDataDirectory(), archive.DirectoryName)
+	_ = filepath.Walk(v.GetDataDirectory(), func(path string, info fs.FileInfo, err error) error {
+		if err == nil && strings.HasPrefix(path, archivePath) {
+			archiveBytes += info.Size()
+		} else if err == nil {
+			otherBytes += info.Size()
 		}
 		return nil
 	})
-	return byteCount
+	return otherBytes, archiveBytes
 }
 
 func (v *Validator) fetchGauges(ctx context.Context) (map[string]float64, error) {

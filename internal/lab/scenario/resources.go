@@ -7,12 +7,15 @@ import (
 	"sync"
 	"time"
 
+	"github.com/salvora/salvora/internal/command/cluster"
 	"github.com/salvora/salvora/internal/platform/realtime"
+	"github.com/salvora/salvora/internal/service/archive"
 )
 
 const (
 	resourceSampleCount       = 233             // A prime, so that samples do not stay at one phase of the epoch.
 	minResourceSampleInterval = 4 * time.Second // A sample costs a validator a few milliseconds.
+	archiveResolutionMiB      = 1               // The archive grows by whole segments.
 	memorySampleInterval      = 250 * time.Millisecond
 )
 
@@ -104,6 +107,11 @@ func (l *Limits) checkGrowth(report *Report) {
 		quarter := len(samples) / 4
 		if quarter == 0 {
 			report.addViolation("limits.max_growth is %v, but %s has %d samples, expected at least 4", l.MaxGrowth, name, len(samples))
+			continue
+		}
+		if name == cluster.ArchiveUsageName {
+			l.checkArchiveGrowth(report, samples)
+			continue
 		}
 		var early, late Spread
 		for index, sample := range samples[quarter : 2*quarter] {
@@ -115,5 +123,21 @@ func (l *Limits) checkGrowth(report *Report) {
 			report.addViolation("limits.max_growth is %v, but %s grew by a factor of %.2f in the mean and %.2f at the maximum",
 				l.MaxGrowth, name, late.Mean/early.Mean, late.Maximum/early.Maximum)
 		}
+	}
+}
+
+// checkArchiveGrowth requires that the block archive, which fills for a day, grows at a steady rate and stops at its
+// size limit. samples has at least 4 elements.
+func (l *Limits) checkArchiveGrowth(report *Report, samples []Spread) {
+	quarter, last := len(samples)/4, len(samples)-1
+	early, late := samples[2*quarter].Mean-samples[quarter].Mean, samples[last].Mean-samples[last-quarter].Mean
+	if late > max(l.MaxGrowth*early, early+archiveResolutionMiB) {
+		report.addViolation("limits.max_growth is %v, but %s grew by %.1f in the second quarter and by %.1f in the last",
+			l.MaxGrowth, cluster.ArchiveUsageName, early, late)
+	}
+	const limitMiB = archive.DevelopmentMaxBytes >> 20
+	if index := slices.IndexFunc(samples, func(sample Spread) bool { return sample.Maximum > l.MaxGrowth*limitMiB }); index >= 0 {
+		report.addViolation("limits.max_growth is %v, but %s reached %.0f with a max_archive_mib of %d",
+			l.MaxGrowth, cluster.ArchiveUsageName, samples[index].Maximum, limitMiB)
 	}
 }

@@ -31,3 +31,25 @@ func TestGrowthLimitFailsWithoutASampleInEachQuarter(t *testing.T) {
 	(&Limits{MaxGrowth: 1.1}).checkGrowth(report)
 	require.Equal(t, []string{"limits.max_growth is 1.1, but goroutines has 3 samples, expected at least 4"}, report.Violations)
 }
+
+func TestArchiveMustGrowSteadilyUpToItsLimit(t *testing.T) {
+	for _, test := range []struct {
+		name           string
+		getSizeMiB     func(index float64) float64
+		violationCount int
+	}{
+		{"linear", func(index float64) float64 { return index }, 0},
+		{"full", func(index float64) float64 { return min(3*index, 128) }, 0},
+		{"accelerating", func(index float64) float64 { return index * index / 100 }, 1},
+		{"never pruned", func(index float64) float64 { return 2 * index }, 1},
+	} {
+		var samples []Spread
+		for index := range 100 {
+			samples = append(samples, computeSpread([]float64{test.getSizeMiB(float64(index))}))
+		}
+		report := &Report{Report: new(bench.Report), Resources: Resources{"archive_mib": samples}}
+		if (&Limits{MaxGrowth: 1.1}).checkGrowth(report); len(report.Violations) != test.violationCount {
+			t.Errorf("%s: violations are %q, expected %d", test.name, report.Violations, test.violationCount)
+		}
+	}
+}

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	holderDirectory = "archive/holders"
+	holderDirectory = DirectoryName + "/holders"
 	holderSuffix    = ".holders"
 	// saveIntervalBlocks is in root blocks. It lets the handovers of all shards share a file.
 	saveIntervalBlocks = 32

@@ -25,7 +25,7 @@ import (
 // validators of a development network share one disk.
 const (
 	defaultMaxBytes     = 32 << 30
-	developmentMaxBytes = 128 << 20
+	DevelopmentMaxBytes = 128 << 20
 )
 
 // ErrNotFound reports that no holder has returned a segment.
@@ -63,7 +63,7 @@ type Service struct {
 func New(config Config) (_ *Service, err error) {
 	if config.MaxBytes == 0 {
 		if config.MaxBytes = defaultMaxBytes; config.Parameters.Development {
-			config.MaxBytes = developmentMaxBytes
+			config.MaxBytes = DevelopmentMaxBytes
 		}
 	}
 	env := &environment{Config: config}

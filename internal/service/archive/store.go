@@ -13,7 +13,9 @@ import (
 )
 
 const (
-	segmentDirectory = "archive/segments"
+	// DirectoryName is the subdirectory of Config.FS that holds all files of the archive.
+	DirectoryName    = "archive"
+	segmentDirectory = DirectoryName + "/segments"
 	// segmentNameFormat lists the fields of a segmentFile, so that a restart reads no file.
 	segmentNameFormat = "%d-%d-%d-%d-%d-%d.segment"
 )
