@@ -80,18 +80,48 @@ func TestLoadWaitsForItsStartEpoch(t *testing.T) {
 	require.Greater(t, report.Checker.EpochCount, 3)
 }
 
+// reservePorts returns the first of a range of free ports, which an unstarted cluster supplies.
+func reservePorts(t *testing.T) string {
+	t.Helper()
+	unstarted, err := cluster.Create(t.Context(), t.TempDir(), cluster.Options{ValidatorCount: 8, CommitteeCount: 1, AccountCount: 1})
+	require.NoError(t, err)
+	_, basePort, err := net.SplitHostPort(unstarted.Genesis.Validators[0].PeerAddress)
+	require.NoError(t, err)
+	return basePort
+}
+
+func TestLoadMachineChoosesTheTimesAndReportsForAllHosts(t *testing.T) {
+	t.Parallel()
+	arguments, directory := writeScenario(t, `
+workload = { rate = 50, duration = "3s" }
+limits.max_memory_mib = 1`)
+	arguments = append(arguments, "--json", "--hosts", "127.0.0.1,127.0.0.1", "--base-port", reservePorts(t), "--load-address", "127.0.0.1:"+reservePorts(t))
+	getArguments := func(hostIndex string) []string {
+		return slices.Concat(arguments, []string{"--dir", filepath.Join(directory, hostIndex), "--host-index", hostIndex})
+	}
+	var hosts errgroup.Group
+	for _, hostIndex := range []string{"0", "1"} {
+		hosts.Go(clitest.NewCommand(t, getArguments(hostIndex)...).Run)
+	}
+	output, err := clitest.NewCommand(t, getArguments("-1")...).Output()
+	require.NoError(t, hosts.Wait())
+	require.EqualError(t, err, "exit status 1")
+	var report scenario.Report
+	require.NoError(t, json.Unmarshal(output, &report))
+	require.Len(t, report.Violations, 1)
+	require.Contains(t, report.Violations[0], "limits.max_memory_mib is 1")
+	part, err := cluster.Open(filepath.Join(directory, "0"))
+	require.NoError(t, err)
+	require.Zero(t, part.Validators[part.ListLocal()[0]].FindPID())
+}
+
 func TestEachHostAppliesItsPartOfAFault(t *testing.T) {
 	t.Parallel()
 	arguments, directory := writeScenario(t, `
 workload = { rate = 50, duration = "3s" }
 faults = [{ at = "1s", action = "kill", targets = { indices = [5] } }]`)
-	// An unstarted cluster supplies a range of free ports.
-	unstarted, err := cluster.Create(t.Context(), t.TempDir(), cluster.Options{ValidatorCount: 8, CommitteeCount: 1, AccountCount: 1})
-	require.NoError(t, err)
-	_, basePort, err := net.SplitHostPort(unstarted.Genesis.Validators[0].PeerAddress)
-	require.NoError(t, err)
 	now := time.Now()
-	arguments = append(arguments, "--json", "--hosts", "127.0.0.1,127.0.0.1", "--base-port", basePort,
+	arguments = append(arguments, "--json", "--hosts", "127.0.0.1,127.0.0.1", "--base-port", reservePorts(t),
 		"--genesis-time", now.Format(time.RFC3339), "--load-time", now.Add(15*time.Second).Format(time.RFC3339))
 	var machines errgroup.Group
 	for _, hostIndex := range []string{"0", "1", "-1"} {

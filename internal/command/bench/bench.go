@@ -16,6 +16,8 @@ import (
 
 // runner holds what the phases of one run share.
 type runner struct {
+	selectedStartTime time.Time
+
 	options  *Options
 	clients  []*client.Client // That share the load.
 	client   *client.Client   // The first of them, which also audits.
@@ -56,6 +58,11 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 	before, err := r.runAudit(ctx, PhaseBefore)
 	if err != nil {
 		return nil, err
+	}
+	if options.SelectStartTime != nil {
+		if r.selectedStartTime, err = options.SelectStartTime(); err != nil {
+			return nil, err
+		}
 	}
 	report, outcomes, err := r.measureLoad(ctx)
 	if err != nil {
@@ -109,7 +116,7 @@ func (r *runner) runAudit(ctx context.Context, phase string) (*audit.Report, err
 // warmUpClient lets the client learn the current epoch and members, which may have changed since the audit
 // began. It leaves half of warmUpLead for sorting the schedule.
 func (r *runner) warmUpClient(ctx context.Context) error {
-	waitUntil(ctx, r.options.StartTime.Add(-warmUpLead))
+	waitUntil(ctx, r.selectedStartTime.Add(-warmUpLead))
 	ctx, cancel := context.WithTimeout(ctx, r.options.AuditTimeout)
 	defer cancel()
 	for {
@@ -118,7 +125,7 @@ func (r *runner) warmUpClient(ctx context.Context) error {
 				return err
 			}
 		}
-		if time.Until(r.options.StartTime) < warmUpLead/2 {
+		if time.Until(r.selectedStartTime) < warmUpLead/2 {
 			return nil
 		}
 		realtime.Sleep(ctx, warmUpInterval)
@@ -144,7 +151,7 @@ func (r *runner) measureLoad(ctx context.Context) (*Report, []Outcome, error) {
 	var startUsage usageSample
 	var sampler errgroup.Group
 	sampler.Go(func() (err error) {
-		waitUntil(ctx, r.options.StartTime)
+		waitUntil(ctx, r.selectedStartTime)
 		startUsage, err = sampleUsage(ctx, c)
 		return err
 	})

@@ -67,7 +67,7 @@ func (l *load) run(ctx context.Context) error {
 	l.outcomes = make([]Outcome, len(rows))
 	l.runID = newRandomID()
 	timeout := l.options.Schedule.getDuration() + l.options.DrainTimeout
-	if l.startTime = cmp.Or(l.options.StartTime, time.Now().Add(signingLead)); time.Now().After(l.startTime) {
+	if l.startTime = cmp.Or(l.selectedStartTime, time.Now().Add(signingLead)); time.Now().After(l.startTime) {
 		return fmt.Errorf("the load was ready %v after its start time", time.Since(l.startTime).Round(time.Millisecond))
 	}
 

@@ -55,8 +55,9 @@ type Options struct {
 	SpendChainCount int
 	OnSettled       SettlementHook
 
-	// StartTime is the time of offset 0 of the schedule; default: as soon as possible.
-	StartTime time.Time
+	// SelectStartTime is called after the first audit, and returns the time of offset 0 of the schedule. The default
+	// and the zero time mean as soon as possible.
+	SelectStartTime func() (time.Time, error)
 	// OnStart is called at offset 0 of the schedule. It must not block.
 	OnStart func()
 	// IgnoredValidators are left out of the comparison of assignment hashes.

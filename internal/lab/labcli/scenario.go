@@ -50,7 +50,9 @@ func newScenarioCommand() *cobra.Command {
 	command.Flags().TimeVar(&placement.LoadTime, "load-time", time.Time{}, []string{time.RFC3339},
 		"RFC 3339 `time` at which the load starts, equal on all of --hosts")
 	command.Flags().IntVar(&placement.BasePort, "base-port", cluster.DefaultBasePort, "lowest `port` on each of --hosts")
-	command.MarkFlagsRequiredTogether("hosts", "host-index", "genesis-time")
+	command.Flags().StringVar(&placement.LoadAddress, "load-address", "",
+		"`host:port` of the machine that runs the load; the machines then choose the times and merge their reports")
+	command.MarkFlagsRequiredTogether("hosts", "host-index")
 	cli.AddJSONFlag(command, &asJSON)
 	return command
 }

@@ -105,7 +105,8 @@
 //     terms.
 //   - max_growth: Bounds each resource's use in the last quarter of the load, divided by that in the second quarter.
 //     It applies to resident memory, disk, goroutines, open files and peer sockets, for the mean and the largest
-//     validator. It needs a load of over 16 s.
+//     validator. The block archive fills for a day, so the ratio applies to its growth per quarter, and to its size
+//     divided by max_archive_mib. The limit needs a load of over 16 s.
 //   - handover: See Handovers.
 //   - health.max_queued_payments, .max_credit_backlog: Bounds on every committee's status, which is sampled twice a
 //     second.
@@ -148,7 +149,7 @@
 // # Handovers
 //
 // The handover-*.toml files aim faults at downloads. The keys of limits.handover check that a fault really hit one.
-// They count events in the logs of each machine's honest validators.
+// They count events in the logs of the honest validators.
 //
 //   - min_downloads: Finished downloads.
 //   - min_resumed: Downloads that started with chunks from before a restart.
@@ -166,17 +167,20 @@
 //
 // # Several machines
 //
-// Give every machine the same file, --hosts, --genesis-time and --load-time, and a synchronized clock. With an index
-// into --hosts, the command runs that machine's validators. With -1 it runs the load and the checks.
+// Give every machine the same file, --hosts and --load-address, and a synchronized clock. With an index into --hosts,
+// the command runs that machine's validators. With -1 it runs the load and the checks, and reports for all machines.
 //
-//	flags="--dir D --hosts a,b --genesis-time 2027-01-08T12:00:00Z --load-time 2027-01-08T12:02:00Z"
+//	flags="--dir D --hosts a,b --load-address client:9000"
 //	salvora-lab scenario FILE $flags --host-index 0    # on a; 1 on b
-//	salvora-lab scenario FILE $flags --host-index -1   # on the client
-//	salvora cluster down --dir D                       # on a and b, after the client has finished
+//	salvora-lab scenario FILE $flags --host-index -1   # on client
 //
-// The machines exchange no commands. Each resolves the selectors from its own validators' status, and applies the
-// faults to its own validators. A selector that is due exactly at a reshuffle or a leader change can therefore
-// differ between them. Each machine's report covers its faults, crashes and max_memory_mib; the scenario passes only
-// if every report does. A machine that is not ready at the load time fails. Without --load-time, the only fault is
-// audit, and the command returns as soon as the machine's validators are ready.
+// The load starts when every machine is ready, and not before --load-time. The connections to --load-address carry
+// only times and results, and have no authentication. Each machine resolves the selectors from its own validators'
+// status, and applies the faults to its own validators. A selector that is due exactly at a reshuffle or a leader
+// change can therefore differ between them.
+//
+// Without --load-address, give equal --genesis-time and --load-time. A machine that is not ready at the load time
+// fails. Each machine reports its own faults, crashes, memory and handovers, and leaves its validators running until
+// salvora cluster down. Without --load-time too, the only fault is audit, and the command returns as soon as the
+// machine's validators are ready.
 package scenario

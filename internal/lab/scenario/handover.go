@@ -20,7 +20,7 @@ type HandoverLimits struct {
 	MinLateMovers    int `toml:"min_late_movers"`
 }
 
-// Handovers summarizes the snapshot downloads in the logs of this machine's honest validators.
+// Handovers summarizes the snapshot downloads in the logs of honest validators.
 type Handovers struct {
 	DownloadCount     int `json:"downloads"` // that finished
 	ResumedCount      int `json:"resumed"`   // started with chunks from before a restart
@@ -32,17 +32,31 @@ type Handovers struct {
 	DownloadSeconds Spread `json:"download_seconds"`
 }
 
-// checkHandovers adds Handovers to report, unless this machine has no validators, and checks its limits.
-func (r *runner) checkHandovers(report *Report) {
-	var logs strings.Builder
+// readHandoverLog returns the lines about handovers from the logs of this machine's honest validators.
+func (r *runner) readHandoverLog(report *Report) string {
+	messages := []string{statesync.LogDownloadStarted, statesync.LogDownloadFinished, statesync.LogCaughtUp, statesync.LogLateMover}
+	var lines strings.Builder
 	for _, index := range subtractIndices(r.cluster.ListLocal(), r.attackers) {
 		text, err := r.cluster.Validators[index].ReadLog()
 		if err != nil {
 			report.addViolation("read handovers: %v", err)
 		}
-		logs.Write(text)
+		for line := range strings.Lines(string(text)) {
+			if slices.ContainsFunc(messages, func(message string) bool { return strings.Contains(line, message) }) {
+				lines.WriteString(line)
+			}
+		}
 	}
-	if logs.Len() == 0 {
+	return lines.String()
+}
+
+// checkHandovers adds Handovers to report and checks its limits, for the local validators and for the logs of other
+// machines. It does nothing if there are neither.
+func (r *runner) checkHandovers(report *Report, logs []string) {
+	if len(r.cluster.ListLocal()) > 0 {
+		logs = append(logs, r.readHandoverLog(report))
+	}
+	if len(logs) == 0 {
 		return
 	}
 	var killed []int
@@ -51,7 +65,7 @@ func (r *runner) checkHandovers(report *Report) {
 			killed = mergeIndices(killed, fault.Targets)
 		}
 	}
-	report.Handovers = parseHandovers(logs.String(), killed)
+	report.Handovers = parseHandovers(strings.Join(logs, ""), killed)
 	r.scenario.Limits.Handover.checkCounts(report)
 }
 

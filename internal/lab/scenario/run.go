@@ -35,6 +35,7 @@ const (
 type runner struct {
 	scenario  *Scenario
 	placement Placement
+	barrier   barrier
 	schedule  bench.Schedule
 	random    *rand.Rand
 	cluster   *cluster.Cluster
@@ -54,6 +55,8 @@ func newRunner(s *Scenario, placement Placement) *runner {
 // "validator" commands of the running program. An error means that the run could not be made; failed
 // checks are in Report.Violations. progress must be safe for concurrent use.
 func Run(ctx context.Context, s *Scenario, placement Placement, directory string, progress io.Writer) (report *Report, err error) {
+	ctx, cancel := context.WithCancel(ctx) // Closes the barrier.
+	defer cancel()
 	r := newRunner(s, placement)
 	if r.schedule, err = generateSchedule(s); err != nil {
 		return nil, fmt.Errorf("workload: %w", err)
@@ -88,7 +91,7 @@ func Run(ctx context.Context, s *Scenario, placement Placement, directory string
 	}
 	r.checkScores(ctx, report)
 	r.checkLeadership(ctx, observer, report)
-	r.checkHandovers(report)
+	r.checkHandovers(report, r.collectParts(report))
 	r.checkPenalties(ctx, observer, report)
 	r.checkValidators(ctx, report)
 	if err := r.checkGuarantees(ctx, report, history); err != nil {
@@ -101,6 +104,9 @@ func Run(ctx context.Context, s *Scenario, placement Placement, directory string
 
 func (r *runner) startCluster(ctx context.Context, directory string, progress io.Writer) (err error) {
 	if err := r.placement.validate(r.scenario); err != nil {
+		return err
+	}
+	if err := r.connectMachines(ctx); err != nil {
 		return err
 	}
 	shape := &r.scenario.Cluster
@@ -210,7 +216,7 @@ func (r *runner) runLoad(ctx context.Context, observer *client.Client, history i
 		ReadRate:          float64(r.scenario.Workload.ReadRate),
 		SpendChainCount:   r.scenario.Workload.SpendChainCount,
 		OnSettled:         r.settlements.reportSettlement,
-		StartTime:         r.placement.LoadTime,
+		SelectStartTime:   r.selectLoadTime,
 		IgnoredValidators: r.attackers,
 		OnStart: func() {
 			r.startLocalTasks(ctx, &faults, time.Now(), report)
