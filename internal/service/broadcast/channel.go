@@ -7,9 +7,9 @@
 //
 // A Channel does this for proposals. The origin signs a Manifest, divides the recipients into sections, and
 // sends each section's fragments through that section's own relays (sender.go). A sample of the recipients
-// reports which fragments arrived first, and the origin replaces the other relays (ranking.go). A recipient
-// that stays short of fragments requests them from other relays (receiver.go), and one whose link cannot
-// carry the stream asks to be omitted (pauser.go).
+// reports which fragments arrived first, and the origin prefers their relays (ranking.go). A recipient
+// that stays short of fragments requests them from other relays (receiver.go). One whose link cannot carry
+// the stream asks to be omitted (pauser.go), and the origin complies if a quorum is ahead of that recipient.
 //
 // A final block needs no origin, because every root member holds it. Each of a follower's sources sends it
 // one Share, and a Collector decodes them (share.go).
@@ -100,15 +100,11 @@ func (c *Channel[M]) ObserveQuorum(committee *protocol.Committee, signers protoc
 // Pause asks origin to omit this validator for a while, like Participants.IsLagging but before any fragment is sent.
 func (c *Channel[M]) Pause(origin protocol.ValidatorID) { c.receiver.pauser.sendPause(origin) }
 
-// EndCongestion cancels the pause that a congestion has requested from origin, if any.
-func (c *Channel[M]) EndCongestion(origin protocol.ValidatorID) {
-	c.receiver.pauser.endCongestion(origin)
-}
+// Resume ends the pause of a recipient that must get this origin's next message.
+func (c *Channel[M]) Resume(recipient protocol.ValidatorID) { delete(c.sender.pausedUntil, recipient) }
 
-// IsCongested reports whether this validator's link has lately been too slow for the messages of origin.
-func (c *Channel[M]) IsCongested(origin protocol.ValidatorID) bool {
-	return c.receiver.pauser.isCongested(origin)
-}
+// ConfirmDelivery takes the slot of a message of this origin that a quorum has processed. The origin repairs it no further.
+func (c *Channel[M]) ConfirmDelivery(slot Slot) { c.sender.confirmDelivery(slot) }
 
 // IsReceiving reports whether the remaining fragments of a message of stream are likely to arrive soon.
 func (c *Channel[M]) IsReceiving(stream uint16) bool { return c.receiver.isReceiving(stream) }

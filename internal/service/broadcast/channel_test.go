@@ -45,14 +45,15 @@ type fragment = broadcast.Fragment[*block]
 // committee has one origin, and the members with an even ID as relay candidates.
 type committee struct {
 	*hosttest.World
-	t          *testing.T
-	nodes      []*hosttest.Node
-	channels   []*broadcast.Channel[*block]
-	recipients []protocol.ValidatorID
-	relays     voting.RelayGroups
-	lagging    protocol.ValidatorID
-	queueDelay time.Duration // Of the downlink of validator 1.
-	isDropped  func(hosttest.Packet, *fragment) bool
+	t               *testing.T
+	nodes           []*hosttest.Node
+	channels        []*broadcast.Channel[*block]
+	recipients      []protocol.ValidatorID
+	relays          voting.RelayGroups
+	lagging         protocol.ValidatorID
+	queueDelay      time.Duration // Of the downlink of validator 1.
+	hasTimelyQuorum bool
+	isDropped       func(hosttest.Packet, *fragment) bool
 
 	blocks     []*block
 	sendTimes  []time.Duration
@@ -110,6 +111,9 @@ func (c *committee) sendBlocks(count, size int) {
 		c.deliveries = append(c.deliveries, map[protocol.ValidatorID][]time.Duration{})
 		c.channels[origin].Send(b, c.recipients...)
 		c.RunFor(interval)
+		if c.hasTimelyQuorum {
+			c.channels[origin].ConfirmDelivery(broadcast.Slot{Sequence: b.Height})
+		}
 	}
 }
 
@@ -319,21 +323,48 @@ func TestLaggingRecipientIsOmittedUntilItRecovers(t *testing.T) {
 	require.NotEmpty(t, c.deliveries[19][1])
 }
 
-func TestRecipientWithAGrowingQueueIsOmitted(t *testing.T) {
-	c := newCommittee(t, 1)
+func (c *committee) sendBlocksWithGrowingDelay() {
 	for range 20 {
 		c.sendBlocks(1, 5000)
 		c.queueDelay += interval
 	}
 	c.RunFor(5 * time.Second)
+	c.queueDelay = 0
+}
+
+func TestRecipientWithAGrowingQueueIsOmitted(t *testing.T) {
+	c := newCommittee(t, 1)
+	c.hasTimelyQuorum = true
+	c.sendBlocksWithGrowingDelay()
 	require.NotEmpty(t, c.deliveries[6][1])
-	require.Equal(t, len(c.recipients)-1, len(c.deliveries[19]))
-	require.True(t, c.channels[1].IsCongested(origin))
-	require.False(t, c.channels[1].IsCongested(origin+2), "false send times would cost the next leader its voters")
+	require.Len(t, c.deliveries[19], len(c.recipients)-1)
+	for reminderCount := range 2 { // Only a repeated reminder costs the relays a whole message.
+		c.channels[origin].Send(c.blocks[19], 1)
+		c.RunFor(time.Second)
+		require.Len(t, c.deliveries[19][1], reminderCount)
+	}
+}
+
+func TestDelayThatTheQuorumSharesOmitsNoRecipient(t *testing.T) {
+	c := newCommittee(t, 1)
+	c.sendBlocksWithGrowingDelay()
+	require.Positive(t, c.GetTraffic(1, new(broadcast.Pause[*block]).Kind()).SentMessages)
+	require.Len(t, c.deliveries[19], len(c.recipients))
+}
+
+func TestHeavyStreamSpreadsOverAllRelays(t *testing.T) {
+	const blockCount, blockSize = 16, 240_000
+	c := newCommittee(t, 1)
+	c.sendBlocks(blockCount, blockSize)
+	for _, relay := range c.relays[0][1:] {
+		turnCount := c.GetTraffic(relay, new(fragment).Kind()).SentMessages / (len(c.recipients) - 1)
+		require.Positive(t, turnCount)
+	}
 }
 
 func TestStalledRecipientIsNotOmitted(t *testing.T) {
 	c := newCommittee(t, 1)
+	c.hasTimelyQuorum = true
 	c.sendBlocks(2, 5000)
 	c.nodes[1].Pause()
 	c.sendBlocks(10, 5000)

@@ -107,11 +107,14 @@ type Receipt[M host.Message] struct{ Inventory }
 // Kind implements host.Message.
 func (*Receipt[M]) Kind() host.Kind { return getKind[M]() + offsetReceipt }
 
-// Pause asks an origin to omit the sender from first transmissions for Duration, at most maxPauseDuration.
-type Pause[M host.Message] struct{ Duration time.Duration }
+// Pause asks an origin to omit the sender from first transmissions for a while.
+type Pause[M host.Message] struct {
+	// LateSendTime is the Manifest.SendTime of a message that has just arrived late, or 0 if the sender is catching up.
+	LateSendTime time.Duration
+}
 
 // Kind implements host.Message.
 func (*Pause[M]) Kind() host.Kind { return getKind[M]() + offsetPause }
 
 // Code implements codec.Value.
-func (p *Pause[M]) Code(c *codec.Codec) { codec.Enum(c, &p.Duration, maxPauseDuration) }
+func (p *Pause[M]) Code(c *codec.Codec) { codec.Uint(c, &p.LateSendTime) }

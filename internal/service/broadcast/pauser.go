@@ -10,10 +10,10 @@ import (
 const (
 	// maxQueueDelay exceeds what a lost packet or a repair adds to a message.
 	maxQueueDelay = 500 * time.Millisecond
-	// minPauseDuration applies to a validator that is catching up, which renews it.
-	minPauseDuration = 2 * time.Second
-	// maxPauseDuration applies to a link that is too slow. Each new attempt fills that link for about 2 s.
-	maxPauseDuration = 15 * time.Second
+	// lagPauseDuration applies to a validator that is catching up, which renews it.
+	lagPauseDuration = 2 * time.Second
+	// congestionPauseDuration applies to a link that is too slow. Each new attempt fills that link for about 2 s.
+	congestionPauseDuration = 15 * time.Second
 )
 
 // pauser keeps a stream that this validator cannot use from filling its downlink, which root votes need.
@@ -22,9 +22,6 @@ type pauser[M host.Message] struct {
 	baselines               map[uint16]baseline // By stream.
 	nextTimes               map[protocol.ValidatorID]time.Duration
 	lastDelay, lastSendTime time.Duration
-	// A congestion concerns one origin, because it is measured by that origin's unverifiable clock (L1).
-	congestedOrigin   protocol.ValidatorID
-	congestionEndTime time.Duration
 }
 
 // baseline is the least difference between arrival time and Manifest.SendTime, since the origin last changed.
@@ -53,24 +50,10 @@ func (p *pauser[M]) measureDelay(e *reception[M]) time.Duration {
 // of the network, the delays shrink instead.
 func (p *pauser[M]) recordCompletion(e *reception[M]) {
 	delay := p.measureDelay(e)
-	if p.lastDelay > maxQueueDelay && delay > p.lastDelay && e.SendTime > p.lastSendTime && !p.isCongested(e.Origin) {
-		p.congestedOrigin, p.congestionEndTime = e.Origin, p.loop.Elapsed()+maxPauseDuration
-		clear(p.nextTimes)
-		p.sendPause(e.Origin)
+	if p.lastDelay > maxQueueDelay && delay > p.lastDelay && e.SendTime > p.lastSendTime {
+		p.loop.Send(&Pause[M]{LateSendTime: e.SendTime}, e.Origin)
 	}
 	p.lastDelay, p.lastSendTime = delay, e.SendTime
-}
-
-func (p *pauser[M]) isCongested(origin protocol.ValidatorID) bool {
-	return origin == p.congestedOrigin && p.loop.Elapsed() < p.congestionEndTime
-}
-
-func (p *pauser[M]) endCongestion(origin protocol.ValidatorID) {
-	if p.isCongested(origin) {
-		p.congestionEndTime, p.lastDelay = 0, 0
-		delete(p.nextTimes, origin)
-		p.loop.Send(&Pause[M]{Duration: 0}, origin)
-	}
 }
 
 func (p *pauser[M]) isDue(origin protocol.ValidatorID) bool {
@@ -79,11 +62,7 @@ func (p *pauser[M]) isDue(origin protocol.ValidatorID) bool {
 
 func (p *pauser[M]) sendPause(origin protocol.ValidatorID) {
 	if p.isDue(origin) {
-		duration := minPauseDuration
-		if p.isCongested(origin) {
-			duration = max(p.congestionEndTime-p.loop.Elapsed(), duration)
-		}
-		p.nextTimes[origin] = p.loop.Elapsed() + duration - minPauseDuration/2
-		p.loop.Send(&Pause[M]{duration}, origin)
+		p.nextTimes[origin] = p.loop.Elapsed() + lagPauseDuration/2
+		p.loop.Send(&Pause[M]{}, origin)
 	}
 }

@@ -15,8 +15,14 @@ const (
 	// recipientsPerReceipt is the sampling rate of receipts. The sample changes with each message, so a
 	// cheating recipient vouches for a silent relay only that often.
 	recipientsPerReceipt = 6
-	// receiptTimeout covers three hops and two uploads.
+	// receiptTimeout covers three hops and two small uploads.
 	receiptTimeout = 450 * time.Millisecond
+	// relayWindowBytes is the upload that a relay is expected to finish in one receiptTimeout: 19 Mbit/s.
+	relayWindowBytes = 1 << 20
+	// maxScore is the score of a relay whose fragments all receipts name.
+	maxScore = 64
+	// initialScore is about the mean, because a quarter of the fragments are spare.
+	initialScore = maxScore * 3 / 4
 	// recentQuorumCount is the number of certificates of which a fast member signs at least one.
 	recentQuorumCount = 3
 )
@@ -26,24 +32,44 @@ type section struct {
 	slot       Slot
 	recipients []protocol.ValidatorID
 	relays     []protocol.ValidatorID // By fragment index.
-	confirmed  erasure.IndexSet
+	relayBytes int                    // The upload of each relay.
+	receipts   map[protocol.ValidatorID]erasure.IndexSet
 	deadline   time.Duration
+}
+
+// computeScore returns the share of the receipts that name the fragment at index, from 0 to maxScore.
+func (s *section) computeScore(index int) (score int) {
+	for _, held := range s.receipts {
+		if held.Has(index) {
+			score += maxScore
+		}
+	}
+	return score / max(len(s.receipts), 1)
 }
 
 func isSampled(commitment *erasure.Commitment, recipient protocol.ValidatorID) bool {
 	return (int(commitment.Root[int(recipient)%len(commitment.Root)])+int(recipient))%recipientsPerReceipt == 0
 }
 
-// ranking orders an origin's relay candidates: at random at first, and a relay moves to the end when no
-// receipt names its fragment. So the origin keeps the relays that are live, honest, fast and near.
+// ranking orders an origin's relay candidates by their unconfirmed upload and by how often receipts name their
+// fragments. So a light stream stays with the relays that are live, honest and near. A heavy one spreads over all
+// of them, and the faster ones get more turns.
 // Receipts take longer than a root leader's run, so the members of recent quorums precede all others. They
 // are more than half of the seats (L2).
 type ranking struct {
 	loop     host.Host
-	ranks    map[protocol.ValidatorID]int64 // Negative until the first demotion, and then its time.
-	sections []*section                     // Those that await receipts, oldest first.
+	records  map[protocol.ValidatorID]*relayRecord
+	sections []*section // Those that await receipts.
 	quorums  []quorum
 }
+
+type relayRecord struct {
+	score        int // A moving average of section.computeScore; at least 1.
+	pendingBytes int // In the sections that await receipts.
+	tieBreaker   uint64
+}
+
+func (r *relayRecord) getCost() int { return (r.pendingBytes + relayWindowBytes) / (r.score * r.score) }
 
 type quorum struct {
 	committee *protocol.Committee
@@ -60,20 +86,16 @@ func (r *ranking) hasSigned(id protocol.ValidatorID) bool {
 }
 
 func (r *ranking) orderRelays(relays []protocol.ValidatorID) (signers []protocol.ValidatorID) {
-	now := r.loop.Elapsed()
-	for ; len(r.sections) > 0 && r.sections[0].deadline <= now; r.sections = r.sections[1:] {
-		for index, relay := range r.sections[0].relays {
-			if !r.sections[0].confirmed.Has(index) {
-				r.ranks[relay] = int64(now)
-			}
-		}
-	}
+	r.sections = slices.DeleteFunc(r.sections, r.scoreIfDue)
 	for _, relay := range relays {
-		if _, isRanked := r.ranks[relay]; !isRanked {
-			r.ranks[relay] = -r.loop.Random().Int64()
+		if r.records[relay] == nil {
+			r.records[relay] = &relayRecord{score: initialScore, tieBreaker: r.loop.Random().Uint64()}
 		}
 	}
-	slices.SortStableFunc(relays, func(a, b protocol.ValidatorID) int { return cmp.Compare(r.ranks[a], r.ranks[b]) })
+	slices.SortStableFunc(relays, func(a, b protocol.ValidatorID) int {
+		left, right := r.records[a], r.records[b]
+		return cmp.Or(cmp.Compare(left.getCost(), right.getCost()), cmp.Compare(left.tieBreaker, right.tieBreaker))
+	})
 	var others []protocol.ValidatorID
 	for _, relay := range relays {
 		if r.hasSigned(relay) {
@@ -85,9 +107,25 @@ func (r *ranking) orderRelays(relays []protocol.ValidatorID) (signers []protocol
 	return append(signers, others...)
 }
 
+func (r *ranking) scoreIfDue(s *section) (isDue bool) {
+	if r.loop.Elapsed() < s.deadline {
+		return false
+	}
+	for index, relay := range s.relays {
+		record := r.records[relay]
+		record.score = (record.score + s.computeScore(index) + 1) / 2
+		record.pendingBytes -= s.relayBytes
+	}
+	return true
+}
+
 func (r *ranking) awaitReceipts(commitment *erasure.Commitment, s *section) {
 	if slices.ContainsFunc(s.recipients, func(id protocol.ValidatorID) bool { return isSampled(commitment, id) }) {
-		s.deadline = r.loop.Elapsed() + receiptTimeout
+		s.receipts, s.relayBytes = make(map[protocol.ValidatorID]erasure.IndexSet), commitment.Size/commitment.RequiredCount*len(s.recipients)
+		s.deadline = r.loop.Elapsed() + max(receiptTimeout, receiptTimeout*time.Duration(s.relayBytes+commitment.Size)/relayWindowBytes)
+		for _, relay := range s.relays {
+			r.records[relay].pendingBytes += s.relayBytes
+		}
 		r.sections = append(r.sections, s)
 	}
 }
@@ -95,7 +133,7 @@ func (r *ranking) awaitReceipts(commitment *erasure.Commitment, s *section) {
 func (r *ranking) addReceipt(from protocol.ValidatorID, receipt Inventory) {
 	for _, s := range r.sections {
 		if s.slot == receipt.Slot && slices.Contains(s.recipients, from) {
-			s.confirmed |= receipt.Held
+			s.receipts[from] = receipt.Held
 		}
 	}
 }

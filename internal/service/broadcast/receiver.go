@@ -104,7 +104,9 @@ func (r *receiver[M]) handleFragment(from protocol.ValidatorID, fragment *Fragme
 	}
 	if hasCompleted {
 		e.cancelTimer()
-		r.pauser.recordCompletion(e)
+		if !e.isReminded || e.relayed != 0 { // The delay of a retransmission says nothing about the link.
+			r.pauser.recordCompletion(e)
+		}
 		if !r.OmitsReceipts && isSampled(&e.Commitment, r.Signer.ID()) {
 			r.Loop.Send(&Receipt[M]{Inventory{e.Slot, e.relayed}}, e.Origin)
 		}
@@ -158,7 +160,6 @@ func (r *receiver[M]) handleReminder(from protocol.ValidatorID, reminder *Remind
 		e.isReminded = true
 		if e.repairRound > maxRepairRounds || e.repairRound == 0 && e.decoder.GetHeld() == 0 {
 			e.cancelTimer()
-			r.pauser.recordCompletion(e)
 			r.requestFragments(e)
 		}
 	}

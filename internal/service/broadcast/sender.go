@@ -21,6 +21,8 @@ type sender[M host.Message] struct {
 	ranking       ranking
 	transmissions []*transmission[M]
 	pausedUntil   map[protocol.ValidatorID]time.Duration
+	// confirmedTime is the SendTime of the newest message that a quorum has processed.
+	confirmedTime time.Duration
 }
 
 // transmission is a message that was sent as fragments.
@@ -28,13 +30,14 @@ type transmission[M host.Message] struct {
 	Manifest[M]
 	fragments []erasure.Fragment
 	// reminded may each request fragments once. Answers to all requests could fill the origin's uplink.
-	reminded []protocol.ValidatorID
+	reminded    []protocol.ValidatorID
+	hasReminded bool
 }
 
 func newSender[M host.Message](config *Config[M]) *sender[M] {
 	return &sender[M]{
 		Config:      config,
-		ranking:     ranking{loop: config.Loop, ranks: make(map[protocol.ValidatorID]int64)},
+		ranking:     ranking{loop: config.Loop, records: make(map[protocol.ValidatorID]*relayRecord)},
 		pausedUntil: make(map[protocol.ValidatorID]time.Duration),
 	}
 }
@@ -49,8 +52,7 @@ func (s *sender[M]) findTransmission(slot Slot) *transmission[M] {
 func (s *sender[M]) sendMessage(message M, peers []protocol.ValidatorID) {
 	slot := s.GetSlot(message)
 	if t := s.findTransmission(slot); t != nil {
-		t.reminded = slices.Clone(peers)
-		s.Loop.Send(&Reminder[M]{t.Manifest}, peers...)
+		s.sendReminder(t, peers)
 		return
 	}
 	s.transmissions = slices.DeleteFunc(s.transmissions, func(t *transmission[M]) bool { return !s.isCurrent(t.Slot) })
@@ -61,7 +63,22 @@ func (s *sender[M]) sendMessage(message M, peers []protocol.ValidatorID) {
 	}
 }
 
-// selectAvailable ignores the pauses of recent signers: if this origin's uplink is full, all recipients send one.
+// sendReminder includes the paused peers only in a repetition, because each of them requests the whole message.
+func (s *sender[M]) sendReminder(t *transmission[M], peers []protocol.ValidatorID) {
+	if !t.hasReminded {
+		peers = s.selectAvailable(peers)
+	}
+	t.reminded, t.hasReminded = slices.Clone(peers), true
+	s.Loop.Send(&Reminder[M]{t.Manifest}, peers...)
+}
+
+func (s *sender[M]) confirmDelivery(slot Slot) {
+	if t := s.findTransmission(slot); t != nil {
+		t.reminded, s.confirmedTime = nil, max(s.confirmedTime, t.SendTime)
+	}
+}
+
+// selectAvailable ignores the pauses of recent signers, whose votes the quorum may need.
 func (s *sender[M]) selectAvailable(ids []protocol.ValidatorID) []protocol.ValidatorID {
 	now := s.Loop.Elapsed()
 	return slices.DeleteFunc(slices.Clone(ids), func(id protocol.ValidatorID) bool {
@@ -128,7 +145,16 @@ func (s *sender[M]) handleReceipt(from protocol.ValidatorID, receipt *Receipt[M]
 }
 
 func (s *sender[M]) handlePause(from protocol.ValidatorID, pause *Pause[M]) error {
-	s.pausedUntil[from] = s.Loop.Elapsed() + pause.Duration
+	duration := lagPauseDuration
+	if pause.LateSendTime != 0 {
+		// A delay that the quorum shares arises at the origin or its relays. Omissions would then remove voters,
+		// whose repairs would add to that delay.
+		if pause.LateSendTime >= s.confirmedTime {
+			return nil
+		}
+		duration = congestionPauseDuration
+	}
+	s.pausedUntil[from] = max(s.pausedUntil[from], s.Loop.Elapsed()+duration)
 	return nil
 }
 

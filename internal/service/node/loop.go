@@ -17,11 +17,11 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// A loop handles peer messages for messageTimeSlice before it runs timers and posted calls. The slice doubles,
-// up to maxMessageTimeSlice, while messages remain: long calls would otherwise starve them.
+// A loop handles peer messages for as long as its latest timers and posted calls took, within these bounds. With
+// less, a leader that builds large blocks would leave their votes in its inbox.
 const (
 	messageTimeSlice    = 5 * time.Millisecond
-	maxMessageTimeSlice = 40 * time.Millisecond
+	maxMessageTimeSlice = 250 * time.Millisecond
 )
 
 // yieldInterval is the time between two checks of the priorityGate.
@@ -88,23 +88,22 @@ var _ host.Host = (*loop)(nil)
 // not overtake the queued message that would have canceled it.
 func (l *loop) run() {
 	var callbacks []func()
-	slice := messageTimeSlice
+	var callbackTime time.Duration
 	for {
 		select {
 		case <-l.wakeup:
 		case <-l.group.ctx.Done():
 			return
 		}
+		wakeupTime := l.Elapsed()
 		holdsGate := l.hasPriority && l.group.gate.closeIfEnabled()
 		l.task.HasPriority = holdsGate
 		l.task.Resume()
 		l.yieldToPriority()
 		l.measuredAt = l.Elapsed()
-		sliceEnd, nextSlice := l.measuredAt+slice, min(2*slice, maxMessageTimeSlice)
-		slice = messageTimeSlice
+		sliceEnd := l.measuredAt + min(messageTimeSlice+callbackTime+l.measuredAt-wakeupTime, maxMessageTimeSlice)
 		for l.isRunning() && l.group.transport.Dispatch(l.inbox) {
 			if l.measureWork(); l.measuredAt > sliceEnd {
-				slice = nextSlice
 				l.wake()
 				break
 			}
@@ -113,12 +112,14 @@ func (l *loop) run() {
 		l.mutex.Lock()
 		callbacks, l.posted = l.posted, callbacks[:0]
 		l.mutex.Unlock()
+		callbackStart := l.measuredAt
 		for _, callback := range callbacks {
 			if l.isRunning() {
 				callback()
 				l.measureWork()
 			}
 		}
+		callbackTime = l.measuredAt - callbackStart
 		clear(callbacks)
 		l.task.Pause()
 		if holdsGate {

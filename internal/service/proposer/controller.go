@@ -92,6 +92,13 @@ func (c *Controller) IsBlockDue(now time.Duration, hasWork bool, paymentCount in
 // CanPropose reports whether fewer than MaxUncertifiedBlocks blocks await their certificates.
 func (c *Controller) CanPropose() bool { return len(c.uncertified) < MaxUncertifiedBlocks }
 
+// IsLoaded reports whether the latest certificate took over half of the target latency.
+func (c *Controller) IsLoaded() bool { return 2*c.latency > c.getTargetLatency() }
+
+func (c *Controller) getTargetLatency() time.Duration {
+	return targetRounds*c.parameters.RootInterval + c.parameters.BlockInterval
+}
+
 // GetSizeLimit returns the size of a full block after a short interval.
 func (c *Controller) GetSizeLimit() int { return c.limit }
 
@@ -157,7 +164,7 @@ func (c *Controller) ObserveCertificate(height protocol.Height, now time.Duratio
 	if c.latency = latency; block.startTime < c.stallEndTime {
 		return
 	}
-	target, interval := targetRounds*c.parameters.RootInterval+c.parameters.BlockInterval, GetShortInterval(c.parameters)
+	target, interval := c.getTargetLatency(), GetShortInterval(c.parameters)
 	size := min(int(time.Duration(block.flightSize)*interval/latency*target/latency), maxGrowth*block.size)
 	minSize := c.limit * 3 / 4 // One certificate may be noise.
 	if latency <= target && !block.isFull {

@@ -95,6 +95,7 @@ func (c *certifier) handleVote(from protocol.ValidatorID, vote *Vote) error {
 		return nil
 	}
 	if certificate, ok := t.votes.Certify(protocol.ShardQuorum(t.committee.Size())); ok {
+		c.proposals.ConfirmDelivery(getSlot(t.block))
 		onCertified := t.onCertified
 		t.onCertified = nil
 		onCertified(certificate)

@@ -18,12 +18,13 @@ import (
 func (m *Manager) newProposalChannel(loop host.Host) *broadcast.Channel[*Proposal] {
 	return broadcast.NewChannel(broadcast.Config[*Proposal]{
 		Loop: loop, Signer: m.env.Signer, Network: m.env.network, FragmentSize: m.env.parameters.FragmentSize,
-		GetSlot: func(proposal *Proposal) broadcast.Slot {
-			header := &proposal.Block.Header
-			return broadcast.Slot{Stream: uint16(header.Shard), Term: uint64(header.Term), Sequence: uint64(header.Height)}
-		},
+		GetSlot:          func(proposal *Proposal) broadcast.Slot { return getSlot(proposal.Block.Header.Reference()) },
 		FindParticipants: m.findParticipants,
 	})
+}
+
+func getSlot(block protocol.BlockReference) broadcast.Slot {
+	return broadcast.Slot{Stream: uint16(block.Shard), Term: uint64(block.Term), Sequence: uint64(block.Height)}
 }
 
 func (m *Manager) findParticipants(slot broadcast.Slot) (*broadcast.Participants, error) {
@@ -74,10 +75,7 @@ func (m *Manager) pauseUnusableProposals() {
 			continue
 		}
 		for _, leader := range listLeaders(r.getRecord()) {
-			if slices.Contains(listLeadersWithNominee(r.getRecord()), m.env.self) {
-				m.env.proposals.EndCongestion(leader) // The next term cannot start without the closing block.
-			}
-			if !r.pipeline.hasRecentState() || m.env.proposals.IsCongested(leader) {
+			if !r.pipeline.hasRecentState() {
 				m.env.proposals.Pause(leader)
 			}
 		}
@@ -102,6 +100,9 @@ func newDistributor(env *environment, term *rootchain.Term) *distributor {
 }
 
 func (d *distributor) sendProposal(proposal *Proposal, votes *tally) *transmission {
+	for _, next := range listLeadersWithNominee(d.root.Shards[votes.block.Shard]) {
+		d.proposals.Resume(next) // The next term cannot start without the closing block.
+	}
 	recipients := slices.Concat(d.term.Committee.Members, listIncomingMembers(d.root, votes.block.Shard, d.term))
 	d.proposals.Send(proposal, slices.DeleteFunc(recipients, func(id protocol.ValidatorID) bool { return id == d.self })...)
 	return &transmission{proposal: proposal, tally: votes, nextRetry: d.Loop.Elapsed() + 2*d.parameters.RootInterval}

@@ -140,12 +140,13 @@ func (m *Manager) ObserveRoot(update *rootchain.Update) {
 	m.inbox.retryMessages()
 }
 
-// prioritizeVotes lets a mover sync its next shard only between the blocks of its current one.
+// prioritizeVotes lets a mover sync its next shard only between the blocks of its current one. A member that
+// lags in execution fetches no blocks, because it has their proposals.
 func (m *Manager) prioritizeVotes() {
 	voting := slices.IndexFunc(m.replicas, func(r *replica) bool { return r != nil && r.hasVoteDue() })
 	for shard, r := range m.replicas {
 		if r != nil {
-			r.pipeline.chain.SetYielding(voting >= 0 && voting != shard)
+			r.pipeline.chain.SetYielding(voting >= 0 && voting != shard || r.pipeline.findExecutable() != nil)
 		}
 	}
 }

@@ -105,8 +105,12 @@ func (r *replica) scheduleWork() {
 	})
 }
 
-// hasVoteDue reports whether a block of the validator's current committee is arriving or can be executed.
+// hasVoteDue reports whether a block of the validator's current committee is arriving or can be executed, or the
+// validator leads without spare capacity.
 func (r *replica) hasVoteDue() bool {
+	if slices.ContainsFunc(r.leaders, func(l *leader) bool { return l.controller.IsLoaded() }) {
+		return true
+	}
 	return r.getRecord().Term.Committee.HasMember(r.self) && r.pipeline.hasRecentState() && (r.proposals.IsReceiving(uint16(r.shard)) || r.pipeline.findExecutable() != nil)
 }
 

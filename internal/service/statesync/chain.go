@@ -52,8 +52,9 @@ type Chain struct {
 	checkpointDeadline time.Duration
 	// lastSyncTime is when the chain was opened or last at the head.
 	lastSyncTime time.Duration
-	// epoch is that of the latest root state.
+	// epoch and term are those of the latest root state.
 	epoch protocol.Epoch
+	term  protocol.TermNumber
 
 	isYielding        bool // see SetYielding
 	isStaging         bool // the latest blocks came from Stage
@@ -155,6 +156,10 @@ func (c *Chain) observeHead() {
 			c.loop.Logger().Warn(LogLateMover, "shard", c.store.shard, "epoch", root.Epoch)
 		}
 		c.epoch = root.Epoch
+	}
+	if term := c.getRecord().GetNewestTerm(); term.Number != c.term {
+		c.term = term.Number
+		c.requester.sources.removePeer(term.Leader) // Its proposals need its uplink.
 	}
 	if c.download != nil { // The root shortens an epoch in which a committee is stalled or slow.
 		c.download.pace.duration = min(c.download.pace.duration, getSpreadDuration(c.service.root))
