@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/internal/core/rootchain"
@@ -29,7 +30,9 @@ type Registration struct {
 	Bond            protocol.Amount      `json:"bond"`
 	IsBanned        bool                 `json:"banned"`
 	IsExitRequested bool                 `json:"exit_requested"`
-	UnlockEpoch     protocol.Epoch       `json:"unlock_epoch,omitzero"`
+	// The bond returns at the first epoch start that has reached both UnlockEpoch and UnlockTime.
+	UnlockEpoch protocol.Epoch `json:"unlock_epoch,omitzero"`
+	UnlockTime  time.Time      `json:"unlock_time,omitzero"`
 }
 
 func newStatus(state *rootchain.State, identity protocol.Address, balance protocol.Amount) *Status {
@@ -46,6 +49,10 @@ func newStatus(state *rootchain.State, identity protocol.Address, balance protoc
 	}
 	if m.Status == rootchain.Exited && !entry.Penalty.IsBanned {
 		status.UnlockEpoch = m.GetUnlockEpoch(&state.Parameters)
+		status.UnlockTime = time.UnixMilli(int64(m.GetUnlockTime(&state.Parameters))).UTC()
+		if !state.HasBondLockEnded(m) {
+			status.UnlockEpoch = max(status.UnlockEpoch, state.Epoch+1)
+		}
 	}
 	return status
 }
@@ -63,10 +70,11 @@ func (s *Status) WriteText(writer io.Writer) error {
 	switch {
 	case s.IsBanned:
 		fmt.Fprintln(buffer, "It is banned, and its bond is forfeited")
-	case s.UnlockEpoch > s.Epoch && s.Epoch > s.SeatEpoch:
-		fmt.Fprintf(buffer, "The bond returns to its account in epoch %d\n", s.UnlockEpoch)
 	case s.UnlockEpoch > s.Epoch:
-		fmt.Fprintf(buffer, "Keep it running through epoch %d; the bond returns to its account in epoch %d\n", s.SeatEpoch, s.UnlockEpoch)
+		if s.Epoch <= s.SeatEpoch {
+			fmt.Fprintf(buffer, "Keep it running through epoch %d\n", s.SeatEpoch)
+		}
+		fmt.Fprintf(buffer, "The bond returns to its account no sooner than epoch %d and %s\n", s.UnlockEpoch, s.UnlockTime.Format(time.RFC3339))
 	case s.IsExitRequested && s.UnlockEpoch == 0:
 		fmt.Fprintln(buffer, "Its exit takes effect when its cohort moves; keep it running")
 	}

@@ -12,7 +12,7 @@ import (
 func IsRevoked(s *State, id protocol.ValidatorID) bool {
 	validator := &s.Validators[id]
 	m := &validator.Membership
-	return m.Status == Exited && (validator.Penalty.IsBanned || s.Epoch >= m.GetUnlockEpoch(&s.Parameters)) &&
+	return m.Status == Exited && (validator.Penalty.IsBanned || s.HasBondLockEnded(m)) &&
 		!slices.ContainsFunc(s.Shards, func(record *ShardRecord) bool { return record.Head.Epoch < m.SeatEpoch })
 }
 

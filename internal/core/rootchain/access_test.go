@@ -30,6 +30,23 @@ func TestS13BannedAndExitedValidatorsAreRevoked(t *testing.T) {
 	d.requireSenderRefused(exited)
 }
 
+func TestS13ShortEpochsDoNotRevokeAValidatorWithALockedBond(t *testing.T) {
+	const exited = 2
+	d := newMembershipDriver(t, 12, 2)
+	d.commitRequest(exited, setExit)
+	d.closeEpochsUntil(func() bool {
+		m := d.getMembership(exited)
+		return m.Status == rootchain.Exited && d.State.Epoch+1 == m.GetUnlockEpoch(&d.State.Parameters)
+	})
+	d.State.Validators[exited].Membership.ExitTime = d.State.Timestamp // As if those epochs took no time.
+	d.closeEpoch()
+	require.False(t, rootchain.IsRevoked(d.State, exited))
+	d.closeEpochsUntil(func() bool { return rootchain.IsRevoked(d.State, exited) })
+	m := d.getMembership(exited)
+	require.Zero(t, m.Bond)
+	require.GreaterOrEqual(t, d.State.Timestamp, m.GetUnlockTime(&d.State.Parameters))
+}
+
 func TestS16RevocationWaitsForABlockOfEveryLaterCommittee(t *testing.T) {
 	d := newMembershipDriver(t, 12, 2)
 	d.banValidator(1)

@@ -79,11 +79,21 @@ func (m *Membership) GetUnlockEpoch(parameters *protocol.Parameters) protocol.Ep
 	return m.SeatEpoch + protocol.Epoch(parameters.CohortCount+parameters.WindowEpochs+1)
 }
 
-// isBondUnlocked reports whether an exited validator's bond is free when epoch opens. The lock also lasts a
-// rotation and an epoch of full length, which repair epochs cannot shorten.
+// GetUnlockTime returns the first time at which an Exited validator can get its bond back: after a rotation
+// and an epoch of full length, which repair epochs cannot shorten.
+func (m *Membership) GetUnlockTime(parameters *protocol.Parameters) protocol.Timestamp {
+	return m.ExitTime.Add(time.Duration(parameters.CohortCount+1) * parameters.EpochDuration)
+}
+
+// HasBondLockEnded reports whether m has exited, its lock has ended, and a closing block has released its bond.
+func (s *State) HasBondLockEnded(m *Membership) bool {
+	return m.Bond == 0 && isBondUnlocked(s, m, s.Epoch)
+}
+
+// isBondUnlocked reports whether an exited validator's bond is free when epoch opens.
 func isBondUnlocked(s *State, m *Membership, epoch protocol.Epoch) bool {
 	p := &s.Parameters
-	return m.Status == Exited && epoch >= m.GetUnlockEpoch(p) && s.Timestamp.Sub(m.ExitTime) >= time.Duration(p.CohortCount+1)*p.EpochDuration
+	return m.Status == Exited && epoch >= m.GetUnlockEpoch(p) && s.Timestamp >= m.GetUnlockTime(p)
 }
 
 // FindIdentity returns the ID of the validator with identity.
