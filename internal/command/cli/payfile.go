@@ -55,8 +55,8 @@ func (f *payFlags) payFile(ctx context.Context, command *cobra.Command) error {
 		return fmt.Errorf("--record: %w", err)
 	}
 	defer record.Close()
-	if options.OtherRecords, err = f.listOtherRecords(recordPath, options.Key.Public()); err != nil {
-		return fmt.Errorf("find the payer's other records: %w\nIf this is a new payout, pass --new", err)
+	if err := f.indexRecord(&options, recordPath); err != nil {
+		return fmt.Errorf("add the record to the payer's index: %w; this run sent nothing\nThe configuration directory (XDG_CONFIG_HOME on Linux) must be writable", err)
 	}
 	outputs := outputFiles{usedPaths: []string{f.filePath, f.keyPath, f.getGenesisPath(), f.checkpointPath}}
 	outcomes, err := outputs.createFile("outcomes", f.outcomesPath)
@@ -95,15 +95,15 @@ func (f *payFlags) locatePayoutRecord(payer protocol.Address) (string, error) {
 	return payout.LocateRecord(configDirectory, f.keyPath, f.newLedger().Networks, payer)
 }
 
-func (f *payFlags) listOtherRecords(recordPath string, payer protocol.Address) (others []payout.OtherRecord, err error) {
+func (f *payFlags) indexRecord(options *payout.Options, recordPath string) error {
 	configDirectory, err := os.UserConfigDir()
 	if err == nil {
-		others, err = payout.ListOtherRecords(configDirectory, f.keyPath, recordPath, f.recordPath != "", payer)
+		err = options.IndexRecord(configDirectory, f.keyPath, recordPath, f.recordPath != "")
 	}
 	if f.isNew {
-		return nil, nil
+		options.OtherRecords = nil
 	}
-	return others, err
+	return err
 }
 
 func (f *payFlags) buildPayoutOptions(ctx context.Context) (options payout.Options, err error) {
@@ -134,6 +134,8 @@ func addPayoutAdvice(err error) error {
 		return fmt.Errorf("%w\nTo pay only the rows that are not yet paid, pass --resume. %s", err, newPaymentsAdvice)
 	case errors.Is(err, payout.ErrOtherRecord):
 		return fmt.Errorf("%w\nTo continue that payout, pass its directory as --record. To pay the rows again, pass --new", err)
+	case errors.Is(err, payout.ErrTruncatedRecord):
+		return fmt.Errorf("%w\nRestore the complete record, or find the paid rows with `salvora history` and pay only the others with a new --record", err)
 	case errors.Is(err, payout.ErrChangedRow):
 		return fmt.Errorf("%w\nIf the file was edited, restore that transfer's row. %s", err, newPaymentsAdvice)
 	}

@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/salvora/salvora/internal/platform/storage"
-	"github.com/salvora/salvora/protocol"
 )
 
 // ErrOtherRecord reports a row that another record of the payer may have paid already.
@@ -18,36 +17,46 @@ var ErrOtherRecord = errors.New("the row equals a payment in another record")
 
 // OtherRecord is a record of the same payer that a run does not write.
 type OtherRecord struct {
-	Path string
-	FS   storage.FS
+	Path        string
+	FS          storage.FS
+	GroupCounts storage.FS // As in Options.
 	// IsDistinct tells that the user has named the run's record differently, and so asks for a separate payout.
 	IsDistinct bool
 }
 
-// ListOtherRecords adds recordPath to the index of payer's records under configDirectory, and returns the
-// others, with the default record beside keyPath. isNamed tells that the user chose recordPath.
-func ListOtherRecords(configDirectory, keyPath, recordPath string, isNamed bool, payer protocol.Address) ([]OtherRecord, error) {
+// IndexRecord adds recordPath to the index of the payer's records under configDirectory, and sets GroupCounts and
+// OtherRecords, which include the default record beside keyPath. isNamed tells that the user chose recordPath.
+func (o *Options) IndexRecord(configDirectory, keyPath, recordPath string, isNamed bool) error {
 	recordPath, recordErr := resolvePath(recordPath)
 	keyPath, keyErr := resolvePath(keyPath)
 	if err := errors.Join(recordErr, keyErr); err != nil {
-		return nil, err
+		return err
 	}
-	paths, err := addToIndex(filepath.Join(getPayerDirectory(configDirectory, payer), "records"), recordPath)
-	var others []OtherRecord
+	directory := filepath.Join(getPayerDirectory(configDirectory, o.Key.Public()), "records")
+	paths, err := addToIndex(directory, recordPath)
+	o.GroupCounts = storage.NewUnlockedDirectory(getEntryPath(directory, recordPath))
 	for _, path := range append(paths, keyPath+recordSuffix) {
 		if path != recordPath {
 			isDistinct := isNamed && !strings.EqualFold(filepath.Base(path), filepath.Base(recordPath))
-			others = append(others, OtherRecord{Path: path, FS: storage.NewUnlockedDirectory(path), IsDistinct: isDistinct})
+			o.OtherRecords = append(o.OtherRecords, OtherRecord{
+				Path: path, FS: storage.NewUnlockedDirectory(path), IsDistinct: isDistinct,
+				GroupCounts: storage.NewUnlockedDirectory(getEntryPath(directory, path)),
+			})
 		}
 	}
-	return others, err
+	return err
+}
+
+// getEntryPath returns the directory of a record's group counts in the index.
+func getEntryPath(directory, recordPath string) string {
+	return filepath.Join(directory, fmt.Sprintf("%x", sha256.Sum256([]byte(recordPath))))
 }
 
 // addToIndex returns every path in the index, which has one file for each, so that runs need no common lock.
 func addToIndex(directory, recordPath string) (paths []string, err error) {
 	const entrySuffix = ".path"
-	entryPath := filepath.Join(directory, fmt.Sprintf("%x%s", sha256.Sum256([]byte(recordPath)), entrySuffix))
-	if err := errors.Join(os.MkdirAll(directory, 0o700), storage.WritePlainFile(entryPath, []byte(recordPath))); err != nil {
+	entryPath := getEntryPath(directory, recordPath)
+	if err := errors.Join(os.MkdirAll(entryPath, 0o700), storage.WritePlainFile(entryPath+entrySuffix, []byte(recordPath))); err != nil {
 		return nil, err
 	}
 	names, err := fs.Glob(os.DirFS(directory), "*"+entrySuffix)
@@ -69,7 +78,7 @@ func (r *run) checkOtherRecords(openRows []int) error {
 		lineNumbers[r.matching.rows[index].Order] = r.matching.rows[index].LineNumber
 	}
 	for _, other := range r.OtherRecords {
-		stored, err := openRecord(other.FS, r.Networks, r.Key.Public())
+		stored, err := openRecord(other.FS, other.GroupCounts, r.Networks, r.Key.Public())
 		if err != nil && other.IsDistinct {
 			continue
 		} else if err != nil {

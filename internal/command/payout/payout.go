@@ -44,6 +44,8 @@ type Options struct {
 	After []protocol.Token
 	// Record holds the transfers of all runs. The caller must lock it.
 	Record storage.FS
+	// GroupCounts holds the number of Record's files for each network. It lies outside Record, and so reveals a truncation.
+	GroupCounts storage.FS
 	// FileName is the payout file's. Unless AllowOtherFiles is set, a row may match only its payments.
 	FileName        string
 	AllowOtherFiles bool
@@ -66,7 +68,10 @@ type run struct {
 // Run pays the rows that the record does not show as paid. It returns nil only if every row is paid, and
 // wraps client.ErrOutcomeUnknown if a row may or may not be. The report is nil only if the record is unreadable.
 func Run(ctx context.Context, rows []Row, options Options) (*Report, error) {
-	stored, err := openRecord(options.Record, options.Networks, options.Key.Public())
+	stored, err := openRecord(options.Record, options.GroupCounts, options.Networks, options.Key.Public())
+	if err == nil && stored.groupCount > 0 {
+		err = stored.writeGroupCount() // A killed run may not have counted its last group, which this run sends.
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)
 	}

@@ -96,8 +96,22 @@ func TestInterruptedPayoutIsNotRepeatedUnderAnotherName(t *testing.T) {
 	f, rows := newFixture(t), buildRows(2)
 	f.ledger.dropsAnswers = true
 	require.ErrorIs(t, f.payRows(rows...), client.ErrOutcomeUnknown)
-	f.Record, f.OtherRecords = newFixture(t).Record, []OtherRecord{{FS: f.Record, IsDistinct: true}}
+	f.OtherRecords = []OtherRecord{{FS: f.Record, GroupCounts: f.GroupCounts, IsDistinct: true}}
+	empty := newFixture(t)
+	f.Record, f.GroupCounts = empty.Record, empty.GroupCounts
 	require.ErrorIs(t, f.payRows(rows...), ErrOtherRecord)
+	f.requirePayments(rows...)
+}
+
+func TestTruncatedRecordPaysNothing(t *testing.T) {
+	f, rows := newFixture(t), buildRows(groupSize+1)
+	require.NoError(t, f.payRows(rows...))
+	stored, err := openRecord(f.Record, f.GroupCounts, f.Networks, f.Key.Public())
+	require.NoError(t, err)
+	for _, number := range []uint64{1, 0} {
+		require.NoError(t, f.Record.Remove(stored.getFileName(number)))
+		require.ErrorIs(t, f.payRows(rows...), ErrTruncatedRecord)
+	}
 	f.requirePayments(rows...)
 }
 

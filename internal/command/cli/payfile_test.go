@@ -1,0 +1,23 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/command/payout"
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestNewPayoutFailsIfItsRecordCannotBeIndexed(t *testing.T) {
+	keyPath := filepath.Join(t.TempDir(), "payer.json")
+	require.NoError(t, os.WriteFile(keyPath, nil, 0o600))
+	t.Setenv("HOME", keyPath) // A file blocks the directory even for root.
+	t.Setenv("XDG_CONFIG_HOME", "")
+	var flags payFlags
+	flags.keyPath, flags.isNew = keyPath, true
+	require.ErrorIs(t, flags.indexRecord(&payout.Options{Key: protocol.DeriveDevelopmentKey(0)}, t.TempDir()), syscall.ENOTDIR)
+}
