@@ -1,10 +1,11 @@
 import { Code, ConnectError } from "@connectrpc/connect";
 
 import { TRANSFER_GROUP_SIZE, verifyAncestry, verifyGroup } from "./blocks.js";
+import { FIRST_PAYOUT_INDEX, verifyBody } from "./body.js";
 import { Connection, waitBeforeRetry } from "./connection.js";
 import { FeedCursor } from "./cursor.js";
 import { assertValid } from "./encoding.js";
-import { GapSchema, type PaymentEvent as EventMessage, type WatchPaymentsResponse } from "./generated/salvora/v1/gateway_pb.js";
+import { GapSchema, type PaymentEvent as EventMessage, type PayoutEvent as PayoutMessage, type WatchPaymentsResponse } from "./generated/salvora/v1/gateway_pb.js";
 import type { ShardHeader } from "./headers.js";
 import { normalizeAddress } from "./keys.js";
 import { LightClient, type Checkpoint } from "./lightclient.js";
@@ -34,12 +35,25 @@ export interface PaymentEvent {
   status: ExecutionStatus;
   /** The account's credit; 0 for a rejected transfer. */
   received: bigint;
+  /** The account's debit, without fees; 0 for a rejected transfer. */
+  sent: bigint;
+  /** How often the account paid the genesis parameter fee. A rejection costs it too. */
+  feeCount: bigint;
+  /** How often it paid the genesis parameter account_price. */
+  newPayeeCount: bigint;
+  timestampMs: bigint;
+}
+
+/** A verified credit from the treasury: a validator's reward, or a returned bond. */
+export interface PayoutEvent {
+  amount: bigint;
   timestampMs: bigint;
 }
 
 /** To resume after a crash, store cursor and checkpoint atomically with the effects of events. */
 export interface PaymentPage {
   events: PaymentEvent[];
+  payouts: PayoutEvent[];
   cursor: string;
   checkpoint: Checkpoint;
 }
@@ -54,7 +68,7 @@ export class GapError extends Error {
 }
 
 /**
- * Yields the account's transfers after the cursor, and reconnects after a failure. The gateway cannot invent,
+ * Yields the account's transfers and payouts after the cursor, and reconnects after a failure. The gateway cannot invent,
  * alter or repeat an event. It can omit one.
  */
 export async function* watchPayments(options: FeedOptions): AsyncGenerator<PaymentPage, void> {
@@ -109,17 +123,10 @@ class Feed {
   }
 
   async verifyPage(response: WatchPaymentsResponse): Promise<PaymentPage> {
-    const cursor = new FeedCursor(this.cursor);
-    const events = [];
-    let header: ShardHeader | undefined;
-    for (const message of response.events) {
-      if (!header || message.blockProof.length > 0) header = await this.verifyBlock(message.blockProof);
-      events.push(verifyEvent(message, header, this.address));
-      cursor.passEvent(header.shard, header.height, message.index);
-    }
-    cursor.checkSuccessor(response.cursor);
+    const events = await this.verifyEach(response.events, verifyEvent, 0, response.cursor);
+    const payouts = await this.verifyEach(response.payouts, verifyPayout, FIRST_PAYOUT_INDEX, response.cursor);
     this.cursor = response.cursor;
-    return { events, cursor: this.cursor, checkpoint: this.light.getOldestCheckpoint() };
+    return { events, payouts, cursor: this.cursor, checkpoint: this.light.getOldestCheckpoint() };
   }
 
   assertTransient(error: unknown): void {
@@ -130,6 +137,25 @@ class Feed {
     throw new GapError(gap.resumeCursor);
   }
 
+  /** firstIndex is the cursor index of a message with index 0. */
+  private async verifyEach<Message extends EventMessage | PayoutMessage, Event>(
+    messages: Message[],
+    verify: (message: Message, header: ShardHeader, address: string) => Event,
+    firstIndex: number,
+    nextCursor: string,
+  ): Promise<Event[]> {
+    const cursor = new FeedCursor(this.cursor);
+    const events = [];
+    let header: ShardHeader | undefined;
+    for (const message of messages) {
+      if (!header || message.blockProof.length > 0) header = await this.verifyBlock(message.blockProof);
+      events.push(verify(message, header, this.address));
+      cursor.passEvent(header.shard, header.height, firstIndex + message.index);
+    }
+    cursor.checkSuccessor(nextCursor);
+    return events;
+  }
+
   private async verifyBlock(data: Uint8Array): Promise<ShardHeader> {
     const { header, final } = verifyAncestry(data);
     await this.connection.verifyPastHeader(this.light, final, this.signal);
@@ -137,7 +163,7 @@ class Feed {
   }
 }
 
-function verifyEvent({ transferProof, index }: EventMessage, header: ShardHeader, address: string): PaymentEvent {
+function verifyEvent({ transferProof, bodyProof, index }: EventMessage, header: ShardHeader, address: string): PaymentEvent {
   const { transfers, results, path } = verifyGroup(transferProof, header);
   const offset = index - (path.index - 1) * TRANSFER_GROUP_SIZE;
   const transfer = transfers[offset];
@@ -145,5 +171,16 @@ function verifyEvent({ transferProof, index }: EventMessage, header: ShardHeader
   const status = convertResult(results[offset]);
   const received = status === "committed" ? sumPaymentsTo(transfer, address) : 0n;
   assertValid(received > 0n || transfer.payer === address, `transfer ${transfer.id} is not an event of the account`);
-  return { transfer, status, received, timestampMs: header.timestampMs };
+  const event = { transfer, status, received, sent: 0n, feeCount: 0n, newPayeeCount: 0n, timestampMs: header.timestampMs };
+  if (transfer.payer !== address) return event;
+  event.feeCount = BigInt(transfer.payments.length);
+  if (status === "committed") event.sent = transfer.payments.reduce((sum, { amount }) => sum + amount, 0n);
+  if (bodyProof.length > 0) event.newPayeeCount = BigInt(verifyBody(bodyProof, header).accountCharges.filter((charged) => charged === index).length);
+  return event;
+}
+
+function verifyPayout({ bodyProof, index }: PayoutMessage, header: ShardHeader, address: string): PayoutEvent {
+  const payout = verifyBody(bodyProof, header).payouts[index];
+  assertValid(payout?.payee === address, `payout ${index} is not an event of the account`);
+  return { amount: payout.amount, timestampMs: header.timestampMs };
 }

@@ -10,6 +10,7 @@ export enum Domain {
   TransferBody = 3,
   Outcome = 4,
   ShardHeader = 5,
+  ShardBody = 6,
   RootHeader = 7,
   Committee = 9,
   MerkleNode = 11,

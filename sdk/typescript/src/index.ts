@@ -2,7 +2,7 @@ export type { Balance } from "./balance.js";
 export { Client, OutcomeUnknownError, type CallOptions, type SettlementReceipt } from "./client.js";
 export { ClockAheadError } from "./clock.js";
 export { InvalidProofError } from "./encoding.js";
-export { GapError, watchPayments, type FeedOptions, type PaymentEvent, type PaymentPage } from "./feed.js";
+export { GapError, watchPayments, type FeedOptions, type PaymentEvent, type PaymentPage, type PayoutEvent } from "./feed.js";
 export { formatAddress, parseAddress, SigningKey } from "./keys.js";
 export { RetiredProofError, type Checkpoint } from "./lightclient.js";
 export { verifyPayment, type PaymentProof, type Receipt } from "./paymentproof.js";

@@ -105,15 +105,22 @@ export function decodeTransfer(data: Uint8Array): Transfer {
 }
 
 export function readTransfer(reader: Reader): Transfer {
-  const readAddress = () => formatAddress(reader.readFixed(ADDRESS_SIZE));
   reader.readVersion("transfer", TRANSFER_VERSION);
   return {
     networkId: hex.encode(reader.readFixed(ID_SIZE)),
-    payer: readAddress(),
+    payer: readAddress(reader),
     id: hex.encode(reader.readFixed(ID_SIZE)),
     validUntilMs: reader.readUint(),
     reference: reader.readBytes(),
-    payments: reader.readList(() => ({ payee: readAddress(), amount: reader.readUint() }), MAX_PAYEES),
+    payments: reader.readList(readPayment, MAX_PAYEES),
     signature: reader.readFixed(SIGNATURE_SIZE),
   };
+}
+
+export function readPayment(reader: Reader): Payment {
+  return { payee: readAddress(reader), amount: reader.readUint() };
+}
+
+function readAddress(reader: Reader): string {
+  return formatAddress(reader.readFixed(ADDRESS_SIZE));
 }
