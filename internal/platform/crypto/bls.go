@@ -46,7 +46,7 @@ type pairingBLS struct {
 func (*pairingBLS) Sign(key *BLSSecretKey, message []byte) BLSSignature { return key.Sign(message) }
 
 func (*pairingBLS) Aggregate(signatures []BLSSignature) (BLSSignature, error) {
-	if len(signatures) >= minVectorAggregateSize {
+	if len(signatures) >= minVectorAggregateSize && blsbatch.IsFaster(len(signatures)) {
 		if sum, isValid := blsbatch.SumSignatures(signatures); isValid {
 			return compressSignature(&sum)
 		}

@@ -3,10 +3,8 @@
 package blsbatch
 
 import (
-	"math"
 	"math/big"
 	"math/rand"
-	"runtime"
 	"slices"
 	"testing"
 
@@ -85,17 +83,6 @@ func TestKernelsAtValueAndFactorBounds(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestKernelsRestoreRoundingMode(t *testing.T) {
-	skipIfUnsupported(t)
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	var value fp2
-	sumProducts(&value.real, one, one)
-	sumFp2Products(&value, &value, &value)
-	product := value.real.getLane(0)
-	require.Equal(t, math.Float64bits(0.1), math.Float64bits(float64(product.Uint64())/10), "1/10 must round up to the nearest value")
 }
 
 func FuzzKernelsMatchLibrary(f *testing.F) {

@@ -2374,422 +2374,353 @@ TEXT ·shuffleFp2IFMA(SB), $0-32
 	VZEROUPPER
 	RET
 
-DATA avx2Constants<>+0(SB)/8, $0x4670000000000000
-DATA avx2Constants<>+8(SB)/8, $0x4670000000000000
-DATA avx2Constants<>+16(SB)/8, $0x4670000000000000
-DATA avx2Constants<>+24(SB)/8, $0x4670000000000000
-DATA avx2Constants<>+32(SB)/8, $0x4670000000000001
-DATA avx2Constants<>+40(SB)/8, $0x4670000000000001
-DATA avx2Constants<>+48(SB)/8, $0x4670000000000001
-DATA avx2Constants<>+56(SB)/8, $0x4670000000000001
-DATA avx2Constants<>+64(SB)/8, $0xbcd0000000000000
-DATA avx2Constants<>+72(SB)/8, $0xbcd0000000000000
-DATA avx2Constants<>+80(SB)/8, $0xbcd0000000000000
-DATA avx2Constants<>+88(SB)/8, $0xbcd0000000000000
-DATA avx2Constants<>+96(SB)/8, $0x3330000000000000
-DATA avx2Constants<>+104(SB)/8, $0x3330000000000000
-DATA avx2Constants<>+112(SB)/8, $0x3330000000000000
-DATA avx2Constants<>+120(SB)/8, $0x3330000000000000
-DATA avx2Constants<>+128(SB)/8, $0xa990000000000000
-DATA avx2Constants<>+136(SB)/8, $0xa990000000000000
-DATA avx2Constants<>+144(SB)/8, $0xa990000000000000
-DATA avx2Constants<>+152(SB)/8, $0xa990000000000000
-DATA avx2Constants<>+160(SB)/8, $0x1ff0000000000000
-DATA avx2Constants<>+168(SB)/8, $0x1ff0000000000000
-DATA avx2Constants<>+176(SB)/8, $0x1ff0000000000000
-DATA avx2Constants<>+184(SB)/8, $0x1ff0000000000000
-DATA avx2Constants<>+192(SB)/8, $0x9650000000000000
-DATA avx2Constants<>+200(SB)/8, $0x9650000000000000
-DATA avx2Constants<>+208(SB)/8, $0x9650000000000000
-DATA avx2Constants<>+216(SB)/8, $0x9650000000000000
-DATA avx2Constants<>+224(SB)/8, $0x0cb0000000000000
-DATA avx2Constants<>+232(SB)/8, $0x0cb0000000000000
-DATA avx2Constants<>+240(SB)/8, $0x0cb0000000000000
-DATA avx2Constants<>+248(SB)/8, $0x0cb0000000000000
-DATA avx2Constants<>+256(SB)/8, $0x8310000000000000
-DATA avx2Constants<>+264(SB)/8, $0x8310000000000000
-DATA avx2Constants<>+272(SB)/8, $0x8310000000000000
-DATA avx2Constants<>+280(SB)/8, $0x8310000000000000
-DATA avx2Constants<>+288(SB)/8, $0xf970000000000000
-DATA avx2Constants<>+296(SB)/8, $0xf970000000000000
-DATA avx2Constants<>+304(SB)/8, $0xf970000000000000
-DATA avx2Constants<>+312(SB)/8, $0xf970000000000000
-DATA avx2Constants<>+320(SB)/8, $0xf630000000000000
-DATA avx2Constants<>+328(SB)/8, $0xf630000000000000
-DATA avx2Constants<>+336(SB)/8, $0xf630000000000000
-DATA avx2Constants<>+344(SB)/8, $0xf630000000000000
-DATA avx2Constants<>+352(SB)/8, $0x7fd0000000000000
-DATA avx2Constants<>+360(SB)/8, $0x7fd0000000000000
-DATA avx2Constants<>+368(SB)/8, $0x7fd0000000000000
-DATA avx2Constants<>+376(SB)/8, $0x7fd0000000000000
-DATA avx2Constants<>+384(SB)/8, $0x0970000000000000
-DATA avx2Constants<>+392(SB)/8, $0x0970000000000000
-DATA avx2Constants<>+400(SB)/8, $0x0970000000000000
-DATA avx2Constants<>+408(SB)/8, $0x0970000000000000
-DATA avx2Constants<>+416(SB)/8, $0x9310000000000000
-DATA avx2Constants<>+424(SB)/8, $0x9310000000000000
-DATA avx2Constants<>+432(SB)/8, $0x9310000000000000
-DATA avx2Constants<>+440(SB)/8, $0x9310000000000000
-DATA avx2Constants<>+448(SB)/8, $0x1cb0000000000000
-DATA avx2Constants<>+456(SB)/8, $0x1cb0000000000000
-DATA avx2Constants<>+464(SB)/8, $0x1cb0000000000000
-DATA avx2Constants<>+472(SB)/8, $0x1cb0000000000000
-DATA avx2Constants<>+480(SB)/8, $0xa650000000000000
-DATA avx2Constants<>+488(SB)/8, $0xa650000000000000
-DATA avx2Constants<>+496(SB)/8, $0xa650000000000000
-DATA avx2Constants<>+504(SB)/8, $0xa650000000000000
-DATA avx2Constants<>+512(SB)/8, $0x2ff0000000000000
-DATA avx2Constants<>+520(SB)/8, $0x2ff0000000000000
-DATA avx2Constants<>+528(SB)/8, $0x2ff0000000000000
-DATA avx2Constants<>+536(SB)/8, $0x2ff0000000000000
-DATA avx2Constants<>+544(SB)/8, $0xb990000000000000
-DATA avx2Constants<>+552(SB)/8, $0xb990000000000000
-DATA avx2Constants<>+560(SB)/8, $0xb990000000000000
-DATA avx2Constants<>+568(SB)/8, $0xb990000000000000
-DATA avx2Constants<>+576(SB)/8, $0x4330000000000000
-DATA avx2Constants<>+584(SB)/8, $0x4330000000000000
-DATA avx2Constants<>+592(SB)/8, $0x4330000000000000
-DATA avx2Constants<>+600(SB)/8, $0x4330000000000000
-DATA avx2Constants<>+608(SB)/8, $0xccd0000000000000
-DATA avx2Constants<>+616(SB)/8, $0xccd0000000000000
-DATA avx2Constants<>+624(SB)/8, $0xccd0000000000000
-DATA avx2Constants<>+632(SB)/8, $0xccd0000000000000
-DATA avx2Constants<>+640(SB)/8, $0x5670000000000000
-DATA avx2Constants<>+648(SB)/8, $0x5670000000000000
-DATA avx2Constants<>+656(SB)/8, $0x5670000000000000
-DATA avx2Constants<>+664(SB)/8, $0x5670000000000000
-DATA avx2Constants<>+672(SB)/8, $0xe010000000000000
-DATA avx2Constants<>+680(SB)/8, $0xe010000000000000
-DATA avx2Constants<>+688(SB)/8, $0xe010000000000000
-DATA avx2Constants<>+696(SB)/8, $0xe010000000000000
-DATA avx2Constants<>+704(SB)/8, $0x69b0000000000000
-DATA avx2Constants<>+712(SB)/8, $0x69b0000000000000
-DATA avx2Constants<>+720(SB)/8, $0x69b0000000000000
-DATA avx2Constants<>+728(SB)/8, $0x69b0000000000000
-DATA avx2Constants<>+736(SB)/8, $0xf350000000000000
-DATA avx2Constants<>+744(SB)/8, $0xf350000000000000
-DATA avx2Constants<>+752(SB)/8, $0xf350000000000000
-DATA avx2Constants<>+760(SB)/8, $0xf350000000000000
-DATA avx2Constants<>+768(SB)/8, $0x7cf0000000000000
-DATA avx2Constants<>+776(SB)/8, $0x7cf0000000000000
-DATA avx2Constants<>+784(SB)/8, $0x7cf0000000000000
-DATA avx2Constants<>+792(SB)/8, $0x7cf0000000000000
-DATA avx2Constants<>+800(SB)/8, $0x0690000000000000
-DATA avx2Constants<>+808(SB)/8, $0x0690000000000000
-DATA avx2Constants<>+816(SB)/8, $0x0690000000000000
-DATA avx2Constants<>+824(SB)/8, $0x0690000000000000
-DATA avx2Constants<>+832(SB)/8, $0x09d0000000000000
-DATA avx2Constants<>+840(SB)/8, $0x09d0000000000000
-DATA avx2Constants<>+848(SB)/8, $0x09d0000000000000
-DATA avx2Constants<>+856(SB)/8, $0x09d0000000000000
-DATA avx2Constants<>+864(SB)/8, $0x8030000000000000
-DATA avx2Constants<>+872(SB)/8, $0x8030000000000000
-DATA avx2Constants<>+880(SB)/8, $0x8030000000000000
-DATA avx2Constants<>+888(SB)/8, $0x8030000000000000
-DATA avx2Constants<>+896(SB)/8, $0xf690000000000000
-DATA avx2Constants<>+904(SB)/8, $0xf690000000000000
-DATA avx2Constants<>+912(SB)/8, $0xf690000000000000
-DATA avx2Constants<>+920(SB)/8, $0xf690000000000000
-DATA avx2Constants<>+928(SB)/8, $0x6cf0000000000000
-DATA avx2Constants<>+936(SB)/8, $0x6cf0000000000000
-DATA avx2Constants<>+944(SB)/8, $0x6cf0000000000000
-DATA avx2Constants<>+952(SB)/8, $0x6cf0000000000000
-DATA avx2Constants<>+960(SB)/8, $0xe350000000000000
-DATA avx2Constants<>+968(SB)/8, $0xe350000000000000
-DATA avx2Constants<>+976(SB)/8, $0xe350000000000000
-DATA avx2Constants<>+984(SB)/8, $0xe350000000000000
-DATA avx2Constants<>+992(SB)/8, $0x59b0000000000000
-DATA avx2Constants<>+1000(SB)/8, $0x59b0000000000000
-DATA avx2Constants<>+1008(SB)/8, $0x59b0000000000000
-DATA avx2Constants<>+1016(SB)/8, $0x59b0000000000000
-DATA avx2Constants<>+1024(SB)/8, $0xd010000000000000
-DATA avx2Constants<>+1032(SB)/8, $0xd010000000000000
-DATA avx2Constants<>+1040(SB)/8, $0xd010000000000000
-DATA avx2Constants<>+1048(SB)/8, $0xd010000000000000
-DATA avx2Constants<>+1056(SB)/8, $0x430fffe7ffe7ffe8
-DATA avx2Constants<>+1064(SB)/8, $0x430fffe7ffe7ffe8
-DATA avx2Constants<>+1072(SB)/8, $0x430fffe7ffe7ffe8
-DATA avx2Constants<>+1080(SB)/8, $0x430fffe7ffe7ffe8
-DATA avx2Constants<>+1088(SB)/8, $0x000fffffffffffff
-DATA avx2Constants<>+1096(SB)/8, $0x000fffffffffffff
-DATA avx2Constants<>+1104(SB)/8, $0x000fffffffffffff
-DATA avx2Constants<>+1112(SB)/8, $0x000fffffffffffff
-DATA avx2Constants<>+1120(SB)/8, $0x432dffffffff5556
-DATA avx2Constants<>+1128(SB)/8, $0x432dffffffff5556
-DATA avx2Constants<>+1136(SB)/8, $0x432dffffffff5556
-DATA avx2Constants<>+1144(SB)/8, $0x432dffffffff5556
-DATA avx2Constants<>+1152(SB)/8, $0x8000000000000000
-DATA avx2Constants<>+1160(SB)/8, $0x8000000000000000
-DATA avx2Constants<>+1168(SB)/8, $0x8000000000000000
-DATA avx2Constants<>+1176(SB)/8, $0x8000000000000000
-DATA avx2Constants<>+1184(SB)/8, $0x0000000000000800
-DATA avx2Constants<>+1192(SB)/8, $0x0000000000000800
-DATA avx2Constants<>+1200(SB)/8, $0x0000000000000800
-DATA avx2Constants<>+1208(SB)/8, $0x0000000000000800
-DATA avx2Constants<>+1216(SB)/8, $0x432fd62a7ffff73e
-DATA avx2Constants<>+1224(SB)/8, $0x432fd62a7ffff73e
-DATA avx2Constants<>+1232(SB)/8, $0x432fd62a7ffff73e
-DATA avx2Constants<>+1240(SB)/8, $0x432fd62a7ffff73e
-DATA avx2Constants<>+1248(SB)/8, $0x431ac3d8907aaffc
-DATA avx2Constants<>+1256(SB)/8, $0x431ac3d8907aaffc
-DATA avx2Constants<>+1264(SB)/8, $0x431ac3d8907aaffc
-DATA avx2Constants<>+1272(SB)/8, $0x431ac3d8907aaffc
-DATA avx2Constants<>+1280(SB)/8, $0x42f2bf6730d2a0f0
-DATA avx2Constants<>+1288(SB)/8, $0x42f2bf6730d2a0f0
-DATA avx2Constants<>+1296(SB)/8, $0x42f2bf6730d2a0f0
-DATA avx2Constants<>+1304(SB)/8, $0x42f2bf6730d2a0f0
-DATA avx2Constants<>+1312(SB)/8, $0x431d91dd2e13ce14
-DATA avx2Constants<>+1320(SB)/8, $0x431d91dd2e13ce14
-DATA avx2Constants<>+1328(SB)/8, $0x431d91dd2e13ce14
-DATA avx2Constants<>+1336(SB)/8, $0x431d91dd2e13ce14
-DATA avx2Constants<>+1344(SB)/8, $0x42fba7b6434bacd0
-DATA avx2Constants<>+1352(SB)/8, $0x42fba7b6434bacd0
-DATA avx2Constants<>+1360(SB)/8, $0x42fba7b6434bacd0
-DATA avx2Constants<>+1368(SB)/8, $0x42fba7b6434bacd0
-DATA avx2Constants<>+1376(SB)/8, $0x42fea397fe69a4b0
-DATA avx2Constants<>+1384(SB)/8, $0x42fea397fe69a4b0
-DATA avx2Constants<>+1392(SB)/8, $0x42fea397fe69a4b0
-DATA avx2Constants<>+1400(SB)/8, $0x42fea397fe69a4b0
-DATA avx2Constants<>+1408(SB)/8, $0x40fa011000000000
-DATA avx2Constants<>+1416(SB)/8, $0x40fa011000000000
-DATA avx2Constants<>+1424(SB)/8, $0x40fa011000000000
-DATA avx2Constants<>+1432(SB)/8, $0x40fa011000000000
-DATA avx2Constants<>+1440(SB)/8, $0x79a0000000000000
-DATA avx2Constants<>+1448(SB)/8, $0x79a0000000000000
-DATA avx2Constants<>+1456(SB)/8, $0x79a0000000000000
-DATA avx2Constants<>+1464(SB)/8, $0x79a0000000000000
-DATA avx2Constants<>+1472(SB)/8, $0x6660000000000000
-DATA avx2Constants<>+1480(SB)/8, $0x6660000000000000
-DATA avx2Constants<>+1488(SB)/8, $0x6660000000000000
-DATA avx2Constants<>+1496(SB)/8, $0x6660000000000000
-DATA avx2Constants<>+1504(SB)/8, $0x5320000000000000
-DATA avx2Constants<>+1512(SB)/8, $0x5320000000000000
-DATA avx2Constants<>+1520(SB)/8, $0x5320000000000000
-DATA avx2Constants<>+1528(SB)/8, $0x5320000000000000
-DATA avx2Constants<>+1536(SB)/8, $0x3fe0000000000000
-DATA avx2Constants<>+1544(SB)/8, $0x3fe0000000000000
-DATA avx2Constants<>+1552(SB)/8, $0x3fe0000000000000
-DATA avx2Constants<>+1560(SB)/8, $0x3fe0000000000000
-DATA avx2Constants<>+1568(SB)/8, $0x2ca0000000000000
-DATA avx2Constants<>+1576(SB)/8, $0x2ca0000000000000
-DATA avx2Constants<>+1584(SB)/8, $0x2ca0000000000000
-DATA avx2Constants<>+1592(SB)/8, $0x2ca0000000000000
-DATA avx2Constants<>+1600(SB)/8, $0x1960000000000000
-DATA avx2Constants<>+1608(SB)/8, $0x1960000000000000
-DATA avx2Constants<>+1616(SB)/8, $0x1960000000000000
-DATA avx2Constants<>+1624(SB)/8, $0x1960000000000000
-DATA avx2Constants<>+1632(SB)/8, $0x0620000000000000
-DATA avx2Constants<>+1640(SB)/8, $0x0620000000000000
-DATA avx2Constants<>+1648(SB)/8, $0x0620000000000000
-DATA avx2Constants<>+1656(SB)/8, $0x0620000000000000
-DATA avx2Constants<>+1664(SB)/8, $0xf2effeaaac000000
-DATA avx2Constants<>+1672(SB)/8, $0xf2effeaaac000000
-DATA avx2Constants<>+1680(SB)/8, $0xf2effeaaac000000
-DATA avx2Constants<>+1688(SB)/8, $0xf2effeaaac000000
-DATA avx2Constants<>+1696(SB)/8, $0xec6fffee7fbfffff
-DATA avx2Constants<>+1704(SB)/8, $0xec6fffee7fbfffff
-DATA avx2Constants<>+1712(SB)/8, $0xec6fffee7fbfffff
-DATA avx2Constants<>+1720(SB)/8, $0xec6fffee7fbfffff
-DATA avx2Constants<>+1728(SB)/8, $0xffa07aaffffac54f
-DATA avx2Constants<>+1736(SB)/8, $0xffa07aaffffac54f
-DATA avx2Constants<>+1744(SB)/8, $0xffa07aaffffac54f
-DATA avx2Constants<>+1752(SB)/8, $0xffa07aaffffac54f
-DATA avx2Constants<>+1760(SB)/8, $0x12ec34a83dac3d89
-DATA avx2Constants<>+1768(SB)/8, $0x12ec34a83dac3d89
-DATA avx2Constants<>+1776(SB)/8, $0x12ec34a83dac3d89
-DATA avx2Constants<>+1784(SB)/8, $0x12ec34a83dac3d89
-DATA avx2Constants<>+1792(SB)/8, $0x262e13ce144afd9c
-DATA avx2Constants<>+1800(SB)/8, $0x262e13ce144afd9c
-DATA avx2Constants<>+1808(SB)/8, $0x262e13ce144afd9c
-DATA avx2Constants<>+1816(SB)/8, $0x262e13ce144afd9c
-DATA avx2Constants<>+1824(SB)/8, $0x3960d2eb35d91dd2
-DATA avx2Constants<>+1832(SB)/8, $0x3960d2eb35d91dd2
-DATA avx2Constants<>+1840(SB)/8, $0x3960d2eb35d91dd2
-DATA avx2Constants<>+1848(SB)/8, $0x3960d2eb35d91dd2
-DATA avx2Constants<>+1856(SB)/8, $0x4caf9a692c6e9ed9
-DATA avx2Constants<>+1864(SB)/8, $0x4caf9a692c6e9ed9
-DATA avx2Constants<>+1872(SB)/8, $0x4caf9a692c6e9ed9
-DATA avx2Constants<>+1880(SB)/8, $0x4caf9a692c6e9ed9
-DATA avx2Constants<>+1888(SB)/8, $0x5fe00680447a8e5f
-DATA avx2Constants<>+1896(SB)/8, $0x5fe00680447a8e5f
-DATA avx2Constants<>+1904(SB)/8, $0x5fe00680447a8e5f
-DATA avx2Constants<>+1912(SB)/8, $0x5fe00680447a8e5f
-DATA avx2Constants<>+1920(SB)/8, $0x7320000000000000
-DATA avx2Constants<>+1928(SB)/8, $0x7320000000000000
-DATA avx2Constants<>+1936(SB)/8, $0x7320000000000000
-DATA avx2Constants<>+1944(SB)/8, $0x7320000000000000
-DATA avx2Constants<>+1952(SB)/8, $0xf97ffeaaac000000
-DATA avx2Constants<>+1960(SB)/8, $0xf97ffeaaac000000
-DATA avx2Constants<>+1968(SB)/8, $0xf97ffeaaac000000
-DATA avx2Constants<>+1976(SB)/8, $0xf97ffeaaac000000
-DATA avx2Constants<>+1984(SB)/8, $0xf63fffee7fbfffff
-DATA avx2Constants<>+1992(SB)/8, $0xf63fffee7fbfffff
-DATA avx2Constants<>+2000(SB)/8, $0xf63fffee7fbfffff
-DATA avx2Constants<>+2008(SB)/8, $0xf63fffee7fbfffff
-DATA avx2Constants<>+2016(SB)/8, $0x7fd07aaffffac54f
-DATA avx2Constants<>+2024(SB)/8, $0x7fd07aaffffac54f
-DATA avx2Constants<>+2032(SB)/8, $0x7fd07aaffffac54f
-DATA avx2Constants<>+2040(SB)/8, $0x7fd07aaffffac54f
-DATA avx2Constants<>+2048(SB)/8, $0x097c34a83dac3d89
-DATA avx2Constants<>+2056(SB)/8, $0x097c34a83dac3d89
-DATA avx2Constants<>+2064(SB)/8, $0x097c34a83dac3d89
-DATA avx2Constants<>+2072(SB)/8, $0x097c34a83dac3d89
-DATA avx2Constants<>+2080(SB)/8, $0x931e13ce144afd9c
-DATA avx2Constants<>+2088(SB)/8, $0x931e13ce144afd9c
-DATA avx2Constants<>+2096(SB)/8, $0x931e13ce144afd9c
-DATA avx2Constants<>+2104(SB)/8, $0x931e13ce144afd9c
-DATA avx2Constants<>+2112(SB)/8, $0x1cb0d2eb35d91dd2
-DATA avx2Constants<>+2120(SB)/8, $0x1cb0d2eb35d91dd2
-DATA avx2Constants<>+2128(SB)/8, $0x1cb0d2eb35d91dd2
-DATA avx2Constants<>+2136(SB)/8, $0x1cb0d2eb35d91dd2
-DATA avx2Constants<>+2144(SB)/8, $0xa65f9a692c6e9ed9
-DATA avx2Constants<>+2152(SB)/8, $0xa65f9a692c6e9ed9
-DATA avx2Constants<>+2160(SB)/8, $0xa65f9a692c6e9ed9
-DATA avx2Constants<>+2168(SB)/8, $0xa65f9a692c6e9ed9
-DATA avx2Constants<>+2176(SB)/8, $0x2ff00680447a8e5f
-DATA avx2Constants<>+2184(SB)/8, $0x2ff00680447a8e5f
-DATA avx2Constants<>+2192(SB)/8, $0x2ff00680447a8e5f
-DATA avx2Constants<>+2200(SB)/8, $0x2ff00680447a8e5f
-DATA avx2Constants<>+2208(SB)/8, $0x0000000000000000
-DATA avx2Constants<>+2216(SB)/8, $0x0000000000000000
-DATA avx2Constants<>+2224(SB)/8, $0x0000000000000000
-DATA avx2Constants<>+2232(SB)/8, $0x0000000000000000
-DATA avx2Constants<>+2240(SB)/8, $0x000000002760d74b
-DATA avx2Constants<>+2248(SB)/8, $0x000000002760d74b
-DATA avx2Constants<>+2256(SB)/8, $0x000000002760d74b
-DATA avx2Constants<>+2264(SB)/8, $0x000000002760d74b
-DATA avx2Constants<>+2272(SB)/8, $0x0000200000000000
-DATA avx2Constants<>+2280(SB)/8, $0x0000200000000000
-DATA avx2Constants<>+2288(SB)/8, $0x0000200000000000
-DATA avx2Constants<>+2296(SB)/8, $0x0000200000000000
-DATA avx2Constants<>+2304(SB)/8, $0x0000000003ffffff
-DATA avx2Constants<>+2312(SB)/8, $0x0000000003ffffff
-DATA avx2Constants<>+2320(SB)/8, $0x0000000003ffffff
-DATA avx2Constants<>+2328(SB)/8, $0x0000000003ffffff
-DATA avx2Constants<>+2336(SB)/8, $0x0000000003ffaaab
-DATA avx2Constants<>+2344(SB)/8, $0x0000000003ffaaab
-DATA avx2Constants<>+2352(SB)/8, $0x0000000003ffaaab
-DATA avx2Constants<>+2360(SB)/8, $0x0000000003ffaaab
-DATA avx2Constants<>+2368(SB)/8, $0x0000000003bfffff
-DATA avx2Constants<>+2376(SB)/8, $0x0000000003bfffff
-DATA avx2Constants<>+2384(SB)/8, $0x0000000003bfffff
-DATA avx2Constants<>+2392(SB)/8, $0x0000000003bfffff
-DATA avx2Constants<>+2400(SB)/8, $0x0000000003fffb9f
-DATA avx2Constants<>+2408(SB)/8, $0x0000000003fffb9f
-DATA avx2Constants<>+2416(SB)/8, $0x0000000003fffb9f
-DATA avx2Constants<>+2424(SB)/8, $0x0000000003fffb9f
-DATA avx2Constants<>+2432(SB)/8, $0x0000000003fac54f
-DATA avx2Constants<>+2440(SB)/8, $0x0000000003fac54f
-DATA avx2Constants<>+2448(SB)/8, $0x0000000003fac54f
-DATA avx2Constants<>+2456(SB)/8, $0x0000000003fac54f
-DATA avx2Constants<>+2464(SB)/8, $0x00000000001eabff
-DATA avx2Constants<>+2472(SB)/8, $0x00000000001eabff
-DATA avx2Constants<>+2480(SB)/8, $0x00000000001eabff
-DATA avx2Constants<>+2488(SB)/8, $0x00000000001eabff
-DATA avx2Constants<>+2496(SB)/8, $0x0000000001ac3d89
-DATA avx2Constants<>+2504(SB)/8, $0x0000000001ac3d89
-DATA avx2Constants<>+2512(SB)/8, $0x0000000001ac3d89
-DATA avx2Constants<>+2520(SB)/8, $0x0000000001ac3d89
-DATA avx2Constants<>+2528(SB)/8, $0x00000000030d2a0f
-DATA avx2Constants<>+2536(SB)/8, $0x00000000030d2a0f
-DATA avx2Constants<>+2544(SB)/8, $0x00000000030d2a0f
-DATA avx2Constants<>+2552(SB)/8, $0x00000000030d2a0f
-DATA avx2Constants<>+2560(SB)/8, $0x00000000004afd9c
-DATA avx2Constants<>+2568(SB)/8, $0x00000000004afd9c
-DATA avx2Constants<>+2576(SB)/8, $0x00000000004afd9c
-DATA avx2Constants<>+2584(SB)/8, $0x00000000004afd9c
-DATA avx2Constants<>+2592(SB)/8, $0x000000000384f385
-DATA avx2Constants<>+2600(SB)/8, $0x000000000384f385
-DATA avx2Constants<>+2608(SB)/8, $0x000000000384f385
-DATA avx2Constants<>+2616(SB)/8, $0x000000000384f385
-DATA avx2Constants<>+2624(SB)/8, $0x0000000001d91dd2
-DATA avx2Constants<>+2632(SB)/8, $0x0000000001d91dd2
-DATA avx2Constants<>+2640(SB)/8, $0x0000000001d91dd2
-DATA avx2Constants<>+2648(SB)/8, $0x0000000001d91dd2
-DATA avx2Constants<>+2656(SB)/8, $0x000000000034bacd
-DATA avx2Constants<>+2664(SB)/8, $0x000000000034bacd
-DATA avx2Constants<>+2672(SB)/8, $0x000000000034bacd
-DATA avx2Constants<>+2680(SB)/8, $0x000000000034bacd
-DATA avx2Constants<>+2688(SB)/8, $0x00000000006e9ed9
-DATA avx2Constants<>+2696(SB)/8, $0x00000000006e9ed9
-DATA avx2Constants<>+2704(SB)/8, $0x00000000006e9ed9
-DATA avx2Constants<>+2712(SB)/8, $0x00000000006e9ed9
-DATA avx2Constants<>+2720(SB)/8, $0x0000000003e69a4b
-DATA avx2Constants<>+2728(SB)/8, $0x0000000003e69a4b
-DATA avx2Constants<>+2736(SB)/8, $0x0000000003e69a4b
-DATA avx2Constants<>+2744(SB)/8, $0x0000000003e69a4b
-DATA avx2Constants<>+2752(SB)/8, $0x00000000007a8e5f
-DATA avx2Constants<>+2760(SB)/8, $0x00000000007a8e5f
-DATA avx2Constants<>+2768(SB)/8, $0x00000000007a8e5f
-DATA avx2Constants<>+2776(SB)/8, $0x00000000007a8e5f
-DATA avx2Constants<>+2784(SB)/8, $0x000000000001a011
-DATA avx2Constants<>+2792(SB)/8, $0x000000000001a011
-DATA avx2Constants<>+2800(SB)/8, $0x000000000001a011
-DATA avx2Constants<>+2808(SB)/8, $0x000000000001a011
-GLOBL avx2Constants<>(SB), RODATA|NOPTR, $2816
+DATA avx2Constants<>+0(SB)/8, $0x4338000000000000
+DATA avx2Constants<>+8(SB)/8, $0x4338000000000000
+DATA avx2Constants<>+16(SB)/8, $0x4338000000000000
+DATA avx2Constants<>+24(SB)/8, $0x4338000000000000
+DATA avx2Constants<>+32(SB)/8, $0x4000000000000000
+DATA avx2Constants<>+40(SB)/8, $0x4000000000000000
+DATA avx2Constants<>+48(SB)/8, $0x4000000000000000
+DATA avx2Constants<>+56(SB)/8, $0x4000000000000000
+DATA avx2Constants<>+64(SB)/8, $0x3cc8000000000000
+DATA avx2Constants<>+72(SB)/8, $0x3cc8000000000000
+DATA avx2Constants<>+80(SB)/8, $0x3cc8000000000000
+DATA avx2Constants<>+88(SB)/8, $0x3cc8000000000000
+DATA avx2Constants<>+96(SB)/8, $0x3990000000000000
+DATA avx2Constants<>+104(SB)/8, $0x3990000000000000
+DATA avx2Constants<>+112(SB)/8, $0x3990000000000000
+DATA avx2Constants<>+120(SB)/8, $0x3990000000000000
+DATA avx2Constants<>+128(SB)/8, $0x3658000000000000
+DATA avx2Constants<>+136(SB)/8, $0x3658000000000000
+DATA avx2Constants<>+144(SB)/8, $0x3658000000000000
+DATA avx2Constants<>+152(SB)/8, $0x3658000000000000
+DATA avx2Constants<>+160(SB)/8, $0x3320000000000000
+DATA avx2Constants<>+168(SB)/8, $0x3320000000000000
+DATA avx2Constants<>+176(SB)/8, $0x3320000000000000
+DATA avx2Constants<>+184(SB)/8, $0x3320000000000000
+DATA avx2Constants<>+192(SB)/8, $0x2fe8000000000000
+DATA avx2Constants<>+200(SB)/8, $0x2fe8000000000000
+DATA avx2Constants<>+208(SB)/8, $0x2fe8000000000000
+DATA avx2Constants<>+216(SB)/8, $0x2fe8000000000000
+DATA avx2Constants<>+224(SB)/8, $0x2cb0000000000000
+DATA avx2Constants<>+232(SB)/8, $0x2cb0000000000000
+DATA avx2Constants<>+240(SB)/8, $0x2cb0000000000000
+DATA avx2Constants<>+248(SB)/8, $0x2cb0000000000000
+DATA avx2Constants<>+256(SB)/8, $0xa308000000000000
+DATA avx2Constants<>+264(SB)/8, $0xa308000000000000
+DATA avx2Constants<>+272(SB)/8, $0xa308000000000000
+DATA avx2Constants<>+280(SB)/8, $0xa308000000000000
+DATA avx2Constants<>+288(SB)/8, $0xa640000000000000
+DATA avx2Constants<>+296(SB)/8, $0xa640000000000000
+DATA avx2Constants<>+304(SB)/8, $0xa640000000000000
+DATA avx2Constants<>+312(SB)/8, $0xa640000000000000
+DATA avx2Constants<>+320(SB)/8, $0xa978000000000000
+DATA avx2Constants<>+328(SB)/8, $0xa978000000000000
+DATA avx2Constants<>+336(SB)/8, $0xa978000000000000
+DATA avx2Constants<>+344(SB)/8, $0xa978000000000000
+DATA avx2Constants<>+352(SB)/8, $0xacb0000000000000
+DATA avx2Constants<>+360(SB)/8, $0xacb0000000000000
+DATA avx2Constants<>+368(SB)/8, $0xacb0000000000000
+DATA avx2Constants<>+376(SB)/8, $0xacb0000000000000
+DATA avx2Constants<>+384(SB)/8, $0xafe8000000000000
+DATA avx2Constants<>+392(SB)/8, $0xafe8000000000000
+DATA avx2Constants<>+400(SB)/8, $0xafe8000000000000
+DATA avx2Constants<>+408(SB)/8, $0xafe8000000000000
+DATA avx2Constants<>+416(SB)/8, $0xb320000000000000
+DATA avx2Constants<>+424(SB)/8, $0xb320000000000000
+DATA avx2Constants<>+432(SB)/8, $0xb320000000000000
+DATA avx2Constants<>+440(SB)/8, $0xb320000000000000
+DATA avx2Constants<>+448(SB)/8, $0xb658000000000000
+DATA avx2Constants<>+456(SB)/8, $0xb658000000000000
+DATA avx2Constants<>+464(SB)/8, $0xb658000000000000
+DATA avx2Constants<>+472(SB)/8, $0xb658000000000000
+DATA avx2Constants<>+480(SB)/8, $0xb990000000000000
+DATA avx2Constants<>+488(SB)/8, $0xb990000000000000
+DATA avx2Constants<>+496(SB)/8, $0xb990000000000000
+DATA avx2Constants<>+504(SB)/8, $0xb990000000000000
+DATA avx2Constants<>+512(SB)/8, $0x4330000000000000
+DATA avx2Constants<>+520(SB)/8, $0x4330000000000000
+DATA avx2Constants<>+528(SB)/8, $0x4330000000000000
+DATA avx2Constants<>+536(SB)/8, $0x4330000000000000
+DATA avx2Constants<>+544(SB)/8, $0x4670000000000000
+DATA avx2Constants<>+552(SB)/8, $0x4670000000000000
+DATA avx2Constants<>+560(SB)/8, $0x4670000000000000
+DATA avx2Constants<>+568(SB)/8, $0x4670000000000000
+DATA avx2Constants<>+576(SB)/8, $0x466ffffffffffffd
+DATA avx2Constants<>+584(SB)/8, $0x466ffffffffffffd
+DATA avx2Constants<>+592(SB)/8, $0x466ffffffffffffd
+DATA avx2Constants<>+600(SB)/8, $0x466ffffffffffffd
+DATA avx2Constants<>+608(SB)/8, $0x4328000600060006
+DATA avx2Constants<>+616(SB)/8, $0x4328000600060006
+DATA avx2Constants<>+624(SB)/8, $0x4328000600060006
+DATA avx2Constants<>+632(SB)/8, $0x4328000600060006
+DATA avx2Constants<>+640(SB)/8, $0x000fffffffffffff
+DATA avx2Constants<>+648(SB)/8, $0x000fffffffffffff
+DATA avx2Constants<>+656(SB)/8, $0x000fffffffffffff
+DATA avx2Constants<>+664(SB)/8, $0x000fffffffffffff
+DATA avx2Constants<>+672(SB)/8, $0x432dffffffff5556
+DATA avx2Constants<>+680(SB)/8, $0x432dffffffff5556
+DATA avx2Constants<>+688(SB)/8, $0x432dffffffff5556
+DATA avx2Constants<>+696(SB)/8, $0x432dffffffff5556
+DATA avx2Constants<>+704(SB)/8, $0x8000000000000000
+DATA avx2Constants<>+712(SB)/8, $0x8000000000000000
+DATA avx2Constants<>+720(SB)/8, $0x8000000000000000
+DATA avx2Constants<>+728(SB)/8, $0x8000000000000000
+DATA avx2Constants<>+736(SB)/8, $0x0000000000000800
+DATA avx2Constants<>+744(SB)/8, $0x0000000000000800
+DATA avx2Constants<>+752(SB)/8, $0x0000000000000800
+DATA avx2Constants<>+760(SB)/8, $0x0000000000000800
+DATA avx2Constants<>+768(SB)/8, $0x432fd62a7ffff73e
+DATA avx2Constants<>+776(SB)/8, $0x432fd62a7ffff73e
+DATA avx2Constants<>+784(SB)/8, $0x432fd62a7ffff73e
+DATA avx2Constants<>+792(SB)/8, $0x432fd62a7ffff73e
+DATA avx2Constants<>+800(SB)/8, $0x431ac3d8907aaffc
+DATA avx2Constants<>+808(SB)/8, $0x431ac3d8907aaffc
+DATA avx2Constants<>+816(SB)/8, $0x431ac3d8907aaffc
+DATA avx2Constants<>+824(SB)/8, $0x431ac3d8907aaffc
+DATA avx2Constants<>+832(SB)/8, $0x42f2bf6730d2a0f0
+DATA avx2Constants<>+840(SB)/8, $0x42f2bf6730d2a0f0
+DATA avx2Constants<>+848(SB)/8, $0x42f2bf6730d2a0f0
+DATA avx2Constants<>+856(SB)/8, $0x42f2bf6730d2a0f0
+DATA avx2Constants<>+864(SB)/8, $0x431d91dd2e13ce14
+DATA avx2Constants<>+872(SB)/8, $0x431d91dd2e13ce14
+DATA avx2Constants<>+880(SB)/8, $0x431d91dd2e13ce14
+DATA avx2Constants<>+888(SB)/8, $0x431d91dd2e13ce14
+DATA avx2Constants<>+896(SB)/8, $0x42fba7b6434bacd0
+DATA avx2Constants<>+904(SB)/8, $0x42fba7b6434bacd0
+DATA avx2Constants<>+912(SB)/8, $0x42fba7b6434bacd0
+DATA avx2Constants<>+920(SB)/8, $0x42fba7b6434bacd0
+DATA avx2Constants<>+928(SB)/8, $0x42fea397fe69a4b0
+DATA avx2Constants<>+936(SB)/8, $0x42fea397fe69a4b0
+DATA avx2Constants<>+944(SB)/8, $0x42fea397fe69a4b0
+DATA avx2Constants<>+952(SB)/8, $0x42fea397fe69a4b0
+DATA avx2Constants<>+960(SB)/8, $0x40fa011000000000
+DATA avx2Constants<>+968(SB)/8, $0x40fa011000000000
+DATA avx2Constants<>+976(SB)/8, $0x40fa011000000000
+DATA avx2Constants<>+984(SB)/8, $0x40fa011000000000
+DATA avx2Constants<>+992(SB)/8, $0x8670000000000000
+DATA avx2Constants<>+1000(SB)/8, $0x8670000000000000
+DATA avx2Constants<>+1008(SB)/8, $0x8670000000000000
+DATA avx2Constants<>+1016(SB)/8, $0x8670000000000000
+DATA avx2Constants<>+1024(SB)/8, $0x7990000000000000
+DATA avx2Constants<>+1032(SB)/8, $0x7990000000000000
+DATA avx2Constants<>+1040(SB)/8, $0x7990000000000000
+DATA avx2Constants<>+1048(SB)/8, $0x7990000000000000
+DATA avx2Constants<>+1056(SB)/8, $0x7320000000000000
+DATA avx2Constants<>+1064(SB)/8, $0x7320000000000000
+DATA avx2Constants<>+1072(SB)/8, $0x7320000000000000
+DATA avx2Constants<>+1080(SB)/8, $0x7320000000000000
+DATA avx2Constants<>+1088(SB)/8, $0x6cb0000000000000
+DATA avx2Constants<>+1096(SB)/8, $0x6cb0000000000000
+DATA avx2Constants<>+1104(SB)/8, $0x6cb0000000000000
+DATA avx2Constants<>+1112(SB)/8, $0x6cb0000000000000
+DATA avx2Constants<>+1120(SB)/8, $0x6640000000000000
+DATA avx2Constants<>+1128(SB)/8, $0x6640000000000000
+DATA avx2Constants<>+1136(SB)/8, $0x6640000000000000
+DATA avx2Constants<>+1144(SB)/8, $0x6640000000000000
+DATA avx2Constants<>+1152(SB)/8, $0x5fd0000000000000
+DATA avx2Constants<>+1160(SB)/8, $0x5fd0000000000000
+DATA avx2Constants<>+1168(SB)/8, $0x5fd0000000000000
+DATA avx2Constants<>+1176(SB)/8, $0x5fd0000000000000
+DATA avx2Constants<>+1184(SB)/8, $0x596ffeaaac000000
+DATA avx2Constants<>+1192(SB)/8, $0x596ffeaaac000000
+DATA avx2Constants<>+1200(SB)/8, $0x596ffeaaac000000
+DATA avx2Constants<>+1208(SB)/8, $0x596ffeaaac000000
+DATA avx2Constants<>+1216(SB)/8, $0x461fffee7fbfffff
+DATA avx2Constants<>+1224(SB)/8, $0x461fffee7fbfffff
+DATA avx2Constants<>+1232(SB)/8, $0x461fffee7fbfffff
+DATA avx2Constants<>+1240(SB)/8, $0x461fffee7fbfffff
+DATA avx2Constants<>+1248(SB)/8, $0x4c807aaffffac54f
+DATA avx2Constants<>+1256(SB)/8, $0x4c807aaffffac54f
+DATA avx2Constants<>+1264(SB)/8, $0x4c807aaffffac54f
+DATA avx2Constants<>+1272(SB)/8, $0x4c807aaffffac54f
+DATA avx2Constants<>+1280(SB)/8, $0x52fc34a83dac3d89
+DATA avx2Constants<>+1288(SB)/8, $0x52fc34a83dac3d89
+DATA avx2Constants<>+1296(SB)/8, $0x52fc34a83dac3d89
+DATA avx2Constants<>+1304(SB)/8, $0x52fc34a83dac3d89
+DATA avx2Constants<>+1312(SB)/8, $0x596e13ce144afd9c
+DATA avx2Constants<>+1320(SB)/8, $0x596e13ce144afd9c
+DATA avx2Constants<>+1328(SB)/8, $0x596e13ce144afd9c
+DATA avx2Constants<>+1336(SB)/8, $0x596e13ce144afd9c
+DATA avx2Constants<>+1344(SB)/8, $0x5fd0d2eb35d91dd2
+DATA avx2Constants<>+1352(SB)/8, $0x5fd0d2eb35d91dd2
+DATA avx2Constants<>+1360(SB)/8, $0x5fd0d2eb35d91dd2
+DATA avx2Constants<>+1368(SB)/8, $0x5fd0d2eb35d91dd2
+DATA avx2Constants<>+1376(SB)/8, $0x664f9a692c6e9ed9
+DATA avx2Constants<>+1384(SB)/8, $0x664f9a692c6e9ed9
+DATA avx2Constants<>+1392(SB)/8, $0x664f9a692c6e9ed9
+DATA avx2Constants<>+1400(SB)/8, $0x664f9a692c6e9ed9
+DATA avx2Constants<>+1408(SB)/8, $0x6cb00680447a8e5f
+DATA avx2Constants<>+1416(SB)/8, $0x6cb00680447a8e5f
+DATA avx2Constants<>+1424(SB)/8, $0x6cb00680447a8e5f
+DATA avx2Constants<>+1432(SB)/8, $0x6cb00680447a8e5f
+DATA avx2Constants<>+1440(SB)/8, $0x2cbffeaaac000000
+DATA avx2Constants<>+1448(SB)/8, $0x2cbffeaaac000000
+DATA avx2Constants<>+1456(SB)/8, $0x2cbffeaaac000000
+DATA avx2Constants<>+1464(SB)/8, $0x2cbffeaaac000000
+DATA avx2Constants<>+1472(SB)/8, $0xa317ffee7fbfffff
+DATA avx2Constants<>+1480(SB)/8, $0xa317ffee7fbfffff
+DATA avx2Constants<>+1488(SB)/8, $0xa317ffee7fbfffff
+DATA avx2Constants<>+1496(SB)/8, $0xa317ffee7fbfffff
+DATA avx2Constants<>+1504(SB)/8, $0xa6407aaffffac54f
+DATA avx2Constants<>+1512(SB)/8, $0xa6407aaffffac54f
+DATA avx2Constants<>+1520(SB)/8, $0xa6407aaffffac54f
+DATA avx2Constants<>+1528(SB)/8, $0xa6407aaffffac54f
+DATA avx2Constants<>+1536(SB)/8, $0xa98434a83dac3d89
+DATA avx2Constants<>+1544(SB)/8, $0xa98434a83dac3d89
+DATA avx2Constants<>+1552(SB)/8, $0xa98434a83dac3d89
+DATA avx2Constants<>+1560(SB)/8, $0xa98434a83dac3d89
+DATA avx2Constants<>+1568(SB)/8, $0xacbe13ce144afd9c
+DATA avx2Constants<>+1576(SB)/8, $0xacbe13ce144afd9c
+DATA avx2Constants<>+1584(SB)/8, $0xacbe13ce144afd9c
+DATA avx2Constants<>+1592(SB)/8, $0xacbe13ce144afd9c
+DATA avx2Constants<>+1600(SB)/8, $0xafe8d2eb35d91dd2
+DATA avx2Constants<>+1608(SB)/8, $0xafe8d2eb35d91dd2
+DATA avx2Constants<>+1616(SB)/8, $0xafe8d2eb35d91dd2
+DATA avx2Constants<>+1624(SB)/8, $0xafe8d2eb35d91dd2
+DATA avx2Constants<>+1632(SB)/8, $0xb32f9a692c6e9ed9
+DATA avx2Constants<>+1640(SB)/8, $0xb32f9a692c6e9ed9
+DATA avx2Constants<>+1648(SB)/8, $0xb32f9a692c6e9ed9
+DATA avx2Constants<>+1656(SB)/8, $0xb32f9a692c6e9ed9
+DATA avx2Constants<>+1664(SB)/8, $0xb6580680447a8e5f
+DATA avx2Constants<>+1672(SB)/8, $0xb6580680447a8e5f
+DATA avx2Constants<>+1680(SB)/8, $0xb6580680447a8e5f
+DATA avx2Constants<>+1688(SB)/8, $0xb6580680447a8e5f
+DATA avx2Constants<>+1696(SB)/8, $0x0000000000000000
+DATA avx2Constants<>+1704(SB)/8, $0x0000000000000000
+DATA avx2Constants<>+1712(SB)/8, $0x0000000000000000
+DATA avx2Constants<>+1720(SB)/8, $0x0000000000000000
+DATA avx2Constants<>+1728(SB)/8, $0x000000002760d74b
+DATA avx2Constants<>+1736(SB)/8, $0x000000002760d74b
+DATA avx2Constants<>+1744(SB)/8, $0x000000002760d74b
+DATA avx2Constants<>+1752(SB)/8, $0x000000002760d74b
+DATA avx2Constants<>+1760(SB)/8, $0x0000200000000000
+DATA avx2Constants<>+1768(SB)/8, $0x0000200000000000
+DATA avx2Constants<>+1776(SB)/8, $0x0000200000000000
+DATA avx2Constants<>+1784(SB)/8, $0x0000200000000000
+DATA avx2Constants<>+1792(SB)/8, $0x0000000003ffffff
+DATA avx2Constants<>+1800(SB)/8, $0x0000000003ffffff
+DATA avx2Constants<>+1808(SB)/8, $0x0000000003ffffff
+DATA avx2Constants<>+1816(SB)/8, $0x0000000003ffffff
+DATA avx2Constants<>+1824(SB)/8, $0x0000000003ffaaab
+DATA avx2Constants<>+1832(SB)/8, $0x0000000003ffaaab
+DATA avx2Constants<>+1840(SB)/8, $0x0000000003ffaaab
+DATA avx2Constants<>+1848(SB)/8, $0x0000000003ffaaab
+DATA avx2Constants<>+1856(SB)/8, $0x0000000003bfffff
+DATA avx2Constants<>+1864(SB)/8, $0x0000000003bfffff
+DATA avx2Constants<>+1872(SB)/8, $0x0000000003bfffff
+DATA avx2Constants<>+1880(SB)/8, $0x0000000003bfffff
+DATA avx2Constants<>+1888(SB)/8, $0x0000000003fffb9f
+DATA avx2Constants<>+1896(SB)/8, $0x0000000003fffb9f
+DATA avx2Constants<>+1904(SB)/8, $0x0000000003fffb9f
+DATA avx2Constants<>+1912(SB)/8, $0x0000000003fffb9f
+DATA avx2Constants<>+1920(SB)/8, $0x0000000003fac54f
+DATA avx2Constants<>+1928(SB)/8, $0x0000000003fac54f
+DATA avx2Constants<>+1936(SB)/8, $0x0000000003fac54f
+DATA avx2Constants<>+1944(SB)/8, $0x0000000003fac54f
+DATA avx2Constants<>+1952(SB)/8, $0x00000000001eabff
+DATA avx2Constants<>+1960(SB)/8, $0x00000000001eabff
+DATA avx2Constants<>+1968(SB)/8, $0x00000000001eabff
+DATA avx2Constants<>+1976(SB)/8, $0x00000000001eabff
+DATA avx2Constants<>+1984(SB)/8, $0x0000000001ac3d89
+DATA avx2Constants<>+1992(SB)/8, $0x0000000001ac3d89
+DATA avx2Constants<>+2000(SB)/8, $0x0000000001ac3d89
+DATA avx2Constants<>+2008(SB)/8, $0x0000000001ac3d89
+DATA avx2Constants<>+2016(SB)/8, $0x00000000030d2a0f
+DATA avx2Constants<>+2024(SB)/8, $0x00000000030d2a0f
+DATA avx2Constants<>+2032(SB)/8, $0x00000000030d2a0f
+DATA avx2Constants<>+2040(SB)/8, $0x00000000030d2a0f
+DATA avx2Constants<>+2048(SB)/8, $0x00000000004afd9c
+DATA avx2Constants<>+2056(SB)/8, $0x00000000004afd9c
+DATA avx2Constants<>+2064(SB)/8, $0x00000000004afd9c
+DATA avx2Constants<>+2072(SB)/8, $0x00000000004afd9c
+DATA avx2Constants<>+2080(SB)/8, $0x000000000384f385
+DATA avx2Constants<>+2088(SB)/8, $0x000000000384f385
+DATA avx2Constants<>+2096(SB)/8, $0x000000000384f385
+DATA avx2Constants<>+2104(SB)/8, $0x000000000384f385
+DATA avx2Constants<>+2112(SB)/8, $0x0000000001d91dd2
+DATA avx2Constants<>+2120(SB)/8, $0x0000000001d91dd2
+DATA avx2Constants<>+2128(SB)/8, $0x0000000001d91dd2
+DATA avx2Constants<>+2136(SB)/8, $0x0000000001d91dd2
+DATA avx2Constants<>+2144(SB)/8, $0x000000000034bacd
+DATA avx2Constants<>+2152(SB)/8, $0x000000000034bacd
+DATA avx2Constants<>+2160(SB)/8, $0x000000000034bacd
+DATA avx2Constants<>+2168(SB)/8, $0x000000000034bacd
+DATA avx2Constants<>+2176(SB)/8, $0x00000000006e9ed9
+DATA avx2Constants<>+2184(SB)/8, $0x00000000006e9ed9
+DATA avx2Constants<>+2192(SB)/8, $0x00000000006e9ed9
+DATA avx2Constants<>+2200(SB)/8, $0x00000000006e9ed9
+DATA avx2Constants<>+2208(SB)/8, $0x0000000003e69a4b
+DATA avx2Constants<>+2216(SB)/8, $0x0000000003e69a4b
+DATA avx2Constants<>+2224(SB)/8, $0x0000000003e69a4b
+DATA avx2Constants<>+2232(SB)/8, $0x0000000003e69a4b
+DATA avx2Constants<>+2240(SB)/8, $0x00000000007a8e5f
+DATA avx2Constants<>+2248(SB)/8, $0x00000000007a8e5f
+DATA avx2Constants<>+2256(SB)/8, $0x00000000007a8e5f
+DATA avx2Constants<>+2264(SB)/8, $0x00000000007a8e5f
+DATA avx2Constants<>+2272(SB)/8, $0x000000000001a011
+DATA avx2Constants<>+2280(SB)/8, $0x000000000001a011
+DATA avx2Constants<>+2288(SB)/8, $0x000000000001a011
+DATA avx2Constants<>+2296(SB)/8, $0x000000000001a011
+GLOBL avx2Constants<>(SB), RODATA|NOPTR, $2304
 
 // func sumProductsAVX2(result uintptr, factors_base uintptr, factors_len uintptr, factors_cap uintptr)
 // Requires: AVX, AVX2, FMA3
-TEXT ·sumProductsAVX2(SB), $1416-32
-	VSTMXCSR (SP)
-	MOVL     $0x00007fa0, 4(SP)
-	VLDMXCSR 4(SP)
-	VMOVUPD  avx2Constants<>+0(SB), Y0
-	VMOVUPD  avx2Constants<>+32(SB), Y1
-	LEAQ     71(SP), AX
-	ANDQ     $-64, AX
-	LEAQ     1159(SP), CX
-	ANDQ     $-64, CX
-	VMOVUPD  avx2Constants<>+64(SB), Y2
-	VMOVUPD  Y2, (AX)
-	VMOVUPD  Y2, 32(AX)
-	VMOVUPD  avx2Constants<>+96(SB), Y2
-	VMOVUPD  Y2, 64(AX)
-	VMOVUPD  Y2, 96(AX)
-	VMOVUPD  avx2Constants<>+128(SB), Y2
-	VMOVUPD  Y2, 128(AX)
-	VMOVUPD  Y2, 160(AX)
-	VMOVUPD  avx2Constants<>+160(SB), Y2
-	VMOVUPD  Y2, 192(AX)
-	VMOVUPD  Y2, 224(AX)
-	VMOVUPD  avx2Constants<>+192(SB), Y2
-	VMOVUPD  Y2, 256(AX)
-	VMOVUPD  Y2, 288(AX)
-	VMOVUPD  avx2Constants<>+224(SB), Y2
-	VMOVUPD  Y2, 320(AX)
-	VMOVUPD  Y2, 352(AX)
-	VMOVUPD  avx2Constants<>+256(SB), Y2
-	VMOVUPD  Y2, 384(AX)
-	VMOVUPD  Y2, 416(AX)
-	VMOVUPD  avx2Constants<>+288(SB), Y2
-	VMOVUPD  Y2, 448(AX)
-	VMOVUPD  Y2, 480(AX)
-	VMOVUPD  avx2Constants<>+320(SB), Y2
-	VMOVUPD  Y2, 512(AX)
-	VMOVUPD  Y2, 544(AX)
-	VMOVUPD  avx2Constants<>+352(SB), Y2
-	VMOVUPD  Y2, 576(AX)
-	VMOVUPD  Y2, 608(AX)
-	VMOVUPD  avx2Constants<>+384(SB), Y2
-	VMOVUPD  Y2, 640(AX)
-	VMOVUPD  Y2, 672(AX)
-	VMOVUPD  avx2Constants<>+416(SB), Y2
-	VMOVUPD  Y2, 704(AX)
-	VMOVUPD  Y2, 736(AX)
-	VMOVUPD  avx2Constants<>+448(SB), Y2
-	VMOVUPD  Y2, 768(AX)
-	VMOVUPD  Y2, 800(AX)
-	VMOVUPD  avx2Constants<>+480(SB), Y2
-	VMOVUPD  Y2, 832(AX)
-	VMOVUPD  Y2, 864(AX)
-	VMOVUPD  avx2Constants<>+512(SB), Y2
-	VMOVUPD  Y2, 896(AX)
-	VMOVUPD  Y2, 928(AX)
-	VMOVUPD  avx2Constants<>+544(SB), Y2
-	VMOVUPD  Y2, 960(AX)
-	VMOVUPD  Y2, 992(AX)
-	MOVQ     factors_base+8(FP), DX
-	MOVQ     factors_len+16(FP), BX
+TEXT ·sumProductsAVX2(SB), $1408-32
+	LEAQ    63(SP), AX
+	ANDQ    $-64, AX
+	LEAQ    1151(SP), CX
+	ANDQ    $-64, CX
+	VMOVUPD avx2Constants<>+0(SB), Y0
+	VMOVUPD Y0, (AX)
+	VMOVUPD Y0, 32(AX)
+	VMOVUPD avx2Constants<>+32(SB), Y0
+	VMOVUPD Y0, 64(AX)
+	VMOVUPD Y0, 96(AX)
+	VMOVUPD avx2Constants<>+64(SB), Y0
+	VMOVUPD Y0, 128(AX)
+	VMOVUPD Y0, 160(AX)
+	VMOVUPD avx2Constants<>+96(SB), Y0
+	VMOVUPD Y0, 192(AX)
+	VMOVUPD Y0, 224(AX)
+	VMOVUPD avx2Constants<>+128(SB), Y0
+	VMOVUPD Y0, 256(AX)
+	VMOVUPD Y0, 288(AX)
+	VMOVUPD avx2Constants<>+160(SB), Y0
+	VMOVUPD Y0, 320(AX)
+	VMOVUPD Y0, 352(AX)
+	VMOVUPD avx2Constants<>+192(SB), Y0
+	VMOVUPD Y0, 384(AX)
+	VMOVUPD Y0, 416(AX)
+	VMOVUPD avx2Constants<>+224(SB), Y0
+	VMOVUPD Y0, 448(AX)
+	VMOVUPD Y0, 480(AX)
+	VMOVUPD avx2Constants<>+256(SB), Y0
+	VMOVUPD Y0, 512(AX)
+	VMOVUPD Y0, 544(AX)
+	VMOVUPD avx2Constants<>+288(SB), Y0
+	VMOVUPD Y0, 576(AX)
+	VMOVUPD Y0, 608(AX)
+	VMOVUPD avx2Constants<>+320(SB), Y0
+	VMOVUPD Y0, 640(AX)
+	VMOVUPD Y0, 672(AX)
+	VMOVUPD avx2Constants<>+352(SB), Y0
+	VMOVUPD Y0, 704(AX)
+	VMOVUPD Y0, 736(AX)
+	VMOVUPD avx2Constants<>+384(SB), Y0
+	VMOVUPD Y0, 768(AX)
+	VMOVUPD Y0, 800(AX)
+	VMOVUPD avx2Constants<>+416(SB), Y0
+	VMOVUPD Y0, 832(AX)
+	VMOVUPD Y0, 864(AX)
+	VMOVUPD avx2Constants<>+448(SB), Y0
+	VMOVUPD Y0, 896(AX)
+	VMOVUPD Y0, 928(AX)
+	VMOVUPD avx2Constants<>+480(SB), Y0
+	VMOVUPD Y0, 960(AX)
+	VMOVUPD Y0, 992(AX)
+	MOVQ    factors_base+8(FP), DX
+	MOVQ    factors_len+16(FP), BX
 
 pairs:
 	MOVQ (DX), SI
@@ -2797,776 +2728,774 @@ pairs:
 	XORQ R8, R8
 
 pairsHalves:
-	LEAQ        (DI)(R8*1), R9
-	VMOVUPD     (R9), Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     Y2, (CX)
-	VMOVUPD     64(R9), Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     Y2, 32(CX)
-	VMOVUPD     128(R9), Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     Y2, 64(CX)
-	VMOVUPD     192(R9), Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     Y2, 96(CX)
-	VMOVUPD     256(R9), Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     Y2, 128(CX)
-	VMOVUPD     320(R9), Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     Y2, 160(CX)
-	VMOVUPD     384(R9), Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     Y2, 192(CX)
-	VMOVUPD     448(R9), Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     Y2, 224(CX)
-	LEAQ        (SI)(R8*1), R9
-	VMOVUPD     (R9), Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     64(R9), Y3
-	VORPD       avx2Constants<>+576(SB), Y3, Y3
-	VSUBPD      avx2Constants<>+576(SB), Y3, Y3
-	VMOVUPD     128(R9), Y4
-	VORPD       avx2Constants<>+576(SB), Y4, Y4
-	VSUBPD      avx2Constants<>+576(SB), Y4, Y4
-	VMOVUPD     192(R9), Y5
-	VORPD       avx2Constants<>+576(SB), Y5, Y5
-	VSUBPD      avx2Constants<>+576(SB), Y5, Y5
-	VMOVUPD     256(R9), Y6
-	VORPD       avx2Constants<>+576(SB), Y6, Y6
-	VSUBPD      avx2Constants<>+576(SB), Y6, Y6
-	VMOVUPD     320(R9), Y7
-	VORPD       avx2Constants<>+576(SB), Y7, Y7
-	VSUBPD      avx2Constants<>+576(SB), Y7, Y7
-	VMOVUPD     384(R9), Y8
-	VORPD       avx2Constants<>+576(SB), Y8, Y8
-	VSUBPD      avx2Constants<>+576(SB), Y8, Y8
-	VMOVUPD     448(R9), Y9
-	VORPD       avx2Constants<>+576(SB), Y9, Y9
-	VSUBPD      avx2Constants<>+576(SB), Y9, Y9
-	LEAQ        (AX)(R8*1), R9
-	VMOVUPD     (R9), Y10
-	VPSUBQ      avx2Constants<>+576(SB), Y10, Y10
-	VMOVUPD     64(R9), Y11
-	VPSUBQ      avx2Constants<>+608(SB), Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD (CX), Y2, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD (CX), Y2, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y10, (R9)
-	VMOVUPD     128(R9), Y10
-	VPSUBQ      avx2Constants<>+640(SB), Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 32(CX), Y2, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 32(CX), Y2, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD (CX), Y3, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD (CX), Y3, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y11, 64(R9)
-	VMOVUPD     192(R9), Y11
-	VPSUBQ      avx2Constants<>+672(SB), Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 64(CX), Y2, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 64(CX), Y2, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 32(CX), Y3, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 32(CX), Y3, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD (CX), Y4, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD (CX), Y4, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y10, 128(R9)
-	VMOVUPD     256(R9), Y10
-	VPSUBQ      avx2Constants<>+704(SB), Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 96(CX), Y2, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 96(CX), Y2, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 64(CX), Y3, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 64(CX), Y3, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 32(CX), Y4, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 32(CX), Y4, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD (CX), Y5, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD (CX), Y5, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y11, 192(R9)
-	VMOVUPD     320(R9), Y11
-	VPSUBQ      avx2Constants<>+736(SB), Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 128(CX), Y2, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 128(CX), Y2, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 96(CX), Y3, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 96(CX), Y3, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 64(CX), Y4, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 64(CX), Y4, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 32(CX), Y5, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 32(CX), Y5, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD (CX), Y6, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD (CX), Y6, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y10, 256(R9)
-	VMOVUPD     384(R9), Y10
-	VPSUBQ      avx2Constants<>+768(SB), Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 160(CX), Y2, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 160(CX), Y2, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 128(CX), Y3, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 128(CX), Y3, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 96(CX), Y4, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 96(CX), Y4, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 64(CX), Y5, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 64(CX), Y5, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 32(CX), Y6, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 32(CX), Y6, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD (CX), Y7, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD (CX), Y7, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y11, 320(R9)
-	VMOVUPD     448(R9), Y11
-	VPSUBQ      avx2Constants<>+800(SB), Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 192(CX), Y2, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 192(CX), Y2, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 160(CX), Y3, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 160(CX), Y3, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 128(CX), Y4, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 128(CX), Y4, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 96(CX), Y5, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 96(CX), Y5, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 64(CX), Y6, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 64(CX), Y6, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 32(CX), Y7, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 32(CX), Y7, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD (CX), Y8, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD (CX), Y8, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y10, 384(R9)
-	VMOVUPD     512(R9), Y10
-	VPSUBQ      avx2Constants<>+832(SB), Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 224(CX), Y2, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 224(CX), Y2, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y2
-	VFMADD231PD 192(CX), Y3, Y2
-	VSUBPD      Y2, Y1, Y12
-	VFMADD231PD 192(CX), Y3, Y12
-	VPADDQ      Y2, Y10, Y10
-	VPADDQ      Y12, Y11, Y11
-	VMOVUPD     Y0, Y2
-	VFMADD231PD 160(CX), Y4, Y2
-	VSUBPD      Y2, Y1, Y12
-	VFMADD231PD 160(CX), Y4, Y12
-	VPADDQ      Y2, Y10, Y10
-	VPADDQ      Y12, Y11, Y11
-	VMOVUPD     Y0, Y2
-	VFMADD231PD 128(CX), Y5, Y2
-	VSUBPD      Y2, Y1, Y12
-	VFMADD231PD 128(CX), Y5, Y12
-	VPADDQ      Y2, Y10, Y10
-	VPADDQ      Y12, Y11, Y11
-	VMOVUPD     Y0, Y2
-	VFMADD231PD 96(CX), Y6, Y2
-	VSUBPD      Y2, Y1, Y12
-	VFMADD231PD 96(CX), Y6, Y12
-	VPADDQ      Y2, Y10, Y10
-	VPADDQ      Y12, Y11, Y11
-	VMOVUPD     Y0, Y2
-	VFMADD231PD 64(CX), Y7, Y2
-	VSUBPD      Y2, Y1, Y12
-	VFMADD231PD 64(CX), Y7, Y12
-	VPADDQ      Y2, Y10, Y10
-	VPADDQ      Y12, Y11, Y11
-	VMOVUPD     Y0, Y2
-	VFMADD231PD 32(CX), Y8, Y2
-	VSUBPD      Y2, Y1, Y12
-	VFMADD231PD 32(CX), Y8, Y12
-	VPADDQ      Y2, Y10, Y10
-	VPADDQ      Y12, Y11, Y11
-	VMOVUPD     Y0, Y2
-	VFMADD231PD (CX), Y9, Y2
-	VSUBPD      Y2, Y1, Y12
-	VFMADD231PD (CX), Y9, Y12
-	VPADDQ      Y2, Y10, Y10
-	VPADDQ      Y12, Y11, Y11
-	VMOVUPD     Y11, 448(R9)
-	VMOVUPD     576(R9), Y2
-	VPSUBQ      avx2Constants<>+864(SB), Y2, Y2
-	VMOVUPD     Y0, Y11
-	VFMADD231PD 224(CX), Y3, Y11
-	VSUBPD      Y11, Y1, Y12
-	VFMADD231PD 224(CX), Y3, Y12
-	VPADDQ      Y11, Y2, Y2
-	VPADDQ      Y12, Y10, Y10
-	VMOVUPD     Y0, Y3
-	VFMADD231PD 192(CX), Y4, Y3
-	VSUBPD      Y3, Y1, Y11
-	VFMADD231PD 192(CX), Y4, Y11
-	VPADDQ      Y3, Y2, Y2
-	VPADDQ      Y11, Y10, Y10
-	VMOVUPD     Y0, Y3
-	VFMADD231PD 160(CX), Y5, Y3
-	VSUBPD      Y3, Y1, Y11
-	VFMADD231PD 160(CX), Y5, Y11
-	VPADDQ      Y3, Y2, Y2
-	VPADDQ      Y11, Y10, Y10
-	VMOVUPD     Y0, Y3
-	VFMADD231PD 128(CX), Y6, Y3
-	VSUBPD      Y3, Y1, Y11
-	VFMADD231PD 128(CX), Y6, Y11
-	VPADDQ      Y3, Y2, Y2
-	VPADDQ      Y11, Y10, Y10
-	VMOVUPD     Y0, Y3
-	VFMADD231PD 96(CX), Y7, Y3
-	VSUBPD      Y3, Y1, Y11
-	VFMADD231PD 96(CX), Y7, Y11
-	VPADDQ      Y3, Y2, Y2
-	VPADDQ      Y11, Y10, Y10
-	VMOVUPD     Y0, Y3
-	VFMADD231PD 64(CX), Y8, Y3
-	VSUBPD      Y3, Y1, Y11
-	VFMADD231PD 64(CX), Y8, Y11
-	VPADDQ      Y3, Y2, Y2
-	VPADDQ      Y11, Y10, Y10
-	VMOVUPD     Y0, Y3
-	VFMADD231PD 32(CX), Y9, Y3
-	VSUBPD      Y3, Y1, Y11
-	VFMADD231PD 32(CX), Y9, Y11
-	VPADDQ      Y3, Y2, Y2
-	VPADDQ      Y11, Y10, Y10
-	VMOVUPD     Y10, 512(R9)
-	VMOVUPD     640(R9), Y3
-	VPSUBQ      avx2Constants<>+896(SB), Y3, Y3
-	VMOVUPD     Y0, Y10
-	VFMADD231PD 224(CX), Y4, Y10
-	VSUBPD      Y10, Y1, Y11
-	VFMADD231PD 224(CX), Y4, Y11
-	VPADDQ      Y10, Y3, Y3
-	VPADDQ      Y11, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 192(CX), Y5, Y4
-	VSUBPD      Y4, Y1, Y10
-	VFMADD231PD 192(CX), Y5, Y10
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y10, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 160(CX), Y6, Y4
-	VSUBPD      Y4, Y1, Y10
-	VFMADD231PD 160(CX), Y6, Y10
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y10, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 128(CX), Y7, Y4
-	VSUBPD      Y4, Y1, Y10
-	VFMADD231PD 128(CX), Y7, Y10
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y10, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 96(CX), Y8, Y4
-	VSUBPD      Y4, Y1, Y10
-	VFMADD231PD 96(CX), Y8, Y10
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y10, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 64(CX), Y9, Y4
-	VSUBPD      Y4, Y1, Y10
-	VFMADD231PD 64(CX), Y9, Y10
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y10, Y2, Y2
-	VMOVUPD     Y2, 576(R9)
-	VMOVUPD     704(R9), Y2
-	VPSUBQ      avx2Constants<>+928(SB), Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 224(CX), Y5, Y4
-	VSUBPD      Y4, Y1, Y10
-	VFMADD231PD 224(CX), Y5, Y10
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y10, Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 192(CX), Y6, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 192(CX), Y6, Y5
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y5, Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 160(CX), Y7, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 160(CX), Y7, Y5
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y5, Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 128(CX), Y8, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 128(CX), Y8, Y5
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y5, Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 96(CX), Y9, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 96(CX), Y9, Y5
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y5, Y3, Y3
-	VMOVUPD     Y3, 640(R9)
-	VMOVUPD     768(R9), Y3
-	VPSUBQ      avx2Constants<>+960(SB), Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 224(CX), Y6, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 224(CX), Y6, Y5
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y5, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 192(CX), Y7, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 192(CX), Y7, Y5
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y5, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 160(CX), Y8, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 160(CX), Y8, Y5
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y5, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 128(CX), Y9, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 128(CX), Y9, Y5
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y5, Y2, Y2
-	VMOVUPD     Y2, 704(R9)
-	VMOVUPD     832(R9), Y2
-	VPSUBQ      avx2Constants<>+992(SB), Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 224(CX), Y7, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 224(CX), Y7, Y5
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y5, Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 192(CX), Y8, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 192(CX), Y8, Y5
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y5, Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 160(CX), Y9, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 160(CX), Y9, Y5
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y5, Y3, Y3
-	VMOVUPD     Y3, 768(R9)
-	VMOVUPD     896(R9), Y3
-	VPSUBQ      avx2Constants<>+1024(SB), Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 224(CX), Y8, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 224(CX), Y8, Y5
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y5, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 192(CX), Y9, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 192(CX), Y9, Y5
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y5, Y2, Y2
-	VMOVUPD     Y2, 832(R9)
-	VMOVUPD     960(R9), Y2
-	VPSUBQ      avx2Constants<>+0(SB), Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 224(CX), Y9, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 224(CX), Y9, Y5
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y5, Y3, Y3
-	VMOVUPD     Y3, 896(R9)
-	VMOVUPD     Y2, 960(R9)
-	ADDQ        $0x00000020, R8
-	CMPQ        R8, $0x00000040
-	JL          pairsHalves
-	ADDQ        $0x10, DX
-	SUBQ        $0x02, BX
-	JG          pairs
-	XORQ        CX, CX
+	LEAQ         (DI)(R8*1), R9
+	VMOVUPD      (R9), Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      Y0, (CX)
+	VMOVUPD      64(R9), Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      Y0, 32(CX)
+	VMOVUPD      128(R9), Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      Y0, 64(CX)
+	VMOVUPD      192(R9), Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      Y0, 96(CX)
+	VMOVUPD      256(R9), Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      Y0, 128(CX)
+	VMOVUPD      320(R9), Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      Y0, 160(CX)
+	VMOVUPD      384(R9), Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      Y0, 192(CX)
+	VMOVUPD      448(R9), Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      Y0, 224(CX)
+	LEAQ         (SI)(R8*1), R9
+	VMOVUPD      (R9), Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      64(R9), Y1
+	VORPD        avx2Constants<>+512(SB), Y1, Y1
+	VSUBPD       avx2Constants<>+512(SB), Y1, Y1
+	VMOVUPD      128(R9), Y2
+	VORPD        avx2Constants<>+512(SB), Y2, Y2
+	VSUBPD       avx2Constants<>+512(SB), Y2, Y2
+	VMOVUPD      192(R9), Y3
+	VORPD        avx2Constants<>+512(SB), Y3, Y3
+	VSUBPD       avx2Constants<>+512(SB), Y3, Y3
+	VMOVUPD      256(R9), Y4
+	VORPD        avx2Constants<>+512(SB), Y4, Y4
+	VSUBPD       avx2Constants<>+512(SB), Y4, Y4
+	VMOVUPD      320(R9), Y5
+	VORPD        avx2Constants<>+512(SB), Y5, Y5
+	VSUBPD       avx2Constants<>+512(SB), Y5, Y5
+	VMOVUPD      384(R9), Y6
+	VORPD        avx2Constants<>+512(SB), Y6, Y6
+	VSUBPD       avx2Constants<>+512(SB), Y6, Y6
+	VMOVUPD      448(R9), Y7
+	VORPD        avx2Constants<>+512(SB), Y7, Y7
+	VSUBPD       avx2Constants<>+512(SB), Y7, Y7
+	LEAQ         (AX)(R8*1), R9
+	VMOVUPD      (R9), Y8
+	VPADDQ       avx2Constants<>+0(SB), Y8, Y8
+	VMOVUPD      64(R9), Y9
+	VPADDQ       avx2Constants<>+32(SB), Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  (CX), Y0, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD (CX), Y0, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      Y8, (R9)
+	VMOVUPD      128(R9), Y8
+	VPADDQ       avx2Constants<>+64(SB), Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  32(CX), Y0, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 32(CX), Y0, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  (CX), Y1, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD (CX), Y1, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      Y9, 64(R9)
+	VMOVUPD      192(R9), Y9
+	VPADDQ       avx2Constants<>+96(SB), Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  64(CX), Y0, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 64(CX), Y0, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  32(CX), Y1, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 32(CX), Y1, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  (CX), Y2, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD (CX), Y2, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      Y8, 128(R9)
+	VMOVUPD      256(R9), Y8
+	VPADDQ       avx2Constants<>+128(SB), Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  96(CX), Y0, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 96(CX), Y0, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  64(CX), Y1, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 64(CX), Y1, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  32(CX), Y2, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 32(CX), Y2, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  (CX), Y3, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD (CX), Y3, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      Y9, 192(R9)
+	VMOVUPD      320(R9), Y9
+	VPADDQ       avx2Constants<>+160(SB), Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  128(CX), Y0, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 128(CX), Y0, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  96(CX), Y1, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 96(CX), Y1, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  64(CX), Y2, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 64(CX), Y2, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  32(CX), Y3, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 32(CX), Y3, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  (CX), Y4, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD (CX), Y4, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      Y8, 256(R9)
+	VMOVUPD      384(R9), Y8
+	VPADDQ       avx2Constants<>+192(SB), Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  160(CX), Y0, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 160(CX), Y0, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  128(CX), Y1, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 128(CX), Y1, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  96(CX), Y2, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 96(CX), Y2, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  64(CX), Y3, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 64(CX), Y3, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  32(CX), Y4, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 32(CX), Y4, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  (CX), Y5, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD (CX), Y5, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      Y9, 320(R9)
+	VMOVUPD      448(R9), Y9
+	VPADDQ       avx2Constants<>+224(SB), Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  192(CX), Y0, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 192(CX), Y0, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  160(CX), Y1, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 160(CX), Y1, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  128(CX), Y2, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 128(CX), Y2, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  96(CX), Y3, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 96(CX), Y3, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  64(CX), Y4, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 64(CX), Y4, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  32(CX), Y5, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 32(CX), Y5, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  (CX), Y6, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD (CX), Y6, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      Y8, 384(R9)
+	VMOVUPD      512(R9), Y8
+	VPADDQ       avx2Constants<>+256(SB), Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  224(CX), Y0, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 224(CX), Y0, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  192(CX), Y1, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y10
+	VFNMADD231PD 192(CX), Y1, Y10
+	VPADDQ       Y0, Y8, Y8
+	VPSUBQ       Y10, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  160(CX), Y2, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y10
+	VFNMADD231PD 160(CX), Y2, Y10
+	VPADDQ       Y0, Y8, Y8
+	VPSUBQ       Y10, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  128(CX), Y3, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y10
+	VFNMADD231PD 128(CX), Y3, Y10
+	VPADDQ       Y0, Y8, Y8
+	VPSUBQ       Y10, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  96(CX), Y4, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y10
+	VFNMADD231PD 96(CX), Y4, Y10
+	VPADDQ       Y0, Y8, Y8
+	VPSUBQ       Y10, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  64(CX), Y5, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y10
+	VFNMADD231PD 64(CX), Y5, Y10
+	VPADDQ       Y0, Y8, Y8
+	VPSUBQ       Y10, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  32(CX), Y6, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y10
+	VFNMADD231PD 32(CX), Y6, Y10
+	VPADDQ       Y0, Y8, Y8
+	VPSUBQ       Y10, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  (CX), Y7, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y10
+	VFNMADD231PD (CX), Y7, Y10
+	VPADDQ       Y0, Y8, Y8
+	VPSUBQ       Y10, Y9, Y9
+	VMOVUPD      Y9, 448(R9)
+	VMOVUPD      576(R9), Y0
+	VPADDQ       avx2Constants<>+288(SB), Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y9
+	VFMADD231PD  224(CX), Y1, Y9
+	VSUBPD       avx2Constants<>+576(SB), Y9, Y10
+	VFNMADD231PD 224(CX), Y1, Y10
+	VPADDQ       Y9, Y0, Y0
+	VPSUBQ       Y10, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  192(CX), Y2, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y9
+	VFNMADD231PD 192(CX), Y2, Y9
+	VPADDQ       Y1, Y0, Y0
+	VPSUBQ       Y9, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  160(CX), Y3, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y9
+	VFNMADD231PD 160(CX), Y3, Y9
+	VPADDQ       Y1, Y0, Y0
+	VPSUBQ       Y9, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  128(CX), Y4, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y9
+	VFNMADD231PD 128(CX), Y4, Y9
+	VPADDQ       Y1, Y0, Y0
+	VPSUBQ       Y9, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  96(CX), Y5, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y9
+	VFNMADD231PD 96(CX), Y5, Y9
+	VPADDQ       Y1, Y0, Y0
+	VPSUBQ       Y9, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  64(CX), Y6, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y9
+	VFNMADD231PD 64(CX), Y6, Y9
+	VPADDQ       Y1, Y0, Y0
+	VPSUBQ       Y9, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  32(CX), Y7, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y9
+	VFNMADD231PD 32(CX), Y7, Y9
+	VPADDQ       Y1, Y0, Y0
+	VPSUBQ       Y9, Y8, Y8
+	VMOVUPD      Y8, 512(R9)
+	VMOVUPD      640(R9), Y1
+	VPADDQ       avx2Constants<>+320(SB), Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y8
+	VFMADD231PD  224(CX), Y2, Y8
+	VSUBPD       avx2Constants<>+576(SB), Y8, Y9
+	VFNMADD231PD 224(CX), Y2, Y9
+	VPADDQ       Y8, Y1, Y1
+	VPSUBQ       Y9, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  192(CX), Y3, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y8
+	VFNMADD231PD 192(CX), Y3, Y8
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y8, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  160(CX), Y4, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y8
+	VFNMADD231PD 160(CX), Y4, Y8
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y8, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  128(CX), Y5, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y8
+	VFNMADD231PD 128(CX), Y5, Y8
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y8, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  96(CX), Y6, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y8
+	VFNMADD231PD 96(CX), Y6, Y8
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y8, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  64(CX), Y7, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y8
+	VFNMADD231PD 64(CX), Y7, Y8
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y8, Y0, Y0
+	VMOVUPD      Y0, 576(R9)
+	VMOVUPD      704(R9), Y0
+	VPADDQ       avx2Constants<>+352(SB), Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  224(CX), Y3, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y8
+	VFNMADD231PD 224(CX), Y3, Y8
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y8, Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  192(CX), Y4, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 192(CX), Y4, Y3
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y3, Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  160(CX), Y5, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 160(CX), Y5, Y3
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y3, Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  128(CX), Y6, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 128(CX), Y6, Y3
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y3, Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  96(CX), Y7, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 96(CX), Y7, Y3
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y3, Y1, Y1
+	VMOVUPD      Y1, 640(R9)
+	VMOVUPD      768(R9), Y1
+	VPADDQ       avx2Constants<>+384(SB), Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  224(CX), Y4, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 224(CX), Y4, Y3
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y3, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  192(CX), Y5, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 192(CX), Y5, Y3
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y3, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  160(CX), Y6, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 160(CX), Y6, Y3
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y3, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  128(CX), Y7, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 128(CX), Y7, Y3
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y3, Y0, Y0
+	VMOVUPD      Y0, 704(R9)
+	VMOVUPD      832(R9), Y0
+	VPADDQ       avx2Constants<>+416(SB), Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  224(CX), Y5, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 224(CX), Y5, Y3
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y3, Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  192(CX), Y6, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 192(CX), Y6, Y3
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y3, Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  160(CX), Y7, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 160(CX), Y7, Y3
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y3, Y1, Y1
+	VMOVUPD      Y1, 768(R9)
+	VMOVUPD      896(R9), Y1
+	VPADDQ       avx2Constants<>+448(SB), Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  224(CX), Y6, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 224(CX), Y6, Y3
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y3, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  192(CX), Y7, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 192(CX), Y7, Y3
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y3, Y0, Y0
+	VMOVUPD      Y0, 832(R9)
+	VMOVUPD      960(R9), Y0
+	VPADDQ       avx2Constants<>+480(SB), Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  224(CX), Y7, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 224(CX), Y7, Y3
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y3, Y1, Y1
+	VMOVUPD      Y1, 896(R9)
+	VMOVUPD      Y0, 960(R9)
+	ADDQ         $0x00000020, R8
+	CMPQ         R8, $0x00000040
+	JL           pairsHalves
+	ADDQ         $0x10, DX
+	SUBQ         $0x02, BX
+	JG           pairs
+	XORQ         CX, CX
 
 rows:
-	LEAQ        (AX)(CX*1), DX
-	VMOVUPD     (DX), Y2
-	VANDPD      avx2Constants<>+1088(SB), Y2, Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     Y0, Y3
-	VFMADD231PD avx2Constants<>+1056(SB), Y2, Y3
-	VSUBPD      Y3, Y1, Y3
-	VFMADD231PD avx2Constants<>+1056(SB), Y2, Y3
-	VSUBPD      avx2Constants<>+576(SB), Y3, Y2
-	VMOVUPD     32(DX), Y3
-	VANDPD      avx2Constants<>+1088(SB), Y3, Y3
-	VORPD       avx2Constants<>+576(SB), Y3, Y3
-	VSUBPD      avx2Constants<>+576(SB), Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD avx2Constants<>+1056(SB), Y3, Y4
-	VSUBPD      Y4, Y1, Y4
-	VFMADD231PD avx2Constants<>+1056(SB), Y3, Y4
-	VSUBPD      avx2Constants<>+576(SB), Y4, Y3
-	VMOVUPD     (DX), Y4
-	VMOVUPD     Y0, Y5
-	VFMADD231PD avx2Constants<>+1120(SB), Y2, Y5
-	VSUBPD      Y5, Y1, Y6
-	VFMADD231PD avx2Constants<>+1120(SB), Y2, Y6
-	VPADDQ      64(DX), Y5, Y5
-	VPADDQ      Y6, Y4, Y4
-	VPADDQ      avx2Constants<>+1152(SB), Y4, Y4
-	VPSRLQ      $0x34, Y4, Y4
-	VPSUBQ      avx2Constants<>+1184(SB), Y4, Y4
-	VPADDQ      Y4, Y5, Y5
-	VMOVUPD     Y0, Y4
-	VFMADD231PD avx2Constants<>+1216(SB), Y2, Y4
-	VSUBPD      Y4, Y1, Y6
-	VFMADD231PD avx2Constants<>+1216(SB), Y2, Y6
-	VPADDQ      128(DX), Y4, Y4
-	VPADDQ      Y6, Y5, Y5
-	VMOVUPD     Y5, 64(DX)
-	VMOVUPD     Y0, Y5
-	VFMADD231PD avx2Constants<>+1248(SB), Y2, Y5
-	VSUBPD      Y5, Y1, Y6
-	VFMADD231PD avx2Constants<>+1248(SB), Y2, Y6
-	VPADDQ      192(DX), Y5, Y5
-	VPADDQ      Y6, Y4, Y4
-	VMOVUPD     Y4, 128(DX)
-	VMOVUPD     Y0, Y4
-	VFMADD231PD avx2Constants<>+1280(SB), Y2, Y4
-	VSUBPD      Y4, Y1, Y6
-	VFMADD231PD avx2Constants<>+1280(SB), Y2, Y6
-	VPADDQ      256(DX), Y4, Y4
-	VPADDQ      Y6, Y5, Y5
-	VMOVUPD     Y5, 192(DX)
-	VMOVUPD     Y0, Y5
-	VFMADD231PD avx2Constants<>+1312(SB), Y2, Y5
-	VSUBPD      Y5, Y1, Y6
-	VFMADD231PD avx2Constants<>+1312(SB), Y2, Y6
-	VPADDQ      320(DX), Y5, Y5
-	VPADDQ      Y6, Y4, Y4
-	VMOVUPD     Y4, 256(DX)
-	VMOVUPD     Y0, Y4
-	VFMADD231PD avx2Constants<>+1344(SB), Y2, Y4
-	VSUBPD      Y4, Y1, Y6
-	VFMADD231PD avx2Constants<>+1344(SB), Y2, Y6
-	VPADDQ      384(DX), Y4, Y4
-	VPADDQ      Y6, Y5, Y5
-	VMOVUPD     Y5, 320(DX)
-	VMOVUPD     Y0, Y5
-	VFMADD231PD avx2Constants<>+1376(SB), Y2, Y5
-	VSUBPD      Y5, Y1, Y6
-	VFMADD231PD avx2Constants<>+1376(SB), Y2, Y6
-	VPADDQ      448(DX), Y5, Y5
-	VPADDQ      Y6, Y4, Y4
-	VMOVUPD     Y4, 384(DX)
-	VMOVUPD     Y0, Y4
-	VFMADD231PD avx2Constants<>+1408(SB), Y2, Y4
-	VSUBPD      Y4, Y1, Y6
-	VFMADD231PD avx2Constants<>+1408(SB), Y2, Y6
-	VPADDQ      512(DX), Y4, Y2
-	VPADDQ      Y6, Y5, Y5
-	VMOVUPD     Y5, 448(DX)
-	VMOVUPD     Y2, 512(DX)
-	VMOVUPD     32(DX), Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD avx2Constants<>+1120(SB), Y3, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD avx2Constants<>+1120(SB), Y3, Y5
-	VPADDQ      96(DX), Y4, Y4
-	VPADDQ      Y5, Y2, Y2
-	VPADDQ      avx2Constants<>+1152(SB), Y2, Y2
-	VPSRLQ      $0x34, Y2, Y2
-	VPSUBQ      avx2Constants<>+1184(SB), Y2, Y2
-	VPADDQ      Y2, Y4, Y4
-	VMOVUPD     Y0, Y2
-	VFMADD231PD avx2Constants<>+1216(SB), Y3, Y2
-	VSUBPD      Y2, Y1, Y5
-	VFMADD231PD avx2Constants<>+1216(SB), Y3, Y5
-	VPADDQ      160(DX), Y2, Y2
-	VPADDQ      Y5, Y4, Y4
-	VMOVUPD     Y4, 96(DX)
-	VMOVUPD     Y0, Y4
-	VFMADD231PD avx2Constants<>+1248(SB), Y3, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD avx2Constants<>+1248(SB), Y3, Y5
-	VPADDQ      224(DX), Y4, Y4
-	VPADDQ      Y5, Y2, Y2
-	VMOVUPD     Y2, 160(DX)
-	VMOVUPD     Y0, Y2
-	VFMADD231PD avx2Constants<>+1280(SB), Y3, Y2
-	VSUBPD      Y2, Y1, Y5
-	VFMADD231PD avx2Constants<>+1280(SB), Y3, Y5
-	VPADDQ      288(DX), Y2, Y2
-	VPADDQ      Y5, Y4, Y4
-	VMOVUPD     Y4, 224(DX)
-	VMOVUPD     Y0, Y4
-	VFMADD231PD avx2Constants<>+1312(SB), Y3, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD avx2Constants<>+1312(SB), Y3, Y5
-	VPADDQ      352(DX), Y4, Y4
-	VPADDQ      Y5, Y2, Y2
-	VMOVUPD     Y2, 288(DX)
-	VMOVUPD     Y0, Y2
-	VFMADD231PD avx2Constants<>+1344(SB), Y3, Y2
-	VSUBPD      Y2, Y1, Y5
-	VFMADD231PD avx2Constants<>+1344(SB), Y3, Y5
-	VPADDQ      416(DX), Y2, Y2
-	VPADDQ      Y5, Y4, Y4
-	VMOVUPD     Y4, 352(DX)
-	VMOVUPD     Y0, Y4
-	VFMADD231PD avx2Constants<>+1376(SB), Y3, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD avx2Constants<>+1376(SB), Y3, Y5
-	VPADDQ      480(DX), Y4, Y4
-	VPADDQ      Y5, Y2, Y2
-	VMOVUPD     Y2, 416(DX)
-	VMOVUPD     Y0, Y2
-	VFMADD231PD avx2Constants<>+1408(SB), Y3, Y2
-	VSUBPD      Y2, Y1, Y5
-	VFMADD231PD avx2Constants<>+1408(SB), Y3, Y5
-	VPADDQ      544(DX), Y2, Y2
-	VPADDQ      Y5, Y4, Y4
-	VMOVUPD     Y4, 480(DX)
-	VMOVUPD     Y2, 544(DX)
-	ADDQ        $0x00000040, CX
-	CMPQ        CX, $0x00000200
-	JL          rows
-	XORQ        CX, CX
+	LEAQ         (AX)(CX*1), DX
+	VMOVUPD      (DX), Y0
+	VANDPD       avx2Constants<>+640(SB), Y0, Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  avx2Constants<>+608(SB), Y0, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y1
+	VFNMADD231PD avx2Constants<>+608(SB), Y0, Y1
+	VANDPD       avx2Constants<>+640(SB), Y1, Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      32(DX), Y1
+	VANDPD       avx2Constants<>+640(SB), Y1, Y1
+	VORPD        avx2Constants<>+512(SB), Y1, Y1
+	VSUBPD       avx2Constants<>+512(SB), Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  avx2Constants<>+608(SB), Y1, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y2
+	VFNMADD231PD avx2Constants<>+608(SB), Y1, Y2
+	VANDPD       avx2Constants<>+640(SB), Y2, Y1
+	VORPD        avx2Constants<>+512(SB), Y1, Y1
+	VSUBPD       avx2Constants<>+512(SB), Y1, Y1
+	VMOVUPD      (DX), Y2
+	VMOVUPD      avx2Constants<>+544(SB), Y3
+	VFMADD231PD  avx2Constants<>+672(SB), Y0, Y3
+	VSUBPD       avx2Constants<>+576(SB), Y3, Y4
+	VFNMADD231PD avx2Constants<>+672(SB), Y0, Y4
+	VPADDQ       64(DX), Y3, Y3
+	VPSUBQ       Y4, Y2, Y2
+	VPADDQ       avx2Constants<>+704(SB), Y2, Y2
+	VPSRLQ       $0x34, Y2, Y2
+	VPSUBQ       avx2Constants<>+736(SB), Y2, Y2
+	VPADDQ       Y2, Y3, Y3
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  avx2Constants<>+768(SB), Y0, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y4
+	VFNMADD231PD avx2Constants<>+768(SB), Y0, Y4
+	VPADDQ       128(DX), Y2, Y2
+	VPSUBQ       Y4, Y3, Y3
+	VMOVUPD      Y3, 64(DX)
+	VMOVUPD      avx2Constants<>+544(SB), Y3
+	VFMADD231PD  avx2Constants<>+800(SB), Y0, Y3
+	VSUBPD       avx2Constants<>+576(SB), Y3, Y4
+	VFNMADD231PD avx2Constants<>+800(SB), Y0, Y4
+	VPADDQ       192(DX), Y3, Y3
+	VPSUBQ       Y4, Y2, Y2
+	VMOVUPD      Y2, 128(DX)
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  avx2Constants<>+832(SB), Y0, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y4
+	VFNMADD231PD avx2Constants<>+832(SB), Y0, Y4
+	VPADDQ       256(DX), Y2, Y2
+	VPSUBQ       Y4, Y3, Y3
+	VMOVUPD      Y3, 192(DX)
+	VMOVUPD      avx2Constants<>+544(SB), Y3
+	VFMADD231PD  avx2Constants<>+864(SB), Y0, Y3
+	VSUBPD       avx2Constants<>+576(SB), Y3, Y4
+	VFNMADD231PD avx2Constants<>+864(SB), Y0, Y4
+	VPADDQ       320(DX), Y3, Y3
+	VPSUBQ       Y4, Y2, Y2
+	VMOVUPD      Y2, 256(DX)
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  avx2Constants<>+896(SB), Y0, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y4
+	VFNMADD231PD avx2Constants<>+896(SB), Y0, Y4
+	VPADDQ       384(DX), Y2, Y2
+	VPSUBQ       Y4, Y3, Y3
+	VMOVUPD      Y3, 320(DX)
+	VMOVUPD      avx2Constants<>+544(SB), Y3
+	VFMADD231PD  avx2Constants<>+928(SB), Y0, Y3
+	VSUBPD       avx2Constants<>+576(SB), Y3, Y4
+	VFNMADD231PD avx2Constants<>+928(SB), Y0, Y4
+	VPADDQ       448(DX), Y3, Y3
+	VPSUBQ       Y4, Y2, Y2
+	VMOVUPD      Y2, 384(DX)
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  avx2Constants<>+960(SB), Y0, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y4
+	VFNMADD231PD avx2Constants<>+960(SB), Y0, Y4
+	VPADDQ       512(DX), Y2, Y0
+	VPSUBQ       Y4, Y3, Y3
+	VMOVUPD      Y3, 448(DX)
+	VMOVUPD      Y0, 512(DX)
+	VMOVUPD      32(DX), Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  avx2Constants<>+672(SB), Y1, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD avx2Constants<>+672(SB), Y1, Y3
+	VPADDQ       96(DX), Y2, Y2
+	VPSUBQ       Y3, Y0, Y0
+	VPADDQ       avx2Constants<>+704(SB), Y0, Y0
+	VPSRLQ       $0x34, Y0, Y0
+	VPSUBQ       avx2Constants<>+736(SB), Y0, Y0
+	VPADDQ       Y0, Y2, Y2
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  avx2Constants<>+768(SB), Y1, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y3
+	VFNMADD231PD avx2Constants<>+768(SB), Y1, Y3
+	VPADDQ       160(DX), Y0, Y0
+	VPSUBQ       Y3, Y2, Y2
+	VMOVUPD      Y2, 96(DX)
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  avx2Constants<>+800(SB), Y1, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD avx2Constants<>+800(SB), Y1, Y3
+	VPADDQ       224(DX), Y2, Y2
+	VPSUBQ       Y3, Y0, Y0
+	VMOVUPD      Y0, 160(DX)
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  avx2Constants<>+832(SB), Y1, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y3
+	VFNMADD231PD avx2Constants<>+832(SB), Y1, Y3
+	VPADDQ       288(DX), Y0, Y0
+	VPSUBQ       Y3, Y2, Y2
+	VMOVUPD      Y2, 224(DX)
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  avx2Constants<>+864(SB), Y1, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD avx2Constants<>+864(SB), Y1, Y3
+	VPADDQ       352(DX), Y2, Y2
+	VPSUBQ       Y3, Y0, Y0
+	VMOVUPD      Y0, 288(DX)
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  avx2Constants<>+896(SB), Y1, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y3
+	VFNMADD231PD avx2Constants<>+896(SB), Y1, Y3
+	VPADDQ       416(DX), Y0, Y0
+	VPSUBQ       Y3, Y2, Y2
+	VMOVUPD      Y2, 352(DX)
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  avx2Constants<>+928(SB), Y1, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD avx2Constants<>+928(SB), Y1, Y3
+	VPADDQ       480(DX), Y2, Y2
+	VPSUBQ       Y3, Y0, Y0
+	VMOVUPD      Y0, 416(DX)
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  avx2Constants<>+960(SB), Y1, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y3
+	VFNMADD231PD avx2Constants<>+960(SB), Y1, Y3
+	VPADDQ       544(DX), Y0, Y0
+	VPSUBQ       Y3, Y2, Y2
+	VMOVUPD      Y2, 480(DX)
+	VMOVUPD      Y0, 544(DX)
+	ADDQ         $0x00000040, CX
+	CMPQ         CX, $0x00000200
+	JL           rows
+	XORQ         CX, CX
 
 results:
-	LEAQ     (AX)(CX*1), DX
-	MOVQ     result+0(FP), BX
-	LEAQ     (BX)(CX*1), BX
-	VMOVUPD  512(DX), Y0
-	VANDPD   avx2Constants<>+1088(SB), Y0, Y1
-	VMOVUPD  Y1, (BX)
-	VPADDQ   avx2Constants<>+1152(SB), Y0, Y0
-	VPSRLQ   $0x34, Y0, Y0
-	VPSUBQ   avx2Constants<>+1184(SB), Y0, Y0
-	VMOVUPD  576(DX), Y1
-	VPADDQ   Y0, Y1, Y0
-	VANDPD   avx2Constants<>+1088(SB), Y0, Y1
-	VMOVUPD  Y1, 64(BX)
-	VPADDQ   avx2Constants<>+1152(SB), Y0, Y0
-	VPSRLQ   $0x34, Y0, Y0
-	VPSUBQ   avx2Constants<>+1184(SB), Y0, Y0
-	VMOVUPD  640(DX), Y1
-	VPADDQ   Y0, Y1, Y0
-	VANDPD   avx2Constants<>+1088(SB), Y0, Y1
-	VMOVUPD  Y1, 128(BX)
-	VPADDQ   avx2Constants<>+1152(SB), Y0, Y0
-	VPSRLQ   $0x34, Y0, Y0
-	VPSUBQ   avx2Constants<>+1184(SB), Y0, Y0
-	VMOVUPD  704(DX), Y1
-	VPADDQ   Y0, Y1, Y0
-	VANDPD   avx2Constants<>+1088(SB), Y0, Y1
-	VMOVUPD  Y1, 192(BX)
-	VPADDQ   avx2Constants<>+1152(SB), Y0, Y0
-	VPSRLQ   $0x34, Y0, Y0
-	VPSUBQ   avx2Constants<>+1184(SB), Y0, Y0
-	VMOVUPD  768(DX), Y1
-	VPADDQ   Y0, Y1, Y0
-	VANDPD   avx2Constants<>+1088(SB), Y0, Y1
-	VMOVUPD  Y1, 256(BX)
-	VPADDQ   avx2Constants<>+1152(SB), Y0, Y0
-	VPSRLQ   $0x34, Y0, Y0
-	VPSUBQ   avx2Constants<>+1184(SB), Y0, Y0
-	VMOVUPD  832(DX), Y1
-	VPADDQ   Y0, Y1, Y0
-	VANDPD   avx2Constants<>+1088(SB), Y0, Y1
-	VMOVUPD  Y1, 320(BX)
-	VPADDQ   avx2Constants<>+1152(SB), Y0, Y0
-	VPSRLQ   $0x34, Y0, Y0
-	VPSUBQ   avx2Constants<>+1184(SB), Y0, Y0
-	VMOVUPD  896(DX), Y1
-	VPADDQ   Y0, Y1, Y0
-	VANDPD   avx2Constants<>+1088(SB), Y0, Y1
-	VMOVUPD  Y1, 384(BX)
-	VPADDQ   avx2Constants<>+1152(SB), Y0, Y0
-	VPSRLQ   $0x34, Y0, Y0
-	VPSUBQ   avx2Constants<>+1184(SB), Y0, Y0
-	VMOVUPD  960(DX), Y1
-	VPADDQ   Y0, Y1, Y0
-	VMOVUPD  Y0, 448(BX)
-	ADDQ     $0x00000020, CX
-	CMPQ     CX, $0x00000040
-	JL       results
-	VLDMXCSR (SP)
+	LEAQ    (AX)(CX*1), DX
+	MOVQ    result+0(FP), BX
+	LEAQ    (BX)(CX*1), BX
+	VMOVUPD 512(DX), Y0
+	VANDPD  avx2Constants<>+640(SB), Y0, Y1
+	VMOVUPD Y1, (BX)
+	VPADDQ  avx2Constants<>+704(SB), Y0, Y0
+	VPSRLQ  $0x34, Y0, Y0
+	VPSUBQ  avx2Constants<>+736(SB), Y0, Y0
+	VMOVUPD 576(DX), Y1
+	VPADDQ  Y0, Y1, Y0
+	VANDPD  avx2Constants<>+640(SB), Y0, Y1
+	VMOVUPD Y1, 64(BX)
+	VPADDQ  avx2Constants<>+704(SB), Y0, Y0
+	VPSRLQ  $0x34, Y0, Y0
+	VPSUBQ  avx2Constants<>+736(SB), Y0, Y0
+	VMOVUPD 640(DX), Y1
+	VPADDQ  Y0, Y1, Y0
+	VANDPD  avx2Constants<>+640(SB), Y0, Y1
+	VMOVUPD Y1, 128(BX)
+	VPADDQ  avx2Constants<>+704(SB), Y0, Y0
+	VPSRLQ  $0x34, Y0, Y0
+	VPSUBQ  avx2Constants<>+736(SB), Y0, Y0
+	VMOVUPD 704(DX), Y1
+	VPADDQ  Y0, Y1, Y0
+	VANDPD  avx2Constants<>+640(SB), Y0, Y1
+	VMOVUPD Y1, 192(BX)
+	VPADDQ  avx2Constants<>+704(SB), Y0, Y0
+	VPSRLQ  $0x34, Y0, Y0
+	VPSUBQ  avx2Constants<>+736(SB), Y0, Y0
+	VMOVUPD 768(DX), Y1
+	VPADDQ  Y0, Y1, Y0
+	VANDPD  avx2Constants<>+640(SB), Y0, Y1
+	VMOVUPD Y1, 256(BX)
+	VPADDQ  avx2Constants<>+704(SB), Y0, Y0
+	VPSRLQ  $0x34, Y0, Y0
+	VPSUBQ  avx2Constants<>+736(SB), Y0, Y0
+	VMOVUPD 832(DX), Y1
+	VPADDQ  Y0, Y1, Y0
+	VANDPD  avx2Constants<>+640(SB), Y0, Y1
+	VMOVUPD Y1, 320(BX)
+	VPADDQ  avx2Constants<>+704(SB), Y0, Y0
+	VPSRLQ  $0x34, Y0, Y0
+	VPSUBQ  avx2Constants<>+736(SB), Y0, Y0
+	VMOVUPD 896(DX), Y1
+	VPADDQ  Y0, Y1, Y0
+	VANDPD  avx2Constants<>+640(SB), Y0, Y1
+	VMOVUPD Y1, 384(BX)
+	VPADDQ  avx2Constants<>+704(SB), Y0, Y0
+	VPSRLQ  $0x34, Y0, Y0
+	VPSUBQ  avx2Constants<>+736(SB), Y0, Y0
+	VMOVUPD 960(DX), Y1
+	VPADDQ  Y0, Y1, Y0
+	VMOVUPD Y0, 448(BX)
+	ADDQ    $0x00000020, CX
+	CMPQ    CX, $0x00000040
+	JL      results
 	VZEROUPPER
 	RET
 
 // func sumFp2ProductsAVX2(result uintptr, factors_base uintptr, factors_len uintptr, factors_cap uintptr)
 // Requires: AVX, AVX2, FMA3
-TEXT ·sumFp2ProductsAVX2(SB), $4232-32
-	VSTMXCSR (SP)
-	MOVL     $0x00007fa0, 4(SP)
-	VLDMXCSR 4(SP)
-	VMOVUPD  avx2Constants<>+0(SB), Y0
-	VMOVUPD  avx2Constants<>+32(SB), Y1
-	LEAQ     71(SP), AX
-	ANDQ     $-64, AX
-	LEAQ     1159(SP), CX
-	ANDQ     $-64, CX
-	VMOVUPD  avx2Constants<>+1440(SB), Y2
-	VMOVUPD  Y2, (AX)
-	VMOVUPD  Y2, 32(AX)
-	VMOVUPD  avx2Constants<>+1472(SB), Y2
-	VMOVUPD  Y2, 64(AX)
-	VMOVUPD  Y2, 96(AX)
-	VMOVUPD  avx2Constants<>+1504(SB), Y2
-	VMOVUPD  Y2, 128(AX)
-	VMOVUPD  Y2, 160(AX)
-	VMOVUPD  avx2Constants<>+1536(SB), Y2
-	VMOVUPD  Y2, 192(AX)
-	VMOVUPD  Y2, 224(AX)
-	VMOVUPD  avx2Constants<>+1568(SB), Y2
-	VMOVUPD  Y2, 256(AX)
-	VMOVUPD  Y2, 288(AX)
-	VMOVUPD  avx2Constants<>+1600(SB), Y2
-	VMOVUPD  Y2, 320(AX)
-	VMOVUPD  Y2, 352(AX)
-	VMOVUPD  avx2Constants<>+1632(SB), Y2
-	VMOVUPD  Y2, 384(AX)
-	VMOVUPD  Y2, 416(AX)
-	VMOVUPD  avx2Constants<>+1664(SB), Y2
-	VMOVUPD  Y2, 448(AX)
-	VMOVUPD  Y2, 480(AX)
-	VMOVUPD  avx2Constants<>+1696(SB), Y2
-	VMOVUPD  Y2, 512(AX)
-	VMOVUPD  Y2, 544(AX)
-	VMOVUPD  avx2Constants<>+1728(SB), Y2
-	VMOVUPD  Y2, 576(AX)
-	VMOVUPD  Y2, 608(AX)
-	VMOVUPD  avx2Constants<>+1760(SB), Y2
-	VMOVUPD  Y2, 640(AX)
-	VMOVUPD  Y2, 672(AX)
-	VMOVUPD  avx2Constants<>+1792(SB), Y2
-	VMOVUPD  Y2, 704(AX)
-	VMOVUPD  Y2, 736(AX)
-	VMOVUPD  avx2Constants<>+1824(SB), Y2
-	VMOVUPD  Y2, 768(AX)
-	VMOVUPD  Y2, 800(AX)
-	VMOVUPD  avx2Constants<>+1856(SB), Y2
-	VMOVUPD  Y2, 832(AX)
-	VMOVUPD  Y2, 864(AX)
-	VMOVUPD  avx2Constants<>+1888(SB), Y2
-	VMOVUPD  Y2, 896(AX)
-	VMOVUPD  Y2, 928(AX)
-	VMOVUPD  avx2Constants<>+1920(SB), Y2
-	VMOVUPD  Y2, 960(AX)
-	VMOVUPD  Y2, 992(AX)
-	MOVQ     factors_base+8(FP), DX
-	MOVQ     factors_len+16(FP), BX
+TEXT ·sumFp2ProductsAVX2(SB), $4224-32
+	LEAQ    63(SP), AX
+	ANDQ    $-64, AX
+	LEAQ    1151(SP), CX
+	ANDQ    $-64, CX
+	VMOVUPD avx2Constants<>+992(SB), Y0
+	VMOVUPD Y0, (AX)
+	VMOVUPD Y0, 32(AX)
+	VMOVUPD avx2Constants<>+704(SB), Y0
+	VMOVUPD Y0, 64(AX)
+	VMOVUPD Y0, 96(AX)
+	VMOVUPD avx2Constants<>+1024(SB), Y0
+	VMOVUPD Y0, 128(AX)
+	VMOVUPD Y0, 160(AX)
+	VMOVUPD avx2Constants<>+1056(SB), Y0
+	VMOVUPD Y0, 192(AX)
+	VMOVUPD Y0, 224(AX)
+	VMOVUPD avx2Constants<>+1088(SB), Y0
+	VMOVUPD Y0, 256(AX)
+	VMOVUPD Y0, 288(AX)
+	VMOVUPD avx2Constants<>+1120(SB), Y0
+	VMOVUPD Y0, 320(AX)
+	VMOVUPD Y0, 352(AX)
+	VMOVUPD avx2Constants<>+1152(SB), Y0
+	VMOVUPD Y0, 384(AX)
+	VMOVUPD Y0, 416(AX)
+	VMOVUPD avx2Constants<>+1184(SB), Y0
+	VMOVUPD Y0, 448(AX)
+	VMOVUPD Y0, 480(AX)
+	VMOVUPD avx2Constants<>+1216(SB), Y0
+	VMOVUPD Y0, 512(AX)
+	VMOVUPD Y0, 544(AX)
+	VMOVUPD avx2Constants<>+1248(SB), Y0
+	VMOVUPD Y0, 576(AX)
+	VMOVUPD Y0, 608(AX)
+	VMOVUPD avx2Constants<>+1280(SB), Y0
+	VMOVUPD Y0, 640(AX)
+	VMOVUPD Y0, 672(AX)
+	VMOVUPD avx2Constants<>+1312(SB), Y0
+	VMOVUPD Y0, 704(AX)
+	VMOVUPD Y0, 736(AX)
+	VMOVUPD avx2Constants<>+1344(SB), Y0
+	VMOVUPD Y0, 768(AX)
+	VMOVUPD Y0, 800(AX)
+	VMOVUPD avx2Constants<>+1376(SB), Y0
+	VMOVUPD Y0, 832(AX)
+	VMOVUPD Y0, 864(AX)
+	VMOVUPD avx2Constants<>+1408(SB), Y0
+	VMOVUPD Y0, 896(AX)
+	VMOVUPD Y0, 928(AX)
+	VMOVUPD avx2Constants<>+1056(SB), Y0
+	VMOVUPD Y0, 960(AX)
+	VMOVUPD Y0, 992(AX)
+	MOVQ    factors_base+8(FP), DX
+	MOVQ    factors_len+16(FP), BX
 
 componentSums:
 	MOVQ (DX), SI
@@ -3574,617 +3503,617 @@ componentSums:
 	XORQ R8, R8
 
 componentSumsHalves:
-	LEAQ        (DI)(R8*1), R9
-	VMOVUPD     (R9), Y2
-	VPADDQ      512(R9), Y2, Y2
-	VANDPD      avx2Constants<>+1088(SB), Y2, Y3
-	VORPD       avx2Constants<>+576(SB), Y3, Y3
-	VSUBPD      avx2Constants<>+576(SB), Y3, Y3
-	VMOVUPD     Y3, (CX)
-	VMOVUPD     64(R9), Y3
-	VPADDQ      576(R9), Y3, Y3
-	VPSRLQ      $0x34, Y2, Y2
-	VPADDQ      Y2, Y3, Y3
-	VANDPD      avx2Constants<>+1088(SB), Y3, Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     Y2, 32(CX)
-	VMOVUPD     128(R9), Y2
-	VPADDQ      640(R9), Y2, Y2
-	VPSRLQ      $0x34, Y3, Y3
-	VPADDQ      Y3, Y2, Y2
-	VANDPD      avx2Constants<>+1088(SB), Y2, Y3
-	VORPD       avx2Constants<>+576(SB), Y3, Y3
-	VSUBPD      avx2Constants<>+576(SB), Y3, Y3
-	VMOVUPD     Y3, 64(CX)
-	VMOVUPD     192(R9), Y3
-	VPADDQ      704(R9), Y3, Y3
-	VPSRLQ      $0x34, Y2, Y2
-	VPADDQ      Y2, Y3, Y3
-	VANDPD      avx2Constants<>+1088(SB), Y3, Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     Y2, 96(CX)
-	VMOVUPD     256(R9), Y2
-	VPADDQ      768(R9), Y2, Y2
-	VPSRLQ      $0x34, Y3, Y3
-	VPADDQ      Y3, Y2, Y2
-	VANDPD      avx2Constants<>+1088(SB), Y2, Y3
-	VORPD       avx2Constants<>+576(SB), Y3, Y3
-	VSUBPD      avx2Constants<>+576(SB), Y3, Y3
-	VMOVUPD     Y3, 128(CX)
-	VMOVUPD     320(R9), Y3
-	VPADDQ      832(R9), Y3, Y3
-	VPSRLQ      $0x34, Y2, Y2
-	VPADDQ      Y2, Y3, Y3
-	VANDPD      avx2Constants<>+1088(SB), Y3, Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     Y2, 160(CX)
-	VMOVUPD     384(R9), Y2
-	VPADDQ      896(R9), Y2, Y2
-	VPSRLQ      $0x34, Y3, Y3
-	VPADDQ      Y3, Y2, Y2
-	VANDPD      avx2Constants<>+1088(SB), Y2, Y3
-	VORPD       avx2Constants<>+576(SB), Y3, Y3
-	VSUBPD      avx2Constants<>+576(SB), Y3, Y3
-	VMOVUPD     Y3, 192(CX)
-	VMOVUPD     448(R9), Y3
-	VPADDQ      960(R9), Y3, Y3
-	VPSRLQ      $0x34, Y2, Y2
-	VPADDQ      Y2, Y3, Y3
-	VANDPD      avx2Constants<>+1088(SB), Y3, Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     Y2, 224(CX)
-	LEAQ        (SI)(R8*1), R9
-	VMOVUPD     (R9), Y2
-	VPADDQ      512(R9), Y2, Y2
-	VANDPD      avx2Constants<>+1088(SB), Y2, Y3
-	VORPD       avx2Constants<>+576(SB), Y3, Y3
-	VSUBPD      avx2Constants<>+576(SB), Y3, Y3
-	VMOVUPD     64(R9), Y4
-	VPADDQ      576(R9), Y4, Y4
-	VPSRLQ      $0x34, Y2, Y2
-	VPADDQ      Y2, Y4, Y4
-	VANDPD      avx2Constants<>+1088(SB), Y4, Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     128(R9), Y5
-	VPADDQ      640(R9), Y5, Y5
-	VPSRLQ      $0x34, Y4, Y4
-	VPADDQ      Y4, Y5, Y5
-	VANDPD      avx2Constants<>+1088(SB), Y5, Y4
-	VORPD       avx2Constants<>+576(SB), Y4, Y4
-	VSUBPD      avx2Constants<>+576(SB), Y4, Y4
-	VMOVUPD     192(R9), Y6
-	VPADDQ      704(R9), Y6, Y6
-	VPSRLQ      $0x34, Y5, Y5
-	VPADDQ      Y5, Y6, Y6
-	VANDPD      avx2Constants<>+1088(SB), Y6, Y5
-	VORPD       avx2Constants<>+576(SB), Y5, Y5
-	VSUBPD      avx2Constants<>+576(SB), Y5, Y5
-	VMOVUPD     256(R9), Y7
-	VPADDQ      768(R9), Y7, Y7
-	VPSRLQ      $0x34, Y6, Y6
-	VPADDQ      Y6, Y7, Y7
-	VANDPD      avx2Constants<>+1088(SB), Y7, Y6
-	VORPD       avx2Constants<>+576(SB), Y6, Y6
-	VSUBPD      avx2Constants<>+576(SB), Y6, Y6
-	VMOVUPD     320(R9), Y8
-	VPADDQ      832(R9), Y8, Y8
-	VPSRLQ      $0x34, Y7, Y7
-	VPADDQ      Y7, Y8, Y8
-	VANDPD      avx2Constants<>+1088(SB), Y8, Y7
-	VORPD       avx2Constants<>+576(SB), Y7, Y7
-	VSUBPD      avx2Constants<>+576(SB), Y7, Y7
-	VMOVUPD     384(R9), Y9
-	VPADDQ      896(R9), Y9, Y9
-	VPSRLQ      $0x34, Y8, Y8
-	VPADDQ      Y8, Y9, Y9
-	VANDPD      avx2Constants<>+1088(SB), Y9, Y8
-	VORPD       avx2Constants<>+576(SB), Y8, Y8
-	VSUBPD      avx2Constants<>+576(SB), Y8, Y8
-	VMOVUPD     448(R9), Y10
-	VPADDQ      960(R9), Y10, Y10
-	VPSRLQ      $0x34, Y9, Y9
-	VPADDQ      Y9, Y10, Y10
-	VANDPD      avx2Constants<>+1088(SB), Y10, Y9
-	VORPD       avx2Constants<>+576(SB), Y9, Y9
-	VSUBPD      avx2Constants<>+576(SB), Y9, Y9
-	LEAQ        (AX)(R8*1), R9
-	VMOVUPD     (R9), Y10
-	VPSUBQ      avx2Constants<>+576(SB), Y10, Y10
-	VMOVUPD     64(R9), Y11
-	VPSUBQ      avx2Constants<>+608(SB), Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD (CX), Y3, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD (CX), Y3, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y10, (R9)
-	VMOVUPD     128(R9), Y10
-	VPSUBQ      avx2Constants<>+640(SB), Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 32(CX), Y3, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 32(CX), Y3, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD (CX), Y2, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD (CX), Y2, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y11, 64(R9)
-	VMOVUPD     192(R9), Y11
-	VPSUBQ      avx2Constants<>+672(SB), Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 64(CX), Y3, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 64(CX), Y3, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 32(CX), Y2, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 32(CX), Y2, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD (CX), Y4, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD (CX), Y4, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y10, 128(R9)
-	VMOVUPD     256(R9), Y10
-	VPSUBQ      avx2Constants<>+704(SB), Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 96(CX), Y3, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 96(CX), Y3, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 64(CX), Y2, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 64(CX), Y2, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 32(CX), Y4, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 32(CX), Y4, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD (CX), Y5, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD (CX), Y5, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y11, 192(R9)
-	VMOVUPD     320(R9), Y11
-	VPSUBQ      avx2Constants<>+736(SB), Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 128(CX), Y3, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 128(CX), Y3, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 96(CX), Y2, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 96(CX), Y2, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 64(CX), Y4, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 64(CX), Y4, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 32(CX), Y5, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 32(CX), Y5, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD (CX), Y6, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD (CX), Y6, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y10, 256(R9)
-	VMOVUPD     384(R9), Y10
-	VPSUBQ      avx2Constants<>+768(SB), Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 160(CX), Y3, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 160(CX), Y3, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 128(CX), Y2, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 128(CX), Y2, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 96(CX), Y4, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 96(CX), Y4, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 64(CX), Y5, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 64(CX), Y5, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 32(CX), Y6, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 32(CX), Y6, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD (CX), Y7, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD (CX), Y7, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y11, 320(R9)
-	VMOVUPD     448(R9), Y11
-	VPSUBQ      avx2Constants<>+800(SB), Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 192(CX), Y3, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 192(CX), Y3, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 160(CX), Y2, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 160(CX), Y2, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 128(CX), Y4, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 128(CX), Y4, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 96(CX), Y5, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 96(CX), Y5, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 64(CX), Y6, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 64(CX), Y6, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 32(CX), Y7, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 32(CX), Y7, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD (CX), Y8, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD (CX), Y8, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y10, 384(R9)
-	VMOVUPD     512(R9), Y10
-	VPSUBQ      avx2Constants<>+832(SB), Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 224(CX), Y3, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 224(CX), Y3, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y3
-	VFMADD231PD 192(CX), Y2, Y3
-	VSUBPD      Y3, Y1, Y12
-	VFMADD231PD 192(CX), Y2, Y12
-	VPADDQ      Y3, Y10, Y10
-	VPADDQ      Y12, Y11, Y11
-	VMOVUPD     Y0, Y3
-	VFMADD231PD 160(CX), Y4, Y3
-	VSUBPD      Y3, Y1, Y12
-	VFMADD231PD 160(CX), Y4, Y12
-	VPADDQ      Y3, Y10, Y10
-	VPADDQ      Y12, Y11, Y11
-	VMOVUPD     Y0, Y3
-	VFMADD231PD 128(CX), Y5, Y3
-	VSUBPD      Y3, Y1, Y12
-	VFMADD231PD 128(CX), Y5, Y12
-	VPADDQ      Y3, Y10, Y10
-	VPADDQ      Y12, Y11, Y11
-	VMOVUPD     Y0, Y3
-	VFMADD231PD 96(CX), Y6, Y3
-	VSUBPD      Y3, Y1, Y12
-	VFMADD231PD 96(CX), Y6, Y12
-	VPADDQ      Y3, Y10, Y10
-	VPADDQ      Y12, Y11, Y11
-	VMOVUPD     Y0, Y3
-	VFMADD231PD 64(CX), Y7, Y3
-	VSUBPD      Y3, Y1, Y12
-	VFMADD231PD 64(CX), Y7, Y12
-	VPADDQ      Y3, Y10, Y10
-	VPADDQ      Y12, Y11, Y11
-	VMOVUPD     Y0, Y3
-	VFMADD231PD 32(CX), Y8, Y3
-	VSUBPD      Y3, Y1, Y12
-	VFMADD231PD 32(CX), Y8, Y12
-	VPADDQ      Y3, Y10, Y10
-	VPADDQ      Y12, Y11, Y11
-	VMOVUPD     Y0, Y3
-	VFMADD231PD (CX), Y9, Y3
-	VSUBPD      Y3, Y1, Y12
-	VFMADD231PD (CX), Y9, Y12
-	VPADDQ      Y3, Y10, Y10
-	VPADDQ      Y12, Y11, Y11
-	VMOVUPD     Y11, 448(R9)
-	VMOVUPD     576(R9), Y3
-	VPSUBQ      avx2Constants<>+864(SB), Y3, Y3
-	VMOVUPD     Y0, Y11
-	VFMADD231PD 224(CX), Y2, Y11
-	VSUBPD      Y11, Y1, Y12
-	VFMADD231PD 224(CX), Y2, Y12
-	VPADDQ      Y11, Y3, Y3
-	VPADDQ      Y12, Y10, Y10
-	VMOVUPD     Y0, Y2
-	VFMADD231PD 192(CX), Y4, Y2
-	VSUBPD      Y2, Y1, Y11
-	VFMADD231PD 192(CX), Y4, Y11
-	VPADDQ      Y2, Y3, Y3
-	VPADDQ      Y11, Y10, Y10
-	VMOVUPD     Y0, Y2
-	VFMADD231PD 160(CX), Y5, Y2
-	VSUBPD      Y2, Y1, Y11
-	VFMADD231PD 160(CX), Y5, Y11
-	VPADDQ      Y2, Y3, Y3
-	VPADDQ      Y11, Y10, Y10
-	VMOVUPD     Y0, Y2
-	VFMADD231PD 128(CX), Y6, Y2
-	VSUBPD      Y2, Y1, Y11
-	VFMADD231PD 128(CX), Y6, Y11
-	VPADDQ      Y2, Y3, Y3
-	VPADDQ      Y11, Y10, Y10
-	VMOVUPD     Y0, Y2
-	VFMADD231PD 96(CX), Y7, Y2
-	VSUBPD      Y2, Y1, Y11
-	VFMADD231PD 96(CX), Y7, Y11
-	VPADDQ      Y2, Y3, Y3
-	VPADDQ      Y11, Y10, Y10
-	VMOVUPD     Y0, Y2
-	VFMADD231PD 64(CX), Y8, Y2
-	VSUBPD      Y2, Y1, Y11
-	VFMADD231PD 64(CX), Y8, Y11
-	VPADDQ      Y2, Y3, Y3
-	VPADDQ      Y11, Y10, Y10
-	VMOVUPD     Y0, Y2
-	VFMADD231PD 32(CX), Y9, Y2
-	VSUBPD      Y2, Y1, Y11
-	VFMADD231PD 32(CX), Y9, Y11
-	VPADDQ      Y2, Y3, Y3
-	VPADDQ      Y11, Y10, Y10
-	VMOVUPD     Y10, 512(R9)
-	VMOVUPD     640(R9), Y2
-	VPSUBQ      avx2Constants<>+896(SB), Y2, Y2
-	VMOVUPD     Y0, Y10
-	VFMADD231PD 224(CX), Y4, Y10
-	VSUBPD      Y10, Y1, Y11
-	VFMADD231PD 224(CX), Y4, Y11
-	VPADDQ      Y10, Y2, Y2
-	VPADDQ      Y11, Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 192(CX), Y5, Y4
-	VSUBPD      Y4, Y1, Y10
-	VFMADD231PD 192(CX), Y5, Y10
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y10, Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 160(CX), Y6, Y4
-	VSUBPD      Y4, Y1, Y10
-	VFMADD231PD 160(CX), Y6, Y10
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y10, Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 128(CX), Y7, Y4
-	VSUBPD      Y4, Y1, Y10
-	VFMADD231PD 128(CX), Y7, Y10
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y10, Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 96(CX), Y8, Y4
-	VSUBPD      Y4, Y1, Y10
-	VFMADD231PD 96(CX), Y8, Y10
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y10, Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 64(CX), Y9, Y4
-	VSUBPD      Y4, Y1, Y10
-	VFMADD231PD 64(CX), Y9, Y10
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y10, Y3, Y3
-	VMOVUPD     Y3, 576(R9)
-	VMOVUPD     704(R9), Y3
-	VPSUBQ      avx2Constants<>+928(SB), Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 224(CX), Y5, Y4
-	VSUBPD      Y4, Y1, Y10
-	VFMADD231PD 224(CX), Y5, Y10
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y10, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 192(CX), Y6, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 192(CX), Y6, Y5
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y5, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 160(CX), Y7, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 160(CX), Y7, Y5
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y5, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 128(CX), Y8, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 128(CX), Y8, Y5
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y5, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 96(CX), Y9, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 96(CX), Y9, Y5
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y5, Y2, Y2
-	VMOVUPD     Y2, 640(R9)
-	VMOVUPD     768(R9), Y2
-	VPSUBQ      avx2Constants<>+960(SB), Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 224(CX), Y6, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 224(CX), Y6, Y5
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y5, Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 192(CX), Y7, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 192(CX), Y7, Y5
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y5, Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 160(CX), Y8, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 160(CX), Y8, Y5
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y5, Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 128(CX), Y9, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 128(CX), Y9, Y5
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y5, Y3, Y3
-	VMOVUPD     Y3, 704(R9)
-	VMOVUPD     832(R9), Y3
-	VPSUBQ      avx2Constants<>+992(SB), Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 224(CX), Y7, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 224(CX), Y7, Y5
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y5, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 192(CX), Y8, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 192(CX), Y8, Y5
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y5, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 160(CX), Y9, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 160(CX), Y9, Y5
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y5, Y2, Y2
-	VMOVUPD     Y2, 768(R9)
-	VMOVUPD     896(R9), Y2
-	VPSUBQ      avx2Constants<>+1024(SB), Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 224(CX), Y8, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 224(CX), Y8, Y5
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y5, Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 192(CX), Y9, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 192(CX), Y9, Y5
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y5, Y3, Y3
-	VMOVUPD     Y3, 832(R9)
-	VMOVUPD     960(R9), Y3
-	VPSUBQ      avx2Constants<>+0(SB), Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 224(CX), Y9, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 224(CX), Y9, Y5
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y5, Y2, Y2
-	VMOVUPD     Y2, 896(R9)
-	VMOVUPD     Y3, 960(R9)
-	ADDQ        $0x00000020, R8
-	CMPQ        R8, $0x00000040
-	JL          componentSumsHalves
-	ADDQ        $0x10, DX
-	SUBQ        $0x02, BX
-	JG          componentSums
-	LEAQ        1479(SP), CX
-	ANDQ        $-64, CX
-	LEAQ        2567(SP), DX
-	ANDQ        $-64, DX
-	VMOVUPD     avx2Constants<>+64(SB), Y2
-	VMOVUPD     Y2, (CX)
-	VMOVUPD     Y2, 32(CX)
-	VMOVUPD     avx2Constants<>+96(SB), Y2
-	VMOVUPD     Y2, 64(CX)
-	VMOVUPD     Y2, 96(CX)
-	VMOVUPD     avx2Constants<>+128(SB), Y2
-	VMOVUPD     Y2, 128(CX)
-	VMOVUPD     Y2, 160(CX)
-	VMOVUPD     avx2Constants<>+160(SB), Y2
-	VMOVUPD     Y2, 192(CX)
-	VMOVUPD     Y2, 224(CX)
-	VMOVUPD     avx2Constants<>+192(SB), Y2
-	VMOVUPD     Y2, 256(CX)
-	VMOVUPD     Y2, 288(CX)
-	VMOVUPD     avx2Constants<>+224(SB), Y2
-	VMOVUPD     Y2, 320(CX)
-	VMOVUPD     Y2, 352(CX)
-	VMOVUPD     avx2Constants<>+256(SB), Y2
-	VMOVUPD     Y2, 384(CX)
-	VMOVUPD     Y2, 416(CX)
-	VMOVUPD     avx2Constants<>+1952(SB), Y2
-	VMOVUPD     Y2, 448(CX)
-	VMOVUPD     Y2, 480(CX)
-	VMOVUPD     avx2Constants<>+1984(SB), Y2
-	VMOVUPD     Y2, 512(CX)
-	VMOVUPD     Y2, 544(CX)
-	VMOVUPD     avx2Constants<>+2016(SB), Y2
-	VMOVUPD     Y2, 576(CX)
-	VMOVUPD     Y2, 608(CX)
-	VMOVUPD     avx2Constants<>+2048(SB), Y2
-	VMOVUPD     Y2, 640(CX)
-	VMOVUPD     Y2, 672(CX)
-	VMOVUPD     avx2Constants<>+2080(SB), Y2
-	VMOVUPD     Y2, 704(CX)
-	VMOVUPD     Y2, 736(CX)
-	VMOVUPD     avx2Constants<>+2112(SB), Y2
-	VMOVUPD     Y2, 768(CX)
-	VMOVUPD     Y2, 800(CX)
-	VMOVUPD     avx2Constants<>+2144(SB), Y2
-	VMOVUPD     Y2, 832(CX)
-	VMOVUPD     Y2, 864(CX)
-	VMOVUPD     avx2Constants<>+2176(SB), Y2
-	VMOVUPD     Y2, 896(CX)
-	VMOVUPD     Y2, 928(CX)
-	VMOVUPD     avx2Constants<>+544(SB), Y2
-	VMOVUPD     Y2, 960(CX)
-	VMOVUPD     Y2, 992(CX)
-	MOVQ        factors_base+8(FP), BX
-	MOVQ        factors_len+16(FP), SI
+	LEAQ         (DI)(R8*1), R9
+	VMOVUPD      (R9), Y0
+	VPADDQ       512(R9), Y0, Y0
+	VANDPD       avx2Constants<>+640(SB), Y0, Y1
+	VORPD        avx2Constants<>+512(SB), Y1, Y1
+	VSUBPD       avx2Constants<>+512(SB), Y1, Y1
+	VMOVUPD      Y1, (CX)
+	VMOVUPD      64(R9), Y1
+	VPADDQ       576(R9), Y1, Y1
+	VPSRLQ       $0x34, Y0, Y0
+	VPADDQ       Y0, Y1, Y1
+	VANDPD       avx2Constants<>+640(SB), Y1, Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      Y0, 32(CX)
+	VMOVUPD      128(R9), Y0
+	VPADDQ       640(R9), Y0, Y0
+	VPSRLQ       $0x34, Y1, Y1
+	VPADDQ       Y1, Y0, Y0
+	VANDPD       avx2Constants<>+640(SB), Y0, Y1
+	VORPD        avx2Constants<>+512(SB), Y1, Y1
+	VSUBPD       avx2Constants<>+512(SB), Y1, Y1
+	VMOVUPD      Y1, 64(CX)
+	VMOVUPD      192(R9), Y1
+	VPADDQ       704(R9), Y1, Y1
+	VPSRLQ       $0x34, Y0, Y0
+	VPADDQ       Y0, Y1, Y1
+	VANDPD       avx2Constants<>+640(SB), Y1, Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      Y0, 96(CX)
+	VMOVUPD      256(R9), Y0
+	VPADDQ       768(R9), Y0, Y0
+	VPSRLQ       $0x34, Y1, Y1
+	VPADDQ       Y1, Y0, Y0
+	VANDPD       avx2Constants<>+640(SB), Y0, Y1
+	VORPD        avx2Constants<>+512(SB), Y1, Y1
+	VSUBPD       avx2Constants<>+512(SB), Y1, Y1
+	VMOVUPD      Y1, 128(CX)
+	VMOVUPD      320(R9), Y1
+	VPADDQ       832(R9), Y1, Y1
+	VPSRLQ       $0x34, Y0, Y0
+	VPADDQ       Y0, Y1, Y1
+	VANDPD       avx2Constants<>+640(SB), Y1, Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      Y0, 160(CX)
+	VMOVUPD      384(R9), Y0
+	VPADDQ       896(R9), Y0, Y0
+	VPSRLQ       $0x34, Y1, Y1
+	VPADDQ       Y1, Y0, Y0
+	VANDPD       avx2Constants<>+640(SB), Y0, Y1
+	VORPD        avx2Constants<>+512(SB), Y1, Y1
+	VSUBPD       avx2Constants<>+512(SB), Y1, Y1
+	VMOVUPD      Y1, 192(CX)
+	VMOVUPD      448(R9), Y1
+	VPADDQ       960(R9), Y1, Y1
+	VPSRLQ       $0x34, Y0, Y0
+	VPADDQ       Y0, Y1, Y1
+	VANDPD       avx2Constants<>+640(SB), Y1, Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      Y0, 224(CX)
+	LEAQ         (SI)(R8*1), R9
+	VMOVUPD      (R9), Y0
+	VPADDQ       512(R9), Y0, Y0
+	VANDPD       avx2Constants<>+640(SB), Y0, Y1
+	VORPD        avx2Constants<>+512(SB), Y1, Y1
+	VSUBPD       avx2Constants<>+512(SB), Y1, Y1
+	VMOVUPD      64(R9), Y2
+	VPADDQ       576(R9), Y2, Y2
+	VPSRLQ       $0x34, Y0, Y0
+	VPADDQ       Y0, Y2, Y2
+	VANDPD       avx2Constants<>+640(SB), Y2, Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      128(R9), Y3
+	VPADDQ       640(R9), Y3, Y3
+	VPSRLQ       $0x34, Y2, Y2
+	VPADDQ       Y2, Y3, Y3
+	VANDPD       avx2Constants<>+640(SB), Y3, Y2
+	VORPD        avx2Constants<>+512(SB), Y2, Y2
+	VSUBPD       avx2Constants<>+512(SB), Y2, Y2
+	VMOVUPD      192(R9), Y4
+	VPADDQ       704(R9), Y4, Y4
+	VPSRLQ       $0x34, Y3, Y3
+	VPADDQ       Y3, Y4, Y4
+	VANDPD       avx2Constants<>+640(SB), Y4, Y3
+	VORPD        avx2Constants<>+512(SB), Y3, Y3
+	VSUBPD       avx2Constants<>+512(SB), Y3, Y3
+	VMOVUPD      256(R9), Y5
+	VPADDQ       768(R9), Y5, Y5
+	VPSRLQ       $0x34, Y4, Y4
+	VPADDQ       Y4, Y5, Y5
+	VANDPD       avx2Constants<>+640(SB), Y5, Y4
+	VORPD        avx2Constants<>+512(SB), Y4, Y4
+	VSUBPD       avx2Constants<>+512(SB), Y4, Y4
+	VMOVUPD      320(R9), Y6
+	VPADDQ       832(R9), Y6, Y6
+	VPSRLQ       $0x34, Y5, Y5
+	VPADDQ       Y5, Y6, Y6
+	VANDPD       avx2Constants<>+640(SB), Y6, Y5
+	VORPD        avx2Constants<>+512(SB), Y5, Y5
+	VSUBPD       avx2Constants<>+512(SB), Y5, Y5
+	VMOVUPD      384(R9), Y7
+	VPADDQ       896(R9), Y7, Y7
+	VPSRLQ       $0x34, Y6, Y6
+	VPADDQ       Y6, Y7, Y7
+	VANDPD       avx2Constants<>+640(SB), Y7, Y6
+	VORPD        avx2Constants<>+512(SB), Y6, Y6
+	VSUBPD       avx2Constants<>+512(SB), Y6, Y6
+	VMOVUPD      448(R9), Y8
+	VPADDQ       960(R9), Y8, Y8
+	VPSRLQ       $0x34, Y7, Y7
+	VPADDQ       Y7, Y8, Y8
+	VANDPD       avx2Constants<>+640(SB), Y8, Y7
+	VORPD        avx2Constants<>+512(SB), Y7, Y7
+	VSUBPD       avx2Constants<>+512(SB), Y7, Y7
+	LEAQ         (AX)(R8*1), R9
+	VMOVUPD      (R9), Y8
+	VPADDQ       avx2Constants<>+0(SB), Y8, Y8
+	VMOVUPD      64(R9), Y9
+	VPADDQ       avx2Constants<>+32(SB), Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  (CX), Y1, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD (CX), Y1, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      Y8, (R9)
+	VMOVUPD      128(R9), Y8
+	VPADDQ       avx2Constants<>+64(SB), Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  32(CX), Y1, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 32(CX), Y1, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  (CX), Y0, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD (CX), Y0, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      Y9, 64(R9)
+	VMOVUPD      192(R9), Y9
+	VPADDQ       avx2Constants<>+96(SB), Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  64(CX), Y1, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 64(CX), Y1, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  32(CX), Y0, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 32(CX), Y0, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  (CX), Y2, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD (CX), Y2, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      Y8, 128(R9)
+	VMOVUPD      256(R9), Y8
+	VPADDQ       avx2Constants<>+128(SB), Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  96(CX), Y1, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 96(CX), Y1, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  64(CX), Y0, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 64(CX), Y0, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  32(CX), Y2, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 32(CX), Y2, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  (CX), Y3, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD (CX), Y3, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      Y9, 192(R9)
+	VMOVUPD      320(R9), Y9
+	VPADDQ       avx2Constants<>+160(SB), Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  128(CX), Y1, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 128(CX), Y1, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  96(CX), Y0, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 96(CX), Y0, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  64(CX), Y2, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 64(CX), Y2, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  32(CX), Y3, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 32(CX), Y3, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  (CX), Y4, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD (CX), Y4, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      Y8, 256(R9)
+	VMOVUPD      384(R9), Y8
+	VPADDQ       avx2Constants<>+192(SB), Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  160(CX), Y1, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 160(CX), Y1, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  128(CX), Y0, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 128(CX), Y0, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  96(CX), Y2, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 96(CX), Y2, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  64(CX), Y3, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 64(CX), Y3, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  32(CX), Y4, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 32(CX), Y4, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  (CX), Y5, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD (CX), Y5, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      Y9, 320(R9)
+	VMOVUPD      448(R9), Y9
+	VPADDQ       avx2Constants<>+224(SB), Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  192(CX), Y1, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 192(CX), Y1, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  160(CX), Y0, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 160(CX), Y0, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  128(CX), Y2, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 128(CX), Y2, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  96(CX), Y3, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 96(CX), Y3, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  64(CX), Y4, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 64(CX), Y4, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  32(CX), Y5, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 32(CX), Y5, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  (CX), Y6, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD (CX), Y6, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      Y8, 384(R9)
+	VMOVUPD      512(R9), Y8
+	VPADDQ       avx2Constants<>+256(SB), Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  224(CX), Y1, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 224(CX), Y1, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  192(CX), Y0, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y10
+	VFNMADD231PD 192(CX), Y0, Y10
+	VPADDQ       Y1, Y8, Y8
+	VPSUBQ       Y10, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  160(CX), Y2, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y10
+	VFNMADD231PD 160(CX), Y2, Y10
+	VPADDQ       Y1, Y8, Y8
+	VPSUBQ       Y10, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  128(CX), Y3, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y10
+	VFNMADD231PD 128(CX), Y3, Y10
+	VPADDQ       Y1, Y8, Y8
+	VPSUBQ       Y10, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  96(CX), Y4, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y10
+	VFNMADD231PD 96(CX), Y4, Y10
+	VPADDQ       Y1, Y8, Y8
+	VPSUBQ       Y10, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  64(CX), Y5, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y10
+	VFNMADD231PD 64(CX), Y5, Y10
+	VPADDQ       Y1, Y8, Y8
+	VPSUBQ       Y10, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  32(CX), Y6, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y10
+	VFNMADD231PD 32(CX), Y6, Y10
+	VPADDQ       Y1, Y8, Y8
+	VPSUBQ       Y10, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  (CX), Y7, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y10
+	VFNMADD231PD (CX), Y7, Y10
+	VPADDQ       Y1, Y8, Y8
+	VPSUBQ       Y10, Y9, Y9
+	VMOVUPD      Y9, 448(R9)
+	VMOVUPD      576(R9), Y1
+	VPADDQ       avx2Constants<>+288(SB), Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y9
+	VFMADD231PD  224(CX), Y0, Y9
+	VSUBPD       avx2Constants<>+576(SB), Y9, Y10
+	VFNMADD231PD 224(CX), Y0, Y10
+	VPADDQ       Y9, Y1, Y1
+	VPSUBQ       Y10, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  192(CX), Y2, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y9
+	VFNMADD231PD 192(CX), Y2, Y9
+	VPADDQ       Y0, Y1, Y1
+	VPSUBQ       Y9, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  160(CX), Y3, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y9
+	VFNMADD231PD 160(CX), Y3, Y9
+	VPADDQ       Y0, Y1, Y1
+	VPSUBQ       Y9, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  128(CX), Y4, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y9
+	VFNMADD231PD 128(CX), Y4, Y9
+	VPADDQ       Y0, Y1, Y1
+	VPSUBQ       Y9, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  96(CX), Y5, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y9
+	VFNMADD231PD 96(CX), Y5, Y9
+	VPADDQ       Y0, Y1, Y1
+	VPSUBQ       Y9, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  64(CX), Y6, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y9
+	VFNMADD231PD 64(CX), Y6, Y9
+	VPADDQ       Y0, Y1, Y1
+	VPSUBQ       Y9, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  32(CX), Y7, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y9
+	VFNMADD231PD 32(CX), Y7, Y9
+	VPADDQ       Y0, Y1, Y1
+	VPSUBQ       Y9, Y8, Y8
+	VMOVUPD      Y8, 512(R9)
+	VMOVUPD      640(R9), Y0
+	VPADDQ       avx2Constants<>+320(SB), Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y8
+	VFMADD231PD  224(CX), Y2, Y8
+	VSUBPD       avx2Constants<>+576(SB), Y8, Y9
+	VFNMADD231PD 224(CX), Y2, Y9
+	VPADDQ       Y8, Y0, Y0
+	VPSUBQ       Y9, Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  192(CX), Y3, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y8
+	VFNMADD231PD 192(CX), Y3, Y8
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y8, Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  160(CX), Y4, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y8
+	VFNMADD231PD 160(CX), Y4, Y8
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y8, Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  128(CX), Y5, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y8
+	VFNMADD231PD 128(CX), Y5, Y8
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y8, Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  96(CX), Y6, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y8
+	VFNMADD231PD 96(CX), Y6, Y8
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y8, Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  64(CX), Y7, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y8
+	VFNMADD231PD 64(CX), Y7, Y8
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y8, Y1, Y1
+	VMOVUPD      Y1, 576(R9)
+	VMOVUPD      704(R9), Y1
+	VPADDQ       avx2Constants<>+352(SB), Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  224(CX), Y3, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y8
+	VFNMADD231PD 224(CX), Y3, Y8
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y8, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  192(CX), Y4, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 192(CX), Y4, Y3
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y3, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  160(CX), Y5, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 160(CX), Y5, Y3
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y3, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  128(CX), Y6, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 128(CX), Y6, Y3
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y3, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  96(CX), Y7, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 96(CX), Y7, Y3
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y3, Y0, Y0
+	VMOVUPD      Y0, 640(R9)
+	VMOVUPD      768(R9), Y0
+	VPADDQ       avx2Constants<>+384(SB), Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  224(CX), Y4, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 224(CX), Y4, Y3
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y3, Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  192(CX), Y5, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 192(CX), Y5, Y3
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y3, Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  160(CX), Y6, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 160(CX), Y6, Y3
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y3, Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  128(CX), Y7, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 128(CX), Y7, Y3
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y3, Y1, Y1
+	VMOVUPD      Y1, 704(R9)
+	VMOVUPD      832(R9), Y1
+	VPADDQ       avx2Constants<>+416(SB), Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  224(CX), Y5, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 224(CX), Y5, Y3
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y3, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  192(CX), Y6, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 192(CX), Y6, Y3
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y3, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  160(CX), Y7, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 160(CX), Y7, Y3
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y3, Y0, Y0
+	VMOVUPD      Y0, 768(R9)
+	VMOVUPD      896(R9), Y0
+	VPADDQ       avx2Constants<>+448(SB), Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  224(CX), Y6, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 224(CX), Y6, Y3
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y3, Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  192(CX), Y7, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 192(CX), Y7, Y3
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y3, Y1, Y1
+	VMOVUPD      Y1, 832(R9)
+	VMOVUPD      960(R9), Y1
+	VPADDQ       avx2Constants<>+480(SB), Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  224(CX), Y7, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 224(CX), Y7, Y3
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y3, Y0, Y0
+	VMOVUPD      Y0, 896(R9)
+	VMOVUPD      Y1, 960(R9)
+	ADDQ         $0x00000020, R8
+	CMPQ         R8, $0x00000040
+	JL           componentSumsHalves
+	ADDQ         $0x10, DX
+	SUBQ         $0x02, BX
+	JG           componentSums
+	LEAQ         1471(SP), CX
+	ANDQ         $-64, CX
+	LEAQ         2559(SP), DX
+	ANDQ         $-64, DX
+	VMOVUPD      avx2Constants<>+0(SB), Y0
+	VMOVUPD      Y0, (CX)
+	VMOVUPD      Y0, 32(CX)
+	VMOVUPD      avx2Constants<>+32(SB), Y0
+	VMOVUPD      Y0, 64(CX)
+	VMOVUPD      Y0, 96(CX)
+	VMOVUPD      avx2Constants<>+64(SB), Y0
+	VMOVUPD      Y0, 128(CX)
+	VMOVUPD      Y0, 160(CX)
+	VMOVUPD      avx2Constants<>+96(SB), Y0
+	VMOVUPD      Y0, 192(CX)
+	VMOVUPD      Y0, 224(CX)
+	VMOVUPD      avx2Constants<>+128(SB), Y0
+	VMOVUPD      Y0, 256(CX)
+	VMOVUPD      Y0, 288(CX)
+	VMOVUPD      avx2Constants<>+160(SB), Y0
+	VMOVUPD      Y0, 320(CX)
+	VMOVUPD      Y0, 352(CX)
+	VMOVUPD      avx2Constants<>+192(SB), Y0
+	VMOVUPD      Y0, 384(CX)
+	VMOVUPD      Y0, 416(CX)
+	VMOVUPD      avx2Constants<>+1440(SB), Y0
+	VMOVUPD      Y0, 448(CX)
+	VMOVUPD      Y0, 480(CX)
+	VMOVUPD      avx2Constants<>+1472(SB), Y0
+	VMOVUPD      Y0, 512(CX)
+	VMOVUPD      Y0, 544(CX)
+	VMOVUPD      avx2Constants<>+1504(SB), Y0
+	VMOVUPD      Y0, 576(CX)
+	VMOVUPD      Y0, 608(CX)
+	VMOVUPD      avx2Constants<>+1536(SB), Y0
+	VMOVUPD      Y0, 640(CX)
+	VMOVUPD      Y0, 672(CX)
+	VMOVUPD      avx2Constants<>+1568(SB), Y0
+	VMOVUPD      Y0, 704(CX)
+	VMOVUPD      Y0, 736(CX)
+	VMOVUPD      avx2Constants<>+1600(SB), Y0
+	VMOVUPD      Y0, 768(CX)
+	VMOVUPD      Y0, 800(CX)
+	VMOVUPD      avx2Constants<>+1632(SB), Y0
+	VMOVUPD      Y0, 832(CX)
+	VMOVUPD      Y0, 864(CX)
+	VMOVUPD      avx2Constants<>+1664(SB), Y0
+	VMOVUPD      Y0, 896(CX)
+	VMOVUPD      Y0, 928(CX)
+	VMOVUPD      avx2Constants<>+480(SB), Y0
+	VMOVUPD      Y0, 960(CX)
+	VMOVUPD      Y0, 992(CX)
+	MOVQ         factors_base+8(FP), BX
+	MOVQ         factors_len+16(FP), SI
 
 realParts:
 	MOVQ (BX), DI
@@ -4192,557 +4121,557 @@ realParts:
 	XORQ R9, R9
 
 realPartsHalves:
-	LEAQ        (R8)(R9*1), R10
-	VMOVUPD     (R10), Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     Y2, (DX)
-	VMOVUPD     64(R10), Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     Y2, 32(DX)
-	VMOVUPD     128(R10), Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     Y2, 64(DX)
-	VMOVUPD     192(R10), Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     Y2, 96(DX)
-	VMOVUPD     256(R10), Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     Y2, 128(DX)
-	VMOVUPD     320(R10), Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     Y2, 160(DX)
-	VMOVUPD     384(R10), Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     Y2, 192(DX)
-	VMOVUPD     448(R10), Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     Y2, 224(DX)
-	LEAQ        (DI)(R9*1), R10
-	VMOVUPD     (R10), Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     64(R10), Y3
-	VORPD       avx2Constants<>+576(SB), Y3, Y3
-	VSUBPD      avx2Constants<>+576(SB), Y3, Y3
-	VMOVUPD     128(R10), Y4
-	VORPD       avx2Constants<>+576(SB), Y4, Y4
-	VSUBPD      avx2Constants<>+576(SB), Y4, Y4
-	VMOVUPD     192(R10), Y5
-	VORPD       avx2Constants<>+576(SB), Y5, Y5
-	VSUBPD      avx2Constants<>+576(SB), Y5, Y5
-	VMOVUPD     256(R10), Y6
-	VORPD       avx2Constants<>+576(SB), Y6, Y6
-	VSUBPD      avx2Constants<>+576(SB), Y6, Y6
-	VMOVUPD     320(R10), Y7
-	VORPD       avx2Constants<>+576(SB), Y7, Y7
-	VSUBPD      avx2Constants<>+576(SB), Y7, Y7
-	VMOVUPD     384(R10), Y8
-	VORPD       avx2Constants<>+576(SB), Y8, Y8
-	VSUBPD      avx2Constants<>+576(SB), Y8, Y8
-	VMOVUPD     448(R10), Y9
-	VORPD       avx2Constants<>+576(SB), Y9, Y9
-	VSUBPD      avx2Constants<>+576(SB), Y9, Y9
-	LEAQ        (CX)(R9*1), R10
-	VMOVUPD     (R10), Y10
-	VPSUBQ      avx2Constants<>+576(SB), Y10, Y10
-	VMOVUPD     64(R10), Y11
-	VPSUBQ      avx2Constants<>+608(SB), Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD (DX), Y2, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD (DX), Y2, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y10, (R10)
-	VMOVUPD     128(R10), Y10
-	VPSUBQ      avx2Constants<>+640(SB), Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 32(DX), Y2, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 32(DX), Y2, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD (DX), Y3, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD (DX), Y3, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y11, 64(R10)
-	VMOVUPD     192(R10), Y11
-	VPSUBQ      avx2Constants<>+672(SB), Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 64(DX), Y2, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 64(DX), Y2, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 32(DX), Y3, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 32(DX), Y3, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD (DX), Y4, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD (DX), Y4, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y10, 128(R10)
-	VMOVUPD     256(R10), Y10
-	VPSUBQ      avx2Constants<>+704(SB), Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 96(DX), Y2, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 96(DX), Y2, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 64(DX), Y3, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 64(DX), Y3, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 32(DX), Y4, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 32(DX), Y4, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD (DX), Y5, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD (DX), Y5, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y11, 192(R10)
-	VMOVUPD     320(R10), Y11
-	VPSUBQ      avx2Constants<>+736(SB), Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 128(DX), Y2, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 128(DX), Y2, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 96(DX), Y3, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 96(DX), Y3, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 64(DX), Y4, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 64(DX), Y4, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 32(DX), Y5, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 32(DX), Y5, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD (DX), Y6, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD (DX), Y6, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y10, 256(R10)
-	VMOVUPD     384(R10), Y10
-	VPSUBQ      avx2Constants<>+768(SB), Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 160(DX), Y2, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 160(DX), Y2, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 128(DX), Y3, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 128(DX), Y3, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 96(DX), Y4, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 96(DX), Y4, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 64(DX), Y5, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 64(DX), Y5, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 32(DX), Y6, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 32(DX), Y6, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD (DX), Y7, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD (DX), Y7, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y11, 320(R10)
-	VMOVUPD     448(R10), Y11
-	VPSUBQ      avx2Constants<>+800(SB), Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 192(DX), Y2, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 192(DX), Y2, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 160(DX), Y3, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 160(DX), Y3, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 128(DX), Y4, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 128(DX), Y4, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 96(DX), Y5, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 96(DX), Y5, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 64(DX), Y6, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 64(DX), Y6, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 32(DX), Y7, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 32(DX), Y7, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD (DX), Y8, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD (DX), Y8, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y10, 384(R10)
-	VMOVUPD     512(R10), Y10
-	VPSUBQ      avx2Constants<>+832(SB), Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 224(DX), Y2, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 224(DX), Y2, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y2
-	VFMADD231PD 192(DX), Y3, Y2
-	VSUBPD      Y2, Y1, Y12
-	VFMADD231PD 192(DX), Y3, Y12
-	VPADDQ      Y2, Y10, Y10
-	VPADDQ      Y12, Y11, Y11
-	VMOVUPD     Y0, Y2
-	VFMADD231PD 160(DX), Y4, Y2
-	VSUBPD      Y2, Y1, Y12
-	VFMADD231PD 160(DX), Y4, Y12
-	VPADDQ      Y2, Y10, Y10
-	VPADDQ      Y12, Y11, Y11
-	VMOVUPD     Y0, Y2
-	VFMADD231PD 128(DX), Y5, Y2
-	VSUBPD      Y2, Y1, Y12
-	VFMADD231PD 128(DX), Y5, Y12
-	VPADDQ      Y2, Y10, Y10
-	VPADDQ      Y12, Y11, Y11
-	VMOVUPD     Y0, Y2
-	VFMADD231PD 96(DX), Y6, Y2
-	VSUBPD      Y2, Y1, Y12
-	VFMADD231PD 96(DX), Y6, Y12
-	VPADDQ      Y2, Y10, Y10
-	VPADDQ      Y12, Y11, Y11
-	VMOVUPD     Y0, Y2
-	VFMADD231PD 64(DX), Y7, Y2
-	VSUBPD      Y2, Y1, Y12
-	VFMADD231PD 64(DX), Y7, Y12
-	VPADDQ      Y2, Y10, Y10
-	VPADDQ      Y12, Y11, Y11
-	VMOVUPD     Y0, Y2
-	VFMADD231PD 32(DX), Y8, Y2
-	VSUBPD      Y2, Y1, Y12
-	VFMADD231PD 32(DX), Y8, Y12
-	VPADDQ      Y2, Y10, Y10
-	VPADDQ      Y12, Y11, Y11
-	VMOVUPD     Y0, Y2
-	VFMADD231PD (DX), Y9, Y2
-	VSUBPD      Y2, Y1, Y12
-	VFMADD231PD (DX), Y9, Y12
-	VPADDQ      Y2, Y10, Y10
-	VPADDQ      Y12, Y11, Y11
-	VMOVUPD     Y11, 448(R10)
-	VMOVUPD     576(R10), Y2
-	VPSUBQ      avx2Constants<>+864(SB), Y2, Y2
-	VMOVUPD     Y0, Y11
-	VFMADD231PD 224(DX), Y3, Y11
-	VSUBPD      Y11, Y1, Y12
-	VFMADD231PD 224(DX), Y3, Y12
-	VPADDQ      Y11, Y2, Y2
-	VPADDQ      Y12, Y10, Y10
-	VMOVUPD     Y0, Y3
-	VFMADD231PD 192(DX), Y4, Y3
-	VSUBPD      Y3, Y1, Y11
-	VFMADD231PD 192(DX), Y4, Y11
-	VPADDQ      Y3, Y2, Y2
-	VPADDQ      Y11, Y10, Y10
-	VMOVUPD     Y0, Y3
-	VFMADD231PD 160(DX), Y5, Y3
-	VSUBPD      Y3, Y1, Y11
-	VFMADD231PD 160(DX), Y5, Y11
-	VPADDQ      Y3, Y2, Y2
-	VPADDQ      Y11, Y10, Y10
-	VMOVUPD     Y0, Y3
-	VFMADD231PD 128(DX), Y6, Y3
-	VSUBPD      Y3, Y1, Y11
-	VFMADD231PD 128(DX), Y6, Y11
-	VPADDQ      Y3, Y2, Y2
-	VPADDQ      Y11, Y10, Y10
-	VMOVUPD     Y0, Y3
-	VFMADD231PD 96(DX), Y7, Y3
-	VSUBPD      Y3, Y1, Y11
-	VFMADD231PD 96(DX), Y7, Y11
-	VPADDQ      Y3, Y2, Y2
-	VPADDQ      Y11, Y10, Y10
-	VMOVUPD     Y0, Y3
-	VFMADD231PD 64(DX), Y8, Y3
-	VSUBPD      Y3, Y1, Y11
-	VFMADD231PD 64(DX), Y8, Y11
-	VPADDQ      Y3, Y2, Y2
-	VPADDQ      Y11, Y10, Y10
-	VMOVUPD     Y0, Y3
-	VFMADD231PD 32(DX), Y9, Y3
-	VSUBPD      Y3, Y1, Y11
-	VFMADD231PD 32(DX), Y9, Y11
-	VPADDQ      Y3, Y2, Y2
-	VPADDQ      Y11, Y10, Y10
-	VMOVUPD     Y10, 512(R10)
-	VMOVUPD     640(R10), Y3
-	VPSUBQ      avx2Constants<>+896(SB), Y3, Y3
-	VMOVUPD     Y0, Y10
-	VFMADD231PD 224(DX), Y4, Y10
-	VSUBPD      Y10, Y1, Y11
-	VFMADD231PD 224(DX), Y4, Y11
-	VPADDQ      Y10, Y3, Y3
-	VPADDQ      Y11, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 192(DX), Y5, Y4
-	VSUBPD      Y4, Y1, Y10
-	VFMADD231PD 192(DX), Y5, Y10
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y10, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 160(DX), Y6, Y4
-	VSUBPD      Y4, Y1, Y10
-	VFMADD231PD 160(DX), Y6, Y10
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y10, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 128(DX), Y7, Y4
-	VSUBPD      Y4, Y1, Y10
-	VFMADD231PD 128(DX), Y7, Y10
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y10, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 96(DX), Y8, Y4
-	VSUBPD      Y4, Y1, Y10
-	VFMADD231PD 96(DX), Y8, Y10
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y10, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 64(DX), Y9, Y4
-	VSUBPD      Y4, Y1, Y10
-	VFMADD231PD 64(DX), Y9, Y10
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y10, Y2, Y2
-	VMOVUPD     Y2, 576(R10)
-	VMOVUPD     704(R10), Y2
-	VPSUBQ      avx2Constants<>+928(SB), Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 224(DX), Y5, Y4
-	VSUBPD      Y4, Y1, Y10
-	VFMADD231PD 224(DX), Y5, Y10
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y10, Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 192(DX), Y6, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 192(DX), Y6, Y5
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y5, Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 160(DX), Y7, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 160(DX), Y7, Y5
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y5, Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 128(DX), Y8, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 128(DX), Y8, Y5
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y5, Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 96(DX), Y9, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 96(DX), Y9, Y5
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y5, Y3, Y3
-	VMOVUPD     Y3, 640(R10)
-	VMOVUPD     768(R10), Y3
-	VPSUBQ      avx2Constants<>+960(SB), Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 224(DX), Y6, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 224(DX), Y6, Y5
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y5, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 192(DX), Y7, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 192(DX), Y7, Y5
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y5, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 160(DX), Y8, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 160(DX), Y8, Y5
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y5, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 128(DX), Y9, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 128(DX), Y9, Y5
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y5, Y2, Y2
-	VMOVUPD     Y2, 704(R10)
-	VMOVUPD     832(R10), Y2
-	VPSUBQ      avx2Constants<>+992(SB), Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 224(DX), Y7, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 224(DX), Y7, Y5
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y5, Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 192(DX), Y8, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 192(DX), Y8, Y5
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y5, Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 160(DX), Y9, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 160(DX), Y9, Y5
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y5, Y3, Y3
-	VMOVUPD     Y3, 768(R10)
-	VMOVUPD     896(R10), Y3
-	VPSUBQ      avx2Constants<>+1024(SB), Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 224(DX), Y8, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 224(DX), Y8, Y5
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y5, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 192(DX), Y9, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 192(DX), Y9, Y5
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y5, Y2, Y2
-	VMOVUPD     Y2, 832(R10)
-	VMOVUPD     960(R10), Y2
-	VPSUBQ      avx2Constants<>+0(SB), Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 224(DX), Y9, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 224(DX), Y9, Y5
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y5, Y3, Y3
-	VMOVUPD     Y3, 896(R10)
-	VMOVUPD     Y2, 960(R10)
-	ADDQ        $0x00000020, R9
-	CMPQ        R9, $0x00000040
-	JL          realPartsHalves
-	ADDQ        $0x10, BX
-	SUBQ        $0x02, SI
-	JG          realParts
-	LEAQ        2887(SP), DX
-	ANDQ        $-64, DX
-	LEAQ        3975(SP), BX
-	ANDQ        $-64, BX
-	VMOVUPD     avx2Constants<>+2208(SB), Y2
-	VMOVUPD     Y2, (DX)
-	VMOVUPD     Y2, 32(DX)
-	VMOVUPD     avx2Constants<>+2208(SB), Y2
-	VMOVUPD     Y2, 64(DX)
-	VMOVUPD     Y2, 96(DX)
-	VMOVUPD     avx2Constants<>+2208(SB), Y2
-	VMOVUPD     Y2, 128(DX)
-	VMOVUPD     Y2, 160(DX)
-	VMOVUPD     avx2Constants<>+2208(SB), Y2
-	VMOVUPD     Y2, 192(DX)
-	VMOVUPD     Y2, 224(DX)
-	VMOVUPD     avx2Constants<>+2208(SB), Y2
-	VMOVUPD     Y2, 256(DX)
-	VMOVUPD     Y2, 288(DX)
-	VMOVUPD     avx2Constants<>+2208(SB), Y2
-	VMOVUPD     Y2, 320(DX)
-	VMOVUPD     Y2, 352(DX)
-	VMOVUPD     avx2Constants<>+2208(SB), Y2
-	VMOVUPD     Y2, 384(DX)
-	VMOVUPD     Y2, 416(DX)
-	VMOVUPD     avx2Constants<>+2208(SB), Y2
-	VMOVUPD     Y2, 448(DX)
-	VMOVUPD     Y2, 480(DX)
-	VMOVUPD     avx2Constants<>+2208(SB), Y2
-	VMOVUPD     Y2, 512(DX)
-	VMOVUPD     Y2, 544(DX)
-	VMOVUPD     avx2Constants<>+2208(SB), Y2
-	VMOVUPD     Y2, 576(DX)
-	VMOVUPD     Y2, 608(DX)
-	VMOVUPD     avx2Constants<>+2208(SB), Y2
-	VMOVUPD     Y2, 640(DX)
-	VMOVUPD     Y2, 672(DX)
-	VMOVUPD     avx2Constants<>+2208(SB), Y2
-	VMOVUPD     Y2, 704(DX)
-	VMOVUPD     Y2, 736(DX)
-	VMOVUPD     avx2Constants<>+2208(SB), Y2
-	VMOVUPD     Y2, 768(DX)
-	VMOVUPD     Y2, 800(DX)
-	VMOVUPD     avx2Constants<>+2208(SB), Y2
-	VMOVUPD     Y2, 832(DX)
-	VMOVUPD     Y2, 864(DX)
-	VMOVUPD     avx2Constants<>+2208(SB), Y2
-	VMOVUPD     Y2, 896(DX)
-	VMOVUPD     Y2, 928(DX)
-	VMOVUPD     avx2Constants<>+2208(SB), Y2
-	VMOVUPD     Y2, 960(DX)
-	VMOVUPD     Y2, 992(DX)
-	MOVQ        factors_base+8(FP), SI
-	MOVQ        factors_len+16(FP), DI
+	LEAQ         (R8)(R9*1), R10
+	VMOVUPD      (R10), Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      Y0, (DX)
+	VMOVUPD      64(R10), Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      Y0, 32(DX)
+	VMOVUPD      128(R10), Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      Y0, 64(DX)
+	VMOVUPD      192(R10), Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      Y0, 96(DX)
+	VMOVUPD      256(R10), Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      Y0, 128(DX)
+	VMOVUPD      320(R10), Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      Y0, 160(DX)
+	VMOVUPD      384(R10), Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      Y0, 192(DX)
+	VMOVUPD      448(R10), Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      Y0, 224(DX)
+	LEAQ         (DI)(R9*1), R10
+	VMOVUPD      (R10), Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      64(R10), Y1
+	VORPD        avx2Constants<>+512(SB), Y1, Y1
+	VSUBPD       avx2Constants<>+512(SB), Y1, Y1
+	VMOVUPD      128(R10), Y2
+	VORPD        avx2Constants<>+512(SB), Y2, Y2
+	VSUBPD       avx2Constants<>+512(SB), Y2, Y2
+	VMOVUPD      192(R10), Y3
+	VORPD        avx2Constants<>+512(SB), Y3, Y3
+	VSUBPD       avx2Constants<>+512(SB), Y3, Y3
+	VMOVUPD      256(R10), Y4
+	VORPD        avx2Constants<>+512(SB), Y4, Y4
+	VSUBPD       avx2Constants<>+512(SB), Y4, Y4
+	VMOVUPD      320(R10), Y5
+	VORPD        avx2Constants<>+512(SB), Y5, Y5
+	VSUBPD       avx2Constants<>+512(SB), Y5, Y5
+	VMOVUPD      384(R10), Y6
+	VORPD        avx2Constants<>+512(SB), Y6, Y6
+	VSUBPD       avx2Constants<>+512(SB), Y6, Y6
+	VMOVUPD      448(R10), Y7
+	VORPD        avx2Constants<>+512(SB), Y7, Y7
+	VSUBPD       avx2Constants<>+512(SB), Y7, Y7
+	LEAQ         (CX)(R9*1), R10
+	VMOVUPD      (R10), Y8
+	VPADDQ       avx2Constants<>+0(SB), Y8, Y8
+	VMOVUPD      64(R10), Y9
+	VPADDQ       avx2Constants<>+32(SB), Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  (DX), Y0, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD (DX), Y0, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      Y8, (R10)
+	VMOVUPD      128(R10), Y8
+	VPADDQ       avx2Constants<>+64(SB), Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  32(DX), Y0, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 32(DX), Y0, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  (DX), Y1, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD (DX), Y1, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      Y9, 64(R10)
+	VMOVUPD      192(R10), Y9
+	VPADDQ       avx2Constants<>+96(SB), Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  64(DX), Y0, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 64(DX), Y0, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  32(DX), Y1, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 32(DX), Y1, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  (DX), Y2, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD (DX), Y2, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      Y8, 128(R10)
+	VMOVUPD      256(R10), Y8
+	VPADDQ       avx2Constants<>+128(SB), Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  96(DX), Y0, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 96(DX), Y0, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  64(DX), Y1, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 64(DX), Y1, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  32(DX), Y2, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 32(DX), Y2, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  (DX), Y3, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD (DX), Y3, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      Y9, 192(R10)
+	VMOVUPD      320(R10), Y9
+	VPADDQ       avx2Constants<>+160(SB), Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  128(DX), Y0, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 128(DX), Y0, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  96(DX), Y1, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 96(DX), Y1, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  64(DX), Y2, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 64(DX), Y2, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  32(DX), Y3, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 32(DX), Y3, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  (DX), Y4, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD (DX), Y4, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      Y8, 256(R10)
+	VMOVUPD      384(R10), Y8
+	VPADDQ       avx2Constants<>+192(SB), Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  160(DX), Y0, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 160(DX), Y0, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  128(DX), Y1, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 128(DX), Y1, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  96(DX), Y2, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 96(DX), Y2, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  64(DX), Y3, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 64(DX), Y3, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  32(DX), Y4, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 32(DX), Y4, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  (DX), Y5, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD (DX), Y5, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      Y9, 320(R10)
+	VMOVUPD      448(R10), Y9
+	VPADDQ       avx2Constants<>+224(SB), Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  192(DX), Y0, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 192(DX), Y0, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  160(DX), Y1, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 160(DX), Y1, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  128(DX), Y2, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 128(DX), Y2, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  96(DX), Y3, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 96(DX), Y3, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  64(DX), Y4, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 64(DX), Y4, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  32(DX), Y5, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 32(DX), Y5, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  (DX), Y6, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD (DX), Y6, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      Y8, 384(R10)
+	VMOVUPD      512(R10), Y8
+	VPADDQ       avx2Constants<>+256(SB), Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  224(DX), Y0, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 224(DX), Y0, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  192(DX), Y1, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y10
+	VFNMADD231PD 192(DX), Y1, Y10
+	VPADDQ       Y0, Y8, Y8
+	VPSUBQ       Y10, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  160(DX), Y2, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y10
+	VFNMADD231PD 160(DX), Y2, Y10
+	VPADDQ       Y0, Y8, Y8
+	VPSUBQ       Y10, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  128(DX), Y3, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y10
+	VFNMADD231PD 128(DX), Y3, Y10
+	VPADDQ       Y0, Y8, Y8
+	VPSUBQ       Y10, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  96(DX), Y4, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y10
+	VFNMADD231PD 96(DX), Y4, Y10
+	VPADDQ       Y0, Y8, Y8
+	VPSUBQ       Y10, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  64(DX), Y5, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y10
+	VFNMADD231PD 64(DX), Y5, Y10
+	VPADDQ       Y0, Y8, Y8
+	VPSUBQ       Y10, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  32(DX), Y6, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y10
+	VFNMADD231PD 32(DX), Y6, Y10
+	VPADDQ       Y0, Y8, Y8
+	VPSUBQ       Y10, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  (DX), Y7, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y10
+	VFNMADD231PD (DX), Y7, Y10
+	VPADDQ       Y0, Y8, Y8
+	VPSUBQ       Y10, Y9, Y9
+	VMOVUPD      Y9, 448(R10)
+	VMOVUPD      576(R10), Y0
+	VPADDQ       avx2Constants<>+288(SB), Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y9
+	VFMADD231PD  224(DX), Y1, Y9
+	VSUBPD       avx2Constants<>+576(SB), Y9, Y10
+	VFNMADD231PD 224(DX), Y1, Y10
+	VPADDQ       Y9, Y0, Y0
+	VPSUBQ       Y10, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  192(DX), Y2, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y9
+	VFNMADD231PD 192(DX), Y2, Y9
+	VPADDQ       Y1, Y0, Y0
+	VPSUBQ       Y9, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  160(DX), Y3, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y9
+	VFNMADD231PD 160(DX), Y3, Y9
+	VPADDQ       Y1, Y0, Y0
+	VPSUBQ       Y9, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  128(DX), Y4, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y9
+	VFNMADD231PD 128(DX), Y4, Y9
+	VPADDQ       Y1, Y0, Y0
+	VPSUBQ       Y9, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  96(DX), Y5, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y9
+	VFNMADD231PD 96(DX), Y5, Y9
+	VPADDQ       Y1, Y0, Y0
+	VPSUBQ       Y9, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  64(DX), Y6, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y9
+	VFNMADD231PD 64(DX), Y6, Y9
+	VPADDQ       Y1, Y0, Y0
+	VPSUBQ       Y9, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  32(DX), Y7, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y9
+	VFNMADD231PD 32(DX), Y7, Y9
+	VPADDQ       Y1, Y0, Y0
+	VPSUBQ       Y9, Y8, Y8
+	VMOVUPD      Y8, 512(R10)
+	VMOVUPD      640(R10), Y1
+	VPADDQ       avx2Constants<>+320(SB), Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y8
+	VFMADD231PD  224(DX), Y2, Y8
+	VSUBPD       avx2Constants<>+576(SB), Y8, Y9
+	VFNMADD231PD 224(DX), Y2, Y9
+	VPADDQ       Y8, Y1, Y1
+	VPSUBQ       Y9, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  192(DX), Y3, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y8
+	VFNMADD231PD 192(DX), Y3, Y8
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y8, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  160(DX), Y4, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y8
+	VFNMADD231PD 160(DX), Y4, Y8
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y8, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  128(DX), Y5, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y8
+	VFNMADD231PD 128(DX), Y5, Y8
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y8, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  96(DX), Y6, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y8
+	VFNMADD231PD 96(DX), Y6, Y8
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y8, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  64(DX), Y7, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y8
+	VFNMADD231PD 64(DX), Y7, Y8
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y8, Y0, Y0
+	VMOVUPD      Y0, 576(R10)
+	VMOVUPD      704(R10), Y0
+	VPADDQ       avx2Constants<>+352(SB), Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  224(DX), Y3, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y8
+	VFNMADD231PD 224(DX), Y3, Y8
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y8, Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  192(DX), Y4, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 192(DX), Y4, Y3
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y3, Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  160(DX), Y5, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 160(DX), Y5, Y3
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y3, Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  128(DX), Y6, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 128(DX), Y6, Y3
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y3, Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  96(DX), Y7, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 96(DX), Y7, Y3
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y3, Y1, Y1
+	VMOVUPD      Y1, 640(R10)
+	VMOVUPD      768(R10), Y1
+	VPADDQ       avx2Constants<>+384(SB), Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  224(DX), Y4, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 224(DX), Y4, Y3
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y3, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  192(DX), Y5, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 192(DX), Y5, Y3
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y3, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  160(DX), Y6, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 160(DX), Y6, Y3
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y3, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  128(DX), Y7, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 128(DX), Y7, Y3
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y3, Y0, Y0
+	VMOVUPD      Y0, 704(R10)
+	VMOVUPD      832(R10), Y0
+	VPADDQ       avx2Constants<>+416(SB), Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  224(DX), Y5, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 224(DX), Y5, Y3
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y3, Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  192(DX), Y6, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 192(DX), Y6, Y3
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y3, Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  160(DX), Y7, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 160(DX), Y7, Y3
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y3, Y1, Y1
+	VMOVUPD      Y1, 768(R10)
+	VMOVUPD      896(R10), Y1
+	VPADDQ       avx2Constants<>+448(SB), Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  224(DX), Y6, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 224(DX), Y6, Y3
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y3, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  192(DX), Y7, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 192(DX), Y7, Y3
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y3, Y0, Y0
+	VMOVUPD      Y0, 832(R10)
+	VMOVUPD      960(R10), Y0
+	VPADDQ       avx2Constants<>+480(SB), Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  224(DX), Y7, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 224(DX), Y7, Y3
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y3, Y1, Y1
+	VMOVUPD      Y1, 896(R10)
+	VMOVUPD      Y0, 960(R10)
+	ADDQ         $0x00000020, R9
+	CMPQ         R9, $0x00000040
+	JL           realPartsHalves
+	ADDQ         $0x10, BX
+	SUBQ         $0x02, SI
+	JG           realParts
+	LEAQ         2879(SP), DX
+	ANDQ         $-64, DX
+	LEAQ         3967(SP), BX
+	ANDQ         $-64, BX
+	VMOVUPD      avx2Constants<>+1696(SB), Y0
+	VMOVUPD      Y0, (DX)
+	VMOVUPD      Y0, 32(DX)
+	VMOVUPD      avx2Constants<>+1696(SB), Y0
+	VMOVUPD      Y0, 64(DX)
+	VMOVUPD      Y0, 96(DX)
+	VMOVUPD      avx2Constants<>+1696(SB), Y0
+	VMOVUPD      Y0, 128(DX)
+	VMOVUPD      Y0, 160(DX)
+	VMOVUPD      avx2Constants<>+1696(SB), Y0
+	VMOVUPD      Y0, 192(DX)
+	VMOVUPD      Y0, 224(DX)
+	VMOVUPD      avx2Constants<>+1696(SB), Y0
+	VMOVUPD      Y0, 256(DX)
+	VMOVUPD      Y0, 288(DX)
+	VMOVUPD      avx2Constants<>+1696(SB), Y0
+	VMOVUPD      Y0, 320(DX)
+	VMOVUPD      Y0, 352(DX)
+	VMOVUPD      avx2Constants<>+1696(SB), Y0
+	VMOVUPD      Y0, 384(DX)
+	VMOVUPD      Y0, 416(DX)
+	VMOVUPD      avx2Constants<>+1696(SB), Y0
+	VMOVUPD      Y0, 448(DX)
+	VMOVUPD      Y0, 480(DX)
+	VMOVUPD      avx2Constants<>+1696(SB), Y0
+	VMOVUPD      Y0, 512(DX)
+	VMOVUPD      Y0, 544(DX)
+	VMOVUPD      avx2Constants<>+1696(SB), Y0
+	VMOVUPD      Y0, 576(DX)
+	VMOVUPD      Y0, 608(DX)
+	VMOVUPD      avx2Constants<>+1696(SB), Y0
+	VMOVUPD      Y0, 640(DX)
+	VMOVUPD      Y0, 672(DX)
+	VMOVUPD      avx2Constants<>+1696(SB), Y0
+	VMOVUPD      Y0, 704(DX)
+	VMOVUPD      Y0, 736(DX)
+	VMOVUPD      avx2Constants<>+1696(SB), Y0
+	VMOVUPD      Y0, 768(DX)
+	VMOVUPD      Y0, 800(DX)
+	VMOVUPD      avx2Constants<>+1696(SB), Y0
+	VMOVUPD      Y0, 832(DX)
+	VMOVUPD      Y0, 864(DX)
+	VMOVUPD      avx2Constants<>+1696(SB), Y0
+	VMOVUPD      Y0, 896(DX)
+	VMOVUPD      Y0, 928(DX)
+	VMOVUPD      avx2Constants<>+1696(SB), Y0
+	VMOVUPD      Y0, 960(DX)
+	VMOVUPD      Y0, 992(DX)
+	MOVQ         factors_base+8(FP), SI
+	MOVQ         factors_len+16(FP), DI
 
 imaginaryParts:
 	MOVQ (SI), R8
@@ -4750,1162 +4679,1169 @@ imaginaryParts:
 	XORQ R10, R10
 
 imaginaryPartsHalves:
-	LEAQ        (R9)(R10*1), R11
-	VMOVUPD     512(R11), Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     Y2, (BX)
-	VMOVUPD     576(R11), Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     Y2, 32(BX)
-	VMOVUPD     640(R11), Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     Y2, 64(BX)
-	VMOVUPD     704(R11), Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     Y2, 96(BX)
-	VMOVUPD     768(R11), Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     Y2, 128(BX)
-	VMOVUPD     832(R11), Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     Y2, 160(BX)
-	VMOVUPD     896(R11), Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     Y2, 192(BX)
-	VMOVUPD     960(R11), Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     Y2, 224(BX)
-	LEAQ        (R8)(R10*1), R11
-	VMOVUPD     512(R11), Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     576(R11), Y3
-	VORPD       avx2Constants<>+576(SB), Y3, Y3
-	VSUBPD      avx2Constants<>+576(SB), Y3, Y3
-	VMOVUPD     640(R11), Y4
-	VORPD       avx2Constants<>+576(SB), Y4, Y4
-	VSUBPD      avx2Constants<>+576(SB), Y4, Y4
-	VMOVUPD     704(R11), Y5
-	VORPD       avx2Constants<>+576(SB), Y5, Y5
-	VSUBPD      avx2Constants<>+576(SB), Y5, Y5
-	VMOVUPD     768(R11), Y6
-	VORPD       avx2Constants<>+576(SB), Y6, Y6
-	VSUBPD      avx2Constants<>+576(SB), Y6, Y6
-	VMOVUPD     832(R11), Y7
-	VORPD       avx2Constants<>+576(SB), Y7, Y7
-	VSUBPD      avx2Constants<>+576(SB), Y7, Y7
-	VMOVUPD     896(R11), Y8
-	VORPD       avx2Constants<>+576(SB), Y8, Y8
-	VSUBPD      avx2Constants<>+576(SB), Y8, Y8
-	VMOVUPD     960(R11), Y9
-	VORPD       avx2Constants<>+576(SB), Y9, Y9
-	VSUBPD      avx2Constants<>+576(SB), Y9, Y9
-	LEAQ        (DX)(R10*1), R11
-	VMOVUPD     (R11), Y10
-	VPSUBQ      avx2Constants<>+576(SB), Y10, Y10
-	VMOVUPD     64(R11), Y11
-	VPSUBQ      avx2Constants<>+608(SB), Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD (BX), Y2, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD (BX), Y2, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y10, (R11)
-	VMOVUPD     128(R11), Y10
-	VPSUBQ      avx2Constants<>+640(SB), Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 32(BX), Y2, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 32(BX), Y2, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD (BX), Y3, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD (BX), Y3, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y11, 64(R11)
-	VMOVUPD     192(R11), Y11
-	VPSUBQ      avx2Constants<>+672(SB), Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 64(BX), Y2, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 64(BX), Y2, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 32(BX), Y3, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 32(BX), Y3, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD (BX), Y4, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD (BX), Y4, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y10, 128(R11)
-	VMOVUPD     256(R11), Y10
-	VPSUBQ      avx2Constants<>+704(SB), Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 96(BX), Y2, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 96(BX), Y2, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 64(BX), Y3, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 64(BX), Y3, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 32(BX), Y4, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 32(BX), Y4, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD (BX), Y5, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD (BX), Y5, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y11, 192(R11)
-	VMOVUPD     320(R11), Y11
-	VPSUBQ      avx2Constants<>+736(SB), Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 128(BX), Y2, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 128(BX), Y2, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 96(BX), Y3, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 96(BX), Y3, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 64(BX), Y4, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 64(BX), Y4, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 32(BX), Y5, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 32(BX), Y5, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD (BX), Y6, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD (BX), Y6, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y10, 256(R11)
-	VMOVUPD     384(R11), Y10
-	VPSUBQ      avx2Constants<>+768(SB), Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 160(BX), Y2, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 160(BX), Y2, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 128(BX), Y3, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 128(BX), Y3, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 96(BX), Y4, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 96(BX), Y4, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 64(BX), Y5, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 64(BX), Y5, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 32(BX), Y6, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 32(BX), Y6, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD (BX), Y7, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD (BX), Y7, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y11, 320(R11)
-	VMOVUPD     448(R11), Y11
-	VPSUBQ      avx2Constants<>+800(SB), Y11, Y11
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 192(BX), Y2, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 192(BX), Y2, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 160(BX), Y3, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 160(BX), Y3, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 128(BX), Y4, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 128(BX), Y4, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 96(BX), Y5, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 96(BX), Y5, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 64(BX), Y6, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 64(BX), Y6, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 32(BX), Y7, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 32(BX), Y7, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD (BX), Y8, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD (BX), Y8, Y13
-	VPADDQ      Y12, Y11, Y11
-	VPADDQ      Y13, Y10, Y10
-	VMOVUPD     Y10, 384(R11)
-	VMOVUPD     512(R11), Y10
-	VPSUBQ      avx2Constants<>+832(SB), Y10, Y10
-	VMOVUPD     Y0, Y12
-	VFMADD231PD 224(BX), Y2, Y12
-	VSUBPD      Y12, Y1, Y13
-	VFMADD231PD 224(BX), Y2, Y13
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y13, Y11, Y11
-	VMOVUPD     Y0, Y2
-	VFMADD231PD 192(BX), Y3, Y2
-	VSUBPD      Y2, Y1, Y12
-	VFMADD231PD 192(BX), Y3, Y12
-	VPADDQ      Y2, Y10, Y10
-	VPADDQ      Y12, Y11, Y11
-	VMOVUPD     Y0, Y2
-	VFMADD231PD 160(BX), Y4, Y2
-	VSUBPD      Y2, Y1, Y12
-	VFMADD231PD 160(BX), Y4, Y12
-	VPADDQ      Y2, Y10, Y10
-	VPADDQ      Y12, Y11, Y11
-	VMOVUPD     Y0, Y2
-	VFMADD231PD 128(BX), Y5, Y2
-	VSUBPD      Y2, Y1, Y12
-	VFMADD231PD 128(BX), Y5, Y12
-	VPADDQ      Y2, Y10, Y10
-	VPADDQ      Y12, Y11, Y11
-	VMOVUPD     Y0, Y2
-	VFMADD231PD 96(BX), Y6, Y2
-	VSUBPD      Y2, Y1, Y12
-	VFMADD231PD 96(BX), Y6, Y12
-	VPADDQ      Y2, Y10, Y10
-	VPADDQ      Y12, Y11, Y11
-	VMOVUPD     Y0, Y2
-	VFMADD231PD 64(BX), Y7, Y2
-	VSUBPD      Y2, Y1, Y12
-	VFMADD231PD 64(BX), Y7, Y12
-	VPADDQ      Y2, Y10, Y10
-	VPADDQ      Y12, Y11, Y11
-	VMOVUPD     Y0, Y2
-	VFMADD231PD 32(BX), Y8, Y2
-	VSUBPD      Y2, Y1, Y12
-	VFMADD231PD 32(BX), Y8, Y12
-	VPADDQ      Y2, Y10, Y10
-	VPADDQ      Y12, Y11, Y11
-	VMOVUPD     Y0, Y2
-	VFMADD231PD (BX), Y9, Y2
-	VSUBPD      Y2, Y1, Y12
-	VFMADD231PD (BX), Y9, Y12
-	VPADDQ      Y2, Y10, Y10
-	VPADDQ      Y12, Y11, Y11
-	VMOVUPD     Y11, 448(R11)
-	VMOVUPD     576(R11), Y2
-	VPSUBQ      avx2Constants<>+864(SB), Y2, Y2
-	VMOVUPD     Y0, Y11
-	VFMADD231PD 224(BX), Y3, Y11
-	VSUBPD      Y11, Y1, Y12
-	VFMADD231PD 224(BX), Y3, Y12
-	VPADDQ      Y11, Y2, Y2
-	VPADDQ      Y12, Y10, Y10
-	VMOVUPD     Y0, Y3
-	VFMADD231PD 192(BX), Y4, Y3
-	VSUBPD      Y3, Y1, Y11
-	VFMADD231PD 192(BX), Y4, Y11
-	VPADDQ      Y3, Y2, Y2
-	VPADDQ      Y11, Y10, Y10
-	VMOVUPD     Y0, Y3
-	VFMADD231PD 160(BX), Y5, Y3
-	VSUBPD      Y3, Y1, Y11
-	VFMADD231PD 160(BX), Y5, Y11
-	VPADDQ      Y3, Y2, Y2
-	VPADDQ      Y11, Y10, Y10
-	VMOVUPD     Y0, Y3
-	VFMADD231PD 128(BX), Y6, Y3
-	VSUBPD      Y3, Y1, Y11
-	VFMADD231PD 128(BX), Y6, Y11
-	VPADDQ      Y3, Y2, Y2
-	VPADDQ      Y11, Y10, Y10
-	VMOVUPD     Y0, Y3
-	VFMADD231PD 96(BX), Y7, Y3
-	VSUBPD      Y3, Y1, Y11
-	VFMADD231PD 96(BX), Y7, Y11
-	VPADDQ      Y3, Y2, Y2
-	VPADDQ      Y11, Y10, Y10
-	VMOVUPD     Y0, Y3
-	VFMADD231PD 64(BX), Y8, Y3
-	VSUBPD      Y3, Y1, Y11
-	VFMADD231PD 64(BX), Y8, Y11
-	VPADDQ      Y3, Y2, Y2
-	VPADDQ      Y11, Y10, Y10
-	VMOVUPD     Y0, Y3
-	VFMADD231PD 32(BX), Y9, Y3
-	VSUBPD      Y3, Y1, Y11
-	VFMADD231PD 32(BX), Y9, Y11
-	VPADDQ      Y3, Y2, Y2
-	VPADDQ      Y11, Y10, Y10
-	VMOVUPD     Y10, 512(R11)
-	VMOVUPD     640(R11), Y3
-	VPSUBQ      avx2Constants<>+896(SB), Y3, Y3
-	VMOVUPD     Y0, Y10
-	VFMADD231PD 224(BX), Y4, Y10
-	VSUBPD      Y10, Y1, Y11
-	VFMADD231PD 224(BX), Y4, Y11
-	VPADDQ      Y10, Y3, Y3
-	VPADDQ      Y11, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 192(BX), Y5, Y4
-	VSUBPD      Y4, Y1, Y10
-	VFMADD231PD 192(BX), Y5, Y10
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y10, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 160(BX), Y6, Y4
-	VSUBPD      Y4, Y1, Y10
-	VFMADD231PD 160(BX), Y6, Y10
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y10, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 128(BX), Y7, Y4
-	VSUBPD      Y4, Y1, Y10
-	VFMADD231PD 128(BX), Y7, Y10
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y10, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 96(BX), Y8, Y4
-	VSUBPD      Y4, Y1, Y10
-	VFMADD231PD 96(BX), Y8, Y10
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y10, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 64(BX), Y9, Y4
-	VSUBPD      Y4, Y1, Y10
-	VFMADD231PD 64(BX), Y9, Y10
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y10, Y2, Y2
-	VMOVUPD     Y2, 576(R11)
-	VMOVUPD     704(R11), Y2
-	VPSUBQ      avx2Constants<>+928(SB), Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 224(BX), Y5, Y4
-	VSUBPD      Y4, Y1, Y10
-	VFMADD231PD 224(BX), Y5, Y10
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y10, Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 192(BX), Y6, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 192(BX), Y6, Y5
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y5, Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 160(BX), Y7, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 160(BX), Y7, Y5
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y5, Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 128(BX), Y8, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 128(BX), Y8, Y5
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y5, Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 96(BX), Y9, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 96(BX), Y9, Y5
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y5, Y3, Y3
-	VMOVUPD     Y3, 640(R11)
-	VMOVUPD     768(R11), Y3
-	VPSUBQ      avx2Constants<>+960(SB), Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 224(BX), Y6, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 224(BX), Y6, Y5
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y5, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 192(BX), Y7, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 192(BX), Y7, Y5
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y5, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 160(BX), Y8, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 160(BX), Y8, Y5
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y5, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 128(BX), Y9, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 128(BX), Y9, Y5
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y5, Y2, Y2
-	VMOVUPD     Y2, 704(R11)
-	VMOVUPD     832(R11), Y2
-	VPSUBQ      avx2Constants<>+992(SB), Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 224(BX), Y7, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 224(BX), Y7, Y5
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y5, Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 192(BX), Y8, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 192(BX), Y8, Y5
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y5, Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 160(BX), Y9, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 160(BX), Y9, Y5
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y5, Y3, Y3
-	VMOVUPD     Y3, 768(R11)
-	VMOVUPD     896(R11), Y3
-	VPSUBQ      avx2Constants<>+1024(SB), Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 224(BX), Y8, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 224(BX), Y8, Y5
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y5, Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 192(BX), Y9, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 192(BX), Y9, Y5
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y5, Y2, Y2
-	VMOVUPD     Y2, 832(R11)
-	VMOVUPD     960(R11), Y2
-	VPSUBQ      avx2Constants<>+0(SB), Y2, Y2
-	VMOVUPD     Y0, Y4
-	VFMADD231PD 224(BX), Y9, Y4
-	VSUBPD      Y4, Y1, Y5
-	VFMADD231PD 224(BX), Y9, Y5
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      Y5, Y3, Y3
-	VMOVUPD     Y3, 896(R11)
-	VMOVUPD     Y2, 960(R11)
-	ADDQ        $0x00000020, R10
-	CMPQ        R10, $0x00000040
-	JL          imaginaryPartsHalves
-	ADDQ        $0x10, SI
-	SUBQ        $0x02, DI
-	JG          imaginaryParts
-	VMOVUPD     (CX), Y2
-	VMOVUPD     (DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     (AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, (AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, (CX)
-	VMOVUPD     32(CX), Y2
-	VMOVUPD     32(DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     32(AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, 32(AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, 32(CX)
-	VMOVUPD     64(CX), Y2
-	VMOVUPD     64(DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     64(AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, 64(AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, 64(CX)
-	VMOVUPD     96(CX), Y2
-	VMOVUPD     96(DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     96(AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, 96(AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, 96(CX)
-	VMOVUPD     128(CX), Y2
-	VMOVUPD     128(DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     128(AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, 128(AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, 128(CX)
-	VMOVUPD     160(CX), Y2
-	VMOVUPD     160(DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     160(AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, 160(AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, 160(CX)
-	VMOVUPD     192(CX), Y2
-	VMOVUPD     192(DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     192(AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, 192(AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, 192(CX)
-	VMOVUPD     224(CX), Y2
-	VMOVUPD     224(DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     224(AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, 224(AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, 224(CX)
-	VMOVUPD     256(CX), Y2
-	VMOVUPD     256(DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     256(AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, 256(AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, 256(CX)
-	VMOVUPD     288(CX), Y2
-	VMOVUPD     288(DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     288(AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, 288(AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, 288(CX)
-	VMOVUPD     320(CX), Y2
-	VMOVUPD     320(DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     320(AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, 320(AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, 320(CX)
-	VMOVUPD     352(CX), Y2
-	VMOVUPD     352(DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     352(AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, 352(AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, 352(CX)
-	VMOVUPD     384(CX), Y2
-	VMOVUPD     384(DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     384(AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, 384(AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, 384(CX)
-	VMOVUPD     416(CX), Y2
-	VMOVUPD     416(DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     416(AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, 416(AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, 416(CX)
-	VMOVUPD     448(CX), Y2
-	VMOVUPD     448(DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     448(AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, 448(AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, 448(CX)
-	VMOVUPD     480(CX), Y2
-	VMOVUPD     480(DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     480(AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, 480(AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, 480(CX)
-	VMOVUPD     512(CX), Y2
-	VMOVUPD     512(DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     512(AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, 512(AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, 512(CX)
-	VMOVUPD     544(CX), Y2
-	VMOVUPD     544(DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     544(AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, 544(AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, 544(CX)
-	VMOVUPD     576(CX), Y2
-	VMOVUPD     576(DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     576(AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, 576(AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, 576(CX)
-	VMOVUPD     608(CX), Y2
-	VMOVUPD     608(DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     608(AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, 608(AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, 608(CX)
-	VMOVUPD     640(CX), Y2
-	VMOVUPD     640(DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     640(AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, 640(AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, 640(CX)
-	VMOVUPD     672(CX), Y2
-	VMOVUPD     672(DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     672(AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, 672(AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, 672(CX)
-	VMOVUPD     704(CX), Y2
-	VMOVUPD     704(DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     704(AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, 704(AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, 704(CX)
-	VMOVUPD     736(CX), Y2
-	VMOVUPD     736(DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     736(AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, 736(AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, 736(CX)
-	VMOVUPD     768(CX), Y2
-	VMOVUPD     768(DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     768(AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, 768(AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, 768(CX)
-	VMOVUPD     800(CX), Y2
-	VMOVUPD     800(DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     800(AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, 800(AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, 800(CX)
-	VMOVUPD     832(CX), Y2
-	VMOVUPD     832(DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     832(AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, 832(AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, 832(CX)
-	VMOVUPD     864(CX), Y2
-	VMOVUPD     864(DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     864(AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, 864(AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, 864(CX)
-	VMOVUPD     896(CX), Y2
-	VMOVUPD     896(DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     896(AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, 896(AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, 896(CX)
-	VMOVUPD     928(CX), Y2
-	VMOVUPD     928(DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     928(AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, 928(AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, 928(CX)
-	VMOVUPD     960(CX), Y2
-	VMOVUPD     960(DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     960(AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, 960(AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, 960(CX)
-	VMOVUPD     992(CX), Y2
-	VMOVUPD     992(DX), Y3
-	VPADDQ      Y3, Y2, Y4
-	VMOVUPD     992(AX), Y5
-	VPSUBQ      Y4, Y5, Y4
-	VMOVUPD     Y4, 992(AX)
-	VPSUBQ      Y3, Y2, Y2
-	VMOVUPD     Y2, 992(CX)
-	XORQ        DX, DX
+	LEAQ         (R9)(R10*1), R11
+	VMOVUPD      512(R11), Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      Y0, (BX)
+	VMOVUPD      576(R11), Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      Y0, 32(BX)
+	VMOVUPD      640(R11), Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      Y0, 64(BX)
+	VMOVUPD      704(R11), Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      Y0, 96(BX)
+	VMOVUPD      768(R11), Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      Y0, 128(BX)
+	VMOVUPD      832(R11), Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      Y0, 160(BX)
+	VMOVUPD      896(R11), Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      Y0, 192(BX)
+	VMOVUPD      960(R11), Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      Y0, 224(BX)
+	LEAQ         (R8)(R10*1), R11
+	VMOVUPD      512(R11), Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      576(R11), Y1
+	VORPD        avx2Constants<>+512(SB), Y1, Y1
+	VSUBPD       avx2Constants<>+512(SB), Y1, Y1
+	VMOVUPD      640(R11), Y2
+	VORPD        avx2Constants<>+512(SB), Y2, Y2
+	VSUBPD       avx2Constants<>+512(SB), Y2, Y2
+	VMOVUPD      704(R11), Y3
+	VORPD        avx2Constants<>+512(SB), Y3, Y3
+	VSUBPD       avx2Constants<>+512(SB), Y3, Y3
+	VMOVUPD      768(R11), Y4
+	VORPD        avx2Constants<>+512(SB), Y4, Y4
+	VSUBPD       avx2Constants<>+512(SB), Y4, Y4
+	VMOVUPD      832(R11), Y5
+	VORPD        avx2Constants<>+512(SB), Y5, Y5
+	VSUBPD       avx2Constants<>+512(SB), Y5, Y5
+	VMOVUPD      896(R11), Y6
+	VORPD        avx2Constants<>+512(SB), Y6, Y6
+	VSUBPD       avx2Constants<>+512(SB), Y6, Y6
+	VMOVUPD      960(R11), Y7
+	VORPD        avx2Constants<>+512(SB), Y7, Y7
+	VSUBPD       avx2Constants<>+512(SB), Y7, Y7
+	LEAQ         (DX)(R10*1), R11
+	VMOVUPD      (R11), Y8
+	VPADDQ       avx2Constants<>+0(SB), Y8, Y8
+	VMOVUPD      64(R11), Y9
+	VPADDQ       avx2Constants<>+32(SB), Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  (BX), Y0, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD (BX), Y0, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      Y8, (R11)
+	VMOVUPD      128(R11), Y8
+	VPADDQ       avx2Constants<>+64(SB), Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  32(BX), Y0, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 32(BX), Y0, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  (BX), Y1, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD (BX), Y1, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      Y9, 64(R11)
+	VMOVUPD      192(R11), Y9
+	VPADDQ       avx2Constants<>+96(SB), Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  64(BX), Y0, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 64(BX), Y0, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  32(BX), Y1, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 32(BX), Y1, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  (BX), Y2, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD (BX), Y2, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      Y8, 128(R11)
+	VMOVUPD      256(R11), Y8
+	VPADDQ       avx2Constants<>+128(SB), Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  96(BX), Y0, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 96(BX), Y0, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  64(BX), Y1, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 64(BX), Y1, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  32(BX), Y2, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 32(BX), Y2, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  (BX), Y3, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD (BX), Y3, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      Y9, 192(R11)
+	VMOVUPD      320(R11), Y9
+	VPADDQ       avx2Constants<>+160(SB), Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  128(BX), Y0, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 128(BX), Y0, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  96(BX), Y1, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 96(BX), Y1, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  64(BX), Y2, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 64(BX), Y2, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  32(BX), Y3, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 32(BX), Y3, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  (BX), Y4, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD (BX), Y4, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      Y8, 256(R11)
+	VMOVUPD      384(R11), Y8
+	VPADDQ       avx2Constants<>+192(SB), Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  160(BX), Y0, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 160(BX), Y0, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  128(BX), Y1, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 128(BX), Y1, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  96(BX), Y2, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 96(BX), Y2, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  64(BX), Y3, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 64(BX), Y3, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  32(BX), Y4, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 32(BX), Y4, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  (BX), Y5, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD (BX), Y5, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      Y9, 320(R11)
+	VMOVUPD      448(R11), Y9
+	VPADDQ       avx2Constants<>+224(SB), Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  192(BX), Y0, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 192(BX), Y0, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  160(BX), Y1, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 160(BX), Y1, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  128(BX), Y2, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 128(BX), Y2, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  96(BX), Y3, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 96(BX), Y3, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  64(BX), Y4, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 64(BX), Y4, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  32(BX), Y5, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 32(BX), Y5, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  (BX), Y6, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD (BX), Y6, Y11
+	VPADDQ       Y10, Y9, Y9
+	VPSUBQ       Y11, Y8, Y8
+	VMOVUPD      Y8, 384(R11)
+	VMOVUPD      512(R11), Y8
+	VPADDQ       avx2Constants<>+256(SB), Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y10
+	VFMADD231PD  224(BX), Y0, Y10
+	VSUBPD       avx2Constants<>+576(SB), Y10, Y11
+	VFNMADD231PD 224(BX), Y0, Y11
+	VPADDQ       Y10, Y8, Y8
+	VPSUBQ       Y11, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  192(BX), Y1, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y10
+	VFNMADD231PD 192(BX), Y1, Y10
+	VPADDQ       Y0, Y8, Y8
+	VPSUBQ       Y10, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  160(BX), Y2, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y10
+	VFNMADD231PD 160(BX), Y2, Y10
+	VPADDQ       Y0, Y8, Y8
+	VPSUBQ       Y10, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  128(BX), Y3, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y10
+	VFNMADD231PD 128(BX), Y3, Y10
+	VPADDQ       Y0, Y8, Y8
+	VPSUBQ       Y10, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  96(BX), Y4, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y10
+	VFNMADD231PD 96(BX), Y4, Y10
+	VPADDQ       Y0, Y8, Y8
+	VPSUBQ       Y10, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  64(BX), Y5, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y10
+	VFNMADD231PD 64(BX), Y5, Y10
+	VPADDQ       Y0, Y8, Y8
+	VPSUBQ       Y10, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  32(BX), Y6, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y10
+	VFNMADD231PD 32(BX), Y6, Y10
+	VPADDQ       Y0, Y8, Y8
+	VPSUBQ       Y10, Y9, Y9
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  (BX), Y7, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y10
+	VFNMADD231PD (BX), Y7, Y10
+	VPADDQ       Y0, Y8, Y8
+	VPSUBQ       Y10, Y9, Y9
+	VMOVUPD      Y9, 448(R11)
+	VMOVUPD      576(R11), Y0
+	VPADDQ       avx2Constants<>+288(SB), Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y9
+	VFMADD231PD  224(BX), Y1, Y9
+	VSUBPD       avx2Constants<>+576(SB), Y9, Y10
+	VFNMADD231PD 224(BX), Y1, Y10
+	VPADDQ       Y9, Y0, Y0
+	VPSUBQ       Y10, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  192(BX), Y2, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y9
+	VFNMADD231PD 192(BX), Y2, Y9
+	VPADDQ       Y1, Y0, Y0
+	VPSUBQ       Y9, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  160(BX), Y3, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y9
+	VFNMADD231PD 160(BX), Y3, Y9
+	VPADDQ       Y1, Y0, Y0
+	VPSUBQ       Y9, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  128(BX), Y4, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y9
+	VFNMADD231PD 128(BX), Y4, Y9
+	VPADDQ       Y1, Y0, Y0
+	VPSUBQ       Y9, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  96(BX), Y5, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y9
+	VFNMADD231PD 96(BX), Y5, Y9
+	VPADDQ       Y1, Y0, Y0
+	VPSUBQ       Y9, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  64(BX), Y6, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y9
+	VFNMADD231PD 64(BX), Y6, Y9
+	VPADDQ       Y1, Y0, Y0
+	VPSUBQ       Y9, Y8, Y8
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  32(BX), Y7, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y9
+	VFNMADD231PD 32(BX), Y7, Y9
+	VPADDQ       Y1, Y0, Y0
+	VPSUBQ       Y9, Y8, Y8
+	VMOVUPD      Y8, 512(R11)
+	VMOVUPD      640(R11), Y1
+	VPADDQ       avx2Constants<>+320(SB), Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y8
+	VFMADD231PD  224(BX), Y2, Y8
+	VSUBPD       avx2Constants<>+576(SB), Y8, Y9
+	VFNMADD231PD 224(BX), Y2, Y9
+	VPADDQ       Y8, Y1, Y1
+	VPSUBQ       Y9, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  192(BX), Y3, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y8
+	VFNMADD231PD 192(BX), Y3, Y8
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y8, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  160(BX), Y4, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y8
+	VFNMADD231PD 160(BX), Y4, Y8
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y8, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  128(BX), Y5, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y8
+	VFNMADD231PD 128(BX), Y5, Y8
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y8, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  96(BX), Y6, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y8
+	VFNMADD231PD 96(BX), Y6, Y8
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y8, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  64(BX), Y7, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y8
+	VFNMADD231PD 64(BX), Y7, Y8
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y8, Y0, Y0
+	VMOVUPD      Y0, 576(R11)
+	VMOVUPD      704(R11), Y0
+	VPADDQ       avx2Constants<>+352(SB), Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  224(BX), Y3, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y8
+	VFNMADD231PD 224(BX), Y3, Y8
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y8, Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  192(BX), Y4, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 192(BX), Y4, Y3
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y3, Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  160(BX), Y5, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 160(BX), Y5, Y3
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y3, Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  128(BX), Y6, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 128(BX), Y6, Y3
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y3, Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  96(BX), Y7, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 96(BX), Y7, Y3
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y3, Y1, Y1
+	VMOVUPD      Y1, 640(R11)
+	VMOVUPD      768(R11), Y1
+	VPADDQ       avx2Constants<>+384(SB), Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  224(BX), Y4, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 224(BX), Y4, Y3
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y3, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  192(BX), Y5, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 192(BX), Y5, Y3
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y3, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  160(BX), Y6, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 160(BX), Y6, Y3
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y3, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  128(BX), Y7, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 128(BX), Y7, Y3
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y3, Y0, Y0
+	VMOVUPD      Y0, 704(R11)
+	VMOVUPD      832(R11), Y0
+	VPADDQ       avx2Constants<>+416(SB), Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  224(BX), Y5, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 224(BX), Y5, Y3
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y3, Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  192(BX), Y6, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 192(BX), Y6, Y3
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y3, Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  160(BX), Y7, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 160(BX), Y7, Y3
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y3, Y1, Y1
+	VMOVUPD      Y1, 768(R11)
+	VMOVUPD      896(R11), Y1
+	VPADDQ       avx2Constants<>+448(SB), Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  224(BX), Y6, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 224(BX), Y6, Y3
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y3, Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  192(BX), Y7, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 192(BX), Y7, Y3
+	VPADDQ       Y2, Y1, Y1
+	VPSUBQ       Y3, Y0, Y0
+	VMOVUPD      Y0, 832(R11)
+	VMOVUPD      960(R11), Y0
+	VPADDQ       avx2Constants<>+480(SB), Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  224(BX), Y7, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y3
+	VFNMADD231PD 224(BX), Y7, Y3
+	VPADDQ       Y2, Y0, Y0
+	VPSUBQ       Y3, Y1, Y1
+	VMOVUPD      Y1, 896(R11)
+	VMOVUPD      Y0, 960(R11)
+	ADDQ         $0x00000020, R10
+	CMPQ         R10, $0x00000040
+	JL           imaginaryPartsHalves
+	ADDQ         $0x10, SI
+	SUBQ         $0x02, DI
+	JG           imaginaryParts
+	VMOVUPD      (CX), Y0
+	VMOVUPD      (DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      (AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, (AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, (CX)
+	VMOVUPD      32(CX), Y0
+	VMOVUPD      32(DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      32(AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, 32(AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 32(CX)
+	VMOVUPD      64(CX), Y0
+	VMOVUPD      64(DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      64(AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, 64(AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 64(CX)
+	VMOVUPD      96(CX), Y0
+	VMOVUPD      96(DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      96(AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, 96(AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 96(CX)
+	VMOVUPD      128(CX), Y0
+	VMOVUPD      128(DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      128(AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, 128(AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 128(CX)
+	VMOVUPD      160(CX), Y0
+	VMOVUPD      160(DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      160(AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, 160(AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 160(CX)
+	VMOVUPD      192(CX), Y0
+	VMOVUPD      192(DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      192(AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, 192(AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 192(CX)
+	VMOVUPD      224(CX), Y0
+	VMOVUPD      224(DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      224(AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, 224(AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 224(CX)
+	VMOVUPD      256(CX), Y0
+	VMOVUPD      256(DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      256(AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, 256(AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 256(CX)
+	VMOVUPD      288(CX), Y0
+	VMOVUPD      288(DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      288(AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, 288(AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 288(CX)
+	VMOVUPD      320(CX), Y0
+	VMOVUPD      320(DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      320(AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, 320(AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 320(CX)
+	VMOVUPD      352(CX), Y0
+	VMOVUPD      352(DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      352(AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, 352(AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 352(CX)
+	VMOVUPD      384(CX), Y0
+	VMOVUPD      384(DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      384(AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, 384(AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 384(CX)
+	VMOVUPD      416(CX), Y0
+	VMOVUPD      416(DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      416(AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, 416(AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 416(CX)
+	VMOVUPD      448(CX), Y0
+	VMOVUPD      448(DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      448(AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, 448(AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 448(CX)
+	VMOVUPD      480(CX), Y0
+	VMOVUPD      480(DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      480(AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, 480(AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 480(CX)
+	VMOVUPD      512(CX), Y0
+	VMOVUPD      512(DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      512(AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, 512(AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 512(CX)
+	VMOVUPD      544(CX), Y0
+	VMOVUPD      544(DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      544(AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, 544(AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 544(CX)
+	VMOVUPD      576(CX), Y0
+	VMOVUPD      576(DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      576(AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, 576(AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 576(CX)
+	VMOVUPD      608(CX), Y0
+	VMOVUPD      608(DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      608(AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, 608(AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 608(CX)
+	VMOVUPD      640(CX), Y0
+	VMOVUPD      640(DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      640(AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, 640(AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 640(CX)
+	VMOVUPD      672(CX), Y0
+	VMOVUPD      672(DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      672(AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, 672(AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 672(CX)
+	VMOVUPD      704(CX), Y0
+	VMOVUPD      704(DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      704(AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, 704(AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 704(CX)
+	VMOVUPD      736(CX), Y0
+	VMOVUPD      736(DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      736(AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, 736(AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 736(CX)
+	VMOVUPD      768(CX), Y0
+	VMOVUPD      768(DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      768(AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, 768(AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 768(CX)
+	VMOVUPD      800(CX), Y0
+	VMOVUPD      800(DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      800(AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, 800(AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 800(CX)
+	VMOVUPD      832(CX), Y0
+	VMOVUPD      832(DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      832(AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, 832(AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 832(CX)
+	VMOVUPD      864(CX), Y0
+	VMOVUPD      864(DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      864(AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, 864(AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 864(CX)
+	VMOVUPD      896(CX), Y0
+	VMOVUPD      896(DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      896(AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, 896(AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 896(CX)
+	VMOVUPD      928(CX), Y0
+	VMOVUPD      928(DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      928(AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, 928(AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 928(CX)
+	VMOVUPD      960(CX), Y0
+	VMOVUPD      960(DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      960(AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, 960(AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 960(CX)
+	VMOVUPD      992(CX), Y0
+	VMOVUPD      992(DX), Y1
+	VPADDQ       Y1, Y0, Y2
+	VMOVUPD      992(AX), Y3
+	VPSUBQ       Y2, Y3, Y2
+	VMOVUPD      Y2, 992(AX)
+	VPSUBQ       Y1, Y0, Y0
+	VMOVUPD      Y0, 992(CX)
+	XORQ         DX, DX
 
 rows:
-	LEAQ        (CX)(DX*1), BX
-	LEAQ        (AX)(DX*1), SI
-	VMOVUPD     (BX), Y2
-	VANDPD      avx2Constants<>+1088(SB), Y2, Y2
-	VORPD       avx2Constants<>+576(SB), Y2, Y2
-	VSUBPD      avx2Constants<>+576(SB), Y2, Y2
-	VMOVUPD     Y0, Y3
-	VFMADD231PD avx2Constants<>+1056(SB), Y2, Y3
-	VSUBPD      Y3, Y1, Y3
-	VFMADD231PD avx2Constants<>+1056(SB), Y2, Y3
-	VSUBPD      avx2Constants<>+576(SB), Y3, Y2
-	VMOVUPD     32(BX), Y3
-	VANDPD      avx2Constants<>+1088(SB), Y3, Y3
-	VORPD       avx2Constants<>+576(SB), Y3, Y3
-	VSUBPD      avx2Constants<>+576(SB), Y3, Y3
-	VMOVUPD     Y0, Y4
-	VFMADD231PD avx2Constants<>+1056(SB), Y3, Y4
-	VSUBPD      Y4, Y1, Y4
-	VFMADD231PD avx2Constants<>+1056(SB), Y3, Y4
-	VSUBPD      avx2Constants<>+576(SB), Y4, Y3
-	VMOVUPD     (SI), Y4
-	VANDPD      avx2Constants<>+1088(SB), Y4, Y4
-	VORPD       avx2Constants<>+576(SB), Y4, Y4
-	VSUBPD      avx2Constants<>+576(SB), Y4, Y4
-	VMOVUPD     Y0, Y5
-	VFMADD231PD avx2Constants<>+1056(SB), Y4, Y5
-	VSUBPD      Y5, Y1, Y5
-	VFMADD231PD avx2Constants<>+1056(SB), Y4, Y5
-	VSUBPD      avx2Constants<>+576(SB), Y5, Y4
-	VMOVUPD     32(SI), Y5
-	VANDPD      avx2Constants<>+1088(SB), Y5, Y5
-	VORPD       avx2Constants<>+576(SB), Y5, Y5
-	VSUBPD      avx2Constants<>+576(SB), Y5, Y5
-	VMOVUPD     Y0, Y6
-	VFMADD231PD avx2Constants<>+1056(SB), Y5, Y6
-	VSUBPD      Y6, Y1, Y6
-	VFMADD231PD avx2Constants<>+1056(SB), Y5, Y6
-	VSUBPD      avx2Constants<>+576(SB), Y6, Y5
-	VMOVUPD     (BX), Y6
-	VMOVUPD     Y0, Y7
-	VFMADD231PD avx2Constants<>+1120(SB), Y2, Y7
-	VSUBPD      Y7, Y1, Y8
-	VFMADD231PD avx2Constants<>+1120(SB), Y2, Y8
-	VPADDQ      64(BX), Y7, Y7
-	VPADDQ      Y8, Y6, Y6
-	VPADDQ      avx2Constants<>+1152(SB), Y6, Y6
-	VPSRLQ      $0x34, Y6, Y6
-	VPSUBQ      avx2Constants<>+1184(SB), Y6, Y6
-	VPADDQ      Y6, Y7, Y7
-	VMOVUPD     Y0, Y6
-	VFMADD231PD avx2Constants<>+1216(SB), Y2, Y6
-	VSUBPD      Y6, Y1, Y8
-	VFMADD231PD avx2Constants<>+1216(SB), Y2, Y8
-	VPADDQ      128(BX), Y6, Y6
-	VPADDQ      Y8, Y7, Y7
-	VMOVUPD     Y7, 64(BX)
-	VMOVUPD     Y0, Y7
-	VFMADD231PD avx2Constants<>+1248(SB), Y2, Y7
-	VSUBPD      Y7, Y1, Y8
-	VFMADD231PD avx2Constants<>+1248(SB), Y2, Y8
-	VPADDQ      192(BX), Y7, Y7
-	VPADDQ      Y8, Y6, Y6
-	VMOVUPD     Y6, 128(BX)
-	VMOVUPD     Y0, Y6
-	VFMADD231PD avx2Constants<>+1280(SB), Y2, Y6
-	VSUBPD      Y6, Y1, Y8
-	VFMADD231PD avx2Constants<>+1280(SB), Y2, Y8
-	VPADDQ      256(BX), Y6, Y6
-	VPADDQ      Y8, Y7, Y7
-	VMOVUPD     Y7, 192(BX)
-	VMOVUPD     Y0, Y7
-	VFMADD231PD avx2Constants<>+1312(SB), Y2, Y7
-	VSUBPD      Y7, Y1, Y8
-	VFMADD231PD avx2Constants<>+1312(SB), Y2, Y8
-	VPADDQ      320(BX), Y7, Y7
-	VPADDQ      Y8, Y6, Y6
-	VMOVUPD     Y6, 256(BX)
-	VMOVUPD     Y0, Y6
-	VFMADD231PD avx2Constants<>+1344(SB), Y2, Y6
-	VSUBPD      Y6, Y1, Y8
-	VFMADD231PD avx2Constants<>+1344(SB), Y2, Y8
-	VPADDQ      384(BX), Y6, Y6
-	VPADDQ      Y8, Y7, Y7
-	VMOVUPD     Y7, 320(BX)
-	VMOVUPD     Y0, Y7
-	VFMADD231PD avx2Constants<>+1376(SB), Y2, Y7
-	VSUBPD      Y7, Y1, Y8
-	VFMADD231PD avx2Constants<>+1376(SB), Y2, Y8
-	VPADDQ      448(BX), Y7, Y7
-	VPADDQ      Y8, Y6, Y6
-	VMOVUPD     Y6, 384(BX)
-	VMOVUPD     Y0, Y6
-	VFMADD231PD avx2Constants<>+1408(SB), Y2, Y6
-	VSUBPD      Y6, Y1, Y8
-	VFMADD231PD avx2Constants<>+1408(SB), Y2, Y8
-	VPADDQ      512(BX), Y6, Y2
-	VPADDQ      Y8, Y7, Y7
-	VMOVUPD     Y7, 448(BX)
-	VMOVUPD     Y2, 512(BX)
-	VMOVUPD     32(BX), Y2
-	VMOVUPD     Y0, Y6
-	VFMADD231PD avx2Constants<>+1120(SB), Y3, Y6
-	VSUBPD      Y6, Y1, Y7
-	VFMADD231PD avx2Constants<>+1120(SB), Y3, Y7
-	VPADDQ      96(BX), Y6, Y6
-	VPADDQ      Y7, Y2, Y2
-	VPADDQ      avx2Constants<>+1152(SB), Y2, Y2
-	VPSRLQ      $0x34, Y2, Y2
-	VPSUBQ      avx2Constants<>+1184(SB), Y2, Y2
-	VPADDQ      Y2, Y6, Y6
-	VMOVUPD     Y0, Y2
-	VFMADD231PD avx2Constants<>+1216(SB), Y3, Y2
-	VSUBPD      Y2, Y1, Y7
-	VFMADD231PD avx2Constants<>+1216(SB), Y3, Y7
-	VPADDQ      160(BX), Y2, Y2
-	VPADDQ      Y7, Y6, Y6
-	VMOVUPD     Y6, 96(BX)
-	VMOVUPD     Y0, Y6
-	VFMADD231PD avx2Constants<>+1248(SB), Y3, Y6
-	VSUBPD      Y6, Y1, Y7
-	VFMADD231PD avx2Constants<>+1248(SB), Y3, Y7
-	VPADDQ      224(BX), Y6, Y6
-	VPADDQ      Y7, Y2, Y2
-	VMOVUPD     Y2, 160(BX)
-	VMOVUPD     Y0, Y2
-	VFMADD231PD avx2Constants<>+1280(SB), Y3, Y2
-	VSUBPD      Y2, Y1, Y7
-	VFMADD231PD avx2Constants<>+1280(SB), Y3, Y7
-	VPADDQ      288(BX), Y2, Y2
-	VPADDQ      Y7, Y6, Y6
-	VMOVUPD     Y6, 224(BX)
-	VMOVUPD     Y0, Y6
-	VFMADD231PD avx2Constants<>+1312(SB), Y3, Y6
-	VSUBPD      Y6, Y1, Y7
-	VFMADD231PD avx2Constants<>+1312(SB), Y3, Y7
-	VPADDQ      352(BX), Y6, Y6
-	VPADDQ      Y7, Y2, Y2
-	VMOVUPD     Y2, 288(BX)
-	VMOVUPD     Y0, Y2
-	VFMADD231PD avx2Constants<>+1344(SB), Y3, Y2
-	VSUBPD      Y2, Y1, Y7
-	VFMADD231PD avx2Constants<>+1344(SB), Y3, Y7
-	VPADDQ      416(BX), Y2, Y2
-	VPADDQ      Y7, Y6, Y6
-	VMOVUPD     Y6, 352(BX)
-	VMOVUPD     Y0, Y6
-	VFMADD231PD avx2Constants<>+1376(SB), Y3, Y6
-	VSUBPD      Y6, Y1, Y7
-	VFMADD231PD avx2Constants<>+1376(SB), Y3, Y7
-	VPADDQ      480(BX), Y6, Y6
-	VPADDQ      Y7, Y2, Y2
-	VMOVUPD     Y2, 416(BX)
-	VMOVUPD     Y0, Y2
-	VFMADD231PD avx2Constants<>+1408(SB), Y3, Y2
-	VSUBPD      Y2, Y1, Y7
-	VFMADD231PD avx2Constants<>+1408(SB), Y3, Y7
-	VPADDQ      544(BX), Y2, Y2
-	VPADDQ      Y7, Y6, Y6
-	VMOVUPD     Y6, 480(BX)
-	VMOVUPD     Y2, 544(BX)
-	VMOVUPD     (SI), Y2
-	VMOVUPD     Y0, Y3
-	VFMADD231PD avx2Constants<>+1120(SB), Y4, Y3
-	VSUBPD      Y3, Y1, Y6
-	VFMADD231PD avx2Constants<>+1120(SB), Y4, Y6
-	VPADDQ      64(SI), Y3, Y3
-	VPADDQ      Y6, Y2, Y2
-	VPADDQ      avx2Constants<>+1152(SB), Y2, Y2
-	VPSRLQ      $0x34, Y2, Y2
-	VPSUBQ      avx2Constants<>+1184(SB), Y2, Y2
-	VPADDQ      Y2, Y3, Y3
-	VMOVUPD     Y0, Y2
-	VFMADD231PD avx2Constants<>+1216(SB), Y4, Y2
-	VSUBPD      Y2, Y1, Y6
-	VFMADD231PD avx2Constants<>+1216(SB), Y4, Y6
-	VPADDQ      128(SI), Y2, Y2
-	VPADDQ      Y6, Y3, Y3
-	VMOVUPD     Y3, 64(SI)
-	VMOVUPD     Y0, Y3
-	VFMADD231PD avx2Constants<>+1248(SB), Y4, Y3
-	VSUBPD      Y3, Y1, Y6
-	VFMADD231PD avx2Constants<>+1248(SB), Y4, Y6
-	VPADDQ      192(SI), Y3, Y3
-	VPADDQ      Y6, Y2, Y2
-	VMOVUPD     Y2, 128(SI)
-	VMOVUPD     Y0, Y2
-	VFMADD231PD avx2Constants<>+1280(SB), Y4, Y2
-	VSUBPD      Y2, Y1, Y6
-	VFMADD231PD avx2Constants<>+1280(SB), Y4, Y6
-	VPADDQ      256(SI), Y2, Y2
-	VPADDQ      Y6, Y3, Y3
-	VMOVUPD     Y3, 192(SI)
-	VMOVUPD     Y0, Y3
-	VFMADD231PD avx2Constants<>+1312(SB), Y4, Y3
-	VSUBPD      Y3, Y1, Y6
-	VFMADD231PD avx2Constants<>+1312(SB), Y4, Y6
-	VPADDQ      320(SI), Y3, Y3
-	VPADDQ      Y6, Y2, Y2
-	VMOVUPD     Y2, 256(SI)
-	VMOVUPD     Y0, Y2
-	VFMADD231PD avx2Constants<>+1344(SB), Y4, Y2
-	VSUBPD      Y2, Y1, Y6
-	VFMADD231PD avx2Constants<>+1344(SB), Y4, Y6
-	VPADDQ      384(SI), Y2, Y2
-	VPADDQ      Y6, Y3, Y3
-	VMOVUPD     Y3, 320(SI)
-	VMOVUPD     Y0, Y3
-	VFMADD231PD avx2Constants<>+1376(SB), Y4, Y3
-	VSUBPD      Y3, Y1, Y6
-	VFMADD231PD avx2Constants<>+1376(SB), Y4, Y6
-	VPADDQ      448(SI), Y3, Y3
-	VPADDQ      Y6, Y2, Y2
-	VMOVUPD     Y2, 384(SI)
-	VMOVUPD     Y0, Y2
-	VFMADD231PD avx2Constants<>+1408(SB), Y4, Y2
-	VSUBPD      Y2, Y1, Y6
-	VFMADD231PD avx2Constants<>+1408(SB), Y4, Y6
-	VPADDQ      512(SI), Y2, Y2
-	VPADDQ      Y6, Y3, Y3
-	VMOVUPD     Y3, 448(SI)
-	VMOVUPD     Y2, 512(SI)
-	VMOVUPD     32(SI), Y2
-	VMOVUPD     Y0, Y3
-	VFMADD231PD avx2Constants<>+1120(SB), Y5, Y3
-	VSUBPD      Y3, Y1, Y4
-	VFMADD231PD avx2Constants<>+1120(SB), Y5, Y4
-	VPADDQ      96(SI), Y3, Y3
-	VPADDQ      Y4, Y2, Y2
-	VPADDQ      avx2Constants<>+1152(SB), Y2, Y2
-	VPSRLQ      $0x34, Y2, Y2
-	VPSUBQ      avx2Constants<>+1184(SB), Y2, Y2
-	VPADDQ      Y2, Y3, Y3
-	VMOVUPD     Y0, Y2
-	VFMADD231PD avx2Constants<>+1216(SB), Y5, Y2
-	VSUBPD      Y2, Y1, Y4
-	VFMADD231PD avx2Constants<>+1216(SB), Y5, Y4
-	VPADDQ      160(SI), Y2, Y2
-	VPADDQ      Y4, Y3, Y3
-	VMOVUPD     Y3, 96(SI)
-	VMOVUPD     Y0, Y3
-	VFMADD231PD avx2Constants<>+1248(SB), Y5, Y3
-	VSUBPD      Y3, Y1, Y4
-	VFMADD231PD avx2Constants<>+1248(SB), Y5, Y4
-	VPADDQ      224(SI), Y3, Y3
-	VPADDQ      Y4, Y2, Y2
-	VMOVUPD     Y2, 160(SI)
-	VMOVUPD     Y0, Y2
-	VFMADD231PD avx2Constants<>+1280(SB), Y5, Y2
-	VSUBPD      Y2, Y1, Y4
-	VFMADD231PD avx2Constants<>+1280(SB), Y5, Y4
-	VPADDQ      288(SI), Y2, Y2
-	VPADDQ      Y4, Y3, Y3
-	VMOVUPD     Y3, 224(SI)
-	VMOVUPD     Y0, Y3
-	VFMADD231PD avx2Constants<>+1312(SB), Y5, Y3
-	VSUBPD      Y3, Y1, Y4
-	VFMADD231PD avx2Constants<>+1312(SB), Y5, Y4
-	VPADDQ      352(SI), Y3, Y3
-	VPADDQ      Y4, Y2, Y2
-	VMOVUPD     Y2, 288(SI)
-	VMOVUPD     Y0, Y2
-	VFMADD231PD avx2Constants<>+1344(SB), Y5, Y2
-	VSUBPD      Y2, Y1, Y4
-	VFMADD231PD avx2Constants<>+1344(SB), Y5, Y4
-	VPADDQ      416(SI), Y2, Y2
-	VPADDQ      Y4, Y3, Y3
-	VMOVUPD     Y3, 352(SI)
-	VMOVUPD     Y0, Y3
-	VFMADD231PD avx2Constants<>+1376(SB), Y5, Y3
-	VSUBPD      Y3, Y1, Y4
-	VFMADD231PD avx2Constants<>+1376(SB), Y5, Y4
-	VPADDQ      480(SI), Y3, Y3
-	VPADDQ      Y4, Y2, Y2
-	VMOVUPD     Y2, 416(SI)
-	VMOVUPD     Y0, Y2
-	VFMADD231PD avx2Constants<>+1408(SB), Y5, Y2
-	VSUBPD      Y2, Y1, Y4
-	VFMADD231PD avx2Constants<>+1408(SB), Y5, Y4
-	VPADDQ      544(SI), Y2, Y2
-	VPADDQ      Y4, Y3, Y3
-	VMOVUPD     Y3, 480(SI)
-	VMOVUPD     Y2, 544(SI)
-	ADDQ        $0x00000040, DX
-	CMPQ        DX, $0x00000200
-	JL          rows
-	XORQ        DX, DX
+	LEAQ         (CX)(DX*1), BX
+	LEAQ         (AX)(DX*1), SI
+	VMOVUPD      (BX), Y0
+	VANDPD       avx2Constants<>+640(SB), Y0, Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  avx2Constants<>+608(SB), Y0, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y1
+	VFNMADD231PD avx2Constants<>+608(SB), Y0, Y1
+	VANDPD       avx2Constants<>+640(SB), Y1, Y0
+	VORPD        avx2Constants<>+512(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+512(SB), Y0, Y0
+	VMOVUPD      32(BX), Y1
+	VANDPD       avx2Constants<>+640(SB), Y1, Y1
+	VORPD        avx2Constants<>+512(SB), Y1, Y1
+	VSUBPD       avx2Constants<>+512(SB), Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y2
+	VFMADD231PD  avx2Constants<>+608(SB), Y1, Y2
+	VSUBPD       avx2Constants<>+576(SB), Y2, Y2
+	VFNMADD231PD avx2Constants<>+608(SB), Y1, Y2
+	VANDPD       avx2Constants<>+640(SB), Y2, Y1
+	VORPD        avx2Constants<>+512(SB), Y1, Y1
+	VSUBPD       avx2Constants<>+512(SB), Y1, Y1
+	VMOVUPD      (SI), Y2
+	VANDPD       avx2Constants<>+640(SB), Y2, Y2
+	VORPD        avx2Constants<>+512(SB), Y2, Y2
+	VSUBPD       avx2Constants<>+512(SB), Y2, Y2
+	VMOVUPD      avx2Constants<>+544(SB), Y3
+	VFMADD231PD  avx2Constants<>+608(SB), Y2, Y3
+	VSUBPD       avx2Constants<>+576(SB), Y3, Y3
+	VFNMADD231PD avx2Constants<>+608(SB), Y2, Y3
+	VANDPD       avx2Constants<>+640(SB), Y3, Y2
+	VORPD        avx2Constants<>+512(SB), Y2, Y2
+	VSUBPD       avx2Constants<>+512(SB), Y2, Y2
+	VMOVUPD      32(SI), Y3
+	VANDPD       avx2Constants<>+640(SB), Y3, Y3
+	VORPD        avx2Constants<>+512(SB), Y3, Y3
+	VSUBPD       avx2Constants<>+512(SB), Y3, Y3
+	VMOVUPD      avx2Constants<>+544(SB), Y4
+	VFMADD231PD  avx2Constants<>+608(SB), Y3, Y4
+	VSUBPD       avx2Constants<>+576(SB), Y4, Y4
+	VFNMADD231PD avx2Constants<>+608(SB), Y3, Y4
+	VANDPD       avx2Constants<>+640(SB), Y4, Y3
+	VORPD        avx2Constants<>+512(SB), Y3, Y3
+	VSUBPD       avx2Constants<>+512(SB), Y3, Y3
+	VMOVUPD      (BX), Y4
+	VMOVUPD      avx2Constants<>+544(SB), Y5
+	VFMADD231PD  avx2Constants<>+672(SB), Y0, Y5
+	VSUBPD       avx2Constants<>+576(SB), Y5, Y6
+	VFNMADD231PD avx2Constants<>+672(SB), Y0, Y6
+	VPADDQ       64(BX), Y5, Y5
+	VPSUBQ       Y6, Y4, Y4
+	VPADDQ       avx2Constants<>+704(SB), Y4, Y4
+	VPSRLQ       $0x34, Y4, Y4
+	VPSUBQ       avx2Constants<>+736(SB), Y4, Y4
+	VPADDQ       Y4, Y5, Y5
+	VMOVUPD      avx2Constants<>+544(SB), Y4
+	VFMADD231PD  avx2Constants<>+768(SB), Y0, Y4
+	VSUBPD       avx2Constants<>+576(SB), Y4, Y6
+	VFNMADD231PD avx2Constants<>+768(SB), Y0, Y6
+	VPADDQ       128(BX), Y4, Y4
+	VPSUBQ       Y6, Y5, Y5
+	VMOVUPD      Y5, 64(BX)
+	VMOVUPD      avx2Constants<>+544(SB), Y5
+	VFMADD231PD  avx2Constants<>+800(SB), Y0, Y5
+	VSUBPD       avx2Constants<>+576(SB), Y5, Y6
+	VFNMADD231PD avx2Constants<>+800(SB), Y0, Y6
+	VPADDQ       192(BX), Y5, Y5
+	VPSUBQ       Y6, Y4, Y4
+	VMOVUPD      Y4, 128(BX)
+	VMOVUPD      avx2Constants<>+544(SB), Y4
+	VFMADD231PD  avx2Constants<>+832(SB), Y0, Y4
+	VSUBPD       avx2Constants<>+576(SB), Y4, Y6
+	VFNMADD231PD avx2Constants<>+832(SB), Y0, Y6
+	VPADDQ       256(BX), Y4, Y4
+	VPSUBQ       Y6, Y5, Y5
+	VMOVUPD      Y5, 192(BX)
+	VMOVUPD      avx2Constants<>+544(SB), Y5
+	VFMADD231PD  avx2Constants<>+864(SB), Y0, Y5
+	VSUBPD       avx2Constants<>+576(SB), Y5, Y6
+	VFNMADD231PD avx2Constants<>+864(SB), Y0, Y6
+	VPADDQ       320(BX), Y5, Y5
+	VPSUBQ       Y6, Y4, Y4
+	VMOVUPD      Y4, 256(BX)
+	VMOVUPD      avx2Constants<>+544(SB), Y4
+	VFMADD231PD  avx2Constants<>+896(SB), Y0, Y4
+	VSUBPD       avx2Constants<>+576(SB), Y4, Y6
+	VFNMADD231PD avx2Constants<>+896(SB), Y0, Y6
+	VPADDQ       384(BX), Y4, Y4
+	VPSUBQ       Y6, Y5, Y5
+	VMOVUPD      Y5, 320(BX)
+	VMOVUPD      avx2Constants<>+544(SB), Y5
+	VFMADD231PD  avx2Constants<>+928(SB), Y0, Y5
+	VSUBPD       avx2Constants<>+576(SB), Y5, Y6
+	VFNMADD231PD avx2Constants<>+928(SB), Y0, Y6
+	VPADDQ       448(BX), Y5, Y5
+	VPSUBQ       Y6, Y4, Y4
+	VMOVUPD      Y4, 384(BX)
+	VMOVUPD      avx2Constants<>+544(SB), Y4
+	VFMADD231PD  avx2Constants<>+960(SB), Y0, Y4
+	VSUBPD       avx2Constants<>+576(SB), Y4, Y6
+	VFNMADD231PD avx2Constants<>+960(SB), Y0, Y6
+	VPADDQ       512(BX), Y4, Y0
+	VPSUBQ       Y6, Y5, Y5
+	VMOVUPD      Y5, 448(BX)
+	VMOVUPD      Y0, 512(BX)
+	VMOVUPD      32(BX), Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y4
+	VFMADD231PD  avx2Constants<>+672(SB), Y1, Y4
+	VSUBPD       avx2Constants<>+576(SB), Y4, Y5
+	VFNMADD231PD avx2Constants<>+672(SB), Y1, Y5
+	VPADDQ       96(BX), Y4, Y4
+	VPSUBQ       Y5, Y0, Y0
+	VPADDQ       avx2Constants<>+704(SB), Y0, Y0
+	VPSRLQ       $0x34, Y0, Y0
+	VPSUBQ       avx2Constants<>+736(SB), Y0, Y0
+	VPADDQ       Y0, Y4, Y4
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  avx2Constants<>+768(SB), Y1, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y5
+	VFNMADD231PD avx2Constants<>+768(SB), Y1, Y5
+	VPADDQ       160(BX), Y0, Y0
+	VPSUBQ       Y5, Y4, Y4
+	VMOVUPD      Y4, 96(BX)
+	VMOVUPD      avx2Constants<>+544(SB), Y4
+	VFMADD231PD  avx2Constants<>+800(SB), Y1, Y4
+	VSUBPD       avx2Constants<>+576(SB), Y4, Y5
+	VFNMADD231PD avx2Constants<>+800(SB), Y1, Y5
+	VPADDQ       224(BX), Y4, Y4
+	VPSUBQ       Y5, Y0, Y0
+	VMOVUPD      Y0, 160(BX)
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  avx2Constants<>+832(SB), Y1, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y5
+	VFNMADD231PD avx2Constants<>+832(SB), Y1, Y5
+	VPADDQ       288(BX), Y0, Y0
+	VPSUBQ       Y5, Y4, Y4
+	VMOVUPD      Y4, 224(BX)
+	VMOVUPD      avx2Constants<>+544(SB), Y4
+	VFMADD231PD  avx2Constants<>+864(SB), Y1, Y4
+	VSUBPD       avx2Constants<>+576(SB), Y4, Y5
+	VFNMADD231PD avx2Constants<>+864(SB), Y1, Y5
+	VPADDQ       352(BX), Y4, Y4
+	VPSUBQ       Y5, Y0, Y0
+	VMOVUPD      Y0, 288(BX)
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  avx2Constants<>+896(SB), Y1, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y5
+	VFNMADD231PD avx2Constants<>+896(SB), Y1, Y5
+	VPADDQ       416(BX), Y0, Y0
+	VPSUBQ       Y5, Y4, Y4
+	VMOVUPD      Y4, 352(BX)
+	VMOVUPD      avx2Constants<>+544(SB), Y4
+	VFMADD231PD  avx2Constants<>+928(SB), Y1, Y4
+	VSUBPD       avx2Constants<>+576(SB), Y4, Y5
+	VFNMADD231PD avx2Constants<>+928(SB), Y1, Y5
+	VPADDQ       480(BX), Y4, Y4
+	VPSUBQ       Y5, Y0, Y0
+	VMOVUPD      Y0, 416(BX)
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  avx2Constants<>+960(SB), Y1, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y5
+	VFNMADD231PD avx2Constants<>+960(SB), Y1, Y5
+	VPADDQ       544(BX), Y0, Y0
+	VPSUBQ       Y5, Y4, Y4
+	VMOVUPD      Y4, 480(BX)
+	VMOVUPD      Y0, 544(BX)
+	VMOVUPD      (SI), Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  avx2Constants<>+672(SB), Y2, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y4
+	VFNMADD231PD avx2Constants<>+672(SB), Y2, Y4
+	VPADDQ       64(SI), Y1, Y1
+	VPSUBQ       Y4, Y0, Y0
+	VPADDQ       avx2Constants<>+704(SB), Y0, Y0
+	VPSRLQ       $0x34, Y0, Y0
+	VPSUBQ       avx2Constants<>+736(SB), Y0, Y0
+	VPADDQ       Y0, Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  avx2Constants<>+768(SB), Y2, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y4
+	VFNMADD231PD avx2Constants<>+768(SB), Y2, Y4
+	VPADDQ       128(SI), Y0, Y0
+	VPSUBQ       Y4, Y1, Y1
+	VMOVUPD      Y1, 64(SI)
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  avx2Constants<>+800(SB), Y2, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y4
+	VFNMADD231PD avx2Constants<>+800(SB), Y2, Y4
+	VPADDQ       192(SI), Y1, Y1
+	VPSUBQ       Y4, Y0, Y0
+	VMOVUPD      Y0, 128(SI)
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  avx2Constants<>+832(SB), Y2, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y4
+	VFNMADD231PD avx2Constants<>+832(SB), Y2, Y4
+	VPADDQ       256(SI), Y0, Y0
+	VPSUBQ       Y4, Y1, Y1
+	VMOVUPD      Y1, 192(SI)
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  avx2Constants<>+864(SB), Y2, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y4
+	VFNMADD231PD avx2Constants<>+864(SB), Y2, Y4
+	VPADDQ       320(SI), Y1, Y1
+	VPSUBQ       Y4, Y0, Y0
+	VMOVUPD      Y0, 256(SI)
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  avx2Constants<>+896(SB), Y2, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y4
+	VFNMADD231PD avx2Constants<>+896(SB), Y2, Y4
+	VPADDQ       384(SI), Y0, Y0
+	VPSUBQ       Y4, Y1, Y1
+	VMOVUPD      Y1, 320(SI)
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  avx2Constants<>+928(SB), Y2, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y4
+	VFNMADD231PD avx2Constants<>+928(SB), Y2, Y4
+	VPADDQ       448(SI), Y1, Y1
+	VPSUBQ       Y4, Y0, Y0
+	VMOVUPD      Y0, 384(SI)
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  avx2Constants<>+960(SB), Y2, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y4
+	VFNMADD231PD avx2Constants<>+960(SB), Y2, Y4
+	VPADDQ       512(SI), Y0, Y0
+	VPSUBQ       Y4, Y1, Y1
+	VMOVUPD      Y1, 448(SI)
+	VMOVUPD      Y0, 512(SI)
+	VMOVUPD      32(SI), Y0
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  avx2Constants<>+672(SB), Y3, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y2
+	VFNMADD231PD avx2Constants<>+672(SB), Y3, Y2
+	VPADDQ       96(SI), Y1, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       avx2Constants<>+704(SB), Y0, Y0
+	VPSRLQ       $0x34, Y0, Y0
+	VPSUBQ       avx2Constants<>+736(SB), Y0, Y0
+	VPADDQ       Y0, Y1, Y1
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  avx2Constants<>+768(SB), Y3, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y2
+	VFNMADD231PD avx2Constants<>+768(SB), Y3, Y2
+	VPADDQ       160(SI), Y0, Y0
+	VPSUBQ       Y2, Y1, Y1
+	VMOVUPD      Y1, 96(SI)
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  avx2Constants<>+800(SB), Y3, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y2
+	VFNMADD231PD avx2Constants<>+800(SB), Y3, Y2
+	VPADDQ       224(SI), Y1, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VMOVUPD      Y0, 160(SI)
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  avx2Constants<>+832(SB), Y3, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y2
+	VFNMADD231PD avx2Constants<>+832(SB), Y3, Y2
+	VPADDQ       288(SI), Y0, Y0
+	VPSUBQ       Y2, Y1, Y1
+	VMOVUPD      Y1, 224(SI)
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  avx2Constants<>+864(SB), Y3, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y2
+	VFNMADD231PD avx2Constants<>+864(SB), Y3, Y2
+	VPADDQ       352(SI), Y1, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VMOVUPD      Y0, 288(SI)
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  avx2Constants<>+896(SB), Y3, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y2
+	VFNMADD231PD avx2Constants<>+896(SB), Y3, Y2
+	VPADDQ       416(SI), Y0, Y0
+	VPSUBQ       Y2, Y1, Y1
+	VMOVUPD      Y1, 352(SI)
+	VMOVUPD      avx2Constants<>+544(SB), Y1
+	VFMADD231PD  avx2Constants<>+928(SB), Y3, Y1
+	VSUBPD       avx2Constants<>+576(SB), Y1, Y2
+	VFNMADD231PD avx2Constants<>+928(SB), Y3, Y2
+	VPADDQ       480(SI), Y1, Y1
+	VPSUBQ       Y2, Y0, Y0
+	VMOVUPD      Y0, 416(SI)
+	VMOVUPD      avx2Constants<>+544(SB), Y0
+	VFMADD231PD  avx2Constants<>+960(SB), Y3, Y0
+	VSUBPD       avx2Constants<>+576(SB), Y0, Y2
+	VFNMADD231PD avx2Constants<>+960(SB), Y3, Y2
+	VPADDQ       544(SI), Y0, Y0
+	VPSUBQ       Y2, Y1, Y1
+	VMOVUPD      Y1, 480(SI)
+	VMOVUPD      Y0, 544(SI)
+	ADDQ         $0x00000040, DX
+	CMPQ         DX, $0x00000200
+	JL           rows
+	XORQ         DX, DX
 
 results:
-	LEAQ     (CX)(DX*1), BX
-	MOVQ     result+0(FP), SI
-	LEAQ     (SI)(DX*1), SI
-	VMOVUPD  512(BX), Y0
-	VANDPD   avx2Constants<>+1088(SB), Y0, Y1
-	VMOVUPD  Y1, (SI)
-	VPADDQ   avx2Constants<>+1152(SB), Y0, Y0
-	VPSRLQ   $0x34, Y0, Y0
-	VPSUBQ   avx2Constants<>+1184(SB), Y0, Y0
-	VMOVUPD  576(BX), Y1
-	VPADDQ   Y0, Y1, Y0
-	VANDPD   avx2Constants<>+1088(SB), Y0, Y1
-	VMOVUPD  Y1, 64(SI)
-	VPADDQ   avx2Constants<>+1152(SB), Y0, Y0
-	VPSRLQ   $0x34, Y0, Y0
-	VPSUBQ   avx2Constants<>+1184(SB), Y0, Y0
-	VMOVUPD  640(BX), Y1
-	VPADDQ   Y0, Y1, Y0
-	VANDPD   avx2Constants<>+1088(SB), Y0, Y1
-	VMOVUPD  Y1, 128(SI)
-	VPADDQ   avx2Constants<>+1152(SB), Y0, Y0
-	VPSRLQ   $0x34, Y0, Y0
-	VPSUBQ   avx2Constants<>+1184(SB), Y0, Y0
-	VMOVUPD  704(BX), Y1
-	VPADDQ   Y0, Y1, Y0
-	VANDPD   avx2Constants<>+1088(SB), Y0, Y1
-	VMOVUPD  Y1, 192(SI)
-	VPADDQ   avx2Constants<>+1152(SB), Y0, Y0
-	VPSRLQ   $0x34, Y0, Y0
-	VPSUBQ   avx2Constants<>+1184(SB), Y0, Y0
-	VMOVUPD  768(BX), Y1
-	VPADDQ   Y0, Y1, Y0
-	VANDPD   avx2Constants<>+1088(SB), Y0, Y1
-	VMOVUPD  Y1, 256(SI)
-	VPADDQ   avx2Constants<>+1152(SB), Y0, Y0
-	VPSRLQ   $0x34, Y0, Y0
-	VPSUBQ   avx2Constants<>+1184(SB), Y0, Y0
-	VMOVUPD  832(BX), Y1
-	VPADDQ   Y0, Y1, Y0
-	VANDPD   avx2Constants<>+1088(SB), Y0, Y1
-	VMOVUPD  Y1, 320(SI)
-	VPADDQ   avx2Constants<>+1152(SB), Y0, Y0
-	VPSRLQ   $0x34, Y0, Y0
-	VPSUBQ   avx2Constants<>+1184(SB), Y0, Y0
-	VMOVUPD  896(BX), Y1
-	VPADDQ   Y0, Y1, Y0
-	VANDPD   avx2Constants<>+1088(SB), Y0, Y1
-	VMOVUPD  Y1, 384(SI)
-	VPADDQ   avx2Constants<>+1152(SB), Y0, Y0
-	VPSRLQ   $0x34, Y0, Y0
-	VPSUBQ   avx2Constants<>+1184(SB), Y0, Y0
-	VMOVUPD  960(BX), Y1
-	VPADDQ   Y0, Y1, Y0
-	VMOVUPD  Y0, 448(SI)
-	LEAQ     (AX)(DX*1), BX
-	MOVQ     result+0(FP), SI
-	LEAQ     512(SI)(DX*1), SI
-	VMOVUPD  512(BX), Y0
-	VANDPD   avx2Constants<>+1088(SB), Y0, Y1
-	VMOVUPD  Y1, (SI)
-	VPADDQ   avx2Constants<>+1152(SB), Y0, Y0
-	VPSRLQ   $0x34, Y0, Y0
-	VPSUBQ   avx2Constants<>+1184(SB), Y0, Y0
-	VMOVUPD  576(BX), Y1
-	VPADDQ   Y0, Y1, Y0
-	VANDPD   avx2Constants<>+1088(SB), Y0, Y1
-	VMOVUPD  Y1, 64(SI)
-	VPADDQ   avx2Constants<>+1152(SB), Y0, Y0
-	VPSRLQ   $0x34, Y0, Y0
-	VPSUBQ   avx2Constants<>+1184(SB), Y0, Y0
-	VMOVUPD  640(BX), Y1
-	VPADDQ   Y0, Y1, Y0
-	VANDPD   avx2Constants<>+1088(SB), Y0, Y1
-	VMOVUPD  Y1, 128(SI)
-	VPADDQ   avx2Constants<>+1152(SB), Y0, Y0
-	VPSRLQ   $0x34, Y0, Y0
-	VPSUBQ   avx2Constants<>+1184(SB), Y0, Y0
-	VMOVUPD  704(BX), Y1
-	VPADDQ   Y0, Y1, Y0
-	VANDPD   avx2Constants<>+1088(SB), Y0, Y1
-	VMOVUPD  Y1, 192(SI)
-	VPADDQ   avx2Constants<>+1152(SB), Y0, Y0
-	VPSRLQ   $0x34, Y0, Y0
-	VPSUBQ   avx2Constants<>+1184(SB), Y0, Y0
-	VMOVUPD  768(BX), Y1
-	VPADDQ   Y0, Y1, Y0
-	VANDPD   avx2Constants<>+1088(SB), Y0, Y1
-	VMOVUPD  Y1, 256(SI)
-	VPADDQ   avx2Constants<>+1152(SB), Y0, Y0
-	VPSRLQ   $0x34, Y0, Y0
-	VPSUBQ   avx2Constants<>+1184(SB), Y0, Y0
-	VMOVUPD  832(BX), Y1
-	VPADDQ   Y0, Y1, Y0
-	VANDPD   avx2Constants<>+1088(SB), Y0, Y1
-	VMOVUPD  Y1, 320(SI)
-	VPADDQ   avx2Constants<>+1152(SB), Y0, Y0
-	VPSRLQ   $0x34, Y0, Y0
-	VPSUBQ   avx2Constants<>+1184(SB), Y0, Y0
-	VMOVUPD  896(BX), Y1
-	VPADDQ   Y0, Y1, Y0
-	VANDPD   avx2Constants<>+1088(SB), Y0, Y1
-	VMOVUPD  Y1, 384(SI)
-	VPADDQ   avx2Constants<>+1152(SB), Y0, Y0
-	VPSRLQ   $0x34, Y0, Y0
-	VPSUBQ   avx2Constants<>+1184(SB), Y0, Y0
-	VMOVUPD  960(BX), Y1
-	VPADDQ   Y0, Y1, Y0
-	VMOVUPD  Y0, 448(SI)
-	ADDQ     $0x00000020, DX
-	CMPQ     DX, $0x00000040
-	JL       results
-	VLDMXCSR (SP)
+	LEAQ    (CX)(DX*1), BX
+	MOVQ    result+0(FP), SI
+	LEAQ    (SI)(DX*1), SI
+	VMOVUPD 512(BX), Y0
+	VANDPD  avx2Constants<>+640(SB), Y0, Y1
+	VMOVUPD Y1, (SI)
+	VPADDQ  avx2Constants<>+704(SB), Y0, Y0
+	VPSRLQ  $0x34, Y0, Y0
+	VPSUBQ  avx2Constants<>+736(SB), Y0, Y0
+	VMOVUPD 576(BX), Y1
+	VPADDQ  Y0, Y1, Y0
+	VANDPD  avx2Constants<>+640(SB), Y0, Y1
+	VMOVUPD Y1, 64(SI)
+	VPADDQ  avx2Constants<>+704(SB), Y0, Y0
+	VPSRLQ  $0x34, Y0, Y0
+	VPSUBQ  avx2Constants<>+736(SB), Y0, Y0
+	VMOVUPD 640(BX), Y1
+	VPADDQ  Y0, Y1, Y0
+	VANDPD  avx2Constants<>+640(SB), Y0, Y1
+	VMOVUPD Y1, 128(SI)
+	VPADDQ  avx2Constants<>+704(SB), Y0, Y0
+	VPSRLQ  $0x34, Y0, Y0
+	VPSUBQ  avx2Constants<>+736(SB), Y0, Y0
+	VMOVUPD 704(BX), Y1
+	VPADDQ  Y0, Y1, Y0
+	VANDPD  avx2Constants<>+640(SB), Y0, Y1
+	VMOVUPD Y1, 192(SI)
+	VPADDQ  avx2Constants<>+704(SB), Y0, Y0
+	VPSRLQ  $0x34, Y0, Y0
+	VPSUBQ  avx2Constants<>+736(SB), Y0, Y0
+	VMOVUPD 768(BX), Y1
+	VPADDQ  Y0, Y1, Y0
+	VANDPD  avx2Constants<>+640(SB), Y0, Y1
+	VMOVUPD Y1, 256(SI)
+	VPADDQ  avx2Constants<>+704(SB), Y0, Y0
+	VPSRLQ  $0x34, Y0, Y0
+	VPSUBQ  avx2Constants<>+736(SB), Y0, Y0
+	VMOVUPD 832(BX), Y1
+	VPADDQ  Y0, Y1, Y0
+	VANDPD  avx2Constants<>+640(SB), Y0, Y1
+	VMOVUPD Y1, 320(SI)
+	VPADDQ  avx2Constants<>+704(SB), Y0, Y0
+	VPSRLQ  $0x34, Y0, Y0
+	VPSUBQ  avx2Constants<>+736(SB), Y0, Y0
+	VMOVUPD 896(BX), Y1
+	VPADDQ  Y0, Y1, Y0
+	VANDPD  avx2Constants<>+640(SB), Y0, Y1
+	VMOVUPD Y1, 384(SI)
+	VPADDQ  avx2Constants<>+704(SB), Y0, Y0
+	VPSRLQ  $0x34, Y0, Y0
+	VPSUBQ  avx2Constants<>+736(SB), Y0, Y0
+	VMOVUPD 960(BX), Y1
+	VPADDQ  Y0, Y1, Y0
+	VMOVUPD Y0, 448(SI)
+	LEAQ    (AX)(DX*1), BX
+	MOVQ    result+0(FP), SI
+	LEAQ    512(SI)(DX*1), SI
+	VMOVUPD 512(BX), Y0
+	VANDPD  avx2Constants<>+640(SB), Y0, Y1
+	VMOVUPD Y1, (SI)
+	VPADDQ  avx2Constants<>+704(SB), Y0, Y0
+	VPSRLQ  $0x34, Y0, Y0
+	VPSUBQ  avx2Constants<>+736(SB), Y0, Y0
+	VMOVUPD 576(BX), Y1
+	VPADDQ  Y0, Y1, Y0
+	VANDPD  avx2Constants<>+640(SB), Y0, Y1
+	VMOVUPD Y1, 64(SI)
+	VPADDQ  avx2Constants<>+704(SB), Y0, Y0
+	VPSRLQ  $0x34, Y0, Y0
+	VPSUBQ  avx2Constants<>+736(SB), Y0, Y0
+	VMOVUPD 640(BX), Y1
+	VPADDQ  Y0, Y1, Y0
+	VANDPD  avx2Constants<>+640(SB), Y0, Y1
+	VMOVUPD Y1, 128(SI)
+	VPADDQ  avx2Constants<>+704(SB), Y0, Y0
+	VPSRLQ  $0x34, Y0, Y0
+	VPSUBQ  avx2Constants<>+736(SB), Y0, Y0
+	VMOVUPD 704(BX), Y1
+	VPADDQ  Y0, Y1, Y0
+	VANDPD  avx2Constants<>+640(SB), Y0, Y1
+	VMOVUPD Y1, 192(SI)
+	VPADDQ  avx2Constants<>+704(SB), Y0, Y0
+	VPSRLQ  $0x34, Y0, Y0
+	VPSUBQ  avx2Constants<>+736(SB), Y0, Y0
+	VMOVUPD 768(BX), Y1
+	VPADDQ  Y0, Y1, Y0
+	VANDPD  avx2Constants<>+640(SB), Y0, Y1
+	VMOVUPD Y1, 256(SI)
+	VPADDQ  avx2Constants<>+704(SB), Y0, Y0
+	VPSRLQ  $0x34, Y0, Y0
+	VPSUBQ  avx2Constants<>+736(SB), Y0, Y0
+	VMOVUPD 832(BX), Y1
+	VPADDQ  Y0, Y1, Y0
+	VANDPD  avx2Constants<>+640(SB), Y0, Y1
+	VMOVUPD Y1, 320(SI)
+	VPADDQ  avx2Constants<>+704(SB), Y0, Y0
+	VPSRLQ  $0x34, Y0, Y0
+	VPSUBQ  avx2Constants<>+736(SB), Y0, Y0
+	VMOVUPD 896(BX), Y1
+	VPADDQ  Y0, Y1, Y0
+	VANDPD  avx2Constants<>+640(SB), Y0, Y1
+	VMOVUPD Y1, 384(SI)
+	VPADDQ  avx2Constants<>+704(SB), Y0, Y0
+	VPSRLQ  $0x34, Y0, Y0
+	VPSUBQ  avx2Constants<>+736(SB), Y0, Y0
+	VMOVUPD 960(BX), Y1
+	VPADDQ  Y0, Y1, Y0
+	VMOVUPD Y0, 448(SI)
+	ADDQ    $0x00000020, DX
+	CMPQ    DX, $0x00000040
+	JL      results
 	VZEROUPPER
 	RET
 
@@ -5921,7 +5857,7 @@ halves:
 	LEAQ         (CX)(AX*1), CX
 	VPBROADCASTQ X0, Y0
 	VPMULDQ      448(CX), Y0, Y1
-	VPADDQ       avx2Constants<>+2208(SB), Y1, Y1
+	VPADDQ       avx2Constants<>+1696(SB), Y1, Y1
 	MOVQ         bFactor+24(FP), DX
 	VMOVQ        DX, X2
 	MOVQ         b+32(FP), DX
@@ -5929,17 +5865,17 @@ halves:
 	VPBROADCASTQ X2, Y2
 	VPMULDQ      448(DX), Y2, Y3
 	VPADDQ       Y1, Y3, Y1
-	VPMULDQ      avx2Constants<>+2240(SB), Y1, Y1
-	VPSUBQ       avx2Constants<>+2272(SB), Y1, Y1
+	VPMULDQ      avx2Constants<>+1728(SB), Y1, Y1
+	VPSUBQ       avx2Constants<>+1760(SB), Y1, Y1
 	VPSRAD       $0x0e, Y1, Y1
 	VPSRLQ       $0x20, Y1, Y1
-	VMOVUPD      avx2Constants<>+2208(SB), Y3
+	VMOVUPD      avx2Constants<>+1696(SB), Y3
 	VPSUBQ       Y1, Y3, Y1
-	VMOVUPD      avx2Constants<>+2304(SB), Y3
+	VMOVUPD      avx2Constants<>+1792(SB), Y3
 	MOVQ         result+0(FP), BX
 	LEAQ         (BX)(AX*1), BX
-	VPMULDQ      avx2Constants<>+2336(SB), Y1, Y4
-	VPMULDQ      avx2Constants<>+2368(SB), Y1, Y5
+	VPMULDQ      avx2Constants<>+1824(SB), Y1, Y4
+	VPMULDQ      avx2Constants<>+1856(SB), Y1, Y5
 	VMOVUPD      (CX), Y6
 	VANDPD       Y3, Y6, Y7
 	VPMULDQ      Y7, Y0, Y7
@@ -5956,13 +5892,13 @@ halves:
 	VPADDQ       Y6, Y5, Y5
 	VPSLLQ       $0x1a, Y5, Y5
 	VPADDQ       Y5, Y4, Y4
-	VANDPD       avx2Constants<>+1088(SB), Y4, Y5
+	VANDPD       avx2Constants<>+640(SB), Y4, Y5
 	VMOVUPD      Y5, (BX)
-	VPADDQ       avx2Constants<>+1152(SB), Y4, Y4
+	VPADDQ       avx2Constants<>+704(SB), Y4, Y4
 	VPSRLQ       $0x34, Y4, Y4
-	VPSUBQ       avx2Constants<>+1184(SB), Y4, Y4
-	VPMULDQ      avx2Constants<>+2400(SB), Y1, Y5
-	VPMULDQ      avx2Constants<>+2432(SB), Y1, Y6
+	VPSUBQ       avx2Constants<>+736(SB), Y4, Y4
+	VPMULDQ      avx2Constants<>+1888(SB), Y1, Y5
+	VPMULDQ      avx2Constants<>+1920(SB), Y1, Y6
 	VMOVUPD      64(CX), Y7
 	VANDPD       Y3, Y7, Y8
 	VPMULDQ      Y8, Y0, Y8
@@ -5980,13 +5916,13 @@ halves:
 	VPSLLQ       $0x1a, Y6, Y6
 	VPADDQ       Y6, Y5, Y5
 	VPADDQ       Y4, Y5, Y4
-	VANDPD       avx2Constants<>+1088(SB), Y4, Y5
+	VANDPD       avx2Constants<>+640(SB), Y4, Y5
 	VMOVUPD      Y5, 64(BX)
-	VPADDQ       avx2Constants<>+1152(SB), Y4, Y4
+	VPADDQ       avx2Constants<>+704(SB), Y4, Y4
 	VPSRLQ       $0x34, Y4, Y4
-	VPSUBQ       avx2Constants<>+1184(SB), Y4, Y4
-	VPMULDQ      avx2Constants<>+2464(SB), Y1, Y5
-	VPMULDQ      avx2Constants<>+2496(SB), Y1, Y6
+	VPSUBQ       avx2Constants<>+736(SB), Y4, Y4
+	VPMULDQ      avx2Constants<>+1952(SB), Y1, Y5
+	VPMULDQ      avx2Constants<>+1984(SB), Y1, Y6
 	VMOVUPD      128(CX), Y7
 	VANDPD       Y3, Y7, Y8
 	VPMULDQ      Y8, Y0, Y8
@@ -6004,13 +5940,13 @@ halves:
 	VPSLLQ       $0x1a, Y6, Y6
 	VPADDQ       Y6, Y5, Y5
 	VPADDQ       Y4, Y5, Y4
-	VANDPD       avx2Constants<>+1088(SB), Y4, Y5
+	VANDPD       avx2Constants<>+640(SB), Y4, Y5
 	VMOVUPD      Y5, 128(BX)
-	VPADDQ       avx2Constants<>+1152(SB), Y4, Y4
+	VPADDQ       avx2Constants<>+704(SB), Y4, Y4
 	VPSRLQ       $0x34, Y4, Y4
-	VPSUBQ       avx2Constants<>+1184(SB), Y4, Y4
-	VPMULDQ      avx2Constants<>+2528(SB), Y1, Y5
-	VPMULDQ      avx2Constants<>+2560(SB), Y1, Y6
+	VPSUBQ       avx2Constants<>+736(SB), Y4, Y4
+	VPMULDQ      avx2Constants<>+2016(SB), Y1, Y5
+	VPMULDQ      avx2Constants<>+2048(SB), Y1, Y6
 	VMOVUPD      192(CX), Y7
 	VANDPD       Y3, Y7, Y8
 	VPMULDQ      Y8, Y0, Y8
@@ -6028,13 +5964,13 @@ halves:
 	VPSLLQ       $0x1a, Y6, Y6
 	VPADDQ       Y6, Y5, Y5
 	VPADDQ       Y4, Y5, Y4
-	VANDPD       avx2Constants<>+1088(SB), Y4, Y5
+	VANDPD       avx2Constants<>+640(SB), Y4, Y5
 	VMOVUPD      Y5, 192(BX)
-	VPADDQ       avx2Constants<>+1152(SB), Y4, Y4
+	VPADDQ       avx2Constants<>+704(SB), Y4, Y4
 	VPSRLQ       $0x34, Y4, Y4
-	VPSUBQ       avx2Constants<>+1184(SB), Y4, Y4
-	VPMULDQ      avx2Constants<>+2592(SB), Y1, Y5
-	VPMULDQ      avx2Constants<>+2624(SB), Y1, Y6
+	VPSUBQ       avx2Constants<>+736(SB), Y4, Y4
+	VPMULDQ      avx2Constants<>+2080(SB), Y1, Y5
+	VPMULDQ      avx2Constants<>+2112(SB), Y1, Y6
 	VMOVUPD      256(CX), Y7
 	VANDPD       Y3, Y7, Y8
 	VPMULDQ      Y8, Y0, Y8
@@ -6052,13 +5988,13 @@ halves:
 	VPSLLQ       $0x1a, Y6, Y6
 	VPADDQ       Y6, Y5, Y5
 	VPADDQ       Y4, Y5, Y4
-	VANDPD       avx2Constants<>+1088(SB), Y4, Y5
+	VANDPD       avx2Constants<>+640(SB), Y4, Y5
 	VMOVUPD      Y5, 256(BX)
-	VPADDQ       avx2Constants<>+1152(SB), Y4, Y4
+	VPADDQ       avx2Constants<>+704(SB), Y4, Y4
 	VPSRLQ       $0x34, Y4, Y4
-	VPSUBQ       avx2Constants<>+1184(SB), Y4, Y4
-	VPMULDQ      avx2Constants<>+2656(SB), Y1, Y5
-	VPMULDQ      avx2Constants<>+2688(SB), Y1, Y6
+	VPSUBQ       avx2Constants<>+736(SB), Y4, Y4
+	VPMULDQ      avx2Constants<>+2144(SB), Y1, Y5
+	VPMULDQ      avx2Constants<>+2176(SB), Y1, Y6
 	VMOVUPD      320(CX), Y7
 	VANDPD       Y3, Y7, Y8
 	VPMULDQ      Y8, Y0, Y8
@@ -6076,13 +6012,13 @@ halves:
 	VPSLLQ       $0x1a, Y6, Y6
 	VPADDQ       Y6, Y5, Y5
 	VPADDQ       Y4, Y5, Y4
-	VANDPD       avx2Constants<>+1088(SB), Y4, Y5
+	VANDPD       avx2Constants<>+640(SB), Y4, Y5
 	VMOVUPD      Y5, 320(BX)
-	VPADDQ       avx2Constants<>+1152(SB), Y4, Y4
+	VPADDQ       avx2Constants<>+704(SB), Y4, Y4
 	VPSRLQ       $0x34, Y4, Y4
-	VPSUBQ       avx2Constants<>+1184(SB), Y4, Y4
-	VPMULDQ      avx2Constants<>+2720(SB), Y1, Y5
-	VPMULDQ      avx2Constants<>+2752(SB), Y1, Y6
+	VPSUBQ       avx2Constants<>+736(SB), Y4, Y4
+	VPMULDQ      avx2Constants<>+2208(SB), Y1, Y5
+	VPMULDQ      avx2Constants<>+2240(SB), Y1, Y6
 	VMOVUPD      384(CX), Y7
 	VANDPD       Y3, Y7, Y8
 	VPMULDQ      Y8, Y0, Y8
@@ -6100,13 +6036,13 @@ halves:
 	VPSLLQ       $0x1a, Y6, Y6
 	VPADDQ       Y6, Y5, Y5
 	VPADDQ       Y4, Y5, Y4
-	VANDPD       avx2Constants<>+1088(SB), Y4, Y5
+	VANDPD       avx2Constants<>+640(SB), Y4, Y5
 	VMOVUPD      Y5, 384(BX)
-	VPADDQ       avx2Constants<>+1152(SB), Y4, Y4
+	VPADDQ       avx2Constants<>+704(SB), Y4, Y4
 	VPSRLQ       $0x34, Y4, Y4
-	VPSUBQ       avx2Constants<>+1184(SB), Y4, Y4
-	VPMULDQ      avx2Constants<>+2784(SB), Y1, Y5
-	VPMULDQ      avx2Constants<>+2208(SB), Y1, Y1
+	VPSUBQ       avx2Constants<>+736(SB), Y4, Y4
+	VPMULDQ      avx2Constants<>+2272(SB), Y1, Y5
+	VPMULDQ      avx2Constants<>+1696(SB), Y1, Y1
 	VMOVUPD      448(CX), Y6
 	VANDPD       Y3, Y6, Y7
 	VPMULDQ      Y7, Y0, Y7
@@ -6143,18 +6079,18 @@ halves:
 	LEAQ         (CX)(AX*1), CX
 	VPBROADCASTQ X0, Y0
 	VPMULDQ      448(CX), Y0, Y1
-	VPADDQ       avx2Constants<>+2208(SB), Y1, Y1
-	VPMULDQ      avx2Constants<>+2240(SB), Y1, Y1
-	VPSUBQ       avx2Constants<>+2272(SB), Y1, Y1
+	VPADDQ       avx2Constants<>+1696(SB), Y1, Y1
+	VPMULDQ      avx2Constants<>+1728(SB), Y1, Y1
+	VPSUBQ       avx2Constants<>+1760(SB), Y1, Y1
 	VPSRAD       $0x0e, Y1, Y1
 	VPSRLQ       $0x20, Y1, Y1
-	VMOVUPD      avx2Constants<>+2208(SB), Y2
+	VMOVUPD      avx2Constants<>+1696(SB), Y2
 	VPSUBQ       Y1, Y2, Y1
-	VMOVUPD      avx2Constants<>+2304(SB), Y2
+	VMOVUPD      avx2Constants<>+1792(SB), Y2
 	MOVQ         result+0(FP), DX
 	LEAQ         (DX)(AX*1), DX
-	VPMULDQ      avx2Constants<>+2336(SB), Y1, Y3
-	VPMULDQ      avx2Constants<>+2368(SB), Y1, Y4
+	VPMULDQ      avx2Constants<>+1824(SB), Y1, Y3
+	VPMULDQ      avx2Constants<>+1856(SB), Y1, Y4
 	VMOVUPD      (CX), Y5
 	VANDPD       Y2, Y5, Y6
 	VPMULDQ      Y6, Y0, Y6
@@ -6164,13 +6100,13 @@ halves:
 	VPADDQ       Y5, Y4, Y4
 	VPSLLQ       $0x1a, Y4, Y4
 	VPADDQ       Y4, Y3, Y3
-	VANDPD       avx2Constants<>+1088(SB), Y3, Y4
+	VANDPD       avx2Constants<>+640(SB), Y3, Y4
 	VMOVUPD      Y4, (DX)
-	VPADDQ       avx2Constants<>+1152(SB), Y3, Y3
+	VPADDQ       avx2Constants<>+704(SB), Y3, Y3
 	VPSRLQ       $0x34, Y3, Y3
-	VPSUBQ       avx2Constants<>+1184(SB), Y3, Y3
-	VPMULDQ      avx2Constants<>+2400(SB), Y1, Y4
-	VPMULDQ      avx2Constants<>+2432(SB), Y1, Y5
+	VPSUBQ       avx2Constants<>+736(SB), Y3, Y3
+	VPMULDQ      avx2Constants<>+1888(SB), Y1, Y4
+	VPMULDQ      avx2Constants<>+1920(SB), Y1, Y5
 	VMOVUPD      64(CX), Y6
 	VANDPD       Y2, Y6, Y7
 	VPMULDQ      Y7, Y0, Y7
@@ -6181,13 +6117,13 @@ halves:
 	VPSLLQ       $0x1a, Y5, Y5
 	VPADDQ       Y5, Y4, Y4
 	VPADDQ       Y3, Y4, Y3
-	VANDPD       avx2Constants<>+1088(SB), Y3, Y4
+	VANDPD       avx2Constants<>+640(SB), Y3, Y4
 	VMOVUPD      Y4, 64(DX)
-	VPADDQ       avx2Constants<>+1152(SB), Y3, Y3
+	VPADDQ       avx2Constants<>+704(SB), Y3, Y3
 	VPSRLQ       $0x34, Y3, Y3
-	VPSUBQ       avx2Constants<>+1184(SB), Y3, Y3
-	VPMULDQ      avx2Constants<>+2464(SB), Y1, Y4
-	VPMULDQ      avx2Constants<>+2496(SB), Y1, Y5
+	VPSUBQ       avx2Constants<>+736(SB), Y3, Y3
+	VPMULDQ      avx2Constants<>+1952(SB), Y1, Y4
+	VPMULDQ      avx2Constants<>+1984(SB), Y1, Y5
 	VMOVUPD      128(CX), Y6
 	VANDPD       Y2, Y6, Y7
 	VPMULDQ      Y7, Y0, Y7
@@ -6198,13 +6134,13 @@ halves:
 	VPSLLQ       $0x1a, Y5, Y5
 	VPADDQ       Y5, Y4, Y4
 	VPADDQ       Y3, Y4, Y3
-	VANDPD       avx2Constants<>+1088(SB), Y3, Y4
+	VANDPD       avx2Constants<>+640(SB), Y3, Y4
 	VMOVUPD      Y4, 128(DX)
-	VPADDQ       avx2Constants<>+1152(SB), Y3, Y3
+	VPADDQ       avx2Constants<>+704(SB), Y3, Y3
 	VPSRLQ       $0x34, Y3, Y3
-	VPSUBQ       avx2Constants<>+1184(SB), Y3, Y3
-	VPMULDQ      avx2Constants<>+2528(SB), Y1, Y4
-	VPMULDQ      avx2Constants<>+2560(SB), Y1, Y5
+	VPSUBQ       avx2Constants<>+736(SB), Y3, Y3
+	VPMULDQ      avx2Constants<>+2016(SB), Y1, Y4
+	VPMULDQ      avx2Constants<>+2048(SB), Y1, Y5
 	VMOVUPD      192(CX), Y6
 	VANDPD       Y2, Y6, Y7
 	VPMULDQ      Y7, Y0, Y7
@@ -6215,13 +6151,13 @@ halves:
 	VPSLLQ       $0x1a, Y5, Y5
 	VPADDQ       Y5, Y4, Y4
 	VPADDQ       Y3, Y4, Y3
-	VANDPD       avx2Constants<>+1088(SB), Y3, Y4
+	VANDPD       avx2Constants<>+640(SB), Y3, Y4
 	VMOVUPD      Y4, 192(DX)
-	VPADDQ       avx2Constants<>+1152(SB), Y3, Y3
+	VPADDQ       avx2Constants<>+704(SB), Y3, Y3
 	VPSRLQ       $0x34, Y3, Y3
-	VPSUBQ       avx2Constants<>+1184(SB), Y3, Y3
-	VPMULDQ      avx2Constants<>+2592(SB), Y1, Y4
-	VPMULDQ      avx2Constants<>+2624(SB), Y1, Y5
+	VPSUBQ       avx2Constants<>+736(SB), Y3, Y3
+	VPMULDQ      avx2Constants<>+2080(SB), Y1, Y4
+	VPMULDQ      avx2Constants<>+2112(SB), Y1, Y5
 	VMOVUPD      256(CX), Y6
 	VANDPD       Y2, Y6, Y7
 	VPMULDQ      Y7, Y0, Y7
@@ -6232,13 +6168,13 @@ halves:
 	VPSLLQ       $0x1a, Y5, Y5
 	VPADDQ       Y5, Y4, Y4
 	VPADDQ       Y3, Y4, Y3
-	VANDPD       avx2Constants<>+1088(SB), Y3, Y4
+	VANDPD       avx2Constants<>+640(SB), Y3, Y4
 	VMOVUPD      Y4, 256(DX)
-	VPADDQ       avx2Constants<>+1152(SB), Y3, Y3
+	VPADDQ       avx2Constants<>+704(SB), Y3, Y3
 	VPSRLQ       $0x34, Y3, Y3
-	VPSUBQ       avx2Constants<>+1184(SB), Y3, Y3
-	VPMULDQ      avx2Constants<>+2656(SB), Y1, Y4
-	VPMULDQ      avx2Constants<>+2688(SB), Y1, Y5
+	VPSUBQ       avx2Constants<>+736(SB), Y3, Y3
+	VPMULDQ      avx2Constants<>+2144(SB), Y1, Y4
+	VPMULDQ      avx2Constants<>+2176(SB), Y1, Y5
 	VMOVUPD      320(CX), Y6
 	VANDPD       Y2, Y6, Y7
 	VPMULDQ      Y7, Y0, Y7
@@ -6249,13 +6185,13 @@ halves:
 	VPSLLQ       $0x1a, Y5, Y5
 	VPADDQ       Y5, Y4, Y4
 	VPADDQ       Y3, Y4, Y3
-	VANDPD       avx2Constants<>+1088(SB), Y3, Y4
+	VANDPD       avx2Constants<>+640(SB), Y3, Y4
 	VMOVUPD      Y4, 320(DX)
-	VPADDQ       avx2Constants<>+1152(SB), Y3, Y3
+	VPADDQ       avx2Constants<>+704(SB), Y3, Y3
 	VPSRLQ       $0x34, Y3, Y3
-	VPSUBQ       avx2Constants<>+1184(SB), Y3, Y3
-	VPMULDQ      avx2Constants<>+2720(SB), Y1, Y4
-	VPMULDQ      avx2Constants<>+2752(SB), Y1, Y5
+	VPSUBQ       avx2Constants<>+736(SB), Y3, Y3
+	VPMULDQ      avx2Constants<>+2208(SB), Y1, Y4
+	VPMULDQ      avx2Constants<>+2240(SB), Y1, Y5
 	VMOVUPD      384(CX), Y6
 	VANDPD       Y2, Y6, Y7
 	VPMULDQ      Y7, Y0, Y7
@@ -6266,13 +6202,13 @@ halves:
 	VPSLLQ       $0x1a, Y5, Y5
 	VPADDQ       Y5, Y4, Y4
 	VPADDQ       Y3, Y4, Y3
-	VANDPD       avx2Constants<>+1088(SB), Y3, Y4
+	VANDPD       avx2Constants<>+640(SB), Y3, Y4
 	VMOVUPD      Y4, 384(DX)
-	VPADDQ       avx2Constants<>+1152(SB), Y3, Y3
+	VPADDQ       avx2Constants<>+704(SB), Y3, Y3
 	VPSRLQ       $0x34, Y3, Y3
-	VPSUBQ       avx2Constants<>+1184(SB), Y3, Y3
-	VPMULDQ      avx2Constants<>+2784(SB), Y1, Y4
-	VPMULDQ      avx2Constants<>+2208(SB), Y1, Y1
+	VPSUBQ       avx2Constants<>+736(SB), Y3, Y3
+	VPMULDQ      avx2Constants<>+2272(SB), Y1, Y4
+	VPMULDQ      avx2Constants<>+1696(SB), Y1, Y1
 	VMOVUPD      448(CX), Y5
 	VANDPD       Y2, Y5, Y2
 	VPMULDQ      Y2, Y0, Y2

@@ -23,10 +23,9 @@ var getScaledGenerator = sync.OnceValue(func() *bls12381.G2Affine {
 // IsSupported reports whether the processor and the operating system can run the kernels.
 func IsSupported() bool { return cpu.X86.HasAVX2 && cpu.X86.HasFMA }
 
-// IsFaster reports whether Verify is supported, and faster than gnark-crypto for entryCount entries.
-func IsFaster(entryCount int) bool {
-	const minAVX2Count = 4
-	return IsSupported() && (hasIFMA() || entryCount >= minAVX2Count)
+// IsFaster reports whether the kernels are supported, and faster than gnark-crypto for signatureCount signatures.
+func IsFaster(signatureCount int) bool {
+	return IsSupported() && (hasIFMA() || signatureCount >= laneCount)
 }
 
 // SumSignatures decompresses and adds signatures without a subgroup check. It reports false if IsSupported

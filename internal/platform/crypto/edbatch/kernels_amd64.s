@@ -3075,124 +3075,128 @@ TEXT ·addToBucketsIFMA(SB), $2816-40
 	VZEROUPPER
 	RET
 
-DATA limbMasks<>+0(SB)/8, $0x0007ffffffffffff
-DATA limbMasks<>+8(SB)/8, $0x0007ffffffffffff
-DATA limbMasks<>+16(SB)/8, $0x0007ffffffffffff
-DATA limbMasks<>+24(SB)/8, $0x0007ffffffffffff
-DATA limbMasks<>+32(SB)/8, $0x0007ffffffffffff
-DATA limbMasks<>+40(SB)/8, $0x0007ffffffffffff
-DATA limbMasks<>+48(SB)/8, $0x0007ffffffffffff
-DATA limbMasks<>+56(SB)/8, $0x0007ffffffffffff
-GLOBL limbMasks<>(SB), RODATA|NOPTR, $64
-
-DATA digitMasks<>+0(SB)/8, $0x0000000003ffffff
-DATA digitMasks<>+8(SB)/8, $0x0000000003ffffff
-DATA digitMasks<>+16(SB)/8, $0x0000000003ffffff
-DATA digitMasks<>+24(SB)/8, $0x0000000003ffffff
-DATA digitMasks<>+32(SB)/8, $0x0000000003ffffff
-DATA digitMasks<>+40(SB)/8, $0x0000000003ffffff
-DATA digitMasks<>+48(SB)/8, $0x0000000003ffffff
-DATA digitMasks<>+56(SB)/8, $0x0000000003ffffff
-GLOBL digitMasks<>(SB), RODATA|NOPTR, $64
-
-DATA foldFactors<>+0(SB)/8, $0x0000000000000013
-DATA foldFactors<>+8(SB)/8, $0x0000000000000013
-DATA foldFactors<>+16(SB)/8, $0x0000000000000013
-DATA foldFactors<>+24(SB)/8, $0x0000000000000013
-DATA foldFactors<>+32(SB)/8, $0x0000000000000013
-DATA foldFactors<>+40(SB)/8, $0x0000000000000013
-DATA foldFactors<>+48(SB)/8, $0x0000000000000013
-DATA foldFactors<>+56(SB)/8, $0x0000000000000013
-GLOBL foldFactors<>(SB), RODATA|NOPTR, $64
-
-DATA firstBiases<>+0(SB)/8, $0x1fffffffffffb400
-DATA firstBiases<>+8(SB)/8, $0x1fffffffffffb400
-DATA firstBiases<>+16(SB)/8, $0x1fffffffffffb400
-DATA firstBiases<>+24(SB)/8, $0x1fffffffffffb400
-DATA firstBiases<>+32(SB)/8, $0x1fffffffffffb400
-DATA firstBiases<>+40(SB)/8, $0x1fffffffffffb400
-DATA firstBiases<>+48(SB)/8, $0x1fffffffffffb400
-DATA firstBiases<>+56(SB)/8, $0x1fffffffffffb400
-GLOBL firstBiases<>(SB), RODATA|NOPTR, $64
-
-DATA otherBiases<>+0(SB)/8, $0x1ffffffffffffc00
-DATA otherBiases<>+8(SB)/8, $0x1ffffffffffffc00
-DATA otherBiases<>+16(SB)/8, $0x1ffffffffffffc00
-DATA otherBiases<>+24(SB)/8, $0x1ffffffffffffc00
-DATA otherBiases<>+32(SB)/8, $0x1ffffffffffffc00
-DATA otherBiases<>+40(SB)/8, $0x1ffffffffffffc00
-DATA otherBiases<>+48(SB)/8, $0x1ffffffffffffc00
-DATA otherBiases<>+56(SB)/8, $0x1ffffffffffffc00
-GLOBL otherBiases<>(SB), RODATA|NOPTR, $64
+DATA avx2Constants<>+0(SB)/8, $0x0000000000000013
+DATA avx2Constants<>+8(SB)/8, $0x0000000000000013
+DATA avx2Constants<>+16(SB)/8, $0x0000000000000013
+DATA avx2Constants<>+24(SB)/8, $0x0000000000000013
+DATA avx2Constants<>+32(SB)/8, $0x0007ffffffffffff
+DATA avx2Constants<>+40(SB)/8, $0x0007ffffffffffff
+DATA avx2Constants<>+48(SB)/8, $0x0007ffffffffffff
+DATA avx2Constants<>+56(SB)/8, $0x0007ffffffffffff
+DATA avx2Constants<>+64(SB)/8, $0x1fffffffffffb400
+DATA avx2Constants<>+72(SB)/8, $0x1fffffffffffb400
+DATA avx2Constants<>+80(SB)/8, $0x1fffffffffffb400
+DATA avx2Constants<>+88(SB)/8, $0x1fffffffffffb400
+DATA avx2Constants<>+96(SB)/8, $0x1ffffffffffffc00
+DATA avx2Constants<>+104(SB)/8, $0x1ffffffffffffc00
+DATA avx2Constants<>+112(SB)/8, $0x1ffffffffffffc00
+DATA avx2Constants<>+120(SB)/8, $0x1ffffffffffffc00
+DATA avx2Constants<>+128(SB)/8, $0x4330000000000000
+DATA avx2Constants<>+136(SB)/8, $0x4330000000000000
+DATA avx2Constants<>+144(SB)/8, $0x4330000000000000
+DATA avx2Constants<>+152(SB)/8, $0x4330000000000000
+DATA avx2Constants<>+160(SB)/8, $0x0000000000000000
+DATA avx2Constants<>+168(SB)/8, $0x0000000000000000
+DATA avx2Constants<>+176(SB)/8, $0x0000000000000000
+DATA avx2Constants<>+184(SB)/8, $0x0000000000000000
+DATA avx2Constants<>+192(SB)/8, $0x4670000000000000
+DATA avx2Constants<>+200(SB)/8, $0x4670000000000000
+DATA avx2Constants<>+208(SB)/8, $0x4670000000000000
+DATA avx2Constants<>+216(SB)/8, $0x4670000000000000
+DATA avx2Constants<>+224(SB)/8, $0x466ffffffffffffd
+DATA avx2Constants<>+232(SB)/8, $0x466ffffffffffffd
+DATA avx2Constants<>+240(SB)/8, $0x466ffffffffffffd
+DATA avx2Constants<>+248(SB)/8, $0x466ffffffffffffd
+DATA avx2Constants<>+256(SB)/8, $0x10b7ffffffffb400
+DATA avx2Constants<>+264(SB)/8, $0x10b7ffffffffb400
+DATA avx2Constants<>+272(SB)/8, $0x10b7ffffffffb400
+DATA avx2Constants<>+280(SB)/8, $0x10b7ffffffffb400
+DATA avx2Constants<>+288(SB)/8, $0x3e87fffffffffc00
+DATA avx2Constants<>+296(SB)/8, $0x3e87fffffffffc00
+DATA avx2Constants<>+304(SB)/8, $0x3e87fffffffffc00
+DATA avx2Constants<>+312(SB)/8, $0x3e87fffffffffc00
+DATA avx2Constants<>+320(SB)/8, $0x6c57fffffffffc00
+DATA avx2Constants<>+328(SB)/8, $0x6c57fffffffffc00
+DATA avx2Constants<>+336(SB)/8, $0x6c57fffffffffc00
+DATA avx2Constants<>+344(SB)/8, $0x6c57fffffffffc00
+DATA avx2Constants<>+352(SB)/8, $0x9a27fffffffffc00
+DATA avx2Constants<>+360(SB)/8, $0x9a27fffffffffc00
+DATA avx2Constants<>+368(SB)/8, $0x9a27fffffffffc00
+DATA avx2Constants<>+376(SB)/8, $0x9a27fffffffffc00
+DATA avx2Constants<>+384(SB)/8, $0xc7f7fffffffffc00
+DATA avx2Constants<>+392(SB)/8, $0xc7f7fffffffffc00
+DATA avx2Constants<>+400(SB)/8, $0xc7f7fffffffffc00
+DATA avx2Constants<>+408(SB)/8, $0xc7f7fffffffffc00
+GLOBL avx2Constants<>(SB), RODATA|NOPTR, $416
 
 // func addElementsAVX2(result uintptr, a uintptr, b uintptr)
 // Requires: AVX, AVX2
-TEXT ·addElementsAVX2(SB), $704-24
+TEXT ·addElementsAVX2(SB), $224-24
 	MOVQ     result+0(FP), AX
 	MOVQ     a+8(FP), CX
 	MOVQ     b+16(FP), DX
 	LEAQ     63(SP), BX
 	ANDQ     $-64, BX
-	VMOVDQU  (CX), Y0
+	VMOVUPD  (CX), Y0
 	VPADDQ   (DX), Y0, Y0
-	VMOVDQU  64(CX), Y1
+	VMOVUPD  64(CX), Y1
 	VPADDQ   64(DX), Y1, Y1
-	VMOVDQU  128(CX), Y2
+	VMOVUPD  128(CX), Y2
 	VPADDQ   128(DX), Y2, Y2
-	VMOVDQU  192(CX), Y3
+	VMOVUPD  192(CX), Y3
 	VPADDQ   192(DX), Y3, Y3
-	VMOVDQU  256(CX), Y4
+	VMOVUPD  256(CX), Y4
 	VPADDQ   256(DX), Y4, Y4
 	VPSRLQ   $0x33, Y4, Y5
-	VPMULUDQ foldFactors<>+0(SB), Y5, Y5
-	VPAND    limbMasks<>+0(SB), Y0, Y6
+	VPMULUDQ avx2Constants<>+0(SB), Y5, Y5
+	VANDPD   avx2Constants<>+32(SB), Y0, Y6
 	VPADDQ   Y5, Y6, Y5
 	VMOVDQU  Y5, (AX)
 	VPSRLQ   $0x33, Y0, Y0
-	VPAND    limbMasks<>+0(SB), Y1, Y5
+	VANDPD   avx2Constants<>+32(SB), Y1, Y5
 	VPADDQ   Y0, Y5, Y0
 	VMOVDQU  Y0, 64(AX)
 	VPSRLQ   $0x33, Y1, Y0
-	VPAND    limbMasks<>+0(SB), Y2, Y1
+	VANDPD   avx2Constants<>+32(SB), Y2, Y1
 	VPADDQ   Y0, Y1, Y0
 	VMOVDQU  Y0, 128(AX)
 	VPSRLQ   $0x33, Y2, Y0
-	VPAND    limbMasks<>+0(SB), Y3, Y1
+	VANDPD   avx2Constants<>+32(SB), Y3, Y1
 	VPADDQ   Y0, Y1, Y0
 	VMOVDQU  Y0, 192(AX)
 	VPSRLQ   $0x33, Y3, Y0
-	VPAND    limbMasks<>+0(SB), Y4, Y1
+	VANDPD   avx2Constants<>+32(SB), Y4, Y1
 	VPADDQ   Y0, Y1, Y0
 	VMOVDQU  Y0, 256(AX)
-	VMOVDQU  32(CX), Y0
+	VMOVUPD  32(CX), Y0
 	VPADDQ   32(DX), Y0, Y0
-	VMOVDQU  96(CX), Y1
+	VMOVUPD  96(CX), Y1
 	VPADDQ   96(DX), Y1, Y1
-	VMOVDQU  160(CX), Y2
+	VMOVUPD  160(CX), Y2
 	VPADDQ   160(DX), Y2, Y2
-	VMOVDQU  224(CX), Y3
+	VMOVUPD  224(CX), Y3
 	VPADDQ   224(DX), Y3, Y3
-	VMOVDQU  288(CX), Y4
+	VMOVUPD  288(CX), Y4
 	VPADDQ   288(DX), Y4, Y4
 	VPSRLQ   $0x33, Y4, Y5
-	VPMULUDQ foldFactors<>+0(SB), Y5, Y5
-	VPAND    limbMasks<>+0(SB), Y0, Y6
+	VPMULUDQ avx2Constants<>+0(SB), Y5, Y5
+	VANDPD   avx2Constants<>+32(SB), Y0, Y6
 	VPADDQ   Y5, Y6, Y5
 	VMOVDQU  Y5, 32(AX)
 	VPSRLQ   $0x33, Y0, Y0
-	VPAND    limbMasks<>+0(SB), Y1, Y5
+	VANDPD   avx2Constants<>+32(SB), Y1, Y5
 	VPADDQ   Y0, Y5, Y0
 	VMOVDQU  Y0, 96(AX)
 	VPSRLQ   $0x33, Y1, Y0
-	VPAND    limbMasks<>+0(SB), Y2, Y1
+	VANDPD   avx2Constants<>+32(SB), Y2, Y1
 	VPADDQ   Y0, Y1, Y0
 	VMOVDQU  Y0, 160(AX)
 	VPSRLQ   $0x33, Y2, Y0
-	VPAND    limbMasks<>+0(SB), Y3, Y1
+	VANDPD   avx2Constants<>+32(SB), Y3, Y1
 	VPADDQ   Y0, Y1, Y0
 	VMOVDQU  Y0, 224(AX)
 	VPSRLQ   $0x33, Y3, Y0
-	VPAND    limbMasks<>+0(SB), Y4, Y1
+	VANDPD   avx2Constants<>+32(SB), Y4, Y1
 	VPADDQ   Y0, Y1, Y0
 	VMOVDQU  Y0, 288(AX)
 	VZEROUPPER
@@ -3200,1179 +3204,931 @@ TEXT ·addElementsAVX2(SB), $704-24
 
 // func subtractElementsAVX2(result uintptr, a uintptr, b uintptr)
 // Requires: AVX, AVX2
-TEXT ·subtractElementsAVX2(SB), $704-24
+TEXT ·subtractElementsAVX2(SB), $224-24
 	MOVQ     result+0(FP), AX
 	MOVQ     a+8(FP), CX
 	MOVQ     b+16(FP), DX
 	LEAQ     63(SP), BX
 	ANDQ     $-64, BX
-	VMOVDQU  (CX), Y0
-	VPADDQ   firstBiases<>+0(SB), Y0, Y0
+	VMOVUPD  (CX), Y0
+	VPADDQ   avx2Constants<>+64(SB), Y0, Y0
 	VPSUBQ   (DX), Y0, Y0
-	VMOVDQU  64(CX), Y1
-	VPADDQ   otherBiases<>+0(SB), Y1, Y1
+	VMOVUPD  64(CX), Y1
+	VPADDQ   avx2Constants<>+96(SB), Y1, Y1
 	VPSUBQ   64(DX), Y1, Y1
-	VMOVDQU  128(CX), Y2
-	VPADDQ   otherBiases<>+0(SB), Y2, Y2
+	VMOVUPD  128(CX), Y2
+	VPADDQ   avx2Constants<>+96(SB), Y2, Y2
 	VPSUBQ   128(DX), Y2, Y2
-	VMOVDQU  192(CX), Y3
-	VPADDQ   otherBiases<>+0(SB), Y3, Y3
+	VMOVUPD  192(CX), Y3
+	VPADDQ   avx2Constants<>+96(SB), Y3, Y3
 	VPSUBQ   192(DX), Y3, Y3
-	VMOVDQU  256(CX), Y4
-	VPADDQ   otherBiases<>+0(SB), Y4, Y4
+	VMOVUPD  256(CX), Y4
+	VPADDQ   avx2Constants<>+96(SB), Y4, Y4
 	VPSUBQ   256(DX), Y4, Y4
 	VPSRLQ   $0x33, Y4, Y5
-	VPMULUDQ foldFactors<>+0(SB), Y5, Y5
-	VPAND    limbMasks<>+0(SB), Y0, Y6
+	VPMULUDQ avx2Constants<>+0(SB), Y5, Y5
+	VANDPD   avx2Constants<>+32(SB), Y0, Y6
 	VPADDQ   Y5, Y6, Y5
 	VMOVDQU  Y5, (AX)
 	VPSRLQ   $0x33, Y0, Y0
-	VPAND    limbMasks<>+0(SB), Y1, Y5
+	VANDPD   avx2Constants<>+32(SB), Y1, Y5
 	VPADDQ   Y0, Y5, Y0
 	VMOVDQU  Y0, 64(AX)
 	VPSRLQ   $0x33, Y1, Y0
-	VPAND    limbMasks<>+0(SB), Y2, Y1
+	VANDPD   avx2Constants<>+32(SB), Y2, Y1
 	VPADDQ   Y0, Y1, Y0
 	VMOVDQU  Y0, 128(AX)
 	VPSRLQ   $0x33, Y2, Y0
-	VPAND    limbMasks<>+0(SB), Y3, Y1
+	VANDPD   avx2Constants<>+32(SB), Y3, Y1
 	VPADDQ   Y0, Y1, Y0
 	VMOVDQU  Y0, 192(AX)
 	VPSRLQ   $0x33, Y3, Y0
-	VPAND    limbMasks<>+0(SB), Y4, Y1
+	VANDPD   avx2Constants<>+32(SB), Y4, Y1
 	VPADDQ   Y0, Y1, Y0
 	VMOVDQU  Y0, 256(AX)
-	VMOVDQU  32(CX), Y0
-	VPADDQ   firstBiases<>+0(SB), Y0, Y0
+	VMOVUPD  32(CX), Y0
+	VPADDQ   avx2Constants<>+64(SB), Y0, Y0
 	VPSUBQ   32(DX), Y0, Y0
-	VMOVDQU  96(CX), Y1
-	VPADDQ   otherBiases<>+0(SB), Y1, Y1
+	VMOVUPD  96(CX), Y1
+	VPADDQ   avx2Constants<>+96(SB), Y1, Y1
 	VPSUBQ   96(DX), Y1, Y1
-	VMOVDQU  160(CX), Y2
-	VPADDQ   otherBiases<>+0(SB), Y2, Y2
+	VMOVUPD  160(CX), Y2
+	VPADDQ   avx2Constants<>+96(SB), Y2, Y2
 	VPSUBQ   160(DX), Y2, Y2
-	VMOVDQU  224(CX), Y3
-	VPADDQ   otherBiases<>+0(SB), Y3, Y3
+	VMOVUPD  224(CX), Y3
+	VPADDQ   avx2Constants<>+96(SB), Y3, Y3
 	VPSUBQ   224(DX), Y3, Y3
-	VMOVDQU  288(CX), Y4
-	VPADDQ   otherBiases<>+0(SB), Y4, Y4
+	VMOVUPD  288(CX), Y4
+	VPADDQ   avx2Constants<>+96(SB), Y4, Y4
 	VPSUBQ   288(DX), Y4, Y4
 	VPSRLQ   $0x33, Y4, Y5
-	VPMULUDQ foldFactors<>+0(SB), Y5, Y5
-	VPAND    limbMasks<>+0(SB), Y0, Y6
+	VPMULUDQ avx2Constants<>+0(SB), Y5, Y5
+	VANDPD   avx2Constants<>+32(SB), Y0, Y6
 	VPADDQ   Y5, Y6, Y5
 	VMOVDQU  Y5, 32(AX)
 	VPSRLQ   $0x33, Y0, Y0
-	VPAND    limbMasks<>+0(SB), Y1, Y5
+	VANDPD   avx2Constants<>+32(SB), Y1, Y5
 	VPADDQ   Y0, Y5, Y0
 	VMOVDQU  Y0, 96(AX)
 	VPSRLQ   $0x33, Y1, Y0
-	VPAND    limbMasks<>+0(SB), Y2, Y1
+	VANDPD   avx2Constants<>+32(SB), Y2, Y1
 	VPADDQ   Y0, Y1, Y0
 	VMOVDQU  Y0, 160(AX)
 	VPSRLQ   $0x33, Y2, Y0
-	VPAND    limbMasks<>+0(SB), Y3, Y1
+	VANDPD   avx2Constants<>+32(SB), Y3, Y1
 	VPADDQ   Y0, Y1, Y0
 	VMOVDQU  Y0, 224(AX)
 	VPSRLQ   $0x33, Y3, Y0
-	VPAND    limbMasks<>+0(SB), Y4, Y1
+	VANDPD   avx2Constants<>+32(SB), Y4, Y1
 	VPADDQ   Y0, Y1, Y0
 	VMOVDQU  Y0, 288(AX)
 	VZEROUPPER
 	RET
 
 // func multiplyElementsAVX2(result uintptr, a uintptr, b uintptr)
-// Requires: AVX, AVX2
-TEXT ·multiplyElementsAVX2(SB), $704-24
-	MOVQ     result+0(FP), AX
-	MOVQ     a+8(FP), CX
-	MOVQ     b+16(FP), DX
-	LEAQ     63(SP), BX
-	ANDQ     $-64, BX
-	VMOVDQU  (DX), Y0
-	VPAND    digitMasks<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, (BX)
-	VMOVDQU  (DX), Y0
-	VPSRLQ   $0x1a, Y0, Y0
-	VMOVDQU  Y0, 32(BX)
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 352(BX)
-	VMOVDQU  64(DX), Y0
-	VPAND    digitMasks<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 64(BX)
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 384(BX)
-	VMOVDQU  64(DX), Y0
-	VPSRLQ   $0x1a, Y0, Y0
-	VMOVDQU  Y0, 96(BX)
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 416(BX)
-	VMOVDQU  128(DX), Y0
-	VPAND    digitMasks<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 128(BX)
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 448(BX)
-	VMOVDQU  128(DX), Y0
-	VPSRLQ   $0x1a, Y0, Y0
-	VMOVDQU  Y0, 160(BX)
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 480(BX)
-	VMOVDQU  192(DX), Y0
-	VPAND    digitMasks<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 192(BX)
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 512(BX)
-	VMOVDQU  192(DX), Y0
-	VPSRLQ   $0x1a, Y0, Y0
-	VMOVDQU  Y0, 224(BX)
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 544(BX)
-	VMOVDQU  256(DX), Y0
-	VPAND    digitMasks<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 256(BX)
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 576(BX)
-	VMOVDQU  256(DX), Y0
-	VPSRLQ   $0x1a, Y0, Y0
-	VMOVDQU  Y0, 288(BX)
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 608(BX)
-	VMOVDQU  (CX), Y0
-	VPAND    digitMasks<>+0(SB), Y0, Y0
-	VPMULUDQ (BX), Y0, Y1
-	VPMULUDQ 32(BX), Y0, Y2
-	VPMULUDQ 64(BX), Y0, Y3
-	VPMULUDQ 96(BX), Y0, Y4
-	VPMULUDQ 128(BX), Y0, Y5
-	VPMULUDQ 160(BX), Y0, Y6
-	VPMULUDQ 192(BX), Y0, Y7
-	VPMULUDQ 224(BX), Y0, Y8
-	VPMULUDQ 256(BX), Y0, Y9
-	VPMULUDQ 288(BX), Y0, Y0
-	VMOVDQU  (CX), Y10
-	VPSRLQ   $0x1a, Y10, Y10
-	VPMULUDQ (BX), Y10, Y11
-	VPADDQ   Y11, Y2, Y2
-	VPADDQ   Y10, Y10, Y11
-	VPMULUDQ 32(BX), Y11, Y12
-	VPADDQ   Y12, Y3, Y3
-	VPMULUDQ 64(BX), Y10, Y12
-	VPADDQ   Y12, Y4, Y4
-	VPMULUDQ 96(BX), Y11, Y12
-	VPADDQ   Y12, Y5, Y5
-	VPMULUDQ 128(BX), Y10, Y12
-	VPADDQ   Y12, Y6, Y6
-	VPMULUDQ 160(BX), Y11, Y12
-	VPADDQ   Y12, Y7, Y7
-	VPMULUDQ 192(BX), Y10, Y12
-	VPADDQ   Y12, Y8, Y8
-	VPMULUDQ 224(BX), Y11, Y12
-	VPADDQ   Y12, Y9, Y9
-	VPMULUDQ 256(BX), Y10, Y10
-	VPADDQ   Y10, Y0, Y0
-	VPMULUDQ 608(BX), Y11, Y10
-	VPADDQ   Y10, Y1, Y1
-	VMOVDQU  64(CX), Y10
-	VPAND    digitMasks<>+0(SB), Y10, Y10
-	VPMULUDQ (BX), Y10, Y11
-	VPADDQ   Y11, Y3, Y3
-	VPMULUDQ 32(BX), Y10, Y11
-	VPADDQ   Y11, Y4, Y4
-	VPMULUDQ 64(BX), Y10, Y11
-	VPADDQ   Y11, Y5, Y5
-	VPMULUDQ 96(BX), Y10, Y11
-	VPADDQ   Y11, Y6, Y6
-	VPMULUDQ 128(BX), Y10, Y11
-	VPADDQ   Y11, Y7, Y7
-	VPMULUDQ 160(BX), Y10, Y11
-	VPADDQ   Y11, Y8, Y8
-	VPMULUDQ 192(BX), Y10, Y11
-	VPADDQ   Y11, Y9, Y9
-	VPMULUDQ 224(BX), Y10, Y11
-	VPADDQ   Y11, Y0, Y0
-	VPMULUDQ 576(BX), Y10, Y11
-	VPADDQ   Y11, Y1, Y1
-	VPMULUDQ 608(BX), Y10, Y10
-	VPADDQ   Y10, Y2, Y2
-	VMOVDQU  64(CX), Y10
-	VPSRLQ   $0x1a, Y10, Y10
-	VPMULUDQ (BX), Y10, Y11
-	VPADDQ   Y11, Y4, Y4
-	VPADDQ   Y10, Y10, Y11
-	VPMULUDQ 32(BX), Y11, Y12
-	VPADDQ   Y12, Y5, Y5
-	VPMULUDQ 64(BX), Y10, Y12
-	VPADDQ   Y12, Y6, Y6
-	VPMULUDQ 96(BX), Y11, Y12
-	VPADDQ   Y12, Y7, Y7
-	VPMULUDQ 128(BX), Y10, Y12
-	VPADDQ   Y12, Y8, Y8
-	VPMULUDQ 160(BX), Y11, Y12
-	VPADDQ   Y12, Y9, Y9
-	VPMULUDQ 192(BX), Y10, Y12
-	VPADDQ   Y12, Y0, Y0
-	VPMULUDQ 544(BX), Y11, Y12
-	VPADDQ   Y12, Y1, Y1
-	VPMULUDQ 576(BX), Y10, Y10
-	VPADDQ   Y10, Y2, Y2
-	VPMULUDQ 608(BX), Y11, Y10
-	VPADDQ   Y10, Y3, Y3
-	VMOVDQU  128(CX), Y10
-	VPAND    digitMasks<>+0(SB), Y10, Y10
-	VPMULUDQ (BX), Y10, Y11
-	VPADDQ   Y11, Y5, Y5
-	VPMULUDQ 32(BX), Y10, Y11
-	VPADDQ   Y11, Y6, Y6
-	VPMULUDQ 64(BX), Y10, Y11
-	VPADDQ   Y11, Y7, Y7
-	VPMULUDQ 96(BX), Y10, Y11
-	VPADDQ   Y11, Y8, Y8
-	VPMULUDQ 128(BX), Y10, Y11
-	VPADDQ   Y11, Y9, Y9
-	VPMULUDQ 160(BX), Y10, Y11
-	VPADDQ   Y11, Y0, Y0
-	VPMULUDQ 512(BX), Y10, Y11
-	VPADDQ   Y11, Y1, Y1
-	VPMULUDQ 544(BX), Y10, Y11
-	VPADDQ   Y11, Y2, Y2
-	VPMULUDQ 576(BX), Y10, Y11
-	VPADDQ   Y11, Y3, Y3
-	VPMULUDQ 608(BX), Y10, Y10
-	VPADDQ   Y10, Y4, Y4
-	VMOVDQU  128(CX), Y10
-	VPSRLQ   $0x1a, Y10, Y10
-	VPMULUDQ (BX), Y10, Y11
-	VPADDQ   Y11, Y6, Y6
-	VPADDQ   Y10, Y10, Y11
-	VPMULUDQ 32(BX), Y11, Y12
-	VPADDQ   Y12, Y7, Y7
-	VPMULUDQ 64(BX), Y10, Y12
-	VPADDQ   Y12, Y8, Y8
-	VPMULUDQ 96(BX), Y11, Y12
-	VPADDQ   Y12, Y9, Y9
-	VPMULUDQ 128(BX), Y10, Y12
-	VPADDQ   Y12, Y0, Y0
-	VPMULUDQ 480(BX), Y11, Y12
-	VPADDQ   Y12, Y1, Y1
-	VPMULUDQ 512(BX), Y10, Y12
-	VPADDQ   Y12, Y2, Y2
-	VPMULUDQ 544(BX), Y11, Y12
-	VPADDQ   Y12, Y3, Y3
-	VPMULUDQ 576(BX), Y10, Y10
-	VPADDQ   Y10, Y4, Y4
-	VPMULUDQ 608(BX), Y11, Y10
-	VPADDQ   Y10, Y5, Y5
-	VMOVDQU  192(CX), Y10
-	VPAND    digitMasks<>+0(SB), Y10, Y10
-	VPMULUDQ (BX), Y10, Y11
-	VPADDQ   Y11, Y7, Y7
-	VPMULUDQ 32(BX), Y10, Y11
-	VPADDQ   Y11, Y8, Y8
-	VPMULUDQ 64(BX), Y10, Y11
-	VPADDQ   Y11, Y9, Y9
-	VPMULUDQ 96(BX), Y10, Y11
-	VPADDQ   Y11, Y0, Y0
-	VPMULUDQ 448(BX), Y10, Y11
-	VPADDQ   Y11, Y1, Y1
-	VPMULUDQ 480(BX), Y10, Y11
-	VPADDQ   Y11, Y2, Y2
-	VPMULUDQ 512(BX), Y10, Y11
-	VPADDQ   Y11, Y3, Y3
-	VPMULUDQ 544(BX), Y10, Y11
-	VPADDQ   Y11, Y4, Y4
-	VPMULUDQ 576(BX), Y10, Y11
-	VPADDQ   Y11, Y5, Y5
-	VPMULUDQ 608(BX), Y10, Y10
-	VPADDQ   Y10, Y6, Y6
-	VMOVDQU  192(CX), Y10
-	VPSRLQ   $0x1a, Y10, Y10
-	VPMULUDQ (BX), Y10, Y11
-	VPADDQ   Y11, Y8, Y8
-	VPADDQ   Y10, Y10, Y11
-	VPMULUDQ 32(BX), Y11, Y12
-	VPADDQ   Y12, Y9, Y9
-	VPMULUDQ 64(BX), Y10, Y12
-	VPADDQ   Y12, Y0, Y0
-	VPMULUDQ 416(BX), Y11, Y12
-	VPADDQ   Y12, Y1, Y1
-	VPMULUDQ 448(BX), Y10, Y12
-	VPADDQ   Y12, Y2, Y2
-	VPMULUDQ 480(BX), Y11, Y12
-	VPADDQ   Y12, Y3, Y3
-	VPMULUDQ 512(BX), Y10, Y12
-	VPADDQ   Y12, Y4, Y4
-	VPMULUDQ 544(BX), Y11, Y12
-	VPADDQ   Y12, Y5, Y5
-	VPMULUDQ 576(BX), Y10, Y10
-	VPADDQ   Y10, Y6, Y6
-	VPMULUDQ 608(BX), Y11, Y10
-	VPADDQ   Y10, Y7, Y7
-	VMOVDQU  256(CX), Y10
-	VPAND    digitMasks<>+0(SB), Y10, Y10
-	VPMULUDQ (BX), Y10, Y11
-	VPADDQ   Y11, Y9, Y9
-	VPMULUDQ 32(BX), Y10, Y11
-	VPADDQ   Y11, Y0, Y0
-	VPMULUDQ 384(BX), Y10, Y11
-	VPADDQ   Y11, Y1, Y1
-	VPMULUDQ 416(BX), Y10, Y11
-	VPADDQ   Y11, Y2, Y2
-	VPMULUDQ 448(BX), Y10, Y11
-	VPADDQ   Y11, Y3, Y3
-	VPMULUDQ 480(BX), Y10, Y11
-	VPADDQ   Y11, Y4, Y4
-	VPMULUDQ 512(BX), Y10, Y11
-	VPADDQ   Y11, Y5, Y5
-	VPMULUDQ 544(BX), Y10, Y11
-	VPADDQ   Y11, Y6, Y6
-	VPMULUDQ 576(BX), Y10, Y11
-	VPADDQ   Y11, Y7, Y7
-	VPMULUDQ 608(BX), Y10, Y10
-	VPADDQ   Y10, Y8, Y8
-	VMOVDQU  256(CX), Y10
-	VPSRLQ   $0x1a, Y10, Y10
-	VPMULUDQ (BX), Y10, Y11
-	VPADDQ   Y11, Y0, Y0
-	VPADDQ   Y10, Y10, Y11
-	VPMULUDQ 352(BX), Y11, Y12
-	VPADDQ   Y12, Y1, Y1
-	VPMULUDQ 384(BX), Y10, Y12
-	VPADDQ   Y12, Y2, Y2
-	VPMULUDQ 416(BX), Y11, Y12
-	VPADDQ   Y12, Y3, Y3
-	VPMULUDQ 448(BX), Y10, Y12
-	VPADDQ   Y12, Y4, Y4
-	VPMULUDQ 480(BX), Y11, Y12
-	VPADDQ   Y12, Y5, Y5
-	VPMULUDQ 512(BX), Y10, Y12
-	VPADDQ   Y12, Y6, Y6
-	VPMULUDQ 544(BX), Y11, Y12
-	VPADDQ   Y12, Y7, Y7
-	VPMULUDQ 576(BX), Y10, Y10
-	VPADDQ   Y10, Y8, Y8
-	VPMULUDQ 608(BX), Y11, Y10
-	VPADDQ   Y10, Y9, Y9
-	VPSLLQ   $0x1a, Y2, Y10
-	VPAND    limbMasks<>+0(SB), Y10, Y10
-	VPADDQ   Y10, Y1, Y1
-	VPSRLQ   $0x19, Y2, Y2
-	VPADDQ   Y2, Y3, Y3
-	VPSLLQ   $0x1a, Y4, Y2
-	VPAND    limbMasks<>+0(SB), Y2, Y2
-	VPADDQ   Y2, Y3, Y3
-	VPSRLQ   $0x19, Y4, Y2
-	VPADDQ   Y2, Y5, Y5
-	VPSLLQ   $0x1a, Y6, Y2
-	VPAND    limbMasks<>+0(SB), Y2, Y2
-	VPADDQ   Y2, Y5, Y5
-	VPSRLQ   $0x19, Y6, Y2
-	VPADDQ   Y2, Y7, Y7
-	VPSLLQ   $0x1a, Y8, Y2
-	VPAND    limbMasks<>+0(SB), Y2, Y2
-	VPADDQ   Y2, Y7, Y7
-	VPSRLQ   $0x19, Y8, Y2
-	VPADDQ   Y2, Y9, Y9
-	VPSLLQ   $0x1a, Y0, Y2
-	VPAND    limbMasks<>+0(SB), Y2, Y2
-	VPADDQ   Y2, Y9, Y9
-	VPSRLQ   $0x19, Y0, Y0
-	VPADDQ   Y0, Y1, Y1
-	VPADDQ   Y0, Y0, Y2
-	VPADDQ   Y2, Y1, Y1
-	VPSLLQ   $0x04, Y0, Y0
-	VPADDQ   Y0, Y1, Y1
-	VPSRLQ   $0x33, Y9, Y0
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VPAND    limbMasks<>+0(SB), Y1, Y2
-	VPADDQ   Y0, Y2, Y0
-	VMOVDQU  Y0, (AX)
-	VPSRLQ   $0x33, Y1, Y0
-	VPAND    limbMasks<>+0(SB), Y3, Y1
-	VPADDQ   Y0, Y1, Y0
-	VMOVDQU  Y0, 64(AX)
-	VPSRLQ   $0x33, Y3, Y0
-	VPAND    limbMasks<>+0(SB), Y5, Y1
-	VPADDQ   Y0, Y1, Y0
-	VMOVDQU  Y0, 128(AX)
-	VPSRLQ   $0x33, Y5, Y0
-	VPAND    limbMasks<>+0(SB), Y7, Y1
-	VPADDQ   Y0, Y1, Y0
-	VMOVDQU  Y0, 192(AX)
-	VPSRLQ   $0x33, Y7, Y0
-	VPAND    limbMasks<>+0(SB), Y9, Y1
-	VPADDQ   Y0, Y1, Y0
-	VMOVDQU  Y0, 256(AX)
-	VMOVDQU  32(DX), Y0
-	VPAND    digitMasks<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, (BX)
-	VMOVDQU  32(DX), Y0
-	VPSRLQ   $0x1a, Y0, Y0
-	VMOVDQU  Y0, 32(BX)
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 352(BX)
-	VMOVDQU  96(DX), Y0
-	VPAND    digitMasks<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 64(BX)
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 384(BX)
-	VMOVDQU  96(DX), Y0
-	VPSRLQ   $0x1a, Y0, Y0
-	VMOVDQU  Y0, 96(BX)
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 416(BX)
-	VMOVDQU  160(DX), Y0
-	VPAND    digitMasks<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 128(BX)
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 448(BX)
-	VMOVDQU  160(DX), Y0
-	VPSRLQ   $0x1a, Y0, Y0
-	VMOVDQU  Y0, 160(BX)
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 480(BX)
-	VMOVDQU  224(DX), Y0
-	VPAND    digitMasks<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 192(BX)
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 512(BX)
-	VMOVDQU  224(DX), Y0
-	VPSRLQ   $0x1a, Y0, Y0
-	VMOVDQU  Y0, 224(BX)
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 544(BX)
-	VMOVDQU  288(DX), Y0
-	VPAND    digitMasks<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 256(BX)
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 576(BX)
-	VMOVDQU  288(DX), Y0
-	VPSRLQ   $0x1a, Y0, Y0
-	VMOVDQU  Y0, 288(BX)
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 608(BX)
-	VMOVDQU  32(CX), Y0
-	VPAND    digitMasks<>+0(SB), Y0, Y0
-	VPMULUDQ (BX), Y0, Y1
-	VPMULUDQ 32(BX), Y0, Y2
-	VPMULUDQ 64(BX), Y0, Y3
-	VPMULUDQ 96(BX), Y0, Y4
-	VPMULUDQ 128(BX), Y0, Y5
-	VPMULUDQ 160(BX), Y0, Y6
-	VPMULUDQ 192(BX), Y0, Y7
-	VPMULUDQ 224(BX), Y0, Y8
-	VPMULUDQ 256(BX), Y0, Y9
-	VPMULUDQ 288(BX), Y0, Y0
-	VMOVDQU  32(CX), Y10
-	VPSRLQ   $0x1a, Y10, Y10
-	VPMULUDQ (BX), Y10, Y11
-	VPADDQ   Y11, Y2, Y2
-	VPADDQ   Y10, Y10, Y11
-	VPMULUDQ 32(BX), Y11, Y12
-	VPADDQ   Y12, Y3, Y3
-	VPMULUDQ 64(BX), Y10, Y12
-	VPADDQ   Y12, Y4, Y4
-	VPMULUDQ 96(BX), Y11, Y12
-	VPADDQ   Y12, Y5, Y5
-	VPMULUDQ 128(BX), Y10, Y12
-	VPADDQ   Y12, Y6, Y6
-	VPMULUDQ 160(BX), Y11, Y12
-	VPADDQ   Y12, Y7, Y7
-	VPMULUDQ 192(BX), Y10, Y12
-	VPADDQ   Y12, Y8, Y8
-	VPMULUDQ 224(BX), Y11, Y12
-	VPADDQ   Y12, Y9, Y9
-	VPMULUDQ 256(BX), Y10, Y10
-	VPADDQ   Y10, Y0, Y0
-	VPMULUDQ 608(BX), Y11, Y10
-	VPADDQ   Y10, Y1, Y1
-	VMOVDQU  96(CX), Y10
-	VPAND    digitMasks<>+0(SB), Y10, Y10
-	VPMULUDQ (BX), Y10, Y11
-	VPADDQ   Y11, Y3, Y3
-	VPMULUDQ 32(BX), Y10, Y11
-	VPADDQ   Y11, Y4, Y4
-	VPMULUDQ 64(BX), Y10, Y11
-	VPADDQ   Y11, Y5, Y5
-	VPMULUDQ 96(BX), Y10, Y11
-	VPADDQ   Y11, Y6, Y6
-	VPMULUDQ 128(BX), Y10, Y11
-	VPADDQ   Y11, Y7, Y7
-	VPMULUDQ 160(BX), Y10, Y11
-	VPADDQ   Y11, Y8, Y8
-	VPMULUDQ 192(BX), Y10, Y11
-	VPADDQ   Y11, Y9, Y9
-	VPMULUDQ 224(BX), Y10, Y11
-	VPADDQ   Y11, Y0, Y0
-	VPMULUDQ 576(BX), Y10, Y11
-	VPADDQ   Y11, Y1, Y1
-	VPMULUDQ 608(BX), Y10, Y10
-	VPADDQ   Y10, Y2, Y2
-	VMOVDQU  96(CX), Y10
-	VPSRLQ   $0x1a, Y10, Y10
-	VPMULUDQ (BX), Y10, Y11
-	VPADDQ   Y11, Y4, Y4
-	VPADDQ   Y10, Y10, Y11
-	VPMULUDQ 32(BX), Y11, Y12
-	VPADDQ   Y12, Y5, Y5
-	VPMULUDQ 64(BX), Y10, Y12
-	VPADDQ   Y12, Y6, Y6
-	VPMULUDQ 96(BX), Y11, Y12
-	VPADDQ   Y12, Y7, Y7
-	VPMULUDQ 128(BX), Y10, Y12
-	VPADDQ   Y12, Y8, Y8
-	VPMULUDQ 160(BX), Y11, Y12
-	VPADDQ   Y12, Y9, Y9
-	VPMULUDQ 192(BX), Y10, Y12
-	VPADDQ   Y12, Y0, Y0
-	VPMULUDQ 544(BX), Y11, Y12
-	VPADDQ   Y12, Y1, Y1
-	VPMULUDQ 576(BX), Y10, Y10
-	VPADDQ   Y10, Y2, Y2
-	VPMULUDQ 608(BX), Y11, Y10
-	VPADDQ   Y10, Y3, Y3
-	VMOVDQU  160(CX), Y10
-	VPAND    digitMasks<>+0(SB), Y10, Y10
-	VPMULUDQ (BX), Y10, Y11
-	VPADDQ   Y11, Y5, Y5
-	VPMULUDQ 32(BX), Y10, Y11
-	VPADDQ   Y11, Y6, Y6
-	VPMULUDQ 64(BX), Y10, Y11
-	VPADDQ   Y11, Y7, Y7
-	VPMULUDQ 96(BX), Y10, Y11
-	VPADDQ   Y11, Y8, Y8
-	VPMULUDQ 128(BX), Y10, Y11
-	VPADDQ   Y11, Y9, Y9
-	VPMULUDQ 160(BX), Y10, Y11
-	VPADDQ   Y11, Y0, Y0
-	VPMULUDQ 512(BX), Y10, Y11
-	VPADDQ   Y11, Y1, Y1
-	VPMULUDQ 544(BX), Y10, Y11
-	VPADDQ   Y11, Y2, Y2
-	VPMULUDQ 576(BX), Y10, Y11
-	VPADDQ   Y11, Y3, Y3
-	VPMULUDQ 608(BX), Y10, Y10
-	VPADDQ   Y10, Y4, Y4
-	VMOVDQU  160(CX), Y10
-	VPSRLQ   $0x1a, Y10, Y10
-	VPMULUDQ (BX), Y10, Y11
-	VPADDQ   Y11, Y6, Y6
-	VPADDQ   Y10, Y10, Y11
-	VPMULUDQ 32(BX), Y11, Y12
-	VPADDQ   Y12, Y7, Y7
-	VPMULUDQ 64(BX), Y10, Y12
-	VPADDQ   Y12, Y8, Y8
-	VPMULUDQ 96(BX), Y11, Y12
-	VPADDQ   Y12, Y9, Y9
-	VPMULUDQ 128(BX), Y10, Y12
-	VPADDQ   Y12, Y0, Y0
-	VPMULUDQ 480(BX), Y11, Y12
-	VPADDQ   Y12, Y1, Y1
-	VPMULUDQ 512(BX), Y10, Y12
-	VPADDQ   Y12, Y2, Y2
-	VPMULUDQ 544(BX), Y11, Y12
-	VPADDQ   Y12, Y3, Y3
-	VPMULUDQ 576(BX), Y10, Y10
-	VPADDQ   Y10, Y4, Y4
-	VPMULUDQ 608(BX), Y11, Y10
-	VPADDQ   Y10, Y5, Y5
-	VMOVDQU  224(CX), Y10
-	VPAND    digitMasks<>+0(SB), Y10, Y10
-	VPMULUDQ (BX), Y10, Y11
-	VPADDQ   Y11, Y7, Y7
-	VPMULUDQ 32(BX), Y10, Y11
-	VPADDQ   Y11, Y8, Y8
-	VPMULUDQ 64(BX), Y10, Y11
-	VPADDQ   Y11, Y9, Y9
-	VPMULUDQ 96(BX), Y10, Y11
-	VPADDQ   Y11, Y0, Y0
-	VPMULUDQ 448(BX), Y10, Y11
-	VPADDQ   Y11, Y1, Y1
-	VPMULUDQ 480(BX), Y10, Y11
-	VPADDQ   Y11, Y2, Y2
-	VPMULUDQ 512(BX), Y10, Y11
-	VPADDQ   Y11, Y3, Y3
-	VPMULUDQ 544(BX), Y10, Y11
-	VPADDQ   Y11, Y4, Y4
-	VPMULUDQ 576(BX), Y10, Y11
-	VPADDQ   Y11, Y5, Y5
-	VPMULUDQ 608(BX), Y10, Y10
-	VPADDQ   Y10, Y6, Y6
-	VMOVDQU  224(CX), Y10
-	VPSRLQ   $0x1a, Y10, Y10
-	VPMULUDQ (BX), Y10, Y11
-	VPADDQ   Y11, Y8, Y8
-	VPADDQ   Y10, Y10, Y11
-	VPMULUDQ 32(BX), Y11, Y12
-	VPADDQ   Y12, Y9, Y9
-	VPMULUDQ 64(BX), Y10, Y12
-	VPADDQ   Y12, Y0, Y0
-	VPMULUDQ 416(BX), Y11, Y12
-	VPADDQ   Y12, Y1, Y1
-	VPMULUDQ 448(BX), Y10, Y12
-	VPADDQ   Y12, Y2, Y2
-	VPMULUDQ 480(BX), Y11, Y12
-	VPADDQ   Y12, Y3, Y3
-	VPMULUDQ 512(BX), Y10, Y12
-	VPADDQ   Y12, Y4, Y4
-	VPMULUDQ 544(BX), Y11, Y12
-	VPADDQ   Y12, Y5, Y5
-	VPMULUDQ 576(BX), Y10, Y10
-	VPADDQ   Y10, Y6, Y6
-	VPMULUDQ 608(BX), Y11, Y10
-	VPADDQ   Y10, Y7, Y7
-	VMOVDQU  288(CX), Y10
-	VPAND    digitMasks<>+0(SB), Y10, Y10
-	VPMULUDQ (BX), Y10, Y11
-	VPADDQ   Y11, Y9, Y9
-	VPMULUDQ 32(BX), Y10, Y11
-	VPADDQ   Y11, Y0, Y0
-	VPMULUDQ 384(BX), Y10, Y11
-	VPADDQ   Y11, Y1, Y1
-	VPMULUDQ 416(BX), Y10, Y11
-	VPADDQ   Y11, Y2, Y2
-	VPMULUDQ 448(BX), Y10, Y11
-	VPADDQ   Y11, Y3, Y3
-	VPMULUDQ 480(BX), Y10, Y11
-	VPADDQ   Y11, Y4, Y4
-	VPMULUDQ 512(BX), Y10, Y11
-	VPADDQ   Y11, Y5, Y5
-	VPMULUDQ 544(BX), Y10, Y11
-	VPADDQ   Y11, Y6, Y6
-	VPMULUDQ 576(BX), Y10, Y11
-	VPADDQ   Y11, Y7, Y7
-	VPMULUDQ 608(BX), Y10, Y10
-	VPADDQ   Y10, Y8, Y8
-	VMOVDQU  288(CX), Y10
-	VPSRLQ   $0x1a, Y10, Y10
-	VPMULUDQ (BX), Y10, Y11
-	VPADDQ   Y11, Y0, Y0
-	VPADDQ   Y10, Y10, Y11
-	VPMULUDQ 352(BX), Y11, Y12
-	VPADDQ   Y12, Y1, Y1
-	VPMULUDQ 384(BX), Y10, Y12
-	VPADDQ   Y12, Y2, Y2
-	VPMULUDQ 416(BX), Y11, Y12
-	VPADDQ   Y12, Y3, Y3
-	VPMULUDQ 448(BX), Y10, Y12
-	VPADDQ   Y12, Y4, Y4
-	VPMULUDQ 480(BX), Y11, Y12
-	VPADDQ   Y12, Y5, Y5
-	VPMULUDQ 512(BX), Y10, Y12
-	VPADDQ   Y12, Y6, Y6
-	VPMULUDQ 544(BX), Y11, Y12
-	VPADDQ   Y12, Y7, Y7
-	VPMULUDQ 576(BX), Y10, Y10
-	VPADDQ   Y10, Y8, Y8
-	VPMULUDQ 608(BX), Y11, Y10
-	VPADDQ   Y10, Y9, Y9
-	VPSLLQ   $0x1a, Y2, Y10
-	VPAND    limbMasks<>+0(SB), Y10, Y10
-	VPADDQ   Y10, Y1, Y1
-	VPSRLQ   $0x19, Y2, Y2
-	VPADDQ   Y2, Y3, Y3
-	VPSLLQ   $0x1a, Y4, Y2
-	VPAND    limbMasks<>+0(SB), Y2, Y2
-	VPADDQ   Y2, Y3, Y3
-	VPSRLQ   $0x19, Y4, Y2
-	VPADDQ   Y2, Y5, Y5
-	VPSLLQ   $0x1a, Y6, Y2
-	VPAND    limbMasks<>+0(SB), Y2, Y2
-	VPADDQ   Y2, Y5, Y5
-	VPSRLQ   $0x19, Y6, Y2
-	VPADDQ   Y2, Y7, Y7
-	VPSLLQ   $0x1a, Y8, Y2
-	VPAND    limbMasks<>+0(SB), Y2, Y2
-	VPADDQ   Y2, Y7, Y7
-	VPSRLQ   $0x19, Y8, Y2
-	VPADDQ   Y2, Y9, Y9
-	VPSLLQ   $0x1a, Y0, Y2
-	VPAND    limbMasks<>+0(SB), Y2, Y2
-	VPADDQ   Y2, Y9, Y9
-	VPSRLQ   $0x19, Y0, Y0
-	VPADDQ   Y0, Y1, Y1
-	VPADDQ   Y0, Y0, Y2
-	VPADDQ   Y2, Y1, Y1
-	VPSLLQ   $0x04, Y0, Y0
-	VPADDQ   Y0, Y1, Y1
-	VPSRLQ   $0x33, Y9, Y0
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VPAND    limbMasks<>+0(SB), Y1, Y2
-	VPADDQ   Y0, Y2, Y0
-	VMOVDQU  Y0, 32(AX)
-	VPSRLQ   $0x33, Y1, Y0
-	VPAND    limbMasks<>+0(SB), Y3, Y1
-	VPADDQ   Y0, Y1, Y0
-	VMOVDQU  Y0, 96(AX)
-	VPSRLQ   $0x33, Y3, Y0
-	VPAND    limbMasks<>+0(SB), Y5, Y1
-	VPADDQ   Y0, Y1, Y0
-	VMOVDQU  Y0, 160(AX)
-	VPSRLQ   $0x33, Y5, Y0
-	VPAND    limbMasks<>+0(SB), Y7, Y1
-	VPADDQ   Y0, Y1, Y0
-	VMOVDQU  Y0, 224(AX)
-	VPSRLQ   $0x33, Y7, Y0
-	VPAND    limbMasks<>+0(SB), Y9, Y1
-	VPADDQ   Y0, Y1, Y0
-	VMOVDQU  Y0, 288(AX)
+// Requires: AVX, AVX2, FMA3
+TEXT ·multiplyElementsAVX2(SB), $224-24
+	MOVQ         result+0(FP), AX
+	MOVQ         a+8(FP), CX
+	MOVQ         b+16(FP), DX
+	LEAQ         63(SP), BX
+	ANDQ         $-64, BX
+	VMOVUPD      (CX), Y0
+	VORPD        avx2Constants<>+128(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVUPD      64(CX), Y1
+	VORPD        avx2Constants<>+128(SB), Y1, Y1
+	VSUBPD       avx2Constants<>+128(SB), Y1, Y1
+	VMOVUPD      128(CX), Y2
+	VORPD        avx2Constants<>+128(SB), Y2, Y2
+	VSUBPD       avx2Constants<>+128(SB), Y2, Y2
+	VMOVUPD      192(CX), Y3
+	VORPD        avx2Constants<>+128(SB), Y3, Y3
+	VSUBPD       avx2Constants<>+128(SB), Y3, Y3
+	VMOVUPD      256(CX), Y4
+	VORPD        avx2Constants<>+128(SB), Y4, Y4
+	VSUBPD       avx2Constants<>+128(SB), Y4, Y4
+	VMOVUPD      (DX), Y5
+	VORPD        avx2Constants<>+128(SB), Y5, Y5
+	VSUBPD       avx2Constants<>+128(SB), Y5, Y5
+	VMOVUPD      64(DX), Y6
+	VORPD        avx2Constants<>+128(SB), Y6, Y6
+	VSUBPD       avx2Constants<>+128(SB), Y6, Y6
+	VMOVUPD      128(DX), Y7
+	VORPD        avx2Constants<>+128(SB), Y7, Y7
+	VSUBPD       avx2Constants<>+128(SB), Y7, Y7
+	VMOVUPD      192(DX), Y8
+	VORPD        avx2Constants<>+128(SB), Y8, Y8
+	VSUBPD       avx2Constants<>+128(SB), Y8, Y8
+	VMOVUPD      256(DX), Y9
+	VORPD        avx2Constants<>+128(SB), Y9, Y9
+	VSUBPD       avx2Constants<>+128(SB), Y9, Y9
+	VMOVUPD      avx2Constants<>+160(SB), Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y0, Y5, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y0, Y5, Y12
+	VPSUBQ       Y12, Y10, Y10
+	VPADDQ       avx2Constants<>+256(SB), Y10, Y10
+	VMOVDQU      Y10, (BX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y0, Y6, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y0, Y6, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y1, Y5, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y1, Y5, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VPSUBQ       Y12, Y10, Y10
+	VPADDQ       avx2Constants<>+288(SB), Y10, Y10
+	VMOVDQU      Y10, 32(BX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y0, Y7, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y0, Y7, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y1, Y6, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y1, Y6, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y2, Y5, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y2, Y5, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VPSUBQ       Y12, Y10, Y10
+	VPADDQ       avx2Constants<>+320(SB), Y10, Y10
+	VMOVDQU      Y10, 64(BX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y0, Y8, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y0, Y8, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y1, Y7, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y1, Y7, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y2, Y6, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y2, Y6, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y3, Y5, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y3, Y5, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VPSUBQ       Y12, Y10, Y10
+	VPADDQ       avx2Constants<>+352(SB), Y10, Y10
+	VMOVDQU      Y10, 96(BX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y0, Y9, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y0, Y9, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y0
+	VFMADD231PD  Y1, Y8, Y0
+	VSUBPD       avx2Constants<>+224(SB), Y0, Y13
+	VFNMADD231PD Y1, Y8, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y11, Y0, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y2, Y7, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
+	VFNMADD231PD Y2, Y7, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y0, Y11, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y3, Y6, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
+	VFNMADD231PD Y3, Y6, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y0, Y11, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y4, Y5, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
+	VFNMADD231PD Y4, Y5, Y13
+	VPADDQ       Y12, Y13, Y5
+	VPADDQ       Y0, Y11, Y0
+	VPSUBQ       Y5, Y10, Y10
+	VPADDQ       avx2Constants<>+384(SB), Y10, Y5
+	VMOVDQU      Y5, 128(BX)
+	VPADDQ       Y0, Y0, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y1, Y9, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y10
+	VFNMADD231PD Y1, Y9, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y2, Y8, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y11
+	VFNMADD231PD Y2, Y8, Y11
+	VPADDQ       Y10, Y11, Y10
+	VPADDQ       Y5, Y1, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y3, Y7, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y11
+	VFNMADD231PD Y3, Y7, Y11
+	VPADDQ       Y10, Y11, Y10
+	VPADDQ       Y1, Y5, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y4, Y6, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y11
+	VFNMADD231PD Y4, Y6, Y11
+	VPADDQ       Y10, Y11, Y6
+	VPADDQ       Y1, Y5, Y1
+	VPSUBQ       Y6, Y0, Y0
+	VPADDQ       Y0, Y0, Y5
+	VPSLLQ       $0x04, Y0, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       (BX), Y0, Y0
+	VPADDQ       Y5, Y0, Y0
+	VPADDQ       Y1, Y1, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y2, Y9, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD Y2, Y9, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y2
+	VFMADD231PD  Y3, Y8, Y2
+	VSUBPD       avx2Constants<>+224(SB), Y2, Y10
+	VFNMADD231PD Y3, Y8, Y10
+	VPADDQ       Y6, Y10, Y6
+	VPADDQ       Y5, Y2, Y2
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y4, Y7, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y10
+	VFNMADD231PD Y4, Y7, Y10
+	VPADDQ       Y6, Y10, Y6
+	VPADDQ       Y2, Y5, Y2
+	VPSUBQ       Y6, Y1, Y1
+	VPADDQ       Y1, Y1, Y5
+	VPSLLQ       $0x04, Y1, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       32(BX), Y1, Y1
+	VPADDQ       Y5, Y1, Y1
+	VPADDQ       Y2, Y2, Y2
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y3, Y9, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD Y3, Y9, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y3
+	VFMADD231PD  Y4, Y8, Y3
+	VSUBPD       avx2Constants<>+224(SB), Y3, Y7
+	VFNMADD231PD Y4, Y8, Y7
+	VPADDQ       Y6, Y7, Y6
+	VPADDQ       Y5, Y3, Y3
+	VPSUBQ       Y6, Y2, Y2
+	VPADDQ       Y2, Y2, Y5
+	VPSLLQ       $0x04, Y2, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       64(BX), Y2, Y2
+	VPADDQ       Y5, Y2, Y2
+	VPADDQ       Y3, Y3, Y3
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y4, Y9, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD Y4, Y9, Y6
+	VPSUBQ       Y6, Y3, Y3
+	VPADDQ       Y3, Y3, Y4
+	VPSLLQ       $0x04, Y3, Y6
+	VPADDQ       Y4, Y6, Y4
+	VPADDQ       96(BX), Y3, Y3
+	VPADDQ       Y4, Y3, Y3
+	VPADDQ       Y5, Y5, Y4
+	VPADDQ       Y4, Y4, Y5
+	VPSLLQ       $0x04, Y4, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       128(BX), Y4, Y4
+	VPADDQ       Y5, Y4, Y4
+	VPSRLQ       $0x33, Y4, Y5
+	VPMULUDQ     avx2Constants<>+0(SB), Y5, Y5
+	VANDPD       avx2Constants<>+32(SB), Y0, Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVDQU      Y5, (AX)
+	VPSRLQ       $0x33, Y0, Y0
+	VANDPD       avx2Constants<>+32(SB), Y1, Y5
+	VPADDQ       Y0, Y5, Y0
+	VMOVDQU      Y0, 64(AX)
+	VPSRLQ       $0x33, Y1, Y0
+	VANDPD       avx2Constants<>+32(SB), Y2, Y1
+	VPADDQ       Y0, Y1, Y0
+	VMOVDQU      Y0, 128(AX)
+	VPSRLQ       $0x33, Y2, Y0
+	VANDPD       avx2Constants<>+32(SB), Y3, Y1
+	VPADDQ       Y0, Y1, Y0
+	VMOVDQU      Y0, 192(AX)
+	VPSRLQ       $0x33, Y3, Y0
+	VANDPD       avx2Constants<>+32(SB), Y4, Y1
+	VPADDQ       Y0, Y1, Y0
+	VMOVDQU      Y0, 256(AX)
+	VMOVUPD      32(CX), Y0
+	VORPD        avx2Constants<>+128(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVUPD      96(CX), Y1
+	VORPD        avx2Constants<>+128(SB), Y1, Y1
+	VSUBPD       avx2Constants<>+128(SB), Y1, Y1
+	VMOVUPD      160(CX), Y2
+	VORPD        avx2Constants<>+128(SB), Y2, Y2
+	VSUBPD       avx2Constants<>+128(SB), Y2, Y2
+	VMOVUPD      224(CX), Y3
+	VORPD        avx2Constants<>+128(SB), Y3, Y3
+	VSUBPD       avx2Constants<>+128(SB), Y3, Y3
+	VMOVUPD      288(CX), Y4
+	VORPD        avx2Constants<>+128(SB), Y4, Y4
+	VSUBPD       avx2Constants<>+128(SB), Y4, Y4
+	VMOVUPD      32(DX), Y5
+	VORPD        avx2Constants<>+128(SB), Y5, Y5
+	VSUBPD       avx2Constants<>+128(SB), Y5, Y5
+	VMOVUPD      96(DX), Y6
+	VORPD        avx2Constants<>+128(SB), Y6, Y6
+	VSUBPD       avx2Constants<>+128(SB), Y6, Y6
+	VMOVUPD      160(DX), Y7
+	VORPD        avx2Constants<>+128(SB), Y7, Y7
+	VSUBPD       avx2Constants<>+128(SB), Y7, Y7
+	VMOVUPD      224(DX), Y8
+	VORPD        avx2Constants<>+128(SB), Y8, Y8
+	VSUBPD       avx2Constants<>+128(SB), Y8, Y8
+	VMOVUPD      288(DX), Y9
+	VORPD        avx2Constants<>+128(SB), Y9, Y9
+	VSUBPD       avx2Constants<>+128(SB), Y9, Y9
+	VMOVUPD      avx2Constants<>+160(SB), Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y0, Y5, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y0, Y5, Y12
+	VPSUBQ       Y12, Y10, Y10
+	VPADDQ       avx2Constants<>+256(SB), Y10, Y10
+	VMOVDQU      Y10, (BX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y0, Y6, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y0, Y6, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y1, Y5, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y1, Y5, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VPSUBQ       Y12, Y10, Y10
+	VPADDQ       avx2Constants<>+288(SB), Y10, Y10
+	VMOVDQU      Y10, 32(BX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y0, Y7, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y0, Y7, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y1, Y6, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y1, Y6, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y2, Y5, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y2, Y5, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VPSUBQ       Y12, Y10, Y10
+	VPADDQ       avx2Constants<>+320(SB), Y10, Y10
+	VMOVDQU      Y10, 64(BX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y0, Y8, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y0, Y8, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y1, Y7, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y1, Y7, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y2, Y6, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y2, Y6, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VMOVUPD      avx2Constants<>+192(SB), Y13
+	VFMADD231PD  Y3, Y5, Y13
+	VSUBPD       avx2Constants<>+224(SB), Y13, Y14
+	VFNMADD231PD Y3, Y5, Y14
+	VPADDQ       Y12, Y14, Y12
+	VPADDQ       Y11, Y13, Y11
+	VPSUBQ       Y12, Y10, Y10
+	VPADDQ       avx2Constants<>+352(SB), Y10, Y10
+	VMOVDQU      Y10, 96(BX)
+	VPADDQ       Y11, Y11, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y0, Y9, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y12
+	VFNMADD231PD Y0, Y9, Y12
+	VMOVUPD      avx2Constants<>+192(SB), Y0
+	VFMADD231PD  Y1, Y8, Y0
+	VSUBPD       avx2Constants<>+224(SB), Y0, Y13
+	VFNMADD231PD Y1, Y8, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y11, Y0, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y2, Y7, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
+	VFNMADD231PD Y2, Y7, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y0, Y11, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y3, Y6, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
+	VFNMADD231PD Y3, Y6, Y13
+	VPADDQ       Y12, Y13, Y12
+	VPADDQ       Y0, Y11, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y11
+	VFMADD231PD  Y4, Y5, Y11
+	VSUBPD       avx2Constants<>+224(SB), Y11, Y13
+	VFNMADD231PD Y4, Y5, Y13
+	VPADDQ       Y12, Y13, Y5
+	VPADDQ       Y0, Y11, Y0
+	VPSUBQ       Y5, Y10, Y10
+	VPADDQ       avx2Constants<>+384(SB), Y10, Y5
+	VMOVDQU      Y5, 128(BX)
+	VPADDQ       Y0, Y0, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y1, Y9, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y10
+	VFNMADD231PD Y1, Y9, Y10
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y2, Y8, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y11
+	VFNMADD231PD Y2, Y8, Y11
+	VPADDQ       Y10, Y11, Y10
+	VPADDQ       Y5, Y1, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y3, Y7, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y11
+	VFNMADD231PD Y3, Y7, Y11
+	VPADDQ       Y10, Y11, Y10
+	VPADDQ       Y1, Y5, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y4, Y6, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y11
+	VFNMADD231PD Y4, Y6, Y11
+	VPADDQ       Y10, Y11, Y6
+	VPADDQ       Y1, Y5, Y1
+	VPSUBQ       Y6, Y0, Y0
+	VPADDQ       Y0, Y0, Y5
+	VPSLLQ       $0x04, Y0, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       (BX), Y0, Y0
+	VPADDQ       Y5, Y0, Y0
+	VPADDQ       Y1, Y1, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y2, Y9, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD Y2, Y9, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y2
+	VFMADD231PD  Y3, Y8, Y2
+	VSUBPD       avx2Constants<>+224(SB), Y2, Y10
+	VFNMADD231PD Y3, Y8, Y10
+	VPADDQ       Y6, Y10, Y6
+	VPADDQ       Y5, Y2, Y2
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y4, Y7, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y10
+	VFNMADD231PD Y4, Y7, Y10
+	VPADDQ       Y6, Y10, Y6
+	VPADDQ       Y2, Y5, Y2
+	VPSUBQ       Y6, Y1, Y1
+	VPADDQ       Y1, Y1, Y5
+	VPSLLQ       $0x04, Y1, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       32(BX), Y1, Y1
+	VPADDQ       Y5, Y1, Y1
+	VPADDQ       Y2, Y2, Y2
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y3, Y9, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD Y3, Y9, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y3
+	VFMADD231PD  Y4, Y8, Y3
+	VSUBPD       avx2Constants<>+224(SB), Y3, Y7
+	VFNMADD231PD Y4, Y8, Y7
+	VPADDQ       Y6, Y7, Y6
+	VPADDQ       Y5, Y3, Y3
+	VPSUBQ       Y6, Y2, Y2
+	VPADDQ       Y2, Y2, Y5
+	VPSLLQ       $0x04, Y2, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       64(BX), Y2, Y2
+	VPADDQ       Y5, Y2, Y2
+	VPADDQ       Y3, Y3, Y3
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y4, Y9, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD Y4, Y9, Y6
+	VPSUBQ       Y6, Y3, Y3
+	VPADDQ       Y3, Y3, Y4
+	VPSLLQ       $0x04, Y3, Y6
+	VPADDQ       Y4, Y6, Y4
+	VPADDQ       96(BX), Y3, Y3
+	VPADDQ       Y4, Y3, Y3
+	VPADDQ       Y5, Y5, Y4
+	VPADDQ       Y4, Y4, Y5
+	VPSLLQ       $0x04, Y4, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       128(BX), Y4, Y4
+	VPADDQ       Y5, Y4, Y4
+	VPSRLQ       $0x33, Y4, Y5
+	VPMULUDQ     avx2Constants<>+0(SB), Y5, Y5
+	VANDPD       avx2Constants<>+32(SB), Y0, Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVDQU      Y5, 32(AX)
+	VPSRLQ       $0x33, Y0, Y0
+	VANDPD       avx2Constants<>+32(SB), Y1, Y5
+	VPADDQ       Y0, Y5, Y0
+	VMOVDQU      Y0, 96(AX)
+	VPSRLQ       $0x33, Y1, Y0
+	VANDPD       avx2Constants<>+32(SB), Y2, Y1
+	VPADDQ       Y0, Y1, Y0
+	VMOVDQU      Y0, 160(AX)
+	VPSRLQ       $0x33, Y2, Y0
+	VANDPD       avx2Constants<>+32(SB), Y3, Y1
+	VPADDQ       Y0, Y1, Y0
+	VMOVDQU      Y0, 224(AX)
+	VPSRLQ       $0x33, Y3, Y0
+	VANDPD       avx2Constants<>+32(SB), Y4, Y1
+	VPADDQ       Y0, Y1, Y0
+	VMOVDQU      Y0, 288(AX)
 	VZEROUPPER
 	RET
 
 // func squareElementAVX2(result uintptr, a uintptr)
-// Requires: AVX, AVX2
-TEXT ·squareElementAVX2(SB), $704-16
-	MOVQ     result+0(FP), AX
-	MOVQ     a+8(FP), CX
-	LEAQ     63(SP), DX
-	ANDQ     $-64, DX
-	VMOVDQU  (CX), Y0
-	VPAND    digitMasks<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, (DX)
-	VMOVDQU  (CX), Y0
-	VPSRLQ   $0x1a, Y0, Y0
-	VMOVDQU  Y0, 32(DX)
-	VMOVDQU  64(CX), Y0
-	VPAND    digitMasks<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 64(DX)
-	VMOVDQU  64(CX), Y0
-	VPSRLQ   $0x1a, Y0, Y0
-	VMOVDQU  Y0, 96(DX)
-	VMOVDQU  128(CX), Y0
-	VPAND    digitMasks<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 128(DX)
-	VMOVDQU  128(CX), Y0
-	VPSRLQ   $0x1a, Y0, Y0
-	VMOVDQU  Y0, 160(DX)
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 480(DX)
-	VMOVDQU  192(CX), Y0
-	VPAND    digitMasks<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 192(DX)
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 512(DX)
-	VMOVDQU  192(CX), Y0
-	VPSRLQ   $0x1a, Y0, Y0
-	VMOVDQU  Y0, 224(DX)
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 544(DX)
-	VMOVDQU  256(CX), Y0
-	VPAND    digitMasks<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 256(DX)
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 576(DX)
-	VMOVDQU  256(CX), Y0
-	VPSRLQ   $0x1a, Y0, Y0
-	VMOVDQU  Y0, 288(DX)
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 608(DX)
-	VMOVDQU  (CX), Y0
-	VPAND    digitMasks<>+0(SB), Y0, Y0
-	VPMULUDQ (DX), Y0, Y1
-	VPADDQ   Y0, Y0, Y0
-	VPMULUDQ 32(DX), Y0, Y2
-	VPMULUDQ 64(DX), Y0, Y3
-	VPMULUDQ 96(DX), Y0, Y4
-	VPMULUDQ 128(DX), Y0, Y5
-	VPMULUDQ 160(DX), Y0, Y6
-	VPMULUDQ 192(DX), Y0, Y7
-	VPMULUDQ 224(DX), Y0, Y8
-	VPMULUDQ 256(DX), Y0, Y9
-	VPMULUDQ 288(DX), Y0, Y0
-	VMOVDQU  (CX), Y10
-	VPSRLQ   $0x1a, Y10, Y10
-	VPADDQ   Y10, Y10, Y10
-	VPMULUDQ 32(DX), Y10, Y11
-	VPADDQ   Y11, Y3, Y3
-	VPMULUDQ 64(DX), Y10, Y11
-	VPADDQ   Y11, Y4, Y4
-	VPADDQ   Y10, Y10, Y11
-	VPMULUDQ 96(DX), Y11, Y12
-	VPADDQ   Y12, Y5, Y5
-	VPMULUDQ 128(DX), Y10, Y12
-	VPADDQ   Y12, Y6, Y6
-	VPMULUDQ 160(DX), Y11, Y12
-	VPADDQ   Y12, Y7, Y7
-	VPMULUDQ 192(DX), Y10, Y12
-	VPADDQ   Y12, Y8, Y8
-	VPMULUDQ 224(DX), Y11, Y12
-	VPADDQ   Y12, Y9, Y9
-	VPMULUDQ 256(DX), Y10, Y10
-	VPADDQ   Y10, Y0, Y0
-	VPMULUDQ 608(DX), Y11, Y10
-	VPADDQ   Y10, Y1, Y1
-	VMOVDQU  64(CX), Y10
-	VPAND    digitMasks<>+0(SB), Y10, Y10
-	VPMULUDQ 64(DX), Y10, Y11
-	VPADDQ   Y11, Y5, Y5
-	VPADDQ   Y10, Y10, Y10
-	VPMULUDQ 96(DX), Y10, Y11
-	VPADDQ   Y11, Y6, Y6
-	VPMULUDQ 128(DX), Y10, Y11
-	VPADDQ   Y11, Y7, Y7
-	VPMULUDQ 160(DX), Y10, Y11
-	VPADDQ   Y11, Y8, Y8
-	VPMULUDQ 192(DX), Y10, Y11
-	VPADDQ   Y11, Y9, Y9
-	VPMULUDQ 224(DX), Y10, Y11
-	VPADDQ   Y11, Y0, Y0
-	VPMULUDQ 576(DX), Y10, Y11
-	VPADDQ   Y11, Y1, Y1
-	VPMULUDQ 608(DX), Y10, Y10
-	VPADDQ   Y10, Y2, Y2
-	VMOVDQU  64(CX), Y10
-	VPSRLQ   $0x1a, Y10, Y10
-	VPADDQ   Y10, Y10, Y10
-	VPMULUDQ 96(DX), Y10, Y11
-	VPADDQ   Y11, Y7, Y7
-	VPMULUDQ 128(DX), Y10, Y11
-	VPADDQ   Y11, Y8, Y8
-	VPADDQ   Y10, Y10, Y11
-	VPMULUDQ 160(DX), Y11, Y12
-	VPADDQ   Y12, Y9, Y9
-	VPMULUDQ 192(DX), Y10, Y12
-	VPADDQ   Y12, Y0, Y0
-	VPMULUDQ 544(DX), Y11, Y12
-	VPADDQ   Y12, Y1, Y1
-	VPMULUDQ 576(DX), Y10, Y10
-	VPADDQ   Y10, Y2, Y2
-	VPMULUDQ 608(DX), Y11, Y10
-	VPADDQ   Y10, Y3, Y3
-	VMOVDQU  128(CX), Y10
-	VPAND    digitMasks<>+0(SB), Y10, Y10
-	VPMULUDQ 128(DX), Y10, Y11
-	VPADDQ   Y11, Y9, Y9
-	VPADDQ   Y10, Y10, Y10
-	VPMULUDQ 160(DX), Y10, Y11
-	VPADDQ   Y11, Y0, Y0
-	VPMULUDQ 512(DX), Y10, Y11
-	VPADDQ   Y11, Y1, Y1
-	VPMULUDQ 544(DX), Y10, Y11
-	VPADDQ   Y11, Y2, Y2
-	VPMULUDQ 576(DX), Y10, Y11
-	VPADDQ   Y11, Y3, Y3
-	VPMULUDQ 608(DX), Y10, Y10
-	VPADDQ   Y10, Y4, Y4
-	VMOVDQU  128(CX), Y10
-	VPSRLQ   $0x1a, Y10, Y10
-	VPADDQ   Y10, Y10, Y10
-	VPMULUDQ 480(DX), Y10, Y11
-	VPADDQ   Y11, Y1, Y1
-	VPMULUDQ 512(DX), Y10, Y11
-	VPADDQ   Y11, Y2, Y2
-	VPADDQ   Y10, Y10, Y11
-	VPMULUDQ 544(DX), Y11, Y12
-	VPADDQ   Y12, Y3, Y3
-	VPMULUDQ 576(DX), Y10, Y10
-	VPADDQ   Y10, Y4, Y4
-	VPMULUDQ 608(DX), Y11, Y10
-	VPADDQ   Y10, Y5, Y5
-	VMOVDQU  192(CX), Y10
-	VPAND    digitMasks<>+0(SB), Y10, Y10
-	VPMULUDQ 512(DX), Y10, Y11
-	VPADDQ   Y11, Y3, Y3
-	VPADDQ   Y10, Y10, Y10
-	VPMULUDQ 544(DX), Y10, Y11
-	VPADDQ   Y11, Y4, Y4
-	VPMULUDQ 576(DX), Y10, Y11
-	VPADDQ   Y11, Y5, Y5
-	VPMULUDQ 608(DX), Y10, Y10
-	VPADDQ   Y10, Y6, Y6
-	VMOVDQU  192(CX), Y10
-	VPSRLQ   $0x1a, Y10, Y10
-	VPADDQ   Y10, Y10, Y10
-	VPMULUDQ 544(DX), Y10, Y11
-	VPADDQ   Y11, Y5, Y5
-	VPMULUDQ 576(DX), Y10, Y11
-	VPADDQ   Y11, Y6, Y6
-	VPADDQ   Y10, Y10, Y10
-	VPMULUDQ 608(DX), Y10, Y10
-	VPADDQ   Y10, Y7, Y7
-	VMOVDQU  256(CX), Y10
-	VPAND    digitMasks<>+0(SB), Y10, Y10
-	VPMULUDQ 576(DX), Y10, Y11
-	VPADDQ   Y11, Y7, Y7
-	VPADDQ   Y10, Y10, Y10
-	VPMULUDQ 608(DX), Y10, Y10
-	VPADDQ   Y10, Y8, Y8
-	VMOVDQU  256(CX), Y10
-	VPSRLQ   $0x1a, Y10, Y10
-	VPADDQ   Y10, Y10, Y10
-	VPMULUDQ 608(DX), Y10, Y10
-	VPADDQ   Y10, Y9, Y9
-	VPSLLQ   $0x1a, Y2, Y10
-	VPAND    limbMasks<>+0(SB), Y10, Y10
-	VPADDQ   Y10, Y1, Y1
-	VPSRLQ   $0x19, Y2, Y2
-	VPADDQ   Y2, Y3, Y3
-	VPSLLQ   $0x1a, Y4, Y2
-	VPAND    limbMasks<>+0(SB), Y2, Y2
-	VPADDQ   Y2, Y3, Y3
-	VPSRLQ   $0x19, Y4, Y2
-	VPADDQ   Y2, Y5, Y5
-	VPSLLQ   $0x1a, Y6, Y2
-	VPAND    limbMasks<>+0(SB), Y2, Y2
-	VPADDQ   Y2, Y5, Y5
-	VPSRLQ   $0x19, Y6, Y2
-	VPADDQ   Y2, Y7, Y7
-	VPSLLQ   $0x1a, Y8, Y2
-	VPAND    limbMasks<>+0(SB), Y2, Y2
-	VPADDQ   Y2, Y7, Y7
-	VPSRLQ   $0x19, Y8, Y2
-	VPADDQ   Y2, Y9, Y9
-	VPSLLQ   $0x1a, Y0, Y2
-	VPAND    limbMasks<>+0(SB), Y2, Y2
-	VPADDQ   Y2, Y9, Y9
-	VPSRLQ   $0x19, Y0, Y0
-	VPADDQ   Y0, Y1, Y1
-	VPADDQ   Y0, Y0, Y2
-	VPADDQ   Y2, Y1, Y1
-	VPSLLQ   $0x04, Y0, Y0
-	VPADDQ   Y0, Y1, Y1
-	VPSRLQ   $0x33, Y9, Y0
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VPAND    limbMasks<>+0(SB), Y1, Y2
-	VPADDQ   Y0, Y2, Y0
-	VMOVDQU  Y0, (AX)
-	VPSRLQ   $0x33, Y1, Y0
-	VPAND    limbMasks<>+0(SB), Y3, Y1
-	VPADDQ   Y0, Y1, Y0
-	VMOVDQU  Y0, 64(AX)
-	VPSRLQ   $0x33, Y3, Y0
-	VPAND    limbMasks<>+0(SB), Y5, Y1
-	VPADDQ   Y0, Y1, Y0
-	VMOVDQU  Y0, 128(AX)
-	VPSRLQ   $0x33, Y5, Y0
-	VPAND    limbMasks<>+0(SB), Y7, Y1
-	VPADDQ   Y0, Y1, Y0
-	VMOVDQU  Y0, 192(AX)
-	VPSRLQ   $0x33, Y7, Y0
-	VPAND    limbMasks<>+0(SB), Y9, Y1
-	VPADDQ   Y0, Y1, Y0
-	VMOVDQU  Y0, 256(AX)
-	VMOVDQU  32(CX), Y0
-	VPAND    digitMasks<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, (DX)
-	VMOVDQU  32(CX), Y0
-	VPSRLQ   $0x1a, Y0, Y0
-	VMOVDQU  Y0, 32(DX)
-	VMOVDQU  96(CX), Y0
-	VPAND    digitMasks<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 64(DX)
-	VMOVDQU  96(CX), Y0
-	VPSRLQ   $0x1a, Y0, Y0
-	VMOVDQU  Y0, 96(DX)
-	VMOVDQU  160(CX), Y0
-	VPAND    digitMasks<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 128(DX)
-	VMOVDQU  160(CX), Y0
-	VPSRLQ   $0x1a, Y0, Y0
-	VMOVDQU  Y0, 160(DX)
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 480(DX)
-	VMOVDQU  224(CX), Y0
-	VPAND    digitMasks<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 192(DX)
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 512(DX)
-	VMOVDQU  224(CX), Y0
-	VPSRLQ   $0x1a, Y0, Y0
-	VMOVDQU  Y0, 224(DX)
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 544(DX)
-	VMOVDQU  288(CX), Y0
-	VPAND    digitMasks<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 256(DX)
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 576(DX)
-	VMOVDQU  288(CX), Y0
-	VPSRLQ   $0x1a, Y0, Y0
-	VMOVDQU  Y0, 288(DX)
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VMOVDQU  Y0, 608(DX)
-	VMOVDQU  32(CX), Y0
-	VPAND    digitMasks<>+0(SB), Y0, Y0
-	VPMULUDQ (DX), Y0, Y1
-	VPADDQ   Y0, Y0, Y0
-	VPMULUDQ 32(DX), Y0, Y2
-	VPMULUDQ 64(DX), Y0, Y3
-	VPMULUDQ 96(DX), Y0, Y4
-	VPMULUDQ 128(DX), Y0, Y5
-	VPMULUDQ 160(DX), Y0, Y6
-	VPMULUDQ 192(DX), Y0, Y7
-	VPMULUDQ 224(DX), Y0, Y8
-	VPMULUDQ 256(DX), Y0, Y9
-	VPMULUDQ 288(DX), Y0, Y0
-	VMOVDQU  32(CX), Y10
-	VPSRLQ   $0x1a, Y10, Y10
-	VPADDQ   Y10, Y10, Y10
-	VPMULUDQ 32(DX), Y10, Y11
-	VPADDQ   Y11, Y3, Y3
-	VPMULUDQ 64(DX), Y10, Y11
-	VPADDQ   Y11, Y4, Y4
-	VPADDQ   Y10, Y10, Y11
-	VPMULUDQ 96(DX), Y11, Y12
-	VPADDQ   Y12, Y5, Y5
-	VPMULUDQ 128(DX), Y10, Y12
-	VPADDQ   Y12, Y6, Y6
-	VPMULUDQ 160(DX), Y11, Y12
-	VPADDQ   Y12, Y7, Y7
-	VPMULUDQ 192(DX), Y10, Y12
-	VPADDQ   Y12, Y8, Y8
-	VPMULUDQ 224(DX), Y11, Y12
-	VPADDQ   Y12, Y9, Y9
-	VPMULUDQ 256(DX), Y10, Y10
-	VPADDQ   Y10, Y0, Y0
-	VPMULUDQ 608(DX), Y11, Y10
-	VPADDQ   Y10, Y1, Y1
-	VMOVDQU  96(CX), Y10
-	VPAND    digitMasks<>+0(SB), Y10, Y10
-	VPMULUDQ 64(DX), Y10, Y11
-	VPADDQ   Y11, Y5, Y5
-	VPADDQ   Y10, Y10, Y10
-	VPMULUDQ 96(DX), Y10, Y11
-	VPADDQ   Y11, Y6, Y6
-	VPMULUDQ 128(DX), Y10, Y11
-	VPADDQ   Y11, Y7, Y7
-	VPMULUDQ 160(DX), Y10, Y11
-	VPADDQ   Y11, Y8, Y8
-	VPMULUDQ 192(DX), Y10, Y11
-	VPADDQ   Y11, Y9, Y9
-	VPMULUDQ 224(DX), Y10, Y11
-	VPADDQ   Y11, Y0, Y0
-	VPMULUDQ 576(DX), Y10, Y11
-	VPADDQ   Y11, Y1, Y1
-	VPMULUDQ 608(DX), Y10, Y10
-	VPADDQ   Y10, Y2, Y2
-	VMOVDQU  96(CX), Y10
-	VPSRLQ   $0x1a, Y10, Y10
-	VPADDQ   Y10, Y10, Y10
-	VPMULUDQ 96(DX), Y10, Y11
-	VPADDQ   Y11, Y7, Y7
-	VPMULUDQ 128(DX), Y10, Y11
-	VPADDQ   Y11, Y8, Y8
-	VPADDQ   Y10, Y10, Y11
-	VPMULUDQ 160(DX), Y11, Y12
-	VPADDQ   Y12, Y9, Y9
-	VPMULUDQ 192(DX), Y10, Y12
-	VPADDQ   Y12, Y0, Y0
-	VPMULUDQ 544(DX), Y11, Y12
-	VPADDQ   Y12, Y1, Y1
-	VPMULUDQ 576(DX), Y10, Y10
-	VPADDQ   Y10, Y2, Y2
-	VPMULUDQ 608(DX), Y11, Y10
-	VPADDQ   Y10, Y3, Y3
-	VMOVDQU  160(CX), Y10
-	VPAND    digitMasks<>+0(SB), Y10, Y10
-	VPMULUDQ 128(DX), Y10, Y11
-	VPADDQ   Y11, Y9, Y9
-	VPADDQ   Y10, Y10, Y10
-	VPMULUDQ 160(DX), Y10, Y11
-	VPADDQ   Y11, Y0, Y0
-	VPMULUDQ 512(DX), Y10, Y11
-	VPADDQ   Y11, Y1, Y1
-	VPMULUDQ 544(DX), Y10, Y11
-	VPADDQ   Y11, Y2, Y2
-	VPMULUDQ 576(DX), Y10, Y11
-	VPADDQ   Y11, Y3, Y3
-	VPMULUDQ 608(DX), Y10, Y10
-	VPADDQ   Y10, Y4, Y4
-	VMOVDQU  160(CX), Y10
-	VPSRLQ   $0x1a, Y10, Y10
-	VPADDQ   Y10, Y10, Y10
-	VPMULUDQ 480(DX), Y10, Y11
-	VPADDQ   Y11, Y1, Y1
-	VPMULUDQ 512(DX), Y10, Y11
-	VPADDQ   Y11, Y2, Y2
-	VPADDQ   Y10, Y10, Y11
-	VPMULUDQ 544(DX), Y11, Y12
-	VPADDQ   Y12, Y3, Y3
-	VPMULUDQ 576(DX), Y10, Y10
-	VPADDQ   Y10, Y4, Y4
-	VPMULUDQ 608(DX), Y11, Y10
-	VPADDQ   Y10, Y5, Y5
-	VMOVDQU  224(CX), Y10
-	VPAND    digitMasks<>+0(SB), Y10, Y10
-	VPMULUDQ 512(DX), Y10, Y11
-	VPADDQ   Y11, Y3, Y3
-	VPADDQ   Y10, Y10, Y10
-	VPMULUDQ 544(DX), Y10, Y11
-	VPADDQ   Y11, Y4, Y4
-	VPMULUDQ 576(DX), Y10, Y11
-	VPADDQ   Y11, Y5, Y5
-	VPMULUDQ 608(DX), Y10, Y10
-	VPADDQ   Y10, Y6, Y6
-	VMOVDQU  224(CX), Y10
-	VPSRLQ   $0x1a, Y10, Y10
-	VPADDQ   Y10, Y10, Y10
-	VPMULUDQ 544(DX), Y10, Y11
-	VPADDQ   Y11, Y5, Y5
-	VPMULUDQ 576(DX), Y10, Y11
-	VPADDQ   Y11, Y6, Y6
-	VPADDQ   Y10, Y10, Y10
-	VPMULUDQ 608(DX), Y10, Y10
-	VPADDQ   Y10, Y7, Y7
-	VMOVDQU  288(CX), Y10
-	VPAND    digitMasks<>+0(SB), Y10, Y10
-	VPMULUDQ 576(DX), Y10, Y11
-	VPADDQ   Y11, Y7, Y7
-	VPADDQ   Y10, Y10, Y10
-	VPMULUDQ 608(DX), Y10, Y10
-	VPADDQ   Y10, Y8, Y8
-	VMOVDQU  288(CX), Y10
-	VPSRLQ   $0x1a, Y10, Y10
-	VPADDQ   Y10, Y10, Y10
-	VPMULUDQ 608(DX), Y10, Y10
-	VPADDQ   Y10, Y9, Y9
-	VPSLLQ   $0x1a, Y2, Y10
-	VPAND    limbMasks<>+0(SB), Y10, Y10
-	VPADDQ   Y10, Y1, Y1
-	VPSRLQ   $0x19, Y2, Y2
-	VPADDQ   Y2, Y3, Y3
-	VPSLLQ   $0x1a, Y4, Y2
-	VPAND    limbMasks<>+0(SB), Y2, Y2
-	VPADDQ   Y2, Y3, Y3
-	VPSRLQ   $0x19, Y4, Y2
-	VPADDQ   Y2, Y5, Y5
-	VPSLLQ   $0x1a, Y6, Y2
-	VPAND    limbMasks<>+0(SB), Y2, Y2
-	VPADDQ   Y2, Y5, Y5
-	VPSRLQ   $0x19, Y6, Y2
-	VPADDQ   Y2, Y7, Y7
-	VPSLLQ   $0x1a, Y8, Y2
-	VPAND    limbMasks<>+0(SB), Y2, Y2
-	VPADDQ   Y2, Y7, Y7
-	VPSRLQ   $0x19, Y8, Y2
-	VPADDQ   Y2, Y9, Y9
-	VPSLLQ   $0x1a, Y0, Y2
-	VPAND    limbMasks<>+0(SB), Y2, Y2
-	VPADDQ   Y2, Y9, Y9
-	VPSRLQ   $0x19, Y0, Y0
-	VPADDQ   Y0, Y1, Y1
-	VPADDQ   Y0, Y0, Y2
-	VPADDQ   Y2, Y1, Y1
-	VPSLLQ   $0x04, Y0, Y0
-	VPADDQ   Y0, Y1, Y1
-	VPSRLQ   $0x33, Y9, Y0
-	VPMULUDQ foldFactors<>+0(SB), Y0, Y0
-	VPAND    limbMasks<>+0(SB), Y1, Y2
-	VPADDQ   Y0, Y2, Y0
-	VMOVDQU  Y0, 32(AX)
-	VPSRLQ   $0x33, Y1, Y0
-	VPAND    limbMasks<>+0(SB), Y3, Y1
-	VPADDQ   Y0, Y1, Y0
-	VMOVDQU  Y0, 96(AX)
-	VPSRLQ   $0x33, Y3, Y0
-	VPAND    limbMasks<>+0(SB), Y5, Y1
-	VPADDQ   Y0, Y1, Y0
-	VMOVDQU  Y0, 160(AX)
-	VPSRLQ   $0x33, Y5, Y0
-	VPAND    limbMasks<>+0(SB), Y7, Y1
-	VPADDQ   Y0, Y1, Y0
-	VMOVDQU  Y0, 224(AX)
-	VPSRLQ   $0x33, Y7, Y0
-	VPAND    limbMasks<>+0(SB), Y9, Y1
-	VPADDQ   Y0, Y1, Y0
-	VMOVDQU  Y0, 288(AX)
+// Requires: AVX, AVX2, FMA3
+TEXT ·squareElementAVX2(SB), $224-16
+	MOVQ         result+0(FP), AX
+	MOVQ         a+8(FP), CX
+	LEAQ         63(SP), DX
+	ANDQ         $-64, DX
+	VMOVUPD      (CX), Y0
+	VORPD        avx2Constants<>+128(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVUPD      64(CX), Y1
+	VORPD        avx2Constants<>+128(SB), Y1, Y1
+	VSUBPD       avx2Constants<>+128(SB), Y1, Y1
+	VMOVUPD      128(CX), Y2
+	VORPD        avx2Constants<>+128(SB), Y2, Y2
+	VSUBPD       avx2Constants<>+128(SB), Y2, Y2
+	VMOVUPD      192(CX), Y3
+	VORPD        avx2Constants<>+128(SB), Y3, Y3
+	VSUBPD       avx2Constants<>+128(SB), Y3, Y3
+	VMOVUPD      256(CX), Y4
+	VORPD        avx2Constants<>+128(SB), Y4, Y4
+	VSUBPD       avx2Constants<>+128(SB), Y4, Y4
+	VMOVUPD      avx2Constants<>+160(SB), Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  Y0, Y0, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD Y0, Y0, Y7
+	VPSUBQ       Y7, Y5, Y5
+	VPADDQ       avx2Constants<>+256(SB), Y5, Y5
+	VMOVDQU      Y5, (DX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  Y0, Y1, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD Y0, Y1, Y7
+	VPADDQ       Y7, Y7, Y7
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VPADDQ       avx2Constants<>+288(SB), Y5, Y5
+	VMOVDQU      Y5, 32(DX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  Y0, Y2, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD Y0, Y2, Y7
+	VPADDQ       Y7, Y7, Y7
+	VPADDQ       Y6, Y6, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  Y1, Y1, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD Y1, Y1, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VPADDQ       avx2Constants<>+320(SB), Y5, Y5
+	VMOVDQU      Y5, 64(DX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  Y0, Y3, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD Y0, Y3, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  Y1, Y2, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD Y1, Y2, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y7, Y7, Y7
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VPADDQ       avx2Constants<>+352(SB), Y5, Y5
+	VMOVDQU      Y5, 96(DX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  Y0, Y4, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD Y0, Y4, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y0
+	VFMADD231PD  Y1, Y3, Y0
+	VSUBPD       avx2Constants<>+224(SB), Y0, Y8
+	VFNMADD231PD Y1, Y3, Y8
+	VPADDQ       Y7, Y8, Y7
+	VPADDQ       Y6, Y0, Y0
+	VPADDQ       Y7, Y7, Y6
+	VPADDQ       Y0, Y0, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y7
+	VFMADD231PD  Y2, Y2, Y7
+	VSUBPD       avx2Constants<>+224(SB), Y7, Y8
+	VFNMADD231PD Y2, Y2, Y8
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y0, Y7, Y0
+	VPSUBQ       Y6, Y5, Y5
+	VPADDQ       avx2Constants<>+384(SB), Y5, Y5
+	VMOVDQU      Y5, 128(DX)
+	VPADDQ       Y0, Y0, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y1, Y4, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD Y1, Y4, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y2, Y3, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y7
+	VFNMADD231PD Y2, Y3, Y7
+	VPADDQ       Y6, Y7, Y6
+	VPADDQ       Y5, Y1, Y1
+	VPADDQ       Y6, Y6, Y5
+	VPADDQ       Y1, Y1, Y1
+	VPSUBQ       Y5, Y0, Y0
+	VPADDQ       Y0, Y0, Y5
+	VPSLLQ       $0x04, Y0, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       (DX), Y0, Y0
+	VPADDQ       Y5, Y0, Y0
+	VPADDQ       Y1, Y1, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y2, Y4, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD Y2, Y4, Y6
+	VPADDQ       Y6, Y6, Y2
+	VPADDQ       Y5, Y5, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  Y3, Y3, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD Y3, Y3, Y7
+	VPADDQ       Y2, Y7, Y2
+	VPADDQ       Y5, Y6, Y5
+	VPSUBQ       Y2, Y1, Y1
+	VPADDQ       Y1, Y1, Y2
+	VPSLLQ       $0x04, Y1, Y6
+	VPADDQ       Y2, Y6, Y2
+	VPADDQ       32(DX), Y1, Y1
+	VPADDQ       Y2, Y1, Y1
+	VPADDQ       Y5, Y5, Y2
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y3, Y4, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD Y3, Y4, Y6
+	VPADDQ       Y6, Y6, Y3
+	VPADDQ       Y5, Y5, Y5
+	VPSUBQ       Y3, Y2, Y2
+	VPADDQ       Y2, Y2, Y3
+	VPSLLQ       $0x04, Y2, Y6
+	VPADDQ       Y3, Y6, Y3
+	VPADDQ       64(DX), Y2, Y2
+	VPADDQ       Y3, Y2, Y2
+	VPADDQ       Y5, Y5, Y3
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y4, Y4, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD Y4, Y4, Y6
+	VPSUBQ       Y6, Y3, Y3
+	VPADDQ       Y3, Y3, Y4
+	VPSLLQ       $0x04, Y3, Y6
+	VPADDQ       Y4, Y6, Y4
+	VPADDQ       96(DX), Y3, Y3
+	VPADDQ       Y4, Y3, Y3
+	VPADDQ       Y5, Y5, Y4
+	VPADDQ       Y4, Y4, Y5
+	VPSLLQ       $0x04, Y4, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       128(DX), Y4, Y4
+	VPADDQ       Y5, Y4, Y4
+	VPSRLQ       $0x33, Y4, Y5
+	VPMULUDQ     avx2Constants<>+0(SB), Y5, Y5
+	VANDPD       avx2Constants<>+32(SB), Y0, Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVDQU      Y5, (AX)
+	VPSRLQ       $0x33, Y0, Y0
+	VANDPD       avx2Constants<>+32(SB), Y1, Y5
+	VPADDQ       Y0, Y5, Y0
+	VMOVDQU      Y0, 64(AX)
+	VPSRLQ       $0x33, Y1, Y0
+	VANDPD       avx2Constants<>+32(SB), Y2, Y1
+	VPADDQ       Y0, Y1, Y0
+	VMOVDQU      Y0, 128(AX)
+	VPSRLQ       $0x33, Y2, Y0
+	VANDPD       avx2Constants<>+32(SB), Y3, Y1
+	VPADDQ       Y0, Y1, Y0
+	VMOVDQU      Y0, 192(AX)
+	VPSRLQ       $0x33, Y3, Y0
+	VANDPD       avx2Constants<>+32(SB), Y4, Y1
+	VPADDQ       Y0, Y1, Y0
+	VMOVDQU      Y0, 256(AX)
+	VMOVUPD      32(CX), Y0
+	VORPD        avx2Constants<>+128(SB), Y0, Y0
+	VSUBPD       avx2Constants<>+128(SB), Y0, Y0
+	VMOVUPD      96(CX), Y1
+	VORPD        avx2Constants<>+128(SB), Y1, Y1
+	VSUBPD       avx2Constants<>+128(SB), Y1, Y1
+	VMOVUPD      160(CX), Y2
+	VORPD        avx2Constants<>+128(SB), Y2, Y2
+	VSUBPD       avx2Constants<>+128(SB), Y2, Y2
+	VMOVUPD      224(CX), Y3
+	VORPD        avx2Constants<>+128(SB), Y3, Y3
+	VSUBPD       avx2Constants<>+128(SB), Y3, Y3
+	VMOVUPD      288(CX), Y4
+	VORPD        avx2Constants<>+128(SB), Y4, Y4
+	VSUBPD       avx2Constants<>+128(SB), Y4, Y4
+	VMOVUPD      avx2Constants<>+160(SB), Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  Y0, Y0, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD Y0, Y0, Y7
+	VPSUBQ       Y7, Y5, Y5
+	VPADDQ       avx2Constants<>+256(SB), Y5, Y5
+	VMOVDQU      Y5, (DX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  Y0, Y1, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD Y0, Y1, Y7
+	VPADDQ       Y7, Y7, Y7
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VPADDQ       avx2Constants<>+288(SB), Y5, Y5
+	VMOVDQU      Y5, 32(DX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  Y0, Y2, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD Y0, Y2, Y7
+	VPADDQ       Y7, Y7, Y7
+	VPADDQ       Y6, Y6, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  Y1, Y1, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD Y1, Y1, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VPADDQ       avx2Constants<>+320(SB), Y5, Y5
+	VMOVDQU      Y5, 64(DX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  Y0, Y3, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD Y0, Y3, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y8
+	VFMADD231PD  Y1, Y2, Y8
+	VSUBPD       avx2Constants<>+224(SB), Y8, Y9
+	VFNMADD231PD Y1, Y2, Y9
+	VPADDQ       Y7, Y9, Y7
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y7, Y7, Y7
+	VPADDQ       Y6, Y6, Y6
+	VPSUBQ       Y7, Y5, Y5
+	VPADDQ       avx2Constants<>+352(SB), Y5, Y5
+	VMOVDQU      Y5, 96(DX)
+	VPADDQ       Y6, Y6, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  Y0, Y4, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD Y0, Y4, Y7
+	VMOVUPD      avx2Constants<>+192(SB), Y0
+	VFMADD231PD  Y1, Y3, Y0
+	VSUBPD       avx2Constants<>+224(SB), Y0, Y8
+	VFNMADD231PD Y1, Y3, Y8
+	VPADDQ       Y7, Y8, Y7
+	VPADDQ       Y6, Y0, Y0
+	VPADDQ       Y7, Y7, Y6
+	VPADDQ       Y0, Y0, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y7
+	VFMADD231PD  Y2, Y2, Y7
+	VSUBPD       avx2Constants<>+224(SB), Y7, Y8
+	VFNMADD231PD Y2, Y2, Y8
+	VPADDQ       Y6, Y8, Y6
+	VPADDQ       Y0, Y7, Y0
+	VPSUBQ       Y6, Y5, Y5
+	VPADDQ       avx2Constants<>+384(SB), Y5, Y5
+	VMOVDQU      Y5, 128(DX)
+	VPADDQ       Y0, Y0, Y0
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y1, Y4, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD Y1, Y4, Y6
+	VMOVUPD      avx2Constants<>+192(SB), Y1
+	VFMADD231PD  Y2, Y3, Y1
+	VSUBPD       avx2Constants<>+224(SB), Y1, Y7
+	VFNMADD231PD Y2, Y3, Y7
+	VPADDQ       Y6, Y7, Y6
+	VPADDQ       Y5, Y1, Y1
+	VPADDQ       Y6, Y6, Y5
+	VPADDQ       Y1, Y1, Y1
+	VPSUBQ       Y5, Y0, Y0
+	VPADDQ       Y0, Y0, Y5
+	VPSLLQ       $0x04, Y0, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       (DX), Y0, Y0
+	VPADDQ       Y5, Y0, Y0
+	VPADDQ       Y1, Y1, Y1
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y2, Y4, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD Y2, Y4, Y6
+	VPADDQ       Y6, Y6, Y2
+	VPADDQ       Y5, Y5, Y5
+	VMOVUPD      avx2Constants<>+192(SB), Y6
+	VFMADD231PD  Y3, Y3, Y6
+	VSUBPD       avx2Constants<>+224(SB), Y6, Y7
+	VFNMADD231PD Y3, Y3, Y7
+	VPADDQ       Y2, Y7, Y2
+	VPADDQ       Y5, Y6, Y5
+	VPSUBQ       Y2, Y1, Y1
+	VPADDQ       Y1, Y1, Y2
+	VPSLLQ       $0x04, Y1, Y6
+	VPADDQ       Y2, Y6, Y2
+	VPADDQ       32(DX), Y1, Y1
+	VPADDQ       Y2, Y1, Y1
+	VPADDQ       Y5, Y5, Y2
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y3, Y4, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD Y3, Y4, Y6
+	VPADDQ       Y6, Y6, Y3
+	VPADDQ       Y5, Y5, Y5
+	VPSUBQ       Y3, Y2, Y2
+	VPADDQ       Y2, Y2, Y3
+	VPSLLQ       $0x04, Y2, Y6
+	VPADDQ       Y3, Y6, Y3
+	VPADDQ       64(DX), Y2, Y2
+	VPADDQ       Y3, Y2, Y2
+	VPADDQ       Y5, Y5, Y3
+	VMOVUPD      avx2Constants<>+192(SB), Y5
+	VFMADD231PD  Y4, Y4, Y5
+	VSUBPD       avx2Constants<>+224(SB), Y5, Y6
+	VFNMADD231PD Y4, Y4, Y6
+	VPSUBQ       Y6, Y3, Y3
+	VPADDQ       Y3, Y3, Y4
+	VPSLLQ       $0x04, Y3, Y6
+	VPADDQ       Y4, Y6, Y4
+	VPADDQ       96(DX), Y3, Y3
+	VPADDQ       Y4, Y3, Y3
+	VPADDQ       Y5, Y5, Y4
+	VPADDQ       Y4, Y4, Y5
+	VPSLLQ       $0x04, Y4, Y6
+	VPADDQ       Y5, Y6, Y5
+	VPADDQ       128(DX), Y4, Y4
+	VPADDQ       Y5, Y4, Y4
+	VPSRLQ       $0x33, Y4, Y5
+	VPMULUDQ     avx2Constants<>+0(SB), Y5, Y5
+	VANDPD       avx2Constants<>+32(SB), Y0, Y6
+	VPADDQ       Y5, Y6, Y5
+	VMOVDQU      Y5, 32(AX)
+	VPSRLQ       $0x33, Y0, Y0
+	VANDPD       avx2Constants<>+32(SB), Y1, Y5
+	VPADDQ       Y0, Y5, Y0
+	VMOVDQU      Y0, 96(AX)
+	VPSRLQ       $0x33, Y1, Y0
+	VANDPD       avx2Constants<>+32(SB), Y2, Y1
+	VPADDQ       Y0, Y1, Y0
+	VMOVDQU      Y0, 160(AX)
+	VPSRLQ       $0x33, Y2, Y0
+	VANDPD       avx2Constants<>+32(SB), Y3, Y1
+	VPADDQ       Y0, Y1, Y0
+	VMOVDQU      Y0, 224(AX)
+	VPSRLQ       $0x33, Y3, Y0
+	VANDPD       avx2Constants<>+32(SB), Y4, Y1
+	VPADDQ       Y0, Y1, Y0
+	VMOVDQU      Y0, 288(AX)
 	VZEROUPPER
 	RET
 
@@ -4385,10 +4141,10 @@ TEXT ·loadBucketsAVX2(SB), $0-16
 	MOVQ        8(CX), BX
 	MOVQ        16(CX), SI
 	MOVQ        24(CX), DI
-	VMOVDQU     (DX), Y0
-	VMOVDQU     (BX), Y1
-	VMOVDQU     (SI), Y2
-	VMOVDQU     (DI), Y3
+	VMOVUPD     (DX), Y0
+	VMOVUPD     (BX), Y1
+	VMOVUPD     (SI), Y2
+	VMOVUPD     (DI), Y3
 	VPUNPCKLQDQ Y1, Y0, Y4
 	VPUNPCKLQDQ Y3, Y2, Y5
 	VPERM2I128  $0x20, Y5, Y4, Y6
@@ -4401,10 +4157,10 @@ TEXT ·loadBucketsAVX2(SB), $0-16
 	VMOVDQU     Y2, 64(AX)
 	VPERM2I128  $0x31, Y1, Y0, Y0
 	VMOVDQU     Y0, 192(AX)
-	VMOVDQU     32(DX), Y0
-	VMOVDQU     32(BX), Y1
-	VMOVDQU     32(SI), Y2
-	VMOVDQU     32(DI), Y3
+	VMOVUPD     32(DX), Y0
+	VMOVUPD     32(BX), Y1
+	VMOVUPD     32(SI), Y2
+	VMOVUPD     32(DI), Y3
 	VPUNPCKLQDQ Y1, Y0, Y4
 	VPUNPCKLQDQ Y3, Y2, Y5
 	VPERM2I128  $0x20, Y5, Y4, Y6
@@ -4417,10 +4173,10 @@ TEXT ·loadBucketsAVX2(SB), $0-16
 	VMOVDQU     Y2, 320(AX)
 	VPERM2I128  $0x31, Y1, Y0, Y0
 	VMOVDQU     Y0, 448(AX)
-	VMOVDQU     64(DX), Y0
-	VMOVDQU     64(BX), Y1
-	VMOVDQU     64(SI), Y2
-	VMOVDQU     64(DI), Y3
+	VMOVUPD     64(DX), Y0
+	VMOVUPD     64(BX), Y1
+	VMOVUPD     64(SI), Y2
+	VMOVUPD     64(DI), Y3
 	VPUNPCKLQDQ Y1, Y0, Y4
 	VPUNPCKLQDQ Y3, Y2, Y5
 	VPERM2I128  $0x20, Y5, Y4, Y6
@@ -4433,10 +4189,10 @@ TEXT ·loadBucketsAVX2(SB), $0-16
 	VMOVDQU     Y2, 576(AX)
 	VPERM2I128  $0x31, Y1, Y0, Y0
 	VMOVDQU     Y0, 704(AX)
-	VMOVDQU     96(DX), Y0
-	VMOVDQU     96(BX), Y1
-	VMOVDQU     96(SI), Y2
-	VMOVDQU     96(DI), Y3
+	VMOVUPD     96(DX), Y0
+	VMOVUPD     96(BX), Y1
+	VMOVUPD     96(SI), Y2
+	VMOVUPD     96(DI), Y3
 	VPUNPCKLQDQ Y1, Y0, Y4
 	VPUNPCKLQDQ Y3, Y2, Y5
 	VPERM2I128  $0x20, Y5, Y4, Y6
@@ -4449,10 +4205,10 @@ TEXT ·loadBucketsAVX2(SB), $0-16
 	VMOVDQU     Y2, 832(AX)
 	VPERM2I128  $0x31, Y1, Y0, Y0
 	VMOVDQU     Y0, 960(AX)
-	VMOVDQU     128(DX), Y0
-	VMOVDQU     128(BX), Y1
-	VMOVDQU     128(SI), Y2
-	VMOVDQU     128(DI), Y3
+	VMOVUPD     128(DX), Y0
+	VMOVUPD     128(BX), Y1
+	VMOVUPD     128(SI), Y2
+	VMOVUPD     128(DI), Y3
 	VPUNPCKLQDQ Y1, Y0, Y4
 	VPUNPCKLQDQ Y3, Y2, Y5
 	VPERM2I128  $0x20, Y5, Y4, Y6
@@ -4469,10 +4225,10 @@ TEXT ·loadBucketsAVX2(SB), $0-16
 	MOVQ        40(CX), BX
 	MOVQ        48(CX), SI
 	MOVQ        56(CX), CX
-	VMOVDQU     (DX), Y0
-	VMOVDQU     (BX), Y1
-	VMOVDQU     (SI), Y2
-	VMOVDQU     (CX), Y3
+	VMOVUPD     (DX), Y0
+	VMOVUPD     (BX), Y1
+	VMOVUPD     (SI), Y2
+	VMOVUPD     (CX), Y3
 	VPUNPCKLQDQ Y1, Y0, Y4
 	VPUNPCKLQDQ Y3, Y2, Y5
 	VPERM2I128  $0x20, Y5, Y4, Y6
@@ -4485,10 +4241,10 @@ TEXT ·loadBucketsAVX2(SB), $0-16
 	VMOVDQU     Y2, 96(AX)
 	VPERM2I128  $0x31, Y1, Y0, Y0
 	VMOVDQU     Y0, 224(AX)
-	VMOVDQU     32(DX), Y0
-	VMOVDQU     32(BX), Y1
-	VMOVDQU     32(SI), Y2
-	VMOVDQU     32(CX), Y3
+	VMOVUPD     32(DX), Y0
+	VMOVUPD     32(BX), Y1
+	VMOVUPD     32(SI), Y2
+	VMOVUPD     32(CX), Y3
 	VPUNPCKLQDQ Y1, Y0, Y4
 	VPUNPCKLQDQ Y3, Y2, Y5
 	VPERM2I128  $0x20, Y5, Y4, Y6
@@ -4501,10 +4257,10 @@ TEXT ·loadBucketsAVX2(SB), $0-16
 	VMOVDQU     Y2, 352(AX)
 	VPERM2I128  $0x31, Y1, Y0, Y0
 	VMOVDQU     Y0, 480(AX)
-	VMOVDQU     64(DX), Y0
-	VMOVDQU     64(BX), Y1
-	VMOVDQU     64(SI), Y2
-	VMOVDQU     64(CX), Y3
+	VMOVUPD     64(DX), Y0
+	VMOVUPD     64(BX), Y1
+	VMOVUPD     64(SI), Y2
+	VMOVUPD     64(CX), Y3
 	VPUNPCKLQDQ Y1, Y0, Y4
 	VPUNPCKLQDQ Y3, Y2, Y5
 	VPERM2I128  $0x20, Y5, Y4, Y6
@@ -4517,10 +4273,10 @@ TEXT ·loadBucketsAVX2(SB), $0-16
 	VMOVDQU     Y2, 608(AX)
 	VPERM2I128  $0x31, Y1, Y0, Y0
 	VMOVDQU     Y0, 736(AX)
-	VMOVDQU     96(DX), Y0
-	VMOVDQU     96(BX), Y1
-	VMOVDQU     96(SI), Y2
-	VMOVDQU     96(CX), Y3
+	VMOVUPD     96(DX), Y0
+	VMOVUPD     96(BX), Y1
+	VMOVUPD     96(SI), Y2
+	VMOVUPD     96(CX), Y3
 	VPUNPCKLQDQ Y1, Y0, Y4
 	VPUNPCKLQDQ Y3, Y2, Y5
 	VPERM2I128  $0x20, Y5, Y4, Y6
@@ -4533,10 +4289,10 @@ TEXT ·loadBucketsAVX2(SB), $0-16
 	VMOVDQU     Y2, 864(AX)
 	VPERM2I128  $0x31, Y1, Y0, Y0
 	VMOVDQU     Y0, 992(AX)
-	VMOVDQU     128(DX), Y0
-	VMOVDQU     128(BX), Y1
-	VMOVDQU     128(SI), Y2
-	VMOVDQU     128(CX), Y3
+	VMOVUPD     128(DX), Y0
+	VMOVUPD     128(BX), Y1
+	VMOVUPD     128(SI), Y2
+	VMOVUPD     128(CX), Y3
 	VPUNPCKLQDQ Y1, Y0, Y4
 	VPUNPCKLQDQ Y3, Y2, Y5
 	VPERM2I128  $0x20, Y5, Y4, Y6
@@ -4561,10 +4317,10 @@ TEXT ·storeBucketsAVX2(SB), $0-16
 	MOVQ        8(CX), BX
 	MOVQ        16(CX), SI
 	MOVQ        24(CX), DI
-	VMOVDQU     (AX), Y0
-	VMOVDQU     64(AX), Y1
-	VMOVDQU     128(AX), Y2
-	VMOVDQU     192(AX), Y3
+	VMOVUPD     (AX), Y0
+	VMOVUPD     64(AX), Y1
+	VMOVUPD     128(AX), Y2
+	VMOVUPD     192(AX), Y3
 	VPUNPCKLQDQ Y1, Y0, Y4
 	VPUNPCKLQDQ Y3, Y2, Y5
 	VPERM2I128  $0x20, Y5, Y4, Y6
@@ -4577,10 +4333,10 @@ TEXT ·storeBucketsAVX2(SB), $0-16
 	VMOVDQU     Y2, (BX)
 	VPERM2I128  $0x31, Y1, Y0, Y0
 	VMOVDQU     Y0, (DI)
-	VMOVDQU     256(AX), Y0
-	VMOVDQU     320(AX), Y1
-	VMOVDQU     384(AX), Y2
-	VMOVDQU     448(AX), Y3
+	VMOVUPD     256(AX), Y0
+	VMOVUPD     320(AX), Y1
+	VMOVUPD     384(AX), Y2
+	VMOVUPD     448(AX), Y3
 	VPUNPCKLQDQ Y1, Y0, Y4
 	VPUNPCKLQDQ Y3, Y2, Y5
 	VPERM2I128  $0x20, Y5, Y4, Y6
@@ -4593,10 +4349,10 @@ TEXT ·storeBucketsAVX2(SB), $0-16
 	VMOVDQU     Y2, 32(BX)
 	VPERM2I128  $0x31, Y1, Y0, Y0
 	VMOVDQU     Y0, 32(DI)
-	VMOVDQU     512(AX), Y0
-	VMOVDQU     576(AX), Y1
-	VMOVDQU     640(AX), Y2
-	VMOVDQU     704(AX), Y3
+	VMOVUPD     512(AX), Y0
+	VMOVUPD     576(AX), Y1
+	VMOVUPD     640(AX), Y2
+	VMOVUPD     704(AX), Y3
 	VPUNPCKLQDQ Y1, Y0, Y4
 	VPUNPCKLQDQ Y3, Y2, Y5
 	VPERM2I128  $0x20, Y5, Y4, Y6
@@ -4609,10 +4365,10 @@ TEXT ·storeBucketsAVX2(SB), $0-16
 	VMOVDQU     Y2, 64(BX)
 	VPERM2I128  $0x31, Y1, Y0, Y0
 	VMOVDQU     Y0, 64(DI)
-	VMOVDQU     768(AX), Y0
-	VMOVDQU     832(AX), Y1
-	VMOVDQU     896(AX), Y2
-	VMOVDQU     960(AX), Y3
+	VMOVUPD     768(AX), Y0
+	VMOVUPD     832(AX), Y1
+	VMOVUPD     896(AX), Y2
+	VMOVUPD     960(AX), Y3
 	VPUNPCKLQDQ Y1, Y0, Y4
 	VPUNPCKLQDQ Y3, Y2, Y5
 	VPERM2I128  $0x20, Y5, Y4, Y6
@@ -4625,10 +4381,10 @@ TEXT ·storeBucketsAVX2(SB), $0-16
 	VMOVDQU     Y2, 96(BX)
 	VPERM2I128  $0x31, Y1, Y0, Y0
 	VMOVDQU     Y0, 96(DI)
-	VMOVDQU     1024(AX), Y0
-	VMOVDQU     1088(AX), Y1
-	VMOVDQU     1152(AX), Y2
-	VMOVDQU     1216(AX), Y3
+	VMOVUPD     1024(AX), Y0
+	VMOVUPD     1088(AX), Y1
+	VMOVUPD     1152(AX), Y2
+	VMOVUPD     1216(AX), Y3
 	VPUNPCKLQDQ Y1, Y0, Y4
 	VPUNPCKLQDQ Y3, Y2, Y5
 	VPERM2I128  $0x20, Y5, Y4, Y6
@@ -4645,10 +4401,10 @@ TEXT ·storeBucketsAVX2(SB), $0-16
 	MOVQ        40(CX), BX
 	MOVQ        48(CX), SI
 	MOVQ        56(CX), CX
-	VMOVDQU     32(AX), Y0
-	VMOVDQU     96(AX), Y1
-	VMOVDQU     160(AX), Y2
-	VMOVDQU     224(AX), Y3
+	VMOVUPD     32(AX), Y0
+	VMOVUPD     96(AX), Y1
+	VMOVUPD     160(AX), Y2
+	VMOVUPD     224(AX), Y3
 	VPUNPCKLQDQ Y1, Y0, Y4
 	VPUNPCKLQDQ Y3, Y2, Y5
 	VPERM2I128  $0x20, Y5, Y4, Y6
@@ -4661,10 +4417,10 @@ TEXT ·storeBucketsAVX2(SB), $0-16
 	VMOVDQU     Y2, (BX)
 	VPERM2I128  $0x31, Y1, Y0, Y0
 	VMOVDQU     Y0, (CX)
-	VMOVDQU     288(AX), Y0
-	VMOVDQU     352(AX), Y1
-	VMOVDQU     416(AX), Y2
-	VMOVDQU     480(AX), Y3
+	VMOVUPD     288(AX), Y0
+	VMOVUPD     352(AX), Y1
+	VMOVUPD     416(AX), Y2
+	VMOVUPD     480(AX), Y3
 	VPUNPCKLQDQ Y1, Y0, Y4
 	VPUNPCKLQDQ Y3, Y2, Y5
 	VPERM2I128  $0x20, Y5, Y4, Y6
@@ -4677,10 +4433,10 @@ TEXT ·storeBucketsAVX2(SB), $0-16
 	VMOVDQU     Y2, 32(BX)
 	VPERM2I128  $0x31, Y1, Y0, Y0
 	VMOVDQU     Y0, 32(CX)
-	VMOVDQU     544(AX), Y0
-	VMOVDQU     608(AX), Y1
-	VMOVDQU     672(AX), Y2
-	VMOVDQU     736(AX), Y3
+	VMOVUPD     544(AX), Y0
+	VMOVUPD     608(AX), Y1
+	VMOVUPD     672(AX), Y2
+	VMOVUPD     736(AX), Y3
 	VPUNPCKLQDQ Y1, Y0, Y4
 	VPUNPCKLQDQ Y3, Y2, Y5
 	VPERM2I128  $0x20, Y5, Y4, Y6
@@ -4693,10 +4449,10 @@ TEXT ·storeBucketsAVX2(SB), $0-16
 	VMOVDQU     Y2, 64(BX)
 	VPERM2I128  $0x31, Y1, Y0, Y0
 	VMOVDQU     Y0, 64(CX)
-	VMOVDQU     800(AX), Y0
-	VMOVDQU     864(AX), Y1
-	VMOVDQU     928(AX), Y2
-	VMOVDQU     992(AX), Y3
+	VMOVUPD     800(AX), Y0
+	VMOVUPD     864(AX), Y1
+	VMOVUPD     928(AX), Y2
+	VMOVUPD     992(AX), Y3
 	VPUNPCKLQDQ Y1, Y0, Y4
 	VPUNPCKLQDQ Y3, Y2, Y5
 	VPERM2I128  $0x20, Y5, Y4, Y6
@@ -4709,10 +4465,10 @@ TEXT ·storeBucketsAVX2(SB), $0-16
 	VMOVDQU     Y2, 96(BX)
 	VPERM2I128  $0x31, Y1, Y0, Y0
 	VMOVDQU     Y0, 96(CX)
-	VMOVDQU     1056(AX), Y0
-	VMOVDQU     1120(AX), Y1
-	VMOVDQU     1184(AX), Y2
-	VMOVDQU     1248(AX), Y3
+	VMOVUPD     1056(AX), Y0
+	VMOVUPD     1120(AX), Y1
+	VMOVUPD     1184(AX), Y2
+	VMOVUPD     1248(AX), Y3
 	VPUNPCKLQDQ Y1, Y0, Y4
 	VPUNPCKLQDQ Y3, Y2, Y5
 	VPERM2I128  $0x20, Y5, Y4, Y6
@@ -4735,8 +4491,8 @@ TEXT ·selectLimbsAVX2(SB), $0-32
 	MOVQ         positive+8(FP), CX
 	MOVQ         negative+16(FP), DX
 	MOVQ         signs+24(FP), BX
-	VMOVDQU      (BX), Y0
-	VMOVDQU      32(BX), Y1
+	VMOVUPD      (BX), Y0
+	VMOVUPD      32(BX), Y1
 	VPBROADCASTQ (CX), Y2
 	VPBROADCASTQ (DX), Y3
 	VBLENDVPD    Y0, Y3, Y2, Y4

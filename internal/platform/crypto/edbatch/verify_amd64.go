@@ -10,7 +10,7 @@ import (
 )
 
 // IsSupported reports whether the processor and the operating system can run the kernels.
-func IsSupported() bool { return cpu.X86.HasAVX2 }
+func IsSupported() bool { return cpu.X86.HasAVX2 && cpu.X86.HasFMA }
 
 // IsFaster reports whether Verify is supported, and faster than VerifyPortable for entryCount entries.
 func IsFaster(entryCount int) bool {

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// halfBytes is the size of an AVX2 register, which holds half of the lanes of a limb.
-	halfBytes = vectorBytes / 2
 	// digitBits is the width of the two parts of a limb that fit a 32-bit multiplication.
 	digitBits = limbBits / 2
 	digitMask = 1<<digitBits - 1
@@ -20,41 +18,18 @@ const (
 
 // avx2Field emits the kernels for processors with AVX2 and FMA. They keep the memory layout of the IFMA kernels.
 type avx2Field struct {
-	modulus   *big.Int
-	constants map[uint64]operand.Mem
-	table     operand.Mem
+	emit.AVX2
+	modulus *big.Int
 }
 
-// generateAVX2Kernels must run after every other table is declared, because its own grows on demand.
 func generateAVX2Kernels(modulus *big.Int) {
-	f := avx2Field{modulus, map[uint64]operand.Mem{}, build.GLOBL("avx2Constants", build.RODATA|build.NOPTR)}
+	f := avx2Field{emit.NewAVX2(), modulus}
 	f.generateSumProducts()
 	f.generateSumFp2Products()
 	f.generateCombination("combineElementsAVX2", "a", "b")
 	f.generateCombination("scaleElementsAVX2", "a")
 	generateAVX2Shuffle()
 }
-
-// getConstant returns memory with value in every lane.
-func (f avx2Field) getConstant(value uint64) operand.Mem {
-	if _, isDeclared := f.constants[value]; !isDeclared {
-		offset := halfBytes * len(f.constants)
-		for lane := range laneCount / 2 {
-			build.DATA(offset+8*lane, operand.U64(value))
-		}
-		f.constants[value] = f.table.Offset(offset)
-	}
-	return f.constants[value]
-}
-
-// emitHalf is emit.Vector for an AVX2 register.
-func emitHalf(instruction func(...operand.Op), sources ...operand.Op) reg.VecVirtual {
-	destination := build.YMM()
-	instruction(append(sources, destination)...)
-	return destination
-}
-
-func loadHalf(source operand.Op) reg.VecVirtual { return emitHalf(build.VMOVUPD, source) }
 
 // emitLoop repeats the code of emitBody for each offset 0, step, ... below end.
 func emitLoop(label string, step, end int, emitBody func(offset reg.Register)) {
@@ -76,16 +51,16 @@ func addOffset(base operand.Mem, offset reg.Register) operand.Mem {
 
 // computeCarry returns the signed overflow of limb. AVX2 has no arithmetic shift of 64 bits.
 func (f avx2Field) computeCarry(limb reg.VecVirtual) reg.VecVirtual {
-	biased := emitHalf(build.VPSRLQ, operand.U8(limbBits), emitHalf(build.VPADDQ, f.getConstant(1<<63), limb))
-	return emitHalf(build.VPSUBQ, f.getConstant(1<<(63-limbBits)), biased)
+	biased := emit.YMM(build.VPSRLQ, operand.U8(limbBits), emit.YMM(build.VPADDQ, f.GetConstant(1<<63), limb))
+	return emit.YMM(build.VPSUBQ, f.GetConstant(1<<(63-limbBits)), biased)
 }
 
 // storeNormalized stores the signed limbs of a nonnegative value as 52-bit limbs.
 func (f avx2Field) storeNormalized(result operand.Mem, computeLimb func(limb int) reg.VecVirtual) {
 	value := computeLimb(0)
 	for limb := range topLimb {
-		build.VMOVUPD(emitHalf(build.VANDPD, f.getConstant(limbMask), value), getLimb(result, limb))
-		value = emitHalf(build.VPADDQ, f.computeCarry(value), computeLimb(limb+1))
+		build.VMOVUPD(emit.MaskYMM(f.GetConstant(limbMask), value), getLimb(result, limb))
+		value = emit.YMM(build.VPADDQ, f.computeCarry(value), computeLimb(limb+1))
 	}
 	build.VMOVUPD(value, getLimb(result, topLimb))
 }
@@ -93,27 +68,27 @@ func (f avx2Field) storeNormalized(result operand.Mem, computeLimb func(limb int
 // generateCombination follows field.generateCombination, with -p as one more operand.
 func (f avx2Field) generateCombination(name string, operandNames ...string) {
 	beginCombination(name, operandNames)
-	emitLoop("halves", halfBytes, vectorBytes, func(half reg.Register) {
+	emitLoop("halves", emit.YMMBytes, vectorBytes, func(half reg.Register) {
 		var sources []operand.Mem
 		var factors []reg.VecVirtual
-		top := operand.Op(f.getConstant(0))
+		top := operand.Op(f.GetConstant(0))
 		for index, operandName := range operandNames {
 			factor := build.XMM()
 			build.VMOVQ(emit.LoadParameter(operandName+"Factor"), factor)
-			sources, factors = append(sources, addOffset(emit.LoadPointer(operandName), half)), append(factors, emitHalf(build.VPBROADCASTQ, factor))
-			top = emitHalf(build.VPADDQ, top, emitHalf(build.VPMULDQ, getLimb(sources[index], topLimb), factors[index]))
+			sources, factors = append(sources, addOffset(emit.LoadPointer(operandName), half)), append(factors, emit.YMM(build.VPBROADCASTQ, factor))
+			top = emit.YMM(build.VPADDQ, top, emit.YMM(build.VPMULDQ, getLimb(sources[index], topLimb), factors[index]))
 		}
-		negatedQuotient, mask := f.estimateNegatedQuotient(top), loadHalf(f.getConstant(digitMask))
+		negatedQuotient, mask := f.estimateNegatedQuotient(top), emit.LoadYMM(f.GetConstant(digitMask))
 		f.storeNormalized(addOffset(emit.LoadPointer("result"), half), func(limb int) reg.VecVirtual {
 			modulusLimb := extractLimb(f.modulus, limb)
-			low := emitHalf(build.VPMULDQ, f.getConstant(modulusLimb&digitMask), negatedQuotient)
-			high := emitHalf(build.VPMULDQ, f.getConstant(modulusLimb>>digitBits), negatedQuotient)
+			low := emit.YMM(build.VPMULDQ, f.GetConstant(modulusLimb&digitMask), negatedQuotient)
+			high := emit.YMM(build.VPMULDQ, f.GetConstant(modulusLimb>>digitBits), negatedQuotient)
 			for index, source := range sources {
-				value := loadHalf(getLimb(source, limb))
-				build.VPADDQ(emitHalf(build.VPMULDQ, emitHalf(build.VANDPD, mask, value), factors[index]), low, low)
-				build.VPADDQ(emitHalf(build.VPMULDQ, emitHalf(build.VPSRLQ, operand.U8(digitBits), value), factors[index]), high, high)
+				value := emit.LoadYMM(getLimb(source, limb))
+				build.VPADDQ(emit.YMM(build.VPMULDQ, emit.MaskYMM(mask, value), factors[index]), low, low)
+				build.VPADDQ(emit.YMM(build.VPMULDQ, emit.YMM(build.VPSRLQ, operand.U8(digitBits), value), factors[index]), high, high)
 			}
-			return emitHalf(build.VPADDQ, emitHalf(build.VPSLLQ, operand.U8(digitBits), high), low)
+			return emit.YMM(build.VPADDQ, emit.YMM(build.VPSLLQ, operand.U8(digitBits), high), low)
 		})
 	})
 	emit.EndFunction()
@@ -122,10 +97,10 @@ func (f avx2Field) generateCombination(name string, operandNames ...string) {
 // estimateNegatedQuotient returns -q of field.subtractModulusMultiple in the low 32 bits of each lane.
 func (f avx2Field) estimateNegatedQuotient(top operand.Op) reg.VecVirtual {
 	const fractionBits = 46 // The reciprocal must fit a signed 32-bit operand.
-	scaled := emitHalf(build.VPMULDQ, f.getConstant(computeReciprocal(f.modulus, fractionBits)), top)
-	build.VPSUBQ(f.getConstant(1<<(fractionBits-1)), scaled, scaled)
-	quotient := emitHalf(build.VPSRLQ, operand.U8(32), emitHalf(build.VPSRAD, operand.U8(fractionBits-32), scaled))
-	return emitHalf(build.VPSUBQ, quotient, loadHalf(f.getConstant(0)))
+	scaled := emit.YMM(build.VPMULDQ, f.GetConstant(computeReciprocal(f.modulus, fractionBits)), top)
+	build.VPSUBQ(f.GetConstant(1<<(fractionBits-1)), scaled, scaled)
+	quotient := emit.YMM(build.VPSRLQ, operand.U8(32), emit.YMM(build.VPSRAD, operand.U8(fractionBits-32), scaled))
+	return emit.YMM(build.VPSUBQ, quotient, emit.LoadYMM(f.GetConstant(0)))
 }
 
 func generateAVX2Shuffle() {
@@ -146,14 +121,14 @@ func generateAVX2Shuffle() {
 	for limb := range limbCount {
 		var halves [2]reg.VecVirtual
 		for lane, source := range sources {
-			value := emitHalf(build.VPBROADCASTQ, getLimb(source, limb))
+			value := emit.YMM(build.VPBROADCASTQ, getLimb(source, limb))
 			if half := halves[lane/4]; half != nil {
 				build.VPBLENDD(operand.U8(0b11<<(2*(lane%4))), value, half, value)
 			}
 			halves[lane/4] = value
 		}
 		for index, half := range halves {
-			build.VMOVUPD(half, getLimb(result, limb).Offset(index*halfBytes))
+			build.VMOVUPD(half, getLimb(result, limb).Offset(index*emit.YMMBytes))
 		}
 	}
 	emit.EndFunction()

@@ -15,10 +15,10 @@ func copyTransposed(destinations, sources [halfLaneCount]operand.Mem) {
 	const lowBlocks, highBlocks = operand.U8(0x20), operand.U8(0x31)
 	var rows [halfLaneCount]reg.VecVirtual
 	for index, source := range sources {
-		rows[index] = loadYMM(source)
+		rows[index] = emit.LoadYMM(source)
 	}
 	for parity, interleave := range []func(...operand.Op){build.VPUNPCKLQDQ, build.VPUNPCKHQDQ} {
-		first, second := emitYMM(interleave, rows[1], rows[0]), emitYMM(interleave, rows[3], rows[2])
+		first, second := emit.YMM(interleave, rows[1], rows[0]), emit.YMM(interleave, rows[3], rows[2])
 		for block, selector := range []operand.U8{lowBlocks, highBlocks} {
 			row := build.YMM()
 			build.VPERM2I128(selector, second, first, row)
@@ -39,7 +39,7 @@ func generateBucketCopy(name, pointName string, copyLimbs func(inPoint, inBucket
 		for range pointLimbCount / halfLaneCount {
 			copyLimbs(inPoint, inBuckets)
 			for index := range halfLaneCount {
-				inPoint[index], inBuckets[index] = inPoint[index].Offset(halfLaneCount*vectorBytes), inBuckets[index].Offset(halfVectorBytes)
+				inPoint[index], inBuckets[index] = inPoint[index].Offset(halfLaneCount*vectorBytes), inBuckets[index].Offset(emit.YMMBytes)
 			}
 		}
 	}
@@ -52,13 +52,13 @@ func generateAVX2BucketKernels() {
 
 	emit.BeginFunction("selectLimbsAVX2", "result, positive, negative, signs")
 	result, positive, negative, signs := emit.LoadPointer("result"), emit.LoadPointer("positive"), emit.LoadPointer("negative"), emit.LoadPointer("signs")
-	masks := []reg.VecVirtual{loadYMM(signs), loadYMM(signs.Offset(halfVectorBytes))}
+	masks := []reg.VecVirtual{emit.LoadYMM(signs), emit.LoadYMM(signs.Offset(emit.YMMBytes))}
 	for offset := 0; offset < elementBytes; offset += vectorBytes {
-		first, second := emitYMM(build.VPBROADCASTQ, positive.Offset(offset)), emitYMM(build.VPBROADCASTQ, negative.Offset(offset))
+		first, second := emit.YMM(build.VPBROADCASTQ, positive.Offset(offset)), emit.YMM(build.VPBROADCASTQ, negative.Offset(offset))
 		for half, mask := range masks {
 			limb := build.YMM()
 			build.VBLENDVPD(mask, second, first, limb)
-			build.VMOVDQU(limb, result.Offset(offset+half*halfVectorBytes))
+			build.VMOVDQU(limb, result.Offset(offset+half*emit.YMMBytes))
 		}
 	}
 	emit.EndFunction()

@@ -61,10 +61,10 @@ func (*kernel) add(a, b element) (result element) {
 
 // subtract returns a + biasFactor * p - b without a carry. b must be within the product bound.
 func (*kernel) subtract(a, b element) (result element) {
-	bias := emit.BroadcastConstant(biasFactor * (1<<limbBits - foldFactor))
+	bias := emit.BroadcastConstant(getBias(0))
 	for limb := range result {
 		if limb == 1 {
-			bias = emit.BroadcastConstant(biasFactor * limbMask)
+			bias = emit.BroadcastConstant(getBias(limb))
 		}
 		result[limb] = emit.Vector(build.VPSUBQ, b[limb], emit.Vector(build.VPADDQ, a[limb], bias))
 	}
