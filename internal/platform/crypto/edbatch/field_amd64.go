@@ -2,7 +2,11 @@
 
 package edbatch
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"filippo.io/edwards25519/field"
+)
 
 const (
 	laneCount = 8
@@ -42,6 +46,17 @@ func (e *element) getLane(lane int) limbs {
 
 func (e *element) setLane(lane int, value limbs) {
 	e[0][lane], e[1][lane], e[2][lane], e[3][lane], e[4][lane] = value[0], value[1], value[2], value[3], value[4]
+}
+
+func (e *element) convertLane(lane int) (result field.Element) {
+	value := e.getLane(lane).reduceFully()
+	var encoding [32]byte
+	for word := range len(encoding) / 8 {
+		shift := word * (64 - limbBits)
+		binary.LittleEndian.PutUint64(encoding[8*word:], value[word]>>shift|value[word+1]<<(limbBits-shift))
+	}
+	_, _ = result.SetBytes(encoding[:]) // Only a wrong length is an error.
+	return result
 }
 
 // elementPair is 16 integers modulo p.

@@ -4,6 +4,8 @@ package edbatch
 
 import (
 	"slices"
+
+	"filippo.io/edwards25519"
 )
 
 // This file is Pippenger's bucket method with one window per lane. Each lane has its own buckets, so
@@ -57,9 +59,9 @@ type termList struct {
 	scalarLength int
 }
 
-// sumTerms returns the sum of all terms in lane 0. It overwrites t.
-func (t bucketTable) sumTerms(layout windowLayout, termLists ...termList) point {
-	total, windowSum := newIdentity(), newIdentity()
+// sumTerms overwrites t. It joins the windows with scalar code, because each doubling depends on the previous one.
+func (t bucketTable) sumTerms(layout windowLayout, termLists ...termList) *edwards25519.Point {
+	total := edwards25519.NewIdentityPoint()
 	offset := scalarBytes
 	for _, width := range slices.Backward(layout) {
 		offset -= width
@@ -72,9 +74,10 @@ func (t bucketTable) sumTerms(layout windowLayout, termLists ...termList) point 
 		}
 		windowSums := table.sumBuckets()
 		for lane := laneCount - 1; lane >= 0; lane-- {
-			total.multiplyByPowerOfTwo(width)
-			windowSum.setFirstLane(&windowSums, lane)
-			addPoints(&total, &total, &windowSum)
+			for range width {
+				total.Double(total)
+			}
+			total.Add(total, new(windowSums.getLane(lane)))
 		}
 	}
 	return total

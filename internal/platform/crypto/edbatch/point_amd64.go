@@ -2,8 +2,12 @@
 
 package edbatch
 
-// cofactorBits is the base 2 logarithm of the curve's cofactor.
-const cofactorBits = 3
+import (
+	"fmt"
+
+	"filippo.io/edwards25519"
+	"filippo.io/edwards25519/field"
+)
 
 // point is 8 curve points in extended coordinates: (x/z, y/z), with t = xy/z.
 type point struct {
@@ -85,27 +89,12 @@ func (p *affinePoint) setCoordinates(x, y *element) {
 	subtractElements(&p.negatedXY2D, &zero, &p.xy2D)
 }
 
-// setFirstLane copies sourceLane of source into lane 0.
-func (p *point) setFirstLane(source *point, sourceLane int) {
-	p.x.setLane(0, source.x.getLane(sourceLane))
-	p.y.setLane(0, source.y.getLane(sourceLane))
-	p.z.setLane(0, source.z.getLane(sourceLane))
-	p.t.setLane(0, source.t.getLane(sourceLane))
-}
-
-func (p *point) multiplyByPowerOfTwo(exponent int) {
-	for range exponent {
-		addPoints(p, p, p)
+// getLane panics if the lane is not on the curve, which no entry can cause: the addition formula is complete.
+func (p *point) getLane(lane int) (result edwards25519.Point) {
+	x, y, z, t := p.x.convertLane(lane), p.y.convertLane(lane), p.z.convertLane(lane), p.t.convertLane(lane)
+	// Zeroed memory satisfies the curve equation, and would make every batch pass.
+	if _, err := result.SetExtendedCoordinates(&x, &y, &z, &t); err != nil || z == (field.Element{}) {
+		panic(fmt.Sprintf("edbatch: lane %d is not a curve point", lane))
 	}
-}
-
-// isFirstLaneIdentity reports whether lane 0 is (0, 1). No curve point has z = 0; that check makes
-// zeroed memory, which every addition would propagate, reject a batch instead of accepting it.
-func (p *point) isFirstLaneIdentity() bool {
-	var difference element
-	subtractElements(&difference, &p.y, &p.z)
-	zeroXMask, _ := classifyLanes(&p.x)
-	equalMask, _ := classifyLanes(&difference)
-	zeroZMask, _ := classifyLanes(&p.z)
-	return zeroXMask&equalMask&^zeroZMask&1 == 1
+	return result
 }

@@ -47,14 +47,6 @@ func newCurveD() *big.Int {
 	return multiplyIntegers(big.NewInt(-121665), new(big.Int).ModInverse(big.NewInt(121666), newPrime()))
 }
 
-// compressFirstLane returns the canonical encoding of lane 0.
-func compressFirstLane(value *point) curve.CompressedEdwardsY {
-	inverse := new(big.Int).ModInverse(convertToInteger(value.z.getLane(0)), newPrime())
-	x := multiplyIntegers(convertToInteger(value.x.getLane(0)), inverse)
-	y := multiplyIntegers(convertToInteger(value.y.getLane(0)), inverse)
-	return encodeInteger(y.Mod(y, newPrime()).SetBit(y, 255, x.Mod(x, newPrime()).Bit(0)))
-}
-
 // The addition kernel delays carries, so its intermediate limbs exceed those of the field kernels. The
 // formula is polynomial, so the operands need not be on the curve.
 func TestAddPointsAtLimbBounds(t *testing.T) {
@@ -111,7 +103,7 @@ func FuzzScalarMultiplicationMatchesLibrary(f *testing.F) {
 			require.NoError(t, multiplier.ToBytes(terms.scalars[0][:scalarBytes]))
 			terms.scalars[0].addBias(&bias)
 			product := newBucketTable().sumTerms(layout, terms)
-			require.Equal(t, expected, compressFirstLane(&product), "layout %v", layout)
+			require.Equal(t, expected[:], product.Bytes(), "layout %v", layout)
 		}
 	})
 }

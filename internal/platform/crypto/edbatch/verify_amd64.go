@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"filippo.io/edwards25519"
 	"golang.org/x/sys/cpu"
 )
 
@@ -14,7 +15,7 @@ func IsSupported() bool { return cpu.X86.HasAVX2 && cpu.X86.HasFMA }
 
 // IsFaster reports whether Verify is supported, and faster than VerifyPortable for entryCount entries.
 func IsFaster(entryCount int) bool {
-	const minIFMACount, minAVX2Count = 8, 64
+	const minIFMACount, minAVX2Count = 8, 16
 	return IsSupported() && (entryCount >= minAVX2Count || hasIFMA() && entryCount >= minIFMACount)
 }
 
@@ -36,8 +37,7 @@ func Verify(entries []Entry) bool {
 		return false
 	}
 	sum := batch.buckets.sumTerms(layout, batch.commitments, batch.keys)
-	sum.multiplyByPowerOfTwo(cofactorBits)
-	return sum.isFirstLaneIdentity()
+	return sum.MultByCofactor(sum).Equal(edwards25519.NewIdentityPoint()) == 1
 }
 
 // equation holds the terms [z]R in commitments, and the terms [z k]A followed by -[sum z s]B in keys.
