@@ -32,6 +32,7 @@ type fixture struct {
 	getBusyReason func(*Transfer) salvorav1.BusyReason
 	intercept     func(NodeID, []*Transfer) bool
 
+	term     protocol.TermNumber
 	height   protocol.RootHeight
 	queue    []*Transfer
 	watchers map[*Transfer][]NodeID
@@ -103,7 +104,7 @@ func (f *fixture) sendClaim(node NodeID, transfer *Transfer, status receipt.Stat
 
 func (f *fixture) sendProof(node NodeID, transfer *Transfer) {
 	final := new(protocol.HeaderProof)
-	final.Root.Header.Height = f.height
+	final.Root.Header.Height, final.Header.Term = f.height, f.term
 	proof := &receipt.TransferProof{Outcome: protocol.Outcome{BodyHash: transfer.BodyHash, Result: protocol.ResultCommitted}}
 	require.NoError(f.t, f.HandleReport(node, final, []Event{{BodyHash: transfer.BodyHash, Proof: proof, IsPathVerified: true}}, f.Elapsed()))
 }

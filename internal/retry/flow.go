@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// The window is fully open until a committee refuses transfers, so a stall does not slow the drain after it (L6).
-	minWindow, maxWindow = 1 << 10, 1 << 15
+	// The window is fully open until the present leader refuses transfers, so a stall does not slow the drain after it (L6).
+	// maxWindow exceeds what a leader queues for one payer, so that payer gets its own flow before it blocks the others.
+	minWindow, maxWindow = 1 << 10, 1 << 17
 	// windowGrowth is added for each proof, and 1 is subtracted for each refusal. It is therefore also the
 	// ratio of refusals to proofs in a lasting overload.
 	windowGrowth = 0.5

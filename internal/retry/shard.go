@@ -18,7 +18,8 @@ type shard struct {
 	flows      []*flow // The first is shared by all payers without a flow of their own.
 	payerFlows map[protocol.Address]*flow
 	expired    expiredSet
-	entryTime  time.Duration // Of the latest retry that tested an entry node.
+	term       protocol.TermNumber // Of the newest verified header.
+	entryTime  time.Duration       // Of the latest retry that tested an entry node.
 }
 
 func newShard(config *Config, nodes *nodeTable, hedgeDelay time.Duration) *shard {
@@ -39,6 +40,18 @@ func (s *shard) getFlow(transfer *Transfer) *flow {
 func (s *shard) queueTransfer(transfer *Transfer) {
 	if transfer.needsOutcome() && !s.expired.addIfExpired(transfer) {
 		s.getFlow(transfer).recent.pushTransfer(transfer.sequence, transfer)
+	}
+}
+
+// recordHead opens the windows at each new term. An earlier leader's refusals may have been false, or due to its own
+// slowness, and say nothing about the next one (L6).
+func (s *shard) recordHead(head *protocol.ShardHeader) {
+	s.expired.recordHead(head)
+	if head.Term > s.term {
+		s.term = head.Term
+		for _, f := range s.flows {
+			f.window = maxWindow
+		}
 	}
 }
 

@@ -304,7 +304,7 @@ func (t *Tracker) scheduleRetry(transfer *Transfer, hint, now time.Duration) {
 // applyHead drops the canceled transfers that wait for a stalled shard only if isPolled.
 func (t *Tracker) applyHead(head *protocol.HeaderProof, isPolled bool) {
 	shard := head.Header.Shard
-	t.shards[shard].expired.recordHead(&head.Header)
+	t.shards[shard].recordHead(&head.Header)
 	t.settlement.provenHeight = max(t.settlement.provenHeight, head.Root.Header.Height)
 	if t.settlement.positions.AddProof(head) || isPolled {
 		waiting := t.settlement.waiting[shard]

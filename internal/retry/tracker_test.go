@@ -94,6 +94,22 @@ func TestL6SilentCommitteeGetsFewCopiesAndItsBacklogAtOnce(t *testing.T) {
 	require.Less(t, f.sentCount, f.addedCount*115/100)
 }
 
+func TestL6RefusalsOfAFormerLeaderDoNotSlowTheDrain(t *testing.T) {
+	const outageStart, outageDuration = 2 * time.Second, 3 * time.Second
+	f := newFixture(t)
+	f.getBusyReason = func(*Transfer) salvorav1.BusyReason {
+		if f.Elapsed() > outageStart && f.term == 0 {
+			return salvorav1.BusyReason_BUSY_REASON_COMMITTEE_OVERLOADED
+		}
+		return 0
+	}
+	f.After(outageStart+outageDuration, func() { f.term++ })
+	f.addLoad("payer", 2500, 0, 15*time.Second)
+	f.runUntilDone()
+	t.Log(f.maxLatencies)
+	require.LessOrEqual(t, f.maxLatencies["payer"], outageDuration+2*normalLatency+2*round)
+}
+
 func TestBurstOfOnePayerDelaysNoOther(t *testing.T) {
 	f := newFixture(t)
 	f.getBusyReason = func(transfer *Transfer) salvorav1.BusyReason {

@@ -42,3 +42,6 @@ func (q *Quota[Owner]) Release(owner Owner, count int) {
 		delete(q.reserved, owner)
 	}
 }
+
+// CountOwners returns the number of owners with a reservation.
+func (q *Quota[Owner]) CountOwners() int { return len(q.reserved) }

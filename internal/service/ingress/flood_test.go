@@ -97,12 +97,10 @@ func TestUnverifiedBacklogOfOnePayerNeitherDelaysNorRefusesOthers(t *testing.T) 
 	f := newQueueFixture(t)
 	payers := f.listPayers(2)
 	f.isBackgroundBlocked = true
-	f.forwardTransfers(slices.Repeat(payers[:1], 4*ingress.MaxBatchTransfers)...)
+	f.forwardTransfers(slices.Repeat(payers[:1], 5*f.capacity)...)
 	forwarded := f.forwardTransfers(payers[1])
 	require.Contains(t, f.buildBlock(ingress.MaxBatchTransfers), forwarded[0])
 
-	f.World.RunFor(time.Second)
-	f.buildBlock(ingress.MaxBatchTransfers)
 	require.NotEmpty(t, f.refusals)
 	for _, reason := range f.refusals {
 		require.Equal(t, ingress.BusyPayerOverShare, reason)

@@ -17,11 +17,14 @@ import (
 )
 
 const (
-	// delayTargetRounds is the work, in RootIntervals, that a Queue admits, and the time for which it keeps a
-	// transfer that no block can hold.
+	// delayTargetRounds is the wait, in RootIntervals, that a Queue allows for a payer's first transfer, and the time
+	// for which it keeps a transfer that no block can hold.
 	delayTargetRounds = 4
-	// maxQueuedPayments bounds the verified payments in a Queue, and also the unverified ones.
-	maxQueuedPayments = 16 * protocol.MaxBlockPayments
+	// backlogFactor is the work, in delay targets, that a Queue admits behind those first transfers. It delays only its
+	// own payers, and must outlast the time to a proof, after which a client sends more (L6).
+	backlogFactor = 8
+	// maxQueuedPayments bounds the unverified payments in a Queue.
+	maxQueuedPayments = 32 * protocol.MaxBlockPayments
 )
 
 // QueueConfig holds the dependencies of a Queue.
@@ -35,12 +38,14 @@ type QueueConfig struct {
 }
 
 // Queue holds a shard leader's transfers for one term. It serves payers in turn, and each payer in arrival order.
+// It admits or refuses a transfer on arrival, and verifies only one block ahead, so a backlog delays no block.
 type Queue struct {
 	config QueueConfig
 
 	verifier        verifier
 	unverifiedQuota *bounded.Quota[protocol.ValidatorID]
 	// unverified holds the transfers of the verifier's jobs, so that each sender's share is fair among its payers.
+	// It has no empty queue.
 	unverified map[jobOwner]*payerQueue
 	// faults holds the senders of an invalid signature, which an honest validator never forwards.
 	faults  map[protocol.ValidatorID]error
@@ -66,14 +71,12 @@ type queuedTransfer struct {
 	bodyHash       protocol.Hash
 	sender, origin protocol.ValidatorID
 	arrivalTime    time.Duration
-	// isBacklogged tells that it arrived behind an unverified transfer of its payer.
-	isBacklogged bool
 }
 
 // NewQueue returns an empty Queue, whose methods run on config.Loop.
 func NewQueue(config QueueConfig) *Queue {
-	return &Queue{
-		config: config, verifier: verifier{loop: config.Loop},
+	q := &Queue{
+		config:          config,
 		unverifiedQuota: bounded.NewQuota[protocol.ValidatorID]("peer", maxQueuedPayments),
 		unverified:      make(map[jobOwner]*payerQueue),
 		heldQuota:       bounded.NewQuota[protocol.ValidatorID]("peer", protocol.MaxBlockPayments),
@@ -81,6 +84,13 @@ func NewQueue(config QueueConfig) *Queue {
 		replies:         make(map[protocol.ValidatorID]*Acknowledgement),
 		bodyHashes:      make(map[protocol.Hash]bool),
 	}
+	q.verifier = verifier{loop: config.Loop, isPaused: q.hasFullBlock}
+	return q
+}
+
+// hasFullBlock reports whether the verified transfers fill a block of two short intervals.
+func (q *Queue) hasFullBlock() bool {
+	return q.ready.GetTotalWeight() >= 2*q.config.Controller.GetSizeLimit()
 }
 
 // AddForward takes a Forward for the queue's term. It does not acknowledge one that exceeds the sender's quota.
@@ -110,15 +120,41 @@ func (q *Queue) addUnverified(sender, origin protocol.ValidatorID, transfers []*
 		q.unverified[owner] = new(payerQueue)
 	}
 	source := q.unverified[owner]
+	capacity, senderCount := q.config.Controller.EstimateCapacity(now+q.getDelayTarget()), q.unverifiedQuota.CountOwners()
+	// The backlog leaves half of the quota free, because a Forward beyond the quota is dropped with all of its payers.
+	maxPayers, maxBacklog := max(capacity/senderCount, 1), min(backlogFactor*capacity, maxQueuedPayments/2)/senderCount
+	var admitted []*protocol.Transfer
 	for _, transfer := range transfers {
-		item := queuedTransfer{Transfer: transfer, sender: sender, origin: origin, arrivalTime: now, isBacklogged: source.GetWeight(transfer.Payer) > 0}
+		item := queuedTransfer{Transfer: transfer, sender: sender, origin: origin, arrivalTime: now}
+		if reason := checkShare(source, transfer.Payer, maxPayers, maxBacklog); reason != NotBusy {
+			q.unverifiedQuota.Release(sender, len(transfer.Payments))
+			q.refuseTransfer(item, reason)
+			continue
+		}
 		source.Push(transfer.Payer, item, len(transfer.Payments))
+		admitted = append(admitted, transfer)
 	}
-	q.verifier.addJob(owner.requester, transfers, q.newVerificationJob(sender, source, len(transfers)))
+	if len(admitted) > 0 {
+		q.verifier.addJob(owner.requester, admitted, q.newVerificationJob(owner, len(admitted)))
+	}
 }
 
-// newVerificationJob returns a job for the transferCount transfers that are first in source at the job's turn.
-func (q *Queue) newVerificationJob(sender protocol.ValidatorID, source *payerQueue, transferCount int) verificationJob {
+// checkShare judges a transfer of payer by its sender's queue alone, so that no sender's forgeries can cause a refusal
+// for another. A payer's first transfer waits for only one payment of each other payer. As in a bounded.Quota,
+// a payer may hold no more of the backlog than remains free.
+func checkShare(source *payerQueue, payer protocol.Address, maxPayers, maxBacklog int) BusyReason {
+	switch own := source.GetWeight(payer); {
+	case own == 0 && source.CountOwners() >= maxPayers:
+		return BusyOverloaded
+	case own > 0 && own+source.GetTotalWeight() >= maxBacklog:
+		return BusyPayerOverShare
+	}
+	return NotBusy
+}
+
+// newVerificationJob returns a job for the transferCount transfers that are first in the queue of owner at the job's turn.
+func (q *Queue) newVerificationJob(owner jobOwner, transferCount int) verificationJob {
+	sender, source := owner.peer, q.unverified[owner]
 	var items []queuedTransfer
 	var admissionErrors []error
 	weight := 0
@@ -131,9 +167,12 @@ func (q *Queue) newVerificationJob(sender protocol.ValidatorID, source *payerQue
 				if weight += len(item.Payments); q.isClosed || q.faults[sender] != nil {
 					continue
 				}
-				if item.bodyHash = item.BodyHash(); q.admitOrRefuse(item, q.isTimely(item)) {
+				if item.bodyHash = item.BodyHash(); !q.bodyHashes[item.bodyHash] {
 					admitted, candidates = append(admitted, item), append(candidates, item.Transfer)
 				}
+			}
+			if source.GetTotalWeight() == 0 {
+				delete(q.unverified, owner)
 			}
 			if len(candidates) == 0 {
 				return nil
@@ -154,7 +193,7 @@ func (q *Queue) newVerificationJob(sender protocol.ValidatorID, source *payerQue
 				return
 			}
 			for index, item := range items {
-				if q.admitOrRefuse(item, true) {
+				if !q.bodyHashes[item.bodyHash] {
 					q.addTransfer(item, admissionErrors[index])
 				}
 			}
@@ -174,23 +213,6 @@ func (q *Queue) checkAdmission(state *ledger.State, transfer *protocol.Transfer)
 // isDecided reports whether the transfer's origin will get a proof of its status without the leader's help.
 func isDecided(err error) bool {
 	return errors.Is(err, ledger.ErrDuplicate) || errors.Is(err, ledger.ErrExpired)
-}
-
-// admitOrRefuse reports whether item is new and within the delay target. As in a bounded.Quota, a payer may hold
-// no more than remains free, so one payer gets half of the capacity. A payer's first transfer waits for only
-// one payment of each other payer. isTimely is false if the wait for verification has already used up the target.
-func (q *Queue) admitOrRefuse(item queuedTransfer, isTimely bool) bool {
-	capacity := min(q.config.Controller.EstimateCapacity(q.config.Loop.Elapsed()+q.getDelayTarget()), maxQueuedPayments)
-	switch own, total := q.ready.GetWeight(item.Payer), q.ready.GetTotalWeight(); {
-	case q.bodyHashes[item.bodyHash]:
-	case isTimely && (own+total < capacity || own == 0 && q.ready.CountOwners() < capacity && total < maxQueuedPayments):
-		return true
-	case own > 0 || item.isBacklogged:
-		q.refuseTransfer(item, BusyPayerOverShare)
-	default:
-		q.refuseTransfer(item, BusyOverloaded)
-	}
-	return false
 }
 
 func (q *Queue) isTimely(item queuedTransfer) bool {
@@ -263,9 +285,6 @@ func (q *Queue) CountWaiting() int {
 // TakeTransfers returns the transfers for the block after parent: up to maxPayments from the payers' queues, and
 // up to as many of the held ones. ReturnExclusions must follow.
 func (q *Queue) TakeTransfers(parent *ledger.State, maxPayments int) (transfers []*protocol.Transfer) {
-	if q.ready.GetTotalWeight() < proposer.FullBlockPayments {
-		q.verifier.verifyOnLoop() // Members would take a small block beside a backlog for censorship (L3).
-	}
 	q.Flush()
 	held := q.held
 	q.held = nil
@@ -286,11 +305,17 @@ func (q *Queue) TakeTransfers(parent *ledger.State, maxPayments int) (transfers 
 		return len(item.Payments)
 	}
 	checkedState := parent
-	if q.ready.GetTotalWeight() <= maxPayments {
+	if q.ready.GetTotalWeight() <= maxPayments && !q.verifier.hasJobs() {
 		checkedState = nil // A transfer that Build excludes displaces no other.
 	}
 	// The last transfer may exceed the limit, so that a block that leaves transfers behind is full (L3).
-	for free := maxPayments; free > 0 && q.ready.GetTotalWeight() > 0; {
+	for free := maxPayments; free > 0; {
+		if q.ready.GetTotalWeight() == 0 && maxPayments-free < proposer.FullBlockPayments {
+			q.verifier.verifyOnLoop() // Members would take a small block beside a backlog for censorship (L3).
+		}
+		if q.ready.GetTotalWeight() == 0 {
+			break
+		}
 		item := q.ready.Pop()
 		free -= takeTransfer(item, q.checkAdmission(checkedState, item.Transfer))
 	}
@@ -304,6 +329,7 @@ func (q *Queue) TakeTransfers(parent *ledger.State, maxPayments int) (transfers 
 		free -= takeTransfer(item, err)
 	}
 	q.load.observeBlock(parent.Header().Height+1, q.taken)
+	q.verifier.startBatch()
 	return transfers
 }
 

@@ -88,17 +88,26 @@ func (f *queueFixture) listPayers(count int) (payers []*protocol.SigningKey) {
 func TestFloodingPayerDelaysNoOtherPayer(t *testing.T) {
 	f := newQueueFixture(t)
 	payers := f.listPayers(100)
-	flood := f.forwardTransfers(slices.Repeat(payers[:1], f.capacity)...)
+	admittedCount := ingress.MaxBatchTransfers + 4*f.capacity // One verified batch, and half of the backlog.
+	flood := f.forwardTransfers(slices.Repeat(payers[:1], admittedCount+100)...)
 	others := f.forwardTransfers(slices.Repeat(payers[1:], 2)...)
-	require.Len(t, f.refusals, f.capacity/2)
-	require.Equal(t, ingress.BusyPayerOverShare, f.refusals[flood[f.capacity/2].Key()])
-	require.ElementsMatch(t, slices.Concat(others, flood[:256-len(others)]), f.buildBlock(256))
+	require.Len(t, f.refusals, 100)
+	require.Equal(t, ingress.BusyPayerOverShare, f.refusals[flood[admittedCount].Key()])
+	require.Equal(t, flood[:256], f.buildBlock(256))
+	require.ElementsMatch(t, slices.Concat(others, flood[256:512-len(others)]), f.buildBlock(256))
 }
 
-func TestQueueRefusesWorkBeyondItsDelayTarget(t *testing.T) {
+func TestQueueRefusesPayersBeyondItsDelayTargetBeforeVerification(t *testing.T) {
 	f := newQueueFixture(t)
-	transfers := f.forwardTransfers(f.listPayers(f.capacity + 1)...)
-	require.Equal(t, map[protocol.TransferKey]ingress.BusyReason{transfers[f.capacity].Key(): ingress.BusyOverloaded}, f.refusals)
+	payers := f.listPayers(ingress.MaxBatchTransfers + f.capacity + 1)
+	f.forwardTransfers(payers[1:]...)
+	forged := f.NewTransfer(payers[0], f.Payee, 1)
+	forged.Signature[0]++
+	require.NoError(t, f.queue.AddForward(1, &ingress.Forward{Transfers: []*protocol.Transfer{forged}}))
+	// The backlog of sender 1 causes no refusal for sender 2.
+	require.NoError(t, f.queue.AddForward(2, &ingress.Forward{Transfers: []*protocol.Transfer{f.NewTransfer(payers[0], f.Payee, 1)}}))
+	f.queue.Flush()
+	require.Equal(t, map[protocol.TransferKey]ingress.BusyReason{forged.Key(): ingress.BusyOverloaded}, f.refusals)
 }
 
 func TestL3HeldTransferDoesNotBlockAnotherWithItsID(t *testing.T) {
@@ -113,17 +122,16 @@ func TestL3HeldTransferDoesNotBlockAnotherWithItsID(t *testing.T) {
 	require.True(t, f.queue.HasTransfers())
 }
 
-func TestSlowVerificationFillsBlocksAndThenRefuses(t *testing.T) {
+func TestL6NewLeaderWithSlowVerificationDrainsABacklogInFullBlocks(t *testing.T) {
 	f := newQueueFixture(t)
 	f.isBackgroundBlocked = true
-	payers := f.listPayers(ingress.MaxBatchTransfers)
-	f.forwardTransfers(payers...)
-	waiting, late := f.forwardTransfers(payers...), f.forwardTransfers(payers[0])
-	require.Equal(t, waiting, f.buildBlock(len(waiting)))
-	single := f.forwardTransfers(payers[1]) // Unlike late, it arrives behind no transfer of its payer.
-	f.World.RunFor(time.Second)
-	require.Empty(t, f.buildBlock(len(waiting)))
-	require.Equal(t, map[protocol.TransferKey]ingress.BusyReason{late[0].Key(): ingress.BusyPayerOverShare, single[0].Key(): ingress.BusyOverloaded}, f.refusals)
+	f.forwardTransfers(f.listPayers(ingress.MaxBatchTransfers)...) // This batch never finishes.
+	backlog := f.forwardTransfers(slices.Repeat(f.listPayers(1), 2*f.capacity)...)
+	for expected := range slices.Chunk(backlog, ingress.MaxBatchTransfers) {
+		f.World.RunFor(500 * time.Millisecond)
+		require.Equal(t, expected, f.buildBlock(len(expected)))
+	}
+	require.Empty(t, f.refusals)
 }
 
 func TestL6BacklogOfAStallIsAdmittedAndServedOldestFirst(t *testing.T) {

@@ -150,6 +150,9 @@ func (r *route) applyAcknowledgement(acknowledgement *Acknowledgement) {
 			}
 			t.path.flightSize -= t.size
 			t.size, t.dueTime = 0, t.sendTime+min(max(now-t.entries[0].request.startTime, resendRounds*round), maxResendRounds*round)
+			if !r.isPerRequest { // The leader has queued the Forward, so a copy would only lengthen its backlog.
+				t.dueTime = t.sendTime + maxResendRounds*round
+			}
 		}
 	}
 	r.sendUnsent()

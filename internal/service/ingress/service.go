@@ -9,8 +9,9 @@
 // Shares are counted in payments. Routes and the leader's verification are fair among the payers of each requester.
 // The table and a member's verification are fair among requesters, with a separate share for each sizeClass.
 //
-// The leader's Queue is fair among payers, and admits one delay target of work at the rate that package proposer
-// measures. After a refusal, a member refuses in the leader's place for one BlockInterval.
+// The leader's Queue is fair among payers. It admits as many payers as one delay target serves at the rate that package
+// proposer measures, and a longer backlog behind their first transfers. After a refusal, a member refuses in the
+// leader's place for one BlockInterval.
 package ingress
 
 import (

@@ -25,6 +25,7 @@ type requester struct {
 type verifier struct {
 	loop           host.Host
 	jobs           bounded.FairQueue[jobOwner, verificationJob]
+	isPaused       func() bool // Optional. The owner calls startBatch when a pause ends.
 	isRunning      bool
 	isRemainderDue bool
 }
@@ -48,10 +49,12 @@ func (v *verifier) addJob(owner requester, transfers []*protocol.Transfer, job v
 
 func (v *verifier) hasJobs() bool { return v.isRunning || v.jobs.GetTotalWeight() > 0 }
 
+func (v *verifier) canStart() bool { return !v.isRunning && (v.isPaused == nil || !v.isPaused()) }
+
 // verifyRemainder verifies, on the loop, the transfers that are too few for a background batch. If a batch is
 // running, they follow it.
 func (v *verifier) verifyRemainder() {
-	if v.isRemainderDue = v.jobs.GetTotalWeight() > 0; v.isRemainderDue && !v.isRunning {
+	if v.isRemainderDue = v.jobs.GetTotalWeight() > 0; v.isRemainderDue && v.canStart() {
 		v.verifyOnLoop()
 	}
 }
@@ -65,7 +68,7 @@ func (v *verifier) verifyOnLoop() {
 }
 
 func (v *verifier) startBatch() {
-	if v.isRunning || v.jobs.GetTotalWeight() < minBackgroundBatch && !v.isRemainderDue {
+	if !v.canStart() || v.jobs.GetTotalWeight() < minBackgroundBatch && !v.isRemainderDue {
 		return
 	}
 	v.isRunning = true
