@@ -2,22 +2,17 @@ package api
 
 import (
 	"fmt"
-	"hash/maphash"
 	"net/http"
+	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/time/rate"
 
 	"github.com/salvora/salvora/internal/platform/connlimit"
 	"github.com/salvora/salvora/internal/service/query"
 )
 
-const (
-	// rateBucketCount bounds the memory of a rate limit. Clients whose hashes collide share a bucket.
-	rateBucketCount = 16384
-	// rateBurstSeconds is the time whose requests a client may send at once.
-	rateBurstSeconds = 2
-)
+// rateBurstDuration is the time whose requests a client may send at once.
+const rateBurstDuration = 2 * time.Second
 
 // LimitRate refuses at once the requests by which a client exceeds requestsPerSecond, unless that is 0. A
 // stream counts as one request.
@@ -25,14 +20,11 @@ func LimitRate(next http.Handler, requestsPerSecond uint32) http.Handler {
 	if requestsPerSecond == 0 {
 		return next
 	}
-	seed := maphash.MakeSeed()
-	buckets := make([]*rate.Limiter, rateBucketCount)
-	for index := range buckets {
-		buckets[index] = rate.NewLimiter(rate.Limit(requestsPerSecond), rateBurstSeconds*int(requestsPerSecond))
-	}
+	requestCost := time.Second / time.Duration(requestsPerSecond)
+	limiter := newClientLimiter(rateBurstDuration - requestCost) // The last request is charged after its check.
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		client := connlimit.IdentifyClient(request.RemoteAddr)
-		if !buckets[maphash.String(seed, client)%rateBucketCount].Allow() {
+		if limiter.admitCall(client, requestCost) > 0 {
 			WriteBusy(writer, request, fmt.Errorf("client %s exceeds the limit of %d requests per second", client, requestsPerSecond))
 			return
 		}

@@ -2,12 +2,9 @@ package api
 
 import (
 	"fmt"
-	"hash/maphash"
-	"sync"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/receipt"
-	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/query"
 )
@@ -18,33 +15,13 @@ const (
 	refusalCost = time.Millisecond
 	// refusalBurstCost is the sum of refusalCost from which a client's submissions are refused unread.
 	refusalBurstCost = 4 * ingress.MaxBatchTransfers * refusalCost
-	// refusalBucketCount bounds a refusalLimiter. Clients whose hashes collide share a bucket.
-	refusalBucketCount = 4096
 )
 
 // refusalLimiter bounds the rate at which a client submits transfers that no block can include. It is
 // safe for concurrent use.
-type refusalLimiter struct {
-	seed      maphash.Seed
-	startTime time.Time
+type refusalLimiter struct{ *clientLimiter }
 
-	mutex   sync.Mutex
-	buckets bounded.CostLimiter[uint64]
-}
-
-func newRefusalLimiter() *refusalLimiter {
-	return &refusalLimiter{seed: maphash.MakeSeed(), startTime: time.Now(), buckets: bounded.CostLimiter[uint64]{BurstCost: refusalBurstCost}}
-}
-
-func (l *refusalLimiter) getBucketIndex(client string) uint64 {
-	return maphash.String(l.seed, client) % refusalBucketCount
-}
-
-func (l *refusalLimiter) addCost(client string, cost time.Duration) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.buckets.AddCost(l.getBucketIndex(client), cost, time.Since(l.startTime))
-}
+func newRefusalLimiter() *refusalLimiter { return &refusalLimiter{newClientLimiter(refusalBurstCost)} }
 
 func (l *refusalLimiter) chargeReport(client string, report *ingress.Report) {
 	for index := range report.Events {
@@ -55,9 +32,7 @@ func (l *refusalLimiter) chargeReport(client string, report *ingress.Report) {
 }
 
 func (l *refusalLimiter) checkClient(client string) error {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if delay := l.buckets.GetRetryDelay(l.getBucketIndex(client), time.Since(l.startTime)); delay > 0 {
+	if delay := l.admitCall(client, 0); delay > 0 {
 		return fmt.Errorf("%w: client %s has sent over %d invalid or refused transfers per second; retry in %v",
 			query.ErrBusy, client, time.Second/refusalCost, delay.Round(time.Millisecond))
 	}
