@@ -12,6 +12,7 @@ import (
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
+	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -113,6 +114,15 @@ func TestTruncatedRecordPaysNothing(t *testing.T) {
 		require.ErrorIs(t, f.payRows(rows...), ErrTruncatedRecord)
 	}
 	f.requirePayments(rows...)
+}
+
+func TestCountFileOfALaterVersionPaysNothing(t *testing.T) {
+	f := newFixture(t)
+	stored, err := openRecord(f.Record, f.GroupCounts, f.Networks, f.Key.Public())
+	require.NoError(t, err)
+	require.NoError(t, storage.WriteFile(f.GroupCounts, stored.directory, []byte{countFileVersion + 1, 0}))
+	require.ErrorContains(t, f.payRows(buildRows(1)...), "as version 1")
+	f.requirePayments()
 }
 
 func TestRenamedFileNeedsAnExplicitRecord(t *testing.T) {
