@@ -15,14 +15,11 @@ var ErrTruncatedRecord = errors.New("the record has lost transfers")
 const countFileVersion = 1
 
 // countFile holds the number of a record's groups.
-type countFile struct {
-	version    uint8
-	groupCount uint64
-}
+type countFile struct{ groupCount uint64 }
 
 // Code implements codec.Value.
 func (f *countFile) Code(c *codec.Codec) {
-	codec.Enum(c, &f.version, countFileVersion)
+	c.Version("payout count file", countFileVersion)
 	codec.Uint(c, &f.groupCount)
 }
 
@@ -37,7 +34,7 @@ func (r *record) checkGroupCount() error {
 	}
 	var stored countFile
 	if err := codec.Decode(data, &stored); err != nil {
-		return fmt.Errorf("decode the payer's index as version %d: %w", countFileVersion, err)
+		return fmt.Errorf("decode the payer's index: %w", err)
 	}
 	if r.groupCount < stored.groupCount {
 		return fmt.Errorf("%w: it has %d files, and the payer's index counts %d", ErrTruncatedRecord, r.groupCount, stored.groupCount)
@@ -46,7 +43,7 @@ func (r *record) checkGroupCount() error {
 }
 
 func (r *record) writeGroupCount() error {
-	if err := storage.WriteFile(r.groupCounts, r.directory, codec.Encode(&countFile{countFileVersion, r.groupCount})); err != nil {
+	if err := storage.WriteFile(r.groupCounts, r.directory, codec.Encode(&countFile{r.groupCount})); err != nil {
 		return fmt.Errorf("write the payer's index: %w", err)
 	}
 	return nil

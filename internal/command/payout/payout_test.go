@@ -121,7 +121,7 @@ func TestCountFileOfALaterVersionPaysNothing(t *testing.T) {
 	stored, err := openRecord(f.Record, f.GroupCounts, f.Networks, f.Key.Public())
 	require.NoError(t, err)
 	require.NoError(t, storage.WriteFile(f.GroupCounts, stored.directory, []byte{countFileVersion + 1, 0}))
-	require.ErrorContains(t, f.payRows(buildRows(1)...), "as version 1")
+	require.ErrorContains(t, f.payRows(buildRows(1)...), "version is 2")
 	f.requirePayments()
 }
 
