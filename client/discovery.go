@@ -18,9 +18,8 @@ const (
 	// of an epoch, so that the client learns which members will leave before they do.
 	membershipLifetime = 2 * time.Second
 	// probeInterval is the shortest time between two such downloads, or two probes of one committee. With
-	// enough active members, the next probe follows after steadyProbeInterval.
-	probeInterval       = 250 * time.Millisecond
-	steadyProbeInterval = time.Second
+	// enough active members, the next probe follows after membershipLifetime.
+	probeInterval = 250 * time.Millisecond
 )
 
 // takeNewMembers returns the committees, if they were downloaded since the previous call.
@@ -42,7 +41,7 @@ func (d *directory) refreshIfDue(now time.Time) {
 // startDiscovery starts the download of the committees and the probes of shard that are due.
 func (d *directory) startDiscovery(shard protocol.ShardID, now time.Time) {
 	d.refreshIfDue(now)
-	r, interval := &d.routes[shard], steadyProbeInterval
+	r, interval := &d.routes[shard], membershipLifetime
 	if len(r.active) < routeWidth {
 		interval = probeInterval
 	}

@@ -13,9 +13,6 @@ import (
 // fail or refuse it for load, so that the proxy's callers are not confined to one node's limits.
 func (c *Client) NewForwarder() http.RoundTripper { return forwarder{c.directory} }
 
-// maxForwardAttempts bounds the nodes that one request is sent to.
-const maxForwardAttempts = 4
-
 type forwarder struct{ directory *directory }
 
 // RoundTrip implements http.RoundTripper.
@@ -27,7 +24,7 @@ func (f forwarder) RoundTrip(request *http.Request) (*http.Response, error) {
 	for attempt := 1; ; attempt++ {
 		node = f.directory.selectAny(node, time.Now())
 		response, err := f.sendRequest(node, request)
-		if request.GetBody == nil || attempt == maxForwardAttempts || err == nil && response.StatusCode != http.StatusTooManyRequests {
+		if request.GetBody == nil || attempt == maxRefusals || err == nil && response.StatusCode != http.StatusTooManyRequests {
 			return response, err
 		}
 		if err == nil {

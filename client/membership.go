@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -16,11 +15,8 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// AwaitEpochState polls pollsPerEpoch times in an epoch, and at least once in maxEpochPollInterval.
-const (
-	pollsPerEpoch        = 8
-	maxEpochPollInterval = 2 * time.Second
-)
+// AwaitEpochState polls pollsPerEpoch times in an epoch, and at least once in membershipLifetime.
+const pollsPerEpoch = 8
 
 // ErrNoDeposit is one node's unproved claim that a join lacks only its bond.
 var ErrNoDeposit = rootchain.ErrNoDeposit
@@ -47,7 +43,7 @@ func (c *Client) SubmitMembershipRequest(ctx context.Context, request *protocol.
 // AwaitEpochState calls isExpected with the verified state of the current epoch, and then with that
 // of each later one, until it returns true or an error.
 func (c *Client) AwaitEpochState(ctx context.Context, isExpected func(*EpochState) (bool, error)) (*EpochState, error) {
-	interval := min(c.genesis.Parameters.EpochDuration/pollsPerEpoch, maxEpochPollInterval)
+	interval := min(c.genesis.Parameters.EpochDuration/pollsPerEpoch, membershipLifetime)
 	var minEpoch protocol.Epoch
 	for {
 		state, err := c.fetchNewEpochState(ctx, minEpoch)

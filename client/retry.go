@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// maxMissingAnswers is the number of attempts that must lack the data before a read fails with ErrPruned.
-	maxMissingAnswers = 4
+	// maxRefusals is the number of attempts that must be refused before the caller gets the refusal, such as ErrPruned.
+	maxRefusals = 4
 	// maxReadDoublings bounds how often the timeout of a read doubles.
 	maxReadDoublings = 3
 )
@@ -89,7 +89,7 @@ func (d *directory) runRead(ctx context.Context, r read) error {
 		}
 		if connect.CodeOf(err) == connect.CodeNotFound || errors.Is(err, ledger.ErrInvalidChunk) {
 			missingCount++
-			if missingCount == maxMissingAnswers {
+			if missingCount == maxRefusals {
 				return fmt.Errorf("%w: %s", ErrPruned, cause)
 			}
 		}
