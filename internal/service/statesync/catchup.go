@@ -12,15 +12,12 @@ import (
 // startCatchUp starts the work that brings a chain that is behind closer to the head.
 func (c *Chain) startCatchUp() {
 	record := c.getRecord()
-	if c.isYielding || c.imported != nil || c.getNextHeight() > record.Head.Height || c.policy.isSuspended(c.loop.Elapsed(), c.service.root, c.store.shard) {
+	if c.getNextHeight() > record.Head.Height {
 		return
 	}
-	if !c.hasPollTimer {
-		c.hasPollTimer = true
-		c.loop.After(pollInterval, func() {
-			c.hasPollTimer = false
-			c.advanceState()
-		})
+	c.schedulePoll(record.Head.Height)
+	if c.isYielding || c.imported != nil || c.policy.isSuspended(c.loop.Elapsed(), c.service.root, c.store.shard) {
+		return
 	}
 	if c.state == nil {
 		c.acquireFirstState(record)
@@ -45,6 +42,21 @@ func (c *Chain) startCatchUp() {
 		}
 		c.fetcher.requestBlocks(finalHeight, c.fetchHeight, window)
 	}
+}
+
+// schedulePoll lets a chain that is behind check its deadlines after a round, which ends the grace period of headHeight.
+func (c *Chain) schedulePoll(headHeight protocol.Height) {
+	if c.cancelPoll != nil {
+		if c.pollHeight >= c.getNextHeight() {
+			return
+		}
+		c.cancelPoll()
+	}
+	c.pollHeight = headHeight
+	c.cancelPoll = c.loop.After(c.service.config.Parameters.RootInterval, func() {
+		c.cancelPoll, c.fetchHeight = nil, max(c.fetchHeight, headHeight)
+		c.advanceState()
+	})
 }
 
 // acquireFirstState loads the newest local snapshot, or else downloads one.

@@ -12,12 +12,8 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-const (
-	// maxStagedExecutions bounds the executions kept in memory. An evicted one is repeated from the log.
-	maxStagedExecutions = 4 * protocol.MaxPipelineDepth
-	// pollInterval is how often a chain that is behind checks its deadlines when no event occurs.
-	pollInterval = 250 * time.Millisecond
-)
+// maxStagedExecutions bounds the executions kept in memory. An evicted one is repeated from the log.
+const maxStagedExecutions = 4 * protocol.MaxPipelineDepth
 
 // Messages in the log that describe a handover. Scenarios count them.
 const (
@@ -46,6 +42,9 @@ type Chain struct {
 	policy    syncPolicy
 	// fetchHeight is the newest head whose grace period has passed.
 	fetchHeight protocol.Height
+	// pollHeight is the head whose grace period the pending poll ends. cancelPoll is nil without one.
+	pollHeight protocol.Height
+	cancelPoll func()
 	// nextReplayTime is the earliest start of the next stored block.
 	nextReplayTime time.Duration
 	// checkpointDeadline ends the wait of a new chain for the first checkpoint of the current epoch.
@@ -60,7 +59,6 @@ type Chain struct {
 	isStaging         bool // the latest blocks came from Stage
 	hasBackgroundTask bool // a state is being loaded or a block executed
 	hasTriedGenesis   bool
-	hasPollTimer      bool
 	isAdvancing       bool
 	isClosed          bool
 }
@@ -169,12 +167,6 @@ func (c *Chain) observeHead() {
 		c.fetchHeight = headHeight
 	}
 	c.advanceState()
-	if c.fetchHeight < headHeight && c.getNextHeight() <= headHeight {
-		c.loop.After(c.service.config.Parameters.RootInterval, func() {
-			c.fetchHeight = max(c.fetchHeight, headHeight)
-			c.advanceState()
-		})
-	}
 }
 
 func (c *Chain) handleBlocks(from protocol.ValidatorID, response *BlockResponse) error {

@@ -19,22 +19,20 @@ const (
 	requestCost = 16 << 10
 	// headerCost is charged in bytes for each header.
 	headerCost = 1 << 10
-	// maxTableChunkSize covers a chunk of replay entries with its proof. A larger chunk costs an allocation.
-	maxTableChunkSize = 144 << 10
 )
 
 // server answers requests from the stores, within a rate limit for each peer.
 type server struct {
 	loop        host.Host
 	stores      []*store // by shard
-	chunkBuffer []byte
+	chunkBuffer []byte   // a larger chunk costs an allocation
 	// refillTimes holds, for each active peer, the monotonic time at which its allowance is full again.
 	refillTimes map[protocol.ValidatorID]time.Duration
 }
 
 // startServer answers Busy to the chunk requests for each shard for which isExempt holds.
 func startServer(loop host.Host, stores []*store, isExempt func(protocol.ShardID) bool) {
-	s := &server{loop: loop, stores: stores, chunkBuffer: make([]byte, maxTableChunkSize), refillTimes: map[protocol.ValidatorID]time.Duration{}}
+	s := &server{loop: loop, stores: stores, chunkBuffer: make([]byte, targetResponseSize), refillTimes: map[protocol.ValidatorID]time.Duration{}}
 	host.Handle(loop, func(from protocol.ValidatorID, request *BlockRequest) error {
 		response := &BlockResponse{Shard: request.Shard, Height: request.Height, Busy: true}
 		return s.sendResponse(from, request.Shard, response, func(source *store) int {

@@ -6,8 +6,6 @@ import (
 )
 
 const (
-	// minWindowSize fits one chunk. A single request may exceed any window.
-	minWindowSize = typicalChunkSize
 	// targetQueueDelay is what a full window may add to the latency of a response.
 	targetQueueDelay = 2 * slowLatency
 	// maxWindowGrowth bounds a window by a multiple of the bytes that have arrived together.
@@ -23,7 +21,8 @@ type receiveWindow struct {
 	minLatency   time.Duration
 }
 
-func (w *receiveWindow) getSize() int { return max(w.size, minWindowSize) }
+// getSize fits at least one chunk. A single request may exceed any window.
+func (w *receiveWindow) getSize() int { return max(w.size, typicalChunkSize) }
 
 // observeResponse takes the size of a response, and receivedSize at the time of its request.
 func (w *receiveWindow) observeResponse(size, startSize int, latency time.Duration) {
