@@ -2,6 +2,7 @@ package rootchain
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 
@@ -71,15 +72,13 @@ type SignedBlock struct {
 	Signature []byte
 }
 
-const proposalSignatureSize = 64
-
 // Code implements codec.Value.
 func (b *SignedBlock) Code(c *codec.Codec) {
 	b.Block.Code(c)
-	c.Bytes(&b.Signature, proposalSignatureSize)
+	c.Bytes(&b.Signature, ed25519.SignatureSize)
 }
 
-func (b *SignedBlock) isProposal() bool { return len(b.Signature) == proposalSignatureSize }
+func (b *SignedBlock) isProposal() bool { return len(b.Signature) == ed25519.SignatureSize }
 
 // ConflictsWith reports whether no honest validator signs both b and other.
 func (b *SignedBlock) ConflictsWith(other *SignedBlock) bool {
@@ -101,7 +100,7 @@ func (v *Validator) verifySignature(bls crypto.BLS, isProposal bool, message, si
 	switch {
 	case !isProposal && len(signature) == len(crypto.BLSSignature{}):
 		return bls.Verify([]crypto.BLSPublicKey{v.VotingKey}, message, crypto.BLSSignature(signature))
-	case isProposal && len(signature) == proposalSignatureSize && crypto.VerifySignature(v.Identity, message, [proposalSignatureSize]byte(signature)):
+	case isProposal && len(signature) == ed25519.SignatureSize && crypto.VerifySignature(v.Identity, message, [ed25519.SignatureSize]byte(signature)):
 		return nil
 	}
 	return fmt.Errorf("%w: %d bytes by identity %s", protocol.ErrInvalidSignature, len(signature), v.Identity)
@@ -161,7 +160,7 @@ func (p *RootConflict) Code(c *codec.Codec) {
 	codec.Uint(c, &p.View)
 	for index := range p.Hashes {
 		p.Hashes[index].Code(c)
-		c.Bytes(&p.Signatures[index], proposalSignatureSize)
+		c.Bytes(&p.Signatures[index], ed25519.SignatureSize)
 	}
 }
 
@@ -205,7 +204,7 @@ type Forgery struct {
 func (p *Forgery) Code(c *codec.Codec) {
 	codec.Uint(c, &p.Offender)
 	p.Header.Code(c)
-	c.Bytes(&p.Signature, proposalSignatureSize)
+	c.Bytes(&p.Signature, ed25519.SignatureSize)
 	p.Transfers.Code(c)
 }
 

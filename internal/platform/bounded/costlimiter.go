@@ -5,7 +5,11 @@ import (
 	"time"
 )
 
-const defaultBurstCost = 4 * time.Second
+// DefaultBurstCost is the default of CostLimiter.BurstCost.
+const DefaultBurstCost = 4 * time.Second
+
+// ByteCost is the cost of serving one byte of stored blocks. It allows 1 MB/s, so that votes keep their uplink.
+const ByteCost = time.Microsecond
 
 // CostLimiter limits each owner to one second of cost per second of a monotonic clock. The caller bounds the
 // number of owners. The zero value is ready for use.
@@ -29,5 +33,5 @@ func (l *CostLimiter[Owner]) IsExceeded(owner Owner, now time.Duration) bool {
 
 // GetRetryDelay returns the time from now until owner is within its limit, or 0 if it already is.
 func (l *CostLimiter[Owner]) GetRetryDelay(owner Owner, now time.Duration) time.Duration {
-	return max(l.endTimes[owner]-now-cmp.Or(l.BurstCost, defaultBurstCost), 0)
+	return max(l.endTimes[owner]-now-cmp.Or(l.BurstCost, DefaultBurstCost), 0)
 }

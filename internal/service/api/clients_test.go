@@ -40,7 +40,7 @@ func TestInvalidTransfersSuspendOnlyTheirClient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiter := newRefusalLimiter()
 		chargeEvents := func(status receipt.Status) {
-			limiter.chargeReport("a", &ingress.Report{Events: slices.Repeat([]ingress.Event{{Result: receipt.Result{Status: status}}}, 5096)})
+			limiter.chargeReport("a", &ingress.Report{Events: slices.Repeat([]ingress.Event{{Result: receipt.Result{Status: status}}}, 5000)})
 		}
 		chargeEvents(receipt.StatusBusy)
 		require.NoError(t, limiter.checkClient("a"))

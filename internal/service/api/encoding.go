@@ -18,8 +18,6 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-const defaultTimeout = 10 * time.Second
-
 // jsonCodec differs from Connect's in three ways. It keeps the field names of the .proto file. It emits
 // zero values, such as shard 0. It refuses unknown fields, so a misspelled `after` cannot cause a stale read.
 type jsonCodec string
@@ -107,7 +105,7 @@ func parseTokens(texts []string, shardCount int) ([]protocol.Token, error) {
 }
 
 func parseTimeout(milliseconds uint32) (time.Duration, error) {
-	timeout := cmp.Or(time.Duration(milliseconds)*time.Millisecond, defaultTimeout)
+	timeout := cmp.Or(time.Duration(milliseconds)*time.Millisecond, query.DefaultTimeout)
 	if timeout > query.MaxTimeout {
 		return 0, fmt.Errorf("timeout_ms %d exceeds the limit of %d", milliseconds, query.MaxTimeout.Milliseconds())
 	}

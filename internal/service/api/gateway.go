@@ -13,16 +13,13 @@ import (
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 )
 
-// maxFeeds bounds the concurrent WatchPayments calls.
-const maxFeeds = 256
-
 // NewGatewayMux returns the routes of a gateway's two services. ledger gets each call of LedgerService that
 // is within a validator's limits.
 func NewGatewayMux(gateway salvorav1connect.GatewayServiceHandler, ledger http.Handler) *http.ServeMux {
 	path, handler := salvorav1connect.NewGatewayServiceHandler(gateway, newHandlerOptions())
 	mux := newLedgerMux(bufferUnaryRequests(ledger))
 	mux.Handle(path, limitConcurrency(limitUnaryCall(handler, maxRequestBytes), "gateway reads", maxBulkReads))
-	mux.Handle(salvorav1connect.GatewayServiceWatchPaymentsProcedure, limitConcurrency(limitWriteTime(disableProxyBuffering(handler)), "feeds", maxFeeds))
+	mux.Handle(salvorav1connect.GatewayServiceWatchPaymentsProcedure, limitConcurrency(limitWriteTime(disableProxyBuffering(handler)), "feeds", maxStreams))
 	return mux
 }
 

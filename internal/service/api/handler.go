@@ -29,8 +29,7 @@ const (
 	// Concurrent calls are bounded by class, so that no class can starve another.
 	// One client gets at most half of a class.
 	maxStreams   = 256
-	maxSubmits   = 4096
-	maxReads     = 4096
+	maxCalls     = 4096
 	maxBulkReads = 64
 	maxPins      = 16
 
@@ -93,10 +92,10 @@ func newLedgerMux(handler http.Handler) *http.ServeMux {
 	bulk := limitConcurrency(unary, "bulk reads", maxBulkReads)
 
 	mux := http.NewServeMux()
-	mux.Handle("/"+salvorav1connect.LedgerServiceName+"/", limitConcurrency(unary, "reads", maxReads))
-	mux.Handle(salvorav1connect.LedgerServiceSubmitProcedure, limitConcurrency(unary, "submissions", maxSubmits))
+	mux.Handle("/"+salvorav1connect.LedgerServiceName+"/", limitConcurrency(unary, "reads", maxCalls))
+	mux.Handle(salvorav1connect.LedgerServiceSubmitProcedure, limitConcurrency(unary, "submissions", maxCalls))
 	mux.Handle(salvorav1connect.LedgerServiceSubmitStreamProcedure, limitConcurrency(extendReadTime(limitWriteTime(handler)), "streams", maxStreams))
-	mux.Handle(salvorav1connect.LedgerServiceSubmitBatchProcedure, limitConcurrency(disableProxyBuffering(unary), "batches", maxSubmits))
+	mux.Handle(salvorav1connect.LedgerServiceSubmitBatchProcedure, limitConcurrency(disableProxyBuffering(unary), "batches", maxCalls))
 	mux.Handle(salvorav1connect.LedgerServiceGetGenesisProcedure, bulk)
 	mux.Handle(salvorav1connect.LedgerServiceGetEpochStateProcedure, bulk)
 	mux.Handle(salvorav1connect.LedgerServiceGetStateChunkProcedure, bulk)
@@ -155,8 +154,8 @@ type deadlineReader struct {
 
 func (r *deadlineReader) Read(data []byte) (int, error) {
 	r.mutex.Lock()
-	if r.controller != nil && time.Until(r.deadline) < streamIdleTimeout+IOTimeout {
-		r.deadline = time.Now().Add(streamIdleTimeout + 2*IOTimeout)
+	if r.controller != nil && time.Until(r.deadline) < streamIdleTimeout {
+		r.deadline = time.Now().Add(streamIdleTimeout + IOTimeout)
 		_ = r.controller.SetReadDeadline(r.deadline)
 	}
 	r.mutex.Unlock()

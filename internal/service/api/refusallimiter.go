@@ -5,23 +5,22 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/query"
 )
 
-const (
-	// refusalCost is the time for which one invalid or refused transfer counts against its client. Such a
-	// transfer costs a signature check and pays no fee.
-	refusalCost = time.Millisecond
-	// refusalBurstCost is the sum of refusalCost from which a client's submissions are refused unread.
-	refusalBurstCost = 4 * ingress.MaxBatchTransfers * refusalCost
-)
+// refusalCost is the time for which one invalid or refused transfer counts against its client. Such a
+// transfer costs a signature check and pays no fee.
+const refusalCost = time.Millisecond
 
 // refusalLimiter bounds the rate at which a client submits transfers that no block can include. It is
 // safe for concurrent use.
 type refusalLimiter struct{ *clientLimiter }
 
-func newRefusalLimiter() *refusalLimiter { return &refusalLimiter{newClientLimiter(refusalBurstCost)} }
+func newRefusalLimiter() *refusalLimiter {
+	return &refusalLimiter{newClientLimiter(bounded.DefaultBurstCost)}
+}
 
 func (l *refusalLimiter) chargeReport(client string, report *ingress.Report) {
 	for index := range report.Events {

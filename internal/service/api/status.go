@@ -15,7 +15,7 @@ import (
 
 // FetchHealth asks the query loop for its view of the network.
 func (c *Config) FetchHealth(ctx context.Context) (*query.Health, error) {
-	ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
+	ctx, cancel := context.WithTimeout(ctx, query.DefaultTimeout)
 	defer cancel()
 	return callLoop(ctx, c.QueryLoop, func(done func(*query.Health, error)) { done(c.Query.GetHealth()) })
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"sync/atomic"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -24,7 +23,7 @@ const (
 	maxQueuedEvents  = 1 << 16
 )
 
-// streamIdleTimeout frees the slot of a stream that gets no message. All of its transfers have ended by then.
+// streamIdleTimeout frees the slot of a stream that gets no data. All of its transfers have ended by then.
 const streamIdleTimeout = 2 * query.MaxTimeout
 
 // typicalProofSize is the size of a TransferProof whose path has two siblings.
@@ -98,12 +97,8 @@ func (s *service) serveBatches(ctx context.Context, receive requestSource, send 
 
 // receiveBatches reads a message only after the loop has taken the previous one.
 func (s *service) receiveBatches(ctx context.Context, receive requestSource, queue *reportQueue) error {
-	idleTimer := time.AfterFunc(streamIdleTimeout, func() {
-		queue.cancel(fmt.Errorf("%w: the stream got no message for %v", context.DeadlineExceeded, streamIdleTimeout))
-	})
-	defer idleTimer.Stop()
 	var follower *ingress.Stream
-	for ; ; idleTimer.Reset(streamIdleTimeout) {
+	for {
 		request, err := receive()
 		isEnd := errors.Is(err, io.EOF)
 		if err != nil && !isEnd {

@@ -10,10 +10,7 @@ import (
 )
 
 const (
-	// byteCost limits the segments that a validator sends to 1 MB/s, so that its votes keep their uplink. One
-	// requester gets half of that.
-	byteCost = time.Microsecond
-	// maxBurst is how far the uploads may run ahead of that rate.
+	// maxBurst is how far the uploads may run ahead of the rate of bounded.ByteCost.
 	maxBurst = time.Second
 	// maxRelayedRequests bounds the requests whose responses a relay passes back.
 	maxRelayedRequests = 256
@@ -23,13 +20,15 @@ const (
 type server struct {
 	*environment
 	relayed []Envelope
-	// The times at which all uploads so far, and those of each requester, are within their rates.
-	uploadEnd     time.Duration
-	requesterEnds map[protocol.ValidatorID]time.Duration
+	// One requester gets half of the total upload rate.
+	totalLimiter     bounded.CostLimiter[struct{}]
+	requesterLimiter bounded.CostLimiter[protocol.ValidatorID]
 }
 
 func newServer(env *environment) *server {
-	return &server{environment: env, requesterEnds: make(map[protocol.ValidatorID]time.Duration)}
+	s := &server{environment: env}
+	s.totalLimiter.BurstCost, s.requesterLimiter.BurstCost = maxBurst, maxBurst
+	return s
 }
 
 // connectRelays keeps a holder reachable that accepts no connections.
@@ -91,10 +90,11 @@ func (s *server) relayResponse(response *Response) {
 }
 
 func (s *server) reserveUpload(requester protocol.ValidatorID, size int) bool {
-	now, cost := s.Loop.Elapsed(), time.Duration(size)*byteCost
-	if max(s.uploadEnd, s.requesterEnds[requester]) > now+maxBurst {
+	now, cost := s.Loop.Elapsed(), time.Duration(size)*bounded.ByteCost
+	if s.totalLimiter.IsExceeded(struct{}{}, now) || s.requesterLimiter.IsExceeded(requester, now) {
 		return false
 	}
-	s.uploadEnd, s.requesterEnds[requester] = max(s.uploadEnd, now)+cost, max(s.requesterEnds[requester], now)+2*cost
+	s.totalLimiter.AddCost(struct{}{}, cost, now)
+	s.requesterLimiter.AddCost(requester, 2*cost, now)
 	return true
 }

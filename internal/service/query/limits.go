@@ -8,6 +8,8 @@ import (
 )
 
 const (
+	// DefaultTimeout applies to a request that names no timeout, such as that for a chunk or a page of blocks.
+	DefaultTimeout = 10 * time.Second
 	// MaxTimeout bounds the time for which a node keeps a request.
 	MaxTimeout = 30 * time.Second
 

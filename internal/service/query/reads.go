@@ -9,9 +9,6 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// bulkReadTimeout bounds the wait for a chunk or a page of blocks.
-const bulkReadTimeout = 10 * time.Second
-
 // GetBalance reads address from a final state that reflects after, which must pass
 // receipt.ValidateTokens, and every block that this node knows to be final.
 func (s *Service) GetBalance(address protocol.Address, after []protocol.Token, timeout time.Duration, done func(*ProvenBalance, error)) {
@@ -98,7 +95,7 @@ func (s *Service) startBulkRead(request Request, onData func([][]byte), onFailur
 		onFailure(err)
 		return
 	}
-	request.Timeout = bulkReadTimeout
+	request.Timeout = DefaultTimeout
 	s.router.startCall(&call{Request: request, onFailure: onFailure, onResponse: func(response *Response) error {
 		if len(response.Data) == 0 {
 			return errors.New("response has no data")

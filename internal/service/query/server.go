@@ -14,10 +14,6 @@ import (
 // maxReplicaLag is the number of root blocks by which a replica may trail and still serve requests.
 const maxReplicaLag = 4
 
-// blockByteCost allows a peer 1 MB of blocks per second, which the shard loop reads. Chunks have no such
-// limit: they are encoded in the background, and no other member may hold their state.
-const blockByteCost = time.Microsecond
-
 // server answers Requests from this node's final state, for peers and for the local router.
 type server struct {
 	Config
@@ -252,8 +248,9 @@ func (s *server) readBlocks(t *task, complete func(Result, [][]byte)) {
 				complete(ResultPruned, nil)
 				return
 			}
+			// Chunks have no such limit: they are encoded in the background, and no other member may hold their state.
 			for _, block := range blocks {
-				s.blockLimiter.AddCost(t.peer, time.Duration(block.Header.PayloadSize)*blockByteCost, s.Loop.Elapsed())
+				s.blockLimiter.AddCost(t.peer, time.Duration(block.Header.PayloadSize)*bounded.ByteCost, s.Loop.Elapsed())
 			}
 			data := make([][]byte, min(len(blocks), maxPageBlocks))
 			s.Loop.RunBackground(func() {

@@ -23,7 +23,9 @@ type checkpointer struct {
 
 	savedEpoch  protocol.Epoch
 	savedHeight protocol.RootHeight
+	saveTime    time.Duration // When the scheduled save is due.
 	isScheduled bool
+	isSaving    bool
 
 	mutex sync.Mutex // Serializes writes, and guards fileHeights.
 	// fileHeights holds the height of the newest state that this process wrote to each file.
@@ -41,19 +43,25 @@ func newCheckpointer(loop host.Host, store *store, marker *epochMarker) *checkpo
 func (c *checkpointer) observeHead() {
 	c.marker.raiseEpoch(c.savedEpoch)
 	newest := c.store.snapshot.state
-	if c.isScheduled || newest.Height == c.savedHeight || newest.Epoch == c.savedEpoch && c.store.replaySize < maxReplaySize {
+	if !c.isScheduled && newest.Height != c.savedHeight && (newest.Epoch != c.savedEpoch || c.store.replaySize >= maxReplaySize) {
+		maxDelay := min(newest.Parameters.EpochDuration, newest.Parameters.ShortEpochDuration) / 2
+		c.isScheduled, c.saveTime = true, c.loop.Elapsed()+time.Duration(c.loop.Random().Int64N(int64(maxDelay)))
+	}
+	c.saveIfDue()
+}
+
+// saveIfDue runs after each block, and in the node's tick.
+func (c *checkpointer) saveIfDue() {
+	if !c.isScheduled || c.isSaving || c.loop.Elapsed() < c.saveTime {
 		return
 	}
-	c.isScheduled = true
-	maxDelay := min(newest.Parameters.EpochDuration, newest.Parameters.ShortEpochDuration) / 2
-	c.loop.After(time.Duration(c.loop.Random().Int64N(int64(maxDelay))), func() {
-		write, finish := c.prepareSave()
-		c.loop.RunBackground(write, func() {
-			c.isScheduled = false
-			if checkDisk(c.loop, finish()) {
-				c.observeHead()
-			}
-		})
+	c.isSaving = true
+	write, finish := c.prepareSave()
+	c.loop.RunBackground(write, func() {
+		c.isScheduled, c.isSaving = false, false
+		if checkDisk(c.loop, finish()) {
+			c.observeHead()
+		}
 	})
 }
 

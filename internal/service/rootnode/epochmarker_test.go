@@ -101,9 +101,9 @@ func TestHaltedValidatorNamesTheMissingQuorum(t *testing.T) {
 	c := startCluster(t, 1)
 	v := c.findValidator(true)
 	c.crashValidators(slices.DeleteFunc(slices.Clone(c.validators), func(other *testValidator) bool { return other == v })...)
-	c.world.RunFor(2 * stallCheckInterval)
+	c.world.RunFor(4 * leaseInterval)
 	require.Contains(t, v.wait, "5 of the 7 root members of epoch 0 to vote in view")
 	c.startValidators(v)
-	c.world.RunFor(2 * stallCheckInterval)
+	c.world.RunFor(4 * leaseInterval)
 	require.Contains(t, v.wait, "5 of the 7 root members of epoch 0 to confirm this start")
 }

@@ -11,11 +11,9 @@ import (
 const (
 	// silenceRounds without a block start the polling of other peers, one in each round.
 	silenceRounds = 2
-	// staleRounds is the age at which an arriving block is late, and the interval of the polls that
-	// late blocks cause.
-	staleRounds = 4
-	// slowResponseRounds is the polling interval while responses may take long: any may be a whole checkpoint,
-	// or the last one was overtaken. More polls would only put more copies on a slow link.
+	// slowResponseRounds is the age at which an arriving block is late, and the polling interval while responses may
+	// take long: blocks are late, any response may be a whole checkpoint, or the last one was overtaken. More polls
+	// would only put more copies on a slow link.
 	slowResponseRounds = 4
 )
 
@@ -90,9 +88,9 @@ func (f *follower) observeProgress() {
 // back by delivering slowly.
 func (f *follower) checkFreshness() {
 	state := f.store.head.state
-	isStale := f.loop.Now().Sub(state.Timestamp) > staleRounds*f.round || f.store.transitions.getCount() < state.Epoch
+	isStale := f.loop.Now().Sub(state.Timestamp) > slowResponseRounds*f.round || f.store.transitions.getCount() < state.Epoch
 	if now := f.loop.Elapsed(); isStale && now >= f.nextStaleTime {
-		f.nextStaleTime = now + staleRounds*f.round
+		f.nextStaleTime = now + slowResponseRounds*f.round
 		f.pollNextPeer()
 	} else if !isStale && state.Height >= f.pollHeight+renewalBlocks {
 		f.pollIndex, f.wasResponseRedundant = 0, false

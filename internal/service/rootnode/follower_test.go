@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
@@ -195,7 +196,7 @@ func TestServerLimitsTheBytesSentToOnePeer(t *testing.T) {
 	}
 	c.world.RunFor(testRound)
 	sent := c.world.GetTraffic(source.id, kindSyncResponse).SentBytes - before
-	require.InDelta(t, peerBytesPerSecond*int(peerBurst/time.Second), sent, targetResponseSize)
+	require.InDelta(t, int(peerBurst/bounded.ByteCost), sent, targetResponseSize)
 }
 
 func TestServerAcceptsExtremeRequests(t *testing.T) {

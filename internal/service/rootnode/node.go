@@ -105,8 +105,11 @@ func (n *Node) Start() {
 	n.observeHead()
 	n.follower.observeProgress()
 	n.importer.isStarted = true
-	host.Repeat(n.loop, leaseInterval, n.application.renewLease)
-	host.Repeat(n.loop, stallCheckInterval, n.stalls.checkProgress)
+	host.Repeat(n.loop, leaseInterval, func() {
+		n.application.renewLease()
+		n.stalls.checkProgress()
+		n.checkpointer.saveIfDue()
+	})
 }
 
 // Submit sends items to the root leaders until a final block includes them or makes them obsolete.

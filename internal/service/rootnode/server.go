@@ -22,9 +22,8 @@ const (
 	spareSubscriberCount = 16
 	// targetResponseSize is the size at which a response stops growing: about one round of a 5 Mbit/s link.
 	targetResponseSize = 128 << 10
-	// peerBytesPerSecond and peerBurst limit the responses to one peer. Requests over the limit are dropped.
-	peerBytesPerSecond = 1 << 20
-	peerBurst          = 2 * time.Second
+	// bounded.ByteCost and peerBurst limit the responses to one peer. Requests over the limit are dropped.
+	peerBurst = 2 * time.Second
 )
 
 type subscription struct {
@@ -86,7 +85,7 @@ func (s *server) handleRequest(from protocol.ValidatorID, request *SyncRequest) 
 	if len(response.Transitions) == 0 && response.Checkpoint == nil && len(response.Blocks) == 0 {
 		return nil
 	}
-	s.responseLimiter.AddCost(from, time.Duration(codec.MeasureSize(response))*time.Second/peerBytesPerSecond, now)
+	s.responseLimiter.AddCost(from, time.Duration(codec.MeasureSize(response))*bounded.ByteCost, now)
 	s.loop.Send(response, from)
 	return nil
 }

@@ -8,31 +8,31 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-const (
-	stallCheckInterval = 2 * time.Second
-	stallLogInterval   = 30 * time.Second
-)
+const stallLogInterval = 30 * time.Second
 
-// stallReporter names what the validator waits for while it applies no block, or has not caught up.
+// stallReporter names what the validator waits for while it applies no block for a RootTimeout, or has not caught up.
 type stallReporter struct {
 	loop   host.Host
 	store  *store
 	engine *rootengine.Engine
 	onWait func(description string)
 
-	height      protocol.RootHeight
-	nextLogTime time.Duration
+	height       protocol.RootHeight
+	progressTime time.Duration // When checkProgress first saw height.
+	nextLogTime  time.Duration
 }
 
 func (r *stallReporter) checkProgress() {
-	description, height := "", r.store.head.state.Height
-	if height == r.height || !r.engine.IsCaughtUp() {
+	description, height, now := "", r.store.head.state.Height, r.loop.Elapsed()
+	if height != r.height {
+		r.height, r.progressTime = height, now
+	}
+	if now-r.progressTime > r.store.head.state.Parameters.RootTimeout || !r.engine.IsCaughtUp() {
 		description = r.engine.DescribeWait()
 	}
-	if now := r.loop.Elapsed(); description != "" && now >= r.nextLogTime {
+	if description != "" && now >= r.nextLogTime {
 		r.nextLogTime = now + stallLogInterval
 		r.loop.Logger().Warn("root consensus is waiting", "height", height, "for", description)
 	}
-	r.height = height
 	r.onWait(description)
 }
