@@ -11,7 +11,7 @@ const (
 	TimeoutFault TimeoutReason = iota
 	// TimeoutWithholding also costs the leader trust. It needs a ShardQuorum, and may follow the end of the term.
 	TimeoutWithholding
-	// TimeoutSlow starts an early handover without a penalty, on the votes of a TimeoutQuorum.
+	// TimeoutSlow returns to a standby or starts an early handover, on the votes of a TimeoutQuorum.
 	TimeoutSlow
 	// TimeoutHandover is the vote of the nominated successor, which proves that it is live.
 	TimeoutHandover

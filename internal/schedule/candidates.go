@@ -14,6 +14,9 @@ import (
 // a fifth pretends: slow ones then reach at most the 52nd percentile, and very fast ones start at the 64th.
 const referencePercentile = 58
 
+// minCapacityPercent of the reference is the geometric mean of a mid-range machine and a slow one, which measures 35-50%.
+const minCapacityPercent = 62
+
 // maxAbsentDivisor limits the absent seats that SelectCandidates does not count to a fifth.
 const maxAbsentDivisor = 5
 
@@ -39,7 +42,7 @@ type rankedMember struct {
 
 // SelectCandidates returns, sorted by ID, the members of committee that may lead, relay, collect or route (L2).
 //
-// It passes over members that are absent, below half of the network's reference capacity, or excluded after a
+// It passes over members that are absent, well below the network's reference capacity, or excluded after a
 // failed term. Attackers can avoid each of these filters, so together with reachability they leave half of the
 // seats: a fifth of the seats is then at most 40% of the candidates. If too few remain, the oldest exclusion
 // expires first, and then the fastest slow member returns. For that last step up to a fifth of the seats do not
@@ -89,7 +92,7 @@ func rankMembers(s *rootchain.State, committee *protocol.Committee) []rankedMemb
 			members[seat] = rankedMember{id, reason, rank}
 		}
 	}
-	minCapacity := computeReferenceCapacity(s) / 2
+	minCapacity := computeReferenceCapacity(s) * minCapacityPercent / 100
 	for seat, id := range committee.Members {
 		member := rankedMember{id: id}
 		switch validator := &s.Validators[id]; {

@@ -68,11 +68,15 @@ func (r *record) addMeasurement(added Measurement) {
 // mergeMeasurement keeps, in place, one entry for each of the latest limit leaders. A leader that reports
 // again only replaces its own entry.
 func mergeMeasurement(measurements []Measurement, added Measurement, limit int) []Measurement {
-	measurements = slices.DeleteFunc(measurements, func(m Measurement) bool { return m.Leader == added.Leader })
+	measurements = removeMeasurement(measurements, added.Leader)
 	if len(measurements) == limit {
 		measurements = slices.Delete(measurements, 0, 1)
 	}
 	return append(measurements, added)
+}
+
+func removeMeasurement(measurements []Measurement, leader protocol.ValidatorID) []Measurement {
+	return slices.DeleteFunc(measurements, func(m Measurement) bool { return m.Leader == leader })
 }
 
 // Tally collects the evidence of one epoch. It must not change after Window.Advance takes it.

@@ -138,9 +138,10 @@ func TestEncodeDelayNeverReturnsNoDelay(t *testing.T) {
 	}
 }
 
-func TestS15HeartbeatMayBeOneEpochLate(t *testing.T) {
+func TestS15HeartbeatMayBeEpochsLate(t *testing.T) {
 	late := newTermTally(Counts{Samples: 1})
 	late.MarkOnline(0)
 	window := Window{}.Advance(newTermTally(Counts{Samples: 4}), 8).Advance(newTermTally(Counts{Samples: 2}), 8).Advance(late, 8)
-	require.EqualValues(t, 3, window.GetEvidence(0).ExcusedSamples)
+	require.EqualValues(t, 7, window.GetEvidence(0).ExcusedSamples)
+	require.Zero(t, new(window.GetEvidence(0)).ComputeWorkShare())
 }

@@ -111,7 +111,7 @@ func (w Window) GetEvidence(id protocol.ValidatorID) Evidence {
 		WindowEpochs: len(w.epochs),
 		Measurements: make([]Measurement, 0, len(w.epochs)*maxEpochMeasurements),
 	}
-	var unexcusedCount uint32 // Of the previous epoch.
+	var unexcusedCount uint32 // Since the latest epoch with a vote or a heartbeat.
 	for _, tally := range w.epochs {
 		if int(id) >= len(tally.records) {
 			continue
@@ -121,11 +121,11 @@ func (w Window) GetEvidence(id protocol.ValidatorID) Evidence {
 			evidence.RegisteredEpochs++
 		}
 		evidence.addCounts(r.Counts)
-		if r.isOnline && r.Votes == 0 { // The heartbeat of a machine that is too slow to vote may be an epoch late.
+		if r.isOnline && r.Votes == 0 { // The heartbeat of a machine that is too slow to vote may be epochs late.
 			evidence.ExcusedSamples += unexcusedCount
 		}
-		if unexcusedCount = r.Samples - r.Votes; r.isOnline {
-			evidence.ExcusedSamples, unexcusedCount = evidence.ExcusedSamples+unexcusedCount, 0
+		if unexcusedCount += r.Samples - r.Votes; r.isOnline {
+			evidence.ExcusedSamples, unexcusedCount = evidence.ExcusedSamples+r.Samples-r.Votes, 0
 		}
 		for _, measurement := range r.measurements[:r.measurementCount] {
 			evidence.Measurements = mergeMeasurement(evidence.Measurements, measurement, math.MaxInt)

@@ -51,6 +51,15 @@ func (t *ShardTally) AddDelays(leader protocol.ValidatorID, members []protocol.V
 	})
 }
 
+// RemoveDelays retracts the measurements by leader.
+func (t *ShardTally) RemoveDelays(leader protocol.ValidatorID) {
+	t.records = slices.Clone(t.records)
+	for index := range t.records {
+		r := &t.records[index]
+		r.measurementCount = uint8(len(removeMeasurement(r.measurements[:r.measurementCount], leader)))
+	}
+}
+
 // AddCounts adds counts to the evidence of validator id.
 func (t *ShardTally) AddCounts(id protocol.ValidatorID, counts Counts) {
 	t.editRecords([]protocol.ValidatorID{id}, func(_ int, r *record) { r.addCounts(counts) })

@@ -26,8 +26,9 @@
 // or a restart of the whole network thus advances a deadline by at most one RootTimeout. The deadlines of nominees,
 // handovers and samples also count runs, so that no single root leader can make one pass.
 //
-//   - The term has a block and TermDuration has passed, or the epoch has changed: The root nominates a successor,
-//     and announces the term after the nominee's vote (L4).
+//   - The term has a block and TermDuration has passed, or the epoch has changed: Once the term has lasted half a
+//     TermDuration, the root nominates a successor. It announces the term after the nominee's vote (L4).
+//   - Votes that the leader is slow: Forced end if a standby can replace a drawn leader, and otherwise a nomination.
 //   - The leader's closing block is recorded: The successor starts; its headers may follow in the same root block.
 //   - Timeout votes from seats - quorum + 1 members, or from the leader: Forced end.
 //   - The shard is stalled, and its term belongs to the previous epoch: Forced end.
@@ -37,8 +38,8 @@
 //     Forced end.
 //
 // A forced end drops the non-final blocks and opens a term of the current assignment, numbered above both the old
-// term and its successor. Its leader is a standby if one remains: a recent leader that served a full term. A standby
-// only completes the failed term's duration (L2).
+// term and its successor. Its leader is a standby if one remains: a recent leader that completed a term. A standby
+// only completes the failed term's duration, or serves half of one if that is longer (L2).
 //
 // A forced end excludes the leader from the draws for a time. The term counts as failed, which costs trust, only if
 // a shard quorum votes that the leader withheld work.

@@ -177,7 +177,7 @@ func TestAssignmentDivergesNotAfterReplayOrCheckpoint(t *testing.T) {
 	require.Equal(t, d.State.GetAssignmentHashes(), replayed.GetAssignmentHashes())
 	require.Equal(t, d.State.GetAssignmentHashes(), restored.GetAssignmentHashes())
 	require.Equal(t, "ea1027d70c7ec9cce93542343358b045e5eeca67604d753e572815c44f29dfbf", d.State.GetAssignmentHashes()[0].Hash.String())
-	require.Equal(t, "568b126e843b0dc6b4678f8a1e4824735ab50101d23d04736be24c207bfc6dd9", d.State.Assignment.Hash().String())
+	require.Equal(t, "58d6ad78c80440a25a4b92c392d416e944efa2a31fb59b29ed4952f398d68df4", d.State.Assignment.Hash().String())
 }
 
 func TestDecodeStateRefusesOtherData(t *testing.T) {

@@ -35,9 +35,12 @@ func GetHandoverDuration(s *State) time.Duration {
 	return min(GetEpochDuration(s), 2*s.Parameters.ShortEpochDuration)
 }
 
+// isEpochShort reports whether the epoch that is closing has been shortened by a repair.
+func isEpochShort(s *State) bool { return s.getElapsed(s.epochOpened) < getFullEpochDuration(s) }
+
 // updateExcessShortEpochs accounts for the epoch that is closing.
 func updateExcessShortEpochs(s *State) {
-	if s.getElapsed(s.epochOpened) < getFullEpochDuration(s) {
+	if isEpochShort(s) {
 		s.excessShortEpochs++
 	} else {
 		s.excessShortEpochs = max(s.excessShortEpochs-1, 0)

@@ -73,27 +73,38 @@ func applyReport(t *transition, report *protocol.VoteReport) error {
 	record = t.editRecord(block.Shard)
 	if len(report.Delays) > 0 && !sample.HasDelays {
 		sample.HasDelays = true
-		record.evidence.AddDelays(sample.Leader, sample.Committee.Members, report.Delays)
-		record.capacity.addReport(sample.Leader, report.Delays)
+		recordDelays(t.state, record, &sample, report.Delays)
 	}
 	record.Samples = slices.Clone(record.Samples)
 	record.Samples[index] = sample
 	return nil
 }
 
+// recordDelays ignores a leader whose term had a forced end, so a liar must serve a term for each lie. A low quorum
+// capacity shortens the epoch at once, and cannot be retracted, so it needs a leader that has already served.
+func recordDelays(s *State, record *ShardRecord, sample *Sample, delays []uint16) {
+	isCurrent, isStandby := sample.Block.Term == record.Term.Number, slices.Contains(record.Standbys, sample.Leader)
+	if isCurrent || isStandby {
+		record.evidence.AddDelays(sample.Leader, sample.Committee.Members, delays)
+	}
+	if isCurrent && hasServedMinimumTerm(s, record) || isStandby {
+		record.capacity.addReport(sample.Leader, delays)
+	}
+}
+
 func hasExpiredSample(s *State, record *ShardRecord) bool {
 	return len(record.Samples) > 0 && hasMissedDeadline(s, record.Samples[0].opened, sampleTimeouts)
 }
 
-// closeOldestSample discards the sample if the shard has stopped, because whatever blocks its headers
+// closeOldestSample counts no missed vote if the shard has stopped, because whatever blocks its headers
 // may also have blocked the reports of members that were online.
 func closeOldestSample(s *State, record *ShardRecord) {
+	sample := &record.Samples[0]
+	if sample.FinalTime > s.EpochStart { // The last samples of an epoch close in the next one.
+		record.evidence.MarkOnline(sample.Committee.Members, sample.Voted)
+	}
 	if !s.hasTimedOut(record.progressed, 1) {
-		sample := &record.Samples[0]
 		record.evidence.AddVotes(sample.Committee.Members, sample.Voted)
-		if sample.FinalTime > s.EpochStart { // The last samples of an epoch close in the next one.
-			record.evidence.MarkOnline(sample.Committee.Members, sample.Voted)
-		}
 		record.Absent = nil
 		for seat, id := range sample.Committee.Members {
 			if !sample.Voted.Has(seat) {

@@ -1,12 +1,15 @@
 package rootchain_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/reputation"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/protocol"
 )
@@ -41,8 +44,7 @@ func TestReportRules(t *testing.T) {
 	altered.Votes.Signers = protocol.Bitmap{1, 1}
 	d.requireRefused(newReportBody(altered), "bitmap has 2 bytes")
 
-	// The sample outlives its term, and keeps the first delays.
-	d.commit(newTimeoutBody(d.SignTimeout(0)))
+	// The sample keeps the first delays.
 	d.commit(newReportBody(d.SignReport(sample, []uint16{1, 2, 3, 0, 0}, 0)))
 	d.commit(newReportBody(d.SignReport(sample, []uint16{90, 90, 90, 90, 0}, 3)))
 	require.Equal(t, protocol.Bitmap{0b1111}, d.State.Shards[0].Samples[0].Voted)
@@ -160,4 +162,42 @@ func TestS15AbsenteesKeepShardSeatsAndAtMostTenPercentLoseTheRoot(t *testing.T) 
 		require.Contains(t, []int{31, 32}, len(d.listOnlineMembers(d.State.Assignment.Root)))
 		d.runEpochs(1)
 	}
+}
+
+func TestL2LeaderThatFailsEarlyMeasuresNobody(t *testing.T) {
+	for _, isReportLate := range []bool{false, true} {
+		d := newDriver(t, rootchaintest.NewNetwork(1, 5, protocol.DefaultParameters(5, 1, time.Minute)))
+		d.runUntilSample()
+		sample := &d.State.Shards[0].Samples[0]
+		bodies := []*protocol.RootBody{newReportBody(d.SignReport(sample, []uint16{90, 90, 90, 90, 90}, 4)), newTimeoutBody(d.SignTimeout(0))}
+		if isReportLate {
+			slices.Reverse(bodies)
+		}
+		d.commit(bodies[0])
+		d.commit(bodies[1])
+		require.True(t, d.State.Shards[0].Samples[0].Voted.Has(4), "the sample outlives its term")
+		require.Zero(t, rootchain.RankShards(d.State)[0].QuorumCapacity)
+		d.CloseEpoch()
+		lie := reputation.Measurement{Leader: sample.Leader, Rate: reputation.ComputeRate(90)}
+		require.NotContains(t, d.State.Evidence.GetEvidence((sample.Leader+1)%5).Measurements, lie)
+	}
+}
+
+// False delays shorten the epochs, and the root records no vote of one member in one of them.
+func TestS15ShortEpochWithoutAVoteCostsNoTrust(t *testing.T) {
+	d := newDriver(t, rootchaintest.NewNetwork(1, 40, protocol.DefaultParameters(40, 2, time.Minute)))
+	d.runFor(45 * time.Second)
+	d.getDelay = func(leader, _ protocol.ValidatorID) uint16 {
+		if d.State.Assignment.Shards[1].HasMember(leader) {
+			return 1000
+		}
+		return 10
+	}
+	d.runEpochs(2)
+	start, omitted := d.State.Timestamp, d.listFollowers()[0]
+	d.IsDown[omitted] = true
+	d.runEpochs(1)
+	require.Less(t, d.State.Timestamp.Sub(start), time.Minute)
+	require.Positive(t, d.State.Evidence.GetEvidence(omitted).ExcusedSamples)
+	require.Empty(t, d.listPenalizedValidators())
 }

@@ -17,7 +17,9 @@ func newEpochTally(s *State) *reputation.Tally {
 		if hasSeat := (m.Status == Seated) == (s.Epoch >= m.SeatEpoch); !hasSeat {
 			tally.MarkUnseated(protocol.ValidatorID(id))
 		}
-		if m.HeartbeatTime > 0 && m.HeartbeatEpoch+1 >= s.Epoch { // A short epoch may have no time for a heartbeat of its own.
+		// A short epoch may have no time for a heartbeat of its own, and all of its samples may be one faulty leader's.
+		hasRecentHeartbeat := m.HeartbeatTime > 0 && m.HeartbeatEpoch+1 >= s.Epoch
+		if hasRecentHeartbeat || isEpochShort(s) && s.Evidence.CountEpochsWithoutVote(protocol.ValidatorID(id)) == 0 {
 			tally.MarkOnline(protocol.ValidatorID(id))
 		}
 	}

@@ -9,13 +9,42 @@ import (
 // maxStandbys bounds ShardRecord.Standbys. A reshuffle moves a quarter of them, and a fault can stop others.
 const maxStandbys = 4
 
-func (r *ShardRecord) addStandby(leader protocol.ValidatorID) {
-	r.removeStandby(leader)
-	r.Standbys = appendBounded(r.Standbys, leader, maxStandbys)
+// hasServedMinimumTerm reports whether the term may end with a new draw. Half a TermDuration lets a replacement drain
+// the backlog of a failed term before the next one can fail, and qualifies a standby however short the epochs are (L2).
+func hasServedMinimumTerm(s *State, record *ShardRecord) bool {
+	return s.getElapsed(record.termStarted) >= s.Parameters.TermDuration/2
+}
+
+// canReturnToStandby reports whether the leader is no standby, and a forced end by signers would replace it with one.
+func canReturnToStandby(s *State, record *ShardRecord, signers protocol.Bitmap) bool {
+	return !slices.Contains(record.Standbys, record.Term.Leader) &&
+		slices.Contains(record.Standbys, s.schedule.DrawReplacement(s, record.Head.Shard, matchSeats(record.Term.Committee, signers)))
+}
+
+func (r *ShardRecord) addLeaderToStandbys() {
+	if r.hasBlockInTerm() {
+		r.removeStandby(r.Term.Leader)
+		r.Standbys = appendBounded(r.Standbys, r.Term.Leader, maxStandbys)
+	}
 }
 
 func (r *ShardRecord) removeStandby(leader protocol.ValidatorID) {
 	if index := slices.Index(r.Standbys, leader); index >= 0 {
 		r.Standbys = slices.Concat(r.Standbys[:index], r.Standbys[index+1:])
 	}
+}
+
+// ListPossibleLeaders returns the validators that lead the shard or may lead it next, possibly with repeats. They open
+// their connections ahead of use, because a handshake would add three round trips to a term's first block.
+func (s *State) ListPossibleLeaders(record *ShardRecord) []protocol.ValidatorID {
+	ids := []protocol.ValidatorID{record.Term.Leader, record.GetNewestTerm().Leader}
+	if record.Nominee != nil {
+		ids = append(ids, record.Nominee.ID)
+	}
+	for _, id := range slices.Backward(record.Standbys) {
+		if id != record.Term.Leader && s.Assignment.Shards[record.Head.Shard].HasMember(id) {
+			return append(ids, id)
+		}
+	}
+	return ids
 }

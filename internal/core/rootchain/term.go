@@ -69,10 +69,8 @@ func advanceTerm(t *transition, shard protocol.ShardID) {
 	case nominee == nil:
 		// A term without a block is left to the progress deadline, which has a backoff.
 		isComplete := record.hasBlockInTerm() && s.getElapsed(record.drawnTermStarted) >= s.Parameters.TermDuration
-		if isComplete {
-			t.editRecord(shard).addStandby(record.Term.Leader)
-		}
-		if isComplete || record.Term.Epoch != s.Epoch {
+		if (isComplete || record.Term.Epoch != s.Epoch) && hasServedMinimumTerm(s, record) {
+			t.editRecord(shard).addLeaderToStandbys()
 			nominateSuccessor(s, t.editRecord(shard), 0)
 		}
 	case record.Term.Epoch != s.Epoch && s.IsStalled(shard): // A handover would only delay the committee that can repair it.
@@ -124,6 +122,9 @@ func isLeaderPenalized(s *State, term *Term) bool {
 func forceTermEnd(s *State, record *ShardRecord, liveSeats protocol.Bitmap) {
 	term := record.Term
 	record.removeStandby(term.Leader)
+	if !hasServedMinimumTerm(s, record) {
+		record.evidence.RemoveDelays(term.Leader)
+	}
 	if !record.hasBlockInTerm() {
 		record.FailedTerms++
 	}

@@ -237,5 +237,25 @@ func TestL2StandbyOnlyCompletesTheFailedTerm(t *testing.T) {
 	d.commit(newTimeoutBody(d.SignTimeout(0, successor.Leader)))
 	term := d.State.Shards[0].Term
 	require.Contains(t, d.State.Shards[0].Standbys, term.Leader)
-	require.Less(t, d.runUntilSuccessor().OpenTime.Sub(term.OpenTime), duration/2)
+	d.runUntil(func() bool { return d.State.Shards[0].Nominee != nil })
+	require.Equal(t, duration/2, d.State.Timestamp.Sub(term.OpenTime), "a standby gets the minimum term, and not a full one")
+}
+
+func TestL2ReshuffleLeavesAReplacementItsMinimumTerm(t *testing.T) {
+	d := newDriver(t, newNetwork(20, 1))
+	d.runFor(epochDuration - time.Second)
+	d.commit(newTimeoutBody(d.SignTimeout(0)))
+	term := d.State.Shards[0].Term
+	d.runUntil(func() bool { return d.State.Shards[0].Nominee != nil })
+	require.Equal(t, term.Epoch+1, d.State.Epoch)
+	require.GreaterOrEqual(t, d.State.Timestamp.Sub(term.OpenTime), d.State.Parameters.TermDuration/2)
+	require.Contains(t, d.State.Shards[0].Standbys, term.Leader)
+}
+
+func TestL3SlowDrawnLeaderIsReplacedByAStandbyAtOnce(t *testing.T) {
+	d := newDriver(t, rootchaintest.NewNetwork(1, 40, protocol.DefaultParameters(40, 1, time.Hour)))
+	successor, standby := d.runUntilSuccessor(), d.State.Shards[0].Term.Leader
+	d.runUntil(func() bool { return d.State.Shards[0].Term.Number == successor.Number })
+	d.commit(newTimeoutBody(d.SignTimeoutFor(protocol.TimeoutSlow, 0)))
+	require.Equal(t, standby, d.State.Shards[0].Term.Leader)
 }

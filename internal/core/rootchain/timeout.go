@@ -75,6 +75,10 @@ func applyTimeout(t *transition, timeout *protocol.TimeoutCertificate) error {
 			forceTermEnd(s, record, signers)
 		}
 	case protocol.TimeoutSlow:
+		if canReturnToStandby(s, record, signers) { // A handover would wait for the slow leader's closing block.
+			forceTermEnd(s, record, signers)
+			break
+		}
 		record.removeStandby(voters.Leader)
 		nominateSuccessor(s, record, 0)
 	case protocol.TimeoutHandover:

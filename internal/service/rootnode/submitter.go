@@ -66,8 +66,10 @@ func encodeItem[P codec.Value](item P) string { return string(codec.Encode(item)
 func (s *submitter) observeFinal(state *rootchain.State) {
 	s.state, s.pending = state, *state.Filter(&s.pending)
 	var leaders []protocol.ValidatorID
-	isNominee := func(record *rootchain.ShardRecord) bool { return record.Nominee != nil && record.Nominee.ID == s.self }
-	if slices.ContainsFunc(state.Shards, s.isShardLeader) || slices.ContainsFunc(state.Shards, isNominee) {
+	mayLead := func(record *rootchain.ShardRecord) bool {
+		return slices.Contains(state.ListPossibleLeaders(record), s.self)
+	}
+	if slices.ContainsFunc(state.Shards, mayLead) {
 		leaders = s.listLeaders(connectedLeaderCount)
 	}
 	s.loop.KeepConnected("root recipients", leaders)

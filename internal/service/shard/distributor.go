@@ -100,7 +100,7 @@ func newDistributor(env *environment, term *rootchain.Term) *distributor {
 }
 
 func (d *distributor) sendProposal(proposal *Proposal, votes *tally) *transmission {
-	for _, next := range listLeadersWithNominee(d.root.Shards[votes.block.Shard]) {
+	for _, next := range d.root.ListPossibleLeaders(d.root.Shards[votes.block.Shard]) {
 		d.proposals.Resume(next) // The next term cannot start without the closing block.
 	}
 	recipients := slices.Concat(d.term.Committee.Members, listIncomingMembers(d.root, votes.block.Shard, d.term))

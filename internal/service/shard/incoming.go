@@ -53,18 +53,10 @@ func listShardPeers(root *rootchain.State, shard protocol.ShardID, self protocol
 			}
 		}
 	}
-	if slices.Contains(listLeadersWithNominee(record), self) {
+	if slices.Contains(root.ListPossibleLeaders(record), self) {
 		for _, other := range root.Shards {
-			peers = append(peers, listLeadersWithNominee(other)...)
+			peers = append(peers, root.ListPossibleLeaders(other)...)
 		}
 	}
 	return peers
-}
-
-// listLeadersWithNominee lets a nominee finish its handshakes before the first credits of its term.
-func listLeadersWithNominee(record *rootchain.ShardRecord) []protocol.ValidatorID {
-	if record.Nominee == nil {
-		return listLeaders(record)
-	}
-	return append(listLeaders(record), record.Nominee.ID)
 }

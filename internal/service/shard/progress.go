@@ -37,8 +37,15 @@ type creditWait struct {
 }
 
 func newProgressMonitor(env *environment, shard protocol.ShardID, limit int) *progressMonitor {
-	return &progressMonitor{environment: env, shard: shard, limit: limit, newest: env.root.GetHead(shard), streams: make([]creditWait, len(env.root.Shards))}
+	m := &progressMonitor{environment: env, shard: shard, limit: limit, newest: env.root.GetHead(shard), streams: make([]creditWait, len(env.root.Shards))}
+	if m.newest.Closing { // The successor's first block was due a root pass ago. At worst it must fetch the closing block.
+		m.expectBlock()
+	}
+	return m
 }
+
+// expectBlock leaves the leader an input limit for a block that is already due, and so needs no idle interval.
+func (m *progressMonitor) expectBlock() { m.newestTime = m.now - m.limit + m.getInputLimit() }
 
 // getInputLimit returns the time in which blocks must reflect a final root block and its credits. It allows for a
 // pull over a new connection, or a source that withholds its pushes could have an honest leader excluded (L4).
@@ -82,7 +89,7 @@ func (m *progressMonitor) observeTick() verdict {
 			return verdict{protocol.TimeoutSlow, "no block follows a large one"}
 		}
 	case m.isPipelineFull(): // Of certified headers.
-		m.newestTime = m.now - m.limit + m.getInputLimit()
+		m.expectBlock()
 	case m.newest.Closing && m.newest.Term == m.root.Shards[m.shard].Term.Number: // Only the root can end the term now.
 	case m.now-m.newestTime >= m.limit:
 		return verdict{protocol.TimeoutFault, "the leader proposes no block"}

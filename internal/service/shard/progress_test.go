@@ -122,3 +122,13 @@ func TestL3LowRateIsAFaultOnlyWithoutANewBlock(t *testing.T) {
 		require.Equal(t, expected, actual.reason)
 	}
 }
+
+func TestL3SuccessorGetsNoIdleIntervalForItsFirstBlock(t *testing.T) {
+	m, c, _ := newTestMonitor()
+	c.State.GetHead(0).Closing = true
+	m = newProgressMonitor(m.environment, 0, progressTicks)
+	for range m.getInputLimit() - 1 {
+		require.Zero(t, m.observeTick())
+	}
+	require.Equal(t, "the leader proposes no block", m.observeTick().cause)
+}
