@@ -85,7 +85,7 @@ func (r *ranking) hasSigned(id protocol.ValidatorID) bool {
 	})
 }
 
-func (r *ranking) orderRelays(relays []protocol.ValidatorID) (signers []protocol.ValidatorID) {
+func (r *ranking) orderRelays(relays []protocol.ValidatorID) []protocol.ValidatorID {
 	r.sections = slices.DeleteFunc(r.sections, r.scoreIfDue)
 	for _, relay := range relays {
 		if r.records[relay] == nil {
@@ -96,15 +96,20 @@ func (r *ranking) orderRelays(relays []protocol.ValidatorID) (signers []protocol
 		left, right := r.records[a], r.records[b]
 		return cmp.Or(cmp.Compare(left.getCost(), right.getCost()), cmp.Compare(left.tieBreaker, right.tieBreaker))
 	})
-	var others []protocol.ValidatorID
-	for _, relay := range relays {
-		if r.hasSigned(relay) {
-			signers = append(signers, relay)
+	return moveToFront(relays, r.hasSigned)
+}
+
+// moveToFront returns the ids that match, and then the others, each in their original order.
+func moveToFront(ids []protocol.ValidatorID, matches func(protocol.ValidatorID) bool) []protocol.ValidatorID {
+	var first, others []protocol.ValidatorID
+	for _, id := range ids {
+		if matches(id) {
+			first = append(first, id)
 		} else {
-			others = append(others, relay)
+			others = append(others, id)
 		}
 	}
-	return append(signers, others...)
+	return append(first, others...)
 }
 
 func (r *ranking) scoreIfDue(s *section) (isDue bool) {

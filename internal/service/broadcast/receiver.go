@@ -127,6 +127,8 @@ func (r *receiver[M]) relayFragment(e *reception[M], fragment *Fragment[M]) {
 	recipients := slices.DeleteFunc(slices.Compact(fragment.ForwardTo), func(id protocol.ValidatorID) bool {
 		return id == self || groups.GetIndex(id) != group || !e.HasRecipient(id)
 	})
+	// The candidates are the faster members, so they are likely to complete the quorum.
+	recipients = moveToFront(recipients, func(id protocol.ValidatorID) bool { return slices.Contains(groups[group], id) })
 	e.relayedBytes = len(fragment.Part.Data) * len(recipients)
 	totalBytes := 0
 	for _, other := range r.receptions {
@@ -145,7 +147,11 @@ func (r *receiver[M]) deliverMessage(e *reception[M]) {
 		return
 	}
 	e.nextDeliveryTime = r.Loop.Elapsed() + repairInterval
-	if err := r.handlePayload(e.Origin, e.decoder.Decode()); err != nil {
+	payload, err := DecompressPayload(e.decoder.Decode())
+	if err == nil {
+		err = r.handlePayload(e.Origin, payload)
+	}
+	if err != nil {
 		r.Loop.Logger().Warn("refused an invalid block", "leader", e.Origin, "error", err)
 	}
 }

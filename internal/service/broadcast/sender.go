@@ -58,7 +58,7 @@ func (s *sender[M]) sendMessage(message M, peers []protocol.ValidatorID) {
 	s.transmissions = slices.DeleteFunc(s.transmissions, func(t *transmission[M]) bool { return !s.isCurrent(t.Slot) })
 	payload := codec.Encode(message)
 	isSmall := len(payload) <= s.FragmentSize && len(payload)*len(peers) <= maxDirectFragments*s.FragmentSize
-	if isSmall || !s.sendFragments(slot, payload, s.selectAvailable(peers)) {
+	if isSmall || !s.sendFragments(slot, compressPayload(payload), s.selectAvailable(peers)) {
 		s.Loop.Send(message, peers...)
 	}
 }

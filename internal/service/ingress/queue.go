@@ -84,13 +84,13 @@ func NewQueue(config QueueConfig) *Queue {
 		replies:         make(map[protocol.ValidatorID]*Acknowledgement),
 		bodyHashes:      make(map[protocol.Hash]bool),
 	}
-	q.verifier = verifier{loop: config.Loop, isPaused: q.hasFullBlock}
+	q.verifier = verifier{loop: config.Loop, countMissing: q.countMissing}
 	return q
 }
 
-// hasFullBlock reports whether the verified transfers fill a block of two short intervals.
-func (q *Queue) hasFullBlock() bool {
-	return q.ready.GetTotalWeight() >= 2*q.config.Controller.GetSizeLimit()
+// countMissing returns the payments by which the verified transfers fall short of a block of two short intervals.
+func (q *Queue) countMissing() int {
+	return min(2*q.config.Controller.GetSizeLimit(), protocol.MaxBlockPayments) - q.ready.GetTotalWeight()
 }
 
 // AddForward takes a Forward for the queue's term. It does not acknowledge one that exceeds the sender's quota.

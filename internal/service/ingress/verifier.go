@@ -23,9 +23,11 @@ type requester struct {
 // verifier checks payer signatures in batches, one at a time, which limits that work to one core. It shares
 // that core, and the checks against the state, equally by payments among the size classes of all requesters.
 type verifier struct {
-	loop           host.Host
-	jobs           bounded.FairQueue[jobOwner, verificationJob]
-	isPaused       func() bool // Optional. The owner calls startBatch when a pause ends.
+	loop host.Host
+	jobs bounded.FairQueue[jobOwner, verificationJob]
+	// countMissing optionally returns the payments that the owner can take now; it calls startBatch when that grows. A batch
+	// holds them all, because only one starts in each iteration of the loop, which may take as long as a block.
+	countMissing   func() int
 	isRunning      bool
 	isRemainderDue bool
 }
@@ -49,7 +51,14 @@ func (v *verifier) addJob(owner requester, transfers []*protocol.Transfer, job v
 
 func (v *verifier) hasJobs() bool { return v.isRunning || v.jobs.GetTotalWeight() > 0 }
 
-func (v *verifier) canStart() bool { return !v.isRunning && (v.isPaused == nil || !v.isPaused()) }
+func (v *verifier) getDemand() int {
+	if v.countMissing == nil {
+		return MaxBatchTransfers
+	}
+	return v.countMissing()
+}
+
+func (v *verifier) canStart() bool { return !v.isRunning && v.getDemand() > 0 }
 
 // verifyRemainder verifies, on the loop, the transfers that are too few for a background batch. If a batch is
 // running, they follow it.
@@ -62,7 +71,7 @@ func (v *verifier) verifyRemainder() {
 // verifyOnLoop verifies the next batch before it returns.
 func (v *verifier) verifyOnLoop() {
 	if v.jobs.GetTotalWeight() > 0 {
-		batch, finishJobs := v.takeBatch()
+		batch, finishJobs := v.takeBatch(MaxBatchTransfers)
 		finishJobs(compute.GetEngine(v.loop).VerifyTransfers(batch))
 	}
 }
@@ -72,7 +81,7 @@ func (v *verifier) startBatch() {
 		return
 	}
 	v.isRunning = true
-	batch, finishJobs := v.takeBatch()
+	batch, finishJobs := v.takeBatch(max(v.getDemand(), MaxBatchTransfers))
 	var invalidIndices []int
 	v.loop.RunBackground(func() { invalidIndices = compute.GetEngine(v.loop).VerifyTransfers(batch) }, func() {
 		finishJobs(invalidIndices)
@@ -81,11 +90,11 @@ func (v *verifier) startBatch() {
 	})
 }
 
-func (v *verifier) takeBatch() (batch []*protocol.Transfer, finishJobs func(invalidIndices []int)) {
+func (v *verifier) takeBatch(maxPayments int) (batch []*protocol.Transfer, finishJobs func(invalidIndices []int)) {
 	v.isRemainderDue = false
 	var jobs []verificationJob
 	offsets := []int{0}
-	for paymentCount := 0; paymentCount < MaxBatchTransfers && v.jobs.GetTotalWeight() > 0; {
+	for paymentCount := 0; paymentCount < maxPayments && v.jobs.GetTotalWeight() > 0; {
 		job := v.jobs.Pop()
 		transfers := job.listTransfers()
 		batch, paymentCount = append(batch, transfers...), paymentCount+proposer.CountPayments(transfers)

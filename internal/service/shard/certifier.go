@@ -21,12 +21,14 @@ type certifier struct {
 
 // tally holds the votes on one block.
 type tally struct {
-	block       protocol.BlockReference
-	committee   *protocol.Committee
-	votes       *voting.Collector
-	firstVotes  map[protocol.ValidatorID]*Vote
-	proposed    time.Duration
-	onCertified func(*protocol.Certificate) // Nil once called.
+	block      protocol.BlockReference
+	committee  *protocol.Committee
+	votes      *voting.Collector
+	firstVotes map[protocol.ValidatorID]*Vote
+	proposed   time.Duration
+	// waitStartTime is the latest of the proposal, its retransmissions and the certificates of earlier blocks.
+	waitStartTime time.Duration
+	onCertified   func(*protocol.Certificate) // Nil once called.
 }
 
 func (t *tally) isCertified() bool { return t.onCertified == nil }
@@ -50,12 +52,13 @@ func (c *certifier) openTally(
 	block protocol.BlockReference, committee *protocol.Committee, isSample bool, onCertified func(*protocol.Certificate),
 ) *tally {
 	t := &tally{
-		block:       block,
-		committee:   committee,
-		votes:       c.invalidVoters.NewCollector(c.Signer.BLS(), committee, c.network.ShardVoteMessage(block)),
-		firstVotes:  make(map[protocol.ValidatorID]*Vote),
-		proposed:    c.Loop.Elapsed(),
-		onCertified: onCertified,
+		block:         block,
+		committee:     committee,
+		votes:         c.invalidVoters.NewCollector(c.Signer.BLS(), committee, c.network.ShardVoteMessage(block)),
+		firstVotes:    make(map[protocol.ValidatorID]*Vote),
+		proposed:      c.Loop.Elapsed(),
+		waitStartTime: c.Loop.Elapsed(),
+		onCertified:   onCertified,
 	}
 	c.tallies[getTallyKey(block)] = t
 	c.Loop.After(getReportDelay(c.parameters), func() { c.closeTally(t, isSample) })
@@ -96,6 +99,11 @@ func (c *certifier) handleVote(from protocol.ValidatorID, vote *Vote) error {
 	}
 	if certificate, ok := t.votes.Certify(protocol.ShardQuorum(t.committee.Size())); ok {
 		c.proposals.ConfirmDelivery(getSlot(t.block))
+		for _, other := range c.tallies {
+			if other.block.Height > t.block.Height {
+				other.waitStartTime = c.Loop.Elapsed()
+			}
+		}
 		onCertified := t.onCertified
 		t.onCertified = nil
 		onCertified(certificate)

@@ -3,7 +3,6 @@ package shard
 import (
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/shardvote"
@@ -75,7 +74,7 @@ func (m *Manager) pauseUnusableProposals() {
 			continue
 		}
 		for _, leader := range listLeaders(r.getRecord()) {
-			if !r.pipeline.hasRecentState() {
+			if !r.pipeline.hasRecentState() || r.voter.isTooSlow(r.getRecord()) {
 				m.env.proposals.Pause(leader)
 			}
 		}
@@ -90,9 +89,8 @@ type distributor struct {
 
 // transmission is a proposal that awaits its certificate.
 type transmission struct {
-	proposal  *Proposal
-	tally     *tally
-	nextRetry time.Duration
+	proposal *Proposal
+	tally    *tally
 }
 
 func newDistributor(env *environment, term *rootchain.Term) *distributor {
@@ -105,12 +103,13 @@ func (d *distributor) sendProposal(proposal *Proposal, votes *tally) *transmissi
 	}
 	recipients := slices.Concat(d.term.Committee.Members, listIncomingMembers(d.root, votes.block.Shard, d.term))
 	d.proposals.Send(proposal, slices.DeleteFunc(recipients, func(id protocol.ValidatorID) bool { return id == d.self })...)
-	return &transmission{proposal: proposal, tally: votes, nextRetry: d.Loop.Elapsed() + 2*d.parameters.RootInterval}
+	return &transmission{proposal: proposal, tally: votes}
 }
 
+// retryIfOverdue sends nothing while certificates arrive: a saturated committee is late, and has lost nothing.
 func (d *distributor) retryIfOverdue(t *transmission) {
-	if d.Loop.Elapsed() >= t.nextRetry {
-		t.nextRetry = d.Loop.Elapsed() + 2*d.parameters.RootInterval
+	if now := d.Loop.Elapsed(); now >= t.tally.waitStartTime+2*d.parameters.RootInterval {
+		t.tally.waitStartTime = now
 		d.proposals.Send(t.proposal, t.tally.listMissingVoters()...)
 	}
 }

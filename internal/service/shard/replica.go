@@ -76,6 +76,7 @@ func (r *replica) observeFinal(execution *ledger.Execution) {
 		r.history.AddBlock(execution.Block, r.Loop.Elapsed())
 		r.detector.observeFinal(execution.Block.Header.Reference())
 		r.watchdog.observeFinalBlock(execution.Block, execution.State)
+		r.voter.observeFinalBlock(r.getRecord(), &execution.Block.Header)
 		r.voter.VoteOnFinalSample(r.getRecord(), execution.Block)
 	}
 	r.scheduleWork()

@@ -6,15 +6,23 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/shardvote"
 	"github.com/salvora/salvora/internal/core/voting"
+	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/internal/service/compute"
 	"github.com/salvora/salvora/protocol"
+)
+
+// A slow member that misses trialBlockCount votes in a row tries again once in each trialPeriod blocks.
+const (
+	trialBlockCount = 3 * protocol.MaxPipelineDepth / 2
+	trialPeriod     = 8 * trialBlockCount
 )
 
 // voter delivers the votes that a shardvote.Voter signs in one shard.
 type voter struct {
 	*environment
 	*shardvote.Voter
-	reported []protocol.BlockReference // The open samples that reportOmittedVotes has handled.
+	reported    []protocol.BlockReference // The open samples that reportOmittedVotes has handled.
+	missedCount int                       // Of consecutive blocks that became final before this member's vote.
 }
 
 func newVoter(env *environment) *voter {
@@ -31,6 +39,22 @@ func (v *voter) resendVote(block protocol.BlockReference, leader protocol.Valida
 	if vote, exists := v.FindVote(block); exists {
 		v.sendVote(vote, leader)
 	}
+}
+
+// observeFinalBlock must precede VoteOnFinalSample.
+func (v *voter) observeFinalBlock(record *rootchain.ShardRecord, header *protocol.ShardHeader) {
+	v.missedCount++
+	if _, hasVoted := v.FindVote(header.Reference()); hasVoted || header.Epoch != record.Term.Epoch || !record.Term.Committee.HasMember(v.self) {
+		v.missedCount = 0
+	}
+}
+
+// isTooSlow reports whether this member should only fetch final blocks. It then verifies no signatures, and relays upload
+// nothing for it. Candidates never do so, because they are the quorum's reserve.
+func (v *voter) isTooSlow(record *rootchain.ShardRecord) bool {
+	// The last part of a period lets the pause expire.
+	position := v.missedCount % trialPeriod
+	return position >= trialBlockCount && position < trialPeriod-trialBlockCount && !slices.Contains(schedule.SelectCandidates(v.root, record.Term.Committee), v.self)
 }
 
 // reportOmittedVotes sends the root this validator's votes that the leader's report has left out.

@@ -30,7 +30,10 @@ func (o *Observer[T, P]) ObserveSend(sent host.Message) P {
 		o.manifest, o.decoder = fragment.Manifest, erasure.NewDecoder(fragment.Manifest.Commitment)
 	}
 	message := P(new(T))
-	if hasCompleted, _ := o.decoder.AddFragment(&fragment.Part); !hasCompleted || codec.Decode(o.decoder.Decode(), message) != nil {
+	if hasCompleted, _ := o.decoder.AddFragment(&fragment.Part); !hasCompleted {
+		return nil
+	}
+	if payload, err := broadcast.DecompressPayload(o.decoder.Decode()); err != nil || codec.Decode(payload, message) != nil {
 		return nil
 	}
 	return message
