@@ -156,12 +156,12 @@ func (d *directory) listActive(shard protocol.ShardID, now time.Time) []*endpoin
 	return r.active
 }
 
-// penalize avoids node for penaltyDuration. After a failure, it also needs a new probe.
+// penalize avoids node for retry.SuspicionDuration. After a failure, it also needs a new probe.
 func (d *directory) penalize(node *endpoint, penalty condition, now time.Time) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	previous := node.getCondition(now)
-	node.penalty, node.penaltyEnd = max(penalty, previous), now.Add(penaltyDuration)
+	node.penalty, node.penaltyEnd = max(penalty, previous), now.Add(retry.SuspicionDuration)
 	if r := node.confirmedRoute; r != nil && penalty > previous {
 		r.rankTime = time.Time{}
 	}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/retry"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
 )
@@ -131,7 +132,7 @@ func (d *stateDownload) run(ctx context.Context) error {
 // fetchFirstChunk alternates between fetchChunk and a search for a holder that does not know that its state is final.
 func (d *stateDownload) fetchFirstChunk(ctx context.Context, preferred *endpoint) (*StateChunk, *endpoint, error) {
 	for attempt := 0; ; attempt++ {
-		attemptCtx, cancel := context.WithTimeout(ctx, 2*d.nodes.answerTimeout<<min(attempt, maxReadDoublings))
+		attemptCtx, cancel := context.WithTimeout(ctx, 2*d.nodes.answerTimeout<<min(attempt, retry.MaxTimeoutDoublings))
 		chunk, source, err := d.fetchChunk(attemptCtx, preferred, 0)
 		cancel()
 		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {

@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// penaltyDuration is the time for which a node is avoided after a timeout or a failure.
-	penaltyDuration = 5 * time.Second
 
 	// answerTimeoutRounds is the first wait for a node's answer, in root intervals.
 	answerTimeoutRounds = 6

@@ -11,16 +11,13 @@ import (
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/platform/realtime"
+	"github.com/salvora/salvora/internal/retry"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
 )
 
-const (
-	// maxRefusals is the number of attempts that must be refused before the caller gets the refusal, such as ErrPruned.
-	maxRefusals = 4
-	// maxReadDoublings bounds how often the timeout of a read doubles.
-	maxReadDoublings = 3
-)
+// maxRefusals is the number of attempts that must be refused before the caller gets the refusal, such as ErrPruned.
+const maxRefusals = 4
 
 // ErrPruned reports that the nodes that were asked no longer hold a state or a block.
 var ErrPruned = errors.New("data is pruned")
@@ -69,7 +66,7 @@ func (d *directory) runRead(ctx context.Context, r read) error {
 	var timeoutCount, missingCount int
 	for attempt := 0; ; attempt++ {
 		node = r.selectNode(attempt, node, err)
-		attemptCtx, cancelAttempt := context.WithTimeout(ctx, r.timeout<<min(timeoutCount, maxReadDoublings))
+		attemptCtx, cancelAttempt := context.WithTimeout(ctx, r.timeout<<min(timeoutCount, retry.MaxTimeoutDoublings))
 		err = r.run(attemptCtx, node)
 		cancelAttempt()
 		if err == nil {

@@ -15,8 +15,8 @@ const (
 	// windowGrowth is added for each proof, and 1 is subtracted for each refusal. It is therefore also the
 	// ratio of refusals to proofs in a lasting overload.
 	windowGrowth = 0.5
-	// maxTimeoutDoublings bounds how often the timeouts of one transfer double.
-	maxTimeoutDoublings = 3
+	// MaxTimeoutDoublings bounds how often the timeouts of one transfer double.
+	MaxTimeoutDoublings = 3
 
 	// The following times count hedge delays.
 
@@ -82,7 +82,7 @@ func (f *flow) shrinkWindow(now time.Duration) {
 func (f *flow) startAttempt(target *node, transfers []*Transfer, now time.Duration) {
 	a := &attempt{
 		flow: f, node: target, transfers: transfers, openCount: len(transfers), sendTime: now,
-		timeout: f.hedgeDelay << min(transfers[0].timeoutCount, maxTimeoutDoublings),
+		timeout: f.hedgeDelay << min(transfers[0].timeoutCount, MaxTimeoutDoublings),
 	}
 	for _, transfer := range transfers {
 		transfer.attempt, transfer.flow, transfer.lastNode = a, f, target

@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// suspicionDuration is the time for which a node is avoided after a timeout or a failure.
-	suspicionDuration = 5 * time.Second
+	// SuspicionDuration is the time for which a node is avoided after a timeout or a failure.
+	SuspicionDuration = 5 * time.Second
 	// smoothingDivisor is the inverse of a new sample's weight in a moving average.
 	smoothingDivisor = 4
 	// minUnacknowledged is the number of transfers that any node may have to acknowledge.
@@ -32,9 +32,9 @@ type node struct {
 // acknowledged transfer in flight, so it does not bound the rate of a fast one.
 func (n *node) isFull() bool { return 2*n.unacknowledgedCount >= minUnacknowledged+n.inFlightCount }
 
-func (n *node) isSuspect(now time.Duration) bool { return now-n.suspicionTime < suspicionDuration }
+func (n *node) isSuspect(now time.Duration) bool { return now-n.suspicionTime < SuspicionDuration }
 
-func (n *node) hasRecentProof(now time.Duration) bool { return now-n.proofTime < suspicionDuration }
+func (n *node) hasRecentProof(now time.Duration) bool { return now-n.proofTime < SuspicionDuration }
 
 func (n *node) markSuspect(now time.Duration) { n.suspicionTime, n.hasAccepted = now, false }
 
