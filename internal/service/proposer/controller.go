@@ -22,8 +22,9 @@ import (
 const (
 	// MaxUncertifiedBlocks keeps a leader from running far ahead of its quorum.
 	MaxUncertifiedBlocks = 5
-	// targetRounds, plus a BlockInterval, is the target latency of a certificate.
-	targetRounds = 2
+	// targetRounds, plus a BlockInterval, is the target latency of a certificate. A block passes four stages in series:
+	// its building, two uploads and its execution. A lower target cuts the rate before any of them is saturated.
+	targetRounds = 3
 	// largeBlockPayments fill one fragment for each relay of a committee of 25 (L9).
 	largeBlockPayments = 2 * FullBlockPayments
 	// peakCertificateCount is the number of certificates over which the peak of the limit decays.
@@ -92,12 +93,8 @@ func (c *Controller) IsBlockDue(now time.Duration, hasWork bool, paymentCount in
 // CanPropose reports whether fewer than MaxUncertifiedBlocks blocks await their certificates.
 func (c *Controller) CanPropose() bool { return len(c.uncertified) < MaxUncertifiedBlocks }
 
-// IsLoaded reports whether the latest certificate took over half of the target latency.
-func (c *Controller) IsLoaded() bool { return 2*c.latency > c.getTargetLatency() }
-
-func (c *Controller) getTargetLatency() time.Duration {
-	return targetRounds*c.parameters.RootInterval + c.parameters.BlockInterval
-}
+// IsLoaded reports whether the latest certificate took over two rounds.
+func (c *Controller) IsLoaded() bool { return c.latency > 2*c.parameters.RootInterval }
 
 // GetSizeLimit returns the size of a full block after a short interval.
 func (c *Controller) GetSizeLimit() int { return c.limit }
@@ -164,7 +161,7 @@ func (c *Controller) ObserveCertificate(height protocol.Height, now time.Duratio
 	if c.latency = latency; block.startTime < c.stallEndTime {
 		return
 	}
-	target, interval := c.getTargetLatency(), GetShortInterval(c.parameters)
+	target, interval := targetRounds*c.parameters.RootInterval+c.parameters.BlockInterval, GetShortInterval(c.parameters)
 	size := min(int(time.Duration(block.flightSize)*interval/latency*target/latency), maxGrowth*block.size)
 	minSize := c.limit * 3 / 4 // One certificate may be noise.
 	if latency <= target && !block.isFull {

@@ -70,7 +70,7 @@ func TestLimitFollowsTheCapacityOfTheQuorum(t *testing.T) {
 	for _, capacity := range []int{20_000, 6000, 2000, 40_000} {
 		m.measureRate(10*time.Second, capacity)
 		require.InEpsilon(t, capacity, m.measureRate(10*time.Second, capacity), 0.05)
-		require.Less(t, m.controller.GetLatency(), 750*time.Millisecond)
+		require.Less(t, m.controller.GetLatency(), time.Second, "the target latency plus one block")
 	}
 }
 
