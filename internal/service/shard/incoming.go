@@ -10,11 +10,12 @@ import (
 
 // listIncomingMembers returns the movers that are about to join the committee of term. A mover that
 // followed only final blocks would lack the parent of its epoch's first block, and so vote a root round late.
+// Two leader timeouts let it fetch and execute the blocks between the final head and its first proposal.
 func listIncomingMembers(view *rootchain.State, shard protocol.ShardID, term *rootchain.Term) (incoming []protocol.ValidatorID) {
 	next, hasSwitched := view.Assignment, term.Epoch < view.Epoch
 	if !hasSwitched {
 		next = view.NextAssignment
-		if next == nil || view.Timestamp.Sub(view.EpochStart) < rootchain.GetEpochDuration(view)-view.Parameters.LeaderTimeout {
+		if next == nil || view.Timestamp.Sub(view.EpochStart) < rootchain.GetEpochDuration(view)-2*view.Parameters.LeaderTimeout {
 			return nil
 		}
 	}

@@ -85,7 +85,11 @@ func (t *omissionTracker) observeTick(env *environment, record *rootchain.ShardR
 		if header.Height <= record.Head.Height || header.Term < record.Term.Number {
 			return true
 		}
-		isDue := header.Term == record.Term.Number && env.Loop.Elapsed()-own.proposed >= (progressTicks-responseTicks)*env.getTickInterval()
+		dueTicks := progressTicks - responseTicks
+		if env.root.Timestamp.Sub(record.ProgressTime) < env.parameters.IdleBlockInterval { // Otherwise the pipeline may be filling.
+			dueTicks += countExtraTicks(int(header.TransferCount))
+		}
+		isDue := header.Term == record.Term.Number && env.Loop.Elapsed()-own.proposed >= time.Duration(dueTicks)*env.getTickInterval()
 		if isDue {
 			env.Loop.Send(&OmittedHeader{Certified: *own.certified}, record.Term.Committee.Members...)
 		}

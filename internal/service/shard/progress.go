@@ -103,12 +103,16 @@ func (m *progressMonitor) observeProposal(block *protocol.ShardBlock) verdict {
 	if header.Height <= previous.Height {
 		return verdict{}
 	}
-	// A large block gives the slowest voter of its quorum more time.
-	extraTicks := min(2*proposer.CountPayments(block.Body.Transfers)/proposer.FullBlockPayments, progressTicks)
+	extraTicks := countExtraTicks(proposer.CountPayments(block.Body.Transfers))
 	for height := previous.Height + 1; height <= header.Height; height++ {
 		m.pending = append(m.pending, pendingBlock{height, m.now + m.limit + extraTicks})
 	}
 	return m.observeHeader(header, 0)
+}
+
+// countExtraTicks returns the additional time that a large block gives the slowest voter of its quorum.
+func countExtraTicks(paymentCount int) int {
+	return min(2*paymentCount/proposer.FullBlockPayments, progressTicks)
 }
 
 // observeHeader takes a header above newest, which may have been proposed delayTicks ago.

@@ -127,7 +127,7 @@
 //     root block. Its requests are paced, at no less than 4 chunks per second, to end in the second half of the
 //     epoch's spread. A late mover and a current member download at full speed.
 //  3. During the first three quarters of the epoch, the members of each next committee connect to each other.
-//  4. From one leader timeout before the end of the epoch, the strongest fifth of the committee sends each proposal
+//  4. From two leader timeouts before the end of the epoch, the relays of the committee send each proposal
 //     on to the movers that are ready. They therefore hold the closing block, and vote on the new epoch's first
 //     block.
 //  5. Each validator sends its unresolved transfers to the successor, which skips those that a non-final block
