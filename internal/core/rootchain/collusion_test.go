@@ -9,11 +9,7 @@ import (
 )
 
 // commitFastRun finalizes the empty blocks of one root leader that advances the root's clock as fast as it can.
-func (d *driver) commitFastRun() {
-	for range protocol.RootRunLength {
-		d.CommitAt(d.State.Timestamp.Add(d.State.Parameters.RootTimeout), &protocol.RootBody{})
-	}
-}
+func (d *driver) commitFastRun() { d.finishRun(d.State.Parameters.RootTimeout) }
 
 func TestL4OneRootLeaderCannotSkipANominee(t *testing.T) {
 	d := newDriver(t, newNetwork(20, 1))

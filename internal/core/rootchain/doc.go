@@ -24,7 +24,7 @@
 //
 // Deadlines count root uptime: each root block adds the time since its parent, up to one RootTimeout. A root stall
 // or a restart of the whole network thus advances a deadline by at most one RootTimeout. The deadlines of nominees,
-// handovers and samples also count runs, so that no single root leader can make one pass.
+// handovers and samples also wait for a new run, so that no single root leader can make one pass.
 //
 //   - The term has a block and TermDuration has passed, or the epoch has changed: Once the term has lasted half a
 //     TermDuration, the root nominates a successor. It announces the term after the nominee's vote (L4).

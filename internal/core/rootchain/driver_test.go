@@ -58,6 +58,13 @@ func (d *driver) commit(candidates *protocol.RootBody) *rootchain.Update {
 	return update
 }
 
+// finishRun finalizes empty blocks, interval apart, until the next block is the first of a root leader.
+func (d *driver) finishRun(interval time.Duration) {
+	for d.Updates[len(d.Updates)-1].Block.Header.View%protocol.RootRunLength != 0 {
+		d.CommitAt(d.State.Timestamp.Add(interval), &protocol.RootBody{})
+	}
+}
+
 // requireRefused checks that Build omits the last item of body, and that Apply names cause.
 func (d *driver) requireRefused(body *protocol.RootBody, cause string) {
 	d.t.Helper()

@@ -177,7 +177,7 @@ func TestAssignmentDivergesNotAfterReplayOrCheckpoint(t *testing.T) {
 	require.Equal(t, d.State.GetAssignmentHashes(), replayed.GetAssignmentHashes())
 	require.Equal(t, d.State.GetAssignmentHashes(), restored.GetAssignmentHashes())
 	require.Equal(t, "ea1027d70c7ec9cce93542343358b045e5eeca67604d753e572815c44f29dfbf", d.State.GetAssignmentHashes()[0].Hash.String())
-	require.Equal(t, "58d6ad78c80440a25a4b92c392d416e944efa2a31fb59b29ed4952f398d68df4", d.State.Assignment.Hash().String())
+	require.Equal(t, "41fa18b222592fda1fccf8936b258255d404338f244a58aef927e615514c77f3", d.State.Assignment.Hash().String())
 }
 
 func TestDecodeStateRefusesOtherData(t *testing.T) {

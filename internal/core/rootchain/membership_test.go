@@ -252,19 +252,19 @@ func TestS13ChurnKeepsCommitteeSizesAndTheTreasury(t *testing.T) {
 
 func TestS15AbsenteesAreReleasedWithinTenPercentAndMayReturn(t *testing.T) {
 	d := newMembershipDriver(t, 20, 1)
-	d.IsDown[1], d.IsDown[2], d.IsDown[3] = true, true, true
-	d.closeEpochsUntil(func() bool { return !d.hasSeat(1) })
+	d.IsDown[2], d.IsDown[3], d.IsDown[4] = true, true, true
+	d.closeEpochsUntil(func() bool { return !d.hasSeat(2) })
 	require.Greater(t, int(d.State.Epoch), d.State.Parameters.WindowEpochs)
 	for range 6 {
 		require.Empty(t, d.closeEpoch())
 	}
-	require.Equal(t, rootchain.Released, d.getMembership(2).Status)
-	require.True(t, d.hasSeat(3), "a third absentee would exceed 10% of the registry")
+	require.Equal(t, rootchain.Released, d.getMembership(3).Status)
+	require.True(t, d.hasSeat(4), "a third absentee would exceed 10% of the registry")
 
-	d.IsDown[1] = false
-	d.commitAction(d.newHeartbeat(1))
-	d.closeEpochsUntil(func() bool { return d.hasSeat(1) && !d.hasSeat(3) })
-	require.Equal(t, testBond, d.getMembership(1).Bond)
+	d.IsDown[2] = false
+	d.commitAction(d.newHeartbeat(2))
+	d.closeEpochsUntil(func() bool { return d.hasSeat(2) && !d.hasSeat(4) })
+	require.Equal(t, testBond, d.getMembership(2).Bond)
 }
 
 func TestS15SlownessAndStallsCostNoSeat(t *testing.T) {

@@ -93,7 +93,7 @@ func recordDelays(s *State, record *ShardRecord, sample *Sample, delays []uint16
 }
 
 func hasExpiredSample(s *State, record *ShardRecord) bool {
-	return len(record.Samples) > 0 && hasMissedDeadline(s, record.Samples[0].opened, sampleTimeouts)
+	return len(record.Samples) > 0 && hasOutlastedRuns(s, record.Samples[0].opened, sampleTimeouts)
 }
 
 // closeOldestSample counts no missed vote if the shard has stopped, because whatever blocks its headers

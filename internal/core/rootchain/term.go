@@ -3,7 +3,6 @@ package rootchain
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/internal/platform/codec"
@@ -19,7 +18,7 @@ const (
 	maxBackoffTimeouts = 4
 	// progressRootRuns keeps one root leader from ending terms by omitting their headers.
 	progressRootRuns = 2
-	// maxNominations, of one LeaderTimeout each, bounds the time by which a term exceeds TermDuration (L4).
+	// maxNominations, of one root run each, bounds the time by which a term exceeds TermDuration (L4).
 	maxNominations = 3
 )
 
@@ -63,7 +62,7 @@ func (r *ShardRecord) hasBlockInTerm() bool { return r.Head.Term == r.Term.Numbe
 func advanceTerm(t *transition, shard protocol.ShardID) {
 	s, record := t.state, t.state.Shards[shard]
 	switch nominee := record.Nominee; {
-	case isTermOverdue(s, record) || isLeaderPenalized(s, &record.Term):
+	case isTermOverdue(t, record) || isLeaderPenalized(s, &record.Term):
 		forceTermEnd(s, t.editRecord(shard), nil)
 	case record.Successor != nil:
 	case nominee == nil:
@@ -77,7 +76,7 @@ func advanceTerm(t *transition, shard protocol.ShardID) {
 		forceTermEnd(s, t.editRecord(shard), nil)
 	case !s.Assignment.Shards[shard].HasMember(nominee.ID):
 		nominateSuccessor(s, t.editRecord(shard), nominee.attempt)
-	case !hasMissedDeadline(s, nominee.nominated, 1):
+	case !hasMissedDeadline(t, nominee.nominated, 1):
 	case nominee.attempt+1 < maxNominations:
 		nominateSuccessor(s, t.editRecord(shard), nominee.attempt+1)
 	default: // The leader is not at fault, but its term may not last longer.
@@ -93,23 +92,27 @@ func announceSuccessor(s *State, record *ShardRecord, leader protocol.ValidatorI
 	record.Successor, record.successorAnnounced, record.Nominee = new(planTerm(s, record, leader)), s.now, nil
 }
 
-// hasMissedDeadline times an item that root leaders can omit. One of them can advance the clock by two
-// LeaderTimeouts, so a deadline also needs as many runs as usually fit in it.
-func hasMissedDeadline(s *State, since instant, leaderTimeoutCount int) bool {
-	minRunCount := time.Duration(leaderTimeoutCount) * s.Parameters.LeaderTimeout / (protocol.RootRunLength * s.Parameters.RootInterval)
-	return s.hasTimedOut(since, leaderTimeoutCount) && s.now.runCount-since.runCount >= uint64(minRunCount)
+// hasMissedDeadline times an item that root leaders can omit. One of them can advance the clock, and can omit the item
+// for its whole run. So a deadline that has passed takes effect only if the next leader's first block lacks the item too.
+func hasMissedDeadline(t *transition, since instant, leaderTimeoutCount int) bool {
+	return t.parent.hasTimedOut(since, leaderTimeoutCount) && t.state.now.runCount > t.parent.now.runCount
 }
 
-func isTermOverdue(s *State, record *ShardRecord) bool {
-	if record.Successor != nil && hasMissedDeadline(s, record.successorAnnounced, handoverTimeouts) {
+func isTermOverdue(t *transition, record *ShardRecord) bool {
+	s := t.state
+	if record.Successor != nil && hasMissedDeadline(t, record.successorAnnounced, handoverTimeouts) {
 		return true
 	}
 	since := record.termStarted
 	if record.hasBlockInTerm() {
 		since = record.progressed
 	}
-	return s.hasTimedOut(since, progressTimeouts+min(record.FailedTerms, maxBackoffTimeouts)) &&
-		s.now.runCount-since.runCount >= progressRootRuns
+	return hasOutlastedRuns(s, since, progressTimeouts+min(record.FailedTerms, maxBackoffTimeouts))
+}
+
+// hasOutlastedRuns is hasMissedDeadline for a deadline that is longer than a run.
+func hasOutlastedRuns(s *State, since instant, leaderTimeoutCount int) bool {
+	return s.hasTimedOut(since, leaderTimeoutCount) && s.now.runCount-since.runCount >= progressRootRuns
 }
 
 // isLeaderPenalized reports a proof against the leader that was recorded after its term was announced.

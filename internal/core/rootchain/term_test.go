@@ -44,7 +44,8 @@ func TestS3ForcedEndInvalidatesBothTerms(t *testing.T) {
 	closing.Closing = true
 	delayed := newHeaderBody(d.Certify(closing), d.Certify(d.NewHeader(closing)))
 	parameters := d.State.Parameters
-	d.Advance(2*parameters.LeaderTimeout - parameters.RootInterval)
+	d.Advance(2 * parameters.LeaderTimeout)
+	d.finishRun(parameters.RootInterval)
 	require.Equal(t, delayed, d.State.Filter(delayed))
 
 	d.Advance(parameters.RootInterval)
@@ -168,7 +169,7 @@ func TestRootStallExpiresNothing(t *testing.T) {
 	before := d.State.Shards[0]
 	require.NotEmpty(t, before.Samples)
 	d.CommitAt(d.State.Timestamp.Add(time.Hour), &protocol.RootBody{})
-	d.Advance(protocol.RootRunLength * d.State.Parameters.RootInterval)
+	d.Advance(d.State.Parameters.RootTimeout)
 	require.Same(t, before, d.State.Shards[0])
 	d.Advance(d.State.Parameters.RootInterval) // The shard starts to lag.
 	require.EqualExportedValues(t, before, d.State.Shards[0])
@@ -183,7 +184,7 @@ func TestDownAndOutboundOnlyValidatorsNeitherLeadNorRelay(t *testing.T) {
 		network.Genesis.Validators[id].PeerAddress = ""
 	}
 	d := newDriver(t, network)
-	d.runFor(epochDuration / 2)
+	d.runFor(epochDuration/2 - d.State.Parameters.SampleInterval) // A sample can take two runs, or half of the epoch.
 	for id := protocol.ValidatorID(outboundOnlyCount); id < excludedCount; id++ {
 		d.IsDown[id] = true
 	}
@@ -208,7 +209,7 @@ func TestRootStallEndsNoTermWithoutSuccessor(t *testing.T) {
 	d.runUntil(func() bool { return d.State.GetHead(0).Height == 1 })
 	term := d.State.Shards[0].Term
 	d.CommitAt(d.State.Timestamp.Add(time.Hour), &protocol.RootBody{})
-	d.Advance((2*protocol.RootRunLength + 1) * d.State.Parameters.RootInterval)
+	d.Advance(2*d.State.Parameters.RootTimeout + d.State.Parameters.RootInterval)
 	require.Equal(t, term, d.State.Shards[0].Term)
 	require.Nil(t, d.State.Shards[0].Successor)
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // retainedFinalViews is how long a block is still served after a later one was applied.
-const retainedFinalViews = 4 * protocol.RootRunLength
+const retainedFinalViews = protocol.RootRunLength
 
 // bodyStatus is the result of checking the signatures in a block's body.
 type bodyStatus uint8

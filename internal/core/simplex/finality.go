@@ -11,7 +11,7 @@ const (
 	// further behind depends on the application's synchronization.
 	maxPendingFinalizations = 32
 	// pruneIntervalViews is the number of views whose final blocks share one fsync.
-	pruneIntervalViews = 2 * protocol.RootRunLength
+	pruneIntervalViews = 8
 )
 
 func (c *Chain) storeCertificate(certificate *Certificate) {

@@ -30,7 +30,7 @@ const (
 	// maxHighestCertificates allows one finalization, one notarization and one nullification.
 	maxHighestCertificates = 3
 	// MaxPendingFinalizeVotes bounds the finalize votes in a Status.
-	MaxPendingFinalizeVotes = protocol.RootRunLength
+	MaxPendingFinalizeVotes = 4
 )
 
 // Statement is what a root signature asserts within an epoch. Hash is zero for a nullify vote.
@@ -208,17 +208,12 @@ func (m *BlockResponse) Code(c *codec.Codec) {
 // GetEpoch returns the epoch of the consensus instance.
 func (m *BlockResponse) GetEpoch() protocol.Epoch { return m.Block.Header.Epoch }
 
-// OmittedItem is one of the two kinds of root block items for which payments wait.
-type OmittedItem struct {
-	Header  *protocol.CertifiedHeader
-	Timeout *protocol.TimeoutCertificate
-}
-
-// Omission is an upcoming leader's claim that the block of View omits an overdue item.
+// Omission is an upcoming leader's claim that the block of View omits an overdue item for which payments wait.
 type Omission struct {
 	Epoch protocol.Epoch
 	View  protocol.View
-	Item  OmittedItem
+	// Timeout is the omitted item, or nil if that is a header.
+	Timeout *protocol.TimeoutCertificate
 }
 
 // Kind implements host.Message.
@@ -228,8 +223,7 @@ func (*Omission) Kind() host.Kind { return KindOmission }
 func (m *Omission) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Epoch)
 	codec.Uint(c, &m.View)
-	codec.Optional(c, &m.Item.Header)
-	codec.Optional(c, &m.Item.Timeout)
+	codec.Optional(c, &m.Timeout)
 }
 
 // GetEpoch returns the epoch of the consensus instance.

@@ -96,7 +96,7 @@ func TestS5FinalizeVoteIsSignedOnlyOnceDurable(t *testing.T) {
 
 func TestS6HorizonCoversEveryLostVote(t *testing.T) {
 	abstaining, nonce := newTestMember(t).restartVoter(), protocol.Hash{1}
-	for polledView, horizon := range map[protocol.View]protocol.View{0: 8, 3: 8, 4: 12, 7: 12} {
+	for polledView, horizon := range map[protocol.View]protocol.View{0: 32, 15: 32, 16: 48, 31: 48} {
 		restart := NewRestart(abstaining, nonce)
 		for _, isBlocked := range []bool{false, true} {
 			require.NoError(t, restart.ImportResult(signPollResult(abstaining, polledView, nonce, isBlocked)))

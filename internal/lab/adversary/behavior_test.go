@@ -197,7 +197,7 @@ func listDetectors() map[string]detector {
 
 // runDetectors pays across a reshuffle, and returns the names of the detectors that fired.
 func runDetectors(t *testing.T, o options, detectors map[string]detector) (detected []string) {
-	n := startNetwork(t, o)
+	n := startWithEarlyRootLeader(t, o)
 	results := make(map[string]func() bool)
 	for name, start := range detectors {
 		results[name] = start(n)

@@ -27,7 +27,7 @@ func equivocateInRoot(i *interceptor) {
 		second := *original.Block
 		second.Header.Timestamp++
 		colluders, honest := i.splitPeers(i.getRoot().Assignment.Root.Members)
-		count := len(honest) * int(1+(second.Header.View-1)%protocol.RootRunLength) / (2 * protocol.RootRunLength)
+		count := len(honest) * int(1+(second.Header.View-1)%4) / 8
 		i.transmitMessage(i.signRootProposal(original.Block, original.Certificates), slices.Concat(colluders, honest[count:])...)
 		i.transmitMessage(i.signRootProposal(&second, original.Certificates), slices.Concat(colluders, honest[:count])...)
 	})

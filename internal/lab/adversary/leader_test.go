@@ -98,7 +98,7 @@ func TestProvableBehaviorsLeadToABan(t *testing.T) {
 	for _, behavior := range []string{"equivocate-shard", "equivocate-root", "forge-signatures"} {
 		t.Run(behavior, func(t *testing.T) {
 			t.Parallel()
-			n := startNetwork(t, options{behaviors: []string{behavior}})
+			n := startWithEarlyRootLeader(t, options{behaviors: []string{behavior}})
 			n.runPayments(12 * time.Second)
 			require.True(t, slices.ContainsFunc(n.colluders, func(id protocol.ValidatorID) bool { return n.getRoot().Validators[id].Penalty.IsBanned }))
 		})

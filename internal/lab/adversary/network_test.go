@@ -96,6 +96,15 @@ func startNetwork(t *testing.T, o options) *network {
 	return n
 }
 
+// startWithEarlyRootLeader uses the first seed from o.seed on at which a colluder leads the root's second run with blocks.
+func startWithEarlyRootLeader(t *testing.T, o options) *network {
+	for ; ; o.seed++ {
+		if n := startNetwork(t, o); n.isColluder(n.getRoot().Assignment.GetRootLeader(4)) {
+			return n
+		}
+	}
+}
+
 // selectColluders predicts the second term of shard 0: its first leader has just started, and resigns (S6).
 func selectColluders(state *rootchain.State, count int) []protocol.ValidatorID {
 	first := state.Shards[0].Term

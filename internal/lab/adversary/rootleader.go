@@ -6,7 +6,7 @@ import (
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
-	"github.com/salvora/salvora/internal/service/rootnode"
+	"github.com/salvora/salvora/internal/service/rootengine"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -52,21 +52,18 @@ func delayRootLeadership(i *interceptor) {
 	})
 }
 
-// reportFalseOmissions accuses each honest root leader of omitting the header that arrived last.
+// reportFalseOmissions accuses each honest root leader of omitting a header from its first block.
 func reportFalseOmissions(i *interceptor) {
-	var newest *protocol.CertifiedHeader
-	filterReceives(i, func(_ protocol.ValidatorID, submission *rootnode.Submission) bool {
-		if headers := submission.Items.Headers; len(headers) > 0 {
-			newest = headers[len(headers)-1]
+	interceptSends(i, func(vote *simplex.Vote, collectors []protocol.ValidatorID) {
+		i.transmitMessage(vote, collectors...)
+		view, assignment := vote.Statement.View, i.getRoot().Assignment
+		if vote.Statement.Kind != protocol.RootNotarize || view%protocol.RootRunLength != 1 || i.isColluder(assignment.GetRootLeader(view.GetRun())) {
+			return
 		}
-		return true
-	})
-	interceptSends(i, func(vote *simplex.Vote, leaders []protocol.ValidatorID) {
-		i.transmitMessage(vote, leaders...)
-		isSecondBlock := vote.Statement.Kind == protocol.RootNotarize && vote.Statement.View%protocol.RootRunLength == 2
-		if isSecondBlock && newest != nil && !slices.ContainsFunc(leaders, i.isColluder) {
-			i.transmitMessage(&simplex.Omission{Epoch: vote.Epoch, View: vote.Statement.View, Item: simplex.OmittedItem{Header: newest}}, i.getRoot().Assignment.Root.Members...)
-			newest = nil
+		for offset := range uint64(rootengine.MonitorCount) {
+			if assignment.GetRootLeader(view.GetRun()+1+offset) == i.config.ID {
+				i.transmitMessage(&simplex.Omission{Epoch: vote.Epoch, View: view}, assignment.Root.Members...)
+			}
 		}
 	})
 }

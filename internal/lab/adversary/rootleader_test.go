@@ -14,5 +14,5 @@ func TestRootLeadersThatNeverProposeCostOneViewTimeout(t *testing.T) {
 	n := startNetwork(t, options{behaviors: []string{"never-propose"}})
 	n.runUntil(func() bool { return n.getRoot().Epoch > 0 }, time.Minute)
 	require.True(t, slices.ContainsFunc(n.getRoot().Assignment.RootLeaders, n.isColluder))
-	require.Less(t, n.runPayments(10*time.Second), n.Genesis.Parameters.RootTimeout*3/2)
+	require.Less(t, n.runPayments(40*time.Second), n.Genesis.Parameters.RootTimeout)
 }

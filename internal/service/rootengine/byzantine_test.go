@@ -33,6 +33,7 @@ func TestS5InvalidProposalGetsNoVote(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, clusterOptions{memberCount: 4})
+			c.requireProgress(protocol.RootRunLength-4, runDuration) // Two views of the run remain.
 			c.withholdFinalizeVotes()
 			leader, firstView := c.getLeader(1), simplex.GetRunEnd(c.validators[0].engine.instance.chain.GetView())+1
 			leader.isFaulty = true
@@ -147,7 +148,7 @@ func TestS3NotarizedBlockWithAForgedBodyIsNeitherFinalizedNorExtended(t *testing
 			return packet.Kind == simplex.KindProposal && packet.From == leader.id && packet.To == omitted.id || packet.Kind == simplex.KindStatus
 		}
 		chain := omitted.engine.instance.chain
-		require.True(t, c.RunUntil(func() bool { return chain.GetHighestView() == leader.getSignedView(protocol.RootPropose) }, 2*time.Second))
+		require.True(t, c.RunUntil(func() bool { return chain.GetHighestView() == leader.getSignedView(protocol.RootPropose) }, 2*runDuration))
 		view := chain.GetHighestView()
 		c.RunFor(2 * testTimeout)
 		for _, v := range c.validators {
@@ -186,7 +187,7 @@ func TestS5ConflictingEarlyProposalsAreReported(t *testing.T) {
 	c := startCluster(t, clusterOptions{memberCount: 4})
 	leader, target := c.getLeader(1), c.getLeader(2)
 	i := target.engine.instance
-	require.True(t, c.RunUntil(func() bool { return i.getLeader() == leader.id }, 2*time.Second))
+	require.True(t, c.RunUntil(func() bool { return i.getLeader() == leader.id }, 2*runDuration))
 	leader.isFaulty = true
 	block := &protocol.RootBlock{Header: protocol.RootHeader{View: i.chain.GetView() + 1}}
 	block.Header.BodyHash = block.Body.Hash()

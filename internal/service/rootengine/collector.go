@@ -13,8 +13,6 @@ const (
 	maxSmallRootSeats = 128
 	// collectorRuns is the number of runs whose leaders divide the votes of a larger root.
 	collectorRuns = 8
-	// connectedRuns lets a leader finish its handshakes before it collects.
-	connectedRuns = collectorRuns + 2
 	// maxEarlyViews bounds how far a buffered vote is ahead of its collector's view.
 	maxEarlyViews = 2
 )
@@ -22,11 +20,11 @@ const (
 func (s *epochState) isLargeRoot() bool { return s.chain.Committee.Size() > maxSmallRootSeats }
 
 // selectCollectors returns the recipients of a notarize or finalize vote. Each primary broadcasts its certificate,
-// and members use the first. A backup does so only if no primary has.
+// and members use the first. A backup does so once the primaries have failed.
 //
 // In a large root, proposing takes most of a leader's CPU, and so does one certificate in each view. Later leaders
-// therefore take turns as primaries. One pair notarizes a whole run, so a faulty pair can cost only that run. Pairs
-// alternate for finalizations, because the next one covers a missing one. The load falls as a member's own run nears.
+// therefore take turns as primaries. One pair notarizes a whole run. Pairs alternate for finalizations,
+// because the next one covers a missing one. The load falls as a member's own run nears.
 func (s *epochState) selectCollectors(statement simplex.Statement) (primaries, backups []protocol.ValidatorID) {
 	leaders, view := s.listLeaders(statement.View.GetRun(), collectorRuns), statement.View
 	switch {
@@ -41,13 +39,6 @@ func (s *epochState) selectCollectors(statement simplex.Statement) (primaries, b
 	}
 }
 
-func (s *epochState) listConnectedLeaders() []protocol.ValidatorID {
-	if s.isLargeRoot() {
-		return s.listLeaders(s.getRun(), connectedRuns)
-	}
-	return s.listCollectors(false)
-}
-
 // collector buffers the votes that overtake their proposal, and broadcasts this member's certificates.
 type collector struct {
 	*epochState
@@ -55,6 +46,8 @@ type collector struct {
 	isBuffered map[voteSlot]bool
 	// announcedView is the latest view for which a primary has sent this member a notarization.
 	announcedView protocol.View
+	// takeoverRun is the latest run in which this backup has replaced the primaries.
+	takeoverRun uint64
 }
 
 type receivedVote struct {
@@ -110,15 +103,29 @@ func (c *collector) observeCertificates(from protocol.ValidatorID, certificates 
 	}
 }
 
+// publishCertificate broadcasts certificate. A backup does so only if no primary has sent it within half a round, or
+// if over a round passes without a later certificate: the primaries may have sent it to the backup alone. For the rest of
+// that run, the backup does not wait.
 func (c *collector) publishCertificate(certificate *simplex.Certificate) {
-	message := &simplex.Certificates{Epoch: c.chain.Epoch, Certificates: []*simplex.Certificate{certificate}}
-	if _, backups := c.selectCollectors(certificate.Statement); certificate.Kind != protocol.RootNotarize || !slices.Contains(backups, c.self) {
+	message, view := &simplex.Certificates{Epoch: c.chain.Epoch, Certificates: []*simplex.Certificate{certificate}}, certificate.View
+	if _, backups := c.selectCollectors(certificate.Statement); certificate.Kind != protocol.RootNotarize ||
+		!slices.Contains(backups, c.self) || c.takeoverRun == view.GetRun() {
 		c.loop.Send(message, c.peers...)
 		return
 	}
+	takeOver := func() {
+		c.takeoverRun = view.GetRun()
+		c.loop.Send(message, c.peers...)
+	}
 	c.startTimer(c.parameters.RootInterval/2, func() {
-		if c.announcedView < certificate.View {
-			c.loop.Send(message, c.peers...)
+		if c.announcedView < view {
+			takeOver()
+			return
 		}
+		c.startTimer(c.parameters.RootInterval*3/4, func() {
+			if c.chain.FinalizedView < view && c.chain.GetHighestView() == view {
+				takeOver()
+			}
+		})
 	})
 }

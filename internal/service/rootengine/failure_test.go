@@ -47,33 +47,58 @@ func TestL3LeaderThatOmitsHeadersIsReplaced(t *testing.T) {
 	c := startCluster(t, clusterOptions{memberCount: 10})
 	leader := c.getLeader(1)
 	leader.omitsHeaders = true
-	require.True(t, c.RunUntil(func() bool { return leader.getSignedView(protocol.RootPropose) > 0 }, 2*time.Second))
+	require.True(t, c.RunUntil(func() bool { return leader.getSignedView(protocol.RootPropose) > 0 }, 2*runDuration))
 	c.pendingHeader = &protocol.CertifiedHeader{Certificate: protocol.Certificate{Signers: protocol.NewBitmap(1)}}
 	c.pendingTime = c.Elapsed() - testInterval // It just missed the previous leader's last block.
 	require.True(t, c.RunUntil(func() bool { return c.pendingHeader == nil }, 600*time.Millisecond))
 }
 
-func TestL3FalseOmissionOnlyShortensARun(t *testing.T) {
+func TestL3EachMissingOmissionReportDoublesARun(t *testing.T) {
+	certified := &protocol.TimeoutCertificate{Certificate: protocol.Certificate{Signers: protocol.NewBitmap(1)}}
 	for name, test := range map[string]struct {
-		runOffset          uint64
-		signers            protocol.Bitmap
-		expectedBlockCount int
+		firstRunOffset, senderCount uint64
+		timeout                     *protocol.TimeoutCertificate
+		expectedBlockCount          int
 	}{
-		"successor":          {2, protocol.NewBitmap(1), minRunViews},
-		"uncertified header": {2, nil, protocol.RootRunLength},
-		"other member":       {7, protocol.NewBitmap(1), protocol.RootRunLength},
+		"a third of the monitors": {2, 5, nil, protocol.RootRunLength},
+		"two below the quorum":    {2, 7, nil, 4},
+		"quorum":                  {2, 9, nil, 1},
+		"other members":           {2 + MonitorCount, 9, nil, protocol.RootRunLength},
+		"timeout certificate":     {2, 1, certified, 1},
+		"uncertified timeout":     {2, 1, new(protocol.TimeoutCertificate), protocol.RootRunLength},
 	} {
-		c := startCluster(t, clusterOptions{memberCount: 10})
-		leader, sender, height := c.getLeader(1), c.getLeader(test.runOffset), c.getHeight()
-		host.Repeat(sender, testInterval/5, func() {
-			header := protocol.CertifiedHeader{Certificate: protocol.Certificate{Signers: test.signers}}
-			sender.Send(&simplex.Omission{View: sender.engine.instance.chain.GetView(), Item: simplex.OmittedItem{Header: &header}}, c.getCommittee(0).Members...)
-		})
-		c.requireProgress(10, 3*time.Second)
+		c := startCluster(t, clusterOptions{memberCount: 28})
+		leader, height := c.getLeader(1), c.getHeight()
+		for index := range test.senderCount {
+			sender := c.getLeader(test.firstRunOffset + index)
+			host.Repeat(sender, testInterval/5, func() {
+				if i := sender.engine.instance; i.getLeader() == leader.id {
+					sender.Send(&simplex.Omission{View: i.chain.GetView(), Timeout: test.timeout}, c.getCommittee(0).Members...)
+				}
+			})
+		}
+		c.requireProgress(2*protocol.RootRunLength, 9*time.Second)
 		require.Equal(t, test.expectedBlockCount, c.countBlocksBy(leader, height), name)
 		require.Less(t, c.getLongestGap(height), testInterval*3/2, name)
 	}
 }
+
+func TestL3RunWithoutFinalizationsEnds(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 7})
+	leader := c.getLeader(0)
+	for _, v := range c.validators[4:] {
+		v.dropMessages(func(message host.Message) bool {
+			if status, isStatus := message.(*simplex.Status); isStatus {
+				status.Votes = slices.DeleteFunc(status.Votes, isFinalizeVote)
+			}
+			vote, isVote := message.(*simplex.Vote)
+			return isVote && isFinalizeVote(vote)
+		})
+	}
+	require.True(t, c.RunUntil(func() bool { return c.getLeader(0) != leader }, testTimeout+testInterval))
+}
+
+func isFinalizeVote(vote *simplex.Vote) bool { return vote.Statement.Kind == protocol.RootFinalize }
 
 func TestL5SlowMinorityThatIsolatesItsSuccessorsGainsNothing(t *testing.T) {
 	runSeeds(t, 3, func(t *testing.T, seed uint64) {

@@ -19,6 +19,7 @@ import (
 const (
 	testInterval = 250 * time.Millisecond
 	testTimeout  = 4 * testInterval
+	runDuration  = protocol.RootRunLength * testInterval
 )
 
 type clusterOptions struct {

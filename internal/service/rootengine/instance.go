@@ -44,7 +44,7 @@ func startInstance(shared *environment, config *EpochConfig, isCaughtUp bool) *i
 	i.pacemaker = &pacemaker{epochState: state, heartbeats: i.heartbeats, timer: timer, resignedRuns: map[uint64]bool{}}
 	i.proposer = &proposer{epochState: state, pacemaker: i.pacemaker, timer: timer}
 	i.omissions = &omissionDetector{
-		epochState: state, pacemaker: i.pacemaker, reportRuns: map[protocol.ValidatorID]uint64{}, arrivalTimes: map[protocol.View]time.Duration{},
+		epochState: state, reports: map[protocol.ValidatorID]*simplex.Omission{}, arrivalTimes: map[protocol.View]time.Duration{},
 	}
 	i.collector = &collector{epochState: state, isBuffered: map[voteSlot]bool{}}
 	i.fetcher = &fetcher{epochState: state, heartbeats: i.heartbeats, responseCounts: map[protocol.ValidatorID]int{}}

@@ -35,7 +35,7 @@ func TestLeaderThatFailsAfterItsHeartbeatIsSkipped(t *testing.T) {
 	c := startCluster(t, clusterOptions{memberCount: 16})
 	c.getLeader(3).node.Crash()
 	height := c.getHeight()
-	c.requireProgress(20, 6*time.Second)
+	c.requireProgress(5*protocol.RootRunLength, 5*runDuration+time.Second)
 	require.Less(t, c.getLongestGap(height), 2*testInterval)
 }
 
@@ -59,7 +59,7 @@ func TestLeaderThatProposesJustBeforeTheTimeoutLosesItsRun(t *testing.T) {
 		}
 		leader.After(testTimeout*85/100-testInterval, func() { leader.Host.Send(message, peers...) })
 	}
-	c.requireProgress(12, 6*time.Second)
+	c.requireProgress(24, 9*time.Second)
 	require.Zero(t, c.countBlocksBy(leader, height))
 	require.Equal(t, testTimeout/2, c.validators[0].engine.timeout.current)
 }

@@ -60,7 +60,7 @@ func TestL3LargeRootSurvivesAPairOfSilentCollectors(t *testing.T) {
 			v := c.validators[packet.To]
 			return packet.Kind == simplex.KindVote && (v == first || v == second) && v.engine.instance.getLeader() != v.id
 		}
-		c.requireProgress(16, 5*time.Second)
+		c.requireProgress(4*protocol.RootRunLength, 4*runDuration+time.Second)
 		require.Zero(t, c.countSkippedViews(height))
 		require.Less(t, c.getLongestGap(height), testInterval*5/2) // One missing finalization, and the delay of a backup.
 	}
@@ -73,6 +73,16 @@ func TestL4LeaderOfALargeRootCannotIsolateItsSuccessors(t *testing.T) {
 		i := leader.engine.instance
 		return packet.From == leader.id && i.getLeader() == leader.id && i.isSuccessor(packet.To)
 	}
-	c.requireProgress(16, 5*time.Second)
+	c.requireProgress(3*protocol.RootRunLength, 3*runDuration+time.Second)
+	require.Zero(t, c.countSkippedViews(height))
+}
+
+func TestL4CollectorsThatInformOnlyTheLeaderCostNoView(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: largeRootSize})
+	leader, first, second, height := c.getLeader(0), c.getLeader(4), c.getLeader(7), c.getHeight()
+	c.isBlocked = func(packet hosttest.Packet) bool {
+		return packet.Kind == simplex.KindCertificates && (packet.From == first.id || packet.From == second.id) && packet.To != leader.id
+	}
+	c.requireProgress(12, 4*time.Second)
 	require.Zero(t, c.countSkippedViews(height))
 }

@@ -9,18 +9,24 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// minRunViews is the number of views that a timely leader keeps whatever its successors report.
-const minRunViews = 2
+const (
+	// MonitorCount is the number of upcoming leaders that must receive every header, to report its omission.
+	MonitorCount = 15
+	// reportQuorumPercent of the monitors end a run after its first block. At most 40% of the candidates cheat (L2).
+	reportQuorumPercent = 60
+)
 
-// omissionDetector ends the run of a leader that omits headers or timeouts (L3). Only upcoming leaders receive them, so
-// a successor shows the members one that it has held for a timeout. They check that it is certified and still
-// omitted, but cannot check its age. A false report therefore shortens a run to minRunViews, and has no other effect.
+// omissionDetector ends the run of a leader that omits headers or timeouts (L3). Members cannot afford to receive
+// those items, and cannot check the age of one, so they count the reports of the monitors. Each report that is missing
+// from the quorum doubles the views that the leader keeps. A few faulty monitors thus neither end nor prolong a run.
+//
+// Fewer monitors receive timeout votes, so one omitted certificate counts as a quorum. Such certificates are rare.
 type omissionDetector struct {
 	*epochState
-	pacemaker *pacemaker
-	// reportRuns holds the run of each member's latest report.
-	reportRuns map[protocol.ValidatorID]uint64
-	reports    []*simplex.Omission
+	// reports holds each monitor's latest report.
+	reports map[protocol.ValidatorID]*simplex.Omission
+	// timeoutReports are those whose certificates are not checked yet.
+	timeoutReports []*simplex.Omission
 	// arrivalTimes holds, by view, when the recent proposals first arrived.
 	arrivalTimes map[protocol.View]time.Duration
 }
@@ -36,47 +42,60 @@ func (d *omissionDetector) recordArrival(view protocol.View) {
 // getMinAge returns the age at which the block of view must hold an item. It excludes the time for which that
 // block has waited here, or a slow root would lose the runs of honest leaders too.
 func (d *omissionDetector) getMinAge(view protocol.View) time.Duration {
-	minAge := d.timeout.current
-	if d.isLargeRoot() {
-		minAge += d.parameters.RootInterval / 2 // The block's way through the relays.
-	}
+	minAge := d.timeout.current * 3 / 4
 	if arrivalTime, hasArrived := d.arrivalTimes[view]; hasArrived {
 		minAge += d.loop.Elapsed() - arrivalTime
 	}
 	return minAge
 }
 
-// reportOmission examines the verified block of view, unless its run ends anyway.
+func (d *omissionDetector) listMonitors() []protocol.ValidatorID {
+	return slices.DeleteFunc(d.listLeaders(d.getRun()+1, MonitorCount), func(id protocol.ValidatorID) bool { return id == d.getLeader() })
+}
+
+// reportOmission examines the verified block of view, unless its run ends anyway. An old timestamp counts as an
+// omission, because it delays every deadline.
 func (d *omissionDetector) reportOmission(view protocol.View, hash protocol.Hash) {
 	block := d.chain.FindBlock(hash)
-	if block == nil || view.GetRun() != d.getRun() || view == simplex.GetRunEnd(view) || d.reportRuns[d.self] == d.getRun() || d.getLeader() == d.self || !d.isSuccessor(d.self) {
+	if block == nil || view.GetRun() != d.getRun() || view == simplex.GetRunEnd(view) || !slices.Contains(d.listMonitors(), d.self) {
 		return
 	}
-	if item := d.application.FindOverdueItem(block, d.getMinAge(view)); item != (simplex.OmittedItem{}) {
-		report := &simplex.Omission{Epoch: d.chain.Epoch, View: view, Item: item}
-		d.addReport(d.self, report)
+	minAge := d.getMinAge(view)
+	report := &simplex.Omission{Epoch: d.chain.Epoch, View: view, Timeout: d.application.FindOverdueTimeout(block, minAge)}
+	isOmitted := report.Timeout != nil || d.loop.Now().Sub(block.Header.Timestamp) > simplex.MaxTimestampLead+minAge ||
+		d.application.CheckHeaders(block, minAge, d.listLeaders(d.getRun(), 1+successorCount))
+	if isOmitted && d.addReport(d.self, report) {
 		d.loop.Send(report, d.peers...)
 	}
 }
 
-// addReport accepts one report from each successor in each run.
-func (d *omissionDetector) addReport(from protocol.ValidatorID, report *simplex.Omission) {
-	if run := d.getRun(); report.View.GetRun() == run && d.reportRuns[from] != run && d.isSuccessor(from) {
-		d.reportRuns[from], d.reports = run, append(d.reports, report)
+// addReport accepts, in each run, a monitor's first report and its first with a timeout certificate.
+func (d *omissionDetector) addReport(from protocol.ValidatorID, report *simplex.Omission) (isAccepted bool) {
+	run, previous := d.getRun(), d.reports[from]
+	isRepeated := previous != nil && previous.View.GetRun() == run && (previous.Timeout != nil || report.Timeout == nil)
+	if isRepeated || report.View.GetRun() != run || !slices.Contains(d.listMonitors(), from) {
+		return false
 	}
+	if d.reports[from] = report; report.Timeout != nil {
+		d.timeoutReports = append(d.timeoutReports, report)
+	}
+	return true
 }
 
-// checkReports reports whether the highest notarized block of the current run omits a reported item.
+// checkReports reports whether the current run must end after its highest notarized block.
 func (d *omissionDetector) checkReports() (isOmitted bool) {
 	view, block := d.chain.NotarizedView, d.chain.FindBlock(d.chain.GetNotarizedHash())
-	isProposalLate := d.chain.GetProposal() == nil && d.loop.Elapsed() >= d.pacemaker.getNextDueTime()
-	d.reports = slices.DeleteFunc(d.reports, func(report *simplex.Omission) bool {
+	maps.DeleteFunc(d.reports, func(_ protocol.ValidatorID, report *simplex.Omission) bool { return report.View.GetRun() != d.getRun() })
+	d.timeoutReports = slices.DeleteFunc(d.timeoutReports, func(report *simplex.Omission) bool {
 		if report.View.GetRun() != d.getRun() {
 			return true
 		}
-		isDue := view >= report.View && (view%protocol.RootRunLength >= minRunViews || isProposalLate)
-		isOmitted = isOmitted || isDue && block != nil && d.application.IsOmitted(block, report.Item)
-		return isDue
+		isOmitted = isOmitted || view >= report.View && block != nil && d.application.OmitsTimeout(block, report.Timeout)
+		return view >= report.View
 	})
-	return isOmitted
+	if isOmitted || len(d.reports) == 0 || view.GetRun() != d.getRun() {
+		return isOmitted
+	}
+	quorum := (len(d.listMonitors())*reportQuorumPercent + 99) / 100
+	return view%protocol.RootRunLength >= 1<<max(quorum-len(d.reports), 0)
 }

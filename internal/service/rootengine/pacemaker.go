@@ -50,9 +50,12 @@ func (p *pacemaker) enterView() {
 		// Half of the least timeout is a round. The leader could have proposed from the start of the previous
 		// view. Earlier delays do not count against it, because they may be those of a busy quorum.
 		p.dueTime = max(previous.dueTime, previous.entryTime) + time.Duration(p.view-previous.view)*p.timeout.current/2
+		if p.view+1 == simplex.GetRunEnd(p.view) {
+			p.heartbeats.exchangeHeartbeats()
+		}
 	} else {
 		maps.DeleteFunc(p.resignedRuns, func(old uint64, _ bool) bool { return old < run })
-		p.loop.KeepConnected(leaderConnectionGroup, p.listConnectedLeaders())
+		p.loop.KeepConnected(leaderConnectionGroup, p.listLeaders(run, MonitorCount+2))
 		p.heartbeats.exchangeHeartbeats()
 	}
 	// A run that continues after a resignation shows that some members missed it.
@@ -91,8 +94,10 @@ func (p *pacemaker) checkTimeout() bool {
 	case p.isTimedOut:
 	case p.isRunUnfinalizable():
 		p.isTimedOut, p.isSkipped = true, true
+	case p.isFinalityStalled():
+		p.expireView()
 	case p.hasProposal:
-		if p.chain.IsProposalInvalid() || p.timer.hasPassed(min(p.proposalTime, p.getNextDueTime())+p.timeout.current) {
+		if p.chain.IsProposalInvalid() || p.timer.hasPassed(min(p.proposalTime, p.dueTime+p.timeout.current/2)+p.timeout.current) {
 			p.expireView()
 		}
 	case isHeartbeatOwed && p.view%protocol.RootRunLength == 1:
@@ -104,7 +109,11 @@ func (p *pacemaker) checkTimeout() bool {
 	return p.isTimedOut
 }
 
-func (p *pacemaker) getNextDueTime() time.Duration { return p.dueTime + p.timeout.current/2 }
+// isFinalityStalled reports whether the run goes on without finalizations. Faulty members can cause that together
+// with those that have timed out once, and the latter may finalize again only in the next run.
+func (p *pacemaker) isFinalityStalled() bool {
+	return p.view > max(p.chain.FinalizedView, simplex.GetRunEnd(p.view)-protocol.RootRunLength)+simplex.MaxPendingFinalizeVotes
+}
 
 // isRunUnfinalizable reports whether this member will send no finalize vote in the current run, however long it waits.
 func (p *pacemaker) isRunUnfinalizable() bool {

@@ -176,15 +176,16 @@ func (v *testValidator) ReportConflict(signer protocol.ValidatorID, _ protocol.E
 	v.conflictSigners = append(v.conflictSigners, signer)
 }
 
-func (v *testValidator) FindOverdueItem(_ *protocol.RootBlock, minAge time.Duration) (item simplex.OmittedItem) {
-	if c := v.cluster; c.Elapsed()-c.pendingTime >= minAge {
-		item.Header = c.pendingHeader
-	}
-	return item
+func (v *testValidator) CheckHeaders(_ *protocol.RootBlock, minAge time.Duration, _ []protocol.ValidatorID) bool {
+	return v.cluster.pendingHeader != nil && v.cluster.Elapsed()-v.cluster.pendingTime >= minAge
 }
 
-func (v *testValidator) IsOmitted(_ *protocol.RootBlock, item simplex.OmittedItem) bool {
-	return item.Header.HasCertificate()
+func (*testValidator) FindOverdueTimeout(*protocol.RootBlock, time.Duration) *protocol.TimeoutCertificate {
+	return nil
+}
+
+func (*testValidator) OmitsTimeout(_ *protocol.RootBlock, timeout *protocol.TimeoutCertificate) bool {
+	return len(timeout.Certificate.Signers) > 0
 }
 
 func (v *testValidator) IsIdle(*protocol.RootBlock) bool { return v.cluster.isIdle }

@@ -5,9 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/codec"
-	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -44,12 +42,9 @@ func TestOverdueHeaderFromAnAbandonedProposalKeepsItsListedClaims(t *testing.T) 
 	require.NoError(t, f.pool.headers.verifyBody(f.State, abandoned.Body))
 	f.pool.addItems(f.leader, newHeaderBody(certified))
 
-	omitting, state := f.State.Build(2, 0, 0, new(protocol.RootBody))
-	a := &application{
-		loop: hosttest.NewWorld(1).StartNode(0).NewLoop(), pool: f.pool, headers: f.pool.headers,
-		states: map[protocol.Hash]*rootchain.State{state.BlockHash: state},
-	}
-	require.Equal(t, certified, a.FindOverdueItem(omitting, 0).Header)
+	m := f.startMonitor()
+	m.checkHeaders()
+	require.Equal(t, codec.Encode(newHeaderBody(certified)), codec.Encode(newHeaderBody(m.forwarded...)))
 }
 
 func TestCopiesOfOneHeaderDisplaceNoOtherShard(t *testing.T) {

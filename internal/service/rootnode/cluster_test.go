@@ -197,6 +197,9 @@ func (d *shardDriver) observeState(state *rootchain.State) {
 	c, v := d.cluster, d.validator
 	chain := &rootchaintest.Chain{Network: c.Network, State: state}
 	for _, record := range state.Shards {
+		if record.Nominee != nil && record.Nominee.ID == v.id {
+			v.node.Submit(&protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{chain.SignTimeoutFor(protocol.TimeoutHandover, record.Head.Shard, v.id)}})
+		}
 		parent := protocol.BlockReference{Term: record.Term.Number, Hash: record.HeadHash}
 		if record.Term.Leader != v.id || d.proposed[parent] {
 			continue

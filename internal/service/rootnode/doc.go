@@ -9,8 +9,8 @@
 // # Submitting items
 //
 // An item is a certified shard header, a timeout vote, a vote report or a mover's readiness. A validator sends all
-// its pending items to the current root leader and the next two, or three if one is a header. Each leader gets an
-// item once, and again after every 3 final blocks that pass over it. A stalled root therefore receives no
+// its pending items to the current root leader and the next two, four for a timeout vote, or 16 for a header. Each
+// leader gets an item once, and again after every 3 final blocks that pass over it. A stalled root therefore receives no
 // repeats. In the last 8 rounds of an epoch it also sends to the next epoch's first leaders, which are announced
 // with the seed. Shard leaders and nominees connect to all of them ahead.
 //
@@ -19,7 +19,7 @@
 // It takes headers from any validator, reports with delays or several signers from the term's leader, and other
 // votes only from their signer. It checks each header once, and votes as an aggregate, with bisection if that fails.
 //
-// With over 10 shards, they take turns within a run to have their readiness and single sample votes included.
+// With over 10 shards, they take turns to have their readiness and single sample votes included.
 //
 // An invalid header or leader report excludes its sender from that pool for the epoch. After an invalid vote, the
 // pool ignores that sender's votes. Failed checks are limited between two final blocks. An item whose term is not

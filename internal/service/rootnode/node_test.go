@@ -116,7 +116,7 @@ func TestS6AllValidatorsRestartAfterPowerLoss(t *testing.T) {
 
 // The vote log of this small network is too short to lose a segment, so a restart would hide a missing fsync.
 func TestS5FinalBlocksAreDurableBeforeTheirVotesArePruned(t *testing.T) {
-	const maxUnsyncedBlocks = 2*protocol.RootRunLength + 1
+	const maxUnsyncedBlocks = 9
 	c := startCluster(t, 5)
 	member := c.findValidator(true)
 	c.waitUntil("the member is late in its first epoch", testEpochDuration, func() bool { return member.last.State.Height > maxUnsyncedBlocks+4 })

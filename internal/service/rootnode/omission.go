@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
-	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -37,39 +36,69 @@ func hasPlace(block *protocol.RootBlock, state *rootchain.State, header *protoco
 	return !isDeferred && rootchain.CanRecordHeader(state, header)
 }
 
-// IsOmitted implements rootengine.Application.
-func (a *application) IsOmitted(block *protocol.RootBlock, item simplex.OmittedItem) bool {
-	switch state := a.states[block.Header.Hash()]; {
-	case state == nil:
-	case item.Timeout != nil:
-		body := &protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{item.Timeout}}
-		return rootchain.CanRecordTimeout(state, item.Timeout) && a.pool.final.VerifySignatures(a.pool.bls, body) == nil
-	case item.Header != nil && hasPlace(block, state, item.Header):
-		_, err := a.headers.verifyHeader(a.store.head.state, item.Header)
-		return err == nil
-	}
-	return false
+// OmitsTimeout implements rootengine.Application. No payment waits for a handover.
+func (a *application) OmitsTimeout(block *protocol.RootBlock, timeout *protocol.TimeoutCertificate) bool {
+	state, body := a.states[block.Header.Hash()], &protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{timeout}}
+	return state != nil && timeout.Reason != protocol.TimeoutHandover && rootchain.CanRecordTimeout(state, timeout) &&
+		a.pool.final.VerifySignatures(a.pool.bls, body) == nil
 }
 
-// FindOverdueItem implements rootengine.Application.
-func (a *application) FindOverdueItem(block *protocol.RootBlock, minAge time.Duration) simplex.OmittedItem {
-	state := a.states[block.Header.Hash()]
-	if state == nil {
-		return simplex.OmittedItem{} // The block is a filler.
+// FindOverdueTimeout implements rootengine.Application.
+func (a *application) FindOverdueTimeout(block *protocol.RootBlock, minAge time.Duration) *protocol.TimeoutCertificate {
+	if state := a.states[block.Header.Hash()]; state != nil {
+		return a.pool.timeouts.findOverdue(state, a.loop.Elapsed()-minAge)
 	}
+	return nil
+}
+
+// headerArrival holds the time since which the root leader should have a header.
+type headerArrival struct {
+	time        time.Duration
+	isForwarded bool
+}
+
+// CheckHeaders implements rootengine.Application. A faulty shard leader can send its headers to all but the root
+// leader. So unless most shards are affected, a header counts only from the time at which this member forwarded it.
+func (a *application) CheckHeaders(block *protocol.RootBlock, minAge time.Duration, leaders []protocol.ValidatorID) (isOmitted bool) {
+	state, now := a.states[block.Header.Hash()], a.loop.Elapsed()
+	if state == nil {
+		return false // The block is a filler.
+	}
+	var senders []protocol.ValidatorID
+	var forwarded []*protocol.CertifiedHeader
+	isAffected := map[protocol.ShardID]bool{}
 	for _, sender := range a.pool.listSenders() {
 		held := a.pool.inboxes[sender]
-		isOverdue := func(header *protocol.CertifiedHeader) bool {
-			return a.loop.Elapsed()-held.arrivalTimes[header] >= minAge && hasPlace(block, state, header)
+		index := slices.IndexFunc(held.items.Headers, func(header *protocol.CertifiedHeader) bool {
+			return now-held.arrivals[header].time >= minAge && hasPlace(block, state, header)
+		})
+		if index < 0 {
+			continue
 		}
-		if index := slices.IndexFunc(held.items.Headers, isOverdue); index >= 0 {
-			a.pool.verifyInbox(state, sender) // Blocks the sender of an invalid header.
-			if verified := a.headers.findVerified(held.items.Headers[index]); verified != nil {
-				return simplex.OmittedItem{Header: verified}
+		header := held.items.Headers[index]
+		if len(senders) == 1 {
+			a.pool.verifyInboxes(state) // One batch costs less than a check for each of many senders.
+		}
+		verified, _ := a.pool.verifyInbox(state, sender) // Blocks the sender of an invalid header.
+		if a.headers.findVerified(header) == nil {
+			continue
+		}
+		if isAffected[header.Header.Shard] = true; held.arrivals[header].isForwarded || 2*len(isAffected) > len(state.Shards) {
+			return true
+		}
+		senders, forwarded = append(senders, sender), append(forwarded, verified...)
+	}
+	for _, sender := range senders {
+		if held := a.pool.inboxes[sender]; held != nil {
+			for header := range held.arrivals {
+				held.arrivals[header] = headerArrival{now, true}
 			}
 		}
 	}
-	return simplex.OmittedItem{Timeout: a.pool.timeouts.findOverdue(state, a.loop.Elapsed()-minAge)}
+	for headers := range slices.Chunk(limitHeaders(state, forwarded), maxSenderItems) {
+		a.loop.Send(&Submission{Items: protocol.RootBody{Headers: headers}}, leaders...)
+	}
+	return false
 }
 
 // recordArrivals sets the arrival time of the new headers of sender, and of the timeout quorums that it has completed.
@@ -79,9 +108,9 @@ func (p *pool) recordArrivals(sender protocol.ValidatorID, now time.Duration) {
 	if held == nil {
 		return
 	}
-	arrivalTimes := make(map[*protocol.CertifiedHeader]time.Duration, len(held.items.Headers))
+	arrivals := make(map[*protocol.CertifiedHeader]headerArrival, len(held.items.Headers))
 	for _, header := range held.items.Headers {
-		arrivalTimes[header] = cmp.Or(held.arrivalTimes[header], now)
+		arrivals[header] = cmp.Or(held.arrivals[header], headerArrival{time: now})
 	}
-	held.arrivalTimes = arrivalTimes
+	held.arrivals = arrivals
 }

@@ -2,10 +2,14 @@ package rootnode
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -39,4 +43,55 @@ func TestOmittedHandoverIsNotReported(t *testing.T) {
 	timeouts.recordQuorums(0)
 	require.Len(t, timeouts.collectCertificates(f.State), 1)
 	require.Nil(t, timeouts.findOverdue(f.State, testEpochDuration))
+}
+
+// monitorFixture is a member that examines an empty block of validator 1.
+type monitorFixture struct {
+	*application
+	world     *hosttest.World
+	block     *protocol.RootBlock
+	forwarded []*protocol.CertifiedHeader
+}
+
+func (f *poolFixture) startMonitor() *monitorFixture {
+	block, state := f.State.Build(2, 0, 0, new(protocol.RootBody))
+	m := &monitorFixture{world: hosttest.NewWorld(1), block: block}
+	m.application = &application{
+		loop: m.world.StartNode(0).NewLoop(), pool: f.pool, headers: f.pool.headers,
+		states: map[protocol.Hash]*rootchain.State{state.BlockHash: state},
+	}
+	host.Handle(m.world.StartNode(1).NewLoop(), func(_ protocol.ValidatorID, submission *Submission) error {
+		m.forwarded = append(m.forwarded, submission.Items.Headers...)
+		return nil
+	})
+	m.world.RunFor(time.Millisecond)
+	for _, sender := range f.pool.listSenders() {
+		f.pool.recordArrivals(sender, m.loop.Elapsed())
+	}
+	m.world.RunFor(time.Second)
+	return m
+}
+
+// checkHeaders then advances the time by half of the minimum age.
+func (m *monitorFixture) checkHeaders() (isOmitted bool) {
+	defer m.world.RunFor(time.Second / 2)
+	return m.CheckHeaders(m.block, time.Second, []protocol.ValidatorID{1})
+}
+
+func TestL3OmissionOfFewShardsCountsOnlyAfterForwarding(t *testing.T) {
+	f := newPoolFixture()
+	f.pool.addItems(f.leader, newHeaderBody(f.Certify(f.NewHeader(f.State.GetHead(0)))))
+	m := f.startMonitor()
+	for _, expected := range []bool{false, false, true} {
+		require.Equal(t, expected, m.checkHeaders())
+		require.Len(t, m.forwarded, 1)
+	}
+}
+
+func TestL3OmissionOfMostShardsCountsAtOnce(t *testing.T) {
+	f := newPoolFixture()
+	for _, record := range f.State.Shards {
+		f.pool.addItems(record.Term.Leader, newHeaderBody(f.Certify(f.NewHeader(f.State.GetHead(record.Head.Shard)))))
+	}
+	require.True(t, f.startMonitor().checkHeaders())
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/crypto"
@@ -36,7 +35,7 @@ type pool struct {
 type inbox struct {
 	items           protocol.RootBody
 	verifiedReports []*protocol.VoteReport
-	arrivalTimes    map[*protocol.CertifiedHeader]time.Duration
+	arrivals        map[*protocol.CertifiedHeader]headerArrival
 }
 
 func newPool(bls crypto.BLS, final *rootchain.State, headers *headerCache) *pool {

@@ -7,6 +7,7 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/service/broadcast"
+	"github.com/salvora/salvora/internal/service/rootengine"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -96,7 +97,7 @@ func listNextEpochPeers(state *rootchain.State, self protocol.ValidatorID) []pro
 	}
 	if next.Root.HasMember(self) {
 		// The whole schedule names nearly every member. Consensus connects to later leaders as they approach.
-		runCount := spareLeaderCount + int(rootchain.GetEpochDuration(state)/(protocol.RootRunLength*state.Parameters.RootInterval))
+		runCount := spareLeaderCount + rootengine.MonitorCount + int(rootchain.GetEpochDuration(state)/(protocol.RootRunLength*state.Parameters.RootInterval))
 		return slices.Concat(listConnectedRelays(next, self), next.RootLeaders[:min(runCount, maxPreconnectedLeaders, len(next.RootLeaders))])
 	}
 	return listConnectedRelays(next, self)

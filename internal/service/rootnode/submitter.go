@@ -6,6 +6,7 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/service/rootengine"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -13,8 +14,10 @@ const (
 	// recipientCount is the number of upcoming leaders that receive each item: the current one, the
 	// next one, and one more in case the next is unavailable.
 	recipientCount = 3
-	// headerRecipientCount also allows for a leader change that is not yet final, since payments wait for headers.
-	headerRecipientCount = recipientCount + 1
+	// timeoutRecipientCount makes it unlikely that all recipients cheat, so that none reports an omission.
+	timeoutRecipientCount = 5
+	// headerRecipientCount covers the leader and its monitors, after a leader change that is not yet final.
+	headerRecipientCount = rootengine.MonitorCount + 2
 	// connectedLeaderCount is the number of upcoming leaders that a shard leader stays connected to.
 	connectedLeaderCount = headerRecipientCount + 2
 	// closingRounds before the earliest end of an epoch, the next one's first leaders become recipients.
@@ -103,6 +106,8 @@ func (s *submitter) sendPending() {
 	leaderCount := recipientCount
 	if len(s.pending.Headers) > 0 {
 		leaderCount = headerRecipientCount
+	} else if len(s.pending.Timeouts) > 0 {
+		leaderCount = timeoutRecipientCount
 	}
 	leaders := s.listLeaders(leaderCount)
 	s.informed = slices.DeleteFunc(s.informed, func(id protocol.ValidatorID) bool { return !slices.Contains(leaders, id) })

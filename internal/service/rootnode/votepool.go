@@ -111,8 +111,8 @@ func (p *votePool) pruneSubjects(final *rootchain.State) {
 
 // appendCertificates adds one verified aggregate to body for each subject that has a vote.
 func (p *votePool) appendCertificates(parent *rootchain.State, body *protocol.RootBody) {
-	// Shards take turns within a run, so that no block has a burst of checks.
-	turnCount := protocol.RootHeight(min((len(parent.Shards)+shardsPerTurn-1)/shardsPerTurn, protocol.RootRunLength))
+	// Shards take turns, so that no block has a burst of checks.
+	turnCount := protocol.RootHeight(min((len(parent.Shards)+shardsPerTurn-1)/shardsPerTurn, int(parent.Parameters.RootTimeout/parent.Parameters.RootInterval)))
 	p.visitCollectors(parent, func(open openSubject, collector *voting.Collector) {
 		if (parent.Height+protocol.RootHeight(open.Shard))%turnCount != 0 || !p.verifier.hasBudget() {
 			return

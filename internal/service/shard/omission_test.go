@@ -18,7 +18,7 @@ import (
 func TestRootLeadersThatOmitHeadersEndNoTerm(t *testing.T) {
 	n := startNetwork(t, longEpoch)
 	term := n.getTerm()
-	omissionEnd := n.world.Elapsed() + 4*protocol.RootRunLength*n.root.Parameters.RootInterval
+	omissionEnd := n.world.Elapsed() + 4*n.root.Parameters.RootTimeout
 	filterMessages(n, func(_ hosttest.Packet, submission *rootnode.Submission) bool {
 		return len(submission.Items.Headers) > 0 && n.world.Elapsed() < omissionEnd
 	})
