@@ -56,9 +56,15 @@ func orderNextLeaders(s *rootchain.State, shard protocol.ShardID) []protocol.Val
 }
 
 // DrawRootLeaders implements rootchain.Schedule. While half of the root is reachable, every root quorum
-// includes one of the leaders.
+// includes one of the leaders. The first one that is a member of the current root leads first: it learns of the
+// closing block's finality a hop before any follower, and all payments wait for its proposal.
 func (Rules) DrawRootLeaders(s *rootchain.State, next *rootchain.Assignment) []protocol.ValidatorID {
-	return shuffleCandidates(s, next.Root, next.Seed.Derive(rootchain.LabelRoot))
+	leaders := shuffleCandidates(s, next.Root, next.Seed.Derive(rootchain.LabelRoot))
+	isCurrentMember := func(id protocol.ValidatorID) bool { return s.Assignment != nil && s.Assignment.Root.HasMember(id) }
+	if index := slices.IndexFunc(leaders, isCurrentMember); index > 0 {
+		leaders[0], leaders[index] = leaders[index], leaders[0]
+	}
+	return leaders
 }
 
 // DrawRootRelays implements rootchain.Schedule. The second draw, when the epoch opens, keeps the indices of the first:
