@@ -38,7 +38,7 @@ func (c *Chain) startCatchUp() {
 	if isWithinReach && c.imported == nil && (c.download == nil || c.download.isStalled) {
 		window := protocol.Height(fetchWindow)
 		if getReplayTime(c.service.root, c.service.self, c.state.Header()) > 0 {
-			window = maxActiveRequests
+			window = maxRankedSources
 		}
 		c.fetcher.requestBlocks(finalHeight, c.fetchHeight, window)
 	}

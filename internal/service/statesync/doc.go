@@ -85,7 +85,8 @@
 // the stored chunks are verified again and only the missing ones are requested, unless there is a newer checkpoint
 // by then.
 //
-// Sources. A shard sends its first six requests to different peers. A download adds six more for every 256 chunks of
+// Sources. A shard sends its first six chunk requests, or twelve block requests, to different peers.
+// A download adds six more for every 256 chunks of
 // the snapshot, up to 36, but only to peers that answer within 400 ms. Peers that have answered are ranked by
 // latency, and the fastest available one gets the next request. Other peers are probed in shuffled passes, in this
 // order:

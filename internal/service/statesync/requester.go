@@ -51,6 +51,14 @@ func (r *request) countBlocks() int {
 	return int(min(r.key.height-r.firstHeight+1, maxResponseHeaders))
 }
 
+// getPeerLimit is higher for blocks: with packet loss, six connections carry less than a loaded shard produces (L9).
+func (r *request) getPeerLimit() int {
+	if r.key.chunkIndex == blockRequestIndex {
+		return maxRankedSources
+	}
+	return maxActiveRequests
+}
+
 // requester tracks a chain's requests in flight, and reports how each ended to the sourceSelector.
 type requester struct {
 	loop    host.Host
@@ -91,10 +99,10 @@ func (r *requester) sendRequest(message host.Message, sent *request) bool {
 	for _, other := range active {
 		flightSize += other.expectedSize
 	}
-	if len(active) >= maxActiveRequests*(1+sent.extraDepth) || len(active) > 0 && flightSize > r.window.getSize() {
+	if len(active) >= sent.getPeerLimit()*(1+sent.extraDepth) || len(active) > 0 && flightSize > r.window.getSize() {
 		return false
 	}
-	peer, found := r.selectPeer(len(active), sent.extraDepth)
+	peer, found := r.selectPeer(len(active), sent)
 	if !found {
 		return false
 	}
@@ -112,15 +120,15 @@ func (r *requester) sendRequest(message host.Message, sent *request) bool {
 	return true
 }
 
-// selectPeer spreads the first maxActiveRequests over idle peers. Further ones go only to peers that
+// selectPeer spreads the first requests, up to getPeerLimit, over idle peers. Further ones go only to peers that
 // answer within slowLatency, so the queue at a saturated link stays short.
-func (r *requester) selectPeer(activeCount, extraDepth int) (protocol.ValidatorID, bool) {
-	if activeCount < maxActiveRequests {
+func (r *requester) selectPeer(activeCount int, sent *request) (protocol.ValidatorID, bool) {
+	if activeCount < sent.getPeerLimit() {
 		if peer, found := r.sources.selectPeer(r.isIdle, activeCount == len(r.pending)); found {
 			return peer, true
 		}
 	}
-	fastest, found := r.sources.findFastest(func(peer protocol.ValidatorID) bool { return r.countPending(peer) <= extraDepth })
+	fastest, found := r.sources.findFastest(func(peer protocol.ValidatorID) bool { return r.countPending(peer) <= sent.extraDepth })
 	return fastest.peer, found && fastest.latency < slowLatency
 }
 

@@ -2,12 +2,15 @@ package statesync
 
 import (
 	"cmp"
+	"math/bits"
 	"time"
 )
 
 const (
 	// targetQueueDelay is what a full window may add to the latency of a response.
 	targetQueueDelay = 2 * slowLatency
+	// initialCongestionWindow is what an idle TCP connection delivers in its first round trip. It then doubles in each.
+	initialCongestionWindow = 14_000
 	// maxWindowGrowth bounds a window by a multiple of the bytes that have arrived together.
 	maxWindowGrowth = 4
 )
@@ -28,7 +31,9 @@ func (w *receiveWindow) getSize() int { return max(w.size, typicalChunkSize) }
 func (w *receiveWindow) observeResponse(size, startSize int, latency time.Duration) {
 	w.receivedSize += size
 	w.latency, w.minLatency = latency, min(cmp.Or(w.minLatency, latency), latency)
-	queueDelay := max(latency-w.minLatency, targetQueueDelay/maxWindowGrowth)
+	// A large response needs several round trips on any link. Only more connections hide those (L9).
+	transferTime := w.minLatency + min(w.minLatency, slowLatency/2)*time.Duration(bits.Len(uint(size/initialCongestionWindow)))
+	queueDelay := max(latency-transferTime, targetQueueDelay/maxWindowGrowth)
 	if scaledSize := int(time.Duration(w.receivedSize-startSize) * targetQueueDelay / queueDelay); queueDelay <= targetQueueDelay {
 		w.size = max(w.size, scaledSize)
 	} else {
