@@ -15,12 +15,17 @@ const (
 	TimeoutSlow
 	// TimeoutHandover is the vote of the nominated successor, which proves that it is live.
 	TimeoutHandover
+	// TimeoutDecline is the vote of a nominee that is too slow to lead at the present load.
+	TimeoutDecline
 )
 
 // String returns the name of r in lower case.
 func (r TimeoutReason) String() string {
-	return [...]string{"fault", "withholding", "slow", "handover"}[r]
+	return [...]string{"fault", "withholding", "slow", "handover", "decline"}[r]
 }
+
+// IsNomineeVote reports whether the nominated successor is the only voter for r.
+func (r TimeoutReason) IsNomineeVote() bool { return r == TimeoutHandover || r == TimeoutDecline }
 
 // Timeout is the statement that a term should end.
 type Timeout struct {
@@ -35,7 +40,7 @@ type Timeout struct {
 func (t *Timeout) Code(c *codec.Codec) {
 	codec.Uint(c, &t.Shard)
 	codec.Uint(c, &t.Term)
-	codec.Enum(c, &t.Reason, TimeoutHandover)
+	codec.Enum(c, &t.Reason, TimeoutDecline)
 	codec.Uint(c, &t.Expiry)
 }
 

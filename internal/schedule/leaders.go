@@ -3,6 +3,7 @@ package schedule
 import (
 	"slices"
 
+	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
@@ -13,7 +14,7 @@ const maxLeaderDraws = 3
 
 // DrawSuccessor implements rootchain.Schedule. Members of the current term's committee come first: they receive
 // the closing block, and can build on it before it is final.
-func (Rules) DrawSuccessor(s *rootchain.State, shard protocol.ShardID, attempt int) protocol.ValidatorID {
+func (Rules) DrawSuccessor(s *rootchain.State, shard protocol.ShardID, attempt int, minCapacity reputation.Capacity) protocol.ValidatorID {
 	var stayers, movers []protocol.ValidatorID
 	for _, id := range orderNextLeaders(s, shard) {
 		if s.Shards[shard].Term.Committee.HasMember(id) {
@@ -23,6 +24,12 @@ func (Rules) DrawSuccessor(s *rootchain.State, shard protocol.ShardID, attempt i
 		}
 	}
 	order := slices.Concat(stayers, movers)
+	isTooSlow := func(id protocol.ValidatorID) bool {
+		return minCapacity > 0 && (s.Validators[id].Capacity < minCapacity || id == s.Shards[shard].Term.Leader)
+	}
+	if faster := slices.DeleteFunc(slices.Clone(order), isTooSlow); len(faster) > 0 {
+		order = faster
+	}
 	return order[attempt%len(order)]
 }
 

@@ -3,6 +3,7 @@ package rootchain
 import (
 	"time"
 
+	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -10,8 +11,9 @@ import (
 // that does not modify s. Package schedule implements it.
 type Schedule interface {
 	// DrawSuccessor returns the member of the shard's committee in s.Assignment that should lead after the current
-	// term. attempt counts the earlier draws whose member has not answered.
-	DrawSuccessor(s *State, shard protocol.ShardID, attempt int) protocol.ValidatorID
+	// term. attempt counts the earlier draws whose member has not answered. The member has at least minCapacity, if any
+	// candidate besides the current leader does.
+	DrawSuccessor(s *State, shard protocol.ShardID, attempt int, minCapacity reputation.Capacity) protocol.ValidatorID
 	// DrawReplacement returns the member of that committee that leads after a forced end. It favors live members.
 	DrawReplacement(s *State, shard protocol.ShardID, isLive func(protocol.ValidatorID) bool) protocol.ValidatorID
 	// DrawRootLeaders returns Assignment.RootLeaders for next.

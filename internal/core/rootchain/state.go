@@ -103,7 +103,7 @@ func NewGenesisState(genesis *protocol.Genesis, schedule Schedule) *State {
 	}
 	openEpoch(s, first)
 	for _, record := range s.Shards {
-		record.startTerm(planTerm(s, record, s.schedule.DrawSuccessor(s, record.Head.Shard, 0)), s.now)
+		record.startTerm(planTerm(s, record, s.schedule.DrawSuccessor(s, record.Head.Shard, 0, 0)), s.now)
 	}
 	s.BlockHash = s.Hash()
 	return s

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/protocol"
 )
@@ -20,4 +21,31 @@ func TestLeaderDoesNotSucceedItselfAfterAllOthersResigned(t *testing.T) {
 		c.CommitHeaders(c.NewHeader(c.State.GetHead(0)))
 	}
 	require.NotEqual(t, c.State.Shards[0].Term.Leader, c.State.Shards[0].Successor.Leader)
+}
+
+func TestL2DeclinedNominationPassesToAFasterCandidate(t *testing.T) {
+	d := newDriver(t, newNetwork(40, 1))
+	for d.State.Shards[0].Nominee == nil {
+		d.CommitHeaders(d.NewHeader(d.State.GetHead(0)))
+	}
+	leader, nominee := d.State.Shards[0].Term.Leader, d.State.Shards[0].Nominee.ID
+	for id := range d.State.Validators {
+		d.State.Validators[id].Capacity = reputation.Capacity(1000 + id%3)
+	}
+	d.State.Validators[nominee].Capacity, d.State.Validators[leader].Capacity = 1000, 1500
+	decline := d.SignTimeoutFor(protocol.TimeoutDecline, 0)
+	d.requireRefused(&protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{decline, d.SignTimeoutFor(protocol.TimeoutHandover, 0)}}, "replaced the nominee")
+	for range 3 {
+		d.Commit(newTimeoutBody(d.SignTimeoutFor(protocol.TimeoutDecline, 0)))
+		next := d.State.Shards[0].Nominee
+		if next == nil {
+			break
+		}
+		require.Greater(t, d.State.Validators[next.ID].Capacity, d.State.Validators[nominee].Capacity)
+		nominee = next.ID
+	}
+	// The fastest candidate besides the leader cannot decline.
+	require.EqualValues(t, 1002, d.State.Validators[nominee].Capacity)
+	require.Equal(t, nominee, d.State.Shards[0].Successor.Leader)
+	require.Empty(t, d.State.ListExcluded())
 }

@@ -38,12 +38,15 @@ type Nominee struct {
 	ID        protocol.ValidatorID
 	attempt   int
 	nominated instant
+	// minCapacity exceeds the capacity of each earlier nominee that has declined.
+	minCapacity reputation.Capacity
 }
 
 // Code implements codec.Value.
 func (n *Nominee) Code(c *codec.Codec) {
 	codec.Uint(c, &n.ID)
 	codec.Uint(c, &n.attempt)
+	codec.Uint(c, &n.minCapacity)
 	codeInstants(c, &n.nominated)
 }
 
@@ -80,12 +83,28 @@ func advanceTerm(t *transition, shard protocol.ShardID) {
 	case nominee.attempt+1 < maxNominations:
 		nominateSuccessor(s, t.editRecord(shard), nominee.attempt+1)
 	default: // The leader is not at fault, but its term may not last longer.
-		announceSuccessor(s, t.editRecord(shard), s.schedule.DrawSuccessor(s, shard, maxNominations))
+		announceSuccessor(s, t.editRecord(shard), s.schedule.DrawSuccessor(s, shard, maxNominations, nominee.minCapacity))
 	}
 }
 
 func nominateSuccessor(s *State, record *ShardRecord, attempt int) {
-	record.Nominee = &Nominee{s.schedule.DrawSuccessor(s, record.Head.Shard, attempt), attempt, s.now}
+	var minCapacity reputation.Capacity
+	if record.Nominee != nil {
+		minCapacity = record.Nominee.minCapacity
+	}
+	record.Nominee = &Nominee{s.schedule.DrawSuccessor(s, record.Head.Shard, attempt, minCapacity), attempt, s.now, minCapacity}
+}
+
+// declineNomination passes the nomination, with its deadline, to the next candidate with a higher capacity (L2).
+// If there is none, the nominee must lead.
+func declineNomination(s *State, record *ShardRecord) {
+	next := *record.Nominee
+	next.minCapacity = max(next.minCapacity, s.Validators[next.ID].Capacity+1)
+	if next.ID = s.schedule.DrawSuccessor(s, record.Head.Shard, next.attempt, next.minCapacity); s.Validators[next.ID].Capacity < next.minCapacity {
+		announceSuccessor(s, record, record.Nominee.ID)
+		return
+	}
+	record.Nominee = &next
 }
 
 func announceSuccessor(s *State, record *ShardRecord, leader protocol.ValidatorID) {

@@ -2,6 +2,7 @@ package rootchain
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/protocol"
@@ -39,7 +40,7 @@ func (s *State) FindTimeoutVoters(timeout protocol.Timeout) (TimeoutVoters, erro
 		}
 	case protocol.TimeoutSlow:
 		isOpen = record.Nominee == nil && record.Successor == nil
-	case protocol.TimeoutHandover:
+	case protocol.TimeoutHandover, protocol.TimeoutDecline:
 		isOpen = record.Nominee != nil
 	}
 	if !isOpen || timeout.Term != term.Number || timeout.Expiry <= s.Timestamp {
@@ -47,7 +48,7 @@ func (s *State) FindTimeoutVoters(timeout protocol.Timeout) (TimeoutVoters, erro
 			ErrUnknownCommittee, timeout.Term, timeout.Shard, timeout.Reason, timeout.Expiry)
 	}
 	voters := TimeoutVoters{term.Committee, term.Leader, timeout.Reason}
-	if timeout.Reason == protocol.TimeoutHandover {
+	if timeout.Reason.IsNomineeVote() {
 		voters.Committee = newCommittee(s.Validators, []protocol.ValidatorID{record.Nominee.ID})
 	}
 	return voters, nil
@@ -55,13 +56,17 @@ func (s *State) FindTimeoutVoters(timeout protocol.Timeout) (TimeoutVoters, erro
 
 func applyTimeout(t *transition, timeout *protocol.TimeoutCertificate) error {
 	// Voters verify signatures on the parent state, which lacks the terms and nominees that this block adds.
-	if _, err := t.parent.FindTimeoutVoters(timeout.Timeout); err != nil {
+	verified, err := t.parent.FindTimeoutVoters(timeout.Timeout)
+	if err != nil {
 		return err
 	}
 	s, signers := t.state, timeout.Certificate.Signers
 	voters, err := s.FindTimeoutVoters(timeout.Timeout)
 	if err != nil {
 		return err
+	}
+	if !slices.Equal(voters.Committee.Members, verified.Committee.Members) {
+		return fmt.Errorf("%w: this block has already replaced the nominee of shard %d", ErrUnknownCommittee, timeout.Shard)
 	}
 	if err := voters.Committee.CheckSigners(signers, voters.GetQuorum(matchSeats(voters.Committee, signers)(voters.Leader))); err != nil {
 		return fmt.Errorf("%d timeout votes for term %d of shard %d: %w", signers.Count(), timeout.Term, timeout.Shard, err)
@@ -83,6 +88,8 @@ func applyTimeout(t *transition, timeout *protocol.TimeoutCertificate) error {
 		nominateSuccessor(s, record, 0)
 	case protocol.TimeoutHandover:
 		announceSuccessor(s, record, record.Nominee.ID)
+	case protocol.TimeoutDecline:
+		declineNomination(s, record)
 	}
 	return nil
 }

@@ -136,7 +136,7 @@ func (c *Controller) GetLatency() time.Duration { return c.latency }
 
 // ObserveProposal takes a block that the leader started to build at startTime.
 func (c *Controller) ObserveProposal(block *protocol.ShardBlock, startTime time.Duration) {
-	size := measureSize(block)
+	size := MeasureSize(block)
 	flightSize := size
 	for _, earlier := range c.uncertified {
 		flightSize += earlier.size
@@ -170,7 +170,8 @@ func (c *Controller) ObserveCertificate(height protocol.Height, now time.Duratio
 	c.setLimit(max(size, minSize))
 }
 
-func measureSize(block *protocol.ShardBlock) int {
+// MeasureSize returns the work of block, with its credits, in payments.
+func MeasureSize(block *protocol.ShardBlock) int {
 	var creditCount protocol.Position
 	for _, delivery := range block.Body.Deliveries {
 		creditCount += delivery.End() - delivery.Start

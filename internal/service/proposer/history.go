@@ -33,7 +33,7 @@ func (h *History) AddBlock(block *protocol.ShardBlock, now time.Duration) {
 		previousTerm := h.blocks[count-1].term
 		h.blocks = slices.DeleteFunc(h.blocks, func(old finalBlock) bool { return old.term != previousTerm })
 	}
-	h.blocks = bounded.Append(h.blocks, finalBlock{block.Header.Term, block.Header.Timestamp, measureSize(block)}, 4*rateBlockCount)
+	h.blocks = bounded.Append(h.blocks, finalBlock{block.Header.Term, block.Header.Timestamp, MeasureSize(block)}, 4*rateBlockCount)
 }
 
 // getProvenRate returns the highest rate, in payments per interval, of any rateBlockCount consecutive blocks.

@@ -91,7 +91,7 @@ func (p *timeoutPool) recordQuorums(now time.Duration) {
 // handovers: no payment waits for one, and its only vote often reaches the leader before the nomination is final there.
 func (p *timeoutPool) findOverdue(state *rootchain.State, maxQuorumTime time.Duration) *protocol.TimeoutCertificate {
 	for _, e := range p.entries {
-		if e.quorumTime == nil || *e.quorumTime > maxQuorumTime || e.timeout.Reason == protocol.TimeoutHandover {
+		if e.quorumTime == nil || *e.quorumTime > maxQuorumTime || e.timeout.Reason.IsNomineeVote() {
 			continue
 		}
 		if certificate := p.buildCertificate(state, e); certificate != nil {

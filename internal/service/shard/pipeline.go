@@ -9,6 +9,7 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/shardvote"
 	"github.com/salvora/salvora/internal/service/compute"
+	"github.com/salvora/salvora/internal/service/proposer"
 	"github.com/salvora/salvora/internal/service/statesync"
 	"github.com/salvora/salvora/protocol"
 )
@@ -23,6 +24,8 @@ type pipeline struct {
 	detector *detector
 	watchdog *watchdog
 	entries  []*entry
+
+	voteMeter voteMeter
 }
 
 // entry is an authenticated proposal.
@@ -142,10 +145,12 @@ func (p *pipeline) findExecutable() *entry {
 
 func (p *pipeline) executeEntry(parent *ledger.State, e *entry) (err error) {
 	if e.reference.Height > p.root.GetHead(p.shard).Height {
+		startTime := p.Loop.Elapsed()
 		e.state, err = p.voter.VoteOnProposal(parent, e.proposal, p.chain)
 		if forgery, isForgery := errors.AsType[*shardvote.ForgeryError](err); isForgery {
 			p.SubmitAction(forgery.Proof)
 		} else if e.state != nil {
+			p.voteMeter.addVote(proposer.MeasureSize(e.proposal.GetBlock().ShardBlock), p.Loop.Elapsed()-startTime, p.parameters.BlockInterval)
 			p.watchdog.observeValidBlock(e.view, e.proposal.GetBlock().ShardBlock, e.state)
 		}
 		return err

@@ -32,8 +32,8 @@ type watchdog struct {
 	progress   *progressMonitor
 	censorship *censorshipDetector
 	// A vote is renewed for as many ticks as remain of its reason, because it counts only with others of equal expiry.
-	remainingTicks [protocol.TimeoutHandover + 1]int
-	latestVotes    [protocol.TimeoutHandover + 1]protocol.Timeout
+	remainingTicks [protocol.TimeoutDecline + 1]int
+	latestVotes    [protocol.TimeoutDecline + 1]protocol.Timeout
 }
 
 // silenceTimer counts the ticks since the latest heartbeat or proposal of a term's leader.
@@ -79,7 +79,11 @@ func (w *watchdog) observeRoot() {
 	}
 	w.silences = silences
 	w.judgeLeader(w.progress.observeRoot())
-	if record.Nominee != nil && record.Nominee.ID == w.self && w.pipeline.hasRecentState() {
+	switch {
+	case record.Nominee == nil || record.Nominee.ID != w.self:
+	case w.pipeline.voteMeter.isTooSlowToLead():
+		w.raiseVerdict(verdict{protocol.TimeoutDecline, "this validator is too slow to lead at the present load"})
+	case w.pipeline.hasRecentState():
 		w.raiseVerdict(verdict{protocol.TimeoutHandover, "this validator is ready to lead"})
 	}
 }

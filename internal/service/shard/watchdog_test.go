@@ -36,7 +36,7 @@ func TestL3DeadLeaderIsReplacedWithinOneSecond(t *testing.T) {
 
 func TestL4DeadNomineeInterruptsNoTerm(t *testing.T) {
 	n := startNetwork(t, longEpoch)
-	term, dead := n.getTerm(), schedule.Rules{}.DrawSuccessor(n.root, 0, 0)
+	term, dead := n.getTerm(), schedule.Rules{}.DrawSuccessor(n.root, 0, 0, 0)
 	n.nodes[dead].Crash()
 	n.runUntil(func() bool { return n.getTerm().Number > term.Number }, longEpoch)
 	require.NotEqual(t, dead, n.getTerm().Leader)
