@@ -38,6 +38,8 @@ type flow struct {
 	attempts []*attempt // In order of sending.
 	// provedSendTime is the latest send time of an attempt that got a proof.
 	provedSendTime, hedgeTime, refusalTime, answerTime, resumeTime time.Duration
+	// Proofs have arrived from proofStartTime until proofTime, without a gap of a hedge delay.
+	proofStartTime, proofTime time.Duration
 	// isSilent tells that an attempt has failed while no node was answering. The flow then sends only one transfer
 	// in each round, until the first answer: more copies would all arrive when the committee resumes.
 	isSilent bool
@@ -141,7 +143,7 @@ func (a *attempt) checkOverdue(now time.Duration) bool {
 		if target.reportTime <= a.sendTime {
 			target.silenceTime = now
 		}
-	case a.isOvertaken && now-a.overtakenTime >= a.timeout && (!isProving || now-f.hedgeTime >= f.hedgeDelay/4):
+	case a.isOvertaken && now-a.overtakenTime >= a.timeout && (f.isLagging(target, now) || now-f.hedgeTime >= f.hedgeDelay/4):
 		f.hedgeTime = now
 	case now-a.sendTime >= (commitTimeout-1)*f.hedgeDelay+a.timeout && now-f.hedgeTime >= f.hedgeDelay:
 		if f.hedgeTime = now; isProving {
@@ -152,6 +154,13 @@ func (a *attempt) checkOverdue(now time.Duration) bool {
 	}
 	target.markSuspect(now)
 	return true
+}
+
+// isLagging reports whether other nodes have sent proofs during a hedge delay in which target has sent none. A pause of
+// the whole committee does not count, or it would copy the entire backlog.
+func (f *flow) isLagging(target *node, now time.Duration) bool {
+	startTime := max(target.proofTime, f.proofStartTime)
+	return now-startTime >= f.hedgeDelay && f.proofTime-startTime >= f.hedgeDelay/2
 }
 
 func (a *attempt) recordAnswer(now time.Duration) {
@@ -165,6 +174,10 @@ func (a *attempt) recordAnswer(now time.Duration) {
 func (a *attempt) recordProof(now time.Duration) {
 	a.recordAnswer(now)
 	f := a.flow
+	if now-f.proofTime >= f.hedgeDelay {
+		f.proofStartTime = now
+	}
+	f.proofTime = now
 	// A transfer that had already committed gets its proof at once, which says nothing about recent attempts.
 	f.provedSendTime = max(f.provedSendTime, min(a.sendTime, now-commitTimeout*f.hedgeDelay/2))
 }

@@ -1,6 +1,7 @@
 package retry
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -106,8 +107,22 @@ func TestL6RefusalsOfAFormerLeaderDoNotSlowTheDrain(t *testing.T) {
 	f.After(outageStart+outageDuration, func() { f.term++ })
 	f.addLoad("payer", 2500, 0, 15*time.Second)
 	f.runUntilDone()
-	t.Log(f.maxLatencies)
 	require.LessOrEqual(t, f.maxLatencies["payer"], outageDuration+2*normalLatency+2*round)
+}
+
+func TestL6PauseDoesNotCopyAnOvertakenBacklog(t *testing.T) {
+	f := newFixture(t)
+	f.addLoad("heavy", 20_000, time.Second, time.Second)
+	f.addLoad("other", 1000, 0, 10*time.Second)
+	random := rand.New(rand.NewPCG(1, 1))
+	f.repeatCallback(round, func() { // A fair queue reorders the backlog.
+		random.Shuffle(len(f.queue), func(a, b int) { f.queue[a], f.queue[b] = f.queue[b], f.queue[a] })
+		if f.blockLimit = 750; f.Elapsed() > 4*time.Second && f.Elapsed() < 6*time.Second {
+			f.blockLimit = 0
+		}
+	})
+	f.runUntilDone()
+	require.Less(t, f.sentCount, f.addedCount*115/100)
 }
 
 func TestBurstOfOnePayerDelaysNoOther(t *testing.T) {
