@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/protocol"
 )
 
 func TestTaskSkipsTheBacklogOfOthers(t *testing.T) {
@@ -27,6 +29,27 @@ func TestTaskGetsNoMoreThanAnEqualShare(t *testing.T) {
 	task.cpuTime -= work
 	task.Pause()
 	require.GreaterOrEqual(t, task.busyUntil.Sub(start), (waiterCount+1)*work)
+}
+
+func TestPriorityTaskSharesTheCPUWithHandshakesButNotWithClients(t *testing.T) {
+	const clientCount, handshakeCount, work = 8, 3, time.Hour
+	limiter := NewLimiter(0)
+	limiter.setLimits(Limits{CPUCores: 1})
+	m := limiter.machine.Load()
+	task, start := limiter.NewTask(), time.Now()
+	task.HasPriority = true
+	task.Resume()
+	m.cpu.schedule.reserve(start, work)
+	defer limiter.setLimits(Limits{})
+	for index := range clientCount + handshakeCount {
+		conn := limiter.newConn(nil, func() (protocol.ValidatorID, bool) { return 0, false })
+		conn.isClient = index < clientCount
+		go conn.waitForCPU(m)
+	}
+	require.Eventually(t, func() bool { return m.waiterCount.Load()+m.handshakeCount.Load() == clientCount+handshakeCount }, time.Minute, time.Millisecond)
+	task.cpuTime -= work
+	task.Pause()
+	require.Equal(t, (2+handshakeCount)*work, task.busyUntil.Sub(start).Round(work))
 }
 
 func TestListenerAcceptsNothingBeyondTheCPULead(t *testing.T) {
