@@ -46,21 +46,3 @@ func TestWriteTimeoutClosesOnlyABlockedConnection(t *testing.T) {
 	nodes[0].Send(&testMessage{}, 1)
 	waitUntil(t, func() bool { return len(nodes[0].listConnections(1)) == 0 })
 }
-
-func TestExcessConnectionClosesEarlyUnlessEitherSidePinsIt(t *testing.T) {
-	nodes := startNodes(t, 3, func(_ int, transport *Transport) { transport.timing.excessIdleTimeout = 20 * time.Millisecond })
-	nodes[2].KeepConnected("test", []protocol.ValidatorID{0})
-	nodes[0].Send(&testMessage{}, 1)
-	nodes[1].receiveMessage(t)
-	waitUntil(t, func() bool { return len(nodes[0].listConnections(2)) == 1 })
-	pinned := nodes[0].listConnections(2)[0]
-	time.Sleep(100 * time.Millisecond)
-	require.Len(t, nodes[0].listConnections(1), 1)
-
-	for _, node := range nodes {
-		node.connectionCount.Add(excessConnectionCount)
-	}
-	waitUntil(t, func() bool { return len(nodes[0].listConnections(1)) == 0 })
-	time.Sleep(100 * time.Millisecond)
-	require.NoError(t, pinned.ctx.Err())
-}

@@ -138,7 +138,6 @@ func (p *peer) addConnection(s *socket, stream *tls.Conn) {
 	c := &connection{peer: p, socket: s, stream: stream, isDialed: isDialed, establishedAt: t.getElapsed()}
 	c.ctx, c.cancel = context.WithCancel(t.ctx)
 	p.connections = append(p.connections, c)
-	t.connectionCount.Add(1)
 	if len(p.connections) > maxPeerConnections {
 		p.closeConnectionLocked(p.connections[0], errSuperseded)
 	}
@@ -181,7 +180,6 @@ func (p *peer) closeConnectionLocked(c *connection, cause error) {
 		return
 	}
 	p.connections = slices.Delete(p.connections, index, index+1)
-	p.transport.connectionCount.Add(-1)
 	c.cancel()
 	_ = c.socket.Close()
 	p.transport.config.Logger.Debug("peer connection closed", "peer", p.id, "cause", cause)
@@ -238,9 +236,6 @@ func (p *peer) maintain(isPinned bool) {
 			c.needsPing = true
 			c.startWriterLocked()
 		case idleTime > t.timing.idleTimeout:
-			c.retireLocked(now)
-		// Only the dialer closes early: if the other side has pinned the connection, it becomes the dialer.
-		case c.isDialed && !isPinned && idleTime > t.timing.excessIdleTimeout && t.connectionCount.Load() > excessConnectionCount:
 			c.retireLocked(now)
 		}
 	}

@@ -29,10 +29,6 @@ import (
 // maxPinnedDialsPerTick spreads the handshakes for a large KeepConnected group over several ticks.
 const maxPinnedDialsPerTick = 32
 
-// excessConnectionCount is the number of connections above which idle ones close early. The query of the root
-// at each start opens hundreds, and each adds memory and garbage collection work.
-const excessConnectionCount = 200
-
 // Endpoint is the registry entry of one validator.
 type Endpoint struct {
 	Identity  protocol.Address
@@ -64,16 +60,15 @@ type Transport struct {
 	cancel      context.CancelFunc
 	goroutines  sync.WaitGroup
 
-	registry        atomic.Pointer[registry]
-	routes          [256]atomic.Pointer[route] // by host.Kind
-	queuedBytes     atomic.Int64               // sum over all send queues
-	connectionCount atomic.Int64
-	receiving       receiveBudget
-	handshakes      connlimit.Table // accepted connections that are not authenticated yet
-	handshakeLimit  int
-	redials         *semaphore.Weighted // see maxRefusedRedials
-	warnings        *rate.Limiter
-	writeBuffers    sync.Pool
+	registry       atomic.Pointer[registry]
+	routes         [256]atomic.Pointer[route] // by host.Kind
+	queuedBytes    atomic.Int64               // sum over all send queues
+	receiving      receiveBudget
+	handshakes     connlimit.Table // accepted connections that are not authenticated yet
+	handshakeLimit int
+	redials        *semaphore.Weighted // see maxRefusedRedials
+	warnings       *rate.Limiter
+	writeBuffers   sync.Pool
 
 	mutex  sync.Mutex
 	peers  map[protocol.ValidatorID]*peer // at most one for each registry entry
