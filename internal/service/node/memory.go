@@ -75,12 +75,14 @@ func tuneGC() (stop func()) {
 	if os.Getenv("GOGC") != "" {
 		return func() {}
 	}
+	requestHugePages()
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
 	}
 	var tuner gcTuner
-	var previousTotal uint64
+	metrics.Read(samples)
+	previousTotal := samples[0].Value.Uint64()
 	var previousPercent int
 	return runPeriodically(gcTuningInterval, func() {
 		metrics.Read(samples)
