@@ -36,10 +36,18 @@ func hasPlace(block *protocol.RootBlock, state *rootchain.State, header *protoco
 	return !isDeferred && rootchain.CanRecordHeader(state, header)
 }
 
-// OmitsTimeout implements rootengine.Application. No payment waits for a handover.
+// isReportable reports whether the omission of timeout from the block of state may end a run. That needs the votes of
+// honest members, who send them to the root leader too: colluders could sign a resignation and show it only in reports.
+// No payment waits for the vote of a nominee.
+func isReportable(state *rootchain.State, timeout *protocol.TimeoutCertificate) bool {
+	voters, err := state.FindTimeoutVoters(timeout.Timeout)
+	return err == nil && !timeout.Reason.IsNomineeVote() && timeout.Certificate.Signers.Count() >= voters.GetQuorum(false)
+}
+
+// OmitsTimeout implements rootengine.Application.
 func (a *application) OmitsTimeout(block *protocol.RootBlock, timeout *protocol.TimeoutCertificate) bool {
 	state, body := a.states[block.Header.Hash()], &protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{timeout}}
-	return state != nil && timeout.Reason != protocol.TimeoutHandover && rootchain.CanRecordTimeout(state, timeout) &&
+	return state != nil && isReportable(state, timeout) && rootchain.CanRecordTimeout(state, timeout) &&
 		a.pool.final.VerifySignatures(a.pool.bls, body) == nil
 }
 

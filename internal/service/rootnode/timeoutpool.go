@@ -87,14 +87,13 @@ func (p *timeoutPool) recordQuorums(now time.Duration) {
 	}
 }
 
-// findOverdue returns a certificate that is open in state and had a quorum at maxQuorumTime, or nil. It skips
-// handovers: no payment waits for one, and its only vote often reaches the leader before the nomination is final there.
+// findOverdue returns a certificate that isReportable in state and had a quorum at maxQuorumTime, or nil.
 func (p *timeoutPool) findOverdue(state *rootchain.State, maxQuorumTime time.Duration) *protocol.TimeoutCertificate {
 	for _, e := range p.entries {
-		if e.quorumTime == nil || *e.quorumTime > maxQuorumTime || e.timeout.Reason.IsNomineeVote() {
+		if e.quorumTime == nil || *e.quorumTime > maxQuorumTime {
 			continue
 		}
-		if certificate := p.buildCertificate(state, e); certificate != nil {
+		if certificate := p.buildCertificate(state, e); certificate != nil && isReportable(state, certificate) {
 			return certificate
 		}
 	}

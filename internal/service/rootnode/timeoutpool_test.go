@@ -35,3 +35,11 @@ func TestL3OmittedTimeoutCertificateIsReported(t *testing.T) {
 	item.Certificate.Signature[0]++
 	require.False(t, a.OmitsTimeout(omitting, item))
 }
+
+func TestL4WithheldResignationEndsNoRootRun(t *testing.T) {
+	f := newPoolFixture()
+	resignation := f.SignTimeout(0, append([]protocol.ValidatorID{f.leader}, f.others[:protocol.TimeoutQuorum(testValidatorCount/2)-2]...)...)
+	require.True(t, rootchain.CanRecordTimeout(f.State, resignation))
+	m := f.startMonitor()
+	require.False(t, m.OmitsTimeout(m.block, resignation))
+}
