@@ -17,14 +17,8 @@ const (
 	windowGrowth = 0.5
 	// MaxTimeoutDoublings bounds how often the timeouts of one transfer double.
 	MaxTimeoutDoublings = 3
-
-	// The following times count hedge delays.
-
-	// commitTimeout is the wait for a proof when no later transfer has one either.
+	// commitTimeout is the wait for a proof, in hedge delays, when no later transfer has one either.
 	commitTimeout = 3
-	// backlogAge is the age from which a transfer yields to newer ones. In one FIFO queue, every
-	// transfer of an overload would wait for its whole validity, and new ones for long after its end.
-	backlogAge = 4
 )
 
 // flow is the transfers that share a queue and a window: those of one shard, or of one payer that is over its share.

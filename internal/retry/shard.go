@@ -92,7 +92,8 @@ func (s *shard) flushTransfers(now time.Duration) (isBacklogged bool) {
 			isBacklogged = true
 			s.queueTransfer(transfer)
 		}
-		for len(f.recent) > 0 && now-f.recent[0].transfer.startTime > backlogAge*f.hedgeDelay {
+		// In one FIFO queue, every transfer of an overload would wait for its whole validity, and new ones for long after its end.
+		for len(f.recent) > 0 && now-f.recent[0].transfer.startTime > maxRetryDelay {
 			transfer := f.recent.popTransfer()
 			f.backlog.pushTransfer(transfer.sequence, transfer)
 		}

@@ -23,8 +23,6 @@ const (
 	// backlogFactor is the work, in delay targets, that a Queue admits behind those first transfers. It delays only its
 	// own payers, and must outlast the time to a proof, after which a client sends more (L6).
 	backlogFactor = 8
-	// maxQueuedPayments bounds the unverified payments in a Queue.
-	maxQueuedPayments = 32 * protocol.MaxBlockPayments
 )
 
 // QueueConfig holds the dependencies of a Queue.
@@ -77,7 +75,7 @@ type queuedTransfer struct {
 func NewQueue(config QueueConfig) *Queue {
 	q := &Queue{
 		config:          config,
-		unverifiedQuota: bounded.NewQuota[protocol.ValidatorID]("peer", maxQueuedPayments),
+		unverifiedQuota: bounded.NewQuota[protocol.ValidatorID]("peer", maxOpenPayments),
 		unverified:      make(map[jobOwner]*payerQueue),
 		heldQuota:       bounded.NewQuota[protocol.ValidatorID]("peer", protocol.MaxBlockPayments),
 		faults:          make(map[protocol.ValidatorID]error),
@@ -122,7 +120,7 @@ func (q *Queue) addUnverified(sender, origin protocol.ValidatorID, transfers []*
 	source := q.unverified[owner]
 	capacity, senderCount := q.config.Controller.EstimateCapacity(now+q.getDelayTarget()), q.unverifiedQuota.CountOwners()
 	// The backlog leaves half of the quota free, because a Forward beyond the quota is dropped with all of its payers.
-	maxPayers, maxBacklog := max(capacity/senderCount, 1), min(backlogFactor*capacity, maxQueuedPayments/2)/senderCount
+	maxPayers, maxBacklog := max(capacity/senderCount, 1), min(backlogFactor*capacity, maxOpenPayments/2)/senderCount
 	var admitted []*protocol.Transfer
 	for _, transfer := range transfers {
 		item := queuedTransfer{Transfer: transfer, sender: sender, origin: origin, arrivalTime: now}

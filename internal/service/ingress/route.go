@@ -20,9 +20,8 @@ const (
 	// hedgeRounds is the wait for an Acknowledgement, in RootIntervals, before another peer is tried (L7).
 	hedgeRounds = 2
 	// resendRounds is the wait for the result of an acknowledged message. It exceeds the usual time to finality, and
-	// grows with the request's age up to maxResendRounds, so that a stall multiplies no work.
-	resendRounds    = 6
-	maxResendRounds = 4 * resendRounds
+	// grows with the request's age up to the length of a leader's backlog, so that a stall multiplies no work.
+	resendRounds = 6
 )
 
 // route sends entries to any of several equivalent peers, until they need no more sending. It fills each peer's
@@ -149,10 +148,11 @@ func (r *route) applyAcknowledgement(acknowledgement *Acknowledgement) {
 				r.width = min(r.width+1, maxWidth)
 			}
 			t.path.flightSize -= t.size
-			t.size, t.dueTime = 0, t.sendTime+min(max(now-t.entries[0].request.startTime, resendRounds*round), maxResendRounds*round)
-			if !r.isPerRequest { // The leader has queued the Forward, so a copy would only lengthen its backlog.
-				t.dueTime = t.sendTime + maxResendRounds*round
+			delay := backlogFactor * delayTargetRounds * round // An earlier copy of a Forward would only lengthen the leader's backlog.
+			if r.isPerRequest {
+				delay = min(max(now-t.entries[0].request.startTime, resendRounds*round), delay)
 			}
+			t.size, t.dueTime = 0, t.sendTime+delay
 		}
 	}
 	r.sendUnsent()
