@@ -2,17 +2,22 @@ package trie
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"math/bits"
+	"runtime"
 	"slices"
 	"sort"
 	"unsafe"
 
 	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/parallel"
 )
 
 const (
 	updateGroupSize = 32
+	// minWorkerUpdates is the number of partitions that take over ten times as long as waking a thread.
+	minWorkerUpdates = 192
 	// maxPrefetchSize is the start of a run after which the processor's own prefetcher takes over.
 	maxPrefetchSize = 4 << 10
 )
@@ -27,8 +32,15 @@ type partitionUpdate struct {
 func (t *Trie) Put(records []byte) Trie {
 	result, w := *t, newNodeWriter(t.layout)
 	w.addRecords(&result.root, 0, w.sortRecords(records))
-	for group := range slices.Chunk(w.updates, updateGroupSize) {
-		w.updatePartitions(group)
+	if workerCount := min(runtime.GOMAXPROCS(0), len(w.updates)/minWorkerUpdates); workerCount > 1 {
+		// Partitions are independent, so the result does not depend on the number of workers.
+		_ = parallel.RunBatches(context.Background(), len(w.updates), len(w.updates)/workerCount+1, func(start, end int) {
+			worker := newNodeWriter(t.layout)
+			worker.applyUpdates(w.updates[start:end])
+			worker.finishNodes()
+		})
+	} else {
+		w.applyUpdates(w.updates)
 	}
 	clear(w.updates)
 	w.updates = w.updates[:0]
@@ -102,6 +114,12 @@ func (w *nodeWriter) addRecords(n *node, depth int, records []byte) {
 	w.addRecords(&children[0], depth+1, records[:split])
 	w.addRecords(&children[1], depth+1, records[split:])
 	w.writeBranch(n, depth, children)
+}
+
+func (w *nodeWriter) applyUpdates(updates []partitionUpdate) {
+	for group := range slices.Chunk(updates, updateGroupSize) {
+		w.updatePartitions(group)
+	}
 }
 
 // updatePartitions adds a run to each partition, after prefetching the runs that merge and the roots of the others.
