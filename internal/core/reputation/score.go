@@ -94,15 +94,24 @@ func ComputeMedian(values []Capacity) Capacity {
 }
 
 // Window is the immutable evidence of the latest closed epochs. The zero value is empty.
-type Window struct{ epochs []*Tally }
+type Window struct {
+	epochs      []*Tally
+	slowLeaders []protocol.ValidatorID // Derived from epochs.
+}
 
 // Code implements codec.Value.
-func (w *Window) Code(c *codec.Codec) { codec.PointerList(c, &w.epochs, protocol.MaxWindowEpochs) }
+func (w *Window) Code(c *codec.Codec) {
+	codec.PointerList(c, &w.epochs, protocol.MaxWindowEpochs)
+	if c.IsDecoding() && !slices.Contains(w.epochs, nil) {
+		w.slowLeaders = findSlowLeaders(w.epochs)
+	}
+}
 
 // Advance returns the window that ends with tally and holds at most epochCount epochs.
 func (w Window) Advance(tally *Tally, epochCount int) Window {
 	kept := w.epochs[max(len(w.epochs)+1-epochCount, 0):]
-	return Window{slices.Concat(kept, []*Tally{tally})}
+	epochs := slices.Concat(kept, []*Tally{tally})
+	return Window{epochs, findSlowLeaders(epochs)}
 }
 
 // GetEvidence returns the evidence from which the score of validator id follows.
@@ -131,6 +140,7 @@ func (w Window) GetEvidence(id protocol.ValidatorID) Evidence {
 			evidence.Measurements = mergeMeasurement(evidence.Measurements, measurement, math.MaxInt)
 		}
 	}
+	evidence.Measurements = w.omitSlowLeaders(evidence.Measurements)
 	return evidence
 }
 
