@@ -10,10 +10,6 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// referencePercentile selects a mid-range machine if 40% of the honest validators are slow and 20% very fast, whatever
-// a fifth pretends: slow ones then reach at most the 52nd percentile, and very fast ones start at the 64th.
-const referencePercentile = 58
-
 // minCapacityPercent of the reference is the geometric mean of a mid-range machine and a slow one, which measures 35-50%.
 const minCapacityPercent = 62
 
@@ -128,5 +124,5 @@ func computeReferenceCapacity(s *rootchain.State) reputation.Capacity {
 		}
 	}
 	slices.Sort(capacities)
-	return capacities[len(capacities)*referencePercentile/100]
+	return capacities[len(capacities)*reputation.ReferencePercentile/100]
 }

@@ -214,9 +214,9 @@ func (c *Chain) IsProposalInvalid() bool {
 	return node != nil && node.body == bodyInvalid
 }
 
-func (c *Chain) checkConflict(from, signer protocol.ValidatorID, vote *SignedStatement) {
-	if first, found := c.conflicts.findConflict(c.GetView(), from, signer, vote); found {
-		c.config.Application.ReportConflict(signer, c.Epoch, first, vote)
+func (c *Chain) checkConflict(from, leader protocol.ValidatorID, proposal *SignedStatement) {
+	if first, found := c.conflicts.findConflict(c.GetView(), from, proposal); found {
+		c.config.Application.ReportConflict(leader, c.Epoch, first, proposal)
 	}
 }
 

@@ -41,7 +41,6 @@ func (t *Tally) AddVote(from protocol.ValidatorID, vote *Vote) (voteCount int, c
 	if vote.Epoch != chain.Epoch || statement.Kind == protocol.RootPropose {
 		return 0, nil, fmt.Errorf("root vote of kind %d and epoch %d is invalid in epoch %d", statement.Kind, vote.Epoch, chain.Epoch)
 	}
-	chain.checkConflict(from, from, &SignedStatement{statement, vote.Signature[:]})
 	if !t.isCollectable(statement) {
 		return 0, nil, nil
 	}

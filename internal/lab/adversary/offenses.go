@@ -67,6 +67,7 @@ func (h recordingHost) recordMessage(message host.Message) {
 	defer h.offenses.mutex.Unlock()
 	if h.offenses.offenseTime == 0 && h.completesProof(message) {
 		h.offenses.offenseTime = h.Now()
+		h.Logger().Info("sent a proof of misbehavior", "message", fmt.Sprintf("%T %.200s", message, fmt.Sprint(message)))
 	}
 }
 

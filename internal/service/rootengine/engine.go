@@ -92,8 +92,9 @@ type epochMessage interface {
 // Engine runs root consensus on one event loop. Every validator has one, member or not.
 type Engine struct {
 	environment
-	instance *instance
-	early    earlyMessages
+	instance  *instance
+	early     earlyMessages
+	conflicts conflictDetector
 	// laterEpochPeers are the validators with a scheduled lag report.
 	laterEpochPeers map[protocol.ValidatorID]bool
 }
@@ -149,6 +150,7 @@ func (e *Engine) StartEpoch(config EpochConfig) {
 		e.instance.isReplaced = true
 	}
 	e.instance, e.laterEpochPeers = startInstance(&e.environment, &config, e.IsCaughtUp()), map[protocol.ValidatorID]bool{}
+	e.conflicts.startEpoch(config.Committee)
 	for _, redeliver := range e.early.takeAll() {
 		e.loop.Post(redeliver)
 	}
@@ -216,6 +218,9 @@ func registerHandler[T any, P interface {
 
 func (e *Engine) routeMessage(from protocol.ValidatorID, message epochMessage, size int, handle func(*instance) error) error {
 	current, epoch, kind := e.instance, message.GetEpoch(), message.Kind()
+	if vote, isVote := message.(*simplex.Vote); isVote {
+		e.conflicts.checkVote(e.application, from, vote)
+	}
 	switch {
 	case current == nil:
 	case epoch < current.chain.Epoch:

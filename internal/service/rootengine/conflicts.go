@@ -1,0 +1,55 @@
+package rootengine
+
+import (
+	"maps"
+
+	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/platform/bounded"
+	"github.com/salvora/salvora/protocol"
+)
+
+// maxRecentVotes is the number of each member's votes that a conflictDetector compares.
+const maxRecentVotes = 8
+
+// conflictDetector finds members of this root or the previous one that cast one kind of vote for two blocks of a
+// view. It keeps each member's own latest votes, because those of a slow machine arrive many views late. It checks
+// no signature, so each member can cause one report in an epoch.
+type conflictDetector struct {
+	roots       []*protocol.Committee
+	recentVotes map[protocol.ValidatorID][]*simplex.Vote
+	isReported  map[protocol.ValidatorID]bool
+}
+
+func (d *conflictDetector) startEpoch(root *protocol.Committee) {
+	if d.recentVotes == nil {
+		d.recentVotes = make(map[protocol.ValidatorID][]*simplex.Vote)
+	}
+	d.roots, d.isReported = bounded.Append(d.roots, root, 2), make(map[protocol.ValidatorID]bool)
+	maps.DeleteFunc(d.recentVotes, func(id protocol.ValidatorID, _ []*simplex.Vote) bool { return !d.isMember(id) })
+}
+
+func (d *conflictDetector) isMember(id protocol.ValidatorID) bool {
+	return len(d.roots) > 0 && (d.roots[0].HasMember(id) || d.roots[len(d.roots)-1].HasMember(id))
+}
+
+// checkVote records a vote of signer, and reports an earlier conflicting one to application.
+func (d *conflictDetector) checkVote(application Application, signer protocol.ValidatorID, vote *simplex.Vote) {
+	if vote.Statement.Kind == protocol.RootPropose || d.isReported[signer] || !d.isMember(signer) {
+		return
+	}
+	for _, first := range d.recentVotes[signer] {
+		if first.Epoch != vote.Epoch || first.Statement.Kind != vote.Statement.Kind || first.Statement.View != vote.Statement.View {
+			continue
+		}
+		if first.Statement != vote.Statement {
+			d.isReported[signer] = true
+			application.ReportConflict(signer, vote.Epoch, getSignedStatement(first), getSignedStatement(vote))
+		}
+		return
+	}
+	d.recentVotes[signer] = bounded.Append(d.recentVotes[signer], vote, maxRecentVotes)
+}
+
+func getSignedStatement(vote *simplex.Vote) *simplex.SignedStatement {
+	return &simplex.SignedStatement{Statement: vote.Statement, Signature: vote.Signature[:]}
+}
