@@ -35,8 +35,7 @@ type censorshipDetector struct {
 	term  *rootchain.Term
 	now   int // In ticks, like every time below.
 
-	height      protocol.Height // Of the latest block, like rootHeight and isFull.
-	rootHeight  protocol.RootHeight
+	height      protocol.Height // Of the latest block, like isFull.
 	isFull      bool
 	spareBlocks []*protocol.ShardBlock // The latest that were not full.
 
@@ -50,7 +49,6 @@ type censorshipDetector struct {
 
 	// A backlog starts a period that ends at backlogEnd, in which blocks must carry minTransferCount.
 	backlogEnd, minTransferCount, transferCount int
-	backlogRootHeight                           protocol.RootHeight // At the start of that period.
 }
 
 // openRequest is overdue only by both deadlines. The second shows that a block was built after the request arrived.
@@ -81,11 +79,8 @@ func (d *censorshipDetector) addCandidate(member protocol.ValidatorID, transfer 
 }
 
 func (d *censorshipDetector) observeTick() verdict {
-	switch d.now++; {
-	case d.now != d.backlogEnd || d.transferCount >= d.minTransferCount:
+	if d.now++; d.now != d.backlogEnd || d.transferCount >= d.minTransferCount {
 		return verdict{}
-	case d.rootHeight < d.backlogRootHeight: // A handover would wait as long for the closing block.
-		return verdict{protocol.TimeoutFault, "transfers wait, and only a few old blocks arrive"}
 	}
 	return verdict{protocol.TimeoutSlow, "transfers wait, and blocks carry fewer than before the term"}
 }
@@ -95,7 +90,7 @@ func (d *censorshipDetector) discardBacklog() { d.backlogEnd = 0 }
 
 func (d *censorshipDetector) observeBacklog() {
 	if d.now >= d.backlogEnd {
-		d.backlogEnd, d.backlogRootHeight, d.transferCount = d.now+backlogTicks, d.root.Height, 0
+		d.backlogEnd, d.transferCount = d.now+backlogTicks, 0
 	}
 }
 
@@ -124,7 +119,7 @@ func (d *censorshipDetector) checkRequest(view *rootchain.State, block *protocol
 	if block.Header.Height <= d.height {
 		return verdict{}
 	}
-	d.height, d.rootHeight, d.transferCount = block.Header.Height, view.Height, d.transferCount+len(block.Body.Transfers)
+	d.height, d.transferCount = block.Header.Height, d.transferCount+len(block.Body.Transfers)
 	if d.isFull = proposer.CountPayments(block.Body.Transfers) >= proposer.FullBlockPayments; !d.isFull {
 		d.spareBlocks = bounded.Append(d.spareBlocks, block, protocol.MaxPipelineDepth)
 	}

@@ -108,21 +108,6 @@ func TestL3OnlyABacklogAtALowRateIsSlowness(t *testing.T) {
 	}
 }
 
-func TestL3LowRateIsAFaultOnlyWithoutANewBlock(t *testing.T) {
-	for blockRootHeight, expected := range []protocol.TimeoutReason{protocol.TimeoutFault, protocol.TimeoutSlow} {
-		m, c, _ := newTestMonitor()
-		m.environment.observeRoot(c.CommitHeaders())
-		d := &censorshipDetector{environment: m.environment, minTransferCount: 100, rootHeight: protocol.RootHeight(blockRootHeight)}
-		d.observeBacklog()
-		for range backlogTicks - 1 {
-			require.Zero(t, d.observeTick())
-		}
-		actual := d.observeTick()
-		require.NotZero(t, actual)
-		require.Equal(t, expected, actual.reason)
-	}
-}
-
 func TestL3SuccessorGetsNoIdleIntervalForItsFirstBlock(t *testing.T) {
 	m, c, _ := newTestMonitor()
 	c.State.GetHead(0).Closing = true
