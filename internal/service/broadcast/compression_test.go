@@ -45,6 +45,15 @@ func TestDecompressionRefusesInvalidInput(t *testing.T) {
 	require.Error(t, err)
 }
 
+func TestPayloadExpandsByABoundedFactor(t *testing.T) {
+	payload := make([]byte, protocol.MaxMessageSize)
+	_, err := DecompressPayload(dictionary.Encode(nil, payload))
+	require.ErrorContains(t, err, "exceeds the limit")
+	decompressed, err := DecompressPayload(compressPayload(payload[1:]))
+	require.NoError(t, err)
+	require.Equal(t, payload[1:], decompressed)
+}
+
 func BenchmarkCompressPayload(b *testing.B) {
 	payload, size := encodeHotBlock(), 0
 	for b.Loop() {
