@@ -13,6 +13,8 @@ const (
 	// PollViews is how far a poll's view may exceed a signer's highest certificate. It lets a poll complete
 	// while views advance, and bounds the abstention that a faulty collector can cause.
 	PollViews = 2
+	// minAbstentionViews leaves the time to detect another process with the same keys.
+	minAbstentionViews = 4
 )
 
 // Restart holds the rules for a validator that may have lost signed votes (S6).
@@ -71,6 +73,16 @@ func (r *Restart) ImportResult(result *PollResult) error {
 	}
 	voter.isResumed = result.IsBlocked
 	return nil
+}
+
+// LowerHorizon shortens the abstention by a run once the run of the polled view plus 1 has a finalization above the
+// polled view. A nullification in that run from before the nonce would cover the finalized view, so none exists. The
+// earlier process could therefore not leave the run, unless the run ends at the polled view plus 1.
+func (r *Restart) LowerHorizon() {
+	finalizedView := r.voter.chain.FinalizedView
+	if runEnd := GetRunEnd(r.polledView + 1); finalizedView > r.polledView && finalizedView+minAbstentionViews <= runEnd {
+		r.voter.horizon = runEnd
+	}
 }
 
 // SignPoll attests that the member holds no certificate above the view of subject. With isBlocked, it also

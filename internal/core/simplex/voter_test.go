@@ -108,6 +108,21 @@ func TestS6HorizonCoversEveryLostVote(t *testing.T) {
 	}
 }
 
+func TestS6OnlyAFinalizationInThePolledRunLowersTheHorizon(t *testing.T) {
+	for _, test := range []struct{ polledView, finalizedView, horizon protocol.View }{
+		{3, 3, 32}, {3, 4, 16}, {3, 12, 16}, {3, 17, 32}, {15, 16, 32}, {16, 16, 48}, {16, 17, 32},
+	} {
+		voter, nonce := newTestMember(t).restartVoter(), protocol.Hash{1}
+		restart := NewRestart(voter, nonce)
+		voter.chain.addCertificate(&Certificate{Statement: Statement{Kind: protocol.RootFinalize, View: test.finalizedView}})
+		restart.LowerHorizon()
+		require.Equal(t, unknownView, voter.horizon)
+		require.NoError(t, restart.ImportResult(signPollResult(voter, test.polledView, nonce, false)))
+		restart.LowerHorizon()
+		require.Equal(t, test.horizon, voter.horizon, "%+v", test)
+	}
+}
+
 func TestS6PollResultMustBeFreshAndSigned(t *testing.T) {
 	voter, nonce := newTestMember(t).restartVoter(), protocol.Hash{1}
 	restart := NewRestart(voter, nonce)

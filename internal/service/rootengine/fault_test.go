@@ -126,7 +126,7 @@ func TestS6DoubleSigningByAccident(t *testing.T) {
 					require.True(t, v.engine.IsCaughtUp())
 					require.True(t, c.RunUntil(func() bool {
 						return v.engine.instance.votes.notarizeVote != nil
-					}, runDuration), "validator %d does not vote again", v.id)
+					}, 2*time.Second), "validator %d does not vote again", v.id)
 				}
 			})
 		})

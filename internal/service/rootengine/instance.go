@@ -73,6 +73,7 @@ func (i *instance) runTick() {
 	if i.chain.IsMember || !i.recovery.isCaughtUp() {
 		i.startTimer(i.parameters.RootInterval, i.runTick)
 	}
+	i.recovery.lowerHorizon()
 	i.recovery.sendQuery()
 	clear(i.fetcher.responseCounts)
 	i.advance()

@@ -66,6 +66,12 @@ func (r *recovery) importResult(result *simplex.PollResult) error {
 	return r.restart.ImportResult(result)
 }
 
+func (r *recovery) lowerHorizon() {
+	if r.restart != nil {
+		r.restart.LowerHorizon()
+	}
+}
+
 // answerPoll signs subject. A member without a horizon may have an old log, so it first signs only as blocked:
 // on a running chain, its horizon then comes from a quorum without it.
 func (r *recovery) answerPoll(collector protocol.ValidatorID, subject simplex.PollSubject) {
