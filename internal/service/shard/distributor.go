@@ -74,7 +74,7 @@ func (m *Manager) pauseUnusableProposals() {
 			continue
 		}
 		for _, leader := range listLeaders(r.getRecord()) {
-			if !r.pipeline.hasRecentState() || r.voter.isTooSlow(r.getRecord()) {
+			if !r.pipeline.hasRecentState() || leader == r.getRecord().Term.Leader && r.voter.isTooSlow(r.getRecord()) {
 				m.env.proposals.Pause(leader)
 			}
 		}

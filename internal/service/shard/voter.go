@@ -22,7 +22,8 @@ type voter struct {
 	*environment
 	*shardvote.Voter
 	reported    []protocol.BlockReference // The open samples that reportOmittedVotes has handled.
-	missedCount int                       // Of consecutive blocks that became final before this member's vote.
+	missedCount int                       // Of consecutive blocks of missedTerm that became final before this member's vote.
+	missedTerm  protocol.TermNumber
 }
 
 func newVoter(env *environment) *voter {
@@ -43,6 +44,9 @@ func (v *voter) resendVote(block protocol.BlockReference, leader protocol.Valida
 
 // observeFinalBlock must precede VoteOnFinalSample.
 func (v *voter) observeFinalBlock(record *rootchain.ShardRecord, header *protocol.ShardHeader) {
+	if header.Term != v.missedTerm {
+		v.missedTerm, v.missedCount = header.Term, 0
+	}
 	v.missedCount++
 	if _, hasVoted := v.FindVote(header.Reference()); hasVoted || header.Epoch != record.Term.Epoch || !record.Term.Committee.HasMember(v.self) {
 		v.missedCount = 0
@@ -50,11 +54,13 @@ func (v *voter) observeFinalBlock(record *rootchain.ShardRecord, header *protoco
 }
 
 // isTooSlow reports whether this member should only fetch final blocks. It then verifies no signatures, and relays upload
-// nothing for it. Candidates never do so, because they are the quorum's reserve.
+// nothing for it. Candidates never do so, because they are the quorum's reserve. The verdict holds for one term,
+// because a faulty leader can cause the misses, and the next leader may need the vote (L4).
 func (v *voter) isTooSlow(record *rootchain.ShardRecord) bool {
 	// The last part of a period lets the pause expire.
 	position := v.missedCount % trialPeriod
-	return position >= trialBlockCount && position < trialPeriod-trialBlockCount && !slices.Contains(schedule.SelectCandidates(v.root, record.Term.Committee), v.self)
+	return v.missedTerm == record.Term.Number && position >= trialBlockCount && position < trialPeriod-trialBlockCount &&
+		!slices.Contains(schedule.SelectCandidates(v.root, record.Term.Committee), v.self)
 }
 
 // reportOmittedVotes sends the root this validator's votes that the leader's report has left out.

@@ -6,25 +6,47 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/core/shardvote"
 	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
 )
 
-func TestOnlyASlowNonCandidateDeclinesProposalsAndRetries(t *testing.T) {
-	const memberCount, slowMember, fastMember = 10, 0, 1
+const slowMember, fastMember = 0, 1
+
+func newRootWithSlowMember() *rootchain.State {
+	const memberCount = 10
 	root := schedule.NewGenesisState(rootchaintest.NewNetwork(1, memberCount, protocol.DefaultParameters(memberCount, 1, time.Minute)).Genesis)
 	for id := range root.Validators {
 		root.Validators[id].Capacity = 2000
 	}
 	root.Validators[slowMember].Capacity = 500
+	return root
+}
+
+func TestL4StarvedMemberDeclinesNoProposalOfTheNextLeader(t *testing.T) {
+	root := newRootWithSlowMember()
+	record := root.Shards[0]
+	v := &voter{environment: &environment{self: slowMember, root: root}, Voter: new(shardvote.Voter)}
+	for range trialBlockCount {
+		v.observeFinalBlock(record, &protocol.ShardHeader{Term: record.Term.Number})
+	}
+	require.True(t, v.isTooSlow(record))
+	record.Term.Number++
+	require.False(t, v.isTooSlow(record))
+	v.observeFinalBlock(record, &protocol.ShardHeader{Term: record.Term.Number})
+	require.False(t, v.isTooSlow(record))
+}
+
+func TestOnlyASlowNonCandidateDeclinesProposalsAndRetries(t *testing.T) {
+	root := newRootWithSlowMember()
 	record := root.Shards[0]
 	listDecisions := func(self protocol.ValidatorID) (decisions []bool) {
 		v := &voter{environment: &environment{self: self, root: root}, Voter: new(shardvote.Voter)}
 		for range 2 * trialPeriod {
 			decisions = append(decisions, v.isTooSlow(record))
-			v.observeFinalBlock(record, &protocol.ShardHeader{Epoch: record.Term.Epoch})
+			v.observeFinalBlock(record, &protocol.ShardHeader{Epoch: record.Term.Epoch, Term: record.Term.Number})
 		}
 		return decisions
 	}
