@@ -26,6 +26,7 @@ type driver struct {
 
 	isDisconnected map[protocol.ShardID]bool
 	isSeedWithheld bool
+	transferCount  uint32 // Of each header.
 	// getDelay returns the delay that leader reports for voter. 0 omits the vote.
 	getDelay func(leader, voter protocol.ValidatorID) uint16
 }
@@ -124,7 +125,7 @@ func (d *driver) addHeaderOrTimeout(body *protocol.RootBody, record *rootchain.S
 	term, online := record.Term, d.listOnlineMembers(record.Term.Committee)
 	if quorum := protocol.ShardQuorum(term.Committee.Size()); !d.IsDown[term.Leader] && len(online) >= quorum {
 		header := d.NewHeader(record.Head)
-		header.Closing = record.Successor != nil
+		header.Closing, header.TransferCount = record.Successor != nil, d.transferCount
 		body.Headers = append(body.Headers, d.Certify(header, online[:quorum]...))
 	} else if d.State.Timestamp.Sub(max(record.ProgressTime, term.OpenTime)) >= d.State.Parameters.LeaderTimeout {
 		body.Timeouts = append(body.Timeouts, d.SignTimeout(record.Head.Shard, online...))

@@ -49,6 +49,21 @@ func TestSlowQuorumShortensEpochsUntilRotationRepairsIt(t *testing.T) {
 	}
 }
 
+func TestProbesThatLoadDelaysShortenNoEpoch(t *testing.T) {
+	for transferCount, isShort := range map[uint32]bool{10: true, 6000: false} {
+		d := newDriver(t, newNetwork(12, 3))
+		d.transferCount = transferCount
+		d.runEpochs(1)
+		d.getDelay = func(leader, _ protocol.ValidatorID) uint16 {
+			if shard, _ := d.State.Assignment.FindShard(leader); shard == 0 {
+				return 100
+			}
+			return 10
+		}
+		require.Equal(t, isShort, d.isNextEpochShort(), "%d transfers in each block", transferCount)
+	}
+}
+
 func TestS12FalseReportsShortenOnlyABoundedShareOfEpochs(t *testing.T) {
 	d := newDriver(t, newNetwork(12, 3))
 	d.getDelay = func(leader, _ protocol.ValidatorID) uint16 {

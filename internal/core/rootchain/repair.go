@@ -13,6 +13,8 @@ const (
 	// slowCapacityDivisor, applied to the median of the other committees, gives the quorum capacity below
 	// which a committee is slow.
 	slowCapacityDivisor = 4
+	// transfersPerKilobyte follows from what the mean member uploads for a transfer, with spare fragments.
+	transfersPerKilobyte = 4
 	// slowLagTimeouts is the accumulated lag, in LeaderTimeouts, at which a committee is slow. Twice that is its limit.
 	slowLagTimeouts = 3
 )
@@ -74,14 +76,17 @@ func (s *State) IsSlow(shard protocol.ShardID) bool {
 	return s.Shards[shard].lag >= slowLagTimeouts*s.Parameters.LeaderTimeout || hasLowCapacity(s, shard)
 }
 
+// hasLowCapacity takes the rate of shard as a lower bound, because probes measure only the capacity that its load leaves.
+// A short epoch would cost a busy committee the voters that cannot move that quickly.
 func hasLowCapacity(s *State, shard protocol.ShardID) bool {
 	capacity := s.Shards[shard].capacity.getValue()
+	usedCapacity := reputation.Capacity(s.GetShardRate(shard) / RateScale / transfersPerKilobyte)
 	measuredCount, fasterCount := 0, 0
 	for other, record := range s.Shards {
 		if other != int(shard) && record.capacity.getValue() > 0 {
 			measuredCount++
 		}
-		if record.capacity.getValue()/slowCapacityDivisor > capacity {
+		if record.capacity.getValue()/slowCapacityDivisor > max(capacity, usedCapacity) {
 			fasterCount++
 		}
 	}

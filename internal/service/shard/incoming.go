@@ -10,17 +10,18 @@ import (
 
 // listIncomingMembers returns the movers that are about to join the committee of term. A mover that
 // followed only final blocks would lack the parent of its epoch's first block, and so vote a root round late.
-// Two leader timeouts let it fetch and execute the blocks between the final head and its first proposal.
+// Two leader timeouts let it fetch and execute the blocks between the final head and its first proposal. One that
+// still lacks the state has asked to be omitted.
 func listIncomingMembers(view *rootchain.State, shard protocol.ShardID, term *rootchain.Term) (incoming []protocol.ValidatorID) {
-	next, hasSwitched := view.Assignment, term.Epoch < view.Epoch
-	if !hasSwitched {
+	next := view.Assignment
+	if term.Epoch == view.Epoch {
 		next = view.NextAssignment
 		if next == nil || view.Timestamp.Sub(view.EpochStart) < rootchain.GetEpochDuration(view)-2*view.Parameters.LeaderTimeout {
 			return nil
 		}
 	}
-	for seat, member := range next.Shards[shard].Members {
-		if !term.Committee.HasMember(member) && (hasSwitched || view.Shards[shard].Ready.Has(seat)) {
+	for _, member := range next.Shards[shard].Members {
+		if !term.Committee.HasMember(member) {
 			incoming = append(incoming, member)
 		}
 	}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
@@ -27,6 +28,7 @@ type replica struct {
 	leaders   []*leader     // For the current term and its successor, where this validator leads them.
 
 	readyEpoch  protocol.Epoch // The latest epoch for which readiness was reported.
+	unreadyTime time.Duration  // When there was last no readiness to report.
 	isScheduled bool
 	isClosed    bool
 }
@@ -152,10 +154,16 @@ func (r *replica) mustResign() bool {
 	return term.Leader == r.self && (l == nil || l.isOrphaned())
 }
 
-// reportReadiness tells the root once that this mover holds the state of its next shard.
+// reportReadiness tells the root once that this mover holds the state of its next shard. The report may end the epoch,
+// so it waits for up to a LeaderTimeout until the mover has validated a proposal, and could vote on the next one.
 func (r *replica) reportReadiness() {
 	next := r.root.NextAssignment
 	if next == nil || next.Epoch == r.readyEpoch || !r.pipeline.hasRecentState() || r.root.Assignment.Shards[r.shard].HasMember(r.self) {
+		r.unreadyTime = r.Loop.Elapsed()
+		return
+	}
+	hasJoined := findNewestState(r.pipeline) != r.pipeline.chain.GetFinalState()
+	if !hasJoined && r.Loop.Elapsed()-r.unreadyTime < r.parameters.LeaderTimeout && !r.root.IsStalled(r.shard) {
 		return
 	}
 	r.readyEpoch = next.Epoch
