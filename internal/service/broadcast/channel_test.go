@@ -168,6 +168,22 @@ func TestAFifthOfSilentRelaysDelaysFewQuorums(t *testing.T) {
 	}
 }
 
+func TestOriginAddsSpareFragmentsIfItCannotReplaceSilentRelays(t *testing.T) {
+	const relayCount, silentCount = 15, 6
+	c := newCommittee(t, 1)
+	c.relays[0] = c.relays[0][:1+relayCount]
+	c.isDropped = func(packet hosttest.Packet, _ *fragment) bool {
+		return slices.Contains(c.relays[0][1:1+silentCount], packet.From)
+	}
+	c.sendBlocks(1, 200_000)
+	c.RunFor(time.Second)
+	c.channels[origin].Send(c.blocks[0], c.recipients...)
+	c.RunFor(time.Second)
+	c.sendBlocks(1, 200_000)
+	require.Less(t, c.countDeliveries(0, time.Second), memberCount/2)
+	require.Equal(t, len(c.recipients), c.countDeliveries(1, 2*hopDelay))
+}
+
 func TestOriginReplacesRelaysThatNoReceiptNames(t *testing.T) {
 	c := newCommittee(t, 1)
 	silent := map[protocol.ValidatorID]bool{}

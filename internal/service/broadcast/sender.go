@@ -23,6 +23,8 @@ type sender[M host.Message] struct {
 	pausedUntil   map[protocol.ValidatorID]time.Duration
 	// confirmedTime is the SendTime of the newest message that a quorum has processed.
 	confirmedTime time.Duration
+	// failedSlot is the latest slot whose message most recipients had to request from the origin, or nil.
+	failedSlot *Slot
 }
 
 // transmission is a message that was sent as fragments.
@@ -32,6 +34,8 @@ type transmission[M host.Message] struct {
 	// reminded may each request fragments once. Answers to all requests could fill the origin's uplink.
 	reminded    []protocol.ValidatorID
 	hasReminded bool
+	// toleratedRequestCount starts at half of the recipients, which a cheating fifth cannot use up.
+	toleratedRequestCount int
 }
 
 func newSender[M host.Message](config *Config[M]) *sender[M] {
@@ -102,6 +106,11 @@ func (s *sender[M]) sendFragments(slot Slot, payload []byte, recipients []protoc
 		return false
 	}
 	t, shape := &transmission[M]{Manifest: Manifest[M]{Slot: slot, SendTime: s.Loop.Elapsed()}}, selectShape(len(payload), s.FragmentSize, relayCount)
+	// A small committee needs all of its relays, so it cannot replace the silent ones. They can be 40% of the candidates (L2).
+	if failed := s.failedSlot; failed != nil && failed.Stream == slot.Stream && failed.Term == slot.Term {
+		shape.RequiredCount = min(shape.RequiredCount, relayCount/2)
+	}
+	t.toleratedRequestCount = len(recipients) / 2
 	t.Commitment, t.fragments = erasure.Encode(payload, shape)
 	t.Signature = s.Signer.SignManifest(t.encodeStatement())
 	s.transmissions = append(s.transmissions, t)
@@ -164,6 +173,9 @@ func (s *sender[M]) handleRequest(from protocol.ValidatorID, request *Request[M]
 		return
 	}
 	t.reminded = slices.DeleteFunc(t.reminded, func(id protocol.ValidatorID) bool { return id == from })
+	if t.toleratedRequestCount--; t.toleratedRequestCount < 0 {
+		s.failedSlot = new(t.Slot)
+	}
 	for index, held := 0, request.Held; held.Count() < t.Commitment.RequiredCount; index++ {
 		if !held.Has(index) {
 			held |= 1 << index
