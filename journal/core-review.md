@@ -55,3 +55,70 @@ Tests that exist in v0.1.0 were compared by their numbers, durations and asserti
 | `TestRootLeadersThatNeverProposeLeaveTheSchedule` | Root exclusions are gone, but so was its latency limit. It returns at 1.5 s, was 1 s: the slowest payment now takes 1.26 s. |
 | `TestS9CreditOfDroppedBlockIsNeverFinal` | Its last transfer now comes from a member, because leaders ignore other senders. |
 | `min_settled_share` became `invisible_reshuffles` | Follows the new definition. No other scenario was eased. |
+
+## Second review: long root runs, kernels and queues
+
+This review covers the commits after 356a5ea. It found no fork, no false acknowledgement and no panic on a peer's input.
+
+### Faults that were fixed
+
+Each test failed before its fix.
+
+| Cause | Effect | Fix | Test |
+|---|---|---|---|
+| A shard leader gives its resignation only to faulty monitors | They end every honest root run after one block | A reported certificate needs a quorum of members | `TestL4WithheldResignationEndsNoRootRun` |
+| A leader compresses 8 MiB of zeros | Every member allocates and decodes 8 MiB for a few bytes, again at each reminder | A payload expands at most 4 times; an honest origin pads | `TestPayloadExpandsByABoundedFactor` |
+| A leader withholds 18 blocks from the members that are not candidates | They decline the next leader's proposals too, and only final blocks end that | The verdict holds for one term | `TestL4StarvedMemberDeclinesNoProposalOfTheNextLeader` |
+| A root member restarts | It abstains for 17-32 views, was 5-8 | 5-20 views while blocks become final | `TestS6DoubleSigningByAccident`, with its original limit |
+
+The third fix makes a slow member try 18 blocks in each term. Its cost at the peak rate was not measured.
+
+### The lower horizon (changes S6)
+
+A poll of view V shows that no certificate above V+1 existed before the restart. Let R be the run of V+1. An earlier process
+can have left R in two ways: by a notarization of R's last view, or by a nullification of a view of R up to V+1.
+Such a nullification covers the rest of R, and no nullification covers a finalized view. So a finalization of a view F
+with V < F, at least 4 views before the end of R, rules out both, and the horizon becomes the end of R.
+Without that finalization, as after a restart of all members, the horizon stays one run later.
+The 4 views keep the time that the detection of a duplicate process had before.
+
+`TestS6OnlyAFinalizationInThePolledRunLowersTheHorizon` checks the boundaries. The engine's S5 and S6 tests pass with
+`-seed-factor 12`, which includes 1,200 runs of random faults.
+
+### Checked without a finding
+
+- **FMA kernels.** They need rounding to nearest. Go's ABI fixes that mode, and Linux restores it after a signal.
+  Nine fuzz targets agreed with their references for 20 s each with IFMA off, about 600,000 inputs in all (measured). On both kernel sets,
+  1,600 valid BLS batches passed under profiling signals and collections, and 192 with an added key equal or opposite to a partial sum failed.
+  Both packages require AVX2 and FMA. No processor without AVX-512 was tried.
+- **Compression.** Hashes and votes cover the decoded block, so a second encoding of a block changes nothing.
+- **Slot digests.** The cache's key includes the subtree's root, and a state never writes to its parent's cache.
+- **Leaders (P5).** Both draws of the root's leaders read only root state. The list of slow leaders is derived again on decoding.
+- **Parallel trie updates.** No test of that package reached them. `TestRootDoesNotDependOnTheNumberOfCores` now does, also under `-race`.
+
+### What remains after the second review
+
+- The time for key complaints, 3.75 s, is now shorter than a run, so one faulty root leader can omit them all. Faulty dealers
+  then keep their seats, and the key may sign only with their help. They can withhold a seed that they have seen, until a new key
+  replaces that one. The key stays secret. [A patch](core-review-complaint-window.patch) with a failing test waits for the next run.
+  It was rejected: it delays each key by up to a run, which fails five beacon tests, and a faulty run that starts just after the last dealing still succeeds.
+- A nominee's deadline now waits for a new run. With three silent nominees a term lasted 31.5-33 s (simulated), above the design's 30 s.
+- A declined nomination passes to a higher capacity, which attackers can fake. If they claim the top scores, they get more than their share of those terms.
+- A root member accepts fragments for all 16 views of a nearby run, so a faulty leader can make it hold 128 MiB, was 32 MiB (computed).
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| `TestS6DoubleSigningByAccident`: 4 s to vote again, was 2 s | Eased. The limit is restored, and the system fixed. |
+| `TestS15AbsenteesAreReleased...` stopped other validators | The test assumed an order of release. It has its original validators again, and accepts any order. |
+| `TestTimeoutBacksOffAndRecovers`: 48 blocks until the timeout is back, was 30 | Looser in blocks, because the timeout is sampled once in a run. The 15 s are unchanged. |
+| `TestLimitFollowsTheCapacityOfTheQuorum`: 1 s, was 750 ms | Looser by the round that the controller's target gained. It injects no fault. |
+| The soak's growth check | As strict for all files but the archive, whose old limit no correct run could meet. A steady leak in the archive now shows only above 128 MiB. `TestDiskUseIsBoundedByBytesAndByRootTime` covers its pruning. |
+| Root engine and root chain tests that wait for runs | Scaled to 16 views. Limits on progress keep their slack. |
+| Adversary tests search for a seed | The search selects only for a faulty root leader early in the run, never for the result. |
+| `TestRootStall...` | Both still fail when the limit on a stall's uptime is removed. |
+| `TestL3FalseOmissionOnlyShortensARun`, three queue tests, `TestL2StandbyOnlyCompletesTheFailedTerm` | Replaced with their rules, by exact assertions. |
+| `TestRecipientWithAGrowingQueueIsOmitted` lost its check of the next leader | The state that it checked now exists only at the origin. |
+| `TestL3LowRateIsAFaultOnlyWithoutANewBlock`, `TestExcessConnectionClosesEarly...` | Deleted with their behavior. |
+| `TestRootLeadersThatNeverProposeCostOneViewTimeout`, `flooding-payer.toml` | Stricter: 1 s again, and a higher load. |

@@ -252,19 +252,23 @@ func TestS13ChurnKeepsCommitteeSizesAndTheTreasury(t *testing.T) {
 
 func TestS15AbsenteesAreReleasedWithinTenPercentAndMayReturn(t *testing.T) {
 	d := newMembershipDriver(t, 20, 1)
-	d.IsDown[2], d.IsDown[3], d.IsDown[4] = true, true, true
-	d.closeEpochsUntil(func() bool { return !d.hasSeat(2) })
+	absentees := []protocol.ValidatorID{1, 2, 3}
+	d.IsDown[1], d.IsDown[2], d.IsDown[3] = true, true, true
+	listUnseated := func() []protocol.ValidatorID { return slices.DeleteFunc(slices.Clone(absentees), d.hasSeat) }
+	d.closeEpochsUntil(func() bool { return len(listUnseated()) > 0 })
 	require.Greater(t, int(d.State.Epoch), d.State.Parameters.WindowEpochs)
 	for range 6 {
 		require.Empty(t, d.closeEpoch())
 	}
-	require.Equal(t, rootchain.Released, d.getMembership(3).Status)
-	require.True(t, d.hasSeat(4), "a third absentee would exceed 10% of the registry")
+	released := listUnseated()
+	require.Len(t, released, 2, "a third absentee would exceed 10% of the registry")
+	require.Equal(t, rootchain.Released, d.getMembership(released[1]).Status)
 
-	d.IsDown[2] = false
-	d.commitAction(d.newHeartbeat(2))
-	d.closeEpochsUntil(func() bool { return d.hasSeat(2) && !d.hasSeat(4) })
-	require.Equal(t, testBond, d.getMembership(2).Bond)
+	returning := released[0]
+	d.IsDown[returning] = false
+	d.commitAction(d.newHeartbeat(returning))
+	d.closeEpochsUntil(func() bool { return d.hasSeat(returning) && len(listUnseated()) == 2 })
+	require.Equal(t, testBond, d.getMembership(returning).Bond)
 }
 
 func TestS15SlownessAndStallsCostNoSeat(t *testing.T) {
