@@ -50,7 +50,7 @@ func (s *shard) recordHead(head *protocol.ShardHeader) {
 	if head.Term > s.term {
 		s.term = head.Term
 		for _, f := range s.flows {
-			f.window = maxWindow
+			f.window = max(f.window, maxWindow/4) // About what a leader queues, so that a lasting overload causes few refusals.
 		}
 	}
 }

@@ -21,6 +21,18 @@ func canReturnToStandby(s *State, record *ShardRecord, signers protocol.Bitmap) 
 		slices.Contains(record.Standbys, s.schedule.DrawReplacement(s, record.Head.Shard, matchSeats(record.Term.Committee, signers)))
 }
 
+// drawFasterLeader follows a standby that has failed at once, probably because the load has outgrown it. The other standbys
+// served the same former load. It returns a live candidate with twice its capacity, and prefers replacement, the default.
+func drawFasterLeader(s *State, record *ShardRecord, replacement protocol.ValidatorID, liveSeats protocol.Bitmap) protocol.ValidatorID {
+	minCapacity, isLive := 2*s.Validators[record.Term.Leader].Capacity, matchSeats(record.Term.Committee, liveSeats)
+	for attempt := 0; attempt <= maxNominations && s.Validators[replacement].Capacity < minCapacity; attempt++ {
+		if id := s.schedule.DrawSuccessor(s, record.Head.Shard, attempt, minCapacity); isLive(id) && s.Validators[id].Capacity >= minCapacity {
+			return id
+		}
+	}
+	return replacement
+}
+
 func (r *ShardRecord) addLeaderToStandbys() {
 	if r.hasBlockInTerm() {
 		r.removeStandby(r.Term.Leader)

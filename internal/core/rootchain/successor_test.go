@@ -49,3 +49,19 @@ func TestL2DeclinedNominationPassesToAFasterCandidate(t *testing.T) {
 	require.Equal(t, nominee, d.State.Shards[0].Successor.Leader)
 	require.Empty(t, d.State.ListExcluded())
 }
+
+func TestL2FasterCandidateReplacesOnlyAFailedStandby(t *testing.T) {
+	d := newDriver(t, newNetwork(40, 1))
+	standbys := d.listFollowers()[:2]
+	d.State.Shards[0].Standbys = standbys
+	for id := range d.State.Validators {
+		d.State.Validators[id].Capacity = reputation.Capacity(1000 + id%5/4*1000)
+	}
+	for _, id := range append([]protocol.ValidatorID{d.State.Shards[0].Term.Leader}, standbys...) {
+		d.State.Validators[id].Capacity = 1000
+	}
+	d.Commit(newTimeoutBody(d.SignTimeout(0, d.listFollowers()...)))
+	require.Contains(t, standbys, d.State.Shards[0].Term.Leader)
+	d.Commit(newTimeoutBody(d.SignTimeout(0, d.listFollowers()...)))
+	require.EqualValues(t, 2000, d.State.Validators[d.State.Shards[0].Term.Leader].Capacity)
+}

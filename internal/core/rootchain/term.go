@@ -143,6 +143,7 @@ func isLeaderPenalized(s *State, term *Term) bool {
 // number is also above Successor's, whose early blocks extend a closing block that can no longer become final (S3).
 func forceTermEnd(s *State, record *ShardRecord, liveSeats protocol.Bitmap) {
 	term := record.Term
+	isFailedStandby := slices.Contains(record.Standbys, term.Leader) && !hasServedMinimumTerm(s, record)
 	record.removeStandby(term.Leader)
 	if !hasServedMinimumTerm(s, record) {
 		record.evidence.RemoveDelays(term.Leader)
@@ -158,6 +159,9 @@ func forceTermEnd(s *State, record *ShardRecord, liveSeats protocol.Bitmap) {
 		liveSeats = nil // All signers of a resignation may be the leader's colluders.
 	}
 	leader := s.schedule.DrawReplacement(s, record.Head.Shard, matchSeats(term.Committee, liveSeats))
+	if isFailedStandby {
+		leader = drawFasterLeader(s, record, leader, liveSeats)
+	}
 	record.startTerm(planTerm(s, record, leader), s.now)
 	if !slices.Contains(record.Standbys, leader) {
 		record.drawnTermStarted = s.now
