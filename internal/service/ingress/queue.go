@@ -308,7 +308,9 @@ func (q *Queue) TakeTransfers(parent *ledger.State, maxPayments int) (transfers 
 	}
 	// The last transfer may exceed the limit, so that a block that leaves transfers behind is full (L3).
 	for free := maxPayments; free > 0; {
-		if q.ready.GetTotalWeight() == 0 && maxPayments-free < proposer.FullBlockPayments {
+		if maxPayments-free >= proposer.FullBlockPayments {
+			checkedState = nil // The block counts as full. More lookups would lower the leader's rate when it has a backlog.
+		} else if q.ready.GetTotalWeight() == 0 {
 			q.verifier.verifyOnLoop() // Members would take a small block beside a backlog for censorship (L3).
 		}
 		if q.ready.GetTotalWeight() == 0 {
