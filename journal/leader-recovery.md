@@ -78,3 +78,5 @@ With 10% killed at 8 x 25, the worst committee's p99 was 2.58 and 2.28 s, and th
   a second looks like a victim of the root, and keeps its term.
 - A leader that serves only escalated transfers loses trust only if 55 members have clients of their own
   (`TestL3LeaderThatServesOnlyEscalatedTransfersLosesTrust`). Fewer witnesses could be lying.
+
+[Timelines of an attack](attack-timelines.md) has the later rules, and runs on real processes.

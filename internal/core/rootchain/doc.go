@@ -83,6 +83,7 @@
 // A validator is absent if the root chain holds neither a vote nor a heartbeat from it for the whole window, while
 // its committee produced at least one sample block per epoch on average. A machine that is only too slow to vote
 // keeps its seat and its trust, but earns nothing: a vote or a heartbeat excuses the samples missed in its epoch.
+// A vote also excuses a shortened next epoch, and a heartbeat in an epoch without votes the gap before it.
 //
 // A running validator sends a heartbeat four times in a short epoch while IsHeartbeatDue holds, or while its
 // root state is older than that interval. Up to three peers receive it and submit
