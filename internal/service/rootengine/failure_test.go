@@ -60,12 +60,12 @@ func TestL3EachMissingOmissionReportDoublesARun(t *testing.T) {
 		timeout                     *protocol.TimeoutCertificate
 		expectedBlockCount          int
 	}{
-		"a third of the monitors": {2, 5, nil, protocol.RootRunLength},
-		"two below the quorum":    {2, 7, nil, 4},
-		"quorum":                  {2, 9, nil, 1},
-		"other members":           {2 + MonitorCount, 9, nil, protocol.RootRunLength},
-		"timeout certificate":     {2, 1, certified, 1},
-		"uncertified timeout":     {2, 1, new(protocol.TimeoutCertificate), protocol.RootRunLength},
+		"a quarter of all":     {2, 4, nil, protocol.RootRunLength},
+		"two below the quorum": {2, 6, nil, 4},
+		"quorum":               {2, 8, nil, 1},
+		"other members":        {2 + MonitorCount, 9, nil, protocol.RootRunLength},
+		"timeout certificate":  {2, 1, certified, 1},
+		"uncertified timeout":  {2, 1, new(protocol.TimeoutCertificate), protocol.RootRunLength},
 	} {
 		c := startCluster(t, clusterOptions{memberCount: 28})
 		leader, height := c.getLeader(1), c.getHeight()

@@ -9,18 +9,14 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-const (
-	// MonitorCount is the number of upcoming leaders that must receive every header, to report its omission.
-	MonitorCount = 15
-	// reportQuorumPercent of the monitors end a run after its first block. At most 40% of the candidates cheat (L2).
-	reportQuorumPercent = 60
-)
+// MonitorCount is the number of upcoming leaders that must receive every header, to report its omission.
+const MonitorCount = 15
 
 // omissionDetector ends the run of a leader that omits headers or timeouts (L3). Members cannot afford to receive
 // those items, and cannot check the age of one, so they count the reports of the monitors. Each report that is missing
-// from the quorum doubles the views that the leader keeps. A few faulty monitors thus neither end nor prolong a run.
+// from a majority doubles the views that the leader keeps. A few faulty monitors thus neither end nor prolong a run.
 //
-// Fewer monitors receive timeout votes, so one omitted certificate counts as a quorum. Such certificates are rare.
+// Fewer monitors receive timeout votes, so one omitted certificate counts as a majority. Such certificates are rare.
 type omissionDetector struct {
 	*epochState
 	// reports holds each monitor's latest report.
@@ -96,6 +92,6 @@ func (d *omissionDetector) checkReports() (isOmitted bool) {
 	if isOmitted || len(d.reports) == 0 || view.GetRun() != d.getRun() {
 		return isOmitted
 	}
-	quorum := (len(d.listMonitors())*reportQuorumPercent + 99) / 100
+	quorum := len(d.listMonitors())/2 + 1
 	return view%protocol.RootRunLength >= 1<<max(quorum-len(d.reports), 0)
 }
