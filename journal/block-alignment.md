@@ -88,6 +88,11 @@ fell in aligned periods, which were two thirds of that run.
 
 Regular handovers hardly matter. Of the slowest 1% in network 4, 4% were in a payer's closing block or the two after it.
 
+`deep` ran once in the same way at e78ec52, with 15,000/s and 7.5 million accounts. Its median was 1.31 s, its worst committee's p99 4.4 s, and its
+reshuffles were not invisible. The load began in epoch 1, when two `home` machines led and lost their terms. Both had the capacity 1,241, like 13 other
+leaders, which points to the median that a validator gets until two leaders have measured it. After the first 20 s, the sampled payments had a worst
+p99 of 2.0 s, and the slowest 1% waited 776 ms for a root proposal instead of 249.
+
 ## The epoch switch
 
 An epoch starts only once the previous one's last block is final. A first leader that was no member of the previous root learned that as a follower, so the
@@ -96,7 +101,7 @@ first run now goes to one that was (1e5a0ba). The set of leaders is unchanged (L
 | Measured | Switches | From finality at the median member to the next proposal, at most | Over 90 ms |
 |---|---|---|---|
 | Before, networks 1 and 2 | 14 | 130 ms | 4 |
-| After, networks 3 and 4 | 11 | 44 ms | 0 |
+| After, networks 3 and 4, and `deep` | 17 | 44 ms | 0 |
 
-Under load, a switch still leaves 524-681 ms between two final blocks. That exceeds a round of 333 ms by 190-350 ms, where an invisible reshuffle allows 250, and
+On `wide` under load, a switch still leaves 524-681 ms between two final blocks. That exceeds a round of 333 ms by 190-350 ms, where an invisible reshuffle allows 250, and
 one of 500 ms by 60-170 ms. A shorter pause needs faster finality, or an epoch that starts on a block that is not yet final.
