@@ -9,7 +9,8 @@ consensus-critical code, so it had to double the library's speed and accept the 
 
 ## Decision
 
-`internal/crypto/blsbatch` verifies and aggregates with AVX-512 IFMA. It can only accept. The library repeats every
+`internal/crypto/blsbatch` verifies and aggregates with AVX-512 IFMA, or from 8 signatures
+[with AVX2 and FMA](validator-cpu.md#second-pass). It can only accept. The library repeats every
 check that fails, and serves other processors and `purego` builds. Signing and key decoding always use the library.
 `go generate ./internal/crypto/blsbatch` writes the assembly.
 
@@ -81,7 +82,7 @@ signature is decompressed and checked by the library.
 
 ## Agreement with the library
 
-The tests call `blsbatch` directly, so the fallback cannot hide a false rejection. They are skipped without IFMA.
+The tests call `blsbatch` directly, so the fallback cannot hide a false rejection. They run on both sets of kernels.
 
 - Both reject the identity, points outside the subgroup, empty and cancelling key sets, and wrong messages, at every
   index of batches of 1, 2, 8 and 17. Decompression agrees on all 8 flag combinations and on unreduced coordinates.

@@ -4,7 +4,8 @@
 
 To carry 120,000 transfers/s with 1,000 validators on 192 cores, the target was 0.03 cores per validator plus 12 µs per transfer per
 member. **Neither part is met.** Against v0.1.0, the cost per transfer fell by a fifth and the fixed cost rose by a quarter. At 1,500
-transfers/s per committee the total is about unchanged. All figures are measured unless labelled otherwise.
+transfers/s per committee the total is about unchanged. A [second pass](#second-pass) saved about a tenth without AVX-512, and nothing
+measurable with it. All figures are measured unless labelled otherwise.
 
 ## Fit
 
@@ -87,4 +88,69 @@ Clusters ran the old and the new build on alternate validators, 20 of each, in o
   individual certificates would no longer be verified.
 - Letting each root member check a random half of the certificates is unsafe: with a third of the seats faulty, a false certificate would be notarized
   about half of the time.
-- Without AVX-512, 40 certificates take 28 ms instead of 7.8, or 0.11 cores for a root member at 250 ms rounds (extrapolated). AVX2 pairing kernels were not tried.
+
+## Second pass
+
+The fits compare 356a5ea with e3281da, and include the protocol changes between them.
+
+| Shape | Machine | Commit | Fixed, cores | Per transfer, µs | At the high rate, cores |
+|---|---|---|---|---|---|
+| 20 x 10 | 32 cores without AVX-512, three runs | 356a5ea | 0.085, 0.072, 0.072 | 34.5, 33.2, 31.3 | 0.130, 0.120, 0.117 |
+| | | e3281da | 0.074, 0.068, 0.064 | 25.8, 28.0, 31.8 | 0.110, 0.108, 0.110 |
+| 5 x 10 | 8 cores with AVX-512: mean (range) of nine machines | 356a5ea | 0.054 (0.048-0.065) | 29.9 (25.4-35.1) | 0.097 |
+| | | e3281da, less three protocol commits | 0.056 (0.045-0.072) | 29.3 (23.5-34.4) | 0.098 |
+
+```sh
+python3 journal/validator-cpu.py bin/salvora 750 7500 --validators 50 --committees 5 --root-size 20 --accounts 3750000
+```
+
+The small shape has too few peers for the handshakes below. It does not show the other gains either, and the cause was not isolated.
+
+### Changes
+
+"Network" rows compare builds within one run: 396 validators on nine machines with AVX-512, 16 committees, every validator in the root,
+`mixed`, `wan` and 24,000/s. Each build ran on 99 validators for 60 s, and costs are in thousandths of a core, of about 120.
+
+| Commit | Change | Measure | Before | After |
+|---|---|---|---|---|
+| e3281da | Huge pages for the heap | Network: all samples; page faults | 118.2; 1.1 | 113.6; 3.7 |
+| | | 20 validators each on a busy machine | 86.6; 1.2 | 86.0; 3.9 |
+| ab6a7fc | Cached digests of exported slots | Network | 1.6 | 0.2 |
+| 5bbbfa2 | Idle connections stay for 120 s instead of 15 | Network: handshakes; a `desktop`'s connections | 2.3; 266 | 1.3; 337 |
+| c9cf913 | One heap profile sample per 8 MiB | Network | 0.8 | 0.1 |
+| 07e17d2 | Archive segments leave the page cache, and are copied once less | Network | 1.7 | 1.5 |
+| b5747f6 | The emulation cancels unused timers and reuses delay buffers | Context switches per second, 40 validators each | 459 | 411 |
+| | | The same in the network, `desktop` | 621 | 611 |
+| d0f6706, ee3d8a5 | BLS kernels for AVX2 and FMA | 40 certificates without AVX-512, ms | 22.3, 22.4, 22.4 | 15.8, 15.7, 15.6 |
+| ee3d8a5 | One lane for each certificate's key sum | 40 certificates with AVX-512, busy machine, ms | 8.4, 8.3, 7.8 | 8.6, 7.4, 8.0 |
+| 1e10fdb | Ed25519 products with FMA | 512 signatures without AVX-512, µs each | 11.5, 11.9, 18.0 | 9.6, 12.1, 8.8 |
+| d15ae0e | Scalar doublings join a batch's windows | 64 signatures without AVX-512, µs each | 13.7, 15.0, 18.6 | 12.4, 12.3, 16.5 |
+| | | With AVX-512, best of 20: 8; 64; 512 signatures | 22.0; 7.7; 4.9 | 24.0; 7.0; 4.2 |
+
+The key sums take 270 vector additions instead of 360 (computed), but their gain is within the noise.
+
+### Priority and the emulation
+
+While the root loop had priority, the emulation gave waiting client connections no share of the CPU, although the validator did not hold
+them back. Counting each as a full share would be wrong too, because it has only microseconds of work. Since b5747f6, client connections wait at the
+validator's priority gate, for at most 150 ms like the other loops. Nothing holds back an accepted peer handshake, so the emulation now
+counts those against the root loop.
+
+### Dropped
+
+| Option | Result |
+|---|---|
+| Profile-guided optimization | 123.6 against 118.2 in the network, and 83.2 against 86.6 locally. A clean build takes 4 CPU minutes. |
+| AVX2 kernels for a single certificate | 1.5 ms against the library's 1.15, so they start at 8 certificates |
+| Splitting FMA products by rounding toward zero | No faster than rounding to nearest, which needs no change of MXCSR |
+| Unreduced batch scalars in `math/big` | 218 µs against 213 for 256 signatures |
+
+One comparison assigned builds by validator index modulo 4, which also selects the cohort that moves. The two cohorts that moved
+used about 20 more, so only pairs with the same role were compared, and the next run mixed the cohorts.
+
+### What remains
+
+In the network's profile, execution takes 17%, peer connections with their emulation 14%, scheduling and timers 13%, BLS checks 12%,
+storage 9% and payer signatures 6%. A validator handles about 135 messages per second, 47 of them block fragments, and switches context about 560
+times. No single saving of over 2% was found there. Recycled log files could save about that much (extrapolated), but recovery would have
+to tell stale records from damage. The target needs fewer blocks, fragments or root members per second.

@@ -23,7 +23,7 @@ func TestMain(m *testing.M) { kerneltest.RunWithEachKernelSet(m) }
 func skipIfUnsupported(tb testing.TB) {
 	tb.Helper()
 	if !IsSupported() {
-		tb.Skip("the processor does not support AVX2")
+		tb.Skip("the processor lacks AVX2 or FMA")
 	}
 }
 
