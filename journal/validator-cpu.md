@@ -99,6 +99,8 @@ The fits compare 356a5ea with e3281da, and include the protocol changes between 
 | | | e3281da | 0.074, 0.068, 0.064 | 25.8, 28.0, 31.8 | 0.110, 0.108, 0.110 |
 | 5 x 10 | 8 cores with AVX-512: mean (range) of nine machines | 356a5ea | 0.054 (0.048-0.065) | 29.9 (25.4-35.1) | 0.097 |
 | | | e3281da, less three protocol commits | 0.056 (0.045-0.072) | 29.3 (23.5-34.4) | 0.098 |
+| 20 x 10 | 32 cores with AVX-512, one run at a load average of 34-70 | 356a5ea | 0.053 | 20.8 | 0.083 |
+| | The same at 70-100 | e3281da | 0.053 | 24.5 | 0.088 |
 
 ```sh
 python3 journal/validator-cpu.py bin/salvora 750 7500 --validators 50 --committees 5 --root-size 20 --accounts 3750000
@@ -115,6 +117,7 @@ The small shape has too few peers for the handshakes below. It does not show the
 |---|---|---|---|---|
 | e3281da | Huge pages for the heap | Network: all samples; page faults | 118.2; 1.1 | 113.6; 3.7 |
 | | | 20 validators each on a busy machine | 86.6; 1.2 | 86.0; 3.9 |
+| | | 40 validators each on a busy machine, CPU time | 79.9 | 81.9 |
 | ab6a7fc | Cached digests of exported slots | Network | 1.6 | 0.2 |
 | 5bbbfa2 | Idle connections stay for 120 s instead of 15 | Network: handshakes; a `desktop`'s connections | 2.3; 266 | 1.3; 337 |
 | c9cf913 | One heap profile sample per 8 MiB | Network | 0.8 | 0.1 |
