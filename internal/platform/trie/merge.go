@@ -7,8 +7,12 @@ import (
 )
 
 const (
-	// maxRuns bounds the runs of a partition: their record counts have distinct bit lengths.
+	// maxRuns bounds the runs of a partition.
 	maxRuns = 32
+	// In an insert-only partition, the oldest maxSealedRuns runs merge no further once they have sealedRunRecords. One payer's
+	// replay entries share a partition, and merging all of them would stall its whole committee in the same block.
+	sealedRunRecords = 1 << 16
+	maxSealedRuns    = 10
 	// minRunRecords is the size below which rewriting a run costs less than searching it.
 	minRunRecords = 16
 	// mergePhaseCount is the number of distinct thresholds for a full merge. It is prime, so that it shares
@@ -32,7 +36,10 @@ func (l *Layout) countMergedRuns(partition *node, addedCount int) (runCount int)
 	}
 	for ; runCount < len(runs); runCount++ {
 		olderCount := runs[runCount].countRecords()
-		if olderCount >= minRunRecords && bits.Len(uint(olderCount)) > bits.Len(uint(addedCount)) {
+		keptCount := len(runs) - runCount
+		isSealed := l.IsInsertOnly && olderCount >= sealedRunRecords && keptCount <= maxSealedRuns
+		isLarger := olderCount >= minRunRecords && bits.Len(uint(olderCount)) > bits.Len(uint(addedCount))
+		if isSealed || isLarger && keptCount < maxRuns {
 			break
 		}
 		addedCount += olderCount

@@ -49,7 +49,8 @@ func (t *Trie) Put(records []byte) Trie {
 }
 
 // DeleteFunc returns the trie without the records that have the prefix and satisfy shouldDelete. Each
-// partition that loses a record is merged into one run. shouldDelete must not retain its argument.
+// partition that loses a record is merged into one run, unless it is large and insert-only.
+// shouldDelete must not retain its argument.
 func (t *Trie) DeleteFunc(prefix Prefix, shouldDelete func(record string) bool) Trie {
 	w := newNodeWriter(t.layout)
 	result := Trie{layout: t.layout, root: w.deleteRecords(&t.root, 0, prefix, shouldDelete)}
@@ -182,23 +183,47 @@ func (w *nodeWriter) filterPartition(n *node, prefix Prefix, shouldDelete func(s
 	if n.runs == nil || !w.matchesPartition(prefix, n.partition) || !w.containsRecord(n.runs, isDeleted) {
 		return *n
 	}
-	current := w.mergeRuns(nil, n.runs)
-	kept := current[:0] // In place: a record is read before it is overwritten.
+	groupSize := len(n.runs)
+	if w.IsInsertOnly && n.count >= sealedRunRecords {
+		groupSize = 1 // No record supersedes another, and most runs stay unchanged.
+	}
+	// The capacity keeps each run at its address until the writer has hashed it.
+	result := node{partition: n.partition, runs: make([]run, 0, len(n.runs)/groupSize)}
+	for group := range slices.Chunk(n.runs, groupSize) {
+		var kept []byte
+		hasChanged := groupSize > 1 || w.containsRecord(group, isDeleted)
+		if hasChanged {
+			if kept, hasChanged = w.listKeptRecords(group, isDeleted); !hasChanged {
+				return *n // Only superseded records match.
+			}
+			if len(kept) == 0 {
+				continue
+			}
+		}
+		result.runs = append(result.runs, group[0])
+		last := &result.runs[len(result.runs)-1]
+		if hasChanged {
+			w.writeRun(last, kept)
+		}
+		result.count += last.count
+	}
+	if result.count == 0 {
+		return node{}
+	}
+	return result
+}
+
+// listKeptRecords returns the current records of runs that are not deleted. The result is valid until the next merge.
+func (w *nodeWriter) listKeptRecords(runs []run, isDeleted func(string) bool) (kept []byte, hasDeleted bool) {
+	current := w.mergeRuns(nil, runs)
+	kept = current[:0] // In place: a record is read before it is overwritten.
 	w.isOversized = w.isOversized || len(current) > maxRecycledSize
 	for records := unsafe.String(&current[0], len(current)); records != ""; records = records[w.RecordSize:] {
 		if record := records[:w.RecordSize]; !isDeleted(record) {
 			kept = append(kept, record...)
 		}
 	}
-	switch len(kept) {
-	case len(current):
-		return *n
-	case 0:
-		return node{}
-	}
-	runs := make([]run, 1)
-	w.writeRun(&runs[0], kept)
-	return node{partition: n.partition, runs: runs, count: runs[0].count}
+	return kept, len(kept) < len(current)
 }
 
 // containsRecord reports whether any record of runs, superseded or not, satisfies isMatch. It starts with the oldest run.
