@@ -99,8 +99,8 @@ The fits compare 356a5ea with e3281da, and include the protocol changes between 
 | | | e3281da | 0.074, 0.068, 0.064 | 25.8, 28.0, 31.8 | 0.110, 0.108, 0.110 |
 | 5 x 10 | 8 cores with AVX-512: mean (range) of nine machines | 356a5ea | 0.054 (0.048-0.065) | 29.9 (25.4-35.1) | 0.097 |
 | | | e3281da, less three protocol commits | 0.056 (0.045-0.072) | 29.3 (23.5-34.4) | 0.098 |
-| 20 x 10 | 32 cores with AVX-512, one run at a load average of 34-70 | 356a5ea | 0.053 | 20.8 | 0.083 |
-| | The same at 70-100 | e3281da | 0.053 | 24.5 | 0.088 |
+| 20 x 10 | 32 cores with AVX-512, at a load average of 34-105 | 356a5ea | 0.053, 0.055 | 20.8, 24.1 | 0.083, 0.089 |
+| | One run between those two | e3281da | 0.053 | 24.5 | 0.088 |
 
 ```sh
 python3 journal/validator-cpu.py bin/salvora 750 7500 --validators 50 --committees 5 --root-size 20 --accounts 3750000
