@@ -70,6 +70,7 @@ Each test failed before its fix.
 | A leader compresses 8 MiB of zeros | Every member allocates and decodes 8 MiB for a few bytes, again at each reminder | A payload expands at most 4 times; an honest origin pads | `TestPayloadExpandsByABoundedFactor` |
 | A leader withholds 18 blocks from the members that are not candidates | They decline the next leader's proposals too, and only final blocks end that | The verdict holds for one term | `TestL4StarvedMemberDeclinesNoProposalOfTheNextLeader` |
 | A root member restarts | It abstains for 17-32 views, was 5-8 | 5-20 views while blocks become final | `TestS6DoubleSigningByAccident`, with its original limit |
+| Large runs of the replay table no longer merge | `migrate` replays format 1 with the same trie, so its roots differ once a slot has over 65,536 entries | Format 1 keeps its merge rule | `TestReplayRootsOfABusyPayerAreThoseOfFormat1` |
 
 The third fix makes a slow member try 18 blocks in each term. Its cost at the peak rate was not measured.
 
@@ -103,7 +104,7 @@ The 4 views keep the time that the detection of a duplicate process had before.
   replaces that one. The key stays secret. [A patch](core-review-complaint-window.patch) with a failing test waits for the next run.
   It was rejected: it delays each key by up to a run, which fails five beacon tests, and a faulty run that starts just after the last dealing still succeeds.
 - A nominee's deadline now waits for a new run. With three silent nominees a term lasted 31.5-33 s (simulated), above the design's 30 s.
-- A declined nomination passes to a higher capacity, which attackers can fake. If they claim the top scores, they get more than their share of those terms.
+- A declined nomination, and the term of a standby that fails early, pass to a higher capacity, which attackers can fake. If they claim the top scores, they get more than their share of those terms.
 - A root member accepts fragments for all 16 views of a nearby run, so a faulty leader can make it hold 128 MiB, was 32 MiB (computed).
 
 ### Changed tests
@@ -117,6 +118,7 @@ The 4 views keep the time that the detection of a duplicate process had before.
 | The soak's growth check | As strict for all files but the archive, whose old limit no correct run could meet. A steady leak in the archive now shows only above 128 MiB. `TestDiskUseIsBoundedByBytesAndByRootTime` covers its pruning. |
 | Root engine and root chain tests that wait for runs | Scaled to 16 views. Limits on progress keep their slack. |
 | Adversary tests search for a seed | The search selects only for a faulty root leader early in the run, never for the result. |
+| `TestL3EachMissingOmissionReportDoublesARun` | Follows the quorum from 9 to 8. Five false reports now halve an honest run, which took six. |
 | `TestRootStall...` | Both still fail when the limit on a stall's uptime is removed. |
 | `TestL3FalseOmissionOnlyShortensARun`, three queue tests, `TestL2StandbyOnlyCompletesTheFailedTerm` | Replaced with their rules, by exact assertions. |
 | `TestRecipientWithAGrowingQueueIsOmitted` lost its check of the next leader | The state that it checked now exists only at the origin. |

@@ -29,7 +29,7 @@ func getLayout(table int) trie.Layout {
 	return [tableCount]trie.Layout{
 		tableSlots:    {KeySize: 2, RecordSize: 24, PartitionBits: 7, LeafCapacity: 32},
 		tableAccounts: {KeySize: accountKeySize, RecordSize: 28, PartitionBits: slotBits, LeafCapacity: 20},
-		tableReplay:   {KeySize: replayKeySize, RecordSize: 64, PartitionBits: slotBits, LeafCapacity: 12, IsInsertOnly: true},
+		tableReplay:   {KeySize: replayKeySize, RecordSize: 64, PartitionBits: slotBits, LeafCapacity: 12, IsInsertOnly: true, HasUnboundedMerges: true},
 	}[table]
 }
 

@@ -20,6 +20,8 @@ const (
 	mergePhaseCount = 61
 )
 
+func (l *Layout) sealsRuns() bool { return l.IsInsertOnly && !l.HasUnboundedMerges }
+
 // countMergedRuns returns how many of the newest runs of partition merge with addedCount new records. It
 // determines the root, so it is part of the protocol.
 //
@@ -37,7 +39,7 @@ func (l *Layout) countMergedRuns(partition *node, addedCount int) (runCount int)
 	for ; runCount < len(runs); runCount++ {
 		olderCount := runs[runCount].countRecords()
 		keptCount := len(runs) - runCount
-		isSealed := l.IsInsertOnly && olderCount >= sealedRunRecords && keptCount <= maxSealedRuns
+		isSealed := l.sealsRuns() && olderCount >= sealedRunRecords && keptCount <= maxSealedRuns
 		isLarger := olderCount >= minRunRecords && bits.Len(uint(olderCount)) > bits.Len(uint(addedCount))
 		if isSealed || isLarger && keptCount < maxRuns {
 			break

@@ -29,6 +29,8 @@ type Layout struct {
 	LeafCapacity  int // records in one leaf of a run's Merkle tree
 	// IsInsertOnly promises that no update repeats a stored key, so no merge is needed to reclaim space.
 	IsInsertOnly bool
+	// HasUnboundedMerges makes an insert-only layout seal no run. Only the roots of format 1 need it.
+	HasUnboundedMerges bool
 }
 
 // Root commits to a trie. The zero Root is that of an empty trie.

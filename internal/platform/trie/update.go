@@ -184,7 +184,7 @@ func (w *nodeWriter) filterPartition(n *node, prefix Prefix, shouldDelete func(s
 		return *n
 	}
 	groupSize := len(n.runs)
-	if w.IsInsertOnly && n.count >= sealedRunRecords {
+	if w.sealsRuns() && n.count >= sealedRunRecords {
 		groupSize = 1 // No record supersedes another, and most runs stay unchanged.
 	}
 	// The capacity keeps each run at its address until the writer has hashed it.
