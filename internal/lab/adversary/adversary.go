@@ -2,7 +2,6 @@ package adversary
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
@@ -109,12 +108,9 @@ func (a *Adversary) WrapHandler(honest http.Handler) http.Handler {
 		}
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		switch {
-		case request.URL.Path == offensePath:
-			_ = json.NewEncoder(writer).Encode(a.GetOffenseTime())
-		case a.isActive():
+		if a.isActive() {
 			faulty.ServeHTTP(writer, request)
-		default:
+		} else {
 			honest.ServeHTTP(writer, request)
 		}
 	})

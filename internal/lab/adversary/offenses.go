@@ -1,10 +1,7 @@
 package adversary
 
 import (
-	"context"
-	"encoding/json"
 	"fmt"
-	"net/http"
 	"slices"
 	"sync"
 
@@ -16,7 +13,8 @@ import (
 )
 
 const (
-	offensePath = "/lab/offense"
+	// LogOffense is the log message for the first offense. An overloaded adversary may answer no request.
+	LogOffense = "sent a proof of misbehavior"
 	// maxRecordedStatements covers several seconds of one validator's proposals and votes.
 	maxRecordedStatements = 256
 )
@@ -67,7 +65,7 @@ func (h recordingHost) recordMessage(message host.Message) {
 	defer h.offenses.mutex.Unlock()
 	if h.offenses.offenseTime == 0 && h.completesProof(message) {
 		h.offenses.offenseTime = h.Now()
-		h.Logger().Info("sent a proof of misbehavior", "message", fmt.Sprintf("%T %.200s", message, fmt.Sprint(message)))
+		h.Logger().Info(LogOffense, "offender", int(h.config.ID), "unix_ms", uint64(h.offenses.offenseTime), "type", fmt.Sprintf("%T", message))
 	}
 }
 
@@ -105,21 +103,4 @@ func (a *Adversary) GetOffenseTime() protocol.Timestamp {
 	a.offenses.mutex.Lock()
 	defer a.offenses.mutex.Unlock()
 	return a.offenses.offenseTime
-}
-
-// FetchOffenseTime returns GetOffenseTime of the adversary process with apiURL.
-func FetchOffenseTime(ctx context.Context, apiURL string) (offenseTime protocol.Timestamp, err error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, apiURL+offensePath, nil)
-	if err != nil {
-		return 0, err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return 0, err
-	}
-	defer response.Body.Close()
-	if err := json.NewDecoder(response.Body).Decode(&offenseTime); err != nil {
-		return 0, fmt.Errorf("read %s: %w", request.URL, err)
-	}
-	return offenseTime, nil
 }

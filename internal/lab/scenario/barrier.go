@@ -19,7 +19,7 @@ const (
 // partResult is what a machine found out about its own validators.
 type partResult struct {
 	Violations    []string
-	HandoverLog   string
+	EventLog      string
 	PeakMemoryMiB int
 }
 
@@ -129,8 +129,11 @@ func (r *runner) selectLoadTime() (_ time.Time, err error) {
 	return r.shareTime(r.placement.LoadTime)
 }
 
-// collectParts adds the results of the other machines to report, and returns their handover logs.
-func (r *runner) collectParts(report *Report) (handoverLogs []string) {
+// collectParts adds the results of the other machines to report, and returns the event logs of all machines with validators.
+func (r *runner) collectParts(report *Report) (eventLogs []string) {
+	if len(r.cluster.ListLocal()) > 0 {
+		eventLogs = []string{r.readEventLog(report)}
+	}
 	parts, err := receiveValues[partResult](r.barrier)
 	if err != nil {
 		report.addViolation("%v", err)
@@ -140,7 +143,7 @@ func (r *runner) collectParts(report *Report) (handoverLogs []string) {
 			report.addViolation("machine %v: %s", r.barrier[index].RemoteAddr(), violation)
 		}
 		report.PeakMemoryMiB = max(report.PeakMemoryMiB, part.PeakMemoryMiB)
-		handoverLogs = append(handoverLogs, part.HandoverLog)
+		eventLogs = append(eventLogs, part.EventLog)
 	}
-	return handoverLogs
+	return eventLogs
 }

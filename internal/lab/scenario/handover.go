@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/salvora/salvora/internal/lab/adversary"
 	"github.com/salvora/salvora/internal/service/statesync"
 )
 
@@ -32,9 +33,9 @@ type Handovers struct {
 	DownloadSeconds Spread `json:"download_seconds"`
 }
 
-// readHandoverLog returns the lines about handovers from the logs of this machine's honest validators.
-func (r *runner) readHandoverLog(report *Report) string {
-	messages := []string{statesync.LogDownloadStarted, statesync.LogDownloadFinished, statesync.LogCaughtUp, statesync.LogLateMover}
+// readEventLog returns the lines about handovers and offenses from the logs of this machine's honest validators.
+func (r *runner) readEventLog(report *Report) string {
+	messages := []string{statesync.LogDownloadStarted, statesync.LogDownloadFinished, statesync.LogCaughtUp, statesync.LogLateMover, adversary.LogOffense}
 	var lines strings.Builder
 	for _, index := range subtractIndices(r.cluster.ListLocal(), r.attackers) {
 		text, err := r.cluster.Validators[index].ReadLog()
@@ -50,12 +51,8 @@ func (r *runner) readHandoverLog(report *Report) string {
 	return lines.String()
 }
 
-// checkHandovers adds Handovers to report and checks its limits, for the local validators and for the logs of other
-// machines. It does nothing if there are neither.
+// checkHandovers adds Handovers to report and checks its limits, if it has the logs of any machine.
 func (r *runner) checkHandovers(report *Report, logs []string) {
-	if len(r.cluster.ListLocal()) > 0 {
-		logs = append(logs, r.readHandoverLog(report))
-	}
 	if len(logs) == 0 {
 		return
 	}

@@ -3,7 +3,10 @@ package scenario
 import (
 	"cmp"
 	"context"
+	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/core/rootchain"
@@ -13,13 +16,13 @@ import (
 
 // checkPenalties reads the penalties from the verified state with which an epoch opened: the newest one,
 // or a later one if an offender's penalty is still due.
-func (r *runner) checkPenalties(ctx context.Context, observer *client.Client, report *Report) {
+func (r *runner) checkPenalties(ctx context.Context, observer *client.Client, report *Report, logs []string) {
 	limits := &r.scenario.Limits
 	ctx, cancel := context.WithTimeout(ctx, finishTimeout+limits.MaxPenaltyDelay.Duration+2*r.cluster.Genesis.Parameters.EpochDuration)
 	defer cancel()
-	offenseTimes, err := r.fetchOffenseTimes(ctx)
-	if err != nil {
-		report.addViolation("read offenses: %v", err)
+	var offenseTimes []protocol.Timestamp
+	if limits.MaxPenaltyDelay.Duration > 0 {
+		offenseTimes = parseOffenseTimes(strings.Join(logs, ""), len(r.cluster.Validators))
 	}
 	minEpoch := protocol.Epoch(r.monitor.pollValidators(ctx).GetEpoch())
 	state, err := observer.AwaitEpochState(ctx, func(state *client.EpochState) (bool, error) {
@@ -40,18 +43,16 @@ func (r *runner) checkPenalties(ctx context.Context, observer *client.Client, re
 	}
 }
 
-// fetchOffenseTimes returns the time of each validator's first offense, or 0, if a limit needs them.
-func (r *runner) fetchOffenseTimes(ctx context.Context) (offenseTimes []protocol.Timestamp, err error) {
-	if r.scenario.Limits.MaxPenaltyDelay.Duration == 0 {
-		return nil, nil
-	}
-	offenseTimes = make([]protocol.Timestamp, len(r.cluster.Validators))
-	for _, index := range r.attackers {
-		if offenseTimes[index], err = adversary.FetchOffenseTime(ctx, r.cluster.Validators[index].APIURL); err != nil {
-			return nil, err
+// parseOffenseTimes returns the time of each validator's first offense, or 0.
+func parseOffenseTimes(logs string, validatorCount int) []protocol.Timestamp {
+	offenseTimes := make([]protocol.Timestamp, validatorCount)
+	for _, match := range regexp.MustCompile(adversary.LogOffense+`.* offender=(\d+) unix_ms=(\d+)`).FindAllStringSubmatch(logs, -1) {
+		index, _ := strconv.Atoi(match[1])
+		if millis, _ := strconv.ParseUint(match[2], 10, 64); index < validatorCount {
+			offenseTimes[index] = cmp.Or(offenseTimes[index], protocol.Timestamp(millis))
 		}
 	}
-	return offenseTimes, nil
+	return offenseTimes
 }
 
 // checkPenaltyDelay takes the time of a validator's penalty as endTime, or else the last time at which

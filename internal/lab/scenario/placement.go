@@ -41,6 +41,9 @@ func (p Placement) validate(s *Scenario) error {
 	if p.GenesisTime.IsZero() {
 		return errors.New("several machines need a load address or a genesis time")
 	}
+	if s.Limits.MaxPenaltyDelay.Duration > 0 {
+		return errors.New("on several machines, limits.max_penalty_delay needs a load address")
+	}
 	if needsProcesses && p.LoadTime.IsZero() {
 		return errors.New("on several machines, limits.max_memory_mib, limits.max_growth, limits.handover and every fault but audit need a load time or a load address")
 	}
@@ -77,11 +80,11 @@ func RunPart(ctx context.Context, s *Scenario, placement Placement, directory st
 	r.checkProcesses(report)
 	s.Limits.checkGrowth(report)
 	if len(r.barrier) == 0 {
-		r.checkHandovers(report, nil)
+		r.checkHandovers(report, []string{r.readEventLog(report)})
 		s.Limits.checkMemory(report)
 		return report, context.Cause(ctx)
 	}
-	if err := r.barrier.sendValue(partResult{report.Violations, r.readHandoverLog(report), report.PeakMemoryMiB}); err != nil {
+	if err := r.barrier.sendValue(partResult{report.Violations, r.readEventLog(report), report.PeakMemoryMiB}); err != nil {
 		return nil, err
 	}
 	_, _ = receiveValues[bool](r.barrier) // Returns when the load machine closes the connection.

@@ -91,8 +91,9 @@ func Run(ctx context.Context, s *Scenario, placement Placement, directory string
 	}
 	r.checkScores(ctx, report)
 	r.checkLeadership(ctx, observer, report)
-	r.checkHandovers(report, r.collectParts(report))
-	r.checkPenalties(ctx, observer, report)
+	logs := r.collectParts(report)
+	r.checkHandovers(report, logs)
+	r.checkPenalties(ctx, observer, report, logs)
 	r.checkValidators(ctx, report)
 	if err := r.checkGuarantees(ctx, report, history); err != nil {
 		report.addViolation("the guarantees could not be checked: %v", err)
