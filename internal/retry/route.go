@@ -36,6 +36,9 @@ type route struct {
 	candidates     []*node        // The faster half. Capacity can be faked, so it does not rank them (L2).
 	isRetained     map[*node]bool // Includes slightly slower members, so that noise replaces none.
 	active, trials []*node
+	// prover is the latest node to prove a transfer of this shard. A node's proofs for other shards do not count, or
+	// a stalled shard would move its backlog to the active members of the others.
+	prover *node
 }
 
 func (r *route) setMembers(members []Member) {
@@ -112,7 +115,7 @@ func (r *route) suspectLagging(now time.Duration) {
 // selectNode returns the least loaded active member, and avoids previous, which may be nil.
 func (r *route) selectNode(previous *node, now time.Duration) *node {
 	if previous != nil && !r.hasRecentProof(now) {
-		if entry := r.nodes.selectEntry(previous); entry.hasRecentProof(now) && entry != previous {
+		if entry := r.nodes.selectEntry(previous); entry == r.prover && entry.hasRecentProof(now) && entry != previous {
 			return entry
 		}
 	}

@@ -17,20 +17,32 @@ type shard struct {
 	route      route
 	flows      []*flow // The first is shared by all payers without a flow of their own.
 	payerFlows map[protocol.Address]*flow
-	expired    expiredSet
-	term       protocol.TermNumber // Of the newest verified header.
-	entryTime  time.Duration       // Of the latest retry that tested an entry node.
+	// blocked is the flow of the transfers whose payee's shard took no credits. Its window starts small, because their
+	// whole backlog would otherwise reach the leader at once, and delay the payments to all other shards.
+	blocked   *flow
+	expired   expiredSet
+	term      protocol.TermNumber // Of the newest verified header.
+	entryTime time.Duration       // Of the latest retry that tested an entry node.
+
+	// Since the start of the latest flush.
+	newFlowCount   int
+	isRouteCurrent bool
 }
 
 func newShard(config *Config, nodes *nodeTable, hedgeDelay time.Duration) *shard {
+	blocked := newFlow(hedgeDelay)
+	blocked.window = minWindow
 	return &shard{
 		config: config, route: route{nodes: nodes, random: config.Random, hedgeDelay: hedgeDelay},
-		flows: []*flow{newFlow(hedgeDelay)}, payerFlows: make(map[protocol.Address]*flow),
+		flows: []*flow{newFlow(hedgeDelay), blocked}, blocked: blocked, payerFlows: make(map[protocol.Address]*flow),
 		expired: expiredSet{lookUp: config.LookUpExpired, dueTime: never}, entryTime: never,
 	}
 }
 
 func (s *shard) getFlow(transfer *Transfer) *flow {
+	if transfer.wasBlocked {
+		return s.blocked
+	}
 	if own := s.payerFlows[transfer.Payer]; own != nil {
 		return own
 	}
@@ -50,7 +62,9 @@ func (s *shard) recordHead(head *protocol.ShardHeader) {
 	if head.Term > s.term {
 		s.term = head.Term
 		for _, f := range s.flows {
-			f.window = max(f.window, maxWindow/4) // About what a leader queues, so that a lasting overload causes few refusals.
+			if f != s.blocked {
+				f.window = max(f.window, maxWindow/4) // About what a leader queues, so that a lasting overload causes few refusals.
+			}
 		}
 	}
 }
@@ -59,6 +73,9 @@ func (s *shard) recordHead(head *protocol.ShardHeader) {
 func (s *shard) recordRefusal(transfer *Transfer, event *Event, now time.Duration) {
 	source := transfer.attempt.node
 	switch event.BusyReason {
+	case salvorav1.BusyReason_BUSY_REASON_DESTINATION:
+		transfer.wasBlocked = true
+		s.blocked.shrinkWindow(now)
 	case salvorav1.BusyReason_BUSY_REASON_PAYER_OVER_SHARE:
 		if s.payerFlows[transfer.Payer] == nil {
 			s.addPayerFlow(transfer.Payer)
@@ -72,11 +89,19 @@ func (s *shard) recordRefusal(transfer *Transfer, event *Event, now time.Duratio
 	}
 }
 
+// addPayerFlow scans the transfers in flight only for the first payer after each flush, and leaves the others to the
+// next one. A slow committee refuses thousands of payers at once.
 func (s *shard) addPayerFlow(payer protocol.Address) {
-	own, shared := newFlow(s.route.hedgeDelay), s.flows[0]
+	own := newFlow(s.route.hedgeDelay)
 	own.payer, s.payerFlows[payer], s.flows = payer, own, append(s.flows, own)
-	for transfer := range shared.iterateTransfers(nil) {
-		if transfer.Payer == payer {
+	if s.newFlowCount++; s.newFlowCount == 1 {
+		s.moveToPayerFlows()
+	}
+}
+
+func (s *shard) moveToPayerFlows() {
+	for transfer := range s.flows[0].iterateTransfers(nil) {
+		if own := s.payerFlows[transfer.Payer]; own != nil {
 			transfer.flow.inFlightCount--
 			transfer.flow = own
 			own.inFlightCount++
@@ -86,6 +111,10 @@ func (s *shard) addPayerFlow(payer protocol.Address) {
 
 // flushTransfers reports whether a transfer is overdue or has to wait.
 func (s *shard) flushTransfers(now time.Duration) (isBacklogged bool) {
+	if s.newFlowCount > 1 {
+		s.moveToPayerFlows()
+	}
+	s.newFlowCount, s.isRouteCurrent = 0, false
 	load := 0
 	for _, f := range s.flows {
 		for _, transfer := range f.takeOverdue(now) {
@@ -119,7 +148,7 @@ func (s *shard) flushTransfers(now time.Duration) (isBacklogged bool) {
 		isBacklogged = isBacklogged || f.countQueued() > 0
 	}
 	s.flows = slices.DeleteFunc(s.flows, func(f *flow) bool {
-		isIdle := f != s.flows[0] && f.inFlightCount+f.countQueued() == 0 && now-f.refusalTime > maxRetryDelay
+		isIdle := f == s.payerFlows[f.payer] && f.inFlightCount+f.countQueued() == 0 && now-f.refusalTime > maxRetryDelay
 		if isIdle {
 			delete(s.payerFlows, f.payer)
 		}
@@ -129,10 +158,11 @@ func (s *shard) flushTransfers(now time.Duration) (isBacklogged bool) {
 }
 
 func (s *shard) sendQueued(f *flow, load int, now time.Duration) {
-	for batchIndex := 0; f.countQueued() > 0 && (!f.isSilent || now >= f.resumeTime); batchIndex++ {
+	for f.countQueued() > 0 && (!f.isSilent || now >= f.resumeTime) {
 		first := (*f.getNextQueue())[0].transfer
 		var trials []*node
-		if batchIndex == 0 {
+		if !s.isRouteCurrent {
+			s.isRouteCurrent = true
 			trials = s.route.updateActive(load, now)
 		}
 		for _, member := range trials {

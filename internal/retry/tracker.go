@@ -69,6 +69,7 @@ type Transfer struct {
 	flow                       *flow     // Whose window the attempt occupies.
 	lastNode                   *node
 	refusalCount, timeoutCount int
+	wasBlocked                 bool // A node has refused it because of its payee's shard.
 	needsOwnProof              bool // It has expired, and no lookup decides it.
 }
 
@@ -259,7 +260,7 @@ func (t *Tracker) applyProof(transfer *Transfer, source *node, event *Event, fin
 	if err != nil {
 		return err
 	}
-	source.proofTime = now
+	source.proofTime, t.shards[transfer.Shard].route.prover = now, source
 	if a := transfer.attempt; a != nil && a.node == source {
 		a.recordProof(now)
 		transfer.flow.growWindow()

@@ -175,3 +175,19 @@ func TestFailedLookupLeavesSomeExpiredTransfersToSingleProofs(t *testing.T) {
 	}
 	require.Equal(t, []int{2*minLookupTransfers + 1, minLookupTransfers + 1}, lookupSizes)
 }
+
+func TestBacklogForAStalledDestinationDelaysNoOtherPayment(t *testing.T) {
+	f := newFixture(t)
+	f.blockLimit = 1000
+	f.getBusyReason = func(transfer *Transfer) salvorav1.BusyReason {
+		if transfer.Owner == "blocked" && f.Elapsed() < 30*time.Second {
+			return salvorav1.BusyReason_BUSY_REASON_DESTINATION
+		}
+		return 0
+	}
+	f.addLoad("blocked", 600, 0, 30*time.Second)
+	f.addLoad("other", 600, 0, 40*time.Second)
+	f.runUntilDone()
+	require.Less(t, f.maxLatencies["other"], 5*time.Second/2)
+	require.Less(t, f.Elapsed(), 42*time.Second)
+}
