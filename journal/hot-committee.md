@@ -47,6 +47,8 @@ and the last two another, whose committees differ. The window fell below 2,000 i
 
 ## Open
 
+[committee-collapse.md](committee-collapse.md) has the causes that were found later.
+
 - With 4 cores, 35 machines of each cluster paused the hot shard's blocks at some time, most of them `desktop` or `rack`. A pause of 15 s is meant for a slow link.
   Starting at 2 s and doubling for each repetition is the next thing to try.
 - The stop of epochs under internet conditions was not reproduced, and the inflated scores of `home` machines were not examined.
