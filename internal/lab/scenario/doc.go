@@ -181,6 +181,7 @@
 //
 // Without --load-address, give equal --genesis-time and --load-time. A machine that is not ready at the load time
 // fails. Each machine reports its own faults, crashes, memory and handovers, and leaves its validators running until
-// salvora cluster down. Without --load-time too, the only fault is audit, and the command returns as soon as the
+// salvora cluster down. max_penalty_delay is refused. Without --load-time too,
+// the only fault is audit, and the command returns as soon as the
 // machine's validators are ready.
 package scenario

@@ -33,11 +33,14 @@ type Handovers struct {
 	DownloadSeconds Spread `json:"download_seconds"`
 }
 
-// readEventLog returns the lines about handovers and offenses from the logs of this machine's honest validators.
+// readEventLog returns this machine's log lines about the handovers of honest validators and the offenses of attackers.
 func (r *runner) readEventLog(report *Report) string {
-	messages := []string{statesync.LogDownloadStarted, statesync.LogDownloadFinished, statesync.LogCaughtUp, statesync.LogLateMover, adversary.LogOffense}
 	var lines strings.Builder
-	for _, index := range subtractIndices(r.cluster.ListLocal(), r.attackers) {
+	for _, index := range r.cluster.ListLocal() {
+		messages := []string{statesync.LogDownloadStarted, statesync.LogDownloadFinished, statesync.LogCaughtUp, statesync.LogLateMover}
+		if slices.Contains(r.attackers, index) {
+			messages = []string{adversary.LogOffense}
+		}
 		text, err := r.cluster.Validators[index].ReadLog()
 		if err != nil {
 			report.addViolation("read handovers: %v", err)

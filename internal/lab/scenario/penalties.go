@@ -41,6 +41,9 @@ func (r *runner) checkPenalties(ctx context.Context, observer *client.Client, re
 	for index, offenseTime := range offenseTimes {
 		limits.checkPenaltyDelay(report, index, offenseTime, cmp.Or(state.Validators[index].Penalty.Timestamp, state.Timestamp))
 	}
+	if len(offenseTimes) > 0 && len(report.Offenders) == 0 {
+		report.addViolation("limits.max_penalty_delay is %v, but no attacker logged an offense", limits.MaxPenaltyDelay)
+	}
 }
 
 // parseOffenseTimes returns the time of each validator's first offense, or 0.
