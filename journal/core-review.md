@@ -105,6 +105,7 @@ The 4 views keep the time that the detection of a duplicate process had before.
   It was rejected: it delays each key by up to a run, which fails five beacon tests, and a faulty run that starts just after the last dealing still succeeds.
 - A nominee's deadline now waits for a new run. With three silent nominees a term lasted 31.5-33 s (simulated), above the design's 30 s.
 - A declined nomination, and the term of a standby that fails early, pass to a higher capacity, which attackers can fake. If they claim the top scores, they get more than their share of those terms.
+- Behind one payer's verified batch of 1,024, other payers wait up to 4 blocks of 256 (computed). With blocks of 1,024 or more they wait one.
 - A root member accepts fragments for all 16 views of a nearby run, so a faulty leader can make it hold 128 MiB, was 32 MiB (computed).
 
 ### Changed tests
@@ -120,7 +121,10 @@ The 4 views keep the time that the detection of a duplicate process had before.
 | Adversary tests search for a seed | The search selects only for a faulty root leader early in the run, never for the result. |
 | `TestL3EachMissingOmissionReportDoublesARun` | Follows the quorum from 9 to 8. Five false reports now halve an honest run, which took six. |
 | `TestRootStall...` | Both still fail when the limit on a stall's uptime is removed. |
-| `TestL3FalseOmissionOnlyShortensARun`, three queue tests, `TestL2StandbyOnlyCompletesTheFailedTerm` | Replaced with their rules, by exact assertions. |
+| `TestFloodingPayerDelaysNoOtherPayer`: other payers are in the second block, was the first | Eased, and not restored. The leader verifies nothing while a flood's verified batch drains. |
+| Scenarios on several machines | As strict. A machine that leaves is a violation, and handover limits count all machines together. |
+| Offense times come from the attackers' logs | Stricter, because a run without an offense fails. But an offense is missed if 2-4 MiB of that attacker's log follow it. |
+| `TestL3FalseOmissionOnlyShortensARun`, the queue's tests of refusals, `TestL2StandbyOnlyCompletesTheFailedTerm` | Replaced with their rules, by exact assertions. |
 | `TestRecipientWithAGrowingQueueIsOmitted` lost its check of the next leader | The state that it checked now exists only at the origin. |
 | `TestL3LowRateIsAFaultOnlyWithoutANewBlock`, `TestExcessConnectionClosesEarly...` | Deleted with their behavior. |
 | `TestRootLeadersThatNeverProposeCostOneViewTimeout`, `flooding-payer.toml` | Stricter: 1 s again, and a higher load. |
