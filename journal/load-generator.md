@@ -51,6 +51,13 @@ All 54 million transfers settled, with a worst committee's p99 of 1.1 s, and all
 for each transfer, 12 GB during the load and 14 GB after it. The schedule took 16 s, the accounts 38 s, the first audit 5 s,
 the report 41 s, and the final audit with the replay 8 s.
 
+## Signing before the load
+
+At 120,000/s on `wide`, the generator used 46 µs for each transfer, its 8 cores were 87% busy, and it fell up to 2 s behind its schedule (e5d78fc).
+In a profile, signing took 39% of its time. `--signing-time` now signs first and keeps only the signatures. With 160 local validators at 50,000/s,
+that cut the cost during the load from 32.5 to 19.1 µs (measured, one run each, on a busy machine). Each client now follows at most 50,000/s instead
+of 100,000; that gain was not isolated.
+
 ## What failed
 
 The hot payer's balance would have lasted for only 8 million transfers (calculated), and the rest of its 5% would have been

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -114,7 +115,7 @@ func (r *runner) runAudit(ctx context.Context, phase string) (*audit.Report, err
 }
 
 // warmUpClient lets the client learn the current epoch and members, which may have changed since the audit
-// began. It leaves half of warmUpLead for sorting the schedule.
+// began. It leaves half of warmUpLead for starting the load.
 func (r *runner) warmUpClient(ctx context.Context) error {
 	waitUntil(ctx, r.selectedStartTime.Add(-warmUpLead))
 	ctx, cancel := context.WithTimeout(ctx, r.options.AuditTimeout)
@@ -132,9 +133,25 @@ func (r *runner) warmUpClient(ctx context.Context) error {
 	}
 }
 
+// prepareLoad returns shortly before the start time.
+func (r *runner) prepareLoad(ctx context.Context) (*load, error) {
+	sender := &load{runner: r, calls: callCounter{byURL: make(map[string]int)}, runID: newRandomID(), rows: r.options.Schedule.sortRows()}
+	if r.options.SigningTime > 0 {
+		r.selectedStartTime = cmp.Or(r.selectedStartTime, time.Now().Add(r.options.SigningTime+warmUpLead/2))
+	}
+	sender.startTime = r.selectedStartTime
+	signingCtx, cancel := context.WithTimeout(ctx, r.options.SigningTime)
+	defer cancel()
+	if sender.signAhead(signingCtx); len(sender.signatures) > 0 {
+		fmt.Fprintf(r.options.Progress, "Signed %d transfers before the load\n", min(len(sender.signatures)*signingBatchSize, len(sender.rows)))
+	}
+	return sender, r.warmUpClient(ctx)
+}
+
 // measureLoad sends the schedule, and returns a report without the results of the checks.
 func (r *runner) measureLoad(ctx context.Context) (*Report, []Outcome, error) {
-	if err := r.warmUpClient(ctx); err != nil {
+	sender, err := r.prepareLoad(ctx)
+	if err != nil {
 		return nil, nil, err
 	}
 	reads, err := newReadSampler(ctx, r.options, r.accounts, r.history)
@@ -157,7 +174,7 @@ func (r *runner) measureLoad(ctx context.Context) (*Report, []Outcome, error) {
 	})
 	firstEpoch := r.client.GetCheckpoint().Epoch
 	fmt.Fprintf(r.options.Progress, "Sending %d transfers over %v\n", len(r.options.Schedule), r.options.Schedule.getDuration().Round(time.Millisecond))
-	sender := &load{runner: r, reads: reads, calls: callCounter{byURL: make(map[string]int)}}
+	sender.reads = reads
 	if err := sender.run(ctx); err != nil {
 		return nil, nil, err
 	}

@@ -119,6 +119,7 @@ func TestRunReportsBadOptionsAndWriteErrors(t *testing.T) {
 		"account index 64":       {Schedule: Schedule{{Payee: 64, Amount: 5}}},
 		"validity is 4m0s":       {Schedule: valid, Validity: 2 * protocol.MaxValidity},
 		"read rate is -1":        {Schedule: valid, ReadRate: -1},
+		"signing time is -1s":    {Schedule: valid, SigningTime: -time.Second},
 		"write the history: io":  {Schedule: valid, History: closedWriter},
 		"write the outcomes: io": {Schedule: valid, Outcomes: closedWriter},
 	} {
@@ -137,4 +138,16 @@ func TestWalletModeSettlesEachPaymentByItsOwnCall(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, report.Violations)
 	require.Equal(t, []int{99, 1}, []int{report.Settled, report.Rejected})
+}
+
+func TestTransfersSignedBeforeTheLoadSettle(t *testing.T) {
+	_, c := startNetwork(t)
+	schedule, err := GenerateSchedule(Workload{Name: WorkloadUniform, Rate: 600, Duration: time.Second}, c.Genesis.DevelopmentAccountCount)
+	require.NoError(t, err)
+	var progress bytes.Buffer
+	report, err := Run(t.Context(), Options{Cluster: c, Schedule: schedule, SigningTime: time.Second, Progress: &progress})
+	require.NoError(t, err)
+	require.Contains(t, progress.String(), "Signed 600 transfers before the load")
+	require.Empty(t, report.Violations)
+	require.Equal(t, 600, report.Settled)
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"runtime"
@@ -56,6 +55,9 @@ type load struct {
 	outcomes  []Outcome           // By row. After its Submit, only the client's callback writes an element.
 	pending   sync.WaitGroup
 
+	rows       []int        // In the order of sending.
+	signatures [][][64]byte // Of the batches that were signed before the load.
+
 	switchOffsets []time.Duration // Written only by watchEpochs.
 
 	sentCount, endedCount atomic.Int64
@@ -63,11 +65,10 @@ type load struct {
 
 // run returns once every entry has an outcome, which is unresolved if DrainTimeout ran out.
 func (l *load) run(ctx context.Context) error {
-	rows := l.options.Schedule.sortRows()
+	rows := l.rows
 	l.outcomes = make([]Outcome, len(rows))
-	l.runID = newRandomID()
 	timeout := l.options.Schedule.getDuration() + l.options.DrainTimeout
-	if l.startTime = cmp.Or(l.selectedStartTime, time.Now().Add(signingLead)); time.Now().After(l.startTime) {
+	if l.startTime = cmp.Or(l.startTime, time.Now().Add(signingLead)); time.Now().After(l.startTime) {
 		return fmt.Errorf("the load was ready %v after its start time", time.Since(l.startTime).Round(time.Millisecond))
 	}
 
@@ -87,7 +88,7 @@ func (l *load) run(ctx context.Context) error {
 		workers.Go(func() {
 			for start := index * signingBatchSize; start < len(rows); start += len(signers) * signingBatchSize {
 				select {
-				case signers[index] <- l.signTransfers(rows[start:min(start+signingBatchSize, len(rows))]):
+				case signers[index] <- l.prepareBatch(start):
 				case <-ctx.Done():
 					return
 				}
@@ -120,23 +121,6 @@ func (l *load) run(ctx context.Context) error {
 
 func (l *load) getScheduledTime(row int) time.Time {
 	return l.startTime.Add(l.options.Schedule[row].Offset)
-}
-
-func (l *load) signTransfers(rows []int) []*protocol.Transfer {
-	transfers, payers := make([]*protocol.Transfer, len(rows)), make([]uint64, len(rows))
-	now := protocol.NewTimestamp(time.Now())
-	for index, row := range rows {
-		entry := l.options.Schedule[row]
-		transfer := &protocol.Transfer{
-			Network: l.client.GetNetworkID(), Payer: l.accounts.GetAddress(entry.Payer), ID: l.runID,
-			ValidUntil: max(now, protocol.NewTimestamp(l.getScheduledTime(row))).Add(l.options.Validity),
-			Payments:   []protocol.Payment{{Payee: l.accounts.GetAddress(entry.Payee), Amount: entry.Amount}},
-		}
-		binary.BigEndian.PutUint64(transfer.ID[8:], uint64(row))
-		transfers[index], payers[index] = transfer, uint64(entry.Payer)
-	}
-	protocol.SignDevelopmentTransfers(transfers, payers)
-	return transfers
 }
 
 // sendTransfer waits for the scheduled time of row, and submits its transfer.

@@ -19,7 +19,7 @@ const (
 	DefaultDrainMargin = time.Minute
 	maxReadRate        = 100_000
 	// ratePerClient is in transfers per second. A client follows its transfers on one goroutine.
-	ratePerClient    = 100_000
+	ratePerClient    = 50_000
 	warmUpLead       = 10 * time.Second
 	warmUpInterval   = 500 * time.Millisecond
 	progressInterval = 5 * time.Second
@@ -45,6 +45,8 @@ type Options struct {
 
 	// Validity is the time from a transfer's scheduled send to its ValidUntil; default client.DefaultValidity.
 	Validity time.Duration
+	// SigningTime is spent on signatures before the load, which then needs less CPU. Each takes 64 bytes until it is sent.
+	SigningTime time.Duration
 	// DrainTimeout is the wait for outcomes after the last scheduled send.
 	DrainTimeout time.Duration
 	// AuditTimeout bounds each of the two audits.
@@ -84,6 +86,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("validity is %v, expected a positive value up to %v", o.Validity, protocol.MaxValidity)
 	case o.DrainTimeout < 0 || o.DrainTimeout > MaxDuration:
 		return fmt.Errorf("drain timeout is %v, expected a positive value up to %v", o.DrainTimeout, MaxDuration)
+	case o.SigningTime < 0 || o.SigningTime > MaxDuration:
+		return fmt.Errorf("signing time is %v, expected 0s to %v", o.SigningTime, MaxDuration)
 	case math.IsNaN(o.ReadRate) || o.ReadRate < 0 || o.ReadRate > maxReadRate:
 		return fmt.Errorf("read rate is %v, expected 0 to %d", o.ReadRate, maxReadRate)
 	case o.SpendChainCount < 0 || o.SpendChainCount > MaxSpendChains:

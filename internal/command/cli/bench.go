@@ -37,6 +37,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&f.tracePath, "trace", "", "CSV `file` time_us,from,to,amount to replay")
 	flags.StringVar(&f.historyPath, "history", "", "JSON-lines `file` for every request and answer")
 	flags.StringVar(&f.outcomesPath, "outcomes", "", "CSV `file` for row,status")
+	flags.DurationVar(&f.options.SigningTime, "signing-time", 0, "time to spend on signatures before the load, which then needs less CPU")
 	flags.DurationVar(&f.options.Validity, "validity", client.DefaultValidity, "time after which a transfer expires")
 	flags.DurationVar(&f.options.DrainTimeout, "drain-timeout", 0,
 		fmt.Sprintf("wait for outcomes after the last send (default: --validity plus %v)", bench.DefaultDrainMargin))
