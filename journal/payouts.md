@@ -65,3 +65,9 @@ later command read. Resuming an equal record automatically was rejected, because
 rerun stops. A lock on a marker file separates abandoned records from those of running commands; the record itself cannot hold the lock,
 because each write replaces it. The check takes a shared lock, since two reruns with exclusive ones would take each other for the creator.
 The printed `--record` had a second fault: after a finished command had deleted that file, passing it started a new payment. That now stops too.
+
+## An older copy under another name
+
+An independent check paid 44 of 300 rows twice with a truncated copy of a record. The index counted files by the record's path, and the
+copy's path had no count. It now also counts them by the record's first transfer, which all copies share. A directory without any transfer
+is still a new payout.

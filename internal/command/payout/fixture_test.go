@@ -102,8 +102,9 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, ledger: &fakeLedger{statuses: make(map[protocol.TransferID]client.Status)}, filesystem: storagetest.NewMemoryFS()}
 	f.Options = Options{
-		Ledger: f.ledger, Record: f.filesystem, GroupCounts: storagetest.NewMemoryFS(), Key: protocol.DeriveDevelopmentKey(0), FileName: "march.csv",
-		Networks: []protocol.NetworkID{{1}}, Timeout: time.Minute, OnProgress: func(int) {},
+		Ledger: f.ledger, Record: f.filesystem, Key: protocol.DeriveDevelopmentKey(0), FileName: "march.csv",
+		GroupCounts: GroupCounts{ByPath: storagetest.NewMemoryFS(), ByTransfer: storagetest.NewMemoryFS()},
+		Networks:    []protocol.NetworkID{{1}}, Timeout: time.Minute, OnProgress: func(int) {},
 	}
 	return f
 }

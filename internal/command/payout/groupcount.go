@@ -14,6 +14,12 @@ var ErrTruncatedRecord = errors.New("the record has lost transfers")
 
 const countFileVersion = 1
 
+// GroupCounts holds the number of a record's files for each network. It lies outside the record, and so reveals a truncation.
+type GroupCounts struct {
+	ByPath     storage.FS // Of this record alone.
+	ByTransfer storage.FS // Shared by the payer's records. Nil for an OtherRecord, which may be an older copy.
+}
+
 // countFile holds the number of a record's groups.
 type countFile struct{ groupCount uint64 }
 
@@ -23,10 +29,19 @@ func (f *countFile) Code(c *codec.Codec) {
 	codec.Uint(c, &f.groupCount)
 }
 
-// checkGroupCount compares the groups of the current network with their count in the payer's index. A lower
+// visitCountFiles calls visit for each count of the current network. The count for the record's path reveals a
+// deletion. The count for its first transfer, which all copies share, reveals an older copy at any path.
+func (r *record) visitCountFiles(visit func(filesystem storage.FS, name string) error) error {
+	if err := visit(r.counts.ByPath, r.directory); err != nil || r.counts.ByTransfer == nil || len(r.attempts) == 0 {
+		return err
+	}
+	return visit(r.counts.ByTransfer, fmt.Sprintf("%s-%x.count", r.directory, r.attempts[0].transfer.ID[:]))
+}
+
+// checkGroupCount compares the groups of the current network with one count in the payer's index. A lower
 // count is valid: it is written after the group, and a record may come from another machine.
-func (r *record) checkGroupCount() error {
-	data, err := storage.ReadFile(r.groupCounts, r.directory)
+func (r *record) checkGroupCount(filesystem storage.FS, name string) error {
+	data, err := storage.ReadFile(filesystem, name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -42,8 +57,8 @@ func (r *record) checkGroupCount() error {
 	return nil
 }
 
-func (r *record) writeGroupCount() error {
-	if err := storage.WriteFile(r.groupCounts, r.directory, codec.Encode(&countFile{r.groupCount})); err != nil {
+func (r *record) writeGroupCount(filesystem storage.FS, name string) error {
+	if err := storage.WriteFile(filesystem, name, codec.Encode(&countFile{r.groupCount})); err != nil {
 		return fmt.Errorf("write the payer's index: %w", err)
 	}
 	return nil

@@ -19,7 +19,7 @@ var ErrOtherRecord = errors.New("the row equals a payment in another record")
 type OtherRecord struct {
 	Path        string
 	FS          storage.FS
-	GroupCounts storage.FS // As in Options.
+	GroupCounts GroupCounts
 	// IsDistinct tells that the user has named the run's record differently, and so asks for a separate payout.
 	IsDistinct bool
 }
@@ -34,13 +34,13 @@ func (o *Options) IndexRecord(configDirectory, keyPath, recordPath string, isNam
 	}
 	directory := filepath.Join(getPayerDirectory(configDirectory, o.Key.Public()), "records")
 	paths, err := addToIndex(directory, recordPath)
-	o.GroupCounts = storage.NewUnlockedDirectory(getEntryPath(directory, recordPath))
+	o.GroupCounts = GroupCounts{ByPath: storage.NewUnlockedDirectory(getEntryPath(directory, recordPath)), ByTransfer: storage.NewUnlockedDirectory(directory)}
 	for _, path := range append(paths, keyPath+recordSuffix) {
 		if path != recordPath {
 			isDistinct := isNamed && !strings.EqualFold(filepath.Base(path), filepath.Base(recordPath))
 			o.OtherRecords = append(o.OtherRecords, OtherRecord{
 				Path: path, FS: storage.NewUnlockedDirectory(path), IsDistinct: isDistinct,
-				GroupCounts: storage.NewUnlockedDirectory(getEntryPath(directory, path)),
+				GroupCounts: GroupCounts{ByPath: storage.NewUnlockedDirectory(getEntryPath(directory, path))},
 			})
 		}
 	}

@@ -43,9 +43,8 @@ type Options struct {
 	// After holds the tokens of the credits that the payer spends.
 	After []protocol.Token
 	// Record holds the transfers of all runs. The caller must lock it.
-	Record storage.FS
-	// GroupCounts holds the number of Record's files for each network. It lies outside Record, and so reveals a truncation.
-	GroupCounts storage.FS
+	Record      storage.FS
+	GroupCounts GroupCounts
 	// FileName is the payout file's. Unless AllowOtherFiles is set, a row may match only its payments.
 	FileName        string
 	AllowOtherFiles bool
@@ -70,7 +69,7 @@ type run struct {
 func Run(ctx context.Context, rows []Row, options Options) (*Report, error) {
 	stored, err := openRecord(options.Record, options.GroupCounts, options.Networks, options.Key.Public())
 	if err == nil && stored.groupCount > 0 {
-		err = stored.writeGroupCount() // A killed run may not have counted its last group, which this run sends.
+		err = stored.visitCountFiles(stored.writeGroupCount) // A killed run may not have counted its last group, which this run sends.
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)

@@ -116,11 +116,22 @@ func TestTruncatedRecordPaysNothing(t *testing.T) {
 	f.requirePayments(rows...)
 }
 
+func TestOlderCopyOfARecordPaysNothingAtAnotherPath(t *testing.T) {
+	f, rows := newFixture(t), buildRows(groupSize+1)
+	require.NoError(t, f.payRows(rows...))
+	stored, err := openRecord(f.Record, f.GroupCounts, f.Networks, f.Key.Public())
+	require.NoError(t, err)
+	require.NoError(t, f.Record.Remove(stored.getFileName(1)))
+	f.GroupCounts.ByPath = newFixture(t).GroupCounts.ByPath
+	require.ErrorIs(t, f.payRows(rows...), ErrTruncatedRecord)
+	f.requirePayments(rows...)
+}
+
 func TestCountFileOfALaterVersionPaysNothing(t *testing.T) {
 	f := newFixture(t)
 	stored, err := openRecord(f.Record, f.GroupCounts, f.Networks, f.Key.Public())
 	require.NoError(t, err)
-	require.NoError(t, storage.WriteFile(f.GroupCounts, stored.directory, []byte{countFileVersion + 1, 0}))
+	require.NoError(t, storage.WriteFile(f.GroupCounts.ByPath, stored.directory, []byte{countFileVersion + 1, 0}))
 	require.ErrorContains(t, f.payRows(buildRows(1)...), "version is 2")
 	f.requirePayments()
 }

@@ -76,23 +76,23 @@ func (g *group) isPaid() bool {
 // record holds every attempt of one payer on a network and its predecessors. It is a set of atomically
 // replaced files and not a log, because the recovery of a log takes damage for a torn write, and a lost attempt is paid twice.
 type record struct {
-	filesystem  storage.FS
-	groupCounts storage.FS // Options.GroupCounts.
-	directory   string
-	groupCount  uint64
-	attempts    []*attempt
-	changed     map[*group]bool
+	filesystem storage.FS
+	counts     GroupCounts
+	directory  string
+	groupCount uint64
+	attempts   []*attempt
+	changed    map[*group]bool
 }
 
 // openRecord reads the groups of each of networks. New groups belong to the last.
-func openRecord(filesystem, groupCounts storage.FS, networks []protocol.NetworkID, payer protocol.Address) (*record, error) {
-	r := &record{filesystem: filesystem, groupCounts: groupCounts, changed: make(map[*group]bool)}
+func openRecord(filesystem storage.FS, counts GroupCounts, networks []protocol.NetworkID, payer protocol.Address) (*record, error) {
+	r := &record{filesystem: filesystem, counts: counts, changed: make(map[*group]bool)}
 	for _, network := range networks {
 		r.directory, r.groupCount = network.String(), 0
 		if err := r.loadGroups(payer); err != nil {
 			return nil, err
 		}
-		if err := r.checkGroupCount(); err != nil {
+		if err := r.visitCountFiles(r.checkGroupCount); err != nil {
 			return nil, err
 		}
 	}
@@ -143,7 +143,7 @@ func (r *record) createGroup(g *group) error {
 	if err := r.flushChanges(); err != nil {
 		return err
 	}
-	return r.writeGroupCount()
+	return r.visitCountFiles(r.writeGroupCount)
 }
 
 func (r *record) addGroup(g *group) {
