@@ -95,3 +95,28 @@ No run violated P1-P5. The smaller ones scale the file's rates and attackers dow
 | The same on 16 machines instead of 24 | 4970955 | 1,146,843, 273,157 | 20 | 35.7 s | **Missed** 30 s after the restart of all. Fewer machines, paced handshakes and a longer replay are possible causes, and were not separated. |
 | 28, unthrottled | 84f4807 | 100,596, 0 | 6 | 2.8 s | **Missed `min_audits`**: one audit of two. The second needs a copy above 64 KiB, which probably did not occur at this size. |
 | 200, `mixed`, `wan` | b6a9f79 | 626,254, 65,746 | 9 | 13.3 s | Met |
+
+## Promises outside the history checker
+
+A model that wrote none of the product listed the documents' promises, and compared them with `salvora-lab check`.
+
+| Promise | Checked by |
+|---|---|
+| P1-P4, the three parts of `settled`, one payment after resends, final `rejected` and `expired`, ordered reads, slot moves | The history checker, if the run has such events. `retail` causes no rejections. |
+| P5 | The checker, on the hashes that validators report after the run |
+| Unaided recovery from an old or empty disk, with no penalty | Scenarios and the runs below. The checker sees neither readiness nor penalties. |
+| A payout pays each row once; a history sums to the balance | Package tests and the runs below |
+| Penalties for misbehavior, isolation of a stalled committee, fair trust | Scenarios only |
+| Proofs for 24 hours, clocks, proxies and migration | Package tests only |
+
+These runs used 12 processes in 2 committees, with a fee, an account price and 20 s epochs, at c65803d. Figures are measured.
+
+| Trial | Result |
+|---|---|
+| 28 restarts of the root leader and up to two others at 100 transfers/s, with empty disks or ones 0.2-3 s old | No violation, expiry or penalty. Each was ready within 3.8 s. |
+| 38 more, in which all 12 were killed too | The same, within 3.0 s |
+| 40 histories with 7,128 committed events, a rejection, 85 account prices and 276 rewards | Each summed to its balance. |
+| A new gateway after every disk had been wiped in turn | It reported a gap. A holder does not refill its archive, although the manual said that peers supply everything. |
+| 20 payouts of 300 rows, repeated with a record, key or index that was intact, moved, cut or deleted | **Two paid 44 rows twice**: a record without its last file, passed under another name. |
+| The same and 4 more at 3a00966, which also counts files by a record's first transfer | Each paid the expected amount. |
+| A single payment's `--record` cut to 50 bytes, and to 0 | The first was refused. An empty file counts as a new record, so it paid again, like a deleted one. |
