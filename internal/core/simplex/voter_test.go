@@ -142,3 +142,27 @@ func TestS6PollViewMustBeNearTheHighestCertificate(t *testing.T) {
 		require.Equal(t, isSigned, voter.SignPoll(PollSubject{View: view}, false) != nil, "view %d", view)
 	}
 }
+
+// The earlier process holds any one certificate that can exist together with the poll and the finalization.
+func TestS6LoweredHorizonCoversEveryEarlierProcess(t *testing.T) {
+	const lastView = 3 * protocol.RootRunLength
+	for finalizedView := protocol.View(1); finalizedView <= lastView; finalizedView++ {
+		voter, nonce := newTestMember(t).restartVoter(), protocol.Hash{1}
+		voter.chain.addCertificate(&Certificate{Statement: Statement{Kind: protocol.RootFinalize, View: finalizedView}})
+		for polledView := range protocol.View(lastView) {
+			restart := NewRestart(voter, nonce)
+			require.NoError(t, restart.ImportResult(signPollResult(voter, polledView, nonce, false)))
+			restart.LowerHorizon()
+			for view := protocol.View(1); view <= polledView+1; view++ {
+				for _, kind := range []protocol.RootVoteKind{protocol.RootNotarize, protocol.RootNullify} {
+					if kind == protocol.RootNullify && view <= finalizedView && finalizedView <= GetRunEnd(view) {
+						continue
+					}
+					earlier := SummarizeCertificates([]*Certificate{{Statement: Statement{Kind: kind, View: view}}})
+					require.True(t, voter.IsAbstaining(GetRunEnd(earlier.GetView())),
+						"poll of view %d, finalization of view %d, certificate of kind %d for view %d", polledView, finalizedView, kind, view)
+				}
+			}
+		}
+	}
+}
