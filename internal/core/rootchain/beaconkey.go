@@ -2,6 +2,7 @@ package rootchain
 
 import (
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/assignment"
 	"github.com/salvora/salvora/internal/platform/codec"
@@ -14,6 +15,9 @@ const (
 	keyRenewalEpochs = 3
 	// overdueEpochs, in ShortEpochDurations, is the time after which a seed or a key generation has failed.
 	overdueEpochs = 2
+	// overdueSeedRuns is the number of root runs that must lack a seed before another key may sign it. Their leaders
+	// have seen the seed, and would gain a new draw by omitting it.
+	overdueSeedRuns = 8
 )
 
 // BeaconKey is a threshold key and the public record of its generation. The record holds every share,
@@ -46,10 +50,13 @@ func (k *BeaconKey) ComputeGroupKey() (crypto.BLSPublicKey, error) {
 	return constant.GetGroupKey(), nil
 }
 
+// GetComplaintDuration returns the least time between a key's last dealing and its confirmation.
+func GetComplaintDuration(s *State) time.Duration { return s.Parameters.ShortEpochDuration / 8 }
+
 // IsKeyConfirmationDue reports whether the time for complaints about NextBeacon has passed.
 func IsKeyConfirmationDue(s *State) bool {
 	next := s.NextBeacon
-	return next != nil && next.IsDealt && !next.IsConfirmed && s.getElapsed(next.changed) >= s.Parameters.ShortEpochDuration/8
+	return next != nil && next.IsDealt && !next.IsConfirmed && s.getElapsed(next.changed) >= GetComplaintDuration(s)
 }
 
 // advanceBeacon starts, restarts and completes key generations. The key for a seed is fixed when its
@@ -69,7 +76,8 @@ func advanceBeacon(s *State) {
 		if s.getElapsed(next.changed) >= timeout {
 			startKeyGeneration(s, next.Number+1)
 		}
-	case isSeedOverdue || s.epochOpened == s.now:
+	case s.Beacon == nil || s.epochOpened == s.now ||
+		isSeedOverdue && s.now.runCount-max(s.epochOpened.runCount, s.Beacon.changed.runCount) > overdueSeedRuns:
 		s.Beacon, s.NextBeacon = new(*next), nil
 		s.Beacon.changed = s.now
 	}

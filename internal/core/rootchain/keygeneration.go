@@ -75,6 +75,18 @@ func (a *KeyComplaint) Code(c *codec.Codec) {
 
 func (*KeyComplaint) getKind() protocol.OperationKind { return kindKeyComplaint }
 
+// FindAccusedDealer returns the dealer of operation, if it is a KeyComplaint that applies to s. It verifies no proof.
+func (s *State) FindAccusedDealer(operation *protocol.Operation) (dealer protocol.ValidatorID, isFound bool) {
+	if operation.Kind != kindKeyComplaint {
+		return 0, false
+	}
+	action, err := decodeOperation(s, operation)
+	if err != nil {
+		return 0, false
+	}
+	return action.(*KeyComplaint).Dealer, true
+}
+
 func (a *KeyComplaint) checkState(s *State, sender protocol.ValidatorID) error {
 	key, err := findOpenKey(s, a.Number)
 	if err == nil && (!key.Holders.HasMember(sender) || !slices.Contains(key.Dealers, a.Dealer)) {

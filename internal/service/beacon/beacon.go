@@ -41,6 +41,8 @@ type Config struct {
 	Network      protocol.NetworkID
 	Signer       *voting.Signer
 	SubmitAction func(rootchain.Action) error
+	// ListRelays returns the current root leader and enough upcoming ones that one is honest.
+	ListRelays func() []protocol.ValidatorID
 }
 
 func (c *Config) submit(action rootchain.Action) {
@@ -52,14 +54,16 @@ func (c *Config) submit(action rootchain.Action) {
 // Beacon releases one validator's shares and collects those of the other holders.
 type Beacon struct {
 	config             Config
-	current, next      *holder // Of the root state's Beacon and NextBeacon.
-	seed, confirmation *round  // Nil while no such signature is outstanding.
+	current, next      *holder        // Of the root state's Beacon and NextBeacon.
+	seed, confirmation *round         // Nil while no such signature is outstanding.
+	complaints         *complaintPool // Nil while no key takes complaints.
 }
 
 // New returns a beacon that is idle until ObserveFinal.
 func New(config Config) *Beacon {
 	b := &Beacon{config: config}
 	host.Handle(config.Loop, b.handleShare)
+	host.Handle(config.Loop, b.handleComplaints)
 	return b
 }
 
@@ -67,21 +71,47 @@ func New(config Config) *Beacon {
 // the block that freezes its scores is final could be used to steer them (S12, S14).
 func (b *Beacon) ObserveFinal(state *rootchain.State, leaders []protocol.ValidatorID) {
 	b.current, b.next = b.updateHolder(state, state.Beacon), b.updateHolder(state, state.NextBeacon)
+	b.complaints = updateComplaintPool(b.complaints, &b.config, state)
+	b.sendComplaints()
 	previousSeed, previousConfirmation := b.seed, b.confirmation
 	b.seed, b.confirmation = nil, nil
 	if state.Beacon != nil && state.NextAssignment == nil {
 		b.seed = b.continueRound(previousSeed, b.current, state.Epoch+1, leaders)
 	}
 	if rootchain.IsKeyConfirmationDue(state) {
+		if !b.complaints.permitsConfirmation() {
+			leaders = nil
+		}
 		b.confirmation = b.continueRound(previousConfirmation, b.next, 0, leaders)
 	}
+}
+
+// ListComplaints returns the verified complaints that the final state lacks. A leader proposes them before other operations.
+func (b *Beacon) ListComplaints() []*protocol.Operation {
+	if b.complaints == nil {
+		return nil
+	}
+	return b.complaints.listPending()
+}
+
+func (b *Beacon) sendComplaints() {
+	if b.complaints != nil {
+		b.complaints.addOwnComplaints(b.next.complaints)
+	}
+}
+
+func (b *Beacon) handleComplaints(from protocol.ValidatorID, message *Complaints) error {
+	if b.complaints == nil {
+		return nil
+	}
+	return b.complaints.importComplaints(from, message.Operations)
 }
 
 func (b *Beacon) updateHolder(state *rootchain.State, key *rootchain.BeaconKey) *holder {
 	if key == nil {
 		return nil
 	}
-	updated := &holder{config: &b.config}
+	updated := &holder{config: &b.config, onComplaint: b.sendComplaints}
 	for _, known := range []*holder{b.current, b.next} {
 		if known != nil && known.key.Number == key.Number {
 			updated = known

@@ -28,11 +28,12 @@ const (
 // fixture runs beacons on a root chain whose blocks are final at once. The leader holds no share.
 type fixture struct {
 	*rootchaintest.Chain
-	t           *testing.T
-	world       *hosttest.World
-	beacons     []*beacon.Beacon // Nil for a stopped validator.
-	operations  []*protocol.Operation
-	alterAction func(protocol.ValidatorID, rootchain.Action)
+	t               *testing.T
+	world           *hosttest.World
+	beacons         []*beacon.Beacon // Nil for a stopped validator.
+	operations      []*protocol.Operation
+	alterAction     func(protocol.ValidatorID, rootchain.Action)
+	omitsComplaints bool
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -59,6 +60,7 @@ func (f *fixture) restartAll() {
 				f.operations = append(f.operations, f.NewSigner(sender).SignOperation(f.State.NewOperation(action)))
 				return nil
 			},
+			ListRelays: func() []protocol.ValidatorID { return []protocol.ValidatorID{leaderID} },
 		})
 	}
 }
@@ -72,6 +74,9 @@ func (f *fixture) commitBlock() {
 	f.world.RunFor(f.State.Parameters.RootInterval)
 	parent := f.State
 	body := &protocol.RootBody{Seed: f.beacons[leaderID].PollSeed(parent), Operations: f.operations}
+	if !f.omitsComplaints {
+		body.Operations = append(f.beacons[leaderID].ListComplaints(), body.Operations...)
+	}
 	if parent.Shards[0].Term.Epoch != parent.Epoch { // The epoch waits for the end of this term, and no shard runs here.
 		body.Timeouts = append(body.Timeouts, f.SignTimeout(0))
 	}

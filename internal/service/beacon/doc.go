@@ -24,8 +24,12 @@
 //  3. The holders sign a confirmation message with the sum of the remaining dealings. Only then can the key replace
 //     the old one, at the next closing block.
 //
+// One root leader's run can outlast the time for complaints. So a holder also sends its complaints to the upcoming
+// leaders, which relay them to all holders. A holder withholds its share of the confirmation while it knows a valid
+// complaint that is not recorded.
+//
 // A generation starts at genesis, when the key is 3 epochs old, and when a seed is 2 epoch durations overdue; in the
-// last case the new key signs that seed. A step that takes 2 epoch durations restarts the generation with new
-// holders. The dealings stay in the root state, so a holder with an empty disk recovers its share from its voting
-// key. Deadlines count Parameters.ShortEpochDuration as the length of an epoch.
+// last case the new key signs that seed, once 8 root runs have lacked it. A step that takes 2 epoch durations restarts
+// the generation with new holders. The dealings stay in the root state, so a holder with an empty disk recovers its
+// share from its voting key. Deadlines count Parameters.ShortEpochDuration as the length of an epoch.
 package beacon

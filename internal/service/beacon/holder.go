@@ -13,12 +13,14 @@ import (
 // holder is this validator's part in one key, and is idle if it has no seat there. It stores nothing:
 // after a restart it opens its shares again from the root state.
 type holder struct {
-	config *Config
-	key    *rootchain.BeaconKey
+	config      *Config
+	onComplaint func()
+	key         *rootchain.BeaconKey
 
-	hasDealt  bool
-	isOpening bool
-	shares    map[protocol.ValidatorID]*crypto.BLSSecretKey // By dealer; nil for an invalid share.
+	hasDealt   bool
+	isOpening  bool
+	shares     map[protocol.ValidatorID]*crypto.BLSSecretKey // By dealer; nil for an invalid share.
+	complaints []*rootchain.KeyComplaint
 }
 
 func (h *holder) observeKey(state *rootchain.State, key *rootchain.BeaconKey) {
@@ -90,9 +92,9 @@ func (h *holder) openShares(seat int) {
 		}
 	}, func() {
 		h.shares, h.isOpening = shares, false
-		// Only a few operations of one sender can be pending, so each holder starts with different ones.
-		for _, index := range config.Loop.Random().Perm(len(complaints)) {
-			config.submit(complaints[index])
+		if len(complaints) > 0 {
+			h.complaints = append(h.complaints, complaints...)
+			h.onComplaint()
 		}
 		h.openShares(seat)
 	})

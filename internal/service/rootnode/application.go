@@ -40,6 +40,7 @@ func (a *application) BuildBlock(parentHash protocol.Hash, view, parentView prot
 	candidates := a.pool.collectCandidates(parent)
 	candidates.Headers = limitHeaders(parent, candidates.Headers)
 	candidates.Seed = a.beacon.PollSeed(parent)
+	candidates.Operations = append(a.beacon.ListComplaints(), candidates.Operations...)
 	block, state := parent.Build(view, parentView, a.loop.Now(), candidates)
 	a.states[state.BlockHash] = state
 	return block

@@ -75,7 +75,10 @@ func New(config Config) (*Node, error) {
 		follower: newFollower(loop, self, store),
 	}
 	n.checkpointer = newCheckpointer(loop, store, n.marker)
-	n.beacon = beacon.New(beacon.Config{Loop: loop, Network: state.Network, Signer: config.Signer, SubmitAction: n.SubmitAction})
+	n.beacon = beacon.New(beacon.Config{
+		Loop: loop, Network: state.Network, Signer: config.Signer, SubmitAction: n.SubmitAction,
+		ListRelays: func() []protocol.ValidatorID { return n.engine.GetUpcomingLeaders(rootengine.MonitorCount) },
+	})
 	n.application = &application{
 		loop: loop, store: store, pool: newPool(bls, state, headers), headers: headers, beacon: n.beacon, follower: n.follower,
 		commitBlock: n.commitBlock, conflicts: conflictQueue{loop: loop, submitAction: n.SubmitAction},
