@@ -53,6 +53,7 @@ instead of half. The three changes were not timed apart.
 ## Limits
 
 The last dealer can bias the public key, but cannot compute a signature of it, so it learns nothing about
-any seed. If complaints are delayed beyond an eighth of an epoch, a key can be confirmed for which some
+any seed. Root leaders [cannot suppress a complaint](root-long-runs.md#key-complaints).
+If the network delays complaints beyond a sixteenth of an epoch, a key can be confirmed for which some
 honest holders have no share. Attackers could then see a seed and withhold it, which gains them one new
 draw after 2 epoch durations.

@@ -103,7 +103,9 @@ The 4 views keep the time that the detection of a duplicate process had before.
   then keep their seats, and the key may sign only with their help. They can withhold a seed that they have seen, until a new key
   replaces that one. The key stays secret. [A patch](core-review-complaint-window.patch) with a failing test waits for the next run.
   It was rejected: it delays each key by up to a run, which fails five beacon tests, and a faulty run that starts just after the last dealing still succeeds.
+  Holders now [exchange complaints outside the chain](root-long-runs.md#windows-that-were-sized-for-runs-of-4-views).
 - A nominee's deadline now waits for a new run. With three silent nominees a term lasted 31.5-33 s (simulated), above the design's 30 s.
+  Terms now [have a limit](root-long-runs.md#silent-nominees-changes-l4).
 - A declined nomination, and the term of a standby that fails early, pass to a higher capacity, which attackers can fake. If they claim the top scores, they get more than their share of those terms.
 - Behind one payer's verified batch of 1,024, other payers wait up to 4 blocks of 256 (computed). With blocks of 1,024 or more they wait one.
 - A root member accepts fragments for all 16 views of a nearby run, so a faulty leader can make it hold 128 MiB, was 32 MiB (computed).

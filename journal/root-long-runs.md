@@ -55,3 +55,74 @@ With a root of 400 and nine reports, 10 shards went from 3.7 to 2.5 s, and 40 sh
   disagree on whether a run failed.
 - **Judging a header's age by its timestamp.** A colluding shard leader can withhold an old header.
 - **A shorter timeout for the first view.** It would save 170 ms for each faulty leader, but after a stall an honest block of 120 headers already timed out at some members (simulated).
+
+## Windows that were sized for runs of 4 views
+
+### Key complaints
+
+One run outlasted the time for complaints, so one faulty leader could get a key with invalid shares confirmed. With epochs of 8 s that was
+already true of 4-view runs. The cause was that holders learned of complaints only from blocks.
+
+A holder now sends its complaints to the next 15 leaders, which relay them to all holders. A holder withholds its share of the confirmation while
+it knows a valid complaint that is not recorded. Omission therefore only delays the key. Without a faulty dealer, no message is added.
+
+| Attack | Rule | Test |
+|---|---|---|
+| Leaders omit complaints | Holders withhold the confirmation | `TestS14OmittedComplaintBlocksTheConfirmation`, `TestS14UpcomingLeaderRecordsAComplaint` |
+| A leader advances the root's clock past the window | Holders also wait half of it by their own clocks | `TestS14FastRootClockLeavesTimeForComplaints` |
+| A colluder blocks the key with a complaint that it hides from leaders | Complaints are signed operations, which holders forward and any leader proposes | `TestS14ComplaintThatItsSignerNeverSubmitsBansTheDealer` |
+| False complaints | One failed check for each holder or relay and key | `TestS14FalseComplaintsCostOneCheckAndBlockNoKey` |
+
+The first version had holders submit each other's complaints to the operation pool. It passed the beacon's tests, but that pool takes only a
+sender's own operations. Leaders now take complaints from the beacon, so forged operations do not delay them either.
+
+| Rejected on paper | Reason |
+|---|---|
+| A window of 4 runs | The first epoch waits for the key, and 16 s exceed a short one |
+| Runs of 4 views during the window | Every renewal pays in nullifications and in draws of faulty leaders |
+| Monitors report omitted complaints | Forwarding and reporting take about 1 s, the whole window of an 8 s epoch |
+
+An outbound-only holder that has left the root since the generation started may have no connection to a relay, and then misses the complaints.
+
+### Overdue seeds
+
+A leader sees the seed before it proposes it. With epochs of 8 s, a seed was overdue after 4 runs instead of 16, so about five faulty leaders in a row
+gained a new draw: 0.3% of epochs if 31% of the leaders cheat (computed). Another key may now sign that seed only after 8 runs, which gives 0.01%.
+In exchange, an epoch of 8 s whose key has really failed lasts about 32 s instead of 19 s (computed).
+
+### Silent nominees (changes L4)
+
+Three nominations take up to 14 s. The root now announces the current nominee once a term of 20 s is 4 leader timeouts overdue. With only silent nominees,
+a term lasts 28.25-28.5 s at each of the 16 offsets in a run (simulated). A root leader gains nothing by omitting the vote, because the same nominee leads.
+At the regular pace the first nominee is still skipped in time, but a silent second or third one can now get the term, which costs one leader timeout.
+
+The limit scales with the round. At 500 ms it is 37 s; it was 48 s, and 32 s with 4-view runs (computed).
+
+| Rejected on paper | Reason |
+|---|---|
+| A limit of 30 s for every round | At 500 ms, half of the silent first nominees would lead |
+| A new draw at the limit, or later nominees that wait for no new run | One root leader could choose among the draws |
+| Terms of 15 s | A third more handovers without any fault |
+
+### Windows that are unchanged
+
+| Window | Leaders at 250 ms | Effect of omission |
+|---|---|---|
+| Dealings and confirmation, 2 epochs each | At least 4 for epochs of 8 s | The generation restarts, and the old key stays |
+| Readiness, until 1.5 epochs | About 3 for epochs of 8 s | No deadline passes a served shard to a committee without a ready quorum |
+| Late votes of a sample | At least 2 | One missed sample |
+| Heartbeats | 2 in an epoch of 8 s; 8 before a release | That epoch's missed samples are not excused |
+| Proofs of misbehavior, valid through the next epoch | At least 2 for epochs of 8 s | The operation expires |
+| Freeze of a slot move, 12 blocks | 1, but monitors report omitted headers | The move aborts |
+
+## Independent check of the lower horizon (S6)
+
+The [argument](core-review.md#the-lower-horizon-changes-s6) holds. A member leaves a run only by a notarization of its last view or by a nullification.
+The poll rules out the first. A nullification up to the polled view plus 1 would cover the finalized view, and a later one was formed after the nonce.
+Pipelined proposals stay within the run, held notarizations count in a poll, and a new nonce resets the horizon.
+
+`TestS6LoweredHorizonCoversEveryEarlierProcess` enumerates every polled view, finalized view and earlier certificate in three runs. It fails if the rule
+accepts a finalization of the polled view, or one in a later run.
+
+Both horizons assume that a poll's quorum and a certificate's quorum share an honest member with an intact log. A member with a restored disk signs
+polls before it has caught up, so such members and the faulty ones together must stay below a third.

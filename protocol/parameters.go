@@ -54,6 +54,9 @@ type Parameters struct {
 	LoadWindow         time.Duration `json:"load_window_ns"`         // Over which the planner of slot moves measures load.
 }
 
+// MaxDefaultTermDuration is the default TermDuration for epochs of a minute or more.
+const MaxDefaultTermDuration = 20 * time.Second
+
 // DefaultParameters returns the parameters of a production network without fees or bonds.
 func DefaultParameters(validatorCount, shardCount int, epochDuration time.Duration) Parameters {
 	round := 250 * time.Millisecond
@@ -75,7 +78,7 @@ func DefaultParameters(validatorCount, shardCount int, epochDuration time.Durati
 		FragmentSize:       10 << 10,
 		EpochDuration:      epochDuration,
 		ShortEpochDuration: epochDuration,
-		TermDuration:       min(max(epochDuration/3, 3*time.Second), 20*time.Second).Truncate(time.Millisecond),
+		TermDuration:       min(max(epochDuration/3, 3*time.Second), MaxDefaultTermDuration).Truncate(time.Millisecond),
 		SampleInterval:     min(epochDuration/8, 8*time.Second).Truncate(time.Millisecond),
 		RootInterval:       round,
 		RootTimeout:        4 * round,

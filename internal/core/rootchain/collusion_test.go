@@ -2,9 +2,11 @@ package rootchain_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -45,4 +47,50 @@ func TestL4ResigningLeaderCannotChooseItsReplacement(t *testing.T) {
 		replacements[next.Shards[0].Term.Leader] = true
 	}
 	require.Len(t, replacements, 1)
+}
+
+// runUntilFullTerm returns a driver whose first term has its first nominee, viewOffset views into a root run.
+func runUntilFullTerm(t *testing.T, viewOffset int) *driver {
+	d := newDriver(t, rootchaintest.NewNetwork(1, 20, protocol.DefaultParameters(20, 1, time.Hour)))
+	for range viewOffset {
+		d.CommitAt(d.State.Timestamp.Add(time.Millisecond), &protocol.RootBody{})
+	}
+	d.runUntil(func() bool { return d.State.Shards[0].Nominee != nil })
+	return d
+}
+
+func TestL4SilentNomineesExtendNoTermBeyond30Seconds(t *testing.T) {
+	for viewOffset := range protocol.RootRunLength {
+		d := runUntilFullTerm(t, viewOffset)
+		term := d.State.Shards[0].Term
+		d.runUntil(func() bool {
+			record := d.State.Shards[0]
+			if record.Nominee != nil {
+				d.IsDown[record.Nominee.ID] = true
+			}
+			return record.Term.Number != term.Number
+		})
+		require.LessOrEqual(t, d.State.Timestamp.Sub(term.OpenTime), 30*time.Second, "view offset %d", viewOffset)
+	}
+}
+
+func TestL4OneRootLeaderCannotSkipANomineeAtTheTermLimit(t *testing.T) {
+	d := runUntilFullTerm(t, 1)
+	nominee := d.State.Shards[0].Nominee.ID
+	d.IsDown[nominee] = true
+	d.commitFastRun()
+	require.Equal(t, nominee, d.State.Shards[0].GetNewestTerm().Leader)
+}
+
+func TestS14SevenRootLeadersCannotReplaceASeed(t *testing.T) {
+	d := newDriver(t, rootchaintest.NewNetwork(1, 20, protocol.DefaultParameters(20, 1, 8*time.Second)))
+	d.isSeedWithheld = true
+	d.runFor(time.Second)
+	d.State.NextBeacon = new(*d.State.Beacon)
+	d.State.NextBeacon.Number++
+	runDuration := protocol.RootRunLength * d.State.Parameters.RootInterval
+	d.runFor(7 * runDuration)
+	require.Zero(t, d.State.Beacon.Number)
+	d.runFor(runDuration)
+	require.NotZero(t, d.State.Beacon.Number)
 }

@@ -18,8 +18,10 @@ const (
 	maxBackoffTimeouts = 4
 	// progressRootRuns keeps one root leader from ending terms by omitting their headers.
 	progressRootRuns = 2
-	// maxNominations, of one root run each, bounds the time by which a term exceeds TermDuration (L4).
+	// maxNominations is the number of silent nominees after which a successor need not prove that it is live.
 	maxNominations = 3
+	// overtimeTimeouts bounds the time, in LeaderTimeouts, by which nominations extend a term of full length (L4).
+	overtimeTimeouts = 4
 )
 
 // Term is one leader's tenure of a shard. A shard's term numbers increase and are never reused.
@@ -80,11 +82,20 @@ func advanceTerm(t *transition, shard protocol.ShardID) {
 	case !s.Assignment.Shards[shard].HasMember(nominee.ID):
 		nominateSuccessor(s, t.editRecord(shard), nominee.attempt)
 	case !hasMissedDeadline(t, nominee.nominated, 1):
+		if hasReachedTermLimit(s, record) { // A new draw would reward a root leader that has omitted the nominee's vote.
+			announceSuccessor(s, t.editRecord(shard), nominee.ID)
+		}
 	case nominee.attempt+1 < maxNominations:
 		nominateSuccessor(s, t.editRecord(shard), nominee.attempt+1)
 	default: // The leader is not at fault, but its term may not last longer.
 		announceSuccessor(s, t.editRecord(shard), s.schedule.DrawSuccessor(s, shard, maxNominations, nominee.minCapacity))
 	}
+}
+
+// hasReachedTermLimit leaves shorter terms the time for all nominations.
+func hasReachedTermLimit(s *State, record *ShardRecord) bool {
+	limit := max(s.Parameters.TermDuration, protocol.MaxDefaultTermDuration) + overtimeTimeouts*s.Parameters.LeaderTimeout
+	return s.getElapsed(record.termStarted) >= limit
 }
 
 func nominateSuccessor(s *State, record *ShardRecord, attempt int) {
