@@ -31,8 +31,8 @@ type complaintPool struct {
 	pending map[protocol.ValidatorID]*protocol.Operation
 	// invalidSenders limits each sender to one failed check.
 	invalidSenders map[protocol.ValidatorID]bool
-	// dealtTime is the local time at which the last dealing was seen as final.
-	dealtTime time.Duration
+	// waitStartTime is the local time at which the last dealing was seen as final, or a pending complaint became invalid.
+	waitStartTime time.Duration
 }
 
 // updateComplaintPool returns the pool for the NextBeacon of state, or nil if no key takes complaints.
@@ -45,11 +45,15 @@ func updateComplaintPool(p *complaintPool, config *Config, state *rootchain.Stat
 		p = &complaintPool{config: config, pending: map[protocol.ValidatorID]*protocol.Operation{}, invalidSenders: map[protocol.ValidatorID]bool{}}
 	}
 	if p.state == nil || !p.state.NextBeacon.IsDealt {
-		p.dealtTime = config.Loop.Elapsed()
+		p.waitStartTime = config.Loop.Elapsed()
 	}
 	p.state = state
-	maps.DeleteFunc(p.pending, func(_ protocol.ValidatorID, operation *protocol.Operation) bool {
+	maps.DeleteFunc(p.pending, func(dealer protocol.ValidatorID, operation *protocol.Operation) bool {
 		_, isPending := state.FindAccusedDealer(operation)
+		if !isPending && slices.Contains(key.Dealers, dealer) {
+			// The complaint has expired, or its sender is banned. It may have displaced an honest holder's.
+			p.waitStartTime = config.Loop.Elapsed()
+		}
 		return !isPending
 	})
 	return p
@@ -57,7 +61,7 @@ func updateComplaintPool(p *complaintPool, config *Config, state *rootchain.Stat
 
 // permitsConfirmation also waits by the local clock, because a root leader can advance the root's clock.
 func (p *complaintPool) permitsConfirmation() bool {
-	return len(p.pending) == 0 && p.config.Loop.Elapsed()-p.dealtTime >= rootchain.GetComplaintDuration(p.state)/2
+	return len(p.pending) == 0 && p.config.Loop.Elapsed()-p.waitStartTime >= rootchain.GetComplaintDuration(p.state)/2
 }
 
 // addOwnComplaints signs those of complaints that still apply, and sends all pending ones.

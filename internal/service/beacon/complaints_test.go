@@ -8,6 +8,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
+	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/service/beacon"
 	"github.com/salvora/salvora/protocol"
 )
@@ -62,6 +63,49 @@ func TestS14ComplaintThatItsSignerNeverSubmitsBansTheDealer(t *testing.T) {
 	f.commitBlock()
 	f.world.SendMessage(holder, f.State.NextBeacon.Holders.Members[1], &beacon.Complaints{Operations: f.signAction(holder, complaint).Operations})
 	f.requireKeyWithout(complaint.Dealer)
+}
+
+// A colluder's complaint displaces the victim's in every pool, and becomes invalid when the colluder is banned.
+func TestS14InvalidatedComplaintLeavesTimeForAnother(t *testing.T) {
+	for name, hasVictim := range map[string]bool{"the victim complains": true, "no other complaint exists": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.Commit(&protocol.RootBody{})
+			key := f.State.NextBeacon
+			const victimSeat, colluderSeat = 2, 3
+			colluder, dealer := key.Holders.Members[colluderSeat], key.Holders.Members[1]
+			complaints := map[protocol.ValidatorID]*rootchain.KeyComplaint{}
+			for seat, id := range key.Holders.Members[:key.GetThreshold()] {
+				context := f.State.Network.DealingMessage(0, id)
+				dealing, err := crypto.NewDealing([32]byte{byte(seat)}, context, key.GetThreshold(), key.Holders.Keys)
+				require.NoError(t, err)
+				if id == colluder || id == dealer {
+					dealing.MaskedShares[colluderSeat][31] ^= 1
+				}
+				if id == dealer && hasVictim {
+					dealing.MaskedShares[victimSeat][31] ^= 1
+				}
+				_, evidence := dealing.OpenShare(context, colluderSeat, f.VotingKeys[colluder])
+				complaints[id] = &rootchain.KeyComplaint{Dealer: id, Evidence: evidence}
+				require.NoError(t, f.commitAction(id, &rootchain.KeyDealing{Dealing: dealing}))
+			}
+			f.omitsComplaints, f.beacons[colluder] = true, nil
+			victim := key.Holders.Members[victimSeat]
+			victimBeacon := f.beacons[victim]
+			f.beacons[victim] = nil
+			f.commitBlock()
+			f.world.SendMessage(colluder, leaderID, &beacon.Complaints{Operations: f.signAction(colluder, complaints[dealer]).Operations})
+			f.world.RunFor(50 * time.Millisecond)
+			f.beacons[victim] = victimBeacon
+			hasKey := func() bool { return f.State.Beacon != nil }
+			require.False(t, f.runUntil(hasKey, time.Second))
+			require.NoError(t, f.commitAction(colluder, complaints[colluder]))
+			require.Equal(t, !hasVictim, f.runUntil(hasKey, 2*time.Second))
+			if f.omitsComplaints = false; hasVictim {
+				f.requireKeyWithout(dealer)
+			}
+		})
+	}
 }
 
 func TestS14FalseComplaintsCostOneCheckAndBlockNoKey(t *testing.T) {
