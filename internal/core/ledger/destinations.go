@@ -6,6 +6,23 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+// slowCreditWindow is the number of unsettled credits that the sources of a slow shard share equally.
+const slowCreditWindow = protocol.MaxBlockPayments
+
+// checkCreditWindow keeps resent payments from being debited faster than a slow destination settles them. It is no
+// rule of validity. It counts only earlier blocks, so that Build excludes no transfer that CheckAdmission accepts.
+func (s *State) checkCreditWindow(view RootView, destination protocol.ShardID) error {
+	source := s.header.Shard
+	if view == nil || destination == source {
+		return nil
+	}
+	window := slowCreditWindow / protocol.Position(len(s.streams)-1)
+	if s.header.Sent[destination] >= view.GetSettledPosition(destination, source)+window && view.IsSlow(destination) {
+		return fmt.Errorf("%w: slow shard %d has at least %d unsettled credits", ErrDestinationBusy, destination, window)
+	}
+	return nil
+}
+
 // checkDestination returns ErrDestinationBusy if the root forbids payments from source to destination. A nil view
 // forbids none.
 func checkDestination(view RootView, source, destination protocol.ShardID) error {

@@ -54,6 +54,8 @@
 //   - The payer or a payee is in a frozen slot: ErrSlotFrozen; the leader holds the transfer until the move ends.
 //   - The block or the shard's MaxTransferRate has no capacity left, or the block has 4 deposits: ErrBlockFull.
 //
+// Build and CheckAdmission also answer ErrDestinationBusy while a slow shard's credit window is full. Voters do not check that.
+//
 // An admitted transfer pays Parameters.Fee for each payee. A payment below Parameters.AccountPrice to a payee that
 // is new to the shard also costs that price, and no debit leaves less than it. If the balance covers the total, all
 // payments apply. Otherwise none does, and the result is insufficient funds. Both results enter the replay table. A

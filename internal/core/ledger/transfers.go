@@ -202,8 +202,8 @@ func (t *transferSet) checkPayees(view RootView, transfer *loadedTransfer) error
 				return err
 			}
 		}
-		payee := transfer.payees[index]
-		if err := cmp.Or(t.parent.checkOutbox(payee.owner), checkDestination(view, t.parent.header.Shard, payee.owner)); err != nil {
+		s, destination := t.parent, transfer.payees[index].owner
+		if err := cmp.Or(s.checkOutbox(destination), checkDestination(view, s.header.Shard, destination), s.checkCreditWindow(view, destination)); err != nil {
 			return err
 		}
 	}

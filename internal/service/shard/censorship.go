@@ -166,9 +166,15 @@ func (d *censorshipDetector) observeOmission(transfer *protocol.Transfer) verdic
 }
 
 // isAdmissible is false for a transfer that awaits undecided credits (S23), the replay table or a slot move.
+// So it is for a payee in another shard that is slow: its credit window can have been full when the leader got the transfer.
 func (d *censorshipDetector) isAdmissible(view *rootchain.State, state *ledger.State, transfer *protocol.Transfer) bool {
+	hasCreditWindow := func(payment protocol.Payment) bool {
+		destination := view.Slots.GetOwner(payment.Payee)
+		return destination != d.shard && view.IsSlow(destination)
+	}
 	return view.Slots.GetOwner(transfer.Payer) == d.shard && ledger.CheckFrozen(&view.Slots, transfer) == nil &&
-		state.GetTransferLimit(view.Timestamp) > 0 && state.CheckAdmission(view, transfer) == nil
+		state.GetTransferLimit(view.Timestamp) > 0 && state.CheckAdmission(view, transfer) == nil &&
+		!slices.ContainsFunc(transfer.Payments, hasCreditWindow)
 }
 
 func (d *censorshipDetector) openNextRequest(state *ledger.State) {

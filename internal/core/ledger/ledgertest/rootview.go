@@ -13,6 +13,7 @@ type RootView struct {
 	Timestamp protocol.Timestamp
 	Headers   [][]*protocol.ShardHeader               // by shard, then by height
 	Busy      map[protocol.ShardID]bool               // shards that accept no credits
+	Slow      map[protocol.ShardID]bool               // shards with a credit window
 	Payouts   map[protocol.ShardID][]protocol.Payment // since genesis
 	Slots     protocol.SlotMap
 	Term      protocol.TermNumber // of every shard
@@ -57,6 +58,9 @@ func (v *RootView) FindOutboxRoot(shard protocol.ShardID, height protocol.Height
 
 // IsAcceptingCredits implements ledger.RootView.
 func (v *RootView) IsAcceptingCredits(shard protocol.ShardID) bool { return !v.Busy[shard] }
+
+// IsSlow implements ledger.RootView.
+func (v *RootView) IsSlow(shard protocol.ShardID) bool { return v.Slow[shard] }
 
 // HasRecorded implements ledger.RootView.
 func (v *RootView) HasRecorded(claim protocol.CreditClaim) bool {
