@@ -28,6 +28,7 @@ type flow struct {
 	recent, backlog queue // Each in order of submission.
 	window          float64
 	inFlightCount   int
+	congestion      *congestionWindow
 
 	attempts []*attempt // In order of sending.
 	// provedSendTime is the latest send time of an attempt that got a proof.
@@ -52,8 +53,8 @@ type attempt struct {
 	isOvertaken             bool
 }
 
-func newFlow(hedgeDelay time.Duration) *flow {
-	return &flow{hedgeDelay: hedgeDelay, window: maxWindow, provedSendTime: never, hedgeTime: never, answerTime: never}
+func newFlow(congestion *congestionWindow, hedgeDelay time.Duration) *flow {
+	return &flow{congestion: congestion, hedgeDelay: hedgeDelay, window: maxWindow, provedSendTime: never, hedgeTime: never, answerTime: never}
 }
 
 func (f *flow) countQueued() int { return len(f.recent) + len(f.backlog) }
@@ -63,6 +64,11 @@ func (f *flow) getNextQueue() *queue {
 		return &f.recent
 	}
 	return &f.backlog
+}
+
+// canSend reports whether the windows allow the next queued transfer after batchSize others.
+func (f *flow) canSend(batchSize int) bool {
+	return f.countQueued() > 0 && batchSize < min(int(f.window)-f.inFlightCount, f.congestion.countFree(len(f.recent) == 0))
 }
 
 func (f *flow) recordFailure(now time.Duration) { f.isSilent = now-f.answerTime >= f.hedgeDelay }
@@ -82,6 +88,7 @@ func (f *flow) startAttempt(target *node, transfers []*Transfer, now time.Durati
 	}
 	for _, transfer := range transfers {
 		transfer.attempt, transfer.flow, transfer.lastNode = a, f, target
+		f.congestion.addInFlight(transfer, 1)
 	}
 	f.attempts, f.inFlightCount = append(f.attempts, a), f.inFlightCount+len(transfers)
 	target.unacknowledgedCount += len(transfers)
@@ -181,6 +188,7 @@ func (t *Transfer) leaveAttempt() {
 		t.attempt = nil
 		a.openCount--
 		t.flow.inFlightCount--
+		t.flow.congestion.addInFlight(t, -1)
 		a.node.inFlightCount--
 		if !a.isAcknowledged {
 			a.node.unacknowledgedCount--

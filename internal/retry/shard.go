@@ -30,11 +30,11 @@ type shard struct {
 }
 
 func newShard(config *Config, nodes *nodeTable, hedgeDelay time.Duration) *shard {
-	blocked := newFlow(hedgeDelay)
+	blocked := newFlow(newCongestionWindow(), hedgeDelay) // Its delays say nothing about this shard.
 	blocked.window = minWindow
 	return &shard{
 		config: config, route: route{nodes: nodes, random: config.Random, hedgeDelay: hedgeDelay},
-		flows: []*flow{newFlow(hedgeDelay), blocked}, blocked: blocked, payerFlows: make(map[protocol.Address]*flow),
+		flows: []*flow{newFlow(newCongestionWindow(), hedgeDelay), blocked}, blocked: blocked, payerFlows: make(map[protocol.Address]*flow),
 		expired: expiredSet{lookUp: config.LookUpExpired, dueTime: never}, entryTime: never,
 	}
 }
@@ -92,7 +92,7 @@ func (s *shard) recordRefusal(transfer *Transfer, event *Event, now time.Duratio
 // addPayerFlow scans the transfers in flight only for the first payer after each flush, and leaves the others to the
 // next one. A slow committee refuses thousands of payers at once.
 func (s *shard) addPayerFlow(payer protocol.Address) {
-	own := newFlow(s.route.hedgeDelay)
+	own := newFlow(s.flows[0].congestion, s.route.hedgeDelay)
 	own.payer, s.payerFlows[payer], s.flows = payer, own, append(s.flows, own)
 	if s.newFlowCount++; s.newFlowCount == 1 {
 		s.moveToPayerFlows()
@@ -125,6 +125,10 @@ func (s *shard) flushTransfers(now time.Duration) (isBacklogged bool) {
 		for len(f.recent) > 0 && now-f.recent[0].transfer.startTime > maxRetryDelay {
 			transfer := f.recent.popTransfer()
 			f.backlog.pushTransfer(transfer.sequence, transfer)
+			if !transfer.isBacklog {
+				transfer.isBacklog = true
+				f.congestion.recordLate(transfer, now)
+			}
 		}
 		for _, waiting := range []*queue{&f.recent, &f.backlog} {
 			for len(*waiting) > 0 && (!(*waiting)[0].transfer.needsOutcome() || s.expired.addIfExpired((*waiting)[0].transfer)) {
@@ -143,10 +147,7 @@ func (s *shard) flushTransfers(now time.Duration) (isBacklogged bool) {
 	for _, transfer := range s.expired.takeUndecidable(now) {
 		s.queueTransfer(transfer)
 	}
-	for _, f := range s.flows {
-		s.sendQueued(f, load, now)
-		isBacklogged = isBacklogged || f.countQueued() > 0
-	}
+	isBacklogged = s.sendFlows(load, now) || isBacklogged
 	s.flows = slices.DeleteFunc(s.flows, func(f *flow) bool {
 		isIdle := f == s.payerFlows[f.payer] && f.inFlightCount+f.countQueued() == 0 && now-f.refusalTime > maxRetryDelay
 		if isIdle {
@@ -157,8 +158,32 @@ func (s *shard) flushTransfers(now time.Duration) (isBacklogged bool) {
 	return isBacklogged
 }
 
-func (s *shard) sendQueued(f *flow, load int, now time.Duration) {
-	for f.countQueued() > 0 && (!f.isSilent || now >= f.resumeTime) {
+// sendFlows sends the recent transfers of all flows before any backlog. It reports whether a transfer has to wait.
+func (s *shard) sendFlows(load int, now time.Duration) bool {
+	var waiting []*flow
+	for _, f := range s.flows {
+		if f.countQueued() > 0 {
+			waiting = append(waiting, f)
+		}
+	}
+	// The shortest queue is first, so that a flooding payer cannot keep the congestion window to itself.
+	slices.SortStableFunc(waiting, func(a, b *flow) int { return len(a.recent) - len(b.recent) })
+	for _, f := range waiting {
+		s.sendQueued(f, &f.recent, load, now)
+	}
+	hasQueued := false
+	for _, f := range waiting {
+		s.sendQueued(f, &f.backlog, load, now)
+		hasQueued = hasQueued || f != s.blocked && f.countQueued() > 0
+	}
+	s.flows[0].congestion.finishFlush(hasQueued, now)
+	s.blocked.congestion.finishFlush(s.blocked.countQueued() > 0, now)
+	return hasQueued || s.blocked.countQueued() > 0
+}
+
+// sendQueued sends batches of f until source, which is one of its queues, is empty.
+func (s *shard) sendQueued(f *flow, source *queue, load int, now time.Duration) {
+	for len(*source) > 0 && f.canSend(0) && (!f.isSilent || now >= f.resumeTime) {
 		first := (*f.getNextQueue())[0].transfer
 		var trials []*node
 		if !s.isRouteCurrent {
@@ -197,7 +222,7 @@ func (s *shard) takeBatch(f *flow) (batch []*Transfer) {
 	if f.isSilent {
 		limit = 1
 	}
-	for paymentCount := 0; paymentCount < limit && f.countQueued() > 0 && f.inFlightCount+len(batch) < int(f.window); {
+	for paymentCount := 0; paymentCount < limit && f.canSend(len(batch)); {
 		if transfer := f.getNextQueue().popTransfer(); transfer.needsOutcome() && s.getFlow(transfer) == f {
 			batch, paymentCount = append(batch, transfer), paymentCount+len(transfer.Signed.Payments)
 		} else {

@@ -3,7 +3,8 @@
 // the simulators run alike. Sending a transfer's bytes again cannot pay twice (S7).
 //
 // A route spreads the batches of one shard over members that have answered (route.go). A flow sends
-// its transfers within a window, and hedges a batch that makes no progress (flow.go, L7). Only a proof
+// its transfers within a window, and hedges a batch that makes no progress (flow.go, L7). In a lasting
+// overload, all flows of a shard share one more window (congestion.go). Only a proof
 // ends a transfer, from whichever node it comes; any other answer can merely delay it.
 package retry
 
@@ -69,6 +70,7 @@ type Transfer struct {
 	flow                       *flow     // Whose window the attempt occupies.
 	lastNode                   *node
 	refusalCount, timeoutCount int
+	isBacklog                  bool // It was queued later than maxRetryDelay after its start.
 	wasBlocked                 bool // A node has refused it because of its payee's shard.
 	needsOwnProof              bool // It has expired, and no lookup decides it.
 }
@@ -264,6 +266,7 @@ func (t *Tracker) applyProof(transfer *Transfer, source *node, event *Event, fin
 	if a := transfer.attempt; a != nil && a.node == source {
 		a.recordProof(now)
 		transfer.flow.growWindow()
+		transfer.flow.congestion.recordProof(transfer, commitTimeout*t.hedgeDelay, now)
 	}
 	t.ApplyResult(transfer, result, final)
 	return nil

@@ -2,6 +2,7 @@ package retry
 
 import (
 	"math/rand/v2"
+	"strconv"
 	"testing"
 	"time"
 
@@ -156,6 +157,26 @@ func TestNewTransfersDoNotWaitForTheBacklogOfAnOverload(t *testing.T) {
 	require.Less(t, f.maxLatencies["later"], 3*time.Second)
 	require.Less(t, f.Elapsed(), 32*time.Second, "the committee needs 30 s at its full rate")
 	require.Less(t, f.sentCount, 2*f.addedCount)
+}
+
+func TestLastingOverloadLeavesNoQueueAtTheLeader(t *testing.T) {
+	f := newFixture(t)
+	f.blockLimit = 500
+	f.getBusyReason = func(*Transfer) salvorav1.BusyReason {
+		if len(f.queue) >= 32*f.blockLimit {
+			return salvorav1.BusyReason_BUSY_REASON_PAYER_OVER_SHARE
+		}
+		return 0
+	}
+	for payer := range 300 {
+		f.addLoad(strconv.Itoa(payer), 20, 0, 45*time.Second)
+	}
+	f.addLoad("later", 500, 50*time.Second, 10*time.Second)
+	f.RunFor(45 * time.Second)
+	require.Greater(t, len(f.isFinal), 45*2000*9/10)
+	f.RunFor(20 * time.Second)
+	require.Positive(t, f.maxLatencies["later"])
+	require.Less(t, f.maxLatencies["later"], 2*time.Second)
 }
 
 func TestFailedLookupLeavesSomeExpiredTransfersToSingleProofs(t *testing.T) {
