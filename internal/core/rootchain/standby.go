@@ -9,6 +9,9 @@ import (
 // maxStandbys bounds ShardRecord.Standbys. A reshuffle moves a quarter of them, and a fault can stop others.
 const maxStandbys = 4
 
+// fasterLeaderFactor is the least ratio of two capacities that shows a faster class of machine, and not noise.
+const fasterLeaderFactor = 2
+
 // hasServedMinimumTerm reports whether the term may end with a new draw. Half a TermDuration lets a replacement drain
 // the backlog of a failed term before the next one can fail, and qualifies a standby however short the epochs are (L2).
 func hasServedMinimumTerm(s *State, record *ShardRecord) bool {
@@ -24,7 +27,7 @@ func canReturnToStandby(s *State, record *ShardRecord, signers protocol.Bitmap) 
 // drawFasterLeader follows a standby that has failed at once, probably because the load has outgrown it. The other standbys
 // served the same former load. It returns a live candidate with twice its capacity, and prefers replacement, the default.
 func drawFasterLeader(s *State, record *ShardRecord, replacement protocol.ValidatorID, liveSeats protocol.Bitmap) protocol.ValidatorID {
-	minCapacity, isLive := 2*s.Validators[record.Term.Leader].Capacity, matchSeats(record.Term.Committee, liveSeats)
+	minCapacity, isLive := fasterLeaderFactor*s.Validators[record.Term.Leader].Capacity, matchSeats(record.Term.Committee, liveSeats)
 	for attempt := 0; attempt <= maxNominations && s.Validators[replacement].Capacity < minCapacity; attempt++ {
 		if id := s.schedule.DrawSuccessor(s, record.Head.Shard, attempt, minCapacity); isLive(id) && s.Validators[id].Capacity >= minCapacity {
 			return id

@@ -50,6 +50,19 @@ func TestL2DeclinedNominationPassesToAFasterCandidate(t *testing.T) {
 	require.Empty(t, d.State.ListExcluded())
 }
 
+func TestL2DeclineSkipsCandidatesOfTheSameClass(t *testing.T) {
+	d := newDriver(t, newNetwork(40, 1))
+	for d.State.Shards[0].Nominee == nil {
+		d.CommitHeaders(d.NewHeader(d.State.GetHead(0)))
+	}
+	for id := range d.State.Validators {
+		d.State.Validators[id].Capacity = reputation.Capacity(1001 + id/37*2000)
+	}
+	d.State.Validators[d.State.Shards[0].Nominee.ID].Capacity = 1000
+	d.Commit(newTimeoutBody(d.SignTimeoutFor(protocol.TimeoutDecline, 0)))
+	require.EqualValues(t, 3001, d.State.Validators[d.State.Shards[0].Nominee.ID].Capacity)
+}
+
 func TestL2FasterCandidateReplacesOnlyAFailedStandby(t *testing.T) {
 	d := newDriver(t, newNetwork(40, 1))
 	standbys := d.listFollowers()[:2]

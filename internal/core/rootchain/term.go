@@ -106,16 +106,19 @@ func nominateSuccessor(s *State, record *ShardRecord, attempt int) {
 	record.Nominee = &Nominee{s.schedule.DrawSuccessor(s, record.Head.Shard, attempt, minCapacity), attempt, s.now, minCapacity}
 }
 
-// declineNomination passes the nomination, with its deadline, to the next candidate with a higher capacity (L2).
-// If there is none, the nominee must lead.
+// declineNomination passes the nomination, with its deadline, to the next candidate of a faster class, or else with any
+// higher capacity (L2). If there is none, the nominee must lead.
 func declineNomination(s *State, record *ShardRecord) {
-	next := *record.Nominee
-	next.minCapacity = max(next.minCapacity, s.Validators[next.ID].Capacity+1)
-	if next.ID = s.schedule.DrawSuccessor(s, record.Head.Shard, next.attempt, next.minCapacity); s.Validators[next.ID].Capacity < next.minCapacity {
-		announceSuccessor(s, record, record.Nominee.ID)
-		return
+	capacity := s.Validators[record.Nominee.ID].Capacity
+	for _, minCapacity := range []reputation.Capacity{fasterLeaderFactor * capacity, capacity} {
+		next := *record.Nominee
+		next.minCapacity = max(next.minCapacity, minCapacity+1)
+		if next.ID = s.schedule.DrawSuccessor(s, record.Head.Shard, next.attempt, next.minCapacity); next.ID != record.Term.Leader && s.Validators[next.ID].Capacity >= next.minCapacity {
+			record.Nominee = &next
+			return
+		}
 	}
-	record.Nominee = &next
+	announceSuccessor(s, record, record.Nominee.ID)
 }
 
 func announceSuccessor(s *State, record *ShardRecord, leader protocol.ValidatorID) {

@@ -27,6 +27,7 @@ type environment struct {
 	rootArrival time.Duration
 	recentRoots []*rootchain.State // Ascending by height, ending with root.
 	barrier     shardvote.RestartBarrier
+	voteMeter   voteMeter
 	// prioritizeVotes runs before and after each scheduled step of a replica.
 	prioritizeVotes func()
 }

@@ -24,8 +24,6 @@ type pipeline struct {
 	detector *detector
 	watchdog *watchdog
 	entries  []*entry
-
-	voteMeter voteMeter
 }
 
 // entry is an authenticated proposal.

@@ -14,6 +14,7 @@ const (
 )
 
 // voteMeter tells from a validator's own latest votes whether it could lead at the present load (L2).
+// It covers all shards, because a mover can be nominated before its first vote in the new one.
 type voteMeter struct {
 	slowVotes uint16 // One bit for each vote, the newest lowest.
 }

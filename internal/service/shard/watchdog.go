@@ -81,7 +81,7 @@ func (w *watchdog) observeRoot() {
 	w.judgeLeader(w.progress.observeRoot())
 	switch {
 	case record.Nominee == nil || record.Nominee.ID != w.self:
-	case w.pipeline.voteMeter.isTooSlowToLead():
+	case w.voteMeter.isTooSlowToLead():
 		w.raiseVerdict(verdict{protocol.TimeoutDecline, "this validator is too slow to lead at the present load"})
 	case w.pipeline.hasRecentState():
 		w.raiseVerdict(verdict{protocol.TimeoutHandover, "this validator is ready to lead"})
