@@ -19,7 +19,10 @@ type shard struct {
 	payerFlows map[protocol.Address]*flow
 	// blocked is the flow of the transfers whose payee's shard took no credits. Its window starts small, because their
 	// whole backlog would otherwise reach the leader at once, and delay the payments to all other shards.
-	blocked   *flow
+	blocked *flow
+	// unproven is the flow of the expired transfers that need proofs of their own. As the oldest of a backlog, they
+	// would wait until an overload ends, and keep all later ones from a lookup.
+	unproven  *flow
 	expired   expiredSet
 	term      protocol.TermNumber // Of the newest verified header.
 	entryTime time.Duration       // Of the latest retry that tested an entry node.
@@ -30,16 +33,20 @@ type shard struct {
 }
 
 func newShard(config *Config, nodes *nodeTable, hedgeDelay time.Duration) *shard {
-	blocked := newFlow(newCongestionWindow(), hedgeDelay) // Its delays say nothing about this shard.
+	// Their delays say nothing about this shard's load.
+	blocked, unproven := newFlow(newCongestionWindow(), hedgeDelay), newFlow(newCongestionWindow(), hedgeDelay)
 	blocked.window = minWindow
 	return &shard{
 		config: config, route: route{nodes: nodes, random: config.Random, hedgeDelay: hedgeDelay},
-		flows: []*flow{newFlow(newCongestionWindow(), hedgeDelay), blocked}, blocked: blocked, payerFlows: make(map[protocol.Address]*flow),
-		expired: expiredSet{lookUp: config.LookUpExpired, dueTime: never}, entryTime: never,
+		flows: []*flow{newFlow(newCongestionWindow(), hedgeDelay), blocked, unproven}, blocked: blocked, unproven: unproven,
+		payerFlows: make(map[protocol.Address]*flow), expired: expiredSet{lookUp: config.LookUpExpired, dueTime: never}, entryTime: never,
 	}
 }
 
 func (s *shard) getFlow(transfer *Transfer) *flow {
+	if transfer.needsOwnProof {
+		return s.unproven
+	}
 	if transfer.wasBlocked {
 		return s.blocked
 	}
@@ -171,14 +178,14 @@ func (s *shard) sendFlows(load int, now time.Duration) bool {
 	for _, f := range waiting {
 		s.sendQueued(f, &f.recent, load, now)
 	}
-	hasQueued := false
 	for _, f := range waiting {
 		s.sendQueued(f, &f.backlog, load, now)
-		hasQueued = hasQueued || f != s.blocked && f.countQueued() > 0
 	}
-	s.flows[0].congestion.finishFlush(hasQueued, now)
-	s.blocked.congestion.finishFlush(s.blocked.countQueued() > 0, now)
-	return hasQueued || s.blocked.countQueued() > 0
+	waiting = slices.DeleteFunc(waiting, func(f *flow) bool { return f.countQueued() == 0 })
+	for _, window := range []*congestionWindow{s.flows[0].congestion, s.blocked.congestion, s.unproven.congestion} {
+		window.finishFlush(slices.ContainsFunc(waiting, func(f *flow) bool { return f.congestion == window }), now)
+	}
+	return len(waiting) > 0
 }
 
 // sendQueued sends batches of f until source, which is one of its queues, is empty.
