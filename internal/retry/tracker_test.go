@@ -179,6 +179,24 @@ func TestLastingOverloadLeavesNoQueueAtTheLeader(t *testing.T) {
 	require.Less(t, f.maxLatencies["later"], 2*time.Second)
 }
 
+func TestTransferThatNeedsItsOwnProofHidesNoExpiredBacklog(t *testing.T) {
+	f := newFixture(t)
+	s, lookupCount := f.shards[0], 0
+	s.flows[0].window = 0 // As in an overload, no backlog is sent.
+	s.expired.lookUp = func(_ *protocol.ShardHeader, transfers []*Transfer) { lookupCount += len(transfers) }
+	for index := range 1 + minLookupTransfers {
+		transfer := &Transfer{Signed: &protocol.Transfer{Payments: make([]protocol.Payment, 1)}, Owner: "payer"}
+		transfer.ValidUntil = protocol.Timestamp(min(index, 1))
+		copy(transfer.BodyHash[:], strconv.Itoa(index))
+		f.AddTransfer(transfer, 0)
+	}
+	for height := range 2 {
+		s.recordHead(&protocol.ShardHeader{Height: protocol.Height(1 + height), Timestamp: protocol.Timestamp(1 + height)})
+		f.RunFor(3 * collectionTime)
+	}
+	require.Equal(t, minLookupTransfers, lookupCount)
+}
+
 func TestFailedLookupLeavesSomeExpiredTransfersToSingleProofs(t *testing.T) {
 	var lookupSizes []int
 	set := expiredSet{head: &protocol.ShardHeader{Timestamp: 1}}

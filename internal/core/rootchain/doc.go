@@ -136,7 +136,7 @@
 //
 // The records are every account, replay entry and slot record of the slots. Each slot change adds 1 to the slot
 // version, which every shard header and every read token carries. The root postpones a freeze around an epoch
-// switch, and while any head is late.
+// switch, around a change of leader in the source or the destination, and while any head is late.
 //
 // The root aborts a move after 96 root blocks of copying, or 12 root blocks after the freeze. The source has deleted
 // nothing by then, so it keeps the slots, and a slot change makes the destination delete its copy. A frozen move is

@@ -48,7 +48,7 @@ func advanceMoves(s *State) {
 	var remaining []protocol.SlotMove
 	for _, move := range s.Slots.Moves {
 		isPinned := slices.ContainsFunc(s.Shards[move.Source].funds.listSlots(), func(slot protocol.Slot) bool { return slices.Contains(move.Slots, slot) })
-		if !move.IsFrozen() && !isPinned && move.GetImportStage(s.GetHead(move.Destination)) == protocol.ImportStaged && isFreezeTimely(s) {
+		if !move.IsFrozen() && !isPinned && move.GetImportStage(s.GetHead(move.Destination)) == protocol.ImportStaged && isFreezeTimely(s, &move) {
 			freezeSlots(s, &move)
 		}
 		deadline := move.StartHeight + copyTimeoutBlocks
@@ -70,8 +70,11 @@ func advanceMoves(s *State) {
 	s.Slots.Moves = remaining
 }
 
-// isFreezeTimely is false while a late shard or an epoch switch would add to the wait of the frozen accounts.
-func isFreezeTimely(s *State) bool {
+// isFreezeTimely is false while a late shard, a change of leader or an epoch switch would add to the wait of the frozen accounts.
+func isFreezeTimely(s *State, move *protocol.SlotMove) bool {
+	if !hasStableLeader(s, s.Shards[move.Source]) || !hasStableLeader(s, s.Shards[move.Destination]) {
+		return false
+	}
 	duration := GetEpochDuration(s)
 	if remaining := duration - s.getElapsed(s.epochOpened); remaining > 0 && remaining < min(2*s.Parameters.LeaderTimeout, duration/5) {
 		return false
@@ -79,6 +82,14 @@ func isFreezeTimely(s *State) bool {
 	return !slices.ContainsFunc(s.Shards, func(record *ShardRecord) bool {
 		return s.Timestamp.Sub(record.Head.Timestamp) >= s.Parameters.LeaderTimeout*3/4 || record.Head.Epoch != s.Epoch
 	})
+}
+
+// hasStableLeader excludes the start of a term, in which its leader is unproven, and the last quarter.
+// Over half of a term remains, so the result is sometimes true for any two shards at once.
+func hasStableLeader(s *State, record *ShardRecord) bool {
+	duration := s.Parameters.TermDuration
+	return record.Nominee == nil && record.Successor == nil &&
+		s.getElapsed(record.termStarted) >= min(duration/8, s.Parameters.LeaderTimeout) && s.getElapsed(record.drawnTermStarted) <= duration*3/4
 }
 
 func freezeSlots(s *State, move *protocol.SlotMove) {

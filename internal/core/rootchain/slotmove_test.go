@@ -3,6 +3,7 @@ package rootchain_test
 import (
 	"cmp"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,7 +14,7 @@ import (
 // startMove returns a driver whose latest block started one move from shard 0 to shard 1.
 func startMove(t *testing.T, editHeader func(*protocol.ShardHeader)) *loadDriver {
 	d := newLoadDriver(t, 1)
-	d.editHeader = editHeader
+	d.editHeader, d.State.Parameters.TermDuration = editHeader, time.Minute
 	d.setLoad(0, 8, 20)
 	d.runLoadUntil(func() bool { return len(d.State.Slots.Moves) > 0 })
 	require.EqualValues(t, 1, d.State.Slots.Moves[0].Destination)
@@ -60,6 +61,15 @@ func TestS17MoveCompletesOnlyAfterEveryStep(t *testing.T) {
 			require.Equal(t, rootchain.MoveCounts{Completed: uint64(test.expectedOwner), Aborted: uint64(1 - test.expectedOwner)}, d.State.MoveCounts)
 		})
 	}
+}
+
+func TestFreezeWaitsForAChangeOfLeader(t *testing.T) {
+	d := startMove(t, nil)
+	d.State.Parameters.TermDuration = 14 * time.Second // The move has started after 12 s.
+	term := d.State.Shards[0].Term.Number
+	d.runLoadUntil(func() bool { return d.State.Slots.GetFreezeHeight() > 0 })
+	require.Greater(t, d.State.Shards[0].Term.Number, term)
+	require.Zero(t, d.State.MoveCounts.Aborted)
 }
 
 func TestDepositAbortsTheMoveOfItsSlot(t *testing.T) {

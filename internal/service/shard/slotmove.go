@@ -68,7 +68,11 @@ func isCopySender(env *environment, move *protocol.SlotMove) bool {
 		}
 		turn /= copyPeriod
 	}
-	relays := schedule.SelectCandidates(env.root, env.root.Shards[move.Source].Term.Committee)
+	term := &env.root.Shards[move.Source].Term
+	relays := schedule.SelectCandidates(env.root, term.Committee)
+	if len(relays) > 1 { // A copy would delay the leader's blocks, and it can send only final states.
+		relays = slices.DeleteFunc(relays, func(id protocol.ValidatorID) bool { return id == term.Leader })
+	}
 	return relays[(turn+int(move.Destination))%len(relays)] == env.self
 }
 

@@ -73,6 +73,7 @@ func NewNetwork(t testing.TB, options Options) *Network {
 	parameters.MaxEpochMoves, parameters.Bond = 0, options.Bond
 	if options.MovesSlots {
 		parameters.MaxEpochMoves, parameters.MinHotRate, parameters.LoadWindow = 1, 0, 8*round
+		parameters.TermDuration = time.Minute // A change of leader would postpone the freeze.
 	}
 	development, err := genesis.NewDevelopment(genesis.Options{
 		Seed: options.Seed, ValidatorCount: validatorCount, AccountCount: cmp.Or(options.AccountCount, 64),
