@@ -183,6 +183,7 @@ func TestTransferThatNeedsItsOwnProofHidesNoExpiredBacklog(t *testing.T) {
 	f := newFixture(t)
 	s, lookupCount := f.shards[0], 0
 	s.flows[0].window = 0 // As in an overload, no backlog is sent.
+	f.intercept = func(NodeID, []*Transfer) bool { return true }
 	s.expired.lookUp = func(_ *protocol.ShardHeader, transfers []*Transfer) { lookupCount += len(transfers) }
 	for index := range 1 + minLookupTransfers {
 		transfer := &Transfer{Signed: &protocol.Transfer{Payments: make([]protocol.Payment, 1)}, Owner: "payer"}
