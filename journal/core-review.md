@@ -130,3 +130,17 @@ The 4 views keep the time that the detection of a duplicate process had before.
 | `TestRecipientWithAGrowingQueueIsOmitted` lost its check of the next leader | The state that it checked now exists only at the origin. |
 | `TestL3LowRateIsAFaultOnlyWithoutANewBlock`, `TestExcessConnectionClosesEarly...` | Deleted with their behavior. |
 | `TestRootLeadersThatNeverProposeCostOneViewTimeout`, `flooding-payer.toml` | Stricter: 1 s again, and a higher load. |
+
+## Third review: key complaints, overdue seeds and silent nominees
+
+This review covers 249f414 to 1c5c3a7. It found no fork, no panic on a peer's input, no unbounded memory and no eased test.
+
+**A colluder could still get a key with an invalid share confirmed.** Holders keep one complaint for each dealer, so the colluder's displaced the victim's.
+When a faulty leader recorded the colluder's ban, or the complaint expired, holders released their shares before the victim's arrived. They now wait again.
+`TestS14InvalidatedComplaintLeavesTimeForAnother` failed before that fix.
+
+No complaint blocks a key for ever. A false one is never pending, any leader records a valid one, and an unrecordable one is dropped at the next final block.
+Each repeated wait needs another ban, exit or epoch switch.
+
+What remains: a relay sends all pending complaints to all holders for each new one. Faulty dealers that reveal theirs one by one cause traffic that is
+quadratic in their number, and are all banned for it.

@@ -50,6 +50,29 @@ passed on six machines and one for the load; its failing runs had four or five i
 delay came while the repaired committee drained, and the load generator itself was up to 1.1 s late. The credit backlog also reached
 26,413 and 24,818, against a limit of 16,384. The protocol's own bound, `MaxCreditBacklog`, is 131,072.
 
+## A credit window for slow committees (changes L3)
+
+A destination refuses credits only once one is 4 s old, and until then sources debit resent payments at their own rate.
+The sources of a `slow` committee now share a window of 8,192 unsettled credits, which each can exceed by one block. It is a rule of admission, not of validity.
+In `TestUnboundedGrowthBurstOfPaymentsToASlowCommittee`, the backlog fell from 30,720 to 9,216 (simulated). **The scenario was not run again.**
+Its peak may have come after the repair, when the window lasts at most 6 s more, so it may still fail.
+
+No block shows whether the window was full when a leader refused a transfer. Members therefore do not judge the omission of payments to a slow
+committee. Without that, they excluded the leader in `TestL3OmittedPaymentToASlowCommitteeIsNoFault`.
+
+The costs:
+
+- A faulty source leader can omit payments to a slow committee for its term.
+- Two lying leaders in a row, or a network's first one, make their committee `slow` until an honest leader reports. With 40 shards, each source then has a window of 210 credits.
+- A committee that was silent for over 9 s has the window for up to 6 s (computed). One that was silent for 3 s has none.
+- A member checks a transfer's signature before it refuses it for a full window.
+
+| Rejected on paper | Reason |
+|---|---|
+| One count for all committees | A healthy payee at 9,000/s has 27,000 credits after a failure of 3 s. |
+| A window only after persistent lag | The window ends the lag, so the bursts would return every few seconds. |
+| Counting the credits of the block being built | `Build` would exclude them in bulk, and members would take the small block for censorship of other payers. |
+
 ## Restart with a large state
 
 `kill-all-large-state` resumed after 6.2 s, mostly spent executing blocks again. Trie partitions are independent, so a block
