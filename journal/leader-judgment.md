@@ -94,6 +94,29 @@ terms for a committee's 20 attackers. An outage had up to three parts:
 1.5 s for the verdict, and 1.3-3 s in which faulty root leaders omitted the votes. Starting the successor's clock at the
 closing block would save the first part. It would also let the old leader exclude its successor, by withholding that block.
 
+## A drained backlog is no slowness
+
+In a measured run of 40 x 25 at 120,000/s, with a bursty load, 22 honest terms got 12 or more votes for slowness in 50 s.
+`rack` members cast them as often as others, so they were not a symptom of slow voters. One escalation opened a period at every
+member, and nothing checked that transfers still waited at its end. The reference rate covers only 16 rounds, so a drain inflates it.
+The logs hold no block sizes, so they do not show how many of these verdicts were false.
+
+Now a verdict needs a waiting transfer at the end of the period too: an own forward that the latest block passed over, an overdue
+request, or an escalation from a second member. The period can double to wait for that, and its minimum grows in proportion.
+This narrows L3 only for a leader whose backlog no member sees, or only one.
+Two cases of `TestL3SlownessNeedsEscalationsAtBothEndsOfAPeriod` failed before the change.
+
+| Simulated, 3 x 25, 333 ms rounds | Worst committee's p99, equal before and after |
+|---|---|
+| A fifth runs `any-leader-fault` for 90 s, 3 seeds | 5.66, 8.37, 3.55 s |
+| 10,500/s, with paused root leaders and members | 2.80 s |
+
+Both rules ended 19 faulty terms. The simulator's even load produced no false end, so the gain on real processes is unmeasured.
+
+**Rejected: only a member's own forwards as evidence** (not built). Members with clients can be fewer than a timeout quorum. A leader
+could then serve every escalation at once, limit its blocks to 256 payments, and keep its term. The price is that two
+colluding members can still end an honest term while the demand is under 2/3 of the reference rate.
+
 ## Later work
 
 [Recovery from faulty leaders](leader-recovery.md) has the later rules and runs, and what remains wrong.

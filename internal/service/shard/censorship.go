@@ -47,8 +47,16 @@ type censorshipDetector struct {
 	candidates []escalatedTransfer // In arrival order, at most one from each member.
 	request    *openRequest
 
-	// A backlog starts a period that ends at backlogEnd, in which blocks must carry minTransferCount.
-	backlogEnd, minTransferCount, transferCount int
+	backlog          *backlogPeriod
+	minTransferCount int  // Per backlogTicks.
+	hasOmission      bool // The latest block passed over an own forward.
+}
+
+// backlogPeriod counts the transfers in blocks since a transfer of reporter was seen waiting at start.
+type backlogPeriod struct {
+	reporter             protocol.ValidatorID
+	start, transferCount int
+	latestConfirmation   int // When a transfer of another member was seen waiting.
 }
 
 // openRequest is overdue only by both deadlines. The second shows that a block was built after the request arrived.
@@ -78,19 +86,34 @@ func (d *censorshipDetector) addCandidate(member protocol.ValidatorID, transfer 
 	}
 }
 
+// observeTick calls a low rate slowness only if transfers still wait at the end of the period. Otherwise the leader
+// has drained the backlog, and the demand has limited the rate.
 func (d *censorshipDetector) observeTick() verdict {
-	if d.now++; d.now != d.backlogEnd || d.transferCount >= d.minTransferCount {
+	d.now++
+	period := d.backlog
+	if period == nil || d.now-period.start < backlogTicks {
 		return verdict{}
 	}
-	return verdict{protocol.TimeoutSlow, "transfers wait, and blocks carry fewer than before the term"}
+	switch tickCount := d.now - period.start; {
+	// Members escalate only every progressTicks, so a confirmation may take a second period.
+	case period.transferCount*backlogTicks >= d.minTransferCount*tickCount || tickCount > 2*backlogTicks:
+		d.discardBacklog()
+	case d.hasOmission || d.request != nil && d.now >= d.request.deadline || period.latestConfirmation >= d.now-1:
+		d.discardBacklog()
+		return verdict{protocol.TimeoutSlow, "transfers wait, and blocks carry fewer than before the term"}
+	}
+	return verdict{}
 }
 
-// discardBacklog ends a period in which the root, and not the leader, has limited the rate.
-func (d *censorshipDetector) discardBacklog() { d.backlogEnd = 0 }
+// discardBacklog ends the period without a verdict.
+func (d *censorshipDetector) discardBacklog() { d.backlog = nil }
 
-func (d *censorshipDetector) observeBacklog() {
-	if d.now >= d.backlogEnd {
-		d.backlogEnd, d.transferCount = d.now+backlogTicks, 0
+// observeBacklog takes the member whose transfer waits.
+func (d *censorshipDetector) observeBacklog(member protocol.ValidatorID) {
+	if d.backlog == nil {
+		d.backlog = &backlogPeriod{reporter: member, start: d.now}
+	} else if member != d.backlog.reporter {
+		d.backlog.latestConfirmation = d.now
 	}
 }
 
@@ -98,7 +121,8 @@ func (d *censorshipDetector) observeBacklog() {
 func (d *censorshipDetector) observeBlock(view *rootchain.State, block *protocol.ShardBlock, state *ledger.State) (result verdict) {
 	result = d.checkRequest(view, block, state)
 	isPassedOver := func(transfer *protocol.Transfer) bool { return d.isPassedOver(transfer, view, block, state) }
-	if index := slices.IndexFunc(d.overdue, isPassedOver); index >= 0 {
+	index := slices.IndexFunc(d.overdue, isPassedOver)
+	if d.hasOmission = index >= 0; d.hasOmission {
 		result = cmp.Or(result, d.observeOmission(d.overdue[index]))
 	}
 	d.overdue = nil
@@ -119,7 +143,9 @@ func (d *censorshipDetector) checkRequest(view *rootchain.State, block *protocol
 	if block.Header.Height <= d.height {
 		return verdict{}
 	}
-	d.height, d.transferCount = block.Header.Height, d.transferCount+len(block.Body.Transfers)
+	if d.height = block.Header.Height; d.backlog != nil {
+		d.backlog.transferCount += len(block.Body.Transfers)
+	}
 	if d.isFull = proposer.CountPayments(block.Body.Transfers) >= proposer.FullBlockPayments; !d.isFull {
 		d.spareBlocks = bounded.Append(d.spareBlocks, block, protocol.MaxPipelineDepth)
 	}
@@ -149,7 +175,7 @@ func (d *censorshipDetector) observeOmission(transfer *protocol.Transfer) verdic
 		d.omissionStart = d.now
 	}
 	d.latestOmission = d.now
-	d.observeBacklog()
+	d.observeBacklog(d.self)
 	if d.now >= d.nextEscalation && checkEscalatedTransfer(d.network, d.term.Committee, transfer) == nil {
 		d.nextEscalation = d.now + progressTicks
 		// Under overload every member has overdue transfers, and the draw keeps most from broadcasting.
@@ -181,7 +207,7 @@ func (d *censorshipDetector) openNextRequest(state *ledger.State) {
 	for ; d.request == nil && len(d.candidates) > 0; d.candidates = d.candidates[1:] {
 		if transfer := d.candidates[0].Transfer; d.isAdmissible(d.root, state, transfer) && transfer.VerifySignature() == nil {
 			d.startRequest(transfer)
-			d.observeBacklog()
+			d.observeBacklog(d.candidates[0].member)
 		}
 	}
 }

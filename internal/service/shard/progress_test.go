@@ -87,19 +87,25 @@ func TestL3ProgressVerdicts(t *testing.T) {
 
 func TestL3OnlyABacklogAtALowRateIsSlowness(t *testing.T) {
 	for _, test := range []struct {
-		hasBacklog, isPipelineFull bool
-		transferCount              int
-		isSlow                     bool
-	}{{true, false, 99, true}, {true, false, 100, false}, {false, false, 0, false}, {true, true, 0, false}} {
+		hasBacklog, isDrained, isPipelineFull bool
+		transferCount                         int
+		isSlow                                bool
+	}{
+		{hasBacklog: true, transferCount: 99, isSlow: true},
+		{hasBacklog: true, transferCount: 100},
+		{hasBacklog: true, isDrained: true, transferCount: 99},
+		{hasBacklog: true, isPipelineFull: true},
+		{},
+	} {
 		m, _, _ := newTestMonitor()
-		d := &censorshipDetector{environment: m.environment, minTransferCount: 100}
+		d := &censorshipDetector{environment: m.environment, minTransferCount: 100, hasOmission: test.hasBacklog && !test.isDrained}
 		if test.hasBacklog {
-			d.observeBacklog()
+			d.observeBacklog(d.self)
+			d.backlog.transferCount = test.transferCount
 		}
 		if test.isPipelineFull {
 			d.discardBacklog()
 		}
-		d.transferCount = test.transferCount
 		var actual verdict
 		for range backlogTicks {
 			actual = d.observeTick()
