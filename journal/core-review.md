@@ -144,3 +144,7 @@ Each repeated wait needs another ban, exit or epoch switch.
 
 What remains: a relay sends all pending complaints to all holders for each new one. Faulty dealers that reveal theirs one by one cause traffic that is
 quadratic in their number, and are all banned for it.
+
+The client's congestion window (883b9bc, 4fad324) and the slowness verdict (1c65f59) were read too. The window's counts stay balanced when a transfer
+changes its flow. The verdict counts an escalation as a waiting transfer, even if the leader includes it at once. So two colluding members can still
+rotate an honest leader, without a penalty, whenever demand is below two thirds of the rate before its term.
