@@ -29,6 +29,7 @@ type admitter struct {
 	prover     *prover
 	forwarders []*forwarder // By shard; nil unless this node holds it.
 
+	jobs             jobQueue
 	verifier         verifier
 	signatureLimiter bounded.CostLimiter[protocol.ValidatorID]
 	nextBatchTime    time.Duration
@@ -104,10 +105,11 @@ func (a *admitter) isLimited(peer protocol.ValidatorID) bool {
 }
 
 func (a *admitter) addJob(owner requester, transfers []*protocol.Transfer, job verificationJob) {
-	a.verifier.addJob(owner, transfers, verificationJob{job.listTransfers, func(invalidIndices []int) {
+	a.jobs.Push(jobOwner{owner, getSizeClass(transfers...)}, verificationJob{job.listTransfers, func(invalidIndices []int) {
 		a.signatureLimiter.AddCost(owner.peer, time.Duration(len(invalidIndices))*invalidSignatureCost, a.Loop.Elapsed())
 		job.finish(invalidIndices)
-	}})
+	}}, max(proposer.CountPayments(transfers), 1))
+	a.verifier.startBatch()
 	if a.isScheduled {
 		return
 	}

@@ -13,3 +13,6 @@ func (s *Service) CountEntries() int {
 	}
 	return count
 }
+
+// CountVerified returns the payments that are ready for a block.
+func (q *Queue) CountVerified() int { return q.ready.GetTotalWeight() }

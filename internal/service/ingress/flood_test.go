@@ -90,7 +90,7 @@ func TestLeaderVerifiesASingleTransferBeforeItsSendersBatches(t *testing.T) {
 	}
 	forwarded := f.forwardTransfers(payers[0])
 	require.Subset(t, f.buildBlock(proposer.FullBlockPayments), forwarded)
-	require.LessOrEqual(t, int(f.queue.ReportLoad().QueuedPayments), 2*ingress.MaxBatchTransfers, "verified payments")
+	require.LessOrEqual(t, f.queue.CountVerified(), 2*ingress.MaxBatchTransfers)
 }
 
 func TestUnverifiedBacklogOfOnePayerNeitherDelaysNorRefusesOthers(t *testing.T) {

@@ -47,9 +47,14 @@ func (q *Queue) ReportLoad() protocol.ShardLoad {
 	for item := range q.ready.ListFirstItems() {
 		age = max(age, now-item.arrivalTime)
 	}
+	for _, source := range q.unverified.turns {
+		for item := range source.ListFirstItems() {
+			age = max(age, now-item.arrivalTime)
+		}
+	}
 	return protocol.ShardLoad{
 		BlockLimit:      uint32(q.config.Controller.GetSizeLimit()),
-		QueuedPayments:  uint32(q.ready.GetTotalWeight()),
+		QueuedPayments:  uint32(q.CountWaiting()),
 		QueueAgeMillis:  uint32(age.Milliseconds()),
 		RefusalRate:     uint32(min(q.load.refusals.getRate(now), math.MaxInt32)),
 		CertifyMillis:   uint32(q.config.Controller.GetLatency().Milliseconds()),

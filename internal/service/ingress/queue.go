@@ -37,14 +37,14 @@ type QueueConfig struct {
 
 // Queue holds a shard leader's transfers for one term. It serves payers in turn, and each payer in arrival order.
 // It admits or refuses a transfer on arrival, and verifies only one block ahead, so a backlog delays no block.
+// A second block is for the payers without a backlog, whose transfers would otherwise miss the next block.
 type Queue struct {
 	config QueueConfig
 
 	verifier        verifier
 	unverifiedQuota *bounded.Quota[protocol.ValidatorID]
-	// unverified holds the transfers of the verifier's jobs, so that each sender's share is fair among its payers.
-	// It has no empty queue.
-	unverified map[jobOwner]*payerQueue
+	unverified      backlog
+	verifyingWeight int // Of the batches that have not finished.
 	// faults holds the senders of an invalid signature, which an honest validator never forwards.
 	faults  map[protocol.ValidatorID]error
 	replies map[protocol.ValidatorID]*Acknowledgement // Until the next Flush.
@@ -58,8 +58,7 @@ type Queue struct {
 	bodyHashes map[protocol.Hash]bool
 	taken      []queuedTransfer // For the block that is being built.
 
-	load     loadMeter
-	isClosed bool
+	load loadMeter
 }
 
 type payerQueue = bounded.FairQueue[protocol.Address, queuedTransfer]
@@ -69,6 +68,7 @@ type queuedTransfer struct {
 	bodyHash       protocol.Hash
 	sender, origin protocol.ValidatorID
 	arrivalTime    time.Duration
+	isFresh        bool // Before its Forward, its payer had no unverified transfer from its sender, and less than a block of verified ones.
 }
 
 // NewQueue returns an empty Queue, whose methods run on config.Loop.
@@ -76,19 +76,26 @@ func NewQueue(config QueueConfig) *Queue {
 	q := &Queue{
 		config:          config,
 		unverifiedQuota: bounded.NewQuota[protocol.ValidatorID]("peer", maxOpenPayments),
-		unverified:      make(map[jobOwner]*payerQueue),
 		heldQuota:       bounded.NewQuota[protocol.ValidatorID]("peer", protocol.MaxBlockPayments),
 		faults:          make(map[protocol.ValidatorID]error),
 		replies:         make(map[protocol.ValidatorID]*Acknowledgement),
 		bodyHashes:      make(map[protocol.Hash]bool),
 	}
-	q.verifier = verifier{loop: config.Loop, countMissing: q.countMissing}
+	q.verifier = verifier{loop: config.Loop, source: q}
 	return q
 }
 
-// countMissing returns the payments by which the verified transfers fall short of a block of two short intervals.
-func (q *Queue) countMissing() int {
-	return min(2*q.config.Controller.GetSizeLimit(), protocol.MaxBlockPayments) - q.ready.GetTotalWeight()
+// countMissing returns the payments by which the verified transfers fall short of a block of two short intervals, and
+// the higher limit for fresh transfers, which overtake all but the first transfer of each payer.
+func (q *Queue) countMissing() (missingCount, freshCount int) {
+	blockSize := min(2*q.config.Controller.GetSizeLimit(), protocol.MaxBlockPayments)
+	missingCount = blockSize - q.ready.GetTotalWeight()
+	return missingCount, blockSize + min(missingCount, -q.ready.CountOwners())
+}
+
+func (q *Queue) countDue() int {
+	missingCount, freshCount := q.countMissing()
+	return max(min(missingCount, q.unverified.weight), min(freshCount, q.unverified.freshWeight))
 }
 
 // AddForward takes a Forward for the queue's term. It does not acknowledge one that exceeds the sender's quota.
@@ -107,40 +114,36 @@ func (q *Queue) AddForward(sender protocol.ValidatorID, forward *Forward) error 
 		for _, group := range splitBySizeClass(forward.Transfers) {
 			q.addUnverified(sender, forward.Origin, group)
 		}
+		q.verifier.startBatch()
 	}
 	return nil
 }
 
 // addUnverified takes transfers of one size class.
 func (q *Queue) addUnverified(sender, origin protocol.ValidatorID, transfers []*protocol.Transfer) {
-	owner, now := jobOwner{requester{peer: sender}, getSizeClass(transfers[0])}, q.config.Loop.Elapsed()
-	if q.unverified[owner] == nil {
-		q.unverified[owner] = new(payerQueue)
-	}
-	source := q.unverified[owner]
+	source, now := q.unverified.getQueue(jobOwner{requester{peer: sender}, getSizeClass(transfers[0])}), q.config.Loop.Elapsed()
 	capacity, senderCount := q.config.Controller.EstimateCapacity(now+q.getDelayTarget()), q.unverifiedQuota.CountOwners()
 	// The backlog leaves half of the quota free, because a Forward beyond the quota is dropped with all of its payers.
 	maxPayers, maxBacklog := max(capacity/senderCount, 1), min(backlogFactor*capacity, maxOpenPayments/2)/senderCount
-	var admitted []*protocol.Transfer
-	for _, transfer := range transfers {
-		item := queuedTransfer{Transfer: transfer, sender: sender, origin: origin, arrivalTime: now}
+	isFresh := make([]bool, len(transfers))
+	for index, transfer := range transfers {
+		isFresh[index] = source.GetWeight(transfer.Payer) == 0 && q.ready.GetWeight(transfer.Payer) < q.config.Controller.GetSizeLimit()
+	}
+	for index, transfer := range transfers {
+		item := queuedTransfer{Transfer: transfer, sender: sender, origin: origin, arrivalTime: now, isFresh: isFresh[index]}
 		if reason := checkShare(source, transfer.Payer, maxPayers, maxBacklog); reason != NotBusy {
 			q.unverifiedQuota.Release(sender, len(transfer.Payments))
 			q.refuseTransfer(item, reason)
 			continue
 		}
-		source.Push(transfer.Payer, item, len(transfer.Payments))
-		admitted = append(admitted, transfer)
-	}
-	if len(admitted) > 0 {
-		q.verifier.addJob(owner.requester, admitted, q.newVerificationJob(owner, len(admitted)))
+		q.unverified.pushTransfer(source, item)
 	}
 }
 
 // checkShare judges a transfer of payer by its sender's queue alone, so that no sender's forgeries can cause a refusal
 // for another. A payer's first transfer waits for only one payment of each other payer. As in a bounded.Quota,
 // a payer may hold no more of the backlog than remains free.
-func checkShare(source *payerQueue, payer protocol.Address, maxPayers, maxBacklog int) BusyReason {
+func checkShare(source *senderQueue, payer protocol.Address, maxPayers, maxBacklog int) BusyReason {
 	switch own := source.GetWeight(payer); {
 	case own == 0 && source.CountOwners() >= maxPayers:
 		return BusyOverloaded
@@ -150,53 +153,56 @@ func checkShare(source *payerQueue, payer protocol.Address, maxPayers, maxBacklo
 	return NotBusy
 }
 
-// newVerificationJob returns a job for the transferCount transfers that are first in the queue of owner at the job's turn.
-func (q *Queue) newVerificationJob(owner jobOwner, transferCount int) verificationJob {
-	sender, source := owner.peer, q.unverified[owner]
+// takeBatch takes all that is due for a background batch, because only one starts in each iteration of the loop,
+// which may take as long as a block.
+func (q *Queue) takeBatch(isOnLoop bool) (batch []*protocol.Transfer, finishBatch func(invalidIndices []int)) {
+	missingCount, maxPayments := q.countMissing()
+	if isOnLoop {
+		maxPayments = min(maxPayments, MaxBatchTransfers)
+	}
 	var items []queuedTransfer
 	var admissionErrors []error
-	weight := 0
-	return verificationJob{
-		listTransfers: func() (transfers []*protocol.Transfer) {
-			var admitted []queuedTransfer
-			var candidates []*protocol.Transfer
-			for range transferCount {
-				item := source.Pop()
-				if weight += len(item.Payments); q.isClosed || q.faults[sender] != nil {
-					continue
-				}
-				if item.bodyHash = item.BodyHash(); !q.bodyHashes[item.bodyHash] {
-					admitted, candidates = append(admitted, item), append(candidates, item.Transfer)
-				}
+	state, weight := q.config.GetState(), 0
+	for {
+		candidates, transfers := q.takeUnverified(missingCount-weight, maxPayments-weight)
+		if len(candidates) == 0 {
+			break
+		}
+		for index := range state.PrefetchTransfers(transfers) {
+			item := candidates[index]
+			if err := q.checkAdmission(state, item.Transfer); !isDecided(err) {
+				items, admissionErrors, batch = append(items, item), append(admissionErrors, err), append(batch, item.Transfer)
+				weight += len(item.Payments)
 			}
-			if source.GetTotalWeight() == 0 {
-				delete(q.unverified, owner)
-			}
-			if len(candidates) == 0 {
-				return nil
-			}
-			state := q.config.GetState()
-			for index := range state.PrefetchTransfers(candidates) {
-				item := admitted[index]
-				if err := q.checkAdmission(state, item.Transfer); !isDecided(err) {
-					items, admissionErrors, transfers = append(items, item), append(admissionErrors, err), append(transfers, item.Transfer)
-				}
-			}
-			return transfers
-		},
-		finish: func(invalidIndices []int) {
-			q.unverifiedQuota.Release(sender, weight)
-			if len(invalidIndices) > 0 {
-				q.faults[sender] = fmt.Errorf("forwarded transfer %s: %w", items[invalidIndices[0]].ID, protocol.ErrInvalidSignature)
-				return
-			}
-			for index, item := range items {
-				if !q.bodyHashes[item.bodyHash] {
-					q.addTransfer(item, admissionErrors[index])
-				}
-			}
-		},
+		}
 	}
+	q.verifyingWeight += weight
+	return batch, func(invalidIndices []int) {
+		q.verifyingWeight -= weight
+		for _, index := range invalidIndices {
+			q.faults[items[index].sender] = fmt.Errorf("forwarded transfer %s: %w", items[index].ID, protocol.ErrInvalidSignature)
+		}
+		for index, item := range items {
+			if q.faults[item.sender] == nil && !q.bodyHashes[item.bodyHash] {
+				q.addTransfer(item, admissionErrors[index])
+			}
+		}
+	}
+}
+
+// takeUnverified returns up to maxPayments, of which only the first missingCount may be from senders without a fresh
+// transfer. It drops copies, and the transfers of faulty senders.
+func (q *Queue) takeUnverified(missingCount, maxPayments int) (items []queuedTransfer, transfers []*protocol.Transfer) {
+	for weight := 0; q.unverified.weight > 0 && weight < maxPayments && (weight < missingCount || q.unverified.freshWeight > 0); {
+		item := q.unverified.popTransfer(weight >= missingCount)
+		if q.unverifiedQuota.Release(item.sender, len(item.Payments)); q.faults[item.sender] != nil {
+			continue
+		}
+		if item.bodyHash = item.BodyHash(); !q.bodyHashes[item.bodyHash] {
+			items, transfers, weight = append(items, item), append(transfers, item.Transfer), weight+len(item.Payments)
+		}
+	}
+	return items, transfers
 }
 
 // checkAdmission returns why the block after state cannot hold transfer. Without a state, Build decides.
@@ -273,11 +279,11 @@ func (q *Queue) Flush() {
 }
 
 // HasTransfers reports whether any transfer waits for a block.
-func (q *Queue) HasTransfers() bool { return len(q.bodyHashes) > 0 || q.verifier.hasJobs() }
+func (q *Queue) HasTransfers() bool { return len(q.bodyHashes) > 0 || q.CountWaiting() > 0 }
 
-// CountWaiting returns the queued payments, plus the transfers that await verification.
+// CountWaiting returns the queued payments, verified or not.
 func (q *Queue) CountWaiting() int {
-	return q.ready.GetTotalWeight() + q.verifier.jobs.GetTotalWeight()
+	return q.ready.GetTotalWeight() + q.verifyingWeight + q.unverified.weight
 }
 
 // TakeTransfers returns the transfers for the block after parent: up to maxPayments from the payers' queues, and
@@ -303,7 +309,7 @@ func (q *Queue) TakeTransfers(parent *ledger.State, maxPayments int) (transfers 
 		return len(item.Payments)
 	}
 	checkedState := parent
-	if q.ready.GetTotalWeight() <= maxPayments && !q.verifier.hasJobs() {
+	if q.CountWaiting() <= maxPayments {
 		checkedState = nil // A transfer that Build excludes displaces no other.
 	}
 	// The last transfer may exceed the limit, so that a block that leaves transfers behind is full (L3).
@@ -348,4 +354,4 @@ func (q *Queue) ReturnExclusions(exclusions []ledger.Exclusion) {
 }
 
 // Close ends the queue's work when its term has ended.
-func (q *Queue) Close() { q.isClosed = true }
+func (q *Queue) Close() { q.unverified = backlog{} }

@@ -93,8 +93,8 @@ func TestFloodingPayerDelaysNoOtherPayer(t *testing.T) {
 	others := f.forwardTransfers(slices.Repeat(payers[1:], 2)...)
 	require.Len(t, f.refusals, 100)
 	require.Equal(t, ingress.BusyPayerOverShare, f.refusals[flood[admittedCount].Key()])
-	require.Equal(t, flood[:256], f.buildBlock(256))
-	require.ElementsMatch(t, slices.Concat(others, flood[256:512-len(others)]), f.buildBlock(256))
+	require.EqualValues(t, admittedCount+len(others), f.queue.ReportLoad().QueuedPayments)
+	require.ElementsMatch(t, slices.Concat(others, flood[:256-len(others)]), f.buildBlock(256))
 }
 
 func TestQueueRefusesPayersBeyondItsDelayTargetBeforeVerification(t *testing.T) {

@@ -74,7 +74,7 @@ func New(config Config) *Service {
 	s := &Service{table: t, router: router{t, make([]memberRoute, shardCount)}, settlement: settlementTracker{table: t}}
 	s.admitter = admitter{
 		table: t, prover: &prover{table: t, recent: make([]recentBlocks, shardCount)},
-		forwarders: make([]*forwarder, shardCount), verifier: verifier{loop: config.Loop},
+		forwarders: make([]*forwarder, shardCount), verifier: verifier{loop: config.Loop, source: &s.admitter.jobs},
 	}
 	s.timer = query.ScanTimer{Loop: config.Loop, Scan: s.scanTimeouts}
 	config.View.SetObserver(query.Observer{OnRoot: s.observeRoot, OnBlock: s.admitter.prover.observeBlock, OnChange: s.advanceRequests, OnClose: s.observeClose})

@@ -20,16 +20,26 @@ type requester struct {
 	client string
 }
 
-// verifier checks payer signatures in batches, one at a time, which limits that work to one core. It shares
-// that core, and the checks against the state, equally by payments among the size classes of all requesters.
+// verifier checks payer signatures in batches, one at a time, which limits that work to one core.
 type verifier struct {
-	loop host.Host
-	jobs bounded.FairQueue[jobOwner, verificationJob]
-	// countMissing optionally returns the payments that the owner can take now; it calls startBatch when that grows. A batch
-	// holds them all, because only one starts in each iteration of the loop, which may take as long as a block.
-	countMissing   func() int
+	loop           host.Host
+	source         batchSource
 	isRunning      bool
 	isRemainderDue bool
+}
+
+// batchSource decides what a verifier checks next.
+type batchSource interface {
+	// countDue returns the payments to verify now. The source calls startBatch when that grows.
+	countDue() int
+	// takeBatch returns transfers, and the function that takes the indices of those with an invalid signature.
+	takeBatch(isOnLoop bool) (batch []*protocol.Transfer, finishBatch func(invalidIndices []int))
+}
+
+// jobQueue is a member's batchSource. It shares the verifier, and the checks against the state, equally by payments
+// among the size classes of all requesters.
+type jobQueue struct {
+	bounded.FairQueue[jobOwner, verificationJob]
 }
 
 type jobOwner struct {
@@ -44,58 +54,44 @@ type verificationJob struct {
 	finish func(invalidIndices []int)
 }
 
-func (v *verifier) addJob(owner requester, transfers []*protocol.Transfer, job verificationJob) {
-	v.jobs.Push(jobOwner{owner, getSizeClass(transfers...)}, job, max(proposer.CountPayments(transfers), 1))
-	v.startBatch()
-}
-
-func (v *verifier) hasJobs() bool { return v.isRunning || v.jobs.GetTotalWeight() > 0 }
-
-func (v *verifier) getDemand() int {
-	if v.countMissing == nil {
-		return MaxBatchTransfers
-	}
-	return v.countMissing()
-}
-
-func (v *verifier) canStart() bool { return !v.isRunning && v.getDemand() > 0 }
-
 // verifyRemainder verifies, on the loop, the transfers that are too few for a background batch. If a batch is
 // running, they follow it.
 func (v *verifier) verifyRemainder() {
-	if v.isRemainderDue = v.jobs.GetTotalWeight() > 0; v.isRemainderDue && v.canStart() {
+	if v.isRemainderDue = v.source.countDue() > 0; !v.isRunning {
 		v.verifyOnLoop()
 	}
 }
 
 // verifyOnLoop verifies the next batch before it returns.
 func (v *verifier) verifyOnLoop() {
-	if v.jobs.GetTotalWeight() > 0 {
-		batch, finishJobs := v.takeBatch(MaxBatchTransfers)
-		finishJobs(compute.GetEngine(v.loop).VerifyTransfers(batch))
+	if v.source.countDue() > 0 {
+		v.isRemainderDue = false
+		batch, finishBatch := v.source.takeBatch(true)
+		finishBatch(compute.GetEngine(v.loop).VerifyTransfers(batch))
 	}
 }
 
 func (v *verifier) startBatch() {
-	if !v.canStart() || v.jobs.GetTotalWeight() < minBackgroundBatch && !v.isRemainderDue {
+	if dueCount := v.source.countDue(); v.isRunning || dueCount <= 0 || dueCount < minBackgroundBatch && !v.isRemainderDue {
 		return
 	}
-	v.isRunning = true
-	batch, finishJobs := v.takeBatch(max(v.getDemand(), MaxBatchTransfers))
+	v.isRunning, v.isRemainderDue = true, false
+	batch, finishBatch := v.source.takeBatch(false)
 	var invalidIndices []int
 	v.loop.RunBackground(func() { invalidIndices = compute.GetEngine(v.loop).VerifyTransfers(batch) }, func() {
-		finishJobs(invalidIndices)
+		finishBatch(invalidIndices)
 		v.isRunning = false
 		v.startBatch()
 	})
 }
 
-func (v *verifier) takeBatch(maxPayments int) (batch []*protocol.Transfer, finishJobs func(invalidIndices []int)) {
-	v.isRemainderDue = false
+func (q *jobQueue) countDue() int { return q.GetTotalWeight() }
+
+func (q *jobQueue) takeBatch(bool) (batch []*protocol.Transfer, finishBatch func(invalidIndices []int)) {
 	var jobs []verificationJob
 	offsets := []int{0}
-	for paymentCount := 0; paymentCount < maxPayments && v.jobs.GetTotalWeight() > 0; {
-		job := v.jobs.Pop()
+	for paymentCount := 0; paymentCount < MaxBatchTransfers && q.GetTotalWeight() > 0; {
+		job := q.Pop()
 		transfers := job.listTransfers()
 		batch, paymentCount = append(batch, transfers...), paymentCount+proposer.CountPayments(transfers)
 		jobs, offsets = append(jobs, job), append(offsets, len(batch))
