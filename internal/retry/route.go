@@ -112,14 +112,22 @@ func (r *route) suspectLagging(now time.Duration) {
 	}
 }
 
-// selectNode returns the least loaded active member, and avoids previous, which may be nil.
-func (r *route) selectNode(previous *node, now time.Duration) *node {
+// selectNode returns the least loaded active member, and avoids previous, which may be nil. It skips the first
+// members that are not avoided, up to a third of all, which are for reservedLoad other transfers.
+func (r *route) selectNode(previous *node, reservedLoad int, now time.Duration) *node {
 	if previous != nil && !r.hasRecentProof(now) {
 		if entry := r.nodes.selectEntry(previous); entry == r.prover && entry.hasRecentProof(now) && entry != previous {
 			return entry
 		}
 	}
-	members := r.active
+	reservedCount := min((reservedLoad+transfersPerMember-1)/transfersPerMember, len(r.active)/3)
+	members := slices.DeleteFunc(slices.Clone(r.active), func(member *node) bool {
+		if r.isAvoided(member, now) {
+			return false
+		}
+		reservedCount--
+		return reservedCount >= 0
+	})
 	if len(members) == 0 {
 		// While no node is tested, a member is a better guess than an entry node, which would get the load of all shards.
 		if entry := r.nodes.selectEntry(previous); previous != nil || entry.hasAccepted && entry.inFlightCount < transfersPerMember || len(r.trials) == 0 {

@@ -30,6 +30,7 @@ type shard struct {
 	// Since the start of the latest flush.
 	newFlowCount   int
 	isRouteCurrent bool
+	addedCounts    map[protocol.Address]int // Of transfers, by payer.
 }
 
 func newShard(config *Config, nodes *nodeTable, hedgeDelay time.Duration) *shard {
@@ -40,6 +41,7 @@ func newShard(config *Config, nodes *nodeTable, hedgeDelay time.Duration) *shard
 		config: config, route: route{nodes: nodes, random: config.Random, hedgeDelay: hedgeDelay},
 		flows: []*flow{newFlow(newCongestionWindow(), hedgeDelay), blocked, unproven}, blocked: blocked, unproven: unproven,
 		payerFlows: make(map[protocol.Address]*flow), expired: expiredSet{lookUp: config.LookUpExpired, dueTime: never}, entryTime: never,
+		addedCounts: make(map[protocol.Address]int),
 	}
 }
 
@@ -54,6 +56,25 @@ func (s *shard) getFlow(transfer *Transfer) *flow {
 		return own
 	}
 	return s.flows[0]
+}
+
+// addTransfer gives a payer that fills a batch between two flushes its own flow, without waiting for a refusal.
+func (s *shard) addTransfer(transfer *Transfer) {
+	if s.payerFlows[transfer.Payer] == nil {
+		if s.addedCounts[transfer.Payer]++; s.addedCounts[transfer.Payer] > maxBatchPayments {
+			s.addPayerFlow(transfer.Payer)
+		}
+	}
+	s.queueTransfer(transfer)
+}
+
+// getReservedLoad returns the number of transfers for which f must leave members free. A busy payer saturates
+// the members that it uses, whose proofs are then seconds late for every payer.
+func (s *shard) getReservedLoad(f *flow) int {
+	if shared := s.flows[0]; f != shared {
+		return shared.inFlightCount
+	}
+	return 0
 }
 
 func (s *shard) queueTransfer(transfer *Transfer) {
@@ -122,6 +143,7 @@ func (s *shard) flushTransfers(now time.Duration) (isBacklogged bool) {
 		s.moveToPayerFlows()
 	}
 	s.newFlowCount, s.isRouteCurrent = 0, false
+	clear(s.addedCounts)
 	load := 0
 	for _, f := range s.flows {
 		for _, transfer := range f.takeOverdue(now) {
@@ -200,7 +222,7 @@ func (s *shard) sendQueued(f *flow, source *queue, load int, now time.Duration) 
 		for _, member := range trials {
 			s.config.SendTransfers(member.id, []*Transfer{first})
 		}
-		target := s.route.selectNode(first.lastNode, now)
+		target := s.route.selectNode(first.lastNode, s.getReservedLoad(f), now)
 		if target.isFull() {
 			return
 		}

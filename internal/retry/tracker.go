@@ -130,7 +130,7 @@ func (t *Tracker) AddTransfer(transfer *Transfer, now time.Duration) {
 	t.openCount++
 	transfer.Status, transfer.sequence, transfer.startTime = receipt.StatusUnknown, t.lastSequence, now
 	transfer.duplicate, t.undecided[transfer.BodyHash] = t.undecided[transfer.BodyHash], transfer
-	t.shards[transfer.Shard].queueTransfer(transfer)
+	t.shards[transfer.Shard].addTransfer(transfer)
 }
 
 // CancelTransfer makes transfer done, without a call of OnUpdate. It may still commit.
