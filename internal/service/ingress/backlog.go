@@ -2,21 +2,21 @@ package ingress
 
 import (
 	"slices"
+
+	"github.com/salvora/salvora/protocol"
 )
 
 // backlog holds a leader's unverified transfers. It serves one payment of each sender and size class in turn, and is
 // fair among the payers of each. The payers are unproven here, so they must not affect another sender's share.
 type backlog struct {
-	turns []*senderQueue // None is empty.
-	// weight counts all payments, and freshWeight those of the transfers with isFresh.
-	weight, freshWeight int
+	turns  []*senderQueue // None is empty.
+	weight int            // In payments.
 }
 
 type senderQueue struct {
 	payerQueue
-	owner       jobOwner
-	freshWeight int
-	skipCount   int // The turns that its latest transfer has used in advance.
+	owner     jobOwner
+	skipCount int // The turns that its latest transfer has used in advance.
 }
 
 // getQueue returns the queue of owner, or a new one for pushTransfer.
@@ -32,32 +32,48 @@ func (b *backlog) pushTransfer(source *senderQueue, item queuedTransfer) {
 		b.turns = append(b.turns, source)
 	}
 	source.Push(item.Payer, item, len(item.Payments))
-	b.addWeight(source, item.isFresh, len(item.Payments))
+	b.weight += len(item.Payments)
 }
 
-// popTransfer removes the next transfer. With requiresFresh, it skips the senders that have no fresh transfer.
-// A sender must qualify.
-func (b *backlog) popTransfer(requiresFresh bool) queuedTransfer {
-	for {
+// popTransfer removes the next transfer of the senders that have a payer for which isEligible returns true.
+func (b *backlog) popTransfer(isEligible func(protocol.Address) bool) (item queuedTransfer, found bool) {
+	for remainingCount := len(b.turns); remainingCount > 0; {
 		source := b.turns[0]
 		switch b.turns = append(b.turns[1:], source); {
-		case requiresFresh && source.freshWeight == 0:
+		case !source.hasPayer(isEligible):
+			remainingCount--
 		case source.skipCount > 0:
 			source.skipCount--
+			remainingCount = len(b.turns)
 		default:
-			item := source.Pop()
+			item = source.Pop()
 			if source.skipCount = len(item.Payments) - 1; source.GetTotalWeight() == 0 {
 				b.turns = b.turns[:len(b.turns)-1]
 			}
-			b.addWeight(source, item.isFresh, -len(item.Payments))
-			return item
+			b.weight -= len(item.Payments)
+			return item, true
 		}
 	}
+	return item, false
 }
 
-func (b *backlog) addWeight(source *senderQueue, isFresh bool, weight int) {
-	if b.weight += weight; isFresh {
-		b.freshWeight += weight
-		source.freshWeight += weight
+// countPayers adds up the payers of the senders that popTransfer would serve.
+func (b *backlog) countPayers(isEligible func(protocol.Address) bool) (count int) {
+	for _, source := range b.turns {
+		if source.hasPayer(isEligible) {
+			count += source.CountOwners()
+		}
 	}
+	return count
+}
+
+func isAnyPayer(protocol.Address) bool { return true }
+
+func (s *senderQueue) hasPayer(isEligible func(protocol.Address) bool) bool {
+	for item := range s.ListFirstItems() {
+		if isEligible(item.Payer) {
+			return true
+		}
+	}
+	return false
 }

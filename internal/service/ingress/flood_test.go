@@ -106,3 +106,27 @@ func TestUnverifiedBacklogOfOnePayerNeitherDelaysNorRefusesOthers(t *testing.T) 
 		require.Equal(t, ingress.BusyPayerOverShare, reason)
 	}
 }
+
+func TestFloodTakesHalfOfWhatOtherPayersLeave(t *testing.T) {
+	f := newQueueFixture(t)
+	payers := f.listPayers(101)
+	flood := f.forwardTransfers(slices.Repeat(payers[:1], f.capacity)...)
+	others := f.forwardTransfers(payers[1:]...)
+	require.ElementsMatch(t, slices.Concat(others, flood[:450]), f.buildBlock(1000))
+	require.Equal(t, flood[450:1450], f.buildBlock(1000))
+}
+
+func TestFloodThroughManySendersNeitherDelaysNorRefusesOtherPayers(t *testing.T) {
+	f := newQueueFixture(t)
+	payers := f.listPayers(300)
+	flood := make([]*protocol.Transfer, 0, 50*40)
+	for range cap(flood) {
+		flood = append(flood, f.NewTransfer(payers[0], f.Payee, 1))
+	}
+	for sender := range 50 {
+		require.NoError(t, f.queue.AddForward(protocol.ValidatorID(2+sender), &ingress.Forward{Transfers: flood[40*sender:][:40]}))
+	}
+	others := f.forwardTransfers(append(slices.Repeat(payers[1:2], 100), payers[2:]...)...)
+	require.Empty(t, f.refusals)
+	require.Subset(t, f.buildBlock(1000), others)
+}

@@ -23,6 +23,8 @@ const (
 	// backlogFactor is the work, in delay targets, that a Queue admits behind those first transfers. It delays only its
 	// own payers, and must outlast the time to a proof, after which a client sends more (L6).
 	backlogFactor = 8
+	// minShareDivisor gives the part of a block that a payer may always take, so that many payers together fill it.
+	minShareDivisor = 8
 )
 
 // QueueConfig holds the dependencies of a Queue.
@@ -37,14 +39,15 @@ type QueueConfig struct {
 
 // Queue holds a shard leader's transfers for one term. It serves payers in turn, and each payer in arrival order.
 // It admits or refuses a transfer on arrival, and verifies only one block ahead, so a backlog delays no block.
-// A second block is for the payers without a backlog, whose transfers would otherwise miss the next block.
+// A second block is for the payers with little in the first, whose transfers would otherwise miss the next block.
 type Queue struct {
 	config QueueConfig
 
 	verifier        verifier
 	unverifiedQuota *bounded.Quota[protocol.ValidatorID]
 	unverified      backlog
-	verifyingWeight int // Of the batches that have not finished.
+	verifyingWeight int                      // Of the batches that have not finished.
+	batchWeights    map[protocol.Address]int // Empty outside takeBatch.
 	// faults holds the senders of an invalid signature, which an honest validator never forwards.
 	faults  map[protocol.ValidatorID]error
 	replies map[protocol.ValidatorID]*Acknowledgement // Until the next Flush.
@@ -68,7 +71,6 @@ type queuedTransfer struct {
 	bodyHash       protocol.Hash
 	sender, origin protocol.ValidatorID
 	arrivalTime    time.Duration
-	isFresh        bool // Before its Forward, its payer had no unverified transfer from its sender, and less than a block of verified ones.
 }
 
 // NewQueue returns an empty Queue, whose methods run on config.Loop.
@@ -77,6 +79,7 @@ func NewQueue(config QueueConfig) *Queue {
 		config:          config,
 		unverifiedQuota: bounded.NewQuota[protocol.ValidatorID]("peer", maxOpenPayments),
 		heldQuota:       bounded.NewQuota[protocol.ValidatorID]("peer", protocol.MaxBlockPayments),
+		batchWeights:    make(map[protocol.Address]int),
 		faults:          make(map[protocol.ValidatorID]error),
 		replies:         make(map[protocol.ValidatorID]*Acknowledgement),
 		bodyHashes:      make(map[protocol.Hash]bool),
@@ -85,17 +88,28 @@ func NewQueue(config QueueConfig) *Queue {
 	return q
 }
 
-// countMissing returns the payments by which the verified transfers fall short of a block of two short intervals, and
-// the higher limit for fresh transfers, which overtake all but the first transfer of each payer.
-func (q *Queue) countMissing() (missingCount, freshCount int) {
-	blockSize := min(2*q.config.Controller.GetSizeLimit(), protocol.MaxBlockPayments)
+// getBlockSize returns the payments of a full block after two short intervals.
+func (q *Queue) getBlockSize() int {
+	return min(2*q.config.Controller.GetSizeLimit(), protocol.MaxBlockPayments)
+}
+
+// isLight reports whether payer has less than its largest share of a block after one short interval, in ready and in
+// the batch that is being formed.
+func (q *Queue) isLight(payer protocol.Address) bool {
+	return 4*(q.ready.GetWeight(payer)+q.batchWeights[payer]) < q.getBlockSize()
+}
+
+// countMissing returns the payments by which the verified transfers fall short of a block, and
+// the higher limit for light payers, which overtake all but the first transfer of each payer.
+func (q *Queue) countMissing() (missingCount, lightCount int) {
+	blockSize := q.getBlockSize()
 	missingCount = blockSize - q.ready.GetTotalWeight()
 	return missingCount, blockSize + min(missingCount, -q.ready.CountOwners())
 }
 
 func (q *Queue) countDue() int {
-	missingCount, freshCount := q.countMissing()
-	return max(min(missingCount, q.unverified.weight), min(freshCount, q.unverified.freshWeight))
+	missingCount, lightCount := q.countMissing()
+	return max(min(missingCount, q.unverified.weight), min(lightCount, q.unverified.countPayers(q.isLight)))
 }
 
 // AddForward takes a Forward for the queue's term. It does not acknowledge one that exceeds the sender's quota.
@@ -125,12 +139,10 @@ func (q *Queue) addUnverified(sender, origin protocol.ValidatorID, transfers []*
 	capacity, senderCount := q.config.Controller.EstimateCapacity(now+q.getDelayTarget()), q.unverifiedQuota.CountOwners()
 	// The backlog leaves half of the quota free, because a Forward beyond the quota is dropped with all of its payers.
 	maxPayers, maxBacklog := max(capacity/senderCount, 1), min(backlogFactor*capacity, maxOpenPayments/2)/senderCount
-	isFresh := make([]bool, len(transfers))
-	for index, transfer := range transfers {
-		isFresh[index] = source.GetWeight(transfer.Payer) == 0 && q.ready.GetWeight(transfer.Payer) < q.config.Controller.GetSizeLimit()
-	}
-	for index, transfer := range transfers {
-		item := queuedTransfer{Transfer: transfer, sender: sender, origin: origin, arrivalTime: now, isFresh: isFresh[index]}
+	// A sender may also use the payers that the others leave unused, such as those that forward only a flood.
+	maxPayers = max(maxPayers, source.CountOwners()+capacity-q.unverified.countPayers(isAnyPayer))
+	for _, transfer := range transfers {
+		item := queuedTransfer{Transfer: transfer, sender: sender, origin: origin, arrivalTime: now}
 		if reason := checkShare(source, transfer.Payer, maxPayers, maxBacklog); reason != NotBusy {
 			q.unverifiedQuota.Release(sender, len(transfer.Payments))
 			q.refuseTransfer(item, reason)
@@ -140,8 +152,8 @@ func (q *Queue) addUnverified(sender, origin protocol.ValidatorID, transfers []*
 	}
 }
 
-// checkShare judges a transfer of payer by its sender's queue alone, so that no sender's forgeries can cause a refusal
-// for another. A payer's first transfer waits for only one payment of each other payer. As in a bounded.Quota,
+// checkShare judges a transfer of payer by its sender's queue, so that no sender's forgeries can take the equal share
+// of another. A payer's first transfer waits for only one payment of each other payer. As in a bounded.Quota,
 // a payer may hold no more of the backlog than remains free.
 func checkShare(source *senderQueue, payer protocol.Address, maxPayers, maxBacklog int) BusyReason {
 	switch own := source.GetWeight(payer); {
@@ -176,6 +188,7 @@ func (q *Queue) takeBatch(isOnLoop bool) (batch []*protocol.Transfer, finishBatc
 			}
 		}
 	}
+	clear(q.batchWeights)
 	q.verifyingWeight += weight
 	return batch, func(invalidIndices []int) {
 		q.verifyingWeight -= weight
@@ -190,16 +203,23 @@ func (q *Queue) takeBatch(isOnLoop bool) (batch []*protocol.Transfer, finishBatc
 	}
 }
 
-// takeUnverified returns up to maxPayments, of which only the first missingCount may be from senders without a fresh
-// transfer. It drops copies, and the transfers of faulty senders.
+// takeUnverified returns up to maxPayments, of which only the first missingCount may be from senders without a light
+// payer. It drops copies, and the transfers of faulty senders.
 func (q *Queue) takeUnverified(missingCount, maxPayments int) (items []queuedTransfer, transfers []*protocol.Transfer) {
-	for weight := 0; q.unverified.weight > 0 && weight < maxPayments && (weight < missingCount || q.unverified.freshWeight > 0); {
-		item := q.unverified.popTransfer(weight >= missingCount)
+	for weight, isEligible := 0, isAnyPayer; weight < maxPayments; {
+		if weight >= missingCount {
+			isEligible = q.isLight
+		}
+		item, found := q.unverified.popTransfer(isEligible)
+		if !found {
+			break
+		}
 		if q.unverifiedQuota.Release(item.sender, len(item.Payments)); q.faults[item.sender] != nil {
 			continue
 		}
 		if item.bodyHash = item.BodyHash(); !q.bodyHashes[item.bodyHash] {
 			items, transfers, weight = append(items, item), append(transfers, item.Transfer), weight+len(item.Payments)
+			q.batchWeights[item.Payer] += len(item.Payments)
 		}
 	}
 	return items, transfers
@@ -288,6 +308,9 @@ func (q *Queue) CountWaiting() int {
 
 // TakeTransfers returns the transfers for the block after parent: up to maxPayments from the payers' queues, and
 // up to as many of the held ones. ReturnExclusions must follow.
+//
+// Beside other payers, a payer takes no more of a block than remains free. maxPayments is the size at which the committee
+// saturates, and that would delay every other payer for as long as one payer's backlog lasts.
 func (q *Queue) TakeTransfers(parent *ledger.State, maxPayments int) (transfers []*protocol.Transfer) {
 	q.Flush()
 	held := q.held
@@ -313,6 +336,7 @@ func (q *Queue) TakeTransfers(parent *ledger.State, maxPayments int) (transfers 
 		checkedState = nil // A transfer that Build excludes displaces no other.
 	}
 	// The last transfer may exceed the limit, so that a block that leaves transfers behind is full (L3).
+	takenCounts := make(map[protocol.Address]int)
 	for free := maxPayments; free > 0; {
 		if maxPayments-free >= proposer.FullBlockPayments {
 			checkedState = nil // The block counts as full. More lookups would lower the leader's rate when it has a backlog.
@@ -324,6 +348,12 @@ func (q *Queue) TakeTransfers(parent *ledger.State, maxPayments int) (transfers 
 		}
 		item := q.ready.Pop()
 		free -= takeTransfer(item, q.checkAdmission(checkedState, item.Transfer))
+		takenCounts[item.Payer] += len(item.Payments)
+		hasShare := takenCounts[item.Payer] >= max(free, maxPayments/minShareDivisor) && len(takenCounts) > 1
+		if hasShare && q.ready.GetWeight(item.Payer) > 0 && maxPayments-free >= proposer.FullBlockPayments {
+			q.config.Controller.MarkFull()
+			break
+		}
 	}
 	free := maxPayments
 	for _, item := range held {

@@ -47,7 +47,8 @@ type Controller struct {
 	peakLimit   int // The highest recent limit.
 	uncertified []uncertifiedBlock
 	// isProbing limits the first block after a term without any, whose first block may have been too large.
-	isProbing bool
+	isProbing    bool
+	isMarkedFull bool
 
 	lastStart, stallEndTime time.Duration
 	latency                 time.Duration // 0 before the first certificate.
@@ -59,7 +60,7 @@ type uncertifiedBlock struct {
 	size      int
 	// flightSize adds the blocks that were uncertified when this one started.
 	flightSize int
-	isFull     bool // It has at least three quarters of its limit.
+	isFull     bool // It has at least three quarters of its limit, or see MarkFull.
 }
 
 // NewController returns the Controller of a term that follows the final blocks in history, and then
@@ -134,6 +135,10 @@ func (c *Controller) EstimateCapacity(deadline time.Duration) int {
 // GetLatency returns the time from the start of the latest certified block to its certificate.
 func (c *Controller) GetLatency() time.Duration { return c.latency }
 
+// MarkFull makes the next proposal count as full, because a payer has reached its share of the limit. The limit then
+// falls until the latency is that share of the target.
+func (c *Controller) MarkFull() { c.isMarkedFull = true }
+
 // ObserveProposal takes a block that the leader started to build at startTime.
 func (c *Controller) ObserveProposal(block *protocol.ShardBlock, startTime time.Duration) {
 	size := MeasureSize(block)
@@ -141,11 +146,12 @@ func (c *Controller) ObserveProposal(block *protocol.ShardBlock, startTime time.
 	for _, earlier := range c.uncertified {
 		flightSize += earlier.size
 	}
-	c.uncertified = append(c.uncertified, uncertifiedBlock{block.Header.Height, startTime, size, flightSize, size >= c.getFullSize(startTime)*3/4})
+	isFull := c.isMarkedFull || size >= c.getFullSize(startTime)*3/4
+	c.uncertified = append(c.uncertified, uncertifiedBlock{block.Header.Height, startTime, size, flightSize, isFull})
 	if !c.isProbing { // A full block follows a probe at once.
 		c.lastStart = startTime
 	}
-	c.isProbing = false
+	c.isProbing, c.isMarkedFull = false, false
 }
 
 // ObserveCertificate takes the certificate of the proposal at height.
