@@ -112,22 +112,36 @@ func (r *route) suspectLagging(now time.Duration) {
 	}
 }
 
-// selectNode returns the least loaded active member, and avoids previous, which may be nil. It skips the first
-// members that are not avoided, up to a third of all, which are for reservedLoad other transfers.
-func (r *route) selectNode(previous *node, reservedLoad int, now time.Duration) *node {
-	if previous != nil && !r.hasRecentProof(now) {
-		if entry := r.nodes.selectEntry(previous); entry == r.prover && entry.hasRecentProof(now) && entry != previous {
-			return entry
-		}
+// competition describes the other flows of a shard. A busy payer saturates the members that it uses, whose proofs
+// are then seconds late for every payer.
+type competition struct {
+	transferCount int
+	hasPriority   bool // They get the first members that are not avoided, up to a third of all, to themselves.
+}
+
+// listUsable returns the active members that are not reserved for others.
+func (r *route) listUsable(others competition, now time.Duration) []*node {
+	if !others.hasPriority {
+		return r.active
 	}
-	reservedCount := min((reservedLoad+transfersPerMember-1)/transfersPerMember, len(r.active)/3)
-	members := slices.DeleteFunc(slices.Clone(r.active), func(member *node) bool {
+	reservedCount := min((others.transferCount+transfersPerMember-1)/transfersPerMember, len(r.active)/3)
+	return slices.DeleteFunc(slices.Clone(r.active), func(member *node) bool {
 		if r.isAvoided(member, now) {
 			return false
 		}
 		reservedCount--
 		return reservedCount >= 0
 	})
+}
+
+// selectNode returns the least loaded usable member, and avoids previous, which may be nil.
+func (r *route) selectNode(previous *node, others competition, now time.Duration) *node {
+	if previous != nil && !r.hasRecentProof(now) {
+		if entry := r.nodes.selectEntry(previous); entry == r.prover && entry.hasRecentProof(now) && entry != previous {
+			return entry
+		}
+	}
+	members := r.listUsable(others, now)
 	if len(members) == 0 {
 		// While no node is tested, a member is a better guess than an entry node, which would get the load of all shards.
 		if entry := r.nodes.selectEntry(previous); previous != nil || entry.hasAccepted && entry.inFlightCount < transfersPerMember || len(r.trials) == 0 {
@@ -135,16 +149,17 @@ func (r *route) selectNode(previous *node, reservedLoad int, now time.Duration) 
 		}
 		members = r.trials
 	}
+	penalty := avoidanceCost + others.transferCount // Their backlog at the timely members must not outweigh it.
 	computeCost := func(member *node) int {
 		cost := member.inFlightCount
 		if r.isAvoided(member, now) || now-member.refusalTime < r.hedgeDelay/2 {
-			cost += avoidanceCost
+			cost += penalty
 		}
 		if member.isFull() {
 			return math.MaxInt32
 		}
 		if member == previous {
-			cost += 2 * avoidanceCost
+			cost += 2 * penalty
 		}
 		return cost
 	}

@@ -68,13 +68,12 @@ func (s *shard) addTransfer(transfer *Transfer) {
 	s.queueTransfer(transfer)
 }
 
-// getReservedLoad returns the number of transfers for which f must leave members free. A busy payer saturates
-// the members that it uses, whose proofs are then seconds late for every payer.
-func (s *shard) getReservedLoad(f *flow) int {
+// getCompetition takes the load of all flows.
+func (s *shard) getCompetition(f *flow, load int) competition {
 	if shared := s.flows[0]; f != shared {
-		return shared.inFlightCount
+		return competition{transferCount: shared.inFlightCount, hasPriority: true}
 	}
-	return 0
+	return competition{transferCount: max(load-f.inFlightCount-f.countQueued(), 0)}
 }
 
 func (s *shard) queueTransfer(transfer *Transfer) {
@@ -222,7 +221,7 @@ func (s *shard) sendQueued(f *flow, source *queue, load int, now time.Duration) 
 		for _, member := range trials {
 			s.config.SendTransfers(member.id, []*Transfer{first})
 		}
-		target := s.route.selectNode(first.lastNode, s.getReservedLoad(f), now)
+		target := s.route.selectNode(first.lastNode, s.getCompetition(f, load), now)
 		if target.isFull() {
 			return
 		}
