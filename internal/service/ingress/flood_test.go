@@ -130,3 +130,16 @@ func TestFloodThroughManySendersNeitherDelaysNorRefusesOtherPayers(t *testing.T)
 	require.Empty(t, f.refusals)
 	require.Subset(t, f.buildBlock(1000), others)
 }
+
+func TestL6OnePayerFillsBlocksAfterAStall(t *testing.T) {
+	f := newQueueFixture(t)
+	payers := f.listPayers(2)
+	f.World.RunFor(3 * time.Second)
+	f.history.AddBlock(new(protocol.ShardBlock), f.Elapsed())
+	f.forwardTransfers(append(slices.Repeat(payers[:1], f.capacity), payers[1])...)
+	require.Len(t, f.buildBlock(1001), 1001)
+
+	f.World.RunFor(9 * time.Second)
+	f.forwardTransfers(payers[1])
+	require.Len(t, f.buildBlock(1001), 501)
+}

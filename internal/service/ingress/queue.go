@@ -310,7 +310,7 @@ func (q *Queue) CountWaiting() int {
 // up to as many of the held ones. ReturnExclusions must follow.
 //
 // Beside other payers, a payer takes no more of a block than remains free. maxPayments is the size at which the committee
-// saturates, and that would delay every other payer for as long as one payer's backlog lasts.
+// saturates, and that would delay every other payer for as long as one payer's backlog lasts. The backlog of a stall is exempt.
 func (q *Queue) TakeTransfers(parent *ledger.State, maxPayments int) (transfers []*protocol.Transfer) {
 	q.Flush()
 	held := q.held
@@ -336,7 +336,7 @@ func (q *Queue) TakeTransfers(parent *ledger.State, maxPayments int) (transfers 
 		checkedState = nil // A transfer that Build excludes displaces no other.
 	}
 	// The last transfer may exceed the limit, so that a block that leaves transfers behind is full (L3).
-	takenCounts := make(map[protocol.Address]int)
+	takenCounts, isDraining := make(map[protocol.Address]int), q.config.Controller.IsDraining(q.config.Loop.Elapsed())
 	for free := maxPayments; free > 0; {
 		if maxPayments-free >= proposer.FullBlockPayments {
 			checkedState = nil // The block counts as full. More lookups would lower the leader's rate when it has a backlog.
@@ -349,7 +349,7 @@ func (q *Queue) TakeTransfers(parent *ledger.State, maxPayments int) (transfers 
 		item := q.ready.Pop()
 		free -= takeTransfer(item, q.checkAdmission(checkedState, item.Transfer))
 		takenCounts[item.Payer] += len(item.Payments)
-		hasShare := takenCounts[item.Payer] >= max(free, maxPayments/minShareDivisor) && len(takenCounts) > 1
+		hasShare := takenCounts[item.Payer] >= max(free, maxPayments/minShareDivisor) && len(takenCounts) > 1 && !isDraining
 		if hasShare && q.ready.GetWeight(item.Payer) > 0 && maxPayments-free >= proposer.FullBlockPayments {
 			q.config.Controller.MarkFull()
 			break

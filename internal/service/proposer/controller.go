@@ -135,6 +135,11 @@ func (c *Controller) EstimateCapacity(deadline time.Duration) int {
 // GetLatency returns the time from the start of the latest certified block to its certificate.
 func (c *Controller) GetLatency() time.Duration { return c.latency }
 
+// IsDraining reports whether the shard may still have the backlog of a stall, which must not be taken for a flood (L6).
+func (c *Controller) IsDraining(now time.Duration) bool {
+	return c.history.pauseDuration > c.parameters.LeaderTimeout && now < c.history.getDrainEndTime()
+}
+
 // MarkFull makes the next proposal count as full, because a payer has reached its share of the limit. The limit then
 // falls until the latency is that share of the target.
 func (c *Controller) MarkFull() { c.isMarkedFull = true }
