@@ -80,3 +80,6 @@ assignment vector changed with the rule. Epoch 0 still has no scores.
 
 With the change, that scenario passed with a p99 of 2.0 s. Its load also began in epoch 1. In `handover-weak-movers`, whose load began
 in epoch 0, the first 10 s still had a p99 of 8.7 s. Each ran once.
+
+Format 2 needs two leaders again, so slow members [can lead in epoch 1](block-alignment.md). That remains open. We rejected the use of a single measurement on paper,
+both as a score and as a member's reason to decline: one lying leader would then choose its committee's candidates.

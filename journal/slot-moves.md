@@ -125,3 +125,18 @@ same slot, and 16 of 200 seeds lost funds.
 | The source's inbound streams are not drained | 2 |
 | A read ignores the slot version of its tokens | 1 |
 | The source's outbound streams are not drained | **0**; `TestS17MoveCompletesOnlyAfterEveryStep` has a case for it |
+
+## Changes of leader during a freeze
+
+With format 2, `shifting-hot-spot` missed its limit with 3.36 s. In shorter copies, the slowest moves overlapped a change of leader in the source or the destination.
+The root now postpones a freeze at the start and in the last quarter of their terms. The source's leader also sends no copy, which took 200-540 kB.
+A postponed move uses more of its 96 root blocks: one needed 15 of those 24 s.
+
+| Run, measured once each | Before | After |
+|---|---|---|
+| 4 committees of 25 for 65 s, on one shared machine | 3.3-4.3 s with a change of leader, 1.9-2.0 s without | 1.6-1.9 s |
+| `shifting-hot-spot` | **3.36 s**, on other machines | **5.09 s**; 5 of 12 moves exceeded 3 s, and one was aborted |
+
+**The scenario still fails, and the full-size runs show no gain.** The later one (2b5c5d8) met its other limits. It had only six machines of 8 cores, with load averages of 20-31,
+and one of them also ran the client and another scenario's checker. Windows without a move had a p99 of up to 3.3 s.
+In the worst batch, the leader of one destination became slow after the freeze, and the fence needs a block from every shard. The cause of another batch's 3.66 s is not isolated.

@@ -43,3 +43,15 @@ In `sustained-rate`, one committee then committed 100-230/s for 10 s, and its sl
 
 `overload` also exceeded its growth limit of 1.2, with about 1.3 for memory and 1.45 for disk, and one validator was not ready afterwards.
 Its recovery probably cannot pass with this client, which resends a backlog until it expires and so keeps the leader's queue full.
+[Two changes to the client](overload-recovery.md) later fixed that.
+
+## Movers, and chains of declines
+
+At 2091e0e, `hot-payee` missed with 4.74 s on the same kind of machines. Its logs showed two faults.
+
+- The count of slow votes started empty in each shard. A mover with 0.12 cores accepted a term 7 s after it had caught up, and that window's p99 was 6.0 s. The count now covers all shards.
+- Capacities within one class differ by noise, so up to four slow nominees declined in turn, for 4 s. A decline now passes to a candidate with twice the capacity, where one exists.
+  A cheater with a high false capacity could already narrow the draw that far. Now one with half of that capacity can too.
+
+With both changes `hot-payee` passed, and nothing expired (measured once, on one machine of 32 cores). Every leader from 60 s until the load ended was unthrottled, and no term needed a second decline.
+The step from 200/s still cost each committee a slow leader and a slow standby, with a p99 of 8.7 s in the worst window. The scenario's limit starts later.
