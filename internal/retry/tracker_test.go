@@ -142,15 +142,20 @@ func TestBurstOfOnePayerDelaysNoOther(t *testing.T) {
 	require.Less(t, f.sentCount, 5*f.addedCount/2)
 }
 
-func TestNewTransfersDoNotWaitForTheBacklogOfAnOverload(t *testing.T) {
-	f := newFixture(t)
-	f.blockLimit = 250
+// limitQueue makes the committee refuse transfers with reason while maxLength are queued.
+func (f *fixture) limitQueue(maxLength int, reason salvorav1.BusyReason) {
 	f.getBusyReason = func(*Transfer) salvorav1.BusyReason {
-		if len(f.queue) >= 4*f.blockLimit {
-			return salvorav1.BusyReason_BUSY_REASON_COMMITTEE_OVERLOADED
+		if len(f.queue) >= maxLength {
+			return reason
 		}
 		return 0
 	}
+}
+
+func TestNewTransfersDoNotWaitForTheBacklogOfAnOverload(t *testing.T) {
+	f := newFixture(t)
+	f.blockLimit = 250
+	f.limitQueue(4*f.blockLimit, salvorav1.BusyReason_BUSY_REASON_COMMITTEE_OVERLOADED)
 	f.addLoad("overload", 2500, 0, 10*time.Second)
 	f.addLoad("later", 500, 13*time.Second, 10*time.Second)
 	f.runUntilDone()
@@ -162,12 +167,7 @@ func TestNewTransfersDoNotWaitForTheBacklogOfAnOverload(t *testing.T) {
 func TestLastingOverloadLeavesNoQueueAtTheLeader(t *testing.T) {
 	f := newFixture(t)
 	f.blockLimit = 500
-	f.getBusyReason = func(*Transfer) salvorav1.BusyReason {
-		if len(f.queue) >= 32*f.blockLimit {
-			return salvorav1.BusyReason_BUSY_REASON_PAYER_OVER_SHARE
-		}
-		return 0
-	}
+	f.limitQueue(32*f.blockLimit, salvorav1.BusyReason_BUSY_REASON_PAYER_OVER_SHARE)
 	for payer := range 300 {
 		f.addLoad(strconv.Itoa(payer), 20, 0, 45*time.Second)
 	}

@@ -104,11 +104,17 @@ func TestInterruptedPayoutIsNotRepeatedUnderAnotherName(t *testing.T) {
 	f.requirePayments(rows...)
 }
 
+func (f *fixture) openRecord(t *testing.T) *record {
+	t.Helper()
+	stored, err := openRecord(f.Record, f.GroupCounts, f.Networks, f.Key.Public())
+	require.NoError(t, err)
+	return stored
+}
+
 func TestTruncatedRecordPaysNothing(t *testing.T) {
 	f, rows := newFixture(t), buildRows(groupSize+1)
 	require.NoError(t, f.payRows(rows...))
-	stored, err := openRecord(f.Record, f.GroupCounts, f.Networks, f.Key.Public())
-	require.NoError(t, err)
+	stored := f.openRecord(t)
 	for _, number := range []uint64{1, 0} {
 		require.NoError(t, f.Record.Remove(stored.getFileName(number)))
 		require.ErrorIs(t, f.payRows(rows...), ErrTruncatedRecord)
@@ -119,8 +125,7 @@ func TestTruncatedRecordPaysNothing(t *testing.T) {
 func TestOlderCopyOfARecordPaysNothingAtAnotherPath(t *testing.T) {
 	f, rows := newFixture(t), buildRows(groupSize+1)
 	require.NoError(t, f.payRows(rows...))
-	stored, err := openRecord(f.Record, f.GroupCounts, f.Networks, f.Key.Public())
-	require.NoError(t, err)
+	stored := f.openRecord(t)
 	require.NoError(t, f.Record.Remove(stored.getFileName(1)))
 	f.GroupCounts.ByPath = newFixture(t).GroupCounts.ByPath
 	require.ErrorIs(t, f.payRows(rows...), ErrTruncatedRecord)
@@ -129,8 +134,7 @@ func TestOlderCopyOfARecordPaysNothingAtAnotherPath(t *testing.T) {
 
 func TestCountFileOfALaterVersionPaysNothing(t *testing.T) {
 	f := newFixture(t)
-	stored, err := openRecord(f.Record, f.GroupCounts, f.Networks, f.Key.Public())
-	require.NoError(t, err)
+	stored := f.openRecord(t)
 	require.NoError(t, storage.WriteFile(f.GroupCounts.ByPath, stored.directory, []byte{countFileVersion + 1, 0}))
 	require.ErrorContains(t, f.payRows(buildRows(1)...), "version is 2")
 	f.requirePayments()
