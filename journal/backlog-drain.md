@@ -21,7 +21,7 @@ Two alternatives were rejected on paper. A retry budget is the same controller u
 wait would refuse the busy payer right after each stall.
 
 The costs: a flooding payer's transfers wait longer before their refusal, and members forward a longer backlog to each new leader.
-A load report then counted only verified transfers. [The work on floods](flood-fairness.md#one-payer-above-the-committees-capacity) made it count all.
+A load report then counted only verified transfers. [The work on floods](flood-fairness.md) made it count all.
 
 ## Results
 

@@ -107,7 +107,7 @@ The 4 views keep the time that the detection of a duplicate process had before.
 - A nominee's deadline now waits for a new run. With three silent nominees a term lasted 31.5-33 s (simulated), above the design's 30 s.
   Terms now [have a limit](root-long-runs.md#silent-nominees-changes-l4).
 - A declined nomination, and the term of a standby that fails early, pass to a higher capacity, which attackers can fake. If they claim the top scores, they get more than their share of those terms.
-- Behind one payer's verified batch of 1,024, other payers wait up to 4 blocks of 256 (computed). With blocks of 1,024 or more they wait one.
+- Behind one payer's verified batch of 1,024, other payers wait up to 4 blocks of 256 (computed). With blocks of 1,024 or more they wait one. 9b3f226 fixed this.
 - A root member accepts fragments for all 16 views of a nearby run, so a faulty leader can make it hold 128 MiB, was 32 MiB (computed).
 
 ### Changed tests
@@ -123,7 +123,7 @@ The 4 views keep the time that the detection of a duplicate process had before.
 | Adversary tests search for a seed | The search selects only for a faulty root leader early in the run, never for the result. |
 | `TestL3EachMissingOmissionReportDoublesARun` | Follows the quorum from 9 to 8. Five false reports now halve an honest run, which took six. |
 | `TestRootStall...` | Both still fail when the limit on a stall's uptime is removed. |
-| `TestFloodingPayerDelaysNoOtherPayer`: other payers are in the second block, was the first | Eased, and not restored. The leader verifies nothing while a flood's verified batch drains. |
+| `TestFloodingPayerDelaysNoOtherPayer`: other payers are in the second block, was the first | Eased, because the leader verified nothing while a flood's verified batch drained. 9b3f226 fixed that, and the test has its first block again. |
 | Scenarios on several machines | As strict. A machine that leaves is a violation, and handover limits count all machines together. |
 | Offense times come from the attackers' logs | Stricter, because a run without an offense fails. But an offense is missed if 2-4 MiB of that attacker's log follow it. |
 | `TestL3FalseOmissionOnlyShortensARun`, the queue's tests of refusals, `TestL2StandbyOnlyCompletesTheFailedTerm` | Replaced with their rules, by exact assertions. |
@@ -147,4 +147,4 @@ quadratic in their number, and are all banned for it.
 
 The client's congestion window (883b9bc, 4fad324) and the slowness verdict (1c65f59) were read too. The window's counts stay balanced when a transfer
 changes its flow. The verdict counts an escalation as a waiting transfer, even if the leader includes it at once. So two colluding members can still
-rotate an honest leader, without a penalty, whenever demand is below two thirds of the rate before its term.
+replace an honest leader whenever demand is below two thirds of the rate before its term. It keeps its trust, but is excluded if a standby takes over.

@@ -1,6 +1,6 @@
 # Review of style and duplication
 
-Many authors wrote the code in parallel, so the same helper was likely to exist several times. A model that wrote none of
+The packages were written in parallel, so the same function was likely to exist several times. A model that wrote none of
 it read the code twice: first a sample, then the parts below. Performance work continued during the second pass, and
 changes to a package after it was read are not covered.
 

@@ -17,8 +17,9 @@
 //
 // A sample is a shard's first block in each SampleInterval (staggered by shard). Once final, it accepts vote reports
 // for 3 LeaderTimeouts. The leader reports every vote, and a member that the leader omits reports its own vote. A
-// sample is discarded if the shard has had no header for one LeaderTimeout when the sample closes, because the same
-// fault may have blocked the reports. A sample counts in the epoch in which it closes.
+// sample counts in the epoch in which it closes. If the shard has then had no header for one LeaderTimeout, it only
+// shows who was online, because the same fault may have blocked the reports. A forced end within half a TermDuration
+// removes the probe delays that the leader has reported in that epoch.
 //
 // # Terms
 //
@@ -28,6 +29,9 @@
 //
 //   - The term has a block and TermDuration has passed, or the epoch has changed: Once the term has lasted half a
 //     TermDuration, the root nominates a successor. It announces the term after the nominee's vote (L4).
+//   - The nominee declines: A candidate with a higher capacity is nominated. Without one, the term is announced (L2).
+//   - The nominee is silent for a LeaderTimeout: The next one is nominated. The term is announced without a vote after
+//     three nominees, or once a term of 20 s is 4 LeaderTimeouts overdue.
 //   - Votes that the leader is slow: Forced end if a standby can replace a drawn leader, and otherwise a nomination.
 //   - The leader's closing block is recorded: The successor starts; its headers may follow in the same root block.
 //   - Timeout votes from seats - quorum + 1 members, or from the leader: Forced end.
@@ -39,7 +43,8 @@
 //
 // A forced end drops the non-final blocks and opens a term of the current assignment, numbered above both the old
 // term and its successor. Its leader is a standby if one remains: a recent leader that completed a term. A standby
-// only completes the failed term's duration, or serves half of one if that is longer (L2).
+// only completes the failed term's duration, or serves half of one if that is longer (L2). If it fails sooner, a
+// live candidate with twice its capacity is preferred.
 //
 // A forced end excludes the leader from the draws for a time. The term counts as failed, which costs trust, only if
 // a shard quorum votes that the leader withheld work.

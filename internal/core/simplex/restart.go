@@ -25,7 +25,7 @@ const (
 //
 // When it signed, no honest member had voted above the subject's view plus 1, so no certificate above that
 // view existed before the nonce. Such a certificate leads at most to the first view of the next run, and a
-// nullify vote there covers that whole run. The end of that run is the voter's horizon.
+// nullify vote there covers that whole run. The end of that run is the voter's horizon, until LowerHorizon applies.
 type Restart struct {
 	voter      *Voter
 	nonce      protocol.Hash

@@ -36,23 +36,21 @@
 //   - withhold-votes: Votes only for colluders' shard blocks, but still reports sample votes to keep its trust; Pays
 //     while the honest members are a quorum.
 //   - censor: Ignores a quarter of the payers and answers another quarter busy; Inclusion requests, then timeout.
-//   - censor-headers: As root leader, leaves out all that honest validators submit; The next root leader includes
-//     it.
+//   - censor-headers: As root leader, leaves out all that honest validators submit; Its monitors end its run.
 //   - slow-leader, slow-root-leader: Delays its proposals to just within the timeout; Lateness adds up, and ends its
 //     term or run.
 //   - isolate-root-leaders: Sends the next root leaders nothing; Nobody is excluded for a timeout.
-//   - false-omissions: Reports headers as omitted; The run is only shortened.
+//   - false-omissions: As a monitor, accuses every honest root leader; Five reports halve a run.
 //   - withhold-proposals: Proposes no shard block; Timeout.
 //   - drop-forwards: Ignores forwarded transfers; Voted out for withholding.
 //   - push-false-credits, stage-false-credits: Pushes or stages invented credits; The root never confirms them.
 //   - stale-root-height: Builds on old root states, in which settled credits are undecided; It may reject no spend.
-//   - fake-capacity: Looks faster than it is; Draws are uniform.
+//   - fake-capacity: Looks faster than it is; Regular draws are uniform.
 //   - false-load: Reports a false load; No rule reads it.
 //   - any-leader-fault: Has one of the shard leaders' faults, by its index; As for that fault.
 //   - never-propose: Votes and sends heartbeats at the root, but proposes nothing; Its run is nullified.
 //   - false-timeouts: Votes to end each honest leader's term, and no colluder's; Needs seats - quorum + 1 votes.
-//   - resign-in-turn: Proposes nothing and resigns, so that another colluder is drawn; Every second draw is from a
-//     wider set.
+//   - resign-in-turn: Proposes nothing and resigns, so that another colluder is drawn; A standby takes over.
 //   - omit-votes: Reports only its own vote on sample blocks; Members report theirs.
 //   - false-delays: Reports colluders as fastest and all others as slowest; Capacity is a median over leaders.
 //   - mutate-messages: Sends copies of its messages, and signed blocks, with one altered field; No validator stops.

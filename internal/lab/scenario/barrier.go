@@ -12,7 +12,7 @@ import (
 
 const (
 	dialInterval = 250 * time.Millisecond
-	// loadLead is the time from the choice of the load time until the load. The schedule is sorted in it.
+	// loadLead is the time from the choice of the load time until the load. The schedule is sorted meanwhile.
 	loadLead = 6 * time.Second
 )
 

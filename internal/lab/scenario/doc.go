@@ -72,7 +72,7 @@
 // root stall.
 //
 //   - role: all, shard-leaders, root-leader, root-members, movers (they change shard at the end of the epoch) or
-//     sources (the strongest fifth of each committee). The root leader changes about once a second, so on a slow
+//     sources (the strongest fifth of each committee). The root leader changes every 16 rounds, so on a slow
 //     machine its run may have just ended.
 //   - committee: Members of that committee.
 //   - indices: A list of validator indices.
@@ -181,7 +181,6 @@
 //
 // Without --load-address, give equal --genesis-time and --load-time. A machine that is not ready at the load time
 // fails. Each machine reports its own faults, crashes, memory and handovers, and leaves its validators running until
-// salvora cluster down. max_penalty_delay is refused. Without --load-time too,
-// the only fault is audit, and the command returns as soon as the
-// machine's validators are ready.
+// salvora cluster down. max_penalty_delay is refused. Without --load-time too, the only fault is audit, and the
+// command returns as soon as the machine's validators are ready.
 package scenario

@@ -27,7 +27,7 @@
 // connections count against the limit too; peer connections and the client listeners sleep only when the unpaid CPU
 // time reaches 1 s, or 5 s of the limit if that is less. A process can exceed its limit by that much in any
 // interval: at 0.03 cores, by half over 10 s and by 8% over a minute. Loading the keys and the root chain at the
-// start is free.
+// start is free. A loop with Task.HasPriority counts only peers' handshakes as waiting goroutines.
 //
 // Bandwidth. Connections take turns on the link, for 10 ms or 1,500 bytes at a time, whichever is more.
 //

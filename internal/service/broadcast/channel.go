@@ -5,8 +5,8 @@
 // and a recipient gets each from another peer. It decodes from the first ones, so a lost packet and a slow,
 // dead or cheating peer delay nothing.
 //
-// A Channel does this for proposals. The origin signs a Manifest, divides the recipients into sections, and
-// sends each section's fragments through that section's own relays (sender.go). A sample of the recipients
+// A Channel does this for proposals. The origin compresses one, signs a Manifest, divides the recipients into sections,
+// and sends each section's fragments through that section's own relays (sender.go). A sample of the recipients
 // reports which fragments arrived first, and the origin prefers their relays (ranking.go). A recipient
 // that stays short of fragments requests them from other relays (receiver.go). One whose link cannot carry
 // the stream asks to be omitted (pauser.go), and the origin complies if a quorum is ahead of that recipient.

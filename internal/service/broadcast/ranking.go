@@ -54,7 +54,8 @@ func isSampled(commitment *erasure.Commitment, recipient protocol.ValidatorID) b
 // ranking orders an origin's relay candidates by their unconfirmed upload and by how often receipts name their
 // fragments. So a light stream stays with the relays that are live, honest and near. A heavy one spreads over all
 // of them, and the faster ones get more turns.
-// Receipts take longer than a root leader's run, so the members of recent quorums precede all others. They
+//
+// A new origin has no receipts yet, so the members of recent quorums precede all others. They
 // are more than half of the seats (L2).
 type ranking struct {
 	loop     host.Host

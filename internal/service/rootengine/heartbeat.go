@@ -9,7 +9,7 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// successorCount is the number of upcoming leaders that send heartbeats and report omissions.
+// successorCount is the number of upcoming leaders that send heartbeats, and collect the votes of a small root.
 const successorCount = 2
 
 // heartbeatMonitor tracks, by the local clock, which upcoming leaders are online. Any message is a heartbeat.

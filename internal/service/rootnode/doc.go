@@ -12,14 +12,15 @@
 // its pending items to the current root leader and the next two, four for a timeout vote, or 16 for a header. Each
 // leader gets an item once, and again after every 3 final blocks that pass over it. A stalled root therefore receives no
 // repeats. In the last 8 rounds of an epoch it also sends to the next epoch's first leaders, which are announced
-// with the seed. Shard leaders and nominees connect to all of them ahead.
+// with the seed. Shard leaders, nominees and the next standbys connect to all of them ahead.
 //
-// A leader checks signatures only during its own run and the one before. Until then it only stores the items.
+// A leader checks signatures only during its own run and the one before. Until then it stores the items, and
+// checks only those that a block seems to omit (omission.go).
 //
 // It takes headers from any validator, reports with delays or several signers from the term's leader, and other
 // votes only from their signer. It checks each header once, and votes as an aggregate, with bisection if that fails.
 //
-// With over 10 shards, they take turns to have their readiness and single sample votes included.
+// With over 10 shards, the shards take turns to have their readiness and single sample votes included.
 //
 // An invalid header or leader report excludes its sender from that pool for the epoch. After an invalid vote, the
 // pool ignores that sender's votes. Failed checks are limited between two final blocks. An item whose term is not

@@ -17,6 +17,11 @@
 // When the root announces a successor, the leader proposes a closing block. The successor builds on it as soon as it
 // has validated it, without waiting for its certificate, and resigns if the root records another closing block.
 //
+// # Slow machines
+//
+// A nominee whose own recent votes were slow declines its term (votemeter.go, L2). A member that is no candidate and
+// misses 18 votes in a row only fetches final blocks, until its next trial or the next term (voter.go).
+//
 // # Censorship
 //
 // A member whose forwarded transfer is overdue escalates it to its committee. Each member checks the signature and

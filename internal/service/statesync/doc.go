@@ -68,7 +68,7 @@
 //
 // Blocks are requested by hash, so a peer can serve a block that it voted for without knowing that it became final.
 // A short gap takes one request. A long gap is first resolved into headers, and its bodies are then fetched in
-// parallel. A voter waits one block interval before it fetches the newest blocks, because their proposals are
+// parallel. A voter waits one to two rounds before it fetches the newest blocks, because their proposals are
 // normally in transit.
 //
 // A validator downloads the newest checkpoint when:
@@ -85,11 +85,10 @@
 // the stored chunks are verified again and only the missing ones are requested, unless there is a newer checkpoint
 // by then.
 //
-// Sources. A shard sends its first six chunk requests, or twelve block requests, to different peers.
-// A download adds six more for every 256 chunks of
-// the snapshot, up to 36, but only to peers that answer within 400 ms. Peers that have answered are ranked by
-// latency, and the fastest available one gets the next request. Other peers are probed in shuffled passes, in this
-// order:
+// Sources. A shard sends its first six chunk requests, or twelve block requests, to different peers. A download adds
+// six more for every 256 chunks of the snapshot, up to 36, but only to peers that answer within 400 ms. Peers that
+// have answered are ranked by latency, and the fastest available one gets the next request. Other peers are probed in
+// shuffled passes, in this order:
 //
 //  1. The term's committee by capacity: the snapshot writers of its stronger half, the rest of that half, and the
 //     others. In the first two groups, the strongest fifth goes first.
@@ -129,8 +128,8 @@
 //     epoch's spread. A late mover and a current member download at full speed.
 //  3. During the first three quarters of the epoch, the members of each next committee connect to each other.
 //  4. From two leader timeouts before the end of the epoch, the relays of the committee send each proposal
-//     on to the movers that are ready. They therefore hold the closing block, and vote on the new epoch's first
-//     block.
+//     on to the movers, except those that lack the state and have asked to be omitted. They therefore hold the
+//     closing block, and vote on the new epoch's first block.
 //  5. Each validator sends its unresolved transfers to the successor, which skips those that a non-final block
 //     holds.
 //  6. The epoch ends when at most 10% of each next committee lacks the state, or at a deadline if a quorum of each

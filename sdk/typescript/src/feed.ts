@@ -69,7 +69,7 @@ export class GapError extends Error {
 
 /**
  * Yields the account's transfers and payouts after the cursor, and reconnects after a failure. The gateway cannot invent,
- * alter or repeat an event. It can omit one.
+ * alter or repeat an event. It can omit one, or report its newPayeeCount as 0.
  */
 export async function* watchPayments(options: FeedOptions): AsyncGenerator<PaymentPage, void> {
   const feed = new Feed(options);
