@@ -120,3 +120,37 @@ These runs used 12 processes in 2 committees, with a fee, an account price and 2
 | 20 payouts of 300 rows, repeated with a record, key or index that was intact, moved, cut or deleted | **Two paid 44 rows twice**: a record without its last file, passed under another name. |
 | The same and 4 more at 3a00966, which also counts files by a record's first transfer | Each paid the expected amount. |
 | A single payment's `--record` cut to 50 bytes, and to 0 | The first was refused. An empty file counts as a new record, so it paid again, like a deleted one. |
+
+At 63b044f, the 24 payouts, 40 histories and 27 further restarts, 14 of them of all validators, passed again.
+
+## 1,000 processes at 63b044f
+
+One measured run: `wide`, `mixed`, `wan`, `--round 333ms --fee 1 --account-price 2` and 30 s epochs, on 22 virtual machines of 8 cores.
+`salvora-lab check` ran beside `bench --rate 10000 --duration 180s --spend-chains 256 --read-rate 200`. A power loss drops unsynced writes.
+
+| Second | Fault | p99 of that 10 s window |
+|---|---|---|
+| 0 | None | 1.9 s |
+| 21 | One machine loses power for 5 s | 2.8 s |
+| 39 | Another does, and 5 of its validators are wiped | 1.9 s |
+| 54 | One is paused for 10 s | 2.0 s |
+| 69 | One loses power, and 5 of its validators are rolled back by 35 s | 3.1 s |
+| 91 | A partition in halves for 12 s | 18.3 s |
+| 134 | All lose power for 8 s, and 6 validators are wiped | 21.6 s |
+
+| Promise | Record | Violations |
+|---|---|---|
+| P1, P4, one payment after resends | 1,823,964 transfers in 19,726 blocks, through 5 reshuffles; 40 slots moved. All 1,800,000 scheduled ones settled. | 0 |
+| P2 | The replay, 376,838 account prices, and two audits of 30 million accounts | 0 |
+| P3 | 77,614 reads. 93 reads timed out. | 0 |
+| `settled` | 23,708 immediate spends, and 23,699 reads without tokens | 0 |
+| P5 | 14 epochs, each with one hash from at least 912 validators | 0 |
+| No honest validator is penalized | In the epoch that opened 46 s after the last restart, all had a seat and no penalty, and 999 had full trust. | 0 |
+| Unaided recovery | 15 of the 16 wiped or rolled-back validators were ready at the end. The other was `weak`. | **Not shown for `weak`** |
+
+All 900 faster validators were ready at the first poll, 64 s after the last restart. Of the 100 `weak` ones, 3 were ready after 105 s, when the run
+ended. The three logs that were read show snapshot downloads that reshuffles overtook: one takes [about 50 s](state-sync.md#snapshot-or-blocks). Readiness was not polled
+under load before the faults, and the power loss erased the earlier logs, so the run does not separate the faults from the load.
+
+The rollback's copies were not synced, so the last power loss also emptied 85 holder lists and a snapshot. Their validators recovered unaided.
+No scheduled transfer expired or was rejected, and no validator cheated, so the run does not test those cases.
