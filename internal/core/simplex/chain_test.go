@@ -33,7 +33,7 @@ func (f *chainFixture) VerifyBlock(*protocol.RootBlock) error      { return f.bl
 func (f *chainFixture) VerifySignatures(*protocol.RootBlock) error { return f.signatureErr }
 
 func (f *chainFixture) BuildBlock(_ protocol.Hash, view, _ protocol.View) *protocol.RootBlock {
-	return f.buildChild(nil, view)
+	return f.buildChild(f.chain.GetProposal(), view)
 }
 
 // buildChild returns an empty block of view. A nil parent stands for the anchor.
@@ -196,4 +196,19 @@ func TestS5VotesOutliveFinalBlocksThatAreNotDurable(t *testing.T) {
 		f.chain.ObserveFinal(&protocol.RootProof{Header: protocol.RootHeader{View: view, Height: protocol.RootHeight(view)}})
 	}
 	require.Zero(t, f.chain.prunedView)
+}
+
+// A second process with the leader's keys can get another block of view 1 notarized.
+func TestLeaderExtendsItsProposalOnlyIfItsParentIsNotarized(t *testing.T) {
+	for _, isParentNotarized := range []bool{true, false} {
+		f := newChainFixture(t)
+		first := *f.Propose().Block
+		require.Equal(t, first.Header.Hash(), f.Propose().Block.Header.Parent)
+		if !isParentNotarized {
+			first.Header.Timestamp++
+		}
+		f.certifyBlock(protocol.RootNotarize, &first)
+		require.Equal(t, protocol.View(2), f.chain.GetView())
+		require.Equal(t, isParentNotarized, f.Propose() != nil)
+	}
 }

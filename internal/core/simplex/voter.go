@@ -63,6 +63,11 @@ func (v *Voter) Propose() *Proposal {
 	view := chain.GetView()
 	parent := chain.findParent(chain.NotarizedView)
 	if own := chain.proposals[view]; own != nil && own.body == bodyValid && view < GetRunEnd(view) {
+		// If another process with these keys got a different parent notarized, own is on a fork whose
+		// states the application may have pruned.
+		if notarized := chain.findParent(own.Header.ParentView); notarized == nil || notarized.hash != own.Header.Parent {
+			return nil
+		}
 		view, parent = view+1, own
 	}
 	if parent == nil || chain.GetLeader(view.GetRun()) != v.signer.ID() || !v.PermitsVote(protocol.RootPropose, view) {
