@@ -99,3 +99,13 @@ on 20 AMD EPYC virtual cores.
 | Faults, twins, adversaries | 41,990, 613, 1,282 |
 | Slot moves completed, aborted | 2,662, 366 |
 | Recovery time, with attackers still active: p50, p99, longest | 1.25 s, 6.0 s, 10.5 s |
+
+## Two failures in 10,000 seeds at 63b044f
+
+- Seed 3705: an entry node relayed a cheating member's unproven `invalid` for a valid transfer, which could still pay.
+  The new verifier and backlog were suspected, but the copies that honest members refused were forged. The router now checks
+  the signature before it relays that claim, and otherwise resends to another member.
+- Seed 392: twins led a root run. One extended its own pipelined proposal after the other's parent block had become final,
+  and panicked on the pruned state. A leader now extends its proposal only if that proposal's parent is the notarized block.
+
+Seeds 1 to 100 have the same trace hash before and after both fixes.

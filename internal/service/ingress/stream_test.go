@@ -297,6 +297,25 @@ func TestS10RouterDropsForgedOutcomes(t *testing.T) {
 	}
 }
 
+func TestS10RouterDropsFalseClaimOfInvalidSignature(t *testing.T) {
+	f := querytest.NewFixture(t, querytest.Options{})
+	claimCount := 0
+	for _, member := range f.GetMembers(0) {
+		member.EditMessage = func(message host.Message) host.Message {
+			if notification, matches := message.(*ingress.Notification); matches && claimCount == 0 {
+				claimCount++
+				event := &notification.Events[0]
+				notification.Final, event.Proof, event.Result = nil, nil, receipt.Result{Status: receipt.StatusInvalid}
+			}
+			return message
+		}
+	}
+	transfer := f.NewTransfer(f.Payer, f.Payee, 1)
+	f.SubmitTransfers(f.NonMember, transfer).RequireSettled(transfer)
+	require.Equal(t, 1, claimCount)
+	require.Empty(t, f.World.GetHandlerErrors())
+}
+
 func TestS7BodyThatOutlivesTheOtherOutcomeIsOnlyRefused(t *testing.T) {
 	querytest.RunOnBothNodes(t, func(t *testing.T, f *querytest.Fixture, node *querytest.Node) {
 		first := f.NewTransfer(f.Payer, f.Payee, 1)
