@@ -154,3 +154,20 @@ under load before the faults, and the power loss erased the earlier logs, so the
 
 The rollback's copies were not synced, so the last power loss also emptied 85 holder lists and a snapshot. Their validators recovered unaided.
 No scheduled transfer expired or was rejected, and no validator cheated, so the run does not test those cases.
+
+## The check repeated at 7a0df85
+
+Two [protocol fixes](simulator.md#two-failures-in-10000-seeds-at-63b044f) followed that run. Their tests fail without them, and both seeds pass.
+Each run below was measured once on 6 shared cores, with 2 committees, a fee, an account price and spend chains. Data was on tmpfs, so no run tests power loss.
+
+| Run | Settled, expired | Checked transfers, reads | Violations |
+|---|---|---|---|
+| 16 processes for 180 s: 22 kills, pauses and wipes of root and shard leaders, and 5 kills of all. Three of those outlasted the validity of 10 s. | 51,076, 2,924 | 60,361, 20,154 | 0 |
+| `settled-cheating-leaders` with 6 attackers of 20 | 30,000, 0 | 38,817, 9,982 | 0 |
+| The same with 4 attackers: `equivocate-root`, `mutate-messages`, `lie-to-clients`, `forge-signatures` | 30,000, 0 | 42,027, 13,188 | 0 |
+
+No honest validator was penalized. Only the tests and the seeds are known to reach the two fixed cases.
+
+Over plain HTTP, 16 nodes answered all 4,032 transfers with a bad signature with `invalid_argument`, for payers in both shards. The 1,344 correctly
+signed ones then paid once each. A corrupt copy sent after the payment got HTTP 200 in 6 of 1,344 calls. The three whose status was recorded
+were `settled`, which is true: a status belongs to the body, and its proof probably arrived before the signature check ended.
