@@ -32,6 +32,18 @@ The next run failed because an attacker did not answer the request for its offen
 the attacker's log. Its first version read no attacker's log and passed, so a run without an offense now fails.
 With a load of 80 s, the longest penalty delay was then 1.4 s.
 
+## A root leader equivocated without a penalty
+
+`sleeper-strike` with 1,000 validators, `mixed` and `wan` penalized 102 of 103 offenders. The other had signed two root proposals
+near an epoch change, and was in view 17 a second later. Only its own log was kept, so the cause in that run is unconfirmed.
+Tests in `rootengine/conflicts_test.go` reproduced two faults that fit it:
+
+1. No honest member received both proposals, and none forwarded one, so detection depended on the colluders' unmodified cores.
+   A member now sends the signature of a proposal that is not adopted to the next four leaders. A fault-free view sends nothing more.
+2. Members compared only the last four views, and a nullification skips up to 16. They now keep the last 64 proposals' signatures.
+
+The comparison still ends with the epoch, which also fits the log. **The scenario was not run again.**
+
 ## A stalled committee delayed a client's other payments
 
 In `slow-hot-committee-genesis`, payments between the two healthy committees had a p99 of 24.7 s, while their leaders built empty

@@ -20,7 +20,6 @@ import (
 	"slices"
 
 	"github.com/salvora/salvora/internal/core/voting"
-	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -92,9 +91,10 @@ type Chain struct {
 	*CertificateStore
 	IsMember bool
 
-	config    *Config
-	blocks    *blockTree
-	conflicts *conflictDetector
+	config *Config
+	blocks *blockTree
+	// firstProposals is sorted by view.
+	firstProposals []*firstProposal
 	// proposals holds the leader's first block of at most three views.
 	proposals map[protocol.View]*treeNode
 	// finalizations are above the applied block, oldest first.
@@ -108,8 +108,7 @@ type Chain struct {
 func NewInstance(config *Config, epoch *EpochConfig) (*Chain, *Voter) {
 	chain := &Chain{
 		EpochConfig: epoch, CertificateStore: newCertificateStore(), IsMember: epoch.Committee.HasMember(config.Signer.ID()),
-		config: config, blocks: newBlockTree(config.Network, config.Application, epoch.Anchor),
-		conflicts: newConflictDetector(), proposals: map[protocol.View]*treeNode{},
+		config: config, blocks: newBlockTree(config.Network, config.Application, epoch.Anchor), proposals: map[protocol.View]*treeNode{},
 	}
 	voter := &Voter{chain: chain, signer: config.Signer, log: config.Log}
 	config.Log.replayEpoch(epoch.Epoch, func(record *logRecord) {
@@ -170,7 +169,7 @@ func (c *Chain) addCertificate(certificate *Certificate) {
 
 // ImportProposal stores the first block that the leader has signed for the current view, or for the next
 // view of its run. The certificates of proposal must have been imported.
-func (c *Chain) ImportProposal(from protocol.ValidatorID, proposal *Proposal) error {
+func (c *Chain) ImportProposal(proposal *Proposal) error {
 	view, parentView := proposal.Block.Header.View, proposal.Block.Header.ParentView
 	if parentView >= view {
 		return fmt.Errorf("root proposal of view %d has parent view %d", view, parentView)
@@ -179,18 +178,20 @@ func (c *Chain) ImportProposal(from protocol.ValidatorID, proposal *Proposal) er
 	if view > min(openView+1, GetRunEnd(openView)) {
 		return nil
 	}
-	node, leader := newTreeNode(proposal.Block), c.GetLeader(view.GetRun())
-	statement := Statement{protocol.RootPropose, view, node.hash}
+	node := newTreeNode(proposal.Block)
+	signed := &ProposalSignature{c.Epoch, view, node.hash, proposal.Signature}
 	if view >= openView && c.proposals[view] == nil {
 		if err := node.checkBodyHash(); err != nil {
 			return err
 		}
-		if !crypto.VerifySignature(c.GetIdentity(leader), statement.GetMessage(c.config.Network, c.Epoch), proposal.Signature) {
-			return fmt.Errorf("leader signature on root proposal of view %d: %w", view, protocol.ErrInvalidSignature)
+		if err := c.verifyProposalSignature(signed); err != nil {
+			return err
 		}
 		c.addProposal(node)
 	}
-	c.checkConflict(from, leader, &SignedStatement{statement, proposal.Signature[:]})
+	if err := c.CheckConflict(signed); err != nil {
+		return err
+	}
 	return c.importNode(node)
 }
 
@@ -212,12 +213,6 @@ func (c *Chain) GetProposal() *protocol.RootBlock {
 func (c *Chain) IsProposalInvalid() bool {
 	node := c.proposals[c.GetView()]
 	return node != nil && node.body == bodyInvalid
-}
-
-func (c *Chain) checkConflict(from, leader protocol.ValidatorID, proposal *SignedStatement) {
-	if first, found := c.conflicts.findConflict(c.GetView(), from, proposal); found {
-		c.config.Application.ReportConflict(leader, c.Epoch, first, proposal)
-	}
 }
 
 // ImportBlock stores block if it is notarized, or the ancestor of a notarized block.

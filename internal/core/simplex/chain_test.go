@@ -69,7 +69,7 @@ func (f *chainFixture) certifyBlock(kind protocol.RootVoteKind, block *protocol.
 }
 
 func (f *chainFixture) requestVote(block *protocol.RootBlock) *Vote {
-	require.NoError(f.t, f.chain.ImportProposal(0, f.signProposal(block)))
+	require.NoError(f.t, f.chain.ImportProposal(f.signProposal(block)))
 	require.Same(f.t, block, f.chain.GetProposal())
 	return f.Notarize(0)
 }
@@ -148,7 +148,7 @@ func TestS5ForgedMessagesAreRefused(t *testing.T) {
 	} {
 		proposal := f.signProposal(f.buildChild(nil, 1))
 		alter(proposal)
-		require.ErrorContains(t, f.chain.ImportProposal(0, proposal), cause)
+		require.ErrorContains(t, f.chain.ImportProposal(proposal), cause)
 	}
 	certificates := f.signCertificate(Statement{Kind: protocol.RootNotarize, View: 1})
 	certificates[0].Kind = protocol.RootFinalize

@@ -23,6 +23,7 @@ const (
 	KindPollVote
 	KindPollResult
 	KindOmission
+	KindProposalSignature
 )
 
 const (
@@ -228,3 +229,25 @@ func (m *Omission) Code(c *codec.Codec) {
 
 // GetEpoch returns the epoch of the consensus instance.
 func (m *Omission) GetEpoch() protocol.Epoch { return m.Epoch }
+
+// ProposalSignature is a leader's signature on a block, which a member forwards if that block is not adopted.
+type ProposalSignature struct {
+	Epoch     protocol.Epoch
+	View      protocol.View
+	Hash      protocol.Hash
+	Signature [ed25519.SignatureSize]byte
+}
+
+// Kind implements host.Message.
+func (*ProposalSignature) Kind() host.Kind { return KindProposalSignature }
+
+// Code implements codec.Value.
+func (m *ProposalSignature) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Epoch)
+	codec.Uint(c, &m.View)
+	m.Hash.Code(c)
+	c.Fixed(m.Signature[:])
+}
+
+// GetEpoch returns the epoch of the consensus instance.
+func (m *ProposalSignature) GetEpoch() protocol.Epoch { return m.Epoch }

@@ -65,6 +65,10 @@ func FuzzOmission(f *testing.F) {
 	codectest.Fuzz(f, &Omission{Epoch: 3, View: 9})
 }
 
+func FuzzProposalSignature(f *testing.F) {
+	codectest.Fuzz(f, &ProposalSignature{Epoch: 3, View: 9})
+}
+
 func FuzzLogRecord(f *testing.F) {
 	codectest.Fuzz(f, &logRecord{Vote: &newSampleVote().Statement, Certificate: newSampleCertificates()[1], BlockDelta: []byte{1}})
 }

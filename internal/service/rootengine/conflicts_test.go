@@ -1,11 +1,13 @@
 package rootengine
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -26,4 +28,70 @@ func TestS5ConflictingLateVotesAreReportedOnce(t *testing.T) {
 	deliverVote(1, 2)
 	deliverVote(1, 3)
 	require.Equal(t, []protocol.ValidatorID{signer.id}, target.conflictSigners)
+}
+
+func TestS5ConflictingProposalAfterANullificationIsReportedOnce(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 7})
+	leader, target := c.getLeader(1), c.getLeader(2)
+	var first *simplex.Proposal
+	leader.isFaulty = true
+	leader.interceptSend = func(message host.Message, peers []protocol.ValidatorID) {
+		if proposal, isProposal := message.(*simplex.Proposal); isProposal {
+			first, peers = cmp.Or(first, proposal), []protocol.ValidatorID{target.id}
+		}
+		leader.Host.Send(message, peers...)
+	}
+	i := target.engine.instance
+	require.True(t, c.RunUntil(func() bool { return first != nil && i.chain.FinalizedView > first.Block.Header.View }, 3*runDuration))
+	for offset := range protocol.Timestamp(3) {
+		require.NoError(t, i.handleProposal(leader.id, leader.alterProposal(first, func(header *protocol.RootHeader) { header.Timestamp += offset })))
+	}
+	require.Equal(t, []protocol.ValidatorID{leader.id}, target.conflictSigners)
+}
+
+func TestS5ConflictingProposalsToDisjointMembersAreReported(t *testing.T) {
+	for name, recipientCount := range map[string]int{"notarized": 1, "nullified": 3} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, clusterOptions{memberCount: 7})
+			leader := c.getLeader(1)
+			leader.isFaulty = true
+			leader.interceptSend = func(message host.Message, peers []protocol.ValidatorID) {
+				if proposal, isProposal := message.(*simplex.Proposal); isProposal && proposal.Block.Header.View%protocol.RootRunLength == 1 {
+					peers = leader.engine.instance.peers
+					leader.Host.Send(leader.alterProposal(proposal, func(header *protocol.RootHeader) { header.Timestamp++ }), peers[:recipientCount]...)
+					peers = peers[recipientCount:]
+				}
+				leader.Host.Send(message, peers...)
+			}
+			c.RunFor(2 * runDuration)
+			var signers []protocol.ValidatorID
+			for _, v := range c.validators {
+				if v != leader {
+					signers = appendDistinct(signers, v.conflictSigners...)
+				}
+			}
+			require.Equal(t, []protocol.ValidatorID{leader.id}, signers)
+		})
+	}
+}
+
+func TestS5ForgedProposalSignatureNeitherCausesNorHidesAReport(t *testing.T) {
+	for forgedHash := range byte(3) {
+		c := startCluster(t, clusterOptions{memberCount: 4})
+		leader, target := c.getLeader(1), c.getLeader(2)
+		leader.dropMessages(func(message host.Message) bool { return message.Kind() == simplex.KindProposal })
+		i := target.engine.instance
+		require.True(t, c.RunUntil(func() bool { return i.getLeader() == leader.id }, 2*runDuration))
+		view := i.chain.GetView()
+		forged := &simplex.ProposalSignature{View: view, Hash: protocol.Hash{forgedHash}}
+		signHash := func(hash protocol.Hash) *simplex.ProposalSignature {
+			return &simplex.ProposalSignature{View: view, Hash: hash, Signature: leader.identity.Sign(c.network.RootMessage(protocol.RootPropose, 0, view, hash))}
+		}
+		require.NoError(t, i.chain.CheckConflict(forged))
+		require.NoError(t, i.chain.CheckConflict(signHash(protocol.Hash{1})))
+		require.ErrorIs(t, i.chain.CheckConflict(forged), protocol.ErrInvalidSignature)
+		require.Empty(t, target.conflictSigners)
+		require.NoError(t, i.chain.CheckConflict(signHash(protocol.Hash{2})))
+		require.Equal(t, []protocol.ValidatorID{leader.id}, target.conflictSigners)
+	}
 }

@@ -137,6 +137,9 @@ func New(loop host.Host, fs storage.FS, signer *voting.Signer, network protocol.
 		i.poller.handleVote(from, vote)
 		return nil
 	})
+	registerHandler(e, func(i *instance, _ protocol.ValidatorID, signed *simplex.ProposalSignature) error {
+		return i.chain.CheckConflict(signed)
+	})
 	return e, nil
 }
 

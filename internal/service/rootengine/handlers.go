@@ -41,7 +41,7 @@ func (i *instance) handleProposal(from protocol.ValidatorID, proposal *simplex.P
 		i.omissions.recordArrival(view)
 	}
 	i.postAdvance()
-	return i.chain.ImportProposal(from, proposal)
+	return i.chain.ImportProposal(proposal)
 }
 
 // handleVote collects a vote, and broadcasts the certificate that it completes.

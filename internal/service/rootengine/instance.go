@@ -103,6 +103,9 @@ func (i *instance) advance() {
 	// The finalize vote precedes the next view, where a nullify vote could forbid it.
 	i.voteToFinalize()
 	i.updateView()
+	for _, signed := range i.chain.TakeUnadoptedProposals() {
+		i.loop.Send(signed, i.listLeaders(signed.View.GetRun()+1, lookaheadRuns)...)
+	}
 	i.chain.DeliverFinalBlocks()
 	if i.isStopped() {
 		return
