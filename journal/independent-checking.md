@@ -171,3 +171,16 @@ No honest validator was penalized. Only the tests and the seeds are known to rea
 Over plain HTTP, 16 nodes answered all 4,032 transfers with a bad signature with `invalid_argument`, for payers in both shards. The 1,344 correctly
 signed ones then paid once each. A corrupt copy sent after the payment got HTTP 200 in 6 of 1,344 calls. The three whose status was recorded
 were `settled`, which is true: a status belongs to the body, and its proof probably arrived before the signature check ended.
+
+## The check repeated at 78146f7
+
+The 16-process run was measured once more, with the same 27 faults: 51,146 transfers settled and 2,854 expired. The checker found no violation
+in 61,100 transfers and 21,021 reads. In the next epoch, all 16 validators had a seat and none had a penalty.
+
+A temporary test sent one root member [forwarded proposal signatures](scenario-failures.md#a-root-leader-equivocated-without-a-penalty):
+
+| Input | Result at 78146f7 |
+|---|---|
+| The leader's signature for another view, epoch, vote kind or network | Refused as invalid, with no report |
+| 100,000 forged signatures, for views that include 0 and 2^64-1 | No panic, report or forwarding, and 64 stored entries. Forged entries count, so they can shorten the comparison to four runs. |
+| A second valid signature on the same hash, made with another nonce, 10,000 times | No report. **Each copy costs two signature checks (76 µs) and returns no error, so its sender is not throttled.** It needs a faulty leader's key. The round-robin inbox limits the delay of other messages, which was not measured. |
