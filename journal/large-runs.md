@@ -51,6 +51,7 @@ power, one was paused, the network split in half for 12 s, and then all 24 machi
 |---|---|---|---|---|---|
 | bfbdcc1 | 3,025,266 | 81,052 | 25,010 | 0 | 0 |
 | 7c22e61 | 1,518,242 | 57,158 | 17,986 | 0 | 0 |
+| 63b044f, 22 machines | 1,823,964 | 77,614 | 23,708 | 0 | 0 |
 
 `combined-faults` passed at bfbdcc1, and its longest resume took 14.7 s. Of 10,000 simulator seeds, two crashed a root leader there; a77051e fixed that.
 All 10,000 pass at 7c22e61.
@@ -64,3 +65,42 @@ started late, so the other payers' load covered only about its first 7 s.
 ## Payout
 
 20,000 rows on 8 validators were killed at 20 random points, with a pause of 15 minutes after the tenth. All 20 payees got exactly their sums.
+
+## Commit 63b044f
+
+[docs/performance.md](../docs/performance.md) has these runs. Each shape used one network for all of its loads, and the first load started as soon as
+`cluster up` returned. The machines differ from those of bfbdcc1, so this comparison is not a controlled one.
+
+| Worst committee's p99, s | bfbdcc1 | 63b044f |
+|---|---|---|
+| `wide`, 60,000/s | 5.10, 2.11, 2.19 | 2.66, 2.01, 2.00 |
+| With 10% killed; with two machines cut off | 3.40; 3.14 | **4.07; 3.98** |
+| `wide`, 80,000/s | 4.97 | 4.09, 2.92, 2.64 |
+| `wide`, 120,000/s | 17.5 in 45 s | **27, 42, 32** in 60 s |
+| `deep`, 15,000/s | 2.21, 1.87, 6.87 | 1.63, 1.79, 1.58 |
+| `deep`, 30,000/s | 37 on 24 machines, with expiries | 2.19 on 36 |
+| `deep`, 60,000/s | 34, with expiries | 8.88, 3.88, 8.72 |
+| `cheating-fifth` | 40 on 24 machines, with expiries | 8.01 on 32 |
+| `wide` under internet conditions | 5.4, 25.7 (cee83f9) | 5.44, 2.52 (78146f7) |
+
+- **The fault runs got worse.** They came last, on a network that had just been overloaded three times, and each had only two reshuffles. The cause is not isolated.
+- **A fourth run at 120,000/s, of 110 s, has no report.** It was stopped by mistake while it drained. Up to 990,000 transfers were in flight, so it missed too.
+- **Wrong guess.** At e5d78fc the saturated load generator looked like the limit at 120,000/s. Signing ahead brought the p50 from 5.2 to about 2.2 s, on other machines,
+  and the hottest payer's committee still fell behind in all three runs. The second `deep` run at 60,000/s had two reshuffles, because epochs waited for movers.
+- **Not repeated:** 3 x 100 under internet conditions (1.50, 1.65 and 1.50 s at 4,500/s, cee83f9), and one payer's burst on `wide` (3.50 s for the others, bfbdcc1).
+
+Two of 10,000 simulator seeds [failed](simulator.md) at 63b044f. All pass at 7a0df85.
+
+### Scenarios
+
+Each ran once, on 6 to 8 machines unless it has 1,000 validators. The performance page lists the failures.
+
+| Result | Scenarios |
+|---|---|
+| Passed | `kill-all-large-state` (4.7 s), `sustained-rate`, `hot-shard`, `shifting-hot-spot`, `slow-hot-committee-genesis`, and [17 small ones](final-single-machine.md#scenarios) |
+| Failed on a saturated machine, then passed once on a machine of their own at 78146f7 | `slow-links`, `drain-backlog` |
+| Failed on a saturated machine, and on three of its own at 78146f7 | `kill-all` |
+| Not run on this commit | `colluders-*`, `combined-faults`, `handover-*` except `handover-large-state`, `hot-payer-neighbors`, `slow-population`, `sleeper-committee`, `sleeper-silence`, `stop-and-copy*`, `reshuffle-at-scale-wide` |
+
+In the second `kill-all`, the kill fell at the start of an epoch. Members voted to end their terms 2 s after the restart, and one machine's new leaders began 4 s later.
+That is the length of one root run, so the longer runs are the suspect.

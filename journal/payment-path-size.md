@@ -66,3 +66,7 @@ These were judged from the code, without a run.
 | `connectionSteps` from the hash that selects relays | All followers of one relay would connect at once |
 | `bounded.CostLimiter` in the `statesync` server | That server divides its rate among the active peers, which the limiter does not count |
 | Dead code | `deadcode ./cmd/salvora` finds one function in the counted packages, a one-line constructor that tests use |
+
+## Later count
+
+The fixes for floods, slow leaders and long root runs added most of that back. At 78146f7 the totals are 27,261 lines, 436 constants and 36 timer sites.
