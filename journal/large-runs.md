@@ -89,7 +89,9 @@ started late, so the other payers' load covered only about its first 7 s.
   and the hottest payer's committee still fell behind in all three runs. The second `deep` run at 60,000/s had two reshuffles, because epochs waited for movers.
 - **Not repeated:** 3 x 100 under internet conditions (1.50, 1.65 and 1.50 s at 4,500/s, cee83f9), and one payer's burst on `wide` (3.50 s for the others, bfbdcc1).
 
-Two of 10,000 simulator seeds [failed](simulator.md) at 63b044f. All pass at 7a0df85.
+Two of 10,000 simulator seeds [failed](simulator.md) at 63b044f. All pass at 7a0df85 and at 78146f7.
+
+The soak passed at 63b044f on one machine. Other runs saturated that machine from its second to its seventh minute.
 
 ### Scenarios
 
