@@ -19,7 +19,7 @@ const (
 
 type shardHeader struct {
 	hash, parent, outcomeRoot, stateRoot protocol.Hash
-	shard, height, timestamp             uint64
+	shard, height, rootHeight, timestamp uint64
 	payoutCursor, slotVersion            uint64
 	fees                                 protocol.Amount
 	sent, cursors                        []uint64
@@ -32,12 +32,20 @@ func readShardHeader(r *reader) *shardHeader {
 	h.shard = r.readUint()
 	r.skipFields("uu") // Epoch and term.
 	h.height, h.parent = r.readUint(), r.readHash()
-	r.skipFields("u") // Root height.
-	h.timestamp = r.readUint()
+	h.rootHeight, h.timestamp = r.readUint(), r.readUint()
 	r.skipFields("u huu") // Closing flag and payload.
 	h.outcomeRoot, h.stateRoot = r.readHash(), r.readHash()
-	r.skipFields("h") // Outbox root.
-	h.fees, h.sent, h.cursors = r.readAmount(), readList(r, (*reader).readUint), readList(r, (*reader).readUint)
+	r.skipByFormat("h", "hh") // Outbox root and claims.
+	h.fees = r.readAmount()
+	r.skipByFormat("", "uu") // Transfer burst and log size.
+	h.sent, h.cursors = readList(r, (*reader).readUint), readList(r, (*reader).readUint)
+	h.readReports(r)
+	h.hash = crypto.Sum(crypto.DomainShardHeader, r.getConsumed(start))
+	return h
+}
+
+// readReports reads the fields after the cursors.
+func (h *shardHeader) readReports(r *reader) {
 	h.depositors = readList(r, (*reader).readAddress)
 	r.skipFields("uu") // Sums of deposits and payouts.
 	h.payoutCursor, h.slotVersion = r.readUint(), r.readUint()
@@ -45,9 +53,8 @@ func readShardHeader(r *reader) *shardHeader {
 	if r.skipFields("u"); r.readUint() == importSealed {
 		r.skipFields("h")
 	}
-	r.skipFields("[uh] [uuu] uuuuuu [uuh]") // Exports, slot loads, load report and early sources.
-	h.hash = crypto.Sum(crypto.DomainShardHeader, r.getConsumed(start))
-	return h
+	r.skipFields("[uh] [uuu] uuuuuu") // Exports, slot loads and load report.
+	r.skipByFormat("[uuh]", "")       // Early sources.
 }
 
 // batch is the credits of one block for one destination.
@@ -67,7 +74,7 @@ func readPayment(r *reader) protocol.Payment {
 }
 
 func readTransfer(r *reader) *protocol.Transfer {
-	r.readVersion()
+	r.readVersion(1)
 	return readTransferFields(r, protocol.NetworkID(r.readFixed(networkIDSize)))
 }
 
@@ -80,7 +87,16 @@ func readTransferFields(r *reader, network protocol.NetworkID) *protocol.Transfe
 
 type delivery struct {
 	source  int
+	height  uint64
 	batches []batch
+}
+
+func readDelivery(r *reader, shardCount int) delivery {
+	d := delivery{source: r.readIndex(shardCount), height: r.readUint()}
+	r.skipFields("u") // Start.
+	d.batches = readList(r, readBatch)
+	r.skipFields("[h] uu[h]") // Proof.
+	return d
 }
 
 type slotChange struct {
@@ -89,25 +105,28 @@ type slotChange struct {
 }
 
 type shardBody struct {
+	resolutions  []resolution
 	deliveries   []delivery
+	staged       []inboxEntry
 	transfers    []*protocol.Transfer
 	results      []uint64
 	acknowledged []uint64
 	payouts      []protocol.Payment
 	slotChanges  []slotChange
 	frozenSlots  []int
-	imported     [tableCount][]byte
+	imported     [tablePayees][]byte
 }
 
 func readSlot(r *reader) int { return r.readIndex(slotCount) }
 
 func readShardBody(r *reader, shardCount int) *shardBody {
 	b := new(shardBody)
-	for range r.readElements() {
-		source := r.readIndex(shardCount)
-		r.skipFields("uu") // Height and start.
-		b.deliveries = append(b.deliveries, delivery{source, readList(r, readBatch)})
-		r.skipFields("[h] uu[h]") // Proof.
+	if r.format == Format2 {
+		b.resolutions = readList(r, readResolution)
+	}
+	b.deliveries = readList(r, func(r *reader) delivery { return readDelivery(r, shardCount) })
+	if r.format == Format2 {
+		b.staged = readStagedDeliveries(r, shardCount)
 	}
 	for index := range r.readElements() {
 		if index == 0 {
@@ -132,11 +151,12 @@ func readShardBody(r *reader, shardCount int) *shardBody {
 	for range r.readElements() {
 		r.skipFields("uu[u]") // The move.
 		for table := range b.imported {
-			if b.imported[table] = r.readBytes(); len(b.imported[table])%getLayout(table).RecordSize != 0 {
+			if b.imported[table] = r.readBytes(); len(b.imported[table])%r.format.getLayout(table).RecordSize != 0 {
 				r.failf("an import into table %d has a partial record", table)
 			}
 		}
 	}
+	r.skipByFormat("", "[u]") // Account charges.
 	return b
 }
 
@@ -169,13 +189,18 @@ type rootBlock struct {
 
 func readRootBody(r *reader, header rootHeader) *rootBlock {
 	b, start := &rootBlock{rootHeader: header}, r.data
+	readHeader := readShardHeader
+	if r.format == Format2 {
+		readHeader = new(headerList).readHeader
+	}
 	for range r.readElements() {
-		b.headers = append(b.headers, readShardHeader(r))
+		b.headers = append(b.headers, readHeader(r))
 		if signers := r.readBytes(); len(signers) > 0 {
 			r.skipFields("s")
 		}
 	}
-	r.skipFields("[uubs] [uuuuh bs [u] s] [uubs] [s]") // Timeouts, vote reports, ready certificates and seed.
+	r.skipByFormat("[uubs]", "[uuuubs]")        // Timeouts.
+	r.skipFields("[uuuuh bs [u] s] [uubs] [s]") // Vote reports, ready certificates and seed.
 	for range r.readElements() {
 		r.skipFields("uu") // Sender and epoch.
 		b.operations = append(b.operations, operation{r.readUint(), r.readBytes()})

@@ -16,10 +16,13 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// parameterNames lists the JSON keys of the parameters in encoding order.
-const parameterNames = `shard_count root_size beacon_size cohort_count window_epochs development uniform_assignment fee bond
-	max_credit_backlog min_coded_block_size early_credits max_epoch_moves min_hot_rate epoch_duration_ns term_duration_ns
-	sample_interval_ns root_interval_ns root_timeout_ns block_interval_ns idle_block_interval_ns leader_timeout_ns load_window_ns`
+// listParameterNames returns the JSON keys of the parameters in encoding order.
+func (f Format) listParameterNames() []string {
+	return strings.Fields("shard_count root_size beacon_size cohort_count window_epochs development " + map[Format]string{
+		Format1: "uniform_assignment fee bond max_credit_backlog min_coded_block_size early_credits max_epoch_moves min_hot_rate epoch_duration_ns",
+		Format2: "fee account_price bond max_credit_backlog fragment_size max_epoch_moves min_hot_rate epoch_duration_ns short_epoch_duration_ns",
+	}[f] + " term_duration_ns sample_interval_ns root_interval_ns root_timeout_ns block_interval_ns idle_block_interval_ns leader_timeout_ns load_window_ns")
+}
 
 // Parameter is a JSON number, a decimal string, or a boolean as 0 or 1.
 type Parameter uint64
@@ -31,16 +34,18 @@ func (p *Parameter) UnmarshalJSON(text []byte) error {
 	return err
 }
 
-// Genesis is a genesis file of format 1.
+// Genesis is a genesis file of format 1 or 2.
 type Genesis struct {
 	Network                 protocol.NetworkID `json:"-"`
-	Version                 int
+	Version                 Format
 	Timestamp               uint64 `json:"timestamp_ms"`
 	Parameters              map[string]Parameter
 	Validators              []protocol.ValidatorInfo
 	Supply                  protocol.Amount
 	DevelopmentAccountCount uint64 `json:"development_account_count"`
 	Shards                  []genesisShard
+	Predecessors            []protocol.Predecessor
+	RewardPool              protocol.Amount `json:"reward_pool"`
 }
 
 type genesisShard struct {
@@ -58,8 +63,8 @@ func ReadGenesis(path string) (*Genesis, error) {
 	if err := json.Unmarshal(data, g); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if g.Version != Version || len(g.Shards) == 0 || g.Parameters["root_size"]-1 >= Parameter(len(g.Validators)) {
-		return nil, fmt.Errorf("%s is not a valid genesis file of version %d", path, Version)
+	if g.Version < Format1 || g.Version > Format2 || len(g.Shards) == 0 || g.getRootSize() < 1 || g.getRootSize() > len(g.Validators) {
+		return nil, fmt.Errorf("%s is not a valid genesis file of version %d or %d", path, Format1, Format2)
 	}
 	hash := crypto.SumEncoding(crypto.DomainGenesis, g.encodeFields)
 	g.Network = protocol.NetworkID(hash[:])
@@ -69,7 +74,7 @@ func ReadGenesis(path string) (*Genesis, error) {
 func (g *Genesis) encodeFields(c *codec.Codec) {
 	codec.Uint(c, &g.Version)
 	codec.Uint(c, &g.Timestamp)
-	for name := range strings.FieldsSeq(parameterNames) {
+	for _, name := range g.Version.listParameterNames() {
 		codec.Uint(c, new(g.Parameters[name]))
 	}
 	codec.ListFunc(c, &g.Validators, len(g.Validators), func(c *codec.Codec, v *protocol.ValidatorInfo) {
@@ -82,6 +87,23 @@ func (g *Genesis) encodeFields(c *codec.Codec) {
 	codec.ListFunc(c, &g.Shards, len(g.Shards), func(c *codec.Codec, shard *genesisShard) {
 		c.Fixed(slices.Concat(shard.StateRoot[:], shard.OutboxRoot[:]))
 	})
+	if g.Version == Format2 {
+		codec.List(c, &g.Predecessors, len(g.Predecessors))
+		codec.Uint(c, &g.RewardPool)
+	}
+}
+
+// GetPrices returns parameters in which only Fee and AccountPrice are set.
+func (g *Genesis) GetPrices() *protocol.Parameters {
+	return &protocol.Parameters{Fee: protocol.Amount(g.Parameters["fee"]), AccountPrice: protocol.Amount(g.Parameters["account_price"])}
+}
+
+func (g *Genesis) getRootSize() int {
+	parameters := protocol.Parameters{RootSize: int(g.Parameters["root_size"]), Development: g.Parameters["development"] == 1}
+	if g.Version == Format1 {
+		return parameters.RootSize
+	}
+	return parameters.GetRootSize(len(g.Validators))
 }
 
 // DrawFirstRoot returns the root committee of epoch 0: a uniform sample whose seed is the network id.
@@ -94,7 +116,7 @@ func (g *Genesis) DrawFirstRoot() (root protocol.Committee) {
 	for index := range ids {
 		ids[index] = protocol.ValidatorID(index)
 	}
-	size := int(g.Parameters["root_size"])
+	size := g.getRootSize()
 	for index := range size {
 		offset, _ := bits.Mul64(random.Uint64(), uint64(len(ids)-index))
 		ids[index], ids[index+int(offset)] = ids[index+int(offset)], ids[index]

@@ -57,7 +57,7 @@ func appendGroupEvents(events []Event, db *pebble.DB, group *pebble.Iterator, ad
 	const groupSize = 8
 	var results []uint64
 	data, readErr := group.ValueAndErr()
-	transfers, err := decodeAll(slices.Clone(data), func(r *reader) (transfers []*protocol.Transfer) {
+	transfers, err := decodeAll(Format1, slices.Clone(data), func(r *reader) (transfers []*protocol.Transfer) {
 		transfers, results = readList(r, readTransfer), readList(r, (*reader).readUint)
 		readPath(r)
 		return transfers

@@ -60,12 +60,16 @@ func (g *Genesis) buildManifest(root *rootState) export.Manifest {
 		Shape: genesis.Shape{
 			CommitteeCount: len(g.Shards), EpochDuration: time.Duration(p["epoch_duration_ns"]),
 			RootInterval: time.Duration(p["root_interval_ns"]), Fee: protocol.Amount(p["fee"]), Bond: root.bond,
-			AccountPrice: new(protocol.Amount), HasProductionDefaults: p["development"] == 0,
+			AccountPrice: &g.GetPrices().AccountPrice, HasProductionDefaults: p["development"] == 0,
 		},
 		IsDevelopment: p["development"] == 1, DevelopmentAccountCount: g.DevelopmentAccountCount, Supply: g.Supply, RewardPool: root.rewardPool,
-		Predecessors: []protocol.Predecessor{{
-			Version: Version, Network: g.Network, RootHeight: protocol.RootHeight(root.last.height), RootHash: root.last.hash, FirstRoot: g.DrawFirstRoot(),
-		}},
+		Predecessors: append(g.Predecessors, protocol.Predecessor{
+			Version: int(g.Version), Network: g.Network, RootHeight: protocol.RootHeight(root.last.height), RootHash: root.last.hash, FirstRoot: g.DrawFirstRoot(),
+		}),
+	}
+	if g.Version == Format2 {
+		manifest.Shape.RootSize, manifest.Shape.HasProductionDefaults = int(p["root_size"]), p["short_epoch_duration_ns"] < p["epoch_duration_ns"]
+		return manifest
 	}
 	// Any other network gets the default, because its registry may have grown since its genesis.
 	if size := int(p["root_size"]); manifest.IsDevelopment && size < len(g.Validators) {

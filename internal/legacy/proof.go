@@ -39,18 +39,18 @@ func readPath(r *reader) merkle.Path {
 // returns the height and the time of the root block by which the transfer is final.
 func (p *PaymentProof) Verify(network protocol.NetworkID, epoch protocol.Epoch, trusted protocol.Committee) (protocol.RootHeight, protocol.Timestamp, error) {
 	transfer := p.Transfer
-	final, finalErr := decodeAll(p.HeaderProof, readHeaderProof)
+	final, finalErr := decodeAll(Format1, p.HeaderProof, readHeaderProof)
 	if err := cmp.Or(finalErr, transfer.Validate(network), transfer.VerifySignature()); err != nil {
 		return 0, 0, err
 	}
 	light := newLightClient(network, uint64(epoch), trusted)
 	for index, data := range p.Transitions {
-		next, err := decodeAll(data, readTransition)
+		next, err := decodeAll(Format1, data, readTransition)
 		if err = cmp.Or(err, light.applyTransition(next)); err != nil {
 			return 0, 0, fmt.Errorf("transition %d: %w", index, err)
 		}
 	}
-	outcomeErr, decodeErr := decodeVersioned(p.TransferProof, func(r *reader) error {
+	outcomeErr, decodeErr := decodeVersioned(Format1, p.TransferProof, func(r *reader) error {
 		if hasStateProof := r.readIndex(2) == 1; hasStateProof {
 			return verifyReplayRecord(r, final.header, transfer)
 		}
@@ -85,8 +85,8 @@ func verifyReplayRecord(r *reader, header *shardHeader, transfer *protocol.Trans
 	var proof recordProof
 	roots := readSummary(r, header)
 	r.readRemainder(&proof)
-	slot, hasSlot, slotErr := proof.slot.VerifyKey(getLayout(tableSlots), roots[tableSlots], getSlotKey(int(transfer.Payer.Slot())))
-	record, hasRecord, recordErr := proof.record.VerifyKey(getLayout(tableReplay), roots[tableReplay], getReplayKey(transfer))
+	slot, hasSlot, slotErr := proof.slot.VerifyKey(r.format.getLayout(tableSlots), roots[tableSlots], getSlotKey(int(transfer.Payer.Slot())))
+	record, hasRecord, recordErr := proof.record.VerifyKey(r.format.getLayout(tableReplay), roots[tableReplay], getReplayKey(transfer))
 	if err := cmp.Or(slotErr, recordErr); err != nil || !hasSlot || !hasRecord {
 		return cmp.Or(err, errNotCommitted)
 	}

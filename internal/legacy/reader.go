@@ -1,9 +1,9 @@
-// Package legacy reads the data of format 1, which release v0.1.0 wrote: stopped validators, payment proofs
-// and gateway stores. It holds frozen decoders and the least replay that verifies that data against its root
+// Package legacy reads the stopped validators of formats 1 and 2, and the payment proofs and gateway stores of
+// format 1. It holds frozen decoders and the least replay that verifies that data against its root
 // certificates and state roots, and it never writes to it.
 //
 // From package protocol it uses only what no format may change: addresses, amounts and the signed transfer,
-// and Committee and ValidatorInfo as plain values. The fixtures in legacytest guard its other imports.
+// and Committee, ValidatorInfo and Predecessor as plain values. The fixtures in legacytest guard its other imports.
 package legacy
 
 import (
@@ -15,24 +15,31 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// Version is the genesis version and the payment proof version of format 1.
-const Version = 1
+// Format is the genesis version of a released format.
+type Format uint8
 
-// reader decodes format 1. After an error, it returns zero values and empty lists.
+// The formats that this package reads. Format1 is also the version of that format's payment proofs.
+const (
+	Format1 = 1 // Release v0.1.0, commit b4ee068.
+	Format2 = 2 // Commit b671b9f.
+)
+
+// reader decodes one format. After an error, it returns zero values and empty lists.
 type reader struct {
-	data []byte
-	err  error
+	format Format
+	data   []byte
+	err    error
 }
 
 func (r *reader) failf(format string, arguments ...any) {
 	if r.data = nil; r.err == nil {
-		r.err = fmt.Errorf("%w of format 1: %s", codec.ErrMalformed, fmt.Sprintf(format, arguments...))
+		r.err = fmt.Errorf("%w of format %d: %s", codec.ErrMalformed, r.format, fmt.Sprintf(format, arguments...))
 	}
 }
 
 // decodeAll returns the result of decode, which must consume exactly data.
-func decodeAll[T any](data []byte, decode func(*reader) T) (T, error) {
-	r := &reader{data: data}
+func decodeAll[T any](format Format, data []byte, decode func(*reader) T) (T, error) {
+	r := &reader{format: format, data: data}
 	value := decode(r)
 	if len(r.data) > 0 {
 		r.failf("%d bytes follow the value", len(r.data))
@@ -40,17 +47,17 @@ func decodeAll[T any](data []byte, decode func(*reader) T) (T, error) {
 	return value, r.err
 }
 
-// decodeVersioned is decodeAll for an encoding that starts with Version.
-func decodeVersioned[T any](data []byte, decode func(*reader) T) (T, error) {
-	return decodeAll(data, func(r *reader) T {
-		r.readVersion()
+// decodeVersioned is decodeAll for an encoding that starts with the number of its format.
+func decodeVersioned[T any](format Format, data []byte, decode func(*reader) T) (T, error) {
+	return decodeAll(format, data, func(r *reader) T {
+		r.readVersion(uint64(format))
 		return decode(r)
 	})
 }
 
-func (r *reader) readVersion() {
-	if version := r.readUint(); version != Version {
-		r.failf("version is %d, expected %d", version, Version)
+func (r *reader) readVersion(expected uint64) {
+	if version := r.readUint(); version != expected {
+		r.failf("version is %d, expected %d", version, expected)
 	}
 }
 
@@ -140,6 +147,9 @@ func (r *reader) skipFields(schema string) {
 		}
 	}
 }
+
+// skipByFormat is skipFields for fields that differ between the formats.
+func (r *reader) skipByFormat(schemas ...string) { r.skipFields(schemas[r.format-Format1]) }
 
 func findClosingBracket(schema string, index int) int {
 	for index++; schema[index] != ']'; index++ {

@@ -12,6 +12,7 @@ const (
 	tableSlots = iota
 	tableAccounts
 	tableReplay
+	tablePayees // Only in format 2. Its records do not move with a slot.
 	tableCount
 )
 
@@ -25,21 +26,29 @@ const (
 	resultCommitted = 0
 )
 
-func getLayout(table int) trie.Layout {
+func (f Format) getLayout(table int) trie.Layout {
 	return [tableCount]trie.Layout{
 		tableSlots:    {KeySize: 2, RecordSize: 24, PartitionBits: 7, LeafCapacity: 32},
 		tableAccounts: {KeySize: accountKeySize, RecordSize: 28, PartitionBits: slotBits, LeafCapacity: 20},
-		tableReplay:   {KeySize: replayKeySize, RecordSize: 64, PartitionBits: slotBits, LeafCapacity: 12, IsInsertOnly: true, HasUnboundedMerges: true},
+		tableReplay:   {KeySize: replayKeySize, RecordSize: 64, PartitionBits: slotBits, LeafCapacity: 12, IsInsertOnly: true, HasUnboundedMerges: f == Format1},
+		tablePayees:   {KeySize: accountKeySize, RecordSize: accountKeySize, PartitionBits: 7, LeafCapacity: 28, IsInsertOnly: true},
 	}[table]
+}
+
+func (f Format) countTables() int {
+	if f == Format1 {
+		return tablePayees
+	}
+	return tableCount
 }
 
 // readSummary returns the table roots that header commits to.
 func readSummary(r *reader, header *shardHeader) (roots [tableCount]trie.Root) {
 	start := r.data
-	for table := range roots {
+	for table := range r.format.countTables() {
 		roots[table] = trie.Root{Hash: r.readHash(), Count: uint32(r.readUint())}
 	}
-	r.skipFields("h") // Streams.
+	r.skipByFormat("h", "hh") // Streams and inbox.
 	if root := crypto.Sum(crypto.DomainShardState, r.getConsumed(start)); root != header.stateRoot {
 		r.failf("state root is %s, expected %s", root, header.stateRoot)
 	}

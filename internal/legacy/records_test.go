@@ -13,7 +13,7 @@ import (
 // A migration replays the blocks of format 1, so it must merge runs as v0.1.0 did. That release computed the expected roots.
 func TestReplayRootsOfABusyPayerAreThoseOfFormat1(t *testing.T) {
 	const batchCount, batchSize = 13, 1 << 14
-	layout := getLayout(tableReplay)
+	layout := Format(Format1).getLayout(tableReplay)
 	table := trie.New(layout)
 	for batch := range byte(batchCount) {
 		records, index := make([]byte, batchSize*layout.RecordSize), uint16(0)

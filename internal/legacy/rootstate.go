@@ -35,7 +35,7 @@ type rootState struct {
 	deposits      []protocol.Address // Unclaimed.
 }
 
-// payoutQueue holds the payouts that were queued for a shard when the stored state opened its epoch.
+// payoutQueue holds the payouts that were queued for a shard in the stored state.
 type payoutQueue struct {
 	start   uint64
 	payouts []protocol.Payment
@@ -46,16 +46,16 @@ func (q payoutQueue) getEnd() uint64 { return q.start + uint64(len(q.payouts)) }
 func newRootState(genesis *Genesis) *rootState {
 	s := &rootState{
 		last: rootHeader{timestamp: genesis.Timestamp}, bond: protocol.Amount(genesis.Parameters["bond"]),
-		hasConflicted: map[int]bool{}, queues: make([]payoutQueue, len(genesis.Shards)),
+		rewardPool: genesis.RewardPool, hasConflicted: map[int]bool{}, queues: make([]payoutQueue, len(genesis.Shards)),
 	}
 	for _, info := range genesis.Validators {
 		s.validators = append(s.validators, export.Validator{ValidatorInfo: info, Bond: s.bond, IsAdmitted: true})
 	}
 	for shard, roots := range genesis.Shards {
 		positions := append(binary.AppendUvarint(nil, uint64(len(genesis.Shards))), make([]byte, len(genesis.Shards))...)
-		s.heads = append(s.heads, readShardHeader(&reader{data: slices.Concat( // Every other field is zero.
+		s.heads = append(s.heads, readShardHeader(&reader{format: genesis.Version, data: slices.Concat( // Every other field is zero.
 			genesis.Network[:], binary.AppendUvarint(nil, uint64(shard)), make([]byte, 36), binary.AppendUvarint(nil, genesis.Timestamp),
-			make([]byte, 67), roots.StateRoot[:], roots.OutboxRoot[:], []byte{0}, positions, positions, make([]byte, 16),
+			make([]byte, 67), roots.StateRoot[:], roots.OutboxRoot[:], make([]byte, map[Format]int{Format1: 1, Format2: 35}[genesis.Version]), positions, positions, make([]byte, 16),
 		)}))
 	}
 	return s
@@ -76,6 +76,7 @@ func (s *rootState) readValidator(r *reader, genesis *Genesis) {
 	if status == statusExited {
 		s.unlockEpochs[v.Identity] = seatEpoch + uint64(genesis.Parameters["cohort_count"]+genesis.Parameters["window_epochs"]) + 1
 	}
+	r.skipByFormat("", "u") // Time of the exit.
 	v.Bond, v.Owed = r.readAmount(), r.readAmount()
 	r.skipFields("uuuu uu u u") // Requests, heartbeats, score, cohort and the time of the penalty.
 	v.IsBanned = r.readUint() == 1
@@ -92,40 +93,43 @@ func readOpeningState(r *reader, genesis *Genesis) *rootState {
 		samples    = "[uuuuh [u] u b u [u] u uu]"
 	)
 	s := &rootState{bond: protocol.Amount(genesis.Parameters["bond"]), hasConflicted: map[int]bool{}, unlockEpochs: map[protocol.Address]uint64{}}
+	r.readVersion(1)
 	r.readFixed(networkIDSize)
-	r.skipFields(strings.Repeat("u", len(strings.Fields(parameterNames))+slotCount))
+	r.skipFields(strings.Repeat("u", len(r.format.listParameterNames())+slotCount))
 	r.skipFields("u [[u]uu] [uu[u]uu[u][u]u] uuuuuuu [u[u]] uu uuuu") // Slot moves, their planner, epoch and height.
 	for range r.readElements() {
 		s.readValidator(r, genesis)
 	}
-	r.skipFields("[[uuuuu[uu]]]") // Evidence.
+	r.skipByFormat("[[uuuuu[uu]]]", "[[uuuuuuu[uu]]]") // Evidence.
 	s.rewardPool = r.readAmount()
 	r.skipFields("uu" + assignment + "[" + assignment + "]")
 	for range r.readElements() {
 		head := readShardHeader(r)
-		r.skipFields("hu" + term + "[" + term + "]u")
-		readList(r, readShardHeader)        // Checkpoints.
-		r.skipFields(samples + "uuuuuu[h]") // Also deadlines and outbox roots.
+		r.skipByFormat("hu"+term+"["+term+"]u", "hu"+term+term+"u[uuuuu]["+term+"]u")
+		readList(r, readShardHeader)                                                           // Checkpoints.
+		r.skipByFormat(samples+"uuuuuu[h]", "[uuuuh [u] u b uuuu] uuuuuuuu [uh[u]] [u][uuuh]") // Also deadlines, outbox roots and claims.
 		for range r.readElements() {
 			s.deposits = append(s.deposits, r.readAddress())
 			r.skipFields("u")
 		}
 		s.heads, s.queues = append(s.heads, head), append(s.queues, payoutQueue{head.payoutCursor, readList(r, readPayment)})
-		r.skipFields("[u[uuu]]uuu u[u]uuuu uuu u bbbbb" + samples + "[uu]uu") // Traffic, backlog, capacity, lag, activity and evidence.
+		// Traffic, backlog, capacity, lag, activity and evidence.
+		r.skipByFormat("[u[uuu]]uuu u[u]uuuu uuu u bbbbb"+samples+"[uu]uu", "[u[uuu]]uuu u[u]uu uuu u b[u][u] [uuuuuuuu[uu]]")
 	}
 	const beaconKey = "[uu[u][u] [[k]sks[h]] uukuu]"
-	r.skipFields(beaconKey + beaconKey + "uuuuuu ks u [uh] [uu]") // Also clocks, seed, assignment hashes and suspensions.
+	r.skipFields(beaconKey + beaconKey + "uuuuuu ks u [uh]") // Also clocks, seed and assignment hashes.
+	r.skipByFormat("[uu]", "[uuuu]")                         // Suspensions.
 	return s
 }
 
-func (s *rootState) applyBlock(block *rootBlock) error {
+func (s *rootState) applyBlock(format Format, block *rootBlock) error {
 	s.last = block.rootHeader
 	for _, header := range block.headers {
 		s.rewardPool += header.fees - s.heads[header.shard].fees
 		s.heads[header.shard], s.deposits = header, append(s.deposits, header.depositors...)
 	}
 	for _, recorded := range block.operations {
-		r := &reader{data: recorded.payload}
+		r := &reader{format: format, data: recorded.payload}
 		switch recorded.kind {
 		case operationShardConflict, operationRootConflict, operationForgery:
 			s.applyOffense(r, recorded.kind)
@@ -168,7 +172,7 @@ func (s *rootState) removeDeposit(payer protocol.Address) (wasFound bool) {
 }
 
 func (s *rootState) applyMembership(r *reader) {
-	r.readVersion()
+	r.readVersion(1)
 	info := readValidatorInfo(r)
 	r.skipFields("u") // Sequence number.
 	if v := s.findValidator(info.Identity); v != nil {

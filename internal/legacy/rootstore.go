@@ -19,9 +19,10 @@ type rootStore struct {
 	genesis      *Genesis
 	light        *lightClient
 	blocks       map[protocol.Hash]*rootBlock
-	states       map[protocol.Hash][]byte // The encoded states that open epochs, by their own hash.
+	states       map[protocol.Hash][]byte // Encoded states, by their own hash.
 	certificates map[certificate]string   // Unverified, each with a directory that holds it.
 	directory    string                   // The one that is being read.
+	decoder      storage.DeltaCoder       // Of the log that is being read.
 	readErr      error                    // As in shardStore.
 }
 
@@ -37,8 +38,8 @@ func readRootState(genesis *Genesis, dataDirectories []string) (*rootState, erro
 		filesystem := storage.NewReadOnlyDirectory(directory)
 		s.directory = directory
 		if err := cmp.Or(
-			storage.ScanLog(filesystem, "root/transitions", s.addTransition), s.addCheckpoints(directory),
-			storage.ScanLog(filesystem, "root/blocks", decodeEach(s.readFinalBlock)), storage.ScanLog(filesystem, "simplex", s.addVoteRecord),
+			storage.ScanLog(filesystem, "root/transitions", s.addTransition), s.addCheckpoints(directory, "checkpoint"), s.addCheckpoints(directory, "snapshot"),
+			s.scanBlocks(filesystem, "root/blocks", s.addFinalBlock), s.scanBlocks(filesystem, "simplex", s.addVoteRecord),
 		); err != nil {
 			s.readErr = cmp.Or(s.readErr, fmt.Errorf("%s: %w", directory, err))
 		}
@@ -50,18 +51,34 @@ func readRootState(genesis *Genesis, dataDirectories []string) (*rootState, erro
 	return result, nil
 }
 
-func decodeEach(read func(*reader) *rootBlock) func(uint64, []byte) error {
-	return func(_ uint64, data []byte) error {
-		_, err := decodeVersioned(data, read)
-		return err
+func (s *rootStore) scanBlocks(filesystem storage.FS, name string, addRecord func(uint64, []byte) error) error {
+	s.decoder = storage.DeltaCoder{}
+	return storage.ScanLog(filesystem, name, addRecord)
+}
+
+// readCompressedBlock reads a block of format 2 that is compressed against the earlier ones of its log.
+func (s *rootStore) readCompressedBlock(r *reader, read func(*reader) *rootBlock) (block *rootBlock) {
+	if data, isDecoded := s.decoder.Decode(r.readBytes()); isDecoded && r.err == nil {
+		block, r.err = decodeAll(r.format, slices.Clone(data), read)
 	}
+	return block
+}
+
+func (s *rootStore) addFinalBlock(_ uint64, data []byte) error {
+	_, err := decodeVersioned(s.genesis.Version, data, func(r *reader) *rootBlock {
+		if r.format == Format1 {
+			return s.readFinalBlock(r)
+		}
+		return s.readCompressedBlock(r, s.readFinalBlock)
+	})
+	return err
 }
 
 func (s *rootStore) addTransition(epoch uint64, data []byte) error {
 	if epoch != s.light.epoch {
 		return nil
 	}
-	stored, err := decodeVersioned(data, readTransition)
+	stored, err := decodeVersioned(s.genesis.Version, data, readTransition)
 	// Members ascend, and the record omits the keys that the genesis lists.
 	var keys []crypto.BLSPublicKey
 	for _, id := range stored.next.Members {
@@ -90,8 +107,8 @@ func (s *rootStore) readFinalBlock(r *reader) *rootBlock {
 	return s.readBlock(r, proof.header)
 }
 
-func (s *rootStore) addCheckpoints(directory string) error {
-	file, err := openChunkFile(filepath.Join(directory, "root", "checkpoint"))
+func (s *rootStore) addCheckpoints(directory, name string) error {
+	file, err := openChunkFile(filepath.Join(directory, "root", name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -100,7 +117,7 @@ func (s *rootStore) addCheckpoints(directory string) error {
 	defer file.Close()
 	for index := range file.Count() {
 		data, readErr := file.Read(index)
-		encoded, decodeErr := decodeVersioned(data, func(r *reader) []byte {
+		encoded, decodeErr := decodeVersioned(s.genesis.Version, data, func(r *reader) []byte {
 			s.readFinalBlock(r)
 			return r.readBytes()
 		})
@@ -118,7 +135,7 @@ func (s *rootStore) addVoteRecord(key uint64, data []byte) error {
 		}
 		return vote
 	}
-	_, err := decodeVersioned(data, func(r *reader) []*rootBlock {
+	_, err := decodeVersioned(s.genesis.Version, data, func(r *reader) []*rootBlock {
 		readList(r, readVote)
 		for range r.readElements() {
 			vote := readVote(r)
@@ -126,7 +143,11 @@ func (s *rootStore) addVoteRecord(key uint64, data []byte) error {
 				s.certificates[vote] = s.directory
 			}
 		}
-		return readList(r, func(r *reader) *rootBlock { return s.readBlock(r, readRootHeader(r)) })
+		readProposal := func(r *reader) *rootBlock { return s.readBlock(r, readRootHeader(r)) }
+		if r.format == Format1 {
+			return readList(r, readProposal)
+		}
+		return []*rootBlock{s.readCompressedBlock(r, readProposal)}
 	})
 	return err
 }
@@ -140,7 +161,7 @@ func (s *rootStore) replayChain() (*rootState, error) {
 	})
 	// Falling back to a lower certificate could drop acknowledged transfers.
 	if err := s.light.verifyCertificate(highest); err != nil {
-		return nil, fmt.Errorf("%s: %w; omit that directory if it is forged, or else let release v0.1.0 run for a few seconds", s.certificates[highest], err)
+		return nil, fmt.Errorf("%s: %w; omit that directory if it is forged, or else let the old release run for a few seconds", s.certificates[highest], err)
 	}
 	return s.replayTo(highest.blockHash)
 }
@@ -153,8 +174,8 @@ func (s *rootStore) replayTo(hash protocol.Hash) (result *rootState, err error) 
 		switch {
 		case block == nil:
 			return nil, fmt.Errorf("no data directory holds root block %s", hash)
-		case block.kind == kindClosing && s.states[block.stateHash] != nil:
-			result, err = decodeVersioned(s.states[block.stateHash], func(r *reader) *rootState { return readOpeningState(r, s.genesis) })
+		case block.kind != kindFiller && s.states[block.stateHash] != nil:
+			result, err = decodeAll(s.genesis.Version, s.states[block.stateHash], func(r *reader) *rootState { return readOpeningState(r, s.genesis) })
 			result.last = block.rootHeader
 		case block.kind != kindFiller:
 			if descendants = append(descendants, block); block.height == 1 {
@@ -165,7 +186,7 @@ func (s *rootStore) replayTo(hash protocol.Hash) (result *rootState, err error) 
 	}
 	for _, block := range slices.Backward(descendants) {
 		if err == nil {
-			err = result.applyBlock(block)
+			err = result.applyBlock(s.genesis.Version, block)
 		}
 	}
 	return result, err

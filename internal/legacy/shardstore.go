@@ -50,7 +50,7 @@ func (s *shardStore) addHeader(header *shardHeader) *storedBlock {
 
 func (s *shardStore) addBlockRecord(_ uint64, data []byte) error {
 	var body []byte
-	header, err := decodeVersioned(data, func(r *reader) (header *shardHeader) {
+	header, err := decodeVersioned(s.genesis.Version, data, func(r *reader) (header *shardHeader) {
 		header, body = readShardHeader(r), r.readBytes()
 		return header
 	})
@@ -69,7 +69,7 @@ func openChunkFile(path string) (*storage.ChunkFile, error) {
 
 func (s *shardStore) addSnapshot(path string) error {
 	data, readErr := storage.ReadFile(storage.NewReadOnlyDirectory(""), path)
-	header, err := decodeVersioned(data, readShardHeader)
+	header, err := decodeVersioned(s.genesis.Version, data, readShardHeader)
 	if err = cmp.Or(readErr, err); err == nil {
 		block := s.addHeader(header)
 		block.snapshotPaths = append(block.snapshotPaths, path)
@@ -105,9 +105,9 @@ func (s *shardStore) rebuildState(head *shardHeader, payoutCursor uint64) (curre
 func (s *shardStore) applyAnyBody(parent *state, block *storedBlock) (next *state, body *shardBody, err error) {
 	err = fmt.Errorf("no data directory holds an intact block at height %d", block.header.height)
 	for _, data := range block.bodies {
-		body, bodyErr := decodeAll([]byte(data), func(r *reader) *shardBody { return readShardBody(r, len(parent.streams)) })
+		body, bodyErr := decodeAll(s.genesis.Version, []byte(data), func(r *reader) *shardBody { return readShardBody(r, len(parent.streams)) })
 		if bodyErr == nil && parent.header.payoutCursor+uint64(len(body.payouts)) == block.header.payoutCursor {
-			if next, bodyErr = parent.applyBlock(block.header, body, protocol.Amount(s.genesis.Parameters["fee"])); bodyErr == nil {
+			if next, bodyErr = parent.applyBlock(block.header, body, s.genesis.GetPrices()); bodyErr == nil {
 				return next, body, nil
 			}
 		}
@@ -118,7 +118,7 @@ func (s *shardStore) applyAnyBody(parent *state, block *storedBlock) (next *stat
 
 func (s *shardStore) loadAnySnapshot(block *storedBlock) *state {
 	for _, path := range block.snapshotPaths {
-		loaded, err := loadSnapshot(path, block.header)
+		loaded, err := loadSnapshot(s.genesis.Version, path, block.header)
 		if err == nil {
 			return loaded
 		}
@@ -128,20 +128,20 @@ func (s *shardStore) loadAnySnapshot(block *storedBlock) *state {
 }
 
 // loadSnapshot reads the chunks after the manifest: those of each table in order, and then one for each stream.
-func loadSnapshot(path string, header *shardHeader) (*state, error) {
+func loadSnapshot(format Format, path string, header *shardHeader) (*state, error) {
 	file, err := openChunkFile(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	s := &state{header: header}
+	s := &state{format: format, header: header}
 	var tables [tableCount]*trie.Assembler
 	for table := range tables {
-		tables[table] = trie.NewAssembler(getLayout(table))
+		tables[table] = trie.NewAssembler(s.format.getLayout(table))
 	}
 	for index := range file.Count() - 1 {
 		data, readErr := file.Read(1 + index)
-		proofErr, decodeErr := decodeVersioned(data, func(r *reader) error { return s.readChunk(r, index, tables) })
+		proofErr, decodeErr := decodeVersioned(format, data, func(r *reader) error { return s.readChunk(r, index, tables) })
 		if err := cmp.Or(readErr, decodeErr, proofErr); err != nil {
 			return nil, err
 		}
@@ -172,13 +172,18 @@ func (s *state) readChunk(r *reader, index int, tables [tableCount]*trie.Assembl
 		if r.readRemainder(&proof); r.err != nil {
 			return r.err
 		}
-		records, err := proof.VerifyRange(getLayout(table), root, index*chunkRecords, (index+1)*chunkRecords)
+		records, err := proof.VerifyRange(s.format.getLayout(table), root, index*chunkRecords, (index+1)*chunkRecords)
 		if err == nil {
 			tables[table].AddRange(records)
 		}
 		return err
 	}
-	s.streams = append(s.streams, stream{r.readHash(), r.readHash(), readList(r, readBatch)})
+	peer := stream{inboundDigest: r.readHash()}
+	if s.format == Format2 {
+		peer.inbox = readList(r, readInboxEntry)
+	}
+	peer.prunedDigest, peer.outbox = r.readHash(), readList(r, readBatch)
+	s.streams = append(s.streams, peer)
 	readPath(r)
 	return nil
 }

@@ -12,10 +12,13 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+const bondAddress = "Salvora validator bond, format 1"
+
 // state is a shard's state after header. It replays final blocks without their validity rules, because the
 // state root then checks the result. A trie's root depends on the sequence of its updates, so each Put and
-// DeleteFunc call is part of format 1.
+// DeleteFunc call is part of the format.
 type state struct {
+	format  Format
 	header  *shardHeader
 	tables  [tableCount]trie.Trie
 	streams []stream // By peer shard.
@@ -25,6 +28,7 @@ type state struct {
 type stream struct {
 	inboundDigest, prunedDigest protocol.Hash
 	outbox                      []batch
+	inbox                       []inboxEntry
 }
 
 func extendDigest(digest protocol.Hash, batches ...batch) protocol.Hash {
@@ -47,15 +51,15 @@ func (s *state) checkRoot() error {
 	var hashes []protocol.Hash
 	for _, peer := range s.streams {
 		outboundDigest := extendDigest(peer.prunedDigest, peer.outbox...)
-		hashes = append(hashes, crypto.Sum(crypto.DomainStreamState, peer.inboundDigest[:], peer.prunedDigest[:], outboundDigest[:]))
+		hashes = append(hashes, crypto.Sum(crypto.DomainStreamState, peer.inboundDigest[:], peer.prunedDigest[:], outboundDigest[:], peer.hashInbox()))
 	}
 	var summary []byte
-	for table := range s.tables {
+	for table := range s.format.countTables() {
 		root := s.tables[table].Root()
 		summary = binary.AppendUvarint(append(summary, root.Hash[:]...), uint64(root.Count))
 	}
 	streamsRoot := merkle.NewTree(hashes).Root()
-	if root := crypto.Sum(crypto.DomainShardState, summary, streamsRoot[:]); root != s.header.stateRoot {
+	if root := crypto.Sum(crypto.DomainShardState, summary, streamsRoot[:], s.computeInboxRoot()); root != s.header.stateRoot {
 		return fmt.Errorf("state root at height %d is %s, expected %s", s.header.height, root, s.header.stateRoot)
 	}
 	return nil
@@ -71,11 +75,15 @@ func (s *state) getSlotRecord(slot int) slotRecord {
 }
 
 // applyBlock returns the state after the child of s.header, and leaves s unchanged.
-func (s *state) applyBlock(header *shardHeader, body *shardBody, fee protocol.Amount) (*state, error) {
+func (s *state) applyBlock(header *shardHeader, body *shardBody, prices *protocol.Parameters) (*state, error) {
 	next := new(*s)
 	next.header, next.streams = header, slices.Clone(s.streams)
 	next.applySlotMoves(body)
-	credits := next.applyPayments(body, fee)
+	inbound, err := next.applyInbound(body)
+	if err != nil {
+		return nil, err
+	}
+	credits := next.applyPayments(body, inbound, prices)
 	next.sweepSlots(body.frozenSlots)
 	for peer := range next.streams {
 		current, count := &next.streams[peer], s.countAppliedBatches(peer, body.acknowledged[peer])
@@ -104,7 +112,7 @@ func (s *state) applySlotMoves(body *shardBody) {
 		}
 		s.putRecords(tableSlots, records)
 	}
-	for record := range slices.Chunk(body.imported[tableSlots], getLayout(tableSlots).RecordSize) {
+	for record := range slices.Chunk(body.imported[tableSlots], s.format.getLayout(tableSlots).RecordSize) {
 		imported := parseSlotRecord(string(record))
 		s.pruneOutcomes(getSlotPrefix(imported.slot), map[int]uint64{imported.slot: imported.watermark})
 	}
@@ -137,20 +145,19 @@ func (b *balanceChanges) addPayments(payments ...protocol.Payment) {
 }
 
 // applyPayments returns the outbound credits, by destination.
-func (s *state) applyPayments(body *shardBody, fee protocol.Amount) [][]protocol.Payment {
+func (s *state) applyPayments(body *shardBody, inbound []batch, prices *protocol.Parameters) [][]protocol.Payment {
 	balances := balanceChanges{indices: map[protocol.AccountKey]int{}}
 	balances.addPayments(body.payouts...)
-	for _, inbound := range body.deliveries {
-		s.streams[inbound.source].inboundDigest = extendDigest(s.streams[inbound.source].inboundDigest, inbound.batches...)
-		for _, b := range inbound.batches {
-			balances.addPayments(b.credits...)
-		}
+	for _, b := range inbound {
+		balances.addPayments(b.credits...)
 	}
+	charges := accountCharges{price: prices.AccountPrice, isCharged: map[protocol.AccountKey]bool{}}
 	var accountRecords, replayRecords []byte
 	for index, transfer := range body.transfers {
 		bodyHash, destinationMask := transfer.BodyHash(), uint64(0)
-		balances.addPayments(protocol.Payment{Payee: transfer.Payer, Amount: -fee * protocol.Amount(len(transfer.Payments))})
+		balances.addPayments(protocol.Payment{Payee: transfer.Payer, Amount: -prices.Fee * protocol.Amount(len(transfer.Payments))})
 		if body.results[index] == resultCommitted {
+			charges.chargeNewPayees(s, &balances, transfer)
 			destinationMask = s.applyTransfer(&balances, transfer)
 		}
 		replayRecords = append(append(replayRecords, getReplayKey(transfer)...), bodyHash[:]...)
@@ -171,11 +178,11 @@ func (s *state) applyPayments(body *shardBody, fee protocol.Amount) [][]protocol
 	}
 	s.putRecords(tableAccounts, accountRecords)
 	s.putRecords(tableReplay, replayRecords)
+	s.putRecords(tablePayees, charges.records)
 	return credits
 }
 
 func (s *state) applyTransfer(balances *balanceChanges, transfer *protocol.Transfer) (destinationMask uint64) {
-	const bondAddress = "Salvora validator bond, format 1"
 	balances.addPayments(protocol.Payment{Payee: transfer.Payer, Amount: -transfer.Total()})
 	for _, payment := range transfer.Payments {
 		if string(payment.Payee[:]) == bondAddress {

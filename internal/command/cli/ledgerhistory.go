@@ -98,7 +98,7 @@ func appendStoredHistory(page *client.PaymentPage, genesisPath, directory string
 	return err
 }
 
-// readStoredEvents reads a store of either format, and the prices of its network.
+// readStoredEvents reads a store of any format, and the prices of its network.
 func readStoredEvents(genesisPath, directory string, address protocol.Address) (events []paymentstore.Event, _ *protocol.Parameters, _ error) {
 	current, err := protocol.ReadGenesis(genesisPath)
 	if err == nil {
@@ -112,6 +112,10 @@ func readStoredEvents(genesisPath, directory string, address protocol.Address) (
 	if err != nil {
 		return nil, nil, err
 	}
+	if old.Version != legacy.Format1 {
+		events, err = paymentstore.ReadHistory(directory, len(old.Shards), address)
+		return events, old.GetPrices(), err
+	}
 	stored, err := legacy.ReadHistory(directory, address)
 	for _, entry := range stored {
 		event := paymentstore.Event{Transfer: entry.Transfer, Timestamp: entry.Timestamp, Shard: entry.Shard, Offset: protocol.NewTransferOffset(entry.Height, entry.Index)}
@@ -120,5 +124,5 @@ func readStoredEvents(genesisPath, directory string, address protocol.Address) (
 		}
 		events = append(events, event)
 	}
-	return events, &protocol.Parameters{Fee: protocol.Amount(old.Parameters["fee"])}, err
+	return events, old.GetPrices(), err
 }

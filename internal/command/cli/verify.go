@@ -75,7 +75,7 @@ func (f *verifyFlags) verifyProof(proof *client.PaymentProof) (*protocol.Transfe
 	if err != nil {
 		return nil, nil, err
 	}
-	if proof.Version != legacy.Version {
+	if proof.Version != legacy.Format1 {
 		return client.VerifyPayment(proof, *checkpoint)
 	}
 	old := legacy.PaymentProof{Transfer: transfer, HeaderProof: proof.HeaderProof, TransferProof: proof.TransferProof, Transitions: proof.Transitions}

@@ -19,10 +19,7 @@ import (
 )
 
 // currentReader is the ledgerReader of the current format.
-type currentReader struct {
-	genesis   *protocol.Genesis
-	directory string // Holds the outcomes of the predecessors.
-}
+type currentReader struct{ genesis *protocol.Genesis }
 
 func openReadOnly(paths []string) (directories []storage.FS) {
 	for _, path := range paths {
@@ -56,13 +53,6 @@ func (r currentReader) ReadLedger(ctx context.Context, stateDirectory string, da
 	}
 	source := &export.Source{
 		Manifest: r.buildManifest(root), Registry: listRegistry(root), Payouts: root.ListPendingPayouts(), Shards: make([]*export.Shard, len(root.Shards)),
-	}
-	for index := range r.genesis.Predecessors {
-		outcomes, err := genesis.ReadOutcomes(r.directory, &r.genesis.Predecessors[index])
-		if err != nil {
-			return nil, err
-		}
-		source.EarlierOutcomes = append(source.EarlierOutcomes, outcomes.Data)
 	}
 	return source, parallel.Run(ctx, len(root.Shards), func(index int) error {
 		shard := protocol.ShardID(index)

@@ -41,7 +41,7 @@ func openNetwork(genesisPath string) (*network, error) {
 	directory := filepath.Dir(genesisPath)
 	current, err := protocol.ReadGenesis(genesisPath)
 	if err == nil {
-		return &network{currentReader{current, directory}, current.NetworkID(), current.Validators, directory, current}, nil
+		return &network{currentReader{current}, current.NetworkID(), current.Validators, directory, current}, nil
 	} else if !errors.Is(err, protocol.ErrOldFormat) {
 		return nil, err
 	}
@@ -56,6 +56,13 @@ func (n *network) exportLedger(ctx context.Context, dataDirectories []string) (*
 	source, err := n.ReadLedger(ctx, filepath.Join(n.directory, genesis.StateDirectoryName), dataDirectories)
 	if err != nil {
 		return nil, err
+	}
+	for _, predecessor := range source.Predecessors[:len(source.Predecessors)-1] {
+		outcomes, err := genesis.ReadOutcomes(n.directory, &predecessor)
+		if err != nil {
+			return nil, err
+		}
+		source.EarlierOutcomes = append(source.EarlierOutcomes, outcomes.Data)
 	}
 	return export.Build(source)
 }

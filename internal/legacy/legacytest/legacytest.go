@@ -1,4 +1,4 @@
-// Package legacytest holds directories that release v0.1.0 wrote. testdata/generate describes their contents.
+// Package legacytest holds directories that released versions wrote. testdata/generate describes their contents.
 // In the first two, cluster is a network of 6 validators in 2 committees that was killed under load:
 //
 //   - "load" has fees, bonds and several epochs. It also holds a gateway store, a proof, a checkpoint, and the
@@ -6,6 +6,10 @@
 //   - "move" is in epoch 0 and in the last step of a slot move. It also holds a proof.
 //   - "membership" has run for 3 minutes, with a join, an exit, a ban and an unclaimed deposit.
 //   - "first-epoch" has the same events within epoch 0.
+//
+// Those are of format 1. "format-2-load", "format-2-move" and "format-2-membership" are their counterparts, the first with an
+// account price, and "format-2-continued" is "load" after a migration to format 2. Each of these four also holds
+// expected.ledger, which "salvora ledger export" of that format wrote.
 package legacytest
 
 import (

@@ -1,6 +1,6 @@
-// Command generate writes one fixture of format 1. Build it in a checkout of commit b4ee068, and run:
+// Command generate writes one fixture. Build it in a checkout of the release, b4ee068 for format 1, and run:
 //
-//	generate SALVORA_EXECUTABLE load|move DIRECTORY
+//	generate SALVORA_EXECUTABLE load|move DIRECTORY [CLUSTER_FLAG...]
 //	tar -C DIRECTORY --sort=name --owner=0 --group=0 --exclude={log,pid,LOCK,'*.lock'} -c . | zstd -19 > NAME.tar.zst
 package main
 
@@ -85,7 +85,7 @@ func main() {
 	if isMove {
 		shape, interval = "--epoch 60s --root-size 4", 4*time.Millisecond
 	}
-	must(newCommand(fmt.Sprint("cluster up --dir cluster --validators 6 --committees 2 --accounts ", accountCount, " ", shape)).Output())
+	must(newCommand(fmt.Sprint("cluster up --dir cluster --validators 6 --committees 2 --accounts ", accountCount, " ", shape, " ", strings.Join(os.Args[4:], " "))).Output())
 	stopCluster := sync.OnceFunc(killValidators)
 	defer stopCluster()
 	ledger := must(client.New(client.Options{Genesis: must(protocol.ReadGenesis("cluster/genesis.json"))}))
