@@ -27,26 +27,54 @@ func TestReadRowsAcceptsEquivalentFiles(t *testing.T) {
 	}
 }
 
+func TestReadRowsAcceptsNumericReferences(t *testing.T) {
+	const header = "to,amount,reference\n"
+	for text, expectedReference := range map[string]string{
+		header + "@,120,17":                          "17",
+		header + "@,120,2027,":                       "2027",
+		header + "@,120,101 Main St":                 "101 Main St",
+		header + `@,"120",101`:                       "101",
+		header + `@,120,"101"`:                       "101",
+		header + "@, 120, 101":                       "101",
+		header + "@,120.00,101":                      "101",
+		"to;amount;reference\n@;120;101":             "101",
+		"name,to,amount,reference,,\nAda,@,120,17,,": "17",
+		"# " + header + "# " + header + "# the amount is in cents, not euros\n@,120,17": "17",
+	} {
+		rows, err := parseText(text)
+		require.NoError(t, err, text)
+		require.Equal(t, []Row{newRow(rows[0].LineNumber, 1, 120, expectedReference)}, rows)
+	}
+}
+
 func TestReadRowsNamesTheCauseOfAnError(t *testing.T) {
 	const start = "to,amount,reference\n@,1\n"
 	for text, expectedError := range map[string]string{
-		"to,amount":                                "no payments",
-		"@,5\nto,amount\n@,5":                      "line 1 holds a payment, but no line above it is the header to,amount",
-		"to,amount\n@,1,000":                       "line 2: 3 fields, expected 2",
-		"reference,to,amount\n# 7,@,5":             `line 2: "# 7" may start a comment or a payment`,
-		"to,amount,reference\n@,1,250,":            `line 2: "1,250" may be one number`,
-		start + "@,1,250":                          `line 3: "1,250" may be one number`,
-		"to,amount,note\n@,5,\"\n@,6,\"\n":         "line 2: a quotation mark",
-		"to,amount,Memo\n@,5,a":                    `column "memo" may be meant as reference`,
-		"to,amount,Payment Ref.\n@,5,a":            "may be meant as reference",
-		start + "@x,5":                             "line 3: column to: invalid address",
-		start + "Total,1":                          "line 3: column to",
-		start + "@,1.000":                          `line 3: column amount: "1.000"`,
-		start + "@,0":                              "amount is zero",
-		start + "@,5,caf\xe9":                      "is not UTF-8",
-		start + "@,5," + strings.Repeat("x", 33):   "line 3: reference is too long",
-		start + protocol.Address{}.String() + ",5": "small-order",
-		start + strings.Repeat("@,1\n", maxRows):   "limit of 100000 payments",
+		"to,amount":                                                      "no payments",
+		"@,5\nto,amount\n@,5":                                            "line 1 holds a payment, but no line above it is the header to,amount",
+		"to,amount\n@,1,000":                                             "line 2: 3 fields, expected 2",
+		"reference,to,amount\n# 7,@,5":                                   `line 2: "# 7" may start a comment or a payment`,
+		"to,amount,reference\n@,1,250,":                                  `line 2: "1,250" may be one number`,
+		start + "@,1,250":                                                `line 3: "1,250" may be one number`,
+		"to,amount,note\n@,5,\"\n@,6,\"\n":                               "line 2: a quotation mark",
+		"to,amount,reference\n@,1,000\n@,25,500":                         `line 2: "1,000" may be one number`,
+		"to,amount,reference\n@,1,250.00 EUR":                            `line 2: "1,250.00" may be one number`,
+		"to,amount,reference,note\n@,1,00,000":                           `line 2: "1,00,000" may be one number`,
+		"to,name,hours,amount,note\n@,Smith, John,40,5000,":              `line 2: the amount may not be "40"`,
+		"to;name;hours;amount;note\n@;Smith; John;40;5000\n@;Bo;40;4000": `line 2: the amount may not be "40"`,
+		"to,amount,reference\n@,25,50,":                                  `line 2: the amount may not be "25"`,
+		start + "@,25,50":                                                `line 3: the amount may not be "25"`,
+		start + "# to,reference,amount\n@,20270,80":                      `line 3: "# to,reference,amount" may be a comment or a header`,
+		"to,amount,Memo\n@,5,a":                                          `column "memo" may be meant as reference`,
+		"to,amount,Payment Ref.\n@,5,a":                                  "may be meant as reference",
+		start + "@x,5":                                                   "line 3: column to: invalid address",
+		start + "Total,1":                                                "line 3: column to",
+		start + "@,1.000":                                                `line 3: column amount: "1.000"`,
+		start + "@,0":                                                    "amount is zero",
+		start + "@,5,caf\xe9":                                            "is not UTF-8",
+		start + "@,5," + strings.Repeat("x", 33):                         "line 3: reference is too long",
+		start + protocol.Address{}.String() + ",5":                       "small-order",
+		start + strings.Repeat("@,1\n", maxRows):                         "limit of 100000 payments",
 	} {
 		_, err := parseText(text)
 		require.ErrorContains(t, err, expectedError)

@@ -1,25 +1,31 @@
 package csvtable
 
 import (
+	"bytes"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 )
 
-// groupedNumber matches the start of a number with thousands separators, which is two cells to a CSV parser.
-var groupedNumber = regexp.MustCompile(`^[1-9]\d{0,2},\d{3}(\.\d+)?$`)
+var (
+	// groupedNumber matches cells, joined by commas, that start with a number with thousands separators.
+	groupedNumber = regexp.MustCompile(`^([1-9]\d{0,2}(?:,\d\d)*(?:,\d{3})+(?:\.\d*)?)(?: ?(?:\p{Sc}|[A-Z]{3}|units))?(?:,|$)`)
+	numberPrefix  = regexp.MustCompile(`^\p{Sc}?\d`)
+	fractionCell  = regexp.MustCompile(`^\d\d?$`)
+)
 
 // rowChecker refuses rows that are valid CSV, but that their author may have meant differently.
 type rowChecker struct {
 	*layout
-	minFieldCount int
-	// numberErr describes the row with the most fields, numberFieldCount, of those that match groupedNumber.
-	numberErr        error
-	numberFieldCount int
+	headerFieldCount, minFieldCount int // Both include empty fields at the end.
+	// shiftErr describes the row with the most fields, shiftFieldCount, of those that are ambiguous beside a shorter row.
+	shiftErr        error
+	shiftFieldCount int
 }
 
-// checkRow takes the untrimmed fields of each line, the header included.
-func (c *rowChecker) checkRow(lineNumber int, fields []string) error {
+// checkRow takes the text and the untrimmed fields of each row, the header included.
+func (c *rowChecker) checkRow(lineNumber int, text []byte, fields []string) error {
 	for _, field := range fields {
 		_, laterLines, _ := strings.Cut(field, "\n")
 		for line := range strings.Lines(laterLines) {
@@ -29,18 +35,84 @@ func (c *rowChecker) checkRow(lineNumber int, fields []string) error {
 		}
 	}
 	cells := trimFields(fields)
-	if c.delimiter != ',' || len(cells) == 0 || strings.HasPrefix(cells[0], commentPrefix) {
+	switch {
+	case len(cells) == 0:
 		return nil
+	case c.isIgnored(cells):
+		return c.checkRepeatedHeader(lineNumber, cells, len(fields))
+	case c.getAmountIndex() >= len(cells) || len(cells) > len(c.header):
+		return nil // selectCells refuses the row.
 	}
-	// A thousands separator shows only by making its row longer than another.
-	if index := c.indices[c.countRequiredColumns()-1]; index+1 < len(cells) && len(fields) > c.numberFieldCount {
-		if text := cells[index] + "," + cells[index+1]; groupedNumber.MatchString(text) {
-			c.numberFieldCount = len(fields)
-			c.numberErr = fmt.Errorf("line %d: %q may be one number or two cells; write every digit without separators, or give all rows the same number of fields", lineNumber, text)
-		}
+	if number := c.findGroupedNumber(text, cells); number != "" {
+		return fmt.Errorf(`line %d: %q may be one number or two cells; write every digit without separators, or put the %s in quotes, as in "%s"`,
+			lineNumber, number, c.header[c.getAmountIndex()], cells[c.getAmountIndex()])
 	}
-	if c.minFieldCount = min(c.minFieldCount, len(fields)); c.numberFieldCount > c.minFieldCount && len(cells) <= len(c.header) {
-		return c.numberErr
+	return c.checkFieldCount(lineNumber, cells, len(fields))
+}
+
+func (l *layout) getAmountIndex() int { return l.indices[l.countRequiredColumns()-1] }
+
+func (l *layout) isRequiredIndex(index int) bool {
+	return slices.Contains(l.indices[:l.countRequiredColumns()], index)
+}
+
+// checkRepeatedHeader refuses a comment that may be the header of an appended file with other columns.
+func (c *rowChecker) checkRepeatedHeader(lineNumber int, cells []string, fieldCount int) error {
+	names := normalizeNames(append([]string{strings.TrimPrefix(cells[0], commentPrefix)}, cells[1:]...))
+	if slices.Equal(names, c.header) {
+		c.headerFieldCount = fieldCount
+	} else if len(names) >= c.countRequiredColumns() && slices.Contains(names, c.header[c.getAmountIndex()]) {
+		return fmt.Errorf("line %d: %.80q may be a comment or a header with other columns; give all rows the columns of the first header, and remove the line",
+			lineNumber, strings.Join(cells, string(c.delimiter)))
 	}
 	return nil
+}
+
+// findGroupedNumber returns the number that the amount and the next cells form, unless quotes or spaces separate them.
+func (c *rowChecker) findGroupedNumber(text []byte, cells []string) string {
+	index := c.getAmountIndex()
+	// If every column is required, the parts of a number make the row longer than the header.
+	if len(c.header) == c.countRequiredColumns() || c.delimiter != ',' {
+		return ""
+	}
+	if match := groupedNumber.FindStringSubmatch(strings.Join(cells[index:], ",")); match != nil {
+		if bytes.Contains(text, []byte(cells[index]+","+cells[index+1])) {
+			return match[1]
+		}
+	}
+	return ""
+}
+
+// checkFieldCount refuses a row in which an unquoted delimiter may have split a cell, and so shifted the later ones.
+// That shows only by making the row longer than the header or than another row.
+func (c *rowChecker) checkFieldCount(lineNumber int, cells []string, fieldCount int) error {
+	index, nextCell := c.getAmountIndex(), ""
+	if index+1 < len(cells) && !c.isRequiredIndex(index+1) {
+		nextCell = cells[index+1]
+	}
+	newError := func(other string) error {
+		return fmt.Errorf("line %d: the %s may not be %.40q, because the row has more fields (%d) than %s; put cells that contain %q in quotes, and give every row as many fields as the header",
+			lineNumber, c.header[index], cells[index], fieldCount, other, string(c.delimiter))
+	}
+	if fieldCount > c.headerFieldCount && (c.hasInnerTextColumn() || c.delimiter == ',' && fractionCell.MatchString(nextCell)) {
+		return newError("the header")
+	}
+	followsText := index > 0 && !c.isRequiredIndex(index-1)
+	if fieldCount > c.shiftFieldCount && (followsText && numberPrefix.MatchString(nextCell) || c.delimiter == ',' && fractionCell.MatchString(nextCell)) {
+		c.shiftErr, c.shiftFieldCount = newError("another row"), fieldCount
+	}
+	if c.minFieldCount = min(c.minFieldCount, fieldCount); c.shiftFieldCount > c.minFieldCount {
+		return c.shiftErr
+	}
+	return nil
+}
+
+// hasInnerTextColumn reports whether a column that can hold any text precedes one that is read.
+func (l *layout) hasInnerTextColumn() bool {
+	for index := range slices.Max(l.indices) {
+		if !l.isRequiredIndex(index) {
+			return true
+		}
+	}
+	return false
 }

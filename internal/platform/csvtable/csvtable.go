@@ -152,9 +152,10 @@ func (l *layout) parseRows(text []byte, skippedLineCount int, visit RowVisitor) 
 	if err := l.checkHeader(); err != nil {
 		return fmt.Errorf("line %d: %w", skippedLineCount+1, err)
 	}
-	checker := rowChecker{layout: l, minFieldCount: math.MaxInt}
+	checker := rowChecker{layout: l, headerFieldCount: len(l.header), minFieldCount: math.MaxInt}
 	cells := make([]string, len(l.Columns))
 	for reader := newReader(text, l.delimiter); ; {
+		offset := reader.InputOffset()
 		fields, err := reader.Read()
 		if syntaxError, ok := errors.AsType[*csv.ParseError](err); ok {
 			return fmt.Errorf("line %d: %w", skippedLineCount+syntaxError.StartLine, syntaxError.Err)
@@ -163,7 +164,7 @@ func (l *layout) parseRows(text []byte, skippedLineCount int, visit RowVisitor) 
 		}
 		lineNumber, _ := reader.FieldPos(0)
 		lineNumber += skippedLineCount
-		if err := checker.checkRow(lineNumber, fields); err != nil {
+		if err := checker.checkRow(lineNumber, text[offset:reader.InputOffset()], fields); err != nil {
 			return err
 		}
 		if fields = trimFields(fields); l.isIgnored(fields) {
@@ -189,7 +190,8 @@ func (l *layout) selectCells(cells, fields []string) error {
 		return fmt.Errorf("%.40q may start a comment or a payment; remove the line or the %q", fields[0], commentPrefix)
 	}
 	if len(fields) > len(l.header) {
-		return fmt.Errorf("%d fields, expected %d", len(fields), len(l.header))
+		return fmt.Errorf("%d fields, expected %d, ending in %.80q; write numbers without separators, and put other cells that contain %q in quotes",
+			len(fields), len(l.header), strings.Join(fields[l.getAmountIndex():], string(l.delimiter)), string(l.delimiter))
 	}
 	clear(cells)
 	for column, index := range l.indices {
