@@ -89,11 +89,14 @@ func testAmbiguousPayouts(t *testing.T, c *cluster.Cluster) {
 	require.NoError(t, err)
 	path, text := filepath.Join(directory, "salaries.csv"), "to,amount\n"+payee+",100\n"
 	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
-	arguments := []string{"pay", "--dir", c.Directory, "--key", filepath.Join(directory, "payer.json"), "--file", path}
+	arguments := []string{"pay", "--dir", c.Directory, "--key", filepath.Join(directory, "payer.json"), "--file", path, "--outcomes", path + ".outcomes"}
 	clitest.RunCommand(t, append(arguments, "--record", "2027-03")...)
 	t.Chdir(t.TempDir())
 	clitest.RequireFailure(t, "pass --new", append(arguments, "--record", "2027-03")...)
 	clitest.RequireFailure(t, "pass --new", arguments...)
+	require.Contains(t, readText(t, path+".outcomes"), ",paid,")
+	require.NoError(t, os.WriteFile("april.csv", []byte(text), 0o600))
+	clitest.RequireFailure(t, "equals a payment of another file", append(arguments, "--file", "april.csv", "--record", filepath.Join(directory, "2027-03"))...)
 	requireBalance(t, c, payee, "100")
 
 	clitest.RunCommand(t, append(arguments, "--record", "2027-04")...)

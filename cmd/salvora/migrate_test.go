@@ -97,8 +97,8 @@ func TestPaymentsInterruptedBeforeAMigrationPayOnce(t *testing.T) {
 	f := fixture(legacytest.Extract(t, "load"))
 	c := f.migrateToFreePorts(t)
 	for _, arguments := range slices.Repeat([][]string{
-		{"--file", f.getPath("paid.csv"), "--record", f.getPath("paid-payout")},
-		{"--file", f.getPath("interrupted.csv"), "--record", f.getPath("interrupted-payout")},
+		{"--file", f.getPath("paid.csv"), "--record", f.getPath("paid-payout"), "--resume"},
+		{"--file", f.getPath("interrupted.csv"), "--record", f.getPath("interrupted-payout"), "--resume"},
 		{"--to", getFixturePayee(), "--amount", "7", "--reference", "invoice-1", "--record", f.getPath("paid-payment.json")},
 		{"--to", getFixturePayee(), "--amount", "5", "--record", f.getPath("interrupted-payment.json")},
 	}, 2) {

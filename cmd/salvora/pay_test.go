@@ -8,6 +8,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -63,13 +64,15 @@ func requireBalance(t *testing.T, c *cluster.Cluster, address, expected string) 
 func TestPayments(t *testing.T) {
 	c := startCluster(t)
 	for name, runTest := range map[string]func(*testing.T, *cluster.Cluster){
-		"every validator serves the balance": testPayAndRead,
-		"a retry pays once":                  testRetryPaysOnce,
-		"a rerun after a kill stops":         testRerunAfterKill,
-		"a rerun after unknown stops":        testRerunAfterUnknownOutcome,
-		"equal payments stay separate":       testEqualPaymentsStaySeparate,
-		"bad arguments change nothing":       testBadPayArguments,
-		"bad transfers change nothing":       testBadTransfers,
+		"every validator serves the balance":    testPayAndRead,
+		"a retry pays once":                     testRetryPaysOnce,
+		"a rerun after a kill stops":            testRerunAfterKill,
+		"a rerun after unknown stops":           testRerunAfterUnknownOutcome,
+		"equal payments stay separate":          testEqualPaymentsStaySeparate,
+		"an unreadable directory stops a rerun": testUnreadableDefaultRecord,
+		"one proof path serves one payment":     testConcurrentProofs,
+		"bad arguments change nothing":          testBadPayArguments,
+		"bad transfers change nothing":          testBadTransfers,
 	} {
 		t.Run(name, func(t *testing.T) { runTest(t, c) })
 	}
@@ -128,8 +131,28 @@ func testRetryPaysOnce(t *testing.T, c *cluster.Cluster) {
 		}
 	}
 	require.EqualError(t, clitest.NewCommand(t, append(arguments, "--dir", "missing")...).Run(), "exit status 3")
+	for _, badArguments := range [][]string{{"--unknown"}, {"--timeout", "soon"}, {"--resume"}, {"positional"}} {
+		require.EqualError(t, clitest.NewCommand(t, slices.Concat(arguments[:1], badArguments, arguments[1:])...).Run(), "exit status 3", badArguments)
+	}
 	clitest.RequireFailure(t, "another network, payer, payee, amount or reference", append(arguments, "--amount", "251")...)
 	requireBalance(t, c, payee, "250")
+}
+
+func testConcurrentProofs(t *testing.T, c *cluster.Cluster) {
+	payee, arguments := preparePayment(t, c)
+	commands := make(map[string]*exec.Cmd)
+	for _, amount := range []string{"1", "2", "3", "4"} {
+		commands[amount] = clitest.NewCommand(t, append(arguments, "--amount", amount, "--proof", "proof.json")...)
+		require.NoError(t, commands[amount].Start())
+	}
+	var provenAmounts []string
+	for amount, command := range commands {
+		if command.Wait() == nil {
+			provenAmounts = append(provenAmounts, amount)
+		}
+	}
+	require.Len(t, provenAmounts, 1)
+	clitest.RunCommand(t, "verify", "proof.json", "--dir", c.Directory, "--to", payee, "--amount", provenAmounts[0])
 }
 
 func testBadPayArguments(t *testing.T, c *cluster.Cluster) {

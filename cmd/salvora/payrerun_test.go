@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -81,6 +82,24 @@ func testRerunAfterKill(t *testing.T, c *cluster.Cluster) {
 	}
 }
 
+func testUnreadableDefaultRecord(t *testing.T, c *cluster.Cluster) {
+	payee, arguments := preparePayment(t, c)
+	interruptPayment(t, c, arguments, os.Kill)
+	require.NoError(t, errors.Join(os.RemoveAll("home"), os.Chmod("payer.json.payments", 0)))
+	command := clitest.NewCommand(t, arguments...)
+	if os.Getuid() == 0 { // Without these capabilities, file modes apply to root too.
+		path, err := exec.LookPath("setpriv")
+		require.NoError(t, err)
+		const capabilities = "-dac_override,-dac_read_search"
+		command.Path, command.Args = path, append([]string{path, "--bounding-set", capabilities, "--inh-caps", capabilities}, command.Args...)
+	}
+	output, err := command.CombinedOutput()
+	require.NoError(t, os.Chmod("payer.json.payments", 0o700))
+	require.EqualError(t, err, "exit status 3", "output: %s", output)
+	require.Contains(t, string(output), "permission denied")
+	requireBalance(t, c, payee, "0")
+}
+
 func testRerunAfterUnknownOutcome(t *testing.T, c *cluster.Cluster) {
 	payee, arguments := preparePayment(t, c)
 	interruptPayment(t, c, arguments, syscall.SIGTERM)
@@ -107,7 +126,7 @@ func testEqualPaymentsStaySeparate(t *testing.T, c *cluster.Cluster) {
 	deletedPath := recordPattern.FindStringSubmatch(string(output))[1]
 	require.EqualError(t, clitest.NewCommand(t, append(arguments, "--record", deletedPath)...).Run(), "exit status 3")
 	requireBalance(t, c, payee, strconv.Itoa(250*(concurrentCount+1)))
-	paths, err := filepath.Glob(filepath.Join(filepath.Dir(runningPath), "*"))
+	paths, err := filepath.Glob(filepath.Join(filepath.Dir(runningPath), "salvora-payment-*"))
 	require.NoError(t, err)
 	require.Equal(t, []string{runningPath, runningPath + ".pending"}, paths)
 }

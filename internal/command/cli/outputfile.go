@@ -15,6 +15,26 @@ type outputFiles struct {
 
 // createFile returns a nil writer if path is empty.
 func (o *outputFiles) createFile(flagName, path string) (io.Writer, error) {
+	file, err := o.openFile(flagName, path)
+	if file == nil {
+		return nil, err
+	}
+	return file, truncateOutput(file)
+}
+
+// truncateOutput empties file, unless it is nil, a pipe or a device.
+func truncateOutput(file *os.File) error {
+	if file == nil {
+		return nil
+	}
+	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	return file.Truncate(0)
+}
+
+// openFile is createFile, but keeps the contents of an existing file.
+func (o *outputFiles) openFile(flagName, path string) (*os.File, error) {
 	if path == "" {
 		return nil, nil
 	}
@@ -25,7 +45,7 @@ func (o *outputFiles) createFile(flagName, path string) (io.Writer, error) {
 			}
 		}
 	}
-	file, err := os.Create(path)
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o666)
 	if err != nil {
 		return nil, fmt.Errorf("--%s: %w", flagName, err)
 	}

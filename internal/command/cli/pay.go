@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -33,7 +32,6 @@ type payFlags struct {
 	filePath, outcomesPath, gatewayURL                       string
 
 	isResume, isNew bool
-	hasRecord       bool // recordPath existed before this command.
 }
 
 func newPayCommand() *cobra.Command {
@@ -42,25 +40,17 @@ func newPayCommand() *cobra.Command {
 		"Pay an account, or each row of a file, and wait for the proof", defaultPayTimeout, f.runPay)
 	command.Long = command.Short + fmt.Sprintf(`.
 
-Exit code 0 means paid, and 1 means not paid. Exit code %d means that the outcome
-is unknown: repeat the command with the --record that it names, which cannot pay twice.
+Exit code 0 means paid, and 1 means not paid. Exit code %d means that it may be paid,
+by this command or an earlier one, or that a record is unreadable or lost. Follow the
+message: repeating the command with the --record that it names cannot pay twice.
 Exit code %d means paid, but --proof was not written: repeat the command likewise.
 Until then, an equal payment stops with exit code %[1]d, unless it has --new.
 
-With --file, those codes mean that every row is paid, that a row is not, and that
-a row's outcome is unknown. Repeating the command pays only the unpaid rows, and
---timeout applies to each wait for the network.`, exitCodeOutcomeUnknown, exitCodeNoProof)
-	connectAndPay := command.RunE
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		_, err := os.Stat(f.recordPath)
-		f.hasRecord = f.filePath == "" && !errors.Is(err, fs.ErrNotExist)
-		err = connectAndPay(command, arguments)
-		if err != nil && f.hasRecord && !errors.Is(err, wallet.ErrNotPaid) && !errors.Is(err, client.ErrOutcomeUnknown) {
-			// An earlier command may have sent the recorded transfer.
-			return fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)
-		}
-		return err
-	}
+With --file, exit code 0 means that every row is paid. Exit code 1 means that the
+command stopped for the cause that it names, and some rows may be paid. Exit code %[1]d
+means that a row's outcome is unknown, or that a record is unreadable, lost or in use.
+Repeating the command pays only the unpaid rows, and --timeout applies to each wait.`, exitCodeOutcomeUnknown, exitCodeNoProof)
+	f.classifyFailures(command)
 	f.addAfterFlag(command)
 	flags := command.Flags()
 	flags.StringVar(&f.keyPath, "key", "", "key `file` of the payer")
@@ -85,35 +75,58 @@ func (f *payFlags) runPay(ctx context.Context, command *cobra.Command) error {
 	return f.payAccount(ctx, command)
 }
 
-func (f *payFlags) payAccount(ctx context.Context, command *cobra.Command) error {
+func (f *payFlags) parseOrder() (*protocol.SigningKey, *protocol.Transfer, error) {
 	key, keyErr := keys.ReadAccount(f.keyPath)
 	order, orderErr := parsePayment(f.payee, f.amount)
 	if err := errors.Join(keyErr, orderErr); err != nil {
+		return nil, nil, err
+	}
+	unsigned := &protocol.Transfer{Payer: key.Public(), Reference: []byte(f.reference), Payments: []protocol.Payment{order}}
+	return key, unsigned, unsigned.Validate(unsigned.Network)
+}
+
+func (f *payFlags) openStore(unsigned *protocol.Transfer, network *protocol.Genesis) (*wallet.Store, *wallet.Index, error) {
+	index, err := wallet.OpenIndex(f.keyPath, unsigned.Payer)
+	if err != nil {
+		return nil, nil, err
+	}
+	store, err := wallet.NewStore(index, wallet.Request{Unsigned: unsigned, Networks: wallet.ListNetworks(network), RecordPath: f.recordPath, IsNew: f.isNew})
+	return store, index, err
+}
+
+func (f *payFlags) payAccount(ctx context.Context, command *cobra.Command) error {
+	key, unsigned, err := f.parseOrder()
+	if err != nil {
 		return err
 	}
-	unsigned := protocol.Transfer{Payer: key.Public(), Reference: []byte(f.reference), Payments: []protocol.Payment{order}}
-	if err := unsigned.Validate(unsigned.Network); err != nil {
+	store, index, err := f.openStore(unsigned, f.genesis)
+	if err != nil {
 		return err
 	}
-	ledger, store := f.newLedger(), wallet.NewStore(f.keyPath)
 	defer store.Close()
-	if err := f.checkEarlierPayments(store, &unsigned, ledger.Networks); err != nil {
-		return fmt.Errorf("%w: this command sent nothing, because %w", client.ErrOutcomeUnknown, err)
+	payment, err := store.FindPayment(ctx)
+	if err != nil {
+		return err
 	}
-	tokens := f.getTokens(ctx)
-	if !f.hasRecord {
-		if err := cmp.Or(f.checkProofPath(), f.checkPayer(ctx, key.Public(), tokens)); err != nil {
-			return fmt.Errorf("nothing was sent: %w", err)
+	order, tokens := unsigned.Payments[0], f.getTokens(ctx)
+	if payment == nil {
+		// The payer's lock is not held during this wait. Its error is irrelevant if another command creates the record meanwhile.
+		checkErr := cmp.Or(f.checkProofPath(), f.checkPayer(ctx, key.Public(), tokens))
+		payment, err = store.OpenPayment(ctx, func() (*protocol.Transfer, error) {
+			if checkErr != nil {
+				return nil, checkErr
+			}
+			// checkPayer has verified a recent block, with which NewTransfer checks the local clock.
+			return f.client.NewTransfer(key, unsigned.Reference, order)
+		})
+		if err != nil {
+			return err
 		}
 	}
-	// checkPayer has verified a recent block, with which NewTransfer checks the local clock.
-	transfer, err := f.client.NewTransfer(key, unsigned.Reference, order)
-	if err != nil {
-		return err
-	}
-	payment, err := f.openPayment(command, store, transfer, ledger.Networks)
-	if err != nil {
-		return err
+	if payment.IsTemporary {
+		printWarning(command, errors.New("the key's directory and the home directory are not writable, so the record is in a temporary directory"))
+	} else if !index.IsWritable() {
+		printWarning(command, errors.New("no directory for the payer's index is writable, so a loss of the record cannot be detected"))
 	}
 	recordPath := payment.GetPath()
 	if payment.IsResumed {
@@ -123,7 +136,7 @@ func (f *payFlags) payAccount(ctx context.Context, command *cobra.Command) error
 	}
 
 	// From here on only the outcome may give exit code 1, which could cause a second payment.
-	result, recordErr := payment.Complete(ctx, ledger, tokens...)
+	result, recordErr := store.Complete(ctx, payment, f.newLedger(), tokens...)
 	outputErr := PrintResult(command, result, f.asJSON)
 	var proofErr error
 	if f.proofPath != "" && result.CheckPaid() == nil {
@@ -132,43 +145,13 @@ func (f *payFlags) payAccount(ctx context.Context, command *cobra.Command) error
 		}
 	}
 	if result.IsFinal && outputErr == nil && proofErr == nil {
-		recordErr = errors.Join(recordErr, store.MarkReported(payment.GetTransfer()))
+		recordErr = errors.Join(recordErr, store.MarkReported(payment))
 	}
 	printWarning(command, errors.Join(recordErr, outputErr))
 	if !result.IsFinal {
 		return fmt.Errorf("%w: it may be paid already, or later. Do not pay again; repeat the command with --record %q", result.CheckPaid(), recordPath)
 	}
 	return cmp.Or(result.CheckPaid(), proofErr)
-}
-
-// checkEarlierPayments fails if the user may have meant to resume a payment, but this command would start a new one.
-func (f *payFlags) checkEarlierPayments(store *wallet.Store, transfer *protocol.Transfer, networks []protocol.NetworkID) error {
-	if f.hasRecord || f.isNew {
-		return nil
-	}
-	switch path, err := store.FindAbandoned(transfer, networks); {
-	case err != nil:
-		return fmt.Errorf("it cannot search for interrupted payments: %w\nIf this is a new payment, pass --new", err)
-	case path != "":
-		return fmt.Errorf("an equal payment was interrupted, and may be paid\nTo resume that payment, pass --record %q. To pay again, pass --new", path)
-	case wallet.IsDefaultRecord(f.recordPath):
-		return fmt.Errorf("the default record %q no longer exists, and its payment may be paid\nTo pay again, pass --new", f.recordPath)
-	}
-	return nil
-}
-
-func (f *payFlags) openPayment(command *cobra.Command, store *wallet.Store, transfer *protocol.Transfer, networks []protocol.NetworkID) (*wallet.Payment, error) {
-	if f.recordPath != "" {
-		return wallet.OpenPayment(f.recordPath, transfer, networks...)
-	}
-	payment, isTemporary, err := store.CreatePayment(transfer)
-	if err != nil {
-		return nil, fmt.Errorf("nothing was sent: %w\nName a file on persistent storage with --record", err)
-	}
-	if isTemporary {
-		printWarning(command, errors.New("the key's directory and the home directory are not writable, so the record is in a temporary directory"))
-	}
-	return payment, nil
 }
 
 func (f *payFlags) newLedger() *wallet.Ledger {
@@ -193,16 +176,26 @@ func (f *payFlags) checkProofPath() error {
 	if _, err := os.Lstat(f.proofPath); err == nil {
 		return fmt.Errorf("--proof: %s exists", f.proofPath)
 	}
-	if _, err := os.Stat(filepath.Dir(f.proofPath)); err != nil {
+	directory, _ := filepath.Split(f.proofPath) // filepath.Dir would remove ".." before links are resolved.
+	if _, err := os.Stat(directory + "."); err != nil {
 		return fmt.Errorf("--proof: %w", err)
 	}
 	return nil
 }
 
+// writeProof also succeeds if an earlier or concurrent command has written the proof of transfer.
 func (f *payFlags) writeProof(ctx context.Context, transfer *protocol.Transfer) error {
-	if stored, err := parseFile(f.proofPath, receipt.ReadPaymentProof); err == nil && bytes.Equal(stored.Transfer, codec.Encode(transfer)) {
+	err := f.createProof(ctx, transfer)
+	if err == nil {
 		return nil
 	}
+	if stored, readErr := parseFile(f.proofPath, receipt.ReadPaymentProof); readErr == nil && bytes.Equal(stored.Transfer, codec.Encode(transfer)) {
+		return storage.SyncParentDirectory(f.proofPath)
+	}
+	return err
+}
+
+func (f *payFlags) createProof(ctx context.Context, transfer *protocol.Transfer) error {
 	if err := f.checkProofPath(); err != nil {
 		return err
 	}
@@ -216,7 +209,7 @@ func (f *payFlags) writeProof(ctx context.Context, transfer *protocol.Transfer) 
 	if err != nil {
 		return err
 	}
-	return storage.WritePlainFile(f.proofPath, text)
+	return storage.WritePlainFileIf(ctx, f.proofPath, text, f.checkProofPath)
 }
 
 func parsePayment(payeeText, amountText string) (protocol.Payment, error) {

@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -14,6 +17,7 @@ import (
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/command/payout"
+	"github.com/salvora/salvora/internal/command/wallet"
 	"github.com/salvora/salvora/internal/platform/keys"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
@@ -26,11 +30,11 @@ func (f *payFlags) addFileFlags(command *cobra.Command) {
 	flags.StringVar(&f.filePath, "file", "", "CSV `file` of payments with the columns to, amount and optionally reference")
 	flags.StringVar(&f.outcomesPath, "outcomes", "", "with --file: CSV `file` to write, with the status of each row")
 	flags.StringVar(&f.gatewayURL, "gateway", "", "with --file: `URL` of a gateway that proves outcomes older than the validators' archive")
-	flags.BoolVar(&f.isResume, "resume", false, "with --file: the changed file continues the recorded payout, so pay only its unpaid rows")
+	flags.BoolVar(&f.isResume, "resume", false, "with --file: the changed or renamed file continues the recorded payout, so pay only its unpaid rows")
 	flags.BoolVar(&f.isNew, "new", false, "pay even if an equal payment was interrupted, or with --file, is in another record of the payer")
 	command.MarkFlagsOneRequired("to", "file")
 	command.MarkFlagsRequiredTogether("to", "amount")
-	for _, names := range [][]string{{"file", "to"}, {"file", "reference"}, {"file", "proof"}, {"to", "outcomes"}, {"to", "gateway"}, {"to", "resume"}, {"resume", "new"}} {
+	for _, names := range [][]string{{"file", "to"}, {"file", "reference"}, {"file", "proof"}, {"to", "outcomes"}, {"to", "gateway"}, {"to", "resume"}} {
 		command.MarkFlagsMutuallyExclusive(names...)
 	}
 }
@@ -44,22 +48,36 @@ func (f *payFlags) payFile(ctx context.Context, command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	recordPath, err := f.locatePayoutRecord(options.Key.Public())
+	index, configDirectory, err := f.openPayoutIndex(options.Key.Public())
+	if err != nil {
+		return fmt.Errorf("open the payer's index: %w; this run sent nothing\nThe configuration directory (XDG_CONFIG_HOME on Linux) must be writable", err)
+	}
+	recordPath := f.recordPath
+	if recordPath == "" {
+		err = index.RunLocked(ctx, func() (err error) {
+			recordPath, err = payout.LocateRecord(configDirectory, f.keyPath, options.Networks, options.Key.Public())
+			return err
+		})
+	}
+	if err == nil {
+		recordPath, err = storage.ResolvePath(recordPath)
+	}
 	if errors.Is(err, payout.ErrNoDefaultRecord) {
 		return fmt.Errorf("%w; this run sent nothing. Name a directory on persistent storage with --record", err)
 	} else if err != nil {
-		return fmt.Errorf("%w: find the default --record: %w", client.ErrOutcomeUnknown, err)
+		return fmt.Errorf("%w: find the --record: %w", client.ErrOutcomeUnknown, err)
 	}
 	record, err := storage.OpenDirectory(recordPath)
 	if err != nil {
+		if _, statErr := os.Stat(recordPath); !errors.Is(statErr, fs.ErrNotExist) {
+			return fmt.Errorf("%w: --record: %w", client.ErrOutcomeUnknown, err)
+		}
 		return fmt.Errorf("--record: %w", err)
 	}
 	defer record.Close()
-	if err := f.indexRecord(&options, recordPath); err != nil {
-		return fmt.Errorf("add the record to the payer's index: %w; this run sent nothing\nThe configuration directory (XDG_CONFIG_HOME on Linux) must be writable", err)
-	}
+	options.Index = &payout.RecordIndex{Index: index, KeyPath: f.keyPath, RecordPath: recordPath, NamedPath: f.recordPath, Networks: options.Networks}
 	outputs := outputFiles{usedPaths: []string{f.filePath, f.keyPath, f.getGenesisPath(), f.checkpointPath}}
-	outcomes, err := outputs.createFile("outcomes", f.outcomesPath)
+	outcomes, err := outputs.openFile("outcomes", f.outcomesPath)
 	if err != nil {
 		return err
 	}
@@ -68,6 +86,8 @@ func (f *payFlags) payFile(ctx context.Context, command *cobra.Command) error {
 	bar := progressbar.NewOptions(len(rows), progressbar.OptionSetWriter(command.ErrOrStderr()),
 		progressbar.OptionShowCount(), progressbar.OptionThrottle(progressInterval), progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))))
 	options.Record, options.OnProgress = record, func(paidCount int) { _ = bar.Set(paidCount) } // Payments outlive a closed terminal.
+	// If this run is killed, the outcomes of an earlier one must not list the rows that it has paid as unpaid.
+	options.BeforeSigning = sync.OnceValue(func() error { return truncateOutput(outcomes) })
 	report, err := payout.Run(command.Context(), rows, options)
 	command.PrintErrln()
 	var outputErr error
@@ -76,41 +96,35 @@ func (f *payFlags) payFile(ctx context.Context, command *cobra.Command) error {
 		if report.EarlierCount == report.RowCount && err == nil {
 			command.PrintErrln("Earlier runs paid every row. To pay them again, name a new directory with --record")
 		}
-		if outcomes != nil {
-			outputErr = errors.Join(outputErr, report.WriteOutcomes(outcomes))
+		if outcomes != nil && !report.IsRefused() {
+			outputErr = errors.Join(outputErr, options.BeforeSigning(), report.WriteOutcomes(outcomes))
 		}
 	}
 	printWarning(command, errors.Join(outputErr, outputs.closeFiles()))
 	return addPayoutAdvice(err)
 }
 
-func (f *payFlags) locatePayoutRecord(payer protocol.Address) (string, error) {
-	if f.recordPath != "" {
-		return f.recordPath, nil
+// openPayoutIndex requires the replica in the configuration directory, through which copies of the key find the records.
+func (f *payFlags) openPayoutIndex(payer protocol.Address) (index *wallet.Index, configDirectory string, err error) {
+	if configDirectory, err = os.UserConfigDir(); err != nil {
+		return nil, "", err
 	}
-	configDirectory, err := os.UserConfigDir()
-	if err != nil {
-		return "", err
+	directory := wallet.GetPayerDirectory(configDirectory, payer)
+	if err := storage.CreateDirectory(directory); err != nil {
+		return nil, "", err
 	}
-	return payout.LocateRecord(configDirectory, f.keyPath, f.newLedger().Networks, payer)
-}
-
-func (f *payFlags) indexRecord(options *payout.Options, recordPath string) error {
-	configDirectory, err := os.UserConfigDir()
-	if err == nil {
-		err = options.IndexRecord(configDirectory, f.keyPath, recordPath, f.recordPath != "")
+	index, err = wallet.OpenIndex(f.keyPath, payer)
+	if err == nil && !slices.ContainsFunc(index.Replicas, func(replica wallet.Replica) bool { return replica.Directory == directory && replica.IsWritable }) {
+		err = fmt.Errorf("cannot lock a file in %s", directory)
 	}
-	if f.isNew {
-		options.OtherRecords = nil
-	}
-	return err
+	return index, configDirectory, err
 }
 
 func (f *payFlags) buildPayoutOptions(ctx context.Context) (options payout.Options, err error) {
 	ledger := f.newLedger()
 	options = payout.Options{
 		Ledger: ledger, Networks: ledger.Networks, Parameters: f.genesis.Parameters, Timeout: f.timeout,
-		AllowOtherFiles: f.recordPath != "" || f.isResume, AllowChangedFile: f.isResume,
+		AllowOtherFiles: f.isResume, AllowChangedFile: f.isResume, IgnoreOtherRecords: f.isNew,
 	}
 	if options.Key, err = keys.ReadAccount(f.keyPath); err != nil {
 		return options, err
@@ -129,13 +143,13 @@ func addPayoutAdvice(err error) error {
 	const newPaymentsAdvice = "If all of its rows are new payments, name a new directory with --record"
 	switch {
 	case errors.Is(err, payout.ErrOtherFile):
-		return fmt.Errorf("%w\nIf the file is a renamed copy, pass --resume. %s", err, newPaymentsAdvice)
+		return fmt.Errorf("%w\nIf the file was renamed, moved or copied, pass --resume. %s", err, newPaymentsAdvice)
 	case errors.Is(err, payout.ErrChangedFile):
 		return fmt.Errorf("%w\nTo pay only the rows that are not yet paid, pass --resume. %s", err, newPaymentsAdvice)
 	case errors.Is(err, payout.ErrOtherRecord):
 		return fmt.Errorf("%w\nTo continue that payout, pass its directory as --record. To pay the rows again, pass --new", err)
 	case errors.Is(err, payout.ErrTruncatedRecord):
-		return fmt.Errorf("%w\nRestore the complete record, or find the paid rows with `salvora history` and pay only the others with a new --record", err)
+		return fmt.Errorf("%w\nRestore the complete record, or find the paid rows with `salvora history` and pay only the others with a new --record and --new", err)
 	case errors.Is(err, payout.ErrChangedRow):
 		return fmt.Errorf("%w\nIf the file was edited, restore that transfer's row. %s", err, newPaymentsAdvice)
 	}

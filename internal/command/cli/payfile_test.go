@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/command/payout"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -19,5 +18,6 @@ func TestNewPayoutFailsIfItsRecordCannotBeIndexed(t *testing.T) {
 	t.Setenv("XDG_CONFIG_HOME", "")
 	var flags payFlags
 	flags.keyPath, flags.isNew = keyPath, true
-	require.ErrorIs(t, flags.indexRecord(&payout.Options{Key: protocol.DeriveDevelopmentKey(0)}, t.TempDir()), syscall.ENOTDIR)
+	_, _, err := flags.openPayoutIndex(protocol.Address{2})
+	require.ErrorIs(t, err, syscall.ENOTDIR)
 }

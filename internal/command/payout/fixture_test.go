@@ -92,8 +92,21 @@ func (l *fakeLedger) expirePending() {
 	}
 }
 
+// memoryIndex is the Index of a run without concurrent ones.
+type memoryIndex struct {
+	GroupCounts  GroupCounts
+	OtherRecords []OtherRecord
+}
+
+func (*memoryIndex) RunLocked(_ context.Context, action func() error) error { return action() }
+
+func (x *memoryIndex) AddRecord() ([]GroupCounts, error) { return []GroupCounts{x.GroupCounts}, nil }
+
+func (x *memoryIndex) ListOtherRecords() ([]OtherRecord, error) { return x.OtherRecords, nil }
+
 type fixture struct {
 	Options
+	memoryIndex
 	t          *testing.T
 	ledger     *fakeLedger
 	filesystem *storagetest.MemoryFS
@@ -101,10 +114,11 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, ledger: &fakeLedger{statuses: make(map[protocol.TransferID]client.Status)}, filesystem: storagetest.NewMemoryFS()}
+	f.GroupCounts = GroupCounts{ByPath: storagetest.NewMemoryFS(), ByTransfer: storagetest.NewMemoryFS()}
 	f.Options = Options{
 		Ledger: f.ledger, Record: f.filesystem, Key: protocol.DeriveDevelopmentKey(0), FileName: "march.csv",
-		GroupCounts: GroupCounts{ByPath: storagetest.NewMemoryFS(), ByTransfer: storagetest.NewMemoryFS()},
-		Networks:    []protocol.NetworkID{{1}}, Timeout: time.Minute, OnProgress: func(int) {},
+		Index: &f.memoryIndex, BeforeSigning: func() error { return nil },
+		Networks: []protocol.NetworkID{{1}}, Timeout: time.Minute, OnProgress: func(int) {},
 	}
 	return f
 }

@@ -1,94 +1,122 @@
 package payout
 
 import (
-	"crypto/sha256"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
+	"github.com/salvora/salvora/internal/command/wallet"
 	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/protocol"
 )
 
-// ErrOtherRecord reports a row that another record of the payer may have paid already.
-var ErrOtherRecord = errors.New("the row equals a payment in another record")
+// In each replica of the payer's index, a record has a file with its path, and a directory with its group counts.
+const (
+	entryDirectory = "records"
+	entrySuffix    = ".path"
+)
 
-// OtherRecord is a record of the same payer that a run does not write.
-type OtherRecord struct {
-	Path        string
-	FS          storage.FS
-	GroupCounts GroupCounts
-	// IsDistinct tells that the user has named the run's record differently, and so asks for a separate payout.
-	IsDistinct bool
+// Index is the payer's index, as the run of one record uses it.
+type Index interface {
+	RunLocked(ctx context.Context, action func() error) error
+	// AddRecord enters the run's record, and returns its counts in each replica.
+	AddRecord() ([]GroupCounts, error)
+	ListOtherRecords() ([]OtherRecord, error)
 }
 
-// IndexRecord adds recordPath to the index of the payer's records under configDirectory, and sets GroupCounts and
-// OtherRecords, which include the default record beside keyPath. isNamed tells that the user chose recordPath.
-func (o *Options) IndexRecord(configDirectory, keyPath, recordPath string, isNamed bool) error {
-	recordPath, recordErr := resolvePath(recordPath)
-	keyPath, keyErr := resolvePath(keyPath)
-	if err := errors.Join(recordErr, keyErr); err != nil {
-		return err
+// RecordIndex implements Index.
+type RecordIndex struct {
+	*wallet.Index
+	KeyPath string
+	// RecordPath is from storage.ResolvePath. NamedPath is what the user passed, or "" for the default record.
+	RecordPath, NamedPath string
+	Networks              []protocol.NetworkID
+}
+
+// AddRecord implements Index.
+func (x *RecordIndex) AddRecord() ([]GroupCounts, error) {
+	counts := x.listGroupCounts(x.RecordPath)
+	for index, replica := range x.Replicas {
+		counts[index].ByTransfer = storage.NewUnlockedDirectory(filepath.Join(replica.Directory, entryDirectory))
+		if !replica.IsWritable {
+			continue
+		}
+		if err := storage.WritePlainFile(counts[index].EntryPath+entrySuffix, []byte(replica.EncodePath(x.RecordPath))); err != nil {
+			return nil, fmt.Errorf("add the record to the payer's index: %w", err)
+		}
 	}
-	directory := filepath.Join(getPayerDirectory(configDirectory, o.Key.Public()), "records")
-	paths, err := addToIndex(directory, recordPath)
-	o.GroupCounts = GroupCounts{ByPath: storage.NewUnlockedDirectory(getEntryPath(directory, recordPath)), ByTransfer: storage.NewUnlockedDirectory(directory)}
-	for _, path := range append(paths, keyPath+recordSuffix) {
-		if path != recordPath {
-			isDistinct := isNamed && !strings.EqualFold(filepath.Base(path), filepath.Base(recordPath))
-			o.OtherRecords = append(o.OtherRecords, OtherRecord{
-				Path: path, FS: storage.NewUnlockedDirectory(path), IsDistinct: isDistinct,
-				GroupCounts: GroupCounts{ByPath: storage.NewUnlockedDirectory(getEntryPath(directory, path))},
+	return counts, nil
+}
+
+func (x *RecordIndex) listGroupCounts(recordPath string) (counts []GroupCounts) {
+	for _, replica := range x.Replicas {
+		path := replica.GetEntryPath(entryDirectory, recordPath)
+		counts = append(counts, GroupCounts{ByPath: storage.NewUnlockedDirectory(path), EntryPath: path, IsReadOnly: !replica.IsWritable})
+	}
+	return counts
+}
+
+// ListOtherRecords implements Index.
+func (x *RecordIndex) ListOtherRecords() (records []OtherRecord, err error) {
+	paths, err := x.listImplicitPaths()
+	if err != nil {
+		return nil, err
+	}
+	for _, replica := range x.Replicas {
+		indexed, err := x.readPaths(replica)
+		if err != nil {
+			return nil, fmt.Errorf("read the payer's index: %w", err)
+		}
+		paths = append(paths, indexed...)
+	}
+	slices.Sort(paths)
+	for _, path := range slices.Compact(paths) {
+		if path != x.RecordPath && path != "" {
+			records = append(records, OtherRecord{
+				Path: path, FS: storage.NewUnlockedDirectory(path), GroupCounts: x.listGroupCounts(path),
+				IsDistinct: x.NamedPath != "" && !strings.EqualFold(filepath.Base(path), filepath.Base(x.RecordPath)),
 			})
 		}
 	}
-	return err
+	return records, nil
 }
 
-// getEntryPath returns the directory of a record's group counts in the index.
-func getEntryPath(directory, recordPath string) string {
-	return filepath.Join(directory, fmt.Sprintf("%x", sha256.Sum256([]byte(recordPath))))
+// listImplicitPaths returns where the command's arguments may have had a record that the index does not list.
+func (x *RecordIndex) listImplicitPaths() ([]string, error) {
+	keyPath, err := storage.ResolvePath(x.KeyPath)
+	if err != nil || x.NamedPath == "" {
+		return []string{keyPath + recordSuffix}, err
+	}
+	legacyPath, err := wallet.ResolveLegacyPath(x.NamedPath)
+	return []string{keyPath + recordSuffix, legacyPath}, err
 }
 
-// addToIndex returns every path in the index, which has one file for each, so that runs need no common lock.
-func addToIndex(directory, recordPath string) (paths []string, err error) {
-	const entrySuffix = ".path"
-	entryPath := getEntryPath(directory, recordPath)
-	if err := errors.Join(os.MkdirAll(entryPath, 0o700), storage.WritePlainFile(entryPath+entrySuffix, []byte(recordPath))); err != nil {
+// readPaths returns the paths in the entries of replica, and in its pointers to the default record.
+func (x *RecordIndex) readPaths(replica wallet.Replica) (paths []string, err error) {
+	entryNames, err := storage.NewUnlockedDirectory(replica.Directory).List(entryDirectory)
+	if err != nil {
 		return nil, err
 	}
-	names, err := fs.Glob(os.DirFS(directory), "*"+entrySuffix)
+	var names []string
+	for _, name := range entryNames {
+		if strings.HasSuffix(name, entrySuffix) {
+			names = append(names, filepath.Join(entryDirectory, name))
+		}
+	}
+	for _, network := range x.Networks {
+		names = append(names, network.String())
+	}
 	for _, name := range names {
-		path, err := os.ReadFile(filepath.Join(directory, name))
-		if err != nil {
+		if path, err := os.ReadFile(filepath.Join(replica.Directory, name)); err == nil {
+			paths = append(paths, replica.DecodePath(string(path)))
+		} else if !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
-		paths = append(paths, string(path))
 	}
-	return paths, err
-}
-
-// checkOtherRecords refuses an open row that equals a payment in another record. A distinct record counts only
-// while it has an unresolved transfer for such a row: the user may then have meant to resume it.
-func (r *run) checkOtherRecords(openRows []int) error {
-	lineNumbers := make(map[Order]int)
-	for _, index := range openRows {
-		lineNumbers[r.matching.rows[index].Order] = r.matching.rows[index].LineNumber
-	}
-	for _, other := range r.OtherRecords {
-		stored, err := openRecord(other.FS, other.GroupCounts, r.Networks, r.Key.Public())
-		if err != nil && other.IsDistinct {
-			continue
-		} else if err != nil {
-			return fmt.Errorf("cannot rule out that %w, %q: %w", ErrOtherRecord, other.Path, err)
-		}
-		for _, a := range stored.attempts {
-			if line, isOpen := lineNumbers[a.getOrder()]; isOpen && (!a.isResolved() || a.isPaid() && !other.IsDistinct) {
-				return fmt.Errorf("line %d: %w, %q", line, ErrOtherRecord, other.Path)
-			}
-		}
-	}
-	return nil
+	return paths, nil
 }

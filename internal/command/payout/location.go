@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/salvora/salvora/internal/command/wallet"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
 )
@@ -20,18 +21,13 @@ var ErrNoDefaultRecord = errors.New("cannot create the default record beside the
 
 // LocateRecord returns the directory of payer's default record, and creates it on first use. It lies beside the
 // first key file that was used, so it survives a change of the home directory. A pointer file under
-// configDirectory leads every copy of that key file to it. networks is Options.Networks.
+// configDirectory leads every copy of that key file to it. networks is Options.Networks. The caller holds the payer's lock.
 func LocateRecord(configDirectory, keyPath string, networks []protocol.NetworkID, payer protocol.Address) (string, error) {
-	keyPath, err := resolvePath(keyPath)
+	keyPath, err := storage.ResolvePath(keyPath)
 	if err != nil {
 		return "", err
 	}
-	adjacentPath, directory := keyPath+recordSuffix, getPayerDirectory(configDirectory, payer)
-	lock, err := storage.OpenDirectory(directory)
-	if err != nil {
-		return "", err
-	}
-	defer lock.Close()
+	adjacentPath, directory := keyPath+recordSuffix, wallet.GetPayerDirectory(configDirectory, payer)
 	var pointerPath string
 	var recordPath []byte
 	for _, network := range networks {
@@ -49,22 +45,6 @@ func LocateRecord(configDirectory, keyPath string, networks []protocol.NetworkID
 		return "", fmt.Errorf("%w; if %q holds all of the payer's earlier payouts, delete the pointer file %q", err, adjacentPath, pointerPath)
 	}
 	return string(recordPath), nil
-}
-
-func getPayerDirectory(configDirectory string, payer protocol.Address) string {
-	return filepath.Join(configDirectory, "salvora", "payouts", payer.String())
-}
-
-// resolvePath returns the absolute path, without symbolic links, of an existing file.
-func resolvePath(path string) (string, error) {
-	directory, err := os.Getwd()
-	if err != nil {
-		return "", err
-	}
-	if !filepath.IsAbs(path) {
-		path = directory + string(filepath.Separator) + path // filepath.Abs would remove ".." before links are resolved.
-	}
-	return filepath.EvalSymlinks(path)
 }
 
 // createDefaultRecord creates the directory first, so that a pointer without one proves a move or a deletion.

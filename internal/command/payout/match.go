@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 
@@ -48,8 +49,14 @@ func matchRows(rows []Row, recorded []*attempt) *matching {
 	return m
 }
 
-func (m *matching) isUnmatched(a *attempt) bool {
-	return a.isResumed && slices.Contains(m.unmatched, a)
+// listWithdrawnOrders returns the orders that have more attempts than rows. Any of those attempts may be paid
+// already, so none of them may be resent.
+func (m *matching) listWithdrawnOrders() map[Order]bool {
+	orders := make(map[Order]bool)
+	for _, a := range m.unmatched {
+		orders[a.getOrder()] = true
+	}
+	return orders
 }
 
 func (m *matching) listOpenRows() (indices []int) {
@@ -63,12 +70,23 @@ func (m *matching) listOpenRows() (indices []int) {
 
 // checkFileName refuses a row that matches a payment of another file: it may be a copy, or next month's.
 func (m *matching) checkFileName(fileName string) error {
+	aliases := map[string]bool{fileName: true}
 	for index, a := range m.attempts {
-		if a != nil && string(a.group.fileName) != fileName {
+		if a == nil || aliases[string(a.group.fileName)] {
+			continue
+		}
+		if !isSameFile(string(a.group.fileName), fileName) {
 			return fmt.Errorf("line %d: %w, %q", m.rows[index].LineNumber, ErrOtherFile, a.group.fileName)
 		}
+		aliases[string(a.group.fileName)] = true
 	}
 	return nil
+}
+
+func isSameFile(firstPath, secondPath string) bool {
+	first, firstErr := os.Stat(firstPath)
+	second, secondErr := os.Stat(secondPath)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
 }
 
 // checkEdits refuses to pay the payee of an unmatched attempt. A spreadsheet that saves reference 0042 as 42

@@ -4,7 +4,6 @@
 package payout
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,18 +42,21 @@ type Options struct {
 	// After holds the tokens of the credits that the payer spends.
 	After []protocol.Token
 	// Record holds the transfers of all runs. The caller must lock it.
-	Record      storage.FS
-	GroupCounts GroupCounts
+	Record storage.FS
+	Index  Index
 	// FileName is the payout file's. Unless AllowOtherFiles is set, a row may match only its payments.
 	FileName        string
 	AllowOtherFiles bool
 	// AllowChangedFile takes a file with added or removed rows for a correction of the recorded payout.
 	AllowChangedFile bool
-	OtherRecords     []OtherRecord
+	// IgnoreOtherRecords pays rows that equal payments in other records of the payer.
+	IgnoreOtherRecords bool
 	// Timeout bounds each wait for the network.
 	Timeout time.Duration
 	// OnProgress gets the number of rows that are paid.
 	OnProgress func(paidCount int)
+	// BeforeSigning is called before each group of unpaid rows gets transfers. Its error stops the run.
+	BeforeSigning func() error
 }
 
 type run struct {
@@ -62,23 +64,59 @@ type run struct {
 	record   *record
 	matching *matching
 	rowsHash protocol.Hash
+	// checkedGroupCounts holds the size of each other record, by path, when it was compared with the open rows.
+	checkedGroupCounts map[string]uint64
+	// hasIndexConflict tells that the latest checkIndex has not passed, so a row that this record has not paid may be paid.
+	hasIndexConflict bool
 }
 
 // Run pays the rows that the record does not show as paid. It returns nil only if every row is paid, and
 // wraps client.ErrOutcomeUnknown if a row may or may not be. The report is nil only if the record is unreadable.
 func Run(ctx context.Context, rows []Row, options Options) (*Report, error) {
-	stored, err := openRecord(options.Record, options.GroupCounts, options.Networks, options.Key.Public())
-	if err == nil && stored.groupCount > 0 {
-		err = stored.visitCountFiles(stored.writeGroupCount) // A killed run may not have counted its last group, which this run sends.
-	}
+	r := &run{Options: options, rowsHash: hashOrders(rows), checkedGroupCounts: make(map[string]uint64)}
+	err := r.runLocked(ctx, r.loadRecord)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)
 	}
-	r := &run{Options: options, record: stored, matching: matchRows(rows, stored.attempts), rowsHash: hashOrders(rows)}
+	r.matching = matchRows(rows, r.record.attempts)
 	if err = r.resumeAttempts(ctx); err == nil && r.matching.checkOutcomes() == nil {
 		err = r.payOpenRows(ctx)
 	}
-	return newReport(r.matching), errors.Join(err, r.matching.checkOutcomes())
+	isFileAmbiguous := errors.Is(err, ErrOtherFile) || errors.Is(err, ErrChangedFile)
+	report := newReport(r.matching, ambiguity{ofPaidRows: isFileAmbiguous, ofUnpaidRows: isFileAmbiguous || r.hasIndexConflict || errors.Is(err, ErrChangedRow)})
+	if err = errors.Join(err, r.matching.checkOutcomes()); err != nil {
+		return report, err
+	}
+	return report, r.record.markFinished(r.matching.attempts)
+}
+
+func (r *run) runLocked(ctx context.Context, action func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
+	defer cancel()
+	return r.Index.RunLocked(ctx, action)
+}
+
+func (r *run) loadRecord() error {
+	counts, err := r.Index.AddRecord()
+	if err != nil {
+		return err
+	}
+	if r.record, err = openRecord(r.Record, counts, r.Networks, r.Key.Public()); err != nil {
+		return err
+	}
+	return r.record.writeAllGroupCounts()
+}
+
+// runIfUnpaid calls action with the payer's lock, unless another record or a copy may have paid an open row.
+func (r *run) runIfUnpaid(ctx context.Context, action func() error) error {
+	r.hasIndexConflict = true
+	return r.runLocked(ctx, func() error {
+		if err := r.checkIndex(); err != nil {
+			return err
+		}
+		r.hasIndexConflict = false
+		return action()
+	})
 }
 
 // resumeAttempts resolves the transfers of earlier runs. It resends only those that a row still asks for.
@@ -106,8 +144,12 @@ func (r *run) payOpenRows(ctx context.Context) error {
 	if len(openRows) == 0 {
 		return nil
 	}
-	if err := cmp.Or(r.checkOtherRecords(openRows), r.checkBalance(ctx, openRows)); err != nil {
+	checkUnpaid := func() error { return r.runIfUnpaid(ctx, func() error { return nil }) }
+	if err := checkUnpaid(); err != nil {
 		return err
+	}
+	if err := r.checkBalance(ctx, openRows); err != nil {
+		return errors.Join(err, checkUnpaid()) // Another command may have paid the rows during the wait.
 	}
 	paidCount := len(r.matching.rows) - len(openRows)
 	r.OnProgress(paidCount)
@@ -115,7 +157,11 @@ func (r *run) payOpenRows(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return fmt.Errorf("stopped before line %d: %w", r.matching.rows[indices[0]].LineNumber, context.Cause(ctx))
 		}
-		g, err := r.signGroup(indices)
+		var g *group
+		err := r.runIfUnpaid(ctx, func() (err error) {
+			g, err = r.signGroup(indices)
+			return err
+		})
 		if err == nil {
 			err = r.resolveAttempts(ctx, g.attempts)
 		}
@@ -148,6 +194,9 @@ func (r *run) checkBalance(ctx context.Context, openRows []int) error {
 
 // signGroup returns the durable attempts of the rows at indices.
 func (r *run) signGroup(indices []int) (*group, error) {
+	if err := r.BeforeSigning(); err != nil {
+		return nil, err
+	}
 	g := &group{version: groupVersion, rowsHash: r.rowsHash, fileName: []byte(r.FileName)}
 	for _, index := range indices {
 		row := r.matching.rows[index]

@@ -97,7 +97,7 @@ func TestInterruptedPayoutIsNotRepeatedUnderAnotherName(t *testing.T) {
 	f, rows := newFixture(t), buildRows(2)
 	f.ledger.dropsAnswers = true
 	require.ErrorIs(t, f.payRows(rows...), client.ErrOutcomeUnknown)
-	f.OtherRecords = []OtherRecord{{FS: f.Record, GroupCounts: f.GroupCounts, IsDistinct: true}}
+	f.OtherRecords = []OtherRecord{{FS: f.Record, GroupCounts: []GroupCounts{f.GroupCounts}, IsDistinct: true}}
 	empty := newFixture(t)
 	f.Record, f.GroupCounts = empty.Record, empty.GroupCounts
 	require.ErrorIs(t, f.payRows(rows...), ErrOtherRecord)
@@ -106,7 +106,7 @@ func TestInterruptedPayoutIsNotRepeatedUnderAnotherName(t *testing.T) {
 
 func (f *fixture) openRecord(t *testing.T) *record {
 	t.Helper()
-	stored, err := openRecord(f.Record, f.GroupCounts, f.Networks, f.Key.Public())
+	stored, err := openRecord(f.Record, []GroupCounts{f.GroupCounts}, f.Networks, f.Key.Public())
 	require.NoError(t, err)
 	return stored
 }
@@ -158,6 +158,38 @@ func TestChangedRowIsNotResent(t *testing.T) {
 	f.ledger.isOffline = false
 	require.NoError(t, f.payRows(corrected))
 	f.requirePayments(corrected)
+}
+
+func TestRemovedDuplicateIsNotResent(t *testing.T) {
+	for paidIndex := range 2 {
+		f, row := newFixture(t), newRow(2, 1, 10, "")
+		f.ledger.isOffline = true
+		require.ErrorIs(t, f.payRows(row, row), client.ErrOutcomeUnknown)
+		f.ledger.isOffline, f.AllowChangedFile = false, true
+		_, err := f.ledger.resolveTransfer(f.openRecord(t).attempts[paidIndex].transfer, client.StatusCommitted)
+		require.NoError(t, err)
+		require.NoError(t, f.payRows(row))
+		f.requirePayments(row)
+	}
+}
+
+// gapHistory lacks the blocks at the first cursor of a search.
+type gapHistory struct{ *fakeLedger }
+
+func (h gapHistory) GetHistory(ctx context.Context, address protocol.Address, cursor protocol.FeedCursor, limit uint32) (*client.PaymentPage, error) {
+	if resumeCursor := protocol.NewGenesisCursor(2); len(cursor) != len(resumeCursor) {
+		return nil, &client.GapError{ResumeCursor: resumeCursor}
+	}
+	return h.fakeLedger.GetHistory(ctx, address, cursor, limit)
+}
+
+func TestHistorySearchContinuesAfterAGap(t *testing.T) {
+	f, rows := newFixture(t), buildRows(1)
+	f.ledger.dropsAnswers = true
+	require.ErrorIs(t, f.payRows(rows...), client.ErrOutcomeUnknown)
+	f.ledger.isPruned, f.History = true, gapHistory{f.ledger}
+	require.NoError(t, f.payRows(rows...))
+	f.requirePayments(rows...)
 }
 
 func TestUnknownIsNeverReportedAsFailed(t *testing.T) {

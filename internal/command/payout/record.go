@@ -21,6 +21,8 @@ const (
 	maxFileNameSize = 4096
 )
 
+var errOtherPayer = errors.New("the record belongs to another key")
+
 // attempt is a signed transfer that may have been sent.
 type attempt struct {
 	transfer *protocol.Transfer
@@ -77,7 +79,7 @@ func (g *group) isPaid() bool {
 // replaced files and not a log, because the recovery of a log takes damage for a torn write, and a lost attempt is paid twice.
 type record struct {
 	filesystem storage.FS
-	counts     GroupCounts
+	counts     []GroupCounts
 	directory  string
 	groupCount uint64
 	attempts   []*attempt
@@ -85,7 +87,7 @@ type record struct {
 }
 
 // openRecord reads the groups of each of networks. New groups belong to the last.
-func openRecord(filesystem storage.FS, counts GroupCounts, networks []protocol.NetworkID, payer protocol.Address) (*record, error) {
+func openRecord(filesystem storage.FS, counts []GroupCounts, networks []protocol.NetworkID, payer protocol.Address) (*record, error) {
 	r := &record{filesystem: filesystem, counts: counts, changed: make(map[*group]bool)}
 	for _, network := range networks {
 		r.directory, r.groupCount = network.String(), 0
@@ -125,7 +127,7 @@ func (r *record) loadGroup(name string, payer protocol.Address) error {
 	}
 	for _, a := range g.attempts {
 		if a.transfer.Payer != payer {
-			return fmt.Errorf("the payer is %s, expected %s", a.transfer.Payer, payer)
+			return fmt.Errorf("%w: the payer is %s, expected %s", errOtherPayer, a.transfer.Payer, payer)
 		}
 		if len(a.transfer.Payments) != 1 {
 			return errors.New("a transfer does not have exactly one payment")

@@ -4,6 +4,7 @@ import (
 	"encoding/csv"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -31,7 +32,24 @@ type Report struct {
 	UnknownCount int             `json:"unknown"`
 	PaidAmount   protocol.Amount `json:"paid_amount"`
 
-	matching *matching
+	matching  *matching
+	ambiguity ambiguity
+}
+
+// ambiguity tells which statuses in the record may be untrue of the file's rows, and so are reported as unknown.
+type ambiguity struct{ ofPaidRows, ofUnpaidRows bool }
+
+// IsRefused reports a run that signed nothing because the file is ambiguous. It knows less than earlier runs did.
+func (r *Report) IsRefused() bool {
+	return r.ambiguity.ofUnpaidRows && !slices.ContainsFunc(r.matching.attempts, func(a *attempt) bool { return a != nil && !a.isResumed })
+}
+
+func (r *Report) getStatus(a *attempt) string {
+	status := getRowStatus(a)
+	if status == statusPaid && r.ambiguity.ofPaidRows || status == statusUnpaid && r.ambiguity.ofUnpaidRows {
+		return statusUnknown
+	}
+	return status
 }
 
 func getRowStatus(a *attempt) string {
@@ -44,10 +62,10 @@ func getRowStatus(a *attempt) string {
 	return statusUnknown
 }
 
-func newReport(m *matching) *Report {
-	report := &Report{RowCount: len(m.rows), matching: m}
+func newReport(m *matching, ambiguous ambiguity) *Report {
+	report := &Report{RowCount: len(m.rows), matching: m, ambiguity: ambiguous}
 	for index, a := range m.attempts {
-		switch getRowStatus(a) {
+		switch report.getStatus(a) {
 		case statusUnpaid:
 			report.UnpaidCount++
 		case statusUnknown:
@@ -79,7 +97,7 @@ func (r *Report) WriteOutcomes(writer io.Writer) error {
 			id = a.transfer.ID.String()
 		}
 		table = append(table, []string{
-			strconv.Itoa(row.LineNumber), getRowStatus(a), id, row.Payee.String(), row.Amount.String(), quoteReference(row.Reference),
+			strconv.Itoa(row.LineNumber), r.getStatus(a), id, row.Payee.String(), row.Amount.String(), quoteReference(row.Reference),
 		})
 	}
 	return csv.NewWriter(writer).WriteAll(table)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/salvora/salvora/client"
@@ -15,6 +16,8 @@ const (
 	// maxEmptyPages bounds the pages without events in one search. Events are verified and never repeat, so only
 	// such pages let a faulty gateway prolong it. An honest one returns them after collisions in its index.
 	maxEmptyPages = 16
+	// maxGaps likewise bounds the ranges of missing blocks that one search skips.
+	maxGaps = 1024
 	// cancelGraceTime lets an interrupted run record the outcomes in flight, which validators soon prune.
 	cancelGraceTime = 5 * time.Second
 )
@@ -30,8 +33,9 @@ func (r *run) resolveAttempts(runCtx context.Context, attempts []*attempt) error
 		err     error
 	}
 	answers := make(chan answer, len(attempts))
+	withdrawnOrders := r.matching.listWithdrawnOrders()
 	for _, a := range attempts {
-		isWithdrawn := r.matching.isUnmatched(a)
+		isWithdrawn := a.isResumed && withdrawnOrders[a.getOrder()]
 		go func() {
 			received := answer{attempt: a}
 			if isWithdrawn {
@@ -78,11 +82,18 @@ func (r *run) searchHistory(ctx context.Context, attempts []*attempt) error {
 }
 
 func (r *run) searchPages(ctx context.Context, cursor protocol.FeedCursor, pruned map[protocol.Hash]*attempt) error {
-	for emptyPageCount := 0; cursor != nil && len(pruned) > 0; {
+	for emptyPageCount, gapCount := 0, 0; cursor != nil && len(pruned) > 0; {
 		if emptyPageCount == maxEmptyPages {
 			return fmt.Errorf("the gateway returned %d history pages without events", maxEmptyPages)
 		}
 		page, err := r.History.GetHistory(ctx, r.Key.Public(), cursor, historyPageSize)
+		if gap, isGap := errors.AsType[*client.GapError](err); isGap && !slices.Equal(gap.ResumeCursor, cursor) {
+			if gapCount++; gapCount > maxGaps {
+				return fmt.Errorf("the gateway reported over %d gaps in its history", maxGaps)
+			}
+			cursor = gap.ResumeCursor
+			continue
+		}
 		if errors.Is(err, client.ErrPruned) {
 			return nil // The gateway's history ends here.
 		} else if err != nil {

@@ -20,15 +20,21 @@ type Ledger struct {
 
 // NewLedger returns the Ledger of network, whose genesis file is in directory.
 func NewLedger(ledgerClient *client.Client, network *protocol.Genesis, directory string) *Ledger {
-	l := &Ledger{Client: ledgerClient, loadOutcomes: make(map[protocol.NetworkID]func() (*genesis.Outcomes, error))}
+	l := &Ledger{Client: ledgerClient, Networks: ListNetworks(network), loadOutcomes: make(map[protocol.NetworkID]func() (*genesis.Outcomes, error))}
 	for _, predecessor := range network.Predecessors {
-		l.Networks = append(l.Networks, predecessor.Network)
 		l.loadOutcomes[predecessor.Network] = sync.OnceValues(func() (*genesis.Outcomes, error) {
 			return genesis.ReadOutcomes(directory, &predecessor)
 		})
 	}
-	l.Networks = append(l.Networks, ledgerClient.GetNetworkID())
 	return l
+}
+
+// ListNetworks returns the Ledger.Networks of network.
+func ListNetworks(network *protocol.Genesis) (networks []protocol.NetworkID) {
+	for _, predecessor := range network.Predecessors {
+		networks = append(networks, predecessor.Network)
+	}
+	return append(networks, network.NetworkID())
 }
 
 // SubmitAndWait is client.Client.SubmitAndWait, but never sends a predecessor's transfer.

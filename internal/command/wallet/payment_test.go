@@ -3,11 +3,10 @@ package wallet
 import (
 	"context"
 	"os"
-	"path/filepath"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/protocol"
@@ -18,24 +17,33 @@ func newTransfer(id byte) *protocol.Transfer {
 }
 
 func TestS7ConcurrentPaymentsWithOneRecordShareOneTransfer(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "payment.json")
-	payments := make([]*Payment, 16)
-	var group sync.WaitGroup
-	for index := range payments {
-		group.Go(func() { payments[index], _ = OpenPayment(path, newTransfer(byte(index))) })
-	}
-	group.Wait()
-	stored, err := OpenPayment(path, newTransfer(99))
-	require.NoError(t, err)
-	require.True(t, stored.IsResumed)
-	for _, payment := range payments {
-		require.True(t, payment == nil || payment.transfer.ID == stored.transfer.ID)
+	for _, sharesIndex := range []bool{true, false} {
+		isolateDirectories(t)
+		payments := make([]*Payment, 16)
+		var group errgroup.Group
+		for index := range payments {
+			store := openStore(t, "order", newTransfer(0))
+			if !sharesIndex {
+				store.index = new(Index)
+			}
+			group.Go(func() (err error) {
+				if payments[index], err = store.OpenPayment(t.Context(), newSigner(newTransfer(byte(index)))); err != nil {
+					return err
+				}
+				return store.writeResult(t.Context(), payments[index], newResult(client.Receipt{Transfer: payments[index].transfer, Status: client.StatusSettled}, nil))
+			})
+		}
+		require.NoError(t, group.Wait())
+		for _, payment := range payments {
+			require.NotNil(t, requirePayment(t, "order", 99, payment.transfer.ID[0]).result)
+		}
 	}
 }
 
 func TestRecordOfAnotherPaymentIsRefused(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "payment.json")
-	_, err := OpenPayment(path, newTransfer(1))
+	isolateDirectories(t)
+	const path = "payment.json"
+	_, err := openPayment(t, path, newTransfer(1))
 	require.NoError(t, err)
 	for field, editTransfer := range map[string]func(*protocol.Transfer){
 		"network":   func(transfer *protocol.Transfer) { transfer.Network[0]++ },
@@ -46,7 +54,7 @@ func TestRecordOfAnotherPaymentIsRefused(t *testing.T) {
 	} {
 		transfer := newTransfer(2)
 		editTransfer(transfer)
-		_, err := OpenPayment(path, transfer)
+		_, err := openPayment(t, path, transfer)
 		require.ErrorIs(t, err, ErrNotPaid, field)
 	}
 }
@@ -72,9 +80,10 @@ func FuzzExistingRecordIsNeverReplaced(f *testing.F) {
 		f.Add(content)
 	}
 	f.Fuzz(func(t *testing.T, content string) {
-		path := filepath.Join(t.TempDir(), "payment.json")
+		isolateDirectories(t)
+		const path = "payment.json"
 		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-		payment, err := OpenPayment(path, newTransfer(1))
+		payment, err := openPayment(t, path, newTransfer(1))
 		if content == "" {
 			require.NoError(t, err)
 			require.False(t, payment.IsResumed)

@@ -1,14 +1,14 @@
 package wallet
 
 import (
-	"cmp"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 
-	"github.com/gofrs/flock"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/jsonfile"
 	"github.com/salvora/salvora/internal/platform/storage"
@@ -20,6 +20,8 @@ const (
 	maxRecordBytes = 1 << 20
 )
 
+var errRecordChanged = errors.New("another process has created, replaced or deleted the record")
+
 // record is the JSON content of a record file.
 type record struct {
 	Version  int     `json:"payment_version"`
@@ -27,42 +29,49 @@ type record struct {
 	Result   *Result `json:"result,omitempty"`
 }
 
-// createRecord fails with fs.ErrExist if the file has a record, so only one of two concurrent programs gets
-// to send its own transfer. An empty file has none: its creator was killed before it sent anything.
-func (p *Payment) createRecord() error {
-	lock := flock.New(p.path)
-	if err := lock.Lock(); err != nil {
-		return err
-	}
-	defer lock.Close()
-	// The locked file may have been replaced, so the size is that of the file now at the path.
-	if info, err := os.Stat(p.path); err != nil || info.Size() > 0 || !info.Mode().IsRegular() {
-		return cmp.Or(err, fs.ErrExist)
-	}
-	return p.writeRecord()
-}
-
-func (p *Payment) writeRecord() error {
+// writeRecord stores the payment at path. It fails with errRecordChanged unless the file holds the transfer
+// expected, or none if that is nil. That protects a record even from commands that share no replica of the Index.
+func (p *Payment) writeRecord(ctx context.Context, path string, expected *protocol.Transfer) error {
 	data, err := jsonfile.Encode(record{Version: recordVersion, Transfer: codec.Encode(p.transfer), Result: p.result})
 	if err != nil {
 		return err
 	}
-	return storage.WritePlainFile(p.path, data)
+	return storage.WritePlainFileIf(ctx, path, data, func() error {
+		stored, err := readRecord(path)
+		if err == nil && ((stored == nil) != (expected == nil) || stored != nil && stored.transfer.ID != expected.ID) {
+			return fmt.Errorf("%w %s", errRecordChanged, path)
+		}
+		return err
+	})
 }
 
-func (p *Payment) readRecord() error {
-	file, err := os.Open(p.path)
-	if err != nil {
-		return err
+// readRecord returns nil for a missing or empty file.
+func readRecord(path string) (*Payment, error) {
+	// Opening a named pipe would block.
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return nil, fmt.Errorf("payment record %s is not a regular file", path)
+	}
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
 	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, maxRecordBytes))
+	if err != nil || len(data) == 0 {
+		return nil, err
+	}
 	var content record
-	if err := json.NewDecoder(io.LimitReader(file, maxRecordBytes)).Decode(&content); err != nil {
-		return fmt.Errorf("the file exists, but is no payment record: %w", err)
+	if err := json.Unmarshal(data, &content); err != nil {
+		return nil, fmt.Errorf("%s exists, but is no payment record: %w", path, err)
 	}
 	if content.Version != recordVersion {
-		return fmt.Errorf("payment_version is %d, expected %d", content.Version, recordVersion)
+		return nil, fmt.Errorf("payment record %s: payment_version is %d, expected %d", path, content.Version, recordVersion)
 	}
-	p.transfer, p.result = new(protocol.Transfer), content.Result
-	return codec.Decode(content.Transfer, p.transfer)
+	payment := &Payment{IsResumed: true, path: path, transfer: new(protocol.Transfer), result: content.Result}
+	if err := codec.Decode(content.Transfer, payment.transfer); err != nil {
+		return nil, fmt.Errorf("payment record %s: %w", path, err)
+	}
+	return payment, nil
 }

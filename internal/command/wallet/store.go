@@ -1,171 +1,166 @@
 package wallet
 
 import (
-	"cmp"
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
-	"strings"
-	"syscall"
 
-	"github.com/gofrs/flock"
-
+	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
 )
 
-const (
-	recordPrefix = "salvora-payment-"
-	markerSuffix = ".pending"
-)
+// Request describes the payment that a command asks for.
+type Request struct {
+	// Unsigned has the payer, the payments and the reference.
+	Unsigned *protocol.Transfer
+	// Networks is Ledger.Networks.
+	Networks []protocol.NetworkID
+	// RecordPath is empty for a default record.
+	RecordPath string
+	// IsNew skips the search for an equal payment in another record.
+	IsNew bool
+}
 
-// Store keeps the default records, of payments for which the user has named none.
-//
-// A record has a marker file until a command has reported its outcome. The command that creates the record holds an
-// exclusive lock on the marker, so an unlocked marker identifies an abandoned payment.
-//
-// Each record is written both beside the key file and in the user's configuration directory, because a container
-// loses its home directory and a key file can be copied. A temporary directory is used only if neither is writable.
+func (r *Request) matchesTransfer(transfer *protocol.Transfer) bool {
+	return slices.Contains(r.Networks, transfer.Network) && transfer.Payer == r.Unsigned.Payer &&
+		slices.Equal(transfer.Payments, r.Unsigned.Payments) && bytes.Equal(transfer.Reference, r.Unsigned.Reference)
+}
+
+// Store decides whether a Request is a new payment or resumes a recorded one.
 type Store struct {
-	directories, temporaryDirectories []string
-	markers                           []*flock.Flock // From CreatePayment.
+	index   *Index
+	request Request
+	path    string     // Request.RecordPath, resolved.
+	markers []*os.File // Of the default record that OpenPayment created.
 }
 
-// NewStore returns the Store for the key file at keyPath. The caller must Close it.
-func NewStore(keyPath string) *Store {
-	s := new(Store)
-	if path, err := filepath.EvalSymlinks(keyPath); err == nil {
-		if path, err = filepath.Abs(path); err == nil {
-			s.directories = append(s.directories, path+".payments")
+// NewStore returns the Store for request. The caller must Close it.
+func NewStore(index *Index, request Request) (s *Store, err error) {
+	s = &Store{index: index, request: request}
+	if request.RecordPath != "" {
+		if s.path, err = storage.ResolvePath(request.RecordPath); err != nil {
+			return nil, fmt.Errorf("payment record %s: %w", request.RecordPath, err)
 		}
 	}
-	if path, err := os.UserConfigDir(); err == nil {
-		s.directories = append(s.directories, filepath.Join(path, "salvora", "payments"))
-	}
-	// Unlike /tmp, /var/tmp survives a reboot.
-	for _, path := range slices.Compact([]string{cmp.Or(os.Getenv("TMPDIR"), "/var/tmp"), os.TempDir()}) {
-		path = filepath.Join(path, fmt.Sprintf("salvora-payments-%d", os.Getuid()))
-		// Other users must be unable to replace a record.
-		if info, err := os.Lstat(path); err != nil || info.IsDir() && info.Mode().Perm()&0o022 == 0 {
-			s.temporaryDirectories = append(s.temporaryDirectories, path)
-		}
-	}
-	return s
+	return s, nil
 }
 
-// IsDefaultRecord reports whether path has the file name of a record in a Store.
-func IsDefaultRecord(path string) bool {
-	hashPattern := strings.Repeat("[0-9a-f]", 2*len(protocol.TransferID{}))
-	matches, _ := filepath.Match(recordPrefix+hashPattern+"*.json", filepath.Base(path)) // The pattern is valid.
-	return matches
-}
+// FindPayment is OpenPayment, but returns nil instead of creating a payment.
+func (s *Store) FindPayment(ctx context.Context) (*Payment, error) { return s.OpenPayment(ctx, nil) }
 
-// getRecordPrefix is the same for all transfers on network with the payer, payments and reference of transfer.
-func getRecordPrefix(transfer *protocol.Transfer, network protocol.NetworkID) string {
-	hash := (&protocol.Transfer{Network: network, Payer: transfer.Payer, Payments: transfer.Payments, Reference: transfer.Reference}).BodyHash()
-	return fmt.Sprintf("%s%x-", recordPrefix, hash[:len(transfer.ID)])
-}
-
-func getRecordName(transfer *protocol.Transfer) string {
-	return fmt.Sprintf("%s%s.json", getRecordPrefix(transfer, transfer.Network), transfer.ID)
-}
-
-func (s *Store) listDirectories() []string {
-	return slices.Concat(s.directories, s.temporaryDirectories)
-}
-
-// FindAbandoned returns the path of an abandoned record on one of networks with the payer, payments and reference
-// of transfer, or "" if there is none.
-func (s *Store) FindAbandoned(transfer *protocol.Transfer, networks []protocol.NetworkID) (string, error) {
-	for _, directory := range s.listDirectories() {
-		entries, err := os.ReadDir(directory)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.ENOTDIR) {
-			return "", err
-		}
-		for _, entry := range entries {
-			name, isMarker := strings.CutSuffix(entry.Name(), markerSuffix)
-			isEqual := func(network protocol.NetworkID) bool {
-				return strings.HasPrefix(name, getRecordPrefix(transfer, network))
-			}
-			if !isMarker || !slices.ContainsFunc(networks, isEqual) {
-				continue
-			}
-			path := filepath.Join(directory, name)
-			if isAbandoned, err := checkAbandoned(path); isAbandoned || err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return path, err
+// OpenPayment returns the recorded payment, or else stores the transfer of signTransfer in a new record. Either is
+// durable and may be sent. The error wraps client.ErrOutcomeUnknown if another command may have made the payment.
+func (s *Store) OpenPayment(ctx context.Context, signTransfer func() (*protocol.Transfer, error)) (payment *Payment, err error) {
+	isUnrecorded := false
+	err = s.index.RunLocked(ctx, func() (err error) {
+		if payment, err = s.findRecord(); err == nil && payment == nil && signTransfer != nil {
+			if payment, err = s.createRecord(ctx, signTransfer); errors.Is(err, errRecordChanged) {
+				if stored, findErr := s.findRecord(); stored != nil || findErr != nil {
+					payment, err = stored, findErr
+				}
+			} else {
+				isUnrecorded = err != nil
 			}
 		}
-	}
-	return "", nil
-}
-
-// checkAbandoned takes a shared lock, so that concurrent checks do not mistake each other for the record's creator.
-func checkAbandoned(recordPath string) (bool, error) {
-	marker := flock.New(recordPath+markerSuffix, flock.SetFlag(os.O_RDONLY))
-	defer marker.Close()
-	if isLocked, err := marker.TryRLock(); !isLocked {
-		return false, err
-	}
-	_, err := os.Stat(recordPath) // Without a record, the creator has sent nothing or has finished.
-	return err == nil, err
-}
-
-// CreatePayment stores transfer in a new record. isTemporary tells that it is only in a temporary directory.
-func (s *Store) CreatePayment(transfer *protocol.Transfer) (payment *Payment, isTemporary bool, err error) {
-	for index, directory := range s.listDirectories() {
-		if payment != nil && index >= len(s.directories) {
-			break
+		if err != nil || payment == nil {
+			return err
 		}
-		stored := &Payment{path: filepath.Join(directory, getRecordName(transfer)), transfer: transfer}
-		if createErr := s.createRecord(stored); createErr != nil {
-			err = errors.Join(err, createErr)
-		} else if payment == nil {
-			payment, isTemporary = stored, index >= len(s.directories)
+		if payment.result != nil { // Nothing will be sent, so a failure to index the record must not hide its result.
+			_ = s.updateEntries(ctx, payment)
+			return nil
 		}
+		if payment.IsResumed { // Its creator may have been killed before it synced the directory.
+			if err := storage.SyncParentDirectory(payment.path); err != nil {
+				return err
+			}
+		}
+		return s.updateEntries(ctx, payment)
+	})
+	switch {
+	case err == nil:
+		return payment, nil
+	case errors.Is(err, ErrNotPaid):
+		return nil, err
+	case isUnrecorded:
+		return nil, fmt.Errorf("nothing was sent: %w", err)
+	case errors.Is(err, fs.ErrPermission):
+		err = fmt.Errorf("%w\nIt may hold an interrupted payment. Give this user access to it, such as with chown -R, and repeat the command", err)
 	}
-	if payment == nil {
-		return nil, false, fmt.Errorf("create the default payment record: %w", err)
-	}
-	return payment, isTemporary, nil
+	return nil, fmt.Errorf("%w: this command sent nothing: %w", client.ErrOutcomeUnknown, err)
 }
 
-func (s *Store) createRecord(payment *Payment) error {
-	if err := storage.CreateDirectory(filepath.Dir(payment.path)); err != nil {
+// findRecord returns neither a payment nor an error only if the request is a new payment.
+func (s *Store) findRecord() (*Payment, error) {
+	if s.path != "" {
+		if payment, err := s.readNamedRecord(); payment != nil || err != nil {
+			return payment, err
+		}
+	}
+	if s.request.IsNew {
+		return nil, nil
+	}
+	for _, findPath := range []func() (string, error){s.findAbandoned, s.findLegacyDefaultRecord, s.findLegacyNamedRecord} {
+		if path, err := findPath(); err != nil {
+			return nil, err
+		} else if path != "" {
+			return nil, fmt.Errorf("an equal payment was interrupted, and may be paid\nTo resume that payment, pass --record %q. To pay again, pass --new", path)
+		}
+	}
+	return nil, nil
+}
+
+func (s *Store) readNamedRecord() (*Payment, error) {
+	payment, err := readRecord(s.path)
+	switch {
+	case err != nil:
+		return nil, err
+	case payment == nil && IsDefaultRecord(s.path):
+		return nil, fmt.Errorf("the default record %q is missing or empty, and its payment may be paid\nTo pay again, pass --new without --record", s.path)
+	}
+	if err := s.checkEntries(payment); err != nil {
+		return nil, err
+	}
+	if payment != nil && !s.request.matchesTransfer(payment.transfer) {
+		return nil, fmt.Errorf("%w: payment record %s holds a transfer with another network, payer, payee, amount or reference", ErrNotPaid, s.path)
+	}
+	return payment, nil
+}
+
+func (s *Store) createRecord(ctx context.Context, signTransfer func() (*protocol.Transfer, error)) (*Payment, error) {
+	transfer, err := signTransfer()
+	if err != nil {
+		return nil, err
+	}
+	if s.path == "" {
+		return s.createDefaultRecord(ctx, transfer)
+	}
+	payment := &Payment{path: s.path, transfer: transfer}
+	return payment, payment.writeRecord(ctx, s.path, nil)
+}
+
+// Complete sends the transfer of payment until it is settled, has failed, or ctx ends, unless the record has a final
+// result already. Check the Result even if there is an error, which only means that it was not recorded.
+func (s *Store) Complete(ctx context.Context, payment *Payment, ledger *Ledger, after ...protocol.Token) (*Result, error) {
+	if payment.result != nil {
+		return payment.result, nil
+	}
+	result := newResult(ledger.SubmitAndWait(ctx, payment.transfer, client.StatusSettled, after...))
+	if !result.IsFinal {
+		return result, nil
+	}
+	return result, s.writeResult(ctx, payment, result)
+}
+
+// writeResult stores a final result. The ledger prunes outcomes, so only the record can answer a much later retry.
+func (s *Store) writeResult(ctx context.Context, payment *Payment, result *Result) error {
+	payment.result = result
+	if err := payment.writeRecord(ctx, payment.path, payment.transfer); err != nil || !payment.hasFailed() {
 		return err
 	}
-	marker := flock.New(payment.path + markerSuffix)
-	if err := marker.Lock(); err != nil {
-		return err
-	}
-	s.markers = append(s.markers, marker)
-	return payment.writeRecord() // It syncs the directory, and so the marker.
-}
-
-// MarkReported records that the user knows the final outcome of transfer. It deletes a record from CreatePayment.
-// A resumed one stays, because the user has named it.
-func (s *Store) MarkReported(transfer *protocol.Transfer) (err error) {
-	var paths []string
-	for _, marker := range s.markers {
-		paths = append(paths, strings.TrimSuffix(marker.Path(), markerSuffix))
-	}
-	for _, directory := range s.listDirectories() {
-		paths = append(paths, filepath.Join(directory, getRecordName(transfer)+markerSuffix))
-	}
-	for _, path := range paths {
-		if _, statErr := os.Lstat(path); statErr == nil {
-			err = errors.Join(err, os.RemoveAll(path))
-		}
-	}
-	return err
-}
-
-// Close abandons the payment from CreatePayment, unless MarkReported has been called.
-func (s *Store) Close() (err error) {
-	for _, marker := range s.markers {
-		err = errors.Join(err, marker.Close())
-	}
-	return err
+	return s.index.RunLocked(ctx, func() error { return s.updateEntries(ctx, payment) })
 }

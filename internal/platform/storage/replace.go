@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"path"
-	"path/filepath"
 	"strings"
 )
 
@@ -49,12 +48,6 @@ func ReadFile(filesystem FS, name string) ([]byte, error) {
 	}
 	data, err := file.Read(0)
 	return data, errors.Join(err, file.Close())
-}
-
-// WritePlainFile atomically and durably replaces the file at path with exactly data, without the
-// checksummed records of WriteFile.
-func WritePlainFile(path string, data []byte) error {
-	return replaceFile(NewUnlockedDirectory(filepath.Dir(path)), filepath.Base(path), data)
 }
 
 func replaceFile(filesystem FS, name string, data []byte) error {

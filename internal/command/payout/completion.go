@@ -1,0 +1,78 @@
+package payout
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"path"
+	"slices"
+
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/protocol"
+)
+
+// finishedDirectory has a file for each finished payout of the record whose groups alone do not show that.
+const finishedDirectory = "finished"
+
+// getPayoutID is the same for all groups that were signed for one version of a payout file.
+func (g *group) getPayoutID() protocol.Hash {
+	if g.version < groupVersion {
+		return sha256.Sum256(g.fileName)
+	}
+	return g.rowsHash
+}
+
+func formatMarkerName(payoutID protocol.Hash) string { return fmt.Sprintf("%x", payoutID[:]) }
+
+// listUnfinishedAttempts returns the unresolved attempts, and all those of payouts that have not paid every row.
+func (r *record) listUnfinishedAttempts() (unfinished []*attempt, err error) {
+	markerNames, err := r.filesystem.List(finishedDirectory)
+	if err != nil {
+		return nil, err
+	}
+	payouts := make(map[protocol.Hash][]*attempt)
+	for _, a := range r.attempts {
+		id := a.group.getPayoutID()
+		payouts[id] = append(payouts[id], a)
+	}
+	for id, attempts := range payouts {
+		if slices.Contains(markerNames, formatMarkerName(id)) || hasPaidEveryRow(attempts) {
+			attempts = slices.DeleteFunc(attempts, (*attempt).isResolved)
+		}
+		unfinished = append(unfinished, attempts...)
+	}
+	return unfinished, nil
+}
+
+// hasPaidEveryRow reports whether the attempts of one payout prove that it has finished.
+func hasPaidEveryRow(attempts []*attempt) bool {
+	last := attempts[len(attempts)-1].group
+	if len(last.attempts) < groupSize { // Only the last rows of a file make a partial group.
+		return last.isPaid()
+	}
+	var paidRows []Row
+	for _, a := range attempts {
+		if a.isPaid() {
+			paidRows = append(paidRows, Row{Order: a.getOrder()})
+		}
+	}
+	return hashOrders(paidRows) == last.rowsHash
+}
+
+// markFinished records the end of each payout that has signed one of paid, the attempts of a file's rows.
+func (r *record) markFinished(paid []*attempt) error {
+	unfinished, err := r.listUnfinishedAttempts()
+	unfinishedIDs := make(map[protocol.Hash]bool)
+	for _, a := range unfinished {
+		unfinishedIDs[a.group.getPayoutID()] = true
+	}
+	for _, a := range paid {
+		if id := a.group.getPayoutID(); err == nil && unfinishedIDs[id] {
+			delete(unfinishedIDs, id)
+			err = storage.WriteFile(r.filesystem, path.Join(finishedDirectory, formatMarkerName(id)), a.group.fileName)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("every row is paid, but the record cannot be marked as finished: %w", err)
+	}
+	return nil
+}
