@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -89,22 +88,6 @@ func TestMigratedClusterContinuesAndMovesToAnotherGenesis(t *testing.T) {
 	for _, name := range []string{"proof.json", "new-proof.json"} {
 		clitest.RunCommand(t, "verify", f.getPath(name), "--dir", c.Directory)
 	}
-}
-
-func TestPaymentsInterruptedBeforeAMigrationPayOnce(t *testing.T) {
-	t.Setenv("HOME", t.TempDir())
-	t.Setenv("XDG_CONFIG_HOME", "")
-	f := fixture(legacytest.Extract(t, "load"))
-	c := f.migrateToFreePorts(t)
-	for _, arguments := range slices.Repeat([][]string{
-		{"--file", f.getPath("paid.csv"), "--record", f.getPath("paid-payout"), "--resume"},
-		{"--file", f.getPath("interrupted.csv"), "--record", f.getPath("interrupted-payout"), "--resume"},
-		{"--to", getFixturePayee(), "--amount", "7", "--reference", "invoice-1", "--record", f.getPath("paid-payment.json")},
-		{"--to", getFixturePayee(), "--amount", "5", "--record", f.getPath("interrupted-payment.json")},
-	}, 2) {
-		clitest.RunCommand(t, append([]string{"pay", "--dir", c.Directory, "--key", f.getPath("payer.json")}, arguments...)...)
-	}
-	require.Contains(t, auditBalances(t, c.Directory), fmt.Sprintf("\n1,%d\n", protocol.DevelopmentBalance+(3+150)*10+7+5))
 }
 
 func TestOldFormatIsRefusedWithItsUpgradeStep(t *testing.T) {

@@ -1,0 +1,48 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/command/cli/clitest"
+	"github.com/salvora/salvora/internal/legacy/legacytest"
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestPaymentsInterruptedBeforeAMigrationPayOnce(t *testing.T) {
+	for _, name := range []string{"load", "format-2-load"} {
+		t.Run(name, func(t *testing.T) { testInterruptedPayments(t, fixture(legacytest.Extract(t, name))) })
+	}
+}
+
+func testInterruptedPayments(t *testing.T, f fixture) {
+	c := f.migrateToFreePorts(t)
+	t.Setenv("HOME", t.TempDir())
+	t.Setenv("XDG_CONFIG_HOME", "")
+	t.Setenv("TMPDIR", t.TempDir())
+	pay := []string{"pay", "--dir", c.Directory, "--key", f.getPath("payer.json")}
+
+	// A default record of v0.1.0 differs from a named one only in its path.
+	defaultPath := filepath.Join(os.TempDir(), "salvora-payment-"+strings.Repeat("ab", len(protocol.TransferID{}))+".json")
+	require.NoError(t, os.WriteFile(defaultPath, []byte(readText(t, f.getPath("interrupted-payment.json"))), 0o600))
+	interrupted := slices.Concat(pay, []string{"--to", getFixturePayee(), "--amount", "5"})
+	require.Equal(t, defaultPath, requireAmbiguousPayment(t, interrupted...))
+
+	for _, arguments := range slices.Repeat([][]string{ // The CSV files have moved, and so need --resume.
+		{"--file", f.getPath("paid.csv"), "--record", f.getPath("paid-payout"), "--resume"},
+		{"--file", f.getPath("interrupted.csv"), "--record", f.getPath("interrupted-payout"), "--resume"},
+		{"--to", getFixturePayee(), "--amount", "7", "--reference", "invoice-1", "--record", f.getPath("paid-payment.json")},
+		{"--to", getFixturePayee(), "--amount", "5", "--record", f.getPath("interrupted-payment.json")},
+		{"--to", getFixturePayee(), "--amount", "5", "--record", defaultPath},
+	}, 2) {
+		clitest.RunCommand(t, slices.Concat(pay, arguments)...)
+	}
+	require.Contains(t, auditBalances(t, c.Directory), fmt.Sprintf("\n1,%d\n", protocol.DevelopmentBalance+(3+150)*10+7+5))
+	clitest.RunCommand(t, interrupted...) // The outcome has been reported, so this is a new payment.
+}
