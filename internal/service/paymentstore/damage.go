@@ -1,16 +1,17 @@
 package paymentstore
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/salvora/salvora/protocol"
 )
@@ -27,9 +28,26 @@ var ErrDamaged = errors.New("the database is damaged")
 
 // reportDamage returns the error of a read of stored data, with ErrDamaged if that is its cause.
 func (s *Store) reportDamage(err error) error {
-	if pebble.IsCorruptionError(err) || errors.Is(err, pebble.ErrNotFound) {
+	if isDamage(err) {
 		err = fmt.Errorf("%w: %w", ErrDamaged, err)
 		s.OnDamage(err)
+	}
+	return err
+}
+
+func isDamage(err error) bool {
+	return pebble.IsCorruptionError(err) || errors.Is(err, pebble.ErrNotFound) || errors.Is(err, errUnreadableBlob) || errors.Is(err, syscall.EIO)
+}
+
+// checkManifest finds a flipped bit that Pebble would take for the end of an interrupted write.
+func checkManifest(path string) error {
+	description, err := pebble.Peek(path, vfs.Default)
+	if err != nil {
+		return err
+	}
+	data, err := os.ReadFile(description.ManifestFilename)
+	if _, correctionCount := repairLog(data); correctionCount > 0 {
+		return fmt.Errorf("%w: %s has %d flipped bits", ErrDamaged, description.ManifestFilename, correctionCount)
 	}
 	return err
 }
@@ -46,45 +64,52 @@ func (s *Store) SalvageBlocks(ctx context.Context) error {
 	for _, entry := range entries {
 		if suffix, found := strings.CutPrefix(entry.Name(), salvagePrefix); found {
 			path, finalPath := filepath.Join(s.Directory, entry.Name()), filepath.Join(s.Directory, damagedPrefix+suffix)
-			if err := s.copyDatabase(ctx, path); err != nil {
+			blockCount, err := s.copyDatabase(ctx, path)
+			if err != nil {
 				return err
 			}
 			if err := os.Rename(path, finalPath); err != nil {
 				return err
 			}
-			s.Logger.Warn("copied the intact blocks of a damaged database; delete it once GET /ready succeeds", "path", finalPath)
+			s.Logger.Warn("copied the readable blocks of a damaged database; keep it while a history that you need reports pruned blocks",
+				"block_count", blockCount, "path", finalPath)
 		}
 	}
 	return err
 }
 
-func (s *Store) copyDatabase(ctx context.Context, path string) error {
-	config := s.Config
-	config.OnDamage = func(error) {}
-	source, err := openDatabase(config, path, true)
-	if err != nil {
-		s.Logger.Warn("no block of a damaged database is readable", "path", path, "error", err)
-		return nil
+func (s *Store) copyDatabase(ctx context.Context, path string) (blockCount int, _ error) {
+	source, err := openDamagedReader(ctx, path)
+	if errors.Is(err, ErrDamaged) {
+		s.Logger.Error("no block of a damaged database is readable", "path", path, "error", err)
+		return 0, nil
+	} else if err != nil {
+		return 0, err
 	}
 	defer source.Close()
 	for shard := range protocol.ShardID(s.ShardCount) {
-		if stored, readErr := readCoverage(source.db, shard); readErr == nil {
-			for _, heights := range stored.ranges {
-				err = cmp.Or(err, s.copyRange(ctx, source, shard, heights))
-			}
+		count, err := s.copyShard(ctx, source, shard)
+		if err != nil {
+			return 0, fmt.Errorf("copy %s: %w", path, err)
 		}
+		blockCount += count
 	}
-	return err
+	return blockCount, nil
 }
 
-func (s *Store) copyRange(ctx context.Context, source *Store, shard protocol.ShardID, heights heightRange) error {
-	for height := heights.last; height >= heights.first && ctx.Err() == nil; height-- {
-		if segment, err := source.ReadSegment(shard, height); err == nil && segment.VerifyBlocks() == nil {
-			if err := s.AddSegment(segment); err != nil {
-				return err
-			}
-			height = segment.GetRange().FirstHeight
+func (s *Store) copyShard(ctx context.Context, source *damagedReader, shard protocol.ShardID) (blockCount int, _ error) {
+	bounds := source.findHeightBounds(shard)
+	isIncluded := func(height protocol.Height) bool { return height >= bounds.first }
+	for height := bounds.last; isIncluded(height) && ctx.Err() == nil; height-- {
+		segment, err := assembleSegment(source, shard, height, isIncluded)
+		// Damage can keep Open from seeing that the database is of another network.
+		if err != nil || segment.VerifyBlocks() != nil || segment.Proof.Final.Header.Network != s.Network {
+			continue
 		}
+		if err := s.AddSegment(segment); err != nil {
+			return 0, err
+		}
+		height, blockCount = segment.GetRange().FirstHeight, blockCount+len(segment.Blocks)
 	}
-	return ctx.Err()
+	return blockCount, ctx.Err()
 }

@@ -5,13 +5,78 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/protocol"
 )
+
+// TestDamageLosesOnlyTheBlocksOfItsFile damages each file of a database whose tables overlap.
+func TestDamageLosesOnlyTheBlocksOfItsFile(t *testing.T) {
+	const fileBlockCount, flushCount = 40, 3
+	f, intact := newFixture(t, 1), t.TempDir()
+	options := newOptions(f.store.Logger, func(error) {})
+	options.DisableAutomaticCompactions = true
+	db, err := pebble.Open(GetDatabasePath(intact), options)
+	require.NoError(t, err)
+	f.store = &Store{Config: f.store.Config, db: db, writeMutexes: f.store.writeMutexes}
+	require.NoError(t, db.Set(newKey(tableCoverage, 0, 0), codec.Encode(new(coverage)), nil))
+	for index := range flushCount + 1 {
+		for range fileBlockCount / 4 {
+			f.appendBlocks(0, 0, 4)
+		}
+		if index < flushCount {
+			require.NoError(t, db.Flush())
+		}
+	}
+	require.NoError(t, db.Close())
+	entries, err := os.ReadDir(GetDatabasePath(intact))
+	require.NoError(t, err)
+
+	for _, entry := range entries {
+		original, err := os.ReadFile(filepath.Join(GetDatabasePath(intact), entry.Name()))
+		require.NoError(t, err)
+		if len(original) == 0 {
+			continue
+		}
+		countLostBlocks := func(data []byte) int {
+			directory := t.TempDir()
+			require.NoError(t, os.CopyFS(directory, os.DirFS(intact)))
+			require.NoError(t, os.WriteFile(filepath.Join(GetDatabasePath(directory), entry.Name()), data, 0o600))
+			return len(f.blocks) - countSalvagedBlocks(t, directory)
+		}
+		extension := filepath.Ext(entry.Name())
+		maxLostCounts := map[string]int{".sst": fileBlockCount, ".blob": fileBlockCount}
+		for _, offset := range []int{5, len(original) / 2, len(original) - 1} {
+			data := slices.Clone(original)
+			data[offset] ^= 1
+			assert.LessOrEqual(t, countLostBlocks(data), maxLostCounts[extension], "a flipped bit at offset %d of %s", offset, entry.Name())
+		}
+		if maxLostCounts[".log"] = fileBlockCount; !strings.HasPrefix(entry.Name(), manifestPrefix) {
+			clear(original[len(original)/2:])
+			assert.LessOrEqual(t, countLostBlocks(original), maxLostCounts[extension], "the zeroed half of %s", entry.Name())
+		}
+	}
+}
+
+func countSalvagedBlocks(t *testing.T, directory string) (blockCount int) {
+	require.NoError(t, SetAside(directory))
+	store, err := openStore(directory, protocol.NetworkID{})
+	require.NoError(t, err)
+	defer store.Close()
+	require.NoError(t, store.SalvageBlocks(t.Context()))
+	stored, err := readCoverage(store.db, 0)
+	require.NoError(t, err)
+	for _, heights := range stored.ranges {
+		blockCount += int(heights.last - heights.first + 1)
+	}
+	return blockCount
+}
 
 func TestFlippedBitInAnyFileIsHarmlessOrReportedAndSalvaged(t *testing.T) {
 	f := newFixture(t, 1)

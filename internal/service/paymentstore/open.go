@@ -23,6 +23,8 @@ import (
 )
 
 const (
+	databaseFormat = pebble.FormatValueSeparation
+
 	memTableBytes = 64 << 20
 	cacheBytes    = 256 << 20 // Includes the memtables.
 
@@ -54,7 +56,7 @@ func Open(config Config) (*Store, error) {
 	// Pebble takes a damaged manifest for a truncated one, and a writable database would delete the later files.
 	s, err := openDatabase(config, path, true)
 	if err == nil {
-		err = errors.Join(s.checkCoverage(), s.Close())
+		err = errors.Join(cmp.Or(s.checkCoverage(), checkManifest(path)), s.Close())
 	} else if _, statErr := os.Stat(path); errors.Is(statErr, fs.ErrNotExist) {
 		err = nil
 	}
@@ -79,13 +81,24 @@ func Open(config Config) (*Store, error) {
 // GetDatabasePath returns the directory whose lock a running gateway holds.
 func GetDatabasePath(directory string) string { return filepath.Join(directory, databaseName) }
 
-func openDatabase(config Config, path string, isReadOnly bool) (*Store, error) {
-	s := &Store{Config: config, writeMutexes: make([]sync.Mutex, config.ShardCount)}
+func openDatabase(config Config, path string, isReadOnly bool) (s *Store, err error) {
+	s = &Store{Config: config, writeMutexes: make([]sync.Mutex, config.ShardCount)}
+	options := newOptions(config.Logger, func(err error) { _ = s.reportDamage(err) })
+	options.ReadOnly = isReadOnly
+	s.db, err = openPebble(path, options)
+	return s, err
+}
+
+func newOptions(logger *slog.Logger, onCorruption func(error)) *pebble.Options {
 	options := &pebble.Options{
-		FormatMajorVersion:         pebble.FormatValueSeparation,
-		Logger:                     pebbleLogger{config.Logger},
-		ReadOnly:                   isReadOnly,
-		EventListener:              &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { _ = s.reportDamage(info.Details) }},
+		FS:                 blobCheckingFS{vfs.Default, onCorruption},
+		FormatMajorVersion: databaseFormat,
+		Logger:             pebbleLogger{logger},
+		EventListener: &pebble.EventListener{
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { onCorruption(info.Details) },
+			BackgroundError: pebbleLogger{logger}.reportBackgroundError,
+			FlushEnd:        pebbleLogger{logger}.reportFlush,
+		},
 		MaxOpenFiles:               connlimit.ReadBudget().StorageFiles,
 		CacheSize:                  cacheBytes,
 		MemTableSize:               memTableBytes,
@@ -99,13 +112,16 @@ func openDatabase(config Config, path string, isReadOnly bool) (*Store, error) {
 			TargetGarbageRatio: maxBlobGarbageRatio, RewriteMinimumAge: time.Minute,
 		}
 	}
-	var err error
-	s.db, err = pebble.Open(path, options)
+	return options
+}
+
+func openPebble(path string, options *pebble.Options) (*pebble.DB, error) {
+	db, err := pebble.Open(path, options)
 	// Pebble does not mark every parse error as corruption. A failed system call is no damage, unless a file is missing.
 	if errno, isSystemError := errors.AsType[syscall.Errno](err); err != nil && (!isSystemError || errno == syscall.ENOENT) && !isLocked(path) {
 		err = fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	return s, err
+	return db, err
 }
 
 func isLocked(path string) bool {
@@ -149,4 +165,22 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 }
 
 // Fatalf must not return. Pebble calls it when it cannot write its log or manifest.
-func (pebbleLogger) Fatalf(format string, arguments ...any) { panic(fmt.Sprintf(format, arguments...)) }
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	l.logger.Error("the gateway cannot write to its database; free space or repair the disk, and start it again", "error", fmt.Sprintf(format, arguments...))
+	os.Exit(1)
+}
+
+// reportBackgroundError ends the process if the disk takes no writes, because Pebble would retry without a pause.
+func (l pebbleLogger) reportBackgroundError(err error) {
+	if errno, _ := errors.AsType[syscall.Errno](err); errno == syscall.ENOSPC || errno == syscall.EDQUOT || errno == syscall.EROFS {
+		l.Fatalf("%v", err)
+	}
+	l.Errorf("%v", err)
+}
+
+// reportFlush ends the process after a failed flush, for which Open, Close and every write would wait without a limit.
+func (l pebbleLogger) reportFlush(info pebble.FlushInfo) {
+	if errno, _ := errors.AsType[syscall.Errno](info.Err); errno != 0 && !errno.Temporary() {
+		l.Fatalf("%v", info.Err)
+	}
+}

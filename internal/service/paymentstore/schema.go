@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/protocol"
@@ -32,6 +32,9 @@ const (
 	// maxRanges bounds the gaps of one shard. Beyond it, the oldest range counts as pruned.
 	maxRanges = 1024
 )
+
+// keyNumberOffset is the size of a key's table and shard.
+const keyNumberOffset = 3
 
 func newKey(t table, shard protocol.ShardID, number uint64) []byte {
 	const maxKeySize = 23
@@ -143,13 +146,25 @@ func (l *payloadLeaves) Code(c *codec.Codec) {
 	codec.List(c, l, 1+protocol.MaxBlockPayments/protocol.TransferGroupSize)
 }
 
-func readValue[T any, P codec.Pointer[T]](reader pebble.Reader, key []byte) (*T, error) {
-	value := new(T)
+// valueReader is the part of pebble.Reader that reads blocks.
+type valueReader interface {
+	Get(key []byte) ([]byte, io.Closer, error)
+}
+
+func readBytes(reader valueReader, key []byte) ([]byte, error) {
 	data, closer, err := reader.Get(key)
+	if err != nil {
+		return nil, err
+	}
+	// If a blob file is damaged, Get returns no data, and only Close returns the error.
+	return slices.Clone(data), closer.Close()
+}
+
+func readValue[T any, P codec.Pointer[T]](reader valueReader, key []byte) (*T, error) {
+	value := new(T)
+	data, err := readBytes(reader, key)
 	if err == nil {
-		data = slices.Clone(data)
-		// If a blob file is damaged, Get returns no data, and only Close returns the error.
-		err = cmp.Or(closer.Close(), codec.Decode(data, P(value)))
+		err = codec.Decode(data, P(value))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read key %x: %w", key, err)
@@ -157,16 +172,16 @@ func readValue[T any, P codec.Pointer[T]](reader pebble.Reader, key []byte) (*T,
 	return value, nil
 }
 
-func readCoverage(reader pebble.Reader, shard protocol.ShardID) (*coverage, error) {
+func readCoverage(reader valueReader, shard protocol.ShardID) (*coverage, error) {
 	return readValue[coverage](reader, newKey(tableCoverage, shard, 0))
 }
 
-func readBlock(reader pebble.Reader, shard protocol.ShardID, height protocol.Height) (*blockRecord, error) {
+func readBlock(reader valueReader, shard protocol.ShardID, height protocol.Height) (*blockRecord, error) {
 	return readValue[blockRecord](reader, newKey(tableBlocks, shard, uint64(height)))
 }
 
 // readBlockProof proves a stored block by the first proof at or above its height.
-func readBlockProof(reader pebble.Reader, shard protocol.ShardID, height protocol.Height) (*protocol.BlockProof, error) {
+func readBlockProof(reader valueReader, shard protocol.ShardID, height protocol.Height) (*protocol.BlockProof, error) {
 	for ancestors := []protocol.ShardHeader(nil); ; height++ {
 		block, err := readBlock(reader, shard, height)
 		if err != nil {
@@ -179,6 +194,6 @@ func readBlockProof(reader pebble.Reader, shard protocol.ShardID, height protoco
 	}
 }
 
-func readBody(reader pebble.Reader, shard protocol.ShardID, height protocol.Height) (*protocol.ShardBody, error) {
+func readBody(reader valueReader, shard protocol.ShardID, height protocol.Height) (*protocol.ShardBody, error) {
 	return readValue[protocol.ShardBody](reader, newKey(tableBodies, shard, uint64(height)))
 }

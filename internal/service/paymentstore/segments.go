@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -42,17 +40,22 @@ func (s *Store) ReadSegment(shard protocol.ShardID, height protocol.Height) (_ *
 	snapshot := s.db.NewSnapshot()
 	defer snapshot.Close()
 	stored, err := readCoverage(snapshot, shard)
-	isStored := func() bool { return height > stored.prunedHeight && !stored.isMissing(height) }
-	if err != nil || !isStored() {
+	isStored := func(height protocol.Height) bool { return height > stored.prunedHeight && !stored.isMissing(height) }
+	if err != nil || !isStored(height) {
 		return nil, err
 	}
-	proof, err := readBlockProof(snapshot, shard, height)
+	return assembleSegment(snapshot, shard, height, isStored)
+}
+
+// assembleSegment returns the block at height, and the readable blocks before it for which isIncluded holds.
+func assembleSegment(reader valueReader, shard protocol.ShardID, height protocol.Height, isIncluded func(protocol.Height) bool) (*protocol.Segment, error) {
+	proof, err := readBlockProof(reader, shard, height)
 	if err != nil {
 		return nil, err
 	}
 	segment := &protocol.Segment{Proof: *proof}
-	for byteCount := uint32(0); isStored() && len(segment.Blocks) < protocol.MaxSegmentBlocks; height-- {
-		block, err := assembleBlock(snapshot, shard, height)
+	for byteCount := uint32(0); isIncluded(height) && len(segment.Blocks) < protocol.MaxSegmentBlocks; height-- {
+		block, err := assembleBlock(reader, shard, height)
 		if len(segment.Blocks) > 0 && (err != nil || byteCount+block.Header.PayloadSize > protocol.MaxSegmentPayload) {
 			break
 		}
@@ -64,7 +67,7 @@ func (s *Store) ReadSegment(shard protocol.ShardID, height protocol.Height) (_ *
 	return segment, nil
 }
 
-func assembleBlock(reader pebble.Reader, shard protocol.ShardID, height protocol.Height) (*protocol.ShardBlock, error) {
+func assembleBlock(reader valueReader, shard protocol.ShardID, height protocol.Height) (*protocol.ShardBlock, error) {
 	record, recordErr := readBlock(reader, shard, height)
 	body, bodyErr := readBody(reader, shard, height)
 	if err := cmp.Or(recordErr, bodyErr); err != nil {
