@@ -22,6 +22,7 @@ type backfiller struct {
 	config  *Config
 	sources []*client.Client
 	store   *paymentstore.Store
+	pruner  *pruner
 	shard   protocol.ShardID
 
 	sourceIndex int // Of the latest source that answered.
@@ -65,7 +66,7 @@ func (b *backfiller) fillGaps(ctx context.Context) error {
 				}
 				if segment := b.downloadSegment(ctx, child); segment != nil {
 					// Pruning ends the gap once the download has passed the retention time.
-					if err := cmp.Or(b.store.AddSegment(segment), b.store.PruneBlocks(b.shard, progress.HeadTime.Add(-b.config.Retention))); err != nil {
+					if err := cmp.Or(b.store.AddSegment(segment), b.pruner.repeatDeletion()); err != nil {
 						return err
 					}
 					continue

@@ -126,7 +126,8 @@ func (g *gateway) serveStore(ctx context.Context, store *paymentstore.Store, dam
 		Config: &g.Config, ledger: g.sources[0], store: store, timeline: newTimeline(len(progress.Cursor)), openings: newOpeningBalances(&g.Config),
 	}
 	for shard := range protocol.ShardID(len(progress.Cursor)) {
-		s.backfillers = append(s.backfillers, &backfiller{config: &g.Config, sources: g.sources, store: store, shard: shard})
+		p := &pruner{store: store, shard: shard, retention: g.Retention, startTime: time.Now()}
+		s.backfillers = append(s.backfillers, &backfiller{config: &g.Config, sources: g.sources, store: store, pruner: p, shard: shard})
 	}
 	workers, ctx := errgroup.WithContext(ctx)
 	mux := api.NewGatewayMux(s, newLedgerProxy(s.ledger, g.Logger))
@@ -139,7 +140,7 @@ func (g *gateway) serveStore(ctx context.Context, store *paymentstore.Store, dam
 	queuedBytes := semaphore.NewWeighted(maxQueuedBytes)
 	for shard, offset := range progress.Cursor {
 		f := &follower{config: &g.Config, ledger: s.ledger, queuedBytes: queuedBytes, shard: protocol.ShardID(shard), nextHeight: offset.GetHeight()}
-		w := &writer{store: store, timeline: s.timeline, retention: g.Retention}
+		w := &writer{store: store, timeline: s.timeline, pruner: s.backfillers[shard].pruner}
 		workers.Go(func() error { return f.followBlocks(ctx, w.writeDownload) })
 		workers.Go(func() error { return s.backfillers[shard].fillGaps(ctx) })
 	}

@@ -1,0 +1,45 @@
+package gateway
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/service/paymentstore"
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestBlockFromTheFutureDeletesNoHistory(t *testing.T) {
+	store, err := paymentstore.Open(paymentstore.Config{Directory: t.TempDir(), ShardCount: 1, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	defer store.Close()
+	for index, offset := range []time.Duration{0, 48 * time.Hour} {
+		header := protocol.ShardHeader{Height: protocol.Height(index + 1), Timestamp: protocol.NewTimestamp(time.Now().Add(offset))}
+		require.NoError(t, store.AddSegment(&protocol.Segment{
+			Blocks: []*protocol.ShardBlock{{Header: header}}, Proof: protocol.BlockProof{Final: protocol.HeaderProof{Header: header}},
+		}))
+		restarted := &pruner{store: store, retention: 24 * time.Hour, startTime: time.Now()}
+		require.NoError(t, restarted.observeHead(header.Timestamp))
+		require.NoError(t, restarted.repeatDeletion())
+	}
+	segment, err := store.ReadSegment(0, 1)
+	require.NoError(t, err)
+	require.NotNil(t, segment)
+}
+
+func TestRetentionClockFollowsNoStep(t *testing.T) {
+	const start, step = protocol.Timestamp(1e12), 48 * time.Hour
+	for name, test := range map[string]struct{ blockStep, wallStep, expected time.Duration }{
+		"no step":    {0, 0, time.Second},
+		"block time": {step, 0, time.Second},
+		"wall clock": {0, step, time.Second},
+		"both":       {step, step, maxClockRate * time.Second},
+	} {
+		var clock retentionClock
+		require.Equal(t, start, clock.advanceTime(start, start, 0), name)
+		actual := clock.advanceTime(start.Add(time.Second+test.blockStep), start.Add(time.Second+test.wallStep), time.Second)
+		require.Equal(t, start.Add(test.expected), actual, name)
+	}
+}
