@@ -45,6 +45,12 @@ It does not replay the rules of a closing block, which need the scores. Usually 
 validators stopped before any had stored it, the export charges the payouts that shards have applied, and the rest of that epoch's
 rewards stays in the pool, to be divided among all validators again. The supply is checked either way.
 
+## Format 2
+
+Format 3 changed the rules again, so the live packages can no longer replay format 2. `internal/legacy` reads both old formats with one
+replay: format 2 adds the compressed header list, staged credits and the account price. Each of its four fixtures holds the export that
+commit b671b9f wrote, and the frozen reader must reproduce it byte for byte in accounts and outcomes.
+
 ## Outcomes
 
 The replay tables at the stop become a sorted file of body hashes and results, 33 bytes each, and the new genesis holds its hash and

@@ -59,8 +59,9 @@ type Genesis struct {
 	DevelopmentAccountCount uint64          `json:"development_account_count"`
 	Shards                  []GenesisShard  `json:"shards"`
 	// Predecessors are the networks that this one continues, oldest first.
-	Predecessors []Predecessor `json:"predecessors,omitempty"`
-	RewardPool   Amount        `json:"reward_pool,omitzero"` // The fees that the last predecessor had not paid out.
+	Predecessors []Predecessor     `json:"predecessors,omitempty"`
+	RewardPool   Amount            `json:"reward_pool,omitzero"` // The fees that the last predecessor had not paid out.
+	Membership   CarriedMembership `json:"membership,omitzero"`
 }
 
 // ReadGenesis returns ParseGenesis of the file at path.
@@ -107,6 +108,7 @@ func (g *Genesis) Code(c *codec.Codec) {
 	codec.List(c, &g.Shards, MaxShards)
 	codec.List(c, &g.Predecessors, maxPredecessors)
 	codec.Uint(c, &g.RewardPool)
+	g.Membership.Code(c)
 }
 
 // Hash returns the hash of the binary encoding, so it does not depend on JSON formatting.

@@ -1,8 +1,10 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/salvora/salvora/internal/platform/crypto"
 )
@@ -30,13 +32,29 @@ func (g *Genesis) Validate() error {
 		checkRange("timestamp", g.Timestamp, 0, maxGenesisTimestamp),
 		checkRange("sum of the bonds", g.ComputeTreasury(nil), g.RewardPool, g.Supply),
 		checkRange("predecessor count", len(g.Predecessors), 0, maxPredecessors),
-		checkValidators(g.Validators),
+		checkRange("highest exiting validator", int(slices.Max(append([]ValidatorID{0}, g.Membership.Exiting...))), 0, validatorCount-1),
+		checkValidators(g.ListRegistry()),
 	)
-	if err != nil || parameters.Development {
+	if err != nil {
 		return err
 	}
-	if g.DevelopmentAccountCount > 0 {
+	if !parameters.Development && g.DevelopmentAccountCount > 0 {
 		return fmt.Errorf("production network has %d development accounts, whose keys are public", g.DevelopmentAccountCount)
+	}
+	return CheckGenesisSeats(parameters, g.Validators)
+}
+
+// CheckGenesisSeats returns why a network with parameters cannot start with the seated validators.
+func CheckGenesisSeats(parameters Parameters, validators []ValidatorInfo) error {
+	validatorCount, outboundOnlyCount := len(validators), 0
+	for _, validator := range validators {
+		if validator.PeerAddress == "" {
+			outboundOnlyCount++
+		}
+	}
+	err := cmp.Or(parameters.ValidateFor(validatorCount), CheckOutboundOnlyShare(outboundOnlyCount, validatorCount-outboundOnlyCount))
+	if err != nil || parameters.Development {
+		return err
 	}
 	if validatorCount < MinProductionValidators {
 		return fmt.Errorf("%w: %d validators, expected at least %d; add validators or mark the network as a development network",
@@ -58,7 +76,6 @@ func (g *Genesis) Validate() error {
 func checkValidators(validators []ValidatorInfo) error {
 	identities := make(map[Address]int, len(validators))
 	votingKeys := make(map[crypto.BLSPublicKey]int, len(validators))
-	outboundOnlyCount := 0
 	for id, validator := range validators {
 		if other, isRepeated := identities[validator.Identity]; isRepeated {
 			return fmt.Errorf("validators %d and %d have the same identity", other, id)
@@ -70,11 +87,8 @@ func checkValidators(validators []ValidatorInfo) error {
 			return fmt.Errorf("peer address or API URL of validator %d exceeds %d bytes", id, MaxEndpointSize)
 		}
 		identities[validator.Identity], votingKeys[validator.VotingKey] = id, id
-		if validator.PeerAddress == "" {
-			outboundOnlyCount++
-		}
 	}
-	return CheckOutboundOnlyShare(outboundOnlyCount, len(validators)-outboundOnlyCount)
+	return checkRange("registry size", len(validators), 1, MaxValidators)
 }
 
 // CheckOutboundOnlyShare limits the validators without a peer address to half of all. A committee needs
@@ -88,7 +102,7 @@ func CheckOutboundOnlyShare(outboundOnlyCount, reachableCount int) error {
 
 // VerifyKeys checks each validator's proof of possession (S2), at the cost of one pairing check each.
 func (g *Genesis) VerifyKeys() error {
-	for id, validator := range g.Validators {
+	for id, validator := range g.ListRegistry() {
 		if err := crypto.VerifyPossession(validator.VotingKey, validator.Possession); err != nil {
 			return fmt.Errorf("voting key of validator %d: %w", id, err)
 		}

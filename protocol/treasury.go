@@ -60,9 +60,9 @@ func (f *TreasuryFlow) CheckMatch(expected TreasuryFlow) error {
 }
 
 // ComputeTreasury returns the part of the supply that is in no account and no credit, given every
-// shard's head at one root height. The treasury starts with RewardPool and one bond for each validator.
+// shard's head at one root height. The treasury starts with RewardPool and one bond for each seated or released validator.
 func (g *Genesis) ComputeTreasury(heads []*ShardHeader) Amount {
-	balance := Amount(len(g.Validators))*g.Parameters.Bond + g.RewardPool
+	balance := Amount(len(g.Validators)+len(g.Membership.Released))*g.Parameters.Bond + g.RewardPool
 	for _, head := range heads {
 		balance += head.Fees + head.Treasury.Deposited - head.Treasury.PaidOut
 	}

@@ -67,6 +67,9 @@ func (g *Genesis) buildManifest(root *rootState) export.Manifest {
 			Version: int(g.Version), Network: g.Network, RootHeight: protocol.RootHeight(root.last.height), RootHash: root.last.hash, FirstRoot: g.DrawFirstRoot(),
 		}),
 	}
+	if manifest.Epoch = new(protocol.Epoch(root.last.epoch)); root.last.kind == kindClosing {
+		*manifest.Epoch++
+	}
 	if g.Version == Format2 {
 		manifest.Shape.RootSize, manifest.Shape.HasProductionDefaults = int(p["root_size"]), p["short_epoch_duration_ns"] < p["epoch_duration_ns"]
 		return manifest

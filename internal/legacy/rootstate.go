@@ -49,7 +49,7 @@ func newRootState(genesis *Genesis) *rootState {
 		rewardPool: genesis.RewardPool, hasConflicted: map[int]bool{}, queues: make([]payoutQueue, len(genesis.Shards)),
 	}
 	for _, info := range genesis.Validators {
-		s.validators = append(s.validators, export.Validator{ValidatorInfo: info, Bond: s.bond, IsAdmitted: true})
+		s.validators = append(s.validators, export.Validator{ValidatorInfo: info, Bond: s.bond, IsSeated: true})
 	}
 	for shard, roots := range genesis.Shards {
 		positions := append(binary.AppendUvarint(nil, uint64(len(genesis.Shards))), make([]byte, len(genesis.Shards))...)
@@ -69,10 +69,10 @@ func readValidatorInfo(r *reader) protocol.ValidatorInfo {
 }
 
 func (s *rootState) readValidator(r *reader, genesis *Genesis) {
-	const statusWaiting, statusExited = 1, 3
+	const statusSeated, statusWaiting, statusReleased, statusExited = 0, 1, 2, 3
 	v := export.Validator{ValidatorInfo: readValidatorInfo(r)}
 	status, seatEpoch, isExitRequested := r.readUint(), r.readUint(), r.readUint() == 1
-	v.IsAdmitted, v.IsLeaving = status != statusWaiting || seatEpoch > 0, isExitRequested || status == statusExited
+	v.IsSeated, v.IsReleased, v.IsExitRequested = status == statusSeated, status == statusReleased || status == statusWaiting && seatEpoch > 0, isExitRequested
 	if status == statusExited {
 		s.unlockEpochs[v.Identity] = seatEpoch + uint64(genesis.Parameters["cohort_count"]+genesis.Parameters["window_epochs"]) + 1
 	}
@@ -176,7 +176,7 @@ func (s *rootState) applyMembership(r *reader) {
 	info := readValidatorInfo(r)
 	r.skipFields("u") // Sequence number.
 	if v := s.findValidator(info.Identity); v != nil {
-		v.PeerAddress, v.APIURL, v.IsLeaving = info.PeerAddress, info.APIURL, r.readUint() == 1
+		v.PeerAddress, v.APIURL, v.IsExitRequested = info.PeerAddress, info.APIURL, r.readUint() == 1
 		return
 	}
 	s.removeDeposit(info.Identity)

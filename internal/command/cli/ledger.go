@@ -42,9 +42,10 @@ than all directories, --root-height is required.`,
 				return err
 			}
 			source := ledger.GetSource()
-			if len(dataDirectories) < len(ledger.Validators) && !command.Flags().Changed("root-height") {
-				return fmt.Errorf("these %d of the %d data directories end at root height %d; pass --root-height with the highest one that any validator has reported",
-					len(dataDirectories), len(ledger.Validators), source.RootHeight)
+			if !command.Flags().Changed("root-height") {
+				if err := migrate.CheckAllDirectories(genesisPath, dataDirectories, ledger); err != nil {
+					return err
+				}
 			}
 			if uint64(source.RootHeight) < minRootHeight {
 				return fmt.Errorf("the data directories end at root height %d, expected at least %d; add those of other validators", source.RootHeight, minRootHeight)

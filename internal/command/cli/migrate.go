@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -23,6 +24,14 @@ func addChangeFlags(command *cobra.Command, changes *migrate.Changes) {
 	}
 	addAmountFlag("fee", "new `amount` charged for each payee (default: unchanged)", &changes.Fee)
 	addAmountFlag("account-price", "new `amount` that an account costs (default: unchanged)", &changes.AccountPrice)
+	changes.Now = time.Now()
+	addGenesisTimeFlag(command.Flags(), &changes.GenesisTime, "that of the last root block")
+	command.Flags().Func("remove-validator", "identity `address` of a validator that gets no seat, because its keys are lost; repeatable", func(text string) error {
+		var identity protocol.Address
+		err := identity.UnmarshalText([]byte(text))
+		changes.RemovedValidators = append(changes.RemovedValidators, identity)
+		return err
+	})
 	command.PreRunE = func(*cobra.Command, []string) error { return checkPositiveFlags(command, "committees", "epoch") }
 }
 

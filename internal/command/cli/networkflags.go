@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/protocol"
@@ -30,12 +31,16 @@ func (f *networkFlags) addFlags(command *cobra.Command) {
 		f.AccountPrice = new(protocol.Amount)
 		return f.AccountPrice.UnmarshalText([]byte(text))
 	})
-	flags.Func("genesis-time", "genesis `time`, in Unix seconds or RFC 3339 (default: now)", func(text string) (err error) {
+	addGenesisTimeFlag(flags, &f.genesisTime, "now")
+}
+
+func addGenesisTimeFlag(flags *pflag.FlagSet, genesisTime *time.Time, defaultText string) {
+	flags.Func("genesis-time", "genesis `time`, in Unix seconds or RFC 3339 (default: "+defaultText+")", func(text string) (err error) {
 		if seconds, err := strconv.ParseUint(text, 10, 33); err == nil {
-			f.genesisTime = time.Unix(int64(seconds), 0)
+			*genesisTime = time.Unix(int64(seconds), 0)
 			return nil
 		}
-		if f.genesisTime, err = time.Parse(time.RFC3339, text); err != nil || f.genesisTime.Unix() < 0 {
+		if *genesisTime, err = time.Parse(time.RFC3339, text); err != nil || genesisTime.Unix() < 0 {
 			return errors.New("expected Unix seconds, or a time after 1970 such as 2026-01-02T15:04:05Z")
 		}
 		return nil

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -58,9 +58,8 @@ func ConvertCluster(ctx context.Context, directory string, exported *export.Ledg
 	if err != nil {
 		return false, err
 	}
-	// A validator marks each later epoch beside its keys, so lost data directories cannot pass for a new network.
-	if markers, _ := fs.Glob(os.DirFS(directory), "validators/*/keys/*.epoch"); len(markers) > 0 && exported.GetSource().RootHeight == 0 {
-		return false, fmt.Errorf("no data directory holds a root block, but %s shows that the network has run; restore them", markers[0])
+	if err := old.checkEpochMarkers(directory, exported); err != nil {
+		return false, err
 	}
 	return true, replacement.ReplaceNetwork(old.founders, func(staging string) (*protocol.Genesis, error) {
 		return writeNetwork(ctx, exported, changes, staging)
@@ -68,15 +67,22 @@ func ConvertCluster(ctx context.Context, directory string, exported *export.Ledg
 }
 
 func (n *network) isUpToDate(exported *export.Ledger, changes Changes) bool {
-	if n.current == nil || exported != nil && n.current.FindPredecessor(exported.GetSource().Network) == nil {
+	if n.current == nil || exported != nil && !reflect.DeepEqual(n.current.FindPredecessor(exported.GetSource().Network), exported.GetSource()) {
 		return false
 	}
 	shape := getShape(n.current.Parameters)
-	return reflect.DeepEqual(changes.applyTo(shape), shape)
+	isRemoved := func(v protocol.ValidatorInfo) bool { return slices.Contains(changes.RemovedValidators, v.Identity) }
+	return reflect.DeepEqual(changes.applyTo(shape), shape) && !slices.ContainsFunc(n.founders, isRemoved) &&
+		(changes.GenesisTime.IsZero() || protocol.NewTimestamp(changes.GenesisTime) == n.current.Timestamp)
 }
 
 // checkExport refuses the export of another network, or one after which this network has run.
 func (n *network) checkExport(source *protocol.Predecessor, dataDirectories []string) error {
+	if n.current != nil && n.current.FindPredecessor(source.Network) != nil {
+		return fmt.Errorf("the export ends at root height %d, but this cluster already continues another one that ends at root height %d; "+
+			"if network %s has never settled a payment, move %s to a new cluster directory, and migrate and use that one",
+			source.RootHeight, n.current.FindPredecessor(source.Network).RootHeight, n.id, cluster.GetPredecessorDirectory(n.directory, source.Network))
+	}
 	if source.Network != n.id {
 		return fmt.Errorf("%w: the export is of network %s, expected %s", protocol.ErrWrongNetwork, source.Network, n.id)
 	}

@@ -72,6 +72,7 @@ func (r currentReader) buildManifest(root *rootchain.State) export.Manifest {
 	g, p := r.genesis, r.genesis.Parameters
 	return export.Manifest{
 		Timestamp:     root.Timestamp,
+		Epoch:         &root.Epoch,
 		Shape:         getShape(p),
 		IsDevelopment: p.Development, DevelopmentAccountCount: g.DevelopmentAccountCount, Supply: g.Supply, RewardPool: root.RewardPool,
 		Predecessors: append(g.Predecessors, protocol.Predecessor{
@@ -92,7 +93,8 @@ func listRegistry(root *rootchain.State) (registry []export.Validator) {
 		m := v.Membership
 		registry = append(registry, export.Validator{
 			ValidatorInfo: v.ValidatorInfo, Bond: m.Bond, Owed: m.Owed, IsBanned: v.Penalty.IsBanned,
-			IsAdmitted: m.Status != rootchain.Waiting || m.SeatEpoch > 0, IsLeaving: m.IsExitRequested || m.Status == rootchain.Exited,
+			IsSeated: m.Status == rootchain.Seated, IsExitRequested: m.IsExitRequested,
+			IsReleased: m.Status == rootchain.Released || m.Status == rootchain.Waiting && m.SeatEpoch > 0,
 		})
 	}
 	return registry

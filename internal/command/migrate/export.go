@@ -87,6 +87,25 @@ func Export(ctx context.Context, genesisPath string, dataDirectories []string) (
 	return source.exportLedger(ctx, dataDirectories)
 }
 
+// CheckAllDirectories returns an error unless dataDirectories hold a root chain for each seat of exported.
+func CheckAllDirectories(genesisPath string, dataDirectories []string, exported *export.Ledger) error {
+	source, err := openNetwork(genesisPath)
+	if err != nil {
+		return err
+	}
+	count, lastHeight := 0, exported.GetSource().RootHeight
+	for index := range dataDirectories {
+		if height, err := source.ReadRootHeight(dataDirectories[index : index+1]); err == nil && height >= min(lastHeight, 1) {
+			count++
+		}
+	}
+	if count < len(exported.Validators) {
+		return fmt.Errorf("these %d of the %d data directories end at root height %d; pass --root-height with the highest one that any validator has reported",
+			count, len(exported.Validators), lastHeight)
+	}
+	return nil
+}
+
 // lockDirectories keeps validators from running on those of paths that exist. Call unlock after an error too.
 func lockDirectories(paths []string) (unlock func(), err error) {
 	var locked []*storage.Directory

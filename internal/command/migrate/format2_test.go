@@ -22,6 +22,8 @@ func TestFormat2ExportsAsItsOwnReleaseDid(t *testing.T) {
 			require.NoError(t, err)
 			actual, err := exportCluster(t, directory)
 			require.NoError(t, err)
+			require.Len(t, actual.Membership.Banned, map[string]int{"membership": 1}[name])
+			expected.Epoch, expected.Membership.Banned = actual.Epoch, actual.Membership.Banned // That release exported neither.
 			require.Equal(t, expected.Manifest, actual.Manifest)
 			require.Equal(t, expected.Outcomes, actual.Outcomes)
 			for slot, records := range expected.Accounts {

@@ -12,16 +12,34 @@ import (
 
 	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/internal/service/genesisfiles"
 	"github.com/salvora/salvora/protocol"
 )
 
-// Changes holds the parameters that an import replaces. The zero value keeps them all.
+// Changes holds what an import replaces. The zero value keeps everything.
 type Changes struct {
 	CommitteeCount    int
 	EpochDuration     time.Duration
 	Fee, AccountPrice *protocol.Amount
+	// GenesisTime replaces the time of the last root block.
+	GenesisTime       time.Time
+	RemovedValidators []protocol.Address
+	// Now, unless zero, is the local time against which the time of the last root block is checked.
+	Now time.Time
+}
+
+// getTimestamp refuses a genesis time that the local clock contradicts, because no block could follow it.
+func (c Changes) getTimestamp(last protocol.Timestamp) (protocol.Timestamp, error) {
+	if !c.GenesisTime.IsZero() {
+		return protocol.NewTimestamp(c.GenesisTime), nil
+	}
+	if !c.Now.IsZero() && last.Time().Sub(c.Now) > simplex.MaxTimestampLead {
+		return 0, fmt.Errorf("the ledger's time is %s, which is in the future, and the new network would wait for it; check this machine's clock, "+
+			"or pass the current time as --genesis-time, with one value on every machine", last.Time().Format(time.RFC3339))
+	}
+	return last, nil
 }
 
 func (c Changes) applyTo(shape genesis.Shape) genesis.Shape {
@@ -30,8 +48,8 @@ func (c Changes) applyTo(shape genesis.Shape) genesis.Shape {
 	return shape
 }
 
-// Import creates directory with the public files of the network that continues source. The directory appears
-// only once its contents are durable and verified.
+// Import creates directory with the public files of the network that continues source, which it consumes. The
+// directory appears only once its contents are durable and verified.
 func Import(ctx context.Context, source *export.Ledger, changes Changes, directory string) (*protocol.Genesis, error) {
 	if _, err := os.Lstat(directory); err == nil {
 		return nil, fmt.Errorf("%s: %w", directory, fs.ErrExist)
@@ -49,13 +67,14 @@ func Import(ctx context.Context, source *export.Ledger, changes Changes, directo
 }
 
 func writeNetwork(ctx context.Context, source *export.Ledger, changes Changes, directory string) (*protocol.Genesis, error) {
-	shape := changes.applyTo(source.Shape)
-	shape.RootSize = min(shape.RootSize, len(source.Validators))
-	parameters := shape.GetParameters(len(source.Validators))
-	parameters.Development = source.IsDevelopment
+	source.Shape = changes.applyTo(source.Shape)
+	timestamp, err := changes.getTimestamp(source.Timestamp)
+	if err = cmp.Or(err, source.RemoveValidators(changes.RemovedValidators)); err != nil {
+		return nil, err
+	}
 	built, err := genesis.Build(ctx, genesis.Specification{
-		Timestamp: source.Timestamp, Parameters: parameters, Validators: source.Validators, DevelopmentAccountCount: source.DevelopmentAccountCount,
-		Predecessors: source.Predecessors, RewardPool: source.RewardPool, AccountRecords: source.Accounts,
+		Timestamp: timestamp, Parameters: source.GetParameters(), Validators: source.Validators, DevelopmentAccountCount: source.DevelopmentAccountCount,
+		Predecessors: source.Predecessors, RewardPool: source.RewardPool, Membership: source.Membership, AccountRecords: source.Accounts,
 	})
 	if err != nil {
 		return nil, err

@@ -13,12 +13,14 @@ import (
 // Manifest is everything but the accounts and the outcomes.
 type Manifest struct {
 	Timestamp               protocol.Timestamp // Of the last root block.
+	Epoch                   *protocol.Epoch    // Of the block that would follow it. Nil in a file that commit b671b9f wrote.
 	Shape                   genesis.Shape
 	IsDevelopment           bool
 	DevelopmentAccountCount uint64
 	Supply, RewardPool      protocol.Amount
 	Validators              []protocol.ValidatorInfo // Each has one bond in the treasury.
-	Predecessors            []protocol.Predecessor   // The last one is the exported network.
+	Membership              protocol.CarriedMembership
+	Predecessors            []protocol.Predecessor // The last one is the exported network.
 }
 
 // GetSource returns the exported network.
@@ -29,14 +31,6 @@ type Ledger struct {
 	Manifest
 	Accounts [][]byte // By slot, the records of protocol.TableAccounts.
 	Outcomes [][]byte // By predecessor, the contents of its outcomes file.
-}
-
-// Validator is an entry of a stopped network's registry.
-type Validator struct {
-	protocol.ValidatorInfo
-	Bond, Owed protocol.Amount
-	// IsAdmitted is false while it waits for its first seat. A migration must not bypass that limit (S13).
-	IsAdmitted, IsLeaving, IsBanned bool
 }
 
 // Slot is what one shard holds of a slot. During a move, a shard that is not the owner may hold a copy.
@@ -56,7 +50,7 @@ type Shard struct {
 
 // Source is a stopped network at one root height.
 type Source struct {
-	Manifest        // Without Validators, and without the outcome fields of the last predecessor.
+	Manifest        // Without Validators and Membership, and without the outcome fields of the last predecessor.
 	Registry        []Validator
 	Payouts         []protocol.Payment // Queued ones, and refunds of the unclaimed deposits.
 	Shards          []*Shard
@@ -86,24 +80,6 @@ func Build(source *Source) (*Ledger, error) {
 	return l, l.checkSupply()
 }
 
-// settleRegistry selects the validators that continue, and returns the payouts of what the treasury owes.
-func (l *Ledger) settleRegistry(registry []Validator) (payouts []protocol.Payment) {
-	for _, v := range registry {
-		switch {
-		case v.IsBanned:
-			l.RewardPool += v.Bond
-		case v.IsLeaving || !v.IsAdmitted:
-			v.Owed += v.Bond
-		default:
-			l.Validators = append(l.Validators, v.ValidatorInfo)
-		}
-		if v.Owed > 0 {
-			payouts = append(payouts, protocol.Payment{Payee: v.Identity, Amount: v.Owed})
-		}
-	}
-	return payouts
-}
-
 func getRecordSize() int { return protocol.TableAccounts.GetLayout().RecordSize }
 
 func (l *Ledger) applyCredits(credits []protocol.Payment) {
@@ -129,7 +105,7 @@ func (l *Ledger) applyCredits(credits []protocol.Payment) {
 
 // checkSupply leaves overflows to genesis.Build.
 func (l *Ledger) checkSupply() error {
-	sum := protocol.Amount(len(l.Validators))*l.Shape.Bond + l.RewardPool
+	sum := protocol.Amount(len(l.Validators)+len(l.Membership.Released))*l.Shape.Bond + l.RewardPool
 	for _, records := range l.Accounts {
 		for record := range slices.Chunk(records, getRecordSize()) {
 			_, balance := protocol.ParseAccountRecord(record)

@@ -30,6 +30,7 @@ type Specification struct {
 	// The other fields continue a ledger.
 	Predecessors   []protocol.Predecessor
 	RewardPool     protocol.Amount
+	Membership     protocol.CarriedMembership
 	AccountRecords [][]byte // by slot, the concatenated records of protocol.TableAccounts
 }
 
@@ -53,6 +54,7 @@ func Build(ctx context.Context, specification Specification) (*Network, error) {
 		DevelopmentAccountCount: specification.DevelopmentAccountCount,
 		Predecessors:            specification.Predecessors,
 		RewardPool:              specification.RewardPool,
+		Membership:              specification.Membership,
 		Shards:                  make([]protocol.GenesisShard, specification.Parameters.ShardCount),
 	}
 	genesis.Supply = genesis.ComputeTreasury(nil)

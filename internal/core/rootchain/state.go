@@ -70,7 +70,7 @@ type instant struct {
 
 // newGenesisRegistry returns the part of the genesis state that precedes the first assignment.
 func newGenesisRegistry(genesis *protocol.Genesis) *State {
-	parameters := genesis.Parameters
+	parameters, registry, seatCount := genesis.Parameters, genesis.ListRegistry(), len(genesis.Validators)
 	s := &State{
 		Network:    genesis.NetworkID(),
 		Parameters: parameters,
@@ -78,14 +78,24 @@ func newGenesisRegistry(genesis *protocol.Genesis) *State {
 		EpochStart: genesis.Timestamp,
 		RewardPool: genesis.RewardPool,
 		Timestamp:  genesis.Timestamp,
-		Validators: make([]Validator, len(genesis.Validators)),
+		Validators: make([]Validator, len(registry)),
 		Shards:     make([]*ShardRecord, parameters.ShardCount),
 	}
 	for id, score := range s.Evidence.ComputeScores(len(s.Validators)) {
-		s.Validators[id] = Validator{ValidatorInfo: genesis.Validators[id], Score: score, StratumScore: score, Cohort: id % parameters.CohortCount}
-		s.Validators[id].Membership.Bond = parameters.Bond
+		s.Validators[id] = Validator{ValidatorInfo: registry[id], Score: score, StratumScore: score, Cohort: id % parameters.CohortCount}
+		switch validator := &s.Validators[id]; {
+		case id < seatCount:
+			validator.Membership.Bond = parameters.Bond
+		case id < seatCount+len(genesis.Membership.Released):
+			validator.Membership = Membership{Status: Released, Bond: parameters.Bond}
+		default:
+			validator.Membership.Status, validator.Penalty.IsBanned, validator.Trust = Exited, true, 0
+		}
 	}
-	s.minSeatCount = len(s.Validators) - len(s.Validators)*(100-minSeatPercent)/100
+	for _, id := range genesis.Membership.Exiting {
+		s.Validators[id].Membership.IsExitRequested = true
+	}
+	s.minSeatCount = seatCount - seatCount*(100-minSeatPercent)/100
 	return s
 }
 

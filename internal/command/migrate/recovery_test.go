@@ -1,0 +1,98 @@
+package migrate_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/command/migrate"
+	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/internal/schedule"
+	"github.com/salvora/salvora/protocol"
+)
+
+func writeEpochMarker(t *testing.T, directory string, network protocol.NetworkID, epoch protocol.Epoch) {
+	keyDirectory := storage.NewUnlockedDirectory(filepath.Join(directory, "validators/0/keys"))
+	require.NoError(t, storage.WriteFile(keyDirectory, fmt.Sprintf("%x-0.epoch", network[:8]), binary.AppendUvarint([]byte{2}, uint64(epoch))))
+}
+
+func TestMigrationRefusesDataOlderThanAnEpochMarker(t *testing.T) {
+	t.Parallel()
+	directory := extractCluster(t, "format-2-load")
+	exported, err := exportCluster(t, directory)
+	require.NoError(t, err)
+	writeEpochMarker(t, directory, exported.GetSource().Network, *exported.Epoch+1)
+	_, err = migrate.ConvertCluster(t.Context(), directory, nil, migrate.Changes{})
+	require.ErrorContains(t, err, "restore the newest data directories")
+}
+
+func TestClusterThatStoppedBeforeItsFirstBlockMigrates(t *testing.T) {
+	t.Parallel()
+	directory := extractCluster(t, "format-2-load")
+	writeEpochMarker(t, directory, convertCluster(t, directory, migrate.Changes{}).NetworkID(), 0)
+	require.Len(t, convertCluster(t, directory, migrate.Changes{CommitteeCount: 1}).Predecessors, 2)
+}
+
+func TestMigratedClusterRefusesAnotherExportOfItsPredecessor(t *testing.T) {
+	t.Parallel()
+	directory := extractCluster(t, "format-2-load")
+	exported, err := exportCluster(t, directory)
+	require.NoError(t, err)
+	convertCluster(t, directory, migrate.Changes{})
+	_, err = migrate.ConvertCluster(t.Context(), directory, exported, migrate.Changes{})
+	require.NoError(t, err)
+	exported.GetSource().RootHeight++
+	_, err = migrate.ConvertCluster(t.Context(), directory, exported, migrate.Changes{})
+	require.ErrorContains(t, err, "already continues another one")
+}
+
+func TestEmptyDataDirectoryDoesNotReplaceTheRootHeight(t *testing.T) {
+	t.Parallel()
+	directory := extractCluster(t, "format-2-load")
+	exported, err := exportCluster(t, directory)
+	require.NoError(t, err)
+	genesisPath, paths := filepath.Join(directory, genesis.FileName), listPaths(t, directory, "validators/*/data")
+	require.NoError(t, migrate.CheckAllDirectories(genesisPath, paths, exported))
+	removePaths(t, paths[0], "*")
+	require.NoError(t, os.Mkdir(filepath.Join(paths[0], "root"), 0o700))
+	require.ErrorContains(t, migrate.CheckAllDirectories(genesisPath, paths, exported), "these 5 of the 6")
+}
+
+func TestImportRefusesAFutureTimeUnlessItIsReplaced(t *testing.T) {
+	t.Parallel()
+	exported, err := exportCluster(t, extractCluster(t, "format-2-load"))
+	require.NoError(t, err)
+	now, outputDirectory := time.Now(), filepath.Join(t.TempDir(), "network")
+	exported.Timestamp = protocol.NewTimestamp(now.Add(48 * time.Hour))
+	_, err = migrate.Import(t.Context(), exported, migrate.Changes{Now: now}, outputDirectory)
+	require.ErrorContains(t, err, "--genesis-time")
+	network, err := migrate.Import(t.Context(), exported, migrate.Changes{Now: now, GenesisTime: now}, outputDirectory)
+	require.NoError(t, err)
+	require.Equal(t, protocol.NewTimestamp(now), network.Timestamp)
+}
+
+func TestBanAndRemovalSurviveTwoMigrations(t *testing.T) {
+	t.Parallel()
+	directory := extractCluster(t, "format-2-membership")
+	lost, banned := protocol.Address(genesis.DeriveValidatorKeys(0, 0).Identity.Public()), protocol.Address(genesis.DeriveValidatorKeys(0, 2).Identity.Public())
+	convertCluster(t, directory, migrate.Changes{RemovedValidators: []protocol.Address{lost}})
+	exported, err := migrate.Export(t.Context(), filepath.Join(directory, genesis.FileName), nil)
+	require.NoError(t, err)
+	network, err := migrate.Import(t.Context(), exported, migrate.Changes{}, filepath.Join(t.TempDir(), "network"))
+	require.NoError(t, err)
+
+	root := schedule.NewGenesisState(network)
+	_, isRegistered := root.FindIdentity(lost)
+	require.False(t, isRegistered)
+	id, isRegistered := root.FindIdentity(banned)
+	require.True(t, isRegistered)
+	_, hasSeat := root.Assignment.FindShard(id)
+	require.False(t, hasSeat)
+	require.ErrorContains(t, root.CheckMembershipRequest(&protocol.MembershipRequest{Info: root.Validators[id].ValidatorInfo}), "is banned")
+}

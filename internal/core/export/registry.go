@@ -1,0 +1,112 @@
+package export
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/salvora/salvora/protocol"
+)
+
+// Validator is an entry of a stopped network's registry.
+type Validator struct {
+	protocol.ValidatorInfo
+	Bond, Owed protocol.Amount
+	// IsReleased includes a released validator that waits to return. One that waits for its first seat is neither
+	// seated nor released, because a migration must not bypass the limit on admissions (S13).
+	IsSeated, IsReleased      bool
+	IsExitRequested, IsBanned bool
+}
+
+// GetParameters returns the parameters of the genesis that continues the ledger.
+func (m *Manifest) GetParameters() protocol.Parameters {
+	shape := m.Shape
+	shape.RootSize = min(shape.RootSize, len(m.Validators))
+	parameters := shape.GetParameters(len(m.Validators))
+	parameters.Development = m.IsDevelopment
+	return parameters
+}
+
+// settleRegistry selects the validators that continue, and returns the payouts of what the treasury owes.
+func (l *Ledger) settleRegistry(registry []Validator) (payouts []protocol.Payment) {
+	hasSeat := l.selectSeats(registry)
+	for _, v := range registry {
+		switch {
+		case v.IsBanned:
+			l.RewardPool, l.Membership.Banned = l.RewardPool+v.Bond, append(l.Membership.Banned, v.ValidatorInfo)
+		case hasSeat[v.Identity]:
+			if v.IsExitRequested {
+				l.Membership.Exiting = append(l.Membership.Exiting, protocol.ValidatorID(len(l.Validators)))
+			}
+			l.Validators = append(l.Validators, v.ValidatorInfo)
+		case v.IsReleased && !v.IsExitRequested:
+			l.Membership.Released = append(l.Membership.Released, v.ValidatorInfo)
+		default:
+			v.Owed += v.Bond
+		}
+		if v.Owed > 0 {
+			payouts = append(payouts, protocol.Payment{Payee: v.Identity, Amount: v.Owed})
+		}
+	}
+	return payouts
+}
+
+// selectSeats returns the seated validators that stay. Where a genesis needs more, it adds exiting ones and then
+// released ones, those with a peer address first.
+func (m Manifest) selectSeats(registry []Validator) map[protocol.Address]bool {
+	var exiting, released, outboundOnly []protocol.ValidatorInfo
+	for _, v := range registry {
+		switch {
+		case v.IsBanned || !v.IsSeated && (!v.IsReleased || v.IsExitRequested):
+		case v.IsSeated && !v.IsExitRequested:
+			m.Validators = append(m.Validators, v.ValidatorInfo)
+		case v.PeerAddress == "":
+			outboundOnly = append(outboundOnly, v.ValidatorInfo)
+		case v.IsSeated:
+			exiting = append(exiting, v.ValidatorInfo)
+		default:
+			released = append(released, v.ValidatorInfo)
+		}
+	}
+	selected, candidates := m.Validators, slices.Concat(m.Validators, exiting, released, outboundOnly)
+	for count := len(selected); count <= len(candidates); count++ {
+		if m.Validators = candidates[:count]; protocol.CheckGenesisSeats(m.GetParameters(), m.Validators) == nil {
+			selected = m.Validators
+			break
+		}
+	}
+	hasSeat := map[protocol.Address]bool{}
+	for _, v := range selected {
+		hasSeat[v.Identity] = true
+	}
+	return hasSeat
+}
+
+// RemoveValidators takes the seats of identities away, and refunds their bonds to those accounts.
+func (l *Ledger) RemoveValidators(identities []protocol.Address) error {
+	var refunds []protocol.Payment
+	for _, identity := range identities {
+		if err := l.removeSeat(identity); err != nil {
+			return err
+		}
+		refunds = append(refunds, protocol.Payment{Payee: identity, Amount: l.Shape.Bond})
+	}
+	l.applyCredits(refunds)
+	return nil
+}
+
+func (l *Ledger) removeSeat(identity protocol.Address) error {
+	index := slices.IndexFunc(l.Validators, func(v protocol.ValidatorInfo) bool { return v.Identity == identity })
+	if index < 0 {
+		return fmt.Errorf("none of the %d seated validators has identity %s", len(l.Validators), identity)
+	}
+	var exiting []protocol.ValidatorID
+	for _, id := range l.Membership.Exiting {
+		if int(id) < index {
+			exiting = append(exiting, id)
+		} else if int(id) > index {
+			exiting = append(exiting, id-1)
+		}
+	}
+	l.Validators, l.Membership.Exiting = slices.Delete(l.Validators, index, index+1), exiting
+	return nil
+}

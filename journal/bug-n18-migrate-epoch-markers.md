@@ -1,0 +1,19 @@
+# N18: `migrate` ignored the contents of epoch markers
+
+Found by an independent tester (a model) of the operator's tools.
+
+**Symptom.** After a rollback of the data directories, `migrate` exited with 0 and lost a settled payment
+(`migrate-ignores-epoch-marker.sh`). It also refused a cluster that had stopped before its first block
+(`migrate-refused-after-failed-start.sh`).
+
+**Cause.** It tested only whether any `.epoch` file existed while the export was at root height 0.
+
+**Fix.** The export records its epoch, and `migrate` compares it with each marker of that network. An unreadable marker stops the
+command. The same mistake was in `ledger export`, which counted empty directories when it decided whether `--root-height` is needed.
+
+**Limit.** A rollback of every directory within one epoch leaves no trace in the markers. `--root-height` is the check for that.
+
+**Cost.** Without `--root-height`, `ledger export` reads each root chain twice.
+
+**Tests.** `TestMigrationRefusesDataOlderThanAnEpochMarker`, `TestClusterThatStoppedBeforeItsFirstBlockMigrates` and
+`TestEmptyDataDirectoryDoesNotReplaceTheRootHeight`.
