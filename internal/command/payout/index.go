@@ -76,7 +76,7 @@ func (x *RecordIndex) ListOtherRecords() (records []OtherRecord, err error) {
 	}
 	slices.Sort(paths)
 	for _, path := range slices.Compact(paths) {
-		if path != x.RecordPath && path != "" {
+		if path != "" && path != x.RecordPath && !isSameFile(path, x.RecordPath) {
 			records = append(records, OtherRecord{
 				Path: path, FS: storage.NewUnlockedDirectory(path), GroupCounts: x.listGroupCounts(path),
 				IsDistinct: x.NamedPath != "" && !strings.EqualFold(filepath.Base(path), filepath.Base(x.RecordPath)),
