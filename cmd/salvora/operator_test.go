@@ -155,6 +155,8 @@ func TestValidatorReportsAnExpiredCertificateAndReloadsAtHangup(t *testing.T) {
 	waitForResponse(t, readyURL, "the TLS certificate expired")
 	waitForResponse(t, "http://"+f.config.AdminListenAddress+"/metrics",
 		regexp.QuoteMeta(fmt.Sprintf("salvora_tls_certificate_expiry_timestamp_seconds %v\n", float64(expiry.Unix()))))
+	waitForResponse(t, "https://"+f.config.APIListenAddress+salvorav1connect.LedgerServiceGetNetworkStatusProcedure+"?encoding=json&message=%7B%7D", `"ready":\s*true`)
+	waitForResponse(t, "http://"+f.config.AdminListenAddress+"/metrics", "salvora_ready 0\n")
 
 	pool := writeCertificate(t, f.config, time.Now().Add(12*time.Hour))
 	require.NoError(t, os.Rename(f.config.LogFile, f.config.LogFile+".old"))

@@ -11,7 +11,8 @@ import (
 
 // prepareDaemon configures the process of a long-running server, for which SIGHUP means a reload and not an exit.
 func prepareDaemon(command *cobra.Command) {
-	signal.Ignore(syscall.SIGHUP) // Undoes the subscription of Execute.
+	signal.Ignore(syscall.SIGPIPE) // A closed log must not end the process.
+	signal.Ignore(syscall.SIGHUP)  // Undoes the subscription of Execute.
 	printWarning(command, limitHeap(memlimit.FromCgroup))
 }
 

@@ -55,12 +55,12 @@ func newValidatorInitCommand() *cobra.Command {
 				return err
 			}
 			configPath := filepath.Join(directory, operator.ConfigFileName)
-			cost := network.Parameters.Bond + network.Parameters.Fee
+			cost := network.Parameters.Bond + network.Parameters.Fee + network.Parameters.AccountPrice
 			if network.Parameters.Bond == 0 {
 				cost = 0
 			}
 			text := fmt.Sprintf(
-				"Joining takes %d units from the validator's account, %s. Once it holds them, run:\n"+
+				"Joining needs %d units in the validator's account, %s. Once it holds them, run:\n"+
 					"  salvora validator join --config %[3]q\n  salvora validator --config %[3]q", cost, identity, configPath)
 			return printFields(command, map[string]any{"identity": identity, "config": configPath, "join_cost": cost}, text, asJSON)
 		},

@@ -27,18 +27,27 @@ const (
 )
 
 // FindPID returns the ID of the validator's process, or 0 if it is stopped. IDs are reused, so the
-// recorded one counts only while its command line names this validator's configuration.
+// recorded one counts only while it runs a validator from this directory, which may have been renamed since.
 func (v *Validator) FindPID() int {
 	data, _ := os.ReadFile(v.getPath(pidFileName))
 	pid, err := strconv.ParseInt(strings.TrimSpace(string(data)), 10, 32)
 	if err != nil || pid <= 0 {
 		return 0
 	}
-	arguments, _ := (&process.Process{Pid: int32(pid)}).CmdlineSlice()
-	if expected := v.getArguments(); len(arguments) <= len(expected) || !slices.Equal(arguments[1:1+len(expected)], expected) {
+	recorded, expected := &process.Process{Pid: int32(pid)}, v.getArguments()
+	arguments, _ := recorded.CmdlineSlice()
+	if len(arguments) <= len(expected) || arguments[1] != expected[0] ||
+		!slices.Equal(arguments[1:1+len(expected)], expected) && !v.isWorkingDirectoryOf(recorded) {
 		return 0
 	}
 	return int(pid)
+}
+
+func (v *Validator) isWorkingDirectoryOf(running *process.Process) bool {
+	path, pathErr := running.Cwd()
+	actual, actualErr := os.Stat(path)
+	expected, expectedErr := os.Stat(v.Directory)
+	return errors.Join(pathErr, actualErr, expectedErr) == nil && os.SameFile(actual, expected)
 }
 
 func (v *Validator) getArguments() []string {
@@ -99,6 +108,7 @@ func (c *Cluster) buildCommand(validator *Validator) (*exec.Cmd, error) {
 		return nil, err
 	}
 	command := exec.Command(executable, arguments...)
+	command.Dir = validator.Directory
 	// Validators share the cores: a scheduler thread for each core in each process would exhaust
 	// process IDs and waste time spinning. A later entry wins, so the caller can override this.
 	threadCount := max(2*runtime.NumCPU()/len(c.ListLocal()), int(math.Ceil(limits.CPUCores)), 1)

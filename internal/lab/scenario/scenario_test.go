@@ -38,7 +38,7 @@ func TestInvalidClusterOrWorkloadNamesKey(t *testing.T) {
 		{`shape = "small"`, `committees = 2`, "cluster.validators is 0"},
 		{`accounts = 50`, `validators = 1001`, "cluster.validators is 1001"},
 		{`accounts = 50`, `committees = 101`, "cluster.committees is 101"},
-		{`accounts = 50`, `epoch = "-1s"`, `epoch = "-1s"`},
+		{`accounts = 50`, `epoch = "-1s"`, `key "epoch"`},
 		{`rate = 10,`, ``, "workload.rate is 0"},
 		{`rate = 10`, `rate = "fast"`, `rate = "fast"`},
 		{`rate = 10`, `rate = 10, name = "zipf"`, `workload.name is "zipf"`},

@@ -62,8 +62,10 @@ func (a Access) wrapListener(listener net.Listener) net.Listener {
 		return listener
 	}
 	return tls.NewListener(listener, &tls.Config{
-		NextProtos:     []string{"h2", "http/1.1"},
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return a.certificate.current.Load(), nil },
+		NextProtos: []string{"h2", "http/1.1"},
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return &a.certificate.current.Load().Certificate, nil
+		},
 	})
 }
 
@@ -76,4 +78,12 @@ func (a Access) wrapHandler(handler http.Handler) http.Handler {
 		handler = api.AllowAnyOrigin(handler) // Outermost, so that a script can read refusals too.
 	}
 	return handler
+}
+
+// checkCertificate returns why clients would refuse the server's certificate, if it has one.
+func (a Access) checkCertificate() error {
+	if a.certificate == nil {
+		return nil
+	}
+	return a.certificate.current.Load().checkValidity(0)
 }

@@ -1,12 +1,15 @@
 package node
 
 import (
+	"bytes"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -25,7 +28,7 @@ const (
 // certificateFiles serves the newest valid content of a certificate file and its key file.
 type certificateFiles struct {
 	chainPath, keyPath string
-	current            atomic.Pointer[tls.Certificate]
+	current            atomic.Pointer[certificateChain]
 }
 
 // loadFiles keeps the previous certificate after an error: a renewal replaces the two files one after the other.
@@ -39,17 +42,47 @@ func (c *certificateFiles) loadFiles() error {
 		return err
 	}
 	certificate, err := tls.X509KeyPair(chain, key)
-	if err == nil {
-		c.current.Store(&certificate)
+	if err != nil {
+		return err
 	}
-	return err
+	if count := bytes.Count(chain, []byte("-----BEGIN CERTIFICATE-----")); count != len(certificate.Certificate) {
+		return fmt.Errorf("only %d of the %d certificates in %s are complete", len(certificate.Certificate), count, c.chainPath)
+	}
+	next, err := newCertificateChain(certificate)
+	if err != nil {
+		return err
+	}
+	if previous := c.current.Load(); previous != nil && previous.checkValidity(0) == nil && next.checkValidity(0) != nil {
+		return fmt.Errorf("%s: %w", c.chainPath, next.checkValidity(0))
+	}
+	c.current.Store(next)
+	return nil
 }
 
-func (c *certificateFiles) getExpiry() time.Time { return c.current.Load().Leaf.NotAfter }
+func (c *certificateFiles) getExpiry() time.Time { return c.current.Load().notAfter }
 
-// checkExpiry fails if the certificate has expired, or does so within margin.
-func (c *certificateFiles) checkExpiry(margin time.Duration) error {
-	switch expiry := c.getExpiry(); {
+// certificateChain is a certificate with the period in which it and its issuer are valid.
+type certificateChain struct {
+	tls.Certificate
+	notBefore, notAfter time.Time
+}
+
+func newCertificateChain(certificate tls.Certificate) (*certificateChain, error) {
+	chain := &certificateChain{certificate, certificate.Leaf.NotBefore, certificate.Leaf.NotAfter}
+	// A later certificate may be an expired cross-signature, which clients replace with a root of their own.
+	issuers, err := x509.ParseCertificates(slices.Concat(certificate.Certificate[1:min(2, len(certificate.Certificate))]...))
+	for _, issuer := range issuers {
+		chain.notBefore = slices.MaxFunc([]time.Time{chain.notBefore, issuer.NotBefore}, time.Time.Compare)
+		chain.notAfter = slices.MinFunc([]time.Time{chain.notAfter, issuer.NotAfter}, time.Time.Compare)
+	}
+	return chain, err
+}
+
+// checkValidity fails unless the certificate is valid from now until after margin.
+func (c *certificateChain) checkValidity(margin time.Duration) error {
+	switch expiry := c.notAfter; {
+	case time.Until(c.notBefore) > 0:
+		return fmt.Errorf("the TLS certificate is not valid before %s", c.notBefore.Format(time.RFC3339))
 	case time.Until(expiry) < 0:
 		return fmt.Errorf("the TLS certificate expired at %s", expiry.Format(time.RFC3339))
 	case time.Until(expiry) < margin:
@@ -68,7 +101,7 @@ func (c *certificateFiles) watchFiles(logger *slog.Logger) (stop func()) {
 		if !leaf.Equal(previous) {
 			logger.Info("loaded a new TLS certificate", "file", c.chainPath, "expiry", leaf.NotAfter)
 		}
-		if err = errors.Join(err, c.checkExpiry(leaf.NotAfter.Sub(leaf.NotBefore)/expiryWarningDivisor)); err != nil {
+		if err = errors.Join(err, c.current.Load().checkValidity(leaf.NotAfter.Sub(leaf.NotBefore)/expiryWarningDivisor)); err != nil {
 			limitWarning(func() { logger.Warn("the TLS certificate is not renewed", "file", c.chainPath, "error", err) })
 		}
 	}
@@ -84,7 +117,7 @@ func (c *certificateFiles) watchFiles(logger *slog.Logger) (stop func()) {
 func (c *certificateFiles) failReadinessAfterExpiry(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/ready" {
-			if err := c.checkExpiry(0); err != nil {
+			if err := c.current.Load().checkValidity(0); err != nil {
 				http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 				return
 			}

@@ -36,6 +36,7 @@ type loopGroup struct {
 	limiter    *hardware.Limiter
 	logger     *slog.Logger
 	startTime  time.Time
+	clock      *realtime.Clock
 	loops      []*loop
 	gate       priorityGate
 	goroutines sync.WaitGroup // the loops and their background work
@@ -43,7 +44,7 @@ type loopGroup struct {
 
 func newLoopGroup(peers *transport.Transport, traffic *metrics.Peers, limiter *hardware.Limiter, logger *slog.Logger) *loopGroup {
 	ctx, cancel := context.WithCancelCause(context.Background())
-	return &loopGroup{ctx: ctx, cancel: cancel, transport: peers, traffic: traffic, limiter: limiter, logger: logger, startTime: time.Now()}
+	return &loopGroup{ctx: ctx, cancel: cancel, transport: peers, traffic: traffic, limiter: limiter, logger: logger, startTime: time.Now(), clock: realtime.NewClock()}
 }
 
 // addLoop returns a loop that runs from start onwards.
@@ -172,7 +173,7 @@ func (l *loop) wake() {
 	}
 }
 
-func (l *loop) Now() protocol.Timestamp { return protocol.NewTimestamp(time.Now()) }
+func (l *loop) Now() protocol.Timestamp { return protocol.NewTimestamp(l.group.clock.Now()) }
 
 func (l *loop) Elapsed() time.Duration { return time.Since(l.group.startTime) }
 

@@ -167,7 +167,7 @@ func (n *node) start(ctx context.Context) error {
 	}
 	n.loops = newLoopGroup(n.transport, n.traffic, n.limiter, n.logger)
 	n.cleanups = append(n.cleanups, n.loops.stop)
-	handler, err := n.buildValidator(directory)
+	handler, err := n.buildValidator(directory, access)
 	if err != nil {
 		return err
 	}
@@ -249,7 +249,7 @@ func (n *node) wrapConn(conn net.Conn, getPeer func() (protocol.ValidatorID, boo
 }
 
 // buildValidator creates the protocol cores on new loops, and returns their API handler.
-func (n *node) buildValidator(directory *storage.Directory) (http.Handler, error) {
+func (n *node) buildValidator(directory *storage.Directory, access Access) (http.Handler, error) {
 	config := validator.Config{
 		RootLoop:  n.addLoop(RootLoop, transport.BlockOnOverflow),
 		ShardLoop: n.addLoop(ShardLoop, transport.BlockOnOverflow),
@@ -284,7 +284,14 @@ func (n *node) buildValidator(directory *storage.Directory) (http.Handler, error
 		SubmitAction:   cores.Root.SubmitAction,
 		GetTransitions: cores.Root.GetTransitions,
 	}
-	n.registry.MustRegister(metrics.NewNetworkCollector(func() (*query.Health, error) { return apiConfig.FetchHealth(n.loops.ctx) }))
+	n.registry.MustRegister(metrics.NewNetworkCollector(func() (*query.Health, error) {
+		health, err := apiConfig.FetchHealth(n.loops.ctx)
+		if certificateErr := access.checkCertificate(); err == nil && certificateErr != nil {
+			health = new(*health)
+			health.Problems = append(slices.Clip(health.Problems), certificateErr.Error())
+		}
+		return health, err
+	}))
 	handler := api.NewHandler(apiConfig)
 	if n.options.WrapHandler != nil {
 		handler = n.options.WrapHandler(handler)

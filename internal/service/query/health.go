@@ -52,6 +52,9 @@ func (s *Service) GetHealth() (*Health, error) {
 	maxAge := max(maxCurrentAge, root.Parameters.LeaderTimeout+2*root.Parameters.RootInterval)
 	silence := s.config.Loop.Elapsed() - s.rootTime
 	switch age := s.config.Loop.Now().Sub(root.Timestamp); {
+	case -age >= maxAge && silence >= maxAge:
+		addProblem("the ledger's time is %v ahead of the clock of validator %d; if that clock is right, blocks resume at that time, "+
+			"or after a move to a new genesis with --genesis-time", -age.Round(time.Second), health.Self)
 	case max(silence, age) >= maxAge && silence >= root.Parameters.RootTimeout:
 		addProblem("the root chain is stalled or unreachable: no block for %v after root height %d", silence.Round(time.Second), root.Height)
 	case age >= maxAge:

@@ -1,0 +1,28 @@
+package realtime
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestClockFollowsOnlyALastingStep(t *testing.T) {
+	const day = 24 * time.Hour
+	origin := time.Unix(1_800_000_000, 0)
+	filter := stepFilter{origin: origin}
+	for _, sample := range []struct{ elapsed, wallOffset, suspendedTime, expectedOffset time.Duration }{
+		{1 * time.Second, 2 * day, 0, 0},
+		{4 * time.Second, 0, 0, 0},
+		{5 * time.Second, -day, 0, 0},
+		{8 * time.Second, 0, 0, 0},
+		{100 * time.Second, day, 0, 0},
+		{159 * time.Second, day, 0, 0},
+		{160 * time.Second, day, 0, day},
+		{161 * time.Second, 2 * day, day, 2 * day},
+		{162 * time.Second, 2*day + time.Second, day, 2*day + time.Second},
+	} {
+		actual := filter.filterTime(origin.Add(sample.elapsed+sample.wallOffset), sample.elapsed, func() time.Duration { return sample.suspendedTime })
+		require.Equal(t, sample.expectedOffset, actual.Sub(origin)-sample.elapsed, "%+v", sample)
+	}
+}

@@ -1,0 +1,11 @@
+# N21: a configuration error printed secret keys
+
+Found by an independent tester (a model) of the operator's tools.
+
+**Symptom.** `validator --config KEYFILE` printed both secret keys (`config-error-prints-keys.sh`).
+
+**Cause.** The TOML library's long error form quotes the lines around the error.
+
+**Fix.** The error names the line, the column and the key, and quotes no line. It costs nothing.
+
+**Test.** `TestErrorQuotesNoLine`.
