@@ -40,7 +40,7 @@ func TestInvalidClusterOrWorkloadNamesKey(t *testing.T) {
 		{`accounts = 50`, `committees = 101`, "cluster.committees is 101"},
 		{`accounts = 50`, `epoch = "-1s"`, `key "epoch"`},
 		{`rate = 10,`, ``, "workload.rate is 0"},
-		{`rate = 10`, `rate = "fast"`, `rate = "fast"`},
+		{`rate = 10`, `rate = "fast"`, `key "rate"`},
 		{`rate = 10`, `rate = 10, name = "zipf"`, `workload.name is "zipf"`},
 		{`"20s"`, `"\u0032"`, `duration = "\u0032"`},
 		{`"20s"`, `20`, "duration = 20"},
