@@ -30,7 +30,8 @@ func AddArchiveRoute(mux *http.ServeMux, shardCount int, source SegmentSource) {
 }
 
 func (s *service) fetchSegment(ctx context.Context, query protocol.SegmentQuery) ([]byte, error) {
-	return callLoop(ctx, s.QueryLoop, func(done func([]byte, error)) { s.Archive.FetchSegment(query, done) })
+	caller := archive.Caller{ID: getClient(ctx), HasLeft: func() bool { return ctx.Err() != nil }}
+	return callLoop(ctx, s.QueryLoop, func(done func([]byte, error)) { s.Archive.FetchSegment(caller, query, done) })
 }
 
 func (s archiveService) GetSegment(ctx context.Context, request *salvorav1.GetSegmentRequest) (*salvorav1.GetSegmentResponse, error) {
@@ -44,6 +45,8 @@ func (s archiveService) GetSegment(ctx context.Context, request *salvorav1.GetSe
 	switch {
 	case errors.Is(err, archive.ErrNotFound):
 		return nil, connect.NewError(connect.CodeNotFound, err)
+	case errors.Is(err, archive.ErrUnavailable):
+		return nil, connect.NewError(connect.CodeUnavailable, err)
 	case err != nil:
 		return nil, err
 	case request.GetTransfersOnly():

@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"strconv"
 	"testing"
@@ -30,6 +31,8 @@ type fixture struct {
 	chain  *rootchaintest.Chain
 	blocks [shardCount][]*protocol.ShardBlock // By height - 1.
 	nodes  []*testNode
+	// isReported, if set, selects the stored blocks that a shard reports to the archive.
+	isReported func(*protocol.ShardHeader) bool
 }
 
 type testNode struct {
@@ -39,6 +42,11 @@ type testNode struct {
 	fs       *storagetest.MemoryFS
 	maxBytes uint64
 	isLying  bool
+	// isForging makes the node serve segments whose root proof has an invalid certificate.
+	isForging bool
+	// stored models the block store, which deletes each block as soon as isRetained permits.
+	stored     [shardCount]map[protocol.Height]bool
+	isRetained [shardCount]func(protocol.Height) bool
 }
 
 // lyingHost denies segments with false referrals, or sends garbage.
@@ -49,8 +57,20 @@ type lyingHost struct {
 
 func (h lyingHost) Send(message host.Message, peers ...protocol.ValidatorID) {
 	if response, isResponse := message.(*Response); isResponse && h.node.isLying {
-		result := Result(h.Random().IntN(int(ResultSegment) + 1))
+		result := Result(h.Random().IntN(int(ResultPending) + 1))
 		message = &Response{Envelope: response.Envelope, Result: result, Holders: []protocol.ValidatorID{0, 60000}, Segment: []byte{1}}
+	}
+	if response, isResponse := message.(*Response); isResponse && h.node.isForging && response.Result == ResultSegment {
+		var segment protocol.Segment
+		if codec.Decode(response.Segment, &segment) == nil {
+			segment.Proof.Final.Root.Header.View++
+			response.Segment = codec.Encode(&segment)
+		}
+	}
+	if response, isResponse := message.(*HolderResponse); isResponse && (h.node.isLying || h.node.isForging) {
+		for index := range response.Sets {
+			response.Sets[index].holders = []protocol.ValidatorID{h.node.ID()}
+		}
 	}
 	h.Host.Send(message, peers...)
 }
@@ -73,7 +93,8 @@ func newFixture(t *testing.T, validatorCount int) *fixture {
 	}
 	f.chain = rootchaintest.NewChain(signers)
 	f.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
-		if packet.To%2 == 1 && !slices.Contains(selectRelays(f.chain.State, packet.To), packet.From) {
+		isResponse := packet.Kind == kindResponse || packet.Kind == kindHolderResponse // It uses the request's connection.
+		if packet.To%2 == 1 && !isResponse && !slices.Contains(selectRelays(f.chain.State, packet.To), packet.From) {
 			return hosttest.BlockedLink()
 		}
 		return hosttest.DefaultLink()
@@ -91,11 +112,33 @@ func (f *fixture) startNode(id int) {
 	var err error
 	node.service, err = New(Config{
 		Loop: node.loop, FS: node.fs, Self: node.ID(), Parameters: f.chain.State.Parameters, MaxBytes: node.maxBytes,
-		ReadFinalBlocks: func(shard protocol.ShardID, from protocol.Height, _ int, done func([]*protocol.ShardBlock)) {
-			done(f.blocks[shard][from-1:][:2])
+		RetainBlocks: func(shard protocol.ShardID, isRetained func(protocol.Height) bool, _ uint64) {
+			node.isRetained[shard] = isRetained
 		},
+		ReadAncestors: func(child *protocol.ShardHeader, maxCount, _ int, done func(*protocol.ShardHeader, []*protocol.ShardBlock)) {
+			first, stored, blocks := child.Height, node.stored[child.Shard], f.blocks[child.Shard]
+			for stored[first-1] && int(child.Height-first) < maxCount {
+				first--
+			}
+			var parent *protocol.ShardHeader
+			if stored[first-1] {
+				parent = &blocks[first-2].Header
+			}
+			done(parent, blocks[first-1:child.Height-1])
+		},
+		VerifyRootProof: f.verifyRootProof,
 	})
 	require.NoError(f.t, err)
+}
+
+func (f *fixture) verifyRootProof(proof *protocol.RootProof) error {
+	parent := f.chain.Updates[proof.Header.Height-1].State
+	return proof.Verify(f.chain.BLS, parent.Network, parent.Assignment.Root)
+}
+
+func (f *fixture) replaceDisk(id int) {
+	f.nodes[id].fs, f.nodes[id].stored = storagetest.NewMemoryFS(), [shardCount]map[protocol.Height]bool{}
+	f.cutPower(id)
 }
 
 func (f *fixture) cutPower(id int) {
@@ -133,44 +176,57 @@ func (f *fixture) runRound(rootTimeStep time.Duration) {
 		node.loop.Post(func() {
 			node.service.ObserveRoot(update)
 			for shard, blocks := range f.blocks {
-				if root.Shards[shard].Term.Committee.HasMember(node.ID()) {
-					node.service.ObserveBlock(blocks[len(blocks)-1])
+				if node.stored[shard] == nil {
+					node.stored[shard] = map[protocol.Height]bool{}
 				}
+				if block := blocks[len(blocks)-1]; root.Shards[shard].Term.Committee.HasMember(node.ID()) {
+					if node.stored[shard][block.Header.Height] = true; f.isReported == nil || f.isReported(&block.Header) {
+						node.service.ObserveFinal(&block.Header, block)
+					}
+				}
+				maps.DeleteFunc(node.stored[shard], func(height protocol.Height, _ bool) bool { return !node.isRetained[shard](height) })
 			}
 		})
 	}
 	f.world.RunFor(root.Parameters.RootInterval)
 }
 
-// fetchSegment asks validator 0 as a client does: again after an invalid answer. It returns nil after ErrNotFound.
+// fetchOnce asks validator 0.
+func (f *fixture) fetchOnce(query protocol.SegmentQuery) (data []byte, err error) {
+	var isDone bool
+	f.nodes[0].loop.Post(func() {
+		f.nodes[0].service.FetchSegment(Caller{ID: "client"}, query, func(fetched []byte, fetchErr error) { isDone, data, err = true, fetched, fetchErr })
+	})
+	require.True(f.t, f.world.RunUntil(func() bool { return isDone }, time.Minute))
+	for _, open := range f.nodes[0].service.fetcher.attempts {
+		require.NotEqual(f.t, "client", open.caller.ID)
+	}
+	return data, err
+}
+
+// fetchSegment asks as a client does: again after an invalid answer. It returns nil after ErrNotFound.
 func (f *fixture) fetchSegment(query protocol.SegmentQuery) *protocol.Segment {
 	for range 32 {
-		var isDone bool
-		var err error
-		segment := new(protocol.Segment)
-		f.nodes[0].loop.Post(func() {
-			f.nodes[0].service.FetchSegment(query, func(data []byte, fetchErr error) { isDone, err = true, cmp.Or(fetchErr, codec.Decode(data, segment)) })
-		})
-		require.True(f.t, f.world.RunUntil(func() bool { return isDone }, time.Minute))
-		require.Empty(f.t, f.nodes[0].service.fetcher.attempts)
+		data, err := f.fetchOnce(query)
 		if errors.Is(err, ErrNotFound) {
 			return nil
 		}
-		if err == nil {
-			require.NoError(f.t, cmp.Or(segment.VerifyBlocks(), segment.Proof.Final.VerifyInclusion()))
+		if segment := new(protocol.Segment); cmp.Or(err, codec.Decode(data, segment)) == nil {
+			require.NoError(f.t, cmp.Or(segment.VerifyBlocks(), segment.Proof.Final.VerifyInclusion(), f.verifyRootProof(&segment.Proof.Final.Root)))
 			require.True(f.t, query.MatchesRange(segment.GetRange()))
 			return segment
 		}
 	}
+	require.FailNow(f.t, "no segment and no ErrNotFound in 32 fetches", query.String())
 	return nil
 }
 
-// requireHistory checks every block but the newest, which the committees' block stores hold.
+// requireHistory fetches every final block by height and by time.
 func (f *fixture) requireHistory() {
 	for _, blocks := range f.blocks {
-		for _, block := range blocks[:len(blocks)-overlapBlocks] {
+		for _, block := range blocks {
 			header := &block.Header
-			for _, query := range []protocol.SegmentQuery{{Shard: header.Shard, Height: header.Height}, {Shard: header.Shard, Timestamp: header.Timestamp}} {
+			for _, query := range []protocol.SegmentQuery{{Shard: header.Shard, Height: header.Height}, {Shard: header.Shard, Timestamp: header.Timestamp - 1}} {
 				require.NotNil(f.t, f.fetchSegment(query), query.String())
 			}
 		}
@@ -246,8 +302,10 @@ func TestDiskUseIsBoundedByBytesAndByRootTime(t *testing.T) {
 	require.Less(t, countSegments(0), 2*400/writeBlocks)
 
 	oldest := protocol.SegmentQuery{Height: 1}
+	f.world.RunFor(protocol.HistoryDuration)
 	f.runRound(protocol.HistoryDuration)
 	require.NotNil(t, f.fetchSegment(oldest))
+	f.world.RunFor(time.Hour)
 	f.runRound(time.Hour)
 	require.Nil(t, f.fetchSegment(oldest))
 }
@@ -273,4 +331,8 @@ func FuzzRequest(f *testing.F) { codectest.Fuzz(f, &Request{Query: protocol.Segm
 
 func FuzzResponse(f *testing.F) {
 	codectest.Fuzz(f, &Response{Result: ResultSegment, Holders: []protocol.ValidatorID{1}, Segment: []byte{1}})
+}
+
+func FuzzHolderResponse(f *testing.F) {
+	codectest.Fuzz(f, &HolderResponse{Request: HolderRequest{1, 2}, Sets: holderSets{{epoch: 1, holders: []protocol.ValidatorID{1}}}})
 }

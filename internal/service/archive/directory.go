@@ -15,12 +15,14 @@ import (
 const (
 	holderDirectory = DirectoryName + "/holders"
 	holderSuffix    = ".holders"
-	// saveIntervalBlocks is in root blocks. It lets the handovers of all shards share a file.
-	saveIntervalBlocks = 32
+	// maxListedSets bounds the sets of a file or a message.
+	maxListedSets = 32 * protocol.MaxShards
+	// maxRequestedSets bounds the sets that one HolderRequest selects.
+	maxRequestedSets = 2 * protocol.MaxShards
 )
 
 // holderSet names the holders of a shard's blocks after one head, up to the head of the next holderSet. A
-// validator that skipped root blocks has a later head than the true one.
+// validator that skipped root blocks may have a later head than the true one.
 type holderSet struct {
 	shard      protocol.ShardID
 	epoch      protocol.Epoch
@@ -35,7 +37,7 @@ type holderSets []holderSet
 // Code implements codec.Value.
 func (h *holderSets) Code(c *codec.Codec) {
 	c.Version("archive holders", 1)
-	codec.ListFunc(c, h, saveIntervalBlocks*protocol.MaxShards, func(c *codec.Codec, set *holderSet) {
+	codec.ListFunc(c, h, maxListedSets, func(c *codec.Codec, set *holderSet) {
 		codec.Uint(c, &set.shard)
 		codec.Uint(c, &set.epoch)
 		codec.Uint(c, &set.headHeight)
@@ -47,10 +49,10 @@ func (h *holderSets) Code(c *codec.Codec) {
 // directory records who holds which blocks. Its files are named by the root time of their creation.
 type directory struct {
 	Config
-	sets        []holderSets // By shard, oldest first.
-	unsaved     holderSets
-	savedHeight protocol.RootHeight
-	fileTimes   []uint64
+	sets      []holderSets // By shard, oldest first.
+	unsaved   holderSets
+	isSaving  bool
+	fileTimes []uint64
 }
 
 func getHolderPath(fileTime uint64) string {
@@ -68,60 +70,169 @@ func openDirectory(config Config) (_ *directory, err error) {
 			continue
 		}
 		for _, set := range sets {
-			d.sets[set.shard] = append(d.sets[set.shard], set)
+			d.putSet(set)
 		}
 	}
 	return d, cmp.Or(err, storage.RemoveTemporaryFiles(config.FS, holderDirectory))
 }
 
-// observeRoot reports whether a shard has new holders.
-func (d *directory) observeRoot(root *rootchain.State) (hasChanged bool) {
-	for shard, record := range root.Shards {
-		sets := d.sets[shard]
-		if len(sets) > 0 && sets[len(sets)-1].epoch >= record.Term.Epoch {
+func (h holderSets) searchEpoch(epoch protocol.Epoch) (index int, found bool) {
+	return slices.BinarySearchFunc(h, epoch, func(set holderSet, epoch protocol.Epoch) int { return cmp.Compare(set.epoch, epoch) })
+}
+
+// putSet adds set, or replaces the one of its shard and epoch.
+func (d *directory) putSet(set holderSet) {
+	if index, found := d.sets[set.shard].searchEpoch(set.epoch); found {
+		d.sets[set.shard][index] = set
+	} else {
+		d.sets[set.shard] = slices.Insert(d.sets[set.shard], index, set)
+	}
+}
+
+// observeShard reports whether shard has new holders, and whether the set before theirs is unknown.
+func (d *directory) observeShard(root *rootchain.State, shard protocol.ShardID, retentionTime protocol.Timestamp) (hasChanged, hasSkipped bool) {
+	sets, record := d.sets[shard], root.Shards[shard]
+	if len(sets) > 0 && sets[len(sets)-1].epoch >= record.Term.Epoch {
+		return false, false
+	}
+	for len(sets) > 1 && isExpired(sets[1].headTime, retentionTime) {
+		sets = sets[1:]
+	}
+	set := holderSet{shard, record.Term.Epoch, record.Head.Height, record.Head.Timestamp, selectHolders(root, &record.Term)}
+	// The first block of an epoch is a checkpoint.
+	switch index := slices.IndexFunc(record.Checkpoints, func(header *protocol.ShardHeader) bool { return header.Epoch == set.epoch }); {
+	case set.epoch == 0:
+		set.headHeight, set.headTime = 0, 0
+	case index >= 0:
+		set.headHeight, set.headTime = record.Checkpoints[index].Height-1, record.Checkpoints[index].Timestamp-1
+	}
+	d.sets[shard], d.unsaved = append(sets, set), append(d.unsaved, set)
+	return true, d.sets[shard].lacksPredecessor(len(sets), retentionTime)
+}
+
+// lacksPredecessor reports whether blocks that have not expired precede the set at index, and their holders are unknown.
+func (h holderSets) lacksPredecessor(index int, retentionTime protocol.Timestamp) bool {
+	set := h[index]
+	if index > 0 && (h[index-1].epoch+1 == set.epoch || h[index-1].headHeight == set.headHeight) {
+		return false
+	}
+	return set.epoch > 0 && set.headHeight > 0 && !isExpired(set.headTime, retentionTime)
+}
+
+// getMaxRequestedEpochs returns the number of epochs that one HolderRequest may select.
+func (d *directory) getMaxRequestedEpochs() protocol.Epoch {
+	return protocol.Epoch(maxRequestedSets / d.Parameters.ShardCount)
+}
+
+// listMissingEpochs returns a request for each run of unknown sets. It includes the next set, whose head may be late.
+func (d *directory) listMissingEpochs(retentionTime protocol.Timestamp) (requests []HolderRequest) {
+	for _, sets := range d.sets {
+		for index, set := range sets {
+			if sets.lacksPredecessor(index, retentionTime) {
+				first := set.epoch - min(set.epoch, d.getMaxRequestedEpochs()-1)
+				if index > 0 {
+					first = max(first, sets[index-1].epoch+1)
+				}
+				requests = append(requests, HolderRequest{first, set.epoch})
+			}
+		}
+	}
+	return requests
+}
+
+// listSets returns the sets that request selects, by shard and epoch.
+func (d *directory) listSets(request *HolderRequest) (selected holderSets) {
+	for _, sets := range d.sets {
+		for index, _ := sets.searchEpoch(request.FirstEpoch); index < len(sets) && sets[index].epoch <= request.LastEpoch; index++ {
+			selected = append(selected, sets[index])
+		}
+	}
+	return selected
+}
+
+// restoreSets takes the sets that peers have reported, by shard and epoch, and reports whether it has used one. It only
+// extends the known sets backwards, and keeps their heads in order.
+func (d *directory) restoreSets(reported holderSets, retentionTime protocol.Timestamp) (hasChanged bool) {
+	isOrdered := func(a, b holderSet) bool { return a.headHeight <= b.headHeight && a.headTime <= b.headTime }
+	for _, set := range slices.Backward(reported) {
+		sets := d.sets[set.shard]
+		index, isKnown := sets.searchEpoch(set.epoch)
+		if index == len(sets) || !sets.lacksPredecessor(index, retentionTime) || !isOrdered(set, sets[index]) || index > 0 && !isOrdered(sets[index-1], set) {
 			continue
 		}
-		for len(sets) > 1 && isExpired(sets[1].headTime, root.Timestamp) {
-			sets = sets[1:]
+		if isKnown {
+			if isOrdered(sets[index], set) {
+				continue
+			}
+			set.holders = sets[index].holders
 		}
-		set := holderSet{protocol.ShardID(shard), record.Term.Epoch, record.Head.Height, record.Head.Timestamp, selectHolders(root, &record.Term)}
-		d.sets[shard], d.unsaved, hasChanged = append(sets, set), append(d.unsaved, set), true
-	}
-	if len(d.unsaved) > 0 && root.Height >= d.savedHeight+saveIntervalBlocks {
-		d.saveSets(root)
+		d.putSet(set)
+		d.unsaved, hasChanged = append(d.unsaved, set), true
 	}
 	return hasChanged
 }
 
-func (d *directory) saveSets(root *rootchain.State) {
+// saveSets writes the unsaved sets to a new file, and deletes the expired files. The next call repeats a failed write.
+func (d *directory) saveSets(rootTime, retentionTime protocol.Timestamp) {
+	if d.isSaving || len(d.unsaved) == 0 {
+		return
+	}
+	newTime := uint64(rootTime)
+	if count := len(d.fileTimes); count > 0 {
+		newTime = max(newTime, d.fileTimes[count-1]+1)
+	}
 	var expired []uint64
-	for len(d.fileTimes) > 0 && isExpired(protocol.Timestamp(d.fileTimes[0]), root.Timestamp) {
+	for len(d.fileTimes) > 0 && isExpired(protocol.Timestamp(d.fileTimes[0]), retentionTime) {
 		expired, d.fileTimes = append(expired, d.fileTimes[0]), d.fileTimes[1:]
 	}
-	data := codec.Encode(&d.unsaved)
-	d.unsaved, d.savedHeight, d.fileTimes = nil, root.Height, append(d.fileTimes, uint64(root.Timestamp))
-	var err error
+	saved := d.unsaved[:min(len(d.unsaved), maxListedSets)]
+	data := codec.Encode(&saved)
+	d.isSaving = true
+	var writeErr, removeErr error
 	d.Loop.RunBackground(func() {
-		err = storage.WriteFile(d.FS, getHolderPath(uint64(root.Timestamp)), data)
+		writeErr = storage.WriteFile(d.FS, getHolderPath(newTime), data)
 		for _, fileTime := range expired {
-			err = cmp.Or(err, d.FS.Remove(getHolderPath(fileTime)))
+			removeErr = cmp.Or(removeErr, d.FS.Remove(getHolderPath(fileTime)))
 		}
 	}, func() {
-		if err != nil {
+		if d.isSaving = false; writeErr == nil {
+			d.unsaved, d.fileTimes = d.unsaved[len(saved):], append(d.fileTimes, newTime)
+		}
+		if err := cmp.Or(writeErr, removeErr); err != nil {
 			d.Loop.Logger().Warn("could not save a holder list", "error", err)
 		}
 	})
 }
 
-// findSets returns the set that covers query and its successor, as far as they are known.
-func (d *directory) findSets(query protocol.SegmentQuery) holderSets {
+// findSuccessor returns the index of the first set whose blocks all follow the one that query selects.
+func (d *directory) findSuccessor(query protocol.SegmentQuery) int {
 	sets := d.sets[query.Shard]
-	successor := sort.Search(len(sets), func(index int) bool {
+	return sort.Search(len(sets), func(index int) bool {
 		if query.Height > 0 {
 			return sets[index].headHeight >= query.Height
 		}
 		return sets[index].headTime > query.Timestamp
 	})
+}
+
+// knowsHolders reports whether the set that covers query is known.
+func (d *directory) knowsHolders(query protocol.SegmentQuery, retentionTime protocol.Timestamp) bool {
+	sets, successor := d.sets[query.Shard], d.findSuccessor(query)
+	return successor == len(sets) || !sets.lacksPredecessor(successor, retentionTime)
+}
+
+// isQueryExpired reports whether query selects a block that is known to be older than protocol.HistoryRetention.
+func (d *directory) isQueryExpired(query protocol.SegmentQuery, retentionTime protocol.Timestamp) bool {
+	if query.Height == 0 {
+		return isExpired(query.Timestamp, retentionTime)
+	}
+	sets, successor := d.sets[query.Shard], d.findSuccessor(query)
+	return successor < len(sets) && isExpired(sets[successor].headTime, retentionTime)
+}
+
+// findSets returns the set that covers query and its successor, as far as they are known.
+func (d *directory) findSets(query protocol.SegmentQuery) holderSets {
+	sets, successor := d.sets[query.Shard], d.findSuccessor(query)
 	return sets[max(successor-1, 0):min(successor+1, len(sets))]
 }
 
@@ -135,11 +246,24 @@ func (d *directory) listHolders(query protocol.SegmentQuery) (holders []protocol
 	return holders
 }
 
-// isHolder reports whether this validator must keep the block at height.
-func (d *directory) isHolder(shard protocol.ShardID, height protocol.Height) bool {
-	return slices.ContainsFunc(d.findSets(protocol.SegmentQuery{Shard: shard, Height: height}), func(set holderSet) bool {
-		return height+overlapBlocks > set.headHeight && d.hasSelf(set)
-	})
+// listOwnHeights returns the heights of shard that this validator must keep.
+func (d *directory) listOwnHeights(shard protocol.ShardID, retentionTime protocol.Timestamp) heightSet {
+	var ranges []heightRange
+	sets := d.sets[shard]
+	for index, set := range sets {
+		if !d.hasSelf(set) || index+1 < len(sets) && retentionTime.Sub(sets[index+1].headTime) > protocol.HistoryDuration {
+			continue
+		}
+		heights := heightRange{set.headHeight - min(set.headHeight, overlapBlocks) + 1, unboundedHeight}
+		if index > 0 { // A mover starts from the snapshot after the previous epoch's first block.
+			heights.first = max(heights.first, min(sets[index-1].headHeight+1, set.headHeight)+1)
+		}
+		if index+1 < len(sets) {
+			heights.last = sets[index+1].headHeight
+		}
+		ranges = append(ranges, heights)
+	}
+	return newHeightSet(ranges)
 }
 
 // holdsAnyBlock reports whether this validator is in a retained set.
@@ -148,7 +272,3 @@ func (d *directory) holdsAnyBlock() bool {
 }
 
 func (d *directory) hasSelf(set holderSet) bool { return slices.Contains(set.holders, d.Self) }
-
-func isExpired(timestamp, rootTime protocol.Timestamp) bool {
-	return rootTime.Sub(timestamp) > protocol.HistoryRetention
-}

@@ -2,9 +2,11 @@ package archive
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -13,63 +15,132 @@ const (
 	// same wait for an announced segment.
 	hedgeDelay   = 400 * time.Millisecond
 	sendingDelay = 2 * time.Second
-	fetchTimeout = 15 * time.Second
+	// holderTimeout is the wait for the first answer of a holder, after which the fetch may end with ErrUnavailable.
+	holderTimeout = 4 * time.Second
+	fetchTimeout  = 15 * time.Second
+	// maxCallerFetches bounds the fetches of one Caller that ask peers at once. Holders limit their upload to this
+	// validator, so all of its callers compete for that.
+	maxCallerFetches = 4
 	// referrerCount is the number of random validators that are asked for holders which the directory lacks.
 	referrerCount = 16
 )
 
+// Caller is the client for which a segment is fetched.
+type Caller struct {
+	ID string
+	// HasLeft, if set, reports whether the result is no longer needed.
+	HasLeft func() bool
+}
+
 // fetcher finds segments for this validator's clients.
 type fetcher struct {
 	*environment
+	recorder *recorder
 	attempts map[Envelope]*attempt
+	// fetches holds those of each Caller in order of arrival. The first maxCallerFetches have started.
+	fetches map[string][]*fetch
 }
 
 // candidate is a validator to ask, and the first hop toward it.
 type candidate struct{ holder, firstHop protocol.ValidatorID }
 
 type fetch struct {
-	query protocol.SegmentQuery
-	done  func([]byte, error)
+	caller Caller
+	query  protocol.SegmentQuery
+	done   func([]byte, error)
 	// queues holds the candidates by who named them. The queues take turns, so a false referral delays little.
 	queues      [][]candidate
 	asked       map[candidate]bool
 	envelopes   []Envelope
 	deadline    time.Duration
-	answerTime  time.Duration // Until which an answer to an open attempt is expected.
 	cancelTimer func()
+
+	// isSilent holds the holders, and whether each has yet to answer.
+	isSilent map[protocol.ValidatorID]bool
+	// possibleSources holds the candidates whose latest answer shows that they have the block or expect it.
+	possibleSources map[candidate]bool
+}
+
+func (f *fetch) isAbandoned() bool { return f.caller.HasLeft != nil && f.caller.HasLeft() }
+
+// getFailure returns ErrNotFound only if every holder has denied the block.
+func (f *fetch) getFailure() error {
+	switch {
+	case len(f.possibleSources) > 0:
+		return fmt.Errorf("%w: the holders of %s are busy or still copying it; retry", ErrUnavailable, f.query)
+	case slices.Contains(slices.Collect(maps.Values(f.isSilent)), true):
+		return fmt.Errorf("%w: a holder of %s has not answered; retry", ErrUnavailable, f.query)
+	}
+	return fmt.Errorf("%w: no holder has returned %s", ErrNotFound, f.query)
 }
 
 type attempt struct {
 	*fetch
 	candidate   candidate
+	answerTime  time.Duration // Until which an answer is expected.
 	isAnnounced bool
 }
 
-func newFetcher(env *environment) *fetcher {
-	return &fetcher{environment: env, attempts: make(map[Envelope]*attempt)}
+func newFetcher(env *environment, recorder *recorder) *fetcher {
+	return &fetcher{environment: env, recorder: recorder, attempts: make(map[Envelope]*attempt), fetches: make(map[string][]*fetch)}
 }
 
-func (r *fetcher) startFetch(query protocol.SegmentQuery, done func([]byte, error)) {
-	requestFromPeers := func() {
-		f := &fetch{query: query, done: done, asked: make(map[candidate]bool), deadline: r.Loop.Elapsed() + fetchTimeout, cancelTimer: func() {}}
-		if r.root != nil && (query.Height > 0 || !isExpired(query.Timestamp, r.root.Timestamp)) {
-			r.addCandidates(f, r.directory.listHolders(query))
-			r.addCandidates(f, drawPeers(r.root, r.Loop.Random(), referrerCount))
-		}
-		r.requestFromNextHolder(f)
-	}
-	file := r.store.findFile(query)
-	if file == nil {
-		requestFromPeers()
-		return
-	}
-	r.store.readFile(file, func(data []byte) {
-		if data == nil {
-			requestFromPeers()
-		} else {
+func (r *fetcher) startFetch(caller Caller, query protocol.SegmentQuery, done func([]byte, error)) {
+	handleLocalData := func(data []byte) {
+		switch {
+		case data != nil:
 			done(data, nil)
+		case r.root == nil:
+			done(nil, fmt.Errorf("%w: the validator is starting; retry", ErrUnavailable))
+		case r.directory.isQueryExpired(query, r.retentionTime):
+			done(nil, fmt.Errorf("%w: %s is older than %v", ErrNotFound, query, protocol.HistoryDuration))
+		case isAfterHead(query, r.root.GetHead(query.Shard)):
+			done(nil, fmt.Errorf("%w: this validator knows no final block for %s yet; retry", ErrUnavailable, query))
+		default:
+			r.enqueueFetch(&fetch{caller: caller, query: query, done: done})
 		}
-	})
+	}
+	if reader := r.recorder.findSegment(query); reader != nil {
+		reader.read(handleLocalData)
+	} else {
+		handleLocalData(nil)
+	}
+}
+
+func isAfterHead(query protocol.SegmentQuery, head *protocol.ShardHeader) bool {
+	return query.Height > head.Height || query.Height == 0 && query.Timestamp >= head.Timestamp
+}
+
+// enqueueFetch also drops the abandoned fetches that have not started, so the caller's open calls bound its queue.
+func (r *fetcher) enqueueFetch(f *fetch) {
+	queue := r.fetches[f.caller.ID]
+	startedCount := min(len(queue), maxCallerFetches)
+	r.fetches[f.caller.ID] = slices.Concat(queue[:startedCount], slices.DeleteFunc(queue[startedCount:], (*fetch).isAbandoned), []*fetch{f})
+	if startedCount < maxCallerFetches {
+		r.requestFromPeers(f)
+	}
+}
+
+func (r *fetcher) requestFromPeers(f *fetch) {
+	f.asked, f.isSilent, f.possibleSources = make(map[candidate]bool), make(map[protocol.ValidatorID]bool), make(map[candidate]bool)
+	f.deadline, f.cancelTimer = r.Loop.Elapsed()+fetchTimeout, func() {}
+	holders, referrers := r.directory.listHolders(f.query), drawPeers(r.root, r.Loop.Random(), referrerCount)
+	r.expectAnswers(f, holders)
+	if !r.directory.knowsHolders(f.query, r.retentionTime) {
+		r.expectAnswers(f, referrers)
+	}
+	r.addCandidates(f, holders)
+	r.addCandidates(f, referrers)
+	r.requestFromNextHolder(f)
+}
+
+// expectAnswers keeps f from ending with ErrNotFound while one of holders is silent, unless it has lost its seat.
+func (r *fetcher) expectAnswers(f *fetch, holders []protocol.ValidatorID) {
+	for _, holder := range holders {
+		if _, isListed := f.isSilent[holder]; !isListed && holder != r.Self && int(holder) < len(r.root.Validators) {
+			f.isSilent[holder] = r.root.Validators[holder].Membership.Status == rootchain.Seated
+		}
+	}
 }
 
 // addCandidates queues one path to each holder before a second path to any.
@@ -107,16 +178,29 @@ func (f *fetch) takeCandidate() (candidate, bool) {
 func (r *fetcher) requestFromNextHolder(f *fetch) {
 	now := r.Loop.Elapsed()
 	switch next, found := f.takeCandidate(); {
-	case now >= f.deadline || !found && now >= f.answerTime:
-		r.finishFetch(f, nil, fmt.Errorf("%w: no holder has returned %s", ErrNotFound, f.query))
+	case f.isAbandoned() || now >= f.deadline || !found && now >= r.getAnswerTime(f):
+		r.finishFetch(f, nil, f.getFailure())
 		return
 	case found:
 		envelope := Envelope{ID: r.Loop.Random().Uint64(), Requester: r.Self, Holder: next.holder}
-		r.attempts[envelope], f.envelopes = &attempt{fetch: f, candidate: next}, append(f.envelopes, envelope)
-		f.answerTime = max(f.answerTime, now+hedgeDelay)
+		sent := &attempt{fetch: f, candidate: next, answerTime: now + hedgeDelay}
+		if f.isSilent[next.holder] {
+			sent.answerTime = now + holderTimeout
+		}
+		r.attempts[envelope], f.envelopes = sent, append(f.envelopes, envelope)
 		r.Loop.Send(&Request{Envelope: envelope, Query: f.query}, next.firstHop)
 	}
 	r.scheduleNext(f, hedgeDelay)
+}
+
+// getAnswerTime returns the time until which an answer to an open attempt of f is expected.
+func (r *fetcher) getAnswerTime(f *fetch) (answerTime time.Duration) {
+	for _, envelope := range f.envelopes {
+		if open := r.attempts[envelope]; open != nil {
+			answerTime = max(answerTime, open.answerTime)
+		}
+	}
+	return answerTime
 }
 
 func (r *fetcher) scheduleNext(f *fetch, delay time.Duration) {
@@ -129,6 +213,15 @@ func (r *fetcher) handleResponse(response *Response) {
 	if a == nil {
 		return
 	}
+	_, isHolder := a.isSilent[a.candidate.holder]
+	if isHolder {
+		a.isSilent[a.candidate.holder] = false
+	}
+	if response.Result == ResultMissing || response.Result == ResultPending && !isHolder {
+		delete(a.possibleSources, a.candidate)
+	} else {
+		a.possibleSources[a.candidate] = true
+	}
 	switch response.Result {
 	case ResultSegment:
 		r.finishFetch(a.fetch, response.Segment, nil)
@@ -140,8 +233,11 @@ func (r *fetcher) handleResponse(response *Response) {
 	case ResultBusy: // The running timer paces the retry.
 		delete(r.attempts, response.Envelope)
 		a.queues, a.asked[a.candidate] = append(a.queues, []candidate{a.candidate}), false
-	case ResultMissing:
+	case ResultMissing, ResultPending:
 		delete(r.attempts, response.Envelope)
+		if !r.directory.knowsHolders(a.query, r.retentionTime) {
+			r.expectAnswers(a.fetch, response.Holders)
+		}
 		r.addCandidates(a.fetch, response.Holders)
 		r.requestFromNextHolder(a.fetch)
 	}
@@ -151,6 +247,12 @@ func (r *fetcher) finishFetch(f *fetch, data []byte, err error) {
 	f.cancelTimer()
 	for _, envelope := range f.envelopes {
 		delete(r.attempts, envelope)
+	}
+	queue := slices.DeleteFunc(r.fetches[f.caller.ID], func(other *fetch) bool { return other == f })
+	if r.fetches[f.caller.ID] = queue; len(queue) == 0 {
+		delete(r.fetches, f.caller.ID)
+	} else if len(queue) >= maxCallerFetches {
+		r.requestFromPeers(queue[maxCallerFetches-1])
 	}
 	f.done(data, err)
 }

@@ -10,6 +10,8 @@ import (
 const (
 	kindRequest = host.KindBaseStateSync + 0x10 + iota
 	kindResponse
+	kindHolderRequest
+	kindHolderResponse
 )
 
 // Envelope identifies one attempt of a fetch. A recipient that is neither of its ends is a relay.
@@ -44,18 +46,20 @@ func (r *Request) Code(c *codec.Codec) {
 type Result uint8
 
 // The results. ResultSending announces a ResultSegment, which may take seconds on a slow link.
+// ResultPending comes from a holder that has not archived the block yet.
 const (
 	ResultMissing Result = iota
 	ResultBusy
 	ResultSending
 	ResultSegment
+	ResultPending
 )
 
 // Response answers the Request with the same Envelope.
 type Response struct {
 	Envelope Envelope
 	Result   Result
-	Holders  []protocol.ValidatorID // With ResultMissing.
+	Holders  []protocol.ValidatorID // With ResultMissing and ResultPending.
 	Segment  []byte                 // With ResultSegment.
 }
 
@@ -65,7 +69,34 @@ func (*Response) Kind() host.Kind { return kindResponse }
 // Code implements codec.Value.
 func (r *Response) Code(c *codec.Codec) {
 	r.Envelope.Code(c)
-	codec.Enum(c, &r.Result, ResultSegment)
+	codec.Enum(c, &r.Result, ResultPending)
 	codec.UintList(c, &r.Holders, 2*holderCount)
 	c.Bytes(&r.Segment, protocol.MaxMessageSize)
+}
+
+// HolderRequest asks for the holder sets of all shards in a range of epochs, which includes both ends.
+type HolderRequest struct{ FirstEpoch, LastEpoch protocol.Epoch }
+
+// Kind implements host.Message.
+func (*HolderRequest) Kind() host.Kind { return kindHolderRequest }
+
+// Code implements codec.Value.
+func (r *HolderRequest) Code(c *codec.Codec) {
+	codec.Uint(c, &r.FirstEpoch)
+	codec.Uint(c, &r.LastEpoch)
+}
+
+// HolderResponse answers Request.
+type HolderResponse struct {
+	Request HolderRequest
+	Sets    holderSets // By shard and epoch.
+}
+
+// Kind implements host.Message.
+func (*HolderResponse) Kind() host.Kind { return kindHolderResponse }
+
+// Code implements codec.Value.
+func (r *HolderResponse) Code(c *codec.Codec) {
+	r.Request.Code(c)
+	r.Sets.Code(c)
 }

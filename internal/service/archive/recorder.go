@@ -5,6 +5,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/bounded"
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -15,14 +16,14 @@ const (
 	// overlapBlocks is the number of blocks before a handover that the next holders repeat. It exceeds what the
 	// previous holders can have left unwritten.
 	overlapBlocks = writeBlocks + protocol.MaxPipelineDepth
-	// maxBufferedBlocks bounds the blocks that wait for a proof or for the disk, and those that one write
-	// recovers from the block store. A holder that lags by more leaves a gap, which the other holders cover.
+	// maxBufferedBlocks bounds the blocks that wait for a proof or for the disk.
 	maxBufferedBlocks = 128
 	// retainedUpdates is the number of root blocks by which a shard may trail and still get its proofs.
 	retainedUpdates = 32
 )
 
-// recorder writes the final blocks of which this validator is a holder.
+// recorder writes the final blocks of which this validator is a holder, as its shards report them. It may drop
+// any block, because the block store keeps it for the refiller.
 type recorder struct {
 	*environment
 	updates []*rootchain.Update
@@ -30,27 +31,52 @@ type recorder struct {
 }
 
 type blockBuffer struct {
-	blocks    []*protocol.ShardBlock // Consecutive.
-	written   *protocol.ShardHeader  // The last one of the latest write, or nil.
-	isWriting bool
+	parent  *protocol.ShardHeader  // Of the next block to write, or nil.
+	blocks  []*protocol.ShardBlock // Consecutive.
+	writing []*protocol.Segment
+}
+
+func (b *blockBuffer) dropBlocks(count int) {
+	b.parent = new(b.blocks[count-1].Header)
+	b.blocks = slices.Delete(b.blocks, 0, count)
 }
 
 func newRecorder(env *environment) *recorder {
 	return &recorder{environment: env, buffers: make([]blockBuffer, env.Parameters.ShardCount)}
 }
 
-func (r *recorder) observeBlock(block *protocol.ShardBlock) {
-	buffer := &r.buffers[block.Header.Shard]
-	if count := len(buffer.blocks); count > 0 && buffer.blocks[count-1].Header.Height+1 != block.Header.Height {
-		buffer.blocks = nil
+func (r *recorder) observeFinal(header *protocol.ShardHeader, block *protocol.ShardBlock) {
+	buffer := &r.buffers[header.Shard]
+	previous := buffer.parent
+	if count := len(buffer.blocks); count > 0 {
+		previous = &buffer.blocks[count-1].Header
 	}
-	buffer.blocks = bounded.Append(buffer.blocks, block, maxBufferedBlocks)
+	// A segment needs the parent of its first block.
+	if block == nil || previous == nil && header.Height > 1 || previous != nil && previous.Height+1 != header.Height {
+		buffer.parent, buffer.blocks = new(*header), nil
+		return
+	}
+	if buffer.blocks = append(buffer.blocks, block); len(buffer.blocks) > maxBufferedBlocks {
+		buffer.dropBlocks(1)
+	}
+}
+
+// findFirstHeight returns the lowest height of shard that is buffered or being written.
+func (r *recorder) findFirstHeight(shard protocol.ShardID) (protocol.Height, bool) {
+	blocks := r.buffers[shard].blocks
+	if writing := r.buffers[shard].writing; len(writing) > 0 {
+		blocks = writing[0].Blocks
+	}
+	if len(blocks) == 0 {
+		return 0, false
+	}
+	return blocks[0].Header.Height, true
 }
 
 func (r *recorder) observeRoot(update *rootchain.Update) {
 	r.updates = bounded.Append(r.updates, update, retainedUpdates)
 	for shard := range r.buffers {
-		if buffer := &r.buffers[shard]; len(buffer.blocks) > 0 && !buffer.isWriting {
+		if buffer := &r.buffers[shard]; len(buffer.blocks) > 0 && buffer.writing == nil {
 			r.flushIfDue(protocol.ShardID(shard), buffer)
 		}
 	}
@@ -58,68 +84,73 @@ func (r *recorder) observeRoot(update *rootchain.Update) {
 
 func (r *recorder) flushIfDue(shard protocol.ShardID, buffer *blockBuffer) {
 	// A block may overtake the root block that names its holders.
-	head := r.root.GetHead(shard).Height
-	for len(buffer.blocks) > 0 && buffer.blocks[0].Header.Height <= head && !r.directory.isHolder(shard, buffer.blocks[0].Header.Height) {
-		buffer.blocks = slices.Delete(buffer.blocks, 0, 1)
+	head, missing := r.root.GetHead(shard).Height, r.inventories[shard].missing
+	for len(buffer.blocks) > 0 && buffer.blocks[0].Header.Height <= head && !missing.hasHeight(buffer.blocks[0].Header.Height) {
+		buffer.dropBlocks(1)
 	}
+	// A member that restarts or replaces its disk reports no block up to the newest checkpoint again, so those must not
+	// wait for later ones. The previous root state is used because the shard reports a block after the root does.
+	checkpointHeight := getCheckpointHeight(r.updates[max(len(r.updates)-2, 0)].State, shard)
 	var count, byteCount int
-	var isLast bool
+	var isLast, isUrgent bool
 	for ; count < len(buffer.blocks) && buffer.blocks[count].Header.Height <= head && !isLast; count++ {
 		header := &buffer.blocks[count].Header
-		byteCount, isLast = byteCount+int(header.PayloadSize), !r.directory.isHolder(shard, header.Height+1)
+		byteCount, isLast = byteCount+int(header.PayloadSize), !missing.hasHeight(header.Height+1)
+		isUrgent = isUrgent || isLast || header.Height <= checkpointHeight || header.Height == head && r.root.IsStalled(shard)
 	}
-	if count < writeBlocks && byteCount < writeBytes && !isLast {
+	if count < writeBlocks && byteCount < writeBytes && !isUrgent {
 		return
 	}
+	if buffer.writing = r.buildSegments(buffer, count); buffer.writing != nil {
+		r.store.writeSegments(buffer.writing, func() { buffer.writing = nil })
+	}
+	if buffer.writing != nil || isUrgent {
+		buffer.dropBlocks(count)
+	}
+}
+
+// buildSegments returns the first count blocks of buffer, or nil if no retained root block proves the last of them.
+func (r *recorder) buildSegments(buffer *blockBuffer, count int) []*protocol.Segment {
+	last := &buffer.blocks[count-1].Header
 	for _, update := range slices.Backward(r.updates) {
-		if final, found := update.ProveHeader(shard, buffer.blocks[count-1].Header.Height); found {
-			run := &protocol.Segment{Blocks: slices.Clone(buffer.blocks[:count]), Proof: protocol.BlockProof{Final: *final}}
-			run.Parent, buffer.written = buffer.written, &final.Header
-			buffer.blocks, buffer.isWriting = slices.Delete(buffer.blocks, 0, count), true
-			r.writeRun(run, func() { buffer.isWriting = false })
-			return
+		if final, found := update.ProveHeader(last.Shard, last.Height); found {
+			return splitRun(&protocol.Segment{Parent: buffer.parent, Blocks: slices.Clone(buffer.blocks[:count]), Proof: protocol.BlockProof{Final: *final}})
 		}
 	}
-	if isLast { // No later block will bring a proof.
-		buffer.blocks = slices.Delete(buffer.blocks, 0, count)
-	}
+	return nil
 }
 
-// writeRun stores run, which may exceed the limits of a segment, with the unwritten blocks before it.
-func (r *recorder) writeRun(run *protocol.Segment, done func()) {
-	heights := run.GetRange()
-	from, stored := heights.FirstHeight, r.store.getHeight(heights.Shard)
-	if heights.LastHeight <= stored { // The shard replays its blocks after a restart.
-		done()
-		return
-	}
-	for from > stored+1 && heights.FirstHeight-from < maxBufferedBlocks && r.directory.isHolder(heights.Shard, from-1) {
-		from--
-	}
-	if run.Parent == nil || run.Parent.Height+1 != heights.FirstHeight || from < heights.FirstHeight {
-		run.Parent, from = nil, max(from-1, 1) // A repeated block also joins the block times of two segments.
-	}
-	r.recoverBlocks(heights.Shard, from, heights.FirstHeight, nil, func(recovered []*protocol.ShardBlock) {
-		run.Blocks = slices.Concat(recovered, run.Blocks)
-		r.store.writeSegments(splitRun(run), done)
-	})
+// segmentReader reads one encoded segment of about size bytes. read calls done with nil after a failure.
+type segmentReader struct {
+	size int
+	read func(done func([]byte))
 }
 
-// recoverBlocks extends blocks with the heights in [from, end), and passes the longest consecutive suffix to done.
-func (r *recorder) recoverBlocks(shard protocol.ShardID, from, end protocol.Height, blocks []*protocol.ShardBlock, done func([]*protocol.ShardBlock)) {
-	if from >= end {
-		done(blocks)
-		return
+// findSegment returns nil unless a file, or blocks that are not written yet, answer query.
+func (r *recorder) findSegment(query protocol.SegmentQuery) *segmentReader {
+	if file := r.store.findFile(query); file != nil {
+		return &segmentReader{int(file.size), func(done func([]byte)) { r.store.readFile(file, done) }}
 	}
-	r.ReadFinalBlocks(shard, from, writeBytes, func(page []*protocol.ShardBlock) {
-		r.Loop.Post(func() {
-			if count := min(protocol.Height(len(page)), end-from); count > 0 {
-				r.recoverBlocks(shard, from+count, end, append(blocks, page[:count]...), done)
-			} else {
-				r.recoverBlocks(shard, from+1, end, nil, done)
-			}
-		})
-	})
+	buffer := &r.buffers[query.Shard]
+	segments, count := buffer.writing, 0
+	for r.root != nil && count < len(buffer.blocks) && buffer.blocks[count].Header.Height <= r.root.GetHead(query.Shard).Height {
+		count++
+	}
+	if count > 0 {
+		segments = slices.Concat(segments, r.buildSegments(buffer, count))
+	}
+	index := slices.IndexFunc(segments, func(segment *protocol.Segment) bool { return query.MatchesRange(segment.GetRange()) })
+	if index < 0 {
+		return nil
+	}
+	size := codec.MeasureSize(&segments[index].Proof)
+	for _, block := range segments[index].Blocks {
+		size += codec.MeasureSize(&block.Header) + int(block.Header.PayloadSize)
+	}
+	return &segmentReader{size, func(done func([]byte)) {
+		var data []byte
+		r.Loop.RunBackground(func() { data = codec.Encode(segments[index]) }, func() { done(data) })
+	}}
 }
 
 // splitRun divides run into segments within the limits.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/platform/bounded"
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -19,14 +20,16 @@ const (
 // server answers and relays the requests of peers.
 type server struct {
 	*environment
-	relayed []Envelope
+	recorder *recorder
+	refiller *refiller
+	relayed  []Envelope
 	// One requester gets half of the total upload rate.
 	totalLimiter     bounded.CostLimiter[struct{}]
 	requesterLimiter bounded.CostLimiter[protocol.ValidatorID]
 }
 
-func newServer(env *environment) *server {
-	s := &server{environment: env}
+func newServer(env *environment, recorder *recorder, refiller *refiller) *server {
+	s := &server{environment: env, recorder: recorder, refiller: refiller}
 	s.totalLimiter.BurstCost, s.requesterLimiter.BurstCost = maxBurst, maxBurst
 	return s
 }
@@ -61,21 +64,37 @@ func (s *server) serveRequest(from protocol.ValidatorID, request *Request) {
 		s.Loop.Send(&response, from)
 	}
 	sendSegment := func(data []byte) {
-		if data == nil {
-			sendResponse(Response{Result: ResultMissing, Holders: s.directory.listHolders(request.Query)})
-		} else {
+		switch {
+		case data != nil:
 			sendResponse(Response{Result: ResultSegment, Segment: data})
+		case s.refiller.isPending(request.Query):
+			sendResponse(Response{Result: ResultPending, Holders: s.directory.listHolders(request.Query)})
+		default:
+			sendResponse(Response{Result: ResultMissing, Holders: s.directory.listHolders(request.Query)})
 		}
 	}
-	switch file := s.store.findFile(request.Query); {
-	case file == nil:
+	switch reader := s.recorder.findSegment(request.Query); {
+	case reader == nil:
 		sendSegment(nil)
-	case !s.reserveUpload(from, int(file.size)):
+	case !s.reserveUpload(from, reader.size):
 		sendResponse(Response{Result: ResultBusy})
 	default:
 		sendResponse(Response{Result: ResultSending})
-		s.store.readFile(file, sendSegment)
+		reader.read(sendSegment)
 	}
+}
+
+// handleHolderRequest does not answer a requester that is over its upload limit.
+func (s *server) handleHolderRequest(from protocol.ValidatorID, request *HolderRequest) error {
+	if limit := s.directory.getMaxRequestedEpochs(); request.LastEpoch < request.FirstEpoch || request.LastEpoch-request.FirstEpoch >= limit {
+		return fmt.Errorf("request for the holders of epochs %d to %d, expected 1 to %d epochs", request.FirstEpoch, request.LastEpoch, limit)
+	}
+	if s.reserveUpload(from, 0) {
+		response := &HolderResponse{Request: *request, Sets: s.directory.listSets(request)}
+		s.reserveUpload(from, codec.MeasureSize(response))
+		s.Loop.Send(response, from)
+	}
+	return nil
 }
 
 // relayResponse passes the answer to a relayed request back.

@@ -2,13 +2,13 @@
 //
 // Each committee has seeded holders, which write the blocks that it certifies as segment files and keep
 // them after they have left the shard. Every validator records the holders of every committee from the root
-// chain, so any of them can fetch a segment for a client. One that missed a part of the root chain is
-// referred to the holders by its peers. Only the client verifies a segment.
+// chain, so any of them can fetch a segment for a client, which verifies it. A validator that missed a part of the
+// root chain, or lost its disk, restores those records from its peers.
 //
-// The archive is not on the path of a vote, and a failed write does not stop the validator. Blocks are
-// durable in the shard's block store before they are final, so a holder recovers from there what a power
-// loss took from its memory. The next committee's holders repeat the last blocks before a handover, because
-// the leaving members discard their block stores.
+// The archive is not on the path of a vote, and a failed write does not stop the validator. Blocks are durable in
+// the shard's block store before they are final, and a holder's block store keeps each until its segment is durable.
+// The recorder writes the blocks as they become final. The refiller closes every gap that remains, whether from a
+// restart, a handover, lag, a failed write, damage or a new disk.
 package archive
 
 import (
@@ -28,8 +28,15 @@ const (
 	DevelopmentMaxBytes = 128 << 20
 )
 
-// ErrNotFound reports that no holder has returned a segment.
-var ErrNotFound = errors.New("pruned")
+// LogComplete is logged after each start, once the validator holds its whole share of the archive.
+const LogComplete = "the archive is complete"
+
+var (
+	// ErrNotFound reports that a block has expired, or that every holder has denied it.
+	ErrNotFound = errors.New("pruned")
+	// ErrUnavailable reports that a holder may have a block, but has not returned it.
+	ErrUnavailable = errors.New("the block is not available now")
+)
 
 // Config holds the dependencies of a Service.
 type Config struct {
@@ -39,24 +46,37 @@ type Config struct {
 	Parameters protocol.Parameters
 	// MaxBytes bounds the segment files; the oldest are deleted first. 0 selects the default.
 	MaxBytes uint64
-	// ReadFinalBlocks reads consecutive final blocks from the block store, and calls done once, on any loop.
-	ReadFinalBlocks func(shard protocol.ShardID, from protocol.Height, maxBytes int, done func([]*protocol.ShardBlock))
+	// RetainBlocks makes the block store keep the newest maxBytes of the blocks for which isRetained holds. It replaces
+	// the previous call for shard. isRetained is safe for concurrent use.
+	RetainBlocks func(shard protocol.ShardID, isRetained func(protocol.Height) bool, maxBytes uint64)
+	// ReadAncestors calls done once, on any loop, with the result of statesync.Service.ReadAncestors.
+	ReadAncestors func(child *protocol.ShardHeader, maxCount, maxBytes int, done func(parent *protocol.ShardHeader, blocks []*protocol.ShardBlock))
+	// VerifyRootProof checks a proof against the root committee of its epoch. It runs off the loop.
+	VerifyRootProof func(*protocol.RootProof) error
 }
 
 // environment is what the parts of a Service share.
 type environment struct {
 	Config
-	root      *rootchain.State // Nil until the root node has started.
-	directory *directory
-	store     *store
+	root        *rootchain.State // Nil until the root node has started.
+	directory   *directory
+	store       *store
+	inventories []shardInventory // By shard.
+	// retentionTime is the latest reading of the retentionClock.
+	retentionTime protocol.Timestamp
 }
 
 // Service is a deterministic core. All methods and callbacks run on Config.Loop.
 type Service struct {
-	env      *environment
-	recorder *recorder
-	fetcher  *fetcher
-	server   *server
+	env           *environment
+	recorder      *recorder
+	fetcher       *fetcher
+	server        *server
+	refiller      *refiller
+	directorySync *directorySync
+	clock         retentionClock
+	// isComplete is false from the start, and from a skipped epoch, until LogComplete is logged.
+	isComplete bool
 }
 
 // New recovers a Service from config.FS, and registers its message handlers on config.Loop.
@@ -66,41 +86,74 @@ func New(config Config) (_ *Service, err error) {
 			config.MaxBytes = DevelopmentMaxBytes
 		}
 	}
-	env := &environment{Config: config}
-	if env.store, err = openStore(config); err != nil {
+	env := &environment{Config: config, inventories: make([]shardInventory, config.Parameters.ShardCount)}
+	if env.store, err = openStore(config, env.updateInventory); err != nil {
 		return nil, fmt.Errorf("open the archive's segments: %w", err)
 	}
 	if env.directory, err = openDirectory(config); err != nil {
 		return nil, fmt.Errorf("open the archive's holder lists: %w", err)
 	}
-	s := &Service{env: env, recorder: newRecorder(env), fetcher: newFetcher(env), server: newServer(env)}
+	s := &Service{env: env, recorder: newRecorder(env), directorySync: &directorySync{environment: env}, clock: newRetentionClock(config.Loop)}
+	s.fetcher = newFetcher(env, s.recorder)
+	s.refiller = &refiller{environment: env, recorder: s.recorder, fetcher: s.fetcher, directorySync: s.directorySync}
+	s.server = newServer(env, s.recorder, s.refiller)
 	host.Handle(config.Loop, s.server.handleRequest)
 	host.Handle(config.Loop, s.handleResponse)
+	host.Handle(config.Loop, s.server.handleHolderRequest)
+	host.Handle(config.Loop, s.directorySync.handleResponse)
+	for shard := range protocol.ShardID(config.Parameters.ShardCount) {
+		config.RetainBlocks(shard, func(protocol.Height) bool { return true }, config.MaxBytes)
+	}
 	return s, nil
 }
 
 // ObserveRoot takes each final root state, in order.
 func (s *Service) ObserveRoot(update *rootchain.Update) {
-	hasNewRelays := s.env.root == nil || len(s.env.root.Validators) != len(update.State.Validators)
-	s.env.root = update.State
-	if s.env.directory.observeRoot(update.State) || hasNewRelays {
+	env, root := s.env, update.State
+	isFirst := env.root == nil
+	hasNewRelays, needsPoll := isFirst || len(env.root.Validators) != len(root.Validators), isFirst
+	env.root, env.retentionTime = root, s.clock.readTime(env.Loop, root.Timestamp)
+	for shard := range protocol.ShardID(len(root.Shards)) {
+		hasChanged, hasSkipped := env.directory.observeShard(root, shard, env.retentionTime)
+		hasNewRelays, needsPoll = hasNewRelays || hasChanged, needsPoll || hasSkipped
+		if isFirst || hasChanged || env.inventories[shard].checkpointHeight != getCheckpointHeight(root, shard) {
+			env.updateInventory(shard)
+		}
+	}
+	if hasNewRelays {
 		s.server.connectRelays()
 	}
-	s.env.store.pruneSegments(update.State.Timestamp)
+	if needsPoll {
+		s.isComplete = false
+		s.directorySync.restartPolls()
+	}
+	env.directory.saveSets(root.Timestamp, env.retentionTime)
+	env.store.pruneSegments(env.retentionTime)
 	s.recorder.observeRoot(update)
-}
-
-// ObserveBlock takes the final blocks of the open shards, in order. It ignores nil.
-func (s *Service) ObserveBlock(block *protocol.ShardBlock) {
-	if block != nil {
-		s.recorder.observeBlock(block)
+	if !s.directorySync.isProgressing() {
+		s.refiller.startNextAttempt()
+	}
+	if !s.isComplete && update.SyncedHeight > 0 && s.directorySync.cancelTimer == nil && len(s.refiller.retries) == 0 {
+		s.isComplete = true
+		env.Loop.Logger().Info(LogComplete, "segments", len(env.store.files))
 	}
 }
 
-// FetchSegment calls done once, with an encoded and unverified protocol.Segment or with ErrNotFound. The
-// shard of query must exist.
-func (s *Service) FetchSegment(query protocol.SegmentQuery, done func([]byte, error)) {
-	s.fetcher.startFetch(query, done)
+// ObserveFinal takes the headers of the final states of the open shards, in order. block is nil after a snapshot.
+func (s *Service) ObserveFinal(header *protocol.ShardHeader, block *protocol.ShardBlock) {
+	s.recorder.observeFinal(header, block)
+}
+
+// FetchSegment calls done once, unless caller has left, with an encoded and unverified protocol.Segment, ErrNotFound or
+// ErrUnavailable. The shard of query must exist.
+func (s *Service) FetchSegment(caller Caller, query protocol.SegmentQuery, done func([]byte, error)) {
+	wasPending := s.refiller.isPending(query)
+	s.fetcher.startFetch(caller, query, func(data []byte, err error) {
+		if wasPending && errors.Is(err, ErrNotFound) && !s.env.directory.isQueryExpired(query, s.env.retentionTime) {
+			err = fmt.Errorf("%w: this validator is still copying %s; retry", ErrUnavailable, query)
+		}
+		done(data, err)
+	})
 }
 
 func (s *Service) handleResponse(_ protocol.ValidatorID, response *Response) error {

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path"
 	"slices"
+	"sort"
 
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/storage"
@@ -23,7 +25,7 @@ const (
 type segmentFile struct {
 	protocol.SegmentRange
 	size      uint64
-	isDamaged bool // The file is no longer served, and stays on disk until it expires.
+	isDamaged bool // The file is no longer served, and stays on disk until it is replaced or expires.
 }
 
 func (f *segmentFile) getPath() string {
@@ -35,30 +37,41 @@ type store struct {
 	Config
 	files     []*segmentFile // Oldest first.
 	byteCount uint64
+	// prunedHeights holds the highest deleted height of each shard.
+	prunedHeights []protocol.Height
+	// onChange follows each change to the intact files of a shard.
+	onChange func(protocol.ShardID)
 }
 
-func openStore(config Config) (*store, error) {
-	s := &store{Config: config}
+// openStore applies Config.MaxBytes at once, because the validator's other stores need free space to recover.
+func openStore(config Config, onChange func(protocol.ShardID)) (*store, error) {
+	s := &store{Config: config, prunedHeights: make([]protocol.Height, config.Parameters.ShardCount), onChange: onChange}
 	names, err := config.FS.List(segmentDirectory)
 	for _, name := range names {
 		f := new(segmentFile)
 		_, err := fmt.Sscanf(name, segmentNameFormat, &f.Shard, &f.FirstHeight, &f.LastHeight, &f.FirstTime, &f.LastTime, &f.size)
-		if err == nil && path.Base(f.getPath()) == name {
+		if err == nil && path.Base(f.getPath()) == name && int(f.Shard) < config.Parameters.ShardCount {
 			s.files, s.byteCount = append(s.files, f), s.byteCount+f.size
 		}
 	}
 	slices.SortStableFunc(s.files, func(a, b *segmentFile) int { return cmp.Compare(a.LastTime, b.LastTime) })
-	return s, cmp.Or(err, storage.RemoveTemporaryFiles(config.FS, segmentDirectory))
+	return s, cmp.Or(err, storage.RemoveTemporaryFiles(config.FS, segmentDirectory), s.removeFiles(s.takeObsoleteFiles(0)))
 }
 
-// getHeight returns the highest stored height of shard, or 0.
-func (s *store) getHeight(shard protocol.ShardID) (height protocol.Height) {
+// listArchivedHeights returns the heights of shard that need no write: those of the intact files, and those that are
+// too old for Config.MaxBytes or for protocol.HistoryDuration.
+func (s *store) listArchivedHeights(shard protocol.ShardID, retentionTime protocol.Timestamp) heightSet {
+	ranges := []heightRange{{0, s.prunedHeights[shard]}}
 	for _, file := range s.files {
-		if file.Shard == shard {
-			height = max(height, file.LastHeight)
+		switch {
+		case file.Shard != shard || file.isDamaged:
+		case retentionTime.Sub(file.FirstTime) > protocol.HistoryDuration:
+			ranges = append(ranges, heightRange{0, file.LastHeight})
+		default:
+			ranges = append(ranges, heightRange{file.FirstHeight, file.LastHeight})
 		}
 	}
-	return height
+	return newHeightSet(ranges)
 }
 
 // writeSegments stores segments durably and in order, up to the first failure.
@@ -82,27 +95,51 @@ func (s *store) writeSegments(segments []*protocol.Segment, done func()) {
 			s.Loop.Logger().Warn("could not archive a segment", "error", err)
 		}
 		for _, file := range written {
-			s.files, s.byteCount = append(s.files, file), s.byteCount+file.size
+			s.addFile(file)
 		}
 		done()
 	})
 }
 
-// pruneSegments counts root time, because a wrong local clock must not delete history.
-func (s *store) pruneSegments(rootTime protocol.Timestamp) {
-	var removed []*segmentFile
-	for len(s.files) > 0 && (s.byteCount > s.MaxBytes || isExpired(s.files[0].LastTime, rootTime)) {
-		removed, s.byteCount, s.files = append(removed, s.files[0]), s.byteCount-s.files[0].size, s.files[1:]
+func (s *store) addFile(added *segmentFile) {
+	if index := slices.IndexFunc(s.files, func(f *segmentFile) bool { return f.SegmentRange == added.SegmentRange && f.size == added.size }); index >= 0 {
+		s.files[index] = added
+	} else {
+		index = sort.Search(len(s.files), func(index int) bool { return s.files[index].LastTime > added.LastTime })
+		s.files, s.byteCount = slices.Insert(s.files, index, added), s.byteCount+added.size
 	}
-	if len(removed) == 0 {
+	s.onChange(added.Shard)
+}
+
+// takeObsoleteFiles removes from the index the files that have expired or exceed Config.MaxBytes.
+func (s *store) takeObsoleteFiles(retentionTime protocol.Timestamp) (obsolete []*segmentFile) {
+	for len(s.files) > 0 && (s.byteCount > s.MaxBytes || isExpired(s.files[0].LastTime, retentionTime)) {
+		file := s.files[0]
+		obsolete, s.byteCount, s.files = append(obsolete, file), s.byteCount-file.size, s.files[1:]
+		s.prunedHeights[file.Shard] = max(s.prunedHeights[file.Shard], file.LastHeight)
+	}
+	return obsolete
+}
+
+func (s *store) removeFiles(files []*segmentFile) (err error) {
+	for _, file := range files {
+		err = cmp.Or(err, s.FS.Remove(file.getPath()))
+	}
+	return err
+}
+
+func (s *store) pruneSegments(retentionTime protocol.Timestamp) {
+	obsolete := s.takeObsoleteFiles(retentionTime)
+	if len(obsolete) == 0 {
 		return
 	}
-	var err error
-	s.Loop.RunBackground(func() {
-		for _, file := range removed {
-			err = cmp.Or(err, s.FS.Remove(file.getPath()))
+	for shard := range protocol.ShardID(s.Parameters.ShardCount) {
+		if slices.ContainsFunc(obsolete, func(file *segmentFile) bool { return file.Shard == shard }) {
+			s.onChange(shard)
 		}
-	}, func() {
+	}
+	var err error
+	s.Loop.RunBackground(func() { err = s.removeFiles(obsolete) }, func() {
 		if err != nil {
 			s.Loop.Logger().Warn("could not delete a segment", "error", err)
 		}
@@ -127,7 +164,8 @@ func (s *store) readFile(file *segmentFile, done func([]byte)) {
 	s.Loop.RunBackground(func() { data, err = storage.ReadFile(s.FS, name) }, func() {
 		if err != nil {
 			s.Loop.Logger().Warn("could not read a segment", "file", name, "error", err)
-			data, file.isDamaged = nil, errors.Is(err, storage.ErrCorrupt)
+			data, file.isDamaged = nil, errors.Is(err, storage.ErrCorrupt) || errors.Is(err, fs.ErrNotExist)
+			s.onChange(file.Shard)
 		}
 		done(data)
 	})

@@ -163,6 +163,16 @@ func (m *Manager) ReadFinalBlocks(shard protocol.ShardID, from protocol.Height, 
 	return m.store.ReadFinalBlocks(shard, from, maxBytes)
 }
 
+// RetainBlocks keeps blocks for the archive, as statesync.Service.RetainBlocks does.
+func (m *Manager) RetainBlocks(shard protocol.ShardID, isRetained func(protocol.Height) bool, maxBytes uint64) {
+	m.store.RetainBlocks(shard, isRetained, maxBytes)
+}
+
+// ReadAncestors returns the stored blocks before child, as statesync.Service.ReadAncestors does.
+func (m *Manager) ReadAncestors(child *protocol.ShardHeader, maxCount, maxBytes int) (*protocol.ShardHeader, []*protocol.ShardBlock) {
+	return m.store.ReadAncestors(child, maxCount, maxBytes)
+}
+
 // FindState returns the final state or the validated non-final state of shard whose header has hash, or nil.
 func (m *Manager) FindState(shard protocol.ShardID, hash protocol.Hash) *ledger.State {
 	if m.env.checkShard(shard) != nil || m.replicas[shard] == nil {

@@ -50,6 +50,9 @@ type blockStore struct {
 	entries map[protocol.Height][]*blockEntry
 	// nextKey counts the bytes ever appended, so the difference of two keys is a distance in the log.
 	nextKey uint64
+	// isRetained, if set, selects the heights that the archive still needs. The newest maxRetainedBytes of them are kept.
+	isRetained       func(protocol.Height) bool
+	maxRetainedBytes uint64
 }
 
 // openBlockStore indexes the log in directory, passing each header to acceptHeader.
@@ -184,13 +187,34 @@ func (s *blockStore) readBlock(entry *blockEntry) (*protocol.ShardBlock, error) 
 	return block, codec.Decode(body, &block.Body)
 }
 
-// pruneBlocks discards the blocks below floor, and those above headHeight of a term before
-// currentTerm, which the root can no longer accept (S3).
+// findRetainedHeights returns the heights below floor whose stored blocks are kept for the archive.
+func (s *blockStore) findRetainedHeights(floor protocol.Height) map[protocol.Height]bool {
+	var heights []protocol.Height
+	for height := range s.entries {
+		if height < floor && s.isRetained != nil && s.isRetained(height) {
+			heights = append(heights, height)
+		}
+	}
+	slices.Sort(heights)
+	isKept, byteCount := map[protocol.Height]bool{}, uint64(0)
+	for _, height := range slices.Backward(heights) {
+		for _, entry := range s.entries[height] {
+			if byteCount += entry.size; entry.isStored && byteCount <= s.maxRetainedBytes {
+				isKept[height] = true
+			}
+		}
+	}
+	return isKept
+}
+
+// pruneBlocks discards the blocks below floor that the archive does not need, and those above headHeight of a term
+// before currentTerm, which the root can no longer accept (S3).
 func (s *blockStore) pruneBlocks(floor, headHeight protocol.Height, currentTerm protocol.TermNumber) error {
+	isKept := s.findRetainedHeights(floor)
 	var retained []*blockEntry
 	for height, entries := range s.entries {
 		entries = slices.DeleteFunc(entries, func(entry *blockEntry) bool {
-			return height < floor || (height > headHeight && entry.header.Term < currentTerm)
+			return (height < floor && !isKept[height]) || (height > headHeight && entry.header.Term < currentTerm)
 		})
 		s.entries[height] = entries
 		if len(entries) == 0 {

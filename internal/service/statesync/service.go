@@ -146,7 +146,10 @@ func (s *Service) maintainClosedShard(closed *replica, record *rootchain.ShardRe
 		closed.isRebuilding = true
 	case !isSuperseded || stored.isWriting() || s.root.IsAssigned(s.self, stored.shard):
 		closed.deletionTime = drawDeletionTime(s.loop, s.root)
-	case s.loop.Elapsed() >= closed.deletionTime:
+	case s.loop.Elapsed() < closed.deletionTime:
+	case len(stored.blocks.findRetainedHeights(record.Head.Height+1)) > 0:
+		stored.removeSnapshots()
+	default:
 		s.loop.Logger().Info("deleting the data of a former shard", "shard", stored.shard)
 		stored.removeAll()
 	}
@@ -172,4 +175,34 @@ func (s *Service) ReadFinalBlocks(shard protocol.ShardID, from protocol.Height, 
 		blocks = append(blocks, block)
 	}
 	return blocks
+}
+
+// RetainBlocks keeps the blocks of shard for which isRetained holds, even after the validator has left the shard. Of those
+// that would otherwise be deleted, it keeps the newest maxBytes. It replaces the previous call for shard.
+func (s *Service) RetainBlocks(shard protocol.ShardID, isRetained func(protocol.Height) bool, maxBytes uint64) {
+	blocks := s.replicas[shard].store.blocks
+	blocks.isRetained, blocks.maxRetainedBytes = isRetained, maxBytes
+}
+
+// ReadAncestors returns up to maxCount stored blocks that end with the parent of child, by ascending height: at least one
+// if that parent is stored, and more while their encodings total at most maxBytes. It also returns the header before
+// them, or nil. It follows hashes, so it finds blocks whose finality this validator has not seen.
+func (s *Service) ReadAncestors(child *protocol.ShardHeader, maxCount, maxBytes int) (parent *protocol.ShardHeader, blocks []*protocol.ShardBlock) {
+	stored := s.replicas[child.Shard].store
+	entry := stored.blocks.findEntry(child.Height-1, child.Parent)
+	for ; entry != nil && entry.isStored && len(blocks) < maxCount; entry = stored.blocks.findEntry(entry.header.Height-1, entry.header.Parent) {
+		if maxBytes -= int(entry.size); maxBytes < 0 && len(blocks) > 0 {
+			break
+		}
+		block, err := stored.blocks.readBlock(entry)
+		if !stored.checkRead(err) {
+			break
+		}
+		blocks = append(blocks, block)
+	}
+	if entry != nil {
+		parent = new(entry.header)
+	}
+	slices.Reverse(blocks)
+	return parent, blocks
 }

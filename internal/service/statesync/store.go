@@ -250,12 +250,16 @@ func (s *store) pruneData(root *rootchain.State) {
 	s.checkRead(s.blocks.pruneBlocks(floor, head.Height, record.Term.Number))
 }
 
-// removeAll deletes the shard's data. No write may be in progress. Recovery accepts any subset of the
-// files, so a crash here is harmless.
-func (s *store) removeAll() {
+func (s *store) removeSnapshots() {
 	for _, removed := range slices.Clone(s.snapshots) {
 		s.removeSnapshot(removed, s.deleteSnapshot)
 	}
+}
+
+// removeAll deletes the shard's data. No write may be in progress. Recovery accepts any subset of the
+// files, so a crash here is harmless.
+func (s *store) removeAll() {
+	s.removeSnapshots()
 	s.partial.exists = false
 	if s.checkWrite(s.blocks.removeAll()) && len(s.damagedHeights) == 0 { // The epoch of a damaged snapshot is unknown.
 		s.checkWrite(s.fs.Remove(s.directory))

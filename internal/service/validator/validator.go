@@ -72,10 +72,7 @@ func New(config Config) (*Validator, error) {
 		Loop: config.RootLoop, Self: config.ID, Parameters: ledgerConfig.Parameters, Difficulty: config.ProbeDifficulty,
 	})
 	var err error
-	v.Archive, err = archive.New(archive.Config{
-		Loop: config.QueryLoop, FS: config.FS, Self: config.ID, Parameters: ledgerConfig.Parameters,
-		MaxBytes: config.MaxArchiveBytes, ReadFinalBlocks: queryConfig.ReadFinalBlocks,
-	})
+	v.Archive, err = archive.New(v.buildArchiveConfig(&config, ledgerConfig))
 	if err != nil {
 		return nil, err
 	}
@@ -133,6 +130,30 @@ func (v *Validator) buildQueryConfig(config *Config, ledgerConfig *ledger.Config
 	}
 }
 
+// buildArchiveConfig posts each call of the archive to the shard loop.
+func (v *Validator) buildArchiveConfig(config *Config, ledgerConfig *ledger.Config) archive.Config {
+	return archive.Config{
+		Loop: config.QueryLoop, FS: config.FS, Self: config.ID, Parameters: ledgerConfig.Parameters, MaxBytes: config.MaxArchiveBytes,
+		RetainBlocks: func(id protocol.ShardID, isRetained func(protocol.Height) bool, maxBytes uint64) {
+			config.ShardLoop.Post(func() { v.Shards.RetainBlocks(id, isRetained, maxBytes) })
+		},
+		ReadAncestors: func(child *protocol.ShardHeader, maxCount, maxBytes int, done func(*protocol.ShardHeader, []*protocol.ShardBlock)) {
+			config.ShardLoop.Post(func() { done(v.Shards.ReadAncestors(child, maxCount, maxBytes)) })
+		},
+		VerifyRootProof: func(proof *protocol.RootProof) error {
+			committee := config.RootGenesis.Assignment.Root
+			if epoch := proof.Header.Epoch; epoch > 0 {
+				transitions := v.Root.GetTransitions(epoch-1, 1)
+				if len(transitions) == 0 {
+					return fmt.Errorf("the root committee of epoch %d is unknown", epoch)
+				}
+				committee = &transitions[0].Next
+			}
+			return proof.Verify(config.BLS, ledgerConfig.Network, committee)
+		},
+	}
+}
+
 func (v *Validator) buildIngressConfig(config *Config, ledgerConfig *ledger.Config) ingress.Config {
 	return ingress.Config{
 		Loop: config.QueryLoop, Self: config.ID, Network: ledgerConfig.Network, Parameters: ledgerConfig.Parameters, View: v.Query,
@@ -168,7 +189,7 @@ func (v *Validator) buildShardConfig(config *Config, ledgerConfig *ledger.Config
 		OnFinal: func(execution *ledger.Execution) {
 			config.QueryLoop.Post(func() {
 				v.Query.ObserveFinal(execution)
-				v.Archive.ObserveBlock(execution.Block)
+				v.Archive.ObserveFinal(execution.State.Header(), execution.Block)
 			})
 			if config.OnFinal != nil {
 				config.OnFinal(execution)

@@ -1,6 +1,7 @@
 package querytest
 
 import (
+	"errors"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/ledger"
@@ -69,7 +70,12 @@ func newNode(network *Network, id protocol.ValidatorID) *Node {
 	})
 	n.FS = storagetest.NewMemoryFS()
 	n.Archive, _ = archive.New(archive.Config{ // It cannot fail on an empty FS.
-		Loop: editingHost{n.Loop, n}, FS: n.FS, Self: id, Parameters: root.Parameters, ReadFinalBlocks: n.readFinalBlocks,
+		Loop: editingHost{n.Loop, n}, FS: n.FS, Self: id, Parameters: root.Parameters,
+		RetainBlocks: func(protocol.ShardID, func(protocol.Height) bool, uint64) {},
+		ReadAncestors: func(_ *protocol.ShardHeader, _, _ int, done func(*protocol.ShardHeader, []*protocol.ShardBlock)) {
+			done(nil, nil)
+		},
+		VerifyRootProof: func(*protocol.RootProof) error { return errors.ErrUnsupported }, // The node refills nothing.
 	})
 	host.Handle(n.Loop, n.handleForward)
 	n.observeRoot(network.Chain.Updates[0])
@@ -110,7 +116,7 @@ func (n *Node) observeShards(root *rootchain.State) {
 		}
 		n.heights[shard] = head
 		n.Service.ObserveFinal(execution)
-		n.Archive.ObserveBlock(execution.Block)
+		n.Archive.ObserveFinal(execution.State.Header(), execution.Block)
 	}
 }
 

@@ -1,0 +1,184 @@
+package archive
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/protocol"
+)
+
+// requireDurableHistory requires the blocks up to the newest checkpoints after a power loss of every node.
+func (f *fixture) requireDurableHistory() {
+	for shard := range protocol.ShardID(shardCount) {
+		var ranges []heightRange
+		for _, node := range f.nodes {
+			config, disk := node.service.env.Config, node.fs.Clone()
+			disk.Crash(f.world.Random())
+			config.FS = disk
+			stored, err := openStore(config, nil)
+			require.NoError(f.t, err)
+			ranges = append(ranges, stored.listArchivedHeights(shard, 0)...)
+		}
+		require.Empty(f.t, heightSet{{1, getCheckpointHeight(f.chain.State, shard) - 3}}.subtractSet(newHeightSet(ranges)))
+	}
+	f.requireHistory()
+}
+
+func TestBlocksThatNoShardReportsAreArchivedFromTheBlockStore(t *testing.T) {
+	for name, isReported := range map[string]func(*protocol.ShardHeader) bool{
+		"whole epoch":    func(header *protocol.ShardHeader) bool { return header.Epoch != 1 },
+		"closing blocks": func(header *protocol.ShardHeader) bool { return !header.Closing },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 10)
+			f.isReported = isReported
+			f.runRounds(400)
+			f.isReported = nil
+			f.runRounds(40)
+			f.requireDurableHistory()
+		})
+	}
+}
+
+func TestFailedWritesOfAllHoldersLoseNoBlock(t *testing.T) {
+	f := newFixture(t, 10)
+	f.runRounds(50)
+	for _, capacity := range []int{1, 0} {
+		for _, node := range f.nodes {
+			node.fs.SetCapacity(capacity)
+		}
+		f.runRounds(300)
+	}
+	f.requireDurableHistory()
+	for _, node := range f.nodes {
+		require.Less(t, len(node.stored[0])+len(node.stored[1]), 150, "the block store keeps archived blocks")
+	}
+}
+
+func TestHistorySurvivesTheReplacementOfEachDisk(t *testing.T) {
+	for _, validatorCount := range []int{10, 40} {
+		t.Run(strconv.Itoa(validatorCount), func(t *testing.T) {
+			f := newFixture(t, validatorCount)
+			f.runRounds(300)
+			for index := range validatorCount / 10 {
+				f.nodes[2+2*index].isForging = true
+			}
+			for id, node := range f.nodes {
+				f.replaceDisk(id)
+				for roundCount := 0; !node.service.isComplete; roundCount++ {
+					require.Less(t, roundCount, 500, "validator %d has the gaps %v", id, node.service.refiller.retries)
+					f.runRounds(1)
+				}
+			}
+			for _, node := range f.nodes {
+				node.isForging = false
+			}
+			f.requireDurableHistory()
+			require.Empty(t, f.world.GetHandlerErrors())
+		})
+	}
+}
+
+func TestClockStepDeletesNoHistory(t *testing.T) {
+	const step = 48 * time.Hour
+	for name, steps := range map[string]struct{ root, local time.Duration }{"root": {step, 0}, "local": {0, step}, "both": {step, step}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 10)
+			f.runRounds(200)
+			for _, node := range f.nodes {
+				node.SetClockOffset(steps.local)
+			}
+			f.runRound(steps.root + time.Second)
+			if steps.root != steps.local {
+				for id := range f.nodes {
+					f.cutPower(id)
+					f.nodes[id].SetClockOffset(steps.local)
+					f.nodes[id].service.clock = newRetentionClock(f.nodes[id].loop)
+				}
+			}
+			f.runRounds(100)
+			f.requireHistory()
+		})
+	}
+}
+
+// findRemoteQuery returns a query for an archived block that validator 0 lacks.
+func (f *fixture) findRemoteQuery() protocol.SegmentQuery {
+	f.runRounds(40)
+	query := protocol.SegmentQuery{Height: 1}
+	if f.nodes[0].service.recorder.findSegment(query) != nil {
+		query.Shard = 1
+	}
+	return query
+}
+
+func TestBlockThatAHolderMayHaveIsNotPruned(t *testing.T) {
+	for name, injectFault := range map[string]func(*fixture, int){
+		"stopped": func(f *fixture, id int) { f.nodes[id].Crash() },
+		"busy":    func(f *fixture, id int) { f.nodes[id].service.server.reserveUpload(0, 1<<30) },
+		"copying": func(f *fixture, id int) { f.replaceDisk(id) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 10)
+			query := f.findRemoteQuery()
+			for _, holder := range f.nodes[0].service.env.directory.listHolders(query) {
+				injectFault(f, int(holder))
+			}
+			_, err := f.fetchOnce(query)
+			require.ErrorIs(t, err, ErrUnavailable)
+		})
+	}
+}
+
+func TestBlockThatEveryHolderHasLostIsPruned(t *testing.T) {
+	f := newFixture(t, 10)
+	query := f.findRemoteQuery()
+	for id := range f.nodes {
+		f.replaceDisk(id)
+	}
+	f.runRounds(200)
+	require.Nil(t, f.fetchSegment(query))
+}
+
+func TestOneCallerDoesNotStarveTheOthers(t *testing.T) {
+	f := newFixture(t, 10)
+	query := f.findRemoteQuery()
+	for _, node := range f.nodes {
+		if file := node.service.env.store.findFile(query); file != nil { // Leaves 2% of the upload rate.
+			host.Repeat(node.loop, time.Second, func() { node.service.server.reserveUpload(0, 490_000) })
+		}
+	}
+	node := f.nodes[0]
+	host.Repeat(node.loop, time.Millisecond, func() {
+		endTime := node.loop.Elapsed() + 10*time.Millisecond
+		node.service.FetchSegment(Caller{"flooder", func() bool { return node.loop.Elapsed() > endTime }}, query, func([]byte, error) {})
+	})
+	f.world.RunFor(5 * time.Second)
+	for range 10 {
+		_, err := f.fetchOnce(query)
+		require.NoError(t, err)
+		require.Less(t, len(node.service.fetcher.fetches["flooder"]), 20)
+	}
+}
+
+func TestHeightSetMatchesItsModel(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 1000 {
+		var ranges [2][]heightRange
+		for range 8 {
+			side, first := random.IntN(2), protocol.Height(1+random.IntN(40))
+			ranges[side] = append(ranges[side], heightRange{first, first + protocol.Height(random.IntN(12)) - 1})
+		}
+		difference := newHeightSet(ranges[0]).subtractSet(newHeightSet(ranges[1]))
+		for height := range protocol.Height(60) {
+			covers := func(r heightRange) bool { return r.first <= height && height <= r.last }
+			require.Equal(t, slices.ContainsFunc(ranges[0], covers) && !slices.ContainsFunc(ranges[1], covers), difference.hasHeight(height))
+		}
+	}
+}

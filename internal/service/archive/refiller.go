@@ -1,0 +1,182 @@
+package archive
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// probeCount is the number of attempts in which a gap is requested at its end, at its start and in between.
+	probeCount = 3
+	// maxRetryDoublings bounds the delay after a failed attempt, which starts at a root interval.
+	maxRetryDoublings = 10
+	// A faulty holder could pad a valid proof to fill the disk. So a proof may have initialProofBytes, and twice as
+	// many after each failed attempt, up to maxProofBytes.
+	initialProofBytes = 64 << 10
+	maxProofBytes     = 4 << 20
+)
+
+// gap is a range of final blocks that this validator must hold, and that the recorder will not write.
+type gap struct {
+	shard protocol.ShardID
+	heightRange
+}
+
+type gapRetry struct {
+	failureCount int
+	retryTime    time.Duration
+}
+
+// refiller closes gaps, one segment at a time and newest first. It copies a segment from another holder, or
+// else builds one from the block store, with the proof of the segment that follows the gap.
+type refiller struct {
+	*environment
+	recorder      *recorder
+	fetcher       *fetcher
+	directorySync *directorySync
+	retries       map[gap]gapRetry
+	isActive      bool
+}
+
+// listGaps returns the gaps of each shard, newest first.
+func (r *refiller) listGaps() (gaps []gap) {
+	for index, inventory := range r.inventories {
+		shard := protocol.ShardID(index)
+		for _, heights := range slices.Backward(inventory.missing) {
+			if first, isRecording := r.recorder.findFirstHeight(shard); isRecording {
+				heights.last = min(heights.last, first-1)
+			} else if heights.last == unboundedHeight { // State sync brings the blocks after the checkpoint.
+				heights.last = inventory.checkpointHeight
+			}
+			if heights.first <= heights.last {
+				gaps = append(gaps, gap{shard, heights})
+			}
+		}
+	}
+	return gaps
+}
+
+// isPending reports whether this validator expects to archive the block that query selects.
+func (r *refiller) isPending(query protocol.SegmentQuery) bool {
+	if r.root == nil || isAfterHead(query, r.root.GetHead(query.Shard)) ||
+		r.directorySync.isProgressing() && !r.directory.knowsHolders(query, r.retentionTime) {
+		return true
+	}
+	height := r.findMinHeight(query)
+	for failed, retry := range r.retries {
+		if failed.shard == query.Shard && failed.first <= height && height <= failed.last && retry.failureCount > probeCount {
+			return false
+		}
+	}
+	return r.inventories[query.Shard].missing.hasHeight(height)
+}
+
+// startNextAttempt selects, of the gaps that are due, the one with the fewest failures.
+func (r *refiller) startNextAttempt() {
+	if r.isActive {
+		return
+	}
+	gaps, retries := r.listGaps(), make(map[gap]gapRetry)
+	for _, listed := range gaps {
+		retries[listed] = r.retries[listed]
+	}
+	r.retries = retries
+	if gaps = slices.DeleteFunc(gaps, func(g gap) bool { return retries[g].retryTime > r.Loop.Elapsed() }); len(gaps) > 0 {
+		r.refillGap(slices.MinFunc(gaps, func(a, b gap) int { return cmp.Compare(retries[a].failureCount, retries[b].failureCount) }))
+	}
+}
+
+func (r *refiller) refillGap(target gap) {
+	r.isActive = true
+	startTime, failureCount := r.Loop.Elapsed(), r.retries[target].failureCount
+	finishAttempt := func() {
+		// A success has changed the gap, which discards this entry.
+		now := r.Loop.Elapsed()
+		r.retries[target] = gapRetry{failureCount + 1, now + r.Parameters.RootInterval<<min(failureCount, maxRetryDoublings)}
+		r.isActive = false
+		r.startNextAttempt()
+	}
+	// Blocks that nobody has must not hide the rest of the gap.
+	randomHeight := target.first + protocol.Height(r.Loop.Random().Uint64N(uint64(target.last-target.first+1)))
+	height := [probeCount]protocol.Height{target.last, target.first, randomHeight}[failureCount%probeCount]
+	r.downloadSegment(target.shard, height, func(segment *protocol.Segment) {
+		if isStorable(segment, failureCount) {
+			// The pause leaves half of a slow link or processor to the validator's shard.
+			r.store.writeSegments([]*protocol.Segment{segment}, func() { r.Loop.After(r.Loop.Elapsed()-startTime, finishAttempt) })
+			return
+		}
+		r.rebuildSegment(target, func(segment *protocol.Segment) {
+			if isStorable(segment, failureCount) {
+				r.store.writeSegments([]*protocol.Segment{segment}, finishAttempt)
+			} else {
+				finishAttempt()
+			}
+		})
+	})
+}
+
+// isStorable reports whether segment, which may be nil, is good enough after failureCount attempts. Without a parent,
+// it does not answer a query for the time before its first block.
+func isStorable(segment *protocol.Segment, failureCount int) bool {
+	return segment != nil && len(segment.Proof.Ancestors) <= protocol.MaxProofDescendants-protocol.MaxSegmentBlocks &&
+		codec.MeasureSize(&segment.Proof) <= min(initialProofBytes<<min(failureCount, maxRetryDoublings), maxProofBytes) &&
+		(segment.Parent != nil || segment.Blocks[0].Header.Height == 1 || failureCount >= probeCount)
+}
+
+// downloadSegment calls done with a verified segment that has the block at height, or with nil.
+func (r *refiller) downloadSegment(shard protocol.ShardID, height protocol.Height, done func(*protocol.Segment)) {
+	query := protocol.SegmentQuery{Shard: shard, Height: height}
+	r.fetcher.startFetch(Caller{ID: "refiller"}, query, func(data []byte, err error) {
+		var segment *protocol.Segment
+		r.Loop.RunBackground(func() {
+			if err == nil {
+				segment, err = r.verifySegment(query, data)
+			}
+		}, func() {
+			if err != nil {
+				r.Loop.Logger().Debug("could not copy a segment", "query", query, "error", err)
+			}
+			done(segment)
+		})
+	})
+}
+
+func (r *refiller) verifySegment(query protocol.SegmentQuery, data []byte) (*protocol.Segment, error) {
+	segment := new(protocol.Segment)
+	if err := codec.Decode(data, segment); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(segment.VerifyBlocks(), segment.Proof.Final.VerifyInclusion(), r.VerifyRootProof(&segment.Proof.Final.Root)); err != nil {
+		return nil, err
+	}
+	if heights := segment.GetRange(); !query.MatchesRange(heights) {
+		return nil, fmt.Errorf("segment has the range %+v, expected %s", heights, query)
+	}
+	return segment, nil
+}
+
+// rebuildSegment calls done with the last blocks of target from the block store, or with nil.
+func (r *refiller) rebuildSegment(target gap, done func(*protocol.Segment)) {
+	r.downloadSegment(target.shard, target.last+1, func(successor *protocol.Segment) {
+		if successor == nil {
+			done(nil)
+			return
+		}
+		childIndex := int(target.last + 1 - successor.Blocks[0].Header.Height)
+		count := int(min(target.last-target.first+1, protocol.MaxSegmentBlocks))
+		r.ReadAncestors(&successor.Blocks[childIndex].Header, count, writeBytes, func(parent *protocol.ShardHeader, blocks []*protocol.ShardBlock) {
+			var segment *protocol.Segment
+			if len(blocks) > 0 {
+				segment = &protocol.Segment{Parent: parent, Blocks: blocks, Proof: successor.ProveBlock(childIndex)}
+				segment.Proof.Ancestors = slices.Insert(segment.Proof.Ancestors, 0, blocks[len(blocks)-1].Header)
+			}
+			r.Loop.Post(func() { done(segment) })
+		})
+	})
+}
