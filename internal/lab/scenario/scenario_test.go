@@ -42,8 +42,8 @@ func TestInvalidClusterOrWorkloadNamesKey(t *testing.T) {
 		{`rate = 10,`, ``, "workload.rate is 0"},
 		{`rate = 10`, `rate = "fast"`, `key "rate"`},
 		{`rate = 10`, `rate = 10, name = "zipf"`, `workload.name is "zipf"`},
-		{`"20s"`, `"\u0032"`, `duration = "\u0032"`},
-		{`"20s"`, `20`, "duration = 20"},
+		{`"20s"`, `"\u0032"`, `key "duration"`},
+		{`"20s"`, `20`, `key "duration"`},
 	} {
 		_, err := parseScenario([]byte(strings.Replace(minimalScenario, test.valid, test.invalid, 1)))
 		require.ErrorContains(t, err, test.expectedError)
