@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 
 	"github.com/gofrs/flock"
 )
@@ -62,7 +63,13 @@ func (d *Directory) Create(name string) (File, error) {
 }
 
 // Open implements FS.
-func (d *Directory) Open(name string) (File, error) { return d.openFile(name, 0) }
+func (d *Directory) Open(name string) (File, error) {
+	file, err := d.openFile(name, 0)
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
+		return readOnlyDirectory{d}.Open(name)
+	}
+	return file, err
+}
 
 // Rename implements FS.
 func (d *Directory) Rename(oldName, newName string) error {

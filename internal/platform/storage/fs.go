@@ -6,7 +6,7 @@ import (
 )
 
 var (
-	// ErrCorrupt reports stored bytes that are truncated or fail their checksum.
+	// ErrCorrupt reports stored bytes that are truncated, are unreadable or fail their checksum.
 	ErrCorrupt = errors.New("corrupt data")
 	// ErrUnsupportedVersion reports an intact file of another format version, which is never repaired.
 	ErrUnsupportedVersion = errors.New("unsupported format version")
@@ -17,7 +17,7 @@ var (
 type FS interface {
 	// Create creates or truncates a file. It creates missing parent directories durably.
 	Create(name string) (File, error)
-	// Open opens an existing file. The error for a missing file wraps fs.ErrNotExist.
+	// Open opens an existing file, for reading only if it is not writable. The error for a missing file wraps fs.ErrNotExist.
 	Open(name string) (File, error)
 	// Rename atomically replaces newName with the file oldName of the same directory.
 	Rename(oldName, newName string) error

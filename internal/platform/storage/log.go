@@ -230,12 +230,22 @@ func (l *Log) runWrite(operation string, write func() error) error {
 	return l.err
 }
 
-func (l *Log) removeOldestSegment() error {
-	number := l.segments[0].number
+// RemoveDamaged deletes the files that were set aside. It is for a log that is not pruned, once their records are durable again.
+func (l *Log) RemoveDamaged() error { return l.removeDamagedBelow(l.nextSegment) }
+
+func (l *Log) removeDamagedBelow(number uint64) error {
 	for ; len(l.damagedSegments) > 0 && l.damagedSegments[0] < number; l.damagedSegments = l.damagedSegments[1:] {
 		if err := l.fs.Remove(l.getSegmentName(l.damagedSegments[0]) + DamagedSuffix); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+func (l *Log) removeOldestSegment() error {
+	number := l.segments[0].number
+	if err := l.removeDamagedBelow(number); err != nil {
+		return err
 	}
 	l.segments = l.segments[1:]
 	return l.fs.Remove(l.getSegmentName(number))

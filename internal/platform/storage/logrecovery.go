@@ -43,12 +43,22 @@ func (l *Log) rewriteActive(laterSegments []uint64) error {
 		return err
 	}
 	data, err := readRange(nil, l.active, 0, size)
-	if err = errors.Join(err, l.closeActive()); err == nil && size > last.size {
-		err = replaceFile(l.fs, l.getSegmentName(l.nextSegment)+DamagedSuffix, data)
+	isUnreadable := isMediumError(err)
+	if isUnreadable {
+		data, err = readRange(nil, l.active, 0, last.size)
+	}
+	damagedName := l.getSegmentName(l.nextSegment) + DamagedSuffix
+	if err = errors.Join(err, l.closeActive()); err == nil && (size > last.size || isUnreadable) {
 		l.damagedSegments, l.nextSegment = append(l.damagedSegments, l.nextSegment), l.nextSegment+1
+		if !isUnreadable {
+			err = replaceFile(l.fs, damagedName, data)
+		}
 	}
 	if err == nil {
 		err = l.setSegmentsAside(laterSegments)
+	}
+	if err == nil && isUnreadable { // It cannot be copied. A crash after the rename truncates the log before it.
+		err = l.fs.Rename(l.getSegmentName(last.number), damagedName)
 	}
 	if err == nil {
 		err = replaceFile(l.fs, l.getSegmentName(last.number), data[:last.size])

@@ -23,12 +23,12 @@ func (d readOnlyDirectory) Open(name string) (File, error) {
 }
 
 // ScanLog calls visit for the records before the first damaged one of each segment of the log in directory.
-// Unlike OpenLog, it repairs nothing. visit may keep data.
+// Unlike OpenLog, it repairs nothing, and fails on a read error, because no peer supplies the rest. visit may keep data.
 func ScanLog(filesystem FS, directory string, visit func(key uint64, data []byte) error) error {
 	numbers, err := ListNumberedFiles(filesystem, directory, segmentSuffix)
 	for _, number := range numbers {
 		name := path.Join(directory, FormatNumberedName(number, segmentSuffix))
-		if err := scanSegment(filesystem, name, visit); err != nil && !errors.Is(err, ErrCorrupt) {
+		if err := scanSegment(filesystem, name, visit); err != nil && (!errors.Is(err, ErrCorrupt) || isMediumError(err)) {
 			return fmt.Errorf("read %s: %w", name, err)
 		}
 	}

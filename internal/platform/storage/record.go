@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"sync"
+	"syscall"
 )
 
 // MaxRecordSize bounds the data of one log record or chunk.
@@ -101,9 +102,16 @@ func readRange(buffer []byte, file File, offset, length int64) ([]byte, error) {
 		return data, nil
 	case errors.Is(err, io.EOF):
 		return nil, fmt.Errorf("%w: file ends within %d bytes of offset %d", ErrCorrupt, length, offset)
+	case isMediumError(err):
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	default:
 		return nil, err
 	}
+}
+
+// isMediumError reports whether a read met a bad sector, or data that fails the filesystem's own checksum.
+func isMediumError(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
 }
 
 // newFileHeader returns the first record of a file: its key is the version and its data the format name.

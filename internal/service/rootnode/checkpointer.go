@@ -91,7 +91,7 @@ func (c *checkpointer) prepareSave() (write func(), finish func() error) {
 func (c *checkpointer) writeStates(openings []finalState, snapshot finalState) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err := c.store.transitions.syncLog(); err != nil {
+	if err := c.store.transitions.syncLog(snapshot.state.Epoch); err != nil {
 		return fmt.Errorf("sync %s: %w", transitionDirectory, err)
 	}
 	if err := c.writeFile(checkpointFile, openings); err != nil || snapshot.block.Proof.Header.Kind == protocol.RootClosing {

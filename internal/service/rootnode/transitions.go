@@ -90,10 +90,14 @@ func (t *transitionLog) appendTransition(transition *protocol.EpochTransition) e
 	return nil
 }
 
-func (t *transitionLog) syncLog() error {
+// syncLog makes the log durable. If it has every transition before epoch, it replaces the files that were set aside.
+func (t *transitionLog) syncLog(epoch protocol.Epoch) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.log.Sync()
+	if err := t.log.Sync(); err != nil || t.getCount() < epoch {
+		return err
+	}
+	return t.log.RemoveDamaged()
 }
 
 // readRange returns up to limit consecutive transitions. With an error it returns those before it.
