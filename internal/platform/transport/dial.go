@@ -1,9 +1,11 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -36,13 +38,36 @@ func (t *Transport) dialIfNeeded(p *peer) (err error) {
 	return err
 }
 
+// dial tries each address of p's host in turn, first the one that last worked. The lookup has the resolver's own
+// timeouts, and each address a whole connectTimeout.
 func (t *Transport) dial(p *peer) error {
-	dialer := net.Dialer{Timeout: t.timing.connectTimeout, KeepAlive: -1}
-	conn, err := dialer.DialContext(t.ctx, "tcp", p.getEndpoint().Address)
 	p.refusalExpiresAt = 0
-	if errors.Is(err, syscall.ECONNREFUSED) {
+	hostName, port, err := net.SplitHostPort(p.getEndpoint().Address)
+	if err != nil {
+		return err
+	}
+	addresses, err := t.lookUpHost(t.ctx, cmp.Or(hostName, "localhost"))
+	if err != nil {
+		return err
+	}
+	first := max(slices.Index(addresses, p.workingAddress), 0)
+	var failures error
+	for _, address := range slices.Concat(addresses[first:], addresses[:first]) {
+		if err = t.dialAddress(p, net.JoinHostPort(address, port)); err == nil {
+			p.workingAddress = address
+			return nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	if errors.Is(failures, syscall.ECONNREFUSED) {
 		p.refusalExpiresAt = t.getElapsed() + t.timing.maxRefusalAge
 	}
+	return failures
+}
+
+func (t *Transport) dialAddress(p *peer, address string) error {
+	dialer := net.Dialer{Timeout: t.timing.connectTimeout, KeepAlive: -1}
+	conn, err := dialer.DialContext(t.ctx, "tcp", address)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"log/slog"
 	"sync/atomic"
 	"testing"
@@ -35,4 +36,20 @@ func TestRefusedRedialsAreBoundedAndDelayNoOtherPeer(t *testing.T) {
 	nodes[1].receiveMessage(t)
 	time.Sleep(100 * time.Millisecond)
 	require.Less(t, failures.Load(), int64(2*stoppedCount))
+}
+
+func TestDialGivesTheLookupNoDeadlineAndTriesEachAddress(t *testing.T) {
+	var lookupCount atomic.Int64
+	nodes := startNodes(t, 2, func(_ int, transport *Transport) {
+		transport.lookUpHost = func(ctx context.Context, hostName string) ([]string, error) {
+			if _, hasDeadline := ctx.Deadline(); hasDeadline {
+				return nil, context.DeadlineExceeded
+			}
+			lookupCount.Add(1)
+			return []string{"127.0.0.9", hostName}, nil
+		}
+	})
+	nodes[0].Send(&testMessage{}, 1)
+	nodes[1].receiveMessage(t)
+	require.Positive(t, lookupCount.Load())
 }

@@ -34,6 +34,7 @@ type peer struct {
 	// The result of the latest dial. Only the current dial uses it.
 	hasSlowHandshake bool
 	refusalExpiresAt time.Duration
+	workingAddress   string // IP address of the latest successful dial
 
 	mutex       sync.Mutex
 	queue       sendQueue

@@ -13,15 +13,18 @@ import (
 
 const (
 	// maxUnbudgetedPayload is the largest payload that is read without a charge to the receiveBudget.
-	maxUnbudgetedPayload = 16 << 10
+	maxUnbudgetedPayload = maxFragmentSize
+	// payloadGrowthFactor bounds the buffer of a payload as a multiple of the bytes that have arrived.
+	payloadGrowthFactor = 4
 	// maxReceivingBytes bounds the larger payloads that are being read or are waiting for an inbox.
 	maxReceivingBytes = 16 * protocol.MaxMessageSize
 )
 
-var errReceiveBudget = errors.New("largest incomplete message when the receive budget was exhausted")
+var errReceiveBudget = errors.New("oldest incomplete message when the receive budget was exhausted")
 
 // receiveBudget bounds the memory of incomplete messages. When it is exhausted, the connection with
-// the largest one is closed. Waiting instead would let a few slow senders block all others.
+// the oldest one is closed. A message is charged as it arrives, so to evict one, other peers must deliver a quarter of
+// the limit during its transfer. Waiting instead would let a few slow senders block all others.
 type receiveBudget struct {
 	limit int
 
@@ -35,17 +38,28 @@ type reservation struct {
 	size       int
 }
 
-// reserve charges size to c, and returns the connection to close, if any. That may be c itself.
-func (b *receiveBudget) reserve(c *connection, size int) (evicted *connection) {
+// reserve starts an empty reservation for a message of c.
+func (b *receiveBudget) reserve(c *connection) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.reservations = append(b.reservations, reservation{connection: c, size: size})
-	b.bytes += size
-	if b.bytes > b.limit {
-		evicted = slices.MaxFunc(b.reservations, func(x, y reservation) int { return x.size - y.size }).connection
+	b.reservations = append(b.reservations, reservation{connection: c})
+}
+
+// growReservation adds size to the newest reservation of c, and returns the connections to close. They may include c.
+func (b *receiveBudget) growReservation(c *connection, size int) (evicted []*connection) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	index := b.findNewestLocked(c)
+	if index < 0 {
+		return []*connection{c}
+	}
+	b.reservations[index].size += size
+	for b.bytes += size; b.bytes > b.limit; {
+		oldest := b.reservations[0].connection
 		for isReleased := true; isReleased; {
-			isReleased = b.releaseLocked(evicted)
+			isReleased = b.releaseLocked(oldest)
 		}
+		evicted = append(evicted, oldest)
 	}
 	return evicted
 }
@@ -58,14 +72,22 @@ func (b *receiveBudget) release(c *connection) {
 }
 
 func (b *receiveBudget) releaseLocked(c *connection) (isReleased bool) {
+	index := b.findNewestLocked(c)
+	if index >= 0 {
+		b.bytes -= b.reservations[index].size
+		b.reservations = slices.Delete(b.reservations, index, index+1)
+	}
+	return index >= 0
+}
+
+// findNewestLocked returns the index of the newest reservation of c, or -1.
+func (b *receiveBudget) findNewestLocked(c *connection) int {
 	for index, r := range slices.Backward(b.reservations) {
 		if r.connection == c {
-			b.bytes -= r.size
-			b.reservations = slices.Delete(b.reservations, index, index+1)
-			return true
+			return index
 		}
 	}
-	return false
+	return -1
 }
 
 // readFrames is the goroutine of a connection. It runs until either side closes.
@@ -110,11 +132,16 @@ func (c *connection) readUntilFragment(priorityLimit int) error {
 }
 
 func (c *connection) readPayload(header frameHeader) ([]byte, error) {
-	payload := make([]byte, header.size)
-	for remainder := payload; ; {
-		size, err := io.ReadFull(c.stream, remainder[:min(len(remainder), maxFragmentSize)])
-		if remainder = remainder[size:]; err != nil || len(remainder) == 0 {
+	payload := make([]byte, min(header.size, maxUnbudgetedPayload))
+	for offset := 0; ; {
+		size, err := io.ReadFull(c.stream, payload[offset:min(len(payload), offset+maxFragmentSize)])
+		if offset += size; err != nil || offset == header.size {
 			return payload, err
+		}
+		if offset == len(payload) {
+			if payload, err = c.growPayload(payload, min(payloadGrowthFactor*offset, header.size)); err != nil {
+				return nil, err
+			}
 		}
 		if err := c.readUntilFragment(getPriority(header.kind)); err != nil {
 			return nil, err
@@ -122,15 +149,23 @@ func (c *connection) readPayload(header frameHeader) ([]byte, error) {
 	}
 }
 
+func (c *connection) growPayload(payload []byte, size int) ([]byte, error) {
+	for _, evicted := range c.peer.transport.receiving.growReservation(c, size-len(payload)) {
+		evicted.peer.closeConnection(evicted, errReceiveBudget)
+	}
+	if err := c.ctx.Err(); err != nil {
+		return nil, err
+	}
+	grown := make([]byte, size)
+	copy(grown, payload)
+	return grown, nil
+}
+
 func (c *connection) readMessage(header frameHeader) error {
 	t := c.peer.transport
 	if header.size > maxUnbudgetedPayload {
+		t.receiving.reserve(c)
 		defer t.receiving.release(c)
-		if evicted := t.receiving.reserve(c, header.size); evicted == c {
-			return errReceiveBudget
-		} else if evicted != nil {
-			evicted.peer.closeConnection(evicted, errReceiveBudget)
-		}
 	}
 	payload, err := c.readPayload(header)
 	route := t.routes[header.kind].Load()

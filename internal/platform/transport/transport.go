@@ -54,6 +54,7 @@ type Config struct {
 type Transport struct {
 	config      Config
 	timing      timing
+	lookUpHost  func(ctx context.Context, hostName string) ([]string, error)
 	certificate tls.Certificate
 	startTime   time.Time
 	ctx         context.Context // canceled by Close
@@ -95,6 +96,7 @@ func New(config Config) (*Transport, error) {
 	t := &Transport{
 		config:         config,
 		timing:         newTiming(),
+		lookUpHost:     net.DefaultResolver.LookupHost,
 		certificate:    certificate,
 		startTime:      time.Now(),
 		receiving:      receiveBudget{limit: maxReceivingBytes},

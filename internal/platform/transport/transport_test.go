@@ -274,18 +274,21 @@ func TestOversizedFrameClosesTheConnection(t *testing.T) {
 }
 
 func TestIncompleteMessageCannotHoldTheReceiveBudget(t *testing.T) {
-	nodes := startNodes(t, 3, func(_ int, transport *Transport) { transport.receiving.limit = protocol.MaxMessageSize })
-	_, err := getStream(t, nodes[1], nodes[0]).Write(frameHeader{kind: testKind, size: protocol.MaxMessageSize}.appendTo(nil))
-	require.NoError(t, err)
-	budget := &nodes[0].receiving
-	waitUntil(t, func() bool {
-		budget.mutex.Lock()
-		defer budget.mutex.Unlock()
-		return budget.bytes > 0
-	})
-	nodes[2].Send(&testMessage{Data: make([]byte, 1<<20)}, 0)
-	require.EqualValues(t, 2, nodes[0].receiveMessage(t).from)
-	require.Empty(t, nodes[0].listConnections(1))
+	const completeSize = 1 << 20
+	for _, incompleteSize := range []int{protocol.MaxMessageSize, 4 * maxFragmentSize} {
+		nodes := startNodes(t, 3, func(_ int, transport *Transport) { transport.receiving.limit = completeSize })
+		_, err := getStream(t, nodes[1], nodes[0]).Write(append(frameHeader{kind: testKind, size: incompleteSize}.appendTo(nil), make([]byte, maxFragmentSize)...))
+		require.NoError(t, err)
+		budget := &nodes[0].receiving
+		waitUntil(t, func() bool {
+			budget.mutex.Lock()
+			defer budget.mutex.Unlock()
+			return budget.bytes > 0
+		})
+		nodes[2].Send(&testMessage{Data: make([]byte, completeSize)}, 0)
+		require.EqualValues(t, 2, nodes[0].receiveMessage(t).from)
+		require.Empty(t, nodes[0].listConnections(1))
+	}
 }
 
 func TestInvalidMessagesThrottleOnlyTheirSender(t *testing.T) {
