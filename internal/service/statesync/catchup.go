@@ -24,7 +24,8 @@ func (c *Chain) startCatchUp() {
 		return
 	}
 	finalHeight := c.state.Header().Height
-	isWithinReach := record.Head.Height-finalHeight <= maxBlockLag
+	// The last holder of a shard may have only the oldest checkpoint.
+	isWithinReach := finalHeight >= record.Checkpoints[0].Height || record.Head.Height-finalHeight <= maxBlockLag
 	if isWithinReach {
 		c.store.blocks.addFinalHeader(record.Head, record.HeadHash)
 	}
@@ -36,6 +37,10 @@ func (c *Chain) startCatchUp() {
 		c.continueDownload(record)
 	}
 	if isWithinReach && c.imported == nil && (c.download == nil || c.download.isStalled) {
+		if c.download != nil && c.fetcher.requester == c.requester {
+			// A peer that refuses the snapshot may be the only one with the blocks, so it must not lose its rank for them.
+			c.fetcher.requester = c.newRequester()
+		}
 		window := protocol.Height(fetchWindow)
 		if getReplayTime(c.service.root, c.service.self, c.state.Header()) > 0 {
 			window = maxRankedSources
@@ -205,6 +210,8 @@ func (c *Chain) finishDownload() {
 	c.policy.recordDownload()
 	c.imported, c.download = state, nil
 	c.requester.cancelRequests()
+	c.fetcher.requester.cancelRequests()
+	c.fetcher.requester = c.requester // The snapshot's sources hold a lease on the blocks after it.
 	c.store.partial.commitSnapshot(finished.header)
 }
 

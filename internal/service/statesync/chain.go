@@ -74,13 +74,17 @@ func newChain(service *Service, opened *replica, onFinal func(*ledger.Execution)
 		lastSyncTime:       loop.Elapsed(),
 		checkpointDeadline: loop.Elapsed() + service.config.Parameters.LeaderTimeout,
 	}
-	c.requester = &requester{loop: loop, onExpiry: c.advanceState, sources: &sourceSelector{
-		random:       loop.Random(),
-		listHolders:  func() [][]protocol.ValidatorID { return listHolders(service.root, service.self, opened) },
-		listRegistry: func() [][]protocol.ValidatorID { return listRegistry(service.root, service.self) },
-	}}
+	c.requester = c.newRequester()
 	c.fetcher = fetcher{store: c.store, requester: c.requester}
 	return c
+}
+
+func (c *Chain) newRequester() *requester {
+	return &requester{loop: c.loop, onExpiry: c.advanceState, sources: &sourceSelector{
+		random:       c.loop.Random(),
+		listHolders:  func() [][]protocol.ValidatorID { return listHolders(c.service.root, c.service.self, c.replica) },
+		listRegistry: func() [][]protocol.ValidatorID { return listRegistry(c.service.root, c.service.self) },
+	}}
 }
 
 // GetFinalState returns the state that onFinal last reported, or nil before the first report.
@@ -120,6 +124,7 @@ func (c *Chain) Close() {
 		c.isClosed, c.imported, c.staged = true, nil, nil
 		c.discardDownload()
 		c.requester.cancelRequests()
+		c.fetcher.requester.cancelRequests()
 		c.replica.chain, c.replica.isRebuilding = nil, false
 		c.store.writer.removePace() // A closed shard keeps no state in memory.
 	}

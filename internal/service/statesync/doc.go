@@ -44,6 +44,7 @@
 //   - Damaged snapshot: It is kept as *.damaged until it is replaced. An older snapshot is used if there is one;
 //     otherwise one is downloaded.
 //   - Damage found while running: The data is not served. The current state is written as a new snapshot.
+//   - A read that fails with EIO: It counts as damage.
 //   - Other I/O error, failed fsync, full disk: The validator stops without voting, and recovers at the next start.
 //   - Intact file of another format version or network: The validator refuses to start and keeps the file.
 //
@@ -51,6 +52,8 @@
 //
 //   - Snapshots: The newest complete one; in a committee of up to 4, also that of the previous checkpoint.
 //   - A snapshot that a peer is syncing from: For a lease of 20 s after each request, up to a maximum age.
+//     Only the newest three are leased.
+//   - Blocks that this validator must archive: Until their segment is durable, even in a shard that it has left.
 //   - Final blocks: From the oldest kept snapshot, and at least from the previous checkpoint.
 //   - Non-final blocks: Until their term ends, or another block is final at their height.
 //   - A shard that the validator has left: Until a block of a later epoch than all of its data is final (S16).

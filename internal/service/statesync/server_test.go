@@ -42,7 +42,7 @@ func TestUnboundedGrowthFromRenewedLeases(t *testing.T) {
 		}
 		n.runEpochs(1, 2, source)
 	}
-	require.Len(t, source.listFiles(snapshotSuffix), maxLeaseEpochs)
+	require.Len(t, source.listFiles(snapshotSuffix), 2+maxLeasedSnapshots)
 }
 
 func TestOutOfRangeMessagesChangeNothing(t *testing.T) {

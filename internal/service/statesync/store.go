@@ -23,6 +23,9 @@ const (
 	// maxLeaseEpochs and maxBlockLag bound the age of a leased snapshot, and so the disk that peers can pin.
 	maxLeaseEpochs = 8
 	maxBlockLag    = 2 * protocol.CheckpointLogSize / protocol.MinLoggedBlockSize
+	// maxLeasedSnapshots bounds the outdated snapshots that all peers together pin. The newest are kept, so faulty peers
+	// cannot end a download before three more checkpoints have passed.
+	maxLeasedSnapshots = 3
 )
 
 // store holds one shard's snapshots and blocks. Invariant: each state that was reported as final can be
@@ -229,7 +232,7 @@ func (s *store) removeSnapshot(removed *snapshot, removeFile func(protocol.Heigh
 // the oldest of them or from the previous checkpoint.
 func (s *store) pruneData(root *rootchain.State) {
 	record := root.Shards[s.shard]
-	head, hasNewerDurable := record.Head, false
+	head, hasNewerDurable, leasedCount := record.Head, false, 0
 	for _, candidate := range slices.Backward(slices.Clone(s.snapshots)) {
 		header := candidate.header
 		if !candidate.isOutdated && header.Height < getSnapshotFloor(record) {
@@ -238,7 +241,11 @@ func (s *store) pruneData(root *rootchain.State) {
 		}
 		isLeased := s.loop.Elapsed() < candidate.leaseExpiry &&
 			head.Epoch < header.Epoch+maxLeaseEpochs && head.Height < header.Height+maxBlockLag
-		if hasNewerDurable && !isLeased && candidate.isOutdated {
+		switch {
+		case !hasNewerDurable || !candidate.isOutdated:
+		case isLeased && leasedCount < maxLeasedSnapshots:
+			leasedCount++
+		default:
 			s.removeSnapshot(candidate, s.deleteSnapshot)
 		}
 		hasNewerDurable = hasNewerDurable || candidate.isDurable()

@@ -1,0 +1,77 @@
+package statesync
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/lab/knownbug"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestRetainedBlocksOutlastPruningRestartsAndTheHandover(t *testing.T) {
+	n := newTestNetwork(t, 1, 2, 2, 0)
+	leaver, stayer := n.validators[0], n.validators[1]
+	retainBlocks := func(maxBytes uint64) {
+		leaver.service.RetainBlocks(0, func(height protocol.Height) bool { return height <= 3 }, maxBytes)
+	}
+	retainBlocks(1 << 20)
+	n.runEpochs(5, 4, n.validators...)
+	leaver.cutPower()
+	leaver.startService(n.rootsByHead[0])
+	retainBlocks(1 << 20)
+	n.runEpochs(3, 4, stayer)
+	require.Empty(t, leaver.listFiles(snapshotSuffix))
+	child := n.rootsByHead[4].Shards[0].Head
+	parent, blocks := leaver.service.ReadAncestors(child, 2, 1<<20)
+	require.Len(t, blocks, 2)
+	require.Equal(t, []protocol.Hash{parent.Hash(), child.Parent}, []protocol.Hash{blocks[0].Header.Parent, blocks[1].Header.Hash()})
+
+	retainBlocks(1)
+	n.runRounds(1)
+	require.Empty(t, leaver.fs.ListFiles())
+}
+
+func TestLastHolderHandsOverFromTheOldestCheckpoint(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, 1, 9, 1, 0)
+	holder, successor := n.validators[0], n.validators[1]
+	holder.chain.Close() // It writes no further snapshot, as a member that skips two checkpoints.
+	for range maxBlockLag + 100 {
+		execution, _ := n.tip.Build(n.ledger.Root, ledger.Draft{Term: n.getRecord().Term.Number})
+		n.tip, n.unfinalized = execution.State, append(n.unfinalized, execution)
+		require.True(t, holder.chain.store.addBlock(&execution.Block.Header, execution.State.HeaderHash(), codec.Encode(&execution.Block.Body)))
+	}
+	n.finalizeBlocks()
+	require.Len(t, n.getRecord().Checkpoints, 3)
+	require.Zero(t, n.getRecord().Checkpoints[0].Height)
+	successor.openChain()
+	n.requireSynced(5*time.Minute, successor)
+}
+
+// The joiner executes a block in about two rounds, so no download brings it to the head.
+func TestSlowValidatorReachesTheHeadUnderLoad(t *testing.T) {
+	n := newTestNetwork(t, 1, 2, 1, 0)
+	source, joiner := n.validators[0], n.validators[1]
+	n.runEpochs(1, 40, source)
+	n.enableLoadPolicy(5 * time.Second)
+	joiner.service.loop = slowHost{joiner.service.loop}
+	joiner.openChain()
+	var hasCaughtUp bool
+	joiner.onFinal = func(execution *ledger.Execution) {
+		hasCaughtUp = execution.State.Header().Height+protocol.MaxPipelineDepth >= n.getRecord().Head.Height
+	}
+	n.runEpochs(8, 80, source)
+	require.NotNil(t, joiner.final)
+	knownbug.Expect(t, "K11", func(t testing.TB) { require.True(t, hasCaughtUp) })
+}
+
+type slowHost struct{ host.Host }
+
+func (h slowHost) RunBackground(work, done func()) {
+	h.Host.RunBackground(work, func() { h.After(2*roundDuration, done) })
+}
