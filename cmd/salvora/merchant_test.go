@@ -82,11 +82,15 @@ func testKilledPayouts(t *testing.T, c *cluster.Cluster) {
 }
 
 func testAmbiguousPayouts(t *testing.T, c *cluster.Cluster) {
-	payee, _ := preparePayment(t, c)
+	payee, payment := preparePayment(t, c)
 	t.Setenv("HOME", t.TempDir())
 	t.Setenv("XDG_CONFIG_HOME", "")
 	directory, err := os.Getwd()
 	require.NoError(t, err)
+	// A payout ends before its credits settle. They have settled once a later payment to the same payee has.
+	settleCredits := func() {
+		clitest.RunCommand(t, append(payment, "--key", filepath.Join(directory, "payer.json"), "--amount", "1000")...)
+	}
 	path, text := filepath.Join(directory, "salaries.csv"), "to,amount\n"+payee+",100\n"
 	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 	arguments := []string{"pay", "--dir", c.Directory, "--key", filepath.Join(directory, "payer.json"), "--file", path, "--outcomes", path + ".outcomes"}
@@ -97,14 +101,16 @@ func testAmbiguousPayouts(t *testing.T, c *cluster.Cluster) {
 	require.Contains(t, readText(t, path+".outcomes"), ",paid,")
 	require.NoError(t, os.WriteFile("april.csv", []byte(text), 0o600))
 	clitest.RequireFailure(t, "equals a payment of another file", append(arguments, "--file", "april.csv", "--record", filepath.Join(directory, "2027-03"))...)
-	requireBalance(t, c, payee, "100")
+	settleCredits()
+	requireBalance(t, c, payee, "1100")
 
 	clitest.RunCommand(t, append(arguments, "--record", "2027-04")...)
 	clitest.RunCommand(t, append(arguments, "--new")...)
 	require.NoError(t, os.WriteFile(path, []byte(text+payee+",7\n"), 0o600))
 	clitest.RequireFailure(t, "pass --resume", arguments...)
 	clitest.RunCommand(t, append(arguments, "--resume")...)
-	requireBalance(t, c, payee, "307")
+	settleCredits()
+	requireBalance(t, c, payee, "2307")
 }
 
 func testResumedProof(t *testing.T, c *cluster.Cluster) {
