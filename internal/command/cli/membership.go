@@ -24,6 +24,7 @@ func newValidatorGroup() *cobra.Command {
 	group.AddCommand(
 		newValidatorInitCommand(),
 		newFirstStartCommand(),
+		newResumeCommand(),
 		newOperatorCommand("join", "Pay the bond and register, or publish changed addresses", defaultMembershipTimeout, (*operator.Operator).Join),
 		newOperatorCommand("exit", "Give up the seat for good; the bond returns after its lock", defaultMembershipTimeout, (*operator.Operator).Exit),
 		newOperatorCommand("status", "Show the seat, the bond and the account", defaultReadTimeout, (*operator.Operator).GetStatus),

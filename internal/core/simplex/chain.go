@@ -51,6 +51,8 @@ type Config struct {
 	Logger      *slog.Logger
 	// InvalidVoters outlives the epochs.
 	InvalidVoters voting.InvalidVoters
+	// HasLostVotes is true while Log may lack a vote that can still matter (S6).
+	HasLostVotes bool
 	// Fail stops the validator.
 	Fail func(error)
 }

@@ -53,10 +53,15 @@ func (r *Restart) IsFinished() bool {
 // notarization of each final block, so this holds for any block above the polled view. No later epoch had begun then.
 func (r *Restart) IsCaughtUp() bool { return r.voter.chain.GetAppliedView() > r.polledView }
 
+// HasPassedHorizon reports whether a final block follows every vote that an earlier process can have cast.
+func (r *Restart) HasPassedHorizon() bool {
+	return r.IsCaughtUp() && (!r.voter.chain.IsMember || !r.voter.IsAbstaining(r.voter.chain.GetAppliedView()))
+}
+
 // ImportResult sets the horizon from the first result that covers the nonce.
 //
-// If a quorum is blocked, the other members cannot pass the horizon, so the voter resumes from its log. A
-// disk that has lost a finalize vote then counts as faulty.
+// If a quorum is blocked, the other members cannot pass the horizon, so the voter resumes from its log, unless
+// that log may have lost a finalize vote.
 func (r *Restart) ImportResult(result *PollResult) error {
 	voter, chain, subject := r.voter, r.voter.chain, &result.Subject
 	if r.IsFinished() || r.HasHorizon() && !result.IsBlocked {
@@ -71,7 +76,7 @@ func (r *Restart) ImportResult(result *PollResult) error {
 	if !r.HasHorizon() {
 		r.polledView, voter.horizon = subject.View, GetRunEnd(subject.View+1)+protocol.RootRunLength
 	}
-	voter.isResumed = result.IsBlocked
+	voter.isResumed = result.IsBlocked && !chain.config.HasLostVotes
 	return nil
 }
 
@@ -86,10 +91,11 @@ func (r *Restart) LowerHorizon() {
 }
 
 // SignPoll attests that the member holds no certificate above the view of subject. With isBlocked, it also
-// attests that the member abstains or sees no progress.
+// attests that the member abstains or sees no progress. A member that has lost votes attests nothing.
 func (v *Voter) SignPoll(subject PollSubject, isBlocked bool) *PollVote {
 	highestView := v.chain.GetHighestView()
-	if v.chain.Epoch < v.log.recoveredEpoch || subject.Epoch != v.chain.Epoch || subject.View < highestView || subject.View > highestView+PollViews {
+	if v.chain.config.HasLostVotes || v.chain.Epoch < v.log.recoveredEpoch || subject.Epoch != v.chain.Epoch ||
+		subject.View < highestView || subject.View > highestView+PollViews {
 		return nil
 	}
 	return &PollVote{Subject: subject, IsBlocked: isBlocked, Signature: v.signer.SignRootPoll(subject.Epoch, subject.View, subject.NonceRoot, isBlocked)}

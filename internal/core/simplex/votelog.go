@@ -51,8 +51,10 @@ type VoteLog struct {
 	blocks storage.DeltaCoder
 	// recoveredEpoch is the highest epoch that the log held when it was opened.
 	recoveredEpoch protocol.Epoch
-	onFailure      func(error)
-	hasFailed      bool
+	// highestKey is that of any record, and syncedKey that of a durable one.
+	highestKey, syncedKey uint64
+	onFailure             func(error)
+	hasFailed             bool
 }
 
 // OpenVoteLog opens the log in fs. onFailure receives the first storage error; nothing is signed afterwards.
@@ -63,13 +65,19 @@ func OpenVoteLog(fs storage.FS, onFailure func(error)) (*VoteLog, error) {
 	}
 	l := &VoteLog{log: log, onFailure: onFailure}
 	err = log.Replay(func(key uint64, _ storage.Location, _ []byte) error {
-		l.recoveredEpoch = max(l.recoveredEpoch, protocol.Epoch(key>>logViewBits))
+		l.highestKey = max(l.highestKey, key)
 		return nil
 	})
 	if err != nil {
 		return nil, fmt.Errorf("scan root vote log: %w", err)
 	}
+	l.recoveredEpoch, l.syncedKey = protocol.Epoch(l.highestKey>>logViewBits), l.highestKey
 	return l, nil
+}
+
+// GetSyncedPosition returns the highest position of a durable record.
+func (l *VoteLog) GetSyncedPosition() Position {
+	return Position{protocol.Epoch(l.syncedKey >> logViewBits), protocol.View(l.syncedKey & (1<<logViewBits - 1))}
 }
 
 func getLogKey(epoch protocol.Epoch, view protocol.View) uint64 {
@@ -96,6 +104,7 @@ func (l *VoteLog) replayEpoch(epoch protocol.Epoch, visit func(*logRecord)) {
 
 func (l *VoteLog) appendRecord(epoch protocol.Epoch, view protocol.View, record *logRecord) {
 	key := getLogKey(epoch, view)
+	l.highestKey = max(l.highestKey, key)
 	if record.Block != nil {
 		record.BlockDelta = l.blocks.Encode(key, codec.Encode(record.Block))
 	}
@@ -103,9 +112,11 @@ func (l *VoteLog) appendRecord(epoch protocol.Epoch, view protocol.View, record 
 	l.checkError(err)
 }
 
-// sync reports whether every record appended so far is durable.
-func (l *VoteLog) sync() bool {
-	l.checkError(l.log.Sync())
+// Sync reports whether every record appended so far is durable.
+func (l *VoteLog) Sync() bool {
+	if l.checkError(l.log.Sync()); !l.hasFailed {
+		l.syncedKey = l.highestKey
+	}
 	return !l.hasFailed
 }
 

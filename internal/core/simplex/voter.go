@@ -161,7 +161,7 @@ func (v *Voter) recordVote(statement Statement) {
 }
 
 func (v *Voter) syncLog() bool {
-	if !v.log.sync() {
+	if !v.log.Sync() {
 		return false
 	}
 	v.syncedFinalizes, v.unsyncedFinalizes = append(v.syncedFinalizes, v.unsyncedFinalizes...), nil

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 
 	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/internal/service/rootnode"
+	"github.com/salvora/salvora/protocol"
 )
 
 // firstStartFileName is the empty file in the data directory that permits votes from genesis. It is lost with
@@ -29,4 +31,13 @@ func PermitFirstStart(dataDirectory string) error {
 func isFirstStartPermitted(dataDirectory string) bool {
 	_, err := os.Stat(filepath.Join(dataDirectory, firstStartFileName))
 	return err == nil
+}
+
+// PermitResume stores a rootnode.ResumePermit for the validator that uses dataDirectory.
+func PermitResume(dataDirectory string, height protocol.RootHeight, excluded []protocol.ValidatorID) error {
+	err := rootnode.WriteResumePermit(storage.NewUnlockedDirectory(dataDirectory), &rootnode.ResumePermit{Height: height, Excluded: excluded})
+	if err != nil {
+		return fmt.Errorf("write the permit to %s: %w", dataDirectory, err)
+	}
+	return nil
 }

@@ -116,7 +116,10 @@ func Run(ctx context.Context, config *Config, logOutput io.Writer, options Optio
 			cleanup()
 		}
 	}()
-	if err := n.start(ctx); err != nil {
+	if err := n.start(ctx); err != nil && ctx.Err() != nil {
+		n.logger.Info("validator is stopping before it has started", "cause", err)
+		return nil
+	} else if err != nil {
 		return err
 	}
 	n.logger.Info("validator started", "peer_address", config.PeerListenAddress, "api_address", config.APIListenAddress)
@@ -270,6 +273,7 @@ func (n *node) buildValidator(directory *storage.Directory, access Access) (http
 		OnUpdate:        n.observeRoot,
 	}
 	config.IsFirstStartPermitted, config.LockID = isFirstStartPermitted(n.config.DataDirectory), directory.GetLockID()
+	config.DirectoryID = getFileID(filepath.Join(n.config.DataDirectory, networkFileName))
 	cores, err := validator.New(config)
 	if err != nil {
 		return nil, err
@@ -316,12 +320,6 @@ func (n *node) observeRoot(update *rootchain.Update) {
 	n.loops.gate.isEnabled.Store(runtime.GOMAXPROCS(0) == 1 && rootnode.NeedsPriority(update, n.identity.ID))
 	if n.peers.updateFrom(update.State) {
 		n.applyEndpoints()
-	}
-	// A validator that has caught up in epoch 0 holds the chain, and may help to resume it after a restart.
-	if update.State.Epoch == 0 && update.SyncedHeight > 0 && update.SyncedHeight == update.State.Height {
-		if err := PermitFirstStart(n.config.DataDirectory); err != nil {
-			n.loops.cancel(err)
-		}
 	}
 	n.earnings.ObserveState(update.State)
 	if n.options.OnUpdate != nil {

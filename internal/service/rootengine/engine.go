@@ -58,11 +58,6 @@ type EpochConfig struct {
 	Relays []protocol.ValidatorID
 	// HasEnded is true if this validator reached a later epoch before it lost data. It then never votes.
 	HasEnded bool
-	// MayHaveEnded is true if this validator has no record of the epoch. It then votes only after a poll
-	// that a validator with such a record has collected.
-	MayHaveEnded bool
-	// HasMarker is true if this validator has kept the file that would show a later epoch.
-	HasMarker bool
 	// IsAmongSlowest lets this member stop voting while it is overloaded. It must hold for well under
 	// a third of the members.
 	IsAmongSlowest bool
@@ -128,9 +123,7 @@ func New(loop host.Host, fs storage.FS, signer *voting.Signer, network protocol.
 		return nil
 	})
 	registerHandler(e, func(i *instance, from protocol.ValidatorID, query *simplex.Query) error {
-		if !i.recovery.lacksRecord() {
-			i.poller.handleQuery(from, query)
-		}
+		i.poller.handleQuery(from, query)
 		return nil
 	})
 	registerHandler(e, func(i *instance, from protocol.ValidatorID, vote *simplex.PollVote) error {

@@ -32,10 +32,6 @@ func (r *recovery) isCaughtUp() bool { return r.restart == nil || r.restart.IsCa
 
 func (r *recovery) hasHorizon() bool { return r.restart == nil || r.restart.HasHorizon() }
 
-// lacksRecord reports whether nothing has shown this validator that the epoch is current. It then collects no poll, and
-// signs one only with its marker and a final block: a faulty collector can replay the blocks of an epoch that has ended.
-func (r *recovery) lacksRecord() bool { return r.config.MayHaveEnded && !r.hasHorizon() }
-
 // checkSuspended reports whether this validator must sign nothing. A nonce bounds the votes of another
 // process only if it is drawn after that process has stopped.
 func (r *recovery) checkSuspended() bool {
@@ -75,7 +71,7 @@ func (r *recovery) lowerHorizon() {
 // answerPoll signs subject. A member without a horizon may have an old log, so it first signs only as blocked:
 // on a running chain, its horizon then comes from a quorum without it.
 func (r *recovery) answerPoll(collector protocol.ValidatorID, subject simplex.PollSubject) {
-	if r.checkSuspended() || r.lacksRecord() && (r.chain.GetAppliedView() == 0 || !r.config.HasMarker) {
+	if r.checkSuspended() {
 		return
 	}
 	sendVote := func(isBlocked bool) {
@@ -97,10 +93,6 @@ func (r *recovery) describeWait() string {
 	switch {
 	case !r.isCaughtUp() && r.application.HasDuplicate():
 		return "another process with this validator's keys to stop"
-	case r.config.HasEnded:
-		return fmt.Sprintf("a peer with an epoch after %d, because data_directory is empty or old", r.chain.Epoch)
-	case r.lacksRecord():
-		return `a peer of a running network, because data_directory is empty; if the network has never run, each founder must run "salvora validator first-start"`
 	case !r.hasHorizon():
 		return fmt.Sprintf("%s to confirm this start through one of validators %v", quorum, collectors)
 	default:

@@ -17,9 +17,8 @@ const maxReplaySize = 32 << 20
 
 // checkpointer saves states off the root loop, and then prunes the blocks that recovery no longer needs.
 type checkpointer struct {
-	loop   host.Host
-	store  *store
-	marker *epochMarker
+	loop  host.Host
+	store *store
 
 	savedEpoch  protocol.Epoch
 	savedHeight protocol.RootHeight
@@ -32,16 +31,15 @@ type checkpointer struct {
 	fileHeights map[string]protocol.RootHeight
 }
 
-func newCheckpointer(loop host.Host, store *store, marker *epochMarker) *checkpointer {
+func newCheckpointer(loop host.Host, store *store) *checkpointer {
 	return &checkpointer{
-		loop: loop, store: store, marker: marker, savedEpoch: store.recoveredEpoch, savedHeight: store.recoveredHeight,
+		loop: loop, store: store, savedEpoch: store.recoveredEpoch, savedHeight: store.recoveredHeight,
 		fileHeights: map[string]protocol.RootHeight{},
 	}
 }
 
 // observeHead schedules a save if one is due. The random delay keeps the validators from all writing at once.
 func (c *checkpointer) observeHead() {
-	c.marker.raiseEpoch(c.savedEpoch)
 	newest := c.store.snapshot.state
 	if !c.isScheduled && newest.Height != c.savedHeight && (newest.Epoch != c.savedEpoch || c.store.replaySize >= maxReplaySize) {
 		maxDelay := min(newest.Parameters.EpochDuration, newest.Parameters.ShortEpochDuration) / 2

@@ -44,15 +44,16 @@ type cluster struct {
 }
 
 type testValidator struct {
-	id         protocol.ValidatorID
-	fs         *storagetest.MemoryFS
-	keyFS      *storagetest.MemoryFS
-	process    *hosttest.Node
-	node       *Node
-	last       *rootchain.Update
-	wait       string
-	isRestored bool // The validator has no permission for a first start.
-	lockID     uint64
+	id          protocol.ValidatorID
+	fs          *storagetest.MemoryFS
+	keyFS       *storagetest.MemoryFS
+	process     *hosttest.Node
+	node        *Node
+	last        *rootchain.Update
+	wait        string
+	isRestored  bool // The validator has no permission for a first start.
+	lockID      uint64
+	directoryID uint64
 	// lags holds, for each update, the time since any validator first announced that height.
 	lags []time.Duration
 	// interceptResponse, if set, replaces the sending of each SyncResponse and BlockShare.
@@ -100,6 +101,7 @@ func (c *cluster) startValidators(validators ...*testValidator) {
 			Signer:                c.NewSigner(v.id),
 			IsFirstStartPermitted: !v.isRestored,
 			LockID:                v.lockID,
+			DirectoryID:           v.directoryID,
 			OnWait:                func(description string) { v.wait = description },
 			OnUpdate: func(update *rootchain.Update) {
 				c.checkUpdate(v, update, startHeight)

@@ -19,9 +19,7 @@ func buildEpochConfig(opening *rootchain.State, self protocol.ValidatorID, marke
 			Anchor:      simplex.Anchor{Hash: opening.BlockHash, Height: opening.Height, Timestamp: opening.Timestamp},
 		},
 		Relays:         listSourcePool(opening.Assignment),
-		HasEnded:       opening.Epoch < marker.epoch,
-		MayHaveEnded:   opening.Epoch == 0 && !marker.isFirstStartPermitted,
-		HasMarker:      marker.exists,
+		HasEnded:       opening.Epoch < marker.Final.Epoch,
 		IsAmongSlowest: opening.Assignment.Root.HasMember(self) && isAmongSlowest(opening, self),
 	}
 }

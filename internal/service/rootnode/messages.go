@@ -1,6 +1,7 @@
 package rootnode
 
 import (
+	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/service/broadcast"
@@ -14,6 +15,8 @@ const (
 	kindUnsubscribe
 	kindSubscribe
 	kindBlockShare
+	kindHeadQuery
+	kindHeadReport
 )
 
 const (
@@ -143,4 +146,30 @@ type Checkpoint struct {
 func (p *Checkpoint) Code(c *codec.Codec) {
 	codec.Required(c, &p.Block)
 	c.Bytes(&p.State, protocol.MaxMessageSize)
+}
+
+// headQuery asks any validator for a headReport.
+type headQuery struct{ Nonce uint64 }
+
+// Kind implements host.Message.
+func (*headQuery) Kind() host.Kind { return kindHeadQuery }
+
+// Code implements codec.Value.
+func (q *headQuery) Code(c *codec.Codec) { codec.Uint(c, &q.Nonce) }
+
+// headReport states that the sender knows of no notarized block after Position.
+type headReport struct {
+	Nonce     uint64
+	Position  simplex.Position
+	IsPolling bool // The sender is a root member that has lost its votes.
+}
+
+// Kind implements host.Message.
+func (*headReport) Kind() host.Kind { return kindHeadReport }
+
+// Code implements codec.Value.
+func (r *headReport) Code(c *codec.Codec) {
+	codec.Uint(c, &r.Nonce)
+	r.Position.Code(c)
+	c.Bool(&r.IsPolling)
 }

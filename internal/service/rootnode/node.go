@@ -34,6 +34,8 @@ type Config struct {
 	IsFirstStartPermitted bool
 	// LockID is equal only for processes that cannot run at the same time.
 	LockID uint64
+	// DirectoryID differs for a copy of FS.
+	DirectoryID uint64
 }
 
 // Node is the root chain of one validator. All methods but GetTransitions must run on Config.Loop.
@@ -44,7 +46,8 @@ type Node struct {
 	onUpdate func(*rootchain.Update)
 
 	store        *store
-	marker       *epochMarker
+	voteLoss     *voteLossTracker
+	headPoller   *headPoller
 	checkpointer *checkpointer
 	server       *server
 	follower     *follower
@@ -70,11 +73,10 @@ func New(config Config) (*Node, error) {
 	state, headers := store.head.state, newHeaderCache(bls)
 	n := &Node{
 		loop: loop, self: self, signer: config.Signer, onUpdate: config.OnUpdate, store: store,
-		marker:   loadEpochMarker(&config),
 		server:   newServer(loop, self, store),
 		follower: newFollower(loop, self, store),
 	}
-	n.checkpointer = newCheckpointer(loop, store, n.marker)
+	n.checkpointer = newCheckpointer(loop, store)
 	n.beacon = beacon.New(beacon.Config{
 		Loop: loop, Network: state.Network, Signer: config.Signer, SubmitAction: n.SubmitAction,
 		ListRelays: func() []protocol.ValidatorID { return n.engine.GetUpcomingLeaders(rootengine.MonitorCount) },
@@ -88,8 +90,14 @@ func New(config Config) (*Node, error) {
 	if n.engine, err = rootengine.New(n.proposals, config.FS, config.Signer, state.Network, state.Parameters, n.application); err != nil {
 		return nil, fmt.Errorf("recover root consensus: %w", err)
 	}
+	if n.voteLoss, err = openVoteLossTracker(&config, store, n.engine); err != nil {
+		return nil, err
+	}
+	n.headPoller = &headPoller{voteLossTracker: n.voteLoss, self: self, application: n.application, isFirstStartPermitted: config.IsFirstStartPermitted}
+	host.Handle(loop, n.headPoller.handleQuery)
+	host.Handle(loop, n.headPoller.handleReport)
 	n.submitter = &submitter{loop: loop, self: self, getUpcomingLeaders: n.engine.GetUpcomingLeaders, state: state, cancelTimer: func() {}}
-	n.stalls = &stallReporter{loop: loop, store: store, engine: n.engine, onWait: config.OnWait}
+	n.stalls = &stallReporter{loop: loop, store: store, engine: n.engine, headPoller: n.headPoller, onWait: config.OnWait}
 	n.importer = &importer{
 		loop: loop, bls: bls, store: store, follower: n.follower,
 		commitBlock: n.commitBlock, commitCheckpoint: n.commitCheckpoint,
@@ -110,6 +118,8 @@ func (n *Node) Start() {
 	n.importer.isStarted = true
 	host.Repeat(n.loop, leaseInterval, func() {
 		n.application.renewLease()
+		n.headPoller.runTick()
+		n.voteLoss.updateMarker()
 		n.stalls.checkProgress()
 		n.checkpointer.saveIfDue()
 	})
@@ -149,6 +159,9 @@ func (n *Node) GetTransitions(from protocol.Epoch, limit int) []*protocol.EpochT
 	}
 	return transitions
 }
+
+// HasLostVotes reports whether the vote log may lack a vote that can still matter (S6).
+func (n *Node) HasLostVotes() bool { return !n.voteLoss.IsComplete }
 
 func (n *Node) handleSubmission(from protocol.ValidatorID, submission *Submission) error {
 	n.application.pool.addItems(from, &submission.Items)
@@ -217,7 +230,7 @@ func (n *Node) startEpoch() {
 	opening := n.store.opening.state
 	n.loop.KeepConnected("root relays", listConnectedRelays(opening.Assignment, n.self))
 	n.application.renewLease()
-	n.engine.StartEpoch(buildEpochConfig(opening, n.self, n.marker))
+	n.engine.StartEpoch(buildEpochConfig(opening, n.self, n.voteLoss.marker))
 }
 
 // observeHead passes the stored head to the components that depend on it.
@@ -226,6 +239,9 @@ func (n *Node) observeHead() {
 	if block := n.store.head.block; block != nil {
 		n.engine.ObserveFinal(block.Proof)
 		n.observeQuorum(block.Proof)
+	}
+	if !n.voteLoss.IsComplete && n.engine.HasPassedHorizon() {
+		n.voteLoss.endLoss()
 	}
 	n.application.observeFinal(state)
 	n.submitter.observeFinal(state)

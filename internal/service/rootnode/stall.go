@@ -1,6 +1,7 @@
 package rootnode
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/salvora/salvora/internal/platform/host"
@@ -12,10 +13,11 @@ const stallLogInterval = 30 * time.Second
 
 // stallReporter names what the validator waits for while it applies no block for a RootTimeout, or has not caught up.
 type stallReporter struct {
-	loop   host.Host
-	store  *store
-	engine *rootengine.Engine
-	onWait func(description string)
+	loop       host.Host
+	store      *store
+	engine     *rootengine.Engine
+	headPoller *headPoller
+	onWait     func(description string)
 
 	height       protocol.RootHeight
 	progressTime time.Duration // When checkProgress first saw height.
@@ -28,7 +30,7 @@ func (r *stallReporter) checkProgress() {
 		r.height, r.progressTime = height, now
 	}
 	if now-r.progressTime > r.store.head.state.Parameters.RootTimeout || !r.engine.IsCaughtUp() {
-		description = r.engine.DescribeWait()
+		description = cmp.Or(r.headPoller.describeWait(), r.engine.DescribeWait())
 	}
 	if description != "" && now >= r.nextLogTime {
 		r.nextLogTime = now + stallLogInterval

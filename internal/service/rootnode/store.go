@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
@@ -224,4 +225,13 @@ func (s *store) readBlocks(from protocol.RootHeight) (blocks []*FinalBlock, err 
 // getProgress returns the request for whatever follows the stored data.
 func (s *store) getProgress() SyncRequest {
 	return SyncRequest{Height: s.head.state.Height, Epoch: s.head.state.Epoch, TransitionCount: s.transitions.getCount()}
+}
+
+// getHeadPosition returns view 0 for the state that opens an epoch.
+func (s *store) getHeadPosition() simplex.Position {
+	position := simplex.Position{Epoch: s.head.state.Epoch}
+	if block := s.head.block; block != nil && block.Proof.Header.Epoch == position.Epoch {
+		position.View = block.Proof.Header.View
+	}
+	return position
 }

@@ -41,7 +41,7 @@ func getFinalState(update *rootchain.Update) finalState {
 
 // storeChain stores the blocks after the head as a member does, and returns the last durable height.
 func storeChain(s *store, chain *rootchaintest.Chain) (durableHeight protocol.RootHeight, err error) {
-	checkpoints := newCheckpointer(nil, s, nil)
+	checkpoints := newCheckpointer(nil, s)
 	for _, update := range chain.Updates[s.head.state.Height+1:] {
 		if err := s.appendBlock(getFinalState(update), true); err != nil {
 			return durableHeight, err

@@ -34,9 +34,9 @@ type Config struct {
 	Addresses   Addresses
 	BLS         crypto.BLS
 	LoadGenesis func(protocol.ShardID) (*ledger.State, error)
-	// IsFirstStartPermitted and LockID are those of rootnode.Config.
+	// IsFirstStartPermitted, LockID and DirectoryID are those of rootnode.Config.
 	IsFirstStartPermitted bool
-	LockID                uint64
+	LockID, DirectoryID   uint64
 	// RootGenesis, if set, replaces the root state that New derives from Genesis.
 	RootGenesis *rootchain.State
 	// ProbeDifficulty is probe.Config.Difficulty.
@@ -92,6 +92,7 @@ func New(config Config) (*Validator, error) {
 		Signer:                signer,
 		IsFirstStartPermitted: config.IsFirstStartPermitted,
 		LockID:                config.LockID,
+		DirectoryID:           config.DirectoryID,
 		OnWait:                func(description string) { config.QueryLoop.Post(func() { v.Query.ObserveRootWait(description) }) },
 		OnUpdate: func(update *rootchain.Update) {
 			config.QueryLoop.Post(func() {

@@ -6,7 +6,6 @@ import (
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
 	"github.com/salvora/salvora/internal/platform/storage"
-	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/internal/service/validator"
 	"github.com/salvora/salvora/protocol"
 )
@@ -14,7 +13,7 @@ import (
 // NewConfig returns the Config, without loops, of validator id of a development network. It uses cryptotest.NewFastBLS.
 func NewConfig(network *genesis.Network, id protocol.ValidatorID, filesystem storage.FS) validator.Config {
 	return validator.Config{
-		FS: filesystem, KeyFS: storagetest.NewMemoryFS(), IsFirstStartPermitted: true,
+		FS: filesystem, KeyFS: filesystem, IsFirstStartPermitted: true,
 		Genesis: network.Genesis, ID: id, Keys: network.Keys[id], BLS: cryptotest.NewFastBLS(),
 		LoadGenesis: func(shard protocol.ShardID) (*ledger.State, error) { return network.States[shard], nil },
 	}

@@ -1,0 +1,41 @@
+package rootengine
+
+import (
+	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/protocol"
+)
+
+// SetVoteLoss sets simplex.Config.HasLostVotes.
+func (e *Engine) SetVoteLoss(hasLostVotes bool) { e.core.HasLostVotes = hasLostVotes }
+
+// GetLoggedPosition returns the highest position of a durable record in the vote log.
+func (e *Engine) GetLoggedPosition() simplex.Position { return e.core.Log.GetSyncedPosition() }
+
+// SyncVoteLog reports whether all logged certificates are durable.
+func (e *Engine) SyncVoteLog() bool { return e.core.Log.Sync() }
+
+// IsStarted reports whether StartEpoch has run, which the methods below require.
+func (e *Engine) IsStarted() bool { return e.instance != nil }
+
+// HasPassedHorizon reports whether a final block follows every vote that an earlier process can have cast.
+func (e *Engine) HasPassedHorizon() bool {
+	restart := e.instance.recovery.restart
+	return restart == nil || restart.HasPassedHorizon()
+}
+
+// GetNotarizedPosition returns the position of a member's highest notarized block, or of a non-member's applied block.
+func (e *Engine) GetNotarizedPosition() simplex.Position {
+	chain := e.instance.chain
+	position := simplex.Position{Epoch: chain.Epoch, View: chain.GetAppliedView()}
+	if chain.IsMember {
+		position.View = max(position.View, chain.NotarizedView)
+	}
+	return position
+}
+
+// SendCertificates sends a member's highest certificates to peer.
+func (e *Engine) SendCertificates(peer protocol.ValidatorID) {
+	if e.instance.chain.IsMember {
+		e.instance.sendHighestCertificates(peer)
+	}
+}

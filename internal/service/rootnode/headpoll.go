@@ -1,0 +1,179 @@
+package rootnode
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// headPollRounds is 2, because a validator that has just resumed may answer before it handles its queued blocks.
+	headPollRounds = 2
+	// maxListedValidators bounds the IDs in a description.
+	maxListedValidators = 16
+)
+
+// ResumePermit is the operator's statement that no validator has a final block above Height. At that height, it
+// replaces the reports of Excluded.
+type ResumePermit struct {
+	Height   protocol.RootHeight
+	Excluded []protocol.ValidatorID
+}
+
+// Code implements codec.Value.
+func (p *ResumePermit) Code(c *codec.Codec) {
+	codec.Uint(c, &p.Height)
+	codec.UintList(c, &p.Excluded, protocol.MaxValidators)
+}
+
+// WriteResumePermit stores permit in the data directory of a validator, which may be running.
+func WriteResumePermit(data storage.FS, permit *ResumePermit) error {
+	return writeRecordFile(data, resumePermitFile, permit)
+}
+
+// headPoller ends a root member's loss of votes while the chain is halted (S6).
+//
+// If a quorum has lost its logs, any single validator may hold the only copy of the last final block. So the member
+// needs a report from every validator, none of which is ahead of it. Reports are not proved: a false low one hides only
+// what its sender alone holds, and a false high one delays like silence.
+type headPoller struct {
+	*voteLossTracker
+	self                  protocol.ValidatorID
+	application           *application
+	isFirstStartPermitted bool
+
+	position   simplex.Position // This member's, when the poll began.
+	nonce      uint64           // 0 while no round is open.
+	roundCount int
+	reports    map[protocol.ValidatorID]*headReport
+	permit     ResumePermit
+}
+
+func (p *headPoller) handleQuery(from protocol.ValidatorID, query *headQuery) error {
+	if p.engine.IsStarted() {
+		p.engine.SendCertificates(from)
+		p.loop.Send(&headReport{Nonce: query.Nonce, Position: p.getKnownPosition(), IsPolling: p.needsReports()}, from)
+	}
+	return nil
+}
+
+// getKnownPosition also counts the epochs of which this validator has only the transitions, or only its marker.
+func (p *headPoller) getKnownPosition() simplex.Position {
+	position := p.engine.GetNotarizedPosition()
+	for _, bound := range []simplex.Position{p.marker.Final, {Epoch: p.store.transitions.getCount()}} {
+		if position.IsBefore(bound) {
+			position = bound
+		}
+	}
+	return position
+}
+
+func (p *headPoller) needsReports() bool {
+	return !p.IsComplete && p.store.head.state.Assignment.Root.HasMember(p.self)
+}
+
+// lacksChain is true at genesis, whose registry omits every validator that has joined.
+func (p *headPoller) lacksChain() bool {
+	return p.store.head.state.Height == 0 && !p.isFirstStartPermitted
+}
+
+// canPoll is false once this member's position has changed, which outdates all reports.
+func (p *headPoller) canPoll() bool {
+	return p.needsReports() && !p.application.HasDuplicate() && p.position == p.engine.GetNotarizedPosition()
+}
+
+func (p *headPoller) runTick() {
+	if !p.canPoll() {
+		p.position, p.nonce, p.roundCount, p.reports = p.engine.GetNotarizedPosition(), 0, 0, nil
+		return
+	}
+	if err := readRecordFile(p.store.fs, resumePermitFile, &p.permit); err != nil {
+		if p.permit = (ResumePermit{}); !errors.Is(err, fs.ErrNotExist) {
+			p.loop.Logger().Warn(`cannot read the permit; repeat "salvora validator resume" as the validator's user`, "error", err)
+		}
+	}
+	if p.nonce == 0 {
+		p.startRound()
+	} else {
+		p.loop.Send(&headQuery{p.nonce}, p.listPending()...)
+	}
+	p.checkReports()
+}
+
+func (p *headPoller) startRound() {
+	p.nonce, p.reports = p.loop.Random().Uint64()|1, map[protocol.ValidatorID]*headReport{}
+	p.roundCount++
+	p.loop.Send(&headQuery{p.nonce}, p.listPending()...)
+}
+
+func (p *headPoller) handleReport(from protocol.ValidatorID, report *headReport) error {
+	if p.nonce == 0 || report.Nonce != p.nonce {
+		return nil
+	}
+	if p.position.IsBefore(report.Position) {
+		p.application.ReportLag(from)
+	}
+	isFirst := p.reports[from] == nil
+	if p.reports[from] = report; isFirst {
+		p.checkReports()
+	}
+	return nil
+}
+
+// listPending returns the validators that have not confirmed position. Two outbound-only validators cannot
+// connect, so such a member instead waits until the reachable members have finished their polls.
+func (p *headPoller) listPending() (pending []protocol.ValidatorID) {
+	state := p.store.head.state
+	isOutboundOnly := state.Validators[p.self].PeerAddress == ""
+	for id := range protocol.ValidatorID(len(state.Validators)) {
+		switch report := p.reports[id]; {
+		case report != nil && !p.position.IsBefore(report.Position) && (!isOutboundOnly || !report.IsPolling):
+		case id == p.self, rootchain.IsRevoked(state, id), isOutboundOnly && state.Validators[id].PeerAddress == "":
+		case p.permit.Height != state.Height || !slices.Contains(p.permit.Excluded, id):
+			pending = append(pending, id)
+		}
+	}
+	return pending
+}
+
+func (p *headPoller) checkReports() {
+	switch {
+	case !p.canPoll() || p.lacksChain() || p.position != p.getKnownPosition() || len(p.listPending()) > 0:
+	case p.roundCount < headPollRounds:
+		p.startRound()
+	default:
+		p.endLoss()
+	}
+}
+
+// describeWait returns "" unless a loss of votes keeps this validator from resuming.
+func (p *headPoller) describeWait() string {
+	switch known := p.getKnownPosition(); {
+	case p.IsComplete || p.application.HasDuplicate():
+		return ""
+	case p.engine.GetNotarizedPosition() != known:
+		return fmt.Sprintf("a peer that has view %d of epoch %d, because data_directory is empty or old; if none exists, move to a new genesis", known.View, known.Epoch)
+	case p.lacksChain():
+		return `a peer of a running network, because data_directory is empty; if the network has never run, each founder must run "salvora validator first-start"`
+	case p.nonce == 0 || !p.canPoll():
+		return ""
+	}
+	var silent, ahead []protocol.ValidatorID
+	for _, id := range p.listPending() {
+		if report := p.reports[id]; report != nil && p.position.IsBefore(report.Position) {
+			ahead = append(ahead, id)
+		} else {
+			silent = append(silent, id)
+		}
+	}
+	return fmt.Sprintf("every validator to confirm root height %d, because this one has lost its votes: %d have not answered %v, and %d claim a later block %v; "+
+		`start them, or run "salvora validator resume" if their data is lost`, p.store.head.state.Height,
+		len(silent), silent[:min(len(silent), maxListedValidators)], len(ahead), ahead[:min(len(ahead), maxListedValidators)])
+}

@@ -1,0 +1,115 @@
+package rootnode
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/platform/storage/storagetest"
+	"github.com/salvora/salvora/protocol"
+)
+
+func (c *cluster) listOthers(excluded ...*testValidator) []*testValidator {
+	return slices.DeleteFunc(slices.Clone(c.validators), func(v *testValidator) bool { return slices.Contains(excluded, v) })
+}
+
+func (c *cluster) requireHalt(validators []*testValidator) {
+	c.t.Helper()
+	c.world.RunFor(20 * time.Second)
+	for _, v := range validators {
+		require.Zero(c.t, v.last.SyncedHeight, "validator %d", v.id)
+	}
+}
+
+// stopAtHead crashes all validators at a time when survivor has stored every final block.
+func (c *cluster) stopAtHead(survivor *testValidator) {
+	c.waitUntil("the survivor has the head", time.Second, func() bool { return survivor.last.State.Height == c.head.Height })
+	for _, v := range c.validators {
+		v.process.Crash()
+	}
+}
+
+// The outdated member is indistinguishable from a faulty one that replays an old head.
+func TestS6RestoredQuorumDoesNotContinueAnOutdatedPeer(t *testing.T) {
+	t.Parallel()
+	for name, restore := range map[string]func(v, backup *testValidator){
+		"empty data":               func(v, _ *testValidator) { v.fs = storagetest.NewMemoryFS() },
+		"empty data, old marker":   func(v, backup *testValidator) { v.fs, v.keyFS = storagetest.NewMemoryFS(), backup.keyFS },
+		"keys only":                func(v, _ *testValidator) { v.fs, v.keyFS = storagetest.NewMemoryFS(), storagetest.NewMemoryFS() },
+		"old data":                 func(v, backup *testValidator) { v.fs = backup.fs },
+		"old data, no marker":      func(v, backup *testValidator) { v.fs, v.keyFS = backup.fs, storagetest.NewMemoryFS() },
+		"copy of data and marker":  func(v, backup *testValidator) { v.fs, v.keyFS, v.directoryID = backup.fs, backup.keyFS, 1 },
+		"old data, damaged marker": func(v, backup *testValidator) { v.fs = backup.fs; v.keyFS.FlipBit(v.keyFS.ListFiles()[0], 200) },
+	} {
+		for _, lag := range []time.Duration{3 * time.Second, 2 * testEpochDuration} {
+			t.Run(fmt.Sprint(name, ", ", lag), func(t *testing.T) {
+				t.Parallel()
+				c := startCluster(t, 1)
+				c.runEpochs(1)
+				c.world.RunFor(time.Second)
+				outdated, survivor := c.findValidator(true), c.findValidator(false)
+				outdated.process.Crash()
+				restored := c.listOthers(outdated, survivor)
+				var backups []*testValidator
+				for _, v := range restored {
+					backups = append(backups, &testValidator{fs: v.fs.Clone(), keyFS: v.keyFS.Clone()})
+				}
+				c.world.RunFor(lag)
+				c.stopAtHead(survivor)
+				for index, v := range restored {
+					v.isRestored = true
+					restore(v, backups[index])
+				}
+				for range 2 { // A restart must not forget the loss.
+					c.startValidators(c.listOthers(survivor)...)
+					c.requireHalt(restored)
+				}
+				c.startValidators(survivor)
+				c.waitUntilSynced(30 * time.Second)
+			})
+		}
+	}
+}
+
+func TestS6ResumePermitAppliesOnlyToItsHeightAndValidators(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.runEpochs(1)
+	survivor, absent := c.findValidator(true), c.findValidator(false)
+	c.stopAtHead(survivor)
+	restored, height := c.listOthers(survivor, absent), c.head.Height
+	for _, v := range restored {
+		v.fs, v.isRestored = storagetest.NewMemoryFS(), true
+	}
+	c.startValidators(c.listOthers(absent)...)
+	writePermits := func(height protocol.RootHeight, excluded protocol.ValidatorID) {
+		for _, v := range restored {
+			require.NoError(t, WriteResumePermit(v.fs, &ResumePermit{height, []protocol.ValidatorID{excluded}}))
+		}
+	}
+	writePermits(height, survivor.id)
+	c.requireHalt(restored)
+	writePermits(height+1, absent.id)
+	c.requireHalt(restored)
+	member := restored[slices.IndexFunc(restored, func(v *testValidator) bool { return c.head.Assignment.Root.HasMember(v.id) })]
+	require.Contains(t, member.wait, fmt.Sprintf("root height %d, because this one has lost its votes: 1 have not answered [%d]", height, absent.id))
+	writePermits(height, absent.id)
+	c.waitUntilSynced(30 * time.Second)
+}
+
+func TestS6PowerLossIsNoLossOfVotes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	for range 10 {
+		c.world.RunFor(time.Duration(c.world.Random().Int64N(int64(testEpochDuration))))
+		c.crashValidators(c.validators...)
+		c.startValidators(c.validators...)
+		for _, v := range c.validators {
+			require.False(t, v.node.HasLostVotes(), "validator %d", v.id)
+		}
+		c.waitUntilSynced(30 * time.Second)
+	}
+}
