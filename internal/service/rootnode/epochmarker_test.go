@@ -80,12 +80,16 @@ func TestS6EmptyDisksResumeAHaltedFirstEpochWithASurvivor(t *testing.T) {
 	}
 }
 
-// A faulty member that has kept its data of epoch 0 looks exactly like this survivor.
+// A faulty member that has kept its data of epoch 0 looks exactly like the outdated one.
 func TestS6OneMemberCannotResumeTheFirstEpochWithRestoredKeys(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	survivor := c.findValidator(true)
-	restored := slices.DeleteFunc(slices.Clone(c.validators), func(v *testValidator) bool { return v == survivor })
+	outdated, survivor := c.findValidator(true), c.findValidator(false)
+	outdated.process.Crash()
+	c.runEpochs(1)
+	c.stopAtHead(survivor)
+	c.startValidators(outdated)
+	restored := c.listOthers(outdated, survivor)
 	for _, v := range restored {
 		v.fs, v.keyFS, v.isRestored = storagetest.NewMemoryFS(), storagetest.NewMemoryFS(), true
 	}

@@ -2,12 +2,14 @@ package rootnode
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/protocol"
 )
@@ -112,4 +114,25 @@ func TestS6PowerLossIsNoLossOfVotes(t *testing.T) {
 		}
 		c.waitUntilSynced(30 * time.Second)
 	}
+}
+
+func TestS6SnapshotsOfAQuorumKeepFinalBlocks(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	var snapshots []*testValidator
+	for _, v := range c.validators {
+		snapshots = append(snapshots, &testValidator{id: v.id, fs: v.fs.Clone(), keyFS: v.keyFS.Clone()})
+	}
+	head, updates := c.head, maps.Clone(c.updates)
+	c.world.RunFor(3 * time.Second)
+	expected := c.head
+	c.crashValidators(c.validators...)
+	c.validators, c.head, c.updates = snapshots, head, updates
+	c.startValidators(snapshots...)
+	c.world.RunFor(10 * time.Second)
+	knownbug.Expect(t, "K1", func(t testing.TB) {
+		if update := c.updates[expected.Height]; update != nil {
+			require.Equal(t, expected.BlockHash, update.State.BlockHash)
+		}
+	})
 }
