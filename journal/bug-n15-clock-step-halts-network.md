@@ -23,3 +23,12 @@ by any validator. The network then waits for that time or for a move to a new ge
 **Cost.** A validator whose clock was wrong at its start follows the correction a minute later.
 
 **Tests.** `TestClockFollowsOnlyALastingStep` and `TestImportRefusesAFutureTimeUnlessItIsReplaced`.
+
+## The archive
+
+Retention used the root time alone. It now uses the earliest of the root time, the wall clock, and an earlier reading of the
+wall clock plus the monotonic time since. That reading is from the start of the process, or 25 to 50 hours old. So a step deletes
+nothing, even if the root quorum and this machine share it. Only a restart while both the root time and the local clock are a day
+ahead deletes history early. A clock that was behind at the start delays expiry by up to 50 hours; `max_archive_mib` still applies.
+
+Test: `TestClockStepDeletesNoHistory`. `TestDiskUseIsBoundedByBytesAndByRootTime` now advances the local clock with the root time.

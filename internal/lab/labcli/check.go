@@ -27,8 +27,8 @@ func newCheckCommand() *cobra.Command {
 		Use:   "check --dir D --history FILE",
 		Short: "Check a benchmark's history and the final blocks against the promises P1-P5",
 		Long: "Check a benchmark's history and the final blocks against the promises P1-P5.\n\n" +
-			"Validators prune blocks after one to two epochs. Start the check while the\n" +
-			"benchmark is running: it follows the history and the blocks until the run ends.",
+			"It reads the shards' block logs, which hold one to two epochs, and not the archive.\n" +
+			"Start it while the benchmark is running: it follows the history and the blocks\nuntil the run ends.",
 		Example: "  salvora-lab check --dir net --history history.jsonl",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return f.runCheck(command) },

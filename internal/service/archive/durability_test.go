@@ -182,3 +182,13 @@ func TestHeightSetMatchesItsModel(t *testing.T) {
 		}
 	}
 }
+
+func TestLowerLimitFreesTheDiskBeforeTheFirstRootBlock(t *testing.T) {
+	f := newFixture(t, 10)
+	f.runRounds(200)
+	f.nodes[1].maxBytes = 1
+	f.cutPower(1)
+	names, err := f.nodes[1].fs.List(segmentDirectory)
+	require.NoError(t, err)
+	require.Empty(t, names)
+}

@@ -1,0 +1,13 @@
+# N27: A validator reported busy holders as pruned
+
+Found by an independent tester (a model), in the part "limits". One client's abandoned `GetSegment` calls made a node answer
+`pruned` to the others (`archive-starvation.py`).
+
+**Cause.** Every failed fetch ended as `ErrNotFound`, and ran for 15 s after its caller had left.
+
+**Fix.** `not_found` needs an expired block, or a denial from each seated holder. A silent, busy or copying holder, a starting node and a
+height above the node's head give `unavailable`. A fetch ends with its caller, and each client has four that ask peers at once.
+
+**Cost.** If every honest holder has lost a block, one silent or lying validator keeps it `unavailable` until it expires.
+
+**Tests.** `TestBlockThatAHolderMayHaveIsNotPruned`, `TestBlockThatEveryHolderHasLostIsPruned`, `TestOneCallerDoesNotStarveTheOthers`.
