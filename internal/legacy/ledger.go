@@ -71,7 +71,7 @@ func (g *Genesis) buildManifest(root *rootState) export.Manifest {
 		*manifest.Epoch++
 	}
 	if g.Version == Format2 {
-		manifest.Shape.RootSize, manifest.Shape.HasProductionDefaults = int(p["root_size"]), p["short_epoch_duration_ns"] < p["epoch_duration_ns"]
+		manifest.Shape.RootSize, manifest.Shape.HasProductionDefaults = int(p["root_size"]), !manifest.IsDevelopment || p["short_epoch_duration_ns"] < p["epoch_duration_ns"]
 		return manifest
 	}
 	// Any other network gets the default, because its registry may have grown since its genesis.

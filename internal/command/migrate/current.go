@@ -84,7 +84,7 @@ func (r currentReader) buildManifest(root *rootchain.State) export.Manifest {
 func getShape(p protocol.Parameters) genesis.Shape {
 	return genesis.Shape{
 		CommitteeCount: p.ShardCount, EpochDuration: p.EpochDuration, RootInterval: p.RootInterval, Fee: p.Fee, Bond: p.Bond,
-		RootSize: p.RootSize, AccountPrice: &p.AccountPrice, HasProductionDefaults: p.ShortEpochDuration < p.EpochDuration,
+		RootSize: p.RootSize, AccountPrice: &p.AccountPrice, HasProductionDefaults: !p.Development || p.ShortEpochDuration < p.EpochDuration,
 	}
 }
 

@@ -1,10 +1,6 @@
 package assignment
 
-import (
-	"slices"
-
-	"github.com/salvora/salvora/protocol"
-)
+import "github.com/salvora/salvora/protocol"
 
 // maxAdmissionPercent is the share of all seats that joiners may take in one epoch (S13).
 const maxAdmissionPercent = 1
@@ -18,22 +14,14 @@ func GetMovingCohort(epoch protocol.Epoch, cohortCount int) int {
 // CountAdmissions returns how many of waitingCount joiners enter movingCohort when exitCount of its
 // members leave. cohortSizes are the sizes before those exits.
 //
-// Each joiner is allotted to the smallest cohort, and among equals to the one that moves first. Those
-// allotted to another cohort wait for its move. At most 1% of the seats, or one, are admitted (S13).
-func CountAdmissions(cohortSizes []int, movingCohort, exitCount, waitingCount int) (admittedCount int) {
+// At most 1% of the seats, or one, are admitted (S13). No cohort grows beyond 1.5 times the mean, so joiners
+// cannot time their requests to make a reshuffle move a committee's quorum.
+func CountAdmissions(cohortSizes []int, movingCohort, exitCount, waitingCount int) int {
 	seatCount := 0
 	for _, size := range cohortSizes {
 		seatCount += size
 	}
 	limit := max(seatCount*maxAdmissionPercent/100, 1)
-	sizesInMoveOrder := slices.Concat(cohortSizes[movingCohort:], cohortSizes[:movingCohort])
-	sizesInMoveOrder[0] -= exitCount
-	for ; waitingCount > 0 && admittedCount < limit; waitingCount-- {
-		smallest := slices.Index(sizesInMoveOrder, slices.Min(sizesInMoveOrder))
-		sizesInMoveOrder[smallest]++
-		if smallest == 0 {
-			admittedCount++
-		}
-	}
-	return admittedCount
+	maxSize := (3*(seatCount-exitCount+1) + 2*len(cohortSizes) - 1) / (2 * len(cohortSizes))
+	return max(min(waitingCount, limit, maxSize-(cohortSizes[movingCohort]-exitCount)), 0)
 }

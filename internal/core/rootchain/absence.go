@@ -8,14 +8,12 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// isAbsentee includes a released validator that waits to return.
-func (m *Membership) isAbsentee() bool {
-	return m.Status == Released || m.Status == Waiting && m.SeatEpoch > 0
-}
-
+// countAbsentees counts the released validators that may be honest and online (S15): those that wait to return, and
+// those that have had less than a window in which to send a heartbeat. The others have left.
 func countAbsentees(s *State) (count int) {
 	for id := range s.Validators {
-		if s.Validators[id].Membership.isAbsentee() {
+		m := &s.Validators[id].Membership
+		if m.SeatEpoch > 0 && (m.Status == Waiting || m.Status == Released && s.Epoch < m.SeatEpoch+protocol.Epoch(s.Parameters.WindowEpochs)) {
 			count++
 		}
 	}

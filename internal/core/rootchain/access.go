@@ -26,12 +26,12 @@ func checkSender(s *State, id protocol.ValidatorID) error {
 }
 
 // checkOutboundOnlyLimit returns an error unless the validator with identity, registered or not, can
-// become outbound-only. Validators without a seat count only if they would raise the share.
+// become outbound-only. Those that wait for a seat count only if they would raise the share.
 func checkOutboundOnlyLimit(s *State, identity protocol.Address) error {
 	outboundOnlyCount, reachableCount := 1, 0
 	for id := range s.Validators {
 		switch validator := &s.Validators[id]; {
-		case validator.Identity == identity || validator.Membership.Status == Exited:
+		case validator.Identity == identity || validator.Membership.Status == Exited || validator.Membership.Status == Released:
 		case validator.PeerAddress == "":
 			outboundOnlyCount++
 		case validator.Membership.Status == Seated:

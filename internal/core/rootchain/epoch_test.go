@@ -176,8 +176,8 @@ func TestAssignmentDivergesNotAfterReplayOrCheckpoint(t *testing.T) {
 	require.Len(t, d.State.GetAssignmentHashes(), 6)
 	require.Equal(t, d.State.GetAssignmentHashes(), replayed.GetAssignmentHashes())
 	require.Equal(t, d.State.GetAssignmentHashes(), restored.GetAssignmentHashes())
-	require.Equal(t, "ea1027d70c7ec9cce93542343358b045e5eeca67604d753e572815c44f29dfbf", d.State.GetAssignmentHashes()[0].Hash.String())
-	require.Equal(t, "41fa18b222592fda1fccf8936b258255d404338f244a58aef927e615514c77f3", d.State.Assignment.Hash().String())
+	require.Equal(t, "3b2b69eef43797c9e86cb505c88df5e3285cbc5e00a7a3f93c11b48361b09bde", d.State.GetAssignmentHashes()[0].Hash.String())
+	require.Equal(t, "54abcdbd4bf560a2c401702fb7e0c61919108fa54094f7b2b8617d8840f0758b", d.State.Assignment.Hash().String())
 }
 
 func TestDecodeStateRefusesOtherData(t *testing.T) {

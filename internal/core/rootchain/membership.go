@@ -13,6 +13,8 @@ import (
 const (
 	// maxWaitingValidators bounds the validators that wait for a seat, except those that return.
 	maxWaitingValidators = 256
+	// maxRegistrySize keeps the state within one message. It allows 512 bytes for an entry and its evidence.
+	maxRegistrySize = protocol.MaxMessageSize / 512
 	// maxRequestInterval, or a shorter epoch, is the time between two requests of one validator. Each
 	// costs every node a copy of the registry.
 	maxRequestInterval = time.Minute
@@ -123,9 +125,9 @@ func (s *State) CheckMembershipRequest(request *protocol.MembershipRequest) erro
 		return fmt.Errorf("sequence number is %d, expected %d", request.Sequence, m.RequestCount)
 	case validator.Penalty.IsBanned:
 		return fmt.Errorf("validator %d is banned", id)
-	case m.IsExitRequested:
+	case m.Status == Exited || m.IsExitRequested && !request.IsExit:
 		return fmt.Errorf("validator %d has requested its exit; another seat needs new keys", id)
-	case !request.IsExit && s.Timestamp.Sub(m.RequestTime) < interval:
+	case request.IsExit == m.IsExitRequested && s.Timestamp.Sub(m.RequestTime) < interval:
 		return fmt.Errorf("%w: validator %d may send one every %v", ErrRequestTooEarly, id, interval)
 	case request.Info.PeerAddress == "" && validator.PeerAddress != "":
 		return checkOutboundOnlyLimit(s, validator.Identity)
@@ -135,14 +137,12 @@ func (s *State) CheckMembershipRequest(request *protocol.MembershipRequest) erro
 
 // checkJoin checks the deposit last, so that ErrNoDeposit tells a joiner that only the deposit is missing.
 func checkJoin(s *State, request *protocol.MembershipRequest) error {
-	info, parameters, waitingCount := &request.Info, &s.Parameters, 0
+	info, parameters, counts := &request.Info, &s.Parameters, [Exited + 1]int{}
 	for id := range s.Validators {
 		if s.Validators[id].VotingKey == info.VotingKey { // It would give one signer two votes (S2).
 			return fmt.Errorf("validator %d has the same voting key", id)
 		}
-		if s.Validators[id].Membership.Status == Waiting {
-			waitingCount++
-		}
+		counts[s.Validators[id].Membership.Status]++
 	}
 	if info.PeerAddress == "" {
 		if err := checkOutboundOnlyLimit(s, info.Identity); err != nil {
@@ -151,15 +151,17 @@ func checkJoin(s *State, request *protocol.MembershipRequest) error {
 	}
 	_, hasDeposit := s.Shards[s.Slots.GetOwner(info.Identity)].funds.findDeposit(info.Identity)
 	// A committee exceeds the mean size by at most one member of each cohort.
-	limit := min(protocol.MaxValidators, parameters.ShardCount*(protocol.MaxCommitteeSize-parameters.CohortCount))
+	limit := parameters.ShardCount * (protocol.MaxCommitteeSize - parameters.CohortCount)
 	switch {
 	case request.IsExit || request.Sequence != 0:
 		return fmt.Errorf("no validator has identity %s", info.Identity)
 	case parameters.Bond == 0 && !parameters.Development:
 		return errors.New("the network has no bond, so it admits no new validators")
-	case len(s.Validators) >= limit:
-		return fmt.Errorf("the registry has reached its limit of %d validators", limit)
-	case waitingCount >= maxWaitingValidators:
+	case len(s.Validators) >= maxRegistrySize:
+		return fmt.Errorf("the registry has reached its limit of %d validators; a move to a new genesis removes the exited ones", maxRegistrySize)
+	case len(s.Validators)-counts[Exited] >= limit:
+		return fmt.Errorf("the committees have reached their limit of %d validators", limit)
+	case counts[Waiting] >= maxWaitingValidators:
 		return fmt.Errorf("the limit of %d validators that wait for a seat is reached", maxWaitingValidators)
 	case parameters.Bond > 0 && !hasDeposit:
 		return fmt.Errorf("%w: account %s must pay %d to %s", ErrNoDeposit, info.Identity, parameters.Bond, protocol.GetBondAddress())

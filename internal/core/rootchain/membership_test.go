@@ -66,7 +66,7 @@ func (d membershipDriver) newRequest(index int, edit func(*protocol.MembershipRe
 }
 
 func (d membershipDriver) newActionBody(action rootchain.Action) *protocol.RootBody {
-	sender := slices.IndexFunc(d.State.Validators, func(v rootchain.Validator) bool { return v.Membership.Status == rootchain.Seated })
+	sender := slices.IndexFunc(d.State.Validators, func(v rootchain.Validator) bool { return v.Membership.Status == rootchain.Seated && !v.Penalty.IsBanned })
 	return &protocol.RootBody{Operations: []*protocol.Operation{signOperation(d.State, action, protocol.ValidatorID(sender), newOperatorKeys(sender).identity)}}
 }
 
@@ -177,18 +177,15 @@ func TestS13JoinerEarnsTrustExitsAndGetsItsBondBack(t *testing.T) {
 	require.Equal(t, id+1, d.joinValidator(), "IDs are never reused")
 }
 
-func TestS13JoinersEnterTheSmallestCohortOneInEachEpoch(t *testing.T) {
+func TestS13JoinersEnterOneInEachEpoch(t *testing.T) {
 	d := newMembershipDriver(t, 9, 2)
 	joiners := []protocol.ValidatorID{d.joinValidator(), d.joinValidator(), d.joinValidator()}
 	d.closeEpochsUntil(func() bool { return d.hasSeat(joiners[2]) })
-	var cohorts []int
 	for index, id := range joiners {
-		cohorts = append(cohorts, d.State.Validators[id].Cohort)
 		if index > 0 {
-			require.Greater(t, d.getMembership(id).SeatEpoch, d.getMembership(id-1).SeatEpoch)
+			require.Equal(t, d.getMembership(id-1).SeatEpoch+1, d.getMembership(id).SeatEpoch)
 		}
 	}
-	require.ElementsMatch(t, []int{1, 2, 3}, cohorts)
 }
 
 func TestS13BanForfeitsTheBondEvenAfterAnExit(t *testing.T) {

@@ -20,6 +20,9 @@ func TestS13JoinNeedsABondAndSpaceInTheRegistry(t *testing.T) {
 		"no validator has identity": func(_ *rootchain.State, r *request) { r.Sequence++ },
 		"the network has no bond":   func(s *rootchain.State, _ *request) { s.Parameters.Bond, s.Parameters.Development = 0, false },
 		"the registry has reached": func(s *rootchain.State, _ *request) {
+			s.Validators = make([]rootchain.Validator, protocol.MaxValidators)
+		},
+		"the committees have reached": func(s *rootchain.State, _ *request) {
 			s.Validators = make([]rootchain.Validator, protocol.MaxCommitteeSize)
 		},
 		"that wait for a seat": func(s *rootchain.State, _ *request) {

@@ -44,7 +44,9 @@ type cohortChange struct {
 func changeSeats(s *State) {
 	c := newCohortChange(s)
 	c.removeMembers(Exited, c.seatCount, func(id protocol.ValidatorID) bool { return s.Validators[id].Penalty.IsBanned })
-	c.removeMembers(Exited, c.countSpareSeats(), func(id protocol.ValidatorID) bool { return s.Validators[id].Membership.IsExitRequested })
+	c.removeMembers(Exited, c.countSpareSeats(), func(id protocol.ValidatorID) bool {
+		return s.Validators[id].Membership.IsExitRequested && CheckExit(s, id) == nil
+	})
 	releaseLimit := assignment.CountExcludable(c.seatCount-c.removedCount, countAbsentees(s))
 	c.removeMembers(Released, min(c.countSpareSeats(), releaseLimit), func(id protocol.ValidatorID) bool { return isAbsent(s, id) })
 	c.admitMembers()
@@ -105,7 +107,12 @@ func (c *cohortChange) admitMembers() {
 			waiting = append(waiting, validator)
 		}
 	}
-	for _, validator := range waiting[:assignment.CountAdmissions(c.cohortSizes, c.cohort, c.removedCount, len(waiting))] {
+	remainingCount := assignment.CountAdmissions(c.cohortSizes, c.cohort, c.removedCount, len(waiting))
+	for _, validator := range waiting {
+		if remainingCount == 0 || validator.PeerAddress == "" && !countSeats(c.state).hasOutboundOnlyCapacity() {
+			continue
+		}
+		remainingCount--
 		validator.Cohort, validator.StratumScore = c.cohort, reputation.Score{}
 		validator.Membership.Status, validator.Membership.SeatEpoch = Seated, c.epoch
 	}

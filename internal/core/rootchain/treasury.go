@@ -103,6 +103,7 @@ func settleBond(s *State, validator *Validator) {
 		s.RewardPool, m.Bond = s.RewardPool+m.Bond, 0
 	case isBondUnlocked(s, m, s.Epoch+1):
 		m.Owed, m.Bond = m.Owed+m.Bond, 0
+		validator.PeerAddress, validator.APIURL = "", "" // No bond pays for their size any longer.
 	}
 }
 

@@ -82,6 +82,11 @@ func (d *censorshipDetector) reportOverdue(transfer *protocol.Transfer) {
 func (d *censorshipDetector) addCandidate(member protocol.ValidatorID, transfer *protocol.Transfer, state *ledger.State) {
 	if findMemberEntry(d.candidates, member) < 0 && state != nil {
 		d.candidates = append(d.candidates, escalatedTransfer{transfer, member})
+		// Escalations arrive in any order, so one behind an open request must also confirm the backlog.
+		if d.request != nil && d.backlog != nil && d.backlog.latestConfirmation < d.now &&
+			d.isAdmissible(d.root, state, transfer) && transfer.VerifySignature() == nil {
+			d.observeBacklog(member)
+		}
 		d.openNextRequest(state)
 	}
 }

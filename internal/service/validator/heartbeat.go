@@ -1,6 +1,8 @@
 package validator
 
 import (
+	"slices"
+
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/host"
@@ -43,10 +45,22 @@ func startHeartbeatService(config *Config, signer *voting.Signer, submitAction f
 	return s
 }
 
-// isSponsor holds in both directions. It divides the registry into fixed groups of a committee's size,
-// so that attackers cannot use up every sponsor's sponsorIntervalBlocks.
-func (s *heartbeatService) isSponsor(peer protocol.ValidatorID) bool {
-	return peer != s.self && (int(peer)-int(s.self))%len(s.root.Shards) == 0
+// listSponsors returns the validators that submit the heartbeats of sender. It divides the registry into fixed groups
+// of a committee's size, so that attackers cannot use up every sponsor's sponsorIntervalBlocks. Every validator serves
+// a group that has too few sponsors of its own.
+func listSponsors(root *rootchain.State, sender protocol.ValidatorID) []protocol.ValidatorID {
+	var all, group []protocol.ValidatorID
+	for id := range protocol.ValidatorID(len(root.Validators)) {
+		if entry := &root.Validators[id]; id != sender && entry.Membership.Status == rootchain.Seated && entry.PeerAddress != "" {
+			if all = append(all, id); (int(id)-int(sender))%len(root.Shards) == 0 {
+				group = append(group, id)
+			}
+		}
+	}
+	if len(group) < maxSponsorCount {
+		return all
+	}
+	return group
 }
 
 // sendHeartbeat assumes that a heartbeat is due if the root state is too old to tell.
@@ -67,20 +81,15 @@ func (s *heartbeatService) sendHeartbeat() {
 
 // replaceOldestSponsor keeps the others, because a slow machine may need several attempts to connect.
 func (s *heartbeatService) replaceOldestSponsor() {
-	var candidates []protocol.ValidatorID
-	for id := range protocol.ValidatorID(len(s.root.Validators)) {
-		if entry := &s.root.Validators[id]; s.isSponsor(id) && entry.Membership.Status == rootchain.Seated && entry.PeerAddress != "" {
-			candidates = append(candidates, id)
-		}
-	}
-	if len(candidates) > 0 {
+	if candidates := listSponsors(s.root, s.self); len(candidates) > 0 {
 		s.sponsors = append(s.sponsors[max(len(s.sponsors)+1-maxSponsorCount, 0):], candidates[s.loop.Random().IntN(len(candidates))])
 	}
 }
 
 func (s *heartbeatService) handleHeartbeat(from protocol.ValidatorID, message *heartbeatMessage) error {
 	root := s.root
-	if root == nil || root.Height < s.nextSponsorHeight || message.Validator != from || !s.isSponsor(from) || !rootchain.IsHeartbeatDue(root, from) {
+	if root == nil || root.Height < s.nextSponsorHeight || message.Validator != from || !rootchain.IsHeartbeatDue(root, from) ||
+		!slices.Contains(listSponsors(root, from), s.self) {
 		return nil
 	}
 	if err := message.Verify(root.Network, root.Validators[from].Identity); err != nil {

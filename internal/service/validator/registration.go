@@ -31,7 +31,7 @@ func (v *Validator) maintainRegistration(config *Config, signer *voting.Signer, 
 		return
 	}
 	entry := &state.Validators[config.ID]
-	request := protocol.MembershipRequest{Info: config.Addresses.ApplyTo(entry.ValidatorInfo), Sequence: entry.Membership.RequestCount}
+	request := protocol.MembershipRequest{Info: config.Addresses.ApplyTo(entry.ValidatorInfo), Sequence: entry.Membership.RequestCount, IsExit: entry.Membership.IsExitRequested}
 	if request.Info == entry.ValidatorInfo || state.CheckMembershipRequest(&request) != nil {
 		return
 	}

@@ -1,0 +1,19 @@
+# Tests that format 3 replaced
+
+The network id seeds every draw, so a new genesis version gives each seeded test other committees and leaders.
+
+## `TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership`
+
+It required that a lying fifth lead at most 45% of the terms in each of three runs. One run now had 15 of 32.
+
+| Behaviors | Seeds | The fifth's share of terms (simulated) |
+|---|---|---|
+| None | 60 | 22.8%; the colluders are chosen to include an early leader |
+| `fake-capacity` | 40 | 22.9% |
+| `false-load` | 40 | 22.3% |
+| `false-delays` | 40 | 27.0% |
+| All three | 60 | 29.6%, with one run over 45% |
+
+L2 bounds the expected share at 40%, and the system meets that. A run has only about 35 terms, so the old limit tested the draw. The test now pools
+twelve runs, the old three among them, and requires 36%. By the binomial distribution it detects a true share of 40% in about 95% of
+the cases, where the old one did in about 60%. That false delay reports gain terms at all belongs to K28.
