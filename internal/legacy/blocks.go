@@ -105,16 +105,17 @@ type slotChange struct {
 }
 
 type shardBody struct {
-	resolutions  []resolution
-	deliveries   []delivery
-	staged       []inboxEntry
-	transfers    []*protocol.Transfer
-	results      []uint64
-	acknowledged []uint64
-	payouts      []protocol.Payment
-	slotChanges  []slotChange
-	frozenSlots  []int
-	imported     [tablePayees][]byte
+	resolutions    []resolution
+	deliveries     []delivery
+	staged         []inboxEntry
+	transfers      []*protocol.Transfer
+	results        []uint64
+	acknowledged   []uint64
+	payouts        []protocol.Payment
+	slotChanges    []slotChange
+	frozenSlots    []int
+	accountCharges []uint64
+	imported       [tablePayees][]byte
 }
 
 func readSlot(r *reader) int { return r.readIndex(slotCount) }
@@ -156,7 +157,9 @@ func readShardBody(r *reader, shardCount int) *shardBody {
 			}
 		}
 	}
-	r.skipByFormat("", "[u]") // Account charges.
+	if r.format == Format2 {
+		b.accountCharges = readList(r, (*reader).readUint)
+	}
 	return b
 }
 

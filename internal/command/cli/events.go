@@ -19,6 +19,8 @@ type pageResult struct {
 	Cursor         protocol.FeedCursor    `json:"cursor"`
 	// BeforeMigration is set on the last page of a history. The opening balance includes its events.
 	BeforeMigration *pageResult `json:"before_migration,omitempty"`
+	// MissingBlocks is set only for the networks before a migration.
+	MissingBlocks []missingBlocksResult `json:"missing_blocks,omitempty"`
 
 	address protocol.Address
 }
@@ -88,6 +90,9 @@ func (r *pageResult) WriteText(writer io.Writer) error {
 	}
 	for _, payout := range r.Payouts {
 		fmt.Fprintf(&text, "%s  received %d from the treasury as a reward or a returned bond\n", payout.Time.Format(time.RFC3339), payout.Received)
+	}
+	for _, missing := range r.MissingBlocks {
+		fmt.Fprintf(&text, "Not shown, because no file holds them: %s\n", missing)
 	}
 	if r.OpeningBalance != nil {
 		fmt.Fprintf(&text, "Opening balance: %d\n", *r.OpeningBalance)

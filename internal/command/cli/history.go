@@ -77,7 +77,10 @@ func newHistoryCommand() *cobra.Command {
 			if page.Cursor == nil && len(r.genesis.Predecessors) > 0 {
 				result.BeforeMigration = r.readEarlierPage(command)
 			}
-			return PrintResult(command, result, r.asJSON)
+			if err := PrintResult(command, result, r.asJSON); err != nil || result.BeforeMigration == nil {
+				return err
+			}
+			return result.BeforeMigration.checkComplete()
 		})
 	command.Flags().Uint32Var(&limit, "limit", 100, "most transfers in the page, up to 1,000")
 	r.addAfterFlag(command)
@@ -90,12 +93,12 @@ func (r *accountReader) readEarlierPage(command *cobra.Command) *pageResult {
 		command.PrintErrln(`For the transfers before the migration, run "salvora ledger history" on the gateway's machine`)
 		return nil
 	}
-	page, err := readEarlierHistory(r.directory, r.address)
+	histories, err := readEarlierHistories(r.directory, r.address)
 	if err != nil {
 		command.PrintErrln("The transfers before the migration are not shown:", err)
 		return nil
 	}
-	return newPageResult(r.address, page)
+	return newStoredPageResult(r.address, histories)
 }
 
 func newWatchCommand() *cobra.Command {

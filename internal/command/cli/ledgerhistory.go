@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,7 +13,7 @@ import (
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/command/cluster"
-	"github.com/salvora/salvora/internal/legacy"
+	"github.com/salvora/salvora/internal/command/migrate"
 	"github.com/salvora/salvora/internal/service/paymentstore"
 	"github.com/salvora/salvora/protocol"
 )
@@ -24,24 +25,36 @@ func newStoredHistoryCommand() *cobra.Command {
 		asJSON    bool
 	)
 	command := &cobra.Command{
-		Use:   "history (--dir D | --genesis FILE --data DIR) ADDRESS",
+		Use:   "history (--dir D | --genesis FILE --data DIR) ADDRESS [VALIDATOR_DATA_DIRECTORY...]",
 		Short: "Print an account's transfers from the store of a gateway from before a migration, newest first",
-		Args:  cobra.ExactArgs(1),
+		Long: `Print an account's transfers from the store of a gateway from before a migration, newest first.
+
+A gateway lacks the last blocks before a stop, so they are read from the validators' data.
+With --genesis, pass the data directories that "ledger export" got. Blocks that no file holds
+are listed, and the command then fails unless they are the oldest of their shard.`,
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			address, err := protocol.ParseAddress(arguments[0])
 			if err != nil {
 				return err
 			}
-			page := new(client.PaymentPage)
-			if source.directory == "" {
-				err = appendStoredHistory(page, source.genesisPath, directory, address)
-			} else {
-				page, err = readEarlierHistory(source.directory, address)
+			histories := make([]*migrate.History, 1)
+			switch dataDirectories := arguments[1:]; {
+			case source.directory != "" && len(dataDirectories) > 0:
+				err = errors.New("validator data directories need --genesis instead of --dir")
+			case source.directory != "":
+				histories, err = readEarlierHistories(source.directory, address)
+			default:
+				if len(dataDirectories) == 0 {
+					command.PrintErrln("The last transfers before the stop may be missing. To include them, add the validators' data directories after the address.")
+				}
+				histories[0], err = migrate.ReadHistory(source.genesisPath, directory, dataDirectories, address)
 			}
 			if err != nil {
 				return err
 			}
-			return PrintResult(command, newPageResult(address, page), asJSON)
+			result := newStoredPageResult(address, histories)
+			return cmp.Or(PrintResult(command, result, asJSON), result.checkComplete())
 		},
 	}
 	command.Flags().StringVar(&directory, "data", "", "the gateway's `directory`, with --genesis")
@@ -55,28 +68,65 @@ func newStoredHistoryCommand() *cobra.Command {
 	return command
 }
 
-// readEarlierHistory reads the gateway stores that migrations have left in a cluster's directory, newest first.
-func readEarlierHistory(clusterDirectory string, address protocol.Address) (*client.PaymentPage, error) {
+// missingBlocksResult is a run of an earlier network's blocks whose events are unknown.
+type missingBlocksResult struct {
+	Network protocol.NetworkID `json:"network"`
+	paymentstore.BlockRange
+}
+
+func (r missingBlocksResult) String() string {
+	return fmt.Sprintf("heights %d to %d of shard %d of network %s", r.FirstHeight, r.LastHeight, r.Shard, r.Network)
+}
+
+// checkComplete accepts only the missing blocks that retention explains.
+func (r *pageResult) checkComplete() error {
+	for _, missing := range r.MissingBlocks {
+		if missing.FirstHeight > 1 {
+			return fmt.Errorf(`the history lacks %s; run "salvora ledger history --genesis" on another gateway's store, or with more validators' data`, missing)
+		}
+	}
+	return nil
+}
+
+// readEarlierHistories reads the networks that migrations have left in a cluster's directory, newest first.
+func readEarlierHistories(clusterDirectory string, address protocol.Address) (histories []*migrate.History, _ error) {
 	c, err := cluster.Open(clusterDirectory)
 	if err != nil {
 		return nil, err
 	}
-	page, err := new(client.PaymentPage), fmt.Errorf("cluster %s has no gateway store from before a migration", clusterDirectory)
 	for _, predecessor := range slices.Backward(c.Genesis.Predecessors) {
 		source := networkSource{directory: cluster.GetPredecessorDirectory(clusterDirectory, predecessor.Network)}
 		directory := filepath.Join(source.directory, cluster.GatewayDirectoryName)
 		if _, statErr := os.Stat(directory); errors.Is(statErr, fs.ErrNotExist) {
 			continue
 		}
-		if err = appendStoredHistory(page, source.getGenesisPath(), directory, address); err != nil {
-			break
+		history, err := migrate.ReadHistory(source.getGenesisPath(), directory, cluster.ListDataDirectories(source.directory, protocol.MaxValidators), address)
+		if err != nil {
+			return nil, err
 		}
+		histories = append(histories, history)
 	}
-	return page, err
+	if len(histories) == 0 {
+		return nil, fmt.Errorf("cluster %s has no gateway store from before a migration", clusterDirectory)
+	}
+	return histories, nil
 }
 
-func appendStoredHistory(page *client.PaymentPage, genesisPath, directory string, address protocol.Address) error {
-	stored, parameters, err := readStoredEvents(genesisPath, directory, address)
+func newStoredPageResult(address protocol.Address, histories []*migrate.History) *pageResult {
+	var page client.PaymentPage
+	var missingBlocks []missingBlocksResult
+	for _, history := range histories {
+		appendStoredHistory(&page, history.Events, history.Prices, address)
+		for _, heights := range history.MissingRanges {
+			missingBlocks = append(missingBlocks, missingBlocksResult{history.Network, heights})
+		}
+	}
+	result := newPageResult(address, &page)
+	result.MissingBlocks = missingBlocks
+	return result
+}
+
+func appendStoredHistory(page *client.PaymentPage, stored []paymentstore.Event, parameters *protocol.Parameters, address protocol.Address) {
 	for _, entry := range stored {
 		if entry.Transfer == nil {
 			page.Payouts = append(page.Payouts, client.PayoutEvent{Amount: entry.Payout.Amount, Shard: entry.Shard, Offset: entry.Offset, Timestamp: entry.Timestamp})
@@ -95,34 +145,4 @@ func appendStoredHistory(page *client.PaymentPage, genesisPath, directory string
 		}
 		page.Events = append(page.Events, event)
 	}
-	return err
-}
-
-// readStoredEvents reads a store of any format, and the prices of its network.
-func readStoredEvents(genesisPath, directory string, address protocol.Address) (events []paymentstore.Event, _ *protocol.Parameters, _ error) {
-	current, err := protocol.ReadGenesis(genesisPath)
-	if err == nil {
-		events, err = paymentstore.ReadHistory(directory, len(current.Shards), address)
-		return events, &current.Parameters, err
-	}
-	if !errors.Is(err, protocol.ErrOldFormat) {
-		return nil, nil, err
-	}
-	old, err := legacy.ReadGenesis(genesisPath)
-	if err != nil {
-		return nil, nil, err
-	}
-	if old.Version != legacy.Format1 {
-		events, err = paymentstore.ReadHistory(directory, len(old.Shards), address)
-		return events, old.GetPrices(), err
-	}
-	stored, err := legacy.ReadHistory(directory, address)
-	for _, entry := range stored {
-		event := paymentstore.Event{Transfer: entry.Transfer, Timestamp: entry.Timestamp, Shard: entry.Shard, Offset: protocol.NewTransferOffset(entry.Height, entry.Index)}
-		if !entry.IsCommitted {
-			event.Result = protocol.ResultInsufficientFunds
-		}
-		events = append(events, event)
-	}
-	return events, old.GetPrices(), err
 }

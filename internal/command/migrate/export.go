@@ -24,6 +24,7 @@ import (
 
 // ledgerReader reads the data directories of one format.
 type ledgerReader interface {
+	historyReader
 	ReadRootHeight(dataDirectories []string) (protocol.RootHeight, error)
 	ReadLedger(ctx context.Context, stateDirectory string, dataDirectories []string) (*export.Source, error)
 }

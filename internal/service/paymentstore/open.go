@@ -50,8 +50,8 @@ type Config struct {
 // ErrDamaged, the caller can continue with SetAside.
 func Open(config Config) (*Store, error) {
 	path := GetDatabasePath(config.Directory)
-	if old, err := pebble.Peek(config.Directory, vfs.Default); err == nil && old.Exists {
-		return nil, fmt.Errorf("%s holds a gateway database of format 1, which belongs to the network before `salvora migrate`; use another directory", config.Directory)
+	if err := checkFormat(config.Directory); err != nil {
+		return nil, fmt.Errorf("%w; use another directory", err)
 	}
 	// Pebble takes a damaged manifest for a truncated one, and a writable database would delete the later files.
 	s, err := openDatabase(config, path, true)
@@ -76,6 +76,13 @@ func Open(config Config) (*Store, error) {
 		}
 	}
 	return s, nil
+}
+
+func checkFormat(directory string) error {
+	if old, err := pebble.Peek(directory, vfs.Default); err == nil && old.Exists {
+		return fmt.Errorf("%w: %s holds a gateway database of format 1, which belongs to the network before `salvora migrate`", protocol.ErrWrongNetwork, directory)
+	}
+	return nil
 }
 
 // GetDatabasePath returns the directory whose lock a running gateway holds.

@@ -1,0 +1,65 @@
+package main
+
+import (
+	"log/slog"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/command/cli/clitest"
+	"github.com/salvora/salvora/internal/legacy"
+	"github.com/salvora/salvora/internal/legacy/legacytest"
+	"github.com/salvora/salvora/internal/service/paymentstore"
+	"github.com/salvora/salvora/protocol"
+)
+
+type storedHistory struct {
+	Events []struct{ ID protocol.TransferID }
+}
+
+func TestHistoryOfEachReleasedFormatHasEveryAcknowledgedTransfer(t *testing.T) {
+	for _, name := range []string{"load", "format-2-load"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := fixture(legacytest.Extract(t, name))
+			require.NoError(t, os.CopyFS(f.getPath("store"), os.DirFS(f.getPath("cluster/gateway"))))
+			clitest.RunCommand(t, "migrate", "--dir", f.getPath("cluster"))
+			clitest.RequireFailure(t, "wrong network",
+				"ledger", "history", "--genesis", f.getPath("cluster/genesis.json"), "--data", f.getPath("store"), getFixturePayee())
+
+			const checkedCount = 12
+			var acknowledged []*protocol.Transfer
+			for _, sent := range legacytest.ReadTransfers(t, string(f)) {
+				if sent.IsAcknowledged {
+					acknowledged = append(acknowledged, sent.Transfer)
+				}
+			}
+			for _, transfer := range acknowledged[len(acknowledged)-checkedCount:] {
+				history := clitest.RunJSONCommand[storedHistory](t, "ledger", "history", "--dir", f.getPath("cluster"), transfer.Payer.String())
+				require.Contains(t, history.Events, struct{ ID protocol.TransferID }{transfer.ID})
+			}
+		})
+	}
+}
+
+func TestHistoryCompletesAnEmptyStoreOrNamesTheMissingBlocks(t *testing.T) {
+	t.Parallel()
+	f := fixture(legacytest.Extract(t, "format-2-load"))
+	old, err := legacy.ReadGenesis(f.getPath("cluster/genesis.json"))
+	require.NoError(t, err)
+	require.NoError(t, os.RemoveAll(f.getPath("cluster/gateway")))
+	store, err := paymentstore.Open(paymentstore.Config{
+		Directory: f.getPath("cluster/gateway"), Network: old.Network, ShardCount: len(old.Shards), Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	require.NoError(t, store.Close())
+	clitest.RunCommand(t, "migrate", "--dir", f.getPath("cluster"))
+
+	history := clitest.RunJSONCommand[struct {
+		storedHistory
+		MissingBlocks []paymentstore.BlockRange `json:"missing_blocks"`
+	}](t, "ledger", "history", "--dir", f.getPath("cluster"), getFixturePayee())
+	require.NotEmpty(t, history.Events)
+	require.Len(t, history.MissingBlocks, len(old.Shards))
+}

@@ -1,0 +1,100 @@
+package migrate
+
+import (
+	"cmp"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/service/paymentstore"
+	"github.com/salvora/salvora/internal/service/statesync"
+	"github.com/salvora/salvora/protocol"
+)
+
+// historyReader is the part of a ledgerReader that histories need.
+type historyReader interface {
+	// GetPrices returns parameters with at least the fee and the account price.
+	GetPrices() *protocol.Parameters
+	// ReadHistory is paymentstore.ReadHistory for the reader's format and network.
+	ReadHistory(gatewayDirectory string, address protocol.Address) ([]paymentstore.Event, []paymentstore.BlockRange, error)
+	// VisitFinalBlocks returns the last height of each shard, and passes to visit the final blocks in dataDirectories.
+	VisitFinalBlocks(stateDirectory string, dataDirectories []string, visit func(*protocol.ShardBlock)) ([]protocol.Height, error)
+}
+
+// History is what the files of a stopped network hold about one account.
+type History struct {
+	Network protocol.NetworkID
+	Prices  *protocol.Parameters
+	Events  []paymentstore.Event // Newest first.
+	// MissingRanges lists the final blocks that no file holds. Without validators' data it cannot list those
+	// after the gateway's newest block.
+	MissingRanges []paymentstore.BlockRange
+}
+
+// ReadHistory returns the events of address in a stopped network. A gateway trails the validators, so its store
+// lacks the last blocks before the stop. They come from dataDirectories, which may be empty.
+func ReadHistory(genesisPath, gatewayDirectory string, dataDirectories []string, address protocol.Address) (*History, error) {
+	source, err := openNetwork(genesisPath)
+	if err != nil {
+		return nil, err
+	}
+	events, ranges, err := source.ReadHistory(gatewayDirectory, address)
+	if err != nil {
+		return nil, fmt.Errorf("read %s with the genesis %s: %w", gatewayDirectory, genesisPath, err)
+	}
+	if len(dataDirectories) > 0 {
+		heights, err := source.VisitFinalBlocks(filepath.Join(source.directory, genesis.StateDirectoryName), dataDirectories, func(block *protocol.ShardBlock) {
+			events = append(events, paymentstore.ListEvents(block, address)...)
+			ranges = append(ranges, paymentstore.BlockRange{Shard: block.Header.Shard, FirstHeight: block.Header.Height, LastHeight: block.Header.Height})
+		})
+		if err != nil {
+			return nil, err
+		}
+		for shard, height := range heights { // An empty range marks the end of the chain.
+			ranges = append(ranges, paymentstore.BlockRange{Shard: protocol.ShardID(shard), FirstHeight: height + 1, LastHeight: height})
+		}
+	}
+	compareEvents := func(a, b paymentstore.Event) int {
+		return cmp.Or(cmp.Compare(b.Timestamp, a.Timestamp), cmp.Compare(b.Shard, a.Shard), cmp.Compare(b.Offset, a.Offset))
+	}
+	slices.SortFunc(events, compareEvents)
+	events = slices.CompactFunc(events, func(a, b paymentstore.Event) bool { return compareEvents(a, b) == 0 })
+	return &History{source.id, source.GetPrices(), events, listMissingRanges(ranges)}, nil
+}
+
+// listMissingRanges returns the heights before and between ranges, which may overlap.
+func listMissingRanges(ranges []paymentstore.BlockRange) (missing []paymentstore.BlockRange) {
+	slices.SortFunc(ranges, func(a, b paymentstore.BlockRange) int {
+		return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.FirstHeight, b.FirstHeight))
+	})
+	lastHeights := make(map[protocol.ShardID]protocol.Height)
+	for _, r := range ranges {
+		if next := lastHeights[r.Shard] + 1; next < r.FirstHeight {
+			missing = append(missing, paymentstore.BlockRange{Shard: r.Shard, FirstHeight: next, LastHeight: r.FirstHeight - 1})
+		}
+		lastHeights[r.Shard] = max(lastHeights[r.Shard], r.LastHeight)
+	}
+	return missing
+}
+
+// GetPrices implements historyReader.
+func (r currentReader) GetPrices() *protocol.Parameters { return &r.genesis.Parameters }
+
+// ReadHistory implements historyReader.
+func (r currentReader) ReadHistory(gatewayDirectory string, address protocol.Address) ([]paymentstore.Event, []paymentstore.BlockRange, error) {
+	return paymentstore.ReadHistory(gatewayDirectory, r.genesis.NetworkID(), len(r.genesis.Shards), address)
+}
+
+// VisitFinalBlocks implements historyReader.
+func (r currentReader) VisitFinalBlocks(_ string, dataDirectories []string, visit func(*protocol.ShardBlock)) (heights []protocol.Height, _ error) {
+	root, err := r.readRootState(dataDirectories)
+	if err != nil {
+		return nil, err
+	}
+	for shard := range protocol.ShardID(len(root.Shards)) {
+		statesync.VisitAncestors(root.GetHead(shard), openReadOnly(dataDirectories), visit)
+		heights = append(heights, root.GetHead(shard).Height)
+	}
+	return heights, nil
+}
