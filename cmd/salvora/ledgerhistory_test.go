@@ -15,7 +15,8 @@ import (
 )
 
 type storedHistory struct {
-	Events []struct{ ID protocol.TransferID }
+	Events        []struct{ ID protocol.TransferID }
+	MissingBlocks []paymentstore.BlockRange `json:"missing_blocks"`
 }
 
 func TestHistoryOfEachReleasedFormatHasEveryAcknowledgedTransfer(t *testing.T) {
@@ -45,7 +46,15 @@ func TestHistoryOfEachReleasedFormatHasEveryAcknowledgedTransfer(t *testing.T) {
 
 func TestHistoryCompletesAnEmptyStoreOrNamesTheMissingBlocks(t *testing.T) {
 	t.Parallel()
-	f := fixture(legacytest.Extract(t, "format-2-load"))
+	complete := readHistoryWithEmptyStore(t, "format-2-load")
+	require.NotEmpty(t, complete.Events)
+	require.Empty(t, complete.MissingBlocks)
+	expected := []paymentstore.BlockRange{{Shard: 1, FirstHeight: 1, LastHeight: 118}} // The validators have pruned them.
+	require.Equal(t, expected, readHistoryWithEmptyStore(t, "format-2-membership").MissingBlocks)
+}
+
+func readHistoryWithEmptyStore(t *testing.T, fixtureName string) storedHistory {
+	f := fixture(legacytest.Extract(t, fixtureName))
 	old, err := legacy.ReadGenesis(f.getPath("cluster/genesis.json"))
 	require.NoError(t, err)
 	require.NoError(t, os.RemoveAll(f.getPath("cluster/gateway")))
@@ -56,10 +65,5 @@ func TestHistoryCompletesAnEmptyStoreOrNamesTheMissingBlocks(t *testing.T) {
 	require.NoError(t, store.Close())
 	clitest.RunCommand(t, "migrate", "--dir", f.getPath("cluster"))
 
-	history := clitest.RunJSONCommand[struct {
-		storedHistory
-		MissingBlocks []paymentstore.BlockRange `json:"missing_blocks"`
-	}](t, "ledger", "history", "--dir", f.getPath("cluster"), getFixturePayee())
-	require.NotEmpty(t, history.Events)
-	require.Len(t, history.MissingBlocks, len(old.Shards))
+	return clitest.RunJSONCommand[storedHistory](t, "ledger", "history", "--dir", f.getPath("cluster"), getFixturePayee())
 }

@@ -106,7 +106,7 @@ func readStoredHeader(db *pebble.DB, key []byte) (*shardHeader, error) {
 		return nil, err
 	}
 	defer closer.Close()
-	r := &reader{data: data}
+	r := &reader{format: Format1, data: data}
 	r.skipFields("u") // Whether a proof follows the header.
 	header := readShardHeader(r)
 	return header, r.err
