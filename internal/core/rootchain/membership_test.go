@@ -66,7 +66,9 @@ func (d membershipDriver) newRequest(index int, edit func(*protocol.MembershipRe
 }
 
 func (d membershipDriver) newActionBody(action rootchain.Action) *protocol.RootBody {
-	sender := slices.IndexFunc(d.State.Validators, func(v rootchain.Validator) bool { return v.Membership.Status == rootchain.Seated && !v.Penalty.IsBanned })
+	sender := slices.IndexFunc(d.State.Validators, func(v rootchain.Validator) bool {
+		return v.Membership.Status == rootchain.Seated && !v.Penalty.IsBanned
+	})
 	return &protocol.RootBody{Operations: []*protocol.Operation{signOperation(d.State, action, protocol.ValidatorID(sender), newOperatorKeys(sender).identity)}}
 }
 

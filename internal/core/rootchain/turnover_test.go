@@ -11,8 +11,8 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// seatJoiner returns a new validator once it has a seat.
-func (d membershipDriver) seatJoiner(isOutboundOnly bool) protocol.ValidatorID {
+// seatJoiner registers a validator, and runs until it has a seat.
+func (d membershipDriver) seatJoiner(isOutboundOnly bool) {
 	id := protocol.ValidatorID(len(d.State.Validators))
 	keys := newOperatorKeys(int(id))
 	d.VotingKeys = append(d.VotingKeys, keys.voting)
@@ -23,7 +23,6 @@ func (d membershipDriver) seatJoiner(isOutboundOnly bool) protocol.ValidatorID {
 		}
 	})
 	d.closeEpochsUntil(func() bool { return d.hasSeat(id) })
-	return id
 }
 
 func TestS13ExitWaitsForAReachableReplacement(t *testing.T) {

@@ -24,7 +24,9 @@ func TestS6WipedAndRolledBackQuorumsStartNoSecondChain(t *testing.T) {
 				world:         world, random: world.Random(), logger: newLogger(world, nil), isHealing: true,
 			}
 			require.NoError(t, s.startNetwork(seed))
-			runRandomDuration := func() { s.runUntil(func() bool { return false }, drawDuration(s.random, 3*time.Second, 2*epochDuration)) }
+			runRandomDuration := func() {
+				s.runUntil(func() bool { return false }, drawDuration(s.random, 3*time.Second, 2*epochDuration))
+			}
 			machines := slices.Clone(s.machines)
 			s.random.Shuffle(len(machines), func(a, b int) { machines[a], machines[b] = machines[b], machines[a] })
 			survivor, outdated, restored := machines[0], machines[1:3], machines[3:]
