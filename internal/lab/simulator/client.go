@@ -214,7 +214,7 @@ func (c *client) readBalance(holder *account) {
 		if old := c.oldProofs[holder]; old != nil && !node.machine.isHonest() {
 			deliverProof(node, sent, old)
 		}
-		node.Query.GetBalance(holder.address, sent.Tokens, requestTimeout, func(balance *query.ProvenBalance, err error) {
+		node.Query.GetBalance(query.Caller{}, holder.address, sent.Tokens, requestTimeout, func(balance *query.ProvenBalance, err error) {
 			if err == nil {
 				deliverProof(node, sent, balance.Proof)
 			}

@@ -9,7 +9,8 @@ import (
 var ErrFull = errors.New("queue is full")
 
 // Quota divides the capacity of a queue among owners. An owner may not hold more than remains
-// free, so n owners that flood get 1/(n+1) of the capacity each, and as much stays free for others.
+// free. In a queue that drains, n owners that flood thus get 1/(n+1) of the capacity each, and as much stays free.
+// Owners that fill in turn and hold leave only 1/2^n: use an EvictingQuota if they can decide how long they hold.
 type Quota[Owner comparable] struct {
 	ownerKind string
 	free      int

@@ -2,18 +2,28 @@ package api
 
 import (
 	"context"
+	"hash/maphash"
 	"sync"
 
 	"connectrpc.com/connect"
 
 	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/connlimit"
+	"github.com/salvora/salvora/internal/service/query"
 )
 
 // getClient returns the client of a handler's context.
 func getClient(ctx context.Context) string {
 	call, _ := connect.CallInfoForHandlerContext(ctx)
 	return connlimit.IdentifyClient(call.Peer().Addr)
+}
+
+// pseudonymSeed keeps peers from deriving a client's address from its query.ClientID.
+var pseudonymSeed = maphash.MakeSeed()
+
+// getCaller returns the caller of a handler's context.
+func getCaller(ctx context.Context) query.Caller {
+	return query.Caller{ID: query.ClientID(maphash.String(pseudonymSeed, getClient(ctx))), Done: ctx.Done()}
 }
 
 // clientSlots divides a number of concurrent uses among clients. One client gets at most half of what

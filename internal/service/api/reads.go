@@ -28,7 +28,7 @@ func (s *service) GetBalance(ctx context.Context, request *salvorav1.GetBalanceR
 		return nil, newInvalidArgument(err)
 	}
 	balance, err := callLoop(ctx, s.QueryLoop, func(done func(*query.ProvenBalance, error)) {
-		s.Query.GetBalance(address, after, timeout, done)
+		s.Query.GetBalance(getCaller(ctx), address, after, timeout, done)
 	})
 	if err != nil {
 		return nil, err
@@ -101,7 +101,7 @@ func (s *service) GetStateChunk(ctx context.Context, request *salvorav1.GetState
 		return nil, newInvalidArgument(err)
 	}
 	chunk, err := callLoop(ctx, s.QueryLoop, func(done func([]byte, error)) {
-		s.Query.GetStateChunk(shard, protocol.Height(request.GetHeight()), request.GetIndex(), done)
+		s.Query.GetStateChunk(getCaller(ctx), shard, protocol.Height(request.GetHeight()), request.GetIndex(), done)
 	})
 	return &salvorav1.GetStateChunkResponse{Chunk: chunk}, err
 }
@@ -115,7 +115,7 @@ func (s *service) GetFinalBlocks(ctx context.Context, request *salvorav1.GetFina
 		return nil, newInvalidArgument(err)
 	}
 	page, err := callLoop(ctx, s.QueryLoop, func(done func(*query.BlockPage, error)) {
-		s.Query.GetFinalBlocks(shard, protocol.Height(request.GetFromHeight()), done)
+		s.Query.GetFinalBlocks(getCaller(ctx), shard, protocol.Height(request.GetFromHeight()), done)
 	})
 	if err != nil {
 		return nil, err

@@ -120,9 +120,10 @@ func (s *service) receiveBatches(ctx context.Context, receive requestSource, que
 }
 
 func (s *service) openFollower(ctx context.Context, queue *reportQueue, first *salvorav1.SubmitStreamRequest) (*ingress.Stream, error) {
-	options := ingress.StreamOptions{Client: getClient(ctx), Timeout: query.MaxTimeout, EndAtCommit: first.GetEndAtCommit(), ReportPending: first.GetReportPending()}
+	client := getClient(ctx)
+	options := ingress.StreamOptions{Client: getCaller(ctx).ID, Timeout: query.MaxTimeout, EndAtCommit: first.GetEndAtCommit(), ReportPending: first.GetReportPending()}
 	options.OnReport = func(report *ingress.Report) {
-		s.refusals.chargeReport(options.Client, report)
+		s.refusals.chargeReport(client, report)
 		if ctx.Err() == nil {
 			queue.push(report)
 		}

@@ -40,7 +40,8 @@ func (s *service) followTransfer(ctx context.Context, request transferRequest, a
 		return nil, newInvalidArgument(err)
 	}
 	// A submission outlives its call, so that a pending transfer is still forwarded.
-	options := ingress.StreamOptions{Client: getClient(ctx), Timeout: query.MaxTimeout, WatchOnly: watchOnly, ReportPending: true}
+	client := getClient(ctx)
+	options := ingress.StreamOptions{Client: getCaller(ctx).ID, Timeout: query.MaxTimeout, WatchOnly: watchOnly, ReportPending: true}
 	if watchOnly {
 		options.Timeout = timeout
 	}
@@ -50,7 +51,7 @@ func (s *service) followTransfer(ctx context.Context, request transferRequest, a
 		}}}
 		timer := time.AfterFunc(timeout, func() { s.QueryLoop.Post(func() { done(latest, nil) }) })
 		options.OnReport = func(report *ingress.Report) {
-			s.refusals.chargeReport(options.Client, report)
+			s.refusals.chargeReport(client, report)
 			if latest.applyReport(report, waitFor) {
 				timer.Stop()
 				done(latest, nil)

@@ -74,14 +74,18 @@ func (a *admitter) serveRequest(r *request) {
 
 // handleRelay verifies what it relays, because the leader holds the sender of a Forward responsible for it.
 func (a *admitter) handleRelay(from protocol.ValidatorID, relay *Relay) error {
-	forward, owner := &relay.Forward, flow{requester{peer: from}, relay.Forward.Shard, getSizeClass(relay.Forward.Transfers...)}
+	forward := &relay.Forward
 	if err := a.validateMessage(forward.Shard, forward.Transfers); err != nil {
 		return err
 	}
 	weight := proposer.CountPayments(forward.Transfers)
 	isAssigned := func(id protocol.ValidatorID) bool { return a.getRoot().IsAssigned(id, forward.Shard) }
-	if a.View.GetUpdate() != nil && isAssigned(from) && isAssigned(relay.Leader) && a.quota.Reserve(owner, weight) == nil {
-		a.addJob(owner.requester, forward.Transfers, verificationJob{
+	if a.View.GetUpdate() == nil || !isAssigned(from) || !isAssigned(relay.Leader) {
+		return nil
+	}
+	onEvict := func() { forward.Transfers = nil }
+	if reservation := a.reserveWeight(from, &RequestOptions{Shard: forward.Shard}, getSizeClass(forward.Transfers...), weight, onEvict); reservation != nil {
+		a.addJob(requester{peer: from}, forward.Transfers, verificationJob{
 			listTransfers: func() []*protocol.Transfer {
 				if a.isLimited(from) {
 					forward.Transfers = nil
@@ -89,7 +93,7 @@ func (a *admitter) handleRelay(from protocol.ValidatorID, relay *Relay) error {
 				return forward.Transfers
 			},
 			finish: func(invalidIndices []int) {
-				a.quota.Release(owner, weight)
+				reservation.Release()
 				if forward.Origin = from; len(invalidIndices) == 0 && len(forward.Transfers) > 0 {
 					a.Loop.Send(forward, relay.Leader)
 				}

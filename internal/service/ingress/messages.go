@@ -37,6 +37,7 @@ type Submit struct {
 // RequestOptions is what the transfers of one request have in common.
 type RequestOptions struct {
 	Stream        uint64 // Names the Notifications.
+	Client        query.ClientID
 	Shard         protocol.ShardID
 	SlotVersion   protocol.SlotVersion // Of the slot table by which the sender selected Shard.
 	After         []protocol.Token     // The member waits until its final state reflects them (S11).
@@ -51,6 +52,7 @@ func (*Submit) Kind() host.Kind { return KindSubmit }
 func (s *Submit) Code(c *codec.Codec) {
 	codec.Uint(c, &s.ID)
 	codec.Uint(c, &s.Stream)
+	codec.Uint(c, &s.Client)
 	codec.Uint(c, &s.Shard)
 	codec.Uint(c, &s.SlotVersion)
 	codec.List(c, &s.After, receipt.MaxTokens)

@@ -16,7 +16,7 @@ import (
 
 func proveBalance(f *querytest.Fixture, node *querytest.Node, key *protocol.SigningKey, after []protocol.Token) *receipt.BalanceProof {
 	result, err := querytest.AwaitResult(f, func(done func(*query.ProvenBalance, error)) {
-		node.Service.GetBalance(key.Public(), after, query.MaxTimeout, done)
+		node.Service.GetBalance(query.Caller{}, key.Public(), after, query.MaxTimeout, done)
 	})
 	require.NoError(f.T, err)
 	return result.Proof

@@ -35,7 +35,7 @@ type StreamOptions struct {
 	// EndAtCommit makes StatusCommitted a transfer's last event.
 	EndAtCommit bool
 	// Client names the caller. The streams of one client share its quota.
-	Client string
+	Client query.ClientID
 }
 
 // Stream follows one client's transfers until they settle. It needs no closing: a transfer is followed
@@ -93,7 +93,7 @@ func (s *Stream) startRequests(transfers []*protocol.Transfer, after []protocol.
 			continue
 		}
 		options := RequestOptions{
-			Stream: s.id, Shard: protocol.ShardID(shard), SlotVersion: slots.Version, After: after,
+			Stream: s.id, Client: s.options.Client, Shard: protocol.ShardID(shard), SlotVersion: slots.Version, After: after,
 			WatchOnly: s.options.WatchOnly, ReportPending: s.options.ReportPending,
 		}
 		for _, group := range splitBySizeClass(group) {

@@ -223,7 +223,7 @@ func TestWaitingRequestsSurviveMoveToAnotherCommittee(t *testing.T) {
 	f.IsReshuffling = false
 
 	balance, err := querytest.AwaitResult(f, func(done func(*query.ProvenBalance, error)) {
-		mover.Service.GetBalance(f.Payer.Public(), after, query.MaxTimeout, done)
+		mover.Service.GetBalance(query.Caller{}, f.Payer.Public(), after, query.MaxTimeout, done)
 	})
 	require.NoError(t, err)
 	require.Equal(t, height, balance.Height)

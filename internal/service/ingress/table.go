@@ -8,6 +8,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/platform/bounded"
+	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -39,8 +40,7 @@ type request struct {
 	admissionTime       time.Duration
 	stage               stage
 	entries             []*entry
-	class               sizeClass
-	weight              int
+	reservation         *bounded.Reservation
 	unfinishedCount     int
 }
 
@@ -69,72 +69,92 @@ func (r *request) listOpenEntries() iter.Seq[*entry] {
 	}
 }
 
-// flow is the unit by which the table is shared, so that neither a stalled shard nor one requester takes all.
-type flow struct {
-	requester
-	shard protocol.ShardID
-	class sizeClass
-}
-
-// String implements fmt.Stringer.
-func (f flow) String() string {
-	return fmt.Sprintf("%q of validator %d in shard %d", f.client, f.peer, f.shard)
-}
-
 // table holds the open transfers of this node's clients and peers, and sends their events.
 type table struct {
 	*environment
 	entries  map[protocol.TransferKey][]*entry
 	requests []*request // In arrival order. A finished one stays until the next scan.
-	quota    *bounded.Quota[flow]
+	quota    *bounded.EvictingQuota
 	outbox   outbox
 }
 
 func newTable(env *environment) *table {
 	return &table{
-		environment: env, entries: make(map[protocol.TransferKey][]*entry), quota: bounded.NewQuota[flow]("client", maxOpenPayments),
+		environment: env, entries: make(map[protocol.TransferKey][]*entry), quota: bounded.NewEvictingQuota(maxOpenPayments),
 		outbox: outbox{loop: env.Loop, pending: make(map[outboxKey]*Notification)},
 	}
 }
 
 // addRequest opens an entry for each transfer that r's stream does not already wait for, or answers busy.
 func (t *table) addRequest(r *request, transfers []*protocol.Transfer) {
-	r.class, r.weight = getSizeClass(transfers...), 1+len(r.After)
+	weight := 1 + len(r.After)
 	storage := make([]entry, len(transfers))
 	for index, transfer := range transfers {
 		e := &storage[index]
 		*e = entry{Subject: receipt.NewSubject(transfer), transfer: transfer, request: r}
 		if other := t.findEntry(r.stream != nil, r.peer, r.Stream, e.Key, e.BodyHash); other == nil || other.request.Shard != r.Shard {
 			e.isOpen, t.entries[e.Key], r.entries = true, append(t.entries[e.Key], e), append(r.entries, e)
-			r.weight += len(transfer.Payments)
+			weight += len(transfer.Payments)
 		}
 	}
 	r.unfinishedCount = len(r.entries)
 	if r.stream != nil {
 		r.stream.unfinishedCount += len(r.entries)
 	}
-	isFull := len(r.entries) == 0 || r.stream != nil && r.stream.unfinishedCount > MaxStreamTransfers || t.quota.Reserve(flow{r.requester, r.Shard, r.class}, r.weight) != nil
-	if isFull {
-		r.weight = 0
-	} else {
+	if len(r.entries) > 0 && (r.stream == nil || r.stream.unfinishedCount <= MaxStreamTransfers) {
+		r.reservation = t.reserveWeight(r.peer, &r.RequestOptions, getSizeClass(transfers...), weight, func() { t.evictRequest(r) })
+	}
+	if r.reservation != nil {
 		t.requests = append(t.requests, r)
 	}
-	for _, e := range r.entries {
-		if isFull || t.countSimilarEntries(e) > maxKeyEntries {
+	for e := range r.listOpenEntries() {
+		if r.reservation == nil {
 			t.reportBusy(e, BusyNodeFull)
+		} else {
+			t.limitSimilarEntries(e)
 		}
 	}
 }
 
-// countSimilarEntries separates peers from clients and watches from submissions, so that filling the list of a key
-// cannot keep a client from submitting its transfer.
-func (t *table) countSimilarEntries(e *entry) (count int) {
-	for _, other := range t.entries[e.Key] {
-		if other.request.WatchOnly == e.request.WatchOnly && (other.request.stream == nil) == (e.request.stream == nil) {
-			count++
+// reserveWeight returns nil if the client at peer has its share. Each shard and size class is a separate flow, so that
+// neither a stalled shard nor large transfers take all of that share.
+func (t *table) reserveWeight(peer protocol.ValidatorID, options *RequestOptions, class sizeClass, weight int, onEvict func()) *bounded.Reservation {
+	flow := uint64(options.Shard)<<32 | uint64(class)
+	reservation, _ := t.quota.Reserve(weight, onEvict, query.GetQuotaPath(t.Self, peer, options.Client, flow)...)
+	return reservation
+}
+
+// evictRequest ends r for a requester that holds less, and frees its memory although queues may still refer to r.
+func (t *table) evictRequest(r *request) {
+	for _, e := range r.entries {
+		if e.isOpen {
+			t.reportBusy(e, BusyNodeFull)
+		} else if !e.isFinished {
+			t.reportFailure(e, receipt.StatusUnknown, fmt.Errorf("%w: %s", query.ErrBusy, BusyNodeFull))
 		}
 	}
-	return count
+	r.entries, r.After = nil, nil
+}
+
+// limitSimilarEntries enforces maxKeyEntries for the key of e, at the expense of the requester with the most. It
+// separates peers from clients and watches from submissions.
+func (t *table) limitSimilarEntries(e *entry) {
+	if len(t.entries[e.Key]) <= maxKeyEntries {
+		return
+	}
+	var excess *entry // The newest one of the requester with maxCount.
+	counts, maxCount, totalCount := make(map[requester]int), 0, 0
+	for _, other := range t.entries[e.Key][:slices.Index(t.entries[e.Key], e)+1] {
+		if r := other.request; r.WatchOnly == e.request.WatchOnly && (r.stream == nil) == (e.request.stream == nil) {
+			count := counts[r.requester] + 1
+			if counts[r.requester], totalCount = count, totalCount+1; count >= maxCount {
+				excess, maxCount = other, count
+			}
+		}
+	}
+	if totalCount > maxKeyEntries {
+		t.reportBusy(excess, BusyNodeFull)
+	}
 }
 
 func (t *table) listAdmittedRequests(shard protocol.ShardID) []*request {
@@ -172,7 +192,7 @@ func (t *table) finishEntry(e *entry) {
 		r.stream.unfinishedCount--
 	}
 	if r.unfinishedCount--; r.unfinishedCount == 0 {
-		t.quota.Release(flow{r.requester, r.Shard, r.class}, r.weight)
+		r.reservation.Release()
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/platform/bounded"
+	"github.com/salvora/salvora/protocol"
 )
 
 const (
@@ -26,13 +27,14 @@ const (
 	scanInterval = 100 * time.Millisecond
 )
 
-// reserveWeight takes the weight of request from owner's share of quota. Its only error is ErrBusy.
-func reserveWeight[Owner comparable](quota *bounded.Quota[Owner], owner Owner, request *Request) (release func(), err error) {
-	weight := request.getWeight()
-	if err := quota.Reserve(owner, weight); err != nil {
+// reserveWeight takes the weight of request from the share of its client at peer. Each shard is a separate flow, so
+// that a stalled one leaves capacity for the others. The only error is ErrBusy.
+func (c *Config) reserveWeight(quota *bounded.EvictingQuota, peer protocol.ValidatorID, request *Request, onEvict func()) (release func(), err error) {
+	reservation, err := quota.Reserve(request.getWeight(), onEvict, GetQuotaPath(c.Self, peer, request.Client, uint64(request.Shard))...)
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrBusy, err)
 	}
-	return func() { quota.Release(owner, weight) }, nil
+	return reservation.Release, nil
 }
 
 // getWeight estimates the memory that serving the request takes.

@@ -25,6 +25,7 @@ func (o Operation) isBulkRead() bool { return o >= OperationChunk }
 // Request asks a member of Shard's committee to read for the sender's client.
 type Request struct {
 	ID          uint64 // Random, so that only a recipient can answer.
+	Client      ClientID
 	Operation   Operation
 	Shard       protocol.ShardID
 	Timeout     time.Duration        // After which the member drops the request.
@@ -43,6 +44,7 @@ func (*Request) Kind() host.Kind { return host.KindBaseQuery }
 // Code implements codec.Value.
 func (r *Request) Code(c *codec.Codec) {
 	codec.Uint(c, &r.ID)
+	codec.Uint(c, &r.Client)
 	codec.Enum(c, &r.Operation, OperationBlocks)
 	codec.Uint(c, &r.Shard)
 	codec.Enum(c, &r.Timeout, MaxTimeout)

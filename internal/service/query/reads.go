@@ -11,19 +11,19 @@ import (
 
 // GetBalance reads address from a final state that reflects after, which must pass
 // receipt.ValidateTokens, and every block that this node knows to be final.
-func (s *Service) GetBalance(address protocol.Address, after []protocol.Token, timeout time.Duration, done func(*ProvenBalance, error)) {
+func (s *Service) GetBalance(caller Caller, address protocol.Address, after []protocol.Token, timeout time.Duration, done func(*ProvenBalance, error)) {
 	if err := s.CheckStarted(); err != nil {
 		done(nil, err)
 		return
 	}
 	shard := s.roots.getState().Slots.GetOwner(address)
 	known := receipt.NewHeightToken(s.roots.getState().Height, shard, s.roots.getState().GetHead(shard).Height)
-	c := &call{Request: Request{Operation: OperationBalance, Shard: shard, Timeout: timeout, After: append([]protocol.Token{known}, after...), Address: address}}
+	c := &call{caller: caller, Request: Request{Operation: OperationBalance, Shard: shard, Timeout: timeout, After: append([]protocol.Token{known}, after...), Address: address}}
 	c.onFailure = func(err error) { done(nil, err) }
 	c.onSlotChange = func(slots *protocol.SlotMap) {
 		if c.hasMoved(slots, address) {
 			s.router.finishCall(c)
-			s.GetBalance(address, after, s.router.getRemainingTime(c), done)
+			s.GetBalance(caller, address, after, s.router.getRemainingTime(c), done)
 		}
 	}
 	c.onResponse = func(response *Response) error {
@@ -60,9 +60,9 @@ func (s *Service) GetHeads() ([]*protocol.HeaderProof, error) {
 
 // GetStateChunk reads a chunk of the state of shard, which must exist, at height. The caller verifies it
 // with ledger.DecodeChunk.
-func (s *Service) GetStateChunk(shard protocol.ShardID, height protocol.Height, index uint32, done func([]byte, error)) {
+func (s *Service) GetStateChunk(caller Caller, shard protocol.ShardID, height protocol.Height, index uint32, done func([]byte, error)) {
 	request := Request{Operation: OperationChunk, Shard: shard, MinHeight: height, Height: height, Index: index}
-	s.startBulkRead(request, func(data [][]byte) { done(data[0], nil) }, func(err error) {
+	s.startBulkRead(caller, request, func(data [][]byte) { done(data[0], nil) }, func(err error) {
 		done(nil, fmt.Errorf("%w (chunk %d of the state at height %d)", err, index, height))
 	})
 }
@@ -74,7 +74,7 @@ type BlockPage struct {
 }
 
 // GetFinalBlocks reads one page of the final blocks of shard, which must exist, starting at from.
-func (s *Service) GetFinalBlocks(shard protocol.ShardID, from protocol.Height, done func(*BlockPage, error)) {
+func (s *Service) GetFinalBlocks(caller Caller, shard protocol.ShardID, from protocol.Height, done func(*BlockPage, error)) {
 	heads, err := s.GetHeads()
 	if err != nil {
 		done(nil, err)
@@ -85,18 +85,18 @@ func (s *Service) GetFinalBlocks(shard protocol.ShardID, from protocol.Height, d
 		done(&BlockPage{Head: head}, nil)
 		return
 	}
-	s.startBulkRead(Request{Operation: OperationBlocks, Shard: shard, Height: from}, func(data [][]byte) {
+	s.startBulkRead(caller, Request{Operation: OperationBlocks, Shard: shard, Height: from}, func(data [][]byte) {
 		done(&BlockPage{Blocks: data[:min(protocol.Height(len(data)), head.Header.Height-from+1)], Head: head}, nil)
 	}, func(err error) { done(nil, fmt.Errorf("%w (blocks from height %d)", err, from)) })
 }
 
-func (s *Service) startBulkRead(request Request, onData func([][]byte), onFailure func(error)) {
+func (s *Service) startBulkRead(caller Caller, request Request, onData func([][]byte), onFailure func(error)) {
 	if err := s.CheckStarted(); err != nil {
 		onFailure(err)
 		return
 	}
 	request.Timeout = DefaultTimeout
-	s.router.startCall(&call{Request: request, onFailure: onFailure, onResponse: func(response *Response) error {
+	s.router.startCall(&call{caller: caller, Request: request, onFailure: onFailure, onResponse: func(response *Response) error {
 		if len(response.Data) == 0 {
 			return errors.New("response has no data")
 		}

@@ -91,7 +91,7 @@ func TestReadsDoNotStarvePayments(t *testing.T) {
 	f := querytest.NewFixture(t, querytest.Options{})
 	var err error
 	for err == nil {
-		f.Member.Service.GetBalance(f.Payer.Public(), []protocol.Token{{Position: 1 << 40}}, query.MaxTimeout,
+		f.Member.Service.GetBalance(query.Caller{}, f.Payer.Public(), []protocol.Token{{Position: 1 << 40}}, query.MaxTimeout,
 			func(_ *query.ProvenBalance, readErr error) { err = readErr })
 	}
 	require.ErrorIs(t, err, query.ErrBusy)
@@ -102,7 +102,7 @@ func TestReadsDoNotStarvePayments(t *testing.T) {
 func TestStateLeasesAreBoundedAndExpire(t *testing.T) {
 	querytest.RunOnBothNodes(t, func(t *testing.T, f *querytest.Fixture, node *querytest.Node) {
 		readChunk := func(height protocol.Height, index uint32) error {
-			data, err := querytest.AwaitResult(f, func(done func([]byte, error)) { node.Service.GetStateChunk(0, height, index, done) })
+			data, err := querytest.AwaitResult(f, func(done func([]byte, error)) { node.Service.GetStateChunk(query.Caller{}, 0, height, index, done) })
 			if err == nil {
 				_, err = ledger.DecodeChunk(f.Shards[0].Executions[height].State.Header(), data)
 			}

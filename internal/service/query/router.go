@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -37,9 +38,9 @@ type router struct {
 	roots  *rootHistory
 	server *server
 
-	quota  *bounded.Quota[protocol.ShardID] // Keeps a stalled shard from taking all memory.
-	routes []route                          // By shard.
-	calls  []*call                          // In arrival order.
+	quota  *bounded.EvictingQuota
+	routes []route // By shard.
+	calls  []*call // In arrival order.
 	byID   map[uint64]*call
 	timer  ScanTimer
 
@@ -50,6 +51,7 @@ type router struct {
 // call is a client's request in progress.
 type call struct {
 	Request
+	caller Caller
 	// onResponse takes the result of a read, or returns why it is invalid.
 	onResponse func(*Response) error
 	onFailure  func(error)
@@ -76,7 +78,7 @@ type deferredAnswer struct {
 func newRouter(config Config, roots *rootHistory, server *server) *router {
 	r := &router{
 		Config: config, roots: roots, server: server,
-		quota:  bounded.NewQuota[protocol.ShardID]("shard", maxReadWeight),
+		quota:  bounded.NewEvictingQuota(maxReadWeight),
 		routes: make([]route, config.Parameters.ShardCount),
 		byID:   make(map[uint64]*call),
 	}
@@ -87,8 +89,12 @@ func newRouter(config Config, roots *rootHistory, server *server) *router {
 // startCall routes c for at most c.Timeout. It may call c.onFailure before it returns.
 func (r *router) startCall(c *call) {
 	c.After, c.SlotVersion = receipt.SelectTokens(c.After, c.Shard), r.roots.getState().Slots.Version
+	c.Client = c.caller.ID
+	onEvict := func() {
+		r.failCall(c, fmt.Errorf("%w: the node is at its limit of reads, and this client has the most; retry with fewer", ErrBusy))
+	}
 	var err error
-	if c.release, err = reserveWeight(r.quota, c.Shard, &c.Request); err != nil {
+	if c.release, err = r.reserveWeight(r.quota, r.Self, &c.Request, onEvict); err != nil {
 		c.isDone = true
 		c.onFailure(err)
 		return
@@ -171,6 +177,8 @@ func (r *router) scanCalls() (hasCalls bool) {
 	for _, c := range r.calls { // A callback may append to r.calls.
 		switch {
 		case c.isDone:
+		case c.caller.hasLeft():
+			r.failCall(c, context.Canceled)
 		case now >= c.deadline:
 			r.failCall(c, c.newTimeoutError())
 		case now >= c.dueTime:

@@ -19,12 +19,14 @@ type server struct {
 	Config
 	roots *rootHistory
 	reply func(peer protocol.ValidatorID, response *Response)
+	// hasLocalCall reports whether the local router still waits for the Request with id.
+	hasLocalCall func(id uint64) bool
 
 	replicas []*replica // By shard; nil for a shard that is not open.
 	leases   leaseTable
 	observer Observer
 
-	quota        *bounded.Quota[protocol.ValidatorID]
+	quota        *bounded.EvictingQuota
 	tasks        []*task // In arrival order.
 	timer        ScanTimer
 	bulkQueue    taskQueue
@@ -53,7 +55,7 @@ func newServer(config Config, roots *rootHistory, reply func(protocol.ValidatorI
 	s := &server{
 		Config: config, roots: roots, reply: reply,
 		replicas: make([]*replica, config.Parameters.ShardCount),
-		quota:    bounded.NewQuota[protocol.ValidatorID]("peer", maxReadWeight),
+		quota:    bounded.NewEvictingQuota(maxReadWeight),
 	}
 	s.timer, s.bulkQueue.run = ScanTimer{Loop: config.Loop, Scan: s.scanTasks}, s.serveBulkRead
 	return s
@@ -136,12 +138,12 @@ func (s *server) handleRequest(from protocol.ValidatorID, request *Request) erro
 		s.reply(from, &Response{ID: request.ID, Result: ResultNotServing})
 		return nil
 	}
-	release, err := reserveWeight(s.quota, from, request)
-	if err != nil {
+	t := &task{Request: *request, peer: from, deadline: s.Loop.Elapsed() + request.Timeout}
+	var err error
+	if t.release, err = s.reserveWeight(s.quota, from, request, func() { s.completeTask(t, Response{Result: ResultBusy}) }); err != nil {
 		s.reply(from, &Response{ID: request.ID, Result: ResultBusy})
 		return nil
 	}
-	t := &task{Request: *request, peer: from, deadline: s.Loop.Elapsed() + request.Timeout, release: release}
 	// A read reflects every block that this node knew to be final when the read arrived.
 	t.MinHeight, t.isWaiting = max(t.MinHeight, s.roots.getState().GetHead(t.Shard).Height), true
 	s.startIfReady(t)
@@ -158,7 +160,7 @@ func (s *server) scanTasks() (hasTasks bool) {
 	s.tasks = slices.DeleteFunc(s.tasks, func(t *task) bool {
 		switch {
 		case t.isDone:
-		case now >= t.deadline:
+		case now >= t.deadline || t.peer == s.Self && !s.hasLocalCall(t.ID):
 			t.finish() // The requester has a deadline of its own.
 		case !s.canServe(&t.Request):
 			s.completeTask(t, Response{Result: ResultNotServing})

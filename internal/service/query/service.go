@@ -48,6 +48,7 @@ func New(config Config) *Service {
 	s := &Service{config: config, roots: new(rootHistory), rootSignal: make(chan struct{})}
 	s.server = newServer(config, s.roots, s.sendReply)
 	s.router = newRouter(config, s.roots, s.server)
+	s.server.hasLocalCall = func(id uint64) bool { return s.router.byID[id] != nil }
 	host.Handle(config.Loop, s.server.handleRequest)
 	host.Handle(config.Loop, s.router.handleResponse)
 	return s

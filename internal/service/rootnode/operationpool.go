@@ -22,13 +22,14 @@ const (
 
 // operationPool holds each sender's operations in arrival order, and verifies only those of the next proposal.
 type operationPool struct {
-	bls     crypto.BLS
-	quota   *bounded.Quota[protocol.ValidatorID]
-	pending []*protocol.Operation
+	bls          crypto.BLS
+	quota        *bounded.EvictingQuota
+	reservations map[*protocol.Operation]*bounded.Reservation
+	pending      []*protocol.Operation
 }
 
 func newOperationPool(bls crypto.BLS) *operationPool {
-	return &operationPool{bls: bls, quota: bounded.NewQuota[protocol.ValidatorID]("peer", maxPooledOperationBytes)}
+	return &operationPool{bls: bls, quota: bounded.NewEvictingQuota(maxPooledOperationBytes), reservations: make(map[*protocol.Operation]*bounded.Reservation)}
 }
 
 // addOperation takes only the sender's own operations, at most one block's worth.
@@ -42,8 +43,12 @@ func (p *operationPool) addOperation(from protocol.ValidatorID, operation *proto
 			}
 		}
 	}
-	if operation.Sender == from && p.quota.Reserve(from, len(operation.Payload)+operationOverheadBytes) == nil {
-		p.pending = append(p.pending, operation)
+	if operation.Sender != from {
+		return
+	}
+	onEvict := func() { p.removeOperations(func(other *protocol.Operation) bool { return other == operation }) }
+	if reservation, err := p.quota.Reserve(len(operation.Payload)+operationOverheadBytes, onEvict, uint64(from)); err == nil {
+		p.reservations[operation], p.pending = reservation, append(p.pending, operation)
 	}
 }
 
@@ -52,7 +57,8 @@ func (p *operationPool) removeOperations(isRemoved func(*protocol.Operation) boo
 		if !isRemoved(operation) {
 			return false
 		}
-		p.quota.Release(operation.Sender, len(operation.Payload)+operationOverheadBytes)
+		p.reservations[operation].Release()
+		delete(p.reservations, operation)
 		return true
 	})
 }

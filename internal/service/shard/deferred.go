@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/platform/bounded"
@@ -24,19 +25,20 @@ var errEarly = errors.New("message depends on an unknown root block")
 type deferringHost struct {
 	host.Host
 	timeout  time.Duration
-	quota    *bounded.Quota[protocol.ValidatorID]
-	messages []deferredMessage
+	quota    *bounded.EvictingQuota
+	messages []*deferredMessage
 }
 
 type deferredMessage struct {
-	from     protocol.ValidatorID
-	payload  []byte
-	handler  host.Handler
-	deadline time.Duration
+	from        protocol.ValidatorID
+	payload     []byte
+	handler     host.Handler
+	deadline    time.Duration
+	reservation *bounded.Reservation
 }
 
 func newDeferringHost(loop host.Host, timeout time.Duration) *deferringHost {
-	return &deferringHost{Host: loop, timeout: timeout, quota: bounded.NewQuota[protocol.ValidatorID]("peer", maxDeferredBytes)}
+	return &deferringHost{Host: loop, timeout: timeout, quota: bounded.NewEvictingQuota(maxDeferredBytes)}
 }
 
 // Register implements host.Host.
@@ -45,8 +47,12 @@ func (d *deferringHost) Register(kind host.Kind, handler host.Handler) {
 		if err := handler(from, payload); !errors.Is(err, errEarly) {
 			return err
 		}
-		if d.quota.Reserve(from, len(payload)+deferredOverheadBytes) == nil {
-			d.messages = append(d.messages, deferredMessage{from, payload, handler, d.Elapsed() + d.timeout})
+		message := &deferredMessage{from: from, payload: payload, handler: handler, deadline: d.Elapsed() + d.timeout}
+		onEvict := func() {
+			d.messages = slices.DeleteFunc(d.messages, func(other *deferredMessage) bool { return other == message })
+		}
+		if reservation, err := d.quota.Reserve(len(payload)+deferredOverheadBytes, onEvict, uint64(from)); err == nil {
+			message.reservation, d.messages = reservation, append(d.messages, message)
 		}
 		return nil
 	})
@@ -62,7 +68,7 @@ func (d *deferringHost) retryMessages() {
 			d.messages = append(d.messages, message)
 			continue
 		}
-		d.quota.Release(message.from, len(message.payload)+deferredOverheadBytes)
+		message.reservation.Release()
 		if err != nil {
 			d.Logger().Debug("dropped a deferred message", "peer", message.from, "error", err)
 		}

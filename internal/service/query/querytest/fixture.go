@@ -157,7 +157,7 @@ func AwaitResult[T any](f *Fixture, start func(done func(T, error))) (result T, 
 func (f *Fixture) ReadBalance(node *Node, key *protocol.SigningKey, after ...protocol.Token) (protocol.Amount, error) {
 	f.T.Helper()
 	result, err := AwaitResult(f, func(done func(*query.ProvenBalance, error)) {
-		node.Service.GetBalance(key.Public(), after, 5*time.Second, done)
+		node.Service.GetBalance(query.Caller{}, key.Public(), after, 5*time.Second, done)
 	})
 	if err != nil {
 		return 0, err
@@ -199,9 +199,9 @@ func RecordMessages[T any](f *testing.F) (messages []*T) {
 	entry, payer := network.GetMembers(1)[0], network.GetAccount(0, 0)
 	stream := entry.Ingress.OpenStream(ingress.StreamOptions{Timeout: time.Second, ReportPending: true, OnReport: func(*ingress.Report) {}})
 	stream.Add([]*protocol.Transfer{network.NewTransfer(payer, payer, 1), network.NewTransfer(payer, payer, 1, SetValidity(-time.Second))}, nil)
-	entry.Service.GetBalance(payer.Public(), []protocol.Token{{Position: 1}}, time.Second, func(*query.ProvenBalance, error) {})
-	entry.Service.GetStateChunk(0, 1, 0, func([]byte, error) {})
-	entry.Service.GetFinalBlocks(0, 1, func(*query.BlockPage, error) {})
+	entry.Service.GetBalance(query.Caller{}, payer.Public(), []protocol.Token{{Position: 1}}, time.Second, func(*query.ProvenBalance, error) {})
+	entry.Service.GetStateChunk(query.Caller{}, 0, 1, 0, func([]byte, error) {})
+	entry.Service.GetFinalBlocks(query.Caller{}, 0, 1, func(*query.BlockPage, error) {})
 	network.RunRounds(2)
 	return messages
 }

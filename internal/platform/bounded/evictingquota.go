@@ -1,0 +1,148 @@
+package bounded
+
+import (
+	"container/heap"
+	"container/list"
+	"fmt"
+)
+
+// EvictingQuota divides a capacity among owners that decide how long they hold it. As in a Quota, an owner may hold as
+// much as remains free. It may also hold half as much as the largest owner, whose newest reservations are evicted if
+// too little is free. So each of n owners gets about 1/2n of the capacity or more, in any order of arrival.
+//
+// An owner is a path of keys, such as a peer and one of its clients. The second rule applies among the siblings at each
+// level, so a peer takes nothing from other peers by inventing clients. All paths must have the same length.
+type EvictingQuota struct {
+	capacity int
+	root     quotaNode
+}
+
+// quotaNode is a prefix of the paths that hold reservations.
+type quotaNode struct {
+	parent       *quotaNode
+	key          uint64
+	heapIndex    int // In parent.bySize.
+	reserved     int
+	children     map[uint64]*quotaNode
+	bySize       nodeHeap
+	reservations list.List // Of a whole path, oldest first.
+}
+
+// Reservation is a part of an EvictingQuota.
+type Reservation struct {
+	owner   *quotaNode // Nil after Release.
+	element *list.Element
+	count   int
+	onEvict func()
+}
+
+// NewEvictingQuota returns an unused EvictingQuota.
+func NewEvictingQuota(capacity int) *EvictingQuota { return &EvictingQuota{capacity: capacity} }
+
+// Reserve takes count units, at least 1, for the owner at path. Its only error is ErrFull. A later Reserve may release
+// the reservation and call onEvict, which must not call Reserve.
+func (q *EvictingQuota) Reserve(count int, onEvict func(), path ...uint64) (*Reservation, error) {
+	reserved, larger := q.findLargerSibling(path, count)
+	if free := q.capacity - q.root.reserved; larger == nil && reserved+count > free-count {
+		return nil, fmt.Errorf("%w: the requester has %d entries queued, and capacity for %d remains", ErrFull, reserved, free)
+	}
+	for q.root.reserved+count > q.capacity {
+		larger.evictNewest()
+	}
+	owner := &q.root
+	for _, key := range path {
+		owner = owner.ensureChild(key)
+	}
+	reservation := &Reservation{owner: owner, count: count, onEvict: onEvict}
+	reservation.element = owner.reservations.PushBack(reservation)
+	owner.addReserved(count)
+	return reservation, nil
+}
+
+// findLargerSibling returns the units that path holds, and the topmost node, if any, that holds at least twice as much
+// as its sibling on path would with count more units.
+func (q *EvictingQuota) findLargerSibling(path []uint64, count int) (reserved int, larger *quotaNode) {
+	node := &q.root
+	for _, key := range path {
+		siblings := node.bySize
+		if node, reserved = node.children[key], 0; node != nil {
+			reserved = node.reserved
+		}
+		if larger == nil && len(siblings) > 0 && siblings[0].reserved >= 2*(reserved+count) {
+			larger = siblings[0]
+		}
+		if node == nil {
+			break
+		}
+	}
+	return reserved, larger
+}
+
+// Release returns the units of r. It does nothing if r is nil, released or evicted.
+func (r *Reservation) Release() {
+	if r != nil && r.owner != nil {
+		r.owner.reservations.Remove(r.element)
+		r.owner.addReserved(-r.count)
+		r.owner = nil
+	}
+}
+
+func (n *quotaNode) evictNewest() {
+	for len(n.bySize) > 0 {
+		n = n.bySize[0]
+	}
+	evicted := n.reservations.Back().Value.(*Reservation)
+	evicted.Release()
+	evicted.onEvict()
+}
+
+func (n *quotaNode) ensureChild(key uint64) *quotaNode {
+	child := n.children[key]
+	if child == nil {
+		if n.children == nil {
+			n.children = make(map[uint64]*quotaNode)
+		}
+		child = &quotaNode{parent: n, key: key}
+		n.children[key] = child
+		heap.Push(&n.bySize, child)
+	}
+	return child
+}
+
+// addReserved adds count to n and its ancestors, and removes those that become empty.
+func (n *quotaNode) addReserved(count int) {
+	for n.reserved += count; n.parent != nil; n = n.parent {
+		if n.parent.reserved += count; n.reserved > 0 {
+			heap.Fix(&n.parent.bySize, n.heapIndex)
+		} else {
+			heap.Remove(&n.parent.bySize, n.heapIndex)
+			delete(n.parent.children, n.key)
+		}
+	}
+}
+
+// nodeHeap implements heap.Interface, with the largest node first.
+type nodeHeap []*quotaNode
+
+func (h *nodeHeap) Len() int { return len(*h) }
+
+func (h *nodeHeap) Less(i, j int) bool { return (*h)[i].reserved > (*h)[j].reserved }
+
+func (h *nodeHeap) Swap(i, j int) {
+	(*h)[i], (*h)[j] = (*h)[j], (*h)[i]
+	(*h)[i].heapIndex, (*h)[j].heapIndex = i, j
+}
+
+func (h *nodeHeap) Push(value any) {
+	node := value.(*quotaNode)
+	node.heapIndex = len(*h)
+	*h = append(*h, node)
+}
+
+func (h *nodeHeap) Pop() any {
+	lastIndex := len(*h) - 1
+	node := (*h)[lastIndex]
+	(*h)[lastIndex] = nil
+	*h = (*h)[:lastIndex]
+	return node
+}
