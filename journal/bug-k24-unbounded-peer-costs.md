@@ -7,3 +7,10 @@ Known from the journal. Each request renewed a lease, and only a snapshot's age 
 **Cost.** Faulty peers that lease newer snapshots can end a download that has lasted over three more checkpoints.
 
 **Test.** `TestUnboundedGrowthFromRenewedLeases` now requires 5 snapshots instead of 8.
+
+## K24, root part: a proposal with a second nonce is verified at each replay
+
+- **Found:** known from the journal.
+- **Cause.** Only an identical signature counted as a repeat, so another valid one of the same hash cost two checks and no throttle.
+- **Fix.** A signature of the stored hash proves no conflict, and is dropped unverified. It costs nothing.
+- **Test.** `TestS5ForgedProposalSignatureNeitherCausesNorHidesAReport`.

@@ -39,3 +39,12 @@ A copied data directory counts as a loss. Root members write the marker once a s
 
 `TestS6OneMemberCannotResumeTheFirstEpochWithRestoredKeys` required a halt although every validator ran and the one member had the
 true head. That case must now resume, so the test's member is now outdated, and the holder of the head absent.
+
+## Runs on real processes
+
+`random-restores.py` wipes or restores 1 to 5 of 6 validators under light load. Survivors are slow, paused, outdated or absent, and
+one keeps current data. In 272 rounds there was no second chain. In one, a wiped validator did not finish a shard download within 60 s
+while the other five ran; the cause is unknown. In the other 271, all became ready and a payment settled.
+
+The three scripts passed 3 of 3 runs. The controls of the two shell scripts never start one validator, so they now need
+`validator resume`: to the restored members they look exactly like the runs that forked.

@@ -182,7 +182,8 @@ func (c *Chain) ImportProposal(proposal *Proposal) error {
 	}
 	node := newTreeNode(proposal.Block)
 	signed := &ProposalSignature{c.Epoch, view, node.hash, proposal.Signature}
-	if view >= openView && c.proposals[view] == nil {
+	isFirst := view >= openView && c.proposals[view] == nil
+	if isFirst {
 		if err := node.checkBodyHash(); err != nil {
 			return err
 		}
@@ -191,7 +192,7 @@ func (c *Chain) ImportProposal(proposal *Proposal) error {
 		}
 		c.addProposal(node)
 	}
-	if err := c.CheckConflict(signed); err != nil {
+	if err := c.compareProposal(signed, isFirst); err != nil {
 		return err
 	}
 	return c.importNode(node)

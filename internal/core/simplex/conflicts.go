@@ -19,7 +19,7 @@ type SignedStatement struct {
 	Signature []byte
 }
 
-// firstProposal is the first signature that arrived for a view. It is verified only when it is used.
+// firstProposal is the first valid signature that arrived for a view.
 type firstProposal struct {
 	ProposalSignature
 	isReported bool
@@ -41,30 +41,34 @@ func (c *Chain) verifyProposalSignature(signed *ProposalSignature) error {
 
 // CheckConflict records signed, and reports a leader that has signed two blocks for its view, once per view.
 func (c *Chain) CheckConflict(signed *ProposalSignature) error {
+	return c.compareProposal(signed, false)
+}
+
+func (c *Chain) compareProposal(signed *ProposalSignature, isVerified bool) error {
 	if signed.View == 0 || signed.View > GetRunEnd(c.GetHighestView()+1) {
 		return nil
 	}
 	index, isFound := slices.BinarySearchFunc(c.firstProposals, signed.View, func(first *firstProposal, view protocol.View) int {
 		return cmp.Compare(first.View, view)
 	})
+	// No valid signature is verified twice, so a replay costs nothing.
+	if isFound && (c.firstProposals[index].isReported || c.firstProposals[index].Hash == signed.Hash) ||
+		!isFound && index == 0 && len(c.firstProposals) == maxFirstProposals {
+		return nil
+	}
+	if !isVerified {
+		if err := c.verifyProposalSignature(signed); err != nil {
+			return err
+		}
+	}
 	if !isFound {
 		c.firstProposals = slices.Insert(c.firstProposals, index, &firstProposal{ProposalSignature: *signed})
 		c.firstProposals = c.firstProposals[max(len(c.firstProposals)-maxFirstProposals, 0):]
 		return nil
 	}
 	first := c.firstProposals[index]
-	if first.isReported || first.ProposalSignature == *signed {
-		return nil
-	}
-	if err := c.verifyProposalSignature(signed); err != nil {
-		return err
-	}
-	if c.verifyProposalSignature(&first.ProposalSignature) != nil {
-		c.firstProposals[index] = &firstProposal{ProposalSignature: *signed}
-	} else if first.Hash != signed.Hash {
-		first.isReported = true
-		c.config.Application.ReportConflict(c.GetLeader(signed.View.GetRun()), c.Epoch, first.getSignedStatement(), signed.getSignedStatement())
-	}
+	first.isReported = true
+	c.config.Application.ReportConflict(c.GetLeader(signed.View.GetRun()), c.Epoch, first.getSignedStatement(), signed.getSignedStatement())
 	return nil
 }
 
@@ -77,7 +81,7 @@ func (c *Chain) TakeUnadoptedProposals() (unadopted []*ProposalSignature) {
 		}
 		certificate := cmp.Or(c.notarizations[first.View], c.held[first.View], c.findNullification(first.View))
 		first.isDecided = certificate != nil || first.View < c.FinalizedView
-		if certificate != nil && certificate.Hash != first.Hash && c.verifyProposalSignature(&first.ProposalSignature) == nil {
+		if certificate != nil && certificate.Hash != first.Hash {
 			unadopted = append(unadopted, &first.ProposalSignature)
 		}
 	}

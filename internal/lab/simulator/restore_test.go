@@ -14,7 +14,7 @@ import (
 
 // Seven of ten validators are wiped or rolled back. A fifth offers them an old head, and the only current one is absent.
 func TestS6WipedAndRolledBackQuorumsStartNoSecondChain(t *testing.T) {
-	const epochDuration = 6 * time.Second
+	const epochDuration = 12 * time.Second
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -25,7 +25,7 @@ func TestS6WipedAndRolledBackQuorumsStartNoSecondChain(t *testing.T) {
 			}
 			require.NoError(t, s.startNetwork(seed))
 			runRandomDuration := func() {
-				s.runUntil(func() bool { return false }, drawDuration(s.random, 3*time.Second, 2*epochDuration))
+				s.runUntil(func() bool { return false }, drawDuration(s.random, 3*time.Second, epochDuration))
 			}
 			machines := slices.Clone(s.machines)
 			s.random.Shuffle(len(machines), func(a, b int) { machines[a], machines[b] = machines[b], machines[a] })
@@ -34,8 +34,11 @@ func TestS6WipedAndRolledBackQuorumsStartNoSecondChain(t *testing.T) {
 
 			runRandomDuration()
 			startOutdated := stopMachines(s, outdated)
+			keyBackups := map[*machine]*storagetest.MemoryFS{}
 			for _, m := range restored {
-				m.backup = drawElement(s.random, []*storagetest.MemoryFS{m.disk.Clone(), storagetest.NewMemoryFS()})
+				if m.backup, keyBackups[m] = m.disk.Clone(), m.keyDisk; s.random.Uint64N(3) < seed%4 {
+					m.backup, keyBackups[m] = storagetest.NewMemoryFS(), m.keyDisk.Clone()
+				}
 			}
 			s.workload.submitCanaries()
 			runRandomDuration()
@@ -43,7 +46,7 @@ func TestS6WipedAndRolledBackQuorumsStartNoSecondChain(t *testing.T) {
 			runRandomDuration()
 			startSurvivor, height := survivor.stopProcess(), s.chain.GetLatest().Height
 			for _, m := range restored {
-				m.disk = m.backup
+				m.disk, m.keyDisk = m.backup, keyBackups[m]
 				m.signer.ObserveDataLoss()
 			}
 			startOutdated()

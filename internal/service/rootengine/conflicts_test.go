@@ -87,11 +87,31 @@ func TestS5ForgedProposalSignatureNeitherCausesNorHidesAReport(t *testing.T) {
 		signHash := func(hash protocol.Hash) *simplex.ProposalSignature {
 			return &simplex.ProposalSignature{View: view, Hash: hash, Signature: leader.identity.Sign(c.network.RootMessage(protocol.RootPropose, 0, view, hash))}
 		}
-		require.NoError(t, i.chain.CheckConflict(forged))
-		require.NoError(t, i.chain.CheckConflict(signHash(protocol.Hash{1})))
 		require.ErrorIs(t, i.chain.CheckConflict(forged), protocol.ErrInvalidSignature)
+		require.NoError(t, i.chain.CheckConflict(signHash(protocol.Hash{1})))
+		if err := i.chain.CheckConflict(forged); forgedHash == 1 {
+			require.NoError(t, err, "a second signature of a known hash must cost no verification")
+		} else {
+			require.ErrorIs(t, err, protocol.ErrInvalidSignature)
+		}
 		require.Empty(t, target.conflictSigners)
 		require.NoError(t, i.chain.CheckConflict(signHash(protocol.Hash{2})))
 		require.Equal(t, []protocol.ValidatorID{leader.id}, target.conflictSigners)
 	}
+}
+
+func TestS5ProposalsAreComparedAfterTheirEpoch(t *testing.T) {
+	c := startCluster(t, clusterOptions{memberCount: 4})
+	leader, target := c.getLeader(1), c.getLeader(2)
+	leader.dropMessages(func(message host.Message) bool { return message.Kind() == simplex.KindProposal })
+	i := target.engine.instance
+	require.True(t, c.RunUntil(func() bool { return i.getLeader() == leader.id }, 2*runDuration))
+	view, next := i.chain.GetView(), *i.config
+	next.Epoch++
+	target.engine.StartEpoch(next)
+	for _, hash := range []protocol.Hash{{1}, {2}} {
+		signed := &simplex.ProposalSignature{View: view, Hash: hash, Signature: leader.identity.Sign(c.network.RootMessage(protocol.RootPropose, 0, view, hash))}
+		require.NoError(t, target.engine.routeMessage(leader.id, signed, 0, nil))
+	}
+	require.Equal(t, []protocol.ValidatorID{leader.id}, target.conflictSigners)
 }

@@ -90,6 +90,8 @@ type Engine struct {
 	instance  *instance
 	early     earlyMessages
 	conflicts conflictDetector
+	// previousChain compares the proposal signatures that arrive after the end of its epoch.
+	previousChain *simplex.Chain
 	// laterEpochPeers are the validators with a scheduled lag report.
 	laterEpochPeers map[protocol.ValidatorID]bool
 }
@@ -143,7 +145,8 @@ func (e *Engine) StartEpoch(config EpochConfig) {
 		if config.Epoch <= e.instance.chain.Epoch {
 			panic(fmt.Sprintf("StartEpoch: epoch %d does not follow epoch %d", config.Epoch, e.instance.chain.Epoch))
 		}
-		e.instance.isReplaced = true
+		e.instance.sendUnadoptedProposals()
+		e.instance.isReplaced, e.previousChain = true, e.instance.chain
 	}
 	e.instance, e.laterEpochPeers = startInstance(&e.environment, &config, e.IsCaughtUp()), map[protocol.ValidatorID]bool{}
 	e.conflicts.startEpoch(config.Committee)
@@ -217,8 +220,11 @@ func (e *Engine) routeMessage(from protocol.ValidatorID, message epochMessage, s
 	if vote, isVote := message.(*simplex.Vote); isVote {
 		e.conflicts.checkVote(e.application, from, vote)
 	}
+	signed, isSignature := message.(*simplex.ProposalSignature)
 	switch {
 	case current == nil:
+	case isSignature && e.previousChain != nil && epoch == e.previousChain.Epoch && e.previousChain.Committee.HasMember(from):
+		return e.previousChain.CheckConflict(signed)
 	case epoch < current.chain.Epoch:
 		// An empty message of this epoch makes the sender's application synchronize.
 		if kind == simplex.KindStatus || kind == simplex.KindRequest || kind == simplex.KindQuery || kind == simplex.KindPoll {

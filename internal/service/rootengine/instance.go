@@ -103,9 +103,7 @@ func (i *instance) advance() {
 	// The finalize vote precedes the next view, where a nullify vote could forbid it.
 	i.voteToFinalize()
 	i.updateView()
-	for _, signed := range i.chain.TakeUnadoptedProposals() {
-		i.loop.Send(signed, i.listLeaders(signed.View.GetRun()+1, lookaheadRuns)...)
-	}
+	i.sendUnadoptedProposals()
 	i.chain.DeliverFinalBlocks()
 	if i.isStopped() {
 		return
@@ -120,6 +118,12 @@ func (i *instance) advance() {
 		i.votes.voteToNullify()
 	}
 	i.fetcher.scheduleRequests()
+}
+
+func (i *instance) sendUnadoptedProposals() {
+	for _, signed := range i.chain.TakeUnadoptedProposals() {
+		i.loop.Send(signed, i.listLeaders(signed.View.GetRun()+1, lookaheadRuns)...)
+	}
 }
 
 // voteToFinalize saves an idle block's fsync: its vote is sent with the member's next one.

@@ -44,10 +44,15 @@ func openTransitionLog(fs storage.FS, genesis *rootchain.State) (*transitionLog,
 		return nil, err
 	}
 	t := &transitionLog{genesis: genesis, log: log}
-	err = log.Replay(func(_ uint64, location storage.Location, _ []byte) error {
+	hasGap := false
+	err = log.Replay(func(epoch uint64, location storage.Location, _ []byte) error {
+		hasGap = hasGap || protocol.Epoch(epoch) != t.getCount()
 		t.locations = append(t.locations, location)
 		return nil
 	})
+	if err == nil && hasGap { // A segment is missing. Peers supply the log again.
+		t.locations, err = nil, log.SetAside()
+	}
 	if err != nil || len(t.locations) == 0 {
 		return t, err
 	}
