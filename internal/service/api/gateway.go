@@ -1,10 +1,7 @@
 package api
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
-	"io"
 	"net/http"
 
 	"connectrpc.com/connect"
@@ -17,9 +14,9 @@ import (
 // is within a validator's limits.
 func NewGatewayMux(gateway salvorav1connect.GatewayServiceHandler, ledger http.Handler) *http.ServeMux {
 	path, handler := salvorav1connect.NewGatewayServiceHandler(gateway, newHandlerOptions())
-	mux := newLedgerMux(bufferUnaryRequests(ledger))
+	mux := newLedgerMux(ledger)
 	mux.Handle(path, limitConcurrency(limitUnaryCall(handler, maxRequestBytes), "gateway reads", maxBulkReads))
-	mux.Handle(salvorav1connect.GatewayServiceWatchPaymentsProcedure, limitConcurrency(limitWriteTime(disableProxyBuffering(handler)), "feeds", maxStreams))
+	mux.Handle(salvorav1connect.GatewayServiceWatchPaymentsProcedure, limitConcurrency(limitUnaryCall(disableProxyBuffering(handler), maxStreamMessageBytes), "feeds", maxStreams))
 	return mux
 }
 
@@ -33,26 +30,4 @@ func WriteUnavailable(writer http.ResponseWriter, request *http.Request, cause e
 func writeOversized(writer http.ResponseWriter, request *http.Request, maxBytes int64) {
 	err := newInvalidArgument(fmt.Errorf("the request exceeds the limit of %d bytes", maxBytes))
 	_ = connect.NewErrorWriter().Write(writer, request, err) // Fails only if the client has gone.
-}
-
-// bufferUnaryRequests sets GetBody, so that next can send a request to several nodes.
-func bufferUnaryRequests(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == salvorav1connect.LedgerServiceSubmitStreamProcedure {
-			next.ServeHTTP(writer, request)
-			return
-		}
-		body, err := io.ReadAll(request.Body)
-		switch oversized, isOversized := errors.AsType[*http.MaxBytesError](err); {
-		case isOversized:
-			writeOversized(writer, request, oversized.Limit)
-		case err != nil:
-			WriteUnavailable(writer, request, err)
-		default:
-			buffered := *request
-			buffered.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
-			buffered.Body, _ = buffered.GetBody()
-			next.ServeHTTP(writer, &buffered)
-		}
-	})
 }

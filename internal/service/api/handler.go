@@ -3,7 +3,9 @@
 package api
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -119,16 +121,28 @@ func limitConcurrency(next http.Handler, class string, limit int) http.Handler {
 	})
 }
 
-// limitUnaryCall bounds the size of the request, and the time for which a slow client holds a slot.
+// limitUnaryCall bounds the size of the request, and the time for which a slow client holds a slot. It reads the
+// body itself, because Connect reports an oversized one as resource_exhausted, and sets GetBody, so that a gateway can
+// send the request to several nodes.
 func limitUnaryCall(next http.Handler, maxBytes int64) http.Handler {
-	next = http.MaxBytesHandler(limitWriteTime(next), maxBytes)
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	return http.MaxBytesHandler(limitWriteTime(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.ContentLength > maxBytes {
 			writeOversized(writer, request, maxBytes)
 			return
 		}
-		next.ServeHTTP(writer, request)
-	})
+		body, err := io.ReadAll(request.Body)
+		switch _, isOversized := errors.AsType[*http.MaxBytesError](err); {
+		case isOversized:
+			writeOversized(writer, request, maxBytes)
+		case err != nil:
+			WriteUnavailable(writer, request, err)
+		default:
+			buffered := *request
+			buffered.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
+			buffered.Body, _ = buffered.GetBody()
+			next.ServeHTTP(writer, &buffered)
+		}
+	})), maxBytes)
 }
 
 // extendReadTime replaces the server's deadline for a whole request body by one that each message of a stream renews.
@@ -174,33 +188,6 @@ func disableProxyBuffering(next http.Handler) http.Handler {
 		writer.Header().Set("X-Accel-Buffering", "no")
 		next.ServeHTTP(writer, request)
 	})
-}
-
-// limitWriteTime aborts the call of a client that stops reading.
-func limitWriteTime(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		next.ServeHTTP(deadlineWriter{writer, http.NewResponseController(writer)}, request)
-	})
-}
-
-// deadlineWriter sets a deadline only during a write, because an expired one also resets an idle stream.
-// Errors of the controller mean that the connection is closed, which the next Write reports.
-type deadlineWriter struct {
-	http.ResponseWriter
-	controller *http.ResponseController
-}
-
-func (w deadlineWriter) Write(data []byte) (count int, err error) {
-	w.runWithDeadline(func() { count, err = w.ResponseWriter.Write(data) })
-	return count, err
-}
-
-func (w deadlineWriter) Flush() { w.runWithDeadline(func() { _ = w.controller.Flush() }) }
-
-func (w deadlineWriter) runWithDeadline(write func()) {
-	_ = w.controller.SetWriteDeadline(time.Now().Add(IOTimeout))
-	write()
-	_ = w.controller.SetWriteDeadline(time.Time{})
 }
 
 // callLoop runs start on loop, and waits until it calls done or ctx ends. Only the first call counts.

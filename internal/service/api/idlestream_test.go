@@ -31,22 +31,31 @@ func (l pipeListener) Close() error {
 
 func (pipeListener) Addr() net.Addr { return new(net.TCPAddr) }
 
-func TestIdleStreamEndsAfterItsTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		listener, protocols := make(pipeListener), new(http.Protocols)
-		protocols.SetUnencryptedHTTP2(true)
-		_, handler := salvorav1connect.NewLedgerServiceHandler(new(service))
-		server := &http.Server{Handler: newLedgerMux(handler), Protocols: protocols, ReadTimeout: IOTimeout}
-		go func() { _ = server.Serve(listener) }()
-		defer func() { require.NoError(t, server.Close()) }()
-		transport := &http.Transport{Protocols: protocols, DialContext: func(context.Context, string, string) (net.Conn, error) {
+// startPipeServer serves handler over HTTP/2, and returns a client with receiveWindow bytes for each stream, or the
+// default for 0.
+func startPipeServer(t *testing.T, handler http.Handler, receiveWindow int) *http.Client {
+	listener, protocols := make(pipeListener), new(http.Protocols)
+	protocols.SetUnencryptedHTTP2(true)
+	server := &http.Server{Handler: handler, Protocols: protocols, ReadTimeout: IOTimeout}
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(func() { require.NoError(t, server.Close()) })
+	return &http.Client{Transport: &http.Transport{
+		Protocols: protocols, HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: receiveWindow},
+		DialContext: func(context.Context, string, string) (net.Conn, error) {
 			local, remote := net.Pipe()
 			listener <- remote
 			return local, nil
-		}}
+		},
+	}}
+}
+
+func TestIdleStreamEndsAfterItsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, handler := salvorav1connect.NewLedgerServiceHandler(new(service))
+		client := startPipeServer(t, newLedgerMux(handler), 0)
 
 		startTime := time.Now()
-		stream, err := salvorav1connect.NewLedgerServiceClient(&http.Client{Transport: transport}, "http://localhost").SubmitStream(t.Context())
+		stream, err := salvorav1connect.NewLedgerServiceClient(client, "http://localhost").SubmitStream(t.Context())
 		require.NoError(t, err)
 		_, err = stream.Receive()
 		require.NoError(t, stream.CloseRequest())

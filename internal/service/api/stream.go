@@ -101,6 +101,9 @@ func (s *service) receiveBatches(ctx context.Context, receive requestSource, que
 	for {
 		request, err := receive()
 		isEnd := errors.Is(err, io.EOF)
+		if connect.CodeOf(err) == connect.CodeResourceExhausted { // Connect's code for an oversized message.
+			return newInvalidArgument(fmt.Errorf("the message exceeds the limit of %d bytes", maxStreamMessageBytes))
+		}
 		if err != nil && !isEnd {
 			return err
 		}
@@ -128,7 +131,11 @@ func (s *service) openFollower(ctx context.Context, queue *reportQueue, first *s
 			queue.push(report)
 		}
 	}
-	return callLoop(ctx, s.QueryLoop, func(done func(*ingress.Stream, error)) { done(s.Ingress.OpenStream(options), nil) })
+	return callLoop(ctx, s.QueryLoop, func(done func(*ingress.Stream, error)) {
+		stream := s.Ingress.OpenStream(options)
+		context.AfterFunc(ctx, func() { s.QueryLoop.Post(stream.Detach) })
+		done(stream, nil)
+	})
 }
 
 func (s *service) submitBatch(ctx context.Context, follower *ingress.Stream, request *salvorav1.SubmitStreamRequest) error {

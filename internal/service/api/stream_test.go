@@ -68,10 +68,10 @@ func TestBadStreamMessageEndsTheStream(t *testing.T) {
 	network := apitest.NewNetwork(t, apitest.Options{})
 	valid := codec.Encode(network.NewTransfer(network.GetAccount(0, 0), network.GetAccount(1, 0), 1))
 	for cause, request := range map[string]*salvorav1.SubmitStreamRequest{
-		"transfer 1: decode":            {Transfers: [][]byte{valid, valid[:9]}},
-		"1025 transfers in one message": {Transfers: slices.Repeat([][]byte{valid}, 1025)},
-		"larger than configured max":    {Transfers: [][]byte{make([]byte, 1<<20)}},
-		"invalid read token":            {Transfers: [][]byte{valid}, After: []string{"x"}},
+		"transfer 1: decode":                    {Transfers: [][]byte{valid, valid[:9]}},
+		"1025 transfers in one message":         {Transfers: slices.Repeat([][]byte{valid}, 1025)},
+		"invalid_argument: the message exceeds": {Transfers: [][]byte{make([]byte, 1<<20)}},
+		"invalid read token":                    {Transfers: [][]byte{valid}, After: []string{"x"}},
 	} {
 		stream := openStream(t, network)
 		if err := stream.Send(request); err != nil {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"time"
 
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/service/ingress"
@@ -45,19 +44,26 @@ func (s *service) followTransfer(ctx context.Context, request transferRequest, a
 	if watchOnly {
 		options.Timeout = timeout
 	}
+	waitCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	result, err := callLoop(ctx, s.QueryLoop, func(done func(progress, error)) {
 		latest := progress{event: ingress.Event{Result: receipt.Result{
 			Status: receipt.StatusUnknown, Reason: "no member of the payer's committee has accepted the request yet",
 		}}}
-		timer := time.AfterFunc(timeout, func() { s.QueryLoop.Post(func() { done(latest, nil) }) })
+		var stream *ingress.Stream
+		finishCall := func() {
+			stream.Detach() // It may update latest.
+			done(latest, nil)
+		}
 		options.OnReport = func(report *ingress.Report) {
 			s.refusals.chargeReport(client, report)
 			if latest.applyReport(report, waitFor) {
-				timer.Stop()
-				done(latest, nil)
+				finishCall()
 			}
 		}
-		s.Ingress.OpenStream(options).Add([]*protocol.Transfer{transfer}, tokens)
+		stream = s.Ingress.OpenStream(options)
+		context.AfterFunc(waitCtx, func() { s.QueryLoop.Post(finishCall) })
+		stream.Add([]*protocol.Transfer{transfer}, tokens)
 	})
 	if err != nil {
 		return nil, err
@@ -77,7 +83,7 @@ type progress struct {
 
 // applyReport reports whether the wait is over.
 func (p *progress) applyReport(report *ingress.Report, waitFor receipt.Status) bool {
-	event := report.Events[0]
+	event := report.Events[len(report.Events)-1] // A refusal may follow StatusPending in one report.
 	switch {
 	case event.Status == receipt.StatusSettled:
 		p.event.Status, p.heads = event.Status, report.Heads

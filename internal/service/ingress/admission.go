@@ -16,8 +16,7 @@ import (
 const (
 	// batchInterval is the shortest time between two small batches, each with one signature check and one Forward.
 	batchInterval = 20 * time.Millisecond
-	// invalidSignatureCost allows a peer 100 invalid signatures per second. An honest one routes its
-	// clients' transfers unverified, so they are no proof of a fault.
+	// invalidSignatureCost allows a peer 100 invalid signatures per second. An honest one sends none.
 	invalidSignatureCost = 10 * time.Millisecond
 )
 
@@ -46,15 +45,24 @@ func (a *admitter) getForwarder(shard protocol.ShardID) *forwarder {
 
 func (a *admitter) serveRequest(r *request) {
 	if r.WatchOnly {
-		r.stage = stageWaiting
-		a.admitIfReady(r)
-		return
+		a.admitVerified(r)
+	} else {
+		a.verifyRequest(r, a.shedLoad, a.admitVerified)
 	}
+}
+
+func (a *admitter) admitVerified(r *request) {
+	r.stage = stageWaiting
+	a.admitIfReady(r)
+}
+
+// verifyRequest calls beforeCheck at the turn of r, ends its entries with an invalid signature, and calls onVerified.
+func (a *admitter) verifyRequest(r *request, beforeCheck, onVerified func(*request)) {
 	r.stage = stageVerifying
 	var entries []*entry
 	a.addJob(r.requester, listTransfers(r.entries), verificationJob{
 		listTransfers: func() []*protocol.Transfer {
-			a.shedLoad(r)
+			beforeCheck(r)
 			entries = slices.Collect(r.listOpenEntries())
 			return listTransfers(entries)
 		},
@@ -64,10 +72,7 @@ func (a *admitter) serveRequest(r *request) {
 					a.reportFailure(e, receipt.StatusInvalid, fmt.Errorf("%w for transfer %s", protocol.ErrInvalidSignature, e.transfer.ID))
 				}
 			}
-			if r.stage == stageVerifying {
-				r.stage = stageWaiting
-				a.admitIfReady(r)
-			}
+			onVerified(r)
 		},
 	})
 }
@@ -114,13 +119,19 @@ func (a *admitter) addJob(owner requester, transfers []*protocol.Transfer, job v
 		job.finish(invalidIndices)
 	}}, max(proposer.CountPayments(transfers), 1))
 	a.verifier.startBatch()
-	if a.isScheduled {
+	a.scheduleRemainder()
+}
+
+// scheduleRemainder repeats until no job waits, because a full batch may leave too few for the next one.
+func (a *admitter) scheduleRemainder() {
+	if a.isScheduled || a.jobs.countDue() == 0 {
 		return
 	}
 	a.isScheduled = true
 	a.Loop.After(max(a.nextBatchTime-a.Loop.Elapsed(), 0), func() {
 		a.isScheduled, a.nextBatchTime = false, a.Loop.Elapsed()+batchInterval
 		a.verifier.verifyRemainder()
+		a.scheduleRemainder()
 	})
 }
 

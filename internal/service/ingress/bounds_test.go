@@ -38,3 +38,14 @@ func TestStreamHoldsAtMostMaxStreamTransfers(t *testing.T) {
 	}
 	require.Equal(t, ingress.BusyNodeFull, stream.Reports[0].Events[0].BusyReason)
 }
+
+func TestRemainderOfABurstIsVerifiedWithoutFurtherRequests(t *testing.T) {
+	f := querytest.NewFixture(t, querytest.Options{})
+	stream := f.OpenStream(f.Member, ingress.StreamOptions{})
+	var last *protocol.Transfer
+	for range 1400 {
+		last = f.NewTransfer(f.Payer, f.Payee, 1)
+		stream.AddTransfers(nil, last)
+	}
+	stream.RequireSettled(last)
+}

@@ -118,7 +118,7 @@ func (f *forwarder) refuseUnsent() {
 	f.route.unsent.DeleteFunc(func(e *entry) bool {
 		if reason := f.getBackoffReason(e.Payer); reason != NotBusy && f.isNeeded(e) && !f.checkProposed(e) {
 			f.refusedCount++
-			f.reportBusy(e, reason)
+			f.refuseEntry(e, reason)
 		}
 		return !f.isNeeded(e)
 	})
@@ -135,7 +135,21 @@ func (f *forwarder) applyRefusal(e *entry, reason BusyReason) {
 	if f.refused == nil {
 		f.refused = e
 	}
-	f.reportBusy(e, reason)
+	f.refuseEntry(e, reason)
+}
+
+// refuseEntry passes the leader's refusal to the requester of e. If that has left, it forwards e again after one
+// delay target.
+func (f *forwarder) refuseEntry(e *entry, reason BusyReason) {
+	if !e.request.isUnattended() {
+		f.reportBusy(e, reason)
+		return
+	}
+	e.isForwarded = false
+	f.Loop.After(delayTargetRounds*f.Parameters.RootInterval, func() {
+		e.isForwarded = true
+		f.addEntries([]*entry{e})
+	})
 }
 
 // getBackoffReason returns what the leader has lately answered for payer.

@@ -16,15 +16,20 @@ import (
 // so a request with at least minBulkTransfers gets paths into recent blocks, and few state proofs.
 const (
 	minBulkTransfers = 8
-	// stateProofCost allows those requests of one peer, or of all local clients, 250 state proofs a second.
+	// stateProofCost allows one client 250 state proofs a second, in requests of any size.
 	stateProofCost = 4 * time.Millisecond
+	// sharedProofCost allows 1,000 a second to all clients of one peer, and to the bulk requests of all local clients.
+	sharedProofCost = time.Millisecond
+	// Clients share these numbers of buckets, which bound the memory of the limiter.
+	localBucketCount, peerBucketCount = 1 << 14, 1 << 6
 )
 
 // prover reports the statuses that this node's final states prove.
 type prover struct {
 	*table
-	recent       []recentBlocks // By shard.
-	proofLimiter bounded.CostLimiter[protocol.ValidatorID]
+	recent        []recentBlocks // By shard.
+	proofLimiter  bounded.CostLimiter[protocol.ValidatorID]
+	clientLimiter bounded.CostLimiter[requester]
 }
 
 // observeBlock reports the transfers that a final block holds or leaves expired. After a gap, it looks up
@@ -56,21 +61,36 @@ func (p *prover) reportIfProvable(e *entry, state *ledger.State, final *protocol
 	if now := final.Header.Timestamp; !found && e.ValidUntil >= now || found && e.CanExecuteAfter(&outcome, now) {
 		return false
 	}
-	if r := e.request; len(r.entries) >= minBulkTransfers {
-		if found && p.reportFromRecent(e, &outcome) {
-			return true
-		}
-		if p.proofLimiter.IsExceeded(r.peer, p.Loop.Elapsed()) {
+	isBulk := len(e.request.entries) >= minBulkTransfers
+	if isBulk && found && p.reportFromRecent(e, &outcome) {
+		return true
+	}
+	if !p.chargeStateProof(e.request, isBulk) {
+		if !found || !p.reportFromRecent(e, &outcome) {
 			p.reportBusy(e, BusyNodeFull)
-			return true
 		}
-		p.proofLimiter.AddCost(r.peer, stateProofCost, p.Loop.Elapsed())
+		return true
 	}
 	proof, err := state.ProveOutcome(e.Payer, e.Key)
 	if err != nil {
 		return false // The block that gives the payer's slot to this shard is not yet final.
 	}
 	p.reportProof(e, final, &receipt.TransferProof{State: proof})
+	return true
+}
+
+// chargeStateProof reports whether the client of r may have another state proof now, and counts it if so.
+func (p *prover) chargeStateProof(r *request, isBulk bool) bool {
+	now, isShared, client := p.Loop.Elapsed(), isBulk, requester{r.peer, r.Client % localBucketCount}
+	if r.peer != p.Self {
+		isShared, client.client = true, r.Client%peerBucketCount
+	}
+	if p.clientLimiter.IsExceeded(client, now) || isShared && p.proofLimiter.IsExceeded(r.peer, now) {
+		return false
+	}
+	if p.clientLimiter.AddCost(client, stateProofCost, now); isShared {
+		p.proofLimiter.AddCost(r.peer, sharedProofCost, now)
+	}
 	return true
 }
 

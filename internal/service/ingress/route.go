@@ -46,7 +46,7 @@ type route struct {
 	overdueID     uint64 // Of the first message that the direct peer did not acknowledge in time.
 }
 
-// requesterPayer is the unit by which a route is shared. It includes the requester because a routed transfer is
+// requesterPayer is the unit by which a route is shared. It includes the requester because a watched transfer is
 // unverified, so a client could otherwise fill the queue of another client's payer.
 type requesterPayer struct {
 	requester

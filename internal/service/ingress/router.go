@@ -85,10 +85,9 @@ func (r *router) applyNotification(from protocol.ValidatorID, notification *Noti
 			if event.Status != receipt.StatusPending {
 				r.getRoute(e.request.Shard).demotePeer(from)
 			}
-			// Stream.Add has checked all but the signature. A false claim is no handler error, because
-			// an honest member may be answering an earlier copy of the body with another signature.
-			if event.Status == receipt.StatusInvalid && e.transfer.VerifySignature() == nil {
-				e.member = r.Self // Repeated claims cost no further check. The route resends e when it is overdue.
+			// This node has made every check that a member makes before it answers StatusInvalid.
+			if event.Status == receipt.StatusInvalid || event.Status != receipt.StatusPending && e.request.isUnattended() {
+				e.member = r.Self // The route resends e when it is overdue.
 				continue
 			}
 			event.Reason = receipt.SanitizeReason(event.Reason)

@@ -1,8 +1,8 @@
 // Package ingress owns a transfer from its arrival at any node until its last event. It is the only place that
 // answers receipt.StatusBusy. Nothing here is durable: a client resends a transfer until it has a proof.
 //
-// Every node keeps one table of open transfers in its Service. A node that does not serve the payer's shard routes
-// them to a member, and verifies the member's proofs. A member verifies their signatures, checks them against its
+// Every node keeps one table of open transfers in its Service. A node that does not serve the payer's shard verifies
+// their signatures, routes them to a member, and verifies its proofs. A member verifies them again, checks them against its
 // final state and forwards them to the leader. Both hops use the same route: every message is acknowledged, no peer
 // gets more unacknowledged bytes than it has shown to carry (L9), and a silent or refusing peer is replaced (L7).
 //
@@ -101,8 +101,10 @@ func (s *Service) startRequest(r *request, transfers []*protocol.Transfer) {
 	case r.unfinishedCount == 0:
 	case r.stream == nil || s.isServing(r.Shard) && s.getRoot().Shards[r.Shard].Term.Committee.HasMember(s.Self):
 		s.admitter.serveRequest(r)
-	default:
+	case r.WatchOnly:
 		s.router.routeRequest(r)
+	default: // A member would limit all clients of this node for the invalid signatures of one.
+		s.admitter.verifyRequest(r, func(*request) {}, s.router.routeRequest)
 	}
 	s.timer.Schedule()
 }
@@ -178,7 +180,7 @@ func (s *Service) observeClose(shard protocol.ShardID) {
 func (s *Service) advanceRequests() {
 	for _, r := range s.requests {
 		switch {
-		case r.unfinishedCount == 0 || r.stage == stageRouted:
+		case r.unfinishedCount == 0 || r.stage == stageRouted || r.stage == stageVerifying && r.stream != nil:
 		case s.isServing(r.Shard):
 			if r.stage == stageWaiting {
 				s.admitter.admitIfReady(r)
@@ -194,7 +196,7 @@ func (s *Service) advanceRequests() {
 
 func (s *Service) scanTimeouts() (hasWork bool) {
 	s.requests = slices.DeleteFunc(s.requests, func(r *request) bool {
-		if s.Loop.Elapsed() >= r.deadline {
+		if s.Loop.Elapsed() >= r.deadline || r.WatchOnly && r.stream != nil && r.stream.isDetached {
 			s.endRequest(r)
 		}
 		return r.unfinishedCount == 0

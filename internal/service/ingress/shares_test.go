@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/internal/service/query/querytest"
@@ -64,4 +67,36 @@ func TestWaitingCopiesOfATransferCannotBlockItsSubmission(t *testing.T) {
 		f.OpenStream(f.Member, ingress.StreamOptions{Client: query.ClientID(1)}).AddTransfers([]protocol.Token{{Position: 1 << 40}}, transfer)
 	}
 	f.SubmitTransfers(f.Member, transfer).RequireSettled(transfer)
+}
+
+func TestInvalidSignaturesOfOneClientBlockNoPayment(t *testing.T) {
+	f := querytest.NewFixture(t, querytest.Options{})
+	forgeries := make([]*protocol.Transfer, ingress.MaxBatchTransfers)
+	for index := range forgeries {
+		forgeries[index] = f.NewTransfer(f.Payer, f.Payee, 1)
+		forgeries[index].Payments[0].Amount++
+	}
+	for range 4 {
+		stream := f.OpenStream(f.NonMember, ingress.StreamOptions{Client: 1}).AddTransfers(nil, forgeries...)
+		f.RunRounds(1)
+		requirePaymentSettles(f, f.NonMember)
+		stream.RequireStatuses(forgeries[len(forgeries)-1], receipt.StatusInvalid)
+	}
+}
+
+func TestSmallRequestsGetNoMoreStateProofs(t *testing.T) {
+	f := querytest.NewFixture(t, querytest.Options{})
+	stream, startTime := f.OpenStream(f.Member, ingress.StreamOptions{Client: 1}), f.World.Elapsed()
+	transfers := make([]*protocol.Transfer, 1500)
+	for index := range transfers {
+		transfers[index] = f.NewTransfer(f.Payer, f.Payee, 1, querytest.SetValidity(-time.Minute))
+	}
+	for batch := range slices.Chunk(transfers, 7) {
+		stream.AddTransfers(nil, batch...)
+	}
+	f.WaitUntil(func() bool { return len(stream.Events) == len(transfers) })
+	maxProofCount := 1001 + int(250*(f.World.Elapsed()-startTime).Seconds())
+	f.SubmitTransfers(f.Member, transfers[:100]...).RequireStatuses(transfers[99], receipt.StatusExpired)
+	proven := slices.DeleteFunc(transfers, func(transfer *protocol.Transfer) bool { return stream.GetStatuses(transfer)[0] == receipt.StatusBusy })
+	require.LessOrEqual(t, len(proven), maxProofCount)
 }

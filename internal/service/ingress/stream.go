@@ -38,9 +38,8 @@ type StreamOptions struct {
 	Client query.ClientID
 }
 
-// Stream follows one client's transfers until they settle. It needs no closing: a transfer is followed
-// until its last event, so one that was accepted survives both the client's departure and this node's
-// move to another committee.
+// Stream follows one client's transfers until they settle. A submission that was accepted survives both the client's
+// departure and this node's move to another committee.
 type Stream struct {
 	options StreamOptions
 	service *Service
@@ -50,6 +49,7 @@ type Stream struct {
 	unsentReportCount int
 	sentHeights       map[protocol.ShardID]protocol.RootHeight // Of the newest head in a report.
 	onIdle            func()
+	isDetached        bool
 }
 
 // OpenStream returns a new Stream.
@@ -99,6 +99,14 @@ func (s *Stream) startRequests(transfers []*protocol.Transfer, after []protocol.
 		for _, group := range splitBySizeClass(group) {
 			s.service.startRequest(&request{RequestOptions: options, requester: requester{s.service.Self, s.options.Client}, stream: s, deadline: deadline}, group)
 		}
+	}
+}
+
+// Detach sends the reports that are due, and marks the client as gone. Its watches end, and this node takes over its
+// duty to resend an accepted transfer after a refusal.
+func (s *Stream) Detach() {
+	if s.isDetached = true; s.unsentReportCount > 0 {
+		s.service.outbox.sendAll()
 	}
 }
 

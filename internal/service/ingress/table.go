@@ -19,7 +19,7 @@ const (
 	maxKeyEntries = 256
 )
 
-// stage is the progress of a request. A node that cannot serve the shard has only stageRouted.
+// stage is the progress of a request. On a node that cannot serve the shard, stageRouted follows stageVerifying.
 type stage uint8
 
 const (
@@ -42,7 +42,12 @@ type request struct {
 	entries             []*entry
 	reservation         *bounded.Reservation
 	unfinishedCount     int
+	isAccepted          bool // The requester has been told StatusPending.
 }
+
+// isUnattended reports whether this node must resend the transfers of r after a refusal, because their client has
+// left in the belief that they are pending.
+func (r *request) isUnattended() bool { return r.isAccepted && r.stream != nil && r.stream.isDetached }
 
 // entry is one requester's interest in one transfer.
 type entry struct {
@@ -205,6 +210,7 @@ func (t *table) reportEvent(e *entry, final *protocol.HeaderProof, event Event) 
 	t.outbox.addEvent(e.request, final, event)
 	switch stream := e.request.stream; {
 	case event.Status == receipt.StatusPending:
+		e.request.isAccepted = true
 	case event.Status == receipt.StatusCommitted && !stream.options.EndAtCommit:
 		t.closeEntry(e)
 		stream.service.settlement.addEntry(e, event.Tokens)

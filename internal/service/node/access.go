@@ -73,7 +73,7 @@ func (a Access) wrapHandler(handler http.Handler) http.Handler {
 	if a.certificate != nil {
 		handler = a.certificate.failReadinessAfterExpiry(handler)
 	}
-	handler = refuseExcessConnections(api.TrustProxies(api.LimitRate(handler, a.rateLimit), a.TrustedProxies))
+	handler = api.TrustProxies(api.LimitUnreadResponses(refuseExcessConnections(api.LimitRate(handler, a.rateLimit))), a.TrustedProxies)
 	if a.isPublic {
 		handler = api.AllowAnyOrigin(handler) // Outermost, so that a script can read refusals too.
 	}

@@ -1,0 +1,70 @@
+package api
+
+import (
+	"net/http"
+	"time"
+)
+
+// LimitUnreadResponses bounds the duration and the number of the responses of next that wait for their client outside
+// a class of calls, such as refusals. Beyond the client's share, it resets the stream instead.
+func LimitUnreadResponses(next http.Handler) http.Handler {
+	return limitResponses(next, newClientSlots(maxCalls).acquireSlot)
+}
+
+// limitWriteTime aborts the call of a client that stops reading. The call must already hold a slot.
+func limitWriteTime(next http.Handler) http.Handler {
+	return limitResponses(next, func(string) func() { return func() {} })
+}
+
+// limitResponses gives each write of next a deadline. It flushes the rest of an HTTP/2 response itself, within a slot,
+// because the server would wait for flow control without a bound on the number of streams.
+func limitResponses(next http.Handler, acquireSlot func(remoteAddress string) (release func())) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		limited := &deadlineWriter{ResponseWriter: writer, controller: http.NewResponseController(writer)}
+		next.ServeHTTP(limited, request)
+		if request.ProtoMajor == 1 || !limited.hasBody {
+			limited.setDeadline() // For what the server writes after the handler has returned.
+			return
+		}
+		if !limited.hasUnflushedData {
+			return
+		}
+		release := acquireSlot(request.RemoteAddr)
+		if release == nil {
+			panic(http.ErrAbortHandler)
+		}
+		defer release()
+		limited.Flush()
+	})
+}
+
+// deadlineWriter sets a deadline only during a write, because an expired one also resets an idle stream.
+// Errors of the controller mean that the connection is closed, which the next Write reports.
+type deadlineWriter struct {
+	http.ResponseWriter
+	controller       *http.ResponseController
+	hasBody          bool
+	hasUnflushedData bool
+}
+
+func (w *deadlineWriter) Write(data []byte) (count int, err error) {
+	w.hasBody, w.hasUnflushedData = true, true
+	w.runWithDeadline(func() { count, err = w.ResponseWriter.Write(data) })
+	return count, err
+}
+
+func (w *deadlineWriter) Flush() {
+	w.hasUnflushedData = false
+	w.runWithDeadline(func() { _ = w.controller.Flush() })
+}
+
+// Unwrap serves http.ResponseController.
+func (w *deadlineWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w *deadlineWriter) setDeadline() { _ = w.controller.SetWriteDeadline(time.Now().Add(IOTimeout)) }
+
+func (w *deadlineWriter) runWithDeadline(write func()) {
+	w.setDeadline()
+	write()
+	_ = w.controller.SetWriteDeadline(time.Time{})
+}
