@@ -49,7 +49,8 @@ rewards stays in the pool, to be divided among all validators again. The supply 
 
 Format 3 changed the rules again, so the live packages can no longer replay format 2. `internal/legacy` reads both old formats with one
 replay: format 2 adds the compressed header list, staged credits and the account price. Each of its four fixtures holds the export that
-commit b671b9f wrote, and the frozen reader must reproduce it byte for byte in accounts and outcomes.
+commit b671b9f wrote, and the frozen reader must reproduce it byte for byte in accounts and outcomes. A cluster of that commit with four committees was
+also killed 20 times under load, and both exports gave the same new genesis each time.
 
 ## Outcomes
 

@@ -100,7 +100,7 @@ func TestOldFormatIsRefusedWithItsUpgradeStep(t *testing.T) {
 		{"gateway", "--dir", f.getPath("cluster"), "--listen", "127.0.0.1:0"},
 		{"status", "--genesis", f.getPath("cluster/genesis.json")},
 	} {
-		clitest.RequireFailure(t, `genesis version is 1, expected 2. Convert a cluster with "salvora migrate --dir D"`, arguments...)
+		clitest.RequireFailure(t, `genesis version is 1, expected 3. Convert a cluster with "salvora migrate --dir D"`, arguments...)
 	}
 	clitest.RunCommand(t, "cluster", "down", "--dir", f.getPath("cluster"))
 	require.Equal(t, expected, legacytest.HashFiles(t, string(f)))
