@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/service/api/apitest"
 	"github.com/salvora/salvora/internal/service/query/querytest"
@@ -28,7 +29,7 @@ type lateTransfers struct{ paid, rejected, unsent, conflicting *protocol.Transfe
 // prunedAge exceeds the grace time and two sweeps of the replay table, at rounds of lateRound.
 const (
 	lateRound = 250 * time.Millisecond
-	prunedAge = 110 * time.Second
+	prunedAge = ledger.ReplayGraceTime + 50*time.Second
 )
 
 func runLateTransfers(t *testing.T, simulation *querytest.Network, payer *protocol.SigningKey) (late lateTransfers) {

@@ -19,7 +19,8 @@ const (
 	TableAccounts
 	// TableReplay maps a ReplayKey to the other fields of the Outcome.
 	TableReplay
-	// TablePayees is the set of AccountKeys in other shards for which this shard has charged the account price.
+	// TablePayees is the set of AccountKeys in other shards for which this shard has charged the account price,
+	// or whose account it has owned.
 	TablePayees
 	// TableCount is the number of tables.
 	TableCount

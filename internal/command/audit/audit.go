@@ -28,7 +28,7 @@ type Report struct {
 	BalanceSum protocol.Amount `json:"balance_sum"`
 	// PendingCreditSum is the value of the final credits that their destination has yet to apply (S9).
 	PendingCreditSum protocol.Amount `json:"pending_credit_sum"`
-	FeeSum           protocol.Amount `json:"fee_sum"` // Collected since genesis.
+	FeeSum           protocol.Amount `json:"fee_sum"` // Collected since genesis, modulo 2^64.
 	// Treasury holds the bonds, and the fees that are not yet paid out.
 	Treasury protocol.Amount `json:"treasury"`
 	Supply   protocol.Amount `json:"supply"`

@@ -11,7 +11,7 @@ import (
 //   - No debit leaves less than the price in an account, so a payment of at least the price covers the
 //     account that it may create.
 //   - A smaller payment to a new payee costs its payer the price, which goes to the treasury. A payee is new
-//     unless it has an account in the payer's shard, or that shard has already charged for it.
+//     unless it has or had an account in the payer's shard, or that shard has already charged for it.
 //
 // Credits arrive whole either way (S8).
 
@@ -51,4 +51,22 @@ func (t *transferSet) chargeNewPayees(payer *account, payees []*account) {
 			t.payeeRecords = append(t.payeeRecords, payee.key[:]...)
 		}
 	}
+}
+
+// recordDepartingAccounts keeps the accounts that change takes from a State under construction as known payees.
+// The copies of an aborted import do not count, because they were never checked against the source's final digest.
+func (s *State) recordDepartingAccounts(change protocol.SlotChange) {
+	var records []byte
+	for _, slot := range change.Slots {
+		if s.owners[slot] != s.header.Shard || change.Owner == s.header.Shard {
+			continue
+		}
+		for record := range s.tables[protocol.TableAccounts].Records(getSlotPrefix(slot)) {
+			key, _ := protocol.ParseAccountRecord(record)
+			if _, isKnown := s.tables[protocol.TablePayees].Get(key[:]); !isKnown {
+				records = append(records, key[:]...)
+			}
+		}
+	}
+	s.putRecords(protocol.TablePayees, records)
 }

@@ -61,3 +61,42 @@ func TestDebitLeavesTheAccountPrice(t *testing.T) {
 	requireBalance(t, n, payer.Address, accountPrice)
 	requireInadmissible(t, n, n.NewTransfer(payer, payee, 1), ledger.ErrFeeNotCovered)
 }
+
+// stagePayment stages in shard 0 a payment from shard 1, and returns the source's block, which is not yet final.
+func stagePayment(t *testing.T, n *ledgertest.Network, payee protocol.Address, amount protocol.Amount) *ledger.Execution {
+	source := n.BuildBlock(1, n.NewTransfer(n.Accounts[1][0], payee, amount))
+	delivery, _ := source.State.GetDelivery(0, 0, 1)
+	staged := &protocol.StagedDelivery{Delivery: *delivery, Term: source.Block.Header.Term, OutboxRoot: source.Block.Header.OutboxRoot}
+	execution, _ := n.States[0].Build(n.Root, ledger.Draft{Staged: []*protocol.StagedDelivery{staged}})
+	require.Len(t, execution.Block.Body.Staged, 1)
+	n.FinalizeBlock(execution)
+	return source
+}
+
+func TestS23DefersOnlyATransferWhoseWholeCostStagedCreditsCover(t *testing.T) {
+	const credit = 10
+	n := newPricedNetwork()
+	payer, payee := n.Accounts[0][0], n.Accounts[0][1].Address
+	stagePayment(t, n, payer.Address, credit)
+	maxAmount := initialBalance + credit - accountPrice - pricedFee
+	requireInadmissible(t, n, n.NewTransfer(payer, payee, maxAmount), ledger.ErrCreditUndecided)
+	sweep := n.NewTransfer(payer, payee, maxAmount+1)
+	require.NoError(t, n.States[0].CheckAdmission(n.Root, sweep))
+	require.Equal(t, []protocol.Result{protocol.ResultInsufficientFunds}, n.BuildBlock(0, sweep).Block.Body.Results)
+}
+
+func TestS23StagedFirstCreditDefersTheAccountPrice(t *testing.T) {
+	for _, isRecorded := range []bool{true, false} {
+		n := newPricedNetwork()
+		payment := newPayments(n, 0, 1, 1)[0]
+		source, transfer := stagePayment(t, n, payment.Payee, accountPrice), n.NewBatch(n.Accounts[0][0], payment)
+		requireInadmissible(t, n, transfer, ledger.ErrCreditUndecided)
+		if !isRecorded {
+			source = n.BuildBlock(1)
+		}
+		n.FinalizeBlock(source)
+		body := n.BuildBlock(0, transfer).Block.Body
+		require.Equal(t, []protocol.Result{protocol.ResultCommitted}, body.Results)
+		require.Equal(t, isRecorded, len(body.AccountCharges) == 0)
+	}
+}

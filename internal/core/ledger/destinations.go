@@ -49,7 +49,7 @@ func (s *State) validateDestinations(view RootView, block *protocol.ShardBlock) 
 	slots := view.GetSlotMap()
 	for _, transfer := range block.Body.Transfers {
 		for _, payment := range transfer.Payments {
-			if err := checkDestination(view, s.header.Shard, slots.GetOwner(payment.Payee)); err != nil {
+			if err := checkDestination(view, s.header.Shard, slots.GetOwner(payment.Payee)); err != nil && !payment.IsDeposit() {
 				return wrapTransferError(block, transfer, err)
 			}
 		}

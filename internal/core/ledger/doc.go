@@ -59,7 +59,7 @@
 // An admitted transfer pays Parameters.Fee for each payee. A payment below Parameters.AccountPrice to a payee that
 // is new to the shard also costs that price, and no debit leaves less than it. If the balance covers the total, all
 // payments apply. Otherwise none does, and the result is insufficient funds. Both results enter the replay table. A
-// transfer that only undecided credits would fund is left out instead (S23).
+// transfer that only undecided credits would fund, or spare an account price, is left out instead (S23).
 //
 // At every root height, account balances + the treasury + outbox credits beyond their destination's cursor = supply.
 //

@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// ReplayGraceTime is the least block time for which a replay entry outlives its ValidUntil.
-	ReplayGraceTime = 60 * time.Second
+	// ReplayGraceTime is the least block time for which a replay entry outlives its ValidUntil. It exceeds
+	// MaxValidity, so every other body with that key that was admissible at any time up to ValidUntil expires first (S7).
+	ReplayGraceTime = protocol.MaxValidity + time.Second
 	// ReplayGraceBlocks is the least number of blocks for which it does so, and the period of the sweep.
 	ReplayGraceBlocks = 1 << sweepPrefixBits
 

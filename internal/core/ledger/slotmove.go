@@ -15,7 +15,9 @@ func (s *State) IsOwner(address protocol.Address) bool {
 
 // CheckFrozen returns ErrSlotFrozen if a move has frozen the payer or a payee of transfer (S17).
 func CheckFrozen(slots *protocol.SlotMap, transfer *protocol.Transfer) error {
-	isFrozen := func(payment protocol.Payment) bool { return slots.IsFrozen(payment.Payee.Slot()) }
+	isFrozen := func(payment protocol.Payment) bool {
+		return !payment.IsDeposit() && slots.IsFrozen(payment.Payee.Slot())
+	}
 	if slots.GetFreezeHeight() > 0 && (slots.IsFrozen(transfer.Payer.Slot()) || slices.ContainsFunc(transfer.Payments, isFrozen)) {
 		return ErrSlotFrozen
 	}
@@ -124,6 +126,7 @@ func (s *State) isSwept(slot protocol.Slot) bool {
 }
 
 func (s *State) applySlotChange(change protocol.SlotChange) {
+	s.recordDepartingAccounts(change)
 	var slotRecords []byte
 	for _, slot := range change.Slots {
 		record := s.getSlotRecord(slot)

@@ -39,7 +39,7 @@ func newMoveFixture(t *testing.T) *moveFixture {
 }
 
 func (f *moveFixture) freezeSlots() {
-	f.move.FreezeHeight, f.move.Inbound, f.move.IsFenced = f.Root.Height, make([]protocol.Position, 3), true
+	f.move.FreezeHeight, f.move.Inbound, f.move.IsFenced = f.Root.Height, make([]protocol.Position, len(f.States)), true
 	f.finalizeVerified(f.BuildBlock(0))
 }
 
@@ -272,4 +272,24 @@ func TestHeadersReportEachTransferOnceDespitePruning(t *testing.T) {
 	block := n.BuildBlock(0).Block
 	block.Header.Slots.Loads = []protocol.SlotLoad{{TransferCount: 1}}
 	require.ErrorContains(t, verifyBlock(n.States[0], n.Root, block), "slot loads")
+}
+
+func TestPayeeStaysKnownToEveryShardThatHasOwnedItsAccount(t *testing.T) {
+	for owner, expectedChargeCounts := range map[protocol.ShardID][]int{0: {0, 1}, 1: {0, 0}} {
+		n := newPricedNetwork()
+		n.Root.Slots.Moves = []protocol.SlotMove{{Source: 0, Destination: 1, Slots: []protocol.Slot{n.Accounts[0][0].Address.Slot()}, StartHeight: 1}}
+		f := &moveFixture{Network: n, t: t, moved: n.Accounts[0][0], move: &n.Root.Slots.Moves[0]}
+		f.requireImport(protocol.ImportStaged)
+		f.commitSelfPayments(1)
+		f.freezeSlots()
+		f.requireImport(protocol.ImportSealed)
+		f.endMove(owner)
+		for shard := range protocol.ShardID(2) {
+			for _, expectedCount := range []int{expectedChargeCounts[shard], 0} {
+				execution := f.BuildBlock(shard, f.NewTransfer(f.Accounts[shard][1], f.moved.Address, 1))
+				require.Len(t, execution.Block.Body.AccountCharges, expectedCount, "owner %d, shard %d", owner, shard)
+				f.finalizeVerified(execution)
+			}
+		}
+	}
 }

@@ -14,9 +14,9 @@ import (
 // meanBucketCredits trades the size of an InboxProof against the hashes of each block.
 const meanBucketCredits = 16
 
-// ErrCreditUndecided excludes a transfer from a block that could otherwise only reject it (S23). A settled credit
-// may still be undecided at the block's root height.
-var ErrCreditUndecided = errors.New("the payer's balance covers the transfer only with credits that are not yet final")
+// ErrCreditUndecided excludes a transfer from a block that would otherwise reject it, or charge it an account price,
+// only for lack of a staged credit (S23). A settled credit may still be undecided at the block's root height.
+var ErrCreditUndecided = errors.New("the transfer's result or cost depends on credits that are not yet final")
 
 // stagedIndex groups the staged credits of a State by payee. It is safe for concurrent use.
 type stagedIndex struct {
@@ -25,7 +25,7 @@ type stagedIndex struct {
 	tree    *merkle.Tree // of the buckets, of which there is at least one
 
 	bucketCount int
-	computeSums sync.Once // Only an unfunded transfer needs sums.
+	computeSums sync.Once // Only an unfunded transfer or a new payee needs sums.
 	sums        map[protocol.Address]protocol.Amount
 }
 
@@ -101,12 +101,19 @@ func (s *State) ProveStaged(payee protocol.Address) *protocol.InboxProof {
 	return proof
 }
 
-// checkStagedFunds returns ErrCreditUndecided if the payer's staged credits could fund transfer, which its balance does not.
-// It ignores fees, and so may defer a rejection until the credits are decided.
-func (t *transferSet) checkStagedFunds(transfer *loadedTransfer) error {
-	balance, _ := t.balances.getBalance(transfer.payer)
-	if funds, found := t.staged.addStaged(balance, transfer.Payer); found && funds >= transfer.Total() {
-		return ErrCreditUndecided
+// getStagedBalance returns what payer could spend if all its staged credits applied, and whether it has any.
+func (t *transferSet) getStagedBalance(payer *account) (protocol.Amount, bool) {
+	balance, _ := t.balances.getBalance(payer)
+	balance, found := t.staged.addStaged(balance, payer.address)
+	return t.parent.config.Parameters.GetSpendableAmount(balance), found
+}
+
+// countStagedPayees returns how many of newPayees a staged credit would give an account in the shard of payer.
+func (t *transferSet) countStagedPayees(payer *account, newPayees []*account) (count int) {
+	for _, payee := range newPayees {
+		if _, found := t.staged.addStaged(0, payee.address); found && payee.owner == payer.owner {
+			count++
+		}
 	}
-	return nil
+	return count
 }

@@ -121,20 +121,24 @@ func (t *transferSet) applyTransfer(view RootView, loaded *loadedTransfer) error
 		return err
 	}
 	balance, exists := t.getSpendableBalance(payer)
-	payeeCount, feePerPayee := protocol.Amount(len(transfer.Payments)), t.parent.config.Parameters.Fee
-	if !exists {
-		return cmp.Or(t.checkStagedFunds(loaded), fmt.Errorf("%w: %s in shard %d", ErrUnknownPayer, transfer.Payer, t.parent.header.Shard))
+	stagedBalance, hasStaged := balance, false // With the staged credits, which only an unfunded transfer looks up.
+	newPayees := t.listNewPayees(loaded)
+	isFunded := t.coversCost(balance, transfer, len(newPayees))
+	if !isFunded {
+		stagedBalance, hasStaged = t.getStagedBalance(payer)
 	}
-	if balance/payeeCount < feePerPayee { // The product could overflow.
-		return cmp.Or(t.checkStagedFunds(loaded),
-			fmt.Errorf("%w: spendable balance is %d, fee is %d for each of %d payees", ErrFeeNotCovered, balance, feePerPayee, payeeCount))
+	payeeCount, feePerPayee := protocol.Amount(len(transfer.Payments)), t.parent.config.Parameters.Fee
+	stagedCount := t.countStagedPayees(payer, newPayees)
+	switch canPayFee := exists && t.coversFee(balance, transfer); {
+	case !canPayFee && hasStaged && t.coversFee(stagedBalance, transfer),
+		(!isFunded || stagedCount > 0) && t.coversCost(stagedBalance, transfer, len(newPayees)-stagedCount):
+		return ErrCreditUndecided
+	case !exists:
+		return fmt.Errorf("%w: %s in shard %d", ErrUnknownPayer, transfer.Payer, t.parent.header.Shard)
+	case !canPayFee:
+		return fmt.Errorf("%w: spendable balance is %d, fee is %d for each of %d payees", ErrFeeNotCovered, balance, feePerPayee, payeeCount)
 	}
 	fee := feePerPayee * payeeCount
-	newPayees, total := t.listNewPayees(loaded), transfer.Total()
-	isFunded := total <= balance-fee && protocol.Amount(len(newPayees))*t.parent.config.Parameters.AccountPrice <= balance-fee-total
-	if !isFunded && t.checkStagedFunds(loaded) != nil {
-		return ErrCreditUndecided
-	}
 	if err := t.checkPayees(view, loaded); err != nil {
 		return err
 	}
@@ -169,6 +173,17 @@ func (t *transferSet) applyTransfer(view RootView, loaded *loadedTransfer) error
 	return nil
 }
 
+func (t *transferSet) coversFee(balance protocol.Amount, transfer *protocol.Transfer) bool {
+	return balance/protocol.Amount(len(transfer.Payments)) >= t.parent.config.Parameters.Fee // The product could overflow.
+}
+
+// coversCost reports whether a spendable balance pays the fees, the amounts and newPayeeCount account prices.
+func (t *transferSet) coversCost(balance protocol.Amount, transfer *protocol.Transfer, newPayeeCount int) bool {
+	parameters := &t.parent.config.Parameters
+	remainder, total := balance-parameters.Fee*protocol.Amount(len(transfer.Payments)), transfer.Total()
+	return t.coversFee(balance, transfer) && total <= remainder && protocol.Amount(newPayeeCount)*parameters.AccountPrice <= remainder-total
+}
+
 // checkTransfer applies the rules that depend on no balance and no payee.
 func (t *transferSet) checkTransfer(transfer *loadedTransfer) error {
 	if err := transfer.Validate(t.parent.config.Network); err != nil {
@@ -198,9 +213,7 @@ func (t *transferSet) checkTransfer(transfer *loadedTransfer) error {
 func (t *transferSet) checkPayees(view RootView, transfer *loadedTransfer) error {
 	for index, payment := range transfer.Payments {
 		if payment.IsDeposit() {
-			if err := t.checkDeposit(transfer.Transfer); err != nil {
-				return err
-			}
+			return t.checkDeposit(transfer.Transfer) // A valid deposit is the only payment, and credits no shard.
 		}
 		s, destination := t.parent, transfer.payees[index].owner
 		if err := cmp.Or(s.checkOutbox(destination), checkDestination(view, s.header.Shard, destination), s.checkCreditWindow(view, destination)); err != nil {

@@ -77,3 +77,16 @@ func TestS9BlockAppliesExactlyTheQueuedPayouts(t *testing.T) {
 		requireBalance(t, n, payout.Payee, 7)
 	}
 }
+
+func TestDepositIgnoresTheShardAndSlotOfTheBondAddress(t *testing.T) {
+	n, bondAddress := newBondedNetwork(), protocol.GetBondAddress()
+	bondShard := n.Root.Slots.GetOwner(bondAddress)
+	payerShard := 1 - bondShard
+	n.Root.Busy = map[protocol.ShardID]bool{bondShard: true}
+	n.Root.Slots.Moves = []protocol.SlotMove{{Source: bondShard, Destination: payerShard, Slots: []protocol.Slot{bondAddress.Slot()}, FreezeHeight: 1}}
+	deposit := n.NewTransfer(n.Accounts[payerShard][0], bondAddress, testBond)
+	require.NoError(t, n.States[payerShard].CheckAdmission(n.Root, deposit))
+	block := n.BuildBlock(payerShard, deposit).Block
+	require.EqualValues(t, testBond, block.Header.Treasury.Deposited)
+	require.NoError(t, verifyBlock(n.States[payerShard], n.Root, block))
+}

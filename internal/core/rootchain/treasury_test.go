@@ -89,3 +89,17 @@ func TestS15HeartbeatsKeepTrustButEarnNoReward(t *testing.T) {
 	require.Equal(t, payouts[validators[absent].Identity], payouts[validators[slow].Identity])
 	require.Less(t, payouts[validators[slow].Identity], payouts[validators[0].Identity]*2/3)
 }
+
+func TestCumulativeFeesWrapAround(t *testing.T) {
+	const fee = 1 << 40
+	network := newNetwork(8, 1)
+	network.Genesis.Parameters.Fee = fee
+	d := newDriver(t, network)
+	header := d.newNextHeader(0)
+	header.Fees = protocol.MaxAmount - 1
+	d.CommitHeaders(header)
+	pool, next := d.State.RewardPool, d.newNextHeader(0)
+	next.Fees += fee
+	d.CommitHeaders(next)
+	require.EqualValues(t, fee, d.State.RewardPool-pool)
+}

@@ -12,23 +12,33 @@ type knownPayee struct {
 	payee *account
 }
 
-// listNewPayees returns the distinct payees that get less than the account price from transfer, have no account in
+// listNewPayees returns the distinct payees that get less than the account price from transfer, never had an account in
 // the block's shard, and have not cost that shard's payers the price during the run.
 func (r *replayer) listNewPayees(transfer *Transfer) (payees []*account) {
 	for _, payment := range transfer.Payments {
 		payee := r.accountByAddress[payment.Payee]
-		hasAccount := r.owners.getOwner(payee, r.block) == r.block.Shard && (payee.isInGenesis || len(payee.versions) > 0)
-		if payment.Amount < r.accountPrice && !hasAccount && !r.knownPayees[knownPayee{r.block.Shard, payee}] && !slices.Contains(payees, payee) {
+		if payment.Amount < r.accountPrice && !r.hasOwnedAccount(payee) && !r.knownPayees[knownPayee{r.block.Shard, payee}] && !slices.Contains(payees, payee) {
 			payees = append(payees, payee)
 		}
 	}
 	return payees
 }
 
-// chargeNewPayees requires one charge for each of payees. A shard that collected fees before the run may know some already.
+// hasOwnedAccount reports whether the block's shard owned the slot of holder at any version at which the account existed.
+func (r *replayer) hasOwnedAccount(holder *account) bool {
+	for version := min(r.owners.baseVersion, r.block.SlotVersion); version <= r.block.SlotVersion; version++ {
+		exists := holder.isInGenesis || len(holder.versions) > 0 && holder.versions[0].block.SlotVersion <= version
+		if exists && r.owners.getTable(version)[holder.slot] == r.block.Shard {
+			return true
+		}
+	}
+	return false
+}
+
+// chargeNewPayees requires one charge for each of payees. A shard that collected fees or lost slots before the run may know some already.
 func (r *replayer) chargeNewPayees(transfer *Transfer, payees []*account) {
 	count := uint64(len(payees))
-	if transfer.NewPayeeCount > count || transfer.NewPayeeCount < count && r.chains[r.block.Shard].getBase().Fees == 0 {
+	if transfer.NewPayeeCount > count || transfer.NewPayeeCount < count && r.chains[r.block.Shard].getBase().Fees == 0 && r.owners.baseVersion == 0 {
 		r.report.addViolation(Conservation, "%v charges transfer %q for %d new payees, expected %d", r.block, transfer.ID, transfer.NewPayeeCount, count)
 	}
 	for _, payee := range payees {

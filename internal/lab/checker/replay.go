@@ -51,7 +51,7 @@ func (r *replayer) applyBlock(parent *Block) {
 		}
 	}
 	r.checkTreasuryFlow(parent)
-	if expected := addSaturating(parent.Fees, r.feeSum); r.block.Fees != expected {
+	if expected := parent.Fees + r.feeSum; r.block.Fees != expected { // The sum wraps around.
 		r.report.addViolation(Conservation, "%v has collected %d in fees, expected %d", r.block, r.block.Fees, expected)
 	}
 	for destination, expected := range parent.Sent {

@@ -164,7 +164,7 @@ func TestUnknownReportedAsFailed(t *testing.T) {
 		f := querytest.NewFixture(t, querytest.Options{})
 		transfer := f.NewTransfer(f.Payer, f.Payee, 1, querytest.SetValidity(time.Second))
 		f.SubmitTransfers(f.Member, transfer).RequireSettled(transfer)
-		f.RunRounds(4 * ledger.ReplayGraceBlocks)
+		f.RunRounds(6 * ledger.ReplayGraceBlocks)
 		f.SubmitTransfers(f.NonMember, transfer).RequireStatuses(transfer, receipt.StatusPruned)
 
 		reused := f.NewTransfer(f.Payer, f.Payee, 2, func(other *protocol.Transfer) { other.ID = transfer.ID })
@@ -320,7 +320,7 @@ func TestS7BodyThatOutlivesTheOtherOutcomeIsOnlyRefused(t *testing.T) {
 	querytest.RunOnBothNodes(t, func(t *testing.T, f *querytest.Fixture, node *querytest.Node) {
 		first := f.NewTransfer(f.Payer, f.Payee, 1)
 		second := f.NewTransfer(f.Payer, f.Payee, 2, func(transfer *protocol.Transfer) {
-			transfer.ID, transfer.ValidUntil = first.ID, first.ValidUntil.Add(time.Minute)
+			transfer.ID, transfer.ValidUntil = first.ID, first.ValidUntil.Add(ledger.ReplayGraceTime)
 		})
 		watching := f.OpenStream(node, ingress.StreamOptions{WatchOnly: true}).AddTransfers(nil, second)
 		f.SubmitTransfers(node, first).RequireSettled(first)

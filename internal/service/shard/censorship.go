@@ -18,6 +18,9 @@ const (
 	maxOverdueTransfers = 4
 	// backlogTicks is the period over which a member compares the leader's rate with the proven one.
 	backlogTicks = 2 * responseTicks
+	// maxRecentStates spans the blocks from the state by which a leader refuses a transfer to the one against which
+	// a member checks that refusal.
+	maxRecentStates = 6
 )
 
 // censorshipDetector checks, for one term, that the leader includes transfers. It never believes a refusal, but
@@ -35,9 +38,10 @@ type censorshipDetector struct {
 	term  *rootchain.Term
 	now   int // In ticks, like every time below.
 
-	height      protocol.Height // Of the latest block, like isFull.
-	isFull      bool
-	spareBlocks []*protocol.ShardBlock // The latest that were not full.
+	height       protocol.Height // Of the latest block, like isFull.
+	isFull       bool
+	spareBlocks  []*protocol.ShardBlock // The latest that were not full.
+	recentStates []*ledger.State        // After the latest blocks.
 
 	overdue        []*protocol.Transfer // This validator's own forwards, until the next block.
 	nextEscalation int
@@ -134,9 +138,12 @@ func (d *censorshipDetector) observeBlock(view *rootchain.State, block *protocol
 	return result
 }
 
-// isPassedOver accepts any transfer of the payer, because that one may have spent the fee.
+// isPassedOver accepts any transfer of the payer, because that one may have spent the fee. A leader selects
+// transfers by the states before its block, so one that awaited a credit in any of those is not passed over.
 func (d *censorshipDetector) isPassedOver(transfer *protocol.Transfer, view *rootchain.State, block *protocol.ShardBlock, state *ledger.State) bool {
-	return d.isAdmissible(view, state, transfer) && d.isAdmissible(d.root, state, transfer) && !hasPayer(block, transfer.Payer)
+	isAwaitingCredit := func(recent *ledger.State) bool { return ledger.IsAwaitingCredit(recent.CheckAdmission(view, transfer)) }
+	return d.isAdmissible(view, state, transfer) && d.isAdmissible(d.root, state, transfer) && !hasPayer(block, transfer.Payer) &&
+		!slices.ContainsFunc(d.recentStates, isAwaitingCredit)
 }
 
 func hasPayer(block *protocol.ShardBlock, payer protocol.Address) bool {
@@ -148,6 +155,7 @@ func (d *censorshipDetector) checkRequest(view *rootchain.State, block *protocol
 	if block.Header.Height <= d.height {
 		return verdict{}
 	}
+	d.recentStates = bounded.Append(d.recentStates, state, maxRecentStates)
 	if d.height = block.Header.Height; d.backlog != nil {
 		d.backlog.transferCount += len(block.Body.Transfers)
 	}

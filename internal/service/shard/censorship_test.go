@@ -1,0 +1,47 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
+	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/protocol"
+)
+
+// Every second block stages a credit for the payer, which the next one drops. A transfer that needs the credit is then
+// inadmissible either before or after each block, so an honest leader includes it in none.
+func TestL3TransferThatAwaitsCreditsIsNotPassedOver(t *testing.T) {
+	for amount, isVerdictExpected := range map[protocol.Amount]bool{1: true, protocol.DevelopmentBalance + 1: false} {
+		n := ledgertest.NewNetwork(2, 1, 0)
+		signers := rootchaintest.NewNetwork(1, 8, n.Genesis.Parameters)
+		signers.Genesis.Shards = n.Genesis.Shards
+		n.Genesis = signers.Genesis
+		root := rootchaintest.NewChain(signers).State
+		n.BindGenesis()
+		loop := hosttest.NewWorld(1).StartNode(0).NewLoop()
+		detector := newCensorshipDetector(&environment{Config: Config{Loop: loop}, network: root.Network, parameters: &root.Parameters, root: root}, 0)
+		payer, funder := n.Accounts[0][0], n.Accounts[1][0]
+		transfer, hasVerdict := n.NewTransfer(payer, funder.Address, amount), false
+		for index := range 4 * backlogTicks {
+			var draft ledger.Draft
+			if index%2 == 0 {
+				source := n.BuildBlock(1, n.NewTransfer(funder, payer.Address, 1))
+				delivery, _ := source.State.GetDelivery(0, 0, 1)
+				draft.Staged = []*protocol.StagedDelivery{{Delivery: *delivery, Term: source.Block.Header.Term, OutboxRoot: source.Block.Header.OutboxRoot}}
+			} else {
+				n.CommitBlock(1)
+			}
+			execution, _ := n.States[0].Build(n.Root, draft)
+			require.Len(t, execution.Block.Body.Staged, len(draft.Staged))
+			n.FinalizeBlock(execution)
+			detector.observeTick()
+			detector.reportOverdue(transfer)
+			hasVerdict = detector.observeBlock(root, execution.Block, execution.State) != verdict{} || hasVerdict
+		}
+		require.Equal(t, isVerdictExpected, hasVerdict, "amount %d", amount)
+	}
+}

@@ -1,0 +1,27 @@
+# K6: a settled first credit was ignored
+
+Known from the journal.
+
+## Symptom
+
+A payer was charged the account price for a payee whose credit had settled (`account-price-charged-after-settled.py`). A lagging
+validator refused the first spend of such a payee (`first-spend-refused-after-settled.py`).
+
+## Cause
+
+A settled credit can still be staged at the root height of a block, and the charge ignored staged credits. A member took its
+own root state for the newest.
+
+## Fix
+
+S23 also defers a transfer whose account price depends on a staged credit. Waiving the price would let a faulty leader create
+free accounts with invented credits.
+
+## Cost
+
+Such a payment waits until the credit is decided. A faulty leader that stages invented credits for the payee can prolong that
+wait for its term.
+
+## Tests
+
+`TestS23StagedFirstCreditDefersTheAccountPrice`.

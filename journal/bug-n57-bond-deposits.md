@@ -1,0 +1,6 @@
+# N57: a stalled committee blocked bond deposits
+
+Found by an independent tester (a model) of the ledger. A deposit was `busy` while the committee to which the bond address
+hashes was stalled (`deposit-busy-for-unrelated-committee.py`). Admission, validation and the check for frozen slots took that
+address for a payee, although a deposit credits no shard. All three now skip it, at no cost.
+Test: `TestDepositIgnoresTheShardAndSlotOfTheBondAddress`.
