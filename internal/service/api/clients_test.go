@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/service/ingress"
 )
 
@@ -51,4 +52,14 @@ func TestInvalidTransfersSuspendOnlyTheirClient(t *testing.T) {
 		time.Sleep(time.Second)
 		require.NoError(t, limiter.checkClient("a"))
 	})
+}
+
+func TestManyAddressesCannotTakeAllSlots(t *testing.T) {
+	for slotCount, addressCount := range map[int]int{maxBulkReads: 40, maxStreams: 140} {
+		slots := newClientSlots(slotCount)
+		for index := range addressCount * slotCount {
+			slots.acquireSlot(fmt.Sprintf("192.0.2.%d:1", index/slotCount))
+		}
+		knownbug.Expect(t, "K25", func(t testing.TB) { require.NotNil(t, slots.acquireSlot("198.51.100.1:1")) })
+	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/internal/service/query/querytest"
 	"github.com/salvora/salvora/protocol"
@@ -58,4 +59,25 @@ func TestReadEndsWhenItsCallerLeaves(t *testing.T) {
 		f.RunRounds(1)
 		require.Zero(t, node.Service.CountEntries())
 	})
+}
+
+func TestRepeatedRefusalsOfOneAttemptCountOnce(t *testing.T) {
+	f := querytest.NewFixture(t, querytest.Options{})
+	attemptCount := 0
+	for _, member := range f.GetMembers(0) {
+		member.EditMessage = func(message host.Message) host.Message {
+			id := message.(*query.Response).ID
+			if attemptCount++; attemptCount > 4 {
+				return message
+			}
+			if attemptCount < 4 {
+				return &query.Response{ID: id, Result: query.ResultNotServing}
+			}
+			for range 10 {
+				member.Loop.Send(&query.Response{ID: id, Result: query.ResultPruned}, f.NonMember.ID())
+			}
+			return nil
+		}
+	}
+	f.RequireBalance(f.NonMember, f.Payer, initialBalance)
 }

@@ -63,6 +63,7 @@ type call struct {
 	member            protocol.ValidatorID
 	seat              int
 	isAccepted        bool // By member.
+	isRefused         bool // By member. Only a result of this attempt still counts.
 	isDone            bool
 
 	attemptCount, acceptCount, refusalCount int
@@ -129,7 +130,7 @@ func (r *router) sendCall(c *call) {
 	now := r.Loop.Elapsed()
 	request := c.Request
 	request.Timeout = r.getRemainingTime(c)
-	c.member, c.isAccepted = r.selectMember(c), false
+	c.member, c.isAccepted, c.isRefused = r.selectMember(c), false, false
 	c.dueTime = now + acceptTimeoutRounds*r.Parameters.RootInterval
 	c.attemptCount++
 	if c.member != r.Self {
@@ -210,7 +211,7 @@ func (r *router) handleResponse(from protocol.ValidatorID, response *Response) e
 	case c == nil:
 	case response.Result == ResultDone:
 		return r.handleResult(from, c, response)
-	case from != c.member:
+	case from != c.member || c.isRefused:
 	case response.Result != ResultAccepted:
 		r.handleRefusal(c, response.Result)
 	case !c.isAccepted:
@@ -233,7 +234,7 @@ func (r *router) handleRefusal(c *call, result Result) {
 	case c.attemptCount < maxRefusals:
 		r.retryCall(c)
 	default:
-		c.isAccepted, c.dueTime = true, 0 // A reordered acceptance must not postpone the retry.
+		c.isRefused, c.dueTime = true, 0
 	}
 }
 
