@@ -10,23 +10,26 @@ import (
 
 func TestTimelineListsOnlyCompleteSamples(t *testing.T) {
 	const firstNumber = 1000
-	type row struct{ rate, p99Millis, epoch int }
+	type row struct{ second, rate int }
 	line := newTimeline(2)
-	addHeader := func(shard protocol.ShardID, index int, values row) (rows []row) {
-		line.addHeader(&protocol.ShardHeader{
-			Shard: shard, Epoch: protocol.Epoch(values.epoch), Timestamp: protocol.Timestamp((firstNumber + index) * sampleMillis),
-			TransferCount: uint32(values.rate * sampleSeconds), Load: protocol.ShardLoad{CommitP99Millis: uint32(values.p99Millis)},
-		})
+	addSeconds := func(start, end int, shards ...protocol.ShardID) (rows []row) {
+		for second := start; second < end; second++ {
+			for _, shard := range shards {
+				head := &protocol.HeaderProof{Header: protocol.ShardHeader{Shard: shard, TransferCount: 50}}
+				head.Root.Header.Timestamp = protocol.Timestamp(firstNumber*sampleMillis + second*1000)
+				line.addDownload(download{[]*protocol.ShardBlock{{Header: head.Header}}, head})
+			}
+		}
 		for _, s := range line.listSamples() {
-			rows = append(rows, row{int(s.GetTransfersPerSecond()), int(s.GetCommitP99Ms()), int(s.GetEpoch())})
+			rows = append(rows, row{int(s.GetStartMs()/1000 - firstNumber*sampleSeconds), int(s.GetTransfersPerSecond())})
 		}
 		return rows
 	}
-	require.Empty(t, line.listSamples())
-	require.Empty(t, addHeader(0, 0, row{10, 400, 1}))
-	require.Empty(t, addHeader(1, 0, row{5, 300, 1}))
-	require.Empty(t, addHeader(0, 1, row{0, 400, 2}))
-	require.Equal(t, []row{{15, 400, 1}}, addHeader(1, 1, row{7, 200, 1}))
-	require.Equal(t, []row{{15, 400, 1}, {7, 200, 2}, {0, 0, 2}}, addHeader(1, 3+maxSampleDelay, row{1, 100, 2}), "shard 0 is stalled")
-	require.Equal(t, row{1, 100, 2}, addHeader(1, maxSamples+1, row{})[0])
+	require.Empty(t, addSeconds(0, 6, 0, 1), "the first sample may hold a backlog, and the second is incomplete")
+	before := []row{{3, 100}, {6, 100}}
+	require.Equal(t, before, addSeconds(6, 11, 0, 1))
+	require.Equal(t, before, addSeconds(11, 22, 0), "shard 1 is stalled")
+	require.Equal(t, append(before, row{24, 100}), addSeconds(22, 29, 0, 1))
+	require.Equal(t, append(before, row{24, 100}, row{63, 100}), addSeconds(60, 67, 0, 1), "the root or the gateway has paused")
+	require.Equal(t, []row{{903, 100}}, addSeconds(900, 907, 0, 1))
 }

@@ -16,8 +16,6 @@ func (w *writer) writeDownload(d download) error {
 	if err := w.store.AddSegment(&protocol.Segment{Blocks: d.blocks, Proof: protocol.BlockProof{Final: *d.head}}); err != nil {
 		return err
 	}
-	for _, block := range d.blocks {
-		w.timeline.addHeader(&block.Header)
-	}
+	w.timeline.addDownload(d)
 	return w.pruner.observeHead(d.head.Header.Timestamp)
 }

@@ -2,6 +2,7 @@
 import { createElement } from "./elements.js";
 import { formatInteger, formatTime } from "./format.js";
 
+const SAMPLE_MS = 3000;
 const HEIGHT = 200;
 const PLOT = { left: 50, top: 20, bottom: HEIGHT - 22 };
 const GRID_INTERVAL_COUNT = 4;
@@ -74,25 +75,36 @@ function createTimeAxis(samples, width, getX) {
 
 /**
  * @param {HTMLElement} container
- * @param {LoadSample[]} samples Consecutive, oldest first.
+ * @param {LoadSample[]} samples Oldest first. The intervals between them are unknown, and stay blank.
+ * @param {number} lagMs The unknown time after the last sample.
  * @param {"transfers_per_second" | "commit_p99_ms"} field
  * @param {string} unit
  * @returns {void}
  */
-export function renderChart(container, samples, field, unit) {
+export function renderChart(container, samples, lagMs, field, unit) {
   if (samples.length < 2) {
     container.replaceChildren(createElement("p", { className: "muted" }, "Waiting for final blocks."));
     return;
   }
   const width = container.clientWidth;
-  const sampleWidth = (width - PLOT.left) / (samples.length - 1);
+  /** @type {(index: number) => number} */
+  const getOffset = (index) => (Number(samples.at(index)?.start_ms) - Number(samples[0]?.start_ms)) / SAMPLE_MS;
+  const sampleWidth = (width - PLOT.left) / (getOffset(-1) + Math.floor(lagMs / SAMPLE_MS));
   const gridStep = computeGridStep(Math.max(...samples.map((sample) => sample[field])));
   /** @type {(index: number) => number} */
-  const getX = (index) => PLOT.left + index * sampleWidth;
+  const getX = (index) => PLOT.left + getOffset(index) * sampleWidth;
   /** @type {(value: number) => number} */
   const getY = (value) => PLOT.bottom - ((PLOT.bottom - PLOT.top) * value) / (gridStep * GRID_INTERVAL_COUNT);
 
-  const points = samples.map((sample, index) => `${getX(index)},${getY(sample[field])}`).join(" ");
+  const runStarts = [...samples.keys()].filter((index) => index === 0 || getOffset(index) > getOffset(index - 1) + 1);
+  const series = runStarts.flatMap((start, runIndex) => {
+    const end = runStarts[runIndex + 1] ?? samples.length;
+    const points = samples.slice(start, end).map((sample, index) => `${getX(start + index)},${getY(sample[field])}`);
+    return [
+      createShape("polygon", { class: "area", points: `${getX(start)},${PLOT.bottom} ${points.join(" ")} ${getX(end - 1)},${PLOT.bottom}` }),
+      createShape("polyline", { class: "series", points: points.join(" ") }),
+    ];
+  });
   const tooltips = samples.map((sample, index) =>
     createShape(
       "rect",
@@ -106,8 +118,7 @@ export function renderChart(container, samples, field, unit) {
       { class: "chart", viewBox: `0 0 ${width} ${HEIGHT}`, role: "img", "aria-label": `${unit} over time` },
       ...createValueAxis(gridStep, width, getY),
       ...createTimeAxis(samples, width, getX),
-      createShape("polygon", { class: "area", points: `${PLOT.left},${PLOT.bottom} ${points} ${width},${PLOT.bottom}` }),
-      createShape("polyline", { class: "series", points }),
+      ...series,
       ...tooltips,
     ),
   );

@@ -60,12 +60,17 @@ export function formatDateTime(unixMilliseconds) {
 }
 
 /**
- * Decodes a reference as UTF-8, and escapes the characters that could hide or reorder text.
+ * Decodes a reference as UTF-8, and escapes the characters that could hide or reorder text. If it is not
+ * valid UTF-8, each byte other than printable ASCII is escaped.
  * @param {string} base64
  * @returns {string}
  */
 export function formatReference(base64) {
   const bytes = Uint8Array.from(atob(base64), (character) => character.charCodeAt(0));
-  const text = new TextDecoder("utf-8", { ignoreBOM: true }).decode(bytes);
-  return text.replace(/[\p{C}\p{Zl}\p{Zp}]/gu, (character) => `\\u{${character.codePointAt(0)?.toString(16)}}`);
+  try {
+    const text = new TextDecoder("utf-8", { ignoreBOM: true, fatal: true }).decode(bytes);
+    return text.replace(/[\p{C}\p{Zl}\p{Zp}]/gu, (character) => `\\u{${character.codePointAt(0)?.toString(16)}}`);
+  } catch {
+    return atob(base64).replace(/[^ -~]/g, (character) => `\\x${character.charCodeAt(0).toString(16).padStart(2, "0")}`);
+  }
 }

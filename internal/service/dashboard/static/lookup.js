@@ -55,9 +55,9 @@ function sumPayments(payments) {
 function describeAccountEvent(event, address) {
   const { payer, payments, id } = event.transfer;
   const received = sumPayments(payments.filter((payment) => payment.payee === address));
-  const change = event.status === "STATUS_COMMITTED" ? received - (payer === address ? sumPayments(payments) : 0n) : 0n;
+  const changes = event.status === "STATUS_COMMITTED" ? [payer === address ? -sumPayments(payments) : 0n, received].filter((change) => change !== 0n) : [];
   return {
-    Amount: `${change > 0n ? "+" : ""}${formatInteger(change)}`,
+    Amount: changes.map((change) => `${change > 0n ? "+" : ""}${formatInteger(change)}`).join(", ") || "0",
     ...describeEvent(event),
     ...(payer === address ? {} : { Fee: "" }),
     Payee: payments.length === 1 && payments[0] ? createLookupLink(payments[0].payee) : `${payments.length} payees`,
@@ -126,7 +126,7 @@ async function lookUpValidator(query) {
     Committee: validator.unseated ? "no seat" : `${validator.committee} (${role})`,
     Trust: createExplained(formatTrust(validator.trust), `${details.trust_reason}: ${evidence}`),
     Capacity: createExplained(formatCapacity(Number(validator.capacity)), details.capacity_reason),
-    "Next reshuffle": validator.leaving ? "leaves the committee" : "no move scheduled",
+    "Next reshuffle": validator.leaving ? "leaves the committee" : validator.unseated ? "unknown" : "no move scheduled",
     Bond: formatInteger(details.bond),
     "Reward account": createLookupLink(details.address),
   });

@@ -59,7 +59,7 @@ function createCommitteeTable(network) {
       Members: String(shard.members.length),
       Leader: createLookupLink(String(shard.leader)),
       "Mean trust": network.validators.length > 0 ? createBar(meanTrust, MAX_TRUST, formatTrust(meanTrust)) : "unknown",
-      Capacity: createBar(health.quorum_capacity, maxCapacity, formatCapacity(health.quorum_capacity)),
+      Capacity: network.stale ? "unknown" : createBar(health.quorum_capacity, maxCapacity, formatCapacity(health.quorum_capacity)),
       Handover: createHandover(shard),
     };
   });
@@ -96,7 +96,7 @@ export function renderOverview(network, gateway) {
       "History on disk": formatBytes(Number(gateway.disk_bytes)),
     }),
   );
-  renderChart(getElement("throughput"), gateway.samples, "transfers_per_second", "transfers/s");
-  renderChart(getElement("latency"), gateway.samples, "commit_p99_ms", "ms");
+  renderChart(getElement("throughput"), gateway.samples, lagMs, "transfers_per_second", "transfers/s");
+  renderChart(getElement("latency"), gateway.samples, lagMs, "commit_p99_ms", "ms");
   updateChildren(getElement("committees"), [createCommitteeTable(network)]);
 }
