@@ -23,6 +23,9 @@ const (
 	maxInvalidSegments = 16
 )
 
+// errBeforeCheckpoint is one node's unproved claim that a segment is older than Options.Checkpoint.
+var errBeforeCheckpoint = fmt.Errorf("%w: the segment is from before the checkpoint", receipt.ErrRetiredEpoch)
+
 // GetSegmentBefore returns verified blocks that include the parent of child, which must be final and above
 // height 1. They come from the validators' archive of the last 24 hours, or from the store of a gateway among
 // Options.URLs. If neither has them, the error is ErrPruned. A segment from before Options.Checkpoint has no root proof.
@@ -53,13 +56,15 @@ func (r segmentRequest) matchesSegment(segment *protocol.Segment) bool {
 func (c *Client) fetchSegment(ctx context.Context, request segmentRequest) (segment *protocol.Segment, err error) {
 	message := &salvorav1.GetSegmentRequest{Shard: uint32(request.Shard), Height: uint64(request.Height), TimestampMs: uint64(request.Timestamp)}
 	var invalidCount int
+	var isBeforeCheckpoint bool
 	r := c.directory.newEntryRead(func(ctx context.Context, node *endpoint) error {
-		service := salvorav1connect.NewArchiveServiceClient(c.directory.httpClient, node.url, connect.WithReadMaxBytes(2*protocol.MaxMessageSize))
+		service := salvorav1connect.NewArchiveServiceClient(node, node.url, connect.WithReadMaxBytes(2*protocol.MaxMessageSize))
 		response, err := service.GetSegment(ctx, message)
 		if err != nil {
 			return err
 		}
-		if segment, err = c.verifySegment(ctx, node, request, response.GetSegment()); err == nil {
+		segment, err = c.verifySegment(ctx, node, request, response.GetSegment())
+		if isBeforeCheckpoint = errors.Is(err, errBeforeCheckpoint); err == nil || isBeforeCheckpoint {
 			return nil
 		}
 		if invalidCount++; invalidCount >= maxInvalidSegments {
@@ -67,8 +72,11 @@ func (c *Client) fetchSegment(ctx context.Context, request segmentRequest) (segm
 		}
 		return fmt.Errorf("%w: %w", receipt.ErrBehind, err) // The node passes on what a holder sent, so it gets no penalty.
 	})
-	r.timeout = segmentTimeout
-	if err := c.directory.runRead(ctx, r); err != nil {
+	r.timeout, r.prunedQuorum = segmentTimeout, c.directory.getPrunedQuorum()
+	if err = c.directory.runRead(ctx, r); isBeforeCheckpoint {
+		err = errBeforeCheckpoint
+	}
+	if err != nil {
 		return nil, fmt.Errorf("read %s from the archive: %w", request.SegmentQuery, err)
 	}
 	return segment, nil
@@ -86,8 +94,11 @@ func (c *Client) verifySegment(ctx context.Context, node *endpoint, request segm
 		return nil, fmt.Errorf("%w: the segment has other blocks", protocol.ErrInvalidProof)
 	}
 	err := c.pastVerifier.verifyHeader(ctx, node, &segment.Proof.Final)
-	if !errors.Is(err, receipt.ErrRetiredEpoch) || request.hash == (protocol.Hash{}) {
+	if !errors.Is(err, receipt.ErrRetiredEpoch) {
 		return segment, err
+	}
+	if request.hash == (protocol.Hash{}) {
+		return nil, errBeforeCheckpoint
 	}
 	// A validity period may begin before the checkpoint. The child's hash proves those blocks without a committee.
 	linked := segment.Blocks[:request.Height-segment.Blocks[0].Header.Height+1]

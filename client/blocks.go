@@ -34,6 +34,7 @@ func (c *Client) GetProvenBlocks(
 		return err
 	})
 	r.timeout *= bulkTimeoutFactor
+	r.prunedQuorum = 1 // The caller then asks the archive.
 	if err := c.directory.runRead(ctx, r); err != nil {
 		return nil, nil, fmt.Errorf("read the blocks of shard %d from height %d: %w", shard, from, err)
 	}

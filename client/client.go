@@ -33,8 +33,8 @@ type Checkpoint = receipt.Checkpoint
 // Options configures a Client.
 type Options struct {
 	Genesis *protocol.Genesis
-	// Checkpoint replaces Genesis as the root of trust. It should be less than 24 hours old, and not from after
-	// the ValidUntil of a transfer that the client looks up.
+	// Checkpoint replaces Genesis as the root of trust. It should be less than 24 hours old. Looking up an
+	// earlier transfer downloads its shard's blocks up to the checkpoint.
 	Checkpoint *Checkpoint
 	// URLs lists the entry nodes. The default is every API URL in Genesis.
 	URLs []string
@@ -59,6 +59,7 @@ type Client struct {
 	tracker      *tracker
 	pastVerifier *pastVerifier
 	segments     *segmentCache
+	survey       survey
 	cancel       context.CancelFunc
 }
 
@@ -92,8 +93,8 @@ func New(options Options) (*Client, error) {
 		network: checkpoint.Network, shardCount: shardCount,
 		genesis: genesis, initialCheckpoint: *checkpoint,
 		session: receipt.NewSession(shardCount), directory: nodes, cancel: cancel,
-		verifier: newVerifier(receipt.NewLightClient(crypto.NewBLS(), *checkpoint), nodes.observeEpoch),
 	}
+	c.verifier = newVerifier(receipt.NewLightClient(crypto.NewBLS(), *checkpoint), c.session, nodes.observeEpoch)
 	c.pastVerifier, c.segments = newPastVerifier(c.verifier, *checkpoint), newSegmentCache(c)
 	c.tracker = startTracker(ctx, c, options.MaxPending)
 	return c, nil

@@ -53,6 +53,13 @@ func (n *networkClock) computeLead() (time.Duration, bool) {
 	return protocol.NewTimestamp(time.Now()).Sub(n.blockTime) - time.Since(n.receiveTime), true
 }
 
+// computeAge returns the age of the newest block. The time since its arrival also counts, in case the local clock is behind.
+func (n *networkClock) computeAge() time.Duration {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return max(time.Since(n.blockTime.Time()), time.Since(n.receiveTime))
+}
+
 // getSigningTime returns the time from which a new transfer's validity counts. A block proves that a clock
 // is behind, so that one is corrected. Nothing proves that one is ahead, so that is reported. While no node
 // answers, the local clock counts.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -76,13 +77,15 @@ func newDirectory(ctx context.Context, options Options) (*directory, error) {
 		if err := validateURL(address); err != nil {
 			return nil, err
 		}
-		d.entries.endpoints = append(d.entries.endpoints, getEndpoint(address))
+		if node := getEndpoint(address); !slices.Contains(d.entries.endpoints, node) {
+			d.entries.endpoints = append(d.entries.endpoints, node)
+		}
 	}
 	validators := make([]*endpoint, len(options.Genesis.Validators))
 	for _, id := range rand.Perm(len(validators)) {
 		if address := options.Genesis.Validators[id].APIURL; validateURL(address) == nil {
 			validators[id] = getEndpoint(address)
-			if len(options.URLs) == 0 {
+			if len(options.URLs) == 0 && !slices.Contains(d.entries.endpoints, validators[id]) {
 				d.entries.endpoints = append(d.entries.endpoints, validators[id])
 			}
 		}

@@ -149,6 +149,7 @@ func (d *stateDownload) fetchChunk(ctx context.Context, preferred *endpoint, ind
 		chunk, err = d.requestChunk(ctx, node, index)
 		return err
 	})
+	r.prunedQuorum = 1 // The caller then starts again with new heads.
 	if index > 0 {
 		r.timeout *= bulkTimeoutFactor
 	}

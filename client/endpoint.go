@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync"
 	"time"
 
@@ -27,9 +28,11 @@ const (
 
 // endpoint is one node's API.
 type endpoint struct {
-	id         retry.NodeID // The index in directory.endpoints.
-	url        string
-	getService func() salvorav1connect.LedgerServiceClient
+	id          retry.NodeID // The index in directory.endpoints.
+	url         string       // Without credentials, so that errors can name it.
+	credentials *url.Userinfo
+	httpClient  *http.Client
+	getService  func() salvorav1connect.LedgerServiceClient
 
 	// Guarded by directory.mutex.
 	penalty        condition
@@ -50,10 +53,35 @@ const (
 	conditionFailed
 )
 
+// newEndpoint takes an address that has passed validateURL.
 func newEndpoint(httpClient *http.Client, address string) *endpoint {
-	return &endpoint{url: address, getService: sync.OnceValue(func() salvorav1connect.LedgerServiceClient {
-		return salvorav1connect.NewLedgerServiceClient(httpClient, address, connect.WithReadMaxBytes(2*protocol.MaxMessageSize))
-	})}
+	node := &endpoint{url: address, httpClient: httpClient}
+	if parsed, err := url.Parse(address); err == nil && parsed.User != nil {
+		node.credentials, parsed.User = parsed.User, nil
+		node.url = parsed.String()
+	}
+	node.getService = sync.OnceValue(func() salvorav1connect.LedgerServiceClient {
+		return salvorav1connect.NewLedgerServiceClient(node, node.url, connect.WithReadMaxBytes(2*protocol.MaxMessageSize))
+	})
+	return node
+}
+
+// Do implements connect.HTTPClient.
+func (e *endpoint) Do(request *http.Request) (*http.Response, error) {
+	e.setCredentials(request)
+	response, err := e.httpClient.Do(request)
+	if err == nil {
+		response.Body = observeBody(request.Context(), response.Body)
+	}
+	return response, err
+}
+
+// setCredentials adds the user and password of the node's URL to request.
+func (e *endpoint) setCredentials(request *http.Request) {
+	if e.credentials != nil {
+		password, _ := e.credentials.Password()
+		request.SetBasicAuth(e.credentials.Username(), password)
+	}
 }
 
 func (e *endpoint) getCondition(now time.Time) condition {
@@ -70,6 +98,9 @@ func (e *endpoint) describeError(err error) string {
 
 func validateURL(address string) error {
 	if parsed, err := url.Parse(address); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		if index := strings.LastIndex(address, "@"); index >= 0 {
+			address = "..." + address[index:] // An invalid URL can also hold a password.
+		}
 		return fmt.Errorf("node URL %q is not of the form http://HOST:PORT or https://HOST:PORT", address)
 	}
 	return nil

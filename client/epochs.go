@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -19,22 +20,21 @@ type EpochState = rootchain.State
 
 // GetEpochState returns the state of epoch, verified against the block that closed the epoch before,
 // and against the beacon's signature. Validators keep only recent epochs; for older ones the error is
-// ErrPruned. The client discards retired root committees, so each call follows the epoch transitions
-// again from Options.Checkpoint, or from the genesis.
+// ErrPruned.
 func (c *Client) GetEpochState(ctx context.Context, epoch protocol.Epoch) (state *EpochState, err error) {
 	if epoch == 0 {
 		return schedule.NewGenesisState(c.genesis), nil
 	}
 	if epoch <= c.initialCheckpoint.Epoch {
-		return nil, fmt.Errorf("epoch is %d, expected one after the checkpoint's epoch %d", epoch, c.initialCheckpoint.Epoch)
+		return nil, fmt.Errorf("epoch is %d, expected one after the checkpoint's epoch %d; start from an older checkpoint or the genesis", epoch, c.initialCheckpoint.Epoch)
 	}
-	light := receipt.NewLightClient(crypto.NewBLS(), c.initialCheckpoint)
-	var closing *protocol.RootHeader
+	past := receipt.NewLightClient(crypto.NewBLS(), c.initialCheckpoint)
 	r := c.directory.newEntryRead(func(ctx context.Context, node *endpoint) error {
 		response, err := node.getService().GetEpochState(ctx, &salvorav1.GetEpochStateRequest{Epoch: uint64(epoch)})
-		for err == nil && light.GetEpoch() < epoch {
-			closing, err = fetchTransitions(ctx, node, light, light.GetEpoch(), epoch)
+		if err != nil {
+			return err
 		}
+		closing, err := c.fetchClosingHeader(ctx, node, past, epoch-1)
 		if err != nil {
 			return err
 		}
@@ -48,8 +48,37 @@ func (c *Client) GetEpochState(ctx context.Context, epoch protocol.Epoch) (state
 		return state.VerifyAssignmentSeed(seed)
 	})
 	r.timeout *= bulkTimeoutFactor
+	r.prunedQuorum = c.directory.getPrunedQuorum()
 	if err := c.directory.runRead(ctx, r); err != nil {
 		return nil, fmt.Errorf("read the state of epoch %d: %w", epoch, err)
 	}
 	return state, nil
+}
+
+// fetchClosingHeader returns the verified last root header of epoch. If the client has discarded it, past follows the
+// transitions again. Both light clients keep their progress after a failure.
+func (c *Client) fetchClosingHeader(ctx context.Context, node *endpoint, past *receipt.LightClient, epoch protocol.Epoch) (*protocol.RootHeader, error) {
+	if err := c.verifier.followEpochs(ctx, node, epoch+1); err != nil {
+		return nil, err
+	}
+	transition := cmp.Or(c.verifier.light.FindTransition(epoch), past.FindTransition(epoch))
+	for ; transition == nil; transition = past.FindTransition(epoch) {
+		if err := fetchTransitions(ctx, node, past, past.GetEpoch(), epoch+1); err != nil {
+			return nil, err
+		}
+	}
+	return &transition.Proof.Header, nil
+}
+
+// GetCurrentEpoch returns the newest epoch that a verified root block has begun, after reading the heads.
+func (c *Client) GetCurrentEpoch(ctx context.Context) (protocol.Epoch, error) {
+	heads, err := c.readHeads(ctx, nil)
+	if err != nil {
+		return 0, err
+	}
+	epoch := heads.Epoch
+	if heads.proofs[0].Root.Header.Kind == protocol.RootClosing {
+		epoch++
+	}
+	return max(epoch, c.verifier.light.GetEpoch()), nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/platform/codec"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/protocol"
@@ -50,13 +51,15 @@ type pageVerifier struct {
 	gateway      *Gateway
 	address      protocol.Address
 	isDescending bool
+	start        protocol.FeedCursor // Of the request.
 
-	cursor protocol.FeedCursor   // Beyond the events so far.
-	header *protocol.ShardHeader // Of the latest event.
+	cursor     protocol.FeedCursor   // Beyond the events so far.
+	header     *protocol.ShardHeader // Of the latest event.
+	rootHeight protocol.RootHeight   // At which header is final.
 }
 
 func newPageVerifier(gateway *Gateway, address protocol.Address, cursor protocol.FeedCursor, isDescending bool) *pageVerifier {
-	return &pageVerifier{gateway: gateway, address: address, isDescending: isDescending, cursor: slices.Clone(cursor)}
+	return &pageVerifier{gateway: gateway, address: address, isDescending: isDescending, start: cursor, cursor: slices.Clone(cursor)}
 }
 
 // pageMessage is the common part of GetHistoryResponse and WatchPaymentsResponse.
@@ -101,7 +104,13 @@ func verifyEach[Message interface{ GetBlockProof() []byte }, Event any](
 }
 
 func (v *pageVerifier) checkNextCursor(next protocol.FeedCursor) error {
-	if v.isDescending && !v.cursor.Covers(next) || !v.isDescending && !next.Covers(v.cursor) {
+	isBeyond := func(cursor protocol.FeedCursor) bool {
+		return v.isDescending && cursor.Covers(next) || !v.isDescending && next.Covers(cursor)
+	}
+	if !isBeyond(v.start) {
+		return fmt.Errorf("%w: cursor %s would repeat events up to %s", receipt.ErrBehind, next, v.start)
+	}
+	if !isBeyond(v.cursor) {
 		return fmt.Errorf("%w: %s would repeat events up to %s", protocol.ErrInvalidCursor, next, v.cursor)
 	}
 	return next.CheckNetwork(v.gateway.client.network)
@@ -123,7 +132,14 @@ func (v *pageVerifier) verifyBlock(ctx context.Context, data []byte) (*protocol.
 	if err := v.gateway.client.pastVerifier.verifyHeader(ctx, v.gateway.node, &proof.Final); err != nil {
 		return nil, err
 	}
+	v.rootHeight = proof.Final.Root.Header.Height
 	return proof.VerifyAncestry()
+}
+
+// recordWrite makes the client's later reads reflect the latest event's block, and its credits of payments (S11).
+func (v *pageVerifier) recordWrite(payments []protocol.Payment) {
+	session := v.gateway.client.session
+	session.AddTokens(session.GetBlockTokens(v.header, v.rootHeight, payments))
 }
 
 func (v *pageVerifier) verifyEvent(message *salvorav1.PaymentEvent) (PaymentEvent, error) {
@@ -144,6 +160,7 @@ func (v *pageVerifier) verifyEvent(message *salvorav1.PaymentEvent) (PaymentEven
 		Shard: v.header.Shard, Offset: protocol.NewTransferOffset(v.header.Height, index), Timestamp: v.header.Timestamp,
 	}
 	if result == protocol.ResultCommitted {
+		v.recordWrite(transfer.Payments)
 		event.Status, event.Received = StatusCommitted, transfer.SumPaymentsTo(v.address)
 		if transfer.Payer == v.address {
 			event.Sent = transfer.Total()
@@ -171,6 +188,7 @@ func (v *pageVerifier) verifyPayout(message *salvorav1.PayoutEvent) (PayoutEvent
 	if index >= uint32(len(body.Payouts)) || body.Payouts[index].Payee != v.address {
 		return PayoutEvent{}, fmt.Errorf("%w: payout %d is not an event of the account", protocol.ErrInvalidProof, index)
 	}
+	v.recordWrite(body.Payouts[index : index+1])
 	offset := protocol.NewTransferOffset(v.header.Height, protocol.FirstPayoutIndex+int(index))
 	return PayoutEvent{body.Payouts[index].Amount, v.header.Shard, offset, v.header.Timestamp}, v.advanceCursor(offset)
 }
@@ -196,8 +214,12 @@ func verifyOpeningBalance(genesis *protocol.Genesis, address protocol.Address, d
 	return &balance, err
 }
 
-// advanceCursor refuses an event that the cursor has passed: a merchant would credit it twice.
+// advanceCursor refuses an event that the cursor has passed: a merchant would credit it twice. One from
+// before the page is ErrBehind, as in a replayed response, so the call is retried.
 func (v *pageVerifier) advanceCursor(eventOffset protocol.TransferOffset) error {
+	if (eventOffset < v.start[v.header.Shard].TransferOffset) != v.isDescending {
+		return fmt.Errorf("%w: cursor %s has passed index %d at height %d", receipt.ErrBehind, v.start, eventOffset.GetIndex(), v.header.Height)
+	}
 	offset := &v.cursor[v.header.Shard].TransferOffset
 	if (eventOffset < *offset) != v.isDescending {
 		return fmt.Errorf("%w: index %d at height %d is repeated or out of order", protocol.ErrInvalidProof, eventOffset.GetIndex(), v.header.Height)

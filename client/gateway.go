@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -36,6 +37,8 @@ type Gateway struct {
 	node    *endpoint
 	service salvorav1connect.GatewayServiceClient
 	timeout time.Duration
+	// hasAnswered is set once the URL has served GatewayService.
+	hasAnswered atomic.Bool
 }
 
 // NewGateway returns access to the gateway at url. Its calls retry until they have had no answer for timeout.
@@ -45,9 +48,10 @@ func (c *Client) NewGateway(url string, timeout time.Duration) (*Gateway, error)
 	if err := validateURL(url); err != nil {
 		return nil, err
 	}
+	node := newEndpoint(c.directory.httpClient, url)
 	return &Gateway{
-		client: c, node: newEndpoint(c.directory.httpClient, url), timeout: timeout,
-		service: salvorav1connect.NewGatewayServiceClient(c.directory.httpClient, url, connect.WithReadMaxBytes(2*protocol.MaxMessageSize)),
+		client: c, node: node, timeout: timeout,
+		service: salvorav1connect.NewGatewayServiceClient(node, node.url, connect.WithReadMaxBytes(2*protocol.MaxMessageSize)),
 	}, nil
 }
 
@@ -70,7 +74,7 @@ func (g *Gateway) GetHistory(ctx context.Context, address protocol.Address, curs
 		return nil, err
 	}
 	request := &salvorav1.GetHistoryRequest{Subject: &salvorav1.GetHistoryRequest_Address{Address: address.String()}, Cursor: cursor.String(), Limit: limit}
-	err = g.retryCall(ctx, func(ctx context.Context, _ *time.Timer) error {
+	err = g.retryCall(ctx, func(ctx context.Context, _ *silenceTimer) error {
 		response, err := g.service.GetHistory(ctx, request)
 		if err == nil {
 			page, err = newPageVerifier(g, address, cursor, true).verifyPage(ctx, response, response.GetNextCursor())
@@ -94,7 +98,7 @@ func (g *Gateway) WatchPayments(ctx context.Context, address protocol.Address, c
 		return err
 	}
 	var callbackErr error
-	err := g.retryCall(ctx, func(ctx context.Context, silence *time.Timer) error {
+	err := g.retryCall(ctx, func(ctx context.Context, silence *silenceTimer) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel() // Ends the stream.
 		stream, err := g.service.WatchPayments(ctx, &salvorav1.WatchPaymentsRequest{Address: address.String(), Cursor: cursor.String()})
@@ -106,12 +110,13 @@ func (g *Gateway) WatchPayments(ctx context.Context, address protocol.Address, c
 			if err != nil {
 				return err
 			}
-			silence.Stop()
+			silence.timer.Stop()
+			g.hasAnswered.Store(true)
 			cursor, callbackErr = page.Cursor, onPage(page)
 			if callbackErr != nil {
 				return nil
 			}
-			silence.Reset(g.timeout)
+			silence.recordAnswer()
 		}
 		return cmp.Or(stream.Err(), io.ErrUnexpectedEOF)
 	})
@@ -126,19 +131,21 @@ func (g *Gateway) checkCursor(cursor protocol.FeedCursor) error {
 }
 
 // retryCall repeats call after transient errors, until ctx ends or the silence timer expires.
-func (g *Gateway) retryCall(ctx context.Context, call func(ctx context.Context, silence *time.Timer) error) error {
+func (g *Gateway) retryCall(ctx context.Context, call func(ctx context.Context, silence *silenceTimer) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(g.client.directory.ctx, func() { cancel(ErrClosed) })()
-	silence := time.AfterFunc(g.timeout, func() { cancel(fmt.Errorf("%w: no answer for %v", context.DeadlineExceeded, g.timeout)) })
-	defer silence.Stop()
+	silence := startSilenceTimer(g.timeout, func() { cancel(fmt.Errorf("%w: no answer for %v", context.DeadlineExceeded, g.timeout)) })
+	defer silence.timer.Stop()
 	var cause string
 	for attempt := 0; ; attempt++ {
-		err := call(ctx, silence)
+		err := call(withProgressCallback(ctx, silence.recordProgress), silence)
 		if err == nil {
+			g.hasAnswered.Store(true)
 			return nil
 		}
-		if err := g.findPermanentError(err); err != nil {
+		silence.recordFailure()
+		if err := g.findPermanentError(ctx, err); err != nil {
 			return err
 		}
 		if cause == "" || ctx.Err() == nil {
@@ -151,7 +158,10 @@ func (g *Gateway) retryCall(ctx context.Context, call func(ctx context.Context, 
 }
 
 // findPermanentError returns the error for the caller, or nil if a retry may succeed.
-func (g *Gateway) findPermanentError(err error) error {
+func (g *Gateway) findPermanentError(ctx context.Context, err error) error {
+	if errors.Is(err, errFollowEpochs) { // The gateway passes on what a validator sent.
+		return nil
+	}
 	for _, invalid := range []error{protocol.ErrInvalidProof, protocol.ErrInvalidCursor, codec.ErrMalformed, receipt.ErrRetiredEpoch} {
 		if errors.Is(err, invalid) {
 			return fmt.Errorf("%s: %w", g.node.url, err)
@@ -172,8 +182,21 @@ func (g *Gateway) findPermanentError(err error) error {
 	case connect.CodeInvalidArgument:
 		return errors.New(g.node.describeError(err))
 	case connect.CodeUnimplemented:
-		return fmt.Errorf("%s is not a gateway", g.node.url)
+		return g.checkService(ctx)
 	default:
 		return nil
 	}
+}
+
+// checkService fails if the URL is that of a validator. A reverse proxy also answers 404 while its backend restarts,
+// but it does so for every path.
+func (g *Gateway) checkService(ctx context.Context) error {
+	if g.hasAnswered.Load() {
+		return nil
+	}
+	_, ledgerErr := g.node.getService().GetNetworkStatus(ctx, &salvorav1.GetNetworkStatusRequest{})
+	if _, err := g.service.GetHistory(ctx, &salvorav1.GetHistoryRequest{}); ledgerErr == nil && connect.CodeOf(err) == connect.CodeUnimplemented {
+		return fmt.Errorf("%s is not a gateway", g.node.url)
+	}
+	return nil
 }

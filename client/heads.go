@@ -27,16 +27,19 @@ func (h *Heads) GetSlotAuthority() protocol.ShardID {
 	return slices.MaxFunc(h.Headers, func(a, b *protocol.ShardHeader) int { return cmp.Compare(a.Slots.Version, b.Slots.Version) }).Shard
 }
 
-// GetHeads returns verified heads that reflect after and every transfer that this client has seen committed.
+// GetHeads returns verified heads that reflect after and every root block that this client has verified.
 func (c *Client) GetHeads(ctx context.Context, after ...protocol.Token) (heads *Heads, err error) {
 	if err := receipt.ValidateTokens(after, c.shardCount); err != nil {
 		return nil, err
 	}
 	// A download must start while members still hold these states, so members are found first.
 	c.directory.waitForMembers(ctx)
-	required := append(c.session.GetHeightTokens(), after...)
-	err = c.directory.runRead(ctx, c.directory.newRootRead(c.directory.selectAny, func(ctx context.Context, node *endpoint) (err error) {
-		heads, err = c.fetchHeads(ctx, node, 0, required)
+	return c.readHeads(ctx, after)
+}
+
+func (c *Client) readHeads(ctx context.Context, after []protocol.Token) (heads *Heads, err error) {
+	err = c.runCurrentRead(ctx, c.directory.newRootRead(c.directory.selectAny, func(ctx context.Context, node *endpoint) (err error) {
+		heads, err = c.fetchHeads(ctx, node, max(c.session.GetRootHeight(), receipt.GetRootHeight(after)), after)
 		return err
 	}))
 	if err != nil {
@@ -73,7 +76,7 @@ func (c *Client) fetchHeads(ctx context.Context, node *endpoint, minHeight proto
 		return nil, err
 	}
 	if height := response.GetRootHeight(); height < uint64(minHeight) {
-		return nil, fmt.Errorf("heads are of root height %d, expected at least %d", height, minHeight)
+		return nil, fmt.Errorf("%w: heads are of root height %d, expected at least %d", receipt.ErrBehind, height, minHeight)
 	}
 	return c.verifyHeads(ctx, node, response, required)
 }

@@ -2,10 +2,16 @@ package client
 
 import (
 	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/protocol"
 )
+
+// maxOwnerReads bounds the concurrent reads of locatePayees.
+const maxOwnerReads = 16
 
 // searchArchive decides a transfer that the header of pruned has proved StatusPruned. It blocks while it
 // downloads, and any number of calls may run at once. After a failure, the status stays StatusPruned.
@@ -13,20 +19,60 @@ func (c *Client) searchArchive(ctx context.Context, subject *receipt.Subject, pr
 	if subject.ValidUntil < c.genesis.Timestamp {
 		return receipt.NewExpiredStatus(subject, pruned)
 	}
-	return receipt.SearchArchive(segmentReader{ctx, c.segments}, subject, pruned)
+	status := receipt.SearchArchive(segmentReader{ctx, c}, subject, pruned)
+	if status.Status == StatusCommitted {
+		transfer, header := status.GetExecution()
+		c.locatePayees(ctx, transfer.Payments, header.Slots.Version)
+		status.Tokens = c.session.GetBlockTokens(header, status.Final.Root.Header.Height, transfer.Payments)
+	}
+	return status
+}
+
+// locatePayees reads a proof of each payee's owner at version or later, so that settlement waits for no other shard.
+func (c *Client) locatePayees(ctx context.Context, payments []protocol.Payment, version protocol.SlotVersion) {
+	ctx, cancel := context.WithTimeout(ctx, segmentTimeout)
+	defer cancel()
+	var reads errgroup.Group
+	reads.SetLimit(maxOwnerReads)
+	for _, payee := range c.session.ListUnlocatedPayees(payments, version) {
+		reads.Go(func() error {
+			_, err := c.GetBalance(ctx, payee, protocol.Token{SlotVersion: version})
+			return err
+		})
+	}
+	_ = reads.Wait() // The tokens of an unlocated payee cover every shard.
 }
 
 // segmentReader implements receipt.SegmentReader for one call.
 type segmentReader struct {
-	ctx   context.Context
-	cache *segmentCache
+	ctx    context.Context
+	client *Client
 }
 
+// ReadAfter doubles its distance from timestamp until it reaches a segment that the client's checkpoint can prove.
+// The hashes of that segment's ancestors then prove the earlier blocks.
 func (r segmentReader) ReadAfter(shard protocol.ShardID, timestamp protocol.Timestamp) (*receipt.IndexedSegment, error) {
-	// Rounding up to 4 s lets transfers of about one age share a request, also one that fails.
-	return r.cache.getSegment(r.ctx, segmentRequest{SegmentQuery: protocol.SegmentQuery{Shard: shard, Timestamp: timestamp | 0xfff}})
+	// Rounding up lets transfers of about one age share a request, also one that fails.
+	query := protocol.SegmentQuery{Shard: shard, Timestamp: timestamp | protocol.Timestamp(receipt.SegmentTimeResolution.Milliseconds()-1)}
+	for step := receipt.SegmentTimeResolution; ; step *= 2 {
+		segment, err := r.client.segments.getSegment(r.ctx, segmentRequest{SegmentQuery: query})
+		if !errors.Is(err, errBeforeCheckpoint) {
+			return segment, err
+		}
+		heads, headsErr := r.client.readHeads(r.ctx, nil)
+		if headsErr != nil || heads.Headers[shard].Timestamp <= timestamp {
+			return nil, errors.Join(err, headsErr)
+		}
+		if query.Timestamp = query.Timestamp.Add(step); query.Timestamp >= heads.Headers[shard].Timestamp {
+			return r.ReadParent(heads.Headers[shard])
+		}
+	}
 }
 
 func (r segmentReader) ReadParent(child *protocol.ShardHeader) (*receipt.IndexedSegment, error) {
-	return r.cache.getSegment(r.ctx, newParentRequest(child))
+	return r.client.segments.getSegment(r.ctx, newParentRequest(child))
+}
+
+func (r segmentReader) ReadChild(parent *protocol.ShardHeader) (*receipt.IndexedSegment, error) {
+	return r.client.segments.getSegment(r.ctx, segmentRequest{SegmentQuery: protocol.SegmentQuery{Shard: parent.Shard, Height: parent.Height + 1}})
 }

@@ -28,6 +28,10 @@ func (c *Client) SubmitMembershipRequest(ctx context.Context, request *protocol.
 	message := &salvorav1.SubmitMembershipRequest{Request: codec.Encode(request)}
 	c.directory.advanceEntry()
 	err := c.directory.runRead(ctx, c.directory.newEntryRead(func(ctx context.Context, node *endpoint) error {
+		// A node that lags would deny a deposit that exists, or drop the request.
+		if _, err := c.fetchHeads(ctx, node, c.session.GetRootHeight(), nil); err != nil {
+			return err
+		}
 		_, err := node.getService().SubmitMembership(ctx, message)
 		if connect.CodeOf(err) == connect.CodeFailedPrecondition {
 			refusal, err = ErrNoDeposit, nil
@@ -62,17 +66,14 @@ func (c *Client) AwaitEpochState(ctx context.Context, isExpected func(*EpochStat
 	}
 }
 
-// fetchNewEpochState returns nil if the next entry node names an epoch below minEpoch. That claim is
-// unproved, so the time spent on it is limited.
+// fetchNewEpochState returns nil if the current epoch is below minEpoch.
 func (c *Client) fetchNewEpochState(ctx context.Context, minEpoch protocol.Epoch) (*EpochState, error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*transitionTimeout)
-	defer cancel()
 	c.directory.advanceEntry()
-	status, err := c.GetNetworkStatus(ctx, false)
-	if err != nil || protocol.Epoch(status.GetEpoch()) < minEpoch {
+	epoch, err := c.GetCurrentEpoch(ctx)
+	if err != nil || epoch < minEpoch {
 		return nil, err
 	}
-	return c.GetEpochState(ctx, protocol.Epoch(status.GetEpoch()))
+	return c.GetEpochState(ctx, epoch)
 }
 
 // advanceEntry moves to the next entry node, so that one which lies cannot answer every poll.

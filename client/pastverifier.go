@@ -53,8 +53,8 @@ func (v *pastVerifier) verifyHeader(ctx context.Context, node *endpoint, proof *
 	}
 	for v.light.GetEpoch() < target {
 		nextCheckpoint := protocol.Epoch(len(v.checkpoints)) * checkpointInterval
-		if _, err := fetchTransitions(ctx, node, v.light, v.light.GetEpoch(), min(target, nextCheckpoint)); err != nil {
-			return fmt.Errorf("follow epochs to %d: %w", target, err)
+		if err := fetchTransitions(ctx, node, v.light, v.light.GetEpoch(), min(target, nextCheckpoint)); err != nil {
+			return fmt.Errorf("%w to %d: %w", errFollowEpochs, target, err)
 		}
 		if v.light.GetEpoch() == nextCheckpoint {
 			v.checkpoints = append(v.checkpoints, v.light.GetCheckpoint())

@@ -49,10 +49,10 @@ func (c *Client) ProvePayment(ctx context.Context, transfer *protocol.Transfer) 
 	if status.Status != StatusCommitted {
 		return nil, fmt.Errorf("transfer %s is %s: %s", transfer.ID, status.Status, status.Reason)
 	}
-	if epoch := c.initialCheckpoint.Epoch; status.final.Root.Header.Epoch < epoch {
-		return nil, fmt.Errorf("transfer %s committed before the checkpoint's epoch %d; prove it from an older checkpoint or the genesis", transfer.ID, epoch)
-	}
 	proof := status.provePayment()
+	if proof == nil {
+		return nil, fmt.Errorf("transfer %s committed before the checkpoint's epoch %d; prove it from an older checkpoint or the genesis", transfer.ID, c.initialCheckpoint.Epoch)
+	}
 	proof.Transitions, err = c.collectTransitions(ctx, status.final.Root.Header.Epoch)
 	return proof, err
 }
@@ -114,8 +114,7 @@ func (c *Client) collectTransitions(ctx context.Context, epoch protocol.Epoch) (
 			if known := c.verifier.light.FindTransition(recorder.light.GetEpoch()); known != nil {
 				return recorder.ApplyTransition(known)
 			}
-			_, err := fetchTransitions(ctx, node, recorder, recorder.light.GetEpoch(), epoch)
-			return err
+			return fetchTransitions(ctx, node, recorder, recorder.light.GetEpoch(), epoch)
 		})
 		r.timeout = transitionTimeout
 		if err := c.directory.runRead(ctx, r); err != nil {

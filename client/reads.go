@@ -18,13 +18,13 @@ const maxNodeWait = 10 * time.Second
 type Balance = receipt.Balance
 
 // GetBalance returns a verified balance that reflects after, every transfer that this client has seen
-// committed, and every read that it has returned. Like all reads, it tries other nodes until ctx ends.
+// committed, and every root block that it has verified. Like all reads, it tries other nodes until ctx ends.
 func (c *Client) GetBalance(ctx context.Context, address protocol.Address, after ...protocol.Token) (Balance, error) {
 	if err := receipt.ValidateTokens(after, c.shardCount); err != nil {
 		return Balance{}, err
 	}
 	var balance Balance
-	err := c.directory.runRead(ctx, c.directory.newShardRead(c.GetShard(address), func(ctx context.Context, node *endpoint) error {
+	err := c.runCurrentRead(ctx, c.directory.newShardRead(c.GetShard(address), func(ctx context.Context, node *endpoint) error {
 		attempt := receipt.NewRead(c.session, address, after...)
 		response, err := node.getService().GetBalance(ctx, &salvorav1.GetBalanceRequest{
 			Address:   address.String(),

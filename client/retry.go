@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
-	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/platform/realtime"
 	"github.com/salvora/salvora/internal/retry"
@@ -30,6 +30,9 @@ type read struct {
 	selectNode nodeSelector
 	// timeout is the wait for the first attempt. It doubles with each attempt that times out.
 	timeout time.Duration
+	// prunedQuorum is the number of different nodes that must lack the data before the read ends with ErrPruned.
+	// It is 0 for data that is never pruned.
+	prunedQuorum int
 	// run makes one attempt, and verifies its answer.
 	run func(ctx context.Context, node *endpoint) error
 }
@@ -63,11 +66,13 @@ func (d *directory) runRead(ctx context.Context, r read) error {
 	var node *endpoint
 	var err error
 	var cause string
-	var timeoutCount, missingCount int
+	var timeoutCount int
+	missing := missingTally{quorum: r.prunedQuorum}
 	for attempt := 0; ; attempt++ {
 		node = r.selectNode(attempt, node, err)
-		attemptCtx, cancelAttempt := context.WithTimeout(ctx, r.timeout<<min(timeoutCount, retry.MaxTimeoutDoublings))
-		err = r.run(attemptCtx, node)
+		attemptCtx, cancelAttempt := context.WithTimeout(ctx, r.timeout<<timeoutCount)
+		var hasReceived atomic.Bool
+		err = r.run(withProgressCallback(attemptCtx, func() { hasReceived.Store(true) }), node)
 		cancelAttempt()
 		if err == nil {
 			return nil
@@ -79,16 +84,15 @@ func (d *directory) runRead(ctx context.Context, r read) error {
 		switch {
 		case ctx.Err() != nil:
 		case isTimeout:
-			timeoutCount++
+			if timeoutCount < retry.MaxTimeoutDoublings || hasReceived.Load() { // A slow link gets the time that its download needs.
+				timeoutCount++
+			}
 			d.penalize(node, conditionSlow, time.Now())
 		case !connect.IsWireError(err) && !errors.Is(err, receipt.ErrBehind):
 			d.penalize(node, conditionFailed, time.Now())
 		}
-		if connect.CodeOf(err) == connect.CodeNotFound || errors.Is(err, ledger.ErrInvalidChunk) {
-			missingCount++
-			if missingCount == maxRefusals {
-				return fmt.Errorf("%w: %s", ErrPruned, cause)
-			}
+		if missing.recordAnswer(node, err) {
+			return fmt.Errorf("%w: %s", ErrPruned, cause)
 		}
 		if !realtime.Sleep(ctx, computeRetryDelay(attempt)) {
 			return fmt.Errorf("%w (last failure: %s)", context.Cause(ctx), cause)

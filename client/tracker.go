@@ -53,6 +53,8 @@ type tracker struct {
 	core   *retry.Tracker
 	unsent map[retry.NodeID][]*submission
 	groups map[<-chan struct{}]*contextGroup // By the Done channel.
+
+	pollDuration time.Duration
 }
 
 func startTracker(ctx context.Context, c *Client, maxPending int) *tracker {
@@ -191,13 +193,18 @@ func (t *tracker) queueTransfers(node retry.NodeID, transfers []*retry.Transfer)
 	t.unsent[node] = queued
 }
 
+// pollHeads adapts its timeout to the link: each poll allows twice the duration of the latest one that has ended.
 func (t *tracker) pollHeads(node retry.NodeID, minHeight protocol.RootHeight) {
+	startTime, timeout := time.Now(), min(2*max(t.client.directory.answerTimeout, t.pollDuration), batchTimeout)
 	go func() {
-		ctx, cancel := context.WithTimeout(t.ctx, 2*t.client.directory.answerTimeout)
+		ctx, cancel := context.WithTimeout(t.ctx, timeout)
 		defer cancel()
-		if heads, err := t.client.fetchHeads(ctx, t.client.directory.endpoints[node], minHeight, nil); err == nil {
-			t.postTask(func() { t.core.HandleHeads(node, heads.proofs, t.getElapsed()) })
-		}
+		heads, err := t.client.fetchHeads(ctx, t.client.directory.endpoints[node], minHeight, nil)
+		t.postTask(func() {
+			if t.pollDuration = time.Since(startTime); err == nil {
+				t.core.HandleHeads(node, heads.proofs, t.getElapsed())
+			}
+		})
 	}()
 }
 

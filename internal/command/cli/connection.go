@@ -86,10 +86,5 @@ func (c *connection) openClient() (err error) {
 	return err
 }
 
-// getTokens returns what a read must reflect: --after, and a cluster's recent heads unless --url limits the nodes.
-func (c *connection) getTokens(ctx context.Context) []protocol.Token {
-	if c.cluster == nil || len(c.urls) > 0 {
-		return c.after
-	}
-	return append(c.cluster.GetRecentTokens(ctx), c.after...)
-}
+// getTokens returns what a read must reflect, besides the root height that the client has verified.
+func (c *connection) getTokens(context.Context) []protocol.Token { return c.after }

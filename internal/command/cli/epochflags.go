@@ -23,14 +23,8 @@ type epochFlags struct {
 // newEpochCommand returns a command that calls run with the verified state of --epoch.
 func (f *epochFlags) newEpochCommand(use, summary string, run func(context.Context, *cobra.Command, *client.EpochState) error) *cobra.Command {
 	command := f.newCommand(use, summary, defaultEpochTimeout, func(ctx context.Context, command *cobra.Command) error {
-		status, err := f.client.GetNetworkStatus(ctx, false)
-		switch {
-		case err != nil:
+		if err := f.resolveEpoch(ctx, command); err != nil {
 			return err
-		case !command.Flags().Changed("epoch"):
-			f.epoch = status.GetEpoch()
-		case status.GetReady() && f.epoch > status.GetEpoch()+1: // The next epoch may have begun on other nodes.
-			return fmt.Errorf("epoch %d has not begun: validator %d is in epoch %d", f.epoch, status.GetValidator(), status.GetEpoch())
 		}
 		state, err := f.client.GetEpochState(ctx, protocol.Epoch(f.epoch))
 		if err != nil {
@@ -39,5 +33,24 @@ func (f *epochFlags) newEpochCommand(use, summary string, run func(context.Conte
 		return run(ctx, command, state)
 	})
 	command.Flags().Uint64Var(&f.epoch, "epoch", 0, "epoch to read (default: the current one)")
+	addCheckpointFlag(command, &f.checkpointPath)
 	return command
+}
+
+// resolveEpoch sets the default of --epoch, or refuses an epoch that has not begun.
+func (f *epochFlags) resolveEpoch(ctx context.Context, command *cobra.Command) error {
+	isGiven := command.Flags().Changed("epoch")
+	if isGiven && f.epoch == 0 { // Its state follows from the genesis.
+		return nil
+	}
+	current, err := f.client.GetCurrentEpoch(ctx)
+	switch {
+	case err != nil:
+		return err
+	case !isGiven:
+		f.epoch = uint64(current)
+	case f.epoch > uint64(current)+1: // The next epoch may have begun on other nodes.
+		return fmt.Errorf("epoch %d has not begun: the network is in epoch %d", f.epoch, current)
+	}
+	return nil
 }

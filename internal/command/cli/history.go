@@ -38,6 +38,7 @@ func (r *accountReader) newReadCommand(use, summary string, timeout time.Duratio
 		return err
 	})
 	command.Args = cobra.ExactArgs(1)
+	addCheckpointFlag(command, &r.checkpointPath)
 	command.Flags().StringVar(&r.gatewayURL, "gateway", "http://"+defaultGatewayAddress, "`URL` of the gateway")
 	command.Flags().StringVar(&r.cursorText, "cursor", "now", "where to start: now, genesis, or a `cursor` from earlier output")
 	return command

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -18,7 +19,10 @@ func (s *networkSource) addSourceFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&s.directory, "dir", "", "cluster `directory`")
 	flags.StringVar(&s.genesisPath, "genesis", "", "genesis `file` of the network, instead of --dir")
-	flags.StringSliceVar(&s.urls, "url", nil, "API `URLs` of the only nodes to contact (default: those in the genesis)")
+	flags.Func("url", "API `URLs` of the only nodes to contact (default: those in the genesis)", func(list string) error {
+		s.urls = append(s.urls, strings.Split(list, ",")...) // An empty value stays, so the client refuses it as a URL.
+		return nil
+	})
 	command.MarkFlagsOneRequired("dir", "genesis")
 	command.MarkFlagsMutuallyExclusive("dir", "genesis")
 }

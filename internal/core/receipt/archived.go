@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/protocol"
@@ -39,12 +40,17 @@ func NewIndexedSegment(segment *protocol.Segment) *IndexedSegment {
 	return s
 }
 
+// SegmentTimeResolution is the most by which a SegmentReader may round a timestamp up.
+const SegmentTimeResolution = 4096 * time.Millisecond
+
 // SegmentReader supplies verified segments.
 type SegmentReader interface {
-	// ReadAfter returns a segment of shard that ends soon after timestamp.
+	// ReadAfter returns a segment of shard that ends after timestamp, as soon after it as can be verified.
 	ReadAfter(shard protocol.ShardID, timestamp protocol.Timestamp) (*IndexedSegment, error)
 	// ReadParent returns a segment with the parent of child.
 	ReadParent(child *protocol.ShardHeader) (*IndexedSegment, error)
+	// ReadChild returns a segment with the child of parent.
+	ReadChild(parent *protocol.ShardHeader) (*IndexedSegment, error)
 }
 
 // ArchivedStatus is what the blocks of a transfer's validity period show.
@@ -56,8 +62,18 @@ type ArchivedStatus struct {
 	location transferLocation
 }
 
-// ProvePayment returns the proof, without transitions, of a transfer with StatusCommitted.
+// GetExecution returns the transfer of a status with StatusCommitted, and the header of its block.
+func (s *ArchivedStatus) GetExecution() (*protocol.Transfer, *protocol.ShardHeader) {
+	block := s.segment.Blocks[s.location.blockIndex]
+	return block.Body.Transfers[s.location.index], &block.Header
+}
+
+// ProvePayment returns the proof, without transitions, of a transfer with StatusCommitted. It returns nil if only the
+// hashes of later segments link the transfer to Final.
 func (s *ArchivedStatus) ProvePayment() *PaymentProof {
+	if !hasRootProof(s.segment) {
+		return nil
+	}
 	body, index := &s.segment.Blocks[s.location.blockIndex].Body, s.location.index
 	return &PaymentProof{
 		Version: paymentProofVersion, Transfer: codec.Encode(body.Transfers[index]),
@@ -65,17 +81,20 @@ func (s *ArchivedStatus) ProvePayment() *PaymentProof {
 	}
 }
 
+// hasRootProof is false for a segment that a SegmentReader has verified by the hash in its child.
+func hasRootProof(segment *protocol.Segment) bool { return segment.Proof.Final.Root.Header.Height > 0 }
+
 // SearchArchive decides a subject for which a state proof against pruned has shown StatusPruned.
 //
 // A transfer executes only at a block time within protocol.MaxValidity before its ValidUntil, and only in the
 // shard that then owns its payer (S7). So it has expired if it is in none of those blocks. The state proof names
 // the owner at one slot version. Unless the period's blocks show that the same shard was the owner then, the
-// search covers every shard. A block that cannot be read leaves the status at StatusPruned.
+// search covers every shard. If it finds nothing, a block that cannot be read leaves the status at StatusPruned.
 func SearchArchive(reader SegmentReader, subject *Subject, pruned *protocol.HeaderProof) ArchivedStatus {
-	s := archiveSearch{reader: reader, subject: subject, slot: subject.Payer.Slot(), owner: &pruned.Header}
+	s := archiveSearch{reader: reader, subject: subject, slot: subject.Payer.Slot(), owner: &pruned.Header, final: pruned}
 	isDecided, err := s.searchShard(s.owner.Shard)
 	for shard := range protocol.ShardID(len(s.owner.Sent)) {
-		if !isDecided && s.mayHaveMoved && shard != s.owner.Shard {
+		if !isDecided && s.owner.Slots.Version > 0 && shard != s.owner.Shard { // No slot has moved at version 0.
 			var shardErr error
 			isDecided, shardErr = s.searchShard(shard)
 			err = cmp.Or(err, shardErr)
@@ -102,8 +121,8 @@ type archiveSearch struct {
 	slot    protocol.Slot         // Of the payer.
 	owner   *protocol.ShardHeader // Its shard owns slot at its slot version.
 
-	found        *ArchivedStatus // The subject's execution, or else a conflict.
-	mayHaveMoved bool
+	found *ArchivedStatus       // The subject's execution, or else a conflict.
+	final *protocol.HeaderProof // The latest proof with a root block.
 }
 
 // searchShard reads backwards from a block after the validity period to one before it. It reports whether it
@@ -122,19 +141,33 @@ func (s *archiveSearch) searchShard(shard protocol.ShardID) (isDecided bool, err
 		}
 		first := &segment.Blocks[0].Header
 		if first.Height == 1 || first.Timestamp.Add(protocol.MaxValidity) < s.subject.ValidUntil {
-			isDecided = !slices.Contains(slices.Collect(maps.Values(isOwner)), false)
-			s.mayHaveMoved = !isDecided
-			return isDecided, nil
+			return !slices.Contains(slices.Collect(maps.Values(isOwner)), false), nil
 		}
 		segment, err = s.reader.ReadParent(first)
 	}
-	return false, err
+	return s.searchForwards(shard), err
+}
+
+// searchForwards reports whether the subject is between the start of its validity period and the first missing block.
+func (s *archiveSearch) searchForwards(shard protocol.ShardID) bool {
+	segment, err := s.reader.ReadAfter(shard, s.subject.ValidUntil.Add(-protocol.MaxValidity-SegmentTimeResolution))
+	for err == nil {
+		last := &segment.Blocks[len(segment.Blocks)-1].Header
+		if isFound := s.searchSegment(segment); isFound || last.Timestamp > s.subject.ValidUntil {
+			return isFound
+		}
+		segment, err = s.reader.ReadChild(last)
+	}
+	return false
 }
 
 // searchSegment reports whether segment holds the subject itself.
 func (s *archiveSearch) searchSegment(segment *IndexedSegment) bool {
+	if hasRootProof(segment.Segment) {
+		s.final = &segment.Proof.Final
+	}
 	for _, location := range segment.locations[s.subject.Key] {
-		body, final := &segment.Blocks[location.blockIndex].Body, &segment.Proof.Final
+		body, final := &segment.Blocks[location.blockIndex].Body, s.final
 		result := s.subject.classifyExecuted(final, body.Transfers[location.index], body.Results[location.index])
 		if s.found = (&ArchivedStatus{result, final, segment.Segment, location}); result.Status != StatusConflict {
 			return true

@@ -96,7 +96,33 @@ func CheckReadable(final *protocol.HeaderProof, address protocol.Address, tokens
 			return fmt.Errorf("%w: shard %d at root height %d does not reflect token %s", ErrBehind, header.Shard, rootHeight, token)
 		}
 	}
-	return checkSlotVersion(header, tokens)
+	return cmp.Or(CheckRootHeight(final, GetRootHeight(tokens)), checkSlotVersion(header, tokens))
+}
+
+// CheckRootHeight returns ErrBehind if the root block of final is below minHeight.
+func CheckRootHeight(final *protocol.HeaderProof, minHeight protocol.RootHeight) error {
+	if height := final.Root.Header.Height; height < minHeight {
+		return fmt.Errorf("%w: root height is %d, expected at least %d", ErrBehind, height, minHeight)
+	}
+	return nil
+}
+
+// GetRootHeight returns the highest root height of tokens. It binds a read of any shard.
+func GetRootHeight(tokens []protocol.Token) (height protocol.RootHeight) {
+	for _, token := range tokens {
+		height = max(height, token.RootHeight)
+	}
+	return height
+}
+
+// raiseRootHeight makes the tokens of shard require height. It modifies tokens.
+func raiseRootHeight(tokens []protocol.Token, shard protocol.ShardID, height protocol.RootHeight) []protocol.Token {
+	index := slices.IndexFunc(tokens, func(token protocol.Token) bool { return token.Source == shard })
+	if index < 0 {
+		return append(tokens, NewHeightToken(height, shard, 0))
+	}
+	tokens[index].RootHeight = max(tokens[index].RootHeight, height)
+	return tokens
 }
 
 // CheckReflected returns ErrBehind unless the account records after header reflect all tokens.
@@ -132,6 +158,9 @@ func SelectTokens(tokens []protocol.Token, shard protocol.ShardID) (selected []p
 		if token.Destination == shard && token.Position > 0 {
 			selected = append(selected, token)
 		}
+	}
+	if height := GetRootHeight(tokens); height > GetRootHeight(selected) {
+		selected = raiseRootHeight(selected, shard, height)
 	}
 	return raiseSlotVersion(selected, shard, GetSlotVersion(tokens))
 }

@@ -1,6 +1,10 @@
 package receipt
 
-import "github.com/salvora/salvora/protocol"
+import (
+	"slices"
+
+	"github.com/salvora/salvora/protocol"
+)
 
 // Read is one attempt of a Session to read a balance.
 type Read struct {
@@ -16,6 +20,7 @@ type Read struct {
 // NewRead starts a read of address that must reflect session and extra, which must pass ValidateTokens.
 func NewRead(session *Session, address protocol.Address, extra ...protocol.Token) *Read {
 	shard := session.GetOwner(address)
+	extra = append(slices.Clip(extra), NewHeightToken(session.GetRootHeight(), shard, 0))
 	return &Read{Tokens: session.GetTokens(shard, extra...), session: session, address: address, shard: shard, extra: extra}
 }
 
@@ -29,7 +34,7 @@ func (r *Read) AcceptProof(proof *BalanceProof) (Balance, error) {
 	}
 	if header := &proof.Final.Header; header.Shard != r.shard {
 		r.session.RecordOwner(r.address, header)
-		if err := CheckReflected(header, r.session.GetTokens(header.Shard, r.extra...)); err != nil {
+		if err := CheckReadable(&proof.Final, r.address, r.session.GetTokens(header.Shard, r.extra...)); err != nil {
 			return Balance{}, err
 		}
 	}

@@ -3,17 +3,21 @@ package receipt
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"math"
+	"slices"
 	"sync"
 
 	"github.com/salvora/salvora/protocol"
 )
 
 // Session remembers one client's writes and reads, so that its later reads reflect them (S11). It keeps
-// one token for each pair of shards, and is safe for concurrent use.
+// one root height for all shards and one token for each pair of shards, and is safe for concurrent use.
 type Session struct {
 	mutex       sync.Mutex
 	tokens      [][]protocol.Token    // By destination, then source; nil until a destination has a token.
 	readHeights []protocol.RootHeight // Of the newest accepted read, by shard.
+	rootHeight  protocol.RootHeight   // The highest that is known to be final.
 	slotVersion protocol.SlotVersion  // The highest of any token.
 	owners      *ownerCache
 }
@@ -45,6 +49,47 @@ func (s *Session) IsOwnerCurrent(address protocol.Address) bool {
 	return version >= s.slotVersion
 }
 
+// RaiseRootHeight takes the height of a verified root block.
+func (s *Session) RaiseRootHeight(height protocol.RootHeight) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.rootHeight = max(s.rootHeight, height)
+}
+
+// GetRootHeight returns the lowest root height of the answer to a read that starts now.
+func (s *Session) GetRootHeight() protocol.RootHeight {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.rootHeight
+}
+
+// ListUnlocatedPayees returns one payee for each slot of payments whose owner at version is not proven.
+func (s *Session) ListUnlocatedPayees(payments []protocol.Payment, version protocol.SlotVersion) []protocol.Address {
+	bySlot := make(map[protocol.Slot]protocol.Address)
+	for _, payment := range payments {
+		if _, provenVersion := s.owners.getOwner(payment.Payee.Slot()); provenVersion < version {
+			bySlot[payment.Payee.Slot()] = payment.Payee
+		}
+	}
+	return slices.Collect(maps.Values(bySlot))
+}
+
+// GetBlockTokens returns the tokens of payments, which the block of header has executed and which are final at
+// rootHeight. A block does not name the shards that it credits, so the tokens cover all of them while a payee is
+// unlocated. An owner by a later slot version is sufficient, because a move carries all earlier credits (S11).
+func (s *Session) GetBlockTokens(header *protocol.ShardHeader, rootHeight protocol.RootHeight, payments []protocol.Payment) []protocol.Token {
+	var outcome protocol.Outcome
+	if len(s.ListUnlocatedPayees(payments, header.Slots.Version)) > 0 {
+		outcome.DestinationMask = math.MaxUint64
+	}
+	for _, payment := range payments {
+		outcome.DestinationMask |= protocol.GetDestinationBit(s.GetOwner(payment.Payee))
+	}
+	proof := protocol.HeaderProof{Header: *header}
+	proof.Root.Header.Height = rootHeight
+	return protocol.GetTokens(&proof, &outcome)
+}
+
 // AddTokens records the tokens of a verified write.
 func (s *Session) AddTokens(tokens []protocol.Token) {
 	s.mutex.Lock()
@@ -67,7 +112,7 @@ func (s *Session) GetTokens(shard protocol.ShardID, extra ...protocol.Token) []p
 			mergeToken(bySource, token)
 		}
 	}
-	return raiseSlotVersion(SelectTokens(bySource, shard), shard, version)
+	return SelectTokens(append(bySource, protocol.Token{RootHeight: GetRootHeight(extra), SlotVersion: version}), shard)
 }
 
 // GetHeightTokens returns the token of the highest block of each shard that the session has seen.
@@ -98,7 +143,7 @@ func (s *Session) AcceptRead(address protocol.Address, balance Balance) error {
 }
 
 func (s *Session) addToken(token protocol.Token) {
-	s.slotVersion = max(s.slotVersion, token.SlotVersion)
+	s.slotVersion, s.rootHeight = max(s.slotVersion, token.SlotVersion), max(s.rootHeight, token.RootHeight)
 	if s.tokens[token.Destination] == nil {
 		s.tokens[token.Destination] = make([]protocol.Token, len(s.tokens))
 	}

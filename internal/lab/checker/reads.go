@@ -8,6 +8,9 @@ import (
 // readScope selects one client's reads of one shard or of one slot.
 type readScope struct{ client, index int }
 
+// allShards is the index of the readScope that holds every read of a client.
+const allShards = -1
+
 type readTimelines map[readScope]*heightTimeline
 
 func (t readTimelines) getTimeline(client, index int) *heightTimeline {
@@ -24,7 +27,7 @@ func checkReads(h *history, m *model, report *Report) {
 	heights, rootHeights, slotVersions := readTimelines{}, readTimelines{}, readTimelines{}
 	for _, read := range h.reads {
 		heights.getTimeline(read.Client, read.Shard).addHeight(read.TimeMicros, read.Height)
-		rootHeights.getTimeline(read.Client, read.Shard).addHeight(read.TimeMicros, read.RootHeight)
+		rootHeights.getTimeline(read.Client, allShards).addHeight(read.TimeMicros, read.RootHeight)
 		if block := findReadBlock(m, read); block != nil {
 			slotVersions.getTimeline(read.Client, m.loadAccount(read.Account).slot).addHeight(read.TimeMicros, block.SlotVersion)
 		}
@@ -44,7 +47,7 @@ func checkReads(h *history, m *model, report *Report) {
 		}
 		if err := checkRead(m, read, sent, earlierHeight, earlierVersion); err != nil {
 			report.addViolation(Ordering, "the read of %v at height %d of shard %d %v", holder, read.Height, read.Shard, err)
-		} else if earlier := rootHeights.getTimeline(read.Client, read.Shard).getHeightBefore(read.StartMicros); read.RootHeight < earlier {
+		} else if earlier := rootHeights.getTimeline(read.Client, allShards).getHeightBefore(read.StartMicros); read.RootHeight < earlier {
 			report.addViolation(Ordering, "the read of %v at root height %d started after the same client had read root height %d", holder, read.RootHeight, earlier)
 		}
 	}

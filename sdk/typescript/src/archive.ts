@@ -1,4 +1,4 @@
-// Outcomes that the state has pruned, from the blocks that validators keep for 24 hours.
+// Segments of the blocks that validators keep for 24 hours.
 import { concatBytes, equalBytes } from "@noble/curves/utils.js";
 
 import { hashGroup, TRANSFER_GROUP_SIZE, verifyAncestry } from "./blocks.js";
@@ -7,10 +7,8 @@ import type { BlockTransfers, GetSegmentResponse } from "./generated/salvora/v1/
 import { computeListRoot, listSiblings } from "./hashing.js";
 import { readShardHeader, type HeaderProof, type ShardHeader } from "./headers.js";
 import { buildArchivedPaymentProof, type Receipt } from "./paymentproof.js";
-import { computeSlotKey, convertResult } from "./status.js";
-import { computeBodyHash, decodeTransfer, type Transfer } from "./transfer.js";
-
-const MAX_VALIDITY_MS = 120_000n;
+import { convertResult } from "./status.js";
+import { decodeTransfer } from "./transfer.js";
 
 /** Selects the segment with the parent of child, or else the one with the first block after timestampMs. */
 export interface SegmentQuery {
@@ -24,6 +22,7 @@ type Block = ReturnType<typeof verifyBlock>;
 export interface Segment {
   blocks: Block[];
   first: ShardHeader;
+  last: ShardHeader;
   /** The parent of the query's child, if it has one. */
   linked?: ShardHeader;
   final: HeaderProof;
@@ -45,7 +44,7 @@ export function verifySegment({ blocks: messages, blockProof, parent }: GetSegme
   const hasTime = (oldest.timestampMs <= timestampMs || first.height === 1n) && timestampMs < last.timestampMs;
   const linked = blocks.find(({ header }) => child && equalBytes(header.hash, child.parent))?.header;
   assertValid(child ? linked : hasTime, "the segment has other blocks");
-  return { blocks, first, linked, final, blockProof };
+  return { blocks, first, last, linked, final, blockProof };
 }
 
 function verifyBlock(message: BlockTransfers) {
@@ -59,32 +58,7 @@ function verifyBlock(message: BlockTransfers) {
   return { header, transfers, leaves, message };
 }
 
-/**
- * Decides a transfer whose outcome the state of owner has pruned. It can have executed only in its validity period,
- * in the shard that then owned its payer (S7). Unless the blocks show that to be the shard of owner, all are searched.
- */
-export async function searchArchive(transfer: Transfer, owner: ShardHeader, fetchSegment: (query: SegmentQuery) => Promise<Segment>): Promise<Receipt> {
-  const [bodyHash, slotKey] = [computeBodyHash(transfer), computeSlotKey(transfer.payer)];
-  for (let offset = 0; offset < owner.shardCount; offset++) {
-    const query: SegmentQuery = { shard: (owner.shard + offset) % owner.shardCount, timestampMs: transfer.validUntilMs };
-    const isOwnerByVersion = new Map(offset === 0 ? [[owner.slotVersion, true]] : []);
-    while (!query.child || (query.child.height > 1n && query.child.timestampMs + MAX_VALIDITY_MS >= transfer.validUntilMs)) {
-      const segment = await fetchSegment(query);
-      for (const block of segment.blocks) {
-        if (segment.linked && equalBytes(block.header.parent, segment.linked.hash)) break; // Later blocks are searched, and may be unproven.
-        const index = block.transfers.findIndex((other) => equalBytes(computeBodyHash(other), bodyHash));
-        if (index >= 0) return buildReceipt(segment, block, index);
-        const version = block.header.slotVersion;
-        isOwnerByVersion.set(version, isOwnerByVersion.get(version) === true || block.transfers.some(({ payer }) => equalBytes(computeSlotKey(payer), slotKey)));
-      }
-      query.child = segment.first;
-    }
-    if ([...isOwnerByVersion.values()].every(Boolean)) break;
-  }
-  return { status: "expired" };
-}
-
-function buildReceipt({ blocks, blockProof }: Segment, block: Block, index: number): Receipt {
+export function buildReceipt({ blocks, blockProof }: Segment, block: Block, index: number): Receipt {
   const { transfers, results } = block.message;
   const transfer = block.transfers[index];
   if (!transfer || convertResult(results[index]) === "rejected") return { status: "rejected" };

@@ -6,11 +6,10 @@ import { computeHash, Domain, readPath, verifyPath } from "./hashing.js";
 import { readHashed, readHeaderProof, type HeaderProof } from "./headers.js";
 import { ADDRESS_SIZE, parseAddress } from "./keys.js";
 import { getSettledPosition } from "./settlement.js";
-import { computeSlotKey, readSlotProof } from "./status.js";
+import { computeSlot, readSlotProof } from "./status.js";
 import { readProvenRecord } from "./trie.js";
 
 const BALANCE_PROOF_VERSION = 2;
-const SLOT_KEY_SHIFT = 4n;
 const ACCOUNTS = { recordSize: 28, partitionBits: 12, leafCapacity: 20, key: [0, 20], balance: [20, 28] } as const;
 
 /** A verified read of one account. */
@@ -30,7 +29,7 @@ export function verifyBalance(data: Uint8Array, address: string): { balance: Bal
     const final = readHeaderProof(reader);
     const { shard } = final.header;
     const { height: rootHeight, timestampMs } = final.root.header;
-    const slot = Number(bytesToNumberBE(computeSlotKey(address)) >> SLOT_KEY_SHIFT);
+    const slot = computeSlot(address);
     assertValid(final.path.index === shard && !final.movedSlots.includes(slot), `the header is not the head of the account's owner at root height ${rootHeight}`);
 
     const { summary } = readSlotProof(reader, final.header, address);

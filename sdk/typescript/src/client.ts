@@ -1,24 +1,30 @@
+import { Code, ConnectError } from "@connectrpc/connect";
 import { base64 } from "@scure/base";
 
-import { searchArchive, verifySegment, type Segment, type SegmentQuery } from "./archive.js";
+import { verifySegment, type Segment, type SegmentQuery } from "./archive.js";
+import { ArchiveSearch, MissingSegmentError } from "./archivesearch.js";
 import { verifyBalance, type Balance } from "./balance.js";
+import { assertCurrent } from "./behind.js";
 import { NetworkClock } from "./clock.js";
 import { Connection, waitBeforeRetry } from "./connection.js";
 import { assertValid, decodeValue } from "./encoding.js";
 import { Status } from "./generated/salvora/v1/ledger_pb.js";
-import { readHeaderProof, type HeaderProof } from "./headers.js";
+import { readHeaderProof, type HeaderProof, type ShardHeader } from "./headers.js";
 import { normalizeAddress, type SigningKey } from "./keys.js";
 import { LightClient, RetiredProofError, type Checkpoint } from "./lightclient.js";
 import { buildPaymentProof, verifyInclusion, type PaymentProof, type Receipt } from "./paymentproof.js";
 import { Session } from "./session.js";
-import { isSettled } from "./settlement.js";
+import { estimateDestinationMask, isSettled } from "./settlement.js";
 import { verifyStatus } from "./status.js";
+import { Survey } from "./survey.js";
 import { DEFAULT_VALIDITY_MS, encodeTransfer, SIGNATURE_SIZE, signTransfer, type Transfer, type TransferOptions } from "./transfer.js";
 
 /** It outlasts a transfer's validity, so a working network always proves an outcome in time. */
 const DEFAULT_TIMEOUT_MS = 2 * DEFAULT_VALIDITY_MS;
 const NODE_WAIT_MS = 4_000;
 const SEGMENT_TIMEOUT_MS = 20_000;
+/** A segment is missing after this many answers say so, if they come from most of the nodes. */
+const MAX_REFUSALS = 4;
 
 interface StatusQuery {
   method: "submit" | "awaitStatus";
@@ -53,10 +59,15 @@ export class Client {
   private readonly light: LightClient;
   private readonly session = new Session();
   private readonly clock = new NetworkClock();
+  private readonly survey = new Survey({
+    clock: this.clock,
+    getEpoch: () => this.light.getEpoch(),
+    fetchRoot: async (connection, signal) => void (await this.fetchHead(connection, 0, signal)),
+  });
 
   constructor({ urls, checkpoint }: { urls: string[]; checkpoint: Checkpoint }) {
     if (urls.length === 0) throw new RangeError("urls is empty, expected at least one node");
-    this.connections = urls.map((url) => new Connection(url));
+    this.connections = [...new Set(urls)].map((url) => new Connection(url));
     this.initialCheckpoint = checkpoint;
     this.light = new LightClient(checkpoint);
   }
@@ -66,18 +77,24 @@ export class Client {
     return this.light.getCheckpoint();
   }
 
-  /** Returns a verified balance that reflects every transfer that this client has seen committed, and every earlier read. */
+  /** Returns a verified balance that reflects every transfer that this client has seen committed, and every root block that it has verified. */
   async getBalance(address: string, { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) }: CallOptions = {}): Promise<Balance> {
     const request = { address: normalizeAddress(address), timeoutMs: NODE_WAIT_MS };
-    const assertReflected = this.session.createCheck();
-    return this.retryCall(async (connection) => {
-      const { proof } = await connection.ledger.getBalance(request, { signal, timeoutMs: 2 * NODE_WAIT_MS });
+    const fetchBalance = async (connection: Connection) => {
+      const assertReflected = this.session.createCheck();
+      const after = [`t1.${this.session.getRootHeight()}.0.0.0`];
+      const { proof } = await connection.ledger.getBalance({ ...request, after }, { signal, timeoutMs: 2 * NODE_WAIT_MS });
       const { balance, final } = verifyBalance(proof, address);
-      await this.verifyRecentHeader(connection, final, signal);
       assertReflected(final);
+      await this.verifyRecentHeader(connection, final, signal);
       this.session.recordProof(final);
       return balance;
-    }, signal);
+    };
+    const needsSurvey = this.survey.createCheck();
+    const balance = await this.retryCall(fetchBalance, signal);
+    if (this.connections.length === 1 || !needsSurvey()) return balance;
+    await this.retryCall(() => this.survey.pollNodes(this.connections, signal), signal); // Another caller's signal may end a shared survey.
+    return this.retryCall(fetchBalance, signal);
   }
 
   /** Is signTransfer, except that it corrects a local clock that is behind, and throws ClockAheadError for one that is ahead. */
@@ -86,11 +103,7 @@ export class Client {
     options: Pick<TransferOptions, "payments" | "reference">,
     { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) }: CallOptions = {},
   ): Promise<Transfer> {
-    const fetchTime = async (connection: Connection) => {
-      const { heads } = await connection.ledger.getHeads({}, { signal, timeoutMs: NODE_WAIT_MS });
-      assertValid(heads[0], "the node has no heads");
-      await this.verifyRecentHeader(connection, decodeValue(heads[0].proof, readHeaderProof), signal);
-    };
+    const fetchTime = (connection: Connection) => this.fetchHead(connection, 0, signal);
     if (this.clock.isLocalClockAhead()) await this.retryCall(fetchTime, signal);
     if (this.clock.isLocalClockAhead()) await Promise.allSettled(this.connections.map(fetchTime)); // The first node may be behind.
     const validUntilMs = BigInt(this.clock.getSigningTime() + DEFAULT_VALIDITY_MS);
@@ -102,10 +115,7 @@ export class Client {
     return this.resolveTransfer("submit", transfer, options);
   }
 
-  /**
-   * Is submitTransfer, except that it waits for `settled`. It returns `committed` if signal aborts between the two, or if
-   * only the archive still has the transfer.
-   */
+  /** Is submitTransfer, except that it waits for `settled`. It returns `committed` if signal aborts between the two. */
   async settleTransfer(transfer: Transfer, options: CallOptions = {}): Promise<SettlementReceipt> {
     const { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) } = options;
     this.checkNetwork(transfer);
@@ -122,7 +132,7 @@ export class Client {
       if (!committed) throw new OutcomeUnknownError(transfer, error);
       return committed;
     });
-    return receipt ?? this.awaitOutcome(transfer, options);
+    return receipt ?? this.settleArchivedTransfer(transfer, options);
   }
 
   /** Is submitTransfer, except that it never sends the transfer's signature. */
@@ -130,10 +140,14 @@ export class Client {
     return this.resolveTransfer("awaitStatus", transfer, options);
   }
 
-  /** Is the offline verifyPayment, except that it downloads the epoch transitions. It throws RetiredProofError after 24 hours. */
+  /**
+   * Is the offline verifyPayment, except that it downloads the epoch transitions. It throws RetiredProofError after 24 hours.
+   * An error other than InvalidProofError, such as BehindError, says nothing about the proof.
+   */
   async verifyPayment(proof: unknown, { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) }: CallOptions = {}): Promise<Transfer> {
-    const { transfer, final } = verifyInclusion(proof);
+    const { transfer, final, header, destinationMask } = verifyInclusion(proof);
     await this.tryEachNode((connection) => connection.verifyPastHeader(this.light, final, signal));
+    this.session.recordProof({ header, root: final.root }, destinationMask);
     return transfer;
   }
 
@@ -164,11 +178,42 @@ export class Client {
     try {
       const query = { method, transfer, waitFor: Status.COMMITTED };
       const { status, final, proof } = await this.retryCall((connection) => this.fetchStatus(connection, query, signal), signal);
-      if (status === "pruned") return await searchArchive(transfer, final.header, (query) => this.fetchSegment(query, options.signal));
+      if (status === "pruned") return await this.searchArchive(transfer, final, options);
       return status === "committed" ? { status, proof } : { status };
     } catch (error) {
       throw new OutcomeUnknownError(transfer, error);
     }
+  }
+
+  private async searchArchive(transfer: Transfer, pruned: HeaderProof, options: CallOptions): Promise<Receipt> {
+    const createSignal = () => options.signal ?? AbortSignal.timeout(DEFAULT_TIMEOUT_MS);
+    const search = new ArchiveSearch(transfer, pruned.header, {
+      fetchSegment: (query) => this.fetchSegment(query, createSignal()),
+      fetchHead: (shard, signal = createSignal()) => this.retryCall((connection) => this.fetchHead(connection, shard, signal), signal),
+    });
+    const { receipt, header } = await search.findOutcome();
+    if (header && receipt.status === "committed") this.session.recordProof({ header, root: pruned.root }, estimateDestinationMask(header, transfer));
+    return receipt;
+  }
+
+  /** A balance reflects each commit that the client has seen, so one of each payee proves the settlement. */
+  private async settleArchivedTransfer(transfer: Transfer, options: CallOptions): Promise<SettlementReceipt> {
+    const receipt = await this.awaitOutcome(transfer, options);
+    if (receipt.status !== "committed") return receipt;
+    try {
+      for (const { payee } of transfer.payments) await this.getBalance(payee, options);
+    } catch {
+      return receipt;
+    }
+    return { ...receipt, status: "settled" };
+  }
+
+  private async fetchHead(connection: Connection, shard: number, signal: AbortSignal): Promise<ShardHeader> {
+    const head = (await connection.ledger.getHeads({}, { signal, timeoutMs: 2 * NODE_WAIT_MS })).heads[shard];
+    const proof = head && decodeValue(head.proof, readHeaderProof);
+    assertValid(proof?.header.shard === shard, `the node has no head of shard ${shard}`);
+    await this.verifyRecentHeader(connection, proof, signal);
+    return proof.header;
   }
 
   private async fetchStatus(connection: Connection, { method, transfer, waitFor }: StatusQuery, signal: AbortSignal) {
@@ -186,22 +231,37 @@ export class Client {
 
   /** Checks that proof.header is final, by a committee that may prove the present. */
   private async verifyRecentHeader(connection: Connection, proof: HeaderProof, signal: AbortSignal): Promise<void> {
-    const { epoch, timestampMs } = proof.root.header;
+    const { epoch, height, timestampMs } = proof.root.header;
     await connection.verifyPastHeader(this.light, proof, signal);
-    assertValid(epoch >= this.getCheckpoint().epoch, `the answer is of retired epoch ${epoch}`);
+    assertCurrent(epoch >= this.getCheckpoint().epoch, `the answer is of retired epoch ${epoch}`);
     this.clock.observeBlock(timestampMs);
+    this.session.raiseRootHeight(height);
   }
 
-  private fetchSegment(query: SegmentQuery, signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS)): Promise<Segment> {
+  /** Returns undefined for a segment from before the checkpoint, unless the hash in query.child proves it. */
+  private async fetchSegment(query: SegmentQuery, signal: AbortSignal): Promise<Segment | undefined> {
     const request = { shard: query.shard, height: (query.child?.height ?? 1n) - 1n, timestampMs: query.timestampMs, transfersOnly: true };
-    return this.retryCall(async (connection) => {
+    const fetchVerified = async (connection: Connection) => {
       const segment = verifySegment(await connection.archive.getSegment(request, { signal, timeoutMs: SEGMENT_TIMEOUT_MS }), query);
-      await connection.verifyPastHeader(this.light, segment.final, signal).catch((error: unknown) => {
-        // A validity period may begin before the checkpoint. The child's hash proves those blocks without a committee.
-        if (!(error instanceof RetiredProofError && segment.linked && segment.linked.epoch <= this.initialCheckpoint.epoch)) throw error;
-      });
+      try {
+        await connection.verifyPastHeader(this.light, segment.final, signal);
+      } catch (error) {
+        if (!(error instanceof RetiredProofError)) throw error;
+        if (segment.linked && segment.linked.epoch > this.initialCheckpoint.epoch) throw error;
+        return segment.linked && segment;
+      }
+      this.session.raiseRootHeight(segment.final.root.header.height);
       return segment;
-    }, signal);
+    };
+    const refusals: Connection[] = [];
+    const countRefusal = (connection: Connection, error: unknown) => {
+      if (ConnectError.from(error).code === Code.NotFound) refusals.push(connection);
+      if (refusals.length < MAX_REFUSALS || 2 * new Set(refusals).size <= this.connections.length) throw error;
+      return new MissingSegmentError(String(error), { cause: error });
+    };
+    const result = await this.retryCall((connection) => fetchVerified(connection).catch((error: unknown) => countRefusal(connection, error)), signal);
+    if (result instanceof MissingSegmentError) throw result;
+    return result;
   }
 
   /** Repeats tryEachNode until signal aborts. */

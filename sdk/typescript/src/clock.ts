@@ -30,6 +30,11 @@ export class NetworkClock {
     return this.computeLead() > MAX_CLOCK_LEAD_MS;
   }
 
+  /** Returns the age of the newest block. The time since its arrival also counts, in case the local clock is behind. */
+  computeAgeMs(): number {
+    return Math.max(Date.now() - this.blockTimeMs, performance.now() - this.receiveTimeMs);
+  }
+
   /** A block proves that a clock is behind, so that one is corrected. Nothing proves that one is ahead, so that throws. */
   getSigningTime(): number {
     if (this.isLocalClockAhead()) throw new ClockAheadError(this.computeLead());

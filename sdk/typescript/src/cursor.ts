@@ -1,3 +1,4 @@
+import { assertCurrent } from "./behind.js";
 import { assertValid } from "./encoding.js";
 
 const INDEX_BITS = 16n;
@@ -15,20 +16,28 @@ function parseOffsets(text: string): bigint[] {
 export class FeedCursor {
   /** A shard without an entry is at the genesis. */
   private offsets: bigint[];
+  /** What precedes these offsets is a replayed response, not an invalid one. */
+  private readonly startOffsets: bigint[];
 
   constructor(text: string) {
     this.offsets = text === "" ? [] : parseOffsets(text);
+    this.startOffsets = [...this.offsets];
   }
 
   passEvent(shard: number, height: bigint, index: number): void {
     const offset = computeOffset(height, index);
+    assertCurrent(offset >= (this.startOffsets[shard] ?? 0n), `transfer ${index} at height ${height} is repeated`);
     assertValid(offset >= (this.offsets[shard] ?? 0n), `transfer ${index} at height ${height} is repeated or out of order`);
     this.offsets[shard] = offset + 1n;
   }
 
-  checkSuccessor(text: string): void {
+  isSuccessor(text: string, offsets = this.offsets): boolean {
     const next = parseOffsets(text);
-    const isCovered = this.offsets.every((offset, shard) => offset <= (next[shard] ?? 0n));
-    assertValid(isCovered, `cursor ${text} would repeat events`);
+    return offsets.every((offset, shard) => offset <= (next[shard] ?? 0n));
+  }
+
+  checkSuccessor(text: string): void {
+    assertCurrent(this.isSuccessor(text, this.startOffsets), `cursor ${text} would repeat earlier pages`);
+    assertValid(this.isSuccessor(text), `cursor ${text} would repeat events`);
   }
 }

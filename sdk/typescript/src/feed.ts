@@ -1,18 +1,19 @@
 import { Code, ConnectError } from "@connectrpc/connect";
 
+import { BehindError } from "./behind.js";
 import { TRANSFER_GROUP_SIZE, verifyAncestry, verifyGroup } from "./blocks.js";
 import { FIRST_PAYOUT_INDEX, verifyBody } from "./body.js";
 import { Connection, waitBeforeRetry } from "./connection.js";
 import { FeedCursor } from "./cursor.js";
 import { assertValid } from "./encoding.js";
 import { GapSchema, type PaymentEvent as EventMessage, type PayoutEvent as PayoutMessage, type WatchPaymentsResponse } from "./generated/salvora/v1/gateway_pb.js";
-import type { ShardHeader } from "./headers.js";
+import type { HeaderProof, ShardHeader } from "./headers.js";
 import { normalizeAddress } from "./keys.js";
 import { LightClient, type Checkpoint } from "./lightclient.js";
 import { convertResult, type ExecutionStatus } from "./status.js";
 import { sumPaymentsTo, type Transfer } from "./transfer.js";
 
-/** An idle feed has a message each second. */
+/** The longest time without a byte. An idle feed has a message each second. */
 const SILENCE_TIMEOUT_MS = 15_000;
 
 export interface FeedOptions {
@@ -76,12 +77,13 @@ export async function* watchPayments(options: FeedOptions): AsyncGenerator<Payme
   for (let failureCount = 0; !options.signal?.aborted; await waitBeforeRetry(failureCount++)) {
     try {
       for await (const response of feed.streamResponses()) {
+        const page = await feed.verifyPage(response);
         failureCount = 0;
-        yield await feed.verifyPage(response);
+        yield page;
       }
     } catch (error) {
       if (options.signal?.aborted) return;
-      feed.assertTransient(error);
+      await feed.assertTransient(error);
       options.onRetry?.(error as Error);
     }
   }
@@ -93,9 +95,11 @@ class Feed {
   private readonly address: string;
   private readonly signal?: AbortSignal;
   private cursor: string;
+  private hasAnswered = false;
+  private onProgress?: () => void;
 
   constructor({ url, address, checkpoint, cursor = "", signal }: FeedOptions) {
-    this.connection = new Connection(url);
+    this.connection = new Connection(url, () => this.onProgress?.());
     this.light = new LightClient(checkpoint);
     this.address = normalizeAddress(address);
     this.cursor = cursor;
@@ -106,60 +110,77 @@ class Feed {
   async *streamResponses(): AsyncGenerator<WatchPaymentsResponse, void> {
     const call = new AbortController();
     const signal = this.signal ? AbortSignal.any([call.signal, this.signal]) : call.signal;
-    const startTimer = () => setTimeout(() => call.abort(`no message for ${SILENCE_TIMEOUT_MS} ms`), SILENCE_TIMEOUT_MS);
-    let timer = startTimer();
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    const stopTimer = () => {
+      clearTimeout(timer);
+      this.onProgress = undefined;
+    };
+    const restartTimer = () => {
+      clearTimeout(timer);
+      timer = setTimeout(() => call.abort(`no data for ${SILENCE_TIMEOUT_MS} ms`), SILENCE_TIMEOUT_MS);
+      this.onProgress = restartTimer;
+    };
     try {
+      restartTimer();
       for await (const response of this.connection.gateway.watchPayments({ address: this.address, cursor: this.cursor }, { signal })) {
-        clearTimeout(timer);
+        stopTimer();
+        this.hasAnswered = true;
         yield response;
-        timer = startTimer();
+        restartTimer();
       }
     } catch (error) {
       throw ConnectError.from(error);
     } finally {
-      clearTimeout(timer);
+      stopTimer();
       call.abort();
     }
   }
 
   async verifyPage(response: WatchPaymentsResponse): Promise<PaymentPage> {
-    const events = await this.verifyEach(response.events, verifyEvent, 0, response.cursor);
-    const payouts = await this.verifyEach(response.payouts, verifyPayout, FIRST_PAYOUT_INDEX, response.cursor);
+    const transfers = this.verifyEach(response.events, verifyEvent, 0, response.cursor);
+    const payouts = this.verifyEach(response.payouts, verifyPayout, FIRST_PAYOUT_INDEX, response.cursor);
+    // The light client discards a committee a day after its epoch, and a page can span more.
+    const proofs = [...transfers.proofs, ...payouts.proofs].sort((first, second) => first.root.header.epoch - second.root.header.epoch);
+    for (const proof of proofs) await this.connection.verifyPastHeader(this.light, proof, this.signal);
     this.cursor = response.cursor;
-    return { events, payouts, cursor: this.cursor, checkpoint: this.light.getOldestCheckpoint() };
+    return { events: transfers.events, payouts: payouts.events, cursor: this.cursor, checkpoint: this.light.getOldestCheckpoint() };
   }
 
-  assertTransient(error: unknown): void {
-    if (!(error instanceof ConnectError) || [Code.InvalidArgument, Code.Unimplemented].includes(error.code)) throw error;
+  async assertTransient(error: unknown): Promise<void> {
+    if (error instanceof BehindError) return;
+    if (!(error instanceof ConnectError) || error.code === Code.InvalidArgument) throw error;
+    if (error.code === Code.Unimplemented && !this.hasAnswered && (await this.isValidatorURL())) throw error;
     const [gap] = error.findDetails(GapSchema);
-    if (!gap) return;
-    new FeedCursor(this.cursor).checkSuccessor(gap.resumeCursor);
-    throw new GapError(gap.resumeCursor);
+    if (gap && new FeedCursor(this.cursor).isSuccessor(gap.resumeCursor)) throw new GapError(gap.resumeCursor);
   }
 
-  /** firstIndex is the cursor index of a message with index 0. */
-  private async verifyEach<Message extends EventMessage | PayoutMessage, Event>(
+  /** A reverse proxy also answers 404 while its backend restarts, but it does so for every path. */
+  private async isValidatorURL(): Promise<boolean> {
+    const options = { signal: this.signal, timeoutMs: SILENCE_TIMEOUT_MS };
+    const getCode = (error: unknown) => ConnectError.from(error).code;
+    const status = await this.connection.ledger.getNetworkStatus({}, options).catch(() => undefined);
+    return status !== undefined && (await this.connection.gateway.getHistory({}, options).catch(getCode)) === Code.Unimplemented;
+  }
+
+  /** firstIndex is the cursor index of a message with index 0. The caller must verify the returned proofs. */
+  private verifyEach<Message extends EventMessage | PayoutMessage, Event>(
     messages: Message[],
     verify: (message: Message, header: ShardHeader, address: string) => Event,
     firstIndex: number,
     nextCursor: string,
-  ): Promise<Event[]> {
+  ) {
     const cursor = new FeedCursor(this.cursor);
-    const events = [];
-    let header: ShardHeader | undefined;
+    const events: Event[] = [];
+    const proofs = new Set<HeaderProof>();
+    let block: ReturnType<typeof verifyAncestry> | undefined;
     for (const message of messages) {
-      if (!header || message.blockProof.length > 0) header = await this.verifyBlock(message.blockProof);
-      events.push(verify(message, header, this.address));
-      cursor.passEvent(header.shard, header.height, firstIndex + message.index);
+      if (!block || message.blockProof.length > 0) block = verifyAncestry(message.blockProof);
+      proofs.add(block.final);
+      events.push(verify(message, block.header, this.address));
+      cursor.passEvent(block.header.shard, block.header.height, firstIndex + message.index);
     }
     cursor.checkSuccessor(nextCursor);
-    return events;
-  }
-
-  private async verifyBlock(data: Uint8Array): Promise<ShardHeader> {
-    const { header, final } = verifyAncestry(data);
-    await this.connection.verifyPastHeader(this.light, final, this.signal);
-    return header;
+    return { events, proofs };
   }
 }
 

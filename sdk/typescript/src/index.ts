@@ -1,4 +1,5 @@
 export type { Balance } from "./balance.js";
+export { BehindError } from "./behind.js";
 export { Client, OutcomeUnknownError, type CallOptions, type SettlementReceipt } from "./client.js";
 export { ClockAheadError } from "./clock.js";
 export { InvalidProofError } from "./encoding.js";

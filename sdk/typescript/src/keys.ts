@@ -56,6 +56,11 @@ export class SigningKey {
   }
 }
 
+/** Applies the validators' rule, ZIP-215. */
+export function isSignedBy(address: string, message: Uint8Array, signature: Uint8Array): boolean {
+  return ed25519.verify(signature, message, parseAddress(address), { zip215: true });
+}
+
 /** Reports a key from whose account anyone could spend. */
 export function hasSmallOrder(publicKey: Uint8Array): boolean {
   return ed25519.utils.isValidPublicKey(publicKey, true) && ed25519.Point.fromBytes(publicKey, true).isSmallOrder();

@@ -10,6 +10,7 @@ import { readTransition, RootKind, type HeaderProof, type RootProof } from "./he
 const RECENT_EPOCHS = 4;
 /** The root time for which it does so. No root quorum's keys may be taken over within this time of its retirement. */
 const HISTORY_RETENTION_MS = 25n * 3_600_000n;
+const ROOT_CACHE_SIZE = 1024n;
 const SIGNATURE_TAG = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 /** The message type of a root vote, and the vote kind. */
 const FINALIZE_VOTE = Uint8Array.of(7, 3);
@@ -35,6 +36,8 @@ export class LightClient {
   private retired: { checkpoint: Checkpoint; closing: RootProof["header"] }[] = [];
   /** Holds only keys of verified committees, so the validator registry bounds it. */
   private readonly parsedKeys = new Map<string, VotingKey>();
+  /** The hashes of verified root headers, by height modulo ROOT_CACHE_SIZE. The blocks of all shards share one certificate. */
+  private readonly verifiedRoots = new Map<bigint, string>();
 
   constructor(checkpoint: Checkpoint) {
     this.newest = checkpoint;
@@ -87,7 +90,10 @@ export class LightClient {
       last = child;
     }
     const message = concatBytes(proof.header.networkId, FINALIZE_VOTE, encodeUint(last.epoch), encodeUint(last.view), last.hash);
+    const [index, certificate] = [last.height % ROOT_CACHE_SIZE, hex.encode(concatBytes(message, proof.signature, proof.signers))];
+    if (this.verifiedRoots.get(index) === certificate) return;
     verifySignature(proof.signature, message, this.sumSignerKeys(checkpoint.root_committee.keys, proof.signers));
+    this.verifiedRoots.set(index, certificate);
   }
 
   private sumSignerKeys(keys: string[], signers: Uint8Array): VotingKey {

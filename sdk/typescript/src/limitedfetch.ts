@@ -9,7 +9,7 @@ const ENVELOPE_HEADER_BYTES = 5;
 type ChunkCheck = (chunk: Uint8Array) => void;
 
 /** A fetch that follows no redirect to another host, and whose body fails at a message over MAX_MESSAGE_BYTES. */
-export const fetchWithLimits: typeof fetch = async (input, options) => {
+export async function fetchWithLimits(input: Parameters<typeof fetch>[0], options?: RequestInit, onChunk?: () => void): Promise<Response> {
   const isStream = new Headers(options?.headers).get("Content-Type")?.startsWith("application/connect+");
   const checkChunk = isStream ? createStreamCheck() : createUnaryCheck();
   const response = await fetch(input, { ...options, redirect: "manual" });
@@ -17,11 +17,12 @@ export const fetchWithLimits: typeof fetch = async (input, options) => {
   const limiter = new TransformStream<Uint8Array, Uint8Array>({
     transform(chunk, controller) {
       checkChunk(chunk);
+      onChunk?.();
       controller.enqueue(chunk);
     },
   });
   return new Response(response.body.pipeThrough(limiter), response);
-};
+}
 
 function createUnaryCheck(): ChunkCheck {
   let byteCount = 0;

@@ -3,8 +3,10 @@ import { base64 } from "@scure/base";
 
 import { verifyAncestry, verifyGroup } from "./blocks.js";
 import { assertValid, decodeValue, InvalidProofError } from "./encoding.js";
-import { readHeaderProof, type HeaderProof } from "./headers.js";
+import { readHeaderProof } from "./headers.js";
+import { isSignedBy } from "./keys.js";
 import { LightClient, type Checkpoint } from "./lightclient.js";
+import { estimateDestinationMask } from "./settlement.js";
 import { convertResult, verifyStatus } from "./status.js";
 import { computeBodyHash, decodeTransfer, encodeTransfer, type Transfer } from "./transfer.js";
 
@@ -57,21 +59,22 @@ export function verifyPayment(proof: unknown, checkpoint: Checkpoint): Transfer 
   return transfer;
 }
 
-/** Checks that the transfer is committed under final.header. The caller must verify that the header is final. */
-export function verifyInclusion(proof: unknown): { transfer: Transfer; final: HeaderProof; transitions: Uint8Array[] } {
+/** Checks that the transfer is committed in or before header, which is final.header or its ancestor. The caller must verify final. */
+export function verifyInclusion(proof: unknown) {
   const fields = Object(proof) as ProofFields;
   const { payment_proof_version: version, transitions = [] } = fields;
   assertValid(version === PAYMENT_PROOF_VERSION, `payment_proof_version is ${JSON.stringify(version)}, expected ${PAYMENT_PROOF_VERSION}`);
   assertValid(Array.isArray(transitions), "transitions is not an array");
   const transfer = decodeTransfer(decodeField(fields.transfer, "transfer"));
-  const { final, status } = (fields.block_proof ? verifyArchivedFields : verifyOutcomeFields)(fields, transfer);
+  const { status, ...inclusion } = (fields.block_proof ? verifyArchivedFields : verifyOutcomeFields)(fields, transfer);
   assertValid(status === "committed", `the transfer is ${status}`);
-  return { transfer, final, transitions: transitions.map((transition) => decodeField(transition, "a transition")) };
+  assertValid(isSignedBy(transfer.payer, computeBodyHash(transfer), transfer.signature), `transfer ${transfer.id} is not signed by ${transfer.payer}`);
+  return { transfer, ...inclusion, transitions: transitions.map((transition) => decodeField(transition, "a transition")) };
 }
 
 function verifyOutcomeFields(fields: ProofFields, transfer: Transfer) {
   const final = decodeValue(decodeField(fields.header_proof, "header_proof"), readHeaderProof);
-  return { final, status: verifyStatus(decodeField(fields.transfer_proof, "transfer_proof"), final.header, transfer).status };
+  return { final, header: final.header, ...verifyStatus(decodeField(fields.transfer_proof, "transfer_proof"), final.header, transfer) };
 }
 
 function verifyArchivedFields(fields: ProofFields, transfer: Transfer) {
@@ -79,7 +82,7 @@ function verifyArchivedFields(fields: ProofFields, transfer: Transfer) {
   const { transfers, results } = verifyGroup(decodeField(fields.transfer_group, "transfer_group"), header);
   const offset = transfers.findIndex((other) => equalBytes(computeBodyHash(other), computeBodyHash(transfer)));
   assertValid(offset >= 0, "transfer_group does not hold the transfer");
-  return { final, status: convertResult(results[offset]) };
+  return { final, header, destinationMask: estimateDestinationMask(header, transfer), status: convertResult(results[offset]) };
 }
 
 function decodeField(value: unknown, name: string): Uint8Array {

@@ -1,4 +1,4 @@
-import { assertValid } from "./encoding.js";
+import { assertCurrent } from "./behind.js";
 import type { HeaderProof } from "./headers.js";
 import { getSettledPosition, listCredited } from "./settlement.js";
 
@@ -9,9 +9,18 @@ export class Session {
   /** The stream position after the newest write, by destination and then by source. */
   private readonly positions: bigint[][] = [];
 
-  /** destinationMask is that of an outcome under final. */
-  recordProof({ header, root }: HeaderProof, destinationMask = 0n): void {
-    this.rootHeight = selectLarger(this.rootHeight, root.header.height);
+  /** Returns the lowest root height of the answer to a read that starts now. */
+  getRootHeight(): bigint {
+    return this.rootHeight;
+  }
+
+  raiseRootHeight(height: bigint): void {
+    this.rootHeight = selectLarger(this.rootHeight, height);
+  }
+
+  /** destinationMask is that of an outcome in or before header. */
+  recordProof({ header, root }: Pick<HeaderProof, "header" | "root">, destinationMask = 0n): void {
+    this.raiseRootHeight(root.header.height);
     this.slotVersion = selectLarger(this.slotVersion, header.slotVersion);
     for (const [destination, position] of listCredited(header, destinationMask)) {
       const bySource = (this.positions[destination] ??= []);
@@ -26,7 +35,7 @@ export class Session {
     return (head) => {
       const { header, root } = head;
       const hasCredits = positions[header.shard]?.every((position, source) => getSettledPosition(head, source) >= position) ?? true;
-      assertValid(
+      assertCurrent(
         hasCredits && root.header.height >= rootHeight && header.slotVersion >= slotVersion,
         `shard ${header.shard} at root height ${root.header.height} is behind this client's earlier reads or writes`,
       );

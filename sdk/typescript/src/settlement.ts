@@ -1,11 +1,20 @@
 // The proof that the payees' shards hold the credits of a committed transfer.
+import { MAX_UINT64 } from "./encoding.js";
 import type { HeaderProof, ShardHeader } from "./headers.js";
+import { computeSlot } from "./status.js";
+import type { Transfer } from "./transfer.js";
 
 const DESTINATION_MASK_BITS = 64;
 
 /** Returns the number of credits from source that the shard of head has applied, or holds as confirmed. */
 export function getSettledPosition(head: HeaderProof, source: number): bigint {
   return (head.header.cursors[source] ?? 0n) + (head.confirmed[source] ?? 0n);
+}
+
+/** A block does not name the shards that a transfer credits. They follow from the genesis until a slot moves; then the mask covers all. */
+export function estimateDestinationMask({ slotVersion, shardCount }: ShardHeader, { payments }: Transfer): bigint {
+  if (slotVersion > 0n) return MAX_UINT64;
+  return payments.reduce((mask, { payee }) => mask | (1n << BigInt((computeSlot(payee) % shardCount) % DESTINATION_MASK_BITS)), 0n);
 }
 
 /** Returns each other shard in destinationMask, with the number of credits that source has sent to it. */

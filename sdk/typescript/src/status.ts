@@ -11,6 +11,7 @@ import { readProvenRecord, readRoot } from "./trie.js";
 
 const TRANSFER_PROOF_VERSION = 1;
 const SLOT_KEY_MASK = 0xfff0n;
+const SLOT_KEY_SHIFT = 4n;
 
 // The layouts of two state tables, with the byte ranges of the fields in use.
 const SLOTS = { recordSize: 24, partitionBits: 7, leafCapacity: 32, watermark: [2, 10], owner: [22, 24] } as const;
@@ -31,6 +32,10 @@ export function convertResult(result: number | undefined): ExecutionStatus {
 
 export function computeSlotKey(address: string): Uint8Array {
   return numberToBytesBE(bytesToNumberBE(computeHash(Domain.Address, parseAddress(address)).subarray(0, 2)) & SLOT_KEY_MASK, 2);
+}
+
+export function computeSlot(address: string): number {
+  return Number(bytesToNumberBE(computeSlotKey(address)) >> SLOT_KEY_SHIFT);
 }
 
 /** Returns the status that an encoded TransferProof shows. The caller must have verified that header is final. */

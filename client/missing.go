@@ -1,0 +1,47 @@
+package client
+
+import (
+	"errors"
+
+	"connectrpc.com/connect"
+
+	"github.com/salvora/salvora/internal/core/ledger"
+)
+
+// maxPrunedQuorum bounds the nodes that a read must ask before it ends with ErrPruned.
+const maxPrunedQuorum = 8
+
+// getPrunedQuorum returns read.prunedQuorum for an entry read whose ErrPruned the caller takes as final.
+func (d *directory) getPrunedQuorum() int {
+	return min(len(d.entries.endpoints)/2+1, maxPrunedQuorum)
+}
+
+// missingTally decides when the answers of one read show that its data is pruned. No proof shows that, so
+// repeating the claim adds nothing, and a node that is busy or unavailable counts against it.
+type missingTally struct {
+	quorum       int
+	refusalCount int
+	isMissing    map[*endpoint]bool // By the latest answer of each node.
+}
+
+// recordAnswer takes the error of an attempt, and reports whether the data is pruned.
+func (t *missingTally) recordAnswer(node *endpoint, err error) bool {
+	isMissing := connect.CodeOf(err) == connect.CodeNotFound || errors.Is(err, ledger.ErrInvalidChunk)
+	if t.quorum == 0 || !isMissing && !connect.IsWireError(err) {
+		return false
+	}
+	if t.isMissing == nil {
+		t.isMissing = make(map[*endpoint]bool)
+	}
+	if t.isMissing[node] = isMissing; !isMissing {
+		return false
+	}
+	t.refusalCount++
+	nodeCount := 0
+	for _, isMissing := range t.isMissing {
+		if isMissing {
+			nodeCount++
+		}
+	}
+	return t.refusalCount >= maxRefusals && nodeCount >= t.quorum && (t.quorum == 1 || 2*nodeCount > len(t.isMissing))
+}

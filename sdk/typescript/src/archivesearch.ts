@@ -1,0 +1,124 @@
+// Outcomes that the state has pruned, from the archive.
+import { equalBytes } from "@noble/curves/utils.js";
+
+import { buildReceipt, type Segment, type SegmentQuery } from "./archive.js";
+import type { ShardHeader } from "./headers.js";
+import type { Receipt } from "./paymentproof.js";
+import { computeSlot } from "./status.js";
+import { computeBodyHash, type Transfer } from "./transfer.js";
+
+const MAX_VALIDITY_MS = 120_000n;
+const FIRST_STEP_MS = 4_096n;
+
+/** The nodes do not have a segment. */
+export class MissingSegmentError extends Error {
+  override name = "MissingSegmentError";
+}
+
+/** Supplies verified data. */
+interface SegmentReader {
+  /** Returns undefined for a query without a child whose segment is from before the checkpoint. */
+  fetchSegment: (query: SegmentQuery) => Promise<Segment | undefined>;
+  fetchHead: (shard: number) => Promise<ShardHeader>;
+}
+
+interface Outcome {
+  receipt: Receipt;
+  /** Of the block that holds the transfer. */
+  header?: ShardHeader;
+}
+
+/**
+ * Decides a transfer whose outcome the state of owner has pruned. It can have executed only in its validity period,
+ * in the shard that then owned its payer (S7). Unless the blocks show that to be the shard of owner, all are searched.
+ */
+export class ArchiveSearch {
+  private readonly bodyHash: Uint8Array;
+  private found?: Outcome;
+  private gap?: MissingSegmentError;
+
+  constructor(
+    private readonly transfer: Transfer,
+    private readonly owner: ShardHeader,
+    private readonly reader: SegmentReader,
+  ) {
+    this.bodyHash = computeBodyHash(transfer);
+  }
+
+  /** Throws MissingSegmentError if it finds nothing and a block is missing. */
+  async findOutcome(): Promise<Outcome> {
+    const { shard: ownerShard, shardCount, slotVersion } = this.owner;
+    let isDecided = false;
+    for (let offset = 0; !isDecided && offset < (slotVersion > 0n ? shardCount : 1); offset++) {
+      const shard = (ownerShard + offset) % shardCount;
+      isDecided = (await this.recordGap(this.searchBackwards(shard))) ?? (await this.recordGap(this.searchForwards(shard))) ?? false;
+    }
+    if (!isDecided && this.gap) throw this.gap;
+    return this.found ?? { receipt: { status: "expired" } };
+  }
+
+  /** Returns undefined if search reaches a missing block. */
+  private async recordGap(search: Promise<boolean>): Promise<boolean | undefined> {
+    try {
+      return await search;
+    } catch (error) {
+      if (!(error instanceof MissingSegmentError)) throw error;
+      this.gap ??= error;
+      return undefined;
+    }
+  }
+
+  /** Reports whether it found the transfer, or else that shard owned the payer throughout. */
+  private async searchBackwards(shard: number): Promise<boolean> {
+    const { validUntilMs } = this.transfer;
+    const slot = computeSlot(this.transfer.payer);
+    const isOwnerByVersion = new Map(shard === this.owner.shard ? [[this.owner.slotVersion, true]] : []);
+    for (let segment = await this.readAfter(shard, validUntilMs); ; segment = await this.readParent(segment.first)) {
+      if (this.searchSegment(segment)) return true;
+      for (const { header, transfers } of listProvenBlocks(segment)) {
+        if (!isOwnerByVersion.get(header.slotVersion)) isOwnerByVersion.set(header.slotVersion, transfers.some(({ payer }) => computeSlot(payer) === slot));
+      }
+      if (segment.first.height === 1n || segment.first.timestampMs + MAX_VALIDITY_MS < validUntilMs) return [...isOwnerByVersion.values()].every(Boolean);
+    }
+  }
+
+  /** Reports whether the transfer is between the start of its validity period and the first missing block. */
+  private async searchForwards(shard: number): Promise<boolean> {
+    const { validUntilMs } = this.transfer;
+    for (let timestampMs = validUntilMs - MAX_VALIDITY_MS - 1n; timestampMs <= validUntilMs; ) {
+      const segment = await this.readAfter(shard, timestampMs);
+      if (this.searchSegment(segment)) return true;
+      timestampMs = segment.last.timestampMs;
+    }
+    return false;
+  }
+
+  private searchSegment(segment: Segment): boolean {
+    for (const block of listProvenBlocks(segment)) {
+      const index = block.transfers.findIndex((other) => equalBytes(computeBodyHash(other), this.bodyHash));
+      if (index >= 0) this.found = { receipt: buildReceipt(segment, block, index), header: block.header };
+    }
+    return this.found !== undefined;
+  }
+
+  /** Doubles its distance from timestampMs until the checkpoint can prove a segment, whose hashes then prove the earlier ones. */
+  private async readAfter(shard: number, timestampMs: bigint): Promise<Segment> {
+    for (let step = FIRST_STEP_MS, queryTimeMs = timestampMs; ; step *= 2n) {
+      const segment = await this.reader.fetchSegment({ shard, timestampMs: queryTimeMs });
+      if (segment) return segment;
+      const head = await this.reader.fetchHead(shard);
+      if (head.timestampMs <= timestampMs) throw new MissingSegmentError(`shard ${shard} has no block after time ${timestampMs}`);
+      queryTimeMs += step;
+      if (queryTimeMs >= head.timestampMs) return this.readParent(head);
+    }
+  }
+
+  private async readParent(child: ShardHeader): Promise<Segment> {
+    return (await this.reader.fetchSegment({ shard: child.shard, timestampMs: 0n, child })) as Segment;
+  }
+}
+
+/** The blocks after the linked one have been searched, and may be unproven. */
+function listProvenBlocks({ blocks, linked }: Segment) {
+  return linked ? blocks.slice(0, blocks.findIndex(({ header }) => header === linked) + 1) : blocks;
+}
