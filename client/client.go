@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/receipt"
@@ -124,7 +125,7 @@ func (c *Client) GetShard(address protocol.Address) protocol.ShardID {
 // without paying twice, store it before submitting it. Until the client has verified a recent block, the call
 // waits a few seconds for one: it corrects a local clock that is behind, and fails with ErrClockAhead if it is ahead.
 func (c *Client) NewTransfer(key *protocol.SigningKey, reference []byte, payments ...protocol.Payment) (*protocol.Transfer, error) {
-	transfer := &protocol.Transfer{Network: c.network, Payer: key.Public(), Reference: reference, Payments: payments}
+	transfer := &protocol.Transfer{Network: c.network, Payer: key.Public(), Reference: slices.Clone(reference), Payments: slices.Clone(payments)}
 	if err := transfer.Validate(c.network); err != nil {
 		return nil, err
 	}

@@ -40,6 +40,7 @@ func (f forwarder) sendRequest(node *endpoint, request *http.Request) (*http.Res
 	}
 	forwarded := request.Clone(request.Context())
 	forwarded.URL, forwarded.Host = target, target.Host
+	node.setCredentials(forwarded)
 	if request.GetBody != nil {
 		if forwarded.Body, err = request.GetBody(); err != nil {
 			return nil, err

@@ -101,6 +101,7 @@ func TestPrunedTransfersGetOutcomesAndProofsFromTheArchive(t *testing.T) {
 	}
 
 	requireLateOutcomes(t, apitest.NewClient(t, client.Options{Genesis: network.Genesis, Checkpoint: &checkpoint}), late)
+	requireLateOutcomes(t, apitest.NewClient(t, client.Options{Genesis: network.Genesis, Checkpoint: new(c.GetCheckpoint())}), late)
 
 	refusedFrom.Store(requestCount.Load() + 2) // Only the newest segment of the validity period is left.
 	c = apitest.NewClient(t, client.Options{Genesis: network.Genesis})

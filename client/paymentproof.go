@@ -70,6 +70,12 @@ func (c *Client) fetchProvenStatus(ctx context.Context, transfer *protocol.Trans
 	}
 	unsigned := *transfer
 	clear(unsigned.Signature[:]) // With it, the node could submit the transfer.
+	// A body that has changed since it was signed is absent although the signed one may have paid.
+	if transfer.Signature != unsigned.Signature {
+		if err := transfer.VerifySignature(); err != nil {
+			return nil, err
+		}
+	}
 	request := &salvorav1.AwaitStatusRequest{
 		Form:    &salvorav1.AwaitStatusRequest_EncodedTransfer{EncodedTransfer: codec.Encode(&unsigned)},
 		WaitFor: salvorav1.Status_STATUS_COMMITTED, TimeoutMs: c.getNodeWaitMs(),

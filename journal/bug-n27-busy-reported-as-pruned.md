@@ -11,3 +11,13 @@ height above the node's head give `unavailable`. A fetch ends with its caller, a
 **Cost.** If every honest holder has lost a block, one silent or lying validator keeps it `unavailable` until it expires.
 
 **Tests.** `TestBlockThatAHolderMayHaveIsNotPruned`, `TestBlockThatEveryHolderHasLostIsPruned`, `TestOneCallerDoesNotStarveTheOthers`.
+
+## N27: the client reports existing data as pruned
+
+Found by an independent tester (a model). Four answers of one node, or a gap in a moved slot's new shard, ended a look-up.
+
+**Cause.** The client counted answers, not nodes, and the search stopped at its first gap.
+
+**Fix.** An archive read needs most entry nodes (in Go at most 8) to say so, and a balance is never pruned. The search also reads the other side of a gap, and the other shards. A pruned look-up takes longer.
+
+**Test.** `TestOneNodeCannotEndAReadAsPruned`. The search past a gap has no test yet.

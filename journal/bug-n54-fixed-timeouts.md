@@ -10,3 +10,13 @@ while a name's first address dropped packets (`slow-dns-blocks-peers.py`, `secon
 **Cost.** IPv6 and IPv4 addresses are no longer raced, so a dead first address delays the first connection by 2 s.
 
 **Test.** `TestDialGivesTheLookupNoDeadlineAndTriesEachAddress`.
+
+## N54: fixed timeouts in the clients
+
+Found by an independent tester (a model). A feed's backlog and `settled` never arrived over a slow link.
+
+**Cause.** The timeouts bounded a whole page or poll.
+
+**Fix.** Feeds count bytes as progress, and the timeout of a poll follows the latest poll's duration.
+
+**Test.** `slow-link-never-settles.sh`. The project has no test of it yet.

@@ -4,3 +4,13 @@ Found by an independent tester (a model) of the ledger. A deposit was `busy` whi
 hashes was stalled (`deposit-busy-for-unrelated-committee.py`). Admission, validation and the check for frozen slots took that
 address for a payee, although a deposit credits no shard. All three now skip it, at no cost.
 Test: `TestDepositIgnoresTheShardAndSlotOfTheBondAddress`.
+
+## N57: an archived payment waits for an unrelated committee
+
+Found by an independent tester (a model). It stayed `committed`.
+
+**Cause.** Its tokens named every shard.
+
+**Fix.** They name the payees' proven owners, at the positions of the executing block. After a slot move that costs one read for each payee's slot.
+
+**Test.** None with a stalled committee yet.

@@ -22,3 +22,13 @@ A waiting command polls every 5 ms.
 ## Tests
 
 `TestLockWaitEndsWithItsContext`.
+
+## N58: a 404 ends both feeds, and TypeScript falls behind
+
+Found by an independent tester (a model). A proxy's 404 ended them, and 100 payments/s outran TypeScript.
+
+**Cause.** 404 meant a validator's URL, and each block's certificate was verified again.
+
+**Fix.** 404 is final only if the URL serves the ledger API and has never served a feed. Certificates are cached.
+
+**Test.** `TestFeedReconnectsAfterAProxyAnswers404`. The cache has no test.

@@ -1,6 +1,8 @@
 package receipt
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -8,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/protocol"
 )
@@ -16,7 +19,7 @@ const (
 	// retainedEpochs bounds the root committees whose certificates prove the present: a balance, a head or
 	// a pending transfer's status. The security assumption covers a committee for 5 epochs.
 	retainedEpochs = 4
-	// rootCacheSize is the number of verified root blocks that are remembered.
+	// rootCacheSize is the number of verified root proofs that are remembered.
 	rootCacheSize = 1024
 )
 
@@ -60,7 +63,7 @@ type LightClient struct {
 	epoch         protocol.Epoch
 	committees    map[protocol.Epoch]*protocol.Committee
 	transitions   []*protocol.EpochTransition  // That close the epochs of committees before epoch.
-	verifiedRoots [rootCacheSize]protocol.Hash // Indexed by root height modulo rootCacheSize.
+	verifiedRoots [rootCacheSize]protocol.Hash // Of whole root proofs, because callers store them. Indexed by a prefix.
 }
 
 // NewLightClient returns a LightClient that trusts checkpoint.
@@ -104,7 +107,6 @@ func (l *LightClient) ApplyTransition(transition *protocol.EpochTransition) erro
 	if err := transition.Verify(l.bls, l.network, l.committees[l.epoch]); err != nil {
 		return err
 	}
-	l.verifiedRoots[header.Height%rootCacheSize] = header.Hash()
 	l.epoch++
 	l.committees[l.epoch] = &transition.Next
 	l.transitions = append(l.transitions, transition)
@@ -129,7 +131,7 @@ func (l *LightClient) findTransition(epoch protocol.Epoch) *protocol.EpochTransi
 	return l.transitions[len(l.transitions)-int(l.epoch-epoch)]
 }
 
-// VerifyHeader checks that proof.Header is final. It verifies one certificate for each root block.
+// VerifyHeader checks that proof.Header is final. It verifies each distinct root proof once.
 func (l *LightClient) VerifyHeader(proof *protocol.HeaderProof) error {
 	return l.verifyHeader(proof, retainedEpochs)
 }
@@ -150,10 +152,10 @@ func (l *LightClient) verifyHeader(proof *protocol.HeaderProof, epochCount proto
 		return err
 	}
 	root := &proof.Root.Header
-	hash := root.Hash()
+	hash := protocol.Hash(sha256.Sum256(codec.Encode(&proof.Root)))
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	cached, committee := &l.verifiedRoots[root.Height%rootCacheSize], l.committees[root.Epoch]
+	cached, committee := &l.verifiedRoots[binary.BigEndian.Uint16(hash[:])%rootCacheSize], l.committees[root.Epoch]
 	closing := l.findTransition(root.Epoch)
 	switch {
 	case root.Epoch > l.epoch:

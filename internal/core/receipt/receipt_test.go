@@ -191,3 +191,23 @@ func FuzzTransferProof(f *testing.F) {
 }
 
 func FuzzBalanceProof(f *testing.F) { codectest.Fuzz(f, newFixture(f).provePayeeBalance(3)) }
+
+func TestCertificateOfAKnownRootBlockIsVerified(t *testing.T) {
+	f := newFixture(t)
+	light, proof := f.newLightClient(), *f.proveHeader(0, commitHeight)
+	require.NoError(t, light.VerifyHeader(&proof))
+	proof.Root.Certificate.Signature[5] ^= 1
+	require.Error(t, light.VerifyHeader(&proof))
+}
+
+func TestS11RootHeightOfOneShardBindsAReadOfAnother(t *testing.T) {
+	f := newFixture(t)
+	token, session := receipt.NewHeightToken(commitHeight+1, 0, 1), receipt.NewSession(2)
+	session.AddTokens([]protocol.Token{token})
+	for _, read := range []*receipt.Read{receipt.NewRead(session, f.payee.Public()), receipt.NewRead(receipt.NewSession(2), f.payee.Public(), token)} {
+		_, err := read.AcceptProof(f.provePayeeBalance(commitHeight))
+		require.ErrorIs(t, err, receipt.ErrBehind)
+		_, err = read.AcceptProof(f.provePayeeBalance(commitHeight + 1))
+		require.NoError(t, err)
+	}
+}

@@ -111,6 +111,11 @@ func TestP3ViolationsAreDetected(t *testing.T) {
 		{"wrong balance", setRead(rowSettled, 4, 97), "returned 97, expected 87"},
 		{"read of a non-final block", setRead(rowSettled, 6, 87), "above the last final block"},
 		{"non-monotonic reads", func(f *fixture) { f.getRecord(TypeRead, rowLocal).StartMicros = 23 }, "had read height 4"},
+		{"non-monotonic reads across shards", func(f *fixture) {
+			f.getRecord(TypeRead, rowSettled).RootHeight = 15
+			read := f.getRecord(TypeRead, rowPending)
+			read.StartMicros, read.TimeMicros, read.RootHeight = 23, 24, 14
+		}, "had read root height 15"},
 	})
 }
 

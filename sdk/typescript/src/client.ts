@@ -10,14 +10,14 @@ import { Connection, waitBeforeRetry } from "./connection.js";
 import { assertValid, decodeValue } from "./encoding.js";
 import { Status } from "./generated/salvora/v1/ledger_pb.js";
 import { readHeaderProof, type HeaderProof, type ShardHeader } from "./headers.js";
-import { normalizeAddress, type SigningKey } from "./keys.js";
+import { isSignedBy, normalizeAddress, type SigningKey } from "./keys.js";
 import { LightClient, RetiredProofError, type Checkpoint } from "./lightclient.js";
 import { buildPaymentProof, verifyInclusion, type PaymentProof, type Receipt } from "./paymentproof.js";
 import { Session } from "./session.js";
 import { estimateDestinationMask, isSettled } from "./settlement.js";
 import { verifyStatus } from "./status.js";
 import { Survey } from "./survey.js";
-import { DEFAULT_VALIDITY_MS, encodeTransfer, SIGNATURE_SIZE, signTransfer, type Transfer, type TransferOptions } from "./transfer.js";
+import { computeBodyHash, DEFAULT_VALIDITY_MS, encodeTransfer, SIGNATURE_SIZE, signTransfer, type Transfer, type TransferOptions } from "./transfer.js";
 
 /** It outlasts a transfer's validity, so a working network always proves an outcome in time. */
 const DEFAULT_TIMEOUT_MS = 2 * DEFAULT_VALIDITY_MS;
@@ -118,7 +118,7 @@ export class Client {
   /** Is submitTransfer, except that it waits for `settled`. It returns `committed` if signal aborts between the two. */
   async settleTransfer(transfer: Transfer, options: CallOptions = {}): Promise<SettlementReceipt> {
     const { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) } = options;
-    this.checkNetwork(transfer);
+    this.checkTransfer(transfer);
     let committed: Receipt | undefined;
     const fetchReceipt = async (connection: Connection): Promise<SettlementReceipt | undefined> => {
       const result = await this.fetchStatus(connection, { method: "submit", transfer, waitFor: Status.SETTLED }, signal);
@@ -132,7 +132,7 @@ export class Client {
       if (!committed) throw new OutcomeUnknownError(transfer, error);
       return committed;
     });
-    return receipt ?? this.settleArchivedTransfer(transfer, options);
+    return receipt ?? this.settleArchivedTransfer(transfer, committed ?? (await this.awaitOutcome(transfer, options)), options);
   }
 
   /** Is submitTransfer, except that it never sends the transfer's signature. */
@@ -160,11 +160,14 @@ export class Client {
     return { ...proof, transitions };
   }
 
-  /** A proof of absence says nothing about a transfer of another network, such as one from before a migration. */
-  private checkNetwork(transfer: Transfer): void {
+  /** A proof of absence says nothing about a transfer of another network, such as one from before a migration, or one that has changed. */
+  private checkTransfer(transfer: Transfer): void {
     const expected = this.initialCheckpoint.network_id;
     if (transfer.networkId.toLowerCase() !== expected.toLowerCase()) {
       throw new OutcomeUnknownError(transfer, new Error(`the transfer's network id is ${transfer.networkId}, expected ${expected}`));
+    }
+    if (transfer.signature.some(Boolean) && !isSignedBy(transfer.payer, computeBodyHash(transfer), transfer.signature)) {
+      throw new OutcomeUnknownError(transfer, new Error("the transfer's signature does not match its body"));
     }
   }
 
@@ -174,7 +177,7 @@ export class Client {
     options: CallOptions,
   ): Promise<Receipt> {
     const { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) } = options;
-    this.checkNetwork(transfer);
+    this.checkTransfer(transfer);
     try {
       const query = { method, transfer, waitFor: Status.COMMITTED };
       const { status, final, proof } = await this.retryCall((connection) => this.fetchStatus(connection, query, signal), signal);
@@ -197,8 +200,7 @@ export class Client {
   }
 
   /** A balance reflects each commit that the client has seen, so one of each payee proves the settlement. */
-  private async settleArchivedTransfer(transfer: Transfer, options: CallOptions): Promise<SettlementReceipt> {
-    const receipt = await this.awaitOutcome(transfer, options);
+  private async settleArchivedTransfer(transfer: Transfer, receipt: Receipt, options: CallOptions): Promise<SettlementReceipt> {
     if (receipt.status !== "committed") return receipt;
     try {
       for (const { payee } of transfer.payments) await this.getBalance(payee, options);

@@ -49,7 +49,7 @@ export function signTransfer(key: SigningKey, { networkId, payments, reference =
     payer: key.address,
     id: hex.encode(randomBytes(ID_SIZE)),
     validUntilMs: validUntilMs ?? BigInt(Date.now() + DEFAULT_VALIDITY_MS),
-    reference: typeof reference === "string" ? new TextEncoder().encode(reference) : reference,
+    reference: typeof reference === "string" ? new TextEncoder().encode(reference) : Uint8Array.from(reference),
     payments: payments.map(({ payee, amount }) => ({ payee: normalizeAddress(payee), amount })),
   };
   validateBody(body);
@@ -101,7 +101,7 @@ export function encodeTransfer(transfer: Transfer): Uint8Array {
 }
 
 export function decodeTransfer(data: Uint8Array): Transfer {
-  return decodeValue(data, readTransfer);
+  return decodeValue(Uint8Array.from(data), readTransfer);
 }
 
 export function readTransfer(reader: Reader): Transfer {

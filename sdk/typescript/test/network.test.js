@@ -67,6 +67,8 @@ test("the Go and TypeScript clients verify each other's proofs", async () => {
   assert.equal((await client.awaitOutcome(transfer)).status, "committed");
   assert.deepEqual(verifyPayment(proof, checkpoint), transfer);
   assert.throws(() => verifyPayment({ ...proof, transitions: [] }, checkpoint), InvalidProofError);
+  const unsigned = Buffer.from(encodeTransfer({ ...transfer, signature: new Uint8Array(64) })).toString("base64");
+  assert.throws(() => verifyPayment({ ...proof, transfer: unsigned }, checkpoint), InvalidProofError);
   writeFileSync(join(directory, "typescript.json"), JSON.stringify(proof));
   runCommand("verify", "typescript.json", "--checkpoint", "checkpoint.json", "--to", payee, "--amount", "25", "--reference", "order 1");
 

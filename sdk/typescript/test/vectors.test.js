@@ -1,12 +1,15 @@
 // The Go tests write and check the same vector files.
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
+import { once } from "node:events";
 import { readFileSync } from "node:fs";
+import { createServer } from "node:http";
 import { test } from "node:test";
 
-import { computeBodyHash, decodeTransfer, encodeTransfer, formatAddress, InvalidProofError, SigningKey, signTransfer } from "salvora";
+import { BehindError, Client, computeBodyHash, decodeTransfer, encodeTransfer, formatAddress, InvalidProofError, SigningKey, signTransfer } from "salvora";
 
 import { verifyBalance } from "../dist/balance.js";
+import { Connection } from "../dist/connection.js";
 import { FeedCursor } from "../dist/cursor.js";
 import { decodeValue } from "../dist/encoding.js";
 import { readCommittee, readHeaderProof, readShardHeader } from "../dist/headers.js";
@@ -142,3 +145,25 @@ test("S22: a balance counts only confirmed staged credits, and a session refuses
   session.createCheck()(confirmed.final);
   assert.throws(() => session.createCheck()(unconfirmed.final), /behind/);
 });
+
+test("a transfer keeps its reference, and a changed one has no outcome", async () => {
+  const reference = Uint8Array.of(1);
+  const transfer = signTransfer(firstDevelopmentKey, { networkId, reference, payments: [{ payee: firstDevelopmentKey.address, amount: 1n }] });
+  reference.fill(2);
+  assert.deepEqual(transfer.reference, Uint8Array.of(1));
+  const client = new Client({ urls: [await startEmptyNode()], checkpoint: createLightClient().getCheckpoint() });
+  await assert.rejects(client.awaitOutcome({ ...transfer, reference }), /signature does not match/);
+});
+
+test("a node without the transition to a proof's epoch is behind, and the proof is not invalid", async () => {
+  const light = new LightClient({ ...createLightClient().getCheckpoint(), epoch: 1 });
+  const connection = new Connection(await startEmptyNode());
+  await assert.rejects(connection.verifyPastHeader(light, decodeValue(getVector("header_proof"), readHeaderProof)), BehindError);
+});
+
+/** Returns the URL of a server that answers each call with an empty message. */
+async function startEmptyNode() {
+  const server = createServer((_, response) => response.writeHead(200, { "Content-Type": "application/proto", Connection: "close" }).end());
+  await once(server.listen(0, "127.0.0.1").unref(), "listening");
+  return `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}`;
+}

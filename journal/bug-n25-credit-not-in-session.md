@@ -1,0 +1,9 @@
+# N25: a balance omits a verified credit
+
+Found by an independent tester (a model). It showed after a Go feed event, and in TypeScript after an archived outcome or `verifyPayment`.
+
+**Cause.** Those paths recorded no tokens.
+
+**Fix.** They do. While a payee's owner is unproven after a slot move, the tokens cover all shards, so a read of a stalled shard can wait.
+
+**Test.** `feed-credit-not-in-session`. The project has no test of it yet.
