@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/platform/codec"
@@ -28,14 +30,22 @@ func (c *Client) GetProvenBlocks(
 	if int(shard) >= c.shardCount || from == 0 {
 		return nil, nil, fmt.Errorf("shard is %d and from is %d, expected a shard below %d and a height above 0", shard, from, c.shardCount)
 	}
-	required := c.session.GetHeightTokens()
+	required, silenceTimeout := c.session.GetHeightTokens(), c.directory.answerTimeout
 	r := c.directory.newShardRead(shard, func(ctx context.Context, node *endpoint) (err error) {
-		blocks, head, err = c.fetchBlocks(ctx, node, shard, from, required)
+		// A download may take long, but a node that sends nothing is replaced as soon as in any other read.
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		silence := time.AfterFunc(silenceTimeout, func() { cancel(context.DeadlineExceeded) })
+		defer silence.Stop()
+		blocks, head, err = c.fetchBlocks(withProgressCallback(ctx, func() { silence.Reset(silenceTimeout) }), node, shard, from, required)
+		if err != nil && ctx.Err() != nil {
+			silenceTimeout, err = silenceTimeout+c.directory.answerTimeout, context.Cause(ctx)
+		}
 		return err
 	})
 	r.timeout *= bulkTimeoutFactor
 	r.prunedQuorum = 1 // The caller then asks the archive.
-	if err := c.directory.runRead(ctx, r); err != nil {
+	if err := c.runCurrentRead(ctx, r); err != nil {
 		return nil, nil, fmt.Errorf("read the blocks of shard %d from height %d: %w", shard, from, err)
 	}
 	return blocks, head, nil
@@ -48,6 +58,7 @@ func (c *Client) fetchBlocks(
 	fetchPage := func(height protocol.Height) (*salvorav1.GetFinalBlocksResponse, error) {
 		return node.getService().GetFinalBlocks(ctx, &salvorav1.GetFinalBlocksRequest{Shard: uint32(shard), FromHeight: uint64(height)})
 	}
+	minRootHeight := c.GetMinRootHeight()
 	page, err := fetchPage(from)
 	if err != nil {
 		return nil, nil, err
@@ -60,7 +71,7 @@ func (c *Client) fetchBlocks(
 	if head.Shard != shard {
 		return nil, nil, fmt.Errorf("%w: head is of shard %d, expected %d", protocol.ErrInvalidProof, head.Shard, shard)
 	}
-	if err := receipt.CheckReflected(head, required); err != nil || head.Height < from {
+	if err := cmp.Or(c.checkLag(node, proof, minRootHeight), receipt.CheckReflected(head, required)); err != nil || head.Height < from {
 		return nil, nil, err
 	}
 	download := blockDownload{fetchPage: fetchPage, maxUnverifiedBytes: maxUnverifiedBlockBytes}

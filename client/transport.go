@@ -1,10 +1,13 @@
 package client
 
 import (
+	"context"
 	"net"
 	"net/http"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 )
 
 const (
@@ -22,6 +25,7 @@ const (
 type transport struct {
 	negotiated, unencryptedHTTP2 *http.Transport
 	http1Hosts                   sync.Map // To the time.Time of the fallback.
+	probes                       singleflight.Group
 }
 
 func newHTTPClient(localAddress net.Addr) *http.Client {
@@ -47,6 +51,10 @@ func newHTTPClient(localAddress net.Addr) *http.Client {
 
 // RoundTrip implements http.RoundTripper. It may send request twice, which every call of the API allows.
 func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if address, found := request.Context().Value(callerAddressKey{}).(string); found {
+		request = request.Clone(request.Context())
+		request.Header.Set("X-Forwarded-For", address)
+	}
 	fallbackTime, needsHTTP1 := t.http1Hosts.Load(request.URL.Host)
 	needsHTTP1 = needsHTTP1 && time.Since(fallbackTime.(time.Time)) < idleTimeout
 	if proxy, err := t.negotiated.Proxy(request); needsHTTP1 || request.URL.Scheme != "http" || proxy != nil || err != nil {
@@ -62,8 +70,25 @@ func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	if response, err = t.negotiated.RoundTrip(repeated); err == nil {
 		t.http1Hosts.Store(request.URL.Host, time.Now())
+		t.probes.DoChan(request.URL.Host, func() (any, error) { return nil, t.probeHTTP2(request.URL.Host) })
 	}
 	return response, err
+}
+
+// probeHTTP2 ends the fallback of a host that answers HTTP/2 again, as after a pause or a restart.
+func (t *transport) probeHTTP2(host string) error {
+	ctx, cancel := context.WithTimeout(context.Background(), connectionTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodOptions, "http://"+host, http.NoBody)
+	if err != nil {
+		return err
+	}
+	response, err := t.unencryptedHTTP2.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	t.http1Hosts.Delete(host)
+	return response.Body.Close()
 }
 
 // CloseIdleConnections serves http.Client.CloseIdleConnections.

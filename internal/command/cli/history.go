@@ -53,7 +53,7 @@ func (r *accountReader) parseArguments(ctx context.Context, command *cobra.Comma
 	}
 	switch shardCount := r.genesis.Parameters.ShardCount; r.cursorText {
 	case "now":
-		r.cursor, err = r.client.GetFeedCursor(ctx, r.getTokens(ctx)...)
+		r.cursor, err = r.gateway.GetFeedCursor(ctx, r.getTokens(ctx)...)
 	case "genesis":
 		r.cursor = protocol.NewGenesisCursor(shardCount)
 	default:

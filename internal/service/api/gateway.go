@@ -20,6 +20,15 @@ func NewGatewayMux(gateway salvorav1connect.GatewayServiceHandler, ledger http.H
 	return mux
 }
 
+// NewLedgerHandler serves ledger with a validator's encodings.
+func NewLedgerHandler(ledger salvorav1connect.LedgerServiceHandler) http.Handler {
+	_, handler := salvorav1connect.NewLedgerServiceHandler(ledger, newHandlerOptions())
+	return handler
+}
+
+// LimitWriteTime applies the API's write timeout to another handler.
+func LimitWriteTime(next http.Handler) http.Handler { return limitWriteTime(next) }
+
 // WriteUnavailable answers a call with the code unavailable, in the caller's protocol.
 func WriteUnavailable(writer http.ResponseWriter, request *http.Request, cause error) {
 	err := convertError(fmt.Errorf("%w: %w", query.ErrUnavailable, cause))

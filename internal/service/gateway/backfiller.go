@@ -20,7 +20,7 @@ const maxRetryDoublings = 8
 // backfiller downloads the blocks that one shard's history lacks. It never gives up on a gap.
 type backfiller struct {
 	config  *Config
-	sources []*client.Client
+	sources []blockSource
 	store   *paymentstore.Store
 	pruner  *pruner
 	shard   protocol.ShardID
@@ -31,9 +31,12 @@ type backfiller struct {
 }
 
 type gapFailure struct {
-	count     int
-	retryTime time.Time
-	isRecent  bool // The holders may not have written the block yet.
+	count        int
+	retryTime    time.Time
+	cause        error
+	firstHeight  protocol.Height
+	refusalCount int  // Of the latest consecutive downloads at which every source said that it lacks the blocks.
+	isRecent     bool // The holders may not have written the block yet.
 }
 
 func (b *backfiller) getFailure(lastHeight protocol.Height) gapFailure {
@@ -43,10 +46,17 @@ func (b *backfiller) getFailure(lastHeight protocol.Height) gapFailure {
 	return gapFailure{}
 }
 
-// isUnavailable reports whether repeated downloads of a gap have failed. It is safe for concurrent use.
-func (b *backfiller) isUnavailable(lastHeight protocol.Height) bool {
-	failure := b.getFailure(lastHeight)
-	return failure.count > 1 && !failure.isRecent
+// isUnavailable reports whether every source has repeatedly denied having the gap at height. A source that does
+// not answer may have it. It is safe for concurrent use.
+func (b *backfiller) isUnavailable(height protocol.Height) bool {
+	if failures := b.failures.Load(); failures != nil {
+		for lastHeight, failure := range *failures {
+			if failure.firstHeight <= height && height <= lastHeight {
+				return failure.refusalCount > 1 && !failure.isRecent
+			}
+		}
+	}
+	return false
 }
 
 // fillGaps runs until ctx ends or the store fails. The gaps take turns.
@@ -60,18 +70,24 @@ func (b *backfiller) fillGaps(ctx context.Context) error {
 		for _, child := range children {
 			failure := b.getFailure(child.Height - 1)
 			if time.Now().After(failure.retryTime) {
-				progress, err := b.store.GetProgress()
-				if err != nil {
+				progress, progressErr := b.store.GetProgress()
+				previousHeight, heightErr := b.store.FindStoredHeight(b.shard, child.Height-1)
+				if err := cmp.Or(progressErr, heightErr); err != nil {
 					return err
 				}
-				if segment := b.downloadSegment(ctx, child); segment != nil {
+				segment, cause := b.downloadSegment(ctx, previousHeight+1, child)
+				if cause == nil {
 					// Pruning ends the gap once the download has passed the retention time.
 					if err := cmp.Or(b.store.AddSegment(segment), b.pruner.repeatDeletion()); err != nil {
 						return err
 					}
 					continue
 				}
+				if failure.refusalCount++; !errors.Is(cause, client.ErrPruned) {
+					failure.refusalCount = 0
+				}
 				failure = gapFailure{
+					cause: cause, firstHeight: previousHeight + 1, refusalCount: failure.refusalCount,
 					count: failure.count + 1, retryTime: time.Now().Add(interval << min(failure.count, maxRetryDoublings)),
 					isRecent: child.Height+maxBacklogBlocks > progress.Cursor[b.shard].GetHeight(),
 				}
@@ -85,20 +101,22 @@ func (b *backfiller) fillGaps(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// downloadSegment returns nil if no source supplies the parent of child.
-func (b *backfiller) downloadSegment(ctx context.Context, child *protocol.ShardHeader) *protocol.Segment {
-	var failure error
+// downloadSegment implements blockSource for all sources together.
+func (b *backfiller) downloadSegment(ctx context.Context, firstHeight protocol.Height, child *protocol.ShardHeader) (*protocol.Segment, error) {
+	cause := client.ErrPruned
 	for range b.sources {
 		sourceCtx, cancel := context.WithTimeout(ctx, downloadTimeout)
-		segment, err := b.sources[b.sourceIndex].GetSegmentBefore(sourceCtx, child)
+		segment, err := b.sources[b.sourceIndex].downloadSegment(sourceCtx, firstHeight, child)
 		cancel()
 		if err == nil || ctx.Err() != nil {
-			return segment
+			return segment, ctx.Err()
 		}
-		failure, b.sourceIndex = errors.Join(failure, err), (b.sourceIndex+1)%len(b.sources)
+		if b.sourceIndex = (b.sourceIndex + 1) % len(b.sources); !errors.Is(err, client.ErrPruned) {
+			cause = err
+		}
 	}
-	b.config.Logger.Warn("the history has a gap", "shard", b.shard, "last_height", child.Height-1, "error", failure)
-	return nil
+	b.config.Logger.Warn("the history has a gap", "shard", b.shard, "last_height", child.Height-1, "error", cause)
+	return nil, cause
 }
 
 // checkComplete returns an error for a gap. The time before the oldest stored block counts as one only as far as
@@ -109,7 +127,8 @@ func (b *backfiller) checkComplete(headTime protocol.Timestamp) error {
 		children = children[1:]
 	}
 	if len(children) > 0 {
-		return fmt.Errorf("the history of shard %d has a gap before height %d", b.shard, children[0].Height)
+		cause := cmp.Or(b.getFailure(children[0].Height-1).cause, errors.New("its download is in progress"))
+		return fmt.Errorf("the history of shard %d has a gap before height %d: %w", b.shard, children[0].Height, cause)
 	}
 	return err
 }

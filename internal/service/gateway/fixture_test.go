@@ -35,14 +35,15 @@ const (
 var errFeedComplete = errors.New("the feed has reached its end cursor")
 
 type fixture struct {
-	t         *testing.T
-	ctx       context.Context
-	network   *apitest.Network
-	ledger    *client.Client
-	merchant  protocol.Address
-	directory string
-	retention time.Duration
-	peerURLs  []string
+	t            *testing.T
+	ctx          context.Context
+	network      *apitest.Network
+	ledger       *client.Client
+	merchant     protocol.Address
+	directory    string
+	retention    time.Duration
+	peerURLs     []string
+	upstreamURLs []string
 
 	// Of the latest gateway.
 	url         string
@@ -74,7 +75,7 @@ func (f *fixture) startGateway() {
 	listener, url := f.openListener()
 	config := gateway.Config{
 		Genesis: f.network.Genesis, DataDirectory: f.directory, Retention: cmp.Or(f.retention, time.Hour), Logger: slog.New(slog.DiscardHandler),
-		PeerURLs: f.peerURLs, LoadGenesisState: func(shard protocol.ShardID) (state *ledger.State, _ error) {
+		URLs: f.upstreamURLs, PeerURLs: f.peerURLs, LoadGenesisState: func(shard protocol.ShardID) (state *ledger.State, _ error) {
 			f.network.Do(func(simulation *querytest.Network) { state = simulation.Shards[shard].Executions[0].State })
 			return state, nil
 		},

@@ -12,12 +12,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"net"
 	"net/http"
-	"net/http/httputil"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -30,6 +27,7 @@ import (
 	"github.com/salvora/salvora/internal/service/dashboard"
 	"github.com/salvora/salvora/internal/service/node"
 	"github.com/salvora/salvora/internal/service/paymentstore"
+	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -53,13 +51,17 @@ type Config struct {
 func Run(ctx context.Context, config Config, listener net.Listener) error {
 	g := &gateway{Config: config}
 	sourceURLs := append([][]string{config.URLs}, slices.Collect(slices.Chunk(config.PeerURLs, 1))...)
-	for _, urls := range sourceURLs {
+	for index, urls := range sourceURLs {
 		source, err := client.New(client.Options{Genesis: config.Genesis, URLs: urls, DisableDirect: len(urls) > 0})
 		if err != nil {
 			return err
 		}
 		defer source.Close()
-		g.sources = append(g.sources, source)
+		if index == 0 {
+			g.ledger, g.sources = source, []blockSource{archiveSource{source}}
+		} else {
+			g.sources = append(g.sources, peerSource{source})
+		}
 	}
 	store, damage, err := g.openStore(nil)
 	if err != nil {
@@ -70,7 +72,13 @@ func Run(ctx context.Context, config Config, listener net.Listener) error {
 	stopServer := func() {}
 	defer func() { stopServer() }()
 	startServer := sync.OnceFunc(func() {
-		stopServer = node.ServeHTTP(listener, &g.handler, config.Access, config.Logger, stop)
+		mux := http.NewServeMux()
+		mux.Handle("/", api.LimitWriteTime(dashboard.NewHandler())) // It needs no store, so closing one does not wait for it.
+		mux.Handle("GET /ready", api.LimitWriteTime(&g.handler))
+		for _, name := range []string{salvorav1connect.LedgerServiceName, salvorav1connect.GatewayServiceName, salvorav1connect.ArchiveServiceName} {
+			mux.Handle("/"+name+"/", &g.handler)
+		}
+		stopServer = node.ServeHTTP(listener, mux, config.Access, config.Logger, stop)
 		config.Logger.Info("gateway started", "url", config.Access.GetScheme()+"://"+listener.Addr().String(), "retention", config.Retention)
 	})
 	for err == nil {
@@ -87,7 +95,8 @@ func Run(ctx context.Context, config Config, listener net.Listener) error {
 // gateway holds what outlives the replacement of a damaged store.
 type gateway struct {
 	Config
-	sources []*client.Client // Of the validators, and then of each peer.
+	ledger  *client.Client
+	sources []blockSource // Of the validators, and then of each peer.
 	handler drainingHandler
 }
 
@@ -101,7 +110,7 @@ func (g *gateway) openStore(cause error) (*paymentstore.Store, <-chan error, err
 	}
 	damage := make(chan error, 1)
 	store, err := paymentstore.Open(paymentstore.Config{
-		Directory: g.DataDirectory, Network: g.Genesis.NetworkID(), ShardCount: len(g.Genesis.Shards), Logger: g.Logger,
+		Directory: g.DataDirectory, Network: g.Genesis.NetworkID(), ShardCount: len(g.Genesis.Shards), Logger: g.Logger, Retention: g.Retention,
 		OnDamage: func(err error) {
 			select {
 			case damage <- err:
@@ -123,7 +132,7 @@ func (g *gateway) serveStore(ctx context.Context, store *paymentstore.Store, dam
 		return err
 	}
 	s := &service{
-		Config: &g.Config, ledger: g.sources[0], store: store, timeline: newTimeline(len(progress.Cursor)), openings: newOpeningBalances(&g.Config),
+		Config: &g.Config, ledger: g.ledger, store: store, timeline: newTimeline(len(progress.Cursor)), openings: newOpeningBalances(&g.Config),
 	}
 	for shard := range protocol.ShardID(len(progress.Cursor)) {
 		p := &pruner{store: store, shard: shard, retention: g.Retention, startTime: time.Now()}
@@ -133,7 +142,6 @@ func (g *gateway) serveStore(ctx context.Context, store *paymentstore.Store, dam
 	mux := api.NewGatewayMux(s, newLedgerProxy(s.ledger, g.Logger))
 	api.AddArchiveRoute(mux, len(progress.Cursor), s.fetchSegment)
 	mux.HandleFunc("GET /ready", s.serveReady)
-	mux.Handle("/", dashboard.NewHandler())
 	defer g.handler.serveUntil(ctx, mux)()
 	onServing()
 
@@ -144,7 +152,11 @@ func (g *gateway) serveStore(ctx context.Context, store *paymentstore.Store, dam
 		workers.Go(func() error { return f.followBlocks(ctx, w.writeDownload) })
 		workers.Go(func() error { return s.backfillers[shard].fillGaps(ctx) })
 	}
-	workers.Go(func() error { return store.SalvageBlocks(ctx) })
+	workers.Go(func() error {
+		err := store.SalvageBlocks(ctx)
+		s.isSalvaged.Store(err == nil)
+		return err
+	})
 	workers.Go(func() error {
 		select {
 		case err := <-damage:
@@ -155,24 +167,6 @@ func (g *gateway) serveStore(ctx context.Context, store *paymentstore.Store, dam
 	})
 	_ = workers.Wait()
 	return context.Cause(ctx)
-}
-
-// newLedgerProxy forwards calls unchanged. Their callers verify the answers, as they would a validator's.
-func newLedgerProxy(ledger *client.Client, logger *slog.Logger) http.Handler {
-	return &httputil.ReverseProxy{
-		Rewrite:       (*httputil.ProxyRequest).SetXForwarded, // The transport selects the node.
-		Transport:     ledger.NewForwarder(),
-		FlushInterval: -1,
-		ErrorLog:      slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
-		ErrorHandler:  api.WriteUnavailable,
-		ModifyResponse: func(response *http.Response) error {
-			// A validator must not be able to serve a page from the dashboard's origin.
-			response.Header.Set("Content-Security-Policy", "sandbox; default-src 'none'")
-			// The gateway sets its own, and browsers refuse duplicates.
-			maps.DeleteFunc(response.Header, func(name string, _ []string) bool { return strings.HasPrefix(name, "Access-Control-") })
-			return nil
-		},
-	}
 }
 
 // drainingHandler keeps the store open while a handler runs: a closed http.Server does not wait for its handlers.

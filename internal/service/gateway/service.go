@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -27,8 +28,10 @@ const (
 	pollInterval = 50 * time.Millisecond
 	// heartbeatInterval is the longest silence of a feed. Heartbeats keep an idle cursor within retention.
 	heartbeatInterval = time.Second
-	// catchUpTimeout bounds a call's wait for the heads, and for the blocks before its cursor.
+	// catchUpTimeout bounds a call's wait for the heads.
 	catchUpTimeout = 5 * time.Second
+	// followerDelay is the time in which a follower normally stores a final block.
+	followerDelay = 2 * time.Second
 	// maxReadyLag is the lag from which GET /ready fails.
 	maxReadyLag = 10 * time.Second
 )
@@ -41,6 +44,7 @@ type service struct {
 	ledger      *client.Client
 	store       *paymentstore.Store
 	timeline    *timeline
+	isSalvaged  atomic.Bool // No damaged database waits to be copied.
 }
 
 func (s *service) GetHistory(ctx context.Context, request *salvorav1.GetHistoryRequest) (*salvorav1.GetHistoryResponse, error) {
@@ -48,25 +52,17 @@ func (s *service) GetHistory(ctx context.Context, request *salvorav1.GetHistoryR
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	if query.Cursor == nil {
-		// The store's own progress would present a lagging gateway's history as complete.
-		headsCtx, cancel := context.WithTimeout(ctx, catchUpTimeout)
-		defer cancel()
-		if query.Cursor, err = s.ledger.GetFeedCursor(headsCtx); err != nil {
-			return nil, connect.NewError(connect.CodeUnavailable, err)
-		}
-	}
-	if err := s.waitForCursor(ctx, query.Cursor); err != nil {
+	if err := s.prepareHistory(ctx, query); err != nil {
 		return nil, err
 	}
 	page, err := s.store.ReadPage(query)
 	if err != nil {
 		return nil, err
 	}
+	if page.IsWaiting && len(page.Events) == 0 {
+		return nil, newDownloadingError()
+	}
 	if page.ResumeCursor != nil && len(page.Events) == 0 {
-		if s.isFilling(page) {
-			return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("%w: the gateway is downloading older blocks", receipt.ErrBehind))
-		}
 		return nil, newPrunedError(page)
 	}
 	response := new(salvorav1.GetHistoryResponse)
@@ -79,6 +75,40 @@ func (s *service) GetHistory(ctx context.Context, request *salvorav1.GetHistoryR
 	return response, nil
 }
 
+// prepareHistory completes query. A stalled committee may not serve its last blocks, so a history does not wait
+// for them: the heads bound their times, and every later event can be returned.
+func (s *service) prepareHistory(ctx context.Context, query *paymentstore.Query) error {
+	if err := query.Cursor.CheckNetwork(s.store.Network); err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	query.IsFilling = s.newFillingCheck()
+	progress, err := s.store.GetProgress()
+	if err != nil || query.Cursor != nil && progress.Cursor.Covers(query.Cursor) {
+		return err
+	}
+	heads, err := s.waitForHeads(ctx, query.Cursor, progress.Cursor)
+	if err != nil {
+		return err
+	}
+	for _, header := range heads {
+		query.MaxTimes = append(query.MaxTimes, header.Timestamp)
+	}
+	if query.Cursor == nil { // The store's own progress would present a lagging gateway's history as complete.
+		query.Cursor = newCursorAfter(heads)
+	}
+	for deadline := time.Now().Add(followerDelay); err == nil && !progress.Cursor.Covers(query.Cursor) && time.Now().Before(deadline); {
+		realtime.Sleep(ctx, pollInterval)
+		progress, err = s.store.GetProgress()
+		err = cmp.Or(err, ctx.Err())
+	}
+	return err
+}
+
+func newDownloadingError() error {
+	return connect.NewError(connect.CodeUnavailable,
+		fmt.Errorf("%w: the gateway is still waiting for the next blocks; its GET /ready names the cause", receipt.ErrBehind))
+}
+
 func (s *service) WatchPayments(
 	ctx context.Context, request *salvorav1.WatchPaymentsRequest, stream *connect.ServerStream[salvorav1.WatchPaymentsResponse],
 ) error {
@@ -86,10 +116,11 @@ func (s *service) WatchPayments(
 	if err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	if err := s.waitForCursor(ctx, query.Cursor); err != nil {
+	if err := s.checkFeedCursor(ctx, query.Cursor); err != nil {
 		return err
 	}
 	for sendTime := (time.Time{}); ctx.Err() == nil; {
+		isFilling := s.newFillingCheck()
 		page, err := s.store.ReadPage(query)
 		if err != nil {
 			return err
@@ -103,7 +134,7 @@ func (s *service) WatchPayments(
 			}
 			sendTime = time.Now()
 		}
-		if page.ResumeCursor != nil && !s.isFilling(page) {
+		if page.ResumeCursor != nil && !slices.ContainsFunc(page.Gaps, isFilling) {
 			return newPrunedError(page)
 		}
 		if page.IsLast {
@@ -113,18 +144,38 @@ func (s *service) WatchPayments(
 	return ctx.Err()
 }
 
-// isFilling reports whether page ends at a gap that may yet be filled. A caller must not be invited to skip it.
-func (s *service) isFilling(page *paymentstore.Page) bool {
-	return slices.ContainsFunc(page.Gaps, func(gap paymentstore.Gap) bool { return !s.backfillers[gap.Shard].isUnavailable(gap.LastHeight) })
+// newFillingCheck returns a test of whether a gap of the next read may yet be filled. A caller must not be
+// invited to skip such a gap.
+func (s *service) newFillingCheck() func(paymentstore.Gap) bool {
+	isSalvaged := s.isSalvaged.Load()
+	return func(gap paymentstore.Gap) bool {
+		return !isSalvaged || !s.backfillers[gap.Shard].isUnavailable(gap.LastHeight)
+	}
+}
+
+func (s *service) FindStoredBlock(_ context.Context, request *salvorav1.FindStoredBlockRequest) (*salvorav1.FindStoredBlockResponse, error) {
+	if shard := request.GetShard(); shard >= uint32(s.store.ShardCount) {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("shard is %d, expected less than %d", shard, s.store.ShardCount))
+	}
+	isSalvaged := s.isSalvaged.Load()
+	height, err := s.store.FindStoredHeight(protocol.ShardID(request.GetShard()), protocol.Height(request.GetMaxHeight()))
+	if err == nil && !isSalvaged && uint64(height) < request.GetMaxHeight() {
+		err = newDownloadingError()
+	}
+	return &salvorav1.FindStoredBlockResponse{Height: uint64(height)}, err
 }
 
 // fetchSegment implements api.SegmentSource.
 func (s *service) fetchSegment(ctx context.Context, query protocol.SegmentQuery) ([]byte, error) {
+	isSalvaged := s.isSalvaged.Load()
 	segment, err := s.store.ReadSegment(query.Shard, query.Height)
 	if err == nil && segment == nil {
 		segment, err = s.ledger.GetSegment(ctx, query)
 	}
 	if errors.Is(err, client.ErrPruned) {
+		if !isSalvaged {
+			return nil, newDownloadingError()
+		}
 		return nil, fmt.Errorf("%w: neither the gateway nor a holder has %s", archive.ErrNotFound, query)
 	}
 	if err != nil {
@@ -133,23 +184,39 @@ func (s *service) fetchSegment(ctx context.Context, query protocol.SegmentQuery)
 	return codec.Encode(segment), nil
 }
 
-// waitForCursor waits until the store has passed cursor. Otherwise a cursor from the future would yield a
-// feed that omits payments without an error.
-func (s *service) waitForCursor(ctx context.Context, cursor protocol.FeedCursor) error {
+// checkFeedCursor refuses a cursor from the future, whose feed would omit payments without an error.
+func (s *service) checkFeedCursor(ctx context.Context, cursor protocol.FeedCursor) error {
 	if err := cursor.CheckNetwork(s.store.Network); err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
+	progress, err := s.store.GetProgress()
+	if err == nil && !progress.Cursor.Covers(cursor) {
+		_, err = s.waitForHeads(ctx, cursor)
+	}
+	return err
+}
+
+// waitForHeads returns verified heads that have reached each of cursors that is not nil.
+func (s *service) waitForHeads(ctx context.Context, cursors ...protocol.FeedCursor) ([]*protocol.ShardHeader, error) {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
-	for {
-		progress, err := s.store.GetProgress()
-		if err != nil || progress.Cursor.Covers(cursor) {
-			return err
+	for ; ; realtime.Sleep(ctx, pollInterval) {
+		heads, err := s.ledger.PollHeads(ctx)
+		if err != nil {
+			return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("%w: no validator has proved the cursor: %w", receipt.ErrBehind, err))
 		}
-		if !realtime.Sleep(ctx, pollInterval) {
-			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("%w: the gateway is at cursor %s, expected %s", receipt.ErrBehind, progress.Cursor, cursor))
+		end := newCursorAfter(heads.Headers)
+		if !slices.ContainsFunc(cursors, func(cursor protocol.FeedCursor) bool { return cursor != nil && !end.Covers(cursor) }) {
+			return heads.Headers, nil
 		}
 	}
+}
+
+func newCursorAfter(heads []*protocol.ShardHeader) (cursor protocol.FeedCursor) {
+	for _, header := range heads {
+		cursor = append(cursor, protocol.ShardCursor{Network: header.Network, TransferOffset: protocol.NewTransferOffset(header.Height+1, 0)})
+	}
+	return cursor
 }
 
 func (s *service) GetGatewayStatus(context.Context, *salvorav1.GetGatewayStatusRequest) (*salvorav1.GetGatewayStatusResponse, error) {
@@ -171,7 +238,13 @@ func (s *service) computeLag(progress paymentstore.Progress) time.Duration {
 
 func (s *service) serveReady(writer http.ResponseWriter, _ *http.Request) {
 	progress, err := s.store.GetProgress()
-	if lag := s.computeLag(progress); err == nil && lag >= maxReadyLag {
+	switch lag := s.computeLag(progress); {
+	case err != nil:
+	case !s.isSalvaged.Load():
+		err = errors.New("the gateway is copying a damaged database")
+	case progress.HeadTime == 0:
+		err = errors.New("a shard has no stored block yet")
+	case lag >= maxReadyLag:
 		err = fmt.Errorf("a shard's newest stored block is %v old, expected under %v", lag, maxReadyLag)
 	}
 	for _, b := range s.backfillers {

@@ -2,6 +2,7 @@ package paymentstore
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -44,6 +45,8 @@ type Config struct {
 	Logger     *slog.Logger
 	// OnDamage gets an error that wraps ErrDamaged when a read or a compaction finds damage. It must not block.
 	OnDamage func(error)
+	// Retention is the age from which the caller prunes blocks. If it has grown, pruned blocks become a Gap.
+	Retention time.Duration
 }
 
 // Open opens or creates the store. It refuses one of another network or format, and leaves it as it is. After
@@ -66,16 +69,36 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open %s, which no other gateway may be using: %w", path, err)
 	}
-	for shard := range protocol.ShardID(config.ShardCount) {
-		_, err := readCoverage(s.db, shard)
-		if errors.Is(err, pebble.ErrNotFound) {
-			err = s.db.Set(newKey(tableCoverage, shard, 0), codec.Encode(&coverage{network: config.Network}), pebble.Sync)
-		}
-		if err != nil {
-			return nil, errors.Join(fmt.Errorf("open %s: %w", path, s.reportDamage(err)), s.Close())
-		}
+	if err := s.prepareCoverage(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open %s: %w", path, s.reportDamage(err)), s.Close())
 	}
 	return s, nil
+}
+
+// prepareCoverage gives each shard a coverage that agrees with Retention.
+func (s *Store) prepareCoverage() error {
+	key, retention := newKey(tableRetention, 0, 0), binary.BigEndian.AppendUint64(nil, uint64(s.Retention))
+	previous, err := readBytes(s.db, key)
+	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+		return err
+	}
+	batch := s.db.NewBatch()
+	defer batch.Close()
+	for shard := range protocol.ShardID(s.ShardCount) {
+		stored, err := readCoverage(s.db, shard)
+		if errors.Is(err, pebble.ErrNotFound) {
+			stored = &coverage{network: s.Network}
+		} else if err != nil {
+			return err
+		}
+		if slices.Compare(retention, previous) > 0 {
+			stored.prunedHeight = 0
+		}
+		if err := batch.Set(newKey(tableCoverage, shard, 0), codec.Encode(stored), nil); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(batch.Set(key, retention, nil), batch.Commit(pebble.Sync))
 }
 
 func checkFormat(directory string) error {

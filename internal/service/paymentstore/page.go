@@ -11,17 +11,24 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// maxPageBytes is the size of events from which a page takes no more.
-const maxPageBytes = 1 << 20
+// maxPageBytes is the size of events from which a page takes no more. A client gets no event before the whole
+// page has arrived, so it is small enough for a slow link.
+const maxPageBytes = 128 << 10
 
 // Query selects a page of events.
 type Query struct {
 	Address      protocol.Address
 	TransferID   *protocol.TransferID // If set, it replaces Address.
-	Cursor       protocol.FeedCursor  // If IsDescending, the store's Progress must cover it.
+	Cursor       protocol.FeedCursor
 	IsDescending bool
 	Limit        int
 	OmitProofs   bool
+	// IsFilling, if set, reports whether the blocks of a gap may still arrive. A descending page ends before the
+	// first event that one of theirs could precede.
+	IsFilling func(Gap) bool
+	// MaxTimes bounds, by shard, the times of the blocks before Cursor. A descending query needs it if the store's
+	// Progress does not cover Cursor; the blocks in between count as a gap that is filling.
+	MaxTimes []protocol.Timestamp
 }
 
 func (q *Query) getTerm() []byte {
@@ -63,6 +70,8 @@ type Page struct {
 	IsLast bool
 	// ResumeCursor is set with IsLast if blocks are missing at Cursor. It is the cursor beyond them.
 	ResumeCursor protocol.FeedCursor
+	// IsWaiting reports that a descending page ends at blocks that may still arrive. ResumeCursor is then nil.
+	IsWaiting bool
 	// Gaps are those of the missing blocks that are within the retention time.
 	Gaps []Gap
 }
@@ -110,7 +119,8 @@ func (s *Store) ReadPage(query *Query) (_ *Page, err error) {
 			r.page.Gaps = append(r.page.Gaps, gap)
 		}
 	}
-	if r.page.IsLast = next == nil; r.page.IsLast && !slices.Equal(resumeCursor, r.page.Cursor) {
+	r.page.IsWaiting = next == nil && slices.ContainsFunc(r.scans, func(scan *shardScan) bool { return scan.isWaiting })
+	if r.page.IsLast = next == nil && !r.page.IsWaiting; r.page.IsLast && !slices.Equal(resumeCursor, r.page.Cursor) {
 		r.page.ResumeCursor = resumeCursor
 	}
 	return &r.page, nil
@@ -132,8 +142,11 @@ func (r *pageReader) openScans(index *pebble.Iterator) error {
 }
 
 func (r *pageReader) seekEntry(scan *shardScan) error {
-	if err := scan.seekEntry(); err != nil || !scan.hasEntry {
+	if err := scan.seekEntry(); err != nil {
 		return err
+	}
+	if !scan.hasEntry {
+		return r.checkFillingGap(scan)
 	}
 	if height := scan.getEntry().GetHeight(); height != scan.entryHeight {
 		block, err := readBlock(r.snapshot, scan.shard, height)
@@ -145,12 +158,34 @@ func (r *pageReader) seekEntry(scan *shardScan) error {
 	return nil
 }
 
-// selectScan returns the scan whose entry is next by block time and then by shard, or nil.
+// checkFillingGap makes a descending scan without an entry wait, with the latest time that a missing block can have.
+func (r *pageReader) checkFillingGap(scan *shardScan) error {
+	gap := Gap{scan.shard, (scan.cursor - 1).GetHeight()}
+	switch {
+	case !scan.isDescending || !scan.isMissing(gap.LastHeight):
+	case gap.LastHeight > scan.getHeight():
+		scan.isWaiting, scan.entryTime = true, r.query.MaxTimes[scan.shard]
+	case r.query.IsFilling != nil && r.query.IsFilling(gap):
+		next := slices.IndexFunc(scan.ranges, func(heights heightRange) bool { return heights.first > gap.LastHeight })
+		child, err := readBlock(r.snapshot, scan.shard, scan.ranges[next].first)
+		if err != nil {
+			return err
+		}
+		scan.isWaiting, scan.entryTime = true, child.header.Timestamp
+	}
+	return nil
+}
+
+// selectScan returns the scan whose entry is next by block time and then by shard. It returns nil if there is
+// none, or if that scan is waiting.
 func (r *pageReader) selectScan() (next *shardScan) {
 	for _, scan := range r.scans {
-		if scan.hasEntry && (next == nil || (scan.entryTime >= next.entryTime) == r.query.IsDescending) {
+		if (scan.hasEntry || scan.isWaiting) && (next == nil || (scan.entryTime >= next.entryTime) == r.query.IsDescending) {
 			next = scan
 		}
+	}
+	if next != nil && next.isWaiting {
+		return nil
 	}
 	return next
 }

@@ -19,6 +19,7 @@ type shardScan struct {
 	// cursor has passed only stored blocks. With hasEntry, the next entry adjoins it.
 	cursor      protocol.TransferOffset
 	hasEntry    bool
+	isWaiting   bool // The next blocks may still arrive, and entryTime bounds their times.
 	entryHeight protocol.Height
 	entryTime   protocol.Timestamp  // Of the block at entryHeight.
 	entryBody   *protocol.ShardBody // Of the same block; nil until it is needed.

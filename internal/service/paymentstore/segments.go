@@ -34,6 +34,20 @@ func (s *Store) ListGapEnds(shard protocol.ShardID) (headers []*protocol.ShardHe
 	return headers, isFirstOpen, nil
 }
 
+// FindStoredHeight returns the highest stored height of shard up to maxHeight, or 0.
+func (s *Store) FindStoredHeight(shard protocol.ShardID, maxHeight protocol.Height) (protocol.Height, error) {
+	stored, err := readCoverage(s.db, shard)
+	if err != nil {
+		return 0, s.reportDamage(err)
+	}
+	for _, heights := range slices.Backward(stored.ranges) {
+		if heights.first <= maxHeight {
+			return min(heights.last, maxHeight), nil
+		}
+	}
+	return 0, nil
+}
+
 // ReadSegment returns the longest segment that ends at height, or nil if that block is not stored.
 func (s *Store) ReadSegment(shard protocol.ShardID, height protocol.Height) (_ *protocol.Segment, err error) {
 	defer func() { err = s.reportDamage(err) }()

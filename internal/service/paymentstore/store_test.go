@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -39,7 +40,7 @@ type fixture struct {
 }
 
 func openStore(directory string, network protocol.NetworkID) (*Store, error) {
-	return Open(Config{directory, network, shardCount, slog.New(slog.DiscardHandler), func(error) {}})
+	return Open(Config{directory, network, shardCount, slog.New(slog.DiscardHandler), func(error) {}, time.Hour})
 }
 
 func newSegment(blocks ...*protocol.ShardBlock) *protocol.Segment {
@@ -197,6 +198,50 @@ func TestOverlappingSegmentsInAnyOrderGiveEachEventOnce(t *testing.T) {
 	feed, skippedCount := f.readAll(query)
 	require.ElementsMatch(t, source.listExpected(query), feed)
 	require.Zero(t, skippedCount)
+}
+
+func TestHistoryEndsBeforeEventsThatMissingBlocksCouldPrecede(t *testing.T) {
+	f := newFixture(t, 1)
+	f.appendBlocks(0, 0, 20)
+	f.appendBlocks(1, 10, 10)
+	f.appendBlocks(2, 0, 3)
+	progress, err := f.store.GetProgress()
+	require.NoError(t, err)
+	beyondStore := slices.Clone(progress.Cursor)
+	beyondStore[2].TransferOffset = protocol.NewTransferOffset(12, 0)
+	for _, query := range []Query{
+		{Cursor: progress.Cursor, IsFilling: func(Gap) bool { return true }},
+		{Cursor: beyondStore, MaxTimes: []protocol.Timestamp{20, 20, 11}},
+	} {
+		query.IsDescending, query.Limit, query.OmitProofs = true, 1000, true
+		page, err := f.store.ReadPage(&query)
+		require.NoError(t, err)
+		require.NotEmpty(t, page.Events)
+		require.GreaterOrEqual(t, page.Events[len(page.Events)-1].Timestamp, protocol.Timestamp(11))
+		require.True(t, page.IsWaiting)
+		require.Nil(t, page.ResumeCursor)
+	}
+}
+
+func TestLongerRetentionTurnsPrunedBlocksIntoAGap(t *testing.T) {
+	f := newFixture(t, 1)
+	config := f.store.Config
+	config.Directory = t.TempDir()
+	for expectedGapCount, retention := range []time.Duration{time.Hour, 2 * time.Hour} {
+		var err error
+		f.store, err = Open(config)
+		require.NoError(t, err)
+		f.appendBlocks(0, 0, 4)
+		f.pruneBlocks(0, 3)
+		require.NoError(t, f.store.Close())
+		config.Retention = retention
+		reopened, err := Open(config)
+		require.NoError(t, err)
+		gapEnds, _, err := reopened.ListGapEnds(0)
+		require.NoError(t, err)
+		require.Len(t, gapEnds, expectedGapCount)
+		require.NoError(t, reopened.Close())
+	}
 }
 
 func TestFormat1DirectoryIsRefusedByName(t *testing.T) {

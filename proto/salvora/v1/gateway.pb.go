@@ -621,6 +621,103 @@ func (x *WatchPaymentsResponse) GetPayouts() []*PayoutEvent {
 	return nil
 }
 
+type FindStoredBlockRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	MaxHeight     uint64                 `protobuf:"varint,2,opt,name=max_height,json=maxHeight,proto3" json:"max_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindStoredBlockRequest) Reset() {
+	*x = FindStoredBlockRequest{}
+	mi := &file_salvora_v1_gateway_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindStoredBlockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindStoredBlockRequest) ProtoMessage() {}
+
+func (x *FindStoredBlockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_salvora_v1_gateway_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindStoredBlockRequest.ProtoReflect.Descriptor instead.
+func (*FindStoredBlockRequest) Descriptor() ([]byte, []int) {
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FindStoredBlockRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *FindStoredBlockRequest) GetMaxHeight() uint64 {
+	if x != nil {
+		return x.MaxHeight
+	}
+	return 0
+}
+
+type FindStoredBlockResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest stored height up to max_height, or 0.
+	Height        uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindStoredBlockResponse) Reset() {
+	*x = FindStoredBlockResponse{}
+	mi := &file_salvora_v1_gateway_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindStoredBlockResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindStoredBlockResponse) ProtoMessage() {}
+
+func (x *FindStoredBlockResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_salvora_v1_gateway_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindStoredBlockResponse.ProtoReflect.Descriptor instead.
+func (*FindStoredBlockResponse) Descriptor() ([]byte, []int) {
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FindStoredBlockResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
 type GetGatewayStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -629,7 +726,7 @@ type GetGatewayStatusRequest struct {
 
 func (x *GetGatewayStatusRequest) Reset() {
 	*x = GetGatewayStatusRequest{}
-	mi := &file_salvora_v1_gateway_proto_msgTypes[7]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +738,7 @@ func (x *GetGatewayStatusRequest) String() string {
 func (*GetGatewayStatusRequest) ProtoMessage() {}
 
 func (x *GetGatewayStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_gateway_proto_msgTypes[7]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,10 +751,10 @@ func (x *GetGatewayStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGatewayStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetGatewayStatusRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{7}
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{9}
 }
 
-// LoadSample summarizes the final blocks of one interval of block time.
+// LoadSample summarizes the blocks that became final in 3 seconds of root time.
 type LoadSample struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	StartMs            uint64                 `protobuf:"varint,1,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
@@ -671,7 +768,7 @@ type LoadSample struct {
 
 func (x *LoadSample) Reset() {
 	*x = LoadSample{}
-	mi := &file_salvora_v1_gateway_proto_msgTypes[8]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +780,7 @@ func (x *LoadSample) String() string {
 func (*LoadSample) ProtoMessage() {}
 
 func (x *LoadSample) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_gateway_proto_msgTypes[8]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +793,7 @@ func (x *LoadSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadSample.ProtoReflect.Descriptor instead.
 func (*LoadSample) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{8}
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LoadSample) GetStartMs() uint64 {
@@ -734,7 +831,8 @@ type GetGatewayStatusResponse struct {
 	// The age of the newest stored block of the shard that is furthest behind.
 	LagMs     uint64 `protobuf:"varint,2,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	DiskBytes uint64 `protobuf:"varint,3,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
-	// Of at most 10 minutes since the gateway started, oldest first.
+	// Of at most 10 minutes since the gateway started, oldest first. An interval is left out if some shard's
+	// blocks did not arrive throughout it.
 	Samples       []*LoadSample `protobuf:"bytes,4,rep,name=samples,proto3" json:"samples,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -742,7 +840,7 @@ type GetGatewayStatusResponse struct {
 
 func (x *GetGatewayStatusResponse) Reset() {
 	*x = GetGatewayStatusResponse{}
-	mi := &file_salvora_v1_gateway_proto_msgTypes[9]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +852,7 @@ func (x *GetGatewayStatusResponse) String() string {
 func (*GetGatewayStatusResponse) ProtoMessage() {}
 
 func (x *GetGatewayStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_gateway_proto_msgTypes[9]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +865,7 @@ func (x *GetGatewayStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGatewayStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetGatewayStatusResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{9}
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetGatewayStatusResponse) GetCursor() string {
@@ -856,7 +954,13 @@ const file_salvora_v1_gateway_proto_rawDesc = "" +
 	"\x15WatchPaymentsResponse\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.salvora.v1.PaymentEventR\x06events\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x121\n" +
-	"\apayouts\x18\x03 \x03(\v2\x17.salvora.v1.PayoutEventR\apayouts\"\x19\n" +
+	"\apayouts\x18\x03 \x03(\v2\x17.salvora.v1.PayoutEventR\apayouts\"M\n" +
+	"\x16FindStoredBlockRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
+	"\n" +
+	"max_height\x18\x02 \x01(\x04R\tmaxHeight\"1\n" +
+	"\x17FindStoredBlockResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\"\x19\n" +
 	"\x17GetGatewayStatusRequest\"\x93\x01\n" +
 	"\n" +
 	"LoadSample\x12\x19\n" +
@@ -869,12 +973,13 @@ const file_salvora_v1_gateway_proto_rawDesc = "" +
 	"\x06lag_ms\x18\x02 \x01(\x04R\x05lagMs\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\x03 \x01(\x04R\tdiskBytes\x120\n" +
-	"\asamples\x18\x04 \x03(\v2\x16.salvora.v1.LoadSampleR\asamples2\x9e\x02\n" +
+	"\asamples\x18\x04 \x03(\v2\x16.salvora.v1.LoadSampleR\asamples2\xff\x02\n" +
 	"\x0eGatewayService\x12P\n" +
 	"\n" +
 	"GetHistory\x12\x1d.salvora.v1.GetHistoryRequest\x1a\x1e.salvora.v1.GetHistoryResponse\"\x03\x90\x02\x01\x12V\n" +
 	"\rWatchPayments\x12 .salvora.v1.WatchPaymentsRequest\x1a!.salvora.v1.WatchPaymentsResponse0\x01\x12b\n" +
-	"\x10GetGatewayStatus\x12#.salvora.v1.GetGatewayStatusRequest\x1a$.salvora.v1.GetGatewayStatusResponse\"\x03\x90\x02\x01B7Z5github.com/salvora/salvora/proto/salvora/v1;salvorav1b\x06proto3"
+	"\x10GetGatewayStatus\x12#.salvora.v1.GetGatewayStatusRequest\x1a$.salvora.v1.GetGatewayStatusResponse\"\x03\x90\x02\x01\x12_\n" +
+	"\x0fFindStoredBlock\x12\".salvora.v1.FindStoredBlockRequest\x1a#.salvora.v1.FindStoredBlockResponse\"\x03\x90\x02\x01B7Z5github.com/salvora/salvora/proto/salvora/v1;salvorav1b\x06proto3"
 
 var (
 	file_salvora_v1_gateway_proto_rawDescOnce sync.Once
@@ -888,7 +993,7 @@ func file_salvora_v1_gateway_proto_rawDescGZIP() []byte {
 	return file_salvora_v1_gateway_proto_rawDescData
 }
 
-var file_salvora_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_salvora_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_salvora_v1_gateway_proto_goTypes = []any{
 	(*PaymentEvent)(nil),             // 0: salvora.v1.PaymentEvent
 	(*PayoutEvent)(nil),              // 1: salvora.v1.PayoutEvent
@@ -897,28 +1002,32 @@ var file_salvora_v1_gateway_proto_goTypes = []any{
 	(*GetHistoryResponse)(nil),       // 4: salvora.v1.GetHistoryResponse
 	(*WatchPaymentsRequest)(nil),     // 5: salvora.v1.WatchPaymentsRequest
 	(*WatchPaymentsResponse)(nil),    // 6: salvora.v1.WatchPaymentsResponse
-	(*GetGatewayStatusRequest)(nil),  // 7: salvora.v1.GetGatewayStatusRequest
-	(*LoadSample)(nil),               // 8: salvora.v1.LoadSample
-	(*GetGatewayStatusResponse)(nil), // 9: salvora.v1.GetGatewayStatusResponse
-	(*Transfer)(nil),                 // 10: salvora.v1.Transfer
-	(Status)(0),                      // 11: salvora.v1.Status
+	(*FindStoredBlockRequest)(nil),   // 7: salvora.v1.FindStoredBlockRequest
+	(*FindStoredBlockResponse)(nil),  // 8: salvora.v1.FindStoredBlockResponse
+	(*GetGatewayStatusRequest)(nil),  // 9: salvora.v1.GetGatewayStatusRequest
+	(*LoadSample)(nil),               // 10: salvora.v1.LoadSample
+	(*GetGatewayStatusResponse)(nil), // 11: salvora.v1.GetGatewayStatusResponse
+	(*Transfer)(nil),                 // 12: salvora.v1.Transfer
+	(Status)(0),                      // 13: salvora.v1.Status
 }
 var file_salvora_v1_gateway_proto_depIdxs = []int32{
-	10, // 0: salvora.v1.PaymentEvent.transfer:type_name -> salvora.v1.Transfer
-	11, // 1: salvora.v1.PaymentEvent.status:type_name -> salvora.v1.Status
+	12, // 0: salvora.v1.PaymentEvent.transfer:type_name -> salvora.v1.Transfer
+	13, // 1: salvora.v1.PaymentEvent.status:type_name -> salvora.v1.Status
 	0,  // 2: salvora.v1.GetHistoryResponse.events:type_name -> salvora.v1.PaymentEvent
 	1,  // 3: salvora.v1.GetHistoryResponse.payouts:type_name -> salvora.v1.PayoutEvent
 	0,  // 4: salvora.v1.WatchPaymentsResponse.events:type_name -> salvora.v1.PaymentEvent
 	1,  // 5: salvora.v1.WatchPaymentsResponse.payouts:type_name -> salvora.v1.PayoutEvent
-	8,  // 6: salvora.v1.GetGatewayStatusResponse.samples:type_name -> salvora.v1.LoadSample
+	10, // 6: salvora.v1.GetGatewayStatusResponse.samples:type_name -> salvora.v1.LoadSample
 	3,  // 7: salvora.v1.GatewayService.GetHistory:input_type -> salvora.v1.GetHistoryRequest
 	5,  // 8: salvora.v1.GatewayService.WatchPayments:input_type -> salvora.v1.WatchPaymentsRequest
-	7,  // 9: salvora.v1.GatewayService.GetGatewayStatus:input_type -> salvora.v1.GetGatewayStatusRequest
-	4,  // 10: salvora.v1.GatewayService.GetHistory:output_type -> salvora.v1.GetHistoryResponse
-	6,  // 11: salvora.v1.GatewayService.WatchPayments:output_type -> salvora.v1.WatchPaymentsResponse
-	9,  // 12: salvora.v1.GatewayService.GetGatewayStatus:output_type -> salvora.v1.GetGatewayStatusResponse
-	10, // [10:13] is the sub-list for method output_type
-	7,  // [7:10] is the sub-list for method input_type
+	9,  // 9: salvora.v1.GatewayService.GetGatewayStatus:input_type -> salvora.v1.GetGatewayStatusRequest
+	7,  // 10: salvora.v1.GatewayService.FindStoredBlock:input_type -> salvora.v1.FindStoredBlockRequest
+	4,  // 11: salvora.v1.GatewayService.GetHistory:output_type -> salvora.v1.GetHistoryResponse
+	6,  // 12: salvora.v1.GatewayService.WatchPayments:output_type -> salvora.v1.WatchPaymentsResponse
+	11, // 13: salvora.v1.GatewayService.GetGatewayStatus:output_type -> salvora.v1.GetGatewayStatusResponse
+	8,  // 14: salvora.v1.GatewayService.FindStoredBlock:output_type -> salvora.v1.FindStoredBlockResponse
+	11, // [11:15] is the sub-list for method output_type
+	7,  // [7:11] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -940,7 +1049,7 @@ func file_salvora_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_salvora_v1_gateway_proto_rawDesc), len(file_salvora_v1_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -42,6 +42,9 @@ const (
 	// GatewayServiceGetGatewayStatusProcedure is the fully-qualified name of the GatewayService's
 	// GetGatewayStatus RPC.
 	GatewayServiceGetGatewayStatusProcedure = "/salvora.v1.GatewayService/GetGatewayStatus"
+	// GatewayServiceFindStoredBlockProcedure is the fully-qualified name of the GatewayService's
+	// FindStoredBlock RPC.
+	GatewayServiceFindStoredBlockProcedure = "/salvora.v1.GatewayService/FindStoredBlock"
 )
 
 // GatewayServiceClient is a client for the salvora.v1.GatewayService service.
@@ -52,6 +55,8 @@ type GatewayServiceClient interface {
 	WatchPayments(context.Context, *v1.WatchPaymentsRequest) (*connect.ServerStreamForClient[v1.WatchPaymentsResponse], error)
 	// GetGatewayStatus returns the gateway's progress and the network's recent load, without proof.
 	GetGatewayStatus(context.Context, *v1.GetGatewayStatusRequest) (*v1.GetGatewayStatusResponse, error)
+	// FindStoredBlock tells another gateway where this one's blocks continue below a gap, without proof.
+	FindStoredBlock(context.Context, *v1.FindStoredBlockRequest) (*v1.FindStoredBlockResponse, error)
 }
 
 // NewGatewayServiceClient constructs a client for the salvora.v1.GatewayService service. By
@@ -85,6 +90,13 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		findStoredBlock: connect.NewClient[v1.FindStoredBlockRequest, v1.FindStoredBlockResponse](
+			httpClient,
+			baseURL+GatewayServiceFindStoredBlockProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("FindStoredBlock")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -93,6 +105,7 @@ type gatewayServiceClient struct {
 	getHistory       *connect.Client[v1.GetHistoryRequest, v1.GetHistoryResponse]
 	watchPayments    *connect.Client[v1.WatchPaymentsRequest, v1.WatchPaymentsResponse]
 	getGatewayStatus *connect.Client[v1.GetGatewayStatusRequest, v1.GetGatewayStatusResponse]
+	findStoredBlock  *connect.Client[v1.FindStoredBlockRequest, v1.FindStoredBlockResponse]
 }
 
 // GetHistory calls salvora.v1.GatewayService.GetHistory.
@@ -118,6 +131,15 @@ func (c *gatewayServiceClient) GetGatewayStatus(ctx context.Context, req *v1.Get
 	return nil, err
 }
 
+// FindStoredBlock calls salvora.v1.GatewayService.FindStoredBlock.
+func (c *gatewayServiceClient) FindStoredBlock(ctx context.Context, req *v1.FindStoredBlockRequest) (*v1.FindStoredBlockResponse, error) {
+	response, err := c.findStoredBlock.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GatewayServiceHandler is an implementation of the salvora.v1.GatewayService service.
 type GatewayServiceHandler interface {
 	// GetHistory returns one page of an account's transfers, newest first.
@@ -126,6 +148,8 @@ type GatewayServiceHandler interface {
 	WatchPayments(context.Context, *v1.WatchPaymentsRequest, *connect.ServerStream[v1.WatchPaymentsResponse]) error
 	// GetGatewayStatus returns the gateway's progress and the network's recent load, without proof.
 	GetGatewayStatus(context.Context, *v1.GetGatewayStatusRequest) (*v1.GetGatewayStatusResponse, error)
+	// FindStoredBlock tells another gateway where this one's blocks continue below a gap, without proof.
+	FindStoredBlock(context.Context, *v1.FindStoredBlockRequest) (*v1.FindStoredBlockResponse, error)
 }
 
 // NewGatewayServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -155,6 +179,13 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	gatewayServiceFindStoredBlockHandler := connect.NewUnaryHandlerSimple(
+		GatewayServiceFindStoredBlockProcedure,
+		svc.FindStoredBlock,
+		connect.WithSchema(gatewayServiceMethods.ByName("FindStoredBlock")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/salvora.v1.GatewayService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case GatewayServiceGetHistoryProcedure:
@@ -163,6 +194,8 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 			gatewayServiceWatchPaymentsHandler.ServeHTTP(w, r)
 		case GatewayServiceGetGatewayStatusProcedure:
 			gatewayServiceGetGatewayStatusHandler.ServeHTTP(w, r)
+		case GatewayServiceFindStoredBlockProcedure:
+			gatewayServiceFindStoredBlockHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -182,4 +215,8 @@ func (UnimplementedGatewayServiceHandler) WatchPayments(context.Context, *v1.Wat
 
 func (UnimplementedGatewayServiceHandler) GetGatewayStatus(context.Context, *v1.GetGatewayStatusRequest) (*v1.GetGatewayStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("salvora.v1.GatewayService.GetGatewayStatus is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) FindStoredBlock(context.Context, *v1.FindStoredBlockRequest) (*v1.FindStoredBlockResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("salvora.v1.GatewayService.FindStoredBlock is not implemented"))
 }

@@ -1,0 +1,35 @@
+package client
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
+	"github.com/salvora/salvora/protocol"
+)
+
+// FindStoredHeight returns the highest height of shard up to maxHeight that a gateway among Options.URLs claims
+// to store, or 0.
+func (c *Client) FindStoredHeight(ctx context.Context, shard protocol.ShardID, maxHeight protocol.Height) (height protocol.Height, err error) {
+	err = c.directory.runRead(ctx, c.directory.newEntryRead(func(ctx context.Context, node *endpoint) error {
+		service := salvorav1connect.NewGatewayServiceClient(node, node.url, connect.WithReadMaxBytes(protocol.MaxMessageSize))
+		response, err := service.FindStoredBlock(ctx, &salvorav1.FindStoredBlockRequest{Shard: uint32(shard), MaxHeight: uint64(maxHeight)})
+		height = min(protocol.Height(response.GetHeight()), maxHeight)
+		return err
+	}))
+	return height, err
+}
+
+// PollHeads is GetHeads without its wait for members of every committee, which a stalled committee prolongs.
+func (c *Client) PollHeads(ctx context.Context) (*Heads, error) { return c.readHeads(ctx, nil) }
+
+// GetFeedCursor is Client.GetFeedCursor, but is not before the blocks that the gateway has verified, if it answers.
+func (g *Gateway) GetFeedCursor(ctx context.Context, after ...protocol.Token) (protocol.FeedCursor, error) {
+	gatewayCtx, cancel := context.WithTimeout(ctx, g.client.directory.answerTimeout)
+	defer cancel()
+	// Verified heads raise the client's lowest root height. A wait for a stopped gateway would skip new payments.
+	_, _ = g.client.fetchHeads(gatewayCtx, g.node, 0, nil)
+	return g.client.GetFeedCursor(ctx, after...)
+}

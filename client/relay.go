@@ -1,0 +1,119 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/realtime"
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	maxRelayAttempts = 8
+	// maxRootLag is the number of root blocks by which a node may trail before other requests avoid it.
+	maxRootLag = 4
+)
+
+// NewRelay returns GetBalance, GetHeads and GetEpochTransitions for a proxy of LedgerService. It passes on a node's
+// answer only if that is not older than what the client has verified.
+func (c *Client) NewRelay() salvorav1connect.LedgerServiceHandler { return relay{client: c} }
+
+type relay struct {
+	salvorav1connect.UnimplementedLedgerServiceHandler
+	client *Client
+}
+
+func (r relay) GetBalance(ctx context.Context, request *salvorav1.GetBalanceRequest) (response *salvorav1.GetBalanceResponse, err error) {
+	minHeight := r.client.GetMinRootHeight()
+	err = r.runRead(ctx, func(node *endpoint) (err error) {
+		if response, err = node.getService().GetBalance(ctx, request); err != nil {
+			return err
+		}
+		var proof receipt.BalanceProof
+		if err := codec.Decode(response.GetProof(), &proof); err != nil {
+			return err
+		}
+		if err := r.client.verifier.verifyHeader(ctx, node, &proof.Final); err != nil {
+			return err
+		}
+		address, _ := protocol.ParseAddress(request.GetAddress()) // An honest node has refused an invalid one.
+		if balance, err := proof.Verify(address, nil); err != nil || balance.Amount.String() != response.GetBalance() {
+			return errors.Join(fmt.Errorf("%w of the balance", protocol.ErrInvalidProof), err)
+		}
+		return r.client.checkLag(node, &proof.Final, minHeight)
+	})
+	return response, err
+}
+
+func (r relay) GetHeads(ctx context.Context, request *salvorav1.GetHeadsRequest) (response *salvorav1.GetHeadsResponse, err error) {
+	minHeight := r.client.GetMinRootHeight()
+	err = r.runRead(ctx, func(node *endpoint) (err error) {
+		if response, err = node.getService().GetHeads(ctx, request); err != nil {
+			return err
+		}
+		heads, err := r.client.verifyHeads(ctx, node, response, nil)
+		if err != nil {
+			return err
+		}
+		return r.client.checkLag(node, heads.proofs[0], minHeight)
+	})
+	return response, err
+}
+
+func (r relay) GetEpochTransitions(
+	ctx context.Context, request *salvorav1.GetEpochTransitionsRequest,
+) (response *salvorav1.GetEpochTransitionsResponse, err error) {
+	isClosed := protocol.Epoch(request.GetFromEpoch()) < r.client.verifier.light.GetEpoch()
+	err = r.runRead(ctx, func(node *endpoint) (err error) {
+		if response, err = node.getService().GetEpochTransitions(ctx, request); err == nil && isClosed && len(response.GetTransitions()) == 0 {
+			err = fmt.Errorf("%w: the node has no transition from epoch %d", receipt.ErrBehind, request.GetFromEpoch())
+		}
+		return err
+	})
+	return response, err
+}
+
+// runRead moves on to other nodes while they fail, lag or refuse the read for load. Their other errors go to the caller.
+func (r relay) runRead(ctx context.Context, run func(*endpoint) error) error {
+	var node *endpoint
+	for attempt := 1; ; attempt++ {
+		node = r.client.directory.selectAny(node, time.Now())
+		err := run(node)
+		if err == nil {
+			return nil
+		}
+		if connect.IsWireError(err) {
+			if connect.CodeOf(err) != connect.CodeResourceExhausted || attempt >= maxRefusals {
+				return err
+			}
+		} else if !errors.Is(err, receipt.ErrBehind) && ctx.Err() == nil {
+			r.client.directory.penalize(node, conditionSlow, time.Now())
+		}
+		if attempt == maxRelayAttempts || !realtime.Sleep(ctx, computeRetryDelay(attempt-1)) {
+			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("unavailable: %s", node.describeError(err)))
+		}
+	}
+}
+
+// checkLag returns receipt.ErrBehind if node's verified proof is below minHeight.
+func (c *Client) checkLag(node *endpoint, proof *protocol.HeaderProof, minHeight protocol.RootHeight) error {
+	if proof.Root.Header.Height+maxRootLag < minHeight {
+		c.directory.penalize(node, conditionSlow, time.Now())
+	}
+	return receipt.CheckRootHeight(proof, minHeight)
+}
+
+type callerAddressKey struct{}
+
+// WithCallerAddress returns a context whose calls send address as X-Forwarded-For, for a proxy.
+func WithCallerAddress(ctx context.Context, address string) context.Context {
+	return context.WithValue(ctx, callerAddressKey{}, address)
+}

@@ -1,0 +1,61 @@
+package gateway
+
+import (
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"strings"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/service/api"
+	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
+)
+
+// newLedgerProxy serves LedgerService from validators. No read of the present is older than the gateway's blocks.
+func newLedgerProxy(ledger *client.Client, logger *slog.Logger) http.Handler {
+	mux, relay := http.NewServeMux(), api.NewLedgerHandler(ledger.NewRelay())
+	mux.Handle("/", newReverseProxy(ledger, logger))
+	for _, procedure := range []string{
+		salvorav1connect.LedgerServiceGetBalanceProcedure,
+		salvorav1connect.LedgerServiceGetHeadsProcedure,
+		salvorav1connect.LedgerServiceGetEpochTransitionsProcedure,
+	} {
+		mux.HandleFunc(procedure, func(writer http.ResponseWriter, request *http.Request) {
+			host, _, _ := net.SplitHostPort(request.RemoteAddr)
+			relay.ServeHTTP(writer, request.WithContext(client.WithCallerAddress(request.Context(), host)))
+		})
+	}
+	return mux
+}
+
+// rewriteRequest leaves the choice of a node to the transport.
+func rewriteRequest(request *httputil.ProxyRequest) {
+	request.SetXForwarded()
+	// An upgrade, such as curl's to HTTP/2, concerns only the caller's connection.
+	request.Out.Header.Del("Connection")
+	request.Out.Header.Del("Upgrade")
+	if request.In.ProtoMajor > 1 && request.Out.Body != nil {
+		// The transport ends its read of a stream by closing the body, which ReverseProxy's wrapper ignores.
+		request.Out.Body = request.In.Body
+	}
+}
+
+// newReverseProxy forwards calls unchanged. Their callers verify the answers, as they would a validator's.
+func newReverseProxy(ledger *client.Client, logger *slog.Logger) http.Handler {
+	return &httputil.ReverseProxy{
+		Rewrite:       rewriteRequest,
+		Transport:     ledger.NewForwarder(),
+		FlushInterval: -1,
+		ErrorLog:      slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		ErrorHandler:  api.WriteUnavailable,
+		ModifyResponse: func(response *http.Response) error {
+			// A validator must not be able to serve a page from the dashboard's origin.
+			response.Header.Set("Content-Security-Policy", "sandbox; default-src 'none'")
+			// The gateway sets its own, and browsers refuse duplicates.
+			maps.DeleteFunc(response.Header, func(name string, _ []string) bool { return strings.HasPrefix(name, "Access-Control-") })
+			return nil
+		},
+	}
+}

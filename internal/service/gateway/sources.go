@@ -1,0 +1,39 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/protocol"
+)
+
+// blockSource supplies verified blocks for a gap.
+type blockSource interface {
+	// downloadSegment returns some of the blocks from firstHeight to the parent of child. The error is
+	// client.ErrPruned only if the source has said that it lacks them.
+	downloadSegment(ctx context.Context, firstHeight protocol.Height, child *protocol.ShardHeader) (*protocol.Segment, error)
+}
+
+// archiveSource is the validators' archive, which deletes its oldest blocks first.
+type archiveSource struct{ *client.Client }
+
+func (s archiveSource) downloadSegment(ctx context.Context, _ protocol.Height, child *protocol.ShardHeader) (*protocol.Segment, error) {
+	return s.GetSegmentBefore(ctx, child)
+}
+
+// peerSource is another gateway, whose store can have gaps.
+type peerSource struct{ *client.Client }
+
+func (s peerSource) downloadSegment(ctx context.Context, firstHeight protocol.Height, child *protocol.ShardHeader) (*protocol.Segment, error) {
+	findCtx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	height, err := s.FindStoredHeight(findCtx, child.Shard, child.Height-1)
+	if err != nil {
+		return nil, fmt.Errorf("a peer may have the blocks; start it, or remove its --peer flag: %w", err)
+	}
+	if height < firstHeight {
+		return nil, client.ErrPruned
+	}
+	return s.GetSegment(ctx, protocol.SegmentQuery{Shard: child.Shard, Height: height})
+}
