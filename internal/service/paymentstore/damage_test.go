@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/protocol"
 )
@@ -57,9 +58,12 @@ func TestDamageLosesOnlyTheBlocksOfItsFile(t *testing.T) {
 			data[offset] ^= 1
 			assert.LessOrEqual(t, countLostBlocks(data), maxLostCounts[extension], "a flipped bit at offset %d of %s", offset, entry.Name())
 		}
-		if maxLostCounts[".log"] = fileBlockCount; !strings.HasPrefix(entry.Name(), manifestPrefix) {
-			clear(original[len(original)/2:])
-			assert.LessOrEqual(t, countLostBlocks(original), maxLostCounts[extension], "the zeroed half of %s", entry.Name())
+		clear(original[len(original)/2:])
+		maxLostCounts[".log"] = fileBlockCount
+		if lostCount := countLostBlocks(original); strings.HasPrefix(entry.Name(), manifestPrefix) {
+			knownbug.Expect(t, "N16", func(t testing.TB) { require.Zero(t, lostCount) })
+		} else {
+			assert.LessOrEqual(t, lostCount, maxLostCounts[extension], "the zeroed half of %s", entry.Name())
 		}
 	}
 }
