@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -59,7 +60,7 @@ func (s *service) GetHistory(ctx context.Context, request *salvorav1.GetHistoryR
 	if err != nil {
 		return nil, err
 	}
-	if page.IsWaiting && len(page.Events) == 0 {
+	if page.IsWaiting && (len(page.Events) == 0 || len(page.Events) < query.Limit && slices.ContainsFunc(page.Gaps, s.isDownloading)) {
 		return nil, newDownloadingError()
 	}
 	if page.ResumeCursor != nil && len(page.Events) == 0 {
@@ -102,6 +103,13 @@ func (s *service) prepareHistory(ctx context.Context, query *paymentstore.Query)
 		err = cmp.Or(err, ctx.Err())
 	}
 	return err
+}
+
+// isDownloading reports whether gap is before a stored block, and no download of it has failed. A history then
+// waits for a full page.
+func (s *service) isDownloading(gap paymentstore.Gap) bool {
+	height, _ := s.store.FindStoredHeight(gap.Shard, math.MaxUint64) // After an error, the short page is still correct.
+	return gap.LastHeight < height && s.backfillers[gap.Shard].getFailure(gap.LastHeight).count == 0
 }
 
 func newDownloadingError() error {

@@ -97,9 +97,9 @@ async function createHistory(subject, rowCount, createContent) {
       cursor = page.next_cursor;
       if (Number(page.opening_balance) > 0) notes.push(`Opening balance: ${formatInteger(page.opening_balance)}`);
     } catch (error) {
-      if (!(error instanceof GapError)) throw error;
-      notes.push(`This list may be incomplete (${error.message}).`);
-      cursor = error.resumeCursor;
+      if (!(error instanceof GapError) && remainingCount === rowCount) throw error;
+      notes.push(`This list may be incomplete (${describeError(error)}).`);
+      cursor = error instanceof GapError ? error.resumeCursor : "";
     }
   } while (cursor && remainingCount > 0);
   if (remainingCount === rowCount) notes.unshift("No final transfer was found.");
