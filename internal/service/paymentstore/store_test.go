@@ -244,6 +244,22 @@ func TestLongerRetentionTurnsPrunedBlocksIntoAGap(t *testing.T) {
 	}
 }
 
+func TestPageCrossesASlowLinkWithinTheWriteTimeout(t *testing.T) {
+	const maxByteCount = 5 * 384_000 / 8 // Half of the timeout at 384 kbit/s.
+	f := newFixture(t, 1)
+	for range 50 {
+		f.appendBlocks(0, 0, 4)
+	}
+	page, err := f.store.ReadPage(&Query{Cursor: protocol.NewGenesisCursor(shardCount), Limit: 1000})
+	require.NoError(t, err)
+	var byteCount int
+	for _, event := range page.Events {
+		byteCount += len(event.BlockProof) + len(event.TransferProof)
+	}
+	require.Less(t, byteCount, maxByteCount)
+	require.False(t, page.IsLast)
+}
+
 func TestFormat1DirectoryIsRefusedByName(t *testing.T) {
 	_, err := openStore(filepath.Join(newFixture(t, 1).store.Directory, databaseName), protocol.NetworkID{})
 	require.ErrorContains(t, err, "format 1")
