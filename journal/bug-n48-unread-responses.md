@@ -15,3 +15,5 @@ which flow control cannot block, only gets the deadline.
 
 **Tests.** `TestUnreadShortResponseEndsAfterTheTimeout`, `TestUnreadRefusalsOfOneClientAreBounded`. `blocked-response-memory.py`
 ends with 60 goroutines after 20,000 calls, as its control does.
+
+The gateway also serves its dashboard without holding the store open: see `bug-n55-gateway-streams.md`.
