@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/proposer"
@@ -160,4 +161,15 @@ func TestS23InadmissibleTransferBlocksNothingAndIsBusyAfterOneSecond(t *testing.
 	require.Empty(t, f.buildBlock(1))
 	require.Equal(t, map[protocol.TransferKey]ingress.BusyReason{transfers[0].Key(): ingress.BusyNotExecutable}, f.refusals)
 	require.False(t, f.queue.HasTransfers())
+}
+
+func TestQueueHoldsAtMostTwoFullBlocks(t *testing.T) {
+	const paymentRate, maxQueuedPayments = 10_000, 2 * protocol.MaxBlockPayments
+	f := newQueueFixture(t)
+	f.queue = ingress.NewQueue(ingress.QueueConfig{
+		Loop: f, Controller: proposer.NewController(&f.Chain.State.Parameters, &f.history, 0, paymentRate),
+		GetRoot: func() *rootchain.State { return f.Chain.State }, GetState: func() *ledger.State { return f.state },
+	})
+	f.forwardTransfers(slices.Repeat(f.listPayers(100), 200)...)
+	knownbug.Expect(t, "K12", func(t testing.TB) { require.LessOrEqual(t, f.queue.CountWaiting(), maxQueuedPayments) })
 }
