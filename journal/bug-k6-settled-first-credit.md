@@ -15,13 +15,15 @@ own root state for the newest.
 ## Fix
 
 S23 also defers a transfer whose account price depends on a staged credit. Waiving the price would let a faulty leader create
-free accounts with invented credits.
+free accounts with invented credits. A member refuses a payer without an account or fee only at a root block whose timestamp
+is not before the request's arrival.
 
 ## Cost
 
 Such a payment waits until the credit is decided. A faulty leader that stages invented credits for the payee can prolong that
-wait for its term.
+wait for its term. A refusal waits for the next root block, and longer by the lead of the member's clock. A member whose clock is
+behind by more than its lag can still refuse too early.
 
 ## Tests
 
-`TestS23StagedFirstCreditDefersTheAccountPrice`.
+`TestS23StagedFirstCreditDefersTheAccountPrice`, `TestLaggingMemberDoesNotRefuseTheSpendOfASettledCredit`.

@@ -168,7 +168,7 @@ func (a *admitter) admitIfReady(r *request) {
 		return
 	}
 	forwarder, entries := a.getForwarder(r.Shard), slices.Collect(r.listOpenEntries())
-	r.stage, r.admissionTime = stageAdmitted, a.Loop.Elapsed()
+	r.stage, r.admissionTime, r.admissionTimestamp, r.unfundedEntries = stageAdmitted, a.Loop.Elapsed(), a.Loop.Now(), nil
 	isPendingDue := r.ReportPending
 	for index := range state.PrefetchTransfers(listTransfers(entries)) {
 		switch e := entries[index]; {
@@ -204,10 +204,25 @@ func (a *admitter) admitTransfer(e *entry, state *ledger.State) bool {
 		a.reportBusy(e, BusyDestination)
 	case ledger.IsBusy(err) || errors.Is(err, ledger.ErrCreditUndecided):
 		e.isForwarded = true
-	case err != nil && state.Header().Height == root.GetHead(e.request.Shard).Height && state.IsOwner(e.Payer):
-		a.reportFailure(e, receipt.StatusRefused, err)
-	default:
+	case err == nil || state.Header().Height != root.GetHead(e.request.Shard).Height || !state.IsOwner(e.Payer):
 		e.isForwarded = true
+	case ledger.IsAwaitingCredit(err) && root.Timestamp < e.request.admissionTimestamp:
+		e.request.unfundedEntries = append(e.request.unfundedEntries, e)
+	default:
+		a.reportFailure(e, receipt.StatusRefused, err)
 	}
 	return e.isOpen
+}
+
+// recheckUnfunded judges r.unfundedEntries by the head at a root block that was proposed after r arrived. An earlier
+// one may lack a credit that had already settled, and a lagging node cannot tell.
+func (a *admitter) recheckUnfunded(r *request) {
+	if len(r.unfundedEntries) == 0 || r.stage != stageAdmitted || a.getRoot().Timestamp < r.admissionTimestamp {
+		return
+	}
+	if state, _ := a.View.GetCurrentState(r.Shard); state.Header().Height == a.getRoot().GetHead(r.Shard).Height {
+		entries := r.unfundedEntries
+		r.unfundedEntries, r.admissionTime = nil, a.Loop.Elapsed() // The wait does not count against the leader (L3).
+		a.getForwarder(r.Shard).addEntries(slices.DeleteFunc(entries, func(e *entry) bool { return !e.isOpen || !a.admitTransfer(e, state) }))
+	}
 }

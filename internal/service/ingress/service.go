@@ -185,6 +185,7 @@ func (s *Service) advanceRequests() {
 			if r.stage == stageWaiting {
 				s.admitter.admitIfReady(r)
 			}
+			s.admitter.recheckUnfunded(r)
 		case r.stream != nil:
 			s.router.routeRequest(r)
 		default:

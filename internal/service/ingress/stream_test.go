@@ -121,11 +121,13 @@ func TestS4NothingIsReportedBeforeTheRootBlock(t *testing.T) {
 func TestS11SubmitAfterTokenSpendsTheCredit(t *testing.T) {
 	querytest.RunOnBothNodes(t, func(_ *testing.T, f *querytest.Fixture, node *querytest.Node) {
 		newAccount := f.GetAccount(1, 100)
+		f.Shards[1].IsFrozen = true
 		credit := f.NewTransfer(f.Payer, newAccount, 9)
 		tokens := f.SubmitTransfers(node, credit).RequireStatuses(credit, receipt.StatusCommitted).Tokens
 		early, deferred := f.NewTransfer(newAccount, f.Payer, 9), f.NewTransfer(newAccount, f.Payer, 9)
 		stream := f.SubmitTransfers(node, early).AddTransfers(tokens, deferred)
 		stream.RequireStatuses(early, receipt.StatusRefused)
+		f.Shards[1].IsFrozen = false
 		stream.RequireSettled(deferred)
 
 		expiring := f.NewTransfer(f.Payer, f.Payee, 1, querytest.SetValidity(time.Second))

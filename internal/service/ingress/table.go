@@ -42,7 +42,10 @@ type request struct {
 	entries             []*entry
 	reservation         *bounded.Reservation
 	unfinishedCount     int
-	isAccepted          bool // The requester has been told StatusPending.
+
+	admissionTimestamp protocol.Timestamp
+	unfundedEntries    []*entry // Until a root block from admissionTimestamp on.
+	isAccepted         bool     // The requester has been told StatusPending.
 }
 
 // isUnattended reports whether this node must resend the transfers of r after a refusal, because their client has
