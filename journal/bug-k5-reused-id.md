@@ -4,28 +4,45 @@ Known from the journal.
 
 ## Symptom
 
-A second body, signed while the first was valid, was only `refused`. Resent as the manual advises, it paid once the first
+A second body, signed while the first was valid, was only `refused`. Resent as the manual advised, it paid once the first
 outcome was pruned (`reused-id-pays-twice.py`).
 
 ## Cause
 
-An outcome stayed for 60 s after its `valid_until`, but a body can be valid for 120 s.
+An outcome stayed for 60 s after its `valid_until`, but a body can be valid for 120 s, and a refusal left no record.
 
 ## Fix
 
-An outcome stays for `MaxValidity` plus 1 s. Every body that was admissible at any time up to the first body's `valid_until`
-now gets a proven `conflict`, and expires before the outcome is pruned.
+1. An outcome stays for `MaxValidity` plus 1 s. Every body that was admissible at any time up to the first body's `valid_until`
+   gets a proven `conflict`, and expires before the outcome is pruned. That alone only moved the boundary: a body signed 1 s
+   later was refused and then paid.
+2. A block admits such a later body with the new result *conflict*. It pays the fee, and the replay record takes its
+   `valid_until`, so it expires first. The leaf in the outcome tree is that record, so the rules of `TransferProof` stay as they were.
+   The newer record supersedes the older one, which each pruning deletes no later. A slot import accepts such a record.
+3. A body that no block can admit while its id is in use is refused with `do not resend`, and the manual says so.
 
-Open: a body whose `valid_until` is 121 s or more after the first's is still a separate payment. After pruning, a used id and
-a fresh one meet the same state, so only a table without a bound could tell them apart. A body that arrives before pruning
-could be recorded in a block, but that needs a new kind of result in blocks and proofs; it was not attempted.
+The conflict costs a fee, because a payer could otherwise renew all its entries for ever, and fill blocks for free.
+
+## What cannot be fixed
+
+A body that reaches its first block after the record is pruned still pays. To refuse it, and no fresh id, the state must tell
+the used ids of a payer from all others. Released clients choose 128 random bits, and there are C(2^128, n) sets of n ids, so that takes
+over 64 bits for each transfer ever made: 41 GB a day at 60,000/s, without end, against the promise that memory levels off. A
+filter with less memory refuses fresh ids, more with every day. An accumulator only moves the set to whoever makes the proofs.
+Ids that contain a time or a counter would need no memory, but would invalidate the transfers of every released client.
+
+A `valid_until` that is too far ahead is the same case, because recording it would let a payer choose the lifetime of an entry.
+A body whose fee is not covered could be recorded only for free.
 
 ## Cost
 
 Computed, not measured: with the default validity an entry lives 151 s instead of 90 s, plus a sweep. The replay table grows by up to
 two thirds, and its bound from about 6.5 to 8.5 million entries. A slot reaches the 1 MiB limit for moves at a rate up to two
-fifths lower. Two unit tests that wait for pruning wait 256 blocks longer.
+fifths lower. A feed lists a recorded conflict as a rejection with its fee.
 
 ## Tests
 
-`TestS7BodiesWithOverlappingValidityHaveOneOutcome`. `TestIDReusedAfterExpiryHasOneOutcome` is expected to fail.
+`TestS7BodyThatMeetsTheOutcomeOfItsIDNeverPays`, `TestS7ConflictPaysOnlyItsFeeAndKeepsTheFirstOutcome`,
+`TestS7ConflictDuringASlotMoveReachesTheDestination`, `TestMergeOfSupersededEntriesReportsNoLoad` and
+`TestS7BodyThatOutlivesTheOtherOutcomeIsRecordedAsAConflict`. `TestIDReusedAfterPruningHasOneOutcome` is expected to fail.
+[Changed tests](changed-tests.md) lists those that wait longer for pruning.

@@ -16,7 +16,7 @@ own root state for the newest.
 
 S23 also defers a transfer whose account price depends on a staged credit. Waiving the price would let a faulty leader create
 free accounts with invented credits. A member refuses a payer without an account or fee only at a root block whose timestamp
-is not before the request's arrival.
+is not before the request's arrival, and reports no `PENDING` until then.
 
 ## Cost
 
@@ -26,4 +26,5 @@ behind by more than its lag can still refuse too early.
 
 ## Tests
 
-`TestS23StagedFirstCreditDefersTheAccountPrice`, `TestLaggingMemberDoesNotRefuseTheSpendOfASettledCredit`.
+`TestS23StagedFirstCreditDefersTheAccountPrice`, `TestLaggingMemberDoesNotRefuseTheSpendOfASettledCredit`,
+`TestUnknownPayerIsRefusedWithoutBeingPending`.

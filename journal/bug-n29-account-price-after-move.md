@@ -22,4 +22,4 @@ checker follows the same rule. A payer whose own slot moves pays by what its new
 
 ## Tests
 
-`TestPayeeStaysKnownToEveryShardThatHasOwnedItsAccount`.
+`TestPayeeStaysKnownToEveryShardThatHasOwnedItsAccount`, which fails without `recordDepartingAccounts`.

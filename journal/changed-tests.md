@@ -17,3 +17,17 @@ It required that a lying fifth lead at most 45% of the terms in each of three ru
 L2 bounds the expected share at 40%, and the system meets that. A run has only about 35 terms, so the old limit tested the draw. The test now pools
 twelve runs, the old three among them, and requires 36%. By the binomial distribution it detects a true share of 40% in about 95% of
 the cases, where the old one did in about 60%. That false delay reports gain terms at all belongs to K28.
+
+## Tests that depend on the lifetime of an outcome
+
+K5 raised `ReplayGraceTime` from 60 s to 121 s. These values follow from it:
+
+| Test | Change |
+|---|---|
+| `TestS7ClockJumpKeepsOutcomesForBothGracePeriods` | The bound on pruning was 512 blocks. It is now the exact one, a sweep after both grace periods: 613 blocks at 250 ms, and 257 at the two longer intervals. |
+| `TestUnknownReportedAsFailed` in `ingress` | It waits 6 sweeps instead of 4, and still requires `pruned`. |
+| `TestS7BodyThatOutlivesTheOtherOutcomeIsOnlyRefused` | The second `valid_until` is `ReplayGraceTime` later instead of 60 s. |
+| `prunedAge` in `client/lateoutcome_test.go` | `ReplayGraceTime` plus 50 s instead of 110 s. |
+
+For K6, `TestS11SubmitAfterTokenSpendsTheCredit` freezes the payee's shard until the early spend is refused. A refusal now waits
+for a root block, in which the credit would arrive.

@@ -14,10 +14,13 @@ type Result uint8
 const (
 	ResultCommitted Result = iota
 	ResultInsufficientFunds
+	// ResultConflict is the result of a body whose key has the Outcome of another body. It appears only in a
+	// ShardBody: its leaf and its replay record are that Outcome, with the later ValidUntil (S7).
+	ResultConflict
 )
 
 // Code implements codec.Value.
-func (r *Result) Code(c *codec.Codec) { codec.Enum(c, r, ResultInsufficientFunds) }
+func (r *Result) Code(c *codec.Codec) { codec.Enum(c, r, ResultConflict) }
 
 // String returns "committed" or the reason for the rejection.
 func (r Result) String() string {
@@ -26,6 +29,8 @@ func (r Result) String() string {
 		return "committed"
 	case ResultInsufficientFunds:
 		return "insufficient funds"
+	case ResultConflict:
+		return "the payer has used this id for a different transfer"
 	}
 	return fmt.Sprintf("Result(%d)", uint8(r))
 }
@@ -35,8 +40,8 @@ type Outcome struct {
 	Key             TransferKey
 	BodyHash        Hash // Tells which transfer executed, if the payer signed several with one id.
 	Result          Result
-	ValidUntil      Timestamp
-	DestinationMask uint64 // The union of GetDestinationBit of each credited shard but the payer's.
+	ValidUntil      Timestamp // Of that transfer, or of the latest one with ResultConflict.
+	DestinationMask uint64    // The union of GetDestinationBit of each credited shard but the payer's.
 }
 
 // GetDestinationBit returns the bit of shard in Outcome.DestinationMask. Shards that are equal modulo

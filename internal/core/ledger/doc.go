@@ -44,7 +44,8 @@
 //
 //   - Wrong network, no payee, a small-order payee, a zero amount or an overflowing total: The errors of
 //     Transfer.Validate.
-//   - The payer and id have an outcome, in the replay table or earlier in the block: ErrDuplicate.
+//   - The payer and id have an outcome earlier in the block, or one in the replay table that the transfer cannot
+//     outlive: ErrDuplicate.
 //   - valid_until is before block time: ErrExpired.
 //   - valid_until is over 120 s after block time: ErrValidityTooLong.
 //   - The payer has no account in this shard: ErrUnknownPayer.
@@ -67,15 +68,16 @@
 //
 // The block at height h sweeps the 32 slots from 32 * (h mod 128). For each one that the shard owns:
 //
-//	watermark  = min(sweep_time, block_time - 60 s)
+//	watermark  = min(sweep_time, block_time - 121 s)
 //	sweep_time = block_time
 //	delete the entries with valid_until <= watermark
 //
-// An entry therefore outlives its valid_until by at least 60 s and at least 128 blocks. MaxTransferRate bounds the
+// An entry therefore outlives its valid_until by at least 121 s and at least 128 blocks. MaxTransferRate bounds the
 // table, so nothing is evicted.
 //
-// The same signed bytes never execute twice. After its entry is pruned, the payer can sign a new transfer with the
-// same id and a later valid_until, and that is a separate payment.
+// The same signed bytes never execute twice. Another body with the key of an entry either expires before the entry is
+// pruned, or is admitted as a conflict: it pays only the fee, and the entry takes its valid_until. Only a body that
+// no block admits while the entry exists can later execute as a separate payment.
 //
 // # Credit streams (S8, S9)
 //

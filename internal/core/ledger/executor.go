@@ -116,6 +116,9 @@ func (e *executor) getResults() []protocol.Result {
 	for index := range e.transfers.outcomes {
 		results = append(results, e.transfers.outcomes[index].Result)
 	}
+	for _, c := range e.transfers.conflicts {
+		results[c.index] = protocol.ResultConflict
+	}
 	return results
 }
 
@@ -123,6 +126,9 @@ func (e *executor) getBodyHashes() []protocol.Hash {
 	hashes := make([]protocol.Hash, len(e.transfers.outcomes))
 	for index := range hashes {
 		hashes[index] = e.transfers.outcomes[index].BodyHash
+	}
+	for _, c := range e.transfers.conflicts {
+		hashes[c.index] = c.bodyHash
 	}
 	return hashes
 }

@@ -18,6 +18,18 @@ const (
 	slotsPerSweep   = protocol.SlotCount / ReplayGraceBlocks
 )
 
+// CanOutlive reports whether a body with validUntil can still be valid after outcome is pruned. A block records such a
+// body as protocol.ResultConflict, which keeps outcome until that body has expired too (S7).
+func CanOutlive(validUntil protocol.Timestamp, outcome *protocol.Outcome) bool {
+	return validUntil >= outcome.ValidUntil.Add(ReplayGraceTime)
+}
+
+// IsDecided reports whether the replay table holds the outcome of transfer, or another that excludes it for good.
+func (s *State) IsDecided(transfer *protocol.Transfer, key protocol.TransferKey) bool {
+	outcome, found := s.GetOutcome(transfer.Payer, key)
+	return found && !CanOutlive(transfer.ValidUntil, &outcome)
+}
+
 // sweepReplayTable prunes one run of slots, chosen by height, in a State under construction (S7).
 //
 // A slot's watermark rises at most to the block time of its previous sweep, ReplayGraceBlocks ago,

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
 	"github.com/salvora/salvora/internal/lab/knownbug"
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -56,9 +58,11 @@ func TestS7ClockJumpKeepsOutcomesForBothGracePeriods(t *testing.T) {
 				transfers = append(transfers, n.NewTransfer(payer, newAddress(1), 1))
 			}
 			unsent := newTransferBetween(n, 0, 0, 1)
+			// An entry goes at the first sweep of its slot after both grace periods.
+			maxBlockCount := max(int(ledger.ReplayGraceTime/(interval+ledgertest.RootInterval)), ledger.ReplayGraceBlocks) + ledger.ReplayGraceBlocks + 1
 			state, blocksAfterExpiry := n.CommitBlock(0, transfers...).State, 0
 			for state.CountRecords(protocol.TableReplay) > 0 {
-				require.Less(t, blocksAfterExpiry, 6*ledger.ReplayGraceBlocks, "entries are never pruned")
+				require.Less(t, blocksAfterExpiry, maxBlockCount, "entries are never pruned")
 				n.Root.AddBlock(interval)
 				state = n.CommitBlock(0).State
 				age := state.Header().Timestamp.Sub(unsent.ValidUntil)
@@ -102,25 +106,110 @@ func TestS7RateLimitBoundsTheReplayTableAndEvictsNothing(t *testing.T) {
 	require.NoError(t, n.States[0].CheckAdmission(n.Root, next))
 }
 
-// isAdmittedAfterReuse commits a transfer, signs another body with its id at delay after its valid_until, and
-// reports whether any later block admits that body.
-func isAdmittedAfterReuse(delay time.Duration) bool {
+// isPaidAfterReuse commits a transfer, signs another body with its id and the longest validity at delay after its
+// valid_until, and offers that body to every block from then on. It reports whether the body pays.
+func isPaidAfterReuse(delay time.Duration) bool {
 	n := ledgertest.NewNetwork(1, 1, 0)
 	first, second := newTransferBetween(n, 0, 0, 1), newTransferBetween(n, 0, 0, 1)
 	second.ID, second.ValidUntil = first.ID, first.ValidUntil.Add(delay+protocol.MaxValidity)
 	for n.CommitBlock(0, first); n.Root.Timestamp <= second.ValidUntil; n.Root.AddBlock(10 * time.Millisecond) {
-		if n.CommitBlock(0).State.CheckAdmission(n.Root, second) == nil {
+		execution, _ := n.States[0].Build(n.Root, ledger.Draft{Transfers: []*protocol.Transfer{second}})
+		if n.FinalizeBlock(execution); slices.Contains(execution.Block.Body.Results, protocol.ResultCommitted) {
 			return true
 		}
 	}
 	return false
 }
 
-func TestS7BodiesWithOverlappingValidityHaveOneOutcome(t *testing.T) {
-	require.False(t, isAdmittedAfterReuse(0))
+func TestS7BodyThatMeetsTheOutcomeOfItsIDNeverPays(t *testing.T) {
+	for _, delay := range []time.Duration{0, time.Second, time.Minute, protocol.MaxValidity} {
+		require.False(t, isPaidAfterReuse(delay), "delay %v", delay)
+	}
 }
 
-func TestIDReusedAfterExpiryHasOneOutcome(t *testing.T) {
-	isAdmitted := isAdmittedAfterReuse(protocol.MaxValidity)
-	knownbug.Expect(t, "K5", func(t testing.TB) { require.False(t, isAdmitted) })
+func TestIDReusedAfterPruningHasOneOutcome(t *testing.T) {
+	isPaid := isPaidAfterReuse(2 * ledger.ReplayGraceTime)
+	knownbug.Expect(t, "K5", func(t testing.TB) { require.False(t, isPaid) })
+}
+
+// advanceToConflict moves block time past the valid_until of first, and returns a body with its id that outlives its outcome.
+func advanceToConflict(n *ledgertest.Network, first *protocol.Transfer) *protocol.Transfer {
+	second := new(*first)
+	second.ValidUntil = first.ValidUntil.Add(ledger.ReplayGraceTime)
+	n.Root.AddBlock(max(second.ValidUntil.Sub(n.Root.Timestamp)-protocol.MaxValidity, 0))
+	return second
+}
+
+func TestS7ConflictPaysOnlyItsFeeAndKeepsTheFirstOutcome(t *testing.T) {
+	const fee, amount = 3, 50
+	n := ledgertest.NewNetwork(2, 1, fee)
+	latest := newTransferBetween(n, 0, 1, amount)
+	first, expected := latest, n.CommitBlock(0, latest).Outcomes[0]
+	n.Root.Busy = map[protocol.ShardID]bool{1: true}
+	for count := range protocol.Amount(3) {
+		latest = advanceToConflict(n, latest)
+		execution := n.BuildBlock(0, latest)
+		require.Equal(t, []protocol.Result{protocol.ResultConflict}, execution.Block.Body.Results)
+		require.NoError(t, verifyBlock(n.States[0], n.Root, codec.Clone(execution.Block)))
+		require.Equal(t, n.States[0].Header().Sent, execution.Block.Header.Sent)
+		n.FinalizeBlock(execution)
+		for range 2 * ledger.ReplayGraceBlocks {
+			n.CommitBlock(0)
+		}
+		expected.ValidUntil = latest.ValidUntil
+		outcome, _ := getProvedOutcome(t, n.States[0], first)
+		require.Equal(t, &expected, outcome)
+		require.Equal(t, []protocol.Outcome{expected}, execution.Outcomes)
+		require.ErrorIs(t, n.States[0].CheckAdmission(n.Root, latest), ledger.ErrDuplicate)
+		requireBalance(t, n, first.Payer, initialBalance-amount-(count+2)*fee)
+	}
+	for range 3 * ledger.ReplayGraceBlocks {
+		n.Root.AddBlock(time.Minute)
+		n.CommitBlock(0)
+	}
+	require.Zero(t, n.States[0].CountRecords(protocol.TableReplay))
+}
+
+func TestS7ConflictDuringASlotMoveReachesTheDestination(t *testing.T) {
+	f := startMove(t)
+	first := f.NewTransfer(f.moved, f.moved.Address, 1)
+	f.CommitBlock(0, first)
+	f.commitSelfPayments(100) // The entry and its successor then stay in separate runs.
+	f.requireImport(protocol.ImportStaged)
+	second := advanceToConflict(f.Network, first)
+	f.finalizeVerified(f.BuildBlock(0, second))
+	f.freezeSlots()
+	f.requireImport(protocol.ImportSealed)
+	require.True(t, f.hasEqualDigests())
+	f.endMove(1)
+	f.finalizeVerified(f.BuildBlock(1))
+	outcome, _ := getProvedOutcome(t, f.States[1], first)
+	require.Equal(t, first.BodyHash(), outcome.BodyHash)
+	require.ErrorIs(t, f.States[1].CheckAdmission(f.Root, second), ledger.ErrDuplicate)
+}
+
+func TestMergeOfSupersededEntriesReportsNoLoad(t *testing.T) {
+	n := ledgertest.NewNetwork(1, 1, 0)
+	newTransfers := func(count int) (transfers []*protocol.Transfer) {
+		for range count {
+			transfers = append(transfers, newTransferBetween(n, 0, 0, 1))
+		}
+		return transfers
+	}
+	commitAndCount := func(transfers []*protocol.Transfer) int {
+		for range protocol.LoadReportPeriod {
+			for _, load := range n.CommitBlock(0, transfers...).Block.Header.Slots.Loads {
+				require.LessOrEqual(t, int(load.TransferCount), 32)
+			}
+			transfers = nil
+		}
+		return n.States[0].CountRecords(protocol.TableReplay)
+	}
+	transfers := newTransfers(32)
+	commitAndCount(transfers)
+	for index, first := range transfers {
+		transfers[index] = advanceToConflict(n, first)
+	}
+	require.Equal(t, 32+31, commitAndCount(transfers[:31]))
+	require.Equal(t, 32+16, commitAndCount(newTransfers(16)))
 }

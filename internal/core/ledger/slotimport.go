@@ -104,8 +104,8 @@ func checkImportedRecords(s *State, table protocol.Table, next *protocol.SlotImp
 			if !bytes.Equal(record, protocol.AppendSlotRecord(nil, expected)) {
 				return fmt.Errorf("record %x is not one of slot %d with owner %d", record, slot, expected.Owner)
 			}
-		case layout.IsInsertOnly:
-			if _, exists := s.tables[table].Get(key); exists {
+		case table == protocol.TableReplay: // Pruning an entry must not uncover the one that it has superseded.
+			if stored, exists := s.tables[table].Get(key); exists && protocol.GetReplayValidUntil(stored) >= protocol.GetReplayValidUntil(string(record)) {
 				return fmt.Errorf("key %x is already stored", key)
 			}
 		}

@@ -16,8 +16,9 @@ func sweepSlots(s *State, height protocol.Height, now protocol.Timestamp) []prot
 	measured := listMeasuredSlots(s, height)
 	var loads []protocol.SlotLoad
 	for _, slot := range measured {
-		if count := countReplayEntries(s, slot) - s.getSlotRecord(slot).ReplayCount; count > 0 {
-			loads = append(loads, protocol.SlotLoad{Slot: slot, TransferCount: count})
+		// The count falls if a merge drops the entries that conflicts have superseded.
+		if count, previousCount := countReplayEntries(s, slot), s.getSlotRecord(slot).ReplayCount; count > previousCount {
+			loads = append(loads, protocol.SlotLoad{Slot: slot, TransferCount: count - previousCount})
 		}
 	}
 	s.sweepReplayTable(height, now)

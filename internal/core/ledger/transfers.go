@@ -19,6 +19,7 @@ type transferSet struct {
 
 	keys           map[protocol.ReplayKey]struct{}
 	outcomes       []protocol.Outcome
+	conflicts      []conflict
 	replayRecords  []byte
 	payeeRecords   []byte
 	accountCharges []uint32
@@ -29,15 +30,21 @@ type transferSet struct {
 	addresses      []protocol.Address // the payer and payees of each transfer of one group
 }
 
+// conflict is a transfer with protocol.ResultConflict. Its entry in transferSet.outcomes describes another body.
+type conflict struct {
+	index    int
+	bodyHash protocol.Hash
+}
+
 // loadedTransfer is a transfer with its hashes and with what the parent state holds for it.
 type loadedTransfer struct {
 	*protocol.Transfer
-	key        protocol.TransferKey
-	bodyHash   protocol.Hash
-	replayKey  protocol.ReplayKey
-	hasOutcome bool
-	payer      *account
-	payees     []*account
+	key       protocol.TransferKey
+	bodyHash  protocol.Hash
+	replayKey protocol.ReplayKey
+	outcome   *protocol.Outcome // nil unless the replay table has key
+	payer     *account
+	payees    []*account
 }
 
 // resetTransfers prepares t, which may be the zero value, for a block. outcomes is empty, and its capacity is
@@ -108,7 +115,9 @@ func (t *transferSet) loadTransfers(loaded []loadedTransfer, transfers []*protoc
 	}
 	t.parent.tables[protocol.TableReplay].GetAll(keys[:len(transfers)], records[:])
 	for index := range transfers {
-		loaded[index].hasOutcome = records[index] != ""
+		if records[index] != "" {
+			loaded[index].outcome = new(protocol.ParseReplayRecord(loaded[index].key, records[index]))
+		}
 	}
 }
 
@@ -116,7 +125,6 @@ func (t *transferSet) loadTransfers(loaded []loadedTransfer, transfers []*protoc
 // nothing. view is nil for a block that Validate has accepted or that is final.
 func (t *transferSet) applyTransfer(view RootView, loaded *loadedTransfer) error {
 	transfer, payer := loaded.Transfer, loaded.payer
-	payerSlot := payer.key.Slot()
 	if err := t.checkTransfer(loaded); err != nil {
 		return err
 	}
@@ -131,14 +139,20 @@ func (t *transferSet) applyTransfer(view RootView, loaded *loadedTransfer) error
 	stagedCount := t.countStagedPayees(payer, newPayees)
 	switch canPayFee := exists && t.coversFee(balance, transfer); {
 	case !canPayFee && hasStaged && t.coversFee(stagedBalance, transfer),
-		(!isFunded || stagedCount > 0) && t.coversCost(stagedBalance, transfer, len(newPayees)-stagedCount):
+		loaded.outcome == nil && (!isFunded || stagedCount > 0) && t.coversCost(stagedBalance, transfer, len(newPayees)-stagedCount):
 		return ErrCreditUndecided
 	case !exists:
 		return fmt.Errorf("%w: %s in shard %d", ErrUnknownPayer, transfer.Payer, t.parent.header.Shard)
 	case !canPayFee:
 		return fmt.Errorf("%w: spendable balance is %d, fee is %d for each of %d payees", ErrFeeNotCovered, balance, feePerPayee, payeeCount)
 	}
-	fee := feePerPayee * payeeCount
+	if loaded.outcome != nil {
+		outcome := *loaded.outcome
+		outcome.ValidUntil = transfer.ValidUntil
+		t.conflicts = append(t.conflicts, conflict{len(t.outcomes), loaded.bodyHash})
+		t.recordOutcome(loaded, &outcome)
+		return nil
+	}
 	if err := t.checkPayees(view, loaded); err != nil {
 		return err
 	}
@@ -149,7 +163,6 @@ func (t *transferSet) applyTransfer(view RootView, loaded *loadedTransfer) error
 		Result:     protocol.ResultInsufficientFunds,
 		ValidUntil: transfer.ValidUntil,
 	}
-	t.balances.addDelta(payer, -fee)
 	if isFunded {
 		outcome.Result = protocol.ResultCommitted
 		t.chargeNewPayees(payer, newPayees)
@@ -165,12 +178,19 @@ func (t *transferSet) applyTransfer(view RootView, loaded *loadedTransfer) error
 			}
 		}
 	}
+	t.recordOutcome(loaded, &outcome)
+	return nil
+}
+
+// recordOutcome charges the fee of transfer, and adds outcome to the block and to the replay table.
+func (t *transferSet) recordOutcome(transfer *loadedTransfer, outcome *protocol.Outcome) {
+	fee := t.parent.config.Parameters.Fee * protocol.Amount(len(transfer.Payments))
+	t.balances.addDelta(transfer.payer, -fee)
 	t.fees += fee
 	t.paymentCount += len(transfer.Payments)
-	t.keys[loaded.replayKey] = struct{}{}
-	t.outcomes = append(t.outcomes, outcome)
-	t.replayRecords = protocol.AppendReplayRecord(t.replayRecords, payerSlot, &outcome)
-	return nil
+	t.keys[transfer.replayKey] = struct{}{}
+	t.outcomes = append(t.outcomes, *outcome)
+	t.replayRecords = protocol.AppendReplayRecord(t.replayRecords, transfer.payer.key.Slot(), outcome)
 }
 
 func (t *transferSet) coversFee(balance protocol.Amount, transfer *protocol.Transfer) bool {
@@ -189,7 +209,7 @@ func (t *transferSet) checkTransfer(transfer *loadedTransfer) error {
 	if err := transfer.Validate(t.parent.config.Network); err != nil {
 		return err
 	}
-	if transfer.hasOutcome {
+	if transfer.outcome != nil && !CanOutlive(transfer.ValidUntil, transfer.outcome) {
 		return ErrDuplicate
 	}
 	_, isInBlock := t.keys[transfer.replayKey]

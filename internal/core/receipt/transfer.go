@@ -29,7 +29,7 @@ func NewSubject(transfer *protocol.Transfer) Subject {
 // CanExecuteAfter reports whether the subject can still execute once other, the outcome of a different
 // body with its key, has been pruned (S7).
 func (s *Subject) CanExecuteAfter(other *protocol.Outcome, blockTime protocol.Timestamp) bool {
-	return other.BodyHash != s.BodyHash && s.ValidUntil >= max(blockTime, other.ValidUntil.Add(ledger.ReplayGraceTime))
+	return other.BodyHash != s.BodyHash && s.ValidUntil >= blockTime && ledger.CanOutlive(s.ValidUntil, other)
 }
 
 // IsDecidedBy reports whether an outcome with the subject's key, in a block at blockTime, determines the
@@ -120,7 +120,11 @@ func classifyOutcome(final *protocol.HeaderProof, subject *Subject, outcome *pro
 		return Result{Status: StatusConflict, Reason: reason}
 	}
 	result := Result{Status: StatusCommitted, Tokens: protocol.GetTokens(final, outcome)}
-	if outcome.Result != protocol.ResultCommitted {
+	switch outcome.Result {
+	case protocol.ResultCommitted:
+	case protocol.ResultConflict:
+		result.Status, result.Reason = StatusConflict, outcome.Result.String()
+	default:
 		result.Status, result.Reason = StatusRejected, outcome.Result.String()
 	}
 	return result

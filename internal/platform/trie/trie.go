@@ -27,7 +27,8 @@ type Layout struct {
 	RecordSize    int // even, and at least 8
 	PartitionBits int
 	LeafCapacity  int // records in one leaf of a run's Merkle tree
-	// IsInsertOnly promises that no update repeats a stored key, so no merge is needed to reclaim space.
+	// IsInsertOnly promises that no merge is needed to reclaim space: an update repeats a stored key only if each
+	// DeleteFunc that selects the new record also selects the old one.
 	IsInsertOnly bool
 	// HasUnboundedMerges makes an insert-only layout seal no run. Only the roots of format 1 need it.
 	HasUnboundedMerges bool

@@ -185,7 +185,7 @@ func (w *nodeWriter) filterPartition(n *node, prefix Prefix, shouldDelete func(s
 	}
 	groupSize := len(n.runs)
 	if w.sealsRuns() && n.count >= sealedRunRecords {
-		groupSize = 1 // No record supersedes another, and most runs stay unchanged.
+		groupSize = 1 // No deletion uncovers a superseded record, and most runs stay unchanged.
 	}
 	// The capacity keeps each run at its address until the writer has hashed it.
 	result := node{partition: n.partition, runs: make([]run, 0, len(n.runs)/groupSize)}

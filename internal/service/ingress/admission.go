@@ -20,7 +20,10 @@ const (
 	invalidSignatureCost = 10 * time.Millisecond
 )
 
-var errKeyPending = errors.New("a different transfer with this payer and id is pending")
+var (
+	errKeyPending = errors.New("a different transfer with this payer and id is pending")
+	errKeyUsed    = errors.New("do not resend: the payer and id already have an outcome")
+)
 
 // admitter takes the requests for the shards that this node serves from stageVerifying to stageAdmitted.
 type admitter struct {
@@ -151,7 +154,7 @@ func (a *admitter) shedLoad(r *request) {
 		case a.isLimited(r.peer):
 			a.reportBusy(e, BusyNodeFull)
 		case reason != NotBusy:
-			if _, hasOutcome := state.GetOutcome(e.Payer, e.Key); !hasOutcome && e.ValidUntil >= final.Header.Timestamp {
+			if !state.IsDecided(e.transfer, e.Key) && e.ValidUntil >= final.Header.Timestamp {
 				forwarder.refusedCount++
 				a.reportBusy(e, reason)
 			}
@@ -169,16 +172,13 @@ func (a *admitter) admitIfReady(r *request) {
 	}
 	forwarder, entries := a.getForwarder(r.Shard), slices.Collect(r.listOpenEntries())
 	r.stage, r.admissionTime, r.admissionTimestamp, r.unfundedEntries = stageAdmitted, a.Loop.Elapsed(), a.Loop.Now(), nil
-	isPendingDue := r.ReportPending
 	for index := range state.PrefetchTransfers(listTransfers(entries)) {
 		switch e := entries[index]; {
 		case r.stream == nil && a.getRoot().Slots.GetOwner(e.Payer) != r.Shard:
 			a.finishEntry(e) // The requester learns of the slot move from the root.
 		case a.prover.reportIfProvable(e, state, final):
-		case !r.WatchOnly && !a.admitTransfer(e, state):
-		case isPendingDue:
-			isPendingDue = false
-			a.reportEvent(e, nil, Event{Result: receipt.Result{Status: receipt.StatusPending}})
+		case r.WatchOnly || a.admitTransfer(e, state):
+			a.reportPending(e)
 		}
 	}
 	forwarder.addEntries(entries)
@@ -192,7 +192,7 @@ func isReflected(r *request, final *protocol.HeaderProof) bool {
 	return header.Slots.Version >= receipt.GetSlotVersion(after) && !slices.ContainsFunc(after, isAhead) || !slices.ContainsFunc(r.entries, isValid)
 }
 
-// admitTransfer reports whether e stays open. Only the head, with the payer's slot, can show that a transfer is
+// admitTransfer reports whether it has accepted e. Only the head, with the payer's slot, can show that a transfer is
 // inadmissible. An older state may lack the account, so the leader then decides.
 func (a *admitter) admitTransfer(e *entry, state *ledger.State) bool {
 	root := a.getRoot()
@@ -208,7 +208,11 @@ func (a *admitter) admitTransfer(e *entry, state *ledger.State) bool {
 		e.isForwarded = true
 	case ledger.IsAwaitingCredit(err) && root.Timestamp < e.request.admissionTimestamp:
 		e.request.unfundedEntries = append(e.request.unfundedEntries, e)
+		return false
 	default:
+		if _, isUsed := state.GetOutcome(e.Payer, e.Key); isUsed {
+			err = fmt.Errorf("%w, and no block can record the conflict: %w", errKeyUsed, err)
+		}
 		a.reportFailure(e, receipt.StatusRefused, err)
 	}
 	return e.isOpen
@@ -220,9 +224,17 @@ func (a *admitter) recheckUnfunded(r *request) {
 	if len(r.unfundedEntries) == 0 || r.stage != stageAdmitted || a.getRoot().Timestamp < r.admissionTimestamp {
 		return
 	}
-	if state, _ := a.View.GetCurrentState(r.Shard); state.Header().Height == a.getRoot().GetHead(r.Shard).Height {
-		entries := r.unfundedEntries
-		r.unfundedEntries, r.admissionTime = nil, a.Loop.Elapsed() // The wait does not count against the leader (L3).
-		a.getForwarder(r.Shard).addEntries(slices.DeleteFunc(entries, func(e *entry) bool { return !e.isOpen || !a.admitTransfer(e, state) }))
+	state, _ := a.View.GetCurrentState(r.Shard)
+	if header := state.Header(); header.Height != a.getRoot().GetHead(r.Shard).Height && header.Timestamp < r.admissionTimestamp {
+		return
 	}
+	entries := r.unfundedEntries
+	r.unfundedEntries = nil
+	for _, e := range entries {
+		if e.isOpen && a.admitTransfer(e, state) {
+			r.admissionTime = a.Loop.Elapsed() // The wait does not count against the leader (L3).
+			a.reportPending(e)
+		}
+	}
+	a.getForwarder(r.Shard).addEntries(entries)
 }

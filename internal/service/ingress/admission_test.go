@@ -2,8 +2,15 @@ package ingress_test
 
 import (
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/query/querytest"
+	"github.com/salvora/salvora/protocol"
 )
 
 func TestLaggingMemberDoesNotRefuseTheSpendOfASettledCredit(t *testing.T) {
@@ -21,4 +28,28 @@ func TestLaggingMemberDoesNotRefuseTheSpendOfASettledCredit(t *testing.T) {
 		f.Member.Service.ObserveRoot(update)
 	}
 	stream.RequireSettled(spend)
+}
+
+func TestUnknownPayerIsRefusedWithoutBeingPending(t *testing.T) {
+	querytest.RunOnBothNodes(t, func(_ *testing.T, f *querytest.Fixture, node *querytest.Node) {
+		transfer := f.NewTransfer(f.GetAccount(0, 100), f.Payee, 1)
+		f.OpenStream(node, ingress.StreamOptions{ReportPending: true}).AddTransfers(nil, transfer).RequireStatuses(transfer, receipt.StatusRefused)
+	})
+}
+
+func TestS7BodyThatOutlivesTheOtherOutcomeIsRecordedAsAConflict(t *testing.T) {
+	querytest.RunOnBothNodes(t, func(t *testing.T, f *querytest.Fixture, node *querytest.Node) {
+		first := f.NewTransfer(f.Payer, f.Payee, 1, querytest.SetValidity(time.Second))
+		f.SubmitTransfers(node, first).RequireSettled(first)
+		f.WaitUntil(func() bool { return f.Chain.State.Timestamp > first.ValidUntil.Add(2*time.Second) })
+		second := f.NewTransfer(f.Payer, f.Payee, 2, func(transfer *protocol.Transfer) {
+			transfer.ID, transfer.ValidUntil = first.ID, first.ValidUntil.Add(ledger.ReplayGraceTime)
+		})
+		for range 2 { // By the outcome tree, and then by the state.
+			f.SubmitTransfers(node, second).RequireStatuses(second, receipt.StatusConflict)
+		}
+		f.SubmitTransfers(node, first).RequireSettled(first)
+		outcome, _ := f.Shards[0].GetState().GetOutcome(first.Payer, first.Key())
+		require.Equal(t, second.ValidUntil, outcome.ValidUntil)
+	})
 }

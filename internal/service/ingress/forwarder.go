@@ -84,7 +84,7 @@ func (f *forwarder) isNeeded(e *entry) bool {
 func (f *forwarder) checkProposed(e *entry) bool {
 	if !e.isProposed && e.checkedVersion != f.proposedVersion && f.proposed.Header().Term >= f.getRoot().Shards[f.shard].Term.Number {
 		e.checkedVersion = f.proposedVersion
-		_, e.isProposed = f.proposed.GetOutcome(e.Payer, e.Key)
+		e.isProposed = f.proposed.IsDecided(e.transfer, e.Key)
 	}
 	return e.isProposed
 }

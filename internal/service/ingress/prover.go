@@ -42,7 +42,7 @@ func (p *prover) observeBlock(execution *ledger.Execution, final *protocol.Heade
 			if e.IsDecidedBy(outcome, final.Header.Timestamp) {
 				p.reportProof(e, final, &receipt.TransferProof{Outcome: *outcome, Path: execution.OutcomeTree.Prove(index)})
 			} else {
-				p.reportFailure(e, receipt.StatusRefused, ledger.ErrDuplicate)
+				p.reportFailure(e, receipt.StatusRefused, errKeyUsed)
 			}
 		}
 	}

@@ -230,6 +230,13 @@ func (env *environment) getRetryDelay(reason BusyReason) time.Duration {
 	return env.Parameters.BlockInterval
 }
 
+// reportPending tells the requester of e, once for each request, that this node has accepted it.
+func (t *table) reportPending(e *entry) {
+	if r := e.request; r.ReportPending && !r.isAccepted {
+		t.reportEvent(e, nil, Event{Result: receipt.Result{Status: receipt.StatusPending}})
+	}
+}
+
 func (t *table) reportBusy(e *entry, reason BusyReason) {
 	t.reportEvent(e, nil, Event{Result: receipt.Result{Status: receipt.StatusBusy, Reason: reason.String()}, BusyReason: reason})
 }
