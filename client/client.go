@@ -41,6 +41,9 @@ type Options struct {
 	URLs []string
 	// DisableDirect sends every request to an entry node, and none to a member of the owning committee.
 	DisableDirect bool
+	// AcceptFrozen lets a read return the newest state that any node proves, however old it is. By default it waits
+	// while that state is over 10 s old and does not advance, unless root members confirm a halt.
+	AcceptFrozen bool
 	// MaxPending bounds the unresolved transfers.
 	MaxPending int
 	// LocalAddress is the source of all connections, as in net.Dialer. By default the system selects it.
@@ -61,6 +64,7 @@ type Client struct {
 	pastVerifier *pastVerifier
 	segments     *segmentCache
 	survey       survey
+	freshness    freshness
 	cancel       context.CancelFunc
 }
 
@@ -94,6 +98,7 @@ func New(options Options) (*Client, error) {
 		network: checkpoint.Network, shardCount: shardCount,
 		genesis: genesis, initialCheckpoint: *checkpoint,
 		session: receipt.NewSession(shardCount), directory: nodes, cancel: cancel,
+		freshness: freshness{isDisabled: options.AcceptFrozen},
 	}
 	c.verifier = newVerifier(receipt.NewLightClient(crypto.NewBLS(), *checkpoint), c.session, nodes.observeEpoch)
 	c.pastVerifier, c.segments = newPastVerifier(c.verifier, *checkpoint), newSegmentCache(c)

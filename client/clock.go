@@ -43,6 +43,12 @@ func (n *networkClock) observeBlock(blockTime protocol.Timestamp) {
 	}
 }
 
+func (n *networkClock) getBlockTime() protocol.Timestamp {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.blockTime
+}
+
 // computeLead returns how far the local clock is ahead of the estimate, or false before the first block.
 func (n *networkClock) computeLead() (time.Duration, bool) {
 	n.mutex.Lock()

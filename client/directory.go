@@ -22,7 +22,8 @@ type directory struct {
 	httpClient    *http.Client
 	answerTimeout time.Duration
 	endpoints     []*endpoint // All entry nodes and validators.
-	validators    []*endpoint // By ValidatorID; nil without an API URL. Empty with DisableDirect.
+	founders      []*endpoint // By ValidatorID; nil without an API URL in the genesis.
+	validators    []*endpoint // Equals founders, but is empty with DisableDirect.
 
 	mutex        sync.Mutex
 	entries      pool
@@ -93,7 +94,7 @@ func newDirectory(ctx context.Context, options Options) (*directory, error) {
 	if len(d.entries.endpoints) == 0 {
 		return nil, errors.New("the URLs option is empty, and no validator in the genesis has an API URL")
 	}
-	if !options.DisableDirect {
+	if d.founders = validators; !options.DisableDirect {
 		d.validators = validators
 	}
 	return d, nil

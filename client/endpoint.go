@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/retry"
@@ -28,11 +29,12 @@ const (
 
 // endpoint is one node's API.
 type endpoint struct {
-	id          retry.NodeID // The index in directory.endpoints.
-	url         string       // Without credentials, so that errors can name it.
-	credentials *url.Userinfo
-	httpClient  *http.Client
-	getService  func() salvorav1connect.LedgerServiceClient
+	id             retry.NodeID // The index in directory.endpoints.
+	url            string       // Without credentials, so that errors can name it.
+	credentials    *url.Userinfo
+	httpClient     *http.Client
+	getService     func() salvorav1connect.LedgerServiceClient
+	livenessProbes singleflight.Group
 
 	// Guarded by directory.mutex.
 	penalty        condition

@@ -56,6 +56,7 @@ type pageVerifier struct {
 	cursor     protocol.FeedCursor   // Beyond the events so far.
 	header     *protocol.ShardHeader // Of the latest event.
 	rootHeight protocol.RootHeight   // At which header is final.
+	body       *protocol.ShardBody   // Of header, without its transfers; nil until an event has proved it.
 }
 
 func newPageVerifier(gateway *Gateway, address protocol.Address, cursor protocol.FeedCursor, isDescending bool) *pageVerifier {
@@ -69,7 +70,7 @@ type pageMessage interface {
 }
 
 func (v *pageVerifier) verifyPage(ctx context.Context, response pageMessage, nextCursor string) (_ *PaymentPage, err error) {
-	page, payouts := new(PaymentPage), newPageVerifier(v.gateway, v.address, v.cursor, v.isDescending)
+	page, payouts := new(PaymentPage), newPageVerifier(v.gateway, v.address, v.start, v.isDescending)
 	if page.Events, err = verifyEach(ctx, v, response.GetEvents(), v.verifyEvent); err != nil {
 		return nil, err
 	}
@@ -132,7 +133,7 @@ func (v *pageVerifier) verifyBlock(ctx context.Context, data []byte) (*protocol.
 	if err := v.gateway.client.pastVerifier.verifyHeader(ctx, v.gateway.node, &proof.Final); err != nil {
 		return nil, err
 	}
-	v.rootHeight = proof.Final.Root.Header.Height
+	v.rootHeight, v.body = proof.Final.Root.Header.Height, nil
 	return proof.VerifyAncestry()
 }
 
@@ -168,7 +169,7 @@ func (v *pageVerifier) verifyEvent(message *salvorav1.PaymentEvent) (PaymentEven
 	}
 	if parameters := &v.gateway.client.genesis.Parameters; transfer.Payer == v.address {
 		event.Fee = parameters.Fee * protocol.Amount(len(transfer.Payments))
-		if len(message.GetBodyProof()) > 0 {
+		if result == protocol.ResultCommitted {
 			body, err := v.verifyBody(message.GetBodyProof())
 			if err != nil {
 				return PaymentEvent{}, err
@@ -193,12 +194,23 @@ func (v *pageVerifier) verifyPayout(message *salvorav1.PayoutEvent) (PayoutEvent
 	return PayoutEvent{body.Payouts[index].Amount, v.header.Shard, offset, v.header.Timestamp}, v.advanceCursor(offset)
 }
 
+// verifyBody returns the body of header. data may be empty if an earlier event has proved it.
 func (v *pageVerifier) verifyBody(data []byte) (*protocol.ShardBody, error) {
+	if v.body != nil {
+		return v.body, nil
+	}
+	if len(data) == 0 {
+		return nil, fmt.Errorf("%w: body_proof of height %d is missing", protocol.ErrInvalidProof, v.header.Height)
+	}
 	var proof protocol.BodyProof
 	if err := codec.Decode(data, &proof); err != nil {
 		return nil, err
 	}
-	return &proof.Body, proof.VerifyInclusion(v.header)
+	if err := proof.VerifyInclusion(v.header); err != nil {
+		return nil, err
+	}
+	v.body = &proof.Body
+	return v.body, nil
 }
 
 // verifyOpeningBalance returns the balance of address at genesis, or nil without a proof.

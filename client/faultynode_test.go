@@ -28,11 +28,86 @@ func TestNewClientLeavesANodeThatReplaysAnOldEpoch(t *testing.T) {
 		func(context.Context, *salvorav1.GetHeadsRequest) (*salvorav1.GetHeadsResponse, error) {
 			return old, nil
 		})
+	status, err := f.newHonestService().GetNetworkStatus(f.ctx, &salvorav1.GetNetworkStatusRequest{})
+	require.NoError(t, err)
+	overrideUnary(f, salvorav1connect.LedgerServiceGetNetworkStatusProcedure,
+		func(context.Context, *salvorav1.GetNetworkStatusRequest) (*salvorav1.GetNetworkStatusResponse, error) {
+			return status, nil
+		})
 	f.Do(func(simulation *querytest.Network) { simulation.IsReshuffling = true })
 	f.waitUntil(func(simulation *querytest.Network) bool { return simulation.Chain.State.Epoch >= 2 })
-	state, err := f.newEntryClient(1, 0, 2).AwaitEpochState(f.ctx, func(*client.EpochState) (bool, error) { return true, nil })
+	for _, ids := range [][]protocol.ValidatorID{{0, 1, 2}, {1, 0, 2}, {1, 2, 0}} { // In one order, the first read goes to validator 0.
+		state, err := f.newEntryClient(ids...).AwaitEpochState(f.ctx, func(*client.EpochState) (bool, error) { return true, nil })
+		require.NoError(t, err)
+		require.NotZero(t, state.Epoch, "entry nodes %v", ids)
+	}
+}
+
+func TestEpochStatesShareOneDownloadOfTheTransitions(t *testing.T) {
+	f := newFixture(t, querytest.Options{})
+	f.Do(func(simulation *querytest.Network) { simulation.IsReshuffling = true })
+	f.waitUntil(func(simulation *querytest.Network) bool { return simulation.Chain.State.Epoch >= 1 })
+	var restartCount atomic.Int64
+	overrideUnary(f, salvorav1connect.LedgerServiceGetEpochTransitionsProcedure,
+		func(ctx context.Context, request *salvorav1.GetEpochTransitionsRequest) (*salvorav1.GetEpochTransitionsResponse, error) {
+			response, err := f.newHonestService().GetEpochTransitions(ctx, request)
+			if err == nil && request.GetFromEpoch() == 0 {
+				restartCount.Add(1)
+			}
+			return response, err
+		})
+	var initialCount int64
+	stateCount := 0
+	_, err := f.newEntryClient(0).AwaitEpochState(f.ctx, func(*client.EpochState) (bool, error) {
+		if stateCount++; stateCount == 1 {
+			initialCount = restartCount.Load()
+		}
+		return stateCount == 3, nil
+	})
 	require.NoError(t, err)
-	require.Positive(t, state.Epoch)
+	require.Equal(t, initialCount, restartCount.Load())
+}
+
+func TestBlockDownloadLeavesAFrozenNode(t *testing.T) {
+	f := newFixture(t, querytest.Options{})
+	old, err := f.newHonestService().GetFinalBlocks(f.ctx, &salvorav1.GetFinalBlocksRequest{FromHeight: 1})
+	require.NoError(t, err)
+	overrideUnary(f, salvorav1connect.LedgerServiceGetFinalBlocksProcedure,
+		func(context.Context, *salvorav1.GetFinalBlocksRequest) (*salvorav1.GetFinalBlocksResponse, error) {
+			return old, nil
+		})
+	paid, err := f.newEntryClient(1).Pay(f.ctx, f.payer, f.payee.Public(), 1)
+	require.NoError(t, err)
+	blocks, err := f.newEntryClient(0, 1).GetFinalBlocks(f.ctx, 0, paid.Height)
+	require.NoError(t, err)
+	require.NotEmpty(t, blocks)
+}
+
+func TestBlockDownloadLeavesASilentNodeBeforeItsBulkTimeout(t *testing.T) {
+	const bulkTimeout = 8 * time.Second
+	f := newFixture(t, querytest.Options{})
+	f.overrides.Store(salvorav1connect.LedgerServiceGetFinalBlocksProcedure, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		<-request.Context().Done()
+	}))
+	_, err := f.newEntryClient(0, 1).GetFinalBlocks(f.newTimeout(bulkTimeout), 0, 1)
+	require.NoError(t, err)
+}
+
+func TestArchiveReadNeedsMostNodesToDenyASegment(t *testing.T) {
+	f := newFixture(t, querytest.Options{})
+	var refusalCount atomic.Int64
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	overrideUnary(f, salvorav1connect.ArchiveServiceGetSegmentProcedure,
+		func(context.Context, *salvorav1.GetSegmentRequest) (*salvorav1.GetSegmentResponse, error) {
+			if refusalCount.Add(1) > 4 {
+				cancel()
+			}
+			return nil, connect.NewError(connect.CodeNotFound, errors.New("pruned"))
+		})
+	f.StopServer(1)
+	_, err := f.newEntryClient(0, 1).GetSegment(ctx, protocol.SegmentQuery{Height: 1})
+	require.ErrorIs(t, err, context.Canceled)
 }
 
 func TestOneNodeCannotEndAReadAsPruned(t *testing.T) {

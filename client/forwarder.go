@@ -38,7 +38,9 @@ func (f forwarder) sendRequest(node *endpoint, request *http.Request) (*http.Res
 	if err != nil {
 		return nil, err
 	}
-	forwarded := request.Clone(request.Context())
+	ctx, stopWatch := f.directory.watchLiveness(request.Context(), node)
+	defer stopWatch()
+	forwarded := request.Clone(ctx)
 	forwarded.URL, forwarded.Host = target, target.Host
 	node.setCredentials(forwarded)
 	if request.GetBody != nil {

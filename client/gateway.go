@@ -31,7 +31,7 @@ func (e *GapError) Error() string { return e.Reason }
 func (e *GapError) Unwrap() error { return ErrPruned }
 
 // Gateway reads histories and feeds from one gateway. It verifies each event, so the gateway cannot invent,
-// alter or repeat one. It can omit one, or its AccountPrice. Gateway is safe for concurrent use.
+// alter or repeat one. It can omit one. Gateway is safe for concurrent use.
 type Gateway struct {
 	client  *Client
 	node    *endpoint

@@ -38,10 +38,10 @@ func (c *Client) GetHeads(ctx context.Context, after ...protocol.Token) (heads *
 }
 
 func (c *Client) readHeads(ctx context.Context, after []protocol.Token) (heads *Heads, err error) {
-	err = c.runCurrentRead(ctx, c.directory.newRootRead(c.directory.selectAny, func(ctx context.Context, node *endpoint) (err error) {
+	err = c.runFreshRead(ctx, c.directory.newRootRead(c.directory.selectAny, func(ctx context.Context, node *endpoint) (err error) {
 		heads, err = c.fetchHeads(ctx, node, max(c.session.GetRootHeight(), receipt.GetRootHeight(after)), after)
 		return err
-	}))
+	}), func() protocol.Timestamp { return heads.proofs[0].Root.Header.Timestamp })
 	if err != nil {
 		return nil, fmt.Errorf("read the shard heads: %w", err)
 	}

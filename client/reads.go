@@ -24,7 +24,7 @@ func (c *Client) GetBalance(ctx context.Context, address protocol.Address, after
 		return Balance{}, err
 	}
 	var balance Balance
-	err := c.runCurrentRead(ctx, c.directory.newShardRead(c.GetShard(address), func(ctx context.Context, node *endpoint) error {
+	err := c.runFreshRead(ctx, c.directory.newShardRead(c.GetShard(address), func(ctx context.Context, node *endpoint) error {
 		attempt := receipt.NewRead(c.session, address, after...)
 		response, err := node.getService().GetBalance(ctx, &salvorav1.GetBalanceRequest{
 			Address:   address.String(),
@@ -43,7 +43,7 @@ func (c *Client) GetBalance(ctx context.Context, address protocol.Address, after
 		}
 		balance, err = attempt.AcceptProof(&proof)
 		return err
-	}))
+	}), func() protocol.Timestamp { return balance.Timestamp })
 	if err != nil {
 		return Balance{}, fmt.Errorf("read the balance of %s: %w", address, err)
 	}

@@ -23,17 +23,20 @@ const (
 )
 
 // NewRelay returns GetBalance, GetHeads and GetEpochTransitions for a proxy of LedgerService. It passes on a node's
-// answer only if that is not older than what the client has verified.
-func (c *Client) NewRelay() salvorav1connect.LedgerServiceHandler { return relay{client: c} }
+// answer only if that is not older than what the client has verified, and after storeRootHeight has accepted its root height.
+func (c *Client) NewRelay(storeRootHeight func(protocol.RootHeight) error) salvorav1connect.LedgerServiceHandler {
+	return relay{client: c, storeRootHeight: storeRootHeight}
+}
 
 type relay struct {
 	salvorav1connect.UnimplementedLedgerServiceHandler
-	client *Client
+	client          *Client
+	storeRootHeight func(protocol.RootHeight) error
 }
 
 func (r relay) GetBalance(ctx context.Context, request *salvorav1.GetBalanceRequest) (response *salvorav1.GetBalanceResponse, err error) {
 	minHeight := r.client.GetMinRootHeight()
-	err = r.runRead(ctx, func(node *endpoint) (err error) {
+	err = r.runRead(ctx, func(ctx context.Context, node *endpoint) (err error) {
 		if response, err = node.getService().GetBalance(ctx, request); err != nil {
 			return err
 		}
@@ -48,14 +51,14 @@ func (r relay) GetBalance(ctx context.Context, request *salvorav1.GetBalanceRequ
 		if balance, err := proof.Verify(address, nil); err != nil || balance.Amount.String() != response.GetBalance() {
 			return errors.Join(fmt.Errorf("%w of the balance", protocol.ErrInvalidProof), err)
 		}
-		return r.client.checkLag(node, &proof.Final, minHeight)
+		return r.acceptProof(node, &proof.Final, minHeight)
 	})
 	return response, err
 }
 
 func (r relay) GetHeads(ctx context.Context, request *salvorav1.GetHeadsRequest) (response *salvorav1.GetHeadsResponse, err error) {
 	minHeight := r.client.GetMinRootHeight()
-	err = r.runRead(ctx, func(node *endpoint) (err error) {
+	err = r.runRead(ctx, func(ctx context.Context, node *endpoint) (err error) {
 		if response, err = node.getService().GetHeads(ctx, request); err != nil {
 			return err
 		}
@@ -63,7 +66,7 @@ func (r relay) GetHeads(ctx context.Context, request *salvorav1.GetHeadsRequest)
 		if err != nil {
 			return err
 		}
-		return r.client.checkLag(node, heads.proofs[0], minHeight)
+		return r.acceptProof(node, heads.proofs[0], minHeight)
 	})
 	return response, err
 }
@@ -72,7 +75,7 @@ func (r relay) GetEpochTransitions(
 	ctx context.Context, request *salvorav1.GetEpochTransitionsRequest,
 ) (response *salvorav1.GetEpochTransitionsResponse, err error) {
 	isClosed := protocol.Epoch(request.GetFromEpoch()) < r.client.verifier.light.GetEpoch()
-	err = r.runRead(ctx, func(node *endpoint) (err error) {
+	err = r.runRead(ctx, func(ctx context.Context, node *endpoint) (err error) {
 		if response, err = node.getService().GetEpochTransitions(ctx, request); err == nil && isClosed && len(response.GetTransitions()) == 0 {
 			err = fmt.Errorf("%w: the node has no transition from epoch %d", receipt.ErrBehind, request.GetFromEpoch())
 		}
@@ -81,12 +84,21 @@ func (r relay) GetEpochTransitions(
 	return response, err
 }
 
+func (r relay) acceptProof(node *endpoint, proof *protocol.HeaderProof, minHeight protocol.RootHeight) error {
+	if err := r.client.checkLag(node, proof, minHeight); err != nil {
+		return err
+	}
+	return r.storeRootHeight(proof.Root.Header.Height)
+}
+
 // runRead moves on to other nodes while they fail, lag or refuse the read for load. Their other errors go to the caller.
-func (r relay) runRead(ctx context.Context, run func(*endpoint) error) error {
+func (r relay) runRead(ctx context.Context, run func(context.Context, *endpoint) error) error {
 	var node *endpoint
 	for attempt := 1; ; attempt++ {
 		node = r.client.directory.selectAny(node, time.Now())
-		err := run(node)
+		attemptCtx, stopWatch := r.client.directory.watchLiveness(ctx, node)
+		err := run(attemptCtx, node)
+		stopWatch()
 		if err == nil {
 			return nil
 		}

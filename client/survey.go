@@ -32,6 +32,9 @@ type survey struct {
 // GetMinRootHeight returns the highest root height that the client has verified. No later read is below it.
 func (c *Client) GetMinRootHeight() protocol.RootHeight { return c.session.GetRootHeight() }
 
+// RaiseMinRootHeight takes the height of a root block that is known to be final, such as GetMinRootHeight of an earlier Client.
+func (c *Client) RaiseMinRootHeight(height protocol.RootHeight) { c.session.RaiseRootHeight(height) }
+
 // runCurrentRead is runRead for a read of the present, whose attempts must refuse an answer below the session's root
 // height. If the answer is the client's first or is not recent, it surveys other nodes, and then repeats r.
 func (c *Client) runCurrentRead(ctx context.Context, r read) error {

@@ -148,7 +148,8 @@ func describeScore(root *rootchain.State, text string) *salvorav1.ValidatorDetai
 	return &salvorav1.ValidatorDetails{
 		Status: describeValidators(root)[id], Address: validator.Identity.String(), Bond: validator.Membership.Bond.String(),
 		TrustReason: root.ExplainTrust(id), CapacityReason: root.ExplainCapacity(id),
-		SampleCount: evidence.Samples, VoteCount: evidence.Votes, LedTermCount: evidence.LedTerms, FailedTermCount: evidence.FailedTerms,
+		SampleCount: evidence.Samples, VoteCount: evidence.Votes, ExcusedSampleCount: evidence.ExcusedSamples,
+		LedTermCount: evidence.LedTerms, FailedTermCount: evidence.FailedTerms,
 		SeatedEpochCount: uint32(evidence.RegisteredEpochs), WindowEpochCount: uint32(evidence.WindowEpochs),
 	}
 }

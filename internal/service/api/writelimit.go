@@ -1,9 +1,13 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"time"
 )
+
+// maxWriteBytes is the part of a response that a client must read within IOTimeout: about 210 kbit/s.
+const maxWriteBytes = 256 << 10
 
 // LimitUnreadResponses bounds the duration and the number of the responses of next that wait for their client outside
 // a class of calls, such as refusals. Beyond the client's share, it resets the stream instead.
@@ -20,7 +24,7 @@ func limitWriteTime(next http.Handler) http.Handler {
 // because the server would wait for flow control without a bound on the number of streams.
 func limitResponses(next http.Handler, acquireSlot func(remoteAddress string) (release func())) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		limited := &deadlineWriter{ResponseWriter: writer, controller: http.NewResponseController(writer)}
+		limited := &deadlineWriter{ResponseWriter: writer, ctx: request.Context(), controller: http.NewResponseController(writer)}
 		next.ServeHTTP(limited, request)
 		if request.ProtoMajor == 1 || !limited.hasBody {
 			limited.setDeadline() // For what the server writes after the handler has returned.
@@ -42,15 +46,28 @@ func limitResponses(next http.Handler, acquireSlot func(remoteAddress string) (r
 // Errors of the controller mean that the connection is closed, which the next Write reports.
 type deadlineWriter struct {
 	http.ResponseWriter
+	ctx              context.Context // Of the request.
 	controller       *http.ResponseController
 	hasBody          bool
 	hasUnflushedData bool
 }
 
+// Write renews the deadline after each maxWriteBytes, so that a large message crosses a slow link.
 func (w *deadlineWriter) Write(data []byte) (count int, err error) {
 	w.hasBody, w.hasUnflushedData = true, true
-	w.runWithDeadline(func() { count, err = w.ResponseWriter.Write(data) })
-	return count, err
+	for {
+		w.runWithDeadline(func() {
+			var partCount int
+			partCount, err = w.ResponseWriter.Write(data[count:min(count+maxWriteBytes, len(data))])
+			count += partCount
+		})
+		if err != nil || count == len(data) {
+			return count, err
+		}
+		if err := w.ctx.Err(); err != nil {
+			return count, err
+		}
+	}
 }
 
 func (w *deadlineWriter) Flush() {

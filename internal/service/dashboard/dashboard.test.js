@@ -117,7 +117,7 @@ test("shows amounts on a phone, fees, and the reason for a rejection", async (co
 
 test("explains a validator's score, and shows its rewards under its address", async () => {
   await submitQuery("3");
-  await result.getByText(/withheld work and a new seat lower it: \d+ votes on \d+ sample blocks/).waitFor();
+  await result.getByText(/withheld work and a new seat lower it: \d+ votes on \d+ sample blocks, \d+ missed while online and excused/).waitFor();
   await result.getByRole("link", { name: "sal1" }).click();
   await result.getByRole("row", { name: "reward" }).first().waitFor();
   assert.match(await result.innerText(), /Validator 3/);

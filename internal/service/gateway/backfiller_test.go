@@ -27,8 +27,9 @@ import (
 
 // historyFaults makes the validators deny blocks.
 type historyFaults struct {
-	floors        [shardCount]atomic.Uint64 // Below which the committees' block stores are pruned.
-	isArchiveLost atomic.Bool
+	floors             [shardCount]atomic.Uint64 // Below which the committees' block stores are pruned.
+	isArchiveLost      atomic.Bool
+	isShardUnavailable [shardCount]atomic.Bool // For GetFinalBlocks.
 }
 
 func (h *historyFaults) wrapHandler(_ protocol.ValidatorID, next http.Handler) http.Handler {
@@ -39,6 +40,10 @@ func (h *historyFaults) wrapHandler(_ protocol.ValidatorID, next http.Handler) h
 			body, err := io.ReadAll(request.Body)
 			isPruned = errors.Join(err, proto.Unmarshal(body, &message)) != nil || message.GetFromHeight() < h.floors[message.GetShard()].Load()
 			request.Body = io.NopCloser(bytes.NewReader(body))
+			if h.isShardUnavailable[message.GetShard()].Load() {
+				writer.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
 		}
 		if isPruned {
 			_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeNotFound, errors.New("pruned")))
@@ -113,6 +118,33 @@ func TestFeedGapFailsReadinessUntilAPeerFillsIt(t *testing.T) {
 	f.startGateway()
 	f.waitForReadiness(http.StatusOK, "ready")
 	f.requireFeed(f.url, protocol.NewGenesisCursor(shardCount), paid)
+}
+
+func TestPeerFillsTheBlocksBelowItsOwnGapAlthoughAnotherPeerIsSilent(t *testing.T) {
+	var faults historyFaults
+	f := newFixture(t, apitest.Options{WrapHandler: faults.wrapHandler})
+	faults.isArchiveLost.Store(true)
+	f.startGateway()
+	paid := f.payMerchant(1)
+	f.requireFeed(f.url, protocol.NewGenesisCursor(shardCount), paid)
+	f.stopGateway()
+	f.payMerchant(0) // Leaves blocks that no gateway stores.
+	f.payMerchant(0)
+	faults.floors[1].Store(uint64(f.getCursor()[1].GetHeight()))
+	f.startGateway()
+
+	listener, silentURL := f.openListener()
+	defer listener.Close()
+	f.directory, f.peerURLs = t.TempDir(), []string{silentURL, f.url}
+	f.startGateway()
+	err := f.newReader(f.url).WatchPayments(f.ctx, f.merchant, protocol.NewGenesisCursor(shardCount), func(page *client.PaymentPage) error {
+		if slices.Contains(listIDs(page), paid) {
+			return errFeedComplete
+		}
+		return nil
+	})
+	require.ErrorIs(t, err, errFeedComplete)
+	f.waitForReadiness(http.StatusServiceUnavailable, "remove its --peer flag")
 }
 
 func TestDamagedDatabaseIsSetAsideAndRepaired(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/service/api/apitest"
+	"github.com/salvora/salvora/internal/service/query/querytest"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 	"github.com/salvora/salvora/protocol"
@@ -168,4 +169,28 @@ func TestS10ClientRefusesAlteredFeed(t *testing.T) {
 		require.ErrorContains(t, err, test.expectedError)
 		require.Empty(t, ids)
 	}
+}
+
+func TestPageHoldsATransferBetweenTwoPayouts(t *testing.T) {
+	f := newFixture(t, apitest.Options{})
+	f.merchant = f.network.Genesis.Validators[0].Identity
+	addPayout := func(expected protocol.Amount) {
+		f.network.Do(func(simulation *querytest.Network) {
+			simulation.Chain.State.Validators[0].Membership.Owed, simulation.IsReshuffling = 7, true
+		})
+		for balance := (client.Balance{}); balance.Amount != expected; time.Sleep(20 * time.Millisecond) {
+			var err error
+			balance, err = f.ledger.GetBalance(f.ctx, f.merchant)
+			require.NoError(t, err)
+		}
+	}
+	addPayout(7)
+	paid := f.payMerchant(f.ledger.GetShard(f.merchant))
+	addPayout(19)
+	f.startGateway()
+	f.requireFeed(f.url, protocol.NewGenesisCursor(shardCount), paid)
+	page, err := f.newReader(f.url).GetHistory(f.ctx, f.merchant, f.getCursor(), 10)
+	require.NoError(t, err)
+	require.Len(t, page.Events, 1)
+	require.Len(t, page.Payouts, 2)
 }

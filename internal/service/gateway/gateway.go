@@ -8,6 +8,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,7 +53,8 @@ func Run(ctx context.Context, config Config, listener net.Listener) error {
 	g := &gateway{Config: config}
 	sourceURLs := append([][]string{config.URLs}, slices.Collect(slices.Chunk(config.PeerURLs, 1))...)
 	for index, urls := range sourceURLs {
-		source, err := client.New(client.Options{Genesis: config.Genesis, URLs: urls, DisableDirect: len(urls) > 0})
+		// A gateway serves its history during a halt. Its callers judge the age of each proof.
+		source, err := client.New(client.Options{Genesis: config.Genesis, URLs: urls, DisableDirect: len(urls) > 0, AcceptFrozen: true})
 		if err != nil {
 			return err
 		}
@@ -128,7 +130,7 @@ func (g *gateway) openStore(cause error) (*paymentstore.Store, <-chan error, err
 func (g *gateway) serveStore(ctx context.Context, store *paymentstore.Store, damage <-chan error, onServing func()) (err error) {
 	defer func() { err = errors.Join(err, store.Close()) }()
 	progress, err := store.GetProgress()
-	if err != nil {
+	if err := cmp.Or(err, g.restoreRootHeight(store)); err != nil {
 		return err
 	}
 	s := &service{
@@ -139,7 +141,7 @@ func (g *gateway) serveStore(ctx context.Context, store *paymentstore.Store, dam
 		s.backfillers = append(s.backfillers, &backfiller{config: &g.Config, sources: g.sources, store: store, pruner: p, shard: shard})
 	}
 	workers, ctx := errgroup.WithContext(ctx)
-	mux := api.NewGatewayMux(s, newLedgerProxy(s.ledger, g.Logger))
+	mux := api.NewGatewayMux(s, newLedgerProxy(s.ledger, store, g.Logger))
 	api.AddArchiveRoute(mux, len(progress.Cursor), s.fetchSegment)
 	mux.HandleFunc("GET /ready", s.serveReady)
 	defer g.handler.serveUntil(ctx, mux)()
@@ -153,7 +155,7 @@ func (g *gateway) serveStore(ctx context.Context, store *paymentstore.Store, dam
 		workers.Go(func() error { return s.backfillers[shard].fillGaps(ctx) })
 	}
 	workers.Go(func() error {
-		err := store.SalvageBlocks(ctx)
+		err := cmp.Or(store.SalvageBlocks(ctx), g.restoreRootHeight(store))
 		s.isSalvaged.Store(err == nil)
 		return err
 	})
@@ -167,6 +169,13 @@ func (g *gateway) serveStore(ctx context.Context, store *paymentstore.Store, dam
 	})
 	_ = workers.Wait()
 	return context.Cause(ctx)
+}
+
+// restoreRootHeight keeps the gateway's reads from being older than those of an earlier process.
+func (g *gateway) restoreRootHeight(store *paymentstore.Store) error {
+	height, err := store.GetRootHeight()
+	g.ledger.RaiseMinRootHeight(height)
+	return err
 }
 
 // drainingHandler keeps the store open while a handler runs: a closed http.Server does not wait for its handlers.

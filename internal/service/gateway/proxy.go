@@ -10,12 +10,14 @@ import (
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/service/api"
+	"github.com/salvora/salvora/internal/service/paymentstore"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 )
 
-// newLedgerProxy serves LedgerService from validators. No read of the present is older than the gateway's blocks.
-func newLedgerProxy(ledger *client.Client, logger *slog.Logger) http.Handler {
-	mux, relay := http.NewServeMux(), api.NewLedgerHandler(ledger.NewRelay())
+// newLedgerProxy serves LedgerService from validators. No read of the present is older than the gateway's blocks
+// or than its earlier answers, also after a restart.
+func newLedgerProxy(ledger *client.Client, store *paymentstore.Store, logger *slog.Logger) http.Handler {
+	mux, relay := http.NewServeMux(), api.NewLedgerHandler(ledger.NewRelay(store.RaiseRootHeight))
 	mux.Handle("/", newReverseProxy(ledger, logger))
 	for _, procedure := range []string{
 		salvorav1connect.LedgerServiceGetBalanceProcedure,

@@ -12,38 +12,105 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/service/api/apitest"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 	"github.com/salvora/salvora/protocol"
 )
 
-func TestGatewayPassesOnNoBalanceFromBeforeItsOwnBlocks(t *testing.T) {
-	var replayed atomic.Pointer[[]byte]
-	f := newFixture(t, apitest.Options{WrapHandler: func(_ protocol.ValidatorID, next http.Handler) http.Handler {
-		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if data := replayed.Load(); data != nil && request.URL.Path == salvorav1connect.LedgerServiceGetBalanceProcedure {
-				writer.Header().Set("Content-Type", "application/proto")
-				_, _ = writer.Write(*data)
-				return
-			}
+// recordedNetwork makes all validators repeat one answer to GetBalance, and refuse other calls if isCutOff.
+type recordedNetwork struct {
+	answer   atomic.Pointer[salvorav1.GetBalanceResponse]
+	isCutOff atomic.Bool
+}
+
+func (r *recordedNetwork) wrapHandler(_ protocol.ValidatorID, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch answer := r.answer.Load(); {
+		case answer != nil && request.URL.Path == salvorav1connect.LedgerServiceGetBalanceProcedure:
+			data, _ := proto.Marshal(answer)
+			writer.Header().Set("Content-Type", "application/proto")
+			_, _ = writer.Write(data)
+		case r.isCutOff.Load():
+			writer.WriteHeader(http.StatusBadGateway)
+		default:
 			next.ServeHTTP(writer, request)
-		})
-	}})
+		}
+	})
+}
+
+// fetchBalance reads the merchant's balance without a verifying client.
+func (f *fixture) fetchBalance(url string) (*salvorav1.GetBalanceResponse, error) {
+	return salvorav1connect.NewLedgerServiceClient(http.DefaultClient, url).GetBalance(f.ctx, &salvorav1.GetBalanceRequest{Address: f.merchant.String()})
+}
+
+func (f *fixture) requireBalanceIsBehind() {
+	f.t.Helper()
+	_, err := f.fetchBalance(f.url)
+	require.Equal(f.t, connect.CodeUnavailable, connect.CodeOf(err))
+	require.ErrorContains(f.t, err, "behind")
+}
+
+func TestGatewayPassesOnNoBalanceFromBeforeItsOwnBlocks(t *testing.T) {
+	var network recordedNetwork
+	f := newFixture(t, apitest.Options{WrapHandler: network.wrapHandler})
 	f.startGateway()
-	request := &salvorav1.GetBalanceRequest{Address: f.merchant.String()}
-	service := salvorav1connect.NewLedgerServiceClient(http.DefaultClient, f.url)
 	first := f.payMerchant(0)
-	old, err := service.GetBalance(f.ctx, request)
+	old, err := f.fetchBalance(f.network.GetURL(0))
 	require.NoError(t, err)
 	f.requireFeed(f.url, protocol.NewGenesisCursor(shardCount), first, f.payMerchant(0))
-	data, err := proto.Marshal(old)
+	network.answer.Store(old)
+	f.requireBalanceIsBehind()
+
+	network.isCutOff.Store(true)
+	f.stopGateway()
+	f.startGateway()
+	f.requireBalanceIsBehind()
+}
+
+func TestRestartedGatewayPassesOnNoBalanceFromBeforeItsLastAnswer(t *testing.T) {
+	var network recordedNetwork
+	f := newFixture(t, apitest.Options{WrapHandler: network.wrapHandler})
+	old, err := f.fetchBalance(f.network.GetURL(0))
 	require.NoError(t, err)
-	replayed.Store(&data)
-	_, err = service.GetBalance(f.ctx, request)
-	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
-	require.ErrorContains(t, err, "behind")
+	f.payMerchant(0)
+	recent, err := f.fetchBalance(f.network.GetURL(0))
+	require.NoError(t, err)
+	network.answer.Store(recent)
+	network.isCutOff.Store(true) // The gateway stores no block.
+	f.startGateway()
+	_, err = f.fetchBalance(f.url)
+	require.NoError(t, err)
+	f.waitForReadiness(http.StatusServiceUnavailable, "no stored block")
+
+	network.answer.Store(old)
+	f.stopGateway()
+	f.startGateway()
+	f.requireBalanceIsBehind()
+}
+
+func TestForwardedCallLeavesAPausedValidator(t *testing.T) {
+	for _, procedure := range []string{salvorav1connect.LedgerServiceGetGenesisProcedure, salvorav1connect.LedgerServiceGetHeadsProcedure} {
+		t.Run(procedure, func(t *testing.T) {
+			var pausedID atomic.Pointer[protocol.ValidatorID]
+			f := newFixture(t, apitest.Options{WrapHandler: func(id protocol.ValidatorID, next http.Handler) http.Handler {
+				return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+					if request.Header.Get("X-Forwarded-For") != "" {
+						pausedID.CompareAndSwap(nil, &id)
+					}
+					if paused := pausedID.Load(); paused != nil && *paused == id {
+						<-request.Context().Done()
+						return
+					}
+					next.ServeHTTP(writer, request)
+				})
+			}})
+			f.startGateway()
+			code, text := f.sendRequest(http.MethodPost, procedure, strings.NewReader("{}"))
+			require.Equal(t, http.StatusOK, code, text)
+			require.NotNil(t, pausedID.Load())
+		})
+	}
 }
 
 func TestForwardedCallHasThePasswordAndNoUpgrade(t *testing.T) {
@@ -87,15 +154,4 @@ func TestStreamEndsWhenTheValidatorEndsIt(t *testing.T) {
 	defer response.Body.Close()
 	_, err = io.ReadAll(response.Body)
 	require.NoError(t, err)
-}
-
-func TestFeedRefusesAPageThatOmitsAnEvent(t *testing.T) {
-	f := newFixture(t, apitest.Options{})
-	f.payMerchant(0)
-	url := f.startFaultyGateway(func(*salvorav1.WatchPaymentsRequest) (*salvorav1.WatchPaymentsResponse, error) {
-		cursor, err := f.ledger.GetFeedCursor(f.ctx)
-		return &salvorav1.WatchPaymentsResponse{Cursor: cursor.String()}, err
-	})
-	_, err := f.readFeed(url, protocol.NewGenesisCursor(shardCount))
-	knownbug.Expect(t, "K7", func(t testing.TB) { require.ErrorIs(t, err, protocol.ErrInvalidProof) })
 }

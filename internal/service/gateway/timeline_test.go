@@ -33,3 +33,38 @@ func TestTimelineListsOnlyCompleteSamples(t *testing.T) {
 	require.Equal(t, append(before, row{24, 100}, row{63, 100}), addSeconds(60, 67, 0, 1), "the root or the gateway has paused")
 	require.Equal(t, []row{{903, 100}}, addSeconds(900, 907, 0, 1))
 }
+
+func TestTimelineReportsTheSumTheWorstLatencyAndTheNewestEpoch(t *testing.T) {
+	const firstNumber = 1000
+	type row struct{ rate, p99Millis, epoch int }
+	line := newTimeline(2)
+	addBlock := func(shard protocol.ShardID, index int, values row) (rows []row) {
+		head := &protocol.HeaderProof{Header: protocol.ShardHeader{
+			Shard: shard, Epoch: protocol.Epoch(values.epoch),
+			TransferCount: uint32(values.rate * sampleSeconds), Load: protocol.ShardLoad{CommitP99Millis: uint32(values.p99Millis)},
+		}}
+		head.Root.Header.Timestamp = protocol.Timestamp((firstNumber + index) * sampleMillis)
+		line.addDownload(download{[]*protocol.ShardBlock{{Header: head.Header}}, head})
+		for _, s := range line.listSamples() {
+			rows = append(rows, row{int(s.GetTransfersPerSecond()), int(s.GetCommitP99Ms()), int(s.GetEpoch())})
+		}
+		return rows
+	}
+	require.Empty(t, line.listSamples())
+	require.Empty(t, addBlock(0, 0, row{}))
+	require.Empty(t, addBlock(1, 0, row{}))
+	require.Empty(t, addBlock(0, 1, row{10, 400, 1}))
+	require.Empty(t, addBlock(1, 1, row{5, 300, 1}))
+	require.Empty(t, addBlock(0, 2, row{0, 400, 2}))
+	require.Equal(t, []row{{15, 400, 1}}, addBlock(1, 2, row{7, 200, 1}))
+	addBlock(0, 3, row{1, 100, 2})
+	require.Equal(t, []row{{15, 400, 1}, {7, 200, 2}}, addBlock(1, 3, row{0, 0, 2}), "an idle leader's report does not count")
+
+	var rows []row
+	for index := 4; index <= maxSamples+2; index++ {
+		addBlock(0, index, row{})
+		rows = addBlock(1, index, row{})
+	}
+	require.Len(t, rows, maxSamples-1)
+	require.Equal(t, row{1, 100, 2}, rows[0], "older samples are overwritten")
+}

@@ -100,9 +100,10 @@ func loadPeerDirectory(ctx context.Context, config *Config, identity *Identity, 
 }
 
 func awaitRegistration(ctx context.Context, config *Config, identity *Identity, logger *slog.Logger) (*rootchain.State, error) {
-	ledgerClient, err := config.NewClient(identity.Genesis)
+	// A halted root may need this validator's vote to resume.
+	ledgerClient, err := client.New(client.Options{Genesis: identity.Genesis, URLs: config.BootstrapURLs, DisableDirect: true, AcceptFrozen: true})
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("bootstrap_urls: %w", err)
 	}
 	defer ledgerClient.Close()
 	address := protocol.Address(identity.Keys.Identity.Public())

@@ -39,15 +39,15 @@ func isDamage(err error) bool {
 	return pebble.IsCorruptionError(err) || errors.Is(err, pebble.ErrNotFound) || errors.Is(err, errUnreadableBlob) || errors.Is(err, syscall.EIO)
 }
 
-// checkManifest finds a flipped bit that Pebble would take for the end of an interrupted write.
+// checkManifest finds damage that Pebble would take for the end of an interrupted write.
 func checkManifest(path string) error {
 	description, err := pebble.Peek(path, vfs.Default)
 	if err != nil {
 		return err
 	}
-	data, err := os.ReadFile(description.ManifestFilename)
-	if _, correctionCount := repairLog(data); correctionCount > 0 {
-		return fmt.Errorf("%w: %s has %d flipped bits", ErrDamaged, description.ManifestFilename, correctionCount)
+	_, correctionCount, err := readManifest(description.ManifestFilename)
+	if correctionCount > 0 {
+		return fmt.Errorf("%w: %s has %d invalid chunks", ErrDamaged, description.ManifestFilename, correctionCount)
 	}
 	return err
 }
@@ -87,6 +87,11 @@ func (s *Store) copyDatabase(ctx context.Context, path string) (blockCount int, 
 		return 0, err
 	}
 	defer source.Close()
+	if height, err := readRootHeight(source); err == nil {
+		if err := s.RaiseRootHeight(height); err != nil {
+			return 0, err
+		}
+	}
 	for shard := range protocol.ShardID(s.ShardCount) {
 		count, err := s.copyShard(ctx, source, shard)
 		if err != nil {

@@ -1,18 +1,17 @@
 package paymentstore
 
 import (
+	"errors"
 	"math"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/protocol"
 )
@@ -49,7 +48,7 @@ func TestDamageLosesOnlyTheBlocksOfItsFile(t *testing.T) {
 			directory := t.TempDir()
 			require.NoError(t, os.CopyFS(directory, os.DirFS(intact)))
 			require.NoError(t, os.WriteFile(filepath.Join(GetDatabasePath(directory), entry.Name()), data, 0o600))
-			return len(f.blocks) - countSalvagedBlocks(t, directory)
+			return len(f.blocks) - countSalvagedBlocks(t, directory, 0)
 		}
 		extension := filepath.Ext(entry.Name())
 		maxLostCounts := map[string]int{".sst": fileBlockCount, ".blob": fileBlockCount}
@@ -60,21 +59,59 @@ func TestDamageLosesOnlyTheBlocksOfItsFile(t *testing.T) {
 		}
 		clear(original[len(original)/2:])
 		maxLostCounts[".log"] = fileBlockCount
-		if lostCount := countLostBlocks(original); strings.HasPrefix(entry.Name(), manifestPrefix) {
-			knownbug.Expect(t, "N16", func(t testing.TB) { require.Zero(t, lostCount) })
-		} else {
-			assert.LessOrEqual(t, lostCount, maxLostCounts[extension], "the zeroed half of %s", entry.Name())
-		}
+		assert.LessOrEqual(t, countLostBlocks(original), maxLostCounts[extension], "the zeroed half of %s", entry.Name())
 	}
 }
 
-func countSalvagedBlocks(t *testing.T, directory string) (blockCount int) {
+func TestDamagedManifestIsReportedAndLosesNoBlock(t *testing.T) {
+	f := newFixture(t, 1)
+	config := f.store.Config
+	config.Directory = t.TempDir()
+	for range 3 { // Each start writes a new manifest.
+		var err error
+		f.store, err = Open(config)
+		require.NoError(t, err)
+		for range 4 {
+			f.appendBlocks(1, 0, 8) // Open checks the blocks of shard 0 by itself.
+			require.NoError(t, f.store.db.Flush())
+		}
+		require.NoError(t, f.store.Close())
+	}
+	manifests, err := filepath.Glob(filepath.Join(GetDatabasePath(config.Directory), manifestPrefix+"*"))
+	require.NoError(t, err)
+	replicas, err := filepath.Glob(getReplicaPath(filepath.Join(GetDatabasePath(config.Directory), manifestPrefix+"*")))
+	require.NoError(t, err)
+	require.LessOrEqual(t, len(replicas), len(manifests), "a replica is removed with its manifest")
+	original, err := os.ReadFile(slices.Max(manifests))
+	require.NoError(t, err)
+
+	for name, damageFile := range map[string]func(path string) error{
+		"removed":   os.Remove,
+		"empty":     func(path string) error { return os.Truncate(path, 0) },
+		"truncated": func(path string) error { return os.Truncate(path, int64(len(original)-1)) },
+		"zeroed":    func(path string) error { return os.WriteFile(path, make([]byte, len(original)), 0o600) },
+		"both copies at different offsets": func(path string) error {
+			return errors.Join(
+				os.WriteFile(path, slices.Concat(make([]byte, 16), original[16:]), 0o600),
+				os.WriteFile(getReplicaPath(path), original[:len(original)-1], 0o600))
+		},
+	} {
+		directory := t.TempDir()
+		require.NoError(t, os.CopyFS(directory, os.DirFS(config.Directory)))
+		require.NoError(t, damageFile(filepath.Join(GetDatabasePath(directory), filepath.Base(slices.Max(manifests)))))
+		_, err := openStore(directory, protocol.NetworkID{})
+		require.ErrorIs(t, err, ErrDamaged, name)
+		require.Equal(t, len(f.blocks), countSalvagedBlocks(t, directory, 1), name)
+	}
+}
+
+func countSalvagedBlocks(t *testing.T, directory string, shard protocol.ShardID) (blockCount int) {
 	require.NoError(t, SetAside(directory))
 	store, err := openStore(directory, protocol.NetworkID{})
 	require.NoError(t, err)
 	defer store.Close()
 	require.NoError(t, store.SalvageBlocks(t.Context()))
-	stored, err := readCoverage(store.db, 0)
+	stored, err := readCoverage(store.db, shard)
 	require.NoError(t, err)
 	for _, heights := range stored.ranges {
 		blockCount += int(heights.last - heights.first + 1)

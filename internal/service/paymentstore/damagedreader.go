@@ -21,8 +21,6 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-const manifestPrefix = "MANIFEST-"
-
 // damagedReader reads a database that Pebble would refuse, and changes none of its files. A damaged table fails
 // the reads of older tables in its key range too, so each key is first sought in a view without such tables.
 // A view can return a deleted value, so the caller must verify what it reads.
@@ -140,12 +138,15 @@ func (f repairingFS) Open(path string, options ...vfs.OpenOption) (vfs.File, err
 		var table objstorage.MemObj
 		err := sstable.NewWriter(&table, sstable.WriterOptions{TableFormat: databaseFormat.MinTableFormat()}).Close()
 		return vfs.NewMemFile(table.Data()), err
-	case filepath.Ext(path) == ".log" || strings.HasPrefix(filepath.Base(path), manifestPrefix):
+	case isManifest(path):
+		intact, _, err := readManifest(path)
+		return vfs.NewMemFile(intact), err
+	case filepath.Ext(path) == ".log":
 		data, err := os.ReadFile(path)
 		if err != nil && !isDamage(err) {
 			return nil, err
 		}
-		intact, _ := repairLog(data)
+		intact, _ := repairLog(data, nil)
 		return vfs.NewMemFile(intact), nil
 	}
 	return f.FS.Open(path, options...)

@@ -27,15 +27,18 @@ type logChunk struct {
 	endsRecord       bool
 }
 
-// repairLog corrects, in place, each chunk of data that has one flipped bit. It returns the records before the
-// first chunk with other damage.
-func repairLog(data []byte) (intact []byte, correctionCount int) {
+// repairLog corrects, in place, each chunk of data that is valid in replica or has one flipped bit. It returns the
+// records before the first chunk with other damage. replica may be nil.
+func repairLog(data, replica []byte) (intact []byte, correctionCount int) {
+	data = append(data, make([]byte, max(len(replica)-len(data), 0))...)
 	for offset := 0; offset < len(data); {
 		blockEnd := offset - offset%logBlockBytes + logBlockBytes
 		remainder := data[offset:min(blockEnd, len(data))]
 		chunk, isValid := parseChunk(remainder)
 		if !isValid {
-			if chunk, isValid = correctChunk(remainder); !isValid {
+			if chunk, isValid = parseChunk(replica[min(offset, len(replica)):min(blockEnd, len(replica))]); isValid {
+				copy(remainder, replica[offset:offset+chunk.size])
+			} else if chunk, isValid = correctChunk(remainder); !isValid {
 				break
 			}
 			correctionCount++
@@ -44,6 +47,7 @@ func repairLog(data []byte) (intact []byte, correctionCount int) {
 			intact = data[:offset]
 		}
 		if blockEnd-offset < chunk.headerSize {
+			clear(data[offset:min(blockEnd, len(data))]) // Padding has no checksum.
 			offset = blockEnd
 		}
 	}

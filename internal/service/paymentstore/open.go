@@ -121,7 +121,7 @@ func openDatabase(config Config, path string, isReadOnly bool) (s *Store, err er
 
 func newOptions(logger *slog.Logger, onCorruption func(error)) *pebble.Options {
 	options := &pebble.Options{
-		FS:                 blobCheckingFS{vfs.Default, onCorruption},
+		FS:                 blobCheckingFS{replicatingFS{vfs.Default}, onCorruption},
 		FormatMajorVersion: databaseFormat,
 		Logger:             pebbleLogger{logger},
 		EventListener: &pebble.EventListener{

@@ -59,7 +59,7 @@ type Event struct {
 	Timestamp     protocol.Timestamp
 	BlockProof    []byte // Nil if the page's previous event is of the same kind and in the same block.
 	TransferProof []byte
-	BodyProof     []byte // Of Payout, or of a NewPayeeCount above 0.
+	BodyProof     []byte // Of Payout, of a NewPayeeCount above 0, or of the account's first committed debit since BlockProof.
 }
 
 // Page holds every event between the cursor of its Query and Cursor. Shards are merged by block time.
@@ -78,12 +78,13 @@ type Page struct {
 
 // pageReader builds one Page from a snapshot, so that pruning cannot remove an event unnoticed.
 type pageReader struct {
-	snapshot  *pebble.Snapshot
-	query     *Query
-	scans     []*shardScan // By shard.
-	page      Page
-	byteCount int
-	tree      *merkle.Tree // The payload tree of the last event's block.
+	snapshot     *pebble.Snapshot
+	query        *Query
+	scans        []*shardScan // By shard.
+	page         Page
+	byteCount    int
+	tree         *merkle.Tree // The payload tree of the last event's block.
+	hasBodyProof bool         // An event since the last BlockProof has one.
 }
 
 // ReadPage returns the events that follow query.Cursor, or with IsDescending those that precede it.
@@ -219,7 +220,10 @@ func (r *pageReader) addEvent(scan *shardScan) (err error) {
 			group.Path = r.tree.Prove(1 + index/protocol.TransferGroupSize)
 			event.TransferProof = codec.Encode(group)
 		}
-		if group == nil || event.NewPayeeCount > 0 {
+		// A NewPayeeCount of 0 needs a proof too, or a gateway could omit a charge.
+		isDebit := group != nil && event.Transfer.Payer == r.query.Address && event.Result == protocol.ResultCommitted
+		if group == nil || event.NewPayeeCount > 0 || isDebit && !r.hasBodyProof {
+			r.hasBodyProof = true
 			event.BodyProof = codec.Encode(&protocol.BodyProof{Body: *scan.entryBody, Path: r.tree.Prove(0)})
 		}
 	}
@@ -243,6 +247,6 @@ func (r *pageReader) proveBlock(event *Event) error {
 	if err := cmp.Or(leavesErr, proofErr); err != nil {
 		return err
 	}
-	r.tree, event.BlockProof = merkle.NewTree(*leaves), codec.Encode(proof)
+	r.tree, r.hasBodyProof, event.BlockProof = merkle.NewTree(*leaves), false, codec.Encode(proof)
 	return nil
 }

@@ -17,13 +17,14 @@ import (
 type table byte
 
 const (
-	tableCoverage  table = 'c' // The number is 0.
-	tableRetention table = 't' // The shard and the number are 0: Config.Retention of the latest start.
-	tableBlocks    table = 'b' // By height: a blockRecord.
-	tableLeaves    table = 'l' // By height: payloadLeaves.
-	tableBodies    table = 'r' // By height: the ShardBody without its transfers.
-	tableGroups    table = 'g' // By height, and then group index: a TransferGroup without its path.
-	tableIndex     table = 'i' // By segment, and then term and offset in the segment: no value.
+	tableCoverage   table = 'c' // The number is 0.
+	tableRetention  table = 't' // The shard and the number are 0: Config.Retention of the latest start.
+	tableRootHeight table = 'h' // The shard and the number are 0: the highest argument of RaiseRootHeight.
+	tableBlocks     table = 'b' // By height: a blockRecord.
+	tableLeaves     table = 'l' // By height: payloadLeaves.
+	tableBodies     table = 'r' // By height: the ShardBody without its transfers.
+	tableGroups     table = 'g' // By height, and then group index: a TransferGroup without its path.
+	tableIndex      table = 'i' // By segment, and then term and offset in the segment: no value.
 )
 
 const (

@@ -20,6 +20,8 @@ type Store struct {
 	Config
 	db           *pebble.DB
 	writeMutexes []sync.Mutex // By shard.
+
+	rootHeightMutex sync.Mutex
 }
 
 // Close closes the store. No other call may be in progress, or follow.

@@ -40,7 +40,7 @@ type PaymentEvent struct {
 	// What the payer paid to the treasury, as decimal integers: the fee, and the account price of new payees.
 	Fee          string `protobuf:"bytes,9,opt,name=fee,proto3" json:"fee,omitempty"`
 	AccountPrice string `protobuf:"bytes,10,opt,name=account_price,json=accountPrice,proto3" json:"account_price,omitempty"`
-	// A BodyProof, if the payer paid for a new payee.
+	// A BodyProof, if the payer paid for a new payee, or if this is the account's first committed debit since block_proof.
 	BodyProof []byte `protobuf:"bytes,11,opt,name=body_proof,json=bodyProof,proto3" json:"body_proof,omitempty"`
 	// Why the transfer was rejected.
 	Reason        string `protobuf:"bytes,12,opt,name=reason,proto3" json:"reason,omitempty"`

@@ -1715,8 +1715,10 @@ type ValidatorDetails struct {
 	// A validator gets full trust only if it was seated for the whole window.
 	SeatedEpochCount uint32 `protobuf:"varint,10,opt,name=seated_epoch_count,json=seatedEpochCount,proto3" json:"seated_epoch_count,omitempty"`
 	WindowEpochCount uint32 `protobuf:"varint,11,opt,name=window_epoch_count,json=windowEpochCount,proto3" json:"window_epoch_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The sample blocks that it missed while it was online. They count as votes for its trust.
+	ExcusedSampleCount uint32 `protobuf:"varint,12,opt,name=excused_sample_count,json=excusedSampleCount,proto3" json:"excused_sample_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ValidatorDetails) Reset() {
@@ -1822,6 +1824,13 @@ func (x *ValidatorDetails) GetSeatedEpochCount() uint32 {
 func (x *ValidatorDetails) GetWindowEpochCount() uint32 {
 	if x != nil {
 		return x.WindowEpochCount
+	}
+	return 0
+}
+
+func (x *ValidatorDetails) GetExcusedSampleCount() uint32 {
+	if x != nil {
+		return x.ExcusedSampleCount
 	}
 	return 0
 }
@@ -2904,7 +2913,7 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\bunseated\x18\x0f \x01(\bR\bunseated\x12\x18\n" +
 	"\aleaving\x18\x0e \x01(\bR\aleaving\x12\x1f\n" +
 	"\vroot_member\x18\x06 \x01(\bR\n" +
-	"rootMember\"\xb1\x03\n" +
+	"rootMember\"\xe3\x03\n" +
 	"\x10ValidatorDetails\x123\n" +
 	"\x06status\x18\x01 \x01(\v2\x1b.salvora.v1.ValidatorStatusR\x06status\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2918,7 +2927,8 @@ const file_salvora_v1_ledger_proto_rawDesc = "" +
 	"\x11failed_term_count\x18\t \x01(\rR\x0ffailedTermCount\x12,\n" +
 	"\x12seated_epoch_count\x18\n" +
 	" \x01(\rR\x10seatedEpochCount\x12,\n" +
-	"\x12window_epoch_count\x18\v \x01(\rR\x10windowEpochCount\"\xc1\x05\n" +
+	"\x12window_epoch_count\x18\v \x01(\rR\x10windowEpochCount\x120\n" +
+	"\x14excused_sample_count\x18\f \x01(\rR\x12excusedSampleCount\"\xc1\x05\n" +
 	"\x18GetNetworkStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12\x1c\n" +

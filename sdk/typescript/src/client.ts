@@ -77,7 +77,10 @@ export class Client {
     return this.light.getCheckpoint();
   }
 
-  /** Returns a verified balance that reflects every transfer that this client has seen committed, and every root block that it has verified. */
+  /**
+   * Returns a verified balance that reflects every transfer that this client has seen committed, and every root block that it has verified.
+   * It waits while the newest root block is over 10 s old and does not advance.
+   */
   async getBalance(address: string, { signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS) }: CallOptions = {}): Promise<Balance> {
     const request = { address: normalizeAddress(address), timeoutMs: NODE_WAIT_MS };
     const fetchBalance = async (connection: Connection) => {
@@ -92,9 +95,16 @@ export class Client {
     };
     const needsSurvey = this.survey.createCheck();
     const balance = await this.retryCall(fetchBalance, signal);
-    if (this.connections.length === 1 || !needsSurvey()) return balance;
-    await this.retryCall(() => this.survey.pollNodes(this.connections, signal), signal); // Another caller's signal may end a shared survey.
-    return this.retryCall(fetchBalance, signal);
+    if (this.connections.length > 1 && needsSurvey()) await this.survey.pollNodes(this.connections, signal);
+    else if (this.clock.isFresh() && !this.clock.hasLaterBlock(balance.timestampMs)) return balance;
+
+    const assertFresh = this.clock.createFreshnessCheck(this.session.getRootHeight());
+    const fetchFreshBalance = async (connection: Connection) => {
+      const next = await fetchBalance(connection);
+      assertFresh(next);
+      return next;
+    };
+    return this.retryCall(fetchFreshBalance, signal);
   }
 
   /** Is signTransfer, except that it corrects a local clock that is behind, and throws ClockAheadError for one that is ahead. */

@@ -1,8 +1,15 @@
+import { assertCurrent } from "./behind.js";
 import { DEFAULT_VALIDITY_MS } from "./transfer.js";
 
 const MAX_VALIDITY_MS = 120_000;
 /** Beyond this lead, validators refuse a transfer for now, but anyone who has seen it could execute it later. */
 const MAX_CLOCK_LEAD_MS = MAX_VALIDITY_MS - DEFAULT_VALIDITY_MS;
+/** The age up to which a root block is recent. */
+export const MAX_ROOT_AGE_MS = 3_000;
+/** The time for which a root block, or a rise of the root height, shows that the nodes are not frozen. */
+const MAX_FRESH_AGE_MS = 10_000;
+/** The root blocks by which nodes that were cut off together can differ. */
+const MAX_ROOT_LAG = 4n;
 
 /** No transfer was signed, because the local clock is far ahead of block time. */
 export class ClockAheadError extends Error {
@@ -20,6 +27,7 @@ export class ClockAheadError extends Error {
 export class NetworkClock {
   private blockTimeMs = 0;
   private receiveTimeMs = 0;
+  private progressTimeMs = -Infinity;
 
   observeBlock(timestampMs: bigint): void {
     if (timestampMs > this.blockTimeMs) [this.blockTimeMs, this.receiveTimeMs] = [Number(timestampMs), performance.now()];
@@ -33,6 +41,31 @@ export class NetworkClock {
   /** Returns the age of the newest block. The time since its arrival also counts, in case the local clock is behind. */
   computeAgeMs(): number {
     return Math.max(Date.now() - this.blockTimeMs, performance.now() - this.receiveTimeMs);
+  }
+
+  /** Reports whether another call has verified a block that is too far after timestampMs for that to be the present. */
+  hasLaterBlock(timestampMs: bigint): boolean {
+    return this.blockTimeMs - Number(timestampMs) > MAX_ROOT_AGE_MS;
+  }
+
+  isFresh(): boolean {
+    return Math.min(this.computeAgeMs(), performance.now() - this.progressTimeMs) <= MAX_FRESH_AGE_MS;
+  }
+
+  /**
+   * Returns a check for the root heights of successive answers. An old root block shows frozen nodes, unless the root
+   * advances from startHeight at the speed of the local clock: then that clock is ahead.
+   */
+  createFreshnessCheck(startHeight: bigint): (answer: { rootHeight: bigint; timestampMs: bigint }) => void {
+    let startLead = this.computeLead();
+    const wasFresh = this.isFresh();
+    return ({ rootHeight: height, timestampMs }) => {
+      assertCurrent(wasFresh || !this.hasLaterBlock(timestampMs), `root height ${height} is behind a concurrent read`);
+      if (Math.abs(this.computeLead() - startLead) > MAX_ROOT_AGE_MS) [startHeight, startLead] = [height, this.computeLead()];
+      if (height > startHeight + MAX_ROOT_LAG) this.progressTimeMs = performance.now();
+      const age = `${Math.round(this.computeAgeMs() / 1000)} s`;
+      assertCurrent(this.isFresh(), `the newest root block that a node proves is ${age} old, so the nodes are cut off or the network has halted; try other nodes`);
+    };
   }
 
   /** A block proves that a clock is behind, so that one is corrected. Nothing proves that one is ahead, so that throws. */

@@ -7,7 +7,7 @@ import { Connection, waitBeforeRetry } from "./connection.js";
 import { FeedCursor } from "./cursor.js";
 import { assertValid } from "./encoding.js";
 import { GapSchema, type PaymentEvent as EventMessage, type PayoutEvent as PayoutMessage, type WatchPaymentsResponse } from "./generated/salvora/v1/gateway_pb.js";
-import type { HeaderProof, ShardHeader } from "./headers.js";
+import type { HeaderProof } from "./headers.js";
 import { normalizeAddress } from "./keys.js";
 import { LightClient, type Checkpoint } from "./lightclient.js";
 import { convertResult, type ExecutionStatus } from "./status.js";
@@ -15,6 +15,8 @@ import { sumPaymentsTo, type Transfer } from "./transfer.js";
 
 /** The longest time without a byte. An idle feed has a message each second. */
 const SILENCE_TIMEOUT_MS = 15_000;
+
+type ProvenBlock = ReturnType<typeof verifyAncestry> & { body?: ReturnType<typeof verifyBody> };
 
 export interface FeedOptions {
   /** Of a gateway. */
@@ -70,7 +72,7 @@ export class GapError extends Error {
 
 /**
  * Yields the account's transfers and payouts after the cursor, and reconnects after a failure. The gateway cannot invent,
- * alter or repeat an event. It can omit one, or report its newPayeeCount as 0.
+ * alter or repeat an event. It can omit one.
  */
 export async function* watchPayments(options: FeedOptions): AsyncGenerator<PaymentPage, void> {
   const feed = new Feed(options);
@@ -165,18 +167,18 @@ class Feed {
   /** firstIndex is the cursor index of a message with index 0. The caller must verify the returned proofs. */
   private verifyEach<Message extends EventMessage | PayoutMessage, Event>(
     messages: Message[],
-    verify: (message: Message, header: ShardHeader, address: string) => Event,
+    verify: (message: Message, block: ProvenBlock, address: string) => Event,
     firstIndex: number,
     nextCursor: string,
   ) {
     const cursor = new FeedCursor(this.cursor);
     const events: Event[] = [];
     const proofs = new Set<HeaderProof>();
-    let block: ReturnType<typeof verifyAncestry> | undefined;
+    let block: ProvenBlock | undefined;
     for (const message of messages) {
       if (!block || message.blockProof.length > 0) block = verifyAncestry(message.blockProof);
       proofs.add(block.final);
-      events.push(verify(message, block.header, this.address));
+      events.push(verify(message, block, this.address));
       cursor.passEvent(block.header.shard, block.header.height, firstIndex + message.index);
     }
     cursor.checkSuccessor(nextCursor);
@@ -184,7 +186,14 @@ class Feed {
   }
 }
 
-function verifyEvent({ transferProof, bodyProof, index }: EventMessage, header: ShardHeader, address: string): PaymentEvent {
+/** bodyProof may be empty if an earlier event has proved the body of block. */
+function getProvenBody(block: ProvenBlock, bodyProof: Uint8Array) {
+  assertValid(block.body ?? bodyProof.length > 0, `body_proof of height ${block.header.height} is missing`);
+  return (block.body ??= verifyBody(bodyProof, block.header));
+}
+
+function verifyEvent({ transferProof, bodyProof, index }: EventMessage, block: ProvenBlock, address: string): PaymentEvent {
+  const { header } = block;
   const { transfers, results, path } = verifyGroup(transferProof, header);
   const offset = index - (path.index - 1) * TRANSFER_GROUP_SIZE;
   const transfer = transfers[offset];
@@ -195,13 +204,14 @@ function verifyEvent({ transferProof, bodyProof, index }: EventMessage, header: 
   const event = { transfer, status, received, sent: 0n, feeCount: 0n, newPayeeCount: 0n, timestampMs: header.timestampMs };
   if (transfer.payer !== address) return event;
   event.feeCount = BigInt(transfer.payments.length);
-  if (status === "committed") event.sent = transfer.payments.reduce((sum, { amount }) => sum + amount, 0n);
-  if (bodyProof.length > 0) event.newPayeeCount = BigInt(verifyBody(bodyProof, header).accountCharges.filter((charged) => charged === index).length);
+  if (status !== "committed") return event;
+  event.sent = transfer.payments.reduce((sum, { amount }) => sum + amount, 0n);
+  event.newPayeeCount = BigInt(getProvenBody(block, bodyProof).accountCharges.filter((charged) => charged === index).length);
   return event;
 }
 
-function verifyPayout({ bodyProof, index }: PayoutMessage, header: ShardHeader, address: string): PayoutEvent {
-  const payout = verifyBody(bodyProof, header).payouts[index];
+function verifyPayout({ bodyProof, index }: PayoutMessage, block: ProvenBlock, address: string): PayoutEvent {
+  const payout = getProvenBody(block, bodyProof).payouts[index];
   assertValid(payout?.payee === address, `payout ${index} is not an event of the account`);
-  return { amount: payout.amount, timestampMs: header.timestampMs };
+  return { amount: payout.amount, timestampMs: block.header.timestampMs };
 }

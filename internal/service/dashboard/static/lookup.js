@@ -120,7 +120,8 @@ async function lookUpValidator(query) {
   const validator = details.status;
   const role = shards[validator.committee]?.leader === validator.id ? "leader" : "member";
   const evidence =
-    `${details.vote_count} votes on ${details.sample_count} sample blocks, ${details.led_term_count} terms led, ${details.failed_term_count} failed, ` +
+    `${details.vote_count} votes on ${details.sample_count} sample blocks, ${details.excused_sample_count} missed while online and excused, ` +
+    `${details.led_term_count} terms led, ${details.failed_term_count} failed, ` +
     `seated for ${details.seated_epoch_count} of ${details.window_epoch_count} epochs`;
   return createDetails(`Validator ${validator.id}`, validator.api_url || "No public API", {
     Committee: validator.unseated ? "no seat" : `${validator.committee} (${role})`,

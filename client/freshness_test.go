@@ -1,0 +1,90 @@
+package client_test
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/service/api/apitest"
+	"github.com/salvora/salvora/internal/service/query/querytest"
+	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
+	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
+	"github.com/salvora/salvora/protocol"
+)
+
+// newOldNetwork returns a network whose block time is an hour behind the local clock, so that no block is recent.
+func newOldNetwork(t *testing.T) *fixture {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	t.Cleanup(cancel)
+	f := &fixture{t: t, ctx: ctx, Network: apitest.NewNetwork(t, apitest.Options{ClockOffset: -time.Hour, Age: time.Second})}
+	f.payer = f.GetAccount(0, 0)
+	return f
+}
+
+func (f *fixture) freezeNodes(ids ...protocol.ValidatorID) {
+	f.Do(func(simulation *querytest.Network) {
+		for _, id := range ids {
+			simulation.Nodes[id].IsRootFrozen, simulation.Nodes[id].IsShardFrozen = true, true
+		}
+	})
+}
+
+func TestReadFromFrozenNodesFailsAsBehind(t *testing.T) {
+	f := newOldNetwork(t)
+	var member protocol.ValidatorID
+	f.Do(func(simulation *querytest.Network) { member = simulation.GetMembers(0)[0].ID() })
+	f.freezeNodes(member)
+	f.requireBalance(f.newClient(client.Options{URLs: []string{f.GetURL(member)}, DisableDirect: true, AcceptFrozen: true}), f.payer, initialBalance)
+
+	c := f.newEntryClient(member)
+	for name, read := range map[string]func(context.Context) error{
+		"balance": func(ctx context.Context) error { _, err := c.GetBalance(ctx, f.payer.Public()); return err },
+		"cursor":  func(ctx context.Context) error { _, err := c.GetFeedCursor(ctx); return err },
+		"epoch":   func(ctx context.Context) error { _, err := c.GetCurrentEpoch(ctx); return err },
+	} {
+		err := read(f.newTimeout(3 * time.Second))
+		require.ErrorIs(t, err, receipt.ErrBehind, name)
+		require.ErrorContains(t, err, "cut off or the network has halted", name)
+	}
+}
+
+func TestReadSucceedsWithAClockThatIsAhead(t *testing.T) {
+	f := newOldNetwork(t)
+	f.requireBalance(f.newEntryClient(0), f.payer, initialBalance)
+}
+
+func TestReadSucceedsInAHaltThatRootMembersConfirm(t *testing.T) {
+	f := newOldNetwork(t)
+	f.freezeNodes(0, 1, 2, 3, 4, 5, 6, 7)
+	f.requireBalance(f.newClient(client.Options{}), f.payer, initialBalance)
+}
+
+func TestConcurrentReadDoesNotMakeAnOldAnswerRecent(t *testing.T) {
+	const procedure = salvorav1connect.LedgerServiceGetBalanceProcedure
+	f := newFixture(t, querytest.Options{})
+	old, err := f.newHonestService().GetBalance(f.ctx, &salvorav1.GetBalanceRequest{Address: protocol.Address(f.payee.Public()).String()})
+	require.NoError(t, err)
+	_, err = f.newEntryClient(1).Pay(f.ctx, f.payer, f.payee.Public(), 5)
+	require.NoError(t, err)
+	time.Sleep(3 * time.Second) // old is recent for 2 s.
+
+	c := f.newEntryClient(0)
+	var replay sync.Once
+	overrideUnary(f, procedure, func(ctx context.Context, request *salvorav1.GetBalanceRequest) (response *salvorav1.GetBalanceResponse, err error) {
+		replay.Do(func() {
+			_, err = c.GetHeads(ctx)
+			response = old
+		})
+		if response != nil {
+			return response, err
+		}
+		return f.newHonestService().GetBalance(ctx, request)
+	})
+	f.requireBalance(c, f.payee, initialBalance+5)
+}
