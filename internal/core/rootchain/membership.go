@@ -3,6 +3,7 @@ package rootchain
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/platform/codec"
@@ -35,7 +36,7 @@ const (
 	Seated   MembershipStatus = iota
 	Waiting                   // For admission to a cohort.
 	Released                  // For absence. It keeps its bond, and may return (S15).
-	Exited                    // On request or after a ban. Its ID and keys are never used again.
+	Exited                    // On request or after a ban. A joiner can take its ID once the registry is full.
 )
 
 // String returns the status in lower case.
@@ -54,7 +55,8 @@ type Membership struct {
 	Bond            protocol.Amount
 	Owed            protocol.Amount // Rewards and the returned bond, until they are queued as a payout.
 
-	RequestCount uint64 // The Sequence of the next request.
+	JoinHeight   protocol.RootHeight // 0 for a validator of the genesis.
+	RequestCount uint64              // The Sequence of the next request.
 	RequestTime  protocol.Timestamp
 
 	HeartbeatEpoch protocol.Epoch     // In which the last heartbeat was recorded.
@@ -69,6 +71,7 @@ func (m *Membership) Code(c *codec.Codec) {
 	codec.Uint(c, &m.ExitTime)
 	codec.Uint(c, &m.Bond)
 	codec.Uint(c, &m.Owed)
+	codec.Uint(c, &m.JoinHeight)
 	codec.Uint(c, &m.RequestCount)
 	codec.Uint(c, &m.RequestTime)
 	codec.Uint(c, &m.HeartbeatEpoch)
@@ -150,17 +153,16 @@ func checkJoin(s *State, request *protocol.MembershipRequest) error {
 		}
 	}
 	_, hasDeposit := s.Shards[s.Slots.GetOwner(info.Identity)].funds.findDeposit(info.Identity)
-	// A committee exceeds the mean size by at most one member of each cohort.
-	limit := parameters.ShardCount * (protocol.MaxCommitteeSize - parameters.CohortCount)
+	_, hasFreeID := findFreeID(s)
 	switch {
 	case request.IsExit || request.Sequence != 0:
 		return fmt.Errorf("no validator has identity %s", info.Identity)
 	case parameters.Bond == 0 && !parameters.Development:
 		return errors.New("the network has no bond, so it admits no new validators")
-	case len(s.Validators) >= maxRegistrySize:
-		return fmt.Errorf("the registry has reached its limit of %d validators; a move to a new genesis removes the exited ones", maxRegistrySize)
-	case len(s.Validators)-counts[Exited] >= limit:
-		return fmt.Errorf("the committees have reached their limit of %d validators", limit)
+	case !hasFreeID:
+		return fmt.Errorf("the registry has reached its limit of %d validators; join after the bond lock of an exited one ends", maxRegistrySize)
+	case counts[Seated]+counts[Waiting] >= getMaxSeatCount(parameters):
+		return fmt.Errorf("the committees have reached their limit of %d validators", getMaxSeatCount(parameters))
 	case counts[Waiting] >= maxWaitingValidators:
 		return fmt.Errorf("the limit of %d validators that wait for a seat is reached", maxWaitingValidators)
 	case parameters.Bond > 0 && !hasDeposit:
@@ -203,8 +205,34 @@ func registerValidator(t *transition, info protocol.ValidatorInfo) protocol.Vali
 	if index, exists := funds.findDeposit(info.Identity); exists {
 		funds.removeDeposit(index)
 	}
-	count := len(s.Validators)
-	entry := Validator{ValidatorInfo: info, Membership: Membership{Status: Waiting, Bond: s.Parameters.Bond}}
-	s.Validators, t.isRegistryCopied = append(s.Validators[:count:count], entry), true
-	return protocol.ValidatorID(count)
+	entry := Validator{ValidatorInfo: info, Membership: Membership{Status: Waiting, Bond: s.Parameters.Bond, JoinHeight: s.Height}}
+	id, _ := findFreeID(s)
+	if int(id) == len(s.Validators) {
+		s.Validators, t.isRegistryCopied = append(slices.Clip(s.Validators), entry), true
+		return id
+	}
+	// The keys may be those of a replaced entry, whose requests must not be valid again. It sent fewer than one a block.
+	entry.Membership.RequestCount = uint64(s.Height)
+	*t.editValidator(id) = entry
+	return id
+}
+
+// findFreeID returns the ID for a joiner. In a full registry, it is that of the earliest exit that nothing refers to any
+// longer. A genesis ID is never free, because a joiner starts from the genesis state, in which that ID has a seat.
+func findFreeID(s *State) (free protocol.ValidatorID, isFound bool) {
+	if len(s.Validators) < maxRegistrySize {
+		return protocol.ValidatorID(len(s.Validators)), true
+	}
+	for id := range protocol.ValidatorID(len(s.Validators)) {
+		m := &s.Validators[id].Membership
+		isEarlier := !isFound || m.ExitTime < s.Validators[free].Membership.ExitTime
+		if isEarlier && m.JoinHeight > 0 && m.Owed == 0 && s.HasBondLockEnded(m) && IsRevoked(s, id) && !holdsBeaconShare(s, id) {
+			free, isFound = id, true
+		}
+	}
+	return free, isFound
+}
+
+func holdsBeaconShare(s *State, id protocol.ValidatorID) bool {
+	return s.Beacon != nil && s.Beacon.Holders.HasMember(id) || s.NextBeacon != nil && s.NextBeacon.Holders.HasMember(id)
 }

@@ -1,6 +1,9 @@
 package rootchain
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/salvora/salvora/internal/core/assignment"
 	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/protocol"
@@ -93,7 +96,12 @@ func (c *cohortChange) removeMembers(status MembershipStatus, limit int, isRemov
 	}
 }
 
-// admitMembers takes waiting validators by ID, so in the order in which they joined. It also completes
+// getMaxSeatCount allows for a committee that exceeds the mean size by one member of each cohort.
+func getMaxSeatCount(parameters *protocol.Parameters) int {
+	return parameters.ShardCount * (protocol.MaxCommitteeSize - parameters.CohortCount)
+}
+
+// admitMembers takes waiting validators in the order in which they joined. It also completes
 // the exits of validators without a seat.
 func (c *cohortChange) admitMembers() {
 	var waiting []*Validator
@@ -107,9 +115,11 @@ func (c *cohortChange) admitMembers() {
 			waiting = append(waiting, validator)
 		}
 	}
-	remainingCount := assignment.CountAdmissions(c.cohortSizes, c.cohort, c.removedCount, len(waiting))
+	slices.SortStableFunc(waiting, func(a, b *Validator) int { return cmp.Compare(a.Membership.JoinHeight, b.Membership.JoinHeight) })
+	freeSeatCount := getMaxSeatCount(&c.state.Parameters) - c.seatCount + c.removedCount
+	remainingCount := min(assignment.CountAdmissions(c.cohortSizes, c.cohort, c.removedCount, len(waiting)), freeSeatCount)
 	for _, validator := range waiting {
-		if remainingCount == 0 || validator.PeerAddress == "" && !countSeats(c.state).hasOutboundOnlyCapacity() {
+		if remainingCount <= 0 || validator.PeerAddress == "" && !countSeats(c.state).hasOutboundOnlyCapacity() {
 			continue
 		}
 		remainingCount--

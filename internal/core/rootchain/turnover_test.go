@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/internal/core/rootchain"
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -62,13 +62,59 @@ func TestS13MembershipTurnsOverTwice(t *testing.T) {
 	require.Equal(t, seatCount, d.State.Assignment.Root.Size())
 }
 
-func TestS13ExitedValidatorsDoNotCloseAdmission(t *testing.T) {
-	d := newMembershipDriver(t, 8, 1)
-	requireAdmission := func(t testing.TB, exitedCount int) {
-		state, exited := *d.State, rootchain.Validator{Membership: rootchain.Membership{Status: rootchain.Exited}}
-		state.Validators = slices.Concat(state.Validators, slices.Repeat([]rootchain.Validator{exited}, exitedCount))
-		require.ErrorIs(t, state.CheckMembershipRequest(new(d.newRequest(8, nil))), rootchain.ErrNoDeposit)
+// padRegistry appends copies of entry, each with an identity of its own, until the registry has size entries.
+func (d membershipDriver) padRegistry(size int, entry rootchain.Validator) {
+	state := *d.State
+	state.Validators = slices.Clip(state.Validators)
+	for id := len(state.Validators); id < size; id++ {
+		entry.Identity = protocol.Address{0xff, byte(id), byte(id >> 8)}
+		state.Validators = append(state.Validators, entry)
 	}
-	requireAdmission(t, protocol.MaxCommitteeSize)
-	knownbug.Expect(t, "N45", func(t testing.TB) { requireAdmission(t, 1<<14) })
+	d.State = &state
+}
+
+func TestS13AbsentValidatorsDoNotCloseAdmission(t *testing.T) {
+	for _, status := range []rootchain.MembershipStatus{rootchain.Exited, rootchain.Released} {
+		d := newMembershipDriver(t, 8, 1)
+		d.padRegistry(protocol.MaxCommitteeSize, rootchain.Validator{Membership: rootchain.Membership{Status: status}})
+		require.ErrorIs(t, d.State.CheckMembershipRequest(new(d.newRequest(8, nil))), rootchain.ErrNoDeposit)
+	}
+}
+
+func TestS13FullRegistryReusesTheEarliestExit(t *testing.T) {
+	const registrySize = 1 << 14
+	d := newMembershipDriver(t, 8, 1)
+	d.commitRequest(0, setExit)
+	d.closeEpochsUntil(func() bool { return !d.hasSeat(0) })
+	first, second := d.joinValidator(), d.joinValidator()
+	oldExit := d.newRequest(int(second), setExit)
+	d.commitRequest(second, setExit)
+	d.closeEpochsUntil(func() bool { return d.hasSeat(first) })
+	d.commitRequest(first, setExit)
+
+	unpadded := d.State
+	d.padRegistry(registrySize, rootchain.Validator{Membership: rootchain.Membership{Status: rootchain.Exited}})
+	require.ErrorContains(t, d.State.CheckMembershipRequest(new(d.newRequest(20, nil))), "registry has reached its limit", "a locked bond keeps its ID")
+	d.State = unpadded
+	d.closeEpochsUntil(func() bool { return rootchain.IsRevoked(d.State, first) })
+	d.padRegistry(registrySize, rootchain.Validator{Membership: rootchain.Membership{Status: rootchain.Exited}})
+
+	// The keys of the replaced entry join again, and its old requests stay invalid.
+	for _, join := range []struct {
+		keyIndex int
+		id       protocol.ValidatorID
+	}{{20, second}, {int(second), first}} {
+		keys := newOperatorKeys(join.keyIndex)
+		d.commitDeposit(keys.identity.Public())
+		d.commitAction(&rootchain.MembershipAction{MembershipRequest: d.newRequest(join.keyIndex, nil)})
+		require.Equal(t, keys.buildInfo(), d.State.Validators[join.id].ValidatorInfo)
+		d.VotingKeys[join.id] = keys.voting
+	}
+	require.ErrorIs(t, d.State.CheckMembershipRequest(&oldExit), rootchain.ErrRequestRecorded)
+	require.Len(t, d.State.Validators, registrySize)
+
+	d.closeEpochsUntil(func() bool { return d.hasSeat(second) })
+	require.False(t, d.hasSeat(first), "the lower ID joined later")
+	require.Equal(t, reputation.MaxTrust/2, d.State.Validators[second].Trust, "a joiner inherits no tenure")
+	d.closeEpochsUntil(func() bool { return d.hasSeat(first) })
 }

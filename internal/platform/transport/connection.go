@@ -6,6 +6,8 @@ import (
 	"errors"
 	"sync/atomic"
 	"time"
+
+	"github.com/salvora/salvora/protocol"
 )
 
 const (
@@ -18,6 +20,7 @@ const (
 
 // connection is an authenticated TLS connection. Its times are values of Transport.getElapsed.
 type connection struct {
+	identity     protocol.Address // that the handshake proved
 	peer         *peer
 	socket       *socket
 	stream       *tls.Conn

@@ -79,7 +79,7 @@ func (t *Transport) runHandshake(ctx context.Context, conn net.Conn, dialed *pee
 		_ = s.Close()
 		return explainRefusal(err, t.config.Network, offeredProtocols)
 	}
-	remote.addConnection(s, stream)
+	remote.addConnection(s, stream, protocol.Address(stream.ConnectionState().PeerCertificates[0].PublicKey.(ed25519.PublicKey)))
 	return nil
 }
 

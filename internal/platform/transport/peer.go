@@ -22,6 +22,7 @@ var (
 	errPingTimeout  = errors.New("ping was not answered")
 	errWriteTimeout = errors.New("remote side did not read")
 	errDrainTimeout = errors.New("remote side did not close")
+	errRevoked      = errors.New("the registry no longer admits its identity")
 	errSuperseded   = errors.New("superseded by newer connections")
 )
 
@@ -126,7 +127,7 @@ func (p *peer) getEndpoint() Endpoint {
 }
 
 // addConnection makes an authenticated connection the active one.
-func (p *peer) addConnection(s *socket, stream *tls.Conn) {
+func (p *peer) addConnection(s *socket, stream *tls.Conn, identity protocol.Address) {
 	t := p.transport
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -136,7 +137,7 @@ func (p *peer) addConnection(s *socket, stream *tls.Conn) {
 	}
 	s.isEstablished = true
 	isDialed := s.peer.Swap(p) != nil
-	c := &connection{peer: p, socket: s, stream: stream, isDialed: isDialed, establishedAt: t.getElapsed()}
+	c := &connection{peer: p, identity: identity, socket: s, stream: stream, isDialed: isDialed, establishedAt: t.getElapsed()}
 	c.ctx, c.cancel = context.WithCancel(t.ctx)
 	p.connections = append(p.connections, c)
 	if len(p.connections) > maxPeerConnections {
@@ -210,13 +211,15 @@ func (p *peer) maintain(isPinned bool) {
 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	now := t.getElapsed()
+	now, endpoint := t.getElapsed(), p.getEndpoint()
 	p.isPinned = isPinned
 	p.queue.dropBefore(now - t.timing.maxMessageAge)
 	for _, c := range slices.Backward(p.connections) { // Backward, because closing removes c.
 		active := p.getActiveLocked()
 		idleTime := now - max(c.lastWriteAt, c.getLastReadAt())
 		switch {
+		case endpoint.IsRevoked || endpoint.Identity != c.identity:
+			p.closeConnectionLocked(c, errRevoked)
 		case c.writeStartedAt != 0 && now-c.writeStartedAt > t.timing.writeTimeout:
 			p.closeConnectionLocked(c, errWriteTimeout)
 		case c.retiredAt != 0:

@@ -137,7 +137,7 @@ func (t *Transport) Close() {
 }
 
 // SetEndpoints replaces the peer directory, which is indexed by validator ID, and keeps the slice.
-// A changed address applies from the next dial, and a revocation from the next tick.
+// A changed address applies from the next dial, and a revocation or changed identity from the next tick.
 func (t *Transport) SetEndpoints(endpoints []Endpoint) {
 	ids := make(map[protocol.Address]protocol.ValidatorID, len(endpoints))
 	for id, endpoint := range endpoints {
@@ -252,9 +252,6 @@ func (t *Transport) maintainPeers() {
 	}
 	dialCount := 0
 	for _, p := range t.listPeers() {
-		if p.getEndpoint().IsRevoked {
-			p.closeConnections()
-		}
 		isPinned := int(p.id) < len(pinned) && pinned[p.id]
 		p.maintain(isPinned)
 		if isPinned && dialCount < maxPinnedDialsPerTick && p.connect() {

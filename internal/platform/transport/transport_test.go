@@ -259,6 +259,15 @@ func TestS13RevokedPeerIsDisconnectedAndRefused(t *testing.T) {
 	require.ErrorContains(t, nodes[0].dial(nodes[0].getPeer(1)), "not the identity of another registered validator")
 }
 
+func TestS13ReusedIDClosesTheConnectionOfItsFormerOwner(t *testing.T) {
+	nodes := startNodes(t, 2, nil)
+	nodes[1].Send(&testMessage{}, 0)
+	nodes[0].receiveMessage(t)
+	endpoints := nodes[0].registry.Load().endpoints
+	nodes[0].SetEndpoints([]Endpoint{endpoints[0], {Identity: protocol.Address{1}}})
+	waitUntil(t, func() bool { return len(nodes[0].listConnections(1)) == 0 })
+}
+
 // getStream returns the TLS stream from sender to receiver, for writing raw frames.
 func getStream(t *testing.T, sender, receiver *testNode) *tls.Conn {
 	require.NoError(t, sender.dial(sender.getPeer(receiver.config.Self)))

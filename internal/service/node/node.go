@@ -319,6 +319,10 @@ func (n *node) addLoop(name LoopName, policy transport.OverflowPolicy) host.Host
 func (n *node) observeRoot(update *rootchain.Update) {
 	n.loops.gate.isEnabled.Store(runtime.GOMAXPROCS(0) == 1 && rootnode.NeedsPriority(update, n.identity.ID))
 	if n.peers.updateFrom(update.State) {
+		if owner := n.peers.endpoints[n.identity.ID].Identity; owner != n.identity.Keys.Identity.Public() {
+			n.loops.cancel(fmt.Errorf("this validator has exited, and its ID %d now belongs to %s; another seat needs new keys and a new data_directory", n.identity.ID, owner))
+			return
+		}
 		n.applyEndpoints()
 	}
 	n.earnings.ObserveState(update.State)
