@@ -6,13 +6,19 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"golang.org/x/text/currency"
 )
 
 var (
-	// groupedNumber matches cells, joined by commas, that start with a number with thousands separators.
-	groupedNumber = regexp.MustCompile(`^([1-9]\d{0,2}(?:,\d\d)*(?:,\d{3})+(?:\.\d*)?)(?: ?(?:\p{Sc}|[A-Z]{3}|units))?(?:,|$)`)
-	numberPrefix  = regexp.MustCompile(`^\p{Sc}?\d`)
-	fractionCell  = regexp.MustCompile(`^\d\d?$`)
+	// groupedNumber matches cells, joined by commas, that start with a number with thousands separators. Any text may
+	// follow as its unit, unless that text continues the last group as an identifier with more digits, such as 100-2027.
+	groupedNumber = regexp.MustCompile(`^([1-9]\d{0,2}(?:,\d\d)*(?:,\d{3})+(?:\.\d*)?)[^\d\s\pZ,]*(?:[\s\pZ,]|$)`)
+	// decimalPrice matches such cells that start with a number with a decimal comma, and captures the word after it.
+	decimalPrice = regexp.MustCompile(`^(\d+,\d\d?)[\s\pZ]*(\p{Sc}|\pL+)`)
+	unitName     = regexp.MustCompile(`(?i)^(\p{Sc}|units?|euros?|dollars?|pounds?|francs?|kr|zł|kč)$`)
+	numberPrefix = regexp.MustCompile(`^\p{Sc}?\d`)
+	fractionCell = regexp.MustCompile(`^\d\d?$`)
 )
 
 // rowChecker refuses rows that are valid CSV, but that their author may have meant differently.
@@ -43,7 +49,7 @@ func (c *rowChecker) checkRow(lineNumber int, text []byte, fields []string) erro
 	case c.getAmountIndex() >= len(cells) || len(cells) > len(c.header):
 		return nil // selectCells refuses the row.
 	}
-	if number := c.findGroupedNumber(text, cells); number != "" {
+	if number := c.findSplitNumber(text, cells); number != "" {
 		return fmt.Errorf(`line %d: %q may be one number or two cells; write every digit without separators, or put the %s in quotes, as in "%s"`,
 			lineNumber, number, c.header[c.getAmountIndex()], cells[c.getAmountIndex()])
 	}
@@ -68,15 +74,20 @@ func (c *rowChecker) checkRepeatedHeader(lineNumber int, cells []string, fieldCo
 	return nil
 }
 
-// findGroupedNumber returns the number that the amount and the next cells form, unless quotes or spaces separate them.
-func (c *rowChecker) findGroupedNumber(text []byte, cells []string) string {
+// findSplitNumber returns the number that the amount and the next cells form, unless quotes or spaces separate them.
+func (c *rowChecker) findSplitNumber(text []byte, cells []string) string {
 	index := c.getAmountIndex()
 	// If every column is required, the parts of a number make the row longer than the header.
-	if len(c.header) == c.countRequiredColumns() || c.delimiter != ',' {
+	if len(c.header) == c.countRequiredColumns() || c.delimiter != ',' || index+1 == len(cells) ||
+		!bytes.Contains(text, []byte(cells[index]+","+cells[index+1])) {
 		return ""
 	}
-	if match := groupedNumber.FindStringSubmatch(strings.Join(cells[index:], ",")); match != nil {
-		if bytes.Contains(text, []byte(cells[index]+","+cells[index+1])) {
+	joined := strings.Join(cells[index:], ",")
+	if match := groupedNumber.FindStringSubmatch(joined); match != nil {
+		return match[1]
+	}
+	if match := decimalPrice.FindStringSubmatch(joined); match != nil {
+		if _, err := currency.ParseISO(match[2]); err == nil || unitName.MatchString(match[2]) {
 			return match[1]
 		}
 	}
