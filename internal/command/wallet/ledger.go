@@ -37,9 +37,14 @@ func ListNetworks(network *protocol.Genesis) (networks []protocol.NetworkID) {
 	return append(networks, network.NetworkID())
 }
 
+// IsPredecessor reports whether a migration has stopped network.
+func (l *Ledger) IsPredecessor(network protocol.NetworkID) bool {
+	return l.loadOutcomes[network] != nil
+}
+
 // SubmitAndWait is client.Client.SubmitAndWait, but never sends a predecessor's transfer.
 func (l *Ledger) SubmitAndWait(ctx context.Context, transfer *protocol.Transfer, until client.Status, after ...protocol.Token) (client.Receipt, error) {
-	if l.loadOutcomes[transfer.Network] == nil {
+	if !l.IsPredecessor(transfer.Network) {
 		return l.Client.SubmitAndWait(ctx, transfer, until, after...)
 	}
 	receipt, err := l.AwaitOutcome(ctx, transfer)

@@ -1,12 +1,17 @@
 package wallet
 
 import (
+	"encoding/json"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/protocol"
 )
 
 // reportedSuffix ends the name of an empty file beside a default record of v0.1.0 whose outcome has been reported.
@@ -14,6 +19,9 @@ const reportedSuffix = ".reported"
 
 // legacyRecordPattern matches the default records of v0.1.0, which are in the temporary directory and have no marker.
 var legacyRecordPattern = recordPrefix + idPattern + ".json"
+
+// transferField matches record.Transfer in a file that need not be valid JSON.
+var transferField = regexp.MustCompile(`"transfer":\s*"[^"]*"`)
 
 // findLegacyDefaultRecord returns the path of an unreported default record of v0.1.0 that matches the request, or "".
 func (s *Store) findLegacyDefaultRecord() (string, error) {
@@ -27,12 +35,29 @@ func (s *Store) findLegacyDefaultRecord() (string, error) {
 			if !isUserFile(path) || isUserFile(path+reportedSuffix) { // Any user can create files here.
 				continue
 			}
-			if path, err := s.matchRecord(path); path != "" || err != nil {
-				return path, err
+			if match, err := s.matchRecord(path); err != nil && s.mayBeInDamagedRecord(path) {
+				return "", fmt.Errorf("%w\nIt may hold an interrupted payment of v0.1.0. If \"salvora ledger history\" shows that this one is unpaid, delete that file or pass --new", err)
+			} else if match != "" {
+				return match, nil
 			}
 		}
 	}
 	return "", nil
+}
+
+// mayBeInDamagedRecord is false if the file at path is no record, or still shows that its transfer is another one.
+// v0.1.0 replaced a record atomically, so only a disk error or another program can have damaged it.
+func (s *Store) mayBeInDamagedRecord(path string) bool {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return false
+	}
+	data, _ := os.ReadFile(path) // An unreadable file may hold any transfer.
+	var content record
+	if field := transferField.Find(data); json.Unmarshal(slices.Concat([]byte("{"), field, []byte("}")), &content) != nil {
+		return true
+	}
+	transfer := new(protocol.Transfer)
+	return codec.Decode(content.Transfer, transfer) != nil || transfer.VerifySignature() != nil || s.request.matchesTransfer(transfer)
 }
 
 func isUserFile(path string) bool {

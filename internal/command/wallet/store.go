@@ -147,7 +147,11 @@ func (s *Store) createRecord(ctx context.Context, signTransfer func() (*protocol
 // result already. Check the Result even if there is an error, which only means that it was not recorded.
 func (s *Store) Complete(ctx context.Context, payment *Payment, ledger *Ledger, after ...protocol.Token) (*Result, error) {
 	if payment.result != nil {
-		return payment.result, nil
+		result := *payment.result
+		if ledger.IsPredecessor(payment.transfer.Network) { // A read would wait for the heights of the stopped network.
+			result.Tokens = nil
+		}
+		return &result, nil
 	}
 	result := newResult(ledger.SubmitAndWait(ctx, payment.transfer, client.StatusSettled, after...))
 	if !result.IsFinal {

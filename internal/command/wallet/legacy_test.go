@@ -1,0 +1,43 @@
+package wallet
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/protocol"
+)
+
+func TestDamagedDefaultRecordOfFormat1StopsOnlyThePaymentsThatItMayHold(t *testing.T) {
+	isolateDirectories(t)
+	key, recorded := protocol.DeriveDevelopmentKey(0), newTransfer(1)
+	recorded.Payer = key.Public()
+	recorded.Sign(key)
+	path := recordPrefix + strings.Repeat("ab", len(recorded.ID)) + ".json"
+	require.NoError(t, (&Payment{transfer: recorded}).writeRecord(t.Context(), path, nil))
+	findPayment := func(reference string) error {
+		store := openStore(t, "", &protocol.Transfer{Payer: recorded.Payer, Payments: recorded.Payments, Reference: []byte(reference)})
+		store.request.Networks = append(store.request.Networks, protocol.NetworkID{1})
+		_, err := store.FindPayment(t.Context())
+		return err
+	}
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+
+	require.NoError(t, os.Truncate(path, info.Size()-2))
+	require.ErrorIs(t, findPayment(""), client.ErrOutcomeUnknown)
+	require.NoError(t, findPayment("other"))
+	require.NoError(t, os.Truncate(path, info.Size()/2))
+	require.ErrorContains(t, findPayment("other"), "delete that file or pass --new")
+}
+
+func TestRecordedResultOfAPredecessorHasNoReadTokens(t *testing.T) {
+	payment := &Payment{transfer: newTransfer(1), result: &Result{IsFinal: true, Tokens: []protocol.Token{{RootHeight: 900}}}}
+	ledger := NewLedger(nil, &protocol.Genesis{Predecessors: []protocol.Predecessor{{Network: payment.transfer.Network}}}, "")
+	result, err := new(Store).Complete(t.Context(), payment, ledger)
+	require.NoError(t, err)
+	require.Equal(t, &Result{IsFinal: true}, result)
+}
