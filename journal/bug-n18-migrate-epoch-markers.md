@@ -11,9 +11,13 @@ Found by an independent tester (a model) of the operator's tools.
 **Fix.** The export records its epoch, and `migrate` compares it with each marker of that network. An unreadable marker stops the
 command. The same mistake was in `ledger export`, which counted empty directories when it decided whether `--root-height` is needed.
 
-**Limit.** A rollback of every directory within one epoch leaves no trace in the markers. `--root-height` is the check for that.
+The first fix compared only epochs. A second tester rolled a format 3 cluster back within one epoch, and lost a settled payment
+(`payer-2-migrate-accepts-rollback-in-epoch.sh`). The comparison now includes the view of the marker's final block, and `ledger export` makes it too.
+
+**Limit.** A marker of format 1 or 2 holds only the epoch, so a rollback of every directory within one epoch leaves no trace there.
+`--root-height` is the check for that.
 
 **Cost.** Without `--root-height`, `ledger export` reads each root chain twice.
 
-**Tests.** `TestMigrationRefusesDataOlderThanAnEpochMarker`, `TestClusterThatStoppedBeforeItsFirstBlockMigrates` and
+**Tests.** `TestMigrationRefusesDataOlderThanAnEpochMarker`, `TestMigrationRefusesARollbackWithinOneEpoch`, `TestClusterThatStoppedBeforeItsFirstBlockMigrates` and
 `TestEmptyDataDirectoryDoesNotReplaceTheRootHeight`.

@@ -58,7 +58,7 @@ func ConvertCluster(ctx context.Context, directory string, exported *export.Ledg
 	if err != nil {
 		return false, err
 	}
-	if err := old.checkEpochMarkers(directory, exported); err != nil {
+	if err := old.checkEpochMarkers(dataDirectories, exported); err != nil {
 		return false, err
 	}
 	return true, replacement.ReplaceNetwork(old.founders, func(staging string) (*protocol.Genesis, error) {

@@ -73,6 +73,7 @@ func (r currentReader) buildManifest(root *rootchain.State) export.Manifest {
 	return export.Manifest{
 		Timestamp:     root.Timestamp,
 		Epoch:         &root.Epoch,
+		View:          root.GetLastView(),
 		Shape:         getShape(p),
 		IsDevelopment: p.Development, DevelopmentAccountCount: g.DevelopmentAccountCount, Supply: g.Supply, RewardPool: root.RewardPool,
 		Predecessors: append(g.Predecessors, protocol.Predecessor{

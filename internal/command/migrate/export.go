@@ -85,7 +85,11 @@ func Export(ctx context.Context, genesisPath string, dataDirectories []string) (
 	if err != nil {
 		return nil, err
 	}
-	return source.exportLedger(ctx, dataDirectories)
+	exported, err := source.exportLedger(ctx, dataDirectories)
+	if err != nil {
+		return nil, err
+	}
+	return exported, source.checkEpochMarkers(dataDirectories, exported)
 }
 
 // CheckAllDirectories returns an error unless dataDirectories hold a root chain for each seat of exported.

@@ -26,20 +26,21 @@ type Changes struct {
 	// GenesisTime replaces the time of the last root block.
 	GenesisTime       time.Time
 	RemovedValidators []protocol.Address
-	// Now, unless zero, is the local time against which the time of the last root block is checked.
+	// Now, unless zero, is the local time against which the genesis time is checked.
 	Now time.Time
 }
 
 // getTimestamp refuses a genesis time that the local clock contradicts, because no block could follow it.
 func (c Changes) getTimestamp(last protocol.Timestamp) (protocol.Timestamp, error) {
+	timestamp, name := last, "the ledger's time"
 	if !c.GenesisTime.IsZero() {
-		return protocol.NewTimestamp(c.GenesisTime), nil
+		timestamp, name = protocol.NewTimestamp(c.GenesisTime), "--genesis-time"
 	}
-	if !c.Now.IsZero() && last.Time().Sub(c.Now) > simplex.MaxTimestampLead {
-		return 0, fmt.Errorf("the ledger's time is %s, which is in the future, and the new network would wait for it; check this machine's clock, "+
-			"or pass the current time as --genesis-time, with one value on every machine", last.Time().Format(time.RFC3339))
+	if !c.Now.IsZero() && timestamp.Time().Sub(c.Now) > simplex.MaxTimestampLead {
+		return 0, fmt.Errorf("%s is %s, which is in the future, and the new network would wait for it; check this machine's clock, "+
+			"or pass the current time as --genesis-time, with one value on every machine", name, timestamp.Time().Format(time.RFC3339))
 	}
-	return last, nil
+	return timestamp, nil
 }
 
 func (c Changes) applyTo(shape genesis.Shape) genesis.Shape {

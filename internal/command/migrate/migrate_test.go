@@ -232,15 +232,18 @@ func TestMigrationCarriesTheRegistryAndTheTreasury(t *testing.T) {
 			actual = append(actual, validator.Identity)
 		}
 		balances := readBalances(t, directory, network)
-		if joiner := expected[8]; name == "first-epoch" { // It is still waiting for a seat, so its bond is refunded.
-			require.EqualValues(t, joinerFunds-fee, balances[joiner.AccountKey()])
-			expected = expected[:8]
+		exited, banned := protocol.Address(genesis.DeriveValidatorKeys(0, 1).Identity.Public()), protocol.Address(genesis.DeriveValidatorKeys(0, 2).Identity.Public())
+		if name == "first-epoch" { // The joiner still waits for a seat, so its bond is refunded. The exit is only requested.
+			require.EqualValues(t, joinerFunds-fee, balances[expected[9].AccountKey()])
+			expected = expected[:9]
+			require.Equal(t, []protocol.ValidatorID{protocol.ValidatorID(slices.Index(actual, exited))}, network.Membership.Exiting)
+			require.Less(t, balances[exited.AccountKey()], protocol.Amount(bond))
+		} else {
+			require.NotContains(t, actual, exited)
+			require.EqualValues(t, 1, balances[exited.AccountKey()]/bond, "its bond, and smaller rewards")
 		}
 		require.Equal(t, expected, actual)
-		exited, banned := protocol.Address(genesis.DeriveValidatorKeys(0, 1).Identity.Public()), protocol.Address(genesis.DeriveValidatorKeys(0, 2).Identity.Public())
-		require.NotContains(t, actual, exited)
 		require.NotContains(t, actual, banned)
-		require.EqualValues(t, 1, balances[exited.AccountKey()]/bond, "its bond, and smaller rewards")
 		require.Less(t, balances[banned.AccountKey()], protocol.Amount(bond))
 		require.EqualValues(t, protocol.DevelopmentBalance-joinerFunds-2*fee, balances[getAccountKey(0)], "its deposit is refunded")
 

@@ -17,9 +17,11 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-func writeEpochMarker(t *testing.T, directory string, network protocol.NetworkID, epoch protocol.Epoch) {
+// writeEpochMarker writes the file of format 2 for an epoch alone, and that of format 3 if views follow.
+func writeEpochMarker(t *testing.T, directory string, network protocol.NetworkID, epoch protocol.Epoch, views ...byte) {
 	keyDirectory := storage.NewUnlockedDirectory(filepath.Join(directory, "validators/0/keys"))
-	require.NoError(t, storage.WriteFile(keyDirectory, fmt.Sprintf("%x-0.epoch", network[:8]), binary.AppendUvarint([]byte{2}, uint64(epoch))))
+	data := append(binary.AppendUvarint([]byte{byte(2 + min(len(views), 1))}, uint64(epoch)), views...)
+	require.NoError(t, storage.WriteFile(keyDirectory, fmt.Sprintf("%x-0.epoch", network[:8]), data))
 }
 
 func TestMigrationRefusesDataOlderThanAnEpochMarker(t *testing.T) {
@@ -30,12 +32,22 @@ func TestMigrationRefusesDataOlderThanAnEpochMarker(t *testing.T) {
 	writeEpochMarker(t, directory, exported.GetSource().Network, *exported.Epoch+1)
 	_, err = migrate.ConvertCluster(t.Context(), directory, nil, migrate.Changes{})
 	require.ErrorContains(t, err, "restore the newest data directories")
+	_, err = exportCluster(t, directory)
+	require.ErrorContains(t, err, "restore the newest data directories")
+}
+
+func TestMigrationRefusesARollbackWithinOneEpoch(t *testing.T) {
+	t.Parallel()
+	directory := extractCluster(t, "format-2-load")
+	writeEpochMarker(t, directory, convertCluster(t, directory, migrate.Changes{}).NetworkID(), 0, 7, 0, 8)
+	_, err := migrate.ConvertCluster(t.Context(), directory, nil, migrate.Changes{CommitteeCount: 1})
+	require.ErrorContains(t, err, "until view 7 of epoch 0")
 }
 
 func TestClusterThatStoppedBeforeItsFirstBlockMigrates(t *testing.T) {
 	t.Parallel()
 	directory := extractCluster(t, "format-2-load")
-	writeEpochMarker(t, directory, convertCluster(t, directory, migrate.Changes{}).NetworkID(), 0)
+	writeEpochMarker(t, directory, convertCluster(t, directory, migrate.Changes{}).NetworkID(), 0, 0, 0, 5) // It has voted until view 5.
 	require.Len(t, convertCluster(t, directory, migrate.Changes{CommitteeCount: 1}).Predecessors, 2)
 }
 
@@ -72,6 +84,8 @@ func TestImportRefusesAFutureTimeUnlessItIsReplaced(t *testing.T) {
 	exported.Timestamp = protocol.NewTimestamp(now.Add(48 * time.Hour))
 	_, err = migrate.Import(t.Context(), exported, migrate.Changes{Now: now}, outputDirectory)
 	require.ErrorContains(t, err, "--genesis-time")
+	_, err = migrate.Import(t.Context(), exported, migrate.Changes{Now: now, GenesisTime: now.Add(time.Hour)}, outputDirectory)
+	require.ErrorContains(t, err, "which is in the future")
 	network, err := migrate.Import(t.Context(), exported, migrate.Changes{Now: now, GenesisTime: now}, outputDirectory)
 	require.NoError(t, err)
 	require.Equal(t, protocol.NewTimestamp(now), network.Timestamp)

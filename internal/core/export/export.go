@@ -14,6 +14,7 @@ import (
 type Manifest struct {
 	Timestamp               protocol.Timestamp // Of the last root block.
 	Epoch                   *protocol.Epoch    // Of the block that would follow it. Nil in a file that commit b671b9f wrote.
+	View                    protocol.View      // Of the last root block, if it is of Epoch and of the current format, and otherwise 0.
 	Shape                   genesis.Shape
 	IsDevelopment           bool
 	DevelopmentAccountCount uint64

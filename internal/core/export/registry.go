@@ -50,24 +50,22 @@ func (l *Ledger) settleRegistry(registry []Validator) (payouts []protocol.Paymen
 	return payouts
 }
 
-// selectSeats returns the seated validators that stay. Where a genesis needs more, it adds exiting ones and then
-// released ones, those with a peer address first.
+// selectSeats returns the seated validators, with the exiting ones: the network may need their votes, and only the
+// running root can tell. Where a genesis needs more, it adds released ones, those with a peer address first.
 func (m Manifest) selectSeats(registry []Validator) map[protocol.Address]bool {
-	var exiting, released, outboundOnly []protocol.ValidatorInfo
+	var released, outboundOnly []protocol.ValidatorInfo
 	for _, v := range registry {
 		switch {
 		case v.IsBanned || !v.IsSeated && (!v.IsReleased || v.IsExitRequested):
-		case v.IsSeated && !v.IsExitRequested:
+		case v.IsSeated:
 			m.Validators = append(m.Validators, v.ValidatorInfo)
 		case v.PeerAddress == "":
 			outboundOnly = append(outboundOnly, v.ValidatorInfo)
-		case v.IsSeated:
-			exiting = append(exiting, v.ValidatorInfo)
 		default:
 			released = append(released, v.ValidatorInfo)
 		}
 	}
-	selected, candidates := m.Validators, slices.Concat(m.Validators, exiting, released, outboundOnly)
+	selected, candidates := m.Validators, slices.Concat(m.Validators, released, outboundOnly)
 	for count := len(selected); count <= len(candidates); count++ {
 		if m.Validators = candidates[:count]; protocol.CheckGenesisSeats(m.GetParameters(), m.Validators) == nil {
 			selected = m.Validators

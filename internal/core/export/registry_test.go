@@ -24,12 +24,25 @@ func TestSettledRegistryCanStartANetwork(t *testing.T) {
 
 	payouts := l.settleRegistry(registry)
 	require.NoError(t, protocol.CheckGenesisSeats(l.GetParameters(), l.Validators))
-	require.Len(t, l.Validators, 6)
-	require.Equal(t, protocol.CarriedMembership{Exiting: []protocol.ValidatorID{0}, Released: []protocol.ValidatorInfo{registry[3].ValidatorInfo}}, l.Membership)
-	require.Equal(t, []protocol.Payment{{Payee: registry[1].Identity, Amount: bond}, {Payee: registry[2].Identity, Amount: bond}}, payouts)
+	require.Len(t, l.Validators, 8, "the other seats may be dead, so the exiting ones stay")
+	require.Equal(t, protocol.CarriedMembership{Exiting: []protocol.ValidatorID{0, 1, 2}, Released: []protocol.ValidatorInfo{registry[3].ValidatorInfo}}, l.Membership)
+	require.Empty(t, payouts)
 
-	require.NoError(t, l.RemoveValidators([]protocol.Address{registry[0].Identity}))
-	require.Empty(t, l.Membership.Exiting)
+	require.NoError(t, l.RemoveValidators([]protocol.Address{registry[1].Identity}))
+	require.Equal(t, []protocol.ValidatorID{0, 1}, l.Membership.Exiting)
 	require.Equal(t, 1, l.CountAccounts())
-	require.ErrorContains(t, l.RemoveValidators([]protocol.Address{registry[0].Identity}), "none of the 5 seated")
+	require.ErrorContains(t, l.RemoveValidators([]protocol.Address{registry[1].Identity}), "none of the 7 seated")
+}
+
+func TestReleasedValidatorGetsASeatWhereTheGenesisNeedsItsPeerAddress(t *testing.T) {
+	registry := []Validator{{IsSeated: true}, {IsSeated: true}, {IsSeated: true}, {IsReleased: true}, {IsReleased: true}}
+	for id := range registry {
+		if registry[id].Identity[0] = byte(id); id >= 2 {
+			registry[id].PeerAddress = "host:1"
+		}
+	}
+	l := &Ledger{Manifest: Manifest{Shape: genesis.Shape{CommitteeCount: 1}, IsDevelopment: true}}
+	l.settleRegistry(registry)
+	require.NoError(t, protocol.CheckGenesisSeats(l.GetParameters(), l.Validators))
+	require.Equal(t, []protocol.ValidatorInfo{registry[4].ValidatorInfo}, l.Membership.Released)
 }

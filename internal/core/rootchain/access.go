@@ -40,3 +40,6 @@ func checkOutboundOnlyLimit(s *State, identity protocol.Address) error {
 	}
 	return protocol.CheckOutboundOnlyShare(outboundOnlyCount, reachableCount)
 }
+
+// GetLastView returns the view of the last block, or 0 if that block closed an epoch.
+func (s *State) GetLastView() protocol.View { return s.lastView }
