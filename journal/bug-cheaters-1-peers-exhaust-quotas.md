@@ -11,8 +11,7 @@ payments failed. Fourteen identities did the same to balance reads.
 **Fix.** `bounded.EvictingQuota` also lets an owner hold half as much as the largest one, and evicts that one's newest
 reservations if too little is free. Owners are nested: local or remote, then peer, then client, then shard and size class. It
 replaces `Quota` in the table of transfers, the router and server of reads, the early shard messages and the root's operation pool.
-The leader's queue and the credit buffer keep `Quota`: only members or leaders can fill them, the receiver decides when they
-drain, and a pull bypasses the buffer's quota. They were not attacked.
+The leader's queue and the credit buffer [guarantee each owner a minimum](bug-ledger-2-members-take-shares-of-the-leader.md).
 
 **Cost.** In a full table, the requester with the most loses accepted requests, which end as `busy`. An equal share shrinks
 with the number of peers that hold one: by the rule, about 64 such peers leave another too little for a routed bulk read.

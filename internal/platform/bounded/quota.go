@@ -10,8 +10,13 @@ var ErrFull = errors.New("queue is full")
 
 // Quota divides the capacity of a queue among owners. An owner may not hold more than remains
 // free. In a queue that drains, n owners that flood thus get 1/(n+1) of the capacity each, and as much stays free.
-// Owners that fill in turn and hold leave only 1/2^n: use an EvictingQuota if they can decide how long they hold.
+// Owners that fill in turn and hold leave only 1/2^n: set MinShare if their number is bounded, and otherwise use an
+// EvictingQuota.
 type Quota[Owner comparable] struct {
+	// MinShare is what each owner may hold even if too little is free. The total can exceed the capacity by that much
+	// for each owner.
+	MinShare int
+
 	ownerKind string
 	free      int
 	reserved  map[Owner]int
@@ -25,9 +30,9 @@ func NewQuota[Owner comparable](ownerKind string, capacity int) *Quota[Owner] {
 // Reserve takes count units for owner. Its only error is ErrFull.
 func (q *Quota[Owner]) Reserve(owner Owner, count int) error {
 	reserved := q.reserved[owner]
-	if reserved+count > q.free-count {
+	if reserved+count > max(q.free-count, q.MinShare) {
 		return fmt.Errorf("%w: %s %v has %d entries queued, and capacity for %d remains",
-			ErrFull, q.ownerKind, owner, reserved, q.free)
+			ErrFull, q.ownerKind, owner, reserved, max(q.free, 0))
 	}
 	q.reserved[owner] = reserved + count
 	q.free -= count

@@ -49,3 +49,15 @@ func TestRemainderOfABurstIsVerifiedWithoutFurtherRequests(t *testing.T) {
 	}
 	stream.RequireSettled(last)
 }
+
+// The copies wait for a token that is never reflected, so only the payer's own submission can be forwarded.
+func TestCopiesOfOneClientDoNotBlockThePayer(t *testing.T) {
+	querytest.RunOnBothNodes(t, func(_ *testing.T, f *querytest.Fixture, node *querytest.Node) {
+		transfer := f.NewTransfer(f.Payer, f.Payee, 1)
+		for range 300 {
+			f.OpenStream(node, ingress.StreamOptions{Client: 1}).AddTransfers([]protocol.Token{{Position: 1 << 40}}, transfer)
+			f.World.RunFor(3 * time.Millisecond) // At this rate, the router sends every copy to the same member.
+		}
+		f.SubmitTransfers(node, transfer).RequireSettled(transfer)
+	})
+}

@@ -90,6 +90,9 @@ func (f *forwarder) checkProposed(e *entry) bool {
 }
 
 func (f *forwarder) sendForward(peer protocol.ValidatorID, id uint64, entries []*entry) {
+	for _, e := range entries {
+		e.member = peer
+	}
 	forward := Forward{ID: id, Origin: f.Self, Shard: f.shard, Term: f.term.Number, Transfers: listTransfers(entries), RefusedCount: f.refusedCount}
 	if f.refusedCount = 0; peer == f.term.Leader {
 		f.Loop.Send(&forward, peer)
@@ -102,8 +105,8 @@ func (f *forwarder) sendForward(peer protocol.ValidatorID, id uint64, entries []
 func (f *forwarder) applyAcknowledgement(acknowledgement *Acknowledgement) {
 	for _, refusal := range acknowledgement.Refusals {
 		for _, e := range slices.Clone(f.entries[refusal.Key]) {
-			if e.request.Shard == f.shard && f.isNeeded(e) && !f.checkProposed(e) {
-				f.applyRefusal(e, refusal.Reason)
+			if e.request.Shard == f.shard && f.isNeeded(e) && !f.checkProposed(e) && (!refusal.IsRelayed || refusal.Relay == e.member) {
+				f.applyRefusal(e, refusal)
 			}
 		}
 	}
@@ -124,13 +127,16 @@ func (f *forwarder) refuseUnsent() {
 	})
 }
 
-func (f *forwarder) applyRefusal(e *entry, reason BusyReason) {
-	switch endTime := f.Loop.Elapsed() + f.getRetryDelay(reason); reason {
-	case BusyOverloaded:
+// applyRefusal extends only a direct refusal to other transfers. A relay can cause one by filling its own share.
+func (f *forwarder) applyRefusal(e *entry, refusal Refusal) {
+	reason := refusal.Reason
+	switch endTime := f.Loop.Elapsed() + f.getRetryDelay(reason); {
+	case refusal.IsRelayed:
+		f.route.demotePeer(refusal.Relay)
+	case reason == BusyOverloaded:
 		f.overloadEndTime = endTime
-	case BusyPayerOverShare:
+	case reason == BusyPayerOverShare:
 		f.payerEndTimes[e.Payer] = endTime
-	default:
 	}
 	if f.refused == nil {
 		f.refused = e

@@ -106,12 +106,18 @@ func (r *Relay) Code(c *codec.Codec) {
 type Refusal struct {
 	Key    protocol.TransferKey
 	Reason BusyReason
+	// IsRelayed says that Relay sent the Forward. Any member can name an Origin, so that is only the claim of Relay.
+	IsRelayed bool
+	Relay     protocol.ValidatorID
 }
 
 // Code implements codec.Value.
 func (r *Refusal) Code(c *codec.Codec) {
 	c.Fixed(r.Key[:])
 	codec.Enum(c, &r.Reason, BusyNotExecutable)
+	if c.Bool(&r.IsRelayed); r.IsRelayed {
+		codec.Uint(c, &r.Relay)
+	}
 }
 
 // Acknowledgement answers Submit and Forward messages for Shard.

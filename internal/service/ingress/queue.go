@@ -25,6 +25,8 @@ const (
 	backlogFactor = 8
 	// minShareDivisor gives the part of a block that a payer may always take, so that many payers together fill it.
 	minShareDivisor = 8
+	// Each sender may always have minUnverifiedShare payments waiting, and minHeldShare held ones.
+	minUnverifiedShare, minHeldShare = protocol.MaxPayees, 16
 )
 
 // QueueConfig holds the dependencies of a Queue.
@@ -44,7 +46,7 @@ type Queue struct {
 	config QueueConfig
 
 	verifier        verifier
-	unverifiedQuota *bounded.Quota[protocol.ValidatorID]
+	unverifiedQuota *bounded.Quota[requester]
 	unverified      backlog
 	verifyingWeight int                      // Of the batches that have not finished.
 	batchWeights    map[protocol.Address]int // Empty outside takeBatch.
@@ -55,7 +57,7 @@ type Queue struct {
 	ready payerQueue
 	// held lists the transfers that no block can hold yet. They take no turn, so they block nothing (S23).
 	held      []queuedTransfer
-	heldQuota *bounded.Quota[protocol.ValidatorID]
+	heldQuota *bounded.Quota[requester]
 	// bodyHashes covers ready and held. By transfer key, a held transfer would block an executable one, which
 	// members would count against the leader (L3).
 	bodyHashes map[protocol.Hash]bool
@@ -73,17 +75,30 @@ type queuedTransfer struct {
 	arrivalTime    time.Duration
 }
 
+// getShareOwner separates what sender relays from the transfers of its own clients, because any member can make it
+// relay. It ignores which origin sender names, because that is unproven.
+func getShareOwner(sender, origin protocol.ValidatorID) requester {
+	const relayedClient = 1
+	if sender != origin {
+		return requester{sender, relayedClient}
+	}
+	return requester{peer: sender}
+}
+
+func (t *queuedTransfer) getOwner() requester { return getShareOwner(t.sender, t.origin) }
+
 // NewQueue returns an empty Queue, whose methods run on config.Loop.
 func NewQueue(config QueueConfig) *Queue {
 	q := &Queue{
 		config:          config,
-		unverifiedQuota: bounded.NewQuota[protocol.ValidatorID]("peer", maxOpenPayments),
-		heldQuota:       bounded.NewQuota[protocol.ValidatorID]("peer", protocol.MaxBlockPayments),
+		unverifiedQuota: bounded.NewQuota[requester]("peer", maxOpenPayments),
+		heldQuota:       bounded.NewQuota[requester]("peer", protocol.MaxBlockPayments),
 		batchWeights:    make(map[protocol.Address]int),
 		faults:          make(map[protocol.ValidatorID]error),
 		replies:         make(map[protocol.ValidatorID]*Acknowledgement),
 		bodyHashes:      make(map[protocol.Hash]bool),
 	}
+	q.unverifiedQuota.MinShare, q.heldQuota.MinShare = minUnverifiedShare, minHeldShare
 	q.verifier = verifier{loop: config.Loop, source: q}
 	return q
 }
@@ -121,7 +136,7 @@ func (q *Queue) AddForward(sender protocol.ValidatorID, forward *Forward) error 
 	if err := cmp.Or(q.faults[sender], validateTransfers(root.Network, forward.Transfers)); err != nil {
 		return err
 	}
-	if q.unverifiedQuota.Reserve(sender, proposer.CountPayments(forward.Transfers)) == nil {
+	if q.unverifiedQuota.Reserve(getShareOwner(sender, forward.Origin), proposer.CountPayments(forward.Transfers)) == nil {
 		reply := q.getReply(forward.Origin)
 		reply.IDs = append(reply.IDs, forward.ID)
 		q.load.refusals.addEvents(q.config.Loop.Elapsed(), int(forward.RefusedCount))
@@ -135,7 +150,7 @@ func (q *Queue) AddForward(sender protocol.ValidatorID, forward *Forward) error 
 
 // addUnverified takes transfers of one size class.
 func (q *Queue) addUnverified(sender, origin protocol.ValidatorID, transfers []*protocol.Transfer) {
-	source, now := q.unverified.getQueue(jobOwner{requester{peer: sender}, getSizeClass(transfers[0])}), q.config.Loop.Elapsed()
+	source, now := q.unverified.getQueue(jobOwner{getShareOwner(sender, origin), getSizeClass(transfers[0])}), q.config.Loop.Elapsed()
 	capacity, senderCount := q.config.Controller.EstimateCapacity(now+q.getDelayTarget()), q.unverifiedQuota.CountOwners()
 	// The backlog leaves half of the quota free, because a Forward beyond the quota is dropped with all of its payers.
 	maxPayers, maxBacklog := max(capacity/senderCount, 1), min(backlogFactor*capacity, maxOpenPayments/2)/senderCount
@@ -144,7 +159,7 @@ func (q *Queue) addUnverified(sender, origin protocol.ValidatorID, transfers []*
 	for _, transfer := range transfers {
 		item := queuedTransfer{Transfer: transfer, sender: sender, origin: origin, arrivalTime: now}
 		if reason := checkShare(source, transfer.Payer, maxPayers, maxBacklog); reason != NotBusy {
-			q.unverifiedQuota.Release(sender, len(transfer.Payments))
+			q.unverifiedQuota.Release(item.getOwner(), len(transfer.Payments))
 			q.refuseTransfer(item, reason)
 			continue
 		}
@@ -214,7 +229,7 @@ func (q *Queue) takeUnverified(missingCount, maxPayments int) (items []queuedTra
 		if !found {
 			break
 		}
-		if q.unverifiedQuota.Release(item.sender, len(item.Payments)); q.faults[item.sender] != nil {
+		if q.unverifiedQuota.Release(item.getOwner(), len(item.Payments)); q.faults[item.sender] != nil {
 			continue
 		}
 		if item.bodyHash = item.BodyHash(); !q.bodyHashes[item.bodyHash] {
@@ -260,7 +275,7 @@ func (q *Queue) addTransfer(item queuedTransfer, err error) {
 	case isDecided(err):
 	case errors.Is(err, ledger.ErrDestinationBusy):
 		q.refuseTransfer(item, BusyDestination)
-	case q.isTimely(item) && q.heldQuota.Reserve(item.sender, len(item.Payments)) == nil:
+	case q.isTimely(item) && q.heldQuota.Reserve(item.getOwner(), len(item.Payments)) == nil:
 		q.held, q.bodyHashes[item.bodyHash] = append(q.held, item), true
 	default:
 		q.refuseTransfer(item, BusyNotExecutable)
@@ -269,7 +284,7 @@ func (q *Queue) addTransfer(item queuedTransfer, err error) {
 
 func (q *Queue) refuseTransfer(item queuedTransfer, reason BusyReason) {
 	reply := q.getReply(item.origin)
-	reply.Refusals = append(reply.Refusals, Refusal{item.Key(), reason})
+	reply.Refusals = append(reply.Refusals, Refusal{Key: item.Key(), Reason: reason, IsRelayed: item.sender != item.origin, Relay: item.sender})
 	if reason == BusyOverloaded || reason == BusyPayerOverShare {
 		q.load.refusals.addEvents(q.config.Loop.Elapsed(), 1)
 	}
@@ -357,7 +372,7 @@ func (q *Queue) TakeTransfers(parent *ledger.State, maxPayments int) (transfers 
 	}
 	free := maxPayments
 	for _, item := range held {
-		q.heldQuota.Release(item.sender, len(item.Payments))
+		q.heldQuota.Release(item.getOwner(), len(item.Payments))
 		err := ledger.ErrBlockFull
 		if free > 0 {
 			err = q.checkAdmission(parent, item.Transfer)

@@ -28,6 +28,7 @@ type queueFixture struct {
 	refusals map[protocol.TransferKey]ingress.BusyReason
 
 	isBackgroundBlocked bool
+	onReply             func(*ingress.Acknowledgement)
 }
 
 func newQueueFixture(t *testing.T) *queueFixture {
@@ -46,6 +47,9 @@ func (f *queueFixture) Send(message host.Message, _ ...protocol.ValidatorID) {
 	if acknowledgement, matches := message.(*ingress.Acknowledgement); matches {
 		for _, refusal := range acknowledgement.Refusals {
 			f.refusals[refusal.Key] = refusal.Reason
+		}
+		if f.onReply != nil {
+			f.onReply(acknowledgement)
 		}
 	}
 }

@@ -99,6 +99,8 @@ func (s *Service) startRequest(r *request, transfers []*protocol.Transfer) {
 	s.addRequest(r, transfers)
 	switch {
 	case r.unfinishedCount == 0:
+	case r.isAccepted: // Before a slot move. The router resends after a refusal, which admission would pass on.
+		s.router.routeRequest(r)
 	case r.stream == nil || s.isServing(r.Shard) && s.getRoot().Shards[r.Shard].Term.Committee.HasMember(s.Self):
 		s.admitter.serveRequest(r)
 	case r.WatchOnly:
@@ -159,6 +161,10 @@ func (s *Service) observeRoot(hasSlotChanges bool) {
 func (s *Service) followSlotChanges() {
 	slots := &s.getRoot().Slots
 	for _, r := range s.requests { // The loop appends to s.requests.
+		if r.unfinishedCount == 0 {
+			continue
+		}
+		r.guarantee.addUse()
 		var moved []*protocol.Transfer
 		for e := range r.listOpenEntries() {
 			if slots.Version > r.SlotVersion && slots.GetOwner(e.Payer) != r.Shard {
@@ -167,8 +173,9 @@ func (s *Service) followSlotChanges() {
 			}
 		}
 		if r.stream != nil {
-			r.stream.startRequests(moved, r.After, r.deadline)
+			r.stream.startRequests(moved, r.After, r.deadline, r.guarantee)
 		}
+		r.guarantee.endUse()
 	}
 }
 

@@ -74,12 +74,13 @@ func (s *Stream) Add(transfers []*protocol.Transfer, after []protocol.Token) {
 		}
 		return err != nil
 	})
-	s.startRequests(transfers, after, s.service.Loop.Elapsed()+min(s.options.Timeout, query.MaxTimeout))
+	s.startRequests(transfers, after, s.service.Loop.Elapsed()+min(s.options.Timeout, query.MaxTimeout), nil)
 	s.sendReport(Report{Events: failures})
 }
 
 // startRequests starts one request for each size class in each shard that owns a payer of transfers.
-func (s *Stream) startRequests(transfers []*protocol.Transfer, after []protocol.Token, deadline time.Duration) {
+// inherited is nil unless the client has already been told StatusPending.
+func (s *Stream) startRequests(transfers []*protocol.Transfer, after []protocol.Token, deadline time.Duration, inherited *guarantee) {
 	if len(transfers) == 0 {
 		return
 	}
@@ -97,7 +98,10 @@ func (s *Stream) startRequests(transfers []*protocol.Transfer, after []protocol.
 			WatchOnly: s.options.WatchOnly, ReportPending: s.options.ReportPending,
 		}
 		for _, group := range splitBySizeClass(group) {
-			s.service.startRequest(&request{RequestOptions: options, requester: requester{s.service.Self, s.options.Client}, stream: s, deadline: deadline}, group)
+			s.service.startRequest(&request{
+				RequestOptions: options, requester: requester{s.service.Self, s.options.Client}, stream: s, deadline: deadline,
+				guarantee: inherited, isAccepted: inherited != nil,
+			}, group)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -41,7 +42,9 @@ type request struct {
 	stage               stage
 	entries             []*entry
 	reservation         *bounded.Reservation
+	weight              int
 	unfinishedCount     int
+	guarantee           *guarantee // Of an accepted submission of this node's client.
 
 	admissionTimestamp protocol.Timestamp
 	unfundedEntries    []*entry // Until a root block from admissionTimestamp on.
@@ -63,7 +66,7 @@ type entry struct {
 	isForwarded    bool                 // It is verified and admissible.
 	isProposed     bool                 // This node has executed a non-final block with it.
 	checkedVersion uint32               // The forwarder's proposedVersion when isProposed was last computed.
-	member         protocol.ValidatorID // Whose claims count while the request is routed.
+	member         protocol.ValidatorID // The latest recipient, whose claims or relayed refusals count.
 }
 
 // listOpenEntries yields the entries that are open when their turn comes.
@@ -80,29 +83,30 @@ func (r *request) listOpenEntries() iter.Seq[*entry] {
 // table holds the open transfers of this node's clients and peers, and sends their events.
 type table struct {
 	*environment
-	entries  map[protocol.TransferKey][]*entry
-	requests []*request // In arrival order. A finished one stays until the next scan.
-	quota    *bounded.EvictingQuota
-	outbox   outbox
+	entries    map[protocol.TransferKey][]*entry
+	requests   []*request // In arrival order. A finished one stays until the next scan.
+	quota      *bounded.EvictingQuota
+	outbox     outbox
+	guarantees guaranteeTable
 }
 
 func newTable(env *environment) *table {
 	return &table{
 		environment: env, entries: make(map[protocol.TransferKey][]*entry), quota: bounded.NewEvictingQuota(maxOpenPayments),
-		outbox: outbox{loop: env.Loop, pending: make(map[outboxKey]*Notification)},
+		outbox: outbox{loop: env.Loop, pending: make(map[outboxKey]*Notification)}, guarantees: newGuaranteeTable(),
 	}
 }
 
 // addRequest opens an entry for each transfer that r's stream does not already wait for, or answers busy.
 func (t *table) addRequest(r *request, transfers []*protocol.Transfer) {
-	weight := 1 + len(r.After)
+	r.weight = 1 + len(r.After)
 	storage := make([]entry, len(transfers))
 	for index, transfer := range transfers {
 		e := &storage[index]
-		*e = entry{Subject: receipt.NewSubject(transfer), transfer: transfer, request: r}
+		*e = entry{Subject: receipt.NewSubject(transfer), transfer: transfer, request: r, member: t.Self}
 		if other := t.findEntry(r.stream != nil, r.peer, r.Stream, e.Key, e.BodyHash); other == nil || other.request.Shard != r.Shard {
 			e.isOpen, t.entries[e.Key], r.entries = true, append(t.entries[e.Key], e), append(r.entries, e)
-			weight += len(transfer.Payments)
+			r.weight += len(transfer.Payments)
 		}
 	}
 	r.unfinishedCount = len(r.entries)
@@ -110,13 +114,15 @@ func (t *table) addRequest(r *request, transfers []*protocol.Transfer) {
 		r.stream.unfinishedCount += len(r.entries)
 	}
 	if len(r.entries) > 0 && (r.stream == nil || r.stream.unfinishedCount <= MaxStreamTransfers) {
-		r.reservation = t.reserveWeight(r.peer, &r.RequestOptions, getSizeClass(transfers...), weight, func() { t.evictRequest(r) })
+		r.reservation = t.reserveWeight(r.peer, &r.RequestOptions, getSizeClass(transfers...), r.weight, func() { t.evictRequest(r) })
 	}
-	if r.reservation != nil {
+	hasCapacity := r.reservation != nil || r.guarantee != nil
+	if hasCapacity && len(r.entries) > 0 {
+		r.guarantee.addUse()
 		t.requests = append(t.requests, r)
 	}
 	for e := range r.listOpenEntries() {
-		if r.reservation == nil {
+		if !hasCapacity {
 			t.reportBusy(e, BusyNodeFull)
 		} else {
 			t.limitSimilarEntries(e)
@@ -133,7 +139,11 @@ func (t *table) reserveWeight(peer protocol.ValidatorID, options *RequestOptions
 }
 
 // evictRequest ends r for a requester that holds less, and frees its memory although queues may still refer to r.
+// A request with a guarantee continues within that.
 func (t *table) evictRequest(r *request) {
+	if r.guarantee != nil {
+		return
+	}
 	for _, e := range r.entries {
 		if e.isOpen {
 			t.reportBusy(e, BusyNodeFull)
@@ -144,23 +154,37 @@ func (t *table) evictRequest(r *request) {
 	r.entries, r.After = nil, nil
 }
 
-// limitSimilarEntries enforces maxKeyEntries for the key of e, at the expense of the requester with the most. It
-// separates peers from clients and watches from submissions.
+// limitSimilarEntries enforces maxKeyEntries for the key of e, by ending the newest entry of the earliest client with
+// the most, at the peer with the most. It separates peers from this node's clients and watches from submissions, and
+// keeps each client's newest entry with a guarantee.
 func (t *table) limitSimilarEntries(e *entry) {
 	if len(t.entries[e.Key]) <= maxKeyEntries {
 		return
 	}
-	var excess *entry // The newest one of the requester with maxCount.
-	counts, maxCount, totalCount := make(map[requester]int), 0, 0
-	for _, other := range t.entries[e.Key][:slices.Index(t.entries[e.Key], e)+1] {
-		if r := other.request; r.WatchOnly == e.request.WatchOnly && (r.stream == nil) == (e.request.stream == nil) {
-			count := counts[r.requester] + 1
-			if counts[r.requester], totalCount = count, totalCount+1; count >= maxCount {
-				excess, maxCount = other, count
-			}
+	similar := slices.DeleteFunc(slices.Clone(t.entries[e.Key][:slices.Index(t.entries[e.Key], e)+1]), func(other *entry) bool {
+		return other.request.WatchOnly != e.request.WatchOnly || (other.request.stream == nil) != (e.request.stream == nil)
+	})
+	if len(similar) <= maxKeyEntries {
+		return
+	}
+	getClient := func(other *entry) requester { return requester{other.request.peer, other.request.Client} }
+	peerCounts, clientCounts, guaranteed := make(map[protocol.ValidatorID]int), make(map[requester]int), make(map[requester]*entry)
+	for _, other := range similar {
+		peerCounts[other.request.peer]++
+		if clientCounts[getClient(other)]++; other.request.guarantee != nil {
+			guaranteed[getClient(other)] = other
 		}
 	}
-	if totalCount > maxKeyEntries {
+	hasMore := func(a, b requester) bool {
+		return cmp.Or(peerCounts[a.peer]-peerCounts[b.peer], clientCounts[a]-clientCounts[b]) > 0
+	}
+	var excess *entry
+	for _, other := range similar {
+		if client := getClient(other); other != guaranteed[client] && (excess == nil || client == getClient(excess) || hasMore(client, getClient(excess))) {
+			excess = other
+		}
+	}
+	if excess != nil {
 		t.reportBusy(excess, BusyNodeFull)
 	}
 }
@@ -201,11 +225,15 @@ func (t *table) finishEntry(e *entry) {
 	}
 	if r.unfinishedCount--; r.unfinishedCount == 0 {
 		r.reservation.Release()
+		r.guarantee.endUse()
 	}
 }
 
 // reportEvent sends event, whose Result must be set for a local stream, to the requester of e.
 func (t *table) reportEvent(e *entry, final *protocol.HeaderProof, event Event) {
+	if event.Status == receipt.StatusPending && !t.guarantees.coverRequest(e.request) {
+		return // The client keeps waiting, or resends.
+	}
 	event.Key, event.BodyHash = e.Key, e.BodyHash
 	if event.Status == receipt.StatusBusy {
 		event.RetryAfter = t.getRetryDelay(event.BusyReason)

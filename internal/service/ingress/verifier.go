@@ -18,7 +18,7 @@ const minBackgroundBatch = 256
 // requester is the unit of fair sharing: a peer, or one of this node's own clients.
 type requester struct {
 	peer   protocol.ValidatorID
-	client query.ClientID // 0 for a peer, which could invent any number of them.
+	client query.ClientID // Not that of a peer, which could invent any number of them.
 }
 
 // verifier checks payer signatures in batches, one at a time, which limits that work to one core.

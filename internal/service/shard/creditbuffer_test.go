@@ -88,3 +88,13 @@ func TestLeaderStagesNoPushOfATermWithARefutedClaim(t *testing.T) {
 	f.buffer.root = f.chain.CommitAt(0, &protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{f.chain.SignTimeout(0)}}).State
 	require.NotEmpty(t, f.buildBlock(f.forgePush(3, credits)).Body.Staged)
 }
+
+func TestLeadersThatFillInTurnDisplaceNoPush(t *testing.T) {
+	f := newBufferFixture()
+	for faulty := range protocol.ValidatorID(16) {
+		for count := maxBufferedCredits; count > 0; count /= 2 {
+			_ = f.buffer.quota.Reserve(100+faulty, count) // Each takes all that it can get.
+		}
+	}
+	require.NotEmpty(t, f.buildBlock(f.forgePush(1, []protocol.Payment{{Amount: 9}})).Body.Staged)
+}

@@ -70,10 +70,12 @@ func (d bufferedDelivery) getWeight() int {
 }
 
 func newCreditBuffer(env *environment, shard protocol.ShardID) *creditBuffer {
+	quota := bounded.NewQuota[protocol.ValidatorID]("peer", maxBufferedCredits)
+	quota.MinShare = maxBufferedCredits / (2 * env.parameters.ShardCount) // A source has at most two open terms.
 	return &creditBuffer{
 		environment: env,
 		shard:       shard,
-		quota:       bounded.NewQuota[protocol.ValidatorID]("peer", maxBufferedCredits),
+		quota:       quota,
 		streams:     make([]inboundStream, env.parameters.ShardCount),
 		outbound:    make([]outboundStream, env.parameters.ShardCount),
 	}
