@@ -72,12 +72,12 @@ func (d *peerDirectory) assignID(identity *Identity) bool {
 // loadPeerDirectory returns a directory that lists identity, and sets identity.ID. Peers accept only
 // registered validators, so one that is not in the genesis finds its ID as a light client (S10).
 func loadPeerDirectory(ctx context.Context, config *Config, identity *Identity, data storage.FS, logger *slog.Logger) (*peerDirectory, error) {
-	peers := new(peerDirectory)
-	for _, info := range identity.Genesis.Validators {
+	peers, registry := new(peerDirectory), identity.Genesis.ListRegistry()
+	for _, info := range registry {
 		peers.endpoints = append(peers.endpoints, getEndpoint(&info))
 	}
 	if peers.assignID(identity) {
-		return peers, identity.checkRegistration(config, identity.Genesis.Validators[identity.ID])
+		return peers, identity.checkRegistration(config, registry[identity.ID])
 	}
 	stored, err := storage.ReadFile(data, peerFileName)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, storage.ErrCorrupt) {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/connlimit"
@@ -78,6 +79,7 @@ type node struct {
 	earnings  *metrics.Earnings
 	transport *transport.Transport
 	peers     *peerDirectory
+	discovery peerDiscovery
 	loops     *loopGroup
 	cleanups  []func() // run in reverse order at shutdown
 }
@@ -190,6 +192,7 @@ func (n *node) start(ctx context.Context) error {
 	}
 	n.loops.start()
 	n.transport.Start()
+	n.cleanups = append(n.cleanups, n.discovery.startLookups(ctx, n.logger))
 	return nil
 }
 
@@ -231,6 +234,18 @@ func (n *node) openTransport(ctx context.Context) (err error) {
 	n.cleanups = append(n.cleanups, n.transport.Close)
 	n.applyEndpoints()
 	return nil
+}
+
+// updatePeers runs on the root loop.
+func (n *node) updatePeers(state *rootchain.State) {
+	if !n.peers.updateFrom(state) {
+		return
+	}
+	if owner := n.peers.endpoints[n.identity.ID].Identity; owner != n.identity.Keys.Identity.Public() {
+		n.loops.cancel(fmt.Errorf("this validator has exited, and its ID %d now belongs to %s; another seat needs new keys and a new data_directory", n.identity.ID, owner))
+		return
+	}
+	n.applyEndpoints()
 }
 
 func (n *node) applyEndpoints() {
@@ -278,6 +293,13 @@ func (n *node) buildValidator(directory *storage.Directory, access Access) (http
 	if err != nil {
 		return nil, err
 	}
+	n.discovery.newClient = func() (*client.Client, error) { return n.config.NewClient(n.identity.Genesis) }
+	n.discovery.onState = func(state *rootchain.State) {
+		config.RootLoop.Post(func() {
+			n.updatePeers(state)
+			cores.Root.ObserveLaterEpoch(state)
+		})
+	}
 	apiConfig := api.Config{
 		QueryLoop:      config.QueryLoop,
 		Query:          cores.Query,
@@ -318,13 +340,8 @@ func (n *node) addLoop(name LoopName, policy transport.OverflowPolicy) host.Host
 // observeRoot keeps the peer directory equal to the registry.
 func (n *node) observeRoot(update *rootchain.Update) {
 	n.loops.gate.isEnabled.Store(runtime.GOMAXPROCS(0) == 1 && rootnode.NeedsPriority(update, n.identity.ID))
-	if n.peers.updateFrom(update.State) {
-		if owner := n.peers.endpoints[n.identity.ID].Identity; owner != n.identity.Keys.Identity.Public() {
-			n.loops.cancel(fmt.Errorf("this validator has exited, and its ID %d now belongs to %s; another seat needs new keys and a new data_directory", n.identity.ID, owner))
-			return
-		}
-		n.applyEndpoints()
-	}
+	n.updatePeers(update.State)
+	n.discovery.head.Store(update.State)
 	n.earnings.ObserveState(update.State)
 	if n.options.OnUpdate != nil {
 		n.options.OnUpdate(update)

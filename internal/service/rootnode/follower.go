@@ -31,6 +31,7 @@ type follower struct {
 	round time.Duration
 
 	subscriber           *subscriber
+	laterSources         sourceList // From Node.ObserveLaterEpoch.
 	pollIndex, walkIndex int
 	pollHeight           protocol.RootHeight // The head's height at the last pollNextPeer.
 
@@ -122,7 +123,11 @@ func (f *follower) getPollInterval(roundCount time.Duration) time.Duration {
 func (f *follower) pollNextPeer() {
 	f.pollHeight = f.store.head.state.Height
 	f.pollIndex++
-	switch list := f.subscriber.candidates; {
+	list := f.subscriber.candidates
+	if f.laterSources.epoch > list.epoch {
+		list = &f.laterSources
+	}
+	switch {
 	case len(list.connected) > 0 && f.pollIndex%pollsPerHandshake != 0 && f.hasRecentHead():
 		// The last ones come first, because the first ones have just failed to push.
 		f.sendRequest(list.connected[len(list.connected)-1-(f.pollIndex-1)%len(list.connected)])

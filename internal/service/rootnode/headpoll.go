@@ -64,10 +64,10 @@ func (p *headPoller) handleQuery(from protocol.ValidatorID, query *headQuery) er
 	return nil
 }
 
-// getKnownPosition also counts the epochs of which this validator has only the transitions, or only its marker.
+// getKnownPosition also counts the epochs of which this validator has only the transitions, its marker or a lookup.
 func (p *headPoller) getKnownPosition() simplex.Position {
 	position := p.engine.GetNotarizedPosition()
-	for _, bound := range []simplex.Position{p.marker.Final, {Epoch: p.store.transitions.getCount()}} {
+	for _, bound := range []simplex.Position{p.marker.Final, {Epoch: p.store.transitions.getCount()}, {Epoch: p.application.follower.laterSources.epoch}} {
 		if position.IsBefore(bound) {
 			position = bound
 		}

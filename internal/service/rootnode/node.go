@@ -160,6 +160,12 @@ func (n *Node) GetTransitions(from protocol.Epoch, limit int) []*protocol.EpochT
 	return transitions
 }
 
+// ObserveLaterEpoch takes a verified final state from outside the peer network. Until the head reaches its epoch,
+// the node asks its validators for blocks, and does not resume the head after a loss of votes.
+func (n *Node) ObserveLaterEpoch(state *rootchain.State) {
+	n.follower.laterSources, n.follower.walkIndex = *newSourceList(state, n.self), 0
+}
+
 // HasLostVotes reports whether the vote log may lack a vote that can still matter (S6).
 func (n *Node) HasLostVotes() bool { return !n.voteLoss.IsComplete }
 
