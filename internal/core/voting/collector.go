@@ -15,7 +15,9 @@ type Collector struct {
 	message   []byte
 	invalid   *InvalidVoters
 
-	received protocol.Bitmap // Includes the seats whose vote was invalid, which cannot vote again.
+	received               protocol.Bitmap // Includes the seats whose vote was invalid, which cannot vote again.
+	ignored                protocol.Bitmap // The seats toward whose suspension this collector has counted.
+	hasFailedReinstatement bool
 
 	pendingSeats      []int
 	pendingSignatures []crypto.BLSSignature // Parallel to pendingSeats.
@@ -24,12 +26,32 @@ type Collector struct {
 	verifiedAggregates []crypto.BLSSignature // Their sum is the signature of the verified seats.
 }
 
-// InvalidVoters holds the validators that have sent an invalid vote, which no honest one does. Finding one takes
-// several pairing checks, so the collectors that share the set ignore its later votes.
-type InvalidVoters struct{ ids map[protocol.ValidatorID]bool }
+// suspensionFactor is the ratio of a voter's consecutive suspensions, and the length of its first.
+const suspensionFactor = 4
 
-// Count returns the number of invalid voters.
-func (v *InvalidVoters) Count() int { return len(v.ids) }
+// InvalidVoters holds the validators that have sent an invalid vote. Finding one takes several pairing checks, so
+// the collectors that share the set suspend it. A suspension ends, because the cause may be a repaired fault. Its length
+// counts collectors, which the voter cannot hasten, and grows exponentially, so n collectors find a voter O(log n) times.
+type InvalidVoters struct {
+	suspensions map[protocol.ValidatorID]suspension
+	foundCount  int
+}
+
+type suspension struct {
+	isActive bool
+	// length is the number of collectors that ignore the voter, of which ignoredCount have done so.
+	length, ignoredCount int
+}
+
+// Count returns the number of invalid votes that bisection has found.
+func (v *InvalidVoters) Count() int { return v.foundCount }
+
+// suspendVoter does not extend a running suspension: one fault can spoil the votes in all open collectors.
+func (v *InvalidVoters) suspendVoter(id protocol.ValidatorID) {
+	if previous := v.suspensions[id]; previous.ignoredCount >= previous.length {
+		v.suspensions[id] = suspension{isActive: true, length: max(previous.length, 1) * suspensionFactor}
+	}
+}
 
 // NewCollector returns a collector without votes that shares no InvalidVoters.
 func NewCollector(bls crypto.BLS, committee *protocol.Committee, message []byte) *Collector {
@@ -38,8 +60,8 @@ func NewCollector(bls crypto.BLS, committee *protocol.Committee, message []byte)
 
 // NewCollector returns a collector without votes that shares v.
 func (v *InvalidVoters) NewCollector(bls crypto.BLS, committee *protocol.Committee, message []byte) *Collector {
-	if v.ids == nil {
-		v.ids = make(map[protocol.ValidatorID]bool)
+	if v.suspensions == nil {
+		v.suspensions = make(map[protocol.ValidatorID]suspension)
 	}
 	return &Collector{
 		invalid:   v,
@@ -47,6 +69,7 @@ func (v *InvalidVoters) NewCollector(bls crypto.BLS, committee *protocol.Committ
 		committee: committee,
 		message:   message,
 		received:  protocol.NewBitmap(committee.Size()),
+		ignored:   protocol.NewBitmap(committee.Size()),
 		verified:  protocol.NewBitmap(committee.Size()),
 	}
 }
@@ -55,13 +78,35 @@ func (v *InvalidVoters) NewCollector(bls crypto.BLS, committee *protocol.Committ
 // authenticated sender: otherwise one peer could block another's seat with an invalid signature.
 func (c *Collector) Add(id protocol.ValidatorID, signature crypto.BLSSignature) bool {
 	seat, isMember := c.committee.FindSeat(id)
-	if !isMember || c.received.Has(seat) || c.invalid.ids[id] {
+	if !isMember || c.received.Has(seat) || c.invalid.suspensions[id].isActive && !c.reinstateVoter(seat, signature) {
 		return false
 	}
 	c.received.Set(seat)
 	c.pendingSeats = append(c.pendingSeats, seat)
 	c.pendingSignatures = append(c.pendingSignatures, signature)
 	return true
+}
+
+// reinstateVoter ends the suspension of seat, and reports true, if its length has passed and signature is valid.
+// A collector spends at most one failed pairing check on that.
+func (c *Collector) reinstateVoter(seat int, signature crypto.BLSSignature) bool {
+	id := c.committee.Members[seat]
+	entry := c.invalid.suspensions[id]
+	switch {
+	case entry.ignoredCount < entry.length && !c.ignored.Has(seat):
+		c.ignored.Set(seat)
+		entry.ignoredCount++
+	case entry.ignoredCount < entry.length || c.hasFailedReinstatement:
+	case c.bls.Verify(c.committee.Keys[seat:seat+1], c.message, signature) == nil:
+		entry.isActive = false
+	default:
+		c.hasFailedReinstatement = true
+		c.received.Set(seat)
+		c.invalid.suspendVoter(id)
+		return false
+	}
+	c.invalid.suspensions[id] = entry
+	return !entry.isActive
 }
 
 // Count returns the number of votes that are not known to be invalid.
@@ -110,6 +155,7 @@ func (c *Collector) verifyVotes(seats []int, signatures []crypto.BLSSignature) {
 		c.verifyVotes(seats[:middle], signatures[:middle])
 		c.verifyVotes(seats[middle:], signatures[middle:])
 	} else {
-		c.invalid.ids[c.committee.Members[seats[0]]] = true
+		c.invalid.foundCount++
+		c.invalid.suspendVoter(c.committee.Members[seats[0]])
 	}
 }

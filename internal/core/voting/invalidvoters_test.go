@@ -37,3 +37,41 @@ func TestL4InvalidVotersCostChecksOnlyOnce(t *testing.T) {
 	t.Logf("the first certificate takes %d checks", countChecks())
 	require.Equal(t, 1, countChecks())
 }
+
+// newVoteRound returns a function that passes one voter's vote, repeated, to a new collector of one InvalidVoters.
+func newVoteRound(bls crypto.BLS) func(isValid bool) (isCertified bool) {
+	key, message := crypto.NewBLSSecretKey([32]byte{1}), []byte("block")
+	committee := &protocol.Committee{Members: []protocol.ValidatorID{0}, Keys: []crypto.BLSPublicKey{key.Public()}}
+	signatures := map[bool]crypto.BLSSignature{true: bls.Sign(key, message), false: bls.Sign(key, []byte("another block"))}
+	var invalidVoters voting.InvalidVoters
+	return func(isValid bool) bool {
+		collector := invalidVoters.NewCollector(bls, committee, message)
+		for range 50 {
+			collector.Add(0, signatures[isValid])
+		}
+		_, isCertified := collector.Certify(1)
+		return isCertified
+	}
+}
+
+func TestVotesCountAgainAfterOneInvalidVote(t *testing.T) {
+	runRound := newVoteRound(cryptotest.NewFastBLS())
+	require.False(t, runRound(false))
+	for range 4 {
+		runRound(true)
+	}
+	for range 100 {
+		require.True(t, runRound(true))
+	}
+}
+
+func TestL4RepeatedInvalidVotesCostLogarithmicChecks(t *testing.T) {
+	for _, isAlternating := range []bool{false, true} {
+		bls := &cryptotest.CountingBLS{BLS: cryptotest.NewFastBLS()}
+		runRound, wasCertified := newVoteRound(bls), true
+		for range 4096 {
+			wasCertified = runRound(isAlternating && !wasCertified)
+		}
+		require.LessOrEqual(t, bls.VerifyCount, 3*6) // Three checks for each of log4(4096) suspensions.
+	}
+}
