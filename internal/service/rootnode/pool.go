@@ -51,6 +51,7 @@ func (p *pool) addItems(from protocol.ValidatorID, items *protocol.RootBody) {
 		return
 	}
 	items = p.final.Filter(items)
+	items.Headers = slices.DeleteFunc(items.Headers, func(header *protocol.CertifiedHeader) bool { return !p.canHoldHeader(from, header) })
 	for _, timeout := range items.Timeouts {
 		p.timeouts.addVote(p.final, from, timeout)
 	}
@@ -77,6 +78,20 @@ func (p *pool) addItems(from protocol.ValidatorID, items *protocol.RootBody) {
 	held := &p.inboxes[from].items
 	held.Headers = mergeItems(held.Headers, items.Headers, getHeaderSignature)
 	held.Reports = mergeItems(held.Reports, aggregates, func(r *protocol.VoteReport) protocol.Hash { return r.Block.Hash })
+}
+
+// canHoldHeader bounds the memory of unverified headers. sender must have a seat (other identities cost nothing),
+// no list may exceed the shard count, and the term must be known or the next one, so that its end prunes the header.
+// An honest sender repeats a header that a lagging pool has dropped. certified must have passed Filter.
+func (p *pool) canHoldHeader(sender protocol.ValidatorID, certified *protocol.CertifiedHeader) bool {
+	header, record := &certified.Header, p.final.Shards[certified.Header.Shard]
+	isMember := func(committee *protocol.Committee) bool { return committee.HasMember(sender) }
+	hasSeat := func(assignment *rootchain.Assignment) bool {
+		return assignment != nil && (isMember(assignment.Root) || slices.ContainsFunc(assignment.Shards, isMember))
+	}
+	newest := record.GetNewestTerm()
+	return header.Term <= newest.Number+1 && max(len(header.Sent), len(header.Cursors), len(certified.Claims.Listed)) <= len(p.final.Shards) &&
+		(isMember(record.Term.Committee) || isMember(newest.Committee) || hasSeat(p.final.Assignment) || hasSeat(p.final.NextAssignment))
 }
 
 func getHeaderSignature(h *protocol.CertifiedHeader) crypto.BLSSignature {

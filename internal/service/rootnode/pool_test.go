@@ -99,6 +99,26 @@ func TestPoolKeepsAHeaderOfATermThatIsNotFinalYet(t *testing.T) {
 	require.Len(t, f.commitCandidates(t).Headers, 1)
 }
 
+func TestUnboundedGrowthPoolDropsHeadersThatCannotBecomeFinal(t *testing.T) {
+	for name, test := range map[string]struct {
+		sender protocol.ValidatorID
+		edit   func(*protocol.CertifiedHeader)
+	}{
+		"distant term":          {0, func(h *protocol.CertifiedHeader) { h.Header.Term += 2 }},
+		"oversized cursors":     {0, func(h *protocol.CertifiedHeader) { h.Header.Cursors = make([]protocol.Position, protocol.MaxShards) }},
+		"oversized claims":      {0, func(h *protocol.CertifiedHeader) { h.Claims.Listed = make([]protocol.CreditClaim, protocol.MaxShards) }},
+		"sender without a seat": {testValidatorCount, func(*protocol.CertifiedHeader) {}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newPoolFixture()
+			header := f.Certify(f.NewHeader(f.State.GetHead(0)))
+			test.edit(header)
+			f.pool.addItems(test.sender, newHeaderBody(header))
+			require.Empty(t, f.pool.inboxes)
+		})
+	}
+}
+
 func TestPoolAggregatesTimeoutVotes(t *testing.T) {
 	quorum := protocol.TimeoutQuorum(testValidatorCount / 2)
 	for name, test := range map[string]struct {
