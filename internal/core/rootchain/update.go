@@ -62,3 +62,7 @@ func newHeaderTree(s *State, body *protocol.RootBody) headerTree {
 	}
 	return headerTree{leaves, merkle.NewTree(hashes)}
 }
+
+// MinVerifiableEpochs is the number of recent epochs whose assignment a validator can prove, also after a restart.
+// That takes their opening states and the one before them.
+const MinVerifiableEpochs = 4

@@ -11,7 +11,7 @@ import (
 // Each retained epoch holds a copy of the registry, so larger networks retain fewer epochs.
 const (
 	retainedRegistryEntries = 4096
-	minRetainedEpochs       = 4
+	minRetainedEpochs       = rootchain.MinVerifiableEpochs + 1
 	maxRetainedEpochs       = 64
 )
 

@@ -12,7 +12,7 @@ import (
 const (
 	blockDirectory      = "root/blocks"      // blockRecord records by height.
 	transitionDirectory = "root/transitions" // transitionRecord records by epoch.
-	checkpointFile      = "root/checkpoint"  // The Checkpoints of up to two epochs, oldest first.
+	checkpointFile      = "root/checkpoint"  // The Checkpoints of the latest epochs, oldest first.
 	snapshotFile        = "root/snapshot"    // One Checkpoint from within an epoch.
 	continuityFile      = "root/continuity"  // One continuityRecord.
 	resumePermitFile    = "root/resume"      // One ResumePermit.

@@ -105,7 +105,7 @@ func (c *offlineChain) addTransition(epoch uint64, data []byte) error {
 func (c *offlineChain) addCheckpoints(directory storage.FS) error {
 	stored := &store{fs: directory, head: finalState{state: c.genesis}}
 	_, err := stored.loadCheckpoint()
-	for _, opening := range []finalState{stored.previous, stored.opening, stored.head} {
+	for _, opening := range append(stored.previous, stored.opening, stored.head) {
 		if opening.block != nil {
 			c.states[opening.state.BlockHash] = opening.state
 			c.addProof(opening.block.Proof)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
@@ -20,9 +21,9 @@ type store struct {
 	fs          storage.FS
 	transitions *transitionLog
 	head        finalState
-	opening     finalState // The state that opened head's epoch.
-	previous    finalState // The one before it. Its block is nil if there is none.
-	snapshot    finalState // The newest state whose header has a StateHash, or genesis.
+	opening     finalState   // The state that opened head's epoch.
+	previous    []finalState // Up to rootchain.MinVerifiableEpochs earlier ones, oldest first.
+	snapshot    finalState   // The newest state whose header has a StateHash, or genesis.
 	blocks      *storage.Log
 	encoder     storage.DeltaCoder
 	locations   []storage.Location // Of consecutive blocks, the last of which is head's.
@@ -60,7 +61,10 @@ func openStore(filesystem storage.FS, genesis *rootchain.State, logger *slog.Log
 
 // loadCheckpoint sets head to the newest saved state. With an error, it keeps the states before that error.
 func (s *store) loadCheckpoint() (lastFileName string, err error) {
-	err = s.readStates(checkpointFile, func(opening finalState) { s.previous, s.opening, s.head = s.opening, opening, opening })
+	err = s.readStates(checkpointFile, func(opening finalState) {
+		s.setOpening(opening)
+		s.head = opening
+	})
 	if err != nil {
 		return checkpointFile, err
 	}
@@ -104,7 +108,11 @@ func (s *store) readStates(name string, visit func(finalState)) error {
 // listOpenings returns the known states that a closing block opened, oldest first. A client needs two
 // to verify an assignment.
 func (s *store) listOpenings() []finalState {
-	return slices.DeleteFunc([]finalState{s.previous, s.opening}, func(opening finalState) bool { return opening.block == nil })
+	return slices.DeleteFunc(slices.Concat(s.previous, []finalState{s.opening}), func(opening finalState) bool { return opening.block == nil })
+}
+
+func (s *store) setOpening(next finalState) {
+	s.previous, s.opening = bounded.Append(s.previous, s.opening, rootchain.MinVerifiableEpochs), next
 }
 
 func (s *store) replayBlocks() error {
@@ -156,7 +164,7 @@ func (s *store) advanceHead(next finalState) error {
 	if next.block.Proof.Header.Kind != protocol.RootClosing {
 		return nil
 	}
-	s.previous, s.opening = s.opening, next
+	s.setOpening(next)
 	return s.transitions.appendTransition(&protocol.EpochTransition{Proof: *next.block.Proof, Next: *next.state.Assignment.Root})
 }
 
@@ -178,7 +186,7 @@ func (s *store) appendBlock(next finalState, mustSync bool) error {
 // replaceHead jumps to a later epoch's opening state, or to a later snapshot of head's epoch.
 func (s *store) replaceHead(next finalState) {
 	if next.state.Epoch != s.head.state.Epoch {
-		s.opening, s.previous = next, finalState{}
+		s.setOpening(next)
 	}
 	s.head, s.snapshot, s.locations, s.encoder = next, next, nil, storage.DeltaCoder{}
 }

@@ -76,7 +76,7 @@ func TestStoreKeepsSyncedBlocksThroughACrashAtEachOperation(t *testing.T) {
 		require.Equal(t, head.Epoch, s.transitions.getCount())
 		require.Equal(t, head.Epoch, s.opening.state.Epoch)
 		openings := s.listOpenings()
-		require.Len(t, openings, min(int(head.Epoch), 2))
+		require.Len(t, openings, int(head.Epoch))
 		for index, opening := range openings {
 			require.Equal(t, head.Epoch-protocol.Epoch(len(openings)-1-index), opening.state.Epoch)
 			require.NoError(t, opening.state.VerifyAssignmentSeed(opening.state.GetSeedSignature()))
@@ -90,8 +90,10 @@ func TestUnboundedGrowthBlocksArePruned(t *testing.T) {
 	s := openTestStore(t, fs, chain)
 	_, err := storeChain(s, chain)
 	require.NoError(t, err)
-	require.Equal(t, protocol.Epoch(epochCount-1), s.previous.state.Epoch)
-	require.EqualValues(t, storage.GetDeltaGroupStart(uint64(s.previous.state.Height)+1), s.getFirstHeight())
+	require.Len(t, s.previous, rootchain.MinVerifiableEpochs)
+	previous := s.previous[len(s.previous)-1]
+	require.Equal(t, protocol.Epoch(epochCount-1), previous.state.Epoch)
+	require.EqualValues(t, storage.GetDeltaGroupStart(uint64(previous.state.Height)+1), s.getFirstHeight())
 
 	s = openTestStore(t, fs, chain)
 	require.Equal(t, chain.State.Hash(), s.head.state.Hash())
@@ -100,6 +102,17 @@ func TestUnboundedGrowthBlocksArePruned(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, s.getFirstHeight(), blocks[0].Proof.Header.Height)
 	require.Equal(t, protocol.Epoch(epochCount), s.transitions.getCount())
+}
+
+func TestRestartKeepsTheOpeningsThatVerifyFourAssignments(t *testing.T) {
+	chain, fs := buildChain(7), storagetest.NewMemoryFS()
+	_, err := storeChain(openTestStore(t, fs, chain), chain)
+	require.NoError(t, err)
+	var epochs []protocol.Epoch
+	for _, opening := range openTestStore(t, fs, chain).listOpenings() {
+		epochs = append(epochs, opening.state.Epoch)
+	}
+	require.Equal(t, []protocol.Epoch{3, 4, 5, 6, 7}, epochs)
 }
 
 func TestStoreRefusesTheDataOfAnotherNetwork(t *testing.T) {
