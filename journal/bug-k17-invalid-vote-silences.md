@@ -13,4 +13,5 @@ vote does not shorten a suspension. Clearing the set in each epoch was not built
 **Cost.** A cheater that alternates valid and invalid votes causes log4(n) bisections in n collectors, instead of one. A quorum that needs a
 suspended voter waits until the collecting validator has opened enough further collectors, or another validator collects.
 
-**Tests.** `TestVotesCountAgainAfterOneInvalidVote` and `TestL4RepeatedInvalidVotesCostLogarithmicChecks`.
+**Tests.** `TestVotesCountAgainAfterOneInvalidVote` and `TestL4RepeatedInvalidVotesCostLogarithmicChecks`. A first version verified the
+reinstating vote twice, alone and in the aggregate, and took 18 checks in that test. The vote now counts as verified, and the bound is 12.

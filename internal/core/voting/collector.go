@@ -78,8 +78,11 @@ func (v *InvalidVoters) NewCollector(bls crypto.BLS, committee *protocol.Committ
 // authenticated sender: otherwise one peer could block another's seat with an invalid signature.
 func (c *Collector) Add(id protocol.ValidatorID, signature crypto.BLSSignature) bool {
 	seat, isMember := c.committee.FindSeat(id)
-	if !isMember || c.received.Has(seat) || c.invalid.suspensions[id].isActive && !c.reinstateVoter(seat, signature) {
+	if !isMember || c.received.Has(seat) {
 		return false
+	}
+	if c.invalid.suspensions[id].isActive {
+		return c.reinstateVoter(seat, signature)
 	}
 	c.received.Set(seat)
 	c.pendingSeats = append(c.pendingSeats, seat)
@@ -87,7 +90,7 @@ func (c *Collector) Add(id protocol.ValidatorID, signature crypto.BLSSignature) 
 	return true
 }
 
-// reinstateVoter ends the suspension of seat, and reports true, if its length has passed and signature is valid.
+// reinstateVoter ends the suspension of seat, stores its vote and reports true, if its length has passed and signature is valid.
 // A collector spends at most one failed pairing check on that.
 func (c *Collector) reinstateVoter(seat int, signature crypto.BLSSignature) bool {
 	id := c.committee.Members[seat]
@@ -99,6 +102,9 @@ func (c *Collector) reinstateVoter(seat int, signature crypto.BLSSignature) bool
 	case entry.ignoredCount < entry.length || c.hasFailedReinstatement:
 	case c.bls.Verify(c.committee.Keys[seat:seat+1], c.message, signature) == nil:
 		entry.isActive = false
+		c.received.Set(seat)
+		c.verified.Set(seat)
+		c.verifiedAggregates = append(c.verifiedAggregates, signature)
 	default:
 		c.hasFailedReinstatement = true
 		c.received.Set(seat)

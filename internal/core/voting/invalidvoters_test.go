@@ -72,6 +72,6 @@ func TestL4RepeatedInvalidVotesCostLogarithmicChecks(t *testing.T) {
 		for range 4096 {
 			wasCertified = runRound(isAlternating && !wasCertified)
 		}
-		require.LessOrEqual(t, bls.VerifyCount, 3*6) // Three checks for each of log4(4096) suspensions.
+		require.LessOrEqual(t, bls.VerifyCount, 2*6) // Two checks for each of log4(4096) suspensions.
 	}
 }
