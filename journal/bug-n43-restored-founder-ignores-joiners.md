@@ -11,9 +11,9 @@
 as a light client. That state updates the directory and gives the follower its candidates. It also proves that the local head is old, so a member
 that has lost its votes does not resume that head. A lookup before the start was not built: a whole network that restarts would wait for itself.
 
-A validator that the genesis lists as released now takes its ID from the genesis too, without a lookup.
+Each lookup uses one URL and has a timeout, so a node that is dead or claims a false epoch cannot hold it.
 
-**Cost.** One status request for each validator and 3 s of a root stall, and one state download for each later epoch found. The client exports
-`FetchNewEpochState`. If no genesis validator is left, the operator must name a live one in `bootstrap_urls`.
+**Cost.** One status request for each validator and 3 s of a root stall, and one state download for each later epoch found.
+If no genesis validator is left, the operator must name a live one in `bootstrap_urls`.
 
 **Tests.** `TestRestoredFounderSyncsFromAValidatorThatJoined` and `TestValidatorReleasedInGenesisStartsWithoutALookup`. Both scripts pass.

@@ -120,6 +120,19 @@ func (c *Config) NewClient(genesis *protocol.Genesis) (*client.Client, error) {
 	return ledgerClient, nil
 }
 
+// listBootstrapURLs returns bootstrap_urls, or else the API URLs in genesis.
+func (c *Config) listBootstrapURLs(genesis *protocol.Genesis) (urls []string) {
+	if len(c.BootstrapURLs) > 0 {
+		return c.BootstrapURLs
+	}
+	for _, info := range genesis.Validators {
+		if info.APIURL != "" {
+			urls = append(urls, info.APIURL)
+		}
+	}
+	return urls
+}
+
 // CheckPeerAddress requires a peer listener exactly if the validator publishes an address.
 func (c *Config) CheckPeerAddress(address string) error {
 	if (address == "") != (c.PeerListenAddress == "") {

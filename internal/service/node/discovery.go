@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,13 +14,18 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// discoveryInterval is the time without a root block that precedes each registry lookup.
-const discoveryInterval = 3 * time.Second
+const (
+	// discoveryInterval is the time without a root block that precedes each registry lookup.
+	discoveryInterval  = 3 * time.Second
+	minDownloadTimeout = 15 * time.Second
+	maxDownloadTimeout = time.Hour
+)
 
 // peerDiscovery looks the registry up as a light client while no root block arrives, because the local registry
 // may lack every validator that has the chain (S10).
 type peerDiscovery struct {
-	newClient func() (*client.Client, error)
+	genesis *protocol.Genesis
+	urls    []string
 	// onState receives verified states of increasing epochs, each later than that of head.
 	onState func(*rootchain.State)
 	head    atomic.Pointer[rootchain.State]
@@ -36,27 +42,47 @@ func (d *peerDiscovery) startLookups(ctx context.Context, logger *slog.Logger) (
 	}
 }
 
+// runLookups asks one URL after the other. A false epoch costs one timeout, which doubles after each pass without
+// a block, so that a slow link gets the time for its download.
 func (d *peerDiscovery) runLookups(ctx context.Context, logger *slog.Logger) {
-	if !d.awaitStall(ctx) {
-		return
-	}
-	ledgerClient, err := d.newClient()
-	if err != nil {
-		logger.Warn("cannot look for validators that have joined", "error", err)
-		return
-	}
-	defer ledgerClient.Close()
 	var knownEpoch protocol.Epoch
-	for isStalled := true; isStalled; isStalled = d.awaitStall(ctx) {
-		knownEpoch = max(knownEpoch, d.head.Load().Epoch)
-		if state, err := ledgerClient.FetchNewEpochState(ctx, knownEpoch+1); err != nil {
-			logger.Debug("the registry lookup at bootstrap_urls failed", "error", err)
-		} else if state != nil {
-			logger.Info("found a newer registry at bootstrap_urls", "epoch", state.Epoch, "validator_count", len(state.Validators))
-			knownEpoch = state.Epoch
-			d.onState(state)
+	var stalledHead *rootchain.State
+	for timeout := minDownloadTimeout; len(d.urls) > 0; timeout = min(2*timeout, maxDownloadTimeout) {
+		for _, index := range rand.Perm(len(d.urls)) {
+			if !d.awaitStall(ctx) {
+				return
+			}
+			if head := d.head.Load(); head != stalledHead {
+				stalledHead, knownEpoch, timeout = head, max(knownEpoch, head.Epoch), minDownloadTimeout
+			}
+			if state, err := d.fetchLaterState(ctx, d.urls[index], knownEpoch, timeout); err != nil {
+				logger.Debug("the registry lookup failed", "url", d.urls[index], "error", err)
+			} else if state != nil {
+				logger.Info("found a newer registry", "url", d.urls[index], "epoch", state.Epoch, "validator_count", len(state.Validators))
+				knownEpoch = state.Epoch
+				d.onState(state)
+			}
 		}
 	}
+}
+
+// fetchLaterState returns the verified state of the epoch that url claims, or nil unless that follows knownEpoch.
+// It reads the status, because a validator of a halted network may prove no heads.
+func (d *peerDiscovery) fetchLaterState(ctx context.Context, url string, knownEpoch protocol.Epoch, timeout time.Duration) (*rootchain.State, error) {
+	ledgerClient, err := client.New(client.Options{Genesis: d.genesis, URLs: []string{url}, DisableDirect: true, AcceptFrozen: true})
+	if err != nil {
+		return nil, err
+	}
+	defer ledgerClient.Close()
+	statusCtx, cancelStatus := context.WithTimeout(ctx, discoveryInterval)
+	defer cancelStatus()
+	status, err := ledgerClient.GetNetworkStatus(statusCtx, false)
+	if err != nil || protocol.Epoch(status.GetEpoch()) <= knownEpoch {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return ledgerClient.GetEpochState(ctx, protocol.Epoch(status.GetEpoch()))
 }
 
 // awaitStall returns true once head is unchanged for discoveryInterval, or false once ctx is canceled.

@@ -20,7 +20,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/connlimit"
@@ -293,7 +292,7 @@ func (n *node) buildValidator(directory *storage.Directory, access Access) (http
 	if err != nil {
 		return nil, err
 	}
-	n.discovery.newClient = func() (*client.Client, error) { return n.config.NewClient(n.identity.Genesis) }
+	n.discovery.genesis, n.discovery.urls = n.identity.Genesis, n.config.listBootstrapURLs(n.identity.Genesis)
 	n.discovery.onState = func(state *rootchain.State) {
 		config.RootLoop.Post(func() {
 			n.updatePeers(state)
