@@ -16,4 +16,4 @@ Each lookup uses one URL and has a timeout, so a node that is dead or claims a f
 **Cost.** One status request for each validator and 3 s of a root stall, and one state download for each later epoch found.
 If no genesis validator is left, the operator must name a live one in `bootstrap_urls`.
 
-**Tests.** `TestRestoredFounderSyncsFromAValidatorThatJoined` and `TestValidatorReleasedInGenesisStartsWithoutALookup`. Both scripts pass.
+**Tests.** `TestRestoredFounderSyncsFromAValidatorThatJoined`, `TestLookupEndsIfANodeClaimsAFalseEpoch` and `TestValidatorReleasedInGenesisStartsWithoutALookup`. Both scripts pass.

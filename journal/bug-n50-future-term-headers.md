@@ -13,4 +13,4 @@ left the same attack with the next term.
 
 **Cost.** A root leader that lags by two terms drops a valid header, until its sender repeats it. A cheater with a seat can still hold 48 headers of ordinary size.
 
-**Test.** `TestUnboundedGrowthPoolDropsHeadersThatCannotBecomeFinal`.
+**Test.** `TestUnboundedGrowthPoolDropsHeadersThatCannotBecomeFinal`. The script now measures 71 MB.
