@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/protocol"
 )
@@ -48,7 +49,8 @@ func TestOverdueHeaderFromAnAbandonedProposalKeepsItsListedClaims(t *testing.T) 
 }
 
 func TestCopiesOfOneHeaderDisplaceNoOtherShard(t *testing.T) {
-	f := newPoolFixture()
+	const senderCount = maxBuiltHeaders + 1 // Each needs a seat.
+	f := newPoolFixtureOf(rootchaintest.NewNetwork(1, senderCount, protocol.DefaultParameters(senderCount, 2, testEpochDuration)))
 	repeated := f.certifyWithClaim()
 	for sender := range protocol.ValidatorID(maxBuiltHeaders) {
 		f.pool.addItems(sender, newHeaderBody(codec.Clone(repeated)))

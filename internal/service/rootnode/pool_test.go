@@ -22,8 +22,10 @@ type poolFixture struct {
 	others  []protocol.ValidatorID // The other members of shard 0.
 }
 
-func newPoolFixture() *poolFixture {
-	f := &poolFixture{Chain: rootchaintest.NewChain(newTestNetwork(1))}
+func newPoolFixture() *poolFixture { return newPoolFixtureOf(newTestNetwork(1)) }
+
+func newPoolFixtureOf(network *rootchaintest.Network) *poolFixture {
+	f := &poolFixture{Chain: rootchaintest.NewChain(network)}
 	f.counter = &cryptotest.CountingBLS{BLS: f.BLS}
 	f.pool = newPool(f.counter, f.State, newHeaderCache(f.counter))
 	term := f.State.Shards[0].Term
