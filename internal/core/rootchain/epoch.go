@@ -77,24 +77,11 @@ func advanceEpoch(s *State) (isComplete bool) {
 	for shard, record := range s.Shards {
 		next := s.NextAssignment.Shards[shard]
 		if record.Term.Epoch != s.Epoch || !isPastDeadline && !isCommitteeReady(s, next, record.Ready, elapsed >= duration) ||
-			wouldLoseQuorum(s, record, next) {
+			getRemainingWait(s, maxWaitEpochs) > 0 && s.LacksNextQuorum(protocol.ShardID(shard)) {
 			return false
 		}
 	}
 	return true
-}
-
-// wouldLoseQuorum reports whether a shard that its committee serves would have too few holders of its state
-// in next. No deadline overrides that. Members that stay count by their votes, so attackers cannot both keep
-// the shard running and pose as unready.
-func wouldLoseQuorum(s *State, record *ShardRecord, next *protocol.Committee) bool {
-	holderCount := 0
-	for seat, member := range next.Members {
-		if record.Ready.Has(seat) && !slices.Contains(record.Absent, member) {
-			holderCount++
-		}
-	}
-	return holderCount < protocol.ShardQuorum(next.Size()) && !s.IsStalled(record.Head.Shard)
 }
 
 // isCommitteeReady reports whether enough of the next committee holds its shard. After a full epoch, slow

@@ -96,5 +96,5 @@ func DescribeRepairs(s *State) (repairs []string) {
 	for _, move := range s.Slots.Moves {
 		repairs = append(repairs, fmt.Sprintf("%d slots are moving from committee %d to committee %d", len(move.Slots), move.Source, move.Destination))
 	}
-	return repairs
+	return append(repairs, describeMoverWaits(s)...)
 }

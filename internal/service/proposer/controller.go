@@ -49,6 +49,7 @@ type Controller struct {
 	// isProbing limits the first block after a term without any, whose first block may have been too large.
 	isProbing    bool
 	isMarkedFull bool
+	isThrottled  bool
 
 	lastStart, stallEndTime time.Duration
 	latency                 time.Duration // 0 before the first certificate.
@@ -79,11 +80,17 @@ func GetShortInterval(parameters *protocol.Parameters) time.Duration {
 	return min(parameters.BlockInterval, parameters.RootInterval/2)
 }
 
+// SetThrottled limits the shard to FullBlockPayments in each IdleBlockInterval, the lowest rate that members accept (L3).
+func (c *Controller) SetThrottled(isThrottled bool) { c.isThrottled = isThrottled }
+
 // IsBlockDue reports whether to start a block, for which paymentCount payments are queued, after depth non-final
 // ones. Short intervals use only half of the pipeline, which must also last through a pause of the root. Without any
 // work, a block only advances the shard's time.
 func (c *Controller) IsBlockDue(now time.Duration, hasWork bool, paymentCount int, depth protocol.Height) bool {
 	elapsed, interval := now-c.lastStart, GetShortInterval(c.parameters)
+	if c.isThrottled {
+		return elapsed >= c.parameters.IdleBlockInterval
+	}
 	if c.limit < largeBlockPayments && paymentCount >= c.limit {
 		return elapsed >= 2*interval // A slow, saturated committee saves the fixed cost of every second block.
 	}
@@ -123,12 +130,18 @@ func (c *Controller) GetBlockLimits(now time.Duration, creditCount int) (payment
 		size = FullBlockPayments
 	}
 	creditLimit = size * creditsPerPayment * 3 / 4
+	if c.isThrottled {
+		return FullBlockPayments, creditLimit
+	}
 	return min(max(size-min(creditCount, creditLimit)/creditsPerPayment, FullBlockPayments), protocol.MaxBlockPayments), creditLimit
 }
 
 // EstimateCapacity returns the payments that full blocks would carry from the shard's last progress until deadline.
 // It grows during a stall, and outlasts the late certificates after it, so that its backlog is not taken for an overload (L6).
 func (c *Controller) EstimateCapacity(deadline time.Duration) int {
+	if c.isThrottled {
+		return FullBlockPayments * int((deadline-c.history.progressTime)/c.parameters.IdleBlockInterval)
+	}
 	return min(c.peakLimit, protocol.MaxBlockPayments) * int((deadline-c.history.progressTime)/GetShortInterval(c.parameters))
 }
 

@@ -109,6 +109,7 @@ func (l *leader) proposeIfDue() {
 	hasWork := l.credits.isBlockNeeded(parent) || l.importer.isBlockNeeded(previous) || l.queue.HasTransfers() || len(l.lane.entries) > 0
 	isClosing := l.getRecord().GetNewestTerm().Number != l.term.Number
 	now := l.Loop.Elapsed()
+	l.controller.SetThrottled(l.root.IsThrottled(previous.Shard))
 	isDue := l.tip == nil || isClosing || l.controller.IsBlockDue(now, hasWork, l.queue.CountWaiting(), previous.Height-l.getRecord().Head.Height)
 	if isDue && l.controller.CanPropose() && shardvote.IsWithinPipeline(l.root, previous.Shard, previous.Height+1) {
 		l.scheduleProposal()

@@ -101,7 +101,7 @@ func (w *watchdog) observeTick() {
 		w.judgeLeader(verdict{protocol.TimeoutFault, "the leader is silent"})
 	}
 	w.judgeLeader(w.progress.observeTick())
-	if w.progress.isPipelineFull() || w.progress.newest.Closing {
+	if w.progress.isPipelineFull() || w.progress.newest.Closing || w.root.IsThrottled(w.pipeline.shard) {
 		w.censorship.discardBacklog()
 	}
 	w.judgeLeader(w.censorship.observeTick())

@@ -112,7 +112,7 @@
 // # Slow machines
 //
 // These rules apply only while the shard is not stalled and its newest block holds a transfer. A stalled or idle
-// shard gets every member's data and votes.
+// shard gets every member's data and votes. No sync is suspended while the next committee lacks a quorum of holders.
 //
 //   - A member's capacity is below half of its committee's median: It answers chunk requests with Busy.
 //   - At its best rate of the last 9 s, a download would take longer than a rotation (4 epochs): The sync is
@@ -137,7 +137,7 @@
 //     holds.
 //  6. The epoch ends when at most 10% of each next committee lacks the state, or at a deadline if a quorum of each
 //     holds it. It does not wait for movers below half of their committee's median capacity, if all the other
-//     members are ready and form a quorum.
+//     members are ready and form a quorum. Without a quorum, it ends 8 short epochs late.
 //  7. A leaver stops following its old shard but keeps serving it. If it has no snapshot of a current checkpoint,
 //     for example after a crash, it replays its blocks to write one.
 //  8. When a block of a later epoch is final, a quorum of that committee holds the state, and the leaver deletes its

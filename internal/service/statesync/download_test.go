@@ -108,3 +108,15 @@ func TestWeakMembersServeChunksOnlyForAStalledShard(t *testing.T) {
 	n.markStalled()
 	n.requireSynced(2*lagWindow, joiner)
 }
+
+func TestSlowDownloadContinuesWhileTheNextCommitteeLacksAQuorum(t *testing.T) {
+	n := newTestNetwork(t, 1, 2, 1, 100_000)
+	source, joiner := n.validators[0], n.validators[1]
+	n.runEpochs(1, 1, source)
+	n.enableLoadPolicy(5 * time.Second)
+	n.announceNextCommittee(joiner)
+	sourceBehavior{delay: 700 * time.Millisecond}.applyTo(source)
+	joiner.openChain()
+	require.False(t, n.world.RunUntil(func() bool { return joiner.chain.policy.suspensionCount > 0 }, time.Minute))
+	require.True(t, joiner.isSynced())
+}

@@ -73,8 +73,13 @@ func isUnderLoad(root *rootchain.State, shard protocol.ShardID) bool {
 	return !root.IsStalled(shard) && (root.GetHead(shard).TransferCount > 0 || root.GetShardRate(shard) >= minLoadRate)
 }
 
+// canSuspend is false while the next committee of shard needs more holders of its state, because the epoch waits for them.
+func canSuspend(root *rootchain.State, shard protocol.ShardID) bool {
+	return isUnderLoad(root, shard) && !root.LacksNextQuorum(shard)
+}
+
 func (p *syncPolicy) isSuspended(now time.Duration, root *rootchain.State, shard protocol.ShardID) bool {
-	return now < p.suspensionEnd && isUnderLoad(root, shard)
+	return now < p.suspensionEnd && canSuspend(root, shard)
 }
 
 // suspendIfTooSlow suspends a sync that only uses up its sources' bandwidth, and returns for how long:
@@ -86,7 +91,7 @@ func (p *syncPolicy) suspendIfTooSlow(now time.Duration, root *rootchain.State, 
 	if current != nil {
 		isTooSlow = current.estimateRemainingTime() > epoch*time.Duration(cohortCount)
 	}
-	if !isTooSlow || !isUnderLoad(root, shard) {
+	if !isTooSlow || !canSuspend(root, shard) {
 		return 0
 	}
 	p.downloadCount, p.suspensionCount = min(p.downloadCount, maxIneffectiveDownloads-1), min(p.suspensionCount+1, cohortCount)

@@ -1,0 +1,62 @@
+package rootchain_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/protocol"
+)
+
+// commitWithoutReady finalizes a block in which no mover reports a finished download.
+func (d *driver) commitWithoutReady() {
+	candidates := d.collectCandidates()
+	candidates.Ready = nil
+	d.commit(candidates)
+}
+
+// startMoverWait returns a driver in epoch 0 whose shard 0 has a voting quorum, but none of holders in its next committee.
+func startMoverWait(t *testing.T) *driver {
+	d := newDriver(t, newNetwork(64, 4))
+	d.commitWithoutReady()
+	current, next := d.State.Assignment.Shards[0], d.State.NextAssignment.Shards[0]
+	stayers := slices.DeleteFunc(slices.Clone(next.Members), func(id protocol.ValidatorID) bool { return !current.HasMember(id) })
+	for _, id := range stayers[protocol.ShardQuorum(next.Size())-1:] {
+		d.IsDown[id] = true
+	}
+	return d
+}
+
+func TestReshuffleEndsWithoutANewDrawWhenMoversNeverFinish(t *testing.T) {
+	d := startMoverWait(t)
+	expectedMembers := d.State.NextAssignment.Shards[0].Members
+	for d.State.Epoch == 0 {
+		elapsed := d.State.Timestamp.Sub(d.Genesis.Timestamp)
+		require.Less(t, elapsed, 9*epochDuration+time.Second, "epoch 0 is still open")
+		if repairs := rootchain.DescribeRepairs(d.State); elapsed > epochDuration {
+			require.Len(t, repairs, 1)
+			require.Contains(t, repairs[0], "for committee 0: 8 of its next members hold the shard, and 9 are needed")
+		}
+		require.Equal(t, elapsed >= 5*epochDuration, d.State.IsThrottled(0), "after %v", elapsed)
+		require.False(t, d.State.IsThrottled(1))
+		d.commitWithoutReady()
+	}
+	require.Equal(t, 9*epochDuration, d.State.EpochStart.Sub(d.Genesis.Timestamp))
+	require.Equal(t, expectedMembers, d.State.Assignment.Shards[0].Members)
+}
+
+func TestThrottleEndsWhenAQuorumHoldsTheShard(t *testing.T) {
+	d := startMoverWait(t)
+	for range maxStepCount {
+		if d.commitWithoutReady(); d.State.IsThrottled(0) {
+			break
+		}
+	}
+	require.Contains(t, rootchain.DescribeRepairs(d.State)[0], "its rate is limited")
+	d.commit(d.collectCandidates())
+	require.EqualValues(t, 1, d.State.Epoch)
+	require.False(t, d.State.IsThrottled(0))
+}

@@ -1,0 +1,75 @@
+package shard_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/service/proposer"
+	"github.com/salvora/salvora/internal/service/rootnode"
+	"github.com/salvora/salvora/internal/service/shard"
+	"github.com/salvora/salvora/internal/service/statesync"
+	"github.com/salvora/salvora/protocol"
+)
+
+// No download of shard 0 ends until it is throttled. Its demand is then three times the throttled rate, and three members
+// keep escalating transfers, which would end the term of a leader that lowered its rate on its own.
+func TestThrottledLeaderLimitsItsRateAndKeepsItsTerm(t *testing.T) {
+	t.Parallel()
+	const epochDuration, loadDuration, stepDuration = 12 * time.Second, 6 * time.Second, 250 * time.Millisecond
+	n := startNetwork(t, epochDuration)
+	var reasons []protocol.TimeoutReason
+	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+		var request statesync.ChunkRequest
+		if packet.Kind == statesync.KindChunkRequest && codec.Decode(packet.Payload, &request) == nil && request.Shard == 0 {
+			return hosttest.BlockedLink()
+		}
+		var submission rootnode.Submission
+		if packet.Kind == submission.Kind() && codec.Decode(packet.Payload, &submission) == nil {
+			for _, vote := range submission.Items.Timeouts {
+				if vote.Shard == 0 && vote.Reason != protocol.TimeoutHandover {
+					reasons = append(reasons, vote.Reason)
+				}
+			}
+		}
+		return hosttest.DefaultLink()
+	})
+	n.runUntil(func() bool {
+		return n.root.Timestamp.Sub(n.root.EpochStart) >= 5*epochDuration-loadDuration
+	}, 12*epochDuration)
+	runLoad := func(duration time.Duration) (paymentCount int) {
+		payee := n.findAccount(1).Public()
+		startBalance, _ := n.final[1].GetBalance(payee)
+		for step := range int(duration / stepDuration) {
+			transfers := make([]*protocol.Transfer, proposer.FullBlockPayments)
+			for index := range transfers {
+				transfers[index] = n.newTransfer()
+			}
+			n.forwardTransfer(transfers...)
+			term := n.getTerm()
+			escalation := &shard.Escalation{Term: term.Number, Transfer: n.newTransfer()}
+			for _, member := range term.Committee.Members {
+				n.world.SendMessage(term.Committee.Members[step%3], member, escalation)
+			}
+			n.world.RunFor(stepDuration)
+		}
+		balance, _ := n.final[1].GetBalance(payee)
+		return int(balance - startBalance)
+	}
+	epoch := n.root.Epoch
+	fullCount := runLoad(loadDuration)
+	runLoad(time.Second)
+	require.True(t, n.root.IsThrottled(0))
+	reasons = nil
+	throttledCount := runLoad(loadDuration)
+	require.Less(t, throttledCount, fullCount*2/3)
+	require.GreaterOrEqual(t, throttledCount, proposer.FullBlockPayments*int(loadDuration/n.root.Parameters.IdleBlockInterval-1))
+	require.Empty(t, reasons)
+
+	n.world.SetLinkHook(nil)
+	n.runUntil(func() bool { return n.root.Epoch > epoch }, epochDuration)
+	require.False(t, n.root.IsStalled(0))
+}
