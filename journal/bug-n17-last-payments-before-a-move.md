@@ -1,11 +1,20 @@
-# N17: the last payments before a move were in no history
+# N17: the last payments before a move were in no history, and had no proof
 
 Found by an independent tester (a model), testing the operator's and the merchant's tools. `ledger history` also hid gaps and accepted another network's genesis.
 
-**Cause.** A gateway trails the validators, and the command read only its store.
+**Cause.** A gateway trails the validators, and the command read only its store. `pay --proof` asked the new network, which refuses an old transfer.
 
-**Fix.** The command merges the blocks in the stopped validators' data, lists missing heights and checks the network id, in all three formats.
+**Fix.** The command merges the block logs and archives of the stopped validators, lists missing heights and checks the network id, in all
+three formats. It needs no gateway for the last 24 hours.
 
-**Cost and limits.** Each call replays the root chain, and for an old format the shards. It does not read the validators' archives. Open, for lack of time: a proof that was not saved before the stop cannot be built after the move.
+`pay --proof` builds an ordinary proof from the [published archive](bug-k8-resumed-payment-unknown.md). That cannot work for the last blocks.
+They are not archived yet, and the export ends at a notarized root block, which may have no finalization certificate at all. But the new
+genesis commits to their outcomes. So their proof, of version 3, holds only the signed transfer, and `verify` looks it up in the outcomes
+file. This also covers v0.1.0.
 
-**Tests.** `cmd/salvora/ledgerhistory_test.go`, `feed-loses-last-payments.sh`, `ledger-history-hides-gaps.py`, `history-wrong-genesis.sh`.
+**Cost and limits.** Each call of `ledger history` replays the root chain, and reads the segments that the gateway lacks. A proof of version 3 needs the
+outcomes file, and does not verify from a checkpoint. An ordinary proof starts at the first root committee, so it fails once the
+old network's transitions exceed 32 MiB.
+
+**Tests.** `cmd/salvora/ledgerhistory_test.go`, `TestPaymentsInterruptedBeforeAMigrationPayOnce`, `TestProofFromTheOutcomesFileNeedsACommittedAndSignedTransfer`,
+`TestMigratedClusterContinuesAndMovesToAnotherGenesis`; `feed-loses-last-payments.sh`, `ledger-history-hides-gaps.py`, `history-wrong-genesis.sh`.

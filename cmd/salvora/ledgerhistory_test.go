@@ -3,11 +3,13 @@ package main
 import (
 	"log/slog"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/command/cli/clitest"
+	"github.com/salvora/salvora/internal/command/cluster"
 	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/internal/legacy/legacytest"
 	"github.com/salvora/salvora/internal/service/paymentstore"
@@ -46,15 +48,28 @@ func TestHistoryOfEachReleasedFormatHasEveryAcknowledgedTransfer(t *testing.T) {
 
 func TestHistoryCompletesAnEmptyStoreOrNamesTheMissingBlocks(t *testing.T) {
 	t.Parallel()
-	complete := readHistoryWithEmptyStore(t, "format-2-load")
+	complete := readHistoryWithEmptyStore(t, fixture(legacytest.Extract(t, "format-2-load")))
 	require.NotEmpty(t, complete.Events)
 	require.Empty(t, complete.MissingBlocks)
+	f := fixture(legacytest.Extract(t, "format-2-membership"))
+	for _, directory := range cluster.ListDataDirectories(f.getPath("cluster"), protocol.MaxValidators) {
+		require.NoError(t, os.RemoveAll(filepath.Join(directory, "archive")))
+	}
 	expected := []paymentstore.BlockRange{{Shard: 1, FirstHeight: 1, LastHeight: 118}} // The validators have pruned them.
-	require.Equal(t, expected, readHistoryWithEmptyStore(t, "format-2-membership").MissingBlocks)
+	require.Equal(t, expected, readHistoryWithEmptyStore(t, f).MissingBlocks)
 }
 
-func readHistoryWithEmptyStore(t *testing.T, fixtureName string) storedHistory {
-	f := fixture(legacytest.Extract(t, fixtureName))
+func TestHistoryWithoutAGatewayHasTheArchivedBlocks(t *testing.T) {
+	t.Parallel()
+	f := fixture(legacytest.Extract(t, "format-2-membership"))
+	clitest.RunCommand(t, "migrate", "--dir", f.getPath("cluster"))
+	payer := protocol.Address(protocol.DeriveDevelopmentKey(0).Public())
+	history := clitest.RunJSONCommand[storedHistory](t, "ledger", "history", "--dir", f.getPath("cluster"), payer.String())
+	require.Empty(t, history.MissingBlocks)
+	require.Len(t, history.Events, 2, "the joiner's funds and the unclaimed deposit")
+}
+
+func readHistoryWithEmptyStore(t *testing.T, f fixture) storedHistory {
 	old, err := legacy.ReadGenesis(f.getPath("cluster/genesis.json"))
 	require.NoError(t, err)
 	require.NoError(t, os.RemoveAll(f.getPath("cluster/gateway")))

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
@@ -13,10 +14,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/command/cli/clitest"
 	"github.com/salvora/salvora/internal/command/cluster"
 	"github.com/salvora/salvora/internal/command/migrate"
+	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/legacy/legacytest"
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
 )
@@ -66,7 +70,8 @@ func TestMigratedClusterContinuesAndMovesToAnotherGenesis(t *testing.T) {
 	f := fixture(legacytest.Extract(t, "load"))
 	c := f.migrateToFreePorts(t)
 	clitest.RunCommand(t, "bench", "--dir", c.Directory, "--workload", "uniform", "--rate", "100", "--duration", "5s", "--seed", "1")
-	clitest.RunCommand(t, "pay", "--dir", c.Directory, "--key", f.getPath("payer.json"), "--to", getFixturePayee(), "--amount", "3", "--proof", f.getPath("new-proof.json"))
+	pay := []string{"pay", "--dir", c.Directory, "--key", f.getPath("payer.json"), "--to", getFixturePayee(), "--amount", "3", "--record", f.getPath("new-payment.json")}
+	clitest.RunCommand(t, append(pay, "--proof", f.getPath("new-proof.json"))...)
 	expected := auditBalances(t, c.Directory)
 	clitest.RequireFailure(t, "is from before a migration", "checkpoint", "--dir", c.Directory, "--checkpoint", f.getPath("checkpoint.json"))
 	require.Equal(t, false, clitest.RunJSONCommand[map[string]any](t, "migrate", "--dir", c.Directory)["migrated"])
@@ -77,6 +82,10 @@ func TestMigratedClusterContinuesAndMovesToAnotherGenesis(t *testing.T) {
 	g.startGateway()
 	history := []string{"history", "--dir", c.Directory, "--gateway", "http://" + g.address, "--limit", "1000", getFixturePayee()}
 	g.waitUntil("a whole history", func() bool { return strings.Contains(string(clitest.RunCommand(t, history...)), "Opening balance") })
+	g.waitUntil("an archived segment", func() bool {
+		paths, _ := filepath.Glob(f.getPath("cluster/validators/*/data/archive/segments/*.segment"))
+		return len(paths) > 0
+	})
 	require.NoError(t, c.Kill(c.ListLocal()...))
 	clitest.RequireFailure(t, "stop the gateway first", arguments...)
 	require.NoError(t, errors.Join(g.process.Process.Signal(syscall.SIGTERM), g.process.Wait()))
@@ -85,7 +94,9 @@ func TestMigratedClusterContinuesAndMovesToAnotherGenesis(t *testing.T) {
 	require.Equal(t, expected, auditBalances(t, c.Directory))
 	g.startGateway()
 	require.Regexp(t, `(?s)Before the migration:.*received 3 from.*received 7 from[^\n]*"invoice-1"`, string(clitest.RunCommand(t, history...)))
-	for _, name := range []string{"proof.json", "new-proof.json"} {
+	require.NotEmpty(t, legacytest.HashFiles(t, f.getPath("cluster/archives/"+c.Genesis.NetworkID().String()+"/segments")))
+	clitest.RunCommand(t, append(pay, "--proof", f.getPath("late-proof.json"))...)
+	for _, name := range []string{"proof.json", "new-proof.json", "late-proof.json"} {
 		clitest.RunCommand(t, "verify", f.getPath(name), "--dir", c.Directory)
 	}
 }
@@ -116,6 +127,47 @@ func TestOperatorsDeriveTheSameNetworkAsMigrate(t *testing.T) {
 	clitest.RunCommand(t, export...)
 	imported := clitest.RunJSONCommand[map[string]any](t, "ledger", "import", f.getPath("ledger.export"), "--out", f.getPath("network"))
 	require.Equal(t, imported["network"], clitest.RunJSONCommand[map[string]any](t, "migrate", "--dir", f.getPath("cluster"))["network"])
+}
+
+func TestImportPublishesTheArchiveOfTheExport(t *testing.T) {
+	t.Parallel()
+	f := fixture(legacytest.Extract(t, "format-2-load"))
+	clitest.RunCommand(t, append([]string{"ledger", "export", "--genesis", f.getPath("cluster/genesis.json"), "--out", f.getPath("ledger.export")}, f.listDataDirectories()...)...)
+	clitest.RunCommand(t, "migrate", "--dir", f.getPath("cluster"))
+	expected := legacytest.HashFiles(t, f.getPath("cluster/archives"))
+	require.NoError(t, os.RemoveAll(f.getPath("cluster")))
+	imported := clitest.RunJSONCommand[map[string]any](t, "ledger", "import", f.getPath("ledger.export"), "--out", f.getPath("network"))
+	require.Equal(t, expected, legacytest.HashFiles(t, f.getPath("network/archives")))
+
+	require.NoError(t, os.RemoveAll(f.getPath("ledger.export.archives")))
+	output, err := clitest.NewCommand(t, "ledger", "import", f.getPath("ledger.export"), "--out", f.getPath("other")).CombinedOutput()
+	require.NoError(t, err)
+	require.Contains(t, string(output), "no archived block")
+	require.Contains(t, string(output), imported["network"])
+}
+
+func TestProofFromTheOutcomesFileNeedsACommittedAndSignedTransfer(t *testing.T) {
+	t.Parallel()
+	f := fixture(legacytest.Extract(t, "load"))
+	clitest.RunCommand(t, "migrate", "--dir", f.getPath("cluster"))
+	var record struct{ Transfer []byte }
+	require.NoError(t, json.Unmarshal([]byte(readText(t, f.getPath("paid-payment.json"))), &record))
+	transfer, verify := new(protocol.Transfer), []string{"verify", f.getPath("outcome.proof"), "--genesis", f.getPath("cluster/genesis.json")}
+	require.NoError(t, codec.Decode(record.Transfer, transfer))
+	writeProof := func() {
+		text, err := json.Marshal(client.PaymentProof{Version: genesis.OutcomesProofVersion, Transfer: codec.Encode(transfer)})
+		require.NoError(t, errors.Join(err, os.WriteFile(f.getPath("outcome.proof"), text, 0o600)))
+	}
+	writeProof()
+	clitest.RunCommand(t, verify...)
+	clitest.RequireFailure(t, "pass --genesis", "verify", f.getPath("outcome.proof"), "--checkpoint", f.getPath("checkpoint.json"))
+	clear(transfer.Signature[:])
+	writeProof()
+	clitest.RequireFailure(t, "signature", verify...)
+	transfer.Payments[0].Amount++
+	transfer.Sign(protocol.DeriveDevelopmentKey(0))
+	writeProof()
+	clitest.RequireFailure(t, "the transfer is expired", verify...)
 }
 
 func TestProofAndHistoryOfFormat1StayReadable(t *testing.T) {

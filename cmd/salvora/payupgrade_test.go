@@ -43,6 +43,14 @@ func testInterruptedPayments(t *testing.T, f fixture) {
 	}, 2) {
 		clitest.RunCommand(t, slices.Concat(pay, arguments)...)
 	}
+	for name, order := range map[string][]string{
+		"paid-payment.json":        {"--to", getFixturePayee(), "--amount", "7", "--reference", "invoice-1"},
+		"interrupted-payment.json": {"--to", getFixturePayee(), "--amount", "5"},
+	} {
+		proofPath := f.getPath(name + ".proof")
+		clitest.RunCommand(t, slices.Concat(pay, order, []string{"--record", f.getPath(name), "--proof", proofPath})...)
+		clitest.RunCommand(t, slices.Concat([]string{"verify", proofPath, "--genesis", f.getPath("cluster/genesis.json")}, order)...)
+	}
 	require.Contains(t, auditBalances(t, c.Directory), fmt.Sprintf("\n1,%d\n", protocol.DevelopmentBalance+(3+150)*10+7+5))
 	clitest.RunCommand(t, interrupted...) // The outcome has been reported, so this is a new payment.
 }

@@ -55,11 +55,14 @@ func readRootProof(r *reader) rootProof {
 // transition names the root committee that follows a closing block.
 type transition struct {
 	rootProof
-	next protocol.Committee
+	proofEncoding []byte
+	next          protocol.Committee
 }
 
 func readTransition(r *reader) transition {
-	return transition{readRootProof(r), protocol.Committee{
+	start := r.data
+	proof := readRootProof(r)
+	return transition{proof, r.getConsumed(start), protocol.Committee{
 		Members: readList(r, func(r *reader) protocol.ValidatorID { return protocol.ValidatorID(r.readUint()) }),
 		Keys:    readList(r, readVotingKey),
 	}}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
@@ -18,6 +19,7 @@ import (
 type rootStore struct {
 	genesis      *Genesis
 	light        *lightClient
+	transitions  [][]byte // Those that light has applied, encoded.
 	blocks       map[protocol.Hash]*rootBlock
 	states       map[protocol.Hash][]byte // Encoded states, by their own hash.
 	certificates map[certificate]string   // Unverified, each with a directory that holds it.
@@ -26,14 +28,18 @@ type rootStore struct {
 	readErr      error                    // As in shardStore.
 }
 
+func newRootStore(genesis *Genesis) *rootStore {
+	return &rootStore{
+		genesis: genesis, light: newLightClient(genesis.Network, 0, genesis.DrawFirstRoot()),
+		blocks: map[protocol.Hash]*rootBlock{}, states: map[protocol.Hash][]byte{}, certificates: map[certificate]string{},
+	}
+}
+
 // readRootState returns the state after the notarized root block of the highest view. A validator announced a
 // final block before it stored it, so only the vote logs are sure to hold every acknowledged block. Each
 // notarized block extends all final blocks of earlier views, and holds only headers that a shard quorum stored.
 func readRootState(genesis *Genesis, dataDirectories []string) (*rootState, error) {
-	s := &rootStore{
-		genesis: genesis, light: newLightClient(genesis.Network, 0, genesis.DrawFirstRoot()),
-		blocks: map[protocol.Hash]*rootBlock{}, states: map[protocol.Hash][]byte{}, certificates: map[certificate]string{},
-	}
+	s := newRootStore(genesis)
 	for _, directory := range dataDirectories {
 		filesystem := storage.NewReadOnlyDirectory(directory)
 		s.directory = directory
@@ -90,7 +96,10 @@ func (s *rootStore) addTransition(epoch uint64, data []byte) error {
 	if err != nil {
 		return err
 	}
-	return s.light.applyTransition(stored)
+	if err = s.light.applyTransition(stored); s.light.epoch > epoch {
+		s.transitions = append(s.transitions, slices.Concat(stored.proofEncoding, codec.Encode(&stored.next)))
+	}
+	return err
 }
 
 func (s *rootStore) readBlock(r *reader, header rootHeader) *rootBlock {

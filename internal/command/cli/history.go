@@ -94,7 +94,7 @@ func (r *accountReader) readEarlierPage(command *cobra.Command) *pageResult {
 		command.PrintErrln(`For the transfers before the migration, run "salvora ledger history" on the gateway's machine`)
 		return nil
 	}
-	histories, err := readEarlierHistories(r.directory, r.address)
+	histories, err := readEarlierHistories(command.Context(), r.directory, r.address)
 	if err != nil {
 		command.PrintErrln("The transfers before the migration are not shown:", err)
 		return nil

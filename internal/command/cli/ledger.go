@@ -9,7 +9,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/salvora/internal/command/migrate"
+	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/internal/service/offlinearchive"
+	"github.com/salvora/salvora/protocol"
 )
 
 func newLedgerCommand() *cobra.Command {
@@ -31,7 +34,10 @@ func newExportCommand() *cobra.Command {
 Pass the data directories of its validators, or copies of them. One validator holds one
 shard, so they must include an up-to-date member of each committee. The newest root block
 is sure to be among them if they include over a third of the root committee. With fewer
-than all directories, --root-height is required.`,
+than all directories, --root-height is required.
+
+The blocks in their archives go to the directory FILE.archives. Keep it beside FILE: it gives
+the outcomes and proofs of the last 24 hours after the move.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, dataDirectories []string) error {
 			if _, err := os.Lstat(outputPath); err == nil {
@@ -50,6 +56,9 @@ than all directories, --root-height is required.`,
 			if uint64(source.RootHeight) < minRootHeight {
 				return fmt.Errorf("the data directories end at root height %d, expected at least %d; add those of other validators", source.RootHeight, minRootHeight)
 			}
+			if err := migrate.WriteArchives(command.Context(), ledger, migrate.GetExportArchivesPath(outputPath)); err != nil {
+				return err
+			}
 			if err := ledger.WriteFile(storage.NewUnlockedDirectory(filepath.Dir(outputPath)), filepath.Base(outputPath)); err != nil {
 				return err
 			}
@@ -67,6 +76,15 @@ than all directories, --root-height is required.`,
 	return command
 }
 
+// warnOfMissingArchive tells the operator if directory lacks the archive of the last predecessor of network.
+func warnOfMissingArchive(command *cobra.Command, network *protocol.Genesis, directory string) {
+	old := network.Predecessors[len(network.Predecessors)-1]
+	_, err := os.Stat(offlinearchive.GetDirectory(filepath.Join(directory, offlinearchive.DirectoryName), old.Network))
+	if err != nil && old.Version != legacy.Format1 { // That format has no archive.
+		printWarning(command, fmt.Errorf("no archived block of network %s was found, so only the payments of its last minutes have outcomes and proofs", old.Network))
+	}
+}
+
 func newImportCommand() *cobra.Command {
 	var (
 		outputDirectory string
@@ -81,7 +99,7 @@ func newImportCommand() *cobra.Command {
 Publish the whole directory. Each validator keeps its key file, and sets genesis_file,
 genesis_state_directory and an empty data_directory; then it runs "salvora validator
 first-start" and starts. A gateway needs an empty --data. A client needs genesis.json,
-with the .outcomes files beside it to finish a payment that the stop interrupted.`,
+with the .outcomes files and archives/ beside it to finish or prove an earlier payment.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			ledger, err := readExport(arguments[0])
@@ -92,6 +110,7 @@ with the .outcomes files beside it to finish a payment that the stop interrupted
 			if err != nil {
 				return err
 			}
+			warnOfMissingArchive(command, created, outputDirectory)
 			return printNetwork(command, created, outputDirectory, asJSON)
 		},
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -25,11 +26,11 @@ func newStoredHistoryCommand() *cobra.Command {
 		asJSON    bool
 	)
 	command := &cobra.Command{
-		Use:   "history (--dir D | --genesis FILE --data DIR) ADDRESS [VALIDATOR_DATA_DIRECTORY...]",
-		Short: "Print an account's transfers from the store of a gateway from before a migration, newest first",
-		Long: `Print an account's transfers from the store of a gateway from before a migration, newest first.
+		Use:   "history (--dir D | --genesis FILE [--data DIR]) ADDRESS [VALIDATOR_DATA_DIRECTORY...]",
+		Short: "Print an account's transfers from before a migration, newest first",
+		Long: `Print an account's transfers from before a migration, newest first.
 
-A gateway lacks the last blocks before a stop, so they are read from the validators' data.
+They come from a gateway's store, and from the validators' data, which holds the last 24 hours.
 With --genesis, pass the data directories that "ledger export" got. Blocks that no file holds
 are listed, and the command then fails unless they are the oldest of their shard.`,
 		Args: cobra.MinimumNArgs(1),
@@ -43,12 +44,14 @@ are listed, and the command then fails unless they are the oldest of their shard
 			case source.directory != "" && len(dataDirectories) > 0:
 				err = errors.New("validator data directories need --genesis instead of --dir")
 			case source.directory != "":
-				histories, err = readEarlierHistories(source.directory, address)
+				histories, err = readEarlierHistories(command.Context(), source.directory, address)
+			case directory == "" && len(dataDirectories) == 0:
+				err = errors.New("--genesis needs a gateway's --data, or the validators' data directories after the address")
 			default:
 				if len(dataDirectories) == 0 {
 					command.PrintErrln("The last transfers before the stop may be missing. To include them, add the validators' data directories after the address.")
 				}
-				histories[0], err = migrate.ReadHistory(source.genesisPath, directory, dataDirectories, address)
+				histories[0], err = migrate.ReadHistory(command.Context(), source.genesisPath, directory, dataDirectories, address)
 			}
 			if err != nil {
 				return err
@@ -61,7 +64,6 @@ are listed, and the command then fails unless they are the oldest of their shard
 	command.Flags().StringVar(&source.directory, "dir", "", "`directory` of a migrated cluster")
 	command.Flags().StringVar(&source.genesisPath, "genesis", "", "the earlier genesis `file`, instead of --dir")
 	command.MarkFlagsOneRequired("dir", "genesis")
-	command.MarkFlagsOneRequired("dir", "data")
 	command.MarkFlagsMutuallyExclusive("dir", "genesis")
 	command.MarkFlagsMutuallyExclusive("dir", "data")
 	AddJSONFlag(command, &asJSON)
@@ -89,25 +91,27 @@ func (r *pageResult) checkComplete() error {
 }
 
 // readEarlierHistories reads the networks that migrations have left in a cluster's directory, newest first.
-func readEarlierHistories(clusterDirectory string, address protocol.Address) (histories []*migrate.History, _ error) {
+func readEarlierHistories(ctx context.Context, clusterDirectory string, address protocol.Address) (histories []*migrate.History, _ error) {
 	c, err := cluster.Open(clusterDirectory)
 	if err != nil {
 		return nil, err
 	}
 	for _, predecessor := range slices.Backward(c.Genesis.Predecessors) {
 		source := networkSource{directory: cluster.GetPredecessorDirectory(clusterDirectory, predecessor.Network)}
-		directory := filepath.Join(source.directory, cluster.GatewayDirectoryName)
+		directory, dataDirectories := filepath.Join(source.directory, cluster.GatewayDirectoryName), cluster.ListDataDirectories(source.directory, protocol.MaxValidators)
 		if _, statErr := os.Stat(directory); errors.Is(statErr, fs.ErrNotExist) {
-			continue
+			if directory = ""; len(dataDirectories) == 0 {
+				continue
+			}
 		}
-		history, err := migrate.ReadHistory(source.getGenesisPath(), directory, cluster.ListDataDirectories(source.directory, protocol.MaxValidators), address)
+		history, err := migrate.ReadHistory(ctx, source.getGenesisPath(), directory, dataDirectories, address)
 		if err != nil {
 			return nil, err
 		}
 		histories = append(histories, history)
 	}
 	if len(histories) == 0 {
-		return nil, fmt.Errorf("cluster %s has no gateway store from before a migration", clusterDirectory)
+		return nil, fmt.Errorf("cluster %s has no gateway store or validator data from before a migration", clusterDirectory)
 	}
 	return histories, nil
 }

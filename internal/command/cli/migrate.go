@@ -36,7 +36,12 @@ func addChangeFlags(command *cobra.Command, changes *migrate.Changes) {
 }
 
 func readExport(path string) (*export.Ledger, error) {
-	return export.ReadFile(storage.NewReadOnlyDirectory(""), path)
+	exported, err := export.ReadFile(storage.NewReadOnlyDirectory(""), path)
+	if err != nil {
+		return nil, err
+	}
+	migrate.AddArchives(exported, migrate.GetExportArchivesPath(path))
+	return exported, nil
 }
 
 func newMigrateCommand() *cobra.Command {

@@ -201,7 +201,7 @@ func (f *payFlags) createProof(ctx context.Context, transfer *protocol.Transfer)
 	}
 	ctx, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
-	proof, err := f.client.ProvePayment(ctx, transfer)
+	proof, err := f.newLedger().ProvePayment(ctx, transfer)
 	if err != nil {
 		return err
 	}

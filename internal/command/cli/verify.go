@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/internal/platform/codec"
@@ -71,6 +73,13 @@ func (f *verifyFlags) runVerify(command *cobra.Command, arguments []string) erro
 func (f *verifyFlags) verifyProof(proof *client.PaymentProof) (*protocol.Transfer, *protocol.RootHeader, error) {
 	transfer, root := new(protocol.Transfer), new(protocol.RootHeader)
 	decodeErr := codec.Decode(proof.Transfer, transfer)
+	if proof.Version == genesis.OutcomesProofVersion {
+		if decodeErr != nil {
+			return nil, nil, decodeErr
+		}
+		root, err := f.verifyOutcome(transfer)
+		return transfer, root, err
+	}
 	checkpoint, err := f.loadCheckpoint(transfer.Network)
 	if err != nil {
 		return nil, nil, err
@@ -81,6 +90,30 @@ func (f *verifyFlags) verifyProof(proof *client.PaymentProof) (*protocol.Transfe
 	old := legacy.PaymentProof{Transfer: transfer, HeaderProof: proof.HeaderProof, TransferProof: proof.TransferProof, Transitions: proof.Transitions}
 	root.Height, root.Timestamp, err = old.Verify(checkpoint.Network, checkpoint.Epoch, checkpoint.Committee)
 	return transfer, root, cmp.Or(decodeErr, err)
+}
+
+// verifyOutcome looks for transfer in its network's outcomes file. The header has the last root height of that network,
+// and the time of the trusted genesis.
+func (f *verifyFlags) verifyOutcome(transfer *protocol.Transfer) (*protocol.RootHeader, error) {
+	if f.checkpointPath != "" {
+		return nil, errors.New("the proof was written after a migration; pass --genesis instead of --checkpoint")
+	}
+	trusted, err := protocol.ReadGenesis(f.getGenesisPath())
+	if err != nil {
+		return nil, err
+	}
+	predecessor := trusted.FindPredecessor(transfer.Network)
+	if predecessor == nil {
+		return nil, fmt.Errorf("%w: the proof needs a genesis that continues network %s", protocol.ErrWrongNetwork, transfer.Network)
+	}
+	outcomes, err := genesis.ReadOutcomes(filepath.Dir(f.getGenesisPath()), predecessor)
+	if err = cmp.Or(err, transfer.Validate(predecessor.Network), transfer.VerifySignature()); err != nil {
+		return nil, err
+	}
+	if status := outcomes.GetStatus(transfer); status != client.StatusCommitted {
+		return nil, fmt.Errorf("%w: the transfer is %s", protocol.ErrInvalidProof, status)
+	}
+	return &protocol.RootHeader{Height: predecessor.RootHeight, Timestamp: trusted.Timestamp}, nil
 }
 
 // loadCheckpoint returns the root of trust for a proof of network, which a trusted genesis may continue.

@@ -13,6 +13,7 @@ import (
 	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/internal/service/node"
+	"github.com/salvora/salvora/internal/service/offlinearchive"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -125,7 +126,7 @@ func (r *Replacement) listMoves() (moves []move, err error) {
 	if err != nil {
 		return nil, err
 	}
-	names, archive := []string{genesis.FileName, genesis.StateDirectoryName, validatorsDirectoryName, GatewayDirectoryName}, ""
+	names, archive := []string{genesis.FileName, genesis.StateDirectoryName, validatorsDirectoryName, GatewayDirectoryName, offlinearchive.DirectoryName}, ""
 	for _, predecessor := range successor.Predecessors {
 		names, archive = append(names, genesis.GetOutcomesFileName(predecessor.Network)), GetPredecessorDirectory(r.directory, predecessor.Network)
 	}

@@ -61,6 +61,7 @@ func ConvertCluster(ctx context.Context, directory string, exported *export.Ledg
 	if err := old.checkEpochMarkers(dataDirectories, exported); err != nil {
 		return false, err
 	}
+	old.addLocalArchives(exported, dataDirectories)
 	return true, replacement.ReplaceNetwork(old.founders, func(staging string) (*protocol.Genesis, error) {
 		return writeNetwork(ctx, exported, changes, staging)
 	})

@@ -45,6 +45,16 @@ func (r currentReader) ReadRootHeight(dataDirectories []string) (protocol.RootHe
 	return root.Height, nil
 }
 
+// ReadTransitions implements ledgerReader.
+func (r currentReader) ReadTransitions(dataDirectories []string) [][]byte {
+	return rootnode.ReadTransitions(schedule.NewGenesisState(r.genesis), openReadOnly(dataDirectories))
+}
+
+// DrawFirstRoot implements ledgerReader.
+func (r currentReader) DrawFirstRoot() protocol.Committee {
+	return receipt.NewGenesisCheckpoint(r.genesis).Committee
+}
+
 // ReadLedger implements ledgerReader.
 func (r currentReader) ReadLedger(ctx context.Context, stateDirectory string, dataDirectories []string) (*export.Source, error) {
 	root, err := r.readRootState(dataDirectories)
@@ -77,7 +87,7 @@ func (r currentReader) buildManifest(root *rootchain.State) export.Manifest {
 		Shape:         getShape(p),
 		IsDevelopment: p.Development, DevelopmentAccountCount: g.DevelopmentAccountCount, Supply: g.Supply, RewardPool: root.RewardPool,
 		Predecessors: append(g.Predecessors, protocol.Predecessor{
-			Version: g.Version, Network: root.Network, RootHeight: root.Height, RootHash: root.BlockHash, FirstRoot: receipt.NewGenesisCheckpoint(g).Committee,
+			Version: g.Version, Network: root.Network, RootHeight: root.Height, RootHash: root.BlockHash, FirstRoot: r.DrawFirstRoot(),
 		}),
 	}
 }

@@ -26,6 +26,8 @@ import (
 type ledgerReader interface {
 	historyReader
 	ReadRootHeight(dataDirectories []string) (protocol.RootHeight, error)
+	DrawFirstRoot() protocol.Committee
+	ReadTransitions(dataDirectories []string) [][]byte
 	ReadLedger(ctx context.Context, stateDirectory string, dataDirectories []string) (*export.Source, error)
 }
 
@@ -89,6 +91,7 @@ func Export(ctx context.Context, genesisPath string, dataDirectories []string) (
 	if err != nil {
 		return nil, err
 	}
+	source.addLocalArchives(exported, dataDirectories)
 	return exported, source.checkEpochMarkers(dataDirectories, exported)
 }
 

@@ -2,11 +2,13 @@ package migrate
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"path/filepath"
 	"slices"
 
 	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/service/offlinearchive"
 	"github.com/salvora/salvora/internal/service/paymentstore"
 	"github.com/salvora/salvora/internal/service/statesync"
 	"github.com/salvora/salvora/protocol"
@@ -33,21 +35,29 @@ type History struct {
 }
 
 // ReadHistory returns the events of address in a stopped network. A gateway trails the validators, so its store
-// lacks the last blocks before the stop. They come from dataDirectories, which may be empty.
-func ReadHistory(genesisPath, gatewayDirectory string, dataDirectories []string, address protocol.Address) (*History, error) {
+// lacks the last blocks before the stop. They and the archived blocks come from dataDirectories. Either source may be empty.
+func ReadHistory(ctx context.Context, genesisPath, gatewayDirectory string, dataDirectories []string, address protocol.Address) (*History, error) {
 	source, err := openNetwork(genesisPath)
 	if err != nil {
 		return nil, err
 	}
-	events, ranges, err := source.ReadHistory(gatewayDirectory, address)
-	if err != nil {
-		return nil, fmt.Errorf("read %s with the genesis %s: %w", gatewayDirectory, genesisPath, err)
+	var events []paymentstore.Event
+	var ranges []paymentstore.BlockRange
+	if gatewayDirectory != "" {
+		if events, ranges, err = source.ReadHistory(gatewayDirectory, address); err != nil {
+			return nil, fmt.Errorf("read %s with the genesis %s: %w", gatewayDirectory, genesisPath, err)
+		}
 	}
 	if len(dataDirectories) > 0 {
-		heights, err := source.VisitFinalBlocks(filepath.Join(source.directory, genesis.StateDirectoryName), dataDirectories, func(block *protocol.ShardBlock) {
+		storedRanges := slices.Clone(ranges)
+		addBlock := func(block *protocol.ShardBlock) {
 			events = append(events, paymentstore.ListEvents(block, address)...)
 			ranges = append(ranges, paymentstore.BlockRange{Shard: block.Header.Shard, FirstHeight: block.Header.Height, LastHeight: block.Header.Height})
-		})
+		}
+		heights, err := source.VisitFinalBlocks(filepath.Join(source.directory, genesis.StateDirectoryName), dataDirectories, addBlock)
+		if err == nil {
+			err = source.visitArchivedBlocks(ctx, dataDirectories, storedRanges, addBlock)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -61,6 +71,24 @@ func ReadHistory(genesisPath, gatewayDirectory string, dataDirectories []string,
 	slices.SortFunc(events, compareEvents)
 	events = slices.CompactFunc(events, func(a, b paymentstore.Event) bool { return compareEvents(a, b) == 0 })
 	return &History{source.id, source.GetPrices(), events, listMissingRanges(ranges)}, nil
+}
+
+// visitArchivedBlocks skips the segments within storedRanges.
+func (n *network) visitArchivedBlocks(ctx context.Context, dataDirectories []string, storedRanges []paymentstore.BlockRange, visit func(*protocol.ShardBlock)) error {
+	height, err := n.ReadRootHeight(dataDirectories)
+	if err != nil {
+		return err
+	}
+	archive, err := offlinearchive.Open(&protocol.Predecessor{Network: n.id, RootHeight: height, FirstRoot: n.DrawFirstRoot()},
+		offlinearchive.Source{Directories: offlinearchive.ListValidatorDirectories(dataDirectories), Transitions: n.ReadTransitions(dataDirectories)})
+	if err != nil {
+		return err
+	}
+	return archive.VisitBlocks(ctx, func(segment protocol.SegmentRange) bool {
+		return slices.ContainsFunc(storedRanges, func(stored paymentstore.BlockRange) bool {
+			return stored.Shard == segment.Shard && stored.FirstHeight <= segment.FirstHeight && segment.LastHeight <= stored.LastHeight
+		})
+	}, visit)
 }
 
 // listMissingRanges returns the heights before and between ranges, which may overlap.

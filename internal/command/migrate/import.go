@@ -15,6 +15,7 @@ import (
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/internal/service/genesisfiles"
+	"github.com/salvora/salvora/internal/service/offlinearchive"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -84,6 +85,9 @@ func writeNetwork(ctx context.Context, source *export.Ledger, changes Changes, d
 		if err := storage.WritePlainFile(filepath.Join(directory, genesis.GetOutcomesFileName(predecessor.Network)), source.Outcomes[index]); err != nil {
 			return nil, err
 		}
+	}
+	if err := WriteArchives(ctx, source, filepath.Join(directory, offlinearchive.DirectoryName)); err != nil {
+		return nil, err
 	}
 	if err := genesisfiles.WriteNetwork(ctx, built, directory); err != nil {
 		return nil, err

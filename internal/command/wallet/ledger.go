@@ -2,11 +2,16 @@ package wallet
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"path/filepath"
 	"sync"
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/legacy"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/service/offlinearchive"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -15,16 +20,66 @@ type Ledger struct {
 	*client.Client
 	// Networks lists the predecessors, oldest first, and then the current network.
 	Networks     []protocol.NetworkID
-	loadOutcomes map[protocol.NetworkID]func() (*genesis.Outcomes, error)
+	predecessors map[protocol.NetworkID]*predecessorFiles
+}
+
+// predecessorFiles loads what a migration has published of one stopped network.
+type predecessorFiles struct {
+	loadOutcomes     func() (*genesis.Outcomes, error)
+	openArchive      func() (*offlinearchive.Searcher, error)
+	archiveDirectory string
+	hasArchive       bool
+}
+
+func newPredecessorFiles(predecessor *protocol.Predecessor, directory string) *predecessorFiles {
+	archiveDirectory := offlinearchive.GetDirectory(filepath.Join(directory, offlinearchive.DirectoryName), predecessor.Network)
+	return &predecessorFiles{
+		loadOutcomes: sync.OnceValues(func() (*genesis.Outcomes, error) { return genesis.ReadOutcomes(directory, predecessor) }),
+		openArchive: sync.OnceValues(func() (*offlinearchive.Searcher, error) {
+			archive, err := offlinearchive.Open(predecessor, offlinearchive.Source{Directories: []string{archiveDirectory}})
+			return offlinearchive.NewSearcher(archive), err
+		}),
+		archiveDirectory: archiveDirectory, hasArchive: predecessor.Version != legacy.Format1,
+	}
+}
+
+// getStatus returns StatusPruned or StatusUnknown only with an error that names the missing file.
+func (p *predecessorFiles) getStatus(transfer *protocol.Transfer) (client.Status, error) {
+	// A body that has changed since it was signed is absent although the signed one may have paid.
+	if err := transfer.VerifySignature(); err != nil {
+		return client.StatusUnknown, err
+	}
+	outcomes, err := p.loadOutcomes()
+	if err != nil {
+		return client.StatusUnknown, err
+	}
+	if status := outcomes.GetStatus(transfer); status != client.StatusPruned {
+		return status, nil
+	}
+	archive, err := p.openArchive()
+	if err != nil {
+		return client.StatusPruned, err
+	}
+	archived := archive.SearchTransfer(transfer)
+	if archived.Status == client.StatusPruned {
+		return archived.Status, p.newArchiveError(errors.New(archived.Reason))
+	}
+	return archived.Status, nil
+}
+
+func (p *predecessorFiles) newArchiveError(cause error) error {
+	if !p.hasArchive {
+		return errors.New(`the transfer is from over a minute before the migration of a v0.1.0 network, which had no archive; "salvora ledger history" shows it if it was paid`)
+	}
+	return fmt.Errorf("the transfer is from before the network's migration, and %s does not show it: %w; that directory is published with the genesis file",
+		p.archiveDirectory, cause)
 }
 
 // NewLedger returns the Ledger of network, whose genesis file is in directory.
 func NewLedger(ledgerClient *client.Client, network *protocol.Genesis, directory string) *Ledger {
-	l := &Ledger{Client: ledgerClient, Networks: ListNetworks(network), loadOutcomes: make(map[protocol.NetworkID]func() (*genesis.Outcomes, error))}
+	l := &Ledger{Client: ledgerClient, Networks: ListNetworks(network), predecessors: make(map[protocol.NetworkID]*predecessorFiles)}
 	for _, predecessor := range network.Predecessors {
-		l.loadOutcomes[predecessor.Network] = sync.OnceValues(func() (*genesis.Outcomes, error) {
-			return genesis.ReadOutcomes(directory, &predecessor)
-		})
+		l.predecessors[predecessor.Network] = newPredecessorFiles(&predecessor, directory)
 	}
 	return l
 }
@@ -39,7 +94,7 @@ func ListNetworks(network *protocol.Genesis) (networks []protocol.NetworkID) {
 
 // IsPredecessor reports whether a migration has stopped network.
 func (l *Ledger) IsPredecessor(network protocol.NetworkID) bool {
-	return l.loadOutcomes[network] != nil
+	return l.predecessors[network] != nil
 }
 
 // SubmitAndWait is client.Client.SubmitAndWait, but never sends a predecessor's transfer.
@@ -56,18 +111,38 @@ func (l *Ledger) SubmitAndWait(ctx context.Context, transfer *protocol.Transfer,
 
 // AwaitOutcome is client.Client.AwaitOutcome for a transfer of any of Networks.
 func (l *Ledger) AwaitOutcome(ctx context.Context, transfer *protocol.Transfer) (client.Receipt, error) {
-	loadOutcomes := l.loadOutcomes[transfer.Network]
-	if loadOutcomes == nil {
+	predecessor := l.predecessors[transfer.Network]
+	if predecessor == nil {
 		return l.Client.AwaitOutcome(ctx, transfer)
 	}
-	receipt := client.Receipt{Transfer: transfer, Status: client.StatusUnknown}
-	outcomes, err := loadOutcomes()
-	if err != nil {
+	status, err := predecessor.getStatus(transfer)
+	receipt := client.Receipt{Transfer: transfer, Status: status}
+	if err != nil || status == client.StatusCommitted {
 		return receipt, err
-	}
-	if receipt.Status = outcomes.GetStatus(transfer); receipt.Status == client.StatusCommitted {
-		return receipt, nil
 	}
 	receipt.Reason = "the transfer was signed before the network's migration"
 	return receipt, fmt.Errorf("%s, and is %s", receipt.Reason, receipt.Status)
+}
+
+// ProvePayment is client.Client.ProvePayment for a transfer of any of Networks. The last blocks of a predecessor are
+// in no archive, so their transfers get a proof of OutcomesProofVersion.
+func (l *Ledger) ProvePayment(ctx context.Context, transfer *protocol.Transfer) (proof *client.PaymentProof, _ error) {
+	predecessor := l.predecessors[transfer.Network]
+	if predecessor == nil {
+		return l.Client.ProvePayment(ctx, transfer)
+	}
+	archive, archiveErr := predecessor.openArchive()
+	if archiveErr == nil {
+		if proof, archiveErr = archive.ProvePayment(transfer); archiveErr == nil {
+			return proof, nil
+		}
+	}
+	outcomes, err := predecessor.loadOutcomes()
+	if err != nil {
+		return nil, err
+	}
+	if outcomes.GetStatus(transfer) != client.StatusCommitted {
+		return nil, predecessor.newArchiveError(archiveErr)
+	}
+	return &client.PaymentProof{Version: genesis.OutcomesProofVersion, Transfer: codec.Encode(transfer)}, nil
 }

@@ -32,6 +32,26 @@ type Ledger struct {
 	Manifest
 	Accounts [][]byte // By slot, the records of protocol.TableAccounts.
 	Outcomes [][]byte // By predecessor, the contents of its outcomes file.
+	// Archives locates the predecessors' archived blocks, which are too large for memory and for the export file.
+	Archives map[protocol.NetworkID]Archive
+}
+
+// Archive names unverified copies of one predecessor's archive.
+type Archive struct {
+	Directories []string
+	Transitions [][]byte
+}
+
+// AddArchive adds directories to the archive of network, and keeps the longer list of transitions.
+func (l *Ledger) AddArchive(network protocol.NetworkID, transitions [][]byte, directories ...string) {
+	if l.Archives == nil {
+		l.Archives = make(map[protocol.NetworkID]Archive)
+	}
+	archive := l.Archives[network]
+	if archive.Directories = append(archive.Directories, directories...); len(transitions) > len(archive.Transitions) {
+		archive.Transitions = transitions
+	}
+	l.Archives[network] = archive
 }
 
 // Slot is what one shard holds of a slot. During a move, a shard that is not the owner may hold a copy.
@@ -74,6 +94,11 @@ func Build(source *Source) (*Ledger, error) {
 		owned := &source.Shards[authority.Slots[slot].Owner].Slots[slot]
 		l.Accounts[slot], outcomes = owned.Accounts, append(outcomes, owned.Outcomes...)
 		predecessor.Watermark = max(predecessor.Watermark, owned.Watermark)
+	}
+	for slot := range protocol.Slot(protocol.SlotCount) {
+		if watermark := source.Shards[authority.Slots[slot].Owner].Slots[slot].Watermark; watermark < predecessor.Watermark {
+			outcomes = append(outcomes, genesis.NewWatermarkRecord(slot, watermark))
+		}
 	}
 	l.applyCredits(credits)
 	data := genesis.EncodeOutcomes(outcomes)

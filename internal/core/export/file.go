@@ -45,7 +45,7 @@ func ReadFile(filesystem storage.FS, name string) (*Ledger, error) {
 	if len(chunks) <= outcomesStart || json.Unmarshal(chunks[0], &header) != nil || header.ExportVersion != fileVersion {
 		return nil, fmt.Errorf("%s is not a ledger export of version %d", name, fileVersion)
 	}
-	l := &Ledger{header.Manifest, chunks[1:outcomesStart], chunks[outcomesStart:]}
+	l := &Ledger{Manifest: header.Manifest, Accounts: chunks[1:outcomesStart], Outcomes: chunks[outcomesStart:]}
 	if len(l.Outcomes) != len(l.Predecessors) || slices.ContainsFunc(l.Accounts, func(records []byte) bool { return len(records)%getRecordSize() != 0 }) {
 		return nil, fmt.Errorf("%w: the chunks of %s do not match its header", storage.ErrCorrupt, name)
 	}

@@ -3,6 +3,7 @@ package genesis
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,8 +14,18 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// outcomeKeySize is the length of a body hash.
-const outcomeKeySize = len(protocol.Hash{})
+// OutcomesProofVersion is the version of a payment proof that holds only a predecessor's transfer. The outcomes file,
+// to which the genesis commits, shows that the transfer is committed.
+const OutcomesProofVersion = 3
+
+const (
+	// outcomeKeySize is the length of a body hash.
+	outcomeKeySize = len(protocol.Hash{})
+	// watermarkOffset is the position of the time in a watermark record.
+	watermarkOffset = outcomeKeySize - 8
+	// watermarkKind is the last byte of a watermark record.
+	watermarkKind = 2
+)
 
 // OutcomeRecord is an entry of an outcomes file: the body hash, and 1 if the transfer paid.
 type OutcomeRecord [outcomeKeySize + 1]byte
@@ -25,6 +36,15 @@ func NewOutcomeRecord(bodyHash protocol.Hash, isCommitted bool) (record OutcomeR
 	if isCommitted {
 		record[outcomeKeySize] = 1
 	}
+	return record
+}
+
+// NewWatermarkRecord returns the record of a slot whose watermark is below the predecessor's, as in a shard that had
+// stalled: zeros, the slot, the watermark and watermarkKind.
+func NewWatermarkRecord(slot protocol.Slot, watermark protocol.Timestamp) (record OutcomeRecord) {
+	binary.BigEndian.PutUint16(record[watermarkOffset-2:], uint16(slot))
+	binary.BigEndian.PutUint64(record[watermarkOffset:], uint64(watermark))
+	record[outcomeKeySize] = watermarkKind
 	return record
 }
 
@@ -66,18 +86,32 @@ func ReadOutcomes(directory string, predecessor *protocol.Predecessor) (*Outcome
 // GetStatus returns the final status of a transfer of the predecessor: committed (and then also settled),
 // rejected, expired if it never executed, or pruned if the predecessor had already forgotten it.
 func (o *Outcomes) GetStatus(transfer *protocol.Transfer) receipt.Status {
-	const size = len(OutcomeRecord{})
 	hash := transfer.BodyHash()
-	index, found := sort.Find(len(o.Data)/size, func(index int) int {
-		return bytes.Compare(hash[:], o.Data[index*size:][:outcomeKeySize])
-	})
-	switch {
-	case found && o.Data[index*size+outcomeKeySize] == 1:
+	switch record := o.findRecord(hash[:]); {
+	case record != nil && record[outcomeKeySize] == 1:
 		return receipt.StatusCommitted
-	case found:
+	case record != nil:
 		return receipt.StatusRejected
-	case transfer.ValidUntil <= o.watermark:
+	case transfer.ValidUntil <= o.getWatermark(transfer.Payer.Slot()):
 		return receipt.StatusPruned
 	}
 	return receipt.StatusExpired
+}
+
+func (o *Outcomes) getWatermark(slot protocol.Slot) protocol.Timestamp {
+	key := NewWatermarkRecord(slot, 0)
+	if record := o.findRecord(key[:watermarkOffset]); record != nil {
+		return protocol.Timestamp(binary.BigEndian.Uint64(record[watermarkOffset:]))
+	}
+	return o.watermark
+}
+
+// findRecord returns the record that starts with prefix, or nil.
+func (o *Outcomes) findRecord(prefix []byte) []byte {
+	const size = len(OutcomeRecord{})
+	index, found := sort.Find(len(o.Data)/size, func(index int) int { return bytes.Compare(prefix, o.Data[index*size:][:len(prefix)]) })
+	if !found {
+		return nil
+	}
+	return o.Data[index*size:][:size]
 }

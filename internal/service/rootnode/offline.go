@@ -16,11 +16,12 @@ import (
 
 // offlineChain is the union of what some stopped validators hold of the root chain.
 type offlineChain struct {
-	genesis    *rootchain.State
-	committees []*protocol.Committee // Verified, by epoch.
-	blocks     map[protocol.Hash]*protocol.RootBlock
-	states     map[protocol.Hash]*rootchain.State // By block hash.
-	decoder    storage.DeltaCoder
+	genesis     *rootchain.State
+	committees  []*protocol.Committee       // Verified, by epoch.
+	transitions []*protocol.EpochTransition // That name committees[1:].
+	blocks      map[protocol.Hash]*protocol.RootBlock
+	states      map[protocol.Hash]*rootchain.State // By block hash.
+	decoder     storage.DeltaCoder
 
 	highestEpoch       protocol.Epoch
 	highestCertificate *simplex.Certificate // Unverified.
@@ -50,6 +51,18 @@ func ReadLastState(genesis *rootchain.State, directories []storage.FS) (*rootcha
 		return nil, errors.Join(err, readErr)
 	}
 	return state, nil
+}
+
+// ReadTransitions returns the encoded epoch transitions in the data directories of a stopped network, verified from genesis.
+func ReadTransitions(genesis *rootchain.State, directories []storage.FS) (encodings [][]byte) {
+	c := &offlineChain{genesis: genesis, committees: []*protocol.Committee{genesis.Assignment.Root}}
+	for _, directory := range directories {
+		_ = storage.ScanLog(directory, transitionDirectory, c.addTransition) // Each validator has a copy.
+	}
+	for _, transition := range c.transitions {
+		encodings = append(encodings, codec.Encode(transition))
+	}
+	return encodings
 }
 
 func (c *offlineChain) addCertificate(epoch protocol.Epoch, certificate *simplex.Certificate) {
@@ -96,7 +109,7 @@ func (c *offlineChain) addTransition(epoch uint64, data []byte) error {
 		err = transition.Verify(crypto.NewBLS(), c.genesis.Network, c.committees[epoch])
 	}
 	if err == nil {
-		c.committees = append(c.committees, &transition.Next)
+		c.committees, c.transitions = append(c.committees, &transition.Next), append(c.transitions, transition)
 		c.addProof(&transition.Proof)
 	}
 	return err

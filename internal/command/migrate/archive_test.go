@@ -1,0 +1,183 @@
+package migrate_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/command/migrate"
+	"github.com/salvora/salvora/internal/command/wallet"
+	"github.com/salvora/salvora/internal/core/export"
+	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/protocol"
+)
+
+// archivedTransfer is an executed transfer in a validator's archive.
+type archivedTransfer struct {
+	*protocol.Transfer
+	status client.Status
+}
+
+// listArchivedTransfers returns the first transfer of each block in the validators' archives.
+func listArchivedTransfers(t *testing.T, directory string) map[protocol.Hash]archivedTransfer {
+	transfers := map[protocol.Hash]archivedTransfer{}
+	for _, path := range listPaths(t, directory, "validators/*/data/archive/segments/*.segment") {
+		data, err := storage.ReadFile(storage.NewReadOnlyDirectory(""), path)
+		require.NoError(t, err)
+		var segment protocol.Segment
+		require.NoError(t, codec.Decode(data, &segment))
+		for _, block := range segment.Blocks {
+			if body := &block.Body; len(body.Transfers) > 0 {
+				status := map[bool]client.Status{true: client.StatusCommitted, false: client.StatusRejected}[body.Results[0] == protocol.ResultCommitted]
+				transfers[body.Transfers[0].BodyHash()] = archivedTransfer{body.Transfers[0], status}
+			}
+		}
+	}
+	require.NotEmpty(t, transfers)
+	return transfers
+}
+
+// exportWithPrunedOutcomes exports the cluster as if its replay tables had pruned every outcome.
+func exportWithPrunedOutcomes(t *testing.T, directory string) *export.Ledger {
+	exported, err := exportCluster(t, directory)
+	require.NoError(t, err)
+	source := exported.GetSource()
+	exported.Outcomes[0], source.OutcomesHash, source.Watermark = nil, genesis.HashOutcomes(nil), exported.Timestamp.Add(time.Hour)
+	return exported
+}
+
+// importLedger returns the payer's view of the new network, and the directory of its genesis.
+func importLedger(t *testing.T, exported *export.Ledger) (*wallet.Ledger, string) {
+	directory := filepath.Join(t.TempDir(), "network")
+	network, err := migrate.Import(t.Context(), exported, migrate.Changes{}, directory)
+	require.NoError(t, err)
+	return wallet.NewLedger(nil, network, directory), directory
+}
+
+func getOutcome(t *testing.T, ledger *wallet.Ledger, transfer *protocol.Transfer) client.Status {
+	receipt, err := ledger.AwaitOutcome(t.Context(), transfer)
+	require.Equal(t, receipt.Status == client.StatusCommitted, err == nil, err)
+	return receipt.Status
+}
+
+func signUnsentTransfer(network protocol.NetworkID, payerIndex uint64, validUntil protocol.Timestamp) *protocol.Transfer {
+	key := protocol.DeriveDevelopmentKey(payerIndex)
+	transfer := &protocol.Transfer{Network: network, Payer: key.Public(), ValidUntil: validUntil, Payments: []protocol.Payment{{Payee: key.Public(), Amount: 1}}}
+	transfer.Sign(key)
+	return transfer
+}
+
+func TestArchivedOutcomesAndProofsSurviveTwoMoves(t *testing.T) {
+	// By fixture, a time before the stop that every shard has archived. An idle shard needs longer to fill a segment.
+	for name, archivedAge := range map[string]time.Duration{"format-2-load": 8 * time.Second, "format-2-move": 8 * time.Second, "format-2-membership": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			directory := extractCluster(t, name)
+			transfers, exported := listArchivedTransfers(t, directory), exportWithPrunedOutcomes(t, directory)
+			source := *exported.GetSource()
+			_, firstDirectory := importLedger(t, exported)
+			second, err := migrate.Export(t.Context(), filepath.Join(firstDirectory, genesis.FileName), nil)
+			require.NoError(t, err)
+			ledger, _ := importLedger(t, second)
+
+			for _, archived := range transfers {
+				require.Equal(t, archived.status, getOutcome(t, ledger, archived.Transfer))
+				proof, err := ledger.ProvePayment(t.Context(), archived.Transfer)
+				if archived.status != client.StatusCommitted {
+					require.Error(t, err)
+					continue
+				}
+				require.NoError(t, err)
+				proved, _, err := client.VerifyPayment(proof, client.Checkpoint{Network: source.Network, Committee: source.FirstRoot})
+				require.NoError(t, err)
+				require.Equal(t, archived.BodyHash(), proved.BodyHash())
+			}
+			require.Equal(t, client.StatusPruned, getOutcome(t, ledger, signUnsentTransfer(source.Network, 2, exported.Timestamp)), "the last blocks are not archived")
+			require.Equal(t, client.StatusExpired, getOutcome(t, ledger, signUnsentTransfer(source.Network, 2, exported.Timestamp.Add(-archivedAge))))
+		})
+	}
+}
+
+func TestIncompleteArchiveNeverReportsAnExecutedTransferAsExpired(t *testing.T) {
+	t.Parallel()
+	directory := extractCluster(t, "format-2-move")
+	transfers := listArchivedTransfers(t, directory)
+	exported := exportWithPrunedOutcomes(t, directory)
+	_, networkDirectory := importLedger(t, exported)
+	network, err := protocol.ReadGenesis(filepath.Join(networkDirectory, genesis.FileName))
+	require.NoError(t, err)
+	unknownCount := 0
+	for _, path := range listPaths(t, networkDirectory, "archives/*/segments/*") {
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.Truncate(path, int64(len(data)/2)))
+		ledger := wallet.NewLedger(nil, network, networkDirectory)
+		for _, archived := range transfers {
+			if status := getOutcome(t, ledger, archived.Transfer); status != archived.status {
+				require.Equal(t, client.StatusPruned, status)
+				unknownCount++
+			}
+		}
+		require.NoError(t, os.WriteFile(path, data, 0o600))
+	}
+	require.GreaterOrEqual(t, unknownCount, len(transfers)/2)
+}
+
+func TestExportReplacesAForgedSegmentWithAnotherHoldersCopy(t *testing.T) {
+	t.Parallel()
+	directory := extractCluster(t, "format-2-load")
+	transfers, files := listArchivedTransfers(t, directory), storage.NewUnlockedDirectory("")
+	for _, path := range listPaths(t, directory, "validators/0/data/archive/segments/*.segment") {
+		data, err := storage.ReadFile(files, path)
+		require.NoError(t, err)
+		var segment protocol.Segment
+		require.NoError(t, codec.Decode(data, &segment))
+		segment.Proof.Final.Root.Header.View++
+		require.NoError(t, storage.WriteFile(files, path, codec.Encode(&segment)))
+	}
+	exported := exportWithPrunedOutcomes(t, directory)
+	ledger, _ := importLedger(t, exported)
+	for _, archived := range transfers {
+		if archived.status == client.StatusCommitted {
+			proof, err := ledger.ProvePayment(t.Context(), archived.Transfer)
+			require.NoError(t, err)
+			_, _, err = client.VerifyPayment(proof, client.Checkpoint{Network: archived.Network, Committee: exported.GetSource().FirstRoot})
+			require.NoError(t, err)
+		}
+	}
+}
+
+func TestBlockAfterTheExportProvesNoPayment(t *testing.T) {
+	t.Parallel()
+	directory := extractCluster(t, "format-2-load")
+	exported := exportWithPrunedOutcomes(t, directory)
+	exported.GetSource().RootHeight = 1
+	ledger, _ := importLedger(t, exported)
+	for _, archived := range listArchivedTransfers(t, directory) {
+		require.Equal(t, client.StatusPruned, getOutcome(t, ledger, archived.Transfer))
+	}
+}
+
+// A shard that has stalled prunes nothing, however far the other shards' watermarks advance.
+func TestWatermarkOfAnotherSlotLeavesNoOutcomeUnknown(t *testing.T) {
+	source := &export.Source{Manifest: export.Manifest{Predecessors: make([]protocol.Predecessor, 1)}, Shards: []*export.Shard{{}}}
+	stalled, running := signUnsentTransfer(protocol.NetworkID{}, 0, 2000), signUnsentTransfer(protocol.NetworkID{}, 1, 2000)
+	slots := &source.Shards[0].Slots
+	slots[stalled.Payer.Slot()].Watermark, slots[running.Payer.Slot()].Watermark = 1999, 9000
+	exported, err := export.Build(source)
+	require.NoError(t, err)
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, genesis.GetOutcomesFileName(protocol.NetworkID{})), exported.Outcomes[0], 0o600))
+	outcomes, err := genesis.ReadOutcomes(directory, exported.GetSource())
+	require.NoError(t, err)
+	require.Equal(t, client.StatusExpired, outcomes.GetStatus(stalled))
+	require.Equal(t, client.StatusPruned, outcomes.GetStatus(running))
+	stalled.ValidUntil--
+	require.Equal(t, client.StatusPruned, outcomes.GetStatus(stalled))
+}

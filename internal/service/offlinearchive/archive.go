@@ -1,0 +1,235 @@
+// Package offlinearchive owns the archived blocks of a stopped network. They give outcomes, proofs and histories
+// after a move to a new genesis.
+//
+// A genesis does not commit to these files, so the network id does not depend on whose archives an export has read.
+// Each segment is verified from the first root committee, and a missing or invalid one only leaves an answer unknown.
+package offlinearchive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/crypto"
+	"github.com/salvora/salvora/internal/platform/parallel"
+	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/protocol"
+)
+
+const (
+	// DirectoryName is the directory beside a genesis file that has one archive for each predecessor.
+	DirectoryName = "archives"
+
+	// validatorDirectoryName is the archive in a validator's data directory. It has no transitions file.
+	validatorDirectoryName = "archive"
+	segmentDirectoryName   = "segments"
+	transitionsFileName    = "transitions"
+	segmentNameFormat      = "%d-%d-%d-%d-%d-%d.segment"
+)
+
+// Source names unverified copies of one network's archive.
+type Source struct {
+	// Directories are results of GetDirectory and ListValidatorDirectories. They need not exist.
+	Directories []string
+	// Transitions are encoded, from epoch 0. A longer list in one of Directories replaces them.
+	Transitions [][]byte
+}
+
+// GetDirectory returns the archive of network in parent, which is a DirectoryName or a copy of one.
+func GetDirectory(parent string, network protocol.NetworkID) string {
+	return filepath.Join(parent, network.String())
+}
+
+// ListValidatorDirectories returns the archives in dataDirectories.
+func ListValidatorDirectories(dataDirectories []string) (directories []string) {
+	for _, directory := range dataDirectories {
+		directories = append(directories, filepath.Join(directory, validatorDirectoryName))
+	}
+	return directories
+}
+
+// segmentFile is a file whose name claims a range.
+type segmentFile struct {
+	protocol.SegmentRange
+	path string
+}
+
+// Archive reads the union of a Source. It is safe for concurrent use.
+type Archive struct {
+	predecessor *protocol.Predecessor
+	files       [][]segmentFile // By shard, ordered by their heights.
+	transitions [][]byte
+
+	committeeMutex sync.Mutex
+	committees     []*protocol.Committee // Verified, by epoch.
+}
+
+// Open lists the files of source. Of predecessor, it uses Network, RootHeight and FirstRoot.
+func Open(predecessor *protocol.Predecessor, source Source) (*Archive, error) {
+	a := &Archive{predecessor: predecessor, transitions: slices.Clip(source.Transitions), committees: []*protocol.Committee{&predecessor.FirstRoot}}
+	for _, directory := range source.Directories {
+		if err := cmp.Or(a.addSegmentFiles(filepath.Join(directory, segmentDirectoryName)), a.addTransitions(filepath.Join(directory, transitionsFileName))); err != nil {
+			return nil, fmt.Errorf("read the archive %s: %w", directory, err)
+		}
+	}
+	for _, files := range a.files {
+		slices.SortStableFunc(files, func(x, y segmentFile) int {
+			return cmp.Or(cmp.Compare(x.FirstHeight, y.FirstHeight), cmp.Compare(y.LastHeight, x.LastHeight))
+		})
+	}
+	return a, nil
+}
+
+func (a *Archive) addSegmentFiles(directory string) error {
+	entries, err := os.ReadDir(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		f, size := segmentFile{path: filepath.Join(directory, entry.Name())}, 0
+		_, scanErr := fmt.Sscanf(entry.Name(), segmentNameFormat, &f.Shard, &f.FirstHeight, &f.LastHeight, &f.FirstTime, &f.LastTime, &size)
+		if scanErr == nil && f.Shard < protocol.MaxShards && filepath.Ext(f.path) != storage.TemporarySuffix {
+			a.files = append(a.files, make([][]segmentFile, max(int(f.Shard)+1-len(a.files), 0))...)
+			a.files[f.Shard] = append(a.files[f.Shard], f)
+		}
+	}
+	return err
+}
+
+func (a *Archive) addTransitions(path string) error {
+	file, err := storage.OpenChunkFile(storage.NewReadOnlyDirectory(""), path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	for index := len(a.transitions); index < file.Count(); index++ {
+		data, err := file.Read(index)
+		if err != nil {
+			return err
+		}
+		a.transitions = append(a.transitions, data)
+	}
+	return nil
+}
+
+// getCommittee verifies the transitions up to epoch once.
+func (a *Archive) getCommittee(epoch protocol.Epoch) (*protocol.Committee, error) {
+	a.committeeMutex.Lock()
+	defer a.committeeMutex.Unlock()
+	if epoch > protocol.Epoch(len(a.transitions)) {
+		return nil, fmt.Errorf("the transitions end before epoch %d", epoch)
+	}
+	for index := len(a.committees) - 1; protocol.Epoch(index) < epoch; index++ {
+		transition := new(protocol.EpochTransition)
+		err := codec.Decode(a.transitions[index], transition)
+		if err == nil && transition.Proof.Header.Epoch != protocol.Epoch(index) {
+			err = fmt.Errorf("%w: it closes epoch %d", protocol.ErrInvalidProof, transition.Proof.Header.Epoch)
+		}
+		if err = cmp.Or(err, transition.Verify(crypto.NewBLS(), a.predecessor.Network, a.committees[index])); err != nil {
+			return nil, fmt.Errorf("transition %d: %w", index, err)
+		}
+		a.committees = append(a.committees, &transition.Next)
+	}
+	return a.committees[epoch], nil
+}
+
+// readSegment returns the verified segment in file, and its encoding.
+func (a *Archive) readSegment(file segmentFile) (*protocol.Segment, []byte, error) {
+	segment := new(protocol.Segment)
+	data, err := storage.ReadFile(storage.NewReadOnlyDirectory(""), file.path)
+	if err == nil {
+		err = codec.Decode(data, segment)
+	}
+	if err == nil {
+		err = a.verifySegment(segment, file.SegmentRange)
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", file.path, err)
+	}
+	return segment, data, nil
+}
+
+func (a *Archive) verifySegment(segment *protocol.Segment, expected protocol.SegmentRange) error {
+	final := &segment.Proof.Final
+	if err := cmp.Or(segment.VerifyBlocks(), final.VerifyInclusion()); err != nil {
+		return err
+	}
+	if actual := segment.GetRange(); actual != expected {
+		return fmt.Errorf("%w: the segment has the range %v, expected %v", protocol.ErrInvalidProof, actual, expected)
+	}
+	// The new genesis has no effect of a later block, so that block must prove no payment.
+	if height := final.Root.Header.Height; height > a.predecessor.RootHeight {
+		return fmt.Errorf("%w: root height %d is after the network's last one, %d", protocol.ErrInvalidProof, height, a.predecessor.RootHeight)
+	}
+	committee, err := a.getCommittee(final.Root.Header.Epoch)
+	if err != nil {
+		return err
+	}
+	return final.Root.Verify(crypto.NewBLS(), a.predecessor.Network, committee)
+}
+
+// visitShard passes to visit one valid copy of each block of shard, and skips the ranges for which isKnown is true.
+func (a *Archive) visitShard(ctx context.Context, shard int, isKnown func(protocol.SegmentRange) bool, visit func(segmentFile, *protocol.Segment, []byte) error) error {
+	var lastHeight protocol.Height
+	for _, file := range a.files[shard] {
+		if file.LastHeight <= lastHeight || isKnown(file.SegmentRange) {
+			continue
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		segment, data, err := a.readSegment(file)
+		if errors.Is(err, fs.ErrPermission) {
+			return err
+		} else if err != nil { // Another holder's copy follows, or else readers report the gap.
+			continue
+		}
+		if err := visit(file, segment, data); err != nil {
+			return err
+		}
+		lastHeight = file.LastHeight
+	}
+	return nil
+}
+
+// VisitBlocks passes the verified blocks to visit, some of them twice. It skips a segment if isKnown is true for its range.
+func (a *Archive) VisitBlocks(ctx context.Context, isKnown func(protocol.SegmentRange) bool, visit func(*protocol.ShardBlock)) error {
+	for shard := range a.files {
+		err := a.visitShard(ctx, shard, isKnown, func(_ segmentFile, segment *protocol.Segment, _ []byte) error {
+			for _, block := range segment.Blocks {
+				visit(block)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// WriteCopy durably stores the transitions and one verified copy of each block in GetDirectory of parent. It writes
+// nothing if there is no segment.
+func (a *Archive) WriteCopy(ctx context.Context, parent string) error {
+	if len(a.files) == 0 {
+		return nil
+	}
+	output := storage.NewUnlockedDirectory(GetDirectory(parent, a.predecessor.Network))
+	if err := storage.WriteChunkFile(output, transitionsFileName, len(a.transitions), func(index int) []byte { return a.transitions[index] }); err != nil {
+		return err
+	}
+	return parallel.Run(ctx, len(a.files), func(shard int) error {
+		return a.visitShard(ctx, shard, func(protocol.SegmentRange) bool { return false }, func(file segmentFile, _ *protocol.Segment, data []byte) error {
+			return storage.WriteFile(output, segmentDirectoryName+"/"+filepath.Base(file.path), data)
+		})
+	})
+}
