@@ -1,10 +1,14 @@
 # Tests that format 3 replaced
 
-The network id seeds every draw, so a new genesis version gives each seeded test other committees and leaders.
+## `TestS13JoinersEnterOneInEachEpoch`
 
-## `TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership`
+It required that joiners enter only the smallest cohort, which is the rule that made admission skip three of four epochs (N59). It now requires
+consecutive epochs, and that each joiner enters the cohort that moves in its epoch, so three joiners still enter three cohorts.
 
-It required that a lying fifth lead at most 45% of the terms in each of three runs. One run now had 15 of 32.
+## Not replaced: `TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership`
+
+It requires that a lying fifth lead at most 45% of the terms in each of three runs. With an intermediate genesis version, and so other draws, one run had 15 of 32.
+The test passes unchanged on format 3. A run has only about 35 terms, so here are the shares over more seeds; L2 bounds the expected share at 40%.
 
 | Behaviors | Seeds | The fifth's share of terms (simulated) |
 |---|---|---|
@@ -14,9 +18,7 @@ It required that a lying fifth lead at most 45% of the terms in each of three ru
 | `false-delays` | 40 | 27.0% |
 | All three | 60 | 29.6%, with one run over 45% |
 
-L2 bounds the expected share at 40%, and the system meets that. A run has only about 35 terms, so the old limit tested the draw. The test now pools
-twelve runs, the old three among them, and requires 36%. By the binomial distribution it detects a true share of 40% in about 95% of
-the cases, where the old one did in about 60%. That false delay reports gain terms at all belongs to K28.
+That false delay reports gain terms at all belongs to K28.
 
 ## Tests that depend on the lifetime of an outcome
 

@@ -1,17 +1,24 @@
 package main
 
 import (
+	"context"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/command/cli/clitest"
 	"github.com/salvora/salvora/internal/command/cluster"
+	"github.com/salvora/salvora/internal/core/reputation"
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/hardware"
+	"github.com/salvora/salvora/internal/service/api/apitest"
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 )
 
@@ -52,4 +59,21 @@ func TestUploadLimitAppliesToARunningValidator(t *testing.T) {
 	require.False(t, response.Uncompressed)
 	require.Positive(t, byteCount)
 	require.LessOrEqual(t, float64(8*byteCount)/1e6/time.Since(start).Seconds(), megabitsPerSecond)
+}
+
+func TestS15ValidatorWithoutCPUTimeForSeveralEpochsKeepsItsTrust(t *testing.T) {
+	t.Parallel()
+	const slowID, epochCount = 7, 12
+	n := startOpenNetwork(t, 10)
+	require.NoError(t, n.SetLimits(slowID, hardware.Limits{CPUCores: 0.001}))
+	observer := apitest.NewClient(t, client.Options{Genesis: n.Genesis, URLs: []string{n.Validators[0].APIURL}})
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	var trustValues []reputation.Trust
+	_, err := observer.AwaitEpochState(ctx, func(state *rootchain.State) (bool, error) {
+		trustValues = append(trustValues, state.Validators[slowID].Trust)
+		return len(trustValues) == epochCount, nil
+	})
+	require.NoError(t, err)
+	knownbug.Expect(t, "K21", func(t testing.TB) { require.GreaterOrEqual(t, slices.Min(trustValues), reputation.Trust(8000)) })
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/assignment"
 	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
@@ -183,11 +184,15 @@ func TestS13JoinersEnterOneInEachEpoch(t *testing.T) {
 	d := newMembershipDriver(t, 9, 2)
 	joiners := []protocol.ValidatorID{d.joinValidator(), d.joinValidator(), d.joinValidator()}
 	d.closeEpochsUntil(func() bool { return d.hasSeat(joiners[2]) })
+	var cohorts []int
 	for index, id := range joiners {
 		if index > 0 {
 			require.Equal(t, d.getMembership(id-1).SeatEpoch+1, d.getMembership(id).SeatEpoch)
 		}
+		cohorts = append(cohorts, d.State.Validators[id].Cohort)
+		require.Equal(t, assignment.GetMovingCohort(d.getMembership(id).SeatEpoch, d.State.Parameters.CohortCount), cohorts[index])
 	}
+	require.Len(t, slices.Compact(slices.Sorted(slices.Values(cohorts))), len(joiners))
 }
 
 func TestS13BanForfeitsTheBondEvenAfterAnExit(t *testing.T) {

@@ -52,9 +52,10 @@ type LoopName string
 
 // The event loops of a validator.
 const (
-	RootLoop  LoopName = "root"
-	ShardLoop LoopName = "shard"
-	QueryLoop LoopName = "query"
+	RootLoop      LoopName = "root"
+	ShardLoop     LoopName = "shard"
+	QueryLoop     LoopName = "query"
+	HeartbeatLoop LoopName = "heartbeat"
 )
 
 // Options holds optional hooks through which fault injection wraps an honest validator.
@@ -286,6 +287,7 @@ func (n *node) buildValidator(directory *storage.Directory, access Access) (http
 		MaxArchiveBytes: uint64(n.config.MaxArchiveMiB) << 20,
 		OnUpdate:        n.observeRoot,
 	}
+	config.HeartbeatLoop = n.addLoop(HeartbeatLoop, transport.DropOnOverflow)
 	config.IsFirstStartPermitted, config.LockID = isFirstStartPermitted(n.config.DataDirectory), directory.GetLockID()
 	config.DirectoryID = getFileID(filepath.Join(n.config.DataDirectory, networkFileName))
 	cores, err := validator.New(config)

@@ -1,7 +1,9 @@
 package validator
 
 import (
+	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/voting"
@@ -26,21 +28,22 @@ type heartbeatMessage struct{ protocol.Heartbeat }
 func (*heartbeatMessage) Kind() host.Kind { return kindHeartbeat }
 
 // heartbeatService keeps a validator seated and trusted that is too slow to vote (S15). Such a validator knows
-// neither the current epoch nor the root leaders, so peers submit its heartbeats. It runs on the root loop.
+// neither the current epoch nor the root leaders, so peers submit its heartbeats. It sends on a loop that does nothing
+// else, because every other loop of such a validator has a backlog, and it submits those of others on the root loop.
 type heartbeatService struct {
 	loop         host.Host
 	self         protocol.ValidatorID
 	signer       *voting.Signer
 	submitAction func(rootchain.Action) error
 
-	root              *rootchain.State // Nil until the root node has started.
-	sponsors          []protocol.ValidatorID
-	nextSponsorHeight protocol.RootHeight
+	root              atomic.Pointer[rootchain.State] // Nil until the root node has started.
+	sponsors          []protocol.ValidatorID          // Used on loop.
+	nextSponsorHeight protocol.RootHeight             // Used on the root loop.
 }
 
 func startHeartbeatService(config *Config, signer *voting.Signer, submitAction func(rootchain.Action) error) *heartbeatService {
-	s := &heartbeatService{loop: config.RootLoop, self: config.ID, signer: signer, submitAction: submitAction}
-	host.Handle(s.loop, s.handleHeartbeat)
+	s := &heartbeatService{loop: cmp.Or(config.HeartbeatLoop, config.RootLoop), self: config.ID, signer: signer, submitAction: submitAction}
+	host.Handle(config.RootLoop, s.handleHeartbeat)
 	host.Repeat(s.loop, config.Genesis.Parameters.ShortEpochDuration/heartbeatsPerEpoch, s.sendHeartbeat)
 	return s
 }
@@ -65,12 +68,12 @@ func listSponsors(root *rootchain.State, sender protocol.ValidatorID) []protocol
 
 // sendHeartbeat assumes that a heartbeat is due if the root state is too old to tell.
 func (s *heartbeatService) sendHeartbeat() {
-	root, now := s.root, s.loop.Now()
+	root, now := s.root.Load(), s.loop.Now()
 	if root == nil || int(s.self) >= len(root.Validators) {
 		return
 	}
 	if rootchain.IsHeartbeatDue(root, s.self) || now.Sub(root.Timestamp) > root.Parameters.ShortEpochDuration/heartbeatsPerEpoch {
-		s.replaceOldestSponsor()
+		s.replaceOldestSponsor(root)
 		heartbeat := s.signer.SignHeartbeat(max(now, root.Validators[s.self].Membership.HeartbeatTime+1))
 		s.loop.Send(&heartbeatMessage{heartbeat}, s.sponsors...)
 	} else {
@@ -80,14 +83,14 @@ func (s *heartbeatService) sendHeartbeat() {
 }
 
 // replaceOldestSponsor keeps the others, because a slow machine may need several attempts to connect.
-func (s *heartbeatService) replaceOldestSponsor() {
-	if candidates := listSponsors(s.root, s.self); len(candidates) > 0 {
+func (s *heartbeatService) replaceOldestSponsor(root *rootchain.State) {
+	if candidates := listSponsors(root, s.self); len(candidates) > 0 {
 		s.sponsors = append(s.sponsors[max(len(s.sponsors)+1-maxSponsorCount, 0):], candidates[s.loop.Random().IntN(len(candidates))])
 	}
 }
 
 func (s *heartbeatService) handleHeartbeat(from protocol.ValidatorID, message *heartbeatMessage) error {
-	root := s.root
+	root := s.root.Load()
 	if root == nil || root.Height < s.nextSponsorHeight || message.Validator != from || !rootchain.IsHeartbeatDue(root, from) ||
 		!slices.Contains(listSponsors(root, from), s.self) {
 		return nil

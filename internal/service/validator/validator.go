@@ -25,6 +25,8 @@ import (
 type Config struct {
 	// Separate loops keep block execution from delaying root votes, and reads from delaying either.
 	RootLoop, ShardLoop, QueryLoop host.Host
+	// HeartbeatLoop, if set, sends the heartbeats that excuse missed votes (S15) in place of RootLoop.
+	HeartbeatLoop host.Host
 
 	FS          storage.FS
 	KeyFS       storage.FS // rootnode.Config.KeyFS
@@ -101,7 +103,7 @@ func New(config Config) (*Validator, error) {
 			})
 			config.ShardLoop.Post(func() { v.Shards.ObserveRoot(update) })
 			probes.ObserveRoot(update.State)
-			heartbeats.root = update.State
+			heartbeats.root.Store(update.State)
 			v.maintainRegistration(&config, signer, update)
 			if config.OnUpdate != nil {
 				config.OnUpdate(update)

@@ -107,6 +107,7 @@ func (m *machine) startValidator(inputs *sharedInputs) error {
 	newHost := func(loop *timedLoop) host.Host { return timedEngine{wrapLoop(loop), m.processor, inputs.cache} }
 	m.rootLoop = newTimedLoop(m)
 	config.RootLoop, config.ShardLoop, config.QueryLoop = newHost(m.rootLoop), newHost(newTimedLoop(m)), newHost(newTimedLoop(m))
+	config.HeartbeatLoop = newHost(newTimedLoop(m))
 	cores, err := validator.New(config)
 	m.api = apiServer{machine: m, loop: config.QueryLoop, cores: cores}
 	return err

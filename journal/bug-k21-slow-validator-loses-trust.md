@@ -1,0 +1,27 @@
+# K21: a very slow validator lost its trust and its seat
+
+Known from the journal of b671b9f. Partly fixed.
+
+**Symptom.** With 0.002 cores and 5 s epochs, a validator that was online fell to trust 0 and was released (`slow-validator-loses-trust`).
+
+**Cause.** Its heartbeats were sent from the root loop, so their timer waited behind the root blocks that it could not keep up with.
+
+**Fix.** An event loop that does nothing else sends them. In the simulator, which shares the CPU fairly among loops, the same validator now keeps 10,000 in all 17 epochs.
+
+| CPU limit of a real process | Lowest trust before | After |
+|---|---|---|
+| 0.01 cores | 9,741 | 10,000 |
+| 0.005 | 2,580 | 8,356 |
+| 0.002 | 0, released | 0, released |
+
+One run each, on a busy machine. The `weak` class has 0.03 cores.
+
+**What remains.** At 0.002 cores an epoch of 5 s has 10 ms of CPU time, which one garbage collection uses. The limiter lets the process run at full speed
+and then suspends all of it, for 27 to 54 s in these runs. Peers cannot tell that from a stopped process, which must lose its seat.
+
+**Failed attempts.** Checking the limiter's clock more often, and charging it after every 5 ms of work, kept the seat but not the trust (2,631). Charging it after every
+message kept neither. Both changed the instrument rather than the validator, and were dropped.
+
+**Cost.** A validator whose root loop hangs keeps its seat, as one that receives no block already did. It earns no rewards.
+
+**Tests.** `TestS15ValidatorThatCannotFollowTheRootKeepsItsTrust` fails without the fix. `TestS15ValidatorWithoutCPUTimeForSeveralEpochsKeepsItsTrust` is expected to fail.
