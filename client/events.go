@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"connectrpc.com/connect"
+
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/platform/codec"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
@@ -65,11 +67,15 @@ func newPageVerifier(gateway *Gateway, address protocol.Address, cursor protocol
 
 // pageMessage is the common part of GetHistoryResponse and WatchPaymentsResponse.
 type pageMessage interface {
+	GetStart() *salvorav1.PageStart
 	GetEvents() []*salvorav1.PaymentEvent
 	GetPayouts() []*salvorav1.PayoutEvent
 }
 
 func (v *pageVerifier) verifyPage(ctx context.Context, response pageMessage, nextCursor string) (_ *PaymentPage, err error) {
+	if err := v.checkStart(response.GetStart()); err != nil {
+		return nil, err
+	}
 	page, payouts := new(PaymentPage), newPageVerifier(v.gateway, v.address, v.start, v.isDescending)
 	if page.Events, err = verifyEach(ctx, v, response.GetEvents(), v.verifyEvent); err != nil {
 		return nil, err
@@ -117,10 +123,29 @@ func (v *pageVerifier) checkNextCursor(next protocol.FeedCursor) error {
 	return next.CheckNetwork(v.gateway.client.network)
 }
 
-// verifyError returns err, unless it is a GapError whose cursor would repeat events.
+// checkStart refuses the response to another read, which would skip events although each of its proofs is valid.
+func (v *pageVerifier) checkStart(start *salvorav1.PageStart) error {
+	if start.GetAddress() != v.address.String() || start.GetCursor() != v.start.String() {
+		return fmt.Errorf("%w: the response is not for this address and cursor; a proxy may be replaying responses", receipt.ErrBehind)
+	}
+	return nil
+}
+
+// verifyError returns the error of a call. A refusal with a Gap becomes a GapError, if it continues this read.
 func (v *pageVerifier) verifyError(err error) error {
-	if gap, isGap := errors.AsType[*GapError](err); isGap {
-		return cmp.Or(v.checkNextCursor(gap.ResumeCursor), err)
+	refusal, isRefusal := errors.AsType[*connect.Error](err)
+	if !isRefusal {
+		return err
+	}
+	for _, detail := range refusal.Details() {
+		value, _ := detail.Value() // Nil for an unknown type.
+		if gap, isGap := value.(*salvorav1.Gap); isGap {
+			cursor, err := protocol.ParseFeedCursor(gap.GetResumeCursor(), len(v.start))
+			if err := cmp.Or(v.checkStart(gap.GetStart()), err); err != nil {
+				return err
+			}
+			return cmp.Or[error](v.checkNextCursor(cursor), &GapError{Reason: receipt.SanitizeReason(refusal.Message()), ResumeCursor: cursor})
+		}
 	}
 	return err
 }

@@ -144,7 +144,8 @@ func TestFeedReconnectsAfterAProxyAnswers404(t *testing.T) {
 	const procedure = salvorav1connect.GatewayServiceWatchPaymentsProcedure
 	feed := connect.NewServerStreamHandlerSimple(procedure,
 		func(_ context.Context, request *salvorav1.WatchPaymentsRequest, stream *connect.ServerStream[salvorav1.WatchPaymentsResponse]) error {
-			return stream.Send(&salvorav1.WatchPaymentsResponse{Cursor: request.GetCursor()})
+			start := &salvorav1.PageStart{Address: request.GetAddress(), Cursor: request.GetCursor()}
+			return stream.Send(&salvorav1.WatchPaymentsResponse{Start: start, Cursor: request.GetCursor()})
 		})
 	var callCount atomic.Int64
 	f.overrides.Store(procedure, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

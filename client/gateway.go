@@ -75,17 +75,19 @@ func (g *Gateway) GetHistory(ctx context.Context, address protocol.Address, curs
 	}
 	request := &salvorav1.GetHistoryRequest{Subject: &salvorav1.GetHistoryRequest_Address{Address: address.String()}, Cursor: cursor.String(), Limit: limit}
 	err = g.retryCall(ctx, func(ctx context.Context, _ *silenceTimer) error {
+		verifier := newPageVerifier(g, address, cursor, true)
 		response, err := g.service.GetHistory(ctx, request)
-		if err == nil {
-			page, err = newPageVerifier(g, address, cursor, true).verifyPage(ctx, response, response.GetNextCursor())
+		if err != nil {
+			return verifier.verifyError(err)
 		}
+		page, err = verifier.verifyPage(ctx, response, response.GetNextCursor())
 		if err == nil && page.Cursor == nil {
 			page.OpeningBalance, err = verifyOpeningBalance(g.client.genesis, address, response.GetOpeningProof())
 		}
 		return err
 	})
 	if err != nil {
-		return nil, fmt.Errorf("read the history of %s: %w", address, newPageVerifier(g, address, cursor, true).verifyError(err))
+		return nil, fmt.Errorf("read the history of %s: %w", address, err)
 	}
 	return page, nil
 }
@@ -118,9 +120,9 @@ func (g *Gateway) WatchPayments(ctx context.Context, address protocol.Address, c
 			}
 			silence.recordAnswer()
 		}
-		return cmp.Or(stream.Err(), io.ErrUnexpectedEOF)
+		return newPageVerifier(g, address, cursor, false).verifyError(cmp.Or(stream.Err(), io.ErrUnexpectedEOF))
 	})
-	return fmt.Errorf("watch the payments of %s: %w", address, cmp.Or(callbackErr, newPageVerifier(g, address, cursor, false).verifyError(err)))
+	return fmt.Errorf("watch the payments of %s: %w", address, cmp.Or(callbackErr, err))
 }
 
 func (g *Gateway) checkCursor(cursor protocol.FeedCursor) error {
@@ -167,18 +169,10 @@ func (g *Gateway) findPermanentError(ctx context.Context, err error) error {
 			return fmt.Errorf("%s: %w", g.node.url, err)
 		}
 	}
-	refusal, isRefusal := errors.AsType[*connect.Error](err)
-	if !isRefusal {
-		return nil
+	if gap, isGap := errors.AsType[*GapError](err); isGap {
+		return gap
 	}
-	for _, detail := range refusal.Details() {
-		value, _ := detail.Value() // Nil for an unknown type.
-		if gap, isGap := value.(*salvorav1.Gap); isGap {
-			cursor, err := protocol.ParseFeedCursor(gap.GetResumeCursor(), g.client.shardCount)
-			return cmp.Or[error](err, &GapError{Reason: receipt.SanitizeReason(refusal.Message()), ResumeCursor: cursor})
-		}
-	}
-	switch refusal.Code() {
+	switch connect.CodeOf(err) {
 	case connect.CodeInvalidArgument:
 		return errors.New(g.node.describeError(err))
 	case connect.CodeUnimplemented:

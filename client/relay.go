@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,13 +48,32 @@ func (r relay) GetBalance(ctx context.Context, request *salvorav1.GetBalanceRequ
 		if err := r.client.verifier.verifyHeader(ctx, node, &proof.Final); err != nil {
 			return err
 		}
-		address, _ := protocol.ParseAddress(request.GetAddress()) // An honest node has refused an invalid one.
-		if balance, err := proof.Verify(address, nil); err != nil || balance.Amount.String() != response.GetBalance() {
-			return errors.Join(fmt.Errorf("%w of the balance", protocol.ErrInvalidProof), err)
+		balance, err := r.verifyBalance(request, &proof)
+		if err != nil {
+			return err
+		}
+		response = &salvorav1.GetBalanceResponse{
+			Balance: balance.Amount.String(), Exists: balance.Exists, Shard: uint32(balance.Shard), Height: uint64(balance.Height),
+			RootHeight: uint64(balance.RootHeight), Token: balance.GetToken().String(), Proof: response.GetProof(),
 		}
 		return r.acceptProof(node, &proof.Final, minHeight)
 	})
 	return response, err
+}
+
+// verifyBalance fails for an invalid request too, which an honest node has refused.
+func (r relay) verifyBalance(request *salvorav1.GetBalanceRequest, proof *receipt.BalanceProof) (Balance, error) {
+	address, err := protocol.ParseAddress(request.GetAddress())
+	after := make([]protocol.Token, len(request.GetAfter()))
+	for index, text := range request.GetAfter() {
+		if err == nil {
+			after[index], err = protocol.ParseToken(text)
+		}
+	}
+	if err := cmp.Or(err, receipt.ValidateTokens(after, r.client.shardCount)); err != nil {
+		return Balance{}, err
+	}
+	return proof.Verify(address, after)
 }
 
 func (r relay) GetHeads(ctx context.Context, request *salvorav1.GetHeadsRequest) (response *salvorav1.GetHeadsResponse, err error) {
@@ -65,6 +85,12 @@ func (r relay) GetHeads(ctx context.Context, request *salvorav1.GetHeadsRequest)
 		heads, err := r.client.verifyHeads(ctx, node, response, nil)
 		if err != nil {
 			return err
+		}
+		if err := receipt.CheckRootHeight(heads.proofs[0], protocol.RootHeight(request.GetMinRootHeight())); err != nil {
+			return err
+		}
+		for shard, header := range heads.Headers {
+			response.Heads[shard].Shard, response.Heads[shard].Height = uint32(header.Shard), uint64(header.Height)
 		}
 		return r.acceptProof(node, heads.proofs[0], minHeight)
 	})

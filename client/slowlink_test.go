@@ -3,7 +3,6 @@ package client_test
 import (
 	"context"
 	"net/http"
-	"strings"
 	"testing"
 	"time"
 
@@ -19,17 +18,17 @@ import (
 )
 
 func TestPageThatIsArrivingOutlastsTheGatewayTimeout(t *testing.T) {
-	const timeout, byteCount = 2 * time.Second, 60
+	const timeout = 2 * time.Second
 	f := newFixture(t, querytest.Options{})
 	cursor := protocol.NewGenesisCursor(2)
-	data, err := proto.Marshal(&salvorav1.GetHistoryResponse{OpeningBalance: strings.Repeat("1", byteCount)})
+	data, err := proto.Marshal(&salvorav1.GetHistoryResponse{Start: &salvorav1.PageStart{Address: protocol.Address(f.payee.Public()).String(), Cursor: cursor.String()}})
 	require.NoError(t, err)
 	f.overrides.Store(salvorav1connect.GatewayServiceGetHistoryProcedure, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Type", "application/proto")
 		for index := range data {
 			_, _ = writer.Write(data[index : index+1])
 			_ = http.NewResponseController(writer).Flush()
-			time.Sleep(2 * timeout / byteCount)
+			time.Sleep(2 * timeout / time.Duration(len(data)))
 		}
 	}))
 	gateway, err := f.newEntryClient(0).NewGateway(f.GetURL(0), timeout)

@@ -43,14 +43,14 @@ func parseWatchRequest(request *salvorav1.WatchPaymentsRequest, shardCount int) 
 }
 
 // newPrunedError names the first gap of page, which must have a ResumeCursor.
-func newPrunedError(page *paymentstore.Page) error {
+func newPrunedError(page *paymentstore.Page, pageStart *salvorav1.PageStart) error {
 	shard := 0
 	for page.Cursor[shard] == page.ResumeCursor[shard] {
 		shard++
 	}
 	start := min(page.Cursor[shard].TransferOffset, page.ResumeCursor[shard].TransferOffset)
 	end := max(page.Cursor[shard].TransferOffset, page.ResumeCursor[shard].TransferOffset)
-	detail, err := connect.NewErrorDetail(&salvorav1.Gap{ResumeCursor: page.ResumeCursor.String()})
+	detail, err := connect.NewErrorDetail(&salvorav1.Gap{ResumeCursor: page.ResumeCursor.String(), Start: pageStart})
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/core/ledger"
@@ -179,6 +180,8 @@ func (g faultyGateway) WatchPayments(
 	if err != nil {
 		return err
 	}
+	message = proto.CloneOf(message)
+	message.Start = &salvorav1.PageStart{Address: request.GetAddress(), Cursor: request.GetCursor()}
 	return stream.Send(message)
 }
 

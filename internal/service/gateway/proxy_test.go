@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -154,4 +155,26 @@ func TestStreamEndsWhenTheValidatorEndsIt(t *testing.T) {
 	defer response.Body.Close()
 	_, err = io.ReadAll(response.Body)
 	require.NoError(t, err)
+}
+
+func TestGatewayChecksTheTokensAndPlainFieldsOfABalance(t *testing.T) {
+	var network recordedNetwork
+	f := newFixture(t, apitest.Options{WrapHandler: network.wrapHandler})
+	old, err := f.fetchBalance(f.network.GetURL(0))
+	require.NoError(t, err)
+	f.payMerchant(0)
+	recent, err := f.fetchBalance(f.network.GetURL(0))
+	require.NoError(t, err)
+	altered := proto.CloneOf(old)
+	altered.Exists, altered.RootHeight, altered.Token = false, recent.GetRootHeight(), recent.GetToken()
+	network.answer.Store(altered)
+	network.isCutOff.Store(true) // The gateway stores no block.
+	f.startGateway()
+
+	actual, err := f.fetchBalance(f.url)
+	require.NoError(t, err)
+	assert.True(t, proto.Equal(old, actual), "root_height is %d, expected %d", actual.GetRootHeight(), old.GetRootHeight())
+	request := &salvorav1.GetBalanceRequest{Address: f.merchant.String(), After: []string{recent.GetToken()}}
+	_, err = salvorav1connect.NewLedgerServiceClient(http.DefaultClient, f.url).GetBalance(f.ctx, request)
+	require.ErrorContains(t, err, "behind")
 }

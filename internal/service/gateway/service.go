@@ -63,10 +63,10 @@ func (s *service) GetHistory(ctx context.Context, request *salvorav1.GetHistoryR
 	if page.IsWaiting && (len(page.Events) == 0 || len(page.Events) < query.Limit && slices.ContainsFunc(page.Gaps, s.isDownloading)) {
 		return nil, newDownloadingError()
 	}
+	response := &salvorav1.GetHistoryResponse{Start: &salvorav1.PageStart{Address: request.GetAddress(), Cursor: request.GetCursor()}}
 	if page.ResumeCursor != nil && len(page.Events) == 0 {
-		return nil, newPrunedError(page)
+		return nil, newPrunedError(page, response.GetStart())
 	}
-	response := new(salvorav1.GetHistoryResponse)
 	response.Events, response.Payouts = encodeEvents(page.Events, &s.Genesis.Parameters)
 	if !page.IsLast || page.ResumeCursor != nil {
 		response.NextCursor = page.Cursor.String()
@@ -127,6 +127,7 @@ func (s *service) WatchPayments(
 	if err := s.checkFeedCursor(ctx, query.Cursor); err != nil {
 		return err
 	}
+	start := &salvorav1.PageStart{Address: request.GetAddress(), Cursor: request.GetCursor()}
 	for sendTime := (time.Time{}); ctx.Err() == nil; {
 		isFilling := s.newFillingCheck()
 		page, err := s.store.ReadPage(query)
@@ -135,15 +136,15 @@ func (s *service) WatchPayments(
 		}
 		query.Cursor = page.Cursor
 		if len(page.Events) > 0 || time.Since(sendTime) >= heartbeatInterval {
-			response := &salvorav1.WatchPaymentsResponse{Cursor: page.Cursor.String()}
+			response := &salvorav1.WatchPaymentsResponse{Start: start, Cursor: page.Cursor.String()}
 			response.Events, response.Payouts = encodeEvents(page.Events, &s.Genesis.Parameters)
 			if err := stream.Send(response); err != nil {
 				return err
 			}
-			sendTime = time.Now()
+			sendTime, start.Cursor = time.Now(), response.GetCursor()
 		}
 		if page.ResumeCursor != nil && !slices.ContainsFunc(page.Gaps, isFilling) {
-			return newPrunedError(page)
+			return newPrunedError(page, start)
 		}
 		if page.IsLast {
 			realtime.Sleep(ctx, pollInterval)
@@ -237,6 +238,7 @@ func (s *service) GetGatewayStatus(context.Context, *salvorav1.GetGatewayStatusR
 		LagMs:     uint64(s.computeLag(progress).Milliseconds()),
 		DiskBytes: s.store.GetDiskBytes(),
 		Samples:   s.timeline.listSamples(),
+		TimeMs:    uint64(protocol.NewTimestamp(time.Now())),
 	}, nil
 }
 

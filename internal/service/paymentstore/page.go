@@ -84,7 +84,7 @@ type pageReader struct {
 	page         Page
 	byteCount    int
 	tree         *merkle.Tree // The payload tree of the last event's block.
-	hasBodyProof bool         // An event since the last BlockProof has one.
+	hasBodyProof bool         // A debit since the last BlockProof has one.
 }
 
 // ReadPage returns the events that follow query.Cursor, or with IsDescending those that precede it.
@@ -223,7 +223,7 @@ func (r *pageReader) addEvent(scan *shardScan) (err error) {
 		// A NewPayeeCount of 0 needs a proof too, or a gateway could omit a charge.
 		isDebit := group != nil && event.Transfer.Payer == r.query.Address && event.Result == protocol.ResultCommitted
 		if group == nil || event.NewPayeeCount > 0 || isDebit && !r.hasBodyProof {
-			r.hasBodyProof = true
+			r.hasBodyProof = r.hasBodyProof || isDebit // A client ignores the proof of another payer's charge.
 			event.BodyProof = codec.Encode(&protocol.BodyProof{Body: *scan.entryBody, Path: r.tree.Prove(0)})
 		}
 	}

@@ -288,3 +288,17 @@ func FuzzBlockRecord(f *testing.F) {
 }
 
 func FuzzPayloadLeaves(f *testing.F) { codectest.Fuzz(f, &payloadLeaves{{1}, {2}}) }
+func TestFirstDebitHasABodyProofAlsoAfterAChargedCredit(t *testing.T) {
+	f, merchant, other := newFixture(t, 1), protocol.Address{1}, protocol.Address{2}
+	credit := &protocol.Transfer{Payer: other, Payments: []protocol.Payment{{Payee: merchant, Amount: 1}}}
+	debit := &protocol.Transfer{Payer: merchant, Payments: []protocol.Payment{{Payee: other, Amount: 1}}}
+	block := &protocol.ShardBlock{Header: protocol.ShardHeader{Height: 1, TransferCount: 2}, Body: protocol.ShardBody{
+		Transfers: []*protocol.Transfer{credit, debit}, Results: slices.Repeat([]protocol.Result{protocol.ResultCommitted}, 2), AccountCharges: []uint32{0},
+	}}
+	require.NoError(t, f.store.AddSegment(newSegment(block)))
+	page, err := f.store.ReadPage(&Query{Address: merchant, Cursor: protocol.NewGenesisCursor(shardCount), Limit: 2})
+	require.NoError(t, err)
+	require.Len(t, page.Events, 2)
+	require.Equal(t, 1, page.Events[0].NewPayeeCount)
+	require.NotEmpty(t, page.Events[1].BodyProof, "a client reads the body proofs of its debits only")
+}

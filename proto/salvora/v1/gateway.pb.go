@@ -260,18 +260,75 @@ func (x *PayoutEvent) GetBodyProof() []byte {
 	return nil
 }
 
+// PageStart names the read that a response answers. No proof shows that a page is complete, so a client must
+// compare it with its request: the page of another account or cursor would skip events.
+type PageStart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in the request. Empty for a transfer_id.
+	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// As in the request, or in the stream's previous message.
+	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PageStart) Reset() {
+	*x = PageStart{}
+	mi := &file_salvora_v1_gateway_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PageStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PageStart) ProtoMessage() {}
+
+func (x *PageStart) ProtoReflect() protoreflect.Message {
+	mi := &file_salvora_v1_gateway_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PageStart.ProtoReflect.Descriptor instead.
+func (*PageStart) Descriptor() ([]byte, []int) {
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PageStart) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *PageStart) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
 // Gap is the detail of a `pruned` error.
 type Gap struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Continues the read beyond the missing blocks.
-	ResumeCursor  string `protobuf:"bytes,1,opt,name=resume_cursor,json=resumeCursor,proto3" json:"resume_cursor,omitempty"`
+	ResumeCursor  string     `protobuf:"bytes,1,opt,name=resume_cursor,json=resumeCursor,proto3" json:"resume_cursor,omitempty"`
+	Start         *PageStart `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_salvora_v1_gateway_proto_msgTypes[2]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -283,7 +340,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_gateway_proto_msgTypes[2]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -296,7 +353,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{2}
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Gap) GetResumeCursor() string {
@@ -304,6 +361,13 @@ func (x *Gap) GetResumeCursor() string {
 		return x.ResumeCursor
 	}
 	return ""
+}
+
+func (x *Gap) GetStart() *PageStart {
+	if x != nil {
+		return x.Start
+	}
+	return nil
 }
 
 type GetHistoryRequest struct {
@@ -324,7 +388,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_salvora_v1_gateway_proto_msgTypes[3]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +400,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_gateway_proto_msgTypes[3]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +413,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{3}
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetHistoryRequest) GetSubject() isGetHistoryRequest_Subject {
@@ -426,15 +490,16 @@ type GetHistoryResponse struct {
 	Payouts []*PayoutEvent `protobuf:"bytes,3,rep,name=payouts,proto3" json:"payouts,omitempty"`
 	// On an account's last page, if the gateway has the genesis state: the balance at genesis as a decimal
 	// integer, and its StateProof.
-	OpeningBalance string `protobuf:"bytes,4,opt,name=opening_balance,json=openingBalance,proto3" json:"opening_balance,omitempty"`
-	OpeningProof   []byte `protobuf:"bytes,5,opt,name=opening_proof,json=openingProof,proto3" json:"opening_proof,omitempty"`
+	OpeningBalance string     `protobuf:"bytes,4,opt,name=opening_balance,json=openingBalance,proto3" json:"opening_balance,omitempty"`
+	OpeningProof   []byte     `protobuf:"bytes,5,opt,name=opening_proof,json=openingProof,proto3" json:"opening_proof,omitempty"`
+	Start          *PageStart `protobuf:"bytes,6,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_salvora_v1_gateway_proto_msgTypes[4]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +511,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_gateway_proto_msgTypes[4]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +524,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{4}
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetHistoryResponse) GetEvents() []*PaymentEvent {
@@ -497,6 +562,13 @@ func (x *GetHistoryResponse) GetOpeningProof() []byte {
 	return nil
 }
 
+func (x *GetHistoryResponse) GetStart() *PageStart {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
 type WatchPaymentsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A bech32m address.
@@ -510,7 +582,7 @@ type WatchPaymentsRequest struct {
 
 func (x *WatchPaymentsRequest) Reset() {
 	*x = WatchPaymentsRequest{}
-	mi := &file_salvora_v1_gateway_proto_msgTypes[5]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +594,7 @@ func (x *WatchPaymentsRequest) String() string {
 func (*WatchPaymentsRequest) ProtoMessage() {}
 
 func (x *WatchPaymentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_gateway_proto_msgTypes[5]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +607,7 @@ func (x *WatchPaymentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPaymentsRequest.ProtoReflect.Descriptor instead.
 func (*WatchPaymentsRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{5}
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WatchPaymentsRequest) GetAddress() string {
@@ -566,13 +638,14 @@ type WatchPaymentsResponse struct {
 	// Resumes the feed after this message, at any gateway.
 	Cursor        string         `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Payouts       []*PayoutEvent `protobuf:"bytes,3,rep,name=payouts,proto3" json:"payouts,omitempty"`
+	Start         *PageStart     `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchPaymentsResponse) Reset() {
 	*x = WatchPaymentsResponse{}
-	mi := &file_salvora_v1_gateway_proto_msgTypes[6]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +657,7 @@ func (x *WatchPaymentsResponse) String() string {
 func (*WatchPaymentsResponse) ProtoMessage() {}
 
 func (x *WatchPaymentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_gateway_proto_msgTypes[6]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +670,7 @@ func (x *WatchPaymentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPaymentsResponse.ProtoReflect.Descriptor instead.
 func (*WatchPaymentsResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{6}
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WatchPaymentsResponse) GetEvents() []*PaymentEvent {
@@ -621,6 +694,13 @@ func (x *WatchPaymentsResponse) GetPayouts() []*PayoutEvent {
 	return nil
 }
 
+func (x *WatchPaymentsResponse) GetStart() *PageStart {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
 type FindStoredBlockRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -631,7 +711,7 @@ type FindStoredBlockRequest struct {
 
 func (x *FindStoredBlockRequest) Reset() {
 	*x = FindStoredBlockRequest{}
-	mi := &file_salvora_v1_gateway_proto_msgTypes[7]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +723,7 @@ func (x *FindStoredBlockRequest) String() string {
 func (*FindStoredBlockRequest) ProtoMessage() {}
 
 func (x *FindStoredBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_gateway_proto_msgTypes[7]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +736,7 @@ func (x *FindStoredBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindStoredBlockRequest.ProtoReflect.Descriptor instead.
 func (*FindStoredBlockRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{7}
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FindStoredBlockRequest) GetShard() uint32 {
@@ -683,7 +763,7 @@ type FindStoredBlockResponse struct {
 
 func (x *FindStoredBlockResponse) Reset() {
 	*x = FindStoredBlockResponse{}
-	mi := &file_salvora_v1_gateway_proto_msgTypes[8]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +775,7 @@ func (x *FindStoredBlockResponse) String() string {
 func (*FindStoredBlockResponse) ProtoMessage() {}
 
 func (x *FindStoredBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_gateway_proto_msgTypes[8]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +788,7 @@ func (x *FindStoredBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindStoredBlockResponse.ProtoReflect.Descriptor instead.
 func (*FindStoredBlockResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{8}
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FindStoredBlockResponse) GetHeight() uint64 {
@@ -726,7 +806,7 @@ type GetGatewayStatusRequest struct {
 
 func (x *GetGatewayStatusRequest) Reset() {
 	*x = GetGatewayStatusRequest{}
-	mi := &file_salvora_v1_gateway_proto_msgTypes[9]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +818,7 @@ func (x *GetGatewayStatusRequest) String() string {
 func (*GetGatewayStatusRequest) ProtoMessage() {}
 
 func (x *GetGatewayStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_gateway_proto_msgTypes[9]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +831,7 @@ func (x *GetGatewayStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGatewayStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetGatewayStatusRequest) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{9}
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{10}
 }
 
 // LoadSample summarizes the blocks that became final in 3 seconds of root time.
@@ -768,7 +848,7 @@ type LoadSample struct {
 
 func (x *LoadSample) Reset() {
 	*x = LoadSample{}
-	mi := &file_salvora_v1_gateway_proto_msgTypes[10]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +860,7 @@ func (x *LoadSample) String() string {
 func (*LoadSample) ProtoMessage() {}
 
 func (x *LoadSample) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_gateway_proto_msgTypes[10]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +873,7 @@ func (x *LoadSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadSample.ProtoReflect.Descriptor instead.
 func (*LoadSample) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{10}
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LoadSample) GetStartMs() uint64 {
@@ -833,14 +913,16 @@ type GetGatewayStatusResponse struct {
 	DiskBytes uint64 `protobuf:"varint,3,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	// Of at most 10 minutes since the gateway started, oldest first. An interval is left out if some shard's
 	// blocks did not arrive throughout it.
-	Samples       []*LoadSample `protobuf:"bytes,4,rep,name=samples,proto3" json:"samples,omitempty"`
+	Samples []*LoadSample `protobuf:"bytes,4,rep,name=samples,proto3" json:"samples,omitempty"`
+	// The gateway's clock, from which the age of a sample follows.
+	TimeMs        uint64 `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetGatewayStatusResponse) Reset() {
 	*x = GetGatewayStatusResponse{}
-	mi := &file_salvora_v1_gateway_proto_msgTypes[11]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +934,7 @@ func (x *GetGatewayStatusResponse) String() string {
 func (*GetGatewayStatusResponse) ProtoMessage() {}
 
 func (x *GetGatewayStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_salvora_v1_gateway_proto_msgTypes[11]
+	mi := &file_salvora_v1_gateway_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +947,7 @@ func (x *GetGatewayStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGatewayStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetGatewayStatusResponse) Descriptor() ([]byte, []int) {
-	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{11}
+	return file_salvora_v1_gateway_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetGatewayStatusResponse) GetCursor() string {
@@ -894,6 +976,13 @@ func (x *GetGatewayStatusResponse) GetSamples() []*LoadSample {
 		return x.Samples
 	}
 	return nil
+}
+
+func (x *GetGatewayStatusResponse) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
 }
 
 var File_salvora_v1_gateway_proto protoreflect.FileDescriptor
@@ -927,9 +1016,13 @@ const file_salvora_v1_gateway_proto_rawDesc = "" +
 	"\vblock_proof\x18\x06 \x01(\fR\n" +
 	"blockProof\x12\x1d\n" +
 	"\n" +
-	"body_proof\x18\a \x01(\fR\tbodyProof\"*\n" +
+	"body_proof\x18\a \x01(\fR\tbodyProof\"=\n" +
+	"\tPageStart\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"W\n" +
 	"\x03Gap\x12#\n" +
-	"\rresume_cursor\x18\x01 \x01(\tR\fresumeCursor\"\xac\x01\n" +
+	"\rresume_cursor\x18\x01 \x01(\tR\fresumeCursor\x12+\n" +
+	"\x05start\x18\x02 \x01(\v2\x15.salvora.v1.PageStartR\x05start\"\xac\x01\n" +
 	"\x11GetHistoryRequest\x12\x1a\n" +
 	"\aaddress\x18\x01 \x01(\tH\x00R\aaddress\x12!\n" +
 	"\vtransfer_id\x18\x02 \x01(\tH\x00R\n" +
@@ -938,23 +1031,25 @@ const file_salvora_v1_gateway_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x1f\n" +
 	"\vomit_proofs\x18\x05 \x01(\bR\n" +
 	"omitProofsB\t\n" +
-	"\asubject\"\xe8\x01\n" +
+	"\asubject\"\x95\x02\n" +
 	"\x12GetHistoryResponse\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.salvora.v1.PaymentEventR\x06events\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x121\n" +
 	"\apayouts\x18\x03 \x03(\v2\x17.salvora.v1.PayoutEventR\apayouts\x12'\n" +
 	"\x0fopening_balance\x18\x04 \x01(\tR\x0eopeningBalance\x12#\n" +
-	"\ropening_proof\x18\x05 \x01(\fR\fopeningProof\"i\n" +
+	"\ropening_proof\x18\x05 \x01(\fR\fopeningProof\x12+\n" +
+	"\x05start\x18\x06 \x01(\v2\x15.salvora.v1.PageStartR\x05start\"i\n" +
 	"\x14WatchPaymentsRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1f\n" +
 	"\vomit_proofs\x18\x03 \x01(\bR\n" +
-	"omitProofs\"\x94\x01\n" +
+	"omitProofs\"\xc1\x01\n" +
 	"\x15WatchPaymentsResponse\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.salvora.v1.PaymentEventR\x06events\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x121\n" +
-	"\apayouts\x18\x03 \x03(\v2\x17.salvora.v1.PayoutEventR\apayouts\"M\n" +
+	"\apayouts\x18\x03 \x03(\v2\x17.salvora.v1.PayoutEventR\apayouts\x12+\n" +
+	"\x05start\x18\x04 \x01(\v2\x15.salvora.v1.PageStartR\x05start\"M\n" +
 	"\x16FindStoredBlockRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -967,13 +1062,14 @@ const file_salvora_v1_gateway_proto_rawDesc = "" +
 	"\bstart_ms\x18\x01 \x01(\x04R\astartMs\x120\n" +
 	"\x14transfers_per_second\x18\x02 \x01(\rR\x12transfersPerSecond\x12\"\n" +
 	"\rcommit_p99_ms\x18\x03 \x01(\rR\vcommitP99Ms\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\x9a\x01\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\xb3\x01\n" +
 	"\x18GetGatewayStatusResponse\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x15\n" +
 	"\x06lag_ms\x18\x02 \x01(\x04R\x05lagMs\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\x03 \x01(\x04R\tdiskBytes\x120\n" +
-	"\asamples\x18\x04 \x03(\v2\x16.salvora.v1.LoadSampleR\asamples2\xff\x02\n" +
+	"\asamples\x18\x04 \x03(\v2\x16.salvora.v1.LoadSampleR\asamples\x12\x17\n" +
+	"\atime_ms\x18\x05 \x01(\x04R\x06timeMs2\xff\x02\n" +
 	"\x0eGatewayService\x12P\n" +
 	"\n" +
 	"GetHistory\x12\x1d.salvora.v1.GetHistoryRequest\x1a\x1e.salvora.v1.GetHistoryResponse\"\x03\x90\x02\x01\x12V\n" +
@@ -993,44 +1089,48 @@ func file_salvora_v1_gateway_proto_rawDescGZIP() []byte {
 	return file_salvora_v1_gateway_proto_rawDescData
 }
 
-var file_salvora_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_salvora_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_salvora_v1_gateway_proto_goTypes = []any{
 	(*PaymentEvent)(nil),             // 0: salvora.v1.PaymentEvent
 	(*PayoutEvent)(nil),              // 1: salvora.v1.PayoutEvent
-	(*Gap)(nil),                      // 2: salvora.v1.Gap
-	(*GetHistoryRequest)(nil),        // 3: salvora.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),       // 4: salvora.v1.GetHistoryResponse
-	(*WatchPaymentsRequest)(nil),     // 5: salvora.v1.WatchPaymentsRequest
-	(*WatchPaymentsResponse)(nil),    // 6: salvora.v1.WatchPaymentsResponse
-	(*FindStoredBlockRequest)(nil),   // 7: salvora.v1.FindStoredBlockRequest
-	(*FindStoredBlockResponse)(nil),  // 8: salvora.v1.FindStoredBlockResponse
-	(*GetGatewayStatusRequest)(nil),  // 9: salvora.v1.GetGatewayStatusRequest
-	(*LoadSample)(nil),               // 10: salvora.v1.LoadSample
-	(*GetGatewayStatusResponse)(nil), // 11: salvora.v1.GetGatewayStatusResponse
-	(*Transfer)(nil),                 // 12: salvora.v1.Transfer
-	(Status)(0),                      // 13: salvora.v1.Status
+	(*PageStart)(nil),                // 2: salvora.v1.PageStart
+	(*Gap)(nil),                      // 3: salvora.v1.Gap
+	(*GetHistoryRequest)(nil),        // 4: salvora.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),       // 5: salvora.v1.GetHistoryResponse
+	(*WatchPaymentsRequest)(nil),     // 6: salvora.v1.WatchPaymentsRequest
+	(*WatchPaymentsResponse)(nil),    // 7: salvora.v1.WatchPaymentsResponse
+	(*FindStoredBlockRequest)(nil),   // 8: salvora.v1.FindStoredBlockRequest
+	(*FindStoredBlockResponse)(nil),  // 9: salvora.v1.FindStoredBlockResponse
+	(*GetGatewayStatusRequest)(nil),  // 10: salvora.v1.GetGatewayStatusRequest
+	(*LoadSample)(nil),               // 11: salvora.v1.LoadSample
+	(*GetGatewayStatusResponse)(nil), // 12: salvora.v1.GetGatewayStatusResponse
+	(*Transfer)(nil),                 // 13: salvora.v1.Transfer
+	(Status)(0),                      // 14: salvora.v1.Status
 }
 var file_salvora_v1_gateway_proto_depIdxs = []int32{
-	12, // 0: salvora.v1.PaymentEvent.transfer:type_name -> salvora.v1.Transfer
-	13, // 1: salvora.v1.PaymentEvent.status:type_name -> salvora.v1.Status
-	0,  // 2: salvora.v1.GetHistoryResponse.events:type_name -> salvora.v1.PaymentEvent
-	1,  // 3: salvora.v1.GetHistoryResponse.payouts:type_name -> salvora.v1.PayoutEvent
-	0,  // 4: salvora.v1.WatchPaymentsResponse.events:type_name -> salvora.v1.PaymentEvent
-	1,  // 5: salvora.v1.WatchPaymentsResponse.payouts:type_name -> salvora.v1.PayoutEvent
-	10, // 6: salvora.v1.GetGatewayStatusResponse.samples:type_name -> salvora.v1.LoadSample
-	3,  // 7: salvora.v1.GatewayService.GetHistory:input_type -> salvora.v1.GetHistoryRequest
-	5,  // 8: salvora.v1.GatewayService.WatchPayments:input_type -> salvora.v1.WatchPaymentsRequest
-	9,  // 9: salvora.v1.GatewayService.GetGatewayStatus:input_type -> salvora.v1.GetGatewayStatusRequest
-	7,  // 10: salvora.v1.GatewayService.FindStoredBlock:input_type -> salvora.v1.FindStoredBlockRequest
-	4,  // 11: salvora.v1.GatewayService.GetHistory:output_type -> salvora.v1.GetHistoryResponse
-	6,  // 12: salvora.v1.GatewayService.WatchPayments:output_type -> salvora.v1.WatchPaymentsResponse
-	11, // 13: salvora.v1.GatewayService.GetGatewayStatus:output_type -> salvora.v1.GetGatewayStatusResponse
-	8,  // 14: salvora.v1.GatewayService.FindStoredBlock:output_type -> salvora.v1.FindStoredBlockResponse
-	11, // [11:15] is the sub-list for method output_type
-	7,  // [7:11] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	13, // 0: salvora.v1.PaymentEvent.transfer:type_name -> salvora.v1.Transfer
+	14, // 1: salvora.v1.PaymentEvent.status:type_name -> salvora.v1.Status
+	2,  // 2: salvora.v1.Gap.start:type_name -> salvora.v1.PageStart
+	0,  // 3: salvora.v1.GetHistoryResponse.events:type_name -> salvora.v1.PaymentEvent
+	1,  // 4: salvora.v1.GetHistoryResponse.payouts:type_name -> salvora.v1.PayoutEvent
+	2,  // 5: salvora.v1.GetHistoryResponse.start:type_name -> salvora.v1.PageStart
+	0,  // 6: salvora.v1.WatchPaymentsResponse.events:type_name -> salvora.v1.PaymentEvent
+	1,  // 7: salvora.v1.WatchPaymentsResponse.payouts:type_name -> salvora.v1.PayoutEvent
+	2,  // 8: salvora.v1.WatchPaymentsResponse.start:type_name -> salvora.v1.PageStart
+	11, // 9: salvora.v1.GetGatewayStatusResponse.samples:type_name -> salvora.v1.LoadSample
+	4,  // 10: salvora.v1.GatewayService.GetHistory:input_type -> salvora.v1.GetHistoryRequest
+	6,  // 11: salvora.v1.GatewayService.WatchPayments:input_type -> salvora.v1.WatchPaymentsRequest
+	10, // 12: salvora.v1.GatewayService.GetGatewayStatus:input_type -> salvora.v1.GetGatewayStatusRequest
+	8,  // 13: salvora.v1.GatewayService.FindStoredBlock:input_type -> salvora.v1.FindStoredBlockRequest
+	5,  // 14: salvora.v1.GatewayService.GetHistory:output_type -> salvora.v1.GetHistoryResponse
+	7,  // 15: salvora.v1.GatewayService.WatchPayments:output_type -> salvora.v1.WatchPaymentsResponse
+	12, // 16: salvora.v1.GatewayService.GetGatewayStatus:output_type -> salvora.v1.GetGatewayStatusResponse
+	9,  // 17: salvora.v1.GatewayService.FindStoredBlock:output_type -> salvora.v1.FindStoredBlockResponse
+	14, // [14:18] is the sub-list for method output_type
+	10, // [10:14] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_salvora_v1_gateway_proto_init() }
@@ -1039,7 +1139,7 @@ func file_salvora_v1_gateway_proto_init() {
 		return
 	}
 	file_salvora_v1_ledger_proto_init()
-	file_salvora_v1_gateway_proto_msgTypes[3].OneofWrappers = []any{
+	file_salvora_v1_gateway_proto_msgTypes[4].OneofWrappers = []any{
 		(*GetHistoryRequest_Address)(nil),
 		(*GetHistoryRequest_TransferId)(nil),
 	}
@@ -1049,7 +1149,7 @@ func file_salvora_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_salvora_v1_gateway_proto_rawDesc), len(file_salvora_v1_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

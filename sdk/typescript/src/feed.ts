@@ -1,12 +1,12 @@
 import { Code, ConnectError } from "@connectrpc/connect";
 
-import { BehindError } from "./behind.js";
+import { assertCurrent, BehindError } from "./behind.js";
 import { TRANSFER_GROUP_SIZE, verifyAncestry, verifyGroup } from "./blocks.js";
 import { FIRST_PAYOUT_INDEX, verifyBody } from "./body.js";
 import { Connection, waitBeforeRetry } from "./connection.js";
 import { FeedCursor } from "./cursor.js";
 import { assertValid } from "./encoding.js";
-import { GapSchema, type PaymentEvent as EventMessage, type PayoutEvent as PayoutMessage, type WatchPaymentsResponse } from "./generated/salvora/v1/gateway_pb.js";
+import { GapSchema, type PageStart, type PaymentEvent as EventMessage, type PayoutEvent as PayoutMessage, type WatchPaymentsResponse } from "./generated/salvora/v1/gateway_pb.js";
 import type { HeaderProof } from "./headers.js";
 import { normalizeAddress } from "./keys.js";
 import { LightClient, type Checkpoint } from "./lightclient.js";
@@ -139,6 +139,7 @@ class Feed {
   }
 
   async verifyPage(response: WatchPaymentsResponse): Promise<PaymentPage> {
+    assertCurrent(this.isOwnStart(response.start), "the response is not for this address and cursor; a proxy may be replaying responses");
     const transfers = this.verifyEach(response.events, verifyEvent, 0, response.cursor);
     const payouts = this.verifyEach(response.payouts, verifyPayout, FIRST_PAYOUT_INDEX, response.cursor);
     // The light client discards a committee a day after its epoch, and a page can span more.
@@ -153,7 +154,12 @@ class Feed {
     if (!(error instanceof ConnectError) || error.code === Code.InvalidArgument) throw error;
     if (error.code === Code.Unimplemented && !this.hasAnswered && (await this.isValidatorURL())) throw error;
     const [gap] = error.findDetails(GapSchema);
-    if (gap && new FeedCursor(this.cursor).isSuccessor(gap.resumeCursor)) throw new GapError(gap.resumeCursor);
+    if (gap && this.isOwnStart(gap.start) && new FeedCursor(this.cursor).isSuccessor(gap.resumeCursor)) throw new GapError(gap.resumeCursor);
+  }
+
+  /** The response to another read would skip events, although each of its proofs is valid. */
+  private isOwnStart(start?: PageStart): boolean {
+    return start?.address === this.address && start.cursor === this.cursor;
   }
 
   /** A reverse proxy also answers 404 while its backend restarts, but it does so for every path. */
