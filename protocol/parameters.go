@@ -26,7 +26,7 @@ const maxFastShards = 16
 type Parameters struct {
 	ShardCount       int      `json:"shard_count"`
 	RootSize         int      `json:"root_size"`          // Least seats of the root committee; see GetRootSize.
-	BeaconSize       int      `json:"beacon_size"`        // Holders of the beacon key, drawn from the root committee.
+	BeaconSize       int      `json:"beacon_size"`        // Least holders of the beacon key, drawn from the root committee; see GetBeaconSize.
 	CohortCount      int      `json:"cohort_count"`       // One cohort is reassigned each epoch.
 	WindowEpochs     int      `json:"window_epochs"`      // Epochs of evidence in a score.
 	Development      bool     `json:"development"`        // Permits unsafe committee sizes and development accounts.
@@ -69,7 +69,7 @@ func DefaultParameters(validatorCount, shardCount int, epochDuration time.Durati
 	}
 	return Parameters{
 		ShardCount:         shardCount,
-		BeaconSize:         min(max(validatorCount/max(shardCount, 1), 1), 100),
+		BeaconSize:         getDefaultBeaconSize(validatorCount, shardCount),
 		CohortCount:        4,
 		WindowEpochs:       8,
 		MaxCreditBacklog:   4 * MaxBlockCredits,

@@ -45,7 +45,7 @@ func (p Parameters) ComputeEpochRisk(validatorCount int) float64 {
 
 // computeBeaconRisk bounds the probability that attackers hold a threshold of one beacon key.
 func (p Parameters) computeBeaconRisk(validatorCount int) float64 {
-	holderCount := min(p.BeaconSize, p.GetRootSize(validatorCount))
+	holderCount := p.GetBeaconSize(validatorCount)
 	return computeCommitteeTail(validatorCount, holderCount, AssumedAttackerShare, ShardQuorum(holderCount))
 }
 

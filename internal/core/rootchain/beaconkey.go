@@ -85,7 +85,11 @@ func advanceBeacon(s *State) {
 
 func startKeyGeneration(s *State, number protocol.KeyNumber) {
 	seed, root := s.Assignment.Seed.Derive(labelBeacon).Derive(uint64(number)), s.Assignment.Root
-	holders := assignment.SampleRoot(seed, listCandidates(s, root.Members), min(s.Parameters.BeaconSize, root.Size()), 0)
+	seatCount := 0
+	for _, committee := range s.Assignment.Shards {
+		seatCount += committee.Size()
+	}
+	holders := assignment.SampleRoot(seed, listCandidates(s, root.Members), min(s.Parameters.GetBeaconSize(seatCount), root.Size()), 0)
 	s.NextBeacon = &BeaconKey{Number: number, Epoch: s.Epoch, Holders: newCommittee(s.Validators, holders), changed: s.now}
 }
 

@@ -1,7 +1,6 @@
 package rootchain
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -15,7 +14,7 @@ var errNoConflict = errors.New("the two statements do not conflict")
 
 // Penalty is the consequence of a validator's proven misbehavior.
 type Penalty struct {
-	// Timestamp is that of the root block that recorded the first proof.
+	// Timestamp is that of the root block that recorded the latest proof.
 	Timestamp protocol.Timestamp
 	IsBanned  bool
 	// VoteConflictEpoch is the epoch of the conflicting votes, for which trust is 0 before EndEpoch.
@@ -58,7 +57,7 @@ func (o offense) checkState(s *State) error {
 // applyTo leaves the score to the next closing block, because it is frozen for the pending seed (S12).
 func (o offense) applyTo(t *transition) {
 	p := &t.editValidator(o.offender).Penalty
-	p.Timestamp = cmp.Or(p.Timestamp, t.state.Timestamp)
+	p.Timestamp = t.state.Timestamp
 	if o.isBanning || p.EndEpoch != 0 {
 		p.IsBanned = true
 	} else {

@@ -71,7 +71,7 @@ func (c offenderChain) newForgery(provedIndex int, isProposal bool) *rootchain.F
 		body.Transfers = append(body.Transfers, transfer)
 	}
 	body.Transfers[9].Payments[0].Amount++
-	header := protocol.ShardHeader{PayloadRoot: body.Hash()}
+	header := protocol.ShardHeader{Epoch: c.State.Epoch, PayloadRoot: body.Hash()}
 	return &rootchain.Forgery{
 		Offender: offenderID, Header: header, Signature: c.signBlock(header.Reference(), isProposal).Signature, Transfers: body.ProveTransfer(provedIndex),
 	}
@@ -106,10 +106,23 @@ func TestProofOfMisbehaviorPenalizesOnce(t *testing.T) {
 }
 
 func TestProofEndsTheOffendersTermAtOnce(t *testing.T) {
+	newOffenderChain().requireForgeryEndsTerm(t)
+}
+
+func TestProofEndsTheTermOfAFormerOffender(t *testing.T) {
 	c := newOffenderChain()
+	require.NoError(t, c.submitAction(c.newShardConflict(false)))
+	for range 2 * c.State.Parameters.WindowEpochs {
+		c.CloseEpoch()
+	}
+	c.requireForgeryEndsTerm(t)
+}
+
+func (c offenderChain) requireForgeryEndsTerm(t *testing.T) {
+	maxHeight := c.State.Height + 100
 	for c.State.Shards[0].Term.Leader != offenderID {
 		c.Commit(&protocol.RootBody{Timeouts: []*protocol.TimeoutCertificate{c.SignTimeout(0)}})
-		require.Less(t, c.State.Height, protocol.RootHeight(100))
+		require.Less(t, c.State.Height, maxHeight)
 	}
 	require.NoError(t, c.submitAction(c.newForgery(9, true)))
 	require.NotEqual(t, offenderID, c.State.Shards[0].Term.Leader)
