@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/storage"
@@ -43,10 +44,12 @@ func readRootState(genesis *Genesis, dataDirectories []string) (*rootState, erro
 	for _, directory := range dataDirectories {
 		filesystem := storage.NewReadOnlyDirectory(directory)
 		s.directory = directory
-		if err := cmp.Or(
-			storage.ScanLog(filesystem, "root/transitions", s.addTransition), s.addCheckpoints(directory, "checkpoint"), s.addCheckpoints(directory, "snapshot"),
-			s.scanBlocks(filesystem, "root/blocks", s.addFinalBlock), s.scanBlocks(filesystem, "simplex", s.addVoteRecord),
-		); err != nil {
+		err := cmp.Or(storage.ScanLog(filesystem, "root/transitions", s.addTransition), s.addCheckpoints(directory, "checkpoint"), s.addCheckpoints(directory, "snapshot"))
+		tailErr := errors.Join(s.scanBlocks(filesystem, "root/blocks", s.addFinalBlock), s.scanBlocks(filesystem, "simplex", s.addVoteRecord))
+		if storage.IsReadError(tailErr) {
+			return nil, fmt.Errorf("%w; %w", tailErr, export.ErrUnreadableTail)
+		}
+		if err = cmp.Or(err, tailErr); err != nil {
 			s.readErr = cmp.Or(s.readErr, fmt.Errorf("%s: %w", directory, err))
 		}
 	}

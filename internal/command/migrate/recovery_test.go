@@ -1,7 +1,9 @@
 package migrate_test
 
 import (
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -109,4 +111,24 @@ func TestBanAndRemovalSurviveTwoMigrations(t *testing.T) {
 	_, hasSeat := root.Assignment.FindShard(id)
 	require.False(t, hasSeat)
 	require.ErrorContains(t, root.CheckMembershipRequest(&protocol.MembershipRequest{Info: root.Validators[id].ValidatorInfo}), "is banned")
+}
+
+func TestUnreadableRootLogStopsTheExport(t *testing.T) {
+	for _, name := range []string{"load", "format-2-load", "current"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			directory := extractCluster(t, cmp.Or(map[string]string{"current": "load"}[name], name))
+			if name == "current" {
+				convertCluster(t, directory, migrate.Changes{})
+			}
+			for _, log := range []string{"root/blocks", "simplex"} {
+				// A link to itself fails to open, also for the superuser.
+				path := filepath.Join(directory, "validators/0/data", log, storage.FormatNumberedName(99, ".log"))
+				require.NoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.Symlink(path, path)))
+				_, err := migrate.ConvertCluster(t.Context(), directory, nil, migrate.Changes{CommitteeCount: 1})
+				require.ErrorContains(t, err, "may hold the last root blocks")
+				require.NoError(t, os.Remove(path))
+			}
+		})
+	}
 }

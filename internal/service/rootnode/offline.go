@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/codec"
@@ -37,11 +38,13 @@ func ReadLastState(genesis *rootchain.State, directories []storage.FS) (*rootcha
 		genesis: genesis, committees: []*protocol.Committee{genesis.Assignment.Root},
 		blocks: map[protocol.Hash]*protocol.RootBlock{}, states: map[protocol.Hash]*rootchain.State{genesis.BlockHash: genesis},
 	}
-	var readErr error // An unreadable file matters only if no other copy replaces it.
+	var readErr error // Any other failure matters only if no copy replaces its file.
 	for _, directory := range directories {
-		readErr = cmp.Or(readErr,
-			storage.ScanLog(directory, transitionDirectory, c.addTransition), c.addCheckpoints(directory),
-			storage.ScanLog(directory, blockDirectory, c.addFinalBlock), simplex.ScanVoteLog(directory, c.addBlock, c.addCertificate))
+		readErr = cmp.Or(readErr, storage.ScanLog(directory, transitionDirectory, c.addTransition), c.addCheckpoints(directory))
+		tailErr := errors.Join(storage.ScanLog(directory, blockDirectory, c.addFinalBlock), simplex.ScanVoteLog(directory, c.addBlock, c.addCertificate))
+		if readErr = cmp.Or(readErr, tailErr); storage.IsReadError(tailErr) {
+			return nil, fmt.Errorf("%w; %w", tailErr, export.ErrUnreadableTail)
+		}
 	}
 	if c.highestCertificate == nil {
 		return genesis, readErr
