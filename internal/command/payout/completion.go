@@ -2,7 +2,9 @@ package payout
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"io/fs"
 	"path"
 	"slices"
 
@@ -10,8 +12,50 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// finishedDirectory has a file for each finished payout of the record whose groups alone do not show that.
-const finishedDirectory = "finished"
+const (
+	// finishedDirectory has a file for each finished payout of the record whose groups alone do not show that.
+	finishedDirectory = "finished"
+	// unfinishedFileName is in GroupCounts.ByPath while the record has an unfinished payout, and so outlives the record.
+	unfinishedFileName = "unfinished"
+)
+
+// checkFinished fails if the index entries of a lost record show an unfinished payout.
+func checkFinished(allCounts []GroupCounts) error {
+	var entryPaths []string
+	for _, counts := range allCounts {
+		names, err := counts.ByPath.List(".")
+		if err != nil {
+			return fmt.Errorf("read the payer's index: %w", err)
+		}
+		if slices.Contains(names, unfinishedFileName) {
+			entryPaths = append(entryPaths, counts.EntryPath)
+		}
+	}
+	if len(entryPaths) > 0 {
+		return fmt.Errorf("its payout is unfinished, and the record is missing; restore it, or if you moved or discarded it on purpose, delete its index entries %q", entryPaths)
+	}
+	return nil
+}
+
+// indexProgress notes in each writable replica whether the record has an unfinished payout, or is about to start one.
+func (r *record) indexProgress(isStarting bool) error {
+	unfinished, err := r.listUnfinishedAttempts()
+	isUnfinished := isStarting || slices.ContainsFunc(unfinished, func(a *attempt) bool { return !a.hasFailed() })
+	for _, counts := range r.counts {
+		if err != nil || counts.IsReadOnly {
+			continue
+		}
+		if isUnfinished {
+			err = storage.WriteFile(counts.ByPath, unfinishedFileName, nil)
+		} else if err = counts.ByPath.Remove(unfinishedFileName); errors.Is(err, fs.ErrNotExist) {
+			err = nil
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("write the payer's index: %w", err)
+	}
+	return nil
+}
 
 // getPayoutID is the same for all groups that were signed for one version of a payout file.
 func (g *group) getPayoutID() protocol.Hash {
@@ -70,6 +114,9 @@ func (r *record) markFinished(paid []*attempt) error {
 			delete(unfinishedIDs, id)
 			err = storage.WriteFile(r.filesystem, path.Join(finishedDirectory, formatMarkerName(id)), a.group.fileName)
 		}
+	}
+	if err == nil {
+		err = r.indexProgress(false)
 	}
 	if err != nil {
 		return fmt.Errorf("every row is paid, but the record cannot be marked as finished: %w", err)

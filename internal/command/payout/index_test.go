@@ -116,3 +116,19 @@ func TestRecordMovesToAnotherMachineWithItsKey(t *testing.T) {
 	require.NoError(t, f.selectRecord("new/key", "new/march").payRows(rows...))
 	f.requirePayments(rows...)
 }
+
+func TestLostRecordOfAnUnfinishedPayoutStopsAPayoutOfAnotherName(t *testing.T) {
+	for _, lostReplica := range []string{"home", "key.payments"} {
+		f, rows := newDiskFixture(t, groupSize+1)
+		f.selectRecord("key", "march").payFirstGroup(rows)
+		require.NoError(t, errors.Join(os.Rename("march", "moved"), os.RemoveAll(lostReplica)))
+		require.ErrorIs(t, f.selectRecord("key", "april").payRows(rows...), client.ErrOutcomeUnknown)
+		f.requirePayments(rows[:groupSize]...)
+
+		require.NoError(t, os.Rename("moved", "march"))
+		require.NoError(t, f.selectRecord("key", "march").payRows(rows...))
+		f.requirePayments(rows...)
+		require.NoError(t, os.RemoveAll("march"))
+		require.NoError(t, f.selectRecord("key", "april").payRows(rows...))
+	}
+}

@@ -37,10 +37,11 @@ func (r *run) checkIndex() error {
 	}
 	for _, other := range others {
 		attempts, err := r.readUncheckedAttempts(other)
-		// The user may discard an earlier payout's record, and use its path for something else.
+		// The user may discard a finished payout's record, and use its path for something else.
 		if other.IsDistinct && (errors.Is(err, errEmptyRecord) || errors.Is(err, errOtherPayer) || errors.Is(err, syscall.ENOTDIR)) {
-			continue
-		} else if err != nil {
+			err = checkFinished(other.GroupCounts)
+		}
+		if err != nil {
 			return fmt.Errorf("%w: cannot rule out that %w, %q: %w", client.ErrOutcomeUnknown, ErrOtherRecord, other.Path, err)
 		}
 		if row := r.findEqualOpenRow(attempts); row != nil {

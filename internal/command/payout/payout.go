@@ -104,7 +104,7 @@ func (r *run) loadRecord() error {
 	if r.record, err = openRecord(r.Record, counts, r.Networks, r.Key.Public()); err != nil {
 		return err
 	}
-	return r.record.writeAllGroupCounts()
+	return errors.Join(r.record.writeAllGroupCounts(), r.record.indexProgress(false))
 }
 
 // runIfUnpaid calls action with the payer's lock, unless another record or a copy may have paid an open row.
@@ -150,6 +150,9 @@ func (r *run) payOpenRows(ctx context.Context) error {
 	}
 	if err := r.checkBalance(ctx, openRows); err != nil {
 		return errors.Join(err, checkUnpaid()) // Another command may have paid the rows during the wait.
+	}
+	if err := r.record.indexProgress(true); err != nil {
+		return err
 	}
 	paidCount := len(r.matching.rows) - len(openRows)
 	r.OnProgress(paidCount)
