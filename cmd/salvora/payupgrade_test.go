@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -53,4 +54,25 @@ func testInterruptedPayments(t *testing.T, f fixture) {
 	}
 	require.Contains(t, auditBalances(t, c.Directory), fmt.Sprintf("\n1,%d\n", protocol.DevelopmentBalance+(3+150)*10+7+5))
 	clitest.RunCommand(t, interrupted...) // The outcome has been reported, so this is a new payment.
+}
+
+func TestInterruptedPaymentIsUnknownWhileTheGenesisOrTheKeyIsUnreadable(t *testing.T) {
+	f := fixture(legacytest.Extract(t, "load"))
+	t.Setenv("HOME", t.TempDir())
+	t.Setenv("XDG_CONFIG_HOME", "")
+	t.Setenv("TMPDIR", t.TempDir())
+	name := "salvora-payment-" + strings.Repeat("ab", len(protocol.TransferID{}))
+	require.NoError(t, os.Mkdir(f.getPath("payer.json.payments"), 0o700))
+	for recordPath, markerSuffix := range map[string]string{filepath.Join(os.TempDir(), name+".json"): "", f.getPath("payer.json.payments/" + name + "-00.json"): ".pending"} {
+		for _, path := range []string{recordPath, recordPath + markerSuffix} {
+			require.NoError(t, os.WriteFile(path, []byte(readText(t, f.getPath("interrupted-payment.json"))), 0o600))
+		}
+		pay := []string{"pay", "--genesis", f.getPath("cluster/genesis.json"), "--key", f.getPath("payer.json"), "--to", getFixturePayee(), "--amount"}
+		for range 2 { // The genesis has an old format, and then the key is empty too.
+			require.EqualError(t, clitest.NewCommand(t, append(pay, "5")...).Run(), "exit status 3")
+			clitest.RequireFailure(t, "genesis version is 1", append(pay, "6")...)
+			require.NoError(t, os.Truncate(f.getPath("payer.json"), 0))
+		}
+		require.NoError(t, errors.Join(os.Remove(recordPath), os.RemoveAll(recordPath+markerSuffix)))
+	}
 }

@@ -50,10 +50,14 @@ func (f *payFlags) hasEarlierPayment(command *cobra.Command) bool {
 	if info, err := os.Stat(f.recordPath); !errors.Is(err, fs.ErrNotExist) && (err != nil || info.Size() > 0) {
 		return true
 	}
+	order, err := parsePayment(f.payee, f.amount)
+	if err != nil {
+		return false
+	}
 	_, unsigned, orderErr := f.parseOrder()
 	network, networkErr := protocol.ReadGenesis(f.getGenesisPath())
 	if orderErr != nil || networkErr != nil {
-		return false
+		return !f.isNew && wallet.MayHaveAbandonedPayment(f.keyPath, &protocol.Transfer{Payments: []protocol.Payment{order}, Reference: []byte(f.reference)})
 	}
 	store, _, err := f.openStore(unsigned, network)
 	if err != nil {

@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -66,6 +67,29 @@ func (s *Store) findAbandoned() (string, error) {
 		}
 	}
 	return "", searchErr
+}
+
+// MayHaveAbandonedPayment reports whether an abandoned default record has the payments and the reference of order, or
+// is unreadable. It ignores the payer and the network, for a command that cannot read its key or its genesis.
+func MayHaveAbandonedPayment(keyPath string, order *protocol.Transfer) bool {
+	replicas, err := listReplicas(keyPath, protocol.Address{})
+	if err != nil { // The other replicas do not depend on the key's path.
+		replicas, _ = listReplicas(".", protocol.Address{})
+	}
+	paths := listLegacyDefaultRecords()
+	for _, replica := range replicas {
+		markerNames, _ := fs.Glob(os.DirFS(replica.paymentDirectory), recordPrefix+"*"+markerSuffix) // The pattern is valid.
+		for _, name := range markerNames {
+			path := filepath.Join(replica.paymentDirectory, strings.TrimSuffix(name, markerSuffix))
+			if isAbandoned, err := checkAbandoned(path); isAbandoned || err != nil {
+				paths = append(paths, path)
+			}
+		}
+	}
+	return slices.ContainsFunc(paths, func(path string) bool {
+		payment, _ := readRecord(path)
+		return payment == nil || slices.Equal(payment.transfer.Payments, order.Payments) && bytes.Equal(payment.transfer.Reference, order.Reference)
+	})
 }
 
 func checkAbandoned(recordPath string) (bool, error) {

@@ -33,6 +33,7 @@ type Replica struct {
 	Directory  string
 	IsWritable bool
 
+	rootDirectory    string
 	paymentDirectory string // Holds the default records of single payments.
 	baseDirectory    string // If set, records under it have relative paths, so that they can move with the replica.
 	isTemporary      bool
@@ -45,25 +46,38 @@ func GetPayerDirectory(configDirectory string, payer protocol.Address) string {
 
 // OpenIndex returns the Index of payer, whose key file is at keyPath, and creates the replicas that it can.
 func OpenIndex(keyPath string, payer protocol.Address) (*Index, error) {
+	replicas, err := listReplicas(keyPath, payer)
+	if err != nil {
+		return nil, err
+	}
+	x := new(Index)
+	for _, replica := range replicas {
+		x.addReplica(replica)
+	}
+	return x, nil
+}
+
+// listReplicas returns where the replicas may be.
+func listReplicas(keyPath string, payer protocol.Address) ([]Replica, error) {
 	keyPath, err := storage.ResolvePath(keyPath)
 	if err != nil {
 		return nil, err
 	}
-	x, path := new(Index), keyPath+".payments"
-	x.addReplica(path, Replica{Directory: filepath.Join(path, payer.String()), paymentDirectory: path, baseDirectory: filepath.Dir(keyPath)})
+	path := keyPath + ".payments"
+	replicas := []Replica{{rootDirectory: path, Directory: filepath.Join(path, payer.String()), paymentDirectory: path, baseDirectory: filepath.Dir(keyPath)}}
 	if directory, err := os.UserConfigDir(); err == nil {
 		path = filepath.Join(directory, "salvora")
-		x.addReplica(path, Replica{Directory: GetPayerDirectory(directory, payer), paymentDirectory: filepath.Join(path, "payments")})
+		replicas = append(replicas, Replica{rootDirectory: path, Directory: GetPayerDirectory(directory, payer), paymentDirectory: filepath.Join(path, "payments")})
 	}
 	// Unlike /tmp, /var/tmp survives a reboot.
 	for _, directory := range slices.Compact([]string{cmp.Or(os.Getenv("TMPDIR"), "/var/tmp"), os.TempDir()}) {
 		path = filepath.Join(directory, fmt.Sprintf("salvora-payments-%d", os.Getuid()))
 		// Other users must be unable to replace a record.
 		if info, err := os.Lstat(path); err != nil || info.IsDir() && info.Mode().Perm()&0o022 == 0 && isOwnedByUser(info) {
-			x.addReplica(path, Replica{Directory: filepath.Join(path, payer.String()), paymentDirectory: path, isTemporary: true})
+			replicas = append(replicas, Replica{rootDirectory: path, Directory: filepath.Join(path, payer.String()), paymentDirectory: path, isTemporary: true})
 		}
 	}
-	return x, nil
+	return replicas, nil
 }
 
 func isOwnedByUser(info fs.FileInfo) bool {
@@ -73,8 +87,8 @@ func isOwnedByUser(info fs.FileInfo) bool {
 
 // addReplica omits a replica whose rootDirectory cannot exist for this user. It keeps one that exists but is
 // unreadable, so that reading the index fails.
-func (x *Index) addReplica(rootDirectory string, replica Replica) {
-	info, err := os.Stat(rootDirectory)
+func (x *Index) addReplica(replica Replica) {
+	info, err := os.Stat(replica.rootDirectory)
 	if err == nil && !info.IsDir() || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ENAMETOOLONG) {
 		return
 	}

@@ -28,21 +28,27 @@ func (s *Store) findLegacyDefaultRecord() (string, error) {
 	if len(s.request.Networks) == 1 { // The networks of v0.1.0 can only be predecessors.
 		return "", nil
 	}
-	for _, directory := range slices.Compact([]string{os.TempDir(), "/tmp"}) {
-		names, _ := fs.Glob(os.DirFS(directory), legacyRecordPattern) // The pattern is valid.
-		for _, name := range names {
-			path := filepath.Join(directory, name)
-			if !isUserFile(path) || isUserFile(path+reportedSuffix) { // Any user can create files here.
-				continue
-			}
-			if match, err := s.matchRecord(path); err != nil && s.mayBeInDamagedRecord(path) {
-				return "", fmt.Errorf("%w\nIt may hold an interrupted payment of v0.1.0. If \"salvora ledger history\" shows that this one is unpaid, delete that file or pass --new", err)
-			} else if match != "" {
-				return match, nil
-			}
+	for _, path := range listLegacyDefaultRecords() {
+		if match, err := s.matchRecord(path); err != nil && s.mayBeInDamagedRecord(path) {
+			return "", fmt.Errorf("%w\nIt may hold an interrupted payment of v0.1.0. If \"salvora ledger history\" shows that this one is unpaid, delete that file or pass --new", err)
+		} else if match != "" {
+			return match, nil
 		}
 	}
 	return "", nil
+}
+
+// listLegacyDefaultRecords returns the user's default records of v0.1.0 whose outcomes no command has reported.
+func listLegacyDefaultRecords() (paths []string) {
+	for _, directory := range slices.Compact([]string{os.TempDir(), "/tmp"}) {
+		names, _ := fs.Glob(os.DirFS(directory), legacyRecordPattern) // The pattern is valid.
+		for _, name := range names {
+			if path := filepath.Join(directory, name); isUserFile(path) && !isUserFile(path+reportedSuffix) { // Any user can create files here.
+				paths = append(paths, path)
+			}
+		}
+	}
+	return paths
 }
 
 // mayBeInDamagedRecord is false if the file at path is no record, or still shows that its transfer is another one.
