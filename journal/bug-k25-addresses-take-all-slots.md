@@ -1,12 +1,25 @@
-# K25: many addresses take all slots of one node (open)
+# K25: many addresses take all slots of one node (partly open)
 
 **Found:** known from the journal.
 
-**Symptom.** About 38 addresses occupy all bulk reads of a node, and 136 all its streams. Other clients get `busy` there.
+**Symptom.** About 38 addresses occupied all bulk reads of a node, and 136 all its streams. Other clients got `busy` there.
 
-**Cause.** `api.clientSlots` gives each client half of what is free, and then one slot of a fixed reserve. It never ends a call.
+**Cause.** `api.clientSlots` gave each client half of what was free, and then one slot of a fixed reserve. It never ended a call,
+so the first addresses kept 32, 16 and 8 slots while later ones had none.
 
-**State.** There was no time for an attempt. `bounded.EvictingQuota` would raise the numbers only to those of the slots, 64 and
-256. Beyond that, a fix must end the oldest call for a new client, without making honest streams end each other in turn.
+**Fix.** A client without a slot evicts the newest call of the client with the most, and starts when that call has ended. No client
+loses its only call, so honest streams do not end each other in turn.
 
-**Test.** `TestManyAddressesCannotTakeAllSlots` is expected to fail.
+**Cost.** On a node whose slots are all taken, a client with several calls loses one as if its connection had failed.
+
+**What remains.** 96 addresses with one call each still take all bulk reads, and 384 all streams. A node knows only addresses, so
+every rule gives n of them n shares. The options that remain were rejected on paper:
+
+| Option | Why not |
+|---|---|
+| End the oldest call for a new client | The same addresses then end every honest call within milliseconds |
+| The same, after a minimum age | An honest client wins a freed slot once in n attempts, and honest streams end each other |
+| Admit every first call | 4,096 connections with a bulk response of 1 MiB each hold 4 GiB |
+| Queue the callers | A stream never ends, and a slow bulk read takes 40 s. Another node answers sooner |
+
+**Tests.** `TestFewerAddressesThanSlotsCannotTakeAllSlots`. `TestManyAddressesCannotTakeAllSlots` is expected to fail.

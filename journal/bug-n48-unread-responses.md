@@ -13,7 +13,8 @@ which flow control cannot block, only gets the deadline.
 
 **Cost.** HTTP/2 responses have no `Content-Length`, and one more frame.
 
-**Tests.** `TestUnreadShortResponseEndsAfterTheTimeout`, `TestUnreadRefusalsOfOneClientAreBounded`. `blocked-response-memory.py`
+**Tests.** `TestUnreadShortResponseEndsAfterTheTimeout`, `TestUnreadRefusalsOfOneClientAreBounded`,
+`TestUnreadHTTP1ResponseEndsAfterTheTimeout`, `TestServerEndsUnreadRefusalsOfTheRateLimit`. `blocked-response-memory.py`
 ends with 60 goroutines after 20,000 calls, as its control does.
 
 The gateway also serves its dashboard without holding the store open: see `bug-n55-gateway-streams.md`.

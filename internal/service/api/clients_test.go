@@ -2,7 +2,9 @@ package api
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,23 +18,23 @@ import (
 
 func TestOneClientCannotTakeAllSlots(t *testing.T) {
 	slots := newClientSlots(4)
-	release := slots.acquireSlot("192.0.2.1:1")
-	require.NotNil(t, slots.acquireSlot("192.0.2.1:2"))
-	require.Nil(t, slots.acquireSlot("192.0.2.1:3"))
-	slots.acquireSlot("192.0.2.2:1")()
+	release := slots.acquireSlot("192.0.2.1:1", nil)
+	require.NotNil(t, slots.acquireSlot("192.0.2.1:2", nil))
+	require.Nil(t, slots.acquireSlot("192.0.2.1:3", nil))
+	slots.acquireSlot("192.0.2.2:1", nil)()
 	release()
-	require.NotNil(t, slots.acquireSlot("192.0.2.1:3"))
+	require.NotNil(t, slots.acquireSlot("192.0.2.1:3", nil))
 }
 
 func TestAFewClientsCannotTakeAllSlots(t *testing.T) {
 	slots := newClientSlots(maxBulkReads)
 	for index := range 20 * maxBulkReads {
-		slots.acquireSlot(fmt.Sprintf("192.0.2.%d:1", index/maxBulkReads))
+		slots.acquireSlot(fmt.Sprintf("192.0.2.%d:1", index/maxBulkReads), nil)
 	}
 	for range maxBulkReads {
-		release := slots.acquireSlot("198.51.100.1:1")
+		release := slots.acquireSlot("198.51.100.1:1", nil)
 		require.NotNil(t, release)
-		require.Nil(t, slots.acquireSlot("198.51.100.1:2"))
+		require.Nil(t, slots.acquireSlot("198.51.100.1:2", nil))
 		release()
 	}
 }
@@ -54,12 +56,62 @@ func TestInvalidTransfersSuspendOnlyTheirClient(t *testing.T) {
 	})
 }
 
-func TestManyAddressesCannotTakeAllSlots(t *testing.T) {
-	for slotCount, addressCount := range map[int]int{maxBulkReads: 40, maxStreams: 140} {
-		slots := newClientSlots(slotCount)
-		for index := range addressCount * slotCount {
-			slots.acquireSlot(fmt.Sprintf("192.0.2.%d:1", index/slotCount))
+// callBesideOtherClients lets each of addressCount clients hold as many calls of blockCall as it can, and returns
+// the response to one call of a further client, and the number of the other calls that have ended for it.
+func callBesideOtherClients(t *testing.T, slotCount, addressCount int, blockCall http.HandlerFunc) (statusCode, endedCount int) {
+	synctest.Test(t, func(t *testing.T) {
+		var activeCount atomic.Int64
+		limited := limitConcurrency(limitWriteTime(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if activeCount.Add(1) > int64(slotCount*3/2) {
+				t.Error("the calls exceed the slots")
+			}
+			defer activeCount.Add(-1)
+			if request.URL.Path == "/block" {
+				blockCall(writer, request)
+			}
+		})), "calls", slotCount)
+		client := startPipeServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			request.RemoteAddr = request.URL.RawQuery
+			limited.ServeHTTP(writer, request)
+		}), 1)
+		sendCall := func(path string, index int) int {
+			response, err := client.Post(fmt.Sprintf("http://localhost/%s?192.0.%d.%d:1", path, index/256, index%256), "application/json", nil)
+			require.NoError(t, err)
+			t.Cleanup(func() { _ = response.Body.Close() })
+			return response.StatusCode
 		}
-		knownbug.Expect(t, "K25", func(t testing.TB) { require.NotNil(t, slots.acquireSlot("198.51.100.1:1")) })
+		for index := 0; index < addressCount; {
+			if sendCall("block", index) != http.StatusOK {
+				index++
+			}
+		}
+		startTime, startCount := time.Now(), activeCount.Load()
+		statusCode = sendCall("return", addressCount)
+		synctest.Wait()
+		endedCount = int(startCount - activeCount.Load())
+		require.Zero(t, time.Since(startTime))
+	})
+	return statusCode, endedCount
+}
+
+func awaitCancellation(writer http.ResponseWriter, request *http.Request) {
+	_ = http.NewResponseController(writer).Flush()
+	<-request.Context().Done()
+}
+
+func TestFewerAddressesThanSlotsCannotTakeAllSlots(t *testing.T) {
+	writeUnread := func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(make([]byte, 1<<16)) }
+	for _, blockCall := range []http.HandlerFunc{awaitCancellation, writeUnread} {
+		for slotCount, addressCount := range map[int]int{maxBulkReads: 95, maxStreams: 383} {
+			statusCode, endedCount := callBesideOtherClients(t, slotCount, addressCount, blockCall)
+			require.Equal(t, http.StatusOK, statusCode)
+			require.Equal(t, 1, endedCount)
+		}
 	}
+}
+
+func TestManyAddressesCannotTakeAllSlots(t *testing.T) {
+	statusCode, endedCount := callBesideOtherClients(t, maxBulkReads, 96, awaitCancellation)
+	knownbug.Expect(t, "K25", func(t testing.TB) { require.Equal(t, http.StatusOK, statusCode) })
+	require.Zero(t, endedCount, "a client has lost its only call")
 }

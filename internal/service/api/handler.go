@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/time/rate"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/service/archive"
@@ -65,13 +64,13 @@ type service struct {
 	refusals       *refusalLimiter
 	getGenesisJSON func() ([]byte, error)
 
-	membershipLimiter *rate.Limiter
+	membershipLimiter *membershipLimiter
 }
 
 // NewHandler returns the handler of all public endpoints.
 func NewHandler(config Config) http.Handler {
 	s := &service{Config: config, refusals: newRefusalLimiter(), network: config.Genesis.NetworkID(), getGenesisJSON: sync.OnceValues(config.Genesis.Marshal)}
-	s.membershipLimiter = rate.NewLimiter(maxMembershipRate, maxMembershipRate)
+	s.membershipLimiter = newMembershipLimiter()
 	_, handler := salvorav1connect.NewLedgerServiceHandler(s, newHandlerOptions())
 	mux := newLedgerMux(handler)
 	AddArchiveRoute(mux, len(config.Genesis.Shards), s.fetchSegment)
@@ -111,13 +110,9 @@ func newLedgerMux(handler http.Handler) *http.ServeMux {
 func limitConcurrency(next http.Handler, class string, limit int) http.Handler {
 	slots := newClientSlots(limit)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		release := slots.acquireSlot(request.RemoteAddr)
-		if release == nil {
+		if !slots.runInSlot(writer, request, func(request *http.Request) { next.ServeHTTP(writer, request) }) {
 			WriteBusy(writer, request, fmt.Errorf("the client has used up its share of the limit of %d concurrent %s", limit, class))
-			return
 		}
-		defer release()
-		next.ServeHTTP(writer, request)
 	})
 }
 

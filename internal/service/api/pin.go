@@ -36,6 +36,6 @@ func (s *service) PinState(ctx context.Context, request *salvorav1.PinStateReque
 		return nil, newInvalidArgument(err)
 	}
 	return callLoop(ctx, s.QueryLoop, func(done func(*salvorav1.PinStateResponse, error)) {
-		done(new(salvorav1.PinStateResponse), s.Query.PinState(held))
+		done(new(salvorav1.PinStateResponse), s.Query.PinState(getCaller(ctx), held))
 	})
 }

@@ -12,17 +12,17 @@ const maxWriteBytes = 256 << 10
 // LimitUnreadResponses bounds the duration and the number of the responses of next that wait for their client outside
 // a class of calls, such as refusals. Beyond the client's share, it resets the stream instead.
 func LimitUnreadResponses(next http.Handler) http.Handler {
-	return limitResponses(next, newClientSlots(maxCalls).acquireSlot)
+	return limitResponses(next, newClientSlots(maxCalls))
 }
 
 // limitWriteTime aborts the call of a client that stops reading. The call must already hold a slot.
 func limitWriteTime(next http.Handler) http.Handler {
-	return limitResponses(next, func(string) func() { return func() {} })
+	return limitResponses(next, nil)
 }
 
-// limitResponses gives each write of next a deadline. It flushes the rest of an HTTP/2 response itself, within a slot,
-// because the server would wait for flow control without a bound on the number of streams.
-func limitResponses(next http.Handler, acquireSlot func(remoteAddress string) (release func())) http.Handler {
+// limitResponses gives each write of next a deadline. It flushes the rest of an HTTP/2 response itself, within one of
+// slots unless that is nil, because the server would wait for flow control without a bound on the number of streams.
+func limitResponses(next http.Handler, slots *clientSlots) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		limited := &deadlineWriter{ResponseWriter: writer, ctx: request.Context(), controller: http.NewResponseController(writer)}
 		next.ServeHTTP(limited, request)
@@ -33,12 +33,11 @@ func limitResponses(next http.Handler, acquireSlot func(remoteAddress string) (r
 		if !limited.hasUnflushedData {
 			return
 		}
-		release := acquireSlot(request.RemoteAddr)
-		if release == nil {
+		if slots == nil {
+			limited.Flush()
+		} else if !slots.runInSlot(writer, request, func(*http.Request) { limited.Flush() }) {
 			panic(http.ErrAbortHandler)
 		}
-		defer release()
-		limited.Flush()
 	})
 }
 

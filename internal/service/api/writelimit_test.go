@@ -2,7 +2,9 @@ package api
 
 import (
 	"errors"
+	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -52,14 +54,42 @@ func TestUnreadRefusalsOfOneClientAreBounded(t *testing.T) {
 	})
 }
 
+func TestUnreadHTTP1ResponseEndsAfterTheTimeout(t *testing.T) {
+	for name, serveCall := range map[string]http.HandlerFunc{"refusal": refuseCall, "no body": func(http.ResponseWriter, *http.Request) {}} {
+		synctest.Test(t, func(t *testing.T) {
+			listener, server := make(pipeListener), &http.Server{Handler: LimitUnreadResponses(serveCall), ReadTimeout: time.Hour}
+			go func() { _ = server.Serve(listener) }()
+			defer func() { require.NoError(t, server.Close()) }()
+			local, remote := net.Pipe()
+			listener <- remote
+			_, err := io.WriteString(local, "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n")
+			require.NoError(t, err)
+			time.Sleep(IOTimeout + time.Second)
+			_, err = local.Read(make([]byte, 1))
+			require.ErrorIs(t, err, io.EOF, name)
+		})
+	}
+}
+
 func TestOversizedRequestWithoutContentLengthIsInvalid(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		_, handler := salvorav1connect.NewLedgerServiceHandler(new(service), newHandlerOptions())
-		body := io.NopCloser(strings.NewReader(strings.Repeat(" ", maxRequestBytes+1)))
-		response, err := startPipeServer(t, newLedgerMux(handler), 0).Post(balanceURL, "application/json", body)
-		require.NoError(t, err)
-		text, err := io.ReadAll(response.Body)
-		require.NoError(t, errors.Join(err, response.Body.Close()))
-		require.Contains(t, string(text), "invalid_argument")
-	})
+	for _, test := range []struct {
+		procedure, contentType string
+		maxBytes               int
+	}{
+		{salvorav1connect.LedgerServiceGetBalanceProcedure, "application/json", maxRequestBytes},
+		{salvorav1connect.LedgerServiceGetStateChunkProcedure, "application/proto", maxRequestBytes},
+		{salvorav1connect.LedgerServiceSubmitBatchProcedure, "application/connect+json", maxRequestBytes},
+		{salvorav1connect.LedgerServicePinStateProcedure, "application/json", maxStreamMessageBytes},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			_, handler := salvorav1connect.NewLedgerServiceHandler(new(service), newHandlerOptions())
+			body := io.NopCloser(strings.NewReader(strings.Repeat(" ", test.maxBytes+1)))
+			response, err := startPipeServer(t, newLedgerMux(handler), 0).Post("http://localhost"+test.procedure, test.contentType, body)
+			require.NoError(t, err)
+			text, err := io.ReadAll(response.Body)
+			require.NoError(t, errors.Join(err, response.Body.Close()))
+			require.Contains(t, string(text), "invalid_argument", test.procedure)
+			require.Contains(t, string(text), fmt.Sprintf("exceeds the limit of %d bytes", test.maxBytes), test.procedure)
+		})
+	}
 }

@@ -34,10 +34,9 @@ func (s *Service) FindState(header *protocol.ShardHeader, done func(*HeldState, 
 }
 
 // PinState lets GetStateChunk read held. The caller must have verified that it is final (S4).
-func (s *Service) PinState(held *HeldState) error {
-	leases, header, now := &s.server.leases, held.state.Header(), s.config.Loop.Elapsed()
-	if leases.renewLease(header.Shard, header.Height, now) == nil && !leases.addLease(held.state, now) {
-		return fmt.Errorf("%w: %d other states are being downloaded", ErrBusy, maxLeases)
+func (s *Service) PinState(caller Caller, held *HeldState) error {
+	if !s.server.leases.acquireLease(held.state, leaseOwner{peer: s.config.Self, client: caller.ID}, s.config.Loop.Elapsed()) {
+		return fmt.Errorf("%w: a node pins at most %d states, and %d for one client", ErrBusy, maxLeases, maxOwnerLeases)
 	}
 	return nil
 }

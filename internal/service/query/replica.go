@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/core/ledger"
-	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -17,8 +16,8 @@ const (
 	extensionBlocks   = 64
 	// Below minCostlyReplayEntries, a shard has so little load that old states cost almost nothing.
 	minCostlyReplayEntries = 1 << 13
-	// maxLeases bounds the older states that downloads keep in memory.
-	maxLeases = 2
+	// maxLeases bounds the older states that downloads keep in memory, and maxOwnerLeases those of one client.
+	maxLeases, maxOwnerLeases = 3, 2
 	// A lease ends after leaseIdleTimeout without use, and at the latest after maxLeaseDuration. After
 	// leaseEvictionDelay without use, another download may replace it.
 	leaseEvictionDelay = 3 * time.Second
@@ -60,33 +59,81 @@ func (r *replica) findState(height protocol.Height) *ledger.State {
 // lease keeps a state for a download. It outlives the node's move to another committee.
 type lease struct {
 	state              *ledger.State
+	owner              leaseOwner
 	startTime, useTime time.Duration
 }
 
-// leaseTable holds the leases, least recently used first.
+// leaseOwner is a client of this node, or a client of peer if isRouted is set.
+type leaseOwner struct {
+	isRouted bool
+	peer     protocol.ValidatorID
+	client   ClientID
+}
+
+// leaseTable holds the leases, oldest first.
 type leaseTable struct {
 	leases []lease
 }
 
 // renewLease returns the leased state of shard at height, or nil.
 func (t *leaseTable) renewLease(shard protocol.ShardID, height protocol.Height, now time.Duration) *ledger.State {
-	for index, held := range t.leases {
-		if header := held.state.Header(); header.Shard == shard && header.Height == height {
-			held.useTime = now
-			t.leases = append(slices.Delete(t.leases, index, index+1), held)
-			return held.state
+	held := t.findLease(shard, height)
+	if held == nil {
+		return nil
+	}
+	held.useTime = now
+	return held.state
+}
+
+func (t *leaseTable) findLease(shard protocol.ShardID, height protocol.Height) *lease {
+	for index := range t.leases {
+		if header := t.leases[index].state.Header(); header.Shard == shard && header.Height == height {
+			return &t.leases[index]
 		}
 	}
 	return nil
 }
 
-// addLease leases state. It reports false if all leases are in use.
-func (t *leaseTable) addLease(state *ledger.State, now time.Duration) bool {
-	hasCapacity := len(t.leases) < maxLeases || now-t.leases[0].useTime >= leaseEvictionDelay
-	if hasCapacity {
-		t.leases = bounded.Append(t.leases, lease{state: state, startTime: now, useTime: now}, maxLeases)
+// countLeases returns the leases of owner. If isMerged is set, all routed clients count as one.
+func (t *leaseTable) countLeases(owner leaseOwner, isMerged bool) (count int) {
+	for _, held := range t.leases {
+		if held.owner == owner || isMerged && held.owner.isRouted && owner.isRouted {
+			count++
+		}
 	}
-	return hasCapacity
+	return count
+}
+
+// isDisplaceable reports whether owner has no lease, and the owner of held has another. Against a direct client, all
+// routed ones count as one, because one address has another ClientID at each peer.
+func (t *leaseTable) isDisplaceable(held *lease, owner leaseOwner) bool {
+	return t.countLeases(owner, false) == 0 && t.countLeases(held.owner, !owner.isRouted) > 1
+}
+
+// acquireLease leases state for owner, or renews its lease. It reports false if no lease is free, idle or displaceable.
+func (t *leaseTable) acquireLease(state *ledger.State, owner leaseOwner, now time.Duration) bool {
+	if held := t.findLease(state.Header().Shard, state.Header().Height); held != nil {
+		if held.useTime = now; t.isDisplaceable(held, owner) {
+			held.owner = owner // Otherwise the surplus of its first user would let a third client end it.
+		}
+		return true
+	}
+	if hasShare := t.countLeases(owner, false) >= maxOwnerLeases; hasShare || len(t.leases) == maxLeases {
+		index := slices.IndexFunc(t.leases, func(held lease) bool {
+			return now-held.useTime >= leaseEvictionDelay && (!hasShare || held.owner == owner)
+		})
+		for newest := len(t.leases) - 1; index < 0 && newest >= 0; newest-- {
+			if t.isDisplaceable(&t.leases[newest], owner) {
+				index = newest
+			}
+		}
+		if index < 0 {
+			return false
+		}
+		t.leases = slices.Delete(t.leases, index, index+1)
+	}
+	t.leases = append(t.leases, lease{state: state, owner: owner, startTime: now, useTime: now})
+	return true
 }
 
 func (t *leaseTable) expireLeases(now time.Duration) {

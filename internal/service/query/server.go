@@ -236,9 +236,10 @@ func (s *server) serveBulkRead(t *task, done func()) {
 func (s *server) leaseState(t *task) *ledger.State {
 	state := s.renewLease(&t.Request)
 	if r := s.replicas[t.Shard]; state == nil && r != nil {
-		if state = r.findState(t.Height); state != nil {
-			s.leases.addLease(state, s.Loop.Elapsed())
-		}
+		state = r.findState(t.Height)
+	}
+	if state != nil {
+		s.leases.acquireLease(state, leaseOwner{t.peer != s.Self, t.peer, t.Client}, s.Loop.Elapsed())
 	}
 	return state
 }

@@ -1,0 +1,64 @@
+package query_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/lab/knownbug"
+	"github.com/salvora/salvora/internal/service/query"
+	"github.com/salvora/salvora/internal/service/query/querytest"
+	"github.com/salvora/salvora/protocol"
+)
+
+// download reads one state of shard 0 through node.
+type download struct {
+	node   *querytest.Node
+	client query.ClientID
+	height protocol.Height
+}
+
+// readBesideDownloads starts one download through each of hostileNodes, all for one client, and then one of another
+// client through node. All keep reading. It returns the last error of the other client, once its state is only leased.
+func readBesideDownloads(t *testing.T, f *querytest.Fixture, node *querytest.Node, hostileNodes ...*querytest.Node) (err error) {
+	for _, member := range f.GetMembers(0)[1:] {
+		member.IsUnsynced = true // Only f.Member serves.
+	}
+	f.RunRounds(1)
+	var downloads []download
+	for index := range 20 {
+		height := f.Chain.State.GetHead(0).Height
+		if index < len(hostileNodes) {
+			downloads = append(downloads, download{hostileNodes[index], 1, height})
+		} else if index == len(hostileNodes) {
+			downloads = append(downloads, download{node, 2, height})
+		}
+		for _, d := range downloads {
+			_, err = querytest.AwaitResult(f, func(done func([]byte, error)) {
+				d.node.Service.GetStateChunk(query.Caller{ID: d.client}, 0, d.height, 0, done)
+			})
+			if d.height == height {
+				require.NoError(t, err)
+			}
+		}
+		f.RunRounds(2)
+	}
+	return err
+}
+
+func TestOneClientCannotTakeAllLeases(t *testing.T) {
+	querytest.RunOnBothNodes(t, func(t *testing.T, f *querytest.Fixture, node *querytest.Node) {
+		require.NoError(t, readBesideDownloads(t, f, node, f.Member, f.Member, f.Member, f.NonMember))
+	})
+}
+
+func TestRoutedRequestsCannotTakeTheLeaseOfADirectClient(t *testing.T) {
+	f := querytest.NewFixture(t, querytest.Options{})
+	require.NoError(t, readBesideDownloads(t, f, f.Member, append(f.GetMembers(1), f.Member)...))
+}
+
+func TestClientOfManyNodesCannotTakeTheLeaseOfARoutedClient(t *testing.T) {
+	f := querytest.NewFixture(t, querytest.Options{})
+	err := readBesideDownloads(t, f, f.NonMember, f.GetMembers(1)[1:]...)
+	knownbug.Expect(t, "K25", func(t testing.TB) { require.NoError(t, err) })
+}
