@@ -45,7 +45,7 @@ func TestRestoredFounderSyncsFromAValidatorThatJoined(t *testing.T) {
 	config.PeerListenAddress = getAddress(1)
 	require.NoError(t, config.WriteFile(created.Config))
 	clitest.RunCommand(t, "key", "development", "--index", "0", "--out", payerPath)
-	clitest.RunCommand(t, "pay", "--dir", n.Directory, "--key", payerPath, "--to", created.Identity, "--amount", (testBond + testFee).String())
+	clitest.RunCommand(t, "pay", "--genesis", getGenesisPath(n.Directory), "--key", payerPath, "--to", created.Identity, "--amount", (testBond + testFee).String())
 	epoch := clitest.RunJSONCommand[operator.Status](t, "validator", "join", "--config", created.Config).Epoch
 	startProcess(t, "validator", "--config", created.Config)
 	n.waitForEpoch(joinerURL, epoch)

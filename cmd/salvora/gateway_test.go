@@ -218,7 +218,7 @@ func TestHistoryAndWatchPrintReferenceAsText(t *testing.T) {
 	rejection, err := f.ledger.Pay(f.ctx, key, payee, protocol.MaxAmount/2)
 	require.ErrorIs(t, err, client.ErrRejected)
 	addFlags := func(arguments ...string) []string {
-		return append(arguments, "--dir", f.directory, "--gateway", "http://"+f.address)
+		return append(arguments, "--genesis", getGenesisPath(f.directory), "--gateway", "http://"+f.address)
 	}
 	after := "--after=" + rejection.Tokens[0].String()
 

@@ -28,7 +28,7 @@ func (f *gatewayFixture) sumHistory(address protocol.Address) (totals historyTot
 		Cursor         string
 	}
 	for cursor := "now"; cursor != ""; {
-		current := clitest.RunJSONCommand[page](f.t, "history", "--dir", f.directory, "--gateway", "http://"+f.address, "--limit", "2", "--cursor", cursor, address.String())
+		current := clitest.RunJSONCommand[page](f.t, "history", "--genesis", getGenesisPath(f.directory), "--gateway", "http://"+f.address, "--limit", "2", "--cursor", cursor, address.String())
 		for _, event := range current.Events {
 			totals.received, totals.sent = totals.received+event.Received, totals.sent+event.Sent
 			totals.fees, totals.accountPrices = totals.fees+event.Fee, totals.accountPrices+event.AccountPrice

@@ -94,7 +94,7 @@ func TestS13OutboundOnlyValidatorJoinsEarnsAndExitsUnderLoad(t *testing.T) {
 	}
 	payerPath, historyPath := filepath.Join(directory, "payer.json"), filepath.Join(directory, "history.jsonl")
 	clitest.RunCommand(t, "key", "development", "--index", "0", "--out", payerPath)
-	clitest.RunCommand(t, "pay", "--dir", n.Directory, "--key", payerPath, "--to", created.Identity, "--amount", (testBond + testFee).String())
+	clitest.RunCommand(t, "pay", "--genesis", getGenesisPath(n.Directory), "--key", payerPath, "--to", created.Identity, "--amount", (testBond + testFee).String())
 
 	load := startProcess(t, "bench", "--dir", n.Directory, "--workload", "uniform", "--rate", "100", "--duration", "65s", "--history", historyPath)
 	var history *os.File

@@ -57,7 +57,7 @@ func testKilledPayouts(t *testing.T, c *cluster.Cluster) {
 		text := strings.NewReplacer(replacements...).Replace("to,amount,reference\n" + strings.Join(rows, ""))
 		require.NoError(t, os.WriteFile(name, []byte(text), 0o600))
 	}
-	arguments := []string{"pay", "--dir", c.Directory, "--key", "payer.json", "--file", "payouts.csv"}
+	arguments := []string{"pay", "--genesis", getGenesisPath(c.Directory), "--key", "payer.json", "--file", "payouts.csv"}
 	require.NoError(t, os.WriteFile("payouts.csv", []byte("to,amount,reference\n"+rows[0]+"Total,5\n"), 0o600))
 	clitest.RequireFailure(t, "payouts.csv: line 3: column to", arguments...)
 	require.NoDirExists(t, "payer.json.payouts")
@@ -93,7 +93,7 @@ func testAmbiguousPayouts(t *testing.T, c *cluster.Cluster) {
 	}
 	path, text := filepath.Join(directory, "salaries.csv"), "to,amount\n"+payee+",100\n"
 	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
-	arguments := []string{"pay", "--dir", c.Directory, "--key", filepath.Join(directory, "payer.json"), "--file", path, "--outcomes", path + ".outcomes"}
+	arguments := []string{"pay", "--genesis", getGenesisPath(c.Directory), "--key", filepath.Join(directory, "payer.json"), "--file", path, "--outcomes", path + ".outcomes"}
 	clitest.RunCommand(t, append(arguments, "--record", "2027-03")...)
 	t.Chdir(t.TempDir())
 	clitest.RequireFailure(t, "pass --new", append(arguments, "--record", "2027-03")...)
@@ -131,7 +131,7 @@ func testOfflineProof(t *testing.T, c *cluster.Cluster) {
 	payee, arguments := preparePayment(t, c)
 	arguments = slices.Clip(append(arguments, "--reference", reference, "--proof", "proof.json"))
 	// In epoch 0, a proof from the checkpoint would also verify from the genesis.
-	node := []string{"--dir", c.Directory, "--url", c.Validators[0].APIURL}
+	node := []string{"--genesis", getGenesisPath(c.Directory), "--url", c.Validators[0].APIURL}
 	clitest.RunCommand(t, append([]string{"assignment", "--epoch", "1"}, node...)...)
 	require.NoError(t, os.WriteFile("checkpoint.json", clitest.RunCommand(t, append([]string{"checkpoint"}, node...)...), 0o600))
 	clitest.RunCommand(t, arguments...)
@@ -139,18 +139,18 @@ func testOfflineProof(t *testing.T, c *cluster.Cluster) {
 	clitest.RunCommand(t, append(arguments, "--proof", "short.json", "--checkpoint", "checkpoint.json")...)
 	clitest.RunCommand(t, "cluster", "down", "--dir", c.Directory)
 
-	verification := []string{"verify", "proof.json", "--dir", c.Directory, "--to", payee, "--amount", "250", "--reference", reference}
+	verification := []string{"verify", "proof.json", "--genesis", getGenesisPath(c.Directory), "--to", payee, "--amount", "250", "--reference", reference}
 	require.Contains(t, string(clitest.RunCommand(t, verification...)), `Reference: "order 7\x1b[2J"`+"\nPaid 250 to "+payee)
 	for _, name := range []string{"proof.json", "short.json"} {
 		require.Equal(t, "committed", clitest.RunJSONCommand[paymentResult](t, "verify", name, "--checkpoint", "checkpoint.json").Status)
 	}
-	clitest.RequireFailure(t, "epoch", "verify", "short.json", "--dir", c.Directory)
-	clitest.RequireFailure(t, "payment_proof_version is 0", "verify", "checkpoint.json", "--dir", c.Directory)
+	clitest.RequireFailure(t, "epoch", "verify", "short.json", "--genesis", getGenesisPath(c.Directory))
+	clitest.RequireFailure(t, "payment_proof_version is 0", "verify", "checkpoint.json", "--genesis", getGenesisPath(c.Directory))
 	for expectedError, override := range map[string][]string{
 		"received 250, expected 251": {"--amount", "251"},
 		"received 0, expected 250":   {"--to", protocol.Address{2}.String()},
 		`expected ""`:                {"--reference", ""},
-		"wrong network":              {"--dir", createCluster(t, 1).Directory},
+		"wrong network":              {"--genesis", getGenesisPath(createCluster(t, 1).Directory)},
 	} {
 		clitest.RequireFailure(t, expectedError, append(verification, override...)...)
 	}

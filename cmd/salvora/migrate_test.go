@@ -59,7 +59,7 @@ func (f fixture) migrateToFreePorts(t *testing.T) *cluster.Cluster {
 
 func auditBalances(t *testing.T, directory string) string {
 	path := filepath.Join(t.TempDir(), "balances.csv")
-	clitest.RunCommand(t, "audit", "--dir", directory, "--balances", path)
+	clitest.RunCommand(t, "audit", "--genesis", getGenesisPath(directory), "--balances", path)
 	balances, err := os.ReadFile(path)
 	require.NoError(t, err)
 	return string(balances)
@@ -70,10 +70,10 @@ func TestMigratedClusterContinuesAndMovesToAnotherGenesis(t *testing.T) {
 	f := fixture(legacytest.Extract(t, "load"))
 	c := f.migrateToFreePorts(t)
 	clitest.RunCommand(t, "bench", "--dir", c.Directory, "--workload", "uniform", "--rate", "100", "--duration", "5s", "--seed", "1")
-	pay := []string{"pay", "--dir", c.Directory, "--key", f.getPath("payer.json"), "--to", getFixturePayee(), "--amount", "3", "--record", f.getPath("new-payment.json")}
+	pay := []string{"pay", "--genesis", getGenesisPath(c.Directory), "--key", f.getPath("payer.json"), "--to", getFixturePayee(), "--amount", "3", "--record", f.getPath("new-payment.json")}
 	clitest.RunCommand(t, append(pay, "--proof", f.getPath("new-proof.json"))...)
 	expected := auditBalances(t, c.Directory)
-	clitest.RequireFailure(t, "is from before a migration", "checkpoint", "--dir", c.Directory, "--checkpoint", f.getPath("checkpoint.json"))
+	clitest.RequireFailure(t, "is from before a migration", "checkpoint", "--genesis", getGenesisPath(c.Directory), "--checkpoint", f.getPath("checkpoint.json"))
 	require.Equal(t, false, clitest.RunJSONCommand[map[string]any](t, "migrate", "--dir", c.Directory)["migrated"])
 	arguments := []string{"migrate", "--dir", c.Directory, "--committees", "1", "--fee", "0"}
 	clitest.RequireFailure(t, "stop the network first", arguments...)
@@ -176,7 +176,7 @@ func TestProofAndHistoryOfFormat1StayReadable(t *testing.T) {
 	verify := []string{"verify", f.getPath("proof.json"), "--to", getFixturePayee(), "--amount", "7", "--reference", "invoice-1"}
 	clitest.RunCommand(t, append(verify, "--genesis", f.getPath("cluster/genesis.json"))...)
 	clitest.RunCommand(t, append(verify, "--checkpoint", f.getPath("checkpoint.json"))...)
-	clitest.RequireFailure(t, "wrong network", append(verify, "--dir", createCluster(t, 1).Directory)...)
+	clitest.RequireFailure(t, "wrong network", append(verify, "--genesis", getGenesisPath(createCluster(t, 1).Directory))...)
 	clitest.RunCommand(t, "migrate", "--dir", f.getPath("cluster"))
 	clitest.RunCommand(t, append(verify, "--dir", f.getPath("cluster"))...)
 

@@ -53,12 +53,15 @@ func preparePayment(t *testing.T, c *cluster.Cluster) (payee string, arguments [
 	t.Setenv("XDG_CONFIG_HOME", "")
 	clitest.RunCommand(t, "key", "development", "--index", "0", "--out", "payer.json")
 	payee = strings.TrimSpace(string(clitest.RunCommand(t, "key", "generate", "--out", "payee.json")))
-	return payee, []string{"pay", "--dir", c.Directory, "--key", "payer.json", "--to", payee, "--amount", "250"}
+	return payee, []string{"pay", "--genesis", getGenesisPath(c.Directory), "--key", "payer.json", "--to", payee, "--amount", "250"}
 }
+
+// getGenesisPath returns the value of --genesis for the cluster in directory. Users of a real network have no --dir.
+func getGenesisPath(directory string) string { return filepath.Join(directory, "genesis.json") }
 
 func requireBalance(t *testing.T, c *cluster.Cluster, address, expected string) {
 	t.Helper()
-	require.Equal(t, expected+"\n", string(clitest.RunCommand(t, "balance", "--dir", c.Directory, address)))
+	require.Equal(t, expected+"\n", string(clitest.RunCommand(t, "balance", "--genesis", getGenesisPath(c.Directory), address)))
 }
 
 func TestPayments(t *testing.T) {
@@ -130,7 +133,7 @@ func testRetryPaysOnce(t *testing.T, c *cluster.Cluster) {
 			require.NoError(t, os.WriteFile("payment.json", []byte(unresolvedRecord), 0o600))
 		}
 	}
-	require.EqualError(t, clitest.NewCommand(t, append(arguments, "--dir", "missing")...).Run(), "exit status 3")
+	require.EqualError(t, clitest.NewCommand(t, append(arguments, "--genesis", "missing")...).Run(), "exit status 3")
 	for _, badArguments := range [][]string{{"--unknown"}, {"--timeout", "soon"}, {"--resume"}, {"positional"}} {
 		require.EqualError(t, clitest.NewCommand(t, slices.Concat(arguments[:1], badArguments, arguments[1:])...).Run(), "exit status 3", badArguments)
 	}
@@ -152,7 +155,7 @@ func testConcurrentProofs(t *testing.T, c *cluster.Cluster) {
 		}
 	}
 	require.Len(t, provenAmounts, 1)
-	clitest.RunCommand(t, "verify", "proof.json", "--dir", c.Directory, "--to", payee, "--amount", provenAmounts[0])
+	clitest.RunCommand(t, "verify", "proof.json", "--genesis", getGenesisPath(c.Directory), "--to", payee, "--amount", provenAmounts[0])
 }
 
 func testBadPayArguments(t *testing.T, c *cluster.Cluster) {

@@ -27,7 +27,7 @@ func testInterruptedPayments(t *testing.T, f fixture) {
 	t.Setenv("HOME", t.TempDir())
 	t.Setenv("XDG_CONFIG_HOME", "")
 	t.Setenv("TMPDIR", t.TempDir())
-	pay := []string{"pay", "--dir", c.Directory, "--key", f.getPath("payer.json")}
+	pay := []string{"pay", "--genesis", getGenesisPath(c.Directory), "--key", f.getPath("payer.json")}
 
 	// A default record of v0.1.0 differs from a named one only in its path.
 	defaultPath := filepath.Join(os.TempDir(), "salvora-payment-"+strings.Repeat("ab", len(protocol.TransferID{}))+".json")

@@ -24,13 +24,13 @@ func TestRiskMatchesExactTails(t *testing.T) {
 func TestAssignmentAndReputationAreDerivedFromTheRootChain(t *testing.T) {
 	c := startCluster(t)
 	for _, epoch := range []string{"0", "1", "2"} { // Each call waits for the next epoch.
-		assignment := clitest.RunJSONCommand[map[string]any](t, "assignment", "--dir", c.Directory, "--url", c.Validators[0].APIURL, "--epoch", epoch, "--verify")
+		assignment := clitest.RunJSONCommand[map[string]any](t, "assignment", "--genesis", getGenesisPath(c.Directory), "--url", c.Validators[0].APIURL, "--epoch", epoch, "--verify")
 		require.Equal(t, true, assignment["verified"])
 		require.Len(t, assignment["committees"], 2)
 	}
-	byIndex := clitest.RunCommand(t, "reputation", "3", "--dir", c.Directory, "--epoch", "2")
+	byIndex := clitest.RunCommand(t, "reputation", "3", "--genesis", getGenesisPath(c.Directory), "--epoch", "2")
 	require.Regexp(t, `votes +\d+ on [1-9]\d* sample blocks`, string(byIndex))
-	require.Equal(t, byIndex, clitest.RunCommand(t, "reputation", c.Genesis.Validators[3].Identity.String(), "--dir", c.Directory, "--epoch", "2"))
-	clitest.RequireFailure(t, "expected an index below 8", "reputation", "8", "--dir", c.Directory)
-	clitest.RequireFailure(t, "epoch 1000 has not begun", "assignment", "--dir", c.Directory, "--epoch", "1000")
+	require.Equal(t, byIndex, clitest.RunCommand(t, "reputation", c.Genesis.Validators[3].Identity.String(), "--genesis", getGenesisPath(c.Directory), "--epoch", "2"))
+	clitest.RequireFailure(t, "expected an index below 8", "reputation", "8", "--genesis", getGenesisPath(c.Directory))
+	clitest.RequireFailure(t, "epoch 1000 has not begun", "assignment", "--genesis", getGenesisPath(c.Directory), "--epoch", "1000")
 }
