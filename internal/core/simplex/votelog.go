@@ -53,8 +53,10 @@ type VoteLog struct {
 	recoveredEpoch protocol.Epoch
 	// highestKey is that of any record, and syncedKey that of a durable one.
 	highestKey, syncedKey uint64
-	onFailure             func(error)
-	hasFailed             bool
+	// voteKey bounds the keys of the logged votes.
+	voteKey   uint64
+	onFailure func(error)
+	hasFailed bool
 }
 
 // OpenVoteLog opens the log in fs. onFailure receives the first storage error; nothing is signed afterwards.
@@ -71,13 +73,18 @@ func OpenVoteLog(fs storage.FS, onFailure func(error)) (*VoteLog, error) {
 	if err != nil {
 		return nil, fmt.Errorf("scan root vote log: %w", err)
 	}
-	l.recoveredEpoch, l.syncedKey = protocol.Epoch(l.highestKey>>logViewBits), l.highestKey
+	l.recoveredEpoch, l.syncedKey, l.voteKey = protocol.Epoch(l.highestKey>>logViewBits), l.highestKey, l.highestKey
 	return l, nil
 }
 
 // GetSyncedPosition returns the highest position of a durable record.
 func (l *VoteLog) GetSyncedPosition() Position {
 	return Position{protocol.Epoch(l.syncedKey >> logViewBits), protocol.View(l.syncedKey & (1<<logViewBits - 1))}
+}
+
+// LacksVote reports whether position follows every logged vote.
+func (l *VoteLog) LacksVote(position Position) bool {
+	return getLogKey(position.Epoch, position.View) > l.voteKey
 }
 
 func getLogKey(epoch protocol.Epoch, view protocol.View) uint64 {
@@ -105,6 +112,9 @@ func (l *VoteLog) replayEpoch(epoch protocol.Epoch, visit func(*logRecord)) {
 func (l *VoteLog) appendRecord(epoch protocol.Epoch, view protocol.View, record *logRecord) {
 	key := getLogKey(epoch, view)
 	l.highestKey = max(l.highestKey, key)
+	if record.Vote != nil {
+		l.voteKey = max(l.voteKey, key)
+	}
 	if record.Block != nil {
 		record.BlockDelta = l.blocks.Encode(key, codec.Encode(record.Block))
 	}

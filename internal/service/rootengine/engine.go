@@ -49,6 +49,11 @@ type Application interface {
 	IsIdle(block *protocol.RootBlock) bool
 	// HasDuplicate reports whether another process may be running with this validator's keys.
 	HasDuplicate() bool
+	// ConfirmHead asks the validators for blocks after the highest notarized one. onResult receives false if one
+	// exists. A later call replaces onResult.
+	ConfirmHead(onResult func(isConfirmed bool))
+	// ReportMissingVote reports that a certificate holds a vote of this validator that its log lacks.
+	ReportMissingVote()
 }
 
 // EpochConfig describes one consensus instance, and this validator's part in it.

@@ -24,6 +24,7 @@ func (i *instance) acceptsMessage(from protocol.ValidatorID, kind host.Kind) boo
 func (i *instance) importCertificates(certificates []*simplex.Certificate) error {
 	hasNew, err := i.chain.ImportCertificates(certificates)
 	if hasNew {
+		i.checkHighestSigners()
 		i.postAdvance()
 	}
 	return err

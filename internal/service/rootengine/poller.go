@@ -84,7 +84,8 @@ func (p *poller) sendPoll(members ...protocol.ValidatorID) {
 }
 
 // handleVote sends the result that vote completes. A blocked collector keeps the poll open until a quorum is
-// blocked too, so that fast faulty members cannot prevent that result.
+// blocked too, so that fast faulty members cannot prevent that result. It lets members resume from their logs, so it
+// first needs the confirmation of the head.
 func (p *poller) handleVote(from protocol.ValidatorID, vote *simplex.PollVote) {
 	open, quorum := p.open, p.chain.GetQuorum()
 	if open == nil || vote.Subject != open.subject {
@@ -95,17 +96,34 @@ func (p *poller) handleVote(from protocol.ValidatorID, vote *simplex.PollVote) {
 		return
 	}
 	votes, isCertified := collector.Certify(quorum)
-	if !isCertified {
-		return
+	switch {
+	case !isCertified:
+	case !vote.IsBlocked:
+		p.sendResult(false, votes)
+	default:
+		p.application.ConfirmHead(func(isConfirmed bool) {
+			if p.open != open || p.isStopped() {
+				return
+			}
+			if isConfirmed {
+				p.sendResult(true, votes)
+			} else {
+				p.open = nil // The next poll carries the later certificates.
+			}
+		})
 	}
+}
+
+func (p *poller) sendResult(isBlocked bool, votes *protocol.Certificate) {
+	open := p.open
 	for index, nonce := range open.tree.CopyLeaves() {
 		requester := open.requesters[index]
-		p.loop.Send(&simplex.PollResult{Subject: open.subject, IsBlocked: vote.IsBlocked, Votes: *votes, Path: open.tree.Prove(index)}, requester)
+		p.loop.Send(&simplex.PollResult{Subject: open.subject, IsBlocked: isBlocked, Votes: *votes, Path: open.tree.Prove(index)}, requester)
 		if p.nonces[requester] == nonce {
 			delete(p.nonces, requester)
 		}
 	}
-	if vote.IsBlocked || !p.pacemaker.isBlocked() {
+	if isBlocked || !p.pacemaker.isBlocked() {
 		p.open = nil
 		p.updatePoll()
 	}

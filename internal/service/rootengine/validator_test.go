@@ -192,6 +192,10 @@ func (v *testValidator) IsIdle(*protocol.RootBlock) bool { return v.cluster.isId
 
 func (*testValidator) HasDuplicate() bool { return false }
 
+func (*testValidator) ConfirmHead(onResult func(bool)) { onResult(true) }
+
+func (*testValidator) ReportMissingVote() {}
+
 // ReportLag copies the peer's height after one round trip, if both directions are open.
 func (v *testValidator) ReportLag(peer protocol.ValidatorID) {
 	c, request := v.cluster, hosttest.Packet{From: v.id, To: peer, Kind: host.KindBaseRoot}

@@ -39,3 +39,28 @@ func (e *Engine) SendCertificates(peer protocol.ValidatorID) {
 		e.instance.sendHighestCertificates(peer)
 	}
 }
+
+// CheckSigners calls Application.ReportMissingVote if proof, which committee has verified, shows a rollback of the vote log.
+// The block of proof must follow the head.
+func (e *Engine) CheckSigners(committee *protocol.Committee, proof *protocol.RootProof) {
+	if !e.IsCaughtUp() {
+		e.instance.checkSigners(committee, simplex.Position{Epoch: proof.Header.Epoch, View: proof.Header.View}, proof.Certificate.Signers)
+	}
+}
+
+func (i *instance) checkHighestSigners() {
+	if i.recovery.isCaughtUp() {
+		return
+	}
+	for _, certificate := range i.chain.GetHighest() {
+		i.checkSigners(i.chain.Committee, simplex.Position{Epoch: i.chain.Epoch, View: certificate.View}, certificate.Votes.Signers)
+	}
+}
+
+// checkSigners relies on S5: a vote is in the log before it is sent.
+func (i *instance) checkSigners(committee *protocol.Committee, position simplex.Position, signers protocol.Bitmap) {
+	if seat, isMember := committee.FindSeat(i.self); isMember && !i.core.HasLostVotes && signers.Has(seat) && i.core.Log.LacksVote(position) {
+		i.recovery.resetRestart()
+		i.application.ReportMissingVote()
+	}
+}

@@ -18,6 +18,8 @@ const idleDelay = 10 * time.Second
 // application implements rootengine.Application on the root state machine.
 type application struct {
 	*duplicateDetector
+	headChecker
+	voteLoss *voteLossTracker
 	loop     host.Host
 	store    *store
 	pool     *pool
@@ -89,6 +91,9 @@ func (a *application) IsIdle(block *protocol.RootBlock) bool {
 
 // ReportLag implements rootengine.Application.
 func (a *application) ReportLag(peer protocol.ValidatorID) { a.follower.observeLagHint(peer) }
+
+// ReportMissingVote implements rootengine.Application.
+func (a *application) ReportMissingVote() { a.voteLoss.beginLoss() }
 
 // ReportConflict implements rootengine.Application.
 func (a *application) ReportConflict(signer protocol.ValidatorID, epoch protocol.Epoch, first, second *simplex.SignedStatement) {

@@ -1,6 +1,7 @@
 package rootnode
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/internal/schedule"
 	"github.com/salvora/salvora/protocol"
@@ -54,11 +56,30 @@ type testValidator struct {
 	isRestored  bool // The validator has no permission for a first start.
 	lockID      uint64
 	directoryID uint64
+	fileIDs     map[string]uint64 // Of the files in keyFS.
 	// lags holds, for each update, the time since any validator first announced that height.
 	lags []time.Duration
 	// interceptResponse, if set, replaces the sending of each SyncResponse and BlockShare.
 	interceptResponse func(send func())
 }
+
+// identifyingFS gives each created file a random ID, as a creation time does.
+type identifyingFS struct {
+	*storagetest.MemoryFS
+	ids map[string]uint64
+}
+
+func (f identifyingFS) Create(name string) (storage.File, error) {
+	f.ids[name] = rand.Uint64()
+	return f.MemoryFS.Create(name)
+}
+
+func (f identifyingFS) Rename(oldName, newName string) error {
+	f.ids[newName] = f.ids[oldName]
+	return f.MemoryFS.Rename(oldName, newName)
+}
+
+func (f identifyingFS) GetFileID(name string) uint64 { return f.ids[name] }
 
 type interceptingHost struct {
 	host.Host
@@ -83,7 +104,7 @@ func startCluster(t *testing.T, seed uint64) *cluster {
 	}
 	c.head = schedule.NewGenesisState(c.Genesis)
 	for id := range protocol.ValidatorID(testValidatorCount) {
-		c.validators = append(c.validators, &testValidator{id: id, fs: storagetest.NewMemoryFS(), keyFS: storagetest.NewMemoryFS()})
+		c.validators = append(c.validators, &testValidator{id: id, fs: storagetest.NewMemoryFS(), keyFS: storagetest.NewMemoryFS(), fileIDs: map[string]uint64{}})
 	}
 	c.startValidators(c.validators...)
 	c.waitUntilSynced(10 * time.Second)
@@ -97,7 +118,7 @@ func (c *cluster) startValidators(validators ...*testValidator) {
 		shards := &shardDriver{cluster: c, validator: v, loop: loop, proposed: map[protocol.BlockReference]bool{}}
 		var err error
 		v.node, err = New(Config{
-			Loop: loop, FS: v.fs, KeyFS: v.keyFS, Genesis: schedule.NewGenesisState(c.Genesis),
+			Loop: loop, FS: v.fs, KeyFS: identifyingFS{v.keyFS, v.fileIDs}, Genesis: schedule.NewGenesisState(c.Genesis),
 			Signer:                c.NewSigner(v.id),
 			IsFirstStartPermitted: !v.isRestored,
 			LockID:                v.lockID,

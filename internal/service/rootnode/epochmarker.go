@@ -19,7 +19,28 @@ type epochMarker struct {
 	fs       storage.FS
 	name     string
 	readErr  error // At the start of this process.
+	isCopy   bool  // At the start of this process.
 	isSaving bool
+}
+
+// IdentifyingFS is a Config.KeyFS that can tell a file from its copy.
+type IdentifyingFS interface {
+	storage.FS
+	// GetFileID returns a value that survives a rename, and differs for each created file.
+	GetFileID(name string) uint64
+}
+
+// markerFile names the file into which it was written. Each write creates a new file, so restored content names
+// another one, even if it overwrites the current file in place.
+type markerFile struct {
+	epochRecord
+	FileID uint64
+}
+
+// Code implements codec.Value.
+func (f *markerFile) Code(c *codec.Codec) {
+	f.epochRecord.Code(c)
+	codec.Uint(c, &f.FileID)
 }
 
 // epochRecord starts with the epoch, which package migrate reads in every format.
@@ -36,9 +57,9 @@ func (r *epochRecord) Code(c *codec.Codec) {
 
 func loadEpochMarker(config *Config) *epochMarker {
 	m := &epochMarker{loop: config.Loop, fs: config.KeyFS, name: fmt.Sprintf("%x-%d.epoch", config.Genesis.Network[:8], config.Signer.ID())}
-	var record epochRecord
+	var record markerFile
 	if m.readErr = readRecordFile(m.fs, m.name, &record); m.readErr == nil {
-		m.epochRecord = record
+		m.epochRecord, m.isCopy = record.epochRecord, record.FileID != m.getFileID(m.name)
 	} else if !errors.Is(m.readErr, fs.ErrNotExist) {
 		m.loop.Logger().Warn("cannot read the epoch marker", "error", m.readErr)
 	}
@@ -59,8 +80,18 @@ func (m *epochMarker) saveRecord(record epochRecord) {
 }
 
 func (m *epochMarker) writeRecord(record epochRecord) error {
-	if err := writeRecordFile(m.fs, m.name, &record); err != nil {
+	encodeFile := func(int) []byte {
+		return codec.Encode(diskRecord{&markerFile{record, m.getFileID(m.name + storage.TemporarySuffix)}})
+	}
+	if err := storage.WriteChunkFile(m.fs, m.name, 1, encodeFile); err != nil {
 		return fmt.Errorf("write the epoch marker (set epoch_marker_directory if key_file is in a read-only directory): %w", err)
 	}
 	return nil
+}
+
+func (m *epochMarker) getFileID(name string) uint64 {
+	if filesystem, hasIDs := m.fs.(IdentifyingFS); hasIDs {
+		return filesystem.GetFileID(name)
+	}
+	return 0
 }

@@ -19,7 +19,9 @@ type importer struct {
 	// commitBlock returns false after Host.Fail.
 	commitBlock      func(finalState) bool
 	commitCheckpoint func(finalState)
-	isStarted        bool
+	// checkSigners receives each verified proof above the head.
+	checkSigners func(*protocol.Committee, *protocol.RootProof)
+	isStarted    bool
 }
 
 func (i *importer) handleResponse(from protocol.ValidatorID, response *SyncResponse) error {
@@ -58,6 +60,9 @@ func (i *importer) importTransition(transition *protocol.EpochTransition) (canCo
 	if err := transition.Verify(i.bls, i.store.head.state.Network, log.getNextCommittee()); err != nil {
 		return false, fmt.Errorf("transition of epoch %d: %w", log.getCount(), err)
 	}
+	if transition.Proof.Header.Height > i.store.head.state.Height {
+		i.checkSigners(log.getNextCommittee(), &transition.Proof)
+	}
 	return checkDisk(i.loop, log.appendTransition(transition)), nil
 }
 
@@ -74,6 +79,7 @@ func (i *importer) importCheckpoint(checkpoint *Checkpoint) error {
 		if err := verifyProofs(i.bls, head, []*FinalBlock{checkpoint.Block}); err != nil {
 			return err
 		}
+		i.checkSigners(head.Assignment.Root, checkpoint.Block.Proof)
 		return i.installCheckpoint(checkpoint)
 	}
 	transition, err := i.store.transitions.readTransition(header.Epoch)
@@ -109,6 +115,7 @@ func (i *importer) importBlocks(blocks []*FinalBlock) error {
 			return err
 		}
 		for _, block := range children {
+			i.checkSigners(head.Assignment.Root, block.Proof)
 			if next, err := i.store.head.applyBlock(block); err != nil || !i.commitBlock(next) {
 				return err
 			}

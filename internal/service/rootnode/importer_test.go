@@ -37,6 +37,7 @@ func TestS4OnlyProvedDataIsImported(t *testing.T) {
 	} {
 		commitCount := 0
 		i := &importer{bls: open.BLS, store: openTestStore(t, storagetest.NewMemoryFS(), open), commitCheckpoint: func(finalState) { commitCount++ }}
+		i.checkSigners = func(*protocol.Committee, *protocol.RootProof) {}
 		i.commitBlock = func(finalState) bool {
 			commitCount++
 			return false

@@ -95,12 +95,16 @@ func New(config Config) (*Node, error) {
 	}
 	n.headPoller = &headPoller{voteLossTracker: n.voteLoss, self: self, application: n.application, isFirstStartPermitted: config.IsFirstStartPermitted}
 	host.Handle(loop, n.headPoller.handleQuery)
-	host.Handle(loop, n.headPoller.handleReport)
+	n.application.voteLoss, n.application.poller = n.voteLoss, n.headPoller
+	host.Handle(loop, func(from protocol.ValidatorID, report *headReport) error {
+		n.application.headChecker.handleReport(from, report)
+		return n.headPoller.handleReport(from, report)
+	})
 	n.submitter = &submitter{loop: loop, self: self, getUpcomingLeaders: n.engine.GetUpcomingLeaders, state: state, cancelTimer: func() {}}
 	n.stalls = &stallReporter{loop: loop, store: store, engine: n.engine, headPoller: n.headPoller, onWait: config.OnWait}
 	n.importer = &importer{
 		loop: loop, bls: bls, store: store, follower: n.follower,
-		commitBlock: n.commitBlock, commitCheckpoint: n.commitCheckpoint,
+		commitBlock: n.commitBlock, commitCheckpoint: n.commitCheckpoint, checkSigners: n.engine.CheckSigners,
 	}
 	assembler := newAssembler(n.importer)
 	host.Handle(loop, assembler.handleResponse)

@@ -37,8 +37,7 @@ func openVoteLossTracker(config *Config, store *store, engine *rootengine.Engine
 	readErr := readRecordFile(store.fs, continuityFile, &t.continuityRecord)
 	stored, cause := t.continuityRecord, t.findLossCause(config, readErr)
 	if t.continuityRecord = (continuityRecord{cause == "", config.DirectoryID}); !t.IsComplete {
-		t.loop.Logger().Warn("root votes may be lost, so this validator abstains until its peers confirm the head",
-			"cause", cause, "epoch", store.head.state.Epoch, "required_epoch", t.marker.Final.Epoch)
+		t.logLoss(cause)
 	}
 	engine.SetVoteLoss(!t.IsComplete)
 	// The loss is durable before a new marker replaces the evidence of it.
@@ -48,6 +47,19 @@ func openVoteLossTracker(config *Config, store *store, engine *rootengine.Engine
 		}
 	}
 	return t, t.marker.writeRecord(t.marker.epochRecord)
+}
+
+func (t *voteLossTracker) logLoss(cause string) {
+	t.loop.Logger().Warn("root votes may be lost, so this validator abstains until its peers confirm the head",
+		"cause", cause, "epoch", t.store.head.state.Epoch, "required_epoch", t.marker.Final.Epoch)
+}
+
+// beginLoss records a loss that only a peer's certificate has shown.
+func (t *voteLossTracker) beginLoss() {
+	t.logLoss("a certificate holds a vote that data_directory lacks")
+	t.IsComplete = false
+	t.engine.SetVoteLoss(true)
+	checkDisk(t.loop, writeRecordFile(t.store.fs, continuityFile, &t.continuityRecord))
 }
 
 // findLossCause returns "" if nothing indicates a loss. readErr is that of the stored continuityRecord.
@@ -63,6 +75,8 @@ func (t *voteLossTracker) findLossCause(config *Config, readErr error) string {
 		return "data_directory is a copy"
 	case t.marker.readErr != nil:
 		return "the epoch marker is missing or damaged"
+	case t.marker.isCopy:
+		return "the epoch marker is a copy"
 	case t.store.head.state.Epoch < t.marker.Final.Epoch, t.marker.Voted.Epoch >= t.store.head.state.Epoch && voted.IsBefore(t.marker.Voted):
 		return "data_directory is older than the epoch marker"
 	}

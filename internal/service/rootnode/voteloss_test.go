@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/lab/knownbug"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/protocol"
 )
@@ -44,6 +45,7 @@ func TestS6RestoredQuorumDoesNotContinueAnOutdatedPeer(t *testing.T) {
 		"old data":                 func(v, backup *testValidator) { v.fs = backup.fs },
 		"old data, no marker":      func(v, backup *testValidator) { v.fs, v.keyFS = backup.fs, storagetest.NewMemoryFS() },
 		"copy of data and marker":  func(v, backup *testValidator) { v.fs, v.keyFS, v.directoryID = backup.fs, backup.keyFS, 1 },
+		"data and marker in place": func(v, backup *testValidator) { v.fs, v.keyFS = backup.fs, backup.keyFS },
 		"old data, damaged marker": func(v, backup *testValidator) { v.fs = backup.fs; v.keyFS.FlipBit(v.keyFS.ListFiles()[0], 200) },
 	} {
 		for _, lag := range []time.Duration{3 * time.Second, 2 * testEpochDuration} {
@@ -116,12 +118,85 @@ func TestS6PowerLossIsNoLossOfVotes(t *testing.T) {
 	}
 }
 
+// takeSnapshots returns a function that stops validators, and reverts their disks with all metadata.
+func takeSnapshots(validators []*testValidator) (revert func()) {
+	var snapshots []testValidator
+	for _, v := range validators {
+		snapshots = append(snapshots, testValidator{fs: v.fs.Clone(), keyFS: v.keyFS.Clone(), fileIDs: maps.Clone(v.fileIDs)})
+	}
+	return func() {
+		for index, v := range validators {
+			v.process.Crash()
+			v.fs, v.keyFS, v.fileIDs = snapshots[index].fs, snapshots[index].keyFS, snapshots[index].fileIDs
+		}
+	}
+}
+
+func TestS6RevertedQuorumContinuesTheChainOfOneReachableValidator(t *testing.T) {
+	t.Parallel()
+	for _, lag := range []time.Duration{2 * time.Second, 3 * testEpochDuration} {
+		for _, isMember := range []bool{false, true} {
+			for _, mode := range []string{"running", "restarted", "distant"} {
+				t.Run(fmt.Sprintf("lag %s, member %t, %s", lag, isMember, mode), func(t *testing.T) {
+					t.Parallel()
+					c := startCluster(t, 1)
+					c.runEpochs(1)
+					survivor := c.findValidator(isMember)
+					reverted := c.listOthers(survivor)
+					revert := takeSnapshots(reverted)
+					c.world.RunFor(lag)
+					c.waitUntil("the survivor has the head", time.Second, func() bool { return survivor.last.State.Height == c.head.Height })
+					revert()
+					c.world.RunFor(5 * time.Second)
+					switch mode {
+					case "restarted":
+						c.startValidators(survivor)
+					case "distant":
+						c.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+							if packet.From == survivor.id || packet.To == survivor.id {
+								return hosttest.Link{Delay: 200 * time.Millisecond}
+							}
+							return hosttest.DefaultLink()
+						})
+					}
+					c.startValidators(reverted...)
+					c.waitUntilSynced(30 * time.Second)
+				})
+			}
+		}
+	}
+}
+
+// The outdated validator has only some of the lost blocks, but their certificates show that the logs are old.
+func TestS6OwnVoteInACertificateRevealsASnapshot(t *testing.T) {
+	t.Parallel()
+	for _, lag := range []time.Duration{2 * time.Second, 3 * testEpochDuration} {
+		c := startCluster(t, 1)
+		c.runEpochs(1)
+		outdated, survivor := c.findValidator(true), c.findValidator(false)
+		reverted := c.listOthers(outdated, survivor)
+		revert := takeSnapshots(reverted)
+		c.world.RunFor(lag)
+		outdated.process.Crash()
+		c.world.RunFor(3 * time.Second)
+		c.stopAtHead(survivor)
+		revert()
+		for range 2 { // A restart must not forget the loss.
+			c.startValidators(c.listOthers(survivor)...)
+			c.requireHalt(reverted)
+		}
+		c.startValidators(survivor)
+		c.waitUntilSynced(30 * time.Second)
+	}
+}
+
+// No validator has a later block, so this run equals one with a power loss at the time of the snapshots.
 func TestS6SnapshotsOfAQuorumKeepFinalBlocks(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	var snapshots []*testValidator
 	for _, v := range c.validators {
-		snapshots = append(snapshots, &testValidator{id: v.id, fs: v.fs.Clone(), keyFS: v.keyFS.Clone()})
+		snapshots = append(snapshots, &testValidator{id: v.id, fs: v.fs.Clone(), keyFS: v.keyFS.Clone(), fileIDs: maps.Clone(v.fileIDs)})
 	}
 	head, updates := c.head, maps.Clone(c.updates)
 	c.world.RunFor(3 * time.Second)
