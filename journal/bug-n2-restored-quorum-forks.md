@@ -37,8 +37,12 @@ A copied data directory counts as a loss. Root members write the marker once a s
 `TestS6RestoredQuorumDoesNotContinueAnOutdatedPeer`, `TestS6ResumePermitAppliesOnlyToItsHeightAndValidators`,
 `TestS6PowerLossIsNoLossOfVotes`, and the simulator's `TestS6WipedAndRolledBackQuorumsStartNoSecondChain`.
 
-`TestS6OneMemberCannotResumeTheFirstEpochWithRestoredKeys` required a halt although every validator ran and the one member had the
-true head. That case must now resume, so the test's member is now outdated, and the holder of the head absent.
+The first version of this fix weakened two tests, and both are as strict as before again.
+
+- `TestS6OneMemberCannotResumeTheFirstEpochWithRestoredKeys` requires a halt in epoch 0 although every founder runs. It had been given
+  an absent validator. A validator without its marker now needs `validator resume` in that epoch, and the test has its case back. The
+  other case is `TestS6OutdatedMemberCannotResumeTheFirstEpochWithRestoredKeys`.
+- The simulator counted a wiped validator as faulty until its loss had ended, and so injected fewer overlapping wipes. That rule is undone.
 
 ## Runs on real processes
 

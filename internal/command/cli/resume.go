@@ -14,10 +14,11 @@ func newResumeCommand() *cobra.Command {
 	var height uint64
 	var excluded []uint
 	command := &cobra.Command{
-		Use:   "resume --config FILE --root-height HEIGHT --without INDEX,...",
+		Use:   "resume --config FILE --root-height HEIGHT [--without INDEX,...]",
 		Short: "Let a restored validator resume a halted network without the reports of lost validators",
 		Long: `A root member that has lost its votes resumes a halted network once every validator has confirmed its head.
 This command replaces the reports of the validators in --without, at --root-height only. The log names both.
+In epoch 0, a validator that has lost its .epoch file too needs this command even if all have confirmed.
 If one of those validators holds a later block, the payments in that block are reversed.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -42,6 +43,6 @@ If one of those validators holds a later block, the payments in that block are r
 	command.Flags().StringVar(&configPath, "config", "", "TOML configuration `file`")
 	command.Flags().Uint64Var(&height, "root-height", 0, "root `height` of the network's last final block")
 	command.Flags().UintSliceVar(&excluded, "without", nil, "`indices` of the validators that hold no later block")
-	RequireFlags(command, "config", "root-height", "without")
+	RequireFlags(command, "config", "root-height")
 	return command
 }

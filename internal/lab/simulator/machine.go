@@ -42,8 +42,6 @@ type machine struct {
 	stopCount, pauseCount int
 	// The machine counts as faulty until every shard has a final block of recoveryEpoch.
 	recoveryEpoch protocol.Epoch
-	// damagedProcess is the last process before a loss of data.
-	damagedProcess *process
 }
 
 // process is one run of a production validator.
@@ -69,8 +67,7 @@ func (m *machine) isHonest() bool { return m.signer != nil }
 
 // isFaulty reports whether the machine is Byzantine, or lost data that a later committee has not yet replaced.
 func (m *machine) isFaulty() bool {
-	hasLostVotes := m.recoveryEpoch > 0 && (m.process == m.damagedProcess || m.process.Validator == nil || m.process.Root.HasLostVotes())
-	return !m.isHonest() || hasLostVotes || slices.ContainsFunc(m.simulation.chain.GetLatest().Shards, func(record *rootchain.ShardRecord) bool {
+	return !m.isHonest() || slices.ContainsFunc(m.simulation.chain.GetLatest().Shards, func(record *rootchain.ShardRecord) bool {
 		return record.Head.Epoch < m.recoveryEpoch
 	})
 }

@@ -15,12 +15,14 @@ import (
 // the data is empty or old (S6). The file may itself be from a backup, so it is only a lower bound.
 type epochMarker struct {
 	epochRecord
-	loop     host.Host
-	fs       storage.FS
-	name     string
-	readErr  error // At the start of this process.
-	isCopy   bool  // At the start of this process.
-	isSaving bool
+	loop    host.Host
+	fs      storage.FS
+	name    string
+	readErr error // At the start of this process.
+	isCopy  bool  // At the start of this process.
+	// isRecreated is true if a start other than the network's first has ever found no marker.
+	isRecreated bool
+	isSaving    bool
 }
 
 // IdentifyingFS is a Config.KeyFS that can tell a file from its copy.
@@ -34,13 +36,15 @@ type IdentifyingFS interface {
 // another one, even if it overwrites the current file in place.
 type markerFile struct {
 	epochRecord
-	FileID uint64
+	FileID      uint64
+	IsRecreated bool
 }
 
 // Code implements codec.Value.
 func (f *markerFile) Code(c *codec.Codec) {
 	f.epochRecord.Code(c)
 	codec.Uint(c, &f.FileID)
+	c.Bool(&f.IsRecreated)
 }
 
 // epochRecord starts with the epoch, which package migrate reads in every format.
@@ -63,6 +67,7 @@ func loadEpochMarker(config *Config) *epochMarker {
 	} else if !errors.Is(m.readErr, fs.ErrNotExist) {
 		m.loop.Logger().Warn("cannot read the epoch marker", "error", m.readErr)
 	}
+	m.isRecreated = record.IsRecreated || m.readErr != nil && !config.IsFirstStartPermitted
 	return m
 }
 
@@ -81,7 +86,7 @@ func (m *epochMarker) saveRecord(record epochRecord) {
 
 func (m *epochMarker) writeRecord(record epochRecord) error {
 	encodeFile := func(int) []byte {
-		return codec.Encode(diskRecord{&markerFile{record, m.getFileID(m.name + storage.TemporarySuffix)}})
+		return codec.Encode(diskRecord{&markerFile{record, m.getFileID(m.name + storage.TemporarySuffix), m.isRecreated}})
 	}
 	if err := storage.WriteChunkFile(m.fs, m.name, 1, encodeFile); err != nil {
 		return fmt.Errorf("write the epoch marker (set epoch_marker_directory if key_file is in a read-only directory): %w", err)

@@ -80,8 +80,33 @@ func TestS6EmptyDisksResumeAHaltedFirstEpochWithASurvivor(t *testing.T) {
 	}
 }
 
-// A faulty member that has kept its data of epoch 0 looks exactly like the outdated one.
+// A faulty member that has kept its data of epoch 0 looks exactly like this survivor.
 func TestS6OneMemberCannotResumeTheFirstEpochWithRestoredKeys(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	survivor := c.findValidator(true)
+	restored := slices.DeleteFunc(slices.Clone(c.validators), func(v *testValidator) bool { return v == survivor })
+	for _, v := range restored {
+		v.fs, v.keyFS, v.isRestored = storagetest.NewMemoryFS(), storagetest.NewMemoryFS(), true
+	}
+	for range 2 { // A restart finds the markers that the first start has written.
+		c.startValidators(restored...)
+		c.world.RunFor(30 * time.Second)
+		for _, v := range restored {
+			require.Zero(t, v.last.SyncedHeight)
+		}
+	}
+
+	for _, v := range restored {
+		if c.head.Assignment.Root.HasMember(v.id) {
+			require.Contains(t, v.wait, "salvora validator resume")
+		}
+		require.NoError(t, WriteResumePermit(v.fs, &ResumePermit{Height: c.head.Height}))
+	}
+	c.waitUntilSynced(30 * time.Second)
+}
+
+func TestS6OutdatedMemberCannotResumeTheFirstEpochWithRestoredKeys(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	outdated, survivor := c.findValidator(true), c.findValidator(false)

@@ -84,6 +84,13 @@ func (p *headPoller) lacksChain() bool {
 	return p.store.head.state.Height == 0 && !p.isFirstStartPermitted
 }
 
+// needsPermit is true in epoch 0 if the marker was lost too. Any founder can keep the
+// data of that epoch, whose registry omits every validator that has joined.
+func (p *headPoller) needsPermit() bool {
+	state := p.store.head.state
+	return state.Epoch == 0 && p.marker.isRecreated && !p.isFirstStartPermitted && p.permit.Height != state.Height
+}
+
 // canPoll is false once this member's position has changed, which outdates all reports.
 func (p *headPoller) canPoll() bool {
 	return p.needsReports() && !p.application.HasDuplicate() && p.position == p.engine.GetNotarizedPosition()
@@ -145,7 +152,7 @@ func (p *headPoller) listPending() (pending []protocol.ValidatorID) {
 
 func (p *headPoller) checkReports() {
 	switch {
-	case !p.canPoll() || p.lacksChain() || p.position != p.getKnownPosition() || len(p.listPending()) > 0:
+	case !p.canPoll() || p.lacksChain() || p.needsPermit() || p.position != p.getKnownPosition() || len(p.listPending()) > 0:
 	case p.roundCount < headPollRounds:
 		p.startRound()
 	default:
@@ -164,6 +171,9 @@ func (p *headPoller) describeWait() string {
 		return `a peer of a running network, because data_directory is empty; if the network has never run, each founder must run "salvora validator first-start"`
 	case p.nonce == 0 || !p.canPoll():
 		return ""
+	case p.needsPermit():
+		return fmt.Sprintf(`a peer with a later epoch, because root height %d is in epoch 0 and the epoch marker is lost; `+
+			`if the network never went further, run "salvora validator resume"`, p.store.head.state.Height)
 	}
 	var silent, ahead []protocol.ValidatorID
 	for _, id := range p.listPending() {
