@@ -1,8 +1,18 @@
-# K12: a leader queues more than 16,384 payments (open)
+# K12: A leader queued more than 16,384 payments
 
-Known from the scenario `slow-hot-committee`, in which a leader queued 25,632 payments.
+Known from the scenario `slow-hot-committee`, in which a leader queued 25,632 payments, and 37,634 on one machine.
 
-The queue admits a backlog of 8 delay targets at the estimated rate (`backlogFactor`), capped only at 131,072 payments. No fix
-was attempted: a lower cap changes the behavior under bursts, and needs the load scenarios to be run again.
+**Cause.** The queue's only limits were multiples of the estimated capacity, and a quota of 131,072. That estimate grows throughout
+a stall by design, and starts from scores that a committee which has just become slow no longer deserves.
 
-`TestQueueHoldsAtMostTwoFullBlocks` is expected to fail.
+**Fix.** At each tick, before it answers its senders, the leader refuses what exceeds two full blocks. It takes that from the
+heaviest senders, and of each sender the newest transfers of the heaviest payers. Refusing arrivals at a full queue was rejected:
+one flood would then shut out everybody else. So was a rule that keeps space free, which would halve the queue of a single busy payer.
+
+**Cost.** The backlog of a long stall waits in the clients, which get `busy`. At 8,000 payments/s the queue lasts 2 s instead of 8 s.
+
+**Tests.** `TestQueueHoldsAtMostTwoFullBlocks`, `TestFullQueueRefusesOnlyTheHeaviestPayerOfTheHeaviestSender` and
+`TestStalledQueueIsBoundedForManyPayersAndLargeTransfers` fail without the fix.
+
+`TestFloodingPayerDelaysNoOtherPayer` required that 17,408 payments be admitted, and now requires the new bound. Its check that other
+payers are in the first block is unchanged. `TestFloodingPayerGetsHalfOfASlowLeadersBacklog` keeps its old check of the payer's share.

@@ -57,6 +57,63 @@ func (b *backlog) popTransfer(isEligible func(protocol.Address) bool) (item queu
 	return item, false
 }
 
+// trimToWeight removes transfers until maxWeight payments remain, and passes each to onRemoved. It takes them from the
+// heaviest senders, and of each sender it takes the newest transfers of the heaviest payers.
+func (b *backlog) trimToWeight(maxWeight int, onRemoved func(queuedTransfer, BusyReason)) {
+	if b.weight <= maxWeight {
+		return
+	}
+	var weights []int
+	for _, source := range b.turns {
+		weights = append(weights, source.GetTotalWeight())
+	}
+	share, spareWeight := computeFairShare(weights, maxWeight)
+	b.turns = slices.DeleteFunc(b.turns, func(source *senderQueue) bool {
+		if weight := source.GetTotalWeight(); weight > share {
+			source.trimToWeight(share+spareWeight, onRemoved)
+			spareWeight += share - source.GetTotalWeight()
+			b.weight -= weight - source.GetTotalWeight()
+		}
+		return source.GetTotalWeight() == 0
+	})
+}
+
+func (s *senderQueue) trimToWeight(maxWeight int, onRemoved func(queuedTransfer, BusyReason)) {
+	var weights []int
+	for item := range s.ListFirstItems() {
+		weights = append(weights, s.GetWeight(item.Payer))
+	}
+	share, spareWeight := computeFairShare(weights, maxWeight)
+	keptWeights := make(map[protocol.Address]int, len(weights))
+	s.DeleteFunc(func(item queuedTransfer) bool {
+		keptWeight := keptWeights[item.Payer]
+		excess := max(keptWeight+len(item.Payments)-share, 0)
+		switch {
+		case keptWeight <= share && excess <= spareWeight:
+			keptWeights[item.Payer], spareWeight = keptWeight+len(item.Payments), spareWeight-excess
+			return false
+		case keptWeight > 0:
+			onRemoved(item, BusyPayerOverShare)
+		default:
+			onRemoved(item, BusyOverloaded)
+		}
+		return true
+	})
+}
+
+// computeFairShare returns the highest share at which weights, each limited to it, sum to at most capacity, and the
+// capacity that then remains. It sorts weights.
+func computeFairShare(weights []int, capacity int) (share, spareWeight int) {
+	slices.Sort(weights)
+	for index, weight := range weights {
+		if count := len(weights) - index; weight > capacity/count {
+			return capacity / count, capacity % count
+		}
+		share, capacity = weight, capacity-weight
+	}
+	return share, capacity
+}
+
 // countPayers adds up the payers of the senders that popTransfer would serve.
 func (b *backlog) countPayers(isEligible func(protocol.Address) bool) (count int) {
 	for _, source := range b.turns {

@@ -23,6 +23,9 @@ const (
 	// backlogFactor is the work, in delay targets, that a Queue admits behind those first transfers. It delays only its
 	// own payers, and must outlast the time to a proof, after which a client sends more (L6).
 	backlogFactor = 8
+	// maxQueuedPayments bounds a Queue after each Flush. The estimate of its capacity cannot, because that grows
+	// throughout a stall, and is too high for a committee that has just become slow.
+	maxQueuedPayments = 2 * protocol.MaxBlockPayments
 	// minShareDivisor gives the part of a block that a payer may always take, so that many payers together fill it.
 	minShareDivisor = 8
 	// Each sender may always have minUnverifiedShare payments waiting, and minHeldShare held ones.
@@ -40,8 +43,9 @@ type QueueConfig struct {
 }
 
 // Queue holds a shard leader's transfers for one term. It serves payers in turn, and each payer in arrival order.
-// It admits or refuses a transfer on arrival, and verifies only one block ahead, so a backlog delays no block.
-// A second block is for the payers with little in the first, whose transfers would otherwise miss the next block.
+// It admits or refuses a transfer on arrival, but for an excess over maxQueuedPayments. It verifies only one block
+// ahead, so a backlog delays no block. A second block is for the payers with little in the first, whose transfers would
+// otherwise miss the next block.
 type Queue struct {
 	config QueueConfig
 
@@ -303,9 +307,14 @@ func (q *Queue) getReply(origin protocol.ValidatorID) *Acknowledgement {
 	return q.replies[origin]
 }
 
-// Flush verifies the waiting transfers and sends each origin one Acknowledgement. The leader calls it at each tick.
+// Flush verifies the waiting transfers, refuses those beyond maxQueuedPayments, and sends each origin one
+// Acknowledgement. The leader calls it at each tick.
 func (q *Queue) Flush() {
 	q.verifier.verifyRemainder()
+	q.unverified.trimToWeight(max(maxQueuedPayments-q.ready.GetTotalWeight()-q.verifyingWeight, 0), func(item queuedTransfer, reason BusyReason) {
+		q.unverifiedQuota.Release(item.getOwner(), len(item.Payments))
+		q.refuseTransfer(item, reason)
+	})
 	for _, origin := range slices.Sorted(maps.Keys(q.replies)) {
 		q.config.Loop.Send(q.replies[origin], origin)
 	}

@@ -9,13 +9,14 @@ import (
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/service/ingress"
 	"github.com/salvora/salvora/internal/service/proposer"
 	"github.com/salvora/salvora/internal/service/query/querytest"
 	"github.com/salvora/salvora/protocol"
 )
+
+const maxQueuedPayments = 2 * protocol.MaxBlockPayments
 
 // queueFixture is the Queue of shard 0, on the state before the first block.
 type queueFixture struct {
@@ -93,10 +94,10 @@ func (f *queueFixture) listPayers(count int) (payers []*protocol.SigningKey) {
 func TestFloodingPayerDelaysNoOtherPayer(t *testing.T) {
 	f := newQueueFixture(t)
 	payers := f.listPayers(100)
-	admittedCount := ingress.MaxBatchTransfers + 4*f.capacity // One verified batch, and half of the backlog.
-	flood := f.forwardTransfers(slices.Repeat(payers[:1], admittedCount+100)...)
+	admittedCount := maxQueuedPayments - 2*len(payers[1:])
+	flood := f.forwardTransfers(slices.Repeat(payers[:1], maxQueuedPayments+100)...)
 	others := f.forwardTransfers(slices.Repeat(payers[1:], 2)...)
-	require.Len(t, f.refusals, 100)
+	require.Len(t, f.refusals, 100+len(others))
 	require.Equal(t, ingress.BusyPayerOverShare, f.refusals[flood[admittedCount].Key()])
 	require.EqualValues(t, admittedCount+len(others), f.queue.ReportLoad().QueuedPayments)
 	require.ElementsMatch(t, slices.Concat(others, flood[:256-len(others)]), f.buildBlock(256))
@@ -168,12 +169,66 @@ func TestS23InadmissibleTransferBlocksNothingAndIsBusyAfterOneSecond(t *testing.
 }
 
 func TestQueueHoldsAtMostTwoFullBlocks(t *testing.T) {
-	const paymentRate, maxQueuedPayments = 10_000, 2 * protocol.MaxBlockPayments
+	const paymentRate = 10_000
 	f := newQueueFixture(t)
 	f.queue = ingress.NewQueue(ingress.QueueConfig{
 		Loop: f, Controller: proposer.NewController(&f.Chain.State.Parameters, &f.history, 0, paymentRate),
 		GetRoot: func() *rootchain.State { return f.Chain.State }, GetState: func() *ledger.State { return f.state },
 	})
 	f.forwardTransfers(slices.Repeat(f.listPayers(100), 200)...)
-	knownbug.Expect(t, "K12", func(t testing.TB) { require.LessOrEqual(t, f.queue.CountWaiting(), maxQueuedPayments) })
+	require.Equal(t, maxQueuedPayments, f.queue.CountWaiting())
+	require.Len(t, f.refusals, 100*200-maxQueuedPayments)
+}
+
+// The estimated capacity grows during a stall. Sender 1 fills the queue with one payer before the others arrive.
+func TestFullQueueRefusesOnlyTheHeaviestPayerOfTheHeaviestSender(t *testing.T) {
+	f := newQueueFixture(t)
+	f.World.RunFor(10 * time.Second)
+	payers := f.listPayers(100)
+	flood := f.forwardTransfers(slices.Repeat(payers[:1], maxQueuedPayments)...)
+	require.Empty(t, f.refusals)
+
+	others := f.forwardTransfers(payers[1:]...)
+	copied := f.NewTransfer(payers[0], f.Payee, 1)
+	require.NoError(t, f.queue.AddForward(2, &ingress.Forward{Transfers: []*protocol.Transfer{copied}}))
+	f.queue.Flush()
+	expected := make(map[protocol.TransferKey]ingress.BusyReason)
+	for _, transfer := range flood[len(flood)-len(payers):] {
+		expected[transfer.Key()] = ingress.BusyPayerOverShare
+	}
+	require.Equal(t, expected, f.refusals)
+	require.Equal(t, maxQueuedPayments, f.queue.CountWaiting())
+	require.Subset(t, f.buildBlock(256), others)
+}
+
+func TestStalledQueueIsBoundedForManyPayersAndLargeTransfers(t *testing.T) {
+	const senderCount = 8
+	f := newQueueFixture(t)
+	f.World.RunFor(30 * time.Second)
+	payers, sentCount := f.listPayers(4000), 0
+	for sender := range protocol.ValidatorID(senderCount) {
+		for batch := range slices.Chunk(payers, ingress.MaxBatchTransfers) {
+			var forward ingress.Forward
+			for index, payer := range batch {
+				transfer := f.NewTransfer(payer, f.Payee, 1)
+				if index == 0 {
+					transfer.Payments = slices.Repeat(transfer.Payments, protocol.MaxPayees)
+					transfer.Sign(payer)
+				}
+				forward.Transfers, sentCount = append(forward.Transfers, transfer), sentCount+len(transfer.Payments)
+			}
+			require.NoError(t, f.queue.AddForward(sender, &forward))
+			f.queue.Flush()
+			require.LessOrEqual(t, f.queue.CountWaiting(), maxQueuedPayments)
+			require.GreaterOrEqual(t, f.queue.CountWaiting(), min(sentCount, maxQueuedPayments-protocol.MaxPayees))
+		}
+	}
+}
+
+func TestFloodingPayerGetsHalfOfASlowLeadersBacklog(t *testing.T) {
+	f := newQueueFixture(t)
+	f.history.AddBlock(new(protocol.ShardBlock), f.Elapsed()+time.Second/2) // Halves the estimated capacity.
+	admittedCount := ingress.MaxBatchTransfers + 4*f.capacity/2             // One verified batch, and half of the backlog.
+	f.forwardTransfers(slices.Repeat(f.listPayers(1), admittedCount+100)...)
+	require.Len(t, f.refusals, 100)
 }
