@@ -23,7 +23,8 @@ const (
 	maxInvalidSegments = 16
 )
 
-// errBeforeCheckpoint is one node's unproved claim that a segment is older than Options.Checkpoint.
+// errBeforeCheckpoint is the unproved claim that a segment is older than Options.Checkpoint. Like ErrPruned, it
+// ends a read only if enough nodes fail to return the segment.
 var errBeforeCheckpoint = fmt.Errorf("%w: the segment is from before the checkpoint", receipt.ErrRetiredEpoch)
 
 // GetSegmentBefore returns verified blocks that include the parent of child, which must be final and above
@@ -64,16 +65,18 @@ func (c *Client) fetchSegment(ctx context.Context, request segmentRequest) (segm
 			return err
 		}
 		segment, err = c.verifySegment(ctx, node, request, response.GetSegment())
-		if isBeforeCheckpoint = errors.Is(err, errBeforeCheckpoint); err == nil || isBeforeCheckpoint {
+		if err == nil {
 			return nil
 		}
-		if invalidCount++; invalidCount >= maxInvalidSegments {
+		if errors.Is(err, errBeforeCheckpoint) {
+			isBeforeCheckpoint, err = true, connect.NewError(connect.CodeNotFound, err)
+		} else if invalidCount++; invalidCount >= maxInvalidSegments {
 			err = connect.NewError(connect.CodeNotFound, err)
 		}
 		return fmt.Errorf("%w: %w", receipt.ErrBehind, err) // The node passes on what a holder sent, so it gets no penalty.
 	})
 	r.timeout, r.prunedQuorum = segmentTimeout, c.directory.getPrunedQuorum()
-	if err = c.directory.runRead(ctx, r); isBeforeCheckpoint {
+	if err = c.directory.runRead(ctx, r); isBeforeCheckpoint && errors.Is(err, ErrPruned) {
 		err = errBeforeCheckpoint
 	}
 	if err != nil {

@@ -6,14 +6,19 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/service/api/apitest"
 	"github.com/salvora/salvora/internal/service/query/querytest"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
@@ -91,4 +96,49 @@ func TestArchivedPaymentSettlesWhileAnUnrelatedCommitteeIsStalled(t *testing.T) 
 	result, err := apitest.NewClient(t, client.Options{Genesis: network.Genesis}).SubmitAndWait(ctx, late.paid, client.StatusSettled)
 	require.NoError(t, err)
 	require.Equal(t, client.StatusSettled, result.Status)
+}
+
+// The first answer names a root committee from before the client's checkpoint, which the client cannot check.
+func TestOneNodeCannotEndAnArchiveReadAsBeforeTheCheckpoint(t *testing.T) {
+	t.Parallel()
+	var checkpoint client.Checkpoint
+	var query protocol.SegmentQuery
+	var hasForged atomic.Bool
+	network := apitest.NewNetwork(t, apitest.Options{
+		Options: querytest.Options{Round: lateRound}, Age: prunedAge,
+		RunPast: func(simulation *querytest.Network) {
+			simulation.IsReshuffling = true
+			simulation.RunRounds(80)
+			root := simulation.Chain.State
+			checkpoint = client.Checkpoint{Network: root.Network, Epoch: root.Epoch, Committee: *root.Assignment.Root}
+			query.Height = root.GetHead(0).Height + 1
+			simulation.RunRounds(80)
+		},
+		WrapHandler: func(_ protocol.ValidatorID, next http.Handler) http.Handler {
+			return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if request.URL.Path != salvorav1connect.ArchiveServiceGetSegmentProcedure || hasForged.Swap(true) {
+					next.ServeHTTP(writer, request)
+					return
+				}
+				request.Header.Del("Accept-Encoding")
+				recorder := httptest.NewRecorder()
+				next.ServeHTTP(recorder, request)
+				var response salvorav1.GetSegmentResponse
+				var segment protocol.Segment
+				assert.NoError(t, errors.Join(proto.Unmarshal(recorder.Body.Bytes(), &response), codec.Decode(response.GetSegment(), &segment)))
+				segment.Proof.Final.Root.Header.Epoch = 0
+				body, err := proto.Marshal(&salvorav1.GetSegmentResponse{Segment: codec.Encode(&segment)})
+				assert.NoError(t, err)
+				writer.Header().Set("Content-Type", recorder.Header().Get("Content-Type"))
+				_, _ = writer.Write(body)
+			})
+		},
+	})
+	require.Positive(t, checkpoint.Epoch)
+	c := apitest.NewClient(t, client.Options{Genesis: network.Genesis, Checkpoint: &checkpoint})
+	segment, err := c.GetSegment(t.Context(), query)
+	require.NoError(t, err)
+	require.True(t, query.MatchesRange(segment.GetRange()))
+	_, err = c.GetSegment(t.Context(), protocol.SegmentQuery{Height: 1})
+	require.ErrorIs(t, err, receipt.ErrRetiredEpoch)
 }
