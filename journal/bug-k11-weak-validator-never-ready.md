@@ -1,11 +1,30 @@
-# K11: A weak validator is never ready under load (open)
+# K11: A weak validator is never ready under load (partly fixed)
 
 Known from a scenario (`weak-validator-never-ready.py`). It finishes one download after another.
 
-**Cause, as read.** After a download it must execute the blocks since that checkpoint. If it executes more slowly than the shard
-produces, no choice of checkpoint reaches the head, and the sync is suspended and repeated.
+## Fixed: a download was repeated although blocks were cutting the lag
 
-**Status.** No fix was attempted, for lack of time. One would have to slow the shard to its slowest member, which a cheater could
-exploit, or define readiness without the validator's own shard.
+**Cause.** A chain had 8 s to cut its lag by 1/32, or it downloaded again. A download leaves a lag of its own duration, so after
+one of 110 s the validator had to execute 1.4 times as fast as its shard. One that was only a fifth faster never reached the head.
+
+**Fix.** The chain gets as long as its latest download took.
+
+**Cost.** If nobody serves the blocks after a slow download, the next one starts that much later.
+
+**Test.** `TestSlowDownloadIsNotRepeatedWhileBlocksCutTheLag`. Without the fix it loads four snapshots.
+
+## Open: the machine is slower than its shard
+
+The script still fails, for two reasons that no sync policy removes. Each was measured once, on busy cores.
+
+- A validator that was already at the head got the limits of `weak`, 0.03 cores. It stayed ready without load. At the script's 600
+  transfers/s it fell behind the root, and no longer answered `/ready` in time.
+- One download took 32-37 s at 5 Mbit/s, and the script's epochs of 10 s deal a seat again after 40 s.
+
+| Option | Why not |
+|---|---|
+| Slow the shard for such a member, as for [a missing quorum](bug-k10-slow-movers-block-reshuffles.md) | One cheater could then limit every shard in which it has a seat. |
+| Let it keep its shard | A validator could choose its committee by posing as slow. |
+| Report it as ready without its shard | It could not vote, so the report would be false. |
 
 **Test.** `TestSlowValidatorReachesTheHeadUnderLoad`, expected to fail.

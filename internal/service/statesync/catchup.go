@@ -207,7 +207,7 @@ func (c *Chain) finishDownload() {
 	c.loop.Logger().Info(LogDownloadFinished, "shard", c.store.shard, "height", finished.header.Height,
 		"chunks", state.ChunkCount(), "invalid_chunks", finished.invalidCount, "lost_sources", c.requester.lostSources,
 		"duration", c.loop.Elapsed()-finished.startTime)
-	c.policy.recordDownload()
+	c.policy.recordDownload(c.loop.Elapsed() - finished.startTime)
 	c.imported, c.download = state, nil
 	c.requester.cancelRequests()
 	c.fetcher.requester.cancelRequests()

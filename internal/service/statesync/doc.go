@@ -78,7 +78,8 @@
 //
 //   - it has no state (at height 0 it first tries its local genesis state);
 //   - it lacks blocks below the previous checkpoint, which peers have pruned; or
-//   - it has been below the newest checkpoint for 8 s and has not cut its lag by 1/32.
+//   - it has been below the newest checkpoint for 8 s, or for as long as its latest download took, and has not cut
+//     its lag by 1/32.
 //
 // A download stays on its checkpoint while chunks arrive. After 3 s with a refusal and fewer than 3 chunks, it tries
 // the checkpoints in turn, newest first. A partial download of the newest one is given up only after 9 s without a

@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// A chain below the newest checkpoint must cut its lag by 1/minLagReductionDivisor in each lagWindow.
+	// A chain below the newest checkpoint must cut its lag by 1/minLagReductionDivisor in each lagWindow,
+	// or in the duration of its latest download if that is longer: another one would leave at least that lag again.
 	lagWindow              = 8 * time.Second
 	minLagReductionDivisor = 32
 	// maxIneffectiveDownloads is the number of consecutive downloads without reaching the head that suspends a sync.
@@ -31,8 +32,9 @@ type syncPolicy struct {
 	// triedHeight is the newest checkpoint that was found unavailable.
 	triedHeight protocol.Height
 
-	// downloadCount and suspensionCount restart whenever the chain reaches the head.
+	// These fields restart whenever the chain reaches the head.
 	downloadCount, suspensionCount int
+	downloadDuration               time.Duration // Of the latest download.
 	suspensionEnd                  time.Duration
 }
 
@@ -51,19 +53,19 @@ func (p *syncPolicy) needsSnapshot(now time.Duration, record *rootchain.ShardRec
 	}
 	lag := record.Head.Height - finalHeight
 	isTooSlow := p.windowLag > 0 && lag >= p.windowLag-p.windowLag/minLagReductionDivisor
-	p.windowLag, p.windowEnd = lag, now+lagWindow
+	p.windowLag, p.windowEnd = lag, now+max(lagWindow, p.downloadDuration)
 	return isTooSlow
 }
 
-func (p *syncPolicy) recordDownload() {
-	p.hasDownloaded, p.windowLag = true, 0
+func (p *syncPolicy) recordDownload(duration time.Duration) {
+	p.hasDownloaded, p.windowLag, p.downloadDuration = true, 0, duration
 	p.downloadCount++
 }
 
 // recordCatchUp notes that the chain is at the head, and reports whether that took a download.
 func (p *syncPolicy) recordCatchUp() (hasDownloaded bool) {
 	hasDownloaded = p.downloadCount > 0
-	p.downloadCount, p.suspensionCount, p.suspensionEnd = 0, 0, 0
+	p.downloadCount, p.suspensionCount, p.downloadDuration, p.suspensionEnd = 0, 0, 0, 0
 	return hasDownloaded
 }
 

@@ -59,7 +59,7 @@ func TestSlowValidatorReachesTheHeadUnderLoad(t *testing.T) {
 	source, joiner := n.validators[0], n.validators[1]
 	n.runEpochs(1, 40, source)
 	n.enableLoadPolicy(5 * time.Second)
-	joiner.service.loop = slowHost{joiner.service.loop}
+	joiner.service.loop = slowHost{joiner.service.loop, 2 * roundDuration}
 	joiner.openChain()
 	var hasCaughtUp bool
 	joiner.onFinal = func(execution *ledger.Execution) {
@@ -70,8 +70,33 @@ func TestSlowValidatorReachesTheHeadUnderLoad(t *testing.T) {
 	knownbug.Expect(t, "K11", func(t testing.TB) { require.True(t, hasCaughtUp) })
 }
 
-type slowHost struct{ host.Host }
+// The joiner executes blocks a fifth faster than the shard produces them, and its download leaves a lag of about 110 s.
+func TestSlowDownloadIsNotRepeatedWhileBlocksCutTheLag(t *testing.T) {
+	t.Parallel()
+	const roundsPerEpoch = 160
+	n := newTestNetwork(t, 1, 2, 1, 250_000)
+	source, joiner := n.validators[0], n.validators[1]
+	n.runEpochs(1, 4, source)
+	n.enableLoadPolicy(roundsPerEpoch * roundDuration)
+	source.alterMessage = func(message host.Message) (time.Duration, bool) {
+		if message.Kind() == KindChunkResponse {
+			return 900 * time.Millisecond, true
+		}
+		return 0, true
+	}
+	joiner.service.loop = slowHost{joiner.service.loop, roundDuration * 5 / 6}
+	joiner.openChain()
+	n.runEpochs(20, roundsPerEpoch, source)
+	require.Len(t, joiner.snapshotLoads, 1)
+	require.Less(t, n.getRecord().Head.Height-joiner.final.Header().Height, protocol.Height(protocol.MaxPipelineDepth))
+}
+
+// slowHost delays the end of each background task.
+type slowHost struct {
+	host.Host
+	delay time.Duration
+}
 
 func (h slowHost) RunBackground(work, done func()) {
-	h.Host.RunBackground(work, func() { h.After(2*roundDuration, done) })
+	h.Host.RunBackground(work, func() { h.After(h.delay, done) })
 }
