@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -17,10 +18,14 @@ import (
 func TestValidatorRunsWithAClosedLog(t *testing.T) {
 	t.Parallel()
 	validator := createCluster(t, 1).Validators[0]
+	configPath := filepath.Join(validator.Directory, "config.toml")
+	before, after, hasLogFile := strings.Cut(readText(t, configPath), "log_file = 'log'\n")
+	require.True(t, hasLogFile)
+	require.NoError(t, os.WriteFile(configPath, []byte(before+after), 0o600)) // The log now goes to standard error.
 	reader, writer, err := os.Pipe()
 	require.NoError(t, err)
 	require.NoError(t, reader.Close())
-	command := clitest.NewCommand(t, "validator", "--config", filepath.Join(validator.Directory, "config.toml"))
+	command := clitest.NewCommand(t, "validator", "--config", configPath)
 	command.Stderr = writer
 	require.NoError(t, command.Start())
 	waitForResponse(t, validator.APIURL+"/ready", "^ready")
