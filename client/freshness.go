@@ -16,6 +16,9 @@ import (
 // maxFreshAge is the time for which a root block, or other evidence, shows that the nodes are not frozen.
 const maxFreshAge = 10 * time.Second
 
+// ErrFrozen reports that a read has ended without evidence that its nodes are current. See Options.AcceptFrozen.
+var ErrFrozen = fmt.Errorf("%w: the nodes are cut off or the network has halted", receipt.ErrBehind)
+
 // freshness holds the evidence that replaces a recent root block. A survey finds no newer block if all reachable nodes
 // are cut off, so only the block's time shows that. An old time also results from a local clock that is ahead, in which
 // case the root height still rises, and from a halted root, in which case its members confirm the height.
@@ -45,8 +48,7 @@ func (c *Client) runFreshRead(ctx context.Context, r read, getRootTime func() pr
 		if err := c.runCurrentRead(ctx, r); isFresh {
 			return err
 		} else if err != nil {
-			return fmt.Errorf("%w: the newest root block that a node proves is %v old, so the nodes are cut off or the network has halted; try other nodes: %w",
-				receipt.ErrBehind, c.verifier.clock.computeAge().Round(time.Second), err)
+			return fmt.Errorf("%w: their newest root block is %v old; try other nodes: %w", ErrFrozen, c.verifier.clock.computeAge().Round(time.Second), err)
 		}
 	}
 }

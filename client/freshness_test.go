@@ -50,7 +50,7 @@ func TestReadFromFrozenNodesFailsAsBehind(t *testing.T) {
 	} {
 		err := read(f.newTimeout(3 * time.Second))
 		require.ErrorIs(t, err, receipt.ErrBehind, name)
-		require.ErrorContains(t, err, "cut off or the network has halted", name)
+		require.ErrorIs(t, err, client.ErrFrozen, name)
 	}
 }
 

@@ -20,6 +20,7 @@ func newAuditCommand() *cobra.Command {
 	command := f.newCommand("audit --dir D [--balances FILE]",
 		"Verify all accounts at one root height, and compare their sum with the supply", bench.DefaultAuditTimeout, f.runAudit)
 	f.addAfterFlag(command)
+	f.addAcceptFrozenFlag(command)
 	addCheckpointFlag(command, &f.checkpointPath)
 	command.Flags().StringVar(&f.balancesPath, "balances", "", "CSV `file` for index,balance of the development accounts")
 	return command

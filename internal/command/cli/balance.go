@@ -47,6 +47,7 @@ func newBalanceCommand() *cobra.Command {
 		})
 	command.Args = cobra.ExactArgs(1)
 	c.addAfterFlag(command)
+	c.addAcceptFrozenFlag(command)
 	addCheckpointFlag(command, &c.checkpointPath)
 	return command
 }

@@ -28,6 +28,7 @@ func newCheckpointCommand() *cobra.Command {
 			return PrintJSON(command, c.client.GetCheckpoint())
 		})
 	addCheckpointFlag(command, &c.checkpointPath)
+	c.addAcceptFrozenFlag(command)
 	return command
 }
 

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -16,6 +17,8 @@ import (
 // defaultReadTimeout is the default of --timeout for a single read.
 const defaultReadTimeout = 15 * time.Second
 
+const acceptFrozenFlag = "accept-frozen"
+
 // connection is a command's access to a network, and the flags that configure it.
 type connection struct {
 	networkSource
@@ -25,6 +28,7 @@ type connection struct {
 
 	cluster        *cluster.Cluster // Nil with --genesis.
 	checkpointPath string
+	acceptsFrozen  bool
 	after          []protocol.Token
 	timeout        time.Duration
 }
@@ -45,13 +49,22 @@ func (c *connection) newCommand(use, summary string, timeout time.Duration, run 
 			defer c.client.Close()
 			ctx, cancel := applyTimeoutFlag(command, c.timeout)
 			defer cancel()
-			return run(ctx, command)
+			err := run(ctx, command)
+			if errors.Is(err, client.ErrFrozen) && command.Flags().Lookup(acceptFrozenFlag) != nil {
+				return fmt.Errorf("%w. To read that state although it may be outdated, add --%s", err, acceptFrozenFlag)
+			}
+			return err
 		},
 	}
 	c.addSourceFlags(command)
 	command.Flags().DurationVar(&c.timeout, "timeout", timeout, "time after which the command stops waiting")
 	AddJSONFlag(command, &c.asJSON)
 	return command
+}
+
+// addAcceptFrozenFlag is for commands that only print a state.
+func (c *connection) addAcceptFrozenFlag(command *cobra.Command) {
+	command.Flags().BoolVar(&c.acceptsFrozen, acceptFrozenFlag, false, "read the nodes' newest state however old it is, as during a halt of the network")
 }
 
 func (c *connection) addAfterFlag(command *cobra.Command) {
@@ -81,7 +94,9 @@ func (c *connection) openClient() (err error) {
 		err = fmt.Errorf("--checkpoint: %s is from before a migration; replace it with the output of \"salvora checkpoint\"", c.checkpointPath)
 	}
 	if err == nil {
-		c.client, err = client.New(client.Options{Genesis: c.genesis, Checkpoint: checkpoint, URLs: c.urls, DisableDirect: len(c.urls) > 0})
+		c.client, err = client.New(client.Options{
+			Genesis: c.genesis, Checkpoint: checkpoint, URLs: c.urls, DisableDirect: len(c.urls) > 0, AcceptFrozen: c.acceptsFrozen,
+		})
 	}
 	return err
 }

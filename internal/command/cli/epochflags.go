@@ -34,6 +34,7 @@ func (f *epochFlags) newEpochCommand(use, summary string, run func(context.Conte
 	})
 	command.Flags().Uint64Var(&f.epoch, "epoch", 0, "epoch to read (default: the current one)")
 	addCheckpointFlag(command, &f.checkpointPath)
+	f.addAcceptFrozenFlag(command)
 	return command
 }
 

@@ -85,6 +85,7 @@ func newHistoryCommand() *cobra.Command {
 		})
 	command.Flags().Uint32Var(&limit, "limit", 100, "most transfers in the page, up to 1,000")
 	r.addAfterFlag(command)
+	r.addAcceptFrozenFlag(command)
 	return command
 }
 

@@ -132,6 +132,47 @@ test("keeps a look-up current", async () => {
   await result.getByText("nothing received yet").waitFor({ state: "hidden" });
 });
 
+test("marks a balance that is older than one that it has shown, or that a lagging gateway returns", async () => {
+  await submitQuery(payee);
+  await result.getByRole("definition").getByText("1,250").waitFor();
+  await overrideResponse("GetGatewayStatus", { lag_ms: "60000" });
+  await result.getByRole("definition").getByText("may be outdated").waitFor();
+  await overrideResponse("GetBalance", { balance: "999", root_height: "1" });
+  await result.getByText("the answer is of root height 1,").waitFor();
+  assert.match(await result.innerText(), /Balance\s+unknown/);
+});
+
+test("a slow look-up does not overwrite a later balance", async () => {
+  const address = network.runCommand("key", "generate", "--out", "slow.json");
+  const payAddress = () => network.runCommand("pay", "--dir", "net", "--key", "payer.json", "--to", address, "--amount", "100");
+  const balance = result.locator("dl div", { hasText: "Balance" }).locator("dd");
+  payAddress();
+  /** @type {Promise<import("playwright-core").Route>} */
+  const heldRoute = new Promise((resolve) => void page.route("**/GetHistory", resolve, { times: 1 }));
+  await Promise.all([page.waitForResponse("**/GetBalance"), submitQuery(address)]);
+  payAddress();
+  await page.waitForTimeout(5000); // A periodic refresh is due after 3 s.
+  await page.evaluate(() => {
+    const lookup = /** @type {HTMLElement} */ (document.getElementById("lookup"));
+    const recordBalance = () => (document.body.dataset.balances = `${document.body.dataset.balances ?? ""} ${/Balance\s+(\d+)/.exec(lookup.innerText)?.[1] ?? ""}`);
+    recordBalance();
+    new MutationObserver(recordBalance).observe(lookup, { childList: true, subtree: true, characterData: true });
+  });
+  await (await heldRoute).continue();
+  await page.waitForResponse("**/GetBalance");
+  await balance.getByText("200").waitFor();
+  assert.doesNotMatch(String(await page.locator("body").getAttribute("data-balances")), /200.*100/);
+});
+
+test("shows no old sample as the current load", async () => {
+  const samples = [0, 3000].map((offset) => ({ start_ms: String(1e12 + offset), transfers_per_second: 777, commit_p99_ms: 300, epoch: "0" }));
+  const rate = page.locator("#summary div", { hasText: "Transfers/s" }).locator("dd");
+  await overrideResponse("GetGatewayStatus", { samples, lag_ms: "100", time_ms: String(1e12 + 7000) });
+  await rate.getByText("777").waitFor();
+  await overrideResponse("GetGatewayStatus", { samples, lag_ms: "100", time_ms: String(1e12 + 60_000) });
+  await rate.getByText("unknown").waitFor();
+});
+
 test("feed gap: warns that a history beyond retention is incomplete", async () => {
   const url = await network.startGateway("--data", "short", "--retention", "1ms");
   await page.goto(`${url}/#query=${payee}`);

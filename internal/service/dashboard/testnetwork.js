@@ -15,6 +15,7 @@ import { chromium } from "playwright-core";
  * @property {string} gatewayURL
  * @property {() => TestValidator[]} listValidators
  * @property {(...commandArguments: string[]) => string} runCommand Runs salvora where the cluster's directory is "net".
+ * @property {number[]} gatewayPIDs In the order of their start.
  * @property {(...flags: string[]) => Promise<string>} startGateway Starts a further gateway, and returns its URL.
  */
 
@@ -27,6 +28,8 @@ export async function startNetwork(...clusterFlags) {
   const directory = mkdtempSync(join(tmpdir(), "salvora-"));
   const executable = join(directory, "salvora");
   const shutdown = new AbortController();
+  /** @type {number[]} */
+  const gatewayPIDs = [];
   execFileSync("go", ["build", "-o", executable, "github.com/salvora/salvora/cmd/salvora"]);
 
   /** @type {TestNetwork["runCommand"]} */
@@ -40,6 +43,7 @@ export async function startNetwork(...clusterFlags) {
     const line = String(await once(createInterface(gateway.stderr), "line"));
     const url = /url=(\S+)/.exec(line)?.[1];
     if (!url) throw new Error(`the gateway did not start: ${line}`);
+    gatewayPIDs.push(Number(gateway.pid));
     return url;
   };
 
@@ -57,7 +61,7 @@ export async function startNetwork(...clusterFlags) {
     rmSync(directory, { recursive: true, force: true });
   });
   runCommand("cluster", "up", "--dir", "net", "--validators", "8", "--committees", "2", "--accounts", "100", "--epoch", "6s", ...clusterFlags);
-  return { directory, gatewayURL: await startGateway(), runCommand, startGateway, listValidators };
+  return { directory, gatewayURL: await startGateway(), gatewayPIDs, runCommand, startGateway, listValidators };
 }
 
 /** Starts a Chromium that closes after the last test. */

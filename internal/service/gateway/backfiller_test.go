@@ -29,11 +29,16 @@ import (
 type historyFaults struct {
 	floors             [shardCount]atomic.Uint64 // Below which the committees' block stores are pruned.
 	isArchiveLost      atomic.Bool
+	isArchiveBusy      atomic.Bool
 	isShardUnavailable [shardCount]atomic.Bool // For GetFinalBlocks.
 }
 
 func (h *historyFaults) wrapHandler(_ protocol.ValidatorID, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == salvorav1connect.ArchiveServiceGetSegmentProcedure && h.isArchiveBusy.Load() {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
 		isPruned := request.URL.Path == salvorav1connect.ArchiveServiceGetSegmentProcedure && h.isArchiveLost.Load()
 		if request.URL.Path == salvorav1connect.LedgerServiceGetFinalBlocksProcedure {
 			var message salvorav1.GetFinalBlocksRequest
@@ -145,6 +150,36 @@ func TestPeerFillsTheBlocksBelowItsOwnGapAlthoughAnotherPeerIsSilent(t *testing.
 	})
 	require.ErrorIs(t, err, errFeedComplete)
 	f.waitForReadiness(http.StatusServiceUnavailable, "remove its --peer flag")
+}
+
+func TestHistoryWaitsForAGapThatIsBeingDownloaded(t *testing.T) {
+	var faults historyFaults
+	f := newFixture(t, apitest.Options{WrapHandler: faults.wrapHandler})
+	older := f.payMerchant(0)
+	f.payMerchant(0)
+	gapEnd := f.getCursor()
+	faults.pruneBlockStores(gapEnd)
+	faults.isArchiveBusy.Store(true)
+	f.startGateway()
+	f.waitForReadiness(http.StatusServiceUnavailable, "has a gap before height")
+	status, err := f.service.GetGatewayStatus(f.ctx, &salvorav1.GetGatewayStatusRequest{})
+	require.NoError(t, err)
+	stored, err := protocol.ParseFeedCursor(status.GetCursor(), shardCount)
+	require.NoError(t, err)
+	f.payMerchant(0) // The next block is later than the first stored block of each shard.
+	newer := f.payMerchant(0)
+	ids, err := f.readFeed(f.url, stored)
+	require.NoError(t, err)
+	require.Contains(t, ids, newer)
+
+	request := &salvorav1.GetHistoryRequest{Subject: &salvorav1.GetHistoryRequest_Address{Address: f.merchant.String()}, Cursor: f.getCursor().String()}
+	_, err = f.service.GetHistory(f.ctx, request)
+	require.ErrorContains(t, err, "still waiting for the next blocks")
+	faults.isArchiveBusy.Store(false)
+	ids, err = f.readHistory(f.getCursor())
+	require.NoError(t, err)
+	require.Len(t, ids, 4)
+	require.Equal(t, []protocol.TransferID{newer, older}, []protocol.TransferID{ids[0], ids[3]})
 }
 
 func TestDamagedDatabaseIsSetAsideAndRepaired(t *testing.T) {

@@ -1,9 +1,11 @@
 package gateway_test
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -111,6 +113,38 @@ func TestForwardedCallLeavesAPausedValidator(t *testing.T) {
 			require.Equal(t, http.StatusOK, code, text)
 			require.NotNil(t, pausedID.Load())
 		})
+	}
+}
+
+func TestStateChunksComeFromOneValidatorUntilItIsPaused(t *testing.T) {
+	const procedure = salvorav1connect.LedgerServiceGetStateChunkProcedure
+	var pausedID atomic.Int64
+	pausedID.Store(-1)
+	f := newFixture(t, apitest.Options{WrapHandler: func(id protocol.ValidatorID, next http.Handler) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			switch {
+			case pausedID.Load() == int64(id):
+				<-request.Context().Done()
+			case request.URL.Path == procedure:
+				fmt.Fprint(writer, id)
+			default:
+				next.ServeHTTP(writer, request)
+			}
+		})
+	}})
+	f.startGateway()
+	f.waitForReadiness(http.StatusOK, "ready")
+	fetchSource := func() (int, string) { return f.sendRequest(http.MethodPost, procedure, strings.NewReader("{}")) }
+	_, first := fetchSource()
+	for range 16 {
+		_, source := fetchSource()
+		require.Equal(t, first, source, "only that validator has pinned the state")
+	}
+	id, err := strconv.ParseInt(first, 10, 64)
+	require.NoError(t, err)
+	pausedID.Store(id)
+	for code := 0; code != http.StatusOK; {
+		code, _ = fetchSource()
 	}
 }
 

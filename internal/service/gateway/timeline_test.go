@@ -68,3 +68,29 @@ func TestTimelineReportsTheSumTheWorstLatencyAndTheNewestEpoch(t *testing.T) {
 	require.Len(t, rows, maxSamples-1)
 	require.Equal(t, row{1, 100, 2}, rows[0], "older samples are overwritten")
 }
+
+func TestTimelineOmitsTheSecondBeforeAStallAndIgnoresAnOverwrittenSample(t *testing.T) {
+	const start = 1000 * sampleMillis
+	line := newTimeline(2)
+	addSeconds := func(first, last int, shards ...protocol.ShardID) (seconds []int) {
+		for second := first; second <= last; second++ {
+			for _, shard := range shards {
+				head := &protocol.HeaderProof{Header: protocol.ShardHeader{Shard: shard}}
+				head.Root.Header.Timestamp = protocol.Timestamp(start + second*1000)
+				line.addDownload(download{head: head})
+			}
+		}
+		for _, s := range line.listSamples() {
+			seconds = append(seconds, int(s.GetStartMs()-start)/1000)
+		}
+		return seconds
+	}
+	require.Equal(t, []int{3, 6}, addSeconds(0, 9, 0, 1))
+	require.Equal(t, []int{3}, addSeconds(30, 30, 0, 1), "transfers that waited can be final in a root block of second 8")
+
+	const end = 30 + 2*maxSamples*sampleSeconds
+	addSeconds(31, end, 0)
+	addSeconds(31, end-maxSamples*sampleSeconds-1, 1) // Its samples share their indices with the newest ones.
+	require.Len(t, addSeconds(end-maxSamples*sampleSeconds, end, 1), maxSamples-1)
+	require.Zero(t, line.getSample(start/sampleMillis).number, "an old sample replaces no newer one")
+}

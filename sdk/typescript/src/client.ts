@@ -56,6 +56,7 @@ export class OutcomeUnknownError extends Error {
 export class Client {
   private readonly connections: Connection[];
   private readonly initialCheckpoint: Checkpoint;
+  private readonly acceptsFrozen: boolean;
   private readonly light: LightClient;
   private readonly session = new Session();
   private readonly clock = new NetworkClock();
@@ -65,10 +66,12 @@ export class Client {
     fetchRoot: async (connection, signal) => void (await this.fetchHead(connection, 0, signal)),
   });
 
-  constructor({ urls, checkpoint }: { urls: string[]; checkpoint: Checkpoint }) {
+  /** With acceptFrozen, getBalance returns the newest state that a node proves however old it is, as during a halt. */
+  constructor({ urls, checkpoint, acceptFrozen = false }: { urls: string[]; checkpoint: Checkpoint; acceptFrozen?: boolean }) {
     if (urls.length === 0) throw new RangeError("urls is empty, expected at least one node");
     this.connections = [...new Set(urls)].map((url) => new Connection(url));
     this.initialCheckpoint = checkpoint;
+    this.acceptsFrozen = acceptFrozen;
     this.light = new LightClient(checkpoint);
   }
 
@@ -101,7 +104,7 @@ export class Client {
     const assertFresh = this.clock.createFreshnessCheck(this.session.getRootHeight());
     const fetchFreshBalance = async (connection: Connection) => {
       const next = await fetchBalance(connection);
-      assertFresh(next);
+      if (!this.acceptsFrozen) assertFresh(next);
       return next;
     };
     return this.retryCall(fetchFreshBalance, signal);

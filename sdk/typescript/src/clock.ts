@@ -64,7 +64,7 @@ export class NetworkClock {
       if (Math.abs(this.computeLead() - startLead) > MAX_ROOT_AGE_MS) [startHeight, startLead] = [height, this.computeLead()];
       if (height > startHeight + MAX_ROOT_LAG) this.progressTimeMs = performance.now();
       const age = `${Math.round(this.computeAgeMs() / 1000)} s`;
-      assertCurrent(this.isFresh(), `the newest root block that a node proves is ${age} old, so the nodes are cut off or the network has halted; try other nodes`);
+      assertCurrent(this.isFresh(), `the newest root block that a node proves is ${age} old, so the nodes are cut off or the network has halted; try other nodes, or set acceptFrozen`);
     };
   }
 

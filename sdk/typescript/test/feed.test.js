@@ -5,9 +5,12 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 
+import { create, toBinary } from "@bufbuild/protobuf";
 import { Client, SigningKey, signTransfer, watchPayments } from "salvora";
 
 import { startNetwork } from "../../../internal/service/dashboard/testnetwork.js";
+import { Connection } from "../dist/connection.js";
+import { PageStartSchema, WatchPaymentsResponseSchema } from "../dist/generated/salvora/v1/gateway_pb.js";
 
 const FEE = 100n;
 const ACCOUNT_PRICE = 1000n;
@@ -42,4 +45,92 @@ test("a validator's payouts sum to its balance", async () => {
     if (balance > 0n && balance === (await client.getBalance(identity)).amount) return;
   }
   assert.fail(`the payouts sum to ${balance}, which is zero or not the balance`);
+});
+
+/** @typedef {import("../dist/generated/salvora/v1/gateway_pb.js").WatchPaymentsResponse} Message */
+
+/**
+ * Returns the first message of a feed.
+ * @param {string} address
+ * @param {string} [cursor]
+ */
+async function fetchFirstMessage(address, cursor) {
+  const call = new AbortController();
+  for await (const message of new Connection(url).gateway.watchPayments({ address, cursor }, { signal: call.signal })) {
+    call.abort();
+    return message;
+  }
+  return assert.fail("the feed has no message");
+}
+
+/**
+ * Replaces the next feed by one message, whose bytes arrive in partCount parts. onPart runs before each of them.
+ * @param {import("node:test").TestContext} context
+ * @param {Message} message
+ */
+function replaceNextFeed(context, message, partCount = 1, onPart = () => {}) {
+  const data = toBinary(WatchPaymentsResponseSchema, message);
+  const envelope = Buffer.concat([Buffer.alloc(5), data]);
+  envelope.writeUInt32BE(data.length, 1);
+  /** @param {AbortSignal | null | undefined} signal */
+  async function* generateParts(signal) {
+    for (let index = 0, size = Math.ceil(envelope.length / partCount); index < partCount; index++) {
+      await new Promise(setImmediate);
+      onPart();
+      signal?.throwIfAborted();
+      yield envelope.subarray(index * size, (index + 1) * size);
+    }
+  }
+  /** @type {typeof fetch} */
+  const fetchMessage = (_, options) => {
+    const body = /** @type {BodyInit} */ (/** @type {unknown} */ (generateParts(options?.signal)));
+    return Promise.resolve(new Response(body, { headers: { "Content-Type": "application/connect+proto" } }));
+  };
+  context.mock.method(globalThis, "fetch", fetchMessage, { times: 1 });
+}
+
+/**
+ * @param {string} address
+ * @param {(error: Error) => void} [onRetry]
+ */
+async function readFirstPage(address, onRetry) {
+  for await (const page of watchPayments({ url, address, checkpoint, onRetry, signal: AbortSignal.timeout(60_000) })) return page;
+  return assert.fail("the feed has no page");
+}
+
+test("the page of another account or cursor skips no event", async (context) => {
+  const { events, cursor } = await fetchFirstMessage(payer.address);
+  assert(events.length > 0);
+  for (const message of [await fetchFirstMessage(new SigningKey(randomBytes(32)).address), await fetchFirstMessage(payer.address, cursor)]) {
+    replaceNextFeed(context, message);
+    assert.equal((await readFirstPage(payer.address)).events.length, events.length);
+  }
+});
+
+test("a debit without the proof of its account price is invalid", async (context) => {
+  const message = await fetchFirstMessage(payer.address);
+  for (const event of message.events) event.bodyProof = new Uint8Array();
+  replaceNextFeed(context, message);
+  await assert.rejects(readFirstPage(payer.address), { name: "InvalidProofError", message: /body_proof of height \d+ is missing/ });
+});
+
+test("a page verifies its oldest epochs first, because the later ones can retire their committees", async (context) => {
+  const { identity } = /** @type {{ identity: string }} */ (runJSONCommand("validator", "status", "--config", "net/validators/0/config.toml", "--json"));
+  const verifyPastHeader = context.mock.method(Connection.prototype, "verifyPastHeader");
+  const listEpochs = () => verifyPastHeader.mock.calls.map((call) => call.arguments[1].root.header.epoch);
+  await readFirstPage(identity);
+  const [payoutEpoch = assert.fail("the page has no payout")] = listEpochs();
+  while (Math.max(...listEpochs()) <= payoutEpoch) await client.getBalance(identity);
+  await client.submitTransfer(await client.createTransfer(payer, { payments: [{ payee: identity, amount: 1n }] }));
+  do verifyPastHeader.mock.resetCalls();
+  while ((await readFirstPage(identity)).events.length === 0);
+  assert.deepEqual(listEpochs(), listEpochs().sort((first, second) => first - second));
+});
+
+test("a page whose bytes are arriving outlasts the timeout for silence", async (context) => {
+  const cursor = "c1.1-0.1-0";
+  const message = create(WatchPaymentsResponseSchema, { cursor, start: create(PageStartSchema, { address: payer.address }) });
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  replaceNextFeed(context, message, 6, () => context.mock.timers.tick(5_000));
+  assert.equal((await readFirstPage(payer.address, (error) => assert.fail(error))).cursor, cursor);
 });

@@ -8,7 +8,9 @@ import { test } from "node:test";
 
 import { BehindError, Client, computeBodyHash, decodeTransfer, encodeTransfer, formatAddress, InvalidProofError, SigningKey, signTransfer } from "salvora";
 
+import { ArchiveSearch, MissingSegmentError } from "../dist/archivesearch.js";
 import { verifyBalance } from "../dist/balance.js";
+import { NetworkClock } from "../dist/clock.js";
 import { Connection } from "../dist/connection.js";
 import { FeedCursor } from "../dist/cursor.js";
 import { decodeValue } from "../dist/encoding.js";
@@ -17,6 +19,7 @@ import { LightClient } from "../dist/lightclient.js";
 import { Session } from "../dist/session.js";
 import { isSettled } from "../dist/settlement.js";
 import { verifyStatus } from "../dist/status.js";
+import { Survey } from "../dist/survey.js";
 
 /** @param {string} fileName */
 function loadVectors(fileName) {
@@ -38,6 +41,7 @@ function assertChangesAreRefused(data, verify, stride = 1) {
 
 const getVector = loadVectors("vectors.json");
 const getStateVector = loadVectors("state_vectors.json");
+const REJECTED_RESULT = 1;
 const networkId = "aa0000000000000000000000000000bb";
 const firstDevelopmentKey = new SigningKey(createHash("sha256").update(Uint8Array.of(13)).update(new Uint8Array(8)).digest());
 
@@ -159,6 +163,61 @@ test("a node without the transition to a proof's epoch is behind, and the proof 
   const light = new LightClient({ ...createLightClient().getCheckpoint(), epoch: 1 });
   const connection = new Connection(await startEmptyNode());
   await assert.rejects(connection.verifyPastHeader(light, decodeValue(getVector("header_proof"), readHeaderProof)), BehindError);
+});
+
+test("S11: a session refuses a lower root height or slot version in any shard", () => {
+  const proof = decodeValue(getVector("header_proof"), readHeaderProof);
+  const createHead = (/** @type {number} */ shard, /** @type {bigint} */ height, /** @type {bigint} */ slotVersion) => ({
+    ...proof,
+    header: { ...proof.header, shard, slotVersion },
+    root: { ...proof.root, header: { ...proof.root.header, height } },
+  });
+  const session = new Session();
+  session.recordProof(createHead(0, 10n, 1n));
+  session.createCheck()(createHead(1, 10n, 1n));
+  for (const head of [createHead(1, 9n, 1n), createHead(1, 10n, 0n)]) assert.throws(() => session.createCheck()(head), BehindError);
+});
+
+test("a root certificate is verified once for all of its blocks", (context) => {
+  const light = createLightClient();
+  const sumSignerKeys = context.mock.method(/** @type {{ sumSignerKeys: () => unknown }} */ (/** @type {unknown} */ (light)), "sumSignerKeys");
+  for (let count = 0; count < 3; count++) light.verifyHeader(decodeValue(getVector("header_proof"), readHeaderProof));
+  assert.equal(sumSignerKeys.mock.callCount(), 1);
+});
+
+test("one caller's signal does not end the survey of another", async () => {
+  const [first, second] = [new AbortController(), new AbortController()];
+  let answerCount = 0;
+  const survey = new Survey({
+    clock: new NetworkClock(),
+    getEpoch: () => 0,
+    async fetchRoot(_, signal) {
+      await new Promise(setImmediate);
+      signal.throwIfAborted();
+      answerCount++;
+    },
+  });
+  const connections = [new Connection(await startEmptyNode()), new Connection(await startEmptyNode())];
+  const calls = [first, second].map(({ signal }) => survey.pollNodes(connections, signal));
+  first.abort();
+  await Promise.all(calls);
+  assert.equal(answerCount, connections.length);
+});
+
+test("an archive search reads the other side of a gap, and a moved slot's former shard", async () => {
+  const transfer = signTransfer(firstDevelopmentKey, { networkId, payments: [{ payee: firstDevelopmentKey.address, amount: 1n }] });
+  const owner = { ...decodeValue(getVector("header_proof"), readHeaderProof).header, shard: 1, shardCount: 2, slotVersion: 1n };
+  const blocks = [{ header: owner, transfers: [transfer], message: { results: [REJECTED_RESULT] } }];
+  const segment = /** @type {import("../dist/archive.js").Segment} */ (/** @type {unknown} */ ({ blocks, first: owner, last: owner }));
+  /** @param {(query: import("../dist/archive.js").SegmentQuery) => boolean} isStored */
+  const searchArchive = (isStored) =>
+    new ArchiveSearch(transfer, owner, {
+      fetchSegment: (query) => (isStored(query) ? Promise.resolve(segment) : Promise.reject(new MissingSegmentError("pruned"))),
+      fetchHead: () => Promise.resolve(owner),
+    }).findOutcome();
+  assert.equal((await searchArchive(({ timestampMs }) => timestampMs < transfer.validUntilMs)).receipt.status, "rejected");
+  assert.equal((await searchArchive(({ shard }) => shard !== owner.shard)).receipt.status, "rejected");
+  await assert.rejects(searchArchive(() => false), MissingSegmentError);
 });
 
 /** Returns the URL of a server that answers each call with an empty message. */

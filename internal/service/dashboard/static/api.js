@@ -12,7 +12,7 @@
  * @typedef {{ epoch: string, problems: string[], repairs: string[], health: CommitteeHealth[], shards: ShardStatus[],
  *   validators: ValidatorStatus[], validator_details?: ValidatorDetails, stale: boolean, fee: string }} NetworkStatus
  * @typedef {{ start_ms: string, transfers_per_second: number, commit_p99_ms: number, epoch: string }} LoadSample
- * @typedef {{ cursor: string, lag_ms: string, disk_bytes: string, samples: LoadSample[] }} GatewayStatus
+ * @typedef {{ cursor: string, lag_ms: string, disk_bytes: string, time_ms: string, samples: LoadSample[] }} GatewayStatus
  * @typedef {{ payee: string, amount: string }} Payment
  * @typedef {{ payer: string, id: string, reference: string, payments: Payment[] }} Transfer
  * @typedef {{ transfer: Transfer, status: string, shard: number, height: string, timestamp_ms: string, fee: string,
@@ -22,7 +22,7 @@
  * @typedef {{ message: string, details?: { debug?: { resumeCursor?: string } }[] }} ErrorBody
  * @typedef {{
  *   "LedgerService/GetNetworkStatus": NetworkStatus,
- *   "LedgerService/GetBalance": { balance: string, exists: boolean, shard: number },
+ *   "LedgerService/GetBalance": { balance: string, exists: boolean, shard: number, root_height: string },
  *   "GatewayService/GetGatewayStatus": GatewayStatus,
  *   "GatewayService/GetHistory": HistoryPage,
  * }} Responses

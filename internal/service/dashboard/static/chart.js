@@ -2,7 +2,7 @@
 import { createElement } from "./elements.js";
 import { formatInteger, formatTime } from "./format.js";
 
-const SAMPLE_MS = 3000;
+export const SAMPLE_MS = 3000;
 const HEIGHT = 200;
 const PLOT = { left: 50, top: 20, bottom: HEIGHT - 22 };
 const GRID_INTERVAL_COUNT = 4;

@@ -7,6 +7,9 @@ import { formatCapacity, formatDateTime, formatInteger, formatReference, formatT
 export const PAGE_SIZE = 20;
 const MAX_REQUEST_ROWS = 1000;
 
+/** The highest root height of a balance so far. A gateway that was replaced, or another behind one URL, can be below it. */
+let minRootHeight = 0n;
+
 /**
  * @param {string} kind
  * @param {string} name
@@ -134,6 +137,26 @@ async function lookUpValidator(query) {
 }
 
 /**
+ * A gateway returns no balance from before its newest blocks, so its lag bounds the balance's age.
+ * @param {string} address
+ * @returns {Promise<Record<string, Content>>}
+ */
+async function describeBalance(address) {
+  const signal = AbortSignal.timeout(STATUS_TIMEOUT_MS);
+  const { lag_ms } = await callMethod("GatewayService/GetGatewayStatus", {}, signal);
+  const { exists, balance, shard, root_height } = await callMethod("LedgerService/GetBalance", { address }, signal);
+  if (BigInt(root_height) < minRootHeight) {
+    throw new Error(`the answer is of root height ${root_height}, expected at least ${minRootHeight}; reload the page if the network was replaced`);
+  }
+  minRootHeight = BigInt(root_height);
+  const notes = [
+    ...(exists ? [] : ["nothing received yet"]),
+    ...(Number(lag_ms) < MAX_GATEWAY_LAG_MS ? [] : ["may be outdated: the gateway has no recent block of some committee"]),
+  ];
+  return { Balance: notes.length > 0 ? createExplained(formatInteger(balance), notes.join("; ")) : formatInteger(balance), Committee: String(shard) };
+}
+
+/**
  * @param {string} address
  * @param {number} rowCount
  * @returns {Promise<HTMLElement[]>}
@@ -141,10 +164,7 @@ async function lookUpValidator(query) {
 async function lookUpAccount(address, rowCount) {
   // The history needs only the gateway, so it is shown whether or not validators answer.
   const [fields, validator, history] = await Promise.all([
-    callMethod("LedgerService/GetBalance", { address }, AbortSignal.timeout(STATUS_TIMEOUT_MS)).then(
-      ({ exists, balance, shard }) => ({ Balance: exists ? formatInteger(balance) : createExplained("0", "nothing received yet"), Committee: String(shard) }),
-      (error) => ({ Balance: createExplained("unknown", describeError(error)) }),
-    ),
+    describeBalance(address).catch((error) => ({ Balance: createExplained("unknown", describeError(error)) })),
     lookUpValidator(address).catch(() => []),
     createHistory({ address }, rowCount, (events, payouts) => {
       const entries = [...events, ...payouts].sort((first, second) => Number(second.timestamp_ms) - Number(first.timestamp_ms));

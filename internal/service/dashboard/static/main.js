@@ -10,6 +10,8 @@ const LOOKUP_INTERVAL_MS = 3000;
 const queryInput = /** @type {HTMLInputElement} */ (getElement("query"));
 const lookupResult = getElement("lookup");
 let lookup = { query: "", rowCount: PAGE_SIZE };
+/** @type {typeof lookup | undefined} A second refresh of it could be overwritten by the first one's older result. */
+let pendingLookup;
 /** @type {{ network: NetworkStatus, gateway: GatewayStatus } | undefined} */
 let latest;
 /** @type {Pick<NetworkStatus, "epoch" | "validators">} The registry is large, and its scores change once in an epoch. */
@@ -45,8 +47,10 @@ async function refreshOverview() {
 /** @returns {Promise<void>} */
 async function refreshLookup() {
   const started = lookup;
-  if (!started.query) return;
+  if (!started.query || started === pendingLookup) return;
+  pendingLookup = started;
   const content = await lookUpQuery(started.query, started.rowCount).catch((error) => [createErrorNotice(error)]);
+  if (started === pendingLookup) pendingLookup = undefined;
   if (started === lookup) updateChildren(lookupResult, content);
 }
 

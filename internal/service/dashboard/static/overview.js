@@ -1,7 +1,7 @@
 /** @import { GatewayStatus, NetworkStatus, ShardStatus } from "./api.js" */
 /** @import { Content } from "./elements.js" */
 import { MAX_GATEWAY_LAG_MS } from "./api.js";
-import { renderChart } from "./chart.js";
+import { SAMPLE_MS, renderChart } from "./chart.js";
 import { createBadge, createElement, createErrorNotice, createFields, createLookupLink, createTable, getElement, updateChildren } from "./elements.js";
 import { MAX_TRUST, formatBytes, formatCapacity, formatDuration, formatInteger, formatTrust } from "./format.js";
 
@@ -76,6 +76,8 @@ export function renderOverview(network, gateway) {
   const healthyCount = network.health.filter((health) => health.condition === "healthy").length;
   const lagMs = Number(gateway.lag_ms);
   const isLagging = lagMs >= MAX_GATEWAY_LAG_MS;
+  // The gateway omits the samples around a stall, so the latest one can be old although its blocks are recent.
+  const unknownMs = Math.max(lagMs, Number(gateway.time_ms) - Number(latest?.start_ms ?? 0) - 2 * SAMPLE_MS);
   const problems = isLagging && network.problems.length === 0 ? ["The gateway is behind: charts and histories lack the newest transfers."] : network.problems;
   updateChildren(getElement("notices"), [
     ...problems.map(createErrorNotice),
@@ -84,7 +86,7 @@ export function renderOverview(network, gateway) {
   updateChildren(
     getElement("summary"),
     createFields({
-      ...hideIfStale(network.stale || isLagging || !latest, {
+      ...hideIfStale(network.stale || unknownMs >= MAX_GATEWAY_LAG_MS || !latest, {
         "Transfers/s": formatInteger(latest?.transfers_per_second ?? 0),
         "Commit p99": latest?.commit_p99_ms ? formatDuration(latest.commit_p99_ms) : "idle",
       }),
@@ -96,7 +98,7 @@ export function renderOverview(network, gateway) {
       "History on disk": formatBytes(Number(gateway.disk_bytes)),
     }),
   );
-  renderChart(getElement("throughput"), gateway.samples, lagMs, "transfers_per_second", "transfers/s");
-  renderChart(getElement("latency"), gateway.samples, lagMs, "commit_p99_ms", "ms");
+  renderChart(getElement("throughput"), gateway.samples, unknownMs, "transfers_per_second", "transfers/s");
+  renderChart(getElement("latency"), gateway.samples, unknownMs, "commit_p99_ms", "ms");
   updateChildren(getElement("committees"), [createCommitteeTable(network)]);
 }
