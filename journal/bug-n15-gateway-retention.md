@@ -8,4 +8,4 @@ Found by an independent tester (a model), testing the environment. After a step 
 
 **Cost and limits.** A local clock that is behind delays deletion. A gateway that starts while both clocks are ahead has nothing that contradicts them.
 
-**Tests.** `TestBlockFromTheFutureDeletesNoHistory`, `TestRetentionClockFollowsNoStep`.
+**Tests.** `TestBlockFromTheFutureDeletesNoHistory`, `TestRetentionClockFollowsNoStep`. Both fail without the wall clock, and the second without the limit on the speed.

@@ -6,6 +6,11 @@ Found by an independent tester (a model), testing client histories and the envir
 
 **Fix.** It verifies balances and heads against its lowest root height, tries other nodes and avoids one that lags. `history` and `watch` also take the gateway's heads for `--cursor now`. Forwarded calls carry the password.
 
-**Cost and limits.** One proof check for each read. The height starts at 0 after a restart.
+Two gaps remained. The height started at 0 after a restart: the gateway now syncs each new height before it answers, and restores it together with the heights of its
+newest blocks. It also checked only a balance's amount: it now checks the `after` tokens, and derives every plain field from the proof.
 
-**Tests.** `TestGatewayPassesOnNoBalanceFromBeforeItsOwnBlocks`, `TestForwardedCallHasThePasswordAndNoUpgrade`.
+**Cost and limits.** One proof check for each read, and at most one `fsync` for each root block. An empty `--data` starts at 0. While all of its nodes are
+frozen, a gateway returns its newest proof, whose age [the clients judge](bug-n31-frozen-epoch.md).
+
+**Tests.** Each fails when its part of the fix is removed: `TestGatewayPassesOnNoBalanceFromBeforeItsOwnBlocks`, `TestRestartedGatewayPassesOnNoBalanceFromBeforeItsLastAnswer`,
+`TestGatewayChecksTheTokensAndPlainFieldsOfABalance`, `TestForwardedCallHasThePasswordAndNoUpgrade`.

@@ -8,4 +8,4 @@ Found by an independent tester (a model), testing the merchant's tools. It did s
 
 **Cost and limits.** Feeds wait at a gap while a peer is down; `/ready` names it.
 
-**Tests.** `TestGapIsPrunedOnlyIfEverySourceDeniesIt`, `TestLongerRetentionTurnsPrunedBlocksIntoAGap`, `backfill-stops-at-first-hole.py`.
+**Tests.** `TestGapIsPrunedOnlyIfEverySourceDeniesIt`, `TestLongerRetentionTurnsPrunedBlocksIntoAGap`, `TestPeerFillsTheBlocksBelowItsOwnGapAlthoughAnotherPeerIsSilent`. One of them fails without each of the four parts.

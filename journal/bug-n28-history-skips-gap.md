@@ -8,4 +8,5 @@ Found by an independent tester (a model), testing the merchant's tools. A page s
 
 **Cost and limits.** Events older than a dead committee's unserved blocks are `unavailable` from the newest cursor, because those blocks may pay any account.
 
-**Tests.** `TestHistoryEndsBeforeEventsThatMissingBlocksCouldPrecede`.
+**Tests.** `TestHistoryEndsBeforeEventsThatMissingBlocksCouldPrecede` covers only the store, and passed without the service's part of the fix.
+`TestHistoryWaitsForAGapThatIsBeingDownloaded` covers that, and `TestHistoryAndNewFeedWorkWhileACommitteeServesNoBlock` the dead committee. Each fails without its part.

@@ -4,6 +4,25 @@ Found by an independent tester (a model). Commands printed an old epoch or histo
 
 **Cause.** A new client trusted one node's newest block. Only `--dir` compared nodes.
 
-**Fix.** `client/survey.go` and `survey.ts` verify the heads of 8 nodes, and of 64 more if none is recent. The first read costs a survey and a second read. A client whose reachable nodes are all frozen cannot tell them from a halted network.
+**Fix.** `client/survey.go` and `survey.ts` verify the heads of 8 nodes, and of 64 more if none is recent. The first read costs a survey and a second read.
 
-**Test.** `TestNewClientLeavesANodeThatReplaysAnOldEpoch`.
+## Every reachable node is frozen
+
+A survey then finds nothing newer, and only the block's time shows the age. A read now waits while the newest root block is over 10 s old, unless
+the root advances at the speed of the local clock (which is then ahead), or over a third of the root's members prove the same height.
+
+**Cost.** A client that reaches a third of the root or less gets the same answers from a halted network as from a minority that is cut off while
+the rest continues. It cannot both answer in the first case and refuse in the second, so the manual's "survivors still answer reads" cannot hold for it by default.
+The nodes' API still answers. An independent tester (a model) found that the commands had no way to take that answer: `--accept-frozen` and
+`acceptFrozen` now do, like `Options.AcceptFrozen`, and the error names them.
+
+**Limits.** An answer can be 10 s old. A node that replays old blocks at their original speed looks like a clock that is ahead. A cheating fifth and
+another 14% of the root that are cut off can together confirm a false halt to a client that reaches nobody else. None of these goes below the client's own root height.
+
+## Tests
+
+`TestNewClientLeavesANodeThatReplaysAnOldEpoch` fails on b671b9f. Its first version passed there: the old client took the epoch from the status,
+which that version did not freeze. It now freezes the heads and the status, and tries three orders of the nodes.
+
+These fail when their check is removed: `TestReadFromFrozenNodesFailsAsBehind`, `TestConcurrentReadDoesNotMakeAnOldAnswerRecent`, and for TypeScript the frozen proxy and the halted network
+of `faultyproxy.test.js`. `TestReadSucceedsWithAClockThatIsAhead` and `TestReadSucceedsInAHaltThatRootMembersConfirm` cover the exceptions.

@@ -6,4 +6,4 @@ Found by an independent tester (a model). `join` and `status` timed out.
 
 **Fix.** `GetEpochState` uses the client's light client, which keeps its progress, and the limit is gone.
 
-**Test.** None in the project yet.
+**Test.** `TestEpochStatesShareOneDownloadOfTheTransitions` fails on b671b9f, which downloads them three times for three epochs. Only `join-on-old-network.py` covers the limit of 60 s.

@@ -19,4 +19,5 @@ Found by an independent tester (a model). A feed's backlog and `settled` never a
 
 **Fix.** Feeds count bytes as progress, and the timeout of a poll follows the latest poll's duration.
 
-**Test.** `slow-link-never-settles.sh`. The project has no test of it yet.
+**Tests.** `TestPageThatIsArrivingOutlastsTheGatewayTimeout` and `TestTransferSettlesWhenHeadsArriveAfterTheFirstTimeout` fail on b671b9f. In TypeScript,
+"a page whose bytes are arriving outlasts the timeout for silence" fails without the fix.

@@ -8,4 +8,5 @@ Found by an independent tester (a model), testing limits and the environment. St
 
 **Cost and limits.** More pages, and one probe for each fallback.
 
-**Tests.** `TestStreamEndsWhenTheValidatorEndsIt`, `TestForwardedCallHasThePasswordAndNoUpgrade`, `gateway-http1-after-pause.py`, `gateway-stop-hang.py`, `feed-never-passes-backlog.py`.
+**Tests.** Each fails without its part of the fix: `TestStreamEndsWhenTheValidatorEndsIt`, `TestForwardedCallHasThePasswordAndNoUpgrade`, `TestFallbackToHTTP1EndsOnceTheNodeAnswersHTTP2` and
+`TestPageCrossesASlowLinkWithinTheWriteTimeout`. `TestUnreadDashboardResponseDoesNotDelayTheStop` fails only if the server's write timeout is removed too, because that alone ends the wait after 10 s.

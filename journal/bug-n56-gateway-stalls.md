@@ -8,4 +8,5 @@ Found by an independent tester (a model), testing the merchant's tools. It staye
 
 **Cost and limits.** Extra reads of the heads during a halt.
 
-**Tests.** `gateway-stays-on-stale-url.py`, `gateway-hangs-on-full-disk.py`.
+**Tests.** `TestBlockDownloadLeavesAFrozenNode` and `TestBlockDownloadLeavesASilentNodeBeforeItsBulkTimeout` fail on b671b9f, and `TestFailedFlushEndsTheProcess` without the fix.
+Scripts: `gateway-stays-on-stale-url.py`, `gateway-hangs-on-full-disk.py`.

@@ -13,4 +13,4 @@ Found by an independent tester (a model). It stayed `committed`.
 
 **Fix.** They name the payees' proven owners, at the positions of the executing block. After a slot move that costs one read for each payee's slot.
 
-**Test.** None with a stalled committee yet.
+**Test.** `TestArchivedPaymentSettlesWhileAnUnrelatedCommitteeIsStalled` fails on b671b9f.

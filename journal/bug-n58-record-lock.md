@@ -31,4 +31,4 @@ Found by an independent tester (a model). A proxy's 404 ended them, and 100 paym
 
 **Fix.** 404 is final only if the URL serves the ledger API and has never served a feed. Certificates are cached.
 
-**Test.** `TestFeedReconnectsAfterAProxyAnswers404`. The cache has no test.
+**Test.** `TestFeedReconnectsAfterAProxyAnswers404` fails on b671b9f, and "a root certificate is verified once for all of its blocks" without the cache. `faultyproxy.test.js` also answers 404 to both feeds.

@@ -1,0 +1,21 @@
+# Leads in the clients and the gateway
+
+Suspicions that independent testers (models) had from reading the code of b671b9f. Unless a row says otherwise, its test fails when the fix is removed.
+
+| Lead | Result | Test |
+|---|---|---|
+| The forwarder has no timeout | Fixed. A call can rightly wait for 30 s, so a probe of the node ends it instead. | `TestForwardedCallLeavesAPausedValidator` |
+| It sends all chunks to one node | Intended: only that node has pinned the state. It leaves a node that is paused. | `TestStateChunksComeFromOneValidatorUntilItIsPaused` |
+| A dead `--peer` stalls each gap for 2 minutes | Fixed: 5 s | `TestPeerFillsTheBlocksBelowItsOwnGapAlthoughAnotherPeerIsSilent` |
+| A large page of transitions never crosses a slow link | Fixed twice. The client's timeout keeps doubling while bytes arrive, and the server's covers 256 KiB instead of the whole response. | `TestReadTimeoutGrowsBeyondItsLimitOnlyWhileBytesArrive`, `TestLargePageOfTransitionsCrossesASlowLink` |
+| A TypeScript page that spans over 25 hours throws `RetiredProofError` | Fixed: proofs are verified in the order of their epochs. The test checks that order; no page of 25 hours was run. | "a page verifies its oldest epochs first" |
+| TypeScript was not checked for N24 | Does not happen: it takes no tokens, and its session has one root height and slot version for all shards. | "a session refuses a lower root height or slot version in any shard" |
+| `survey.ts` shares the first caller's abort signal | Fixed: a survey has only its own timeouts. | "one caller's signal does not end the survey of another" |
+| A gateway is ready before it has any block | Fixed | `TestRestartedGatewayPassesOnNoBalanceFromBeforeItsLastAnswer` |
+| A longer retention does not help `pay --record` after 25 hours | True by reading, and not run: a gateway serves its own blocks by height only, and the search starts by time. The outcome stays `unknown`. The manual names `history` and a payout's `--gateway` for this case. | None |
+| A payout's search at a gateway stops at the first gap | See [its entry](bug-payer-1-history-search-gap.md). | |
+| The index boundary at 8,192 blocks | No fault seen. An existing test of the store reads across it in both directions; no real gateway ran that long. | `TestFeedGapEveryBlockIsReadOrReportedMissing` |
+| A gateway over TLS | Not tried | None |
+
+A review also found that a Go client refused an honest page with a payout before a transfer, because it checked the payouts from the cursor that the transfers had advanced.
+Test: `TestPageHoldsATransferBetweenTwoPayouts`.
