@@ -15,6 +15,7 @@ const (
 	checkpointFile      = "root/checkpoint"  // The Checkpoints of the latest epochs, oldest first.
 	snapshotFile        = "root/snapshot"    // One Checkpoint from within an epoch.
 	continuityFile      = "root/continuity"  // One continuityRecord.
+	leaseFile           = "root/lease"       // The timestamps of the newest leases.
 	resumePermitFile    = "root/resume"      // One ResumePermit.
 
 	diskFormatVersion uint8 = protocol.GenesisVersion

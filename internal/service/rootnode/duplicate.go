@@ -27,6 +27,10 @@ const (
 const (
 	leaseInterval = time.Second
 	leaseDuration = 2 * leaseInterval
+	// challengeDuration is the time for another process to receive this one's lease, and to sign its ID.
+	challengeDuration = 3 * leaseInterval
+	// witnessDuration is how long a witness remembers a lease. It outlasts the renewals of an overloaded process.
+	witnessDuration = 15 * leaseInterval
 	// maxLeaseWait bounds the effect of replayed leases that were signed while the clock was ahead.
 	maxLeaseWait = time.Minute
 	witnessCount = 4
@@ -51,16 +55,20 @@ func (r *leaseReport) Code(c *codec.Codec) { codec.List(c, &r.Leases, storedLeas
 // duplicateDetector finds another process with this validator's keys, on any machine.
 //
 // Each process renews a signed lease at its witnesses, some root relays of its group. A witness that sees two
-// processes of one validator reports both leases. A new process signs nothing while another lease is current,
-// which needs clocks within leaseInterval of each other. It exits once an older process has signed its ID, which
-// proves that both run, whatever the clocks say. No peer can forge a lease, so the wait ends
-// leaseDuration after the last renewal. A restart under the same lock needs no wait.
+// processes of one validator reports both leases. A new process exits once an older one has signed its ID, which
+// proves that both run. It signs nothing for challengeDuration after the first report, whatever the clocks say, and
+// for as long as the other lease is current by its own clock. No peer can forge a lease, so the wait ends.
+// A restart needs no wait for the leases that were signed under the same lock.
 type duplicateDetector struct {
 	loop   host.Host
 	signer *voting.Signer
 	store  *store
 
 	own protocol.Lease
+	log leaseLog
+	// predecessorTime bounds the timestamps of the leases that earlier processes have signed under this lock. A later
+	// one with the same LockID comes from a clone of this machine.
+	predecessorTime protocol.Timestamp
 	// otherTime is the timestamp of the newest lease of another process, which first arrived at detectionTime.
 	otherTime     protocol.Timestamp
 	detectionTime time.Duration
@@ -77,7 +85,9 @@ func newDuplicateDetector(config *Config, store *store) *duplicateDetector {
 	loop := config.Loop
 	d := &duplicateDetector{
 		loop: loop, signer: config.Signer, store: store, witnessed: map[protocol.ValidatorID][]witnessedLease{},
-		own: protocol.Lease{ProcessID: loop.Random().Uint64(), LockID: config.LockID, StartTime: loop.Now()},
+		own:             protocol.Lease{ProcessID: loop.Random().Uint64(), LockID: config.LockID, StartTime: loop.Now()},
+		log:             leaseLog{fs: store.fs},
+		predecessorTime: cmp.Or(readLeaseTime(store.fs), loop.Now()),
 	}
 	host.Handle(loop, d.handleRenewal)
 	host.Handle(loop, d.handleReport)
@@ -86,6 +96,9 @@ func newDuplicateDetector(config *Config, store *store) *duplicateDetector {
 
 func (d *duplicateDetector) renewLease() {
 	d.own.Timestamp = d.loop.Now()
+	if !checkDisk(d.loop, d.log.appendTime(d.own.Timestamp)) {
+		return
+	}
 	d.signer.SignLease(&d.own)
 	relays := listConnectedRelays(d.store.head.state.Assignment, d.signer.ID())
 	d.loop.Send(&leaseRenewal{d.own}, relays[:min(len(relays), witnessCount)]...)
@@ -93,18 +106,18 @@ func (d *duplicateDetector) renewLease() {
 
 func (d *duplicateDetector) handleRenewal(from protocol.ValidatorID, renewal *leaseRenewal) error {
 	now := d.loop.Elapsed()
-	others := slices.DeleteFunc(d.witnessed[from], func(old witnessedLease) bool { return old.LockID == renewal.LockID || now > old.expiryTime })
+	others := slices.DeleteFunc(d.witnessed[from], func(old witnessedLease) bool { return old.ProcessID == renewal.ProcessID || now > old.expiryTime })
 	// Either process may hold the connection that carries the report.
 	if len(others) > 0 {
 		d.loop.Send(&leaseReport{[]protocol.Lease{others[len(others)-1].Lease, renewal.Lease}}, from)
 	}
-	d.witnessed[from] = bounded.Append(others, witnessedLease{renewal.Lease, now + leaseDuration}, storedLeaseCount)
+	d.witnessed[from] = bounded.Append(others, witnessedLease{renewal.Lease, now + witnessDuration}, storedLeaseCount)
 	return nil
 }
 
 func (d *duplicateDetector) handleReport(_ protocol.ValidatorID, report *leaseReport) error {
 	for _, other := range report.Leases {
-		if other.LockID == d.own.LockID {
+		if other.ProcessID == d.own.ProcessID || other.LockID == d.own.LockID && other.Timestamp <= d.predecessorTime {
 			continue
 		}
 		if !crypto.VerifySignature(d.signer.GetIdentity(), d.store.head.state.Network.LeaseMessage(&other), other.Signature) {
@@ -128,5 +141,6 @@ func (d *duplicateDetector) handleReport(_ protocol.ValidatorID, report *leaseRe
 
 // HasDuplicate implements rootengine.Application.
 func (d *duplicateDetector) HasDuplicate() bool {
-	return d.loop.Now().Sub(d.otherTime).Abs() < leaseDuration && d.loop.Elapsed()-d.detectionTime < maxLeaseWait
+	waitTime := d.loop.Elapsed() - d.detectionTime
+	return d.otherTime != 0 && waitTime < challengeDuration || d.loop.Now().Sub(d.otherTime).Abs() < leaseDuration && waitTime < maxLeaseWait
 }

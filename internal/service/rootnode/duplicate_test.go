@@ -24,6 +24,60 @@ func TestSecondProcessSignsNothingAndExits(t *testing.T) {
 	require.ErrorIs(t, v.process.Err(), ErrDuplicateProcess)
 }
 
+func TestProcessOnAClonedMachineAwaitsAnAnswer(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	v := c.findValidator(false)
+	startClone := takeSnapshots([]*testValidator{v})
+	c.world.RunFor(2 * leaseInterval)
+	startClone()
+	c.startValidators(v)
+	c.world.RunFor(2500 * time.Millisecond)
+	require.Zero(t, v.last.SyncedHeight)
+	require.Contains(t, v.wait, "another process")
+}
+
+// The first process answers once, 2.5 s after the start of the second.
+func TestSecondProcessAwaitsAnAnswerWhateverTheClockOrTheLeaseAge(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ clockOffset, leaseAge time.Duration }{
+		"clock behind": {-5 * time.Second, 0},
+		"clock ahead":  {5 * time.Second, 0},
+		"slow renewal": {0, 4 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1)
+			v := c.findValidator(false)
+			v.process.SetClockOffset(test.clockOffset)
+			c.world.RunFor(6 * time.Second)
+			first, signer := v.node.application.own, v.node.application.signer
+			v.process.Crash()
+			c.world.RunFor(test.leaseAge)
+			v.lockID++
+			c.startValidators(v)
+			c.world.RunFor(2500 * time.Millisecond)
+			require.Zero(t, v.last.SyncedHeight)
+
+			first.ObservedID = v.node.application.own.ProcessID
+			signer.SignLease(&first)
+			v.process.NewLoop().Send(&leaseRenewal{first}, listConnectedRelays(c.head.Assignment, v.id)...)
+			c.world.RunFor(testRound)
+			require.ErrorIs(t, v.process.Err(), ErrDuplicateProcess)
+		})
+	}
+}
+
+func TestRestartUnderTheSameLockDoesNotWait(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	v := c.findValidator(true)
+	c.world.RunFor(maxLeaseLogSize / leaseRecordSize * leaseInterval)
+	c.startValidators(v)
+	require.False(t, c.world.RunUntil(v.node.application.HasDuplicate, 3*leaseInterval))
+}
+
+// The first process never signs the ID of the second, and the clone starts within one renewal of the cloning.
 func TestSecondProcessSignsNothingWithAnotherClockOrAClonedLock(t *testing.T) {
 	t.Parallel()
 	for lockID, clockOffset := range []time.Duration{0, -5 * time.Second} {
