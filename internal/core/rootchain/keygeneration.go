@@ -31,6 +31,9 @@ func (a *KeyDealing) Code(c *codec.Codec) {
 
 func (*KeyDealing) getKind() protocol.OperationKind { return kindKeyDealing }
 
+// IsKeyDealing reports whether operation claims to hold a KeyDealing.
+func IsKeyDealing(operation *protocol.Operation) bool { return operation.Kind == kindKeyDealing }
+
 func (a *KeyDealing) checkState(s *State, sender protocol.ValidatorID) error {
 	key, err := findOpenKey(s, a.Number)
 	switch {

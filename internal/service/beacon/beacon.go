@@ -94,6 +94,15 @@ func (b *Beacon) ListComplaints() []*protocol.Operation {
 	return b.complaints.listPending()
 }
 
+// ListConfirmations returns the confirmation that this leader has recovered, if any, for a block that extends parent.
+// In the pool, forged operations could delay it.
+func (b *Beacon) ListConfirmations(parent *rootchain.State) []*protocol.Operation {
+	if r := b.confirmation; r != nil && r.signature != nil {
+		return []*protocol.Operation{b.config.Signer.SignOperation(parent.NewOperation(r.getConfirmation()))}
+	}
+	return nil
+}
+
 func (b *Beacon) sendComplaints() {
 	if b.complaints != nil {
 		b.complaints.addOwnComplaints(b.next.complaints)
@@ -143,9 +152,7 @@ func (b *Beacon) continueRound(r *round, h *holder, epoch protocol.Epoch, leader
 // confirmation once it is known. Only a leader that proposes calls it, and so pays for the recovery.
 func (b *Beacon) PollSeed(parent *rootchain.State) *crypto.BLSSignature {
 	if r := b.confirmation; r != nil {
-		r.startRecovery(b.config.Loop, func() {
-			b.config.submit(&rootchain.KeyConfirmation{Number: r.key.Number, DealingCount: r.subject.DealingCount, Signature: *r.signature})
-		})
+		r.startRecovery(b.config.Loop, func() { b.config.submit(r.getConfirmation()) })
 	}
 	// A leader that has imported final blocks can still be in an earlier view, whose parent may precede the first key.
 	r := b.seed

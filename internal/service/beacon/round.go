@@ -43,6 +43,11 @@ func (r *round) startRecovery(loop host.Host, onRecovered func()) {
 	})
 }
 
+// getConfirmation requires the signature of a confirmation's round.
+func (r *round) getConfirmation() *rootchain.KeyConfirmation {
+	return &rootchain.KeyConfirmation{Number: r.key.Number, DealingCount: r.subject.DealingCount, Signature: *r.signature}
+}
+
 // recoverSignature returns the group's signature of message from at least a threshold of shares. If too
 // few of them are valid, it returns nil and the valid ones.
 //

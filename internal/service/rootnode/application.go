@@ -3,6 +3,7 @@ package rootnode
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
@@ -42,7 +43,7 @@ func (a *application) BuildBlock(parentHash protocol.Hash, view, parentView prot
 	candidates := a.pool.collectCandidates(parent)
 	candidates.Headers = limitHeaders(parent, candidates.Headers)
 	candidates.Seed = a.beacon.PollSeed(parent)
-	candidates.Operations = append(a.beacon.ListComplaints(), candidates.Operations...)
+	candidates.Operations = slices.Concat(a.beacon.ListComplaints(), a.beacon.ListConfirmations(parent), candidates.Operations)
 	block, state := parent.Build(view, parentView, a.loop.Now(), candidates)
 	a.states[state.BlockHash] = state
 	return block

@@ -11,6 +11,7 @@ import (
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -100,4 +101,44 @@ func TestS13ForgedProofsDoNotHideAValidOne(t *testing.T) {
 		}
 	}
 	require.NotZero(t, f.State.Validators[honestSender+1].Penalty)
+}
+
+func TestS14ForgedProofsDelayNoKeyDealing(t *testing.T) {
+	f, forgers := newForgeryFixture()
+	for f.State.NextBeacon == nil {
+		f.CloseEpoch()
+	}
+	key := f.State.NextBeacon
+	for _, dealer := range slices.DeleteFunc(slices.Clone(key.Holders.Members), func(id protocol.ValidatorID) bool { return slices.Contains(forgers, id) })[:5] {
+		f.pool = newPool(f.counter, f.State, newHeaderCache(f.counter))
+		submitAction := func(sender protocol.ValidatorID, action rootchain.Action) {
+			f.pool.addItems(sender, wrapOperation(f.NewSigner(sender).SignOperation(f.State.NewOperation(action))))
+		}
+		for _, id := range forgers {
+			signature := new(f.forgeSignature(id))[:]
+			submitAction(id, &rootchain.RootConflict{
+				Offender: id + 1, Kind: protocol.RootNotarize, Epoch: f.State.Epoch, Hashes: [2]protocol.Hash{{1}, {2}}, Signatures: [2][]byte{signature, signature},
+			})
+		}
+		require.Len(t, f.pool.operations.pending, len(forgers))
+		dealing, err := crypto.NewDealing([32]byte{1}, f.State.Network.DealingMessage(key.Number, dealer), key.GetThreshold(), key.Holders.Keys)
+		require.NoError(t, err)
+		submitAction(dealer, &rootchain.KeyDealing{Number: key.Number, Dealing: dealing})
+		f.commitWithFewChecks(t)
+		require.Contains(t, f.State.NextBeacon.Dealers, dealer)
+	}
+}
+
+func TestS14LeaderRecordsAConfirmationThatNoPoolHolds(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.waitUntil("the last dealing", testEpochDuration, func() bool { return c.head.NextBeacon != nil && c.head.NextBeacon.IsDealt })
+	require.Nil(t, c.head.Beacon)
+	c.blockPackets(func(packet hosttest.Packet) bool { return packet.Kind == kindSubmission })
+	c.waitUntil("the first key", testEpochDuration, func() bool {
+		for _, v := range c.validators {
+			v.node.application.pool.operations.removeOperations(func(*protocol.Operation) bool { return true })
+		}
+		return c.head.Beacon != nil
+	})
 }

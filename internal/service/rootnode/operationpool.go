@@ -75,7 +75,7 @@ func (p *operationPool) collectOperations(parent *rootchain.State, blocked map[p
 	firstSender := protocol.ValidatorID(binary.BigEndian.Uint64(parent.BlockHash[:]) % uint64(len(parent.Validators)))
 	slices.SortStableFunc(p.pending, func(a, b *protocol.Operation) int { return cmp.Compare(a.Sender-firstSender, b.Sender-firstSender) })
 	largeCount := 0
-	for _, operation := range parent.SelectOperations(p.pending) {
+	for _, operation := range parent.SelectOperations(p.listDealingsFirst(parent)) {
 		if len(operation.Payload) >= minLargeOperationBytes {
 			largeCount++
 			if largeCount > getMaxLargeOperations(parent) {
@@ -90,6 +90,22 @@ func (p *operationPool) collectOperations(parent *rootchain.State, blocked map[p
 	}
 	p.removeOperations(func(operation *protocol.Operation) bool { return blocked[operation.Sender] })
 	return verified
+}
+
+// listDealingsFirst gives half of a block's checks to key dealings. They have a deadline, and only the key's holders
+// can forge one, whereas any validator can forge other operations.
+func (p *operationPool) listDealingsFirst(parent *rootchain.State) []*protocol.Operation {
+	var dealings, others []*protocol.Operation
+	for _, operation := range p.pending {
+		isFirstOfSender := len(dealings) == 0 || dealings[len(dealings)-1].Sender != operation.Sender
+		if len(dealings) < protocol.MaxBlockOperations/2 && rootchain.IsKeyDealing(operation) && isFirstOfSender &&
+			len(parent.Filter(wrapOperation(operation)).Operations) > 0 {
+			dealings = append(dealings, operation)
+		} else {
+			others = append(others, operation)
+		}
+	}
+	return append(dealings, others...)
 }
 
 // getMaxLargeOperations returns the limit for one block, which spreads the dealings of a key generation over
