@@ -46,7 +46,9 @@ type Config[M host.Message] struct {
 	FragmentSize int
 	// OmitsReceipts suits origins that change before receipts could improve their choice of relays.
 	OmitsReceipts bool
-	GetSlot       func(M) Slot
+	// MaxOriginBytes bounds the compressed size of one origin's current messages, unless it is 0. Further ones are dropped.
+	MaxOriginBytes int
+	GetSlot        func(M) Slot
 	// FindParticipants returns nil if slot has no origin. Its error becomes that of the message handler.
 	FindParticipants func(slot Slot) (*Participants, error)
 }

@@ -51,6 +51,7 @@ type committee struct {
 	recipients      []protocol.ValidatorID
 	relays          voting.RelayGroups
 	lagging         protocol.ValidatorID
+	origin          protocol.ValidatorID
 	queueDelay      time.Duration // Of the downlink of validator 1.
 	hasTimelyQuorum bool
 	isDropped       func(hosttest.Packet, *fragment) bool
@@ -60,25 +61,27 @@ type committee struct {
 	deliveries []map[protocol.ValidatorID][]time.Duration // By height, the delay of each delivery.
 }
 
-func newCommittee(t *testing.T, seed uint64) *committee {
+func newCommittee(t *testing.T, seed uint64) *committee { return newBoundedCommittee(t, seed, 0) }
+
+func newBoundedCommittee(t *testing.T, seed uint64, maxOriginBytes int) *committee {
 	keys := rootchaintest.NewNetwork(1, memberCount, protocol.DefaultParameters(memberCount, 1, time.Minute))
 	state := schedule.NewGenesisState(keys.Genesis)
 	c := &committee{World: hosttest.NewWorld(seed), t: t, relays: voting.RelayGroups{nil}}
 	for id := range protocol.ValidatorID(memberCount) {
 		node := c.StartNode(id)
 		channel := broadcast.NewChannel(broadcast.Config[*block]{
-			Loop: node.NewLoop(), Signer: keys.NewSigner(id), Network: state.Network, FragmentSize: fragmentSize,
+			Loop: node.NewLoop(), Signer: keys.NewSigner(id), Network: state.Network, FragmentSize: fragmentSize, MaxOriginBytes: maxOriginBytes,
 			GetSlot: func(b *block) broadcast.Slot { return broadcast.Slot{Sequence: b.Height} },
 			FindParticipants: func(slot broadcast.Slot) (*broadcast.Participants, error) {
 				return &broadcast.Participants{
-					Origin: origin, OriginKey: state.Validators[origin].Identity, GetRelays: func() voting.RelayGroups { return c.relays },
+					Origin: c.origin, OriginKey: state.Validators[c.origin].Identity, GetRelays: func() voting.RelayGroups { return c.relays },
 					HasRecipient: func(id protocol.ValidatorID) bool { return slices.Contains(c.recipients, id) },
 					IsCurrent:    int(slot.Sequence)+protocol.MaxPipelineDepth >= len(c.blocks), IsLagging: id == c.lagging,
 				}, nil
 			},
 		})
 		host.Handle(channel, func(from protocol.ValidatorID, b *block) error {
-			require.Equal(t, origin, from)
+			require.Equal(t, c.origin, from)
 			require.Equal(t, c.blocks[b.Height].Data, b.Data)
 			c.deliveries[b.Height][id] = append(c.deliveries[b.Height][id], c.Elapsed()-c.sendTimes[b.Height])
 			return nil
@@ -109,7 +112,7 @@ func (c *committee) sendBlocks(count, size int) {
 		_, _ = rand.NewChaCha8([32]byte{byte(b.Height)}).Read(b.Data)
 		c.blocks, c.sendTimes = append(c.blocks, b), append(c.sendTimes, c.Elapsed())
 		c.deliveries = append(c.deliveries, map[protocol.ValidatorID][]time.Duration{})
-		c.channels[origin].Send(b, c.recipients...)
+		c.channels[c.origin].Send(b, c.recipients...)
 		c.RunFor(interval)
 		if c.hasTimelyQuorum {
 			c.channels[origin].ConfirmDelivery(broadcast.Slot{Sequence: b.Height})
@@ -411,4 +414,21 @@ func FuzzFragment(f *testing.F) {
 
 func FuzzRequest(f *testing.F) {
 	codectest.Fuzz(f, &broadcast.Request[*block]{Inventory: broadcast.Inventory{Held: 5}})
+}
+
+func TestReplacedOriginDoesNotOccupyItsSlot(t *testing.T) {
+	c := newCommittee(t, 1)
+	c.sendBlocks(1, 50_000)
+	c.origin, c.recipients = c.recipients[0], c.recipients[1:]
+	c.blocks, c.sendTimes, c.deliveries = nil, nil, nil
+	c.sendBlocks(1, 60_000)
+	require.Equal(t, len(c.recipients), c.countDeliveries(0, 2*hopDelay))
+}
+
+func TestUnboundedGrowthByTheMessagesOfOneOrigin(t *testing.T) {
+	c := newBoundedCommittee(t, 1, 120_000)
+	c.sendBlocks(protocol.MaxPipelineDepth+1, 50_000)
+	require.Equal(t, len(c.recipients), c.countDeliveries(1, time.Second))
+	require.Zero(t, c.countDeliveries(2, time.Second))
+	require.Equal(t, len(c.recipients), c.countDeliveries(protocol.MaxPipelineDepth, time.Second), "the first message is no longer current")
 }

@@ -53,13 +53,14 @@ func (r *receiver[M]) findReception(slot Slot) *reception[M] {
 
 // openReception returns nil if this validator does not need the message of manifest.
 func (r *receiver[M]) openReception(manifest *Manifest[M]) (*reception[M], error) {
-	if e := r.findReception(manifest.Slot); e != nil {
-		if e.Manifest != *manifest {
-			return nil, nil // The origin may have equivocated, which is not the sender's fault.
-		}
-		return e, nil
+	previous := r.findReception(manifest.Slot)
+	if previous != nil && previous.Manifest == *manifest {
+		return previous, nil
 	}
 	participants, err := r.FindParticipants(manifest.Slot)
+	if previous != nil && (participants == nil || participants.Origin == previous.Origin) {
+		return nil, nil // The origin may have equivocated, which is not the sender's fault.
+	}
 	mustPause := participants != nil && participants.IsLagging && r.pauser.isDue(participants.Origin)
 	if participants == nil || !participants.IsCurrent && !mustPause {
 		return nil, err
@@ -76,11 +77,27 @@ func (r *receiver[M]) openReception(manifest *Manifest[M]) (*reception[M], error
 	if !participants.IsCurrent {
 		return nil, err
 	}
+	if previous != nil { // Its origin was tentative, and has been replaced.
+		previous.cancelTimer()
+	}
+	r.receptions = slices.DeleteFunc(r.receptions, func(old *reception[M]) bool { return old == previous || !r.isCurrent(old.Slot) })
+	if r.MaxOriginBytes > 0 && r.sumSizes(participants.Origin)+manifest.Commitment.Size > r.MaxOriginBytes {
+		return nil, nil
+	}
 	e := &reception[M]{Manifest: *manifest, Participants: participants, decoder: erasure.NewDecoder(manifest.Commitment), cancelTimer: func() {}}
-	r.receptions = append(slices.DeleteFunc(r.receptions, func(old *reception[M]) bool { return !r.isCurrent(old.Slot) }), e)
+	r.receptions = append(r.receptions, e)
 	r.pauser.measureDelay(e)
 	r.scheduleRepair(e, 1)
 	return e, nil
+}
+
+func (r *receiver[M]) sumSizes(origin protocol.ValidatorID) (byteCount int) {
+	for _, e := range r.receptions {
+		if e.Origin == origin {
+			byteCount += e.Commitment.Size
+		}
+	}
+	return byteCount
 }
 
 func (r *receiver[M]) handleFragment(from protocol.ValidatorID, fragment *Fragment[M]) error {

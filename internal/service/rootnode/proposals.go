@@ -7,11 +7,15 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+// maxLeaderProposalBytes bounds the memory of one leader's recent proposals, which may be invalid. It leaves 1 MiB
+// for each block of a run.
+const maxLeaderProposalBytes = 16 << 20
+
 // newProposalChannel returns the host of the consensus engine, which sends large proposals through relays.
 func (n *Node) newProposalChannel(config *Config) *broadcast.Channel[*simplex.Proposal] {
 	return broadcast.NewChannel(broadcast.Config[*simplex.Proposal]{
 		Loop: config.Loop, Signer: config.Signer, Network: config.Genesis.Network, FragmentSize: config.Genesis.Parameters.FragmentSize,
-		OmitsReceipts: true,
+		OmitsReceipts: true, MaxOriginBytes: maxLeaderProposalBytes,
 		GetSlot: func(proposal *simplex.Proposal) broadcast.Slot {
 			return broadcast.Slot{Term: uint64(proposal.Block.Header.Epoch), Sequence: uint64(proposal.Block.Header.View)}
 		},
