@@ -72,6 +72,9 @@ func (i *importer) importCheckpoint(checkpoint *Checkpoint) error {
 	if header.Height <= i.store.head.state.Height {
 		return nil
 	}
+	if header.Height == i.store.head.state.Height+1 {
+		return i.importBlocks([]*FinalBlock{checkpoint.Block}) // Installing the state would discard the block log.
+	}
 	if head := i.store.head.state; header.Kind != protocol.RootClosing {
 		if header.Epoch != head.Epoch {
 			return nil

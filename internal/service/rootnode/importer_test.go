@@ -50,3 +50,22 @@ func TestS4OnlyProvedDataIsImported(t *testing.T) {
 		require.Equal(t, 1, commitCount, name)
 	}
 }
+
+func TestCheckpointOfTheNextBlockKeepsTheBlockLog(t *testing.T) {
+	chain := buildChain(1)
+	height, store := chain.State.Height, openTestStore(t, storagetest.NewMemoryFS(), chain)
+	for next := protocol.RootHeight(1); next < height; next++ {
+		require.NoError(t, store.appendBlock(getFinalState(chain.Updates[next]), false))
+	}
+	i := &importer{
+		bls: chain.BLS, store: store, checkSigners: func(*protocol.Committee, *protocol.RootProof) {},
+		commitBlock: func(next finalState) bool { return store.appendBlock(next, false) == nil }, commitCheckpoint: store.replaceHead,
+	}
+	closing := getFinalState(chain.Updates[height])
+	require.NoError(t, i.importResponse(&SyncResponse{
+		Transitions: []*protocol.EpochTransition{{Proof: *closing.block.Proof, Next: *chain.State.Assignment.Root}},
+		Checkpoint:  closing.encodeCheckpoint(),
+	}))
+	require.Equal(t, height, store.head.state.Height)
+	require.EqualValues(t, 1, store.getFirstHeight())
+}
