@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -60,4 +61,17 @@ func TestKeyCommands(t *testing.T) {
 	require.Equal(t, expected, clitest.RunJSONCommand[map[string]protocol.Address](t, "key", "development", "--index", "7", "--out", path))
 	clitest.RequireFailure(t, "file exists", "key", "generate", "--out", path)
 	require.Equal(t, expected, clitest.RunJSONCommand[map[string]protocol.Address](t, "key", "show", path))
+}
+
+func TestGenesisRefusesAFutureTime(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	registration := filepath.Join(directory, "registration.json")
+	require.NoError(t, os.WriteFile(registration, clitest.RunCommand(t, "key", "validator", "--out", filepath.Join(directory, "key.json"), "--peer-address", "127.0.0.1:1"), 0o600))
+	arguments := []string{
+		"genesis", "--out", filepath.Join(directory, "network"), "--development", "--committees", "1",
+		"--account", getFixturePayee() + "=1", registration, "--genesis-time",
+	}
+	clitest.RequireFailure(t, "in the future", append(arguments, time.Now().Add(time.Hour).Format(time.RFC3339))...)
+	clitest.RunCommand(t, append(arguments, time.Now().Format(time.RFC3339))...)
 }

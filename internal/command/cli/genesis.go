@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/salvora/salvora/internal/command/cluster"
 	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/service/genesisfiles"
 	"github.com/salvora/salvora/protocol"
@@ -33,6 +34,10 @@ func newGenesisCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, paths []string) (err error) {
 			if err := checkPositiveFlags(command, "committees", "epoch", "root-size", "round"); err != nil {
 				return err
+			}
+			if lead := time.Until(network.genesisTime); lead > cluster.MaxGenesisLead {
+				return fmt.Errorf("--genesis-time %s is %v in the future, and the network would make no block until then; expected at most %v",
+					network.genesisTime.UTC().Format(time.RFC3339), lead.Round(time.Second), cluster.MaxGenesisLead)
 			}
 			network.HasProductionDefaults = !isDevelopment
 			if command.Flags().Changed("accounts") {

@@ -13,8 +13,8 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// maxGenesisLead is how far the genesis time may be ahead of the clock. No block precedes it.
-const maxGenesisLead = time.Minute
+// MaxGenesisLead is how far the genesis time may be ahead of the clock. No block precedes it.
+const MaxGenesisLead = time.Minute
 
 // Options describes a new cluster. Zero selects the default of each field after AccountCount.
 type Options struct {
@@ -68,8 +68,8 @@ func (o Options) validate() error {
 		return fmt.Errorf("outbound-only count %d is outside the range [0, %d]", o.OutboundOnlyCount, o.ValidatorCount/2)
 	case o.AccountCount == 0:
 		return errors.New("account count is 0, expected at least 1")
-	case time.Until(o.GenesisTime) > maxGenesisLead:
-		return fmt.Errorf("genesis time %s is more than %v in the future", o.GenesisTime.Format(time.RFC3339), maxGenesisLead)
+	case time.Until(o.GenesisTime) > MaxGenesisLead:
+		return fmt.Errorf("genesis time %s is more than %v in the future", o.GenesisTime.Format(time.RFC3339), MaxGenesisLead)
 	case len(o.Hosts) > 0 && o.GenesisTime.IsZero():
 		return errors.New("a cluster with hosts needs a genesis time, the same on every machine")
 	case len(o.Hosts) > 0 && (o.HostIndex < -1 || o.HostIndex >= len(o.Hosts)):

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/lab/knownbug"
 )
 
 func TestClockFollowsOnlyALastingStep(t *testing.T) {
@@ -25,4 +27,15 @@ func TestClockFollowsOnlyALastingStep(t *testing.T) {
 		actual := filter.filterTime(origin.Add(sample.elapsed+sample.wallOffset), sample.elapsed, func() time.Duration { return sample.suspendedTime })
 		require.Equal(t, sample.expectedOffset, actual.Sub(origin)-sample.elapsed, "%+v", sample)
 	}
+}
+
+// A root quorum that follows this step puts block time a day ahead, and no block follows until then.
+func TestClockIgnoresAWrongStepOfTwoMinutes(t *testing.T) {
+	origin := time.Unix(1_800_000_000, 0)
+	filter := stepFilter{origin: origin}
+	var actual time.Time
+	for _, elapsed := range []time.Duration{0, 2 * time.Minute} {
+		actual = filter.filterTime(origin.Add(elapsed+24*time.Hour), elapsed, func() time.Duration { return 0 })
+	}
+	knownbug.Expect(t, "N15", func(t testing.TB) { require.Equal(t, 2*time.Minute, actual.Sub(origin)) })
 }
