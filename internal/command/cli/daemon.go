@@ -7,12 +7,15 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
+
+	"github.com/salvora/salvora/internal/service/node"
 )
 
 // prepareDaemon configures the process of a long-running server, for which SIGHUP means a reload and not an exit.
 func prepareDaemon(command *cobra.Command) {
 	signal.Ignore(syscall.SIGPIPE) // A closed log must not end the process.
 	signal.Ignore(syscall.SIGHUP)  // Undoes the subscription of Execute.
+	command.SetErr(node.NewLogWriter(command.ErrOrStderr()))
 	printWarning(command, limitHeap(memlimit.FromCgroup))
 }
 

@@ -23,3 +23,16 @@ func TestValidatorReleasedInGenesisStartsWithoutALookup(t *testing.T) {
 	require.Len(t, peers.endpoints, 2)
 	require.EqualValues(t, 1, identity.ID)
 }
+
+func TestFounderWhoseAddressKindHasChangedNeedsPeerAddress(t *testing.T) {
+	identity := &Identity{Genesis: new(protocol.Genesis), Keys: keys.GenerateValidator()}
+	identity.Genesis.Validators = []protocol.ValidatorInfo{identity.Keys.BuildInfo("", "")}
+	config := &Config{PeerListenAddress: "127.0.0.1:7000"}
+	loadDirectory := func() error {
+		_, err := loadPeerDirectory(t.Context(), config, identity, storagetest.NewMemoryFS(), slog.New(slog.DiscardHandler))
+		return err
+	}
+	require.ErrorContains(t, loadDirectory(), "set peer_address")
+	config.PeerAddress = &config.PeerListenAddress
+	require.NoError(t, loadDirectory())
+}

@@ -38,5 +38,8 @@ func (i *Identity) checkRegistration(config *Config, entry protocol.ValidatorInf
 	if entry.VotingKey != i.Keys.Voting.Public() {
 		return fmt.Errorf("key_file: validator %d is registered with another voting key than the one in %s", i.ID, config.KeyFile)
 	}
-	return config.CheckPeerAddress(config.GetAddresses().ApplyTo(entry).PeerAddress)
+	if err := config.CheckPeerAddress(config.GetAddresses().ApplyTo(entry).PeerAddress); err != nil {
+		return fmt.Errorf(`%w; set peer_address to the current address, or to "" for an outbound-only validator`, err)
+	}
+	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
@@ -39,7 +40,7 @@ func ServeHTTP(listener net.Listener, handler http.Handler, access Access, logge
 		MaxHeaderBytes: maxHTTPHeaderBytes,
 		ReadTimeout:    api.IOTimeout, // Also covers a body that the server discards after a refusal.
 		IdleTimeout:    httpIdleTimeout,
-		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		ErrorLog:       log.New(&httpErrorWriter{logger: logger}, "", 0),
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: maxHTTPStreams,
 			SendPingTimeout:      httpStallTimeout,

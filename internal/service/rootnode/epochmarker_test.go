@@ -2,7 +2,9 @@ package rootnode
 
 import (
 	"cmp"
+	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -135,4 +137,17 @@ func TestHaltedValidatorNamesTheMissingQuorum(t *testing.T) {
 	c.startValidators(v)
 	c.world.RunFor(4 * leaseInterval)
 	require.Contains(t, v.wait, "5 of the 7 root members of epoch 0 to confirm this start")
+}
+
+func TestLossOfVotesLogsTheRequiredEpoch(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.runEpochs(2)
+	c.world.RunFor(2 * leaseInterval)
+	var log strings.Builder
+	c.world.SetLogger(slog.New(slog.NewTextHandler(&log, nil)))
+	v := c.findValidator(true)
+	v.fs = storagetest.NewMemoryFS()
+	c.startValidators(v)
+	require.Contains(t, log.String(), " epoch=0 required_epoch=2")
 }
