@@ -18,7 +18,7 @@ func TestS5ConflictingLateVotesAreReportedOnce(t *testing.T) {
 	require.True(t, c.RunUntil(func() bool { return chain.GetView() > 10 }, 4*runDuration))
 	deliverVote := func(view protocol.View, hash byte) {
 		vote := &simplex.Vote{Epoch: chain.Epoch, Statement: simplex.Statement{Kind: protocol.RootNotarize, View: view, Hash: protocol.Hash{hash}}}
-		require.NoError(t, target.engine.routeMessage(signer.id, vote, 0, func(*instance) error { return nil }))
+		require.NoError(t, target.engine.routeMessage(signer.id, vote, func(*instance) error { return nil }))
 	}
 	const unusedView = 1000
 	deliverVote(1, 1)
@@ -111,7 +111,7 @@ func TestS5ProposalsAreComparedAfterTheirEpoch(t *testing.T) {
 	target.engine.StartEpoch(next)
 	for _, hash := range []protocol.Hash{{1}, {2}} {
 		signed := &simplex.ProposalSignature{View: view, Hash: hash, Signature: leader.identity.Sign(c.network.RootMessage(protocol.RootPropose, 0, view, hash))}
-		require.NoError(t, target.engine.routeMessage(leader.id, signed, 0, nil))
+		require.NoError(t, target.engine.routeMessage(leader.id, signed, nil))
 	}
 	require.Equal(t, []protocol.ValidatorID{leader.id}, target.conflictSigners)
 }

@@ -211,16 +211,30 @@ func registerHandler[T any, P interface {
 	*T
 	epochMessage
 }](e *Engine, handle func(*instance, protocol.ValidatorID, P) error) {
-	e.loop.Register(P(new(T)).Kind(), func(from protocol.ValidatorID, payload []byte) error {
+	var handlePayload host.Handler
+	handlePayload = func(from protocol.ValidatorID, payload []byte) error {
 		message := P(new(T))
 		if err := codec.Decode(payload, message); err != nil {
 			return err
 		}
-		return e.routeMessage(from, message, len(payload), func(i *instance) error { return handle(i, from, message) })
+		if e.instance != nil && message.GetEpoch() == e.instance.chain.Epoch+1 {
+			e.bufferPayload(from, payload, handlePayload)
+		}
+		return e.routeMessage(from, message, func(i *instance) error { return handle(i, from, message) })
+	}
+	e.loop.Register(P(new(T)).Kind(), handlePayload)
+}
+
+// bufferPayload keeps a message of the next epoch encoded, because a block can decode to over 50 times its size.
+func (e *Engine) bufferPayload(from protocol.ValidatorID, payload []byte, handle host.Handler) {
+	e.early.add(from, len(payload), func() {
+		if err := handle(from, payload); err != nil {
+			e.loop.Logger().Debug("buffered root message is invalid", "peer", from, "error", err)
+		}
 	})
 }
 
-func (e *Engine) routeMessage(from protocol.ValidatorID, message epochMessage, size int, handle func(*instance) error) error {
+func (e *Engine) routeMessage(from protocol.ValidatorID, message epochMessage, handle func(*instance) error) error {
 	current, epoch, kind := e.instance, message.GetEpoch(), message.Kind()
 	if vote, isVote := message.(*simplex.Vote); isVote {
 		e.conflicts.checkVote(e.application, from, vote)
@@ -237,13 +251,6 @@ func (e *Engine) routeMessage(from protocol.ValidatorID, message epochMessage, s
 		}
 	case epoch > current.chain.Epoch:
 		e.scheduleLagReport(from)
-		if epoch == current.chain.Epoch+1 {
-			e.early.add(from, size, func() {
-				if err := e.routeMessage(from, message, size, handle); err != nil {
-					e.loop.Logger().Debug("buffered root message is invalid", "peer", from, "error", err)
-				}
-			})
-		}
 	case current.acceptsMessage(from, kind):
 		return handle(current)
 	}

@@ -96,16 +96,25 @@ func (h interceptingHost) Send(message host.Message, peers ...protocol.Validator
 
 // startCluster returns once every validator has caught up.
 func startCluster(t *testing.T, seed uint64) *cluster {
+	return startClusterOf(t, seed, newTestNetwork(seed))
+}
+
+func startClusterOf(t *testing.T, seed uint64, network *rootchaintest.Network) *cluster {
 	c := &cluster{
-		Network: newTestNetwork(seed), t: t, world: hosttest.NewWorld(seed),
+		Network: network, t: t, world: hosttest.NewWorld(seed),
 		updates:     map[protocol.RootHeight]*rootchain.Update{},
 		finalTimes:  map[protocol.RootHeight]time.Duration{},
 		submitTimes: map[protocol.Hash]protocol.Timestamp{},
 	}
 	c.head = schedule.NewGenesisState(c.Genesis)
-	for id := range protocol.ValidatorID(testValidatorCount) {
+	var outboundOnly []protocol.ValidatorID
+	for id := range protocol.ValidatorID(len(c.Genesis.Validators)) {
 		c.validators = append(c.validators, &testValidator{id: id, fs: storagetest.NewMemoryFS(), keyFS: storagetest.NewMemoryFS(), fileIDs: map[string]uint64{}})
+		if c.Genesis.Validators[id].PeerAddress == "" {
+			outboundOnly = append(outboundOnly, id)
+		}
 	}
+	c.world.SetOutboundOnly(outboundOnly)
 	c.startValidators(c.validators...)
 	c.waitUntilSynced(10 * time.Second)
 	return c

@@ -65,7 +65,7 @@ func (c *headChecker) sendQueries(nonce uint64, roundCount int) {
 		c.finishCheck()
 	default:
 		c.hasRequested = map[protocol.ValidatorID]bool{}
-		p.loop.Send(&headQuery{nonce}, slices.Clone(c.pending)...)
+		p.loop.Send(&headQuery{Nonce: nonce}, slices.Clone(c.pending)...)
 		p.loop.After(p.store.head.state.Parameters.RootInterval, func() { c.sendQueries(nonce, roundCount-1) })
 	}
 }

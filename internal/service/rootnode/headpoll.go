@@ -18,6 +18,7 @@ const (
 	headPollRounds = 2
 	// maxListedValidators bounds the IDs in a description.
 	maxListedValidators = 16
+	pollConnectionGroup = "head poll"
 )
 
 // ResumePermit is the operator's statement that no validator has a final block above Height. At that height, it
@@ -48,6 +49,8 @@ type headPoller struct {
 	self                  protocol.ValidatorID
 	application           *application
 	isFirstStartPermitted bool
+	isStalled             func() bool
+	isConnected           bool // pollConnectionGroup is not empty.
 
 	position   simplex.Position // This member's, when the poll began.
 	nonce      uint64           // 0 while no round is open.
@@ -60,8 +63,30 @@ func (p *headPoller) handleQuery(from protocol.ValidatorID, query *headQuery) er
 	if p.engine.IsStarted() {
 		p.engine.SendCertificates(from)
 		p.loop.Send(&headReport{Nonce: query.Nonce, Position: p.getKnownPosition(), IsPolling: p.needsReports()}, from)
+		if query.IsPolling {
+			p.connectToMembers(from)
+		}
 	}
 	return nil
+}
+
+// connectToMembers lets all polling members of a halted root reach an outbound-only validator, once one of them has.
+func (p *headPoller) connectToMembers(poller protocol.ValidatorID) {
+	state := p.store.head.state
+	if int(p.self) < len(state.Validators) && state.Validators[p.self].PeerAddress == "" && !p.isConnected &&
+		state.Assignment.Root.HasMember(poller) && p.isStalled() {
+		sources := newSourceList(state, p.self)
+		p.isConnected = true
+		p.loop.KeepConnected(pollConnectionGroup, sources.peers[:sources.memberCount])
+	}
+}
+
+// releaseConnections runs after each final block.
+func (p *headPoller) releaseConnections() {
+	if p.isConnected {
+		p.isConnected = false
+		p.loop.KeepConnected(pollConnectionGroup, nil)
+	}
 }
 
 // getKnownPosition also counts the epochs of which this validator has only the transitions, its marker or a lookup.
@@ -109,7 +134,7 @@ func (p *headPoller) runTick() {
 	if p.nonce == 0 {
 		p.startRound()
 	} else {
-		p.loop.Send(&headQuery{p.nonce}, p.listPending()...)
+		p.loop.Send(&headQuery{p.nonce, true}, p.listPending()...)
 	}
 	p.checkReports()
 }
@@ -117,7 +142,7 @@ func (p *headPoller) runTick() {
 func (p *headPoller) startRound() {
 	p.nonce, p.reports = p.loop.Random().Uint64()|1, map[protocol.ValidatorID]*headReport{}
 	p.roundCount++
-	p.loop.Send(&headQuery{p.nonce}, p.listPending()...)
+	p.loop.Send(&headQuery{p.nonce, true}, p.listPending()...)
 }
 
 func (p *headPoller) handleReport(from protocol.ValidatorID, report *headReport) error {

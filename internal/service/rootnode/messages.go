@@ -77,7 +77,19 @@ func (*SyncResponse) Kind() host.Kind { return kindSyncResponse }
 func (r *SyncResponse) Code(c *codec.Codec) {
 	codec.PointerList(c, &r.Transitions, maxResponseItems)
 	codec.Optional(c, &r.Checkpoint)
-	codec.PointerList(c, &r.Blocks, maxResponseItems)
+	// A body can decode to over 50 times its size, so only the last block may be large, as in store.readBlocks.
+	var previous *FinalBlock
+	precedingSize := 0
+	codec.ListFunc(c, &r.Blocks, maxResponseItems, func(c *codec.Codec, block **FinalBlock) {
+		if previous != nil && c.IsDecoding() {
+			if precedingSize += codec.MeasureSize(previous); precedingSize >= targetResponseSize {
+				c.Failf("a block follows %d bytes of blocks, expected fewer than %d", precedingSize, targetResponseSize)
+				return
+			}
+		}
+		codec.Required(c, block)
+		previous = *block
+	})
 	c.Bool(&r.HasMore)
 }
 
@@ -149,13 +161,19 @@ func (p *Checkpoint) Code(c *codec.Codec) {
 }
 
 // headQuery asks any validator for a headReport.
-type headQuery struct{ Nonce uint64 }
+type headQuery struct {
+	Nonce     uint64
+	IsPolling bool // As in headReport.
+}
 
 // Kind implements host.Message.
 func (*headQuery) Kind() host.Kind { return kindHeadQuery }
 
 // Code implements codec.Value.
-func (q *headQuery) Code(c *codec.Codec) { codec.Uint(c, &q.Nonce) }
+func (q *headQuery) Code(c *codec.Codec) {
+	codec.Uint(c, &q.Nonce)
+	c.Bool(&q.IsPolling)
+}
 
 // headReport states that the sender knows of no notarized block after Position.
 type headReport struct {

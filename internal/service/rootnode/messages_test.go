@@ -3,6 +3,9 @@ package rootnode
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
 	"github.com/salvora/salvora/internal/service/broadcast"
 	"github.com/salvora/salvora/protocol"
@@ -37,4 +40,14 @@ func FuzzSyncResponse(f *testing.F) {
 	codectest.Fuzz(f, &SyncResponse{
 		Transitions: []*protocol.EpochTransition{{}}, Checkpoint: checkpoint, Blocks: []*FinalBlock{checkpoint.Block},
 	})
+}
+
+func TestOnlyTheLastBlockOfAResponseMayBeLarge(t *testing.T) {
+	small, large := newTestCheckpoint().Block, newTestCheckpoint().Block
+	large.Body.Operations = []*protocol.Operation{{Payload: make([]byte, targetResponseSize)}}
+	decodeBlocks := func(blocks ...*FinalBlock) error {
+		return codec.Decode(codec.Encode(&SyncResponse{Blocks: blocks}), new(SyncResponse))
+	}
+	require.NoError(t, decodeBlocks(small, small, large))
+	require.ErrorContains(t, decodeBlocks(large, small), "a block follows")
 }

@@ -102,6 +102,7 @@ func New(config Config) (*Node, error) {
 	})
 	n.submitter = &submitter{loop: loop, self: self, getUpcomingLeaders: n.engine.GetUpcomingLeaders, state: state, cancelTimer: func() {}}
 	n.stalls = &stallReporter{loop: loop, store: store, engine: n.engine, headPoller: n.headPoller, onWait: config.OnWait}
+	n.headPoller.isStalled = n.stalls.isStalled
 	n.importer = &importer{
 		loop: loop, bls: bls, store: store, follower: n.follower,
 		commitBlock: n.commitBlock, commitCheckpoint: n.commitCheckpoint, checkSigners: n.engine.CheckSigners,
@@ -253,6 +254,7 @@ func (n *Node) observeHead() {
 	if !n.voteLoss.IsComplete && n.engine.HasPassedHorizon() {
 		n.voteLoss.endLoss()
 	}
+	n.headPoller.releaseConnections()
 	n.application.observeFinal(state)
 	n.submitter.observeFinal(state)
 	n.application.conflicts.submitConflicts(state, protocol.MaxBlockOperations-1-len(n.submitter.pending.Operations))

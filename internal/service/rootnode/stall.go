@@ -24,12 +24,17 @@ type stallReporter struct {
 	nextLogTime  time.Duration
 }
 
+func (r *stallReporter) isStalled() bool {
+	state := r.store.head.state
+	return state.Height == r.height && r.loop.Elapsed()-r.progressTime > state.Parameters.RootTimeout
+}
+
 func (r *stallReporter) checkProgress() {
 	description, height, now := "", r.store.head.state.Height, r.loop.Elapsed()
 	if height != r.height {
 		r.height, r.progressTime = height, now
 	}
-	if now-r.progressTime > r.store.head.state.Parameters.RootTimeout || !r.engine.IsCaughtUp() {
+	if r.isStalled() || !r.engine.IsCaughtUp() {
 		description = cmp.Or(r.headPoller.describeWait(), r.engine.DescribeWait())
 	}
 	if description != "" && now >= r.nextLogTime {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
@@ -210,4 +211,23 @@ func TestS6SnapshotsOfAQuorumKeepFinalBlocks(t *testing.T) {
 			require.Equal(t, expected.BlockHash, update.State.BlockHash)
 		}
 	})
+}
+
+func TestL8RestoredQuorumReachesOutboundOnlyValidators(t *testing.T) {
+	t.Parallel()
+	const validatorCount = 96
+	parameters := protocol.DefaultParameters(validatorCount, 2, 10*time.Minute)
+	parameters.RootSize = 70
+	network := rootchaintest.NewNetwork(1, validatorCount, parameters)
+	for id := range validatorCount / 4 {
+		network.Genesis.Validators[id].PeerAddress = ""
+	}
+	c := startClusterOf(t, 1, network)
+	c.world.RunFor(2 * time.Second)
+	restored := c.validators[validatorCount/2:]
+	for _, v := range restored {
+		v.fs, v.isRestored = storagetest.NewMemoryFS(), true
+	}
+	c.startValidators(restored...)
+	c.waitUntilSynced(10 * time.Second)
 }
