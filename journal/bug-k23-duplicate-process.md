@@ -1,10 +1,31 @@
-# K23: a second process with a live key can sign (open)
+# K23: a second process with a live key can sign (partly open)
 
 - **Found:** known from the journal. An independent tester (a model) of the operator's tools also saw a duplicate start while the
   original's `fsync` took 1 s, and once under CPU overload. It then replaced the registered address.
-- **Cause.** A lease counts for 2 s by the wall clock, and is renewed on the root loop. The absence of a report counts as the absence
-  of a duplicate.
-- **Failed attempt.** A cloned machine has the original's lock ID, which disables the detection. Treating overlapping leases of one lock
-  as a conflict was too late: the clone had caught up before the original's next renewal. It was reverted.
-- **Open.** A paused original cannot be told from a dead one, so a longer lease only moves the limit. A fix needs the chain to fence
-  the old process, and was not attempted. `TestSecondProcessSignsNothingWithAnotherClockOrAClonedLock` is expected to fail.
+- **Cause.** A lease counted for 2 s by the wall clock, and is renewed on the root loop. Leases with the process's own lock ID were
+  ignored, and a cloned machine has the original's.
+
+| Case | Fix | Test, which failed before |
+|---|---|---|
+| The clocks differ | After the first report of another process, the new one signs nothing for 3 s of its monotonic clock. The original signs the new ID within that time, which ends the new process. | `TestSecondProcessAwaitsAnAnswerWhateverTheClockOrTheLeaseAge` |
+| The original renews late | Witnesses remember a lease for 15 s instead of 2 s. | The same |
+| A cloned machine | `root/lease` holds the time of the last lease that was signed under this lock. A later one with that lock ID is another machine's. | `TestProcessOnAClonedMachineAwaitsAnAnswer` |
+
+**Cost.** A start under another lock within 15 s of the stop waits 3 s. A cheating peer that has kept a lease from an earlier boot can cause
+that wait once in each start. A restart under the same lock does not wait (`TestRestartUnderTheSameLockDoesNotWait`). Each renewal appends 8 bytes.
+The simulator's twins had evaded the detection through equal lock IDs, and now do so by sending no leases.
+
+| Failed or rejected | Why |
+|---|---|
+| Overlapping leases of one lock are a conflict | Tried. The clone had caught up before the original's next renewal. |
+| Wait for as long as newer leases arrive, whatever their time | A witness that replays old ones in order would hold a restart for a minute. |
+| An original whose lease has lapsed stops signing, and polls again | Judged on paper. Every validator that is overloaded for 2 s would abstain for up to 8 s more, when the network needs it most. |
+
+## What remains
+
+- An original that is paused, cut off or over 3 s late looks dead, and the second process must start in that case. When the original
+  returns, the second exits at its next report; until then both can sign.
+- A clone that starts within one renewal of the cloning looks like a restart. Only a wait in every restart would find it. The same holds for
+  a clone with a new or outdated `data/`, and a clone of the running process has no start at all.
+
+`TestSecondProcessSignsNothingWithAnotherClockOrAClonedLock` shows a silent original and the immediate clone, and is expected to fail.

@@ -19,6 +19,12 @@ use it too, so a cheating leader gains nothing from the step. Time in suspension
 
 **What remains.** A wrong time that lasts over a minute on a quorum, or with which a quorum starts, cannot be told from a correction
 by any validator. The network then waits for that time or for a move to a new genesis.
+`TestClockIgnoresAWrongStepOfTwoMinutes` is expected to fail. One more option was judged on paper: follow a forward step only once the root
+chain confirms it. But a host that sleeps stops its virtual machines' monotonic clocks too, and all of them then see a right step that no block
+confirms. They would refuse every payment until a restart, which is a more common fault than the one prevented.
+
+`salvora genesis` accepted a future `--genesis-time`, for which the network would wait. Like `cluster up`, it now refuses one that is over a
+minute ahead (`TestGenesisRefusesAFutureTime`).
 
 **Cost.** A validator whose clock was wrong at its start follows the correction a minute later.
 

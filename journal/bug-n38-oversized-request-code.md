@@ -10,3 +10,10 @@
 message. It costs one more copy of each request.
 
 **Tests.** `TestOversizedRequestWithoutContentLengthIsInvalid`, `TestBadStreamMessageEndsTheStream`.
+
+## The validator's parts
+
+| Symptom | Fix | Test |
+|---|---|---|
+| SIGTERM before registration exited with 1 | A start that fails after the signal is a normal stop | `TestSIGTERMBeforeRegistrationExitsWithZero` |
+| The log lacked the documented `required_epoch` | The warning about lost votes has it | `TestLossOfVotesLogsTheRequiredEpoch` |

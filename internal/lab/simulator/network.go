@@ -9,6 +9,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/broadcast/broadcasttest"
+	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/internal/service/shard"
 	"github.com/salvora/salvora/protocol"
 )
@@ -60,6 +61,9 @@ type routedHost struct {
 
 // Send implements host.Host. A message to the sender's own validator does not reach its twin.
 func (h *routedHost) Send(message host.Message, peers ...protocol.ValidatorID) {
+	if message.Kind() == rootnode.KindLeaseRenewal && slices.Contains(h.machine.simulation.twins, h.machine.id) {
+		return // A twin that detected the other would exit, and end the attack.
+	}
 	if proposal := h.shardProposals.ObserveSend(message); proposal != nil && h.machine.isHonest() {
 		h.machine.recordViolation(h.machine.signer.ObserveProposal(&proposal.Block.Header))
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/internal/platform/crypto/cryptotest"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
@@ -78,7 +79,23 @@ func TestL4ForgedVotesDelayNoBlock(t *testing.T) {
 
 // Each root leader starts with an empty list of blocked senders, so the forgers can always submit first.
 func TestS13ForgedProofsDoNotHideAValidOne(t *testing.T) {
+	require.NotZero(t, submitProofAmongForgeries(t, 0, 20, protocol.RootRunLength))
+}
+
+func TestS13ForgedProofsDelayNoValidOne(t *testing.T) {
+	var penalties []rootchain.Penalty
+	for emptyBlockCount := range 4 { // Each parent gives another order of the senders.
+		penalties = append(penalties, submitProofAmongForgeries(t, emptyBlockCount, 1, 1))
+	}
+	knownbug.Expect(t, "K26", func(t testing.TB) { require.NotContains(t, penalties, rootchain.Penalty{}) })
+}
+
+// submitProofAmongForgeries returns the penalty of the offender after leaderCount leaders with blockCount blocks each.
+func submitProofAmongForgeries(t *testing.T, emptyBlockCount, leaderCount, blockCount int) rootchain.Penalty {
 	f, forgers := newForgeryFixture()
+	for range emptyBlockCount {
+		f.Commit(new(protocol.RootBody))
+	}
 	submitConflict := func(sender protocol.ValidatorID, isForged bool) {
 		conflict := &rootchain.RootConflict{Offender: sender + 1, Kind: protocol.RootNotarize, Hashes: [2]protocol.Hash{{1}, {2}}}
 		for index, hash := range conflict.Hashes {
@@ -90,17 +107,17 @@ func TestS13ForgedProofsDoNotHideAValidOne(t *testing.T) {
 		f.pool.addItems(sender, wrapOperation(f.NewSigner(sender).SignOperation(f.State.NewOperation(conflict))))
 	}
 	const honestSender = 301
-	for range 20 {
+	for range leaderCount {
 		f.pool = newPool(f.counter, f.State, newHeaderCache(f.counter))
 		for _, id := range forgers {
 			submitConflict(id, true)
 		}
 		submitConflict(honestSender, false)
-		for range protocol.RootRunLength {
+		for range blockCount {
 			f.commitWithFewChecks(t)
 		}
 	}
-	require.NotZero(t, f.State.Validators[honestSender+1].Penalty)
+	return f.State.Validators[honestSender+1].Penalty
 }
 
 func TestS14ForgedProofsDelayNoKeyDealing(t *testing.T) {

@@ -93,6 +93,9 @@ func New(config Config) (*Node, error) {
 	if n.voteLoss, err = openVoteLossTracker(&config, store, n.engine); err != nil {
 		return nil, err
 	}
+	if !n.voteLoss.IsComplete { // leaseFile is as old as the other data.
+		n.application.predecessorTime = loop.Now()
+	}
 	n.headPoller = &headPoller{voteLossTracker: n.voteLoss, self: self, application: n.application, isFirstStartPermitted: config.IsFirstStartPermitted}
 	host.Handle(loop, n.headPoller.handleQuery)
 	n.application.voteLoss, n.application.poller = n.voteLoss, n.headPoller

@@ -1,0 +1,13 @@
+# Leads in the root chain and the validator process
+
+Independent testers (models) raised these from reading the code.
+
+| Lead | Result | Test |
+|---|---|---|
+| A missing segment of the transition log shifts every epoch | Fixed: `bug-root-1-missing-transition-segment.md` | `TestMissingTransitionSegmentShiftsNoEpoch` |
+| An unsolicited checkpoint one block ahead discards the root block log | Reproduced. Its block is now imported as a block. A validator that lags by two or more still installs a valid checkpoint, because its only honest peer may have nothing else. It loses only blocks that it could have served. | `TestCheckpointOfTheNextBlockKeepsTheBlockLog` |
+| A tentative first leader occupies the reception slots of the next epoch's first run | Reproduced in the broadcast channel: the real leader's fragments were dropped as an equivocation. A reception whose origin has been replaced now yields its slot. | `TestReplacedOriginDoesNotOccupyItsSlot` |
+| A founder's configuration is checked against its genesis entry | Reproduced, but only if the founder has changed between reachable and outbound-only and then removed `peer_address`, the key that made the change. The start is refused, and the message now names that key. The check precedes the root state, so it stays. | `TestFounderWhoseAddressKindHasChangedNeedsPeerAddress` |
+| SIGTERM hangs while the log pipe is full | Reproduced: with a full pipe the validator did not even start. After a write has blocked for 1 s, validators and gateways drop lines until it ends, and then log the count. A first fix wrapped only the logger, and a warning before it still blocked. | `TestValidatorRunsAndStopsWithAFullLogPipe`, `TestLogWriterCountsTheLinesThatAStalledReaderMisses` |
+| TLS errors are logged without a throttle | Reproduced. A server logs one connection error in 10 s, with the count of the omitted ones, and every panic. | `TestFailedTLSHandshakesAreThrottledInTheLog` |
+| A cloned machine has the same lock ID | Reproduced and mostly fixed: `bug-k23-duplicate-process.md` | `TestProcessOnAClonedMachineAwaitsAnAnswer` |
