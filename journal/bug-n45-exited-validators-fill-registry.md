@@ -20,3 +20,4 @@ replaces the earliest exit whose bond lock has ended. That lock outlasts every c
 over 200 bytes, so 65,536 exceed the 8 MiB in which a root state must travel. A released validator keeps its entry as long as its bond.
 
 **Tests.** `TestS13AbsentValidatorsDoNotCloseAdmission`, `TestS13FullRegistryReusesTheEarliestExit` and `TestS13ReusedIDClosesTheConnectionOfItsFormerOwner`.
+On 16 real validators, `validator join` succeeded after 16,368 joins and exits had filled the registry (one run of 28 minutes). The stop of a validator that has lost its id has no test.
