@@ -46,3 +46,7 @@ fifths lower. A feed lists a recorded conflict as a rejection with its fee.
 `TestS7ConflictDuringASlotMoveReachesTheDestination`, `TestMergeOfSupersededEntriesReportsNoLoad` and
 `TestS7BodyThatOutlivesTheOtherOutcomeIsRecordedAsAConflict`. `TestIDReusedAfterPruningHasOneOutcome` is expected to fail.
 [Changed tests](changed-tests.md) lists those that wait longer for pruning.
+
+A body that is signed after the first has expired, and resent until it expires too, paid on the released programs and is now a `conflict`.
+The reproductions of K8, N25, N27 and N57 waited a fixed time for pruning, which no longer suffices. They now wait until the state has pruned
+the outcome, and each still shows its bug on the released programs.

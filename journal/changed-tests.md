@@ -26,10 +26,15 @@ K5 raised `ReplayGraceTime` from 60 s to 121 s. These values follow from it:
 
 | Test | Change |
 |---|---|
-| `TestS7ClockJumpKeepsOutcomesForBothGracePeriods` | The bound on pruning was 512 blocks. It is now the exact one, a sweep after both grace periods: 613 blocks at 250 ms, and 257 at the two longer intervals. |
+| `TestS7ClockJumpKeepsOutcomesForBothGracePeriods` | The bound on pruning was 512 blocks. It is now the exact one, a sweep after both grace periods: 613 blocks at 250 ms, and 257 at the two longer intervals. The old bound was 143 blocks above the exact one for 60 s, so a late sweep now shows sooner. |
 | `TestUnknownReportedAsFailed` in `ingress` | It waits 6 sweeps instead of 4, and still requires `pruned`. |
 | `TestS7BodyThatOutlivesTheOtherOutcomeIsOnlyRefused` | The second `valid_until` is `ReplayGraceTime` later instead of 60 s. |
 | `prunedAge` in `client/lateoutcome_test.go` | `ReplayGraceTime` plus 50 s instead of 110 s. |
 
 For K6, `TestS11SubmitAfterTokenSpendsTheCredit` freezes the payee's shard until the early spend is refused. A refusal now waits
 for a root block, in which the credit would arrive.
+
+## `TestL3OmittedPaymentToASlowCommitteeIsNoFault`
+
+It required that a leader may ignore a payment to a slow committee although the credit window was empty, which is K27. It now fills the
+window first, and fails without the exemption. The old case is `TestL3OmittedPaymentBesideAFreeCreditWindowIsAFault`.

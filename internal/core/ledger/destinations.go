@@ -12,15 +12,20 @@ const slowCreditWindow = protocol.MaxBlockPayments
 // checkCreditWindow keeps resent payments from being debited faster than a slow destination settles them. It is no
 // rule of validity. It counts only earlier blocks, so that Build excludes no transfer that CheckAdmission accepts.
 func (s *State) checkCreditWindow(view RootView, destination protocol.ShardID) error {
-	source := s.header.Shard
-	if view == nil || destination == source {
-		return nil
-	}
-	window := slowCreditWindow / protocol.Position(len(s.streams)-1)
-	if s.header.Sent[destination] >= view.GetSettledPosition(destination, source)+window && view.IsSlow(destination) {
-		return fmt.Errorf("%w: slow shard %d has at least %d unsettled credits", ErrDestinationBusy, destination, window)
+	if view != nil && s.IsCreditWindowFull(view, destination) && view.IsSlow(destination) {
+		return fmt.Errorf("%w: slow shard %d has at least %d unsettled credits", ErrDestinationBusy, destination, s.getCreditWindow())
 	}
 	return nil
+}
+
+// IsCreditWindowFull reports whether destination, if it is slow, takes no more credits of this shard.
+func (s *State) IsCreditWindowFull(view RootView, destination protocol.ShardID) bool {
+	source := s.header.Shard
+	return destination != source && s.header.Sent[destination] >= view.GetSettledPosition(destination, source)+s.getCreditWindow()
+}
+
+func (s *State) getCreditWindow() protocol.Position {
+	return slowCreditWindow / protocol.Position(len(s.streams)-1)
 }
 
 // checkDestination returns ErrDestinationBusy if the root forbids payments from source to destination. A nil view

@@ -8,6 +8,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/reputation"
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -77,4 +78,23 @@ func TestL2FasterCandidateReplacesOnlyAFailedStandby(t *testing.T) {
 	require.Contains(t, standbys, d.State.Shards[0].Term.Leader)
 	d.Commit(newTimeoutBody(d.SignTimeout(0, d.listFollowers()...)))
 	require.EqualValues(t, 2000, d.State.Validators[d.State.Shards[0].Term.Leader].Capacity)
+}
+
+func TestFakedCapacityWinsNoDeclinedTerm(t *testing.T) {
+	const termCount = 10
+	faultyCount := 0
+	for seed := range uint64(termCount) {
+		d := newDriver(t, rootchaintest.NewNetwork(seed, 40, protocol.DefaultParameters(40, 1, time.Minute)))
+		for d.State.Shards[0].Nominee == nil {
+			d.CommitHeaders(d.NewHeader(d.State.GetHead(0)))
+		}
+		// Only the nominee is too slow. A fifth claims ten times the capacity of the others.
+		for id := range d.State.Validators {
+			d.State.Validators[id].Capacity = reputation.Capacity(1500 + id%5/4*13_500)
+		}
+		d.State.Validators[d.State.Shards[0].Nominee.ID].Capacity = 1000
+		d.Commit(newTimeoutBody(d.SignTimeoutFor(protocol.TimeoutDecline, 0)))
+		faultyCount += int(d.State.Shards[0].Nominee.ID) % 5 / 4
+	}
+	knownbug.Expect(t, "K28", func(t testing.TB) { require.LessOrEqual(t, faultyCount, termCount/2) })
 }

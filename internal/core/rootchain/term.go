@@ -153,9 +153,17 @@ func isLeaderPenalized(s *State, term *Term) bool {
 	return s.Validators[term.Leader].Penalty.Timestamp > term.OpenTime
 }
 
-// forceTermEnd replaces Term without a closing block, and prefers one of liveSeats as the next leader. The new
-// number is also above Successor's, whose early blocks extend a closing block that can no longer become final (S3).
+// forceTermEnd excludes the leader, and calls replaceTerm.
 func forceTermEnd(s *State, record *ShardRecord, liveSeats protocol.Bitmap) {
+	if record.Term.OpenHeight > 0 { // The leaders that the genesis names always resign (S6).
+		excludeLeader(s, record.Term.Leader)
+	}
+	replaceTerm(s, record, liveSeats)
+}
+
+// replaceTerm replaces Term without a closing block, and prefers one of liveSeats as the next leader. The new
+// number is also above Successor's, whose early blocks extend a closing block that can no longer become final (S3).
+func replaceTerm(s *State, record *ShardRecord, liveSeats protocol.Bitmap) {
 	term := record.Term
 	isFailedStandby := slices.Contains(record.Standbys, term.Leader) && !hasServedMinimumTerm(s, record)
 	record.removeStandby(term.Leader)
@@ -165,8 +173,7 @@ func forceTermEnd(s *State, record *ShardRecord, liveSeats protocol.Bitmap) {
 	if !record.hasBlockInTerm() {
 		record.FailedTerms++
 	}
-	if term.OpenHeight > 0 { // The leaders that the genesis names always resign (S6).
-		excludeLeader(s, term.Leader)
+	if term.OpenHeight > 0 {
 		record.evidence.AddCounts(term.Leader, reputation.Counts{InterruptedTerms: 1})
 	}
 	if liveSeats.Count() < protocol.TimeoutQuorum(term.Committee.Size()) {

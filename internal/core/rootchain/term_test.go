@@ -259,4 +259,5 @@ func TestL3SlowDrawnLeaderIsReplacedByAStandbyAtOnce(t *testing.T) {
 	d.runUntil(func() bool { return d.State.Shards[0].Term.Number == successor.Number })
 	d.commit(newTimeoutBody(d.SignTimeoutFor(protocol.TimeoutSlow, 0)))
 	require.Equal(t, standby, d.State.Shards[0].Term.Leader)
+	require.Empty(t, d.State.ListExcluded())
 }

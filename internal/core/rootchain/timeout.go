@@ -81,7 +81,7 @@ func applyTimeout(t *transition, timeout *protocol.TimeoutCertificate) error {
 		}
 	case protocol.TimeoutSlow:
 		if canReturnToStandby(s, record, signers) { // A handover would wait for the slow leader's closing block.
-			forceTermEnd(s, record, signers)
+			replaceTerm(s, record, signers) // Two colluders can cause this verdict, so it excludes nobody.
 			break
 		}
 		record.removeStandby(voters.Leader)

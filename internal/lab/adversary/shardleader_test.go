@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/reputation"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/ingress"
@@ -80,4 +81,19 @@ func TestL3LeaderThatServesOnlyEscalatedTransfersLosesTrust(t *testing.T) {
 	}
 	n.runUntil(func() bool { return n.getRoot().Epoch == 1 }, time.Minute)
 	require.Less(t, n.getRoot().Validators[term.Leader].Trust, reputation.MaxTrust)
+}
+
+func TestLeaderThatProposesNothingOrPushesFalseCreditsLosesTrust(t *testing.T) {
+	for _, behavior := range []string{"withhold-proposals", "push-false-credits"} {
+		t.Run(behavior, func(t *testing.T) {
+			t.Parallel()
+			n := startNetwork(t, options{behaviors: []string{behavior}, epochDuration: 24 * time.Second})
+			n.runUntil(func() bool { return n.getTerm().Number > 1 }, 2*startupDuration)
+			leader := n.getTerm().Leader
+			require.True(t, n.isColluder(leader))
+			n.runPayments(6 * time.Second)
+			n.runUntil(func() bool { return n.getRoot().Epoch == 1 }, time.Minute)
+			knownbug.Expect(t, "K28", func(t testing.TB) { require.Less(t, n.getRoot().Validators[leader].Trust, reputation.MaxTrust) })
+		})
+	}
 }

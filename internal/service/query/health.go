@@ -56,7 +56,8 @@ func (s *Service) GetHealth() (*Health, error) {
 		addProblem("the ledger's time is %v ahead of the clock of validator %d; if that clock is right, blocks resume at that time, "+
 			"or after a move to a new genesis with --genesis-time", -age.Round(time.Second), health.Self)
 	case max(silence, age) >= maxAge && silence >= root.Parameters.RootTimeout:
-		addProblem("the root chain is stalled or unreachable: no block for %v after root height %d", silence.Round(time.Second), root.Height)
+		addProblem("the root chain is stalled or unreachable: no block for %v after root height %d; if other validators have later blocks, "+
+			"check the network and the disk of validator %d", silence.Round(time.Second), root.Height, health.Self)
 	case age >= maxAge:
 		addProblem("validator %d is behind, or its clock is ahead: its newest root block is %v old", health.Self, age.Round(time.Second))
 	default:

@@ -21,6 +21,9 @@ const (
 	// maxRecentStates spans the blocks from the state by which a leader refuses a transfer to the one against which
 	// a member checks that refusal.
 	maxRecentStates = 6
+	// fullWindowTicks spans the time from a block with a full credit window to a refusal by its state, and from that
+	// refusal to the block against which a member checks it.
+	fullWindowTicks = 2 * progressTicks
 )
 
 // censorshipDetector checks, for one term, that the leader includes transfers. It never believes a refusal, but
@@ -42,6 +45,8 @@ type censorshipDetector struct {
 	isFull       bool
 	spareBlocks  []*protocol.ShardBlock // The latest that were not full.
 	recentStates []*ledger.State        // After the latest blocks.
+	// fullWindowTimes has, by destination, the latest block with a full credit window. The term's start counts as one.
+	fullWindowTimes map[protocol.ShardID]int
 
 	overdue        []*protocol.Transfer // This validator's own forwards, until the next block.
 	nextEscalation int
@@ -73,7 +78,10 @@ type openRequest struct {
 
 func newCensorshipDetector(env *environment, shard protocol.ShardID) *censorshipDetector {
 	provenCount := time.Duration(env.root.GetShardRate(shard)/rootchain.RateScale) * backlogTicks * env.getTickInterval() / time.Second
-	return &censorshipDetector{environment: env, shard: shard, term: &env.root.Shards[shard].Term, minTransferCount: int(provenCount) * 2 / 3}
+	return &censorshipDetector{
+		environment: env, shard: shard, term: &env.root.Shards[shard].Term, minTransferCount: int(provenCount) * 2 / 3,
+		fullWindowTimes: make(map[protocol.ShardID]int),
+	}
 }
 
 // reportOverdue ignores deposits, of which even a block with spare capacity holds only MaxBlockDeposits.
@@ -156,6 +164,11 @@ func (d *censorshipDetector) checkRequest(view *rootchain.State, block *protocol
 		return verdict{}
 	}
 	d.recentStates = bounded.Append(d.recentStates, state, maxRecentStates)
+	for destination := range protocol.ShardID(len(view.Shards)) {
+		if state.IsCreditWindowFull(view, destination) {
+			d.fullWindowTimes[destination] = d.now
+		}
+	}
 	if d.height = block.Header.Height; d.backlog != nil {
 		d.backlog.transferCount += len(block.Body.Transfers)
 	}
@@ -205,11 +218,11 @@ func (d *censorshipDetector) observeOmission(transfer *protocol.Transfer) verdic
 }
 
 // isAdmissible is false for a transfer that awaits undecided credits (S23), the replay table or a slot move.
-// So it is for a payee in another shard that is slow: its credit window can have been full when the leader got the transfer.
+// So it is for a payee in another shard that is slow, if its credit window can have been full when the leader got the transfer.
 func (d *censorshipDetector) isAdmissible(view *rootchain.State, state *ledger.State, transfer *protocol.Transfer) bool {
 	hasCreditWindow := func(payment protocol.Payment) bool {
 		destination := view.Slots.GetOwner(payment.Payee)
-		return destination != d.shard && view.IsSlow(destination)
+		return destination != d.shard && d.now-d.fullWindowTimes[destination] <= fullWindowTicks && view.IsSlow(destination)
 	}
 	return view.Slots.GetOwner(transfer.Payer) == d.shard && ledger.CheckFrozen(&view.Slots, transfer) == nil &&
 		state.GetTransferLimit(view.Timestamp) > 0 && state.CheckAdmission(view, transfer) == nil &&

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,18 +13,22 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+func newTestDetector() (*ledgertest.Network, *censorshipDetector) {
+	n := ledgertest.NewNetwork(2, 1, 0)
+	signers := rootchaintest.NewNetwork(1, 8, n.Genesis.Parameters)
+	signers.Genesis.Shards = n.Genesis.Shards
+	n.Genesis = signers.Genesis
+	root := rootchaintest.NewChain(signers).State
+	n.BindGenesis()
+	loop := hosttest.NewWorld(1).StartNode(0).NewLoop()
+	return n, newCensorshipDetector(&environment{Config: Config{Loop: loop}, network: root.Network, parameters: &root.Parameters, root: root}, 0)
+}
+
 // Every second block stages a credit for the payer, which the next one drops. A transfer that needs the credit is then
 // inadmissible either before or after each block, so an honest leader includes it in none.
 func TestL3TransferThatAwaitsCreditsIsNotPassedOver(t *testing.T) {
 	for amount, isVerdictExpected := range map[protocol.Amount]bool{1: true, protocol.DevelopmentBalance + 1: false} {
-		n := ledgertest.NewNetwork(2, 1, 0)
-		signers := rootchaintest.NewNetwork(1, 8, n.Genesis.Parameters)
-		signers.Genesis.Shards = n.Genesis.Shards
-		n.Genesis = signers.Genesis
-		root := rootchaintest.NewChain(signers).State
-		n.BindGenesis()
-		loop := hosttest.NewWorld(1).StartNode(0).NewLoop()
-		detector := newCensorshipDetector(&environment{Config: Config{Loop: loop}, network: root.Network, parameters: &root.Parameters, root: root}, 0)
+		n, detector := newTestDetector()
 		payer, funder := n.Accounts[0][0], n.Accounts[1][0]
 		transfer, hasVerdict := n.NewTransfer(payer, funder.Address, amount), false
 		for index := range 4 * backlogTicks {
@@ -40,8 +45,28 @@ func TestL3TransferThatAwaitsCreditsIsNotPassedOver(t *testing.T) {
 			n.FinalizeBlock(execution)
 			detector.observeTick()
 			detector.reportOverdue(transfer)
-			hasVerdict = detector.observeBlock(root, execution.Block, execution.State) != verdict{} || hasVerdict
+			hasVerdict = detector.observeBlock(detector.root, execution.Block, execution.State) != verdict{} || hasVerdict
 		}
 		require.Equal(t, isVerdictExpected, hasVerdict, "amount %d", amount)
+	}
+}
+
+// A lagging member forwards transfers whose payers do not exist yet, and the leader refuses them. The member checks
+// each one delay blocks after the block that creates its payer.
+func TestL3TransferOfANewPayerIsPassedOverFromTheFifthBlock(t *testing.T) {
+	for delay, isVerdictExpected := range []bool{false, false, false, false, false, true} {
+		n, detector := newTestDetector()
+		funder, hasVerdict := n.Accounts[0][0], false
+		var transfers []*protocol.Transfer
+		for index := range 4 * backlogTicks {
+			key := ledgertest.FindAccount(detector.root.Slots.SlotTable, 0, 100+index)
+			transfers = append(transfers, ledgertest.SignTransfer(detector.network, key, 1, n.Root.Timestamp.Add(time.Minute), protocol.Payment{Payee: funder.Address, Amount: 1}))
+			execution := n.CommitBlock(0, n.NewTransfer(funder, key.Public(), 1))
+			if detector.observeTick(); index > delay {
+				detector.reportOverdue(transfers[index-delay])
+			}
+			hasVerdict = detector.observeBlock(detector.root, execution.Block, execution.State) != verdict{} || hasVerdict
+		}
+		require.Equal(t, isVerdictExpected, hasVerdict, "delay %d", delay)
 	}
 }

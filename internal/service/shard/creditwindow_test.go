@@ -2,13 +2,18 @@ package shard_test
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
 	"github.com/salvora/salvora/internal/core/reputation"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/ingress"
@@ -36,18 +41,23 @@ func startNetworkWithSlowDestination(t *testing.T, droppedKind host.Kind) *netwo
 	return n
 }
 
+// newLargestTransfer returns a transfer from shard 0 to as many accounts of shard 1 as possible.
+func (n *network) newLargestTransfer() *protocol.Transfer {
+	n.transferCount++
+	payee := protocol.Address(sha256.Sum256(binary.AppendUvarint(nil, n.transferCount)))
+	var payments []protocol.Payment
+	for len(payments) < protocol.MaxPayees { // A block merges the credits of one payee.
+		if payee = sha256.Sum256(payee[:]); n.root.Slots.GetOwner(payee) == 1 {
+			payments = append(payments, protocol.Payment{Payee: payee, Amount: 1})
+		}
+	}
+	return ledgertest.SignTransfer(n.root.Network, n.findAccount(0), n.transferCount, n.world.Now().Add(time.Minute), payments...)
+}
+
 func TestUnboundedGrowthBurstOfPaymentsToASlowCommittee(t *testing.T) {
 	n := startNetworkWithSlowDestination(t, shard.KindCreditPush)
-	payer := n.findAccount(0)
-	var payee protocol.Address
-	for number := range uint64(120) {
-		var payments []protocol.Payment
-		for len(payments) < protocol.MaxPayees { // A block merges the credits of one payee.
-			if payee = sha256.Sum256(payee[:]); n.root.Slots.GetOwner(payee) == 1 {
-				payments = append(payments, protocol.Payment{Payee: payee, Amount: 1})
-			}
-		}
-		n.forwardTransfer(ledgertest.SignTransfer(n.root.Network, payer, number, n.world.Now().Add(time.Minute), payments...))
+	for range 120 {
+		n.forwardTransfer(n.newLargestTransfer())
 		n.world.RunFor(25 * time.Millisecond)
 	}
 	n.world.RunFor(2 * time.Second)
@@ -56,15 +66,50 @@ func TestUnboundedGrowthBurstOfPaymentsToASlowCommittee(t *testing.T) {
 	require.LessOrEqual(t, backlog, 16_384)
 }
 
-// The leader can have refused the transfer while the credit window was full, which no block shows.
-func TestL3OmittedPaymentToASlowCommitteeIsNoFault(t *testing.T) {
-	n := startNetworkWithSlowDestination(t, ingress.KindForward)
-	term, transfer := n.getTerm(), n.newTransfer()
-	for _, member := range term.Committee.Members {
-		if member != term.Leader {
-			n.world.SendMessage(n.getFollower(), member, &shard.Escalation{Term: term.Number, Transfer: transfer})
+// escalateOmittedPayment returns whether the leader of shard 0 is excluded within 3 s after it has ignored an escalated
+// payment to the slow shard 1. If isWindowFull is set, the credit window is full just before.
+func escalateOmittedPayment(t *testing.T, isWindowFull bool) (isExcluded bool) {
+	n := startNetworkWithSlowDestination(t, shard.KindInclusionRequest)
+	first := n.getTerm().Number
+	n.runUntil(func() bool { return n.getTerm().Number > first }, longEpoch)
+	n.world.RunFor(4 * time.Second)
+	term := n.getTerm()
+	for isWindowFull && !errors.Is(n.final[0].CheckAdmission(n.root, n.newTransfer()), ledger.ErrDestinationBusy) {
+		require.Equal(t, term.Number, n.getTerm().Number)
+		for range 8 {
+			n.forwardTransfer(n.newLargestTransfer())
 		}
+		n.world.RunFor(25 * time.Millisecond)
 	}
-	n.world.RunFor(3 * time.Second)
-	require.Empty(t, n.root.ListExcluded())
+	filterMessages(n, func(hosttest.Packet, *ingress.Forward) bool { return true })
+	transfer := n.newTransfer()
+	n.runUntil(func() bool { return n.final[0].CheckAdmission(n.root, transfer) == nil }, 2*time.Second)
+	require.True(t, n.root.IsSlow(1))
+	for range 6 {
+		for _, member := range term.Committee.Members {
+			if member != term.Leader {
+				n.world.SendMessage(n.getFollower(), member, &shard.Escalation{Term: term.Number, Transfer: transfer})
+			}
+		}
+		n.world.RunFor(250 * time.Millisecond)
+	}
+	n.world.RunFor(1500 * time.Millisecond)
+	return slices.Contains(n.root.ListExcluded(), term.Leader)
+}
+
+// The leader can have refused the transfer while the credit window was full.
+func TestL3OmittedPaymentToASlowCommitteeIsNoFault(t *testing.T) {
+	require.False(t, escalateOmittedPayment(t, true))
+}
+
+func TestL3OmittedPaymentBesideAFreeCreditWindowIsAFault(t *testing.T) {
+	require.True(t, escalateOmittedPayment(t, false))
+}
+
+// The root cannot tell the probe delays that these leaders report from invented ones.
+func TestReportsOfLeadersAloneMakeNoCommitteeSlow(t *testing.T) {
+	n := startNetworkWithSlowDestination(t, shard.KindInclusionRequest)
+	n.forwardTransfer(n.newTransfer())
+	n.runUntil(n.isSettled, 2*time.Second)
+	knownbug.Expect(t, "K27", func(t testing.TB) { require.False(t, n.root.IsSlow(1)) })
 }

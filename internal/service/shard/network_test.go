@@ -34,6 +34,7 @@ type network struct {
 	world *hosttest.World
 	nodes []*hosttest.Node
 	disks []*storagetest.MemoryFS
+	cores [validatorCount]*validator.Validator
 
 	root          *rootchain.State // The newest at any validator, like final.
 	final         []*ledger.State
@@ -80,7 +81,8 @@ func (n *network) startValidator(id protocol.ValidatorID) {
 			n.final[header.Shard] = execution.State
 		}
 	}
-	_, err := validator.New(config)
+	var err error
+	n.cores[id], err = validator.New(config)
 	require.NoError(n.t, err)
 }
 

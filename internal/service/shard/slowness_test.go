@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/internal/service/shard"
@@ -50,4 +51,40 @@ func TestL3SlownessNeedsEscalationsAtBothEndsOfAPeriod(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The other members cannot tell these escalations from those of a leader that limits its rate.
+func TestL4TwoColludersGetNoHonestLeaderExcluded(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	for first := n.getTerm().Number; n.getTerm().Number == first; n.world.RunFor(100 * time.Millisecond) {
+		n.forwardTransfer(n.newTransfer(), n.newTransfer(), n.newTransfer(), n.newTransfer())
+	}
+	term := n.getTerm()
+	followers := slices.DeleteFunc(slices.Clone(term.Committee.Members), func(id protocol.ValidatorID) bool { return id == term.Leader })
+	for index := range 12 {
+		escalation := &shard.Escalation{Term: term.Number, Transfer: n.newTransfer()}
+		for _, member := range followers {
+			n.world.SendMessage(followers[index%2], member, escalation)
+		}
+		n.world.RunFor(250 * time.Millisecond)
+	}
+	require.Empty(t, n.root.ListExcluded())
+	knownbug.Expect(t, "K27", func(t testing.TB) { require.Equal(t, term.Number, n.getTerm().Number) })
+}
+
+func TestLeaderThatDelaysItsCertificatesIsReplaced(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	term := n.getTerm()
+	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+		if packet.From == term.Leader && packet.Kind == new(rootnode.Submission).Kind() {
+			return hosttest.Link{Delay: time.Second}
+		}
+		return hosttest.DefaultLink()
+	})
+	for range 50 {
+		n.forwardTransfer(n.newTransfer())
+		n.world.RunFor(100 * time.Millisecond)
+	}
+	require.Positive(t, n.final[1].Header().Cursors[0])
+	knownbug.Expect(t, "K28", func(t testing.TB) { require.Greater(t, n.getTerm().Number, term.Number) })
 }

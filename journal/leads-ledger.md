@@ -1,0 +1,13 @@
+# Leads in the ledger, the ingress, the queries and the API
+
+Independent testers (models) read these from the code. Each reproduction ran on the simulated clock, and none on real processes.
+
+| Lead | Result |
+|---|---|
+| N47 without fees: a lagging member forwards a transfer whose payer is created later | Reproduced without L3's exemption, and [covered by it](bug-n47-deferred-rejections.md#why-l3-needs-the-exemption) |
+| A faulty member uses up an honest relay's share of the queue | [Reproduced and fixed](bug-ledger-2-members-take-shares-of-the-leader.md) |
+| One client renews both pins | [Reproduced and fixed](bug-ledger-3-one-client-holds-pins.md), except against a routed audit |
+| All clients share the limit of `SubmitMembership` | [Reproduced and fixed](bug-ledger-4-shared-membership-limit.md) |
+| Anyone with a signed transfer can hold its entries | [Reproduced and fixed](bug-ledger-1-pending-transfer-evicted.md) |
+| A frozen disk is reported as a stalled root | Not tried. The query loop sees only that no root block arrives, so the message now also names the validator's network and disk |
+| The peer messages of `service/query` | Not tried beyond the existing fuzz tests |
