@@ -132,7 +132,9 @@ func (d *Delivery) Code(c *codec.Codec) {
 	codec.Uint(c, &d.Height)
 	codec.Uint(c, &d.Start)
 	codec.ListFunc(c, &d.Batches, MaxBlockCredits, func(c *codec.Codec, batch *[]Payment) {
-		codec.List(c, batch, MaxBlockPayments)
+		if codec.List(c, batch, MaxBlockPayments); len(*batch) == 0 { // It would take 24 times its encoding in memory.
+			c.Failf("a batch is empty, expected at least 1 credit")
+		}
 	})
 	codec.List(c, &d.LaterBatches, MaxPayloadSize/crypto.HashSize)
 	d.Path.Code(c)

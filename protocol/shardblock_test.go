@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -48,4 +49,12 @@ func TestIsSampleSelectsFirstBlockOfInterval(t *testing.T) {
 	require.True(t, parameters.IsSample(parent, &protocol.ShardHeader{Timestamp: 2000}))
 	parameters.ShardCount = 2
 	require.False(t, parameters.IsSample(&protocol.ShardHeader{Shard: 1, Timestamp: 1999}, &protocol.ShardHeader{Shard: 1, Timestamp: 2000}))
+}
+
+func TestEmptyCreditBatchDoesNotDecode(t *testing.T) {
+	delivery := &protocol.Delivery{Batches: [][]protocol.Payment{{{Amount: 1}}}}
+	body := &protocol.ShardBody{Deliveries: []*protocol.Delivery{delivery}}
+	require.NoError(t, codec.Decode(codec.Encode(body), new(protocol.ShardBody)))
+	delivery.Batches = append(delivery.Batches, nil)
+	require.ErrorContains(t, codec.Decode(codec.Encode(body), new(protocol.ShardBody)), "a batch is empty")
 }

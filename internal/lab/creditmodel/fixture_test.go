@@ -50,8 +50,11 @@ func (f *fixture) getTip(shard protocol.ShardID) *ledger.State {
 }
 
 // verifyBlock runs a voter's ledger checks on the block after the tip of its shard.
-func (f *fixture) verifyBlock(block *protocol.ShardBlock) error {
-	block = codec.Clone(block)
+func (f *fixture) verifyBlock(proposed *protocol.ShardBlock) error {
+	block := new(protocol.ShardBlock)
+	if err := codec.Decode(codec.Encode(proposed), block); err != nil {
+		return err
+	}
 	parent := f.getTip(block.Header.Shard)
 	if err := parent.Validate(f.chain.Updates[block.Header.RootHeight].State, block); err != nil {
 		return err
