@@ -11,6 +11,8 @@ const (
 	maxProofNodes = 2 << maxPartitionBits
 	// maxWindowSize bounds RunProof.Records.
 	maxWindowSize = 8 << 20
+	// minRecordSize is the least Layout.RecordSize.
+	minRecordSize = 8
 )
 
 // NodeKind selects the fields of a ProofNode that are set.
@@ -40,6 +42,9 @@ func (r *RunProof) Code(c *codec.Codec) {
 		r.Hash.Code(c)
 		return
 	}
+	if len(r.Records) < minRecordSize {
+		c.Failf("a window has %d bytes, expected at least %d", len(r.Records), minRecordSize)
+	}
 	codec.Uint(c, &r.FirstLeaf)
 	codec.List(c, &r.Siblings, merkle.MaxRangeSiblings)
 }
@@ -59,7 +64,9 @@ func (n *ProofNode) Code(c *codec.Codec) {
 		n.Root.Code(c)
 	case KindPartition:
 		codec.Uint(c, &n.Partition)
-		codec.List(c, &n.Runs, maxRuns)
+		if codec.List(c, &n.Runs, maxRuns); len(n.Runs) == 0 {
+			c.Failf("partition %d has no run", n.Partition)
+		}
 	case KindBranch:
 	}
 }
@@ -69,8 +76,25 @@ type Proof struct {
 	Nodes []ProofNode
 }
 
-// Code implements codec.Value.
-func (p *Proof) Code(c *codec.Codec) { codec.List(c, &p.Nodes, maxProofNodes) }
+// Code implements codec.Value. It decodes at most one tree, because a branch takes 70 times its encoding in memory.
+func (p *Proof) Code(c *codec.Codec) {
+	missingCount := 1 // Of the subtrees that must follow.
+	codec.ListFunc(c, &p.Nodes, maxProofNodes, func(c *codec.Codec, node *ProofNode) {
+		switch node.Code(c); {
+		case missingCount == 0:
+			c.Failf("a node follows the end of the trie")
+		case node.Kind != KindBranch:
+			missingCount--
+		case missingCount > maxPartitionBits:
+			c.Failf("the trie has over %d levels of branches", maxPartitionBits)
+		default:
+			missingCount++
+		}
+	})
+	if len(p.Nodes) > 0 && missingCount > 0 {
+		c.Failf("the trie is incomplete: %d subtrees are missing", missingCount)
+	}
+}
 
 // ProveKey returns a proof of the record with the given key, or of its absence. Each run that is newer
 // than the record shows the two neighbors of the key.

@@ -1,6 +1,7 @@
 package ingress_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -60,4 +61,16 @@ func TestCopiesOfOneClientDoNotBlockThePayer(t *testing.T) {
 		}
 		f.SubmitTransfers(node, transfer).RequireSettled(transfer)
 	})
+}
+
+// A request keeps all transfers of its batch in memory, also those that it ignores as copies.
+func TestCopiesInABatchCountAgainstTheClient(t *testing.T) {
+	f := querytest.NewFixture(t, querytest.Options{})
+	stream := f.OpenStream(f.Member, ingress.StreamOptions{WatchOnly: true})
+	for range 200 {
+		stream.AddTransfers(nil, slices.Repeat([]*protocol.Transfer{f.NewTransfer(f.Payer, f.Payee, 1)}, ingress.MaxBatchTransfers)...)
+	}
+	f.World.RunFor(time.Microsecond)
+	require.NotEmpty(t, stream.Reports)
+	require.Equal(t, ingress.BusyNodeFull, stream.Reports[0].Events[0].BusyReason)
 }

@@ -106,8 +106,8 @@ func (t *table) addRequest(r *request, transfers []*protocol.Transfer) {
 		*e = entry{Subject: receipt.NewSubject(transfer), transfer: transfer, request: r, member: t.Self}
 		if other := t.findEntry(r.stream != nil, r.peer, r.Stream, e.Key, e.BodyHash); other == nil || other.request.Shard != r.Shard {
 			e.isOpen, t.entries[e.Key], r.entries = true, append(t.entries[e.Key], e), append(r.entries, e)
-			r.weight += len(transfer.Payments)
 		}
+		r.weight += len(transfer.Payments) // storage also keeps an ignored copy.
 	}
 	r.unfinishedCount = len(r.entries)
 	if r.stream != nil {
