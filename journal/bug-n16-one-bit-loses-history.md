@@ -8,6 +8,8 @@ Found by an independent tester (a model), testing the merchant's tools. Nothing 
 
 Only the manifest maps a table's values to blob files, so worse damage to it still lost all later tables. It is now written twice, the replica after the original's `fsync`, and a repair takes each chunk from a copy in which it is valid.
 
+A missing blob file has [its own entry](bug-history-8-missing-blob-file.md).
+
 **Cost and limits.** A repair reads all tables once more. Each flush or compaction has one more `fsync`. Damage to the same chunk of both copies still hides the later tables; only the archive or a peer restores those.
 
 **Tests.** `TestDamageLosesOnlyTheBlocksOfItsFile` fails without each of the five parts, and `TestDamagedManifestIsReportedAndLosesNoBlock` without the replica. Script: `one-bit-loses-whole-history.py`.

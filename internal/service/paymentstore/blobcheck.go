@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -45,4 +46,25 @@ func checkBlobFooter(path string) error {
 		_, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
 	}
 	return err
+}
+
+// listMissingFiles returns the paths of the tables and blob files that the manifest of db has and directory lacks. Pebble
+// does not open a blob file that it has not listed, so blobCheckingFS cannot prevent that panic. db must be read-only.
+func listMissingFiles(db *pebble.DB, directory string) ([]string, error) {
+	var paths []string
+	version := db.DebugCurrentVersion()
+	for file := range version.BlobFiles.All() {
+		paths = append(paths, filepath.Join(directory, file.Physical.FileNum.String()+".blob"))
+	}
+	for _, level := range version.Levels {
+		for table := range level.All() {
+			paths = append(paths, filepath.Join(directory, table.TableBacking.DiskFileNum.String()+".sst"))
+		}
+	}
+	names, err := vfs.Default.List(directory)
+	slices.Sort(names)
+	return slices.DeleteFunc(paths, func(path string) bool {
+		_, isListed := slices.BinarySearch(names, filepath.Base(path))
+		return isListed
+	}), err
 }

@@ -47,7 +47,11 @@ func TestDamageLosesOnlyTheBlocksOfItsFile(t *testing.T) {
 		countLostBlocks := func(data []byte) int {
 			directory := t.TempDir()
 			require.NoError(t, os.CopyFS(directory, os.DirFS(intact)))
-			require.NoError(t, os.WriteFile(filepath.Join(GetDatabasePath(directory), entry.Name()), data, 0o600))
+			if path := filepath.Join(GetDatabasePath(directory), entry.Name()); data == nil {
+				require.NoError(t, os.Remove(path))
+			} else {
+				require.NoError(t, os.WriteFile(path, data, 0o600))
+			}
 			return len(f.blocks) - countSalvagedBlocks(t, directory, 0)
 		}
 		extension := filepath.Ext(entry.Name())
@@ -60,6 +64,7 @@ func TestDamageLosesOnlyTheBlocksOfItsFile(t *testing.T) {
 		clear(original[len(original)/2:])
 		maxLostCounts[".log"] = fileBlockCount
 		assert.LessOrEqual(t, countLostBlocks(original), maxLostCounts[extension], "the zeroed half of %s", entry.Name())
+		assert.LessOrEqual(t, countLostBlocks(nil), maxLostCounts[extension], "without %s", entry.Name())
 	}
 }
 
@@ -103,6 +108,33 @@ func TestDamagedManifestIsReportedAndLosesNoBlock(t *testing.T) {
 		require.ErrorIs(t, err, ErrDamaged, name)
 		require.Equal(t, len(f.blocks), countSalvagedBlocks(t, directory, 1), name)
 	}
+}
+
+func TestUnreadableBlobFileIsReportedAsDamage(t *testing.T) {
+	f := newFixture(t, 1)
+	config := f.store.Config
+	config.Directory = t.TempDir()
+	var err error
+	f.store, err = Open(config)
+	require.NoError(t, err)
+	segment := newSegment(&protocol.ShardBlock{Header: protocol.ShardHeader{Height: 1}})
+	segment.Proof.Final.Root.Descendants = make([]protocol.RootHeader, 8) // A large record goes to a blob file.
+	require.NoError(t, errors.Join(f.store.AddSegment(segment), f.store.db.Flush(), f.store.Close()))
+	paths, err := filepath.Glob(filepath.Join(GetDatabasePath(config.Directory), "*.blob"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+
+	require.NoError(t, os.Truncate(paths[0], 0))
+	store, err := Open(config)
+	require.NoError(t, err)
+	assert.ErrorIs(t, store.PruneBlocks(0, 8), ErrDamaged)
+	require.NoError(t, store.Close())
+
+	require.NoError(t, os.Remove(paths[0]))
+	_, err = Open(config)
+	require.ErrorIs(t, err, ErrDamaged)
+	_, _, err = ReadHistory(config.Directory, config.Network, shardCount, protocol.Address{})
+	require.ErrorIs(t, err, ErrDamaged)
 }
 
 func countSalvagedBlocks(t *testing.T, directory string, shard protocol.ShardID) (blockCount int) {

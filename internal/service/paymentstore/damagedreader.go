@@ -32,11 +32,22 @@ func openDamagedReader(ctx context.Context, path string) (*damagedReader, error)
 	if err != nil {
 		return nil, err
 	}
+	openView := func(omittedTables, missingFiles []string) (*pebble.DB, error) {
+		options := newOptions(slog.New(slog.DiscardHandler), func(error) {})
+		options.FS, options.ReadOnly, options.DisableConsistencyCheck = repairingFS{options.FS, omittedTables, missingFiles}, true, true
+		return openPebble(path, options)
+	}
+	view, err := openView(nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	missingFiles, err := listMissingFiles(view, path)
+	if err := errors.Join(err, view.Close()); err != nil {
+		return nil, err
+	}
 	r := new(damagedReader)
 	for _, omittedTables := range slices.CompactFunc([][]string{damagedTables, nil}, slices.Equal) {
-		options := newOptions(slog.New(slog.DiscardHandler), func(error) {})
-		options.FS, options.ReadOnly, options.DisableConsistencyCheck = repairingFS{options.FS, omittedTables}, true, true
-		view, err := openPebble(path, options)
+		view, err := openView(omittedTables, missingFiles)
 		if err != nil {
 			return nil, errors.Join(err, r.Close())
 		}
@@ -120,6 +131,7 @@ func checkTable(ctx context.Context, path string) error {
 type repairingFS struct {
 	vfs.FS
 	omittedTables []string
+	missingFiles  []string // Are listed nevertheless. A table among them is empty.
 }
 
 // Lock implements vfs.FS. Several views read one directory, which nothing writes.
@@ -128,13 +140,16 @@ func (repairingFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), n
 // List implements vfs.FS.
 func (f repairingFS) List(directory string) ([]string, error) {
 	names, err := f.FS.List(directory)
+	for _, path := range f.missingFiles {
+		names = append(names, filepath.Base(path))
+	}
 	return slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, "OPTIONS-") }), err
 }
 
 // Open implements vfs.FS.
 func (f repairingFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	switch {
-	case slices.Contains(f.omittedTables, path):
+	case slices.Contains(f.omittedTables, path), filepath.Ext(path) == ".sst" && slices.Contains(f.missingFiles, path):
 		var table objstorage.MemObj
 		err := sstable.NewWriter(&table, sstable.WriterOptions{TableFormat: databaseFormat.MinTableFormat()}).Close()
 		return vfs.NewMemFile(table.Data()), err

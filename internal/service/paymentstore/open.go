@@ -115,8 +115,17 @@ func openDatabase(config Config, path string, isReadOnly bool) (s *Store, err er
 	s = &Store{Config: config, writeMutexes: make([]sync.Mutex, config.ShardCount)}
 	options := newOptions(config.Logger, func(err error) { _ = s.reportDamage(err) })
 	options.ReadOnly = isReadOnly
-	s.db, err = openPebble(path, options)
-	return s, err
+	if s.db, err = openPebble(path, options); err != nil || !isReadOnly {
+		return s, err
+	}
+	missingFiles, err := listMissingFiles(s.db, path)
+	if err == nil && len(missingFiles) > 0 {
+		err = fmt.Errorf("%w: %s is missing", ErrDamaged, missingFiles[0])
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
 }
 
 func newOptions(logger *slog.Logger, onCorruption func(error)) *pebble.Options {

@@ -57,7 +57,8 @@ func (s *Store) GetProgress() (progress Progress, err error) {
 
 // AddSegment stores the missing blocks of a verified segment of any length. A read, also after a crash, sees
 // all of them or none.
-func (s *Store) AddSegment(segment *protocol.Segment) error {
+func (s *Store) AddSegment(segment *protocol.Segment) (err error) {
+	defer func() { err = s.reportDamage(err) }()
 	shard := segment.GetRange().Shard
 	s.writeMutexes[shard].Lock()
 	defer s.writeMutexes[shard].Unlock()
@@ -119,7 +120,8 @@ func (s *Store) writeBlock(block *protocol.ShardBlock, record *blockRecord) (err
 }
 
 // PruneBlocks deletes the blocks of shard whose block time is before cutoff, except the newest block.
-func (s *Store) PruneBlocks(shard protocol.ShardID, cutoff protocol.Timestamp) error {
+func (s *Store) PruneBlocks(shard protocol.ShardID, cutoff protocol.Timestamp) (err error) {
+	defer func() { err = s.reportDamage(err) }()
 	s.writeMutexes[shard].Lock()
 	defer s.writeMutexes[shard].Unlock()
 	stored, err := readCoverage(s.db, shard)
