@@ -6,4 +6,4 @@ Found by an independent tester (a model). It showed after a Go feed event, and i
 
 **Fix.** They do. While a payee's owner is unproven after a slot move, the tokens cover all shards, so a read of a stalled shard can wait.
 
-**Tests.** `TestS11BalanceReflectsACreditOfTheFeed` and "a balance reflects a payment whose proof the client has verified" fail without the fix. Only `ts-balance-misses-archived-commit.py` covers an archived outcome in TypeScript.
+**Tests.** These fail without the fix: `TestS11BalanceReflectsACreditOfTheFeed`, "a balance reflects a payment whose proof the client has verified" and "a balance must reflect a credit that the archive has proved".

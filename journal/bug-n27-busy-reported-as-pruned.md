@@ -21,4 +21,4 @@ Found by an independent tester (a model). Four answers of one node, or a gap in 
 **Fix.** An archive read needs most entry nodes (in Go at most 8) to say so, and a balance is never pruned. The search also reads the other side of a gap, and the other shards. A pruned look-up takes longer.
 
 **Tests.** These fail on b671b9f: `TestOneNodeCannotEndAReadAsPruned`, `TestArchiveReadNeedsMostNodesToDenyASegment`, `TestArchiveSearchReadsTheOtherSideOfAGap` and
-`TestArchiveSearchReadsTheFormerShardAfterAGapInTheNewOne`. In TypeScript, "an archive search reads the other side of a gap" fails without the fix; its count of nodes has no test.
+`TestArchiveSearchReadsTheFormerShardAfterAGapInTheNewOne`. In TypeScript, "an archive search reads the other side of a gap" and "a segment is missing only if most nodes deny it" fail without the fix.

@@ -220,6 +220,43 @@ test("an archive search reads the other side of a gap, and a moved slot's former
   await assert.rejects(searchArchive(() => false), MissingSegmentError);
 });
 
+/**
+ * @typedef {object} ClientInternals
+ * @property {Session} session
+ * @property {(query: object, signal: AbortSignal) => Promise<unknown>} fetchSegment
+ * @property {(transfer: object, pruned: object, options: object) => Promise<unknown>} searchArchive
+ */
+
+/** @param {string[]} urls */
+function createClientInternals(...urls) {
+  return /** @type {ClientInternals} */ (/** @type {unknown} */ (new Client({ urls, checkpoint: createLightClient().getCheckpoint() })));
+}
+
+test("a segment is missing only if most nodes deny it", async (context) => {
+  const call = new AbortController();
+  let refusalCount = 0;
+  context.mock.method(globalThis, "fetch", (/** @type {string} */ url) => {
+    if (!url.includes("denying")) return Promise.resolve(new Response(null, { status: 503 }));
+    if (++refusalCount > 4) call.abort();
+    return Promise.resolve(Response.json({ code: "not_found", message: "pruned" }, { status: 404 }));
+  });
+  const fetchSegment = (/** @type {string} */ second, /** @type {AbortSignal} */ signal) =>
+    createClientInternals("http://127.0.0.1/denying", `http://127.0.0.1/${second}`).fetchSegment({ shard: 0, timestampMs: 1n }, signal);
+  await assert.rejects(fetchSegment("busy", call.signal), { name: "ConnectError" });
+  await assert.rejects(fetchSegment("denying-too", context.signal), MissingSegmentError);
+});
+
+test("S11: a balance must reflect a credit that the archive has proved", async (context) => {
+  const proof = decodeValue(getVector("header_proof"), readHeaderProof);
+  const header = { ...proof.header, shard: 0, shardCount: 2, slotVersion: 1n, sent: [0n, 5n] };
+  context.mock.method(ArchiveSearch.prototype, "findOutcome", () => Promise.resolve({ receipt: { status: "committed" }, header }));
+  const client = createClientInternals(await startEmptyNode());
+  await client.searchArchive(signTransfer(firstDevelopmentKey, { networkId, payments: [{ payee: firstDevelopmentKey.address, amount: 1n }] }), proof, {});
+  const checkPayeeHead = (/** @type {bigint} */ position) => client.session.createCheck()({ ...proof, confirmed: [], header: { ...header, shard: 1, cursors: [position, 0n] } });
+  checkPayeeHead(5n);
+  assert.throws(() => checkPayeeHead(4n), BehindError);
+});
+
 /** Returns the URL of a server that answers each call with an empty message. */
 async function startEmptyNode() {
   const server = createServer((_, response) => response.writeHead(200, { "Content-Type": "application/proto", Connection: "close" }).end());
