@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/salvora/salvora/internal/command/cli/clitest"
 	"github.com/salvora/salvora/internal/command/cluster"
@@ -67,6 +68,29 @@ func TestHistoryWithoutAGatewayHasTheArchivedBlocks(t *testing.T) {
 	history := clitest.RunJSONCommand[storedHistory](t, "ledger", "history", "--dir", f.getPath("cluster"), payer.String())
 	require.Empty(t, history.MissingBlocks)
 	require.Len(t, history.Events, 2, "the joiner's funds and the unclaimed deposit")
+}
+
+func TestConcurrentHistoriesShareAnOldStore(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"load", "format-2-load"} {
+		f := fixture(legacytest.Extract(t, name))
+		var readers errgroup.Group
+		for range 12 {
+			readers.Go(clitest.NewCommand(t, "ledger", "history", "--genesis", f.getPath("cluster/genesis.json"), "--data", f.getPath("cluster/gateway"), getFixturePayee()).Run)
+		}
+		require.NoError(t, readers.Wait())
+	}
+}
+
+func TestHistoryNamesANetworkWithoutFiles(t *testing.T) {
+	t.Parallel()
+	f := fixture(legacytest.Extract(t, "load"))
+	second := clitest.RunJSONCommand[map[string]any](t, "migrate", "--dir", f.getPath("cluster"))["network"].(string)
+	clitest.RunCommand(t, "migrate", "--dir", f.getPath("cluster"), "--fee", "9")
+	history := []string{"ledger", "history", "--dir", f.getPath("cluster"), getFixturePayee()}
+	clitest.RunCommand(t, history...)
+	require.NoError(t, os.RemoveAll(f.getPath("cluster/predecessors/"+second)))
+	clitest.RequireFailure(t, "the history lacks network "+second, history...)
 }
 
 func readHistoryWithEmptyStore(t *testing.T, f fixture) storedHistory {

@@ -169,6 +169,7 @@ func testBadPayArguments(t *testing.T, c *cluster.Cluster) {
 		"reference is too long": {"--reference", strings.Repeat("x", 33)},
 		"does not exist":        {"--key", "payee.json"},
 		"invalid read token":    {"--after", "t1.5"},
+		`node URL ""`:           {"--url", ""},
 		"--record is empty":     {"--record", ""},
 	} {
 		clitest.RequireFailure(t, expectedError, append(arguments, override...)...)

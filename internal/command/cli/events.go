@@ -21,6 +21,8 @@ type pageResult struct {
 	BeforeMigration *pageResult `json:"before_migration,omitempty"`
 	// MissingBlocks is set only for the networks before a migration.
 	MissingBlocks []missingBlocksResult `json:"missing_blocks,omitempty"`
+	// MissingNetworks lists those of them of which no file was found.
+	MissingNetworks []protocol.NetworkID `json:"missing_networks,omitempty"`
 
 	address protocol.Address
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -76,9 +77,9 @@ func newHistoryCommand() *cobra.Command {
 			}
 			result := newPageResult(r.address, page)
 			if page.Cursor == nil && len(r.genesis.Predecessors) > 0 {
-				result.BeforeMigration = r.readEarlierPage(command)
+				result.BeforeMigration, err = r.readEarlierPage(command)
 			}
-			if err := PrintResult(command, result, r.asJSON); err != nil || result.BeforeMigration == nil {
+			if err := cmp.Or(PrintResult(command, result, r.asJSON), err); err != nil || result.BeforeMigration == nil {
 				return err
 			}
 			return result.BeforeMigration.checkComplete()
@@ -90,17 +91,19 @@ func newHistoryCommand() *cobra.Command {
 }
 
 // readEarlierPage returns the events from before the migrations. Without their stores, it says so and returns nil.
-func (r *accountReader) readEarlierPage(command *cobra.Command) *pageResult {
+func (r *accountReader) readEarlierPage(command *cobra.Command) (*pageResult, error) {
 	if r.directory == "" {
 		command.PrintErrln(`For the transfers before the migration, run "salvora ledger history" on the gateway's machine`)
-		return nil
+		return nil, nil
 	}
 	histories, err := readEarlierHistories(command.Context(), r.directory, r.address)
-	if err != nil {
+	if errors.Is(err, errNoEarlierFiles) {
 		command.PrintErrln("The transfers before the migration are not shown:", err)
-		return nil
+		return nil, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("the transfers before the migration are not shown: %w", err)
 	}
-	return newStoredPageResult(r.address, histories)
+	return newStoredPageResult(r.address, histories), nil
 }
 
 func newWatchCommand() *cobra.Command {

@@ -19,6 +19,8 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
+var errNoEarlierFiles = errors.New("no gateway store or validator data from before a migration")
+
 func newStoredHistoryCommand() *cobra.Command {
 	var (
 		source    networkSource
@@ -82,6 +84,9 @@ func (r missingBlocksResult) String() string {
 
 // checkComplete accepts only the missing blocks that retention explains.
 func (r *pageResult) checkComplete() error {
+	if len(r.MissingNetworks) > 0 {
+		return fmt.Errorf(`the history lacks network %s; restore its directory in predecessors/, or run "salvora ledger history --genesis" on its files`, r.MissingNetworks[0])
+	}
 	for _, missing := range r.MissingBlocks {
 		if missing.FirstHeight > 1 {
 			return fmt.Errorf(`the history lacks %s; run "salvora ledger history --genesis" on another gateway's store, or with more validators' data`, missing)
@@ -101,6 +106,7 @@ func readEarlierHistories(ctx context.Context, clusterDirectory string, address 
 		directory, dataDirectories := filepath.Join(source.directory, cluster.GatewayDirectoryName), cluster.ListDataDirectories(source.directory, protocol.MaxValidators)
 		if _, statErr := os.Stat(directory); errors.Is(statErr, fs.ErrNotExist) {
 			if directory = ""; len(dataDirectories) == 0 {
+				histories = append(histories, &migrate.History{Network: predecessor.Network, IsMissing: true})
 				continue
 			}
 		}
@@ -110,8 +116,8 @@ func readEarlierHistories(ctx context.Context, clusterDirectory string, address 
 		}
 		histories = append(histories, history)
 	}
-	if len(histories) == 0 {
-		return nil, fmt.Errorf("cluster %s has no gateway store or validator data from before a migration", clusterDirectory)
+	if !slices.ContainsFunc(histories, func(history *migrate.History) bool { return !history.IsMissing }) {
+		return nil, fmt.Errorf("cluster %s has %w", clusterDirectory, errNoEarlierFiles)
 	}
 	return histories, nil
 }
@@ -119,14 +125,18 @@ func readEarlierHistories(ctx context.Context, clusterDirectory string, address 
 func newStoredPageResult(address protocol.Address, histories []*migrate.History) *pageResult {
 	var page client.PaymentPage
 	var missingBlocks []missingBlocksResult
+	var missingNetworks []protocol.NetworkID
 	for _, history := range histories {
+		if history.IsMissing {
+			missingNetworks = append(missingNetworks, history.Network)
+		}
 		appendStoredHistory(&page, history.Events, history.Prices, address)
 		for _, heights := range history.MissingRanges {
 			missingBlocks = append(missingBlocks, missingBlocksResult{history.Network, heights})
 		}
 	}
 	result := newPageResult(address, &page)
-	result.MissingBlocks = missingBlocks
+	result.MissingBlocks, result.MissingNetworks = missingBlocks, missingNetworks
 	return result
 }
 

@@ -4,8 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
+	"time"
+
+	"github.com/gofrs/flock"
 
 	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/service/offlinearchive"
@@ -32,6 +36,8 @@ type History struct {
 	// MissingRanges lists the final blocks that no file holds. Without validators' data it cannot list those
 	// after the gateway's newest block.
 	MissingRanges []paymentstore.BlockRange
+	// IsMissing tells that no file of the network was found. Only Network is then set.
+	IsMissing bool
 }
 
 // ReadHistory returns the events of address in a stopped network. A gateway trails the validators, so its store
@@ -44,7 +50,7 @@ func ReadHistory(ctx context.Context, genesisPath, gatewayDirectory string, data
 	var events []paymentstore.Event
 	var ranges []paymentstore.BlockRange
 	if gatewayDirectory != "" {
-		if events, ranges, err = source.ReadHistory(gatewayDirectory, address); err != nil {
+		if events, ranges, err = source.readStore(ctx, gatewayDirectory, address); err != nil {
 			return nil, fmt.Errorf("read %s with the genesis %s: %w", gatewayDirectory, genesisPath, err)
 		}
 	}
@@ -70,7 +76,18 @@ func ReadHistory(ctx context.Context, genesisPath, gatewayDirectory string, data
 	}
 	slices.SortFunc(events, compareEvents)
 	events = slices.CompactFunc(events, func(a, b paymentstore.Event) bool { return compareEvents(a, b) == 0 })
-	return &History{source.id, source.GetPrices(), events, listMissingRanges(ranges)}, nil
+	return &History{Network: source.id, Prices: source.GetPrices(), Events: events, MissingRanges: listMissingRanges(ranges)}, nil
+}
+
+// readStore is ReadHistory after the other readers of gatewayDirectory have ended. Pebble locks even a read-only store.
+func (n *network) readStore(ctx context.Context, gatewayDirectory string, address protocol.Address) ([]paymentstore.Event, []paymentstore.BlockRange, error) {
+	const retryInterval = 20 * time.Millisecond
+	lock := flock.New(gatewayDirectory, flock.SetFlag(os.O_RDONLY))
+	defer lock.Close()
+	if _, err := lock.TryLockContext(ctx, retryInterval); err != nil {
+		return nil, nil, err
+	}
+	return n.ReadHistory(gatewayDirectory, address)
 }
 
 // visitArchivedBlocks skips the segments within storedRanges.
