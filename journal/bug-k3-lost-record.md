@@ -23,9 +23,20 @@ If the record and every replica are lost or rolled back together, the disk equal
 same holds for a payment record of an earlier release that is lost before this one has opened it, and for copies of a record
 on two machines.
 
-The ledger cannot decide it. Equal payments are separate payments, so a history with an equal transfer is also that of a
-payer who means to pay again. A transfer id derived from the record's path would identify it, but validators remember ids for
-about 90 s. Closing it needs permanent state in the ledger, such as a sequence number for each payer.
+No local fix exists. Take a payer who has paid and lost every file, and one on a new machine who has not paid this order but once paid an
+equal one. Both have the same disk, the same command line and the same history, and the second must be paid. So the ledger would have to
+remember the order's name. [A prototype](bug-k3-lost-record.patch) tried the two ways that today's rules allow. It paid 5,000 on four
+validators with a fee of 1 and an account price of 1,000, and deleted the record and all replicas before each repetition (one run):
+
+| The order's name, a hash of `--record` and the payment, is | Repeated at once | Repeated after 4 minutes | Cost of the first payment |
+|---|---|---|---|
+| The transfer's id | Exit code 3, paid once | **Paid twice** | 1 |
+| That, and also the address of an account that the transfer creates | Stopped | Stopped | **1,003** |
+
+The id protects only while the replay table has it, and makes the command reuse ids, which K5 shows to be unsafe. The marker account works,
+but burns the account price for each payment and each row, and puts a second payee into every proof. Neither was kept. A fee-sized
+alternative is a sequence number for each payer in the ledger, but the payer would have to remember which number was this order's, and that
+is the state that is lost. A permanent set of order names is the marker account without its price, and so unbounded state that nobody pays for.
 
 ## Cost
 

@@ -24,8 +24,9 @@ Known from the journal. It showed from a newer checkpoint, and after a move (`re
 
 ## What remains
 
-v0.1.0 has no archive, and its validators have deleted the blocks. A payment that it had pruned was `unknown` before the move too.
-`ledger history` shows it from a gateway's store if it was paid, but `pay` does not read that store.
+v0.1.0 has no archive, so a payment that it had pruned was `unknown` before the move too. Its blocks survive only in a gateway's store,
+and for the last epochs in the validators' logs. `ledger history` reads both, but `pay` reads neither; that was not tried.
+`TestPaymentThatFormat1HasPrunedGetsItsOutcomeAfterAMove` is expected to fail.
 
 ## Cost
 

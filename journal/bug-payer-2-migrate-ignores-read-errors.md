@@ -14,4 +14,5 @@ instead would need the root committee of the last epoch, which is exactly what t
 **Limit.** Bytes that change without an error look like a torn last write, so the rest of that segment is skipped. If that
 happens in every copy, only the `.epoch` files and `--root-height` reveal it.
 
-**Test.** `TestUnreadableRootLogStopsTheExport`, which failed before the fix.
+**Test.** `TestUnreadableRootLogStopsTheExport`, which failed before the fix. Its format 3 network has no block, so there only the message was
+wrong. The tester's script, with real read errors, is now refused in all three formats.

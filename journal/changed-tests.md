@@ -38,3 +38,12 @@ for a root block, in which the credit would arrive.
 
 It required that a leader may ignore a payment to a slow committee although the credit window was empty, which is K27. It now fills the
 window first, and fails without the exemption. The old case is `TestL3OmittedPaymentBesideAFreeCreditWindowIsAFault`.
+
+## Tests of a move
+
+| Test | Change |
+|---|---|
+| `TestMigrationCarriesTheRegistryAndTheTreasury`, `TestSettledRegistryCanStartANetwork` | A validator with a pending exit keeps its seat, its bond and its request, instead of getting a refund. |
+| `TestFormat2ExportsAsItsOwnReleaseDid` | The expected outcomes file gets the slots' watermark records, which b671b9f did not write. |
+| `TestHistoryCompletesAnEmptyStoreOrNamesTheMissingBlocks` | It deletes the archives, which now fill its gap. |
+| `TestReadRowsAcceptsNumericReferences` | `120,101 Main St` needs quotes. |

@@ -1,6 +1,7 @@
 package migrate_test
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/salvora/salvora/internal/command/wallet"
 	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/protocol"
@@ -180,4 +182,18 @@ func TestWatermarkOfAnotherSlotLeavesNoOutcomeUnknown(t *testing.T) {
 	require.Equal(t, client.StatusPruned, outcomes.GetStatus(running))
 	stalled.ValidUntil--
 	require.Equal(t, client.StatusPruned, outcomes.GetStatus(stalled))
+}
+
+func TestPaymentThatFormat1HasPrunedGetsItsOutcomeAfterAMove(t *testing.T) {
+	t.Parallel()
+	directory := extractCluster(t, "first-epoch")
+	text, err := os.ReadFile(filepath.Join(directory, "../pruned-payment.json"))
+	require.NoError(t, err)
+	var record struct{ Transfer []byte }
+	require.NoError(t, json.Unmarshal(text, &record))
+	transfer := new(protocol.Transfer)
+	require.NoError(t, codec.Decode(record.Transfer, transfer))
+	status := getOutcome(t, wallet.NewLedger(nil, convertCluster(t, directory, migrate.Changes{}), directory), transfer)
+	require.NotEqual(t, client.StatusExpired, status)
+	knownbug.Expect(t, "K8", func(t testing.TB) { require.Equal(t, client.StatusCommitted, status) })
 }
