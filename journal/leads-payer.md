@@ -14,6 +14,10 @@ Independent testers (models) read these in the code, or saw them once.
 | A flag error exits with 1 although the record is paid | No longer happens: the exit code is 3 | `TestPayments` |
 | `--url ""` falls back to the genesis | No longer happens: it is refused | `TestPayments` |
 | A payout's search stops at a gateway's first gap | Reproduced and fixed | [Its entry](bug-payer-1-history-search-gap.md) |
+| `migrate` reads only the founders' data, although later validators can have gone on without them | Read in the code, and not reproduced on processes. It now refuses if the others are a quorum of the last root committee. | `TestClusterNeedsAnExportIfOtherValidatorsAreARootQuorum` tests that check alone. |
+| A paid record gives exit code 1 with an outdated genesis | Reproduced in a unit test and fixed for `--record`: the same payment on an unlisted network gives 3. Not tried for a default record, whose name depends on the network. | `TestRecordOfAnotherPaymentIsRefused` |
+| A failed write of `--outcomes` gives exit code 0 | Reproduced and fixed: it gives 1, or the payout's own 3 | The payout test of `cmd/salvora/merchant_test.go` |
+| A payout that an earlier release left unfinished is paid again under another name, if its record is lost before this release opens it | Open, as part of K3: no file says whether it had finished | [Its entry](bug-payer-4-lost-unfinished-payout.md) |
 | A gateway's longer retention does not help `pay --record` after 25 hours | Not tried. The manual says that `salvora history` shows such a payment, and that only a payout reads a gateway. | |
 
 ## Rows that keep one reading
@@ -30,7 +34,8 @@ N15 (clock and genesis time), N17, N18, N19, N21 (the configuration), N34, N35, 
 In 32 of 33 checks, the test of that part failed. `TestValidatorRunsWithAClosedLog` passed, because its validator wrote to a `log_file`. It now writes
 to the closed pipe, and fails without the fix.
 
-The four tests of `internal/command/wallet` at b671b9f keep their cases and assertions. The concurrent one is stricter: it no longer
+The four tests of `internal/command/wallet` at b671b9f keep their cases. One assertion has changed: the record of an equal payment on another
+network is still refused, but as unknown. The concurrent one is stricter: it no longer
 accepts a failed call, and also runs without a shared index.
 
 The command tests now pass `--genesis` to `pay`, `balance`, `verify`, `history`, `watch`, `audit`, `status`, `checkpoint`, `assignment` and `reputation`,

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -70,6 +71,9 @@ func testKilledPayouts(t *testing.T, c *cluster.Cluster) {
 	rerun := clitest.RunJSONCommand[map[string]any](t, append(arguments, "--outcomes", "outcomes.csv")...)
 	require.Subset(t, rerun, map[string]any{"paid_earlier": float64(rowCount)})
 	require.Equal(t, rowCount, strings.Count(readText(t, "outcomes.csv"), ",paid,"))
+	if runtime.GOOS == "linux" { // Only it has a device that is always full.
+		clitest.RequireFailure(t, "--outcomes is incomplete", append(arguments, "--outcomes", "/dev/full")...)
+	}
 	require.NoError(t, os.WriteFile("copy.json", []byte(readText(t, "payer.json")), 0o600))
 	require.Equal(t, rerun, clitest.RunJSONCommand[map[string]any](t, append(arguments, "--key", "copy.json")...))
 	saveFile("copy.csv")

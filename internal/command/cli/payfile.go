@@ -90,18 +90,21 @@ func (f *payFlags) payFile(ctx context.Context, command *cobra.Command) error {
 	options.BeforeSigning = sync.OnceValue(func() error { return truncateOutput(outcomes) })
 	report, err := payout.Run(command.Context(), rows, options)
 	command.PrintErrln()
-	var outputErr error
+	var outputErr, outcomesErr error
 	if report != nil {
 		outputErr = PrintResult(command, report, f.asJSON)
 		if report.EarlierCount == report.RowCount && err == nil {
 			command.PrintErrln("Earlier runs paid every row. To pay them again, name a new directory with --record")
 		}
 		if outcomes != nil && !report.IsRefused() {
-			outputErr = errors.Join(outputErr, options.BeforeSigning(), report.WriteOutcomes(outcomes))
+			outcomesErr = errors.Join(options.BeforeSigning(), report.WriteOutcomes(outcomes))
 		}
 	}
-	printWarning(command, errors.Join(outputErr, outputs.closeFiles()))
-	return addPayoutAdvice(err)
+	printWarning(command, outputErr)
+	if outcomesErr = errors.Join(outcomesErr, outputs.closeFiles()); outcomesErr != nil {
+		outcomesErr = fmt.Errorf("--outcomes is incomplete: %w; repeat the command, which pays no row twice", outcomesErr)
+	}
+	return errors.Join(addPayoutAdvice(err), outcomesErr)
 }
 
 // openPayoutIndex requires the replica in the configuration directory, through which copies of the key find the records.

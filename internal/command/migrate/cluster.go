@@ -53,7 +53,9 @@ func ConvertCluster(ctx context.Context, directory string, exported *export.Ledg
 		err = fmt.Errorf("%s holds only %d of the %d validators; run \"salvora ledger export\" on copies of all their data directories, "+
 			"and pass its file as --from on each machine", directory, len(dataDirectories), len(old.founders))
 	default:
-		exported, err = old.exportLedger(ctx, dataDirectories)
+		if err = old.checkRootShare(dataDirectories); err == nil {
+			exported, err = old.exportLedger(ctx, dataDirectories)
+		}
 	}
 	if err != nil {
 		return false, err
@@ -65,6 +67,25 @@ func ConvertCluster(ctx context.Context, directory string, exported *export.Ledg
 	return true, replacement.ReplaceNetwork(old.founders, func(staging string) (*protocol.Genesis, error) {
 		return writeNetwork(ctx, exported, changes, staging)
 	})
+}
+
+// checkRootShare fails if validators that joined later can have finalized blocks without the founders, whose data a cluster holds.
+func (n *network) checkRootShare(dataDirectories []string) error {
+	root, err := n.ReadLastRoot(dataDirectories)
+	if err != nil {
+		return err
+	}
+	otherCount := 0
+	for _, key := range root.Keys {
+		if !slices.ContainsFunc(n.founders, func(v protocol.ValidatorInfo) bool { return v.VotingKey == key }) {
+			otherCount++
+		}
+	}
+	if otherCount >= protocol.RootQuorum(root.Size()) {
+		return fmt.Errorf("%d of the %d root members are outside %s, and may hold later blocks; stop them, run \"salvora ledger export\" on "+
+			"their data directories and this cluster's, and pass its file as --from", otherCount, root.Size(), n.directory)
+	}
+	return nil
 }
 
 func (n *network) isUpToDate(exported *export.Ledger, changes Changes) bool {

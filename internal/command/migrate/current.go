@@ -50,6 +50,15 @@ func (r currentReader) ReadTransitions(dataDirectories []string) [][]byte {
 	return rootnode.ReadTransitions(schedule.NewGenesisState(r.genesis), openReadOnly(dataDirectories))
 }
 
+// ReadLastRoot implements ledgerReader.
+func (r currentReader) ReadLastRoot(dataDirectories []string) (protocol.Committee, error) {
+	root, err := r.readRootState(dataDirectories)
+	if err != nil {
+		return protocol.Committee{}, err
+	}
+	return *root.Assignment.Root, nil
+}
+
 // DrawFirstRoot implements ledgerReader.
 func (r currentReader) DrawFirstRoot() protocol.Committee {
 	return receipt.NewGenesisCheckpoint(r.genesis).Committee

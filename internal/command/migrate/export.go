@@ -27,6 +27,7 @@ type ledgerReader interface {
 	historyReader
 	ReadRootHeight(dataDirectories []string) (protocol.RootHeight, error)
 	DrawFirstRoot() protocol.Committee
+	ReadLastRoot(dataDirectories []string) (protocol.Committee, error)
 	ReadTransitions(dataDirectories []string) [][]byte
 	ReadLedger(ctx context.Context, stateDirectory string, dataDirectories []string) (*export.Source, error)
 }

@@ -55,7 +55,11 @@ func TestRecordOfAnotherPaymentIsRefused(t *testing.T) {
 		transfer := newTransfer(2)
 		editTransfer(transfer)
 		_, err := openPayment(t, path, transfer)
-		require.ErrorIs(t, err, ErrNotPaid, field)
+		if field == "network" { // It may be the successor of an outdated genesis, where this very payment is paid.
+			require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+		} else {
+			require.ErrorIs(t, err, ErrNotPaid, field)
+		}
 	}
 }
 

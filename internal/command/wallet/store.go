@@ -27,8 +27,11 @@ type Request struct {
 }
 
 func (r *Request) matchesTransfer(transfer *protocol.Transfer) bool {
-	return slices.Contains(r.Networks, transfer.Network) && transfer.Payer == r.Unsigned.Payer &&
-		slices.Equal(transfer.Payments, r.Unsigned.Payments) && bytes.Equal(transfer.Reference, r.Unsigned.Reference)
+	return slices.Contains(r.Networks, transfer.Network) && r.matchesOrder(transfer)
+}
+
+func (r *Request) matchesOrder(transfer *protocol.Transfer) bool {
+	return transfer.Payer == r.Unsigned.Payer && slices.Equal(transfer.Payments, r.Unsigned.Payments) && bytes.Equal(transfer.Reference, r.Unsigned.Reference)
 }
 
 // Store decides whether a Request is a new payment or resumes a recorded one.
@@ -126,6 +129,10 @@ func (s *Store) readNamedRecord() (*Payment, error) {
 		return nil, err
 	}
 	if payment != nil && !s.request.matchesTransfer(payment.transfer) {
+		if s.request.matchesOrder(payment.transfer) {
+			return nil, fmt.Errorf("payment record %s holds this payment on network %s, which the genesis does not list\n"+
+				"If the network has moved, install its new genesis. For a payment on another network, name another --record", s.path, payment.transfer.Network)
+		}
 		return nil, fmt.Errorf("%w: payment record %s holds a transfer with another network, payer, payee, amount or reference", ErrNotPaid, s.path)
 	}
 	return payment, nil

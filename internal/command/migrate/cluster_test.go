@@ -1,0 +1,29 @@
+package migrate
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/command/cluster"
+	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/legacy/legacytest"
+)
+
+func TestClusterNeedsAnExportIfOtherValidatorsAreARootQuorum(t *testing.T) {
+	t.Parallel()
+	directory := filepath.Join(legacytest.Extract(t, "load"), "cluster")
+	for _, committeeCount := range []int{1, 2} { // The second network has the current format.
+		old, err := openNetwork(filepath.Join(directory, genesis.FileName))
+		require.NoError(t, err)
+		dataDirectories := cluster.ListDataDirectories(directory, len(old.founders))
+		require.Len(t, old.founders, 6)
+		old.founders = old.founders[:2]
+		require.NoError(t, old.checkRootShare(dataDirectories))
+		old.founders = old.founders[:1]
+		require.ErrorContains(t, old.checkRootShare(dataDirectories), "5 of the 6 root members")
+		_, err = ConvertCluster(t.Context(), directory, nil, Changes{CommitteeCount: committeeCount})
+		require.NoError(t, err)
+	}
+}
