@@ -33,8 +33,12 @@ func (c *Chain) startCatchUp() {
 	if next != nil && !c.hasBackgroundTask && c.loop.Elapsed() >= c.nextReplayTime {
 		c.executeStoredBlock(next)
 	}
-	if c.download != nil || c.policy.needsSnapshot(c.loop.Elapsed(), record, finalHeight, next != nil) {
-		c.continueDownload(record)
+	if d := c.download; d != nil && d.isStarted() && !d.hasChunks() && finalHeight >= getNewestServedHeader(c.service.root, c.store.shard).Height {
+		c.discardDownload() // It was of the head of a shard that has resumed.
+		c.requester.cancelRequests()
+	}
+	if c.download != nil || c.policy.needsSnapshot(c.loop.Elapsed(), c.service.root, c.store.shard, finalHeight, next != nil) {
+		c.continueDownload()
 	}
 	if isWithinReach && c.imported == nil && (c.download == nil || c.download.isStalled) {
 		if c.download != nil && c.fetcher.requester == c.requester {
@@ -72,7 +76,7 @@ func (c *Chain) acquireFirstState(record *rootchain.ShardRecord) {
 	switch {
 	case c.hasBackgroundTask:
 	case local == nil && !awaitsCheckpoint:
-		c.continueDownload(record)
+		c.continueDownload()
 	case local != nil && local.isDurable() && local.header.Height <= record.Head.Height:
 		// A snapshot above the head waits for the root chain, so no state is reported before its proof exists.
 		c.loadSnapshot(local)
@@ -158,7 +162,7 @@ func (c *Chain) importState(state *ledger.State) {
 	c.store.writer.saveSnapshot(state, 0)
 }
 
-func (c *Chain) continueDownload(record *rootchain.ShardRecord) {
+func (c *Chain) continueDownload() {
 	current := c.download
 	if current != nil && !current.isStarted() {
 		return
@@ -172,7 +176,7 @@ func (c *Chain) continueDownload(record *rootchain.ShardRecord) {
 		c.discardDownload()
 		return
 	}
-	switch checkpoint := c.policy.selectCheckpoint(c.loop.Elapsed(), record, current, c.getNextHeight()); {
+	switch checkpoint := c.policy.selectCheckpoint(c.loop.Elapsed(), c.service.root, c.store.shard, current, c.getNextHeight()); {
 	case current != nil && current.header.Height == checkpoint.Height:
 		current.requestChunks()
 	case checkpoint.Height == 0 && !c.hasTriedGenesis:

@@ -151,7 +151,7 @@ func (c *Chain) observeHead() {
 	c.staged = slices.DeleteFunc(c.staged, func(staged *ledger.Execution) bool {
 		return c.store.blocks.findEntry(staged.Block.Header.Height, staged.State.HeaderHash()) == nil
 	})
-	if c.store.isDamaged && c.state != nil {
+	if c.state != nil && (c.store.isDamaged || needsHeadSnapshot(c.service.root, c.store, c.state)) {
 		c.store.writer.saveSnapshot(c.state, 0)
 	}
 	if root := c.service.root; root.Epoch != c.epoch {

@@ -43,7 +43,8 @@
 //   - Torn or damaged record in a log opened with OpenLog: The log is truncated there, later segments included.
 //   - Damaged snapshot: It is kept as *.damaged until it is replaced. An older snapshot is used if there is one;
 //     otherwise one is downloaded.
-//   - Damage found while running: The data is not served. The current state is written as a new snapshot.
+//   - Damage found while running: The data is not served. The current state is written as a new snapshot. If the
+//     shard stalls before its next checkpoint, so is its head, which peers try after the checkpoints.
 //   - A read that fails with EIO: It counts as damage.
 //   - Other I/O error, failed fsync, full disk: The validator stops without voting, and recovers at the next start.
 //   - Intact file of another format version or network: The validator refuses to start and keeps the file.
@@ -78,8 +79,8 @@
 //
 //   - it has no state (at height 0 it first tries its local genesis state);
 //   - it lacks blocks below the previous checkpoint, which peers have pruned; or
-//   - it has been below the newest checkpoint for 8 s, or for as long as its latest download took, and has not cut
-//     its lag by 1/32.
+//   - it has been below the newest checkpoint (or a stalled shard's head) for 8 s, or for as long as its latest
+//     download took, and has not cut its lag by 1/32.
 //
 // A download stays on its checkpoint while chunks arrive. After 3 s with a refusal and fewer than 3 chunks, it tries
 // the checkpoints in turn, newest first. A partial download of the newest one is given up only after 9 s without a

@@ -40,8 +40,9 @@ type syncPolicy struct {
 
 // needsSnapshot reports whether a chain at finalHeight should give up on blocks. Measuring the lag covers
 // every cause alike: pruned blocks, peers that serve them too slowly, and slow execution.
-func (p *syncPolicy) needsSnapshot(now time.Duration, record *rootchain.ShardRecord, finalHeight protocol.Height, hasNextBlock bool) bool {
-	if finalHeight >= getNewestCheckpoint(record).Height {
+func (p *syncPolicy) needsSnapshot(now time.Duration, root *rootchain.State, shard protocol.ShardID, finalHeight protocol.Height, hasNextBlock bool) bool {
+	record := root.Shards[shard]
+	if finalHeight >= getNewestServedHeader(root, shard).Height {
 		p.hasDownloaded, p.windowLag = false, 0
 		return false
 	}
@@ -103,22 +104,32 @@ func (p *syncPolicy) suspendIfTooSlow(now time.Duration, root *rootchain.State, 
 
 // selectCheckpoint returns the checkpoint to download, given the current download or nil. A download
 // that has chunks continues while it is served. Otherwise the checkpoints from the newest
-// down to minHeight are tried in turn: most members hold only one of them.
-func (p *syncPolicy) selectCheckpoint(now time.Duration, record *rootchain.ShardRecord, current *download, minHeight protocol.Height) *protocol.ShardHeader {
+// down to minHeight are tried in turn: most members hold only one of them. The head of a stalled shard is tried last.
+func (p *syncPolicy) selectCheckpoint(now time.Duration, root *rootchain.State, shard protocol.ShardID, current *download, minHeight protocol.Height) *protocol.ShardHeader {
+	record := root.Shards[shard]
 	newest := getNewestCheckpoint(record)
+	if newest.Height < minHeight {
+		newest = record.Head
+	}
 	isNew := newest.Height > p.newestHeight
 	p.newestHeight = newest.Height
 	switch {
 	case current == nil, isNew && !current.hasChunks():
 		return newest
-	case !current.detectUnavailability(now), current.header.Height == newest.Height && current.hasChunks() && !current.isAbandoned():
+	case !current.detectUnavailability(now), current.header.Height >= newest.Height && current.hasChunks() && !current.isAbandoned():
 		return current.header
 	}
+	if current.header.Height > newest.Height {
+		return newest
+	}
 	p.triedHeight = max(p.triedHeight, current.header.Height)
+	if p.triedHeight < newest.Height || newest != getNewestCheckpoint(record) {
+		return newest
+	}
 	for _, older := range slices.Backward(record.Checkpoints) {
-		if p.triedHeight == newest.Height && minHeight <= older.Height && older.Height < current.header.Height {
+		if minHeight <= older.Height && older.Height < current.header.Height {
 			return older
 		}
 	}
-	return newest
+	return getNewestServedHeader(root, shard)
 }

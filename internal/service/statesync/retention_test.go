@@ -1,12 +1,14 @@
 package statesync
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/ledger"
+	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
@@ -99,4 +101,50 @@ type slowHost struct {
 
 func (h slowHost) RunBackground(work, done func()) {
 	h.Host.RunBackground(work, func() { h.After(h.delay, done) })
+}
+
+// The shard is stalled, so no later checkpoint replaces the damaged file.
+func TestLastHolderHandsOverAfterDamage(t *testing.T) {
+	for _, suffix := range []string{snapshotSuffix, ".log"} {
+		for _, laterRoundCount := range []int{0, 5} {
+			t.Run(fmt.Sprintf("%s before %d blocks", suffix, laterRoundCount), func(t *testing.T) {
+				n := newTestNetwork(t, 1, 2, 1, 0)
+				holder, successor := n.validators[0], n.validators[1]
+				successor.lacksGenesis = true
+				n.enableLoadPolicy(time.Minute)
+				n.runRounds(5)
+				holder.fs.FlipBit(holder.listFiles(suffix)[0], 8*1000)
+				successor.openChain()
+				n.world.RunFor(time.Second)
+				n.runRounds(laterRoundCount)
+				n.markStalled()
+				for range time.Minute / roundDuration {
+					n.publishRoot(func(root *rootchain.State, _ *rootchain.ShardRecord) {
+						root.Timestamp = root.Timestamp.Add(roundDuration)
+					})
+					n.world.RunFor(roundDuration)
+				}
+				require.True(t, successor.isSynced())
+				require.Empty(t, n.world.GetHandlerErrors())
+			})
+		}
+	}
+}
+
+func TestDownloadOfAStalledHeadEndsWhenTheShardResumes(t *testing.T) {
+	n := newTestNetwork(t, 1, 2, 1, 0)
+	lagging := n.validators[1]
+	n.enableLoadPolicy(time.Minute)
+	lagging.openChain()
+	n.requireSynced(time.Second, lagging)
+	n.world.SetLinkHook(blockAllLinks)
+	n.runRounds(5)
+	n.publishRoot(func(root *rootchain.State, _ *rootchain.ShardRecord) {
+		root.Timestamp = root.Timestamp.Add(time.Minute)
+	})
+	require.True(t, n.world.RunUntil(func() bool { return lagging.chain.download != nil }, 2*lagWindow))
+	n.world.SetLinkHook(nil)
+	n.publishRoot(func(root *rootchain.State, record *rootchain.ShardRecord) { record.ProgressTime = root.Timestamp })
+	n.runRounds(8)
+	require.True(t, lagging.isSynced())
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/salvora/salvora/internal/core/assignment"
+	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
@@ -52,6 +53,28 @@ func canSkipSnapshot(root *rootchain.State, self protocol.ValidatorID, stored *s
 
 func getNewestCheckpoint(record *rootchain.ShardRecord) *protocol.ShardHeader {
 	return record.Checkpoints[len(record.Checkpoints)-1]
+}
+
+// isHeadOverdue reports whether shard has had no final block for over three LeaderTimeouts, whatever the cause.
+func isHeadOverdue(root *rootchain.State, shard protocol.ShardID) bool {
+	return root.Timestamp.Sub(root.Shards[shard].ProgressTime) > 3*root.Parameters.LeaderTimeout
+}
+
+// getNewestServedHeader returns the newest header whose snapshot a peer may hold. A stalled shard gets no further
+// checkpoint, so a member that has lost the data of the last ones serves its head instead.
+func getNewestServedHeader(root *rootchain.State, shard protocol.ShardID) *protocol.ShardHeader {
+	if isHeadOverdue(root, shard) {
+		return root.GetHead(shard)
+	}
+	return getNewestCheckpoint(root.Shards[shard])
+}
+
+// needsHeadSnapshot reports whether the newest snapshot of a stalled shard is at no checkpoint, as after damage, and
+// state can replace it by one that peers can verify.
+func needsHeadSnapshot(root *rootchain.State, stored *store, state *ledger.State) bool {
+	record, newest := root.Shards[stored.shard], stored.getNewestSnapshot()
+	return isHeadOverdue(root, stored.shard) && state.HeaderHash() == record.HeadHash && newest != nil &&
+		!slices.ContainsFunc(record.Checkpoints, func(checkpoint *protocol.ShardHeader) bool { return checkpoint.Height == newest.header.Height })
 }
 
 // getPreviousCheckpoint returns the checkpoint before the newest, if there is one. Every member keeps the blocks after it.

@@ -1,0 +1,44 @@
+# Leads in the archive and in state sync
+
+Independent testers (models) read these in the code, or saw them once.
+
+| Lead | Result |
+|---|---|
+| A snapshot written after damage is at no checkpoint | Reproduced in a test, and fixed |
+| One node may end an archive look-up | Reproduced in a test, and fixed |
+| The last blocks before a long outage are never archived | Did not happen |
+| A wiped validator got no chunk for 60 s | Not reproduced; open |
+| A cloned machine has the same lock id | Part of [K23](bug-k23-duplicate-process.md) |
+| Malformed peer messages of the archive, on real processes; slow `fsync` on all nodes | Not tried |
+
+## A snapshot after damage
+
+A member that found its snapshot or a block damaged wrote its current state, which peers never requested: they tried only the root's
+checkpoints. If it was the last holder, the shard had no quorum for another checkpoint, and stayed stalled.
+
+The root also names each shard's head, which does not move in a stall. After three leader timeouts without a block, such a member now
+writes the snapshot of the head. Peers try the head after the checkpoints, or when the blocks after their state do not arrive.
+A round of failed attempts takes 3 s longer.
+
+`TestLastHolderHandsOverAfterDamage` failed in all four cases without the fix. The first version restarted the download at every new
+head once the shard resumed, and fetched no blocks meanwhile; `TestDownloadOfAStalledHeadEndsWhenTheShardResumes` shows that.
+It was not run on real processes. A last holder that finds the damage only at its start has no state to write, so its copy is lost.
+
+## One node ends a look-up
+
+A Go client with `Options.Checkpoint` cannot verify a segment of an earlier epoch, and took one node's word for that epoch. `GetSegment`
+then failed at once, as did the search on the far side of a gap. The claim now needs as many nodes as `pruned`, which costs a few more
+requests for a segment that is really older. `TestOneNodeCannotEndAnArchiveReadAsBeforeTheCheckpoint` failed without the fix.
+
+TypeScript takes the same word, but only to move its search to a later segment, from which it reads backwards by hash (read, not run).
+
+## The last blocks before an outage
+
+Every root block proves each shard's head, and holders write their blocks once the shard is stalled. After a power loss they rebuild
+them from the block store when the shard resumes. `TestLastBlocksBeforeALongOutageAreArchived` passed in both cases without a change.
+
+## A wiped validator without chunks
+
+`random-restores.py` ran for 105 more rounds on six validators, on busy cores. Every validator was ready within 13.5 s. Reading the
+requester, the choice of sources and checkpoints, the server's limits and the yielding to votes showed no state that lasts 60 s while
+five peers serve. Without a reproduction it has no test.
