@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -61,6 +62,13 @@ func TestS17MoveCompletesOnlyAfterEveryStep(t *testing.T) {
 			require.Equal(t, rootchain.MoveCounts{Completed: uint64(test.expectedOwner), Aborted: uint64(1 - test.expectedOwner)}, d.State.MoveCounts)
 		})
 	}
+}
+
+func TestMoveDoesNotWaitForAnUnrelatedShard(t *testing.T) {
+	d := startMove(t, nil)
+	d.isDisconnected[3] = true
+	d.runLoadUntil(func() bool { return len(d.State.Slots.Moves) == 0 })
+	knownbug.Expect(t, "K16", func(t testing.TB) { require.Equal(t, rootchain.MoveCounts{Completed: 1}, d.State.MoveCounts) })
 }
 
 func TestFreezeWaitsForAChangeOfLeader(t *testing.T) {

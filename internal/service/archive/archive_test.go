@@ -33,6 +33,8 @@ type fixture struct {
 	nodes  []*testNode
 	// isReported, if set, selects the stored blocks that a shard reports to the archive.
 	isReported func(*protocol.ShardHeader) bool
+	// isStalled keeps every shard from producing blocks.
+	isStalled bool
 }
 
 type testNode struct {
@@ -157,6 +159,9 @@ func (f *fixture) runRound(rootTimeStep time.Duration) {
 	root := f.chain.State
 	var body protocol.RootBody
 	for shard, record := range root.Shards {
+		if f.isStalled {
+			break
+		}
 		block := &protocol.ShardBlock{Header: *record.Head}
 		header := &block.Header
 		header.Epoch, header.Term, header.Closing = record.Term.Epoch, record.Term.Number, record.Successor != nil
@@ -171,7 +176,7 @@ func (f *fixture) runRound(rootTimeStep time.Duration) {
 		body.Seed = f.chain.SignSeed(root.Epoch + 1)
 	}
 	update := f.chain.CommitAt(root.Timestamp.Add(rootTimeStep), &body)
-	require.Len(f.t, update.Block.Body.Headers, shardCount)
+	require.Len(f.t, update.Block.Body.Headers, len(body.Headers))
 	for _, node := range f.nodes {
 		node.loop.Post(func() {
 			node.service.ObserveRoot(update)
@@ -179,7 +184,7 @@ func (f *fixture) runRound(rootTimeStep time.Duration) {
 				if node.stored[shard] == nil {
 					node.stored[shard] = map[protocol.Height]bool{}
 				}
-				if block := blocks[len(blocks)-1]; root.Shards[shard].Term.Committee.HasMember(node.ID()) {
+				if block := blocks[len(blocks)-1]; !f.isStalled && root.Shards[shard].Term.Committee.HasMember(node.ID()) {
 					if node.stored[shard][block.Header.Height] = true; f.isReported == nil || f.isReported(&block.Header) {
 						node.service.ObserveFinal(&block.Header, block)
 					}

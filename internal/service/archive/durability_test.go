@@ -192,3 +192,50 @@ func TestLowerLimitFreesTheDiskBeforeTheFirstRootBlock(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, names)
 }
+
+func TestLastBlocksBeforeALongOutageAreArchived(t *testing.T) {
+	for name, hasPowerLoss := range map[string]bool{"stalled shards": false, "power loss": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 10)
+			f.runRounds(writeBlocks*3 + writeBlocks/2)
+			f.isStalled = true
+			if hasPowerLoss {
+				for id := range f.nodes {
+					f.cutPower(id)
+				}
+			}
+			f.runRounds(400)
+			if !hasPowerLoss {
+				for id := range f.nodes {
+					f.cutPower(id)
+				}
+				f.runRounds(1)
+				f.requireHistory()
+			}
+			f.isStalled = false
+			f.runRounds(200)
+			f.requireDurableHistory()
+		})
+	}
+}
+
+// The soak's max_growth, applied to every file of the archive once that has filled for protocol.HistoryRetention.
+func TestDiskUseLevelsOffAfterTheRetentionPeriod(t *testing.T) {
+	const maxGrowth, quarterStepCount, stepRoundCount = 1.1, 30, 16
+	f := newFixture(t, 10)
+	var sums, maxima [4]float64
+	for step := range 4 * quarterStepCount {
+		f.world.RunFor(time.Hour)
+		f.runRound(time.Hour)
+		f.runRounds(stepRoundCount)
+		var maxSize float64
+		for _, node := range f.nodes {
+			size := float64(node.fs.GetUsage().ByteCount)
+			sums[step/quarterStepCount], maxSize = sums[step/quarterStepCount]+size, max(maxSize, size)
+		}
+		maxima[step/quarterStepCount] += maxSize
+	}
+	require.Positive(t, sums[1])
+	require.LessOrEqual(t, sums[3], maxGrowth*sums[1])
+	require.LessOrEqual(t, maxima[3], maxGrowth*maxima[1])
+}

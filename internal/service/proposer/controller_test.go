@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/service/proposer"
 	"github.com/salvora/salvora/protocol"
 )
@@ -67,11 +68,14 @@ func (m *quorumModel) measureRate(duration time.Duration, capacity int) int {
 
 func TestLimitFollowsTheCapacityOfTheQuorum(t *testing.T) {
 	m := newQuorumModel()
+	var maxLatency time.Duration
 	for _, capacity := range []int{20_000, 6000, 2000, 40_000} {
 		m.measureRate(10*time.Second, capacity)
 		require.InEpsilon(t, capacity, m.measureRate(10*time.Second, capacity), 0.05)
 		require.Less(t, m.controller.GetLatency(), time.Second, "the target latency plus one block")
+		maxLatency = max(maxLatency, m.controller.GetLatency())
 	}
+	knownbug.Expect(t, "K29", func(t testing.TB) { require.Less(t, maxLatency, 750*time.Millisecond) })
 }
 
 func TestL6StallsDoNotLowerTheRate(t *testing.T) {

@@ -1,0 +1,27 @@
+# K15: Payments expire when a committee falls behind (open)
+
+Known from [committee-collapse.md](committee-collapse.md) and [flood-fairness.md](flood-fairness.md). All figures here are simulated, one run each.
+
+**Reproduction.** One committee of 15, in which 12 members have little CPU, gets a step from no load, for 12 s.
+
+| Their cores | Load | Seeds | Slowest payment | Expired |
+|---|---|---|---|---|
+| 0.12 | 3,000/s | 4 | 1.4-1.5 s | 0 |
+| 0.12 | 5,000/s | 3 | 3.5-12.5 s | 0 |
+| 0.03 | 2,000/s | 3 | 38-44 s | 11, 1,874 and 9,568 of 24,000 |
+
+**Cause, in one traced run.** A member declines to lead only after its own votes were slow, so the step finds a slow leader. The
+first votes against it came after 1 s, but its term lasted for several more. The next two terms also went to slow members, and a fast one led after 19 s.
+
+**Attempts.** Two committees of 25 got 20,000/s of `retail` with `--internet`. The figure is the worst committee's p99.
+
+| Build | Seed 1 | Seed 3 |
+|---|---|---|
+| Before the [bound on the queue](bug-k12-leader-queue.md) | Over 30 s | 26 s |
+| With it | 3.7 s | 31 s |
+| Also with a target latency that is one round shorter | 24 s | 26 s |
+
+Neither prevents the collapse, and these runs are too few to rank them. Admitting only fast machines as leaders was
+[rejected](slow-leaders.md), because capacity can be faked. An expired payment is proven unpaid, and can be sent again.
+
+**Test.** `TestCommitteeThatFallsBehindLetsNoPaymentExpire`, expected to fail.

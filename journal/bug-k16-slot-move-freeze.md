@@ -1,0 +1,17 @@
+# K16: A slot move waits for every shard (open)
+
+Known from `shifting-hot-spot`, in which 5 of 12 moves delayed their accounts by over 3 s.
+
+**Cause.** Any shard may have an unfinished block that credits a moving account. So the move needs one final block from each shard
+after the freeze (the fence), then the source's last credits, and then the destination's seal (S17).
+
+**Attempt.** We traced 12 moves in the simulator, with 4 committees of 10, `mixed`, `wan` and 0.5% loss, to see whether a shorter deadline would do.
+The fence took 3-4 root blocks and the whole freeze 6-10, against a deadline of 12.
+
+| Option | Why not |
+|---|---|
+| A deadline of 8 root blocks, which leaves a payment 1 s of its 3 s | It would have aborted 5 of those 12 moves, on a healthy network. Their accounts would be frozen again for the next try. |
+| Abort sooner if only the fence is late | It shortens only moves that fail anyway. One of the scenario's 12 was aborted. |
+| No fence: the source forwards late credits | `settled`, reads and tokens would each need a rule for a split balance. [The first design](slot-moves.md#options) was dropped for that. |
+
+**Test.** `TestMoveDoesNotWaitForAnUnrelatedShard`, expected to fail.
