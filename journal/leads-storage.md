@@ -6,6 +6,7 @@ Independent testers (models) read these in the code, or saw them once.
 |---|---|
 | A snapshot written after damage is at no checkpoint | Reproduced in a test, and fixed |
 | One node may end an archive look-up | Reproduced in a test, and fixed |
+| A segment's write failed once at its rename | Overlapping writes were possible, and are fixed |
 | The last blocks before a long outage are never archived | Did not happen |
 | A wiped validator got no chunk for 60 s | Not reproduced; open |
 | A cloned machine has the same lock id | Part of [K23](bug-k23-duplicate-process.md) |
@@ -31,6 +32,11 @@ then failed at once, as did the search on the far side of a gap. The claim now n
 requests for a segment that is really older. `TestOneNodeCannotEndAnArchiveReadAsBeforeTheCheckpoint` failed without the fix.
 
 TypeScript takes the same word, but only to move its search to a later segment, from which it reads backwards by hash (read, not run).
+
+## A failed rename
+
+The recorder and the refiller could write the same segment at once, through one temporary file. The store now runs one write at a time.
+`TestWritesOfOneSegmentNeverOverlap` failed without that. The failed rename itself was not reproduced.
 
 ## The last blocks before an outage
 

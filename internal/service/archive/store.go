@@ -41,6 +41,13 @@ type store struct {
 	prunedHeights []protocol.Height
 	// onChange follows each change to the intact files of a shard.
 	onChange func(protocol.ShardID)
+	// writes holds the write in progress, and then those that wait. Two of one segment would share a temporary file.
+	writes []segmentWrite
+}
+
+type segmentWrite struct {
+	segments []*protocol.Segment
+	done     func()
 }
 
 // openStore applies Config.MaxBytes at once, because the validator's other stores need free space to recover.
@@ -76,10 +83,16 @@ func (s *store) listArchivedHeights(shard protocol.ShardID, retentionTime protoc
 
 // writeSegments stores segments durably and in order, up to the first failure.
 func (s *store) writeSegments(segments []*protocol.Segment, done func()) {
+	if s.writes = append(s.writes, segmentWrite{segments, done}); len(s.writes) == 1 {
+		s.startWrite(s.writes[0])
+	}
+}
+
+func (s *store) startWrite(write segmentWrite) {
 	var written []*segmentFile
 	var err error
 	s.Loop.RunBackground(func() {
-		for _, segment := range segments {
+		for _, segment := range write.segments {
 			file := &segmentFile{SegmentRange: segment.GetRange()}
 			codec.WithEncoding(segment.Code, func(data []byte) {
 				file.size = uint64(len(data))
@@ -97,7 +110,10 @@ func (s *store) writeSegments(segments []*protocol.Segment, done func()) {
 		for _, file := range written {
 			s.addFile(file)
 		}
-		done()
+		if s.writes = slices.Delete(s.writes, 0, 1); len(s.writes) > 0 {
+			s.startWrite(s.writes[0])
+		}
+		write.done()
 	})
 }
 
