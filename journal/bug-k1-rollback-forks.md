@@ -18,6 +18,9 @@ The first fix left three cases in which a node could have known better.
 | Snapshots are reverted while a validator with later blocks runs and is connected. Only members were asked: with a non-member as the holder, 6 of 6 simulated runs forked. | A collector holds the result that lets members resume until every validator has reported its head, or for 2 s (`headcheck.go`). | `TestS6RevertedQuorumContinuesTheChainOfOneReachableValidator` |
 | The reverted validators catch up from a peer that has only some of the lost blocks, and resume there | A certificate with an own vote that the log lacks is a loss of votes, so every validator must confirm the head. | `TestS6OwnVoteInACertificateRevealsASnapshot` |
 
+On real processes, six of eight validators were restored in place with `cp -a` while the other two were down. They resumed the old head before
+this fix. With it they waited, and the payment was kept (one run each).
+
 A cheating fifth can stay silent or claim a later block, which costs the 2 s once for each halt. It cannot forge the third signal.
 
 **Cost.** A halted root resumes one round trip later, or 2 s later if a validator is absent. A marker that was moved to another

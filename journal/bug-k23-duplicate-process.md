@@ -10,8 +10,12 @@
 | The clocks differ | After the first report of another process, the new one signs nothing for 3 s of its monotonic clock. The original signs the new ID within that time, which ends the new process. | `TestSecondProcessAwaitsAnAnswerWhateverTheClockOrTheLeaseAge` |
 | The original renews late | Witnesses remember a lease for 15 s instead of 2 s. | The same |
 | A cloned machine | `root/lease` holds the time of the last lease that was signed under this lock. A later one with that lock ID is another machine's. | `TestProcessOnAClonedMachineAwaitsAnAnswer` |
+| The original takes back the connection that carries the reports | The wait ends only on a report that shows an old lease, or after 15 s without any. | `TestSecondProcessSignsNothingWhileItsReportsAreLost` |
+| Both use one `key_file`, and either fails to rename the marker's temporary file | That file's name depends on the data directory. | `TestSecondProcessWithTheSameKeyFileFailsNoMarkerWrite` |
 
-**Cost.** A start under another lock within 15 s of the stop waits 3 s. A cheating peer that has kept a lease from an earlier boot can cause
+The last two showed when `TestSecondProcessWithALiveKeyExits` ran repeatedly under CPU load: it failed 4 times in under 70 runs, and with the fixes in none of 66.
+
+**Cost.** A start under another lock within 15 s of the stop waits 3 s, or up to 15 s if its witnesses fail meanwhile. A cheating peer that has kept a lease from an earlier boot can cause
 that wait once in each start. A restart under the same lock does not wait (`TestRestartUnderTheSameLockDoesNotWait`). Each renewal appends 8 bytes.
 The simulator's twins had evaded the detection through equal lock IDs, and now do so by sending no leases.
 

@@ -57,7 +57,7 @@ func (r *leaseReport) Code(c *codec.Codec) { codec.List(c, &r.Leases, storedLeas
 // Each process renews a signed lease at its witnesses, some root relays of its group. A witness that sees two
 // processes of one validator reports both leases. A new process exits once an older one has signed its ID, which
 // proves that both run. It signs nothing for challengeDuration after the first report, whatever the clocks say, and
-// for as long as the other lease is current by its own clock. No peer can forge a lease, so the wait ends.
+// until a report shows that the other lease is old by its own clock. No peer can forge a lease, so the wait ends.
 // A restart needs no wait for the leases that were signed under the same lock.
 type duplicateDetector struct {
 	loop   host.Host
@@ -72,6 +72,9 @@ type duplicateDetector struct {
 	// otherTime is the timestamp of the newest lease of another process, which first arrived at detectionTime.
 	otherTime     protocol.Timestamp
 	detectionTime time.Duration
+	// suspicionEnd is later than now if otherTime was current at the latest report. Only another report clears it
+	// early, because the other process may have taken the connection to the witness.
+	suspicionEnd time.Duration
 	// witnessed holds the recent leases of each validator at most.
 	witnessed map[protocol.ValidatorID][]witnessedLease
 }
@@ -135,6 +138,9 @@ func (d *duplicateDetector) handleReport(_ protocol.ValidatorID, report *leaseRe
 		if other.Timestamp > d.otherTime {
 			d.own.ObservedID, d.otherTime = other.ProcessID, other.Timestamp
 		}
+		if d.suspicionEnd = 0; d.loop.Now().Sub(d.otherTime).Abs() < leaseDuration {
+			d.suspicionEnd = d.loop.Elapsed() + witnessDuration
+		}
 	}
 	return nil
 }
@@ -142,5 +148,5 @@ func (d *duplicateDetector) handleReport(_ protocol.ValidatorID, report *leaseRe
 // HasDuplicate implements rootengine.Application.
 func (d *duplicateDetector) HasDuplicate() bool {
 	waitTime := d.loop.Elapsed() - d.detectionTime
-	return d.otherTime != 0 && waitTime < challengeDuration || d.loop.Now().Sub(d.otherTime).Abs() < leaseDuration && waitTime < maxLeaseWait
+	return d.otherTime != 0 && waitTime < challengeDuration || d.loop.Elapsed() < d.suspicionEnd && waitTime < maxLeaseWait
 }

@@ -129,3 +129,16 @@ func TestReplayedAndForgedLeasesDoNotStopARestartedValidator(t *testing.T) {
 	c.waitUntilSynced(5 * time.Second)
 	require.ErrorIs(t, c.world.GetHandlerErrors()[0].Err, protocol.ErrInvalidSignature)
 }
+
+// A witness sends its reports on one connection, which the first process can take back at any time.
+func TestSecondProcessSignsNothingWhileItsReportsAreLost(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	v := c.findValidator(false) // A member could be its own witness.
+	v.lockID++
+	c.startValidators(v)
+	c.waitUntil("the first report", leaseInterval, v.node.application.HasDuplicate)
+	c.blockPackets(func(packet hosttest.Packet) bool { return packet.Kind == KindLeaseReport })
+	c.world.RunFor(6 * time.Second)
+	require.Zero(t, v.last.SyncedHeight)
+}

@@ -15,11 +15,13 @@ import (
 // the data is empty or old (S6). The file may itself be from a backup, so it is only a lower bound.
 type epochMarker struct {
 	epochRecord
-	loop    host.Host
-	fs      storage.FS
-	name    string
-	readErr error // At the start of this process.
-	isCopy  bool  // At the start of this process.
+	loop host.Host
+	fs   storage.FS
+	// temporaryName differs for a second process with the same key_file.
+	temporaryName string
+	name          string
+	readErr       error // At the start of this process.
+	isCopy        bool  // At the start of this process.
 	// isRecreated is true if a start other than the network's first has ever found no marker.
 	isRecreated bool
 	isSaving    bool
@@ -61,6 +63,7 @@ func (r *epochRecord) Code(c *codec.Codec) {
 
 func loadEpochMarker(config *Config) *epochMarker {
 	m := &epochMarker{loop: config.Loop, fs: config.KeyFS, name: fmt.Sprintf("%x-%d.epoch", config.Genesis.Network[:8], config.Signer.ID())}
+	m.temporaryName = fmt.Sprintf("%s.%x%s", m.name, config.DirectoryID, storage.TemporarySuffix)
 	var record markerFile
 	if m.readErr = readRecordFile(m.fs, m.name, &record); m.readErr == nil {
 		m.epochRecord, m.isCopy = record.epochRecord, record.FileID != m.getFileID(m.name)
@@ -85,10 +88,14 @@ func (m *epochMarker) saveRecord(record epochRecord) {
 }
 
 func (m *epochMarker) writeRecord(record epochRecord) error {
-	encodeFile := func(int) []byte {
-		return codec.Encode(diskRecord{&markerFile{record, m.getFileID(m.name + storage.TemporarySuffix), m.isRecreated}})
+	file, err := storage.CreateChunkFile(m.fs, m.temporaryName)
+	if err == nil {
+		if err = file.Append(0, codec.Encode(diskRecord{&markerFile{record, m.getFileID(m.temporaryName), m.isRecreated}})); err == nil {
+			err = file.Commit(m.name)
+		}
+		err = errors.Join(err, file.Close())
 	}
-	if err := storage.WriteChunkFile(m.fs, m.name, 1, encodeFile); err != nil {
+	if err != nil {
 		return fmt.Errorf("write the epoch marker (set epoch_marker_directory if key_file is in a read-only directory): %w", err)
 	}
 	return nil

@@ -151,3 +151,23 @@ func TestLossOfVotesLogsTheRequiredEpoch(t *testing.T) {
 	c.startValidators(v)
 	require.Contains(t, log.String(), " epoch=0 required_epoch=2")
 }
+
+// interleavingFS runs beforeRename once, in the middle of a write.
+type interleavingFS struct {
+	*storagetest.MemoryFS
+	beforeRename func()
+}
+
+func (f interleavingFS) Rename(oldName, newName string) error {
+	f.beforeRename()
+	return f.MemoryFS.Rename(oldName, newName)
+}
+
+func TestSecondProcessWithTheSameKeyFileFailsNoMarkerWrite(t *testing.T) {
+	network, keyFS := newTestNetwork(1), storagetest.NewMemoryFS()
+	config := Config{KeyFS: keyFS, Genesis: network.NewGenesisState(), Signer: network.NewSigner(0), DirectoryID: 1}
+	second := loadEpochMarker(&config)
+	config.KeyFS, config.DirectoryID = interleavingFS{keyFS, func() { require.NoError(t, second.writeRecord(epochRecord{})) }}, 2
+	require.NoError(t, loadEpochMarker(&config).writeRecord(epochRecord{}))
+	require.Len(t, keyFS.ListFiles(), 1)
+}
