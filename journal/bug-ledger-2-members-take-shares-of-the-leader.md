@@ -5,6 +5,7 @@ Suspected by an independent tester (a model) of cheating validators, and reprodu
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
 | An honest member answered all its clients with `busy` | A faulty one filled its own share, and named the other as `Forward.Origin` | A refusal names the relay. A member takes it only for a transfer that it sent through that relay, and extends it to no other | `TestForgedOriginCausesNoRefusalAtAMember` |
+| The leader answered, and so dialed, any validator | A member named it as `Forward.Origin` | The origin must be assigned to the shard | `TestLeaderAnswersNoOriginOutsideItsCommittee` |
 | The leader refused a relay's own clients | Relayed transfers counted against the relay | They have a separate share | `TestRelayedTransfersDoNotUseTheShareOfTheRelay` |
 | 20 members left no capacity for waiting or held transfers, and 16 leaders none for pushed credits | Owners that fill a `Quota` in turn leave 1/2^n | `Quota.MinShare`, because these owners are few | `TestMembersThatFillInTurnLeaveAnotherItsShareOfTheQueue`, `TestMembersThatFillInTurnLeaveAnotherItsShareOfHeldTransfers`, `TestLeadersThatFillInTurnDisplaceNoPush` |
 

@@ -1,11 +1,13 @@
 package query_test
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/lab/knownbug"
+	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/service/query"
 	"github.com/salvora/salvora/internal/service/query/querytest"
 	"github.com/salvora/salvora/protocol"
@@ -61,4 +63,42 @@ func TestClientOfManyNodesCannotTakeTheLeaseOfARoutedClient(t *testing.T) {
 	f := querytest.NewFixture(t, querytest.Options{})
 	err := readBesideDownloads(t, f, f.NonMember, f.GetMembers(1)[1:]...)
 	knownbug.Expect(t, "K25", func(t testing.TB) { require.NoError(t, err) })
+}
+
+// repeatCorruptChunk reads chunk 0 through a routing node, and reports whether repeated reads then reach another member
+// than the one that served it. That one corrupts its chunks, and the client notices after roundCount rounds.
+func repeatCorruptChunk(t *testing.T, roundCount int) (isRepaired bool) {
+	f := querytest.NewFixture(t, querytest.Options{})
+	var faulty *querytest.Node
+	for _, member := range f.GetMembers(0) {
+		member.EditMessage = func(message host.Message) host.Message {
+			if response, isResponse := message.(*query.Response); isResponse && len(response.Data) > 0 {
+				if faulty = cmp.Or(faulty, member); faulty == member {
+					response.Data = [][]byte{{0}}
+				}
+			}
+			return message
+		}
+	}
+	height := f.Chain.State.GetHead(0).Height
+	for index := range 8 {
+		data, err := querytest.AwaitResult(f, func(done func([]byte, error)) { f.NonMember.Service.GetStateChunk(query.Caller{}, 0, height, 0, done) })
+		if err != nil || len(data) > 1 {
+			require.Positive(t, index)
+			return true // After an error, the client starts again with new heads.
+		}
+		if index == 0 {
+			f.RunRounds(roundCount)
+		}
+	}
+	return false
+}
+
+func TestRepeatedChunkReachesAnotherMember(t *testing.T) {
+	require.True(t, repeatCorruptChunk(t, 0))
+}
+
+func TestRepeatedChunkOfAnOldStateLeavesItsFaultyHolder(t *testing.T) {
+	isRepaired := repeatCorruptChunk(t, 20)
+	knownbug.Expect(t, "ledger-5", func(t testing.TB) { require.True(t, isRepaired) })
 }

@@ -19,6 +19,8 @@ type route struct {
 	leaseHolder    protocol.ValidatorID
 	leaseHeight    protocol.Height
 	hasLeaseHolder bool
+	// servedChunks has the indices of the latest chunks at leaseHeight. A client repeats one that has failed verification.
+	servedChunks []uint32
 }
 
 // getRoute returns the route of shard, for its current committee.

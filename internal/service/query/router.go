@@ -27,6 +27,8 @@ const (
 	// maxRefusals is the number of members that must refuse a call before it fails. It is also the
 	// number of attempts that are made without delay.
 	maxRefusals = 4
+	// maxServedChunks exceeds the chunks that a node's clients can have in progress at once.
+	maxServedChunks = 128
 	// maxDeferredBytes bounds the answers that wait for their root block.
 	maxDeferredBytes = 16 << 20
 )
@@ -145,7 +147,8 @@ func (r *router) selectMember(c *call) protocol.ValidatorID {
 	state, known := r.roots.getState(), r.getRoute(c.Shard)
 	members := known.members
 	isUntried := func(id protocol.ValidatorID) bool { return c.attemptCount == 0 || c.member != id }
-	if c.Operation == OperationChunk && known.hasLeaseHolder && known.leaseHeight == c.Height && isUntried(known.leaseHolder) {
+	isRepeat := c.attemptCount == 0 && slices.Contains(known.servedChunks, c.Index)
+	if c.Operation == OperationChunk && known.hasLeaseHolder && known.leaseHeight == c.Height && isUntried(known.leaseHolder) && !isRepeat {
 		return known.leaseHolder
 	}
 	if isUntried(r.Self) && c.refusalCount == 0 && r.server.canServe(&c.Request) &&
@@ -252,6 +255,10 @@ func (r *router) handleResult(from protocol.ValidatorID, c *call, response *Resp
 			return err
 		}
 		if known := &r.routes[c.Shard]; c.Operation == OperationChunk {
+			if known.leaseHeight != c.Height {
+				known.servedChunks = nil
+			}
+			known.servedChunks = bounded.Append(known.servedChunks, c.Index, maxServedChunks)
 			known.leaseHolder, known.leaseHeight, known.hasLeaseHolder = from, c.Height, true
 		}
 		r.finishCall(c)

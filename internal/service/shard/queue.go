@@ -40,8 +40,9 @@ func routeForwards(m *Manager) {
 
 // handleForward defers a Forward whose sender has seen the start of the term first. Only members share the
 // leader's signature checks: the faulty validators of other committees could otherwise make it seem to censor (L4).
+// The leader answers Origin, so it would otherwise also dial any validator that a member names.
 func handleForward(r *replica, from protocol.ValidatorID, forward *ingress.Forward) error {
-	if !r.root.IsAssigned(from, r.shard) {
+	if !r.root.IsAssigned(from, r.shard) || !r.root.IsAssigned(forward.Origin, r.shard) {
 		return nil
 	}
 	for _, l := range r.leaders {
