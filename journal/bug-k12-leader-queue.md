@@ -9,6 +9,10 @@ a stall by design, and starts from scores that a committee which has just become
 heaviest senders, and of each sender the newest transfers of the heaviest payers. Refusing arrivals at a full queue was rejected:
 one flood would then shut out everybody else. So was a rule that keeps space free, which would halve the queue of a single busy payer.
 
+**Result.** The unchanged scenario passed on one machine of 32 cores (one run), with a peak queue of 16,106 and a repair after 40 s.
+5,099 of its 450,000 transfers expired during the repair, which is [K15](bug-k15-committee-falls-behind.md). `overload` kept its rate.
+The `drain-*` and `payer-burst` scenarios, for which the queue had been deepened, were not run again.
+
 **Cost.** The backlog of a long stall waits in the clients, which get `busy`. At 8,000 payments/s the queue lasts 2 s instead of 8 s.
 
 **Tests.** `TestQueueHoldsAtMostTwoFullBlocks`, `TestFullQueueRefusesOnlyTheHeaviestPayerOfTheHeaviestSender` and

@@ -14,3 +14,5 @@ No restart missed the limit. The suspect, `hasMissedDeadline`, is unchanged: it 
 a nominee, and no run showed it to be the cause. The scenario's own size was not run here, and no smaller test shows the fault.
 
 The second and third rows show what K1's check costs when a validator is late: about 1.5 s of the 5.
+
+The unchanged scenario later passed on one machine of 32 cores, with 3.2 s and no expiry (one run).

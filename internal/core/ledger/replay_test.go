@@ -213,3 +213,20 @@ func TestMergeOfSupersededEntriesReportsNoLoad(t *testing.T) {
 	require.Equal(t, 32+31, commitAndCount(transfers[:31]))
 	require.Equal(t, 32+16, commitAndCount(newTransfers(16)))
 }
+
+// The load has the times of scenarios/overload.toml, whose max_growth compares 300-400 s with 100-200 s.
+func TestReplayTableLevelsOffUnderAnOverload(t *testing.T) {
+	const maxGrowth, loadStart, period = 1.2, 60 * time.Second, 100 * time.Second
+	n := ledgertest.NewNetwork(1, 64, 0)
+	var recordSums [6]float64
+	for index := range int(time.Duration(len(recordSums)) * period / ledgertest.RootInterval) {
+		elapsed := time.Duration(index) * ledgertest.RootInterval
+		var transfers []*protocol.Transfer
+		if elapsed >= loadStart {
+			transfers = append(transfers, n.NewTransfer(n.Accounts[0][index%64], n.Accounts[0][(index+1)%64].Address, 1))
+		}
+		recordSums[elapsed/period] += float64(n.CommitBlock(0, transfers...).State.CountRecords(protocol.TableReplay))
+	}
+	require.InEpsilon(t, recordSums[3], recordSums[5], 0.01)
+	knownbug.Expect(t, "K13", func(t testing.TB) { require.LessOrEqual(t, recordSums[3]/recordSums[1], maxGrowth) })
+}
