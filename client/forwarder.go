@@ -10,7 +10,7 @@ import (
 
 // NewForwarder returns a transport for a proxy of LedgerService. It sends each request to a node of the
 // client's choice, and does not verify the answer. A request with GetBody moves on to other nodes while they
-// fail or refuse it for load, so that the proxy's callers are not confined to one node's limits.
+// fail, are unavailable or refuse it for load, so that the proxy's callers are not confined to one node's limits.
 func (c *Client) NewForwarder() http.RoundTripper { return forwarder{c.directory} }
 
 type forwarder struct{ directory *directory }
@@ -21,10 +21,12 @@ func (f forwarder) RoundTrip(request *http.Request) (*http.Response, error) {
 		return f.sendRequest(f.directory.selectEntry(nil, time.Now()), request) // Only the node that served the first chunk has pinned the state.
 	}
 	var node *endpoint
-	for attempt := 1; ; attempt++ {
+	for attempt, startTime := 1, time.Now(); ; attempt++ {
 		node = f.directory.selectAny(node, time.Now())
 		response, err := f.sendRequest(node, request)
-		if request.GetBody == nil || attempt == maxRefusals || err == nil && response.StatusCode != http.StatusTooManyRequests {
+		isRetryable := err != nil || response.StatusCode == http.StatusTooManyRequests ||
+			response.StatusCode == http.StatusServiceUnavailable && f.directory.canRetryUnavailable(startTime)
+		if request.GetBody == nil || attempt == maxRefusals || !isRetryable {
 			return response, err
 		}
 		if err == nil {

@@ -117,10 +117,10 @@ func (r relay) acceptProof(node *endpoint, proof *protocol.HeaderProof, minHeigh
 	return r.storeRootHeight(proof.Root.Header.Height)
 }
 
-// runRead moves on to other nodes while they fail, lag or refuse the read for load. Their other errors go to the caller.
+// runRead moves on to other nodes while they fail, lag, are unavailable or refuse the read for load. Their other errors go to the caller.
 func (r relay) runRead(ctx context.Context, run func(context.Context, *endpoint) error) error {
 	var node *endpoint
-	for attempt := 1; ; attempt++ {
+	for attempt, startTime := 1, time.Now(); ; attempt++ {
 		node = r.client.directory.selectAny(node, time.Now())
 		attemptCtx, stopWatch := r.client.directory.watchLiveness(ctx, node)
 		err := run(attemptCtx, node)
@@ -129,7 +129,9 @@ func (r relay) runRead(ctx context.Context, run func(context.Context, *endpoint)
 			return nil
 		}
 		if connect.IsWireError(err) {
-			if connect.CodeOf(err) != connect.CodeResourceExhausted || attempt >= maxRefusals {
+			code := connect.CodeOf(err)
+			isRetryable := code == connect.CodeResourceExhausted || code == connect.CodeUnavailable && r.client.directory.canRetryUnavailable(startTime)
+			if !isRetryable || attempt >= maxRefusals {
 				return err
 			}
 		} else if !errors.Is(err, receipt.ErrBehind) && ctx.Err() == nil {
@@ -139,6 +141,12 @@ func (r relay) runRead(ctx context.Context, run func(context.Context, *endpoint)
 			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("unavailable: %s", node.describeError(err)))
 		}
 	}
+}
+
+// canRetryUnavailable reports whether a proxy may ask another node after `unavailable`. A late one has used up the
+// wait that the caller allowed, which each further node would repeat.
+func (d *directory) canRetryUnavailable(callStartTime time.Time) bool {
+	return time.Since(callStartTime) < d.answerTimeout
 }
 
 // checkLag returns receipt.ErrBehind if node's verified proof is below minHeight.

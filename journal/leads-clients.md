@@ -5,7 +5,8 @@ Suspicions that independent testers (models) had from reading the code of b671b9
 | Lead | Result | Test |
 |---|---|---|
 | The forwarder has no timeout | Fixed. A call can rightly wait for 30 s, so a probe of the node ends it instead. | `TestForwardedCallLeavesAPausedValidator` |
-| It sends all chunks to one node | Intended: only that node has pinned the state. It leaves a node that is paused. | `TestStateChunksComeFromOneValidatorUntilItIsPaused` |
+| A gateway returns one validator's `unavailable` (read in the later code) | Fixed: it asks up to four nodes. It still passes on an answer that took over six root intervals, because that has used up the caller's wait, and the status of a forwarded gRPC call, which it does not parse. | `TestForwardedCallLeavesAnUnavailableValidator` |
+| The forwarder sends all chunks to one node | Intended: only that node has pinned the state. It leaves a node that is paused. | `TestStateChunksComeFromOneValidatorUntilItIsPaused` |
 | A dead `--peer` stalls each gap for 2 minutes | Fixed: 5 s | `TestPeerFillsTheBlocksBelowItsOwnGapAlthoughAnotherPeerIsSilent` |
 | A large page of transitions never crosses a slow link | Fixed twice. The client's timeout keeps doubling while bytes arrive, and the server's covers 256 KiB instead of the whole response. | `TestReadTimeoutGrowsBeyondItsLimitOnlyWhileBytesArrive`, `TestLargePageOfTransitionsCrossesASlowLink` |
 | A TypeScript page that spans over 25 hours throws `RetiredProofError` | Fixed: proofs are verified in the order of their epochs. The test checks that order; no page of 25 hours was run. | "a page verifies its oldest epochs first" |

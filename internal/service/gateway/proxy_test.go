@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -112,6 +113,28 @@ func TestForwardedCallLeavesAPausedValidator(t *testing.T) {
 			code, text := f.sendRequest(http.MethodPost, procedure, strings.NewReader("{}"))
 			require.Equal(t, http.StatusOK, code, text)
 			require.NotNil(t, pausedID.Load())
+		})
+	}
+}
+
+func TestForwardedCallLeavesAnUnavailableValidator(t *testing.T) {
+	for _, procedure := range []string{salvorav1connect.LedgerServiceGetGenesisProcedure, salvorav1connect.LedgerServiceGetHeadsProcedure} {
+		t.Run(procedure, func(t *testing.T) {
+			var unavailableID atomic.Pointer[protocol.ValidatorID]
+			f := newFixture(t, apitest.Options{WrapHandler: func(id protocol.ValidatorID, next http.Handler) http.Handler {
+				return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+					if request.Header.Get("X-Forwarded-For") != "" && (unavailableID.CompareAndSwap(nil, &id) || *unavailableID.Load() == id) {
+						_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeUnavailable, errors.New("unavailable")))
+						return
+					}
+					next.ServeHTTP(writer, request)
+				})
+			}})
+			f.startGateway()
+			f.waitForReadiness(http.StatusOK, "ready")
+			code, text := f.sendRequest(http.MethodPost, procedure, strings.NewReader("{}"))
+			require.Equal(t, http.StatusOK, code, text)
+			require.NotNil(t, unavailableID.Load())
 		})
 	}
 }
