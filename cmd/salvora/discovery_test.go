@@ -27,9 +27,9 @@ func (n *openNetwork) waitForEpoch(url string, epoch protocol.Epoch) {
 	}, 90*time.Second, 100*time.Millisecond, "%s does not reach epoch %d", url, epoch)
 }
 
-func TestRestoredFounderSyncsFromAValidatorThatJoined(t *testing.T) {
-	t.Parallel()
-	n, directory := startOpenNetwork(t, 8), t.TempDir()
+// joinValidator registers a validator that does not run yet. epoch is the first whose registry lists it.
+func (n *openNetwork) joinValidator() (configPath, apiURL string, epoch protocol.Epoch) {
+	t, directory := n.t, n.t.TempDir()
 	// The joiner uses ports that the cluster has reserved, on another loopback address.
 	getAddress := func(index int) string {
 		_, port, err := net.SplitHostPort(n.Genesis.Validators[index].PeerAddress)
@@ -46,13 +46,30 @@ func TestRestoredFounderSyncsFromAValidatorThatJoined(t *testing.T) {
 	require.NoError(t, config.WriteFile(created.Config))
 	clitest.RunCommand(t, "key", "development", "--index", "0", "--out", payerPath)
 	clitest.RunCommand(t, "pay", "--genesis", getGenesisPath(n.Directory), "--key", payerPath, "--to", created.Identity, "--amount", (testBond + testFee).String())
-	epoch := clitest.RunJSONCommand[operator.Status](t, "validator", "join", "--config", created.Config).Epoch
-	startProcess(t, "validator", "--config", created.Config)
+	return created.Config, joinerURL, clitest.RunJSONCommand[operator.Status](t, "validator", "join", "--config", created.Config).Epoch
+}
+
+func TestJoinerWithAnEmptyDiskStartsFromARestartedValidatorOfAHaltedRoot(t *testing.T) {
+	t.Parallel()
+	n := startOpenNetwork(t, 8)
+	joinerConfig, joinerURL, epoch := n.joinValidator()
+	n.waitForEpoch(n.Validators[0].APIURL, epoch)
+	clitest.RunCommand(t, "cluster", "down", "--dir", n.Directory)
+	startProcess(t, "validator", "--config", filepath.Join(n.Directory, "validators", "0", "config.toml"))
+	startProcess(t, "validator", "--config", joinerConfig)
+	n.waitForEpoch(joinerURL, epoch)
+}
+
+func TestRestoredFounderSyncsFromAValidatorThatJoined(t *testing.T) {
+	t.Parallel()
+	n := startOpenNetwork(t, 8)
+	joinerConfig, joinerURL, epoch := n.joinValidator()
+	startProcess(t, "validator", "--config", joinerConfig)
 	n.waitForEpoch(joinerURL, epoch)
 
 	clitest.RunCommand(t, "cluster", "down", "--dir", n.Directory)
 	configPath := filepath.Join(n.Directory, "validators", "0", "config.toml")
-	config, err = node.ReadConfig(configPath)
+	config, err := node.ReadConfig(configPath)
 	require.NoError(t, err)
 	require.DirExists(t, config.DataDirectory)
 	require.NoError(t, os.RemoveAll(config.DataDirectory))

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"slices"
 
-	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/storage"
@@ -99,17 +98,15 @@ func loadPeerDirectory(ctx context.Context, config *Config, identity *Identity, 
 	return peers, storage.WriteFile(data, peerFileName, codec.Encode(peers))
 }
 
+// awaitRegistration needs no proof of the heads, because a halted root may need this validator's vote to resume.
 func awaitRegistration(ctx context.Context, config *Config, identity *Identity, logger *slog.Logger) (*rootchain.State, error) {
-	// A halted root may need this validator's vote to resume.
-	ledgerClient, err := client.New(client.Options{Genesis: identity.Genesis, URLs: config.BootstrapURLs, DisableDirect: true, AcceptFrozen: true})
+	ledgerClient, err := config.NewClient(identity.Genesis) // Refuses a malformed or empty list of URLs.
 	if err != nil {
-		return nil, fmt.Errorf("bootstrap_urls: %w", err)
+		return nil, err
 	}
-	defer ledgerClient.Close()
+	ledgerClient.Close()
 	address := protocol.Address(identity.Keys.Identity.Public())
 	logger.Info(`waiting for the registry to list this validator; "salvora validator join" registers it`, "identity", address)
-	return ledgerClient.AwaitEpochState(ctx, func(state *client.EpochState) (bool, error) {
-		_, isRegistered := state.FindIdentity(address)
-		return isRegistered, nil
-	})
+	discovery := peerDiscovery{genesis: identity.Genesis, urls: config.listBootstrapURLs(identity.Genesis)}
+	return discovery.awaitIdentity(ctx, address, logger)
 }

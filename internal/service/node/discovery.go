@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -19,6 +20,8 @@ const (
 	discoveryInterval  = 3 * time.Second
 	minDownloadTimeout = 15 * time.Second
 	maxDownloadTimeout = time.Hour
+	// lookupsPerEpoch shortens discoveryInterval for a validator that awaits its registration.
+	lookupsPerEpoch = 16
 )
 
 // peerDiscovery looks the registry up as a light client while no root block arrives, because the local registry
@@ -61,6 +64,34 @@ func (d *peerDiscovery) runLookups(ctx context.Context, logger *slog.Logger) {
 				logger.Info("found a newer registry", "url", d.urls[index], "epoch", state.Epoch, "validator_count", len(state.Validators))
 				knownEpoch = state.Epoch
 				d.onState(state)
+			}
+		}
+	}
+}
+
+// awaitIdentity returns a verified state whose registry lists identity. Its timeout doubles after each pass in which a
+// download has timed out.
+func (d *peerDiscovery) awaitIdentity(ctx context.Context, identity protocol.Address, logger *slog.Logger) (*rootchain.State, error) {
+	interval := min(d.genesis.Parameters.EpochDuration/lookupsPerEpoch, discoveryInterval)
+	var knownEpoch protocol.Epoch
+	for timeout := minDownloadTimeout; ; {
+		passTimeout := timeout
+		for _, index := range rand.Perm(len(d.urls)) {
+			startTime := time.Now()
+			state, err := d.fetchLaterState(ctx, d.urls[index], knownEpoch, passTimeout)
+			if err != nil {
+				logger.Debug("the registry lookup failed", "url", d.urls[index], "error", err)
+				if time.Since(startTime) >= passTimeout {
+					timeout = min(2*passTimeout, maxDownloadTimeout)
+				}
+			} else if state != nil {
+				if _, isRegistered := state.FindIdentity(identity); isRegistered {
+					return state, nil
+				}
+				knownEpoch = state.Epoch
+			}
+			if !realtime.Sleep(ctx, interval) {
+				return nil, cmp.Or(err, context.Cause(ctx))
 			}
 		}
 	}
