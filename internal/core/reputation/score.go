@@ -156,6 +156,15 @@ func (w Window) CountEpochsWithoutVote(id protocol.ValidatorID) (count int) {
 	return count
 }
 
+// IsSampledInNewestEpoch reports whether the committee of validator id closed a sample in the newest epoch.
+func (w Window) IsSampledInNewestEpoch(id protocol.ValidatorID) bool {
+	if len(w.epochs) == 0 {
+		return false
+	}
+	records := w.epochs[len(w.epochs)-1].records
+	return int(id) < len(records) && records[id].Samples > 0
+}
+
 // ComputeScores returns the scores of the validator IDs below validatorCount. A validator that too
 // few leaders measured gets the median capacity of the others.
 func (w Window) ComputeScores(validatorCount int) []Score {

@@ -8,12 +8,14 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// countAbsentees counts the released validators that may be honest and online (S15): those that wait to return, and
-// those that have had less than a window in which to send a heartbeat. The others have left.
+// countAbsentees counts the released validators that may be honest and online (S15): those that have had less than a
+// window in which to send a heartbeat, and those that sent one within two windows, in which admission takes back all of
+// them. The others have left, or wait for a limit on seats that only a release may lift.
 func countAbsentees(s *State) (count int) {
+	window := protocol.Epoch(s.Parameters.WindowEpochs)
 	for id := range s.Validators {
 		m := &s.Validators[id].Membership
-		if m.SeatEpoch > 0 && (m.Status == Waiting || m.Status == Released && s.Epoch < m.SeatEpoch+protocol.Epoch(s.Parameters.WindowEpochs)) {
+		if m.SeatEpoch > 0 && (m.Status == Waiting && s.Epoch < m.HeartbeatEpoch+2*window || m.Status == Released && s.Epoch < m.SeatEpoch+window) {
 			count++
 		}
 	}

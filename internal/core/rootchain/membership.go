@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxWaitingValidators bounds the validators that wait for a seat, except those that return.
+	// maxWaitingValidators refuses a joiner while that many of its kind, reachable or outbound-only, wait for a seat.
 	maxWaitingValidators = 256
 	// maxRegistrySize keeps the state within one message. It allows 512 bytes for an entry and its evidence.
 	maxRegistrySize = protocol.MaxMessageSize / 512
@@ -140,12 +140,15 @@ func (s *State) CheckMembershipRequest(request *protocol.MembershipRequest) erro
 
 // checkJoin checks the deposit last, so that ErrNoDeposit tells a joiner that only the deposit is missing.
 func checkJoin(s *State, request *protocol.MembershipRequest) error {
-	info, parameters, counts := &request.Info, &s.Parameters, [Exited + 1]int{}
+	info, parameters, counts, waitingCount := &request.Info, &s.Parameters, [Exited + 1]int{}, 0
 	for id := range s.Validators {
 		if s.Validators[id].VotingKey == info.VotingKey { // It would give one signer two votes (S2).
 			return fmt.Errorf("validator %d has the same voting key", id)
 		}
 		counts[s.Validators[id].Membership.Status]++
+		if s.Validators[id].Membership.Status == Waiting && (s.Validators[id].PeerAddress == "") == (info.PeerAddress == "") {
+			waitingCount++
+		}
 	}
 	if info.PeerAddress == "" {
 		if err := checkOutboundOnlyLimit(s, info.Identity); err != nil {
@@ -163,7 +166,7 @@ func checkJoin(s *State, request *protocol.MembershipRequest) error {
 		return fmt.Errorf("the registry has reached its limit of %d validators; join after the bond lock of an exited one ends", maxRegistrySize)
 	case counts[Seated]+counts[Waiting] >= getMaxSeatCount(parameters):
 		return fmt.Errorf("the committees have reached their limit of %d validators", getMaxSeatCount(parameters))
-	case counts[Waiting] >= maxWaitingValidators:
+	case waitingCount >= maxWaitingValidators:
 		return fmt.Errorf("the limit of %d validators that wait for a seat is reached", maxWaitingValidators)
 	case parameters.Bond > 0 && !hasDeposit:
 		return fmt.Errorf("%w: account %s must pay %d to %s", ErrNoDeposit, info.Identity, parameters.Bond, protocol.GetBondAddress())

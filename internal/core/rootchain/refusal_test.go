@@ -16,6 +16,7 @@ import (
 func TestS13JoinNeedsABondAndSpaceInTheRegistry(t *testing.T) {
 	type request = protocol.MembershipRequest
 	d, waiting := newMembershipDriver(t, 8, 1), rootchain.Validator{Membership: rootchain.Membership{Status: rootchain.Waiting}}
+	waiting.PeerAddress = "peer.invalid:7000"
 	for expected, alter := range map[string]func(*rootchain.State, *request){
 		"no validator has identity": func(_ *rootchain.State, r *request) { r.Sequence++ },
 		"the network has no bond":   func(s *rootchain.State, _ *request) { s.Parameters.Bond, s.Parameters.Development = 0, false },

@@ -118,3 +118,38 @@ func TestS13FullRegistryReusesTheEarliestExit(t *testing.T) {
 	require.Equal(t, reputation.MaxTrust/2, d.State.Validators[second].Trust, "a joiner inherits no tenure")
 	d.closeEpochsUntil(func() bool { return d.hasSeat(first) })
 }
+
+func TestS13MemberOfAStalledCommitteeIsCheckedBeforeItsExit(t *testing.T) {
+	d := newMembershipDriver(t, 12, 2)
+	d.runEpochs(3)
+	d.isDisconnected[0] = true
+	d.runEpochs(3)
+	committee := d.State.Assignment.Shards[0]
+	for _, id := range committee.Members {
+		require.ErrorContains(t, rootchain.CheckExit(d.State, id), "would be offline", "validator %d", id)
+	}
+	d.isDisconnected[0] = false
+	d.closeEpochsUntil(func() bool { return rootchain.CheckExit(d.State, committee.Members[0]) == nil })
+}
+
+func TestS15ReturnerThatCannotBeAdmittedBlocksNoRelease(t *testing.T) {
+	const returner, dead = 11, 0
+	d := newMembershipDriver(t, 6, 1)
+	for range 6 {
+		d.seatJoiner(true)
+	}
+	d.IsDown[returner] = true
+	d.closeEpochsUntil(func() bool { return !d.hasSeat(returner) })
+	d.IsDown[dead] = true
+	d.runEpochs(2)
+	d.commitAction(d.newHeartbeat(returner))
+	d.runEpochs(protocol.Epoch(2*d.State.Parameters.WindowEpochs + d.State.Parameters.CohortCount))
+	require.Equal(t, rootchain.Waiting, d.getMembership(returner).Status)
+	require.Equal(t, rootchain.Released, d.getMembership(dead).Status)
+}
+
+func TestS13WaitingOutboundOnlyValidatorsRefuseNoReachableJoiner(t *testing.T) {
+	d := newMembershipDriver(t, 8, 1)
+	d.padRegistry(8+256, rootchain.Validator{Membership: rootchain.Membership{Status: rootchain.Waiting}})
+	require.ErrorIs(t, d.State.CheckMembershipRequest(new(d.newRequest(8, nil))), rootchain.ErrNoDeposit)
+}
