@@ -15,6 +15,7 @@ A shard knew a local payee only by its account, which the move deleted.
 
 The block that gives up a slot adds its accounts to the payees table. The copies of an aborted import are not added. The
 checker follows the same rule. A payer whose own slot moves pays by what its new shard knows, as the rule says.
+An independent tester (a model) of merchants showed that case, and that a move to a new genesis forgets the table too. The changelog had claimed more, and is corrected.
 
 ## Cost
 

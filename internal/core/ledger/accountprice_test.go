@@ -2,11 +2,13 @@ package ledger_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -99,4 +101,15 @@ func TestS23StagedFirstCreditDefersTheAccountPrice(t *testing.T) {
 		require.Equal(t, []protocol.Result{protocol.ResultCommitted}, body.Results)
 		require.Equal(t, isRecorded, len(body.AccountCharges) == 0)
 	}
+}
+
+func TestS23CreditOfAStalledCommitteeDelaysNoFundedPayment(t *testing.T) {
+	n := newPricedNetwork()
+	payment := newPayments(n, 0, 1, 1)[0]
+	stagePayment(t, n, payment.Payee, accountPrice)
+	transfer := n.NewBatch(n.Accounts[0][0], payment)
+	for range 5 * time.Second / ledgertest.RootInterval {
+		n.CommitBlock(0)
+	}
+	knownbug.Expect(t, "merchant-1", func(t testing.TB) { require.NoError(t, n.States[0].CheckAdmission(n.Root, transfer)) })
 }
