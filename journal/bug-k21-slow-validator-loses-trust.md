@@ -22,6 +22,6 @@ and then suspends all of it, for 27 to 54 s in these runs. Peers cannot tell tha
 **Failed attempts.** Checking the limiter's clock more often, and charging it after every 5 ms of work, kept the seat but not the trust (2,631). Charging it after every
 message kept neither. Both changed the instrument rather than the validator, and were dropped.
 
-**Cost.** A validator whose root loop hangs keeps its seat, as one that receives no block already did. It earns no rewards.
+**Cost.** A validator whose root loop hangs [is released](bug-members-3-hung-disk-keeps-seat.md) four epochs later than a stopped one.
 
 **Tests.** `TestS15ValidatorThatCannotFollowTheRootKeepsItsTrust` fails without the fix. `TestS15ValidatorWithoutCPUTimeForSeveralEpochsKeepsItsTrust` is expected to fail.

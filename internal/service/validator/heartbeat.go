@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/voting"
@@ -37,6 +38,7 @@ type heartbeatService struct {
 	submitAction func(rootchain.Action) error
 
 	root              atomic.Pointer[rootchain.State] // Nil until the root node has started.
+	rootProgressTime  atomic.Int64                    // The Elapsed at which the root loop last ran a call of this service.
 	sponsors          []protocol.ValidatorID          // Used on loop.
 	nextSponsorHeight protocol.RootHeight             // Used on the root loop.
 }
@@ -44,8 +46,23 @@ type heartbeatService struct {
 func startHeartbeatService(config *Config, signer *voting.Signer, submitAction func(rootchain.Action) error) *heartbeatService {
 	s := &heartbeatService{loop: cmp.Or(config.HeartbeatLoop, config.RootLoop), self: config.ID, signer: signer, submitAction: submitAction}
 	host.Handle(config.RootLoop, s.handleHeartbeat)
-	host.Repeat(s.loop, config.Genesis.Parameters.ShortEpochDuration/heartbeatsPerEpoch, s.sendHeartbeat)
+	interval := config.Genesis.Parameters.ShortEpochDuration / heartbeatsPerEpoch
+	host.Repeat(s.loop, interval, s.sendHeartbeat)
+	host.Repeat(config.RootLoop, interval, s.recordRootProgress)
 	return s
+}
+
+func (s *heartbeatService) recordRootProgress() { s.rootProgressTime.Store(int64(s.loop.Elapsed())) }
+
+func (s *heartbeatService) observeRoot(root *rootchain.State) {
+	s.root.Store(root)
+	s.recordRootProgress()
+}
+
+// isRootLoopHung tells a blocked root loop, as on a disk that never answers, from a slow one. Such a validator
+// must be released like a stopped one.
+func (s *heartbeatService) isRootLoopHung(parameters *protocol.Parameters) bool {
+	return s.loop.Elapsed()-time.Duration(s.rootProgressTime.Load()) > time.Duration(parameters.WindowEpochs)*parameters.ShortEpochDuration/2
 }
 
 // listSponsors returns the validators that submit the heartbeats of sender. It divides the registry into fixed groups
@@ -69,7 +86,7 @@ func listSponsors(root *rootchain.State, sender protocol.ValidatorID) []protocol
 // sendHeartbeat assumes that a heartbeat is due if the root state is too old to tell.
 func (s *heartbeatService) sendHeartbeat() {
 	root, now := s.root.Load(), s.loop.Now()
-	if root == nil || int(s.self) >= len(root.Validators) {
+	if root == nil || int(s.self) >= len(root.Validators) || s.isRootLoopHung(&root.Parameters) {
 		return
 	}
 	if rootchain.IsHeartbeatDue(root, s.self) || now.Sub(root.Timestamp) > root.Parameters.ShortEpochDuration/heartbeatsPerEpoch {

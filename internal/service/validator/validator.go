@@ -103,7 +103,7 @@ func New(config Config) (*Validator, error) {
 			})
 			config.ShardLoop.Post(func() { v.Shards.ObserveRoot(update) })
 			probes.ObserveRoot(update.State)
-			heartbeats.root.Store(update.State)
+			heartbeats.observeRoot(update.State)
 			v.maintainRegistration(&config, signer, update)
 			if config.OnUpdate != nil {
 				config.OnUpdate(update)

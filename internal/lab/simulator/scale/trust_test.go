@@ -13,8 +13,10 @@ import (
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 )
 
-func TestS15ValidatorThatCannotFollowTheRootKeepsItsTrust(t *testing.T) {
-	const slowID, epochCount, minTrust = 7, 17, reputation.Trust(8000)
+const limitedID = 7
+
+// startLimitedNetwork starts an idle network in which only validator limitedID has a CPU limit.
+func startLimitedNetwork(t *testing.T, cores float64) *network {
 	options := Options{Shape: genesis.Shape{CommitteeCount: 2, EpochDuration: 5 * time.Second}, ValidatorCount: 12, Seed: 1}
 	initial, err := genesis.NewDevelopmentContext(t.Context(), genesis.Options{
 		Seed: options.Seed, ValidatorCount: options.ValidatorCount, Parameters: options.GetParameters(options.ValidatorCount),
@@ -22,14 +24,30 @@ func TestS15ValidatorThatCannotFollowTheRootKeepsItsTrust(t *testing.T) {
 	})
 	require.NoError(t, err)
 	limits := hardware.Profile{Network: hardware.WAN}.AssignLimits(options.ValidatorCount, options.Seed)
-	limits[slowID].CPUCores = 0.002
+	limits[limitedID].CPUCores = cores
 	n := newNetwork(options, limits)
 	require.NoError(t, n.startValidators(t.Context(), initial))
+	return n
+}
+
+func TestS15ValidatorThatCannotFollowTheRootKeepsItsTrust(t *testing.T) {
+	const epochCount, minTrust = 17, reputation.Trust(8000)
+	n := startLimitedNetwork(t, 0.002)
 	for range epochCount {
-		require.NoError(t, n.runFor(t.Context(), options.EpochDuration))
+		require.NoError(t, n.runFor(t.Context(), n.options.EpochDuration))
 		root := n.getNewestRoot().State
-		require.GreaterOrEqual(t, root.Validators[slowID].Trust, minTrust, "epoch %d", root.Epoch)
-		require.Equal(t, rootchain.Seated, root.Validators[slowID].Membership.Status, "epoch %d", root.Epoch)
+		require.GreaterOrEqual(t, root.Validators[limitedID].Trust, minTrust, "epoch %d", root.Epoch)
+		require.Equal(t, rootchain.Seated, root.Validators[limitedID].Membership.Status, "epoch %d", root.Epoch)
 	}
-	require.Positive(t, n.getNewestRoot().State.Validators[slowID].Membership.HeartbeatTime)
+	require.Positive(t, n.getNewestRoot().State.Validators[limitedID].Membership.HeartbeatTime)
+}
+
+func TestS15ValidatorWhoseRootLoopHangsIsReleased(t *testing.T) {
+	const epochCount = 20
+	n := startLimitedNetwork(t, 2)
+	require.NoError(t, n.runFor(t.Context(), 2*n.options.EpochDuration))
+	m := n.machines[limitedID]
+	m.rootLoop.Post(func() { m.processor.addWork(time.Hour) })
+	require.NoError(t, n.runFor(t.Context(), epochCount*n.options.EpochDuration))
+	require.Equal(t, rootchain.Released, n.getNewestRoot().State.Validators[limitedID].Membership.Status)
 }
