@@ -12,8 +12,10 @@
 | A cloned machine | `root/lease` holds the time of the last lease that was signed under this lock. A later one with that lock ID is another machine's. | `TestProcessOnAClonedMachineAwaitsAnAnswer` |
 | The original takes back the connection that carries the reports | The wait ends only on a report that shows an old lease, or after 15 s without any. | `TestSecondProcessSignsNothingWhileItsReportsAreLost` |
 | Both use one `key_file`, and either fails to rename the marker's temporary file | That file's name depends on the data directory. | `TestSecondProcessWithTheSameKeyFileFailsNoMarkerWrite` |
+| One lease from the future kept the first process from answering later ones | The newest timestamp is kept for each process. | `TestFirstProcessAnswersEverySecondProcessWhateverItsClock` |
+| A second process with a clock behind counted as older, and the first exited | A lease states whether its process has caught up. Start times only break a tie. | The same |
 
-The last two showed when `TestSecondProcessWithALiveKeyExits` ran repeatedly under CPU load: it failed 4 times in under 70 runs, and with the fixes in none of 66.
+The tester found the last two in the first version of this fix. The two before them showed when `TestSecondProcessWithALiveKeyExits` ran repeatedly under CPU load: it failed 4 times in under 70 runs, and with the fixes in none of 66.
 
 **Cost.** A start under another lock within 15 s of the stop waits 3 s, or up to 15 s if its witnesses fail meanwhile. A cheating peer that has kept a lease from an earlier boot can cause
 that wait once in each start. A restart under the same lock does not wait (`TestRestartUnderTheSameLockDoesNotWait`). Each renewal appends 8 bytes.

@@ -11,9 +11,11 @@ type Lease struct {
 	ProcessID  uint64 // Random.
 	LockID     uint64 // Of the data directory.
 	ObservedID uint64 // Of another process whose lease this one has seen, or 0.
-	StartTime  Timestamp
-	Timestamp  Timestamp
-	Signature  [ed25519.SignatureSize]byte // Of LeaseMessage, by the identity key.
+	// HasCaughtUp is true once the process may have signed votes.
+	HasCaughtUp bool
+	StartTime   Timestamp
+	Timestamp   Timestamp
+	Signature   [ed25519.SignatureSize]byte // Of LeaseMessage, by the identity key.
 }
 
 // Code implements codec.Value.
@@ -26,6 +28,7 @@ func (l *Lease) codeSignedFields(c *codec.Codec) {
 	codec.Uint(c, &l.ProcessID)
 	codec.Uint(c, &l.LockID)
 	codec.Uint(c, &l.ObservedID)
+	c.Bool(&l.HasCaughtUp)
 	codec.Uint(c, &l.StartTime)
 	codec.Uint(c, &l.Timestamp)
 }

@@ -69,10 +69,11 @@ type duplicateDetector struct {
 	// predecessorTime bounds the timestamps of the leases that earlier processes have signed under this lock. A later
 	// one with the same LockID comes from a clone of this machine.
 	predecessorTime protocol.Timestamp
-	// otherTime is the timestamp of the newest lease of another process, which first arrived at detectionTime.
-	otherTime     protocol.Timestamp
+	// otherTimes holds the newest timestamp of each other process, by its ID. Only this validator's key can add an
+	// entry. The first arrived at detectionTime.
+	otherTimes    map[uint64]protocol.Timestamp
 	detectionTime time.Duration
-	// suspicionEnd is later than now if otherTime was current at the latest report. Only another report clears it
+	// suspicionEnd is later than now if the observed lease was current at the latest report. Only another report clears it
 	// early, because the other process may have taken the connection to the witness.
 	suspicionEnd time.Duration
 	// witnessed holds the recent leases of each validator at most.
@@ -88,6 +89,7 @@ func newDuplicateDetector(config *Config, store *store) *duplicateDetector {
 	loop := config.Loop
 	d := &duplicateDetector{
 		loop: loop, signer: config.Signer, store: store, witnessed: map[protocol.ValidatorID][]witnessedLease{},
+		otherTimes:      map[uint64]protocol.Timestamp{},
 		own:             protocol.Lease{ProcessID: loop.Random().Uint64(), LockID: config.LockID, StartTime: loop.Now()},
 		log:             leaseLog{fs: store.fs},
 		predecessorTime: cmp.Or(readLeaseTime(store.fs), loop.Now()),
@@ -127,26 +129,38 @@ func (d *duplicateDetector) handleReport(_ protocol.ValidatorID, report *leaseRe
 			return fmt.Errorf("lease of process %x: %w", other.ProcessID, protocol.ErrInvalidSignature)
 		}
 		isOlder := cmp.Or(cmp.Compare(other.StartTime, d.own.StartTime), cmp.Compare(other.ProcessID, d.own.ProcessID)) < 0
+		if other.HasCaughtUp != d.own.HasCaughtUp { // The start times come from different clocks.
+			isOlder = other.HasCaughtUp
+		}
 		if isOlder && other.ObservedID == d.own.ProcessID {
 			d.loop.Fail(fmt.Errorf("%w since %s; stop it first, because conflicting votes would forfeit the bond",
 				ErrDuplicateProcess, other.StartTime.Time().Format(time.RFC3339)))
 			return nil
 		}
-		if d.otherTime == 0 {
-			d.detectionTime = d.loop.Elapsed()
-		}
-		if other.Timestamp > d.otherTime {
-			d.own.ObservedID, d.otherTime = other.ProcessID, other.Timestamp
-		}
-		if d.suspicionEnd = 0; d.loop.Now().Sub(d.otherTime).Abs() < leaseDuration {
-			d.suspicionEnd = d.loop.Elapsed() + witnessDuration
-		}
+		d.recordLease(&other)
 	}
 	return nil
+}
+
+// recordLease takes a verified lease of another process. A process whose lease is current keeps ObservedID, so that
+// replayed leases cannot take it.
+func (d *duplicateDetector) recordLease(other *protocol.Lease) {
+	if len(d.otherTimes) == 0 {
+		d.detectionTime = d.loop.Elapsed()
+	}
+	isCurrent := func(timestamp protocol.Timestamp) bool { return d.loop.Now().Sub(timestamp).Abs() < leaseDuration }
+	if other.Timestamp > d.otherTimes[other.ProcessID] {
+		if d.otherTimes[other.ProcessID] = other.Timestamp; isCurrent(other.Timestamp) || !isCurrent(d.otherTimes[d.own.ObservedID]) {
+			d.own.ObservedID = other.ProcessID
+		}
+	}
+	if d.suspicionEnd = 0; isCurrent(d.otherTimes[d.own.ObservedID]) {
+		d.suspicionEnd = d.loop.Elapsed() + witnessDuration
+	}
 }
 
 // HasDuplicate implements rootengine.Application.
 func (d *duplicateDetector) HasDuplicate() bool {
 	waitTime := d.loop.Elapsed() - d.detectionTime
-	return d.otherTime != 0 && waitTime < challengeDuration || d.loop.Elapsed() < d.suspicionEnd && waitTime < maxLeaseWait
+	return len(d.otherTimes) > 0 && waitTime < challengeDuration || d.loop.Elapsed() < d.suspicionEnd && waitTime < maxLeaseWait
 }

@@ -142,3 +142,25 @@ func TestSecondProcessSignsNothingWhileItsReportsAreLost(t *testing.T) {
 	c.world.RunFor(6 * time.Second)
 	require.Zero(t, v.last.SyncedHeight)
 }
+
+// reportSecondProcess reports the lease of a new process to v, as a witness does.
+func (c *cluster) reportSecondProcess(v *testValidator, processID uint64, clockOffset time.Duration) {
+	now := c.world.Now().Add(clockOffset)
+	lease := protocol.Lease{ProcessID: processID, LockID: processID, ObservedID: v.node.application.own.ProcessID, StartTime: now, Timestamp: now}
+	v.node.application.signer.SignLease(&lease)
+	c.world.SendMessage(c.listOthers(v)[0].id, v.id, &leaseReport{[]protocol.Lease{lease}})
+	c.world.RunFor(testRound)
+}
+
+func TestFirstProcessAnswersEverySecondProcessWhateverItsClock(t *testing.T) {
+	t.Parallel()
+	for _, clockOffsets := range [][]time.Duration{{time.Hour, 0}, {-time.Hour}} {
+		c := startCluster(t, 1)
+		v := c.findValidator(true)
+		for index, clockOffset := range clockOffsets {
+			c.reportSecondProcess(v, uint64(index+1), clockOffset)
+			require.NoError(t, v.process.Err())
+			require.EqualValues(t, index+1, v.node.application.own.ObservedID)
+		}
+	}
+}

@@ -226,7 +226,7 @@ func (n *Node) commitCheckpoint(next finalState) {
 
 func (n *Node) announceState(final finalState) {
 	if n.syncedHeight == 0 && n.engine.IsCaughtUp() {
-		n.syncedHeight = final.state.Height
+		n.syncedHeight, n.application.own.HasCaughtUp = final.state.Height, true
 		n.loop.Logger().Info("caught up with the root chain", "epoch", final.state.Epoch, "height", n.syncedHeight)
 	}
 	update := &rootchain.Update{State: final.state, SyncedHeight: n.syncedHeight}

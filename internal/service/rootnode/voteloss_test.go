@@ -231,3 +231,18 @@ func TestL8RestoredQuorumReachesOutboundOnlyValidators(t *testing.T) {
 	c.startValidators(restored...)
 	c.waitUntilSynced(10 * time.Second)
 }
+
+// Nobody can dial a validator whose new address is not in the registry yet.
+func TestRestoredMembersAtNewAddressesResume(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.runEpochs(1)
+	moved := c.head.Assignment.Root.Members[:3]
+	c.world.SetOutboundOnly(moved)
+	for _, id := range moved {
+		c.validators[id].fs, c.validators[id].isRestored = storagetest.NewMemoryFS(), true
+		c.startValidators(c.validators[id])
+	}
+	c.world.RunFor(30 * time.Second)
+	knownbug.Expect(t, "operator-4", func(t testing.TB) { require.NotZero(t, c.validators[moved[0]].last.SyncedHeight) })
+}
