@@ -15,7 +15,7 @@ Independent testers (models) read these in the code, or saw them once.
 | `--url ""` falls back to the genesis | No longer happens: it is refused | `TestPayments` |
 | A payout's search stops at a gateway's first gap | Reproduced and fixed | [Its entry](bug-payer-1-history-search-gap.md) |
 | `migrate` reads only the founders' data, although later validators can have gone on without them | Read in the code, and not reproduced on processes. It now refuses if the others are a quorum of the last root committee. | `TestClusterNeedsAnExportIfOtherValidatorsAreARootQuorum` tests that check alone. |
-| A paid record gives exit code 1 with an outdated genesis | Reproduced in a unit test and fixed for `--record`: the same payment on an unlisted network gives 3. Not tried for a default record, whose name depends on the network. | `TestRecordOfAnotherPaymentIsRefused` |
+| A paid record gives exit code 1 with an outdated genesis | Reproduced in a unit test and fixed for `--record`: the same payment on an unlisted network gives 3. Default records and payouts have [their own entry](bug-move-3-outdated-genesis.md). | `TestRecordOfAnotherPaymentIsRefused` |
 | A failed write of `--outcomes` gives exit code 0 | Reproduced and fixed: it gives 1, or the payout's own 3 | The payout test of `cmd/salvora/merchant_test.go` |
 | A payout that an earlier release left unfinished is paid again under another name, if its record is lost before this release opens it | Open, as part of K3: no file says whether it had finished | [Its entry](bug-payer-4-lost-unfinished-payout.md) |
 | A gateway's longer retention does not help `pay --record` after 25 hours | Not tried. The manual says that `salvora history` shows such a payment, and that only a payout reads a gateway. | |

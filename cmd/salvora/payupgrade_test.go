@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/command/cli/clitest"
+	"github.com/salvora/salvora/internal/command/wallet"
 	"github.com/salvora/salvora/internal/legacy/legacytest"
 	"github.com/salvora/salvora/protocol"
 )
@@ -74,5 +75,41 @@ func TestInterruptedPaymentIsUnknownWhileTheGenesisOrTheKeyIsUnreadable(t *testi
 			require.NoError(t, os.Truncate(f.getPath("payer.json"), 0))
 		}
 		require.NoError(t, errors.Join(os.Remove(recordPath), os.RemoveAll(recordPath+markerSuffix)))
+	}
+}
+
+func TestPaymentOnASuccessorIsUnknownWithTheOutdatedGenesis(t *testing.T) {
+	t.Parallel()
+	genesisPath, key := getGenesisPath(createCluster(t, 1).Directory), protocol.DeriveDevelopmentKey(0)
+	for _, recordName := range []string{"", "order"} {
+		directory := t.TempDir()
+		keyPath, recordPath := filepath.Join(directory, "payer.json"), ""
+		clitest.RunCommand(t, "key", "development", "--index", "0", "--out", keyPath)
+		transfer := &protocol.Transfer{
+			Network: protocol.NetworkID{2}, Payer: key.Public(), Reference: []byte("successor " + recordName),
+			Payments: []protocol.Payment{{Payee: key.Public(), Amount: 7}},
+		}
+		arguments := []string{
+			"pay", "--genesis", genesisPath, "--timeout", "200ms", "--key", keyPath, "--to", transfer.Payer.String(), "--reference", string(transfer.Reference),
+		}
+		if recordName != "" {
+			recordPath = filepath.Join(directory, recordName)
+			arguments = append(arguments, "--record", recordPath)
+		}
+		index, err := wallet.OpenIndex(keyPath, transfer.Payer)
+		require.NoError(t, err)
+		index.Replicas = index.Replicas[:1] // The replica beside the key file.
+		store, err := wallet.NewStore(index, wallet.Request{Unsigned: transfer, Networks: []protocol.NetworkID{transfer.Network}, RecordPath: recordPath})
+		require.NoError(t, err)
+		_, err = store.OpenPayment(t.Context(), func() (*protocol.Transfer, error) { return transfer, nil })
+		require.NoError(t, errors.Join(err, store.Close(), os.RemoveAll(recordPath)))
+
+		for amount, expectedExitCode := range map[string]int{"7": 3, "8": 1} {
+			command := clitest.NewCommand(t, append(arguments, "--amount", amount)...)
+			command.Env = append(command.Env, "HOME="+directory, "XDG_CONFIG_HOME=", "TMPDIR="+directory) // Other tests lock this payer's index.
+			output, _ := command.CombinedOutput()
+			require.Equal(t, expectedExitCode, command.ProcessState.ExitCode(), "%s", output)
+			require.Equal(t, expectedExitCode == 3, strings.Contains(string(output), transfer.Network.String()+", which the genesis does not list"), "%s", output)
+		}
 	}
 }

@@ -67,5 +67,10 @@ func (f *payFlags) hasEarlierPayment(command *cobra.Command) bool {
 	ctx, cancel := applyTimeoutFlag(command, f.timeout)
 	defer cancel()
 	payment, err := store.FindPayment(ctx)
-	return payment != nil || errors.Is(err, client.ErrOutcomeUnknown)
+	if payment != nil || errors.Is(err, client.ErrOutcomeUnknown) {
+		return true
+	}
+	err = store.CheckUnlistedNetworks()
+	printWarning(command, err)
+	return err != nil
 }

@@ -47,8 +47,10 @@ func (r *record) indexProgress(isStarting bool) error {
 		}
 		if isUnfinished {
 			err = storage.WriteFile(counts.ByPath, unfinishedFileName, nil)
-		} else if err = counts.ByPath.Remove(unfinishedFileName); errors.Is(err, fs.ErrNotExist) {
-			err = nil
+		} else if !r.mayHaveUnfinishedUnlistedPayout(counts) {
+			if err = counts.ByPath.Remove(unfinishedFileName); errors.Is(err, fs.ErrNotExist) {
+				err = nil
+			}
 		}
 	}
 	if err != nil {

@@ -68,6 +68,8 @@ type run struct {
 	checkedGroupCounts map[string]uint64
 	// hasIndexConflict tells that the latest checkIndex has not passed, so a row that this record has not paid may be paid.
 	hasIndexConflict bool
+	// hasVerifiedBalance tells that the genesis's network is running, and so has no successor.
+	hasVerifiedBalance bool
 }
 
 // Run pays the rows that the record does not show as paid. It returns nil only if every row is paid, and
@@ -83,7 +85,12 @@ func Run(ctx context.Context, rows []Row, options Options) (*Report, error) {
 		err = r.payOpenRows(ctx)
 	}
 	isFileAmbiguous := errors.Is(err, ErrOtherFile) || errors.Is(err, ErrChangedFile)
-	report := newReport(r.matching, ambiguity{ofPaidRows: isFileAmbiguous, ofUnpaidRows: isFileAmbiguous || r.hasIndexConflict || errors.Is(err, ErrChangedRow)})
+	areOpenRowsAmbiguous := isFileAmbiguous || r.hasIndexConflict || errors.Is(err, ErrChangedRow)
+	if !areOpenRowsAmbiguous && !r.hasVerifiedBalance && len(r.matching.listOpenRows()) > 0 {
+		networkErr := r.record.checkUnlistedNetworks()
+		areOpenRowsAmbiguous, err = networkErr != nil, errors.Join(err, networkErr)
+	}
+	report := newReport(r.matching, ambiguity{ofPaidRows: isFileAmbiguous, ofUnpaidRows: areOpenRowsAmbiguous})
 	if err = errors.Join(err, r.matching.checkOutcomes()); err != nil {
 		return report, err
 	}
@@ -184,6 +191,7 @@ func (r *run) checkBalance(ctx context.Context, openRows []int) error {
 	if err != nil {
 		return err
 	}
+	r.hasVerifiedBalance = true
 	convertAmount := func(amount protocol.Amount) *big.Int { return new(big.Int).SetUint64(uint64(amount)) }
 	cost := new(big.Int)
 	for _, index := range openRows {

@@ -80,6 +80,8 @@ func (g *group) isPaid() bool {
 type record struct {
 	filesystem storage.FS
 	counts     []GroupCounts
+	networks   []protocol.NetworkID
+	payer      protocol.Address
 	directory  string
 	groupCount uint64
 	attempts   []*attempt
@@ -88,7 +90,7 @@ type record struct {
 
 // openRecord reads the groups of each of networks. New groups belong to the last.
 func openRecord(filesystem storage.FS, counts []GroupCounts, networks []protocol.NetworkID, payer protocol.Address) (*record, error) {
-	r := &record{filesystem: filesystem, counts: counts, changed: make(map[*group]bool)}
+	r := &record{filesystem: filesystem, counts: counts, networks: networks, payer: payer, changed: make(map[*group]bool)}
 	for _, network := range networks {
 		r.directory, r.groupCount = network.String(), 0
 		if err := r.loadGroups(payer); err != nil {

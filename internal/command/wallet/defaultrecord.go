@@ -78,13 +78,7 @@ func MayHaveAbandonedPayment(keyPath string, order *protocol.Transfer) bool {
 	}
 	paths := listLegacyDefaultRecords()
 	for _, replica := range replicas {
-		markerNames, _ := fs.Glob(os.DirFS(replica.paymentDirectory), recordPrefix+"*"+markerSuffix) // The pattern is valid.
-		for _, name := range markerNames {
-			path := filepath.Join(replica.paymentDirectory, strings.TrimSuffix(name, markerSuffix))
-			if isAbandoned, err := checkAbandoned(path); isAbandoned || err != nil {
-				paths = append(paths, path)
-			}
-		}
+		paths = append(paths, listAbandonedRecords(replica)...)
 	}
 	return slices.ContainsFunc(paths, func(path string) bool {
 		payment, _ := readRecord(path)
