@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -105,4 +106,68 @@ func readHistoryWithEmptyStore(t *testing.T, f fixture) storedHistory {
 	clitest.RunCommand(t, "migrate", "--dir", f.getPath("cluster"))
 
 	return clitest.RunJSONCommand[storedHistory](t, "ledger", "history", "--dir", f.getPath("cluster"), getFixturePayee())
+}
+
+// migrateFromExport exports the cluster of f, lets editData change each data directory, and migrates from that export.
+func migrateFromExport(t *testing.T, f fixture, editData func(dataDirectory string) error) {
+	export := []string{"ledger", "export", "--genesis", f.getPath("cluster/genesis.json"), "--root-height", "1", "--out", f.getPath("export")}
+	clitest.RunCommand(t, append(export, f.listDataDirectories()...)...)
+	for _, directory := range f.listDataDirectories() {
+		require.NoError(t, editData(directory))
+	}
+	clitest.RunCommand(t, "migrate", "--dir", f.getPath("cluster"), "--from", f.getPath("export"))
+}
+
+func TestHistoryFailsOnAHostWithoutTheLastBlocks(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		editData      func(dataDirectory string) error
+		expectedError string
+	}{
+		"stopped early": {func(directory string) error {
+			paths, err := filepath.Glob(filepath.Join(directory, "root/blocks/*.log"))
+			if err != nil {
+				return err
+			}
+			info, err := os.Stat(paths[len(paths)-1])
+			if err != nil {
+				return err
+			}
+			return errors.Join(os.Truncate(paths[len(paths)-1], max(info.Size()-4000, 0)), os.RemoveAll(filepath.Join(directory, "simplex")))
+		}, "the history may lack the last transfers"},
+		"gateway only": {func(directory string) error { return os.RemoveAll(filepath.Dir(directory)) }, "the history may lack the last transfers"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := fixture(legacytest.Extract(t, "format-2-load"))
+			migrateFromExport(t, f, testCase.editData)
+			clitest.RequireFailure(t, testCase.expectedError, "ledger", "history", "--dir", f.getPath("cluster"), getFixturePayee())
+		})
+	}
+}
+
+func TestHistoryFailsWithoutAnyBlockOfAShard(t *testing.T) {
+	t.Parallel()
+	f := fixture(legacytest.Extract(t, "format-2-load"))
+	for _, directory := range f.listDataDirectories() {
+		require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(directory, "archive")), os.RemoveAll(filepath.Join(directory, "shards/1"))))
+	}
+	clitest.RequireFailure(t, "the history lacks heights 1 to",
+		append([]string{"ledger", "history", "--genesis", f.getPath("cluster/genesis.json"), getFixturePayee()}, f.listDataDirectories()...)...)
+}
+
+func TestHistoryReadsTheArchiveOfTheExport(t *testing.T) {
+	t.Parallel()
+	f := fixture(legacytest.Extract(t, "format-2-membership"))
+	migrateFromExport(t, f, func(directory string) error { return os.RemoveAll(filepath.Join(directory, "archive")) })
+	payer := protocol.Address(protocol.DeriveDevelopmentKey(0).Public())
+	history := clitest.RunJSONCommand[storedHistory](t, "ledger", "history", "--dir", f.getPath("cluster"), payer.String())
+	require.Empty(t, history.MissingBlocks)
+	require.Len(t, history.Events, 2)
+}
+
+func TestHistoryRefusesAPathWithoutValidatorData(t *testing.T) {
+	t.Parallel()
+	f := fixture(legacytest.Extract(t, "format-2-load"))
+	clitest.RequireFailure(t, "is not the data directory of a validator",
+		"ledger", "history", "--genesis", f.getPath("cluster/genesis.json"), getFixturePayee(), f.getPath("cluster/validators/0"))
 }

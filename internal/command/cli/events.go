@@ -23,6 +23,8 @@ type pageResult struct {
 	MissingBlocks []missingBlocksResult `json:"missing_blocks,omitempty"`
 	// MissingNetworks lists those of them of which no file was found.
 	MissingNetworks []protocol.NetworkID `json:"missing_networks,omitempty"`
+	// TruncatedNetworks lists those of them whose validators' data ends before their last root block.
+	TruncatedNetworks []truncatedNetworkResult `json:"truncated_networks,omitempty"`
 
 	address protocol.Address
 }

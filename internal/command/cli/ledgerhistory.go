@@ -15,6 +15,7 @@ import (
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/command/cluster"
 	"github.com/salvora/salvora/internal/command/migrate"
+	"github.com/salvora/salvora/internal/service/offlinearchive"
 	"github.com/salvora/salvora/internal/service/paymentstore"
 	"github.com/salvora/salvora/protocol"
 )
@@ -34,7 +35,8 @@ func newStoredHistoryCommand() *cobra.Command {
 
 They come from a gateway's store, and from the validators' data, which holds the last 24 hours.
 With --genesis, pass the data directories that "ledger export" got. Blocks that no file holds
-are listed, and the command then fails unless they are the oldest of their shard.`,
+are listed, and the command then fails unless they are the oldest of their shard. With --dir,
+it also fails if this machine's validators stopped before the network's last root block.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			address, err := protocol.ParseAddress(arguments[0])
@@ -53,7 +55,10 @@ are listed, and the command then fails unless they are the oldest of their shard
 				if len(dataDirectories) == 0 {
 					command.PrintErrln("The last transfers before the stop may be missing. To include them, add the validators' data directories after the address.")
 				}
-				histories[0], err = migrate.ReadHistory(command.Context(), source.genesisPath, directory, dataDirectories, address)
+				if err = migrate.CheckDataDirectories(dataDirectories); err == nil {
+					files := migrate.HistorySource{GenesisPath: source.genesisPath, GatewayDirectory: directory, DataDirectories: dataDirectories}
+					histories[0], err = migrate.ReadHistory(command.Context(), files, address)
+				}
 			}
 			if err != nil {
 				return err
@@ -76,6 +81,15 @@ are listed, and the command then fails unless they are the oldest of their shard
 type missingBlocksResult struct {
 	Network protocol.NetworkID `json:"network"`
 	paymentstore.BlockRange
+
+	includesHead bool // Retention never deletes the newest block of a shard.
+}
+
+// truncatedNetworkResult is an earlier network whose events after RootHeight may be missing.
+type truncatedNetworkResult struct {
+	Network        protocol.NetworkID  `json:"network"`
+	RootHeight     protocol.RootHeight `json:"root_height"`
+	LastRootHeight protocol.RootHeight `json:"last_root_height"`
 }
 
 func (r missingBlocksResult) String() string {
@@ -87,8 +101,14 @@ func (r *pageResult) checkComplete() error {
 	if len(r.MissingNetworks) > 0 {
 		return fmt.Errorf(`the history lacks network %s; restore its directory in predecessors/, or run "salvora ledger history --genesis" on its files`, r.MissingNetworks[0])
 	}
+	if len(r.TruncatedNetworks) > 0 {
+		truncated := r.TruncatedNetworks[0]
+		return fmt.Errorf(`the history may lack the last transfers of network %s: this machine's data ends at root height %d, expected %d; `+
+			`use the machine that stopped last, or run "salvora ledger history --genesis" with the data directories that "ledger export" got`,
+			truncated.Network, truncated.RootHeight, truncated.LastRootHeight)
+	}
 	for _, missing := range r.MissingBlocks {
-		if missing.FirstHeight > 1 {
+		if missing.FirstHeight > 1 || missing.includesHead {
 			return fmt.Errorf(`the history lacks %s; run "salvora ledger history --genesis" on another gateway's store, or with more validators' data`, missing)
 		}
 	}
@@ -110,7 +130,10 @@ func readEarlierHistories(ctx context.Context, clusterDirectory string, address 
 				continue
 			}
 		}
-		history, err := migrate.ReadHistory(ctx, source.getGenesisPath(), directory, dataDirectories, address)
+		history, err := migrate.ReadHistory(ctx, migrate.HistorySource{
+			GenesisPath: source.getGenesisPath(), GatewayDirectory: directory, DataDirectories: dataDirectories, LastRootHeight: predecessor.RootHeight,
+			ArchiveDirectory: offlinearchive.GetDirectory(filepath.Join(clusterDirectory, offlinearchive.DirectoryName), predecessor.Network),
+		}, address)
 		if err != nil {
 			return nil, err
 		}
@@ -126,17 +149,22 @@ func newStoredPageResult(address protocol.Address, histories []*migrate.History)
 	var page client.PaymentPage
 	var missingBlocks []missingBlocksResult
 	var missingNetworks []protocol.NetworkID
+	var truncatedNetworks []truncatedNetworkResult
 	for _, history := range histories {
 		if history.IsMissing {
 			missingNetworks = append(missingNetworks, history.Network)
 		}
+		if history.RootHeight < history.LastRootHeight {
+			truncatedNetworks = append(truncatedNetworks, truncatedNetworkResult{history.Network, history.RootHeight, history.LastRootHeight})
+		}
 		appendStoredHistory(&page, history.Events, history.Prices, address)
 		for _, heights := range history.MissingRanges {
-			missingBlocks = append(missingBlocks, missingBlocksResult{history.Network, heights})
+			includesHead := int(heights.Shard) < len(history.ShardHeights) && heights.LastHeight >= history.ShardHeights[heights.Shard]
+			missingBlocks = append(missingBlocks, missingBlocksResult{history.Network, heights, includesHead})
 		}
 	}
 	result := newPageResult(address, &page)
-	result.MissingBlocks, result.MissingNetworks = missingBlocks, missingNetworks
+	result.MissingBlocks, result.MissingNetworks, result.TruncatedNetworks = missingBlocks, missingNetworks, truncatedNetworks
 	return result
 }
 

@@ -197,3 +197,34 @@ func TestPaymentThatFormat1HasPrunedGetsItsOutcomeAfterAMove(t *testing.T) {
 	require.NotEqual(t, client.StatusExpired, status)
 	knownbug.Expect(t, "K8", func(t testing.TB) { require.Equal(t, client.StatusCommitted, status) })
 }
+
+func TestExportReadsCopiesThatHoldOnlyAnArchive(t *testing.T) {
+	t.Parallel()
+	directory := extractCluster(t, "format-2-load")
+	genesisPath, transfers := filepath.Join(directory, genesis.FileName), listArchivedTransfers(t, directory)
+	dataDirectories := listPaths(t, directory, "validators/*/data")
+	var archiveCopies []string
+	for _, dataDirectory := range dataDirectories {
+		copyDirectory := t.TempDir()
+		require.NoError(t, os.Rename(filepath.Join(dataDirectory, "archive"), filepath.Join(copyDirectory, "archive")))
+		archiveCopies = append(archiveCopies, copyDirectory)
+	}
+	exported, err := migrate.Export(t.Context(), genesisPath, append(dataDirectories, archiveCopies...))
+	require.NoError(t, err)
+	ledger, _ := importLedger(t, exported)
+	for _, archived := range transfers {
+		if archived.status == client.StatusCommitted {
+			proof, err := ledger.ProvePayment(t.Context(), archived.Transfer)
+			require.NoError(t, err)
+			require.NotEqualValues(t, genesis.OutcomesProofVersion, proof.Version)
+		}
+	}
+
+	// Without a root chain, an export would hold the balances of the genesis.
+	_, err = migrate.Export(t.Context(), genesisPath, archiveCopies)
+	require.ErrorContains(t, err, "no data directory has root/")
+	require.NoError(t, os.Mkdir(filepath.Join(archiveCopies[0], "root"), 0o700))
+	exported, err = migrate.Export(t.Context(), genesisPath, archiveCopies)
+	require.NoError(t, err)
+	require.ErrorContains(t, migrate.CheckAllDirectories(genesisPath, archiveCopies, exported), "pass --root-height")
+}

@@ -13,12 +13,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/salvora/salvora/internal/core/export"
 	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/internal/platform/storage"
 	"github.com/salvora/salvora/internal/service/node"
+	"github.com/salvora/salvora/internal/service/offlinearchive"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -78,10 +80,8 @@ func Export(ctx context.Context, genesisPath string, dataDirectories []string) (
 	if err != nil {
 		return nil, err
 	}
-	for _, directory := range dataDirectories {
-		if _, err := os.Stat(filepath.Join(directory, "root")); err != nil {
-			return nil, fmt.Errorf("%s is not the data directory of a validator: %w", directory, err)
-		}
+	if err := CheckDataDirectories(dataDirectories); err != nil {
+		return nil, err
 	}
 	unlock, err := lockDirectories(dataDirectories)
 	defer unlock()
@@ -96,6 +96,24 @@ func Export(ctx context.Context, genesisPath string, dataDirectories []string) (
 	return exported, source.checkEpochMarkers(dataDirectories, exported)
 }
 
+// CheckDataDirectories fails unless each of dataDirectories has a root chain or an archive, and one has a root chain.
+func CheckDataDirectories(dataDirectories []string) error {
+	for index, archiveDirectory := range offlinearchive.ListValidatorDirectories(dataDirectories) {
+		if _, err := os.Stat(archiveDirectory); err != nil && !hasRootChain(dataDirectories[index]) {
+			return fmt.Errorf("%s is not the data directory of a validator: it has no readable root/, and %w", dataDirectories[index], err)
+		}
+	}
+	if len(dataDirectories) > 0 && !slices.ContainsFunc(dataDirectories, hasRootChain) {
+		return errors.New("no data directory has root/; add those of over a third of the root committee")
+	}
+	return nil
+}
+
+func hasRootChain(dataDirectory string) bool {
+	_, err := os.Stat(filepath.Join(dataDirectory, "root"))
+	return err == nil
+}
+
 // CheckAllDirectories returns an error unless dataDirectories hold a root chain for each seat of exported.
 func CheckAllDirectories(genesisPath string, dataDirectories []string, exported *export.Ledger) error {
 	source, err := openNetwork(genesisPath)
@@ -103,8 +121,8 @@ func CheckAllDirectories(genesisPath string, dataDirectories []string, exported 
 		return err
 	}
 	count, lastHeight := 0, exported.GetSource().RootHeight
-	for index := range dataDirectories {
-		if height, err := source.ReadRootHeight(dataDirectories[index : index+1]); err == nil && height >= min(lastHeight, 1) {
+	for index, directory := range dataDirectories {
+		if height, err := source.ReadRootHeight(dataDirectories[index : index+1]); err == nil && height >= min(lastHeight, 1) && hasRootChain(directory) {
 			count++
 		}
 	}

@@ -36,47 +36,67 @@ type History struct {
 	// MissingRanges lists the final blocks that no file holds. Without validators' data it cannot list those
 	// after the gateway's newest block.
 	MissingRanges []paymentstore.BlockRange
+	// RootHeight is the last one in the validators' data, and ShardHeights are the heads of that root block.
+	RootHeight   protocol.RootHeight
+	ShardHeights []protocol.Height
+	// LastRootHeight is the network's last one according to its successor, or 0 if that is unknown. If it exceeds
+	// RootHeight, blocks after ShardHeights may be missing without being in MissingRanges.
+	LastRootHeight protocol.RootHeight
 	// IsMissing tells that no file of the network was found. Only Network is then set.
 	IsMissing bool
 }
 
+// HistorySource names the files of a stopped network. Only GenesisPath is required.
+type HistorySource struct {
+	GenesisPath, GatewayDirectory string
+	DataDirectories               []string
+	// LastRootHeight is from the successor's genesis, and ArchiveDirectory is the archive that was published with it.
+	LastRootHeight   protocol.RootHeight
+	ArchiveDirectory string
+}
+
 // ReadHistory returns the events of address in a stopped network. A gateway trails the validators, so its store
-// lacks the last blocks before the stop. They and the archived blocks come from dataDirectories. Either source may be empty.
-func ReadHistory(ctx context.Context, genesisPath, gatewayDirectory string, dataDirectories []string, address protocol.Address) (*History, error) {
-	source, err := openNetwork(genesisPath)
+// lacks the last blocks before the stop. They come from the validators' data.
+func ReadHistory(ctx context.Context, files HistorySource, address protocol.Address) (*History, error) {
+	source, err := openNetwork(files.GenesisPath)
 	if err != nil {
 		return nil, err
 	}
 	var events []paymentstore.Event
 	var ranges []paymentstore.BlockRange
-	if gatewayDirectory != "" {
-		if events, ranges, err = source.readStore(ctx, gatewayDirectory, address); err != nil {
-			return nil, fmt.Errorf("read %s with the genesis %s: %w", gatewayDirectory, genesisPath, err)
+	if files.GatewayDirectory != "" {
+		if events, ranges, err = source.readStore(ctx, files.GatewayDirectory, address); err != nil {
+			return nil, fmt.Errorf("read %s with the genesis %s: %w", files.GatewayDirectory, files.GenesisPath, err)
 		}
 	}
-	if len(dataDirectories) > 0 {
-		storedRanges := slices.Clone(ranges)
-		addBlock := func(block *protocol.ShardBlock) {
-			events = append(events, paymentstore.ListEvents(block, address)...)
-			ranges = append(ranges, paymentstore.BlockRange{Shard: block.Header.Shard, FirstHeight: block.Header.Height, LastHeight: block.Header.Height})
-		}
-		heights, err := source.VisitFinalBlocks(filepath.Join(source.directory, genesis.StateDirectoryName), dataDirectories, addBlock)
+	storedRanges := slices.Clone(ranges)
+	addBlock := func(block *protocol.ShardBlock) {
+		events = append(events, paymentstore.ListEvents(block, address)...)
+		ranges = append(ranges, paymentstore.BlockRange{Shard: block.Header.Shard, FirstHeight: block.Header.Height, LastHeight: block.Header.Height})
+	}
+	history := &History{Network: source.id, Prices: source.GetPrices(), LastRootHeight: files.LastRootHeight}
+	if len(files.DataDirectories) > 0 {
+		history.ShardHeights, err = source.VisitFinalBlocks(filepath.Join(source.directory, genesis.StateDirectoryName), files.DataDirectories, addBlock)
 		if err == nil {
-			err = source.visitArchivedBlocks(ctx, dataDirectories, storedRanges, addBlock)
+			history.RootHeight, err = source.ReadRootHeight(files.DataDirectories)
 		}
 		if err != nil {
 			return nil, err
 		}
-		for shard, height := range heights { // An empty range marks the end of the chain.
-			ranges = append(ranges, paymentstore.BlockRange{Shard: protocol.ShardID(shard), FirstHeight: height + 1, LastHeight: height})
-		}
+	}
+	if err := source.visitArchivedBlocks(ctx, files, max(history.RootHeight, files.LastRootHeight), storedRanges, addBlock); err != nil {
+		return nil, err
+	}
+	for shard, height := range history.ShardHeights { // An empty range marks the end of the chain.
+		ranges = append(ranges, paymentstore.BlockRange{Shard: protocol.ShardID(shard), FirstHeight: height + 1, LastHeight: height})
 	}
 	compareEvents := func(a, b paymentstore.Event) int {
 		return cmp.Or(cmp.Compare(b.Timestamp, a.Timestamp), cmp.Compare(b.Shard, a.Shard), cmp.Compare(b.Offset, a.Offset))
 	}
 	slices.SortFunc(events, compareEvents)
-	events = slices.CompactFunc(events, func(a, b paymentstore.Event) bool { return compareEvents(a, b) == 0 })
-	return &History{Network: source.id, Prices: source.GetPrices(), Events: events, MissingRanges: listMissingRanges(ranges)}, nil
+	history.Events = slices.CompactFunc(events, func(a, b paymentstore.Event) bool { return compareEvents(a, b) == 0 })
+	history.MissingRanges = listMissingRanges(ranges)
+	return history, nil
 }
 
 // readStore is ReadHistory after the other readers of gatewayDirectory have ended. Pebble locks even a read-only store.
@@ -90,14 +110,16 @@ func (n *network) readStore(ctx context.Context, gatewayDirectory string, addres
 	return n.ReadHistory(gatewayDirectory, address)
 }
 
-// visitArchivedBlocks skips the segments within storedRanges.
-func (n *network) visitArchivedBlocks(ctx context.Context, dataDirectories []string, storedRanges []paymentstore.BlockRange, visit func(*protocol.ShardBlock)) error {
-	height, err := n.ReadRootHeight(dataDirectories)
-	if err != nil {
-		return err
+// visitArchivedBlocks skips the segments within storedRanges, and those after rootHeight.
+func (n *network) visitArchivedBlocks(ctx context.Context, files HistorySource, rootHeight protocol.RootHeight, storedRanges []paymentstore.BlockRange, visit func(*protocol.ShardBlock)) error {
+	var source offlinearchive.Source
+	if len(files.DataDirectories) > 0 {
+		source = offlinearchive.Source{Directories: offlinearchive.ListValidatorDirectories(files.DataDirectories), Transitions: n.ReadTransitions(files.DataDirectories)}
 	}
-	archive, err := offlinearchive.Open(&protocol.Predecessor{Network: n.id, RootHeight: height, FirstRoot: n.DrawFirstRoot()},
-		offlinearchive.Source{Directories: offlinearchive.ListValidatorDirectories(dataDirectories), Transitions: n.ReadTransitions(dataDirectories)})
+	if files.ArchiveDirectory != "" {
+		source.Directories = append(source.Directories, files.ArchiveDirectory)
+	}
+	archive, err := offlinearchive.Open(&protocol.Predecessor{Network: n.id, RootHeight: rootHeight, FirstRoot: n.DrawFirstRoot()}, source)
 	if err != nil {
 		return err
 	}
