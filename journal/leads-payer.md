@@ -22,10 +22,10 @@ Independent testers (models) read these in the code, or saw them once.
 
 ## Rows that keep one reading
 
-Under `to,amount,reference`, these pay the first cell with the second as the reference: `12,50` if no row is shorter, `1,5k`, `1,2500` and
+Under `to,amount,reference`, these pay the first cell with the second as the reference: `12,50` if no row is shorter, `1,2500` and
 `1,250eur2`. Each is valid CSV with the header's field count, and amounts have no fractions. Refusing them would refuse short numeric references.
 
-A cell of three digits and a word, as in `120,101 Main St`, was accepted before and now needs quotes.
+A cell of digits and a word, as in `120,101 Main St`, was accepted before and now needs quotes.
 
 ## Tests without their fixes
 

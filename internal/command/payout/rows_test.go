@@ -33,7 +33,7 @@ func TestReadRowsAcceptsNumericReferences(t *testing.T) {
 		header + "@,120,17":                          "17",
 		header + "@,120,2027,":                       "2027",
 		header + `@,"120",101 Main St`:               "101 Main St",
-		header + "@,120,17 Main St":                  "17 Main St",
+		header + `@,"120",17 Main St`:                "17 Main St",
 		header + "@,120,100-2027":                    "100-2027",
 		header + `@,"120",101`:                       "101",
 		header + `@,120,"101"`:                       "101",
@@ -94,4 +94,19 @@ func FuzzReadRows(f *testing.F) {
 		rows, err := parseText(text)
 		require.Equal(t, err == nil, len(rows) > 0)
 	})
+}
+
+func TestDecimalCommaIsRefusedWithAnyUnit(t *testing.T) {
+	const header = "to,amount,reference\n"
+	for _, cell := range []string{"50 Fr.", "50 US$", "50 lei", "50\u00a0руб.", "50 (net)", "50Fr.", "50R$", "5k", "50円", "50.-", "50 Ft for 7", "5000 BTC", "5000€"} {
+		_, err := parseText(header + "@,25," + cell)
+		require.ErrorContains(t, err, "may be one number", cell)
+		rows, err := parseText(header + `@,"25",` + cell)
+		require.NoError(t, err)
+		require.Equal(t, []Row{newRow(2, 1, 25, cell)}, rows)
+	}
+	for _, identifier := range []string{"12/2026", "17-2027", "3fa85f64", "1234567f"} {
+		_, err := parseText(header + "@,25," + identifier)
+		require.NoError(t, err)
+	}
 }

@@ -6,17 +6,15 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-
-	"golang.org/x/text/currency"
 )
 
 var (
 	// groupedNumber matches cells, joined by commas, that start with a number with thousands separators. Any text may
 	// follow as its unit, unless that text continues the last group as an identifier with more digits, such as 100-2027.
 	groupedNumber = regexp.MustCompile(`^([1-9]\d{0,2}(?:,\d\d)*(?:,\d{3})+(?:\.\d*)?)[^\d\s\pZ,]*(?:[\s\pZ,]|$)`)
-	// decimalPrice matches such cells that start with a number with a decimal comma, and captures the word after it.
-	decimalPrice = regexp.MustCompile(`^(\d+,\d\d?)[\s\pZ]*(\p{Sc}|\pL+)`)
-	unitName     = regexp.MustCompile(`(?i)^(\p{Sc}|units?|euros?|dollars?|pounds?|francs?|kr|zł|kč)$`)
+	// decimalPrice matches such cells that start with a number with a decimal comma and a unit. No list of units is complete, so
+	// a unit is any text after a space or a currency symbol. After up to two decimals, it is also any word without digits.
+	decimalPrice = regexp.MustCompile(`^(\d+,\d+)[\s\pZ\p{Sc}]|^(\d+,\d\d?)[^\d\s\pZ,]+(?:[\s\pZ,]|$)`)
 	numberPrefix = regexp.MustCompile(`^\p{Sc}?\d`)
 	fractionCell = regexp.MustCompile(`^\d\d?$`)
 )
@@ -87,9 +85,7 @@ func (c *rowChecker) findSplitNumber(text []byte, cells []string) string {
 		return match[1]
 	}
 	if match := decimalPrice.FindStringSubmatch(joined); match != nil {
-		if _, err := currency.ParseISO(match[2]); err == nil || unitName.MatchString(match[2]) {
-			return match[1]
-		}
+		return match[1] + match[2]
 	}
 	return ""
 }
