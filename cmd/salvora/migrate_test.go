@@ -186,3 +186,20 @@ func TestProofAndHistoryOfFormat1StayReadable(t *testing.T) {
 	history := clitest.RunJSONCommand[struct{ Events []event }](t, "ledger", "history", "--dir", f.getPath("cluster"), getFixturePayee())
 	require.Subset(t, history.Events, []event{{"committed", "7", "invoice-1"}, {"committed", "10", "paid-2"}})
 }
+
+func TestProofFromAfterTheExportNeedsItsPaymentInTheNewLedger(t *testing.T) {
+	t.Parallel()
+	f := fixture(legacytest.Extract(t, "load"))
+	exported, err := migrate.Export(t.Context(), f.getPath("cluster/genesis.json"), f.listDataDirectories())
+	require.NoError(t, err)
+	source := exported.GetSource()
+	source.RootHeight = 0
+	_, err = migrate.Import(t.Context(), exported, migrate.Changes{}, f.getPath("carried"))
+	require.NoError(t, err)
+	clitest.RunCommand(t, "verify", f.getPath("proof.json"), "--genesis", f.getPath("carried/genesis.json"))
+
+	exported.Outcomes[0], source.OutcomesHash = nil, genesis.HashOutcomes(nil)
+	_, err = migrate.Import(t.Context(), exported, migrate.Changes{}, f.getPath("lost"))
+	require.NoError(t, err)
+	clitest.RequireFailure(t, "only up to root height 0", "verify", f.getPath("proof.json"), "--genesis", f.getPath("lost/genesis.json"))
+}

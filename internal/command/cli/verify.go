@@ -80,16 +80,25 @@ func (f *verifyFlags) verifyProof(proof *client.PaymentProof) (*protocol.Transfe
 		root, err := f.verifyOutcome(transfer)
 		return transfer, root, err
 	}
-	checkpoint, err := f.loadCheckpoint(transfer.Network)
+	checkpoint, predecessor, err := f.loadCheckpoint(transfer.Network)
 	if err != nil {
 		return nil, nil, err
 	}
 	if proof.Version != legacy.Format1 {
-		return client.VerifyPayment(proof, *checkpoint)
+		transfer, root, err = client.VerifyPayment(proof, *checkpoint)
+	} else {
+		old := legacy.PaymentProof{Transfer: transfer, HeaderProof: proof.HeaderProof, TransferProof: proof.TransferProof, Transitions: proof.Transitions}
+		root.Height, root.Timestamp, err = old.Verify(checkpoint.Network, checkpoint.Epoch, checkpoint.Committee)
+		err = cmp.Or(decodeErr, err)
 	}
-	old := legacy.PaymentProof{Transfer: transfer, HeaderProof: proof.HeaderProof, TransferProof: proof.TransferProof, Transitions: proof.Transitions}
-	root.Height, root.Timestamp, err = old.Verify(checkpoint.Network, checkpoint.Epoch, checkpoint.Committee)
-	return transfer, root, cmp.Or(decodeErr, err)
+	if err == nil && predecessor != nil && root.Height > predecessor.RootHeight {
+		// The proof's root block may be later than the one that finalized the transfer, so the outcomes file decides.
+		if _, err := f.verifyOutcome(transfer); err != nil {
+			return nil, nil, fmt.Errorf("the proof is of root height %d, but the genesis continues its network only up to root height %d, and does not show the payment: %w",
+				root.Height, predecessor.RootHeight, err)
+		}
+	}
+	return transfer, root, err
 }
 
 // verifyOutcome looks for transfer in its network's outcomes file. The header has the last root height of that network,
@@ -116,25 +125,26 @@ func (f *verifyFlags) verifyOutcome(transfer *protocol.Transfer) (*protocol.Root
 	return &protocol.RootHeader{Height: predecessor.RootHeight, Timestamp: trusted.Timestamp}, nil
 }
 
-// loadCheckpoint returns the root of trust for a proof of network, which a trusted genesis may continue.
-func (f *verifyFlags) loadCheckpoint(network protocol.NetworkID) (*client.Checkpoint, error) {
+// loadCheckpoint returns the root of trust for a proof of network, and its Predecessor if a trusted genesis continues it.
+func (f *verifyFlags) loadCheckpoint(network protocol.NetworkID) (*client.Checkpoint, *protocol.Predecessor, error) {
 	if f.checkpointPath != "" {
-		return parseFile(f.checkpointPath, readCheckpoint)
+		checkpoint, err := parseFile(f.checkpointPath, readCheckpoint)
+		return checkpoint, nil, err
 	}
 	trusted, err := protocol.ReadGenesis(f.getGenesisPath())
 	if errors.Is(err, protocol.ErrOldFormat) {
 		old, err := legacy.ReadGenesis(f.getGenesisPath())
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		return &client.Checkpoint{Network: old.Network, Committee: old.DrawFirstRoot()}, nil
+		return &client.Checkpoint{Network: old.Network, Committee: old.DrawFirstRoot()}, nil, nil
 	} else if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if predecessor := trusted.FindPredecessor(network); predecessor != nil {
-		return &client.Checkpoint{Network: network, Committee: predecessor.FirstRoot}, nil
+		return &client.Checkpoint{Network: network, Committee: predecessor.FirstRoot}, predecessor, nil
 	}
-	return new(receipt.NewGenesisCheckpoint(trusted)), nil
+	return new(receipt.NewGenesisCheckpoint(trusted)), nil, nil
 }
 
 // checkExpectations treats an empty flag as given, so that an unset shell variable disables no check.
