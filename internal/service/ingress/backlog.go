@@ -92,7 +92,7 @@ func (s *senderQueue) trimToWeight(maxWeight int, onRemoved func(queuedTransfer,
 		case keptWeight <= share && excess <= spareWeight:
 			keptWeights[item.Payer], spareWeight = keptWeight+len(item.Payments), spareWeight-excess
 			return false
-		case keptWeight > 0:
+		case keptWeight > 0 || share > 0:
 			onRemoved(item, BusyPayerOverShare)
 		default:
 			onRemoved(item, BusyOverloaded)
