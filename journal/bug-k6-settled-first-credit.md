@@ -20,8 +20,8 @@ is not before the request's arrival, and reports no `PENDING` until then.
 
 ## Cost
 
-Such a payment waits until the credit is decided. A faulty leader that stages invented credits for the payee can prolong that
-wait for its term. A refusal waits for the next root block, and longer by the lead of the member's clock. A member whose clock is
+Such a payment waits until the credit is decided, or for [one root pass](bug-merchant-1-staged-credit-delays-payment.md).
+A refusal waits for the next root block, and longer by the lead of the member's clock. A member whose clock is
 behind by more than its lag can still refuse too early.
 
 ## Tests

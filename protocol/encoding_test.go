@@ -63,6 +63,10 @@ func TestEncodingVectors(t *testing.T) {
 	network, transfer, outcome := getExampleNetwork(), newExampleTransfer(), newExampleOutcome()
 	shardBlock, rootBlock, genesis := newExampleShardBlock(), newExampleRootBlock(), newExampleGenesis()
 	reference := shardBlock.Header.Reference()
+	deferringBody := protocol.ShardBody{
+		SlotImport: new(protocol.SlotImport), Deferrals: &protocol.DeferralUpdate{FinalHeight: 300, Transfers: []protocol.Hash{transfer.ComputeSignedHash()}},
+		AccountCharges: []uint32{7},
+	}
 	actual := map[string]string{
 		"address":                transfer.Payer.String(),
 		"address_hash":           transfer.Payer.Hash().String(),
@@ -72,6 +76,8 @@ func TestEncodingVectors(t *testing.T) {
 		"outcome":                encode(outcome),
 		"outcome_hash":           outcome.Hash().String(),
 		"empty_list_root":        merkle.NewTree(nil).Root().String(),
+		"body_proof":             encode(&protocol.BodyProof{Body: deferringBody, Path: merkle.NewTree(deferringBody.ComputePayloadLeaves()).Prove(0)}),
+		"body_payload_root":      deferringBody.Hash().String(),
 		"shard_block":            encode(shardBlock),
 		"shard_body_hash":        shardBlock.Body.Hash().String(),
 		"shard_header_hash":      reference.Hash.String(),

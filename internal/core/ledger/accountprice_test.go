@@ -2,13 +2,12 @@ package ledger_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
-	"github.com/salvora/salvora/internal/lab/knownbug"
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -103,13 +102,93 @@ func TestS23StagedFirstCreditDefersTheAccountPrice(t *testing.T) {
 	}
 }
 
+// buildDeferral returns the block after parent that records transfers as deferred.
+func buildDeferral(t *testing.T, n *ledgertest.Network, parent *ledger.State, transfers ...*protocol.Transfer) *ledger.Execution {
+	execution, _ := parent.Build(n.Root, ledger.Draft{Deferred: transfers})
+	require.NoError(t, verifyBlock(parent, n.Root, codec.Clone(execution.Block)))
+	return execution
+}
+
+// finalizeDeferral commits a block that records transfers as deferred, and one that shows it to be final.
+func finalizeDeferral(t *testing.T, n *ledgertest.Network, transfers ...*protocol.Transfer) {
+	for range 2 {
+		requireInadmissible(t, n, transfers[0], ledger.ErrCreditUndecided)
+		n.FinalizeBlock(buildDeferral(t, n, n.States[0], transfers...))
+	}
+}
+
 func TestS23CreditOfAStalledCommitteeDelaysNoFundedPayment(t *testing.T) {
 	n := newPricedNetwork()
 	payment := newPayments(n, 0, 1, 1)[0]
+	source, transfer := stagePayment(t, n, payment.Payee, accountPrice), n.NewBatch(n.Accounts[0][0], payment)
+	finalizeDeferral(t, n, transfer)
+	n.States[0] = importChunks(t, n.Config, n.States[0].Header(), encodeChunks(n.States[0]))
+	require.NoError(t, n.States[0].CheckAdmission(n.Root, transfer))
+	execution := n.BuildBlock(0, transfer)
+	require.NoError(t, verifyBlock(n.States[0], n.Root, execution.Block))
+	require.Equal(t, []uint32{0}, execution.Block.Body.AccountCharges)
+	require.Nil(t, execution.Block.Body.Deferrals)
+	n.FinalizeBlock(execution)
+	n.FinalizeBlock(source)
+	n.CommitBlock(0)
+	requireBalance(t, n, payment.Payee, accountPrice+payment.Amount)
+}
+
+// The credit has settled before the transfer is sent. The leader lags or cheats, and builds on the root block before.
+func TestS23LeaderOnAnOldRootBlockCannotChargeForASettledPayee(t *testing.T) {
+	n := newPricedNetwork()
+	payment := newPayments(n, 0, 1, 1)[0]
+	source, transfer := stagePayment(t, n, payment.Payee, accountPrice), n.NewBatch(n.Accounts[0][0], payment)
+	guessed := *transfer
+	guessed.Signature = [64]byte{}
+	finalizeDeferral(t, n, &guessed, n.NewBatch(n.Accounts[0][1], payment))
+	requireInadmissible(t, n, transfer, ledger.ErrPriceUndecided)
+
+	first := buildDeferral(t, n, n.States[0], transfer)
+	second := buildDeferral(t, n, first.State, transfer)
+	_, err := second.State.Execute(appendTransfer(buildDeferral(t, n, second.State).Block, transfer))
+	require.ErrorIs(t, err, ledger.ErrPriceUndecided)
+	second.Block.Body.Deferrals = &protocol.DeferralUpdate{FinalHeight: first.Block.Header.Height}
+	require.ErrorContains(t, first.State.Validate(n.Root, second.Block), "final height of deferrals")
+
+	n.FinalizeBlock(source)
+	n.FinalizeBlock(first)
+	n.FinalizeBlock(buildDeferral(t, n, n.States[0]))
+	require.Empty(t, n.CommitBlock(0, transfer).Block.Body.AccountCharges)
+}
+
+func TestS23FinalDeferralAllowsNoRejection(t *testing.T) {
+	n := newPricedNetwork()
+	payer, payment := n.Accounts[0][0], newPayments(n, 0, 1, 1)[0]
+	n.CommitBlock(0, n.NewTransfer(payer, n.Accounts[0][1].Address, initialBalance-2*accountPrice))
+	source, transfer := stagePayment(t, n, payment.Payee, accountPrice), n.NewBatch(payer, payment)
+	finalizeDeferral(t, n, transfer)
+	requireInadmissible(t, n, transfer, ledger.ErrCreditUndecided)
+	n.FinalizeBlock(source)
+	require.Equal(t, []protocol.Result{protocol.ResultCommitted}, n.CommitBlock(0, transfer).Block.Body.Results)
+}
+
+func TestS23DeferralTableIsBoundedAndAuthenticated(t *testing.T) {
+	n := newPricedNetwork()
+	payment := newPayments(n, 0, 1, 1)[0]
 	stagePayment(t, n, payment.Payee, accountPrice)
-	transfer := n.NewBatch(n.Accounts[0][0], payment)
-	for range 5 * time.Second / ledgertest.RootInterval {
-		n.CommitBlock(0)
+	oldest := n.NewBatch(n.Accounts[0][0], payment)
+	finalizeDeferral(t, n, oldest)
+	chunk := n.States[0].EncodeChunk(n.States[0].ChunkCount() - len(n.States))
+	for offset := range chunk {
+		chunk[offset] ^= 1
+		_, err := ledger.DecodeChunk(n.States[0].Header(), chunk)
+		require.ErrorIs(t, err, ledger.ErrInvalidChunk, "offset %d", offset)
+		chunk[offset] ^= 1
 	}
-	knownbug.Expect(t, "merchant-1", func(t testing.TB) { require.NoError(t, n.States[0].CheckAdmission(n.Root, transfer)) })
+	for range 32 {
+		require.NoError(t, n.States[0].CheckAdmission(n.Root, oldest))
+		var transfers []*protocol.Transfer
+		for range protocol.MaxBlockDeferrals + 1 {
+			transfers = append(transfers, n.NewBatch(n.Accounts[0][1], payment))
+		}
+		n.FinalizeBlock(buildDeferral(t, n, n.States[0], transfers...))
+	}
+	finalizeDeferral(t, n, oldest) // Its entry was evicted.
+	require.NoError(t, n.States[0].CheckAdmission(n.Root, oldest))
 }

@@ -15,7 +15,8 @@ type Draft struct {
 	Deliveries  []*protocol.Delivery
 	Staged      []*protocol.StagedDelivery
 	Transfers   []*protocol.Transfer
-	SlotRecords *SlotRecords // Of the move to the shard; may be nil.
+	Deferred    []*protocol.Transfer // Those with ErrPriceUndecided, which the block records but does not execute.
+	SlotRecords *SlotRecords         // Of the move to the shard; may be nil.
 	Load        protocol.ShardLoad
 	// CreditLimit, if positive, is the number of credits in the body after which a stream stages nothing, and
 	// delivers at most its first batch.
@@ -55,11 +56,12 @@ func (s *State) Build(view RootView, draft Draft) (*Execution, []Exclusion) {
 	var exclusions []Exclusion
 	body.Transfers, exclusions = e.transfers.applyTransfers(view, unfrozen, protocol.ComputeBodyHashes(unfrozen))
 	body.Results, body.Acknowledged = e.getResults(), s.getFinalCursors(view)
+	body.Deferrals = s.getDeferrals().buildUpdate(view.GetHead(s.header.Shard).Height, draft.Deferred)
 	body.AccountCharges = e.transfers.accountCharges
 	block.Header.PayloadRoot, block.Header.PayloadSize = body.DeriveHashAndSize(e.getBodyHashes())
 	block.Header.TransferCount = uint32(len(body.Transfers))
 
-	execution := e.finishBlock(block.Header, body.Acknowledged)
+	execution := e.finishBlock(block.Header, body)
 	block.Header, execution.Block = *execution.State.header, block
 	return execution, append(exclusions, frozen...)
 }
@@ -73,6 +75,7 @@ func (s *State) Validate(view RootView, block *protocol.ShardBlock) error {
 		compareList("acknowledged", block.Body.Acknowledged, s.getFinalCursors(view)),
 		compareList("payouts", block.Body.Payouts, getDuePayouts(s, view)),
 		newInbox(s).applyCredits(view, &block.Body),
+		s.validateDeferrals(view, block.Body.Deferrals),
 		s.validateSlotFields(view.GetSlotMap(), &block.Body),
 	); err != nil {
 		return wrapBlockError(block, err)
@@ -114,7 +117,7 @@ func (s *State) ExecuteChecked(checked *protocol.CheckedBlock) (*Execution, erro
 	if _, exclusions := e.transfers.applyTransfers(nil, body.Transfers, checked.GetBodyHashes()); len(exclusions) > 0 {
 		return nil, wrapTransferError(block, exclusions[0].Transfer, exclusions[0].Err)
 	}
-	execution := e.finishBlock(*header, body.Acknowledged)
+	execution := e.finishBlock(*header, body)
 	derived := execution.State.header
 	if err := cmp.Or(
 		compareList("results", body.Results, e.getResults()),

@@ -67,6 +67,7 @@ func TestBodyAtEveryLimitFitsInPayload(t *testing.T) {
 		Transfers: slices.Repeat([]*protocol.Transfer{{
 			ValidUntil: math.MaxUint64, Reference: make([]byte, protocol.MaxReferenceSize), Payments: []protocol.Payment{payment},
 		}}, protocol.MaxBlockPayments),
+		Deferrals:    &protocol.DeferralUpdate{FinalHeight: math.MaxUint64, Transfers: make([]protocol.Hash, protocol.MaxBlockDeferrals)},
 		Results:      make([]protocol.Result, protocol.MaxBlockPayments),
 		Acknowledged: slices.Repeat([]protocol.Position{math.MaxUint64}, protocol.MaxShards),
 	}

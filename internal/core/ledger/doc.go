@@ -60,7 +60,9 @@
 // An admitted transfer pays Parameters.Fee for each payee. A payment below Parameters.AccountPrice to a payee that
 // is new to the shard also costs that price, and no debit leaves less than it. If the balance covers the total, all
 // payments apply. Otherwise none does, and the result is insufficient funds. Both results enter the replay table. A
-// transfer that only undecided credits would fund, or spare an account price, is left out instead (S23).
+// transfer that only undecided credits would fund, or spare an account price, is left out instead (S23). If its balance
+// covers that price, a block records its hash in a DeferralUpdate. Once a later update shows that this block is final,
+// the transfer is admitted and charged: no credit that is still undecided had settled when it was sent.
 //
 // At every root height, account balances + the treasury + outbox credits beyond their destination's cursor = supply.
 //

@@ -75,7 +75,7 @@ func (e *executor) applyCredits(credits []protocol.Payment) {
 
 // finishBlock updates each trie in one pass and returns the Execution, without its Block. It takes the
 // leader's choices and the payload fields from header, and derives the other fields of the new header.
-func (e *executor) finishBlock(header protocol.ShardHeader, acknowledged []protocol.Position) *Execution {
+func (e *executor) finishBlock(header protocol.ShardHeader, body *protocol.ShardBody) *Execution {
 	parent := e.parent
 	header.Network, header.Shard = parent.header.Network, parent.header.Shard
 	header.Height, header.Parent = parent.header.Height+1, parent.headerHash
@@ -93,13 +93,14 @@ func (e *executor) finishBlock(header protocol.ShardHeader, acknowledged []proto
 	state.putRecords(protocol.TablePayees, e.transfers.payeeRecords)
 	header.Slots = state.finishSlots(header.Height, header.Timestamp)
 	for peer := range state.streams {
-		next := parent.streams[peer].pruneBatches(acknowledged[peer])
+		next := parent.streams[peer].pruneBatches(body.Acknowledged[peer])
 		next.inbound = e.inbox.streams[peer]
 		if len(credits[peer]) > 0 {
 			header.Sent[peer] = next.appendBatch(header.Sent[peer], credits[peer])
 		}
 		state.streams[peer] = next
 	}
+	state.streams[header.Shard].deferrals = parent.getDeferrals().applyUpdate(body.Deferrals, header.Height)
 	state.computeRoots()
 
 	outcomes := e.transfers.outcomes

@@ -56,7 +56,7 @@ type State struct {
 	headerHash protocol.Hash
 
 	tables  [protocol.TableCount]trie.Trie
-	streams []stream              // by peer shard; the entry of the shard itself stays zero
+	streams []stream              // by peer shard; the entry of the shard itself has only deferrals
 	staged  *stagedIndex          // of the inbound streams
 	owners  *protocol.SlotTable   // the genesis table, changed by the Owner of each record of TableSlots
 	exports []protocol.SlotExport // of the block under construction

@@ -139,8 +139,10 @@ func (t *transferSet) applyTransfer(view RootView, loaded *loadedTransfer) error
 	stagedCount := t.countStagedPayees(payer, newPayees)
 	switch canPayFee := exists && t.coversFee(balance, transfer); {
 	case !canPayFee && hasStaged && t.coversFee(stagedBalance, transfer),
-		loaded.outcome == nil && (!isFunded || stagedCount > 0) && t.coversCost(stagedBalance, transfer, len(newPayees)-stagedCount):
+		loaded.outcome == nil && !isFunded && t.coversCost(stagedBalance, transfer, len(newPayees)-stagedCount):
 		return ErrCreditUndecided
+	case loaded.outcome == nil && isFunded && stagedCount > 0 && !t.parent.getDeferrals().hasFinalEntry(transfer):
+		return ErrPriceUndecided
 	case !exists:
 		return fmt.Errorf("%w: %s in shard %d", ErrUnknownPayer, transfer.Payer, t.parent.header.Shard)
 	case !canPayFee:

@@ -41,4 +41,6 @@ const (
 	DomainHeadStatus
 	DomainInboxBucket
 	DomainInboxEntries
+	DomainSignedTransfer
+	DomainDeferralTable
 )

@@ -74,9 +74,10 @@ type payerQueue = bounded.FairQueue[protocol.Address, queuedTransfer]
 
 type queuedTransfer struct {
 	*protocol.Transfer
-	bodyHash       protocol.Hash
-	sender, origin protocol.ValidatorID
-	arrivalTime    time.Duration
+	bodyHash         protocol.Hash
+	sender, origin   protocol.ValidatorID
+	arrivalTime      time.Duration
+	isPriceUndecided bool // The reason for which it is held.
 }
 
 // getShareOwner separates what sender relays from the transfers of its own clients, because any member can make it
@@ -280,6 +281,7 @@ func (q *Queue) addTransfer(item queuedTransfer, err error) {
 	case errors.Is(err, ledger.ErrDestinationBusy):
 		q.refuseTransfer(item, BusyDestination)
 	case q.isTimely(item) && q.heldQuota.Reserve(item.getOwner(), len(item.Payments)) == nil:
+		item.isPriceUndecided = errors.Is(err, ledger.ErrPriceUndecided)
 		q.held, q.bodyHashes[item.bodyHash] = append(q.held, item), true
 	default:
 		q.refuseTransfer(item, BusyNotExecutable)
@@ -390,6 +392,16 @@ func (q *Queue) TakeTransfers(parent *ledger.State, maxPayments int) (transfers 
 	}
 	q.load.observeBlock(parent.Header().Height+1, q.taken)
 	q.verifier.startBatch()
+	return transfers
+}
+
+// ListDeferred returns the held transfers for ledger.Draft.Deferred.
+func (q *Queue) ListDeferred() (transfers []*protocol.Transfer) {
+	for _, item := range q.held {
+		if item.isPriceUndecided {
+			transfers = append(transfers, item.Transfer)
+		}
+	}
 	return transfers
 }
 

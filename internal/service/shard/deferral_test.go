@@ -57,3 +57,26 @@ func TestL3PayersThatAreCreatedLateCauseNoVoteAgainstTheLeader(t *testing.T) {
 		require.Equal(t, term.Number, n.getTerm().Number)
 	}
 }
+
+// Shard 0 loses its quorum while its leader pushes a first credit for a payee in shard 1.
+func TestS23SmallPaymentToANewPayeeDoesNotWaitForAStalledCommittee(t *testing.T) {
+	const accountPrice = 1000
+	n := startNetwork(t, longEpoch, func(parameters *protocol.Parameters) { parameters.AccountPrice = accountPrice })
+	n.world.RunFor(5 * time.Second)
+	term, payee := n.getTerm(), ledgertest.FindAccount(n.root.Slots.SlotTable, 1, accountCount).Public()
+	filterMessages(n, func(packet hosttest.Packet, _ *shard.Vote) bool { return term.Committee.HasMember(packet.From) })
+	signPayment := func(source protocol.ShardID, amount protocol.Amount) *protocol.Transfer {
+		return ledgertest.SignTransfer(n.root.Network, n.findAccount(source), 0, n.world.Now().Add(time.Minute), protocol.Payment{Payee: payee, Amount: amount})
+	}
+	n.forwardTransfer(signPayment(0, accountPrice))
+	isStaged := func() bool { return len(n.final[1].ProveStaged(payee).Bucket) > 0 }
+	n.runUntil(isStaged, time.Second)
+
+	transfer := signPayment(1, 1)
+	options := ingress.StreamOptions{Timeout: query.MaxTimeout, OnReport: func(*ingress.Report) {}}
+	n.cores[n.root.Shards[1].Term.Committee.Members[0]].Ingress.OpenStream(options).Add([]*protocol.Transfer{transfer}, nil)
+	n.runUntil(func() bool { return n.final[1].IsDecided(transfer, transfer.Key()) }, 2*time.Second)
+	balance, _ := n.final[1].GetBalance(payee)
+	require.EqualValues(t, 1, balance)
+	require.True(t, isStaged())
+}

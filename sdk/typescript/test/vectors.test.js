@@ -10,6 +10,7 @@ import { BehindError, Client, computeBodyHash, decodeTransfer, encodeTransfer, f
 
 import { ArchiveSearch, MissingSegmentError } from "../dist/archivesearch.js";
 import { verifyBalance } from "../dist/balance.js";
+import { verifyBody } from "../dist/body.js";
 import { NetworkClock } from "../dist/clock.js";
 import { Connection } from "../dist/connection.js";
 import { FeedCursor } from "../dist/cursor.js";
@@ -263,3 +264,7 @@ async function startEmptyNode() {
   await once(server.listen(0, "127.0.0.1").unref(), "listening");
   return `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}`;
 }
+
+test("a body with a slot import and deferrals proves its account charges", () => {
+  assert.deepEqual(verifyBody(getVector("body_proof"), { payloadRoot: getVector("body_payload_root") }).accountCharges, [7]);
+});
