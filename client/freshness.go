@@ -21,7 +21,7 @@ var ErrFrozen = fmt.Errorf("%w: the nodes are cut off or the network has halted"
 
 // freshness holds the evidence that replaces a recent root block. A survey finds no newer block if all reachable nodes
 // are cut off, so only the block's time shows that. An old time also results from a local clock that is ahead, in which
-// case the root height still rises, and from a halted root, in which case its members confirm the height.
+// case the root height still rises, and from a halted root. In both cases, its members can confirm the height.
 type freshness struct {
 	isDisabled  bool
 	confirmTime atomic.Pointer[time.Time]
@@ -48,22 +48,24 @@ func (c *Client) runFreshRead(ctx context.Context, r read, getRootTime func() pr
 		if err := c.runCurrentRead(ctx, r); isFresh {
 			return err
 		} else if err != nil {
-			return fmt.Errorf("%w: their newest root block is %v old; try other nodes: %w", ErrFrozen, c.verifier.clock.computeAge().Round(time.Second), err)
+			return fmt.Errorf("%w: their newest root block is %v old; check the local clock, or try other nodes: %w", ErrFrozen, c.verifier.clock.computeAge().Round(time.Second), err)
 		}
 	}
 }
 
 // newProgressCheck returns a test of whether the root has advanced at the speed of the local clock. Nodes that were cut
-// off together differ by a few blocks, and one that is catching up advances faster.
+// off together differ by a few blocks, and one that is catching up advances faster. A replay of old blocks advances at
+// that speed too, so the test fails beyond maxClockLead.
 func (c *Client) newProgressCheck() func() bool {
 	startHeight := c.GetMinRootHeight()
 	startLead, _ := c.verifier.clock.computeLead()
 	return func() bool {
 		height := c.GetMinRootHeight()
-		if lead, _ := c.verifier.clock.computeLead(); (lead - startLead).Abs() > maxRootAge*c.directory.answerTimeout {
+		lead, _ := c.verifier.clock.computeLead()
+		if (lead - startLead).Abs() > maxRootAge*c.directory.answerTimeout {
 			startHeight, startLead = height, lead
 		}
-		return height > startHeight+maxRootLag
+		return height > startHeight+maxRootLag && lead <= maxClockLead
 	}
 }
 
@@ -72,13 +74,13 @@ func (c *Client) isFresh() bool {
 	return c.freshness.isDisabled || c.verifier.clock.computeAge() <= maxAge || confirmTime != nil && time.Since(*confirmTime) <= maxAge
 }
 
-// confirmHalt reports whether over a third of the root committee prove the client's root height, or one just below. The
-// others are then no quorum.
+// confirmHalt reports whether over a third of the root committee prove at least the client's root height, or one just
+// below. The others are no quorum, so the highest of those heights was current, whether the root has halted or not.
 func (c *Client) confirmHalt(ctx context.Context) bool {
 	var calls sync.WaitGroup
 	ctx, cancel := context.WithTimeout(ctx, c.directory.answerTimeout)
 	defer cancel()
-	height, members := c.GetMinRootHeight(), c.GetCheckpoint().Committee.Members
+	height, epoch, members := c.GetMinRootHeight(), c.verifier.light.GetEpoch(), c.GetCheckpoint().Committee.Members
 	candidates := c.directory.listFounders(members)
 	if 3*len(candidates) <= len(members) {
 		return false
@@ -92,7 +94,7 @@ func (c *Client) confirmHalt(ctx context.Context) bool {
 		})
 	}
 	calls.Wait()
-	return 3*int(count.Load()) > len(members) && c.GetMinRootHeight() == height
+	return 3*int(count.Load()) > len(members) && c.verifier.light.GetEpoch() == epoch
 }
 
 // listFounders returns the distinct nodes of ids whose URL is in the genesis, and which the client may contact.

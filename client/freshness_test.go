@@ -17,12 +17,13 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// newOldNetwork returns a network whose block time is an hour behind the local clock, so that no block is recent.
-func newOldNetwork(t *testing.T) *fixture {
+// newOldNetwork returns a network whose block time is delay behind the local clock, so that no block is recent. To a
+// client, it equals nodes that replay old blocks at their original speed.
+func newOldNetwork(t *testing.T, delay time.Duration) *fixture {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
-	f := &fixture{t: t, ctx: ctx, Network: apitest.NewNetwork(t, apitest.Options{ClockOffset: -time.Hour, Age: time.Second})}
+	f := &fixture{t: t, ctx: ctx, Network: apitest.NewNetwork(t, apitest.Options{ClockOffset: -delay, Age: time.Second})}
 	f.payer = f.GetAccount(0, 0)
 	return f
 }
@@ -36,7 +37,7 @@ func (f *fixture) freezeNodes(ids ...protocol.ValidatorID) {
 }
 
 func TestReadFromFrozenNodesFailsAsBehind(t *testing.T) {
-	f := newOldNetwork(t)
+	f := newOldNetwork(t, time.Hour)
 	var member protocol.ValidatorID
 	f.Do(func(simulation *querytest.Network) { member = simulation.GetMembers(0)[0].ID() })
 	f.freezeNodes(member)
@@ -55,12 +56,24 @@ func TestReadFromFrozenNodesFailsAsBehind(t *testing.T) {
 }
 
 func TestReadSucceedsWithAClockThatIsAhead(t *testing.T) {
-	f := newOldNetwork(t)
+	f := newOldNetwork(t, 30*time.Second)
 	f.requireBalance(f.newEntryClient(0), f.payer, initialBalance)
 }
 
+func TestReadRefusesOldBlocksThatAdvanceAtTheirOriginalSpeed(t *testing.T) {
+	f := newOldNetwork(t, time.Hour)
+	_, err := f.newEntryClient(0).GetBalance(f.newTimeout(6*time.Second), f.payer.Public())
+	require.ErrorIs(t, err, client.ErrFrozen)
+	require.ErrorContains(t, err, "check the local clock")
+}
+
+func TestReadSucceedsWithAnyClockIfRootMembersConfirmTheHeight(t *testing.T) {
+	f := newOldNetwork(t, time.Hour)
+	f.requireBalance(f.newClient(client.Options{}), f.payer, initialBalance)
+}
+
 func TestReadSucceedsInAHaltThatRootMembersConfirm(t *testing.T) {
-	f := newOldNetwork(t)
+	f := newOldNetwork(t, time.Hour)
 	f.freezeNodes(0, 1, 2, 3, 4, 5, 6, 7)
 	f.requireBalance(f.newClient(client.Options{}), f.payer, initialBalance)
 }

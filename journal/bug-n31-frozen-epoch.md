@@ -16,7 +16,7 @@ the rest continues. It cannot both answer in the first case and refuse in the se
 The nodes' API still answers. An independent tester (a model) found that the commands had no way to take that answer: `--accept-frozen` and
 `acceptFrozen` now do, like `Options.AcceptFrozen`, and the error names them.
 
-**Limits.** An answer can be 10 s old. A node that replays old blocks at their original speed looks like a clock that is ahead. A cheating fifth and
+**Limits.** An answer can be 10 s old. A node that replays old blocks at their original speed looks like a clock that is ahead, [up to 90 s](bug-clients-3-replayed-root-blocks.md). A cheating fifth and
 another 14% of the root that are cut off can together confirm a false halt to a client that reaches nobody else. None of these goes below the client's own root height.
 
 ## Tests

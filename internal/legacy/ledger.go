@@ -90,7 +90,7 @@ func (s *state) exportShard(heads []*shardHeader) *export.Shard {
 			slot.Accounts = append(slot.Accounts, record...)
 		}
 		for record := range s.tables[tableReplay].Records(getSlotPrefix(index)) {
-			slot.Outcomes = append(slot.Outcomes, genesis.NewOutcomeRecord(parseOutcome(record)))
+			slot.Outcomes = genesis.AppendReplayRecord(slot.Outcomes, record)
 		}
 	}
 	for peer, head := range heads {

@@ -40,6 +40,7 @@ func (r *accountReader) newReadCommand(use, summary string, timeout time.Duratio
 	})
 	command.Args = cobra.ExactArgs(1)
 	addCheckpointFlag(command, &r.checkpointPath)
+	r.addAcceptFrozenFlag(command)
 	command.Flags().StringVar(&r.gatewayURL, "gateway", "http://"+defaultGatewayAddress, "`URL` of the gateway")
 	command.Flags().StringVar(&r.cursorText, "cursor", "now", "where to start: now, genesis, or a `cursor` from earlier output")
 	return command
@@ -86,7 +87,6 @@ func newHistoryCommand() *cobra.Command {
 		})
 	command.Flags().Uint32Var(&limit, "limit", 100, "most transfers in the page, up to 1,000")
 	r.addAfterFlag(command)
-	r.addAcceptFrozenFlag(command)
 	return command
 }
 

@@ -228,3 +228,22 @@ func TestExportReadsCopiesThatHoldOnlyAnArchive(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorContains(t, migrate.CheckAllDirectories(genesisPath, archiveCopies, exported), "pass --root-height")
 }
+
+func TestBodyWithAUsedIDIsAConflictAfterAMove(t *testing.T) {
+	t.Parallel()
+	directory := extractCluster(t, "format-2-load")
+	exported, err := exportCluster(t, directory)
+	require.NoError(t, err)
+	ledger, _ := importLedger(t, exported)
+	keys := map[protocol.Address]uint64{}
+	for index := range exported.DevelopmentAccountCount {
+		keys[protocol.DeriveDevelopmentKey(index).Public()] = index
+	}
+	for _, archived := range listArchivedTransfers(t, directory) {
+		other := signUnsentTransfer(archived.Network, keys[archived.Payer], archived.ValidUntil)
+		require.Equal(t, client.StatusExpired, getOutcome(t, ledger, other))
+		other.ID = archived.ID
+		other.Sign(protocol.DeriveDevelopmentKey(keys[archived.Payer]))
+		require.Equal(t, client.StatusConflict, getOutcome(t, ledger, other))
+	}
+}

@@ -152,7 +152,7 @@ func addRecords(shard *export.Shard, reader *ledger.ChunkReader, chunk *ledger.C
 		slot.Accounts = append(slot.Accounts, record...)
 	}
 	for record := range reader.ReadRecords(chunk, protocol.TableReplay) {
-		slot, outcome := &shard.Slots[protocol.GetRecordSlot(record)], protocol.ParseReplayRecord(protocol.TransferKey{}, record)
-		slot.Outcomes = append(slot.Outcomes, genesis.NewOutcomeRecord(outcome.BodyHash, outcome.Result == protocol.ResultCommitted))
+		slot := &shard.Slots[protocol.GetRecordSlot(record)]
+		slot.Outcomes = genesis.AppendReplayRecord(slot.Outcomes, record)
 	}
 }

@@ -2,6 +2,7 @@ package migrate_test
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,7 +27,7 @@ func TestFormat2ExportsAsItsOwnReleaseDid(t *testing.T) {
 			require.Len(t, actual.Membership.Banned, map[string]int{"membership": 1}[name])
 			expected.Epoch, expected.Membership.Banned = actual.Epoch, actual.Membership.Banned // That release exported neither.
 			last := len(expected.Outcomes) - 1
-			expected.Outcomes[last] = addWatermarkRecords(expected.Outcomes[last], actual.Outcomes[last]) // Nor did it export these.
+			expected.Outcomes[last] = addNewRecords(expected.Outcomes[last], actual.Outcomes[last]) // Nor did it export these.
 			expected.GetSource().OutcomesHash = genesis.HashOutcomes(expected.Outcomes[last])
 			require.Equal(t, expected.Manifest, actual.Manifest)
 			require.Equal(t, expected.Outcomes, actual.Outcomes)
@@ -40,14 +41,19 @@ func TestFormat2ExportsAsItsOwnReleaseDid(t *testing.T) {
 	}
 }
 
-// addWatermarkRecords returns the outcomes file data with the watermark records of source before it.
-func addWatermarkRecords(data, source []byte) []byte {
+// addNewRecords returns the outcomes file data with the records of watermarks and used ids in source.
+func addNewRecords(data, source []byte) []byte {
 	const size = len(genesis.OutcomeRecord{})
-	end := 0
-	for end < len(source) && source[end+size-1] == genesis.NewWatermarkRecord(0, 0)[size-1] {
-		end += size
+	var records []genesis.OutcomeRecord
+	for record := range slices.Chunk(data, size) {
+		records = append(records, genesis.OutcomeRecord(record))
 	}
-	return append(source[:end:end], data...)
+	for record := range slices.Chunk(source, size) {
+		if record[size-1] > 1 {
+			records = append(records, genesis.OutcomeRecord(record))
+		}
+	}
+	return genesis.EncodeOutcomes(records)
 }
 
 // The first root committee of a format 2 network depends on these sizes, which commit b671b9f computed.

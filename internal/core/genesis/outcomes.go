@@ -25,6 +25,8 @@ const (
 	watermarkOffset = outcomeKeySize - 8
 	// watermarkKind is the last byte of a watermark record.
 	watermarkKind = 2
+	// usedIDKind is the last byte of the record of a payer and id that have an outcome.
+	usedIDKind = 3
 )
 
 // OutcomeRecord is an entry of an outcomes file: the body hash, and 1 if the transfer paid.
@@ -37,6 +39,20 @@ func NewOutcomeRecord(bodyHash protocol.Hash, isCommitted bool) (record OutcomeR
 		record[outcomeKeySize] = 1
 	}
 	return record
+}
+
+// newUsedIDRecord returns the record that makes every other body with the payer and id of an outcome a conflict: key,
+// zeros and usedIDKind.
+func newUsedIDRecord(key protocol.ReplayKey) (record OutcomeRecord) {
+	copy(record[:], key[:])
+	record[outcomeKeySize] = usedIDKind
+	return record
+}
+
+// AppendReplayRecord appends to records those of an entry of protocol.TableReplay, which is the same in every format.
+func AppendReplayRecord(records []OutcomeRecord, entry string) []OutcomeRecord {
+	outcome := protocol.ParseReplayRecord(protocol.TransferKey{}, entry)
+	return append(records, NewOutcomeRecord(outcome.BodyHash, outcome.Result == protocol.ResultCommitted), newUsedIDRecord(protocol.ReplayKey([]byte(entry))))
 }
 
 // NewWatermarkRecord returns the record of a slot whose watermark is below the predecessor's, as in a shard that had
@@ -84,9 +100,9 @@ func ReadOutcomes(directory string, predecessor *protocol.Predecessor) (*Outcome
 }
 
 // GetStatus returns the final status of a transfer of the predecessor: committed (and then also settled),
-// rejected, expired if it never executed, or pruned if the predecessor had already forgotten it.
+// rejected, pruned if the predecessor had already forgotten it, conflict if another body has its id, or else expired.
 func (o *Outcomes) GetStatus(transfer *protocol.Transfer) receipt.Status {
-	hash := transfer.BodyHash()
+	hash, usedID := transfer.BodyHash(), newUsedIDRecord(protocol.NewReplayKey(transfer.Payer.Slot(), transfer.Key()))
 	switch record := o.findRecord(hash[:]); {
 	case record != nil && record[outcomeKeySize] == 1:
 		return receipt.StatusCommitted
@@ -94,6 +110,8 @@ func (o *Outcomes) GetStatus(transfer *protocol.Transfer) receipt.Status {
 		return receipt.StatusRejected
 	case transfer.ValidUntil <= o.getWatermark(transfer.Payer.Slot()):
 		return receipt.StatusPruned
+	case o.findRecord(usedID[:]) != nil:
+		return receipt.StatusConflict
 	}
 	return receipt.StatusExpired
 }

@@ -7,7 +7,7 @@ import type { BlockTransfers, GetSegmentResponse } from "./generated/salvora/v1/
 import { computeListRoot, listSiblings } from "./hashing.js";
 import { readShardHeader, type HeaderProof, type ShardHeader } from "./headers.js";
 import { buildArchivedPaymentProof, type Receipt } from "./paymentproof.js";
-import { convertResult } from "./status.js";
+import { CONFLICT_RESULT, convertResult } from "./status.js";
 import { decodeTransfer } from "./transfer.js";
 
 /** Selects the segment with the parent of child, or else the one with the first block after timestampMs. */
@@ -61,7 +61,7 @@ function verifyBlock(message: BlockTransfers) {
 export function buildReceipt({ blocks, blockProof }: Segment, block: Block, index: number): Receipt {
   const { transfers, results } = block.message;
   const transfer = block.transfers[index];
-  if (!transfer || convertResult(results[index]) === "rejected") return { status: "rejected" };
+  if (!transfer || convertResult(results[index]) === "rejected") return { status: results[index] === CONFLICT_RESULT ? "conflict" : "rejected" };
 
   const ancestors = blocks.slice(blocks.indexOf(block), -1).map(({ message }) => message.header);
   const [laterCount, prefix] = new Reader(blockProof).readWithEncoding((reader) => reader.readNumber());

@@ -3,6 +3,7 @@ import { equalBytes } from "@noble/curves/utils.js";
 
 import { buildReceipt, type Segment, type SegmentQuery } from "./archive.js";
 import type { ShardHeader } from "./headers.js";
+import { normalizeAddress } from "./keys.js";
 import type { Receipt } from "./paymentproof.js";
 import { computeSlot } from "./status.js";
 import { computeBodyHash, type Transfer } from "./transfer.js";
@@ -93,12 +94,18 @@ export class ArchiveSearch {
     return false;
   }
 
+  /** Reports whether segment holds the transfer itself. Another body with its id counts only if no block does. */
   private searchSegment(segment: Segment): boolean {
+    const [payer, id] = [normalizeAddress(this.transfer.payer), this.transfer.id.toLowerCase()];
     for (const block of listProvenBlocks(segment)) {
       const index = block.transfers.findIndex((other) => equalBytes(computeBodyHash(other), this.bodyHash));
-      if (index >= 0) this.found = { receipt: buildReceipt(segment, block, index), header: block.header };
+      if (index >= 0) {
+        this.found = { receipt: buildReceipt(segment, block, index), header: block.header };
+        return true;
+      }
+      if (block.transfers.some((other) => other.id === id && other.payer === payer)) this.found = { receipt: { status: "conflict" } };
     }
-    return this.found !== undefined;
+    return false;
   }
 
   /** Doubles its distance from timestampMs until the checkpoint can prove a segment, whose hashes then prove the earlier ones. */

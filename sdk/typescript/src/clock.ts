@@ -54,7 +54,8 @@ export class NetworkClock {
 
   /**
    * Returns a check for the root heights of successive answers. An old root block shows frozen nodes, unless the root
-   * advances from startHeight at the speed of the local clock: then that clock is ahead.
+   * advances from startHeight at the speed of the local clock: then that clock is ahead. A replay of old blocks advances
+   * at that speed too, so this does not count beyond MAX_CLOCK_LEAD_MS.
    */
   createFreshnessCheck(startHeight: bigint): (answer: { rootHeight: bigint; timestampMs: bigint }) => void {
     let startLead = this.computeLead();
@@ -62,9 +63,13 @@ export class NetworkClock {
     return ({ rootHeight: height, timestampMs }) => {
       assertCurrent(wasFresh || !this.hasLaterBlock(timestampMs), `root height ${height} is behind a concurrent read`);
       if (Math.abs(this.computeLead() - startLead) > MAX_ROOT_AGE_MS) [startHeight, startLead] = [height, this.computeLead()];
-      if (height > startHeight + MAX_ROOT_LAG) this.progressTimeMs = performance.now();
+      if (height > startHeight + MAX_ROOT_LAG && !this.isLocalClockAhead()) this.progressTimeMs = performance.now();
       const age = `${Math.round(this.computeAgeMs() / 1000)} s`;
-      assertCurrent(this.isFresh(), `the newest root block that a node proves is ${age} old, so the nodes are cut off or the network has halted; try other nodes, or set acceptFrozen`);
+      assertCurrent(
+        this.isFresh(),
+        `the newest root block that a node proves is ${age} old, so the nodes are cut off or the network has halted; ` +
+          "check the local clock, try other nodes, or set acceptFrozen",
+      );
     };
   }
 

@@ -24,8 +24,11 @@ export interface PaymentProof {
   transitions?: string[];
 }
 
-/** A proven outcome. `committed` is irrevocable; after the other two, a new transfer cannot pay twice. */
-export type Receipt = { status: "committed"; proof: PaymentProof } | { status: "rejected" | "expired" };
+/**
+ * A proven outcome. `committed` is irrevocable. After `rejected` or `expired`, a new transfer cannot pay twice. After
+ * `conflict`, this transfer never pays, but another one with its id may have paid.
+ */
+export type Receipt = { status: "committed"; proof: PaymentProof } | { status: "rejected" | "expired" | "conflict" };
 
 type ProofFields = Record<keyof PaymentProof, unknown>;
 

@@ -12,13 +12,20 @@ import { readProvenRecord, readRoot } from "./trie.js";
 const TRANSFER_PROOF_VERSION = 1;
 const SLOT_KEY_MASK = 0xfff0n;
 const SLOT_KEY_SHIFT = 4n;
+/** The least block time for which the state keeps an outcome after its valid_until. */
+const REPLAY_GRACE_MS = 121_000n;
+
+/** The result, in a block, of a body whose id has the outcome of another body. It costs the fee. */
+export const CONFLICT_RESULT = 2;
 
 // The layouts of two state tables, with the byte ranges of the fields in use.
 const SLOTS = { recordSize: 24, partitionBits: 7, leafCapacity: 32, watermark: [2, 10], owner: [22, 24] } as const;
-const REPLAY = { recordSize: 64, partitionBits: 12, leafCapacity: 12, key: [0, 16], bodyHash: [16, 48], result: 48, destinationMask: [56, 64] } as const;
+const REPLAY = {
+  recordSize: 64, partitionBits: 12, leafCapacity: 12, key: [0, 16], bodyHash: [16, 48], result: 48, validUntil: [49, 56], destinationMask: [56, 64],
+} as const;
 
 export type ExecutionStatus = "committed" | "rejected";
-export type ProvenStatus = ExecutionStatus | "expired" | "pruned";
+export type ProvenStatus = ExecutionStatus | "expired" | "conflict" | "pruned";
 
 interface TransferResult {
   status: ProvenStatus;
@@ -55,8 +62,25 @@ function verifyOutcome(reader: Reader, header: ShardHeader, transfer: Transfer):
     destinationMask: reader.readUint(),
   }));
   verifyPath(readPath(reader), outcome.hash, header.outcomeRoot);
-  assertEqualBytes(outcome.bodyHash, computeBodyHash(transfer), "the outcome's body hash");
-  return { status: convertResult(outcome.result), destinationMask: outcome.destinationMask };
+  if (equalBytes(outcome.bodyHash, computeBodyHash(transfer))) return { status: convertResult(outcome.result), destinationMask: outcome.destinationMask };
+  assertEqualBytes(outcome.key, computeTransferKey(transfer), "the outcome's key");
+  // In a later block, the transfer may have executed and been pruned.
+  const isRetained = header.timestampMs < transfer.validUntilMs + REPLAY_GRACE_MS;
+  return verifyConflict(isRetained && !canOutlive(transfer, header, outcome.validUntilMs));
+}
+
+function computeTransferKey({ payer, id }: Transfer): Uint8Array {
+  return computeHash(Domain.TransferKey, parseAddress(payer), hex.decode(id));
+}
+
+/** Reports whether transfer can still execute once the outcome of another body with its id is pruned (S7). */
+function canOutlive({ validUntilMs }: Transfer, header: ShardHeader, outcomeValidUntilMs: bigint): boolean {
+  return validUntilMs >= header.timestampMs && validUntilMs >= outcomeValidUntilMs + REPLAY_GRACE_MS;
+}
+
+function verifyConflict(isExcluded: boolean): TransferResult {
+  assertValid(isExcluded, "the outcome of another body does not exclude this transfer");
+  return { status: "conflict", destinationMask: 0n };
 }
 
 /** Reads a StateProof up to its record, and checks that the shard of header owns the slot of address. */
@@ -80,14 +104,14 @@ export function readSlotProof(reader: Reader, header: ShardHeader, address: stri
 
 function verifyState(reader: Reader, header: ShardHeader, transfer: Transfer): TransferResult {
   const { summary, slotKey, slot } = readSlotProof(reader, header, transfer.payer);
-  const payer = parseAddress(transfer.payer);
-  const replayKey = concatBytes(slotKey, computeHash(Domain.TransferKey, payer, hex.decode(transfer.id))).subarray(...REPLAY.key);
+  const replayKey = concatBytes(slotKey, computeTransferKey(transfer)).subarray(...REPLAY.key);
   const outcome = readProvenRecord(reader, REPLAY, summary.replay, replayKey);
   if (outcome && equalBytes(outcome.subarray(...REPLAY.bodyHash), computeBodyHash(transfer))) {
     return { status: convertResult(outcome[REPLAY.result]), destinationMask: bytesToNumberBE(outcome.subarray(...REPLAY.destinationMask)) };
   }
   // Absence proves expiry only if watermark < valid_until < block time (S7).
   if (transfer.validUntilMs <= bytesToNumberBE(slot.subarray(...SLOTS.watermark))) return { status: "pruned", destinationMask: 0n };
+  if (outcome) return verifyConflict(!canOutlive(transfer, header, bytesToNumberBE(outcome.subarray(...REPLAY.validUntil))));
   assertValid(transfer.validUntilMs < header.timestampMs, `absence at block time ${header.timestampMs} is not final for valid_until ${transfer.validUntilMs}`);
   return { status: "expired", destinationMask: 0n };
 }

@@ -212,6 +212,7 @@ test("a halted network answers only a caller that accepts a frozen state", async
   assert.equal((await new Client({ urls: [url], checkpoint, acceptFrozen: true }).getBalance(address)).amount, 0n);
   await Promise.all([
     assert.rejects(runRemote(FREEZE_MS, "balance", address), /add --accept-frozen/),
+    assert.rejects(runRemote(FREEZE_MS, "watch", address, "--gateway", url), /add --accept-frozen/),
     assert.rejects(new Client({ urls: [url], checkpoint }).getBalance(address, { signal: AbortSignal.timeout(FREEZE_MS) }), /set acceptFrozen/),
   ]);
 });

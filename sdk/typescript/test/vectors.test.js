@@ -14,8 +14,10 @@ import { verifyBody } from "../dist/body.js";
 import { NetworkClock } from "../dist/clock.js";
 import { Connection } from "../dist/connection.js";
 import { FeedCursor } from "../dist/cursor.js";
-import { decodeValue } from "../dist/encoding.js";
+import { decodeValue, encodeUint } from "../dist/encoding.js";
+import { computeHash, computeListRoot, Domain } from "../dist/hashing.js";
 import { readCommittee, readHeaderProof, readShardHeader } from "../dist/headers.js";
+import { parseAddress } from "../dist/keys.js";
 import { LightClient } from "../dist/lightclient.js";
 import { Session } from "../dist/session.js";
 import { isSettled } from "../dist/settlement.js";
@@ -43,6 +45,7 @@ function assertChangesAreRefused(data, verify, stride = 1) {
 const getVector = loadVectors("vectors.json");
 const getStateVector = loadVectors("state_vectors.json");
 const REJECTED_RESULT = 1;
+const CONFLICT_RESULT = 2;
 const networkId = "aa0000000000000000000000000000bb";
 const firstDevelopmentKey = new SigningKey(createHash("sha256").update(Uint8Array.of(13)).update(new Uint8Array(8)).digest());
 
@@ -114,8 +117,9 @@ test("S7: a state proof commits only its own transfer", () => {
   assert.equal(verifyStatus(proof, header, transfer).status, "committed");
   assertChangesAreRefused(proof, (data) => verifyStatus(data, header, transfer));
   assert.throws(() => verifyStatus(proof, { ...header, shard: header.shard + 1 }, transfer), /does not own/);
-  assert.throws(() => verifyStatus(proof, header, { ...transfer, validUntilMs: header.timestampMs }), /is not final/);
-  assert.equal(verifyStatus(proof, header, { ...transfer, validUntilMs: header.timestampMs - 1n }).status, "expired");
+  const absent = { ...transfer, id: "ab".repeat(16) };
+  assert.throws(() => verifyStatus(proof, header, { ...absent, validUntilMs: header.timestampMs }), /is not final/);
+  assert.equal(verifyStatus(proof, header, { ...absent, validUntilMs: header.timestampMs - 1n }).status, "expired");
   assert.equal(verifyStatus(proof, header, { ...transfer, validUntilMs: 0n }).status, "pruned");
 
   // The transfer is the first credit from shard 0 to shard 1.
@@ -125,6 +129,62 @@ test("S7: a state proof commits only its own transfer", () => {
   assert(isSettled(header, destinationMask, [createHead(1, [1n, 0n], [])]));
   assert(isSettled(header, destinationMask, [createHead(1, [0n, 0n], [1n, 0n])]));
   assert(!isSettled(header, destinationMask, [createHead(1, [0n, 1n], [0n, 1n]), createHead(0, [1n, 1n], [])]));
+});
+
+test("S7: the outcome of another body with the same id proves a conflict", () => {
+  const header = decodeValue(getStateVector("header"), readShardHeader);
+  const paid = decodeTransfer(getStateVector("transfer"));
+  const other = { ...paid, reference: Uint8Array.of(9) };
+  const key = computeHash(Domain.TransferKey, parseAddress(paid.payer), Buffer.from(paid.id, "hex"));
+  const outcome = Uint8Array.of(...key, ...computeBodyHash(paid), 0, ...encodeUint(paid.validUntilMs), 0);
+  header.outcomeRoot = computeListRoot({ index: 0, count: 1, siblings: [] }, [computeHash(Domain.Outcome, outcome)]);
+  const blockProof = Uint8Array.of(1, 0, ...outcome, 0, 1, 0);
+  const pruneTimeMs = paid.validUntilMs + 121_000n;
+  for (const proof of [Uint8Array.of(1, 1, ...getStateVector("outcome_proof")), blockProof]) {
+    assert.equal(verifyStatus(proof, header, paid).status, "committed");
+    for (const validUntilMs of [header.timestampMs - 1n, pruneTimeMs - 1n]) {
+      assert.deepEqual(verifyStatus(proof, header, { ...other, validUntilMs }), { status: "conflict", destinationMask: 0n });
+    }
+    assert.throws(() => verifyStatus(proof, header, { ...other, validUntilMs: pruneTimeMs }), /does not exclude/);
+  }
+  assert.throws(() => verifyStatus(blockProof, { ...header, timestampMs: pruneTimeMs }, other), /does not exclude/);
+  assert.throws(() => verifyStatus(blockProof, header, { ...other, id: "ab".repeat(16) }), /outcome's key/);
+});
+
+test("S7: an archive search reports a charged conflict, and another body with the same id", async () => {
+  const transfer = signTransfer(firstDevelopmentKey, { networkId, payments: [{ payee: firstDevelopmentKey.address, amount: 1n }] });
+  const other = { ...transfer, reference: Uint8Array.of(9) };
+  const owner = { ...decodeValue(getVector("header_proof"), readHeaderProof).header, height: 1n, shard: 0, slotVersion: 0n };
+  const searchBlock = async (/** @type {object[]} */ transfers, /** @type {number[]} */ results) => {
+    const blocks = [{ header: owner, transfers, message: { results } }];
+    const segment = /** @type {import("../dist/archive.js").Segment} */ (/** @type {unknown} */ ({ blocks, first: owner, last: owner }));
+    const search = new ArchiveSearch(transfer, owner, { fetchSegment: () => Promise.resolve(segment), fetchHead: () => Promise.resolve(owner) });
+    return (await search.findOutcome()).receipt.status;
+  };
+  assert.equal(await searchBlock([other], [0]), "conflict");
+  assert.equal(await searchBlock([transfer], [CONFLICT_RESULT]), "conflict");
+  assert.equal(await searchBlock([transfer, other], [REJECTED_RESULT, CONFLICT_RESULT]), "rejected");
+  assert.equal(await searchBlock([{ ...other, id: "ab".repeat(16) }], [0]), "expired");
+});
+
+test("a root that advances shows a clock that is ahead only up to 90 s", (context) => {
+  let nowMs = 1e12;
+  context.mock.method(Date, "now", () => nowMs);
+  context.mock.method(performance, "now", () => nowMs);
+  const acceptsDelay = (/** @type {number} */ delayMs) => {
+    const clock = new NetworkClock();
+    clock.observeBlock(BigInt(nowMs - delayMs));
+    const assertFresh = clock.createFreshnessCheck(0n);
+    const timestampMs = BigInt((nowMs += 2_000) - delayMs);
+    clock.observeBlock(timestampMs);
+    try {
+      assertFresh({ rootHeight: 8n, timestampMs });
+    } catch (error) {
+      assert(error instanceof BehindError);
+    }
+    return clock.isFresh();
+  };
+  assert.deepEqual([90_000, 90_001].map(acceptsDelay), [true, false]);
 });
 
 test("a feed cursor refuses a repeated event", () => {
