@@ -19,6 +19,7 @@ A validator with a loss signs no poll, and no vote up to its horizon. The loss e
    a notarization of v or later, and afterwards it nullifies only later views. Honest signers of B with complete logs never
    nullify v. That leaves the non-signers, under a third, and the faulty fifth: 53%, which is no quorum. So v has no nullification,
    and every later block extends B. If B closed an epoch, the report names the next one.
+   A report arrives directly, or signed and through a relay (`bug-operator-4-running-validators-cannot-answer.md`).
 
 A cheating fifth can report an old head, which hides nothing that an honest validator holds. It can stay silent or claim a later
 block, which prolongs a halt that the loss caused. The wait names those validators, and `validator resume` excludes them at one height.

@@ -1,11 +1,34 @@
-# A restored root waits for validators that run but cannot answer (open)
+# A restored root waited for validators that ran but could not answer
 
 - **Found by** an independent tester (a model) of the operator's tools, as operator-4 and operator-6. Both come from the fix for N2.
-- **Symptom.** Over a third of the root is restored, every validator runs, and the network stays halted until `validator resume`.
+- **Symptom.** Over a third of the root was restored, every validator ran, and the network stayed halted until `validator resume`.
 
-| Cause | Options, judged on paper |
+## operator-4: new addresses
+
+- **Cause.** Publishing an address needs a root block, so two restored members with new addresses could not dial each other for their reports.
+- **Fix.** Each second, a poller also asks for every pending validator through a relay: a random reachable validator that has answered it
+  directly (`rootnode/headrelay.go`). The target signs the poller's ID, its nonce and the position. A relay fetches a later block from the
+  target, and the poller fetches it from the relay.
+- **Why no fork.** The rule of N2 is unchanged: every validator reports after each of two new nonces. A cheating relay can drop or delay a
+  report, as a network can, and the next second draws another relay.
+- **Cost.** Four peer messages and signed type 16 are new. A relayed report takes at least 1 s in each of the two rounds. Relays work
+  only while their root is stalled. If every validator has a new address, none is a relay. The load was not measured above 96 simulated validators.
+- **Tests.** `TestRestoredMembersAtNewAddressesResume` failed before. `TestS6RelayCannotForgeOrReplayAReport` covers a cheating relay.
+
+## operator-6: a join in the head's epoch
+
+- **Cause.** The registry lists a joiner at once, but the joiner opened its peer port only once an epoch's opening state listed it.
+- **Fix.** While it waits, a joiner without root data runs a transport that only answers head queries (`node/joiner.go`,
+  `rootnode/joinerreport.go`). Peers identify it by its key, so it needs no ID. An outbound-only joiner dials the root members while a node
+  reports a stall.
+- **Why no fork.** Nobody is skipped. The joiner reports what any wiped validator would: its epoch marker and the latest verified epoch. One with
+  root data stays silent until its node runs, because it may hold a later block.
+- **Cost.** A waiting joiner binds `peer_listen_address`. In a stall, members log the refused handshakes of an outbound-only one that has not joined.
+- **Tests.** `TestRestoredRootResumesInTheEpochOfAJoin`, on real processes, failed before. `TestS6JoinerReportsOnlyWithoutRootDataAndCountsItsMarker`
+  covers the reports.
+
+| Rejected | Why |
 |---|---|
-| Two restored members have new addresses. Publishing one needs a root block, so neither can dial the other for its report. | Skipping each other is unsafe, because a moved validator looks like an absent holder. A fix needs signed reports that a third validator relays, or signed address hints. There was no time to build and test either. |
-| A validator that joined in the head's epoch is in the registry, but opens its ports only once an epoch's opening state lists it. | Skipping it would add a case of a second chain: if the head is outdated, it has started since, and may be the only holder. A fix needs a proof of its entry at the head. There was no time for that. |
-
-`TestRestoredMembersAtNewAddressesResume` is expected to fail. The second case has no test in the project.
+| Moved members skip each other | A moved validator looks like an absent holder of a later block. |
+| Pollers skip a joiner of the head's epoch | If the head is outdated, the joiner has started since, and may be the only holder. |
+| The joiner takes its ID from a node's status | A cheating node could make it store a wrong ID. |

@@ -22,6 +22,7 @@ const (
 	messageManifest
 	messageRootPoll
 	messageLease
+	messageHeadReport
 )
 
 // RootVoteKind is the statement that a root member signs.
@@ -122,5 +123,15 @@ func (n NetworkID) RootPollMessage(epoch Epoch, view View, nonceRoot Hash, isBlo
 		codec.Uint(c, &view)
 		nonceRoot.Code(c)
 		c.Bool(&isBlocked)
+	})
+}
+
+// HeadReportMessage returns what a validator signs to tell poller that it knows of no notarized root block after view of epoch.
+func (n NetworkID) HeadReportMessage(poller ValidatorID, nonce uint64, epoch Epoch, view View) []byte {
+	return n.encodeMessage(messageHeadReport, func(c *codec.Codec) {
+		codec.Uint(c, &poller)
+		codec.Uint(c, &nonce)
+		codec.Uint(c, &epoch)
+		codec.Uint(c, &view)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/command/cli/clitest"
+	"github.com/salvora/salvora/internal/command/cluster"
 	"github.com/salvora/salvora/internal/command/operator"
 	"github.com/salvora/salvora/internal/service/api/apitest"
 	"github.com/salvora/salvora/internal/service/node"
@@ -29,6 +31,12 @@ func (n *openNetwork) waitForEpoch(url string, epoch protocol.Epoch) {
 
 // joinValidator registers a validator that does not run yet. epoch is the first whose registry lists it.
 func (n *openNetwork) joinValidator() (configPath, apiURL string, epoch protocol.Epoch) {
+	configPath, apiURL = n.createJoiner()
+	return configPath, apiURL, clitest.RunJSONCommand[operator.Status](n.t, "validator", "join", "--config", configPath).Epoch
+}
+
+// createJoiner writes the files of a new validator, and funds its bond.
+func (n *openNetwork) createJoiner() (configPath, apiURL string) {
 	t, directory := n.t, n.t.TempDir()
 	// The joiner uses ports that the cluster has reserved, on another loopback address.
 	getAddress := func(index int) string {
@@ -46,7 +54,7 @@ func (n *openNetwork) joinValidator() (configPath, apiURL string, epoch protocol
 	require.NoError(t, config.WriteFile(created.Config))
 	clitest.RunCommand(t, "key", "development", "--index", "0", "--out", payerPath)
 	clitest.RunCommand(t, "pay", "--genesis", getGenesisPath(n.Directory), "--key", payerPath, "--to", created.Identity, "--amount", (testBond + testFee).String())
-	return created.Config, joinerURL, clitest.RunJSONCommand[operator.Status](t, "validator", "join", "--config", created.Config).Epoch
+	return created.Config, joinerURL
 }
 
 func TestJoinerWithAnEmptyDiskStartsFromARestartedValidatorOfAHaltedRoot(t *testing.T) {
@@ -77,4 +85,37 @@ func TestRestoredFounderSyncsFromAValidatorThatJoined(t *testing.T) {
 	require.NoError(t, config.WriteFile(configPath))
 	startProcess(t, "validator", "--config", configPath)
 	n.waitForEpoch(n.Validators[0].APIURL, epoch)
+}
+
+// The registry lists the joiner at once, but no epoch state does until the restored root resumes.
+func TestRestoredRootResumesInTheEpochOfAJoin(t *testing.T) {
+	t.Parallel()
+	directory := newClusterDirectory(t)
+	clitest.RunCommand(t, "cluster", "up", "--dir", directory, "--validators", "4", "--committees", "1", "--accounts", "100",
+		"--epoch", "20s", "--round", "100ms", "--bond", testBond.String(), "--fee", testFee.String())
+	c, err := cluster.Open(directory)
+	require.NoError(t, err)
+	n := &openNetwork{Cluster: c, t: t}
+	n.waitForEpoch(n.Validators[0].APIURL, 1) // The join then has a whole epoch.
+	joinerConfig, joinerURL := n.createJoiner()
+	startProcess(t, "validator", "join", "--config", joinerConfig) // It returns only in the next epoch.
+	observer := apitest.NewClient(t, client.Options{Genesis: n.Genesis, URLs: []string{n.Validators[0].APIURL}, DisableDirect: true})
+	var epoch protocol.Epoch
+	require.Eventually(t, func() bool {
+		status, err := observer.GetNetworkStatus(t.Context(), true)
+		epoch = protocol.Epoch(status.GetEpoch()) + 1
+		return err == nil && len(status.GetValidators()) > len(n.Validators)
+	}, 90*time.Second, 100*time.Millisecond, "the registry does not list the joiner")
+	clitest.RunCommand(t, "cluster", "down", "--dir", directory)
+	for id := range n.Validators {
+		configPath := filepath.Join(directory, "validators", strconv.Itoa(id), "config.toml")
+		config, err := node.ReadConfig(configPath)
+		require.NoError(t, err)
+		if id >= 2 {
+			require.NoError(t, os.RemoveAll(config.DataDirectory))
+		}
+		startProcess(t, "validator", "--config", configPath)
+	}
+	startProcess(t, "validator", "--config", joinerConfig)
+	n.waitForEpoch(joinerURL, epoch)
 }

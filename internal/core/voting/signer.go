@@ -54,6 +54,11 @@ func (s *Signer) SignLease(lease *protocol.Lease) {
 	lease.Signature = s.identityKey.Sign(s.network.LeaseMessage(lease))
 }
 
+// SignHeadReport signs the answer to a relayed head query.
+func (s *Signer) SignHeadReport(poller protocol.ValidatorID, nonce uint64, epoch protocol.Epoch, view protocol.View) [64]byte {
+	return s.identityKey.Sign(s.network.HeadReportMessage(poller, nonce, epoch, view))
+}
+
 // SignShardProposal signs the proposal of a shard block.
 func (s *Signer) SignShardProposal(block protocol.BlockReference) [64]byte {
 	return s.identityKey.Sign(s.network.ShardProposalMessage(block))

@@ -85,7 +85,7 @@ func loadPeerDirectory(ctx context.Context, config *Config, identity *Identity, 
 	if peers = new(peerDirectory); err == nil && codec.Decode(stored, peers) == nil && peers.assignID(identity) {
 		return peers, nil
 	}
-	state, err := awaitRegistration(ctx, config, identity, logger)
+	state, err := awaitRegistration(ctx, config, identity, data, logger)
 	if err != nil {
 		return nil, fmt.Errorf("key_file: no validator in %s has the keys in %s, and the lookup failed: %w", config.GenesisFile, config.KeyFile, err)
 	}
@@ -99,7 +99,7 @@ func loadPeerDirectory(ctx context.Context, config *Config, identity *Identity, 
 }
 
 // awaitRegistration needs no proof of the heads, because a halted root may need this validator's vote to resume.
-func awaitRegistration(ctx context.Context, config *Config, identity *Identity, logger *slog.Logger) (*rootchain.State, error) {
+func awaitRegistration(ctx context.Context, config *Config, identity *Identity, data storage.FS, logger *slog.Logger) (*rootchain.State, error) {
 	ledgerClient, err := config.NewClient(identity.Genesis) // Refuses a malformed or empty list of URLs.
 	if err != nil {
 		return nil, err
@@ -108,5 +108,10 @@ func awaitRegistration(ctx context.Context, config *Config, identity *Identity, 
 	address := protocol.Address(identity.Keys.Identity.Public())
 	logger.Info(`waiting for the registry to list this validator; "salvora validator join" registers it`, "identity", address)
 	discovery := peerDiscovery{genesis: identity.Genesis, urls: config.listBootstrapURLs(identity.Genesis)}
+	stop, err := startJoinerReports(ctx, config, identity, data, &discovery, logger)
+	if err != nil {
+		return nil, err
+	}
+	defer stop()
 	return discovery.awaitIdentity(ctx, address, logger)
 }

@@ -31,7 +31,9 @@ type peerDiscovery struct {
 	urls    []string
 	// onState receives verified states of increasing epochs, each later than that of head.
 	onState func(*rootchain.State)
-	head    atomic.Pointer[rootchain.State]
+	// onStatus, if set, receives whether a node claims that its newest root block is older than discoveryInterval.
+	onStatus func(isStalled bool)
+	head     atomic.Pointer[rootchain.State]
 }
 
 // startLookups returns a function that ends the lookups and waits for them.
@@ -88,7 +90,9 @@ func (d *peerDiscovery) awaitIdentity(ctx context.Context, identity protocol.Add
 				if _, isRegistered := state.FindIdentity(identity); isRegistered {
 					return state, nil
 				}
-				knownEpoch = state.Epoch
+				if knownEpoch = state.Epoch; d.onState != nil {
+					d.onState(state)
+				}
 			}
 			if !realtime.Sleep(ctx, interval) {
 				return nil, cmp.Or(err, context.Cause(ctx))
@@ -108,6 +112,9 @@ func (d *peerDiscovery) fetchLaterState(ctx context.Context, url string, knownEp
 	statusCtx, cancelStatus := context.WithTimeout(ctx, discoveryInterval)
 	defer cancelStatus()
 	status, err := ledgerClient.GetNetworkStatus(statusCtx, false)
+	if err == nil && d.onStatus != nil {
+		d.onStatus(time.Since(protocol.Timestamp(status.GetRootTimestampMs()).Time()) > discoveryInterval)
+	}
 	if err != nil || protocol.Epoch(status.GetEpoch()) <= knownEpoch {
 		return nil, err
 	}

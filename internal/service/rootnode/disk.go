@@ -10,6 +10,7 @@ import (
 )
 
 const (
+	rootDirectory       = "root"
 	blockDirectory      = "root/blocks"      // blockRecord records by height.
 	transitionDirectory = "root/transitions" // transitionRecord records by epoch.
 	checkpointFile      = "root/checkpoint"  // The Checkpoints of the latest epochs, oldest first.

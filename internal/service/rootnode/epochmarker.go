@@ -9,6 +9,7 @@ import (
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/protocol"
 )
 
 // epochMarker records how far this validator has come. Its file is outside the data directory, so it shows that
@@ -61,8 +62,12 @@ func (r *epochRecord) Code(c *codec.Codec) {
 	r.Voted.Code(c)
 }
 
+const markerSuffix = ".epoch"
+
+func getMarkerPrefix(network protocol.NetworkID) string { return fmt.Sprintf("%x-", network[:8]) }
+
 func loadEpochMarker(config *Config) *epochMarker {
-	m := &epochMarker{loop: config.Loop, fs: config.KeyFS, name: fmt.Sprintf("%x-%d.epoch", config.Genesis.Network[:8], config.Signer.ID())}
+	m := &epochMarker{loop: config.Loop, fs: config.KeyFS, name: fmt.Sprintf("%s%d%s", getMarkerPrefix(config.Genesis.Network), config.Signer.ID(), markerSuffix)}
 	m.temporaryName = fmt.Sprintf("%s.%x%s", m.name, config.DirectoryID, storage.TemporarySuffix)
 	var record markerFile
 	if m.readErr = readRecordFile(m.fs, m.name, &record); m.readErr == nil {

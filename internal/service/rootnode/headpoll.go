@@ -56,13 +56,14 @@ type headPoller struct {
 	nonce      uint64           // 0 while no round is open.
 	roundCount int
 	reports    map[protocol.ValidatorID]*headReport
+	relays     []protocol.ValidatorID // The reachable validators that have answered directly since the poll began.
 	permit     ResumePermit
 }
 
 func (p *headPoller) handleQuery(from protocol.ValidatorID, query *headQuery) error {
 	if p.engine.IsStarted() {
 		p.engine.SendCertificates(from)
-		p.loop.Send(&headReport{Nonce: query.Nonce, Position: p.getKnownPosition(), IsPolling: p.needsReports()}, from)
+		p.loop.Send(&headReport{Nonce: query.Nonce, Position: p.getKnownPosition()}, from)
 		if query.IsPolling {
 			p.connectToMembers(from)
 		}
@@ -123,7 +124,7 @@ func (p *headPoller) canPoll() bool {
 
 func (p *headPoller) runTick() {
 	if !p.canPoll() {
-		p.position, p.nonce, p.roundCount, p.reports = p.engine.GetNotarizedPosition(), 0, 0, nil
+		p.position, p.nonce, p.roundCount, p.reports, p.relays = p.engine.GetNotarizedPosition(), 0, 0, nil, nil
 		return
 	}
 	if err := readRecordFile(p.store.fs, resumePermitFile, &p.permit); err != nil {
@@ -134,7 +135,9 @@ func (p *headPoller) runTick() {
 	if p.nonce == 0 {
 		p.startRound()
 	} else {
-		p.loop.Send(&headQuery{p.nonce, true}, p.listPending()...)
+		pending := p.listPending()
+		p.loop.Send(&headQuery{p.nonce, true}, pending...)
+		p.sendRelayRequests(pending)
 	}
 	p.checkReports()
 }
@@ -146,28 +149,37 @@ func (p *headPoller) startRound() {
 }
 
 func (p *headPoller) handleReport(from protocol.ValidatorID, report *headReport) error {
-	if p.nonce == 0 || report.Nonce != p.nonce {
+	if !p.isCurrent(report) {
 		return nil
+	}
+	if registry := p.store.head.state.Validators; int(from) < len(registry) && registry[from].PeerAddress != "" && !slices.Contains(p.relays, from) {
+		p.relays = append(p.relays, from)
 	}
 	if p.position.IsBefore(report.Position) {
 		p.application.ReportLag(from)
 	}
-	isFirst := p.reports[from] == nil
-	if p.reports[from] = report; isFirst {
-		p.checkReports()
-	}
+	p.recordReport(from, report)
 	return nil
 }
 
-// listPending returns the validators that have not confirmed position. Two outbound-only validators cannot
-// connect, so such a member instead waits until the reachable members have finished their polls.
+func (p *headPoller) isCurrent(report *headReport) bool {
+	return p.nonce != 0 && report.Nonce == p.nonce
+}
+
+func (p *headPoller) recordReport(reporter protocol.ValidatorID, report *headReport) {
+	isFirst := p.reports[reporter] == nil
+	if p.reports[reporter] = report; isFirst {
+		p.checkReports()
+	}
+}
+
+// listPending returns the validators that have not confirmed position.
 func (p *headPoller) listPending() (pending []protocol.ValidatorID) {
 	state := p.store.head.state
-	isOutboundOnly := state.Validators[p.self].PeerAddress == ""
 	for id := range protocol.ValidatorID(len(state.Validators)) {
 		switch report := p.reports[id]; {
-		case report != nil && !p.position.IsBefore(report.Position) && (!isOutboundOnly || !report.IsPolling):
-		case id == p.self, rootchain.IsRevoked(state, id), isOutboundOnly && state.Validators[id].PeerAddress == "":
+		case report != nil && !p.position.IsBefore(report.Position):
+		case id == p.self, rootchain.IsRevoked(state, id):
 		case p.permit.Height != state.Height || !slices.Contains(p.permit.Excluded, id):
 			pending = append(pending, id)
 		}

@@ -17,6 +17,10 @@ const (
 	kindBlockShare
 	kindHeadQuery
 	kindHeadReport
+	kindRelayRequest
+	kindForwardedQuery
+	kindSignedReport
+	kindForwardedReport
 )
 
 const (
@@ -163,7 +167,7 @@ func (p *Checkpoint) Code(c *codec.Codec) {
 // headQuery asks any validator for a headReport.
 type headQuery struct {
 	Nonce     uint64
-	IsPolling bool // As in headReport.
+	IsPolling bool // The sender is a root member that has lost its votes.
 }
 
 // Kind implements host.Message.
@@ -177,9 +181,8 @@ func (q *headQuery) Code(c *codec.Codec) {
 
 // headReport states that the sender knows of no notarized block after Position.
 type headReport struct {
-	Nonce     uint64
-	Position  simplex.Position
-	IsPolling bool // The sender is a root member that has lost its votes.
+	Nonce    uint64
+	Position simplex.Position
 }
 
 // Kind implements host.Message.
@@ -189,5 +192,4 @@ func (*headReport) Kind() host.Kind { return kindHeadReport }
 func (r *headReport) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Nonce)
 	r.Position.Code(c)
-	c.Bool(&r.IsPolling)
 }

@@ -98,6 +98,10 @@ func New(config Config) (*Node, error) {
 	}
 	n.headPoller = &headPoller{voteLossTracker: n.voteLoss, self: self, application: n.application, isFirstStartPermitted: config.IsFirstStartPermitted}
 	host.Handle(loop, n.headPoller.handleQuery)
+	host.Handle(loop, n.headPoller.handleRelayRequest)
+	host.Handle(loop, n.headPoller.handleForwardedQuery)
+	host.Handle(loop, n.headPoller.handleSignedReport)
+	host.Handle(loop, n.headPoller.handleForwardedReport)
 	n.application.voteLoss, n.application.poller = n.voteLoss, n.headPoller
 	host.Handle(loop, func(from protocol.ValidatorID, report *headReport) error {
 		n.application.headChecker.handleReport(from, report)

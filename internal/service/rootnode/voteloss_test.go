@@ -243,6 +243,37 @@ func TestRestoredMembersAtNewAddressesResume(t *testing.T) {
 		c.validators[id].fs, c.validators[id].isRestored = storagetest.NewMemoryFS(), true
 		c.startValidators(c.validators[id])
 	}
-	c.world.RunFor(30 * time.Second)
-	knownbug.Expect(t, "operator-4", func(t testing.TB) { require.NotZero(t, c.validators[moved[0]].last.SyncedHeight) })
+	c.waitUntilSynced(30 * time.Second)
+}
+
+// The outbound-only half and a faulty fifth finalize blocks, which the faulty validators then deny. No reachable member polls.
+func TestS6OutboundOnlyMembersWaitForAnOutboundOnlyHolder(t *testing.T) {
+	t.Parallel()
+	const validatorCount = 10
+	parameters := protocol.DefaultParameters(validatorCount, 2, time.Minute)
+	parameters.RootSize = validatorCount
+	network := rootchaintest.NewNetwork(1, validatorCount, parameters)
+	for id := range validatorCount / 2 {
+		network.Genesis.Validators[id].PeerAddress = ""
+	}
+	c := startClusterOf(t, 1, network)
+	holder, restored, faulty, outdated := c.validators[0], c.validators[1:5], c.validators[5:7], c.validators[7:]
+	c.waitUntil("epoch 1 opens", 3*time.Minute, func() bool { return c.head.Epoch == 1 })
+	c.world.RunFor(2 * time.Second)
+	revert, height := takeSnapshots(faulty), c.head.Height
+	for _, v := range outdated {
+		v.process.Crash()
+	}
+	c.waitUntil("the holder has later blocks", time.Minute, func() bool { return holder.last.State.Height > height+4 })
+	c.stopAtHead(holder)
+	c.world.RunFor(time.Second) // The packets in flight expire.
+	revert()
+	for _, v := range restored {
+		v.fs, v.keyFS, v.isRestored = storagetest.NewMemoryFS(), storagetest.NewMemoryFS(), true
+	}
+	c.startValidators(c.listOthers(holder)...)
+	c.requireHalt(restored)
+	require.Contains(t, restored[0].wait, fmt.Sprintf("1 have not answered [%d]", holder.id))
+	c.startValidators(holder)
+	c.waitUntilSynced(30 * time.Second)
 }
