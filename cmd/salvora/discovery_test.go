@@ -14,6 +14,7 @@ import (
 	"github.com/salvora/salvora/internal/command/cli/clitest"
 	"github.com/salvora/salvora/internal/command/cluster"
 	"github.com/salvora/salvora/internal/command/operator"
+	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/service/api/apitest"
 	"github.com/salvora/salvora/internal/service/node"
 	"github.com/salvora/salvora/protocol"
@@ -118,4 +119,26 @@ func TestRestoredRootResumesInTheEpochOfAJoin(t *testing.T) {
 	}
 	startProcess(t, "validator", "--config", joinerConfig)
 	n.waitForEpoch(joinerURL, epoch)
+}
+
+// The joiner first starts when it is a root member, and when the other running members are one short of a quorum.
+func TestNewJoinerCompletesARootQuorumAtItsFirstStart(t *testing.T) {
+	t.Parallel()
+	n := startOpenNetwork(t, 8)
+	joinerConfig, joinerURL, _ := n.joinValidator()
+	joinerID := protocol.ValidatorID(len(n.Validators))
+	state := n.awaitEpoch(func(state *rootchain.State) bool { return state.Assignment.Root.HasMember(joinerID) })
+	require.Equal(t, len(state.Validators), state.Assignment.Root.Size())
+	clitest.RunCommand(t, "cluster", "down", "--dir", n.Directory)
+	for id := range protocol.RootQuorum(len(state.Validators)) - 1 {
+		startProcess(t, "validator", "--config", filepath.Join(n.Directory, "validators", strconv.Itoa(id), "config.toml"))
+	}
+	startTime := time.Now()
+	startProcess(t, "validator", "--config", joinerConfig)
+	observer := apitest.NewClient(t, client.Options{Genesis: n.Genesis, URLs: []string{joinerURL}, DisableDirect: true})
+	require.Eventually(t, func() bool {
+		status, err := observer.GetNetworkStatus(t.Context(), false)
+		return err == nil && protocol.Timestamp(status.GetRootTimestampMs()).Time().After(startTime)
+	}, 90*time.Second, 100*time.Millisecond, "the root finalizes no new block")
+	require.NoFileExists(t, filepath.Join(filepath.Dir(joinerConfig), "data", "unused-keys"))
 }

@@ -39,6 +39,7 @@ func CreateDirectory(directory string, network *protocol.Genesis, config node.Co
 	err = errors.Join(
 		keys.WriteValidator(filepath.Join(directory, config.KeyFile), secrets),
 		storage.WritePlainFile(filepath.Join(directory, config.GenesisFile), genesisJSON),
+		node.MarkKeysUnused(filepath.Join(directory, config.DataDirectory), secrets.Identity.Public()),
 		config.WriteFile(filepath.Join(directory, ConfigFileName)),
 		storage.NewUnlockedDirectory(filepath.Join(directory, "..")).SyncDirectory("."),
 	)

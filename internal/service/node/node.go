@@ -290,9 +290,13 @@ func (n *node) buildValidator(directory *storage.Directory, access Access) (http
 	config.HeartbeatLoop = n.addLoop(HeartbeatLoop, transport.DropOnOverflow)
 	config.IsFirstStartPermitted, config.LockID = isFirstStartPermitted(n.config.DataDirectory), directory.GetLockID()
 	config.DirectoryID = getFileID(filepath.Join(n.config.DataDirectory, networkFileName))
+	config.HasUnusedKeys = hasUnusedKeys(n.config.DataDirectory, n.identity.Keys.Identity.Public())
 	cores, err := validator.New(config)
 	if err != nil {
 		return nil, err
+	}
+	if err := markKeysUsed(directory); err != nil {
+		return nil, fmt.Errorf("data_directory: %w", err)
 	}
 	n.discovery.genesis, n.discovery.urls = n.identity.Genesis, n.config.listBootstrapURLs(n.identity.Genesis)
 	n.discovery.onState = func(state *rootchain.State) {

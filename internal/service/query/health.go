@@ -23,7 +23,7 @@ type Health struct {
 	IsCaughtUp bool                    // With the root chain and with Shard.
 	IsCurrent  bool                    // Whether Root is recent. If not, Ranking has only unknown conditions and no figures.
 	Ranking    []rootchain.ShardHealth // Of every committee, worst first.
-	// Problems names each reason why some payment would not work. It is empty if the node is ready.
+	// Problems names each reason why some payment would not work, or why Self cannot vote. It is empty if the node is ready.
 	Problems []string
 }
 
@@ -64,6 +64,9 @@ func (s *Service) GetHealth() (*Health, error) {
 		health.IsCurrent = s.roots.isSynced()
 	}
 	health.removeStaleFigures(maxAge)
+	if health.IsCurrent && update.HasLostVotes {
+		addProblem("validator %d abstains until the root chain has passed the votes that it may have lost; wait before you stop another validator", health.Self)
+	}
 	if s.rootWait != "" && len(health.Problems) > 0 {
 		addProblem("root consensus on validator %d waits for %s", health.Self, s.rootWait)
 	}

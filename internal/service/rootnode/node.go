@@ -32,6 +32,8 @@ type Config struct {
 	OnWait func(description string)
 	// IsFirstStartPermitted lets the validator help to start the chain from genesis (S6).
 	IsFirstStartPermitted bool
+	// HasUnusedKeys states that no earlier process has signed a vote with the keys of Signer (S6).
+	HasUnusedKeys bool
 	// LockID is equal only for processes that cannot run at the same time.
 	LockID uint64
 	// DirectoryID differs for a copy of FS.
@@ -233,7 +235,7 @@ func (n *Node) announceState(final finalState) {
 		n.syncedHeight, n.application.own.HasCaughtUp = final.state.Height, true
 		n.loop.Logger().Info("caught up with the root chain", "epoch", final.state.Epoch, "height", n.syncedHeight)
 	}
-	update := &rootchain.Update{State: final.state, SyncedHeight: n.syncedHeight}
+	update := &rootchain.Update{State: final.state, SyncedHeight: n.syncedHeight, HasLostVotes: n.HasLostVotes()}
 	for _, opening := range n.store.listOpenings() {
 		update.Openings = append(update.Openings, opening.state)
 	}

@@ -67,7 +67,7 @@ func (t *voteLossTracker) findLossCause(config *Config, readErr error) string {
 	voted := t.engine.GetLoggedPosition()
 	isUnused := t.store.head.state.Height == 0 && voted == simplex.Position{} && t.marker.epochRecord == epochRecord{}
 	switch {
-	case config.IsFirstStartPermitted && isUnused && (t.IsComplete || errors.Is(t.marker.readErr, fs.ErrNotExist)):
+	case (config.IsFirstStartPermitted || config.HasUnusedKeys) && isUnused && (t.IsComplete || errors.Is(t.marker.readErr, fs.ErrNotExist)):
 		return ""
 	case readErr != nil || !t.IsComplete:
 		return "data_directory is new, or has not recovered from an earlier loss"

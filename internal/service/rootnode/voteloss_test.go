@@ -277,3 +277,19 @@ func TestS6OutboundOnlyMembersWaitForAnOutboundOnlyHolder(t *testing.T) {
 	c.startValidators(holder)
 	c.waitUntilSynced(30 * time.Second)
 }
+
+// The absent validator makes a halt permanent, because it answers no head poll.
+func TestRollingRestoreThatAwaitsReadinessDoesNotHaltTheRoot(t *testing.T) {
+	t.Parallel()
+	parameters := protocol.DefaultParameters(testValidatorCount, 2, 10*time.Minute)
+	parameters.RootSize = 4
+	c := startClusterOf(t, 1, rootchaintest.NewNetwork(1, testValidatorCount, parameters))
+	c.findValidator(false).process.Crash()
+	for _, id := range c.head.Assignment.Root.Members {
+		v := c.validators[id]
+		v.fs, v.isRestored = storagetest.NewMemoryFS(), true
+		c.startValidators(v)
+		c.waitUntil("the restored validator is ready", 30*time.Second, func() bool { return v.last != nil && v.last.SyncedHeight != 0 && !v.last.HasLostVotes })
+	}
+	c.waitUntilSynced(10 * time.Second)
+}

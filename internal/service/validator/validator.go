@@ -36,8 +36,9 @@ type Config struct {
 	Addresses   Addresses
 	BLS         crypto.BLS
 	LoadGenesis func(protocol.ShardID) (*ledger.State, error)
-	// IsFirstStartPermitted, LockID and DirectoryID are those of rootnode.Config.
+	// IsFirstStartPermitted, HasUnusedKeys, LockID and DirectoryID are those of rootnode.Config.
 	IsFirstStartPermitted bool
+	HasUnusedKeys         bool
 	LockID, DirectoryID   uint64
 	// RootGenesis, if set, replaces the root state that New derives from Genesis.
 	RootGenesis *rootchain.State
@@ -93,6 +94,7 @@ func New(config Config) (*Validator, error) {
 		Genesis:               config.RootGenesis,
 		Signer:                signer,
 		IsFirstStartPermitted: config.IsFirstStartPermitted,
+		HasUnusedKeys:         config.HasUnusedKeys,
 		LockID:                config.LockID,
 		DirectoryID:           config.DirectoryID,
 		OnWait:                func(description string) { config.QueryLoop.Post(func() { v.Query.ObserveRootWait(description) }) },
