@@ -11,9 +11,6 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// maxProofTransitionBytes keeps a proof within its limit after base64 encoding.
-const maxProofTransitionBytes = receipt.MaxPaymentProofBytes / 2
-
 // PaymentProof shows offline that a transfer is committed. It can be stored as JSON.
 type PaymentProof = receipt.PaymentProof
 
@@ -126,9 +123,9 @@ func (c *Client) collectTransitions(ctx context.Context, epoch protocol.Epoch) (
 		if err := c.directory.runRead(ctx, r); err != nil {
 			return nil, fmt.Errorf("follow epochs to %d: %w", epoch, err)
 		}
-		if recorder.byteCount > maxProofTransitionBytes {
+		if recorder.byteCount > receipt.MaxProofTransitionBytes {
 			return nil, fmt.Errorf("the transitions from epoch %d to %d exceed %d bytes; start from a newer checkpoint",
-				c.initialCheckpoint.Epoch, epoch, maxProofTransitionBytes)
+				c.initialCheckpoint.Epoch, epoch, receipt.MaxProofTransitionBytes)
 		}
 	}
 	return recorder.encodings, nil

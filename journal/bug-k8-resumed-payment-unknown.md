@@ -22,11 +22,16 @@ Known from the journal. It showed from a newer checkpoint, and after a move (`re
 | Add the archives' outcomes to the outcomes file | It is read whole: 171 GB after a day at 60,000 transfers/s (extrapolated). The network id would depend on whose archives the export had, and on their gaps. |
 | Let the new validators serve the old segments | It needs holders, retention and peer messages for a second network, and every old encoding in the validator. |
 
-## What remains
+## v0.1.0
 
-v0.1.0 has no archive, so a payment that it had pruned was `unknown` before the move too. Its blocks survive only in a gateway's store,
-and for the last epochs in the validators' logs. `ledger history` reads both, but `pay` reads neither; that was not tried.
-`TestPaymentThatFormat1HasPrunedGetsItsOutcomeAfterAMove` is expected to fail.
+That release has no archive, so a payment that it had pruned was `unknown` before the move too. Its blocks survive only in a gateway's store,
+and for the last epochs in the validators' logs. `pay` and payouts now read both from `predecessors/` beside the genesis, as `ledger history` does.
+A transfer counts only in a block that the new genesis continues. Absence gives `expired` only if the files hold every block up to the network's last
+root block. `TestPaymentThatFormat1HasPrunedGetsItsOutcomeAfterAMove` failed before. The first such outcome reads the whole old store, and none has a proof.
+
+**What remains.** A payer without those files gets `unknown`, which is no wrong answer. Once every copy of the block is deleted, no fix is possible: the state has
+only balances, and a paid transfer leaves the same ones as an equal transfer with another id. An unpaid one also stays `unknown` if a block outside its
+validity period is missing, because a history does not keep the times of its gaps. `TestPaymentOfFormat1WithoutItsBlockGetsItsOutcome` is expected to fail.
 
 ## Cost
 

@@ -16,7 +16,7 @@ pruned, and a path after `--genesis` that held no validator data.
 **Cost.** Hosts rarely stop at the same root block, so all but the last ones can exit with code 1 although no payment is missing. They cannot tell: the newest
 blocks are in no archive segment, and so not in the export. The error names the two complete sources.
 
-**Limit.** With `--genesis`, the command has only the old genesis, so it takes the end of the network from the directories that it is given.
+`--genesis` has [its own entry](bug-move-5-history-from-stale-copies.md).
 
 **Tests.** `TestHistoryFailsOnAHostWithoutTheLastBlocks`, `TestHistoryFailsWithoutAnyBlockOfAShard`, `TestHistoryReadsTheArchiveOfTheExport` and
 `TestHistoryRefusesAPathWithoutValidatorData` failed before the fix.

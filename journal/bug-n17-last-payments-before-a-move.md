@@ -13,8 +13,8 @@ genesis commits to their outcomes. So their proof, of version 3, holds only the 
 file. This also covers v0.1.0.
 
 **Cost and limits.** Each call of `ledger history` replays the root chain, and reads the segments that the gateway lacks. A proof of version 3 needs the
-outcomes file, and does not verify from a checkpoint. An ordinary proof starts at the first root committee, so it fails once the
-old network's transitions exceed 32 MiB.
+outcomes file, and does not verify from a checkpoint. An ordinary proof at first
+[failed on an old network](bug-move-6-proof-of-an-old-network.md).
 
 **Tests.** `cmd/salvora/ledgerhistory_test.go`, `TestPaymentsInterruptedBeforeAMigrationPayOnce`, `TestProofFromTheOutcomesFileNeedsACommittedAndSignedTransfer`,
 `TestMigratedClusterContinuesAndMovesToAnotherGenesis`; `feed-loses-last-payments.sh`, `ledger-history-hides-gaps.py`, `history-wrong-genesis.sh`.

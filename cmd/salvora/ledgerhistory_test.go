@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/salvora/salvora/internal/command/cli/clitest"
 	"github.com/salvora/salvora/internal/command/cluster"
+	"github.com/salvora/salvora/internal/command/migrate"
 	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/internal/legacy/legacytest"
 	"github.com/salvora/salvora/internal/service/paymentstore"
@@ -118,24 +120,26 @@ func migrateFromExport(t *testing.T, f fixture, editData func(dataDirectory stri
 	clitest.RunCommand(t, "migrate", "--dir", f.getPath("cluster"), "--from", f.getPath("export"))
 }
 
+func removeLastRootBlocks(directory string) error {
+	paths, err := filepath.Glob(filepath.Join(directory, "root/blocks/*.log"))
+	if err != nil {
+		return err
+	}
+	info, err := os.Stat(paths[len(paths)-1])
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.Truncate(paths[len(paths)-1], max(info.Size()-4000, 0)), os.RemoveAll(filepath.Join(directory, "simplex")))
+}
+
 func TestHistoryFailsOnAHostWithoutTheLastBlocks(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct {
 		editData      func(dataDirectory string) error
 		expectedError string
 	}{
-		"stopped early": {func(directory string) error {
-			paths, err := filepath.Glob(filepath.Join(directory, "root/blocks/*.log"))
-			if err != nil {
-				return err
-			}
-			info, err := os.Stat(paths[len(paths)-1])
-			if err != nil {
-				return err
-			}
-			return errors.Join(os.Truncate(paths[len(paths)-1], max(info.Size()-4000, 0)), os.RemoveAll(filepath.Join(directory, "simplex")))
-		}, "the history may lack the last transfers"},
-		"gateway only": {func(directory string) error { return os.RemoveAll(filepath.Dir(directory)) }, "the history may lack the last transfers"},
+		"stopped early": {removeLastRootBlocks, "the history may lack the last transfers"},
+		"gateway only":  {func(directory string) error { return os.RemoveAll(filepath.Dir(directory)) }, "the history may lack the last transfers"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := fixture(legacytest.Extract(t, "format-2-load"))
@@ -148,11 +152,51 @@ func TestHistoryFailsOnAHostWithoutTheLastBlocks(t *testing.T) {
 func TestHistoryFailsWithoutAnyBlockOfAShard(t *testing.T) {
 	t.Parallel()
 	f := fixture(legacytest.Extract(t, "format-2-load"))
+	history := append(f.getHistoryArguments(getFixturePayee()), "--new-genesis", f.importNetwork(t, "network"))
 	for _, directory := range f.listDataDirectories() {
 		require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(directory, "archive")), os.RemoveAll(filepath.Join(directory, "shards/1"))))
 	}
-	clitest.RequireFailure(t, "the history lacks heights 1 to",
-		append([]string{"ledger", "history", "--genesis", f.getPath("cluster/genesis.json"), getFixturePayee()}, f.listDataDirectories()...)...)
+	require.NoError(t, os.RemoveAll(f.getPath("network/archives")))
+	clitest.RequireFailure(t, "the history lacks heights 1 to", history...)
+}
+
+func (f fixture) getHistoryArguments(address string) []string {
+	return slices.Clip(append([]string{"ledger", "history", "--genesis", f.getPath("cluster/genesis.json"), address}, f.listDataDirectories()...))
+}
+
+// importNetwork returns the path of a genesis that continues the current data of f's cluster.
+func (f fixture) importNetwork(t *testing.T, name string) string {
+	exported, err := migrate.Export(t.Context(), f.getPath("cluster/genesis.json"), f.listDataDirectories())
+	require.NoError(t, err)
+	_, err = migrate.Import(t.Context(), exported, migrate.Changes{}, f.getPath(name))
+	require.NoError(t, err)
+	return getGenesisPath(f.getPath(name))
+}
+
+func TestHistoryFailsUnlessItsCopiesEndWhereTheNewGenesisContinues(t *testing.T) {
+	t.Parallel()
+	current, stale := fixture(legacytest.Extract(t, "format-2-load")), fixture(legacytest.Extract(t, "format-2-load"))
+	for _, directory := range stale.listDataDirectories() {
+		require.NoError(t, removeLastRootBlocks(directory))
+	}
+	currentHistory, staleHistory := current.getHistoryArguments(getFixturePayee()), stale.getHistoryArguments(getFixturePayee())
+	clitest.RequireFailure(t, "need --new-genesis", staleHistory...)
+	genesisPath := current.importNetwork(t, "network")
+	clitest.RunCommand(t, append(currentHistory, "--new-genesis", genesisPath)...)
+	clitest.RequireFailure(t, "the history may lack the last transfers", append(staleHistory, "--new-genesis", genesisPath)...)
+	clitest.RequireFailure(t, "continues it only up to", append(currentHistory, "--new-genesis", stale.importNetwork(t, "network"))...)
+	clitest.RequireFailure(t, "does not continue", append(currentHistory, "--new-genesis", getGenesisPath(createCluster(t, 1).Directory))...)
+}
+
+func TestHistoryOmitsTheEventsOfAGatewayThatTheMoveHasLost(t *testing.T) {
+	t.Parallel()
+	f := fixture(legacytest.Extract(t, "load"))
+	history := append(f.getHistoryArguments(getFixturePayee()), "--data", f.getPath("cluster/gateway"), "--new-genesis")
+	require.NotEmpty(t, clitest.RunJSONCommand[storedHistory](t, append(history, f.importNetwork(t, "complete"))...).Events)
+	for _, directory := range f.listDataDirectories() { // As in backups from before the first block.
+		require.NoError(t, errors.Join(os.RemoveAll(filepath.Dir(directory)), os.MkdirAll(filepath.Join(directory, "root"), 0o700)))
+	}
+	require.Empty(t, clitest.RunJSONCommand[storedHistory](t, append(history, f.importNetwork(t, "empty"))...).Events)
 }
 
 func TestHistoryReadsTheArchiveOfTheExport(t *testing.T) {

@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,6 +23,7 @@ import (
 	"github.com/salvora/salvora/internal/legacy/legacytest"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/storage"
+	"github.com/salvora/salvora/internal/service/offlinearchive"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -169,6 +171,10 @@ func TestProofFromTheOutcomesFileNeedsACommittedAndSignedTransfer(t *testing.T) 
 	transfer.Payments[0].Amount++
 	transfer.Sign(protocol.DeriveDevelopmentKey(0))
 	writeProof()
+	clitest.RequireFailure(t, "the transfer is conflict", verify...)
+	transfer.ID[0]++
+	transfer.Sign(protocol.DeriveDevelopmentKey(0))
+	writeProof()
 	clitest.RequireFailure(t, "the transfer is expired", verify...)
 }
 
@@ -202,4 +208,39 @@ func TestProofFromAfterTheExportNeedsItsPaymentInTheNewLedger(t *testing.T) {
 	_, err = migrate.Import(t.Context(), exported, migrate.Changes{}, f.getPath("lost"))
 	require.NoError(t, err)
 	clitest.RequireFailure(t, "only up to root height 0", "verify", f.getPath("proof.json"), "--genesis", f.getPath("lost/genesis.json"))
+}
+
+func TestProofWithTooManyTransitionsVerifiesWithTheArchive(t *testing.T) {
+	t.Parallel()
+	f := fixture(legacytest.Extract(t, "format-2-membership"))
+	clitest.RunCommand(t, "migrate", "--dir", f.getPath("cluster"))
+	network, err := protocol.ReadGenesis(f.getPath("cluster/genesis.json"))
+	require.NoError(t, err)
+	predecessor := &network.Predecessors[0]
+	archive, err := offlinearchive.Open(predecessor, offlinearchive.Source{Directories: []string{f.getPath("cluster/archives/" + predecessor.Network.String())}})
+	require.NoError(t, err)
+	var transfer *protocol.Transfer
+	require.NoError(t, archive.VisitBlocks(t.Context(), func(protocol.SegmentRange) bool { return false }, func(block *protocol.ShardBlock) {
+		if index := slices.Index(block.Body.Results, protocol.ResultCommitted); index >= 0 && (transfer == nil || block.Body.Transfers[index].ValidUntil > transfer.ValidUntil) {
+			transfer = block.Body.Transfers[index]
+		}
+	}))
+	writeProof := func(maxTransitionBytes int) (transitionBytes int) {
+		proof, err := offlinearchive.NewSearcher(archive).ProvePayment(transfer, maxTransitionBytes)
+		require.NoError(t, err)
+		text, err := json.Marshal(proof)
+		require.NoError(t, errors.Join(err, os.WriteFile(f.getPath("archived.proof"), text, 0o600)))
+		return len(slices.Concat(proof.Transitions...))
+	}
+	verify := []string{"verify", f.getPath("archived.proof"), "--genesis", f.getPath("cluster/genesis.json")}
+	byteCount := writeProof(math.MaxInt)
+	require.Positive(t, byteCount)
+	for byteCount > 0 {
+		limit := byteCount - 1
+		byteCount = writeProof(limit)
+		require.LessOrEqual(t, byteCount, limit)
+		clitest.RunCommand(t, verify...)
+	}
+	require.NoError(t, os.RemoveAll(f.getPath("cluster/archives")))
+	clitest.RequireFailure(t, "which is published with the genesis file", verify...)
 }

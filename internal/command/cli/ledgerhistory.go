@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -15,7 +13,6 @@ import (
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/command/cluster"
 	"github.com/salvora/salvora/internal/command/migrate"
-	"github.com/salvora/salvora/internal/service/offlinearchive"
 	"github.com/salvora/salvora/internal/service/paymentstore"
 	"github.com/salvora/salvora/protocol"
 )
@@ -24,19 +21,19 @@ var errNoEarlierFiles = errors.New("no gateway store or validator data from befo
 
 func newStoredHistoryCommand() *cobra.Command {
 	var (
-		source    networkSource
-		directory string
-		asJSON    bool
+		source                    networkSource
+		directory, newGenesisPath string
+		asJSON                    bool
 	)
 	command := &cobra.Command{
-		Use:   "history (--dir D | --genesis FILE [--data DIR]) ADDRESS [VALIDATOR_DATA_DIRECTORY...]",
+		Use:   "history (--dir D | --genesis FILE [--new-genesis FILE] [--data DIR]) ADDRESS [VALIDATOR_DATA_DIRECTORY...]",
 		Short: "Print an account's transfers from before a migration, newest first",
 		Long: `Print an account's transfers from before a migration, newest first.
 
 They come from a gateway's store, and from the validators' data, which holds the last 24 hours.
-With --genesis, pass the data directories that "ledger export" got. Blocks that no file holds
-are listed, and the command then fails unless they are the oldest of their shard. With --dir,
-it also fails if this machine's validators stopped before the network's last root block.`,
+With --genesis, pass --new-genesis and the data directories that "ledger export" got. Blocks that
+no file holds are listed, and the command then fails unless they are the oldest of their shard.
+It also fails unless the validators' data ends at the network's last root block.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			address, err := protocol.ParseAddress(arguments[0])
@@ -53,12 +50,10 @@ it also fails if this machine's validators stopped before the network's last roo
 				err = errors.New("--genesis needs a gateway's --data, or the validators' data directories after the address")
 			default:
 				if len(dataDirectories) == 0 {
-					command.PrintErrln("The last transfers before the stop may be missing. To include them, add the validators' data directories after the address.")
+					command.PrintErrln("The last transfers before the stop may be missing. To include them, add --new-genesis, and the validators' data directories after the address.")
 				}
-				if err = migrate.CheckDataDirectories(dataDirectories); err == nil {
-					files := migrate.HistorySource{GenesisPath: source.genesisPath, GatewayDirectory: directory, DataDirectories: dataDirectories}
-					histories[0], err = migrate.ReadHistory(command.Context(), files, address)
-				}
+				files := migrate.HistorySource{GenesisPath: source.genesisPath, GatewayDirectory: directory, DataDirectories: dataDirectories}
+				histories[0], err = readNamedHistory(command.Context(), files, newGenesisPath, address)
 			}
 			if err != nil {
 				return err
@@ -70,11 +65,29 @@ it also fails if this machine's validators stopped before the network's last roo
 	command.Flags().StringVar(&directory, "data", "", "the gateway's `directory`, with --genesis")
 	command.Flags().StringVar(&source.directory, "dir", "", "`directory` of a migrated cluster")
 	command.Flags().StringVar(&source.genesisPath, "genesis", "", "the earlier genesis `file`, instead of --dir")
+	command.Flags().StringVar(&newGenesisPath, "new-genesis", "", "the genesis `file` that continues --genesis")
+	command.MarkFlagsMutuallyExclusive("dir", "new-genesis")
 	command.MarkFlagsOneRequired("dir", "genesis")
 	command.MarkFlagsMutuallyExclusive("dir", "genesis")
 	command.MarkFlagsMutuallyExclusive("dir", "data")
 	AddJSONFlag(command, &asJSON)
 	return command
+}
+
+// readNamedHistory reads the files of a command line. newGenesisPath may be empty.
+func readNamedHistory(ctx context.Context, files migrate.HistorySource, newGenesisPath string, address protocol.Address) (_ *migrate.History, err error) {
+	if err := migrate.CheckDataDirectories(files.DataDirectories); err != nil {
+		return nil, err
+	}
+	if newGenesisPath != "" {
+		files.SuccessorDirectory = filepath.Dir(newGenesisPath)
+		if files.Successor, err = protocol.ReadGenesis(newGenesisPath); err != nil {
+			return nil, fmt.Errorf("--new-genesis: %w", err)
+		}
+	} else if len(files.DataDirectories) > 0 {
+		return nil, errors.New("validator data directories need --new-genesis, because only the genesis that continues a network shows where it ends")
+	}
+	return migrate.ReadHistory(ctx, files, address)
 }
 
 // missingBlocksResult is a run of an earlier network's blocks whose events are unknown.
@@ -103,7 +116,7 @@ func (r *pageResult) checkComplete() error {
 	}
 	if len(r.TruncatedNetworks) > 0 {
 		truncated := r.TruncatedNetworks[0]
-		return fmt.Errorf(`the history may lack the last transfers of network %s: this machine's data ends at root height %d, expected %d; `+
+		return fmt.Errorf(`the history may lack the last transfers of network %s: the validators' data ends at root height %d, expected %d; `+
 			`use the machine that stopped last, or run "salvora ledger history --genesis" with the data directories that "ledger export" got`,
 			truncated.Network, truncated.RootHeight, truncated.LastRootHeight)
 	}
@@ -122,18 +135,7 @@ func readEarlierHistories(ctx context.Context, clusterDirectory string, address 
 		return nil, err
 	}
 	for _, predecessor := range slices.Backward(c.Genesis.Predecessors) {
-		source := networkSource{directory: cluster.GetPredecessorDirectory(clusterDirectory, predecessor.Network)}
-		directory, dataDirectories := filepath.Join(source.directory, cluster.GatewayDirectoryName), cluster.ListDataDirectories(source.directory, protocol.MaxValidators)
-		if _, statErr := os.Stat(directory); errors.Is(statErr, fs.ErrNotExist) {
-			if directory = ""; len(dataDirectories) == 0 {
-				histories = append(histories, &migrate.History{Network: predecessor.Network, IsMissing: true})
-				continue
-			}
-		}
-		history, err := migrate.ReadHistory(ctx, migrate.HistorySource{
-			GenesisPath: source.getGenesisPath(), GatewayDirectory: directory, DataDirectories: dataDirectories, LastRootHeight: predecessor.RootHeight,
-			ArchiveDirectory: offlinearchive.GetDirectory(filepath.Join(clusterDirectory, offlinearchive.DirectoryName), predecessor.Network),
-		}, address)
+		history, err := migrate.ReadPredecessorHistory(ctx, c.Genesis, clusterDirectory, predecessor.Network, address)
 		if err != nil {
 			return nil, err
 		}

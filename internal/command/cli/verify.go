@@ -15,6 +15,7 @@ import (
 	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/service/offlinearchive"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -81,6 +82,9 @@ func (f *verifyFlags) verifyProof(proof *client.PaymentProof) (*protocol.Transfe
 		return transfer, root, err
 	}
 	checkpoint, predecessor, err := f.loadCheckpoint(transfer.Network)
+	if err == nil && predecessor != nil && proof.Version != legacy.Format1 {
+		err = f.advanceCheckpoint(checkpoint, predecessor, proof)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -99,6 +103,25 @@ func (f *verifyFlags) verifyProof(proof *client.PaymentProof) (*protocol.Transfe
 		}
 	}
 	return transfer, root, err
+}
+
+// advanceCheckpoint follows the transitions in the archive of predecessor up to the first one of proof.
+func (f *verifyFlags) advanceCheckpoint(checkpoint *client.Checkpoint, predecessor *protocol.Predecessor, proof *client.PaymentProof) error {
+	epoch, err := proof.GetFirstEpoch()
+	if err != nil || epoch == checkpoint.Epoch {
+		return err
+	}
+	directory := offlinearchive.GetDirectory(filepath.Join(filepath.Dir(f.getGenesisPath()), offlinearchive.DirectoryName), predecessor.Network)
+	archive, err := offlinearchive.Open(predecessor, offlinearchive.Source{Directories: []string{directory}})
+	if err != nil {
+		return err
+	}
+	committee, err := archive.GetCommittee(epoch)
+	if err != nil {
+		return fmt.Errorf("the proof starts at epoch %d, so it needs %s, which is published with the genesis file: %w", epoch, directory, err)
+	}
+	checkpoint.Epoch, checkpoint.Committee = epoch, *committee
+	return nil
 }
 
 // verifyOutcome looks for transfer in its network's outcomes file. The header has the last root height of that network,

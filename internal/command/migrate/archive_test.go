@@ -184,18 +184,51 @@ func TestWatermarkOfAnotherSlotLeavesNoOutcomeUnknown(t *testing.T) {
 	require.Equal(t, client.StatusPruned, outcomes.GetStatus(stalled))
 }
 
-func TestPaymentThatFormat1HasPrunedGetsItsOutcomeAfterAMove(t *testing.T) {
-	t.Parallel()
-	directory := extractCluster(t, "first-epoch")
+// migratePrunedPayment migrates a cluster of format 1, and returns a paid transfer whose outcome it had pruned.
+func migratePrunedPayment(t *testing.T) (directory string, _ *protocol.Genesis, _ *protocol.Transfer) {
+	directory = extractCluster(t, "first-epoch")
 	text, err := os.ReadFile(filepath.Join(directory, "../pruned-payment.json"))
 	require.NoError(t, err)
 	var record struct{ Transfer []byte }
 	require.NoError(t, json.Unmarshal(text, &record))
 	transfer := new(protocol.Transfer)
 	require.NoError(t, codec.Decode(record.Transfer, transfer))
-	status := getOutcome(t, wallet.NewLedger(nil, convertCluster(t, directory, migrate.Changes{}), directory), transfer)
+	return directory, convertCluster(t, directory, migrate.Changes{}), transfer
+}
+
+func TestPaymentOfFormat1WithoutItsBlockGetsItsOutcome(t *testing.T) {
+	t.Parallel()
+	directory, network, transfer := migratePrunedPayment(t)
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, "predecessors")))
+	status := getOutcome(t, wallet.NewLedger(nil, network, directory), transfer)
 	require.NotEqual(t, client.StatusExpired, status)
 	knownbug.Expect(t, "K8", func(t testing.TB) { require.Equal(t, client.StatusCommitted, status) })
+}
+
+func TestPaymentThatFormat1HasPrunedGetsItsOutcomeAfterAMove(t *testing.T) {
+	t.Parallel()
+	directory, network, transfer := migratePrunedPayment(t)
+	unsent := signUnsentTransfer(transfer.Network, 0, transfer.ValidUntil)
+	requireOutcomes := func(expected ...client.Status) {
+		t.Helper()
+		ledger := wallet.NewLedger(nil, network, directory)
+		require.Equal(t, expected, []client.Status{getOutcome(t, ledger, transfer), getOutcome(t, ledger, unsent)})
+	}
+	requireOutcomes(client.StatusCommitted, client.StatusExpired)
+
+	network.Predecessors[0].RootHeight++ // The files lack the last root block.
+	requireOutcomes(client.StatusCommitted, client.StatusPruned)
+	network.Predecessors[0].RootHeight -= 2 // The files have a root block that the move has lost.
+	requireOutcomes(client.StatusPruned, client.StatusPruned)
+	network.Predecessors[0].RootHeight++
+	for _, pattern := range []string{"predecessors/*/validators/*/data/shards", "predecessors/*/gateway"} {
+		paths, err := filepath.Glob(filepath.Join(directory, pattern))
+		require.NoError(t, err)
+		for _, path := range paths {
+			require.NoError(t, os.RemoveAll(path))
+		}
+	}
+	requireOutcomes(client.StatusPruned, client.StatusPruned)
 }
 
 func TestExportReadsCopiesThatHoldOnlyAnArchive(t *testing.T) {
@@ -245,5 +278,39 @@ func TestBodyWithAUsedIDIsAConflictAfterAMove(t *testing.T) {
 		other.ID = archived.ID
 		other.Sign(protocol.DeriveDevelopmentKey(keys[archived.Payer]))
 		require.Equal(t, client.StatusConflict, getOutcome(t, ledger, other))
+	}
+}
+
+func TestTruncatedTransitionsStopNoMoveAndLoseNoSegment(t *testing.T) {
+	t.Parallel()
+	directory := extractCluster(t, "format-2-membership")
+	transfers := listArchivedTransfers(t, directory)
+	_, firstDirectory := importLedger(t, exportWithPrunedOutcomes(t, directory))
+	path := listPaths(t, firstDirectory, "archives/*/transitions")[0]
+	intact, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for _, size := range []int{len(intact) - 1, len(intact) / 2, 3, 0} {
+		require.NoError(t, os.Truncate(path, int64(size)))
+		second, err := migrate.Export(t.Context(), filepath.Join(firstDirectory, genesis.FileName), nil)
+		require.NoError(t, err)
+		ledger, secondDirectory := importLedger(t, second)
+		require.Len(t, listPaths(t, secondDirectory, "archives/*/segments/*"), len(listPaths(t, firstDirectory, "archives/*/segments/*")))
+		unknownCount := 0
+		for _, archived := range transfers {
+			if receipt, err := ledger.AwaitOutcome(t.Context(), archived.Transfer); receipt.Status != archived.status {
+				require.Equal(t, client.StatusPruned, receipt.Status)
+				require.ErrorContains(t, err, `restore the archive's file "transitions"`)
+				unknownCount++
+			}
+		}
+		require.Positive(t, unknownCount)
+
+		require.NoError(t, os.WriteFile(listPaths(t, secondDirectory, "archives/*/transitions")[0], intact, 0o600))
+		network, err := protocol.ReadGenesis(filepath.Join(secondDirectory, genesis.FileName))
+		require.NoError(t, err)
+		ledger = wallet.NewLedger(nil, network, secondDirectory)
+		for _, archived := range transfers {
+			require.Equal(t, archived.status, getOutcome(t, ledger, archived.Transfer))
+		}
 	}
 }

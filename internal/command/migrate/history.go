@@ -3,7 +3,9 @@ package migrate
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/salvora/salvora/internal/command/cluster"
 	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/internal/service/offlinearchive"
 	"github.com/salvora/salvora/internal/service/paymentstore"
@@ -50,9 +53,24 @@ type History struct {
 type HistorySource struct {
 	GenesisPath, GatewayDirectory string
 	DataDirectories               []string
-	// LastRootHeight is from the successor's genesis, and ArchiveDirectory is the archive that was published with it.
-	LastRootHeight   protocol.RootHeight
-	ArchiveDirectory string
+	// Successor is a genesis that continues the network, and SuccessorDirectory holds its file.
+	Successor          *protocol.Genesis
+	SuccessorDirectory string
+}
+
+// ReadPredecessorHistory is ReadHistory for the files of network that a migration has left in the cluster of successor.
+func ReadPredecessorHistory(ctx context.Context, successor *protocol.Genesis, clusterDirectory string, network protocol.NetworkID, address protocol.Address) (*History, error) {
+	directory := cluster.GetPredecessorDirectory(clusterDirectory, network)
+	files := HistorySource{
+		GenesisPath: filepath.Join(directory, genesis.FileName), GatewayDirectory: filepath.Join(directory, cluster.GatewayDirectoryName),
+		DataDirectories: cluster.ListDataDirectories(directory, protocol.MaxValidators), Successor: successor, SuccessorDirectory: clusterDirectory,
+	}
+	if _, err := os.Stat(files.GatewayDirectory); errors.Is(err, fs.ErrNotExist) {
+		if files.GatewayDirectory = ""; len(files.DataDirectories) == 0 {
+			return &History{Network: network, IsMissing: true}, nil
+		}
+	}
+	return ReadHistory(ctx, files, address)
 }
 
 // ReadHistory returns the events of address in a stopped network. A gateway trails the validators, so its store
@@ -74,7 +92,7 @@ func ReadHistory(ctx context.Context, files HistorySource, address protocol.Addr
 		events = append(events, paymentstore.ListEvents(block, address)...)
 		ranges = append(ranges, paymentstore.BlockRange{Shard: block.Header.Shard, FirstHeight: block.Header.Height, LastHeight: block.Header.Height})
 	}
-	history := &History{Network: source.id, Prices: source.GetPrices(), LastRootHeight: files.LastRootHeight}
+	history := &History{Network: source.id, Prices: source.GetPrices()}
 	if len(files.DataDirectories) > 0 {
 		history.ShardHeights, err = source.VisitFinalBlocks(filepath.Join(source.directory, genesis.StateDirectoryName), files.DataDirectories, addBlock)
 		if err == nil {
@@ -84,8 +102,15 @@ func ReadHistory(ctx context.Context, files HistorySource, address protocol.Addr
 			return nil, err
 		}
 	}
-	if err := source.visitArchivedBlocks(ctx, files, max(history.RootHeight, files.LastRootHeight), storedRanges, addBlock); err != nil {
+	if err := history.setLastRootHeight(files.Successor); err != nil {
 		return nil, err
+	}
+	if err := source.visitArchivedBlocks(ctx, files, max(history.RootHeight, history.LastRootHeight), storedRanges, addBlock); err != nil {
+		return nil, err
+	}
+	if files.Successor != nil && history.RootHeight == history.LastRootHeight { // The move has lost a gateway's later blocks.
+		events = slices.DeleteFunc(events, func(event paymentstore.Event) bool { return !history.HasBlock(event.Shard, event.Offset.GetHeight()) })
+		ranges = slices.DeleteFunc(ranges, func(stored paymentstore.BlockRange) bool { return !history.HasBlock(stored.Shard, stored.FirstHeight) })
 	}
 	for shard, height := range history.ShardHeights { // An empty range marks the end of the chain.
 		ranges = append(ranges, paymentstore.BlockRange{Shard: protocol.ShardID(shard), FirstHeight: height + 1, LastHeight: height})
@@ -97,6 +122,27 @@ func ReadHistory(ctx context.Context, files HistorySource, address protocol.Addr
 	history.Events = slices.CompactFunc(events, func(a, b paymentstore.Event) bool { return compareEvents(a, b) == 0 })
 	history.MissingRanges = listMissingRanges(ranges)
 	return history, nil
+}
+
+// HasBlock reports whether the root block at RootHeight has finalized height of shard.
+func (h *History) HasBlock(shard protocol.ShardID, height protocol.Height) bool {
+	return int(shard) < len(h.ShardHeights) && height <= h.ShardHeights[shard]
+}
+
+// setLastRootHeight does nothing for a nil successor.
+func (h *History) setLastRootHeight(successor *protocol.Genesis) error {
+	if successor == nil {
+		return nil
+	}
+	predecessor := successor.FindPredecessor(h.Network)
+	if predecessor == nil {
+		return fmt.Errorf("%w: the new genesis does not continue network %s", protocol.ErrWrongNetwork, h.Network)
+	}
+	if h.LastRootHeight = predecessor.RootHeight; h.RootHeight > h.LastRootHeight {
+		return fmt.Errorf(`the data of network %s ends at root height %d, but the new genesis continues it only up to %d; use the data directories that "ledger export" got`,
+			h.Network, h.RootHeight, h.LastRootHeight)
+	}
+	return nil
 }
 
 // readStore is ReadHistory after the other readers of gatewayDirectory have ended. Pebble locks even a read-only store.
@@ -116,8 +162,8 @@ func (n *network) visitArchivedBlocks(ctx context.Context, files HistorySource, 
 	if len(files.DataDirectories) > 0 {
 		source = offlinearchive.Source{Directories: offlinearchive.ListValidatorDirectories(files.DataDirectories), Transitions: n.ReadTransitions(files.DataDirectories)}
 	}
-	if files.ArchiveDirectory != "" {
-		source.Directories = append(source.Directories, files.ArchiveDirectory)
+	if files.Successor != nil {
+		source.Directories = append(source.Directories, offlinearchive.GetDirectory(filepath.Join(files.SuccessorDirectory, offlinearchive.DirectoryName), n.id))
 	}
 	archive, err := offlinearchive.Open(&protocol.Predecessor{Network: n.id, RootHeight: rootHeight, FirstRoot: n.DrawFirstRoot()}, source)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/core/genesis"
+	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/legacy"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/service/offlinearchive"
@@ -28,23 +29,27 @@ type predecessorFiles struct {
 	loadOutcomes     func() (*genesis.Outcomes, error)
 	openArchive      func() (*offlinearchive.Searcher, error)
 	archiveDirectory string
-	hasArchive       bool
+	histories        *storedHistories // Of a predecessor without an archive, and otherwise nil.
 }
 
-func newPredecessorFiles(predecessor *protocol.Predecessor, directory string) *predecessorFiles {
+func newPredecessorFiles(network *protocol.Genesis, predecessor *protocol.Predecessor, directory string) *predecessorFiles {
 	archiveDirectory := offlinearchive.GetDirectory(filepath.Join(directory, offlinearchive.DirectoryName), predecessor.Network)
-	return &predecessorFiles{
+	files := &predecessorFiles{
 		loadOutcomes: sync.OnceValues(func() (*genesis.Outcomes, error) { return genesis.ReadOutcomes(directory, predecessor) }),
 		openArchive: sync.OnceValues(func() (*offlinearchive.Searcher, error) {
 			archive, err := offlinearchive.Open(predecessor, offlinearchive.Source{Directories: []string{archiveDirectory}})
 			return offlinearchive.NewSearcher(archive), err
 		}),
-		archiveDirectory: archiveDirectory, hasArchive: predecessor.Version != legacy.Format1,
+		archiveDirectory: archiveDirectory,
 	}
+	if predecessor.Version == legacy.Format1 {
+		files.histories = newStoredHistories(network, directory)
+	}
+	return files
 }
 
 // getStatus returns StatusPruned or StatusUnknown only with an error that names the missing file.
-func (p *predecessorFiles) getStatus(transfer *protocol.Transfer) (client.Status, error) {
+func (p *predecessorFiles) getStatus(ctx context.Context, transfer *protocol.Transfer) (client.Status, error) {
 	// A body that has changed since it was signed is absent although the signed one may have paid.
 	if err := transfer.VerifySignature(); err != nil {
 		return client.StatusUnknown, err
@@ -55,6 +60,9 @@ func (p *predecessorFiles) getStatus(transfer *protocol.Transfer) (client.Status
 	}
 	if status := outcomes.GetStatus(transfer); status != client.StatusPruned {
 		return status, nil
+	}
+	if p.histories != nil {
+		return p.histories.getStatus(ctx, transfer)
 	}
 	archive, err := p.openArchive()
 	if err != nil {
@@ -68,8 +76,8 @@ func (p *predecessorFiles) getStatus(transfer *protocol.Transfer) (client.Status
 }
 
 func (p *predecessorFiles) newArchiveError(cause error) error {
-	if !p.hasArchive {
-		return errors.New(`the transfer is from over a minute before the migration of a v0.1.0 network, which had no archive; "salvora ledger history" shows it if it was paid`)
+	if p.histories != nil {
+		return errNoArchive
 	}
 	return fmt.Errorf("the transfer is from before the network's migration, and %s does not show it: %w; that directory is published with the genesis file",
 		p.archiveDirectory, cause)
@@ -79,7 +87,7 @@ func (p *predecessorFiles) newArchiveError(cause error) error {
 func NewLedger(ledgerClient *client.Client, network *protocol.Genesis, directory string) *Ledger {
 	l := &Ledger{Client: ledgerClient, Networks: ListNetworks(network), predecessors: make(map[protocol.NetworkID]*predecessorFiles)}
 	for _, predecessor := range network.Predecessors {
-		l.predecessors[predecessor.Network] = newPredecessorFiles(&predecessor, directory)
+		l.predecessors[predecessor.Network] = newPredecessorFiles(network, &predecessor, directory)
 	}
 	return l
 }
@@ -115,7 +123,7 @@ func (l *Ledger) AwaitOutcome(ctx context.Context, transfer *protocol.Transfer) 
 	if predecessor == nil {
 		return l.Client.AwaitOutcome(ctx, transfer)
 	}
-	status, err := predecessor.getStatus(transfer)
+	status, err := predecessor.getStatus(ctx, transfer)
 	receipt := client.Receipt{Transfer: transfer, Status: status}
 	if err != nil || status == client.StatusCommitted {
 		return receipt, err
@@ -133,7 +141,7 @@ func (l *Ledger) ProvePayment(ctx context.Context, transfer *protocol.Transfer) 
 	}
 	archive, archiveErr := predecessor.openArchive()
 	if archiveErr == nil {
-		if proof, archiveErr = archive.ProvePayment(transfer); archiveErr == nil {
+		if proof, archiveErr = archive.ProvePayment(transfer, receipt.MaxProofTransitionBytes); archiveErr == nil {
 			return proof, nil
 		}
 	}

@@ -16,6 +16,8 @@ const (
 	paymentProofVersion = 2
 	// MaxPaymentProofBytes bounds the JSON text of a PaymentProof.
 	MaxPaymentProofBytes = 64 << 20
+	// MaxProofTransitionBytes keeps a proof within that limit after base64 encoding.
+	MaxProofTransitionBytes = MaxPaymentProofBytes / 2
 )
 
 // PaymentProof shows, without a node, that a transfer is committed. It is stored as JSON, and its fields hold
@@ -83,6 +85,22 @@ func (p *PaymentProof) Verify(bls crypto.BLS, checkpoint Checkpoint) (*protocol.
 		return nil, nil, fmt.Errorf("%w: the transfer is %s: %s", protocol.ErrInvalidProof, result.Status, result.Reason)
 	}
 	return transfer, &final.Root.Header, nil
+}
+
+// GetFirstEpoch returns the epoch of the oldest checkpoint from which the proof can verify.
+func (p *PaymentProof) GetFirstEpoch() (protocol.Epoch, error) {
+	if len(p.Transitions) > 0 {
+		var transition protocol.EpochTransition
+		err := codec.Decode(p.Transitions[0], &transition)
+		return transition.Proof.Header.Epoch, err
+	}
+	var proof protocol.BlockProof
+	data, value := p.HeaderProof, codec.Value(&proof.Final)
+	if len(p.BlockProof) > 0 {
+		data, value = p.BlockProof, &proof
+	}
+	err := codec.Decode(data, value)
+	return proof.Final.Root.Header.Epoch, err
 }
 
 // verifyOutcome returns the status of subject if the returned header is final.

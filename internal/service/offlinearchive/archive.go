@@ -34,6 +34,8 @@ const (
 	segmentNameFormat      = "%d-%d-%d-%d-%d-%d.segment"
 )
 
+var errMissingTransitions = fmt.Errorf("restore the archive's file %q from another copy", transitionsFileName)
+
 // Source names unverified copies of one network's archive.
 type Source struct {
 	// Directories are results of GetDirectory and ListValidatorDirectories. They need not exist.
@@ -103,9 +105,10 @@ func (a *Archive) addSegmentFiles(directory string) error {
 	return err
 }
 
+// addTransitions reads the file at path up to its first damage. Another source may have the rest.
 func (a *Archive) addTransitions(path string) error {
 	file, err := storage.OpenChunkFile(storage.NewReadOnlyDirectory(""), path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, storage.ErrCorrupt) {
 		return nil
 	} else if err != nil {
 		return err
@@ -113,7 +116,9 @@ func (a *Archive) addTransitions(path string) error {
 	defer file.Close()
 	for index := len(a.transitions); index < file.Count(); index++ {
 		data, err := file.Read(index)
-		if err != nil {
+		if errors.Is(err, storage.ErrCorrupt) {
+			break
+		} else if err != nil {
 			return err
 		}
 		a.transitions = append(a.transitions, data)
@@ -121,12 +126,12 @@ func (a *Archive) addTransitions(path string) error {
 	return nil
 }
 
-// getCommittee verifies the transitions up to epoch once.
-func (a *Archive) getCommittee(epoch protocol.Epoch) (*protocol.Committee, error) {
+// GetCommittee returns the root committee of epoch. It verifies each transition once.
+func (a *Archive) GetCommittee(epoch protocol.Epoch) (*protocol.Committee, error) {
 	a.committeeMutex.Lock()
 	defer a.committeeMutex.Unlock()
 	if epoch > protocol.Epoch(len(a.transitions)) {
-		return nil, fmt.Errorf("the transitions end before epoch %d", epoch)
+		return nil, fmt.Errorf("the transitions end before epoch %d: %w", epoch, errMissingTransitions)
 	}
 	for index := len(a.committees) - 1; protocol.Epoch(index) < epoch; index++ {
 		transition := new(protocol.EpochTransition)
@@ -142,7 +147,8 @@ func (a *Archive) getCommittee(epoch protocol.Epoch) (*protocol.Committee, error
 	return a.committees[epoch], nil
 }
 
-// readSegment returns the verified segment in file, and its encoding.
+// readSegment returns the verified segment in file, and its encoding. With errMissingTransitions, it returns the
+// encoding of a segment that is valid but for its certificate.
 func (a *Archive) readSegment(file segmentFile) (*protocol.Segment, []byte, error) {
 	segment := new(protocol.Segment)
 	data, err := storage.ReadFile(storage.NewReadOnlyDirectory(""), file.path)
@@ -153,7 +159,7 @@ func (a *Archive) readSegment(file segmentFile) (*protocol.Segment, []byte, erro
 		err = a.verifySegment(segment, file.SegmentRange)
 	}
 	if err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", file.path, err)
+		return nil, data, fmt.Errorf("%s: %w", file.path, err)
 	}
 	return segment, data, nil
 }
@@ -170,7 +176,7 @@ func (a *Archive) verifySegment(segment *protocol.Segment, expected protocol.Seg
 	if height := final.Root.Header.Height; height > a.predecessor.RootHeight {
 		return fmt.Errorf("%w: root height %d is after the network's last one, %d", protocol.ErrInvalidProof, height, a.predecessor.RootHeight)
 	}
-	committee, err := a.getCommittee(final.Root.Header.Epoch)
+	committee, err := a.GetCommittee(final.Root.Header.Epoch)
 	if err != nil {
 		return err
 	}
@@ -178,6 +184,7 @@ func (a *Archive) verifySegment(segment *protocol.Segment, expected protocol.Seg
 }
 
 // visitShard passes to visit one valid copy of each block of shard, and skips the ranges for which isKnown is true.
+// The segment is nil if the transitions end before it.
 func (a *Archive) visitShard(ctx context.Context, shard int, isKnown func(protocol.SegmentRange) bool, visit func(segmentFile, *protocol.Segment, []byte) error) error {
 	var lastHeight protocol.Height
 	for _, file := range a.files[shard] {
@@ -190,7 +197,7 @@ func (a *Archive) visitShard(ctx context.Context, shard int, isKnown func(protoc
 		segment, data, err := a.readSegment(file)
 		if errors.Is(err, fs.ErrPermission) {
 			return err
-		} else if err != nil { // Another holder's copy follows, or else readers report the gap.
+		} else if err != nil && !errors.Is(err, errMissingTransitions) { // Another holder's copy follows, or else readers report the gap.
 			continue
 		}
 		if err := visit(file, segment, data); err != nil {
@@ -205,8 +212,10 @@ func (a *Archive) visitShard(ctx context.Context, shard int, isKnown func(protoc
 func (a *Archive) VisitBlocks(ctx context.Context, isKnown func(protocol.SegmentRange) bool, visit func(*protocol.ShardBlock)) error {
 	for shard := range a.files {
 		err := a.visitShard(ctx, shard, isKnown, func(_ segmentFile, segment *protocol.Segment, _ []byte) error {
-			for _, block := range segment.Blocks {
-				visit(block)
+			if segment != nil {
+				for _, block := range segment.Blocks {
+					visit(block)
+				}
 			}
 			return nil
 		})
@@ -218,7 +227,7 @@ func (a *Archive) VisitBlocks(ctx context.Context, isKnown func(protocol.Segment
 }
 
 // WriteCopy durably stores the transitions and one verified copy of each block in GetDirectory of parent. It writes
-// nothing if there is no segment.
+// nothing if there is no segment. It keeps the segments after the last transition, which a restored file can verify.
 func (a *Archive) WriteCopy(ctx context.Context, parent string) error {
 	if len(a.files) == 0 {
 		return nil

@@ -39,8 +39,9 @@ func (s *Searcher) SearchTransfer(transfer *protocol.Transfer) receipt.ArchivedS
 	return receipt.SearchArchive(s.reader, new(receipt.NewSubject(transfer)), owner)
 }
 
-// ProvePayment returns the proof of a committed transfer, from the first root committee.
-func (s *Searcher) ProvePayment(transfer *protocol.Transfer) (*receipt.PaymentProof, error) {
+// ProvePayment returns the proof of a committed transfer, with the newest transitions that fit in maxTransitionBytes. Its
+// verifier needs a checkpoint, or Archive.GetCommittee, in place of any earlier ones.
+func (s *Searcher) ProvePayment(transfer *protocol.Transfer, maxTransitionBytes int) (*receipt.PaymentProof, error) {
 	status := s.SearchTransfer(transfer)
 	if status.Status != receipt.StatusCommitted {
 		return nil, fmt.Errorf("transfer %s is %s: %s", transfer.ID, status.Status, status.Reason)
@@ -50,8 +51,8 @@ func (s *Searcher) ProvePayment(transfer *protocol.Transfer) (*receipt.PaymentPr
 	for _, transition := range proof.Transitions {
 		byteCount += len(transition)
 	}
-	if limit := receipt.MaxPaymentProofBytes / 2; byteCount > limit { // Leaves room for base64.
-		return nil, fmt.Errorf("the transitions to epoch %d have %d bytes, and a proof holds at most %d", len(proof.Transitions), byteCount, limit)
+	for byteCount > maxTransitionBytes {
+		byteCount, proof.Transitions = byteCount-len(proof.Transitions[0]), proof.Transitions[1:]
 	}
 	return proof, nil
 }
