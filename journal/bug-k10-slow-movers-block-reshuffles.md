@@ -27,6 +27,7 @@ until they are faster, as after any other stall. The leavers keep its data (S16)
 
 **Seen on the way.** The root learns of a member without the state from a closed sample, about 10 s late in the simulator. With epochs of
 6 s it therefore switched to a committee without a quorum at once, and the shard stalled. With epochs of 12 s it waited.
+That is [fixed for movers](bug-load-1-unready-stayers.md).
 
 **Tests.** `TestReshuffleEndsWithoutANewDrawWhenMoversNeverFinish`, `TestThrottleEndsWhenAQuorumHoldsTheShard`,
 `TestThrottledLeaderLimitsItsRateAndKeepsItsTerm` and `TestSlowDownloadContinuesWhileTheNextCommitteeLacksAQuorum`.

@@ -133,6 +133,7 @@ func (d *stateCoder) codeRecord(c *codec.Codec, pointer **ShardRecord) {
 	codec.Uint(c, &r.lag)
 	r.Ready.Code(c)
 	codec.UintList(c, &r.Absent, protocol.MaxCommitteeSize)
+	codec.UintList(c, &r.unready, protocol.MaxCommitteeSize)
 	codec.UintList(c, &r.Standbys, maxStandbys)
 	r.evidence.Code(c)
 }

@@ -110,6 +110,7 @@ func closeEpoch(t *transition) {
 	for shard := range s.Shards {
 		record := t.editRecord(protocol.ShardID(shard))
 		tally.AddShard(record.evidence)
+		record.unready = listUnreadyMembers(record, s.NextAssignment.Shards[shard])
 		record.evidence, record.Ready = reputation.ShardTally{}, nil
 	}
 	s.Evidence = s.Evidence.Advance(tally, s.Parameters.WindowEpochs)

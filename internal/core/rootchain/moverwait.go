@@ -22,11 +22,28 @@ const (
 func countNextHolders(s *State, shard protocol.ShardID) (holderCount int) {
 	record := s.Shards[shard]
 	for seat, member := range s.NextAssignment.Shards[shard].Members {
-		if record.Ready.Has(seat) && !slices.Contains(record.Absent, member) {
+		if record.Ready.Has(seat) && !slices.Contains(record.unready, member) && !slices.Contains(record.Absent, member) {
 			holderCount++
 		}
 	}
 	return holderCount
+}
+
+// listUnreadyMembers returns record.unready for the epoch in which next takes its seats.
+func listUnreadyMembers(record *ShardRecord, next *protocol.Committee) (ids []protocol.ValidatorID) {
+	for seat, member := range next.Members {
+		if !record.Ready.Has(seat) || slices.Contains(record.unready, member) {
+			ids = append(ids, member)
+		}
+	}
+	return ids
+}
+
+// recordHolders removes from r.unready the members of committee whose votes are in signers.
+func (r *ShardRecord) recordHolders(committee *protocol.Committee, signers protocol.Bitmap) {
+	if r.unready = slices.DeleteFunc(slices.Clone(r.unready), matchSeats(committee, signers)); len(r.unready) == 0 {
+		r.unready = nil
+	}
 }
 
 // LacksNextQuorum reports whether shard is not stalled, and has too few holders of its state in its next committee.

@@ -38,6 +38,7 @@ func (s *Sample) isExtendedBy(report *protocol.VoteReport) bool {
 
 // openSample starts to collect the votes for record.Head.
 func openSample(s *State, record *ShardRecord, signers protocol.Bitmap) {
+	record.recordHolders(record.Term.Committee, signers)
 	if len(record.Samples) == maxOpenSamples {
 		return
 	}
@@ -71,6 +72,7 @@ func applyReport(t *transition, report *protocol.VoteReport) error {
 	}
 	sample.Voted = mergeSeats(sample.Voted, signers)
 	record = t.editRecord(block.Shard)
+	record.recordHolders(sample.Committee, signers)
 	if len(report.Delays) > 0 && !sample.HasDelays {
 		sample.HasDelays = true
 		recordDelays(t.state, record, &sample, report.Delays)

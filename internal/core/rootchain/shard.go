@@ -28,6 +28,9 @@ type ShardRecord struct {
 	Ready protocol.Bitmap
 	// Absent holds the members whose votes the latest closed sample lacks.
 	Absent []protocol.ValidatorID
+	// unready holds the members that took their seats without reporting readiness, and have voted in no sample since.
+	// Absent lacks them until a sample of their committee closes, which can take longer than a short epoch.
+	unready []protocol.ValidatorID
 	// Standbys holds the latest leaders that served a full TermDuration and have not failed since, newest last.
 	Standbys []protocol.ValidatorID
 
