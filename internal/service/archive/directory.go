@@ -215,6 +215,14 @@ func (d *directory) findSuccessor(query protocol.SegmentQuery) int {
 	})
 }
 
+// findFirstHeight returns the first height of the set that covers height, or 1 if every known set is later.
+func (d *directory) findFirstHeight(shard protocol.ShardID, height protocol.Height) protocol.Height {
+	if successor := d.findSuccessor(protocol.SegmentQuery{Shard: shard, Height: height}); successor > 0 {
+		return d.sets[shard][successor-1].headHeight + 1
+	}
+	return 1
+}
+
 // knowsHolders reports whether the set that covers query is known.
 func (d *directory) knowsHolders(query protocol.SegmentQuery, retentionTime protocol.Timestamp) bool {
 	sets, successor := d.sets[query.Shard], d.findSuccessor(query)

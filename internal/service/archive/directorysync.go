@@ -26,6 +26,17 @@ type directorySync struct {
 	responses    []holderSets
 	failureCount int
 	cancelTimer  func() // Nil unless a poll or the delay after it is running.
+	// deniedRequests holds those that every polled peer has answered without a usable set, since the last restored one.
+	deniedRequests []HolderRequest
+}
+
+// isFinished reports whether no set is missing, apart from those that the peers lack too.
+func (s *directorySync) isFinished() bool {
+	return s.cancelTimer == nil || !s.isProgressing() && !slices.ContainsFunc(s.directory.listMissingEpochs(s.retentionTime), s.isUndenied)
+}
+
+func (s *directorySync) isUndenied(request HolderRequest) bool {
+	return !slices.Contains(s.deniedRequests, request)
 }
 
 // isProgressing reports whether sets are missing, and the polls have not failed repeatedly.
@@ -46,7 +57,9 @@ func (s *directorySync) startPoll() {
 	s.silentPeers = slices.DeleteFunc(drawPeers(s.root, s.Loop.Random(), pollPeerCount), func(id protocol.ValidatorID) bool { return id == s.Self })
 	s.Loop.Send(s.request, s.silentPeers...)
 	s.cancelTimer = s.Loop.After(initialPollTimeout<<min(s.failureCount, maxRetryDoublings), func() {
-		s.failureCount++
+		if s.failureCount++; s.request != nil && s.failureCount >= 2*probeCount && s.isUndenied(*s.request) {
+			s.Loop.Logger().Warn(logIncomplete, "first_epoch", s.request.FirstEpoch, "last_epoch", s.request.LastEpoch, "silent_validators", s.silentPeers)
+		}
 		s.finishPoll()
 		s.cancelTimer = nil
 		s.startPoll()
@@ -58,7 +71,7 @@ func (s *directorySync) restartPolls() {
 	if s.cancelTimer != nil {
 		s.cancelTimer()
 	}
-	s.request, s.cancelTimer, s.failureCount = nil, nil, 0
+	s.request, s.cancelTimer, s.failureCount, s.deniedRequests = nil, nil, 0, nil
 	s.startPoll()
 }
 
@@ -74,8 +87,12 @@ func (s *directorySync) handleResponse(from protocol.ValidatorID, response *Hold
 		}
 	}
 	s.silentPeers, s.responses = slices.Delete(s.silentPeers, index, index+1), append(s.responses, response.Sets)
-	if len(s.silentPeers) == 0 && s.finishPoll() {
+	switch {
+	case len(s.silentPeers) > 0:
+	case s.finishPoll():
 		s.restartPolls()
+	case s.isUndenied(response.Request):
+		s.deniedRequests = append(s.deniedRequests, response.Request)
 	}
 	return nil
 }
@@ -88,7 +105,7 @@ func (s *directorySync) finishPoll() bool {
 	if !hasMajority || !s.directory.restoreSets(selectMostReported(reported), s.retentionTime) {
 		return false
 	}
-	s.failureCount = 0
+	s.failureCount, s.deniedRequests = 0, nil
 	for shard := range protocol.ShardID(s.Parameters.ShardCount) {
 		s.updateInventory(shard)
 	}

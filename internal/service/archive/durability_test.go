@@ -239,3 +239,70 @@ func TestDiskUseLevelsOffAfterTheRetentionPeriod(t *testing.T) {
 	require.LessOrEqual(t, sums[3], maxGrowth*sums[1])
 	require.LessOrEqual(t, maxima[3], maxGrowth*maxima[1])
 }
+
+func (f *fixture) requireCompletion(id int) {
+	for roundCount := 0; !f.nodes[id].service.isComplete; roundCount++ {
+		require.Less(f.t, roundCount, 500, "validator %d has the gaps %v", id, f.nodes[id].service.refiller.retries)
+		f.runRounds(1)
+	}
+}
+
+func TestArchiveCompletesWithoutBlocksThatNoHolderHas(t *testing.T) {
+	for name, injectFault := range map[string]func(*fixture){
+		"restart after pruning":  func(f *fixture) { f.cutPower(0) },
+		"new disk after pruning": func(f *fixture) { f.replaceDisk(0) },
+		"loss of every disk": func(f *fixture) {
+			for id := range f.nodes {
+				f.replaceDisk(id)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 10)
+			for id, node := range f.nodes {
+				node.maxBytes = 40 << 10
+				f.cutPower(id)
+			}
+			f.runRounds(600)
+			f.nodes[0].maxBytes = 0
+			injectFault(f)
+			f.requireCompletion(0)
+			for _, missing := range f.nodes[0].service.refiller.listGaps() {
+				for height := missing.first; height <= missing.last; height++ {
+					for id, node := range f.nodes {
+						require.Nil(t, node.service.env.store.findFile(protocol.SegmentQuery{Shard: missing.shard, Height: height}), "validator %d", id)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestArchiveIsIncompleteWhileTheLastHolderIsSilent(t *testing.T) {
+	for name, losesHolderSets := range map[string]bool{"segments": false, "holder sets": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 10)
+			f.runRounds(300)
+			directory := f.nodes[0].service.env.directory
+			shard := slices.IndexFunc(directory.sets, func(sets holderSets) bool { return directory.hasSelf(sets[0]) })
+			holders := directory.sets[shard][0].holders
+			lastHolder := f.nodes[holders[slices.IndexFunc(holders, func(id protocol.ValidatorID) bool { return id != 0 && id%2 == 0 })]]
+			lastHolder.Pause()
+			for id, node := range f.nodes {
+				if node != lastHolder && losesHolderSets {
+					f.replaceDisk(id)
+				} else if node != lastHolder {
+					require.NoError(t, node.fs.Remove(segmentDirectory))
+					require.NoError(t, node.fs.SyncDirectory(DirectoryName))
+					f.cutPower(id)
+				}
+			}
+			f.runRounds(300)
+			require.False(t, f.nodes[0].service.isComplete)
+			lastHolder.Resume()
+			f.runRounds(3000)
+			require.True(t, f.nodes[0].service.isComplete)
+			require.NotNil(t, f.nodes[0].service.env.store.findFile(protocol.SegmentQuery{Shard: protocol.ShardID(shard), Height: 1}))
+		})
+	}
+}

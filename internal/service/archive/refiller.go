@@ -31,7 +31,12 @@ type gap struct {
 type gapRetry struct {
 	failureCount int
 	retryTime    time.Duration
+	// deniedCount is the number of blocks at the end of the gap that their holders no longer have. Holders prune their
+	// oldest blocks first, so it covers each holderSet of which every holder has denied the last missing block.
+	deniedCount protocol.Height
 }
+
+func (g gap) countBlocks() protocol.Height { return g.last - g.first + 1 }
 
 // refiller closes gaps, one segment at a time and newest first. It copies a segment from another holder, or
 // else builds one from the block store, with the proof of the segment that follows the gap.
@@ -77,6 +82,17 @@ func (r *refiller) isPending(query protocol.SegmentQuery) bool {
 	return r.inventories[query.Shard].missing.hasHeight(height)
 }
 
+// countDeniedBlocks returns the size of all gaps, and whether their holders have denied all of them.
+func (r *refiller) countDeniedBlocks() (blockCount protocol.Height, areAllDenied bool) {
+	for listed, retry := range r.retries {
+		if retry.deniedCount < listed.countBlocks() || retry.failureCount <= probeCount {
+			return 0, false
+		}
+		blockCount += retry.deniedCount
+	}
+	return blockCount, true
+}
+
 // startNextAttempt selects, of the gaps that are due, the one with the fewest failures.
 func (r *refiller) startNextAttempt() {
 	if r.isActive {
@@ -94,18 +110,28 @@ func (r *refiller) startNextAttempt() {
 
 func (r *refiller) refillGap(target gap) {
 	r.isActive = true
-	startTime, failureCount := r.Loop.Elapsed(), r.retries[target].failureCount
+	startTime, retry := r.Loop.Elapsed(), r.retries[target]
+	failureCount, deniedCount := retry.failureCount, retry.deniedCount
 	finishAttempt := func() {
+		if retry.deniedCount == deniedCount {
+			retry.failureCount, retry.retryTime = failureCount+1, r.Loop.Elapsed()+r.Parameters.RootInterval<<min(failureCount, maxRetryDoublings)
+		}
 		// A success has changed the gap, which discards this entry.
-		now := r.Loop.Elapsed()
-		r.retries[target] = gapRetry{failureCount + 1, now + r.Parameters.RootInterval<<min(failureCount, maxRetryDoublings)}
-		r.isActive = false
+		r.retries[target], r.isActive = retry, false
 		r.startNextAttempt()
 	}
 	// Blocks that nobody has must not hide the rest of the gap.
-	randomHeight := target.first + protocol.Height(r.Loop.Random().Uint64N(uint64(target.last-target.first+1)))
-	height := [probeCount]protocol.Height{target.last, target.first, randomHeight}[failureCount%probeCount]
-	r.downloadSegment(target.shard, height, func(segment *protocol.Segment) {
+	randomHeight := target.first + protocol.Height(r.Loop.Random().Uint64N(uint64(target.countBlocks())))
+	endHeight := target.last - deniedCount%target.countBlocks()
+	height := [probeCount]protocol.Height{endHeight, target.first, randomHeight}[failureCount%probeCount]
+	r.downloadSegment(target.shard, height, func(segment *protocol.Segment, err error) {
+		switch isDenied := errors.Is(err, ErrNotFound); {
+		case isDenied && height == endHeight:
+			firstHeight := max(target.first, r.directory.findFirstHeight(target.shard, height))
+			retry.deniedCount = max(deniedCount, target.last-firstHeight+1)
+		case !isDenied && err != nil && failureCount >= 2*probeCount && deniedCount < target.countBlocks():
+			r.Loop.Logger().Warn(logIncomplete, "shard", target.shard, "first_height", target.first, "last_height", target.last, "error", err)
+		}
 		if isStorable(segment, failureCount) {
 			// The pause leaves half of a slow link or processor to the validator's shard.
 			r.store.writeSegments([]*protocol.Segment{segment}, func() { r.Loop.After(r.Loop.Elapsed()-startTime, finishAttempt) })
@@ -129,8 +155,8 @@ func isStorable(segment *protocol.Segment, failureCount int) bool {
 		(segment.Parent != nil || segment.Blocks[0].Header.Height == 1 || failureCount >= probeCount)
 }
 
-// downloadSegment calls done with a verified segment that has the block at height, or with nil.
-func (r *refiller) downloadSegment(shard protocol.ShardID, height protocol.Height, done func(*protocol.Segment)) {
+// downloadSegment calls done with a verified segment that has the block at height, or with nil and an error.
+func (r *refiller) downloadSegment(shard protocol.ShardID, height protocol.Height, done func(*protocol.Segment, error)) {
 	query := protocol.SegmentQuery{Shard: shard, Height: height}
 	r.fetcher.startFetch(Caller{ID: "refiller"}, query, func(data []byte, err error) {
 		var segment *protocol.Segment
@@ -142,7 +168,7 @@ func (r *refiller) downloadSegment(shard protocol.ShardID, height protocol.Heigh
 			if err != nil {
 				r.Loop.Logger().Debug("could not copy a segment", "query", query, "error", err)
 			}
-			done(segment)
+			done(segment, err)
 		})
 	})
 }
@@ -163,13 +189,13 @@ func (r *refiller) verifySegment(query protocol.SegmentQuery, data []byte) (*pro
 
 // rebuildSegment calls done with the last blocks of target from the block store, or with nil.
 func (r *refiller) rebuildSegment(target gap, done func(*protocol.Segment)) {
-	r.downloadSegment(target.shard, target.last+1, func(successor *protocol.Segment) {
+	r.downloadSegment(target.shard, target.last+1, func(successor *protocol.Segment, _ error) {
 		if successor == nil {
 			done(nil)
 			return
 		}
 		childIndex := int(target.last + 1 - successor.Blocks[0].Header.Height)
-		count := int(min(target.last-target.first+1, protocol.MaxSegmentBlocks))
+		count := int(min(target.countBlocks(), protocol.MaxSegmentBlocks))
 		r.ReadAncestors(&successor.Blocks[childIndex].Header, count, writeBytes, func(parent *protocol.ShardHeader, blocks []*protocol.ShardBlock) {
 			var segment *protocol.Segment
 			if len(blocks) > 0 {

@@ -28,8 +28,11 @@ const (
 	DevelopmentMaxBytes = 128 << 20
 )
 
-// LogComplete is logged after each start, once the validator holds its whole share of the archive.
+// LogComplete is logged after each start, once the validator holds every block of its share that a holder still has.
 const LogComplete = "the archive is complete"
+
+// logIncomplete is logged at the later retries of a copy that delays LogComplete.
+const logIncomplete = "the archive waits for other validators; start those that are stopped"
 
 var (
 	// ErrNotFound reports that a block has expired, or that every holder has denied it.
@@ -133,9 +136,12 @@ func (s *Service) ObserveRoot(update *rootchain.Update) {
 	if !s.directorySync.isProgressing() {
 		s.refiller.startNextAttempt()
 	}
-	if !s.isComplete && update.SyncedHeight > 0 && s.directorySync.cancelTimer == nil && len(s.refiller.retries) == 0 {
+	if s.isComplete || update.SyncedHeight == 0 || !s.directorySync.isFinished() {
+		return
+	}
+	if blockCount, areAllDenied := s.refiller.countDeniedBlocks(); areAllDenied && !s.refiller.isActive {
 		s.isComplete = true
-		env.Loop.Logger().Info(LogComplete, "segments", len(env.store.files))
+		env.Loop.Logger().Info(LogComplete, "segments", len(env.store.files), "pruned_blocks", blockCount, "has_unknown_epochs", s.directorySync.cancelTimer != nil)
 	}
 }
 
