@@ -47,3 +47,12 @@ window first, and fails without the exemption. The old case is `TestL3OmittedPay
 | `TestFormat2ExportsAsItsOwnReleaseDid` | The expected outcomes file gets the slots' watermark records, which b671b9f did not write. |
 | `TestHistoryCompletesAnEmptyStoreOrNamesTheMissingBlocks` | It deletes the archives, which now fill its gap. |
 | `TestReadRowsAcceptsNumericReferences` | `120,101 Main St` needs quotes. |
+
+## Two tests that other draws broke
+
+A new field of the root state ([load-1](bug-load-1-unready-stayers.md)) changed the seeded runs.
+
+| Test | Failure | Change |
+|---|---|---|
+| `TestL3OmittedPaymentToASlowCommitteeIsNoFault` | Its setup never filled the credit window, because the destination settled each push in time. | The setup also drops pushes until the window is full. It still fails without the exemption. |
+| `TestPromisesHoldUnderEveryFaultKind`, seed 8 | Of seven validators, one was a silent attacker, and two lost their disks within 3 s. The root then waited for `validator resume`, as it must since K1. | The simulator had stopped counting the first of them toward f while it still abstained, although the guarantees count it as offline. It now counts, but only in runs with attackers. |

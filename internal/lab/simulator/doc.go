@@ -50,7 +50,7 @@
 //
 //   - Twins and adversaries are at most 20% of the validators.
 //   - They and the validators that have lost synced data total at most f. Such a validator counts until every shard
-//     has a final block of a later epoch.
+//     has a final block of a later epoch and, in a network with adversaries, until its lost votes cannot matter (S6).
 //   - At most f clocks are wrong by more than 200 ms.
 //
 // # Invariants

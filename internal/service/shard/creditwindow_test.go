@@ -22,13 +22,13 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// startNetworkWithSlowDestination delays the probes of shard 1, and drops the messages of droppedKind.
-func startNetworkWithSlowDestination(t *testing.T, droppedKind host.Kind) *network {
+// startNetworkWithSlowDestination delays the probes of shard 1, and drops the messages of droppedKinds.
+func startNetworkWithSlowDestination(t *testing.T, droppedKinds ...host.Kind) *network {
 	n := startNetwork(t, longEpoch)
 	committee := n.root.Shards[1].Term.Committee
 	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
 		switch {
-		case packet.Kind == droppedKind:
+		case slices.Contains(droppedKinds, packet.Kind):
 			return hosttest.BlockedLink()
 		case packet.Kind != new(probe.Response).Kind() || len(packet.Payload) < reputation.ProbeSize:
 			return hosttest.DefaultLink()
@@ -69,7 +69,8 @@ func TestUnboundedGrowthBurstOfPaymentsToASlowCommittee(t *testing.T) {
 // escalateOmittedPayment returns whether the leader of shard 0 is excluded within 3 s after it has ignored an escalated
 // payment to the slow shard 1. If isWindowFull is set, the credit window is full just before.
 func escalateOmittedPayment(t *testing.T, isWindowFull bool) (isExcluded bool) {
-	n := startNetworkWithSlowDestination(t, shard.KindInclusionRequest)
+	// A destination that gets pushes can settle each block of credits before the window is full.
+	n := startNetworkWithSlowDestination(t, shard.KindInclusionRequest, shard.KindCreditPush)
 	first := n.getTerm().Number
 	n.runUntil(func() bool { return n.getTerm().Number > first }, longEpoch)
 	n.world.RunFor(4 * time.Second)
