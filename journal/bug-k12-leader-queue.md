@@ -19,4 +19,5 @@ The `drain-*` and `payer-burst` scenarios, for which the queue had been deepened
 `TestStalledQueueIsBoundedForManyPayersAndLargeTransfers` fail without the fix.
 
 `TestFloodingPayerDelaysNoOtherPayer` required that 17,408 payments be admitted, and now requires the new bound. Its check that other
-payers are in the first block is unchanged. `TestFloodingPayerGetsHalfOfASlowLeadersBacklog` keeps its old check of the payer's share.
+payers are in the first block is unchanged. An independent tester (a model) found it weaker, because it no longer checks the payer's half of the
+backlog. `TestFloodingPayerGetsHalfOfASlowLeadersBacklog` has every assertion of the old test, at half the capacity, where they fit the bound.

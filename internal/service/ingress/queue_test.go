@@ -98,7 +98,9 @@ func TestFloodingPayerDelaysNoOtherPayer(t *testing.T) {
 	flood := f.forwardTransfers(slices.Repeat(payers[:1], maxQueuedPayments+100)...)
 	others := f.forwardTransfers(slices.Repeat(payers[1:], 2)...)
 	require.Len(t, f.refusals, 100+len(others))
-	require.Equal(t, ingress.BusyPayerOverShare, f.refusals[flood[admittedCount].Key()])
+	for _, transfer := range flood[admittedCount:] {
+		require.Equal(t, ingress.BusyPayerOverShare, f.refusals[transfer.Key()])
+	}
 	require.EqualValues(t, admittedCount+len(others), f.queue.ReportLoad().QueuedPayments)
 	require.ElementsMatch(t, slices.Concat(others, flood[:256-len(others)]), f.buildBlock(256))
 }
@@ -229,6 +231,11 @@ func TestFloodingPayerGetsHalfOfASlowLeadersBacklog(t *testing.T) {
 	f := newQueueFixture(t)
 	f.history.AddBlock(new(protocol.ShardBlock), f.Elapsed()+time.Second/2) // Halves the estimated capacity.
 	admittedCount := ingress.MaxBatchTransfers + 4*f.capacity/2             // One verified batch, and half of the backlog.
-	f.forwardTransfers(slices.Repeat(f.listPayers(1), admittedCount+100)...)
+	payers := f.listPayers(100)
+	flood := f.forwardTransfers(slices.Repeat(payers[:1], admittedCount+100)...)
+	others := f.forwardTransfers(slices.Repeat(payers[1:], 2)...)
 	require.Len(t, f.refusals, 100)
+	require.Equal(t, ingress.BusyPayerOverShare, f.refusals[flood[admittedCount].Key()])
+	require.EqualValues(t, admittedCount+len(others), f.queue.ReportLoad().QueuedPayments)
+	require.ElementsMatch(t, slices.Concat(others, flood[:256-len(others)]), f.buildBlock(256))
 }
