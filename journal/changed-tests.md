@@ -5,10 +5,10 @@
 It required that joiners enter only the smallest cohort, which is the rule that made admission skip three of four epochs (N59). It now requires
 consecutive epochs, and that each joiner enters the cohort that moves in its epoch, so three joiners still enter three cohorts.
 
-## Not replaced: `TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership`
+## `TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership`
 
-It requires that a lying fifth lead at most 45% of the terms in each of three runs. With an intermediate genesis version, and so other draws, one run had 15 of 32.
-The test passes unchanged on format 3. A run has only about 35 terms, so here are the shares over more seeds; L2 bounds the expected share at 40%.
+It required that a lying fifth lead at most 45% of the terms in each of three runs. With an intermediate genesis version, and so other draws, one run had 15 of 32.
+A run has only about 35 terms, so here are the shares over more seeds; L2 bounds the expected share at 40%.
 
 | Behaviors | Seeds | The fifth's share of terms (simulated) |
 |---|---|---|
@@ -19,6 +19,15 @@ The test passes unchanged on format 3. A run has only about 35 terms, so here ar
 | All three | 60 | 29.6%, with one run over 45% |
 
 That false delay reports gain terms at all belongs to K28.
+
+The test was wrong, not the system: in 32 further seeds the share was 28.1%, and one run had 13 of 28. The limit is now 38% of the sum of eight runs.
+
+| True share | Old test fails (binomial, 33 terms a run) | New test fails |
+|---|---|---|
+| 28% | 7% | 0.02% |
+| 35% | 37% | 15% |
+| 40%, the bound of L2 | 68% | 74% |
+| 45% | 91% | 99% |
 
 ## Tests that depend on the lifetime of an outcome
 

@@ -2,6 +2,7 @@ package adversary_test
 
 import (
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,21 +37,28 @@ func TestL3LeaderThatWithholdsWorkIsReplacedAndExcluded(t *testing.T) {
 	}
 }
 
+// L2 bounds an expected share, and one run has only about 33 terms, so the limit applies to the sum of all runs.
 func TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership(t *testing.T) {
-	for seed := range uint64(3) {
+	var colluderTermCount, termCount atomic.Int64
+	t.Cleanup(func() {
+		require.Positive(t, termCount.Load())
+		require.LessOrEqual(t, 100*colluderTermCount.Load(), 38*termCount.Load())
+	})
+	for seed := range uint64(8) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
 			n := startNetwork(t, options{
 				behaviors: []string{"fake-capacity", "false-load", "false-delays"}, seed: seed, validatorCount: 20, colluderCount: 4,
 			})
 			n.runPayments(7 * n.Genesis.Parameters.EpochDuration)
-			countTerms := func(ids []protocol.ValidatorID) (count float64) {
+			countTerms := func(ids []protocol.ValidatorID) (count int64) {
 				for _, id := range ids {
-					count += float64(n.getRoot().Evidence.GetEvidence(id).LedTerms)
+					count += int64(n.getRoot().Evidence.GetEvidence(id).LedTerms)
 				}
 				return count
 			}
-			require.LessOrEqual(t, countTerms(n.colluders), 0.45*(countTerms(n.colluders)+countTerms(n.honest)))
+			colluderTermCount.Add(countTerms(n.colluders))
+			termCount.Add(countTerms(n.colluders) + countTerms(n.honest))
 			var capacities []reputation.Capacity
 			for _, id := range n.honest {
 				require.Equal(t, reputation.MaxTrust, n.getRoot().Validators[id].Trust, "validator %d", id)

@@ -87,6 +87,21 @@ func TestTimeoutBacksOffAndRecovers(t *testing.T) {
 	})
 }
 
+// The first views of two runs can be 32 blocks away, so this bound is in runs.
+func TestTimeoutRecoversWithTheSecondTimelyRun(t *testing.T) {
+	runSeeds(t, 40, func(t *testing.T, seed uint64) {
+		c := startCluster(t, clusterOptions{seed: seed, memberCount: 7})
+		c.setLink(hosttest.Link{Delay: 2 * time.Second, Jitter: time.Second})
+		c.requireProgress(10, 2*time.Minute)
+		engine := c.validators[0].engine
+		require.Greater(t, engine.timeout.current, 4*testTimeout)
+		c.healNetwork()
+		secondRunStart := simplex.GetRunEnd(engine.instance.chain.GetView()) + protocol.RootRunLength + 1
+		require.True(t, c.RunUntil(func() bool { return engine.instance.pacemaker.view > secondRunStart }, 15*time.Second))
+		require.Equal(t, testTimeout/2, engine.timeout.current, "samples: %v", engine.timeout.durations)
+	})
+}
+
 func TestLostAtTheBoundaryEarlyMessagesCostNoRetry(t *testing.T) {
 	c := startCluster(t, clusterOptions{memberCount: 7, epochBlocks: 6})
 	// The closing block's collector leads the next epoch, so its proposal overtakes the finalization.
