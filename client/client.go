@@ -126,7 +126,7 @@ func (c *Client) GetShard(address protocol.Address) protocol.ShardID {
 	return c.session.GetOwner(address)
 }
 
-// NewTransfer returns a signed transfer with a random id, valid for DefaultValidity. To survive a crash
+// NewTransfer returns a signed transfer with a random, dated id, valid for DefaultValidity. To survive a crash
 // without paying twice, store it before submitting it. Until the client has verified a recent block, the call
 // waits a few seconds for one: it corrects a local clock that is behind, and fails with ErrClockAhead if it is ahead.
 func (c *Client) NewTransfer(key *protocol.SigningKey, reference []byte, payments ...protocol.Payment) (*protocol.Transfer, error) {
@@ -139,7 +139,9 @@ func (c *Client) NewTransfer(key *protocol.SigningKey, reference []byte, payment
 		return nil, err
 	}
 	transfer.ValidUntil = now.Add(DefaultValidity)
-	rand.Read(transfer.ID[:])
+	var nonce [protocol.IDNonceSize]byte
+	rand.Read(nonce[:])
+	transfer.ID = protocol.NewDatedID(nonce, now)
 	transfer.Sign(key)
 	return transfer, nil
 }

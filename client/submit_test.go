@@ -293,3 +293,17 @@ func TestPendingTransfersAreBoundedAndEndAtClose(t *testing.T) {
 	_, err := c.GetBalance(f.ctx, f.payer.Public())
 	require.ErrorIs(t, err, client.ErrClosed)
 }
+
+func TestS7IDOfANewTransferCannotBeSignedForALaterTime(t *testing.T) {
+	f := newFixture(t, querytest.Options{})
+	c := f.newClient(client.Options{})
+	transfer, err := c.NewTransfer(f.payer, nil, protocol.Payment{Payee: f.payee.Public(), Amount: 1})
+	require.NoError(t, err)
+	_, err = c.SubmitAndWait(f.ctx, transfer, client.StatusCommitted)
+	require.NoError(t, err)
+	transfer = new(*transfer)
+	transfer.ValidUntil = transfer.ValidUntil.Add(protocol.DatedIDWindow)
+	transfer.Sign(f.payer)
+	_, err = c.SubmitAndWait(f.ctx, transfer, client.StatusCommitted)
+	require.ErrorIs(t, err, protocol.ErrIDOutOfWindow)
+}

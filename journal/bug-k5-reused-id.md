@@ -20,16 +20,20 @@ An outcome stayed for 60 s after its `valid_until`, but a body can be valid for 
    `valid_until`, so it expires first. The leaf in the outcome tree is that record, so the rules of `TransferProof` stay as they were.
    The newer record supersedes the older one, which each pruning deletes no later. A slot import accepts such a record.
 3. A body that no block can admit while its id is in use is refused with `do not resend`, and the manual says so.
+4. A *dated* id holds a time and a 5-byte marker, and is valid only with a `valid_until` in the 121 s from that time. All its bodies therefore fall
+   under rule 1, for ever and without memory. Both clients, and so `pay` and payouts, create only such ids.
 
 The conflict costs a fee, because a payer could otherwise renew all its entries for ever, and fill blocks for free.
 
 ## What cannot be fixed
 
-A body that reaches its first block after the record is pruned still pays. To refuse it, and no fresh id, the state must tell
+A body with an undated id that reaches its first block after the record is pruned still pays. To refuse it, and no fresh id, the state must tell
 the used ids of a payer from all others. Released clients choose 128 random bits, and there are C(2^128, n) sets of n ids, so that takes
 over 64 bits for each transfer ever made: 41 GB a day at 60,000/s, without end, against the promise that memory levels off. A
 filter with less memory refuses fresh ids, more with every day. An accumulator only moves the set to whoever makes the proofs.
-Ids that contain a time or a counter would need no memory, but would invalidate the transfers of every released client.
+So one outcome for each id, bounded state and freely chosen ids cannot all hold. Dated ids give up the third. Requiring them would close K5, but would
+refuse every transfer of each program that signs as the released protocol page says, to protect those that ignore its rule against reuse.
+The clients cannot refuse more: neither takes an id from its caller, and a client cannot know which ids another process has used.
 
 A `valid_until` that is too far ahead is the same case, because recording it would let a payer choose the lifetime of an entry.
 A body whose fee is not covered could be recorded only for free.
@@ -40,9 +44,12 @@ Computed, not measured: with the default validity an entry lives 151 s instead o
 two thirds, and its bound from about 6.5 to 8.5 million entries. A slot reaches the 1 MiB limit for moves at a rate up to two
 fifths lower. A feed lists a recorded conflict as a rejection with its fee.
 
+A dated id has 56 random bits instead of 128. A payer of 1,500 transfers/s gets a `conflict` by chance once in 2,000 years.
+One fully random id in 2^40 ends with the marker, and is refused as invalid.
+
 ## Tests
 
-`TestS7BodyThatMeetsTheOutcomeOfItsIDNeverPays`, `TestS7ConflictPaysOnlyItsFeeAndKeepsTheFirstOutcome`,
+`TestS7DatedIDNeverPaysAgain`, `TestS7IDOfANewTransferCannotBeSignedForALaterTime`, `TestS7BodyThatMeetsTheOutcomeOfItsIDNeverPays`, `TestS7ConflictPaysOnlyItsFeeAndKeepsTheFirstOutcome`,
 `TestS7ConflictDuringASlotMoveReachesTheDestination`, `TestMergeOfSupersededEntriesReportsNoLoad` and
 `TestS7BodyThatOutlivesTheOtherOutcomeIsRecordedAsAConflict`. `TestIDReusedAfterPruningHasOneOutcome` is expected to fail.
 [Changed tests](changed-tests.md) lists those that wait longer for pruning.

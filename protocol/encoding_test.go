@@ -71,6 +71,7 @@ func TestEncodingVectors(t *testing.T) {
 		"address":                transfer.Payer.String(),
 		"address_hash":           transfer.Payer.Hash().String(),
 		"transfer":               encode(transfer),
+		"dated_id":               protocol.NewDatedID([protocol.IDNonceSize]byte{1}, 1_700_000_000_999).String(),
 		"transfer_key":           transfer.Key().String(),
 		"transfer_body_hash":     transfer.BodyHash().String(),
 		"outcome":                encode(outcome),

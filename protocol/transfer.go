@@ -1,11 +1,13 @@
 package protocol
 
 import (
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
@@ -20,11 +22,38 @@ var (
 	ErrReferenceTooLong = errors.New("reference is too long")
 	ErrZeroAmount       = errors.New("amount is zero")
 	ErrSmallOrderPayee  = errors.New("payee is a small-order key, from which anyone could spend")
+	ErrIDOutOfWindow    = errors.New("valid_until is outside the window of the dated id")
 	ErrInvalidSignature = errors.New("invalid payer signature")
 )
 
-// TransferID is chosen by the payer, normally at random. Its text form is hexadecimal.
+// TransferID is chosen by the payer, normally with NewDatedID. Its text form is hexadecimal.
 type TransferID [16]byte
+
+const (
+	// DatedIDWindow is the length of the range of ValidUntil that a dated id allows. The replay table keeps an outcome
+	// for at least that long after its ValidUntil, so no other body with the id is valid after the pruning (S7).
+	DatedIDWindow = MaxValidity + time.Second
+	// IDNonceSize is the number of bytes that the payer chooses in a dated id.
+	IDNonceSize = 7
+
+	datedIDSuffix = "\xd7\xa7\xed\x1d\xc5"
+)
+
+// NewDatedID returns an id that is valid only with a ValidUntil in the DatedIDWindow from windowStart, which it
+// rounds down to a second. Unlike other ids, it never pays again after its outcome is pruned.
+func NewDatedID(nonce [IDNonceSize]byte, windowStart Timestamp) TransferID {
+	return TransferID(append(binary.BigEndian.AppendUint32(nonce[:], uint32(windowStart/1000)), datedIDSuffix...))
+}
+
+// checkWindow accepts every validUntil for an id that is not dated. It counts seconds modulo 2^32.
+func (id TransferID) checkWindow(validUntil Timestamp) error {
+	startSeconds := binary.BigEndian.Uint32(id[IDNonceSize:])
+	if string(id[len(id)-len(datedIDSuffix):]) != datedIDSuffix || uint32(validUntil/1000)-startSeconds < uint32(DatedIDWindow/time.Second) {
+		return nil
+	}
+	return fmt.Errorf("%w: valid_until is %d, and id %s allows %v from %d; resolve the earlier transfer with this id before signing one with a new id",
+		ErrIDOutOfWindow, validUntil, id, DatedIDWindow, Timestamp(startSeconds)*1000)
+}
 
 // Code implements codec.Value.
 func (id *TransferID) Code(c *codec.Codec) { c.Fixed(id[:]) }
@@ -147,7 +176,7 @@ func (t *Transfer) Validate(network NetworkID) error {
 		}
 		remaining -= amount
 	}
-	return nil
+	return t.ID.checkWindow(t.ValidUntil)
 }
 
 // VerifySignature checks the payer's signature. VerifySignatures is faster for many transfers.

@@ -79,7 +79,7 @@
 //
 // The same signed bytes never execute twice. Another body with the key of an entry either expires before the entry is
 // pruned, or is admitted as a conflict: it pays only the fee, and the entry takes its valid_until. Only a body that
-// no block admits while the entry exists can later execute as a separate payment.
+// no block admits while the entry exists can later execute as a separate payment, and protocol.NewDatedID excludes that.
 //
 // # Credit streams (S8, S9)
 //

@@ -106,12 +106,12 @@ func TestS7RateLimitBoundsTheReplayTableAndEvictsNothing(t *testing.T) {
 	require.NoError(t, n.States[0].CheckAdmission(n.Root, next))
 }
 
-// isPaidAfterReuse commits a transfer, signs another body with its id and the longest validity at delay after its
+// isPaidAfterReuse commits a transfer with id, signs another body with id and the longest validity at delay after its
 // valid_until, and offers that body to every block from then on. It reports whether the body pays.
-func isPaidAfterReuse(delay time.Duration) bool {
+func isPaidAfterReuse(id protocol.TransferID, delay time.Duration) bool {
 	n := ledgertest.NewNetwork(1, 1, 0)
 	first, second := newTransferBetween(n, 0, 0, 1), newTransferBetween(n, 0, 0, 1)
-	second.ID, second.ValidUntil = first.ID, first.ValidUntil.Add(delay+protocol.MaxValidity)
+	first.ID, second.ID, second.ValidUntil = id, id, first.ValidUntil.Add(delay+protocol.MaxValidity)
 	for n.CommitBlock(0, first); n.Root.Timestamp <= second.ValidUntil; n.Root.AddBlock(10 * time.Millisecond) {
 		execution, _ := n.States[0].Build(n.Root, ledger.Draft{Transfers: []*protocol.Transfer{second}})
 		if n.FinalizeBlock(execution); slices.Contains(execution.Block.Body.Results, protocol.ResultCommitted) {
@@ -123,12 +123,29 @@ func isPaidAfterReuse(delay time.Duration) bool {
 
 func TestS7BodyThatMeetsTheOutcomeOfItsIDNeverPays(t *testing.T) {
 	for _, delay := range []time.Duration{0, time.Second, time.Minute, protocol.MaxValidity} {
-		require.False(t, isPaidAfterReuse(delay), "delay %v", delay)
+		require.False(t, isPaidAfterReuse(protocol.TransferID{1}, delay), "delay %v", delay)
 	}
 }
 
+func TestS7DatedIDNeverPaysAgain(t *testing.T) {
+	id := protocol.NewDatedID([protocol.IDNonceSize]byte{1}, ledgertest.GenesisTime)
+	for _, delay := range []time.Duration{0, time.Minute, 2 * ledger.ReplayGraceTime} {
+		require.False(t, isPaidAfterReuse(id, delay), "delay %v", delay)
+	}
+	n := ledgertest.NewNetwork(1, 1, 0)
+	transfer := newTransferBetween(n, 0, 0, 1)
+	transfer.ID, transfer.ValidUntil = id, ledgertest.GenesisTime-1
+	requireInadmissible(t, n, transfer, protocol.ErrIDOutOfWindow)
+	transfer.ValidUntil++
+	n.CommitBlock(0, new(*transfer))
+	transfer.ValidUntil = transfer.ValidUntil.Add(protocol.DatedIDWindow)
+	requireInadmissible(t, n, transfer, protocol.ErrIDOutOfWindow)
+	transfer.ValidUntil--
+	require.True(t, n.States[0].IsDecided(transfer, transfer.Key()))
+}
+
 func TestIDReusedAfterPruningHasOneOutcome(t *testing.T) {
-	isPaid := isPaidAfterReuse(2 * ledger.ReplayGraceTime)
+	isPaid := isPaidAfterReuse(protocol.TransferID{1}, 2*ledger.ReplayGraceTime)
 	knownbug.Expect(t, "K5", func(t testing.TB) { require.False(t, isPaid) })
 }
 

@@ -7,6 +7,8 @@ import { ADDRESS_SIZE, formatAddress, hasSmallOrder, normalizeAddress, parseAddr
 
 const TRANSFER_VERSION = 1;
 const ID_SIZE = 16;
+const ID_NONCE_SIZE = 7;
+const DATED_ID_SUFFIX = "d7a7ed1dc5";
 const MAX_PAYEES = 256;
 const MAX_REFERENCE_SIZE = 32;
 export const SIGNATURE_SIZE = 64;
@@ -42,18 +44,25 @@ export interface TransferOptions {
   validUntilMs?: bigint;
 }
 
-/** Returns a transfer with a random id. To survive a crash without paying twice, store it before submitting it. */
+/** Returns a transfer with a random, dated id. To survive a crash without paying twice, store it before submitting it. */
 export function signTransfer(key: SigningKey, { networkId, payments, reference = "", validUntilMs }: TransferOptions): Transfer {
+  validUntilMs ??= BigInt(Date.now() + DEFAULT_VALIDITY_MS);
   const body = {
     networkId,
     payer: key.address,
-    id: hex.encode(randomBytes(ID_SIZE)),
-    validUntilMs: validUntilMs ?? BigInt(Date.now() + DEFAULT_VALIDITY_MS),
+    id: createDatedId(BigInt(validUntilMs) - BigInt(DEFAULT_VALIDITY_MS)),
+    validUntilMs,
     reference: typeof reference === "string" ? new TextEncoder().encode(reference) : Uint8Array.from(reference),
     payments: payments.map(({ payee, amount }) => ({ payee: normalizeAddress(payee), amount })),
   };
   validateBody(body);
   return { ...body, signature: key.signMessage(computeBodyHash(body)) };
+}
+
+/** Returns an id that validators accept only with a validUntilMs in the 121 s from windowStartMs, so it cannot pay twice (S7). */
+function createDatedId(windowStartMs: bigint): string {
+  const startSeconds = BigInt.asUintN(32, windowStartMs / 1000n);
+  return hex.encode(randomBytes(ID_NONCE_SIZE)) + startSeconds.toString(16).padStart(8, "0") + DATED_ID_SUFFIX;
 }
 
 function validateBody({ networkId, reference, payments }: TransferBody): void {

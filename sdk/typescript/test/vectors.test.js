@@ -328,3 +328,10 @@ async function startEmptyNode() {
 test("a body with a slot import and deferrals proves its account charges", () => {
   assert.deepEqual(verifyBody(getVector("body_proof"), { payloadRoot: getVector("body_payload_root") }).accountCharges, [7]);
 });
+
+test("a new transfer has a dated id, whose window starts 30 s before validUntilMs", () => {
+  const { payments } = decodeTransfer(getVector("transfer"));
+  const { id } = signTransfer(firstDevelopmentKey, { networkId, payments, validUntilMs: 1_700_000_030_999n });
+  const nonceSize = 7;
+  assert.deepEqual(Uint8Array.from(Buffer.from(id, "hex")).slice(nonceSize), getVector("dated_id").slice(nonceSize));
+});
