@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/ledger"
 	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/service/query"
@@ -65,40 +66,60 @@ func TestClientOfManyNodesCannotTakeTheLeaseOfARoutedClient(t *testing.T) {
 	knownbug.Expect(t, "K25", func(t testing.TB) { require.NoError(t, err) })
 }
 
-// repeatCorruptChunk reads chunk 0 through a routing node, and reports whether repeated reads then reach another member
-// than the one that served it. That one corrupts its chunks, and the client notices after roundCount rounds.
-func repeatCorruptChunk(t *testing.T, roundCount int) (isRepaired bool) {
-	f := querytest.NewFixture(t, querytest.Options{})
+// readFromFaultyHolder reads a chunk of one state repeatedly through a routing node, and returns the first error. The
+// member that serves the first read corrupts its chunks once the state is only leased. beforeRead precedes each later read.
+func readFromFaultyHolder(t *testing.T, f *querytest.Fixture, beforeRead func()) error {
 	var faulty *querytest.Node
+	header, isCorrupting := f.Chain.State.GetHead(0), false
 	for _, member := range f.GetMembers(0) {
 		member.EditMessage = func(message host.Message) host.Message {
 			if response, isResponse := message.(*query.Response); isResponse && len(response.Data) > 0 {
-				if faulty = cmp.Or(faulty, member); faulty == member {
+				if faulty = cmp.Or(faulty, member); faulty == member && isCorrupting {
 					response.Data = [][]byte{{0}}
 				}
 			}
 			return message
 		}
 	}
-	height := f.Chain.State.GetHead(0).Height
-	for index := range 8 {
-		data, err := querytest.AwaitResult(f, func(done func([]byte, error)) { f.NonMember.Service.GetStateChunk(query.Caller{}, 0, height, 0, done) })
-		if err != nil || len(data) > 1 {
-			require.Positive(t, index)
-			return true // After an error, the client starts again with new heads.
+	for range 8 {
+		data, err := querytest.AwaitResult(f, func(done func([]byte, error)) {
+			f.NonMember.Service.GetStateChunk(query.Caller{}, 0, header.Height, 0, done)
+		})
+		if err != nil {
+			require.True(t, isCorrupting, "the first read failed: %v", err)
+			return err
 		}
-		if index == 0 {
-			f.RunRounds(roundCount)
-		}
+		_, err = ledger.DecodeChunkAt(header, 0, data)
+		require.NoError(t, err)
+		f.RunRounds(40)
+		beforeRead()
+		isCorrupting = true
 	}
-	return false
+	return nil
 }
 
-func TestRepeatedChunkReachesAnotherMember(t *testing.T) {
-	require.True(t, repeatCorruptChunk(t, 0))
+func TestRoutedDownloadOutlastsAFaultyHolder(t *testing.T) {
+	require.NoError(t, readFromFaultyHolder(t, querytest.NewFixture(t, querytest.Options{}), func() {}))
 }
 
-func TestRepeatedChunkOfAnOldStateLeavesItsFaultyHolder(t *testing.T) {
-	isRepaired := repeatCorruptChunk(t, 20)
-	knownbug.Expect(t, "ledger-5", func(t testing.TB) { require.True(t, isRepaired) })
+func TestRoutedDownloadFailsAsPrunedIfItsOnlyHolderIsFaulty(t *testing.T) {
+	f := querytest.NewFixture(t, querytest.Options{})
+	setUnsynced := func(isUnsynced bool) {
+		for _, member := range f.GetMembers(0)[1:] {
+			member.IsUnsynced = isUnsynced
+		}
+		f.RunRounds(1)
+	}
+	setUnsynced(true)
+	require.ErrorIs(t, readFromFaultyHolder(t, f, func() { setUnsynced(false) }), query.ErrPruned)
+}
+
+func TestDownloadsOfAnotherClientDoNotEndARoutedDownload(t *testing.T) {
+	f := querytest.NewFixture(t, querytest.Options{})
+	require.NoError(t, readFromFaultyHolder(t, f, func() {
+		for range 70 {
+			f.NonMember.Service.GetStateChunk(query.Caller{ID: 1}, 0, f.Chain.State.GetHead(0).Height, 0, func([]byte, error) {})
+			f.RunRounds(1)
+		}
+	}))
 }

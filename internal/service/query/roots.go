@@ -57,6 +57,19 @@ func (h *rootHistory) proveHeader(header *protocol.ShardHeader) *protocol.Header
 	return nil
 }
 
+// findHeader returns the final header of shard at height, or nil if no retained root block has it.
+func (h *rootHistory) findHeader(shard protocol.ShardID, height protocol.Height) *protocol.ShardHeader {
+	for _, update := range slices.Backward(h.updates) {
+		if head := update.State.GetHead(shard); head.Height == height {
+			return head
+		}
+	}
+	if proof := h.proveHeader(&protocol.ShardHeader{Shard: shard, Height: height}); proof != nil {
+		return &proof.Header
+	}
+	return nil
+}
+
 // adoptProof checks a peer's proof against this node's own root chain, which needs no signature check.
 // It replaces the peer's unverified certificate with the local one.
 func (h *rootHistory) adoptProof(proof *protocol.HeaderProof) error {

@@ -15,12 +15,8 @@ type route struct {
 	// members is the committee of epoch, in the order of rankMembers.
 	members []protocol.ValidatorID
 	epoch   protocol.Epoch
-	// leaseHolder last served a chunk of the state at leaseHeight, and may be the only one to have it.
-	leaseHolder    protocol.ValidatorID
-	leaseHeight    protocol.Height
-	hasLeaseHolder bool
-	// servedChunks has the indices of the latest chunks at leaseHeight. A client repeats one that has failed verification.
-	servedChunks []uint32
+	// downloads outlast the epoch, as leases do.
+	downloads []*download
 }
 
 // getRoute returns the route of shard, for its current committee.

@@ -27,8 +27,6 @@ const (
 	// maxRefusals is the number of members that must refuse a call before it fails. It is also the
 	// number of attempts that are made without delay.
 	maxRefusals = 4
-	// maxServedChunks exceeds the chunks that a node's clients can have in progress at once.
-	maxServedChunks = 128
 	// maxDeferredBytes bounds the answers that wait for their root block.
 	maxDeferredBytes = 16 << 20
 )
@@ -69,6 +67,9 @@ type call struct {
 	isDone            bool
 
 	attemptCount, acceptCount, refusalCount int
+
+	download         *download              // Of OperationChunk, once its header is known.
+	verifyingMembers []protocol.ValidatorID // Those with a chunk in a background check.
 }
 
 // deferredAnswer is a peer's message whose root block has not arrived here.
@@ -104,10 +105,13 @@ func (r *router) startCall(c *call) {
 	}
 	c.ID, c.deadline, c.seat = r.Loop.Random().Uint64(), r.Loop.Elapsed()+min(c.Timeout, MaxTimeout), r.getRoute(c.Shard).seat
 	if c.Operation.isBulkRead() {
-		// Only the client can verify bulk data, so a repeated read must be able to reach another member.
+		// Only the client can verify blocks, so a repeated read must be able to reach another member. So must a new download.
 		c.seat = r.Loop.Random().IntN(protocol.MaxCommitteeSize)
 	}
 	c.MinHeight = max(c.MinHeight, r.roots.getState().GetHead(c.Shard).Height)
+	if c.Operation == OperationChunk {
+		c.download = r.openDownload(c)
+	}
 	r.calls, r.byID[c.ID] = append(r.calls, c), c
 	r.timer.Schedule()
 	r.sendCall(c)
@@ -144,24 +148,26 @@ func (r *router) sendCall(c *call) {
 
 // selectMember falls back on this node, whose server refuses what it cannot serve.
 func (r *router) selectMember(c *call) protocol.ValidatorID {
-	state, known := r.roots.getState(), r.getRoute(c.Shard)
-	members := known.members
+	members := r.getRoute(c.Shard).members
 	isUntried := func(id protocol.ValidatorID) bool { return c.attemptCount == 0 || c.member != id }
-	isRepeat := c.attemptCount == 0 && slices.Contains(known.servedChunks, c.Index)
-	if c.Operation == OperationChunk && known.hasLeaseHolder && known.leaseHeight == c.Height && isUntried(known.leaseHolder) && !isRepeat {
-		return known.leaseHolder
+	if holder, found := c.download.selectHolder(isUntried); found {
+		return holder
 	}
 	if isUntried(r.Self) && c.refusalCount == 0 && r.server.canServe(&c.Request) &&
 		(c.Operation == OperationChunk || slices.Contains(members, r.Self)) {
 		return r.Self
 	}
 	for range members {
-		if member := members[c.seat%len(members)]; member != r.Self && state.Validators[member].PeerAddress != "" {
+		if member := members[c.seat%len(members)]; r.isDialable(member) {
 			return member
 		}
 		c.seat++
 	}
 	return r.Self
+}
+
+func (r *router) isDialable(member protocol.ValidatorID) bool {
+	return member != r.Self && r.roots.getState().Validators[member].PeerAddress != ""
 }
 
 // retryCall sends c to the next member, and moves the shard's later calls away from the current one.
@@ -186,6 +192,9 @@ func (r *router) scanCalls() (hasCalls bool) {
 		case now >= c.deadline:
 			r.failCall(c, c.newTimeoutError())
 		case now >= c.dueTime:
+			if !c.isRefused {
+				c.download.removeHolder(c.member, 1)
+			}
 			r.retryCall(c)
 		}
 	}
@@ -212,6 +221,8 @@ func (r *router) handleResponse(from protocol.ValidatorID, response *Response) e
 	c := r.byID[response.ID]
 	switch {
 	case c == nil:
+	case response.Result == ResultDone && c.Operation == OperationChunk && from != r.Self && len(response.Data) > 0:
+		r.handleChunk(from, c, response)
 	case response.Result == ResultDone:
 		return r.handleResult(from, c, response)
 	case from != c.member || c.isRefused:
@@ -228,8 +239,13 @@ func (r *router) handleResponse(from protocol.ValidatorID, response *Response) e
 }
 
 func (r *router) handleRefusal(c *call, result Result) {
-	if result != ResultNotServing {
+	if result == ResultNotServing {
+		c.download.removeHolder(c.member, 1)
+	} else {
 		c.refusalCount++
+	}
+	if result == ResultPruned {
+		c.download.removeHolder(c.member, 0)
 	}
 	switch {
 	case c.refusalCount >= maxRefusals:
@@ -254,13 +270,7 @@ func (r *router) handleResult(from protocol.ValidatorID, c *call, response *Resp
 		if err := c.onResponse(response); err != nil {
 			return err
 		}
-		if known := &r.routes[c.Shard]; c.Operation == OperationChunk {
-			if known.leaseHeight != c.Height {
-				known.servedChunks = nil
-			}
-			known.servedChunks = bounded.Append(known.servedChunks, c.Index, maxServedChunks)
-			known.leaseHolder, known.leaseHeight, known.hasLeaseHolder = from, c.Height, true
-		}
+		c.download.addHolder(from)
 		r.finishCall(c)
 		return nil
 	})
