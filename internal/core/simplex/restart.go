@@ -58,20 +58,35 @@ func (r *Restart) HasPassedHorizon() bool {
 	return r.IsCaughtUp() && (!r.voter.chain.IsMember || !r.voter.IsAbstaining(r.voter.chain.GetAppliedView()))
 }
 
+// VerifyResult reports whether result is valid, covers the nonce, and can still change the voter.
+func (r *Restart) VerifyResult(result *PollResult) (isUsable bool, err error) {
+	chain, subject := r.voter.chain, &result.Subject
+	if r.IsFinished() || r.HasHorizon() && !result.IsBlocked {
+		return false, nil
+	}
+	if isCovered := result.Path.Verify(r.nonce, subject.NonceRoot) == nil; !isCovered {
+		return false, nil // The result is for an earlier process.
+	}
+	err = chain.VerifyPollVotes(result)
+	return err == nil, err
+}
+
+// VerifyPollVotes checks that a quorum has signed the subject of result.
+func (c *Chain) VerifyPollVotes(result *PollResult) error {
+	if err := c.verifyQuorum(result.Subject.GetMessage(c.config.Network, result.IsBlocked), &result.Votes); err != nil {
+		return fmt.Errorf("root poll of view %d: %w", result.Subject.View, err)
+	}
+	return nil
+}
+
 // ImportResult sets the horizon from the first result that covers the nonce.
 //
 // If a quorum is blocked, the other members cannot pass the horizon, so the voter resumes from its log, unless
 // that log may have lost a finalize vote.
 func (r *Restart) ImportResult(result *PollResult) error {
 	voter, chain, subject := r.voter, r.voter.chain, &result.Subject
-	if r.IsFinished() || r.HasHorizon() && !result.IsBlocked {
-		return nil
-	}
-	if isCovered := result.Path.Verify(r.nonce, subject.NonceRoot) == nil; !isCovered {
-		return nil // The result is for an earlier process.
-	}
-	if err := chain.verifyQuorum(subject.GetMessage(chain.config.Network, result.IsBlocked), &result.Votes); err != nil {
-		return fmt.Errorf("root poll of view %d: %w", subject.View, err)
+	if isUsable, err := r.VerifyResult(result); !isUsable {
+		return err
 	}
 	if !r.HasHorizon() {
 		r.polledView, voter.horizon = subject.View, GetRunEnd(subject.View+1)+protocol.RootRunLength

@@ -52,6 +52,8 @@ type Application interface {
 	// ConfirmHead asks the validators for blocks after the highest notarized one. onResult receives false if one
 	// exists. A later call replaces onResult.
 	ConfirmHead(onResult func(isConfirmed bool))
+	// AwaitHeadCheckers is ConfirmHead through the validators of Engine.ListHeadCheckers. halt is a verified, blocked result.
+	AwaitHeadCheckers(halt *simplex.PollResult, onResult func(isConfirmed bool))
 	// ReportMissingVote reports that a certificate holds a vote of this validator that its log lacks.
 	ReportMissingVote()
 }

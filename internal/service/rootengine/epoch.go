@@ -50,6 +50,11 @@ func (s *epochState) listLeaders(firstRun uint64, runCount int) []protocol.Valid
 	return leaders
 }
 
+// listConnectedLeaders returns the leaders to which each member keeps a connection.
+func (s *epochState) listConnectedLeaders() []protocol.ValidatorID {
+	return s.listLeaders(s.getRun(), MonitorCount+2)
+}
+
 // listCollectors returns the leader and the upcoming leaders. In case all of those are down, isStalled adds
 // two leaders that rotate with the wall clock. Collectors keep votes for the whole view, so members with wrong
 // clocks agree within one cycle.

@@ -141,5 +141,5 @@ func (i *instance) handlePoll(from protocol.ValidatorID, request *simplex.Poll) 
 
 func (i *instance) handlePollResult(_ protocol.ValidatorID, result *simplex.PollResult) error {
 	i.postAdvance()
-	return i.recovery.importResult(result)
+	return i.recovery.importResult(result, i.postAdvance)
 }

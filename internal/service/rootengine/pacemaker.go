@@ -55,7 +55,7 @@ func (p *pacemaker) enterView() {
 		}
 	} else {
 		maps.DeleteFunc(p.resignedRuns, func(old uint64, _ bool) bool { return old < run })
-		p.loop.KeepConnected(leaderConnectionGroup, p.listLeaders(run, MonitorCount+2))
+		p.loop.KeepConnected(leaderConnectionGroup, p.listConnectedLeaders())
 		p.heartbeats.exchangeHeartbeats()
 	}
 	// A run that continues after a resignation shows that some members missed it.

@@ -84,8 +84,8 @@ func (p *poller) sendPoll(members ...protocol.ValidatorID) {
 }
 
 // handleVote sends the result that vote completes. A blocked collector keeps the poll open until a quorum is
-// blocked too, so that fast faulty members cannot prevent that result. It lets members resume from their logs, so it
-// first needs the confirmation of the head.
+// blocked too, so that fast faulty members cannot prevent that result. Members confirm the head themselves before they use it.
+// The other validators get it once this collector has done so.
 func (p *poller) handleVote(from protocol.ValidatorID, vote *simplex.PollVote) {
 	open, quorum := p.open, p.chain.GetQuorum()
 	if open == nil || vote.Subject != open.subject {
@@ -101,6 +101,7 @@ func (p *poller) handleVote(from protocol.ValidatorID, vote *simplex.PollVote) {
 	case !vote.IsBlocked:
 		p.sendResult(false, votes)
 	default:
+		p.sendToRequesters(true, votes, p.chain.Committee.HasMember)
 		p.application.ConfirmHead(func(isConfirmed bool) {
 			if p.open != open || p.isStopped() {
 				return
@@ -114,12 +115,18 @@ func (p *poller) handleVote(from protocol.ValidatorID, vote *simplex.PollVote) {
 	}
 }
 
+func (p *poller) sendToRequesters(isBlocked bool, votes *protocol.Certificate, isRecipient func(protocol.ValidatorID) bool) {
+	for index, requester := range p.open.requesters {
+		if isRecipient(requester) {
+			p.loop.Send(&simplex.PollResult{Subject: p.open.subject, IsBlocked: isBlocked, Votes: *votes, Path: p.open.tree.Prove(index)}, requester)
+		}
+	}
+}
+
 func (p *poller) sendResult(isBlocked bool, votes *protocol.Certificate) {
-	open := p.open
-	for index, nonce := range open.tree.CopyLeaves() {
-		requester := open.requesters[index]
-		p.loop.Send(&simplex.PollResult{Subject: open.subject, IsBlocked: isBlocked, Votes: *votes, Path: open.tree.Prove(index)}, requester)
-		if p.nonces[requester] == nonce {
+	p.sendToRequesters(isBlocked, votes, func(protocol.ValidatorID) bool { return true })
+	for index, nonce := range p.open.tree.CopyLeaves() {
+		if requester := p.open.requesters[index]; p.nonces[requester] == nonce {
 			delete(p.nonces, requester)
 		}
 	}

@@ -55,11 +55,24 @@ func (r *recovery) sendQuery() {
 	r.queryView, r.nextQueryTime = r.chain.GetView(), r.loop.Elapsed()+r.getRetryInterval()
 }
 
-func (r *recovery) importResult(result *simplex.PollResult) error {
+// importResult holds a result that lets a member resume from its log until the head checkers confirm that log, because the
+// collector may be faulty. onImport runs after such a result.
+func (r *recovery) importResult(result *simplex.PollResult, onImport func()) error {
 	if r.restart == nil || r.checkSuspended() {
 		return nil
 	}
-	return r.restart.ImportResult(result)
+	if !result.IsBlocked || !r.chain.IsMember {
+		return r.restart.ImportResult(result)
+	}
+	isUsable, err := r.restart.VerifyResult(result)
+	if isUsable {
+		r.application.AwaitHeadCheckers(result, func(isConfirmed bool) {
+			if isConfirmed && !r.isStopped() && !r.checkSuspended() && r.restart.ImportResult(result) == nil {
+				onImport()
+			}
+		})
+	}
+	return err
 }
 
 func (r *recovery) lowerHorizon() {

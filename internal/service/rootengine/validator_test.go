@@ -194,6 +194,8 @@ func (*testValidator) HasDuplicate() bool { return false }
 
 func (*testValidator) ConfirmHead(onResult func(bool)) { onResult(true) }
 
+func (*testValidator) AwaitHeadCheckers(_ *simplex.PollResult, onResult func(bool)) { onResult(true) }
+
 func (*testValidator) ReportMissingVote() {}
 
 // ReportLag copies the peer's height after one round trip, if both directions are open.

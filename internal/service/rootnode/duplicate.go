@@ -63,6 +63,8 @@ type duplicateDetector struct {
 	loop   host.Host
 	signer *voting.Signer
 	store  *store
+	// onRenewal receives each validator that renews a lease at this one.
+	onRenewal func(protocol.ValidatorID)
 
 	own protocol.Lease
 	log leaseLog
@@ -110,6 +112,7 @@ func (d *duplicateDetector) renewLease() {
 }
 
 func (d *duplicateDetector) handleRenewal(from protocol.ValidatorID, renewal *leaseRenewal) error {
+	d.onRenewal(from)
 	now := d.loop.Elapsed()
 	others := slices.DeleteFunc(d.witnessed[from], func(old witnessedLease) bool { return old.ProcessID == renewal.ProcessID || now > old.expiryTime })
 	// Either process may hold the connection that carries the report.

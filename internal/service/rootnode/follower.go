@@ -37,6 +37,7 @@ type follower struct {
 
 	cancelTimeout               func()
 	nextHintTime, nextStaleTime time.Duration
+	fetchEndTime                time.Duration // slowResponseRounds after the last incomplete delivery.
 	wasResponseRedundant        bool
 }
 
@@ -53,6 +54,7 @@ func (f *follower) observeConsensusBlock() {
 // observeDelivery notes that peer was the first to deliver some data.
 func (f *follower) observeDelivery(peer protocol.ValidatorID, hasMore bool) {
 	if hasMore {
+		f.fetchEndTime = f.loop.Elapsed() + slowResponseRounds*f.round
 		f.sendRequest(peer)
 		f.checkFreshness()
 		return
@@ -62,6 +64,11 @@ func (f *follower) observeDelivery(peer protocol.ValidatorID, hasMore bool) {
 		f.subscriber.promoteSource(peer)
 	}
 	f.observeProgress()
+}
+
+// isFetching reports whether a peer is delivering more data, or a checkpoint is due.
+func (f *follower) isFetching() bool {
+	return f.loop.Elapsed() < f.fetchEndTime || f.store.transitions.getCount() > f.store.head.state.Epoch
 }
 
 // observeLagHint polls a peer that seems to be ahead, at most once per round.

@@ -1,10 +1,13 @@
 package rootnode
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -14,13 +17,151 @@ const (
 	headCheckRounds = 8
 	// firstStartCheckRounds applies at genesis, where the operators have stated that no block exists.
 	firstStartCheckRounds = 2
+	// checkerReportRounds is how much longer a member waits, for a checker's report and the download of its proof.
+	checkerReportRounds = 2
 )
 
-// headChecker asks every validator for later blocks before a collector lets a quorum resume from its logs (S6).
+// checkRequest asks a checker for a headReport, once it has checked all validators or is ahead of Position.
+type checkRequest struct {
+	Nonce    uint64
+	Position simplex.Position
+	Halt     simplex.PollResult // Proves that a quorum is blocked.
+}
+
+// Kind implements host.Message.
+func (*checkRequest) Kind() host.Kind { return kindCheckRequest }
+
+// Code implements codec.Value.
+func (r *checkRequest) Code(c *codec.Codec) {
+	codec.Uint(c, &r.Nonce)
+	r.Position.Code(c)
+	r.Halt.Code(c)
+}
+
+// headChecker looks for later blocks before a quorum resumes from its logs (S6).
 //
-// Disk snapshots look like complete logs, so only another validator can show that the chain has gone further. Unlike a
-// headPoller, the check has a timeout: an absent validator must not keep the network down after an ordinary restart.
+// Disk snapshots look like complete logs, so only another validator can show that the chain has gone further. Each member
+// asks the checkers, which are the upcoming root leaders, and each checker asks every validator. So one honest checker is
+// enough. Unlike a headPoller, a check has a timeout: an absent validator must not keep the network down after an ordinary restart.
 type headChecker struct {
+	poller *headPoller
+
+	validatorCheck, checkerCheck headCheck
+	// requests holds the members that wait for validatorCheck.
+	requests map[protocol.ValidatorID]*checkRequest
+	// answeredNonces holds the checks that this validator has answered since its position last changed, and before it had caught up.
+	answeredNonces map[protocol.ValidatorID]uint64
+}
+
+func newHeadChecker(poller *headPoller) *headChecker {
+	c := &headChecker{
+		poller: poller, validatorCheck: headCheck{poller: poller}, checkerCheck: headCheck{poller: poller},
+		requests: map[protocol.ValidatorID]*checkRequest{}, answeredNonces: map[protocol.ValidatorID]uint64{},
+	}
+	c.validatorCheck.onResult = c.answerRequests
+	return c
+}
+
+func (c *headChecker) getCheckRounds() int {
+	if c.poller.engine.GetNotarizedPosition() == (simplex.Position{}) {
+		return firstStartCheckRounds
+	}
+	return headCheckRounds
+}
+
+// ConfirmHead implements rootengine.Application.
+func (c *headChecker) ConfirmHead(onResult func(isConfirmed bool)) {
+	c.validatorCheck.onResult = func(isConfirmed bool) {
+		c.validatorCheck.onResult = c.answerRequests
+		c.answerRequests(isConfirmed)
+		onResult(isConfirmed)
+	}
+	c.checkValidators()
+}
+
+func (c *headChecker) checkValidators() {
+	listValidators := func() (validators []protocol.ValidatorID) {
+		state := c.poller.store.head.state
+		for id := range protocol.ValidatorID(len(state.Validators)) {
+			if !rootchain.IsRevoked(state, id) {
+				validators = append(validators, id)
+			}
+		}
+		return validators
+	}
+	c.validatorCheck.startCheck(listValidators, c.getCheckRounds(), func(nonce uint64) host.Message { return &headQuery{Nonce: nonce} })
+}
+
+// AwaitHeadCheckers implements rootengine.Application.
+func (c *headChecker) AwaitHeadCheckers(halt *simplex.PollResult, onResult func(isConfirmed bool)) {
+	c.checkerCheck.onResult = onResult
+	c.checkerCheck.startCheck(c.poller.engine.ListHeadCheckers, c.getCheckRounds()+checkerReportRounds, func(nonce uint64) host.Message {
+		return &checkRequest{nonce, c.checkerCheck.position, *halt}
+	})
+}
+
+// handleRequest needs the proof of a halt, because a check costs a connection to every validator.
+func (c *headChecker) handleRequest(from protocol.ValidatorID, request *checkRequest) error {
+	p := c.poller
+	if !p.engine.IsStarted() {
+		return nil
+	}
+	if request.Position.IsBefore(p.getKnownPosition()) {
+		return c.handleQuery(from, &headQuery{Nonce: request.Nonce})
+	}
+	if !c.validatorCheck.coversPosition() {
+		if isChecker, err := p.engine.VerifyCheckRequest(&request.Halt); !isChecker {
+			return err
+		}
+	}
+	c.requests[from] = request
+	c.checkValidators()
+	return nil
+}
+
+// answerRequests leaves a member without a report if the check has failed below that member's position. Its next
+// request starts another check.
+func (c *headChecker) answerRequests(isConfirmed bool) {
+	for _, id := range slices.Sorted(maps.Keys(c.requests)) {
+		if request := c.requests[id]; isConfirmed || request.Position.IsBefore(c.poller.getKnownPosition()) {
+			_ = c.handleQuery(id, &headQuery{Nonce: request.Nonce})
+		}
+	}
+	clear(c.requests)
+}
+
+func (c *headChecker) handleQuery(from protocol.ValidatorID, query *headQuery) error {
+	if !query.IsPolling && !c.poller.engine.IsCaughtUp() {
+		c.answeredNonces[from] = query.Nonce
+	}
+	return c.poller.handleQuery(from, query)
+}
+
+func (c *headChecker) handleReport(from protocol.ValidatorID, report *headReport) error {
+	c.validatorCheck.handleReport(from, report)
+	c.checkerCheck.handleReport(from, report)
+	return c.poller.handleReport(from, report)
+}
+
+// observeLease asks peer for later blocks, unless this validator is already fetching some. No checker can dial an outbound-only
+// holder, but it renews its lease at its relays.
+func (c *headChecker) observeLease(peer protocol.ValidatorID) {
+	p := c.poller
+	if p.engine.IsStarted() && !p.engine.IsCaughtUp() && p.IsComplete && !p.application.follower.isFetching() {
+		p.application.follower.sendRequest(peer)
+	}
+}
+
+// correctReports runs after a peer has delivered later data.
+func (c *headChecker) correctReports() {
+	for _, id := range slices.Sorted(maps.Keys(c.answeredNonces)) {
+		c.poller.loop.Send(&headReport{c.answeredNonces[id], c.poller.getKnownPosition()}, id)
+	}
+	clear(c.answeredNonces)
+}
+
+// headCheck asks some validators whether they are ahead of this member.
+type headCheck struct {
 	poller *headPoller
 
 	position    simplex.Position // This member's, when the latest check began.
@@ -32,61 +173,52 @@ type headChecker struct {
 	onResult     func(isConfirmed bool)
 }
 
-// ConfirmHead implements rootengine.Application.
-func (c *headChecker) ConfirmHead(onResult func(isConfirmed bool)) {
-	p, state := c.poller, c.poller.store.head.state
-	position := p.engine.GetNotarizedPosition()
-	c.onResult = onResult
-	switch {
-	case position == c.position && c.isConfirmed:
+// coversPosition reports whether a check of this member's current position is open or has succeeded.
+func (c *headCheck) coversPosition() bool {
+	return c.position == c.poller.engine.GetNotarizedPosition() && (c.isConfirmed || c.nonce != 0)
+}
+
+func (c *headCheck) startCheck(listTargets func() []protocol.ValidatorID, roundCount int, newQuery func(nonce uint64) host.Message) {
+	switch p := c.poller; {
+	case !c.coversPosition():
+		c.position, c.isConfirmed, c.nonce, c.pending = p.engine.GetNotarizedPosition(), false, p.loop.Random().Uint64()|1, listTargets()
+		c.sendQueries(c.nonce, newQuery(c.nonce), roundCount)
+	case c.isConfirmed:
 		c.finishCheck()
-		return
-	case position == c.position && c.nonce != 0:
-		return
-	}
-	c.position, c.isConfirmed, c.nonce, c.pending = position, false, p.loop.Random().Uint64()|1, nil
-	for id := range protocol.ValidatorID(len(state.Validators)) {
-		if !rootchain.IsRevoked(state, id) {
-			c.pending = append(c.pending, id)
-		}
-	}
-	if position == (simplex.Position{}) {
-		c.sendQueries(c.nonce, firstStartCheckRounds)
-	} else {
-		c.sendQueries(c.nonce, headCheckRounds)
 	}
 }
 
-// sendQueries repeats the query in each of roundCount rounds, for validators that are starting.
-func (c *headChecker) sendQueries(nonce uint64, roundCount int) {
+// sendQueries repeats query in each of roundCount rounds, for validators that are starting.
+func (c *headCheck) sendQueries(nonce uint64, query host.Message, roundCount int) {
 	switch p := c.poller; {
 	case nonce != c.nonce:
-	case roundCount == 0:
+	case roundCount == 0 || c.position != p.getKnownPosition():
 		c.finishCheck()
 	default:
 		c.hasRequested = map[protocol.ValidatorID]bool{}
-		p.loop.Send(&headQuery{Nonce: nonce}, slices.Clone(c.pending)...)
-		p.loop.After(p.store.head.state.Parameters.RootInterval, func() { c.sendQueries(nonce, roundCount-1) })
+		p.loop.Send(query, slices.Clone(c.pending)...)
+		p.loop.After(p.store.head.state.Parameters.RootInterval, func() { c.sendQueries(nonce, query, roundCount-1) })
 	}
 }
 
 // handleReport treats the claim of a later block like silence, until the proof changes this member's position.
-func (c *headChecker) handleReport(from protocol.ValidatorID, report *headReport) {
+func (c *headCheck) handleReport(from protocol.ValidatorID, report *headReport) {
 	if c.nonce == 0 || report.Nonce != c.nonce {
 		return
 	}
-	if !c.position.IsBefore(report.Position) {
-		c.pending = slices.DeleteFunc(c.pending, func(id protocol.ValidatorID) bool { return id == from })
-	} else if !c.hasRequested[from] {
-		c.hasRequested[from] = true
-		c.poller.application.follower.sendRequest(from)
+	c.pending = slices.DeleteFunc(c.pending, func(id protocol.ValidatorID) bool { return id == from })
+	if c.position.IsBefore(report.Position) {
+		if c.pending = append(c.pending, from); !c.hasRequested[from] {
+			c.hasRequested[from] = true
+			c.poller.application.follower.sendRequest(from)
+		}
 	}
 	if len(c.pending) == 0 || c.position != c.poller.getKnownPosition() {
 		c.finishCheck()
 	}
 }
 
-func (c *headChecker) finishCheck() {
+func (c *headCheck) finishCheck() {
 	c.nonce, c.isConfirmed = 0, c.position == c.poller.getKnownPosition()
 	c.onResult(c.isConfirmed)
 }

@@ -21,7 +21,9 @@ type importer struct {
 	commitCheckpoint func(finalState)
 	// checkSigners receives each verified proof above the head.
 	checkSigners func(*protocol.Committee, *protocol.RootProof)
-	isStarted    bool
+	// onProgress runs after each response that has extended the store.
+	onProgress func()
+	isStarted  bool
 }
 
 func (i *importer) handleResponse(from protocol.ValidatorID, response *SyncResponse) error {
@@ -34,6 +36,7 @@ func (i *importer) handleResponse(from protocol.ValidatorID, response *SyncRespo
 	switch {
 	case i.store.getProgress() != before:
 		i.follower.observeDelivery(from, response.HasMore)
+		i.onProgress()
 	case len(response.Blocks) > 0 && response.Blocks[0].Proof.Header.Height > before.Height+1:
 		i.follower.observeLagHint(from) // An earlier push was lost.
 	}

@@ -21,6 +21,7 @@ const (
 	kindForwardedQuery
 	kindSignedReport
 	kindForwardedReport
+	kindCheckRequest
 )
 
 const (

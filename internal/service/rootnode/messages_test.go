@@ -31,6 +31,8 @@ func FuzzSyncRequest(f *testing.F) {
 	codectest.Fuzz(f, &SyncRequest{Height: 300, Epoch: 2})
 }
 
+func FuzzCheckRequest(f *testing.F) { codectest.Fuzz(f, &checkRequest{Nonce: 1}) }
+
 func FuzzBlockShare(f *testing.F) {
 	codectest.Fuzz(f, &BlockShare{Proof: newTestCheckpoint().Block.Proof, Share: broadcast.EncodeShares([]byte("body"), 2, testRootSize)[0]})
 }

@@ -99,22 +99,21 @@ func New(config Config) (*Node, error) {
 		n.application.predecessorTime = loop.Now()
 	}
 	n.headPoller = &headPoller{voteLossTracker: n.voteLoss, self: self, application: n.application, isFirstStartPermitted: config.IsFirstStartPermitted}
-	host.Handle(loop, n.headPoller.handleQuery)
 	host.Handle(loop, n.headPoller.handleRelayRequest)
 	host.Handle(loop, n.headPoller.handleForwardedQuery)
 	host.Handle(loop, n.headPoller.handleSignedReport)
 	host.Handle(loop, n.headPoller.handleForwardedReport)
-	n.application.voteLoss, n.application.poller = n.voteLoss, n.headPoller
-	host.Handle(loop, func(from protocol.ValidatorID, report *headReport) error {
-		n.application.headChecker.handleReport(from, report)
-		return n.headPoller.handleReport(from, report)
-	})
+	checker := newHeadChecker(n.headPoller)
+	n.application.voteLoss, n.application.headChecker, n.application.onRenewal = n.voteLoss, checker, checker.observeLease
+	host.Handle(loop, checker.handleQuery)
+	host.Handle(loop, checker.handleReport)
+	host.Handle(loop, checker.handleRequest)
 	n.submitter = &submitter{loop: loop, self: self, getUpcomingLeaders: n.engine.GetUpcomingLeaders, state: state, cancelTimer: func() {}}
 	n.stalls = &stallReporter{loop: loop, store: store, engine: n.engine, headPoller: n.headPoller, onWait: config.OnWait}
 	n.headPoller.isStalled = n.stalls.isStalled
 	n.importer = &importer{
 		loop: loop, bls: bls, store: store, follower: n.follower,
-		commitBlock: n.commitBlock, commitCheckpoint: n.commitCheckpoint, checkSigners: n.engine.CheckSigners,
+		commitBlock: n.commitBlock, commitCheckpoint: n.commitCheckpoint, checkSigners: n.engine.CheckSigners, onProgress: checker.correctReports,
 	}
 	assembler := newAssembler(n.importer)
 	host.Handle(loop, assembler.handleResponse)

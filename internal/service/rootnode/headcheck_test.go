@@ -1,0 +1,85 @@
+package rootnode
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/protocol"
+)
+
+// revertAllButOneFollower stops the other validators, and reverts their disks by lag. The network is so large that
+// no member asks the holder for blocks by chance.
+func revertAllButOneFollower(t *testing.T, seed uint64, lag time.Duration) (c *cluster, holder *testValidator) {
+	const validatorCount = 64
+	parameters := protocol.DefaultParameters(validatorCount, 2, testEpochDuration)
+	parameters.RootSize = 25
+	c = startClusterOf(t, seed, rootchaintest.NewNetwork(seed, validatorCount, parameters))
+	c.runEpochs(1)
+	c.world.RunFor(1100 * time.Millisecond)
+	holder = c.findValidator(false)
+	revert := takeSnapshots(c.listOthers(holder))
+	c.world.RunFor(lag)
+	c.waitUntil("the holder has the head", time.Second, func() bool { return holder.last.State.Height == c.head.Height })
+	revert()
+	return c, holder
+}
+
+func runForSeedsAndLags(t *testing.T, run func(t *testing.T, seed uint64, lag time.Duration)) {
+	for seed := range uint64(3) {
+		for _, lag := range []time.Duration{2 * time.Second, 2 * testEpochDuration} {
+			t.Run(fmt.Sprintf("seed %d, lag %s", seed, lag), func(t *testing.T) {
+				t.Parallel()
+				run(t, seed, lag)
+			})
+		}
+	}
+}
+
+// A fifth of the root, which are all regular collectors, confirms its head without a query.
+func TestS6FaultyCollectorsCannotSkipTheHeadCheck(t *testing.T) {
+	t.Parallel()
+	runForSeedsAndLags(t, func(t *testing.T, seed uint64, lag time.Duration) {
+		c, holder := revertAllButOneFollower(t, seed, lag)
+		reverted := c.listOthers(holder)
+		c.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+			if packet.From == holder.id && packet.Kind == KindLeaseRenewal { // Its relays are faulty too.
+				return hosttest.BlockedLink()
+			}
+			if packet.From == holder.id || packet.To == holder.id {
+				return hosttest.Link{Delay: 300 * time.Millisecond}
+			}
+			return hosttest.DefaultLink()
+		})
+		c.world.RunFor(5 * time.Second)
+		c.startValidators(reverted...)
+		c.waitUntil("the engines start", testRound, func() bool {
+			return !slices.ContainsFunc(reverted, func(v *testValidator) bool { return !v.node.engine.IsStarted() })
+		})
+		root := reverted[0].node.store.head.state.Assignment.Root
+		for _, v := range reverted {
+			v.hasRevertedPoll = !root.HasMember(v.id)
+		}
+		for _, id := range c.validators[root.Members[0]].node.engine.GetUpcomingLeaders(5) {
+			faulty := c.validators[id].node
+			faulty.application.validatorCheck.position, faulty.application.validatorCheck.isConfirmed = faulty.engine.GetNotarizedPosition(), true
+		}
+		c.waitUntilSynced(30 * time.Second)
+	})
+}
+
+// No checker can dial the holder, so only its own requests for blocks show its height.
+func TestS6RevertedQuorumContinuesTheChainOfAnOutboundOnlyValidator(t *testing.T) {
+	t.Parallel()
+	runForSeedsAndLags(t, func(t *testing.T, seed uint64, lag time.Duration) {
+		c, holder := revertAllButOneFollower(t, seed, lag)
+		c.world.SetOutboundOnly([]protocol.ValidatorID{holder.id})
+		c.blockPackets(func(packet hosttest.Packet) bool { return packet.To == holder.id && packet.Kind == kindHeadQuery })
+		c.world.RunFor(5 * time.Second)
+		c.startValidators(c.listOthers(holder)...)
+		c.waitUntilSynced(30 * time.Second)
+	})
+}
