@@ -41,6 +41,7 @@ type Adversary struct {
 	signer     *voting.Signer
 	hasLoop    atomic.Bool
 	recorder   messageRecorder
+	samples    *sampleStore
 	offenses   offenseRecorder
 	// firstUpdate and update are nil before StartEpoch.
 	firstUpdate, update atomic.Pointer[rootchain.Update]
@@ -64,10 +65,10 @@ func New(config Config) (*Adversary, error) {
 	}
 	config.Behaviors = resolveLeaderFault(config.Behaviors, config.ID)
 	config.FloodRate = cmp.Or(config.FloodRate, defaultFloodRate)
-	available := append(getCatalog(), behavior{name: StopAndCopy, install: installStopAndCopy})
 	return &Adversary{
 		config:     config,
-		behaviors:  slices.DeleteFunc(available, func(b behavior) bool { return !slices.Contains(config.Behaviors, b.name) }),
+		behaviors:  slices.DeleteFunc(listAvailableBehaviors(), func(b behavior) bool { return !slices.Contains(config.Behaviors, b.name) }),
+		samples:    newSampleStore(),
 		network:    config.Genesis.NetworkID(),
 		parameters: &config.Genesis.Parameters,
 		signer:     voting.NewSigner(config.BLS, config.Genesis.NetworkID(), config.ID, config.Keys.Identity, config.Keys.Voting),
@@ -76,10 +77,9 @@ func New(config Config) (*Adversary, error) {
 
 // ValidateBehaviors reports the first name that is not in ListBehaviors.
 func ValidateBehaviors(names []string) error {
-	known := ListBehaviors()
 	for _, name := range names {
-		if !slices.Contains(known, name) && name != StopAndCopy && name != AnyLeaderFault {
-			return fmt.Errorf("behavior %q is unknown, expected one of %s", name, strings.Join(known, ", "))
+		if !slices.ContainsFunc(listAvailableBehaviors(), func(b behavior) bool { return b.name == name }) && name != AnyLeaderFault {
+			return fmt.Errorf("behavior %q is unknown, expected one of %s", name, strings.Join(ListBehaviors(), ", "))
 		}
 	}
 	return nil

@@ -1,6 +1,9 @@
 package adversary
 
-import "net/http"
+import (
+	"net/http"
+	"slices"
+)
 
 // behavior is one named deviation from the protocol.
 type behavior struct {
@@ -51,6 +54,11 @@ func getCatalog() []behavior {
 		{name: "lie-to-peers", install: corruptSyncResponses},
 		{name: "lie-to-clients", install: corruptQueryAnswers, wrapHandler: newLyingHandler},
 	}
+}
+
+// listAvailableBehaviors adds the behaviors that the simulator does not draw.
+func listAvailableBehaviors() []behavior {
+	return slices.Concat(listAllRoleBehaviors(), getCatalog(), []behavior{{name: StopAndCopy, install: installStopAndCopy}})
 }
 
 // ListBehaviors returns the name of every behavior.

@@ -60,6 +60,8 @@
 //     verifies proofs and asks another node.
 //   - flood: Sends the leaders replayed, mutated and falsely signed messages; Throttled.
 //   - flood-requests: Sends the leaders well-formed, expensive requests; Quotas and fair queues for each peer.
+//   - flood-invalid, flood-future, flood-truncated: Sends every honest validator every kind of message, with altered
+//     fields, with later epochs, views, terms and heights, or cut short; Refused or dropped. The simulator does not draw these.
 //   - oversized: Sends 7 and 8 MiB messages and lists over their limit; Refused, or held within a byte quota.
 //
 // --flood-rate is the number of messages per second of each flooding behavior (default 100). oversized sends one

@@ -38,6 +38,7 @@ type options struct {
 	seed           uint64
 	validatorCount int
 	colluderCount  int
+	rootSize       int
 	epochDuration  time.Duration
 	startEpoch     protocol.Epoch
 }
@@ -47,16 +48,18 @@ type options struct {
 // and an early root leader.
 type network struct {
 	*genesis.Network
-	t           *testing.T
-	world       *hosttest.World
-	validators  []*validator.Validator
-	colluders   []protocol.ValidatorID
-	honest      []protocol.ValidatorID
-	adversaries map[protocol.ValidatorID]*adversary.Adversary
-	accounts    []*crypto.SigningKey
-	chain       *invariant.RootChain
-	model       *invariant.Ledger
-	observers   []func(hosttest.Packet)
+	t            *testing.T
+	world        *hosttest.World
+	validators   []*validator.Validator
+	colluders    []protocol.ValidatorID
+	honest       []protocol.ValidatorID
+	adversaries  map[protocol.ValidatorID]*adversary.Adversary
+	accounts     []*crypto.SigningKey
+	chain        *invariant.RootChain
+	model        *invariant.Ledger
+	handledKinds map[host.Kind]bool
+	processes    []*hosttest.Node
+	observers    []func(hosttest.Packet)
 
 	isBeaconBlocked bool
 	transferCount   int
@@ -67,6 +70,7 @@ func startNetwork(t *testing.T, o options) *network {
 	t.Helper()
 	validatorCount := cmp.Or(o.validatorCount, 12)
 	parameters := protocol.DefaultParameters(validatorCount, 2, cmp.Or(o.epochDuration, 9*time.Second))
+	parameters.RootSize = cmp.Or(o.rootSize, parameters.RootSize)
 	parameters.BeaconSize = 9 // Key generation always uses real pairings.
 	development, err := genesis.NewDevelopment(genesis.Options{
 		Seed: o.seed, ValidatorCount: validatorCount, AccountCount: accountCount, Timestamp: hosttest.StartTime, Parameters: parameters,
@@ -77,6 +81,7 @@ func startNetwork(t *testing.T, o options) *network {
 	n.accounts, addresses = ledgertest.DeriveAccounts(accountCount)
 	n.model = invariant.NewLedger(n.chain, n.Genesis, addresses, n.States)
 	n.adversaries = make(map[protocol.ValidatorID]*adversary.Adversary)
+	n.handledKinds = map[host.Kind]bool{}
 	n.colluders = selectColluders(n.getRoot(), cmp.Or(o.colluderCount, 2))
 	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
 		for _, observe := range n.observers {
@@ -122,6 +127,7 @@ func selectColluders(state *rootchain.State, count int) []protocol.ValidatorID {
 
 func (n *network) startValidator(id protocol.ValidatorID, o options) {
 	node := n.world.StartNode(id)
+	n.processes = append(n.processes, node)
 	config := validatortest.NewConfig(n.Network, id, storagetest.NewMemoryFS())
 	config.OnUpdate = func(update *rootchain.Update) { require.NoError(n.t, n.chain.ObserveUpdate(update)) }
 	newLoop := node.NewLoop
@@ -134,6 +140,7 @@ func (n *network) startValidator(id protocol.ValidatorID, o options) {
 		newLoop, config.OnUpdate = func() host.Host { return faulty.WrapHost(node.NewLoop()) }, faulty.ObserveRoot
 	} else {
 		n.honest = append(n.honest, id)
+		newLoop = func() host.Host { return kindRecorder{node.NewLoop(), n.handledKinds} }
 		config.OnFinal = func(execution *ledger.Execution) { require.NoError(n.t, n.model.ObserveFinal(execution)) }
 	}
 	config.RootLoop, config.ShardLoop, config.QueryLoop = newLoop(), newLoop(), newLoop()
@@ -198,6 +205,7 @@ func (n *network) runPayments(duration time.Duration) time.Duration {
 		require.True(n.t, n.isColluder(refused.From) || n.isColluder(refused.To), refused.Error())
 	}
 	for _, id := range n.honest {
+		require.NoError(n.t, n.processes[id].Err())
 		require.Zero(n.t, n.getRoot().Validators[id].Penalty, "validator %d", id)
 	}
 	return slices.Max(n.latencies)

@@ -32,6 +32,8 @@ type peer struct {
 	id        protocol.ValidatorID
 	// penaltyEnd is the time at which the penalties for invalid messages have all expired.
 	penaltyEnd atomic.Int64
+	// receivingBytes is this peer's part of the receiveBudget, whose mutex guards it.
+	receivingBytes int
 	// The result of the latest dial. Only the current dial uses it.
 	hasSlowHandshake bool
 	refusalExpiresAt time.Duration

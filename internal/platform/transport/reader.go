@@ -18,13 +18,15 @@ const (
 	payloadGrowthFactor = 4
 	// maxReceivingBytes bounds the larger payloads that are being read or are waiting for an inbox.
 	maxReceivingBytes = 16 * protocol.MaxMessageSize
+	// maxProtectedPeerBytes is what one peer may hold at the expense of others.
+	maxProtectedPeerBytes = protocol.MaxMessageSize
 )
 
-var errReceiveBudget = errors.New("oldest incomplete message when the receive budget was exhausted")
+var errReceiveBudget = errors.New("evicted when the budget for incomplete messages was exhausted")
 
-// receiveBudget bounds the memory of incomplete messages. When it is exhausted, the connection with
-// the oldest one is closed. A message is charged as it arrives, so to evict one, other peers must deliver a quarter of
-// the limit during its transfer. Waiting instead would let a few slow senders block all others.
+// receiveBudget bounds the memory of incomplete messages. When it is exhausted, the connection with the oldest one
+// is closed, first among the peers that hold over maxProtectedPeerBytes. A message is charged as it arrives, so to evict one,
+// at least 16 other peers must deliver a quarter of the limit during its transfer. Waiting instead would let a few slow senders block all others.
 type receiveBudget struct {
 	limit int
 
@@ -54,14 +56,20 @@ func (b *receiveBudget) growReservation(c *connection, size int) (evicted []*con
 		return []*connection{c}
 	}
 	b.reservations[index].size += size
+	c.peer.receivingBytes += size
 	for b.bytes += size; b.bytes > b.limit; {
-		oldest := b.reservations[0].connection
+		oldest := b.selectEvictedLocked()
 		for isReleased := true; isReleased; {
 			isReleased = b.releaseLocked(oldest)
 		}
 		evicted = append(evicted, oldest)
 	}
 	return evicted
+}
+
+func (b *receiveBudget) selectEvictedLocked() *connection {
+	index := slices.IndexFunc(b.reservations, func(r reservation) bool { return r.connection.peer.receivingBytes > maxProtectedPeerBytes })
+	return b.reservations[max(index, 0)].connection
 }
 
 // release ends the newest reservation of c, unless c was evicted.
@@ -75,6 +83,7 @@ func (b *receiveBudget) releaseLocked(c *connection) (isReleased bool) {
 	index := b.findNewestLocked(c)
 	if index >= 0 {
 		b.bytes -= b.reservations[index].size
+		c.peer.receivingBytes -= b.reservations[index].size
 		b.reservations = slices.Delete(b.reservations, index, index+1)
 	}
 	return index >= 0
