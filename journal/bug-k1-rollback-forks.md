@@ -34,6 +34,23 @@ filesystem counts as a loss. At genesis the wait is 0.5 s: with 2 s, a network w
 | Treat a long downtime as a loss | A revert takes no longer than a reboot. |
 | A counter in memory, such as in `/run` | A revert normally includes a reboot. `epoch_marker_directory` on another volume is a counter that survives one. |
 
+## Third attempt
+
+Two more cases forked although a holder ran. Each row's test has 64 simulated validators and six runs.
+
+| Case | Fix | Test, and its forks before the fix |
+|---|---|---|
+| A faulty collector sends the result without asking anybody | A member holds that result itself, and asks the next 17 root leaders, to which it is connected anyway. Each asks every validator, and answers when it is done. The member resumes once all have answered, or after 2.5 s. | `TestS6FaultyCollectorsCannotSkipTheHeadCheck`: 6 |
+| The holder is outbound-only, so no collector can dial it | A validator that has not caught up requests blocks from each peer that renews a lease at it. If it gets some, it corrects the reports that it has given. | `TestS6RevertedQuorumContinuesTheChainOfAnOutboundOnlyValidator`: 5 |
+
+A request carries the quorum's signature that it is blocked, so a cheater cannot make the leaders of a running chain dial everybody. A cheating checker can stay
+silent or claim a later block, which costs the 2.5 s.
+
+**Cost.** One new peer message, and 17 x 4,000 handshakes in a restart instead of about 7 x 4,000. A halted root resumes another round trip later, or 0.5 s later if a checker is absent.
+
+**Limit.** A faulty collector can still give the result to a reverted validator outside the root. That one then counts as caught up a few blocks early, while it fetches the lost ones.
+It holds no root seat, so no fork follows. The first test therefore checks the height at which a validator has caught up only for members.
+
 ## What remains, and why
 
 Each case of a second chain in `docs/guarantees.md` has a twin run that must resume, and that gives the deciding nodes the same inputs.
@@ -41,7 +58,7 @@ Each case of a second chain in `docs/guarantees.md` has a twin run that must res
 | Case | Twin run |
 |---|---|
 | Snapshots of data and marker from time T, and no holder of a later block answers (`TestS6SnapshotsOfAQuorumKeepFinalBlocks`, expected to fail) | The quorum lost power at T, and the others are down. Disks, metadata, clocks and messages are equal. Any finite wait has this twin, and an infinite one breaks CO20 for an ordinary power cut. |
-| The same, and a holder runs, but a faulty collector does not ask it | The holder is down. The members hear nothing from it in either run. They could tell by asking for themselves, at the rejected cost above, so this case is a trade-off and not an impossibility. |
+| The same, and a holder runs, but all 17 checkers are faulty or offline | The holder is down. The members hear nothing from it in either run. They could tell by asking for themselves, at the rejected cost above, so this case is a trade-off and not an impossibility. A fifth gets at most 40% of the leader draws, which gives 0.4^17 = 2e-7 (computed); with another 13% of the draws offline, 2e-5. |
 | Data alone is rolled back in place or by a snapshot, to a time after the marker's last write, which is at most 1 s before the stop | A power loss at that time. A marker write for each vote would close it, at a second `fsync` in every vote. |
 | `first-start` is rerun with only the keys, and no holder answers | The network's real first start with a third of the founders late. The command is the operator's statement that this is so. |
 | `validator resume` omits a holder | That validator has lost its disk too. The command exists for that run. |

@@ -12,3 +12,19 @@ Found by an independent tester (a model), in the part "peers". 200 identities fi
 
 **Test.** `TestIncompleteMessageCannotHoldTheReceiveBudget`. It gained a small incomplete message and a lower budget, and sends a
 first fragment, because a header alone is no longer charged.
+
+## One peer could evict everybody
+
+Found by an independent tester (a model) in the fix above. A peer has three connections with eight messages each. With 16 messages of 8 MiB, for which it sends
+32 MiB, it filled the budget alone, and every honest message was older.
+
+**Fix.** Peers that hold over 8 MiB are evicted first. `TestFewPeersCannotEvictAnHonestMessage` failed before.
+
+**What remains.** Sixteen registered peers that each hold one message can still evict an honest one, by sending 32 MiB during its transfer
+(`TestSixteenPeersCannotEvictAnHonestMessage`, expected to fail). Until a message is complete, each of them looks like an honest peer that sends a large block.
+
+| Rejected on paper | Why |
+|---|---|
+| Evict the largest holder, or the oldest above the mean | 200 peers with small messages then evict each honest chunk, as at first. |
+| Evict by size times age | Against a chunk of 1 MiB, one peer needs 4 GiB, but 800 peers need only 5 MiB. |
+| Guarantee each registered peer its share | That is 32 KiB with 4,000 validators. |

@@ -38,6 +38,7 @@ type options struct {
 	seed           uint64
 	validatorCount int
 	colluderCount  int
+	accountCount   int
 	rootSize       int
 	epochDuration  time.Duration
 	startEpoch     protocol.Epoch
@@ -68,7 +69,7 @@ type network struct {
 
 func startNetwork(t *testing.T, o options) *network {
 	t.Helper()
-	validatorCount := cmp.Or(o.validatorCount, 12)
+	validatorCount, accountCount := cmp.Or(o.validatorCount, 12), uint64(cmp.Or(o.accountCount, accountCount))
 	parameters := protocol.DefaultParameters(validatorCount, 2, cmp.Or(o.epochDuration, 9*time.Second))
 	parameters.RootSize = cmp.Or(o.rootSize, parameters.RootSize)
 	parameters.BeaconSize = 9 // Key generation always uses real pairings.
@@ -130,7 +131,7 @@ func (n *network) startValidator(id protocol.ValidatorID, o options) {
 	n.processes = append(n.processes, node)
 	config := validatortest.NewConfig(n.Network, id, storagetest.NewMemoryFS())
 	config.OnUpdate = func(update *rootchain.Update) { require.NoError(n.t, n.chain.ObserveUpdate(update)) }
-	newLoop := node.NewLoop
+	var newLoop func() host.Host
 	if n.isColluder(id) {
 		faulty, err := adversary.New(adversary.Config{
 			Behaviors: o.behaviors, StartEpoch: o.startEpoch, Colluders: n.colluders, Genesis: n.Genesis, ID: id, Keys: config.Keys, BLS: config.BLS,

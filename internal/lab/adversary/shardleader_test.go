@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/reputation"
+	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
@@ -69,10 +70,10 @@ func TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership(t *testing.T) {
 	}
 }
 
-// Only a member with clients of its own can see this fault, so all members get clients.
-func TestL3LeaderThatServesOnlyEscalatedTransfersLosesTrust(t *testing.T) {
-	t.Parallel()
-	n := startNetwork(t, options{validatorCount: 26, epochDuration: 24 * time.Second})
+// runLeaderThatServesOnlyEscalations returns after that leader's term, or after 3 s. Only a member with clients of its own can
+// see this fault, so all members get clients.
+func runLeaderThatServesOnlyEscalations(t *testing.T, payerCount int) (*network, rootchain.Term) {
+	n := startNetwork(t, options{validatorCount: 26, accountCount: max(payerCount, accountCount), epochDuration: 24 * time.Second})
 	n.runUntil(func() bool { return n.getTerm().Number > 1 }, 2*startupDuration)
 	term, deadline := n.getTerm(), n.world.Elapsed()+3*time.Second
 	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
@@ -82,11 +83,24 @@ func TestL3LeaderThatServesOnlyEscalatedTransfersLosesTrust(t *testing.T) {
 		}
 		return hosttest.DefaultLink()
 	})
-	for index := 0; n.getTerm().Number == term.Number; index++ {
-		require.Less(t, n.world.Elapsed(), deadline)
-		n.submitPayment(n.accounts[index%accountCount])
+	for index := 0; n.getTerm().Number == term.Number && n.world.Elapsed() < deadline; index++ {
+		n.submitPayment(n.accounts[index%payerCount])
 		n.world.RunFor(5 * time.Millisecond)
 	}
+	return n, term
+}
+
+// Escalations serve each payer every few blocks, so its other transfers look like the excess over its share of the queue.
+func TestL3LeaderThatServesOnlyEscalatedTransfersOfFewPayersIsReplaced(t *testing.T) {
+	t.Parallel()
+	n, term := runLeaderThatServesOnlyEscalations(t, 8)
+	knownbug.Expect(t, "K28", func(t testing.TB) { require.Greater(t, n.getTerm().Number, term.Number) })
+}
+
+func TestL3LeaderThatServesOnlyEscalatedTransfersLosesTrust(t *testing.T) {
+	t.Parallel()
+	n, term := runLeaderThatServesOnlyEscalations(t, 512)
+	require.Greater(t, n.getTerm().Number, term.Number)
 	n.runUntil(func() bool { return n.getRoot().Epoch == 1 }, time.Minute)
 	require.Less(t, n.getRoot().Validators[term.Leader].Trust, reputation.MaxTrust)
 }
