@@ -72,3 +72,8 @@ New start-up messages ([K1](bug-k1-rollback-forks.md)) changed its draws, and it
 Its shard had about 16 payers, and escalations served most of them every few blocks. Members excuse the omitted transfers of a served payer, so the leader
 stayed for 1.5 to 8.5 s, against a limit of 3 s. The test now has 512 payers instead of 32, with the same rate, limit and seed. The case of few payers
 is an open fault under K28: `TestL3LeaderThatServesOnlyEscalatedTransfersOfFewPayersIsReplaced` is expected to fail.
+
+## `TestRootLeadersThatNeverProposeCostOneViewTimeout`
+
+The same change broke it, and before that it failed for 16 of 40 other seeds. Each faulty run costs 0.5 s as stated, but the limit of 1 s assumed that the
+schedule has no two in a row. The payments that are sent during such a second timeout now get that time added. Every other payment keeps the limit of 1 s.
