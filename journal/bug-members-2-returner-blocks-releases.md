@@ -10,6 +10,8 @@ In the same way, 256 waiting outbound-only validators refused the reachable join
 **Fix.** A returner counts for two windows after its heartbeat. Admission takes returners before later joiners, and 10% of the seats in 10 of those 16 epochs, so only
 one that a limit holds back outlasts them. It cannot renew the time, because no heartbeat of a waiting validator is recorded. The limit of 256 applies to each kind apart.
 
+Returners have since [lost their priority](bug-members-5-returners-take-all-admissions.md), and count for as long as they only wait for their turn.
+
 **Cost.** Such a returner can still delay a release by 16 epochs. Up to 512 joiners can wait.
 
 **Tests.** `TestS15ReturnerThatCannotBeAdmittedBlocksNoRelease` and `TestS13WaitingOutboundOnlyValidatorsRefuseNoReachableJoiner`.

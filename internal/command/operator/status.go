@@ -30,7 +30,8 @@ type Registration struct {
 	Bond            protocol.Amount      `json:"bond"`
 	IsBanned        bool                 `json:"banned"`
 	IsExitRequested bool                 `json:"exit_requested"`
-	ExitWait        string               `json:"exit_wait,omitempty"` // Why the network still needs the seat.
+	ExitWait        string               `json:"exit_wait,omitempty"`      // Why the network still needs the seat.
+	AdmissionWait   string               `json:"admission_wait,omitempty"` // Why the network cannot seat it yet.
 	// The bond returns at the first epoch start that has reached both UnlockEpoch and UnlockTime.
 	UnlockEpoch protocol.Epoch `json:"unlock_epoch,omitzero"`
 	UnlockTime  time.Time      `json:"unlock_time,omitzero"`
@@ -50,6 +51,9 @@ func newStatus(state *rootchain.State, identity protocol.Address, balance protoc
 	}
 	if err := rootchain.CheckExit(state, id); err != nil && m.IsExitRequested && m.Status == rootchain.Seated {
 		status.ExitWait = err.Error()
+	}
+	if err := rootchain.CheckAdmission(state, id); err != nil && m.Status == rootchain.Waiting {
+		status.AdmissionWait = err.Error()
 	}
 	if m.Status == rootchain.Exited && !entry.Penalty.IsBanned {
 		status.UnlockEpoch = m.GetUnlockEpoch(&state.Parameters)
@@ -81,6 +85,8 @@ func (s *Status) WriteText(writer io.Writer) error {
 		fmt.Fprintf(buffer, "The bond returns to its account no sooner than epoch %d and %s\n", s.UnlockEpoch, s.UnlockTime.Format(time.RFC3339))
 	case s.ExitWait != "":
 		fmt.Fprintf(buffer, "Its exit waits for a joiner with a peer address, because %s; keep it running\n", s.ExitWait)
+	case s.AdmissionWait != "":
+		fmt.Fprintf(buffer, "Its admission waits, because %s\n", s.AdmissionWait)
 	case s.IsExitRequested && s.UnlockEpoch == 0:
 		fmt.Fprintln(buffer, "Its exit takes effect when its cohort moves; keep it running")
 	}

@@ -165,6 +165,11 @@ func (w Window) IsSampledInNewestEpoch(id protocol.ValidatorID) bool {
 	return int(id) < len(records) && records[id].Samples > 0
 }
 
+// HasVoteInNewestEpoch reports whether the newest epoch holds a vote of validator id.
+func (w Window) HasVoteInNewestEpoch(id protocol.ValidatorID) bool {
+	return w.IsSampledInNewestEpoch(id) && w.epochs[len(w.epochs)-1].records[id].Votes > 0
+}
+
 // ComputeScores returns the scores of the validator IDs below validatorCount. A validator that too
 // few leaders measured gets the median capacity of the others.
 func (w Window) ComputeScores(validatorCount int) []Score {

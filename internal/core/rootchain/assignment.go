@@ -109,7 +109,7 @@ func newAssignment(s *State, epoch protocol.Epoch, seed assignment.Seed, shardBy
 		membersByShard[shard] = append(membersByShard[shard], id)
 	}
 	rootSize := s.Parameters.GetRootSize(len(registry))
-	rootMembers := assignment.SampleRoot(seed.Derive(LabelRoot), listCandidates(s, registry), rootSize, countAbsentees(s))
+	rootMembers := assignment.SampleRoot(seed.Derive(LabelRoot), listCandidates(s, registry), rootSize, s.absenteeCount)
 	result := &Assignment{Epoch: epoch, Seed: seed, Root: newCommittee(s.Validators, rootMembers)}
 	for _, members := range membersByShard {
 		result.Shards = append(result.Shards, newCommittee(s.Validators, members))

@@ -83,7 +83,8 @@
 //  2. Remove those that requested an exit, while 75% of the genesis seats and the forgery bound remain.
 //  3. Release those that were absent for a whole window, within the same limit. Released validators and those
 //     excluded from the root total at most 10% of the registry.
-//  4. Admit waiting validators, lowest ID first, each to the smallest cohort: at most 1% of the seats, or one.
+//  4. Admit waiting validators, joiners and returners alike in the order in which they began to wait: at most 1% of the
+//     seats, or one. One that has sent no heartbeat is admitted only if the root keeps a quorum without it.
 //
 // A validator is absent if the root chain holds neither a vote nor a heartbeat from it for the whole window, while
 // its committee produced at least one sample block per epoch on average. A machine that is only too slow to vote

@@ -61,6 +61,7 @@ func (d *stateCoder) Code(c *codec.Codec) {
 	s.Evidence.Code(c)
 	codec.Uint(c, &s.RewardPool)
 	codec.Uint(c, &s.minSeatCount)
+	codec.Uint(c, &s.absenteeCount)
 	codec.Uint(c, &s.excessShortEpochs)
 	d.codeAssignment(c, s.Assignment)
 	codeOptional(c, &s.NextAssignment, d.codeAssignment)

@@ -6,53 +6,74 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// seatCounts divides the seats by what their holders contribute to progress.
-type seatCounts struct{ reachable, outboundOnly, silent int }
+// seatCounts counts seats by what their holders contribute to progress. A validator without evidence, such as a joiner
+// that may never have started, contributes nothing, but may need connections.
+type seatCounts struct{ total, running, reachable, outboundOnly int }
 
-// isSilent reports whether validator id sent neither a vote nor a heartbeat in the last epoch, as in a stalled committee.
-// Before its first sample, a validator counts as running.
-func isSilent(s *State, id protocol.ValidatorID) bool {
-	return countAbsentEpochs(s, id) > 0 && s.Evidence.GetEvidence(id).Samples > 0
+// isRunning reports whether the root chain holds a vote or a heartbeat of validator id from the last epoch.
+func isRunning(s *State, id protocol.ValidatorID) bool {
+	m := &s.Validators[id].Membership
+	return s.Evidence.HasVoteInNewestEpoch(id) || m.HeartbeatTime > 0 && m.HeartbeatEpoch+1 >= s.Epoch
+}
+
+// addSeat adds change to each count that includes validator id.
+func (c *seatCounts) addSeat(s *State, id protocol.ValidatorID, change int) {
+	c.total += change
+	if isRunning(s, id) {
+		c.running += change
+	}
+	switch hasAddress := s.Validators[id].PeerAddress != ""; {
+	case hasAddress && isRunning(s, id):
+		c.reachable += change
+	case !hasAddress && (countAbsentEpochs(s, id) == 0 || s.Evidence.GetEvidence(id).Samples == 0):
+		c.outboundOnly += change
+	}
 }
 
 func countSeats(s *State) (counts seatCounts) {
 	for _, id := range listSeated(s) {
-		switch {
-		case isSilent(s, id):
-			counts.silent++
-		case s.Validators[id].PeerAddress == "":
-			counts.outboundOnly++
-		default:
-			counts.reachable++
-		}
+		counts.addSeat(s, id, 1)
 	}
 	return counts
 }
 
-func (c seatCounts) hasOutboundOnlyCapacity() bool {
-	return protocol.CheckOutboundOnlyShare(c.outboundOnly+1, c.reachable) == nil
-}
-
-// CheckExit returns why the network needs the seated validator id in order to run. A ban or a release needs no such
-// check, because that seat already serves nobody.
-func CheckExit(s *State, id protocol.ValidatorID) error {
-	counts := countSeats(s)
-	switch {
-	case isSilent(s, id) && s.Evidence.IsSampledInNewestEpoch(id):
-		return nil
-	case isSilent(s, id):
-		counts.silent-- // Its committee was stalled, so it may be running and vote in the root.
-	case s.Validators[id].PeerAddress == "":
-		counts.outboundOnly--
-	default:
-		counts.reachable--
-	}
-	activeCount := counts.reachable + counts.outboundOnly
-	switch seatCount := activeCount + counts.silent; {
-	case activeCount < protocol.RootQuorum(seatCount):
-		return fmt.Errorf("%d of %d validators would be offline or in a stalled committee, expected under a third", counts.silent, seatCount)
-	case s.Validators[id].PeerAddress != "":
-		return protocol.CheckOutboundOnlyShare(counts.outboundOnly, counts.reachable)
+func (c *seatCounts) checkRootQuorum() error {
+	if c.running < protocol.RootQuorum(c.total) {
+		return fmt.Errorf("%d of %d validators would be offline or in a stalled committee, expected under a third", c.total-c.running, c.total)
 	}
 	return nil
+}
+
+// CheckAdmission returns why the network could not run with a seat for the waiting validator id.
+func CheckAdmission(s *State, id protocol.ValidatorID) error {
+	return checkAdmission(countSeats(s), &s.Validators[id])
+}
+
+// checkAdmission takes a heartbeat as proof that validator has started, so that joiners can repair a network without a spare vote.
+func checkAdmission(counts seatCounts, validator *Validator) error {
+	if validator.PeerAddress == "" {
+		if err := protocol.CheckOutboundOnlyShare(counts.outboundOnly+1, counts.reachable); err != nil {
+			return err
+		}
+	}
+	counts.total++
+	if err := counts.checkRootQuorum(); err != nil && validator.Membership.HeartbeatTime == 0 {
+		return fmt.Errorf("it must be started first: without it, %w", err)
+	}
+	return nil
+}
+
+// CheckExit returns why the network needs the seated validator id in order to run. A ban, a release, or the exit of a validator
+// that has missed the last epoch's samples needs no such check, because that seat already serves nobody. A member of a
+// stalled committee has no samples, but may be running and vote in the root.
+func CheckExit(s *State, id protocol.ValidatorID) error {
+	if !isRunning(s, id) && s.Evidence.IsSampledInNewestEpoch(id) {
+		return nil
+	}
+	counts := countSeats(s)
+	counts.addSeat(s, id, -1)
+	if err := counts.checkRootQuorum(); err != nil || s.Validators[id].PeerAddress == "" {
+		return err
+	}
+	return protocol.CheckOutboundOnlyShare(counts.outboundOnly, counts.reachable)
 }

@@ -53,6 +53,7 @@ func changeSeats(s *State) {
 	releaseLimit := assignment.CountExcludable(c.seatCount-c.removedCount, countAbsentees(s))
 	c.removeMembers(Released, min(c.countSpareSeats(), releaseLimit), func(id protocol.ValidatorID) bool { return isAbsent(s, id) })
 	c.admitMembers()
+	s.absenteeCount = countAbsentees(s)
 }
 
 func newCohortChange(s *State) *cohortChange {
@@ -101,7 +102,7 @@ func getMaxSeatCount(parameters *protocol.Parameters) int {
 	return parameters.ShardCount * (protocol.MaxCommitteeSize - parameters.CohortCount)
 }
 
-// admitMembers takes waiting validators in the order in which they joined. It also completes
+// admitMembers takes waiting validators in the order in which they began to wait. It also completes
 // the exits of validators without a seat.
 func (c *cohortChange) admitMembers() {
 	var waiting []*Validator
@@ -115,11 +116,11 @@ func (c *cohortChange) admitMembers() {
 			waiting = append(waiting, validator)
 		}
 	}
-	slices.SortStableFunc(waiting, func(a, b *Validator) int { return cmp.Compare(a.Membership.JoinHeight, b.Membership.JoinHeight) })
+	slices.SortStableFunc(waiting, func(a, b *Validator) int { return cmp.Compare(a.Membership.QueueHeight, b.Membership.QueueHeight) })
 	freeSeatCount := getMaxSeatCount(&c.state.Parameters) - c.seatCount + c.removedCount
 	remainingCount := min(assignment.CountAdmissions(c.cohortSizes, c.cohort, c.removedCount, len(waiting)), freeSeatCount)
 	for _, validator := range waiting {
-		if remainingCount <= 0 || validator.PeerAddress == "" && !countSeats(c.state).hasOutboundOnlyCapacity() {
+		if remainingCount <= 0 || checkAdmission(countSeats(c.state), validator) != nil {
 			continue
 		}
 		remainingCount--

@@ -49,6 +49,7 @@ type State struct {
 	applyHook ApplyHook
 
 	minSeatCount      int
+	absenteeCount     int // Frozen with the scores, because the next root sample depends on it (S12).
 	planner           planner
 	excessShortEpochs int // Short epochs that no full one has made up for.
 	now               instant

@@ -153,3 +153,100 @@ func TestS13WaitingOutboundOnlyValidatorsRefuseNoReachableJoiner(t *testing.T) {
 	d.padRegistry(8+256, rootchain.Validator{Membership: rootchain.Membership{Status: rootchain.Waiting}})
 	require.ErrorIs(t, d.State.CheckMembershipRequest(new(d.newRequest(8, nil))), rootchain.ErrNoDeposit)
 }
+
+// requireRootQuorum closes epochCount epochs, in each of which a root quorum must be online.
+func (d membershipDriver) requireRootQuorum(epochCount int) {
+	d.t.Helper()
+	for range epochCount {
+		d.closeEpoch()
+		root := d.State.Assignment.Root
+		require.GreaterOrEqual(d.t, len(d.listOnlineMembers(root)), protocol.RootQuorum(root.Size()), "epoch %d", d.State.Epoch)
+	}
+}
+
+func TestS13JoinerThatNeverStartsReplacesNoExit(t *testing.T) {
+	for leaver := range protocol.ValidatorID(3) { // Each is in another cohort.
+		d := newMembershipDriver(t, 3, 1)
+		d.runEpochs(3)
+		d.IsDown[d.joinValidator()] = true
+		d.closeEpoch()
+		d.commitRequest(leaver, setExit)
+		d.requireRootQuorum(6)
+		clear(d.IsDown)
+		d.closeEpochsUntil(func() bool { return !d.hasSeat(leaver) })
+	}
+}
+
+func TestS13JoinerThatNeverStartsIsNotReachable(t *testing.T) {
+	d := newMembershipDriver(t, 4, 1)
+	for range 4 {
+		d.seatJoiner(true)
+	}
+	d.runEpochs(3)
+	d.IsDown[d.joinValidator()] = true
+	for range 6 {
+		d.closeEpoch()
+		require.ErrorContains(t, rootchain.CheckExit(d.State, 0), "4 of 7 validators would have no peer address")
+	}
+}
+
+func TestS13JoinersThatNeverStartTakeNoRootQuorum(t *testing.T) {
+	d := newMembershipDriver(t, 4, 1)
+	d.runEpochs(3)
+	first, second := d.joinValidator(), d.joinValidator()
+	d.IsDown[first], d.IsDown[second] = true, true
+	d.requireRootQuorum(6)
+	d.IsDown[second] = false
+	d.commitAction(d.newHeartbeat(second))
+	d.closeEpochsUntil(func() bool { return d.hasSeat(second) })
+}
+
+func TestS13CommitteeThatIsStalledForAWindowCountsAsOffline(t *testing.T) {
+	d := newMembershipDriver(t, 12, 1)
+	d.runEpochs(3)
+	d.isDisconnected[0] = true
+	d.runEpochs(protocol.Epoch(d.State.Parameters.WindowEpochs + 2))
+	require.ErrorContains(t, rootchain.CheckExit(d.State, 0), "would be offline")
+}
+
+// A fifth never votes, and returns as soon as it is released.
+func TestS13ReturnersDoNotTakeEveryAdmission(t *testing.T) {
+	const seatCount, faultyCount, honestReturner = 100, 20, 99
+	d := newMembershipDriver(t, seatCount, 1)
+	d.IsDown[honestReturner] = true
+	d.closeEpochsUntil(func() bool { return !d.hasSeat(honestReturner) })
+	runAttack := func(epochCount int) {
+		for range epochCount {
+			for id := range protocol.ValidatorID(faultyCount) {
+				if d.IsDown[id] = true; !d.hasSeat(id) && d.getMembership(id).Status == rootchain.Released {
+					d.commitAction(d.newHeartbeat(id))
+				}
+			}
+			d.closeEpoch()
+		}
+	}
+	runAttack(10)
+	d.IsDown[honestReturner] = false
+	d.commitAction(d.newHeartbeat(honestReturner))
+	joiner := d.joinValidator()
+	runAttack(40)
+	require.Equal(t, []bool{true, true}, []bool{d.hasSeat(honestReturner), d.hasSeat(joiner)})
+}
+
+func TestS15ReturnerBehindJoinersCountsAgainstTheReleaseLimit(t *testing.T) {
+	const returner, absentee = 1, 2
+	d := newMembershipDriver(t, 10, 1)
+	d.State.Parameters.WindowEpochs = 2
+	d.IsDown[returner] = true
+	d.closeEpochsUntil(func() bool { return d.getMembership(returner).Status == rootchain.Released })
+	for range 10 {
+		d.commitAction(d.newHeartbeat(d.joinValidator()))
+	}
+	d.IsDown[returner], d.IsDown[absentee] = false, true
+	d.commitAction(d.newHeartbeat(returner))
+	for range 3 * d.State.Parameters.WindowEpochs {
+		d.closeEpoch()
+		require.Equal(t, rootchain.Waiting, d.getMembership(returner).Status)
+		require.Equal(t, rootchain.Seated, d.getMembership(absentee).Status)
+	}
+}
