@@ -21,6 +21,9 @@ The script still fails, for two reasons that no sync policy removes. Each was me
   transfers/s it fell behind the root, and no longer answered `/ready` in time.
 - One download took 32-37 s at 5 Mbit/s, and the script's epochs of 10 s deal a seat again after 40 s.
 
+A later run confirmed both. Its downloads under load took 39-40 s. Without limits, a validator of the script's network used 0.079 cores
+(263 µs for each of 300 transfers/s, on busy cores), which is 2.6 times what `weak` has. Only a lower CPU cost would pass the script.
+
 | Option | Why not |
 |---|---|
 | Slow the shard for such a member, as for [a missing quorum](bug-k10-slow-movers-block-reshuffles.md) | One cheater could then limit every shard in which it has a seat. |

@@ -24,4 +24,8 @@ first votes against it came after 1 s, but its term lasted for several more. The
 Neither prevents the collapse, and these runs are too few to rank them. Admitting only fast machines as leaders was
 [rejected](slow-leaders.md), because capacity can be faked. An expired payment is proven unpaid, and can be sent again.
 
+A later attempt gave every term that members end to a leader with twice the capacity, not only that of a failed standby. In six seeds of
+the test, 17,142 payments expired instead of 36,646, but some in every seed. It was not kept: faked capacity would then win those terms (K28).
+No choice of leaders can pass that test. Its 2,500/s cost each member 0.055 cores, and its quorum has 0.03.
+
 **Test.** `TestCommitteeThatFallsBehindLetsNoPaymentExpire`, expected to fail.

@@ -12,6 +12,7 @@ Known from [a review](core-review.md#changed-tests).
 views, so a run that began before the network healed delays it to about block 33. Letting one leader lower it would let one cheater do so.
 So the limit in blocks is wrong for runs of 16 views, and the system follows L5. That test stays as it is.
 `TestTimeoutRecoversWithTheSecondTimelyRun` adds the exact bound for 40 seeds: the first view of the second run after the healing.
+It held in 199 of 200 seeds. In the other, round trips of 4-6 s gave only 8 blocks in the 2 minutes before the healing, not 10.
 
 **The archive.** It fills for 25 hours, so no load of an hour can meet `max_growth`. The new test runs 120 simulated hours, and allows
 the last quarter 1.1 times the second, in the mean and at the maximum, as the soak does. It fails if segments are not pruned.

@@ -56,7 +56,7 @@ func (p *movePlan) sortShards() []protocol.ShardID {
 // steady load cannot cause a cycle. A slot that dominates its shard therefore stays, and the others leave.
 // Only the first slot may take the destination above the mean.
 func (p *movePlan) selectSlots(source, destination protocol.ShardID) (slots []protocol.Slot) {
-	if !p.state.IsHot(source) {
+	if !p.state.IsHot(source) || p.state.IsAwaitingMovers(destination) {
 		return nil
 	}
 	excluded, sizeKiB := p.state.ListPinnedSlots(source), uint64(0)

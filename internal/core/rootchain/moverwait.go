@@ -52,6 +52,11 @@ func (s *State) LacksNextQuorum(shard protocol.ShardID) bool {
 	return s.NextAssignment != nil && !s.IsStalled(shard) && countNextHolders(s, shard) < protocol.ShardQuorum(s.NextAssignment.Shards[shard].Size())
 }
 
+// IsAwaitingMovers reports whether shard keeps an overdue epoch open. It may be throttled and then paused, so it takes no slots.
+func (s *State) IsAwaitingMovers(shard protocol.ShardID) bool {
+	return s.getElapsed(s.epochDue) > 0 && s.LacksNextQuorum(shard)
+}
+
 // getRemainingWait returns the time until the epoch has been overdue for epochCount ShortEpochDurations.
 func getRemainingWait(s *State, epochCount int) time.Duration {
 	overdueTime := min(s.getElapsed(s.epochDue), s.getElapsed(s.epochOpened)-getFullEpochDuration(s))
@@ -66,7 +71,7 @@ func (s *State) IsThrottled(shard protocol.ShardID) bool {
 // describeMoverWaits names each shard that keeps an overdue epoch open.
 func describeMoverWaits(s *State) (waits []string) {
 	for shard := range protocol.ShardID(len(s.Shards)) {
-		if s.getElapsed(s.epochDue) == 0 || !s.LacksNextQuorum(shard) {
+		if !s.IsAwaitingMovers(shard) {
 			continue
 		}
 		wait := fmt.Sprintf("the reshuffle waits up to %v for committee %d: %d of its next members hold the shard, and %d are needed",

@@ -60,3 +60,30 @@ func TestThrottleEndsWhenAQuorumHoldsTheShard(t *testing.T) {
 	require.EqualValues(t, 1, d.State.Epoch)
 	require.False(t, d.State.IsThrottled(0))
 }
+
+func TestNoSlotMovesToAShardThatKeepsTheEpochOpen(t *testing.T) {
+	d := &loadDriver{driver: startMoverWait(t), moveCounts: map[protocol.Slot]int{}, omitsReady: true}
+	d.runLoadUntil(func() bool { return d.State.IsThrottled(0) })
+	d.setLoad(1, 16, 20)
+	d.runLoadUntil(func() bool {
+		for _, move := range d.State.Slots.Moves {
+			require.False(t, d.State.Epoch == 0 && move.Destination == 0, "move at height %d", move.StartHeight)
+		}
+		return d.State.Epoch > 0
+	})
+	require.Positive(t, d.State.MoveCounts.Completed, "the other shards still take slots")
+}
+
+func TestMoveAbortsIfItsDestinationBeginsToKeepTheEpochOpen(t *testing.T) {
+	d := &loadDriver{driver: startMoverWait(t), moveCounts: map[protocol.Slot]int{}, omitsReady: true}
+	d.State.Parameters.MaxEpochMoves = 1
+	d.runLoadFor(epochDuration - 15*time.Second)
+	d.setLoad(1, 8, 20)
+	d.editHeader = func(header *protocol.ShardHeader) { header.Slots.Import.Stage = protocol.ImportPartial }
+	d.runLoadUntil(func() bool { return len(d.State.Slots.Moves) > 0 })
+	require.Zero(t, d.State.Slots.Moves[0].Destination)
+	d.runLoadUntil(func() bool { return d.State.Timestamp.Sub(d.Genesis.Timestamp) > epochDuration })
+	d.editHeader = nil
+	d.runLoadUntil(func() bool { return len(d.State.Slots.Moves) == 0 })
+	require.Equal(t, rootchain.MoveCounts{Aborted: 1}, d.State.MoveCounts)
+}

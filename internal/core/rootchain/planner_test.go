@@ -21,6 +21,8 @@ type loadDriver struct {
 	loads      [protocol.SlotCount]uint32 // Transfers in each block.
 	editHeader func(*protocol.ShardHeader)
 	moveCounts map[protocol.Slot]int
+	// omitsReady keeps every mover from reporting a finished download.
+	omitsReady bool
 }
 
 func newLoadDriver(t *testing.T, maxEpochMoves int) *loadDriver {
@@ -65,12 +67,15 @@ func (d *loadDriver) runLoadUntil(condition func() bool) {
 	for stepCount, epochMoveCount := 0, 0; !condition(); stepCount++ {
 		require.Less(d.t, stepCount, maxStepCount, "the condition was not reached")
 		body := d.collectCandidates()
+		if d.omitsReady {
+			body.Ready = nil
+		}
 		for index, certified := range body.Headers {
 			d.addLoad(&certified.Header)
 			if d.editHeader != nil {
 				d.editHeader(&certified.Header)
 			}
-			body.Headers[index] = d.Certify(&certified.Header)
+			body.Headers[index] = d.Certify(&certified.Header, d.listOnlineMembers(d.State.Shards[certified.Header.Shard].Term.Committee)...)
 		}
 		if header := &d.commit(body).Block.Header; header.Kind == protocol.RootClosing {
 			decoded, err := schedule.DecodeState(d.State.Encode(), header)

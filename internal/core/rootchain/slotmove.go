@@ -48,7 +48,8 @@ func advanceMoves(s *State) {
 	var remaining []protocol.SlotMove
 	for _, move := range s.Slots.Moves {
 		isPinned := slices.ContainsFunc(s.Shards[move.Source].funds.listSlots(), func(slot protocol.Slot) bool { return slices.Contains(move.Slots, slot) })
-		if !move.IsFrozen() && !isPinned && move.GetImportStage(s.GetHead(move.Destination)) == protocol.ImportStaged && isFreezeTimely(s, &move) {
+		if !move.IsFrozen() && !isPinned && move.GetImportStage(s.GetHead(move.Destination)) == protocol.ImportStaged &&
+			isFreezeTimely(s, &move) && !s.IsAwaitingMovers(move.Destination) {
 			freezeSlots(s, &move)
 		}
 		deadline := move.StartHeight + copyTimeoutBlocks
