@@ -191,6 +191,8 @@ func (v *pageVerifier) verifyEvent(message *salvorav1.PaymentEvent) (PaymentEven
 		if transfer.Payer == v.address {
 			event.Sent = transfer.Total()
 		}
+	} else {
+		v.recordWrite(nil) // A rejection costs the fee.
 	}
 	if parameters := &v.gateway.client.genesis.Parameters; transfer.Payer == v.address {
 		event.Fee = parameters.Fee * protocol.Amount(len(transfer.Payments))

@@ -1,9 +1,16 @@
 package client
 
 import (
+	"bufio"
+	"cmp"
+	"io"
 	"net/http"
 	"net/url"
+	"strconv"
+	"strings"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/salvora/salvora/proto/salvora/v1/salvorav1connect"
 )
@@ -24,8 +31,8 @@ func (f forwarder) RoundTrip(request *http.Request) (*http.Response, error) {
 	for attempt, startTime := 1, time.Now(); ; attempt++ {
 		node = f.directory.selectAny(node, time.Now())
 		response, err := f.sendRequest(node, request)
-		isRetryable := err != nil || response.StatusCode == http.StatusTooManyRequests ||
-			response.StatusCode == http.StatusServiceUnavailable && f.directory.canRetryUnavailable(startTime)
+		isRetryable := err != nil || hasStatus(response, http.StatusTooManyRequests, connect.CodeResourceExhausted) ||
+			hasStatus(response, http.StatusServiceUnavailable, connect.CodeUnavailable) && f.directory.canRetryUnavailable(startTime)
 		if request.GetBody == nil || attempt == maxRefusals || !isRetryable {
 			return response, err
 		}
@@ -54,5 +61,24 @@ func (f forwarder) sendRequest(node *endpoint, request *http.Request) (*http.Res
 	if err != nil && request.Context().Err() == nil {
 		f.directory.penalize(node, conditionSlow, time.Now()) // The caller's request body may be the cause.
 	}
+	if err == nil && request.GetBody != nil && strings.HasPrefix(response.Header.Get("Content-Type"), "application/grpc") {
+		peekBody(response)
+	}
 	return response, err
+}
+
+// peekBody waits for the first byte of response. If its body is empty, that fills its trailers.
+func peekBody(response *http.Response) {
+	reader := bufio.NewReader(response.Body)
+	_, _ = reader.Peek(1) // The next read repeats an error.
+	response.Body = struct {
+		io.Reader
+		io.Closer
+	}{reader, response.Body}
+}
+
+// hasStatus reports whether response has httpStatus, or is one of gRPC without a message and with code.
+func hasStatus(response *http.Response, httpStatus int, code connect.Code) bool {
+	const name = "Grpc-Status"
+	return response.StatusCode == httpStatus || cmp.Or(response.Header.Get(name), response.Trailer.Get(name)) == strconv.Itoa(int(code))
 }

@@ -56,15 +56,19 @@ func (c *Client) NewGateway(url string, timeout time.Duration) (*Gateway, error)
 }
 
 // GetFeedCursor returns the cursor after the blocks of GetHeads: a feed from it holds every later transfer.
-func (c *Client) GetFeedCursor(ctx context.Context, after ...protocol.Token) (cursor protocol.FeedCursor, err error) {
+func (c *Client) GetFeedCursor(ctx context.Context, after ...protocol.Token) (protocol.FeedCursor, error) {
 	heads, err := c.GetHeads(ctx, after...)
 	if err != nil {
 		return nil, err
 	}
+	return c.getCursorAfter(heads), nil
+}
+
+func (c *Client) getCursorAfter(heads *Heads) (cursor protocol.FeedCursor) {
 	for _, header := range heads.Headers {
 		cursor = append(cursor, protocol.ShardCursor{Network: c.network, TransferOffset: protocol.NewTransferOffset(header.Height+1, 0)})
 	}
-	return cursor, nil
+	return cursor
 }
 
 // GetHistory returns up to limit events of address before cursor, newest first. The first cursor comes from
@@ -95,10 +99,16 @@ func (g *Gateway) GetHistory(ctx context.Context, address protocol.Address, curs
 // WatchPayments passes each event of address after cursor to onPage, once, and reconnects after a failure.
 // Pages without events advance an idle feed's cursor. To resume after a crash, store a page's Cursor
 // atomically with the effects of its events. The call ends only with an error, such as that of onPage.
+//
+// It also reads the balance every few seconds, and fails with protocol.ErrInvalidProof if the events do not explain its changes.
 func (g *Gateway) WatchPayments(ctx context.Context, address protocol.Address, cursor protocol.FeedCursor, onPage func(*PaymentPage) error) error {
 	if err := g.checkCursor(cursor); err != nil {
 		return err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	check := &feedCheck{client: g.client, address: address, start: cursor}
+	go check.readSamples(ctx)
 	var callbackErr error
 	err := g.retryCall(ctx, func(ctx context.Context, silence *silenceTimer) error {
 		ctx, cancel := context.WithCancel(ctx)
@@ -109,6 +119,9 @@ func (g *Gateway) WatchPayments(ctx context.Context, address protocol.Address, c
 		}
 		for stream.Receive() {
 			page, err := newPageVerifier(g, address, cursor, false).verifyPage(ctx, stream.Msg(), stream.Msg().GetCursor())
+			if err == nil {
+				err = check.checkPage(page)
+			}
 			if err != nil {
 				return err
 			}

@@ -50,8 +50,8 @@ type StateProof struct {
 // Code implements codec.Value.
 func (p *StateProof) Code(c *codec.Codec) {
 	p.Summary.Code(c)
-	p.Slot.Code(c)
-	p.Record.Code(c)
+	p.Slot.CodePath(c)
+	p.Record.CodePath(c)
 }
 
 // VerifyBalance returns the balance of address after the header's block.

@@ -21,7 +21,7 @@ type SlotCopy struct {
 func (s *SlotCopy) Code(c *codec.Codec) {
 	s.Header.Code(c)
 	s.Summary.Code(c)
-	codec.List(c, &s.Proofs, protocol.MaxMoveSlots*int(protocol.SlotTableCount))
+	codec.ListFunc(c, &s.Proofs, protocol.MaxMoveSlots*int(protocol.SlotTableCount), func(c *codec.Codec, proof *trie.Proof) { proof.CodePath(c) })
 }
 
 // SlotRecords is a verified SlotCopy. Blocks of the destination import what they lack of it.

@@ -9,6 +9,8 @@ import (
 const (
 	// maxProofNodes is the size of a complete trie.
 	maxProofNodes = 2 << maxPartitionBits
+	// maxPathNodes is the size of the path to one partition, with its siblings.
+	maxPathNodes = 2*maxPartitionBits + 1
 	// maxWindowSize bounds RunProof.Records.
 	maxWindowSize = 8 << 20
 	// minRecordSize is the least Layout.RecordSize.
@@ -77,9 +79,14 @@ type Proof struct {
 }
 
 // Code implements codec.Value. It decodes at most one tree, because a branch takes 70 times its encoding in memory.
-func (p *Proof) Code(c *codec.Codec) {
+func (p *Proof) Code(c *codec.Codec) { p.codeNodes(c, maxProofNodes) }
+
+// CodePath is Code for a proof of at most one partition, such as that of a key.
+func (p *Proof) CodePath(c *codec.Codec) { p.codeNodes(c, maxPathNodes) }
+
+func (p *Proof) codeNodes(c *codec.Codec, maxNodeCount int) {
 	missingCount := 1 // Of the subtrees that must follow.
-	codec.ListFunc(c, &p.Nodes, maxProofNodes, func(c *codec.Codec, node *ProofNode) {
+	codec.ListFunc(c, &p.Nodes, maxNodeCount, func(c *codec.Codec, node *ProofNode) {
 		switch node.Code(c); {
 		case missingCount == 0:
 			c.Failf("a node follows the end of the trie")

@@ -235,3 +235,34 @@ func TestGatewayChecksTheTokensAndPlainFieldsOfABalance(t *testing.T) {
 	_, err = salvorav1connect.NewLedgerServiceClient(http.DefaultClient, f.url).GetBalance(f.ctx, request)
 	require.ErrorContains(t, err, "behind")
 }
+
+func TestForwardedGRPCCallLeavesAValidatorThatRefusesIt(t *testing.T) {
+	for name, option := range map[string]connect.ClientOption{"gRPC": connect.WithGRPC(), "gRPC-Web": connect.WithGRPCWeb()} {
+		for _, code := range []connect.Code{connect.CodeUnavailable, connect.CodeResourceExhausted, connect.CodeInvalidArgument} {
+			t.Run(name+" "+code.String(), func(t *testing.T) {
+				var hasRefused atomic.Bool
+				f := newFixture(t, apitest.Options{WrapHandler: func(_ protocol.ValidatorID, next http.Handler) http.Handler {
+					return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+						if request.Header.Get("X-Forwarded-For") != "" && !hasRefused.Swap(true) {
+							_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(code, errors.New("refused")))
+							return
+						}
+						next.ServeHTTP(writer, request)
+					})
+				}})
+				f.startGateway()
+				f.waitForReadiness(http.StatusOK, "ready")
+				transport := &http.Transport{Protocols: new(http.Protocols)}
+				transport.Protocols.SetUnencryptedHTTP2(true)
+				defer transport.CloseIdleConnections()
+				_, err := salvorav1connect.NewLedgerServiceClient(&http.Client{Transport: transport}, f.url, option).GetGenesis(f.ctx, &salvorav1.GetGenesisRequest{})
+				require.True(t, hasRefused.Load())
+				if code == connect.CodeInvalidArgument {
+					require.EqualError(t, err, "invalid_argument: refused")
+				} else {
+					require.NoError(t, err)
+				}
+			})
+		}
+	}
+}

@@ -32,7 +32,7 @@ export function readRoot(reader: Reader): Root {
 
 /** Reads a TrieProof, and returns the record with key under root, or undefined for a proof of absence. */
 export function readProvenRecord(reader: Reader, layout: Layout, root: Root, key: Uint8Array): Uint8Array | undefined {
-  let remainingNodes = reader.readNumber();
+  let remainingNodes = reader.readNumber(2 * layout.partitionBits + 1); // One path, with its siblings.
   const readNode = (depth: number): TrieNode => {
     remainingNodes--;
     const kind = reader.readEnum(NodeKind.branch);
