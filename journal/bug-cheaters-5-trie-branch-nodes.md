@@ -8,9 +8,11 @@
 
 **Fix.** Decoding requires one complete tree, a run in each partition, and a whole record in each window. Every branch thus needs a leaf.
 
-**What remains.** A proof of the smallest leaves still decodes to about 15 times its size (computed). That is 120 MB while one message is
-handled, and 250 MB for the 16 MiB of answers that wait for a root block.
+A proof of the smallest leaves still decoded to about 15 times its size (computed), in clients too. A proof of a key or a slot is one path, so it now
+decodes at most 25 nodes, in Go and TypeScript.
+
+**What remains.** A state chunk rightly has many partitions. Its one proof can add about 12 MB to its size until it is verified (computed: 4,096 partitions of 32 runs).
 
 **Rejected.** One budget of decoded bytes in `codec`: a valid block could exceed it, and whether it did would depend on the message around it.
 
-**Test.** `TestProofOfTinyNodesDoesNotDecode`.
+**Tests.** `TestProofOfTinyNodesDoesNotDecode`, and `TestProofOfOnePathDoesNotDecodeAWholeTrie`, which failed before the second fix.

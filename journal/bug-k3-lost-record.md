@@ -38,6 +38,10 @@ but burns the account price for each payment and each row, and puts a second pay
 alternative is a sequence number for each payer in the ledger, but the payer would have to remember which number was this order's, and that
 is the state that is lost. A permanent set of order names is the marker account without its price, and so unbounded state that nobody pays for.
 
+A third way was not built: random ids with the order's name as a prefix, and a search for it before each new payment. Absence has no proof short of every block
+([K7](bug-k7-gateway-omits-events.md)), so each first payment would download a day of its shard, or trust a gateway. It would still pay again after the retention time.
+Every remaining design thus needs one surviving copy of the name: on the payer's machines, which is the index, or in the ledger, which is the marker account.
+
 ## Cost
 
 A named payment writes and keeps two more small files. A payout writes two more counts for each group.

@@ -5,7 +5,7 @@ Suspicions that independent testers (models) had from reading the code of b671b9
 | Lead | Result | Test |
 |---|---|---|
 | The forwarder has no timeout | Fixed. A call can rightly wait for 30 s, so a probe of the node ends it instead. | `TestForwardedCallLeavesAPausedValidator` |
-| A gateway returns one validator's `unavailable` (read in the later code) | Fixed: it asks up to four nodes. It still passes on an answer that took over six root intervals, because that has used up the caller's wait, and the status of a forwarded gRPC call, which it does not parse. | `TestForwardedCallLeavesAnUnavailableValidator` |
+| A gateway returns one validator's `unavailable` (read in the later code) | Fixed: it asks up to four nodes, also for gRPC and gRPC-Web, whose status it at first did not read. It still passes on an answer that took over six root intervals, because that has used up the caller's wait. | `TestForwardedCallLeavesAnUnavailableValidator`, `TestForwardedGRPCCallLeavesAValidatorThatRefusesIt` |
 | The forwarder sends all chunks to one node | Intended: only that node has pinned the state. It leaves a node that is paused. | `TestStateChunksComeFromOneValidatorUntilItIsPaused` |
 | A dead `--peer` stalls each gap for 2 minutes | Fixed: 5 s | `TestPeerFillsTheBlocksBelowItsOwnGapAlthoughAnotherPeerIsSilent` |
 | A large page of transitions never crosses a slow link | Fixed twice. The client's timeout keeps doubling while bytes arrive, and the server's covers 256 KiB instead of the whole response. | `TestReadTimeoutGrowsBeyondItsLimitOnlyWhileBytesArrive`, `TestLargePageOfTransitionsCrossesASlowLink` |
@@ -13,10 +13,11 @@ Suspicions that independent testers (models) had from reading the code of b671b9
 | TypeScript was not checked for N24 | Does not happen: it takes no tokens, and its session has one root height and slot version for all shards. | "a session refuses a lower root height or slot version in any shard" |
 | `survey.ts` shares the first caller's abort signal | Fixed: a survey has only its own timeouts. | "one caller's signal does not end the survey of another" |
 | A gateway is ready before it has any block | Fixed | `TestRestartedGatewayPassesOnNoBalanceFromBeforeItsLastAnswer` |
-| A longer retention does not help `pay --record` after 25 hours | True by reading, and not run: a gateway serves its own blocks by height only, and the search starts by time. The outcome stays `unknown`. The manual names `history` and a payout's `--gateway` for this case. | None |
+| A longer retention does not help `pay --record` after 25 hours | Fixed. A gateway served its own blocks by height only, and the search starts by time. It now finds them by time once the validators have pruned them. The test removes the validators' archive; no payment of 25 hours was run. | `TestGatewayFindsByTimeABlockThatTheValidatorsHavePruned` |
 | A payout's search at a gateway stops at the first gap | See [its entry](bug-payer-1-history-search-gap.md). | |
-| The index boundary at 8,192 blocks | No fault seen. An existing test of the store reads across it in both directions; no real gateway ran that long. | `TestFeedGapEveryBlockIsReadOrReportedMissing` |
-| A gateway over TLS | Not tried | None |
+| The index boundary at 8,192 blocks | Does not happen. A gateway followed 12 validator processes to height 18,600 in three shards, through kills and pauses. For 34 accounts, the feed had the history's events, and the history summed to the verified balance. | `TestFeedGapEveryBlockIsReadOrReportedMissing` |
+| A gateway over TLS | No fault seen: that run's feeds, histories and balances used HTTPS. | None |
+| `watch` lacks `--accept-frozen` | Fixed. In a halt, `--cursor now` failed and advised only other nodes. An old start can only add events. Its test was not run without the fix. | "a halted network answers only a caller that accepts a frozen state" |
 
 A review also found that a Go client refused an honest page with a payout before a transfer, because it checked the payouts from the cursor that the transfers had advanced.
 Test: `TestPageHoldsATransferBetweenTwoPayouts`.

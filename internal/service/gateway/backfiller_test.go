@@ -213,3 +213,22 @@ func TestDamagedDatabaseIsSetAsideAndRepaired(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, entries, 2, "the new database and the damaged one")
 }
+
+func TestGatewayFindsByTimeABlockThatTheValidatorsHavePruned(t *testing.T) {
+	var faults historyFaults
+	f := newFixture(t, apitest.Options{WrapHandler: faults.wrapHandler})
+	faults.isArchiveLost.Store(true)
+	f.startGateway()
+	paid, err := f.ledger.Pay(f.ctx, f.network.GetAccount(1, 0), f.merchant, 5)
+	require.NoError(t, err)
+	f.requireFeed(f.url, protocol.NewGenesisCursor(shardCount), paid.Transfer.ID)
+	page, err := f.newReader(f.url).GetHistory(f.ctx, f.merchant, f.getCursor(), 1)
+	require.NoError(t, err)
+
+	reader := f.newClient(client.Options{URLs: []string{f.url}, DisableDirect: true})
+	segment, err := reader.GetSegment(f.ctx, protocol.SegmentQuery{Shard: 1, Timestamp: page.Events[0].Timestamp - 1})
+	require.NoError(t, err)
+	require.Equal(t, paid.Transfer.ID, segment.Blocks[len(segment.Blocks)-1].Body.Transfers[0].ID)
+	_, err = reader.GetSegment(f.ctx, protocol.SegmentQuery{Shard: 1})
+	require.NoError(t, err)
+}

@@ -182,6 +182,11 @@ func (s *service) fetchSegment(ctx context.Context, query protocol.SegmentQuery)
 		segment, err = s.ledger.GetSegment(ctx, query)
 	}
 	if errors.Is(err, client.ErrPruned) {
+		if segment, err = nil, nil; query.Height == 0 {
+			segment, err = s.store.ReadSegmentAfter(query.Shard, query.Timestamp)
+		}
+	}
+	if err == nil && segment == nil {
 		if !isSalvaged {
 			return nil, newDownloadingError()
 		}

@@ -61,6 +61,37 @@ func (s *Store) ReadSegment(shard protocol.ShardID, height protocol.Height) (_ *
 	return assembleSegment(snapshot, shard, height, isStored)
 }
 
+// ReadSegmentAfter returns a segment that ends at the first block after timestamp, or nil unless that block and its parent are stored.
+func (s *Store) ReadSegmentAfter(shard protocol.ShardID, timestamp protocol.Timestamp) (_ *protocol.Segment, err error) {
+	defer func() { err = s.reportDamage(err) }()
+	snapshot := s.db.NewSnapshot()
+	defer snapshot.Close()
+	stored, err := readCoverage(snapshot, shard)
+	if err != nil {
+		return nil, err
+	}
+	for _, heights := range stored.ranges {
+		height, err := findHeight(snapshot, shard, heights, timestamp+1)
+		if err != nil || height == heights.first && height > 1 {
+			return nil, err
+		}
+		if height > heights.last {
+			continue
+		}
+		segment, err := assembleSegment(snapshot, shard, height, func(height protocol.Height) bool { return height > heights.first || height == 1 })
+		if err != nil || segment.Blocks[0].Header.Height == 1 {
+			return segment, err
+		}
+		parent, err := readBlock(snapshot, shard, segment.Blocks[0].Header.Height-1)
+		if err != nil {
+			return nil, err
+		}
+		segment.Parent = &parent.header
+		return segment, nil
+	}
+	return nil, nil
+}
+
 // assembleSegment returns the block at height, and the readable blocks before it for which isIncluded holds.
 func assembleSegment(reader valueReader, shard protocol.ShardID, height protocol.Height, isIncluded func(protocol.Height) bool) (*protocol.Segment, error) {
 	proof, err := readBlockProof(reader, shard, height)

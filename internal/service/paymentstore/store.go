@@ -132,7 +132,7 @@ func (s *Store) PruneBlocks(shard protocol.ShardID, cutoff protocol.Timestamp) (
 	for {
 		oldest := &stored.ranges[0]
 		first := oldest.first
-		if oldest.first, err = s.findHeight(shard, *oldest, cutoff); err != nil || oldest.first == previousFloor {
+		if oldest.first, err = findHeight(s.db, shard, *oldest, cutoff); err != nil || oldest.first == previousFloor {
 			return err
 		}
 		if oldest.first > first {
@@ -146,9 +146,9 @@ func (s *Store) PruneBlocks(shard protocol.ShardID, cutoff protocol.Timestamp) (
 }
 
 // findHeight returns the first height of heights whose block time is at least cutoff, or else the one after them.
-func (s *Store) findHeight(shard protocol.ShardID, heights heightRange, cutoff protocol.Timestamp) (_ protocol.Height, err error) {
+func findHeight(reader valueReader, shard protocol.ShardID, heights heightRange, cutoff protocol.Timestamp) (_ protocol.Height, err error) {
 	count := sort.Search(int(heights.last-heights.first+1), func(index int) bool {
-		block, readErr := readBlock(s.db, shard, heights.first+protocol.Height(index))
+		block, readErr := readBlock(reader, shard, heights.first+protocol.Height(index))
 		err = cmp.Or(err, readErr)
 		return readErr != nil || block.header.Timestamp >= cutoff
 	})
