@@ -90,19 +90,15 @@ func runLeaderThatServesOnlyEscalations(t *testing.T, payerCount int) (*network,
 	return n, term
 }
 
-// Escalations serve each payer every few blocks, so its other transfers look like the excess over its share of the queue.
-func TestL3LeaderThatServesOnlyEscalatedTransfersOfFewPayersIsReplaced(t *testing.T) {
-	t.Parallel()
-	n, term := runLeaderThatServesOnlyEscalations(t, 8)
-	knownbug.Expect(t, "K28", func(t testing.TB) { require.Greater(t, n.getTerm().Number, term.Number) })
-}
-
+// With few payers, escalations serve each one every few blocks.
 func TestL3LeaderThatServesOnlyEscalatedTransfersLosesTrust(t *testing.T) {
 	t.Parallel()
-	n, term := runLeaderThatServesOnlyEscalations(t, 512)
-	require.Greater(t, n.getTerm().Number, term.Number)
-	n.runUntil(func() bool { return n.getRoot().Epoch == 1 }, time.Minute)
-	require.Less(t, n.getRoot().Validators[term.Leader].Trust, reputation.MaxTrust)
+	for _, payerCount := range []int{8, accountCount, 512} {
+		n, term := runLeaderThatServesOnlyEscalations(t, payerCount)
+		require.Greater(t, n.getTerm().Number, term.Number, "%d payers", payerCount)
+		n.runUntil(func() bool { return n.getRoot().Epoch == 1 }, time.Minute)
+		require.Less(t, n.getRoot().Validators[term.Leader].Trust, reputation.MaxTrust, "%d payers", payerCount)
+	}
 }
 
 func TestLeaderThatProposesNothingOrPushesFalseCreditsLosesTrust(t *testing.T) {

@@ -50,7 +50,7 @@ func (f *forwarder) followTerm() {
 	f.route.isNeeded, f.route.sendMessage = f.isNeeded, f.sendForward
 	for _, r := range f.listAdmittedRequests(f.shard) {
 		for e := range r.listOpenEntries() {
-			e.isProposed = !hasDroppedBlocks && f.checkProposed(e)
+			e.isProposed, e.isOffered = !hasDroppedBlocks && f.checkProposed(e), false
 			f.route.queueEntry(e)
 		}
 	}
@@ -91,7 +91,9 @@ func (f *forwarder) checkProposed(e *entry) bool {
 
 func (f *forwarder) sendForward(peer protocol.ValidatorID, id uint64, entries []*entry) {
 	for _, e := range entries {
-		e.member = peer
+		if e.member = peer; !e.isOffered {
+			e.isOffered, e.offerTime = true, f.Loop.Elapsed()
+		}
 	}
 	forward := Forward{ID: id, Origin: f.Self, Shard: f.shard, Term: f.term.Number, Transfers: listTransfers(entries), RefusedCount: f.refusedCount}
 	if f.refusedCount = 0; peer == f.term.Leader {
@@ -147,6 +149,7 @@ func (f *forwarder) applyRefusal(e *entry, refusal Refusal) {
 // refuseEntry passes the leader's refusal to the requester of e. If that has left, it forwards e again after one
 // delay target.
 func (f *forwarder) refuseEntry(e *entry, reason BusyReason) {
+	e.isOffered = false
 	if !e.request.isUnattended() {
 		f.reportBusy(e, reason)
 		return
@@ -199,6 +202,6 @@ func (f *forwarder) reportOverdue() {
 		overdue, f.refused = append(overdue, f.refused), nil
 	}
 	for _, e := range overdue {
-		f.OnOverdue(f.shard, e.transfer)
+		f.OnOverdue(f.shard, e.transfer, e.isOffered && e.offerTime <= lastTime)
 	}
 }

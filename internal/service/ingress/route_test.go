@@ -152,5 +152,6 @@ func TestL3IgnoredAndRefusedTransfersAreOverdueAfterTwoRounds(t *testing.T) {
 		require.Empty(t, f.Member.Overdue)
 		f.World.RunFor(150 * time.Millisecond)
 		require.Contains(t, f.Member.Overdue, transfer)
+		require.Equal(t, refusal == ingress.NotBusy, len(f.Member.Ignored) > 0)
 	}
 }

@@ -36,8 +36,8 @@ type Config struct {
 	Parameters protocol.Parameters
 	View       *query.Service
 	// OnOverdue receives a sample of the verified transfers that the current leader has left out of its blocks
-	// for two rounds, whether it has refused them or not.
-	OnOverdue func(protocol.ShardID, *protocol.Transfer)
+	// for two rounds. isIgnored reports that this node sent transfer at least that long ago, and has had no refusal.
+	OnOverdue func(shard protocol.ShardID, transfer *protocol.Transfer, isIgnored bool)
 }
 
 // environment is what all parts of a Service share.

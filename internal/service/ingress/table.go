@@ -65,8 +65,10 @@ type entry struct {
 	isFinished     bool                 // It has had its last event.
 	isForwarded    bool                 // It is verified and admissible.
 	isProposed     bool                 // This node has executed a non-final block with it.
+	isOffered      bool                 // It was sent to the current leader, first at offerTime, and not refused since.
 	checkedVersion uint32               // The forwarder's proposedVersion when isProposed was last computed.
 	member         protocol.ValidatorID // The latest recipient, whose claims or relayed refusals count.
+	offerTime      time.Duration
 }
 
 // listOpenEntries yields the entries that are open when their turn comes.

@@ -48,7 +48,7 @@ type censorshipDetector struct {
 	// fullWindowTimes has, by destination, the latest block with a full credit window. The term's start counts as one.
 	fullWindowTimes map[protocol.ShardID]int
 
-	overdue        []*protocol.Transfer // This validator's own forwards, until the next block.
+	overdue        []overdueTransfer // This validator's own forwards, until the next block.
 	nextEscalation int
 	// Every block from omissionStart had spare capacity, and the one at latestOmission passed over a forward.
 	omissionStart, latestOmission int
@@ -59,6 +59,12 @@ type censorshipDetector struct {
 	backlog          *backlogPeriod
 	minTransferCount int  // Per backlogTicks.
 	hasOmission      bool // The latest block passed over an own forward.
+}
+
+// overdueTransfer holds the arguments of ingress.Config.OnOverdue.
+type overdueTransfer struct {
+	*protocol.Transfer
+	isIgnored bool
 }
 
 // backlogPeriod counts the transfers in blocks since a transfer of reporter was seen waiting at start.
@@ -85,9 +91,9 @@ func newCensorshipDetector(env *environment, shard protocol.ShardID) *censorship
 }
 
 // reportOverdue ignores deposits, of which even a block with spare capacity holds only MaxBlockDeposits.
-func (d *censorshipDetector) reportOverdue(transfer *protocol.Transfer) {
+func (d *censorshipDetector) reportOverdue(transfer *protocol.Transfer, isIgnored bool) {
 	if !transfer.Payments[0].IsDeposit() {
-		d.overdue = bounded.Append(d.overdue, transfer, maxOverdueTransfers)
+		d.overdue = bounded.Append(d.overdue, overdueTransfer{transfer, isIgnored}, maxOverdueTransfers)
 	}
 }
 
@@ -137,10 +143,12 @@ func (d *censorshipDetector) observeBacklog(member protocol.ValidatorID) {
 // observeBlock takes a valid block of the term, with its root state and the state after it.
 func (d *censorshipDetector) observeBlock(view *rootchain.State, block *protocol.ShardBlock, state *ledger.State) (result verdict) {
 	result = d.checkRequest(view, block, state)
-	isPassedOver := func(transfer *protocol.Transfer) bool { return d.isPassedOver(transfer, view, block, state) }
-	index := slices.IndexFunc(d.overdue, isPassedOver)
-	if d.hasOmission = index >= 0; d.hasOmission {
-		result = cmp.Or(result, d.observeOmission(d.overdue[index]))
+	d.hasOmission = false
+	for _, overdue := range d.overdue {
+		if d.isPassedOver(overdue.Transfer, view, block, state) {
+			d.hasOmission = true
+			result = cmp.Or(result, d.observeOmission(overdue.Transfer, overdue.isIgnored))
+		}
 	}
 	d.overdue = nil
 	return result
@@ -196,7 +204,7 @@ func (d *censorshipDetector) checkRequest(view *rootchain.State, block *protocol
 
 // observeOmission takes an own forward that a block has passed over. One omission is no fault, because the leader
 // may have refused the transfer on a different root state.
-func (d *censorshipDetector) observeOmission(transfer *protocol.Transfer) verdict {
+func (d *censorshipDetector) observeOmission(transfer *protocol.Transfer, isIgnored bool) verdict {
 	if d.latestOmission == 0 {
 		d.omissionStart = d.now
 	}
@@ -211,7 +219,7 @@ func (d *censorshipDetector) observeOmission(transfer *protocol.Transfer) verdic
 	}
 	// The leader refuses a payer that exceeds its share of the queue, and nobody offers that transfer again.
 	isPayerServed := slices.ContainsFunc(d.spareBlocks, func(block *protocol.ShardBlock) bool { return hasPayer(block, transfer.Payer) })
-	if isPayerServed || d.now-d.omissionStart < responseTicks {
+	if isPayerServed && !isIgnored || d.now-d.omissionStart < responseTicks {
 		return verdict{}
 	}
 	return verdict{protocol.TimeoutWithholding, "blocks with spare capacity pass over forwarded transfers"}

@@ -44,7 +44,7 @@ func TestL3TransferThatAwaitsCreditsIsNotPassedOver(t *testing.T) {
 			require.Len(t, execution.Block.Body.Staged, len(draft.Staged))
 			n.FinalizeBlock(execution)
 			detector.observeTick()
-			detector.reportOverdue(transfer)
+			detector.reportOverdue(transfer, true)
 			hasVerdict = detector.observeBlock(detector.root, execution.Block, execution.State) != verdict{} || hasVerdict
 		}
 		require.Equal(t, isVerdictExpected, hasVerdict, "amount %d", amount)
@@ -63,10 +63,30 @@ func TestL3TransferOfANewPayerIsPassedOverFromTheFifthBlock(t *testing.T) {
 			transfers = append(transfers, ledgertest.SignTransfer(detector.network, key, 1, n.Root.Timestamp.Add(time.Minute), protocol.Payment{Payee: funder.Address, Amount: 1}))
 			execution := n.CommitBlock(0, n.NewTransfer(funder, key.Public(), 1))
 			if detector.observeTick(); index > delay {
-				detector.reportOverdue(transfers[index-delay])
+				detector.reportOverdue(transfers[index-delay], false)
 			}
 			hasVerdict = detector.observeBlock(detector.root, execution.Block, execution.State) != verdict{} || hasVerdict
 		}
 		require.Equal(t, isVerdictExpected, hasVerdict, "delay %d", delay)
+	}
+}
+
+// Every second block has a transfer of the payer, as after an honest refusal of its excess.
+func TestL3ServedPayerExcusesOnlyARefusedTransfer(t *testing.T) {
+	for _, isIgnored := range []bool{false, true} {
+		n, detector := newTestDetector()
+		payer, hasVerdict := n.Accounts[0][0], false
+		omitted := n.NewTransfer(payer, payer.Address, 1)
+		for index := range 4 * backlogTicks {
+			var transfers []*protocol.Transfer
+			if index%2 == 0 {
+				transfers = append(transfers, n.NewTransfer(payer, payer.Address, 1))
+			}
+			execution := n.CommitBlock(0, transfers...)
+			detector.observeTick()
+			detector.reportOverdue(omitted, isIgnored)
+			hasVerdict = detector.observeBlock(detector.root, execution.Block, execution.State) != verdict{} || hasVerdict
+		}
+		require.Equal(t, isIgnored, hasVerdict)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/ledger/ledgertest"
+	"github.com/salvora/salvora/internal/core/receipt"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
@@ -79,4 +80,35 @@ func TestS23SmallPaymentToANewPayeeDoesNotWaitForAStalledCommittee(t *testing.T)
 	balance, _ := n.final[1].GetBalance(payee)
 	require.EqualValues(t, 1, balance)
 	require.True(t, isStaged())
+}
+
+// The leader refuses the payer's excess, and then drains its backlog into blocks with spare capacity.
+func TestL3BurstOfOnePayerAtEveryMemberCausesNoWithholdingVote(t *testing.T) {
+	n := startNetwork(t, longEpoch)
+	n.world.RunFor(3 * time.Second)
+	term, busyCount := n.getTerm(), 0
+	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+		var submission rootnode.Submission
+		if packet.Kind == submission.Kind() && codec.Decode(packet.Payload, &submission) == nil {
+			for _, vote := range submission.Items.Timeouts {
+				require.NotEqual(t, protocol.TimeoutWithholding, vote.Reason)
+			}
+		}
+		return hosttest.Link{Delay: 20 * time.Millisecond, Jitter: 60 * time.Millisecond}
+	})
+	payer := n.findAccount(0)
+	payments := slices.Repeat([]protocol.Payment{{Payee: payer.Public(), Amount: 1}}, 16)
+	for _, member := range term.Committee.Members {
+		var transfers []*protocol.Transfer
+		for number := range uint64(150) {
+			transfers = append(transfers, ledgertest.SignTransfer(n.root.Network, payer, uint64(member)<<32|number, n.world.Now().Add(time.Minute), payments...))
+		}
+		n.cores[member].Ingress.OpenStream(ingress.StreamOptions{Timeout: query.MaxTimeout, OnReport: func(report *ingress.Report) {
+			if report.Events[0].Status == receipt.StatusBusy {
+				busyCount++
+			}
+		}}).Add(transfers, nil)
+	}
+	n.world.RunFor(12 * time.Second)
+	require.Positive(t, busyCount)
 }

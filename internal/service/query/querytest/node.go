@@ -25,6 +25,7 @@ type Node struct {
 	Service *query.Service
 	Ingress *ingress.Service
 	Overdue []*protocol.Transfer // The arguments of OnOverdue.
+	Ignored []*protocol.Transfer // Those with isIgnored.
 	Archive *archive.Service
 	FS      *storagetest.MemoryFS // Of Archive.
 
@@ -67,7 +68,11 @@ func newNode(network *Network, id protocol.ValidatorID) *Node {
 	})
 	n.Ingress = ingress.New(ingress.Config{
 		Loop: editingHost{n.Loop, n}, Self: id, Network: root.Network, Parameters: root.Parameters, View: n.Service,
-		OnOverdue: func(_ protocol.ShardID, transfer *protocol.Transfer) { n.Overdue = append(n.Overdue, transfer) },
+		OnOverdue: func(_ protocol.ShardID, transfer *protocol.Transfer, isIgnored bool) {
+			if n.Overdue = append(n.Overdue, transfer); isIgnored {
+				n.Ignored = append(n.Ignored, transfer)
+			}
+		},
 	})
 	n.FS = storagetest.NewMemoryFS()
 	n.Archive, _ = archive.New(archive.Config{ // It cannot fail on an empty FS.
