@@ -12,6 +12,8 @@ The fence took 3-4 root blocks and the whole freeze 6-10, against a deadline of 
 |---|---|
 | A deadline of 8 root blocks, which leaves a payment 1 s of its 3 s | It would have aborted 5 of those 12 moves, on a healthy network. Their accounts would be frozen again for the next try. |
 | Abort sooner if only the fence is late | It shortens only moves that fail anyway. One of the scenario's 12 was aborted. |
+| Count a shard as fenced once its term has opened after the freeze. Built | The test's silent shard keeps its term, so the move still aborts. It would save only a successor's first block. |
+| The root refuses a late header that credits the source, instead of waiting for it | That ends an honest, slow leader's term. The move must also wait until every shard has applied the source's credits. A source of 1,500 transfers/s sends each of 39 shards about 37 a second, so under the load that causes a move no shard is unrelated (computed). |
 | No fence: the source forwards late credits | `settled`, reads and tokens would each need a rule for a split balance. [The first design](slot-moves.md#options) was dropped for that. |
 
 **Test.** `TestMoveDoesNotWaitForAnUnrelatedShard`, expected to fail.

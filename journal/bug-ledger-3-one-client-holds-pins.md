@@ -16,5 +16,9 @@ owner could have it displaced.
 **What remains** belongs to [K25](bug-k25-addresses-take-all-slots.md). Three addresses hold all leases. So does one that calls three
 nodes, against a download that is routed too. A Go client that knows the members' URLs calls them directly.
 
+A member receives the same messages from one client of three nodes as from three honest audits. A rule that frees a lease for the fourth download therefore
+lets four honest ones end each other for ever. Sending the client's address would disclose it to every validator, and a faulty node could invent it.
+A routed download now [tries four members](bug-ledger-5-corrupt-chunk-holder.md), so all four must be full.
+
 **Tests.** `TestOneClientCannotTakeAllLeases`, `TestRoutedRequestsCannotTakeTheLeaseOfADirectClient`.
 `TestClientOfManyNodesCannotTakeTheLeaseOfARoutedClient` is expected to fail.

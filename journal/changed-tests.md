@@ -70,8 +70,8 @@ A new field of the root state ([load-1](bug-load-1-unready-stayers.md)) changed 
 
 New start-up messages ([K1](bug-k1-rollback-forks.md)) changed its draws, and it failed. Before that change it failed for 14 of 40 other seeds.
 Its shard had about 16 payers, and escalations served most of them every few blocks. Members excuse the omitted transfers of a served payer, so the leader
-stayed for 1.5 to 8.5 s, against a limit of 3 s. The test now has 512 payers instead of 32, with the same rate, limit and seed. The case of few payers
-is an open fault under K28: `TestL3LeaderThatServesOnlyEscalatedTransfersOfFewPayersIsReplaced` is expected to fail.
+stayed for 1.5 to 8.5 s, against a limit of 3 s. That is [fixed](bug-ledger-6-served-payer-excuses-omissions.md). The test has its original 32 payers, rate, limit and seed,
+and also runs with 8 and 512 payers.
 
 ## `TestRootLeadersThatNeverProposeCostOneViewTimeout`
 

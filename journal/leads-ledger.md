@@ -1,6 +1,6 @@
 # Leads in the ledger, the ingress, the queries and the API
 
-Independent testers (models) read these from the code. Each reproduction ran on the simulated clock, and none on real processes.
+Independent testers (models) read these from the code. Each reproduction but that of the frozen disk ran on the simulated clock.
 
 | Lead | Result |
 |---|---|
@@ -10,7 +10,7 @@ Independent testers (models) read these from the code. Each reproduction ran on 
 | All clients share the limit of `SubmitMembership` | [Reproduced and fixed](bug-ledger-4-shared-membership-limit.md) |
 | Anyone with a signed transfer can hold its entries | [Reproduced and fixed](bug-ledger-1-pending-transfer-evicted.md) |
 | A false `Forward.Origin` makes a leader refuse for, or dial, another validator | [Reproduced and fixed](bug-ledger-2-members-take-shares-of-the-leader.md) |
-| A routing node stays with the sender of a corrupt chunk | [Reproduced and partly fixed](bug-ledger-5-corrupt-chunk-holder.md) |
+| A routing node stays with the sender of a corrupt chunk | [Reproduced and fixed](bug-ledger-5-corrupt-chunk-holder.md) |
 | A peer holds all state leases | Fixed for direct clients. Against routed ones, a faulty peer can invent three clients, like [a client of three nodes](bug-ledger-3-one-client-holds-pins.md) |
-| A frozen disk is reported as a stalled root | Not tried. The query loop sees only that no root block arrives, so the message now also names the validator's network and disk |
-| The peer messages of `service/query` | Not tried beyond the existing fuzz tests |
+| A frozen disk is reported as a stalled root | With a hung `fsync`, `/ready` fails with "stalled or unreachable", and says to check this validator's network and disk if others have later blocks. The query loop cannot tell these causes apart |
+| The peer messages of `service/query` | No fault with extreme fields (`TestRequestsWithExtremeFieldsLeaveNoEntry`) or false results (`TestOneMemberWithAnyFalseResultFailsNoRoutedRead`). Not tried: whether a peer's chunk requests, which have no rate limit, delay a member's votes on a slow uplink |
