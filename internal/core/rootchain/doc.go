@@ -68,6 +68,10 @@
 // 0 for a window, and are a ban if repeated in another epoch. Two proposals, or one with an invalid payer signature,
 // are a ban.
 //
+// A leader verifies at most 8 operations for a block: key dealings, proofs and joins, then heartbeats and other
+// requests, and last those of known forgers. It records each forger's first invalid operation, so no later leader
+// spends a check on that sender while another one waits.
+//
 // Validators submit proofs of misbehavior by themselves. A collector compares each member's votes, and a root
 // collector submits two conflicts per block. A shard member whose block was not adopted sends its recent proposal
 // signatures to 4 random members, which finds a leader that gave each member only one of two blocks. A penalized

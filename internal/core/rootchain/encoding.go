@@ -165,6 +165,7 @@ func codeValidator(c *codec.Codec, validator *Validator) {
 	codec.Uint(c, &validator.Cohort)
 	validator.Penalty.Code(c)
 	validator.StratumScore.Code(c)
+	c.Bool(&validator.HasSentInvalidOperation)
 }
 
 func codeAssignmentHash(c *codec.Codec, entry *AssignmentHash) {

@@ -2,6 +2,7 @@ package rootchain
 
 import (
 	"fmt"
+	"iter"
 
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/crypto"
@@ -18,6 +19,7 @@ const (
 	kindKeyConfirmation
 	kindMembership
 	kindHeartbeat
+	kindInvalidOperation
 )
 
 // Action is the decoded payload of a protocol.Operation.
@@ -38,6 +40,8 @@ func newAction(kind protocol.OperationKind) (Action, error) {
 		return new(MembershipAction), nil
 	case kindHeartbeat:
 		return new(HeartbeatAction), nil
+	case kindInvalidOperation:
+		return new(InvalidOperation), nil
 	case kindShardConflict:
 		return new(ShardConflict), nil
 	case kindRootConflict:
@@ -89,38 +93,52 @@ func isOperationPending(s *State, operation *protocol.Operation) bool {
 	return err == nil
 }
 
-func (v verifier) verifyOperation(operation *protocol.Operation) error {
-	s := v.state
+// decodeSignedOperation is decodeOperation with a check of the sender's signature.
+func decodeSignedOperation(s *State, operation *protocol.Operation) (Action, error) {
 	action, err := decodeOperation(s, operation)
+	if err == nil && !crypto.VerifySignature(s.Validators[operation.Sender].Identity, s.Network.OperationMessage(operation), operation.Signature) {
+		return nil, fmt.Errorf("operation of validator %d: %w", operation.Sender, protocol.ErrInvalidSignature)
+	}
+	return action, err
+}
+
+func (v verifier) verifyOperation(operation *protocol.Operation) error {
+	action, err := decodeSignedOperation(v.state, operation)
 	if err != nil {
 		return err
 	}
-	if !crypto.VerifySignature(s.Validators[operation.Sender].Identity, s.Network.OperationMessage(operation), operation.Signature) {
-		return fmt.Errorf("operation of validator %d: %w", operation.Sender, protocol.ErrInvalidSignature)
-	}
-	return action.verifyProof(s, v.bls, operation.Sender)
+	return action.verifyProof(v.state, v.bls, operation.Sender)
 }
 
-// applyOperation also checks the parent state, on which voters verify the operation.
-func applyOperation(t *transition, operation *protocol.Operation) error {
+// checkOperation also checks the parent state, on which voters verify the operation.
+func checkOperation(t *transition, operation *protocol.Operation) (Action, error) {
 	if t.operationCount == protocol.MaxBlockOperations {
-		return fmt.Errorf("block already has %d operations", t.operationCount)
+		return nil, fmt.Errorf("block already has %d operations", t.operationCount)
 	}
 	action, err := decodeOperation(t.parent, operation)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if err := action.checkState(t.state, operation.Sender); err != nil {
-		return err
-	}
-	action.applyTo(t, operation.Sender)
-	t.operationCount++
-	return nil
+	return action, action.checkState(t.state, operation.Sender)
 }
 
-// SelectOperations returns the first candidates that one block can apply together, so that a pool need
-// not verify several proofs of one fact.
-func (s *State) SelectOperations(candidates []*protocol.Operation) []*protocol.Operation {
-	remainingSize := maxBuiltBodySize
-	return selectItems(newTransition(s, s.lastView, s.Timestamp), candidates, applyOperation, &remainingSize)
+func applyOperation(t *transition, operation *protocol.Operation) error {
+	action, err := checkOperation(t, operation)
+	if err == nil {
+		action.applyTo(t, operation.Sender)
+		t.operationCount++
+	}
+	return err
+}
+
+// SelectOperations returns the first candidates that one block can apply together. It calls isValid only for a
+// candidate that applies after the selected ones, so that a pool need not verify several proofs of one fact.
+func (s *State) SelectOperations(candidates iter.Seq[*protocol.Operation], isValid func(*protocol.Operation) bool) (selected []*protocol.Operation) {
+	t := newTransition(s, s.lastView, s.Timestamp)
+	for operation := range candidates {
+		if _, err := checkOperation(t, operation); err == nil && isValid(operation) && applyOperation(t, operation) == nil {
+			selected = append(selected, operation)
+		}
+	}
+	return selected
 }

@@ -95,6 +95,7 @@ func TestS14KeyGenerationRefusesInvalidActions(t *testing.T) {
 	}
 	ban := signOperation(started, c.newShardConflict(true), 0, c.IdentityKeys[0])
 	dealing := signOperation(started, valid, offenderID, c.IdentityKeys[offenderID])
-	require.Len(t, started.SelectOperations([]*protocol.Operation{dealing, ban}), 2)
-	require.Len(t, started.SelectOperations([]*protocol.Operation{ban, dealing}), 1)
+	isValid := func(*protocol.Operation) bool { return true }
+	require.Len(t, started.SelectOperations(slices.Values([]*protocol.Operation{dealing, ban}), isValid), 2)
+	require.Len(t, started.SelectOperations(slices.Values([]*protocol.Operation{ban, dealing}), isValid), 1)
 }

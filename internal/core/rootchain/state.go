@@ -20,6 +20,8 @@ type Validator struct {
 	// StratumScore selects the validator's stratum in the next deal of its cohort.
 	StratumScore reputation.Score
 	Membership   Membership
+	// HasSentInvalidOperation makes root leaders verify this validator's operations after all others.
+	HasSentInvalidOperation bool
 }
 
 // State is the root chain's state after the block at Height.

@@ -25,7 +25,7 @@ func newForgeryFixture() (f *poolFixture, forgers []protocol.ValidatorID) {
 	f = &poolFixture{Chain: rootchaintest.NewChain(rootchaintest.NewNetwork(1, validatorCount, protocol.DefaultParameters(validatorCount, 20, time.Minute)))}
 	f.Commit(&protocol.RootBody{Seed: f.SignSeed(1)})
 	f.counter = &cryptotest.CountingBLS{BLS: f.BLS}
-	f.pool = newPool(f.counter, f.State, newHeaderCache(f.counter))
+	f.pool = newPool(f.counter, f.NewSigner(1), f.State, newHeaderCache(f.counter))
 	for id := protocol.ValidatorID(0); id < validatorCount; id += 5 {
 		forgers = append(forgers, id)
 	}
@@ -96,23 +96,13 @@ func submitProofAmongForgeries(t *testing.T, emptyBlockCount, leaderCount, block
 	for range emptyBlockCount {
 		f.Commit(new(protocol.RootBody))
 	}
-	submitConflict := func(sender protocol.ValidatorID, isForged bool) {
-		conflict := &rootchain.RootConflict{Offender: sender + 1, Kind: protocol.RootNotarize, Hashes: [2]protocol.Hash{{1}, {2}}}
-		for index, hash := range conflict.Hashes {
-			conflict.Signatures[index] = new(f.NewSigner(conflict.Offender).SignRootVote(conflict.Kind, 0, 0, hash))[:]
-		}
-		if isForged {
-			conflict.View++
-		}
-		f.pool.addItems(sender, wrapOperation(f.NewSigner(sender).SignOperation(f.State.NewOperation(conflict))))
-	}
 	const honestSender = 301
 	for range leaderCount {
-		f.pool = newPool(f.counter, f.State, newHeaderCache(f.counter))
+		f.pool = newPool(f.counter, f.NewSigner(1), f.State, newHeaderCache(f.counter))
 		for _, id := range forgers {
-			submitConflict(id, true)
+			f.submitAction(id, f.newConflict(id+1, true))
 		}
-		submitConflict(honestSender, false)
+		f.submitAction(honestSender, f.newConflict(honestSender+1, false))
 		for range blockCount {
 			f.commitWithFewChecks(t)
 		}
@@ -127,7 +117,7 @@ func TestS14ForgedProofsDelayNoKeyDealing(t *testing.T) {
 	}
 	key := f.State.NextBeacon
 	for _, dealer := range slices.DeleteFunc(slices.Clone(key.Holders.Members), func(id protocol.ValidatorID) bool { return slices.Contains(forgers, id) })[:5] {
-		f.pool = newPool(f.counter, f.State, newHeaderCache(f.counter))
+		f.pool = newPool(f.counter, f.NewSigner(1), f.State, newHeaderCache(f.counter))
 		submitAction := func(sender protocol.ValidatorID, action rootchain.Action) {
 			f.pool.addItems(sender, wrapOperation(f.NewSigner(sender).SignOperation(f.State.NewOperation(action))))
 		}

@@ -84,7 +84,7 @@ func New(config Config) (*Node, error) {
 		ListRelays: func() []protocol.ValidatorID { return n.engine.GetUpcomingLeaders(rootengine.MonitorCount) },
 	})
 	n.application = &application{
-		loop: loop, store: store, pool: newPool(bls, state, headers), headers: headers, beacon: n.beacon, follower: n.follower,
+		loop: loop, store: store, pool: newPool(bls, config.Signer, state, headers), headers: headers, beacon: n.beacon, follower: n.follower,
 		commitBlock: n.commitBlock, conflicts: conflictQueue{loop: loop, submitAction: n.SubmitAction},
 		states: make(map[protocol.Hash]*rootchain.State), duplicateDetector: newDuplicateDetector(&config, store),
 	}

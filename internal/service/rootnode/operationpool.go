@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/protocol"
@@ -23,33 +24,38 @@ const (
 // operationPool holds each sender's operations in arrival order, and verifies only those of the next proposal.
 type operationPool struct {
 	bls          crypto.BLS
+	signer       *voting.Signer
 	quota        *bounded.EvictingQuota
 	reservations map[*protocol.Operation]*bounded.Reservation
 	pending      []*protocol.Operation
 }
 
-func newOperationPool(bls crypto.BLS) *operationPool {
-	return &operationPool{bls: bls, quota: bounded.NewEvictingQuota(maxPooledOperationBytes), reservations: make(map[*protocol.Operation]*bounded.Reservation)}
+func newOperationPool(bls crypto.BLS, signer *voting.Signer) *operationPool {
+	return &operationPool{
+		bls: bls, signer: signer, quota: bounded.NewEvictingQuota(maxPooledOperationBytes), reservations: make(map[*protocol.Operation]*bounded.Reservation),
+	}
 }
 
-// addOperation takes only the sender's own operations, at most one block's worth.
-func (p *operationPool) addOperation(from protocol.ValidatorID, operation *protocol.Operation) {
+// addOperation takes only the sender's own operations, at most one block's worth. It reports whether it has added operation.
+func (p *operationPool) addOperation(from protocol.ValidatorID, operation *protocol.Operation) bool {
 	heldCount := 0
 	for _, held := range p.pending {
 		if held.Sender == from {
 			heldCount++
 			if held.Signature == operation.Signature || heldCount == protocol.MaxBlockOperations {
-				return
+				return false
 			}
 		}
 	}
 	if operation.Sender != from {
-		return
+		return false
 	}
 	onEvict := func() { p.removeOperations(func(other *protocol.Operation) bool { return other == operation }) }
 	if reservation, err := p.quota.Reserve(len(operation.Payload)+operationOverheadBytes, onEvict, uint64(from)); err == nil {
 		p.reservations[operation], p.pending = reservation, append(p.pending, operation)
+		return true
 	}
+	return false
 }
 
 func (p *operationPool) removeOperations(isRemoved func(*protocol.Operation) bool) {
@@ -69,43 +75,55 @@ func (p *operationPool) pruneOperations(final *rootchain.State) {
 	})
 }
 
-// collectOperations returns valid operations that apply to parent, and adds the senders of invalid ones to blocked.
-// Each block starts at another sender: in arrival order, invalid operations could take all checks of every leader.
-func (p *operationPool) collectOperations(parent *rootchain.State, blocked map[protocol.ValidatorID]bool) (verified []*protocol.Operation) {
-	firstSender := protocol.ValidatorID(binary.BigEndian.Uint64(parent.BlockHash[:]) % uint64(len(parent.Validators)))
-	slices.SortStableFunc(p.pending, func(a, b *protocol.Operation) int { return cmp.Compare(a.Sender-firstSender, b.Sender-firstSender) })
-	largeCount := 0
-	for _, operation := range parent.SelectOperations(p.listDealingsFirst(parent)) {
-		if len(operation.Payload) >= minLargeOperationBytes {
-			largeCount++
-			if largeCount > getMaxLargeOperations(parent) {
-				continue
+// collectOperations returns valid operations that apply to parent. It adds the senders of invalid ones to blocked, and
+// reports them. The reports come first, because a valid proof of the same fact would make them obsolete.
+func (p *operationPool) collectOperations(parent *rootchain.State, blocked map[protocol.ValidatorID]bool) []*protocol.Operation {
+	var reports []*protocol.Operation
+	checkCount, largeCount, maxLargeCount := 0, 0, getMaxLargeOperations(parent)
+	candidates := func(yield func(*protocol.Operation) bool) {
+		for _, operation := range p.listByPriority(parent) {
+			isSkipped := blocked[operation.Sender] || len(operation.Payload) >= minLargeOperationBytes && largeCount == maxLargeCount
+			if checkCount == protocol.MaxBlockOperations || !isSkipped && !yield(operation) {
+				return
 			}
 		}
-		if parent.VerifySignatures(p.bls, wrapOperation(operation)) == nil {
-			verified = append(verified, operation)
-		} else {
-			blocked[operation.Sender] = true
-		}
 	}
+	verified := parent.SelectOperations(candidates, func(operation *protocol.Operation) bool {
+		if checkCount++; len(operation.Payload) >= minLargeOperationBytes {
+			largeCount++
+		}
+		if parent.VerifySignatures(p.bls, wrapOperation(operation)) == nil {
+			return true
+		}
+		if blocked[operation.Sender] = true; !parent.Validators[operation.Sender].HasSentInvalidOperation {
+			reports = append(reports, p.signer.SignOperation(parent.NewOperation(&rootchain.InvalidOperation{Operation: *operation})))
+		}
+		return false
+	})
 	p.removeOperations(func(operation *protocol.Operation) bool { return blocked[operation.Sender] })
-	return verified
+	return append(reports, verified...)
 }
 
-// listDealingsFirst gives half of a block's checks to key dealings. They have a deadline, and only the key's holders
-// can forge one, whereas any validator can forge other operations.
-func (p *operationPool) listDealingsFirst(parent *rootchain.State) []*protocol.Operation {
-	var dealings, others []*protocol.Operation
+// listByPriority gives half of a block's checks to key dealings, which have a deadline. Operations that faulty validators
+// can repeat come last. Each block starts at another sender, so that none can always be first.
+func (p *operationPool) listByPriority(parent *rootchain.State) []*protocol.Operation {
+	firstSender := protocol.ValidatorID(binary.BigEndian.Uint64(parent.BlockHash[:]) % uint64(len(parent.Validators)))
+	slices.SortStableFunc(p.pending, func(a, b *protocol.Operation) int { return cmp.Compare(a.Sender-firstSender, b.Sender-firstSender) })
+	var dealings, others, repeatable, suspect []*protocol.Operation
 	for _, operation := range p.pending {
-		isFirstOfSender := len(dealings) == 0 || dealings[len(dealings)-1].Sender != operation.Sender
-		if len(dealings) < protocol.MaxBlockOperations/2 && rootchain.IsKeyDealing(operation) && isFirstOfSender &&
-			len(parent.Filter(wrapOperation(operation)).Operations) > 0 {
+		switch isFirstOfSender := len(dealings) == 0 || dealings[len(dealings)-1].Sender != operation.Sender; {
+		case len(dealings) < protocol.MaxBlockOperations/2 && rootchain.IsKeyDealing(operation) && isFirstOfSender &&
+			!parent.Validators[operation.Sender].HasSentInvalidOperation && len(parent.Filter(wrapOperation(operation)).Operations) > 0:
 			dealings = append(dealings, operation)
-		} else {
+		case parent.Validators[operation.Sender].HasSentInvalidOperation:
+			suspect = append(suspect, operation)
+		case parent.IsRepeatable(operation):
+			repeatable = append(repeatable, operation)
+		default:
 			others = append(others, operation)
 		}
 	}
-	return append(dealings, others...)
+	return slices.Concat(dealings, others, repeatable, suspect)
 }
 
 // getMaxLargeOperations returns the limit for one block, which spreads the dealings of a key generation over

@@ -10,7 +10,7 @@ import (
 
 func TestPeersThatFillInTurnDisplaceNoOperation(t *testing.T) {
 	const honestPeer = 200
-	pool, payload := newOperationPool(nil), make([]byte, protocol.MaxOperationSize)
+	pool, payload := newOperationPool(nil, nil), make([]byte, protocol.MaxOperationSize)
 	for peer := range protocol.ValidatorID(honestPeer) {
 		for shift := range byte(20) {
 			operation := &protocol.Operation{Sender: peer, Payload: payload[:len(payload)>>shift]}

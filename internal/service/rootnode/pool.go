@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/crypto"
 	"github.com/salvora/salvora/protocol"
 )
@@ -38,10 +39,10 @@ type inbox struct {
 	arrivals        map[*protocol.CertifiedHeader]headerArrival
 }
 
-func newPool(bls crypto.BLS, final *rootchain.State, headers *headerCache) *pool {
+func newPool(bls crypto.BLS, signer *voting.Signer, final *rootchain.State, headers *headerCache) *pool {
 	verifier := &voteVerifier{bls: bls}
 	return &pool{
-		bls: bls, final: final, headers: headers, votes: newVotePool(verifier), timeouts: timeoutPool{verifier: verifier}, operations: newOperationPool(bls),
+		bls: bls, final: final, headers: headers, votes: newVotePool(verifier), timeouts: timeoutPool{verifier: verifier}, operations: newOperationPool(bls, signer),
 		inboxes: make(map[protocol.ValidatorID]*inbox), blocked: make(map[protocol.ValidatorID]bool),
 	}
 }
@@ -59,7 +60,11 @@ func (p *pool) addItems(from protocol.ValidatorID, items *protocol.RootBody) {
 		p.votes.addVote(p.final, from, newReadySubject(ready.Shard, ready.Epoch), ready.Certificate.Signature)
 	}
 	for _, operation := range items.Operations {
-		p.operations.addOperation(from, operation)
+		if p.operations.addOperation(from, operation) && !p.final.IsReportable(operation) {
+			p.blocked[from] = true
+			p.operations.removeOperations(func(held *protocol.Operation) bool { return held.Sender == from })
+			return
+		}
 	}
 	var aggregates []*protocol.VoteReport
 	for _, report := range items.Reports {

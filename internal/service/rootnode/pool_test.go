@@ -27,7 +27,7 @@ func newPoolFixture() *poolFixture { return newPoolFixtureOf(newTestNetwork(1)) 
 func newPoolFixtureOf(network *rootchaintest.Network) *poolFixture {
 	f := &poolFixture{Chain: rootchaintest.NewChain(network)}
 	f.counter = &cryptotest.CountingBLS{BLS: f.BLS}
-	f.pool = newPool(f.counter, f.State, newHeaderCache(f.counter))
+	f.pool = newPool(f.counter, f.NewSigner(1), f.State, newHeaderCache(f.counter))
 	term := f.State.Shards[0].Term
 	f.leader = term.Leader
 	f.others = slices.DeleteFunc(slices.Clone(term.Committee.Members), func(id protocol.ValidatorID) bool { return id == f.leader })
