@@ -43,10 +43,12 @@ func (c *Client) GetSegment(ctx context.Context, query protocol.SegmentQuery) (*
 type segmentRequest struct {
 	protocol.SegmentQuery
 	hash protocol.Hash // Of the block at Height; zero if it is unknown.
+
+	endsIfUnavailable bool // See read.
 }
 
 func newParentRequest(child *protocol.ShardHeader) segmentRequest {
-	return segmentRequest{protocol.SegmentQuery{Shard: child.Shard, Height: child.Height - 1}, child.Parent}
+	return segmentRequest{SegmentQuery: protocol.SegmentQuery{Shard: child.Shard, Height: child.Height - 1}, hash: child.Parent}
 }
 
 func (r segmentRequest) matchesSegment(segment *protocol.Segment) bool {
@@ -75,7 +77,7 @@ func (c *Client) fetchSegment(ctx context.Context, request segmentRequest) (segm
 		}
 		return fmt.Errorf("%w: %w", receipt.ErrBehind, err) // The node passes on what a holder sent, so it gets no penalty.
 	})
-	r.timeout, r.prunedQuorum = segmentTimeout, c.directory.getPrunedQuorum()
+	r.timeout, r.prunedQuorum, r.endsIfUnavailable = segmentTimeout, c.directory.getPrunedQuorum(), request.endsIfUnavailable
 	if err = c.directory.runRead(ctx, r); isBeforeCheckpoint && errors.Is(err, ErrPruned) {
 		err = errBeforeCheckpoint
 	}

@@ -28,13 +28,17 @@ import (
 
 // denySegments returns an apitest.Options.WrapHandler with which all validators lack the segments that isMissing selects.
 func denySegments(isMissing func(*salvorav1.GetSegmentRequest) bool) func(protocol.ValidatorID, http.Handler) http.Handler {
+	return refuseSegments(connect.CodeNotFound, isMissing)
+}
+
+func refuseSegments(code connect.Code, isMissing func(*salvorav1.GetSegmentRequest) bool) func(protocol.ValidatorID, http.Handler) http.Handler {
 	return func(_ protocol.ValidatorID, next http.Handler) http.Handler {
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if request.URL.Path == salvorav1connect.ArchiveServiceGetSegmentProcedure {
 				var message salvorav1.GetSegmentRequest
 				body, err := io.ReadAll(request.Body)
 				if errors.Join(err, proto.Unmarshal(body, &message)) != nil || isMissing(&message) {
-					_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeNotFound, errors.New("pruned")))
+					_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(code, errors.New("pruned")))
 					return
 				}
 				request.Body = io.NopCloser(bytes.NewReader(body))
@@ -61,6 +65,30 @@ func TestArchiveSearchReadsTheOtherSideOfAGap(t *testing.T) {
 }
 
 func TestArchiveSearchReadsTheFormerShardAfterAGapInTheNewOne(t *testing.T) {
+	requireOutcomeFromFormerShard(t, connect.CodeNotFound)
+}
+
+func TestArchiveSearchReadsOtherShardsWhileOneIsUnavailable(t *testing.T) {
+	requireOutcomeFromFormerShard(t, connect.CodeUnavailable)
+}
+
+func TestArchiveSearchWaitsForAnUnavailableSegment(t *testing.T) {
+	t.Parallel()
+	var late lateTransfers
+	var requestCount atomic.Int64
+	network := apitest.NewNetwork(t, apitest.Options{
+		Options: querytest.Options{Round: lateRound}, Age: prunedAge,
+		RunPast: func(simulation *querytest.Network) {
+			late = runLateTransfers(t, simulation, simulation.GetAccount(0, 0))
+		},
+		WrapHandler: refuseSegments(connect.CodeUnavailable, func(*salvorav1.GetSegmentRequest) bool { return requestCount.Add(1) <= 10 }),
+	})
+	_, err := apitest.NewClient(t, client.Options{Genesis: network.Genesis}).AwaitOutcome(t.Context(), late.paid)
+	require.NoError(t, err)
+}
+
+// requireOutcomeFromFormerShard moves a payer to a shard whose segments are refused with code.
+func requireOutcomeFromFormerShard(t *testing.T, code connect.Code) {
 	t.Parallel()
 	var late lateTransfers
 	network := apitest.NewNetwork(t, apitest.Options{
@@ -73,9 +101,11 @@ func TestArchiveSearchReadsTheFormerShardAfterAGapInTheNewOne(t *testing.T) {
 			}
 			late = byPayer[simulation.StartMove().Public()]
 		},
-		WrapHandler: denySegments(func(request *salvorav1.GetSegmentRequest) bool { return request.GetShard() == 1 }),
+		WrapHandler: refuseSegments(code, func(request *salvorav1.GetSegmentRequest) bool { return request.GetShard() == 1 }),
 	})
-	_, err := apitest.NewClient(t, client.Options{Genesis: network.Genesis}).AwaitOutcome(t.Context(), late.paid)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := apitest.NewClient(t, client.Options{Genesis: network.Genesis}).AwaitOutcome(ctx, late.paid)
 	require.NoError(t, err)
 }
 

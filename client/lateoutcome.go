@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/platform/realtime"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -19,7 +20,14 @@ func (c *Client) searchArchive(ctx context.Context, subject *receipt.Subject, pr
 	if subject.ValidUntil < c.genesis.Timestamp {
 		return receipt.NewExpiredStatus(subject, pruned)
 	}
-	status := receipt.SearchArchive(segmentReader{ctx, c}, subject, pruned)
+	var status receipt.ArchivedStatus
+	for attempt := 0; ; attempt++ { // Each search passes over the unavailable segments, such as those of a stalled shard.
+		reader := &segmentReader{ctx: ctx, client: c}
+		status = receipt.SearchArchive(reader, subject, pruned)
+		if status.Status != StatusPruned || !reader.wasUnavailable || !realtime.Sleep(ctx, computeRetryDelay(attempt)) {
+			break
+		}
+	}
 	if status.Status == StatusCommitted {
 		transfer, header := status.GetExecution()
 		c.locatePayees(ctx, transfer.Payments, header.Slots.Version)
@@ -47,15 +55,23 @@ func (c *Client) locatePayees(ctx context.Context, payments []protocol.Payment, 
 type segmentReader struct {
 	ctx    context.Context
 	client *Client
+
+	wasUnavailable bool // A read has failed that may succeed later.
+}
+
+func (r *segmentReader) getSegment(request segmentRequest) (*receipt.IndexedSegment, error) {
+	segment, err := r.client.segments.getSegment(r.ctx, request)
+	r.wasUnavailable = r.wasUnavailable || errors.Is(err, errUnavailable)
+	return segment, err
 }
 
 // ReadAfter doubles its distance from timestamp until it reaches a segment that the client's checkpoint can prove.
 // The hashes of that segment's ancestors then prove the earlier blocks.
-func (r segmentReader) ReadAfter(shard protocol.ShardID, timestamp protocol.Timestamp) (*receipt.IndexedSegment, error) {
+func (r *segmentReader) ReadAfter(shard protocol.ShardID, timestamp protocol.Timestamp) (*receipt.IndexedSegment, error) {
 	// Rounding up lets transfers of about one age share a request, also one that fails.
 	query := protocol.SegmentQuery{Shard: shard, Timestamp: timestamp | protocol.Timestamp(receipt.SegmentTimeResolution.Milliseconds()-1)}
 	for step := receipt.SegmentTimeResolution; ; step *= 2 {
-		segment, err := r.client.segments.getSegment(r.ctx, segmentRequest{SegmentQuery: query})
+		segment, err := r.getSegment(segmentRequest{SegmentQuery: query})
 		if !errors.Is(err, errBeforeCheckpoint) {
 			return segment, err
 		}
@@ -69,10 +85,10 @@ func (r segmentReader) ReadAfter(shard protocol.ShardID, timestamp protocol.Time
 	}
 }
 
-func (r segmentReader) ReadParent(child *protocol.ShardHeader) (*receipt.IndexedSegment, error) {
-	return r.client.segments.getSegment(r.ctx, newParentRequest(child))
+func (r *segmentReader) ReadParent(child *protocol.ShardHeader) (*receipt.IndexedSegment, error) {
+	return r.getSegment(newParentRequest(child))
 }
 
-func (r segmentReader) ReadChild(parent *protocol.ShardHeader) (*receipt.IndexedSegment, error) {
-	return r.client.segments.getSegment(r.ctx, segmentRequest{SegmentQuery: protocol.SegmentQuery{Shard: parent.Shard, Height: parent.Height + 1}})
+func (r *segmentReader) ReadChild(parent *protocol.ShardHeader) (*receipt.IndexedSegment, error) {
+	return r.getSegment(segmentRequest{SegmentQuery: protocol.SegmentQuery{Shard: parent.Shard, Height: parent.Height + 1}})
 }

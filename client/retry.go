@@ -22,6 +22,9 @@ const maxRefusals = 4
 // ErrPruned reports that the nodes that were asked no longer hold a state or a block.
 var ErrPruned = errors.New("data is pruned")
 
+// errUnavailable reports that maxRefusals consecutive answers were `unavailable`.
+var errUnavailable = errors.New("data is unavailable")
+
 // nodeSelector returns the node for an attempt, counted from 0.
 type nodeSelector func(attempt int, previous *endpoint, previousErr error) *endpoint
 
@@ -33,6 +36,8 @@ type read struct {
 	// prunedQuorum is the number of different nodes that must lack the data before the read ends with ErrPruned.
 	// It is 0 for data that is never pruned.
 	prunedQuorum int
+	// endsIfUnavailable makes the read end with errUnavailable, for a caller that has other reads to try first.
+	endsIfUnavailable bool
 	// run makes one attempt, and verifies its answer.
 	run func(ctx context.Context, node *endpoint) error
 }
@@ -66,7 +71,7 @@ func (d *directory) runRead(ctx context.Context, r read) error {
 	var node *endpoint
 	var err error
 	var cause string
-	var timeoutCount int
+	var timeoutCount, unavailableCount int
 	missing := missingTally{quorum: r.prunedQuorum}
 	for attempt := 0; ; attempt++ {
 		node = r.selectNode(attempt, node, err)
@@ -93,6 +98,14 @@ func (d *directory) runRead(ctx context.Context, r read) error {
 		}
 		if missing.recordAnswer(node, err) {
 			return fmt.Errorf("%w: %s", ErrPruned, cause)
+		}
+		if connect.IsWireError(err) {
+			if unavailableCount++; connect.CodeOf(err) != connect.CodeUnavailable {
+				unavailableCount = 0
+			}
+		}
+		if r.endsIfUnavailable && unavailableCount == maxRefusals {
+			return fmt.Errorf("%w: %s", errUnavailable, cause)
 		}
 		if !realtime.Sleep(ctx, computeRetryDelay(attempt)) {
 			return fmt.Errorf("%w (last failure: %s)", context.Cause(ctx), cause)

@@ -72,6 +72,7 @@ func (c *segmentCache) addSegment(ctx context.Context, request segmentRequest) e
 	if c.findSegment(request) != nil {
 		return nil
 	}
+	request.endsIfUnavailable = true // A wait would hold the slot, and keep the search from other blocks.
 	segment, err := c.fetchSegment(ctx, request)
 	if err != nil {
 		return err

@@ -203,11 +203,17 @@ export class Client {
 
   private async searchArchive(transfer: Transfer, pruned: HeaderProof, options: CallOptions): Promise<Receipt> {
     const createSignal = () => options.signal ?? AbortSignal.timeout(DEFAULT_TIMEOUT_MS);
-    const search = new ArchiveSearch(transfer, pruned.header, {
-      fetchSegment: (query) => this.fetchSegment(query, createSignal()),
-      fetchHead: (shard, signal = createSignal()) => this.retryCall((connection) => this.fetchHead(connection, shard, signal), signal),
+    const findOutcome = (onUnavailable?: () => void) =>
+      new ArchiveSearch(transfer, pruned.header, {
+        fetchSegment: (query) => this.fetchSegment(query, createSignal(), onUnavailable),
+        fetchHead: (shard, signal = createSignal()) => this.retryCall((connection) => this.fetchHead(connection, shard, signal), signal),
+      }).findOutcome();
+    // The first search passes over the unavailable segments, such as those of a stalled shard. The second waits for them.
+    let wasUnavailable = false;
+    const { receipt, header } = await findOutcome(() => (wasUnavailable = true)).catch((error: unknown) => {
+      if (wasUnavailable && error instanceof MissingSegmentError) return findOutcome();
+      throw error;
     });
-    const { receipt, header } = await search.findOutcome();
     if (header && receipt.status === "committed") this.session.recordProof({ header, root: pruned.root }, estimateDestinationMask(header, transfer));
     return receipt;
   }
@@ -253,8 +259,11 @@ export class Client {
     this.session.raiseRootHeight(height);
   }
 
-  /** Returns undefined for a segment from before the checkpoint, unless the hash in query.child proves it. */
-  private async fetchSegment(query: SegmentQuery, signal: AbortSignal): Promise<Segment | undefined> {
+  /**
+   * Returns undefined for a segment from before the checkpoint, unless the hash in query.child proves it.
+   * With onUnavailable, it calls that and throws MissingSegmentError instead of waiting for an unavailable segment.
+   */
+  private async fetchSegment(query: SegmentQuery, signal: AbortSignal, onUnavailable?: () => void): Promise<Segment | undefined> {
     const request = { shard: query.shard, height: (query.child?.height ?? 1n) - 1n, timestampMs: query.timestampMs, transfersOnly: true };
     const fetchVerified = async (connection: Connection) => {
       const segment = verifySegment(await connection.archive.getSegment(request, { signal, timeoutMs: SEGMENT_TIMEOUT_MS }), query);
@@ -269,9 +278,12 @@ export class Client {
       return segment;
     };
     const refusals: Connection[] = [];
+    let unavailableCount = 0;
     const countRefusal = (connection: Connection, error: unknown) => {
-      if (ConnectError.from(error).code === Code.NotFound) refusals.push(connection);
-      if (refusals.length < MAX_REFUSALS || 2 * new Set(refusals).size <= this.connections.length) throw error;
+      const { code } = ConnectError.from(error);
+      if (code === Code.NotFound) refusals.push(connection);
+      if (onUnavailable && code === Code.Unavailable && ++unavailableCount === MAX_REFUSALS) onUnavailable();
+      else if (refusals.length < MAX_REFUSALS || 2 * new Set(refusals).size <= this.connections.length) throw error;
       return new MissingSegmentError(String(error), { cause: error });
     };
     const result = await this.retryCall((connection) => fetchVerified(connection).catch((error: unknown) => countRefusal(connection, error)), signal);

@@ -6,6 +6,7 @@ import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { test } from "node:test";
 
+import { fromBinary } from "@bufbuild/protobuf";
 import { BehindError, Client, computeBodyHash, decodeTransfer, encodeTransfer, formatAddress, InvalidProofError, SigningKey, signTransfer } from "salvora";
 
 import { ArchiveSearch, MissingSegmentError } from "../dist/archivesearch.js";
@@ -15,6 +16,7 @@ import { NetworkClock } from "../dist/clock.js";
 import { Connection } from "../dist/connection.js";
 import { FeedCursor } from "../dist/cursor.js";
 import { decodeValue, encodeUint } from "../dist/encoding.js";
+import { GetSegmentRequestSchema } from "../dist/generated/salvora/v1/archive_pb.js";
 import { computeHash, computeListRoot, Domain } from "../dist/hashing.js";
 import { readCommittee, readHeaderProof, readShardHeader } from "../dist/headers.js";
 import { parseAddress } from "../dist/keys.js";
@@ -305,6 +307,22 @@ test("a segment is missing only if most nodes deny it", async (context) => {
     createClientInternals("http://127.0.0.1/denying", `http://127.0.0.1/${second}`).fetchSegment({ shard: 0, timestampMs: 1n }, signal);
   await assert.rejects(fetchSegment("busy", call.signal), { name: "ConnectError" });
   await assert.rejects(fetchSegment("denying-too", context.signal), MissingSegmentError);
+});
+
+test("an archive search reads the other shards before it waits for an unavailable one", async (context) => {
+  const call = new AbortController();
+  /** @type {number[]} */
+  const shards = [];
+  context.mock.method(globalThis, "fetch", (/** @type {string} */ _, /** @type {{ body: Uint8Array }} */ { body }) => {
+    if (shards.push(fromBinary(GetSegmentRequestSchema, body).shard) > 16) call.abort();
+    return Promise.resolve(Response.json({ code: "unavailable" }, { status: 503 }));
+  });
+  const proof = decodeValue(getVector("header_proof"), readHeaderProof);
+  const pruned = { ...proof, header: { ...proof.header, shard: 0, shardCount: 2, slotVersion: 1n } };
+  const transfer = signTransfer(firstDevelopmentKey, { networkId, payments: [{ payee: firstDevelopmentKey.address, amount: 1n }] });
+  const client = createClientInternals(...[..."abcd"].map((name) => `http://127.0.0.1/${name}`));
+  await assert.rejects(client.searchArchive(transfer, pruned, { signal: call.signal }));
+  assert.deepEqual(shards.filter((shard, index) => shard !== shards[index - 1]), [0, 1, 0]);
 });
 
 test("S11: a balance must reflect a credit that the archive has proved", async (context) => {
