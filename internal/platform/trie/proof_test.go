@@ -99,6 +99,28 @@ func TestIncompleteRangeIsRefused(t *testing.T) {
 	}
 }
 
+func TestPaddedRangeIsRefused(t *testing.T) {
+	layout := trie.Layout{KeySize: 2, RecordSize: 8, PartitionBits: 2, LeafCapacity: 4}
+	var records []byte
+	for index := range 256 {
+		records = append(records, byte(index), 0, 0, 0, 0, 0, 0, 0)
+	}
+	built := buildTrie(layout, records) // Four partitions of 64 records.
+	branches := built.ProveRange(0, 256).Nodes
+	branches[5], branches[6] = built.ProveRange(192, 256).Nodes[3], built.ProveRange(128, 192).Nodes[4]
+	for name, test := range map[string]struct {
+		proof      trie.Proof
+		start, end int
+	}{
+		"later partition":   {built.ProveRange(0, 128), 0, 64},
+		"earlier partition": {built.ProveRange(0, 128), 64, 128},
+		"branch":            {trie.Proof{Nodes: branches}, 0, 128},
+	} {
+		_, err := test.proof.VerifyRange(layout, built.Root(), test.start, test.end)
+		require.ErrorContains(t, err, "outside the range", name)
+	}
+}
+
 func TestWindowProvesNothingOutsideItsKeys(t *testing.T) {
 	f := newProofFixture()
 	proof := f.ProveKey([]byte{6 * 7, 1})

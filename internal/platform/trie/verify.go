@@ -48,11 +48,14 @@ func (p *Proof) VerifyPrefix(layout Layout, root Root, prefix Prefix) (records [
 }
 
 // VerifyRange returns the leaves that ProveRange shows for [start, end) in the trie that root commits to.
-// The range may extend past the last record.
+// The range may extend past the last record. It refuses any other node, so a sender cannot pad the proof.
 func (p *Proof) VerifyRange(layout Layout, root Root, start, end int) (Range, error) {
 	rebuilt, err := p.rebuildTrie(layout, root)
 	if err != nil {
 		return Range{}, err
+	}
+	if rebuilt.minShownEnd <= start || rebuilt.maxShownStart >= end {
+		return Range{}, fmt.Errorf("%w: it shows a node outside the range [%d, %d)", ErrInvalidProof, start, end)
 	}
 	partitions, err := rebuilt.selectPartitions(start, min(end, int(root.Count)))
 	for _, partition := range partitions {
@@ -96,6 +99,8 @@ func (p *Proof) verifyPath(layout Layout, root Root, prefix Prefix) ([]provedPar
 type provedTrie struct {
 	top        node // The runs of its partitions are empty placeholders.
 	partitions []provedPartition
+	// These are the extremes of the record ranges of all nodes that are not omitted.
+	maxShownStart, minShownEnd int
 }
 
 type provedPartition struct {
@@ -124,7 +129,7 @@ func (t *provedTrie) selectPartitions(start, end int) (selected []provedPartitio
 
 // rebuildTrie checks the structure too, because the sender of a slot copy can also choose root.
 func (p *Proof) rebuildTrie(layout Layout, root Root) (*provedTrie, error) {
-	parser := proofParser{nodeWriter: newNodeWriter(layout), remaining: p.Nodes}
+	parser := proofParser{nodeWriter: newNodeWriter(layout), remaining: p.Nodes, result: provedTrie{maxShownStart: math.MinInt, minShownEnd: math.MaxInt}}
 	err := parser.parseNode(&parser.result.top, position{})
 	parser.finishNodes()
 	switch actual := parser.result.top.getRoot(); {
@@ -152,14 +157,17 @@ func (p *proofParser) parseNode(n *node, at position) error {
 	if len(p.remaining) == 0 {
 		return errors.New("node list is truncated")
 	}
-	next := &p.remaining[0]
+	next, start := &p.remaining[0], p.recordCount
 	p.remaining = p.remaining[1:]
 	switch {
 	case next.Kind == KindPartition:
-		return p.parsePartition(n, next, at)
+		if err := p.parsePartition(n, next, at); err != nil {
+			return err
+		}
 	case next.Kind == KindOmitted:
 		*n = node{hash: next.Root.Hash, count: next.Root.Count}
 		p.recordCount += int(n.count)
+		return nil
 	case at.depth == p.PartitionBits:
 		return fmt.Errorf("a branch has depth %d, expected less than %d", at.depth, p.PartitionBits)
 	default:
@@ -171,6 +179,7 @@ func (p *proofParser) parseNode(n *node, at position) error {
 		}
 		p.writeBranch(n, at.depth, children)
 	}
+	p.result.maxShownStart, p.result.minShownEnd = max(p.result.maxShownStart, start), min(p.result.minShownEnd, p.recordCount)
 	return nil
 }
 
