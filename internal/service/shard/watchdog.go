@@ -29,6 +29,7 @@ type watchdog struct {
 	pipeline *pipeline
 
 	silences   []*silenceTimer // For the current term, then for its successor.
+	rootMeter  rootIntervalMeter
 	progress   *progressMonitor
 	censorship *censorshipDetector
 	// A vote is renewed for as many ticks as remain of its reason, because it counts only with others of equal expiry.
@@ -50,6 +51,19 @@ func (t *silenceTimer) observeLeader() {
 		t.limit, t.isDoubled = 2*t.limit, true
 	}
 	t.tickCount = 0
+}
+
+// rootIntervalMeter estimates the network's delay by the ticks between the last two advances of the final root height.
+// A shorter silence of a shard leader is no fault (L5). After one slow root view, the next block resets the estimate.
+type rootIntervalMeter struct {
+	height                   protocol.RootHeight
+	tickCount, intervalTicks int
+}
+
+func (m *rootIntervalMeter) observeTick(height protocol.RootHeight) {
+	if m.tickCount++; height != m.height {
+		*m = rootIntervalMeter{height: height, intervalTicks: min(m.tickCount, maxBackoffFactor*responseTicks)}
+	}
 }
 
 func (w *watchdog) getRecord() *rootchain.ShardRecord { return w.root.Shards[w.pipeline.shard] }
@@ -91,13 +105,14 @@ func (w *watchdog) observeRoot() {
 // observeTick judges nothing while the member is catching up: after a restart or a partition of many members,
 // the leader is catching up too, and another one would be no faster.
 func (w *watchdog) observeTick() {
+	w.rootMeter.observeTick(w.root.Height)
 	if !w.pipeline.hasRecentState() {
 		return
 	}
 	for _, timer := range w.silences {
 		timer.tickCount++
 	}
-	if timer := w.silences[0]; timer.tickCount >= timer.limit {
+	if timer := w.silences[0]; timer.tickCount >= max(timer.limit, w.rootMeter.intervalTicks) {
 		w.judgeLeader(verdict{protocol.TimeoutFault, "the leader is silent"})
 	}
 	w.judgeLeader(w.progress.observeTick())
