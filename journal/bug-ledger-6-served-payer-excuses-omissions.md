@@ -13,6 +13,7 @@ The leader now stays for 1.5-1.8 s and loses trust in 24 of 24 seeds, with 32 ac
 **Cost.** A lost forward of a recent payer now counts against the leader, as that of any other payer already did.
 
 **What remains** belongs to [K28](bug-k28-unproven-leader-faults.md): a leader can refuse the transfers instead of dropping them.
+`TestLeaderThatRefusesMostTransfersOfEachPayerIsReplaced` is expected to fail.
 
 **Tests.** `TestL3LeaderThatServesOnlyEscalatedTransfersLosesTrust`, whose case of 8 payers was an expected failure,
 `TestL3ServedPayerExcusesOnlyARefusedTransfer` and `TestL3BurstOfOnePayerAtEveryMemberCausesNoWithholdingVote`.

@@ -71,14 +71,21 @@ func TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership(t *testing.T) {
 }
 
 // runLeaderThatServesOnlyEscalations returns after that leader's term, or after 3 s. Only a member with clients of its own can
-// see this fault, so all members get clients.
-func runLeaderThatServesOnlyEscalations(t *testing.T, payerCount int) (*network, rootchain.Term) {
+// see this fault, so all members get clients. With isRefusing, the leader refuses each forward instead of dropping it.
+func runLeaderThatServesOnlyEscalations(t *testing.T, payerCount int, isRefusing bool) (*network, rootchain.Term) {
 	n := startNetwork(t, options{validatorCount: 26, accountCount: max(payerCount, accountCount), epochDuration: 24 * time.Second})
 	n.runUntil(func() bool { return n.getTerm().Number > 1 }, 2*startupDuration)
 	term, deadline := n.getTerm(), n.world.Elapsed()+3*time.Second
 	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
 		var forward ingress.Forward
 		if packet.Kind == forward.Kind() && packet.To == term.Leader && codec.Decode(packet.Payload, &forward) == nil && forward.ID != 0 {
+			if isRefusing {
+				reply := &ingress.Acknowledgement{IDs: []uint64{forward.ID}}
+				for _, transfer := range forward.Transfers {
+					reply.Refusals = append(reply.Refusals, ingress.Refusal{Key: transfer.Key(), Reason: ingress.BusyPayerOverShare})
+				}
+				n.world.After(0, func() { n.world.SendMessage(term.Leader, forward.Origin, reply) })
+			}
 			return hosttest.BlockedLink()
 		}
 		return hosttest.DefaultLink()
@@ -90,11 +97,17 @@ func runLeaderThatServesOnlyEscalations(t *testing.T, payerCount int) (*network,
 	return n, term
 }
 
+func TestLeaderThatRefusesMostTransfersOfEachPayerIsReplaced(t *testing.T) {
+	t.Parallel()
+	n, term := runLeaderThatServesOnlyEscalations(t, 8, true)
+	knownbug.Expect(t, "K28", func(t testing.TB) { require.Greater(t, n.getTerm().Number, term.Number) })
+}
+
 // With few payers, escalations serve each one every few blocks.
 func TestL3LeaderThatServesOnlyEscalatedTransfersLosesTrust(t *testing.T) {
 	t.Parallel()
 	for _, payerCount := range []int{8, accountCount, 512} {
-		n, term := runLeaderThatServesOnlyEscalations(t, payerCount)
+		n, term := runLeaderThatServesOnlyEscalations(t, payerCount, false)
 		require.Greater(t, n.getTerm().Number, term.Number, "%d payers", payerCount)
 		n.runUntil(func() bool { return n.getRoot().Epoch == 1 }, time.Minute)
 		require.Less(t, n.getRoot().Validators[term.Leader].Trust, reputation.MaxTrust, "%d payers", payerCount)
