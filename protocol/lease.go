@@ -11,7 +11,7 @@ type Lease struct {
 	ProcessID  uint64 // Random.
 	LockID     uint64 // Of the data directory.
 	ObservedID uint64 // Of another process whose lease this one has seen, or 0.
-	// HasCaughtUp is true once the process may have signed votes.
+	// HasCaughtUp is true while the process may sign votes.
 	HasCaughtUp bool
 	StartTime   Timestamp
 	Timestamp   Timestamp

@@ -53,6 +53,8 @@ type Config struct {
 	InvalidVoters voting.InvalidVoters
 	// HasLostVotes is true while Log may lack a vote that can still matter (S6).
 	HasLostVotes bool
+	// IsSuspended forbids every vote and proposal, while another process may have this member's keys.
+	IsSuspended bool
 	// Fail stops the validator.
 	Fail func(error)
 }

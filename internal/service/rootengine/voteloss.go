@@ -10,6 +10,12 @@ import (
 // SetVoteLoss sets simplex.Config.HasLostVotes.
 func (e *Engine) SetVoteLoss(hasLostVotes bool) { e.core.HasLostVotes = hasLostVotes }
 
+// SetSuspended sets simplex.Config.IsSuspended. Call it after StartEpoch.
+func (e *Engine) SetSuspended(isSuspended bool) {
+	e.core.IsSuspended = isSuspended
+	e.instance.postAdvance()
+}
+
 // GetLoggedPosition returns the highest position of a durable record in the vote log.
 func (e *Engine) GetLoggedPosition() simplex.Position { return e.core.Log.GetSyncedPosition() }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/voting"
 	"github.com/salvora/salvora/internal/platform/bounded"
 	"github.com/salvora/salvora/internal/platform/codec"
@@ -22,6 +23,7 @@ var ErrDuplicateProcess = errors.New("another process is running with the keys i
 const (
 	KindLeaseRenewal = host.KindBaseShard - 2 - iota
 	KindLeaseReport
+	KindLeaseQuery
 )
 
 const (
@@ -96,28 +98,45 @@ func newDuplicateDetector(config *Config, store *store) *duplicateDetector {
 		log:             leaseLog{fs: store.fs},
 		predecessorTime: cmp.Or(readLeaseTime(store.fs), loop.Now()),
 	}
-	host.Handle(loop, d.handleRenewal)
-	host.Handle(loop, d.handleReport)
+	host.Handle(loop, func(from protocol.ValidatorID, renewal *leaseRenewal) error {
+		return d.handleRenewal(from, renewal, false)
+	})
+	host.Handle(loop, func(from protocol.ValidatorID, query *leaseQuery) error {
+		return d.handleRenewal(from, (*leaseRenewal)(query), true)
+	})
 	return d
 }
 
-func (d *duplicateDetector) renewLease() {
+// signLease returns false after Host.Fail.
+func (d *duplicateDetector) signLease() bool {
 	d.own.Timestamp = d.loop.Now()
 	if !checkDisk(d.loop, d.log.appendTime(d.own.Timestamp)) {
-		return
+		return false
 	}
 	d.signer.SignLease(&d.own)
-	relays := listConnectedRelays(d.store.head.state.Assignment, d.signer.ID())
-	d.loop.Send(&leaseRenewal{d.own}, relays[:min(len(relays), witnessCount)]...)
+	return true
 }
 
-func (d *duplicateDetector) handleRenewal(from protocol.ValidatorID, renewal *leaseRenewal) error {
+func (d *duplicateDetector) listWitnesses(state *rootchain.State) []protocol.ValidatorID {
+	relays := listConnectedRelays(state.Assignment, d.signer.ID())
+	return relays[:min(len(relays), witnessCount)]
+}
+
+func (d *duplicateDetector) renewLease() {
+	if d.signLease() {
+		d.loop.Send(&leaseRenewal{d.own}, d.listWitnesses(d.store.head.state)...)
+	}
+}
+
+func (d *duplicateDetector) handleRenewal(from protocol.ValidatorID, renewal *leaseRenewal, mustReport bool) error {
 	d.onRenewal(from)
 	now := d.loop.Elapsed()
 	others := slices.DeleteFunc(d.witnessed[from], func(old witnessedLease) bool { return old.ProcessID == renewal.ProcessID || now > old.expiryTime })
 	// Either process may hold the connection that carries the report.
 	if len(others) > 0 {
 		d.loop.Send(&leaseReport{[]protocol.Lease{others[len(others)-1].Lease, renewal.Lease}}, from)
+	} else if mustReport {
+		d.loop.Send(&leaseReport{[]protocol.Lease{renewal.Lease}}, from)
 	}
 	d.witnessed[from] = bounded.Append(others, witnessedLease{renewal.Lease, now + witnessDuration}, storedLeaseCount)
 	return nil
@@ -135,12 +154,12 @@ func (d *duplicateDetector) handleReport(_ protocol.ValidatorID, report *leaseRe
 		if other.HasCaughtUp != d.own.HasCaughtUp { // The start times come from different clocks.
 			isOlder = other.HasCaughtUp
 		}
+		d.recordLease(&other)
 		if isOlder && other.ObservedID == d.own.ProcessID {
 			d.loop.Fail(fmt.Errorf("%w since %s; stop it first, because conflicting votes would forfeit the bond",
 				ErrDuplicateProcess, other.StartTime.Time().Format(time.RFC3339)))
 			return nil
 		}
-		d.recordLease(&other)
 	}
 	return nil
 }

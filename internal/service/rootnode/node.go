@@ -42,10 +42,9 @@ type Config struct {
 
 // Node is the root chain of one validator. All methods but GetTransitions must run on Config.Loop.
 type Node struct {
-	loop     host.Host
-	self     protocol.ValidatorID
-	signer   *voting.Signer
-	onUpdate func(*rootchain.Update)
+	loop   host.Host
+	self   protocol.ValidatorID
+	signer *voting.Signer
 
 	store        *store
 	voteLoss     *voteLossTracker
@@ -60,6 +59,7 @@ type Node struct {
 	proposals    *broadcast.Channel[*simplex.Proposal]
 	engine       *rootengine.Engine
 	stalls       *stallReporter
+	returnGuard  *returnGuard
 
 	syncedHeight            protocol.RootHeight
 	isVerificationScheduled bool
@@ -74,7 +74,7 @@ func New(config Config) (*Node, error) {
 	}
 	state, headers := store.head.state, newHeaderCache(bls)
 	n := &Node{
-		loop: loop, self: self, signer: config.Signer, onUpdate: config.OnUpdate, store: store,
+		loop: loop, self: self, signer: config.Signer, store: store,
 		server:   newServer(loop, self, store),
 		follower: newFollower(loop, self, store),
 	}
@@ -92,6 +92,8 @@ func New(config Config) (*Node, error) {
 	if n.engine, err = rootengine.New(n.proposals, config.FS, config.Signer, state.Network, state.Parameters, n.application); err != nil {
 		return nil, fmt.Errorf("recover root consensus: %w", err)
 	}
+	n.returnGuard = &returnGuard{duplicateDetector: n.application.duplicateDetector, engine: n.engine, onUpdate: config.OnUpdate}
+	host.Handle(loop, n.returnGuard.handleReport)
 	if n.voteLoss, err = openVoteLossTracker(&config, store, n.engine); err != nil {
 		return nil, err
 	}
@@ -131,6 +133,7 @@ func (n *Node) Start() {
 	n.importer.isStarted = true
 	host.Repeat(n.loop, leaseInterval, func() {
 		n.application.renewLease()
+		n.returnGuard.resumeIfAlone()
 		n.headPoller.runTick()
 		n.voteLoss.updateMarker()
 		n.stalls.checkProgress()
@@ -241,7 +244,7 @@ func (n *Node) announceState(final finalState) {
 	if final.block != nil {
 		update.Block, update.Proof = final.block.getBlock(), final.block.Proof
 	}
-	n.onUpdate(update)
+	n.returnGuard.announceUpdate(update)
 }
 
 // startEpoch derives the consensus instance from the epoch-opening state, on which all validators agree.

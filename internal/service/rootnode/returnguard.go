@@ -1,0 +1,93 @@
+package rootnode
+
+import (
+	"slices"
+	"time"
+
+	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/service/rootengine"
+	"github.com/salvora/salvora/protocol"
+)
+
+// leaseQuery is a leaseRenewal that the witness always answers with a leaseReport.
+type leaseQuery struct{ protocol.Lease }
+
+// Kind implements host.Message.
+func (*leaseQuery) Kind() host.Kind { return KindLeaseQuery }
+
+// returnGuard suspends a process that returns from a pause or a partition, until its witnesses show that no other process
+// has replaced it meanwhile.
+//
+// A replacement signs only for blocks from challengeDuration after this process was last heard. To reach those, this one must
+// apply that much of the chain faster than the chain runs, which shows even if its clocks were paused too. A halt of the
+// whole root suspends nobody.
+type returnGuard struct {
+	*duplicateDetector
+	engine   *rootengine.Engine
+	onUpdate func(*rootchain.Update)
+
+	latest     *rootchain.State
+	latestTime time.Duration
+	// lead is the chain time that has been applied in excess of the local time, since the last query.
+	lead time.Duration
+
+	// held is empty unless the process is suspended. Shards and the registration sign only for the updates that they have received.
+	held             []*rootchain.Update
+	pendingWitnesses []protocol.ValidatorID
+	queryTimestamp   protocol.Timestamp
+	deadline         time.Duration // For pendingWitnesses.
+}
+
+func (g *returnGuard) announceUpdate(update *rootchain.Update) {
+	now, state := g.loop.Elapsed(), update.State
+	if update.SyncedHeight != 0 && state.Height > update.SyncedHeight {
+		chainTime := min(time.Duration(state.Height-g.latest.Height)*state.Parameters.RootInterval, state.Timestamp.Sub(g.latest.Timestamp))
+		g.lead = max(g.lead-(now-g.latestTime), 0) + chainTime
+	}
+	g.latest, g.latestTime = state, now
+	if g.lead < challengeDuration && len(g.held) == 0 {
+		g.onUpdate(update)
+		return
+	}
+	if len(g.held) == 0 {
+		g.own.HasCaughtUp, g.suspicionEnd = false, 0 // A replacement that has caught up now outlasts this process.
+		clear(g.otherTimes)
+		g.engine.SetSuspended(true)
+	}
+	if g.held = append(g.held, update); g.lead >= challengeDuration {
+		g.sendQuery()
+	}
+}
+
+func (g *returnGuard) sendQuery() {
+	g.lead, g.deadline, g.pendingWitnesses = 0, g.loop.Elapsed()+leaseDuration, slices.Clone(g.listWitnesses(g.latest))
+	if g.signLease() {
+		g.queryTimestamp = g.own.Timestamp
+		g.loop.Send(&leaseQuery{g.own}, g.listWitnesses(g.latest)...)
+		g.loop.After(leaseDuration, g.resumeIfAlone)
+	}
+}
+
+func (g *returnGuard) handleReport(from protocol.ValidatorID, report *leaseReport) error {
+	if err := g.duplicateDetector.handleReport(from, report); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(report.Leases, func(l protocol.Lease) bool { return l.ProcessID == g.own.ProcessID && l.Timestamp >= g.queryTimestamp }) {
+		g.pendingWitnesses = slices.DeleteFunc(g.pendingWitnesses, func(id protocol.ValidatorID) bool { return id == from })
+	}
+	g.resumeIfAlone()
+	return nil
+}
+
+func (g *returnGuard) resumeIfAlone() {
+	if len(g.held) == 0 || len(g.pendingWitnesses) > 0 && g.loop.Elapsed() < g.deadline || g.HasDuplicate() {
+		return
+	}
+	g.own.HasCaughtUp = true
+	g.engine.SetSuspended(false)
+	for _, update := range g.held {
+		g.onUpdate(update)
+	}
+	g.held = nil
+}

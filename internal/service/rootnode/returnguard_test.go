@@ -1,0 +1,84 @@
+package rootnode
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/protocol"
+)
+
+// The replacement is only its leases, which it sends under the ID of the first process.
+func TestReturningProcessSignsNoNewBlockAndYieldsToItsReplacement(t *testing.T) {
+	t.Parallel()
+	const replacementID = 1
+	for _, isMember := range []bool{false, true} {
+		for _, absence := range []time.Duration{5 * time.Second, 3 * testEpochDuration} {
+			t.Run(fmt.Sprintf("member %t, absence %s", isMember, absence), func(t *testing.T) {
+				t.Parallel()
+				c := startCluster(t, 1)
+				v, isCutOff := c.findValidator(isMember), true
+				var signed simplex.Position
+				c.blockPackets(func(packet hosttest.Packet) bool {
+					var renewal leaseRenewal
+					if packet.Kind == KindLeaseRenewal && codec.Decode(packet.Payload, &renewal) == nil && renewal.ProcessID == replacementID {
+						return false
+					}
+					var vote simplex.Vote
+					if packet.From == v.id && packet.Kind == simplex.KindVote && codec.Decode(packet.Payload, &vote) == nil && vote.Statement.Kind == protocol.RootNotarize {
+						signed = simplex.Position{Epoch: vote.Epoch, View: vote.Statement.View}
+					}
+					return isCutOff && (packet.From == v.id || packet.To == v.id)
+				})
+				loop, detector := v.process.NewLoop(), v.node.application.duplicateDetector
+				lease := protocol.Lease{ProcessID: replacementID, LockID: 1, ObservedID: detector.own.ProcessID, HasCaughtUp: true, StartTime: loop.Now()}
+				host.Repeat(loop, leaseInterval, func() {
+					lease.Timestamp = loop.Now()
+					detector.signer.SignLease(&lease)
+					loop.Send(&leaseRenewal{lease}, slices.DeleteFunc(slices.Clone(detector.listWitnesses(c.head)), func(id protocol.ValidatorID) bool { return id == v.id })...)
+				})
+				height := c.head.Height
+				c.world.RunFor(absence)
+				isCutOff = false
+				returnPosition := simplex.Position{Epoch: c.head.Epoch, View: c.updates[c.head.Height].Proof.Header.View}
+				c.world.RunFor(10 * time.Second)
+				require.Less(t, v.last.State.Height, height+protocol.RootHeight(challengeDuration/testRound)+2)
+				require.True(t, signed.IsBefore(returnPosition), "it has voted for the block of %+v", signed)
+				require.ErrorIs(t, v.process.Err(), ErrDuplicateProcess)
+			})
+		}
+	}
+}
+
+func TestReturningProcessWithoutAReplacementResumes(t *testing.T) {
+	t.Parallel()
+	for areWitnessesSilent, timeout := range map[bool]time.Duration{false: testRound, true: leaseDuration + testRound} {
+		c := startCluster(t, 1)
+		v := c.findValidator(false)
+		c.blockPackets(func(packet hosttest.Packet) bool { return packet.From == v.id || packet.To == v.id })
+		c.world.RunFor(5 * time.Second)
+		c.blockPackets(func(packet hosttest.Packet) bool { return areWitnessesSilent && packet.Kind == KindLeaseReport })
+		height := c.head.Height
+		c.waitUntil("it has the blocks", 5*time.Second, func() bool { return v.node.store.head.state.Height >= height })
+		c.waitUntil("it announces them", timeout, func() bool { return v.last.State.Height >= height })
+	}
+}
+
+func TestHaltOfTheWholeRootSuspendsNoProcess(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.blockPackets(func(hosttest.Packet) bool { return true })
+	c.world.RunFor(time.Minute)
+	c.blockPackets(func(packet hosttest.Packet) bool {
+		require.NotEqual(t, KindLeaseQuery, packet.Kind)
+		return false
+	})
+	c.runEpochs(2)
+}
