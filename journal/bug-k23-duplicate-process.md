@@ -27,10 +27,31 @@ The simulator's twins had evaded the detection through equal lock IDs, and now d
 | Wait for as long as newer leases arrive, whatever their time | A witness that replays old ones in order would hold a restart for a minute. |
 | An original whose lease has lapsed stops signing, and polls again | Judged on paper. Every validator that is overloaded for 2 s would abstain for up to 8 s more, when the network needs it most. |
 
+## The original returns
+
+An original that is paused or cut off looks dead, so the second process must start. When the original returned, both signed until the second exited.
+
+**Fix.** The second signs only for blocks from 3 s after the original was last heard. So the original must first apply 3 s of the chain faster than the chain runs.
+At that point it casts no root vote, passes no block to its shards, and asks its witnesses (`rootnode/returnguard.go`). It continues once all have answered, or
+after 2 s, unless one reports another process. Meanwhile its lease says that it has not caught up, so it is the one that exits: its log lacks the other's votes.
+
+| `paused-first-process-signs.py`, four networks of real processes each | Banned | The original published its address |
+|---|---|---|
+| Paused, before | 2 | 4 |
+| Cut off, before | 1 | 4 |
+| Paused, paused 20 s before the restore, and cut off, with the fix | 0 | 0 |
+
+**Cost.** One new peer message. A validator that has fallen 3 s behind votes one round trip later, or 2 s later with a silent witness. A cheating peer with an old
+lease can make that 3 s. A halt of the whole root suspends nobody, which is why the trigger is the catch-up and not a lapsed lease.
+
+**Tests.** `TestReturningProcessSignsNoNewBlockAndYieldsToItsReplacement` fails without the fix. `TestReturningProcessWithoutAReplacementResumes` and
+`TestHaltOfTheWholeRootSuspendsNoProcess` bound the cost.
+
 ## What remains
 
-- An original that is paused, cut off or over 3 s late looks dead, and the second process must start in that case. When the original
-  returns, the second exits at its next report; until then both can sign.
+- A returning original whose witnesses are all silent or faulty sees what it would see without a second process, and must continue.
+- A vote to finalize or nullify needs only certificates, so the original can cast one before it has fetched the missed blocks. If the second process casts the opposite
+  one, the validator has trust 0 for 8 epochs. No run showed that.
 - A clone that starts within one renewal of the cloning looks like a restart. Only a wait in every restart would find it. The same holds for
   a clone with a new or outdated `data/`, and a clone of the running process has no start at all.
 

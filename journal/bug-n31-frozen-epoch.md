@@ -19,6 +19,17 @@ The nodes' API still answers. An independent tester (a model) found that the com
 **Limits.** An answer can be 10 s old. A node that replays old blocks at their original speed looks like a clock that is ahead, [up to 90 s](bug-clients-3-replayed-root-blocks.md). A cheating fifth and
 another 14% of the root that are cut off can together confirm a false halt to a client that reaches nobody else. None of these goes below the client's own root height.
 
+## Why the false halt remains
+
+| Run that must be refused | Twin run that must be answered, with the same messages and local times |
+|---|---|
+| A cheating fifth and a cut-off 14% prove height h, while the fifth and the unreachable 66% go on | The 66% are down, and the survivors answer reads (CO19) |
+| One cheating node replays the chain with a delay d, and the client reaches no current one | The client's clock is ahead by d |
+
+A threshold of 8/15 instead of a third would refuse the first run. It was rejected on paper: it also refuses every read once half of the validators are down,
+and the same fifth then uses the second run, for which it needs no cut-off members at all. Only a read token, a trusted clock or one current node tells the runs apart.
+`TestReadFailsInAHaltThatOnlyFaultyAndCutOffMembersConfirm` is expected to fail.
+
 ## Tests
 
 `TestNewClientLeavesANodeThatReplaysAnOldEpoch` fails on b671b9f. Its first version passed there: the old client took the epoch from the status,
