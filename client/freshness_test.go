@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/salvora/salvora/client"
 	"github.com/salvora/salvora/internal/core/receipt"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/service/api/apitest"
 	"github.com/salvora/salvora/internal/service/query/querytest"
 	salvorav1 "github.com/salvora/salvora/proto/salvora/v1"
@@ -76,6 +78,25 @@ func TestReadSucceedsInAHaltThatRootMembersConfirm(t *testing.T) {
 	f := newOldNetwork(t, time.Hour)
 	f.freezeNodes(0, 1, 2, 3, 4, 5, 6, 7)
 	f.requireBalance(f.newClient(client.Options{}), f.payer, initialBalance)
+}
+
+// Three of eight members stand for a faulty fifth and those that are cut off with the client.
+func TestReadFailsInAHaltThatOnlyFaultyAndCutOffMembersConfirm(t *testing.T) {
+	f := newOldNetwork(t, time.Hour)
+	var reachable []protocol.ValidatorID
+	f.Do(func(simulation *querytest.Network) {
+		for _, member := range simulation.GetMembers(0)[:3] {
+			reachable = append(reachable, member.ID())
+		}
+	})
+	f.freezeNodes(reachable...)
+	for id := range protocol.ValidatorID(len(f.Genesis.Validators)) {
+		if !slices.Contains(reachable, id) {
+			f.StopServer(id)
+		}
+	}
+	_, err := f.newClient(client.Options{}).GetBalance(f.newTimeout(30*time.Second), f.payer.Public())
+	knownbug.Expect(t, "N31", func(t testing.TB) { require.Error(t, err) })
 }
 
 func TestConcurrentReadDoesNotMakeAnOldAnswerRecent(t *testing.T) {

@@ -23,6 +23,18 @@ by any validator. The network then waits for that time or for a move to a new ge
 chain confirms it. But a host that sleeps stops its virtual machines' monotonic clocks too, and all of them then see a right step that no block
 confirms. They would refuse every payment until a restart, which is a more common fault than the one prevented.
 
+**Tried and rejected: continue from the wrong time.** In `bug-n15-follow-block-time.patch`, a validator's clock continues from a final block that is over a minute ahead.
+Four real processes started two days ahead, and were restarted with the right time (one run each):
+
+| Build | `pay` | `balance` at a node that has been frozen for 20 s |
+|---|---|---|
+| Without the patch | Fails | Refused |
+| With the patch | Settles | **Answered** |
+| With the patch, and no wrong time | Settles | Refused |
+
+The ledger's time then stays wrong for good, so every old block looks recent to every client (`bug-n31-frozen-epoch.md`). That trades a halt, which names its
+remedy, for stale answers.
+
 `salvora genesis` accepted a future `--genesis-time`, for which the network would wait. Like `cluster up`, it now refuses one that is over a
 minute ahead (`TestGenesisRefusesAFutureTime`).
 
