@@ -24,8 +24,16 @@ The simulator's twins had evaded the detection through equal lock IDs, and now d
 | Failed or rejected | Why |
 |---|---|
 | Overlapping leases of one lock are a conflict | Tried. The clone had caught up before the original's next renewal. |
-| Wait for as long as newer leases arrive, whatever their time | A witness that replays old ones in order would hold a restart for a minute. |
 | An original whose lease has lapsed stops signing, and polls again | Judged on paper. Every validator that is overloaded for 2 s would abstain for up to 8 s more, when the network needs it most. |
+
+## limits-4: the original gets no report
+
+Found by an independent tester (a model) of the stated limits. With ten validators, the second process can hold the newest connection at every witness. The original then gets
+no report and signs no ID. With a wrong clock the second saw only old leases, and signed after 3 s.
+
+**Fix.** It also waits while its witnesses report newer leases of the other process, whatever their time. That had been rejected, because a cheater can replay old leases in order. Now only a
+witness can do so, and only with leases that are newer than `root/lease`. **Cost.** A cheating witness can delay a start without `data/` by up to a minute.
+**Test.** `TestSecondProcessWithAWrongClockWaitsWhileTheFirstRenews` failed before.
 
 ## The original returns
 
@@ -55,4 +63,4 @@ lease can make that 3 s. A halt of the whole root suspends nobody, which is why 
 - A clone that starts within one renewal of the cloning looks like a restart. Only a wait in every restart would find it. The same holds for
   a clone with a new or outdated `data/`, and a clone of the running process has no start at all.
 
-`TestSecondProcessSignsNothingWithAnotherClockOrAClonedLock` shows a silent original and the immediate clone, and is expected to fail.
+`TestSecondProcessSignsNothingWithAClonedLock` shows the immediate clone, and is expected to fail.

@@ -101,7 +101,6 @@ func (p *poller) handleVote(from protocol.ValidatorID, vote *simplex.PollVote) {
 	case !vote.IsBlocked:
 		p.sendResult(false, votes)
 	default:
-		p.sendToRequesters(true, votes, p.chain.Committee.HasMember)
 		p.application.ConfirmHead(func(isConfirmed bool) {
 			if p.open != open || p.isStopped() {
 				return
@@ -112,6 +111,9 @@ func (p *poller) handleVote(from protocol.ValidatorID, vote *simplex.PollVote) {
 				p.open = nil // The next poll carries the later certificates.
 			}
 		})
+		if p.open == open {
+			p.sendToRequesters(true, votes, p.chain.Committee.HasMember)
+		}
 	}
 }
 

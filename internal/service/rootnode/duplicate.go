@@ -59,7 +59,7 @@ func (r *leaseReport) Code(c *codec.Codec) { codec.List(c, &r.Leases, storedLeas
 // Each process renews a signed lease at its witnesses, some root relays of its group. A witness that sees two
 // processes of one validator reports both leases. A new process exits once an older one has signed its ID, which
 // proves that both run. It signs nothing for challengeDuration after the first report, whatever the clocks say, and
-// until a report shows that the other lease is old by its own clock. No peer can forge a lease, so the wait ends.
+// until a report shows that the other lease is old and no longer renewed. No peer can forge a lease, so the wait ends.
 // A restart needs no wait for the leases that were signed under the same lock.
 type duplicateDetector struct {
 	loop   host.Host
@@ -73,11 +73,15 @@ type duplicateDetector struct {
 	// predecessorTime bounds the timestamps of the leases that earlier processes have signed under this lock. A later
 	// one with the same LockID comes from a clone of this machine.
 	predecessorTime protocol.Timestamp
+	// replayLimit bounds the timestamps that do not count as renewals, because a faulty witness may have kept them.
+	replayLimit protocol.Timestamp
+	// renewalEnd is challengeDuration after a witness last reported a renewal by another process.
+	renewalEnd time.Duration
 	// otherTimes holds the newest timestamp of each other process, by its ID. Only this validator's key can add an
 	// entry. The first arrived at detectionTime.
 	otherTimes    map[uint64]protocol.Timestamp
 	detectionTime time.Duration
-	// suspicionEnd is later than now if the observed lease was current at the latest report. Only another report clears it
+	// suspicionEnd is later than now if the observed lease was current or renewed at the latest report. Only another report clears it
 	// early, because the other process may have taken the connection to the witness.
 	suspicionEnd time.Duration
 	// witnessed holds the recent leases of each validator at most.
@@ -96,6 +100,7 @@ func newDuplicateDetector(config *Config, store *store) *duplicateDetector {
 		otherTimes:      map[uint64]protocol.Timestamp{},
 		own:             protocol.Lease{ProcessID: loop.Random().Uint64(), LockID: config.LockID, StartTime: loop.Now()},
 		log:             leaseLog{fs: store.fs},
+		replayLimit:     readLeaseTime(store.fs),
 		predecessorTime: cmp.Or(readLeaseTime(store.fs), loop.Now()),
 	}
 	host.Handle(loop, func(from protocol.ValidatorID, renewal *leaseRenewal) error {
@@ -123,8 +128,12 @@ func (d *duplicateDetector) listWitnesses(state *rootchain.State) []protocol.Val
 }
 
 func (d *duplicateDetector) renewLease() {
-	if d.signLease() {
-		d.loop.Send(&leaseRenewal{d.own}, d.listWitnesses(d.store.head.state)...)
+	switch witnesses := d.listWitnesses(d.store.head.state); {
+	case !d.signLease():
+	case d.loop.Elapsed() < d.suspicionEnd: // A witness that has forgotten the other lease must answer too.
+		d.loop.Send(&leaseQuery{d.own}, witnesses...)
+	default:
+		d.loop.Send(&leaseRenewal{d.own}, witnesses...)
 	}
 }
 
@@ -142,7 +151,9 @@ func (d *duplicateDetector) handleRenewal(from protocol.ValidatorID, renewal *le
 	return nil
 }
 
-func (d *duplicateDetector) handleReport(_ protocol.ValidatorID, report *leaseReport) error {
+func (d *duplicateDetector) handleReport(from protocol.ValidatorID, report *leaseReport) error {
+	isWitness := from != d.signer.ID() && slices.Contains(d.listWitnesses(d.store.head.state), from)
+	hasOtherLease := false
 	for _, other := range report.Leases {
 		if other.ProcessID == d.own.ProcessID || other.LockID == d.own.LockID && other.Timestamp <= d.predecessorTime {
 			continue
@@ -154,30 +165,39 @@ func (d *duplicateDetector) handleReport(_ protocol.ValidatorID, report *leaseRe
 		if other.HasCaughtUp != d.own.HasCaughtUp { // The start times come from different clocks.
 			isOlder = other.HasCaughtUp
 		}
-		d.recordLease(&other)
+		hasOtherLease = true
+		d.recordLease(&other, isWitness)
 		if isOlder && other.ObservedID == d.own.ProcessID {
 			d.loop.Fail(fmt.Errorf("%w since %s; stop it first, because conflicting votes would forfeit the bond",
 				ErrDuplicateProcess, other.StartTime.Time().Format(time.RFC3339)))
 			return nil
 		}
 	}
+	if now := d.loop.Elapsed(); isWitness || hasOtherLease {
+		if d.suspicionEnd = 0; now < d.renewalEnd || d.isCurrent(d.otherTimes[d.own.ObservedID]) {
+			d.suspicionEnd = now + witnessDuration
+		}
+	}
 	return nil
+}
+
+func (d *duplicateDetector) isCurrent(timestamp protocol.Timestamp) bool {
+	return d.loop.Now().Sub(timestamp).Abs() < leaseDuration
 }
 
 // recordLease takes a verified lease of another process. A process whose lease is current keeps ObservedID, so that
 // replayed leases cannot take it.
-func (d *duplicateDetector) recordLease(other *protocol.Lease) {
+func (d *duplicateDetector) recordLease(other *protocol.Lease, isFromWitness bool) {
 	if len(d.otherTimes) == 0 {
 		d.detectionTime = d.loop.Elapsed()
 	}
-	isCurrent := func(timestamp protocol.Timestamp) bool { return d.loop.Now().Sub(timestamp).Abs() < leaseDuration }
 	if other.Timestamp > d.otherTimes[other.ProcessID] {
-		if d.otherTimes[other.ProcessID] = other.Timestamp; isCurrent(other.Timestamp) || !isCurrent(d.otherTimes[d.own.ObservedID]) {
+		if d.otherTimes[other.ProcessID] = other.Timestamp; d.isCurrent(other.Timestamp) || !d.isCurrent(d.otherTimes[d.own.ObservedID]) {
 			d.own.ObservedID = other.ProcessID
 		}
-	}
-	if d.suspicionEnd = 0; isCurrent(d.otherTimes[d.own.ObservedID]) {
-		d.suspicionEnd = d.loop.Elapsed() + witnessDuration
+		if isFromWitness && other.Timestamp > d.replayLimit {
+			d.renewalEnd = d.loop.Elapsed() + challengeDuration
+		}
 	}
 }
 

@@ -78,12 +78,10 @@ func TestRestartUnderTheSameLockDoesNotWait(t *testing.T) {
 }
 
 // The first process never signs the ID of the second, and the clone starts within one renewal of the cloning.
-func TestSecondProcessSignsNothingWithAnotherClockOrAClonedLock(t *testing.T) {
+func TestSecondProcessSignsNothingWithAClonedLock(t *testing.T) {
 	t.Parallel()
-	for lockID, clockOffset := range []time.Duration{0, -5 * time.Second} {
-		_, v, _ := startSecondProcess(t, uint64(lockID), clockOffset)
-		knownbug.Expect(t, "K23", func(t testing.TB) { require.Zero(t, v.last.SyncedHeight) })
-	}
+	_, v, _ := startSecondProcess(t, 0, 0)
+	knownbug.Expect(t, "K23", func(t testing.TB) { require.Zero(t, v.last.SyncedHeight) })
 }
 
 // startSecondProcess restarts a validator, and renews the lease of its first process for two epochs.
@@ -93,9 +91,10 @@ func startSecondProcess(t *testing.T, lockID uint64, clockOffset time.Duration) 
 	first, signer := v.node.application.own, v.node.application.signer
 	v.lockID = lockID
 	c.startValidators(v)
+	v.process.SetClockOffset(clockOffset)
 	loop := v.process.NewLoop()
 	host.Repeat(loop, leaseInterval, func() {
-		first.Timestamp = loop.Now().Add(clockOffset)
+		first.Timestamp = c.world.Now()
 		signer.SignLease(&first)
 		loop.Send(&leaseRenewal{first}, listConnectedRelays(c.head.Assignment, v.id)...)
 	})
@@ -162,5 +161,14 @@ func TestFirstProcessAnswersEverySecondProcessWhateverItsClock(t *testing.T) {
 			require.NoError(t, v.process.Err())
 			require.EqualValues(t, index+1, v.node.application.own.ObservedID)
 		}
+	}
+}
+
+// The second process holds the connections that carry the reports, so the first never signs its ID.
+func TestSecondProcessWithAWrongClockWaitsWhileTheFirstRenews(t *testing.T) {
+	t.Parallel()
+	for _, clockOffset := range []time.Duration{5 * time.Second, -time.Hour} {
+		_, v, _ := startSecondProcess(t, 1, clockOffset)
+		require.Zero(t, v.last.SyncedHeight, "clock offset %s", clockOffset)
 	}
 }

@@ -53,6 +53,7 @@ func (g *returnGuard) announceUpdate(update *rootchain.Update) {
 	if len(g.held) == 0 {
 		g.own.HasCaughtUp, g.suspicionEnd = false, 0 // A replacement that has caught up now outlasts this process.
 		clear(g.otherTimes)
+		g.replayLimit = g.own.StartTime
 		g.engine.SetSuspended(true)
 	}
 	if g.held = append(g.held, update); g.lead >= challengeDuration {
