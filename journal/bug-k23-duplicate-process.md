@@ -41,7 +41,8 @@ An original that is paused or cut off looks dead, so the second process must sta
 
 **Fix.** The second signs only for blocks from 3 s after the original was last heard. So the original must first apply 3 s of the chain faster than the chain runs.
 At that point it casts no root vote, passes no block to its shards, and asks its witnesses (`rootnode/returnguard.go`). It continues once all have answered, or
-after 2 s, unless one reports another process. Meanwhile its lease says that it has not caught up, so it is the one that exits: its log lacks the other's votes.
+after 2 s, unless one reports another process. Meanwhile its lease says that it is returning, so it is the one that exits: its log lacks the other's votes.
+A first version cleared "caught up" instead. An original whose traffic a starting second process had taken then exited in 2 of 12 rounds of limits-4's script.
 
 | `paused-first-process-signs.py`, four networks of real processes each | Banned | The original published its address |
 |---|---|---|
@@ -49,7 +50,7 @@ after 2 s, unless one reports another process. Meanwhile its lease says that it 
 | Cut off, before | 1 | 4 |
 | Paused, paused 20 s before the restore, and cut off, with the fix | 0 | 0 |
 
-**Cost.** One new peer message. A validator that has fallen 3 s behind votes one round trip later, or 2 s later with a silent witness. A cheating peer with an old
+**Cost.** One new peer message, and a field in the lease. A validator that has fallen 3 s behind votes one round trip later, or 2 s later with a silent witness. A cheating peer with an old
 lease can make that 3 s. A halt of the whole root suspends nobody, which is why the trigger is the catch-up and not a lapsed lease.
 
 **Tests.** `TestReturningProcessSignsNoNewBlockAndYieldsToItsReplacement` fails without the fix. `TestReturningProcessWithoutAReplacementResumes` and

@@ -77,6 +77,7 @@ type duplicateDetector struct {
 	replayLimit protocol.Timestamp
 	// renewalEnd is challengeDuration after a witness last reported a renewal by another process.
 	renewalEnd time.Duration
+	reporter   protocol.ValidatorID // That witness.
 	// otherTimes holds the newest timestamp of each other process, by its ID. Only this validator's key can add an
 	// entry. The first arrived at detectionTime.
 	otherTimes    map[uint64]protocol.Timestamp
@@ -128,13 +129,17 @@ func (d *duplicateDetector) listWitnesses(state *rootchain.State) []protocol.Val
 }
 
 func (d *duplicateDetector) renewLease() {
-	switch witnesses := d.listWitnesses(d.store.head.state); {
-	case !d.signLease():
-	case d.loop.Elapsed() < d.suspicionEnd: // A witness that has forgotten the other lease must answer too.
-		d.loop.Send(&leaseQuery{d.own}, witnesses...)
-	default:
-		d.loop.Send(&leaseRenewal{d.own}, witnesses...)
+	if !d.signLease() {
+		return
 	}
+	d.loop.Send(&leaseRenewal{d.own}, d.listWitnesses(d.store.head.state)...)
+	if d.isAwaitingReporter() { // It may have forgotten the other lease, or be no witness in this epoch.
+		d.loop.Send(&leaseQuery{d.own}, d.reporter)
+	}
+}
+
+func (d *duplicateDetector) isAwaitingReporter() bool {
+	return d.renewalEnd > 0 && d.loop.Elapsed() < d.suspicionEnd
 }
 
 func (d *duplicateDetector) handleRenewal(from protocol.ValidatorID, renewal *leaseRenewal, mustReport bool) error {
@@ -152,7 +157,8 @@ func (d *duplicateDetector) handleRenewal(from protocol.ValidatorID, renewal *le
 }
 
 func (d *duplicateDetector) handleReport(from protocol.ValidatorID, report *leaseReport) error {
-	isWitness := from != d.signer.ID() && slices.Contains(d.listWitnesses(d.store.head.state), from)
+	isReporter := from == d.reporter && d.isAwaitingReporter()
+	isWitness := isReporter || slices.Contains(d.listWitnesses(d.store.head.state), from)
 	hasOtherLease := false
 	for _, other := range report.Leases {
 		if other.ProcessID == d.own.ProcessID || other.LockID == d.own.LockID && other.Timestamp <= d.predecessorTime {
@@ -164,16 +170,18 @@ func (d *duplicateDetector) handleReport(from protocol.ValidatorID, report *leas
 		isOlder := cmp.Or(cmp.Compare(other.StartTime, d.own.StartTime), cmp.Compare(other.ProcessID, d.own.ProcessID)) < 0
 		if other.HasCaughtUp != d.own.HasCaughtUp { // The start times come from different clocks.
 			isOlder = other.HasCaughtUp
+		} else if other.IsReturning != d.own.IsReturning {
+			isOlder = d.own.IsReturning
 		}
 		hasOtherLease = true
-		d.recordLease(&other, isWitness)
+		d.recordLease(&other, from, isWitness)
 		if isOlder && other.ObservedID == d.own.ProcessID {
 			d.loop.Fail(fmt.Errorf("%w since %s; stop it first, because conflicting votes would forfeit the bond",
 				ErrDuplicateProcess, other.StartTime.Time().Format(time.RFC3339)))
 			return nil
 		}
 	}
-	if now := d.loop.Elapsed(); isWitness || hasOtherLease {
+	if now := d.loop.Elapsed(); isReporter || hasOtherLease {
 		if d.suspicionEnd = 0; now < d.renewalEnd || d.isCurrent(d.otherTimes[d.own.ObservedID]) {
 			d.suspicionEnd = now + witnessDuration
 		}
@@ -187,7 +195,7 @@ func (d *duplicateDetector) isCurrent(timestamp protocol.Timestamp) bool {
 
 // recordLease takes a verified lease of another process. A process whose lease is current keeps ObservedID, so that
 // replayed leases cannot take it.
-func (d *duplicateDetector) recordLease(other *protocol.Lease, isFromWitness bool) {
+func (d *duplicateDetector) recordLease(other *protocol.Lease, from protocol.ValidatorID, isFromWitness bool) {
 	if len(d.otherTimes) == 0 {
 		d.detectionTime = d.loop.Elapsed()
 	}
@@ -196,7 +204,7 @@ func (d *duplicateDetector) recordLease(other *protocol.Lease, isFromWitness boo
 			d.own.ObservedID = other.ProcessID
 		}
 		if isFromWitness && other.Timestamp > d.replayLimit {
-			d.renewalEnd = d.loop.Elapsed() + challengeDuration
+			d.renewalEnd, d.reporter = d.loop.Elapsed()+challengeDuration, from
 		}
 	}
 }

@@ -51,7 +51,7 @@ func (g *returnGuard) announceUpdate(update *rootchain.Update) {
 		return
 	}
 	if len(g.held) == 0 {
-		g.own.HasCaughtUp, g.suspicionEnd = false, 0 // A replacement that has caught up now outlasts this process.
+		g.own.IsReturning, g.suspicionEnd = true, 0
 		clear(g.otherTimes)
 		g.replayLimit = g.own.StartTime
 		g.engine.SetSuspended(true)
@@ -85,7 +85,7 @@ func (g *returnGuard) resumeIfAlone() {
 	if len(g.held) == 0 || len(g.pendingWitnesses) > 0 && g.loop.Elapsed() < g.deadline || g.HasDuplicate() {
 		return
 	}
-	g.own.HasCaughtUp = true
+	g.own.IsReturning = false
 	g.engine.SetSuspended(false)
 	for _, update := range g.held {
 		g.onUpdate(update)
