@@ -33,7 +33,7 @@ no report and signs no ID. With a wrong clock the second saw only old leases, an
 
 **Fix.** It also waits while its witnesses report newer leases of the other process, whatever their time. That had been rejected, because a cheater can replay old leases in order. Now only a
 witness can do so, and only with leases that are newer than `root/lease`. **Cost.** A cheating witness can delay a start without `data/` by up to a minute.
-**Test.** `TestSecondProcessWithAWrongClockWaitsWhileTheFirstRenews` failed before.
+**Test.** `TestSecondProcessWithAWrongClockWaitsWhileTheFirstRenews` failed before. The tester's script passed its 12 rounds.
 
 ## The original returns
 
