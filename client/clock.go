@@ -59,11 +59,12 @@ func (n *networkClock) computeLead() (time.Duration, bool) {
 	return protocol.NewTimestamp(time.Now()).Sub(n.blockTime) - time.Since(n.receiveTime), true
 }
 
-// computeAge returns the age of the newest block. The time since its arrival also counts, in case the local clock is behind.
+// computeAge returns the age of the newest block. In case the local clock is behind, the time since its arrival also
+// counts, and so does its lead over that clock.
 func (n *networkClock) computeAge() time.Duration {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return max(time.Since(n.blockTime.Time()), time.Since(n.receiveTime))
+	return max(time.Since(n.blockTime.Time()).Abs(), time.Since(n.receiveTime))
 }
 
 // getSigningTime returns the time from which a new transfer's validity counts. A block proves that a clock

@@ -122,3 +122,15 @@ func TestConcurrentReadDoesNotMakeAnOldAnswerRecent(t *testing.T) {
 	})
 	f.requireBalance(c, f.payee, initialBalance+5)
 }
+
+func TestClockThatIsBehindMakesNoFrozenNodeFresh(t *testing.T) {
+	f := newOldNetwork(t, -time.Hour)
+	f.freezeNodes(0)
+	_, err := f.newEntryClient(0).GetFeedCursor(f.newTimeout(3 * time.Second))
+	require.ErrorIs(t, err, client.ErrFrozen)
+}
+
+func TestReadSucceedsWithAClockThatIsBehind(t *testing.T) {
+	f := newOldNetwork(t, -time.Hour)
+	f.requireBalance(f.newEntryClient(0), f.payer, initialBalance)
+}

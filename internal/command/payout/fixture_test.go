@@ -24,7 +24,10 @@ type fakeLedger struct {
 
 	isOffline, isPruned bool
 	dropsAnswers        bool
+	lostID              protocol.TransferID
 }
+
+func (l *fakeLedger) IsLost(transfer *protocol.Transfer) bool { return transfer.ID == l.lostID }
 
 func (*fakeLedger) GetBalance(context.Context, protocol.Address, ...protocol.Token) (client.Balance, error) {
 	return client.Balance{Amount: protocol.DevelopmentBalance, Exists: true}, nil

@@ -22,6 +22,8 @@ type Ledger interface {
 	NewTransfer(key *protocol.SigningKey, reference []byte, payments ...protocol.Payment) (*protocol.Transfer, error)
 	SubmitAndWait(ctx context.Context, transfer *protocol.Transfer, until client.Status, after ...protocol.Token) (client.Receipt, error)
 	AwaitOutcome(ctx context.Context, transfer *protocol.Transfer) (client.Receipt, error)
+	// IsLost is wallet.Ledger.IsLost.
+	IsLost(transfer *protocol.Transfer) bool
 	GetFeedCursor(ctx context.Context, after ...protocol.Token) (protocol.FeedCursor, error)
 }
 
@@ -131,6 +133,9 @@ func (r *run) resumeAttempts(ctx context.Context) error {
 	if err := r.matching.checkFileName(r.FileName); err != nil && !r.AllowOtherFiles {
 		return err
 	}
+	if err := r.expireLostAttempts(); err != nil {
+		return err
+	}
 	unresolved := slices.DeleteFunc(slices.Clone(r.record.attempts), (*attempt).isResolved)
 	if err := r.resolveAttempts(ctx, unresolved); err != nil {
 		return err
@@ -143,6 +148,23 @@ func (r *run) resumeAttempts(ctx context.Context) error {
 		return err
 	}
 	return r.matching.checkRowsHash(r.record.attempts, r.rowsHash)
+}
+
+// expireLostAttempts records the payments that a migration has lost as unpaid. It then fails, so that only another run pays them again.
+func (r *run) expireLostAttempts() error {
+	lostCount := 0
+	for _, a := range r.record.attempts {
+		if a.isPaid() && r.Ledger.IsLost(a.transfer) {
+			a.status = client.StatusExpired
+			r.record.markChanged(a)
+			lostCount++
+		}
+	}
+	if lostCount == 0 {
+		return nil
+	}
+	r.matching = matchRows(r.matching.rows, r.record.attempts)
+	return errors.Join(fmt.Errorf("the network has moved to a genesis that lacks %d of the recorded payments; repeat the command to pay them again", lostCount), r.record.flushChanges())
 }
 
 // payOpenRows stops after the first group in which a transfer is not committed.

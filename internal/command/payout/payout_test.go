@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/csv"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -273,4 +274,19 @@ func TestReferenceStaysTextInOutcomes(t *testing.T) {
 
 func FuzzGroup(f *testing.F) {
 	codectest.Fuzz(f, &group{version: groupVersion, fileName: []byte("a.csv"), attempts: []*attempt{{transfer: new(protocol.Transfer), status: client.StatusCommitted}}})
+}
+
+func TestPaymentThatAMoveHasLostIsReportedBeforeItIsRepeated(t *testing.T) {
+	f := newFixture(t)
+	kept, lost := newRow(2, 1, 5, ""), newRow(3, 2, 7, "")
+	require.NoError(t, f.payRows(kept, lost))
+	index := slices.IndexFunc(f.ledger.events, func(event client.PaymentEvent) bool { return event.Transfer.Total() == lost.Amount })
+	f.ledger.lostID = f.ledger.events[index].Transfer.ID
+	f.ledger.events, f.Networks = slices.Delete(f.ledger.events, index, index+1), append(f.Networks, protocol.NetworkID{2})
+	require.ErrorContains(t, f.payRows(kept, lost), "lacks 1 of the recorded payments")
+	f.requirePayments(kept)
+	for range 2 {
+		require.NoError(t, f.payRows(kept, lost))
+		f.requirePayments(kept, lost)
+	}
 }

@@ -98,14 +98,14 @@ func FuzzReadRows(f *testing.F) {
 
 func TestDecimalCommaIsRefusedWithAnyUnit(t *testing.T) {
 	const header = "to,amount,reference\n"
-	for _, cell := range []string{"50 Fr.", "50 US$", "50 lei", "50\u00a0руб.", "50 (net)", "50Fr.", "50R$", "5k", "50円", "50.-", "50 Ft for 7", "5000 BTC", "5000€"} {
+	for _, cell := range []string{"50 Fr.", "50 US$", "50 lei", "50\u00a0руб.", "50 (net)", "50Fr.", "50R$", "5k", "50円", "50.-", "50 Ft for 7", "5000 BTC", "5000€", "5000BTC", "5000cad/h", "5000CAD", "50EUR/m2"} {
 		_, err := parseText(header + "@,25," + cell)
 		require.ErrorContains(t, err, "may be one number", cell)
 		rows, err := parseText(header + `@,"25",` + cell)
 		require.NoError(t, err)
 		require.Equal(t, []Row{newRow(2, 1, 25, cell)}, rows)
 	}
-	for _, identifier := range []string{"12/2026", "17-2027", "3fa85f64", "1234567f"} {
+	for _, identifier := range []string{"12/2026", "17-2027", "3fa85f64", "1234567f", "12345abc", "01HZX3K9"} {
 		_, err := parseText(header + "@,25," + identifier)
 		require.NoError(t, err)
 	}

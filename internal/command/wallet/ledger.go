@@ -105,6 +105,17 @@ func (l *Ledger) IsPredecessor(network protocol.NetworkID) bool {
 	return l.predecessors[network] != nil
 }
 
+// IsLost takes a transfer that was committed, and reports whether a predecessor's outcomes file shows that the migration
+// used data from before it.
+func (l *Ledger) IsLost(transfer *protocol.Transfer) bool {
+	predecessor := l.predecessors[transfer.Network]
+	if predecessor == nil {
+		return false
+	}
+	outcomes, err := predecessor.loadOutcomes()
+	return err == nil && outcomes.GetStatus(transfer) == client.StatusExpired && transfer.VerifySignature() == nil
+}
+
 // SubmitAndWait is client.Client.SubmitAndWait, but never sends a predecessor's transfer.
 func (l *Ledger) SubmitAndWait(ctx context.Context, transfer *protocol.Transfer, until client.Status, after ...protocol.Token) (client.Receipt, error) {
 	if !l.IsPredecessor(transfer.Network) {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/client"
+	"github.com/salvora/salvora/internal/core/genesis"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -40,4 +41,23 @@ func TestRecordedResultOfAPredecessorHasNoReadTokens(t *testing.T) {
 	result, err := new(Store).Complete(t.Context(), payment, ledger)
 	require.NoError(t, err)
 	require.Equal(t, &Result{IsFinal: true}, result)
+}
+
+func TestRecordedPaymentThatAMoveHasLostIsNotPaid(t *testing.T) {
+	isolateDirectories(t)
+	key, transfer := protocol.DeriveDevelopmentKey(0), newTransfer(1)
+	transfer.Payer, transfer.ValidUntil = key.Public(), 2000
+	transfer.Sign(key)
+	checkPaid := func(watermark protocol.Timestamp, records ...genesis.OutcomeRecord) error {
+		data := genesis.EncodeOutcomes(records)
+		require.NoError(t, os.WriteFile(genesis.GetOutcomesFileName(transfer.Network), data, 0o600))
+		predecessor := protocol.Predecessor{Network: transfer.Network, OutcomesHash: genesis.HashOutcomes(data), Watermark: watermark}
+		payment := &Payment{transfer: transfer, result: &Result{IsFinal: true, Status: client.StatusSettled.String()}}
+		result, err := new(Store).Complete(t.Context(), payment, NewLedger(nil, &protocol.Genesis{Predecessors: []protocol.Predecessor{predecessor}}, ""))
+		require.NoError(t, err)
+		return result.CheckPaid()
+	}
+	require.ErrorIs(t, checkPaid(1999), ErrNotPaid)
+	require.NoError(t, checkPaid(1999, genesis.NewOutcomeRecord(transfer.BodyHash(), true)))
+	require.NoError(t, checkPaid(2000), "the outcome was pruned before the move")
 }

@@ -158,6 +158,10 @@ func (s *Store) Complete(ctx context.Context, payment *Payment, ledger *Ledger, 
 		if ledger.IsPredecessor(payment.transfer.Network) { // A read would wait for the heights of the stopped network.
 			result.Tokens = nil
 		}
+		if result.CheckPaid() == nil && ledger.IsLost(payment.transfer) {
+			result.Status, result.RootHeight = client.StatusExpired.String(), 0
+			result.Reason = "the network has moved to a genesis from before this payment; to pay again, name another --record"
+		}
 		return &result, nil
 	}
 	result := newResult(ledger.SubmitAndWait(ctx, payment.transfer, client.StatusSettled, after...))

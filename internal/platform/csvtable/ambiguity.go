@@ -15,8 +15,11 @@ var (
 	// decimalPrice matches such cells that start with a number with a decimal comma and a unit. No list of units is complete, so
 	// a unit is any text after a space or a currency symbol. After up to two decimals, it is also any word without digits.
 	decimalPrice = regexp.MustCompile(`^(\d+,\d+)[\s\pZ\p{Sc}]|^(\d+,\d\d?)[^\d\s\pZ,]+(?:[\s\pZ,]|$)`)
-	numberPrefix = regexp.MustCompile(`^\p{Sc}?\d`)
-	fractionCell = regexp.MustCompile(`^\d\d?$`)
+	// codedPrice matches such cells with any number of decimals before a code, such as BTC or EUR/m2.
+	codedPrice      = regexp.MustCompile(`^(\d+,\d+)\pL{3,5}(?:[/\s\pZ,]|$)`)
+	hexadecimalCell = regexp.MustCompile(`^[\da-f]+$`)
+	numberPrefix    = regexp.MustCompile(`^\p{Sc}?\d`)
+	fractionCell    = regexp.MustCompile(`^\d\d?$`)
 )
 
 // rowChecker refuses rows that are valid CSV, but that their author may have meant differently.
@@ -86,6 +89,9 @@ func (c *rowChecker) findSplitNumber(text []byte, cells []string) string {
 	}
 	if match := decimalPrice.FindStringSubmatch(joined); match != nil {
 		return match[1] + match[2]
+	}
+	if match := codedPrice.FindStringSubmatch(joined); match != nil && !hexadecimalCell.MatchString(cells[index+1]) {
+		return match[1]
 	}
 	return ""
 }

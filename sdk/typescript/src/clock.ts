@@ -38,9 +38,9 @@ export class NetworkClock {
     return this.computeLead() > MAX_CLOCK_LEAD_MS;
   }
 
-  /** Returns the age of the newest block. The time since its arrival also counts, in case the local clock is behind. */
+  /** Returns the age of the newest block. In case the local clock is behind, the time since its arrival also counts, and so does its lead over that clock. */
   computeAgeMs(): number {
-    return Math.max(Date.now() - this.blockTimeMs, performance.now() - this.receiveTimeMs);
+    return Math.max(Math.abs(Date.now() - this.blockTimeMs), performance.now() - this.receiveTimeMs);
   }
 
   /** Reports whether another call has verified a block that is too far after timestampMs for that to be the present. */

@@ -186,7 +186,10 @@ test("a root that advances shows a clock that is ahead only up to 90 s", (contex
     }
     return clock.isFresh();
   };
-  assert.deepEqual([90_000, 90_001].map(acceptsDelay), [true, false]);
+  assert.deepEqual([-3_600_000, 90_000, 90_001].map(acceptsDelay), [true, true, false]);
+  const clock = new NetworkClock();
+  clock.observeBlock(BigInt(nowMs + 3_600_000));
+  assert(!clock.isFresh(), "with a clock that is behind, a block has an unknown age until the root advances");
 });
 
 test("a feed cursor refuses a repeated event", () => {
