@@ -20,6 +20,7 @@ type offlineChain struct {
 	genesis     *rootchain.State
 	committees  []*protocol.Committee       // Verified, by epoch.
 	transitions []*protocol.EpochTransition // That name committees[1:].
+	keys        *keyHistory                 // Of transitions.
 	blocks      map[protocol.Hash]*protocol.RootBlock
 	states      map[protocol.Hash]*rootchain.State // By block hash.
 	decoder     storage.DeltaCoder
@@ -35,7 +36,7 @@ type offlineChain struct {
 // one. A notarized block extends all final blocks of earlier views (S5).
 func ReadLastState(genesis *rootchain.State, directories []storage.FS) (*rootchain.State, error) {
 	c := &offlineChain{
-		genesis: genesis, committees: []*protocol.Committee{genesis.Assignment.Root},
+		genesis: genesis, keys: newKeyHistory(genesis), committees: []*protocol.Committee{genesis.Assignment.Root},
 		blocks: map[protocol.Hash]*protocol.RootBlock{}, states: map[protocol.Hash]*rootchain.State{genesis.BlockHash: genesis},
 	}
 	var readErr error // Any other failure matters only if no copy replaces its file.
@@ -58,7 +59,7 @@ func ReadLastState(genesis *rootchain.State, directories []storage.FS) (*rootcha
 
 // ReadTransitions returns the encoded epoch transitions in the data directories of a stopped network, verified from genesis.
 func ReadTransitions(genesis *rootchain.State, directories []storage.FS) (encodings [][]byte) {
-	c := &offlineChain{genesis: genesis, committees: []*protocol.Committee{genesis.Assignment.Root}}
+	c := &offlineChain{genesis: genesis, keys: newKeyHistory(genesis), committees: []*protocol.Committee{genesis.Assignment.Root}}
 	for _, directory := range directories {
 		_ = storage.ScanLog(directory, transitionDirectory, c.addTransition) // Each validator has a copy.
 	}
@@ -107,12 +108,13 @@ func (c *offlineChain) addTransition(epoch uint64, data []byte) error {
 	if epoch != uint64(len(c.committees)-1) {
 		return nil
 	}
-	transition, err := decodeTransition(data, c.genesis)
+	transition, err := decodeTransition(data, c.keys)
 	if err == nil {
 		err = transition.Verify(crypto.NewBLS(), c.genesis.Network, c.committees[epoch])
 	}
 	if err == nil {
 		c.committees, c.transitions = append(c.committees, &transition.Next), append(c.transitions, transition)
+		c.keys.addKeys(protocol.Epoch(epoch), c.keys.listNewKeys(transition))
 		c.addProof(&transition.Proof)
 	}
 	return err

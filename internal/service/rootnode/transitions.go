@@ -2,6 +2,7 @@ package rootnode
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
@@ -11,29 +12,29 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-// transitionRecord is an EpochTransition without the voting keys that genesis lists, which are over
-// 95% of its size.
+// transitionRecord is an EpochTransition without the voting keys that genesis or an earlier record lists, which
+// are over 95% of its size.
 type transitionRecord struct {
-	Proof     protocol.RootProof
-	Members   []protocol.ValidatorID
-	OtherKeys []crypto.BLSPublicKey // Of the members that genesis does not list, in seat order.
+	Proof   protocol.RootProof
+	Members []protocol.ValidatorID
+	NewKeys []memberKey // In seat order.
 }
 
 // Code implements codec.Value.
 func (r *transitionRecord) Code(c *codec.Codec) {
 	r.Proof.Code(c)
 	codec.UintList(c, &r.Members, protocol.MaxCommitteeSize)
-	codec.List(c, &r.OtherKeys, protocol.MaxCommitteeSize)
+	codec.List(c, &r.NewKeys, protocol.MaxCommitteeSize)
 }
 
 // transitionLog holds the transitions of epochs 0, 1, 2 and so on without a gap, and is never pruned.
 // It is ahead of the state during a checkpoint sync, and behind it after damage to its files.
 // Only readRange may be called from outside the root loop.
 type transitionLog struct {
-	genesis *rootchain.State
-	last    *protocol.EpochTransition // nil while the log is empty.
+	last *protocol.EpochTransition // nil while the log is empty.
 
-	mutex     sync.Mutex // Guards log, and writes to locations.
+	mutex     sync.Mutex // Guards log, and writes to keys and locations.
+	keys      *keyHistory
 	log       *storage.Log
 	locations []storage.Location // By epoch.
 }
@@ -43,15 +44,20 @@ func openTransitionLog(fs storage.FS, genesis *rootchain.State) (*transitionLog,
 	if err != nil {
 		return nil, err
 	}
-	t := &transitionLog{genesis: genesis, log: log}
+	t := &transitionLog{keys: newKeyHistory(genesis), log: log}
 	hasGap := false
-	err = log.Replay(func(epoch uint64, location storage.Location, _ []byte) error {
+	err = log.Replay(func(epoch uint64, location storage.Location, data []byte) error {
 		hasGap = hasGap || protocol.Epoch(epoch) != t.getCount()
 		t.locations = append(t.locations, location)
+		var record transitionRecord
+		if err := codec.Decode(data, diskRecord{&record}); err != nil {
+			return fmt.Errorf("decode the transition of epoch %d: %w", epoch, err)
+		}
+		t.keys.addKeys(protocol.Epoch(epoch), record.NewKeys)
 		return nil
 	})
 	if err == nil && hasGap { // A segment is missing. Peers supply the log again.
-		t.locations, err = nil, log.SetAside()
+		t.keys, t.locations, err = newKeyHistory(genesis), nil, log.SetAside()
 	}
 	if err != nil || len(t.locations) == 0 {
 		return t, err
@@ -68,7 +74,7 @@ func (t *transitionLog) getCount() protocol.Epoch { return protocol.Epoch(len(t.
 // getNextCommittee returns the root committee of epoch getCount.
 func (t *transitionLog) getNextCommittee() *protocol.Committee {
 	if t.last == nil {
-		return t.genesis.Assignment.Root
+		return t.keys.genesis.Assignment.Root
 	}
 	return &t.last.Next
 }
@@ -79,18 +85,14 @@ func (t *transitionLog) appendTransition(transition *protocol.EpochTransition) e
 	if epoch != t.getCount() {
 		return nil
 	}
-	record := transitionRecord{Proof: transition.Proof, Members: transition.Next.Members}
-	for seat, id := range record.Members {
-		if int(id) >= len(t.genesis.Validators) {
-			record.OtherKeys = append(record.OtherKeys, transition.Next.Keys[seat])
-		}
-	}
+	record := transitionRecord{Proof: transition.Proof, Members: transition.Next.Members, NewKeys: t.keys.listNewKeys(transition)}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	location, err := t.log.Append(uint64(epoch), codec.Encode(diskRecord{&record}))
 	if err != nil {
 		return fmt.Errorf("append the transition of epoch %d: %w", epoch, err)
 	}
+	t.keys.addKeys(epoch, record.NewKeys)
 	t.locations, t.last = append(t.locations, location), transition
 	return nil
 }
@@ -128,24 +130,79 @@ func (t *transitionLog) readTransition(epoch protocol.Epoch) (*protocol.EpochTra
 	if err != nil {
 		return nil, fmt.Errorf("read the transition of epoch %d: %w", epoch, err)
 	}
-	return decodeTransition(data, t.genesis)
+	return decodeTransition(data, t.keys)
 }
 
-func decodeTransition(data []byte, genesis *rootchain.State) (*protocol.EpochTransition, error) {
+func decodeTransition(data []byte, history *keyHistory) (*protocol.EpochTransition, error) {
 	var record transitionRecord
 	if err := codec.Decode(data, diskRecord{&record}); err != nil {
 		return nil, fmt.Errorf("decode an epoch transition: %w", err)
 	}
-	keys := make([]crypto.BLSPublicKey, len(record.Members))
+	epoch, keys := record.Proof.Header.Epoch, make([]crypto.BLSPublicKey, len(record.Members))
 	for seat, id := range record.Members {
-		switch {
-		case int(id) < len(genesis.Validators):
-			keys[seat] = genesis.Validators[id].VotingKey
-		case len(record.OtherKeys) > 0:
-			keys[seat], record.OtherKeys = record.OtherKeys[0], record.OtherKeys[1:]
+		switch key, isKnown := history.findKey(id, epoch); {
+		case len(record.NewKeys) > 0 && record.NewKeys[0].ID == id:
+			keys[seat], record.NewKeys = record.NewKeys[0].Key, record.NewKeys[1:]
+		case isKnown:
+			keys[seat] = key
 		default:
-			return nil, fmt.Errorf("the transition of epoch %d lacks the key of validator %d", record.Proof.Header.Epoch, id)
+			return nil, fmt.Errorf("the transition of epoch %d lacks the key of validator %d", epoch, id)
 		}
 	}
 	return &protocol.EpochTransition{Proof: record.Proof, Next: protocol.Committee{Members: record.Members, Keys: keys}}, nil
+}
+
+// memberKey is the voting key of a validator.
+type memberKey struct {
+	ID  protocol.ValidatorID
+	Key crypto.BLSPublicKey
+}
+
+// Code implements codec.Value.
+func (k *memberKey) Code(c *codec.Codec) {
+	codec.Uint(c, &k.ID)
+	k.Key.Code(c)
+}
+
+// keyHistory holds the voting keys of the genesis and of consecutive transitions from epoch 0.
+type keyHistory struct {
+	genesis  *rootchain.State
+	versions map[protocol.ValidatorID][]keyVersion // Oldest first. A reused ID has several.
+}
+
+type keyVersion struct {
+	epoch protocol.Epoch // Of the first transition with key.
+	key   crypto.BLSPublicKey
+}
+
+func newKeyHistory(genesis *rootchain.State) *keyHistory {
+	return &keyHistory{genesis, make(map[protocol.ValidatorID][]keyVersion)}
+}
+
+func (h *keyHistory) findKey(id protocol.ValidatorID, epoch protocol.Epoch) (crypto.BLSPublicKey, bool) {
+	if int(id) < len(h.genesis.Validators) {
+		return h.genesis.Validators[id].VotingKey, true
+	}
+	for _, version := range slices.Backward(h.versions[id]) {
+		if version.epoch <= epoch {
+			return version.key, true
+		}
+	}
+	return crypto.BLSPublicKey{}, false
+}
+
+// listNewKeys returns the keys of the next transition that h lacks.
+func (h *keyHistory) listNewKeys(transition *protocol.EpochTransition) (keys []memberKey) {
+	for seat, id := range transition.Next.Members {
+		if key, isKnown := h.findKey(id, transition.Proof.Header.Epoch); !isKnown || key != transition.Next.Keys[seat] {
+			keys = append(keys, memberKey{id, transition.Next.Keys[seat]})
+		}
+	}
+	return keys
+}
+
+func (h *keyHistory) addKeys(epoch protocol.Epoch, keys []memberKey) {
+	for _, added := range keys {
+		h.versions[added.ID] = append(h.versions[added.ID], keyVersion{epoch, added.Key})
+	}
 }
