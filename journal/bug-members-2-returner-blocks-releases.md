@@ -8,7 +8,7 @@ Found by an independent tester (a model) of membership, between the fixes of N39
 In the same way, 256 waiting outbound-only validators refused the reachable joiners that they were waiting for.
 
 **Fix.** A returner counts for two windows after its heartbeat. Admission takes returners before later joiners, and 10% of the seats in 10 of those 16 epochs, so only
-one that a limit holds back outlasts them. It cannot renew the time, because no heartbeat of a waiting validator is recorded. The limit of 256 applies to each kind apart.
+one that a limit holds back outlasts them. It cannot renew the time, because that runs from its return. The limit of 256 applies to each kind apart.
 
 Returners have since [lost their priority](bug-members-5-returners-take-all-admissions.md), and count for as long as they only wait for their turn.
 

@@ -7,12 +7,24 @@ Two such joiners took the quorum of four founders without any exit.
 
 **Cause.** A validator without samples counted as running. So did every member of a committee that was stalled for a whole window. Admission checked no quorum.
 
-**Fix.** Only a vote or a heartbeat of the last epoch shows that a validator runs. A waiting validator sends one heartbeat when it starts. Without that, it is admitted only
+**Fix.** Only a vote or a heartbeat of the last epoch shows that a validator runs. A waiting validator sends one heartbeat in each epoch. Without that, it is admitted only
 if the root keeps a quorum without its vote.
 
 **Rejected.** A quorum check without the heartbeat would never admit a joiner to two validators, or to four of which one is dead.
 
-**Cost.** An exit that needs a joiner waits for that joiner's first epoch with a vote. A joiner that starts once and stops is still seated, like any validator that stops.
+**Cost.** An exit that needs a joiner waits for that joiner's first epoch with a vote.
 
 **Tests.** These failed before: `TestS13JoinerThatNeverStartsReplacesNoExit`, `TestS13JoinerThatNeverStartsIsNotReachable`,
 `TestS13JoinersThatNeverStartTakeNoRootQuorum` and `TestS13CommitteeThatIsStalledForAWindowCountsAsOffline`.
+
+## The first fix trusted old evidence
+
+Found by an independent tester (a model) of membership.
+
+- It took a heartbeat of any age, so joiners that stopped in the queue were seated until the root lost its quorum.
+- A vote early in the last epoch hid a later failure from the check of an exit. Now nobody counts as running who missed the latest sample or is in a stalled committee.
+  That includes validators that are too slow to vote.
+
+`TestS13JoinersThatStopInTheQueueTakeNoRootQuorum` and `TestS13ExitWaitsAfterFailuresLateInTheEpoch` failed before.
+
+Seats are fixed one epoch ahead (S12). A validator that stops after the evidence for that decision counts against the third that may be offline.

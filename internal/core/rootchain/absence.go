@@ -10,15 +10,15 @@ import (
 
 // countAbsentees counts the released validators that may be honest and online (S15): those that have had less than a
 // window in which to send a heartbeat, and those that wait for their turn in the queue. One that a limit on seats holds back
-// counts for two windows after its heartbeat, because only a release may lift that limit. The others have left.
+// counts for two windows after its return, because only a release may lift that limit. The others have left.
 func countAbsentees(s *State) (count int) {
 	window, seats := protocol.Epoch(s.Parameters.WindowEpochs), countSeats(s)
 	for id := range s.Validators {
 		switch m := &s.Validators[id].Membership; {
 		case m.SeatEpoch == 0:
 		case m.Status == Released && s.Epoch < m.SeatEpoch+window,
-			m.Status == Waiting && s.Epoch < m.HeartbeatEpoch+2*window,
-			m.Status == Waiting && seats.total < getMaxSeatCount(&s.Parameters) && checkAdmission(seats, &s.Validators[id]) == nil:
+			m.Status == Waiting && s.Epoch < m.QueueEpoch+2*window,
+			m.Status == Waiting && seats.total < getMaxSeatCount(&s.Parameters) && checkAdmission(s, seats, &s.Validators[id]) == nil:
 			count++
 		}
 	}
@@ -42,16 +42,16 @@ func isAbsent(s *State, id protocol.ValidatorID) bool {
 	return countAbsentEpochs(s, id) >= windowEpochs && int(s.Evidence.GetEvidence(id).Samples) >= windowEpochs
 }
 
-// IsHeartbeatDue reports whether validator id waits without a first heartbeat, has been released, is halfway to that, or
-// has missed the latest sample without a heartbeat in this epoch. The root records no other heartbeats, which bounds their rate.
+// IsHeartbeatDue reports whether validator id has been released or, without a heartbeat in this epoch, waits for a seat, is
+// halfway to a release, or has missed the latest sample. The root records no other heartbeats, which bounds their rate.
 func IsHeartbeatDue(s *State, id protocol.ValidatorID) bool {
 	validator, err := findValidator(s, id)
 	if err != nil || validator.Penalty.IsBanned {
 		return false
 	}
 	m := &validator.Membership
-	if m.Status != Seated || m.HeartbeatTime > 0 && m.HeartbeatEpoch == s.Epoch {
-		return m.Status == Released || m.Status == Waiting && m.HeartbeatTime == 0
+	if isRecorded := m.HeartbeatTime > 0 && m.HeartbeatEpoch == s.Epoch; isRecorded || m.Status != Seated {
+		return m.Status == Released || m.Status == Waiting && !isRecorded
 	}
 	return 2*countAbsentEpochs(s, id) >= s.Parameters.WindowEpochs ||
 		slices.ContainsFunc(s.Shards, func(record *ShardRecord) bool { return slices.Contains(record.Absent, id) })
@@ -80,6 +80,6 @@ func (a *HeartbeatAction) applyTo(t *transition, _ protocol.ValidatorID) {
 	m := &t.editValidator(a.Validator).Membership
 	m.HeartbeatEpoch, m.HeartbeatTime = t.state.Epoch, a.Timestamp
 	if m.Status == Released {
-		m.Status, m.QueueHeight = Waiting, t.state.Height
+		m.Status, m.QueueEpoch = Waiting, t.state.Epoch
 	}
 }

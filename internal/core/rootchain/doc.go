@@ -88,7 +88,7 @@
 //  3. Release those that were absent for a whole window, within the same limit. Released validators and those
 //     excluded from the root total at most 10% of the registry.
 //  4. Admit waiting validators, joiners and returners alike in the order in which they began to wait: at most 1% of the
-//     seats, or one. One that has sent no heartbeat is admitted only if the root keeps a quorum without it.
+//     seats, or one. One without a heartbeat in the last epoch waits if the root would need its vote.
 //
 // A validator is absent if the root chain holds neither a vote nor a heartbeat from it for the whole window, while
 // its committee produced at least one sample block per epoch on average. A machine that is only too slow to vote

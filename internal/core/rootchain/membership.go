@@ -56,7 +56,7 @@ type Membership struct {
 	Owed            protocol.Amount // Rewards and the returned bond, until they are queued as a payout.
 
 	JoinHeight   protocol.RootHeight // 0 for a validator of the genesis.
-	QueueHeight  protocol.RootHeight // At which Status last became Waiting.
+	QueueEpoch   protocol.Epoch      // In which Status last became Waiting.
 	RequestCount uint64              // The Sequence of the next request.
 	RequestTime  protocol.Timestamp
 
@@ -73,7 +73,7 @@ func (m *Membership) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Bond)
 	codec.Uint(c, &m.Owed)
 	codec.Uint(c, &m.JoinHeight)
-	codec.Uint(c, &m.QueueHeight)
+	codec.Uint(c, &m.QueueEpoch)
 	codec.Uint(c, &m.RequestCount)
 	codec.Uint(c, &m.RequestTime)
 	codec.Uint(c, &m.HeartbeatEpoch)
@@ -199,7 +199,7 @@ func (a *MembershipAction) applyTo(t *transition, _ protocol.ValidatorID) {
 	m := &validator.Membership
 	m.IsExitRequested, m.RequestCount, m.RequestTime = a.IsExit, m.RequestCount+1, t.state.Timestamp
 	if m.Status == Released && !a.IsExit {
-		m.Status, m.QueueHeight = Waiting, t.state.Height
+		m.Status, m.QueueEpoch = Waiting, t.state.Epoch
 	}
 }
 
@@ -210,7 +210,7 @@ func registerValidator(t *transition, info protocol.ValidatorInfo) protocol.Vali
 	if index, exists := funds.findDeposit(info.Identity); exists {
 		funds.removeDeposit(index)
 	}
-	entry := Validator{ValidatorInfo: info, Membership: Membership{Status: Waiting, Bond: s.Parameters.Bond, JoinHeight: s.Height, QueueHeight: s.Height}}
+	entry := Validator{ValidatorInfo: info, Membership: Membership{Status: Waiting, Bond: s.Parameters.Bond, JoinHeight: s.Height, QueueEpoch: s.Epoch}}
 	id, _ := findFreeID(s)
 	if int(id) == len(s.Validators) {
 		s.Validators, t.isRegistryCopied = append(slices.Clip(s.Validators), entry), true

@@ -8,22 +8,30 @@ import (
 
 // seatCounts counts seats by what their holders contribute to progress. A validator without evidence, such as a joiner
 // that may never have started, contributes nothing, but may need connections.
-type seatCounts struct{ total, running, reachable, outboundOnly int }
+type seatCounts struct {
+	total, running, reachable, outboundOnly int
+	// hasStopped holds, by ID, who has missed the latest sample or is in a stalled committee. A vote of the last epoch may be much older.
+	hasStopped []bool
+}
 
-// isRunning reports whether the root chain holds a vote or a heartbeat of validator id from the last epoch.
-func isRunning(s *State, id protocol.ValidatorID) bool {
-	m := &s.Validators[id].Membership
-	return s.Evidence.HasVoteInNewestEpoch(id) || m.HeartbeatTime > 0 && m.HeartbeatEpoch+1 >= s.Epoch
+func hasRecentHeartbeat(s *State, m *Membership) bool {
+	return m.HeartbeatTime > 0 && m.HeartbeatEpoch+1 >= s.Epoch
+}
+
+// wasOnline reports whether the root chain holds a vote or a heartbeat of validator id from the last epoch.
+func wasOnline(s *State, id protocol.ValidatorID) bool {
+	return s.Evidence.HasVoteInNewestEpoch(id) || hasRecentHeartbeat(s, &s.Validators[id].Membership)
 }
 
 // addSeat adds change to each count that includes validator id.
 func (c *seatCounts) addSeat(s *State, id protocol.ValidatorID, change int) {
 	c.total += change
-	if isRunning(s, id) {
+	isRunning := wasOnline(s, id) && !c.hasStopped[id]
+	if isRunning {
 		c.running += change
 	}
 	switch hasAddress := s.Validators[id].PeerAddress != ""; {
-	case hasAddress && isRunning(s, id):
+	case hasAddress && isRunning:
 		c.reachable += change
 	case !hasAddress && (countAbsentEpochs(s, id) == 0 || s.Evidence.GetEvidence(id).Samples == 0):
 		c.outboundOnly += change
@@ -31,6 +39,16 @@ func (c *seatCounts) addSeat(s *State, id protocol.ValidatorID, change int) {
 }
 
 func countSeats(s *State) (counts seatCounts) {
+	counts.hasStopped = make([]bool, len(s.Validators))
+	for _, record := range s.Shards {
+		stopped := record.Absent
+		if s.IsStalled(record.Head.Shard) {
+			stopped = record.Term.Committee.Members
+		}
+		for _, id := range stopped {
+			counts.hasStopped[id] = true
+		}
+	}
 	for _, id := range listSeated(s) {
 		counts.addSeat(s, id, 1)
 	}
@@ -46,19 +64,19 @@ func (c *seatCounts) checkRootQuorum() error {
 
 // CheckAdmission returns why the network could not run with a seat for the waiting validator id.
 func CheckAdmission(s *State, id protocol.ValidatorID) error {
-	return checkAdmission(countSeats(s), &s.Validators[id])
+	return checkAdmission(s, countSeats(s), &s.Validators[id])
 }
 
-// checkAdmission takes a heartbeat as proof that validator has started, so that joiners can repair a network without a spare vote.
-func checkAdmission(counts seatCounts, validator *Validator) error {
+// checkAdmission takes a heartbeat of the last epoch as proof that validator runs, so that joiners can repair a network without a spare vote.
+func checkAdmission(s *State, counts seatCounts, validator *Validator) error {
 	if validator.PeerAddress == "" {
 		if err := protocol.CheckOutboundOnlyShare(counts.outboundOnly+1, counts.reachable); err != nil {
 			return err
 		}
 	}
 	counts.total++
-	if err := counts.checkRootQuorum(); err != nil && validator.Membership.HeartbeatTime == 0 {
-		return fmt.Errorf("it must be started first: without it, %w", err)
+	if err := counts.checkRootQuorum(); err != nil && !hasRecentHeartbeat(s, &validator.Membership) {
+		return fmt.Errorf("it must run and send a heartbeat first: without it, %w", err)
 	}
 	return nil
 }
@@ -67,7 +85,7 @@ func checkAdmission(counts seatCounts, validator *Validator) error {
 // that has missed the last epoch's samples needs no such check, because that seat already serves nobody. A member of a
 // stalled committee has no samples, but may be running and vote in the root.
 func CheckExit(s *State, id protocol.ValidatorID) error {
-	if !isRunning(s, id) && s.Evidence.IsSampledInNewestEpoch(id) {
+	if !wasOnline(s, id) && s.Evidence.IsSampledInNewestEpoch(id) {
 		return nil
 	}
 	counts := countSeats(s)

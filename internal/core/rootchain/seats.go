@@ -21,8 +21,7 @@ func newEpochTally(s *State) *reputation.Tally {
 			tally.MarkUnseated(protocol.ValidatorID(id))
 		}
 		// A short epoch may have no time for a heartbeat of its own, and all of its samples may be one faulty leader's.
-		hasRecentHeartbeat := m.HeartbeatTime > 0 && m.HeartbeatEpoch+1 >= s.Epoch
-		if hasRecentHeartbeat || isEpochShort(s) && s.Evidence.CountEpochsWithoutVote(protocol.ValidatorID(id)) == 0 {
+		if hasRecentHeartbeat(s, m) || isEpochShort(s) && s.Evidence.CountEpochsWithoutVote(protocol.ValidatorID(id)) == 0 {
 			tally.MarkOnline(protocol.ValidatorID(id))
 		}
 	}
@@ -102,7 +101,7 @@ func getMaxSeatCount(parameters *protocol.Parameters) int {
 	return parameters.ShardCount * (protocol.MaxCommitteeSize - parameters.CohortCount)
 }
 
-// admitMembers takes waiting validators in the order in which they began to wait. It also completes
+// admitMembers takes waiting validators by the epoch in which they began to wait. It also completes
 // the exits of validators without a seat.
 func (c *cohortChange) admitMembers() {
 	var waiting []*Validator
@@ -116,11 +115,13 @@ func (c *cohortChange) admitMembers() {
 			waiting = append(waiting, validator)
 		}
 	}
-	slices.SortStableFunc(waiting, func(a, b *Validator) int { return cmp.Compare(a.Membership.QueueHeight, b.Membership.QueueHeight) })
+	slices.SortStableFunc(waiting, func(a, b *Validator) int {
+		return cmp.Or(cmp.Compare(a.Membership.QueueEpoch, b.Membership.QueueEpoch), cmp.Compare(a.Membership.JoinHeight, b.Membership.JoinHeight))
+	})
 	freeSeatCount := getMaxSeatCount(&c.state.Parameters) - c.seatCount + c.removedCount
 	remainingCount := min(assignment.CountAdmissions(c.cohortSizes, c.cohort, c.removedCount, len(waiting)), freeSeatCount)
 	for _, validator := range waiting {
-		if remainingCount <= 0 || checkAdmission(countSeats(c.state), validator) != nil {
+		if remainingCount <= 0 || checkAdmission(c.state, countSeats(c.state), validator) != nil {
 			continue
 		}
 		remainingCount--

@@ -143,7 +143,10 @@ func TestS15ReturnerThatCannotBeAdmittedBlocksNoRelease(t *testing.T) {
 	d.IsDown[dead] = true
 	d.runEpochs(2)
 	d.commitAction(d.newHeartbeat(returner))
-	d.runEpochs(protocol.Epoch(2*d.State.Parameters.WindowEpochs + d.State.Parameters.CohortCount))
+	for range 2*d.State.Parameters.WindowEpochs + d.State.Parameters.CohortCount {
+		d.commitQueueHeartbeats()
+		d.runEpochs(1)
+	}
 	require.Equal(t, rootchain.Waiting, d.getMembership(returner).Status)
 	require.Equal(t, rootchain.Released, d.getMembership(dead).Status)
 }
@@ -152,6 +155,17 @@ func TestS13WaitingOutboundOnlyValidatorsRefuseNoReachableJoiner(t *testing.T) {
 	d := newMembershipDriver(t, 8, 1)
 	d.padRegistry(8+256, rootchain.Validator{Membership: rootchain.Membership{Status: rootchain.Waiting}})
 	require.ErrorIs(t, d.State.CheckMembershipRequest(new(d.newRequest(8, nil))), rootchain.ErrNoDeposit)
+}
+
+// commitQueueHeartbeats records the due heartbeat of each waiting validator.
+func (d membershipDriver) commitQueueHeartbeats() {
+	d.isSeedWithheld = true // So that the epoch stays open.
+	for id := range protocol.ValidatorID(len(d.State.Validators)) {
+		if d.getMembership(id).Status == rootchain.Waiting && rootchain.IsHeartbeatDue(d.State, id) {
+			d.commitAction(d.newHeartbeat(id))
+		}
+	}
+	d.isSeedWithheld = false
 }
 
 // requireRootQuorum closes epochCount epochs, in each of which a root quorum must be online.
@@ -240,11 +254,13 @@ func TestS15ReturnerBehindJoinersCountsAgainstTheReleaseLimit(t *testing.T) {
 	d.IsDown[returner] = true
 	d.closeEpochsUntil(func() bool { return d.getMembership(returner).Status == rootchain.Released })
 	for range 10 {
-		d.commitAction(d.newHeartbeat(d.joinValidator()))
+		d.joinValidator()
 	}
+	d.closeEpoch()
 	d.IsDown[returner], d.IsDown[absentee] = false, true
 	d.commitAction(d.newHeartbeat(returner))
 	for range 3 * d.State.Parameters.WindowEpochs {
+		d.commitQueueHeartbeats()
 		d.closeEpoch()
 		require.Equal(t, rootchain.Waiting, d.getMembership(returner).Status)
 		require.Equal(t, rootchain.Seated, d.getMembership(absentee).Status)
