@@ -36,17 +36,18 @@ filesystem counts as a loss. At genesis the wait is 0.5 s: with 2 s, a network w
 
 ## Third attempt
 
-Two more cases forked although a holder ran. Each row's test has 64 simulated validators and six runs.
+Three more cases forked although a holder ran. Each row's test has 64 simulated validators and six runs.
 
 | Case | Fix | Test, and its forks before the fix |
 |---|---|---|
 | A faulty collector sends the result without asking anybody | A member holds that result itself, and asks the next 17 root leaders, to which it is connected anyway. Each asks every validator, and answers when it is done. The member resumes once all have answered, or after 2.5 s. | `TestS6FaultyCollectorsCannotSkipTheHeadCheck`: 6 |
 | The holder is outbound-only, so no collector can dial it | A validator that has not caught up requests blocks from each peer that renews a lease at it. If it gets some, it corrects the reports that it has given. | `TestS6RevertedQuorumContinuesTheChainOfAnOutboundOnlyValidator`: 5 |
+| The holder answers, but needs over 2 s to upload its blocks to all checkers. An independent tester (a model) of restores read this in the first fix. | A checker first requests only a finality proof of its own epoch, and passes it on to the members. | `TestS6RevertedQuorumWaitsForAHolderWithASlowUplink`: 2 of the 2 that were run |
 
 A request carries the quorum's signature that it is blocked, so a cheater cannot make the leaders of a running chain dial everybody. A cheating checker can stay
 silent or claim a later block, which costs the 2.5 s.
 
-**Cost.** One new peer message, and 17 x 4,000 handshakes in a restart instead of about 7 x 4,000. A halted root resumes another round trip later, or 0.5 s later if a checker is absent.
+**Cost.** Three new peer messages, and 17 x 4,000 handshakes in a restart instead of about 7 x 4,000. A halted root resumes another round trip later, or 0.5 s later if a checker is absent.
 
 **Limit.** A faulty collector can still give the result to a reverted validator outside the root. That one then counts as caught up a few blocks early, while it fetches the lost ones.
 It holds no root seat, so no fork follows. The first test therefore checks the height at which a validator has caught up only for members.

@@ -210,6 +210,7 @@ func (c *headCheck) handleReport(from protocol.ValidatorID, report *headReport) 
 	if c.position.IsBefore(report.Position) {
 		if c.pending = append(c.pending, from); !c.hasRequested[from] {
 			c.hasRequested[from] = true
+			c.poller.loop.Send(&proofRequest{c.position.Epoch}, from)
 			c.poller.application.follower.sendRequest(from)
 		}
 	}

@@ -83,3 +83,14 @@ func TestS6RevertedQuorumContinuesTheChainOfAnOutboundOnlyValidator(t *testing.T
 		c.waitUntilSynced(30 * time.Second)
 	})
 }
+
+func TestS6RevertedQuorumWaitsForAHolderWithASlowUplink(t *testing.T) {
+	t.Parallel()
+	runForSeedsAndLags(t, func(t *testing.T, seed uint64, lag time.Duration) {
+		c, holder := revertAllButOneFollower(t, seed, lag)
+		holder.interceptResponse = func(send func()) { c.world.After(6*time.Second, send) }
+		c.world.RunFor(5 * time.Second)
+		c.startValidators(c.listOthers(holder)...)
+		c.waitUntilSynced(time.Minute)
+	})
+}

@@ -50,7 +50,8 @@ type headPoller struct {
 	application           *application
 	isFirstStartPermitted bool
 	isStalled             func() bool
-	isConnected           bool // pollConnectionGroup is not empty.
+	laterProof            *protocol.RootProof // The highest that has arrived without its block, or nil.
+	isConnected           bool                // pollConnectionGroup is not empty.
 
 	position   simplex.Position // This member's, when the poll began.
 	nonce      uint64           // 0 while no round is open.
@@ -90,11 +91,16 @@ func (p *headPoller) releaseConnections() {
 	}
 }
 
-// getKnownPosition also counts the epochs of which this validator has only the transitions, its marker or a lookup.
+// getKnownPosition also counts the epochs of which this validator has only the transitions, its marker, a lookup or a proof.
 func (p *headPoller) getKnownPosition() simplex.Position {
 	position := p.engine.GetNotarizedPosition()
 	for _, bound := range []simplex.Position{p.marker.Final, {Epoch: p.store.transitions.getCount()}, {Epoch: p.application.follower.laterSources.epoch}} {
 		if position.IsBefore(bound) {
+			position = bound
+		}
+	}
+	if proof := p.laterProof; proof != nil {
+		if bound := (simplex.Position{Epoch: proof.Header.Epoch, View: proof.Header.View}); position.IsBefore(bound) {
 			position = bound
 		}
 	}

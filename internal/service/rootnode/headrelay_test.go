@@ -9,6 +9,7 @@ import (
 
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec/codectest"
 	"github.com/salvora/salvora/internal/platform/storage/storagetest"
 	"github.com/salvora/salvora/protocol"
@@ -119,4 +120,16 @@ func TestS6JoinerReportsOnlyWithoutRootDataAndCountsItsMarker(t *testing.T) {
 			c.waitUntilSynced(30 * time.Second)
 		})
 	}
+}
+
+// Votes need a leader that the members can dial, and a new address needs a root block.
+func TestRootResumesAfterAllItsLeadersHaveMoved(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.runEpochs(1)
+	c.crashValidators(c.validators...)
+	c.world.SetOutboundOnly(c.head.Assignment.Root.Members)
+	c.startValidators(c.validators...)
+	c.world.RunFor(30 * time.Second)
+	knownbug.Expect(t, "operator-4", func(t testing.TB) { require.NotZero(t, c.findValidator(true).last.SyncedHeight) })
 }

@@ -22,6 +22,8 @@ const (
 	kindSignedReport
 	kindForwardedReport
 	kindCheckRequest
+	kindProofRequest
+	kindProofResponse
 )
 
 const (

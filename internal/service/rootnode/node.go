@@ -105,6 +105,8 @@ func New(config Config) (*Node, error) {
 	host.Handle(loop, n.headPoller.handleForwardedQuery)
 	host.Handle(loop, n.headPoller.handleSignedReport)
 	host.Handle(loop, n.headPoller.handleForwardedReport)
+	host.Handle(loop, n.headPoller.handleProofRequest)
+	host.Handle(loop, n.headPoller.handleProofResponse)
 	checker := newHeadChecker(n.headPoller)
 	n.application.voteLoss, n.application.headChecker, n.application.onRenewal = n.voteLoss, checker, checker.observeLease
 	host.Handle(loop, checker.handleQuery)
