@@ -22,6 +22,9 @@ and then suspends all of it, for 27 to 54 s in these runs. Peers cannot tell tha
 **Failed attempts.** Checking the limiter's clock more often, and charging it after every 5 ms of work, kept the seat but not the trust (2,631). Charging it after every
 message kept neither. Both changed the instrument rather than the validator, and were dropped.
 
+With the same 0.002 cores enforced from outside, by `SIGSTOP` after each millisecond, the validator kept its seat, and its lowest trust was 6,119. So the limiter's long suspensions
+probably cost the seat, but not all of the trust. Sending heartbeats even while the root loop seems hung changed neither result: 6,315 with signals, and 0 with the limiter. One run each.
+
 **Cost.** A validator whose root loop hangs [is released](bug-members-3-hung-disk-keeps-seat.md) four epochs later than a stopped one.
 
 **Tests.** `TestS15ValidatorThatCannotFollowTheRootKeepsItsTrust` fails without the fix. `TestS15ValidatorWithoutCPUTimeForSeveralEpochsKeepsItsTrust` is expected to fail.

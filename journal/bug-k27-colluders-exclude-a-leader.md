@@ -30,6 +30,13 @@ they last saw that, and excuse an omission only for 3 s afterwards, or in a term
 with 40 shards. The root cannot check a probe's delay. More reports would only lower the odds and delay a true repair, and a window that
 needs proven lag [ends that lag](scenario-failures.md#a-credit-window-for-slow-committees-changes-l3).
 
+## Attempts that were built and dropped
+
+| Attempt | Result in the simulated tests | Why it was dropped |
+|---|---|---|
+| A backlog needs escalations from over a fifth of the seats | Two colluders of 12 end no term. A lasting backlog that two honest members report ends none either. | A leader could then limit the clients of a fifth of the members for its whole term, which costs payers more than a handover. |
+| A low capacity needs the reports of three leaders | The tests of slow committees and false reports pass, and the expected failure remains. | Three liars still succeed, and a committee that really becomes slow gets its credit window from probes a term later. |
+
 ## Tests
 
 `TestL4TwoColludersGetNoHonestLeaderExcluded` and `TestL3OmittedPaymentBesideAFreeCreditWindowIsAFault` failed before the fixes. The last
