@@ -19,7 +19,7 @@ if the root keeps a quorum without its vote.
 
 ## The first fix trusted old evidence
 
-Found by an independent tester (a model) of membership.
+Found by an independent tester (a model) of membership, as members-10 and members-11. Each halted the root of real processes, and both scripts now pass.
 
 - It took a heartbeat of any age, so joiners that stopped in the queue were seated until the root lost its quorum.
 - A vote early in the last epoch hid a later failure from the check of an exit. Now nobody counts as running who missed the latest sample or is in a stalled committee.
