@@ -18,8 +18,8 @@ import (
 const (
 	// segmentTimeout is the first wait for a node that searches the holders of a segment.
 	segmentTimeout = 8 * time.Second
-	// maxInvalidSegments is the number of invalid answers from which no honest holder is assumed to be left. If 40%
-	// of the holders lie, that is wrong with probability 0.4^16 = 4e-7.
+	// maxInvalidSegments is the number of invalid answers from which a segment is unavailable. They never show that it
+	// is pruned, because faulty validators answer while the honest holders are busy.
 	maxInvalidSegments = 16
 )
 
@@ -73,7 +73,7 @@ func (c *Client) fetchSegment(ctx context.Context, request segmentRequest) (segm
 		if errors.Is(err, errBeforeCheckpoint) {
 			isBeforeCheckpoint, err = true, connect.NewError(connect.CodeNotFound, err)
 		} else if invalidCount++; invalidCount >= maxInvalidSegments {
-			err = connect.NewError(connect.CodeNotFound, err)
+			err = fmt.Errorf("%w: %w", errUnavailable, err)
 		}
 		return fmt.Errorf("%w: %w", receipt.ErrBehind, err) // The node passes on what a holder sent, so it gets no penalty.
 	})

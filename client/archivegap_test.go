@@ -172,3 +172,30 @@ func TestOneNodeCannotEndAnArchiveReadAsBeforeTheCheckpoint(t *testing.T) {
 	_, err = c.GetSegment(t.Context(), protocol.SegmentQuery{Height: 1})
 	require.ErrorIs(t, err, receipt.ErrRetiredEpoch)
 }
+
+func TestInvalidSegmentsNeverProveThatABlockIsPruned(t *testing.T) {
+	t.Parallel()
+	const invalidCount = 20
+	var requestCount atomic.Int64
+	network := apitest.NewNetwork(t, apitest.Options{
+		Options: querytest.Options{Round: lateRound}, Age: prunedAge,
+		RunPast: func(simulation *querytest.Network) { simulation.RunRounds(80) },
+		WrapHandler: func(_ protocol.ValidatorID, next http.Handler) http.Handler {
+			return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if request.URL.Path != salvorav1connect.ArchiveServiceGetSegmentProcedure || requestCount.Add(1) > invalidCount {
+					next.ServeHTTP(writer, request)
+					return
+				}
+				body, err := proto.Marshal(&salvorav1.GetSegmentResponse{Segment: []byte{1}})
+				assert.NoError(t, err)
+				writer.Header().Set("Content-Type", request.Header.Get("Content-Type"))
+				_, _ = writer.Write(body)
+			})
+		},
+	})
+	c := apitest.NewClient(t, client.Options{Genesis: network.Genesis, URLs: []string{network.Genesis.Validators[0].APIURL}})
+	query := protocol.SegmentQuery{Height: 1}
+	segment, err := c.GetSegment(t.Context(), query)
+	require.NoError(t, err)
+	require.True(t, query.MatchesRange(segment.GetRange()))
+}

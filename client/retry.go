@@ -22,7 +22,7 @@ const maxRefusals = 4
 // ErrPruned reports that the nodes that were asked no longer hold a state or a block.
 var ErrPruned = errors.New("data is pruned")
 
-// errUnavailable reports that maxRefusals consecutive answers were `unavailable`.
+// errUnavailable reports that maxRefusals consecutive answers were `unavailable`, or that maxInvalidSegments were invalid.
 var errUnavailable = errors.New("data is unavailable")
 
 // nodeSelector returns the node for an attempt, counted from 0.
@@ -104,7 +104,7 @@ func (d *directory) runRead(ctx context.Context, r read) error {
 				unavailableCount = 0
 			}
 		}
-		if r.endsIfUnavailable && unavailableCount == maxRefusals {
+		if r.endsIfUnavailable && (unavailableCount == maxRefusals || errors.Is(err, errUnavailable)) {
 			return fmt.Errorf("%w: %s", errUnavailable, cause)
 		}
 		if !realtime.Sleep(ctx, computeRetryDelay(attempt)) {

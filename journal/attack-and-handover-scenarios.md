@@ -22,7 +22,7 @@ validator was penalized. The scenario files are unchanged. A copy scales validat
 
 | Failure | Details |
 |---|---|
-| `sleeper-strike` | It missed only `max_slow_time`: 12 of 27 windows had a p99 of 3.1-4.5 s, eight of them before the strike. All 40 offenders were penalized within 5.5 s. |
+| `sleeper-strike` | It missed only `max_slow_time`: 12 of 27 windows had a p99 of 3.1-4.5 s, at least eight of them before the strike. All 40 offenders were penalized within 5.5 s. |
 | `sleeper-silence` | It missed `max_window_p99`, `max_slow_time` and `min_reshuffles`. The worst window had 12.9 s, long before the strike, and the load spanned 16 reshuffles of 19. |
 | `handover-partition` | 7,117 of 340,000 payments expired without any fault: the load ended before the partition was due. |
 | Small `combined-faults` | One audit finished during a slot move, not two. With 30,000 accounts, a move probably has no partial import to audit. |

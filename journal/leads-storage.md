@@ -10,6 +10,8 @@ Independent testers (models) read these in the code, or saw them once.
 | The last blocks before a long outage are never archived | Did not happen |
 | A wiped validator got no chunk for 60 s | Not reproduced; open |
 | A cloned machine has the same lock id | Part of [K23](bug-k23-duplicate-process.md) |
+| A poll accepts a holder set that only one peer reports | Read in the code, not tried. It wins only if at most one other peer reports each other version. |
+| Overlapping valid segments could inflate a refilling archive | Read in the code, not tried. `max_archive_mib` bounds the disk, but older segments would be pruned early. |
 | Malformed peer messages of the archive, on real processes; slow `fsync` on all nodes | Not tried |
 
 ## A snapshot after damage

@@ -35,3 +35,15 @@ func (l *CostLimiter[Owner]) IsExceeded(owner Owner, now time.Duration) bool {
 func (l *CostLimiter[Owner]) GetRetryDelay(owner Owner, now time.Duration) time.Duration {
 	return max(l.endTimes[owner]-now-cmp.Or(l.BurstCost, DefaultBurstCost), 0)
 }
+
+// CountOtherOwners returns the number of owners besides excluded whose cost has not elapsed at the time now.
+func (l *CostLimiter[Owner]) CountOtherOwners(excluded Owner, now time.Duration) (count int) {
+	for owner, endTime := range l.endTimes {
+		if endTime <= now {
+			delete(l.endTimes, owner)
+		} else if owner != excluded {
+			count++
+		}
+	}
+	return count
+}

@@ -306,3 +306,20 @@ func TestArchiveIsIncompleteWhileTheLastHolderIsSilent(t *testing.T) {
 		})
 	}
 }
+
+func TestFloodingValidatorsDoNotStarveAnotherRequester(t *testing.T) {
+	f := newFixture(t, 20)
+	query := f.findRemoteQuery()
+	for _, node := range f.nodes {
+		host.Repeat(node.loop, time.Millisecond, func() {
+			for flooder := range protocol.ValidatorID(4) {
+				node.service.server.reserveUpload(1+flooder, 200_000)
+			}
+		})
+	}
+	f.world.RunFor(5 * time.Second)
+	for range 10 {
+		_, err := f.fetchOnce(query)
+		require.NoError(t, err)
+	}
+}

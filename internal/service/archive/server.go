@@ -23,7 +23,7 @@ type server struct {
 	recorder *recorder
 	refiller *refiller
 	relayed  []Envelope
-	// One requester gets half of the total upload rate.
+	// The active requesters share half of the total upload rate equally, so they cannot keep a new one out.
 	totalLimiter     bounded.CostLimiter[struct{}]
 	requesterLimiter bounded.CostLimiter[protocol.ValidatorID]
 }
@@ -114,6 +114,7 @@ func (s *server) reserveUpload(requester protocol.ValidatorID, size int) bool {
 		return false
 	}
 	s.totalLimiter.AddCost(struct{}{}, cost, now)
-	s.requesterLimiter.AddCost(requester, 2*cost, now)
+	activeCount := 1 + s.requesterLimiter.CountOtherOwners(requester, now)
+	s.requesterLimiter.AddCost(requester, 2*cost*time.Duration(activeCount), now)
 	return true
 }
