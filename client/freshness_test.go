@@ -58,7 +58,7 @@ func TestReadFromFrozenNodesFailsAsBehind(t *testing.T) {
 }
 
 func TestReadSucceedsWithAClockThatIsAhead(t *testing.T) {
-	f := newOldNetwork(t, 30*time.Second)
+	f := newOldNetwork(t, 80*time.Second)
 	f.requireBalance(f.newEntryClient(0), f.payer, initialBalance)
 }
 

@@ -20,7 +20,7 @@ A run has only about 35 terms, so here are the shares over more seeds; L2 bounds
 
 That false delay reports gain terms at all belongs to K28.
 
-The test was wrong, not the system: in 32 further seeds the share was 28.1%, and one run had 13 of 28. The limit is now 38% of the sum of eight runs.
+The test was wrong, not the system: in 32 further seeds the share was 28.1%, and one run had 13 of 28. The test now also limits the sum of eight runs to 38%. The first three runs keep their limit of 45%.
 
 | True share | Old test fails (binomial, 33 terms a run) | New test fails |
 |---|---|---|
@@ -64,7 +64,7 @@ A new field of the root state ([load-1](bug-load-1-unready-stayers.md)) changed 
 | Test | Failure | Change |
 |---|---|---|
 | `TestL3OmittedPaymentToASlowCommitteeIsNoFault` | Its setup never filled the credit window, because the destination settled each push in time. | The setup also drops pushes until the window is full. It still fails without the exemption. |
-| `TestPromisesHoldUnderEveryFaultKind`, seed 8 | Of seven validators, one was a silent attacker, and two lost their disks within 3 s. The root then waited for `validator resume`, as it must since K1. | The simulator had stopped counting the first of them toward f while it still abstained, although the guarantees count it as offline. It now counts, but only in runs with attackers. |
+| `TestPromisesHoldUnderEveryFaultKind`, seed 8 | Of seven validators, one was a silent attacker, and two lost their disks within 3 s. The root then waited for `validator resume`, as it must since K1. | A smaller fault budget hid the case, and is undone. See [lead-4](bug-lead-4-silent-member-blocks-restore.md). |
 
 ## `TestL3LeaderThatServesOnlyEscalatedTransfersLosesTrust`
 

@@ -38,7 +38,7 @@ func TestL3LeaderThatWithholdsWorkIsReplacedAndExcluded(t *testing.T) {
 	}
 }
 
-// L2 bounds an expected share, and one run has only about 33 terms, so the limit applies to the sum of all runs.
+// L2 bounds an expected share, and one run has only about 33 terms, so the lower limit applies to the sum of all runs.
 func TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership(t *testing.T) {
 	var colluderTermCount, termCount atomic.Int64
 	t.Cleanup(func() {
@@ -57,6 +57,9 @@ func TestL2FalseCapacityAndLoadGiveNoHoldOnTheLeadership(t *testing.T) {
 					count += int64(n.getRoot().Evidence.GetEvidence(id).LedTerms)
 				}
 				return count
+			}
+			if seed < 3 {
+				require.LessOrEqual(t, 100*countTerms(n.colluders), 45*(countTerms(n.colluders)+countTerms(n.honest)))
 			}
 			colluderTermCount.Add(countTerms(n.colluders))
 			termCount.Add(countTerms(n.colluders) + countTerms(n.honest))

@@ -13,6 +13,8 @@
 //  3. Healing. Every fault ends, but twins and adversaries stay active. Each of these must then happen within 60 s:
 //     - a new transfer between each pair of shards settles (the recovery time); - every earlier transfer and read
 //     has a proven result; - every honest validator is in a later epoch and reports that it is ready.
+//     Only if a validator without its votes still waits for an adversary after that time, the run uses "validator
+//     resume", and gets 60 s more. The summary counts these runs as operator-resume.
 //  4. History check. internal/lab/checker compares what the clients sent and accepted with the final blocks.
 //
 // Two clients send about three transfers a second among 12 accounts. These include overdrafts, validities shorter
@@ -50,7 +52,7 @@
 //
 //   - Twins and adversaries are at most 20% of the validators.
 //   - They and the validators that have lost synced data total at most f. Such a validator counts until every shard
-//     has a final block of a later epoch and, in a network with adversaries, until its lost votes cannot matter (S6).
+//     has a final block of a later epoch.
 //   - At most f clocks are wrong by more than 200 ms.
 //
 // # Invariants

@@ -151,7 +151,7 @@ func injectDataLoss(damageDisk func(*machine)) func(*machine) (undo func()) {
 		if !m.isFaulty() && len(s.filterMachines((*machine).isFaulty)) >= s.getFaultyLimit() {
 			return nil
 		}
-		m.recoveryEpoch, m.hasLostVotes = s.chain.GetLatest().Epoch+1, true
+		m.recoveryEpoch = s.chain.GetLatest().Epoch + 1
 		if m.isHonest() {
 			m.signer.ObserveDataLoss()
 		}

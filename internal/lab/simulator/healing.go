@@ -6,20 +6,25 @@ import (
 	"strings"
 	"time"
 
+	"github.com/salvora/salvora/internal/service/rootnode"
 	"github.com/salvora/salvora/protocol"
 )
 
 // recoveryTimeout bounds each step of the healing phase.
 const recoveryTimeout = 60 * time.Second
 
-// runHealingPhase removes every fault but the attackers, and requires the network to recover unaided.
+// runHealingPhase removes every fault but the attackers, and requires the network to recover.
 // It returns the time until new transfers between all shards had settled.
 func runHealingPhase(s *simulation) (recoveryTime time.Duration) {
 	if s.violation != nil {
 		return 0
 	}
 	requireProgress := func(check func() error) {
-		s.runUntil(func() bool { return check() == nil }, recoveryTimeout)
+		isComplete := func() bool { return check() == nil }
+		s.runUntil(isComplete, recoveryTimeout)
+		if !isComplete() && resumeWithoutAdversaries(s) {
+			s.runUntil(isComplete, recoveryTimeout)
+		}
 		if err := check(); err != nil {
 			s.recordViolation(fmt.Errorf("no recovery within %v: %w", recoveryTimeout, err))
 		}
@@ -46,6 +51,25 @@ func runHealingPhase(s *simulation) (recoveryTime time.Duration) {
 		return nil
 	})
 	return recoveryTime
+}
+
+// resumeWithoutAdversaries runs "validator resume" on each honest validator that asks for it, and reports whether one
+// did. The permit excludes only adversaries, so a wait for an honest validator remains a violation.
+func resumeWithoutAdversaries(s *simulation) (hasResumed bool) {
+	for _, m := range s.filterMachines((*machine).isHonest) {
+		if len(s.adversaries) == 0 || !m.process.IsRunning() {
+			continue
+		}
+		health, err := m.process.Query.GetHealth()
+		if err == nil && strings.Contains(strings.Join(health.Problems, "; "), "because this one has lost its votes") {
+			m.recordViolation(rootnode.WriteResumePermit(m.disk, &rootnode.ResumePermit{Height: health.Root.Height, Excluded: s.adversaries}))
+			hasResumed = true
+		}
+	}
+	if hasResumed {
+		s.injector.counts["operator-resume"]++
+	}
+	return hasResumed
 }
 
 // checkReady returns an error unless the machine has reached epoch and reports that payments work.

@@ -42,8 +42,6 @@ type machine struct {
 	stopCount, pauseCount int
 	// The machine counts as faulty until every shard has a final block of recoveryEpoch.
 	recoveryEpoch protocol.Epoch
-	// hasLostVotes is set from a loss of data until the validator confirms starts again (S6).
-	hasLostVotes bool
 }
 
 // process is one run of a production validator.
@@ -68,11 +66,7 @@ func newMachine(s *simulation, id protocol.ValidatorID) *machine {
 func (m *machine) isHonest() bool { return m.signer != nil }
 
 // isFaulty reports whether the machine is Byzantine, or lost data that a later committee has not yet replaced.
-// Lost votes count only beside attackers, which can withhold the confirmation that resumes a halted root.
 func (m *machine) isFaulty() bool {
-	if m.hasLostVotes && len(m.simulation.adversaries) > 0 {
-		return true
-	}
 	return !m.isHonest() || slices.ContainsFunc(m.simulation.chain.GetLatest().Shards, func(record *rootchain.ShardRecord) bool {
 		return record.Head.Epoch < m.recoveryEpoch
 	})
@@ -111,10 +105,7 @@ func (m *machine) newValidatorConfig() validator.Config {
 	config := validatortest.NewConfig(s.genesis, m.id, m.disk)
 	config.RootLoop, config.ShardLoop, config.QueryLoop = newLoop(), newLoop(), newLoop()
 	config.KeyFS, config.BLS = m.keyDisk, observedBLS{config.BLS, m}
-	config.OnUpdate = func(update *rootchain.Update) {
-		m.hasLostVotes = m.hasLostVotes && (m.process.Validator == nil || m.process.Root.HasLostVotes())
-		m.recordViolation(s.observeUpdate(update))
-	}
+	config.OnUpdate = func(update *rootchain.Update) { m.recordViolation(s.observeUpdate(update)) }
 	config.OnFinal = func(execution *ledger.Execution) { m.recordViolation(s.model.ObserveFinal(execution)) }
 	return config
 }
