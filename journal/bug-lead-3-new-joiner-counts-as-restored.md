@@ -19,4 +19,6 @@
 later, or a disk snapshot from before the first start is reverted, the file is valid although the keys have voted. That is the snapshot case of
 `bug-k1-rollback-forks.md`, with its two defenses.
 
+The script passed 4 of 4 runs with the fix.
+
 **Tests.** `TestNewJoinerCompletesARootQuorumAtItsFirstStart`, on real processes, fails without the fix. `TestS6UnusedKeysFileAppliesToNoCopyAndNoOtherKeys` covers the file.
