@@ -19,15 +19,14 @@ func runHealingPhase(s *simulation) (recoveryTime time.Duration) {
 	if s.violation != nil {
 		return 0
 	}
-	requireProgress := func(check func() error) {
-		isComplete := func() bool { return check() == nil }
-		s.runUntil(isComplete, recoveryTimeout)
-		if !isComplete() && resumeWithoutAdversaries(s) {
-			s.runUntil(isComplete, recoveryTimeout)
-		}
-		if err := check(); err != nil {
+	recordTimeout := func(err error) {
+		if err != nil {
 			s.recordViolation(fmt.Errorf("no recovery within %v: %w", recoveryTimeout, err))
 		}
+	}
+	requireProgress := func(check func() error) {
+		s.runUntil(func() bool { return check() == nil }, recoveryTimeout)
+		recordTimeout(check())
 	}
 	s.logger.Info("healing")
 	s.isHealing = true
@@ -35,7 +34,12 @@ func runHealingPhase(s *simulation) (recoveryTime time.Duration) {
 	startTime, startEpoch := s.world.Elapsed(), s.chain.GetLatest().Epoch
 
 	canaries := s.workload.submitCanaries()
-	requireProgress(func() error { return checkSettled(canaries) })
+	areSettled := func() bool { return checkSettled(canaries) == nil }
+	if s.runUntil(areSettled, recoveryTimeout); !areSettled() && resumeWithoutAdversaries(s) {
+		canaries = s.workload.submitCanaries() // The first ones have expired.
+		s.runUntil(areSettled, recoveryTimeout)
+	}
+	recordTimeout(checkSettled(canaries))
 	recoveryTime = s.world.Elapsed() - startTime
 
 	requireProgress(s.workload.checkFinished)
