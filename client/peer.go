@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 
 	"connectrpc.com/connect"
 
@@ -32,4 +33,13 @@ func (g *Gateway) GetFeedCursor(ctx context.Context, after ...protocol.Token) (p
 	// Verified heads raise the client's lowest root height. A wait for a stopped gateway would skip new payments.
 	_, _ = g.client.fetchHeads(gatewayCtx, g.node, 0, nil)
 	return g.client.GetFeedCursor(ctx, after...)
+}
+
+// PollSegment is GetSegment for a proxy. Instead of waiting for an unavailable segment, it fails with connect.CodeUnavailable.
+func (c *Client) PollSegment(ctx context.Context, query protocol.SegmentQuery) (*protocol.Segment, error) {
+	segment, err := c.fetchSegment(ctx, segmentRequest{SegmentQuery: query, endsIfUnavailable: true})
+	if errors.Is(err, errUnavailable) {
+		err = connect.NewError(connect.CodeUnavailable, err)
+	}
+	return segment, err
 }

@@ -7,8 +7,8 @@ Found by an independent tester (a model), on real processes.
 **Cause.** A record's final result was never compared with the new genesis. The history has [its own entry](bug-move-5-history-from-stale-copies.md).
 
 **Fix.** A predecessor's paid transfer is looked up in the outcomes file. If it is absent although its slot's watermark is below its `valid_until`, it is `expired`.
-A payout records that and stops, so that money moves again only after the payer has seen the message.
+A payout reports that and stops. It [must not store it](bug-payer-7-repeated-move-pays-twice.md).
 
 **Limit.** Without the outcomes file, the record's result stands.
 
-**Tests.** `TestRecordedPaymentThatAMoveHasLostIsNotPaid` and `TestPaymentThatAMoveHasLostIsReportedBeforeItIsRepeated` failed before the fix.
+**Tests.** `TestRecordedPaymentThatAMoveHasLostIsNotPaid` and `TestPaymentThatAMoveHasLostIsReportedAndNeverRepeated` failed before the fix.

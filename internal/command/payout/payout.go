@@ -133,14 +133,14 @@ func (r *run) resumeAttempts(ctx context.Context) error {
 	if err := r.matching.checkFileName(r.FileName); err != nil && !r.AllowOtherFiles {
 		return err
 	}
-	if err := r.expireLostAttempts(); err != nil {
-		return err
-	}
 	unresolved := slices.DeleteFunc(slices.Clone(r.record.attempts), (*attempt).isResolved)
 	if err := r.resolveAttempts(ctx, unresolved); err != nil {
 		return err
 	}
 	if err := r.searchHistory(ctx, unresolved); err != nil {
+		return err
+	}
+	if err := r.expireLostAttempts(); err != nil {
 		return err
 	}
 	r.matching = matchRows(r.matching.rows, r.record.attempts)
@@ -150,13 +150,13 @@ func (r *run) resumeAttempts(ctx context.Context) error {
 	return r.matching.checkRowsHash(r.record.attempts, r.rowsHash)
 }
 
-// expireLostAttempts records the payments that a migration has lost as unpaid. It then fails, so that only another run pays them again.
+// expireLostAttempts reports the payments that a migration has lost as unpaid, and ends the run. The record must not be
+// written afterwards, because a repeated migration with complete data has those payments.
 func (r *run) expireLostAttempts() error {
 	lostCount := 0
 	for _, a := range r.record.attempts {
 		if a.isPaid() && r.Ledger.IsLost(a.transfer) {
 			a.status = client.StatusExpired
-			r.record.markChanged(a)
 			lostCount++
 		}
 	}
@@ -164,7 +164,8 @@ func (r *run) expireLostAttempts() error {
 		return nil
 	}
 	r.matching = matchRows(r.matching.rows, r.record.attempts)
-	return errors.Join(fmt.Errorf("the network has moved to a genesis that lacks %d of the recorded payments; repeat the command to pay them again", lostCount), r.record.flushChanges())
+	return fmt.Errorf("the network has moved to a genesis that lacks %d of the recorded payments; tell its operators. "+
+		"If they keep this genesis, pay the rows that --outcomes does not list as paid from another file, with --new", lostCount)
 }
 
 // payOpenRows stops after the first group in which a transfer is not committed.

@@ -276,17 +276,17 @@ func FuzzGroup(f *testing.F) {
 	codectest.Fuzz(f, &group{version: groupVersion, fileName: []byte("a.csv"), attempts: []*attempt{{transfer: new(protocol.Transfer), status: client.StatusCommitted}}})
 }
 
-func TestPaymentThatAMoveHasLostIsReportedBeforeItIsRepeated(t *testing.T) {
+func TestPaymentThatAMoveHasLostIsReportedAndNeverRepeated(t *testing.T) {
 	f := newFixture(t)
 	kept, lost := newRow(2, 1, 5, ""), newRow(3, 2, 7, "")
 	require.NoError(t, f.payRows(kept, lost))
 	index := slices.IndexFunc(f.ledger.events, func(event client.PaymentEvent) bool { return event.Transfer.Total() == lost.Amount })
 	f.ledger.lostID = f.ledger.events[index].Transfer.ID
 	f.ledger.events, f.Networks = slices.Delete(f.ledger.events, index, index+1), append(f.Networks, protocol.NetworkID{2})
-	require.ErrorContains(t, f.payRows(kept, lost), "lacks 1 of the recorded payments")
-	f.requirePayments(kept)
 	for range 2 {
-		require.NoError(t, f.payRows(kept, lost))
-		f.requirePayments(kept, lost)
+		require.ErrorContains(t, f.payRows(kept, lost), "lacks 1 of the recorded payments")
 	}
+	f.ledger.lostID, f.Networks[1] = protocol.TransferID{}, protocol.NetworkID{3} // The move is repeated with complete data.
+	require.NoError(t, f.payRows(kept, lost))
+	require.Equal(t, 2, f.ledger.signedCount)
 }

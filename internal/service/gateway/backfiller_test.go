@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -231,4 +232,25 @@ func TestGatewayFindsByTimeABlockThatTheValidatorsHavePruned(t *testing.T) {
 	require.Equal(t, paid.Transfer.ID, segment.Blocks[len(segment.Blocks)-1].Body.Transfers[0].ID)
 	_, err = reader.GetSegment(f.ctx, protocol.SegmentQuery{Shard: 1})
 	require.NoError(t, err)
+}
+
+func TestGatewayReturnsAStoredSegmentOrTheValidatorsUnavailable(t *testing.T) {
+	f := newFixture(t, apitest.Options{WrapHandler: func(_ protocol.ValidatorID, next http.Handler) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == salvorav1connect.ArchiveServiceGetSegmentProcedure {
+				_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeUnavailable, errors.New("stalled")))
+				return
+			}
+			next.ServeHTTP(writer, request)
+		})
+	}})
+	f.startGateway()
+	f.requireFeed(f.url, protocol.NewGenesisCursor(shardCount), f.payMerchant(1))
+	ctx, cancel := context.WithTimeout(f.ctx, testTimeout/2)
+	defer cancel()
+	service := salvorav1connect.NewArchiveServiceClient(http.DefaultClient, f.url)
+	_, err := service.GetSegment(ctx, &salvorav1.GetSegmentRequest{Shard: 1})
+	require.NoError(t, err)
+	_, err = service.GetSegment(ctx, &salvorav1.GetSegmentRequest{Shard: 1, TimestampMs: 1 << 50})
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
 }

@@ -179,14 +179,14 @@ func (s *service) fetchSegment(ctx context.Context, query protocol.SegmentQuery)
 	isSalvaged := s.isSalvaged.Load()
 	segment, err := s.store.ReadSegment(query.Shard, query.Height)
 	if err == nil && segment == nil {
-		segment, err = s.ledger.GetSegment(ctx, query)
+		segment, err = s.ledger.PollSegment(ctx, query)
 	}
-	if errors.Is(err, client.ErrPruned) {
-		if segment, err = nil, nil; query.Height == 0 {
-			segment, err = s.store.ReadSegmentAfter(query.Shard, query.Timestamp)
+	if err != nil && query.Height == 0 {
+		if stored, storeErr := s.store.ReadSegmentAfter(query.Shard, query.Timestamp); stored != nil || storeErr != nil {
+			segment, err = stored, storeErr
 		}
 	}
-	if err == nil && segment == nil {
+	if errors.Is(err, client.ErrPruned) {
 		if !isSalvaged {
 			return nil, newDownloadingError()
 		}
