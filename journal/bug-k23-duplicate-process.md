@@ -56,8 +56,17 @@ lease can make that 3 s. A halt of the whole root suspends nobody, which is why 
 **Tests.** `TestReturningProcessSignsNoNewBlockAndYieldsToItsReplacement` fails without the fix. `TestReturningProcessWithoutAReplacementResumes` and
 `TestHaltOfTheWholeRootSuspendsNoProcess` bound the cost.
 
+## operator-7: the root was halted
+
+Found by an independent tester (a model) of restores, in the fix above. Two of four validators were paused, restored elsewhere, and continued just after the root had resumed. They had
+missed under 3 s of the chain, and 2 of 4 networks had a ban.
+
+**Fix.** A root loop that has not run for 3 s suspends the process too. `TestProcessThatWasPausedDuringAHaltAsksItsWitnesses` failed before, and the tester's script passes in 4 of 4 networks.
+
 ## What remains
 
+- An original that is cut off, or paused together with its clocks, while the root is halted sees an ordinary halt (`TestProcessThatWasCutOffDuringAHaltAsksItsWitnesses`, expected to fail).
+  Asking after every halt would close that, and delay each recovery by up to 2 s. There was no time to test it against the limits on recovery.
 - A returning original whose witnesses are all silent or faulty sees what it would see without a second process, and must continue.
 - A vote to finalize or nullify needs only certificates, so the original can cast one before it has fetched the missed blocks. If the second process casts the opposite
   one, the validator has trust 0 for 8 epochs. No run showed that.

@@ -134,6 +134,7 @@ func (n *Node) Start() {
 	n.follower.observeProgress()
 	n.importer.isStarted = true
 	host.Repeat(n.loop, leaseInterval, func() {
+		n.returnGuard.checkPause()
 		n.application.renewLease()
 		n.returnGuard.resumeIfAlone()
 		n.headPoller.runTick()

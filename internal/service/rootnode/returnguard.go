@@ -21,7 +21,7 @@ func (*leaseQuery) Kind() host.Kind { return KindLeaseQuery }
 //
 // A replacement signs only for blocks from challengeDuration after this process was last heard. To reach those, this one must
 // apply that much of the chain faster than the chain runs, which shows even if its clocks were paused too. A halt of the
-// whole root suspends nobody.
+// whole root suspends nobody. But the root may have halted for lack of this process, so a pause of its own loop counts too.
 type returnGuard struct {
 	*duplicateDetector
 	engine   *rootengine.Engine
@@ -32,7 +32,9 @@ type returnGuard struct {
 	// lead is the chain time that has been applied in excess of the local time, since the last query.
 	lead time.Duration
 
-	// held is empty unless the process is suspended. Shards and the registration sign only for the updates that they have received.
+	tickTime time.Duration
+
+	// held is empty unless own.IsReturning. Shards and the registration sign only for the updates that they have received.
 	held             []*rootchain.Update
 	pendingWitnesses []protocol.ValidatorID
 	queryTimestamp   protocol.Timestamp
@@ -46,22 +48,32 @@ func (g *returnGuard) announceUpdate(update *rootchain.Update) {
 		g.lead = max(g.lead-(now-g.latestTime), 0) + chainTime
 	}
 	g.latest, g.latestTime = state, now
-	if g.lead < challengeDuration && len(g.held) == 0 {
-		g.onUpdate(update)
-		return
+	if g.lead >= challengeDuration {
+		g.suspendProcess()
 	}
-	if len(g.held) == 0 {
+	if g.checkPause(); g.own.IsReturning {
+		g.held = append(g.held, update)
+	} else {
+		g.onUpdate(update)
+	}
+}
+
+// checkPause must run at least once in each leaseInterval. It extends no suspension, so a starved process makes progress.
+func (g *returnGuard) checkPause() {
+	now := g.loop.Elapsed()
+	if g.own.HasCaughtUp && !g.own.IsReturning && g.tickTime > 0 && now-g.tickTime >= challengeDuration {
+		g.suspendProcess()
+	}
+	g.tickTime = now
+}
+
+func (g *returnGuard) suspendProcess() {
+	if !g.own.IsReturning {
 		g.own.IsReturning, g.suspicionEnd = true, 0
 		clear(g.otherTimes)
 		g.replayLimit = g.own.StartTime
 		g.engine.SetSuspended(true)
 	}
-	if g.held = append(g.held, update); g.lead >= challengeDuration {
-		g.sendQuery()
-	}
-}
-
-func (g *returnGuard) sendQuery() {
 	g.lead, g.deadline, g.pendingWitnesses = 0, g.loop.Elapsed()+leaseDuration, slices.Clone(g.listWitnesses(g.latest))
 	if g.signLease() {
 		g.queryTimestamp = g.own.Timestamp
@@ -82,7 +94,7 @@ func (g *returnGuard) handleReport(from protocol.ValidatorID, report *leaseRepor
 }
 
 func (g *returnGuard) resumeIfAlone() {
-	if len(g.held) == 0 || len(g.pendingWitnesses) > 0 && g.loop.Elapsed() < g.deadline || g.HasDuplicate() {
+	if !g.own.IsReturning || len(g.pendingWitnesses) > 0 && g.loop.Elapsed() < g.deadline || g.HasDuplicate() {
 		return
 	}
 	g.own.IsReturning = false

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
@@ -81,4 +82,34 @@ func TestHaltOfTheWholeRootSuspendsNoProcess(t *testing.T) {
 		return false
 	})
 	c.runEpochs(2)
+}
+
+// returnToAHaltedRoot reports whether a validator asks its witnesses after an absence during which no block became final.
+func returnToAHaltedRoot(t *testing.T, isPaused bool) (hasAsked bool) {
+	c := startCluster(t, 1)
+	v := c.findValidator(true)
+	c.blockPackets(func(hosttest.Packet) bool { return true })
+	if isPaused {
+		v.process.Pause()
+	}
+	c.world.RunFor(10 * time.Second)
+	c.blockPackets(func(packet hosttest.Packet) bool {
+		hasAsked = hasAsked || packet.From == v.id && packet.Kind == KindLeaseQuery
+		return false
+	})
+	height := c.head.Height
+	v.process.Resume()
+	c.waitUntil("it announces a new block", 20*time.Second, func() bool { return v.last.State.Height > height })
+	return hasAsked
+}
+
+func TestProcessThatWasPausedDuringAHaltAsksItsWitnesses(t *testing.T) {
+	t.Parallel()
+	require.True(t, returnToAHaltedRoot(t, true))
+}
+
+func TestProcessThatWasCutOffDuringAHaltAsksItsWitnesses(t *testing.T) {
+	t.Parallel()
+	hasAsked := returnToAHaltedRoot(t, false)
+	knownbug.Expect(t, "K23", func(t testing.TB) { require.True(t, hasAsked) })
 }
