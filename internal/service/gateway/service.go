@@ -178,13 +178,11 @@ func (s *service) FindStoredBlock(_ context.Context, request *salvorav1.FindStor
 func (s *service) fetchSegment(ctx context.Context, query protocol.SegmentQuery) ([]byte, error) {
 	isSalvaged := s.isSalvaged.Load()
 	segment, err := s.store.ReadSegment(query.Shard, query.Height)
+	if query.Height == 0 {
+		segment, err = s.store.ReadSegmentAfter(query.Shard, query.Timestamp)
+	}
 	if err == nil && segment == nil {
 		segment, err = s.ledger.PollSegment(ctx, query)
-	}
-	if err != nil && query.Height == 0 {
-		if stored, storeErr := s.store.ReadSegmentAfter(query.Shard, query.Timestamp); stored != nil || storeErr != nil {
-			segment, err = stored, storeErr
-		}
 	}
 	if errors.Is(err, client.ErrPruned) {
 		if !isSalvaged {
