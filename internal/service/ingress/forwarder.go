@@ -51,6 +51,7 @@ func (f *forwarder) followTerm() {
 	for _, r := range f.listAdmittedRequests(f.shard) {
 		for e := range r.listOpenEntries() {
 			e.isProposed, e.isOffered = !hasDroppedBlocks && f.checkProposed(e), false
+			e.forwardRootHeight = f.getRoot().Height
 			f.route.queueEntry(e)
 		}
 	}
@@ -63,6 +64,7 @@ func (f *forwarder) addEntries(entries []*entry) {
 		f.Loop.Post(func() { f.route.sendUnsent() })
 	}
 	for _, e := range entries {
+		e.forwardRootHeight = f.getRoot().Height
 		f.route.queueEntry(e)
 	}
 }
@@ -92,7 +94,7 @@ func (f *forwarder) checkProposed(e *entry) bool {
 func (f *forwarder) sendForward(peer protocol.ValidatorID, id uint64, entries []*entry) {
 	for _, e := range entries {
 		if e.member = peer; !e.isOffered {
-			e.isOffered, e.offerTime = true, f.Loop.Elapsed()
+			e.isOffered, e.offerTime, e.forwardRootHeight = true, f.Loop.Elapsed(), f.getRoot().Height
 		}
 	}
 	forward := Forward{ID: id, Origin: f.Self, Shard: f.shard, Term: f.term.Number, Transfers: listTransfers(entries), RefusedCount: f.refusedCount}
@@ -149,7 +151,7 @@ func (f *forwarder) applyRefusal(e *entry, refusal Refusal) {
 // refuseEntry passes the leader's refusal to the requester of e. If that has left, it forwards e again after one
 // delay target.
 func (f *forwarder) refuseEntry(e *entry, reason BusyReason) {
-	e.isOffered = false
+	e.isOffered, e.forwardRootHeight = false, 0
 	if !e.request.isUnattended() {
 		f.reportBusy(e, reason)
 		return
@@ -202,6 +204,6 @@ func (f *forwarder) reportOverdue() {
 		overdue, f.refused = append(overdue, f.refused), nil
 	}
 	for _, e := range overdue {
-		f.OnOverdue(f.shard, e.transfer, e.isOffered && e.offerTime <= lastTime)
+		f.OnOverdue(f.shard, e.transfer, e.isOffered && e.offerTime <= lastTime, e.forwardRootHeight)
 	}
 }

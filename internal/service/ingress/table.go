@@ -69,6 +69,8 @@ type entry struct {
 	checkedVersion uint32               // The forwarder's proposedVersion when isProposed was last computed.
 	member         protocol.ValidatorID // The latest recipient, whose claims or relayed refusals count.
 	offerTime      time.Duration
+	// forwardRootHeight is the final root height when it was queued for, or first sent to, the current leader.
+	forwardRootHeight protocol.RootHeight
 }
 
 // listOpenEntries yields the entries that are open when their turn comes.

@@ -18,6 +18,9 @@ const (
 	maxOverdueTransfers = 4
 	// backlogTicks is the period over which a member compares the leader's rate with the proven one.
 	backlogTicks = 2 * responseTicks
+	// responseRootHeights is responseTicks in root blocks. A shard block whose root height is that far above the one at
+	// which a transfer was sent was built after the transfer arrived, however distant its leader is.
+	responseRootHeights = responseTicks/2 + 1
 	// maxRecentStates spans the blocks from the state by which a leader refuses a transfer to the one against which
 	// a member checks that refusal.
 	maxRecentStates = 6
@@ -64,7 +67,8 @@ type censorshipDetector struct {
 // overdueTransfer holds the arguments of ingress.Config.OnOverdue.
 type overdueTransfer struct {
 	*protocol.Transfer
-	isIgnored bool
+	isIgnored         bool
+	forwardRootHeight protocol.RootHeight
 }
 
 // backlogPeriod counts the transfers in blocks since a transfer of reporter was seen waiting at start.
@@ -91,9 +95,9 @@ func newCensorshipDetector(env *environment, shard protocol.ShardID) *censorship
 }
 
 // reportOverdue ignores deposits, of which even a block with spare capacity holds only MaxBlockDeposits.
-func (d *censorshipDetector) reportOverdue(transfer *protocol.Transfer, isIgnored bool) {
+func (d *censorshipDetector) reportOverdue(transfer *protocol.Transfer, isIgnored bool, forwardRootHeight protocol.RootHeight) {
 	if !transfer.Payments[0].IsDeposit() {
-		d.overdue = bounded.Append(d.overdue, overdueTransfer{transfer, isIgnored}, maxOverdueTransfers)
+		d.overdue = bounded.Append(d.overdue, overdueTransfer{transfer, isIgnored, forwardRootHeight}, maxOverdueTransfers)
 	}
 }
 
@@ -147,7 +151,7 @@ func (d *censorshipDetector) observeBlock(view *rootchain.State, block *protocol
 	for _, overdue := range d.overdue {
 		if d.isPassedOver(overdue.Transfer, view, block, state) {
 			d.hasOmission = true
-			result = cmp.Or(result, d.observeOmission(overdue.Transfer, overdue.isIgnored))
+			result = cmp.Or(result, d.observeOmission(overdue, view.Height))
 		}
 	}
 	d.overdue = nil
@@ -204,7 +208,8 @@ func (d *censorshipDetector) checkRequest(view *rootchain.State, block *protocol
 
 // observeOmission takes an own forward that a block has passed over. One omission is no fault, because the leader
 // may have refused the transfer on a different root state.
-func (d *censorshipDetector) observeOmission(transfer *protocol.Transfer, isIgnored bool) verdict {
+func (d *censorshipDetector) observeOmission(overdue overdueTransfer, blockRootHeight protocol.RootHeight) verdict {
+	transfer := overdue.Transfer
 	if d.latestOmission == 0 {
 		d.omissionStart = d.now
 	}
@@ -219,8 +224,11 @@ func (d *censorshipDetector) observeOmission(transfer *protocol.Transfer, isIgno
 	}
 	// The leader refuses a payer that exceeds its share of the queue, and nobody offers that transfer again.
 	isPayerServed := slices.ContainsFunc(d.spareBlocks, func(block *protocol.ShardBlock) bool { return hasPayer(block, transfer.Payer) })
-	if isPayerServed && !isIgnored || d.now-d.omissionStart < responseTicks {
+	if isPayerServed && !overdue.isIgnored || d.now-d.omissionStart < responseTicks {
 		return verdict{}
+	}
+	if overdue.forwardRootHeight > 0 && blockRootHeight < overdue.forwardRootHeight+responseRootHeights {
+		return verdict{protocol.TimeoutFault, "forwarded transfers return in blocks too late"}
 	}
 	return verdict{protocol.TimeoutWithholding, "blocks with spare capacity pass over forwarded transfers"}
 }
@@ -247,7 +255,7 @@ func (d *censorshipDetector) openNextRequest(state *ledger.State) {
 }
 
 func (d *censorshipDetector) startRequest(transfer *protocol.Transfer) {
-	d.request = &openRequest{transfer, d.isFull, d.now + responseTicks, d.root.Height + responseTicks/2 + 1}
+	d.request = &openRequest{transfer, d.isFull, d.now + responseTicks, d.root.Height + responseRootHeights}
 	d.sendRequest()
 }
 

@@ -44,7 +44,7 @@ func TestL3TransferThatAwaitsCreditsIsNotPassedOver(t *testing.T) {
 			require.Len(t, execution.Block.Body.Staged, len(draft.Staged))
 			n.FinalizeBlock(execution)
 			detector.observeTick()
-			detector.reportOverdue(transfer, true)
+			detector.reportOverdue(transfer, true, 0)
 			hasVerdict = detector.observeBlock(detector.root, execution.Block, execution.State) != verdict{} || hasVerdict
 		}
 		require.Equal(t, isVerdictExpected, hasVerdict, "amount %d", amount)
@@ -63,7 +63,7 @@ func TestL3TransferOfANewPayerIsPassedOverFromTheFifthBlock(t *testing.T) {
 			transfers = append(transfers, ledgertest.SignTransfer(detector.network, key, 1, n.Root.Timestamp.Add(time.Minute), protocol.Payment{Payee: funder.Address, Amount: 1}))
 			execution := n.CommitBlock(0, n.NewTransfer(funder, key.Public(), 1))
 			if detector.observeTick(); index > delay {
-				detector.reportOverdue(transfers[index-delay], false)
+				detector.reportOverdue(transfers[index-delay], false, 0)
 			}
 			hasVerdict = detector.observeBlock(detector.root, execution.Block, execution.State) != verdict{} || hasVerdict
 		}
@@ -84,7 +84,7 @@ func TestL3ServedPayerExcusesOnlyARefusedTransfer(t *testing.T) {
 			}
 			execution := n.CommitBlock(0, transfers...)
 			detector.observeTick()
-			detector.reportOverdue(omitted, isIgnored)
+			detector.reportOverdue(omitted, isIgnored, 0)
 			hasVerdict = detector.observeBlock(detector.root, execution.Block, execution.State) != verdict{} || hasVerdict
 		}
 		require.Equal(t, isIgnored, hasVerdict)
