@@ -14,8 +14,8 @@ not do: with a faulty fifth and 40 shards, nearly every attempt would meet a fau
 
 The node also remembered only one download for each shard, so a second client's made it forget the first one's holder. It now keeps 64.
 
-**Cost.** A routed download takes four leases instead of one, and three more copies of chunk 0. It cannot move to a routing node that has not seen it
-once its header is 32 root blocks old. Audits of 300,000 accounts through one URL took 0.3-0.4 s instead of 0.2-0.3 s (measured: one run
+**Cost.** A routed download takes four leases instead of one, and three more copies of chunk 0.
+Audits of 300,000 accounts through one URL took 0.3-0.4 s instead of 0.2-0.3 s (measured: one run
 of 40 audits each, up to 8 at once, 15 validators at 600 transfers/s on 4 cores).
 
 **Tests.** `TestRoutedDownloadOutlastsAFaultyHolder`, `TestRoutedDownloadFailsAsPrunedIfItsOnlyHolderIsFaulty` and

@@ -106,6 +106,7 @@ func (r *router) requestLeases(c *call, d *download) {
 }
 
 // handleChunk passes on a peer's chunk only after it has verified it, because the client cannot name the sender.
+// Without the header it leaves that to the client, whose repeated read then starts at a random member.
 func (r *router) handleChunk(from protocol.ValidatorID, c *call, response *Response) {
 	rejectChunk := func(result Result) {
 		if from == c.member && !c.isRefused {
@@ -119,7 +120,7 @@ func (r *router) handleChunk(from protocol.ValidatorID, c *call, response *Respo
 	case c.download == nil && c.Height > r.roots.getState().GetHead(c.Shard).Height:
 		rejectChunk(ResultNotServing) // This node is behind.
 	case c.download == nil:
-		rejectChunk(ResultPruned)
+		_ = r.handleResult(from, c, response) // It fails only for a response without data.
 	case !slices.Contains(c.verifyingMembers, from):
 		c.verifyingMembers = append(c.verifyingMembers, from)
 		var err error

@@ -123,3 +123,22 @@ func TestDownloadsOfAnotherClientDoNotEndARoutedDownload(t *testing.T) {
 		}
 	}))
 }
+
+// A load balancer or a failover can move a download to any node.
+func TestDownloadContinuesThroughANodeWithoutItsHeader(t *testing.T) {
+	f := querytest.NewFixture(t, querytest.Options{})
+	header := *f.Chain.State.GetHead(0)
+	requireChunk := func(node *querytest.Node) {
+		chunk, err := querytest.AwaitResult(f, func(done func([]byte, error)) {
+			node.Service.GetStateChunk(query.Caller{ID: 1}, 0, header.Height, 0, done)
+		})
+		require.NoError(t, err)
+		_, err = ledger.DecodeChunkAt(&header, 0, chunk)
+		require.NoError(t, err)
+	}
+	for range 20 {
+		requireChunk(f.NonMember)
+		f.RunRounds(4)
+	}
+	requireChunk(f.GetMembers(1)[1])
+}
