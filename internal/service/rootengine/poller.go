@@ -26,14 +26,20 @@ type poller struct {
 type poll struct {
 	subject    simplex.PollSubject
 	requesters []protocol.ValidatorID // In the order of the leaves of tree.
+	nonces     map[protocol.ValidatorID]protocol.Hash
 	tree       *merkle.Tree
 	// votes is indexed by PollVote.IsBlocked.
 	votes map[bool]*voting.Collector
+	// isAwaitingHead is true once a quorum has signed as blocked.
+	isAwaitingHead bool
+	// hasLaterNonce is true once a member has sent a nonce that tree lacks.
+	hasLaterNonce bool
 }
 
 func (p *poller) handleQuery(from protocol.ValidatorID, query *simplex.Query) {
 	p.nonces[from], p.queryTime = query.Nonce, p.loop.Elapsed()
 	if p.open != nil && p.chain.Committee.HasMember(from) {
+		p.open.hasLaterNonce = p.open.hasLaterNonce || p.open.nonces[from] != query.Nonce
 		p.sendPoll(from) // The member may have started after the poll.
 	} else {
 		p.sendHighestCertificates(from) // They name the current collectors.
@@ -54,7 +60,7 @@ func (p *poller) updatePoll() {
 	switch {
 	case now-p.queryTime > p.parameters.RootTimeout: // A validator that still waits repeats its query.
 		clear(p.nonces)
-	case p.open == nil && len(p.nonces) > 0 && now-p.startTime >= interval:
+	case p.needsNewPoll() && now-p.startTime >= interval:
 		p.open, p.startTime, p.sendTime = p.newPoll(), now, now
 		p.sendPoll(p.chain.Committee.Members...)
 	case p.open != nil && now-p.sendTime >= p.getRetryInterval():
@@ -63,8 +69,14 @@ func (p *poller) updatePoll() {
 	}
 }
 
+// needsNewPoll reports whether a nonce waits for a poll, and no poll is collecting votes. A poll that only awaits
+// ConfirmHead is replaced, so that the head checks of later members overlap with this collector's, which continues.
+func (p *poller) needsNewPoll() bool {
+	return len(p.nonces) > 0 && (p.open == nil || p.open.isAwaitingHead && p.open.hasLaterNonce)
+}
+
 func (p *poller) newPoll() *poll {
-	open := &poll{requesters: slices.Sorted(maps.Keys(p.nonces)), votes: map[bool]*voting.Collector{}}
+	open := &poll{requesters: slices.Sorted(maps.Keys(p.nonces)), nonces: maps.Clone(p.nonces), votes: map[bool]*voting.Collector{}}
 	var nonces []protocol.Hash
 	for _, requester := range open.requesters {
 		nonces = append(nonces, p.nonces[requester])
@@ -101,6 +113,7 @@ func (p *poller) handleVote(from protocol.ValidatorID, vote *simplex.PollVote) {
 	case !vote.IsBlocked:
 		p.sendResult(false, votes)
 	default:
+		open.isAwaitingHead = true
 		p.application.ConfirmHead(func(isConfirmed bool) {
 			if p.open != open || p.isStopped() {
 				return

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
@@ -93,4 +95,37 @@ func TestS6RevertedQuorumWaitsForAHolderWithASlowUplink(t *testing.T) {
 		c.startValidators(c.listOthers(holder)...)
 		c.waitUntilSynced(time.Minute)
 	})
+}
+
+// The members start 50 ms apart, so the first poll of each collector lacks the nonces of the later ones. The absent member
+// is a checker, so every check lasts until its timeout.
+func TestRestartWithAnAbsentMemberWaitsForOneHeadCheck(t *testing.T) {
+	t.Parallel()
+	const checkDuration = (headCheckRounds + checkerReportRounds) * testRound
+	for seed := range uint64(10) {
+		for _, restartedCount := range []int{5, 9} {
+			t.Run(fmt.Sprintf("seed %d, %d restarted", seed, restartedCount), func(t *testing.T) {
+				t.Parallel()
+				const validatorCount = 10
+				parameters := protocol.DefaultParameters(validatorCount, 1, time.Minute)
+				parameters.RootSize = validatorCount
+				c := startClusterOf(t, seed, rootchaintest.NewNetwork(seed, validatorCount, parameters))
+				absent := c.validators[c.validators[0].node.engine.ListHeadCheckers()[2]]
+				c.crashValidators(absent)
+				c.world.RunFor(2*time.Second + time.Duration(c.world.Random().Int64N(int64(time.Second))))
+				restarted := c.listOthers(absent)[:restartedCount]
+				c.crashValidators(restarted...)
+				c.world.RunFor(4 * time.Second)
+				for _, v := range restarted {
+					c.world.RunFor(50 * time.Millisecond)
+					c.startValidators(v)
+				}
+				startTime, startTimestamp := c.world.Elapsed(), c.world.Now()
+				c.waitUntil("a new block is final", 30*time.Second, func() bool { return c.head.Timestamp > startTimestamp })
+				haltDuration := c.world.Elapsed() - startTime
+				require.GreaterOrEqual(t, haltDuration, headCheckRounds*testRound, "a holder of a later block gets the whole timeout")
+				require.Less(t, haltDuration, checkDuration+5*testRound)
+			})
+		}
+	}
 }
