@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
 )
@@ -97,8 +98,19 @@ func TestS6RevertedQuorumWaitsForAHolderWithASlowUplink(t *testing.T) {
 	})
 }
 
-// The members start 50 ms apart, so the first poll of each collector lacks the nonces of the later ones. The absent member
-// is a checker, so every check lasts until its timeout.
+// startClusterWithAbsentChecker stops one of 10 root members, so every head check lasts until its timeout.
+func startClusterWithAbsentChecker(t *testing.T, seed uint64) (*cluster, *testValidator) {
+	const validatorCount = 10
+	parameters := protocol.DefaultParameters(validatorCount, 1, time.Minute)
+	parameters.RootSize = validatorCount
+	c := startClusterOf(t, seed, rootchaintest.NewNetwork(seed, validatorCount, parameters))
+	absent := c.validators[c.validators[0].node.engine.ListHeadCheckers()[2]]
+	c.crashValidators(absent)
+	c.world.RunFor(2*time.Second + time.Duration(c.world.Random().Int64N(int64(time.Second))))
+	return c, absent
+}
+
+// The members start 50 ms apart, so the first poll of each collector lacks the nonces of the later ones.
 func TestRestartWithAnAbsentMemberWaitsForOneHeadCheck(t *testing.T) {
 	t.Parallel()
 	const checkDuration = (headCheckRounds + checkerReportRounds) * testRound
@@ -106,13 +118,7 @@ func TestRestartWithAnAbsentMemberWaitsForOneHeadCheck(t *testing.T) {
 		for _, restartedCount := range []int{5, 9} {
 			t.Run(fmt.Sprintf("seed %d, %d restarted", seed, restartedCount), func(t *testing.T) {
 				t.Parallel()
-				const validatorCount = 10
-				parameters := protocol.DefaultParameters(validatorCount, 1, time.Minute)
-				parameters.RootSize = validatorCount
-				c := startClusterOf(t, seed, rootchaintest.NewNetwork(seed, validatorCount, parameters))
-				absent := c.validators[c.validators[0].node.engine.ListHeadCheckers()[2]]
-				c.crashValidators(absent)
-				c.world.RunFor(2*time.Second + time.Duration(c.world.Random().Int64N(int64(time.Second))))
+				c, absent := startClusterWithAbsentChecker(t, seed)
 				restarted := c.listOthers(absent)[:restartedCount]
 				c.crashValidators(restarted...)
 				c.world.RunFor(4 * time.Second)
@@ -128,4 +134,21 @@ func TestRestartWithAnAbsentMemberWaitsForOneHeadCheck(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A restarted member catches up before its abstention ends, so successive restarts can leave the root without a quorum.
+func TestRollingRestartWithAnAbsentMemberDoesNotHaltTheRoot(t *testing.T) {
+	t.Parallel()
+	c, absent := startClusterWithAbsentChecker(t, 1)
+	startHeight := c.head.Height
+	for _, v := range c.listOthers(absent) {
+		c.crashValidators(v)
+		c.startValidators(v)
+		c.waitUntilSynced(30 * time.Second)
+	}
+	var longestHalt time.Duration
+	for height := startHeight; height < c.head.Height; height++ {
+		longestHalt = max(longestHalt, c.finalTimes[height+1]-c.finalTimes[height])
+	}
+	knownbug.Expect(t, "operator-9", func(t testing.TB) { require.Less(t, longestHalt, 3*time.Second) })
 }
