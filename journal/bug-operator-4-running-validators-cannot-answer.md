@@ -14,9 +14,13 @@
 - **Cost.** Four peer messages and signed type 16 are new. A relayed report takes at least 1 s in each of the two rounds. Relays work
   only while their root is stalled. If every validator has a new address, none is a relay. The load was not measured above 96 simulated validators.
 - **Tests.** `TestRestoredMembersAtNewAddressesResume` failed before. `TestS6RelayCannotForgeOrReplayAReport` covers a cheating relay.
-- **Open.** An independent tester (a model) of restores found that the root stays halted if no leader of the epoch is at its registered address. The loss of votes ends, but members
+- **Open, as operator-8.** An independent tester (a model) of restores found that the root stays halted if no leader of the epoch is at its registered address. The loss of votes ends, but members
   cannot dial a collector. That needs no restore, and relays carry only reports. A fix needs signed address hints outside the chain; there was no time to build them.
-  `TestRootResumesAfterAllItsLeadersHaveMoved` is expected to fail.
+  On real processes, the tester saw it when the only validator that kept its address was outside the root (2 of 2 runs), and when three slow root members
+  of eight kept theirs (1 run). `validator resume` does not apply, because every validator has answered.
+  `TestRootResumesAfterAllItsLeadersHaveMoved` and `TestRootResumesAfterItsLeadersAreRestoredAtNewAddresses` are expected to fail. The second also shows
+  that the root resumes once the old addresses work again. In a variant of it without downtime, one moved member held a later notarization that never reached
+  the others, so the head poll did not end either.
 
 ## operator-6: a join in the head's epoch
 
