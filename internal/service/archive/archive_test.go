@@ -46,6 +46,8 @@ type testNode struct {
 	isLying  bool
 	// isForging makes the node serve segments whose root proof has an invalid certificate.
 	isForging bool
+	// isClaimingSegments makes the node answer every request with an undecodable segment.
+	isClaimingSegments bool
 	// stored models the block store, which deletes each block as soon as isRetained permits.
 	stored     [shardCount]map[protocol.Height]bool
 	isRetained [shardCount]func(protocol.Height) bool
@@ -61,6 +63,9 @@ func (h lyingHost) Send(message host.Message, peers ...protocol.ValidatorID) {
 	if response, isResponse := message.(*Response); isResponse && h.node.isLying {
 		result := Result(h.Random().IntN(int(ResultPending) + 1))
 		message = &Response{Envelope: response.Envelope, Result: result, Holders: []protocol.ValidatorID{0, 60000}, Segment: []byte{1}}
+	}
+	if response, isResponse := message.(*Response); isResponse && h.node.isClaimingSegments {
+		message = &Response{Envelope: response.Envelope, Result: ResultSegment, Segment: []byte{1}}
 	}
 	if response, isResponse := message.(*Response); isResponse && h.node.isForging && response.Result == ResultSegment {
 		var segment protocol.Segment
