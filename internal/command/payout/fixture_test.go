@@ -29,6 +29,12 @@ type fakeLedger struct {
 
 func (l *fakeLedger) IsLost(transfer *protocol.Transfer) bool { return transfer.ID == l.lostID }
 
+func (l *fakeLedger) IsPaidBeforeMigration(_ context.Context, transfer *protocol.Transfer) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.statuses[transfer.ID] == client.StatusCommitted
+}
+
 func (*fakeLedger) GetBalance(context.Context, protocol.Address, ...protocol.Token) (client.Balance, error) {
 	return client.Balance{Amount: protocol.DevelopmentBalance, Exists: true}, nil
 }

@@ -24,6 +24,8 @@ type Ledger interface {
 	AwaitOutcome(ctx context.Context, transfer *protocol.Transfer) (client.Receipt, error)
 	// IsLost is wallet.Ledger.IsLost.
 	IsLost(transfer *protocol.Transfer) bool
+	// IsPaidBeforeMigration is wallet.Ledger.IsPaidBeforeMigration.
+	IsPaidBeforeMigration(ctx context.Context, transfer *protocol.Transfer) bool
 	GetFeedCursor(ctx context.Context, after ...protocol.Token) (protocol.FeedCursor, error)
 }
 
@@ -133,6 +135,11 @@ func (r *run) resumeAttempts(ctx context.Context) error {
 	if err := r.matching.checkFileName(r.FileName); err != nil && !r.AllowOtherFiles {
 		return err
 	}
+	for _, a := range r.record.attempts {
+		if a.status == client.StatusExpired && r.Ledger.IsPaidBeforeMigration(ctx, a.transfer) {
+			a.status = client.StatusUnknown
+		}
+	}
 	unresolved := slices.DeleteFunc(slices.Clone(r.record.attempts), (*attempt).isResolved)
 	if err := r.resolveAttempts(ctx, unresolved); err != nil {
 		return err
@@ -165,7 +172,7 @@ func (r *run) expireLostAttempts() error {
 	}
 	r.matching = matchRows(r.matching.rows, r.record.attempts)
 	return fmt.Errorf("the network has moved to a genesis that lacks %d of the recorded payments; tell its operators. "+
-		"If they keep this genesis, pay the rows that --outcomes does not list as paid from another file, with --new", lostCount)
+		"If they keep this genesis, pay the rows that --outcomes does not list as paid from another file, with --new and a new --record", lostCount)
 }
 
 // payOpenRows stops after the first group in which a transfer is not committed.

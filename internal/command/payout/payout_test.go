@@ -290,3 +290,16 @@ func TestPaymentThatAMoveHasLostIsReportedAndNeverRepeated(t *testing.T) {
 	require.NoError(t, f.payRows(kept, lost))
 	require.Equal(t, 2, f.ledger.signedCount)
 }
+
+func TestExpiryFromADiscardedMoveDoesNotRepeatAPayment(t *testing.T) {
+	f, row := newFixture(t), newRow(2, 1, 5, "")
+	f.ledger.dropsAnswers = true
+	require.ErrorIs(t, f.payRows(row), client.ErrOutcomeUnknown)
+	stored := f.openRecord(t)
+	stored.attempts[0].status = client.StatusExpired // As a run with the genesis of a move from old data stores it.
+	stored.markChanged(stored.attempts[0])
+	require.NoError(t, stored.flushChanges())
+	f.ledger.dropsAnswers, f.Networks = false, append(f.Networks, protocol.NetworkID{3})
+	require.NoError(t, f.payRows(row))
+	f.requirePayments(row)
+}

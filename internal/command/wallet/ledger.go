@@ -116,6 +116,17 @@ func (l *Ledger) IsLost(transfer *protocol.Transfer) bool {
 	return err == nil && outcomes.GetStatus(transfer) == client.StatusExpired && transfer.VerifySignature() == nil
 }
 
+// IsPaidBeforeMigration reports whether a predecessor has committed transfer. A record can call that transfer
+// expired, from the genesis of an earlier migration that used old data.
+func (l *Ledger) IsPaidBeforeMigration(ctx context.Context, transfer *protocol.Transfer) bool {
+	predecessor := l.predecessors[transfer.Network]
+	if predecessor == nil {
+		return false
+	}
+	status, err := predecessor.getStatus(ctx, transfer)
+	return err == nil && status == client.StatusCommitted
+}
+
 // SubmitAndWait is client.Client.SubmitAndWait, but never sends a predecessor's transfer.
 func (l *Ledger) SubmitAndWait(ctx context.Context, transfer *protocol.Transfer, until client.Status, after ...protocol.Token) (client.Receipt, error) {
 	if !l.IsPredecessor(transfer.Network) {

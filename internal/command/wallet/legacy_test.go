@@ -48,11 +48,12 @@ func TestRecordedPaymentThatAMoveHasLostIsNotPaid(t *testing.T) {
 	key, transfer := protocol.DeriveDevelopmentKey(0), newTransfer(1)
 	transfer.Payer, transfer.ValidUntil = key.Public(), 2000
 	transfer.Sign(key)
+	recordedStatus := client.StatusSettled
 	checkPaid := func(watermark protocol.Timestamp, records ...genesis.OutcomeRecord) error {
 		data := genesis.EncodeOutcomes(records)
 		require.NoError(t, os.WriteFile(genesis.GetOutcomesFileName(transfer.Network), data, 0o600))
 		predecessor := protocol.Predecessor{Network: transfer.Network, OutcomesHash: genesis.HashOutcomes(data), Watermark: watermark}
-		payment := &Payment{transfer: transfer, result: &Result{IsFinal: true, Status: client.StatusSettled.String()}}
+		payment := &Payment{transfer: transfer, result: &Result{IsFinal: true, Status: recordedStatus.String()}}
 		result, err := new(Store).Complete(t.Context(), payment, NewLedger(nil, &protocol.Genesis{Predecessors: []protocol.Predecessor{predecessor}}, ""))
 		require.NoError(t, err)
 		return result.CheckPaid()
@@ -60,4 +61,8 @@ func TestRecordedPaymentThatAMoveHasLostIsNotPaid(t *testing.T) {
 	require.ErrorIs(t, checkPaid(1999), ErrNotPaid)
 	require.NoError(t, checkPaid(1999, genesis.NewOutcomeRecord(transfer.BodyHash(), true)))
 	require.NoError(t, checkPaid(2000), "the outcome was pruned before the move")
+
+	recordedStatus = client.StatusExpired // From a move that was then repeated with complete data.
+	require.ErrorIs(t, checkPaid(1999), ErrNotPaid)
+	require.NoError(t, checkPaid(1999, genesis.NewOutcomeRecord(transfer.BodyHash(), true)))
 }

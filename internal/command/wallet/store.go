@@ -158,6 +158,9 @@ func (s *Store) Complete(ctx context.Context, payment *Payment, ledger *Ledger, 
 		if ledger.IsPredecessor(payment.transfer.Network) { // A read would wait for the heights of the stopped network.
 			result.Tokens = nil
 		}
+		if result.Status == client.StatusExpired.String() && ledger.IsPaidBeforeMigration(ctx, payment.transfer) {
+			result.Status, result.Reason = client.StatusSettled.String(), ""
+		}
 		if result.CheckPaid() == nil && ledger.IsLost(payment.transfer) {
 			result.Status, result.RootHeight = client.StatusExpired.String(), 0
 			result.Reason = "the network has moved to a genesis from before this payment; to pay again, name another --record"
