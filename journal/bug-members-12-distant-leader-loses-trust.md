@@ -1,4 +1,4 @@
-# members-12: an honest, distant leader lost trust
+# members-12: an honest, distant leader lost trust (partly open)
 
 **Found by** an independent tester (a model) of membership and trust. b671b9f showed it with 1,000 payers, and ledger-6's fix extended it to 10.
 
@@ -10,5 +10,9 @@
 at which the transfer was forwarded. Escalated transfers had that rule already. Any other lasting omission ends the term, and costs no trust.
 
 **Cost.** A censoring leader that also builds on old root heights can lose its term before it loses trust.
+
+**Open.** The rule assumes that a forward is no slower than the root's blocks. A second tester delayed three of four members by 600 ms, and the near
+leader fell to 6,000-7,894, as on b671b9f. Waiting for an acknowledgement would not do, because a censor sends none. No fix has been attempted.
+`TestLeaderOfDistantMembersKeepsItsTrust` is expected to fail.
 
 **Test.** `TestL3DistantLeaderKeepsItsTrust` fails without the fix, for 512 payers. The tester's script passed twice with 10 payers, and once with 1,000.

@@ -8,7 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/reputation"
+	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/internal/service/ingress"
+	"github.com/salvora/salvora/protocol"
 )
 
 // Every block of such a leader lacks some transfer that a member forwarded over 500 ms before the block arrived.
@@ -16,22 +19,36 @@ func TestL3DistantLeaderKeepsItsTrust(t *testing.T) {
 	for _, payerCount := range []int{8, 512} {
 		t.Run(strconv.Itoa(payerCount), func(t *testing.T) {
 			t.Parallel()
-			n := startNetwork(t, options{validatorCount: 14, accountCount: 512, epochDuration: 24 * time.Second})
-			n.runUntil(func() bool { return n.getTerm().Number > 1 }, 2*startupDuration)
-			leader, startTime := n.getTerm().Leader, n.world.Elapsed()
-			n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
-				if packet.From == leader && packet.To != leader { // A sudden delay would look like silence.
-					return hosttest.Link{Delay: min((n.world.Elapsed()-startTime)/2, 650*time.Millisecond)}
-				}
-				return hosttest.DefaultLink()
-			})
-			for index := range 1000 {
-				n.submitPayment(n.accounts[index%payerCount])
-				n.world.RunFor(5 * time.Millisecond)
-			}
-			n.world.SetLinkHook(func(hosttest.Packet) hosttest.Link { return hosttest.DefaultLink() })
-			n.runUntil(func() bool { return n.getRoot().Epoch == 1 }, time.Minute)
-			require.Equal(t, reputation.MaxTrust, n.getRoot().Validators[leader].Trust)
+			isFromLeader := func(packet hosttest.Packet, leader protocol.ValidatorID) bool { return packet.From == leader }
+			require.Equal(t, reputation.MaxTrust, measureLeaderTrust(t, payerCount, 650*time.Millisecond, isFromLeader))
 		})
 	}
+}
+
+func TestLeaderOfDistantMembersKeepsItsTrust(t *testing.T) {
+	t.Parallel()
+	trust := measureLeaderTrust(t, 512, 1200*time.Millisecond, func(packet hosttest.Packet, leader protocol.ValidatorID) bool {
+		return packet.To == leader && packet.Kind == new(ingress.Forward).Kind()
+	})
+	knownbug.Expect(t, "members-12", func(t testing.TB) { require.Equal(t, reputation.MaxTrust, trust) })
+}
+
+// measureLeaderTrust returns an honest leader's trust after an epoch in which some packets were delayed for 5 s of load.
+func measureLeaderTrust(t *testing.T, payerCount int, delay time.Duration, isDelayed func(hosttest.Packet, protocol.ValidatorID) bool) reputation.Trust {
+	n := startNetwork(t, options{validatorCount: 14, accountCount: 512, epochDuration: 24 * time.Second})
+	n.runUntil(func() bool { return n.getTerm().Number > 1 }, 2*startupDuration)
+	leader, startTime := n.getTerm().Leader, n.world.Elapsed()
+	n.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+		if packet.From != packet.To && isDelayed(packet, leader) { // A sudden delay would look like silence.
+			return hosttest.Link{Delay: min((n.world.Elapsed()-startTime)/2, delay)}
+		}
+		return hosttest.DefaultLink()
+	})
+	for index := range 1000 {
+		n.submitPayment(n.accounts[index%payerCount])
+		n.world.RunFor(5 * time.Millisecond)
+	}
+	n.world.SetLinkHook(func(hosttest.Packet) hosttest.Link { return hosttest.DefaultLink() })
+	n.runUntil(func() bool { return n.getRoot().Epoch == 1 }, time.Minute)
+	return n.getRoot().Validators[leader].Trust
 }

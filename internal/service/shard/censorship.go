@@ -19,7 +19,7 @@ const (
 	// backlogTicks is the period over which a member compares the leader's rate with the proven one.
 	backlogTicks = 2 * responseTicks
 	// responseRootHeights is responseTicks in root blocks. A shard block whose root height is that far above the one at
-	// which a transfer was sent was built after the transfer arrived, however distant its leader is.
+	// which a transfer was sent was built after the transfer arrived, unless the sender is slower than the root.
 	responseRootHeights = responseTicks/2 + 1
 	// maxRecentStates spans the blocks from the state by which a leader refuses a transfer to the one against which
 	// a member checks that refusal.
