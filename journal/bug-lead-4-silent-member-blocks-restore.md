@@ -13,4 +13,5 @@ holder. Resuming after a timeout would reverse its payments.
 
 **Tests.** `TestRootResumesWithASilentMemberAndAThirdWiped` is the expected failure, and also requires that `validator resume` ends the halt.
 The simulator has its original fault budget. If a validator without its votes still waits after 60 s, it runs that command with only the
-adversaries excluded, and counts the run as `operator-resume`.
+adversaries excluded, and counts the run as `operator-resume`. `TestPromisesHoldUnderEveryFaultKind` allows no such run.
+Of 10,000 new seeds from 9400000, at 1409584, two needed that step, and none broke an invariant.

@@ -18,6 +18,7 @@ func TestPromisesHoldUnderEveryFaultKind(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, summary.Failures)
 	require.Equal(t, quickSeedCount, summary.SeedCount)
+	require.Zero(t, summary.FaultCounts["operator-resume"], "runs that did not recover unaided")
 	expectedFaults := []string{"twin", "adversary", "join", "exit"}
 	for _, kind := range listFaultKinds() {
 		expectedFaults = append(expectedFaults, kind.name)
