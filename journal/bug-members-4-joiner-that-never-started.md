@@ -17,14 +17,4 @@ if the root keeps a quorum without its vote.
 **Tests.** These failed before: `TestS13JoinerThatNeverStartsReplacesNoExit`, `TestS13JoinerThatNeverStartsIsNotReachable`,
 `TestS13JoinersThatNeverStartTakeNoRootQuorum` and `TestS13CommitteeThatIsStalledForAWindowCountsAsOffline`.
 
-## The first fix trusted old evidence
-
-Found by an independent tester (a model) of membership, as members-10 and members-11. Each halted the root of real processes, and both scripts now pass.
-
-- It took a heartbeat of any age, so joiners that stopped in the queue were seated until the root lost its quorum.
-- A vote early in the last epoch hid a later failure from the check of an exit. Now nobody counts as running who missed the latest sample or is in a stalled committee.
-  That includes validators that are too slow to vote.
-
-`TestS13JoinersThatStopInTheQueueTakeNoRootQuorum` and `TestS13ExitWaitsAfterFailuresLateInTheEpoch` failed before.
-
-Seats are fixed one epoch ahead (S12). A validator that stops after the evidence for that decision counts against the third that may be offline.
+The first fix trusted old evidence: see [members-10](bug-members-10-stopped-joiners-are-seated.md) and [members-11](bug-members-11-exit-after-late-failures.md).

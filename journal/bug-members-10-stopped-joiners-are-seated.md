@@ -1,0 +1,11 @@
+# members-10: joiners that had stopped were seated
+
+Found by an independent tester (a model) of membership.
+
+**Symptom.** Joiners that stopped in the queue were seated until the root of real processes lost its quorum.
+
+**Cause.** The fix of [members-4](bug-members-4-joiner-that-never-started.md) took a heartbeat of any age.
+
+**Fix.** Only a heartbeat of the last epoch counts. Seats are fixed one epoch ahead (S12), so a validator that stops after that evidence counts against the third that may be offline.
+
+**Test.** `TestS13JoinersThatStopInTheQueueTakeNoRootQuorum` failed before. The tester's script passes.
