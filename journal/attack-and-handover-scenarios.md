@@ -27,6 +27,15 @@ validator was penalized. The scenario files are unchanged. A copy scales validat
 | `handover-partition` | 7,117 of 340,000 payments expired without any fault: the load ended before the partition was due. |
 | Small `combined-faults` | One audit finished during a slot move, not two. With 30,000 accounts, a move probably has no partial import to audit. |
 
-The last two large failures say little about their faults. Saturation is the probable cause of all three, but no run on an idle machine has tested that.
+The last two large failures say little about their faults. Saturation is the probable cause of all three.
+
+## Alone on the machine
+
+At 86e3a8e, one cluster ran at a time on 32 cores, once each.
+
+| Scenario | Size | Result |
+|---|---|---|
+| `kill-all`, `slow-hot-committee`, `handover-partition`, `colluders-45-forge` | Unchanged | Passed |
+| `sleeper-strike`, `sleeper-committee` | 200 validators | Passed |
 
 1,800 new simulator seeds passed at 5235dce: 500 from 7300001, and 1,300 from 7301001.
