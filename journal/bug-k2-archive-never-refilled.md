@@ -10,7 +10,7 @@ long as each copy took. A padded proof is accepted only after repeated failures.
 
 **With a cheating fifth.** Nothing proves an old holder set. Cheaters that are half of a sample make that one holder copy the wrong
 blocks, within `max_archive_mib`. That is rare at 20% of the reachable validators, and about one poll in six at 40% (estimated).
-They cannot make it store a false block.
+They cannot make it store a false block. [A later fix](bug-load-3-false-holder-sets.md) replaced that poll.
 
 **Limits.** Readiness does not wait for the copy. Nobody takes over the share of a holder that exits.
 

@@ -8,7 +8,6 @@ Independent testers (models) read these in the code, or saw them once. None has 
 | Restore | A confirmed head check never expires, so a replayed proof of a halt could start it early. A large checkpoint could outlast its 2 s. |
 | Membership | Slow members and a fifth that withholds its votes could block exits without a bound. |
 | Membership | An honest outbound-only validator once had a trust of 9,661 under `drop-forwards`, before the fix of members-12. |
-| Archive | A cheater that answers `pending` or `busy` for pruned blocks could prevent "the archive is complete". |
 | Ingress | A `PENDING` transfer once expired 7.6 s after its shard had resumed, probably because an acknowledged forward is repeated only after 8 s. |
 | Reshuffle | One shard's wait for its movers postponed another shard's repair by about 30 s. |
 | Feeds | The balance check reads all heads twice in about 4 s, which could fill a slow link at 40 shards. It could also make `watch --checkpoint` refuse an old backlog sooner. |

@@ -10,8 +10,9 @@ Independent testers (models) read these in the code, or saw them once.
 | The last blocks before a long outage are never archived | Did not happen |
 | A wiped validator got no chunk for 60 s | Not reproduced; open |
 | A cloned machine has the same lock id | Part of [K23](bug-k23-duplicate-process.md) |
-| A poll accepts a holder set that only one peer reports | Read in the code, not tried. It wins only if at most one other peer reports each other version. |
-| Overlapping valid segments could inflate a refilling archive | Read in the code, not tried. `max_archive_mib` bounds the disk, but older segments would be pruned early. |
+| A poll accepts a holder set that only one peer reports | Reproduced in a test, and [fixed](bug-load-3-false-holder-sets.md) |
+| Overlapping valid segments could inflate a refilling archive | Reproduced in a test, and [fixed](bug-load-4-overlapping-segments.md) |
+| A cheater's `pending` or `busy` prevents `the archive is complete` | Reproduced in a test; no block is lost; open |
 | Malformed peer messages of the archive, on real processes; slow `fsync` on all nodes | Not tried |
 
 ## A snapshot after damage
@@ -44,6 +45,16 @@ The recorder and the refiller could write the same segment at once, through one 
 
 Every root block proves each shard's head, and holders write their blocks once the shard is stalled. After a power loss they rebuild
 them from the block store when the shard resumes. `TestLastBlocksBeforeALongOutageAreArchived` passed in both cases without a change.
+
+## A cheater that claims pruned blocks
+
+If every honest holder has pruned a block, one that answers `pending` or `busy` delays `the archive is complete` until the block expires.
+The validator still copies every block that any holder has. The warning now names the holders that it waits for; it named none.
+
+No rule can end that wait safely. The cheater sends exactly what an honest last holder sends while it is flooded or rebuilds the block, and
+could also stay silent like a stopped one. Ignoring a fifth of the holders, or giving up after a time, would let the operator replace that
+last holder's disk. `TestHolderThatClaimsPrunedBlocksIsNamedAndHidesNoOtherBlock` has the missing line as an expected failure of
+[merchant-6](bug-merchant-6-false-holder-hides-pruning.md).
 
 ## A wiped validator without chunks
 

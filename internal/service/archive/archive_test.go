@@ -24,7 +24,7 @@ import (
 
 const shardCount = 2
 
-// fixture runs archives on a scripted root chain, with one empty block of each shard in each round.
+// fixture runs archives on a scripted root chain, with one block of each shard in each round.
 type fixture struct {
 	t      *testing.T
 	world  *hosttest.World
@@ -35,6 +35,8 @@ type fixture struct {
 	isReported func(*protocol.ShardHeader) bool
 	// isStalled keeps every shard from producing blocks.
 	isStalled bool
+	// transferCount is the number of transfers in each new block.
+	transferCount int
 }
 
 type testNode struct {
@@ -48,6 +50,8 @@ type testNode struct {
 	isForging bool
 	// isClaimingSegments makes the node answer every request with an undecodable segment.
 	isClaimingSegments bool
+	// editMessage, if set, changes each message that the node sends.
+	editMessage func(host.Message)
 	// stored models the block store, which deletes each block as soon as isRetained permits.
 	stored     [shardCount]map[protocol.Height]bool
 	isRetained [shardCount]func(protocol.Height) bool
@@ -78,6 +82,9 @@ func (h lyingHost) Send(message host.Message, peers ...protocol.ValidatorID) {
 		for index := range response.Sets {
 			response.Sets[index].holders = []protocol.ValidatorID{h.node.ID()}
 		}
+	}
+	if h.node.editMessage != nil {
+		h.node.editMessage(message)
 	}
 	h.Host.Send(message, peers...)
 }
@@ -171,6 +178,8 @@ func (f *fixture) runRound(rootTimeStep time.Duration) {
 		header := &block.Header
 		header.Epoch, header.Term, header.Closing = record.Term.Epoch, record.Term.Number, record.Successor != nil
 		header.Height, header.Parent, header.RootHeight, header.Timestamp = header.Height+1, record.HeadHash, root.Height, root.Timestamp
+		header.TransferCount = uint32(f.transferCount)
+		block.Body.Transfers, block.Body.Results = slices.Repeat([]*protocol.Transfer{{Payments: []protocol.Payment{{Amount: 1}}}}, f.transferCount), make([]protocol.Result, f.transferCount)
 		header.PayloadRoot, header.PayloadSize = block.Body.ComputeHashAndSize()
 		f.blocks[shard], body.Headers = append(f.blocks[shard], block), append(body.Headers, f.chain.Certify(header))
 		if root.NextAssignment != nil {

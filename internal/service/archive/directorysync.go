@@ -10,22 +10,27 @@ import (
 )
 
 const (
-	// pollPeerCount is the number of random validators whose holder sets are compared.
-	pollPeerCount = 32
-	// initialPollTimeout doubles after each poll that restores nothing, up to maxRetryDoublings times.
+	// A poll draws maxPollPeerCount random validators, and asks pollPeerCount more of them in each round.
+	pollPeerCount    = 32
+	maxPollPeerCount = 256
+	// maxUnpolledWeight is the most that the peers of later rounds count against a version's margin. If 40% of the
+	// peers are faulty, they gain a greater margin with a probability of at most (0.4/0.6)^17 = 0.001.
+	maxUnpolledWeight = 16
+	// initialPollTimeout doubles after each round that restores nothing, up to maxRetryDoublings times.
 	initialPollTimeout = 500 * time.Millisecond
 )
 
 // directorySync restores the holder sets of the epochs that this validator has missed or lost. Nothing proves an
-// old set, so it takes the version that most peers report. A false one costs this holder's copy or its disk space
-// up to Config.MaxBytes, but is never served as history.
+// old set, so it takes the version that most peers report, once the others cannot outvote it. A false one costs
+// this holder's copy or its disk space up to Config.MaxBytes, but is never served as history.
 type directorySync struct {
 	*environment
-	request      *HolderRequest // Nil between two polls.
-	silentPeers  []protocol.ValidatorID
-	responses    []holderSets
-	failureCount int
-	cancelTimer  func() // Nil unless a poll or the delay after it is running.
+	request       *HolderRequest // Nil between two polls.
+	silentPeers   []protocol.ValidatorID
+	unpolledPeers []protocol.ValidatorID
+	tally         versionTally
+	failureCount  int
+	cancelTimer   func() // Nil unless a poll or the delay after it is running.
 	// deniedRequests holds those that every polled peer has answered without a usable set, since the last restored one.
 	deniedRequests []HolderRequest
 }
@@ -53,17 +58,51 @@ func (s *directorySync) startPoll() {
 		s.failureCount = 0
 		return
 	}
-	s.request, s.responses = &requests[s.Loop.Random().IntN(len(requests))], nil
-	s.silentPeers = slices.DeleteFunc(drawPeers(s.root, s.Loop.Random(), pollPeerCount), func(id protocol.ValidatorID) bool { return id == s.Self })
+	s.request, s.tally = &requests[s.Loop.Random().IntN(len(requests))], versionTally{}
+	s.silentPeers = s.listRelayedHolders()
+	s.unpolledPeers = slices.DeleteFunc(drawPeers(s.root, s.Loop.Random(), maxPollPeerCount), func(id protocol.ValidatorID) bool { return id == s.Self })
+	s.startRound()
+}
+
+// listRelayedHolders returns the current holders that accept no connections, and stay connected to this validator.
+// Without them, the faulty fifth of a small network could be half of the peers.
+func (s *directorySync) listRelayedHolders() (ids []protocol.ValidatorID) {
+	for _, sets := range s.directory.sets {
+		for _, id := range sets[len(sets)-1].holders {
+			if isSeated(s.root, id) && !isReachable(s.root, id) && !slices.Contains(ids, id) && slices.Contains(selectRelays(s.root, id), s.Self) {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids
+}
+
+// startRound asks the silent peers again, and up to pollPeerCount new ones.
+func (s *directorySync) startRound() {
+	count := min(len(s.unpolledPeers), pollPeerCount)
+	s.silentPeers, s.unpolledPeers = append(s.silentPeers, s.unpolledPeers[:count]...), s.unpolledPeers[count:]
 	s.Loop.Send(s.request, s.silentPeers...)
 	s.cancelTimer = s.Loop.After(initialPollTimeout<<min(s.failureCount, maxRetryDoublings), func() {
-		if s.failureCount++; s.request != nil && s.failureCount >= 2*probeCount && s.isUndenied(*s.request) {
-			s.Loop.Logger().Warn(logIncomplete, "first_epoch", s.request.FirstEpoch, "last_epoch", s.request.LastEpoch, "silent_validators", s.silentPeers)
+		if s.failureCount++; s.request != nil {
+			if s.failureCount >= 2*probeCount && s.isUndenied(*s.request) {
+				s.Loop.Logger().Warn(logIncomplete, "first_epoch", s.request.FirstEpoch, "last_epoch", s.request.LastEpoch, "silent_validators", s.silentPeers)
+			}
+			decided, needsRound := s.selectDecidedSets()
+			if needsRound {
+				s.startRound()
+				return
+			}
+			s.finishPoll(decided)
 		}
-		s.finishPoll()
 		s.cancelTimer = nil
 		s.startPoll()
 	})
+}
+
+// selectDecidedSets also reports whether another round could decide more of the reported sets.
+func (s *directorySync) selectDecidedSets() (decided holderSets, needsRound bool) {
+	decided = s.tally.selectVersions(len(s.silentPeers) + min(len(s.unpolledPeers), maxUnpolledWeight))
+	return decided, len(decided) < len(s.tally) && len(s.unpolledPeers) > 0
 }
 
 // restartPolls ends the delay that earlier failures have caused.
@@ -86,10 +125,15 @@ func (s *directorySync) handleResponse(from protocol.ValidatorID, response *Hold
 			return fmt.Errorf("holder set of shard %d and epoch %d is out of order or was not requested", set.shard, set.epoch)
 		}
 	}
-	s.silentPeers, s.responses = slices.Delete(s.silentPeers, index, index+1), append(s.responses, response.Sets)
-	switch {
-	case len(s.silentPeers) > 0:
-	case s.finishPoll():
+	s.tally.addSets(response.Sets)
+	if s.silentPeers = slices.Delete(s.silentPeers, index, index+1); len(s.silentPeers) > 0 {
+		return nil
+	}
+	switch decided, needsRound := s.selectDecidedSets(); {
+	case needsRound:
+		s.cancelTimer()
+		s.startRound()
+	case s.finishPoll(decided):
 		s.restartPolls()
 	case s.isUndenied(response.Request):
 		s.deniedRequests = append(s.deniedRequests, response.Request)
@@ -97,12 +141,10 @@ func (s *directorySync) handleResponse(from protocol.ValidatorID, response *Hold
 	return nil
 }
 
-// finishPoll reports whether it has restored a set. Most peers must have answered, or the faulty ones could decide alone.
-func (s *directorySync) finishPoll() bool {
-	hasMajority := s.request != nil && len(s.responses) > len(s.silentPeers)
-	reported := slices.Concat(s.responses...)
-	s.request, s.responses = nil, nil
-	if !hasMajority || !s.directory.restoreSets(selectMostReported(reported), s.retentionTime) {
+// finishPoll reports whether it has restored one of decided.
+func (s *directorySync) finishPoll(decided holderSets) bool {
+	s.request, s.tally = nil, nil
+	if !s.directory.restoreSets(decided, s.retentionTime) {
 		return false
 	}
 	s.failureCount, s.deniedRequests = 0, nil
@@ -116,22 +158,49 @@ func compareSetKeys(a, b holderSet) int {
 	return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(a.epoch, b.epoch))
 }
 
-// selectMostReported returns the most frequent version of each set, by shard and epoch.
-func selectMostReported(reported holderSets) (selected holderSets) {
-	compareVersions := func(a, b holderSet) int {
-		return cmp.Or(compareSetKeys(a, b), cmp.Compare(a.headHeight, b.headHeight), cmp.Compare(a.headTime, b.headTime), slices.Compare(a.holders, b.holders))
-	}
-	slices.SortFunc(reported, compareVersions)
-	var count, maxCount int
-	for index, set := range reported {
-		if count++; index == 0 || compareVersions(reported[index-1], set) != 0 {
-			count = 1
+type setKey struct {
+	shard protocol.ShardID
+	epoch protocol.Epoch
+}
+
+type reportedVersion struct {
+	holderSet
+	peerCount int
+}
+
+// versionTally holds the distinct versions of each set that the peers of one poll have reported.
+type versionTally map[setKey][]reportedVersion
+
+func compareVersions(a, b holderSet) int {
+	return cmp.Or(cmp.Compare(a.headHeight, b.headHeight), cmp.Compare(a.headTime, b.headTime), slices.Compare(a.holders, b.holders))
+}
+
+func (t versionTally) addSets(sets holderSets) {
+	for _, set := range sets {
+		key := setKey{set.shard, set.epoch}
+		if index := slices.IndexFunc(t[key], func(version reportedVersion) bool { return compareVersions(version.holderSet, set) == 0 }); index >= 0 {
+			t[key][index].peerCount++
+		} else {
+			t[key] = append(t[key], reportedVersion{set, 1})
 		}
-		if index == 0 || compareSetKeys(reported[index-1], set) != 0 {
-			selected, maxCount = append(selected, set), 1
-		} else if count > maxCount {
-			selected[len(selected)-1], maxCount = set, count
+	}
+}
+
+// selectVersions returns, by shard and epoch, the most frequent version of each set, unless unknownCount more
+// reports could make another one as frequent.
+func (t versionTally) selectVersions(unknownCount int) (selected holderSets) {
+	for _, versions := range t {
+		slices.SortFunc(versions, func(a, b reportedVersion) int {
+			return cmp.Or(cmp.Compare(b.peerCount, a.peerCount), compareVersions(a.holderSet, b.holderSet))
+		})
+		margin := versions[0].peerCount
+		if len(versions) > 1 {
+			margin -= versions[1].peerCount
+		}
+		if unknownCount == 0 || margin > unknownCount {
+			selected = append(selected, versions[0].holderSet)
 		}
 	}
+	slices.SortFunc(selected, compareSetKeys)
 	return selected
 }

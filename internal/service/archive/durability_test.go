@@ -247,6 +247,17 @@ func (f *fixture) requireCompletion(id int) {
 	}
 }
 
+// requireNoFileInGaps requires that no validator has a block that validator refillingID still lacks.
+func (f *fixture) requireNoFileInGaps(refillingID int) {
+	for _, missing := range f.nodes[refillingID].service.refiller.listGaps() {
+		for height := missing.first; height <= missing.last; height++ {
+			for id, node := range f.nodes {
+				require.Nil(f.t, node.service.env.store.findFile(protocol.SegmentQuery{Shard: missing.shard, Height: height}), "validator %d", id)
+			}
+		}
+	}
+}
+
 func TestArchiveCompletesWithoutBlocksThatNoHolderHas(t *testing.T) {
 	for name, injectFault := range map[string]func(*fixture){
 		"restart after pruning":  func(f *fixture) { f.cutPower(0) },
@@ -267,13 +278,7 @@ func TestArchiveCompletesWithoutBlocksThatNoHolderHas(t *testing.T) {
 			f.nodes[0].maxBytes = 0
 			injectFault(f)
 			f.requireCompletion(0)
-			for _, missing := range f.nodes[0].service.refiller.listGaps() {
-				for height := missing.first; height <= missing.last; height++ {
-					for id, node := range f.nodes {
-						require.Nil(t, node.service.env.store.findFile(protocol.SegmentQuery{Shard: missing.shard, Height: height}), "validator %d", id)
-					}
-				}
-			}
+			f.requireNoFileInGaps(0)
 		})
 	}
 }

@@ -2,11 +2,17 @@ package archive
 
 import (
 	"errors"
+	"fmt"
+	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/lab/knownbug"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/host"
+	"github.com/salvora/salvora/protocol"
 )
 
 func TestLostBlockIsPrunedDespiteOneFalseHolder(t *testing.T) {
@@ -25,4 +31,148 @@ func TestLostBlockIsPrunedDespiteOneFalseHolder(t *testing.T) {
 		fetchErrors = errors.Join(fetchErrors, err)
 	}
 	knownbug.Expect(t, "merchant-6", func(t testing.TB) { require.ErrorIs(t, fetchErrors, ErrNotFound) })
+}
+
+// claimEmptyHistory makes a HolderResponse say that no block precedes any requested epoch.
+func claimEmptyHistory(message host.Message) {
+	if response, isResponse := message.(*HolderResponse); isResponse {
+		response.Sets = nil
+		for shard := range protocol.ShardID(shardCount) {
+			for epoch := response.Request.FirstEpoch; epoch <= response.Request.LastEpoch; epoch++ {
+				response.Sets = append(response.Sets, holderSet{shard: shard, epoch: epoch})
+			}
+		}
+	}
+}
+
+// listArchivedQueries returns a query for each block that validator id must hold, and has in a file.
+func (f *fixture) listArchivedQueries(id int) (queries []protocol.SegmentQuery) {
+	env := f.nodes[id].service.env
+	for shard := range protocol.ShardID(shardCount) {
+		ownHeights := env.directory.listOwnHeights(shard, env.retentionTime)
+		for _, block := range f.blocks[shard] {
+			if query := (protocol.SegmentQuery{Shard: shard, Height: block.Header.Height}); ownHeights.hasHeight(query.Height) && env.store.findFile(query) != nil {
+				queries = append(queries, query)
+			}
+		}
+	}
+	return queries
+}
+
+func (f *fixture) requireFiles(id int, queries []protocol.SegmentQuery) {
+	for _, query := range queries {
+		require.NotNil(f.t, f.nodes[id].service.env.store.findFile(query), "validator %d lacks %s", id, query)
+	}
+}
+
+func TestOnePeerDoesNotDecideAHolderSetWhileOthersAreSilent(t *testing.T) {
+	f := newFixture(t, 20)
+	f.runRounds(300)
+	expected := f.listArchivedQueries(0)
+	require.NotEmpty(t, expected)
+	f.nodes[2].editMessage = claimEmptyHistory
+	pausedIDs := []int{4, 6, 8, 10}
+	for _, id := range pausedIDs {
+		f.nodes[id].Pause()
+	}
+	for _, id := range []int{0, 12, 14, 16, 18} {
+		f.replaceDisk(id)
+	}
+	f.runRounds(8)
+	for _, id := range pausedIDs {
+		f.nodes[id].Resume()
+	}
+	f.requireCompletion(0)
+	f.requireFiles(0, expected)
+}
+
+func TestFifthWithPeerAddressesDoesNotDecideAHolderSet(t *testing.T) {
+	for _, validatorCount := range []int{10, 200} {
+		t.Run(strconv.Itoa(validatorCount), func(t *testing.T) {
+			f := newFixture(t, validatorCount)
+			f.runRounds(300)
+			faultyCount := validatorCount / 5
+			for index := range faultyCount {
+				f.nodes[2*index].editMessage = claimEmptyHistory
+			}
+			for index := faultyCount; index < min(validatorCount/2, faultyCount+20); index++ {
+				expected := f.listArchivedQueries(2 * index)
+				f.replaceDisk(2 * index)
+				f.requireCompletion(2 * index)
+				f.requireFiles(2*index, expected)
+				require.Equal(t, f.nodes[1].service.env.directory.sets[0][0], f.nodes[2*index].service.env.directory.sets[0][0])
+			}
+		})
+	}
+}
+
+// buildOverlappingSegment returns the longest valid segment that starts at height.
+func (f *fixture) buildOverlappingSegment(shard protocol.ShardID, height protocol.Height) *protocol.Segment {
+	blocks := f.blocks[shard]
+	lastHeight := min(height+protocol.MaxSegmentBlocks-1, protocol.Height(len(blocks)))
+	final, found := f.chain.Updates[lastHeight].ProveHeader(shard, lastHeight)
+	require.True(f.t, found)
+	segment := &protocol.Segment{Blocks: blocks[height-1 : lastHeight], Proof: protocol.BlockProof{Final: *final}}
+	if height > 1 {
+		segment.Parent = &blocks[height-2].Header
+	}
+	return segment
+}
+
+func TestOverlappingSegmentsDoNotDisplaceOlderBlocks(t *testing.T) {
+	f := newFixture(t, 10)
+	f.transferCount = 50
+	f.runRounds(600)
+	expected := f.listArchivedQueries(0)
+	var overlapCount int
+	for _, id := range []int{2, 4} {
+		f.nodes[id].editMessage = func(message host.Message) {
+			if response, isResponse := message.(*Response); isResponse && response.Result == ResultSegment {
+				if sent := f.nodes[0].service.fetcher.attempts[response.Envelope]; sent != nil && sent.query.Height > 0 {
+					response.Segment = codec.Encode(f.buildOverlappingSegment(sent.query.Shard, sent.query.Height))
+					overlapCount++
+				}
+			}
+		}
+	}
+	f.transferCount, f.nodes[0].maxBytes = 0, f.nodes[0].service.env.store.byteCount*11/10
+	f.replaceDisk(0)
+	f.requireCompletion(0)
+	require.Positive(t, overlapCount)
+	f.requireFiles(0, expected)
+	f.requireHistory()
+}
+
+func TestHolderThatClaimsPrunedBlocksIsNamedAndHidesNoOtherBlock(t *testing.T) {
+	for name, result := range map[string]Result{"pending": ResultPending, "busy": ResultBusy} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 10)
+			for id, node := range f.nodes {
+				node.maxBytes = 40 << 10
+				f.cutPower(id)
+			}
+			f.runRounds(600)
+			query := protocol.SegmentQuery{Height: 1}
+			directory := f.nodes[0].service.env.directory
+			if !directory.hasSelf(directory.sets[0][0]) {
+				query.Shard = 1
+			}
+			faultyID := slices.Max(directory.sets[query.Shard][0].holders)
+			f.nodes[faultyID].editMessage = func(message host.Message) {
+				if response, isResponse := message.(*Response); isResponse && response.Envelope.Holder == faultyID && response.Result == ResultMissing {
+					response.Result = result
+				}
+			}
+			for id, node := range f.nodes {
+				node.maxBytes = 0
+				f.cutPower(id)
+			}
+			f.replaceDisk(0)
+			f.runRounds(1000)
+			f.requireNoFileInGaps(0)
+			_, err := f.fetchOnce(query)
+			require.ErrorContains(t, err, fmt.Sprintf("validators [%d]", faultyID))
+			knownbug.Expect(t, "merchant-6", func(t testing.TB) { require.True(t, f.nodes[0].service.isComplete) })
+		})
+	}
 }

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -65,11 +64,18 @@ func (f *fetch) isAbandoned() bool { return f.caller.HasLeft != nil && f.caller.
 
 // getFailure returns ErrNotFound only if every holder has denied the block.
 func (f *fetch) getFailure() error {
-	switch {
-	case len(f.possibleSources) > 0:
-		return fmt.Errorf("%w: the holders of %s are busy or still copying it; retry", ErrUnavailable, f.query)
-	case slices.Contains(slices.Collect(maps.Values(f.isSilent)), true):
-		return fmt.Errorf("%w: a holder of %s has not answered; retry", ErrUnavailable, f.query)
+	var ids []protocol.ValidatorID
+	for source := range f.possibleSources {
+		ids = append(ids, source.holder)
+	}
+	for holder, isSilent := range f.isSilent {
+		if isSilent {
+			ids = append(ids, holder)
+		}
+	}
+	if slices.Sort(ids); len(ids) > 0 {
+		ids = slices.Compact(ids)
+		return fmt.Errorf("%w: validators %v may hold %s, but are silent, busy or still copying it; retry", ErrUnavailable, ids[:min(len(ids), 2*holderCount)], f.query)
 	}
 	return fmt.Errorf("%w: no holder has returned %s", ErrNotFound, f.query)
 }

@@ -21,6 +21,10 @@ func isReachable(root *rootchain.State, id protocol.ValidatorID) bool {
 	return int(id) < len(root.Validators) && root.Validators[id].PeerAddress != ""
 }
 
+func isSeated(root *rootchain.State, id protocol.ValidatorID) bool {
+	return int(id) < len(root.Validators) && root.Validators[id].Membership.Status == rootchain.Seated
+}
+
 // selectHolders draws the holders of term's committee, which the beacon has seeded. Members that accept no
 // connections are drawn only if the others are too few.
 func selectHolders(root *rootchain.State, term *rootchain.Term) []protocol.ValidatorID {
@@ -40,7 +44,7 @@ func selectHolders(root *rootchain.State, term *rootchain.Term) []protocol.Valid
 // drawPeers returns up to count distinct seated validators that accept connections.
 func drawPeers(root *rootchain.State, random *rand.Rand, count int) (ids []protocol.ValidatorID) {
 	for _, index := range random.Perm(len(root.Validators)) {
-		if id := protocol.ValidatorID(index); isReachable(root, id) && root.Validators[id].Membership.Status == rootchain.Seated {
+		if id := protocol.ValidatorID(index); isReachable(root, id) && isSeated(root, id) {
 			if ids = append(ids, id); len(ids) == count {
 				break
 			}

@@ -133,6 +133,7 @@ func (r *refiller) refillGap(target gap) {
 			r.Loop.Logger().Warn(logIncomplete, "shard", target.shard, "first_height", target.first, "last_height", target.last, "error", err)
 		}
 		if isStorable(segment, failureCount) {
+			segment = trimSegment(segment, target.heightRange)
 			// The pause leaves half of a slow link or processor to the validator's shard.
 			r.store.writeSegments([]*protocol.Segment{segment}, func() { r.Loop.After(r.Loop.Elapsed()-startTime, finishAttempt) })
 			return
@@ -153,6 +154,19 @@ func isStorable(segment *protocol.Segment, failureCount int) bool {
 	return segment != nil && len(segment.Proof.Ancestors) <= protocol.MaxProofDescendants-protocol.MaxSegmentBlocks &&
 		codec.MeasureSize(&segment.Proof) <= min(initialProofBytes<<min(failureCount, maxRetryDoublings), maxProofBytes) &&
 		(segment.Parent != nil || segment.Blocks[0].Header.Height == 1 || failureCount >= probeCount)
+}
+
+// trimSegment returns the blocks of segment within heights, which it overlaps. Otherwise a faulty holder could fill
+// Config.MaxBytes with valid segments that each add one block.
+func trimSegment(segment *protocol.Segment, heights heightRange) *protocol.Segment {
+	original := segment.GetRange()
+	firstIndex := int(max(heights.first, original.FirstHeight) - original.FirstHeight)
+	lastIndex := int(min(heights.last, original.LastHeight) - original.FirstHeight)
+	trimmed := &protocol.Segment{Parent: segment.Parent, Blocks: segment.Blocks[firstIndex : lastIndex+1], Proof: segment.ProveBlock(lastIndex)}
+	if firstIndex > 0 {
+		trimmed.Parent = &segment.Blocks[firstIndex-1].Header
+	}
+	return trimmed
 }
 
 // downloadSegment calls done with a verified segment that has the block at height, or with nil and an error.
