@@ -9,7 +9,8 @@ import (
 )
 
 // An epoch waits for a served shard whose next committee has no quorum of holders. These bounds of that wait are in
-// ShortEpochDurations. They count from the end of a full epoch, because faulty leaders can cause a repair epoch.
+// ShortEpochDurations. Faulty leaders can cause a repair epoch, but no stall that long. So before the end of a full
+// epoch, the wait counts only while another shard has no block.
 const (
 	// throttleWaitEpochs is the wait after which the shard's leaders lower its rate, so that slow members catch up.
 	throttleWaitEpochs = 4
@@ -59,8 +60,13 @@ func (s *State) IsAwaitingMovers(shard protocol.ShardID) bool {
 
 // getRemainingWait returns the time until the epoch has been overdue for epochCount ShortEpochDurations.
 func getRemainingWait(s *State, epochCount int) time.Duration {
-	overdueTime := min(s.getElapsed(s.epochDue), s.getElapsed(s.epochOpened)-getFullEpochDuration(s))
-	return time.Duration(epochCount)*s.Parameters.ShortEpochDuration - overdueTime
+	overdueTime := s.getElapsed(s.epochOpened) - getFullEpochDuration(s)
+	for shard, record := range s.Shards {
+		if s.IsStalled(protocol.ShardID(shard)) {
+			overdueTime = max(overdueTime, s.getElapsed(record.progressed))
+		}
+	}
+	return time.Duration(epochCount)*s.Parameters.ShortEpochDuration - min(overdueTime, s.getElapsed(s.epochDue))
 }
 
 // IsThrottled reports whether the leaders of shard must lower its rate for its next committee. It is no rule of validity.

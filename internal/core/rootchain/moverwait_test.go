@@ -21,13 +21,18 @@ func (d *driver) commitWithoutReady() {
 // startMoverWait returns a driver in epoch 0 whose shard 0 has a voting quorum, but none of holders in its next committee.
 func startMoverWait(t *testing.T) *driver {
 	d := newDriver(t, newNetwork(64, 4))
+	d.removeNextQuorum()
+	return d
+}
+
+// removeNextQuorum stops members that stay in shard 0, until the others are one short of a quorum.
+func (d *driver) removeNextQuorum() {
 	d.commitWithoutReady()
 	current, next := d.State.Assignment.Shards[0], d.State.NextAssignment.Shards[0]
 	stayers := slices.DeleteFunc(slices.Clone(next.Members), func(id protocol.ValidatorID) bool { return !current.HasMember(id) })
 	for _, id := range stayers[protocol.ShardQuorum(next.Size())-1:] {
 		d.IsDown[id] = true
 	}
-	return d
 }
 
 func TestReshuffleEndsWithoutANewDrawWhenMoversNeverFinish(t *testing.T) {
@@ -86,4 +91,25 @@ func TestMoveAbortsIfItsDestinationBeginsToKeepTheEpochOpen(t *testing.T) {
 	d.editHeader = nil
 	d.runLoadUntil(func() bool { return len(d.State.Slots.Moves) == 0 })
 	require.Equal(t, rootchain.MoveCounts{Aborted: 1}, d.State.MoveCounts)
+}
+
+func TestRepairOfAStalledShardWaitsOnlyShortEpochsForAnotherShardsMovers(t *testing.T) {
+	d := newDriver(t, newNetwork(64, 4))
+	d.State.Parameters.EpochDuration = 60 * epochDuration
+	for int(d.State.Epoch) < d.State.Parameters.WindowEpochs {
+		d.commit(d.collectCandidates())
+	}
+	d.removeNextQuorum()
+	for d.State.Timestamp.Sub(d.State.EpochStart) < 2*epochDuration {
+		d.commitWithoutReady()
+	}
+	d.isDisconnected[1] = true
+	epoch, stallTime := d.State.Epoch, d.State.Timestamp
+	for d.State.Epoch == epoch {
+		require.True(t, d.State.LacksNextQuorum(0))
+		d.commitWithoutReady()
+	}
+	repairDelay := d.State.EpochStart.Sub(stallTime)
+	require.Less(t, repairDelay, 9*epochDuration)
+	require.GreaterOrEqual(t, repairDelay, 8*epochDuration, "the movers keep their wait")
 }
