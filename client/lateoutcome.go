@@ -16,14 +16,14 @@ const maxOwnerReads = 16
 
 // searchArchive decides a transfer that the header of pruned has proved StatusPruned. It blocks while it
 // downloads, and any number of calls may run at once. After a failure, the status stays StatusPruned.
-func (c *Client) searchArchive(ctx context.Context, subject *receipt.Subject, pruned *protocol.HeaderProof) receipt.ArchivedStatus {
-	if subject.ValidUntil < c.genesis.Timestamp {
+func (c *Client) searchArchive(ctx context.Context, subject *receipt.Subject, pruned *protocol.HeaderProof, watermark protocol.Timestamp) receipt.ArchivedStatus {
+	if min(subject.IDWindow.Last, watermark) < c.genesis.Timestamp {
 		return receipt.NewExpiredStatus(subject, pruned)
 	}
 	var status receipt.ArchivedStatus
 	for attempt := 0; ; attempt++ { // Each search passes over the unavailable segments, such as those of a stalled shard.
 		reader := &segmentReader{ctx: ctx, client: c}
-		status = receipt.SearchArchive(reader, subject, pruned)
+		status = receipt.SearchArchive(reader, subject, pruned, watermark)
 		if status.Status != StatusPruned || !reader.wasUnavailable || !realtime.Sleep(ctx, computeRetryDelay(attempt)) {
 			break
 		}

@@ -102,7 +102,7 @@ func (c *Client) fetchProvenStatus(ctx context.Context, transfer *protocol.Trans
 		return nil, fmt.Errorf("read the status of transfer %s: %w", transfer.ID, err)
 	}
 	if status.Status == StatusPruned {
-		archived := c.searchArchive(ctx, new(receipt.NewSubject(transfer)), status.final)
+		archived := c.searchArchive(ctx, new(receipt.NewSubject(transfer)), status.final, status.Watermark)
 		status = &provenStatus{archived.Result, archived.Final, archived.ProvePayment}
 	}
 	c.session.AddTokens(status.Tokens)

@@ -218,7 +218,7 @@ func (t *tracker) handleUpdate(s *submission) {
 	switch {
 	case s.Status == StatusPruned && !s.wasSearched:
 		s.wasSearched = true
-		go t.searchArchive(s, s.Final)
+		go t.searchArchive(s, s.Final, s.Watermark)
 	case s.Status == StatusInvalid:
 		t.finishSubmission(s, s.Signed.VerifySignature())
 	case s.IsDone:
@@ -228,8 +228,8 @@ func (t *tracker) handleUpdate(s *submission) {
 	}
 }
 
-func (t *tracker) searchArchive(s *submission, pruned *protocol.HeaderProof) {
-	archived := t.client.searchArchive(s.ctx, &s.Subject, pruned)
+func (t *tracker) searchArchive(s *submission, pruned *protocol.HeaderProof, watermark protocol.Timestamp) {
+	archived := t.client.searchArchive(s.ctx, &s.Subject, pruned, watermark)
 	t.postTask(func() {
 		if s.group != nil {
 			t.core.ReplaceResult(&s.Transfer, archived.Result, cmp.Or(archived.Final, pruned))

@@ -45,14 +45,35 @@ func NewDatedID(nonce [IDNonceSize]byte, windowStart Timestamp) TransferID {
 	return TransferID(append(binary.BigEndian.AppendUint32(nonce[:], uint32(windowStart/1000)), datedIDSuffix...))
 }
 
-// checkWindow accepts every validUntil for an id that is not dated. It counts seconds modulo 2^32.
+// IDWindow is an inclusive range of ValidUntil.
+type IDWindow struct{ First, Last Timestamp }
+
+// GetIDWindow returns the range of ValidUntil of all valid bodies with the transfer's id. Other bodies with an undated
+// id have no bound, so the range then holds only the transfer's own.
+func (t *Transfer) GetIDWindow() IDWindow {
+	if !t.ID.isDated() || t.ID.checkWindow(t.ValidUntil) != nil {
+		return IDWindow{t.ValidUntil, t.ValidUntil}
+	}
+	offset := t.ID.getOffset(t.ValidUntil)
+	return IDWindow{t.ValidUntil.Add(-offset), t.ValidUntil.Add(DatedIDWindow - time.Millisecond - offset)}
+}
+
+func (id TransferID) isDated() bool { return string(id[len(id)-len(datedIDSuffix):]) == datedIDSuffix }
+
+func (id TransferID) getStartSeconds() uint32 { return binary.BigEndian.Uint32(id[IDNonceSize:]) }
+
+// getOffset returns the time from the start of a dated id to validUntil. It counts seconds modulo 2^32.
+func (id TransferID) getOffset(validUntil Timestamp) time.Duration {
+	return time.Duration(uint32(validUntil/1000)-id.getStartSeconds())*time.Second + time.Duration(validUntil%1000)*time.Millisecond
+}
+
+// checkWindow accepts every validUntil for an id that is not dated.
 func (id TransferID) checkWindow(validUntil Timestamp) error {
-	startSeconds := binary.BigEndian.Uint32(id[IDNonceSize:])
-	if string(id[len(id)-len(datedIDSuffix):]) != datedIDSuffix || uint32(validUntil/1000)-startSeconds < uint32(DatedIDWindow/time.Second) {
+	if !id.isDated() || id.getOffset(validUntil) < DatedIDWindow {
 		return nil
 	}
 	return fmt.Errorf("%w: valid_until is %d, and id %s allows %v from %d; resolve the earlier transfer with this id before signing one with a new id",
-		ErrIDOutOfWindow, validUntil, id, DatedIDWindow, Timestamp(startSeconds)*1000)
+		ErrIDOutOfWindow, validUntil, id, DatedIDWindow, Timestamp(id.getStartSeconds())*1000)
 }
 
 // Code implements codec.Value.

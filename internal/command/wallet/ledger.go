@@ -68,9 +68,12 @@ func (p *predecessorFiles) getStatus(ctx context.Context, transfer *protocol.Tra
 	if err != nil {
 		return client.StatusPruned, err
 	}
-	archived := archive.SearchTransfer(transfer)
+	archived := archive.SearchTransfer(transfer, outcomes.GetWatermark(transfer.Payer.Slot()))
 	if archived.Status == client.StatusPruned {
 		return archived.Status, p.newArchiveError(errors.New(archived.Reason))
+	}
+	if archived.Status == client.StatusExpired && outcomes.IsIDUsed(transfer) {
+		return client.StatusConflict, nil
 	}
 	return archived.Status, nil
 }

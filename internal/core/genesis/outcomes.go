@@ -100,23 +100,32 @@ func ReadOutcomes(directory string, predecessor *protocol.Predecessor) (*Outcome
 }
 
 // GetStatus returns the final status of a transfer of the predecessor: committed (and then also settled),
-// rejected, pruned if the predecessor had already forgotten it, conflict if another body has its id, or else expired.
+// rejected, pruned if the predecessor can have forgotten its id, conflict if another body has its id, or else expired.
 func (o *Outcomes) GetStatus(transfer *protocol.Transfer) receipt.Status {
-	hash, usedID := transfer.BodyHash(), newUsedIDRecord(protocol.NewReplayKey(transfer.Payer.Slot(), transfer.Key()))
+	hash, watermark := transfer.BodyHash(), o.GetWatermark(transfer.Payer.Slot())
 	switch record := o.findRecord(hash[:]); {
 	case record != nil && record[outcomeKeySize] == 1:
 		return receipt.StatusCommitted
 	case record != nil:
 		return receipt.StatusRejected
-	case transfer.ValidUntil <= o.getWatermark(transfer.Payer.Slot()):
+	case transfer.ValidUntil <= watermark:
 		return receipt.StatusPruned
-	case o.findRecord(usedID[:]) != nil:
+	case o.IsIDUsed(transfer):
 		return receipt.StatusConflict
+	case transfer.GetIDWindow().First <= watermark:
+		return receipt.StatusPruned
 	}
 	return receipt.StatusExpired
 }
 
-func (o *Outcomes) getWatermark(slot protocol.Slot) protocol.Timestamp {
+// IsIDUsed reports whether the file has the outcome of any body with the payer and id of transfer.
+func (o *Outcomes) IsIDUsed(transfer *protocol.Transfer) bool {
+	record := newUsedIDRecord(protocol.NewReplayKey(transfer.Payer.Slot(), transfer.Key()))
+	return o.findRecord(record[:]) != nil
+}
+
+// GetWatermark returns the highest ValidUntil of an outcome that slot can have pruned.
+func (o *Outcomes) GetWatermark(slot protocol.Slot) protocol.Timestamp {
 	key := NewWatermarkRecord(slot, 0)
 	if record := o.findRecord(key[:watermarkOffset]); record != nil {
 		return protocol.Timestamp(binary.BigEndian.Uint64(record[watermarkOffset:]))

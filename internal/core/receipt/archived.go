@@ -84,14 +84,32 @@ func (s *ArchivedStatus) ProvePayment() *PaymentProof {
 // hasRootProof is false for a segment that a SegmentReader has verified by the hash in its child.
 func hasRootProof(segment *protocol.Segment) bool { return segment.Proof.Final.Root.Header.Height > 0 }
 
-// SearchArchive decides a subject for which a state proof against pruned has shown StatusPruned.
+// SearchArchive decides a subject for which a state proof against pruned has shown StatusPruned with watermark.
 //
-// A transfer executes only at a block time within protocol.MaxValidity before its ValidUntil, and only in the
-// shard that then owns its payer (S7). So it has expired if it is in none of those blocks. The state proof names
-// the owner at one slot version. Unless the period's blocks show that the same shard was the owner then, the
-// search covers every shard. If it finds nothing, a block that cannot be read leaves the status at StatusPruned.
-func SearchArchive(reader SegmentReader, subject *Subject, pruned *protocol.HeaderProof) ArchivedStatus {
-	s := archiveSearch{reader: reader, subject: subject, slot: subject.Payer.Slot(), owner: &pruned.Header, final: pruned}
+// A body executes only at a block time within protocol.MaxValidity before its ValidUntil (S7). The search starts with
+// the subject's own period, so that an executed one needs no other block. It then covers the other bodies of
+// Subject.IDWindow. The state still has the outcomes of all blocks after watermark.
+func SearchArchive(reader SegmentReader, subject *Subject, pruned *protocol.HeaderProof, watermark protocol.Timestamp) ArchivedStatus {
+	own := blockPeriod{subject.ValidUntil.Add(-protocol.MaxValidity), min(subject.ValidUntil, watermark)}
+	status := searchPeriod(reader, subject, pruned, own)
+	for _, other := range []blockPeriod{{subject.IDWindow.First.Add(-protocol.MaxValidity), own.start}, {own.end, min(subject.IDWindow.Last, watermark)}} {
+		if status.Status == StatusExpired && other.start < other.end {
+			status = searchPeriod(reader, subject, pruned, other)
+		}
+	}
+	return status
+}
+
+// blockPeriod is an inclusive range of block times.
+type blockPeriod struct{ start, end protocol.Timestamp }
+
+// searchPeriod returns StatusExpired if no block of period holds the subject's key.
+//
+// A transfer executes only in the shard that then owns its payer (S7). The state proof names the owner at one slot
+// version. Unless the period's blocks show that the same shard was the owner then, the search covers every shard. If
+// it finds nothing, a block that cannot be read leaves the status at StatusPruned.
+func searchPeriod(reader SegmentReader, subject *Subject, pruned *protocol.HeaderProof, period blockPeriod) ArchivedStatus {
+	s := archiveSearch{reader: reader, subject: subject, period: period, slot: subject.Payer.Slot(), owner: &pruned.Header, final: pruned}
 	isDecided, err := s.searchShard(s.owner.Shard)
 	for shard := range protocol.ShardID(len(s.owner.Sent)) {
 		if !isDecided && s.owner.Slots.Version > 0 && shard != s.owner.Shard { // No slot has moved at version 0.
@@ -118,6 +136,7 @@ func NewExpiredStatus(subject *Subject, pruned *protocol.HeaderProof) ArchivedSt
 type archiveSearch struct {
 	reader  SegmentReader
 	subject *Subject
+	period  blockPeriod
 	slot    protocol.Slot         // Of the payer.
 	owner   *protocol.ShardHeader // Its shard owns slot at its slot version.
 
@@ -125,11 +144,11 @@ type archiveSearch struct {
 	final *protocol.HeaderProof // The latest proof with a root block.
 }
 
-// searchShard reads backwards from a block after the validity period to one before it. It reports whether it
+// searchShard reads backwards from a block after the period to one before it. It reports whether it
 // found the subject, or else that shard owned the payer throughout.
 func (s *archiveSearch) searchShard(shard protocol.ShardID) (isDecided bool, err error) {
 	isOwner := map[protocol.SlotVersion]bool{} // At each version of the blocks so far.
-	segment, err := s.reader.ReadAfter(shard, s.subject.ValidUntil)
+	segment, err := s.reader.ReadAfter(shard, s.period.end)
 	for err == nil {
 		if s.searchSegment(segment) {
 			return true, nil
@@ -140,7 +159,7 @@ func (s *archiveSearch) searchShard(shard protocol.ShardID) (isDecided bool, err
 			}
 		}
 		first := &segment.Blocks[0].Header
-		if first.Height == 1 || first.Timestamp.Add(protocol.MaxValidity) < s.subject.ValidUntil {
+		if first.Height == 1 || first.Timestamp < s.period.start {
 			return !slices.Contains(slices.Collect(maps.Values(isOwner)), false), nil
 		}
 		segment, err = s.reader.ReadParent(first)
@@ -148,12 +167,12 @@ func (s *archiveSearch) searchShard(shard protocol.ShardID) (isDecided bool, err
 	return s.searchForwards(shard), err
 }
 
-// searchForwards reports whether the subject is between the start of its validity period and the first missing block.
+// searchForwards reports whether the subject is between the start of the period and the first missing block.
 func (s *archiveSearch) searchForwards(shard protocol.ShardID) bool {
-	segment, err := s.reader.ReadAfter(shard, s.subject.ValidUntil.Add(-protocol.MaxValidity-SegmentTimeResolution))
+	segment, err := s.reader.ReadAfter(shard, s.period.start.Add(-SegmentTimeResolution))
 	for err == nil {
 		last := &segment.Blocks[len(segment.Blocks)-1].Header
-		if isFound := s.searchSegment(segment); isFound || last.Timestamp > s.subject.ValidUntil {
+		if isFound := s.searchSegment(segment); isFound || last.Timestamp > s.period.end {
 			return isFound
 		}
 		segment, err = s.reader.ReadChild(last)

@@ -19,11 +19,12 @@ type Subject struct {
 	Key        protocol.TransferKey
 	BodyHash   protocol.Hash
 	ValidUntil protocol.Timestamp
+	IDWindow   protocol.IDWindow
 }
 
 // NewSubject returns the Subject of transfer.
 func NewSubject(transfer *protocol.Transfer) Subject {
-	return Subject{Payer: transfer.Payer, Key: transfer.Key(), BodyHash: transfer.BodyHash(), ValidUntil: transfer.ValidUntil}
+	return Subject{Payer: transfer.Payer, Key: transfer.Key(), BodyHash: transfer.BodyHash(), ValidUntil: transfer.ValidUntil, IDWindow: transfer.GetIDWindow()}
 }
 
 // CanExecuteAfter reports whether the subject can still execute once other, the outcome of a different
@@ -63,6 +64,8 @@ type Result struct {
 	Status Status
 	Reason string
 	Tokens []protocol.Token // Of a committed or rejected transfer; a rejection costs the fee.
+	// Watermark is that of the payer's slot in the state that has shown StatusPruned.
+	Watermark protocol.Timestamp
 }
 
 // Verify returns the status that the proof shows for subject. The caller must have verified final.
@@ -88,12 +91,12 @@ func (s *Subject) ClassifyRecord(final *protocol.HeaderProof, outcome *protocol.
 	switch {
 	case outcome != nil && s.CanExecuteAfter(outcome, header.Timestamp):
 		return Result{}, errUndecidedConflict
-	case outcome != nil && (outcome.BodyHash == s.BodyHash || s.ValidUntil > watermark):
+	case outcome != nil && (outcome.BodyHash == s.BodyHash || s.IDWindow.Last > watermark):
 		return classifyOutcome(final, s, outcome), nil
-	case s.ValidUntil <= watermark:
-		// Absence proves nothing here: the transfer may have committed, and its id may be in use again (S7).
-		reason := fmt.Sprintf("outcomes with valid_until up to %d are pruned, and valid_until is %d", watermark, s.ValidUntil)
-		return Result{Status: StatusPruned, Reason: reason}, nil
+	case s.IDWindow.First <= watermark:
+		// Absence proves nothing here: any body with this id may have committed, and an undated id may be in use again (S7).
+		reason := fmt.Sprintf("outcomes with valid_until up to %d are pruned, and that of this id can have valid_until %d", watermark, s.IDWindow.First)
+		return Result{Status: StatusPruned, Reason: reason, Watermark: watermark}, nil
 	case s.ValidUntil < header.Timestamp:
 		reason := fmt.Sprintf("block time %d is after valid_until %d", header.Timestamp, s.ValidUntil)
 		return Result{Status: StatusExpired, Reason: reason}, nil

@@ -27,22 +27,22 @@ func NewSearcher(archive *Archive) *Searcher {
 	return &Searcher{reader: segmentReader{archive, make(map[string]*receipt.IndexedSegment)}}
 }
 
-// SearchTransfer returns what the blocks of transfer's validity period show. The status is StatusPruned if a
-// missing block could hold the transfer.
-func (s *Searcher) SearchTransfer(transfer *protocol.Transfer) receipt.ArchivedStatus {
+// SearchTransfer returns what the blocks up to the time watermark show of transfer's id. The status is StatusPruned if a
+// missing block could hold it.
+func (s *Searcher) SearchTransfer(transfer *protocol.Transfer, watermark protocol.Timestamp) receipt.ArchivedStatus {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	owner, err := s.reader.findOwner(transfer)
+	owner, err := s.reader.findOwner(transfer.Payer, min(transfer.GetIDWindow().Last, watermark))
 	if err != nil {
 		return receipt.ArchivedStatus{Result: receipt.Result{Status: receipt.StatusPruned, Reason: err.Error()}}
 	}
-	return receipt.SearchArchive(s.reader, new(receipt.NewSubject(transfer)), owner)
+	return receipt.SearchArchive(s.reader, new(receipt.NewSubject(transfer)), owner, watermark)
 }
 
 // ProvePayment returns the proof of a committed transfer, with the newest transitions that fit in maxTransitionBytes. Its
 // verifier needs a checkpoint, or Archive.GetCommittee, in place of any earlier ones.
 func (s *Searcher) ProvePayment(transfer *protocol.Transfer, maxTransitionBytes int) (*receipt.PaymentProof, error) {
-	status := s.SearchTransfer(transfer)
+	status := s.SearchTransfer(transfer, transfer.ValidUntil)
 	if status.Status != receipt.StatusCommitted {
 		return nil, fmt.Errorf("transfer %s is %s: %s", transfer.ID, status.Status, status.Reason)
 	}
@@ -63,9 +63,9 @@ type segmentReader struct {
 	cache map[string]*receipt.IndexedSegment // By path.
 }
 
-// findOwner replaces the state proof that receipt.SearchArchive expects. While no slot has moved, the payer's first
+// findOwner replaces the state proof that receipt.SearchArchive expects. If no slot has moved by endTime, the payer's first
 // shard is its owner. Otherwise the header has a slot version of no block, so that only the blocks show the owner.
-func (r segmentReader) findOwner(transfer *protocol.Transfer) (*protocol.HeaderProof, error) {
+func (r segmentReader) findOwner(payer protocol.Address, endTime protocol.Timestamp) (*protocol.HeaderProof, error) {
 	err := errNoSegment
 	for shard := range protocol.ShardID(len(r.files)) {
 		var segment *receipt.IndexedSegment
@@ -73,7 +73,7 @@ func (r segmentReader) findOwner(transfer *protocol.Transfer) (*protocol.HeaderP
 			continue
 		}
 		shardCount := len(segment.Blocks[0].Header.Sent)
-		later, err := r.ReadAfter(protocol.NewSlotTable(shardCount)[transfer.Payer.Slot()], transfer.ValidUntil)
+		later, err := r.ReadAfter(protocol.NewSlotTable(shardCount)[payer.Slot()], endTime)
 		if err == nil && later.Blocks[len(later.Blocks)-1].Header.Slots.Version == 0 {
 			return &protocol.HeaderProof{Header: later.Blocks[len(later.Blocks)-1].Header}, nil
 		}

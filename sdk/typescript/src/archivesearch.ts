@@ -6,7 +6,7 @@ import type { ShardHeader } from "./headers.js";
 import { normalizeAddress } from "./keys.js";
 import type { Receipt } from "./paymentproof.js";
 import { computeSlot } from "./status.js";
-import { computeBodyHash, type Transfer } from "./transfer.js";
+import { computeBodyHash, getIdWindow, type Transfer } from "./transfer.js";
 
 const MAX_VALIDITY_MS = 120_000n;
 const FIRST_STEP_MS = 4_096n;
@@ -21,6 +21,12 @@ interface SegmentReader {
   /** Returns undefined for a query without a child whose segment is from before the checkpoint. */
   fetchSegment: (query: SegmentQuery) => Promise<Segment | undefined>;
   fetchHead: (shard: number) => Promise<ShardHeader>;
+}
+
+/** An inclusive range of block times. */
+interface BlockPeriod {
+  startMs: bigint;
+  endMs: bigint;
 }
 
 interface Outcome {
@@ -46,16 +52,30 @@ export class ArchiveSearch {
     this.bodyHash = computeBodyHash(transfer);
   }
 
-  /** Throws MissingSegmentError if it finds nothing and a block is missing. */
-  async findOutcome(): Promise<Outcome> {
+  /**
+   * Searches the transfer's own period first, and then those of the other bodies that its id allows. The state still
+   * has the outcomes of all blocks after watermarkMs. Throws MissingSegmentError if it finds nothing and a block is missing.
+   */
+  async findOutcome(watermarkMs: bigint): Promise<Outcome> {
+    const { validUntilMs } = this.transfer;
+    const { firstMs, lastMs } = getIdWindow(this.transfer);
+    const limitTime = (timeMs: bigint) => (timeMs < watermarkMs ? timeMs : watermarkMs);
+    const own = { startMs: validUntilMs - MAX_VALIDITY_MS, endMs: limitTime(validUntilMs) };
+    await this.searchPeriod(own);
+    for (const other of [{ startMs: firstMs - MAX_VALIDITY_MS, endMs: own.startMs }, { startMs: own.endMs, endMs: limitTime(lastMs) }]) {
+      if (!this.found && other.startMs < other.endMs) await this.searchPeriod(other);
+    }
+    return this.found ?? { receipt: { status: "expired" } };
+  }
+
+  private async searchPeriod(period: BlockPeriod): Promise<void> {
     const { shard: ownerShard, shardCount, slotVersion } = this.owner;
     let isDecided = false;
     for (let offset = 0; !isDecided && offset < (slotVersion > 0n ? shardCount : 1); offset++) {
       const shard = (ownerShard + offset) % shardCount;
-      isDecided = (await this.recordGap(this.searchBackwards(shard))) ?? (await this.recordGap(this.searchForwards(shard))) ?? false;
+      isDecided = (await this.recordGap(this.searchBackwards(shard, period))) ?? (await this.recordGap(this.searchForwards(shard, period))) ?? false;
     }
     if (!isDecided && this.gap) throw this.gap;
-    return this.found ?? { receipt: { status: "expired" } };
   }
 
   /** Returns undefined if search reaches a missing block. */
@@ -70,23 +90,21 @@ export class ArchiveSearch {
   }
 
   /** Reports whether it found the transfer, or else that shard owned the payer throughout. */
-  private async searchBackwards(shard: number): Promise<boolean> {
-    const { validUntilMs } = this.transfer;
+  private async searchBackwards(shard: number, { startMs, endMs }: BlockPeriod): Promise<boolean> {
     const slot = computeSlot(this.transfer.payer);
     const isOwnerByVersion = new Map(shard === this.owner.shard ? [[this.owner.slotVersion, true]] : []);
-    for (let segment = await this.readAfter(shard, validUntilMs); ; segment = await this.readParent(segment.first)) {
+    for (let segment = await this.readAfter(shard, endMs); ; segment = await this.readParent(segment.first)) {
       if (this.searchSegment(segment)) return true;
       for (const { header, transfers } of listProvenBlocks(segment)) {
         if (!isOwnerByVersion.get(header.slotVersion)) isOwnerByVersion.set(header.slotVersion, transfers.some(({ payer }) => computeSlot(payer) === slot));
       }
-      if (segment.first.height === 1n || segment.first.timestampMs + MAX_VALIDITY_MS < validUntilMs) return [...isOwnerByVersion.values()].every(Boolean);
+      if (segment.first.height === 1n || segment.first.timestampMs < startMs) return [...isOwnerByVersion.values()].every(Boolean);
     }
   }
 
-  /** Reports whether the transfer is between the start of its validity period and the first missing block. */
-  private async searchForwards(shard: number): Promise<boolean> {
-    const { validUntilMs } = this.transfer;
-    for (let timestampMs = validUntilMs - MAX_VALIDITY_MS - 1n; timestampMs <= validUntilMs; ) {
+  /** Reports whether the transfer is between the start of the period and the first missing block. */
+  private async searchForwards(shard: number, { startMs, endMs }: BlockPeriod): Promise<boolean> {
+    for (let timestampMs = startMs - 1n; timestampMs <= endMs; ) {
       const segment = await this.readAfter(shard, timestampMs);
       if (this.searchSegment(segment)) return true;
       timestampMs = segment.last.timestampMs;

@@ -17,7 +17,7 @@ import { Session } from "./session.js";
 import { estimateDestinationMask, isSettled } from "./settlement.js";
 import { verifyStatus } from "./status.js";
 import { Survey } from "./survey.js";
-import { computeBodyHash, DEFAULT_VALIDITY_MS, encodeTransfer, SIGNATURE_SIZE, signTransfer, type Transfer, type TransferOptions } from "./transfer.js";
+import { computeBodyHash, DEFAULT_VALIDITY_MS, encodeTransfer, getIdWindow, SIGNATURE_SIZE, signTransfer, type Transfer, type TransferOptions } from "./transfer.js";
 
 /** It outlasts a transfer's validity, so a working network always proves an outcome in time. */
 const DEFAULT_TIMEOUT_MS = 2 * DEFAULT_VALIDITY_MS;
@@ -182,6 +182,11 @@ export class Client {
     if (transfer.signature.some(Boolean) && !isSignedBy(transfer.payer, computeBodyHash(transfer), transfer.signature)) {
       throw new OutcomeUnknownError(transfer, new Error("the transfer's signature does not match its body"));
     }
+    try {
+      getIdWindow(transfer);
+    } catch (error) {
+      throw new OutcomeUnknownError(transfer, error);
+    }
   }
 
   private async resolveTransfer(
@@ -193,21 +198,22 @@ export class Client {
     this.checkTransfer(transfer);
     try {
       const query = { method, transfer, waitFor: Status.COMMITTED };
-      const { status, final, proof } = await this.retryCall((connection) => this.fetchStatus(connection, query, signal), signal);
-      if (status === "pruned") return await this.searchArchive(transfer, final, options);
+      const result = await this.retryCall((connection) => this.fetchStatus(connection, query, signal), signal);
+      if (result.status === "pruned") return await this.searchArchive(transfer, result.final, result.watermarkMs, options);
+      const { status, proof } = result;
       return status === "committed" ? { status, proof } : { status };
     } catch (error) {
       throw new OutcomeUnknownError(transfer, error);
     }
   }
 
-  private async searchArchive(transfer: Transfer, pruned: HeaderProof, options: CallOptions): Promise<Receipt> {
+  private async searchArchive(transfer: Transfer, pruned: HeaderProof, watermarkMs: bigint, options: CallOptions): Promise<Receipt> {
     const createSignal = () => options.signal ?? AbortSignal.timeout(DEFAULT_TIMEOUT_MS);
     const findOutcome = (onUnavailable?: () => void) =>
       new ArchiveSearch(transfer, pruned.header, {
         fetchSegment: (query) => this.fetchSegment(query, createSignal(), onUnavailable),
         fetchHead: (shard, signal = createSignal()) => this.retryCall((connection) => this.fetchHead(connection, shard, signal), signal),
-      }).findOutcome();
+      }).findOutcome(watermarkMs);
     // The first search passes over the unavailable segments, such as those of a stalled shard. The second waits for them.
     let wasUnavailable = false;
     const { receipt, header } = await findOutcome(() => (wasUnavailable = true)).catch((error: unknown) => {

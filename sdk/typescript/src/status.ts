@@ -6,7 +6,7 @@ import { assertEqualBytes, assertValid, decodeValue, type Reader } from "./encod
 import { computeHash, Domain, readPath, verifyPath } from "./hashing.js";
 import { readHashed, type ShardHeader } from "./headers.js";
 import { parseAddress } from "./keys.js";
-import { computeBodyHash, type Transfer } from "./transfer.js";
+import { computeBodyHash, getIdWindow, type Transfer } from "./transfer.js";
 import { readProvenRecord, readRoot } from "./trie.js";
 
 const TRANSFER_PROOF_VERSION = 1;
@@ -27,11 +27,10 @@ const REPLAY = {
 export type ExecutionStatus = "committed" | "rejected";
 export type ProvenStatus = ExecutionStatus | "expired" | "conflict" | "pruned";
 
-interface TransferResult {
-  status: ProvenStatus;
+type TransferResult = {
   /** Of the transfer's outcome, or 0 without one. */
   destinationMask: bigint;
-}
+} & ({ status: Exclude<ProvenStatus, "pruned"> } | { status: "pruned"; watermarkMs: bigint });
 
 export function convertResult(result: number | undefined): ExecutionStatus {
   return result === 0 ? "committed" : "rejected";
@@ -109,8 +108,9 @@ function verifyState(reader: Reader, header: ShardHeader, transfer: Transfer): T
   if (outcome && equalBytes(outcome.subarray(...REPLAY.bodyHash), computeBodyHash(transfer))) {
     return { status: convertResult(outcome[REPLAY.result]), destinationMask: bytesToNumberBE(outcome.subarray(...REPLAY.destinationMask)) };
   }
-  // Absence proves expiry only if watermark < valid_until < block time (S7).
-  if (transfer.validUntilMs <= bytesToNumberBE(slot.subarray(...SLOTS.watermark))) return { status: "pruned", destinationMask: 0n };
+  // Absence proves expiry only if the outcome of no body with this id can have been pruned (S7).
+  const [{ firstMs, lastMs }, watermarkMs] = [getIdWindow(transfer), bytesToNumberBE(slot.subarray(...SLOTS.watermark))];
+  if ((outcome ? lastMs : firstMs) <= watermarkMs) return { status: "pruned", destinationMask: 0n, watermarkMs };
   if (outcome) return verifyConflict(!canOutlive(transfer, header, bytesToNumberBE(outcome.subarray(...REPLAY.validUntil))));
   assertValid(transfer.validUntilMs < header.timestampMs, `absence at block time ${header.timestampMs} is not final for valid_until ${transfer.validUntilMs}`);
   return { status: "expired", destinationMask: 0n };

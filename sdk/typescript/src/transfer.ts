@@ -9,6 +9,7 @@ const TRANSFER_VERSION = 1;
 const ID_SIZE = 16;
 const ID_NONCE_SIZE = 7;
 const DATED_ID_SUFFIX = "d7a7ed1dc5";
+const DATED_ID_WINDOW_MS = 121_000n;
 const MAX_PAYEES = 256;
 const MAX_REFERENCE_SIZE = 32;
 export const SIGNATURE_SIZE = 64;
@@ -63,6 +64,25 @@ export function signTransfer(key: SigningKey, { networkId, payments, reference =
 function createDatedId(windowStartMs: bigint): string {
   const startSeconds = BigInt.asUintN(32, windowStartMs / 1000n);
   return hex.encode(randomBytes(ID_NONCE_SIZE)) + startSeconds.toString(16).padStart(8, "0") + DATED_ID_SUFFIX;
+}
+
+/**
+ * Returns the inclusive range of validUntilMs of all valid bodies with this id. Other bodies with an undated id have
+ * no bound, so the range then holds only this body's. Throws RangeError if this body is outside the range.
+ */
+export function getIdWindow({ id, validUntilMs }: TransferBody): { firstMs: bigint; lastMs: bigint } {
+  if (!id.toLowerCase().endsWith(DATED_ID_SUFFIX)) return { firstMs: validUntilMs, lastMs: validUntilMs };
+  const startSeconds = BigInt(`0x${id.slice(2 * ID_NONCE_SIZE, -DATED_ID_SUFFIX.length)}`);
+  const seconds = BigInt(validUntilMs) / 1000n;
+  const firstMs = (seconds - BigInt.asUintN(32, seconds - startSeconds)) * 1000n;
+  const lastMs = firstMs + DATED_ID_WINDOW_MS - 1n;
+  if (validUntilMs > lastMs) {
+    throw new RangeError(
+      `validUntilMs is ${validUntilMs}, and id ${id} allows ${DATED_ID_WINDOW_MS} ms from ${startSeconds * 1000n}; ` +
+        "resolve the earlier transfer with this id before signing one with a new id",
+    );
+  }
+  return { firstMs, lastMs };
 }
 
 function validateBody({ networkId, reference, payments }: TransferBody): void {

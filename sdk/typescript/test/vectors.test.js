@@ -161,12 +161,56 @@ test("S7: an archive search reports a charged conflict, and another body with th
     const blocks = [{ header: owner, transfers, message: { results } }];
     const segment = /** @type {import("../dist/archive.js").Segment} */ (/** @type {unknown} */ ({ blocks, first: owner, last: owner }));
     const search = new ArchiveSearch(transfer, owner, { fetchSegment: () => Promise.resolve(segment), fetchHead: () => Promise.resolve(owner) });
-    return (await search.findOutcome()).receipt.status;
+    return (await search.findOutcome(transfer.validUntilMs)).receipt.status;
   };
   assert.equal(await searchBlock([other], [0]), "conflict");
   assert.equal(await searchBlock([transfer], [CONFLICT_RESULT]), "conflict");
   assert.equal(await searchBlock([transfer, other], [REJECTED_RESULT, CONFLICT_RESULT]), "rejected");
   assert.equal(await searchBlock([{ ...other, id: "ab".repeat(16) }], [0]), "expired");
+});
+
+/** @param {number} startSeconds */
+function createDatedId(startSeconds) {
+  return `${"ab".repeat(7)}${startSeconds.toString(16).padStart(8, "0")}d7a7ed1dc5`;
+}
+
+test("S7: absence proves no expiry once another body with a dated id can be pruned", () => {
+  const header = decodeValue(getStateVector("header"), readShardHeader);
+  const proof = Uint8Array.of(1, 1, ...getStateVector("outcome_proof"));
+  const absent = { ...decodeTransfer(getStateVector("transfer")), validUntilMs: 90_000n };
+  assert.equal(verifyStatus(proof, header, { ...absent, id: createDatedId(1) }).status, "expired");
+  assert.deepEqual(verifyStatus(proof, header, { ...absent, id: createDatedId(0) }), { status: "pruned", destinationMask: 0n, watermarkMs: 0n });
+});
+
+test("S7: a body outside the window of its dated id gets no status", async () => {
+  const checkpoint = createLightClient().getCheckpoint();
+  const transfer = { ...decodeTransfer(getStateVector("transfer")), networkId: checkpoint.network_id, id: createDatedId(1), signature: new Uint8Array(64) };
+  for (const validUntilMs of [999n, 122_000n]) {
+    const outcome = new Client({ urls: ["http://127.0.0.1:0"], checkpoint }).awaitOutcome({ ...transfer, validUntilMs }, { signal: AbortSignal.abort() });
+    await assert.rejects(outcome, (/** @type {Error} */ error) => error.cause instanceof RangeError);
+  }
+});
+
+test("S7: an archive search covers every body of a dated id, up to the watermark", async () => {
+  const owner = { ...decodeValue(getVector("header_proof"), readHeaderProof).header, shard: 0, slotVersion: 0n };
+  const paid = { ...decodeTransfer(getStateVector("transfer")), id: createDatedId(1_000) };
+  /** The block at each height has that time in seconds, and those after lastHeight are missing. */
+  const searchArchive = async (/** @type {bigint} */ validUntilMs, /** @type {bigint} */ paidHeight, lastHeight = 2_000n) => {
+    const search = new ArchiveSearch({ ...paid, validUntilMs }, owner, {
+      fetchSegment: ({ child, timestampMs }) => {
+        const height = child ? child.height - 1n : timestampMs / 1_000n + 1n;
+        if (height > lastHeight) return Promise.reject(new MissingSegmentError("not yet archived"));
+        const header = { ...owner, height, timestampMs: height * 1_000n };
+        const blocks = [{ header, transfers: height === paidHeight ? [paid] : [] }];
+        return Promise.resolve(/** @type {import("../dist/archive.js").Segment} */ (/** @type {unknown} */ ({ blocks, first: header, last: header })));
+      },
+      fetchHead: () => Promise.resolve(owner),
+    });
+    return (await search.findOutcome(lastHeight * 1_000n - 1n)).receipt.status;
+  };
+  assert.equal(await searchArchive(1_120_999n, 880n), "conflict");
+  assert.equal(await searchArchive(1_000_000n, 1_120n), "conflict");
+  assert.equal(await searchArchive(1_120_999n, 0n, 1_001n), "expired");
 });
 
 test("a root that advances shows a clock that is ahead only up to 90 s", (context) => {
@@ -280,7 +324,7 @@ test("an archive search reads the other side of a gap, and a moved slot's former
     new ArchiveSearch(transfer, owner, {
       fetchSegment: (query) => (isStored(query) ? Promise.resolve(segment) : Promise.reject(new MissingSegmentError("pruned"))),
       fetchHead: () => Promise.resolve(owner),
-    }).findOutcome();
+    }).findOutcome(transfer.validUntilMs);
   assert.equal((await searchArchive(({ timestampMs }) => timestampMs < transfer.validUntilMs)).receipt.status, "rejected");
   assert.equal((await searchArchive(({ shard }) => shard !== owner.shard)).receipt.status, "rejected");
   await assert.rejects(searchArchive(() => false), MissingSegmentError);
@@ -290,7 +334,7 @@ test("an archive search reads the other side of a gap, and a moved slot's former
  * @typedef {object} ClientInternals
  * @property {Session} session
  * @property {(query: object, signal: AbortSignal) => Promise<unknown>} fetchSegment
- * @property {(transfer: object, pruned: object, options: object) => Promise<unknown>} searchArchive
+ * @property {(transfer: object, pruned: object, watermarkMs: bigint, options: object) => Promise<unknown>} searchArchive
  */
 
 /** @param {string[]} urls */
@@ -324,7 +368,7 @@ test("an archive search reads the other shards before it waits for an unavailabl
   const pruned = { ...proof, header: { ...proof.header, shard: 0, shardCount: 2, slotVersion: 1n } };
   const transfer = signTransfer(firstDevelopmentKey, { networkId, payments: [{ payee: firstDevelopmentKey.address, amount: 1n }] });
   const client = createClientInternals(...[..."abcd"].map((name) => `http://127.0.0.1/${name}`));
-  await assert.rejects(client.searchArchive(transfer, pruned, { signal: call.signal }));
+  await assert.rejects(client.searchArchive(transfer, pruned, transfer.validUntilMs, { signal: call.signal }));
   assert.deepEqual(shards.filter((shard, index) => shard !== shards[index - 1]), [0, 1, 0]);
 });
 
@@ -333,7 +377,7 @@ test("S11: a balance must reflect a credit that the archive has proved", async (
   const header = { ...proof.header, shard: 0, shardCount: 2, slotVersion: 1n, sent: [0n, 5n] };
   context.mock.method(ArchiveSearch.prototype, "findOutcome", () => Promise.resolve({ receipt: { status: "committed" }, header }));
   const client = createClientInternals(await startEmptyNode());
-  await client.searchArchive(signTransfer(firstDevelopmentKey, { networkId, payments: [{ payee: firstDevelopmentKey.address, amount: 1n }] }), proof, {});
+  await client.searchArchive(signTransfer(firstDevelopmentKey, { networkId, payments: [{ payee: firstDevelopmentKey.address, amount: 1n }] }), proof, 0n, {});
   const checkPayeeHead = (/** @type {bigint} */ position) => client.session.createCheck()({ ...proof, confirmed: [], header: { ...header, shard: 1, cursors: [position, 0n] } });
   checkPayeeHead(5n);
   assert.throws(() => checkPayeeHead(4n), BehindError);
