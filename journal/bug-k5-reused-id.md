@@ -27,12 +27,30 @@ The conflict costs a fee, because a payer could otherwise renew all its entries 
 
 ## What cannot be fixed
 
-A body with an undated id that reaches its first block after the record is pruned still pays. To refuse it, and no fresh id, the state must tell
-the used ids of a payer from all others. Released clients choose 128 random bits, and there are C(2^128, n) sets of n ids, so that takes
-over 64 bits for each transfer ever made: 41 GB a day at 60,000/s, without end, against the promise that memory levels off. A
-filter with less memory refuses fresh ids, more with every day. An accumulator only moves the set to whoever makes the proofs.
-So one outcome for each id, bounded state and freely chosen ids cannot all hold. Dated ids give up the third. Requiring them would close K5, but would
-refuse every transfer of each program that signs as the released protocol page says, to protect those that ignore its rule against reuse.
+A body with an undated id that reaches its first block after the record is pruned still pays. One that reaches no block is then `expired`, not `conflict`
+([payer-8](bug-payer-8-conflict-becomes-expired.md)).
+
+b671b9f made three promises that cannot all hold:
+
+1. "A payer and id have at most one outcome" (S7). Its API page took that back for this case: a later body "can execute, as a separate payment, once that outcome is pruned".
+2. Disk and memory use level off.
+3. Any fresh random id is valid: "Use a fresh random `id` for each new transfer".
+
+Take two histories in which a payer has used different sets of n ids, and an id that is only in the first set. By 1 and 3, a new body with that id must be
+refused after the first history and paid after the second. So the network must store something different for each of the C(2^128, n) sets. That takes over
+64 bits for each transfer ever made, or 41 GB a day at 60,000/s without end, which contradicts 2. Each way out gives up one promise (all figures computed):
+
+| Option | Gives up | Result |
+|---|---|---|
+| Keep every id, in memory or on disk | 2 | Every mover also downloads its shard's share |
+| A filter, or shorter keys | 2 and 3 | 19 GB a day to refuse only one fresh id in 10^9, and 4 GB a day for one in 100. A filter of fixed size ends by refusing all |
+| An accumulator | 2 and 3 | Whoever makes the proofs stores the set, and released programs attach no proof |
+| Keep ids for longer, or each account's last few | 1 | It moves the boundary again, and enlarges the state that [K13](bug-k13-overload-growth.md) already finds too large |
+| Let the entry node search the archive | 1 | It covers 24 hours, reads a day of blocks for each transfer, and binds no other node |
+| Require dated or increasing ids | 3 | It closes K5, but refuses every transfer of each program that follows the released protocol page, to protect those that ignore its rule against reuse |
+
+The ledger therefore lets each payer choose: a dated id keeps 1 and 2, and any other id keeps 2 and 3. Every case that still pays twice did so on b671b9f, as
+its API page said. Resending the same bytes never pays twice, with any id.
 The clients cannot refuse more: neither takes an id from its caller, and a client cannot know which ids another process has used.
 
 A `valid_until` that is too far ahead is the same case, because recording it would let a payer choose the lifetime of an entry.
@@ -51,7 +69,7 @@ One fully random id in 2^40 ends with the marker, and is refused as invalid.
 
 `TestS7DatedIDNeverPaysAgain`, `TestS7IDOfANewTransferCannotBeSignedForALaterTime`, `TestS7BodyThatMeetsTheOutcomeOfItsIDNeverPays`, `TestS7ConflictPaysOnlyItsFeeAndKeepsTheFirstOutcome`,
 `TestS7ConflictDuringASlotMoveReachesTheDestination`, `TestMergeOfSupersededEntriesReportsNoLoad` and
-`TestS7BodyThatOutlivesTheOtherOutcomeIsRecordedAsAConflict`. `TestIDReusedAfterPruningHasOneOutcome` is expected to fail.
+`TestS7BodyThatOutlivesTheOtherOutcomeIsRecordedAsAConflict`. `TestIDReusedAfterPruningHasOneOutcome` and `TestConflictOfAnUndatedIDNeverBecomesExpired` are expected to fail.
 [Changed tests](changed-tests.md) lists those that wait longer for pruning.
 
 A body that is signed after the first has expired, and resent until it expires too, paid on the released programs and is now a `conflict`.

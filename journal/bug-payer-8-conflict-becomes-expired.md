@@ -30,4 +30,4 @@ transfer needs up to 241 s of blocks instead of 120 s, and stays `pruned` if one
 
 **Tests.** These failed without the fix: `TestConflictNeverBecomesExpired`, `TestS7BodyWithAPaidDatedIDIsNeverExpired`,
 `TestOutcomesFileExpiresADatedIDOnlyIfNoBodyCanBePruned`, and the three tests of dated ids' statuses in `vectors.test.js`.
-`TestConflictOfAnUndatedIDNeverBecomesExpired` is expected to fail.
+`TestConflictOfAnUndatedIDNeverBecomesExpired` is expected to fail. The tester's script passed afterwards (one run).
