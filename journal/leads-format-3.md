@@ -4,8 +4,6 @@ Independent testers (models) read these in the code, or saw them once. None has 
 
 | Part | Lead |
 |---|---|
-| Restore | A faulty collector could send reverted members certificates without their own signatures, and so move them past the head check. |
-| Restore | A confirmed head check never expires, so a replayed proof of a halt could start it early. A large checkpoint could outlast its 2 s. |
 | Membership | Slow members and a fifth that withholds its votes could block exits without a bound. |
 | Membership | An honest outbound-only validator once had a trust of 9,661 under `drop-forwards`, before the fix of members-12. |
 | Ingress | A `PENDING` transfer once expired 7.6 s after its shard had resumed, probably because an acknowledged forward is repeated only after 8 s. |

@@ -11,3 +11,6 @@ Independent testers (models) raised these from reading the code.
 | SIGTERM hangs while the log pipe is full | Reproduced: with a full pipe the validator did not even start. After a write has blocked for 1 s, validators and gateways drop lines until it ends, and then log the count. A first fix wrapped only the logger, and a warning before it still blocked. | `TestValidatorRunsAndStopsWithAFullLogPipe`, `TestLogWriterCountsTheLinesThatAStalledReaderMisses` |
 | TLS errors are logged without a throttle | Reproduced. A server logs one connection error in 10 s, with the count of the omitted ones, and every panic. | `TestFailedTLSHandshakesAreThrottledInTheLog` |
 | A cloned machine has the same lock ID | Reproduced and mostly fixed: `bug-k23-duplicate-process.md` | `TestProcessOnAClonedMachineAwaitsAnAnswer` |
+| Certificates without their own signatures move reverted members past the head check | A fork, reproduced and fixed: `bug-root-4-replayed-blocks-skip-head-check.md` | `TestS6ReplayedBlocksCannotSkipTheHeadCheck` |
+| A confirmed head check never expires, and a replayed proof of a halt starts it early | A fork, reproduced and fixed: `bug-root-5-early-head-check.md` | `TestS6EarlyHeadCheckConfirmsNoLaterStart` |
+| A large checkpoint outlasts the head check | A fork if the holder is outbound-only, reproduced and fixed: `bug-root-6-slow-outbound-only-holder.md`. Any other holder was already asked for a proof. | `TestS6RevertedQuorumWaitsForAnOutboundOnlyHolderWithASlowUplink` |

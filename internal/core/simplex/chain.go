@@ -248,6 +248,14 @@ func (c *Chain) FindBlock(hash protocol.Hash) *protocol.RootBlock {
 // GetNotarizedHash returns the hash of the block of NotarizedView.
 func (c *Chain) GetNotarizedHash() protocol.Hash { return c.getHash(c.NotarizedView) }
 
+// GetNotarizedTimestamp returns the timestamp of the block of NotarizedView, or of the applied block if that one is absent.
+func (c *Chain) GetNotarizedTimestamp() protocol.Timestamp {
+	if block := c.FindBlock(c.GetNotarizedHash()); block != nil {
+		return block.Header.Timestamp
+	}
+	return c.blocks.applied.Header.Timestamp
+}
+
 // getHash takes a view with a stored notarization, or 0 for the anchor.
 func (c *Chain) getHash(view protocol.View) protocol.Hash {
 	if view == 0 {

@@ -18,6 +18,9 @@ type pacemaker struct {
 	nextRoundTime time.Duration
 	// resignedRuns holds the current and upcoming runs whose leaders have resigned.
 	resignedRuns map[uint64]bool
+	// notarizedView was the chain's at the latest entry into a view. It last changed at notarizationTime.
+	notarizedView    protocol.View
+	notarizationTime time.Duration
 	viewTiming
 }
 
@@ -42,6 +45,9 @@ func (p *pacemaker) scheduleRoundAfter(timestamp protocol.Timestamp) {
 // enterView starts the chain's current view, which must be above p.view.
 func (p *pacemaker) enterView() {
 	previous, now, run := p.viewTiming, p.loop.Elapsed(), p.getRun()
+	if previous.view == 0 || p.notarizedView != p.chain.NotarizedView {
+		p.notarizedView, p.notarizationTime = p.chain.NotarizedView, now
+	}
 	if previous.view%protocol.RootRunLength == 1 {
 		p.timeout.recordRun(max(now-previous.dueTime, 0), previous.isSkipped)
 	}
@@ -136,4 +142,10 @@ func (p *pacemaker) getStallDuration() time.Duration { return p.parameters.RootT
 func (p *pacemaker) isBlocked() bool {
 	view := p.chain.GetView()
 	return p.voter.IsAbstaining(view) || view == p.view && p.isTimedOut && p.loop.Elapsed()-p.dueTime >= p.getStallDuration()
+}
+
+// lacksNotarizations reports whether views have advanced only by nullifications for the duration of a run. Faulty members can
+// cause that while the quorum needs them, because restarted members abstain.
+func (p *pacemaker) lacksNotarizations() bool {
+	return p.notarizedView == p.chain.NotarizedView && p.entryTime-p.notarizationTime >= protocol.RootRunLength*p.parameters.RootInterval
 }

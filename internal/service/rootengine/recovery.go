@@ -81,8 +81,8 @@ func (r *recovery) lowerHorizon() {
 	}
 }
 
-// answerPoll signs subject. A member without a horizon may have an old log, so it first signs only as blocked:
-// on a running chain, its horizon then comes from a quorum without it.
+// answerPoll signs subject. A member without a horizon may have an old log, so it signs only as blocked until the chain
+// is known to run: any other result needs no head check.
 func (r *recovery) answerPoll(collector protocol.ValidatorID, subject simplex.PollSubject) {
 	if r.checkSuspended() {
 		return
@@ -92,12 +92,19 @@ func (r *recovery) answerPoll(collector protocol.ValidatorID, subject simplex.Po
 			r.loop.Send(vote, collector)
 		}
 	}
-	if r.pacemaker.isBlocked() {
+	if r.pacemaker.isBlocked() || r.pacemaker.lacksNotarizations() {
 		sendVote(true)
 	}
-	if r.hasHorizon() || r.loop.Elapsed()-r.startTime >= r.pacemaker.getStallDuration() {
+	if r.hasHorizon() || r.hasBlockSinceStart() {
 		sendVote(false)
 	}
+}
+
+// hasBlockSinceStart reports whether a block was notarized after the nonce was drawn. Advancing views do not show that, because
+// a faulty peer can replay the blocks that a reverted quorum has lost. The minimum age covers a clock that is behind.
+func (r *recovery) hasBlockSinceStart() bool {
+	age := r.loop.Elapsed() - r.startTime
+	return age >= r.pacemaker.getStallDuration() && r.chain.GetNotarizedTimestamp() > r.loop.Now().Add(simplex.MaxTimestampLead-age)
 }
 
 func (r *recovery) describeWait() string {

@@ -1,6 +1,8 @@
 package rootengine
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -8,7 +10,9 @@ import (
 
 	"github.com/salvora/salvora/internal/core/simplex"
 	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/host"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/protocol"
 )
 
 func TestS6MembersThatProgressDoNotAttestToBeingBlocked(t *testing.T) {
@@ -24,4 +28,31 @@ func TestS6MembersThatProgressDoNotAttestToBeingBlocked(t *testing.T) {
 	}
 	restarted.start()
 	require.True(t, c.RunUntil(func() bool { return restarted.engine.IsCaughtUp() }, 5*time.Second))
+}
+
+// The faulty fifth keeps the views advancing and signs no poll, so each result needs a vote of the restarted fifth.
+func TestS6RestartedFifthCatchesUpWhileAFifthSignsNoPoll(t *testing.T) {
+	for seed := range uint64(5) {
+		for _, isOnlyNullifying := range []bool{false, true} {
+			t.Run(fmt.Sprintf("seed %d, only nullify votes %t", seed, isOnlyNullifying), func(t *testing.T) {
+				c := startCluster(t, clusterOptions{seed: seed, memberCount: 10})
+				for _, v := range c.validators[8:] {
+					v.isFaulty = true
+					v.interceptSend = func(message host.Message, peers []protocol.ValidatorID) {
+						// A Status carries the nullify votes.
+						if kind := message.Kind(); kind != simplex.KindPollVote && (kind != simplex.KindVote || !isOnlyNullifying) {
+							v.Host.Send(message, peers...)
+						}
+					}
+				}
+				restarted := c.validators[:2]
+				for _, v := range restarted {
+					v.start()
+				}
+				require.True(t, c.RunUntil(func() bool {
+					return !slices.ContainsFunc(restarted, func(v *testValidator) bool { return !v.engine.IsCaughtUp() })
+				}, 10*time.Second))
+			})
+		}
+	}
 }

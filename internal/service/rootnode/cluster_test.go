@@ -181,7 +181,7 @@ func (c *cluster) waitUntil(description string, timeout time.Duration, condition
 	for _, v := range c.validators {
 		require.NoError(c.t, v.process.Err())
 		if !isMet && v.process.IsRunning() {
-			c.t.Logf("validator %d: height %d, synced height %d", v.id, v.last.State.Height, v.last.SyncedHeight)
+			c.t.Logf("validator %d: height %d, synced height %d, waits for %q", v.id, v.last.State.Height, v.last.SyncedHeight, v.wait)
 		}
 	}
 	require.True(c.t, isMet, "timeout of %s for: %s", timeout, description)

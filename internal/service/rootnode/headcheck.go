@@ -3,6 +3,7 @@ package rootnode
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/internal/core/simplex"
@@ -48,15 +49,21 @@ type headChecker struct {
 
 	validatorCheck, checkerCheck headCheck
 	// requests holds the members that wait for validatorCheck.
-	requests map[protocol.ValidatorID]*checkRequest
+	requests map[protocol.ValidatorID]pendingRequest
 	// answeredNonces holds the checks that this validator has answered since its position last changed, and before it had caught up.
 	answeredNonces map[protocol.ValidatorID]uint64
+}
+
+// pendingRequest has its own timeout, so that a check which began earlier does not shorten the wait for a silent validator.
+type pendingRequest struct {
+	*checkRequest
+	cancelTimeout func()
 }
 
 func newHeadChecker(poller *headPoller) *headChecker {
 	c := &headChecker{
 		poller: poller, validatorCheck: headCheck{poller: poller}, checkerCheck: headCheck{poller: poller},
-		requests: map[protocol.ValidatorID]*checkRequest{}, answeredNonces: map[protocol.ValidatorID]uint64{},
+		requests: map[protocol.ValidatorID]pendingRequest{}, answeredNonces: map[protocol.ValidatorID]uint64{},
 	}
 	c.validatorCheck.onResult = c.answerRequests
 	return c
@@ -114,20 +121,32 @@ func (c *headChecker) handleRequest(from protocol.ValidatorID, request *checkReq
 			return err
 		}
 	}
-	c.requests[from] = request
+	if previous, isPending := c.requests[from]; !isPending || previous.Nonce != request.Nonce {
+		if isPending {
+			previous.cancelTimeout()
+		}
+		timeout := time.Duration(c.getCheckRounds()) * p.store.head.state.Parameters.RootInterval
+		c.requests[from] = pendingRequest{request, p.loop.After(timeout, func() { c.answerRequest(from) })}
+	}
 	c.checkValidators()
 	return nil
 }
 
-// answerRequests leaves a member without a report if the check has failed below that member's position. Its next
-// request starts another check.
+// answerRequests keeps a request pending unless every validator has confirmed the head, or a later block is known. The
+// member repeats it, which starts another check.
 func (c *headChecker) answerRequests(isConfirmed bool) {
 	for _, id := range slices.Sorted(maps.Keys(c.requests)) {
-		if request := c.requests[id]; isConfirmed || request.Position.IsBefore(c.poller.getKnownPosition()) {
-			_ = c.handleQuery(id, &headQuery{Nonce: request.Nonce})
+		if isConfirmed && len(c.validatorCheck.pending) == 0 || c.requests[id].Position.IsBefore(c.poller.getKnownPosition()) {
+			c.answerRequest(id)
 		}
 	}
-	clear(c.requests)
+}
+
+func (c *headChecker) answerRequest(member protocol.ValidatorID) {
+	request := c.requests[member]
+	request.cancelTimeout()
+	delete(c.requests, member)
+	_ = c.handleQuery(member, &headQuery{Nonce: request.Nonce})
 }
 
 func (c *headChecker) handleQuery(from protocol.ValidatorID, query *headQuery) error {
@@ -137,19 +156,37 @@ func (c *headChecker) handleQuery(from protocol.ValidatorID, query *headQuery) e
 	return c.poller.handleQuery(from, query)
 }
 
+// handleReport requests the proof of a later block whatever the nonce, because replayed blocks can end each check before its reports arrive.
 func (c *headChecker) handleReport(from protocol.ValidatorID, report *headReport) error {
+	if p := c.poller; p.engine.IsStarted() && p.getKnownPosition().IsBefore(report.Position) {
+		p.requestProof(from)
+	}
 	c.validatorCheck.handleReport(from, report)
 	c.checkerCheck.handleReport(from, report)
 	return c.poller.handleReport(from, report)
 }
 
-// observeLease asks peer for later blocks, unless this validator is already fetching some. No checker can dial an outbound-only
-// holder, but it renews its lease at its relays.
+// observeLease asks peer for a later proof, and for blocks unless this validator is already fetching some. No checker can dial an
+// outbound-only holder, but it renews its lease at its relays.
 func (c *headChecker) observeLease(peer protocol.ValidatorID) {
 	p := c.poller
-	if p.engine.IsStarted() && !p.engine.IsCaughtUp() && p.IsComplete && !p.application.follower.isFetching() {
+	if !p.engine.IsStarted() || p.engine.IsCaughtUp() {
+		return
+	}
+	if p.engine.GetNotarizedPosition() == p.getKnownPosition() {
+		p.requestProof(peer)
+	}
+	if p.IsComplete && !p.application.follower.isFetching() {
 		p.application.follower.sendRequest(peer)
 	}
+}
+
+func (c *headChecker) handleProofResponse(from protocol.ValidatorID, response *proofResponse) error {
+	err := c.poller.handleProofResponse(from, response)
+	if c.poller.laterProof == &response.RootProof {
+		c.correctReports()
+	}
+	return err
 }
 
 // correctReports runs after a peer has delivered later data.
@@ -164,26 +201,27 @@ func (c *headChecker) correctReports() {
 type headCheck struct {
 	poller *headPoller
 
-	position    simplex.Position // This member's, when the latest check began.
-	isConfirmed bool
-	nonce       uint64 // 0 while no check is open.
-	pending     []protocol.ValidatorID
+	position simplex.Position // This member's, when the latest check began.
+	// confirmationEnd is one round after every target has confirmed position, which bounds the rate of checks.
+	confirmationEnd time.Duration
+	nonce           uint64 // 0 while no check is open.
+	pending         []protocol.ValidatorID
 	// hasRequested holds the validators that claim a later block, and were asked for it since the last query.
 	hasRequested map[protocol.ValidatorID]bool
 	onResult     func(isConfirmed bool)
 }
 
-// coversPosition reports whether a check of this member's current position is open or has succeeded.
+// coversPosition reports whether a check of this member's current position is open or has just succeeded.
 func (c *headCheck) coversPosition() bool {
-	return c.position == c.poller.engine.GetNotarizedPosition() && (c.isConfirmed || c.nonce != 0)
+	return c.position == c.poller.engine.GetNotarizedPosition() && (c.nonce != 0 || c.poller.loop.Elapsed() < c.confirmationEnd)
 }
 
 func (c *headCheck) startCheck(listTargets func() []protocol.ValidatorID, roundCount int, newQuery func(nonce uint64) host.Message) {
 	switch p := c.poller; {
 	case !c.coversPosition():
-		c.position, c.isConfirmed, c.nonce, c.pending = p.engine.GetNotarizedPosition(), false, p.loop.Random().Uint64()|1, listTargets()
+		c.position, c.confirmationEnd, c.nonce, c.pending = p.engine.GetNotarizedPosition(), 0, p.loop.Random().Uint64()|1, listTargets()
 		c.sendQueries(c.nonce, newQuery(c.nonce), roundCount)
-	case c.isConfirmed:
+	case c.nonce == 0:
 		c.finishCheck()
 	}
 }
@@ -210,7 +248,6 @@ func (c *headCheck) handleReport(from protocol.ValidatorID, report *headReport) 
 	if c.position.IsBefore(report.Position) {
 		if c.pending = append(c.pending, from); !c.hasRequested[from] {
 			c.hasRequested[from] = true
-			c.poller.loop.Send(&proofRequest{c.position.Epoch}, from)
 			c.poller.application.follower.sendRequest(from)
 		}
 	}
@@ -220,6 +257,10 @@ func (c *headCheck) handleReport(from protocol.ValidatorID, report *headReport) 
 }
 
 func (c *headCheck) finishCheck() {
-	c.nonce, c.isConfirmed = 0, c.position == c.poller.getKnownPosition()
-	c.onResult(c.isConfirmed)
+	p := c.poller
+	if c.nonce != 0 && len(c.pending) == 0 {
+		c.confirmationEnd = p.loop.Elapsed() + p.store.head.state.Parameters.RootInterval
+	}
+	c.nonce = 0
+	c.onResult(c.position == p.getKnownPosition())
 }

@@ -68,7 +68,7 @@ func TestS6FaultyCollectorsCannotSkipTheHeadCheck(t *testing.T) {
 		}
 		for _, id := range c.validators[root.Members[0]].node.engine.GetUpcomingLeaders(5) {
 			faulty := c.validators[id].node
-			faulty.application.validatorCheck.position, faulty.application.validatorCheck.isConfirmed = faulty.engine.GetNotarizedPosition(), true
+			faulty.application.validatorCheck.position, faulty.application.validatorCheck.confirmationEnd = faulty.engine.GetNotarizedPosition(), time.Hour
 		}
 		c.waitUntilSynced(30 * time.Second)
 	})

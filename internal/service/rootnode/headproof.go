@@ -23,6 +23,10 @@ type proofResponse struct{ protocol.RootProof }
 // Kind implements host.Message.
 func (*proofResponse) Kind() host.Kind { return kindProofResponse }
 
+func (p *headPoller) requestProof(peer protocol.ValidatorID) {
+	p.loop.Send(&proofRequest{p.store.head.state.Epoch}, peer)
+}
+
 func (p *headPoller) handleProofRequest(from protocol.ValidatorID, request *proofRequest) error {
 	var newest *protocol.RootProof
 	if block := p.store.head.block; block != nil {

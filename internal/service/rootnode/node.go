@@ -106,12 +106,12 @@ func New(config Config) (*Node, error) {
 	host.Handle(loop, n.headPoller.handleSignedReport)
 	host.Handle(loop, n.headPoller.handleForwardedReport)
 	host.Handle(loop, n.headPoller.handleProofRequest)
-	host.Handle(loop, n.headPoller.handleProofResponse)
 	checker := newHeadChecker(n.headPoller)
 	n.application.voteLoss, n.application.headChecker, n.application.onRenewal = n.voteLoss, checker, checker.observeLease
 	host.Handle(loop, checker.handleQuery)
 	host.Handle(loop, checker.handleReport)
 	host.Handle(loop, checker.handleRequest)
+	host.Handle(loop, checker.handleProofResponse)
 	n.submitter = &submitter{loop: loop, self: self, getUpcomingLeaders: n.engine.GetUpcomingLeaders, state: state, cancelTimer: func() {}}
 	n.stalls = &stallReporter{loop: loop, store: store, engine: n.engine, headPoller: n.headPoller, onWait: config.OnWait}
 	n.headPoller.isStalled = n.stalls.isStalled

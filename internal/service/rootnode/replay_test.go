@@ -1,0 +1,117 @@
+package rootnode
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/salvora/salvora/internal/core/simplex"
+	"github.com/salvora/salvora/internal/platform/codec"
+	"github.com/salvora/salvora/internal/platform/host/hosttest"
+	"github.com/salvora/salvora/protocol"
+)
+
+// replayBlock delivers the final block of height from faulty. Each recipient gets a certificate without its own signature.
+func (c *cluster) replayBlock(height protocol.RootHeight, faulty *testValidator, recipients []*testValidator) {
+	update, root := c.updates[height], c.updates[height-1].State.Assignment.Root
+	certified := slices.Concat([]protocol.RootHeader{update.Proof.Header}, update.Proof.Descendants)[len(update.Proof.Descendants)]
+	statement := simplex.Statement{Kind: protocol.RootFinalize, View: certified.View, Hash: certified.Hash()}
+	for _, v := range recipients {
+		proof, signers := *update.Proof, slices.DeleteFunc(slices.Clone(root.Members), func(id protocol.ValidatorID) bool { return id == v.id })
+		proof.Certificate = c.Sign(root, statement.GetMessage(c.head.Network, certified.Epoch), signers...)
+		response := &SyncResponse{Blocks: []*FinalBlock{{Proof: &proof, Body: update.Block.Body}}}
+		c.world.DeliverPacket(hosttest.Packet{From: faulty.id, To: v.id, Kind: response.Kind(), Payload: codec.Encode(response)})
+	}
+}
+
+// One faulty member replays the lost blocks like a running chain, and omits the last ones.
+func TestS6ReplayedBlocksCannotSkipTheHeadCheck(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		for _, holderDelay := range []time.Duration{300 * time.Millisecond, time.Hour} {
+			t.Run(fmt.Sprintf("seed %d, delay %s during the replay", seed, holderDelay), func(t *testing.T) {
+				t.Parallel()
+				c, holder := revertAllButOneFollower(t, seed, 2*testEpochDuration)
+				faulty, lastHeight := c.findValidator(true), c.head.Height-3
+				reverted, delay := c.listOthers(holder, faulty), holderDelay
+				c.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+					if packet.From == holder.id && packet.Kind == KindLeaseRenewal { // Its relays are faulty too.
+						return hosttest.BlockedLink()
+					}
+					if packet.From == holder.id || packet.To == holder.id {
+						return hosttest.Link{Delay: delay}
+					}
+					return hosttest.DefaultLink()
+				})
+				c.world.RunFor(5 * time.Second)
+				c.startValidators(reverted...)
+				height := lastHeight
+				for _, v := range reverted {
+					height = min(height, v.node.store.head.state.Height+1)
+				}
+				for ; height <= lastHeight; height++ {
+					c.world.RunFor(100 * time.Millisecond)
+					c.replayBlock(height, faulty, reverted)
+				}
+				delay = 300 * time.Millisecond
+				c.world.RunFor(5 * time.Second)
+				c.startValidators(faulty) // The members have detected their loss, so they wait for every validator.
+				c.waitUntilSynced(30 * time.Second)
+			})
+		}
+	}
+}
+
+// The checkers start first, and a faulty member sends them the proof of an earlier halt. The holder starts before the quorum.
+func TestS6EarlyHeadCheckConfirmsNoLaterStart(t *testing.T) {
+	t.Parallel()
+	runForSeedsAndLags(t, func(t *testing.T, seed uint64, lag time.Duration) {
+		c, holder := revertAllButOneFollower(t, seed, lag)
+		holder.process.Crash()
+		c.world.RunFor(5 * time.Second)
+		c.blockPackets(func(packet hosttest.Packet) bool { return packet.Kind == simplex.KindPollVote })
+		reverted := c.listOthers(holder)
+		c.startValidators(reverted...)
+		c.world.RunFor(2 * time.Second)
+		root := reverted[0].node.store.head.state.Assignment.Root
+		faulty := c.validators[root.Members[0]]
+		position := faulty.node.engine.GetNotarizedPosition()
+		halt := simplex.PollResult{Subject: simplex.PollSubject{Epoch: position.Epoch, View: position.View + simplex.PollViews}, IsBlocked: true}
+		halt.Votes = c.Sign(root, halt.Subject.GetMessage(c.head.Network, true))
+		for _, checker := range faulty.node.engine.ListHeadCheckers() {
+			c.world.SendMessage(faulty.id, checker, &checkRequest{1, position, halt})
+		}
+		c.world.RunFor(5 * time.Second)
+		require.Empty(t, c.world.GetHandlerErrors())
+		c.startValidators(holder)
+		c.world.SetLinkHook(func(packet hosttest.Packet) hosttest.Link {
+			if packet.From == holder.id && (packet.Kind == KindLeaseRenewal || packet.Kind == simplex.KindQuery) { // Their recipients are faulty too.
+				return hosttest.BlockedLink()
+			}
+			if packet.From == holder.id || packet.To == holder.id {
+				return hosttest.Link{Delay: 300 * time.Millisecond}
+			}
+			return hosttest.DefaultLink()
+		})
+		c.world.RunFor(5 * time.Second)
+		c.world.SetLinkHook(nil)
+		c.waitUntilSynced(30 * time.Second)
+	})
+}
+
+// The holder's blocks or checkpoint take longer than a head check, and no checker can dial it.
+func TestS6RevertedQuorumWaitsForAnOutboundOnlyHolderWithASlowUplink(t *testing.T) {
+	t.Parallel()
+	runForSeedsAndLags(t, func(t *testing.T, seed uint64, lag time.Duration) {
+		c, holder := revertAllButOneFollower(t, seed, lag)
+		c.world.SetOutboundOnly([]protocol.ValidatorID{holder.id})
+		c.blockPackets(func(packet hosttest.Packet) bool { return packet.To == holder.id && packet.Kind == kindHeadQuery })
+		holder.interceptResponse = func(send func()) { c.world.After(6*time.Second, send) }
+		c.world.RunFor(5 * time.Second)
+		c.startValidators(c.listOthers(holder)...)
+		c.waitUntilSynced(time.Minute)
+	})
+}
