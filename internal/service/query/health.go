@@ -64,8 +64,8 @@ func (s *Service) GetHealth() (*Health, error) {
 		health.IsCurrent = s.roots.isSynced()
 	}
 	health.removeStaleFigures(maxAge)
-	if health.IsCurrent && update.HasLostVotes {
-		addProblem("validator %d abstains until the root chain has passed the votes that it may have lost; wait before you stop another validator", health.Self)
+	if health.IsCurrent && update.IsAbstaining {
+		addProblem("validator %d abstains until the root chain has passed the votes that it may have cast before this start; wait before you stop another validator", health.Self)
 	}
 	if s.rootWait != "" && len(health.Problems) > 0 {
 		addProblem("root consensus on validator %d waits for %s", health.Self, s.rootWait)

@@ -141,7 +141,7 @@ func TestFalseHealth(t *testing.T) {
 		"committee 1 is stalled":          func(f *querytest.Fixture, isActive bool) { f.Shards[1].IsFrozen = isActive },
 		"the root chain is stalled":       func(f *querytest.Fixture, isActive bool) { f.Member.IsRootFrozen = isActive },
 		"catching up with the root chain": func(f *querytest.Fixture, isActive bool) { f.Member.IsUnsynced = isActive },
-		"abstains":                        func(f *querytest.Fixture, isActive bool) { f.Member.HasLostVotes = isActive },
+		"abstains":                        func(f *querytest.Fixture, isActive bool) { f.Member.IsAbstaining = isActive },
 		"of shard 0":                      func(f *querytest.Fixture, isActive bool) { f.Member.IsShardFrozen = isActive },
 	} {
 		t.Run(problem, func(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/salvora/salvora/internal/core/rootchain/rootchaintest"
-	"github.com/salvora/salvora/internal/lab/knownbug"
 	"github.com/salvora/salvora/internal/platform/host/hosttest"
 	"github.com/salvora/salvora/protocol"
 )
@@ -136,19 +135,21 @@ func TestRestartWithAnAbsentMemberWaitsForOneHeadCheck(t *testing.T) {
 	}
 }
 
-// A restarted member catches up before its abstention ends, so successive restarts can leave the root without a quorum.
+// A restarted member catches up before its abstention ends, so readiness must wait for both.
 func TestRollingRestartWithAnAbsentMemberDoesNotHaltTheRoot(t *testing.T) {
 	t.Parallel()
-	c, absent := startClusterWithAbsentChecker(t, 1)
-	startHeight := c.head.Height
-	for _, v := range c.listOthers(absent) {
-		c.crashValidators(v)
-		c.startValidators(v)
-		c.waitUntilSynced(30 * time.Second)
+	for seed := range uint64(4) {
+		c, absent := startClusterWithAbsentChecker(t, seed)
+		startHeight := c.head.Height
+		for _, v := range c.listOthers(absent) {
+			c.crashValidators(v)
+			c.startValidators(v)
+			c.waitUntil("the restarted validator is ready", 10*time.Second, func() bool { return v.last != nil && v.last.SyncedHeight != 0 && !v.last.IsAbstaining })
+		}
+		var longestHalt time.Duration
+		for height := startHeight; height < c.head.Height; height++ {
+			longestHalt = max(longestHalt, c.finalTimes[height+1]-c.finalTimes[height])
+		}
+		require.Less(t, longestHalt, 2*time.Second, "seed %d", seed)
 	}
-	var longestHalt time.Duration
-	for height := startHeight; height < c.head.Height; height++ {
-		longestHalt = max(longestHalt, c.finalTimes[height+1]-c.finalTimes[height])
-	}
-	knownbug.Expect(t, "operator-9", func(t testing.TB) { require.Less(t, longestHalt, 3*time.Second) })
 }

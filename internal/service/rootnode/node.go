@@ -240,7 +240,8 @@ func (n *Node) announceState(final finalState) {
 		n.syncedHeight, n.application.own.HasCaughtUp = final.state.Height, true
 		n.loop.Logger().Info("caught up with the root chain", "epoch", final.state.Epoch, "height", n.syncedHeight)
 	}
-	update := &rootchain.Update{State: final.state, SyncedHeight: n.syncedHeight, HasLostVotes: n.HasLostVotes()}
+	update := &rootchain.Update{State: final.state, SyncedHeight: n.syncedHeight}
+	update.IsAbstaining = n.syncedHeight == 0 || n.HasLostVotes() || !n.engine.HasPassedHorizon()
 	for _, opening := range n.store.listOpenings() {
 		update.Openings = append(update.Openings, opening.state)
 	}

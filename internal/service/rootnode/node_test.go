@@ -23,7 +23,7 @@ import (
 func (c *cluster) checkTransitions(v *testValidator) {
 	c.t.Helper()
 	transitions, committee := v.node.GetTransitions(0, 1000), c.updates[0].State.Assignment.Root
-	require.Len(c.t, transitions, int(v.node.store.head.state.Epoch))
+	require.Len(c.t, transitions, int(v.last.State.Epoch))
 	for _, transition := range transitions {
 		require.NoError(c.t, transition.Verify(c.BLS, c.head.Network, committee))
 		committee = &transition.Next

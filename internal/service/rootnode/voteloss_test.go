@@ -289,7 +289,7 @@ func TestRollingRestoreThatAwaitsReadinessDoesNotHaltTheRoot(t *testing.T) {
 		v := c.validators[id]
 		v.fs, v.isRestored = storagetest.NewMemoryFS(), true
 		c.startValidators(v)
-		c.waitUntil("the restored validator is ready", 30*time.Second, func() bool { return v.last != nil && v.last.SyncedHeight != 0 && !v.last.HasLostVotes })
+		c.waitUntil("the restored validator is ready", 30*time.Second, func() bool { return v.last != nil && v.last.SyncedHeight != 0 && !v.last.IsAbstaining })
 	}
 	c.waitUntilSynced(10 * time.Second)
 }

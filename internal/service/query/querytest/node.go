@@ -33,7 +33,7 @@ type Node struct {
 	IsRootFrozen  bool          // The node gets no root block; afterwards it jumps to the newest.
 	IsShardFrozen bool          // The node gets no shard block; afterwards it loads the newest state.
 	IsUnsynced    bool          // Root blocks arrive with SyncedHeight 0.
-	HasLostVotes  bool          // Root blocks arrive with HasLostVotes.
+	IsAbstaining  bool          // Root blocks arrive with IsAbstaining.
 	IsShardFirst  bool          // Shard blocks overtake their root block.
 	// EditMessage may replace each message that the service sends, or drop it by returning nil.
 	EditMessage func(host.Message) host.Message
@@ -92,8 +92,8 @@ func (n *Node) observeRoot(update *rootchain.Update) {
 	if n.IsRootFrozen {
 		return
 	}
-	if n.HasLostVotes {
-		update = &rootchain.Update{State: update.State, Block: update.Block, Proof: update.Proof, SyncedHeight: update.SyncedHeight, HasLostVotes: true}
+	if n.IsAbstaining {
+		update = &rootchain.Update{State: update.State, Block: update.Block, Proof: update.Proof, SyncedHeight: update.SyncedHeight, IsAbstaining: true}
 	}
 	if n.IsUnsynced {
 		update = &rootchain.Update{State: update.State, Block: update.Block, Proof: update.Proof}
