@@ -155,8 +155,11 @@ func (d *stateDownload) fetchChunk(ctx context.Context, preferred *endpoint, ind
 	}
 	if selectOther := r.selectNode; preferred != nil {
 		r.selectNode = func(attempt int, previous *endpoint, previousErr error) *endpoint {
-			if attempt == 0 || connect.CodeOf(previousErr) == connect.CodeResourceExhausted && attempt < maxPinnedAttempts {
+			if attempt == 0 {
 				return preferred
+			}
+			if connect.CodeOf(previousErr) == connect.CodeResourceExhausted && attempt < maxPinnedAttempts {
+				return previous
 			}
 			if node := d.selectPinned(attempt, previous); node != nil {
 				return node

@@ -1,12 +1,6 @@
 package client
 
-import (
-	"errors"
-
-	"connectrpc.com/connect"
-
-	"github.com/salvora/salvora/internal/core/ledger"
-)
+import "connectrpc.com/connect"
 
 // maxPrunedQuorum bounds the nodes that a read must ask before it ends with ErrPruned.
 const maxPrunedQuorum = 8
@@ -26,7 +20,7 @@ type missingTally struct {
 
 // recordAnswer takes the error of an attempt, and reports whether the data is pruned.
 func (t *missingTally) recordAnswer(node *endpoint, err error) bool {
-	isMissing := connect.CodeOf(err) == connect.CodeNotFound || errors.Is(err, ledger.ErrInvalidChunk)
+	isMissing := connect.CodeOf(err) == connect.CodeNotFound
 	if t.quorum == 0 || !isMissing && !connect.IsWireError(err) {
 		return false
 	}
