@@ -12,5 +12,5 @@ With the tester's script, no gateway now reports `pruned`, and all five feeds ha
 
 **Cost.** A holder serves several requesters at 0.5 MB/s in total, not 1 MB/s. If only liars answer, `GetSegment` retries until its context ends.
 
-**Unchanged.** A validator passes on the first segment unverified, so each false one costs the client a retry. Flooders still lower each
+**Unchanged.** A validator [does not check](bug-merchant-6-false-holder-hides-pruning.md) the certificate of a segment that it passes on, so each forged one costs the client a retry. Flooders still lower each
 reader's share of the rate.

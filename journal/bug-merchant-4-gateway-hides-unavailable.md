@@ -7,6 +7,6 @@ Found by an independent tester (a model), on real processes. It is the rest of [
 **Cause.** The gateway retried an unavailable segment until its caller left. The caller saw only timeouts, so its search never passed over that shard.
 
 **Fix.** The gateway returns the block from its own store, or else passes `unavailable` on. The same tester found that one dead holder hid the gateway's
-own blocks (merchant-5). Reading the store only after the validators had answered still took 40 s, so the store comes first.
+own blocks ([merchant-5](bug-merchant-5-gateway-withholds-stored-blocks.md)).
 
 **Test.** `TestGatewayReturnsAStoredSegmentOrTheValidatorsUnavailable` failed before the fix.

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -15,22 +14,51 @@ import (
 	"github.com/salvora/salvora/protocol"
 )
 
-func TestLostBlockIsPrunedDespiteOneFalseHolder(t *testing.T) {
-	f := newFixture(t, 10)
+// deleteRemoteBlock returns the query for a block that no holder has any more.
+func (f *fixture) deleteRemoteBlock() protocol.SegmentQuery {
 	query := f.findRemoteQuery()
 	for id := range f.nodes {
 		f.replaceDisk(id)
 	}
 	f.runRounds(200)
-	require.Nil(t, f.fetchSegment(query))
+	require.Nil(f.t, f.fetchSegment(query))
+	return query
+}
 
+func TestLostBlockIsPrunedDespiteOneFalseHolder(t *testing.T) {
+	f := newFixture(t, 10)
+	query := f.deleteRemoteBlock()
 	f.nodes[2].isClaimingSegments = true
-	var fetchErrors error
 	for range 32 {
 		_, err := f.fetchOnce(query)
-		fetchErrors = errors.Join(fetchErrors, err)
+		require.ErrorIs(t, err, ErrNotFound)
 	}
-	knownbug.Expect(t, "merchant-6", func(t testing.TB) { require.ErrorIs(t, fetchErrors, ErrNotFound) })
+}
+
+func TestFetchContinuesAfterAFalseSegment(t *testing.T) {
+	f := newFixture(t, 10)
+	query := f.findRemoteQuery()
+	for _, id := range f.nodes[0].service.env.directory.listHolders(query)[:2] {
+		f.nodes[id].isClaimingSegments = true
+	}
+	for range 32 {
+		data, err := f.fetchOnce(query)
+		require.NoError(t, err)
+		_, err = decodeAnswer(query, data)
+		require.NoError(t, err)
+	}
+}
+
+func TestLostBlockIsPrunedDespiteOneHolderThatClaimsToBeBusy(t *testing.T) {
+	f := newFixture(t, 10)
+	query := f.deleteRemoteBlock()
+	f.nodes[2].editMessage = func(message host.Message) {
+		if response, isResponse := message.(*Response); isResponse {
+			*response = Response{Envelope: response.Envelope, Result: ResultBusy}
+		}
+	}
+	_, err := f.fetchOnce(query)
+	knownbug.Expect(t, "merchant-6", func(t testing.TB) { require.ErrorIs(t, err, ErrNotFound) })
 }
 
 // claimEmptyHistory makes a HolderResponse say that no block precedes any requested epoch.

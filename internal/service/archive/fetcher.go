@@ -1,11 +1,13 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/rootchain"
+	"github.com/salvora/salvora/internal/platform/codec"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -85,6 +87,7 @@ type attempt struct {
 	candidate   candidate
 	answerTime  time.Duration // Until which an answer is expected.
 	isAnnounced bool
+	hasSegment  bool // It is being checked.
 }
 
 func newFetcher(env *environment, recorder *recorder) *fetcher {
@@ -216,7 +219,7 @@ func (r *fetcher) scheduleNext(f *fetch, delay time.Duration) {
 
 func (r *fetcher) handleResponse(response *Response) {
 	a := r.attempts[response.Envelope]
-	if a == nil {
+	if a == nil || a.hasSegment {
 		return
 	}
 	_, isHolder := a.isSilent[a.candidate.holder]
@@ -230,7 +233,7 @@ func (r *fetcher) handleResponse(response *Response) {
 	}
 	switch response.Result {
 	case ResultSegment:
-		r.finishFetch(a.fetch, response.Segment, nil)
+		r.checkSegment(a, response)
 	case ResultSending:
 		if !a.isAnnounced {
 			a.isAnnounced, a.answerTime = true, a.deadline
@@ -247,6 +250,37 @@ func (r *fetcher) handleResponse(response *Response) {
 		r.addCandidates(a.fetch, response.Holders)
 		r.requestFromNextHolder(a.fetch)
 	}
+}
+
+// checkSegment ends the fetch with the segment of response, or takes an inconsistent one for ResultMissing, which its
+// sender could have answered too. It leaves the root proof to the caller: this validator may not know that epoch.
+func (r *fetcher) checkSegment(a *attempt, response *Response) {
+	a.hasSegment, a.answerTime = true, a.deadline
+	var err error
+	r.Loop.RunBackground(func() { _, err = decodeAnswer(a.query, response.Segment) }, func() {
+		switch a.hasSegment = false; {
+		case r.attempts[response.Envelope] != a:
+		case err == nil:
+			r.finishFetch(a.fetch, response.Segment, nil)
+		default:
+			r.handleResponse(&Response{Envelope: response.Envelope, Result: ResultMissing})
+		}
+	})
+}
+
+// decodeAnswer returns the segment in data if it answers query. It verifies all but the root proof.
+func decodeAnswer(query protocol.SegmentQuery, data []byte) (*protocol.Segment, error) {
+	segment := new(protocol.Segment)
+	if err := codec.Decode(data, segment); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(segment.VerifyBlocks(), segment.Proof.Final.VerifyInclusion()); err != nil {
+		return nil, err
+	}
+	if heights := segment.GetRange(); !query.MatchesRange(heights) {
+		return nil, fmt.Errorf("segment has the range %+v, expected %s", heights, query)
+	}
+	return segment, nil
 }
 
 func (r *fetcher) finishFetch(f *fetch, data []byte, err error) {

@@ -3,7 +3,6 @@ package archive
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -188,15 +187,12 @@ func (r *refiller) downloadSegment(shard protocol.ShardID, height protocol.Heigh
 }
 
 func (r *refiller) verifySegment(query protocol.SegmentQuery, data []byte) (*protocol.Segment, error) {
-	segment := new(protocol.Segment)
-	if err := codec.Decode(data, segment); err != nil {
+	segment, err := decodeAnswer(query, data)
+	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(segment.VerifyBlocks(), segment.Proof.Final.VerifyInclusion(), r.VerifyRootProof(&segment.Proof.Final.Root)); err != nil {
+	if err := r.VerifyRootProof(&segment.Proof.Final.Root); err != nil {
 		return nil, err
-	}
-	if heights := segment.GetRange(); !query.MatchesRange(heights) {
-		return nil, fmt.Errorf("segment has the range %+v, expected %s", heights, query)
 	}
 	return segment, nil
 }

@@ -150,8 +150,8 @@ func (s *Service) ObserveFinal(header *protocol.ShardHeader, block *protocol.Sha
 	s.recorder.observeFinal(header, block)
 }
 
-// FetchSegment calls done once, unless caller has left, with an encoded and unverified protocol.Segment, ErrNotFound or
-// ErrUnavailable. The shard of query must exist.
+// FetchSegment calls done once, unless caller has left, with an encoded protocol.Segment whose root proof is unverified,
+// ErrNotFound or ErrUnavailable. The shard of query must exist.
 func (s *Service) FetchSegment(caller Caller, query protocol.SegmentQuery, done func([]byte, error)) {
 	wasPending := s.refiller.isPending(query)
 	s.fetcher.startFetch(caller, query, func(data []byte, err error) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -101,18 +102,39 @@ func (b *backfiller) fillGaps(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// downloadSegment implements blockSource for all sources together.
+// downloadSegment implements blockSource for all sources together. It asks the next source when one fails, or in addition
+// to one that has not answered within catchUpTimeout (L7): a single faulty holder can keep the archive from doing either.
 func (b *backfiller) downloadSegment(ctx context.Context, firstHeight protocol.Height, child *protocol.ShardHeader) (*protocol.Segment, error) {
-	cause := client.ErrPruned
-	for range b.sources {
-		sourceCtx, cancel := context.WithTimeout(ctx, downloadTimeout)
-		segment, err := b.sources[b.sourceIndex].downloadSegment(sourceCtx, firstHeight, child)
-		cancel()
-		if err == nil || ctx.Err() != nil {
-			return segment, ctx.Err()
+	type answer struct {
+		sourceIndex int
+		segment     *protocol.Segment
+		err         error
+	}
+	var downloads sync.WaitGroup
+	defer downloads.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	cause, answers := client.ErrPruned, make(chan answer, len(b.sources))
+	for startedCount, failedCount := 0, 0; failedCount < len(b.sources); {
+		if index := (b.sourceIndex + startedCount) % len(b.sources); startedCount < len(b.sources) {
+			startedCount++
+			downloads.Go(func() {
+				sourceCtx, cancel := context.WithTimeout(ctx, downloadTimeout)
+				defer cancel()
+				segment, err := b.sources[index].downloadSegment(sourceCtx, firstHeight, child)
+				answers <- answer{index, segment, err}
+			})
 		}
-		if b.sourceIndex = (b.sourceIndex + 1) % len(b.sources); !errors.Is(err, client.ErrPruned) {
-			cause = err
+		select {
+		case <-time.After(catchUpTimeout):
+		case received := <-answers:
+			if received.err == nil || ctx.Err() != nil {
+				b.sourceIndex = received.sourceIndex
+				return received.segment, ctx.Err()
+			}
+			if failedCount++; !errors.Is(received.err, client.ErrPruned) {
+				cause = received.err
+			}
 		}
 	}
 	b.config.Logger.Warn("the history has a gap", "shard", b.shard, "last_height", child.Height-1, "error", cause)

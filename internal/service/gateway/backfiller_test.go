@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -253,4 +254,61 @@ func TestGatewayReturnsAStoredSegmentOrTheValidatorsUnavailable(t *testing.T) {
 	require.NoError(t, err)
 	_, err = service.GetSegment(ctx, &salvorav1.GetSegmentRequest{Shard: 1, TimestampMs: 1 << 50})
 	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
+}
+
+func TestGatewayReturnsAStoredSegmentWithoutAskingTheValidators(t *testing.T) {
+	query := &salvorav1.GetSegmentRequest{Shard: 1, TimestampMs: 1}
+	var wasForwarded atomic.Bool
+	f := newFixture(t, apitest.Options{WrapHandler: func(_ protocol.ValidatorID, next http.Handler) http.Handler {
+		return overrideGetSegment(next, func(_ context.Context, request *salvorav1.GetSegmentRequest) error {
+			if proto.Equal(request, query) {
+				wasForwarded.Store(true)
+			}
+			return connect.NewError(connect.CodeUnavailable, errors.New("a holder has not answered"))
+		})
+	}})
+	f.startGateway()
+	f.requireFeed(f.url, protocol.NewGenesisCursor(shardCount), f.payMerchant(1))
+	_, err := salvorav1connect.NewArchiveServiceClient(http.DefaultClient, f.url).GetSegment(f.ctx, query)
+	require.NoError(t, err)
+	require.False(t, wasForwarded.Load(), "one dead holder delays the validators' answer")
+}
+
+func overrideGetSegment(next http.Handler, getError func(context.Context, *salvorav1.GetSegmentRequest) error) http.Handler {
+	const procedure = salvorav1connect.ArchiveServiceGetSegmentProcedure
+	mux := http.NewServeMux()
+	mux.Handle("/", next)
+	mux.Handle(procedure, connect.NewUnaryHandlerSimple(procedure, func(ctx context.Context, request *salvorav1.GetSegmentRequest) (*salvorav1.GetSegmentResponse, error) {
+		return nil, getError(ctx, request)
+	}))
+	return mux
+}
+
+func TestPeerFillsAGapWithoutAnAnswerFromTheArchive(t *testing.T) {
+	var faults historyFaults
+	f := newFixture(t, apitest.Options{WrapHandler: func(id protocol.ValidatorID, next http.Handler) http.Handler {
+		return overrideGetSegment(faults.wrapHandler(id, next), func(ctx context.Context, _ *salvorav1.GetSegmentRequest) error {
+			<-ctx.Done()
+			return ctx.Err()
+		})
+	}})
+	f.startGateway()
+	paid, cursor := f.payMerchant(1), f.getCursor()
+	f.requireFeed(f.url, protocol.NewGenesisCursor(shardCount), paid)
+	faults.pruneBlockStores(cursor)
+
+	f.directory, f.peerURLs = t.TempDir(), []string{f.url}
+	f.startGateway()
+	f.requireFeed(f.url, protocol.NewGenesisCursor(shardCount), paid)
+}
+
+func TestGatewayHasNoSegmentAfterTheLargestTimestamp(t *testing.T) {
+	f := newFixture(t, apitest.Options{})
+	f.startGateway()
+	f.requireFeed(f.url, protocol.NewGenesisCursor(shardCount), f.payMerchant(1))
+	service := salvorav1connect.NewArchiveServiceClient(http.DefaultClient, f.url)
+	_, expected := service.GetSegment(f.ctx, &salvorav1.GetSegmentRequest{Shard: 1, TimestampMs: math.MaxUint64 - 1})
+	_, err := service.GetSegment(f.ctx, &salvorav1.GetSegmentRequest{Shard: 1, TimestampMs: math.MaxUint64})
+	require.Error(t, err)
+	require.Equal(t, connect.CodeOf(expected), connect.CodeOf(err))
 }
