@@ -16,3 +16,4 @@ decodes at most 25 nodes, in Go and TypeScript.
 **Rejected.** One budget of decoded bytes in `codec`: a valid block could exceed it, and whether it did would depend on the message around it.
 
 **Tests.** `TestProofOfTinyNodesDoesNotDecode`, and `TestProofOfOnePathDoesNotDecodeAWholeTrie`, which failed before the second fix.
+In TypeScript, "a trie proof with more nodes than one path is refused, although its root matches" fails without the bound.

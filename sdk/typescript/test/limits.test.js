@@ -7,7 +7,10 @@ import { test } from "node:test";
 import { create, toBinary } from "@bufbuild/protobuf";
 
 import { Connection } from "../dist/connection.js";
+import { decodeValue, encodeUint } from "../dist/encoding.js";
 import { WatchPaymentsResponseSchema } from "../dist/generated/salvora/v1/gateway_pb.js";
+import { computeHash, Domain } from "../dist/hashing.js";
+import { readProvenRecord } from "../dist/trie.js";
 
 const MIB = 1 << 20;
 
@@ -44,4 +47,26 @@ test("the size limit applies to each message of a stream", async (context) => {
     for await (const response of connection.gateway.watchPayments({})) byteCount += response.cursor.length;
   }, /message exceeds 16777216 bytes/);
   assert.ok(byteCount > 16 * MIB);
+});
+
+/**
+ * Returns a balanced trie of leafCount empty subtrees.
+ * @param {number} leafCount
+ * @returns {{ encoding: Uint8Array, hash: Uint8Array }}
+ */
+function buildEmptyTrie(leafCount) {
+  if (leafCount === 1) return { encoding: new Uint8Array(34), hash: new Uint8Array(32) };
+  const [left, right, count] = [buildEmptyTrie(Math.floor(leafCount / 2)), buildEmptyTrie(Math.ceil(leafCount / 2)), new Uint8Array(4)];
+  return { encoding: Uint8Array.of(2, ...left.encoding, ...right.encoding), hash: computeHash(Domain.TrieBranch, left.hash, count, right.hash, count) };
+}
+
+test("a trie proof with more nodes than one path is refused, although its root matches", () => {
+  const layout = { recordSize: 28, partitionBits: 12, leafCapacity: 20 };
+  const readProof = (/** @type {number} */ leafCount) => {
+    const { encoding, hash } = buildEmptyTrie(leafCount);
+    const data = Uint8Array.of(...encodeUint(2 * leafCount - 1), ...encoding);
+    return decodeValue(data, (reader) => readProvenRecord(reader, layout, { hash, count: 0 }, new Uint8Array(20)));
+  };
+  assert.equal(readProof(layout.partitionBits + 1), undefined);
+  assert.throws(() => readProof(layout.partitionBits + 2), { name: "InvalidProofError", message: /27 exceeds 25/ });
 });
