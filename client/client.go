@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/salvora/salvora/internal/core/receipt"
@@ -66,6 +67,8 @@ type Client struct {
 	survey       survey
 	freshness    freshness
 	cancel       context.CancelFunc
+
+	getSampleClient func() *Client // Calls newSampleClient once.
 }
 
 // New returns a Client without waiting for the network. The caller must Close it.
@@ -102,6 +105,7 @@ func New(options Options) (*Client, error) {
 	}
 	c.verifier = newVerifier(receipt.NewLightClient(crypto.NewBLS(), *checkpoint), c.session, nodes.observeEpoch)
 	c.pastVerifier, c.segments = newPastVerifier(c.verifier, *checkpoint), newSegmentCache(c)
+	c.getSampleClient = sync.OnceValue(c.newSampleClient)
 	c.tracker = startTracker(ctx, c, options.MaxPending)
 	return c, nil
 }

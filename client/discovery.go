@@ -58,7 +58,7 @@ func (d *directory) startDiscovery(shard protocol.ShardID, now time.Time) {
 func (d *directory) observeEpoch(epoch protocol.Epoch) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.epoch, d.refreshTime = epoch, time.Time{}
+	d.epoch, d.refreshTime = max(d.epoch, epoch), time.Time{}
 }
 
 func (d *directory) refreshMembers(isRetry bool) {

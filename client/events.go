@@ -45,7 +45,9 @@ type PaymentPage struct {
 	Payouts []PayoutEvent
 	// OpeningBalance is the balance at genesis. It is set on the last page of a history, if the gateway has the genesis state.
 	OpeningBalance *protocol.Amount
-	Cursor         protocol.FeedCursor // Continues beyond Events. It must not be modified.
+	// IsBalanceChecked is set with OpeningBalance, if that and the events explain a verified balance. See Gateway.GetHistory.
+	IsBalanceChecked bool
+	Cursor           protocol.FeedCursor // Continues beyond Events. It must not be modified.
 }
 
 // pageVerifier checks one page. It takes only an event's index from outside the proofs.

@@ -39,6 +39,7 @@ type Gateway struct {
 	timeout time.Duration
 	// hasAnswered is set once the URL has served GatewayService.
 	hasAnswered atomic.Bool
+	histories   openHistories
 }
 
 // NewGateway returns access to the gateway at url. Its calls retry until they have had no answer for timeout.
@@ -73,10 +74,25 @@ func (c *Client) getCursorAfter(heads *Heads) (cursor protocol.FeedCursor) {
 
 // GetHistory returns up to limit events of address before cursor, newest first. The first cursor comes from
 // Client.GetFeedCursor, and each further one from the previous page. The last page's Cursor is nil.
-func (g *Gateway) GetHistory(ctx context.Context, address protocol.Address, cursor protocol.FeedCursor, limit uint32) (page *PaymentPage, err error) {
+//
+// Instead of the last page, it returns protocol.ErrInvalidProof if the opening balance and the events do not explain a verified
+// balance. It counts the pages that g has returned, and reads any newer events. If that takes over a few seconds, or the
+// gateway proves no opening balance, the page lacks IsBalanceChecked.
+func (g *Gateway) GetHistory(ctx context.Context, address protocol.Address, cursor protocol.FeedCursor, limit uint32) (*PaymentPage, error) {
 	if err := g.checkCursor(cursor); err != nil {
 		return nil, err
 	}
+	page, err := g.fetchHistoryPage(ctx, address, cursor, limit)
+	if err == nil {
+		err = g.checkHistoryPage(ctx, address, cursor, page)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the history of %s: %w", address, err)
+	}
+	return page, nil
+}
+
+func (g *Gateway) fetchHistoryPage(ctx context.Context, address protocol.Address, cursor protocol.FeedCursor, limit uint32) (page *PaymentPage, err error) {
 	request := &salvorav1.GetHistoryRequest{Subject: &salvorav1.GetHistoryRequest_Address{Address: address.String()}, Cursor: cursor.String(), Limit: limit}
 	err = g.retryCall(ctx, func(ctx context.Context, _ *silenceTimer) error {
 		verifier := newPageVerifier(g, address, cursor, true)
@@ -90,10 +106,7 @@ func (g *Gateway) GetHistory(ctx context.Context, address protocol.Address, curs
 		}
 		return err
 	})
-	if err != nil {
-		return nil, fmt.Errorf("read the history of %s: %w", address, err)
-	}
-	return page, nil
+	return page, err
 }
 
 // WatchPayments passes each event of address after cursor to onPage, once, and reconnects after a failure.
@@ -109,6 +122,7 @@ func (g *Gateway) WatchPayments(ctx context.Context, address protocol.Address, c
 	defer cancel()
 	check := &feedCheck{client: g.client, address: address, start: cursor}
 	go check.readSamples(ctx)
+	go check.readOpeningBalance(ctx, g)
 	var callbackErr error
 	err := g.retryCall(ctx, func(ctx context.Context, silence *silenceTimer) error {
 		ctx, cancel := context.WithCancel(ctx)

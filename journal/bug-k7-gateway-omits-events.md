@@ -26,10 +26,31 @@ It costs each feed three reads in 6 s. It detects an omission only after later c
 
 | Case | Why |
 |---|---|
-| Events before the call's first balance, and histories | No balance is provable at a past cursor. A reader of a whole history can compare its sum. |
+| Events before the call's first balance | No balance is provable at a past cursor, except at the genesis. |
 | Amounts that cancel, or that the traffic during each sample exceeds | The bounds still intersect. |
 | A gateway that holds back one shard's cursor | An honest one can lag too. The check runs once the cursor advances. |
-| A gateway that is the client's only node, as in every TypeScript feed | It can refuse the balances. TypeScript therefore has no such check. |
+| A gateway that is the client's only node | It can refuse the balances. |
+
+### Histories, feeds from the genesis, and TypeScript
+
+| Read | Fix | Test, which fails without it |
+|---|---|---|
+| A Go history, and `history` | At the last page, one sample and the events since the first cursor bound the balance at that cursor. The opening balance plus the history must lie within the bounds. | `TestHistoryFailsOnlyIfTheBalanceShowsAnOmittedEvent` |
+| A Go feed from the genesis | The opening balance is its first interval. | `TestFeedFromTheGenesisFailsForAnOmissionBeforeItsFirstBalance` |
+| A TypeScript feed | The same samples as in Go, from the nodes in `balanceUrls`. TypeScript has no call for histories. | "a feed fails if the balance shows an omitted event" |
+
+An honest gateway can lack the genesis state, and a stalled shard proves no balance with its pending credits. Refusing those histories would refuse ordinary use, so the
+last page says whether it was compared (`TestHistoryWithAnUnsettledCreditIsReturnedUnchecked`). A dishonest gateway can thus avoid the comparison, but visibly. The last page costs
+three more reads and one more page, and waits for them for at most 6 s.
+
+A Go `Gateway` remembers the sums of its pages. Each `history` command is a new process, so the last one reads the newer pages again, and a gateway could answer that read differently.
+Sums in the cursor were rejected: gateways and stored cursors share its format.
+
+A checkpoint has neither the fee nor the account price, and a caller's wrong value would accuse an honest gateway. TypeScript therefore assumes only that charges are not negative:
+an event with a fee discards the lower bound, and keeps the upper one. An account that only receives has the same check as in Go. Without the genesis file, TypeScript cannot verify an opening balance.
+
+In a run of 6 minutes on 12 validator processes, no honest gateway was accused: by 18 `watch` commands from the genesis, 7 TypeScript feeds (326 samples) or 622 histories, of which 2 were
+not compared. It had fees, account prices, rejections, slot moves of watched accounts, 46 epochs, kills and pauses of the gateway, and pauses of three validators at once.
 
 ## Open: a proof that no event is omitted
 
@@ -39,6 +60,11 @@ No existing proof excludes this, short of the whole block.
    seen some leaf, a block with a payment to it in that leaf and a block without one give it indistinguishable hashes.
 2. The state commits to an account's balance, and not to the number or the hash of its events. A credit and an equal debit leave the same
    record as no event. Outcomes are keyed by payer and id, which a payee does not know, and are pruned after minutes.
+
+Take two valid chains that differ only in two leaves: in one they hold a credit of the account and a debit of the same total, and in the other transfers between other accounts.
+Let both leaves lie between two of the client's balance reads. A gateway that omits the two events of the first chain, and an honest one on the second, send the same events and the same balances,
+under hashes that the client cannot open. A check that accepts the honest gateway must accept the other. Reading a balance at every root height would not help,
+because one block can hold both events. So the client must open every leaf, or the chain must commit to something new.
 
 | Option | Result |
 |---|---|

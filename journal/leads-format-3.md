@@ -7,8 +7,5 @@ Independent testers (models) read these in the code, or saw them once. None has 
 | Membership | Slow members and a fifth that withholds its votes could block exits without a bound. |
 | Membership | An honest outbound-only validator once had a trust of 9,661 under `drop-forwards`, before the fix of members-12. |
 | Ingress | A `PENDING` transfer once expired 7.6 s after its shard had resumed, probably because an acknowledged forward is repeated only after 8 s. |
-| Feeds | The balance check reads all heads twice in about 4 s, which could fill a slow link at 40 shards. It could also make `watch --checkpoint` refuse an old backlog sooner. |
-| Audits | The Go client counts invalid chunks as pruned, so cheaters could restart a slow audit. |
-| Gateway | A segment query for the timestamp 2^64-1 overflows, and returned block 1. |
 | Ingress | With 100 flooding payers, 6 of 122 payments of another payer were `busy`. |
 | Slow networks | `TestL5NetworkWithLongAndUnevenDelaysKeepsPaying` fails for 1 of 80 other seeds. The cause is unknown. |

@@ -17,6 +17,8 @@ type pageResult struct {
 	Payouts        []treasuryPayoutResult `json:"payouts"`
 	OpeningBalance *protocol.Amount       `json:"opening_balance,omitempty"`
 	Cursor         protocol.FeedCursor    `json:"cursor"`
+	// IsBalanceChecked is set on the last page of a history whose events explain a verified balance.
+	IsBalanceChecked bool `json:"balance_checked,omitempty"`
 	// BeforeMigration is set on the last page of a history. The opening balance includes its events.
 	BeforeMigration *pageResult `json:"before_migration,omitempty"`
 	// MissingBlocks is set only for the networks before a migration.

@@ -76,7 +76,11 @@ func newHistoryCommand() *cobra.Command {
 			if page.Cursor != nil && !r.asJSON {
 				defer command.PrintErrf("For older transfers, add --cursor %s\n", page.Cursor)
 			}
+			if page.Cursor == nil && !page.IsBalanceChecked && !r.asJSON {
+				defer command.PrintErrln("The history was not compared with the balance, so an event may be missing:", describeMissingCheck(page))
+			}
 			result := newPageResult(r.address, page)
+			result.IsBalanceChecked = page.IsBalanceChecked
 			if page.Cursor == nil && len(r.genesis.Predecessors) > 0 {
 				result.BeforeMigration, err = r.readEarlierPage(command)
 			}
@@ -88,6 +92,13 @@ func newHistoryCommand() *cobra.Command {
 	command.Flags().Uint32Var(&limit, "limit", 100, "most transfers in the page, up to 1,000")
 	r.addAfterFlag(command)
 	return command
+}
+
+func describeMissingCheck(lastPage *client.PaymentPage) string {
+	if lastPage.OpeningBalance == nil {
+		return "the gateway proves no opening balance. Ask one that has the genesis state"
+	}
+	return "the balance or the newer events could not be read in time. Repeat the command, or ask another gateway"
 }
 
 // readEarlierPage returns the events from before the migrations. Without their stores, it says so and returns nil.

@@ -1,5 +1,6 @@
 import { assertCurrent } from "./behind.js";
 import { assertValid } from "./encoding.js";
+import type { HeaderProof } from "./headers.js";
 
 const INDEX_BITS = 16n;
 
@@ -10,6 +11,11 @@ function computeOffset(height: bigint | string, index: number | string): bigint 
 function parseOffsets(text: string): bigint[] {
   assertValid(/^(c1|c2\.[0-9a-f]{32})(\.\d{1,15}-\d{1,5})+$/.test(text), `invalid cursor ${JSON.stringify(text.slice(0, 80))}`);
   return [...text.matchAll(/\.(\d+)-(\d+)/g)].map(([, height = "", index = ""]) => computeOffset(height, index));
+}
+
+/** Returns the cursor after the head of each shard. It names no network, so it is only for comparisons. */
+export function formatCursorAfter(heads: HeaderProof[]): string {
+  return `c1.${heads.map(({ header }) => `${header.height + 1n}-0`).join(".")}`;
 }
 
 /** The lowest offset of each shard that a feed has not passed. It never moves back, so no event repeats. */

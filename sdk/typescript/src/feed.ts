@@ -3,9 +3,11 @@ import { Code, ConnectError } from "@connectrpc/connect";
 import { assertCurrent, BehindError } from "./behind.js";
 import { TRANSFER_GROUP_SIZE, verifyAncestry, verifyGroup } from "./blocks.js";
 import { FIRST_PAYOUT_INDEX, verifyBody } from "./body.js";
+import { Client } from "./client.js";
 import { Connection, waitBeforeRetry } from "./connection.js";
 import { FeedCursor } from "./cursor.js";
 import { assertValid } from "./encoding.js";
+import { FeedCheck } from "./feedcheck.js";
 import { GapSchema, type PageStart, type PaymentEvent as EventMessage, type PayoutEvent as PayoutMessage, type WatchPaymentsResponse } from "./generated/salvora/v1/gateway_pb.js";
 import type { HeaderProof } from "./headers.js";
 import { normalizeAddress } from "./keys.js";
@@ -26,6 +28,8 @@ export interface FeedOptions {
   checkpoint: Checkpoint;
   /** The default is the genesis. */
   cursor?: string;
+  /** The validators or gateways that prove the account's balances. The default is url, which can then prevent the check for omitted events. */
+  balanceUrls?: string[];
   /** Ends the iteration. */
   signal?: AbortSignal;
   /** Gets each failure after which the feed reconnects. */
@@ -72,9 +76,26 @@ export class GapError extends Error {
 
 /**
  * Yields the account's transfers and payouts after the cursor, and reconnects after a failure. The gateway cannot invent,
- * alter or repeat an event. It can omit one.
+ * alter or repeat an event. It can omit one, so the feed also reads the balance every few seconds, and throws
+ * InvalidProofError if the events do not explain its changes.
  */
 export async function* watchPayments(options: FeedOptions): AsyncGenerator<PaymentPage, void> {
+  const { url, balanceUrls = [url], address, checkpoint, cursor = "", signal } = options;
+  const reads = new AbortController();
+  const readSignal = signal ? AbortSignal.any([reads.signal, signal]) : reads.signal;
+  // A shared light client would follow the epochs to the present, and retire the committees that prove an old backlog.
+  const check = new FeedCheck(new Client({ urls: balanceUrls, checkpoint }), normalizeAddress(address), cursor, readSignal);
+  try {
+    for await (const page of streamPages(options)) {
+      check.checkPage(page);
+      yield page;
+    }
+  } finally {
+    reads.abort();
+  }
+}
+
+async function* streamPages(options: FeedOptions): AsyncGenerator<PaymentPage, void> {
   const feed = new Feed(options);
   for (let failureCount = 0; !options.signal?.aborted; await waitBeforeRetry(failureCount++)) {
     try {

@@ -1,16 +1,20 @@
 // Follows accounts on a real cluster that charges fees.
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
+import { once } from "node:events";
 import { readFileSync } from "node:fs";
+import { createServer } from "node:http";
 import { join } from "node:path";
+import { buffer } from "node:stream/consumers";
 import { test } from "node:test";
 
-import { create, toBinary } from "@bufbuild/protobuf";
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { Client, SigningKey, signTransfer, watchPayments } from "salvora";
 
 import { startNetwork } from "../../../internal/service/dashboard/testnetwork.js";
 import { Connection } from "../dist/connection.js";
-import { PageStartSchema, WatchPaymentsResponseSchema } from "../dist/generated/salvora/v1/gateway_pb.js";
+import { FeedCheck } from "../dist/feedcheck.js";
+import { PageStartSchema, WatchPaymentsRequestSchema, WatchPaymentsResponseSchema } from "../dist/generated/salvora/v1/gateway_pb.js";
 
 const FEE = 100n;
 const ACCOUNT_PRICE = 1000n;
@@ -63,15 +67,21 @@ async function fetchFirstMessage(address, cursor) {
   return assert.fail("the feed has no message");
 }
 
+/** @param {Message} message */
+function encodeEnvelope(message) {
+  const data = toBinary(WatchPaymentsResponseSchema, message);
+  const envelope = Buffer.concat([Buffer.alloc(5), data]);
+  envelope.writeUInt32BE(data.length, 1);
+  return envelope;
+}
+
 /**
  * Replaces the next feed by one message, whose bytes arrive in partCount parts. onPart runs before each of them.
  * @param {import("node:test").TestContext} context
  * @param {Message} message
  */
 function replaceNextFeed(context, message, partCount = 1, onPart = () => {}) {
-  const data = toBinary(WatchPaymentsResponseSchema, message);
-  const envelope = Buffer.concat([Buffer.alloc(5), data]);
-  envelope.writeUInt32BE(data.length, 1);
+  const envelope = encodeEnvelope(message);
   /** @param {AbortSignal | null | undefined} signal */
   async function* generateParts(signal) {
     for (let index = 0, size = Math.ceil(envelope.length / partCount); index < partCount; index++) {
@@ -103,7 +113,9 @@ test("the page of another account or cursor skips no event", async (context) => 
   assert(events.length > 0);
   for (const message of [await fetchFirstMessage(new SigningKey(randomBytes(32)).address), await fetchFirstMessage(payer.address, cursor)]) {
     replaceNextFeed(context, message);
-    assert.equal((await readFirstPage(payer.address)).events.length, events.length);
+    let failure = "";
+    assert.equal((await readFirstPage(payer.address, (error) => (failure ||= error.message))).events.length, events.length);
+    assert.match(failure, /not for this address and cursor/);
   }
 });
 
@@ -133,4 +145,58 @@ test("a page whose bytes are arriving outlasts the timeout for silence", async (
   context.mock.timers.enable({ apis: ["setTimeout"] });
   replaceNextFeed(context, message, 6, () => context.mock.timers.tick(5_000));
   assert.equal((await readFirstPage(payer.address, (error) => assert.fail(error))).cursor, cursor);
+});
+
+/**
+ * Returns the URL of a server that passes on the gateway's feeds without their events, and refuses all other calls.
+ * @param {import("node:test").TestContext} context
+ */
+async function startOmittingGateway(context) {
+  const server = createServer((request, response) => {
+    const forwardFeed = async () => {
+      assert.match(String(request.url), /WatchPayments$/);
+      const call = new AbortController();
+      response.writeHead(200, { "Content-Type": "application/connect+proto" }).on("close", () => call.abort());
+      const query = fromBinary(WatchPaymentsRequestSchema, (await buffer(request)).subarray(5));
+      for await (const message of new Connection(url).gateway.watchPayments(query, call)) response.write(encodeEnvelope({ ...message, events: [] }));
+    };
+    forwardFeed().catch(() => response.destroy());
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  return `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}`;
+}
+
+/**
+ * Follows a feed until it has compared maxSampleCount balances, and calls onSample after each of the others.
+ * @param {import("node:test").TestContext} context
+ * @param {Omit<import("salvora").FeedOptions, "checkpoint">} options
+ * @param {number} maxSampleCount
+ * @param {() => Promise<unknown>} onSample
+ */
+async function readCheckedFeed(context, options, maxSampleCount, onSample) {
+  const { mock } = context.mock.method(/** @type {{ checkSample: () => void }} */ (/** @type {unknown} */ (FeedCheck.prototype)), "checkSample");
+  let sampleCount = 0;
+  for await (const { cursor } of watchPayments({ ...options, checkpoint, signal: AbortSignal.timeout(120_000) })) {
+    assert(cursor);
+    if (mock.callCount() === sampleCount) continue;
+    if (++sampleCount === maxSampleCount) return;
+    await onSample();
+  }
+  assert.fail(`the feed has compared ${sampleCount} balances, expected ${maxSampleCount}`);
+}
+
+const sendPayment = async (/** @type {string} */ payee, /** @type {bigint} */ amount) =>
+  client.submitTransfer(await client.createTransfer(payer, { payments: [{ payee, amount }] }));
+
+test("a feed fails if the balance shows an omitted event", async (context) => {
+  const options = { url: await startOmittingGateway(context), balanceUrls: [url], address: new SigningKey(randomBytes(32)).address };
+  const feed = readCheckedFeed(context, options, 4, () => sendPayment(options.address, 7n));
+  await assert.rejects(feed, { name: "InvalidProofError", message: /the gateway has omitted one/ });
+});
+
+test("a complete feed agrees with the balance, with fees, account prices and rejections", async (context) => {
+  const sendPayments = () =>
+    Promise.all([sendPayment(new SigningKey(randomBytes(32)).address, 1n), sendPayment(payer.address, 2n), sendPayment(payer.address, 2n ** 60n)]);
+  await assert.doesNotReject(readCheckedFeed(context, { url, address: payer.address }, 3, sendPayments));
 });
