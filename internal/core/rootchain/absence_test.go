@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/salvora/salvora/internal/core/rootchain"
 	"github.com/salvora/salvora/protocol"
 )
 
@@ -65,4 +66,87 @@ func TestS13ExitWaitsAfterFailuresLateInTheEpoch(t *testing.T) {
 			d.closeEpochsUntil(func() bool { return !d.hasSeat(leaver) })
 		})
 	}
+}
+
+// closeEpochWithHeartbeats first records the due heartbeats of senders.
+func (d membershipDriver) closeEpochWithHeartbeats(senders ...protocol.ValidatorID) {
+	d.isSeedWithheld = true
+	d.runFor(10 * time.Second)
+	for _, id := range senders {
+		if rootchain.IsHeartbeatDue(d.State, id) {
+			d.commitAction(d.newHeartbeat(id))
+		}
+	}
+	d.isSeedWithheld = false
+	d.closeEpoch()
+}
+
+// The fifth avoids its release with a heartbeat in every heartbeatPeriod epochs.
+func TestS13SlowMembersAndAFifthThatWithholdsVotesBlockNoExit(t *testing.T) {
+	const leaver = 19
+	slow, faulty := []protocol.ValidatorID{0, 1, 2}, []protocol.ValidatorID{3, 4, 5, 6}
+	for _, heartbeatPeriod := range []int{1, 3} {
+		d := newMembershipDriver(t, 20, 1)
+		for _, id := range slices.Concat(slow, faulty) {
+			d.IsDown[id] = true
+		}
+		d.commitRequest(leaver, setExit)
+		for epoch := range 2 * d.State.Parameters.CohortCount {
+			senders := slow
+			if epoch%heartbeatPeriod == 0 {
+				senders = slices.Concat(slow, faulty)
+			}
+			d.closeEpochWithHeartbeats(senders...)
+		}
+		require.False(t, d.hasSeat(leaver), "heartbeatPeriod %d: %v", heartbeatPeriod, rootchain.CheckExit(d.State, leaver))
+		require.Equal(t, 19, d.State.Assignment.Root.Size())
+	}
+}
+
+func TestS13HeartbeatAfterARestartHidesNoLaterFailure(t *testing.T) {
+	const leaver = 1 // Its cohort changes when epoch 4 opens.
+	d := newMembershipDriver(t, 7, 1)
+	d.runEpochs(3)
+	d.isSeedWithheld = true
+	d.commitRequest(leaver, setExit)
+	d.IsDown[2], d.IsDown[3] = true, true
+	d.runFor(20 * time.Second)
+	d.commitAction(d.newHeartbeat(2))
+	d.commitAction(d.newHeartbeat(3))
+	d.isSeedWithheld = false
+	d.requireRootQuorum(3)
+}
+
+func TestS15NetworkOfUnderTenSeatsReplacesEveryDeadFounder(t *testing.T) {
+	for _, seatCount := range []int{4, 5, 7} {
+		d := newMembershipDriver(t, seatCount, 1)
+		for id := range protocol.ValidatorID(seatCount) {
+			d.IsDown[id] = true
+			joiner := d.joinValidator()
+			d.closeEpochsUntil(func() bool {
+				d.commitQueueHeartbeats()
+				return d.hasSeat(joiner) && !d.hasSeat(id)
+			})
+			require.Equal(t, rootchain.Released, d.getMembership(id).Status)
+		}
+		require.Equal(t, seatCount, d.State.Assignment.Root.Size())
+	}
+}
+
+// With 4 or 7 seats, the root would need as many votes from fewer validators.
+func TestS15ReleaseBeyondTenPercentMustLowerTheRootQuorum(t *testing.T) {
+	for seatCount, expectedCount := range map[int]int{4: 4, 5: 4, 6: 5, 7: 7, 8: 7, 9: 8} {
+		d := newMembershipDriver(t, seatCount, 1)
+		d.IsDown[1] = true
+		d.runEpochs(12)
+		require.Equal(t, expectedCount, d.State.Assignment.Root.Size(), "%d seats", seatCount)
+	}
+}
+
+func TestS15NetworkOfUnderTenSeatsReleasesOneValidatorInAWindow(t *testing.T) {
+	d := newMembershipDriver(t, 9, 1)
+	d.IsDown[1], d.IsDown[2] = true, true
+	d.closeEpochsUntil(func() bool { return !d.hasSeat(1) && !d.hasSeat(2) })
+	first, second := d.getMembership(1).SeatEpoch, d.getMembership(2).SeatEpoch
+	require.Greater(t, int(max(first, second)-min(first, second)), d.State.Parameters.WindowEpochs)
 }

@@ -49,10 +49,16 @@ func changeSeats(s *State) {
 	c.removeMembers(Exited, c.countSpareSeats(), func(id protocol.ValidatorID) bool {
 		return s.Validators[id].Membership.IsExitRequested && CheckExit(s, id) == nil
 	})
-	releaseLimit := assignment.CountExcludable(c.seatCount-c.removedCount, countAbsentees(s))
+	releaseLimit := countReleasable(c.seatCount-c.removedCount, countAbsentees(s))
 	c.removeMembers(Released, min(c.countSpareSeats(), releaseLimit), func(id protocol.ValidatorID) bool { return isAbsent(s, id) })
 	c.admitMembers()
 	s.absenteeCount = countAbsentees(s)
+}
+
+// countReleasable returns how many of seatCount validators may be released (S15). Where 10% is less than a seat, it is one
+// at a time, if that lowers the root's quorum: any validators that were a quorum with the released one then remain one.
+func countReleasable(seatCount, absenteeCount int) int {
+	return max(assignment.CountExcludable(seatCount, absenteeCount), protocol.RootQuorum(seatCount)-protocol.RootQuorum(seatCount-1)-absenteeCount)
 }
 
 func newCohortChange(s *State) *cohortChange {
